@@ -11,4 +11,5 @@ and for `AsyncJob.job_id`.
 
 **Cost.** None.
 
-**Test.** `test_async_client_uses_its_assigned_attributes` in `test_seal.py` fails without the fix.
+**Test.** `test_async_client_uses_its_assigned_attributes` in `test_seal.py` and `test_job_uses_its_assigned_identifier` in
+`test_async_client.py` fail without the fix.

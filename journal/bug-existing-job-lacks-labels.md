@@ -10,9 +10,7 @@ for the labels.
 **Fix.** If the job has no label file, the submission verifies its labels against the job's commitment, and saves them. That also
 works after a rotation. If it cannot verify or write them, it returns the job as before.
 
-**Unchanged.** The same test noted that `run` and `run_many` alone save no labels unless records were skipped, which the manual did
-not say. That is [a decision](record-identity.md), which `test_labels_are_saved_only_while_they_are_needed` checks: a request per
-patient would leave a file per patient. The manual now states it.
+The same test noted that [`run` and `run_many` saved no labels](bug-run-saves-no-labels.md).
 
 **Cost.** One more HMAC of the labels and one file, in the first such repetition.
 

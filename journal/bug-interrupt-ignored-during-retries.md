@@ -17,5 +17,15 @@ only in a callback or after the call.
 
 **Test.** `test_interrupt_ends_a_call_during_an_outage` fails without the fix.
 
-**Open.** An independent test of the fix found that Ctrl-C in the body of a loop over `run_many` only closes the generator, as `break` does. That waits
-for the pending submissions, which retry during an outage. No fix has been tried. `test_closing_run_many_ends_its_retries` expects the failure.
+## Leaving a loop over `run_many`
+
+**Found by** an independent test of the fix. Ctrl-C in the loop's body only closes the generator, as `break` does. That waited for the pending
+submissions, which retry during an outage.
+
+**Cause.** Only `KeyboardInterrupt` requested a stop, because a stop cancels the call's jobs, and `run_many` promises that later jobs keep running.
+
+**Fix.** Every end of the iteration requests a stop, under a `CallContext` with `keeps_jobs_on_stop`. Only the timeout cancels its jobs.
+
+**Cost.** Ctrl-C leaves the accepted jobs of `Client.run_many` running, as in 2e55e21. A batch that is not accepted when the loop ends may never be.
+
+**Tests.** `test_closing_run_many_ends_its_retries` fails without the fix. `test_only_the_timeout_of_run_many_cancels_its_jobs` covers what must stay.

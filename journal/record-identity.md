@@ -28,7 +28,7 @@ result, and `run(old_circuit)` on one host registered the old model for all host
 - The default index 0, 1, 2 must be bound too, or it would merge with the index 1, 0, 2. It is never
   saved: a result tries it as a candidate, which works on any host that has the secret.
 - `run` in Python saves nothing. Its caller has the labels, and a request per patient would
-  otherwise leave a file per patient and wait for two `fsync` calls.
+  otherwise leave a file per patient and wait for two `fsync` calls. That broke a promise, and [was reversed](bug-run-saves-no-labels.md).
 - A SEAL generation has no secret in the home, so a random `home.seed` keys the HMAC. The first
   version put it in `secrets/`, which a SEAL home promises not to have.
 - The merged identifier first hashed the sorted identifiers. That changed which calls make a new job,

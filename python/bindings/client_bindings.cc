@@ -108,6 +108,15 @@ void BindClient(nb::module_& module) {
                 self, client::CircuitVersion{circuit.name, circuit.digest, json}, idempotency_key));
           },
           nb::arg(), nb::arg(), nb::arg().none(), ReleaseGil())
+      // SEAL imports cover the version of the returned copy while that exists.
+      .def(
+          "track_plan",
+          [](Client& self, const client::BoundPlan& plan) {
+            auto copy = std::make_shared<client::BoundPlan>(plan);
+            self.AddScorerPlan(copy);
+            return copy;
+          },
+          ReleaseGil())
       .def("save_labels", SaveLabels, ReleaseGil())
       .def("find_labels", FindLabels, ReleaseGil())
       .def(

@@ -79,10 +79,11 @@ class CallScope {
   using Seconds = std::chrono::duration<double>;
 
   CallScope(std::optional<Seconds> timeout, const std::stop_source* stop_source,
-            bool stops_on_interrupt)
+            bool stops_on_interrupt, bool keeps_jobs_on_stop)
       : context_(client::GetCallContext()) {
     using Clock = client::Deadline::clock;
     if (stop_source != nullptr) context_.stop_token = stop_source->get_token();
+    context_.keeps_jobs_on_stop = keeps_jobs_on_stop;
     if (stops_on_interrupt && (stop_source != nullptr || !context_.stop_token.stop_possible())) {
       interrupt_source_ = stop_source != nullptr ? *stop_source : std::stop_source();
       context_.stop_token = interrupt_source_->get_token();
@@ -132,8 +133,8 @@ void BindSignals(nb::module_& module) {
       .def(nb::init<>())
       .def("request_stop", [](std::stop_source& self) { self.request_stop(); }, ReleaseGil());
   nb::class_<CallScope>(module, "CallScope")
-      .def(nb::init<std::optional<CallScope::Seconds>, const std::stop_source*, bool>(),
-           nb::arg().none(), nb::arg().none(), nb::arg())
+      .def(nb::init<std::optional<CallScope::Seconds>, const std::stop_source*, bool, bool>(),
+           nb::arg().none(), nb::arg().none(), nb::arg(), nb::arg())
       .def("__enter__", &CallScope::Enter)
       .def("__exit__", &CallScope::Exit);
   const nb::class_<Signal> signal_class(module, "Signal");

@@ -16,13 +16,23 @@ _MAX_TIMEOUT = 1e9
 class Deadline:
     """The time `timeout` seconds from now, or no limit for None. `stop_source` ends it early."""
 
-    def __init__(self, timeout: float | None, stop_source: _core.StopSource | None = None) -> None:
+    def __init__(
+        self,
+        timeout: float | None,
+        stop_source: _core.StopSource | None = None,
+        *,
+        keeps_jobs_on_stop: bool = False,
+    ) -> None:
+        """With `keeps_jobs_on_stop`, only the timeout cancels the call's jobs."""
         if timeout is not None and not timeout >= 0:
             raise InvalidArgumentError(f"timeout is {timeout}, expected at least 0 seconds")
+        # A NumPy number would give its precision to the sum.
+        timeout = None if timeout is None else _convert_seconds(timeout)
         self._time = (
             None if timeout is None or timeout > _MAX_TIMEOUT else time.monotonic() + timeout
         )
         self._stop_source = stop_source
+        self._keeps_jobs_on_stop = keeps_jobs_on_stop
 
     def get_remaining_seconds(self) -> float | None:
         return None if self._time is None else max(0.0, self._time - time.monotonic())
@@ -35,14 +45,24 @@ class Deadline:
         )
         if self._time is None and self._stop_source is None and not stops_on_interrupt:
             return nullcontext()
-        return _core.CallScope(self.get_remaining_seconds(), self._stop_source, stops_on_interrupt)
+        return _core.CallScope(
+            self.get_remaining_seconds(),
+            self._stop_source,
+            stops_on_interrupt,
+            self._keeps_jobs_on_stop,
+        )
 
 
 def convert_timeout(seconds: float) -> timedelta:
     """Return a duration that is short enough for the clocks of the C++ library."""
-    return timedelta(seconds=min(seconds, _MAX_TIMEOUT))
+    return timedelta(seconds=min(_convert_seconds(seconds), _MAX_TIMEOUT))
 
 
 def limit_time(timeout: float | None) -> AbstractContextManager[None]:
     """Return a context that ends this thread's calls after `timeout` seconds."""
     return Deadline(timeout).enforce()
+
+
+def _convert_seconds(seconds: float) -> float:
+    """Return a number of Python for one of NumPy. An `int` may exceed every `float`."""
+    return seconds if isinstance(seconds, int) else float(seconds)

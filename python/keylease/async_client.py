@@ -139,11 +139,13 @@ class AsyncClient:
     ) -> AsyncGenerator[Result, None]:
         """As `Client.run_many`, but the jobs in flight are cancelled when the iteration ends."""
         deadline = Deadline(timeout)
+
+        def get_plan(key: str | None) -> Plan:
+            client = self._blocking
+            return client._connection.track_plan(client._get_request_plan(circuit, key))
+
         pipeline = Pipeline[asyncio.Task[Result]](
-            lambda key: self._blocking._get_request_plan(circuit, key),
-            max_in_flight,
-            on_invalid,
-            idempotency_key,
+            get_plan, max_in_flight, on_invalid, idempotency_key
         )
         if idempotency_key is None:
             async with open_call(self._executor, timeout) as call:

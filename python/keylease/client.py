@@ -201,7 +201,7 @@ class Client:
         """Return the steps to pass to SEAL's `create_galois_keys` for the registered circuits.
 
         As in SEAL, step 0 means conjugation. With `extend`, only what the current keys lack.
-        The steps also cover the replaced versions that this client's scorers run.
+        The steps also cover the replaced versions that this client's scorers and `run_many` run.
         """
         with limit_time(timeout):
             return self._connection.list_seal_steps(resolve_parameters(parameters), extend)
@@ -279,11 +279,11 @@ class Client:
         `idempotency_key` is a function of the batch, or a text to which "/INDEX" is appended.
         """
         stop_source = _core.StopSource()
-        deadline = Deadline(timeout, stop_source)
+        deadline = Deadline(timeout, stop_source, keeps_jobs_on_stop=True)
 
         def get_plan(key: str | None) -> Plan:
             with deadline.enforce():
-                return self._get_request_plan(circuit, key)
+                return self._connection.track_plan(self._get_request_plan(circuit, key))
 
         pipeline = Pipeline[Future[Result]](get_plan, max_in_flight, on_invalid, idempotency_key)
         if idempotency_key is None:
@@ -330,17 +330,13 @@ class Client:
                     yield pipeline.pop_oldest().result()
             while pipeline:
                 yield pipeline.pop_oldest().result()
-        except KeyboardInterrupt:
-            stop_source.request_stop()
-            raise
         finally:
             is_stopped.set()
-            try:
-                starters.shutdown(cancel_futures=True)
-                finishers.shutdown(cancel_futures=True)
-            except KeyboardInterrupt:
+            # In a forked child, the stop callbacks would use the parent's connections.
+            if not _core.is_network_inherited():
                 stop_source.request_stop()
-                raise
+            starters.shutdown(cancel_futures=True)
+            finishers.shutdown(cancel_futures=True)
 
     def create_scorer(self, circuit: Circuit | str, *, timeout: float | None = None) -> Scorer:
         """Return a scorer, which combines concurrent calls of one record each into shared jobs.
@@ -363,7 +359,7 @@ class Client:
         with limit_time(timeout):
             plan = self._get_request_plan(circuit, idempotency_key)
             records = convert_inputs(inputs, plan.inputs, on_invalid)
-            submission = self._create_submission(plan, records, idempotency_key, saves_labels=True)
+            submission = self._create_submission(plan, records, idempotency_key)
             status = submission.submit(self._make_callbacks())
             return Job(self, status.job_id, records.row_index, records.skipped)
 
@@ -381,7 +377,7 @@ class Client:
             plan = self.get_plan(circuit)
             records = convert_inputs(inputs, plan.inputs, on_invalid)
             batch = self._create_submission(
-                plan, records, idempotency_key, saves_labels=True, allow_missing_inputs=True
+                plan, records, idempotency_key, allow_missing_inputs=True
             ).encrypt(self._make_callbacks())
             self._connection.save_labels(batch)
             return EncryptedBatch(batch, records.row_index, records.skipped)
@@ -436,7 +432,6 @@ class Client:
         records: ConvertedInputs,
         idempotency_key: str | None,
         *,
-        saves_labels: bool = False,
         allow_missing_inputs: bool = False,
     ) -> _core.Submission:
         _check_key_type(idempotency_key)
@@ -449,8 +444,7 @@ class Client:
         # rows, a later reader of the job could not place its outputs. A reader that lacks the
         # labels' key also needs them to learn that no row was skipped.
         saves_labels = bool(records.skipped) or (
-            saves_labels
-            and index is not None
+            index is not None
             and not plan.is_per_batch
             and (records.may_skip_rows or not is_row_numbering(index))
         )

@@ -29,7 +29,17 @@ class Job:
         self._client = client
         self._skipped = skipped or {}
         self._row_index = row_index
-        self.job_id = job_id
+        self._job_id = job_id
+
+    @property
+    def job_id(self) -> str:
+        """The job's identifier. After an assignment, this object refers to that job."""
+        return self._job_id
+
+    @job_id.setter
+    def job_id(self, job_id: str) -> None:
+        if job_id != self._job_id:
+            self._job_id, self._row_index, self._skipped = job_id, None, {}
 
     def get_result(
         self,

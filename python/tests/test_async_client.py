@@ -178,3 +178,17 @@ def test_run_many_yields_the_results_that_precede_an_error(client, home, mode, s
     assert len(results) == 5
     for seed, result in enumerate(results):
         assert_totals(result, make_records(2, seed))
+
+
+def test_job_uses_its_assigned_identifier(home):
+    async def run_calls():
+        async with keylease.AsyncClient(home) as client:
+            job = await client.submit(CIRCUIT, make_records(1))
+            first_job_id = job.job_id
+            job.job_id = second_job_id = (await client.submit(CIRCUIT, make_records(2))).job_id
+            assert (await job.get_status()).job_id == second_job_id
+            assert_totals(await job.get_result(), make_records(2))
+            await job.delete()
+            assert [status.job_id for status in await client.list_jobs()] == [first_job_id]
+
+    asyncio.run(run_calls())

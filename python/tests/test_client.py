@@ -9,6 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import isolated_cluster
 import numpy as np
 import pandas as pd
 import pytest
@@ -322,3 +323,34 @@ def test_input_path_may_contain_an_equals_sign(client, tmp_path):
         "run", SCORE.name, "--input", input_path, "--output", output_path, "--home", client.home
     )
     assert len(output_path.read_text().splitlines()) == 2
+
+
+def test_input_argument_that_names_two_files_is_refused(client, tmp_path, monkeypatch):
+    def run_circuit(argument):
+        options = ["--input", argument, "--output", "output.csv", "--home", client.home]
+        return isolated_cluster.run_command("run", SCORE.name, *options, check=False)
+
+    prepare_keys(client, SCORE)
+    monkeypatch.chdir(tmp_path)
+    for directory, record_count in [("1", 1), ("x=1", 2)]:
+        Path(directory).mkdir()
+        Path(directory, "a.csv").write_text("a,b,c\n" + "0,0,0\n" * record_count)
+    assert run_circuit("x=1/a.csv").get("error", {}).get("code") == "INVALID_ARGUMENT"
+    assert run_circuit("x=./1/a.csv")["record_count"] == 1
+    assert run_circuit("./x=1/a.csv")["record_count"] == 2
+    Path("1/a.csv").unlink()
+    assert run_circuit("x=1/a.csv")["record_count"] == 2
+
+
+@pytest.mark.parametrize("number_type", [np.int64, np.uint8, np.float32, np.float16])
+def test_timeout_may_be_a_numpy_number(client, number_type, monkeypatch):
+    prepare_keys(client, SCORE)
+    timeout = number_type(120)
+    with keylease.Client(
+        client.home, unavailable_timeout=timeout, overloaded_timeout=timeout
+    ) as other_client:
+        job = other_client.submit(SCORE, make_records(1))
+        assert_within_bound(job.get_result(timeout), SCORE, make_records(1))
+    # In float32, adding the timeout would not change this time.
+    monkeypatch.setattr(time, "monotonic", lambda: 2.0**32)
+    assert len(client.list_jobs(timeout=timeout)) == 1

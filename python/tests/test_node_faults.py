@@ -187,9 +187,6 @@ def test_interrupt_ends_a_call_during_an_outage() -> None:
         assert abs(result["y"] - 1.5).max() <= result.error_bound
 
 
-@pytest.mark.xfail(
-    raises=KnownIssueError, strict=False, reason="journal/bug-interrupt-ignored-during-retries.md"
-)
 @run_in_namespaces
 def test_closing_run_many_ends_its_retries() -> None:
     cluster = Cluster()
@@ -213,8 +210,35 @@ def test_closing_run_many_ends_its_retries() -> None:
     time.sleep(1)  # The body of the caller's loop.
     start_time = time.monotonic()
     results.close()
-    if (duration_s := time.monotonic() - start_time) > 4:
-        raise KnownIssueError(f"close() took {duration_s:.0f} s")
+    assert time.monotonic() - start_time < 4
+
+
+@run_in_namespaces
+def test_only_the_timeout_of_run_many_cancels_its_jobs() -> None:
+    cluster = Cluster()
+    cluster.start_on_loopback()
+    client = set_up_tenant(cluster)
+    old_job_ids = {job.job_id for job in client.list_jobs()}
+    run_command("cluster", "down", cluster.directory, "worker-0")
+
+    def list_new_jobs():
+        return [job for job in client.list_jobs() if job.job_id not in old_job_ids]
+
+    def generate_batches():
+        yield [[0.5]]
+        wait_until(list_new_jobs, 120)
+        raise SystemExit
+
+    # Closing the client waits for any cancellation.
+    with keylease.Client(client.home) as submitter, pytest.raises(SystemExit):
+        list(submitter.run_many("offset", generate_batches(), timeout=180))
+    [kept_job] = list_new_jobs()
+    with pytest.raises(keylease.DeadlineExceededError):
+        list(client.run_many("offset", [[[0.5]]] * 3, timeout=10))
+    wait_until(lambda: all(job.state == "cancelled" for job in list_new_jobs()[1:]), 120)
+    run_command("cluster", "up", cluster.directory)
+    result = client.get_job(kept_job.job_id).get_result()
+    assert abs(result["y"] - 1.5).max() <= result.error_bound
 
 
 def read_cpu_seconds(thread_directory: Path) -> float:

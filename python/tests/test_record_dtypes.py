@@ -167,6 +167,17 @@ def test_samples_without_a_dropped_column_keep_their_container(container):
     assert_agrees(circuit, records, model.predict(records))
 
 
+@pytest.mark.parametrize("container", [pd.DataFrame, dict])
+def test_nullable_samples_with_missing_values_may_omit_a_dropped_column(container):
+    frame, target = make_measurements()
+    frame.loc[::7, "bmi"] = np.nan
+    records = frame.astype("Float32")
+    scaler = make_column_transformer((StandardScaler(), ["bmi", "age"]))
+    model = make_pipeline(scaler, XGBRegressor(**OPTIONS)).fit(records, target)
+    circuit = keylease.convert_sklearn(model, "model", samples=container(records[["age", "bmi"]]))
+    assert_agrees(circuit, records, model.predict(records))
+
+
 def test_trees_for_float16_refuse_float32():
     frame, target = make_measurements()
     samples = frame.astype(np.float16)

@@ -1,5 +1,6 @@
 """Every result row keeps its record's label, on a live cluster."""
 
+import asyncio
 import datetime
 import pickle
 import shutil
@@ -124,7 +125,7 @@ def test_index_that_text_cannot_restore_is_not_replaced(hospital):
 
 def test_labels_are_saved_only_while_they_are_needed(hospital):
     patients = make_patients(pd.Index(["ann-secret", "bob-secret"]))
-    hospital.run(TWICE, patients)
+    hospital.run(TWICE, patients.reset_index())
     hospital.submit(TWICE, patients.reset_index())
     assert list_saved_labels(hospital) == []
     job = hospital.submit(TWICE, patients)
@@ -171,6 +172,7 @@ def test_command_line_and_python_exchange_labels(hospital, tmp_path):
 def test_keyed_submission_saves_the_labels_of_an_existing_job(hospital, rotates_keys):
     patients = make_patients(pd.Index(["ann", "bob"]))
     job_id = hospital.run(TWICE, patients, idempotency_key="monday").job_id
+    shutil.rmtree(hospital.home / "identifiers")
     if rotates_keys:
         hospital.generate_keys(allow_insecure_parameters=True)
     for _ in range(2):
@@ -184,5 +186,30 @@ def test_labels_of_an_unaccepted_batch_do_not_hide_those_of_the_job(hospital):
     hospital.encrypt(TWICE, patients, idempotency_key="monday")
     hospital.generate_keys(allow_insecure_parameters=True)
     hospital.run(TWICE, patients, idempotency_key="monday")
+    shutil.rmtree(hospital.home / "identifiers/alternatives")
     job_id = hospital.submit(TWICE, patients, idempotency_key="monday").job_id
     assert_rows(hospital.get_job(job_id).get_result(), 2 * patients["before"])
+
+
+def test_run_and_run_many_save_labels_until_the_job_is_deleted(hospital):
+    patients = make_patients(pd.Index(["ann", "bob"]))
+
+    async def run_calls():
+        async with keylease.AsyncClient(hospital.home) as client:
+            results = [result async for result in client.run_many(TWICE, [patients])]
+            return [*results, await client.run(TWICE, patients)]
+
+    results = [hospital.run(TWICE, patients), *hospital.run_many(TWICE, [patients])]
+    job_ids = [result.job_id for result in results + asyncio.run(run_calls())]
+    with keylease.Client(hospital.home) as other_client:
+        for job_id in job_ids:
+            assert_rows(other_client.get_job(job_id).get_result(), 2 * patients["before"])
+    hospital.delete_jobs(job_ids)
+    assert list_saved_labels(hospital) == []
+
+
+def test_job_with_an_assigned_identifier_drops_its_labels(hospital):
+    job = hospital.submit(TWICE, make_patients(pd.Index(["ann", "bob"])))
+    patients = make_patients(pd.Index(["cat", "dan"]), seed=1)
+    job.job_id = hospital.submit(TWICE, patients).job_id
+    assert_rows(job.get_result(), 2 * patients["before"])

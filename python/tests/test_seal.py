@@ -303,6 +303,42 @@ def test_scorer_of_a_replaced_version_survives_an_import(client, tmp_path, prepa
     assert client.import_seal_keys(SMALL, client.seal_secret.create_keys([0])).key_count == 1
 
 
+def start_replaced_run_many(client, directory):
+    """As `create_replaced_scorer`, but return a `run_many` iterator with one batch left."""
+    client.import_seal_keys(SMALL, set_up_secret(client, SMALL, directory))
+    results = client.run_many("power", [SPECTRA[:1]] * 2, max_in_flight=1)
+    next(results)
+    client.register_circuit(Circuit.from_outputs("power", SPECTRUM.conjugate()))
+    return results
+
+
+def test_run_many_of_a_replaced_version_survives_an_import(client, tmp_path):
+    results = start_replaced_run_many(client, tmp_path)
+    client.seal_secret = TensealSecret(SMALL, tmp_path)
+    client.import_seal_keys(SMALL, client.seal_secret.create_keys(client.list_seal_steps(SMALL)))
+    [result] = results
+    error = (result["output"] - POWER.evaluate(SPECTRA[:1])["output"]).view(np.float64)
+    assert result.generation == 2
+    assert abs(error).max() <= result.error_bound
+    assert client.list_seal_steps(SMALL) == [0]
+
+
+def test_async_run_many_of_a_replaced_version_survives_an_import(client, tmp_path):
+    client.import_seal_keys(SMALL, set_up_secret(client, SMALL, tmp_path))
+
+    async def run_batches():
+        async with keylease.AsyncClient(client.home, seal_secret=client.seal_secret) as submitter:
+            results = submitter.run_many("power", [SPECTRA[:1]] * 2, max_in_flight=1)
+            await anext(results)
+            await submitter.register_circuit(Circuit.from_outputs("power", SPECTRUM.conjugate()))
+            secret = submitter.seal_secret = TensealSecret(SMALL, tmp_path)
+            steps = await submitter.list_seal_steps(SMALL)
+            await submitter.import_seal_keys(SMALL, secret.create_keys(steps))
+            assert [result.generation async for result in results] == [2]
+
+    asyncio.run(run_batches())
+
+
 def test_scorer_of_a_replaced_version_gets_its_keys_from_an_extension(client, tmp_path):
     scorer = create_replaced_scorer(client, tmp_path)
     secret = client.seal_secret = TensealSecret(SMALL, tmp_path)

@@ -83,7 +83,7 @@ class Client {
   absl::Status AddMissingKeys(const BoundPlan& plan);
   // ListScorerPlans returns the plan until `plan` expires.
   void AddScorerPlan(std::weak_ptr<const BoundPlan> plan);
-  // One plan of each circuit version for which this client has a scorer.
+  // One plan of each circuit version for which this client has a scorer or a series of jobs.
   std::vector<BoundPlan> ListScorerPlans();
   // The plan of the same circuit version and generation for a batch of `record_count` records.
   // Makes no call if that plan was used recently.

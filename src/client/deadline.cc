@@ -27,6 +27,7 @@ ScopedCallContext::ScopedCallContext(CallContext context)
 ScopedCallContext::~ScopedCallContext() { thread_context = std::move(enclosing_context_); }
 
 ScopedDeadline::ScopedDeadline(Deadline deadline)
-    : ScopedCallContext({std::min(deadline, thread_context.deadline), thread_context.stop_token}) {}
+    : ScopedCallContext({std::min(deadline, thread_context.deadline), thread_context.stop_token,
+                         thread_context.keeps_jobs_on_stop}) {}
 
 }  // namespace keylease::client

@@ -18,6 +18,8 @@ struct CallContext {
 
   Deadline deadline = kNoDeadline;
   std::stop_token stop_token;
+  // If true, only the deadline cancels the jobs that the call has submitted.
+  bool keeps_jobs_on_stop = false;
 };
 
 // The context of this thread.

@@ -240,6 +240,7 @@ void JobService::CallInBackground(GatewayPool::Method<Request, Response> method,
 
 void JobService::MaybeCancel(const std::string& job_id, const CallContext& context) {
   if (context.Check().ok() || IsKeyedJobId(job_id)) return;
+  if (context.keeps_jobs_on_stop && Clock::now() < context.deadline) return;
   v1::CancelJobRequest request;
   request.set_job_id(job_id);
   CallInBackground(&Calls::CancelJob, std::move(request));

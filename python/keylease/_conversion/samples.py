@@ -169,6 +169,8 @@ def _append_column(frame: Any, name: str, cells: list[Any]) -> Any:
 
 def _read_column(table: Table, index: int) -> Any:
     column = table.get_column(index)
+    if _is_nullable_number(getattr(column, "dtype", None)):
+        return sys.modules["pandas"].array(column)
     array = _infer_array(list_cells(column, f"column {table.column_labels[index]!r} of samples"))
     dtype = get_numpy_dtype(getattr(column, "dtype", None))
     is_same_kind = dtype.kind in NUMERIC_KINDS and dtype.kind == array.dtype.kind

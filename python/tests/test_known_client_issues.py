@@ -1,0 +1,43 @@
+"""Expected failures for the known issues of README.md that concern `run_many`.
+
+With KEYLEASE_OMIT_TRIGGERS=1 and --runxfail, each test omits its trigger and must pass.
+"""
+
+import shutil
+
+from isolated_cluster import run_command
+from test_known_issues import HAS_TRIGGER, detect_symptom, mark_known_issue
+from test_seal import SMALL, TensealSecret, start_replaced_run_many
+
+import keylease
+
+
+@mark_known_issue("run-many-stops-after-rotation", strict=True)
+def test_run_many_with_the_submit_role_survives_a_rotation(cluster, client, tmp_path):
+    x = keylease.Input("x", length=1, minimum=0, maximum=1)
+    client.register_circuit(keylease.Circuit.from_outputs("risk", {"y": keylease.sigmoid(x)}))
+    client.generate_keys()
+    second_home = shutil.copytree(client.home, tmp_path / "second")
+    if HAS_TRIGGER:
+        options = ["--cluster", cluster.directory, "--home", second_home, "--role", "submit"]
+        run_command("tenant", "issue-certificate", client.home.name, *options)
+    with keylease.Client(second_home) as second_client:
+        results = second_client.run_many("risk", [[[0.5]]] * 2, max_in_flight=1)
+        next(results)
+        # This version lacks a key that the first one needs.
+        client.register_circuit(keylease.Circuit.from_outputs("risk", {"y": x + 1}))
+        client.generate_keys()
+        shutil.copytree(client.home / "secrets", second_home / "secrets", dirs_exist_ok=True)
+        with detect_symptom(keylease.MissingKeyError, message="repeat the call"):
+            assert [result.generation for result in results] == [2]
+
+
+@mark_known_issue("run-many-stops-after-rotation", strict=True)
+def test_run_many_survives_the_seal_import_of_another_client(client, tmp_path):
+    results = start_replaced_run_many(client, tmp_path)
+    secret = client.seal_secret = TensealSecret(SMALL, tmp_path)
+    with keylease.Client(client.home, seal_secret=secret) as other_client:
+        importer = other_client if HAS_TRIGGER else client
+        importer.import_seal_keys(SMALL, secret.create_keys(importer.list_seal_steps(SMALL)))
+    with detect_symptom(keylease.MissingKeyError, message="repeat the call"):
+        assert [result.generation for result in results] == [2]

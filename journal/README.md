@@ -287,10 +287,17 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A very long timeout failed at once](bug-long-timeout-overflows.md)
 - [`run_many` raised a later batch's error before earlier results](bug-run-many-error-out-of-order.md)
 - [A keyed submission of an existing job saved no row labels](bug-existing-job-lacks-labels.md)
-- [Ctrl-C did not end a Python call that waited for the service](bug-interrupt-ignored-during-retries.md) (**partly open**)
+- [Ctrl-C did not end a Python call that waited for the service](bug-interrupt-ignored-during-retries.md)
 - [`Client.run_many` never called `progress`](bug-run-many-omits-progress.md)
 - [`run_many` of a replaced circuit stopped at the next key rotation](bug-run-many-stops-after-rotation.md) (**partly open**)
 - [`--input` refused a path that contains `=`](bug-input-path-with-equals-sign.md)
+- [After an assignment to `job_id`, a result had another job's patients](bug-assigned-job-keeps-labels.md)
+- [`TRUE` was an unknown category beside the category `True`](bug-respelled-boolean-category.md)
+- [`keys restore` accepted the backup of another tenant](bug-key-backup-of-another-tenant.md)
+- [An idempotency key refused equal records with other bits](bug-idempotency-key-compares-bits.md)
+- [Python's `run` and `run_many` saved no row labels](bug-run-saves-no-labels.md)
+- [A timeout of a NumPy type raised `TypeError`](bug-numpy-timeouts.md)
+- [A `dict` of nullable columns with missing values was refused as `samples`](bug-nullable-samples-in-mapping.md)
 - [Calls with a short timeout never got a plan](bug-short-timeouts-never-get-a-plan.md)
 - [A circuit near its error limit stopped every key rotation](bug-circuit-blocks-key-rotation.md)
 - [A slow passphrase command held every call beyond its timeout](bug-passphrase-command-ignores-timeout.md)

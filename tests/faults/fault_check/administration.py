@@ -41,8 +41,10 @@ class Administration:
         output = commands.run_command("audit list", *commands.cluster_option, *options)
         commands.log.append_event(operation, events=output["events"])
 
-    def repeat_removal_checks(self) -> None:
+    def repeat_removal_checks(self, *, is_restored: bool = False) -> None:
         for lifecycle in self._lifecycles:
+            if is_restored:
+                lifecycle.recreate_missing_tenant()
             for check in lifecycle.removal_checks:
                 check()
 

@@ -42,6 +42,7 @@ class Lifecycle:
         self._generator = generator
         self._weights = [generator.uniform(-0.5, 0.5) for _ in COLUMNS]
         self._homes: list[Home] = []
+        self._is_deleted = False
         directory.mkdir(parents=True)
         self._records = self._write_records("records.csv")
 
@@ -302,5 +303,20 @@ class Lifecycle:
         deletion = self._make_entry(None, "delete_tenant", self._name)
         self._run_as_operator("tenant delete", self._name, "--yes", audit_entries=[deletion])
         self.job_checks = []
+        self._is_deleted = True
         for home in self._homes:
             self._expect_refused_certificate(home, "G10")
+
+    def recreate_missing_tenant(self) -> None:
+        """The manual's step after a restore, for a tenant that is newer than the backup."""
+        if self._is_deleted:
+            return
+        tenants = self._run_as_operator("tenant list")["tenants"]
+        if any(tenant["tenant_id"] == self._tenant_id for tenant in tenants):
+            return
+        self._commands.log.append_event("missing_tenant", tenant=self._tenant_id)
+        for home in self._homes:
+            self._run_as_tenant(home, "job list", promise="G5", expected_code="NOT_FOUND")
+        self._run_as_operator("tenant create", self._name, "--home", self._homes[0].directory)
+        # Its certificate precedes the restore, and was not revoked.
+        self._run_as_tenant(self._homes[-1], "job list", promise="G11")

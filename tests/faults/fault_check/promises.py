@@ -509,6 +509,7 @@ CHECKS_BY_PROMISE: dict[str, list[Check]] = {
     ],
     "G10": [administration_promises.check_deleted_tenants_leave_nothing],
     "G11": [
+        restore_promises.check_tenants_are_restored,
         restore_promises.check_jobs_are_restored,
         restore_promises.check_generations_advance,
         restore_promises.check_audit_log_is_restored,

@@ -24,6 +24,19 @@ def has_correct_result(job: Job) -> bool:
     return any(r["code"] == "OK" and r["error"] <= r["bound"] for r in job.results)
 
 
+def check_tenants_are_restored(history: History) -> Iterator[str]:
+    for event in history.restored.list_events("missing_tenant") if history.restored else []:
+        creations = [
+            call
+            for call in history.list_events("command")
+            for entry in call["audit_entries"]
+            if (call["code"], entry["action"]) == ("OK", "create_tenant")
+            and entry["tenant_id"] == event["tenant"]
+        ]
+        if get_first_end(creations) < find_backup(history)["begin"]:
+            yield f"tenant {event['tenant']} was created before the backup, but not restored"
+
+
 def check_jobs_are_restored(history: History) -> Iterator[str]:
     if not history.restored:
         return

@@ -40,6 +40,6 @@ def restore_backup(testbed: Testbed) -> None:
                 disk.delete_files()
         cluster.run_operator_command("restore", "--input", administration.backup_directory)
     cluster.run_operator_command("init")
-    administration.repeat_removal_checks()
+    administration.repeat_removal_checks(is_restored=True)
     administration.record_audit_log("audit_log")
     testbed.load.audit_restored_jobs()

@@ -37,6 +37,17 @@ constexpr const char* kLogarithmSum = R"(
     {"op": "maximum", "constant": 1}, {"op": "log"},
     {"op": "affine", "weights": [[3.78, 11.2]], "bias": 6.43})";
 
+TEST(BatchSum, AComparisonAcceptsNegativeInputs) {
+  for (const auto& [minimum, maximum] : {std::pair(-1, 1), {-2, 2}, {-5, 4}, {-3, -1}}) {
+    const Json input = {
+        {"name", "x"}, {"length", 1}, {"min", minimum}, {"max", maximum}, {"resolution", 1}};
+    const Circuit circuit =
+        MakeChain(1, 0, 0, {MakeNode("sum_records"), Json{{"op", "greater"}, {"constant", -4}}},
+                  {{"inputs", Json::array({input})}, {"max_error", 0.02}, {"max_records", 30}});
+    EXPECT_EQ(Compile(circuit, {}).status(), absl::OkStatus()) << minimum;
+  }
+}
+
 TEST(ApproximateOnInterval, ReachesBernsteinsConstantForAKink) {
   const UnivariateFunction relu({{}, {Operation::kRelu}});
   WorkBudget budget(UINT64_MAX);

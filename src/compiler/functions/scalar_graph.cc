@@ -258,8 +258,9 @@ ScalarId ScalarGraph::AddElement(const Circuit& circuit, size_t element) {
   if (const std::optional<Lattice> points = scalars_[left].values.lattice) {
     const double count = circuit.max_records;
     const Lattice offsets{0, points->step, points->step_count * count, points->deviation * count};
-    scalars_[id].values.lattice =
-        AddLattices(ScaleLattice({1, 1, count - 1}, points->first), offsets);
+    auto& [range, lattice] = scalars_[id].values;
+    lattice = AddLattices(ScaleLattice({1, 1, count - 1}, points->first), offsets);
+    if (lattice) lattice = lattice->Restrict(range);
   }
   return id;
 }

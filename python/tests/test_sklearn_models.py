@@ -20,7 +20,7 @@ from sklearn.multiclass import OneVsRestClassifier
 from sklearn.neural_network import MLPClassifier, MLPRegressor
 from sklearn.pipeline import make_pipeline, make_union
 from sklearn.preprocessing import FunctionTransformer, OneHotEncoder, OrdinalEncoder, StandardScaler
-from xgboost import XGBClassifier, XGBModel, XGBRegressor
+from xgboost import XGBClassifier, XGBModel, XGBRegressor, XGBRFClassifier, XGBRFRegressor
 
 import keylease
 
@@ -55,6 +55,7 @@ CLASSIFIERS = [
     ensemble.AdaBoostClassifier(n_estimators=5),
     LGBMClassifier(**LIBRARY_OPTIONS),
     XGBClassifier(**LIBRARY_OPTIONS),
+    XGBRFClassifier(**LIBRARY_OPTIONS),
     OneVsRestClassifier(LogisticRegression()),
     CalibratedClassifierCV(svm.LinearSVC(), cv=2),
     CalibratedClassifierCV(ensemble.RandomForestClassifier(**FOREST_OPTIONS), cv=2),
@@ -72,6 +73,7 @@ REGRESSORS = [
     linear_model.PoissonRegressor(),
     linear_model.GammaRegressor(),
     linear_model.TweedieRegressor(power=0),
+    linear_model.OrthogonalMatchingPursuitCV(cv=2),
     svm.LinearSVR(),
     MLPRegressor(hidden_layer_sizes=(5,), activation="logistic", max_iter=20),
     ensemble.RandomForestRegressor(**FOREST_OPTIONS),
@@ -80,6 +82,20 @@ REGRESSORS = [
     LGBMRegressor(objective="poisson", **LIBRARY_OPTIONS),
     XGBRegressor(objective="survival:cox", **LIBRARY_OPTIONS),
     TransformedTargetRegressor(Ridge(), func=np.log, inverse_func=np.exp),
+    *(
+        TransformedTargetRegressor(Ridge(), transformer=transformer)
+        for transformer in (
+            StandardScaler(),
+            StandardScaler(with_mean=False),
+            StandardScaler(with_std=False),
+            preprocessing.MinMaxScaler((-1, 3)),
+            preprocessing.MaxAbsScaler(),
+            preprocessing.RobustScaler(),
+            preprocessing.RobustScaler(with_centering=False),
+            preprocessing.FunctionTransformer(np.log, np.exp),
+        )
+    ),
+    XGBRFRegressor(**LIBRARY_OPTIONS),
     make_pipeline(SelectFromModel(Ridge()), preprocessing.PolynomialFeatures(3), Ridge()),
     make_pipeline(make_union(PCA(2), preprocessing.MinMaxScaler()), Ridge()),
 ]
@@ -245,3 +261,29 @@ def test_unsupported_step_is_refused_by_name(model, message):
     records = TRAINING[NUMERIC_COLUMNS]
     with pytest.raises(keylease.InvalidCircuitError, match=message):
         keylease.convert_sklearn(model.fit(records, TARGETS[2]), "model", samples=records)
+
+
+@pytest.mark.parametrize(
+    "model", [linear_model.MultiTaskLassoCV(cv=2), linear_model.MultiTaskElasticNetCV(cv=2)]
+)
+def test_cross_validated_regression_of_several_targets(model):
+    targets = np.column_stack([TARGETS[0], TARGETS[2], TARGETS[3]])
+    model.fit(TRAINING[NUMERIC_COLUMNS], targets)
+    assert_agrees(model, TRAINING[NUMERIC_COLUMNS], HELD_OUT[NUMERIC_COLUMNS])
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_square_root_whose_domain_ends_at_the_least_sample(seed):
+    samples = np.random.default_rng(seed).uniform(0.1, 90, (50, 3))
+    root = preprocessing.FunctionTransformer(np.sqrt)
+    model = make_pipeline(preprocessing.MinMaxScaler(), root, Ridge())
+    model.fit(samples, samples.sum(axis=1) / 300)
+    circuit = keylease.convert_sklearn(model, "model", samples=samples, max_error=0.05)
+    actual = circuit.evaluate(samples)["prediction"][:, 0]
+    np.testing.assert_allclose(actual, model.predict(samples), atol=1e-6)
+
+
+@pytest.mark.xfail(strict=True, raises=keylease.InvalidCircuitError, reason="a weighted median")
+def test_adaptive_boosting_regressor():
+    model = ensemble.AdaBoostRegressor(n_estimators=5).fit(TRAINING[NUMERIC_COLUMNS], TARGETS[0])
+    assert_agrees(model, TRAINING[NUMERIC_COLUMNS], HELD_OUT[NUMERIC_COLUMNS])

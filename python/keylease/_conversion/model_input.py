@@ -263,10 +263,14 @@ class ModelInput:
             centers = np.nanmedian(samples, axis=0)
             for position, column in enumerate(indexes):
                 limit = self._domain_limits.get(column, -math.inf)
-                distance = float(np.nanmin(samples[:, position])) - limit
-                if 0 <= distance < math.inf:
+                minimum = float(np.nanmin(samples[:, position]))
+                distance = minimum - limit
+                if math.isclose(minimum, limit, rel_tol=1e-14):
+                    # As after a MinMaxScaler, whose constants give the least sample anyway.
+                    lower[position] = minimum
+                elif 0 < distance < math.inf:
                     # A power of two, so that the range does not give the least sample.
-                    gap = distance and 2.0 ** math.floor(math.log2(distance) - 1)
+                    gap = 2.0 ** math.floor(math.log2(distance) - 1)
                     lower[position] = max(lower[position], limit + gap)
         for column, *numbers in zip(
             indexes, lower.tolist(), centers.tolist(), upper.tolist(), strict=True

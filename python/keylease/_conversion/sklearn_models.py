@@ -38,6 +38,7 @@ _CLASS_PREFIXES = {
     "xgboost": "XGB",
     "lightgbm": "LGBM",
 }
+_TARGET_SCALERS = ("MaxAbsScaler", "MinMaxScaler", "RobustScaler", "StandardScaler")
 # By the class of a wrapper, the attribute with the model that it delegates to.
 _WRAPPERS = {
     "FixedThresholdClassifier": "estimator_",
@@ -217,10 +218,24 @@ def _normalize_one_versus_rest(builder: CircuitBuilder, probabilities: Features)
 def _convert_transformed_target(
     builder: CircuitBuilder, model: Any, inputs: StepInput, method: Method
 ) -> Features:
-    if model.transformer is not None:
-        raise InvalidCircuitError("cannot convert TransformedTargetRegressor with a transformer")
+    transformer = model.transformer_
+    name = type(transformer).__name__
+    is_builtin = type(transformer).__module__.startswith("sklearn.")
+    is_function = name == "FunctionTransformer" and not transformer.inv_kw_args
+    if not (is_builtin and (is_function or name in _TARGET_SCALERS)):
+        raise InvalidCircuitError(
+            f"cannot convert TransformedTargetRegressor with the transformer {transformer!r:.80}"
+        )
+    check_options(transformer)
     predictions = convert_model(builder, model.regressor_, inputs, method)
-    return apply_function(builder, model.inverse_func, predictions)
+    if is_function:
+        return apply_function(builder, transformer.inverse_func, predictions)
+    # Each of these scalers has an affine inverse.
+    bias = transformer.inverse_transform(np.zeros((1, len(predictions))))[0]
+    scales = np.ones(len(bias)) if transformer.scale_ is None else transformer.scale_.astype(float)
+    return builder.apply_affine(
+        predictions, np.diag(1 / scales if name == "MinMaxScaler" else scales), bias
+    )
 
 
 def _apply_link(builder: CircuitBuilder, scores: Features, method: Method) -> Features:
@@ -363,8 +378,9 @@ _LINEAR_MODELS = """
     ARDRegression BayesianRidge ElasticNet ElasticNetCV GammaRegressor HuberRegressor Lars LarsCV
     Lasso LassoCV LassoLars LassoLarsCV LassoLarsIC LinearDiscriminantAnalysis LinearRegression
     LinearSVC LinearSVR LogisticRegression LogisticRegressionCV MultiTaskElasticNet MultiTaskLasso
-    NuSVC NuSVR OrthogonalMatchingPursuit Perceptron PoissonRegressor QuantileRegressor Ridge
-    RidgeCV RidgeClassifier RidgeClassifierCV SGDClassifier SGDRegressor SVC SVR TheilSenRegressor
+    MultiTaskElasticNetCV MultiTaskLassoCV NuSVC NuSVR OrthogonalMatchingPursuit
+    OrthogonalMatchingPursuitCV Perceptron PoissonRegressor QuantileRegressor Ridge RidgeCV
+    RidgeClassifier RidgeClassifierCV SGDClassifier SGDRegressor SVC SVR TheilSenRegressor
     TweedieRegressor
 """
 
@@ -386,7 +402,7 @@ _PREDICTORS: dict[str, _Converter] = {
     "RFECV": _convert_elimination,
     "TransformedTargetRegressor": _convert_transformed_target,
     **dict.fromkeys(_LINEAR_MODELS.split(), _convert_linear),
-    **dict.fromkeys(_list_classes("LGBM", "XGB"), _convert_boosting_library),
+    **dict.fromkeys(_list_classes("LGBM", "XGB", "XGBRF"), _convert_boosting_library),
     **dict.fromkeys(_list_classes("MLP"), _convert_perceptron),
     **dict.fromkeys(_list_classes("Voting"), _convert_voting),
     **dict.fromkeys(_list_classes("GradientBoosting", "HistGradientBoosting"), _convert_boosting),

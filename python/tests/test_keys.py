@@ -41,6 +41,21 @@ def test_a_prepared_secret_is_distributed_before_its_activation(holder, tmp_path
     assert result["output"].ravel() == pytest.approx([1, 9], abs=result.error_bound)
 
 
+def test_an_interrupted_activation_can_be_repeated_after_its_acknowledgment(holder, tmp_path):
+    def interrupt_activation(*_):
+        raise InterruptedError
+
+    holder.generate_keys(prepare=True)
+    second = keylease.Client(shutil.copytree(holder.home, tmp_path / "second"))
+    with pytest.raises(InterruptedError):
+        keylease.Client(holder.home, progress=interrupt_activation).activate_keys()
+    # Stands in for a commit that the service completes after the interruption.
+    second.activate_keys()
+    assert holder.activate_keys().generation == 2
+    with pytest.raises(keylease.KeyleaseError, match="no newer one is prepared"):
+        holder.activate_keys()
+
+
 def test_a_ward_and_the_key_holder_contribute_to_one_labelled_job(holder, tmp_path):
     holder.create_ward(tmp_path / "ward", share_certificate=True)
     ward = keylease.Client(tmp_path / "ward")

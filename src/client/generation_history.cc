@@ -22,6 +22,10 @@ std::string GetPendingName(std::string_view secret_key_id) {
   return "pending-" + EncodeHex(secret_key_id);
 }
 
+std::string GetActivatingName(std::string_view secret_key_id) {
+  return "activating-" + EncodeHex(secret_key_id);
+}
+
 std::string GetAcknowledgedName(uint64_t generation) {
   return fmt::format("{}{}", kAcknowledgedPrefix, generation);
 }
@@ -75,6 +79,19 @@ absl::Status GenerationHistory::ClearPending(std::string_view secret_key_id) con
 bool GenerationHistory::IsPending(std::string_view secret_key_id) const {
   std::error_code ignored;
   return fs::exists(directory_ / GetPendingName(secret_key_id), ignored);
+}
+
+absl::Status GenerationHistory::MarkActivating(std::string_view secret_key_id) const {
+  return CreateMarker(GetActivatingName(secret_key_id));
+}
+
+absl::Status GenerationHistory::ClearActivating(std::string_view secret_key_id) const {
+  return RemoveMarker(GetActivatingName(secret_key_id));
+}
+
+bool GenerationHistory::IsActivating(std::string_view secret_key_id) const {
+  std::error_code ignored;
+  return fs::exists(directory_ / GetActivatingName(secret_key_id), ignored);
 }
 
 absl::Status GenerationHistory::MarkAcknowledged(uint64_t generation,

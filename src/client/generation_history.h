@@ -27,6 +27,11 @@ class GenerationHistory {
   absl::Status ClearPending(std::string_view secret_key_id) const;
   bool IsPending(std::string_view secret_key_id) const;
 
+  // An activation is unfinished from its start until its command has seen the acknowledgment.
+  absl::Status MarkActivating(std::string_view secret_key_id) const;
+  absl::Status ClearActivating(std::string_view secret_key_id) const;
+  bool IsActivating(std::string_view secret_key_id) const;
+
   // An empty `secret_key_id` keeps the one that is recorded for `generation`.
   absl::Status MarkAcknowledged(uint64_t generation, std::string_view secret_key_id = {}) const;
   // Records that the service has reported `generation` as current, on a host that did not make it.

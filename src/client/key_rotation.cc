@@ -33,17 +33,28 @@ absl::StatusOr<v1::Manifest> KeyService::Prepare(const v1::CommitKeysRequest& co
 
 absl::StatusOr<KeyReport> KeyService::Activate(const ProgressCallback& progress) const {
   KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, GetTenant());
-  if (tenant.has_prepared()) return ActivatePrepared(tenant.prepared(), progress);
-  if (tenant.generation_acknowledged()) {
+  const GenerationHistory& history = keyring_.GetHistory();
+  const v1::GenerationIdentity& identity =
+      tenant.has_prepared() ? tenant.prepared().identity() : tenant.manifest().identity();
+  if (!tenant.has_prepared() && tenant.generation_acknowledged() &&
+      !history.IsActivating(identity.secret_key_id())) {
     return MakeError(ErrorCode::kFailedPrecondition,
                      fmt::format("tenant {} is at generation {}, and no newer one is prepared; run "
                                  "`keylease keys generate --prepare`",
                                  tenant.tenant(), tenant.manifest().identity().generation()));
   }
-  // An interrupted activation has committed. A commit without keys waits for its acknowledgment.
-  KL_ASSIGN_OR_RETURN(const auto parameters,
-                      ckks::ParameterChoice::FromProto(tenant.manifest().parameters()));
-  return Install(tenant.manifest().identity(), parameters, {}, {}, {.progress = progress});
+  KL_RETURN_IF_ERROR(history.MarkActivating(identity.secret_key_id()));
+  KeyReport report;
+  if (tenant.has_prepared()) {
+    KL_ASSIGN_OR_RETURN(report, ActivatePrepared(tenant.prepared(), progress));
+  } else {
+    // An interrupted activation has committed. A commit without keys waits for its acknowledgment.
+    KL_ASSIGN_OR_RETURN(const auto parameters,
+                        ckks::ParameterChoice::FromProto(tenant.manifest().parameters()));
+    KL_ASSIGN_OR_RETURN(report, Install(identity, parameters, {}, {}, {.progress = progress}));
+  }
+  KL_RETURN_IF_ERROR(history.ClearActivating(identity.secret_key_id()));
+  return report;
 }
 
 absl::StatusOr<KeyReport> KeyService::ActivatePrepared(const v1::PreparedGeneration& prepared,

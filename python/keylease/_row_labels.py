@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import re
 import uuid
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
@@ -15,6 +16,10 @@ from keylease.errors import NotFoundError
 # The types of a column. Any other is the name of a NumPy or pandas dtype, or one of _PARSERS.
 _TEXT = ""
 _MIXED = "mixed"
+# Precedes a dtype that restores every label from the text of a _MIXED column.
+_RESTORABLE_PREFIX = "mixed:"
+_MISSING_TEXTS = frozenset(["<None>", "<nan>", "<NaT>", "<<NA>>"])
+_TIME_PATTERN = re.compile(r"<(?:Period|Timedelta|Timestamp)\('([^']*)'.*\)>")
 
 # By class name: the inverse of `str`.
 _PARSERS: dict[str, Callable[[str], object]] = {
@@ -84,7 +89,33 @@ def _encode_level(level: Any) -> LabelColumn:
     if len(types) == 1 and (type_name := types.pop().__name__) in _PARSERS:
         return LabelColumn.from_texts(name, type_name, list(map(str, labels)))
     texts = [label if isinstance(label, str) else f"<{label!r}>" for label in labels]
-    return LabelColumn.from_texts(name, _MIXED, texts)
+    try:
+        restored_level = _parse_mixed_texts(texts, str(level.dtype))
+        is_restorable = restored_level.astype(object).equals(level.astype(object))
+    except (TypeError, ValueError, NotImplementedError):
+        is_restorable = False
+    type_name = f"{_RESTORABLE_PREFIX}{level.dtype}" if is_restorable else _MIXED
+    return LabelColumn.from_texts(name, type_name, texts)
+
+
+def _parse_mixed_texts(texts: list[str], dtype_name: str) -> RowIndex:
+    import pandas as pd
+
+    dtype = pd.api.types.pandas_dtype(dtype_name)
+
+    def parse_text(text: str) -> object:
+        if text in _MISSING_TEXTS:
+            return None
+        if dtype.kind in "iu":
+            return int(text[1:-1])
+        if not (match := _TIME_PATTERN.fullmatch(text)):
+            return text
+        if dtype.kind == "M":
+            return pd.Timestamp(match[1])
+        return pd.Timedelta(match[1]) if dtype.kind == "m" else match[1]
+
+    index: RowIndex = pd.Index(list(map(parse_text, texts)), dtype=dtype)
+    return index
 
 
 def _decode_level(column: LabelTexts) -> RowIndex:
@@ -99,6 +130,8 @@ def _decode_level(column: LabelTexts) -> RowIndex:
             return pd.Index(texts, dtype=object)
     if column.type == "int64":
         return pd.Index(np.fromiter(map(int, texts), np.int64, len(texts)))
+    if column.type.startswith(_RESTORABLE_PREFIX):
+        return _parse_mixed_texts(texts, column.type.removeprefix(_RESTORABLE_PREFIX))
     if column.type in _PARSERS:
         return pd.Index(list(map(_PARSERS[column.type], texts)))
     try:

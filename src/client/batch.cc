@@ -119,6 +119,7 @@ absl::StatusOr<MemoryBatch> MemoryBatch::Load(const Batch& batch) {
   }));
   MemoryBatch loaded(batch.GetHeader(), std::move(parts));
   loaded.SetLabels(batch.GetLabelBinding(), batch.GetLabels());
+  loaded.SetPartial(batch.IsPartial());
   return loaded;
 }
 

@@ -33,6 +33,11 @@ class Batch {
   // Call it before the batch is shared.
   void SetSkipTag(std::string skip_tag) { header_.set_skip_tag(std::move(skip_tag)); }
 
+  // Whether this process encrypted the batch with only some of its plan's inputs.
+  bool IsPartial() const { return is_partial_; }
+  // Call it before the batch is shared.
+  void SetPartial(bool is_partial) { is_partial_ = is_partial; }
+
   // `request_hmac` is as in JobHeader. Call it before the batch is shared.
   void SetJobId(std::string job_id, std::string request_hmac = {});
 
@@ -52,6 +57,7 @@ class Batch {
   v1::JobHeader header_;
   v1::LabelBinding label_binding_;
   SharedLabels labels_;
+  bool is_partial_ = false;
 };
 
 // Immutable and thread-safe. Copies share the parts.

@@ -222,8 +222,11 @@ absl::StatusOr<std::unique_ptr<Batch>> EncryptValidRecords(BoundPlan plan,
   KL_ASSIGN_OR_RETURN(std::vector<Input> inputs,
                       MatchInputs(*plan.plan, sources, options.allow_missing_inputs));
   KL_RETURN_IF_ERROR(plan::ValidateRecordCount(*plan.plan, record_count));
-  return std::make_unique<StreamingBatch>(std::move(plan), std::move(cipher), std::move(inputs),
-                                          record_count, std::move(options));
+  const bool is_partial = std::cmp_less(inputs.size(), plan.plan->inputs_size());
+  auto batch = std::make_unique<StreamingBatch>(
+      std::move(plan), std::move(cipher), std::move(inputs), record_count, std::move(options));
+  batch->SetPartial(is_partial);
+  return batch;
 }
 
 absl::StatusOr<std::unique_ptr<Batch>> EncryptBatch(BoundPlan plan,

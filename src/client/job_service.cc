@@ -281,7 +281,7 @@ void JobService::WaitForDeletions(std::chrono::milliseconds timeout) {
   background_call_finished_.wait_for(lock, timeout, [this] { return background_call_count_ == 0; });
 }
 
-absl::StatusOr<std::vector<v1::JobRecord>> JobService::List(const JobFilter& filter) const {
+absl::StatusOr<std::vector<v1::JobRecord>> JobService::FetchJobList(const JobFilter& filter) const {
   std::vector<v1::JobRecord> jobs;
   const size_t max_count = filter.max_count == 0 ? SIZE_MAX : filter.max_count;
   v1::ListJobsRequest request;
@@ -305,13 +305,42 @@ absl::StatusOr<std::vector<v1::JobRecord>> JobService::List(const JobFilter& fil
   } while (!request.start_after_job_id().empty());
   std::ranges::stable_sort(jobs, {}, GetListingTime);
   jobs.resize(std::min(jobs.size(), max_count));
+  return jobs;
+}
+
+absl::StatusOr<std::vector<v1::JobRecord>> JobService::List(const JobFilter& filter) const {
+  KL_ASSIGN_OR_RETURN(std::vector<v1::JobRecord> jobs, FetchJobList(filter));
   if (labels_ != nullptr && filter == JobFilter()) {
     std::set<std::string> unlisted_ids = labels_->ListJobIds();
     for (const v1::JobRecord& job : jobs) unlisted_ids.erase(job.header().job_id());
     // The list is right even if the home directory is read-only.
     RemoveExpiredLabels({unlisted_ids.begin(), unlisted_ids.end()}).IgnoreError();
+    MoveExpiredPartialLabels().IgnoreError();
   }
   return jobs;
+}
+
+absl::Status JobService::MoveExpiredPartialLabels() const {
+  std::map<std::string, std::string> hmacs = labels_->ListPartialBatches();
+  if (hmacs.empty()) return absl::OkStatus();
+  KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant,
+                      gateways_.Call(&Calls::GetTenant, v1::GetTenantRequest()));
+  for (auto entry = hmacs.begin(); entry != hmacs.end();) {
+    const absl::Status status = GetStatus(entry->first).status();
+    if (IsRetryable(status)) return status;
+    const bool is_expired =
+        HasErrorCode(status, ErrorCode::kDeleted) || labels_->IsRetired(entry->first, tenant);
+    entry = is_expired ? std::next(entry) : hmacs.erase(entry);
+  }
+  if (hmacs.empty()) return absl::OkStatus();
+  // A merged batch has the generation of its sources and the time of the oldest. So none of these
+  // can be accepted after this listing begins.
+  KL_ASSIGN_OR_RETURN(const std::vector<v1::JobRecord> jobs, FetchJobList({}));
+  absl::Status status;
+  for (const auto& [job_id, hmac] : hmacs) {
+    status.Update(labels_->MovePartialLabels(job_id, hmac, jobs));
+  }
+  return status;
 }
 
 absl::Status JobService::RemoveExpiredLabels(const std::vector<std::string>& job_ids) const {

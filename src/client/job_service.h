@@ -112,6 +112,9 @@ class JobService {
   void CheckGeneration(const v1::JobHeader& header,
                        std::function<void(absl::Status)> on_checked) const;
   absl::StatusOr<v1::JobResponse> FetchJob(v1::GetJobRequest request) const;
+  absl::StatusOr<std::vector<v1::JobRecord>> FetchJobList(const JobFilter& filter) const;
+  // Gives the jobs that were merged from expired partial batches their own label files.
+  absl::Status MoveExpiredPartialLabels() const;
   absl::StatusOr<v1::JobResponse> SendBatch(const Batch& batch, v1::SubmitJobRequest request,
                                             const ProgressCallback& progress) const;
   absl::StatusOr<std::optional<v1::JobRecord>> UploadParts(const Batch& batch,

@@ -75,6 +75,10 @@ absl::Status LabelService::SaveLabels(const Batch& batch) {
   }
   if (!labels) return absl::OkStatus();
   MaybeRemoveExpiredLabels();
+  if (batch.IsPartial()) {
+    KL_RETURN_IF_ERROR(
+        store_.MarkPartial(batch.GetHeader().job_id(), batch.GetLabelBinding().hmac()));
+  }
   return store_.Save(batch.GetHeader(), batch.GetLabelBinding().hmac(), *labels);
 }
 
@@ -102,6 +106,11 @@ absl::StatusOr<SharedLabels> LabelService::FindLabels(const v1::JobHeader& heade
   if (header.label_commitment().empty() ||
       CheckLabels(header, MakeRowNumbers(header.record_count())).ok()) {
     return nullptr;
+  }
+  for (const auto& [job_id, hmac] : store_.ListPartialBatches()) {
+    if (ComputeLabelCommitment(header.job_id(), hmac) != header.label_commitment()) continue;
+    labels = store_.Load(job_id, header);
+    if (!HasErrorCode(labels.status(), ErrorCode::kNotFound)) return labels;
   }
   return MakeError(ErrorCode::kNotFound,
                    fmt::format("the records of job {} have row labels, which are not saved in {}",
@@ -131,15 +140,21 @@ absl::StatusOr<std::string> LabelService::FindLabelHmac(const v1::JobHeader& hea
                                  header.job_id()));
   }
   KL_RETURN_IF_ERROR(ValidateLabels(labels, header.record_count()));
+  KL_ASSIGN_OR_RETURN(const std::optional<RowLabels> equivalent_labels,
+                      MakeEquivalentLabels(labels, header.record_count()));
+  std::vector<const RowLabels*> candidates = {&labels};
+  if (equivalent_labels) candidates.push_back(&*equivalent_labels);
   absl::Status key_error;
   for (const absl::StatusOr<SecretSeed>& key : ListKeys(header)) {
     if (!key.ok()) {
       if (!IsKeyMissing(key.status())) key_error.Update(key.status());
       continue;
     }
-    KL_ASSIGN_OR_RETURN(const v1::LabelBinding binding, ComputeLabelBinding(*key, labels));
-    if (ComputeLabelCommitment(header.job_id(), binding.hmac()) == header.label_commitment()) {
-      return binding.hmac();
+    for (const RowLabels* candidate : candidates) {
+      KL_ASSIGN_OR_RETURN(const v1::LabelBinding binding, ComputeLabelBinding(*key, *candidate));
+      if (ComputeLabelCommitment(header.job_id(), binding.hmac()) == header.label_commitment()) {
+        return binding.hmac();
+      }
     }
   }
   KL_RETURN_IF_ERROR(key_error);

@@ -27,6 +27,7 @@ namespace fs = std::filesystem;
 
 constexpr mode_t kDirectoryMode = 0700;
 constexpr std::string_view kAlternativeDirectory = "alternatives";
+constexpr std::string_view kPartialDirectory = "partial";
 constexpr size_t kMaxFileSize = 2 * kMaxLabelBytes - 1;
 
 absl::Status MakeCorruptionError(const fs::path& path, std::string_view problem = "is corrupt") {
@@ -160,6 +161,15 @@ std::vector<std::string> ListFileNames(const fs::path& directory) {
   return names;
 }
 
+bool HasRetiredGeneration(const fs::path& path, const v1::GetTenantResponse& tenant) {
+  const absl::StatusOr<v1::SavedLabels> saved = ReadLabelFile(path);
+  // A file of version 1 does not state its generation. A job from before a restore may be in a
+  // newer backup, which can still be restored.
+  return saved.ok() && !saved->hmac().empty() && saved->generation() >= tenant.min_generation() &&
+         saved->generation() > tenant.restored_generation() &&
+         saved->generation() < tenant.manifest().identity().generation();
+}
+
 }  // namespace
 
 absl::Status LabelStore::Save(const v1::JobHeader& header, const std::string& hmac,
@@ -216,20 +226,12 @@ absl::Status LabelStore::Remove(const std::string& job_id) const {
 
 absl::Status LabelStore::RemoveIfExpired(const std::string& job_id,
                                          const v1::GetTenantResponse& tenant) const {
-  const auto is_retired = [&](const fs::path& path) {
-    const absl::StatusOr<v1::SavedLabels> saved = ReadLabelFile(path);
-    // A file of version 1 does not state its generation. A job from before a restore may be in a
-    // newer backup, which can still be restored.
-    return saved.ok() && !saved->hmac().empty() && saved->generation() >= tenant.min_generation() &&
-           saved->generation() > tenant.restored_generation() &&
-           saved->generation() < tenant.manifest().identity().generation();
-  };
   KL_ASSIGN_OR_RETURN(const std::vector<fs::path> paths, ListPaths(job_id));
   for (const fs::path& path : paths) {
-    if (!is_retired(path)) continue;
+    if (!HasRetiredGeneration(path, tenant)) continue;
     // Another process may have removed the file, and a newer batch may have taken its name.
     KL_ASSIGN_OR_RETURN(const FileLock lock, LockDirectory(directory_));
-    if (is_retired(path)) KL_RETURN_IF_ERROR(RemoveFile(path));
+    if (HasRetiredGeneration(path, tenant)) KL_RETURN_IF_ERROR(RemoveFile(path));
   }
   return absl::OkStatus();
 }
@@ -245,6 +247,51 @@ std::set<std::string> LabelStore::ListJobIds() const {
   return job_ids;
 }
 
+absl::Status LabelStore::MarkPartial(const std::string& job_id, const std::string& hmac) const {
+  KL_RETURN_IF_ERROR(ValidateJobId(job_id));
+  KL_RETURN_IF_ERROR(CreateDirectories(directory_ / kPartialDirectory, kDirectoryMode));
+  KL_ASSIGN_OR_RETURN(const auto file, AtomicFile::Create(directory_ / kPartialDirectory / job_id,
+                                                          kPrivateFileMode));
+  KL_RETURN_IF_ERROR(file->Append(hmac));
+  return file->Commit();
+}
+
+std::map<std::string, std::string> LabelStore::ListPartialBatches() const {
+  std::map<std::string, std::string> hmacs;
+  for (const std::string& name : ListFileNames(directory_ / kPartialDirectory)) {
+    if (!ValidateJobId(name).ok()) continue;
+    if (auto hmac = ReadFile(directory_ / kPartialDirectory / name); hmac.ok()) {
+      hmacs.emplace(name, *std::move(hmac));
+    }
+  }
+  return hmacs;
+}
+
+bool LabelStore::IsRetired(const std::string& job_id, const v1::GetTenantResponse& tenant) const {
+  const absl::StatusOr<fs::path> path = GetPath(job_id);
+  return path.ok() && HasRetiredGeneration(*path, tenant);
+}
+
+absl::Status LabelStore::MovePartialLabels(const std::string& job_id, const std::string& hmac,
+                                           const std::vector<v1::JobRecord>& jobs) const {
+  for (const v1::JobRecord& job : jobs) {
+    const v1::JobHeader& header = job.header();
+    if (header.label_commitment().empty() ||
+        ComputeLabelCommitment(header.job_id(), hmac) != header.label_commitment() ||
+        Load(header.job_id(), header).ok()) {
+      continue;
+    }
+    const absl::StatusOr<SharedLabels> labels = Load(job_id, header);
+    // An interrupted or concurrent call has moved them.
+    if (HasErrorCode(labels.status(), ErrorCode::kNotFound)) break;
+    KL_RETURN_IF_ERROR(labels.status());
+    KL_RETURN_IF_ERROR(Save(header, hmac, **labels));
+  }
+  KL_ASSIGN_OR_RETURN(const fs::path path, GetPath(job_id));
+  KL_RETURN_IF_ERROR(RemoveFile(path));
+  return RemoveFile(directory_ / kPartialDirectory / job_id);
+}
+
 fs::path LabelStore::GetAlternativePath(const v1::JobHeader& header) const {
   return directory_ / kAlternativeDirectory /
          fmt::format("{}-{}-{}", header.job_id(), header.identity().generation(),
@@ -254,6 +301,9 @@ fs::path LabelStore::GetAlternativePath(const v1::JobHeader& header) const {
 absl::StatusOr<std::vector<fs::path>> LabelStore::ListPaths(const std::string& job_id) const {
   std::vector<fs::path> paths;
   KL_ASSIGN_OR_RETURN(paths.emplace_back(), GetPath(job_id));
+  if (std::error_code ignored; fs::exists(directory_ / kPartialDirectory / job_id, ignored)) {
+    paths.clear();
+  }
   if (!IsKeyedJobId(job_id)) return paths;
   for (const std::string& name : ListFileNames(directory_ / kAlternativeDirectory)) {
     if (name.starts_with(job_id)) paths.push_back(directory_ / kAlternativeDirectory / name);

@@ -2,9 +2,13 @@
 //
 // Several batches with one idempotency key have one job identifier, and any of them may be the
 // accepted one. The first has the job's file, and each other one has a file in alternatives/.
+//
+// A batch with only some of its inputs gets another job identifier when any host merges it. It has
+// a file in partial/ with its labels' HMAC, and only MovePartialLabels removes those labels.
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -40,10 +44,19 @@ class LabelStore {
 
   std::set<std::string> ListJobIds() const;
 
+  absl::Status MarkPartial(const std::string& job_id, const std::string& hmac) const;
+  // The labels' HMACs by job identifier.
+  std::map<std::string, std::string> ListPartialBatches() const;
+  // By the rule of RemoveIfExpired.
+  bool IsRetired(const std::string& job_id, const v1::GetTenantResponse& tenant) const;
+  // Moves the labels of a partial batch to each of `jobs` that is bound to them.
+  absl::Status MovePartialLabels(const std::string& job_id, const std::string& hmac,
+                                 const std::vector<v1::JobRecord>& jobs) const;
+
  private:
   absl::StatusOr<std::filesystem::path> GetPath(const std::string& job_id) const;
   std::filesystem::path GetAlternativePath(const v1::JobHeader& header) const;
-  // The job's file, which may be missing, and its files in alternatives/.
+  // The job's file, which may be missing, and its files in alternatives/. None for a partial batch.
   absl::StatusOr<std::vector<std::filesystem::path>> ListPaths(const std::string& job_id) const;
 
   std::filesystem::path directory_;

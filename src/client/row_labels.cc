@@ -155,6 +155,26 @@ RowLabels MakeRowNumbers(uint64_t row_count) {
   return labels;
 }
 
+absl::StatusOr<std::optional<RowLabels>> MakeEquivalentLabels(const RowLabels& labels,
+                                                              uint64_t record_count) {
+  if (labels.skipped_rows.empty() || labels.columns.size() > 1) return std::nullopt;
+  const uint64_t row_count = record_count + labels.skipped_rows.size();
+  RowLabels equivalent{.skipped_rows = labels.skipped_rows};
+  if (labels.columns.empty()) {
+    LabelColumn& column = equivalent.columns.emplace_back("");
+    for (uint64_t row_index = 0; row_index < row_count; ++row_index) {
+      KL_RETURN_IF_ERROR(column.AppendToSpool(std::to_string(row_index)));
+    }
+    return equivalent;
+  }
+  LabelColumn::Reader reader(labels.columns.front());
+  for (uint64_t row_index = 0; row_index < row_count; ++row_index) {
+    KL_ASSIGN_OR_RETURN(const std::string_view label, reader.ReadLabel());
+    if (label != std::to_string(row_index)) return std::nullopt;
+  }
+  return equivalent;
+}
+
 absl::StatusOr<v1::LabelBinding> ComputeLabelBinding(const SecretSeed& key,
                                                      const RowLabels& labels) {
   KL_ASSIGN_OR_RETURN(const std::string digest, ComputeLabelDigest(labels));

@@ -93,6 +93,11 @@ absl::Status ValidateLabels(const RowLabels& labels, uint64_t record_count);
 // Returns the labels "0", "1" and so on, which a data frame has by default.
 RowLabels MakeRowNumbers(uint64_t row_count);
 
+// For an input without identifiers, the command line binds no column, and a data frame binds its
+// row numbers. Returns the other of these two forms, if `labels` has one of them.
+absl::StatusOr<std::optional<RowLabels>> MakeEquivalentLabels(const RowLabels& labels,
+                                                              uint64_t record_count);
+
 absl::StatusOr<v1::LabelBinding> ComputeLabelBinding(const SecretSeed& key,
                                                      const RowLabels& labels);
 

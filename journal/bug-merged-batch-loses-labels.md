@@ -1,0 +1,24 @@
+# A home deleted the row labels of a job that another host had merged or submitted
+
+**Found by** an independent test of the clients.
+
+**How it showed.** One home encrypted two inputs separately, and another submitted their merged batch. The first then reported that the
+labels were not saved. After a key rotation it deleted them, although the job existed.
+
+**Cause.** A merged batch has a new job identifier, and only a submission from the same home copied the labels to it. The sources' files
+looked like those of batches that were never submitted.
+
+**Fix.** A batch with only some of its inputs gets a file in `identifiers/partial/` with its labels' HMAC, from which any job's commitment
+can be computed. A result finds its labels that way. Only a complete job listing removes such labels. It does so once no merged batch can
+be accepted any more, and first copies them to each job that is bound to them.
+
+| Rejected option | Reason |
+|---|---|
+| Save the labels in `merge` | Another host may merge |
+| List the jobs in each submission's check for expired labels | It would add a whole listing to many submissions |
+
+**Cost.** One more synchronized file per partial batch. Their labels stay until a `job list` after a rotation or the submission window, also
+if the merged job is deleted earlier. That listing makes a call per partial batch and reads the jobs twice. Partial batches of an earlier
+release have no such file, and are treated as before.
+
+**Test.** `test_labels_of_partial_batches_stay_with_a_job_that_another_host_merged`, which fails without the fix.

@@ -1,0 +1,99 @@
+"""Row labels of jobs that another host or another kind of client submitted, on a live cluster."""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import keylease
+from keylease import Circuit, EncryptedBatch, Input
+
+AGE, BMI = (Input(name, columns=[name], minimum=0, maximum=100) for name in ("age", "bmi"))
+SCORE = Circuit.from_outputs("score", AGE + BMI).allow_public_key()
+PATIENTS = pd.DataFrame({"age": [50, 60, 70], "bmi": [20, 25, 30]}, ["p7", "p3", "p5"])
+TIMES = pd.to_datetime(["2024-01-01 08:00", None, "2023-06-01 10:00"])
+
+
+@pytest.fixture
+def hospital(client):
+    client.register_circuit(SCORE)
+    client.generate_keys("model-512")
+    return client
+
+
+def run_command(*arguments):
+    program = Path(os.environ["KEYLEASE_BUILD_DIRECTORY"]) / "bin/keylease"
+    return subprocess.check_output([program, *arguments], text=True)
+
+
+def list_saved_labels(client):
+    return [path.name for path in client.home.glob("identifiers/**/*") if path.is_file()]
+
+
+def test_labels_of_partial_batches_stay_with_a_job_that_another_host_merged(hospital, tmp_path):
+    relay = keylease.Client(shutil.copytree(hospital.home, tmp_path / "relay"))
+    hospital.encrypt(SCORE, {"age": PATIENTS[::-1]})
+    for name in PATIENTS:
+        hospital.encrypt(SCORE, {name: PATIENTS}).save(tmp_path / name)
+    batch = EncryptedBatch.merge(EncryptedBatch.load(tmp_path / name) for name in PATIENTS)
+    job = hospital.get_job(relay.submit_batch(batch).job_id)
+    assert list(job.get_result().to_frame().index) == list(PATIENTS.index)
+
+    hospital.list_jobs()
+    assert len(list(hospital.home.glob("identifiers/0*"))) == 3
+    hospital.generate_keys()
+    # The first submission of a client checks the saved labels for expiry.
+    later_job = keylease.Client(hospital.home).submit(SCORE, PATIENTS[:1])
+    hospital.list_jobs()
+    assert sorted(list_saved_labels(hospital)) == [job.job_id, later_job.job_id]
+    assert list(job.get_result().to_frame().index) == list(PATIENTS.index)
+    hospital.delete_jobs([job.job_id, later_job.job_id])
+    assert not list_saved_labels(hospital)
+
+
+def test_either_client_places_the_skipped_rows_of_a_job_without_identifiers(hospital, tmp_path):
+    ward, path, batch = tmp_path / "ward", tmp_path / "in.csv", tmp_path / "batch"
+    patients = PATIENTS.reset_index(drop=True).assign(bmi=[np.nan, 25, 30])
+    patients.to_csv(path, index=False)
+    hospital.create_ward(ward, share_certificate=True)
+    options = ["--input", f"age={path}", "--input", f"bmi={path}", "--on-invalid", "skip"]
+    run_command("encrypt", "score", *options, "--output", batch, "--home", ward)
+    job = hospital.get_job(run_command("submit", batch, "--home", ward).strip())
+    values = job.get_result(inputs=patients).values[:, 0]
+    np.testing.assert_allclose(values, [np.nan, 85, 100], atol=0.01)
+    with pytest.raises(keylease.InvalidInputError, match="differ"):
+        job.get_result(inputs=patients[::-1].reset_index(drop=True))
+
+    job_id = keylease.Client(ward).submit(SCORE, patients, on_invalid="skip").job_id
+    options = ["--labels", path, "--output", tmp_path / "out.csv"]
+    run_command("job", "result", job_id, *options, "--home", hospital.home)
+    values = pd.read_csv(tmp_path / "out.csv", skip_blank_lines=False)["output"]
+    np.testing.assert_allclose(values, [np.nan, 85, 100], atol=0.01)
+
+
+def test_durations_periods_and_missing_labels_are_restored(hospital):
+    for level in (
+        TIMES - TIMES[0],
+        TIMES.to_period("M"),
+        TIMES.to_period("Q"),
+        TIMES.to_period("W"),
+        TIMES.astype("timestamp[us][pyarrow]"),
+        TIMES.tz_localize("Europe/London").astype("timestamp[us, tz=Europe/London][pyarrow]"),
+        pd.Index(["p1", None, "7"], dtype="string"),
+        pd.Index(["p1", np.nan, "7"]),
+        pd.Index([2**60 + 1, None, -3], dtype="Int64"),
+    ):
+        patients = PATIENTS.set_axis(level)
+        job = hospital.get_job(hospital.submit(SCORE, patients).job_id)
+        pd.testing.assert_index_equal(job.get_result().to_frame().index, level)
+
+
+def test_a_label_that_resembles_a_missing_one_is_not_restored_as_missing(hospital):
+    patients = PATIENTS.set_axis(pd.Index(["<nan>", np.nan, "p1"], dtype=object))
+    job = hospital.get_job(hospital.submit(SCORE, patients).job_id)
+    with pytest.raises(keylease.NotFoundError, match="cannot be restored"):
+        job.get_result().to_frame()

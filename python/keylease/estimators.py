@@ -215,6 +215,9 @@ def _describe_columns(model: Any) -> tuple[int, Sequence[str] | None]:
         return _describe_columns(delegate)
     if hasattr(model, "n_features_in_"):
         names = getattr(model, "feature_names_in_", None)
+        # LightGBM before 4.5 has only its own attribute, in which it numbers unnamed columns.
+        if names is None and getattr(model, "feature_name_", ["Column_0"])[0] != "Column_0":
+            names = model.feature_name_
         return model.n_features_in_, None if names is None else list(map(str, names))
     for _, step in getattr(model, "steps", ()):
         if step is not None and step != "passthrough":

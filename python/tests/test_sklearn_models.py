@@ -1,6 +1,7 @@
 """Converted models against their libraries' predictions on held-out records. No cluster runs."""
 
 import json
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -23,6 +24,7 @@ from sklearn.preprocessing import FunctionTransformer, OneHotEncoder, OrdinalEnc
 from xgboost import XGBClassifier, XGBModel, XGBRegressor, XGBRFClassifier, XGBRFRegressor
 
 import keylease
+from keylease._conversion import sklearn_trees
 
 pytestmark = pytest.mark.filterwarnings(
     "ignore::sklearn.exceptions.ConvergenceWarning",
@@ -287,3 +289,18 @@ def test_square_root_whose_domain_ends_at_the_least_sample(seed):
 def test_adaptive_boosting_regressor():
     model = ensemble.AdaBoostRegressor(n_estimators=5).fit(TRAINING[NUMERIC_COLUMNS], TARGETS[0])
     assert_agrees(model, TRAINING[NUMERIC_COLUMNS], HELD_OUT[NUMERIC_COLUMNS])
+
+
+def test_lightgbm_without_feature_names_in_still_matches_columns_by_name(monkeypatch):
+    model = LGBMRegressor(**LIBRARY_OPTIONS).fit(TRAINING[NUMERIC_COLUMNS], TARGETS[0])
+    # LightGBM has this attribute only since 4.5.
+    monkeypatch.delattr("lightgbm.LGBMModel.feature_names_in_")
+    circuit = keylease.convert_sklearn(model, "model", samples=TRAINING[NUMERIC_COLUMNS])
+    actual = circuit.evaluate(HELD_OUT[NUMERIC_COLUMNS[::-1]])["prediction"][:, 0]
+    np.testing.assert_allclose(actual, model.predict(HELD_OUT[NUMERIC_COLUMNS]))
+
+
+@pytest.mark.parametrize("allows_nan", [False, True])
+def test_tags_of_scikit_learn_before_1_6_are_read(allows_nan):
+    model = SimpleNamespace(_get_tags=lambda: {"allow_nan": allows_nan})
+    assert sklearn_trees.allows_missing_values(model) == allows_nan

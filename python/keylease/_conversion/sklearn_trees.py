@@ -117,12 +117,18 @@ def _convert_tree(model: Any, convert_leaf: Callable[[Any], Floats], index: int 
     )
 
 
+def allows_missing_values(model: Any) -> bool:
+    """Return the estimator's tag `allow_nan`, which scikit-learn 1.6 moved."""
+    if hasattr(model, "__sklearn_tags__"):
+        return bool(model.__sklearn_tags__().input_tags.allow_nan)
+    return bool(model._get_tags()["allow_nan"])
+
+
 def _sum_float32_trees(
     builder: CircuitBuilder, model: Any, trees: Sequence[Tree], inputs: StepInput
 ) -> Features:
     features = [builder.scale(feature, TO_FLOAT32) for feature in inputs.features]
-    tags = model.__sklearn_tags__() if hasattr(model, "__sklearn_tags__") else None
-    accepts_missing = bool(tags and tags.input_tags.allow_nan) and not is_sparse(inputs.records)
+    accepts_missing = allows_missing_values(model) and not is_sparse(inputs.records)
     # A forest that never saw a missing value would take one too, but only by a guess.
     if accepts_missing and not _may_have_missing_values(builder, inputs):
         features = list(map(_reject_missing_cell, features))

@@ -387,6 +387,9 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [An interrupted `keys activate` could not be repeated after its drain had ended](bug-activation-not-repeatable.md)
 - [A comparison of `sum_records` was refused if the input could be negative](bug-signed-batch-sum-refused.md)
 - [Several steps that the manual lists did not convert](bug-listed-steps-refused.md) (**partly open**)
+- [A proxy whose credentials contain `@` was silently bypassed](bug-proxy-ignored-with-at-sign.md)
+- [Models of older libraries lost their column names or refused missing values](bug-older-model-libraries.md)
+- [The manual's key backups omitted the wards' signing key](bug-backup-procedure-omits-signing-key.md)
 - [X26: an upload on a slow link is cancelled although it makes progress](bug-slow-link-upload-times-out.md)
 - [`#NA`, `-nan` and other missing values were unknown categories](bug-further-missing-spellings.md)
 - [`AsyncClient.run_many` ignored its timeout while its source waited](bug-run-many-waits-for-source.md)

@@ -1,3 +1,4 @@
+import base64
 import json
 import select
 import socket
@@ -18,8 +19,8 @@ DOUBLE = Circuit.from_outputs("double", Input("x", 1, minimum=-1, maximum=1) * 2
 class ConnectHandler(socketserver.StreamRequestHandler):
     def handle(self):
         method, address, _version = self.rfile.readline().decode().split()
-        while self.rfile.readline().strip():
-            pass
+        while header := self.rfile.readline().strip():
+            self.server.headers.append(header)
         self.server.requests.append((method, address))
         if address not in self.server.allowed_addresses:
             return
@@ -36,6 +37,7 @@ def proxy(client):
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), ConnectHandler) as server:
         server.daemon_threads = True
         server.requests = []
+        server.headers = []
         server.allowed_addresses = read_config(client)["gateway_addresses"]
         server.url = f"http://127.0.0.1:{server.server_address[1]}"
         threading.Thread(target=server.serve_forever).start()
@@ -73,6 +75,20 @@ def test_a_configured_proxy_carries_the_calls_and_survives_a_renewal(
         proxied_client.generate_keys("model-256")
         assert_runs(proxied_client)
     assert {method for method, _address in proxy.requests} == {"CONNECT"}
+
+
+@pytest.mark.parametrize(
+    ("user_information", "credentials"),
+    [("jo%40ward.test:p%2Fw%25", "jo@ward.test:p/w%"), ("jo:p@s#s/%", "jo:p@s#s/%")],
+)
+def test_a_proxy_gets_credentials_with_reserved_characters(
+    client, proxy, monkeypatch, user_information, credentials
+):
+    monkeypatch.delenv("no_proxy", raising=False)
+    update_config(client, proxy=proxy.url.replace("//", f"//{user_information}@") + "/")
+    with keylease.Client(client.home, unavailable_timeout=10) as proxied_client:
+        assert proxied_client.list_jobs() == []
+    assert b"Proxy-Authorization: Basic " + base64.b64encode(credentials.encode()) in proxy.headers
 
 
 def test_loopback_bypasses_the_proxy_of_the_environment(client, proxy, monkeypatch):

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <regex>
 #include <vector>
 
 #include "absl/strings/ascii.h"
@@ -49,14 +50,22 @@ absl::StatusOr<std::string> SelectProxy(std::string_view address,
     if (IsLoopback(host) || IsExcluded(host, lower_case_address)) return "";
     proxy = GetVariable("https_proxy");
   }
-  if (proxy.empty() || proxy.starts_with("http://")) return proxy;
-  const size_t scheme_end = proxy.find("://");
-  if (scheme_end == std::string::npos) return "http://" + proxy;
-  // The rest of the URL may hold a password.
-  return MakeError(ErrorCode::kInvalidArgument,
-                   fmt::format("{} has the scheme {}, but only http proxies are supported",
-                               configured_proxy.empty() ? "https_proxy" : "proxy in client.json",
-                               proxy.substr(0, scheme_end)));
+  if (proxy.empty()) return proxy;
+  if (proxy.find("://") == std::string::npos) proxy = "http://" + proxy;
+  const char* source = configured_proxy.empty() ? "https_proxy" : "proxy in client.json";
+  // The messages omit the rest of the URL, which may hold a password.
+  if (!proxy.starts_with("http://")) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("{} has the scheme {}, but only http proxies are supported",
+                                 source, proxy.substr(0, proxy.find("://"))));
+  }
+  // gRPC would connect directly in place of a proxy whose URL it cannot parse.
+  static const std::regex kUrlPattern(R"(http://(.*@)?([\w.-]+|\[[\w:.%]+\])(:\d+)?(/[\w./-]*)?)");
+  if (!std::regex_match(proxy, kUrlPattern)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("{} must have the form http://[USER:PASSWORD@]HOST:PORT", source));
+  }
+  return proxy;
 }
 
 }  // namespace keylease::client

@@ -41,5 +41,14 @@ TEST_F(ProxyTest, AConfiguredProxyAppliesToLoopbackToo) {
               FailsWith(ErrorCode::kInvalidArgument, "scheme socks5, but"));
 }
 
+TEST_F(ProxyTest, AMalformedAddressIsRefusedWithoutItsPassword) {
+  for (const char* proxy :
+       {"http://", "http://jo:secret@", "http://jo:secret", "proxy:1 ", "proxy:1#a b"}) {
+    const absl::StatusOr<std::string> result = SelectProxy("127.0.0.1:7400", proxy);
+    EXPECT_THAT(result, FailsWith(ErrorCode::kInvalidArgument, "HOST:PORT")) << proxy;
+    EXPECT_EQ(result.status().message().find("secret"), std::string::npos);
+  }
+}
+
 }  // namespace
 }  // namespace keylease::client

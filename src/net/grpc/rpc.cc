@@ -14,6 +14,8 @@
 #include <mutex>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/strings/ascii.h"
+#include "absl/strings/escaping.h"
 #include "base/identifiers.h"
 #include "base/logging.h"
 #include "base/status.h"
@@ -133,6 +135,29 @@ void InitializeGrpc() {
   RetainCallbackQueue();
 }
 
+// A percent sign without two hexadecimal digits stays.
+std::string DecodePercentEscapes(std::string text) {
+  for (size_t index = 0; index + 2 < text.size(); ++index) {
+    if (text[index] == '%' && absl::ascii_isxdigit(text[index + 1]) &&
+        absl::ascii_isxdigit(text[index + 2])) {
+      text.replace(index, 3, absl::HexStringToBytes(text.substr(index + 1, 2)));
+    }
+  }
+  return text;
+}
+
+// gRPC ignores a proxy whose decoded credentials contain "@", so they are passed as a header.
+void SetProxy(std::string url, grpc::ChannelArguments& arguments) {
+  if (const size_t end = url.rfind('@'); end != std::string::npos) {
+    const size_t begin = url.find("://") + 3;
+    const std::string credentials = DecodePercentEscapes(url.substr(begin, end - begin));
+    arguments.SetString("grpc.http_connect_headers",
+                        "Proxy-Authorization:Basic " + absl::Base64Escape(credentials));
+    url.erase(begin, end + 1 - begin);
+  }
+  arguments.SetString(GRPC_ARG_HTTP_PROXY, url);
+}
+
 }  // namespace
 
 absl::StatusOr<TlsContext> TlsContext::Load(const v1::TlsFiles& files) {
@@ -167,8 +192,7 @@ std::shared_ptr<grpc::Channel> TlsContext::CreateChannel(
   arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, channel_options.proxy.empty() ? 0 : 1);
-  if (!channel_options.proxy.empty())
-    arguments.SetString(GRPC_ARG_HTTP_PROXY, channel_options.proxy);
+  if (!channel_options.proxy.empty()) SetProxy(channel_options.proxy, arguments);
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
   arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);

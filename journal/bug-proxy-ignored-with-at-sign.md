@@ -4,11 +4,14 @@
 
 **How it showed.** With `http://jo%40ward.test:pass@HOST:PORT`, jobs succeeded over a direct connection.
 
-**Cause.** gRPC decodes the URL's authority before it splits it at `@`, and uses no proxy if that or any other parsing fails.
+**Cause.** gRPC decodes the URL's authority before it splits it at `@`, and uses no proxy if that or any other parsing fails. It also
+applies `no_proxy` by its own rule, even to the proxy of `client.json`.
 
-**Fix.** The client splits at the last `@`, and gives gRPC the credentials as a `Proxy-Authorization` header. It refuses a malformed address.
+**Fix.** The channel's target is the proxy, with the gateway and the credentials as arguments of gRPC's CONNECT handshake. A malformed address
+is refused. A first version only passed the credentials that way, which left the fault of `no_proxy`.
 
-**Cost.** The channel argument `grpc.http_connect_headers` is not in gRPC's public headers. The first test guards it.
+**Cost.** Those two channel arguments are not in gRPC's public headers. The first test guards them.
 
-**Tests.** `test_a_proxy_gets_credentials_with_reserved_characters`, which fails without the fix, and
+**Tests.** `test_a_proxy_gets_credentials_with_reserved_characters` and `test_no_proxy_does_not_override_a_configured_proxy`, which
+fail without the fix, and
 `ProxyTest.AMalformedAddressIsRefusedWithoutItsPassword`.

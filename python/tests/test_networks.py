@@ -91,6 +91,15 @@ def test_a_proxy_gets_credentials_with_reserved_characters(
     assert b"Proxy-Authorization: Basic " + base64.b64encode(credentials.encode()) in proxy.headers
 
 
+def test_no_proxy_does_not_override_a_configured_proxy(client, proxy, monkeypatch):
+    hosts = [address.rpartition(":")[0] for address in proxy.allowed_addresses]
+    monkeypatch.setenv("no_proxy", ",".join(hosts))
+    update_config(client, proxy=proxy.url)
+    with keylease.Client(client.home) as proxied_client:
+        assert proxied_client.list_jobs() == []
+    assert proxy.requests
+
+
 def test_loopback_bypasses_the_proxy_of_the_environment(client, proxy, monkeypatch):
     monkeypatch.delenv("no_proxy", raising=False)
     monkeypatch.setenv("https_proxy", proxy.url)

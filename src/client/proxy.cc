@@ -59,7 +59,6 @@ absl::StatusOr<std::string> SelectProxy(std::string_view address,
                      fmt::format("{} has the scheme {}, but only http proxies are supported",
                                  source, proxy.substr(0, proxy.find("://"))));
   }
-  // gRPC would connect directly in place of a proxy whose URL it cannot parse.
   static const std::regex kUrlPattern(R"(http://(.*@)?([\w.-]+|\[[\w:.%]+\])(:\d+)?(/[\w./-]*)?)");
   if (!std::regex_match(proxy, kUrlPattern)) {
     return MakeError(ErrorCode::kInvalidArgument,

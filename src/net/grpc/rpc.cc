@@ -146,16 +146,19 @@ std::string DecodePercentEscapes(std::string text) {
   return text;
 }
 
-// gRPC ignores a proxy whose decoded credentials contain "@", so they are passed as a header.
-void SetProxy(std::string url, grpc::ChannelArguments& arguments) {
-  if (const size_t end = url.rfind('@'); end != std::string::npos) {
-    const size_t begin = url.find("://") + 3;
-    const std::string credentials = DecodePercentEscapes(url.substr(begin, end - begin));
+// Returns the channel's target. gRPC's own selection of a proxy would connect directly if the
+// credentials contain "@", or if `no_proxy` has any suffix of the host.
+std::string ConfigureProxy(std::string_view url, const std::string& server_address,
+                           grpc::ChannelArguments& arguments) {
+  url.remove_prefix(url.find("://") + 3);
+  if (const size_t end = url.rfind('@'); end != std::string_view::npos) {
+    const std::string credentials = DecodePercentEscapes(std::string(url.substr(0, end)));
     arguments.SetString("grpc.http_connect_headers",
                         "Proxy-Authorization:Basic " + absl::Base64Escape(credentials));
-    url.erase(begin, end + 1 - begin);
+    url.remove_prefix(end + 1);
   }
-  arguments.SetString(GRPC_ARG_HTTP_PROXY, url);
+  arguments.SetString("grpc.http_connect_server", server_address);
+  return fmt::format("dns:///{}", url.substr(0, url.find('/')));
 }
 
 }  // namespace
@@ -191,8 +194,10 @@ std::shared_ptr<grpc::Channel> TlsContext::CreateChannel(
   arguments.SetSslTargetNameOverride(GetRoleHostName(server.role));
   arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
-  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, channel_options.proxy.empty() ? 0 : 1);
-  if (!channel_options.proxy.empty()) SetProxy(channel_options.proxy, arguments);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  const std::string target = channel_options.proxy.empty()
+                                 ? server.address
+                                 : ConfigureProxy(channel_options.proxy, server.address, arguments);
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
   arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);
@@ -207,8 +212,7 @@ std::shared_ptr<grpc::Channel> TlsContext::CreateChannel(
                    static_cast<int>(channel_options.keepalive_timeout.count()));
   arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
   if (channel_options.sockets) ChannelSockets::AttachToChannel(channel_options.sockets, arguments);
-  return grpc::CreateCustomChannel(server.address, grpc::experimental::TlsCredentials(options),
-                                   arguments);
+  return grpc::CreateCustomChannel(target, grpc::experimental::TlsCredentials(options), arguments);
 }
 
 absl::StatusOr<std::unique_ptr<grpc::Server>> TlsContext::StartServer(

@@ -390,6 +390,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A proxy whose credentials contain `@` was silently bypassed](bug-proxy-ignored-with-at-sign.md)
 - [Models of older libraries lost their column names or refused missing values](bug-older-model-libraries.md)
 - [The manual's key backups omitted the wards' signing key](bug-backup-procedure-omits-signing-key.md)
+- [Column names ignored the case of ASCII letters only](bug-column-case-outside-ascii.md)
 - [X26: an upload on a slow link is cancelled although it makes progress](bug-slow-link-upload-times-out.md)
 - [`#NA`, `-nan` and other missing values were unknown categories](bug-further-missing-spellings.md)
 - [`AsyncClient.run_many` ignored its timeout while its source waited](bug-run-many-waits-for-source.md)

@@ -54,6 +54,17 @@ std::string NormalizeText(std::string_view text) {
   return normalized;
 }
 
+std::string ConvertToLowerCase(std::string_view text) {
+  utf8proc_uint8_t* bytes = nullptr;
+  const utf8proc_ssize_t size = utf8proc_map_custom(
+      GetBytes(text), std::ssize(text), &bytes, UTF8PROC_STABLE,
+      [](utf8proc_int32_t code_point, void*) { return utf8proc_tolower(code_point); }, nullptr);
+  if (size < 0) return std::string(text);
+  std::string lower_case_text(reinterpret_cast<const char*>(bytes), size);
+  std::free(bytes);
+  return lower_case_text;
+}
+
 bool IsMissingValue(std::string_view cell) {
   constexpr std::string_view kTexts[] = {
       // The defaults of pandas.read_csv, which include those of R and Arrow.

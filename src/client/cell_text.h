@@ -14,6 +14,9 @@ std::string_view TrimCell(std::string_view text);
 // Returns `text` trimmed and in Unicode normalization form C. Invalid UTF-8 is only trimmed.
 std::string NormalizeText(std::string_view text);
 
+// Converts each letter by itself, so "ß" stays distinct from "ss". Invalid UTF-8 is unchanged.
+std::string ConvertToLowerCase(std::string_view text);
+
 // Whether the trimmed `cell` is empty, or is what pandas, R or a database writes for a missing
 // value.
 bool IsMissingValue(std::string_view cell);

@@ -198,10 +198,9 @@ absl::Status CheckColumnOrder(std::span<const std::string> labels) {
 }
 
 std::string NormalizeColumnName(std::string_view name) {
-  std::string normalized = NormalizeText(name);
+  std::string normalized = ConvertToLowerCase(NormalizeText(name));
   for (char& character : normalized) {
-    const bool is_separator = character == '_' || character == '-' || character == '.';
-    character = is_separator ? ' ' : absl::ascii_tolower(character);
+    if (character == '_' || character == '-' || character == '.') character = ' ';
   }
   return normalized;
 }

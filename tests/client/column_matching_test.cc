@@ -22,6 +22,12 @@ TEST(ColumnMatchingTest, MatchesAnyOrderAndSpelling) {
   EXPECT_EQ(CountMatchingColumns(names, Names{"Age", "pulse"}), 1);
 }
 
+TEST(ColumnMatchingTest, IgnoresTheCaseOfEveryAlphabet) {
+  EXPECT_EQ(CountMatchingColumns(Names{"âge", "größe", "вес"}, Names{"ВЕС", "GRÖßE", "Âge"}), 3);
+  EXPECT_THAT(GetMatchError({"δ", "Δ"}, {"δ", "dose"}), HasSubstr("no column"));
+  EXPECT_THAT(GetMatchError({"Maße"}, {"Masse"}), HasSubstr("no column"));
+}
+
 TEST(ColumnMatchingTest, PrefersTheExactLabel) {
   EXPECT_THAT(MatchColumns(Names{"t", "T"}, Names{"T", "t"}).value(), ElementsAre(1, 0));
   EXPECT_THAT(MatchColumns(Names{"age"}, Names{"Age", "age"}).value(), ElementsAre(1));

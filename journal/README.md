@@ -377,6 +377,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [`tenant revoke --all` missed a certificate at an earlier bound](bug-revoke-all-below-earlier-bound.md)
 - [A backup from an old cluster directory omitted the nodes' revocations](bug-backup-omits-node-revocations.md)
 - [`revoke-node` failed for a node whose identity had been moved to its host](bug-revoke-node-without-identity.md)
+- [An old cluster directory made a store group refuse its own disks](bug-old-directory-locks-out-store-group.md)
 - [`tenant list` showed the certificates of a lost authority as valid](bug-lost-authority-certificates-listed.md)
 - [A read-only authority directory blocked tenant certificates](bug-read-only-authority.md)
 - [With an old cluster directory, `tenant create` gave a new home an existing tenant](bug-old-directory-creates-existing-tenant.md)

@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "deployment/credential_changes.h"
 #include "deployment/directory_lock.h"
+#include "deployment/group_histories.h"
 #include "deployment/local_cluster.h"
 #include "deployment/topology.h"
 
@@ -127,6 +128,7 @@ CommandResult RunConfigure(const ClusterOptions& options) {
   KL_ASSIGN_OR_RETURN(const ClusterDirectory directory,
                       ClusterDirectory::Configure(options.directory, topology));
   KL_RETURN_IF_ERROR(deployment::WriteNodeRevocationLists(directory));
+  KL_RETURN_IF_ERROR(deployment::ReconcileGroupIdentifiers(directory));
   CommandOutput output = DescribeCluster(directory, "Cluster is configured");
   output.text +=
       "Copy each nodes/NAME to /etc/keylease/NAME on its host, start its systemd unit, and run "

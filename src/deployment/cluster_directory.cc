@@ -227,6 +227,19 @@ absl::StatusOr<ClusterDirectory> ClusterDirectory::Configure(const std::filesyst
   return directory;
 }
 
+std::vector<v1::NodeDescription> ClusterDirectory::ListStoresWithDerivedId() const {
+  std::vector<v1::NodeDescription> nodes = GetNodes(Role::kStore);
+  std::erase_if(nodes,
+                [&](const auto& node) { return GetNodeClusterId(*this, node) == cluster_id_; });
+  return nodes;
+}
+
+absl::Status ClusterDirectory::RemoveDerivedId(uint32_t last_group) const {
+  KL_RETURN_IF_ERROR(
+      WriteFileAtomically(path_ / kIdentifiedGroupFile, fmt::format("{}\n", last_group + 1)));
+  return Configure(path_, topology_).status();
+}
+
 absl::Status ClusterDirectory::CreateAuthority() const {
   KL_RETURN_IF_ERROR(CreateDirectories(path_));
   // An interrupted creation leaves the authority's directory.

@@ -39,6 +39,10 @@ class ClusterDirectory {
   const std::vector<v1::NodeDescription>& GetNodes() const { return nodes_; }
   // Random, and the same after a restore. Empty if an earlier release created the directory.
   const std::string& GetClusterId() const { return cluster_id_; }
+  // Without that identifier, the stores of the groups that this copy has added get a derived one.
+  std::vector<v1::NodeDescription> ListStoresWithDerivedId() const;
+  // Removes it from the configurations of the store groups up to `last_group`.
+  absl::Status RemoveDerivedId(uint32_t last_group) const;
 
   // Whether `cluster up` created the cluster, so that all its nodes run on this machine.
   bool IsLocal() const { return topology_.data_root().empty(); }

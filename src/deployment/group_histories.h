@@ -19,4 +19,8 @@ absl::StatusOr<GroupHistories> ReadGroupHistories(const ClusterDirectory& direct
 // is empty if it is from a release that recorded no history.
 bool HasSameHistory(uint32_t group, const GroupHistories& earlier, const GroupHistories& later);
 
+// An old copy of the directory takes each store group that it lacks for a new one. This removes the
+// derived identifier from the configuration of a registered group whose running stores have none.
+absl::Status ReconcileGroupIdentifiers(const ClusterDirectory& directory);
+
 }  // namespace keylease::deployment

@@ -14,6 +14,7 @@
 #include "base/status.h"
 #include "deployment/credential_changes.h"
 #include "deployment/directory_lock.h"
+#include "deployment/group_histories.h"
 #include "deployment/node_restart.h"
 #include "deployment/pid_file.h"
 #include "deployment/topology.h"
@@ -91,7 +92,8 @@ absl::Status ConfigureLocally(const std::filesystem::path& path,
     // Local nodes read their lists from nodes/, so their status adds nothing.
     KL_RETURN_IF_ERROR(CollectRevocations(directory, /*nodes=*/{}).status());
   }
-  return ClusterDirectory::Configure(path, topology).status();
+  KL_ASSIGN_OR_RETURN(const auto configured, ClusterDirectory::Configure(path, topology));
+  return ReconcileGroupIdentifiers(configured);
 }
 
 // An added spare replaces nothing until these nodes have it in their configuration.

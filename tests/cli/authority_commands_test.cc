@@ -403,6 +403,35 @@ TEST_F(AuthorityCommandsTest, KnownIssueAnOldDirectoryIssuesUnusedNodeSerials) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsRevokedIn("c/authority", serial)), "IsRevokedIn");
 }
 
+TEST_F(CommandTest, AnOldDirectoryGivesNoIdentifierToAStoreGroupOfAnEarlierRelease) {
+  v1::Topology old_topology = deployment::ApplyLocalOptions({}, {.worker_count = 1}).value();
+  v1::Topology topology =
+      deployment::ApplyLocalOptions(old_topology, {.store_group_count = 2}).value();
+  test::ThrowIfError(deployment::ClusterDirectory::Configure(GetPath("c"), topology).status());
+  std::filesystem::remove(GetPath("c/cluster-id"));
+  // Only group 2 follows the upgrade.
+  const auto cluster =
+      deployment::LocalCluster::Start(
+          GetPath("c"), {.store_group_count = 3},
+          {.daemon_path = std::filesystem::path(KEYLEASE_PROGRAM_DIRECTORY) / "keyleased",
+           .exit_with_caller = true})
+          .value();
+  const absl::Cleanup stop_nodes = [&] { cluster->KillAllNodes().IgnoreError(); };
+  ASSERT_EQ(RunShell("mkdir old && cp -a c/authority c/initialized old"), 0);
+  old_topology.set_data_root(GetPath("data"));
+  WriteText("old/topology.json", FormatProtoJson(old_topology));
+  topology = cluster->GetDirectory().GetTopology();
+  topology.set_data_root(GetPath("data"));
+  WriteText("topology.json", FormatProtoJson(topology));
+
+  RunJson("cluster configure old --topology topology.json");
+  for (const v1::NodeDescription& node : cluster->GetDirectory().GetNodes(Role::kStore)) {
+    v1::NodeConfig config;
+    test::ThrowIfError(ReadProtoJson(GetPath("old/nodes") / node.name() / "config.json", config));
+    EXPECT_EQ(config.cluster_id().empty(), node.store_group() < 2) << node.name();
+  }
+}
+
 TEST_F(AuthorityCommandsTest, AStartedNodeDoesNotInheritThePassphrase) {
   RunJson("cluster down c worker-0");
   ASSERT_EQ(RunShell("KEYLEASE_PASSPHRASE=hidden-words KEYLEASE_PASSPHRASE_COMMAND='echo "

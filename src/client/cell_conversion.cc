@@ -48,10 +48,6 @@ std::optional<double> ParseGroupedInteger(std::string_view decimal) {
   return ParseDecimal<double>(absl::StrJoin(groups, ""));
 }
 
-std::string ConvertToLowerCase(std::string_view text) {
-  return absl::AsciiStrToLower(std::string(TrimCell(text)));
-}
-
 bool IsExactText(const v1::Preprocessing::Column& column, std::string_view text) {
   return std::binary_search(column.exact_texts().begin(), column.exact_texts().end(), text);
 }

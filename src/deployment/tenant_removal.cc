@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <optional>
 #include <set>
+#include <sstream>
 #include <thread>
 
 #include "absl/algorithm/container.h"
+#include "base/digest.h"
 #include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/status.h"
@@ -21,7 +23,9 @@ namespace {
 // Empty files in a tenant's directory.
 constexpr char kDeletionFile[] = "deleted";
 constexpr char kRevocationExtension[] = ".revoked";
-// In the cluster directory. It has an empty file for each withdrawn version.
+// In the cluster directory. It has an empty file for each withdrawn version. The file of its
+// digest has the Unix times in milliseconds of its publication and its withdrawal, until that
+// content is published again.
 constexpr char kWithdrawalDirectory[] = "withdrawn-models";
 
 constexpr std::chrono::milliseconds kPollInterval{100};
@@ -81,6 +85,31 @@ std::filesystem::path GetWithdrawalPath(const ClusterDirectory& directory,
          fmt::format("{}-{}-{}", model.name(), model.version(), model.published_unix_ms());
 }
 
+std::filesystem::path GetDigestWithdrawalPath(const ClusterDirectory& directory,
+                                              const v1::CatalogModel& model) {
+  return directory.GetPath() / kWithdrawalDirectory / EncodeHex(model.source().digest());
+}
+
+// Whether the content of `model` was withdrawn after its publication, as a version that `catalog`
+// lacks because a restore separates the two.
+absl::StatusOr<bool> IsDigestWithdrawn(const ClusterDirectory& directory,
+                                       const v1::TenantRecord& catalog,
+                                       const v1::CatalogModel& model) {
+  const absl::StatusOr<std::string> text = ReadFile(GetDigestWithdrawalPath(directory, model));
+  if (HasErrorCode(text.status(), ErrorCode::kNotFound)) return false;
+  KL_RETURN_IF_ERROR(text.status());
+  uint64_t published_unix_ms = 0;
+  uint64_t withdrawn_unix_ms = 0;
+  std::istringstream(*text) >> published_unix_ms >> withdrawn_unix_ms;
+  return model.published_unix_ms() < withdrawn_unix_ms &&
+         absl::c_none_of(
+             catalog.models(),
+             [&](const v1::CatalogModel& other) {
+               return other.name() == model.name() &&
+                      other.published_unix_ms() == published_unix_ms;
+             });
+}
+
 absl::Status ReapplyWithdrawals(const ClusterClient& cluster, const v1::TenantRecord& catalog) {
   v1::UpdateTenantRequest request;
   request.set_name(catalog.name());
@@ -89,7 +118,9 @@ absl::Status ReapplyWithdrawals(const ClusterClient& cluster, const v1::TenantRe
     std::error_code error;
     const bool is_recorded = std::filesystem::exists(path, error);
     if (error) return MakeFileError("read", path, error.value());
-    if (!is_recorded || model.is_withdrawn()) continue;
+    KL_ASSIGN_OR_RETURN(const bool is_digest_withdrawn,
+                        IsDigestWithdrawn(cluster.GetDirectory(), catalog, model));
+    if ((!is_recorded && !is_digest_withdrawn) || model.is_withdrawn()) continue;
     v1::ModelSelector& selector = *request.add_withdrawn_models();
     selector.set_name(model.name());
     selector.set_version(model.version());
@@ -204,7 +235,21 @@ v1::CreateTenantRequest MakeCreationRequest(const ClusterDirectory& directory,
 absl::Status RecordWithdrawal(const ClusterDirectory& directory, const v1::CatalogModel& model) {
   const std::filesystem::path path = GetWithdrawalPath(directory, model);
   KL_RETURN_IF_ERROR(CreateDirectories(path.parent_path()));
+  std::error_code ignored;
+  // A repeated withdrawal spares later publications.
+  if (!std::filesystem::exists(path, ignored)) {
+    KL_RETURN_IF_ERROR(WriteFileAtomically(
+        GetDigestWithdrawalPath(directory, model),
+        fmt::format("{} {}\n", model.published_unix_ms(),
+                    std::max(model.published_unix_ms(), GetUnixMilliseconds()))));
+  }
   return WriteFileAtomically(path, "");
+}
+
+void RecordPublication(const ClusterDirectory& directory, const v1::CatalogModel& model) {
+  // If the file stays, its time still precedes this publication.
+  std::error_code ignored;
+  std::filesystem::remove(GetDigestWithdrawalPath(directory, model), ignored);
 }
 
 absl::StatusOr<std::string> FindTenantId(const ClusterDirectory& directory,

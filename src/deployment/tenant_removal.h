@@ -46,6 +46,8 @@ absl::Status RecordTenantDeletion(const ClusterDirectory& directory, const std::
 
 // For a withdrawal that the cluster has confirmed.
 absl::Status RecordWithdrawal(const ClusterDirectory& directory, const v1::CatalogModel& model);
+// Keeps an earlier withdrawal of the same content from being applied to `model`.
+void RecordPublication(const ClusterDirectory& directory, const v1::CatalogModel& model);
 
 // The serial numbers of all certificates issued to the tenant, revoked or not.
 std::vector<std::string> ListIssuedSerials(const ClusterDirectory& directory,

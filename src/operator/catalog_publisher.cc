@@ -76,6 +76,7 @@ absl::StatusOr<Publication> PublishModel(const OperatorSession& session,
   request.set_request_id(GenerateNonzeroNumber());
   KL_ASSIGN_OR_RETURN(publication.model,
                       ChangeCatalog(session, &Calls::PublishModel, std::move(request)));
+  deployment::RecordPublication(session.cluster->GetDirectory(), publication.model);
   return publication;
 }
 

@@ -38,6 +38,37 @@ TEST_F(RestoreCommandsTest, AWithdrawalHoldsBeforeAnyGatewayServes) {
   EXPECT_TRUE(catalog.models(0).is_withdrawn());
 }
 
+TEST_F(RestoreCommandsTest, AWithdrawalCoversTheSameContentInANewerBackup) {
+  const test::TestCluster cluster({.worker_count = 1});
+  std::filesystem::create_directory_symlink(cluster.GetDirectory().GetPath(), GetPath("c"));
+  const auto restore_backup = [&](std::string_view name) {
+    test::ThrowIfError(cluster.GetProcesses().KillAllNodes());
+    std::filesystem::remove_all(GetPath("c/data"));
+    RunJson(fmt::format("cluster restore c --input {}", name));
+  };
+  const auto count_models = [&] { return RunJson("catalog list --cluster c")["models"].size(); };
+  cluster.CreateTenant("north");
+  WriteText("model.json", kScoreCircuit);
+  RunJson("cluster backup c --output older");
+  const std::string name = RunJson("catalog publish model.json --cluster c")["name"];
+  RunJson("cluster backup c --output newer");
+  restore_backup("older");
+  RunJson("catalog publish model.json --cluster c");
+  RunJson(fmt::format("catalog withdraw {} --cluster c", name));
+  restore_backup("newer");
+  ASSERT_EQ(count_models(), 0);
+
+  // Neither a repeated withdrawal nor an old cluster directory covers a later publication.
+  ASSERT_EQ(RunShell("cp -a c/withdrawn-models ."), 0);
+  RunJson("catalog publish model.json --cluster c");
+  RunJson(fmt::format("catalog withdraw {} --version 1 --cluster c", name));
+  RunJson("cluster init c");
+  EXPECT_EQ(count_models(), 1);
+  ASSERT_EQ(RunShell("cp -a withdrawn-models c/"), 0);
+  RunJson("cluster init c");
+  EXPECT_EQ(count_models(), 1);
+}
+
 TEST_F(RestoreCommandsTest, ARepeatedRestoreDoesNotWaitForAGateway) {
   const test::TestCluster cluster({.worker_count = 1});
   const std::string directory = cluster.GetDirectory().GetPath();

@@ -13,3 +13,19 @@ certificate then deleted a result of the third tenant.
 **Cost.** Three fields of `CreateTenantRequest`.
 
 **Test.** `RestoreTest.ATenantThatIsNewerThanTheBackupCanBeDeletedRevokedOrCreatedAgain`.
+
+## A tenant that follows the directory's backup too
+
+**Found by** a later test of the operator's tools. The directory then had no certificate, so the same happened after a total loss.
+
+**Fix.** A deletion that appears to be a repetition records a [revocation bound](bug-restored-certificate-not-revocable.md) for the
+name's next identifier, and that tenant starts with it.
+
+**Rejected.** Deleting the next identifier. After a mere repetition, restoring a newer backup would erase that tenant's data.
+
+**Cost.** One empty file for each repeated deletion.
+
+**Limits.** The bound misses a certificate whose issuer's clock was ahead, and a second lost tenant of the name. No state shows that
+either exists. `tenant revoke --all` after the creation refuses them.
+
+**Test.** `AuthorityCommandsTest.ADeletionRefusesATenantThatFollowsBothBackups`, which fails without the fix.

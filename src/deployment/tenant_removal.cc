@@ -215,6 +215,15 @@ uint64_t GetRestoreId(const v1::TenantRecord& tenant) {
   return tenant.restore_unix_ms() != 0 ? tenant.restore_unix_ms() : tenant.min_generation();
 }
 
+// Makes the creation of `tenant_id` revoke the certificates issued so far. It begins no epoch,
+// which would later refuse those that another copy of the directory issues.
+absl::Status RecordCurrentBound(const ClusterDirectory& directory, const std::string& tenant_id) {
+  const std::filesystem::path path = directory.GetTenantDirectory(tenant_id);
+  KL_RETURN_IF_ERROR(CreateDirectories(path));
+  return WriteFileAtomically(
+      path / (FormatRevocationBound(GetUnixMilliseconds()) + kRevocationExtension), "");
+}
+
 }  // namespace
 
 v1::CreateTenantRequest MakeCreationRequest(const ClusterDirectory& directory,
@@ -286,6 +295,8 @@ absl::Status DeleteTenant(const ClusterClient& cluster, const std::string& name,
           : CreateAndRequestDeletion(cluster, tenant_id);
   if (const uint32_t count = CountDeletedTenants(cluster.GetDirectory(), name);
       count > 0 && HasErrorCode(tenant.status(), ErrorCode::kNotFound)) {
+    // This repeats a deletion, or is meant for a later tenant of which a restore left no record.
+    KL_RETURN_IF_ERROR(RecordCurrentBound(cluster.GetDirectory(), tenant_id));
     tenant_id = FormatTenantId(name, count);
     tenant = RequestDeletion(cluster, tenant_id);
   }

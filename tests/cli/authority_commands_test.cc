@@ -403,6 +403,20 @@ TEST_F(AuthorityCommandsTest, KnownIssueAnOldDirectoryIssuesUnusedNodeSerials) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsRevokedIn("c/authority", serial)), "IsRevokedIn");
 }
 
+TEST_F(AuthorityCommandsTest, ADeletionRefusesATenantThatFollowsBothBackups) {
+  RunJson("tenant create north --cluster c --home first");
+  RunJson("tenant delete north --cluster c --yes");
+  RunJson("cluster backup c --output backup");
+  BackUpDirectory();
+  const std::string serial = RunJson("tenant create north --cluster c --home second")["serial"];
+  SimulateTotalLoss();
+  RunJson("cluster restore c --input backup");
+  RunJson("tenant delete north --cluster c --yes");
+  RunJson("tenant create north --cluster c --home third");
+  ExpectRevokedHome("second", serial);
+  RunJson("job list --home third");
+}
+
 TEST_F(CommandTest, AnOldDirectoryGivesNoIdentifierToAStoreGroupOfAnEarlierRelease) {
   v1::Topology old_topology = deployment::ApplyLocalOptions({}, {.worker_count = 1}).value();
   v1::Topology topology =

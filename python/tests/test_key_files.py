@@ -226,3 +226,31 @@ def test_backup_of_another_tenant_is_refused(cluster, client, tmp_path):
     assert keylease.Home(tmp_path / "new").restore_secrets(backup_directory) == 2
     (backup_directory / "tenant-name").unlink()
     assert keylease.Home(other_client.home).restore_secrets(backup_directory) == 2
+
+
+def test_other_outputs_stay_readable_after_the_deletion_of_a_target(client, tmp_path):
+    x = keylease.Input("x", columns=["x"], minimum=0, maximum=100)
+    shared = {"shared": (x + 1).switch_key("registry")}
+    outputs_by_name = {"mixed": shared | {"own": 2 * x}, "shared": shared}
+    client.add_target("registry")
+    for name, outputs in outputs_by_name.items():
+        client.register_circuit(keylease.Circuit.from_outputs(name, outputs))
+    client.generate_keys()
+    expected, shared_result = (client.run(name, [1.0, 2.0]) for name in outputs_by_name)
+    ignore = shutil.ignore_patterns("target-*.key")
+    other_home = shutil.copytree(client.home, tmp_path / "other", ignore=ignore)
+    with keylease.Client(other_home) as other_client, pytest.raises(keylease.MissingKeyError):
+        other_client.get_job(expected.job_id).get_result()
+    for name in outputs_by_name:
+        client.delete_circuit(name)
+    client.delete_target("registry")
+
+    result = client.get_job(expected.job_id).get_result()
+    # The added noise must be the same too.
+    np.testing.assert_array_equal(result["own"], expected["own"])
+    assert np.isnan(result["shared"]).all()
+    command = [PROGRAM_DIRECTORY / "keylease", "job", "result", expected.job_id, "--output", "-"]
+    lines = subprocess.check_output([*command, "--home", client.home], text=True).splitlines()
+    assert [line.split(",")[0] for line in lines[1:]] == ["", ""]
+    with pytest.raises(keylease.MissingKeyError):
+        client.get_job(shared_result.job_id).get_result()

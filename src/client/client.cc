@@ -446,14 +446,25 @@ absl::StatusOr<std::shared_ptr<const SlotCipher>> Client::LoadEncryptionKey(cons
 absl::StatusOr<ResultKeys> Client::LoadResultKeys(const BoundPlan& plan,
                                                   std::shared_ptr<const SlotCipher> cipher) {
   ResultKeys keys{.generation = std::move(cipher)};
+  absl::Status deleted_target_error;
+  bool has_readable_output = false;
   for (const v1::PlanOutput& output : plan.plan->outputs()) {
-    if (!output.switch_target().empty()) {
-      KL_ASSIGN_OR_RETURN(const SecretSeed seed, keyring_.LoadTarget(output.switch_target()));
-      keys.targets[output.switch_target()] = std::make_shared<SecretKey>(plan.context, seed);
+    if (const std::string& target = output.switch_target(); !target.empty()) {
+      const absl::StatusOr<SecretSeed> seed = keyring_.LoadTarget(target);
+      if (HasErrorCode(seed.status(), ErrorCode::kMissingKey) &&
+          keyring_.IsTargetWithdrawn(target)) {
+        deleted_target_error = seed.status();
+        keys.targets[target] = nullptr;
+        continue;
+      }
+      KL_RETURN_IF_ERROR(seed.status());
+      keys.targets[target] = std::make_shared<SecretKey>(plan.context, *seed);
     } else if (!keys.generation) {
       KL_ASSIGN_OR_RETURN(keys.generation, LoadSecretKey(plan));
     }
+    has_readable_output = true;
   }
+  if (!has_readable_output) KL_RETURN_IF_ERROR(deleted_target_error);
   return keys;
 }
 

@@ -43,6 +43,7 @@ absl::Status MakeOutputError(const v1::PlanOutput& output, std::string_view prob
   return MakeVerificationError(fmt::format("output {} {}", QuoteText(output.name()), problem));
 }
 
+// Returns null for a deleted target, which has a null entry in `keys`.
 absl::StatusOr<const SlotCipher*> SelectCipher(const ResultKeys& keys, const v1::PlanOutput& output,
                                                const v1::EncryptedValue& value) {
   if (output.switch_target().empty() && keys.generation) return keys.generation.get();
@@ -51,7 +52,7 @@ absl::StatusOr<const SlotCipher*> SelectCipher(const ResultKeys& keys, const v1:
     return MakeError(ErrorCode::kMissingKey, fmt::format("no secret key was given for output {}",
                                                          QuoteText(output.name())));
   }
-  if (target->second->GetId() != value.target_secret_key_id()) {
+  if (target->second && target->second->GetId() != value.target_secret_key_id()) {
     return MakeOutputError(output, fmt::format("was switched to another secret than target {}",
                                                QuoteText(output.switch_target())));
   }
@@ -224,6 +225,11 @@ absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const Result
     KL_ASSIGN_OR_RETURN(const auto* value,
                         FindValue(part, output, header, chunk_count * blocks.size()));
     KL_ASSIGN_OR_RETURN(const SlotCipher* cipher, SelectCipher(keys, output, *value));
+    if (cipher == nullptr) {
+      block_index += blocks.size();
+      first_column_index += output.minimum_size();
+      continue;
+    }
     for (size_t index = 0; index < blocks.size(); ++index, ++block_index) {
       for (int chunk_index = 0; chunk_index < chunk_count; ++chunk_index) {
         const size_t row_index = chunk_index * rows_per_chunk;
@@ -239,7 +245,8 @@ absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const Result
       first_column_index += blocks[index]->minimum_size();
     }
   }
-  rows.values.resize(rows.row_count * rows.column_count);
+  // The outputs of a deleted target stay NaN.
+  rows.values.resize(rows.row_count * rows.column_count, NAN);
   KL_RETURN_IF_ERROR(RunInParallel(tasks.size(), thread_count, [&](size_t index) {
     return DecryptChunk(plan, tasks[index], rows);
   }));

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <cerrno>
+#include <cmath>
 
 #include "apps/common/csv/csv_writer.h"
 #include "apps/common/text_format.h"
@@ -72,7 +73,9 @@ class ResultWriter {
     for (size_t row = 0; row < rows.row_count; ++row) {
       KL_RETURN_IF_ERROR(BeginRow());
       for (size_t column = 0; column < rows.column_count; ++column) {
-        writer_.AddNumber(rows.values[row * rows.column_count + column]);
+        const double value = rows.values[row * rows.column_count + column];
+        // NaN is an output of a deleted target.
+        std::isnan(value) ? writer_.AddText("") : writer_.AddNumber(value);
       }
       KL_RETURN_IF_ERROR(writer_.EndRow());
       KL_RETURN_IF_ERROR(WriteSkippedRows());

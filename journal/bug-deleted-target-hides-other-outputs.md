@@ -1,0 +1,14 @@
+# After `keys delete-target`, a job's other outputs could not be read
+
+**Found by** an independent test of the clients (promises KEY-2 and CLI-5).
+
+**How it showed.** A job had one output under the hospital's secret and one under the target. After the deletion, `job result` gave `MISSING_KEY`.
+
+**Cause.** Decryption needed the secret of every output.
+
+**Fix.** If the home has withdrawn a target and lacks its file, that target's outputs are NaN, or empty cells. The others keep their values and noise. A
+job without another output, and a host that merely lacks the file, still get `MISSING_KEY`.
+
+**Cost.** None. While a new target has the deleted one's name, such a job gives `VERIFICATION_FAILED` as before.
+
+**Test.** `test_other_outputs_stay_readable_after_the_deletion_of_a_target` in `test_key_files.py` fails without the fix.

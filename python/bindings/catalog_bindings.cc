@@ -47,6 +47,12 @@ void BindCatalog(nb::module_& module) {
       },
       ReleaseGil());
   module.def(
+      "has_pending_version",
+      [](Client& client, Text name) {
+        return Unwrap(client.GetTenant()).pending_circuit_digests().contains(name);
+      },
+      ReleaseGil());
+  module.def(
       "list_offered_models",
       [](Client& client) { return UnwrapModels(client::ListCatalog(client.GetGatewayPool())); },
       ReleaseGil());

@@ -86,10 +86,15 @@ class Client:
     def __exit__(self, *_exception: object) -> None:
         self.close()
 
-    def register_circuit(self, circuit: Circuit, *, timeout: float | None = None) -> None:
-        """Register `circuit`, replacing one of the same name."""
+    def register_circuit(self, circuit: Circuit, *, timeout: float | None = None) -> bool:
+        """Register `circuit`, and return whether its name now means this version.
+
+        False means that the current keys cannot run it, and that the name runs the previous
+        version until `extend_keys` or `generate_keys`.
+        """
         with limit_time(timeout):
             self._connection.register_circuit(circuit.json_text)
+            return not _core.has_pending_version(self._connection, circuit.name)
 
     def get_circuit(self, name: str, *, timeout: float | None = None) -> Circuit:
         """Return a registered circuit."""
@@ -109,7 +114,11 @@ class Client:
     def subscribe_circuit(
         self, name: str, version: int | None = None, *, timeout: float | None = None
     ) -> CatalogModel:
-        """Register `version` of a catalog model under its name; by default, the newest."""
+        """Register `version` of a catalog model under its name; by default, the newest.
+
+        As with `register_circuit`, the name may run the previous version until `extend_keys`:
+        compare the `circuit_digest` of the returned model with that of `get_plan(name)`.
+        """
         with limit_time(timeout):
             return _core.subscribe_circuit(self._connection, name, encode_version(version))
 

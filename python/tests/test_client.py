@@ -354,3 +354,13 @@ def test_timeout_may_be_a_numpy_number(client, number_type, monkeypatch):
     # In float32, adding the timeout would not change this time.
     monkeypatch.setattr(time, "monotonic", lambda: 2.0**32)
     assert len(client.list_jobs(timeout=timeout)) == 1
+
+
+def test_registration_reports_that_the_name_keeps_its_previous_version(client):
+    first_version, second_version = (Circuit.from_outputs("risk", y) for y in (X + 1, X**4))
+    assert client.register_circuit(first_version) is True
+    client.generate_keys()
+    assert client.register_circuit(second_version) is False
+    assert client.get_plan("risk").circuit_digest == first_version.digest
+    client.extend_keys()
+    assert client.register_circuit(second_version) is True

@@ -119,7 +119,8 @@ const CellConverter::CategoryIndex& CellConverter::GetCategoryIndex(size_t colum
         index.values_by_text.emplace(NormalizeText(category), category_index);
     if (!is_distinct) text->second = kAmbiguousCell;
     if (TrimCell(category) != category) index.trimmed_texts.emplace(TrimCell(category));
-    if (const std::string word = ConvertToLowerCase(category); word == "true" || word == "false") {
+    if (const std::string word = ConvertToLowerCase(TrimCell(category));
+        word == "true" || word == "false") {
       index.boolean_texts.insert(word);
     }
     const std::string decimal = NormalizeDecimal(category);
@@ -158,7 +159,7 @@ double CellConverter::MatchText(size_t column_index, std::string_view text, Cell
   if (found != index.values_by_text.end()) return found->second;
   if (IsMissingValue(text)) return GetMissingValue(column_index);
   // Excel and R write TRUE, pandas writes True, and Polars writes true, whichever they have read.
-  if (index.boolean_texts.contains(ConvertToLowerCase(text))) return kAmbiguousCell;
+  if (index.boolean_texts.contains(ConvertToLowerCase(TrimCell(text)))) return kAmbiguousCell;
   // Spreadsheets and data frames rewrite the category "038" as 38, "2" as 2.0 or 2,0, and "1000"
   // as 1,000.
   const std::string decimal = NormalizeDecimal(text);

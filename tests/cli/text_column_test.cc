@@ -167,6 +167,12 @@ TEST_F(TextColumnTest, AnotherSpellingOfABooleanCategoryIsInvalid) {
   ExpectSums("id;smoker\nA;True\nB;FALSE\nC;FORMER\nD;False\n", {1, 3, 9, 2});
 }
 
+TEST_F(TextColumnTest, AnotherSpellingOfAPaddedBooleanCategoryIsInvalid) {
+  RegisterCircuit(1, R"("columns": ["smoker"], "preprocessing": [{"column": "smoker",
+      "categories": ["True ", "False"], "codes": [1, 2], "unknown": 9}])");
+  ExpectRefusal("id;smoker\nA;TRUE\n", "may be an unknown category");
+}
+
 TEST_F(TextColumnTest, ANumericNoteIsNoUnknownCategory) {
   RegisterCircuit(2, R"("columns": ["sex", "age"], "preprocessing": [
       {"column": "sex", "categories": ["F", "M"], "codes": [100, 200], "unknown": 300,

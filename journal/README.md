@@ -395,6 +395,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [Models of older libraries lost their column names or refused missing values](bug-older-model-libraries.md)
 - [The manual's key backups omitted the wards' signing key](bug-backup-procedure-omits-signing-key.md)
 - [Column names ignored the case of ASCII letters only](bug-column-case-outside-ascii.md)
+- [A restore that was interrupted while etcd was created could not be repeated](bug-interrupted-bootstrap.md)
 - [X26: an upload on a slow link is cancelled although it makes progress](bug-slow-link-upload-times-out.md)
 - [`#NA`, `-nan` and other missing values were unknown categories](bug-further-missing-spellings.md)
 - [`AsyncClient.run_many` ignored its timeout while its source waited](bug-run-many-waits-for-source.md)
@@ -406,7 +407,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A repeated write counted the one copy of its refused predecessor](bug-refused-write-counted-as-stored.md)
 - [An upgrade after a power loss set a promoted spare's data aside](bug-upgrade-after-lost-cursors.md) (**partly open**)
 - [Empty stores began a new history before the spare with the data had started](bug-late-spare-is-set-aside.md)
-- [An archived job gave NOT_FOUND after only some disks were reverted](bug-listed-job-not-found.md)
+- [An archived job gave NOT_FOUND after only some disks were reverted](bug-listed-job-not-found.md) (**partly open**)
 - [After a restore, running clients and saved batches got `PLAN_MISMATCH`](bug-restore-loses-plans.md)
 - [A restore reinstated a retention period that an earlier release had lifted](bug-restore-reverts-retention-after-upgrade.md)
 - [Leads on backups and restores](leads-backup.md)

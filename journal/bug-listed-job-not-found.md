@@ -15,7 +15,8 @@ only if group 0 shows that etcd is old.
 gets `UNAVAILABLE`, like one with an idempotency key. `CollectionTest.AnIdentifierFromTheFutureCostsOtherAdmissionsNoRead` now creates
 its second job after the election.
 
-**Limits.** A client's clock that is ahead by more than the time from the job to the election hides that job as before.
+**Open.** A client's clock that is ahead by more than the time from the job to the election hides that job as before.
+`RecoveryTest.KnownIssueATermWithLateStoresFindsAJobFromAClockThatIsAhead` expects that.
 
 **Tests.** `RecoveryTest.ARestoreTogetherWithTheRecordCopiesKeepsArchivedJobsReadable` and `.ATermWithLateStoresDoesNotDenyAnArchivedJob`,
 which fail without the fix.

@@ -13,6 +13,8 @@ namespace keylease::metadata {
 namespace {
 
 constexpr uint32_t kMaxFailedStartCount = 3;
+// etcd writes only the initial membership in this term. Its first leader has a later one.
+constexpr uint64_t kBootstrapTerm = 1;
 
 v1::RestartPlan MakePlan(v1::RestartPlan::Mode mode, const std::vector<v1::MemberState>& members) {
   v1::RestartPlan plan;
@@ -45,10 +47,10 @@ bool IsLogRedundant(const v1::MemberState& member, const std::vector<v1::MemberS
 
 absl::StatusOr<v1::RestartPlan> PlanRestartFromLogs(const std::vector<v1::MemberState>& members) {
   const std::vector<v1::MemberState> ranked = RankByLog(members);
+  const bool may_bootstrap =
+      absl::c_any_of(members, [](const auto& member) { return member.bootstrap_permitted(); });
   if (ranked.empty()) {
-    if (absl::c_any_of(members, [](const auto& member) { return member.bootstrap_permitted(); })) {
-      return MakePlan(v1::RestartPlan::BOOTSTRAP, members);
-    }
+    if (may_bootstrap) return MakePlan(v1::RestartPlan::BOOTSTRAP, members);
     return MakeError(ErrorCode::kFailedPrecondition,
                      "no metadata node has a usable log: restore their data directories, or run "
                      "`keylease cluster init` if the cluster is new");
@@ -57,6 +59,9 @@ absl::StatusOr<v1::RestartPlan> PlanRestartFromLogs(const std::vector<v1::Member
   const std::vector<v1::MemberState> voters = SelectMembers(ranked, newest.voter_ids());
   const size_t voter_count = newest.voter_ids().size();
   if (voters.empty() || voters.size() + 1 < voter_count) {
+    if (may_bootstrap && newest.last_term() <= kBootstrapTerm) {
+      return MakePlan(v1::RestartPlan::BOOTSTRAP, members);
+    }
     return MakeError(ErrorCode::kFailedPrecondition,
                      fmt::format("only {} of {} voters have a usable log, so confirmed writes may "
                                  "be missing: restore a data directory, or run `keylease cluster "

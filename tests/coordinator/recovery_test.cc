@@ -1,4 +1,6 @@
 // Takeovers, restores of old metadata, store groups and generations.
+#include <gtest/gtest-spi.h>
+
 #include "base/object_names.h"
 #include "net/node.h"
 #include "runtime/combinators.h"
@@ -329,6 +331,15 @@ TEST_F(RecoveryTest, ATermWithLateStoresDoesNotDenyAnArchivedJob) {
   ASSERT_EQ(cell_.RunJob(header), absl::OkStatus());
   RestoreWithLateStores(old_metadata);
   EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+}
+
+TEST_F(RecoveryTest, KnownIssueATermWithLateStoresFindsAJobFromAClockThatIsAhead) {
+  const auto old_metadata = cell_.etcd.GetKeys();
+  const v1::JobHeader header = cell_.MakeHeader(kTenant, std::chrono::hours(2));
+  ASSERT_EQ(cell_.RunJob(header), absl::OkStatus());
+  RestoreWithLateStores(old_metadata);
+  const bool is_readable = cell_.CheckOutcome(header).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
 }
 
 TEST_F(RecoveryTest, AnOldRecordWithAGreaterRevisionDoesNotUndoLaterChanges) {

@@ -113,6 +113,18 @@ TEST(RestartPlanTest, BootstrapsOnlyWithPermissionAndWithoutAnyLog) {
   EXPECT_EQ(DescribePlan({permitted, MakeEmptyMember("b"), MakeMember("c", {3, 2, 9})}), "refused");
 }
 
+TEST(RestartPlanTest, RepeatsABootstrapThatEndedBeforeItsFirstElection) {
+  const v1::MemberState started = MakeMember("c", {3, 1, 3});
+  v1::MemberState permitted = MakeEmptyMember("a");
+  EXPECT_EQ(DescribePlan({permitted, MakeEmptyMember("b"), started}), "refused");
+  permitted.set_bootstrap_permitted(true);
+  EXPECT_EQ(DescribePlan({permitted, MakeEmptyMember("b"), started}), "BOOTSTRAP a b c");
+  EXPECT_EQ(DescribePlan({permitted, MakeMember("b", {2, 0, 0, {}}), MakeEmptyMember("c")}),
+            "BOOTSTRAP a b c");
+  // A member that has not seen the permission must reach the same plan.
+  EXPECT_EQ(DescribePlan({permitted, MakeMember("b", {2, 1, 3}), started}), "RESUME b c");
+}
+
 TEST(RestartPlanTest, RefusesIfOnlyAnEvictedVoterHasTheMostRecentLog) {
   v1::MemberState evicted = MakeMember("c", {3, 2, 20, {1, 2}});
   evicted.mutable_log()->set_is_evicted(true);

@@ -89,6 +89,7 @@ class Cluster:
         store_group_count: int = 1,
         worker_count: int = 1,
         gateway_count: int = 1,
+        has_spare_metadata: bool = False,
     ) -> None:
         """Start each node in a network namespace that has the node's name."""
         nodes: list[dict[str, Any]] = [
@@ -100,6 +101,7 @@ class Cluster:
             ),
             *({"role": "gateway"} for _ in range(gateway_count)),
             *({"role": "worker"} for _ in range(worker_count)),
+            *([{"role": "metadata", "spare": True}] if has_spare_metadata else []),
         ]
         run_shell(
             "mount -t tmpfs tmpfs /run && ip link add switch type bridge"
@@ -122,6 +124,7 @@ class Cluster:
             "data_root": str(Path("data").absolute()),
             "worker_defaults": {"key_budget": "500MB", "thread_count": 2},
             "nodes": nodes,
+            "settings": {"spare_timeout_s": 5} if has_spare_metadata else {},
         }
         Path("topology.json").write_text(json.dumps(topology))
         run_command("cluster", "configure", self.directory, "--topology", "topology.json")

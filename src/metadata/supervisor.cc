@@ -293,19 +293,21 @@ Task<void> Supervisor::MaybeTransferLeadership() {
 
 Task<absl::Status> Supervisor::SuperviseSpare(const MemberStates& peer_states) {
   WithdrawLog();
-  if (absl::c_none_of(peer_states, HasQuorum))
-    co_return MakeWaitingStatus("the members have no quorum");
+  // A member that is cut off from the other two may still respond to this node.
+  MemberStates survivors;
+  absl::c_copy_if(peer_states, std::back_inserter(survivors), HasQuorum);
+  if (survivors.empty()) co_return MakeWaitingStatus("the members have no quorum");
   // A survivor that does not know this node could not restart with it.
   const auto is_ready = [&](const v1::MemberState& peer) {
-    return peer.has_quorum() && peer.unresponsive_names_size() == 1 &&
+    return peer.unresponsive_names_size() == 1 &&
            absl::c_linear_search(peer.configured_names(), state_.name());
   };
-  if (peer_states.size() != kMemberCount - 1 || !absl::c_all_of(peer_states, is_ready) ||
-      peer_states[0].unresponsive_names(0) != peer_states[1].unresponsive_names(0)) {
+  if (survivors.size() != kMemberCount - 1 || !absl::c_all_of(survivors, is_ready) ||
+      survivors[0].unresponsive_names(0) != survivors[1].unresponsive_names(0)) {
     co_return absl::OkStatus();
   }
-  const std::string& lost_name = peer_states[0].unresponsive_names(0);
-  co_return AddContext(co_await Rejoin(peer_states, lost_name),
+  const std::string& lost_name = survivors[0].unresponsive_names(0);
+  co_return AddContext(co_await Rejoin(survivors, lost_name),
                        "cannot replace " + lost_name + " yet");
 }
 

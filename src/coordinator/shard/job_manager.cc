@@ -215,7 +215,7 @@ void JobManager::CompleteJob(scheduler::JobCompletion completion) {
     *job->add_results() = std::move(result);
   }
   for (v1::TaskTrace& trace : completion.traces) *job->add_tasks() = std::move(trace);
-  tenant.set_result_bytes(tenant.result_bytes() + GetStoredBytes(*job));
+  UpdateResultBytes(*job, /*previous_bytes=*/0, tenant);
   if (completion.status.ok()) SpendNoiseBudget(entry.mapped().noise_charges, tenant);
   job->set_compute_us(completion.compute_us);
   for (const auto& input : job->inputs()) job->set_input_bytes(job->input_bytes() + input.size());
@@ -292,15 +292,70 @@ Task<void> JobManager::DeleteJob(JobPointer job, std::string certificate) {
   if (job->deleted()) co_return;
   const bool was_archived = !parts_.table.IsRecent(*job);
   v1::TenantRecord& tenant = parts_.registry.GetTenants().at(GetTenantName(*job));
-  tenant.set_result_bytes(tenant.result_bytes() -
-                          std::min(tenant.result_bytes(), GetStoredBytes(*job)));
+  const uint64_t previous_bytes = GetStoredBytes(*job);
   job->set_deleted(true);
+  UpdateResultBytes(*job, previous_bytes, tenant);
   job->clear_tasks();
   ClearDigests(*job->mutable_results());
   job->mutable_header()->clear_plan_digest();
   job->mutable_header()->mutable_identity()->clear_parameters_digest();
   parts_.table.Save(job, &tenant, {AddJobEvent(v1::AUDIT_ACTION_DELETE_JOB, certificate, *job)});
   if (was_archived) parts_.archiver.ArchiveSoon(job);
+}
+
+void JobManager::UpdateResultBytes(const v1::JobRecord& job, uint64_t previous_bytes,
+                                   v1::TenantRecord& tenant) {
+  const uint64_t stored_bytes = GetStoredBytes(job);
+  const auto apply_change = [&](uint64_t total_bytes) {
+    return total_bytes - std::min(total_bytes, previous_bytes) + stored_bytes;
+  };
+  tenant.set_result_bytes(apply_change(tenant.result_bytes()));
+  std::optional<Recount>& recount = tenants_[tenant.name()].recount;
+  if (!recount) return;
+  if (job.header().job_id() <= recount->last_job_id) {
+    recount->byte_count = apply_change(recount->byte_count);
+  } else {
+    recount->later_byte_counts[job.header().job_id()] = stored_bytes;
+  }
+}
+
+void JobManager::StartRecount(const std::string& tenant) {
+  tasks_.Spawn(RecountResultBytes(parts_.registry.GetTenants().at(tenant)));
+}
+
+Task<void> JobManager::RecountResultBytes(v1::TenantRecord& tenant) {
+  co_await context_.session.WaitUntilCompared();
+  Recount& recount = tenants_[tenant.name()].recount.emplace(Recount());
+  const absl::Cleanup end_recount = [&] { tenants_[tenant.name()].recount.reset(); };
+  std::map<std::string, uint64_t>& later_counts = recount.later_byte_counts;
+  for (const auto& [job_id, job] : parts_.table.GetRecentJobs(tenant.name())) {
+    later_counts[job_id] = GetStoredBytes(*job);
+  }
+  for (Backoff backoff(context_.runtime, {});;) {
+    const auto page = co_await parts_.table.ListArchived(tenant, recount.last_job_id);
+    if (tenant.state() != v1::TENANT_STATE_ACTIVE) {
+      co_return context_.session.Commit({DeletePendingRecount(tenant.name())});
+    }
+    if (IsRetryable(page.status())) {
+      co_await backoff.Wait();
+      continue;
+    }
+    if (!page.ok()) {
+      // The next term repeats the recount.
+      co_return LogEvent(LogLevel::kWarning, "result_bytes_not_recounted",
+                         {{"tenant", tenant.name()}, {"error", page.status()}});
+    }
+    if (page->empty()) break;
+    for (const v1::JobRecord& job : *page) {
+      later_counts.try_emplace(job.header().job_id(), GetStoredBytes(job));
+    }
+    recount.last_job_id = page->back().header().job_id();
+    while (!later_counts.empty() && later_counts.begin()->first <= recount.last_job_id) {
+      recount.byte_count += later_counts.extract(later_counts.begin()).mapped();
+    }
+  }
+  for (const auto& [job_id, byte_count] : later_counts) recount.byte_count += byte_count;
+  context_.session.Commit(FinishRecount(recount.byte_count, tenant));
 }
 
 void JobManager::FailGeneration(const std::string& tenant, uint64_t generation) {

@@ -57,6 +57,9 @@ class JobManager {
   // `job` is what JobTable::Find has just returned. It finishes before the deletion is durable.
   Task<void> DeleteJob(JobPointer job, std::string certificate);
 
+  // Computes the tenant's `result_bytes` from its job records, in the background.
+  void StartRecount(const std::string& tenant);
+
   void FailGeneration(const std::string& tenant, uint64_t generation);
   Task<void> WaitUntilDrained(std::string tenant, uint64_t generation);
 
@@ -83,11 +86,19 @@ class JobManager {
     // The scheduler has been told to remove the job, so it must not be added afterwards.
     bool is_failing = false;
   };
+  struct Recount {
+    // `byte_count` is the sum of GetStoredBytes over the jobs up to `last_job_id`.
+    std::string last_job_id;
+    uint64_t byte_count = 0;
+    // GetStoredBytes of the later jobs whose archived record may be outdated, by identifier.
+    std::map<std::string, uint64_t> later_byte_counts;
+  };
   struct Tenant {
     // By job identifier.
     std::map<std::string, OpenJob> open_jobs;
     // By generation.
     std::map<uint64_t, size_t> open_job_counts;
+    std::optional<Recount> recount;
   };
 
   OpenJob& AddOpenJob(const JobPointer& job);
@@ -100,6 +111,10 @@ class JobManager {
   Task<void> AnnounceOutcome(JobPointer job, std::vector<Waiter> waiters,
                              std::string result_content);
   void ExpireDeadlines();
+  // Call it when GetStoredBytes(job) has changed from `previous_bytes`.
+  void UpdateResultBytes(const v1::JobRecord& job, uint64_t previous_bytes,
+                         v1::TenantRecord& tenant);
+  Task<void> RecountResultBytes(v1::TenantRecord& tenant);
   // These return the mutations of audit events, which the caller commits.
   metadata::Mutation AddJobEvent(v1::AuditAction action, std::string_view certificate,
                                  const v1::JobRecord& job, std::string detail = {});

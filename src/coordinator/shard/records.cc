@@ -16,6 +16,7 @@ constexpr char kTenantPrefix[] = "tenants/";
 constexpr char kUsagePrefix[] = "usage/";
 constexpr char kWatermarkPrefix[] = "horizons/";
 constexpr char kArchivedPrefix[] = "archived/";
+constexpr char kRecountPrefix[] = "recounts/";
 constexpr char kJobPrefix[] = "jobs/";
 constexpr char kAuditPrefix[] = "audit/";
 
@@ -52,6 +53,8 @@ absl::Status AddRecord(const std::string& key, const std::string& value, CellRec
         ParseVersioned<v1::WatermarkRecord, kWatermarkRecordVersion>("watermark record", value));
   } else if (key.starts_with(kArchivedPrefix)) {
     records.greatest_archived_ids[name] = value;
+  } else if (key.starts_with(kRecountPrefix)) {
+    records.pending_recounts.insert(name);
   } else if (key.starts_with(kAuditPrefix)) {
     const size_t separator_index = name.find('/');
     records.audit_events[name.substr(0, separator_index)].push_back(
@@ -149,6 +152,21 @@ Mutation PutWatermark(const std::string& tenant, v1::WatermarkRecord record) {
 
 Mutation PutGreatestArchivedId(const std::string& tenant, const std::string& job_id) {
   return Mutation::Put(kArchivedPrefix + tenant, job_id);
+}
+
+Mutation PutPendingRecount(const std::string& tenant) {
+  return Mutation::Put(kRecountPrefix + tenant, "1");
+}
+
+Mutation DeletePendingRecount(const std::string& tenant) {
+  return Mutation::Delete(kRecountPrefix + tenant);
+}
+
+std::vector<Mutation> FinishRecount(uint64_t byte_count, v1::TenantRecord& tenant) {
+  if (byte_count == tenant.result_bytes()) return {DeletePendingRecount(tenant.name())};
+  tenant.set_result_bytes(byte_count);
+  tenant.set_revision(tenant.revision() + 1);
+  return {PutTenantUsage(tenant), DeletePendingRecount(tenant.name())};
 }
 
 Mutation PutJob(const v1::JobRecord& job) {

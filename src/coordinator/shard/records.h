@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,8 @@ struct CellRecords {
   std::map<std::string, std::string> greatest_archived_ids;
   // By tenant, the revision of the last PutTenant.
   std::map<std::string, uint64_t> full_revisions;
+  // The tenants whose `result_bytes` has not been recounted since a loss of metadata.
+  std::set<std::string> pending_recounts;
   std::vector<v1::JobRecord> jobs;
   // By tenant, in order of sequence.
   std::map<std::string, std::deque<AuditRecord>> audit_events;
@@ -61,10 +64,15 @@ metadata::Mutation PutTenant(const v1::TenantRecord& tenant);
 metadata::Mutation PutTenantUsage(const v1::TenantRecord& tenant);
 metadata::Mutation PutWatermark(const std::string& tenant, v1::WatermarkRecord record);
 metadata::Mutation PutGreatestArchivedId(const std::string& tenant, const std::string& job_id);
+metadata::Mutation PutPendingRecount(const std::string& tenant);
+metadata::Mutation DeletePendingRecount(const std::string& tenant);
 metadata::Mutation PutJob(const v1::JobRecord& job);
 metadata::Mutation DeleteJobRecord(const v1::JobRecord& job);
 metadata::Mutation PutAuditRecord(const std::string& tenant, const AuditRecord& record);
 metadata::Mutation DeleteAuditRecord(const std::string& tenant, const AuditRecord& record);
+
+// Sets `result_bytes` to `byte_count`, and returns the mutations that end the tenant's recount.
+std::vector<metadata::Mutation> FinishRecount(uint64_t byte_count, v1::TenantRecord& tenant);
 
 inline const std::string& GetTenantName(const v1::JobRecord& job) {
   return job.header().identity().tenant();

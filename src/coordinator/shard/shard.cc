@@ -60,7 +60,9 @@ Shard::Shard(ShardContext context, const v1::ClusterSettings& settings, CellReco
     : context_(std::move(context)),
       registry_(context_, records),
       table_(context_, records),
-      generations_(parts_, jobs_, std::chrono::seconds(settings.drain_timeout_s())) {}
+      generations_(parts_, jobs_, std::chrono::seconds(settings.drain_timeout_s())) {
+  for (const std::string& tenant : records.pending_recounts) jobs_.StartRecount(tenant);
+}
 
 Task<absl::StatusOr<v1::TenantRecord>> Shard::CopyDurableTenant(
     absl::StatusOr<v1::TenantRecord*> tenant) {

@@ -35,7 +35,7 @@ constexpr std::chrono::seconds kReplicationCheckTimeout{2};
 
 constexpr size_t kMaxConcurrentJobCount = 64;
 constexpr size_t kMaxConcurrentRecountCount = 16;
-// A tenant whose records are not read in this time keeps its previous `result_bytes`.
+// JobManager recounts the tenants whose records are not read in this time, while it serves them.
 constexpr std::chrono::seconds kRecountTimeout{5};
 
 // Returns every page of `request`.
@@ -242,10 +242,7 @@ Task<absl::Status> RecountResultBytes(metadata::CellSession& session, store::Obj
     }
     has_next_page = page.size() == request.limit;
   }
-  if (byte_count == tenant.result_bytes()) co_return absl::OkStatus();
-  tenant.set_result_bytes(byte_count);
-  tenant.set_revision(tenant.revision() + 1);
-  session.Commit({PutTenantUsage(tenant)});
+  session.Commit(FinishRecount(byte_count, tenant));
   co_return absl::OkStatus();
 }
 
@@ -260,8 +257,11 @@ Task<absl::Status> RecountTenants(Runtime& runtime, metadata::CellSession& sessi
   std::vector<Task<absl::Status>> recounts;
   for (auto& [name, tenant] : records.tenants) {
     // A restore has counted the jobs of its backup.
-    if (tenant.state() == v1::TENANT_STATE_ACTIVE && !tenant.is_restoring() &&
-        tenant.location().state() == v1::TenantLocation::OWNED) {
+    if (tenant.state() != v1::TENANT_STATE_ACTIVE || tenant.is_restoring() || IsStub(tenant)) {
+      continue;
+    }
+    session.Commit({PutPendingRecount(name)});
+    if (tenant.location().state() == v1::TenantLocation::OWNED) {
       recounts.push_back(RecountResultBytes(session, stores, jobs_by_tenant[name], tenant));
     }
   }
@@ -313,8 +313,7 @@ Task<absl::StatusOr<PartitionedRecords>> TakeOverCell(Runtime& runtime,
     KL_CO_ASSIGN_OR_RETURN(records, ParseCellRecords(snapshot));
     const absl::Status status = co_await WithTimeout(
         runtime, kRecountTimeout, RecountTenants(runtime, session, stores, std::move(records)));
-    if (!status.ok())
-      LogEvent(LogLevel::kWarning, "result_bytes_not_recounted", {{"error", status}});
+    if (!status.ok()) LogEvent(LogLevel::kWarning, "result_recount_postponed", {{"error", status}});
     snapshot = co_await session.ReadSnapshot();
     LogEvent(LogLevel::kWarning, "metadata_reconciled", {{"epoch", session.GetEpoch()}});
   }

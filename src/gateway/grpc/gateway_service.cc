@@ -110,7 +110,8 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
     AddTenantMethod("CancelJob", CancelJob, kJobCallBytes);
     AddTenantMethod("DeleteJobs", DeleteJobs, kJobCallBytes);
     AddTenantMethod("ListJobs", ListJobs, kJobCallBytes);
-    AddRawMethod("StreamJobs", std::bind_front(ServeJobStream, std::cref(streamed_methods_)));
+    AddRawMethod("StreamJobs", std::bind_front(ServeJobStream, std::cref(streamed_methods_),
+                                               std::ref(submissions_)));
   }
 
   // gRPC could refuse an unknown method itself, but ConnectionLimiter must count the call, which

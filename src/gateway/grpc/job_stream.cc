@@ -27,6 +27,8 @@ constexpr size_t kMaxOpenCallCount = 4096;
 constexpr size_t kMaxUnsentBytes = 8 << 20;
 // A message takes no further response once it has this size.
 constexpr size_t kTargetMessageBytes = 1 << 20;
+// This many streamed refusals cost the loop about as much as one unary call.
+constexpr size_t kFailedCallsPerTurn = 32;
 
 // A serialized element of StreamJobsResponse.responses.
 struct UnsentResponse {
@@ -71,8 +73,10 @@ absl::StatusOr<v1::StreamJobsRequest> ParseRequests(grpc::ByteBuffer& buffer) {
 
 class JobStream {
  public:
-  JobStream(const StreamedMethods& methods, RawCall& raw_call, Call& stream_call)
+  JobStream(const StreamedMethods& methods, SubmissionQueue& submissions, RawCall& raw_call,
+            Call& stream_call)
       : methods_(methods),
+        submissions_(submissions),
         raw_call_(raw_call),
         stream_call_(stream_call),
         response_added_(stream_call.backend.GetRuntime()),
@@ -83,6 +87,7 @@ class JobStream {
       while (open_calls_.size() >= kMaxOpenCallCount || unsent_bytes_ >= kMaxUnsentBytes) {
         co_await response_written_.Wait();
       }
+      if (failed_call_count_ > 0) co_await WaitForTurns();
       KL_CO_ASSIGN_OR_RETURN(const auto buffer, co_await raw_call_.ReadMessage());
       if (buffer == nullptr) break;
       KL_CO_RETURN_IF_ERROR(CheckAuthorization(raw_call_, stream_call_));
@@ -117,6 +122,17 @@ class JobStream {
   }
 
  private:
+  // Waiting before each call instead would hold requests that no memory quota counts.
+  Task<void> WaitForTurns() {
+    std::vector<Task<void>> turns;
+    for (size_t count = 0; count < failed_call_count_; count += kFailedCallsPerTurn) {
+      turns.push_back(submissions_.WaitToStart(
+          {stream_call_.caller.name, v1::StreamJobsRequest::descriptor()->name()}));
+    }
+    failed_call_count_ = 0;
+    co_await WhenAll(stream_call_.backend.GetRuntime(), std::move(turns));
+  }
+
   absl::Status StartCall(v1::StreamedRequest request) {
     const uint64_t call_id = request.call_id();
     if (request.method_case() == v1::StreamedRequest::METHOD_NOT_SET) {
@@ -136,9 +152,10 @@ class JobStream {
   Task<void> ServeCall(v1::StreamedRequest request) {
     Call call(stream_call_.backend, stream_call_.caller);
     google::protobuf::Message& message = *FindOneofMessage(request);
+    auto result = co_await methods_.at(message.GetDescriptor())(call, message);
+    if (!result.ok()) ++failed_call_count_;
     UnsentResponse& response = unsent_responses_.emplace_back(
-        FrameResponse(request.call_id(), request.method_case(),
-                      co_await methods_.at(message.GetDescriptor())(call, message)));
+        FrameResponse(request.call_id(), request.method_case(), std::move(result)));
     response.charges = call.GetCharges();
     unsent_bytes_ += response.byte_count;
     response_added_.NotifyAll();
@@ -147,8 +164,11 @@ class JobStream {
   }
 
   const StreamedMethods& methods_;
+  SubmissionQueue& submissions_;
   RawCall& raw_call_;
   Call& stream_call_;
+  // Since the last WaitForTurns.
+  size_t failed_call_count_ = 0;
   std::deque<UnsentResponse> unsent_responses_;
   // Of those, and of the message that is being written.
   size_t unsent_bytes_ = 0;
@@ -161,12 +181,13 @@ class JobStream {
 }  // namespace
 
 Task<absl::StatusOr<grpc::ByteBuffer>> ServeJobStream(const StreamedMethods& methods,
+                                                      SubmissionQueue& submissions,
                                                       RawCall& raw_call, Call& stream_call) {
   // OVERLOADED would tell the client that none of the stream's calls had an effect, which holds
   // only here.
   KL_CO_RETURN_IF_ERROR(stream_call.ChargeBytes(kStreamBytes));
   raw_call.LimitTimeoutExtension(stream_call.backend.GetRuntime().GetTime() + kStreamLifetime);
-  JobStream stream(methods, raw_call, stream_call);
+  JobStream stream(methods, submissions, raw_call, stream_call);
   KL_CO_RETURN_IF_ERROR(co_await WhenAny(stream_call.backend.GetRuntime(), stream.WriteResponses(),
                                          stream.ReadRequests()));
   const grpc::Slice no_bytes;

@@ -6,6 +6,7 @@
 
 #include "gateway/call.h"
 #include "gateway/grpc/raw_call.h"
+#include "gateway/limits/submission_queue.h"
 
 namespace keylease::gateway {
 
@@ -17,8 +18,10 @@ using StreamedMethod = std::function<Task<absl::StatusOr<grpc::ByteBuffer>>(
 using StreamedMethods = std::map<const google::protobuf::Descriptor*, StreamedMethod>;
 
 // Serves the stream's calls concurrently, until the client has closed its side and all responses
-// are written. Returns the stream's last message, which is empty.
+// are written. Returns the stream's last message, which is empty. Failed calls take turns in
+// `submissions` before the next message is read.
 Task<absl::StatusOr<grpc::ByteBuffer>> ServeJobStream(const StreamedMethods& methods,
+                                                      SubmissionQueue& submissions,
                                                       RawCall& raw_call, Call& stream_call);
 
 }  // namespace keylease::gateway

@@ -106,6 +106,9 @@ void HandoverPolicy::RecordOwnReachability(const v1::Reachability& reachability,
       reachability.worker_count() < own_reachability_->worker_count()) {
     candidate_workers_.clear();
   }
+  if (reachability.gateway_count() > reachability.unusable_gateway_count()) {
+    candidate_gateways_.clear();
+  }
   has_current_reachability_ = true;
   own_reachability_ = reachability;
   if (slow_leader_reachability_ && !HasFewerPeers(reachability, *slow_leader_reachability_)) {
@@ -126,10 +129,16 @@ void HandoverPolicy::RecordGivingWay(const std::optional<LinkMeasurement>& link,
   if (saturation_rate_ || (own_reachability_ && (own_reachability_->lacks_large_worker() ||
                                                  !own_reachability_->faster_standbys().empty()))) {
     for (const std::string& name : candidate_workers_) {
-      worker_hold_down_ends_[name] = now + kOwnReachabilityLifetime;
+      candidate_hold_down_ends_[name] = now + kOwnReachabilityLifetime;
     }
   }
   candidate_workers_.clear();
+  if (own_reachability_ && own_reachability_->unusable_gateway_count() > 0) {
+    for (const std::string& name : candidate_gateways_) {
+      candidate_hold_down_ends_[name] = now + kOwnReachabilityLifetime;
+    }
+  }
+  candidate_gateways_.clear();
   has_current_reachability_ = false;
   const bool is_repeated = last_giving_way_time_ && now - *last_giving_way_time_ < 3 * kMaxHoldDown;
   hold_down_ =
@@ -164,12 +173,14 @@ bool HandoverPolicy::HasMorePeers(const v1::Reachability& leader, TimePoint star
 bool HandoverPolicy::MayHaveMoreUsablePeers(const v1::Reachability& leader, const OwnLinks& links,
                                             TimePoint start_time) const {
   if (HasFewerStores(links.stores, leader)) return false;
-  std::map<Role, size_t> peer_counts = CountPeers(leader, start_time, kMinSeriesDuration);
-  if (peer_counts[Role::kGateway] > 0 &&
-      leader.unusable_gateway_count() == leader.gateway_count()) {
+  const bool has_reached_no_worker = giving_way_reachability_ &&
+                                     giving_way_reachability_->worker_count() == 0 &&
+                                     leader.worker_count() > 0;
+  if (leader.unusable_gateway_count() == leader.gateway_count() && !has_reached_no_worker &&
+      !ListCandidates(Role::kGateway, start_time).empty()) {
     return true;
   }
-  const size_t worker_count = peer_counts[Role::kWorker];
+  const size_t worker_count = CountPeers(leader, start_time, kMinSeriesDuration)[Role::kWorker];
   const size_t usable_count = leader.worker_count() - leader.unusable_worker_count();
   // A leader that runs some jobs is not interrupted again after a failed attempt.
   if (usable_count > 0 && HasReachedFewerPeers(leader)) return false;
@@ -181,16 +192,17 @@ bool HandoverPolicy::MayHaveMoreUsablePeers(const v1::Reachability& leader, cons
           std::max<Duration>(kMinSlowLinkDelay,
                              kMinLinkAdvantage * milliseconds(leader.link_delay_ms()));
   return leader.lacks_large_worker() && !has_slower_link &&
-         !ListCandidateWorkers(start_time).empty();
+         !ListCandidates(Role::kWorker, start_time).empty();
 }
 
-std::vector<std::string> HandoverPolicy::ListCandidateWorkers(TimePoint start_time) const {
+std::vector<std::string> HandoverPolicy::ListCandidates(Role candidate_role,
+                                                        TimePoint start_time) const {
   std::vector<std::string> names;
   for (const auto& [peer, series] : connections_) {
     const auto& [role, name] = peer;
-    if (role == Role::kWorker && series.last_time >= start_time &&
+    if (role == candidate_role && series.last_time >= start_time &&
         series.last_time - series.first_time >= kMinSeriesDuration &&
-        !worker_hold_down_ends_.contains(name)) {
+        !candidate_hold_down_ends_.contains(name)) {
       names.push_back(name);
     }
   }
@@ -267,7 +279,8 @@ bool HandoverPolicy::ShouldRequestHandover(const v1::LeaderRecord& leader, const
   if (giving_way_reachability_ && now - *last_giving_way_time_ > kOwnReachabilityLifetime) {
     giving_way_reachability_.reset();
   }
-  std::erase_if(worker_hold_down_ends_, [now](const auto& entry) { return entry.second <= now; });
+  std::erase_if(candidate_hold_down_ends_,
+                [now](const auto& entry) { return entry.second <= now; });
   if (observed_epoch_ != leader.epoch() && leader.node_name() != links.node_name) {
     slow_leader_reachability_.reset();
   }
@@ -286,7 +299,8 @@ bool HandoverPolicy::ShouldRequestHandover(const v1::LeaderRecord& leader, const
          !HasMorePeers(leader.reachability(), *advantage_start_time_, {}))) {
       slow_leader_reachability_ = leader.reachability();
       contacted_peers_.clear();
-      candidate_workers_ = ListCandidateWorkers(*advantage_start_time_);
+      candidate_workers_ = ListCandidates(Role::kWorker, *advantage_start_time_);
+      candidate_gateways_ = ListCandidates(Role::kGateway, *advantage_start_time_);
     }
     return HasAdvantage(leader.reachability(), links, *advantage_start_time_);
   }

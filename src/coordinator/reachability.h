@@ -86,8 +86,8 @@ class HandoverPolicy {
   // This node cannot tell whether the peers that connect to it are more usable than the leader's.
   bool MayHaveMoreUsablePeers(const v1::Reachability& leader, const OwnLinks& links,
                               TimePoint start_time) const;
-  // Those that have connected since `start_time` and are not in `worker_hold_down_ends_`.
-  std::vector<std::string> ListCandidateWorkers(TimePoint start_time) const;
+  // Those that have connected since `start_time` and are not in `candidate_hold_down_ends_`.
+  std::vector<std::string> ListCandidates(Role candidate_role, TimePoint start_time) const;
   bool HasReachedFewerPeers(const v1::Reachability& leader) const;
   bool HasFasterLink(const v1::Reachability& leader, const OwnLinks& links) const;
   bool HasFasterStoreLink(const v1::Reachability& leader, const LinkMeasurement& link) const;
@@ -122,10 +122,13 @@ class HandoverPolicy {
   std::map<std::pair<Role, std::string>, TimePoint> contact_hold_down_ends_;
   // The workers that were connecting to this node when it last requested the lead.
   std::vector<std::string> candidate_workers_;
+  // The same for gateways, until this node has led with a usable one.
+  std::vector<std::string> candidate_gateways_;
   // Whether `own_reachability_` has been recorded since this node last gave way.
   bool has_current_reachability_ = false;
-  // Until when a worker is no reason to replace a leader that lacks a large one, by name.
-  std::map<std::string, TimePoint> worker_hold_down_ends_;
+  // Until when a peer is no reason to replace a leader that lacks a large worker or a usable
+  // gateway, by name.
+  std::map<std::string, TimePoint> candidate_hold_down_ends_;
 };
 
 }  // namespace keylease::coordinator

@@ -128,6 +128,52 @@ TEST_F(LeadershipTest, ALeaderWithOnlyAGatewayWithoutStoresGivesWay) {
   ExpectHandoverWithin(seconds(10));
 }
 
+// The leader is cut off from gateway-1, and its other gateway lacks a store group.
+class UnusableGatewayTest : public LeadershipTest {
+ protected:
+  UnusableGatewayTest() {
+    cell_.CutLink(leader_, "gateway-1");
+    reports_.Spawn(RunPeriodically(runtime_, std::chrono::milliseconds(500), [this] {
+      cell_.ReportGatewayStoreState(/*lacks_stores=*/true);
+      other_gateway_.ReportStoreState(other_gateway_lacks_stores_);
+    }));
+  }
+
+  const uint64_t initial_epoch_ = cell_.GetCell().epoch();
+  bool other_gateway_lacks_stores_ = false;
+  Runtime& runtime_ = cell_.simulator.AddNode("gateway-1", Role::kGateway);
+  gateway::CoordinatorClient other_gateway_{runtime_, cell_.config,
+                                            [](const v1::CoordinatorToGateway& /*message*/) {}};
+  TaskGroup reports_;
+};
+
+TEST_F(UnusableGatewayTest, TwoGatewaysWithoutStoresDoNotAlternateTheLead) {
+  other_gateway_lacks_stores_ = true;
+  cell_.CutLink(standby_, kGateway);
+  cell_.simulator.RunFor(seconds(300));
+  EXPECT_LE(cell_.GetCell().epoch(), initial_epoch_ + 2);
+}
+
+TEST_F(UnusableGatewayTest, AStandbyWithoutWorkersTakesOverOnlyOnceUntilItsRepair) {
+  for (const std::string& worker : kWorkers) cell_.CutLink(standby_, worker);
+  cell_.simulator.RunFor(seconds(300));
+  ASSERT_LE(cell_.GetCell().epoch(), initial_epoch_ + 2);
+  cell_.simulator.RepairNetwork();
+  cell_.CutLink(leader_, "gateway-1");
+  ExpectHandoverWithin(seconds(30));
+}
+
+TEST_F(UnusableGatewayTest, EachRepeatedCutFromTheUsableGatewayCausesAHandover) {
+  std::string leader = leader_;
+  for (int cut_count = 1; cut_count <= 4; ++cut_count) {
+    cell_.simulator.RunFor(seconds(30));
+    const std::string previous_leader = std::exchange(leader, cell_.WaitForLeader());
+    ASSERT_NE(leader, previous_leader) << cut_count;
+    cell_.simulator.RepairNetwork();
+    cell_.CutLink(leader, "gateway-1");
+  }
+}
+
 TEST_F(LeadershipTest, AStandbyWithoutGatewaysTakesOverForALargeWorkerOnlyOnce) {
   cell_.small_workers = {kWorkers[1], kWorkers[2]};
   RestartWorkers();

@@ -23,6 +23,8 @@ constexpr Duration kPermanentFailureDelay = milliseconds(5000);
 constexpr Duration kRepeatedHandoverPeriod = std::chrono::minutes(5);
 constexpr Duration kShortTermDuration = std::chrono::seconds(20);
 constexpr Duration kDeferralPeriod = std::chrono::minutes(3);
+// After any handover. A standby on a slow link needs this long for the takeover that it requested.
+constexpr Duration kHandoverDeferralPeriod = std::chrono::seconds(5);
 // Gateways and workers find a new leader within this time.
 constexpr Duration kAttachPeriod = milliseconds(2500);
 constexpr Duration kReachabilityInterval = milliseconds(200);
@@ -208,6 +210,7 @@ Task<void> Coordinator::RunElections() {
     absl::Status failure = session.status();
     if (session.ok()) {
       session_ = *std::move(session);
+      session_->SetLinkCongested(link_probe_.IsCongested());
       const TimePoint start_time = runtime_.GetTime();
       failure = co_await WhenAny(runtime_, RunTerm(), WaitUntilReplaced());
       session_->Close(failure.ok() ? MakeError(ErrorCode::kUnavailable, "another coordinator leads")
@@ -217,6 +220,8 @@ Task<void> Coordinator::RunElections() {
       LogEvent(LogLevel::kWarning, "term_lost", {{"error", reason}});
       if (HasErrorCode(reason, ErrorCode::kCancelled)) {
         handover_policy_.RecordGivingWay(link_probe_.GetMeasurement(), runtime_.GetTime());
+        link_probe_.RequestSample();
+        deferral_period = kHandoverDeferralPeriod;
         const TimePoint now = runtime_.GetTime();
         if (now < std::exchange(giving_way_time, now) + kRepeatedHandoverPeriod &&
             now - start_time < kShortTermDuration) {
@@ -259,12 +264,13 @@ Task<absl::Status> Coordinator::RunTerm() {
   Term term(
       {runtime_, config_, *session_, *stores, remote_scheduler_.get(), environment_.generation_log,
        std::bind_front(&Coordinator::HandleGenerationLogFailure, this), acknowledged_keys_.get(),
-       environment_.get_sent_bytes},
+       environment_.get_sent_bytes, link_probe_},
       std::move(records));
   term_ = &term;
   term_failure_ = absl::OkStatus();
   leader_gauge.Set(1);
   const absl::Cleanup end_term = [this] {
+    handover_policy_.RecordTermEnd(term_->ListResponsiveWorkers(), runtime_.GetTime());
     term_ = nullptr;
     reachability_.reset();
     leader_gauge.Set(0);
@@ -289,6 +295,7 @@ Task<absl::Status> Coordinator::PublishReachability() {
       reachability.set_link_delay_ms(link->network_delay / milliseconds(1));
       reachability.set_sent_bytes_per_second(link->sent_bytes_per_second);
     }
+    session_->SetLinkCongested(link_probe_.IsCongested());
     session_->SetReachability(reachability);
     handover_policy_.RecordOwnReachability(reachability, runtime_.GetTime());
     co_await runtime_.Sleep(kReachabilityInterval);

@@ -39,9 +39,10 @@ class Dispatcher {
   void WatchMaxWorkspace(std::function<void()> handler) {
     handle_workspace_growth_ = std::move(handler);
   }
-  void RequestLinkReports(LinkComparison& comparison) {
+  std::set<std::string> ListResponsiveWorkers() const { return links_.ListResponsivePeers(); }
+  void RequestLinkReports(LinkComparison& comparison, bool has_slow_link) {
     comparison.RequestReports(Role::kWorker, links_);
-    if (LacksLargeWorker()) comparison.RequestExtraReport(links_);
+    if (has_slow_link || LacksLargeWorker()) comparison.RequestExtraReport(links_);
   }
   void WatchLinkReports(std::function<void(const Identity&, const v1::LinkReport&)> handler) {
     handle_link_report_ = std::move(handler);

@@ -40,6 +40,18 @@ Task<void> LinkComparison::MeasureSentRates(std::function<uint64_t()> get_sent_b
   }
 }
 
+void LinkComparison::BeginInterval(bool is_congested) {
+  const size_t next_index = admitted_request_index_ ? *admitted_request_index_ + 1 : 0;
+  admitted_request_index_.reset();
+  if (is_congested) admitted_request_index_ = next_index < request_count_ ? next_index : 0;
+  request_count_ = 0;
+}
+
+bool LinkComparison::AdmitRequest() {
+  const size_t index = request_count_++;
+  return admitted_request_index_.value_or(index) == index;
+}
+
 void LinkComparison::SelectPeers(Role role, const std::set<std::string>& names) {
   // Nodes with consecutive names often share a rack, so the order is that of a hash.
   std::set<std::pair<size_t, std::string_view>> ordered_names;

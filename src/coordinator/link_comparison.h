@@ -26,6 +26,9 @@ class LinkComparison {
   LinkComparison(Runtime& runtime, const v1::NodeConfig& config,
                  std::function<uint64_t()> get_sent_bytes);
 
+  // Call it before the requests of each kSampleInterval. If `is_congested`, only one of them is
+  // sent, each in turn.
+  void BeginInterval(bool is_congested);
   // Call it for each role once in each kSampleInterval.
   template <typename Incoming, typename Outgoing>
   void RequestReports(Role role, PeerSet<Incoming, Outgoing>& peers) {
@@ -34,7 +37,7 @@ class LinkComparison {
     for (const auto& peer : peers.GetPeers()) names.insert(peer.GetName());
     SelectPeers(role, names);
     for (auto& peer : peers.GetPeers()) {
-      if (samples_.at(role).contains(peer.GetName())) {
+      if (samples_.at(role).contains(peer.GetName()) && AdmitRequest()) {
         peer.stream.GetOutbox().set_requests_link_report(true);
       }
     }
@@ -44,7 +47,7 @@ class LinkComparison {
   template <typename Incoming, typename Outgoing>
   void RequestExtraReport(PeerSet<Incoming, Outgoing>& peers) {
     auto& candidates = peers.GetPeers();
-    if (standby_names_.empty() || candidates.empty()) return;
+    if (standby_names_.empty() || candidates.empty() || !AdmitRequest()) return;
     std::next(candidates.begin(), extra_report_count_++ % candidates.size())
         ->stream.GetOutbox()
         .set_requests_link_report(true);
@@ -76,6 +79,7 @@ class LinkComparison {
   // By the name of a selected peer, the oldest first.
   using RoleSamples = std::map<std::string, std::deque<Sample>>;
 
+  bool AdmitRequest();
   void SelectPeers(Role role, const std::set<std::string>& names);
   RoleSummary SummarizeRole(const RoleSamples& peers, size_t standby_index) const;
   Task<void> MeasureSentRates(std::function<uint64_t()> get_sent_bytes);
@@ -85,6 +89,9 @@ class LinkComparison {
   std::vector<std::string> standby_names_;
   std::map<Role, RoleSamples> samples_;
   size_t extra_report_count_ = 0;
+  // Of this interval: the calls of AdmitRequest, and on a congested link the one that succeeds.
+  size_t request_count_ = 0;
+  std::optional<size_t> admitted_request_index_;
   // In bytes per second, for the intervals that the samples cover. The oldest first.
   std::deque<uint64_t> sent_rates_;
   TaskGroup task_;

@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kStoreCount = 3;
 constexpr size_t kSampleCount = 4;
 constexpr Duration kSampleInterval = std::chrono::seconds(1);
+constexpr Duration kCongestedSampleInterval = std::chrono::seconds(8);
 // Exceeds the time of kSampleCount requests that time out.
 constexpr Duration kSampleLifetime = std::chrono::seconds(30);
 constexpr Duration kTickInterval = std::chrono::milliseconds(10);
@@ -30,20 +31,28 @@ LinkProbe::LinkProbe(Runtime& runtime, const v1::NodeConfig& config,
 }
 
 std::optional<LinkMeasurement> LinkProbe::GetMeasurement() const {
-  if (samples_.size() < kSampleCount ||
-      runtime_.GetTime() - samples_.front().end_time > kSampleLifetime) {
-    return std::nullopt;
+  if (samples_.size() < kSampleCount) return std::nullopt;
+  const Duration network_delay =
+      std::ranges::min(samples_, {}, &Sample::network_delay).network_delay;
+  Duration lifetime = kSampleLifetime;
+  if (samples_.front().network_delay >= kMinCongestedLinkDelay) {
+    lifetime += kSampleCount * kCongestedSampleInterval;
   }
+  if (runtime_.GetTime() - samples_.front().end_time > lifetime) return std::nullopt;
   const auto [fastest, slowest] = std::ranges::minmax(samples_, {}, &Sample::round_trip_time);
   const Duration period =
       std::max(samples_.back().end_time - samples_.front().end_time, kTickInterval);
   const uint64_t sent_bytes = samples_.back().sent_bytes - samples_.front().sent_bytes;
-  return LinkMeasurement{
-      .network_delay = std::ranges::min(samples_, {}, &Sample::network_delay).network_delay,
-      .min_round_trip_time = fastest.round_trip_time,
-      .max_round_trip_time = slowest.round_trip_time,
-      .sent_bytes_per_second =
-          static_cast<uint64_t>(static_cast<double>(sent_bytes) / ToSeconds(period))};
+  return LinkMeasurement{.network_delay = network_delay,
+                         .min_round_trip_time = fastest.round_trip_time,
+                         .max_round_trip_time = slowest.round_trip_time,
+                         .sent_bytes_per_second = static_cast<uint64_t>(
+                             static_cast<double>(sent_bytes) / ToSeconds(period))};
+}
+
+bool LinkProbe::IsCongested() const {
+  const std::optional<LinkMeasurement> link = GetMeasurement();
+  return link && link->network_delay >= kMinCongestedLinkDelay;
 }
 
 Task<void> LinkProbe::ProbeStore(net::Channel& channel, Duration initial_delay) {
@@ -56,6 +65,8 @@ Task<void> LinkProbe::ProbeStore(net::Channel& channel, Duration initial_delay) 
     // This one includes the handshake, and tells a store that is down from a link that is too slow.
     if (!(co_await channel.Call({.header = header})).ok()) continue;
     const TimePoint start_time = runtime_.GetTime();
+    if (start_time < next_congested_sample_time_ && IsCongested()) continue;
+    next_congested_sample_time_ = start_time + kCongestedSampleInterval;
     Duration network_delay{};
     TaskGroup ticks;
     ticks.Spawn(RunPeriodically(runtime_, kTickInterval, [&] { network_delay += kTickInterval; }));

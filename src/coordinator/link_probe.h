@@ -15,6 +15,8 @@ namespace keylease::coordinator {
 using net::kEchoBytes;
 
 inline constexpr Duration kMinSlowLinkDelay = std::chrono::milliseconds(150);
+// A link with this delay cannot carry frequent echo requests or payloads beside the commits.
+inline constexpr Duration kMinCongestedLinkDelay = std::chrono::milliseconds(500);
 // A standby's link must be better than the leader's by this factor, in both delay and rate.
 inline constexpr int kMinLinkAdvantage = 4;
 
@@ -30,7 +32,7 @@ struct LinkMeasurement {
 };
 
 // Sends one echo request a second, to three stores in turn, so that one slow store does not count.
-// Does nothing in a shard without a standby. Not thread-safe.
+// A congested link gets fewer. Does nothing in a shard without a standby. Not thread-safe.
 class LinkProbe {
  public:
   // `get_sent_bytes` may be null.
@@ -39,6 +41,10 @@ class LinkProbe {
 
   // Empty unless stores have responded recently.
   std::optional<LinkMeasurement> GetMeasurement() const;
+  // Whether the measurement's `network_delay` is at least kMinCongestedLinkDelay.
+  bool IsCongested() const;
+  // The next echo request is not skipped, even if the link is congested.
+  void RequestSample() { next_congested_sample_time_ = TimePoint::min(); }
 
  private:
   struct Sample {
@@ -55,6 +61,7 @@ class LinkProbe {
   std::list<net::Channel> channels_;
   // The oldest first.
   std::deque<Sample> samples_;
+  TimePoint next_congested_sample_time_ = TimePoint::min();
   TaskGroup tasks_;
 };
 

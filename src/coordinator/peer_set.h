@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <functional>
 #include <list>
+#include <set>
 
 #include "base/logging.h"
 #include "net/frames/message_stream.h"
@@ -47,6 +48,13 @@ class PeerSet {
     });
   }
 
+  std::set<std::string> ListResponsivePeers() const {
+    std::set<std::string> names;
+    for (const Peer& peer : peers_) {
+      if (peer.stream.GetMissedHeartbeatCount() < kSuspectCount) names.insert(peer.GetName());
+    }
+    return names;
+  }
   bool IsResponsive(const std::string& name) const {
     return std::ranges::any_of(peers_, [&](const Peer& peer) {
       return peer.GetName() == name && peer.stream.GetMissedHeartbeatCount() < kSuspectCount;

@@ -44,6 +44,12 @@ bool HasFewerStores(const StoreProbe& stores, const v1::Reachability& leader) {
   });
 }
 
+bool HasSlowerLink(const std::optional<LinkMeasurement>& link, const v1::Reachability& leader) {
+  return link && link->network_delay >=
+                     std::max<Duration>(kMinSlowLinkDelay,
+                                        kMinLinkAdvantage * milliseconds(leader.link_delay_ms()));
+}
+
 }  // namespace
 
 StoreProbe::StoreProbe(Runtime& runtime, std::unique_ptr<store::ObjectStore> stores)
@@ -92,6 +98,10 @@ void HandoverPolicy::RecordConnection(const Identity& peer, TimePoint now) {
 
 void HandoverPolicy::RecordContact(const Identity& peer, TimePoint now) {
   if (peer.role != Role::kGateway && peer.role != Role::kWorker) return;
+  if (peer.role == Role::kWorker && insufficient_workers_ &&
+      !insufficient_workers_->contains(peer.name)) {
+    insufficient_workers_.reset();
+  }
   const auto [key, is_new] = contacted_peers_.emplace(peer.role, peer.name);
   if (!is_new || !giving_way_reachability_) return;
   TimePoint& hold_down_end = contact_hold_down_ends_.try_emplace(*key, now).first->second;
@@ -119,12 +129,38 @@ void HandoverPolicy::RecordOwnReachability(const v1::Reachability& reachability,
   peer_saturation_time_ = now;
 }
 
+void HandoverPolicy::RecordTermEnd(std::set<std::string> worker_names, TimePoint now) {
+  const bool lacks_large_worker =
+      has_current_reachability_ && own_reachability_->lacks_large_worker();
+  insufficient_workers_.reset();
+  if (lacks_large_worker) insufficient_workers_ = std::move(worker_names);
+  // The attempt has succeeded. With fewer workers, the predecessor takes over for its link only
+  // once.
+  if (has_current_reachability_ && !lacks_large_worker &&
+      own_reachability_->worker_count() > predecessor_worker_count_) {
+    candidate_workers_.clear();
+  }
+  // A term on a slow link often ends with a late commit, and thus without RecordGivingWay.
+  if (!std::exchange(has_requested_on_slower_link_, false)) return;
+  if (lacks_large_worker || !has_current_reachability_) {
+    for (const std::string& name : candidate_workers_) {
+      candidate_hold_down_ends_[name] =
+          now + (lacks_large_worker ? kOwnReachabilityLifetime : kMaxHoldDown / 2);
+    }
+  }
+  has_current_reachability_ = false;
+}
+
 void HandoverPolicy::RecordGivingWay(const std::optional<LinkMeasurement>& link, TimePoint now) {
   saturation_rate_.reset();
   if (link && link->network_delay >= kMinSlowLinkDelay)
     saturation_rate_ = link->sent_bytes_per_second;
-  giving_way_reachability_ =
-      slow_leader_reachability_ && !saturation_rate_ ? own_reachability_ : std::nullopt;
+  // A term that began with the leader's late commit can confirm an earlier failed attempt.
+  const bool repeats_failure =
+      giving_way_reachability_ && !HasFewerPeers(*giving_way_reachability_, *own_reachability_);
+  giving_way_reachability_ = (slow_leader_reachability_ || repeats_failure) && !saturation_rate_
+                                 ? own_reachability_
+                                 : std::nullopt;
   // The term has not ended the lack of a large worker, or has ended because of a slow link.
   if (saturation_rate_ || (own_reachability_ && (own_reachability_->lacks_large_worker() ||
                                                  !own_reachability_->faster_standbys().empty()))) {
@@ -185,14 +221,7 @@ bool HandoverPolicy::MayHaveMoreUsablePeers(const v1::Reachability& leader, cons
   // A leader that runs some jobs is not interrupted again after a failed attempt.
   if (usable_count > 0 && HasReachedFewerPeers(leader)) return false;
   if (worker_count > usable_count) return true;
-  // The leader would take the lead back by HasFasterStoreLink.
-  const bool has_slower_link =
-      links.link &&
-      links.link->network_delay >=
-          std::max<Duration>(kMinSlowLinkDelay,
-                             kMinLinkAdvantage * milliseconds(leader.link_delay_ms()));
-  return leader.lacks_large_worker() && !has_slower_link &&
-         !ListCandidates(Role::kWorker, start_time).empty();
+  return leader.lacks_large_worker() && !ListCandidates(Role::kWorker, start_time).empty();
 }
 
 std::vector<std::string> HandoverPolicy::ListCandidates(Role candidate_role,
@@ -213,8 +242,14 @@ bool HandoverPolicy::HasReachedFewerPeers(const v1::Reachability& leader) const 
   return giving_way_reachability_ && HasFewerPeers(*giving_way_reachability_, leader);
 }
 
+bool HandoverPolicy::MayHaveOnlyLargeWorker(const v1::Reachability& leader) const {
+  return insufficient_workers_ && !leader.lacks_large_worker() &&
+         leader.worker_count() > insufficient_workers_->size();
+}
+
 bool HandoverPolicy::HasFasterLink(const v1::Reachability& leader, const OwnLinks& links) const {
-  if (!links.link || HasReachedFewerPeers(leader) || HasFewerStores(links.stores, leader)) {
+  if (!links.link || HasReachedFewerPeers(leader) || MayHaveOnlyLargeWorker(leader) ||
+      HasFewerStores(links.stores, leader)) {
     return false;
   }
   return HasFasterStoreLink(leader, *links.link) ||
@@ -279,6 +314,10 @@ bool HandoverPolicy::ShouldRequestHandover(const v1::LeaderRecord& leader, const
   if (giving_way_reachability_ && now - *last_giving_way_time_ > kOwnReachabilityLifetime) {
     giving_way_reachability_.reset();
   }
+  const bool has_fast_successor =
+      leader.node_name() != links.node_name && leader.has_reachability() &&
+      milliseconds(leader.reachability().link_delay_ms()) < kMinSlowLinkDelay;
+  if (has_fast_successor) insufficient_workers_.reset();
   std::erase_if(candidate_hold_down_ends_,
                 [now](const auto& entry) { return entry.second <= now; });
   if (observed_epoch_ != leader.epoch() && leader.node_name() != links.node_name) {
@@ -300,6 +339,8 @@ bool HandoverPolicy::ShouldRequestHandover(const v1::LeaderRecord& leader, const
       slow_leader_reachability_ = leader.reachability();
       contacted_peers_.clear();
       candidate_workers_ = ListCandidates(Role::kWorker, *advantage_start_time_);
+      has_requested_on_slower_link_ = HasSlowerLink(links.link, leader.reachability());
+      predecessor_worker_count_ = leader.reachability().worker_count();
       candidate_gateways_ = ListCandidates(Role::kGateway, *advantage_start_time_);
     }
     return HasAdvantage(leader.reachability(), links, *advantage_start_time_);

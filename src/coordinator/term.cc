@@ -85,6 +85,7 @@ Term::Term(const Dependencies& dependencies, PartitionedRecords records)
       generation_log_(dependencies.generation_log),
       handle_generation_log_failure_(dependencies.handle_generation_log_failure),
       acknowledged_keys_(dependencies.acknowledged_keys),
+      link_probe_(dependencies.link_probe),
       upload_token_key_(runtime_.GenerateRandomBytes(kDigestSize)),
       durable_cell_(records.owned.cell),
       link_comparison_(runtime_, config_, dependencies.get_sent_bytes),
@@ -154,8 +155,11 @@ void Term::Attach(net::Connection connection) {
 }
 
 void Term::RequestLinkReports() {
+  link_comparison_.BeginInterval(link_probe_.IsCongested());
   link_comparison_.RequestReports(Role::kGateway, gateways_);
-  if (main_) main_->dispatcher.RequestLinkReports(link_comparison_);
+  const bool has_slow_link =
+      link_probe_.GetMeasurement().value_or(LinkMeasurement()).network_delay >= kMinSlowLinkDelay;
+  if (main_) main_->dispatcher.RequestLinkReports(link_comparison_, has_slow_link);
 }
 
 void Term::RecordLinkReport(const Identity& peer, const v1::LinkReport& report) {
@@ -244,6 +248,10 @@ Task<void> Term::ServeRequest(Gateways::Peer& gateway, v1::TenantRequest request
       co_await (request.has_commit_manifest() && generation_log_ ? HandleManifestCommit(request)
                                                                  : host_->HandleRequest(request));
   std::move(report_cancellation).Cancel();
+  // The input and the result then travel only through the stores.
+  if (response.has_admission() && link_probe_.IsCongested()) {
+    response.mutable_admission()->clear_max_inline_bytes();
+  }
   if (loop_monitor_.IsOverloaded() &&
       HasErrorCode(FromErrorProto(response.error()), ErrorCode::kOverloaded)) {
     response.set_refusal_lifetime_ms(kRefusalLifetimeMs);

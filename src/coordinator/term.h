@@ -12,6 +12,7 @@
 #include "coordinator/dispatcher.h"
 #include "coordinator/generation_log.h"
 #include "coordinator/link_comparison.h"
+#include "coordinator/link_probe.h"
 #include "coordinator/loop_monitor.h"
 #include "coordinator/peer_set.h"
 #include "coordinator/remote_scheduler_link.h"
@@ -40,6 +41,7 @@ class Term {
     AcknowledgedKeyLog* acknowledged_keys;
     // May be null.
     std::function<uint64_t()> get_sent_bytes;
+    const LinkProbe& link_probe;
   };
 
   // The dependencies must outlive the term. `records` come from TakeOverCell.
@@ -50,6 +52,9 @@ class Term {
   void Attach(net::Connection connection);
   // Sets all fields but the store groups.
   v1::Reachability GetReachability();
+  std::set<std::string> ListResponsiveWorkers() const {
+    return main_ ? main_->dispatcher.ListResponsiveWorkers() : std::set<std::string>();
+  }
   Duration GetTotalLoopLag() const { return loop_monitor_.GetTotalLag(); }
   std::vector<v1::StoreGroup> GetStoreGroups() const;
   absl::Status GetExportFailure() const { return host_->GetExportFailure(); }
@@ -112,6 +117,7 @@ class Term {
   const std::shared_ptr<GenerationLog> generation_log_;
   const std::function<absl::Status(absl::Status)> handle_generation_log_failure_;
   AcknowledgedKeyLog* const acknowledged_keys_;
+  const LinkProbe& link_probe_;
   const std::string upload_token_key_;
   // Only its store groups may leave the process: a reference to any other could become invalid.
   v1::CellRecord durable_cell_;

@@ -15,6 +15,9 @@ namespace {
 // A batch stays within these unless its first commit alone exceeds them.
 constexpr size_t kBatchMutationCount = kMaxCommitMutationCount;
 constexpr size_t kBatchBytes = size_t{3} << 20;
+// Of a batch before its compression, and of a checkpoint.
+constexpr size_t kCongestedBatchBytes = size_t{16} << 10;
+constexpr size_t kCongestedCheckpointBytes = size_t{2} << 10;
 // Most of the members' CPU time is per transaction, not per record. So transactions that
 // many callers share are spaced out, while that of a lone caller is followed by the next at once.
 constexpr Duration kIntervalPerWaiter = std::chrono::milliseconds(1);
@@ -132,12 +135,13 @@ Task<void> CellSession::RunWriter() {
 }
 
 CellSession::Batch CellSession::TakeBatch() {
+  const size_t max_byte_count = storage_.IsLinkCongested() ? kCongestedBatchBytes : kBatchBytes;
   Batch batch;
   for (size_t byte_count = 0; !queue_.empty(); queue_.pop_front()) {
     QueueEntry& entry = queue_.front();
     byte_count += entry.byte_count;
     const bool is_full = batch.mutations.size() + entry.mutations.size() > kBatchMutationCount ||
-                         byte_count > kBatchBytes;
+                         byte_count > max_byte_count;
     if (is_full && !batch.mutations.empty() && !entry.waiter) break;
     std::ranges::move(entry.mutations, std::back_inserter(batch.mutations));
     if (entry.waiter) batch.waiters.push_back(*std::move(entry.waiter));
@@ -166,6 +170,7 @@ Task<absl::Status> CellSession::WriteBatch(std::vector<Mutation> mutations) {
   std::string expected = EncodeLeaderRecord(record_);
   WriteSet writes;
   if (log_) {
+    log_->SetCheckpointLimit(storage_.IsLinkCongested() ? kCongestedCheckpointBytes : SIZE_MAX);
     KL_CO_ASSIGN_OR_RETURN(writes, log_->Append(std::move(mutations), start_time));
     record_.set_content_checksum(log_->GetContentChecksum());
   }

@@ -61,6 +61,9 @@ class CellSession {
   // Shows the standbys whom this leader reaches, from the next transaction on.
   void SetReachability(v1::Reachability reachability) { reachability_ = std::move(reachability); }
 
+  // On a congested link, transactions are small, so that each finishes before a standby takes over.
+  void SetLinkCongested(bool is_congested) { storage_.SetLinkCongested(is_congested); }
+
   // Ends the session after the transaction in flight, and resigns, so that a standby takes over at
   // once. `reason` is not OK.
   void Close(absl::Status reason);

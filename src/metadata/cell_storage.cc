@@ -19,6 +19,7 @@ using std::chrono::milliseconds;
 // get longer with the request's size, and with each timeout in case the members are only slow.
 constexpr Duration kFirstAttemptTimeout = milliseconds(400);
 constexpr Duration kMaxAttemptTimeout = milliseconds(4000);
+constexpr Duration kCongestedAttemptTimeout = milliseconds(2000);
 constexpr Duration kReadTimeout = milliseconds(800);
 constexpr size_t kRequestBytesPerMillisecond = 4096;
 constexpr Duration kRetryDelay = milliseconds(20);
@@ -77,21 +78,39 @@ Task<absl::StatusOr<etcd::TxnResponse>> CellStorage::RetryTransaction(etcd::TxnR
                                                                       Duration timeout) {
   Duration attempt_timeout =
       kFirstAttemptTimeout + milliseconds(request.ByteSizeLong() / kRequestBytesPerMillisecond);
+  if (is_link_congested_) attempt_timeout = std::max(attempt_timeout, kCongestedAttemptTimeout);
+  std::optional<etcd::TxnResponse> first_response;
+  std::optional<Promise<absl::Status>> latest_attempt;
+  TaskGroup attempts;
   // A pause of this process counts as one attempt at most, however long it lasts.
   for (Duration elapsed{};;) {
     const TimePoint start_time = runtime_->GetTime();
-    auto response = co_await members_[member_index_]->RunTransaction(request, attempt_timeout);
-    if (response.ok()) co_return response;
+    Future<absl::Status> finished(*runtime_);
+    latest_attempt = finished.GetPromise();
+    // An attempt stays open beside the next ones, because a slow link delays those as much.
+    Duration call_timeout = std::max(attempt_timeout, timeout - elapsed);
+    attempts.Spawn(ForwardResult(
+        members_[member_index_]->RunTransaction(request, call_timeout),
+        [&, promise = finished.GetPromise()](absl::StatusOr<etcd::TxnResponse> response) {
+          promise.SetValue(response.status());
+          if (!response.ok() || first_response) return;
+          first_response = *std::move(response);
+          latest_attempt->SetValue(absl::OkStatus());
+        }));
+    const absl::Status status =
+        co_await WithTimeout(*runtime_, attempt_timeout, AwaitFuture(std::move(finished)));
+    if (first_response) co_return *std::move(first_response);
     RecordFailure();
     elapsed += std::min(runtime_->GetTime() - start_time, attempt_timeout) + kRetryDelay;
     if (elapsed >= timeout) {
       co_return MakeError(ErrorCode::kUnavailable, "no etcd member confirmed the transaction: " +
-                                                       std::string(response.status().message()));
+                                                       std::string(status.message()));
     }
-    if (absl::IsDeadlineExceeded(response.status())) {
+    if (absl::IsDeadlineExceeded(status)) {
       attempt_timeout = std::min(attempt_timeout * 3 / 2, kMaxAttemptTimeout);
     }
     co_await runtime_->Sleep(kRetryDelay);
+    if (first_response) co_return *std::move(first_response);
   }
 }
 

@@ -24,6 +24,10 @@ class CellStorage {
   // Makes the next request go to another member.
   void SkipMember() { member_index_ = (member_index_ + 1) % members_.size(); }
 
+  // Delays the retries of transactions, which would take bandwidth from the first attempt.
+  void SetLinkCongested(bool is_congested) { is_link_congested_ = is_congested; }
+  bool IsLinkCongested() const { return is_link_congested_; }
+
   // Reads every member, and returns ChooseLeaderRecord of the responses as soon as there is one.
   Task<absl::StatusOr<std::string>> ReadAgreedLeaderRecord() const;
 
@@ -59,6 +63,7 @@ class CellStorage {
   std::string leader_key_;
   std::string handover_key_;
   size_t member_index_ = 0;
+  bool is_link_congested_ = false;
 };
 
 }  // namespace keylease::metadata

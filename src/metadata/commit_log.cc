@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "absl/container/flat_hash_set.h"
 #include "base/format_version.h"
 #include "base/status.h"
@@ -129,7 +131,10 @@ absl::StatusOr<size_t> CommitLog::CopyLiveRecords(Clock::time_point now, WriteSe
       live_records.push_back(&*latest);
       live_bytes += key.size() + latest->second.value->size();
     }
-    if (live_records.size() < kMinCopiedRecordCount || live_bytes > kMaxCopiedBytes) continue;
+    if (live_records.size() < kMinCopiedRecordCount ||
+        live_bytes > std::min(kMaxCopiedBytes, checkpoint_limit_)) {
+      continue;
+    }
     byte_count += live_bytes;
     // The next transaction continues here.
     if (byte_count > 2 * kMaxCopiedBytes) break;
@@ -163,8 +168,10 @@ void CommitLog::AddSegment(std::string name, std::vector<Mutation> mutations,
 }
 
 void CommitLog::AddCheckpoint(size_t segment_count, WriteSet& writes) {
-  size_t byte_count = CountBytes(writes);
-  while (segment_count > 0 && writes.size() < kMaxWriteCount) {
+  const size_t initial_byte_count = CountBytes(writes);
+  size_t byte_count = initial_byte_count;
+  while (segment_count > 0 && writes.size() < kMaxWriteCount &&
+         byte_count - initial_byte_count < checkpoint_limit_) {
     Segment& segment = segments_.front();
     if (segment.keys.empty()) {
       writes[kSegmentPrefix + segment.name] = std::nullopt;

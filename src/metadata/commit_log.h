@@ -34,6 +34,9 @@ class CommitLog {
   // Returns the writes that store `mutations`, which may be empty, and any checkpoint that is due.
   absl::StatusOr<WriteSet> Append(std::vector<Mutation> mutations, Clock::time_point now);
 
+  // Each later checkpoint ends once it has written `byte_count` bytes of records.
+  void SetCheckpointLimit(size_t byte_count) { checkpoint_limit_ = byte_count; }
+
   // The content checksum of the cell once every returned WriteSet has been applied.
   uint64_t GetContentChecksum() const { return content_checksum_; }
 
@@ -63,6 +66,7 @@ class CommitLog {
 
   uint64_t epoch_;
   Clock::duration retention_;
+  size_t checkpoint_limit_ = SIZE_MAX;
   uint64_t next_segment_index_ = 0;
   std::deque<Segment> segments_;
   // The keys whose last mutation no checkpoint has visited.

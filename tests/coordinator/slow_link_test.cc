@@ -1,5 +1,5 @@
 // A leader on a slow link gives way, but not one that is only busy.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <list>
 
@@ -15,14 +15,13 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr LinkConditions kSlowLink{.bytes_per_second = 250'000};
+constexpr LinkConditions kCongestedLink{.bytes_per_second = 62'500};
 constexpr Duration kPeerHandoverTimeout = seconds(20);
 
 class SlowLinkTest : public testing::Test {
  protected:
   SlowLinkTest() {
-    const auto echo = [](const Identity& /*peer*/, net::Message request) -> Task<net::Message> {
-      co_return request;
-    };
+    const auto echo = std::bind_front(&SlowLinkTest::EchoRequest, this);
     for (const v1::NodeDescription& store : GetPeers(cell_.config, Role::kStore)) {
       Runtime& runtime = cell_.simulator.AddNode(store.name(), Role::kStore);
       servers_.emplace_back(
@@ -30,6 +29,11 @@ class SlowLinkTest : public testing::Test {
           net::Server::Options{.allowed_roles = {Role::kCoordinator}, .handle_request = echo});
     }
     cell_.simulator.RunFor(seconds(10));
+  }
+
+  Task<net::Message> EchoRequest(const Identity& peer, net::Message request) {
+    if (peer.name == leader_) leader_echo_bytes_ += request.GetPayloadSize();
+    co_return request;
   }
 
   void SetLinks(const std::string& coordinator, const LinkConditions& conditions,
@@ -65,13 +69,14 @@ class SlowLinkTest : public testing::Test {
     ExpectNoHandover();
   }
 
+  size_t leader_echo_bytes_ = 0;
   SimulatedCell cell_;
   std::list<net::Server> servers_;
   const std::string leader_ = cell_.WaitForLeader();
   const std::string standby_ = kCoordinators[leader_ == kCoordinators[0] ? 1 : 0];
 };
 
-TEST_F(SlowLinkTest, KnownIssueASlowStandbyTakesOverForALargeWorkerOnce) {
+TEST_F(SlowLinkTest, ASlowStandbyTakesOverForALargeWorkerOnce) {
   cell_.small_workers = {kWorkers[1], kWorkers[2]};
   cell_.StopWorkers();
   cell_.StartWorkers();
@@ -83,8 +88,83 @@ TEST_F(SlowLinkTest, KnownIssueASlowStandbyTakesOverForALargeWorkerOnce) {
     cell_.simulator.RunFor(seconds(5));
     cell_.Submit(cell_.MakeHeader()).IgnoreError();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(cell_.GetCell().epoch(), epoch), "epoch");
+  EXPECT_GT(cell_.GetCell().epoch(), epoch);
   EXPECT_LE(cell_.GetCell().epoch(), epoch + 2);
+  for (int count = 0; count < 150; ++count) {
+    cell_.simulator.RunFor(seconds(10));
+    ASSERT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus()) << count;
+  }
+  EXPECT_LE(cell_.GetCell().epoch(), epoch + 2);
+  SetLinks(leader_, {}, {kWorkers[0]});
+  ExpectHandoverTo(leader_, seconds(30));
+}
+
+TEST_F(SlowLinkTest, ASlowStandbyWithLateCommitsTakesOverOnceForAJobThatFitsNoWorker) {
+  cell_.small_workers = {kWorkers.begin(), kWorkers.end()};
+  cell_.StopWorkers();
+  cell_.StartWorkers();
+  SetLinks(standby_, kSlowLink);
+  cell_.simulator.RunFor(seconds(20));
+  const uint64_t epoch = cell_.GetCell().epoch();
+  cell_.CutLink(leader_, kWorkers[0]);
+  int leading_count = 0;
+  for (int count = 0; count < 3000; ++count) {
+    cell_.simulator.RunFor(milliseconds(100));
+    const v1::TenantRequest request = SimulatedCell::MakeAdmission(cell_.MakeHeader(), 1);
+    ASSERT_FALSE(cell_.simulator.RunTask(cell_.Send(kTenant, request)).ok());
+    leading_count = cell_.GetStatus(standby_).leader() ? leading_count + 1 : 0;
+    cell_.etcd.SetReachable(standby_, leading_count < 28);
+  }
+  EXPECT_LE(cell_.GetCell().epoch(), epoch + 2);
+}
+
+TEST_F(SlowLinkTest, EchoRequestsLeaveMostOfACongestedLinkToJobs) {
+  cell_.simulator.CrashNode(standby_);
+  const gateway::CoordinatorClient other_gateway(
+      cell_.simulator.AddNode("gateway-1", Role::kGateway), cell_.config,
+      [this](const v1::CoordinatorToGateway& message) {
+        // Each of the five peers gets as many requests.
+        if (message.requests_link_report()) leader_echo_bytes_ += 5 * kEchoBytes;
+      });
+  SetLinks(leader_, kCongestedLink);
+  cell_.simulator.RunFor(seconds(15));
+  leader_echo_bytes_ = 0;
+  cell_.simulator.RunFor(seconds(240));
+  EXPECT_LT(leader_echo_bytes_ / 240, kCongestedLink.bytes_per_second / 2);
+}
+
+TEST_F(SlowLinkTest, PayloadsAvoidACongestedLinkUntilItsRepair) {
+  const auto fetch_max_inline_bytes = [this] {
+    const v1::TenantRequest request = SimulatedCell::MakeAdmission(cell_.MakeHeader(), 1);
+    return cell_.Call(kTenant, request).value().admission().max_inline_bytes();
+  };
+  cell_.simulator.CrashNode(standby_);
+  SetLinks(leader_, kCongestedLink);
+  for (int count = 0; count < 20; ++count) {
+    cell_.simulator.RunFor(seconds(15));
+    ASSERT_EQ(fetch_max_inline_bytes(), 0);
+  }
+  cell_.simulator.RepairNetwork();
+  cell_.simulator.RunFor(seconds(12));
+  EXPECT_GT(fetch_max_inline_bytes(), 0);
+}
+
+TEST_F(SlowLinkTest, CommitsThatExceedEachAttemptsTimeoutKeepTheTerm) {
+  const uint64_t epoch = cell_.GetCell().epoch();
+  cell_.simulator.CrashNode(standby_);
+  cell_.etcd.SetLatency(leader_, seconds(2));
+  ASSERT_FALSE(
+      cell_.simulator.RunUntil([&] { return !cell_.GetStatus(leader_).leader(); }, seconds(30)));
+  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+  EXPECT_EQ(cell_.GetCell().epoch(), epoch);
+}
+
+TEST_F(SlowLinkTest, ALeaderThatGivesWayDoesNotWinTheElectionAgainstASlowStandby) {
+  const uint64_t epoch = cell_.GetCell().epoch();
+  cell_.etcd.SetLatency(standby_, milliseconds(150));
+  for (const std::string& worker : kWorkers) cell_.CutLink(leader_, worker);
+  ExpectHandoverTo(standby_);
+  EXPECT_EQ(cell_.GetCell().epoch(), epoch + 1);
 }
 
 TEST_F(SlowLinkTest, TheLeadFollowsTheFasterLink) {
@@ -125,6 +205,18 @@ TEST_F(SlowLinkTest, AStandbyWithoutWorkersReturnsTheLeadOverASlowLinkToEtcd) {
   ASSERT_LE(cell_.GetCell().epoch(), epoch + 3);
   EXPECT_EQ(cell_.WaitForLeader(), leader_);
   EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+}
+
+TEST_F(SlowLinkTest, ALateCommitDoesNotRenewTheAttemptOfAStandbyWithoutWorkers) {
+  for (const std::string& worker : kWorkers) cell_.CutLink(standby_, worker);
+  SetLinks(leader_, kSlowLink);
+  cell_.simulator.RunFor(seconds(60));
+  const uint64_t epoch = cell_.GetCell().epoch();
+  cell_.etcd.SetReachable(leader_, false);
+  ASSERT_TRUE(cell_.simulator.RunUntil([&] { return cell_.GetStatus(standby_).leader(); }));
+  cell_.etcd.SetReachable(leader_, true);
+  cell_.simulator.RunFor(seconds(120));
+  EXPECT_EQ(cell_.GetCell().epoch(), epoch + 2);
 }
 
 TEST_F(SlowLinkTest, AStandbyThatGaveWayDuringARepairedCutTakesOverForItsLink) {

@@ -71,6 +71,25 @@ TEST_F(CommitLogTest, ShortLivedRecordNeverBecomesAKey) {
   EXPECT_THAT(segments_, IsEmpty());
 }
 
+TEST_F(CommitLogTest, ACheckpointLimitDividesABacklogAmongTransactions) {
+  Snapshot expected;
+  std::vector<Mutation> puts;
+  for (int index = 0; index < 200; ++index) {
+    ApplyMutation(puts.emplace_back(Mutation::Put(std::to_string(index), std::string(100, 'x'))),
+                  expected);
+  }
+  Append(puts);
+  log_.SetCheckpointLimit(1000);
+  now_ += kRetention;
+  for (size_t round = 1; round <= 20; ++round) {
+    Append({});
+    ASSERT_EQ(records_.size(), 10 * round);
+    ASSERT_EQ(CommitLog(0, kRetention).Recover(GetStoredCell(), now_).value(), expected);
+  }
+  Append({});
+  EXPECT_THAT(segments_, IsEmpty());
+}
+
 TEST_F(CommitLogTest, ABacklogIsCopiedForwardInsteadOfBecomingKeys) {
   Snapshot expected;
   std::vector<Mutation> puts;

@@ -28,6 +28,7 @@ constexpr Duration kHandoverDeferralPeriod = std::chrono::seconds(5);
 // Gateways and workers find a new leader within this time.
 constexpr Duration kAttachPeriod = milliseconds(2500);
 constexpr Duration kReachabilityInterval = milliseconds(200);
+constexpr Duration kDetachedWorkerReportInterval = std::chrono::seconds(1);
 // A standby has then tried every etcd member twice.
 constexpr int kMaxFailedPollCount = 6;
 // Bounds the interruptions of jobs while no coordinator of the shard can write its generation log.
@@ -64,6 +65,10 @@ Coordinator::Coordinator(Runtime& runtime, v1::NodeConfig config,
                .get_status = [this] { return GetStatus(); }}) {
   store_probe_.AddGroups(GetStoreGroups(config_));
   tasks_.Spawn(RunElections());
+  if (remote_scheduler_) return;
+  for (const Endpoint& endpoint : GetCoordinatorEndpoints(config_, kMainShard)) {
+    if (endpoint.node_name != config_.node().name()) tasks_.Spawn(ReportDetachedWorkers(endpoint));
+  }
 }
 
 std::vector<grpc::Service*> Coordinator::GetGrpcServices() {
@@ -188,6 +193,18 @@ Task<void> Coordinator::AnnounceEpoch() {
                         .Call({.payload = Buffer(request.SerializeAsString())}));
   }
   co_await WhenAll(runtime_, std::move(calls));
+}
+
+// A leader has no other evidence of a worker that has not attached in its term.
+Task<void> Coordinator::ReportDetachedWorkers(Endpoint coordinator) {
+  net::Channel channel(runtime_, std::move(coordinator));
+  v1::ShardRequest request;
+  request.set_report_detached_worker(true);
+  while (true) {
+    co_await runtime_.Sleep(kDetachedWorkerReportInterval);
+    if (term_ != nullptr || !handover_policy_.HasDetachedWorker(runtime_.GetTime())) continue;
+    co_await IgnoreResult(channel.Call({.payload = Buffer(request.SerializeAsString())}));
+  }
 }
 
 Task<absl::Status> Coordinator::WaitUntilReplaced() {

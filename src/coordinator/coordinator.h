@@ -77,6 +77,7 @@ class Coordinator final : public HostedNode {
   Task<absl::Status> RunTerm();
   Task<absl::Status> PublishReachability();
   Task<void> AnnounceEpoch();
+  Task<void> ReportDetachedWorkers(Endpoint coordinator);
   // Returns OK once the session has ended, or another coordinator has announced a later epoch.
   Task<absl::Status> WaitUntilReplaced();
   // Resigns, unless it has just done so for this reason. Returns the error for the request.

@@ -14,6 +14,8 @@ constexpr Duration kLoadWindow = std::chrono::milliseconds(20);
 constexpr size_t kMinLoadedEventCount = 20;
 // Exceeds a client's longest delay between two attempts.
 constexpr Duration kBudgetRefusalLifetime = std::chrono::seconds(10);
+// Exceeds the interval of a standby's reports.
+constexpr Duration kDetachedWorkerLifetime = std::chrono::seconds(5);
 
 void AddMinimumGeneration(const std::string& tenant, uint64_t generation,
                           v1::CoordinatorToWorker& message) {
@@ -53,6 +55,10 @@ Dispatcher::Dispatcher(Runtime& runtime, uint64_t epoch,
 size_t Dispatcher::CountUnusableWorkers() const {
   return links_.CountResponsivePeers(
       [this](const Links::Peer& link) { return !scheduler_->IsWorkerUsable(link.GetName()); });
+}
+
+void Dispatcher::RecordDetachedWorker() {
+  detached_worker_expiry_time_ = runtime_.GetTime() + kDetachedWorkerLifetime;
 }
 
 bool Dispatcher::LacksLargeWorker() const {
@@ -249,9 +255,10 @@ Task<absl::Status> LocalSchedulerLink::CheckAdmission(
     // A standby that reaches the larger worker takes over within this time.
     if (HasErrorCode(status, ErrorCode::kExceedsBudget) &&
         now < dispatcher_.budget_refusal_start_time_ + kBudgetRefusalLifetime / 2 &&
-        dispatcher_.HasLargerUnusableWorker(/*is_attached=*/false)) {
+        (now < dispatcher_.detached_worker_expiry_time_ ||
+         dispatcher_.HasLargerUnusableWorker(/*is_attached=*/false))) {
       co_return MakeError(ErrorCode::kUnavailable,
-                          "the job fits no attached worker, and a larger one has detached");
+                          "the job fits no attached worker, but may fit a detached one");
     }
   }
   if (HasErrorCode(status, ErrorCode::kExceedsBudget) &&

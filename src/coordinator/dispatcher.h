@@ -40,6 +40,8 @@ class Dispatcher {
     handle_workspace_growth_ = std::move(handler);
   }
   std::set<std::string> ListResponsiveWorkers() const { return links_.ListResponsivePeers(); }
+  // A standby reaches a worker of unknown size that does not reach this leader.
+  void RecordDetachedWorker();
   void RequestLinkReports(LinkComparison& comparison, bool has_slow_link) {
     comparison.RequestReports(Role::kWorker, links_);
     if (has_slow_link || LacksLargeWorker()) comparison.RequestExtraReport(links_);
@@ -86,6 +88,8 @@ class Dispatcher {
   TimePoint budget_refusal_expiry_time_ = TimePoint::min();
   // Of the present series of such refusals.
   TimePoint budget_refusal_start_time_;
+  // Of the last RecordDetachedWorker.
+  TimePoint detached_worker_expiry_time_ = TimePoint::min();
   // Of each worker that has attached in this term, by name.
   std::map<std::string, BudgetPair> worker_budgets_;
   std::function<void()> handle_workspace_growth_;

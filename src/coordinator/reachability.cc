@@ -198,6 +198,10 @@ std::map<Role, size_t> HandoverPolicy::CountPeers(const v1::Reachability& leader
   return peer_counts;
 }
 
+bool HandoverPolicy::HasDetachedWorker(TimePoint now) const {
+  return CountPeers({}, now - kConnectionLifetime, kMinSeriesDuration).contains(Role::kWorker);
+}
+
 bool HandoverPolicy::HasMorePeers(const v1::Reachability& leader, TimePoint start_time,
                                   Duration min_series_duration) const {
   std::map<Role, size_t> peer_counts = CountPeers(leader, start_time, min_series_duration);

@@ -71,6 +71,9 @@ class HandoverPolicy {
   // its responsive workers.
   void RecordTermEnd(std::set<std::string> worker_names, TimePoint now);
 
+  // Whether a worker keeps connecting to this node.
+  bool HasDetachedWorker(TimePoint now) const;
+
   // Call it with each poll of the leader record.
   bool ShouldRequestHandover(const v1::LeaderRecord& leader, const OwnLinks& links, TimePoint now);
 

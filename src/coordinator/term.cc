@@ -432,6 +432,9 @@ Task<absl::StatusOr<v1::ShardResponse>> Term::HandleShardRequest(v1::ShardReques
           co_await host_->ImportTenant(std::move(*request.mutable_import_tenant())));
       co_return response;
     }
+    case v1::ShardRequest::kReportDetachedWorker:
+      if (main_) main_->dispatcher.RecordDetachedWorker();
+      co_return response;
     case v1::ShardRequest::kAddAcknowledgedKeys:
     case v1::ShardRequest::kReadAcknowledgedKeys:
     case v1::ShardRequest::kAnnounceEpoch:

@@ -82,6 +82,18 @@ TEST_F(LeadershipTest, ALeaderWithOnlySmallWorkersGivesWayForALargeJob) {
   ExpectHandoverWithin(seconds(10));
 }
 
+TEST_F(LeadershipTest, ALeaderThatNeverReachedTheLargeWorkerGivesWayBeforeItRefusesAJob) {
+  cell_.small_workers = {kWorkers[1], kWorkers[2]};
+  RestartWorkers();
+  cell_.CutLink(standby_, kWorkers[0]);
+  cell_.simulator.CrashNode(leader_, simulation::Simulator::Crash::kProcess);
+  cell_.simulator.RunFor(seconds(5));
+  cell_.StartNode(leader_);
+  cell_.simulator.RunFor(seconds(20));
+  ASSERT_EQ(cell_.WaitForLeader(), standby_);
+  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+}
+
 TEST_F(LeadershipTest, ALeaderWhoseOnlyLargeWorkerLacksStoresGivesWay) {
   cell_.workers_without_stores = {kWorkers[1]};
   cell_.small_workers = {kWorkers[2]};

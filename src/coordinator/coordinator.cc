@@ -287,7 +287,8 @@ Task<absl::Status> Coordinator::RunTerm() {
   term_failure_ = absl::OkStatus();
   leader_gauge.Set(1);
   const absl::Cleanup end_term = [this] {
-    handover_policy_.RecordTermEnd(term_->ListResponsiveWorkers(), runtime_.GetTime());
+    handover_policy_.RecordTermEnd(term_->ListResponsiveWorkers(), term_->ListLostWorkers(),
+                                   runtime_.GetTime());
     term_ = nullptr;
     reachability_.reset();
     leader_gauge.Set(0);

@@ -57,6 +57,15 @@ size_t Dispatcher::CountUnusableWorkers() const {
       [this](const Links::Peer& link) { return !scheduler_->IsWorkerUsable(link.GetName()); });
 }
 
+std::set<std::string> Dispatcher::ListLostWorkers() const {
+  const std::set<std::string> responsive_names = ListResponsiveWorkers();
+  std::set<std::string> names;
+  for (const auto& [name, budgets] : worker_budgets_) {
+    if (!responsive_names.contains(name)) names.insert(name);
+  }
+  return names;
+}
+
 void Dispatcher::RecordDetachedWorker() {
   detached_worker_expiry_time_ = runtime_.GetTime() + kDetachedWorkerLifetime;
 }

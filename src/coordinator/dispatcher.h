@@ -40,6 +40,8 @@ class Dispatcher {
     handle_workspace_growth_ = std::move(handler);
   }
   std::set<std::string> ListResponsiveWorkers() const { return links_.ListResponsivePeers(); }
+  // Those that have attached in this term and are not responsive now.
+  std::set<std::string> ListLostWorkers() const;
   // A standby reaches a worker of unknown size that does not reach this leader.
   void RecordDetachedWorker();
   void RequestLinkReports(LinkComparison& comparison, bool has_slow_link) {

@@ -129,7 +129,8 @@ void HandoverPolicy::RecordOwnReachability(const v1::Reachability& reachability,
   peer_saturation_time_ = now;
 }
 
-void HandoverPolicy::RecordTermEnd(std::set<std::string> worker_names, TimePoint now) {
+void HandoverPolicy::RecordTermEnd(std::set<std::string> worker_names,
+                                   const std::set<std::string>& lost_worker_names, TimePoint now) {
   const bool lacks_large_worker =
       has_current_reachability_ && own_reachability_->lacks_large_worker();
   insufficient_workers_.reset();
@@ -140,8 +141,13 @@ void HandoverPolicy::RecordTermEnd(std::set<std::string> worker_names, TimePoint
       own_reachability_->worker_count() > predecessor_worker_count_) {
     candidate_workers_.clear();
   }
+  if (!std::exchange(has_requested_on_slower_link_, false)) {
+    // The lack of a large worker does not show that a lost one was too small.
+    std::erase_if(candidate_workers_,
+                  [&](const auto& name) { return lost_worker_names.contains(name); });
+    return;
+  }
   // A term on a slow link often ends with a late commit, and thus without RecordGivingWay.
-  if (!std::exchange(has_requested_on_slower_link_, false)) return;
   if (lacks_large_worker || !has_current_reachability_) {
     for (const std::string& name : candidate_workers_) {
       candidate_hold_down_ends_[name] =

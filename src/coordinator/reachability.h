@@ -68,8 +68,9 @@ class HandoverPolicy {
   // `link` is this node's at the end of its term.
   void RecordGivingWay(const std::optional<LinkMeasurement>& link, TimePoint now);
   // Call it when a term ends for any reason, before RecordGivingWay. `worker_names` are those of
-  // its responsive workers.
-  void RecordTermEnd(std::set<std::string> worker_names, TimePoint now);
+  // its responsive workers, and `lost_worker_names` those of the others that it has had.
+  void RecordTermEnd(std::set<std::string> worker_names,
+                     const std::set<std::string>& lost_worker_names, TimePoint now);
 
   // Whether a worker keeps connecting to this node.
   bool HasDetachedWorker(TimePoint now) const;

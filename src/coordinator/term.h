@@ -55,6 +55,9 @@ class Term {
   std::set<std::string> ListResponsiveWorkers() const {
     return main_ ? main_->dispatcher.ListResponsiveWorkers() : std::set<std::string>();
   }
+  std::set<std::string> ListLostWorkers() const {
+    return main_ ? main_->dispatcher.ListLostWorkers() : std::set<std::string>();
+  }
   Duration GetTotalLoopLag() const { return loop_monitor_.GetTotalLag(); }
   std::vector<v1::StoreGroup> GetStoreGroups() const;
   absl::Status GetExportFailure() const { return host_->GetExportFailure(); }

@@ -94,6 +94,23 @@ TEST_F(LeadershipTest, ALeaderThatNeverReachedTheLargeWorkerGivesWayBeforeItRefu
   EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
 }
 
+TEST_F(LeadershipTest, AnOversizedJobBeforeEachCutFromTheLargeWorkerPreventsNoHandover) {
+  cell_.small_workers = {kWorkers[1], kWorkers[2]};
+  RestartWorkers();
+  cell_.AddTenant("oversized");
+  v1::Plan plan = SimulatedCell::CompilePlan();
+  for (auto& value : *plan.mutable_values()) value.set_wire_bytes(uint64_t{1} << 32);
+  cell_.StorePlan("oversized", plan);
+  for (int cut_count = 1; cut_count <= 4; ++cut_count) {
+    ASSERT_THAT(cell_.Submit(cell_.MakeHeader("oversized")), HasCode(ErrorCode::kExceedsBudget));
+    cell_.CutLink(cell_.WaitForLeader(), kWorkers[0]);
+    cell_.simulator.RunFor(seconds(30));
+    ASSERT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus()) << cut_count;
+    cell_.simulator.RepairNetwork();
+    cell_.simulator.RunFor(seconds(20));
+  }
+}
+
 TEST_F(LeadershipTest, ALeaderWhoseOnlyLargeWorkerLacksStoresGivesWay) {
   cell_.workers_without_stores = {kWorkers[1]};
   cell_.small_workers = {kWorkers[2]};

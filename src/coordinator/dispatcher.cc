@@ -253,6 +253,12 @@ Task<absl::Status> LocalSchedulerLink::CheckAdmission(
     const std::shared_ptr<const v1::Manifest>& manifest) {
   // The workers attach to a new leader one by one, and a larger one may be among the last.
   constexpr std::chrono::seconds kAttachDuration{10};
+  // Without any worker, the scheduler would also admit a job that fits none.
+  constexpr std::chrono::seconds kFirstAttachmentTimeout{2};
+  while (dispatcher_.worker_budgets_.empty() &&
+         dispatcher_.runtime_.GetTime() < dispatcher_.start_time_ + kFirstAttachmentTimeout) {
+    co_await dispatcher_.runtime_.Sleep(std::chrono::milliseconds(20));
+  }
   absl::Status status = scheduler_.CheckAdmission(header, *plan, *manifest);
   if (HasErrorCode(status, ErrorCode::kExceedsBudget) ||
       HasErrorCode(status, ErrorCode::kUnavailable)) {

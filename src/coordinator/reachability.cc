@@ -167,6 +167,13 @@ void HandoverPolicy::RecordGivingWay(const std::optional<LinkMeasurement>& link,
   giving_way_reachability_ = (slow_leader_reachability_ || repeats_failure) && !saturation_rate_
                                  ? own_reachability_
                                  : std::nullopt;
+  // Peers that reached this node only before a cut must count as absent, so that its repair shows.
+  if (giving_way_reachability_) {
+    std::erase_if(contacted_peers_, [this](const auto& peer) {
+      return (peer.first == Role::kGateway ? giving_way_reachability_->gateway_count()
+                                           : giving_way_reachability_->worker_count()) == 0;
+    });
+  }
   // The term has not ended the lack of a large worker, or has ended because of a slow link.
   if (saturation_rate_ || (own_reachability_ && (own_reachability_->lacks_large_worker() ||
                                                  !own_reachability_->faster_standbys().empty()))) {

@@ -167,6 +167,16 @@ TEST_F(SlowLinkTest, ALeaderThatGivesWayDoesNotWinTheElectionAgainstASlowStandby
   EXPECT_EQ(cell_.GetCell().epoch(), epoch + 1);
 }
 
+TEST_F(SlowLinkTest, TheRepairOfACutThatBeganDuringAnAttemptPermitsTheNextAttempt) {
+  SetLinks(leader_, kSlowLink);
+  ASSERT_TRUE(cell_.simulator.RunUntil([&] { return cell_.GetStatus(standby_).leader(); }));
+  cell_.simulator.RunFor(milliseconds(500));
+  cell_.CutLink(standby_, kGateway);
+  ExpectHandoverTo(leader_);
+  SetLinks(standby_, {}, {kGateway});
+  ExpectHandoverTo(standby_, seconds(40));
+}
+
 TEST_F(SlowLinkTest, TheLeadFollowsTheFasterLink) {
   SetLinks(leader_, kSlowLink);
   ExpectHandoverTo(standby_);

@@ -1,4 +1,4 @@
-# Four gaps in the handover for a large worker
+# Gaps in the handover for a large worker
 
 All concern promises G7 and A3, and a leader that is cut off from a large worker. Each test fails without its fix.
 
@@ -11,3 +11,12 @@ All concern promises G7 and A3, and a leader that is cut off from a large worker
 
 **Cost.** After a large worker has left, `EXCEEDS_BUDGET` takes 5 s for the rest of the term. An impaired large worker can cause a
 handover although no job needs it.
+
+## Later gaps
+
+| Found by | How it showed, and the cause | Fix | Test |
+|---|---|---|---|
+| An independent test of the servers | A leader that was cut off from the large worker before its term gave `EXCEEDS_BUDGET` at once, because it knew of no such worker | A standby reports each second that a worker keeps connecting to it. The first 5 s of refusals are then `UNAVAILABLE` too | `ALeaderThatNeverReachedTheLargeWorkerGivesWayBeforeItRefusesAJob` |
+| A test, after that fix | The repeated request reached the next leader before any worker, and a job that fitted none was accepted | Admissions wait for a term's first worker, for up to 2 s from its start | `AJobThatFitsNoWorkerDoesNotAlternateTheLead` |
+| The same independent test | One oversized job just before a cut made a successful term count as a failed attempt, so the next cut caused no handover | A worker that the term has lost gets no hold-down | `AnOversizedJobBeforeEachCutFromTheLargeWorkerPreventsNoHandover` |
+| A search in the simulator | A cut began just after a takeover, when the peers had already made contact. Its repair then went unnoticed for 10 minutes | The contacts of a role of which the term had no peer are forgotten | `TheRepairOfACutThatBeganDuringAnAttemptPermitsTheNextAttempt` |

@@ -15,3 +15,15 @@ it then reaches fewer peers than a leader that still runs some jobs, it tries ag
 [once its cut is repaired](bug-large-worker-handover-gaps.md).
 
 **Test.** The four `LeadershipTest.ALeaderWithOnly...` tests, and `AStandbyWithoutGatewaysTakesOverForALargeWorkerOnlyOnce`.
+
+## Regression: unusable gateways made the lead alternate
+
+**Found by** a review of this fix. The leader's only gateway lacked a store group. If the standby's gateway did too, or the standby was
+cut off from all workers, the simulator had 13 new terms in 300 s.
+
+**Fix.** A coordinator that gives way without having had a usable gateway ignores those that it took over for, during 10 minutes. One
+that reached no worker waits until a worker reaches it.
+
+**Cost.** If only an ignored gateway recovers, the takeover can wait for those 10 minutes.
+
+**Test.** `UnusableGatewayTest`, of which two cases fail without the fix.

@@ -26,6 +26,19 @@ not attached in its term.
 attempt once it was cut off too. A leader now forgets its candidates when it loses a worker while it lacks no large one.
 `LeadershipTest.EachRepeatedCutFromTheLargeWorkerCausesAHandover` fails without that.
 
-**Open: a standby at 500 kbit/s does not take over for the only large worker.** Permitting the attempt fixed that, also on the real programs,
-but brought back the first bug there: 7 terms in 100 s, and batches of 28 s for every tenant. The simulator did not show this, and why the
-hold-down failed is not known; the fix above may have cleared it when a worker detached. `SlowLinkTest.KnownIssueASlowStandbyTakesOverForALargeWorkerOnce` expects the failure.
+**A standby at 500 kbit/s did not take over for the only large worker.** Merely permitting the attempt brought back the first bug on
+the real programs: 7 terms in 100 s. A term on such a link often ends with a late commit, and only a handover set the hold-down.
+
+The standby now makes the attempt, and any end of its term sets the hold-down, unless it had more workers than its predecessor and
+lacked no large one. The predecessor does not take the lead back for its link until another worker reaches it. A leader on a slow link
+asks each worker in turn for a link report, so that this happens. The [fixes for congested links](bug-cut-off-coordinator-wins-elections.md)
+keep the slow term alive.
+
+In the tester's scripts, the large job succeeds after 12 to 15 s, and a job that waits for a drained worker causes 2 terms in 70 s.
+
+A search ran 400 seeds of the simulator, each with three successive random pairs of a slow coordinator and a cut. Jobs failed in 139 of
+the 1,200 periods without these fixes, and in 3 with them, for [another reason](bug-large-worker-handover-gaps.md#later-gaps).
+
+**Cost.** A needless attempt delayed the other tenant's batch by 7 s, which can recur every 10 minutes.
+
+**Test.** The two `SlowLinkTest.ASlowStandby...` tests.

@@ -86,6 +86,13 @@ Task<CoordinatorClient::Result> CoordinatorClient::Call(v1::TenantRequest reques
   co_return response;
 }
 
+void CoordinatorClient::PostRequest(v1::TenantRequest request) {
+  v1::GatewayToCoordinator* const outbox = GetRoute(request.tenant()).shard->link.GetOutbox();
+  if (outbox == nullptr) return;
+  request.set_id(next_request_id_++);
+  *outbox->add_requests() = std::move(request);
+}
+
 void CoordinatorClient::ReportStoreState(bool lacks_stores) {
   for (auto& [name, shard] : shards_) {
     if (!shard.link.IsAttached() || shard.reported_lacks_stores == lacks_stores) continue;

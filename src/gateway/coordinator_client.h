@@ -39,6 +39,8 @@ class CoordinatorClient {
   // Starts with WaitForCoordinator. After UNAVAILABLE or a cancellation the request may or may not
   // have taken effect. A request with `starts_upload` passes an AdmissionThrottle.
   Task<absl::StatusOr<v1::TenantResponse>> Call(v1::TenantRequest request);
+  // Sends `request` if the coordinator is attached, and ignores the response.
+  void PostRequest(v1::TenantRequest request);
   // Sends GatewayToCoordinator.lacks_stores to each attached coordinator that has another value.
   void ReportStoreState(bool lacks_stores);
 

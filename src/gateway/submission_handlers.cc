@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "absl/cleanup/cleanup.h"
 #include "base/digest.h"
 #include "base/identifiers.h"
 #include "base/metrics.h"
@@ -181,8 +182,19 @@ Task<absl::StatusOr<v1::ObjectReference>> StorePart(Call& call, Admission admiss
   // disagreement, and a rebuilt replica could then outvote the accepted payload.
   std::string name =
       fmt::format("{}{:x}", GetPartPrefix(admission, part->part_index), runtime.GenerateRandom());
+  // A client that gives up after a failure or a cancellation sends no further request.
+  absl::Cleanup report_failure = [&] {
+    v1::TenantRequest request;
+    request.set_tenant(call.caller.name);
+    request.set_certificate_serial(call.caller.serial);
+    request.mutable_end_admission()->set_job_id(header.job_id());
+    request.mutable_end_admission()->set_input_prefix(admission.input_prefix);
+    request.mutable_end_admission()->set_is_conditional(true);
+    call.backend.GetCoordinator().PostRequest(std::move(request));
+  };
   auto object = co_await call.backend.GetStores().PutInAnyGroup(std::move(name), std::move(payload),
                                                                 std::move(part->digest));
+  if (object.ok()) std::move(report_failure).Cancel();
   const uint64_t store_us = timer.EndPhase(store_seconds);
   if (trace != nullptr) trace->set_store_us(store_us);
   if (HasErrorCode(object.status(), ErrorCode::kDiskFull) && admission.is_new) {

@@ -107,6 +107,31 @@ TEST_F(AdmissionTest, ACancellationBeforeTheAcceptanceFreesTheQuotaAndStopsARequ
   EXPECT_EQ(StartUpload(header), absl::OkStatus());
 }
 
+TEST_F(AdmissionTest, AFailedUploadLosesItsAdmissionOnlyIfItIsNotRepeatedAndTheQuotaIsNeeded) {
+  SetInputQuota(part_bytes_ * kPartCount * 3 / 2);
+  const v1::JobHeader header = MakeLargeHeader();
+  const auto renew_admission = [&] {
+    return cell_.Call(kTenant, SimulatedCell::MakeAdmission(header, 0)).value().admission();
+  };
+  const auto start_other_upload = [&] {
+    for (int count = 0; count < 20; ++count) {
+      if (StartUpload(MakeLargeHeader()).ok()) return true;
+      cell_.simulator.RunFor(seconds(1));
+    }
+    return false;
+  };
+  v1::TenantRequest failure;
+  failure.mutable_end_admission()->set_job_id(header.job_id());
+  failure.mutable_end_admission()->set_input_prefix(renew_admission().input_prefix());
+  failure.mutable_end_admission()->set_is_conditional(true);
+  ASSERT_TRUE(cell_.Call(kTenant, failure).ok());
+  cell_.simulator.RunFor(seconds(120));
+  EXPECT_FALSE(renew_admission().is_new());
+  EXPECT_FALSE(start_other_upload());
+  ASSERT_TRUE(cell_.Call(kTenant, failure).ok());
+  EXPECT_TRUE(start_other_upload());
+}
+
 TEST_F(AdmissionTest, ANewGenerationFreesTheQuotaOfAnUploadUnderTheOldOne) {
   SetInputQuota(5 * part_bytes_);
   ASSERT_EQ(StartUpload(MakeLargeHeader()), absl::OkStatus());

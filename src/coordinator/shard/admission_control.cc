@@ -20,6 +20,8 @@ constexpr std::chrono::minutes kAdmissionLifetime{5};
 // Renewals end, because a held admission number delays the deletion of its tenant's inputs by
 // range.
 constexpr std::chrono::hours kMaxAdmissionLifetime{24};
+// Exceeds a client's longest delay between two attempts.
+constexpr std::chrono::seconds kFailedUploadLifetime{10};
 constexpr std::chrono::seconds kExpiryCheckInterval{5};
 constexpr std::chrono::seconds kAbandonmentDuration{3};
 constexpr std::chrono::seconds kRetryHint{1};
@@ -217,6 +219,7 @@ absl::StatusOr<v1::TenantResponse> AdmissionControl::GrantAdmission(
   const uint64_t charged_bytes = std::max(reserved_bytes, request.payload_bytes());
   absl::Status capacity = CheckInputQuota(tenant, charged_bytes);
   capacity.Update(CheckCapacity(tenant, header));
+  if (!capacity.ok()) refused_tenants_.insert(tenant.name());
   capacity.Update(pool_capacity);
   if (!capacity.ok()) {
     refused_count.Increment();
@@ -271,6 +274,7 @@ absl::StatusOr<v1::TenantResponse> AdmissionControl::RenewAdmission(
                                  header.job_id()),
                      kDeletionRetryHint);
   }
+  admission.conditional_expiry = TimePoint::max();
   admission.reserved_bytes = reserved_bytes;
   admission.uploaded_bytes = uploaded_bytes;
   parts_.inputs.SetCharge(tenant.name(), admission.job->admission_number(), charge);
@@ -367,7 +371,11 @@ void AdmissionControl::CancelAdmission(const std::string& tenant,
   const auto entry = admissions.find(request.job_id());
   if (entry != admissions.end() &&
       GetJobInputPrefix(*entry->second.job) == request.input_prefix()) {
-    EndAdmission(tenant, entry);
+    if (request.is_conditional()) {
+      entry->second.conditional_expiry = context_.runtime.GetTime() + kFailedUploadLifetime;
+    } else {
+      EndAdmission(tenant, entry);
+    }
   }
 }
 
@@ -397,9 +405,11 @@ void AdmissionControl::ExpireAdmissions() {
   std::erase_if(abandoned_jobs_, [now](const auto& entry) { return entry.second <= now; });
   for (auto& [tenant, admissions] : admissions_) {
     const v1::TenantRecord& record = parts_.registry.GetTenants().at(tenant);
+    const bool needs_quota = refused_tenants_.erase(tenant) > 0;
     for (auto entry = admissions.begin(); entry != admissions.end();) {
-      const bool has_ended =
-          entry->second.expiry <= now || !CheckGeneration(record, entry->second.job->header()).ok();
+      const bool has_ended = entry->second.expiry <= now ||
+                             (needs_quota && entry->second.conditional_expiry <= now) ||
+                             !CheckGeneration(record, entry->second.job->header()).ok();
       entry = has_ended ? EndAdmission(tenant, entry) : std::next(entry);
     }
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "coordinator/shard/circuit_versions.h"
@@ -26,6 +27,8 @@ class AdmissionControl {
     TimePoint expiry;
     // No renewal moves `expiry` beyond this.
     TimePoint last_expiry;
+    // The expiry if another job needs the quota. Set by a failed upload, and reset by a renewal.
+    TimePoint conditional_expiry = TimePoint::max();
   };
   // By job identifier.
   using Admissions = std::map<std::string, Admission>;
@@ -54,7 +57,7 @@ class AdmissionControl {
                                        v1::TenantRequest::AcceptJob& request,
                                        std::string_view certificate);
 
-  // Ends the admission, if it still exists.
+  // Ends the admission, if it still exists, or sets its `conditional_expiry`.
   void CancelAdmission(const std::string& tenant, const v1::TenantRequest::EndAdmission& request);
 
   // For the cancellation of a job that has not been accepted. Ends its admission, and briefly
@@ -85,6 +88,8 @@ class AdmissionControl {
   std::map<std::string, Admissions> admissions_;
   // By tenant and job identifier: until when AbandonSubmission refuses an admission.
   std::map<std::pair<std::string, std::string>, TimePoint> abandoned_jobs_;
+  // The tenants that a quota has refused since the last ExpireAdmissions.
+  std::set<std::string> refused_tenants_;
   TaskGroup tasks_;
 };
 

@@ -20,3 +20,8 @@ handover although no job needs it.
 | A test, after that fix | The repeated request reached the next leader before any worker, and a job that fitted none was accepted | Admissions wait for a term's first worker, for up to 2 s from its start | `AJobThatFitsNoWorkerDoesNotAlternateTheLead` |
 | The same independent test | One oversized job just before a cut made a successful term count as a failed attempt, so the next cut caused no handover | A worker that the term has lost gets no hold-down | `AnOversizedJobBeforeEachCutFromTheLargeWorkerPreventsNoHandover` |
 | A search in the simulator | A cut began just after a takeover, when the peers had already made contact. Its repair then went unnoticed for 10 minutes | The contacts of a role of which the term had no peer are forgotten | `TheRepairOfACutThatBeganDuringAnAttemptPermitsTheNextAttempt` |
+
+**Open.** One of the search's 1,200 periods still fails. A peer's contact permits only one further attempt in 10 minutes, so the repair of
+a second cut of the same link goes unnoticed, and the standby then does not take over for a large worker. No shorter limit has been tried: this
+one stops a peer that is too slow to attach from alternating the lead.
+`SlowLinkTest.KnownIssueAStandbyTakesOverForALargeWorkerAfterTwoRepairedCuts` expects the failure.

@@ -20,3 +20,19 @@ up to 3 s and uploads again. A request that is delayed by more than 3 s beyond i
 
 **Tests.** `CircuitVersionsTest.ARefusedSubmissionHoldsNoQuota`, and
 `AdmissionTest.ACancellationBeforeTheAcceptanceFreesTheQuotaAndStopsARequestInTransit`.
+
+## A submission that failed during a store outage
+
+**Found by** an independent test of the servers. The client gave up with `UNAVAILABLE`, and nobody ended its admission, so it held both
+quotas for 5 minutes after the recovery.
+
+**Fix.** The gateway reports each part that it has not stored. If no request renews the admission for 10 s, it ends once a quota refuses
+another job of the tenant.
+
+**Rejected** without a prototype. Ending it at once would discard the stored parts of an upload that continues. `CancelJob` would also
+cancel an accepted job.
+
+**Cost.** Near a quota, a client that needs over 10 s to repeat a failed part may have to upload all parts again. A client that
+disappears between two parts still holds its admission for 5 minutes.
+
+**Tests.** `test_submission_that_fails_during_a_store_outage_releases_the_quota`, and `AdmissionTest.AFailedUploadLosesItsAdmission...`.

@@ -37,7 +37,7 @@ keep the slow term alive.
 In the tester's scripts, the large job succeeds after 12 to 15 s, and a job that waits for a drained worker causes 2 terms in 70 s.
 
 A search ran 400 seeds of the simulator, each with three successive random pairs of a slow coordinator and a cut. Jobs failed in 139 of
-the 1,200 periods without these fixes, and in 3 with them, for [another reason](bug-large-worker-handover-gaps.md#later-gaps).
+the 1,200 periods without these fixes, and in 3 with them, for [other reasons](bug-large-worker-handover-gaps.md#later-gaps).
 
 **Cost.** A needless attempt delayed the other tenant's batch by 7 s, which can recur every 10 minutes.
 

@@ -1,5 +1,5 @@
 // A leader on a slow link gives way, but not one that is only busy.
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include <list>
 
@@ -175,6 +175,26 @@ TEST_F(SlowLinkTest, TheRepairOfACutThatBeganDuringAnAttemptPermitsTheNextAttemp
   ExpectHandoverTo(leader_);
   SetLinks(standby_, {}, {kGateway});
   ExpectHandoverTo(standby_, seconds(40));
+}
+
+TEST_F(SlowLinkTest, KnownIssueAStandbyTakesOverForALargeWorkerAfterTwoRepairedCuts) {
+  cell_.small_workers = {kWorkers[1], kWorkers[2]};
+  cell_.StopWorkers();
+  cell_.StartWorkers();
+  for (int count = 0; count < 2; ++count) {
+    cell_.CutLink(standby_, kGateway);
+    SetLinks(leader_, kSlowLink);
+    cell_.simulator.RunFor(seconds(60));
+    SetLinks(leader_, {});
+    cell_.simulator.RunFor(seconds(20));
+    cell_.simulator.RepairNetwork();
+    cell_.simulator.RunFor(seconds(20));
+  }
+  ASSERT_EQ(cell_.WaitForLeader(), leader_);
+  cell_.CutLink(leader_, kWorkers[0]);
+  cell_.simulator.RunFor(seconds(5));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus()),
+                          "larger workers");
 }
 
 TEST_F(SlowLinkTest, TheLeadFollowsTheFasterLink) {

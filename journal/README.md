@@ -214,9 +214,11 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [After a cut between two workers, a job stayed on a slow one beside an idle one](bug-slow-worker-after-repaired-cut.md)
 - [A leader that was cut off from its only usable worker or gateway stayed](bug-leader-counts-unusable-peers.md)
 - [A standby that could not lead hid a cut between two shards' leaders](bug-standby-hides-cut-between-leaders.md)
-- [A coordinator without workers won election after election beside a slow one](bug-cut-off-coordinator-wins-elections.md) (**partly open**)
-- [A job that waited for a large worker made the lead alternate](bug-waiting-job-alternates-leaders.md) (**partly open**)
-- [Four gaps in the handover for a large worker](bug-large-worker-handover-gaps.md)
+- [A coordinator without workers won election after election beside a slow one](bug-cut-off-coordinator-wins-elections.md)
+- [A job that waited for a large worker made the lead alternate](bug-waiting-job-alternates-leaders.md)
+- [Refusals on `StreamJobs` starved a gateway](bug-streamed-refusals-starve-gateway.md)
+- [A spare did not replace a metadata node that only the spare reached](bug-spare-ignores-cut-off-member.md)
+- [Gaps in the handover for a large worker](bug-large-worker-handover-gaps.md) (**partly open**)
 - [Jobs stayed on an impaired large worker beside idle smaller ones](bug-impaired-large-worker-keeps-jobs.md)
 - [A write stayed in a slow store group if the other had just been slow](bug-slow-write-not-redirected.md)
 - [An upload on a silently dropped connection blocks for 10 minutes](bug-dropped-connection-blocks-upload.md)

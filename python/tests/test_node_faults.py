@@ -132,9 +132,6 @@ def test_standby_replaces_a_leader_on_a_slow_link() -> None:
         )
 
 
-@pytest.mark.xfail(
-    raises=KnownIssueError, strict=False, reason="journal/bug-cut-off-coordinator-wins-elections.md"
-)
 @run_in_namespaces
 def test_leader_on_a_slow_link_runs_jobs_if_the_standby_lacks_workers() -> None:
     cluster = Cluster()
@@ -151,11 +148,8 @@ def test_leader_on_a_slow_link_runs_jobs_if_the_standby_lacks_workers() -> None:
     for index in range(3):
         cluster.cut_link(standby, f"worker-{index}")
     cluster.limit_bandwidth(leader, megabits_per_second=0.5)
-    try:
-        for _ in range(2):
-            run_jobs()
-    except (keylease.UnavailableError, keylease.DeadlineExceededError) as error:
-        raise KnownIssueError(repr(error)) from error
+    for _ in range(2):
+        run_jobs()
 
 
 @run_in_namespaces

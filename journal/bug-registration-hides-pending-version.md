@@ -6,10 +6,15 @@
 
 **Cause.** Such a version waits for its keys, as promised, but only the command line said so.
 
-**Fix.** The call returns False while the version is pending. `subscribe_circuit` returns its model as before; its docstring names the digests to compare.
+**Fix.** The call returns False while the version is pending. That alone, the first fix, told existing scripts nothing, so it and
+`subscribe_circuit` also issue a `PendingVersionWarning`. Its text has the digest, because Python shows a text only once per line.
+
+The command line advised to "register this version first" right after its registration. `Client::GetPlan` now omits that for a pending
+version, which leaves the advice to run `keys extend`.
 
 **Rejected** without a prototype. Fetching the plan, as the command does, would make every registration wait for a compilation.
 
-**Cost.** One more call per registration. A caller that ignores the value still runs the previous version.
+**Cost.** One more call per registration or subscription. A script that extends the keys next gets the warning too.
 
-**Test.** `test_registration_reports_that_the_name_keeps_its_previous_version` in `test_client.py` fails without the fix.
+**Test.** `test_registration_reports_that_the_name_keeps_its_previous_version` in `test_client.py` fails without the fix, as do
+`test_subscription_warns_that_the_name_keeps_its_previous_version` and `CircuitVersionsTest.APendingVersionNeedsKeysAndNoFurtherRegistration`.

@@ -1,11 +1,17 @@
 # With `skip`, a batch without a valid record is refused
 
-**It is open.** **Found by** an independent test of the clients (promises PY-10 and CLI-11).
+**It is open for the command line.** **Found by** an independent test of the clients (promises PY-10 and CLI-11).
 
 **How it showed.** `run_many(..., on_invalid="skip")` ended with `InvalidInputError` at a ward whose only patient lacked a value.
 
 **Cause.** `_skip_invalid_rows` and `InvalidRecords::GetRefusal` refuse such a batch on purpose, as the tests of 2e55e21 require. No document said so.
 
-**No fix has been tried.** It needs a `Result` without a job, and a rule for `submit`, `encrypt` and idempotency keys, which need one.
+**Fix.** `run` and `run_many`, blocking or not, return the skipped rows without a job, also for an empty batch. `delete_jobs` ignores the
+`job_id` of None, because a loop that deletes each result's job would otherwise end at the same batch. `submit`, `encrypt` and
+per-batch statistics still refuse, and say why.
 
-**Test.** `test_run_many_skips_a_batch_without_a_valid_record` expects the failure.
+**Cost.** `Result.job_id` and `generation` can be None. An input that is wholly wrong shows only in the skipped records. Such a batch
+neither uses nor checks its idempotency key.
+
+**Test.** `test_batch_without_a_valid_record_gives_rows_of_nan` fails without the fix. `test_job_and_batch_statistic_require_a_valid_record`
+covers the refusals.

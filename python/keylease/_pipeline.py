@@ -78,7 +78,10 @@ class Pipeline(Generic[_Pending]):
                 self._keys(inputs) if callable(self._keys) else f"{self._keys}/{self._batch_count}"
             )
         plan = self.load_plan(key)
-        return plan, copy.deepcopy(convert_inputs(inputs, self._layouts, self._on_invalid)), key
+        records = convert_inputs(
+            inputs, self._layouts, self._on_invalid, requires_valid_record=plan.is_per_batch
+        )
+        return plan, copy.deepcopy(records), key
 
     def append(self, pending: _Pending, records: ConvertedInputs) -> None:
         byte_count = sum(matrix.nbytes for matrix in records.matrices.values())

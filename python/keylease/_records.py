@@ -55,18 +55,27 @@ class ConvertedInputs:
         row_index: The labels of all rows, skipped ones included.
         skipped: By row index, why a row is not in the matrices.
         may_skip_rows: Whether `on_invalid` is "skip".
+        needs_job: False if no record remains, and the result consists of the skipped rows.
     """
 
     matrices: dict[str, Floats]
     row_index: "RowIndex | None"
     skipped: dict[int, str] = field(default_factory=dict)
     may_skip_rows: bool = False
+    needs_job: bool = True
 
 
 def convert_inputs(
-    inputs: Inputs, layouts: Sequence[ValueLayout], on_invalid: OnInvalid = "refuse"
+    inputs: Inputs,
+    layouts: Sequence[ValueLayout],
+    on_invalid: OnInvalid = "refuse",
+    *,
+    requires_valid_record: bool = True,
 ) -> ConvertedInputs:
-    """Match `inputs` to the circuit's: by label where both have labels, and else by position."""
+    """Match `inputs` to the circuit's: by label where both have labels, and else by position.
+
+    With `requires_valid_record`, skipping every record is an error.
+    """
     if on_invalid not in ("refuse", "skip"):
         raise InvalidArgumentError(f"on_invalid is {on_invalid!r}, expected 'refuse' or 'skip'")
     all_columns = [column for layout in layouts for column in layout.columns]
@@ -93,7 +102,9 @@ def convert_inputs(
         row_indexes.append(None if table is None else table.row_index)
     check_positional_labels(positional_labels)
     converted = ConvertedInputs(matrices, get_common_index(row_indexes))
-    return _skip_invalid_rows(converted, layouts) if on_invalid == "skip" else converted
+    if on_invalid == "refuse":
+        return converted
+    return _skip_invalid_rows(converted, layouts, requires_valid_record=requires_valid_record)
 
 
 def split_elements(columns: Floats, length: int, is_complex: bool) -> NDArray[Any]:
@@ -254,7 +265,9 @@ def _convert_cells(
     return values
 
 
-def _skip_invalid_rows(records: ConvertedInputs, layouts: Sequence[ValueLayout]) -> ConvertedInputs:
+def _skip_invalid_rows(
+    records: ConvertedInputs, layouts: Sequence[ValueLayout], *, requires_valid_record: bool
+) -> ConvertedInputs:
     row_counts = {name: len(matrix) for name, matrix in records.matrices.items()}
     if len(set(row_counts.values())) > 1:
         raise InvalidInputError(f"the inputs have different record counts: {row_counts}")
@@ -263,10 +276,16 @@ def _skip_invalid_rows(records: ConvertedInputs, layouts: Sequence[ValueLayout])
         if layout.name in records.matrices:
             errors = layout.find_invalid_rows(records.matrices[layout.name]) | errors
     skipped = {index: "column {}: {}".format(*errors[index]) for index in sorted(errors)}
+    has_all_inputs = len(row_counts) == len(layouts)
+    if len(skipped) in row_counts.values() and has_all_inputs and not requires_valid_record:
+        return ConvertedInputs({}, records.row_index, skipped, may_skip_rows=True, needs_job=False)
     if not skipped:
         return ConvertedInputs(records.matrices, records.row_index, may_skip_rows=True)
     if len(skipped) in row_counts.values():
-        raise InvalidInputError(f"no record is valid; row index 0, {skipped[0]}")
+        raise InvalidInputError(
+            "no record is valid, but a job or a statistic of the batch requires one; "
+            f"row index 0, {skipped[0]}"
+        )
     matrices = {
         name: np.delete(matrix, list(skipped), axis=0) for name, matrix in records.matrices.items()
     }

@@ -25,7 +25,7 @@ from keylease.circuit import Circuit
 from keylease.client import Client, ProgressCallback
 from keylease.errors import DeadlineExceededError
 from keylease.job import Job
-from keylease.result import Result
+from keylease.result import Result, create_skipped_result
 from keylease.scorer import Scorer
 from keylease.seal import SealSecrets
 
@@ -121,7 +121,9 @@ class AsyncClient:
 
         def convert_records() -> tuple[Plan, ConvertedInputs]:
             plan = self._blocking._get_request_plan(circuit, idempotency_key)
-            return plan, convert_inputs(inputs, plan.inputs, on_invalid)
+            return plan, convert_inputs(
+                inputs, plan.inputs, on_invalid, requires_valid_record=plan.is_per_batch
+            )
 
         async with open_call(self._executor, timeout) as call:
             plan, records = await call.run_step(convert_records)
@@ -210,6 +212,8 @@ class AsyncClient:
     async def _run_records(
         self, call: AsyncCall, plan: Plan, records: ConvertedInputs, idempotency_key: str | None
     ) -> Result:
+        if not records.needs_job:
+            return create_skipped_result(plan, records)
         client = self._blocking
         callbacks = client._make_callbacks()
 

@@ -2,6 +2,7 @@
 
 import os
 import threading
+import warnings
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
@@ -17,9 +18,15 @@ from keylease._tables import RowIndex
 from keylease.batch import EncryptedBatch
 from keylease.catalog import encode_version
 from keylease.circuit import Circuit, resolve_parameters
-from keylease.errors import CancelledError, InvalidArgumentError, KeyleaseError, make_error
+from keylease.errors import (
+    CancelledError,
+    InvalidArgumentError,
+    KeyleaseError,
+    PendingVersionWarning,
+    make_error,
+)
 from keylease.job import Job
-from keylease.result import Result
+from keylease.result import Result, create_skipped_result
 from keylease.scorer import Scorer
 from keylease.seal import LockedSealSecrets, SealSecrets
 
@@ -90,11 +97,11 @@ class Client:
         """Register `circuit`, and return whether its name now means this version.
 
         False means that the current keys cannot run it, and that the name runs the previous
-        version until `extend_keys` or `generate_keys`.
+        version until `extend_keys` or `generate_keys`. A `PendingVersionWarning` says so too.
         """
         with limit_time(timeout):
             self._connection.register_circuit(circuit.json_text)
-            return not _core.has_pending_version(self._connection, circuit.name)
+            return not self._warn_if_pending(circuit.name, circuit.digest)
 
     def get_circuit(self, name: str, *, timeout: float | None = None) -> Circuit:
         """Return a registered circuit."""
@@ -116,11 +123,13 @@ class Client:
     ) -> CatalogModel:
         """Register `version` of a catalog model under its name; by default, the newest.
 
-        As with `register_circuit`, the name may run the previous version until `extend_keys`:
-        compare the `circuit_digest` of the returned model with that of `get_plan(name)`.
+        As with `register_circuit`, a `PendingVersionWarning` reports that the name runs the
+        previous version until `extend_keys` or `generate_keys`.
         """
         with limit_time(timeout):
-            return _core.subscribe_circuit(self._connection, name, encode_version(version))
+            model = _core.subscribe_circuit(self._connection, name, encode_version(version))
+            self._warn_if_pending(name, model.circuit_digest)
+            return model
 
     def get_plan(self, circuit: Circuit | str, *, timeout: float | None = None) -> Plan:
         """Return the plan that a job would run with the current keys."""
@@ -267,7 +276,11 @@ class Client:
         with limit_time(timeout):
             callbacks = self._make_callbacks()
             plan = self._get_request_plan(circuit, idempotency_key)
-            records = convert_inputs(inputs, plan.inputs, on_invalid)
+            records = convert_inputs(
+                inputs, plan.inputs, on_invalid, requires_valid_record=plan.is_per_batch
+            )
+            if not records.needs_job:
+                return create_skipped_result(plan, records)
             submission = self._create_submission(plan, records, idempotency_key)
             encrypted_result = submission.submit_and_wait(callbacks)
             return self._decrypt(encrypted_result, records.row_index, records.skipped, callbacks)
@@ -328,13 +341,19 @@ class Client:
             for inputs in iterate_until_error(batches):
                 try:
                     plan, records, key = pipeline.prepare_batch(unwrap_batch(inputs))
-                    submission = self._create_submission(plan, records, key)
+                    submission = (
+                        self._create_submission(plan, records, key) if records.needs_job else None
+                    )
                 except Exception:
                     while pipeline:
                         yield pipeline.pop_oldest().result()
                     raise
-                started = starters.submit(start_job, submission)
-                pipeline.append(finishers.submit(finish_job, submission, started, records), records)
+                if submission is None:
+                    pending = finishers.submit(create_skipped_result, plan, records)
+                else:
+                    started = starters.submit(start_job, submission)
+                    pending = finishers.submit(finish_job, submission, started, records)
+                pipeline.append(pending, records)
                 while pipeline.has_due_result():
                     yield pipeline.pop_oldest().result()
             while pipeline:
@@ -407,10 +426,13 @@ class Client:
         with limit_time(timeout):
             return self._connection.list_jobs()
 
-    def delete_jobs(self, job_ids: Iterable[str], *, timeout: float | None = None) -> None:
-        """Delete jobs, their results and their saved row labels, cancelling unfinished ones."""
+    def delete_jobs(self, job_ids: Iterable[str | None], *, timeout: float | None = None) -> None:
+        """Delete jobs, their results and their saved row labels, cancelling unfinished ones.
+
+        None, the `job_id` of a result without a job, is ignored.
+        """
         with limit_time(timeout):
-            self._connection.delete_jobs(list(job_ids))
+            self._connection.delete_jobs([job_id for job_id in job_ids if job_id is not None])
 
     @property
     def _connection(self) -> _core.Client:
@@ -419,6 +441,20 @@ class Client:
         if connection is None:
             raise CancelledError("the client is closed")
         return connection
+
+    def _warn_if_pending(self, name: str, circuit_digest: str) -> bool:
+        """Return whether `name` has a pending version, and warn the public method's caller."""
+        is_pending = _core.has_pending_version(self._connection, name)
+        if is_pending:
+            # The default filter shows a text once per line, so the text identifies the version.
+            warnings.warn(
+                f"the previous version of circuit {name!r} still runs under that name, because the "
+                f"current keys cannot run version {circuit_digest}; call extend_keys(), or "
+                "import_seal_keys() for a secret in SEAL, and check skipped_circuit_errors",
+                PendingVersionWarning,
+                stacklevel=3,
+            )
+        return is_pending
 
     def _make_callbacks(self, progress: ProgressCallback | None = None) -> _core.Callbacks:
         secret = self.seal_secret

@@ -119,6 +119,10 @@ class DeadlineExceededError(KeyleaseError, TimeoutError):
     code = "DEADLINE_EXCEEDED"
 
 
+class PendingVersionWarning(RuntimeWarning):
+    """A name still runs its previous version, because the current keys cannot run the new one."""
+
+
 def make_error(code: str, message: str, retry_after: float) -> KeyleaseError:
     """Return the exception for an error of the C++ library."""
     error = _ERROR_CLASSES.get(code, KeyleaseError)(message)

@@ -8,7 +8,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from keylease._core import JobStatus, Plan, make_distinct_names
 from keylease._numbers import Floats
-from keylease._records import split_elements
+from keylease._records import ConvertedInputs, split_elements
 from keylease._row_labels import LabelTexts, decode_index
 from keylease._tables import RowIndex
 from keylease.errors import KeyleaseError, make_error
@@ -26,14 +26,15 @@ class Result:
         error_bound: Bounds the absolute error of every value.
         error_bounds: The same for each output.
         skipped: By row index, why a row of the input was not encrypted. Its values are NaN.
-        job_id: Identifies the stored result, which stays until it is deleted.
-        generation: The key generation under which the job ran.
+        job_id: Identifies the stored result, which stays until it is deleted. None if every
+            record was skipped, so that no job ran.
+        generation: The key generation under which the job ran, or None without a job.
         circuit_digest: The `digest` of the circuit that the job ran.
     """
 
     def __init__(
         self,
-        status: JobStatus,
+        status: JobStatus | None,
         plan: Plan,
         values: Floats,
         row_labels: "RowIndex | list[LabelTexts] | KeyleaseError | None",
@@ -56,8 +57,8 @@ class Result:
         self.skipped = dict(skipped)
         self.error_bound = plan.error_bound
         self.error_bounds = {layout.name: layout.error_bound for layout in layouts}
-        self.job_id = status.job_id
-        self.generation = status.generation
+        self.job_id = None if status is None else status.job_id
+        self.generation = None if status is None else status.generation
         self.circuit_digest = plan.circuit_digest
 
     def __getitem__(self, name: str) -> NDArray[Any]:
@@ -90,3 +91,8 @@ class Result:
         frame = pd.DataFrame(self.values, index=index, columns=self.columns)
         frame.attrs["error_bound"] = self.error_bound
         return frame
+
+
+def create_skipped_result(plan: Plan, records: ConvertedInputs) -> Result:
+    """Return the result of a batch whose records were all skipped."""
+    return Result(None, plan, np.empty(0), records.row_index, records.skipped)

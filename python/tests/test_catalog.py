@@ -1,5 +1,7 @@
 """Models of the catalog run without their weights."""
 
+import asyncio
+
 import numpy as np
 import pytest
 
@@ -57,3 +59,24 @@ def test_a_withdrawn_model_is_no_longer_offered(cluster, client):
     client.delete_circuit("withdrawn")
     with pytest.raises(keylease.NotFoundError):
         client.subscribe_circuit("withdrawn")
+
+
+@pytest.mark.filterwarnings("error")
+def test_subscription_warns_that_the_name_keeps_its_previous_version(cluster, client):
+    async def subscribe_async():
+        async with keylease.AsyncClient(client.home) as other:
+            await other.subscribe_circuit("retrained")
+
+    catalog = keylease.Catalog(cluster.directory)
+    catalog.publish(make_model("retrained", lambda x: x + 1))
+    first_model = client.subscribe_circuit("retrained")
+    client.generate_keys()
+    catalog.publish(make_model("retrained", MODELS["logistic"]))
+    with pytest.warns(RuntimeWarning, match="previous version"):
+        client.subscribe_circuit("retrained")
+    with pytest.warns(keylease.PendingVersionWarning):
+        asyncio.run(subscribe_async())
+    assert client.get_plan("retrained").circuit_digest == first_model.circuit_digest
+    client.extend_keys()
+    second_model = client.subscribe_circuit("retrained")
+    assert client.get_plan("retrained").circuit_digest == second_model.circuit_digest

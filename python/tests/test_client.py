@@ -356,11 +356,14 @@ def test_timeout_may_be_a_numpy_number(client, number_type, monkeypatch):
     assert len(client.list_jobs(timeout=timeout)) == 1
 
 
+@pytest.mark.filterwarnings("error")
 def test_registration_reports_that_the_name_keeps_its_previous_version(client):
     first_version, second_version = (Circuit.from_outputs("risk", y) for y in (X + 1, X**4))
     assert client.register_circuit(first_version) is True
     client.generate_keys()
-    assert client.register_circuit(second_version) is False
+    with pytest.warns(keylease.PendingVersionWarning, match="'risk'.*extend_keys") as caught:
+        assert client.register_circuit(second_version) is False
+    assert caught[0].filename == __file__
     assert client.get_plan("risk").circuit_digest == first_version.digest
     client.extend_keys()
     assert client.register_circuit(second_version) is True

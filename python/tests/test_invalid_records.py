@@ -1,5 +1,6 @@
 """Raw records: declared preprocessing, and `on_invalid="skip"`."""
 
+import asyncio
 import json
 import shutil
 
@@ -75,8 +76,55 @@ def test_invalid_records_are_skipped_in_their_rows(client):
         np.testing.assert_allclose(other.values, expected, atol=other.error_bound)
     unlabelled = client.run(CIRCUIT, frame.to_numpy(), on_invalid="skip")
     np.testing.assert_allclose(unlabelled.to_frame(), expected, atol=result.error_bound)
+
+
+@pytest.mark.parametrize("idempotency_key", [None, "night"])
+def test_batch_without_a_valid_record_gives_rows_of_nan(client, idempotency_key):
+    client.register_circuit(CIRCUIT)
+    client.generate_keys("model-512")
+    frame = pd.DataFrame({"dose": [55.5, 1, "high", 10, 2], "group": "A"}, list("vwxyz"))
+    batches = [frame[:1], frame[1:2], frame[2:4], frame[:0], frame[4:]]
+    expected = [[np.nan] * 2, [1, 1], [np.nan] * 2, [np.nan] * 2, [2, 1]]
+    options = {"on_invalid": "skip", "idempotency_key": idempotency_key}
+
+    async def run_async():
+        async with keylease.AsyncClient(client.home) as other:
+            results = [result async for result in other.run_many(CIRCUIT, batches, **options)]
+            return results, await other.run(CIRCUIT, [[55.5, "A"]], **options)
+
+    def run_sync():
+        results = list(client.run_many(CIRCUIT, batches, **options))
+        return results, client.run(CIRCUIT, [[55.5, "A"]], **options)
+
+    job_ids = set()
+    for results, single_result in (run_sync(), asyncio.run(run_async())):
+        assert [list(result.skipped) for result in results] == [[0], [], [0, 1], [], []]
+        assert [result.generation for result in results] == [None, 1, None, None, 1]
+        assert [label for result in results for label in result.to_frame().index] == list("vwxyz")
+        np.testing.assert_allclose(np.vstack(results), expected, atol=results[1].error_bound)
+        assert single_result.job_id is None
+        assert "55.5 is outside the range" in single_result.skipped[0]
+        np.testing.assert_array_equal(single_result["x"], expected[:1])
+        job_ids.update(result.job_id for result in results)
+    assert job_ids == {None, *(job.job_id for job in client.list_jobs())}
+    client.delete_jobs([None])
+    client.delete_jobs(job_ids)
+
+
+def test_job_and_batch_statistic_require_a_valid_record(client):
+    x, y = (keylease.Input(name, length=1, minimum=0, maximum=1) for name in "xy")
+    client.register_circuit(keylease.Circuit.from_outputs("sum", x + y))
+    client.register_circuit(keylease.Circuit.from_outputs("total", x.sum_records(), max_records=4))
+    client.generate_keys()
+    for call in (client.submit, client.encrypt):
+        with pytest.raises(keylease.InvalidInputError, match="no record is valid"):
+            call("sum", {"x": [9], "y": [1]}, on_invalid="skip")
     with pytest.raises(keylease.InvalidInputError, match="no record is valid"):
-        client.run(CIRCUIT, frame.iloc[:1], on_invalid="skip")
+        client.run("total", [9], on_invalid="skip")
+    with pytest.raises(keylease.InvalidInputError, match="no record is valid"):
+        list(client.run_many("total", [[9]], on_invalid="skip"))
+    with pytest.raises(keylease.InvalidInputError):
+        client.run("sum", {"x": [9]}, on_invalid="skip")
 
 
 @pytest.mark.parametrize("has_index", [False, True])

@@ -41,14 +41,3 @@ def test_run_many_survives_the_seal_import_of_another_client(client, tmp_path):
         importer.import_seal_keys(SMALL, secret.create_keys(importer.list_seal_steps(SMALL)))
     with detect_symptom(keylease.MissingKeyError, message="repeat the call"):
         assert [result.generation for result in results] == [2]
-
-
-@mark_known_issue("skip-refuses-invalid-batch", strict=True)
-def test_run_many_skips_a_batch_without_a_valid_record(client):
-    x = keylease.Input("x", length=1, minimum=0, maximum=1)
-    client.register_circuit(keylease.Circuit.from_outputs("risk", {"y": x + 1}))
-    client.generate_keys()
-    batches = [[0.5], [9.0]] if HAS_TRIGGER else [[0.5, 9.0]]
-    with detect_symptom(keylease.InvalidInputError, message="no record is valid"):
-        results = client.run_many("risk", batches, on_invalid="skip")
-        assert sum(len(result.values) for result in results) == 2

@@ -506,3 +506,13 @@ def test_async_client_uses_its_assigned_attributes(client, tmp_path):
 
     assert asyncio.run(run_calls()).generation == 1
     assert "encrypting" in phases
+
+
+def test_import_reports_a_circuit_that_does_not_compile(client, tmp_path):
+    client.register_circuit(
+        Circuit.from_outputs("too_precise", SPECTRUM * SPECTRUM, max_error=1e-18)
+    )
+    saved_keys = set_up_secret(client, SMALL, tmp_path)
+    for extend in (False, True):
+        report = client.import_seal_keys(SMALL, saved_keys, extend=extend)
+        assert ["too_precise" in error for error in report.skipped_circuit_errors] == [True]

@@ -202,6 +202,12 @@ absl::StatusOr<BoundPlan> Client::GetPlan(const CircuitVersion& circuit) {
   if (plan.ok()) KL_RETURN_IF_ERROR(CheckCircuitDigest(request, plan->plan->circuit_digest()));
   if (HasErrorCode(plan.status(), ErrorCode::kMissingKey) && !circuit.json.empty() &&
       GetCircuit(circuit.name).value_or(std::string(circuit.json)) != circuit.json) {
+    // Keys are also generated for a pending version, so it needs no further registration.
+    const absl::StatusOr<v1::GetTenantResponse> tenant = GetTenant();
+    if (!tenant.ok()) return plan;
+    const auto& pending_digests = tenant->pending_circuit_digests();
+    const auto pending = pending_digests.find(circuit.name);
+    if (pending != pending_digests.end() && pending->second == circuit.digest) return plan;
     return AddContext(plan.status(),
                       fmt::format("circuit {} is registered in another version, and keys are "
                                   "generated only for that; register this version first",

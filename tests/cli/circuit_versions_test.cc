@@ -195,6 +195,19 @@ TEST_F(CircuitVersionsTest, ADelayedAttemptOfACatalogChangeUndoesNoLaterOne) {
   EXPECT_EQ(RunJson("circuit subscribe dose")["version"], 2);
 }
 
+TEST_F(CircuitVersionsTest, APendingVersionNeedsKeysAndNoFurtherRegistration) {
+  WriteText("keyed.json", kSigmoidCircuit);
+  RunJson("circuit register 2.json");
+  RunJson("keys generate");
+  ExpectFailure("run keyed.json --input in.csv --output out.csv", "MISSING_KEY",
+                "register this version first");
+  const std::string reason = RunJson("circuit register keyed.json")["not_ready_reason"];
+  EXPECT_THAT(reason, testing::HasSubstr("keys extend"));
+  EXPECT_THAT(reason, testing::Not(testing::HasSubstr("register this version")));
+  RunJson("keys extend");
+  EXPECT_EQ(RunCircuit(), 1);
+}
+
 TEST_F(CircuitVersionsTest, ANewGenerationDoesNotActivateAWithdrawnVersion) {
   WriteText("keyed.json", kSigmoidCircuit);
   RunAsOperator("catalog publish 2.json");

@@ -193,6 +193,7 @@ struct SealKeySelection {
   std::vector<v1::KeySlice> required_slices;
   // For each circuit version that has a scorer, the keys that it needs besides.
   std::vector<std::vector<v1::KeySlice>> scorer_slices;
+  std::vector<std::string> skipped_circuit_errors;
 };
 
 absl::StatusOr<SealKeySelection> SelectSealKeys(Client& client, const ckks::Parameters& parameters,
@@ -212,7 +213,9 @@ absl::StatusOr<SealKeySelection> SelectSealKeys(Client& client, const ckks::Para
   }
   std::vector<v1::KeySlice> available_keys = plan::GetManifestKeys(manifest);
   plan::MergeKeys(selection.slices, available_keys);
-  SealKeySelection seal_selection{.required_slices = std::move(selection.slices)};
+  SealKeySelection seal_selection{
+      .required_slices = std::move(selection.slices),
+      .skipped_circuit_errors = std::move(selection.skipped_circuit_errors)};
   for (const BoundPlan& plan : client.ListScorerPlans()) {
     auto slices = client.GetKeyService().SelectVersionKeys(*plan.plan, parameters, available_keys);
     if (IsRetryable(slices.status()) || HasErrorCode(slices.status(), ErrorCode::kCancelled)) {
@@ -319,6 +322,7 @@ absl::StatusOr<KeyReport> ImportSealGeneration(Client& client, const ckks::Param
       HasErrorCode(report.status(), ErrorCode::kMissingKey)) {
     KL_RETURN_IF_ERROR(GetKeyring(client).GetHistory().MarkPending(identity.secret_key_id()));
   }
+  if (report.ok()) report->skipped_circuit_errors = selection.skipped_circuit_errors;
   return report;
 }
 

@@ -15,3 +15,6 @@ neither uses nor checks its idempotency key.
 
 **Test.** `test_batch_without_a_valid_record_gives_rows_of_nan` fails without the fix. `test_job_and_batch_statistic_require_a_valid_record`
 covers the refusals.
+
+**Attempt for the command line.** Sending such a file to `WriteEmptyResultFile` gave the right output. Three `TextColumnTest.AnotherSpelling*`
+tests rely on the refusal, and were not yet adapted. `test_run_command_skips_a_file_without_a_valid_record` expects the failure.

@@ -139,6 +139,7 @@ Client::~Client() { Close(); }
 void Client::Close() {
   jobs_.WaitForDeletions(kCloseTimeout);
   gateways_->Shutdown();
+  labels_.StopExpiryChecks();
   const std::lock_guard lock(key_addition_mutex_);
   for (const auto& [digest, addition] : key_additions_) addition.wait();
 }

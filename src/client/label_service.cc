@@ -17,7 +17,7 @@ namespace keylease::client {
 namespace {
 
 constexpr std::chrono::seconds kExpiryCheckInterval{1};
-// Bounds the calls that one SaveLabels adds. A random sample reaches every file in the end.
+// Bounds the calls of one check. A random sample reaches every file in the end.
 constexpr size_t kExpiryCheckSampleSize = 16;
 // Starts the nonce of a skip tag if RowLabels::may_skip_rows, which says nothing about the records.
 constexpr std::string_view kMaySkipPrefix = "MAYSKIP";
@@ -211,18 +211,29 @@ std::optional<SecretSeed> LabelService::FindWardKey(const v1::JobHeader& header)
   return config.ok() ? std::optional(GetLabelKey(*config)) : std::nullopt;
 }
 
+void LabelService::StopExpiryChecks() {
+  const std::lock_guard lock(mutex_);
+  stop_source_.request_stop();
+  if (expiry_check_.valid()) expiry_check_.wait();
+}
+
 void LabelService::MaybeRemoveExpiredLabels() {
-  {
-    const std::lock_guard lock(mutex_);
-    const auto now = std::chrono::steady_clock::now();
-    if (last_expiry_check_ && now < *last_expiry_check_ + kExpiryCheckInterval) return;
-    last_expiry_check_ = now;
+  const std::lock_guard lock(mutex_);
+  const auto now = std::chrono::steady_clock::now();
+  if (stop_source_.stop_requested() ||
+      (last_expiry_check_ && now < *last_expiry_check_ + kExpiryCheckInterval) ||
+      (expiry_check_.valid() && expiry_check_.wait_until(now) != std::future_status::ready)) {
+    return;
   }
-  std::vector<std::string> job_ids;
-  std::ranges::sample(store_.ListJobIds(), std::back_inserter(job_ids), kExpiryCheckSampleSize,
-                      std::mt19937_64(GenerateNonzeroNumber()));
-  // The next check tries again.
-  jobs_.RemoveExpiredLabels(job_ids).IgnoreError();
+  last_expiry_check_ = now;
+  expiry_check_ = std::async(std::launch::async, [this] {
+    const ScopedCallContext context({.stop_token = stop_source_.get_token()});
+    std::vector<std::string> job_ids;
+    std::ranges::sample(store_.ListJobIds(), std::back_inserter(job_ids), kExpiryCheckSampleSize,
+                        std::mt19937_64(GenerateNonzeroNumber()));
+    // The next check tries again.
+    jobs_.RemoveExpiredLabels(job_ids).IgnoreError();
+  });
 }
 
 }  // namespace keylease::client

@@ -4,9 +4,11 @@
 #include <chrono>
 #include <filesystem>
 #include <functional>
+#include <future>
 #include <map>
 #include <mutex>
 #include <optional>
+#include <stop_token>
 #include <vector>
 
 #include "client/job_service.h"
@@ -31,6 +33,7 @@ class LabelService {
         store_(store),
         jobs_(jobs),
         allows_public_key_(std::move(allows_public_key)) {}
+  ~LabelService() { StopExpiryChecks(); }
 
   // Gives `batch` the labels and their HMAC. Its key is the secret of `target` if this host has
   // that, or else the wards' label key if wards can encrypt for the batch's plan, or else the
@@ -43,10 +46,14 @@ class LabelService {
                                         const std::string& name, const KeyService& keys);
 
   // Saves the labels of `batch`, if this process or this home directory has them, for FindLabels in
-  // a later process. Also removes some expired labels. A per-batch result needs none.
+  // a later process. Also removes some expired labels, on another thread. A per-batch result needs
+  // none.
   absl::Status SaveLabels(const Batch& batch);
   // The same for an accepted job whose labels are not saved. Fails as CheckLabels does.
   absl::Status SaveMissingLabels(const v1::JobHeader& header, const RowLabels& labels) const;
+
+  // Ends the removal that SaveLabels has started, and prevents later ones.
+  void StopExpiryChecks();
 
   // After the submission or wait of a batch that cannot be submitted again has failed with `error`:
   // removes its saved labels if the service confirms that the job has no result and will have none.
@@ -89,6 +96,9 @@ class LabelService {
   std::optional<std::chrono::steady_clock::time_point> last_expiry_check_;
   // Guarded by mutex_. By target name, a generation and its target_secret_key_id.
   std::map<std::string, std::pair<v1::GenerationIdentity, std::string>> target_ids_;
+  std::stop_source stop_source_;
+  // Guarded by mutex_, which its task never takes.
+  std::future<void> expiry_check_;
 };
 
 }  // namespace keylease::client

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "client/idempotency.h"
+#include "client/label_service.h"
 #include "tests/client/test_support.h"
 #include "tests/support/await.h"
 #include "tests/support/tcp_relay.h"
@@ -213,6 +214,22 @@ TEST_F(JobServiceTest, RetriesKeepTheJobIdentifierAndHonourTheHint) {
   EXPECT_GE(std::chrono::steady_clock::now() - start, 200ms);
   EXPECT_THAT(LockBackend()->submitted_job_ids, ElementsAre(job_id_, job_id_, job_id_));
   EXPECT_EQ(pool_->GetOverloadedCount(), 1);
+}
+
+TEST_F(JobServiceTest, SavingLabelsDoesNotWaitForTheService) {
+  const test::TemporaryDirectory home;
+  const Keyring keyring(home.GetPath());
+  const LabelStore store(home.GetPath());
+  // No gateway listens there, so a call fails only after the timeout.
+  Connect({ScriptedGateway(gateway_tls_, backend_).GetAddress()}, {.unavailable_timeout = 1h});
+  const JobService jobs(*pool_, &store);
+  LabelService labels(home.GetPath(), keyring, store, jobs, [](const auto&) { return false; });
+  ASSERT_THAT(store.Save(batch_.GetHeader(), "", {}), IsOk());
+  MemoryBatch batch = batch_.CopyWithNewJobId();
+  batch.SetLabels({}, std::make_shared<RowLabels>());
+  const ScopedDeadline deadline(std::chrono::steady_clock::now() + 30s);
+  EXPECT_THAT(labels.SaveLabels(batch), IsOk());
+  EXPECT_THAT(GetCallContext().Check(), IsOk());
 }
 
 TEST_F(JobServiceTest, AsksForAdmissionBeforeThePayloadOnlyAfterARefusal) {

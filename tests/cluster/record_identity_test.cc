@@ -3,6 +3,7 @@
 
 #include "base/digest.h"
 #include "tests/cluster/test_tenant.h"
+#include "tests/support/wait_until.h"
 
 namespace keylease::test {
 namespace {
@@ -67,6 +68,17 @@ TEST_F(RecordIdentityTest, AResultTakesOnlyItsOwnLabels) {
   ASSERT_TRUE(labels_.BindLabels(batch.ciphertexts, MakeLabels("p2", "p1")).ok());
   EXPECT_THAT(tenant_.GetJobs().Submit(batch.ciphertexts).status(),
               HasCode(ErrorCode::kAlreadyExists));
+}
+
+TEST_F(RecordIdentityTest, LaterBatchesRemoveTheLabelsOfAJobThatAnotherHostDeleted) {
+  const TestBatch deleted = EncryptAndSaveLabels();
+  const TestBatch later = EncryptAndSaveLabels();
+  ASSERT_EQ(tenant_.SubmitAndVerify(deleted), absl::OkStatus());
+  ASSERT_TRUE(client::JobService(client_.GetGatewayPool()).Delete({deleted.GetJobId()}).ok());
+  EXPECT_TRUE(WaitUntil([&] {
+    EXPECT_EQ(labels_.SaveLabels(later.ciphertexts), absl::OkStatus());
+    return !store_.ListJobIds().contains(deleted.GetJobId());
+  }));
 }
 
 TEST_F(RecordIdentityTest, LabelsLiveAsLongAsTheirJobOrBatch) {

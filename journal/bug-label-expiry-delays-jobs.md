@@ -1,0 +1,16 @@
+# The check for expired row labels delayed a job by up to 17 round trips
+
+**Found by** an independent test of the fix that made Python's `run` save its labels. For `run` it was a regression; `submit` and the command line
+had always made that check.
+
+**How it showed.** At a round trip of 100 ms, `run` took 2.2 s instead of 0.24 s, and failed with `timeout=1.5`. A store group without a quorum
+added 30 s.
+
+**Cause.** Before saving labels, the caller asked for the states of 16 earlier jobs in turn, under its own deadline.
+
+**Fix.** One background thread makes the check, until the client closes.
+
+**Cost.** A short-lived process checks fewer files. `job list` still checks all.
+
+**Tests.** `JobServiceTest.SavingLabelsDoesNotWaitForTheService`, which fails without the fix, and
+`RecordIdentityTest.LaterBatchesRemoveTheLabelsOfAJobThatAnotherHostDeleted`.

@@ -13,3 +13,6 @@ scikit-learn 1.4 refused the missing values of its own training records.
 
 **Tests.** `test_lightgbm_without_feature_names_in_still_matches_columns_by_name`, which fails without the fix, and
 `test_tags_of_scikit_learn_before_1_6_are_read`. Both imitate the older interface, because the tests install only current releases.
+
+An independent test of the fix found the same wrong scores inside a pipeline, a calibration, voting, one-versus-rest and a
+transformed target. The names are now taken from any inner model that gets the records unchanged, and the first test has these cases.

@@ -215,9 +215,8 @@ def _describe_columns(model: Any) -> tuple[int, Sequence[str] | None]:
         return _describe_columns(delegate)
     if hasattr(model, "n_features_in_"):
         names = getattr(model, "feature_names_in_", None)
-        # LightGBM before 4.5 has only its own attribute, in which it numbers unnamed columns.
-        if names is None and getattr(model, "feature_name_", ["Column_0"])[0] != "Column_0":
-            names = model.feature_name_
+        if names is None:
+            names = _find_lightgbm_names(model)
         return model.n_features_in_, None if names is None else list(map(str, names))
     for _, step in getattr(model, "steps", ()):
         if step is not None and step != "passthrough":
@@ -225,3 +224,23 @@ def _describe_columns(model: Any) -> tuple[int, Sequence[str] | None]:
     raise InvalidCircuitError(
         f"the {type(model).__name__} is not fitted, or is no estimator; call its fit method first"
     )
+
+
+def _find_lightgbm_names(model: Any) -> Sequence[str] | None:
+    """Return the column names of a LightGBM model that gets the records of `model` unchanged.
+
+    Before 4.5, it lacks the attribute from which scikit-learn's wrappers take theirs.
+    """
+    if names := getattr(model, "feature_name_", None):
+        return None if names[0] == "Column_0" else list(names)
+    steps = [step for _, step in getattr(model, "steps", ()) if step not in (None, "passthrough")]
+    is_parallel = get_class_name(model).startswith(("OneVsRest", "Voting"))
+    inner_models = [
+        get_delegate(model),
+        getattr(model, "regressor_", None),
+        *steps[:1],
+        *(model.estimators_ if is_parallel else ()),
+        *(fold.estimator for fold in getattr(model, "calibrated_classifiers_", ())),
+    ]
+    candidates = (_find_lightgbm_names(inner) for inner in inner_models if inner is not None)
+    return next(filter(None, candidates), None)

@@ -291,13 +291,25 @@ def test_adaptive_boosting_regressor():
     assert_agrees(model, TRAINING[NUMERIC_COLUMNS], HELD_OUT[NUMERIC_COLUMNS])
 
 
-def test_lightgbm_without_feature_names_in_still_matches_columns_by_name(monkeypatch):
-    model = LGBMRegressor(**LIBRARY_OPTIONS).fit(TRAINING[NUMERIC_COLUMNS], TARGETS[0])
+@pytest.mark.parametrize(
+    "model",
+    [
+        LGBMRegressor(**LIBRARY_OPTIONS),
+        make_pipeline(LGBMRegressor(**LIBRARY_OPTIONS)),
+        ensemble.VotingRegressor([("a", LGBMRegressor(**LIBRARY_OPTIONS))]),
+        TransformedTargetRegressor(LGBMRegressor(**LIBRARY_OPTIONS)),
+        OneVsRestClassifier(LGBMClassifier(**LIBRARY_OPTIONS)),
+        CalibratedClassifierCV(make_pipeline(LGBMClassifier(**LIBRARY_OPTIONS)), cv=2),
+    ],
+    ids=lambda model: type(model).__name__,
+)
+def test_lightgbm_without_feature_names_in_still_matches_columns_by_name(model, monkeypatch):
     # LightGBM has this attribute only since 4.5.
     monkeypatch.delattr("lightgbm.LGBMModel.feature_names_in_")
-    circuit = keylease.convert_sklearn(model, "model", samples=TRAINING[NUMERIC_COLUMNS])
-    actual = circuit.evaluate(HELD_OUT[NUMERIC_COLUMNS[::-1]])["prediction"][:, 0]
-    np.testing.assert_allclose(actual, model.predict(HELD_OUT[NUMERIC_COLUMNS]))
+    model.fit(TRAINING[NUMERIC_COLUMNS], TARGETS[2])
+    circuit = assert_agrees(model, TRAINING[NUMERIC_COLUMNS], HELD_OUT[NUMERIC_COLUMNS])
+    expected = circuit.evaluate(HELD_OUT[NUMERIC_COLUMNS])
+    np.testing.assert_equal(circuit.evaluate(HELD_OUT[NUMERIC_COLUMNS[::-1]]), expected)
 
 
 @pytest.mark.parametrize("allows_nan", [False, True])

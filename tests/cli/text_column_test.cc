@@ -167,10 +167,11 @@ TEST_F(TextColumnTest, AnotherSpellingOfABooleanCategoryIsInvalid) {
   ExpectSums("id;smoker\nA;True\nB;FALSE\nC;FORMER\nD;False\n", {1, 3, 9, 2});
 }
 
-TEST_F(TextColumnTest, AnotherSpellingOfAPaddedBooleanCategoryIsInvalid) {
-  RegisterCircuit(1, R"("columns": ["smoker"], "preprocessing": [{"column": "smoker",
-      "categories": ["True ", "False"], "codes": [1, 2], "unknown": 9}])");
-  ExpectRefusal("id;smoker\nA;TRUE\n", "may be an unknown category");
+TEST_F(TextColumnTest, BooleansAreNoNumbersThatANoteCouldResemble) {
+  RegisterCircuit(2, R"("columns": ["smoker", "age"], "preprocessing": [
+      {"column": "smoker", "categories": ["True", "False"], "codes": [100, 200], "unknown": 300},
+      {"column": "age", "missing": 50}])");
+  ExpectRefusal("smoker,age\nTrue,61\nFalse,48\n2024,\n", "row 4 has no value");
 }
 
 TEST_F(TextColumnTest, ANumericNoteIsNoUnknownCategory) {

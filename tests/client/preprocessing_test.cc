@@ -97,6 +97,12 @@ TEST(PreprocessingTest, NullCellIsMissingUnlessTheElementDistinguishesIt) {
               ElementsAre(3, 4, 5));
 }
 
+TEST(PreprocessingTest, APaddedSpellingOfABooleanCategoryIsAmbiguous) {
+  v1::PlanInput input;
+  input.mutable_preprocessing()->add_columns()->add_categories("True");
+  EXPECT_EQ(CellConverter(input).ConvertText(0, "TRUE ", CellSource::kFile), kAmbiguousCell);
+}
+
 TEST(PreprocessingTest, ValuesAreSnappedToTheirResolution) {
   v1::PlanInput input;
   input.add_minimum(0.1);

@@ -155,7 +155,8 @@ absl::Status HeadingRowCheck::AddRecord(const CsvRow& row) {
       (layout_.column_indexes.size() == 1 && has_value(layout_.column_indexes[0]))) {
     has_values_ = true;
     for (const auto& [index, is_category] : layout_.text_columns) {
-      if (!numeric_text_indexes_.contains(index) && layout_.ParseCell(row.cells[index])) {
+      if (!numeric_text_indexes_.contains(index) && layout_.ParseCell(row.cells[index]) &&
+          !ParseBoolean(row.cells[index])) {
         numeric_text_indexes_.insert(index);
       }
       std::unordered_set<std::string>& texts = record_texts_[index];

@@ -41,7 +41,7 @@ struct TableSchema {
   std::map<size_t, CategoryPredicate> text_columns;
   // Whether `column_count` cells are a valid record of categories and missing values. May be null.
   std::function<bool(std::span<const std::string> cells)> is_text_record;
-  // Whether a record of empty cells is valid.
+  // Whether a record of empty cells is valid, perhaps with one unknown category.
   bool imputes_missing_values = false;
 };
 

@@ -133,6 +133,22 @@ bool IsTextRecord(const v1::PlanInput& input, std::span<const std::string> cells
   return client::PreprocessRecord(input, values, elements, [](size_t, const absl::Status&) {});
 }
 
+// Whether a record is valid whose cells are all empty, or all but one unknown category.
+bool CanScoreNote(const v1::PlanInput& input) {
+  client::CellConverter converter(input);
+  std::vector<double> values(client::GetRecordColumnCount(input));
+  for (size_t index = 0; index < values.size(); ++index) {
+    values[index] = converter.ConvertText(index, "", client::CellSource::kFile);
+  }
+  std::vector<double> elements(input.minimum_size());
+  size_t invalid_index = 0;
+  const auto record_index = [&](size_t index, const absl::Status&) { invalid_index = index; };
+  if (client::PreprocessRecord(input, values, elements, record_index)) return true;
+  if (!client::HasTextCategories(input, invalid_index)) return false;
+  values[invalid_index] = client::kUnknownCategory;
+  return client::PreprocessRecord(input, values, elements, record_index);
+}
+
 // Reads the files side by side, one record at a time.
 class InputReader {
  public:
@@ -222,7 +238,7 @@ class InputReader {
     }
     file->schema.imputes_missing_values =
         (names.empty() || file->schema.imputes_missing_values) && input.has_preprocessing() &&
-        IsTextRecord(input, std::vector<std::string>(column_count));
+        CanScoreNote(input);
     names.insert(names.end(), input.columns().begin(), input.columns().end());
     file->schema.column_count = std::max(names.size(), column_count);
     result_.sources[input.name()] =

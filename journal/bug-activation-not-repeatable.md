@@ -12,3 +12,6 @@ that omitted `--prepare` would seem to have rotated the keys.
 **Cost.** One marker file per activation.
 
 **Test.** `test_an_interrupted_activation_can_be_repeated_after_its_acknowledgment`, which fails without the fix.
+
+An independent test of the fix found that a host without the prepared secret kept the marker after its refusal. The secret is now
+checked first (`KeyCommandTest.ARefusedActivationDoesNotCountAsInterrupted`).

@@ -16,7 +16,7 @@ gets `UNAVAILABLE`, like one with an idempotency key. `CollectionTest.AnIdentifi
 its second job after the election.
 
 **Open.** A client's clock that is ahead by more than the time from the job to the election hides that job as before.
-`RecoveryTest.KnownIssueATermWithLateStoresFindsAJobFromAClockThatIsAhead` expects that.
+`RecoveryTest.KnownIssueATermWithLateStoresFindsAJobFromAClockThatIsAhead` expects that. By the code, so does a new leader's clock that is behind.
 
 **Tests.** `RecoveryTest.ARestoreTogetherWithTheRecordCopiesKeepsArchivedJobsReadable` and `.ATermWithLateStoresDoesNotDenyAnArchivedJob`,
 which fail without the fix.

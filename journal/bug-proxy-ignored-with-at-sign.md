@@ -15,3 +15,6 @@ is refused. A first version only passed the credentials that way, which left the
 **Tests.** `test_a_proxy_gets_credentials_with_reserved_characters` and `test_no_proxy_does_not_override_a_configured_proxy`, which
 fail without the fix, and
 `ProxyTest.AMalformedAddressIsRefusedWithoutItsPassword`.
+
+An independent test of the fix found a regression: only gRPC had honoured an IPv6 address without brackets in `no_proxy`.
+`ProxyTest.TheEnvironmentAppliesToAllButLoopbackAndExcludedHosts` now requires that of the client.

@@ -517,3 +517,6 @@ Its only violation was the one of G11 above, in seed 5. The check skipped a step
 1. its creation was acknowledged after the backup began;
 2. each of its certificates gets `NOT_FOUND`;
 3. after `tenant create`, an unrevoked certificate works, and the revoked one gets `PERMISSION_DENIED` as before.
+
+An independent review found the old check wrong and the new one as strict. A short run with three more lifecycles after the backup took this
+path and passed.

@@ -43,6 +43,7 @@ absl::StatusOr<KeyReport> KeyService::Activate(const ProgressCallback& progress)
                                  "`keylease keys generate --prepare`",
                                  tenant.tenant(), tenant.manifest().identity().generation()));
   }
+  if (tenant.has_prepared()) KL_RETURN_IF_ERROR(CheckHasSecret(identity));
   KL_RETURN_IF_ERROR(history.MarkActivating(identity.secret_key_id()));
   KeyReport report;
   if (tenant.has_prepared()) {
@@ -60,7 +61,6 @@ absl::StatusOr<KeyReport> KeyService::Activate(const ProgressCallback& progress)
 absl::StatusOr<KeyReport> KeyService::ActivatePrepared(const v1::PreparedGeneration& prepared,
                                                        const ProgressCallback& progress) const {
   const v1::GenerationIdentity& identity = prepared.identity();
-  KL_RETURN_IF_ERROR(CheckHasSecret(identity));
   KL_ASSIGN_OR_RETURN(const auto parameters,
                       ckks::ParameterChoice::FromProto(prepared.parameters()));
   v1::BeginKeyUploadRequest request;

@@ -35,7 +35,8 @@ bool IsExcluded(const std::string& host, const std::string& address) {
       absl::AsciiStrToLower(GetVariable("no_proxy")), absl::ByAnyChar(", "), absl::SkipEmpty());
   return std::ranges::any_of(entries, [&](const std::string& entry) {
     const std::string domain = entry.substr(std::min(entry.find_first_not_of("*."), entry.size()));
-    return entry == "*" || entry == address || host == domain || host.ends_with("." + domain);
+    return entry == "*" || entry == address || host == domain || host == "[" + entry + "]" ||
+           host.ends_with("." + domain);
   });
 }
 

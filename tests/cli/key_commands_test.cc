@@ -84,6 +84,14 @@ TEST_F(KeyCommandTest, APreparedGenerationIsDistributedAndThenActivated) {
   EXPECT_THAT(RunText("keys status"), HasSubstr("can encrypt and can decrypt"));
 }
 
+TEST_F(KeyCommandTest, ARefusedActivationDoesNotCountAsInterrupted) {
+  CopyHome("second");
+  RunJson("keys generate --prepare");
+  ExpectFailure("keys activate --home second", "MISSING_KEY");
+  RunJson("keys activate");
+  ExpectFailure("keys activate --home second", "FAILED_PRECONDITION", "no newer one is prepared");
+}
+
 TEST_F(KeyCommandTest, AWardEncryptsUnderEveryGenerationAndTheKeyHolderReadsItsLabels) {
   RunJson("circuit register ward-score.json");
   EXPECT_EQ(RunJson("keys create-ward ward")["has_certificate"], false);

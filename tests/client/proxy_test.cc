@@ -31,6 +31,8 @@ TEST_F(ProxyTest, TheEnvironmentAppliesToAllButLoopbackAndExcludedHosts) {
                               "internal.example.org:1", "near.example.org:1"}) {
     EXPECT_EQ(SelectProxy(address, "").value(), "") << address;
   }
+  setenv("no_proxy", "2001:db8::7", 1);
+  EXPECT_EQ(SelectProxy("[2001:db8::7]:7400", "").value(), "");
   setenv("no_proxy", "*", 1);
   EXPECT_EQ(SelectProxy("edge.example.org:7400", "").value(), "");
 }

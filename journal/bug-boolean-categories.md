@@ -10,7 +10,8 @@ numbers that a note may resemble. Its test then showed a third: notes were not l
 
 **Fix.** The text is trimmed, Booleans do not count, and notes are looked for whenever one unknown category makes an empty record valid.
 
-**Cost.** With such a circuit, a patient who has only an unknown category needs an identifier or `--no-summary-rows`.
+**Cost.** With such a circuit, a patient who has only an unknown category needs an identifier or `--no-summary-rows`. `--no-header` makes
+the first row a record.
 
 **Tests.** `PreprocessingTest.APaddedSpellingOfABooleanCategoryIsAmbiguous` and `TextColumnTest.BooleansAreNoNumbersThatANoteCouldResemble`, which fail
 without the fix. A first test through the command line passed without it, because a file's cells are trimmed earlier.

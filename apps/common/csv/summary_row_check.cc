@@ -138,7 +138,7 @@ void HeadingRowCheck::AddTitle(const CsvRow& row) {
   may_have_upper_header_ = !has_label(0) && std::ranges::any_of(layout_.column_indexes, has_label);
 }
 
-absl::Status HeadingRowCheck::AddRecord(const CsvRow& row) {
+absl::Status HeadingRowCheck::AddRecord(const CsvRow& row, bool is_declared_record) {
   const auto has_value = [&](size_t index) {
     const std::string& cell = row.cells[index];
     return !cell.empty() && (!client::IsMissingValue(cell) || layout_.IsCategory(index, cell));
@@ -201,7 +201,7 @@ absl::Status HeadingRowCheck::AddRecord(const CsvRow& row) {
         forms[index] = std::move(form);
     }
   }
-  if (forms.empty()) return absl::OkStatus();
+  if (forms.empty() || is_declared_record) return absl::OkStatus();
   const std::string& label = row.cells[forms.begin()->first];
   if (has_only_labels && row.number == layout_.header_row + 1 &&
       (has_upper_header_ ||

@@ -71,8 +71,8 @@ class HeadingRowCheck {
 
   // Takes each row above the header.
   void AddTitle(const CsvRow& row);
-  // These fail with INVALID_INPUT.
-  absl::Status AddRecord(const CsvRow& row);
+  // These fail with INVALID_INPUT. A row that the user has declared a record is never refused.
+  absl::Status AddRecord(const CsvRow& row, bool is_declared_record);
   absl::Status Finish() const;
 
  private:

@@ -103,6 +103,7 @@ TableReader::TableReader(std::string path, CsvFile file, TableLayout layout,
       layout_(std::move(layout)),
       keeps_trailing_empty_records_(dialect.keeps_trailing_empty_records),
       requires_utf8_(dialect.requires_utf8),
+      starts_with_record_(dialect.has_header == false),
       file_(std::move(file)),
       rows_(file_, layout_.delimiter) {
   if (!dialect.decimal_separator) decimal_separator_check_.emplace(layout_);
@@ -157,7 +158,9 @@ absl::Status TableReader::CheckRow(const CsvRow& row) {
     return MakeError(ErrorCode::kInvalidInput, fmt::format("row {} {}", row.number, problem));
   }
   if (decimal_separator_check_) decimal_separator_check_->AddRecord(row);
-  if (heading_row_check_) KL_RETURN_IF_ERROR(heading_row_check_->AddRecord(row));
+  if (heading_row_check_) {
+    KL_RETURN_IF_ERROR(heading_row_check_->AddRecord(row, row.number == 1 && starts_with_record_));
+  }
   return summary_row_check_ ? summary_row_check_->AddRecord(row) : absl::OkStatus();
 }
 

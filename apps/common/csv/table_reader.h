@@ -89,6 +89,8 @@ class TableReader {
   const TableLayout layout_;
   const bool keeps_trailing_empty_records_;
   const bool requires_utf8_;
+  // Whether the user has stated that.
+  const bool starts_with_record_;
   CsvFile file_;
   CsvRowReader rows_;
   std::optional<DecimalSeparatorCheck> decimal_separator_check_;

@@ -236,9 +236,8 @@ class InputReader {
     if (input.columns().empty() && input.has_preprocessing()) {
       file->schema.is_text_record = std::bind_front(IsTextRecord, std::cref(input));
     }
-    file->schema.imputes_missing_values =
-        (names.empty() || file->schema.imputes_missing_values) && input.has_preprocessing() &&
-        CanScoreNote(input);
+    file->schema.imputes_missing_values = (names.empty() || file->schema.imputes_missing_values) &&
+                                          input.has_preprocessing() && CanScoreNote(input);
     names.insert(names.end(), input.columns().begin(), input.columns().end());
     file->schema.column_count = std::max(names.size(), column_count);
     result_.sources[input.name()] =

@@ -401,6 +401,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A restore that was interrupted while etcd was created could not be repeated](bug-interrupted-bootstrap.md)
 - [The check for expired row labels delayed a job by up to 17 round trips](bug-label-expiry-delays-jobs.md)
 - [A padded `TRUE`, and a numeric note below Booleans, were scored as unknown categories](bug-boolean-categories.md)
+- [A compacted index file kept a deleted tenant's small objects](bug-compacted-file-keeps-deleted-tenant.md)
 - [X26: an upload on a slow link is cancelled although it makes progress](bug-slow-link-upload-times-out.md)
 - [`#NA`, `-nan` and other missing values were unknown categories](bug-further-missing-spellings.md)
 - [`AsyncClient.run_many` ignored its timeout while its source waited](bug-run-many-waits-for-source.md)

@@ -123,6 +123,9 @@ gRPC destroys the cipher after its transport's last reference, whose count is in
 `~UnaryCaller` waited on an `absl::Condition`, which has no annotation, and now uses a condition variable. `JobServiceTest` used its
 scripted gateways' state without their mutex.
 
+**Address and undefined behavior again,** on a219cff with a few later fixes of the client: no process wrote a report. Of 1,798 tests, six are skipped in that build, and one
+failed on [a real bug](bug-compacted-file-keeps-deleted-tenant.md).
+
 ## What the sanitizers do not see
 
 - The uninstrumented libraries, etcd and the Python module.

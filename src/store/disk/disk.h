@@ -100,7 +100,8 @@ class Database {
   virtual void AllocateWriteSpace(uint64_t /*size*/) {}
   // Lets kLog drop its oldest rows: those before `first_needed_key`, and more above a size limit.
   virtual absl::Status TrimLog(std::string_view first_needed_key) = 0;
-  // Fails with DATA_LOSS if another program has removed or replaced one of the files.
+  // Fails with DATA_LOSS if another program has removed or replaced one of the files. Also
+  // removes the files that PurgeDeletedObjects had to leave.
   virtual absl::Status CheckFiles() = 0;
 };
 

@@ -13,6 +13,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdio>
 #include <map>
 #include <set>
@@ -222,6 +223,7 @@ class RocksDatabase final : public Database {
     const rocksdb::Slice end_key(end);
     KL_RETURN_IF_ERROR(ConvertStatus(
         database_->CompactRange(options, GetHandle(Table::kObjects), &begin_key, &end_key)));
+    may_have_purged_files_ = true;
     return ConvertStatus(database_->Put({}, GetHandle(Table::kCursors), prefix, ""));
   }
 
@@ -255,6 +257,7 @@ class RocksDatabase final : public Database {
   }
 
   absl::Status CheckFiles() override {
+    if (may_have_purged_files_.exchange(false)) KL_RETURN_IF_ERROR(RemoveObsoleteFiles());
     // RocksDB may have just removed a file itself, in which case it no longer lists it.
     const std::set<std::string> suspects = FindLostFiles();
     if (suspects.empty()) return absl::OkStatus();
@@ -271,6 +274,17 @@ class RocksDatabase final : public Database {
  private:
   rocksdb::ColumnFamilyHandle* GetHandle(Table table) const {
     return tables_[static_cast<size_t>(table)];
+  }
+
+  // RocksDB keeps a compacted file until its next flush, if a concurrent read was using it.
+  absl::Status RemoveObsoleteFiles() {
+    uint64_t version_count = 0;
+    database_->GetIntProperty(GetHandle(Table::kObjects), rocksdb::DB::Properties::kNumLiveVersions,
+                              &version_count);
+    if (version_count > 1) may_have_purged_files_ = true;
+    KL_RETURN_IF_ERROR(ConvertStatus(database_->DisableFileDeletions()));
+    // This searches for obsolete files.
+    return ConvertStatus(database_->EnableFileDeletions(/*force=*/false));
   }
 
   // A file system that cannot be queried appears to have no limit.
@@ -341,6 +355,8 @@ class RocksDatabase final : public Database {
   // Only for FlushIfDue. The first write examines the rows that Open has recovered.
   uint64_t unchecked_bytes_ = kFlushCheckIntervalBytes;
   bool is_flush_overdue_ = true;
+  // Whether files that PurgeDeletedObjects has compacted may remain.
+  std::atomic<bool> may_have_purged_files_ = false;
 };
 
 // A manifest is a sequence of records in blocks of 32 KiB. A record's header has its payload's

@@ -1,6 +1,6 @@
 // Objects are created and deleted during a backup, so it copies each object before those that it
 // refers to: job records before results, the tenants' records before manifests and circuits, and
-// manifests and their entries before keys.
+// manifests and their entries before keys. The audit log comes last.
 #include "deployment/backup.h"
 
 #include <fmt/format.h>
@@ -428,8 +428,10 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
   // A job whose result was deleted after its record had been copied must be restored as deleted.
   KL_RETURN_IF_ERROR(cluster.FlushToStores().status());
   KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges(jobs, IsNothing)));
-  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges({audit_log}, IsDefinition)));
   KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddDefinitions(records, GetComplement(others))));
+  // A record reaches the stores before the audit event of its change.
+  KL_RETURN_IF_ERROR(cluster.FlushToStores().status());
+  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges({audit_log}, IsDefinition)));
   KL_ASSIGN_OR_RETURN(const v1::GetCellResponse last_cell, cluster.GetCell());
   KL_RETURN_IF_ERROR(CheckSameLocations(first_cell, last_cell));
   KL_RETURN_IF_ERROR(CheckSameHistories(cluster.GetDirectory(), index, last_cell.cell()));

@@ -1,4 +1,10 @@
 // What a restore keeps although it has followed the backup.
+#include <gtest/gtest-spi.h>
+
+#include <thread>
+
+#include "absl/cleanup/cleanup.h"
+#include "client/audit_reader.h"
 #include "tests/cluster/backup_fixture.h"
 
 namespace keylease::test {
@@ -52,6 +58,74 @@ TEST_F(StateAfterBackupTest, ARetentionPeriodThatAnEarlierReleaseLiftedStaysLift
   }
   ThrowIfError(RestoreFrom(backup_));
   EXPECT_EQ(cluster_.GetClient().GetCell().value().tenants(0).settings().retention_s(), 0);
+}
+
+TEST_F(StateAfterBackupTest, AChangeDuringTheBackupIsRestoredWithItsAuditEvent) {
+  constexpr uint32_t kInitialQuota = 100;
+  const auto set_quota = [&](uint32_t open_job_quota) {
+    v1::UpdateTenantRequest request;
+    request.set_name("north");
+    request.mutable_settings()->set_open_job_quota(open_job_quota);
+    EXPECT_EQ(cluster_.GetClient().UpdateTenant(request).status(), absl::OkStatus());
+  };
+  const auto list_events = [&] {
+    return client::ListAuditEvents(tenant_.GetClient().GetGatewayPool(), {}).value().events;
+  };
+  set_quota(kInitialQuota);
+  const size_t initial_event_count = list_events().size();
+  {
+    const std::jthread updater([&](const std::stop_token& stop_token) {
+      for (uint32_t quota = kInitialQuota; !stop_token.stop_requested();) set_quota(++quota);
+    });
+    ThrowIfError(BackUpTo(backup_));
+  }
+  // Excludes the events of the restore.
+  const uint64_t last_sequence = list_events().back().event.sequence();
+  // The events that follow the records of `backup_` must not prevent its replacement.
+  std::filesystem::copy(backup_, other_backup_, std::filesystem::copy_options::recursive);
+  EXPECT_EQ(BackUpTo(other_backup_), absl::OkStatus());
+  LoseAllDisks();
+  ThrowIfError(RestoreFrom(backup_));
+  const size_t change_count =
+      cluster_.GetClient().GetCell().value().tenants(0).settings().open_job_quota() - kInitialQuota;
+  const size_t event_count = std::ranges::count_if(
+      list_events(), [&](const auto& entry) { return entry.event.sequence() <= last_sequence; });
+  EXPECT_GE(event_count, initial_event_count + change_count);
+  EXPECT_EQ(BackUpTo(backup_), absl::OkStatus());
+}
+
+TEST_F(StateAfterBackupTest, KnownIssueUndoingARestoreDiscardsTheJobsOfALaterStoreGroup) {
+  ThrowIfError(BackUpTo(backup_));
+  ThrowIfError(cluster_.GetProcesses().KillAllNodes());
+  const auto directory = cluster_.GetDirectory().GetPath();
+  const auto earlier_directory = cluster_.GetScratchDirectory() / "earlier-data";
+  std::filesystem::rename(directory / "data", earlier_directory);
+  ThrowIfError(RestoreFrom(backup_));
+  const auto processes = deployment::LocalCluster::Start(directory, {.store_group_count = 2},
+                                                         cluster_.GetProcesses().GetLaunchOptions())
+                             .value();
+  const absl::Cleanup kill_nodes = [&] { processes->KillAllNodes().IgnoreError(); };
+  // The home group of this name is 1.
+  TestTenant tenant(cluster_, "b");
+  RunJob(tenant);
+  ThrowIfError(cluster_.GetClient().FlushToStores().status());
+  ThrowIfError(processes->KillAllNodes());
+  for (const auto& entry : std::filesystem::directory_iterator(earlier_directory)) {
+    std::filesystem::remove_all(directory / "data" / entry.path().filename());
+    std::filesystem::rename(entry, directory / "data" / entry.path().filename());
+  }
+  ThrowIfError(processes->StartAllNodes());
+  v1::CreateTenantRequest request;
+  request.set_name("b");
+  ThrowIfError(processes->GetClient().CreateTenant(request).status());
+  absl::StatusOr<v1::ListJobsResponse> response;
+  ASSERT_TRUE(WaitUntil([&] {
+    response = tenant.GetClient().GetGatewayPool().Call(&client::GatewayPool::Calls::ListJobs,
+                                                        v1::ListJobsRequest());
+    return response.ok();
+  })) << response.status();
+  const int job_count = response->jobs_size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(job_count, 0), "job_count");
 }
 
 }  // namespace

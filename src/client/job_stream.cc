@@ -37,7 +37,8 @@ bool JobStream::CanCarry(const Message& request, size_t request_bytes) {
 
 bool JobStream::AcceptsCalls() const {
   const absl::MutexLock lock(&mutex_);
-  return !is_closed_ && !is_writing_finished_;
+  // Below kMaxOpenCallCount, waiting calls delay neither later calls nor cancellations.
+  return !is_closed_ && !is_writing_finished_ && open_calls_.size() + 1 < kMaxOpenCallCount;
 }
 
 uint64_t JobStream::StartCall(const Message& request, Message& response, Callback on_finished) {

@@ -1,7 +1,8 @@
-// The refusals on one tenant's StreamJobs calls do not starve the gateway's other calls.
+// Neither refused nor waiting calls of StreamJobs starve other calls.
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <future>
 #include <list>
 #include <thread>
 
@@ -79,6 +80,32 @@ TEST(StreamRefusalTest, AnotherTenantsJobDoesNotWaitForEveryStreamAtEachStep) {
     min_refusal_count = std::min(min_refusal_count, refusal_count - initial_count);
   }
   EXPECT_LT(min_refusal_count, 3 * refusals_per_round);
+}
+
+TEST(StreamCallLimitTest, WaitingCallsAboveTheLimitDoNotBlockAnotherCall) {
+  constexpr size_t kWaitingCallCount = 5000;
+  std::atomic<size_t> finished_call_count = 0;
+  std::promise<size_t> preceding_call_count;
+  const TestCluster cluster({.worker_count = 1, .gateway_count = 1});
+  TestTenant tenant(cluster, "north");
+  ThrowIfError(cluster.GetProcesses().StopNodes(ListNodeNames(cluster, Role::kWorker)));
+  const TestBatch batch = tenant.EncryptRecords(2);
+  ThrowIfError(tenant.GetJobs().Submit(batch.ciphertexts).status());
+
+  client::GatewayPool& gateways = tenant.GetClient().GetGatewayPool();
+  v1::GetJobRequest request;
+  request.set_job_id(batch.GetJobId());
+  request.set_wait_ms(60'000);
+  for (size_t index = 0; index < kWaitingCallCount; ++index) {
+    gateways.CallAsync(&client::GatewayPool::Calls::GetJob, request,
+                       [&](const auto& /*response*/) { ++finished_call_count; });
+  }
+  request.clear_wait_ms();
+  gateways.CallAsync(&client::GatewayPool::Calls::GetJob, request, [&](const auto& response) {
+    EXPECT_EQ(response.status(), absl::OkStatus());
+    preceding_call_count.set_value(finished_call_count);
+  });
+  EXPECT_EQ(preceding_call_count.get_future().get(), 0);
 }
 
 }  // namespace

@@ -22,8 +22,7 @@ namespace {
 constexpr uint64_t kStreamBytes = 32 << 10;
 // A busy stream would otherwise extend the transfer timeout for hours.
 constexpr std::chrono::minutes kStreamLifetime{10};
-// Beyond either limit the stream is not read, and HTTP/2's flow control stops the client.
-constexpr size_t kMaxOpenCallCount = 4096;
+// Beyond this or kMaxOpenCallCount the stream is not read, and flow control stops the client.
 constexpr size_t kMaxUnsentBytes = 8 << 20;
 // A message takes no further response once it has this size.
 constexpr size_t kTargetMessageBytes = 1 << 20;

@@ -9,6 +9,8 @@ namespace keylease {
 
 // The limit on one StreamJobsRequest.
 inline constexpr size_t kMaxStreamMessageBytes = 1 << 20;
+// A gateway does not read a stream that has this many calls in progress.
+inline constexpr size_t kMaxOpenCallCount = 4096;
 
 // Returns the field of a StreamedRequest that has `type`, or null.
 inline const google::protobuf::FieldDescriptor* FindRequestField(

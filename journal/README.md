@@ -416,6 +416,11 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [An archived job gave NOT_FOUND after only some disks were reverted](bug-listed-job-not-found.md) (**partly open**)
 - [After a restore, running clients and saved batches got `PLAN_MISMATCH`](bug-restore-loses-plans.md)
 - [A restore reinstated a retention period that an earlier release had lifted](bug-restore-reverts-retention-after-upgrade.md)
+- [A restore had changes without their audit events](bug-backup-omits-audit-events.md)
+- [More than 4,096 waiting jobs delayed a client's other calls](bug-waiting-calls-block-stream.md)
+- [Tasks that failed in a store outage bypass placement](bug-retries-bypass-placement.md) (**open**)
+- [An idle tenant waits behind backlogs of very short jobs](bug-short-jobs-evade-fair-queueing.md) (**open**)
+- [Undoing a restore keeps the data of a later store group](bug-undone-restore-keeps-later-group.md) (**open**)
 - [Leads on backups and restores](leads-backup.md)
 - [Leads on the examples and on tracing](leads-examples.md)
 - [Leads on records that were not bugs](leads-records.md)

@@ -1,4 +1,6 @@
 // Workers that stay attached, or return, although they cannot do their part of a job.
+#include <gtest/gtest-spi.h>
+
 #include <functional>
 #include <list>
 #include <set>
@@ -304,6 +306,29 @@ TEST_F(PartialFailureTest, ATenantWithoutJobsIsAdmittedBesideTheBacklogOfOthers)
     while (CheckAdmission(tenant).ok()) AddJob(tenant, std::to_string(job_count++));
     EXPECT_GT(job_count, 0) << index;
   }
+}
+
+TEST_F(PartialFailureTest, KnownIssueTasksReturnToTheHolderOfTheirKeysAfterAnOutage) {
+  // Fails every task for `outage_s`, and counts the later tasks of the worker without keys.
+  const auto count_misplaced_tasks = [&](int outage_s) {
+    CreateScheduler({.tuning = {{"replication", "off"}}});
+    AttachWorker("holder", 100, single_, 0, 1);
+    AttachWorker("other");
+    for (int index = 0; index < 400; ++index) AddJob(single_, std::to_string(index));
+    int task_count = 0;
+    for (int step = 0; step < 100 * (outage_s + 15); ++step) {
+      for (const SentTask& sent : AdvanceBy(0.01)) {
+        const bool has_failed = step < 100 * outage_s;
+        has_failed ? ReportError(sent, ErrorCode::kUnavailable) : ReportSuccess(sent);
+        task_count += !has_failed && sent.worker == "other" ? 1 : 0;
+      }
+    }
+    EXPECT_THAT(std::exchange(completions_, {}), SizeIs(400));
+    return task_count;
+  };
+  EXPECT_EQ(count_misplaced_tasks(0), 0);
+  const int misplaced_count = count_misplaced_tasks(30);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(misplaced_count, 10), "misplaced_count");
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // Placement, task contents and admission.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/object_names.h"
 #include "tests/scheduler/scheduler_fixture.h"
@@ -289,6 +290,28 @@ TEST_F(SchedulerTest, DescribesThePool) {
   ASSERT_THAT(snapshot.workers(1).tenants(), SizeIs(1));
   EXPECT_EQ(snapshot.workers(1).tenants(0).tenant(), "deep");
   EXPECT_EQ(snapshot.workers(1).tenants(0).key_bytes(), GetWholeKeyBytes(3));
+}
+
+TEST_F(SchedulerTest, KnownIssueAnIdleTenantOvertakesABacklogOfVeryShortJobs) {
+  // Counts the tasks that precede the job of an idle tenant, after 12 tenants have queued 480.
+  const auto count_preceding_tasks = [&](double cost_s) {
+    CreateScheduler({});
+    completions_.clear();
+    AttachWorker("worker");
+    const auto plan = MakeTestPlan({{.key_count = 0, .cost_s = cost_s}});
+    for (int index = 0; index < 480; ++index) {
+      AddJob(MakeTestTenant("busy-" + std::to_string(index % 12), {plan}), std::to_string(index));
+    }
+    AddJob(MakeTestTenant("idle", {plan}), "job");
+    for (int step = 0; step < 1000; ++step) {
+      for (const SentTask& sent : AdvanceBy(0.02)) ReportSuccess(sent);
+    }
+    EXPECT_EQ(completions_.size(), 481);
+    return std::ranges::find(completions_, "idle", &JobCompletion::tenant) - completions_.begin();
+  };
+  EXPECT_LT(count_preceding_tasks(0.02), 100);
+  const auto preceding_count = count_preceding_tasks(0.002);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(preceding_count, 100), "preceding_count");
 }
 
 }  // namespace

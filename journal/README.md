@@ -296,7 +296,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [After `keys delete-target`, a job's other outputs could not be read](bug-deleted-target-hides-other-outputs.md)
 - [Python's `register_circuit` did not report that the name kept its previous version](bug-registration-hides-pending-version.md)
 - [A SEAL import did not report skipped circuits](bug-seal-import-hides-skipped-circuits.md)
-- [With `skip`, a batch without a valid record is refused](bug-skip-refuses-invalid-batch.md) (**open**)
+- [With `skip`, a batch without a valid record is refused](bug-skip-refuses-invalid-batch.md)
 - [After an assignment to `job_id`, a result had another job's patients](bug-assigned-job-keeps-labels.md)
 - [`TRUE` was an unknown category beside the category `True`](bug-respelled-boolean-category.md)
 - [`keys restore` accepted the backup of another tenant](bug-key-backup-of-another-tenant.md)

@@ -1,6 +1,6 @@
 # With `skip`, a batch without a valid record is refused
 
-**It is open for the command line.** **Found by** an independent test of the clients (promises PY-10 and CLI-11).
+**Found by** an independent test of the clients (promises PY-10 and CLI-11).
 
 **How it showed.** `run_many(..., on_invalid="skip")` ended with `InvalidInputError` at a ward whose only patient lacked a value.
 
@@ -16,5 +16,5 @@ neither uses nor checks its idempotency key.
 **Test.** `test_batch_without_a_valid_record_gives_rows_of_nan` fails without the fix. `test_job_and_batch_statistic_require_a_valid_record`
 covers the refusals.
 
-**Attempt for the command line.** Sending such a file to `WriteEmptyResultFile` gave the right output. Three `TextColumnTest.AnotherSpelling*`
-tests rely on the refusal, and were not yet adapted. `test_run_command_skips_a_file_without_a_valid_record` expects the failure.
+**The command line.** `run` writes such a file's rows without a job. `InputCommandTest.OnlyRunAcceptsAFileWithoutAValidRecord` replaces the
+expected failure that showed the refusal. Two `TextColumnTest.AnotherSpelling*` tests relied on it, and now require the refusal without `skip`.

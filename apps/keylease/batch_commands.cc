@@ -70,7 +70,9 @@ absl::StatusOr<PreparedJob> PrepareJob(const Session& session, const EncryptOpti
        .job_timeout_s = options.job_timeout_s}};
 }
 
-CommandResult RunCircuit(const EncryptOptions& options) {
+CommandResult RunCircuit(const EncryptOptions& parsed_options) {
+  EncryptOptions options = parsed_options;
+  options.inputs.requires_valid_record = false;
   KL_ASSIGN_OR_RETURN(auto file, OpenCommandOutput(options.output, kPrivateFileMode));
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
   KL_ASSIGN_OR_RETURN(const PreparedJob prepared, PrepareJob(session, options));
@@ -80,9 +82,8 @@ CommandResult RunCircuit(const EncryptOptions& options) {
     KL_RETURN_IF_ERROR(AddContext(session.client->GetCircuit(plan).status(), "--check"));
   }
   const client::SharedLabels& labels = prepared.inputs.labels;
-  // A table whose records are all invalid is an error, and so is a total over none.
-  if (prepared.inputs.record_count == 0 && !plan.is_per_batch() &&
-      (!labels || labels->skipped_rows.empty())) {
+  // A total over no record is an error.
+  if (prepared.inputs.record_count == 0 && !plan.is_per_batch()) {
     CommandResult output = WriteEmptyResultFile(plan, labels, std::move(file));
     if (output.ok()) prepared.AddReport(*output);
     return output;

@@ -41,14 +41,3 @@ def test_run_many_survives_the_seal_import_of_another_client(client, tmp_path):
         importer.import_seal_keys(SMALL, secret.create_keys(importer.list_seal_steps(SMALL)))
     with detect_symptom(keylease.MissingKeyError, message="repeat the call"):
         assert [result.generation for result in results] == [2]
-
-
-@mark_known_issue("skip-refuses-invalid-batch", strict=True)
-def test_run_command_skips_a_file_without_a_valid_record(client, tmp_path):
-    x = keylease.Input("x", columns=["x"], minimum=0, maximum=1)
-    client.register_circuit(keylease.Circuit.from_outputs("risk", {"y": x + 1}))
-    client.generate_keys()
-    (tmp_path / "in.csv").write_text("x\n9\n" if HAS_TRIGGER else "x\n9\n0.5\n")
-    options = ["--input", tmp_path / "in.csv", "--output", tmp_path / "out.csv"]
-    with detect_symptom(RuntimeError, message="outside the range"):
-        run_command("run", "risk", "--home", client.home, "--on-invalid", "skip", *options)

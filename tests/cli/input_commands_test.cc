@@ -119,6 +119,19 @@ TEST_F(InputCommandTest, InvalidRecordsAreListedOrSkippedInTheirRows) {
   ExpectFailure("run" + arguments + "out.csv --on-invalid skip", "INVALID_INPUT", "second header");
 }
 
+TEST_F(InputCommandTest, OnlyRunAcceptsAFileWithoutAValidRecord) {
+  WriteText("gaps.csv", "id,a,b\np1,NA,1\n=p2,1,\n");
+  const std::string arguments = " score --input gaps.csv --id-column id --output ";
+  const auto summary = RunJson("run" + arguments + "out.csv --on-invalid skip --check");
+  EXPECT_EQ(ReadText("out.csv"), "id,y\np1,\n'=p2,\n");
+  EXPECT_TRUE(summary.at("job_id").is_null());
+  EXPECT_EQ(summary.at("skipped_record_count"), 2);
+  EXPECT_EQ(summary.at("escaped_identifier_count"), 1);
+  ExpectFailure("run" + arguments + "out.csv", "INVALID_INPUT", "row 2");
+  ExpectFailure("encrypt" + arguments + "job.batch --on-invalid skip", "INVALID_INPUT",
+                "no record is valid");
+}
+
 TEST_F(InputCommandTest, RewritingTheInputDuringAJobChangesNothing) {
   std::future<int> exit_code = StartWaitingRun();
   EXPECT_EQ(RunShell("printf 'id,a,b\\np1,9,9\\np2,0,0\\n' > in.csv"), 0);

@@ -43,6 +43,14 @@ class TextColumnTest : public CommandTest {
                   message);
   }
 
+  void ExpectAmbiguousCell(std::string_view content) {
+    SCOPED_TRACE(content);
+    WriteText("in.csv", content);
+    const std::string command = "run c --input in.csv --output out.csv";
+    ExpectFailure(command, "INVALID_INPUT", "may be an unknown category");
+    EXPECT_EQ(RunJson(command + " --on-invalid skip")["skipped_record_count"], 1);
+  }
+
   test::TestCluster cluster_;
 };
 
@@ -153,7 +161,7 @@ TEST_F(TextColumnTest, AnotherSpellingOfACategorysNumberIsInvalid) {
   RegisterCircuit(1, R"("columns": ["grade"], "preprocessing": [{"column": "grade",
       "categories": ["1.5", "2", "1000", "7,5"], "codes": [1, 2, 3, 4], "unknown": 9}])");
   for (const char* cell : {"1,5", "2,0", "+2", "1.000", "1,000", "7.5"}) {
-    ExpectRefusal(fmt::format("id;grade\nA;{}\n", cell), "may be an unknown category");
+    ExpectAmbiguousCell(fmt::format("id;grade\nA;{}\n", cell));
   }
   ExpectSums("id;grade\nA;1.5\nB;7,5\nC;1,6\nD;10.00\n", {1, 4, 9, 9});
 }
@@ -162,7 +170,7 @@ TEST_F(TextColumnTest, AnotherSpellingOfABooleanCategoryIsInvalid) {
   RegisterCircuit(1, R"("columns": ["smoker"], "preprocessing": [{"column": "smoker",
       "categories": ["True", "False", "FALSE", "Former"], "codes": [1, 2, 3, 4], "unknown": 9}])");
   for (const char* cell : {"TRUE", "true", "false"}) {
-    ExpectRefusal(fmt::format("id;smoker\nA;{}\n", cell), "may be an unknown category");
+    ExpectAmbiguousCell(fmt::format("id;smoker\nA;{}\n", cell));
   }
   ExpectSums("id;smoker\nA;True\nB;FALSE\nC;FORMER\nD;False\n", {1, 3, 9, 2});
 }

@@ -191,7 +191,13 @@ class InputReader {
       invalid_records_.AddError(has_record.status());
       break;
     }
-    KL_RETURN_IF_ERROR(invalid_records_.GetRefusal());
+    if (absl::Status refusal = invalid_records_.GetRefusal(); !refusal.ok()) {
+      if (options_.on_invalid == client::OnInvalid::kRefuse) return refusal;
+      if (options_.requires_valid_record || plan_.is_per_batch()) {
+        return AddContext(refusal,
+                          "no record is valid, but a job or a statistic of the batch requires one");
+      }
+    }
     if (!labels_.columns.empty() || !labels_.skipped_rows.empty()) {
       labels_.may_skip_rows = options_.on_invalid == client::OnInvalid::kSkip;
       result_.labels = std::make_shared<const client::RowLabels>(std::move(labels_));

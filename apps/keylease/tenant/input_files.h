@@ -23,6 +23,8 @@ struct InputOptions {
   std::string id_column;
   CsvDialect dialect;
   client::OnInvalid on_invalid = client::OnInvalid::kRefuse;
+  // Whether skipping every record is an error. For a per-batch plan it always is.
+  bool requires_valid_record = true;
 };
 
 void AddInputOptions(CLI::App& app, InputOptions& options);

@@ -191,6 +191,11 @@ void ReportCount(const std::string& field, uint64_t count, std::string_view desc
   if (count > 0) output.text += fmt::format("{}: {}\n", description, count);
 }
 
+void ReportEscapedIdentifiers(const ResultWriter& writer, CommandOutput& output) {
+  ReportCount("escaped_identifier_count", writer.GetEscapedCellCount(),
+              "Identifiers prefixed with ' because a spreadsheet could run them", output);
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<OutputFile>> OpenCommandOutput(const std::string& path,
@@ -218,8 +223,10 @@ CommandResult WriteEmptyResultFile(const v1::Plan& plan, const client::SharedLab
   ResultWriter writer(plan, labels ? *labels : no_labels, std::move(file));
   KL_RETURN_IF_ERROR(writer.WriteHeader());
   KL_RETURN_IF_ERROR(writer.Commit());
-  return CommandOutput{.json = {{"job_id", nullptr}, {"record_count", 0}},
-                       .text = "The input has no records, so no job was submitted.\n"};
+  CommandOutput output{.json = {{"job_id", nullptr}, {"record_count", 0}},
+                       .text = "The input has no valid records, so no job was submitted.\n"};
+  ReportEscapedIdentifiers(writer, output);
+  return output;
 }
 
 CommandResult WriteResultFile(const Session& session, const client::JobResult& result,
@@ -249,8 +256,7 @@ CommandResult WriteResultFile(const Session& session, const client::JobResult& r
                                     : "Invalid records with empty outputs",
                 output);
   }
-  ReportCount("escaped_identifier_count", writer.GetEscapedCellCount(),
-              "Identifiers prefixed with ' because a spreadsheet could run them", output);
+  ReportEscapedIdentifiers(writer, output);
   return output;
 }
 

@@ -17,7 +17,7 @@ absl::StatusOr<std::unique_ptr<OutputFile>> OpenCommandOutput(const std::string&
 // Refuses an identifier column that has the name of an output column.
 absl::Status CheckIdColumnName(const v1::Plan& plan, const std::string& id_column);
 
-// Writes and commits the header alone, for a table without rows.
+// Writes and commits the header and the skipped rows, for a table without a valid record.
 CommandResult WriteEmptyResultFile(const v1::Plan& plan, const client::SharedLabels& labels,
                                    std::unique_ptr<OutputFile> file);
 

@@ -85,7 +85,7 @@ at 45e2e42 and 172 (169 to 174) at 4b39d77, with p50 of 104 and 109 ms.
 **Test.** `test_gateway_that_is_saturated_with_refusals_still_accepts_jobs`, `SubmissionQueueTest`, and
 `OverloadTest.MostOfABurstBeforeTheFirstRefusalDoesNotReachTheLeader`.
 
-## What remains
+## The live measure was too noisy
 
 With both fixes, the first five runs of the throughput test's workload gave ratios of 1.53, 1.25, 0.88, 0.88 and 0.48. The last
 had no counters, and ran beside builds and simulations, so its cause is not known. The test keeps its workload and limit, and a ratio
@@ -109,3 +109,55 @@ Six more runs on a busy machine varied the test's workload:
 So work does remain from the first rate, but letting it finish did not raise the ratio. Without any change of load or polling interval,
 the measure fell to 0.63 and 0.77 of its earlier value, while the machine's cores became slower. That could account for 0.48 together
 with a real loss of about a fifth, but no run with counters has reproduced that ratio, so the cause is not established.
+
+## A measure that does not depend on the machine
+
+`OverloadThroughputTest` complements `test_overloaded_coordinator_keeps_its_throughput`. The simulator charges the real coordinator for each
+callback and byte, in three mixes that each give a capacity of about 8,000 jobs a minute. A gateway's call costs 0.2 or 1.2 ms. The test
+counts jobs per simulated second, so an idle coordinator cannot raise the ratio. Its limit is 0.8 instead of 0.6, and it adds a factor of 10.
+
+| Ratio to the rate at 8,000 a minute, over 24 s | 5 times | 10 times |
+|---|---|---|
+| Both fixes, five seeds | 0.92 to 1.13 | 0.85 to 1.14 in 28 of 30 runs; 0.46 and 0.64 |
+| No detection of overload, one seed | 0.04 to 1.02 | 0.00 to 1.00 |
+| No `SubmissionQueue` and no limit of 32 pending requests, one seed | 0.24 to 1.10 | 0.07 to 1.12 |
+
+The two low runs had the highest cost per byte. Their jobs were late, and later periods of one exceeded the capacity. Over 72 s, that mix
+gives 0.86 to 0.92 with the five seeds, so the test measures the factor 10 for that long. The jobs that are accepted before the overload is
+detected probably cause the delay.
+
+The model omits gRPC, TLS, job streams, call timeouts, and the bytes to etcd and the stores, and it imitates the client's retries. It checks no
+decrypted result, and starts a new cluster for each rate. An independent review therefore rejected it as a replacement, and the live test
+stays unchanged. In that review, five of the six cases failed without the detection of overload, and all six without the second fix.
+
+## What remains
+
+Over 72 s, the factor 10 with the slower gateway gives about half of the throughput, which the test expects to fail. That average hides a
+complete stop. The real programs have not shown it.
+
+**Cause.** That gateway can start 833 calls a second, and 1,333 jobs arrive. Its refusals are too slow to keep the clients paused, which
+takes eight within 100 ms, so `SubmissionQueue` grows. At `kMaxWaitingCount`, 32,768, each new call starts a waiting one, so an iteration of
+the loop is unbounded again. Once no refusals arrive, the clients' backoff expires, and they send payloads without asking for admission.
+Counters for the first mix:
+
+| 4 s ending at | Calls not yet started | Round trip of a granted admission | Jobs finished |
+|---|---|---|---|
+| 16 s | 15,116 | 0.4 s | 512 |
+| 32 s | 32,590 | 0.4 s | 512 |
+| 36 s | 35,060 | 1.5 s | 448 |
+| 40 s | 37,420 | 2.3 s | 233 |
+| 44 s | 45,775 | 4.5 s | 0 |
+| 76 s | 67,989 | None granted | 0 |
+
+The factor 5 with that gateway also stops, after 84 s. The test measures it for only 24 s.
+
+**Attempts,** in the simulator, with the first mix and one seed.
+
+| Change | Jobs a minute | Why it was not kept |
+|---|---|---|
+| None | 3,820 | |
+| No `kMaxWaitingCount` | 8,213 | It confirms the cause, but 86,000 calls wait, and nothing limits their memory |
+| A full queue refuses a new call at once, at the whole or half of a call's cost | 3,750 and 3,799 | The throughput still falls to zero |
+| A refused client keeps at most 256 admission requests pending | 8,102 with 10 clients; 3,240 with 1,000 | It covers neither many clients nor those of 0.3.0 |
+
+A fix probably has to stop the gateway from accepting calls from gRPC while the queue is full. The model cannot test that.

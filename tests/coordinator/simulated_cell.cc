@@ -88,7 +88,7 @@ class SimulatedCell::Worker {
     hello.set_workspace_budget_bytes(1 << 30);
     hello.set_max_task_workspace_bytes(1 << 30);
     hello.set_task_workspace_bytes(1 << 30);
-    hello.set_thread_count(64);
+    hello.set_thread_count(cell_.worker_thread_count);
     if (cell_.small_workers.contains(name_)) {
       hello.set_workspace_budget_bytes(1);
       hello.set_max_task_workspace_bytes(1);

@@ -109,6 +109,7 @@ class SimulatedCell {
   // Workers that attach later report no store group, or a workspace that no job fits.
   std::set<std::string> workers_without_stores;
   std::set<std::string> small_workers;
+  uint32_t worker_thread_count = 64;
   // The objects whose content only one replica has.
   std::set<std::string> unreplicated_names;
   // The coordinators' quorum reads of archived jobs.

@@ -30,6 +30,7 @@ class SimulatedNetwork::Pipe : public std::enable_shared_from_this<Pipe> {
       const size_t size = received_.front().copy(bytes.data(), bytes.size(), read_offset_);
       bytes = bytes.subspan(size);
       read_offset_ += size;
+      destination.ChargeBytes(size);
       if (read_offset_ < received_.front().size()) continue;
       unread_bytes_ -= std::exchange(read_offset_, 0);
       received_.pop_front();
@@ -55,6 +56,7 @@ class SimulatedNetwork::Pipe : public std::enable_shared_from_this<Pipe> {
   // An empty segment ends the stream.
   void SendSegment(std::string segment) {
     unread_bytes_ += segment.size();
+    source.ChargeBytes(segment.size());
     const LinkConditions link = network_.GetLink(source, destination);
     const Duration now = network_.simulator_.GetElapsedTime();
     send_end_time_ = std::max(send_end_time_, now);

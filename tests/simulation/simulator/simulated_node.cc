@@ -64,6 +64,7 @@ void SimulatedNode::Crash(Simulator::Crash crash) {
   tasks_.CancelTasks();
   programs_.clear();
   std::exchange(paused_callbacks_, {}).clear();
+  std::exchange(ready_callbacks_, {}).clear();
   ++crash_count_;
 }
 
@@ -82,8 +83,20 @@ void SimulatedNode::Schedule(Duration delay, Callback callback) {
       delay, [this, crash_count = crash_count_, callback = std::move(callback)]() mutable {
         if (crash_count != crash_count_ || !HasProcess()) return;
         if (state_ == State::kPaused) return paused_callbacks_.push_back(std::move(callback));
-        callback();
+        if (!loop_costs) return callback();
+        ready_callbacks_.push_back(std::move(callback));
+        if (ready_callbacks_.size() == 1) RunReadyCallback();
       });
+}
+
+void SimulatedNode::RunReadyCallback() {
+  charged_time_ = loop_costs->per_callback;
+  std::exchange(ready_callbacks_.front(), {})();
+  simulator_.ScheduleEvent(charged_time_, [this, crash_count = crash_count_] {
+    if (crash_count != crash_count_) return;
+    ready_callbacks_.pop_front();
+    if (!ready_callbacks_.empty()) RunReadyCallback();
+  });
 }
 
 }  // namespace keylease::simulation

@@ -34,7 +34,12 @@ class SimulatedNode final : public Runtime {
   void Crash(Simulator::Crash crash);
   void Pause();
   void Resume();
+  void ChargeLoop(Duration duration) { charged_time_ += duration; }
+  void ChargeBytes(size_t byte_count) {
+    if (loop_costs) ChargeLoop(byte_count * loop_costs->per_byte);
+  }
 
+  std::optional<LoopCosts> loop_costs;
   std::chrono::milliseconds clock_offset{};
   std::array<Duration, kPoolCount> pool_delays{};
   uint64_t expiry_unix_ms = UINT64_MAX;
@@ -43,6 +48,8 @@ class SimulatedNode final : public Runtime {
  private:
   // Runs `callback` after `delay`, or after a pause that lasts longer, unless the node crashes.
   void Schedule(Duration delay, Callback callback);
+  // Runs the first of `ready_callbacks_`, and removes it once its cost has elapsed.
+  void RunReadyCallback();
 
   Simulator& simulator_;
   const Identity identity_;
@@ -50,6 +57,8 @@ class SimulatedNode final : public Runtime {
   State state_ = State::kRunning;
   uint64_t crash_count_ = 0;
   std::deque<Callback> paused_callbacks_;
+  std::deque<Callback> ready_callbacks_;
+  Duration charged_time_{};
   std::deque<Simulator::Program> programs_;
   TaskGroup tasks_;
 };

@@ -62,6 +62,14 @@ void Simulator::FailNextAccept(const std::string& name) {
   GetNode(name).is_next_accept_failing = true;
 }
 
+void Simulator::SetLoopCosts(const std::string& name, LoopCosts costs) {
+  GetNode(name).loop_costs = costs;
+}
+
+void Simulator::ChargeLoop(const std::string& name, Duration duration) {
+  GetNode(name).ChargeLoop(duration);
+}
+
 void Simulator::SetCertificateExpiry(const std::string& name, uint64_t expiry_unix_ms) {
   GetNode(name).expiry_unix_ms = expiry_unix_ms;
 }

@@ -24,6 +24,13 @@ struct LinkConditions {
   uint64_t bytes_per_second = 0;
 };
 
+// The time for which a node's loop is busy. Later callbacks wait in order.
+struct LoopCosts {
+  Duration per_callback{};
+  // For each byte that the node sends or reads.
+  Duration per_byte{};
+};
+
 // A node is known by the name in its certificate. Objects that use a node's runtime may also be
 // created and called directly by the test, which is on every node's loop; declare them after the
 // simulator.
@@ -58,6 +65,10 @@ class Simulator {
   void SetClockOffset(const std::string& name, std::chrono::milliseconds offset);
   // Pool work that is submitted from now on takes `delay` longer, as on a slow or frozen disk.
   void SetPoolDelay(const std::string& name, Pool pool, Duration delay);
+  // By default, callbacks take no time.
+  void SetLoopCosts(const std::string& name, LoopCosts costs);
+  // Adds `duration` to the cost of the node's running callback. Requires SetLoopCosts.
+  void ChargeLoop(const std::string& name, Duration duration);
   // For connections that the node makes or accepts from now on.
   void SetCertificateExpiry(const std::string& name, uint64_t expiry_unix_ms);
   // The next call of Listener::Accept on the node fails, as at the limit of open descriptors.

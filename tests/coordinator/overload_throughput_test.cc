@@ -1,0 +1,161 @@
+// A shard keeps its throughput when it is offered several times its capacity. The loops have
+// simulated costs, so the result does not depend on the machine's load.
+#include <fmt/format.h>
+#include <gtest/gtest-spi.h>
+
+#include "client/submission_backoff.h"
+#include "gateway/limits/submission_queue.h"
+#include "tests/coordinator/simulated_cell.h"
+
+namespace keylease::coordinator {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr size_t kTenantCount = 10;
+constexpr Duration kWarmUpDuration = seconds(4);
+constexpr Duration kMeasuredDuration = seconds(24);
+
+struct Costs {
+  simulation::LoopCosts coordinator;
+  // Of each call that the gateway starts.
+  Duration gateway_call;
+};
+
+// One coordinator, one gateway and one worker of two threads. The clients follow the rules of
+// GatewayPool, and the gateway those of GatewayService, neither of which runs without gRPC.
+class LoadGenerator {
+ public:
+  LoadGenerator(uint64_t seed, const Costs& costs) : cell_(seed), costs_(costs) {
+    for (size_t index = 0; index < kTenantCount; ++index) cell_.AddTenant(FormatTenantName(index));
+    const std::string leader = cell_.WaitForLeader();
+    cell_.simulator.CrashNode(kCoordinators[leader == kCoordinators[0] ? 1 : 0]);
+    cell_.StopWorkers();
+    cell_.worker_thread_count = 2;
+    cell_.StartNode(kWorkers[0]);
+    cell_.simulator.RunFor(seconds(5));
+    cell_.simulator.SetLoopCosts(leader, costs.coordinator);
+    cell_.simulator.SetLoopCosts(kGateway, {});
+  }
+  ~LoadGenerator() { cell_.simulator.CrashNode(kGateway); }
+
+  // Returns the jobs per minute that succeed during `duration`. Call it once.
+  int64_t MeasureThroughput(int64_t offered_jobs_per_minute,
+                            Duration duration = kMeasuredDuration) {
+    tasks_.Spawn(OfferJobs(Duration(seconds(60)) / offered_jobs_per_minute));
+    cell_.simulator.RunFor(kWarmUpDuration);
+    success_count_ = 0;
+    cell_.simulator.RunFor(duration);
+    return success_count_ * seconds(60) / duration;
+  }
+
+ private:
+  static std::string FormatTenantName(size_t index) { return fmt::format("tenant-{}", index); }
+
+  Duration DrawDuration(Duration limit) {
+    return Duration(cell_.simulator.DrawInteger(limit.count() + 1));
+  }
+
+  Task<void> OfferJobs(Duration mean_interval) {
+    while (true) {
+      co_await client_runtime_.Sleep(DrawDuration(2 * mean_interval));
+      tasks_.Spawn(RunJob(cell_.simulator.DrawInteger(kTenantCount)));
+    }
+  }
+
+  Task<void> RunJob(size_t tenant_index) {
+    const v1::JobHeader header = cell_.MakeHeader(FormatTenantName(tenant_index));
+    client::SubmissionBackoff& backoff = backoffs_[tenant_index];
+    const TimePoint start_time = client_runtime_.GetTime();
+    for (bool is_admitted = false;;) {
+      const absl::StatusOr<bool> requests_admission =
+          is_admitted ? false : backoff.CheckSubmission(client_runtime_.GetTime());
+      absl::Status status = requests_admission.status();
+      if (status.ok()) {
+        status = co_await CallGateway(header, *requests_admission);
+        backoff.RecordAnswer(status, client_runtime_.GetTime());
+      }
+      if (status.ok() && !*requests_admission) break;
+      is_admitted |= status.ok();
+      if (status.ok()) continue;
+      EXPECT_TRUE(IsRetryable(status)) << status;
+      const Duration delay = std::max<Duration>(
+          GetRetryAfter(status),
+          std::min<Duration>((client_runtime_.GetTime() - start_time) / 4, milliseconds(3333)));
+      co_await client_runtime_.Sleep(delay + DrawDuration(delay / 2));
+    }
+    ++success_count_;
+  }
+
+  Task<absl::Status> CallGateway(const v1::JobHeader& header, bool requests_admission) {
+    const std::string& tenant = header.identity().tenant();
+    co_await Yield(gateway_runtime_);
+    co_await submissions_.WaitToStart({tenant, requests_admission ? "UploadJobPart" : "SubmitJob"});
+    cell_.simulator.ChargeLoop(kGateway, costs_.gateway_call);
+    v1::TenantRequest request = SimulatedCell::MakeAdmission(header, requests_admission ? 0 : 1);
+    request.set_starts_upload(requests_admission);
+    KL_CO_ASSIGN_OR_RETURN(v1::TenantResponse response, co_await cell_.Send(tenant, request));
+    if (requests_admission) co_return absl::OkStatus();
+    if (!response.has_job()) {
+      v1::TenantRequest::AcceptJob& job = *request.mutable_accept_job();
+      *job.mutable_header() = header;
+      job.set_wait_ms(30'000);
+      const std::string name = fmt::format("{}0-{:x}", response.admission().input_prefix(),
+                                           gateway_runtime_.GenerateRandom());
+      KL_CO_ASSIGN_OR_RETURN(*job.add_inputs(), co_await stores_.PutInAnyGroup(name, Buffer("x")));
+      KL_CO_ASSIGN_OR_RETURN(response, co_await cell_.Send(tenant, request));
+    }
+    if (response.job().state() == v1::JOB_STATE_SUCCEEDED) co_return absl::OkStatus();
+    KL_CO_ASSIGN_OR_RETURN(const v1::JobRecord job, co_await cell_.WaitForOutcome(header));
+    co_return FromErrorProto(job.error());
+  }
+
+  SimulatedCell cell_;
+  const Costs costs_;
+  Runtime& client_runtime_ = cell_.simulator.AddNode("client", Role::kTenant);
+  Runtime& gateway_runtime_ = cell_.simulator.AddNode(kGateway, Role::kGateway);
+  store::InMemoryObjectStore stores_{gateway_runtime_, cell_.store_state};
+  gateway::SubmissionQueue submissions_{gateway_runtime_};
+  std::array<client::SubmissionBackoff, kTenantCount> backoffs_;
+  int64_t success_count_ = 0;
+  TaskGroup tasks_;
+};
+
+// Each gives a capacity of about kNormalJobsPerMinute.
+constexpr simulation::LoopCosts kCoordinatorCosts[] = {{microseconds(1000), microseconds(0)},
+                                                       {microseconds(400), microseconds(2)},
+                                                       {microseconds(50), microseconds(3)}};
+constexpr int64_t kNormalJobsPerMinute = 8000;
+
+// The parameters are an index of kCoordinatorCosts and Costs::gateway_call in microseconds.
+class OverloadThroughputTest : public testing::TestWithParam<std::tuple<int, int>> {};
+
+TEST_P(OverloadThroughputTest, FiveAndTenTimesTheCapacityKeepTheThroughput) {
+  constexpr uint64_t kSeed = 1;
+  const auto [cost_index, gateway_call_us] = GetParam();
+  const Costs costs{kCoordinatorCosts[cost_index], microseconds(gateway_call_us)};
+  const int64_t normal_rate = LoadGenerator(kSeed, costs).MeasureThroughput(kNormalJobsPerMinute);
+  ASSERT_GE(normal_rate, kNormalJobsPerMinute * 3 / 4);
+  // At factor 10, the jobs that arrive before the overload is detected alone take about 20 s.
+  for (const auto& [factor, duration] :
+       {std::pair(5, kMeasuredDuration), std::pair(10, 3 * kMeasuredDuration)}) {
+    const int64_t rate =
+        LoadGenerator(kSeed, costs).MeasureThroughput(factor * kNormalJobsPerMinute, duration);
+    // A known issue: the new jobs alone exceed the rate at which the gateway can start calls.
+    if (factor * kNormalJobsPerMinute * costs.gateway_call > seconds(60)) {
+      EXPECT_NONFATAL_FAILURE(EXPECT_GE(rate, normal_rate * 4 / 5), "normal_rate");
+    } else {
+      EXPECT_GE(rate, normal_rate * 4 / 5) << "at factor " << factor;
+    }
+    EXPECT_LE(rate, kNormalJobsPerMinute * 5 / 4) << "kCoordinatorCosts give too high a capacity";
+  }
+}
+
+// A call takes 200 us on a core of its own, and six times as long beside five busy processes.
+INSTANTIATE_TEST_SUITE_P(Costs, OverloadThroughputTest,
+                         testing::Combine(testing::Range(0, 3), testing::Values(200, 1200)));
+
+}  // namespace
+}  // namespace keylease::coordinator

@@ -17,7 +17,7 @@ that first counts it, its compute time and its input size. The restore adds the 
 
 **Test.** `RestoreTest.TheUsageCountsOnlyTheRestoredJobs`, which fails without the fix.
 
-## Open: jobs that finish and are deleted during the backup
+## Jobs that finish and are deleted during the backup
 
 A later independent test found this regression of the fix. With 200 batches that were read and deleted during a backup, and submitted
 again after the restore, `job_count` was about 180. The backup has only a tombstone of such a job. It refuses the batch as `DELETED`,
@@ -29,5 +29,12 @@ but has neither the job's usage nor its revision. These options were considered 
 | Counting tombstones | They do not show whether the snapshot counts the job, and lack the other fields of the usage |
 | A snapshot at the second flush, minus the jobs that the backup lacks | It shortens the interval, but a job can still finish and be deleted before the last scan |
 
-An exact count needs a stored format in which a deletion keeps the job's usage.
-`RestoreTest.KnownIssueTheUsageCountsAJobThatWasDeletedDuringTheBackup` expects the failure.
+**Fix.** The `delete_job` audit event, which is committed with the deletion, has the job's usage and revision. The backup flushes
+again after its last scan of the jobs, so it has the event of each tombstone. The restore adds the usage of each event whose job
+has a tombstone and a revision after the snapshot's. It skips the events that were archived before the snapshot, because their
+revisions may precede another restore.
+
+**Cost.** An estimated 30 bytes per deletion before compression. A restore reads the audit blocks that followed the snapshot.
+The count depends on the event, so an audit retention that is shorter than the backup's duration can still omit such a job.
+
+**Test.** `RestoreTest.TheUsageCountsAJobThatWasDeletedDuringTheBackup`, whose earlier form was an expected failure.

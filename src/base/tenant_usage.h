@@ -19,4 +19,13 @@ inline void AddUsage(const v1::JobRecord& job, v1::TenantUsage& usage) {
     usage.set_result_bytes(usage.result_bytes() + result.size());
 }
 
+inline void AddUsage(const v1::TenantUsage& addend, v1::TenantUsage& usage) {
+  usage.set_job_count(usage.job_count() + addend.job_count());
+  usage.set_failed_job_count(usage.failed_job_count() + addend.failed_job_count());
+  usage.set_record_count(usage.record_count() + addend.record_count());
+  usage.set_compute_us(usage.compute_us() + addend.compute_us());
+  usage.set_input_bytes(usage.input_bytes() + addend.input_bytes());
+  usage.set_result_bytes(usage.result_bytes() + addend.result_bytes());
+}
+
 }  // namespace keylease

@@ -237,7 +237,8 @@ Task<absl::StatusOr<v1::TenantRecord>> ShardHost::MoveTenant(v1::MoveTenantReque
 
 Task<v1::GetCellResponse> ShardHost::DescribeTenants(const v1::GetCellRequest& request) {
   const Semaphore::Permit lock = co_await LockShared();
-  if (request.flush()) co_await shard_->Flush(request.flush_id());
+  std::vector<v1::RefusedObject> refused_objects;
+  if (request.flush()) refused_objects = co_await shard_->Flush(request);
   v1::GetCellResponse frozen;
   std::set<std::string> next_shards;
   for (const auto& [name, tenant] : departed_tenants_) {
@@ -247,6 +248,7 @@ Task<v1::GetCellResponse> ShardHost::DescribeTenants(const v1::GetCellRequest& r
   frozen.mutable_referenced_shards()->Add(next_shards.begin(), next_shards.end());
   v1::GetCellResponse response = co_await shard_->DescribeTenants();
   response.MergeFrom(frozen);
+  for (auto& object : refused_objects) *response.add_refused_objects() = std::move(object);
   for (const v1::TenantRecord& tenant : response.tenants()) {
     (*response.mutable_tenant_shards())[tenant.name()] = GetShardName();
   }

@@ -108,6 +108,40 @@ class BackupWriter {
                                     kMaxAttemptCount));
   }
 
+  // Adds the selected `refused_objects` of `cell`. Later scans omit the stores' copies of them.
+  Task<absl::Status> AddRefusedObjects(const v1::GetCellResponse& cell,
+                                       bool (*is_selected)(ObjectKind)) {
+    Pass pass{is_selected};
+    std::map<uint32_t, v1::BackupPage> pages_by_group;
+    for (const v1::RefusedObject& refused : cell.refused_objects()) {
+      if (!is_selected(store::GetObjectKind(refused.name()))) continue;
+      refused_names_.insert(refused.name());
+      v1::BackupPage& page = pages_by_group[refused.group()];
+      page.set_group(refused.group());
+      page.set_is_from_coordinators(true);
+      store::Object object;
+      object.reference.set_name(refused.name());
+      object.reference.set_size(refused.content().size());
+      object.reference.set_digest(ComputeDigest(refused.content()));
+      if (refused.content().size() > store::kMaxListedContentSize) {
+        pass.used_digests.insert(object.reference.digest());
+        KL_CO_RETURN_IF_ERROR(co_await WriteContent(object.reference.digest(),
+                                                    Buffer(std::string(refused.content()))));
+      } else {
+        object.content = refused.content();
+      }
+      AddObject(std::move(object), page, pass);
+      if (std::cmp_less(page.objects_size(), store::kMaxListLimit)) continue;
+      KL_CO_RETURN_IF_ERROR(co_await WritePage(page, pass));
+      pages_by_group.erase(refused.group());
+    }
+    for (const auto& [group, page] : pages_by_group) {
+      KL_CO_RETURN_IF_ERROR(co_await WritePage(page, pass));
+    }
+    AddPass(pass);
+    co_return absl::OkStatus();
+  }
+
   // Has the fields of the index that depend on the objects.
   const v1::BackupIndex& GetIndex() const { return total_.index; }
   const absl::flat_hash_set<std::string>& GetUsedDigests() const { return total_.used_digests; }
@@ -162,18 +196,23 @@ class BackupWriter {
     for (store::Object& object : scan.objects) {
       const std::string& name = object.reference.name();
       if (name >= scan.end || !pass.is_selected(store::GetObjectKind(name))) continue;
+      if (refused_names_.contains(name)) continue;
       max_size = std::max(max_size, object.reference.size());
       copies.push_back(CopyObject(std::move(object), page, pass, scan.end));
     }
     KL_CO_RETURN_IF_ERROR(
         co_await WhenAllSucceed(runtime_, std::move(copies), GetTransferConcurrency(max_size)));
     if (page.objects().empty() && page.tombstones().empty()) co_return scan.end;
+    KL_CO_RETURN_IF_ERROR(co_await WritePage(page, pass));
+    co_return scan.end;
+  }
+
+  Task<absl::Status> WritePage(const v1::BackupPage& page, Pass& pass) {
     Buffer bytes(page.SerializeAsString());
     std::string digest = ComputeDigest(bytes.GetView());
     pass.index.add_page_digests(digest);
     pass.used_digests.insert(digest);
-    KL_CO_RETURN_IF_ERROR(co_await WriteContent(std::move(digest), std::move(bytes)));
-    co_return scan.end;
+    return WriteContent(std::move(digest), std::move(bytes));
   }
 
   Task<absl::Status> CopyObject(store::Object object, v1::BackupPage& page, Pass& pass,
@@ -197,6 +236,12 @@ class BackupWriter {
       if (!status.ok()) co_return is_deleted ? absl::OkStatus() : status;
       pass.used_digests.insert(reference.digest());
     }
+    AddObject(std::move(object), page, pass);
+    co_return absl::OkStatus();
+  }
+
+  static void AddObject(store::Object object, v1::BackupPage& page, Pass& pass) {
+    const v1::ObjectReference& reference = object.reference;
     v1::StoredObject& stored = *page.add_objects();
     stored.set_name(reference.name());
     stored.set_size(reference.size());
@@ -204,7 +249,6 @@ class BackupWriter {
     stored.set_content(std::move(object.content));
     pass.index.set_object_count(pass.index.object_count() + 1);
     pass.index.set_byte_count(pass.index.byte_count() + reference.size());
-    co_return absl::OkStatus();
   }
 
   // Returns false if two replicas lack the object. A scan also lists what only one has kept of a
@@ -237,6 +281,7 @@ class BackupWriter {
   store::ObjectStore& stores_;
   const BackupDirectory& directory_;
   absl::flat_hash_set<std::string> verified_digests_;
+  absl::flat_hash_set<std::string> refused_names_;
   Pass total_{};
 };
 
@@ -319,6 +364,7 @@ void AddUsageSnapshots(const v1::GetCellResponse& first_cell,
   std::map<std::string, v1::BackupIndex::UsageSnapshot> snapshots;
   for (const v1::TenantRecord& tenant : first_cell.tenants()) {
     snapshots[tenant.name()].set_revision(tenant.revision());
+    snapshots[tenant.name()].set_archived_audit_sequence(tenant.archived_audit_sequence());
     *snapshots[tenant.name()].mutable_usage() = tenant.usage();
   }
   for (const v1::TenantRecord& tenant : flushed_cell.tenants()) {
@@ -390,7 +436,8 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
   if (const auto evidence = ReadGenerationEvidence(cluster.GetDirectory()); evidence.ok()) {
     index.mutable_generation_log_ids()->Add(evidence->log_ids.begin(), evidence->log_ids.end());
   }
-  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, cluster.FlushToStores());
+  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell,
+                      cluster.FlushToStores(/*returns_refused_objects=*/true));
   KL_RETURN_IF_ERROR(CheckNoTenantIsRestoring(cell));
   AddUsageSnapshots(first_cell, cell, index);
   *index.mutable_groups() = cell.cell().store_groups();
@@ -423,14 +470,18 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
       ReadGroupHistories(cluster.GetDirectory(), {index.groups().begin(), index.groups().end()}));
   Runtime& runtime = connection->GetRuntime();
   BackupWriter writer(*connection, directory);
+  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRefusedObjects(cell, IsJobRecord)));
   KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges(jobs, IsJobRecord)));
   KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges(results, IsResult)));
   // A job whose result was deleted after its record had been copied must be restored as deleted.
-  KL_RETURN_IF_ERROR(cluster.FlushToStores().status());
+  KL_RETURN_IF_ERROR(cluster.FlushToStores(/*returns_refused_objects=*/true).status());
   KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges(jobs, IsNothing)));
   KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddDefinitions(records, GetComplement(others))));
-  // A record reaches the stores before the audit event of its change.
-  KL_RETURN_IF_ERROR(cluster.FlushToStores().status());
+  // A record reaches the stores before the audit event of its change. A restore also needs the
+  // event of each job's tombstone, for the job's usage.
+  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse audit_cell,
+                      cluster.FlushToStores(/*returns_refused_objects=*/true));
+  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRefusedObjects(audit_cell, IsDefinition)));
   KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges({audit_log}, IsDefinition)));
   KL_ASSIGN_OR_RETURN(const v1::GetCellResponse last_cell, cluster.GetCell());
   KL_RETURN_IF_ERROR(CheckSameLocations(first_cell, last_cell));

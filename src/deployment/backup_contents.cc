@@ -10,6 +10,7 @@
 #include "base/format_version.h"
 #include "base/object_names.h"
 #include "base/status.h"
+#include "metadata/compression.h"
 #include "net/node.h"
 #include "store/client/home_groups.h"
 #include "store/client/object_kind.h"
@@ -17,6 +18,8 @@
 
 namespace keylease::deployment {
 namespace {
+
+constexpr size_t kMaxAuditBlockBytes = size_t{1} << 30;
 
 size_t HashObject(std::string_view name, std::string_view digest) {
   return absl::Hash<std::pair<std::string_view, std::string_view>>()({name, digest});
@@ -241,6 +244,14 @@ absl::StatusOr<v1::TenantRecord> BackupContents::ReadTenantRecord(
 absl::StatusOr<v1::JobRecord> BackupContents::ReadJobRecord(const v1::StoredObject& object) const {
   KL_ASSIGN_OR_RETURN(const std::string bytes, ReadObject(object));
   return ParseVersioned<v1::JobRecord, kJobRecordVersion>("job record", bytes);
+}
+
+absl::StatusOr<v1::AuditBlock> BackupContents::ReadAuditBlock(
+    const v1::StoredObject& object) const {
+  KL_ASSIGN_OR_RETURN(const std::string frame, ReadObject(object));
+  KL_ASSIGN_OR_RETURN(const std::string bytes,
+                      metadata::DecompressBytes("audit block", frame, kMaxAuditBlockBytes));
+  return ParseVersioned<v1::AuditBlock, kAuditBlockVersion>("audit block", bytes);
 }
 
 absl::StatusOr<std::vector<std::string>> BackupContents::ListMissingObjects() const {

@@ -41,6 +41,9 @@ class BackupContents {
   bool HasObject(std::string_view name, std::string_view digest) const;
   bool IsRangeDeleted(uint32_t group, const std::string& begin, const std::string& end) const;
   bool IsDeleted(uint32_t group, const std::string& name) const;
+  // Whether `name` is a job's record that has a tombstone in any of its tenant's home groups. A
+  // deletion during the backup may have reached only some of them before their scans.
+  bool IsRecordOfDeletedJob(const std::string& name) const;
 
   bool IsRestorable(uint32_t group, const v1::StoredObject& object) const;
   // The tombstones around the results of a job that the backup lacks would fail that job's batch.
@@ -56,6 +59,7 @@ class BackupContents {
   absl::StatusOr<std::string> ReadObject(const v1::StoredObject& object) const;
   absl::StatusOr<v1::TenantRecord> ReadTenantRecord(const v1::StoredObject& object) const;
   absl::StatusOr<v1::JobRecord> ReadJobRecord(const v1::StoredObject& object) const;
+  absl::StatusOr<v1::AuditBlock> ReadAuditBlock(const v1::StoredObject& object) const;
 
   // Describes each object that the index or a record refers to, and that the backup lacks.
   absl::StatusOr<std::vector<std::string>> ListMissingObjects() const;
@@ -69,9 +73,6 @@ class BackupContents {
   // Records the keys or results to which `object` refers, if it is a manifest or a job's record.
   absl::Status AddReferences(const v1::StoredObject& object);
   bool IsUnreferenced(uint32_t group, const v1::StoredObject& object) const;
-  // Whether `name` is a job's record that has a tombstone in any of its tenant's home groups. A
-  // deletion during the backup may have reached only some of them before their scans.
-  bool IsRecordOfDeletedJob(const std::string& name) const;
   // Whether the object is in the group that `reference` names.
   bool HasReferencedObject(const v1::ObjectReference& reference) const;
   // Whether the names in [begin, end) are all among the results of one job, of which the backup has

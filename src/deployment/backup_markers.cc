@@ -57,7 +57,7 @@ class MarkerWriter {
   Task<absl::Status> CompareWithBackup(const BackupContents& backup) {
     for (int index = 0; index < backup.GetIndex().page_digests_size(); ++index) {
       KL_CO_ASSIGN_OR_RETURN(const v1::BackupPage page, backup.ReadPage(index));
-      if (page.group() != group_.GetDescription().index()) continue;
+      if (page.group() != group_.GetDescription().index() || page.is_from_coordinators()) continue;
       std::set<std::string> names;
       for (const v1::StoredObject& object : page.objects()) {
         if (!store::IsRelocatable(store::GetObjectKind(object.name())) &&

@@ -6,7 +6,8 @@
 // Stores copy a marker after the objects that preceded it, so a group that loses those also loses
 // the marker. Keys and results are not compared, because a merge keeps those that a record refers
 // to. A store that starts without a marker deletes its name, so a disk that returns later does not
-// bring it back (store/replica/marker_invalidation.h).
+// bring it back (store/replica/marker_invalidation.h). A marker proves nothing about the objects
+// that a backup has from the coordinators.
 #pragma once
 
 #include "deployment/backup_contents.h"

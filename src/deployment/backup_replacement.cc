@@ -5,7 +5,6 @@
 #include "absl/algorithm/container.h"
 #include "absl/hash/hash.h"
 #include "base/digest.h"
-#include "base/format_version.h"
 #include "base/object_names.h"
 #include "base/status.h"
 #include "deployment/backup_markers.h"
@@ -13,13 +12,10 @@
 #include "deployment/group_histories.h"
 #include "deployment/restore_stores.h"
 #include "keylease/v1/audit.pb.h"
-#include "metadata/compression.h"
 #include "store/client/object_kind.h"
 
 namespace keylease::deployment {
 namespace {
-
-constexpr size_t kMaxAuditBlockBytes = size_t{1} << 30;
 
 absl::Status MakeRefusal(std::string_view reason) {
   return MakeError(
@@ -146,11 +142,7 @@ bool MayBeRefusedKeyRecord(const BackupContents& previous, const std::string& na
 // Returns a hash of each event of the audit block `object`, together with its tenant.
 absl::StatusOr<std::vector<size_t>> HashAuditEvents(const BackupContents& backup,
                                                     const v1::StoredObject& object) {
-  KL_ASSIGN_OR_RETURN(const std::string frame, backup.ReadObject(object));
-  KL_ASSIGN_OR_RETURN(const std::string bytes,
-                      metadata::DecompressBytes("audit block", frame, kMaxAuditBlockBytes));
-  KL_ASSIGN_OR_RETURN(const auto block,
-                      ParseVersioned<v1::AuditBlock, kAuditBlockVersion>("audit block", bytes));
+  KL_ASSIGN_OR_RETURN(const v1::AuditBlock block, backup.ReadAuditBlock(object));
   const std::string prefix = object.name().substr(0, object.name().rfind('/') + 1);
   std::vector<size_t> hashes;
   hashes.reserve(block.events_size());
@@ -247,6 +239,38 @@ absl::StatusOr<bool> DropsData(const BackupContents& previous, const BackupConte
   return !lost.empty();
 }
 
+// Whether `next` lacks a job that `previous` has from the coordinators, and the audit event of its
+// deletion. The job may have been lost with the metadata, which no marker shows.
+absl::StatusOr<bool> DropsUnarchivedJob(const BackupContents& previous,
+                                        const BackupContents& next) {
+  std::set<std::pair<std::string, std::string>> audit_prefixes_and_job_ids;
+  KL_RETURN_IF_ERROR(previous.VisitPages([&](const v1::BackupPage& page) {
+    if (!page.is_from_coordinators()) return absl::OkStatus();
+    for (const v1::StoredObject& object : page.objects()) {
+      const std::string& name = object.name();
+      if (store::GetObjectKind(name) == store::ObjectKind::kJobRecord &&
+          previous.IsRestorable(page.group(), object) && !next.HasObject(name, object.digest()) &&
+          !IsDeletionProven(next, /*intact_groups=*/{}, page.group(), name)) {
+        audit_prefixes_and_job_ids.emplace(GetAuditPrefix(GetTenantOfObject(name)),
+                                           name.substr(name.rfind('/') + 1));
+      }
+    }
+    return absl::OkStatus();
+  }));
+  if (audit_prefixes_and_job_ids.empty()) return false;
+  KL_RETURN_IF_ERROR(next.VisitObjects([&](uint32_t /*group*/, const v1::StoredObject& object) {
+    if (!object.name().starts_with(kAuditRoot)) return absl::OkStatus();
+    const std::string prefix = object.name().substr(0, object.name().rfind('/') + 1);
+    const v1::AuditBlock block = next.ReadAuditBlock(object).value_or(v1::AuditBlock());
+    for (const v1::AuditEvent& event : block.events()) {
+      if (event.action() != v1::AUDIT_ACTION_DELETE_JOB) continue;
+      audit_prefixes_and_job_ids.erase({prefix, event.target()});
+    }
+    return absl::OkStatus();
+  }));
+  return !audit_prefixes_and_job_ids.empty();
+}
+
 absl::StatusOr<absl::flat_hash_set<std::string>> ListFileDigests(const BackupContents& backup) {
   const auto& page_digests = backup.GetIndex().page_digests();
   absl::flat_hash_set<std::string> digests(page_digests.begin(), page_digests.end());
@@ -288,6 +312,9 @@ absl::StatusOr<BackupReplacement> CompareWithPrevious(const ClusterDirectory& cl
   // Without a marker, tombstones may have followed old disks or an earlier release's restore.
   if (!must_preserve && previous.GetIndex().marker_id().empty()) {
     KL_ASSIGN_OR_RETURN(must_preserve, DropsData(previous, next));
+  }
+  if (!must_preserve) {
+    KL_ASSIGN_OR_RETURN(must_preserve, DropsUnarchivedJob(previous, next));
   }
   BackupReplacement replacement;
   if (must_preserve) {

@@ -339,9 +339,11 @@ absl::StatusOr<v1::GetCellResponse> ClusterClient::GetCell() const {
   return CallCoordinator(&v1::Operator::Stub::GetCell, v1::GetCellRequest());
 }
 
-absl::StatusOr<v1::GetCellResponse> ClusterClient::FlushToStores() const {
+absl::StatusOr<v1::GetCellResponse> ClusterClient::FlushToStores(
+    bool returns_refused_objects) const {
   v1::GetCellRequest request;
   request.set_flush(true);
+  request.set_returns_refused_objects(returns_refused_objects);
   request.set_flush_id(GenerateNonzeroNumber());
   absl::StatusOr<v1::GetCellResponse> response;
   const absl::Status status = RetryUntilTimeout(kFlushTimeout, [&] {

@@ -55,8 +55,9 @@ class ClusterClient {
                                 std::chrono::seconds timeout) const;
 
   absl::StatusOr<v1::GetCellResponse> GetCell() const;
-  // GetCell, once the stores hold all present metadata but the open jobs.
-  absl::StatusOr<v1::GetCellResponse> FlushToStores() const;
+  // GetCell, once the stores hold all present metadata but the open jobs. See GetCellRequest for
+  // `returns_refused_objects`.
+  absl::StatusOr<v1::GetCellResponse> FlushToStores(bool returns_refused_objects = false) const;
   absl::StatusOr<v1::TenantRecord> CreateTenant(const v1::CreateTenantRequest& request) const;
   // Returns an empty record unless the tenant is active.
   absl::StatusOr<v1::TenantRecord> ReadTenantOrDefault(const std::string& name) const;

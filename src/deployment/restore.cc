@@ -93,8 +93,9 @@ absl::Status FinishTenants(const ClusterClient& cluster, const BackupContents& b
     request.set_finish_restore(true);
     KL_RETURN_IF_ERROR(cluster.UpdateTenant(request).status());
   }
-  // A later loss of metadata must not return to the records that refuse every call.
-  return cluster.FlushToStores().status();
+  // A later loss of metadata must not return to the records that refuse every call. The stores may
+  // be too full for audit events, as they were at the backup.
+  return cluster.FlushToStores(/*returns_refused_objects=*/true).status();
 }
 
 // Whether the coordinators have the records that `restore` has written, and not those of earlier

@@ -106,6 +106,38 @@ absl::StatusOr<std::string> ResetMemberships(const BackupContents& backup,
   return SerializeDeterministically(cell);
 }
 
+// Adds the jobs that finished after their tenant's snapshot, and of which `backup` has only a
+// tombstone. Their batches cannot be submitted again.
+absl::Status AddUsageOfDeletedJobs(
+    const BackupContents& backup,
+    std::map<std::string, v1::BackupIndex::UsageSnapshot>& snapshots_by_tenant) {
+  // Audit blocks may overlap.
+  absl::flat_hash_set<std::string> counted_names;
+  return backup.VisitObjects([&](uint32_t /*group*/, const v1::StoredObject& object) {
+    const std::string& name = object.name();
+    if (!name.starts_with(kAuditRoot)) return absl::OkStatus();
+    const auto entry =
+        snapshots_by_tenant.find(name.substr(0, name.rfind('/')).substr(kAuditRoot.size()));
+    if (entry == snapshots_by_tenant.end()) return absl::OkStatus();
+    auto& [tenant_id, snapshot] = *entry;
+    // Earlier events may have revisions from before another restore. A block's name starts with its
+    // last sequence.
+    const uint64_t sequence = snapshot.archived_audit_sequence();
+    if (name < fmt::format("{}{:016x}", GetAuditPrefix(tenant_id), sequence)) {
+      return absl::OkStatus();
+    }
+    KL_ASSIGN_OR_RETURN(const v1::AuditBlock block, backup.ReadAuditBlock(object));
+    for (const v1::AuditEvent& event : block.events()) {
+      if (event.sequence() <= sequence || event.usage_revision() <= snapshot.revision()) continue;
+      const std::string record_name = GetJobRecordPrefix(tenant_id) + event.target();
+      if (backup.IsRecordOfDeletedJob(record_name) && counted_names.insert(record_name).second) {
+        AddUsage(event.job_usage(), *snapshot.mutable_usage());
+      }
+    }
+    return absl::OkStatus();
+  });
+}
+
 absl::StatusOr<ChangedObjects> MakeChangedObjects(const ClusterDirectory& directory,
                                                   const BackupContents& backup,
                                                   const std::vector<v1::StoreGroup>& groups,
@@ -117,6 +149,7 @@ absl::StatusOr<ChangedObjects> MakeChangedObjects(const ClusterDirectory& direct
   for (const auto& snapshot : backup.GetIndex().usage_snapshots()) {
     snapshots_by_tenant[snapshot.tenant_id()] = snapshot;
   }
+  KL_RETURN_IF_ERROR(AddUsageOfDeletedJobs(backup, snapshots_by_tenant));
   std::map<std::string, v1::TenantRecord> copies_by_name;
   // A job's record may be in several of its tenant's home groups.
   absl::flat_hash_set<std::string> counted_names;

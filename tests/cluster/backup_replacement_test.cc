@@ -32,10 +32,12 @@ class BackupReplacementTest : public BackupFixture {
 
   // Adds an object that the cluster lacks to `backup_`. That is the state after a backup has copied
   // a refused write, and its only disk is lost; see MissingContentTest.
-  void AddRefusedObject(const std::string& name, const std::string& content) const {
+  void AddRefusedObject(const std::string& name, const std::string& content,
+                        bool is_from_coordinators = false) const {
     const auto directory = deployment::BackupDirectory::OpenForWriting(backup_).value();
     v1::BackupIndex index = directory.ReadIndex().value();
     v1::BackupPage page = directory.ReadPage(index.page_digests(0)).value();
+    page.set_is_from_coordinators(is_from_coordinators);
     v1::StoredObject& object = *page.add_objects();
     object.set_name(name);
     object.set_digest(ComputeDigest(content));
@@ -115,6 +117,33 @@ TEST_F(BackupReplacementTest, AJobRecordThatTheClusterLacksKeepsTheBackup) {
   ASSERT_EQ(VerifyBackup(backup_).status(), absl::OkStatus());
   ExpectRefusal("neither has nor has deleted");
   EXPECT_EQ(BackUpTo(other_backup_), absl::OkStatus());
+}
+
+TEST_F(BackupReplacementTest, OnlyAnAuditEventProvesTheDeletionOfAnUnarchivedJob) {
+  v1::JobRecord job;
+  job.set_format_version(kJobRecordVersion);
+  job.set_state(v1::JOB_STATE_FAILED);
+  const std::string prefix = GetJobRecordPrefix("north");
+  ThrowIfError(BackUpTo(backup_));
+  const std::string deleted_job_id = RunJob(tenant_).GetJobId();
+  AddRefusedObject(prefix + deleted_job_id, job.SerializeAsString(), /*is_from_coordinators=*/true);
+  ThrowIfError(tenant_.GetJobs().Delete({deleted_job_id}));
+  ThrowIfError(BackUpTo(backup_));
+  EXPECT_THAT(deployment::ListPreservedBackups(backup_), testing::IsEmpty());
+
+  // This job is lost with the metadata, and a merge of tombstones then covers its name.
+  const std::string name = prefix + tenant_.EncryptRecords(2).GetJobId();
+  AddRefusedObject(name, job.SerializeAsString(), /*is_from_coordinators=*/true);
+  v1::TlsFiles tls = cluster_.GetDirectory().GetOperatorTlsFiles();
+  tls.set_identity(cluster_.GetScratchDirectory() / "restore.pem");
+  cluster_.GetDirectory()
+      .IssueIdentity({Role::kRestore, "restore", {}, std::chrono::hours(1)}, tls)
+      .value();
+  BlockingStore stores(tls);
+  stores.SetGroups(cluster_.GetClient().GetConfiguredStoreGroups());
+  ThrowIfError(stores.DeleteRange(0, name, GetPrefixEnd(name)));
+  ThrowIfError(BackUpTo(backup_));
+  EXPECT_EQ(deployment::ListPreservedBackups(backup_).size(), 1);
 }
 
 // The coordinators report the catalog together with the deleted tenants.

@@ -1,5 +1,4 @@
 // What holds during and after a restore, however it is interrupted.
-#include <gtest/gtest-spi.h>
 #include <sys/inotify.h>
 
 #include "deployment/tenant_removal.h"
@@ -239,18 +238,30 @@ TEST_F(RestoreTest, TheUsageCountsOnlyTheRestoredJobs) {
   EXPECT_EQ(get_usage(), expected_usage);
 }
 
-TEST_F(RestoreTest, KnownIssueTheUsageCountsAJobThatWasDeletedDuringTheBackup) {
+TEST_F(RestoreTest, TheUsageCountsAJobThatWasDeletedDuringTheBackup) {
+  const auto get_usage = [&] {
+    return cluster_.GetClient().GetCell().value().tenants(0).usage().DebugString();
+  };
+  const TestBatch counted_batch = RunJob(tenant_);
   const auto first_index = deployment::BackUpCluster(cluster_.GetClient(), backup_).value();
-  ThrowIfError(tenant_.GetJobs().Delete({RunJob(tenant_).GetJobId()}));
-  // The content of a backup during which the job has finished and was deleted.
+  const TestBatch archived_batch = RunJob(tenant_);
+  ThrowIfError(cluster_.GetClient().FlushToStores().status());
+  ThrowIfError(tenant_.GetJobs().Delete(
+      {counted_batch.GetJobId(), archived_batch.GetJobId(), RunJob(tenant_).GetJobId()}));
+  const std::string expected_usage = get_usage();
+  // The content of a backup during which two jobs have finished and three were deleted.
   v1::BackupIndex index = deployment::BackUpCluster(cluster_.GetClient(), backup_).value();
   *index.mutable_usage_snapshots() = first_index.usage_snapshots();
   const std::string bytes = index.SerializeAsString();
   ThrowIfError(WriteFileAtomically(backup_ / "index", bytes + ComputeDigest(bytes)));
   LoseAllDisks();
   ThrowIfError(RestoreFrom(backup_));
-  const uint64_t job_count = cluster_.GetClient().GetCell().value().tenants(0).usage().job_count();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(job_count, 1), "job_count");
+  EXPECT_EQ(get_usage(), expected_usage);
+
+  ThrowIfError(BackUpTo(backup_));
+  LoseAllDisks();
+  ThrowIfError(RestoreFrom(backup_));
+  EXPECT_EQ(get_usage(), expected_usage);
 }
 
 TEST_F(RestoreTest, ABatchWhoseJobFinishedDuringTheBackupRunsAgain) {

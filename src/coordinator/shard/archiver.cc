@@ -16,6 +16,10 @@ constexpr std::chrono::seconds kArchivalDelay{4};
 constexpr size_t kMaxBatchJobCount = 1024;
 constexpr size_t kMaxConcurrentBatchCount = 4;
 
+std::string GetRecordName(const v1::JobRecord& job) {
+  return GetJobRecordPrefix(GetTenantName(job)) + job.header().job_id();
+}
+
 Task<absl::Status> PutRecord(HomeGroupWriter& writer, std::string tenant, std::string name,
                              Buffer content) {
   absl::Status status =
@@ -62,7 +66,7 @@ void Archiver::ArchiveSoon(JobPointer job) {
   queue.due_jobs.push_back(std::move(job));
 }
 
-Task<void> Archiver::Flush() {
+Task<void> Archiver::Flush(RefusalPolicy policy) {
   std::vector<JobPointer> jobs;
   for (const auto& [name, tenant] : registry_.GetTenants()) {
     for (const auto& [job_id, job] : table_.GetRecentJobs(name)) {
@@ -74,8 +78,23 @@ Task<void> Archiver::Flush() {
       for (QueuedJob& delayed : queue.delayed_jobs) delayed.due_time = {};
     }
     co_await WaitForProgress();
-    std::erase_if(jobs, [&](const JobPointer& job) { return !table_.IsRecent(*job); });
+    std::erase_if(jobs, [&](const JobPointer& job) {
+      return !table_.IsRecent(*job) || (policy == RefusalPolicy::kSkip && !job->deleted() &&
+                                        refused_jobs_.contains(GetRecordName(*job)));
+    });
   }
+}
+
+std::vector<v1::RefusedObject> Archiver::ListRefusedRecords() const {
+  std::vector<v1::RefusedObject> records;
+  for (const auto& [name, job] : refused_jobs_) {
+    if (job->deleted()) continue;
+    v1::RefusedObject& record = records.emplace_back();
+    record.set_group(registry_.GetTenants().at(GetTenantName(*job)).home_group());
+    record.set_name(name);
+    record.set_content(SerializeArchivedJob(*job));
+  }
+  return records;
 }
 
 Task<void> Archiver::RunQueue(Queue& queue) {
@@ -120,8 +139,12 @@ Task<void> Archiver::ArchiveBatch(std::vector<JobPointer> jobs, Semaphore::Permi
   for (size_t index = 0; index < jobs.size(); ++index) {
     first_error.Update(statuses[index]);
     if (statuses[index].ok() && jobs[index]->deleted() == were_deleted[index]) {
+      if (!refused_jobs_.empty()) refused_jobs_.erase(GetRecordName(*jobs[index]));
       table_.RemoveArchived(*jobs[index]);
     } else {
+      if (HasErrorCode(statuses[index], ErrorCode::kDiskFull)) {
+        refused_jobs_[GetRecordName(*jobs[index])] = jobs[index];
+      }
       ArchiveAfterDelay(jobs[index]);
     }
   }
@@ -155,7 +178,7 @@ Task<absl::Status> Archiver::WriteArchive(v1::JobRecord job) {
   };
   delete_objects(job.inputs());
   if (job.has_losing_attempts()) AddLosingAttemptDeletions(job, tasks);
-  std::string name = GetJobRecordPrefix(GetTenantName(job)) + job.header().job_id();
+  std::string name = GetRecordName(job);
   if (job.deleted()) {
     delete_objects(job.results());
     // One replica of a full group may have kept a result that then went to another group. Without a

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <map>
+#include <vector>
 
 #include "coordinator/shard/home_group_writer.h"
 #include "coordinator/shard/input_tracker.h"
@@ -28,7 +29,9 @@ class Archiver {
   void ArchiveSoon(JobPointer job);
 
   // Finishes once every job that has an outcome now is archived.
-  Task<void> Flush();
+  Task<void> Flush(RefusalPolicy policy);
+  // Returns the records that a flush may skip.
+  std::vector<v1::RefusedObject> ListRefusedRecords() const;
 
   // Finishes after the next batch of archivals.
   Task<void> WaitForProgress() { return progressed_.Wait(); }
@@ -59,6 +62,8 @@ class Archiver {
   InputTracker& inputs_;
   HomeGroupWriter& writer_;
   std::map<uint32_t, Queue> queues_;
+  // By the name of its record, each recent job whose archival has failed with DISK_FULL.
+  std::map<std::string, JobPointer> refused_jobs_;
   Condition progressed_;
   TaskGroup tasks_;
 };

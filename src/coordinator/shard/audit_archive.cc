@@ -146,6 +146,10 @@ Task<void> AuditArchive::RunWork(v1::TenantRecord& tenant, bool deletes_expired_
   Tenant& state = GetTenant(tenant.name());
   const Semaphore::Permit permit = co_await state.store_access.Acquire();
   absl::Status status = co_await StoreEvents(tenant);
+  const std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetEvents(tenant.name());
+  if (HasErrorCode(status, ErrorCode::kDiskFull) && !events.empty()) {
+    state.refused_sequence = events.back().sequence;
+  }
   if (deletes_expired_blocks) status.Update(co_await DeleteExpiredBlocks(tenant));
   if (!status.ok()) {
     LogEvent(LogLevel::kWarning, "audit_archival_postponed",
@@ -155,7 +159,7 @@ Task<void> AuditArchive::RunWork(v1::TenantRecord& tenant, bool deletes_expired_
   progressed_.NotifyAll();
 }
 
-Task<void> AuditArchive::Flush() {
+Task<void> AuditArchive::Flush(RefusalPolicy policy) {
   std::map<std::string, uint64_t> last_sequences;
   for (const auto& [name, tenant] : registry_.GetTenants()) {
     const std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetEvents(name);
@@ -166,8 +170,38 @@ Task<void> AuditArchive::Flush() {
   StartDueWork();
   for (const auto& [name, sequence] : last_sequences) {
     const std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetEvents(name);
-    while (!events.empty() && events.front().sequence <= sequence) co_await progressed_.Wait();
+    while (!events.empty() && events.front().sequence <= sequence) {
+      if (policy == RefusalPolicy::kSkip && GetTenant(name).refused_sequence >= sequence) break;
+      co_await progressed_.Wait();
+    }
   }
+}
+
+Task<absl::StatusOr<std::vector<v1::RefusedObject>>> AuditArchive::MakeRefusedBlocks() {
+  std::vector<v1::RefusedObject> blocks;
+  for (const auto& [name, tenant] : registry_.GetTenants()) {
+    const uint64_t last_sequence = GetTenant(name).refused_sequence;
+    std::string content;
+    for (const AuditRecord& event : registry_.GetAuditEvents().GetEvents(name)) {
+      if (event.sequence > last_sequence) break;
+      content += event.content;
+    }
+    if (content.empty()) continue;
+    v1::RefusedObject& block = blocks.emplace_back();
+    block.set_group(tenant.home_group());
+    // The first sequence 0 gives it a name that StoreEvents never writes.
+    block.set_name(FormatBlockName(name, last_sequence, 0, GetTenantTimeMs(context_, tenant)));
+    block.set_content(std::move(content));
+  }
+  for (v1::RefusedObject& block : blocks) {
+    KL_CO_ASSIGN_OR_RETURN(*block.mutable_content(),
+                           co_await ProcessBytes(context_.runtime, block.content().size(),
+                                                 [content = block.content()] {
+                                                   return metadata::CompressBytes("audit block",
+                                                                                  content);
+                                                 }));
+  }
+  co_return blocks;
 }
 
 Task<absl::Status> AuditArchive::StoreEvents(v1::TenantRecord& tenant) {

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "coordinator/shard/home_group_writer.h"
 #include "coordinator/shard/registry.h"
@@ -26,7 +27,10 @@ class AuditArchive {
                                                       uint64_t start_after_sequence);
 
   // Finishes once every event that exists now is in the stores.
-  Task<void> Flush();
+  Task<void> Flush(RefusalPolicy policy);
+  // Returns one block for each tenant with events that a flush may skip. They may not be durable
+  // yet.
+  Task<absl::StatusOr<std::vector<v1::RefusedObject>>> MakeRefusedBlocks();
 
  private:
   struct Block {
@@ -46,6 +50,8 @@ class AuditArchive {
     Block open_block;
     // The events up to this sequence are of earlier terms, which may have stored them.
     uint64_t recovered_sequence = 0;
+    // The last event's sequence when a block last failed with DISK_FULL.
+    uint64_t refused_sequence = 0;
     TimePoint next_flush_time;
     TimePoint next_sweep_time;
     bool is_busy = false;

@@ -10,6 +10,9 @@
 
 namespace keylease::coordinator {
 
+// What a flush does about an object that all groups refuse with DISK_FULL.
+enum class RefusalPolicy { kWait, kSkip };
+
 class HomeGroupWriter {
  public:
   HomeGroupWriter(const ShardContext& context, Registry& registry, RecordBackup& backup)

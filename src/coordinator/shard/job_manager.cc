@@ -239,6 +239,10 @@ metadata::Mutation JobManager::AddJobEvent(v1::AuditAction action, std::string_v
   v1::AuditEvent event = MakeEvent(action, certificate, job.header().job_id(), std::move(detail));
   event.set_circuit_name(job.circuit_name());
   event.set_circuit_digest(job.circuit_digest());
+  if (action == v1::AUDIT_ACTION_DELETE_JOB) {
+    AddUsage(job, *event.mutable_job_usage());
+    event.set_usage_revision(job.usage_revision());
+  }
   return parts_.registry.GetAuditEvents().AddEvent(
       parts_.registry.GetTenants().at(GetTenantName(job)), std::move(event));
 }

@@ -4,6 +4,7 @@
 
 #include "base/circuit_revisions.h"
 #include "coordinator/shard/request_log.h"
+#include "net/frames/message.h"
 #include "runtime/combinators.h"
 
 namespace keylease::coordinator {
@@ -13,6 +14,8 @@ using std::chrono::milliseconds;
 
 // How long a finished flush waits for a repetition of its call.
 constexpr std::chrono::minutes kFlushRetention{1};
+// The response must fit in one message between shards.
+constexpr size_t kMaxRefusedBytes = net::kMaxHeaderSize / 2;
 
 // With `circuit_name`, the response has no other circuit. A tenant may have 1,024, whose copy would
 // dominate the cost of a request for one.
@@ -107,25 +110,43 @@ uint64_t Shard::CountRecentBytes(const std::string& tenant) {
   return byte_count;
 }
 
-Task<void> Shard::Flush(uint64_t flush_id) {
-  if (flush_id == 0) co_return co_await WaitUntilStored();
-  if (is_flush_running_.try_emplace(flush_id, true).second) flushes_.Spawn(RunFlush(flush_id));
+Task<std::vector<v1::RefusedObject>> Shard::Flush(v1::GetCellRequest request) {
+  const auto policy =
+      request.returns_refused_objects() ? RefusalPolicy::kSkip : RefusalPolicy::kWait;
+  co_await WaitForFlush(request.flush_id(), policy);
+  if (policy == RefusalPolicy::kWait) co_return std::vector<v1::RefusedObject>();
+  auto objects = co_await audit_archive_.MakeRefusedBlocks();
+  if (objects.ok()) {
+    std::ranges::move(archiver_.ListRefusedRecords(), std::back_inserter(*objects));
+    size_t byte_count = 0;
+    for (const v1::RefusedObject& object : *objects) byte_count += object.ByteSizeLong();
+    if (byte_count <= kMaxRefusedBytes) co_return *std::move(objects);
+  }
+  co_await WaitUntilStored(RefusalPolicy::kWait);
+  co_return std::vector<v1::RefusedObject>();
+}
+
+Task<void> Shard::WaitForFlush(uint64_t flush_id, RefusalPolicy policy) {
+  if (flush_id == 0) co_return co_await WaitUntilStored(policy);
+  if (is_flush_running_.try_emplace(flush_id, true).second) {
+    flushes_.Spawn(RunFlush(flush_id, policy));
+  }
   while (is_flush_running_.contains(flush_id) && is_flush_running_.at(flush_id)) {
     co_await flush_finished_.Wait();
   }
 }
 
-Task<void> Shard::RunFlush(uint64_t flush_id) {
-  co_await WaitUntilStored();
+Task<void> Shard::RunFlush(uint64_t flush_id, RefusalPolicy policy) {
+  co_await WaitUntilStored(policy);
   is_flush_running_.at(flush_id) = false;
   flush_finished_.NotifyAll();
   co_await context_.runtime.Sleep(kFlushRetention);
   is_flush_running_.erase(flush_id);
 }
 
-Task<void> Shard::WaitUntilStored() {
-  co_await archiver_.Flush();
-  co_await audit_archive_.Flush();
+Task<void> Shard::WaitUntilStored(RefusalPolicy policy) {
+  co_await archiver_.Flush(policy);
+  co_await audit_archive_.Flush(policy);
   std::vector<Task<void>> copies;
   for (const auto& [name, tenant] : registry_.GetTenants()) {
     copies.push_back(backup_.WaitUntilCopied(tenant));

@@ -50,13 +50,15 @@ class Shard {
   Task<v1::GetCellResponse> DescribeTenants();
   // Finishes once the stores hold every job that has an outcome now, and all else but open jobs.
   // A call with the nonzero `flush_id` of an earlier one waits only for what that one has started.
-  Task<void> Flush(uint64_t flush_id);
+  // Returns the `refused_objects` of the response.
+  Task<std::vector<v1::RefusedObject>> Flush(v1::GetCellRequest request);
 
  private:
   using Result = absl::StatusOr<v1::TenantResponse>;
 
-  Task<void> WaitUntilStored();
-  Task<void> RunFlush(uint64_t flush_id);
+  Task<void> WaitUntilStored(RefusalPolicy policy);
+  Task<void> WaitForFlush(uint64_t flush_id, RefusalPolicy policy);
+  Task<void> RunFlush(uint64_t flush_id, RefusalPolicy policy);
   Task<Result> RunOperation(v1::TenantRequest& request);
   Task<Result> DeleteJob(const v1::TenantRecord& tenant, const v1::TenantRequest& request);
   Task<Result> ReturnWhenDurable(Result result);

@@ -22,7 +22,7 @@ clock was ahead.
 **Cause.** No surviving state orders the lost certificate and the revocation. But a later certificate can show that it is later.
 
 **Fix.** A tenant's first `--all`, and the first after each restore, also adds the entry `epoch-BOUND-RESTORE`. In a later serial
-number, 16 of the 20 random bits are a hash of that entry and the other bits. Gateways and coordinators refuse a number without the
+number, 16 of the 20 random bits are a hash of that entry and the other bits. Coordinators refuse a number without the
 hash, whatever its time. The issuer reserves a number by creating its marker file, and chooses another if the tenant's committed
 record refuses it. A restored tenant's `--serial` accepts times up to the authority's expiry, after which no command can connect.
 
@@ -41,3 +41,12 @@ the lost `--all`. After an `--all`, certificates that an earlier program issues 
 **Tests.** `AuthorityCommandsTest.ACertificateAtALostFutureBoundCanBeRevoked`, which fails without the fix,
 `ACertificateStaysValidIfARestoreLosesItsBound`, `ConcurrentCertificatesOfAnEpochHaveDistinctSerials` and
 `ARepeatedCreationUsesTheEpochThatItReapplies`.
+
+## Two regressions of the epoch
+
+An independent test of that fix found both. Each test fails without its fix.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| A gateway that was cut off from the coordinators kept the previous epoch, and refused new certificates as revoked | Only coordinators apply the epoch. A gateway therefore does not end the open calls of a certificate that only the epoch revokes | `TenantLimitsTest.StaleSettingsDoNotRefuseACertificateOfALaterEpoch` |
+| An `--all` committed its epoch but could not write the directory. Its repetition did not record that epoch, so a restore refused later certificates | Each revocation records the tenant's epoch | `AuthorityCommandsTest.ARepeatedRevocationRecordsTheEpochOfAnInterruptedOne` |

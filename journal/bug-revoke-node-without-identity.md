@@ -12,3 +12,7 @@ release may have issued a random one, so the command then needs a response from 
 **Cost.** None.
 
 **Test.** `AuthorityCommandsTest.ANodeWhoseIdentityWasMovedToItsHostCanBeRevoked`, which fails without the fix.
+
+An independent test of the fix found that any replaced certificate in the directory skipped the check, so the command succeeded while the
+current one stayed valid. It now revokes what it knows, issues no new identity and fails. `ARevocationFailsIfTheCurrentSerialMayBeRandom` fails
+without that.

@@ -316,9 +316,12 @@ absl::StatusOr<RevocationReport> RevokeNode(const std::filesystem::path& cluster
   // The operator may have moved the files of a node of the topology to its host.
   if (report.revoked_serials.empty()) KL_RETURN_IF_ERROR(node.status());
   KL_RETURN_IF_ERROR(RequireCurrentRevocations(directory));
+  bool is_current_serial_known =
+      !node.ok() || ReadFile(directory.GetNodeTlsFiles(node_name).identity()).ok();
   // An old copy of the directory cannot derive the random serial numbers of earlier releases.
   if (node.ok() && directory.IsInitialized()) {
     const absl::StatusOr<std::string> serial = FetchPresentedSerial(directory, *node);
+    is_current_serial_known |= serial.ok() && ParseSerial(*serial) != 0;
     if (serial.ok() && ParseSerial(*serial) != 0 &&
         std::ranges::count(report.revoked_serials, *serial) == 0) {
       report.revoked_serials.push_back(*serial);
@@ -326,18 +329,27 @@ absl::StatusOr<RevocationReport> RevokeNode(const std::filesystem::path& cluster
   }
   KL_ASSIGN_OR_RETURN(const std::vector<std::string> serials,
                       authority.ListPossibleNodeSerials(node_name, report.revoked_serials));
+  // `serials` repeats a known number that is derived, and all later ones are derived too.
+  for (const std::string& serial : report.revoked_serials) {
+    is_current_serial_known |= std::ranges::count(serials, serial) > 1;
+  }
+  const absl::Status completeness =
+      is_current_serial_known ? absl::OkStatus() : CheckSerialsAreDerived(directory, node_name);
   if (report.revoked_serials.empty()) {
-    KL_RETURN_IF_ERROR(CheckSerialsAreDerived(directory, node_name));
+    KL_RETURN_IF_ERROR(completeness);
     report.revoked_serials = serials;
   }
-  if (node.ok()) {
+  // A new identity would hide the unknown one from a repetition.
+  if (node.ok() && completeness.ok()) {
     KL_RETURN_IF_ERROR(
         directory.RenewNodeCertificate(node_name, kDefaultCertificateValidity, serials));
     // A local node then stays connected. One that fails to do so must not prevent its revocation.
     if (directory.IsLocal()) ApplyNodeFiles(cluster_path, launch).IgnoreError();
   }
   KL_RETURN_IF_ERROR(authority.RevokeSerials(serials));
-  KL_ASSIGN_OR_RETURN(report.pending_nodes, ApplyNodeFiles(cluster_path, launch));
+  const auto pending_nodes = ApplyNodeFiles(cluster_path, launch);
+  KL_RETURN_IF_ERROR(completeness);
+  KL_ASSIGN_OR_RETURN(report.pending_nodes, pending_nodes);
   return report;
 }
 

@@ -351,7 +351,12 @@ absl::StatusOr<std::vector<std::string>> RevokeTenantCertificates(
     AddCurrentBound(issued_serials, MakeCreationRequest(directory, tenant_id).revoked_serials(),
                     std::nullopt, request);
   }
-  if (tenant.ok()) KL_RETURN_IF_ERROR(cluster.UpdateTenant(request).status());
+  if (tenant.ok()) {
+    KL_RETURN_IF_ERROR(cluster.UpdateTenant(request).status());
+    // An interrupted command may have committed its epoch without recording it in the directory.
+    const std::string epoch = FindRevocationEpoch(tenant->revoked_serials());
+    if (!epoch.empty()) request.add_revoke_serials(epoch);
+  }
   KL_RETURN_IF_ERROR(CreateDirectories(directory.GetTenantDirectory(tenant_id)));
   for (const std::string& serial : request.revoke_serials()) {
     KL_RETURN_IF_ERROR(WriteFileAtomically(

@@ -381,6 +381,48 @@ TEST_F(AuthorityCommandsTest, ANodeWhoseIdentityWasMovedToItsHostCanBeRevoked) {
   ExpectFailure("cluster revoke-node remote worker-9", "NOT_FOUND", "has no node");
 }
 
+TEST_F(AuthorityCommandsTest, ARevocationFailsIfTheCurrentSerialMayBeRandom) {
+  CopyAsRemoteDirectory("remote");
+  std::filesystem::remove(GetPath("remote/nodes/worker-0/identity.pem"));
+  // An earlier release gave such serial numbers to its authority and to a replaced certificate.
+  const std::string certificate =
+      IssueCertificate(ReadText("remote/authority/identity.pem"),
+                       {.role = Role::kWorker, .name = "worker-0", .serial = "1234"})
+          ->certificate;
+  std::filesystem::create_directories(GetPath("remote/authority/issued/worker-0"));
+  WriteText("remote/authority/issued/worker-0/1234.pem", certificate);
+  const std::string trusted_path = deployment::ClusterDirectory::Open(GetPath("remote"))
+                                       ->GetOperatorTlsFiles()
+                                       .authority_certificate();
+  test::ThrowIfError(
+      WriteFileAtomically(trusted_path, ReadFile(trusted_path).value() + certificate));
+  RunJson("cluster down c worker-0");
+  ExpectFailure("cluster revoke-node remote worker-0", "FAILED_PRECONDITION",
+                "lacks its certificate");
+  EXPECT_TRUE(IsRevokedIn("remote/nodes/store-0", 0x1234));
+  ExpectFailure("cluster revoke-node remote worker-0", "FAILED_PRECONDITION",
+                "lacks its certificate");
+}
+
+TEST_F(AuthorityCommandsTest, ARepeatedRevocationRecordsTheEpochOfAnInterruptedOne) {
+  RunJson("tenant create north --cluster c --home north");
+  RunJson("tenant revoke north --cluster c --all");
+  RunJson("cluster backup c --output backup");
+  const auto restore_backup = [&] {
+    BackUpDirectory();
+    SimulateTotalLoss();
+    RunJson("cluster restore c --input backup");
+  };
+  restore_backup();
+  ASSERT_EQ(RunShell("cp -a c/tenants saved && keylease tenant revoke north --cluster c --all && "
+                     "rm -r c/tenants && mv saved c/tenants"),
+            0);
+  RunJson("tenant revoke north --cluster c --all");
+  RunJson("tenant issue-certificate north --cluster c --home north");
+  restore_backup();
+  RunJson("job list --home north");
+}
+
 // The copy has the same state as in the next test, where its certificate should be valid.
 TEST_F(AuthorityCommandsTest, ARevocationCoversAnEarlierOfflineRenewalByAnotherCopy) {
   CopyAsRemoteDirectory("old");

@@ -36,8 +36,7 @@ void TenantLimits::Update(const v1::CoordinatorToGateway& message) {
     Tenant updated{settings.weight(),
                    settings.is_deleted(),
                    {settings.revoked_serials().begin(), settings.revoked_serials().end()},
-                   FindRevocationBound(settings.revoked_serials()),
-                   FindRevocationEpoch(settings.revoked_serials())};
+                   FindRevocationBound(settings.revoked_serials())};
     Tenant& known = settings_by_tenant_[tenant];
     const bool has_changed =
         updated.is_deleted != known.is_deleted || updated.revoked_serials != known.revoked_serials;
@@ -50,9 +49,9 @@ absl::Status TenantLimits::CheckCertificate(const Identity& caller) const {
   const auto tenant = settings_by_tenant_.find(caller.name);
   if (tenant == settings_by_tenant_.end()) return absl::OkStatus();
   if (tenant->second.is_deleted) return MakeDeletedTenantError(caller.name, caller.serial);
+  // Only the coordinator applies the epoch, because an old one refuses valid certificates.
   return tenant->second.revoked_serials.contains(caller.serial) ||
-                 IsRevokedByBound(caller.serial, tenant->second.revocation_bound_unix_ms,
-                                  tenant->second.revocation_epoch)
+                 GetIssueUnixMilliseconds(caller.serial) < tenant->second.revocation_bound_unix_ms
              ? MakeRevokedCertificateError(caller.name, caller.serial)
              : absl::OkStatus();
 }

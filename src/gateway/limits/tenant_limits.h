@@ -61,7 +61,6 @@ class TenantLimits {
     bool is_deleted = false;
     absl::flat_hash_set<std::string> revoked_serials;
     uint64_t revocation_bound_unix_ms = 0;
-    std::string revocation_epoch;
   };
 
   double GetWeight(const std::string& tenant) const;

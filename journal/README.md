@@ -187,7 +187,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A second host gave a withdrawn target a switch key from the new secret (SEC-1)](bug-withdrawn-target-returns.md)
 - [SEC-2: a restore made a retired secret current again](bug-retired-generation-after-restore.md)
 - [SEC-3: a gateway served revoked certificates during an unfinished restore](bug-gateway-during-restore.md)
-- [SEC-4: after a restore, `tenant delete` reported success without deleting](bug-delete-tenant-after-restore.md)
+- [SEC-4: after a restore, `tenant delete` reported success without deleting](bug-delete-tenant-after-restore.md) (**partly open**)
 - [A restored home reported encrypted secrets while one was in the clear (SEC-5)](bug-restore-leaves-plain-secret.md)
 - [SEC-6: a store that returned as the spare kept a deleted tenant's data](bug-spare-keeps-deleted-data.md)
 - [SEC-7: a revoked certificate opened streams, and a waiting call got its result](bug-revoked-certificate-on-open-calls.md)
@@ -293,7 +293,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [`Client.run_many` never called `progress`](bug-run-many-omits-progress.md)
 - [`run_many` of a replaced circuit stopped at the next key rotation](bug-run-many-stops-after-rotation.md) (**partly open**)
 - [`--input` refused a path that contains `=`](bug-input-path-with-equals-sign.md)
-- [After `keys delete-target`, a job's other outputs could not be read](bug-deleted-target-hides-other-outputs.md)
+- [After `keys delete-target`, a job's other outputs could not be read](bug-deleted-target-hides-other-outputs.md) (**partly open**)
 - [Python's `register_circuit` did not report that the name kept its previous version](bug-registration-hides-pending-version.md)
 - [A SEAL import did not report skipped circuits](bug-seal-import-hides-skipped-circuits.md)
 - [With `skip`, a batch without a valid record is refused](bug-skip-refuses-invalid-batch.md)
@@ -388,7 +388,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A read-only authority directory blocked tenant certificates](bug-read-only-authority.md)
 - [With an old cluster directory, `tenant create` gave a new home an existing tenant](bug-old-directory-creates-existing-tenant.md)
 - [With a wrong clock, a backup after a restore erased a newer backup](bug-backup-order-from-clock.md)
-- [A home deleted the row labels of a job that another host had merged or submitted](bug-merged-batch-loses-labels.md)
+- [A home deleted the row labels of a job that another host had merged or submitted](bug-merged-batch-loses-labels.md) (**partly open**)
 - [A job with skipped rows and no identifiers was refused with its own input in the other client](bug-skipped-rows-across-clients.md)
 - [Saved labels of durations, periods and Arrow timestamps, or with a missing label, were not restored](bug-time-labels-not-restored.md)
 - [An interrupted `keys activate` could not be repeated after its drain had ended](bug-activation-not-repeatable.md)

@@ -26,6 +26,6 @@ name's next identifier, and that tenant starts with it.
 **Cost.** One empty file for each repeated deletion.
 
 **Limits.** The bound misses a certificate whose issuer's clock was ahead, and a second lost tenant of the name. No state shows that
-either exists. `tenant revoke --all` after the creation refuses them.
+either exists. `tenant revoke --all` after the creation refuses them. `KnownIssueADeletionRefusesASecondLostTenantOfItsName` shows both facts.
 
 **Test.** `AuthorityCommandsTest.ADeletionRefusesATenantThatFollowsBothBackups`, which fails without the fix.

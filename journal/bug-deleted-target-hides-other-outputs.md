@@ -12,3 +12,5 @@ job without another output, and a host that merely lacks the file, still get `MI
 **Cost.** None. While a new target has the deleted one's name, such a job gives `VERIFICATION_FAILED` as before.
 
 **Test.** `test_other_outputs_stay_readable_after_the_deletion_of_a_target` in `test_key_files.py` fails without the fix.
+
+**Open.** `test_other_outputs_stay_readable_after_a_target_name_is_reused` expects the failure with a new target of the same name.

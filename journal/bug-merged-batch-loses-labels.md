@@ -19,6 +19,6 @@ be accepted any more, and first copies them to each job that is bound to them.
 
 **Cost.** One more synchronized file per partial batch. Their labels stay until a `job list` after a rotation or the submission window, also
 if the merged job is deleted earlier. That listing makes a call per partial batch and reads the jobs twice. Partial batches of an earlier
-release have no such file, and are treated as before.
+release have no such file, and are treated as before; `test_partial_batches_of_an_earlier_release_keep_their_labels` expects that failure.
 
 **Test.** `test_labels_of_partial_batches_stay_with_a_job_that_another_host_merged`, which fails without the fix.

@@ -1,10 +1,11 @@
-"""Expected failures for the known issues of README.md that concern `run_many`.
+"""Expected failures for the known issues of README.md that concern the clients.
 
 With KEYLEASE_OMIT_TRIGGERS=1 and --runxfail, each test omits its trigger and must pass.
 """
 
 import shutil
 
+import pandas as pd
 from isolated_cluster import run_command
 from test_known_issues import HAS_TRIGGER, detect_symptom, mark_known_issue
 from test_seal import SMALL, TensealSecret, start_replaced_run_many
@@ -41,3 +42,35 @@ def test_run_many_survives_the_seal_import_of_another_client(client, tmp_path):
         importer.import_seal_keys(SMALL, secret.create_keys(importer.list_seal_steps(SMALL)))
     with detect_symptom(keylease.MissingKeyError, message="repeat the call"):
         assert [result.generation for result in results] == [2]
+
+
+@mark_known_issue("deleted-target-hides-other-outputs", strict=True)
+def test_other_outputs_stay_readable_after_a_target_name_is_reused(client):
+    x = keylease.Input("x", length=1, minimum=0, maximum=1)
+    outputs = {"shared": (x + 1).switch_key("registry"), "own": 2 * x}
+    client.add_target("registry")
+    client.register_circuit(keylease.Circuit.from_outputs("mixed", outputs))
+    client.generate_keys()
+    expected = client.run("mixed", [0.5])
+    client.delete_circuit("mixed")
+    client.delete_target("registry")
+    client.add_target("registry" if HAS_TRIGGER else "other")
+    with detect_symptom(keylease.VerificationFailedError, message="another secret"):
+        assert client.get_job(expected.job_id).get_result()["own"] == expected["own"]
+
+
+@mark_known_issue("merged-batch-loses-labels", strict=True)
+def test_partial_batches_of_an_earlier_release_keep_their_labels(client, tmp_path):
+    x, y = (keylease.Input(name, columns=[name], minimum=0, maximum=1) for name in "xy")
+    client.register_circuit(keylease.Circuit.from_outputs("sum", x + y))
+    client.generate_keys()
+    patients = pd.DataFrame({"x": [0.5], "y": [0.5]}, ["p1"])
+    with keylease.Client(shutil.copytree(client.home, tmp_path / "relay")) as relay:
+        batches = [client.encrypt("sum", {name: patients}) for name in "xy"]
+        job_id = relay.submit_batch(keylease.EncryptedBatch.merge(batches)).job_id
+    if HAS_TRIGGER:
+        shutil.rmtree(client.home / "identifiers/partial")
+    client.generate_keys()
+    client.list_jobs()
+    with detect_symptom(keylease.NotFoundError, message="not saved"):
+        assert list(client.get_job(job_id).get_result().to_frame().index) == ["p1"]

@@ -445,6 +445,27 @@ TEST_F(AuthorityCommandsTest, KnownIssueAnOldDirectoryIssuesUnusedNodeSerials) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsRevokedIn("c/authority", serial)), "IsRevokedIn");
 }
 
+TEST_F(AuthorityCommandsTest, KnownIssueADeletionRefusesASecondLostTenantOfItsName) {
+  const auto create_and_delete_tenant = [&](const std::string& home) {
+    RunJson("tenant create north --cluster c --home " + home);
+    RunJson("tenant delete north --cluster c --yes");
+  };
+  create_and_delete_tenant("first");
+  RunJson("cluster backup c --output backup");
+  BackUpDirectory();
+  create_and_delete_tenant("second");
+  create_and_delete_tenant("third");
+  SimulateTotalLoss();
+  RunJson("cluster restore c --input backup");
+  RunJson("tenant delete north --cluster c --yes");
+  create_and_delete_tenant("fourth");
+  RunJson("tenant create north --cluster c --home fifth");
+  const bool is_refused = RunShell("keylease job list --home third") != 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+  RunJson("tenant revoke north --cluster c --all");
+  ExpectFailure("job list --home third", "PERMISSION_DENIED");
+}
+
 TEST_F(AuthorityCommandsTest, ADeletionRefusesATenantThatFollowsBothBackups) {
   RunJson("tenant create north --cluster c --home first");
   RunJson("tenant delete north --cluster c --yes");

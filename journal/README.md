@@ -412,6 +412,8 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 
 - [A repeated write counted the one copy of its refused predecessor](bug-refused-write-counted-as-stored.md)
 - [An upgrade after a power loss set a promoted spare's data aside](bug-upgrade-after-lost-cursors.md) (**partly open**)
+- [A failed recovery from set-aside data was not retried](bug-set-aside-recovery-not-retried.md)
+- [A flipped index bit at the upgrade set a store's data aside](bug-corrupt-index-at-upgrade.md)
 - [Empty stores began a new history before the spare with the data had started](bug-late-spare-is-set-aside.md)
 - [An archived job gave NOT_FOUND after only some disks were reverted](bug-listed-job-not-found.md) (**partly open**)
 - [After a restore, running clients and saved batches got `PLAN_MISMATCH`](bug-restore-loses-plans.md)

@@ -28,11 +28,11 @@ safe for a disk of any history.
   because cursors are lost only in a group without writes. The group must know its membership, and it drops its own identifiers, so that
   it admits no further disk.
 - A disk with another digest is still set aside. In a history without a cluster identifier, a store then fills its entries without
-  content from set-aside objects of the same name and digest, once after each start. That adds no name and no tombstone. Until it
+  content from set-aside objects of the same name and digest, after each start. That adds no name and no tombstone. Until it
   has done so, its peers treat no name as unused for lack of content.
 
 **Cost.** The first start after an upgrade reads the whole index. A store of an upgraded cluster with set-aside data opens that index
-after its catch-up if it lacks content. A recovery that finds no space is repeated only at the next start.
+after its catch-up if it lacks content. A failed recovery is [retried](bug-set-aside-recovery-not-retried.md).
 
 **Open.** If the two disks differ and the third is lost, the group waits for an operator, and loses nothing. The same two states arise
 from a restored disk beside one from before the restore, so they cannot be merged. Nor can the disk with cursors decide: if that store

@@ -102,6 +102,17 @@ class DiskHistoryTest : public testing::Test {
       RemovePeerCursors(group_.GetDisk(slot), /*first_slot=*/2, /*incarnation=*/slot + 1);
     }
   }
+  // Stores `names` so that the next start sets their only copies aside, on the spare in slot 2.
+  void PrepareSetAsideCopies(const std::vector<std::string>& names) {
+    StartNewHistory("");
+    group_.GetDisk(1).SetFreeBytes(0);
+    for (const std::string& name : names) ASSERT_EQ(Put(name), "OK");
+    simulator_.RunFor(kSettlingTime);
+    ReplaceStoreBySpare(2);
+    DowngradeDisksWithoutSpareCursors();
+    AddTombstone(group_.GetDisk(kSpare), "lost", /*incarnation=*/kSpare + 1);
+    group_.ReplaceDisk(0);
+  }
 
   std::string Put(const std::string& name) {
     return GetOutcome(simulator_.RunTask(client_->Put(0, name, Buffer(std::string(5000, 'c')))));
@@ -355,6 +366,69 @@ TEST_F(DiskHistoryTest, SetAsideDataSuppliesContentThatTheGroupLacks) {
   EXPECT_EQ(Get("deleted"), "DELETED");
   group_.CrashStore(kSpare);
   EXPECT_EQ(Get("result"), "OK");
+}
+
+TEST_F(DiskHistoryTest, SetAsideRecoveryIsRetriedAfterATransientFailure) {
+  for (const absl::Status& open_status :
+       {absl::OkStatus(), MakeError(ErrorCode::kDiskFull, "injected"),
+        MakeError(ErrorCode::kIoError, "injected")}) {
+    SCOPED_TRACE(open_status.ToString());
+    PrepareSetAsideCopies({"lost", "result"});
+    SimulatedDisk& disk = group_.GetDisk(kSpare);
+    disk.SetOpenStatus("/data/set-aside/000000/index", open_status);
+    if (open_status.ok()) disk.SetFreeBytes(0);
+    for (size_t index = 0; index <= kSpare; ++index) group_.StartStore(index);
+    const int duration_s = HasErrorCode(open_status, ErrorCode::kIoError) ? 60 : 400;
+    int not_found_count = 0;
+    const TimePoint deadline = client_runtime_.GetTime() + seconds(duration_s);
+    while (client_runtime_.GetTime() < deadline) {
+      if (Get("result") == "NOT_FOUND") ++not_found_count;
+      simulator_.RunFor(seconds(1));
+    }
+    EXPECT_EQ(not_found_count, 0);
+    EXPECT_TRUE(group_.GetStatus(kSpare).lacks_objects());
+    // A name that the set-aside index lacks does not wait for free space.
+    if (open_status.ok()) {
+      EXPECT_EQ(Get("lost"), "NOT_FOUND");
+    }
+    disk.SetOpenStatus("/data/set-aside/000000/index", absl::OkStatus());
+    disk.SetFreeBytes(SimulatedDisk::kCapacityBytes);
+    simulator_.RunFor(3 * kSettlingTime);
+    EXPECT_EQ(Get("result"), "OK");
+  }
+}
+
+TEST_F(DiskHistoryTest, AnUnreadableSetAsideDirectoryBlocksNeitherErasureNorUnusedNames) {
+  const std::string name = GetCircuitName("deleted", "circuit");
+  for (const ErrorCode code : {ErrorCode::kDataLoss, ErrorCode::kIoError}) {
+    PrepareSetAsideCopies({"lost", "result", name});
+    SimulatedDisk& disk = group_.GetDisk(kSpare);
+    ASSERT_TRUE(disk.OpenDatabase("/data/set-aside/000000/index").ok());
+    disk.SetOpenStatus("/data/set-aside/000000/index", MakeError(code, "injected"));
+    ASSERT_TRUE(group_.RunUntilServing());
+    simulator_.RunFor(kSettlingTime);
+    EXPECT_EQ(Get("result"), "OK");
+
+    const DataDirectory readable(std::shared_ptr<Disk>(std::shared_ptr<Disk>(), &disk),
+                                 "/data/set-aside/000001");
+    v1::History history = readable.ReadHistory().value().value_or(v1::History());
+    *history.mutable_related_ids() =
+        DataDirectory(disk.Clone(), "/data").ReadHistory().value().value_or(v1::History()).ids();
+    ASSERT_EQ(readable.WriteHistory(history), absl::OkStatus());
+    const auto is_set_aside = [&] {
+      const std::shared_ptr<SimulatedDisk> copy = disk.Clone();
+      const auto index = ObjectIndex::Open(*copy, readable.GetIndexPath(), 1).value();
+      return index->FindName(name).value().entry.has_value();
+    };
+    ASSERT_TRUE(is_set_aside());
+    const std::string prefix = GetTenantPrefix("deleted");
+    ASSERT_EQ(simulator_.RunTask(client_->DeleteRange(0, prefix, GetPrefixEnd(prefix))),
+              absl::OkStatus());
+    simulator_.RunFor(kSettlingTime);
+    EXPECT_FALSE(is_set_aside());
+    if (code == ErrorCode::kIoError) simulator_.RunFor(seconds(300));
+    EXPECT_EQ(Get("lost"), "NOT_FOUND");
+  }
 }
 
 // See journal/bug-upgrade-after-lost-cursors.md.

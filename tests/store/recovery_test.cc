@@ -230,6 +230,43 @@ TEST_F(RecoveryTest, CorruptIndexIsRebuilt) {
   EXPECT_TRUE(group_.ReplicaHas(0, "result", content_));
 }
 
+TEST_F(RecoveryTest, ACorruptTableAtTheUpgradeIsRepairedInPlace) {
+  for (const std::string table : {"cursors", "log", "extents", "default"}) {
+    SCOPED_TRACE(table);
+    const fs::path directory = group_.GetDataDirectory(0);
+    group_.PutEverywhere(table, content_);
+    // The first restart records cursors, and the second moves them into a table file.
+    for (int count = 0; count < 2; ++count) {
+      group_.StopNode(0);
+      group_.StartAllNodes();
+    }
+    group_.StopNode(0);
+    for (const size_t slot : {1, 2}) {
+      ASSERT_EQ(group_.PutAtReplica(slot, table + "-missed", content_), absl::OkStatus());
+    }
+    for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+      if (slot != 0) group_.StopNode(slot);
+      for (const char* name : {"history", "history-copy"}) {
+        fs::remove(group_.GetDataDirectory(slot) / name);
+      }
+    }
+    size_t corrupt_file_count = 0;
+    for (const auto& file : fs::directory_iterator(directory / "index")) {
+      if (file.path().extension() != ".sst") continue;
+      std::fstream stream(file.path(), std::ios::in | std::ios::out | std::ios::binary);
+      const std::string bytes(std::istreambuf_iterator<char>(stream), {});
+      // The table's properties have the name of its column family.
+      if (bytes.find("name" + table) == std::string::npos) continue;
+      stream.seekp(10).put(static_cast<char>(bytes[10] ^ 4));
+      ++corrupt_file_count;
+    }
+    ASSERT_GT(corrupt_file_count, 0);
+    group_.StartAllNodes();
+    ASSERT_FALSE(fs::exists(directory / "set-aside"));
+    EXPECT_TRUE(WaitForCopy(0, table));
+  }
+}
+
 TEST_F(RecoveryTest, IndexThatLacksFilesIsRebuilt) {
   for (const std::string pattern : {"CURRENT", "MANIFEST", ".log", ".sst"}) {
     group_.PutEverywhere(pattern, content_);

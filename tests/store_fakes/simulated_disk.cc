@@ -281,6 +281,7 @@ absl::Status SimulatedDisk::SyncDirectory(const Path& path) {
 }
 
 absl::StatusOr<std::unique_ptr<Database>> SimulatedDisk::OpenDatabase(const Path& directory) {
+  KL_RETURN_IF_ERROR(open_statuses_[directory]);
   KL_RETURN_IF_ERROR(CreateDirectories(directory));
   const std::string path = directory / kDatabaseFile;
   if (!entries_.contains(path)) durable_entries_[path] = entries_[path] = std::make_shared<Inode>();

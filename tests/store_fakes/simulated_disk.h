@@ -24,6 +24,10 @@ class SimulatedDisk final : public Disk {
   std::shared_ptr<SimulatedDisk> Clone();
   // After `count` more writes and synchronizations, all fail with IO_ERROR. Nothing ends the fault.
   void FailWritesAfter(std::optional<uint64_t> count) { remaining_write_count_ = count; }
+  // Makes OpenDatabase fail with `status` for `directory`. An OK status ends the fault.
+  void SetOpenStatus(const Path& directory, absl::Status status) {
+    open_statuses_[directory] = std::move(status);
+  }
   // What GetSpace reports. It does not change with writes.
   void SetFreeBytes(uint64_t free_bytes) { free_bytes_ = free_bytes; }
 
@@ -60,6 +64,7 @@ class SimulatedDisk final : public Disk {
   Entries entries_;
   Entries durable_entries_;
   std::optional<uint64_t> remaining_write_count_;
+  std::map<Path, absl::Status> open_statuses_;
   uint64_t free_bytes_ = kCapacityBytes;
 };
 

@@ -79,6 +79,20 @@ absl::Status SalvageIndex(const DataDirectory& directory, uint64_t incarnation) 
   return disk.Rename(directory.GetSalvagePath(), directory.GetIndexPath());
 }
 
+// Gives a disk of an earlier release its history from the intact tables of its corrupt index,
+// because a salvaged index has no incarnations.
+absl::Status SalvageHistory(const DataDirectory& directory) {
+  if (const auto stored = directory.ReadHistory(); !stored.ok() || stored->has_value()) {
+    return absl::OkStatus();
+  }
+  const auto ids = ObjectIndex::SalvageIncarnations(directory.GetDisk(), directory.GetIndexPath(),
+                                                    kMaxHistoryIncarnationCount);
+  if (!ids.ok() || ids->empty()) return absl::OkStatus();
+  v1::History history;
+  history.mutable_ids()->Add(ids->begin(), ids->end());
+  return directory.WriteHistory(history);
+}
+
 absl::StatusOr<std::unique_ptr<LocalStore>> OpenFiles(const DataDirectory& directory,
                                                       uint64_t incarnation) {
   Disk& disk = directory.GetDisk();
@@ -152,6 +166,7 @@ absl::StatusOr<std::unique_ptr<LocalStore>> LocalStore::Open(const DataDirectory
       if (!HasErrorCode(store.status(), ErrorCode::kDataLoss)) return store;
       LogEvent(LogLevel::kError, "store_index_corrupt", {{"error", store.status()}});
     }
+    KL_RETURN_IF_ERROR(SalvageHistory(directory));
     KL_RETURN_IF_ERROR(directory.SetIndexAside());
     is_index_corrupt = false;
     return open_files();

@@ -42,6 +42,22 @@ absl::StatusOr<std::unique_ptr<ObjectIndex>> ObjectIndex::Open(Disk& disk,
   return index;
 }
 
+absl::StatusOr<std::vector<uint64_t>> ObjectIndex::SalvageIncarnations(Disk& disk,
+                                                                       const Disk::Path& directory,
+                                                                       size_t log_limit) {
+  std::vector<uint64_t> incarnations;
+  KL_ASSIGN_OR_RETURN(const auto files, disk.ListDirectory(directory));
+  if (files.empty()) return incarnations;
+  ObjectIndex index;
+  KL_ASSIGN_OR_RETURN(index.database_, disk.OpenDatabase(directory));
+  incarnations = index.ListPeerIncarnations().value_or(std::vector<uint64_t>());
+  if (incarnations.empty() && index.IsEmpty().value_or(false)) return incarnations;
+  if (const auto logged = index.ListLoggedIncarnations(log_limit); logged.ok()) {
+    incarnations.insert(incarnations.end(), logged->begin(), logged->end());
+  }
+  return incarnations;
+}
+
 absl::StatusOr<NameState> ObjectIndex::FindName(std::string_view name) const {
   // The tombstone is read second, so that a concurrent deletion cannot hide both.
   NameState state;

@@ -59,6 +59,11 @@ class ObjectIndex {
   // Appends a log entry that carries `incarnation`, as every later entry does.
   static absl::StatusOr<std::unique_ptr<ObjectIndex>> Open(Disk& disk, const Disk::Path& directory,
                                                            uint64_t incarnation);
+  // Returns what a corrupt index still has of ListPeerIncarnations and of
+  // ListLoggedIncarnations(`log_limit`). Returns none for an index without data or cursors.
+  static absl::StatusOr<std::vector<uint64_t>> SalvageIncarnations(Disk& disk,
+                                                                   const Disk::Path& directory,
+                                                                   size_t log_limit);
 
   absl::StatusOr<NameState> FindName(std::string_view name) const;
   absl::StatusOr<bool> IsRangeDeleted(const v1::NameRange& range) const;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -17,6 +18,19 @@ namespace keylease::store {
 
 // A deferrable change waits a little for the commit of an urgent one, which saves its own.
 enum class Urgency { kUrgent, kDeferrable };
+
+// What the set-aside data may still supply. An upgrade may have set aside the group's only copy of
+// an object, if the disk had no cursors.
+struct RecoverableContent {
+  bool MayContain(const std::string& name) const {
+    return !is_complete || objects_by_name.contains(name);
+  }
+
+  // The objects that were found, but not stored.
+  std::map<std::string, v1::StoredObject> objects_by_name;
+  // Whether no other object is expected.
+  bool is_complete = false;
+};
 
 // Not thread-safe.
 class AsyncStore {
@@ -52,6 +66,7 @@ class AsyncStore {
   // refused write. Reads and scans treat them as unused, but they stay in the index, so that the
   // repair continues and no peer copies them again.
   std::set<std::string>& GetDanglingNames() { return dangling_names_; }
+  RecoverableContent& GetRecoverableContent() { return recoverable_content_; }
   // The argument of IsUnacknowledged. Absent until the replica serves.
   std::optional<v1::LogPosition>& GetCatchUpPosition() { return catch_up_position_; }
   // Only for the methods that do not block.
@@ -88,6 +103,7 @@ class AsyncStore {
   Semaphore dedicated_write_slots_;
   PayloadCache payloads_;
   std::set<std::string> dangling_names_;
+  RecoverableContent recoverable_content_;
   std::optional<v1::LogPosition> catch_up_position_;
   std::deque<PendingCommit> pending_commits_;
   size_t pending_bytes_ = 0;

@@ -23,8 +23,9 @@ Task<absl::StatusOr<std::optional<v1::StoredObject>>> Peer::FindObject(std::stri
   KL_CO_ASSIGN_OR_RETURN(const v1::StoreResponse response, co_await Call(std::move(request)));
   const auto& objects = response.page().objects();
   if (response.may_recover_content() && (objects.empty() || objects[0].lacks_content())) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        fmt::format("slot {} has not searched its set-aside data yet", GetSlot()));
+    co_return MakeError(
+        ErrorCode::kUnavailable,
+        fmt::format("slot {} may have the content in its set-aside data", GetSlot()));
   }
   if (objects.empty()) co_return std::nullopt;
   co_return objects[0];

@@ -143,6 +143,8 @@ Task<absl::Status> Repairer::RepairOnce(std::string name) {
 }
 
 Task<absl::Status> Repairer::RepairObject(std::string name) {
+  // Read before the entry, which may precede the recovery.
+  const bool may_be_recovered = store_.GetRecoverableContent().MayContain(name);
   KL_CO_ASSIGN_OR_RETURN(const LocalCopy local, co_await store_.Call([name](LocalStore& store) {
     return ExamineCopy(store, name);
   }));
@@ -191,7 +193,7 @@ Task<absl::Status> Repairer::RepairObject(std::string name) {
     }
   }
   // As after a write that only one replica accepted, whose disk was then lost.
-  bool is_dangling = lacking_replica_count == kReplicaCount;
+  bool is_dangling = lacking_replica_count == kReplicaCount && !may_be_recovered;
   if (is_dangling && is_candidate_) is_dangling = co_await IsRefusedByPeers(name);
   if (is_dangling && dangling_names.size() < kMaxRememberedNameCount) {
     dangling_names.insert(name);

@@ -19,6 +19,10 @@ namespace {
 
 constexpr std::chrono::milliseconds kMaintenanceInterval{500};
 constexpr Backoff::Options kPurgeBackoff{std::chrono::seconds(1), std::chrono::seconds(60)};
+constexpr std::chrono::seconds kFastRecoveryInterval{5};
+constexpr std::chrono::seconds kSlowRecoveryInterval{60};
+// After this many attempts, retries are slow, and names no longer wait for an unreadable directory.
+constexpr size_t kFastRecoveryAttemptCount = 60;
 // A response waits this long for a forwarded write, plus its bytes at the least speed.
 constexpr std::chrono::milliseconds kForwardTimeout{200};
 constexpr size_t kMinForwardedBytesPerMillisecond = 25'000;
@@ -250,7 +254,8 @@ Task<absl::StatusOr<net::Message>> Replica::RunOperation(v1::StoreRequest reques
     co_return content;
   } else if (request.has_scan() || request.has_read_log()) {
     // Read before the page, which may precede the recovery.
-    response.set_may_recover_content(may_recover_content_);
+    response.set_may_recover_content(
+        store_.GetRecoverableContent().MayContain(request.scan().range().begin()));
     const auto read_page = [request, position = store_.GetCatchUpPosition()](LocalStore& store) {
       return request.has_scan() ? ScanObjects(store, request.scan(), position)
                                 : store.GetIndex().ReadLog(request.read_log());
@@ -354,9 +359,10 @@ Task<absl::Status> Replica::RunUntilFailure() {
       }
     }
     if (!disk_report_->has_set_aside_data || !history_monitor_.GetHistory().cluster_id().empty()) {
-      may_recover_content_ = false;
+      store_.GetRecoverableContent() = {.is_complete = true};
+      next_recovery_time_ = TimePoint::max();
     }
-    if (may_recover_content_ && IsCaughtUp() && !std::exchange(is_purging_, true)) {
+    if (IsRecoveryDue() && !std::exchange(is_purging_, true)) {
       purge_task_.Spawn(RecoverContent());
     }
     if ((needs_identification_ || !unpurged_tenants_.empty()) &&
@@ -381,7 +387,7 @@ Task<void> Replica::PurgeTenants() {
   for (Backoff backoff(runtime_, kPurgeBackoff);
        needs_identification_ || !unpurged_tenants_.empty();) {
     // RunUntilFailure starts this again after the recovery.
-    if (may_recover_content_ && IsCaughtUp()) break;
+    if (IsRecoveryDue()) break;
     const std::vector<std::string> tenants = unpurged_tenants_;
     absl::Status status = co_await RunIdentification();
     const auto purge = [tenants, is_spare = !replication_](LocalStore& store) {
@@ -399,11 +405,24 @@ Task<void> Replica::PurgeTenants() {
 }
 
 Task<void> Replica::RecoverContent() {
-  // The next start repeats a failed attempt.
-  if (const absl::Status status = co_await RecoverSetAsideContent(store_); !status.ok()) {
-    LogEvent(LogLevel::kWarning, "set_aside_recovery_failed", {{"error", status}});
+  // Each open of a set-aside index writes to the disk, so a full disk is only polled.
+  const bool is_out_of_space = co_await IsRecoveryOutOfSpace(store_);
+  if (!is_out_of_space || recovery_error_count_ > 0) {
+    const absl::Status status = co_await RecoverSetAsideContent(store_);
+    if (!status.ok())
+      LogEvent(LogLevel::kWarning, "set_aside_recovery_failed", {{"error", status}});
+    const bool is_unreadable = !status.ok() && !HasErrorCode(status, ErrorCode::kDiskFull);
+    recovery_error_count_ = is_unreadable ? recovery_error_count_ + 1 : 0;
+    RecoverableContent& content = store_.GetRecoverableContent();
+    content.is_complete = status.ok() || recovery_error_count_ >= kFastRecoveryAttemptCount;
+    const bool is_finished = status.ok() && content.objects_by_name.empty();
+    recovery_retry_count_ = is_finished ? 0 : recovery_retry_count_ + 1;
   }
-  may_recover_content_ = false;
+  const Duration interval = recovery_retry_count_ < kFastRecoveryAttemptCount
+                                ? kFastRecoveryInterval
+                                : kSlowRecoveryInterval;
+  next_recovery_time_ =
+      recovery_retry_count_ == 0 ? TimePoint::max() : runtime_.GetTime() + interval;
   is_purging_ = false;
 }
 

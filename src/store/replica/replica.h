@@ -38,8 +38,9 @@ class Replica {
   void StartReplication();
   // Runs until `unpurged_tenants_` is empty and `needs_identification_` is false.
   Task<void> PurgeTenants();
-  // Calls RecoverSetAsideContent, and clears `may_recover_content_`.
+  // Calls RecoverSetAsideContent, and sets `next_recovery_time_`.
   Task<void> RecoverContent();
+  bool IsRecoveryDue() const { return IsCaughtUp() && runtime_.GetTime() >= next_recovery_time_; }
   // Calls IdentifySetAsideData if `needs_identification_`.
   Task<absl::Status> RunIdentification();
   bool IsCaughtUp() const { return replication_ && replication_->IsCaughtUp(); }
@@ -87,8 +88,12 @@ class Replica {
   // True at the start, while the group may still have the objects that it shares with set-aside
   // data, and after each deletion of a tenant, because a restore may have followed the start.
   bool needs_identification_ = true;
-  // An upgrade may have set aside the group's only copy of an object, if the disk had no cursors.
-  bool may_recover_content_ = true;
+  // TimePoint::max() once the set-aside data has nothing more to supply.
+  TimePoint next_recovery_time_ = TimePoint::min();
+  // The consecutive calls of RecoverSetAsideContent that need a retry.
+  size_t recovery_retry_count_ = 0;
+  // The consecutive ones that failed with an error other than DISK_FULL.
+  size_t recovery_error_count_ = 0;
   // Whether PurgeTenants or RecoverContent runs. Both open the set-aside indexes.
   bool is_purging_ = false;
   TaskGroup purge_task_;

@@ -215,7 +215,9 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A leader that was cut off from its only usable worker or gateway stayed](bug-leader-counts-unusable-peers.md)
 - [A standby that could not lead hid a cut between two shards' leaders](bug-standby-hides-cut-between-leaders.md)
 - [A coordinator without workers won election after election beside a slow one](bug-cut-off-coordinator-wins-elections.md)
-- [A job that waited for a large worker made the lead alternate](bug-waiting-job-alternates-leaders.md)
+- [A job that waited for a large worker made the lead alternate](bug-waiting-job-alternates-leaders.md) (**partly open**)
+- [A standby that was too slow to start a term repeated its handover](bug-slow-standby-repeats-handover.md)
+- [One job that fit no worker left the lead on a slow link](bug-oversized-job-leaves-slow-leader.md)
 - [Refusals on `StreamJobs` starved a gateway](bug-streamed-refusals-starve-gateway.md)
 - [A spare did not replace a metadata node that only the spare reached](bug-spare-ignores-cut-off-member.md)
 - [Gaps in the handover for a large worker](bug-large-worker-handover-gaps.md) (**partly open**)

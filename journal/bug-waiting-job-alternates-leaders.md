@@ -26,19 +26,20 @@ not attached in its term.
 attempt once it was cut off too. A leader now forgets its candidates when it loses a worker while it lacks no large one.
 `LeadershipTest.EachRepeatedCutFromTheLargeWorkerCausesAHandover` fails without that.
 
-**A standby at 500 kbit/s did not take over for the only large worker.** Merely permitting the attempt brought back the first bug on
-the real programs: 7 terms in 100 s. A term on such a link often ends with a late commit, and only a handover set the hold-down.
+**Open: a standby at 500 kbit/s does not take over for the only large worker.**
+`SlowLinkTest.KnownIssueASlowStandbyTakesOverForALargeWorkerOnce` expects the failure. Two attempts have failed.
 
-The standby now makes the attempt, and any end of its term sets the hold-down, unless it had more workers than its predecessor and
-lacked no large one. The predecessor does not take the lead back for its link until another worker reaches it. A leader on a slow link
-asks each worker in turn for a link report, so that this happens. The [fixes for congested links](bug-cut-off-coordinator-wins-elections.md)
-keep the slow term alive.
+Merely permitting the takeover brought back the first bug on the real programs: 7 terms in 100 s. A term on such a link often ends
+with a late commit, and only a handover set the hold-down.
 
-In the tester's scripts, the large job succeeds after 12 to 15 s, and a job that waits for a drained worker causes 2 terms in 70 s.
+In f179185, any end of the slow term set the hold-down, unless it had more workers than its predecessor and lacked no large one. The
+predecessor did not take the lead back for its link until another worker reached it. In the tester's scripts, the large job succeeded
+after 12 to 15 s, a job that waited for a drained worker caused 2 terms in 70 s, and a needless attempt delayed a batch by 7 s.
 
 A search ran 400 seeds of the simulator, each with three successive random pairs of a slow coordinator and a cut. Jobs failed in 139 of
-the 1,200 periods without these fixes, and in 3 with them, for [other reasons](bug-large-worker-handover-gaps.md#later-gaps).
+the 1,200 periods without that attempt and its accompanying fixes, and in 3 with them, for
+[other reasons](bug-large-worker-handover-gaps.md#later-gaps). It has not been repeated since.
 
-**Cost.** A needless attempt delayed the other tenant's batch by 7 s, which can recur every 10 minutes.
-
-**Test.** The two `SlowLinkTest.ASlowStandby...` tests.
+That attempt was undone, because jobs that fit no worker then [stopped all tenants](bug-slow-standby-repeats-handover.md) or
+[left the lead on the slow link](bug-oversized-job-leaves-slow-leader.md). The
+[fixes for congested links](bug-cut-off-coordinator-wins-elections.md) remain.

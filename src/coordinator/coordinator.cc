@@ -287,8 +287,7 @@ Task<absl::Status> Coordinator::RunTerm() {
   term_failure_ = absl::OkStatus();
   leader_gauge.Set(1);
   const absl::Cleanup end_term = [this] {
-    handover_policy_.RecordTermEnd(term_->ListResponsiveWorkers(), term_->ListLostWorkers(),
-                                   runtime_.GetTime());
+    handover_policy_.RecordTermEnd(term_->ListLostWorkers());
     term_ = nullptr;
     reachability_.reset();
     leader_gauge.Set(0);

@@ -98,10 +98,6 @@ void HandoverPolicy::RecordConnection(const Identity& peer, TimePoint now) {
 
 void HandoverPolicy::RecordContact(const Identity& peer, TimePoint now) {
   if (peer.role != Role::kGateway && peer.role != Role::kWorker) return;
-  if (peer.role == Role::kWorker && insufficient_workers_ &&
-      !insufficient_workers_->contains(peer.name)) {
-    insufficient_workers_.reset();
-  }
   const auto [key, is_new] = contacted_peers_.emplace(peer.role, peer.name);
   if (!is_new || !giving_way_reachability_) return;
   TimePoint& hold_down_end = contact_hold_down_ends_.try_emplace(*key, now).first->second;
@@ -129,32 +125,16 @@ void HandoverPolicy::RecordOwnReachability(const v1::Reachability& reachability,
   peer_saturation_time_ = now;
 }
 
-void HandoverPolicy::RecordTermEnd(std::set<std::string> worker_names,
-                                   const std::set<std::string>& lost_worker_names, TimePoint now) {
-  const bool lacks_large_worker =
-      has_current_reachability_ && own_reachability_->lacks_large_worker();
-  insufficient_workers_.reset();
-  if (lacks_large_worker) insufficient_workers_ = std::move(worker_names);
+void HandoverPolicy::RecordTermEnd(const std::set<std::string>& lost_worker_names) {
   // The attempt has succeeded. With fewer workers, the predecessor takes over for its link only
   // once.
-  if (has_current_reachability_ && !lacks_large_worker &&
+  if (has_current_reachability_ && !own_reachability_->lacks_large_worker() &&
       own_reachability_->worker_count() > predecessor_worker_count_) {
     candidate_workers_.clear();
   }
-  if (!std::exchange(has_requested_on_slower_link_, false)) {
-    // The lack of a large worker does not show that a lost one was too small.
-    std::erase_if(candidate_workers_,
-                  [&](const auto& name) { return lost_worker_names.contains(name); });
-    return;
-  }
-  // A term on a slow link often ends with a late commit, and thus without RecordGivingWay.
-  if (lacks_large_worker || !has_current_reachability_) {
-    for (const std::string& name : candidate_workers_) {
-      candidate_hold_down_ends_[name] =
-          now + (lacks_large_worker ? kOwnReachabilityLifetime : kMaxHoldDown / 2);
-    }
-  }
-  has_current_reachability_ = false;
+  // The lack of a large worker does not show that a lost one was too small.
+  std::erase_if(candidate_workers_,
+                [&](const auto& name) { return lost_worker_names.contains(name); });
 }
 
 void HandoverPolicy::RecordGivingWay(const std::optional<LinkMeasurement>& link, TimePoint now) {
@@ -238,7 +218,9 @@ bool HandoverPolicy::MayHaveMoreUsablePeers(const v1::Reachability& leader, cons
   // A leader that runs some jobs is not interrupted again after a failed attempt.
   if (usable_count > 0 && HasReachedFewerPeers(leader)) return false;
   if (worker_count > usable_count) return true;
-  return leader.lacks_large_worker() && !ListCandidates(Role::kWorker, start_time).empty();
+  // On a slower link, this node may fail to start a term, or lose it by HasFasterStoreLink.
+  return leader.lacks_large_worker() && !HasSlowerLink(links.link, leader) &&
+         !ListCandidates(Role::kWorker, start_time).empty();
 }
 
 std::vector<std::string> HandoverPolicy::ListCandidates(Role candidate_role,
@@ -259,14 +241,8 @@ bool HandoverPolicy::HasReachedFewerPeers(const v1::Reachability& leader) const 
   return giving_way_reachability_ && HasFewerPeers(*giving_way_reachability_, leader);
 }
 
-bool HandoverPolicy::MayHaveOnlyLargeWorker(const v1::Reachability& leader) const {
-  return insufficient_workers_ && !leader.lacks_large_worker() &&
-         leader.worker_count() > insufficient_workers_->size();
-}
-
 bool HandoverPolicy::HasFasterLink(const v1::Reachability& leader, const OwnLinks& links) const {
-  if (!links.link || HasReachedFewerPeers(leader) || MayHaveOnlyLargeWorker(leader) ||
-      HasFewerStores(links.stores, leader)) {
+  if (!links.link || HasReachedFewerPeers(leader) || HasFewerStores(links.stores, leader)) {
     return false;
   }
   return HasFasterStoreLink(leader, *links.link) ||
@@ -331,10 +307,6 @@ bool HandoverPolicy::ShouldRequestHandover(const v1::LeaderRecord& leader, const
   if (giving_way_reachability_ && now - *last_giving_way_time_ > kOwnReachabilityLifetime) {
     giving_way_reachability_.reset();
   }
-  const bool has_fast_successor =
-      leader.node_name() != links.node_name && leader.has_reachability() &&
-      milliseconds(leader.reachability().link_delay_ms()) < kMinSlowLinkDelay;
-  if (has_fast_successor) insufficient_workers_.reset();
   std::erase_if(candidate_hold_down_ends_,
                 [now](const auto& entry) { return entry.second <= now; });
   if (observed_epoch_ != leader.epoch() && leader.node_name() != links.node_name) {
@@ -356,7 +328,6 @@ bool HandoverPolicy::ShouldRequestHandover(const v1::LeaderRecord& leader, const
       slow_leader_reachability_ = leader.reachability();
       contacted_peers_.clear();
       candidate_workers_ = ListCandidates(Role::kWorker, *advantage_start_time_);
-      has_requested_on_slower_link_ = HasSlowerLink(links.link, leader.reachability());
       predecessor_worker_count_ = leader.reachability().worker_count();
       candidate_gateways_ = ListCandidates(Role::kGateway, *advantage_start_time_);
     }

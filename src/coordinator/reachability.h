@@ -67,10 +67,9 @@ class HandoverPolicy {
   // If each coordinator lacks other nodes, the lead alternates, at growing intervals.
   // `link` is this node's at the end of its term.
   void RecordGivingWay(const std::optional<LinkMeasurement>& link, TimePoint now);
-  // Call it when a term ends for any reason, before RecordGivingWay. `worker_names` are those of
-  // its responsive workers, and `lost_worker_names` those of the others that it has had.
-  void RecordTermEnd(std::set<std::string> worker_names,
-                     const std::set<std::string>& lost_worker_names, TimePoint now);
+  // Call it when a term ends for any reason, before RecordGivingWay. `lost_worker_names` are those
+  // of the workers that attached in the term and are no longer responsive.
+  void RecordTermEnd(const std::set<std::string>& lost_worker_names);
 
   // Whether a worker keeps connecting to this node.
   bool HasDetachedWorker(TimePoint now) const;
@@ -96,7 +95,6 @@ class HandoverPolicy {
   // Those that have connected since `start_time` and are not in `candidate_hold_down_ends_`.
   std::vector<std::string> ListCandidates(Role candidate_role, TimePoint start_time) const;
   bool HasReachedFewerPeers(const v1::Reachability& leader) const;
-  bool MayHaveOnlyLargeWorker(const v1::Reachability& leader) const;
   bool HasFasterLink(const v1::Reachability& leader, const OwnLinks& links) const;
   bool HasFasterStoreLink(const v1::Reachability& leader, const LinkMeasurement& link) const;
   bool HasFasterPeerLink(const v1::Reachability& leader, const LinkMeasurement& store_link,
@@ -130,13 +128,8 @@ class HandoverPolicy {
   std::map<std::pair<Role, std::string>, TimePoint> contact_hold_down_ends_;
   // The workers that were connecting to this node when it last requested the lead.
   std::vector<std::string> candidate_workers_;
-  // Whether this node's link was much slower than the leader's at that request.
-  bool has_requested_on_slower_link_ = false;
   // The leader's `worker_count` at that request.
   uint32_t predecessor_worker_count_ = 0;
-  // The workers of this node's last term, if it lacked a large one and its successor has had a slow
-  // link from the start. Any other worker's contact clears it.
-  std::optional<std::set<std::string>> insufficient_workers_;
   // The gateways that were connecting at that request, until this node has led with a usable one.
   std::vector<std::string> candidate_gateways_;
   // Whether `own_reachability_` has been recorded since this node last gave way.

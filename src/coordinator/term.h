@@ -52,9 +52,6 @@ class Term {
   void Attach(net::Connection connection);
   // Sets all fields but the store groups.
   v1::Reachability GetReachability();
-  std::set<std::string> ListResponsiveWorkers() const {
-    return main_ ? main_->dispatcher.ListResponsiveWorkers() : std::set<std::string>();
-  }
   std::set<std::string> ListLostWorkers() const {
     return main_ ? main_->dispatcher.ListLostWorkers() : std::set<std::string>();
   }

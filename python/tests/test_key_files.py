@@ -254,3 +254,22 @@ def test_other_outputs_stay_readable_after_the_deletion_of_a_target(client, tmp_
     assert [line.split(",")[0] for line in lines[1:]] == ["", ""]
     with pytest.raises(keylease.MissingKeyError):
         client.get_job(shared_result.job_id).get_result()
+
+
+@pytest.mark.parametrize("reuses_name", [False, True])
+def test_a_target_that_this_host_did_not_delete_is_reported_missing(client, tmp_path, reuses_name):
+    x = keylease.Input("x", columns=["x"], minimum=0, maximum=100)
+    client.add_target("registry")
+    if reuses_name:
+        client.delete_target("registry")
+        client.add_target("registry")
+    outputs = {"shared": (x + 1).switch_key("registry"), "own": 2 * x}
+    client.register_circuit(keylease.Circuit.from_outputs("mixed", outputs))
+    client.generate_keys()
+    job_id = client.run("mixed", [1.0]).job_id
+    ignore = shutil.ignore_patterns("target-*.key")
+    with keylease.Client(shutil.copytree(client.home, tmp_path / "other", ignore=ignore)) as other:
+        if not reuses_name:
+            other.generate_keys(immediate=True)
+        with pytest.raises(keylease.MissingKeyError):
+            other.get_job(job_id).get_result()

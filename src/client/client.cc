@@ -458,8 +458,11 @@ absl::StatusOr<ResultKeys> Client::LoadResultKeys(const BoundPlan& plan,
   for (const v1::PlanOutput& output : plan.plan->outputs()) {
     if (const std::string& target = output.switch_target(); !target.empty()) {
       const absl::StatusOr<SecretSeed> seed = keyring_.LoadTarget(target);
-      if (HasErrorCode(seed.status(), ErrorCode::kMissingKey) &&
-          keyring_.IsTargetWithdrawn(target)) {
+      const auto deleted_ids = HasErrorCode(seed.status(), ErrorCode::kMissingKey)
+                                   ? keyring_.GetHistory().ListDeletedTargetIds(target)
+                                   : std::vector<std::string>();
+      if (!deleted_ids.empty()) {
+        keys.deleted_target_ids.insert(deleted_ids.begin(), deleted_ids.end());
         deleted_target_error = seed.status();
         keys.targets[target] = nullptr;
         continue;

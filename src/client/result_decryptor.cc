@@ -52,6 +52,12 @@ absl::StatusOr<const SlotCipher*> SelectCipher(const ResultKeys& keys, const v1:
     return MakeError(ErrorCode::kMissingKey, fmt::format("no secret key was given for output {}",
                                                          QuoteText(output.name())));
   }
+  if (!target->second && !keys.deleted_target_ids.contains(value.target_secret_key_id())) {
+    return MakeError(
+        ErrorCode::kMissingKey,
+        fmt::format("this host lacks the secret of target {} for output {}; copy its file",
+                    QuoteText(output.switch_target()), QuoteText(output.name())));
+  }
   if (target->second && target->second->GetId() != value.target_secret_key_id()) {
     return MakeOutputError(output, fmt::format("was switched to another secret than target {}",
                                                QuoteText(output.switch_target())));

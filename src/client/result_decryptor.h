@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -18,6 +19,8 @@ struct ResultKeys {
   std::shared_ptr<const SlotCipher> generation;
   // By name, for switch_key outputs.
   std::map<std::string, std::shared_ptr<const SecretKey>> targets;
+  // For the null entries of `targets`: the deleted secrets, whose outputs become NaN.
+  std::set<std::string> deleted_target_ids;
 };
 
 // The numbers in one row of a result: those of all outputs.

@@ -39,6 +39,9 @@ absl::StatusOr<bool> KeyService::DeleteTarget(const std::string& name,
     KL_ASSIGN_OR_RETURN(const ckks::ParameterChoice parameters, GetDefaultParameters());
     KL_RETURN_IF_ERROR(Generate(parameters, {.progress = progress}).status());
   }
+  if (const absl::StatusOr<Target> target = keyring_.ReadTarget(name); target.ok()) {
+    KL_RETURN_IF_ERROR(keyring_.GetHistory().AddDeletedTargetId(name, target->seed.secret_key_id));
+  }
   const absl::Status status = keyring_.RemoveTarget(name);
   // Another host may hold the target's secret.
   if (!has_switch_key || !HasErrorCode(status, ErrorCode::kNotFound)) KL_RETURN_IF_ERROR(status);

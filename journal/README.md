@@ -401,9 +401,14 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [The manual's key backups omitted the wards' signing key](bug-backup-procedure-omits-signing-key.md)
 - [Column names ignored the case of ASCII letters only](bug-column-case-outside-ascii.md)
 - [A restore that was interrupted while etcd was created could not be repeated](bug-interrupted-bootstrap.md)
-- [The check for expired row labels delayed a job by up to 17 round trips](bug-label-expiry-delays-jobs.md)
+- [The check for expired row labels delayed a job by up to 17 round trips](bug-label-expiry-delays-jobs.md) (**partly open**)
 - [A padded `TRUE`, and a numeric note below Booleans, were scored as unknown categories](bug-boolean-categories.md)
 - [A compacted index file kept a deleted tenant's small objects](bug-compacted-file-keeps-deleted-tenant.md)
+- [A slow standby that reaches more workers repeatedly stops all jobs](bug-slow-standby-with-more-workers.md) (**open**)
+- [After a renewal, `revoke-node` misses an earlier release's certificate that only its host has](bug-renewal-hides-unknown-serial.md) (**open**)
+- [With one full and one stopped store, a read blocks backups](bug-full-and-stopped-store-block-backup.md) (**open**)
+- [After a restore, an earlier release's older backup cannot be replaced](bug-older-backup-refused-after-restore.md) (**open**)
+- [A keyed `run_many` whose first batch was skipped does not find the jobs of a deleted circuit](bug-skipped-first-batch-blocks-resume.md) (**open**)
 - [X26: an upload on a slow link is cancelled although it makes progress](bug-slow-link-upload-times-out.md)
 - [`#NA`, `-nan` and other missing values were unknown categories](bug-further-missing-spellings.md)
 - [`AsyncClient.run_many` ignored its timeout while its source waited](bug-run-many-waits-for-source.md)

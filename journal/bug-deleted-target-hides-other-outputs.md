@@ -17,3 +17,6 @@ job without another output, and a host that merely lacks the file, still get `MI
 lacked the file of a later target of that name, or had run `--immediate`. `test_a_target_that_this_host_did_not_delete_is_reported_missing` fails with it.
 
 **Open.** `test_other_outputs_stay_readable_after_a_target_name_is_reused` expects the failure with a new target of the same name.
+
+The deletion is also not recorded if a protected home's passphrase is absent, and a key backup omits the record. Both give `MISSING_KEY`;
+`test_other_outputs_stay_readable_in_a_restored_home` expects the second.

@@ -14,3 +14,6 @@ added 30 s.
 
 **Tests.** `JobServiceTest.SavingLabelsDoesNotWaitForTheService`, which fails without the fix, and
 `RecordIdentityTest.LaterBatchesRemoveTheLabelsOfAJobThatAnotherHostDeleted`.
+
+**Open.** An independent test showed that `keylease encrypt` can exit before it has checked any file, which is a regression.
+`test_encrypt_removes_the_labels_of_jobs_that_another_host_deleted` expects that. The delay was worse, so the fix stays.

@@ -20,3 +20,7 @@ its second job after the election.
 
 **Tests.** `RecoveryTest.ARestoreTogetherWithTheRecordCopiesKeepsArchivedJobsReadable` and `.ATermWithLateStoresDoesNotDenyAnArchivedJob`,
 which fail without the fix.
+
+No cost was measurable on a job's ordinary path. In three alternating runs of
+`keylease bench run --scenario secure --tenants 4 --rate 3000 --warmup 8 --duration 12` on a noisy host, the servers took 163 to 239 core-ms per job at
+a219cff, and 173 to 195 at 39c0162, which has this fix among others.

@@ -4,6 +4,7 @@ import shutil
 from pathlib import Path
 
 from isolated_cluster import Cluster, run_command, run_in_namespaces, run_shell
+from test_known_issues import HAS_TRIGGER, detect_symptom, mark_known_issue
 from test_store_disks import (
     RECORDS,
     check_result,
@@ -68,3 +69,21 @@ def test_backup_has_the_jobs_and_audit_events_that_full_stores_refuse() -> None:
         assert audit_events <= list_audit_events(cluster)
         usage = run_command("tenant", "usage", "--cluster", cluster.directory)
         assert usage["tenants"][0]["job_count"] == 3
+
+
+@mark_known_issue("full-and-stopped-store-block-backup", strict=False)
+@run_in_namespaces
+def test_backup_succeeds_with_a_full_and_a_stopped_store() -> None:
+    cluster = Cluster()
+    data_directories = start_on_small_disks(cluster)
+    client = cluster.create_tenant("hospital")
+    client.register_circuit(make_circuit("first"))
+    client.generate_keys()
+    job_id = run_job(client, "first")
+    save_backup(cluster)
+    fill_disks(data_directories[1:])
+    if HAS_TRIGGER:
+        run_command("cluster", "down", cluster.directory, "store-1")
+    check_result(client, job_id)
+    with detect_symptom(RuntimeError, message="UNAVAILABLE"):
+        save_backup(cluster)

@@ -44,8 +44,7 @@ def test_run_many_survives_the_seal_import_of_another_client(client, tmp_path):
         assert [result.generation for result in results] == [2]
 
 
-@mark_known_issue("deleted-target-hides-other-outputs", strict=True)
-def test_other_outputs_stay_readable_after_a_target_name_is_reused(client):
+def run_job_and_delete_target(client):
     x = keylease.Input("x", length=1, minimum=0, maximum=1)
     outputs = {"shared": (x + 1).switch_key("registry"), "own": 2 * x}
     client.add_target("registry")
@@ -54,6 +53,12 @@ def test_other_outputs_stay_readable_after_a_target_name_is_reused(client):
     expected = client.run("mixed", [0.5])
     client.delete_circuit("mixed")
     client.delete_target("registry")
+    return expected
+
+
+@mark_known_issue("deleted-target-hides-other-outputs", strict=True)
+def test_other_outputs_stay_readable_after_a_target_name_is_reused(client):
+    expected = run_job_and_delete_target(client)
     client.add_target("registry" if HAS_TRIGGER else "other")
     with detect_symptom(keylease.VerificationFailedError, message="another secret"):
         assert client.get_job(expected.job_id).get_result()["own"] == expected["own"]
@@ -74,3 +79,48 @@ def test_partial_batches_of_an_earlier_release_keep_their_labels(client, tmp_pat
     client.list_jobs()
     with detect_symptom(keylease.NotFoundError, message="not saved"):
         assert list(client.get_job(job_id).get_result().to_frame().index) == ["p1"]
+
+
+@mark_known_issue("deleted-target-hides-other-outputs", strict=True)
+def test_other_outputs_stay_readable_in_a_restored_home(client, tmp_path):
+    second_home = shutil.copytree(client.home, tmp_path / "second")
+    expected = run_job_and_delete_target(client)
+    keylease.Home(client.home).back_up_secrets(tmp_path / "backup")
+    keylease.Home(second_home).restore_secrets(tmp_path / "backup")
+    reader = keylease.Client(second_home if HAS_TRIGGER else client.home)
+    with reader, detect_symptom(keylease.MissingKeyError, message="registry"):
+        assert reader.get_job(expected.job_id).get_result()["own"] == expected["own"]
+
+
+@mark_known_issue("skipped-first-batch-blocks-resume", strict=True)
+def test_run_many_with_a_skipped_first_batch_finds_the_jobs_of_a_deleted_circuit(client):
+    def list_job_ids():
+        batches = [[[9 if HAS_TRIGGER else 1]], [[0.5]]]
+        with keylease.Client(client.home) as new_client:
+            results = new_client.run_many("risk", batches, on_invalid="skip", idempotency_key="k")
+            return [result.job_id for result in results]
+
+    x = keylease.Input("x", length=1, minimum=0, maximum=1)
+    client.register_circuit(keylease.Circuit.from_outputs("risk", 2 * x))
+    client.generate_keys()
+    job_ids = list_job_ids()
+    client.delete_circuit("risk")
+    with detect_symptom(keylease.NotFoundError):
+        assert list_job_ids() == job_ids
+
+
+@mark_known_issue("label-expiry-delays-jobs", strict=False)
+def test_encrypt_removes_the_labels_of_jobs_that_another_host_deleted(client, tmp_path):
+    x = keylease.Input("x", columns=["x"], minimum=0, maximum=1)
+    client.register_circuit(keylease.Circuit.from_outputs("risk", 2 * x))
+    client.generate_keys("model-256")
+    patients = pd.DataFrame({"x": [0.5]}, pd.Index(["p1"], name="id"))
+    patients.to_csv(tmp_path / "in.csv")
+    with keylease.Client(shutil.copytree(client.home, tmp_path / "second")) as other_client:
+        job_ids = [client.run("risk", patients).job_id for _ in range(15)]
+        other_client.delete_jobs(job_ids)
+    options = ["--input", tmp_path / "in.csv", "--id-column", "id", "--output", tmp_path / "batch"]
+    command = ["encrypt", "risk", *options] if HAS_TRIGGER else ["job", "list"]
+    run_command(*command, "--home", client.home)
+    with detect_symptom(AssertionError):
+        assert not any((client.home / "identifiers" / job_id).exists() for job_id in job_ids)

@@ -46,6 +46,25 @@ class AuthorityCommandsTest : public CommandTest {
     return serials.ok() && std::ranges::count(*serials, serial) > 0;
   }
 
+  // The copy `remote` of the directory cannot know the serial number of worker-0.
+  void StopWorkerWithUnknownSerial() {
+    CopyAsRemoteDirectory("remote");
+    std::filesystem::remove(GetPath("remote/nodes/worker-0/identity.pem"));
+    // An earlier release gave such serial numbers to its authority and to a replaced certificate.
+    const std::string certificate =
+        IssueCertificate(ReadText("remote/authority/identity.pem"),
+                         {.role = Role::kWorker, .name = "worker-0", .serial = "1234"})
+            ->certificate;
+    std::filesystem::create_directories(GetPath("remote/authority/issued/worker-0"));
+    WriteText("remote/authority/issued/worker-0/1234.pem", certificate);
+    const std::string trusted_path = deployment::ClusterDirectory::Open(GetPath("remote"))
+                                         ->GetOperatorTlsFiles()
+                                         .authority_certificate();
+    test::ThrowIfError(
+        WriteFileAtomically(trusted_path, ReadFile(trusted_path).value() + certificate));
+    RunJson("cluster down c worker-0");
+  }
+
   void BackUpDirectory() const {
     ASSERT_EQ(RunShell("tar cf directory.tar -C c --exclude=data --exclude=run --exclude=logs ."),
               0);
@@ -381,22 +400,15 @@ TEST_F(AuthorityCommandsTest, ANodeWhoseIdentityWasMovedToItsHostCanBeRevoked) {
   ExpectFailure("cluster revoke-node remote worker-9", "NOT_FOUND", "has no node");
 }
 
+TEST_F(AuthorityCommandsTest, KnownIssueARenewalDoesNotHideAnUnknownSerial) {
+  StopWorkerWithUnknownSerial();
+  RunJson("cluster renew-certificates remote");
+  const bool is_refused = RunShell("keylease cluster revoke-node remote worker-0") != 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+}
+
 TEST_F(AuthorityCommandsTest, ARevocationFailsIfTheCurrentSerialMayBeRandom) {
-  CopyAsRemoteDirectory("remote");
-  std::filesystem::remove(GetPath("remote/nodes/worker-0/identity.pem"));
-  // An earlier release gave such serial numbers to its authority and to a replaced certificate.
-  const std::string certificate =
-      IssueCertificate(ReadText("remote/authority/identity.pem"),
-                       {.role = Role::kWorker, .name = "worker-0", .serial = "1234"})
-          ->certificate;
-  std::filesystem::create_directories(GetPath("remote/authority/issued/worker-0"));
-  WriteText("remote/authority/issued/worker-0/1234.pem", certificate);
-  const std::string trusted_path = deployment::ClusterDirectory::Open(GetPath("remote"))
-                                       ->GetOperatorTlsFiles()
-                                       .authority_certificate();
-  test::ThrowIfError(
-      WriteFileAtomically(trusted_path, ReadFile(trusted_path).value() + certificate));
-  RunJson("cluster down c worker-0");
+  StopWorkerWithUnknownSerial();
   ExpectFailure("cluster revoke-node remote worker-0", "FAILED_PRECONDITION",
                 "lacks its certificate");
   EXPECT_TRUE(IsRevokedIn("remote/nodes/store-0", 0x1234));

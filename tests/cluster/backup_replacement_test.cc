@@ -1,4 +1,6 @@
 // A backup drops an object only on proof of its deletion, and is complete if it verifies.
+#include <gtest/gtest-spi.h>
+
 #include <fstream>
 
 #include "base/file_io.h"
@@ -76,6 +78,17 @@ TEST_F(BackupReplacementTest, ARefusedAuditBlockLeavesTheBackupIfItsEventsStay) 
   block.add_events()->set_sequence(1);
   AddRefusedObject(name, metadata::CompressBytes("block", block.SerializeAsString()).value());
   ExpectRefusal(name);
+}
+
+TEST_F(BackupReplacementTest, KnownIssueAnOlderBackupOfUnrecordedOrderIsReplacedAfterARestore) {
+  ThrowIfError(BackUpTo(backup_));
+  // An earlier release does not write this file.
+  ASSERT_TRUE(fs::remove(cluster_.GetDirectory().GetPath() / "backup-order"));
+  RunJob(tenant_);
+  ThrowIfError(BackUpTo(other_backup_));
+  LoseAllDisks();
+  ThrowIfError(RestoreFrom(other_backup_));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(BackUpTo(backup_), absl::OkStatus()), "audit/");
 }
 
 TEST_F(BackupReplacementTest, ARefusedObjectOfAKeyUploadLeavesTheBackup) {

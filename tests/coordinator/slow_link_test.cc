@@ -113,6 +113,37 @@ TEST_F(SlowLinkTest, OversizedJobsCauseNoHandoverToASlowStandbyThatCannotStartAT
   EXPECT_EQ(cell_.GetCell().epoch(), epoch);
 }
 
+TEST_F(SlowLinkTest, KnownIssueAStandbyThatCannotStartATermRequestsTheLeadOnce) {
+  SetLinks(standby_, kCongestedLink);
+  cell_.simulator.RunFor(seconds(20));
+  const uint64_t epoch = cell_.GetCell().epoch();
+  for (const size_t index : {0, 1}) cell_.CutLink(leader_, kWorkers[index]);
+  cell_.etcd.SetLatency(standby_, milliseconds(150));
+  for (int count = 0; count < 1500; ++count) {
+    cell_.simulator.RunFor(milliseconds(100));
+    cell_.etcd.SetReachable(standby_, cell_.GetStatus(leader_).leader());
+  }
+  const uint64_t term_count = cell_.GetCell().epoch() - epoch;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(term_count, 2), "term_count");
+}
+
+TEST_F(SlowLinkTest, KnownIssueARestartedSlowStandbyIgnoresOversizedJobs) {
+  cell_.small_workers = {kWorkers.begin(), kWorkers.end()};
+  cell_.StopWorkers();
+  cell_.StartWorkers();
+  SetLinks(standby_, kCongestedLink);
+  cell_.simulator.RunFor(seconds(20));
+  const uint64_t epoch = cell_.GetCell().epoch();
+  cell_.CutLink(leader_, kWorkers[0]);
+  cell_.simulator.RunFor(seconds(20));
+  const v1::TenantRequest request = SimulatedCell::MakeAdmission(cell_.MakeHeader(), 1);
+  ASSERT_FALSE(cell_.simulator.RunTask(cell_.Send(kTenant, request)).ok());
+  cell_.simulator.CrashNode(standby_);
+  cell_.StartNode(standby_);
+  cell_.simulator.RunFor(seconds(20));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cell_.GetCell().epoch(), epoch), "epoch");
+}
+
 TEST_F(SlowLinkTest, OneOversizedJobDoesNotMoveTheLeadToASlowStandby) {
   cell_.small_workers = {kWorkers.begin(), kWorkers.end()};
   cell_.StopWorkers();

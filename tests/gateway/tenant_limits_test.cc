@@ -1,5 +1,6 @@
 #include "gateway/limits/tenant_limits.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "net/serial_bound.h"
@@ -25,6 +26,13 @@ TEST(TenantLimitsTest, StaleSettingsDoNotRefuseACertificateOfALaterEpoch) {
   const std::string serial = FormatTimedSerial(3000, 0, FormatRevocationEpoch(2000, 1));
   EXPECT_EQ(RunOnLoop(*runtime, CheckSerial(*runtime, serial)), absl::OkStatus());
   EXPECT_FALSE(RunOnLoop(*runtime, CheckSerial(*runtime, FormatTimedSerial(500, 0))).ok());
+}
+
+TEST(TenantLimitsTest, KnownIssueAGatewayRefusesACertificateThatOnlyTheEpochRevokes) {
+  const auto runtime = AsioRuntime::Create({});
+  const bool is_accepted =
+      RunOnLoop(*runtime, CheckSerial(*runtime, FormatTimedSerial(3000, 0))).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted), "is_accepted");
 }
 
 }  // namespace

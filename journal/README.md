@@ -422,7 +422,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A failed recovery from set-aside data was not retried](bug-set-aside-recovery-not-retried.md)
 - [A flipped index bit at the upgrade set a store's data aside](bug-corrupt-index-at-upgrade.md)
 - [Empty stores began a new history before the spare with the data had started](bug-late-spare-is-set-aside.md)
-- [An archived job gave NOT_FOUND after only some disks were reverted](bug-listed-job-not-found.md) (**partly open**)
+- [An archived job gave NOT_FOUND after only some disks were reverted](bug-listed-job-not-found.md)
 - [After a restore, running clients and saved batches got `PLAN_MISMATCH`](bug-restore-loses-plans.md)
 - [A restore reinstated a retention period that an earlier release had lifted](bug-restore-reverts-retention-after-upgrade.md)
 - [A restore had changes without their audit events](bug-backup-omits-audit-events.md)

@@ -9,18 +9,22 @@ group 0 did not respond. A later job was still in the archive, but gave `NOT_FOU
 **Cause.** A job above etcd's [greatest archived identifier](identifiers-and-collection.md) is not looked up. A takeover raises that bound
 only if group 0 shows that etcd is old.
 
-**Fix.** Every identifier from before the start of the term is looked up in the archive.
+**First fix.** Every identifier from before the start of the term was looked up in the archive. That trusted clocks, against promise A5.
+On the real programs, four jobs from a client whose clock was 2 hours ahead were listed, gave `NOT_FOUND`, and ran again when resubmitted.
 
-**Cost.** One quorum read for a batch that was encrypted before the leader's election. While its home group has no quorum, such a batch
-gets `UNAVAILABLE`, like one with an idempotency key. `CollectionTest.AnIdentifierFromTheFutureCostsOtherAdmissionsNoRead` now creates
-its second job after the election.
+**Fix.** At a tenant's first request in a term, the leader scans the ranges of the archive that etcd claims are empty. Every identifier is
+looked up until that scan is complete, and afterwards also those in the range of the records and tombstones that it found. The four jobs
+then keep their state, and a resubmission returns them.
 
-**Open.** A client's clock that is ahead by more than the time from the job to the election hides that job as before.
-`RecoveryTest.KnownIssueATermWithLateStoresFindsAJobFromAClockThatIsAhead` expects that. By the code, so does a new leader's clock that is behind.
+**Rejected** without a prototype: a lookup for reads only. A resubmission would still run the job again, or revive a deleted one.
 
-**Tests.** `RecoveryTest.ARestoreTogetherWithTheRecordCopiesKeepsArchivedJobsReadable` and `.ATermWithLateStoresDoesNotDenyAnArchivedJob`,
-which fail without the fix.
+**Cost.** One or two scans per tenant and term, which are normally empty. Until then, an admission gets `UNAVAILABLE` while a group
+with the tenant's records has no quorum; a new leader already needed one of them for the plan.
+`CollectionTest.AnIdentifierFromTheFutureCostsOtherAdmissionsNoRead` now counts the reads from the term's second job on.
 
-No cost was measurable on a job's ordinary path. In three alternating runs of
-`keylease bench run --scenario secure --tenants 4 --rate 3000 --warmup 8 --duration 12` on a noisy host, the servers took 163 to 239 core-ms per job at
-a219cff, and 173 to 195 at 39c0162, which has this fix among others.
+**Not a bug.** If a job's result was in the reverted group and its record in another, the job stays `succeeded` and reading its result fails.
+All three disks of a group are then old, which is beyond the [assumptions](../docs/guarantees.md).
+
+**Tests.** `RecoveryTest.ARestoreTogetherWithTheRecordCopiesKeepsArchivedJobsReadable` and `.ATermWithLateStoresDoesNotDenyAnArchivedJob`
+fail without either fix. `.ATermWithLateStoresFindsAJobFromAClockThatIsAhead` and
+`.ARestoreTogetherWithTheRecordCopiesKeepsIdentifiersFromTheFutureInUse` fail with only the first.

@@ -144,9 +144,9 @@ TEST_F(CollectionTest, AnIdentifierFromTheFutureCostsOtherAdmissionsNoRead) {
   const v1::JobHeader future_job = RunJob(days(30));
   cell_.WaitUntilArchived();
   cell_.RestartCoordinators();
+  // A tenant's first admission in a term scans the archive.
+  RunJob();
   cell_.archive_read_count = 0;
-  // An identifier from before the start of the term is always looked up.
-  cell_.ReadTenant();
   RunJob();
   EXPECT_EQ(cell_.archive_read_count, 0);
   EXPECT_EQ(cell_.CheckOutcome(future_job), absl::OkStatus());

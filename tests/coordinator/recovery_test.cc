@@ -1,6 +1,4 @@
 // Takeovers, restores of old metadata, store groups and generations.
-#include <gtest/gtest-spi.h>
-
 #include "base/object_names.h"
 #include "net/node.h"
 #include "runtime/combinators.h"
@@ -9,6 +7,7 @@
 namespace keylease::coordinator {
 namespace {
 
+using std::chrono::hours;
 using std::chrono::seconds;
 
 class RecoveryTest : public testing::Test {
@@ -333,13 +332,46 @@ TEST_F(RecoveryTest, ATermWithLateStoresDoesNotDenyAnArchivedJob) {
   EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
 }
 
-TEST_F(RecoveryTest, KnownIssueATermWithLateStoresFindsAJobFromAClockThatIsAhead) {
+TEST_F(RecoveryTest, ATermWithLateStoresFindsAJobFromAClockThatIsAhead) {
   const auto old_metadata = cell_.etcd.GetKeys();
   const v1::JobHeader header = cell_.MakeHeader(kTenant, std::chrono::hours(2));
   ASSERT_EQ(cell_.RunJob(header), absl::OkStatus());
   RestoreWithLateStores(old_metadata);
-  const bool is_readable = cell_.CheckOutcome(header).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+  EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+}
+
+TEST_F(RecoveryTest, ARestoreTogetherWithTheRecordCopiesKeepsIdentifiersFromTheFutureInUse) {
+  // Its identifier is etcd's future range. The other jobs lie below and above that range.
+  ASSERT_EQ(cell_.RunJob(cell_.MakeHeader(kTenant, hours(3))), absl::OkStatus());
+  cell_.simulator.RunFor(seconds(15));
+  const auto old_metadata = cell_.etcd.GetKeys();
+  auto old_group = cell_.store_state->groups[0];
+  const std::array headers = {cell_.MakeHeader(kTenant, hours(2)),
+                              cell_.MakeHeader(kTenant, hours(4))};
+  const v1::JobHeader deleted_header = cell_.MakeHeader(kTenant, hours(5));
+  for (const v1::JobHeader& header : headers) ASSERT_EQ(cell_.RunJob(header), absl::OkStatus());
+  ASSERT_EQ(cell_.RunJob(deleted_header), absl::OkStatus());
+  ASSERT_EQ(cell_.simulator.RunTask(cell_.DeleteJob(deleted_header)), absl::OkStatus());
+  cell_.simulator.RunFor(seconds(15));
+  auto& group = cell_.store_state->groups[0];
+  const std::string prefix = GetTenantPrefix(kTenant);
+  for (const auto& [name, object] : group.objects) {
+    if (name.starts_with(prefix)) old_group.objects[name] = object;
+  }
+  for (const auto& range : group.deleted_ranges) {
+    if (range.first.starts_with(prefix)) old_group.deleted_ranges.push_back(range);
+  }
+  group = old_group;
+  RestoreWithoutMarker(old_metadata);
+  // The first job starts the scan of the archive, so the later requests depend on its result.
+  ASSERT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+  for (const v1::JobHeader& header : headers) {
+    const auto response = cell_.Call(kTenant, SimulatedCell::MakeAdmission(header, 1));
+    ASSERT_EQ(response.status(), absl::OkStatus());
+    EXPECT_EQ(response->job().state(), v1::JOB_STATE_SUCCEEDED);
+    EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+  }
+  EXPECT_THAT(cell_.Submit(deleted_header), HasCode(ErrorCode::kDeleted));
 }
 
 TEST_F(RecoveryTest, AnOldRecordWithAGreaterRevisionDoesNotUndoLaterChanges) {

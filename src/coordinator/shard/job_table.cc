@@ -56,9 +56,7 @@ absl::Status MakeDeletedError(const std::string& job_id) {
       fmt::format("job {} was deleted; to run its batch again, encrypt it again", job_id));
 }
 
-JobTable::JobTable(const ShardContext& context, CellRecords& records)
-    : context_(context),
-      start_id_prefix_(FormatJobIdPrefix(context.runtime.GetUnixMilliseconds())) {
+JobTable::JobTable(const ShardContext& context, CellRecords& records) : context_(context) {
   for (auto& [name, job_id] : records.greatest_archived_ids) {
     tenants_[name].greatest_archived_id = std::move(job_id);
   }
@@ -95,6 +93,54 @@ bool JobTable::MayBeArchived(const Tenant& tenant, const std::string& job_id) co
           job_id <= tenant.watermark.greatest_future_id());
 }
 
+bool JobTable::NeedsLookup(const v1::TenantRecord& tenant, const std::string& job_id) {
+  Tenant& entry = tenants_[tenant.name()];
+  if (MayBeArchived(entry, job_id)) return true;
+  if (entry.scan_state == ScanState::kComplete) {
+    if (entry.unrecorded_end.empty()) return false;
+    const std::string name = GetJobRecordPrefix(tenant.name()) + job_id;
+    return entry.unrecorded_begin <= name && name < entry.unrecorded_end;
+  }
+  if (std::exchange(entry.scan_state, ScanState::kRunning) == ScanState::kPending) {
+    tasks_.Spawn(ScanArchive(tenant.name(), store::GetHomeGroups(tenant)));
+  }
+  return true;
+}
+
+Task<void> JobTable::ScanArchive(std::string tenant_name, store::GroupList groups) {
+  Tenant& tenant = tenants_[tenant_name];
+  const auto add_range = [&](const std::string& begin, const std::string& end) {
+    if (tenant.unrecorded_end.empty() || begin < tenant.unrecorded_begin) {
+      tenant.unrecorded_begin = begin;
+    }
+    tenant.unrecorded_end = std::max(tenant.unrecorded_end, end);
+  };
+  const std::string prefix = GetJobRecordPrefix(tenant_name);
+  const std::string greatest_id =
+      std::max(tenant.greatest_archived_id, tenant.watermark.greatest_future_id());
+  const std::vector<std::pair<std::string, std::string>> ranges = {
+      {store::GetNameSuccessor(prefix + tenant.greatest_archived_id),
+       prefix + tenant.watermark.least_future_id()},
+      {store::GetNameSuccessor(prefix + greatest_id), prefix + std::string(kKeyedJobIdPrefix)}};
+  for (const auto& [range_begin, range_end] : ranges) {
+    for (std::string begin = range_begin; begin < range_end;) {
+      const absl::StatusOr<store::ScanResult> page =
+          co_await store::ScanInGroups(context_.stores, groups, begin, range_end, kListPageSize);
+      if (!page.ok()) {
+        // The next lookup repeats the scan.
+        tenant.scan_state = ScanState::kPending;
+        co_return;
+      }
+      for (const store::Object& object : page->objects) {
+        add_range(object.reference.name(), store::GetNameSuccessor(object.reference.name()));
+      }
+      for (const auto& [first, second] : page->tombstones) add_range(first, second);
+      begin = page->end;
+    }
+  }
+  tenant.scan_state = ScanState::kComplete;
+}
+
 Task<absl::StatusOr<JobPointer>> JobTable::Find(const v1::TenantRecord& tenant,
                                                 const std::string& job_id) {
   Tenant& entry = tenants_[tenant.name()];
@@ -103,7 +149,7 @@ Task<absl::StatusOr<JobPointer>> JobTable::Find(const v1::TenantRecord& tenant,
       if (recent->second->deleted()) co_return MakeDeletedError(job_id);
       co_return recent->second;
     }
-    if (job_id >= start_id_prefix_ && !MayBeArchived(entry, job_id)) break;
+    if (!NeedsLookup(tenant, job_id)) break;
     const auto lookup = entry.lookups.emplace(job_id, Lookup());
     const absl::Cleanup end_lookup = [&] { entry.lookups.erase(lookup); };
     const absl::StatusOr<store::Object> object = co_await store::GetByNameInGroups(

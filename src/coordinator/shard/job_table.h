@@ -10,6 +10,7 @@
 #include "coordinator/shard/records.h"
 #include "coordinator/shard/shard_context.h"
 #include "keylease/v1/coordinator.pb.h"
+#include "store/client/home_groups.h"
 
 namespace keylease::coordinator {
 
@@ -66,26 +67,35 @@ class JobTable {
     // The job has been archived meanwhile, so the read may have missed its last change.
     bool is_stale = false;
   };
+  enum class ScanState { kPending, kRunning, kComplete };
   struct Tenant {
     RecentJobs recent_jobs;
-    // No archived job has a greater identifier, except within the watermark's future range.
+    // No archived job has a greater identifier, except within the watermark's future range or the
+    // unrecorded range.
     std::string greatest_archived_id;
     v1::WatermarkRecord watermark;
+    // The takeover compares etcd only with store group 0, so the archive may have jobs that etcd
+    // has lost. Every identifier is looked up until ScanArchive is complete.
+    ScanState scan_state = ScanState::kPending;
+    // The object names [begin, end) include every record and tombstone that the scan has found.
+    std::string unrecorded_begin;
+    std::string unrecorded_end;
     // By job identifier.
     std::multimap<std::string, Lookup> lookups;
   };
 
   void AddRecentJob(JobPointer job);
   bool MayBeArchived(const Tenant& tenant, const std::string& job_id) const;
+  bool NeedsLookup(const v1::TenantRecord& tenant, const std::string& job_id);
+  // Reads the ranges of the archive for which MayBeArchived is false. They are normally empty.
+  Task<void> ScanArchive(std::string tenant_name, store::GroupList groups);
   void RecordArchivedId(const std::string& tenant_name, const std::string& job_id);
 
   const ShardContext& context_;
-  // A smaller identifier precedes this table, and is always looked up in the archive. The takeover
-  // compares etcd only with store group 0, so another group may have jobs that etcd has lost.
-  const std::string start_id_prefix_;
   // By name, so that a listing's cost is independent of other tenants' jobs.
   std::map<std::string, Tenant> tenants_;
   size_t recent_job_count_ = 0;
+  TaskGroup tasks_;
 };
 
 }  // namespace keylease::coordinator

@@ -404,7 +404,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [The check for expired row labels delayed a job by up to 17 round trips](bug-label-expiry-delays-jobs.md) (**partly open**)
 - [A padded `TRUE`, and a numeric note below Booleans, were scored as unknown categories](bug-boolean-categories.md)
 - [A compacted index file kept a deleted tenant's small objects](bug-compacted-file-keeps-deleted-tenant.md)
-- [A slow standby that reaches more workers repeatedly stops all jobs](bug-slow-standby-with-more-workers.md) (**open**)
+- [A slow standby that reaches more workers repeatedly stops all jobs](bug-slow-standby-with-more-workers.md)
 - [After a renewal, `revoke-node` misses an earlier release's certificate that only its host has](bug-renewal-hides-unknown-serial.md) (**open**)
 - [With one full and one stopped store, a read blocks backups](bug-full-and-stopped-store-block-backup.md) (**open**)
 - [After a restore, an earlier release's older backup cannot be replaced](bug-older-backup-refused-after-restore.md) (**open**)

@@ -268,7 +268,8 @@ bool Coordinator::ObserveLeader(const absl::StatusOr<v1::LeaderRecord>& leader) 
   return handover_policy_.ShouldRequestHandover(
       *leader,
       {store_probe_, remote_scheduler_ ? remote_scheduler_->GetAttachmentAge() : std::nullopt,
-       is_impaired ? std::nullopt : link_probe_.GetMeasurement(), config_.node().name()},
+       is_impaired ? std::nullopt : link_probe_.GetMeasurement(), config_.node().name(),
+       link_probe_.EstimateNetworkDelay()},
       runtime_.GetTime());
 }
 

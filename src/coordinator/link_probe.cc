@@ -50,6 +50,15 @@ std::optional<LinkMeasurement> LinkProbe::GetMeasurement() const {
                              static_cast<double>(sent_bytes) / ToSeconds(period))};
 }
 
+Duration LinkProbe::EstimateNetworkDelay() const {
+  if (samples_.size() == kSampleCount || failed_channels_.size() == channels_.size()) {
+    return GetMeasurement().value_or(LinkMeasurement()).network_delay;
+  }
+  Duration delay = Duration::max();
+  for (const Sample& sample : samples_) delay = std::min(delay, sample.network_delay);
+  return delay;
+}
+
 bool LinkProbe::IsCongested() const {
   const std::optional<LinkMeasurement> link = GetMeasurement();
   return link && link->network_delay >= kMinCongestedLinkDelay;
@@ -63,7 +72,10 @@ Task<void> LinkProbe::ProbeStore(net::Channel& channel, Duration initial_delay) 
   for (Duration delay = initial_delay;; delay = kStoreCount * kSampleInterval) {
     co_await runtime_.Sleep(delay);
     // This one includes the handshake, and tells a store that is down from a link that is too slow.
-    if (!(co_await channel.Call({.header = header})).ok()) continue;
+    if (!(co_await channel.Call({.header = header})).ok()) {
+      failed_channels_.insert(&channel);
+      continue;
+    }
     const TimePoint start_time = runtime_.GetTime();
     if (start_time < next_congested_sample_time_ && IsCongested()) continue;
     next_congested_sample_time_ = start_time + kCongestedSampleInterval;

@@ -5,6 +5,7 @@
 #include <functional>
 #include <list>
 #include <optional>
+#include <set>
 
 #include "keylease/v1/node.pb.h"
 #include "net/frames/channel.h"
@@ -41,6 +42,9 @@ class LinkProbe {
 
   // Empty unless stores have responded recently.
   std::optional<LinkMeasurement> GetMeasurement() const;
+  // The measurement's `network_delay`. Before the first measurement, it is the least delay of the
+  // samples so far, or the maximum Duration without one. Zero if the stores do not respond.
+  Duration EstimateNetworkDelay() const;
   // Whether the measurement's `network_delay` is at least kMinCongestedLinkDelay.
   bool IsCongested() const;
   // The next echo request is not skipped, even if the link is congested.
@@ -59,6 +63,8 @@ class LinkProbe {
   Runtime& runtime_;
   const std::function<uint64_t()> get_sent_bytes_;
   std::list<net::Channel> channels_;
+  // Those on which a request without payload has failed.
+  std::set<const net::Channel*> failed_channels_;
   // The oldest first.
   std::deque<Sample> samples_;
   TimePoint next_congested_sample_time_ = TimePoint::min();

@@ -44,10 +44,16 @@ bool HasFewerStores(const StoreProbe& stores, const v1::Reachability& leader) {
   });
 }
 
-bool HasSlowerLink(const std::optional<LinkMeasurement>& link, const v1::Reachability& leader) {
-  return link && link->network_delay >=
-                     std::max<Duration>(kMinSlowLinkDelay,
-                                        kMinLinkAdvantage * milliseconds(leader.link_delay_ms()));
+bool HasSlowerLink(Duration network_delay, const v1::Reachability& leader) {
+  return network_delay >=
+         std::max<Duration>(kMinSlowLinkDelay,
+                            kMinLinkAdvantage * milliseconds(leader.link_delay_ms()));
+}
+
+// On a congested link, a standby may fail to start a term, which stops the jobs that `leader` runs.
+bool ShouldIgnoreWorkers(Duration network_delay, const v1::Reachability& leader) {
+  return leader.worker_count() > leader.unusable_worker_count() &&
+         network_delay >= kMinCongestedLinkDelay && HasSlowerLink(network_delay, leader);
 }
 
 }  // namespace
@@ -195,9 +201,10 @@ bool HandoverPolicy::HasDetachedWorker(TimePoint now) const {
   return CountPeers({}, now - kConnectionLifetime, kMinSeriesDuration).contains(Role::kWorker);
 }
 
-bool HandoverPolicy::HasMorePeers(const v1::Reachability& leader, TimePoint start_time,
-                                  Duration min_series_duration) const {
+bool HandoverPolicy::HasMorePeers(const v1::Reachability& leader, const OwnLinks& links,
+                                  TimePoint start_time, Duration min_series_duration) const {
   std::map<Role, size_t> peer_counts = CountPeers(leader, start_time, min_series_duration);
+  if (ShouldIgnoreWorkers(links.network_delay, leader)) peer_counts.erase(Role::kWorker);
   // Clients avoid a detached gateway, so one is enough. Capacity follows the number of workers.
   return (leader.gateway_count() == 0 && peer_counts[Role::kGateway] > 0) ||
          peer_counts[Role::kWorker] > leader.worker_count() || peer_counts[Role::kCoordinator] > 0;
@@ -213,13 +220,14 @@ bool HandoverPolicy::MayHaveMoreUsablePeers(const v1::Reachability& leader, cons
       !ListCandidates(Role::kGateway, start_time).empty()) {
     return true;
   }
+  if (ShouldIgnoreWorkers(links.network_delay, leader)) return false;
   const size_t worker_count = CountPeers(leader, start_time, kMinSeriesDuration)[Role::kWorker];
   const size_t usable_count = leader.worker_count() - leader.unusable_worker_count();
   // A leader that runs some jobs is not interrupted again after a failed attempt.
   if (usable_count > 0 && HasReachedFewerPeers(leader)) return false;
   if (worker_count > usable_count) return true;
   // On a slower link, this node may fail to start a term, or lose it by HasFasterStoreLink.
-  return leader.lacks_large_worker() && !HasSlowerLink(links.link, leader) &&
+  return leader.lacks_large_worker() && !HasSlowerLink(links.network_delay, leader) &&
          !ListCandidates(Role::kWorker, start_time).empty();
 }
 
@@ -282,7 +290,7 @@ bool HandoverPolicy::HasFasterPeerLink(const v1::Reachability& leader,
 
 bool HandoverPolicy::HasAdvantage(const v1::Reachability& leader, const OwnLinks& links,
                                   TimePoint start_time) const {
-  return HasMorePeers(leader, start_time, {}) || HasFasterLink(leader, links) ||
+  return HasMorePeers(leader, links, start_time, {}) || HasFasterLink(leader, links) ||
          MayHaveMoreUsablePeers(leader, links, start_time) ||
          (leader.lacks_scheduler() && links.scheduler_link_age) ||
          std::ranges::any_of(leader.unreachable_store_groups(),
@@ -324,7 +332,7 @@ bool HandoverPolicy::ShouldRequestHandover(const v1::LeaderRecord& leader, const
   if (now - *advantage_start_time_ >= kMinAdvantageDuration) {
     if (HasFasterLink(leader.reachability(), links) ||
         (MayHaveMoreUsablePeers(leader.reachability(), links, *advantage_start_time_) &&
-         !HasMorePeers(leader.reachability(), *advantage_start_time_, {}))) {
+         !HasMorePeers(leader.reachability(), links, *advantage_start_time_, {}))) {
       slow_leader_reachability_ = leader.reachability();
       contacted_peers_.clear();
       candidate_workers_ = ListCandidates(Role::kWorker, *advantage_start_time_);
@@ -334,7 +342,7 @@ bool HandoverPolicy::ShouldRequestHandover(const v1::LeaderRecord& leader, const
     return HasAdvantage(leader.reachability(), links, *advantage_start_time_);
   }
   // Neither of these can be explained by a node that has just started, or by a new scheduler.
-  return HasMorePeers(leader.reachability(), *advantage_start_time_, kMinSeriesDuration) ||
+  return HasMorePeers(leader.reachability(), links, *advantage_start_time_, kMinSeriesDuration) ||
          (leader.reachability().lacks_scheduler() &&
           links.scheduler_link_age > kConnectionLifetime);
 }

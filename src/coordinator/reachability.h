@@ -57,6 +57,8 @@ class HandoverPolicy {
     // costs those.
     std::optional<LinkMeasurement> link;
     std::string_view node_name;
+    // LinkProbe::EstimateNetworkDelay. It can only prevent a request for the lead.
+    Duration network_delay{};
   };
 
   void RecordConnection(const Identity& peer, TimePoint now);
@@ -87,7 +89,7 @@ class HandoverPolicy {
   // `min_series_duration`.
   std::map<Role, size_t> CountPeers(const v1::Reachability& leader, TimePoint start_time,
                                     Duration min_series_duration) const;
-  bool HasMorePeers(const v1::Reachability& leader, TimePoint start_time,
+  bool HasMorePeers(const v1::Reachability& leader, const OwnLinks& links, TimePoint start_time,
                     Duration min_series_duration) const;
   // This node cannot tell whether the peers that connect to it are more usable than the leader's.
   bool MayHaveMoreUsablePeers(const v1::Reachability& leader, const OwnLinks& links,

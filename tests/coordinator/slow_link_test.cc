@@ -113,7 +113,7 @@ TEST_F(SlowLinkTest, OversizedJobsCauseNoHandoverToASlowStandbyThatCannotStartAT
   EXPECT_EQ(cell_.GetCell().epoch(), epoch);
 }
 
-TEST_F(SlowLinkTest, KnownIssueAStandbyThatCannotStartATermRequestsTheLeadOnce) {
+TEST_F(SlowLinkTest, ACongestedStandbyWithMoreWorkersDoesNotInterruptTheLeader) {
   SetLinks(standby_, kCongestedLink);
   cell_.simulator.RunFor(seconds(20));
   const uint64_t epoch = cell_.GetCell().epoch();
@@ -123,11 +123,32 @@ TEST_F(SlowLinkTest, KnownIssueAStandbyThatCannotStartATermRequestsTheLeadOnce) 
     cell_.simulator.RunFor(milliseconds(100));
     cell_.etcd.SetReachable(standby_, cell_.GetStatus(leader_).leader());
   }
-  const uint64_t term_count = cell_.GetCell().epoch() - epoch;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(term_count, 2), "term_count");
+  EXPECT_EQ(cell_.GetCell().epoch(), epoch);
+  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+  cell_.etcd.SetReachable(standby_, true);
+  cell_.etcd.SetLatency(standby_, milliseconds(1));
+  SetLinks(standby_, {});
+  ExpectHandoverTo(standby_);
 }
 
-TEST_F(SlowLinkTest, KnownIssueARestartedSlowStandbyIgnoresOversizedJobs) {
+TEST_F(SlowLinkTest, ACongestedStandbyTakesOverFromALeaderWithoutWorkers) {
+  SetLinks(standby_, kCongestedLink);
+  cell_.simulator.RunFor(seconds(20));
+  for (const std::string& worker : kWorkers) cell_.CutLink(leader_, worker);
+  ASSERT_TRUE(
+      cell_.simulator.RunUntil([&] { return cell_.GetStatus(standby_).leader(); }, seconds(15)));
+  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+}
+
+TEST_F(SlowLinkTest, ARestartedFastStandbyWithMoreWorkersTakesOver) {
+  cell_.simulator.CrashNode(standby_);
+  for (const size_t index : {0, 1}) cell_.CutLink(leader_, kWorkers[index]);
+  cell_.simulator.RunFor(seconds(20));
+  cell_.StartNode(standby_);
+  ExpectHandoverTo(standby_);
+}
+
+TEST_F(SlowLinkTest, ARestartedSlowStandbyIgnoresOversizedJobs) {
   cell_.small_workers = {kWorkers.begin(), kWorkers.end()};
   cell_.StopWorkers();
   cell_.StartWorkers();
@@ -141,7 +162,7 @@ TEST_F(SlowLinkTest, KnownIssueARestartedSlowStandbyIgnoresOversizedJobs) {
   cell_.simulator.CrashNode(standby_);
   cell_.StartNode(standby_);
   cell_.simulator.RunFor(seconds(20));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cell_.GetCell().epoch(), epoch), "epoch");
+  EXPECT_EQ(cell_.GetCell().epoch(), epoch);
 }
 
 TEST_F(SlowLinkTest, OneOversizedJobDoesNotMoveTheLeadToASlowStandby) {

@@ -277,6 +277,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A home could not open a shared backup under its own earlier passphrase](bug-backup-under-earlier-passphrase.md)
 - [A key rotation held the input quota, and doubled the job quota](bug-quotas-during-rotation.md)
 - [A killed restore left its private key on disk](bug-restore-identity-file.md)
+- [A call failed at its fifth key rotation](bug-fifth-rotation-fails-call.md)
 - [A leader whose disk hung blocked every key rotation](bug-hung-generation-log.md)
 - [A read-only disk on the leading coordinator stopped every key rotation](bug-read-only-coordinator-blocks-rotation.md)
 - [A replacement by a spare could lose an object to the next bad disk](bug-spare-promotion-loses-object.md)

@@ -192,3 +192,21 @@ def test_job_uses_its_assigned_identifier(home):
             assert [status.job_id for status in await client.list_jobs()] == [first_job_id]
 
     asyncio.run(run_calls())
+
+
+def test_run_follows_a_rotation_during_each_of_many_attempts(client, home):
+    last_generation = 8
+    generations = [1]
+
+    def rotate_keys(phase, completed_count, total_count):
+        is_encrypted = phase == "encrypting" and completed_count == total_count
+        if is_encrypted and generations[-1] < last_generation:
+            generations.append(client.generate_keys(allow_insecure_parameters=True).generation)
+
+    async def run_job():
+        async with keylease.AsyncClient(home, progress=rotate_keys) as async_client:
+            return await async_client.run(CIRCUIT, make_records(2))
+
+    result = asyncio.run(run_job())
+    assert result.generation == last_generation
+    assert_totals(result, make_records(2))

@@ -10,7 +10,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// Each change of generation can cost one attempt.
+// Limits the attempts that reach no newer generation, and the additions of keys.
 constexpr int kMaxRetryCount = 4;
 // Bounds how long records are still encrypted under a retired secret, which may be compromised.
 constexpr std::chrono::seconds kMaxPlanAge{1};
@@ -90,6 +90,11 @@ absl::StatusOr<std::unique_ptr<Batch>> Submission::CreateBatch(const StepOptions
   KL_ASSIGN_OR_RETURN(
       const BoundPlan plan,
       client_.GetCurrentPlan(request_.plan, std::max(stale_time_, Clock::now() - kMaxPlanAge)));
+  // A call that waits under overload may span any number of rotations.
+  if (plan.identity.generation() > newest_generation_) {
+    newest_generation_ = plan.identity.generation();
+    retry_count_ = 0;
+  }
   KL_ASSIGN_OR_RETURN(auto cipher, options.OpenCipher(plan));
   if (request_.decrypts_result) KL_RETURN_IF_ERROR(client_.CheckCanDecrypt(plan, cipher));
   const EncryptOptions encryption{

@@ -85,6 +85,8 @@ class Submission {
   std::optional<IdempotentRequest> idempotent_request_;
   std::string job_id_;
   std::optional<v1::JobRecord> existing_job_;
+  uint64_t newest_generation_ = 0;
+  // Since the first attempt under `newest_generation_`.
   int retry_count_ = 0;
   // When an attempt last failed with STALE_GENERATION.
   std::chrono::steady_clock::time_point stale_time_;

@@ -15,6 +15,38 @@ put above that sample was ignored.
 
 **Tests.** New cases in `test_sklearn_models.py`, which fail without the fix.
 
-**Open.** `AdaBoostRegressor` predicts the weighted median of its trees. That compares a sum of real weights with half of their total, without
-a gap, so no polynomial keeps an error bound. Enumerating the trees' combinations is exponential. Neither was built.
-`test_adaptive_boosting_regressor` expects the refusal.
+## `AdaBoostRegressor`
+
+It predicts the weighted median of its trees. That compares a sum of real weights with half of their total, without a gap, so no
+polynomial keeps an error bound.
+
+**Fix for small ensembles.** The median is constant between thresholds, so `median_tree.py` merges the trees into one. It drops the branches
+that a region cannot reach, and stops where the medians of the least and the greatest reachable leaves agree. Where a sum of weights ties with
+half of the total, it splits until every tree is decided, and then rounds as scikit-learn does.
+
+These are scikit-learn 1.9's diabetes data, at `max_error` 0.1. Boosting often stops before `n_estimators`.
+
+| Features | `n_estimators` (fitted) | Depth | Merged leaves | Keys |
+|---|---|---|---|---|
+| 1 | 50 (14) | 3 | 40 | 17 MB |
+| 2 | 50 (8) | 3 | 136 | 1.5 GB |
+| 3 | 5 | 3 | 167 | 1.8 GB |
+| 10 | 50 (26) | 1 | 370 | 330 MB |
+| 10 | 5 | 3 | 378 | 218 MB |
+| 10 | 10 | 2 | 612 | 330 MB |
+| 3 | 10 | 3 | 624 | 4.3 GB |
+| 3 | 14 | 3 | 1,253 | Over the limit on compilation |
+| 10 | 7 | 3 | 1,516 | Over the limit on compilation |
+| 5 | 10 | 3 | 1,829 | Over the limit on padded weights |
+| 3 | 50 (24) | 3 | 3,719 | Over the limit on padded weights |
+| 10 | 10 | 3 | About 12,000 | Not compiled |
+| 10 | 50 | 3 | Over 30,000 | Not compiled |
+
+More than 1,024 leaves are therefore refused, which took less than a second. The ensemble of 378 leaves ran on a cluster within its bound.
+
+**Failed attempt.** Splitting at the threshold with the most weight, instead of a feature's median one, changed the leaf count by less than 10%,
+and made the tree up to four levels deeper.
+
+**Tests.** `test_median_tree.py` compares every region with `predict`, also with tied weights and leaves.
+
+**Open.** The default ensemble on ten features stays refused. `test_default_ensemble_of_ten_features_converts` is expected to fail.

@@ -79,6 +79,7 @@ REGRESSORS = [
     svm.LinearSVR(),
     MLPRegressor(hidden_layer_sizes=(5,), activation="logistic", max_iter=20),
     ensemble.RandomForestRegressor(**FOREST_OPTIONS),
+    ensemble.AdaBoostRegressor(n_estimators=5),
     ensemble.GradientBoostingRegressor(loss="huber", n_estimators=4),
     ensemble.HistGradientBoostingRegressor(loss="poisson", max_iter=4),
     LGBMRegressor(objective="poisson", **LIBRARY_OPTIONS),
@@ -211,6 +212,7 @@ def test_histogram_boosting_splits_sets_of_categories():
     "estimator",
     [
         tree.DecisionTreeRegressor(),
+        ensemble.AdaBoostRegressor(),
         ensemble.HistGradientBoostingRegressor(max_iter=9, min_samples_leaf=1),
         LGBMRegressor(min_child_samples=1, min_data_in_bin=1, **LIBRARY_OPTIONS),
         XGBRegressor(**LIBRARY_OPTIONS),
@@ -256,6 +258,7 @@ def test_logits_of_a_network_precede_its_softmax():
         (make_pipeline(FunctionTransformer(np.sin), Ridge()), "FunctionTransformer of .*sin"),
         (make_pipeline(PCA(), tree.DecisionTreeRegressor()), "DecisionTreeRegressor after a step"),
         (svm.SVC(), "kernel='rbf'"),
+        (ensemble.AdaBoostRegressor(Ridge()), "AdaBoostRegressor of Ridge"),
         (CalibratedClassifierCV(method="isotonic", cv=2), "isotonic"),
     ],
 )
@@ -283,12 +286,6 @@ def test_square_root_whose_domain_ends_at_the_least_sample(seed):
     circuit = keylease.convert_sklearn(model, "model", samples=samples, max_error=0.05)
     actual = circuit.evaluate(samples)["prediction"][:, 0]
     np.testing.assert_allclose(actual, model.predict(samples), atol=1e-6)
-
-
-@pytest.mark.xfail(strict=True, raises=keylease.InvalidCircuitError, reason="a weighted median")
-def test_adaptive_boosting_regressor():
-    model = ensemble.AdaBoostRegressor(n_estimators=5).fit(TRAINING[NUMERIC_COLUMNS], TARGETS[0])
-    assert_agrees(model, TRAINING[NUMERIC_COLUMNS], HELD_OUT[NUMERIC_COLUMNS])
 
 
 @pytest.mark.parametrize(

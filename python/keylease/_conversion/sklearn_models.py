@@ -18,6 +18,7 @@ from keylease._conversion.sklearn_transformers import (
 )
 from keylease._conversion.sklearn_trees import (
     average_forest,
+    compute_weighted_median,
     sum_adaptive_boosting,
     sum_gradient_boosting,
     sum_histogram_boosting,
@@ -391,6 +392,9 @@ def _list_classes(*prefixes: str) -> list[str]:
 
 _PREDICTORS: dict[str, _Converter] = {
     "AdaBoostClassifier": _convert_adaptive_boosting,
+    "AdaBoostRegressor": lambda builder, model, inputs, _: compute_weighted_median(
+        builder, model, inputs
+    ),
     "CalibratedClassifierCV": _convert_calibration,
     "CoxPHFitter": _convert_cox_fitter,
     "CoxPHSurvivalAnalysis": lambda builder, model, inputs, _: builder.apply_affine(

@@ -9,6 +9,7 @@ import numpy as np
 from keylease._conversion.builder import CircuitBuilder, Features
 from keylease._conversion.containers import convert_to_dense, is_sparse
 from keylease._conversion.features import TO_FLOAT32, ColumnFeature, Feature, is_nan
+from keylease._conversion.median_tree import build_median_tree
 from keylease._conversion.sklearn_transformers import encode_categories
 from keylease._conversion.step_input import StepInput
 from keylease._conversion.trees import Tree, make_category_split, make_threshold_split, sum_trees
@@ -61,6 +62,22 @@ def sum_adaptive_boosting(builder: CircuitBuilder, model: Any, inputs: StepInput
     weights = model.estimator_weights_ / model.estimator_weights_.sum()
     trees = list(map(convert_member, model.estimators_, weights))
     return _sum_float32_trees(builder, model, trees, inputs)
+
+
+def compute_weighted_median(builder: CircuitBuilder, model: Any, inputs: StepInput) -> Features:
+    """Return the predictions of an AdaBoostRegressor."""
+    member = model.estimators_[0]
+    if not (hasattr(member, "tree_") and type(member).__module__.startswith("sklearn.")):
+        raise InvalidCircuitError(
+            f"cannot convert AdaBoostRegressor of {type(member).__name__}, which is no tree of "
+            "scikit-learn"
+        )
+    # After an early stop, there are more weights than trees.
+    tree = build_median_tree(model.estimators_, model.estimator_weights_[: len(model.estimators_)])
+    features = [builder.scale(feature, TO_FLOAT32) for feature in inputs.features]
+    return sum_trees(
+        builder, [tree], features, accepts_missing=False, model_name=type(model).__name__
+    )
 
 
 def sum_histogram_boosting(builder: CircuitBuilder, model: Any, inputs: StepInput) -> Features:

@@ -1,0 +1,63 @@
+"""The conversion of `AdaBoostRegressor`, whose trees are merged into one."""
+
+import itertools
+
+import numpy as np
+import pytest
+from patients import HELD_OUT, NUMERIC_COLUMNS, TARGETS, TRAINING
+from sklearn.ensemble import AdaBoostRegressor
+from sklearn.tree import DecisionTreeRegressor
+
+import keylease
+
+
+def list_region_records(model):
+    """Return a record at and above each threshold of each feature, in all combinations."""
+    axes = []
+    for index in range(model.n_features_in_):
+        trees = (member.tree_ for member in model.estimators_)
+        thresholds = np.unique(np.concatenate([t.threshold[t.feature == index] for t in trees]))
+        axes.append([0, *thresholds, *(thresholds + 1e-4)])
+    return np.array(list(itertools.product(*axes)))
+
+
+@pytest.mark.parametrize(
+    "weights",
+    [None, [1] * 6, [0.1] * 6, [0.1, 0.2, 0.3, 0.3, 0.2, 0.1], [0, 0.7, 0, 0.1, 0.6, 0], [0] * 6],
+    ids=str,
+)
+@pytest.mark.parametrize("has_equal_leaves", [False, True])
+def test_median_is_exact_in_every_region_including_ties(weights, has_equal_leaves):
+    records = TRAINING[["age", "creatinine", "glucose"]].to_numpy()
+    model = AdaBoostRegressor(n_estimators=6, random_state=0).fit(records, TARGETS[0])
+    assert len(model.estimators_) == 6
+    if weights is not None:
+        model.estimator_weights_[:] = weights
+    for member in model.estimators_ if has_equal_leaves else ():
+        member.tree_.value[:] = member.tree_.value.round(1)
+    regions = list_region_records(model)
+    actual = keylease.convert_sklearn(model, "model").evaluate(regions)["prediction"][:, 0]
+    np.testing.assert_allclose(actual, model.predict(regions), rtol=0, atol=1e-12)
+
+
+def test_early_stop_leaves_weights_without_trees():
+    records = np.arange(40.0).reshape(-1, 1)
+    model = AdaBoostRegressor(random_state=0).fit(records, records[:, 0] // 10)
+    assert len(model.estimators_) < len(model.estimator_weights_)
+    circuit = keylease.convert_sklearn(model, "model")
+    np.testing.assert_allclose(
+        circuit.evaluate(records)["prediction"][:, 0], model.predict(records)
+    )
+    with pytest.raises(keylease.InvalidInputError, match="missing"):
+        circuit.evaluate([np.nan])
+
+
+def test_encrypted_median_is_within_the_bound(client):
+    model = AdaBoostRegressor(DecisionTreeRegressor(max_depth=2), n_estimators=3, random_state=0)
+    model.fit(TRAINING[NUMERIC_COLUMNS], TARGETS[0])
+    circuit = keylease.convert_sklearn(model, "model", max_error=0.01)
+    client.register_circuit(circuit)
+    client.generate_keys()
+    result = client.run(circuit, HELD_OUT)
+    expected = model.predict(HELD_OUT[NUMERIC_COLUMNS])
+    np.testing.assert_allclose(result.values[:, 0], expected, rtol=0, atol=result.error_bound)

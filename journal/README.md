@@ -179,6 +179,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [WRONG-20: with `logits=True`, the conversion error was measured on probabilities](bug-logit-error-measured-on-probabilities.md)
 - [`HER2+` read from `HER2-`](bug-column-with-another-sign.md)
 - [A diagnosis code decided the decimal separator](bug-code-sets-decimal-separator.md)
+- [`1.250` in a tab-separated file was read as 1.25](bug-thousands-in-tab-separated-file.md)
 - [WRONG-24: snapping an input to its resolution was outside the error bound](bug-resolution-snap-error.md)
 - [A flipped bit in a running task (WRONG-25)](bug-running-task-bit-flip.md)
 

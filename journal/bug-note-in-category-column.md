@@ -33,3 +33,13 @@ patient with an unknown code are the same row.
 **Cost.** As above, now also for a patient whose only cell is the column's only unknown number.
 
 **Tests.** `TextColumnTest.ANumericNoteIsNoUnknownCategory` fails without the fix. `RefusesANumericNoteInAColumnOfTexts` also covers what is still read.
+
+## A note in several columns
+
+**Found by** following a lead of an independent test. `Printed by,Sam Hill,` was scored if both columns had `unknown` but no `missing`.
+
+**Cause.** `CanScoreNote`, which enables the check, tried an unknown category in only one column.
+
+**Fix.** It tries one in every column that rejects an empty cell. The cost above now applies to those circuits too.
+
+**Test.** `TextColumnTest.ANoteMayFillSeveralColumnsThatRejectMissingValues` fails without the fix.

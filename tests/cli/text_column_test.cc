@@ -190,6 +190,39 @@ TEST_F(TextColumnTest, ANumericNoteIsNoUnknownCategory) {
   ExpectRefusal("sex,age\nF,61\nM,48\n2024,\n", "row 4 has no value");
 }
 
+TEST_F(TextColumnTest, ANoteMayFillSeveralColumnsThatRejectMissingValues) {
+  RegisterCircuit(3, R"("columns": ["sex", "ward", "age"], "preprocessing": [
+      {"column": "sex", "categories": ["F", "M"], "codes": [100, 200], "unknown": 300},
+      {"column": "ward", "categories": ["ICU"], "codes": [400], "unknown": 800},
+      {"column": "age", "missing": 50}])");
+  const std::string content = "sex,ward,age\nF,ICU,61\nM,ICU,48\nPrinted by,Sam Hill,\n";
+  ExpectRefusal(content, "row 4 has no value");
+  ExpectSums(content, {561, 648, 1150}, "--no-summary-rows");
+  ExpectSums("sex,ward,age\nF,ICU,61\nX,day,48\nX,ICU,\n", {561, 1148, 750});
+}
+
+TEST_F(TextColumnTest, RefusesTwoValidReadingsIfTheDelimiterImpliesNoDecimalSeparator) {
+  RegisterCircuit(1, R"("columns": ["cd4"])");
+  for (const char* content :
+       {"id\tcd4\nA\t1.250\n", "id|cd4\nA|27.125\nB|1.250\n", "cd4\n1.250\n"}) {
+    ExpectRefusal(content, "1.25 or 1250");
+  }
+  ExpectSums("id\tcd4\nA\t1.250\n", {1250}, "--decimal-separator ,");
+  ExpectSums("id\tcd4\nA\t1.250\n", {1.25}, "--decimal-separator .");
+  ExpectSums("id\tcd4\nA\t1.250\nB\t0.750\n", {1.25, 0.75});
+  ExpectSums("id,cd4\nA,1.250\n", {1.25});
+  ExpectSums("id;cd4\nA;1,250\n", {1.25});
+  // 27125 exceeds the range.
+  ExpectSums("id\tcd4\nA\t27.125\n", {27.125});
+}
+
+TEST_F(TextColumnTest, ARankedColumnHasNoRangeThatExcludesAThousandsSeparator) {
+  RegisterCircuit(2, R"("columns": ["bmi", "weight"], "preprocessing": [
+      {"column": "weight", "thresholds": [2500]}, {"column": "bmi"}])");
+  ExpectRefusal("weight\tbmi\n3.250\t14\n", "3.25 or 3250");
+  ExpectSums("weight\tbmi\n3250\t14.125\n", {15.125});
+}
+
 TEST_F(TextColumnTest, RowNamesOfRMayPrecedeIntegers) {
   RegisterCircuit(2, R"("columns": ["age", "bmi"])");
   ExpectSums("\"age\",\"bmi\"\n\"1\",61,27\n\"2\",50,22\n", {88, 72});

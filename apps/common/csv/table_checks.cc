@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "apps/common/csv/number_format.h"
 #include "base/identifiers.h"
@@ -26,6 +27,10 @@ void DecimalSeparatorCheck::AddRecord(const CsvRow& row) {
       if (first_integer.row_number == 0 && ParseNumber(text, '.')) keep_first(first_integer, text);
     } else if (MayGroupThousands(text) && text[text.size() - 4] == layout_.decimal_separator) {
       keep_first(columns_[column].first_ambiguous, text);
+      const double integer = std::round(1000 * layout_.ParseCell(text).value_or(NAN));
+      if (std::abs(integer) <= layout_.max_magnitudes[column]) {
+        keep_first(first_valid_integer_, text);
+      }
     } else {
       is_proved_ = InferDecimalSeparator(text) == layout_.decimal_separator;
     }
@@ -45,20 +50,27 @@ absl::Status DecimalSeparatorCheck::Finish() const {
   // A program that separates cells with commas writes decimal points.
   const bool is_likely =
       layout_.delimiter == ',' && layout_.width > 1 && layout_.decimal_separator == '.';
-  for (const auto& [ambiguous, integer] : columns_) {
-    const Cell& evidence =
-        first_contradiction_.row_number > 0 || is_likely ? first_contradiction_ : integer;
-    if (ambiguous.row_number == 0 || evidence.row_number == 0) continue;
+  const auto make_error = [&](const Cell& ambiguous, const std::string& context) {
     std::string grouped = ambiguous.text;
     std::erase(grouped, layout_.decimal_separator);
     return MakeError(
         ErrorCode::kInvalidInput,
-        fmt::format("{} in row {} is ambiguous beside {} in row {}: it may be {} or {}; pass "
+        fmt::format("{} in row {} is ambiguous{}: it may be {} or {}; pass "
                     "--decimal-separator '{}' for the first, or '{}' for the second",
-                    QuoteText(ambiguous.text), ambiguous.row_number, QuoteText(evidence.text),
-                    evidence.row_number,
+                    QuoteText(ambiguous.text), ambiguous.row_number, context,
                     ParseNumber(ambiguous.text, layout_.decimal_separator).value_or(0), grouped,
                     layout_.decimal_separator, layout_.decimal_separator == '.' ? ',' : '.'));
+  };
+  for (const auto& [ambiguous, integer] : columns_) {
+    const Cell& evidence =
+        first_contradiction_.row_number > 0 || is_likely ? first_contradiction_ : integer;
+    if (ambiguous.row_number == 0 || evidence.row_number == 0) continue;
+    return make_error(ambiguous, fmt::format(" beside {} in row {}", QuoteText(evidence.text),
+                                             evidence.row_number));
+  }
+  // Programs of every locale write tabs, other delimiters and single columns.
+  if (!is_likely && layout_.delimiter != ';' && first_valid_integer_.row_number > 0) {
+    return make_error(first_valid_integer_, "");
   }
   return absl::OkStatus();
 }

@@ -34,6 +34,8 @@ class DecimalSeparatorCheck {
   bool is_proved_ = false;
   // The other columns may hold codes such as "401.9", so they raise doubt but settle nothing.
   Cell first_contradiction_;
+  // The first ambiguous value that is within its column's range as an integer.
+  Cell first_valid_integer_;
   std::vector<Column> columns_;
 };
 

@@ -347,6 +347,8 @@ absl::StatusOr<TableLayout> MatchCandidate(const Candidate& candidate, const Tab
       layout.text_columns.emplace(index, text->second);
     } else {
       layout.number_indexes.push_back(index);
+      layout.max_magnitudes.push_back(
+          column < schema.max_magnitudes.size() ? schema.max_magnitudes[column] : 0);
     }
   }
   KL_RETURN_IF_ERROR(CheckTitles(rows, layout));

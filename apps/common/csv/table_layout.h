@@ -41,8 +41,10 @@ struct TableSchema {
   std::map<size_t, CategoryPredicate> text_columns;
   // Whether `column_count` cells are a valid record of categories and missing values. May be null.
   std::function<bool(std::span<const std::string> cells)> is_text_record;
-  // Whether a record of empty cells is valid, perhaps with one unknown category.
+  // Whether a record of empty cells is valid, perhaps with unknown categories.
   bool imputes_missing_values = false;
+  // By column, a magnitude that no valid number exceeds. May be empty.
+  std::vector<double> max_magnitudes;
 };
 
 struct TableLayout {
@@ -64,6 +66,8 @@ struct TableLayout {
   // Those of `column_indexes` that are read as numbers, and by cell index the others.
   std::vector<size_t> number_indexes;
   std::map<size_t, CategoryPredicate> text_columns;
+  // For each of `number_indexes`, that of the schema, or 0 if it has none.
+  std::vector<double> max_magnitudes;
   std::optional<size_t> id_index;
   // As in TableSchema.
   bool imputes_missing_values = false;

@@ -133,7 +133,7 @@ bool IsTextRecord(const v1::PlanInput& input, std::span<const std::string> cells
   return client::PreprocessRecord(input, values, elements, [](size_t, const absl::Status&) {});
 }
 
-// Whether a record is valid whose cells are all empty, or all but one unknown category.
+// Whether a record is valid whose cells are all empty or unknown categories.
 bool CanScoreNote(const v1::PlanInput& input) {
   client::CellConverter converter(input);
   std::vector<double> values(client::GetRecordColumnCount(input));
@@ -141,12 +141,31 @@ bool CanScoreNote(const v1::PlanInput& input) {
     values[index] = converter.ConvertText(index, "", client::CellSource::kFile);
   }
   std::vector<double> elements(input.minimum_size());
-  size_t invalid_index = 0;
-  const auto record_index = [&](size_t index, const absl::Status&) { invalid_index = index; };
-  if (client::PreprocessRecord(input, values, elements, record_index)) return true;
-  if (!client::HasTextCategories(input, invalid_index)) return false;
-  values[invalid_index] = client::kUnknownCategory;
-  return client::PreprocessRecord(input, values, elements, record_index);
+  std::vector<double> note = values;
+  client::PreprocessRecord(input, values, elements, [&](size_t index, const absl::Status&) {
+    if (client::HasTextCategories(input, index)) note[index] = client::kUnknownCategory;
+  });
+  return client::PreprocessRecord(input, note, elements, [](size_t, const absl::Status&) {});
+}
+
+// Returns for each column a magnitude that no valid number exceeds.
+std::vector<double> FindMaxMagnitudes(const v1::PlanInput& input) {
+  std::vector<double> magnitudes(client::GetRecordColumnCount(input), INFINITY);
+  for (int index = 0; index < input.minimum_size(); ++index) {
+    size_t column_index = index;
+    double magnitude = std::max(-input.minimum(index), input.maximum(index));
+    if (input.has_preprocessing()) {
+      const v1::Preprocessing::Element& element = input.preprocessing().elements(index);
+      if (element.has_ranking() || element.has_encoding()) continue;
+      column_index = element.column_index();
+      magnitude = std::max(magnitude, std::abs(element.missing_marker()));
+      for (const v1::Preprocessing::Interval& interval : element.intervals()) {
+        magnitude = std::max({magnitude, -interval.minimum(), interval.maximum()});
+      }
+    }
+    magnitudes[column_index] = magnitude;
+  }
+  return magnitudes;
 }
 
 // Reads the files side by side, one record at a time.
@@ -244,6 +263,7 @@ class InputReader {
     }
     file->schema.imputes_missing_values = (names.empty() || file->schema.imputes_missing_values) &&
                                           input.has_preprocessing() && CanScoreNote(input);
+    std::ranges::copy(FindMaxMagnitudes(input), std::back_inserter(file->schema.max_magnitudes));
     names.insert(names.end(), input.columns().begin(), input.columns().end());
     file->schema.column_count = std::max(names.size(), column_count);
     result_.sources[input.name()] =

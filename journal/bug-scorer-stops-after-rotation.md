@@ -94,6 +94,7 @@ breaks another promise, so none was built.
 | The `submit` host | G5: that role changes no key. The service cannot verify a key, so such a host could spoil the results of every other |
 | The rotating host, for all stored versions | KEY-1: only the keys that registered circuits need |
 | The rotating host, for the versions that scorers announce to the service | Both: a `submit` certificate would choose keys of the next generation, and could exhaust the key quota that a rotation needs |
+| The rotating host, for the versions of recent jobs | Both again, and an idle scorer would still stop. SEAL's steps could also change between the listing and the import |
 | Nobody: the scorer stays on the previous generation | KEY-2: a retired generation accepts no new job |
 | Nobody: the scorer takes the new version | PY-14: it would return the scores of another model |
 

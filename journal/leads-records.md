@@ -12,6 +12,11 @@ column of numbers, they are refused.
 **Last records whose cells are all empty are dropped, although the model imputes.** Spreadsheets save such rows below a
 table, and they shift no result. They are reported as skipped rows. With `--id-column`, a row with an identifier is scored.
 
+**A LightGBM model of a frame with integer labels refuses a file without a header.** It does, alone or in a wrapper, and the error names
+the missing columns. LightGBM stores those labels as the names `0`, `1` and so on, which cannot be told from texts, so the circuit has these
+`columns`, as in 2e55e21 with a current LightGBM. Arrays, such frames and a file with that header get the model's scores. Matching by position would
+make that header ambiguous instead. A model that is fitted on an array needs no header.
+
 ## The sum of two comparisons
 
 In tracing, `(x > 0) + (x > 1)` counts, whereas NumPy adds two Boolean arrays as a logical or. This stays. The manual

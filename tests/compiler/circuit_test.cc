@@ -170,6 +170,13 @@ TEST(EvaluateCircuit, CountsAndAveragesRecords) {
   EXPECT_EQ(EvaluateCircuit(circuit, {{1, 2, 3, 6}}).value(), std::vector<Records>({{2}, {2, 4}}));
 }
 
+TEST(EvaluateCircuit, CountsTheRecordsBehindAStatistic) {
+  const Circuit circuit = MakeChain(
+      2, 0, 9, {MakeNode("sum_records"), MakeNode("sum"), MakeNode("count_records", {"n1"})},
+      {{"max_records", 9}});
+  EXPECT_EQ(EvaluateCircuit(circuit, {{1, 2, 3, 6, 0, 1}}).value(), std::vector<Records>({{3}}));
+}
+
 TEST(EvaluateCircuit, SumsComplexRecords) {
   const Json overrides = Json::parse(R"({"max_records": 9,
       "inputs": [{"name": "x", "length": 1, "type": "complex", "min": 0, "max": 9}]})");

@@ -412,6 +412,10 @@ class CircuitParser {
       return MakeCircuitError("{} needs the circuit field \"max_records\"", traits.name);
     }
     node.is_per_batch = first.is_per_batch || traits.shape == OperationShape::kBatch;
+    // The count of a statistic is that of the records from which it is computed.
+    while (is_count && circuit_.nodes[node.operands[0]].is_per_batch) {
+      node.operands[0] = circuit_.nodes[node.operands[0]].operands[0];
+    }
     return absl::OkStatus();
   }
 

@@ -77,10 +77,10 @@ class VectorExpander {
     return builder_.AddMatrix(node, operand, entries, 0, std::vector<double>(length));
   }
 
-  // The sum of a one per record. A value with one row per batch has one record.
+  // The sum of a one per record.
   size_t ExpandCount(const CircuitNode& node) {
     const size_t operand = node.operands[0];
-    const CircuitNode ones{.name = node.name, .is_per_batch = circuit_.nodes[operand].is_per_batch};
+    const CircuitNode ones{.name = node.name};
     const size_t one = builder_.AddMatrix(ones, parts_[operand], {}, 0, std::vector{1.0});
     return builder_.AddOperation(node, Operation::kSumRecords, {one}, 1);
   }

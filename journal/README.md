@@ -432,6 +432,9 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [Tasks that failed in a store outage bypass placement](bug-retries-bypass-placement.md) (**open**)
 - [An idle tenant waits behind backlogs of very short jobs](bug-short-jobs-evade-fair-queueing.md) (**open**)
 - [Undoing a restore keeps the data of a later store group](bug-undone-restore-keeps-later-group.md) (**open**)
+- [`count_records` of a batch statistic was 1](bug-count-of-statistic.md)
+- [The header `0` of one unnamed column was scored as a patient](bug-single-column-header-scored.md)
+- [`--on-invalid skip` omitted every value with a thousands separator](bug-grouped-number-skipped.md)
 - [Leads on backups and restores](leads-backup.md)
 - [Leads on the examples and on tracing](leads-examples.md)
 - [Leads on records that were not bugs](leads-records.md)

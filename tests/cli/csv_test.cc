@@ -141,6 +141,15 @@ TEST(TableReaderTest, RefusesAHeaderThatContradictsMatchingByPosition) {
   EXPECT_THAT(ReadTable("x2,x1\n2,3\n", {2}, {.has_header = true})->values, ElementsAre(2, 3));
 }
 
+TEST(TableReaderTest, RefusesTheNumberOfOneUnnamedColumn) {
+  const char* const content = "0\n92.7\n97.1\n";
+  ExpectErrors(TableSchema{1}, {{content, "a header or a record"}});
+  EXPECT_THAT(ReadTable(content, {1}, {.has_header = true})->values, ElementsAre(92.7, 97.1));
+  EXPECT_THAT(ReadTable(content, {1}, {.has_header = false})->values, ElementsAre(0, 92.7, 97.1));
+  EXPECT_THAT(ReadTable("1\n0\n", {1})->values, ElementsAre(1, 0));
+  EXPECT_THAT(ReadTable("0.0\n2\n", {1})->values, ElementsAre(0, 2));
+}
+
 TEST(TableReaderTest, RefusesAPointThatMayGroupThousands) {
   std::string late_evidence = "age\tblood_pressure\tbmi\n";
   for (int row = 0; row < 2000; ++row) late_evidence += "61\t1.250\t27\n";

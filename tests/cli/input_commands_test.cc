@@ -119,6 +119,14 @@ TEST_F(InputCommandTest, InvalidRecordsAreListedOrSkippedInTheirRows) {
   ExpectFailure("run" + arguments + "out.csv --on-invalid skip", "INVALID_INPUT", "second header");
 }
 
+TEST_F(InputCommandTest, ACellThatMayGroupThousandsIsNeverSkipped) {
+  for (const char* content : {"a,b\n1.5,2\n\"1,250\",2\n", "a;b\n1,5;2\n1.250;2\n"}) {
+    WriteText("in.csv", content);
+    ExpectFailure("run score --input in.csv --output out.csv --on-invalid skip", "INVALID_INPUT",
+                  "groups thousands");
+  }
+}
+
 TEST_F(InputCommandTest, OnlyRunAcceptsAFileWithoutAValidRecord) {
   WriteText("gaps.csv", "id,a,b\np1,NA,1\n=p2,1,\n");
   const std::string arguments = " score --input gaps.csv --id-column id --output ";

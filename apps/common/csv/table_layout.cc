@@ -191,11 +191,12 @@ absl::StatusOr<bool> IsHeader(const CsvRow& row, const TableSchema& schema) {
   const size_t text_count = std::ranges::count_if(
       cells, [](const std::string& cell) { return !client::IsMissingValue(cell); });
   if (text_count > 0 && CountCategories(row, schema) >= text_count) return false;
-  // One cell such as "5 mg" or "A17;61" is no column name for certain.
-  const bool is_ambiguous =
-      cells.size() > 1 ? IsNumbering(cells)
-                       : !has_data && (absl::ascii_isdigit(cells[0][0]) || row.is_multiline ||
-                                       MayBeRecord(cells[0], {',', 1, 1}));
+  // One cell such as "5 mg" or "A17;61" is no column name for certain. pandas names one unnamed
+  // column "0".
+  const bool is_ambiguous = cells.size() > 1 ? IsNumbering(cells)
+                            : has_data       ? cells[0] == "0"
+                                       : absl::ascii_isdigit(cells[0][0]) || row.is_multiline ||
+                                             MayBeRecord(cells[0], {',', 1, 1});
   if (!is_ambiguous && (has_data || !MayBeTextRecord(row, schema))) return !has_data;
   return MakeInputError(
       "row {} has {}, which may be a header or a record; pass --header or "

@@ -203,7 +203,9 @@ absl::StatusOr<double> TableReader::GetNumber(size_t column) const {
 }
 
 bool TableReader::ContradictsDecimalSeparator(size_t column) const {
-  const std::optional<char> separator = InferDecimalSeparator(GetText(column));
+  const std::string& cell = GetText(column);
+  if (MayGroupThousands(cell)) return !layout_.ParseCell(cell);
+  const std::optional<char> separator = InferDecimalSeparator(cell);
   return separator && separator != layout_.decimal_separator;
 }
 

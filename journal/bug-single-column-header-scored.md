@@ -1,0 +1,16 @@
+# The header `0` of one unnamed column was scored as a patient
+
+**Found by** an independent test of the clients.
+
+**How it showed.** `pd.Series(values).to_csv(index=False)` writes the header `0`. For an input of one element without `columns`, four patients
+got five scores, each beside the next patient, and their mean was 57.1 instead of 71.4.
+
+**Cause.** A first row that numbers its columns was refused as ambiguous only if it had several cells.
+
+**Fix.** The single cell `0` is refused too, and `--header` or `--no-header` decides.
+
+**Rejected.** Refusing only if 0 is invalid or a later cell has a fraction. A column of flags or counts would still be shifted.
+
+**Cost.** A file of one column that has no header and starts with `0` needs `--no-header`.
+
+**Test.** `TableReaderTest.RefusesTheNumberOfOneUnnamedColumn`.

@@ -6,8 +6,11 @@ acknowledged objects gave `NOT_FOUND` until a restart, while every node reported
 **Fix.** The store retries every 5 s, and every 60 s after 60 attempts. Tenants are erased between attempts. No replica treats a name
 as unused while its object waits for space, or while the set-aside index cannot be opened. A corrupt index needs no retry.
 
-**Limit.** After 60 consecutive I/O errors, about 5 minutes, names no longer wait for that directory, so that it blocks nothing.
-Its objects then give `NOT_FOUND` until a retry succeeds. A full disk has no such limit.
+**Rejected.** The first fix stopped waiting for a directory after 60 consecutive I/O errors, about 5 minutes. Its acknowledged objects
+then gave `NOT_FOUND`, which is a wrong answer.
 
-**Tests.** `DiskHistoryTest.SetAsideRecoveryIsRetriedAfterATransientFailure` fails without the fix.
-`.AnUnreadableSetAsideDirectoryBlocksNeitherErasureNorUnusedNames` guards against blocking.
+**Cost.** While a set-aside index gives I/O errors, a name whose content no store has cannot be read, even if its write was refused.
+That can block listings, backups and a spare. The store's status has the error, and it ends with the repair or removal of the directory.
+
+**Tests.** `DiskHistoryTest.SetAsideRecoveryIsRetriedAfterATransientFailure` and
+`.AnUnreadableSetAsideDirectoryBlocksNoErasureAndCanBeRemoved` fail without the fix, and also with the limit of 5 minutes.

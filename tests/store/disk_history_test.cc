@@ -378,9 +378,8 @@ TEST_F(DiskHistoryTest, SetAsideRecoveryIsRetriedAfterATransientFailure) {
     disk.SetOpenStatus("/data/set-aside/000000/index", open_status);
     if (open_status.ok()) disk.SetFreeBytes(0);
     for (size_t index = 0; index <= kSpare; ++index) group_.StartStore(index);
-    const int duration_s = HasErrorCode(open_status, ErrorCode::kIoError) ? 60 : 400;
     int not_found_count = 0;
-    const TimePoint deadline = client_runtime_.GetTime() + seconds(duration_s);
+    const TimePoint deadline = client_runtime_.GetTime() + seconds(600);
     while (client_runtime_.GetTime() < deadline) {
       if (Get("result") == "NOT_FOUND") ++not_found_count;
       simulator_.RunFor(seconds(1));
@@ -391,14 +390,19 @@ TEST_F(DiskHistoryTest, SetAsideRecoveryIsRetriedAfterATransientFailure) {
     if (open_status.ok()) {
       EXPECT_EQ(Get("lost"), "NOT_FOUND");
     }
+    if (HasErrorCode(open_status, ErrorCode::kIoError)) {
+      EXPECT_THAT(group_.GetStatus(kSpare).detail(), HasSubstr("injected"));
+    }
     disk.SetOpenStatus("/data/set-aside/000000/index", absl::OkStatus());
     disk.SetFreeBytes(SimulatedDisk::kCapacityBytes);
     simulator_.RunFor(3 * kSettlingTime);
     EXPECT_EQ(Get("result"), "OK");
+    EXPECT_EQ(Get("lost"), "NOT_FOUND");
+    EXPECT_THAT(group_.GetStatus(kSpare).detail(), testing::Not(HasSubstr("injected")));
   }
 }
 
-TEST_F(DiskHistoryTest, AnUnreadableSetAsideDirectoryBlocksNeitherErasureNorUnusedNames) {
+TEST_F(DiskHistoryTest, AnUnreadableSetAsideDirectoryBlocksNoErasureAndCanBeRemoved) {
   const std::string name = GetCircuitName("deleted", "circuit");
   for (const ErrorCode code : {ErrorCode::kDataLoss, ErrorCode::kIoError}) {
     PrepareSetAsideCopies({"lost", "result", name});
@@ -426,8 +430,14 @@ TEST_F(DiskHistoryTest, AnUnreadableSetAsideDirectoryBlocksNeitherErasureNorUnus
               absl::OkStatus());
     simulator_.RunFor(kSettlingTime);
     EXPECT_FALSE(is_set_aside());
-    if (code == ErrorCode::kIoError) simulator_.RunFor(seconds(300));
+    if (code == ErrorCode::kIoError) {
+      simulator_.RunFor(seconds(300));
+      EXPECT_NE(Get("lost"), "NOT_FOUND");
+      ASSERT_EQ(disk.Remove("/data/set-aside"), absl::OkStatus());
+      simulator_.RunFor(kSettlingTime);
+    }
     EXPECT_EQ(Get("lost"), "NOT_FOUND");
+    EXPECT_THAT(group_.GetStatus(kSpare).detail(), testing::Not(HasSubstr("injected")));
   }
 }
 

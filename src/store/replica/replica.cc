@@ -21,7 +21,7 @@ constexpr std::chrono::milliseconds kMaintenanceInterval{500};
 constexpr Backoff::Options kPurgeBackoff{std::chrono::seconds(1), std::chrono::seconds(60)};
 constexpr std::chrono::seconds kFastRecoveryInterval{5};
 constexpr std::chrono::seconds kSlowRecoveryInterval{60};
-// After this many attempts, retries are slow, and names no longer wait for an unreadable directory.
+// After this many attempts, retries are slow.
 constexpr size_t kFastRecoveryAttemptCount = 60;
 // A response waits this long for a forwarded write, plus its bytes at the least speed.
 constexpr std::chrono::milliseconds kForwardTimeout{200};
@@ -360,6 +360,7 @@ Task<absl::Status> Replica::RunUntilFailure() {
     }
     if (!disk_report_->has_set_aside_data || !history_monitor_.GetHistory().cluster_id().empty()) {
       store_.GetRecoverableContent() = {.is_complete = true};
+      recovery_error_ = absl::OkStatus();
       next_recovery_time_ = TimePoint::max();
     }
     if (IsRecoveryDue() && !std::exchange(is_purging_, true)) {
@@ -407,14 +408,13 @@ Task<void> Replica::PurgeTenants() {
 Task<void> Replica::RecoverContent() {
   // Each open of a set-aside index writes to the disk, so a full disk is only polled.
   const bool is_out_of_space = co_await IsRecoveryOutOfSpace(store_);
-  if (!is_out_of_space || recovery_error_count_ > 0) {
+  if (!is_out_of_space || !recovery_error_.ok()) {
     const absl::Status status = co_await RecoverSetAsideContent(store_);
     if (!status.ok())
       LogEvent(LogLevel::kWarning, "set_aside_recovery_failed", {{"error", status}});
-    const bool is_unreadable = !status.ok() && !HasErrorCode(status, ErrorCode::kDiskFull);
-    recovery_error_count_ = is_unreadable ? recovery_error_count_ + 1 : 0;
+    recovery_error_ = HasErrorCode(status, ErrorCode::kDiskFull) ? absl::OkStatus() : status;
     RecoverableContent& content = store_.GetRecoverableContent();
-    content.is_complete = status.ok() || recovery_error_count_ >= kFastRecoveryAttemptCount;
+    content.is_complete = status.ok();
     const bool is_finished = status.ok() && content.objects_by_name.empty();
     recovery_retry_count_ = is_finished ? 0 : recovery_retry_count_ + 1;
   }
@@ -479,7 +479,10 @@ void Replica::FillStatus(v1::NodeStatus& status) const {
   status.set_lacks_objects(replication_->GetRepairer().LacksObjects());
   if (!status.serving() || !disk_report_) return;
   status.set_is_degraded(disk_report_->is_full || status.lacks_objects());
-  if (disk_report_->is_full && disk_report_->has_set_aside_data) {
+  if (!recovery_error_.ok()) {
+    status.set_detail(fmt::format("cannot search `{}` for missing objects: {}", kSetAsideDirectory,
+                                  std::string(recovery_error_.message())));
+  } else if (disk_report_->is_full && disk_report_->has_set_aside_data) {
     status.set_detail(fmt::format("the disk is full; {}", kSetAsideNotice));
   } else if (disk_report_->is_full) {
     status.set_detail("the disk is full; delete results or add a store group");

@@ -92,8 +92,8 @@ class Replica {
   TimePoint next_recovery_time_ = TimePoint::min();
   // The consecutive calls of RecoverSetAsideContent that need a retry.
   size_t recovery_retry_count_ = 0;
-  // The consecutive ones that failed with an error other than DISK_FULL.
-  size_t recovery_error_count_ = 0;
+  // The error of the last one, unless that is DISK_FULL.
+  absl::Status recovery_error_;
   // Whether PurgeTenants or RecoverContent runs. Both open the set-aside indexes.
   bool is_purging_ = false;
   TaskGroup purge_task_;

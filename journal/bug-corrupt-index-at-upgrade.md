@@ -6,6 +6,7 @@
 index has neither.
 
 **Fix.** Before the salvage, a disk without a history records one from whichever of the two is intact. That costs one more open of
-the index. A database that does not open at all still gives no history.
+the index. If the database does not open, as without its manifest, those rows come from its table files and write-ahead logs.
+A disk that has lost all of those has nothing that shows its history, and is set aside like a foreign one.
 
-**Test.** `RecoveryTest.ACorruptTableAtTheUpgradeIsRepairedInPlace`.
+**Tests.** `RecoveryTest.ACorruptTableAtTheUpgradeIsRepairedInPlace` and `.AnIndexThatLacksFilesAtTheUpgradeIsRepairedInPlace`.

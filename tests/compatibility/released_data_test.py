@@ -101,6 +101,18 @@ class ReleasedDataTest(unittest.TestCase):
                     self.check_tenant(commands, tenant, jobs)
                 assert not list_set_aside_nodes(commands, role="store")
 
+    def test_an_index_that_does_not_open_at_the_upgrade_is_repaired_in_place(self):
+        for path in ARCHIVES:
+            with self.subTest(path.name), extract_archive(path) as commands:
+                index_directory = commands.directory / "cluster/data/store-0/index"
+                (index_directory / "CURRENT").unlink()
+                # A disk with the same index as its peers would need no history.
+                for log_path in index_directory.glob("*.log"):
+                    os.truncate(log_path, log_path.stat().st_size // 2)
+                commands.run("cluster", "up", "cluster")
+                self.check_stored_results(commands)
+                assert not list_set_aside_nodes(commands, role="store")
+
     def test_disks_of_an_earlier_release_are_set_aside_after_a_restore(self):
         old_nodes = ["metadata-2", "store-0"]
         with extract_archive(ARCHIVES_WITH_BACKUPS[0]) as commands:

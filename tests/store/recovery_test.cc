@@ -267,6 +267,38 @@ TEST_F(RecoveryTest, ACorruptTableAtTheUpgradeIsRepairedInPlace) {
   }
 }
 
+TEST_F(RecoveryTest, AnIndexThatLacksFilesAtTheUpgradeIsRepairedInPlace) {
+  for (const std::string pattern : {"CURRENT", "MANIFEST", ".log", ".sst"}) {
+    SCOPED_TRACE(pattern);
+    const fs::path directory = group_.GetDataDirectory(0);
+    group_.PutEverywhere(pattern, content_);
+    // The first restart records cursors, and the second moves them into a table file.
+    for (int count = 0; count < 2; ++count) {
+      group_.StopNode(0);
+      group_.StartAllNodes();
+    }
+    group_.StopNode(0);
+    for (const size_t slot : {1, 2}) {
+      ASSERT_EQ(group_.PutAtReplica(slot, pattern + "-missed", content_), absl::OkStatus());
+    }
+    for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+      if (slot != 0) group_.StopNode(slot);
+      for (const char* name : {"history", "history-copy"}) {
+        fs::remove(group_.GetDataDirectory(slot) / name);
+      }
+    }
+    const std::vector<fs::path> files(fs::directory_iterator(directory / "index"), {});
+    const auto file = std::ranges::find_if(files, [&](const fs::path& path) {
+      return path.filename().string().find(pattern) != std::string::npos;
+    });
+    ASSERT_NE(file, files.end());
+    fs::remove(*file);
+    group_.StartAllNodes();
+    ASSERT_FALSE(fs::exists(directory / "set-aside"));
+    EXPECT_TRUE(WaitForCopy(0, pattern));
+  }
+}
+
 TEST_F(RecoveryTest, IndexThatLacksFilesIsRebuilt) {
   for (const std::string pattern : {"CURRENT", "MANIFEST", ".log", ".sst"}) {
     group_.PutEverywhere(pattern, content_);

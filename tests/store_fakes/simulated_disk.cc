@@ -290,10 +290,11 @@ absl::StatusOr<std::unique_ptr<Database>> SimulatedDisk::OpenDatabase(const Path
   return database;
 }
 
-absl::Status SimulatedDisk::SalvageRows(const Path& directory, const RowVisitor& visit) {
+absl::Status SimulatedDisk::SalvageRows(const Path& directory, const std::vector<Table>& tables,
+                                        const RowVisitor& visit) {
   const auto entry = entries_.find(directory / kDatabaseFile);
   if (entry == entries_.end()) return absl::OkStatus();
-  for (const Table table : {Table::kObjects, Table::kTombstones}) {
+  for (const Table table : tables) {
     for (const auto& [key, value] : entry->second->GetRows(table)) {
       KL_RETURN_IF_ERROR(visit(table, key, value));
     }

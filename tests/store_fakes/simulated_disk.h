@@ -46,7 +46,8 @@ class SimulatedDisk final : public Disk {
   absl::Status Rename(const Path& source, const Path& destination) override;
   absl::Status SyncDirectory(const Path& path) override;
   absl::StatusOr<std::unique_ptr<Database>> OpenDatabase(const Path& directory) override;
-  absl::Status SalvageRows(const Path& directory, const RowVisitor& visit) override;
+  absl::Status SalvageRows(const Path& directory, const std::vector<Table>& tables,
+                           const RowVisitor& visit) override;
 
  private:
   struct Inode;

@@ -137,9 +137,10 @@ class Disk {
 
   // Creates the database if `directory` is missing or empty.
   virtual absl::StatusOr<std::unique_ptr<Database>> OpenDatabase(const Path& directory) = 0;
-  // Visits the rows of kObjects and kTombstones that a damaged database still has with a valid
-  // checksum. Some may have been deleted or replaced since. It leaves the database's files intact.
-  virtual absl::Status SalvageRows(const Path& directory, const RowVisitor& visit) = 0;
+  // Visits the rows of `tables` that a damaged database still has with a valid checksum. Some may
+  // have been deleted or replaced since. It leaves the database's files intact.
+  virtual absl::Status SalvageRows(const Path& directory, const std::vector<Table>& tables,
+                                   const RowVisitor& visit) = 0;
 };
 
 }  // namespace keylease::store

@@ -71,7 +71,9 @@ absl::Status SalvageIndex(const DataDirectory& directory, uint64_t incarnation) 
       return status;
     };
     KL_ASSIGN_OR_RETURN(const std::vector<Disk::Path> paths, directory.ListDamagedIndexes());
-    for (const Disk::Path& path : paths) KL_RETURN_IF_ERROR(disk.SalvageRows(path, add_row));
+    for (const Disk::Path& path : paths) {
+      KL_RETURN_IF_ERROR(disk.SalvageRows(path, {Table::kTombstones, Table::kObjects}, add_row));
+    }
     KL_RETURN_IF_ERROR(batch->Commit());
     LogEvent(LogLevel::kWarning, "store_index_salvaged", {{"row_count", row_count}});
   }
@@ -87,6 +89,8 @@ absl::Status SalvageHistory(const DataDirectory& directory) {
   }
   const auto ids = ObjectIndex::SalvageIncarnations(directory.GetDisk(), directory.GetIndexPath(),
                                                     kMaxHistoryIncarnationCount);
+  // The caller retries with the startup reserve.
+  if (HasErrorCode(ids.status(), ErrorCode::kDiskFull)) return ids.status();
   if (!ids.ok() || ids->empty()) return absl::OkStatus();
   v1::History history;
   history.mutable_ids()->Add(ids->begin(), ids->end());

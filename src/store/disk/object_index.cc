@@ -2,7 +2,9 @@
 
 #include <endian.h>
 
+#include <algorithm>
 #include <cstring>
+#include <map>
 #include <utility>
 
 #include "base/object_names.h"
@@ -49,11 +51,50 @@ absl::StatusOr<std::vector<uint64_t>> ObjectIndex::SalvageIncarnations(Disk& dis
   KL_ASSIGN_OR_RETURN(const auto files, disk.ListDirectory(directory));
   if (files.empty()) return incarnations;
   ObjectIndex index;
-  KL_ASSIGN_OR_RETURN(index.database_, disk.OpenDatabase(directory));
+  auto database = disk.OpenDatabase(directory);
+  if (!database.ok()) return ReadIncarnationsFromFiles(disk, directory, log_limit);
+  index.database_ = *std::move(database);
   incarnations = index.ListPeerIncarnations().value_or(std::vector<uint64_t>());
   if (incarnations.empty() && index.IsEmpty().value_or(false)) return incarnations;
   if (const auto logged = index.ListLoggedIncarnations(log_limit); logged.ok()) {
     incarnations.insert(incarnations.end(), logged->begin(), logged->end());
+  }
+  return incarnations;
+}
+
+absl::StatusOr<std::vector<uint64_t>> ObjectIndex::ReadIncarnationsFromFiles(
+    Disk& disk, const Disk::Path& directory, size_t log_limit) {
+  std::map<std::string, uint64_t> peer_incarnations_by_key;
+  std::map<uint64_t, uint64_t> last_sequences_by_incarnation;
+  bool has_data = false;
+  const auto add_row = [&](Table table, std::string_view key, std::string_view value) {
+    const auto size = static_cast<int>(value.size());
+    if (table == Table::kCursors) {
+      v1::LogPosition cursor;
+      if (cursor.ParseFromArray(value.data(), size) && cursor.incarnation() != 0) {
+        peer_incarnations_by_key[std::string(key)] = cursor.incarnation();
+      }
+    } else if (table != Table::kLog) {
+      has_data = true;
+    } else if (v1::LogEntry entry; entry.ParseFromArray(value.data(), size)) {
+      uint64_t& sequence = last_sequences_by_incarnation[entry.incarnation()];
+      sequence = std::max(sequence, DecodeNumber(key));
+    }
+    return absl::OkStatus();
+  };
+  KL_RETURN_IF_ERROR(disk.SalvageRows(
+      directory, {Table::kObjects, Table::kTombstones, Table::kLog, Table::kCursors}, add_row));
+  std::vector<uint64_t> incarnations;
+  if (peer_incarnations_by_key.empty() && !has_data) return incarnations;
+  for (const auto& [incarnation, sequence] : last_sequences_by_incarnation) {
+    incarnations.push_back(incarnation);
+  }
+  std::ranges::sort(incarnations, std::greater(), [&](uint64_t incarnation) {
+    return last_sequences_by_incarnation.at(incarnation);
+  });
+  incarnations.resize(std::min(incarnations.size(), log_limit));
+  for (const auto& [key, incarnation] : peer_incarnations_by_key) {
+    incarnations.push_back(incarnation);
   }
   return incarnations;
 }

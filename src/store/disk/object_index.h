@@ -126,6 +126,9 @@ class ObjectIndex {
     return RecordFailure(MakeError(ErrorCode::kDataLoss,
                                    "the object index has a malformed " + message.GetTypeName()));
   }
+  // As SalvageIncarnations, for a database that does not open.
+  static absl::StatusOr<std::vector<uint64_t>> ReadIncarnationsFromFiles(
+      Disk& disk, const Disk::Path& directory, size_t log_limit);
   std::unique_ptr<TableIterator> CreateIterator(Table table, std::string end = {}) const {
     return database_->CreateIterator(table, std::move(end));
   }

@@ -153,8 +153,9 @@ class PosixDisk final : public Disk {
     return OpenRocksDatabase(directory);
   }
 
-  absl::Status SalvageRows(const Path& directory, const RowVisitor& visit) override {
-    return SalvageRocksDatabase(directory, visit);
+  absl::Status SalvageRows(const Path& directory, const std::vector<Table>& tables,
+                           const RowVisitor& visit) override {
+    return SalvageRocksDatabase(directory, tables, visit);
   }
 };
 

@@ -28,7 +28,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array kSalvagedTables = {Table::kTombstones, Table::kObjects};
 // A peer that is further behind than this compares every name instead.
 constexpr uint64_t kMaxLogBytes = uint64_t{512} << 20;
 // The log's size limit is a multiple of this, the size of a write buffer.
@@ -406,11 +405,12 @@ void ReleaseWriteSpace(const fs::path& directory) {
 }
 
 // Reads from both ends of the file, so that one corrupt block loses only its own rows.
-absl::Status SalvageTableFile(const fs::path& path, const Disk::RowVisitor& visit) {
+absl::Status SalvageTableFile(const fs::path& path, const std::vector<Table>& tables,
+                              const Disk::RowVisitor& visit) {
   rocksdb::SstFileReader reader({});
   if (!reader.Open(path).ok()) return absl::OkStatus();
   const auto table = static_cast<Table>(reader.GetTableProperties()->column_family_id);
-  if (std::ranges::count(kSalvagedTables, table) == 0) return absl::OkStatus();
+  if (std::ranges::count(tables, table) == 0) return absl::OkStatus();
   std::unique_ptr<rocksdb::Iterator> rows(reader.NewIterator({}));
   for (rows->SeekToFirst(); rows->Valid(); rows->Next()) {
     KL_RETURN_IF_ERROR(visit(table, rows->key().ToStringView(), rows->value().ToStringView()));
@@ -425,7 +425,7 @@ absl::Status SalvageTableFile(const fs::path& path, const Disk::RowVisitor& visi
 
 // RocksDB reads a write-ahead log only as part of a database, so a copy joins an empty one.
 absl::Status SalvageWriteAheadLog(const fs::path& path, const fs::path& scratch_directory,
-                                  const Disk::RowVisitor& visit) {
+                                  const std::vector<Table>& tables, const Disk::RowVisitor& visit) {
   rocksdb::DBOptions options = MakeDatabaseOptions();
   options.track_and_verify_wals_in_manifest = false;
   options.wal_recovery_mode = rocksdb::WALRecoveryMode::kSkipAnyCorruptedRecords;
@@ -438,7 +438,7 @@ absl::Status SalvageWriteAheadLog(const fs::path& path, const fs::path& scratch_
   if (const absl::Status status = database.Open(options); !status.ok()) {
     return HasErrorCode(status, ErrorCode::kDataLoss) ? absl::OkStatus() : status;
   }
-  for (const Table table : kSalvagedTables) {
+  for (const Table table : tables) {
     const std::unique_ptr<TableIterator> rows = database.CreateIterator(table, "");
     for (rows->Seek(""); rows->IsValid(); rows->Advance()) {
       KL_RETURN_IF_ERROR(visit(table, rows->GetKey(), rows->GetValue()));
@@ -468,17 +468,18 @@ absl::StatusOr<std::unique_ptr<Database>> OpenRocksDatabase(const fs::path& dire
   return database;
 }
 
-absl::Status SalvageRocksDatabase(const fs::path& directory, const Disk::RowVisitor& visit) {
+absl::Status SalvageRocksDatabase(const fs::path& directory, const std::vector<Table>& tables,
+                                  const Disk::RowVisitor& visit) {
   std::error_code error;
   // Later files mostly have later versions of a row.
   const std::set<fs::path> paths(fs::directory_iterator(directory, error), {});
   if (error) return MakeFileError("list", directory, error.value());
   for (const fs::path& path : paths) {
-    if (path.extension() == ".sst") KL_RETURN_IF_ERROR(SalvageTableFile(path, visit));
+    if (path.extension() == ".sst") KL_RETURN_IF_ERROR(SalvageTableFile(path, tables, visit));
   }
   for (const fs::path& path : paths) {
     if (path.extension() != ".log") continue;
-    const absl::Status status = SalvageWriteAheadLog(path, directory / "scratch", visit);
+    const absl::Status status = SalvageWriteAheadLog(path, directory / "scratch", tables, visit);
     fs::remove_all(directory / "scratch", error);
     KL_RETURN_IF_ERROR(status);
   }

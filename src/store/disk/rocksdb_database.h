@@ -8,6 +8,6 @@ namespace keylease::store {
 absl::StatusOr<std::unique_ptr<Database>> OpenRocksDatabase(const std::filesystem::path& directory);
 
 absl::Status SalvageRocksDatabase(const std::filesystem::path& directory,
-                                  const Disk::RowVisitor& visit);
+                                  const std::vector<Table>& tables, const Disk::RowVisitor& visit);
 
 }  // namespace keylease::store

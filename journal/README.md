@@ -359,6 +359,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A repeated restore, and a metadata recovery, confirmed results that one store had](bug-restore-on-one-store.md)
 - [A refused write and one lost disk made every backup fail](bug-refused-write-blocks-backup.md)
 - [On full stores, one read or deletion made every backup fail](bug-full-stores-block-backup.md)
+- [A backup fails if full stores have refused more than 32 MiB](bug-backup-of-many-refused-objects.md) (**open**)
 - [A metadata recovery took a refused job record for archived](bug-refused-record-counts-as-archived.md)
 - [A refused write on a stopped store blocked listings, backups and the spare](bug-refused-write-and-stopped-store.md) (**partly open**)
 - [A store served before it had recorded the end of its refill](bug-refill-recorded-late.md)

@@ -21,7 +21,7 @@ otherwise preserves the previous backup. The last flush of a restore does not wa
 | The backup stops waiting for a refused block | It would succeed without a part of the audit log |
 
 **Cost.** New fields in `GetCell` and in a backup's pages. A shard returns at most 32 MiB of refused objects, so that the response
-fits in one message. Beyond that, and with coordinators of an earlier release, the backup still waits for space.
+fits in one message. [Beyond that](bug-backup-of-many-refused-objects.md), and with coordinators of an earlier release, the backup still waits for space.
 
 **Tests.** `test_backup_has_the_jobs_and_audit_events_that_full_stores_refuse` replaces the expected failure.
 `BackupReplacementTest.OnlyAnAuditEventProvesTheDeletionOfAnUnarchivedJob` covers the next backup.

@@ -1,4 +1,6 @@
 // The flush that a backup requests, beside slow stores and under load.
+#include <gtest/gtest-spi.h>
+
 #include "base/object_names.h"
 #include "net/node.h"
 #include "tests/coordinator/simulated_cell.h"
@@ -38,6 +40,41 @@ TEST(FlushTest, OutlastsTheTimeoutOfItsCall) {
     EXPECT_LT(ToSeconds(runtime.GetTime() - start_time), 30);
     EXPECT_EQ(cell.CountObjects(GetJobRecordPrefix(kTenant) + header.job_id()), 1);
   }
+}
+
+Task<void> FreeSpaceAfterDelay(SimulatedCell& cell, Runtime& runtime, Duration delay) {
+  co_await runtime.Sleep(delay);
+  cell.store_state->groups[0].is_reserve_exhausted = false;
+}
+
+// Returns how long a backup's flush takes if the stores refuse `mebibyte_count` MiB of job records
+// for 10 s.
+double MeasureFlushSeconds(int mebibyte_count) {
+  SimulatedCell cell;
+  Runtime& runtime = cell.simulator.AddNode("operator", Role::kOperator);
+  cell.store_state->groups[0].is_reserve_exhausted = true;
+  for (int index = 0; index < 4 * mebibyte_count; ++index) {
+    v1::JobHeader header = cell.MakeHeader();
+    // A gateway refuses this size. One such record replaces hundreds of ordinary ones.
+    header.set_label_commitment(std::string(size_t{256} << 10, 'c'));
+    EXPECT_EQ(cell.RunJob(header), absl::OkStatus());
+  }
+  TaskGroup tasks;
+  tasks.Spawn(FreeSpaceAfterDelay(cell, runtime, seconds(10)));
+  const TimePoint start_time = runtime.GetTime();
+  v1::GetCellRequest request;
+  request.set_flush(true);
+  request.set_flush_id(1);
+  request.set_returns_refused_objects(true);
+  EXPECT_EQ(cell.CallOperator(&Term::GetCell, request).status(), absl::OkStatus());
+  return ToSeconds(runtime.GetTime() - start_time);
+}
+
+// See journal/bug-backup-of-many-refused-objects.md. The flush must not wait for space.
+TEST(FlushTest, KnownIssueAFlushReturnsMoreThan32MiBOfRefusedObjects) {
+  EXPECT_LT(MeasureFlushSeconds(1), 10);
+  const double duration_s = MeasureFlushSeconds(33);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration_s, 10), "duration_s");
 }
 
 }  // namespace

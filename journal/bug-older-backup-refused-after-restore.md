@@ -1,10 +1,15 @@
-# After a restore, an earlier release's older backup cannot be replaced
+# After a restore, an earlier release's older backup could not be replaced
 
-**Found by** an independent test of recovery. **It is open,** and no fix has been tried.
+**Found by** an independent test of recovery.
 
-**How it shows.** The backup is refused for an audit block whose events the cluster has.
+**How it showed.** The backup was refused for an audit block whose events the cluster had.
 
-**Cause,** from reading. The directory does not record that backup's order, so no group counts as intact, and blocks are compared by their
+**Cause.** The directory does not record that backup's order, so no group counts as intact, and blocks were compared by their
 events only in intact groups.
 
-**Test.** `BackupReplacementTest.KnownIssueAnOlderBackupOfUnrecordedOrderIsReplacedAfterARestore`.
+**Fix.** Audit blocks are compared by their events in every group. That needs no tombstone and no order: a block leaves only if the new
+backup has each of its events. An object that the cluster has deleted still causes a refusal, because
+[nothing proves](bug-backup-order-from-clock.md) that deletion.
+
+**Tests.** `BackupReplacementTest.AnOlderBackupOfUnrecordedOrderIsReplacedAfterARestore` fails without the fix.
+`.ABackupOfUnrecordedOrderKeepsAnAuditEventThatTheClusterLacks` guards the refusal.

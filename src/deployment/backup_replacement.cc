@@ -200,7 +200,7 @@ absl::StatusOr<bool> CheckObjectsAreKept(const BackupContents& previous, const B
         !next.HasObject(object.name(), object.digest()) &&
         !IsDeletionProven(next, intact_groups, group, object.name()) &&
         (!intact_groups.contains(group) || !MayBeRefusedWrite(previous, object.name()))) {
-      if (intact_groups.contains(group) && object.name().starts_with(kAuditRoot)) {
+      if (object.name().starts_with(kAuditRoot)) {
         audit_blocks.push_back(object);
       } else if (intact_groups.contains(group) && MayBeRefusedKeyRecord(previous, object.name())) {
         has_unproven_removal = true;

@@ -1,6 +1,4 @@
 // A backup drops an object only on proof of its deletion, and is complete if it verifies.
-#include <gtest/gtest-spi.h>
-
 #include <fstream>
 
 #include "base/file_io.h"
@@ -80,7 +78,7 @@ TEST_F(BackupReplacementTest, ARefusedAuditBlockLeavesTheBackupIfItsEventsStay) 
   ExpectRefusal(name);
 }
 
-TEST_F(BackupReplacementTest, KnownIssueAnOlderBackupOfUnrecordedOrderIsReplacedAfterARestore) {
+TEST_F(BackupReplacementTest, AnOlderBackupOfUnrecordedOrderIsReplacedAfterARestore) {
   ThrowIfError(BackUpTo(backup_));
   // An earlier release does not write this file.
   ASSERT_TRUE(fs::remove(cluster_.GetDirectory().GetPath() / "backup-order"));
@@ -88,7 +86,21 @@ TEST_F(BackupReplacementTest, KnownIssueAnOlderBackupOfUnrecordedOrderIsReplaced
   ThrowIfError(BackUpTo(other_backup_));
   LoseAllDisks();
   ThrowIfError(RestoreFrom(other_backup_));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(BackUpTo(backup_), absl::OkStatus()), "audit/");
+  EXPECT_EQ(BackUpTo(backup_), absl::OkStatus());
+}
+
+TEST_F(BackupReplacementTest, ABackupOfUnrecordedOrderKeepsAnAuditEventThatTheClusterLacks) {
+  ThrowIfError(BackUpTo(backup_));
+  ASSERT_TRUE(fs::remove(cluster_.GetDirectory().GetPath() / "backup-order"));
+  v1::AuditBlock block;
+  block.set_format_version(kAuditBlockVersion);
+  block.add_events()->set_sequence(1);
+  const std::string name = GetAuditPrefix("north") + std::string(16, '0');
+  AddRefusedObject(name, metadata::CompressBytes("block", block.SerializeAsString()).value());
+  ThrowIfError(BackUpTo(other_backup_));
+  LoseAllDisks();
+  ThrowIfError(RestoreFrom(other_backup_));
+  ExpectRefusal(name);
 }
 
 TEST_F(BackupReplacementTest, ARefusedObjectOfAKeyUploadLeavesTheBackup) {

@@ -4,7 +4,6 @@ import shutil
 from pathlib import Path
 
 from isolated_cluster import Cluster, run_command, run_in_namespaces, run_shell
-from test_known_issues import HAS_TRIGGER, detect_symptom, mark_known_issue
 from test_store_disks import (
     RECORDS,
     check_result,
@@ -71,7 +70,6 @@ def test_backup_has_the_jobs_and_audit_events_that_full_stores_refuse() -> None:
         assert usage["tenants"][0]["job_count"] == 3
 
 
-@mark_known_issue("full-and-stopped-store-block-backup", strict=False)
 @run_in_namespaces
 def test_backup_succeeds_with_a_full_and_a_stopped_store() -> None:
     cluster = Cluster()
@@ -81,9 +79,18 @@ def test_backup_succeeds_with_a_full_and_a_stopped_store() -> None:
     client.generate_keys()
     job_id = run_job(client, "first")
     save_backup(cluster)
+    workers = [node["name"] for node in cluster.list_nodes("worker")]
+    run_command("cluster", "down", cluster.directory, *workers)
+    cancelled_job = client.submit("first", RECORDS)
     fill_disks(data_directories[1:])
-    if HAS_TRIGGER:
-        run_command("cluster", "down", cluster.directory, "store-1")
+    run_command("cluster", "down", cluster.directory, "store-1")
+    cancelled_job.cancel()
     check_result(client, job_id)
-    with detect_symptom(RuntimeError, message="UNAVAILABLE"):
-        save_backup(cluster)
+    audit_events = list_audit_events(cluster)
+    save_backup(cluster)
+
+    restore_to_empty_disks(cluster, data_directories, "backup")
+    assert {job.job_id for job in client.list_jobs()} == {job_id, cancelled_job.job_id}
+    check_result(client, job_id)
+    assert audit_events <= list_audit_events(cluster)
+    save_backup(cluster)

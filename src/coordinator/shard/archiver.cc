@@ -142,7 +142,7 @@ Task<void> Archiver::ArchiveBatch(std::vector<JobPointer> jobs, Semaphore::Permi
       if (!refused_jobs_.empty()) refused_jobs_.erase(GetRecordName(*jobs[index]));
       table_.RemoveArchived(*jobs[index]);
     } else {
-      if (HasErrorCode(statuses[index], ErrorCode::kDiskFull)) {
+      if (writer_.IsRefusal(GetTenantName(*jobs[index]), statuses[index])) {
         refused_jobs_[GetRecordName(*jobs[index])] = jobs[index];
       }
       ArchiveAfterDelay(jobs[index]);

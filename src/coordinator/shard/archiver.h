@@ -62,7 +62,7 @@ class Archiver {
   InputTracker& inputs_;
   HomeGroupWriter& writer_;
   std::map<uint32_t, Queue> queues_;
-  // By the name of its record, each recent job whose archival has failed with DISK_FULL.
+  // By the name of its record, each recent job whose archival full stores have refused.
   std::map<std::string, JobPointer> refused_jobs_;
   Condition progressed_;
   TaskGroup tasks_;

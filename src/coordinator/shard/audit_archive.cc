@@ -147,7 +147,7 @@ Task<void> AuditArchive::RunWork(v1::TenantRecord& tenant, bool deletes_expired_
   const Semaphore::Permit permit = co_await state.store_access.Acquire();
   absl::Status status = co_await StoreEvents(tenant);
   const std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetEvents(tenant.name());
-  if (HasErrorCode(status, ErrorCode::kDiskFull) && !events.empty()) {
+  if (writer_.IsRefusal(tenant.name(), status) && !events.empty()) {
     state.refused_sequence = events.back().sequence;
   }
   if (deletes_expired_blocks) status.Update(co_await DeleteExpiredBlocks(tenant));

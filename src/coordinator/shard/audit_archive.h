@@ -50,7 +50,7 @@ class AuditArchive {
     Block open_block;
     // The events up to this sequence are of earlier terms, which may have stored them.
     uint64_t recovered_sequence = 0;
-    // The last event's sequence when a block last failed with DISK_FULL.
+    // The last event's sequence when full stores last refused a block.
     uint64_t refused_sequence = 0;
     TimePoint next_flush_time;
     TimePoint next_sweep_time;

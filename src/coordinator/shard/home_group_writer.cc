@@ -51,4 +51,16 @@ Task<absl::StatusOr<v1::ObjectReference>> HomeGroupWriter::PutObject(const std::
       std::move(content));
 }
 
+bool HomeGroupWriter::IsRefusal(const std::string& tenant_name, const absl::Status& status) const {
+  if (!HasErrorCode(status, ErrorCode::kUnavailable)) {
+    return HasErrorCode(status, ErrorCode::kDiskFull);
+  }
+  const store::GroupList home_groups = store::GetHomeGroups(registry_.GetTenants().at(tenant_name));
+  return absl::c_any_of(context_.stores.GetGroupIndexes(), [&](uint32_t group) {
+    if (!absl::c_linear_search(home_groups, group)) return false;
+    const store::ObjectStore::GroupHealth health = context_.stores.GetGroupHealth(group);
+    return health.has_quorum && health.writable_bytes == 0;
+  });
+}
+
 }  // namespace keylease::coordinator

@@ -10,7 +10,7 @@
 
 namespace keylease::coordinator {
 
-// What a flush does about an object that all groups refuse with DISK_FULL.
+// What a flush does about an object that full stores refuse; see HomeGroupWriter::IsRefusal.
 enum class RefusalPolicy { kWait, kSkip };
 
 class HomeGroupWriter {
@@ -23,6 +23,9 @@ class HomeGroupWriter {
 
   Task<absl::StatusOr<v1::ObjectReference>> PutObject(const std::string& tenant_name,
                                                       std::string name, Buffer content);
+  // Whether a write for the tenant may have failed with `status` for lack of space. One full store
+  // beside a stopped one gives UNAVAILABLE, because the stopped one might accept the write.
+  bool IsRefusal(const std::string& tenant_name, const absl::Status& status) const;
 
  private:
   const ShardContext& context_;

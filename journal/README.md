@@ -436,6 +436,8 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [`count_records` of a batch statistic was 1](bug-count-of-statistic.md)
 - [The header `0` of one unnamed column was scored as a patient](bug-single-column-header-scored.md)
 - [`--on-invalid skip` omitted every value with a thousands separator](bug-grouped-number-skipped.md)
+- [A key rotation during a backup was reported as lost data](bug-backup-during-rotation.md)
+- [An object that was deleted during its read was reported as corrupt](bug-deletion-during-read.md)
 - [Leads on backups and restores](leads-backup.md)
 - [Leads on the examples and on tracing](leads-examples.md)
 - [Leads on records that were not bugs](leads-records.md)

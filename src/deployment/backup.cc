@@ -96,7 +96,9 @@ class BackupWriter {
       KL_CO_ASSIGN_OR_RETURN(const Pass second,
                              co_await RunPass(definitions, IsDefinitionExceptKey));
       KL_CO_ASSIGN_OR_RETURN(const Pass third, co_await RunPass(definitions, IsKey));
-      if (before.tombstone_hash != third.tombstone_hash) continue;
+      // A key can be deleted between the scan of `third` and its copy.
+      KL_CO_ASSIGN_OR_RETURN(const Pass after, co_await RunPass(definitions, IsNothing));
+      if (before.tombstone_hash != after.tombstone_hash) continue;
       AddPass(first);
       AddPass(second);
       AddPass(third);

@@ -100,6 +100,21 @@ class SlowStoreLinkTest : public testing::Test {
   const Buffer content_{std::string(4'000'000, 'c')};
 };
 
+TEST_F(SlowStoreLinkTest, AnObjectThatIsDeletedDuringItsReadIsNotCorrupt) {
+  const v1::ObjectReference reference = PutObject("object").value();
+  Runtime& deleter_runtime = simulator_.AddNode("deleter", Role::kGateway);
+  const std::unique_ptr<ObjectStore> deleter = CreateQuorumStore(deleter_runtime);
+  deleter->SetGroups({group_.GetDescription()});
+  simulator_.RunFor(seconds(60));
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) LimitLink("client", slot);
+  TaskGroup tasks;
+  tasks.Spawn([](Runtime& runtime, ObjectStore& store) -> Task<void> {
+    co_await runtime.Sleep(seconds(8));
+    EXPECT_EQ(co_await store.Delete(0, "object"), absl::OkStatus());
+  }(deleter_runtime, *deleter));
+  EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->Get(reference))), "DELETED");
+}
+
 TEST_F(SlowStoreLinkTest, ARestartedStoreCatchesUp) {
   group_.CrashStore(0);
   simulator_.SetLink("client", group_.GetName(0), {.is_blocked = true});

@@ -79,6 +79,10 @@ class QuorumStore final : public ObjectStore {
     read.set_digest(std::move(*reference.mutable_digest()));
     read.set_offset(offset);
     read.set_length(length);
+    absl::StatusOr<Buffer> bytes =
+        co_await ReadFromAnyReplica(*group, request, options_.timeout, verify);
+    if (!HasErrorCode(bytes.status(), ErrorCode::kDataLoss)) co_return bytes;
+    // A replica sends zeros for the rest of an object that is deleted during the transfer.
     co_return co_await ReadFromAnyReplica(*group, std::move(request), options_.timeout,
                                           std::move(verify));
   }

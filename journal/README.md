@@ -393,7 +393,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A read-only authority directory blocked tenant certificates](bug-read-only-authority.md)
 - [With an old cluster directory, `tenant create` gave a new home an existing tenant](bug-old-directory-creates-existing-tenant.md)
 - [With a wrong clock, a backup after a restore erased a newer backup](bug-backup-order-from-clock.md)
-- [A home deleted the row labels of a job that another host had merged or submitted](bug-merged-batch-loses-labels.md) (**partly open**)
+- [A home deleted the row labels of a job that another host had merged or submitted](bug-merged-batch-loses-labels.md)
 - [A job with skipped rows and no identifiers was refused with its own input in the other client](bug-skipped-rows-across-clients.md)
 - [Saved labels of durations, periods and Arrow timestamps, or with a missing label, were not restored](bug-time-labels-not-restored.md)
 - [An interrupted `keys activate` could not be repeated after its drain had ended](bug-activation-not-repeatable.md)

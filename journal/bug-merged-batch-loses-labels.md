@@ -12,13 +12,17 @@ looked like those of batches that were never submitted.
 can be computed. A result finds its labels that way. Only a complete job listing removes such labels. It does so once no merged batch can
 be accepted any more, and first copies them to each job that is bound to them.
 
+Earlier releases wrote no such file. The label file of a complete batch now says so, and each file that does not is treated as partial
+unless the service has its job. Only `job delete` removes it directly, because `DELETED` is also the state of a partial batch after the window.
+
 | Rejected option | Reason |
 |---|---|
 | Save the labels in `merge` | Another host may merge |
 | List the jobs in each submission's check for expired labels | It would add a whole listing to many submissions |
 
 **Cost.** One more synchronized file per partial batch. Their labels stay until a `job list` after a rotation or the submission window, also
-if the merged job is deleted earlier. That listing makes a call per partial batch and reads the jobs twice. Partial batches of an earlier
-release have no such file, and are treated as before; `test_partial_batches_of_an_earlier_release_keep_their_labels` expects that failure.
+if the merged job is deleted earlier. That listing makes a call per partial batch and reads the jobs twice. An earlier release's labels of a job
+that expired or that another host deleted stay until a `job list`. A result without saved labels reads 64 bytes of each newer label file.
 
-**Test.** `test_labels_of_partial_batches_stay_with_a_job_that_another_host_merged`, which fails without the fix.
+**Tests.** `test_labels_of_partial_batches_stay_with_a_job_that_another_host_merged` and
+`test_partial_batches_of_an_earlier_release_keep_their_labels`, which fail without the fix.

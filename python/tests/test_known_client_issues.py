@@ -64,23 +64,6 @@ def test_other_outputs_stay_readable_after_a_target_name_is_reused(client):
         assert client.get_job(expected.job_id).get_result()["own"] == expected["own"]
 
 
-@mark_known_issue("merged-batch-loses-labels", strict=True)
-def test_partial_batches_of_an_earlier_release_keep_their_labels(client, tmp_path):
-    x, y = (keylease.Input(name, columns=[name], minimum=0, maximum=1) for name in "xy")
-    client.register_circuit(keylease.Circuit.from_outputs("sum", x + y))
-    client.generate_keys()
-    patients = pd.DataFrame({"x": [0.5], "y": [0.5]}, ["p1"])
-    with keylease.Client(shutil.copytree(client.home, tmp_path / "relay")) as relay:
-        batches = [client.encrypt("sum", {name: patients}) for name in "xy"]
-        job_id = relay.submit_batch(keylease.EncryptedBatch.merge(batches)).job_id
-    if HAS_TRIGGER:
-        shutil.rmtree(client.home / "identifiers/partial")
-    client.generate_keys()
-    client.list_jobs()
-    with detect_symptom(keylease.NotFoundError, message="not saved"):
-        assert list(client.get_job(job_id).get_result().to_frame().index) == ["p1"]
-
-
 @mark_known_issue("deleted-target-hides-other-outputs", strict=True)
 def test_other_outputs_stay_readable_in_a_restored_home(client, tmp_path):
     second_home = shutil.copytree(client.home, tmp_path / "second")

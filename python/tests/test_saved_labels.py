@@ -55,6 +55,21 @@ def test_labels_of_partial_batches_stay_with_a_job_that_another_host_merged(hosp
     assert not list_saved_labels(hospital)
 
 
+def test_partial_batches_of_an_earlier_release_keep_their_labels(hospital, tmp_path):
+    relay = keylease.Client(shutil.copytree(hospital.home, tmp_path / "relay"))
+    batches = [hospital.encrypt(SCORE, {name: PATIENTS}) for name in PATIENTS]
+    job = hospital.get_job(relay.submit_batch(EncryptedBatch.merge(batches)).job_id)
+    # What remains is what 2e55e21 wrote.
+    shutil.rmtree(hospital.home / "identifiers/partial")
+    assert list(job.get_result().to_frame().index) == list(PATIENTS.index)
+    hospital.list_jobs()
+    assert len(list_saved_labels(hospital)) == 2
+    hospital.generate_keys()
+    hospital.list_jobs()
+    assert list_saved_labels(hospital) == [job.job_id]
+    assert list(job.get_result().to_frame().index) == list(PATIENTS.index)
+
+
 def test_either_client_places_the_skipped_rows_of_a_job_without_identifiers(hospital, tmp_path):
     ward, path, batch = tmp_path / "ward", tmp_path / "in.csv", tmp_path / "batch"
     patients = PATIENTS.reset_index(drop=True).assign(bmi=[np.nan, 25, 30])

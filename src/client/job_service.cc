@@ -315,13 +315,16 @@ absl::StatusOr<std::vector<v1::JobRecord>> JobService::List(const JobFilter& fil
     for (const v1::JobRecord& job : jobs) unlisted_ids.erase(job.header().job_id());
     // The list is right even if the home directory is read-only.
     RemoveExpiredLabels({unlisted_ids.begin(), unlisted_ids.end()}).IgnoreError();
-    MoveExpiredPartialLabels().IgnoreError();
+    MoveExpiredPartialLabels(unlisted_ids).IgnoreError();
   }
   return jobs;
 }
 
-absl::Status JobService::MoveExpiredPartialLabels() const {
+absl::Status JobService::MoveExpiredPartialLabels(const std::set<std::string>& unlisted_ids) const {
   std::map<std::string, std::string> hmacs = labels_->ListPartialBatches();
+  for (const std::string& job_id : unlisted_ids) {
+    if (auto hmac = labels_->ReadLegacyHmac(job_id)) hmacs.emplace(job_id, *std::move(hmac));
+  }
   if (hmacs.empty()) return absl::OkStatus();
   KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant,
                       gateways_.Call(&Calls::GetTenant, v1::GetTenantRequest()));
@@ -329,7 +332,8 @@ absl::Status JobService::MoveExpiredPartialLabels() const {
     const absl::Status status = GetStatus(entry->first).status();
     if (IsRetryable(status)) return status;
     const bool is_expired =
-        HasErrorCode(status, ErrorCode::kDeleted) || labels_->IsRetired(entry->first, tenant);
+        HasErrorCode(status, ErrorCode::kDeleted) ||
+        (HasErrorCode(status, ErrorCode::kNotFound) && labels_->IsRetired(entry->first, tenant));
     entry = is_expired ? std::next(entry) : hmacs.erase(entry);
   }
   if (hmacs.empty()) return absl::OkStatus();
@@ -363,10 +367,13 @@ absl::StatusOr<v1::JobResponse> JobService::FetchJob(v1::GetJobRequest request) 
   const std::string job_id = request.job_id();
   KL_RETURN_IF_ERROR(ValidateJobId(job_id));
   absl::StatusOr<v1::JobResponse> response = gateways_.Call(&Calls::GetJob, std::move(request));
-  if (labels_ != nullptr && HasErrorCode(response.status(), ErrorCode::kDeleted)) {
-    labels_->Remove(job_id).IgnoreError();
-  }
+  if (HasErrorCode(response.status(), ErrorCode::kDeleted)) RemoveDeletedLabels(job_id);
   return response;
+}
+
+void JobService::RemoveDeletedLabels(const std::string& job_id) const {
+  // After the submission window, the service also reports a partial batch as deleted.
+  if (labels_ != nullptr && !labels_->ReadLegacyHmac(job_id)) labels_->Remove(job_id).IgnoreError();
 }
 
 void JobService::CheckGeneration(const v1::JobHeader& header,

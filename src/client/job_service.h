@@ -8,6 +8,7 @@
 #include <list>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -113,8 +114,11 @@ class JobService {
                        std::function<void(absl::Status)> on_checked) const;
   absl::StatusOr<v1::JobResponse> FetchJob(v1::GetJobRequest request) const;
   absl::StatusOr<std::vector<v1::JobRecord>> FetchJobList(const JobFilter& filter) const;
-  // Gives the jobs that were merged from expired partial batches their own label files.
-  absl::Status MoveExpiredPartialLabels() const;
+  // Gives the jobs that were merged from expired partial batches their own label files. Of an
+  // earlier release's batches, considers only `unlisted_ids`.
+  absl::Status MoveExpiredPartialLabels(const std::set<std::string>& unlisted_ids) const;
+  // For an identifier that the service has reported as DELETED.
+  void RemoveDeletedLabels(const std::string& job_id) const;
   absl::StatusOr<v1::JobResponse> SendBatch(const Batch& batch, v1::SubmitJobRequest request,
                                             const ProgressCallback& progress) const;
   absl::StatusOr<std::optional<v1::JobRecord>> UploadParts(const Batch& batch,

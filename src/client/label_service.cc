@@ -75,11 +75,7 @@ absl::Status LabelService::SaveLabels(const Batch& batch) {
   }
   if (!labels) return absl::OkStatus();
   MaybeRemoveExpiredLabels();
-  if (batch.IsPartial()) {
-    KL_RETURN_IF_ERROR(
-        store_.MarkPartial(batch.GetHeader().job_id(), batch.GetLabelBinding().hmac()));
-  }
-  return store_.Save(batch.GetHeader(), batch.GetLabelBinding().hmac(), *labels);
+  return store_.Save(batch.GetHeader(), batch.GetLabelBinding().hmac(), *labels, batch.IsPartial());
 }
 
 absl::Status LabelService::SaveMissingLabels(const v1::JobHeader& header,
@@ -107,7 +103,12 @@ absl::StatusOr<SharedLabels> LabelService::FindLabels(const v1::JobHeader& heade
       CheckLabels(header, MakeRowNumbers(header.record_count())).ok()) {
     return nullptr;
   }
-  for (const auto& [job_id, hmac] : store_.ListPartialBatches()) {
+  std::map<std::string, std::string> hmacs = store_.ListPartialBatches();
+  for (const std::string& job_id : store_.ListJobIds()) {
+    if (!MayBeMergedFrom(header.job_id(), job_id) || hmacs.contains(job_id)) continue;
+    if (auto hmac = store_.ReadLegacyHmac(job_id)) hmacs.emplace(job_id, *std::move(hmac));
+  }
+  for (const auto& [job_id, hmac] : hmacs) {
     if (ComputeLabelCommitment(header.job_id(), hmac) != header.label_commitment()) continue;
     labels = store_.Load(job_id, header);
     if (!HasErrorCode(labels.status(), ErrorCode::kNotFound)) return labels;

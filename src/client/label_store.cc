@@ -11,6 +11,7 @@
 
 #include <array>
 #include <charconv>
+#include <fstream>
 #include <optional>
 #include <utility>
 
@@ -29,6 +30,8 @@ constexpr mode_t kDirectoryMode = 0700;
 constexpr std::string_view kAlternativeDirectory = "alternatives";
 constexpr std::string_view kPartialDirectory = "partial";
 constexpr size_t kMaxFileSize = 2 * kMaxLabelBytes - 1;
+// Covers the version line and the scalar fields of SavedLabels, which precede the others.
+constexpr size_t kFilePrefixSize = 64;
 
 absl::Status MakeCorruptionError(const fs::path& path, std::string_view problem = "is corrupt") {
   return MakeError(ErrorCode::kDataLoss,
@@ -126,8 +129,10 @@ absl::Status WriteSkippedRows(const SkippedRowList& rows, const LabelColumn::Byt
 absl::StatusOr<std::unique_ptr<AtomicFile>> WriteLabelFile(const fs::path& path,
                                                            const v1::JobHeader& header,
                                                            const std::string& hmac,
-                                                           const RowLabels& labels) {
+                                                           const RowLabels& labels,
+                                                           bool is_partial) {
   v1::SavedLabels saved;
+  saved.set_is_complete(!is_partial);
   saved.set_hmac(hmac);
   saved.set_generation(header.identity().generation());
   KL_RETURN_IF_ERROR(CreateDirectories(path.parent_path(), kDirectoryMode));
@@ -172,10 +177,15 @@ bool HasRetiredGeneration(const fs::path& path, const v1::GetTenantResponse& ten
 
 }  // namespace
 
+bool MayBeMergedFrom(const std::string& job_id, const std::string& source_id) {
+  return GetJobCreationTime(job_id) <= GetJobCreationTime(source_id);
+}
+
 absl::Status LabelStore::Save(const v1::JobHeader& header, const std::string& hmac,
-                              const RowLabels& labels) const {
+                              const RowLabels& labels, bool is_partial) const {
+  if (is_partial) KL_RETURN_IF_ERROR(MarkPartial(header.job_id(), hmac));
   KL_ASSIGN_OR_RETURN(const fs::path path, GetPath(header.job_id()));
-  KL_ASSIGN_OR_RETURN(auto file, WriteLabelFile(path, header, hmac, labels));
+  KL_ASSIGN_OR_RETURN(auto file, WriteLabelFile(path, header, hmac, labels, is_partial));
   if (!IsKeyedJobId(header.job_id())) return file->Commit();
   if (absl::Status status = file->CommitNew(); !HasErrorCode(status, ErrorCode::kAlreadyExists)) {
     return status;
@@ -186,7 +196,8 @@ absl::Status LabelStore::Save(const v1::JobHeader& header, const std::string& hm
     // Its writer may have stopped between the link and the synchronization.
     return SyncDirectory(directory_);
   }
-  KL_ASSIGN_OR_RETURN(file, WriteLabelFile(GetAlternativePath(header), header, hmac, labels));
+  KL_ASSIGN_OR_RETURN(file,
+                      WriteLabelFile(GetAlternativePath(header), header, hmac, labels, is_partial));
   return file->Commit();
 }
 
@@ -226,6 +237,7 @@ absl::Status LabelStore::Remove(const std::string& job_id) const {
 
 absl::Status LabelStore::RemoveIfExpired(const std::string& job_id,
                                          const v1::GetTenantResponse& tenant) const {
+  if (ReadLegacyHmac(job_id)) return absl::OkStatus();
   KL_ASSIGN_OR_RETURN(const std::vector<fs::path> paths, ListPaths(job_id));
   for (const fs::path& path : paths) {
     if (!HasRetiredGeneration(path, tenant)) continue;
@@ -267,6 +279,29 @@ std::map<std::string, std::string> LabelStore::ListPartialBatches() const {
   return hmacs;
 }
 
+std::optional<std::string> LabelStore::ReadLegacyHmac(const std::string& job_id) const {
+  using WireFormat = google::protobuf::internal::WireFormatLite;
+  const absl::StatusOr<fs::path> path = GetPath(job_id);
+  if (!path.ok() || IsKeyedJobId(job_id)) return std::nullopt;
+  std::array<char, kFilePrefixSize> prefix{};
+  std::ifstream(*path, std::ios::binary).read(prefix.data(), prefix.size());
+  std::string_view body(prefix.data(), prefix.size());
+  if (ConsumeNumber(body, '\n') != 2) return std::nullopt;
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(body.data()),
+                                               body.size());
+  const auto read_field_number = [&] { return WireFormat::GetTagFieldNumber(input.ReadTag()); };
+  std::string hmac;
+  uint64_t generation = 0;
+  if (read_field_number() != v1::SavedLabels::kHmacFieldNumber ||
+      !WireFormat::ReadBytes(&input, &hmac) ||
+      read_field_number() != v1::SavedLabels::kGenerationFieldNumber ||
+      !input.ReadVarint64(&generation) ||
+      read_field_number() == v1::SavedLabels::kIsCompleteFieldNumber) {
+    return std::nullopt;
+  }
+  return hmac;
+}
+
 bool LabelStore::IsRetired(const std::string& job_id, const v1::GetTenantResponse& tenant) const {
   const absl::StatusOr<fs::path> path = GetPath(job_id);
   return path.ok() && HasRetiredGeneration(*path, tenant);
@@ -276,7 +311,7 @@ absl::Status LabelStore::MovePartialLabels(const std::string& job_id, const std:
                                            const std::vector<v1::JobRecord>& jobs) const {
   for (const v1::JobRecord& job : jobs) {
     const v1::JobHeader& header = job.header();
-    if (header.label_commitment().empty() ||
+    if (header.label_commitment().empty() || !MayBeMergedFrom(header.job_id(), job_id) ||
         ComputeLabelCommitment(header.job_id(), hmac) != header.label_commitment() ||
         Load(header.job_id(), header).ok()) {
       continue;

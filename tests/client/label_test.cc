@@ -201,6 +201,26 @@ TEST_F(LabelTest, LabelsExpireWithTheGenerationAndNotWithAge) {
   EXPECT_THAT(remove_expired(), testing::IsEmpty());
 }
 
+TEST_F(LabelTest, LabelsOfAnEarlierReleaseDoNotExpireWithTheGeneration) {
+  const MemoryBatch batch = MakeBatch("x", labels_);
+  const std::string& job_id = batch.GetHeader().job_id();
+  const std::filesystem::path path = SaveLabels(batch);
+  EXPECT_EQ(store_.ReadLegacyHmac(job_id), std::nullopt);
+  v1::SavedLabels saved;
+  saved.set_hmac(batch.GetLabelBinding().hmac());
+  saved.set_generation(1);
+  *saved.add_columns() = labels_->columns.at(0).GetProto();
+  const std::string content = "2\n" + saved.SerializeAsString();
+  ASSERT_THAT(WriteFileAtomically(path, content + ComputeDigest(content)), IsOk());
+  EXPECT_EQ(store_.ReadLegacyHmac(job_id), saved.hmac());
+  v1::GetTenantResponse tenant;
+  tenant.mutable_manifest()->mutable_identity()->set_generation(2);
+  EXPECT_THAT(store_.RemoveIfExpired(job_id, tenant), IsOk());
+  EXPECT_THAT(LoadLabels(batch), IsOk());
+  EXPECT_THAT(store_.Remove(job_id), IsOk());
+  EXPECT_THAT(store_.ListJobIds(), testing::IsEmpty());
+}
+
 TEST_F(LabelTest, BatchFileOfVersion1Opens) {
   const MemoryBatch batch = MakeBatch("x", nullptr);
   std::string content = "KLBATCH\n";

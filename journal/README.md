@@ -297,7 +297,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [`Client.run_many` never called `progress`](bug-run-many-omits-progress.md)
 - [`run_many` of a replaced circuit stopped at the next key rotation](bug-run-many-stops-after-rotation.md) (**partly open**)
 - [`--input` refused a path that contains `=`](bug-input-path-with-equals-sign.md)
-- [After `keys delete-target`, a job's other outputs could not be read](bug-deleted-target-hides-other-outputs.md) (**partly open**)
+- [After `keys delete-target`, a job's other outputs could not be read](bug-deleted-target-hides-other-outputs.md)
 - [Python's `register_circuit` did not report that the name kept its previous version](bug-registration-hides-pending-version.md)
 - [A SEAL import did not report skipped circuits](bug-seal-import-hides-skipped-circuits.md)
 - [With `skip`, a batch without a valid record is refused](bug-skip-refuses-invalid-batch.md)

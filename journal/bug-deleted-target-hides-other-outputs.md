@@ -6,17 +6,17 @@
 
 **Cause.** Decryption needed the secret of every output.
 
-**Fix.** The deletion records the secret's identifier in `generations/`, and that target's outputs are NaN, or empty cells. The others keep their values and noise. A
-job without another output, and a host that merely lacks the file, still get `MISSING_KEY`.
+**Fix.** The deletion withdraws a second identifier, a **tombstone** that is derived from the secret's. Like every withdrawal, it reaches key
+backups and the tenant's record in the cluster, without a new format. An output whose secret the host lacks and has a tombstone is NaN, or empty
+cells. The others keep their values and noise. A job without another output, and a host that merely lacks the file, still get `MISSING_KEY`.
 
-**Cost.** None. While a new target has the deleted one's name, such a job gives `VERIFICATION_FAILED` as before.
+**Cost.** A deletion takes two of the record's 1,024 entries, and needs a protected home's passphrase, because the identifier is in the
+encrypted file. A corrupt file, or a deletion by an earlier release, leaves no tombstone.
 
-**Test.** `test_other_outputs_stay_readable_after_the_deletion_of_a_target` in `test_key_files.py` fails without the fix.
+**Tests.** `test_other_outputs_stay_readable_*` and `test_the_deletion_of_a_protected_target_needs_the_passphrase` in `test_key_files.py` fail
+without the fix.
 
-**Failed attempt.** The first fix used the withdrawal marker of the target's name. An independent test showed silently empty cells on a host that
-lacked the file of a later target of that name, or had run `--immediate`. `test_a_target_that_this_host_did_not_delete_is_reported_missing` fails with it.
-
-**Open.** `test_other_outputs_stay_readable_after_a_target_name_is_reused` expects the failure with a new target of the same name.
-
-The deletion is also not recorded if a protected home's passphrase is absent, and a key backup omits the record. Both give `MISSING_KEY`;
-`test_other_outputs_stay_readable_in_a_restored_home` expects the second.
+| Failed attempt | Result |
+|---|---|
+| The withdrawal marker of the target's name | An independent test showed silently empty cells on a host that lacked the file of a later target of that name, or had run `--immediate`. `test_a_target_that_this_host_did_not_delete_is_reported_missing` fails with it |
+| The secret's identifier in `generations/` | Other hosts and restored homes lacked it, and a new target of the same name gave `VERIFICATION_FAILED` |

@@ -273,3 +273,69 @@ def test_a_target_that_this_host_did_not_delete_is_reported_missing(client, tmp_
             other.generate_keys(immediate=True)
         with pytest.raises(keylease.MissingKeyError):
             other.get_job(job_id).get_result()
+
+
+def run_job_with_target(client):
+    """Return a result of a deleted circuit, with one output under the target "registry"."""
+    x = keylease.Input("x", length=1, minimum=0, maximum=1)
+    outputs = {"shared": (x + 1).switch_key("registry"), "own": 2 * x}
+    client.add_target("registry")
+    client.register_circuit(keylease.Circuit.from_outputs("mixed", outputs))
+    client.generate_keys()
+    result = client.run("mixed", [0.5])
+    client.delete_circuit("mixed")
+    return result
+
+
+def check_own_output(home, expected):
+    with keylease.Client(home) as reader:
+        result = reader.get_job(expected.job_id).get_result()
+    np.testing.assert_array_equal(result["own"], expected["own"])
+    assert np.isnan(result["shared"]).all()
+
+
+def test_other_outputs_stay_readable_after_a_target_name_is_reused(client):
+    expected = run_job_with_target(client)
+    client.delete_target("registry")
+    client.add_target("registry")
+    check_own_output(client.home, expected)
+
+
+@pytest.mark.parametrize("is_immediate", [False, True])
+def test_other_outputs_stay_readable_in_a_restored_home(client, tmp_path, is_immediate):
+    second_home = shutil.copytree(client.home, tmp_path / "second")
+    expected = run_job_with_target(client)
+    client.generate_keys(immediate=is_immediate)
+    client.delete_target("registry")
+    keylease.Home(client.home).back_up_secrets(tmp_path / "backup")
+    keylease.Home(second_home).restore_secrets(tmp_path / "backup")
+    check_own_output(second_home, expected)
+
+
+def test_other_outputs_stay_readable_on_every_host_without_the_target(client, tmp_path):
+    expected = run_job_with_target(client)
+    ignore = shutil.ignore_patterns("target-*.key")
+    homes = [shutil.copytree(client.home, tmp_path / name, ignore=ignore) for name in "ab"]
+    with keylease.Client(homes[0]) as other_client:
+        other_client.delete_target("registry")
+    for home in homes:
+        check_own_output(home, expected)
+    np.testing.assert_array_equal(
+        client.get_job(expected.job_id).get_result().values, expected.values
+    )
+
+
+def test_the_deletion_of_a_protected_target_needs_the_passphrase(client, monkeypatch):
+    expected = run_job_with_target(client)
+    client.generate_keys()
+    monkeypatch.setenv("KEYLEASE_PASSPHRASE", "passphrase")
+    program = [PROGRAM_DIRECTORY / "keylease", "keys"]
+    subprocess.run([*program, "protect", "--home", client.home], check=True)
+    command = [*program, "delete-target", "registry", "--yes", "--home", client.home]
+    with monkeypatch.context() as context:
+        context.delenv("KEYLEASE_PASSPHRASE")
+        process = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert "a passphrase is required" in process.stderr
+    assert [path.name for path in client.home.glob("secrets/target-*")] == ["target-registry.key"]
+    subprocess.run(command, check=True)
+    check_own_output(client.home, expected)

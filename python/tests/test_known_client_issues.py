@@ -44,37 +44,6 @@ def test_run_many_survives_the_seal_import_of_another_client(client, tmp_path):
         assert [result.generation for result in results] == [2]
 
 
-def run_job_and_delete_target(client):
-    x = keylease.Input("x", length=1, minimum=0, maximum=1)
-    outputs = {"shared": (x + 1).switch_key("registry"), "own": 2 * x}
-    client.add_target("registry")
-    client.register_circuit(keylease.Circuit.from_outputs("mixed", outputs))
-    client.generate_keys()
-    expected = client.run("mixed", [0.5])
-    client.delete_circuit("mixed")
-    client.delete_target("registry")
-    return expected
-
-
-@mark_known_issue("deleted-target-hides-other-outputs", strict=True)
-def test_other_outputs_stay_readable_after_a_target_name_is_reused(client):
-    expected = run_job_and_delete_target(client)
-    client.add_target("registry" if HAS_TRIGGER else "other")
-    with detect_symptom(keylease.VerificationFailedError, message="another secret"):
-        assert client.get_job(expected.job_id).get_result()["own"] == expected["own"]
-
-
-@mark_known_issue("deleted-target-hides-other-outputs", strict=True)
-def test_other_outputs_stay_readable_in_a_restored_home(client, tmp_path):
-    second_home = shutil.copytree(client.home, tmp_path / "second")
-    expected = run_job_and_delete_target(client)
-    keylease.Home(client.home).back_up_secrets(tmp_path / "backup")
-    keylease.Home(second_home).restore_secrets(tmp_path / "backup")
-    reader = keylease.Client(second_home if HAS_TRIGGER else client.home)
-    with reader, detect_symptom(keylease.MissingKeyError, message="registry"):
-        assert reader.get_job(expected.job_id).get_result()["own"] == expected["own"]
-
-
 @mark_known_issue("skipped-first-batch-blocks-resume", strict=True)
 def test_run_many_with_a_skipped_first_batch_finds_the_jobs_of_a_deleted_circuit(client):
     def list_job_ids():

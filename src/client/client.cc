@@ -10,6 +10,7 @@
 #include "base/format_version.h"
 #include "base/generation_identity.h"
 #include "base/identifiers.h"
+#include "base/key_restrictions.h"
 #include "base/protected_file.h"
 #include "client/circuit_service.h"
 #include "client/fork_guard.h"
@@ -342,7 +343,17 @@ absl::Status Client::Decrypt(const JobResult& result, const ResultSink& sink,
                              std::shared_ptr<const SlotCipher> cipher) {
   const v1::JobHeader& header = result.job.header();
   KL_ASSIGN_OR_RETURN(const BoundPlan plan, GetJobPlan(header));
-  KL_ASSIGN_OR_RETURN(const ResultKeys keys, LoadResultKeys(plan, std::move(cipher)));
+  KL_ASSIGN_OR_RETURN(ResultKeys keys,
+                      LoadResultKeys(plan, std::move(cipher), /*requires_all_targets=*/false));
+  std::optional<v1::GetTenantResponse> tenant;
+  keys.is_target_deleted = [&](const std::string& secret_key_id) -> absl::StatusOr<bool> {
+    const std::string tombstone_id = DeriveTombstoneId(secret_key_id);
+    if (HasWithdrawnTarget(keyring_.GetRestrictions(), tombstone_id)) return true;
+    if (!tenant) {
+      KL_ASSIGN_OR_RETURN(tenant, GetTenant());
+    }
+    return HasWithdrawnTarget(tenant->key_restrictions(), tombstone_id);
+  };
   KL_RETURN_IF_ERROR(plan::ValidateRecordCount(*plan.plan, header.record_count()));
   const int part_count = plan::GetResultPartCount(*plan.plan, header.record_count());
   if (result.job.results_size() != part_count) {
@@ -451,19 +462,16 @@ absl::StatusOr<std::shared_ptr<const SlotCipher>> Client::LoadEncryptionKey(cons
 }
 
 absl::StatusOr<ResultKeys> Client::LoadResultKeys(const BoundPlan& plan,
-                                                  std::shared_ptr<const SlotCipher> cipher) {
+                                                  std::shared_ptr<const SlotCipher> cipher,
+                                                  bool requires_all_targets) {
   ResultKeys keys{.generation = std::move(cipher)};
-  absl::Status deleted_target_error;
+  absl::Status missing_target_error;
   bool has_readable_output = false;
   for (const v1::PlanOutput& output : plan.plan->outputs()) {
     if (const std::string& target = output.switch_target(); !target.empty()) {
       const absl::StatusOr<SecretSeed> seed = keyring_.LoadTarget(target);
-      const auto deleted_ids = HasErrorCode(seed.status(), ErrorCode::kMissingKey)
-                                   ? keyring_.GetHistory().ListDeletedTargetIds(target)
-                                   : std::vector<std::string>();
-      if (!deleted_ids.empty()) {
-        keys.deleted_target_ids.insert(deleted_ids.begin(), deleted_ids.end());
-        deleted_target_error = seed.status();
+      if (!requires_all_targets && HasErrorCode(seed.status(), ErrorCode::kMissingKey)) {
+        missing_target_error = seed.status();
         keys.targets[target] = nullptr;
         continue;
       }
@@ -474,7 +482,7 @@ absl::StatusOr<ResultKeys> Client::LoadResultKeys(const BoundPlan& plan,
     }
     has_readable_output = true;
   }
-  if (!has_readable_output) KL_RETURN_IF_ERROR(deleted_target_error);
+  if (!has_readable_output) KL_RETURN_IF_ERROR(missing_target_error);
   return keys;
 }
 

@@ -106,7 +106,7 @@ class Client {
 
   // Fails with MISSING_KEY if Decrypt would lack a secret for a result of `plan`.
   absl::Status CheckCanDecrypt(const BoundPlan& plan, std::shared_ptr<const SlotCipher> cipher) {
-    return LoadResultKeys(plan, std::move(cipher)).status();
+    return LoadResultKeys(plan, std::move(cipher), /*requires_all_targets=*/true).status();
   }
 
   // Submission::SubmitAndWait and Decrypt, in bounded memory. Returns the succeeded job.
@@ -125,7 +125,8 @@ class Client {
   // The secret key, or else the public key if the plan allows it.
   absl::StatusOr<std::shared_ptr<const SlotCipher>> LoadEncryptionKey(const BoundPlan& plan);
   absl::StatusOr<ResultKeys> LoadResultKeys(const BoundPlan& plan,
-                                            std::shared_ptr<const SlotCipher> cipher);
+                                            std::shared_ptr<const SlotCipher> cipher,
+                                            bool requires_all_targets);
 
   const std::filesystem::path home_directory_;
   const size_t thread_count_;

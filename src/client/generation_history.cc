@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "absl/strings/numbers.h"
-#include "absl/strings/str_split.h"
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "base/generation_identity.h"
@@ -30,8 +29,6 @@ std::string GetActivatingName(std::string_view secret_key_id) {
 std::string GetAcknowledgedName(uint64_t generation) {
   return fmt::format("{}{}", kAcknowledgedPrefix, generation);
 }
-
-std::string GetDeletionName(std::string_view target) { return fmt::format("deleted-{}", target); }
 
 std::string GetArrivalName(std::string_view target) { return fmt::format("arrival-{}", target); }
 
@@ -159,17 +156,6 @@ absl::Status GenerationHistory::RemoveMarker(const std::string& name) const {
   std::error_code error;
   if (fs::remove(path, error)) return SyncDirectory(directory_);
   return error ? MakeFileError("remove", path, error.value()) : absl::OkStatus();
-}
-
-absl::Status GenerationHistory::AddDeletedTargetId(std::string_view target,
-                                                   std::string_view secret_key_id) const {
-  const std::string name = GetDeletionName(target);
-  return CreateMarker(name, ReadFile(directory_ / name).value_or("").append(secret_key_id));
-}
-
-std::vector<std::string> GenerationHistory::ListDeletedTargetIds(std::string_view target) const {
-  return absl::StrSplit(ReadFile(directory_ / GetDeletionName(target)).value_or(""),
-                        absl::ByLength(kSecretKeyIdSize), absl::SkipEmpty());
 }
 
 absl::Status GenerationHistory::CreateMarker(const std::string& name,

@@ -9,7 +9,6 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "absl/status/status.h"
 #include "keylease/v1/keys.pb.h"
@@ -49,10 +48,6 @@ class GenerationHistory {
   // For a file that is copied from another home of the tenant.
   absl::Status SetTargetArrival(std::string_view target, uint64_t generation) const;
   absl::Status ClearTargetArrival(std::string_view target) const;
-
-  // The secret key identifiers of the targets of this name that this home has deleted.
-  absl::Status AddDeletedTargetId(std::string_view target, std::string_view secret_key_id) const;
-  std::vector<std::string> ListDeletedTargetIds(std::string_view target) const;
 
  private:
   absl::Status RemoveMarker(const std::string& name) const;

@@ -86,6 +86,11 @@ std::optional<PendingSecret> FindResumableSecret(const fs::path& directory,
 
 }  // namespace
 
+std::string DeriveTombstoneId(std::string_view secret_key_id) {
+  return ComputeDigest(std::string("keylease deleted target 1").append(secret_key_id))
+      .substr(0, kSecretKeyIdSize);
+}
+
 bool Target::PrecedesImmediateCommit(const v1::KeyRestrictions& restrictions,
                                      std::string_view tenant) const {
   const bool is_foreign = tenant_hash != 0 && tenant_hash != HashTenant(tenant);
@@ -208,17 +213,24 @@ std::vector<std::string> Keyring::ListTargetNames() const {
   return names;
 }
 
-absl::Status Keyring::WithdrawTarget(std::string_view name, const v1::Manifest& manifest) const {
+absl::Status Keyring::WithdrawTarget(std::string_view name, const v1::Manifest& manifest,
+                                     bool is_deletion) const {
   KL_RETURN_IF_ERROR(ValidateName("target name", name));
   KL_ASSIGN_OR_RETURN(const SecretDirectory directory, SecretDirectory::Lock(home_directory_));
   const absl::StatusOr<Target> target = ReadTarget(name);
+  // A tombstone needs the identifier in the file.
+  if (is_deletion && IsPassphraseError(target.status())) return target.status();
   std::set<std::string> ids;
-  if (target.ok()) ids.insert(target->seed.secret_key_id);
+  const auto add_id = [&](const std::string& secret_key_id) {
+    ids.insert(secret_key_id);
+    if (is_deletion) ids.insert(DeriveTombstoneId(secret_key_id));
+  };
+  if (target.ok()) add_id(target->seed.secret_key_id);
   // A file that cannot be read may hold any secret, which only an empty marker covers.
   if (target.ok() || HasErrorCode(target.status(), ErrorCode::kMissingKey)) {
     for (const v1::ManifestEntry& key : manifest.keys()) {
       if (key.slice().target() == name && key.target_secret_key_id().size() == kSecretKeyIdSize) {
-        ids.insert(key.target_secret_key_id());
+        add_id(key.target_secret_key_id());
       }
     }
     if (const auto earlier_ids = ReadWithdrawal(name); earlier_ids.ok()) {

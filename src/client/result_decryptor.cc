@@ -43,7 +43,7 @@ absl::Status MakeOutputError(const v1::PlanOutput& output, std::string_view prob
   return MakeVerificationError(fmt::format("output {} {}", QuoteText(output.name()), problem));
 }
 
-// Returns null for a deleted target, which has a null entry in `keys`.
+// Returns null for a deleted target.
 absl::StatusOr<const SlotCipher*> SelectCipher(const ResultKeys& keys, const v1::PlanOutput& output,
                                                const v1::EncryptedValue& value) {
   if (output.switch_target().empty() && keys.generation) return keys.generation.get();
@@ -52,17 +52,22 @@ absl::StatusOr<const SlotCipher*> SelectCipher(const ResultKeys& keys, const v1:
     return MakeError(ErrorCode::kMissingKey, fmt::format("no secret key was given for output {}",
                                                          QuoteText(output.name())));
   }
-  if (!target->second && !keys.deleted_target_ids.contains(value.target_secret_key_id())) {
+  if (target->second && target->second->GetId() == value.target_secret_key_id()) {
+    return target->second.get();
+  }
+  if (keys.is_target_deleted) {
+    KL_ASSIGN_OR_RETURN(const bool is_deleted,
+                        keys.is_target_deleted(value.target_secret_key_id()));
+    if (is_deleted) return nullptr;
+  }
+  if (!target->second) {
     return MakeError(
         ErrorCode::kMissingKey,
         fmt::format("this host lacks the secret of target {} for output {}; copy its file",
                     QuoteText(output.switch_target()), QuoteText(output.name())));
   }
-  if (target->second && target->second->GetId() != value.target_secret_key_id()) {
-    return MakeOutputError(output, fmt::format("was switched to another secret than target {}",
-                                               QuoteText(output.switch_target())));
-  }
-  return target->second.get();
+  return MakeOutputError(output, fmt::format("was switched to another secret than target {}",
+                                             QuoteText(output.switch_target())));
 }
 
 absl::StatusOr<const v1::EncryptedValue*> FindValue(const v1::JobPart& part,
@@ -250,6 +255,11 @@ absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const Result
       }
       first_column_index += blocks[index]->minimum_size();
     }
+  }
+  if (tasks.empty()) {
+    return MakeError(
+        ErrorCode::kMissingKey,
+        fmt::format("the target of each output of job {} has been deleted", header.job_id()));
   }
   // The outputs of a deleted target stay NaN.
   rows.values.resize(rows.row_count * rows.column_count, NAN);

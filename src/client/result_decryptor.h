@@ -1,9 +1,9 @@
 // Decryption, verification and rounding of results.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
-#include <set>
 #include <string>
 #include <string_view>
 
@@ -17,10 +17,10 @@ namespace keylease::client {
 struct ResultKeys {
   // The secret of the job's generation. May be null if all outputs are switched to targets.
   std::shared_ptr<const SlotCipher> generation;
-  // By name, for switch_key outputs.
+  // By name, for switch_key outputs. Null if this host has no target of that name.
   std::map<std::string, std::shared_ptr<const SecretKey>> targets;
-  // For the null entries of `targets`: the deleted secrets, whose outputs become NaN.
-  std::set<std::string> deleted_target_ids;
+  // Optional. Called for a target's secret that `targets` lacks. Deleted ones give NaN outputs.
+  std::function<absl::StatusOr<bool>(const std::string& secret_key_id)> is_target_deleted;
 };
 
 // The numbers in one row of a result: those of all outputs.

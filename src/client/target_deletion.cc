@@ -32,15 +32,12 @@ absl::StatusOr<bool> KeyService::DeleteTarget(const std::string& name,
       std::ranges::count(plan::GetManifestKeys(tenant.manifest()), name, &v1::KeySlice::target) > 0;
   // A copy of the file, on another host or from a backup, must get no new switch key.
   if (has_switch_key || std::ranges::count(keyring_.ListTargetNames(), name) > 0) {
-    KL_RETURN_IF_ERROR(keyring_.WithdrawTarget(name, tenant.manifest()));
+    KL_RETURN_IF_ERROR(keyring_.WithdrawTarget(name, tenant.manifest(), /*is_deletion=*/true));
     KL_RETURN_IF_ERROR(PublishRestrictions());
   }
   if (has_switch_key) {
     KL_ASSIGN_OR_RETURN(const ckks::ParameterChoice parameters, GetDefaultParameters());
     KL_RETURN_IF_ERROR(Generate(parameters, {.progress = progress}).status());
-  }
-  if (const absl::StatusOr<Target> target = keyring_.ReadTarget(name); target.ok()) {
-    KL_RETURN_IF_ERROR(keyring_.GetHistory().AddDeletedTargetId(name, target->seed.secret_key_id));
   }
   const absl::Status status = keyring_.RemoveTarget(name);
   // Another host may hold the target's secret.

@@ -404,7 +404,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [The manual's key backups omitted the wards' signing key](bug-backup-procedure-omits-signing-key.md)
 - [Column names ignored the case of ASCII letters only](bug-column-case-outside-ascii.md)
 - [A restore that was interrupted while etcd was created could not be repeated](bug-interrupted-bootstrap.md)
-- [The check for expired row labels delayed a job by up to 17 round trips](bug-label-expiry-delays-jobs.md) (**partly open**)
+- [The check for expired row labels delayed a job by up to 17 round trips](bug-label-expiry-delays-jobs.md)
 - [A padded `TRUE`, and a numeric note below Booleans, were scored as unknown categories](bug-boolean-categories.md)
 - [A compacted index file kept a deleted tenant's small objects](bug-compacted-file-keeps-deleted-tenant.md)
 - [A slow standby that reaches more workers repeatedly stops all jobs](bug-slow-standby-with-more-workers.md)

@@ -8,12 +8,12 @@ added 30 s.
 
 **Cause.** Before saving labels, the caller asked for the states of 16 earlier jobs in turn, under its own deadline.
 
-**Fix.** One background thread makes the check, until the client closes.
+**Fix.** One background thread makes the check, with its 16 calls at once. A client that closes waits up to 2 s for it.
 
-**Cost.** A short-lived process checks fewer files. `job list` still checks all.
+**Cost.** A command that saves labels can end two round trips later, or 2 s later while the service does not answer.
 
 **Tests.** `JobServiceTest.SavingLabelsDoesNotWaitForTheService`, which fails without the fix, and
 `RecordIdentityTest.LaterBatchesRemoveTheLabelsOfAJobThatAnotherHostDeleted`.
 
-**Open.** An independent test showed that `keylease encrypt` can exit before it has checked any file, which is a regression.
-`test_encrypt_removes_the_labels_of_jobs_that_another_host_deleted` expects that. The delay was worse, so the fix stays.
+**Regression.** At first the client did not wait, and an independent test showed that `keylease encrypt` exited before it had checked any file.
+`test_encrypt_removes_the_labels_of_jobs_that_another_host_deleted` fails without the wait.

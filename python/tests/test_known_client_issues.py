@@ -5,7 +5,6 @@ With KEYLEASE_OMIT_TRIGGERS=1 and --runxfail, each test omits its trigger and mu
 
 import shutil
 
-import pandas as pd
 from isolated_cluster import run_command
 from test_known_issues import HAS_TRIGGER, detect_symptom, mark_known_issue
 from test_seal import SMALL, TensealSecret, start_replaced_run_many
@@ -59,20 +58,3 @@ def test_run_many_with_a_skipped_first_batch_finds_the_jobs_of_a_deleted_circuit
     client.delete_circuit("risk")
     with detect_symptom(keylease.NotFoundError):
         assert list_job_ids() == job_ids
-
-
-@mark_known_issue("label-expiry-delays-jobs", strict=False)
-def test_encrypt_removes_the_labels_of_jobs_that_another_host_deleted(client, tmp_path):
-    x = keylease.Input("x", columns=["x"], minimum=0, maximum=1)
-    client.register_circuit(keylease.Circuit.from_outputs("risk", 2 * x))
-    client.generate_keys("model-256")
-    patients = pd.DataFrame({"x": [0.5]}, pd.Index(["p1"], name="id"))
-    patients.to_csv(tmp_path / "in.csv")
-    with keylease.Client(shutil.copytree(client.home, tmp_path / "second")) as other_client:
-        job_ids = [client.run("risk", patients).job_id for _ in range(15)]
-        other_client.delete_jobs(job_ids)
-    options = ["--input", tmp_path / "in.csv", "--id-column", "id", "--output", tmp_path / "batch"]
-    command = ["encrypt", "risk", *options] if HAS_TRIGGER else ["job", "list"]
-    run_command(*command, "--home", client.home)
-    with detect_symptom(AssertionError):
-        assert not any((client.home / "identifiers" / job_id).exists() for job_id in job_ids)

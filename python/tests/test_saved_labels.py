@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import numpy as np
@@ -68,6 +69,21 @@ def test_partial_batches_of_an_earlier_release_keep_their_labels(hospital, tmp_p
     hospital.list_jobs()
     assert list_saved_labels(hospital) == [job.job_id]
     assert list(job.get_result().to_frame().index) == list(PATIENTS.index)
+
+
+def test_encrypt_removes_the_labels_of_jobs_that_another_host_deleted(hospital, tmp_path):
+    close_timeout_s, path = 2, tmp_path / "in.csv"
+    PATIENTS.to_csv(path, index_label="id")
+    other_client = keylease.Client(shutil.copytree(hospital.home, tmp_path / "other"))
+    job_ids = [hospital.run(SCORE, PATIENTS).job_id for _ in range(15)]
+    hospital.close()
+    other_client.delete_jobs(job_ids)
+    assert sorted(list_saved_labels(hospital)) == sorted(job_ids)
+    options = ["--input", f"age={path}", "--input", f"bmi={path}", "--id-column", "id"]
+    start_time = time.monotonic()
+    run_command("encrypt", "score", *options, "--output", tmp_path / "out", "--home", hospital.home)
+    has_timed_out = time.monotonic() - start_time >= close_timeout_s
+    assert has_timed_out or set(job_ids).isdisjoint(list_saved_labels(hospital))
 
 
 def test_either_client_places_the_skipped_rows_of_a_job_without_identifiers(hospital, tmp_path):

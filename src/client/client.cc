@@ -138,7 +138,9 @@ Client::Client(const std::filesystem::path& home_directory, std::unique_ptr<Gate
 Client::~Client() { Close(); }
 
 void Client::Close() {
+  const Deadline deadline = std::chrono::steady_clock::now() + kCloseTimeout;
   jobs_.WaitForDeletions(kCloseTimeout);
+  labels_.WaitForExpiryCheck(deadline);
   gateways_->Shutdown();
   labels_.StopExpiryChecks();
   const std::lock_guard lock(key_addition_mutex_);

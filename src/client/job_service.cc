@@ -24,6 +24,7 @@ constexpr size_t kMaxConcurrentTransfers = 4;
 // the wait for a part has taken this long, the remaining ones are sent one at a time.
 constexpr std::chrono::minutes kSlowPartDuration{1};
 constexpr size_t kMaxJobsPerDeletion = 1000;
+constexpr size_t kMaxConcurrentStatusCalls = 16;
 constexpr int kMaxUploadCount = 5;
 constexpr char kJobFailurePayload[] = "keylease/job-failure";
 constexpr std::string_view kLastUnkeyedJobId = "fffffffeffffffffffffffffffffffff";
@@ -352,11 +353,21 @@ absl::Status JobService::RemoveExpiredLabels(const std::vector<std::string>& job
   // Read first: a job that is unknown afterwards cannot be accepted under an earlier generation.
   KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant,
                       gateways_.Call(&Calls::GetTenant, v1::GetTenantRequest()));
+  std::deque<std::future<absl::StatusOr<v1::JobResponse>>> calls;
+  size_t next_call_index = 0;
   for (const std::string& job_id : job_ids) {
-    const absl::Status status = GetStatus(job_id).status();
+    while (next_call_index < job_ids.size() && calls.size() < kMaxConcurrentStatusCalls) {
+      v1::GetJobRequest request;
+      request.set_job_id(job_ids[next_call_index++]);
+      calls.push_back(gateways_.StartCall(&Calls::GetJob, std::move(request)));
+    }
+    const absl::Status status = calls.front().get().status();
+    calls.pop_front();
     if (HasErrorCode(status, ErrorCode::kNotFound)) {
       KL_RETURN_IF_ERROR(labels_->RemoveIfExpired(job_id, tenant));
-    } else if (!HasErrorCode(status, ErrorCode::kDeleted)) {
+    } else if (HasErrorCode(status, ErrorCode::kDeleted)) {
+      RemoveDeletedLabels(job_id);
+    } else {
       KL_RETURN_IF_ERROR(status);
     }
   }

@@ -212,6 +212,11 @@ std::optional<SecretSeed> LabelService::FindWardKey(const v1::JobHeader& header)
   return config.ok() ? std::optional(GetLabelKey(*config)) : std::nullopt;
 }
 
+void LabelService::WaitForExpiryCheck(Deadline deadline) {
+  const std::lock_guard lock(mutex_);
+  if (expiry_check_.valid()) expiry_check_.wait_until(deadline);
+}
+
 void LabelService::StopExpiryChecks() {
   const std::lock_guard lock(mutex_);
   stop_source_.request_stop();

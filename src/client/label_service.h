@@ -52,7 +52,9 @@ class LabelService {
   // The same for an accepted job whose labels are not saved. Fails as CheckLabels does.
   absl::Status SaveMissingLabels(const v1::JobHeader& header, const RowLabels& labels) const;
 
-  // Ends the removal that SaveLabels has started, and prevents later ones.
+  // Returns once the removal that SaveLabels has started is finished, or at `deadline`.
+  void WaitForExpiryCheck(Deadline deadline);
+  // Ends that removal, and prevents later ones.
   void StopExpiryChecks();
 
   // After the submission or wait of a batch that cannot be submitted again has failed with `error`:

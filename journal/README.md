@@ -411,7 +411,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [After a renewal, `revoke-node` misses an earlier release's certificate that only its host has](bug-renewal-hides-unknown-serial.md) (**open**)
 - [With one full and one stopped store, a read blocked backups](bug-full-and-stopped-store-block-backup.md)
 - [After a restore, an earlier release's older backup could not be replaced](bug-older-backup-refused-after-restore.md)
-- [A keyed `run_many` whose first batch was skipped does not find the jobs of a deleted circuit](bug-skipped-first-batch-blocks-resume.md) (**open**)
+- [A keyed `run_many` whose first batch was skipped does not find the jobs of a deleted circuit](bug-skipped-first-batch-blocks-resume.md) (**partly open**)
 - [X26: an upload on a slow link is cancelled although it makes progress](bug-slow-link-upload-times-out.md)
 - [`#NA`, `-nan` and other missing values were unknown categories](bug-further-missing-spellings.md)
 - [`AsyncClient.run_many` ignored its timeout while its source waited](bug-run-many-waits-for-source.md)

@@ -5,11 +5,12 @@ import copy
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
+from contextlib import suppress
 from typing import Any, Generic, TypeAlias, TypeVar
 
 from keylease._core import Plan, ValueLayout
 from keylease._records import ConvertedInputs, Inputs, OnInvalid, convert_inputs
-from keylease.errors import InvalidArgumentError
+from keylease.errors import DeletedError, InvalidArgumentError, MissingKeyError, NotFoundError
 
 # A text, to which each batch appends "/" and its index, or a function of the batch.
 BatchKeys: TypeAlias = str | Callable[[Any], str] | None
@@ -17,6 +18,8 @@ BatchKeys: TypeAlias = str | Callable[[Any], str] | None
 # Records are kept until their result is read, because a new generation needs them again.
 _MAX_WINDOW_BYTES = 128 << 20
 _MIN_WINDOW_SIZE = 2
+# Bounds the calls that precede the error for an unknown circuit.
+_MAX_LEADING_SKIPPED_BATCHES = 16
 
 _Pending = TypeVar("_Pending", bound=Future[Any] | asyncio.Task[Any])
 
@@ -66,9 +69,22 @@ class Pipeline(Generic[_Pending]):
     def load_plan(self, idempotency_key: str | None) -> Plan:
         """Return the plan of all batches. Only the first call's `idempotency_key` matters."""
         if self._plan is None:
-            self._plan = self._get_plan(idempotency_key)
+            self._plan = self._find_plan(idempotency_key)
             self._layouts = self._plan.inputs
         return self._plan
+
+    def _find_plan(self, first_key: str | None) -> Plan:
+        """A circuit that no longer runs has its plan in a job, which a skipped batch lacks."""
+        try:
+            return self._get_plan(first_key)
+        except DeletedError:
+            raise
+        except (NotFoundError, MissingKeyError):
+            if self._on_invalid == "skip" and isinstance(self._keys, str):
+                for index in range(1, _MAX_LEADING_SKIPPED_BATCHES + 1):
+                    with suppress(NotFoundError, MissingKeyError):
+                        return self._get_plan(f"{self._keys}/{index}")
+            raise
 
     def prepare_batch(self, inputs: Inputs) -> tuple[Plan, ConvertedInputs, str | None]:
         """Return the plan, a copy of the batch, whose arrays may be reused, and its key."""

@@ -118,3 +118,20 @@ def test_idempotency_key_distinguishes_none_if_the_circuit_does(client):
     client.submit("impute", [np.nan], idempotency_key="night")
     with pytest.raises(keylease.AlreadyExistsError):
         client.submit("impute", [None], idempotency_key="night")
+
+
+def test_run_many_with_skipped_first_batches_finds_the_jobs_of_a_deleted_circuit(client):
+    def list_job_ids(key):
+        batches = [[[9]], [[9]], [[0.5]]]
+        with keylease.Client(client.home) as new_client:
+            results = new_client.run_many("risk", batches, on_invalid="skip", idempotency_key=key)
+            return [result.job_id for result in results]
+
+    x = keylease.Input("x", length=1, minimum=0, maximum=1)
+    client.register_circuit(keylease.Circuit.from_outputs("risk", 2 * x))
+    client.generate_keys()
+    job_ids = list_job_ids("used")
+    client.delete_circuit("risk")
+    assert list_job_ids("used") == job_ids
+    with pytest.raises(keylease.NotFoundError, match="risk"):
+        list_job_ids("unused")

@@ -44,11 +44,11 @@ def test_run_many_survives_the_seal_import_of_another_client(client, tmp_path):
 
 
 @mark_known_issue("skipped-first-batch-blocks-resume", strict=True)
-def test_run_many_with_a_skipped_first_batch_finds_the_jobs_of_a_deleted_circuit(client):
+def test_run_many_with_a_key_function_and_a_skipped_first_batch_finds_its_jobs(client):
     def list_job_ids():
         batches = [[[9 if HAS_TRIGGER else 1]], [[0.5]]]
         with keylease.Client(client.home) as new_client:
-            results = new_client.run_many("risk", batches, on_invalid="skip", idempotency_key="k")
+            results = new_client.run_many("risk", batches, on_invalid="skip", idempotency_key=str)
             return [result.job_id for result in results]
 
     x = keylease.Input("x", length=1, minimum=0, maximum=1)

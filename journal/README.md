@@ -408,7 +408,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A padded `TRUE`, and a numeric note below Booleans, were scored as unknown categories](bug-boolean-categories.md)
 - [A compacted index file kept a deleted tenant's small objects](bug-compacted-file-keeps-deleted-tenant.md)
 - [A slow standby that reaches more workers repeatedly stops all jobs](bug-slow-standby-with-more-workers.md)
-- [After a renewal, `revoke-node` misses an earlier release's certificate that only its host has](bug-renewal-hides-unknown-serial.md) (**open**)
+- [After a renewal, `revoke-node` missed an earlier release's certificate that only its host had](bug-renewal-hides-unknown-serial.md)
 - [With one full and one stopped store, a read blocked backups](bug-full-and-stopped-store-block-backup.md)
 - [After a restore, an earlier release's older backup could not be replaced](bug-older-backup-refused-after-restore.md)
 - [A keyed `run_many` whose first batch was skipped does not find the jobs of a deleted circuit](bug-skipped-first-batch-blocks-resume.md) (**partly open**)

@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "absl/strings/numbers.h"
+#include "absl/strings/str_join.h"
 #include "absl/strings/str_split.h"
 #include "base/digest.h"
 #include "base/file_io.h"
@@ -16,6 +17,7 @@
 #include "base/status.h"
 #include "deployment/directory_lock.h"
 #include "net/credential_monitor.h"
+#include "net/serial_bound.h"
 
 namespace keylease::deployment {
 namespace {
@@ -29,6 +31,8 @@ constexpr char kTrustedFile[] = "certificate.pem";
 constexpr char kRetiredFile[] = "retired.pem";
 constexpr char kIssuedDirectory[] = "issued";
 constexpr char kReportedSerialFile[] = "reported-serial";
+constexpr char kPresentedExtension[] = ".presented";
+constexpr char kUnknownSerialFile[] = "unknown-serial";
 constexpr char kRevocationLockFile[] = "revoked.lock";
 
 // Issued certificates depend on this derivation, so it must not change.
@@ -39,6 +43,18 @@ std::vector<std::string> DeriveSerialBlock(const CertificateInfo& authority,
   std::vector<std::string> serials;
   for (const char digit : std::string_view("0123456789abcdef")) {
     serials.push_back(fmt::format("2{}{}", EncodeHex(digest.substr(0, 7)), digit));
+  }
+  return serials;
+}
+
+// The random serial numbers of earlier releases start with 1.
+bool IsDerivedSerial(const std::string& serial) { return serial.starts_with('2'); }
+
+std::set<std::string> ListPresentedSerials(const fs::path& node_directory) {
+  std::set<std::string> serials;
+  std::error_code ignored;
+  for (const auto& file : fs::directory_iterator(node_directory, ignored)) {
+    if (file.path().extension() == kPresentedExtension) serials.insert(file.path().stem());
   }
   return serials;
 }
@@ -228,13 +244,60 @@ absl::Status Authority::RecordReportedSerial(const std::string& node_name,
   return WriteFileAtomically(path, serial);
 }
 
-std::vector<std::string> Authority::ListNodeSerials(const std::string& node_name) const {
-  std::vector<std::string> serials;
-  for (const CertificateInfo& certificate :
-       ReadCertificateDirectory(directory_ / kIssuedDirectory / node_name)) {
-    serials.push_back(certificate.serial);
+absl::Status Authority::RecordPresentedSerial(const std::string& node_name,
+                                              const std::string& serial) const {
+  if (ParseSerial(serial) == 0) return absl::OkStatus();
+  const fs::path path = directory_ / kIssuedDirectory / node_name / (serial + kPresentedExtension);
+  KL_RETURN_IF_ERROR(CreateDirectories(path.parent_path()));
+  return WriteFileAtomically(path, "");
+}
+
+bool Authority::IsCertificateMissing(const std::string& node_name,
+                                     const v1::TlsFiles& files) const {
+  // Every successor of a recorded certificate with a derived serial number has a derived one too.
+  return ReadCredentialStatus(files).serial().empty() &&
+         ListPresentedSerials(directory_ / kIssuedDirectory / node_name).empty() &&
+         std::ranges::none_of(ListNodeSerials(node_name), IsDerivedSerial);
+}
+
+absl::Status Authority::RecordMissingCertificate(const std::string& node_name,
+                                                 const v1::TlsFiles& files) const {
+  const fs::path path = directory_ / kIssuedDirectory / node_name / kUnknownSerialFile;
+  if (FileExists(path) || !IsCertificateMissing(node_name, files)) return absl::OkStatus();
+  absl::Status status = CreateDirectories(path.parent_path());
+  if (status.ok()) {
+    status = WriteFileAtomically(path, absl::StrJoin(ListNodeSerials(node_name), "\n"));
   }
-  return serials;
+  // The directory may be read-only, and a derived serial number can be revoked without the file.
+  return TrustsRandomSerials() ? status : absl::OkStatus();
+}
+
+bool Authority::HasUnknownSerial(const std::string& node_name) const {
+  const fs::path path = directory_ / kIssuedDirectory / node_name / kUnknownSerialFile;
+  if (!FileExists(path)) return false;
+  const absl::StatusOr<std::string> text = ReadFile(path);
+  if (!text.ok()) return true;
+  const std::set<std::string> earlier_serials = absl::StrSplit(*text, '\n');
+  // A derived serial number may be that of the replacement, on another host.
+  return std::ranges::all_of(ListNodeSerials(node_name), [&](const std::string& serial) {
+    return IsDerivedSerial(serial) || earlier_serials.contains(serial);
+  });
+}
+
+bool Authority::TrustsRandomSerials() const {
+  // The serial number of such an authority has no time.
+  return std::ranges::any_of(ListTrusted(), [](const CertificateInfo& authority) {
+    return GetIssueUnixMilliseconds(authority.serial) == 0;
+  });
+}
+
+std::vector<std::string> Authority::ListNodeSerials(const std::string& node_name) const {
+  const fs::path node_directory = directory_ / kIssuedDirectory / node_name;
+  std::set<std::string> serials = ListPresentedSerials(node_directory);
+  for (const CertificateInfo& certificate : ReadCertificateDirectory(node_directory)) {
+    serials.insert(certificate.serial);
+  }
+  return {serials.begin(), serials.end()};
 }
 
 absl::StatusOr<std::vector<std::string>> Authority::ListPossibleNodeSerials(

@@ -36,6 +36,9 @@ enum class RotationStage {
 //   revoked.pem           the revoked node certificates
 //   issued/NODE/          a node's replaced and removed certificates, without their keys
 //     reported-serial     the last serial number that it reported and this directory lacked
+//     SERIAL.presented    an empty file for a serial number of its TLS handshake
+//     unknown-serial      exists if an unrecorded certificate was replaced or removed, and lists
+//                         the serial numbers that were recorded then
 //   revoked.lock          serializes the writers of revocation lists
 //
 // A node's serial numbers form a sequence of blocks, which is derived from the names of the node
@@ -74,7 +77,19 @@ class Authority {
   // issued. It comes from the node's status, so no revocation relies on it.
   absl::Status RecordReportedSerial(const std::string& node_name, const v1::TlsFiles& files,
                                     const std::string& serial) const;
-  // The serial numbers of the recorded certificates.
+  // Remembers the `serial` of the node's TLS handshake, for a later revocation.
+  absl::Status RecordPresentedSerial(const std::string& node_name, const std::string& serial) const;
+  // Whether `files` has no certificate, and no record shows which one the node uses.
+  bool IsCertificateMissing(const std::string& node_name, const v1::TlsFiles& files) const;
+  // Makes HasUnknownSerial true if IsCertificateMissing. Call it before `files` of an existing node
+  // are replaced or removed.
+  absl::Status RecordMissingCertificate(const std::string& node_name,
+                                        const v1::TlsFiles& files) const;
+  // Whether a certificate was missing, and no random serial number has been recorded since.
+  bool HasUnknownSerial(const std::string& node_name) const;
+  // Whether an authority of an earlier release, which issued random serial numbers, is trusted.
+  bool TrustsRandomSerials() const;
+  // The serial numbers of the recorded and presented certificates.
   std::vector<std::string> ListNodeSerials(const std::string& node_name) const;
   // Returns `known_serials` and every serial number that another copy of the directory, with the
   // same revocation list, may have given to the node.

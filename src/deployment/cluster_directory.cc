@@ -213,6 +213,10 @@ absl::StatusOr<ClusterDirectory> ClusterDirectory::Configure(const std::filesyst
     KL_RETURN_IF_ERROR(WriteFileAtomically(path / kIdentifiedGroupFile,
                                            fmt::format("{}\n", CountStoreGroups(previous))));
   }
+  for (const v1::NodeDescription& node : previous.nodes_) {
+    KL_RETURN_IF_ERROR(directory.GetAuthority().RecordMissingCertificate(
+        node.name(), directory.GetNodeTlsFiles(node.name())));
+  }
   for (size_t index = 0; index < directory.nodes_.size(); ++index) {
     KL_RETURN_IF_ERROR(directory.WriteNodeFiles(index, previous.topology_));
   }
@@ -399,6 +403,8 @@ absl::Status ClusterDirectory::RenewNodeCertificate(
 
 absl::Status ClusterDirectory::RenewCertificates(std::chrono::days validity) const {
   for (const v1::TopologyNode& node : topology_.nodes()) {
+    KL_RETURN_IF_ERROR(
+        GetAuthority().RecordMissingCertificate(node.name(), GetNodeTlsFiles(node.name())));
     KL_RETURN_IF_ERROR(RenewNodeCertificate(node.name(), validity));
   }
   return IssueIdentity({Role::kOperator, "operator", {}, validity}, GetOperatorTlsFiles()).status();

@@ -19,7 +19,6 @@
 #include "net/credential_monitor.h"
 #include "net/frames/connection.h"
 #include "net/node.h"
-#include "net/serial_bound.h"
 #include "runtime/asio/asio_runtime.h"
 #include "runtime/blocking.h"
 
@@ -145,6 +144,22 @@ std::set<std::string> ReadNodeRevocationLists(const ClusterDirectory& directory,
   return lists;
 }
 
+// A random serial number cannot be derived once its node has stopped. Unlike the node's status, a
+// handshake proves whose it is.
+void RecordUnknownSerial(const ClusterDirectory& directory, const NodeReport& report) {
+  const Authority authority = directory.GetAuthority();
+  const std::string& name = report.description.name();
+  const std::string& reported_serial = report.status.credentials().serial();
+  if (!authority.TrustsRandomSerials() ||
+      reported_serial == ReadCredentialStatus(directory.GetNodeTlsFiles(name)).serial() ||
+      (std::ranges::count(authority.ListNodeSerials(name), reported_serial) > 0 &&
+       !authority.IsCertificateMissing(name, directory.GetNodeTlsFiles(name)))) {
+    return;
+  }
+  const absl::StatusOr<std::string> serial = FetchPresentedSerial(directory, report.description);
+  if (serial.ok()) authority.RecordPresentedSerial(name, *serial).IgnoreError();
+}
+
 absl::Status MergeNodeRevocations(const ClusterDirectory& directory,
                                   const std::vector<NodeReport>& reports) {
   const Authority authority = directory.GetAuthority();
@@ -155,6 +170,7 @@ absl::Status MergeNodeRevocations(const ClusterDirectory& directory,
         .RecordReportedSerial(name, directory.GetNodeTlsFiles(name),
                               report.status.credentials().serial())
         .IgnoreError();
+    RecordUnknownSerial(directory, report);
   }
   return authority.MergeRevocationLists(ReadNodeRevocationLists(directory, reports));
 }
@@ -173,20 +189,21 @@ bool AppliesRevocations(const ClusterDirectory& directory, const NodeReport& rep
          !revoked_serials.contains(ParseSerial(credentials.serial()));
 }
 
-// An authority of an earlier release, whose own serial number has no time, has issued random ones.
-absl::Status CheckSerialsAreDerived(const ClusterDirectory& directory,
-                                    const std::string& node_name) {
-  KL_ASSIGN_OR_RETURN(const std::string trusted,
-                      ReadFile(directory.GetOperatorTlsFiles().authority_certificate()));
-  for (const CertificateInfo& authority : ListCertificates(trusted)) {
-    if (GetIssueUnixMilliseconds(authority.serial) != 0) continue;
-    return MakeError(
-        ErrorCode::kFailedPrecondition,
-        fmt::format("{0} does not respond, and the cluster directory lacks its certificate; "
-                    "restore nodes/{0}/identity.pem, or run `keylease cluster rotate-authority`",
-                    node_name));
+// Fails if the node may have a certificate whose serial number is neither recorded nor derived.
+absl::Status CheckSerialsAreKnown(const ClusterDirectory& directory, const std::string& node_name) {
+  const Authority authority = directory.GetAuthority();
+  const bool is_missing =
+      directory.FindNode(node_name).ok() &&
+      authority.IsCertificateMissing(node_name, directory.GetNodeTlsFiles(node_name));
+  if (!authority.TrustsRandomSerials() || (!is_missing && !authority.HasUnknownSerial(node_name))) {
+    return absl::OkStatus();
   }
-  return absl::OkStatus();
+  return MakeError(
+      ErrorCode::kFailedPrecondition,
+      fmt::format("{0} may have a serial number of an earlier release, and the cluster directory "
+                  "lacks its certificate; restore that certificate as nodes/{0}/identity.pem, or "
+                  "run `keylease cluster rotate-authority`",
+                  node_name));
 }
 
 }  // namespace
@@ -311,36 +328,28 @@ absl::StatusOr<RevocationReport> RevokeNode(const std::filesystem::path& cluster
   const Authority authority = directory.GetAuthority();
   KL_RETURN_IF_ERROR(
       authority.RecordNodeCertificate(node_name, directory.GetNodeTlsFiles(node_name)));
-  RevocationReport report{.revoked_serials = authority.ListNodeSerials(node_name)};
   const absl::StatusOr<v1::NodeDescription> node = directory.FindNode(node_name);
-  // The operator may have moved the files of a node of the topology to its host.
-  if (report.revoked_serials.empty()) KL_RETURN_IF_ERROR(node.status());
+  // The operator may have moved the node's files to its host.
+  if (authority.ListNodeSerials(node_name).empty() && !authority.HasUnknownSerial(node_name)) {
+    KL_RETURN_IF_ERROR(node.status());
+  }
   KL_RETURN_IF_ERROR(RequireCurrentRevocations(directory));
-  bool is_current_serial_known =
-      !node.ok() || ReadFile(directory.GetNodeTlsFiles(node_name).identity()).ok();
   // An old copy of the directory cannot derive the random serial numbers of earlier releases.
   if (node.ok() && directory.IsInitialized()) {
     const absl::StatusOr<std::string> serial = FetchPresentedSerial(directory, *node);
-    is_current_serial_known |= serial.ok() && ParseSerial(*serial) != 0;
-    if (serial.ok() && ParseSerial(*serial) != 0 &&
-        std::ranges::count(report.revoked_serials, *serial) == 0) {
-      report.revoked_serials.push_back(*serial);
-    }
+    if (serial.ok()) KL_RETURN_IF_ERROR(authority.RecordPresentedSerial(node_name, *serial));
   }
+  RevocationReport report{.revoked_serials = authority.ListNodeSerials(node_name)};
   KL_ASSIGN_OR_RETURN(const std::vector<std::string> serials,
                       authority.ListPossibleNodeSerials(node_name, report.revoked_serials));
-  // `serials` repeats a known number that is derived, and all later ones are derived too.
-  for (const std::string& serial : report.revoked_serials) {
-    is_current_serial_known |= std::ranges::count(serials, serial) > 1;
-  }
-  const absl::Status completeness =
-      is_current_serial_known ? absl::OkStatus() : CheckSerialsAreDerived(directory, node_name);
+  const absl::Status completeness = CheckSerialsAreKnown(directory, node_name);
   if (report.revoked_serials.empty()) {
     KL_RETURN_IF_ERROR(completeness);
     report.revoked_serials = serials;
   }
-  // A new identity would hide the unknown one from a repetition.
-  if (node.ok() && completeness.ok()) {
+  // Without the record of HasUnknownSerial, a new identity would hide the missing one from a
+  // repetition.
+  if (node.ok() && (completeness.ok() || authority.HasUnknownSerial(node_name))) {
     KL_RETURN_IF_ERROR(
         directory.RenewNodeCertificate(node_name, kDefaultCertificateValidity, serials));
     // A local node then stays connected. One that fails to do so must not prevent its revocation.

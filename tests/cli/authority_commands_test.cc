@@ -19,6 +19,8 @@
 namespace keylease::cli {
 namespace {
 
+constexpr char kRandomSerial[] = "1fedcba987654321";
+
 class AuthorityCommandsTest : public CommandTest {
  protected:
   AuthorityCommandsTest() {
@@ -48,6 +50,38 @@ class AuthorityCommandsTest : public CommandTest {
 
   // The copy `remote` of the directory cannot know the serial number of worker-0.
   void StopWorkerWithUnknownSerial() {
+    CopyWithoutWorkerIdentity();
+    RunJson("cluster down c worker-0");
+  }
+
+  // Restarts worker-0 with a certificate whose serial number is not derived.
+  void InstallRandomSerial() {
+    RunJson("cluster down c worker-0");
+    WriteText("c/nodes/worker-0/identity.pem",
+              IssueCertificate(ReadText("c/authority/identity.pem"),
+                               {.role = Role::kWorker, .name = "worker-0", .serial = kRandomSerial})
+                  ->GetIdentityPem());
+    RunJson("cluster start c worker-0");
+  }
+
+  // Runs `cluster configure remote` with its topology, from which `removed_node` is removed.
+  void ConfigureRemoteDirectory(const std::string& removed_node = "") {
+    v1::Topology topology = deployment::ClusterDirectory::Open(GetPath("remote"))->GetTopology();
+    for (v1::TopologyNode& node : *topology.mutable_nodes()) {
+      // A topology needs a worker.
+      if (node.name() == removed_node) node.set_name("replacement");
+    }
+    WriteText("topology.json", FormatProtoJson(topology));
+    RunJson("cluster configure remote --topology topology.json");
+  }
+
+  void ExpectIncompleteRevocation() {
+    ExpectFailure("cluster revoke-node remote worker-0", "FAILED_PRECONDITION",
+                  "lacks its certificate");
+  }
+
+  // Creates `remote` as a directory of an earlier release, without the identity of worker-0.
+  void CopyWithoutWorkerIdentity() {
     CopyAsRemoteDirectory("remote");
     std::filesystem::remove(GetPath("remote/nodes/worker-0/identity.pem"));
     // An earlier release gave such serial numbers to its authority and to a replaced certificate.
@@ -62,7 +96,6 @@ class AuthorityCommandsTest : public CommandTest {
                                          .authority_certificate();
     test::ThrowIfError(
         WriteFileAtomically(trusted_path, ReadFile(trusted_path).value() + certificate));
-    RunJson("cluster down c worker-0");
   }
 
   void BackUpDirectory() const {
@@ -400,11 +433,52 @@ TEST_F(AuthorityCommandsTest, ANodeWhoseIdentityWasMovedToItsHostCanBeRevoked) {
   ExpectFailure("cluster revoke-node remote worker-9", "NOT_FOUND", "has no node");
 }
 
-TEST_F(AuthorityCommandsTest, KnownIssueARenewalDoesNotHideAnUnknownSerial) {
+TEST_F(AuthorityCommandsTest, ARenewalDoesNotHideAnUnknownSerial) {
+  InstallRandomSerial();
   StopWorkerWithUnknownSerial();
+  for (int renewal_count = 0; renewal_count < 2; ++renewal_count) {
+    RunJson("cluster renew-certificates remote");
+    const uint64_t renewed_serial = ReadNodeSerial("worker-0", "remote");
+    ExpectIncompleteRevocation();
+    EXPECT_TRUE(IsRevokedIn("remote/nodes/store-0", renewed_serial));
+    EXPECT_FALSE(IsRevokedIn("remote/nodes/store-0", ReadNodeSerial("worker-0", "remote")));
+  }
+  WriteText("remote/nodes/worker-0/identity.pem", ReadText("c/nodes/worker-0/identity.pem"));
+  RunJson("cluster revoke-node remote worker-0");
+  EXPECT_TRUE(IsRevokedIn("remote/nodes/store-0", ParseSerial(kRandomSerial)));
+  RunJson("cluster revoke-node remote worker-0");
+}
+
+TEST_F(AuthorityCommandsTest, AReplacementHostDoesNotHideAnUnknownSerial) {
+  StopWorkerWithUnknownSerial();
+  ConfigureRemoteDirectory();
+  WriteText("c/nodes/worker-0/identity.pem", ReadText("remote/nodes/worker-0/identity.pem"));
+  RunJson("cluster start c worker-0");
+  ExpectIncompleteRevocation();
+}
+
+TEST_F(AuthorityCommandsTest, ARemovalDoesNotHideAnUnknownSerial) {
+  StopWorkerWithUnknownSerial();
+  ConfigureRemoteDirectory(/*removed_node=*/"worker-0");
+  ExpectIncompleteRevocation();
+}
+
+TEST_F(AuthorityCommandsTest, ARenewalRecordsTheRandomSerialOfARunningNode) {
+  InstallRandomSerial();
+  CopyWithoutWorkerIdentity();
   RunJson("cluster renew-certificates remote");
-  const bool is_refused = RunShell("keylease cluster revoke-node remote worker-0") != 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+  RunJson("cluster down c worker-0");
+  RunJson("cluster revoke-node remote worker-0");
+  EXPECT_TRUE(IsRevokedIn("remote/nodes/store-0", ParseSerial(kRandomSerial)));
+}
+
+TEST_F(AuthorityCommandsTest, ARemovedNodeWhoseIdentityWasMovedToItsHostCanBeRevoked) {
+  CopyAsRemoteDirectory("remote");
+  std::filesystem::remove(GetPath("remote/nodes/worker-0/identity.pem"));
+  RunJson("cluster down c worker-0");
+  ConfigureRemoteDirectory(/*removed_node=*/"worker-0");
+  RunJson("cluster revoke-node remote worker-0");
+  EXPECT_TRUE(IsRevokedIn("remote/nodes/store-0", ReadNodeSerial("worker-0")));
 }
 
 TEST_F(AuthorityCommandsTest, ARevocationFailsIfTheCurrentSerialMayBeRandom) {

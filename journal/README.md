@@ -386,6 +386,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [After a total loss, a renewal gave a gateway a revoked serial number](bug-renewal-issues-revoked-serial.md)
 - [After a restore, `tenant revoke` accepted another owner's serial number](bug-revoke-accepts-foreign-serial.md)
 - [`tenant revoke --all` missed a certificate at an earlier bound](bug-revoke-all-below-earlier-bound.md)
+- [A gateway kept the open calls of a certificate that only an epoch revoked](bug-epoch-leaves-calls-open.md)
 - [A backup from an old cluster directory omitted the nodes' revocations](bug-backup-omits-node-revocations.md)
 - [`revoke-node` failed for a node whose identity had been moved to its host](bug-revoke-node-without-identity.md)
 - [An old cluster directory made a store group refuse its own disks](bug-old-directory-locks-out-store-group.md)

@@ -48,5 +48,5 @@ An independent test of that fix found both. Each test fails without its fix.
 
 | How it showed | Fix | Test |
 |---|---|---|
-| A gateway that was cut off from the coordinators kept the previous epoch, and refused new certificates as revoked | Only coordinators apply the epoch. A gateway therefore does not end the open calls of a certificate that only the epoch revokes | `TenantLimitsTest.StaleSettingsDoNotRefuseACertificateOfALaterEpoch` |
+| A gateway that was cut off from the coordinators kept the previous epoch, and refused new certificates as revoked | A gateway does not apply the epoch [by itself](bug-epoch-leaves-calls-open.md) | `TenantLimitsTest.StaleSettingsDoNotRefuseACertificateOfALaterEpoch` |
 | An `--all` committed its epoch but could not write the directory. Its repetition did not record that epoch, so a restore refused later certificates | Each revocation records the tenant's epoch | `AuthorityCommandsTest.ARepeatedRevocationRecordsTheEpochOfAnInterruptedOne` |

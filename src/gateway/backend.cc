@@ -30,7 +30,7 @@ Backend::Backend(Runtime& runtime, const v1::NodeConfig& config,
       compiler_program_(std::move(compiler_program)),
       stores_(std::move(stores)),
       store_monitor_(runtime, *stores_, kStoreProbeInterval),
-      limits_(runtime),
+      limits_(runtime, std::bind_front(&Backend::CheckCertificateAtCoordinator, this)),
       plans_(runtime, kPlanCacheBytes),
       manifests_(runtime, kManifestCacheBytes),
       compilations_(runtime, kCompilationCacheBytes),
@@ -77,6 +77,15 @@ void Backend::HandleUpdate(const v1::CoordinatorToGateway& message) {
   }
   reported_workspace_bytes_ = std::max(reported_workspace_bytes_, message.max_workspace_bytes());
   limits_.Update(message);
+}
+
+Task<absl::Status> Backend::CheckCertificateAtCoordinator(Identity caller) {
+  v1::TenantRequest request;
+  request.set_tenant(caller.name);
+  request.set_certificate_serial(caller.serial);
+  // The response then has no circuit.
+  request.mutable_read_tenant()->set_circuit_name("");
+  co_return (co_await coordinator_.Call(std::move(request))).status();
 }
 
 Task<absl::StatusOr<Backend::PlanCache::Entry>> Backend::ReadPlan(std::string tenant,

@@ -77,6 +77,7 @@ class Backend {
   using ManifestCache = LruCache<std::string, v1::Manifest>;
 
   void HandleUpdate(const v1::CoordinatorToGateway& message);
+  Task<absl::Status> CheckCertificateAtCoordinator(Identity caller);
   Task<absl::StatusOr<PlanCache::Entry>> ReadPlan(std::string tenant,
                                                   v1::ObjectReference reference);
   Task<absl::StatusOr<ManifestCache::Entry>> ReadManifest(v1::ObjectReference reference);

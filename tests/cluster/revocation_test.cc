@@ -7,7 +7,9 @@
 #include "metadata/mutation.h"
 #include "net/grpc/unary_call.h"
 #include "net/node.h"
+#include "net/serial_bound.h"
 #include "tests/cluster/test_tenant.h"
+#include "tests/support/wait_until.h"
 
 namespace keylease::test {
 namespace {
@@ -16,12 +18,16 @@ constexpr std::chrono::seconds kCallTimeout{60};
 
 class RevocationTest : public testing::Test {
  protected:
-  RevocationTest() {
+  RevocationTest() { gateway_ = ConnectWithNewCertificate("tenant.pem", serial_); }
+
+  // Returns a stub of the first gateway, and sets `serial` to that of its certificate.
+  std::unique_ptr<v1::Gateway::Stub> ConnectWithNewCertificate(const std::string& file_name,
+                                                               std::string& serial) const {
     v1::TlsFiles files;
     files.set_authority_certificate(cluster_.GetScratchDirectory() / "authority.pem");
-    files.set_identity(cluster_.GetScratchDirectory() / "tenant.pem");
-    serial_ = cluster_.GetDirectory().IssueIdentity({Role::kTenant, "north"}, files).value().serial;
-    gateway_ = v1::Gateway::NewStub(TlsContext::Load(files).value().CreateChannel(
+    files.set_identity(cluster_.GetScratchDirectory() / file_name);
+    serial = cluster_.GetDirectory().IssueIdentity({Role::kTenant, "north"}, files).value().serial;
+    return v1::Gateway::NewStub(TlsContext::Load(files).value().CreateChannel(
         GetEndpoint(cluster_.GetDirectory().GetNodes(Role::kGateway).front())));
   }
 
@@ -33,6 +39,16 @@ class RevocationTest : public testing::Test {
       request.add_revoke_serials(std::to_string(2'000'000'000'000'000 + index));
     }
     request.add_revoke_serials(serial_);
+    return cluster_.GetClient().UpdateTenant(request).status();
+  }
+
+  // Begins an epoch that refuses the certificate of `gateway_`, without a bound that covers it.
+  absl::Status BeginRefusingEpoch() const {
+    uint64_t bound_unix_ms = 1;
+    while (!IsRevokedByBound(serial_, 0, FormatRevocationEpoch(bound_unix_ms, 0))) ++bound_unix_ms;
+    v1::UpdateTenantRequest request;
+    request.set_name("north");
+    request.add_revoke_serials(FormatRevocationEpoch(bound_unix_ms, 0));
     return cluster_.GetClient().UpdateTenant(request).status();
   }
 
@@ -91,6 +107,33 @@ TEST_F(RevocationTest, ARevocationEndsOpenStreamsAndRefusesEveryMethod) {
   EXPECT_THAT(FromGrpcStatus(stream->Finish()), HasCode(ErrorCode::kPermissionDenied));
   ExpectNewCallsAreRefused();
   EXPECT_EQ(tenant_.VerifyResult(batch_), absl::OkStatus());
+}
+
+TEST_F(RevocationTest, AnEpochEndsOpenStreamsAndRefusesEveryMethod) {
+  ASSERT_EQ(tenant_.SubmitAndVerify(batch_), absl::OkStatus());
+  grpc::ClientContext context;
+  const auto stream = OpenStream(context, batch_.GetJobId());
+  ASSERT_EQ(BeginRefusingEpoch(), absl::OkStatus());
+  for (v1::StreamJobsResponse response; stream->Read(&response);) response.Clear();
+  EXPECT_THAT(FromGrpcStatus(stream->Finish()), HasCode(ErrorCode::kPermissionDenied));
+  ExpectNewCallsAreRefused();
+}
+
+TEST_F(RevocationTest, AnEpochRefusesTheFirstPing) {
+  ASSERT_EQ(BeginRefusingEpoch(), absl::OkStatus());
+  std::string other_serial;
+  const auto other_stub = ConnectWithNewCertificate("other.pem", other_serial);
+  // The coordinator's response follows the tenant's settings on the gateway's connection.
+  ASSERT_TRUE(WaitUntil([&] {
+    return !IsRetryable(
+        CallUnary(*other_stub, &v1::Gateway::Stub::ListJobs, {}, kCallTimeout).status());
+  }));
+  absl::Status status;
+  ASSERT_TRUE(WaitUntil([&] {
+    status = CallUnary(*gateway_, &v1::Gateway::Stub::Ping, {}, kCallTimeout).status();
+    return !IsRetryable(status);
+  }));
+  EXPECT_THAT(status, HasCode(ErrorCode::kPermissionDenied));
 }
 
 TEST_F(RevocationTest, ADeletionEndsOpenStreamsAndRefusesEveryMethod) {

@@ -132,6 +132,7 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
   // It neither reads the request nor uses a quota.
   static Task<SerializedResponse> RespondToPing(RawCall& /*raw_call*/, Call& call) {
     KL_CO_RETURN_IF_ERROR(call.backend.CheckLinks(call.caller.name));
+    co_await call.backend.GetLimits().ConfirmRevocation(call.caller);
     co_return SerializeResponse(v1::PingResponse(), {});
   }
 

@@ -1,6 +1,7 @@
 #include "gateway/limits/tenant_limits.h"
 
 #include "net/serial_bound.h"
+#include "runtime/combinators.h"
 
 namespace keylease::gateway {
 namespace {
@@ -17,13 +18,15 @@ constexpr uint64_t kTransferReserve = 64;
 constexpr uint64_t kTransferBacklogCapacity = 24;
 constexpr std::chrono::seconds kTransferTimeout{5};
 constexpr std::chrono::seconds kCompilationTimeout{20};
+constexpr std::chrono::seconds kConfirmationRetryInterval{1};
 
 uint64_t GetTransferCost(uint64_t byte_count) { return 1 + byte_count / kBytesPerCost; }
 
 }  // namespace
 
-TenantLimits::TenantLimits(Runtime& runtime)
+TenantLimits::TenantLimits(Runtime& runtime, CoordinatorCheck check_at_coordinator)
     : runtime_(runtime),
+      check_at_coordinator_(std::move(check_at_coordinator)),
       memory_quota_(kCallMemoryBytes),
       transfers_(runtime, {"transfer", kTransferCapacity, kTransferReserve, kTransferTimeout,
                            kTransferBacklogCapacity}),
@@ -36,7 +39,8 @@ void TenantLimits::Update(const v1::CoordinatorToGateway& message) {
     Tenant updated{settings.weight(),
                    settings.is_deleted(),
                    {settings.revoked_serials().begin(), settings.revoked_serials().end()},
-                   FindRevocationBound(settings.revoked_serials())};
+                   FindRevocationBound(settings.revoked_serials()),
+                   FindRevocationEpoch(settings.revoked_serials())};
     Tenant& known = settings_by_tenant_[tenant];
     const bool has_changed =
         updated.is_deleted != known.is_deleted || updated.revoked_serials != known.revoked_serials;
@@ -49,17 +53,48 @@ absl::Status TenantLimits::CheckCertificate(const Identity& caller) const {
   const auto tenant = settings_by_tenant_.find(caller.name);
   if (tenant == settings_by_tenant_.end()) return absl::OkStatus();
   if (tenant->second.is_deleted) return MakeDeletedTenantError(caller.name, caller.serial);
-  // Only the coordinator applies the epoch, because an old one refuses valid certificates.
   return tenant->second.revoked_serials.contains(caller.serial) ||
                  GetIssueUnixMilliseconds(caller.serial) < tenant->second.revocation_bound_unix_ms
              ? MakeRevokedCertificateError(caller.name, caller.serial)
              : absl::OkStatus();
 }
 
+std::string TenantLimits::FindRefusingEpoch(const Identity& caller) const {
+  const auto tenant = settings_by_tenant_.find(caller.name);
+  if (tenant == settings_by_tenant_.end()) return "";
+  const std::string& epoch = tenant->second.revocation_epoch;
+  return IsRevokedByBound(caller.serial, /*bound_unix_ms=*/0, epoch) ? epoch : "";
+}
+
+Task<void> TenantLimits::ConfirmRevocation(const Identity& caller) {
+  const std::string epoch = FindRefusingEpoch(caller);
+  if (epoch.empty()) co_return;
+  const absl::Status status = co_await check_at_coordinator_(caller);
+  // The verdict may precede an epoch that has arrived since.
+  if (!HasErrorCode(status, ErrorCode::kPermissionDenied) || FindRefusingEpoch(caller) != epoch) {
+    co_return;
+  }
+  // The tenant's next settings remove this entry.
+  settings_by_tenant_.at(caller.name).revoked_serials.insert(caller.serial);
+  revocations_changed_.NotifyAll();
+}
+
+Task<void> TenantLimits::ConfirmRevocationPeriodically(const Identity& caller) {
+  while (true) {
+    co_await ConfirmRevocation(caller);
+    co_await runtime_.Sleep(kConfirmationRetryInterval);
+  }
+}
+
 Task<absl::Status> TenantLimits::WaitUntilRefused(const Identity& caller) {
   while (true) {
     KL_CO_RETURN_IF_ERROR(CheckCertificate(caller));
-    co_await revocations_changed_.Wait();
+    if (FindRefusingEpoch(caller).empty()) {
+      co_await revocations_changed_.Wait();
+    } else {
+      co_await WhenAny(runtime_, revocations_changed_.Wait(),
+                       ConfirmRevocationPeriodically(caller));
+    }
   }
 }
 

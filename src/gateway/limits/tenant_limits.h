@@ -1,6 +1,7 @@
 // What each tenant may do on one gateway, by the settings that the coordinator has sent.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 
@@ -21,14 +22,22 @@ inline constexpr size_t kMaxCompilationCount = 4;
 // thread-safe.
 class TenantLimits {
  public:
-  explicit TenantLimits(Runtime& runtime);
+  // Returns the coordinator's verdict on a certificate, or the error that prevented it.
+  using CoordinatorCheck = std::function<Task<absl::Status>(Identity)>;
+
+  TenantLimits(Runtime& runtime, CoordinatorCheck check_at_coordinator);
 
   void Update(const v1::CoordinatorToGateway& message);
 
   // Fails with PERMISSION_DENIED if the caller's certificate is known to be revoked, or its tenant
   // to be deleted.
   absl::Status CheckCertificate(const Identity& caller) const;
-  // Returns the error of CheckCertificate once it has one. `caller` must outlive the task.
+  // Stale settings may have an old epoch, which refuses valid certificates. So if the epoch refuses
+  // that of `caller`, this asks the coordinator, and CheckCertificate then applies its refusal.
+  // `caller` must outlive the task.
+  Task<void> ConfirmRevocation(const Identity& caller);
+  // Returns the error of CheckCertificate once it has one, and calls ConfirmRevocation meanwhile.
+  // `caller` must outlive the task.
   Task<absl::Status> WaitUntilRefused(const Identity& caller);
 
   // Takes one call from the tenant's rate quota. Fails with OVERLOADED, or as CheckCertificate.
@@ -61,11 +70,17 @@ class TenantLimits {
     bool is_deleted = false;
     absl::flat_hash_set<std::string> revoked_serials;
     uint64_t revocation_bound_unix_ms = 0;
+    std::string revocation_epoch;
   };
 
+  // Returns the tenant's epoch if it refuses the certificate of `caller`, or an empty string.
+  std::string FindRefusingEpoch(const Identity& caller) const;
+  // Never finishes.
+  Task<void> ConfirmRevocationPeriodically(const Identity& caller);
   double GetWeight(const std::string& tenant) const;
 
   Runtime& runtime_;
+  const CoordinatorCheck check_at_coordinator_;
   std::map<std::string, Tenant> settings_by_tenant_;
   Condition revocations_changed_{runtime_};
   RateLimiter rate_limiter_;

@@ -25,7 +25,25 @@ name's next identifier, and that tenant starts with it.
 
 **Cost.** One empty file for each repeated deletion.
 
-**Limits.** The bound misses a certificate whose issuer's clock was ahead, and a second lost tenant of the name. No state shows that
-either exists. `tenant revoke --all` after the creation refuses them. `KnownIssueADeletionRefusesASecondLostTenantOfItsName` shows both facts.
-
 **Test.** `AuthorityCommandsTest.ADeletionRefusesATenantThatFollowsBothBackups`, which fails without the fix.
+
+## A second lost tenant of the name
+
+**Found by** reading. The bound covered only the next identifier, so the certificates of a lost `NAME~3` reached the later `NAME~3`.
+
+**Fix.** The deletion also writes its bound as `before-UNIX_MS.inherited`, and every later tenant of the name is created with the latest such
+bound. An existing tenant, such as one of a newer backup, does not get it.
+
+**Rejected.** A bound after every deletion, or inheriting that of `tenant revoke --all`. An operator who repeats those lost commands
+and then creates the lost successor again would lock out that hospital.
+
+**Cost.** One more empty file for each repeated deletion.
+
+**Test.** `AuthorityCommandsTest.ADeletionRefusesASecondLostTenantOfItsName`, which fails without the fix.
+
+## Open: a lost certificate with a future time
+
+The bound misses a certificate whose issuer's clock was ahead, and no state shows that one exists. Creating the later tenant with an
+[epoch](bug-revoke-all-below-earlier-bound.md) would refuse it. After another total loss, however, a copy of the directory with another epoch
+would refuse that tenant's valid certificates. `tenant revoke --all` after the creation refuses the lost one.
+`AuthorityCommandsTest.KnownIssueADeletionRefusesALostCertificateWithAFutureTime` shows both facts.

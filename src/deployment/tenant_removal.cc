@@ -23,6 +23,8 @@ namespace {
 // Empty files in a tenant's directory.
 constexpr char kDeletionFile[] = "deleted";
 constexpr char kRevocationExtension[] = ".revoked";
+// Of a revocation bound with which every later tenant of that name is created.
+constexpr char kInheritedBoundExtension[] = ".inherited";
 // In the cluster directory. It has an empty file for each withdrawn version. The file of its
 // digest has the Unix times in milliseconds of its publication and its withdrawal, until that
 // content is published again.
@@ -215,13 +217,29 @@ uint64_t GetRestoreId(const v1::TenantRecord& tenant) {
   return tenant.restore_unix_ms() != 0 ? tenant.restore_unix_ms() : tenant.min_generation();
 }
 
-// Makes the creation of `tenant_id` revoke the certificates issued so far. It begins no epoch,
-// which would later refuse those that another copy of the directory issues.
+// Makes the creation of `tenant_id`, and of each later tenant of its name, revoke the certificates
+// issued so far. It begins no epoch, which would later refuse those that another copy of the
+// directory issues.
 absl::Status RecordCurrentBound(const ClusterDirectory& directory, const std::string& tenant_id) {
   const std::filesystem::path path = directory.GetTenantDirectory(tenant_id);
   KL_RETURN_IF_ERROR(CreateDirectories(path));
-  return WriteFileAtomically(
-      path / (FormatRevocationBound(GetUnixMilliseconds()) + kRevocationExtension), "");
+  const std::string bound = FormatRevocationBound(GetUnixMilliseconds());
+  KL_RETURN_IF_ERROR(WriteFileAtomically(path / (bound + kInheritedBoundExtension), ""));
+  return WriteFileAtomically(path / (bound + kRevocationExtension), "");
+}
+
+// Returns the latest bound that RecordCurrentBound has recorded for a predecessor of `tenant_id`,
+// or 0.
+uint64_t FindInheritedBound(const ClusterDirectory& directory, const std::string& tenant_id) {
+  google::protobuf::RepeatedPtrField<std::string> bounds;
+  for (uint32_t ordinal = 1;; ++ordinal) {
+    const std::string earlier_id = FormatTenantId(GetNameOfTenant(tenant_id), ordinal);
+    if (earlier_id == tenant_id || !IsRecordedAsDeleted(directory, earlier_id)) break;
+    for (std::string& bound : ListSerials(directory, earlier_id, kInheritedBoundExtension)) {
+      bounds.Add(std::move(bound));
+    }
+  }
+  return FindRevocationBound(bounds);
 }
 
 }  // namespace
@@ -233,6 +251,10 @@ v1::CreateTenantRequest MakeCreationRequest(const ClusterDirectory& directory,
   request.set_allow_existing(true);
   for (std::string& serial : ListSerials(directory, tenant_id, kRevocationExtension)) {
     request.add_revoked_serials(std::move(serial));
+  }
+  const uint64_t bound_unix_ms = FindInheritedBound(directory, tenant_id);
+  if (bound_unix_ms > FindRevocationBound(request.revoked_serials())) {
+    request.add_revoked_serials(FormatRevocationBound(bound_unix_ms));
   }
   // The time bounds its generations, as in a restore without evidence.
   if (!ListIssuedSerials(directory, tenant_id).empty()) {

@@ -531,7 +531,7 @@ TEST_F(AuthorityCommandsTest, KnownIssueAnOldDirectoryIssuesUnusedNodeSerials) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsRevokedIn("c/authority", serial)), "IsRevokedIn");
 }
 
-TEST_F(AuthorityCommandsTest, KnownIssueADeletionRefusesASecondLostTenantOfItsName) {
+TEST_F(AuthorityCommandsTest, ADeletionRefusesASecondLostTenantOfItsName) {
   const auto create_and_delete_tenant = [&](const std::string& home) {
     RunJson("tenant create north --cluster c --home " + home);
     RunJson("tenant delete north --cluster c --yes");
@@ -546,10 +546,33 @@ TEST_F(AuthorityCommandsTest, KnownIssueADeletionRefusesASecondLostTenantOfItsNa
   RunJson("tenant delete north --cluster c --yes");
   create_and_delete_tenant("fourth");
   RunJson("tenant create north --cluster c --home fifth");
-  const bool is_refused = RunShell("keylease job list --home third") != 0;
+  ExpectFailure("job list --home third", "PERMISSION_DENIED", "is revoked");
+  RunJson("job list --home fifth");
+  // The inherited bound spares the certificates of a lost tenant that is created again.
+  BackUpDirectory();
+  SimulateTotalLoss();
+  RunJson("cluster restore c --input backup");
+  RunJson("tenant create north --cluster c --home sixth");
+  RunJson("job list --home fifth");
+  ExpectFailure("job list --home third", "PERMISSION_DENIED", "is revoked");
+}
+
+TEST_F(AuthorityCommandsTest, KnownIssueADeletionRefusesALostCertificateWithAFutureTime) {
+  RunJson("tenant create north --cluster c --home first");
+  RunJson("tenant delete north --cluster c --yes");
+  RunJson("cluster backup c --output backup");
+  BackUpDirectory();
+  RunJson("tenant create north --cluster c --home second");
+  AddFutureBound("north~2", 3'600'000);
+  RunJson("tenant issue-certificate north --cluster c --home second");
+  SimulateTotalLoss();
+  RunJson("cluster restore c --input backup");
+  RunJson("tenant delete north --cluster c --yes");
+  RunJson("tenant create north --cluster c --home third");
+  const bool is_refused = RunShell("keylease job list --home second") != 0;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
   RunJson("tenant revoke north --cluster c --all");
-  ExpectFailure("job list --home third", "PERMISSION_DENIED");
+  ExpectFailure("job list --home second", "PERMISSION_DENIED");
 }
 
 TEST_F(AuthorityCommandsTest, ADeletionRefusesATenantThatFollowsBothBackups) {

@@ -53,3 +53,8 @@ identifier, `TenantErasureTest.ASharedObjectIdentifies...`, `DiskHistoryTest.ARe
 
 **Open.** Such a directory with neither proof looks exactly like one of another cluster, and stays:
 `TenantErasureTest.KnownIssueATenantLeavesSetAsideDataThatNothingIdentifies`.
+
+On a full disk, small objects stay in the write-ahead log and the tables, although no request can read them, until the compaction fits:
+`FullDiskTest.KnownIssueADeletedTenantsSmallObjectsLeaveAFullIndex`. Only a flush removes that log. It gives up the
+[space that later deletions need](bug-index-flush-without-a-free-byte.md), and after a failed one RocksDB refuses every write. Overwriting
+the content in place would break the files' checksums.

@@ -1,11 +1,13 @@
 // Stores on a small file system that fills up.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <sys/mount.h>
 
 #include <fstream>
 #include <set>
 
 #include "base/digest.h"
+#include "base/file_io.h"
 #include "base/object_names.h"
 #include "store/disk/index_batch.h"
 #include "store/disk/local_store.h"
@@ -176,6 +178,37 @@ TEST_F(FullDiskTest, IndexPostponesItsFlushUntilThereIsSpace) {
   std::filesystem::remove(filler_path_);
   ASSERT_EQ(delete_names(kMarginCount), absl::OkStatus());
   EXPECT_TRUE(WaitUntil([&] { return !std::filesystem::exists(oldest_log); }));
+}
+
+TEST_F(FullDiskTest, KnownIssueADeletedTenantsSmallObjectsLeaveAFullIndex) {
+  const auto store =
+      LocalStore::Open(DataDirectory(CreatePosixDisk(), disk_.GetPath()), 0, 1).value();
+  const std::string content = content_.substr(0, 1000);
+  const auto has_content = [&] {
+    return std::ranges::any_of(
+        std::filesystem::directory_iterator(disk_.GetPath() / "index"), [&](const auto& file) {
+          return ReadFile(file.path()).value_or("").find(content) != std::string::npos;
+        });
+  };
+  Change write = ObjectWrite{.content = Buffer(content)};
+  v1::StoredObject& object = std::get<ObjectWrite>(write).object;
+  object.set_name(GetCircuitName("north", "circuit"));
+  object.set_size(content.size());
+  object.set_digest(ComputeDigest(content));
+  ASSERT_EQ(store->Commit({&write, 1}).front(), absl::OkStatus());
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_EQ(store->MaintainDisk({}).status(), absl::OkStatus());
+    FillDisk();
+  }
+  Change deletion = MakeRange(GetTenantPrefix("north"), GetPrefixEnd(GetTenantPrefix("north")));
+  ASSERT_EQ(store->Commit({&deletion, 1}).front(), absl::OkStatus());
+  FillDisk();
+  store->PurgeTenants({"north"}).IgnoreError();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_content()), "has_content");
+
+  std::filesystem::remove(filler_path_);
+  ASSERT_EQ(store->PurgeTenants({"north"}), absl::OkStatus());
+  EXPECT_TRUE(WaitUntil([&] { return store->MaintainDisk({}).ok() && !has_content(); }));
 }
 
 TEST_F(FullDiskTest, FailedWriteOfASegmentIsReportedAndLaterOnesSucceed) {

@@ -123,6 +123,17 @@ def test_unsupported_type_or_attribute_is_refused_by_name(layers, dtype, message
         keylease.convert_onnx(model, "model", minimum=0, maximum=1)
 
 
+def test_nan_is_a_key_of_a_label_encoder_only_from_version_4():
+    records = np.float32([[1], [2], [np.nan]])
+    attributes = {"keys_floats": [1.0, 2.0, np.nan], "values_floats": [1.0, 2.0, 3.0]}
+    model = make_model([("LabelEncoder", [], {"domain": "ai.onnx.ml", **attributes})], records)
+    assert_output(model, records[:2], "scores", records[:2])
+    with pytest.raises(keylease.InvalidInputError):
+        keylease.convert_onnx(model, "model", samples=records[:2]).evaluate(records)
+    model.opset_import[1].version = 4
+    assert_output(model, records, "scores", np.float32([1, 2, 3]))
+
+
 @pytest.mark.parametrize("link", ["Sigmoid", "Softmax", "LogSoftmax", "Identity"])
 @pytest.mark.parametrize("last_layer", [("Identity", [], {}), ("Unsqueeze", [[1]], {}), TO_FLOAT])
 def test_logits_precede_a_link_that_is_not_the_last_node(link, last_layer):

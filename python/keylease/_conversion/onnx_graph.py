@@ -189,6 +189,8 @@ class OnnxGraph:
             (item.name, _decode(onnx.helper.get_attribute_value(item))) for item in node.attribute
         )
         attributes.dtype = dtype
+        opsets = {item.domain: item.version for item in self._model.opset_import}
+        attributes.opset_version = opsets.get(node.domain, 1)
         dtypes |= dict.fromkeys(node.output, find_output_type(node, attributes, dtype))
         output_index = 1 if node.op_type.endswith("Classifier") else 0
         return {node.output[output_index]: convert(builder, attributes, *inputs)}

@@ -98,6 +98,9 @@ def _encode_labels(builder: CircuitBuilder, attributes: Attributes, tensor: Tens
     suffix, default = ("int64", -1) if values.dtype.kind == "i" else ("float", 0)
     default = attributes.get("default_tensor", attributes.get(f"default_{suffix}", default))
     unknown = float(np.ravel(default)[0])
+    # Before version 4, ONNX Runtime gives NaN the default although it is a key, so NaN is invalid.
+    if attributes.opset_version < 4 and codes.get(math.nan, unknown) != unknown:
+        del codes[math.nan]
     return make_tensor(
         [_encode(builder, item, codes, unknown) for item in tensor.flat], tensor.shape
     )

@@ -37,6 +37,8 @@ class Attributes(dict[str, Any]):
     """A node's attributes, and the `dtype` of its first input that depends on the record."""
 
     dtype: np.dtype[Any]
+    # The version of the node's operator set.
+    opset_version: int
 
 
 def has_features(tensor: object) -> bool:

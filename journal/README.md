@@ -439,6 +439,8 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [`--on-invalid skip` omitted every value with a thousands separator](bug-grouped-number-skipped.md)
 - [A key rotation during a backup was reported as lost data](bug-backup-during-rotation.md)
 - [An object that was deleted during its read was reported as corrupt](bug-deletion-during-read.md)
+- [A backup during `tenant move` reported the tenant as lost](bug-moving-tenant-reported-lost.md)
+- [An ONNX `LabelEncoder` with the key NaN differed from ONNX Runtime](bug-onnx-nan-key.md)
 - [Leads on backups and restores](leads-backup.md)
 - [Leads on the examples and on tracing](leads-examples.md)
 - [Leads on records that were not bugs](leads-records.md)

@@ -242,7 +242,7 @@ Task<v1::GetCellResponse> ShardHost::DescribeTenants(const v1::GetCellRequest& r
   v1::GetCellResponse frozen;
   std::set<std::string> next_shards;
   for (const auto& [name, tenant] : departed_tenants_) {
-    if (!IsStub(tenant)) *frozen.add_tenants() = tenant;
+    *(IsStub(tenant) ? frozen.add_tenant_stubs() : frozen.add_tenants()) = tenant;
     next_shards.insert(tenant.location().next_shard());
   }
   frozen.mutable_referenced_shards()->Add(next_shards.begin(), next_shards.end());

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "absl/cleanup/cleanup.h"
 #include "base/digest.h"
@@ -57,6 +58,20 @@ void SeparateInactiveTenants(v1::GetCellResponse& response) {
         tenant.state() == v1::TENANT_STATE_ACTIVE && tenant.name() != kCatalogTenantId;
     *(is_active ? response.add_tenants() : response.add_inactive_tenants()) = std::move(tenant);
   }
+}
+
+// By tenant.
+using MoveCounts = std::map<std::string, uint32_t>;
+
+// Returns the tenants of which `cell` has only stubs.
+MoveCounts FindMissingTenants(const v1::GetCellResponse& cell) {
+  MoveCounts counts;
+  for (const v1::TenantRecord& stub : cell.tenant_stubs()) {
+    if (cell.tenant_shards().contains(stub.name())) continue;
+    uint32_t& count = counts[stub.name()];
+    count = std::max(count, stub.location().move_count());
+  }
+  return counts;
 }
 
 }  // namespace
@@ -376,7 +391,7 @@ Task<absl::StatusOr<v1::CellRecord>> Term::SetWorkerDraining(v1::SetWorkerDraini
   co_return co_await PublishCell(cell_.SetWorkerDraining(request));
 }
 
-Task<absl::StatusOr<v1::GetCellResponse>> Term::GetCell(v1::GetCellRequest request) {
+Task<absl::StatusOr<v1::GetCellResponse>> Term::DescribeShards(v1::GetCellRequest request) {
   v1::ShardRequest shard_request;
   *shard_request.mutable_get_cell() = std::move(request);
   std::vector<Task<absl::StatusOr<v1::ShardResponse>>> calls;
@@ -394,6 +409,20 @@ Task<absl::StatusOr<v1::GetCellResponse>> Term::GetCell(v1::GetCellRequest reque
     response.set_open_job_count(open_job_count);
     response.set_recent_job_count(recent_job_count);
   }
+  co_return response;
+}
+
+Task<absl::StatusOr<v1::GetCellResponse>> Term::GetCell(v1::GetCellRequest request) {
+  KL_CO_ASSIGN_OR_RETURN(v1::GetCellResponse response, co_await DescribeShards(request));
+  // A move's target can respond before the import, and its source after it. A tenant that is
+  // missing twice without another move is lost.
+  MoveCounts previous_counts;
+  for (MoveCounts counts = FindMissingTenants(response);
+       !counts.empty() && counts != previous_counts;
+       previous_counts = std::exchange(counts, FindMissingTenants(response))) {
+    KL_CO_ASSIGN_OR_RETURN(response, co_await DescribeShards(request));
+  }
+  response.clear_tenant_stubs();
   KL_CO_RETURN_IF_ERROR(CheckShardsAreKnown(config_, response));
   MergeTenants(*response.mutable_tenants());
   SeparateInactiveTenants(response);

@@ -86,6 +86,8 @@ class Term {
   };
 
   SchedulerLink& GetScheduler();
+  // Merges the responses of all shards.
+  Task<absl::StatusOr<v1::GetCellResponse>> DescribeShards(v1::GetCellRequest request);
   void PublishTenant(const v1::TenantRecord& tenant);
   void PublishMaxWorkspace();
   void PublishStoreGroups();

@@ -52,6 +52,27 @@ TEST_F(TenantMoveTest, NewTenantsAlternateBetweenTheOtherShardsAndKeepUniqueName
               HasCode(ErrorCode::kAlreadyExists));
 }
 
+TEST_F(TenantMoveTest, AListingHasATenantThatMovesBetweenTheShardsResponses) {
+  using std::chrono::milliseconds;
+  cell_.simulator.SetLink(cell_.WaitForLeader(), cell_.WaitForLeader(1),
+                          {.extra_latency = milliseconds(200)});
+  v1::MoveTenantRequest request;
+  request.set_name(kTenant);
+  request.set_shard("shard-2");
+  // With some delays, shard 2 responds before the move, and shard 1 after it.
+  for (milliseconds delay{0}; delay < milliseconds(500); delay += milliseconds(25)) {
+    cell_.MoveTenant(kTenant, 1);
+    cell_.simulator.RunFor(seconds(1));
+    TaskGroup tasks;
+    tasks.Spawn([](SimulatedCell& cell, v1::MoveTenantRequest move) -> Task<void> {
+      EXPECT_EQ(co_await cell.RequestMove(std::move(move)), absl::OkStatus());
+    }(cell_, request));
+    cell_.simulator.RunFor(delay);
+    EXPECT_EQ(cell_.GetCell().tenants_size(), 1) << "after " << delay.count() << " ms";
+    cell_.simulator.RunFor(seconds(5));
+  }
+}
+
 TEST_F(TenantMoveTest, RefusesAnUnknownTenantOrShard) {
   EXPECT_THAT(RequestMove("nobody", "shard-1"), HasCode(ErrorCode::kNotFound));
   EXPECT_THAT(RequestMove(kTenant, "shard-3"), HasCode(ErrorCode::kInvalidArgument));

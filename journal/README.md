@@ -343,6 +343,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [Misleading errors for a tenant with secrets both in SEAL and in its home](bug-seal-and-home-secrets.md)
 - [Moving other tenants fails a tenant's upload](bug-moves-fail-other-uploads.md)
 - [New inputs did not skip a slow store group](bug-slow-store-group.md)
+- [No coordinator took over while etcd's leader was partly cut off](bug-no-takeover-behind-cut-etcd-leader.md)
 - [Nullable and sparse pandas columns failed as `samples`](bug-pandas-extension-samples.md)
 - [Numeric codes scored as unknown categories](bug-numeric-code-scored-as-unknown.md)
 - [One kill of all workers failed jobs as if each had crashed four](bug-killed-workers-fail-jobs.md)

@@ -60,6 +60,48 @@ def test_tenant_is_served_after_a_move_across_a_cut_link() -> None:
     job.get_result(timeout=15)
 
 
+def kill_node(cluster: Cluster, name: str) -> None:
+    dict(zip(cluster.addresses, cluster.processes, strict=True))[name].kill()
+
+
+@run_in_namespaces
+def test_standby_takes_over_while_the_etcd_leader_is_partly_cut_off() -> None:
+    cluster = Cluster()
+    cluster.start_on_hosts()
+    client = set_up_tenant(cluster)
+    [leader] = wait_for_leaders(cluster, 1)
+    [standby] = {"coordinator-0", "coordinator-1"} - {leader}
+    members = sorted(cluster.list_nodes("metadata"), key=lambda node: bool(node.get("leader")))
+    for node in (members[0]["name"], standby):
+        cluster.cut_link(members[-1]["name"], node)
+    kill_node(cluster, leader)
+    wait_until(lambda: cluster.list_leaders() == [standby], timeout_s=60)
+    result = client.run("offset", [[0.5]], timeout=60)
+    assert abs(result["y"] - 1.5).max() <= result.error_bound
+    # The failed attempts are no longer in the status.
+    wait_until(
+        lambda: any(node["state"] == "serving" for node in cluster.list_nodes("coordinator")),
+        timeout_s=20,
+    )
+
+
+@run_in_namespaces
+def test_standby_that_reaches_one_metadata_node_reports_its_failed_takeover() -> None:
+    cluster = Cluster()
+    cluster.start_on_hosts()
+    [leader] = wait_for_leaders(cluster, 1)
+    [standby] = {"coordinator-0", "coordinator-1"} - {leader}
+    for index in range(2):
+        cluster.cut_link(standby, f"metadata-{index}")
+    kill_node(cluster, leader)
+
+    def has_reported_failure() -> bool:
+        [node] = (node for node in cluster.list_nodes("coordinator") if node["name"] == standby)
+        return node["state"] != "serving" and "no two etcd members" in node.get("detail", "")
+
+    wait_until(has_reported_failure, timeout_s=60)
+
+
 @run_in_namespaces
 def test_worker_that_reaches_no_store_says_so() -> None:
     cluster = Cluster()

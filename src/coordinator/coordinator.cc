@@ -226,6 +226,8 @@ Task<void> Coordinator::RunElections() {
                    .observe_leader = std::bind_front(&Coordinator::ObserveLeader, this)});
     absl::Status failure = session.status();
     if (session.ok()) {
+      failed_poll_count_ = 0;
+      etcd_failure_ = absl::OkStatus();
       session_ = *std::move(session);
       session_->SetLinkCongested(link_probe_.IsCongested());
       const TimePoint start_time = runtime_.GetTime();

@@ -77,6 +77,9 @@ Task<SessionResult> Campaign(Runtime& runtime, CampaignConfig config) {
   CellStorage storage(runtime, config.members, config.cell_name);
   StallTimer stall_timer;
   const TimePoint deferral_end_time = runtime.GetTime() + config.deferral_period;
+  // The error of the last ReadAgreedLeaderRecord. It applies until the polled record changes.
+  absl::Status agreement_status;
+  TimePoint agreement_time;
   for (bool is_first_poll = true;; is_first_poll = false) {
     if (!is_first_poll) co_await runtime.Sleep(kPollInterval);
     const absl::StatusOr<std::string> polled_record = co_await storage.ReadLeaderRecord();
@@ -87,7 +90,10 @@ Task<SessionResult> Campaign(Runtime& runtime, CampaignConfig config) {
          runtime.GetTime() >= stall_timer.GetChangeTime() + config.deferred_takeover_timeout);
     const absl::StatusOr<v1::LeaderRecord> leader =
         polled_record.ok() ? ParseLeaderRecord(*polled_record) : polled_record.status();
-    const bool requests_handover = config.observe_leader && config.observe_leader(leader);
+    if (stall_timer.GetChangeTime() > agreement_time) agreement_status = absl::OkStatus();
+    const bool requests_handover =
+        config.observe_leader &&
+        config.observe_leader(agreement_status.ok() ? leader : agreement_status);
     if (!polled_record.ok()) continue;
     if (leader.ok() && !polled_record->empty() && !is_stalled && !leader->resigned() &&
         leader->node_name() != config.node_name) {
@@ -98,7 +104,10 @@ Task<SessionResult> Campaign(Runtime& runtime, CampaignConfig config) {
       continue;
     }
     // The polled member may have a damaged copy, which no longer changes.
-    if (co_await storage.ReadAgreedLeaderRecord() != polled_record) {
+    const absl::StatusOr<std::string> agreed_record = co_await storage.ReadAgreedLeaderRecord();
+    agreement_status = agreed_record.status();
+    agreement_time = runtime.GetTime();
+    if (agreed_record != polled_record) {
       storage.SkipMember();
       continue;
     }

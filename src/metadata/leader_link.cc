@@ -9,6 +9,7 @@ using std::chrono::microseconds;
 
 constexpr std::chrono::milliseconds kMaxLeaderRoundTrip{100};
 constexpr int kSlowLinkFactor = 8;
+constexpr int kCutLinkFactor = 2;
 
 // Zero if it is unknown.
 microseconds GetRoundTrip(const v1::MemberState& source, const std::string& destination_name) {
@@ -32,6 +33,16 @@ bool ShouldRequestLeadership(const v1::MemberState& follower, const v1::MemberSt
   return to_leader > kMaxLeaderRoundTrip && to_other > microseconds(0) &&
          to_other * kSlowLinkFactor < to_leader && other_follower.running() && CanLead(follower) &&
          (!CanLead(other_follower) || follower.name() < other_follower.name());
+}
+
+bool ShouldLeadCutOffFollower(const v1::MemberState& follower,
+                              const v1::MemberState& other_follower,
+                              const std::string& leader_name) {
+  const microseconds to_leader = GetRoundTrip(other_follower, leader_name);
+  const microseconds to_follower = GetRoundTrip(other_follower, follower.name());
+  return follower.has_quorum() && !other_follower.has_quorum() && CanLead(follower) &&
+         to_leader > kMaxLeaderRoundTrip && to_follower > microseconds(0) &&
+         to_follower * kCutLinkFactor < to_leader;
 }
 
 }  // namespace keylease::metadata

@@ -1,4 +1,4 @@
-// When a follower asks for etcd's leadership because the leader's link is slow.
+// When a follower asks for etcd's leadership because the leader's link is slow or partly cut.
 #pragma once
 
 #include <chrono>
@@ -15,5 +15,12 @@ inline constexpr std::chrono::milliseconds kMaxLeaderDiskLatency{150};
 // for one of the two followers if both are far from the leader and near to each other.
 bool ShouldRequestLeadership(const v1::MemberState& follower, const v1::MemberState& other_follower,
                              const std::string& leader_name);
+
+// A follower that is cut off from the leader serves no reads, and a coordinator's takeover needs
+// reads from two members. True if `other_follower` lacks a quorum and is much nearer to `follower`
+// than to the leader, so that it would have a quorum with `follower` as the leader.
+bool ShouldLeadCutOffFollower(const v1::MemberState& follower,
+                              const v1::MemberState& other_follower,
+                              const std::string& leader_name);
 
 }  // namespace keylease::metadata

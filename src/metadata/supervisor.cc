@@ -30,6 +30,10 @@ constexpr milliseconds kServingPollInterval{200};
 constexpr milliseconds kRecoveringPollInterval{50};
 constexpr milliseconds kSetAsidePollInterval{1000};
 constexpr milliseconds kLinkPollInterval{500};
+// How long ShouldLeadCutOffFollower must hold. The links of a node recover at different times.
+constexpr std::chrono::seconds kCutConfirmationPeriod{2};
+// Limits the transfers of the leadership if a link or a disk fails intermittently.
+constexpr std::chrono::seconds kMinCutRequestInterval{20};
 constexpr milliseconds kRequestTimeout{1500};
 // How long a member runs without a quorum before it stops. It doubles with each such stop, in case
 // a start or a snapshot transfer is only slow.
@@ -236,35 +240,49 @@ Task<void> Supervisor::MonitorPeers() {
   }
 }
 
+// The leader cannot decide this, because on its link even the peers' states may time out.
 Task<void> Supervisor::MonitorLeaderLink() {
+  // The earliest time of a request for a follower that is cut off.
+  TimePoint cut_request_time;
   for (;; co_await runtime_.Sleep(kLinkPollInterval)) {
     if (!run_) continue;
+    bool is_follower_cut_off = false;
     for (const v1::MemberState& peer : co_await peers_.FetchStates()) {
-      co_await MaybeRequestLeadership(peer);
+      const v1::MemberState state = GetState();
+      const auto& names = state.members().names();
+      const auto leader_name = std::ranges::find_if(names, [&](const std::string& name) {
+        return name != state.name() && name != peer.name();
+      });
+      if (leader_name == names.end()) continue;
+      if (ShouldRequestLeadership(state, peer, *leader_name)) {
+        co_await RequestLeadership(*leader_name, peer, "distant_leader_replaced");
+      } else if (!state.is_leader() && ShouldLeadCutOffFollower(state, peer, *leader_name)) {
+        is_follower_cut_off = true;
+        if (runtime_.GetTime() < cut_request_time) continue;
+        if (co_await RequestLeadership(*leader_name, peer, "cut_off_leader_replaced")) {
+          cut_request_time = runtime_.GetTime() + kMinCutRequestInterval;
+        }
+      }
+    }
+    if (!is_follower_cut_off) {
+      cut_request_time = std::max(cut_request_time, runtime_.GetTime() + kCutConfirmationPeriod);
     }
   }
 }
 
-// The leader cannot decide this, because on its link even the peers' states may time out.
-Task<void> Supervisor::MaybeRequestLeadership(const v1::MemberState& other_follower) {
-  const v1::MemberState state = GetState();
-  const auto& names = state.members().names();
-  const auto leader_name = std::ranges::find_if(names, [&](const std::string& name) {
-    return name != state.name() && name != other_follower.name();
-  });
-  if (leader_name == names.end() || !ShouldRequestLeadership(state, other_follower, *leader_name)) {
-    co_return;
-  }
-  EtcdClient* const leader = peers_.FindMember(*leader_name);
+Task<bool> Supervisor::RequestLeadership(const std::string& leader_name,
+                                         const v1::MemberState& other_follower,
+                                         std::string_view event) {
+  EtcdClient* const leader = peers_.FindMember(leader_name);
   const absl::StatusOr<etcd::StatusResponse> local = co_await local_etcd_.GetStatus();
   if (leader == nullptr || !local.ok() || local->leader() == 0 ||
       local->leader() == local->header().member_id() ||
       local->leader() == other_follower.member_id()) {
-    co_return;
+    co_return false;
   }
   const absl::Status status = co_await leader->TransferLeadership(local->header().member_id());
-  LogEvent(LogLevel::kWarning, "distant_leader_replaced",
-           {{"peer", *leader_name}, {"error", status}});
+  LogEvent(LogLevel::kWarning, event, {{"peer", leader_name}, {"error", status}});
+  co_return true;
 }
 
 Task<void> Supervisor::MonitorSetAsideData() {

@@ -108,7 +108,9 @@ class Supervisor {
   Task<absl::Status> FollowRoster(std::string stored_roster);
   Task<void> MonitorPeers();
   Task<void> MonitorLeaderLink();
-  Task<void> MaybeRequestLeadership(const v1::MemberState& other_follower);
+  // Returns whether it has sent a request, which it does only if `leader_name` leads etcd.
+  Task<bool> RequestLeadership(const std::string& leader_name,
+                               const v1::MemberState& other_follower, std::string_view event);
   Task<void> MonitorSetAsideData();
   Task<void> MaybeTransferLeadership();
   std::vector<v1::NodeDescription> ListSlotHolders() const;

@@ -174,5 +174,35 @@ TEST(LeaderLinkTest, OneFollowerAsksAndOnlyIfBothAreFarFromTheLeader) {
   EXPECT_TRUE(ShouldRequestLeadership(MakeFollower("b", 400), first, "leader"));
 }
 
+TEST(LeaderLinkTest, OnlyTheMemberThatReachesBothOthersLeadsACutOffFollower) {
+  v1::MemberState connected = MakeFollower("a", 1);
+  connected.set_has_quorum(true);
+  v1::MemberState cut_off = MakeFollower("b", 1500);
+  EXPECT_TRUE(ShouldLeadCutOffFollower(connected, cut_off, "leader"));
+  EXPECT_FALSE(ShouldLeadCutOffFollower(cut_off, connected, "leader"));
+  // The cause of a missing quorum is not the link to the leader.
+  EXPECT_FALSE(ShouldLeadCutOffFollower(connected, MakeFollower("b", 1), "leader"));
+
+  // After the transfer, neither rule returns the leadership from "a".
+  v1::MemberState former_leader = connected;
+  former_leader.set_name("leader");
+  (*former_leader.mutable_round_trips_us())["b"] = 1'500'000;
+  EXPECT_FALSE(ShouldLeadCutOffFollower(former_leader, cut_off, "a"));
+  EXPECT_FALSE(ShouldRequestLeadership(former_leader, cut_off, "a"));
+  EXPECT_FALSE(ShouldRequestLeadership(cut_off, former_leader, "a"));
+
+  v1::MemberState isolated = cut_off;
+  (*isolated.mutable_round_trips_us())["a"] = 1'500'000;
+  EXPECT_FALSE(ShouldLeadCutOffFollower(connected, isolated, "leader"));
+  v1::MemberState damaged = connected;
+  damaged.set_integrity(v1::MemberState::DAMAGED);
+  EXPECT_FALSE(ShouldLeadCutOffFollower(damaged, cut_off, "leader"));
+  v1::MemberState slow = connected;
+  slow.set_disk_latency_us(1'000'000);
+  EXPECT_FALSE(ShouldLeadCutOffFollower(slow, cut_off, "leader"));
+  cut_off.set_has_quorum(true);
+  EXPECT_FALSE(ShouldLeadCutOffFollower(connected, cut_off, "leader"));
+}
+
 }  // namespace
 }  // namespace keylease::metadata

@@ -26,3 +26,6 @@ that expired or that another host deleted stay until a `job list`. A result with
 
 **Tests.** `test_labels_of_partial_batches_stay_with_a_job_that_another_host_merged` and
 `test_partial_batches_of_an_earlier_release_keep_their_labels`, which fail without the fix.
+
+**A read error.** An independent test of the fix injected one I/O error into the open of an earlier release's file, which then counted as complete and
+was removed. A file or partial marker that cannot be read is now kept. `LabelTest.AnUnreadableFileMayBeOfAnEarlierRelease` shows it.

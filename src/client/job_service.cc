@@ -384,7 +384,7 @@ absl::StatusOr<v1::JobResponse> JobService::FetchJob(v1::GetJobRequest request) 
 
 void JobService::RemoveDeletedLabels(const std::string& job_id) const {
   // After the submission window, the service also reports a partial batch as deleted.
-  if (labels_ != nullptr && !labels_->ReadLegacyHmac(job_id)) labels_->Remove(job_id).IgnoreError();
+  if (labels_ != nullptr) labels_->RemoveUnlessLegacy(job_id).IgnoreError();
 }
 
 void JobService::CheckGeneration(const v1::JobHeader& header,

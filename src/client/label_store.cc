@@ -166,6 +166,33 @@ std::vector<std::string> ListFileNames(const fs::path& directory) {
   return names;
 }
 
+// Returns kFilePrefixSize bytes, with zeros after the end of the file.
+absl::StatusOr<std::string> ReadFilePrefix(const fs::path& path) {
+  std::string prefix(kFilePrefixSize, '\0');
+  std::ifstream file(path, std::ios::binary);
+  if (!file.is_open()) return MakeFileError("open", path, errno);
+  if (file.read(prefix.data(), kFilePrefixSize).bad()) return MakeFileError("read", path, errno);
+  return prefix;
+}
+
+std::optional<std::string> ParseLegacyHmac(std::string_view body) {
+  using WireFormat = google::protobuf::internal::WireFormatLite;
+  if (ConsumeNumber(body, '\n') != 2) return std::nullopt;
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(body.data()),
+                                               body.size());
+  const auto read_field_number = [&] { return WireFormat::GetTagFieldNumber(input.ReadTag()); };
+  std::string hmac;
+  uint64_t generation = 0;
+  if (read_field_number() != v1::SavedLabels::kHmacFieldNumber ||
+      !WireFormat::ReadBytes(&input, &hmac) ||
+      read_field_number() != v1::SavedLabels::kGenerationFieldNumber ||
+      !input.ReadVarint64(&generation) ||
+      read_field_number() == v1::SavedLabels::kIsCompleteFieldNumber) {
+    return std::nullopt;
+  }
+  return hmac;
+}
+
 bool HasRetiredGeneration(const fs::path& path, const v1::GetTenantResponse& tenant) {
   const absl::StatusOr<v1::SavedLabels> saved = ReadLabelFile(path);
   // A file of version 1 does not state its generation. A job from before a restore may be in a
@@ -235,9 +262,14 @@ absl::Status LabelStore::Remove(const std::string& job_id) const {
   return absl::OkStatus();
 }
 
+absl::Status LabelStore::RemoveUnlessLegacy(const std::string& job_id) const {
+  KL_ASSIGN_OR_RETURN(const bool is_legacy, IsLegacy(job_id));
+  return is_legacy ? absl::OkStatus() : Remove(job_id);
+}
+
 absl::Status LabelStore::RemoveIfExpired(const std::string& job_id,
                                          const v1::GetTenantResponse& tenant) const {
-  if (ReadLegacyHmac(job_id)) return absl::OkStatus();
+  if (IsLegacy(job_id).value_or(true)) return absl::OkStatus();
   KL_ASSIGN_OR_RETURN(const std::vector<fs::path> paths, ListPaths(job_id));
   for (const fs::path& path : paths) {
     if (!HasRetiredGeneration(path, tenant)) continue;
@@ -280,26 +312,16 @@ std::map<std::string, std::string> LabelStore::ListPartialBatches() const {
 }
 
 std::optional<std::string> LabelStore::ReadLegacyHmac(const std::string& job_id) const {
-  using WireFormat = google::protobuf::internal::WireFormatLite;
   const absl::StatusOr<fs::path> path = GetPath(job_id);
   if (!path.ok() || IsKeyedJobId(job_id)) return std::nullopt;
-  std::array<char, kFilePrefixSize> prefix{};
-  std::ifstream(*path, std::ios::binary).read(prefix.data(), prefix.size());
-  std::string_view body(prefix.data(), prefix.size());
-  if (ConsumeNumber(body, '\n') != 2) return std::nullopt;
-  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(body.data()),
-                                               body.size());
-  const auto read_field_number = [&] { return WireFormat::GetTagFieldNumber(input.ReadTag()); };
-  std::string hmac;
-  uint64_t generation = 0;
-  if (read_field_number() != v1::SavedLabels::kHmacFieldNumber ||
-      !WireFormat::ReadBytes(&input, &hmac) ||
-      read_field_number() != v1::SavedLabels::kGenerationFieldNumber ||
-      !input.ReadVarint64(&generation) ||
-      read_field_number() == v1::SavedLabels::kIsCompleteFieldNumber) {
-    return std::nullopt;
-  }
-  return hmac;
+  return ParseLegacyHmac(ReadFilePrefix(*path).value_or(""));
+}
+
+absl::StatusOr<bool> LabelStore::IsLegacy(const std::string& job_id) const {
+  if (IsKeyedJobId(job_id)) return false;
+  KL_ASSIGN_OR_RETURN(const fs::path path, GetPath(job_id));
+  KL_ASSIGN_OR_RETURN(const std::string prefix, ReadFilePrefix(path));
+  return ParseLegacyHmac(prefix).has_value();
 }
 
 bool LabelStore::IsRetired(const std::string& job_id, const v1::GetTenantResponse& tenant) const {
@@ -336,7 +358,7 @@ fs::path LabelStore::GetAlternativePath(const v1::JobHeader& header) const {
 absl::StatusOr<std::vector<fs::path>> LabelStore::ListPaths(const std::string& job_id) const {
   std::vector<fs::path> paths;
   KL_ASSIGN_OR_RETURN(paths.emplace_back(), GetPath(job_id));
-  if (std::error_code ignored; fs::exists(directory_ / kPartialDirectory / job_id, ignored)) {
+  if (std::error_code error; fs::exists(directory_ / kPartialDirectory / job_id, error) || error) {
     paths.clear();
   }
   if (!IsKeyedJobId(job_id)) return paths;

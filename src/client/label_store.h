@@ -55,6 +55,8 @@ class LabelStore {
   // The labels' HMAC if an earlier release saved them for a batch that may be partial. Reads only
   // the start of the file.
   std::optional<std::string> ReadLegacyHmac(const std::string& job_id) const;
+  // Like Remove, but keeps such a file, and fails for a missing or unreadable one.
+  absl::Status RemoveUnlessLegacy(const std::string& job_id) const;
   // By the rule of RemoveIfExpired.
   bool IsRetired(const std::string& job_id, const v1::GetTenantResponse& tenant) const;
   // Moves the labels of a partial batch to each of `jobs` that is bound to them.
@@ -62,6 +64,7 @@ class LabelStore {
                                  const std::vector<v1::JobRecord>& jobs) const;
 
  private:
+  absl::StatusOr<bool> IsLegacy(const std::string& job_id) const;
   absl::Status MarkPartial(const std::string& job_id, const std::string& hmac) const;
   absl::StatusOr<std::filesystem::path> GetPath(const std::string& job_id) const;
   std::filesystem::path GetAlternativePath(const v1::JobHeader& header) const;

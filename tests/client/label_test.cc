@@ -201,6 +201,16 @@ TEST_F(LabelTest, LabelsExpireWithTheGenerationAndNotWithAge) {
   EXPECT_THAT(remove_expired(), testing::IsEmpty());
 }
 
+TEST_F(LabelTest, AnUnreadableFileMayBeOfAnEarlierRelease) {
+  const MemoryBatch batch = MakeBatch("x", labels_);
+  const std::filesystem::path path = SaveLabels(batch);
+  // Opening it fails with ELOOP, even for root.
+  std::filesystem::remove(path);
+  std::filesystem::create_symlink(path, path);
+  EXPECT_FALSE(store_.RemoveUnlessLegacy(batch.GetHeader().job_id()).ok());
+  EXPECT_TRUE(std::filesystem::is_symlink(path));
+}
+
 TEST_F(LabelTest, LabelsOfAnEarlierReleaseDoNotExpireWithTheGeneration) {
   const MemoryBatch batch = MakeBatch("x", labels_);
   const std::string& job_id = batch.GetHeader().job_id();

@@ -9,7 +9,7 @@ defines the count as that of the batch. The reference evaluator agreed with the 
 
 **Fix.** The parser replaces such an operand with the nearest value per record from which it is computed.
 
-**Cost.** A registered circuit with such a node gives the right count from now on, under the same digest. A batch that was encrypted
-before names its old plan, and still gives 1.
+**Cost.** A registered circuit with such a node gives the right count from now on, under the same digest. An independent test of the fix showed
+that it first needs `keys extend`. A batch that was encrypted before, or an idempotency key that has a job, still gives 1. The changelog has both steps.
 
 **Test.** `EvaluateCircuit.CountsTheRecordsBehindAStatistic`.

@@ -15,3 +15,6 @@ so that can be wrong by a factor of 1,000.
 **Cost.** Such a file needs the option under `--on-invalid skip` too.
 
 **Test.** `InputCommandTest.ACellThatMayGroupThousandsIsNeverSkipped`.
+
+An independent test of the fix found the same with `1 250`. A thin space now groups thousands like the other typographic spaces, and an ordinary one
+refuses the file. That test and `ReadsThousandsSeparatorsThatCanBeNothingElse` have these cases.

@@ -44,6 +44,10 @@ These are scikit-learn 1.9's diabetes data, at `max_error` 0.1. Boosting often s
 
 More than 1,024 leaves are therefore refused, which took less than a second. The ensemble of 378 leaves ran on a cluster within its bound.
 
+An independent test on synthetic data, where boosting does not stop early, found less: the default ensemble on two features was refused 39 times of 41,
+and 5 trees on 10 features 36 of 40. Six of 11 trees with 481 to 1,007 leaves converted, but the compiler refused them by its limit on work; the smallest had 735.
+No leaf count separates the two, so the manual gives these sizes. All 369 random models that converted matched `predict`.
+
 **Failed attempt.** Splitting at the threshold with the most weight, instead of a feature's median one, changed the leaf count by less than 10%,
 and made the tree up to four levels deeper.
 

@@ -14,3 +14,15 @@ got five scores, each beside the next patient, and their mean was 57.1 instead o
 **Cost.** A file of one column that has no header and starts with `0` needs `--no-header`.
 
 **Test.** `TableReaderTest.RefusesTheNumberOfOneUnnamedColumn`.
+
+## Other numbered headers
+
+**Found by** an independent test of that fix. The header was still scored if `0` or `0,1` were also text categories, such as cancer stages, and so was
+`2,3,4,5` from `frame.iloc[:, 2:]`.
+
+**Fix.** The check precedes that of the categories. Three or more ascending integers are refused if they are consecutive, or if no other of the first
+1,000 rows has only integers. Two are refused if both hold.
+
+**Limit.** Any other row of numbers, such as the header `3` of one selected column, cannot be told from a record.
+
+**Tests.** `RefusesTheNumbersOfSelectedColumns` and `RefusesColumnNumbersThatAreCategories`.

@@ -150,6 +150,21 @@ TEST(TableReaderTest, RefusesTheNumberOfOneUnnamedColumn) {
   EXPECT_THAT(ReadTable("0.0\n2\n", {1})->values, ElementsAre(0, 2));
 }
 
+TEST(TableReaderTest, RefusesTheNumbersOfSelectedColumns) {
+  constexpr char kMessage[] = "a header or a record";
+  ExpectErrors(TableSchema{3}, {{"2,3,4\n7,1,9\n", kMessage}, {"0,2,5\n17.9,10,22\n", kMessage}});
+  ExpectErrors(TableSchema{2}, {{"2,3\n17.9,10\n", kMessage}});
+  EXPECT_THAT(ReadTable("0,2,5\n7,1,9\n", {3})->values, ElementsAre(0, 2, 5, 7, 1, 9));
+  EXPECT_THAT(ReadTable("2,3\n7,1\n", {2})->values, ElementsAre(2, 3, 7, 1));
+  EXPECT_THAT(ReadTable("61,120\n70,130.5\n", {2})->values, ElementsAre(61, 120, 70, 130.5));
+}
+
+TEST(TableReaderTest, RefusesColumnNumbersThatAreCategories) {
+  TableSchema schema{1};
+  schema.text_columns[0] = [](std::string_view cell) { return cell == "0" || cell == "II"; };
+  ExpectErrors(schema, {{"0\nII\n", "a header or a record"}});
+}
+
 TEST(TableReaderTest, RefusesAPointThatMayGroupThousands) {
   std::string late_evidence = "age\tblood_pressure\tbmi\n";
   for (int row = 0; row < 2000; ++row) late_evidence += "61\t1.250\t27\n";
@@ -164,7 +179,8 @@ TEST(TableReaderTest, RefusesAPointThatMayGroupThousands) {
 
 TEST(TableReaderTest, ReadsThousandsSeparatorsThatCanBeNothingElse) {
   for (const char* content : {"\"1,040.5\",\"-2,000,000\"\n", "1.040,5;-2.000.000\n",
-                              "1\u00A0040,5;-2\u202F000\u202F000\n", "1'040.5\t-2'000'000\n"}) {
+                              "1\u00A0040,5;-2\u202F000\u202F000\n", "1'040.5\t-2'000'000\n",
+                              "1\u2009040,5;-2\u2009000\u2009000\n"}) {
     EXPECT_THAT(ReadTable(content, kPositionalSchema).value().values, ElementsAre(1040.5, -2e6));
   }
   ExpectErrors(kPositionalSchema, {{"0.5,\"1,040\"\n", "is ambiguous"},

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/numbers.h"
 #include "apps/common/csv/number_format.h"
 #include "apps/common/csv/row_kinds.h"
 #include "base/identifiers.h"
@@ -163,6 +164,35 @@ bool IsNumbering(std::span<const std::string> cells) {
   return !cells.empty();
 }
 
+// Returns the cells of `row` if all are integers without a sign, and otherwise none.
+std::vector<uint32_t> ParseIndexes(const CsvRow& row) {
+  std::vector<uint32_t> indexes(row.GetWidth());
+  for (size_t index = 0; index < indexes.size(); ++index) {
+    const std::string& cell = row.cells[index];
+    if (!absl::SimpleAtoi(cell, &indexes[index]) || cell != std::to_string(indexes[index]))
+      return {};
+  }
+  return indexes;
+}
+
+// Whether `rows[0]` may be the header of a data frame without column names, or of a selection of
+// its columns.
+bool MayNumberColumns(Rows rows) {
+  const std::vector<uint32_t> numbers = ParseIndexes(rows[0]);
+  if (numbers.empty() ||
+      std::ranges::adjacent_find(numbers, std::greater_equal()) != numbers.end()) {
+    return false;
+  }
+  if (numbers.size() == 1) return numbers[0] == 0;
+  const bool is_consecutive = numbers.back() - numbers.front() + 1 == numbers.size();
+  if (is_consecutive && numbers[0] <= 1) return true;
+  if (rows.size() == 1) return false;
+  const bool is_only_row_of_integers = std::ranges::all_of(
+      rows.subspan(1), [](const CsvRow& row) { return ParseIndexes(row).empty(); });
+  return numbers.size() == 2 ? is_consecutive && is_only_row_of_integers
+                             : is_consecutive || is_only_row_of_integers;
+}
+
 // The number of cells of `row` that are categories of the schema's column at their position.
 size_t CountCategories(const CsvRow& row, const TableSchema& schema) {
   return std::ranges::count_if(schema.text_columns, [&](const auto& column) {
@@ -178,8 +208,9 @@ bool MayBeTextRecord(const CsvRow& row, const TableSchema& schema) {
           schema.is_text_record(std::span(row.cells).first(schema.column_count)));
 }
 
-// Decides whether `row`, the first of a table that is matched by position, is its header.
-absl::StatusOr<bool> IsHeader(const CsvRow& row, const TableSchema& schema) {
+// Decides whether the first row of a table that is matched by position is its header.
+absl::StatusOr<bool> IsHeader(Rows rows, const TableSchema& schema) {
+  const CsvRow& row = rows[0];
   const std::span<const std::string> cells(row.cells.data(), row.GetWidth());
   if (HasColumn(cells, schema.id_column)) return true;
   // A data frame's index column and numbered columns.
@@ -190,13 +221,14 @@ absl::StatusOr<bool> IsHeader(const CsvRow& row, const TableSchema& schema) {
   const bool has_data = HasDataCell(row);
   const size_t text_count = std::ranges::count_if(
       cells, [](const std::string& cell) { return !client::IsMissingValue(cell); });
-  if (text_count > 0 && CountCategories(row, schema) >= text_count) return false;
-  // One cell such as "5 mg" or "A17;61" is no column name for certain. pandas names one unnamed
-  // column "0".
-  const bool is_ambiguous = cells.size() > 1 ? IsNumbering(cells)
-                            : has_data       ? cells[0] == "0"
-                                       : absl::ascii_isdigit(cells[0][0]) || row.is_multiline ||
-                                             MayBeRecord(cells[0], {',', 1, 1});
+  const bool may_number_columns = MayNumberColumns(rows);
+  if (!may_number_columns && text_count > 0 && CountCategories(row, schema) >= text_count)
+    return false;
+  // One cell such as "5 mg" or "A17;61" is no column name for certain.
+  const bool is_ambiguous =
+      may_number_columns || (cells.size() == 1 && !has_data &&
+                             (absl::ascii_isdigit(cells[0][0]) || row.is_multiline ||
+                              MayBeRecord(cells[0], {',', 1, 1})));
   if (!is_ambiguous && (has_data || !MayBeTextRecord(row, schema))) return !has_data;
   return MakeInputError(
       "row {} has {}, which may be a header or a record; pass --header or "
@@ -230,7 +262,7 @@ absl::StatusOr<TableLayout> MatchByPosition(Rows rows, const TableSchema& schema
   }
   const PreviewRow& row = rows[0];
   KL_ASSIGN_OR_RETURN(const bool has_header,
-                      dialect.has_header ? *dialect.has_header : IsHeader(row, schema));
+                      dialect.has_header ? *dialect.has_header : IsHeader(rows, schema));
   // Empty cells at the end of the first record are missing values, and are reported as such.
   TableLayout layout{
       .first_record_row = last_title_row + 1,

@@ -59,8 +59,8 @@ class TableReader {
   }
   // Fails with INVALID_INPUT, after which the following records can still be read.
   absl::StatusOr<double> GetNumber(size_t column) const;
-  // Whether the cell may have another decimal separator than the file's, which puts the other
-  // records in doubt too.
+  // Whether the cell may have another decimal or thousands separator than the file's, which puts
+  // the other records in doubt too.
   bool ContradictsDecimalSeparator(size_t column) const;
 
   bool HasIdColumn() const { return layout_.id_index.has_value(); }

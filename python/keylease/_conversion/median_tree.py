@@ -13,7 +13,7 @@ from keylease._conversion.trees import Tree, make_threshold_split
 from keylease._numbers import Floats
 from keylease.errors import InvalidCircuitError
 
-# Larger trees exceeded the limits of the compiler.
+# Larger trees exceed the limits of the compiler, as do some from about 700 leaves.
 _MAX_LEAF_COUNT = 1024
 _MAX_DEPTH = 64
 # Exceeds the relative rounding error of a sum of weights, in any order.

@@ -297,7 +297,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [`Client.run_many` never called `progress`](bug-run-many-omits-progress.md)
 - [`run_many` of a replaced circuit stopped at the next key rotation](bug-run-many-stops-after-rotation.md) (**partly open**)
 - [`--input` refused a path that contains `=`](bug-input-path-with-equals-sign.md)
-- [After `keys delete-target`, a job's other outputs could not be read](bug-deleted-target-hides-other-outputs.md)
+- [After `keys delete-target`, a job's other outputs could not be read](bug-deleted-target-hides-other-outputs.md) (**partly open**)
 - [Python's `register_circuit` did not report that the name kept its previous version](bug-registration-hides-pending-version.md)
 - [A SEAL import did not report skipped circuits](bug-seal-import-hides-skipped-circuits.md)
 - [With `skip`, a batch without a valid record is refused](bug-skip-refuses-invalid-batch.md)
@@ -412,7 +412,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A slow standby that reaches more workers repeatedly stops all jobs](bug-slow-standby-with-more-workers.md)
 - [After a renewal, `revoke-node` missed an earlier release's certificate that only its host had](bug-renewal-hides-unknown-serial.md)
 - [With one full and one stopped store, a read blocked backups](bug-full-and-stopped-store-block-backup.md)
-- [After a restore, an earlier release's older backup could not be replaced](bug-older-backup-refused-after-restore.md)
+- [After a restore, an earlier release's older backup could not be replaced](bug-older-backup-refused-after-restore.md) (**partly open**)
 - [A keyed `run_many` whose first batch was skipped does not find the jobs of a deleted circuit](bug-skipped-first-batch-blocks-resume.md) (**partly open**)
 - [X26: an upload on a slow link is cancelled although it makes progress](bug-slow-link-upload-times-out.md)
 - [`#NA`, `-nan` and other missing values were unknown categories](bug-further-missing-spellings.md)

@@ -20,3 +20,10 @@ without the fix.
 |---|---|
 | The withdrawal marker of the target's name | An independent test showed silently empty cells on a host that lacked the file of a later target of that name, or had run `--immediate`. `test_a_target_that_this_host_did_not_delete_is_reported_missing` fails with it |
 | The secret's identifier in `generations/` | Other hosts and restored homes lacked it, and a new target of the same name gave `VERIFICATION_FAILED` |
+
+**Open.** An independent test of the fix found two remaining cases. No fix was tried, and `test_known_client_issues.py` expects both to fail.
+
+- Without a tombstone, the other outputs still give `MISSING_KEY`, and `delete-target` cannot be repeated. That follows a deletion by an earlier release, of
+  a corrupt file, or of a lost file after a rotation.
+- If every output is switched, the labels are bound under the last output's target. After its deletion, `--labels` and `get_result(index=...)` say that the
+  right labels differ. Saved labels still work.

@@ -17,3 +17,6 @@ added 30 s.
 
 **Regression.** At first the client did not wait, and an independent test showed that `keylease encrypt` exited before it had checked any file.
 `test_encrypt_removes_the_labels_of_jobs_that_another_host_deleted` fails without the wait.
+
+**A regression.** An independent test showed that a Python client that was dropped without `close()` held the GIL during that wait, for 2 s in an outage. Its
+deleter now releases the GIL, which `test_a_dropped_client_does_not_hold_the_gil` requires.

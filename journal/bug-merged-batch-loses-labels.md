@@ -29,3 +29,6 @@ that expired or that another host deleted stay until a `job list`. A result with
 
 **A read error.** An independent test of the fix injected one I/O error into the open of an earlier release's file, which then counted as complete and
 was removed. A file or partial marker that cannot be read is now kept. `LabelTest.AnUnreadableFileMayBeOfAnEarlierRelease` shows it.
+
+**A regression.** The same test showed that `delete_jobs` kept an earlier release's labels if the call also named an unknown job. It now removes them, as
+`test_a_deletion_with_an_unknown_job_removes_the_labels_of_an_earlier_release` shows.

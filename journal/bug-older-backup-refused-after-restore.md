@@ -13,3 +13,6 @@ backup has each of its events. An object that the cluster has deleted still caus
 
 **Tests.** `BackupReplacementTest.AnOlderBackupOfUnrecordedOrderIsReplacedAfterARestore` fails without the fix.
 `.ABackupOfUnrecordedOrderKeepsAnAuditEventThatTheClusterLacks` guards the refusal.
+
+**Open.** An independent test of the fix showed that the refusal is the usual case, because every tenant must rotate its keys after the restore of an earlier
+release's backup. `.KnownIssueAnOlderBackupOfUnrecordedOrderIsReplacedAfterARotation` expects it. An empty directory works, and nothing is lost.

@@ -16,8 +16,14 @@ using std::chrono::milliseconds;
 std::shared_ptr<Client> OpenClient(const std::filesystem::path& home,
                                    milliseconds unavailable_timeout,
                                    milliseconds overloaded_timeout, size_t thread_count) {
-  return LeakInForkedChild(
+  const std::shared_ptr<Client> client = LeakInForkedChild(
       Unwrap(Client::Open(home, {{unavailable_timeout, overloaded_timeout}, thread_count})));
+  // The destructor waits for background calls, which must not stall other Python threads.
+  return {client.get(), [client](Client*) {
+            if (client::IsNetworkInherited() || PyGILState_Check() == 0) return;
+            const ScopedGilRelease release;
+            client->Close();
+          }};
 }
 
 v1::JobRecord Submit(Client& client, const Batch& batch, Callbacks& callbacks) {

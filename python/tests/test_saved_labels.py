@@ -1,8 +1,12 @@
 """Row labels of jobs that another host or another kind of client submitted, on a live cluster."""
 
+import gc
+import json
 import os
 import shutil
+import signal
 import subprocess
+import threading
 import time
 from pathlib import Path
 
@@ -69,6 +73,54 @@ def test_partial_batches_of_an_earlier_release_keep_their_labels(hospital, tmp_p
     hospital.list_jobs()
     assert list_saved_labels(hospital) == [job.job_id]
     assert list(job.get_result().to_frame().index) == list(PATIENTS.index)
+
+
+def test_a_deletion_with_an_unknown_job_removes_the_labels_of_an_earlier_release(hospital):
+    batches = [hospital.encrypt(SCORE, {name: PATIENTS}) for name in PATIENTS]
+    job = hospital.submit_batch(EncryptedBatch.merge(batches))
+    # Without its marker, a partial batch's file is like one that 2e55e21 wrote.
+    marker_path = next(hospital.home.glob("identifiers/partial/*"))
+    (hospital.home / "identifiers" / marker_path.name).replace(
+        hospital.home / "identifiers" / job.job_id
+    )
+    with pytest.raises(keylease.NotFoundError):
+        hospital.delete_jobs([job.job_id, "e" * 32])
+    assert job.job_id not in list_saved_labels(hospital)
+
+
+def test_a_dropped_client_does_not_hold_the_gil():
+    with keylease.LocalCluster(worker_count=1, allow_insecure_parameters=True) as cluster:
+        hospital = cluster.create_tenant("hospital")
+        hospital.register_circuit(SCORE)
+        hospital.generate_keys("model-512")
+        batch = hospital.encrypt(SCORE, PATIENTS)
+        hospital.encrypt(SCORE, PATIENTS)
+        client = keylease.Client(hospital.home)
+        nodes = json.loads(run_command("cluster", "status", cluster.directory, "--json"))["nodes"]
+        gateway_pids = [node["pid"] for node in nodes if node["role"] == "gateway"]
+        for pid in gateway_pids:
+            os.kill(pid, signal.SIGSTOP)
+        # This starts a check for expired labels, for which the destructor waits 2 s.
+        with pytest.raises(keylease.DeadlineExceededError):
+            client.submit_batch(batch, timeout=1)
+        tick_times, stop_event = [], threading.Event()
+
+        def record_ticks():
+            while not stop_event.wait(0.01):
+                tick_times.append(time.monotonic())
+
+        thread = threading.Thread(target=record_ticks)
+        thread.start()
+        start_time = time.monotonic()
+        del client
+        gc.collect()
+        end_time = time.monotonic()
+        stop_event.set()
+        thread.join()
+        for pid in gateway_pids:
+            os.kill(pid, signal.SIGCONT)
+        assert end_time - start_time > 1.5
+        assert any(start_time + 0.1 < tick < start_time + 1.9 for tick in tick_times)
 
 
 def test_encrypt_removes_the_labels_of_jobs_that_another_host_deleted(hospital, tmp_path):

@@ -266,7 +266,7 @@ absl::Status JobService::Delete(const std::vector<std::string>& job_ids) const {
       if (status.ok()) KL_RETURN_IF_ERROR(labels_->Remove(job_ids[index]));
       if (saved_ids.contains(job_ids[index])) unconfirmed_ids.push_back(job_ids[index]);
     }
-    KL_RETURN_IF_ERROR(RemoveExpiredLabels(unconfirmed_ids));
+    KL_RETURN_IF_ERROR(RemoveExpiredLabels(unconfirmed_ids, /*is_deletion=*/true));
   }
   return not_found;
 }
@@ -348,7 +348,8 @@ absl::Status JobService::MoveExpiredPartialLabels(const std::set<std::string>& u
   return status;
 }
 
-absl::Status JobService::RemoveExpiredLabels(const std::vector<std::string>& job_ids) const {
+absl::Status JobService::RemoveExpiredLabels(const std::vector<std::string>& job_ids,
+                                             bool is_deletion) const {
   if (labels_ == nullptr || job_ids.empty()) return absl::OkStatus();
   // Read first: a job that is unknown afterwards cannot be accepted under an earlier generation.
   KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant,
@@ -365,6 +366,8 @@ absl::Status JobService::RemoveExpiredLabels(const std::vector<std::string>& job
     calls.pop_front();
     if (HasErrorCode(status, ErrorCode::kNotFound)) {
       KL_RETURN_IF_ERROR(labels_->RemoveIfExpired(job_id, tenant));
+    } else if (HasErrorCode(status, ErrorCode::kDeleted) && is_deletion) {
+      KL_RETURN_IF_ERROR(labels_->Remove(job_id));
     } else if (HasErrorCode(status, ErrorCode::kDeleted)) {
       RemoveDeletedLabels(job_id);
     } else {

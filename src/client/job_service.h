@@ -102,8 +102,10 @@ class JobService {
   absl::StatusOr<std::vector<v1::JobRecord>> List(const JobFilter& filter = {}) const;
 
   // Removes the saved labels of those of `job_ids` whose job was deleted, or whose batch was never
-  // accepted and can no longer be.
-  absl::Status RemoveExpiredLabels(const std::vector<std::string>& job_ids) const;
+  // accepted and can no longer be. An earlier release's labels may be those of a partial batch, so
+  // they stay unless `is_deletion` says that the user has deleted these jobs.
+  absl::Status RemoveExpiredLabels(const std::vector<std::string>& job_ids,
+                                   bool is_deletion = false) const;
 
  private:
   template <typename Request, typename Response>

@@ -204,9 +204,9 @@ TEST_F(LabelTest, LabelsExpireWithTheGenerationAndNotWithAge) {
 TEST_F(LabelTest, AnUnreadableFileMayBeOfAnEarlierRelease) {
   const MemoryBatch batch = MakeBatch("x", labels_);
   const std::filesystem::path path = SaveLabels(batch);
-  // Opening it fails with ELOOP, even for root.
+  // Reading it fails with EISDIR, even for root.
   std::filesystem::remove(path);
-  std::filesystem::create_symlink(path, path);
+  std::filesystem::create_directory_symlink(path.parent_path(), path);
   EXPECT_FALSE(store_.RemoveUnlessLegacy(batch.GetHeader().job_id()).ok());
   EXPECT_TRUE(std::filesystem::is_symlink(path));
 }

@@ -1,4 +1,6 @@
 // A backup drops an object only on proof of its deletion, and is complete if it verifies.
+#include <gtest/gtest-spi.h>
+
 #include <fstream>
 
 #include "base/file_io.h"
@@ -87,6 +89,20 @@ TEST_F(BackupReplacementTest, AnOlderBackupOfUnrecordedOrderIsReplacedAfterARest
   LoseAllDisks();
   ThrowIfError(RestoreFrom(other_backup_));
   EXPECT_EQ(BackUpTo(backup_), absl::OkStatus());
+}
+
+TEST_F(BackupReplacementTest, KnownIssueAnOlderBackupOfUnrecordedOrderIsReplacedAfterARotation) {
+  ThrowIfError(BackUpTo(backup_));
+  ASSERT_TRUE(fs::remove(cluster_.GetDirectory().GetPath() / "backup-order"));
+  RunJob(tenant_);
+  ThrowIfError(BackUpTo(other_backup_));
+  LoseAllDisks();
+  ThrowIfError(RestoreFrom(other_backup_));
+  ThrowIfError(tenant_.GenerateKeys());
+  ASSERT_TRUE(WaitUntil([&] {
+    return cluster_.GetClient().GetCell().value().tenants(0).collectable_secret_key_ids().empty();
+  }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(BackUpTo(backup_), absl::OkStatus()), "nor has deleted");
 }
 
 TEST_F(BackupReplacementTest, ABackupOfUnrecordedOrderKeepsAnAuditEventThatTheClusterLacks) {

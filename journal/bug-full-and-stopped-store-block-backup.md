@@ -12,6 +12,7 @@ the object from the coordinator. The object stays in etcd, and its write is stil
 
 **Rejected.** Reporting `DISK_FULL` for such a write. The stopped store may have accepted it, and every other writer would see the change.
 
-**Cost.** Such a backup waits for a write's timeout of 10 s, and up to 10 s more for a second complete store.
+**Cost.** Such a backup waits for a write's timeout of 10 s, and up to 10 s more for a second complete store. An independent test measured 21 to 80 s,
+against 1 to 4 s without the faults.
 
 **Test.** `test_backup_succeeds_with_a_full_and_a_stopped_store` fails without the fix.

@@ -32,3 +32,6 @@ was removed. A file or partial marker that cannot be read is now kept. `LabelTes
 
 **A regression.** The same test showed that `delete_jobs` kept an earlier release's labels if the call also named an unknown job. It now removes them, as
 `test_a_deletion_with_an_unknown_job_removes_the_labels_of_an_earlier_release` shows.
+
+**A slow listing.** The first `job list` after an upgrade compared each deleted job's file with each older job, which took 29 s of CPU time for 4,000 of each.
+It now omits the jobs that have a file of their own. Jobs that other hosts labelled still cost one hash per pair, once.

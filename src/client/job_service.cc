@@ -340,7 +340,11 @@ absl::Status JobService::MoveExpiredPartialLabels(const std::set<std::string>& u
   if (hmacs.empty()) return absl::OkStatus();
   // A merged batch has the generation of its sources and the time of the oldest. So none of these
   // can be accepted after this listing begins.
-  KL_ASSIGN_OR_RETURN(const std::vector<v1::JobRecord> jobs, FetchJobList({}));
+  KL_ASSIGN_OR_RETURN(std::vector<v1::JobRecord> jobs, FetchJobList({}));
+  const std::set<std::string> saved_ids = labels_->ListJobIds();
+  std::erase_if(jobs, [&](const v1::JobRecord& job) {
+    return job.header().label_commitment().empty() || saved_ids.contains(job.header().job_id());
+  });
   absl::Status status;
   for (const auto& [job_id, hmac] : hmacs) {
     status.Update(labels_->MovePartialLabels(job_id, hmac, jobs));

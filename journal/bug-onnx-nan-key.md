@@ -9,6 +9,8 @@ the difference and a wrong score; no case that escaped it was seen.
 
 **Fix.** Before version 4, such a model converts, and a missing value in that column is invalid, because the model's author and the runtime disagree about it.
 
-**Cost.** To score missing values, the model must be exported with version 4.
+**Cost.** To score missing values, the model needs version 4, which skl2onnx did not write, or an imputer.
+
+**Regression.** An independent test of the fix got a `KeyError` where the default is NaN. `test_label_encoder_may_have_the_default_nan` shows it.
 
 **Test.** `test_nan_is_a_key_of_a_label_encoder_only_from_version_4`.

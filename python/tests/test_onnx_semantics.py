@@ -134,6 +134,21 @@ def test_nan_is_a_key_of_a_label_encoder_only_from_version_4():
     assert_output(model, records, "scores", np.float32([1, 2, 3]))
 
 
+@pytest.mark.parametrize("key_count", [2, 3])
+def test_label_encoder_may_have_the_default_nan(key_count):
+    keys = [1.0, 2.0, np.nan][:key_count]
+    encoder = {"keys_floats": keys, "values_floats": keys, "default_float": np.nan}
+    imputer = {"replaced_value_float": np.nan, "imputed_value_floats": [5.0]}
+    layers = [
+        (name, [], {"domain": "ai.onnx.ml", **attributes})
+        for name, attributes in (("LabelEncoder", encoder), ("Imputer", imputer))
+    ]
+    records = np.float32([[1], [2], [3], [np.nan]])[: key_count + 1]
+    assert_output(
+        make_model(layers, records), records, "scores", np.float32([1, 2, 5, 5])[: key_count + 1]
+    )
+
+
 @pytest.mark.parametrize("link", ["Sigmoid", "Softmax", "LogSoftmax", "Identity"])
 @pytest.mark.parametrize("last_layer", [("Identity", [], {}), ("Unsqueeze", [[1]], {}), TO_FLOAT])
 def test_logits_precede_a_link_that_is_not_the_last_node(link, last_layer):

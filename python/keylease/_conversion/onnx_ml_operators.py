@@ -99,7 +99,8 @@ def _encode_labels(builder: CircuitBuilder, attributes: Attributes, tensor: Tens
     default = attributes.get("default_tensor", attributes.get(f"default_{suffix}", default))
     unknown = float(np.ravel(default)[0])
     # Before version 4, ONNX Runtime gives NaN the default although it is a key, so NaN is invalid.
-    if attributes.opset_version < 4 and codes.get(math.nan, unknown) != unknown:
+    is_default = np.array_equal(codes.get(math.nan, unknown), unknown, equal_nan=True)
+    if attributes.opset_version < 4 and not is_default:
         del codes[math.nan]
     return make_tensor(
         [_encode(builder, item, codes, unknown) for item in tensor.flat], tensor.shape

@@ -411,6 +411,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A compacted index file kept a deleted tenant's small objects](bug-compacted-file-keeps-deleted-tenant.md)
 - [A slow standby that reaches more workers repeatedly stops all jobs](bug-slow-standby-with-more-workers.md)
 - [After a renewal, `revoke-node` missed an earlier release's certificate that only its host had](bug-renewal-hides-unknown-serial.md)
+- [`rotate-authority` never left `trusting` if a node's identity was only on its host](bug-rotation-stuck-without-identities.md)
 - [With one full and one stopped store, a read blocked backups](bug-full-and-stopped-store-block-backup.md)
 - [After a restore, an earlier release's older backup could not be replaced](bug-older-backup-refused-after-restore.md) (**partly open**)
 - [A keyed `run_many` whose first batch was skipped does not find the jobs of a deleted circuit](bug-skipped-first-batch-blocks-resume.md) (**partly open**)

@@ -41,6 +41,21 @@ and then creates the lost successor again would lock out that hospital.
 
 **Test.** `AuthorityCommandsTest.ADeletionRefusesASecondLostTenantOfItsName`, which fails without the fix.
 
+## The lost first tenant of a name
+
+**Found by** an independent test of the previous fix. Without an earlier deletion of the name, the command gave `NOT_FOUND` and recorded
+no bound, so the lost home read and deleted the jobs of the next tenant of that name.
+
+**Fix.** The command still gives `NOT_FOUND`, because the name may be mistyped, but writes the `.inherited` file. That bound now also applies
+to the creation of its own identifier.
+
+**Rejected.** Writing the `.revoked` file too. Restoring a newer backup would then lock out a tenant whose deletion had failed.
+
+**Cost.** One directory with an empty file for a mistyped name.
+
+**Tests.** `AuthorityCommandsTest.ADeletionRefusesTheLostFirstTenantOfItsName`, which fails without the fix, and
+`AFailedDeletionDoesNotRevokeATenantOfANewerBackup`.
+
 ## Open: a lost certificate with a future time
 
 The bound misses a certificate whose issuer's clock was ahead, and no state shows that one exists. Creating the later tenant with an

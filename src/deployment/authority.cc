@@ -220,6 +220,16 @@ bool Authority::IsIssuedByNewest(const CertificateInfo& certificate) const {
   return !trusted.empty() && certificate.issuer == trusted.back().issuer;
 }
 
+bool Authority::IsNewestNodeSerial(const std::string& node_name, const std::string& serial) const {
+  const std::vector<CertificateInfo> trusted = ListTrusted();
+  const absl::StatusOr<std::set<uint64_t>> revoked = ReadRevokedSerials();
+  if (trusted.empty() || !revoked.ok()) return false;
+  for (size_t block_index = 0;; ++block_index) {
+    const auto block = DeriveSerialBlock(trusted.back(), node_name, block_index);
+    if (!ContainsAny(*revoked, block)) return std::ranges::count(block, serial) > 0;
+  }
+}
+
 absl::Status Authority::RecordNodeCertificate(const std::string& node_name,
                                               const v1::TlsFiles& files) const {
   for (const CertificateInfo& own : ListCertificates(ReadFile(files.identity()).value_or(""))) {

@@ -70,6 +70,8 @@ class Authority {
   bool IsOwnAuthority(const std::string& pem) const;
   // Whether the authority that a rotation leads to, or else the only one, has signed `certificate`.
   bool IsIssuedByNewest(const CertificateInfo& certificate) const;
+  // Whether `serial` is in the node's first unrevoked block of that authority.
+  bool IsNewestNodeSerial(const std::string& node_name, const std::string& serial) const;
 
   // Remembers the certificate in `files`, if there is one, for a later revocation.
   absl::Status RecordNodeCertificate(const std::string& node_name, const v1::TlsFiles& files) const;

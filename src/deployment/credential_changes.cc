@@ -29,13 +29,27 @@ using Names = std::vector<std::string>;
 
 constexpr std::chrono::milliseconds kPollInterval{250};
 
+// Whether a node may keep `serial`, if its identity is only on its host.
+bool IsAcceptableSerial(const Authority& authority, const std::string& node_name,
+                        const std::string& serial) {
+  // The next stage ends the trust in the old authority's certificates.
+  if (authority.GetRotationStage() == RotationStage::kRenewingNodes) {
+    return authority.IsNewestNodeSerial(node_name, serial);
+  }
+  const absl::StatusOr<std::set<uint64_t>> revoked_serials = authority.ReadRevokedSerials();
+  return revoked_serials.ok() && !revoked_serials->contains(ParseSerial(serial));
+}
+
 bool IsCurrent(const ClusterDirectory& directory, const NodeReport& report) {
   // A local node reads its files when it starts.
   if (directory.IsLocal() && report.state == NodeState::kDown) return true;
   const v1::CredentialStatus expected =
       ReadCredentialStatus(directory.GetNodeTlsFiles(report.description.name()));
-  return report.status.credentials().serial() == expected.serial() &&
-         report.status.credentials().trust_digest() == expected.trust_digest();
+  const v1::CredentialStatus& actual = report.status.credentials();
+  if (actual.trust_digest() != expected.trust_digest()) return false;
+  return expected.serial().empty() ? IsAcceptableSerial(directory.GetAuthority(),
+                                                        report.description.name(), actual.serial())
+                                   : actual.serial() == expected.serial();
 }
 
 Names ListPendingNodes(const ClusterClient& cluster) {

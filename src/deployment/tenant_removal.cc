@@ -23,7 +23,7 @@ namespace {
 // Empty files in a tenant's directory.
 constexpr char kDeletionFile[] = "deleted";
 constexpr char kRevocationExtension[] = ".revoked";
-// Of a revocation bound with which every later tenant of that name is created.
+// Of a revocation bound with which that tenant and every later one of its name are created.
 constexpr char kInheritedBoundExtension[] = ".inherited";
 // In the cluster directory. It has an empty file for each withdrawn version. The file of its
 // digest has the Unix times in milliseconds of its publication and its withdrawal, until that
@@ -219,25 +219,28 @@ uint64_t GetRestoreId(const v1::TenantRecord& tenant) {
 
 // Makes the creation of `tenant_id`, and of each later tenant of its name, revoke the certificates
 // issued so far. It begins no epoch, which would later refuse those that another copy of the
-// directory issues.
-absl::Status RecordCurrentBound(const ClusterDirectory& directory, const std::string& tenant_id) {
+// directory issues. With `is_creation_only`, a `tenant_id` that a restore brings back is
+// unaffected.
+absl::Status RecordCurrentBound(const ClusterDirectory& directory, const std::string& tenant_id,
+                                bool is_creation_only) {
   const std::filesystem::path path = directory.GetTenantDirectory(tenant_id);
   KL_RETURN_IF_ERROR(CreateDirectories(path));
   const std::string bound = FormatRevocationBound(GetUnixMilliseconds());
   KL_RETURN_IF_ERROR(WriteFileAtomically(path / (bound + kInheritedBoundExtension), ""));
+  if (is_creation_only) return absl::OkStatus();
   return WriteFileAtomically(path / (bound + kRevocationExtension), "");
 }
 
-// Returns the latest bound that RecordCurrentBound has recorded for a predecessor of `tenant_id`,
+// Returns the latest bound that RecordCurrentBound has recorded for `tenant_id` or a predecessor,
 // or 0.
 uint64_t FindInheritedBound(const ClusterDirectory& directory, const std::string& tenant_id) {
   google::protobuf::RepeatedPtrField<std::string> bounds;
   for (uint32_t ordinal = 1;; ++ordinal) {
     const std::string earlier_id = FormatTenantId(GetNameOfTenant(tenant_id), ordinal);
-    if (earlier_id == tenant_id || !IsRecordedAsDeleted(directory, earlier_id)) break;
     for (std::string& bound : ListSerials(directory, earlier_id, kInheritedBoundExtension)) {
       bounds.Add(std::move(bound));
     }
+    if (earlier_id == tenant_id || !IsRecordedAsDeleted(directory, earlier_id)) break;
   }
   return FindRevocationBound(bounds);
 }
@@ -315,10 +318,18 @@ absl::Status DeleteTenant(const ClusterClient& cluster, const std::string& name,
       ListIssuedSerials(cluster.GetDirectory(), tenant_id).empty()
           ? RequestDeletion(cluster, tenant_id)
           : CreateAndRequestDeletion(cluster, tenant_id);
-  if (const uint32_t count = CountDeletedTenants(cluster.GetDirectory(), name);
-      count > 0 && HasErrorCode(tenant.status(), ErrorCode::kNotFound)) {
-    // This repeats a deletion, or is meant for a later tenant of which a restore left no record.
-    KL_RETURN_IF_ERROR(RecordCurrentBound(cluster.GetDirectory(), tenant_id));
+  if (HasErrorCode(tenant.status(), ErrorCode::kNotFound)) {
+    // This repeats a deletion, has a mistyped name, or is meant for a tenant of which a restore
+    // left no record.
+    const uint32_t count = CountDeletedTenants(cluster.GetDirectory(), name);
+    KL_RETURN_IF_ERROR(
+        RecordCurrentBound(cluster.GetDirectory(), tenant_id, /*is_creation_only=*/count == 0));
+    if (count == 0) {
+      return MakeError(ErrorCode::kNotFound,
+                       fmt::format("tenant {} does not exist; if it is created later, it refuses "
+                                   "the certificates issued so far",
+                                   name));
+    }
     tenant_id = FormatTenantId(name, count);
     tenant = RequestDeletion(cluster, tenant_id);
   }

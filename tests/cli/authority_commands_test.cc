@@ -433,6 +433,43 @@ TEST_F(AuthorityCommandsTest, ANodeWhoseIdentityWasMovedToItsHostCanBeRevoked) {
   ExpectFailure("cluster revoke-node remote worker-9", "NOT_FOUND", "has no node");
 }
 
+TEST_F(AuthorityCommandsTest, ARotationCompletesIfTheIdentitiesAreOnlyOnTheHosts) {
+  CopyAsRemoteDirectory("remote");
+  // The test's own client must also trust the new authority.
+  ASSERT_EQ(RunShell("rm -r remote/authority remote/nodes/*/identity.pem && "
+                     "ln -s ../c/authority remote/authority"),
+            0);
+  const auto install_files = [&] {
+    ASSERT_EQ(RunShell("for file in remote/nodes/*/*.pem; do "
+                       "cp $file staged && mv staged c/${file#remote/} || exit; done; "
+                       "rm -f remote/nodes/*/identity.pem"),
+              0);
+    for (const v1::NodeDescription& node : cluster_.GetDirectory().GetNodes(Role::kMetadata)) {
+      RunJson("cluster down c " + node.name());
+      RunJson("cluster start c " + node.name());
+    }
+  };
+  nlohmann::json report = RunJson("cluster rotate-authority remote");
+  const auto wait_for_report = [&](const std::string& field, const nlohmann::json& expected) {
+    return test::WaitUntil([&] {
+      report = RunJson("cluster rotate-authority remote");
+      return report[field] == expected;
+    });
+  };
+  ASSERT_EQ(report["stage"], "trusting");
+  install_files();
+  ASSERT_TRUE(wait_for_report("stage", "renewing_nodes")) << report;
+  // The old authority must stay trusted while a node has its certificate.
+  ASSERT_EQ(RunShell("mv remote/nodes/worker-0/identity.pem undelivered.pem"), 0);
+  install_files();
+  ASSERT_TRUE(wait_for_report("pending_nodes", nlohmann::json::array({"worker-0"}))) << report;
+  ASSERT_EQ(report["stage"], "renewing_nodes");
+  ASSERT_EQ(RunShell("mv undelivered.pem c/nodes/worker-0/identity.pem"), 0);
+  ASSERT_TRUE(wait_for_report("stage", "retiring")) << report;
+  install_files();
+  EXPECT_TRUE(wait_for_report("stage", "complete")) << report;
+}
+
 TEST_F(AuthorityCommandsTest, ARenewalDoesNotHideAnUnknownSerial) {
   InstallRandomSerial();
   StopWorkerWithUnknownSerial();
@@ -573,6 +610,32 @@ TEST_F(AuthorityCommandsTest, KnownIssueADeletionRefusesALostCertificateWithAFut
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
   RunJson("tenant revoke north --cluster c --all");
   ExpectFailure("job list --home second", "PERMISSION_DENIED");
+}
+
+TEST_F(AuthorityCommandsTest, ADeletionRefusesTheLostFirstTenantOfItsName) {
+  RunJson("cluster backup c --output backup");
+  BackUpDirectory();
+  const std::string serial = RunJson("tenant create north --cluster c --home first")["serial"];
+  SimulateTotalLoss();
+  RunJson("cluster restore c --input backup");
+  ExpectFailure("tenant delete north --cluster c --yes", "NOT_FOUND");
+  RunJson("tenant create north --cluster c --home second");
+  ExpectRevokedHome("first", serial);
+  RunJson("job list --home second");
+}
+
+TEST_F(AuthorityCommandsTest, AFailedDeletionDoesNotRevokeATenantOfANewerBackup) {
+  RunJson("cluster backup c --output older");
+  BackUpDirectory();
+  RunJson("tenant create north --cluster c --home north");
+  RunJson("cluster backup c --output newer");
+  SimulateTotalLoss();
+  RunJson("cluster restore c --input older");
+  ExpectFailure("tenant delete north --cluster c --yes", "NOT_FOUND");
+  BackUpDirectory();
+  SimulateTotalLoss();
+  RunJson("cluster restore c --input newer");
+  RunJson("job list --home north");
 }
 
 TEST_F(AuthorityCommandsTest, ADeletionRefusesATenantThatFollowsBothBackups) {

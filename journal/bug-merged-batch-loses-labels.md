@@ -34,4 +34,5 @@ was removed. A file or partial marker that cannot be read is now kept. `LabelTes
 `test_a_deletion_with_an_unknown_job_removes_the_labels_of_an_earlier_release` shows.
 
 **A slow listing.** The first `job list` after an upgrade compared each deleted job's file with each older job, which took 29 s of CPU time for 4,000 of each.
-It now omits the jobs that have a file of their own. Jobs that other hosts labelled still cost one hash per pair, once.
+It now first omits the jobs whose own file loads. Omitting each job that merely had a file lost the repair of a corrupt one, as an independent
+test showed and `test_a_listing_repairs_corrupt_labels_from_a_partial_batch` guards. Jobs that other hosts labelled still cost one hash per pair, once.

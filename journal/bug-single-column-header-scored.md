@@ -21,7 +21,9 @@ got five scores, each beside the next patient, and their mean was 57.1 instead o
 `2,3,4,5` from `frame.iloc[:, 2:]`.
 
 **Fix.** The check precedes that of the categories. Three or more ascending integers are refused if they are consecutive, or if no other of the first
-1,000 rows has only integers. Two are refused if both hold.
+1,000 rows has only integers. Two are refused if both hold. An empty first cell, which heads a data frame's index, is ignored.
+
+**Cost.** A first record such as `54,120,200`, above only rows with a fraction or an empty cell, needs `--no-header`.
 
 **Limit.** Any other row of numbers, such as the header `3` of one selected column, cannot be told from a record.
 

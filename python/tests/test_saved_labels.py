@@ -75,6 +75,17 @@ def test_partial_batches_of_an_earlier_release_keep_their_labels(hospital, tmp_p
     assert list(job.get_result().to_frame().index) == list(PATIENTS.index)
 
 
+def test_a_listing_repairs_corrupt_labels_from_a_partial_batch(hospital):
+    batches = [hospital.encrypt(SCORE, {name: PATIENTS}) for name in PATIENTS]
+    job_id = hospital.submit_batch(EncryptedBatch.merge(batches)).job_id
+    path = hospital.home / "identifiers" / job_id
+    path.write_bytes(path.read_bytes()[:-1])
+    hospital.generate_keys()
+    hospital.list_jobs()
+    assert list_saved_labels(hospital) == [job_id]
+    assert list(hospital.get_job(job_id).get_result().to_frame().index) == list(PATIENTS.index)
+
+
 def test_a_deletion_with_an_unknown_job_removes_the_labels_of_an_earlier_release(hospital):
     batches = [hospital.encrypt(SCORE, {name: PATIENTS}) for name in PATIENTS]
     job = hospital.submit_batch(EncryptedBatch.merge(batches))

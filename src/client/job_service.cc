@@ -341,9 +341,12 @@ absl::Status JobService::MoveExpiredPartialLabels(const std::set<std::string>& u
   // A merged batch has the generation of its sources and the time of the oldest. So none of these
   // can be accepted after this listing begins.
   KL_ASSIGN_OR_RETURN(std::vector<v1::JobRecord> jobs, FetchJobList({}));
-  const std::set<std::string> saved_ids = labels_->ListJobIds();
   std::erase_if(jobs, [&](const v1::JobRecord& job) {
-    return job.header().label_commitment().empty() || saved_ids.contains(job.header().job_id());
+    const v1::JobHeader& header = job.header();
+    const std::string& newest_source_id = hmacs.rbegin()->first;
+    return header.label_commitment().empty() ||
+           !MayBeMergedFrom(header.job_id(), newest_source_id) ||
+           labels_->Load(header.job_id(), header).ok();
   });
   absl::Status status;
   for (const auto& [job_id, hmac] : hmacs) {

@@ -154,6 +154,8 @@ TEST(TableReaderTest, RefusesTheNumbersOfSelectedColumns) {
   constexpr char kMessage[] = "a header or a record";
   ExpectErrors(TableSchema{3}, {{"2,3,4\n7,1,9\n", kMessage}, {"0,2,5\n17.9,10,22\n", kMessage}});
   ExpectErrors(TableSchema{2}, {{"2,3\n17.9,10\n", kMessage}});
+  // The first column would be the data frame's index.
+  ExpectErrors(TableSchema{4}, {{",2,3,4\n0,17.9,10,22\n", kMessage}});
   EXPECT_THAT(ReadTable("0,2,5\n7,1,9\n", {3})->values, ElementsAre(0, 2, 5, 7, 1, 9));
   EXPECT_THAT(ReadTable("2,3\n7,1\n", {2})->values, ElementsAre(2, 3, 7, 1));
   EXPECT_THAT(ReadTable("61,120\n70,130.5\n", {2})->values, ElementsAre(61, 120, 70, 130.5));
@@ -180,7 +182,7 @@ TEST(TableReaderTest, RefusesAPointThatMayGroupThousands) {
 TEST(TableReaderTest, ReadsThousandsSeparatorsThatCanBeNothingElse) {
   for (const char* content : {"\"1,040.5\",\"-2,000,000\"\n", "1.040,5;-2.000.000\n",
                               "1\u00A0040,5;-2\u202F000\u202F000\n", "1'040.5\t-2'000'000\n",
-                              "1\u2009040,5;-2\u2009000\u2009000\n"}) {
+                              "1\u2009040,5;-2\u2007000\u2007000\n", "1\u200A040,5;-2000000\n"}) {
     EXPECT_THAT(ReadTable(content, kPositionalSchema).value().values, ElementsAre(1040.5, -2e6));
   }
   ExpectErrors(kPositionalSchema, {{"0.5,\"1,040\"\n", "is ambiguous"},

@@ -120,8 +120,8 @@ TEST_F(InputCommandTest, InvalidRecordsAreListedOrSkippedInTheirRows) {
 }
 
 TEST_F(InputCommandTest, ACellThatMayGroupThousandsIsNeverSkipped) {
-  for (const char* content :
-       {"a,b\n1.5,2\n\"1,250\",2\n", "a;b\n1,5;2\n1.250;2\n", "a;b\n1,5;2\n1 250;2\n"}) {
+  for (const char* content : {"a,b\n1.5,2\n\"1,250\",2\n", "a;b\n1,5;2\n1.250;2\n",
+                              "a;b\n1,5;2\n1 250;2\n", "a\tb\n1\t2\n1 250,5\t2\n"}) {
     WriteText("in.csv", content);
     ExpectFailure("run score --input in.csv --output out.csv --on-invalid skip", "INVALID_INPUT",
                   "groups thousands");

@@ -73,8 +73,14 @@ std::optional<double> ParseGroupedNumber(std::string_view cell, char decimal_sep
   const std::string fraction(cell.substr(integer_part.size()));
   const std::string other_separator = decimal_separator == '.' ? "," : ".";
   // An ordinary space is not among them, because it may separate two cells.
-  for (const std::string& separator :
-       {other_separator, {"'"}, {"\u00A0"}, {"\u2009"}, {"\u202F"}, {"\u2019"}}) {
+  for (const std::string& separator : {other_separator,
+                                       {"'"},
+                                       {"\u00A0"},
+                                       {"\u2007"},
+                                       {"\u2009"},
+                                       {"\u200A"},
+                                       {"\u202F"},
+                                       {"\u2019"}}) {
     const std::vector<std::string> groups = absl::StrSplit(integer_part, separator);
     const auto is_group = [](const std::string& group) { return group.size() == 3; };
     // One comma or point may be the decimal separator.
@@ -99,10 +105,10 @@ bool MayGroupThousands(std::string_view cell) {
          std::count_if(cell.begin(), cell.end(), IsDigit) == std::ssize(cell) - 1;
 }
 
-bool MayGroupThousandsWithSpaces(std::string_view cell, char decimal_separator) {
+bool MayGroupThousandsWithSpaces(std::string_view cell) {
   std::string grouped(cell);
   std::ranges::replace(grouped, ' ', '\'');
-  return grouped != cell && ParseGroupedNumber(grouped, decimal_separator);
+  return grouped != cell && (ParseGroupedNumber(grouped, '.') || ParseGroupedNumber(grouped, ','));
 }
 
 std::optional<char> InferDecimalSeparator(std::string_view cell) {

@@ -21,7 +21,7 @@ std::optional<char> InferDecimalSeparator(std::string_view cell);
 // Whether `cell` is a number whose one separator may also group thousands, such as "1.234".
 bool MayGroupThousands(std::string_view cell);
 // Whether `cell` is a number if its ordinary spaces group thousands, such as "1 234".
-bool MayGroupThousandsWithSpaces(std::string_view cell, char decimal_separator);
+bool MayGroupThousandsWithSpaces(std::string_view cell);
 
 // Parses "True" and "False", in any letter case, as 1 and 0.
 std::optional<double> ParseBoolean(std::string_view cell);

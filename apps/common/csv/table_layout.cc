@@ -164,11 +164,12 @@ bool IsNumbering(std::span<const std::string> cells) {
   return !cells.empty();
 }
 
-// Returns the cells of `row` if all are integers without a sign, and otherwise none.
-std::vector<uint32_t> ParseIndexes(const CsvRow& row) {
-  std::vector<uint32_t> indexes(row.GetWidth());
+// Returns the cells of `row` from `first_index` on if all are integers without a sign, and
+// otherwise none.
+std::vector<uint32_t> ParseIndexes(const CsvRow& row, size_t first_index = 0) {
+  std::vector<uint32_t> indexes(row.GetWidth() - first_index);
   for (size_t index = 0; index < indexes.size(); ++index) {
-    const std::string& cell = row.cells[index];
+    const std::string& cell = row.cells[first_index + index];
     if (!absl::SimpleAtoi(cell, &indexes[index]) || cell != std::to_string(indexes[index]))
       return {};
   }
@@ -178,7 +179,8 @@ std::vector<uint32_t> ParseIndexes(const CsvRow& row) {
 // Whether `rows[0]` may be the header of a data frame without column names, or of a selection of
 // its columns.
 bool MayNumberColumns(Rows rows) {
-  const std::vector<uint32_t> numbers = ParseIndexes(rows[0]);
+  const bool has_row_index = rows[0].GetWidth() > 2 && rows[0].cells[0].empty();
+  const std::vector<uint32_t> numbers = ParseIndexes(rows[0], has_row_index ? 1 : 0);
   if (numbers.empty() ||
       std::ranges::adjacent_find(numbers, std::greater_equal()) != numbers.end()) {
     return false;

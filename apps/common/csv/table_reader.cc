@@ -193,7 +193,7 @@ absl::StatusOr<double> TableReader::GetNumber(size_t column) const {
         "{0} is ambiguous; pass --decimal-separator '{1}' if '{2}' groups thousands, or "
         "--decimal-separator '{2}' if every number has decimals after '{2}'",
         QuoteText(cell), layout_.decimal_separator, other_separator);
-  } else if (MayGroupThousandsWithSpaces(cell, layout_.decimal_separator)) {
+  } else if (MayGroupThousandsWithSpaces(cell)) {
     problem =
         fmt::format("{} is not a number; remove the space if it groups thousands", QuoteText(cell));
   } else if (ParseNumber(cell, other_separator)) {
@@ -208,7 +208,7 @@ absl::StatusOr<double> TableReader::GetNumber(size_t column) const {
 bool TableReader::ContradictsDecimalSeparator(size_t column) const {
   const std::string& cell = GetText(column);
   if (MayGroupThousands(cell)) return !layout_.ParseCell(cell);
-  if (MayGroupThousandsWithSpaces(cell, layout_.decimal_separator)) return true;
+  if (MayGroupThousandsWithSpaces(cell)) return true;
   const std::optional<char> separator = InferDecimalSeparator(cell);
   return separator && separator != layout_.decimal_separator;
 }

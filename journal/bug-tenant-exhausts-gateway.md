@@ -82,9 +82,3 @@ No memory quota counts the calls that wait in [`SubmissionQueue`](bug-overload-l
 tenants start in turn. In `test_waiting_submissions_of_one_tenant_do_not_exclude_another`, one tenant starts up to 160,000 submissions.
 In one run on a very busy machine, the gateway peaked at 2.6 GiB. Another tenant kept its open call, and all its 57 jobs succeeded;
 the slowest took 13.5 s.
-
-## A test that raced with the gateway
-
-`test_connection_that_reads_no_response_is_closed` failed once on a busy machine, because all its 250,000 calls were sent without an error. It required
-the closure before the last send, although the calls pass through socket buffers and gRPC's queue before the gateway counts them. With the same calls, it
-now waits for the metric of that limit, and then requires that the connection is closed.

@@ -6,14 +6,12 @@ import re
 import resource
 import socket
 import ssl
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from isolated_cluster import Cluster, run_in_namespaces
 from raw_connection import RawConnection, encode_message_prefix, get_gateway_address
-from test_node_faults import wait_until
 
 import keylease
 
@@ -93,13 +91,6 @@ def test_incomplete_requests_of_one_tenant_cancel_no_call_of_another() -> None:
                 connection.send_data(connection.start_call("SubmitJob"), incomplete_request)
 
 
-def read_gateway_metrics() -> str:
-    config = json.loads((Cluster.directory / "nodes/gateway-0/config.json").read_text())
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(f"http://{config['node']['metrics_address']}/metrics") as response:
-        return response.read().decode()
-
-
 @run_in_namespaces
 def test_connection_that_reads_no_response_is_closed() -> None:
     start_cluster()
@@ -110,14 +101,8 @@ def test_connection_that_reads_no_response_is_closed() -> None:
         for _ in range(250_000):
             connection.start_call("UnknownMethod")
 
-    with expect_call_to_survive(HOSPITAL):
-        # The sender can finish before the gateway has counted its calls.
-        with contextlib.suppress(ssl.SSLError, ConnectionError):
-            start_calls()
-        closure = 'gateway_closed_connections_total{limit="receive_buffers"} 1\n'
-        wait_until(lambda: closure in read_gateway_metrics(), timeout_s=60)
-        with pytest.raises((ssl.SSLError, ConnectionError)):
-            start_calls()
+    with expect_call_to_survive(HOSPITAL), pytest.raises((ssl.SSLError, ConnectionError)):
+        start_calls()
 
 
 def read_memory_bytes(pid: int, field_name: str) -> int:

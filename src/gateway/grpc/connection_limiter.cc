@@ -45,7 +45,7 @@ int64_t ConnectionLimiter::Connection::GetUnreadBytes() const {
 }
 
 int64_t ConnectionLimiter::Connection::GetBufferedBytes() const {
-  return GetUnreadBytes() + std::ssize(calls) * kBufferedBytesPerCall;
+  return GetUnreadBytes() + (std::ssize(calls) + waiting_call_count) * kBufferedBytesPerCall;
 }
 
 ConnectionLimiter::OpenCall::OpenCall(std::shared_ptr<Connection> connection)
@@ -107,11 +107,25 @@ bool ConnectionLimiter::AdmitConnection(int socket) {
   return true;
 }
 
+void ConnectionLimiter::AnnounceCall(const std::string& peer_uri) {
+  const absl::MutexLock lock(&mutex_);
+  ++announced_call_counts_[peer_uri];
+}
+
+int64_t ConnectionLimiter::RemoveAnnouncedCall(const std::string& peer_uri) {
+  const absl::MutexLock lock(&mutex_);
+  const int64_t count = --announced_call_counts_.at(peer_uri);
+  if (count == 0) announced_call_counts_.erase(peer_uri);
+  return count;
+}
+
 ConnectionLimiter::OpenCall ConnectionLimiter::BeginCall(const std::string& peer_uri,
                                                          const std::string& tenant) {
+  const int64_t waiting_call_count = RemoveAnnouncedCall(peer_uri);
   const auto known = connections_by_peer_.find(ConvertGrpcPeerAddress(peer_uri));
   if (known == connections_by_peer_.end()) return OpenCall(nullptr);
   Connection& connection = *known->second;
+  connection.waiting_call_count = waiting_call_count;
   if (!tenant.empty()) {
     RemoveFromTenant(connection);
     connection.tenant = tenant;

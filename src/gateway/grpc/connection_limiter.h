@@ -7,6 +7,7 @@
 #include <string>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/synchronization/mutex.h"
 #include "runtime/asio/socket_observer.h"
 #include "runtime/runtime.h"
 
@@ -15,7 +16,7 @@ namespace keylease::gateway {
 // gRPC has no limit per tenant, and shows neither a connection before its first call nor a message
 // before it is complete. So this compares the kernel's byte counts of each socket with the messages
 // that its calls have read. At either limit, the tenant that holds the most loses a connection.
-// Connections without a call so far count as one tenant. Not thread-safe.
+// Connections without a call so far count as one tenant. Only AnnounceCall is thread-safe.
 class ConnectionLimiter {
   struct Connection;
   struct CallEntry {
@@ -54,7 +55,10 @@ class ConnectionLimiter {
 
   // Returns whether `socket` may be passed to gRPC.
   bool AdmitConnection(int socket);
-  // `peer_uri` is from grpc::ServerContext::peer. `tenant` is empty if the call is not authorized.
+  // Counts a call that waits for the loop, until its BeginCall. `peer_uri` is from
+  // grpc::ServerContext::peer.
+  void AnnounceCall(const std::string& peer_uri) ABSL_LOCKS_EXCLUDED(mutex_);
+  // Follows AnnounceCall. `tenant` is empty if the call is not authorized.
   OpenCall BeginCall(const std::string& peer_uri, const std::string& tenant);
 
   // The limit for connections that are too new for AdmitConnection.
@@ -75,6 +79,8 @@ class ConnectionLimiter {
     Connections::iterator tenant_entry;
     // In the order of their start.
     std::list<CallEntry> calls;
+    // The announced calls that had not begun at the last BeginCall.
+    int64_t waiting_call_count = 0;
     bool has_call_since_sample = false;
     SocketObserver::Traffic traffic;
     // Of the sample before the last, because a call's bytes may arrive before it is announced.
@@ -88,6 +94,8 @@ class ConnectionLimiter {
     Duration progress_credit{};
   };
 
+  // Returns how many announced calls of `peer_uri` remain.
+  int64_t RemoveAnnouncedCall(const std::string& peer_uri) ABSL_LOCKS_EXCLUDED(mutex_);
   // Returns false if gRPC has closed the socket.
   bool SampleConnection(Connection& connection) const;
   void CheckConnections();
@@ -101,6 +109,9 @@ class ConnectionLimiter {
   const Duration transfer_timeout_;
   std::map<std::string, Connections> connections_by_tenant_;
   absl::flat_hash_map<std::string, std::shared_ptr<Connection>> connections_by_peer_;
+  absl::Mutex mutex_;
+  // By peer URI. No count is zero.
+  absl::flat_hash_map<std::string, int64_t> announced_call_counts_ ABSL_GUARDED_BY(mutex_);
   TaskGroup tasks_;
 };
 

@@ -11,6 +11,7 @@
 #include "gateway/catalog_handlers.h"
 #include "gateway/circuit_handlers.h"
 #include "gateway/grpc/authorization.h"
+#include "gateway/grpc/call_starter.h"
 #include "gateway/grpc/job_stream.h"
 #include "gateway/grpc/raw_call.h"
 #include "gateway/grpc/request_parser.h"
@@ -255,10 +256,9 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
     const std::shared_ptr<RawCall> raw_call = RawCall::Create(runtime, *context, transfer_timeout_);
     absl::StatusOr<Identity> caller = Authorize(*context, {Role::kTenant, Role::kOperator});
     if (caller.ok()) caller = CheckAccess(access, *std::move(caller));
-    runtime.Post(
-        [this, task = ServeCall(method, raw_call, std::move(caller), context->peer())]() mutable {
-          calls_.Spawn(std::move(task));
-        });
+    std::string peer_uri = context->peer();
+    connections_.AnnounceCall(peer_uri);
+    calls_.AddCall(ServeCall(method, raw_call, std::move(caller), std::move(peer_uri)));
     return raw_call.get();
   }
 
@@ -271,7 +271,7 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
   // StreamedRequest names those that a client can use.
   StreamedMethods streamed_methods_;
   SubmissionQueue submissions_{backend_.GetRuntime()};
-  TaskGroup calls_;
+  CallStarter calls_{backend_.GetRuntime()};
 };
 
 }  // namespace

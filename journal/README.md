@@ -343,7 +343,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [Misleading errors for a tenant with secrets both in SEAL and in its home](bug-seal-and-home-secrets.md)
 - [Moving other tenants fails a tenant's upload](bug-moves-fail-other-uploads.md)
 - [New inputs did not skip a slow store group](bug-slow-store-group.md)
-- [No coordinator took over while etcd's leader was partly cut off](bug-no-takeover-behind-cut-etcd-leader.md)
+- [No coordinator took over while etcd's leader was partly cut off](bug-no-takeover-behind-cut-etcd-leader.md) (**partly open**)
 - [Nullable and sparse pandas columns failed as `samples`](bug-pandas-extension-samples.md)
 - [Numeric codes scored as unknown categories](bug-numeric-code-scored-as-unknown.md)
 - [One kill of all workers failed jobs as if each had crashed four](bug-killed-workers-fail-jobs.md)
@@ -444,6 +444,8 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A backup during `tenant move` reported the tenant as lost](bug-moving-tenant-reported-lost.md)
 - [An ONNX `LabelEncoder` with the key NaN differed from ONNX Runtime](bug-onnx-nan-key.md)
 - [Calls that waited for a gateway's loop escaped its memory limit](bug-calls-wait-for-gateway-loop.md)
+- [A metadata node cannot restart while its peers are cut off from each other](bug-restart-beside-cut-metadata-link.md) (**open**)
+- [An unfinished `run_many` keeps Python from exiting](bug-unfinished-run-many-blocks-exit.md) (**open**)
 - [Leads on backups and restores](leads-backup.md)
 - [Leads on the examples and on tracing](leads-examples.md)
 - [Leads on records that were not bugs](leads-records.md)

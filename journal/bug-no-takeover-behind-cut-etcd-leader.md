@@ -19,10 +19,15 @@ sends at most one such request in 20 s.
 **Rejected.** Accepting one copy with a valid checksum, or a second one that is not linearizable. A damaged member stays at a
 consistent but old state, on which the compare-and-swap succeeds too, so confirmed writes could be lost.
 
-**Limits.** The round trips are those between the supervisors, so a filter on etcd's peer port alone moves no leadership. Nor does
-it move while the third member's disk is slow or its database is damaged. The standby then reports why it cannot take over.
+**Regression.** At first every such cut moved the leadership. An independent test limited the third member to 300 kbit/s, and jobs then stopped for 25 to over
+40 s, instead of 1.2 s. The member now also requires that a shard's leader record has not changed for 3 s, so a working cluster is left alone.
+`test_etcd_keeps_its_partly_cut_off_leader_while_the_coordinator_leads` fails without that.
 
-**Cost.** One transfer of etcd's leadership per cut link. A takeover waits for it, so jobs resumed 11 to 18 s after a simultaneous cut and crash.
+**Open.** The round trips are those of small calls between the supervisors. So the same test saw no takeover if only etcd's peer port is filtered, or only packets
+above 1,000 bytes are dropped. Nor does the leadership move while the third member's disk is slow, or by reading while its database is damaged. The standby
+then reports why it cannot take over. No fix was tried, and `test_known_metadata_issues.py` expects the first case.
+
+**Cost.** One transfer of etcd's leadership per cut link. A takeover waits for it, so jobs resumed 11 to 18 s after a simultaneous cut and crash. The check of the leader record adds about 3 s.
 
 **Tests.** `test_standby_takes_over_while_the_etcd_leader_is_partly_cut_off`,
 `test_standby_that_reaches_one_metadata_node_reports_its_failed_takeover`, and `LeaderLinkTest`.

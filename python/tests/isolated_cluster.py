@@ -139,6 +139,13 @@ class Cluster:
                 ["nsenter", f"--net=/run/netns/{name}", *command], stdout=log_file, stderr=log_file
             )
 
+    def restart_node(self, name: str) -> None:
+        """Kill and start a node of `start_on_hosts`."""
+        index = list(self.addresses).index(name)
+        self.processes[index].kill()
+        self.processes[index].wait()
+        self.processes[index] = self._start_node(name, name.rsplit("-", 1)[0])
+
     def cut_link(self, first_node: str, second_node: str) -> None:
         """Drop all packets between two nodes of `start_on_hosts`."""
         for source, destination in ((first_node, second_node), (second_node, first_node)):

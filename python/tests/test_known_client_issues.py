@@ -3,7 +3,11 @@
 With KEYLEASE_OMIT_TRIGGERS=1 and --runxfail, each test omits its trigger and must pass.
 """
 
+import os
 import shutil
+import signal
+import subprocess
+import sys
 
 import pandas as pd
 import pytest
@@ -95,3 +99,43 @@ def test_run_many_with_a_key_function_and_a_skipped_first_batch_finds_its_jobs(c
     client.delete_circuit("risk")
     with detect_symptom(keylease.NotFoundError):
         assert list_job_ids() == job_ids
+
+
+UNFINISHED_RUN_MANY_PROGRAM = """
+import keylease, os, signal, sys
+
+client = keylease.Client(sys.argv[1])
+
+def generate_batches():
+    yield [[0.5]]
+    while [job.state for job in client.list_jobs()] != ["succeeded"]:
+        pass
+    os.kill(int(sys.argv[2]), signal.SIGSTOP)
+    yield from [[[0.5]]] * 8
+
+results = client.run_many("risk", generate_batches())
+next(results)
+if sys.argv[3] == "False":
+    results.close()
+print("exiting", flush=True)
+"""
+
+
+@mark_known_issue("unfinished-run-many-blocks-exit", strict=False)
+def test_a_program_with_an_unfinished_run_many_exits():
+    with keylease.LocalCluster(worker_count=1, allow_insecure_parameters=True) as cluster:
+        client = cluster.create_tenant("hospital")
+        client.register_circuit(keylease.Circuit.from_outputs("risk", 2 * X))
+        client.generate_keys("model-256")
+        nodes = run_command("cluster", "status", cluster.directory)["nodes"]
+        [pid] = (node["pid"] for node in nodes if node["role"] == "worker")
+        arguments = map(str, [UNFINISHED_RUN_MANY_PROGRAM, client.home, pid, HAS_TRIGGER])
+        command = [sys.executable, "-c", *arguments]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+            try:
+                assert process.stdout.readline() == "exiting\n"
+                with detect_symptom(subprocess.TimeoutExpired):
+                    assert process.wait(15) == 0
+            finally:
+                process.kill()
+                os.kill(pid, signal.SIGCONT)

@@ -86,6 +86,21 @@ def test_standby_takes_over_while_the_etcd_leader_is_partly_cut_off() -> None:
 
 
 @run_in_namespaces
+def test_etcd_keeps_its_partly_cut_off_leader_while_the_coordinator_leads() -> None:
+    cluster = Cluster()
+    cluster.start_on_hosts()
+    client = set_up_tenant(cluster)
+    members = sorted(cluster.list_nodes("metadata"), key=lambda node: bool(node.get("leader")))
+    follower, third_member, leader = (node["name"] for node in members)
+    cluster.cut_link(leader, follower)
+    # The third member may have a slow link. It would request the leadership within 12 s.
+    end_time = time.monotonic() + 20
+    while time.monotonic() < end_time:
+        client.run("offset", [[0.5]], timeout=60)
+    assert "cut_off_leader_replaced" not in Path(f"{third_member}.log").read_text()
+
+
+@run_in_namespaces
 def test_standby_that_reaches_one_metadata_node_reports_its_failed_takeover() -> None:
     cluster = Cluster()
     cluster.start_on_hosts()

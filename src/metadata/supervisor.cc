@@ -16,6 +16,7 @@
 #include "metadata/member_history.h"
 #include "metadata/restart_plan.h"
 #include "metadata/roster.h"
+#include "metadata/stored_cell.h"
 #include "metadata/write_ahead_log.h"
 #include "net/hosted_node.h"
 #include "net/node.h"
@@ -30,6 +31,8 @@ constexpr milliseconds kServingPollInterval{200};
 constexpr milliseconds kRecoveringPollInterval{50};
 constexpr milliseconds kSetAsidePollInterval{1000};
 constexpr milliseconds kLinkPollInterval{500};
+// A leading coordinator changes its leader record several times in this period.
+constexpr std::chrono::seconds kLeaderRecordStallPeriod{3};
 // How long ShouldLeadCutOffFollower must hold. The links of a node recover at different times.
 constexpr std::chrono::seconds kCutConfirmationPeriod{2};
 // Limits the transfers of the leadership if a link or a disk fails intermittently.
@@ -258,16 +261,40 @@ Task<void> Supervisor::MonitorLeaderLink() {
         co_await RequestLeadership(*leader_name, peer, "distant_leader_replaced");
       } else if (!state.is_leader() && ShouldLeadCutOffFollower(state, peer, *leader_name)) {
         is_follower_cut_off = true;
-        if (runtime_.GetTime() < cut_request_time) continue;
+        // This member may be a worse leader, so only a takeover justifies the transfer.
+        const bool needs_takeover = co_await HasStalledLeaderRecord();
+        if (!needs_takeover || runtime_.GetTime() < cut_request_time) continue;
         if (co_await RequestLeadership(*leader_name, peer, "cut_off_leader_replaced")) {
           cut_request_time = runtime_.GetTime() + kMinCutRequestInterval;
         }
       }
     }
     if (!is_follower_cut_off) {
+      leader_records_.clear();
       cut_request_time = std::max(cut_request_time, runtime_.GetTime() + kCutConfirmationPeriod);
     }
   }
+}
+
+Task<bool> Supervisor::HasStalledLeaderRecord() {
+  std::set<std::string> shards = ListShardNames(config_);
+  shards.insert(kMainShard);
+  for (const std::string& shard : shards) {
+    const TimePoint start_time = runtime_.GetTime();
+    const absl::StatusOr<std::string> content =
+        co_await local_etcd_.ReadValue(GetCellPrefix(shard) + kLeaderKey, kRequestTimeout);
+    if (!content.ok()) {
+      leader_records_.clear();
+      co_return false;
+    }
+    const auto known = leader_records_.find(shard);
+    if (known == leader_records_.end() || known->second.content != *content) {
+      leader_records_[shard] = {*content, runtime_.GetTime()};
+    } else if (start_time - known->second.first_read_time >= kLeaderRecordStallPeriod) {
+      co_return true;
+    }
+  }
+  co_return false;
 }
 
 Task<bool> Supervisor::RequestLeadership(const std::string& leader_name,

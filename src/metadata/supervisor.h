@@ -108,6 +108,8 @@ class Supervisor {
   Task<absl::Status> FollowRoster(std::string stored_roster);
   Task<void> MonitorPeers();
   Task<void> MonitorLeaderLink();
+  // Whether successive calls have read the same leader record of a shard for several seconds.
+  Task<bool> HasStalledLeaderRecord();
   // Returns whether it has sent a request, which it does only if `leader_name` leads etcd.
   Task<bool> RequestLeadership(const std::string& leader_name,
                                const v1::MemberState& other_follower, std::string_view event);
@@ -156,6 +158,12 @@ class Supervisor {
   // The last result of CheckLogsWithoutHistory, and the logs for which it holds.
   std::vector<std::string> compared_stop_tokens_;
   absl::Status comparison_status_;
+  struct ObservedRecord {
+    std::string content;
+    TimePoint first_read_time;
+  };
+  // By shard, while the other follower is cut off from etcd's leader.
+  std::map<std::string, ObservedRecord> leader_records_;
   TaskGroup task_;
 };
 

@@ -443,9 +443,10 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [An object that was deleted during its read was reported as corrupt](bug-deletion-during-read.md)
 - [A backup during `tenant move` reported the tenant as lost](bug-moving-tenant-reported-lost.md)
 - [An ONNX `LabelEncoder` with the key NaN differed from ONNX Runtime](bug-onnx-nan-key.md)
-- [Calls that waited for a gateway's loop escaped its memory limit](bug-calls-wait-for-gateway-loop.md)
+- [Calls that waited for a gateway's loop escaped its memory limit](bug-calls-wait-for-gateway-loop.md) (**partly open**)
 - [A metadata node cannot restart while its peers are cut off from each other](bug-restart-beside-cut-metadata-link.md) (**open**)
 - [An unfinished `run_many` keeps Python from exiting](bug-unfinished-run-many-blocks-exit.md) (**open**)
+- [Restoring a newer backup joins a lost tenant and a later one of its name](bug-newer-backup-joins-two-tenants.md) (**open**)
 - [Leads on backups and restores](leads-backup.md)
 - [Leads on the examples and on tracing](leads-examples.md)
 - [Leads on records that were not bugs](leads-records.md)

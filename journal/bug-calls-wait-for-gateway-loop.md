@@ -16,6 +16,12 @@ up to five busy processes, the peak was 1,337 to 1,540 MiB, and the other tenant
 - Taking the test for a race, and waiting for the limit's metric. The review showed the memory, and that such a test passes at 4.7 GB, so it was undone.
 - Counting the calls, and checking in `BeginCall`, without `CallStarter`. The peak was right, but the gateway still lost its coordinator.
 
-**Cost.** Four short locks per call. Another tenant's new call still waits behind a burst.
+**Cost.** Four short locks per call. Another tenant's new call still waits behind a burst. In three alternating runs of
+`keylease bench run --scenario secure --tenants 4 --rate 3000 --warmup 8 --duration 12`, the gateway took 4.2 to 4.5 core-ms per job at 719baef and 4.4 to 5.1 at
+24f9db5. All servers took 163 to 166 and 162 to 193. The workers, whose code is the same, varied as much, so no cost was measurable.
 
 **Tests.** `ConnectionLimiterTest`, `CallStarterTest`, and the unchanged live test.
+
+**Open.** An independent test of the fix opened 120,000 `SubmitJob` calls on four connections and closed them, on a busy machine. The gateway still lost its
+coordinator, and another tenant's call failed after 19 s. By reading, the calls' cancellations are not paced. No fix was tried, and
+`test_the_end_of_many_calls_fails_no_call_of_another_tenant` expects the failure.

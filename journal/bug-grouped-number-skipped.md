@@ -18,4 +18,4 @@ so that can be wrong by a factor of 1,000.
 
 An independent test of the fix found the same with `1 250`. A thin space now groups thousands like the other typographic spaces, and an ordinary one
 refuses the file. That test and `ReadsThousandsSeparatorsThatCanBeNothingElse` have these cases.
-A third test added `1 250,5` in a file without other decimals, and the spaces U+2007 and U+200A.
+A third test added `1 250,5` in a file without other decimals, and the spaces U+2007 and U+200A. A cell with any other space, such as U+2008, is reported as invalid text.

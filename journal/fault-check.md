@@ -520,3 +520,13 @@ Its only violation was the one of G11 above, in seed 5. The check skipped a step
 
 An independent review found the old check wrong and the new one as strict. A short run with three more lifecycles after the backup took this
 path and passed.
+
+## The full checks at 719baef and 24f9db5
+
+The first ran beside builds and other clusters, at load averages up to 190, and **failed**. In seed 1, an emptied store did not serve within 150 s, so that cluster
+was aborted; all 15 violations follow from the abort. The store reported no error, submissions took over ten times as long as before, and the same case took 128 to
+155 s in three other seeds. The other work had `nice` 19, but the kernel's automatic process groups make that ineffective between unrelated processes. There were
+309,405 jobs, 562 faults and 576,719 correct decryptions.
+
+The second followed the last change of the programs, with the same seeds and limits, and with its process group at priority -15. It **passed** in 23 minutes: 387,822
+jobs, 638 faults and 740,525 correct decryptions. The longest service probe took 5.4 s.

@@ -2,16 +2,20 @@
 
 import contextlib
 import json
+import os
 import re
 import resource
 import socket
 import ssl
+import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from isolated_cluster import Cluster, run_in_namespaces
 from raw_connection import RawConnection, encode_message_prefix, get_gateway_address
+from test_known_issues import HAS_TRIGGER, detect_symptom, mark_known_issue
 
 import keylease
 
@@ -103,6 +107,44 @@ def test_connection_that_reads_no_response_is_closed() -> None:
 
     with expect_call_to_survive(HOSPITAL), pytest.raises((ssl.SSLError, ConnectionError)):
         start_calls()
+
+
+@mark_known_issue("calls-wait-for-gateway-loop", strict=False)
+@run_in_namespaces
+def test_the_end_of_many_calls_fails_no_call_of_another_tenant() -> None:
+    _, gateway_pid = start_cluster()
+    # The gateway's threads share one core with two busy processes.
+    core = max(os.sched_getaffinity(0))
+    for _ in range(2):
+        subprocess.Popen(["taskset", "-c", str(core), "timeout", "60", "sha256sum", "/dev/zero"])
+    for path in Path(f"/proc/{gateway_pid}/task").iterdir():
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(int(path.name), {core})
+    connection = RawConnection(HOSPITAL, timeout_s=300)
+    assert connection.wait_for_response(connection.start_call("Ping"))
+
+    def start_and_abandon_calls() -> None:
+        with contextlib.closing(RawConnection(CLINIC)) as sender, contextlib.suppress(OSError):
+            for _ in range(30_000 if HAS_TRIGGER else 1000):
+                sender.start_call("SubmitJob")
+            time.sleep(3)
+
+    with ThreadPoolExecutor(4) as pool:
+        senders = [pool.submit(start_and_abandon_calls) for _ in range(4)]
+        remaining_call_count = 50
+        while remaining_call_count > 0:
+            remaining_call_count -= all(sender.done() for sender in senders)
+            stream_id = connection.start_call("ListJobs")
+            connection.send_data(stream_id, encode_message_prefix(0))
+            with detect_symptom(AssertionError):
+                assert connection.wait_for_response(stream_id)
+            time.sleep(0.2)
+    for future in senders:
+        future.result()
+    # Only a call that is open at that time fails.
+    [log_path] = Cluster.directory.glob("logs/gateway-0*")
+    with detect_symptom(AssertionError):
+        assert "coordinator_link_closed" not in log_path.read_text()
 
 
 def read_memory_bytes(pid: int, field_name: str) -> int:

@@ -638,6 +638,23 @@ TEST_F(AuthorityCommandsTest, AFailedDeletionDoesNotRevokeATenantOfANewerBackup)
   RunJson("job list --home north");
 }
 
+TEST_F(AuthorityCommandsTest, KnownIssueANewerBackupDoesNotJoinTwoTenantsOfOneName) {
+  RunJson("cluster backup c --output older");
+  BackUpDirectory();
+  RunJson("tenant create north --cluster c --home first");
+  RunJson("cluster backup c --output newer");
+  SimulateTotalLoss();
+  RunJson("cluster restore c --input older");
+  ExpectFailure("tenant delete north --cluster c --yes", "NOT_FOUND");
+  RunJson("tenant create north --cluster c --home second");
+  BackUpDirectory();
+  SimulateTotalLoss();
+  RunJson("cluster restore c --input newer");
+  const int exit_status =
+      RunShell("keylease job list --home first && keylease job list --home second");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(exit_status, 0), "exit_status");
+}
+
 TEST_F(AuthorityCommandsTest, ADeletionRefusesATenantThatFollowsBothBackups) {
   RunJson("tenant create north --cluster c --home first");
   RunJson("tenant delete north --cluster c --yes");

@@ -161,3 +161,10 @@ The factor 5 with that gateway also stops, after 84 s. The test measures it for 
 | A refused client keeps at most 256 admission requests pending | 8,102 with 10 clients; 3,240 with 1,000 | It covers neither many clients nor those of 0.3.0 |
 
 A fix probably has to stop the gateway from accepting calls from gRPC while the queue is full. The model cannot test that.
+
+## An unexplained failure of the saturation test
+
+In one full run of the tests at 611cb2f, `test_gateway_that_is_saturated_with_refusals_still_accepts_jobs` finished 6 jobs instead of at least 100. Its logs were not
+kept. A newer test confined another gateway and two busy processes to the same core, and now uses another one. That is not shown to be the cause: nine further runs,
+four of them beside that test, finished 634 to 986 jobs, and four at 719baef finished 927 to 1,019. A rare collapse, perhaps related to
+[`CallStarter`](bug-calls-wait-for-gateway-loop.md), is not excluded. The test is unchanged.

@@ -113,8 +113,8 @@ def test_connection_that_reads_no_response_is_closed() -> None:
 @run_in_namespaces
 def test_the_end_of_many_calls_fails_no_call_of_another_tenant() -> None:
     _, gateway_pid = start_cluster()
-    # The gateway's threads share one core with two busy processes.
-    core = max(os.sched_getaffinity(0))
+    # The gateway's threads share one core with two busy processes. Another test uses the last.
+    core = min(os.sched_getaffinity(0))
     for _ in range(2):
         subprocess.Popen(["taskset", "-c", str(core), "timeout", "60", "sha256sum", "/dev/zero"])
     for path in Path(f"/proc/{gateway_pid}/task").iterdir():

@@ -7,7 +7,7 @@
 #include "base/byte_size.h"
 #include "base/digest.h"
 #include "base/identifiers.h"
-#include "base/tenant_id.h"
+#include "tenancy/tenant_id.h"
 #include "client/audit_reader.h"
 #include "operator/operator_session.h"
 

@@ -8,7 +8,7 @@
 #include "apps/keylease/passphrase_options.h"
 #include "base/status.h"
 #include "deployment/cluster_directory.h"
-#include "deployment/credential_changes.h"
+#include "deployment/authority/credential_changes.h"
 #include "deployment/directory_lock.h"
 
 namespace keylease::cli {

@@ -6,11 +6,11 @@
 #include "apps/keylease/cluster_options.h"
 #include "apps/keylease/commands.h"
 #include "base/byte_size.h"
-#include "base/generation_identity.h"
+#include "tenancy/generation_identity.h"
 #include "base/status.h"
-#include "base/tenant_id.h"
-#include "deployment/backup.h"
-#include "deployment/backup_directory.h"
+#include "tenancy/tenant_id.h"
+#include "deployment/backup/backup.h"
+#include "deployment/backup/backup_directory.h"
 #include "deployment/directory_lock.h"
 
 namespace keylease::cli {

@@ -10,7 +10,7 @@
 #include "base/identifiers.h"
 #include "base/standard_streams.h"
 #include "base/status.h"
-#include "client/submission.h"
+#include "client/jobs/submission.h"
 
 namespace keylease::cli {
 namespace {

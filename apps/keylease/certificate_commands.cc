@@ -9,7 +9,7 @@
 #include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/status.h"
-#include "client/certificates.h"
+#include "client/connection/certificates.h"
 
 namespace keylease::cli {
 namespace {

@@ -6,11 +6,11 @@
 #include "apps/keylease/commands.h"
 #include "base/byte_size.h"
 #include "base/status.h"
-#include "deployment/credential_changes.h"
+#include "deployment/authority/credential_changes.h"
 #include "deployment/directory_lock.h"
-#include "deployment/group_histories.h"
-#include "deployment/local_cluster.h"
-#include "deployment/topology.h"
+#include "deployment/backup/group_histories.h"
+#include "deployment/topology/local_cluster.h"
+#include "deployment/topology/topology.h"
 
 namespace keylease::cli {
 namespace {

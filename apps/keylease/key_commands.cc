@@ -12,7 +12,7 @@
 #include "base/byte_size.h"
 #include "base/identifiers.h"
 #include "base/status.h"
-#include "client/certificates.h"
+#include "client/connection/certificates.h"
 #include "plan/plan.h"
 
 namespace keylease::cli {

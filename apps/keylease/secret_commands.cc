@@ -9,8 +9,8 @@
 #include "apps/keylease/tenant/session.h"
 #include "base/protected_file.h"
 #include "base/status.h"
-#include "client/deadline.h"
-#include "client/secret_backup.h"
+#include "client/connection/deadline.h"
+#include "client/keys/secret_backup.h"
 
 namespace keylease::cli {
 namespace {

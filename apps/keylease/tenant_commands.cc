@@ -9,9 +9,9 @@
 #include "base/byte_size.h"
 #include "base/file_io.h"
 #include "base/status.h"
-#include "base/tenant_id.h"
-#include "deployment/retention_record.h"
-#include "deployment/tenants.h"
+#include "tenancy/tenant_id.h"
+#include "deployment/authority/retention_record.h"
+#include "deployment/authority/tenants.h"
 
 namespace keylease::cli {
 namespace {

@@ -8,7 +8,7 @@ namespace keylease::daemon {
 //
 // The coordinator's event loop frees what other threads allocate, and spends half of its time in
 // glibc's allocator. Linking jemalloc would impose it on workers too, whose resident set must
-// follow their budgets. See journal/coordinator-scale.md.
+// follow their budgets. See journal/decisions/coordinator-scale.md.
 void MaybeRestartWithJemalloc(char** arguments);
 
 }  // namespace keylease::daemon

@@ -15,7 +15,7 @@
 #include "base/logging.h"
 #include "base/status.h"
 #include "coordinator/coordinator_node.h"
-#include "deployment/pid_file.h"
+#include "deployment/topology/pid_file.h"
 #include "gateway/gateway_node.h"
 #include "metadata/metadata_node.h"
 #include "net/credential_monitor.h"

@@ -7,7 +7,7 @@
 #include <random>
 
 #include "base/status.h"
-#include "client/reference_rows.h"
+#include "client/records/reference_rows.h"
 #include "plan/plan.h"
 
 namespace keylease::bench {

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "deployment/local_cluster.h"
+#include "deployment/topology/local_cluster.h"
 #include "keylease/v1/scenario.pb.h"
 
 namespace keylease::bench {
@@ -29,7 +29,7 @@ struct ClusterOptions {
   uint64_t workspace_budget_bytes = 0;
   // Leaves the nodes to the kernel's scheduler. Gains: less noise on a machine that other programs
   // use. Off because a worker could then borrow idle cores to fetch keys. Turn it on for tests of
-  // correctness. See journal/benchmark-driver.md.
+  // correctness. See journal/decisions/benchmark-driver.md.
   bool disable_pinning = false;
   deployment::LaunchOptions launch;
 };

@@ -5,7 +5,7 @@
 #include "absl/cleanup/cleanup.h"
 #include "base/digest.h"
 #include "base/status.h"
-#include "deployment/tenants.h"
+#include "deployment/authority/tenants.h"
 
 namespace keylease::bench {
 namespace {

@@ -13,7 +13,7 @@
 #include "bench/driver/bench_cluster.h"
 #include "bench/driver/keyset.h"
 #include "bench/workload/workload.h"
-#include "client/reference_rows.h"
+#include "client/records/reference_rows.h"
 
 namespace keylease::bench {
 

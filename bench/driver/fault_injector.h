@@ -5,7 +5,7 @@
 
 #include "bench/driver/cluster_monitor.h"
 #include "bench/workload/workload.h"
-#include "deployment/local_cluster.h"
+#include "deployment/topology/local_cluster.h"
 
 namespace keylease::bench {
 

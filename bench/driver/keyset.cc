@@ -5,7 +5,7 @@
 
 #include "base/status.h"
 #include "ckks/keys/resident_key.h"
-#include "client/key_generator.h"
+#include "client/keys/key_generator.h"
 #include "client/parallel.h"
 #include "plan/plan.h"
 

@@ -8,7 +8,7 @@
 #include <stdexcept>
 
 #include "ckks/evaluator/evaluator.h"
-#include "client/key_generator.h"
+#include "client/keys/key_generator.h"
 #include "plan/plan.h"
 
 namespace keylease::bench {
@@ -37,7 +37,7 @@ class KeyleaseLibrary final : public Library {
                        ckks::GetKeyStorageName(key_storage_));
   }
   // A giant step needs its own decomposition, which exceeds the L2 cache at large ring degrees.
-  // See journal/key-switch-memory.md.
+  // See journal/decisions/key-switch-memory.md.
   size_t GetBabyStepCount() const override { return parameters_.GetRingDegree() > 16384 ? 16 : 8; }
 
   void GenerateTrialKey() override {

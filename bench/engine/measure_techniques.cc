@@ -11,7 +11,7 @@
 #include "bench/engine/keylease_library.h"
 #include "bench/engine/timing.h"
 #include "ckks/evaluator/evaluator.h"
-#include "client/key_generator.h"
+#include "client/keys/key_generator.h"
 
 namespace keylease::bench {
 namespace {

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the comparisons of journal/data-path.md and journal/store-layout.md, alternating the variants.
+# Runs the comparisons of journal/decisions/data-path.md and journal/decisions/store-layout.md, alternating the variants.
 # Usage: compare.sh BUILD_DIRECTORY [ROUND_COUNT]. Data goes to $TMPDIR, about 1 GB at a time.
 set -euo pipefail
 program=$1/bin/store_benchmark

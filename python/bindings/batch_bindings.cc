@@ -1,8 +1,8 @@
 // Batches, row labels and column matching.
 #include <fmt/format.h>
 
-#include "client/batch.h"
-#include "client/column_matching.h"
+#include "client/records/batch.h"
+#include "client/records/column_matching.h"
 #include "python/bindings/callbacks.h"
 
 namespace keylease::python {

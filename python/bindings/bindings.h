@@ -23,7 +23,7 @@
 
 #include "absl/status/statusor.h"
 #include "ckks/ring/parameter_choice.h"
-#include "client/fork_guard.h"
+#include "client/connection/fork_guard.h"
 #include "python/bindings/gil.h"
 
 namespace keylease::python {

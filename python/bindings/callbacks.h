@@ -4,7 +4,7 @@
 #include <exception>
 
 #include "client/seal/seal_cipher.h"
-#include "client/submission.h"
+#include "client/jobs/submission.h"
 #include "python/bindings/bindings.h"
 
 namespace keylease::python {

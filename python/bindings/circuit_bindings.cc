@@ -1,7 +1,7 @@
 // Parameters, circuits and plans.
 #include "base/digest.h"
 #include "client/bound_plan.h"
-#include "client/preprocessing.h"
+#include "client/records/preprocessing.h"
 #include "compiler/compiler.h"
 #include "compiler/frontend/reference.h"
 #include "compiler/passes/plan_interface.h"

@@ -1,6 +1,6 @@
 // The service client, with its jobs.
 #include "base/digest.h"
-#include "client/submission.h"
+#include "client/jobs/submission.h"
 #include "python/bindings/callbacks.h"
 #include "python/bindings/key_bindings.h"
 

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "client/certificates.h"
+#include "client/connection/certificates.h"
 #include "client/seal/seal_generation.h"
-#include "client/secret_backup.h"
+#include "client/keys/secret_backup.h"
 #include "python/bindings/callbacks.h"
 
 namespace keylease::python {

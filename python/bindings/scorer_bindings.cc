@@ -1,5 +1,5 @@
 // The scorer, which combines concurrent calls into shared jobs.
-#include "client/scorer.h"
+#include "client/jobs/scorer.h"
 #include "python/bindings/callbacks.h"
 #include "python/bindings/signals.h"
 

@@ -12,7 +12,7 @@
 #include <utility>
 
 #include "base/file_io.h"
-#include "client/deadline.h"
+#include "client/connection/deadline.h"
 #include "python/bindings/bindings.h"
 
 namespace keylease::python {

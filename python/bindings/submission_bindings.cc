@@ -1,7 +1,7 @@
 // The way from records to a job's encrypted result.
 #include <future>
 
-#include "client/submission.h"
+#include "client/jobs/submission.h"
 #include "python/bindings/callbacks.h"
 #include "python/bindings/signals.h"
 

@@ -6,13 +6,13 @@
 #include <utility>
 
 #include "base/status.h"
-#include "client/column_matching.h"
-#include "client/deadline.h"
-#include "client/fork_guard.h"
-#include "client/preprocessing.h"
-#include "client/scorer.h"
-#include "client/submission.h"
-#include "client/table_conversion.h"
+#include "client/records/column_matching.h"
+#include "client/connection/deadline.h"
+#include "client/connection/fork_guard.h"
+#include "client/records/preprocessing.h"
+#include "client/jobs/scorer.h"
+#include "client/jobs/submission.h"
+#include "client/records/table_conversion.h"
 
 namespace keylease {
 inline namespace api {

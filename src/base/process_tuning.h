@@ -1,4 +1,4 @@
-// Process-wide settings of the libraries on the data path. journal/data-path.md has their gains.
+// Process-wide settings of the libraries on the data path. journal/decisions/data-path.md has their gains.
 #pragma once
 
 namespace keylease {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "client/gateway_pool.h"
+#include "client/connection/gateway_pool.h"
 #include "keylease/v1/audit.pb.h"
 
 namespace keylease::client {

@@ -4,9 +4,9 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
-#include "base/circuit_revisions.h"
+#include "tenancy/circuit_revisions.h"
 #include "base/identifiers.h"
-#include "client/gateway_pool.h"
+#include "client/connection/gateway_pool.h"
 #include "keylease/v1/plan.pb.h"
 
 namespace keylease::client {

@@ -20,11 +20,11 @@
 #include <string_view>
 #include <vector>
 
-#include "client/batch_encryptor.h"
-#include "client/job_service.h"
-#include "client/key_service.h"
-#include "client/label_service.h"
-#include "client/result_decryptor.h"
+#include "client/records/batch_encryptor.h"
+#include "client/jobs/job_service.h"
+#include "client/keys/key_service.h"
+#include "client/records/label_service.h"
+#include "client/records/result_decryptor.h"
 
 namespace keylease::client {
 

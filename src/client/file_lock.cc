@@ -9,7 +9,7 @@
 
 #include "base/file_io.h"
 #include "base/status.h"
-#include "client/deadline.h"
+#include "client/connection/deadline.h"
 
 namespace keylease::client {
 

@@ -10,7 +10,7 @@
 
 #include "base/machine.h"
 #include "base/status.h"
-#include "client/deadline.h"
+#include "client/connection/deadline.h"
 
 namespace keylease::client {
 

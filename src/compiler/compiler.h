@@ -16,7 +16,7 @@ namespace keylease::compiler {
 enum class Objective {
   // The least compute time plus a charge for each key byte.
   kKeyAware,
-  // The least compute time. For policies that lease whole keys; see journal/rotation-schedules.md.
+  // The least compute time. For policies that lease whole keys; see journal/decisions/rotation-schedules.md.
   kConventional,
 };
 
@@ -65,7 +65,7 @@ struct CompileOptions {
   uint64_t record_count = 0;
   // Of the new keys of a fixed parameter set. The pools of the catalog have only hybrid keys.
   KeyForm key_form = KeyForm::kHybrid;
-  // Forces one variant. Gains: the comparison in journal/rotation-schedules.md. Off because the
+  // Forces one variant. Gains: the comparison in journal/decisions/rotation-schedules.md. Off because the
   // compiler otherwise selects the cheapest per product. Set it only to measure a variant.
   std::optional<TransformVariant> variant;
   // What a task may use on the worker with the most workspace. Parts shrink to fit it, and a batch
@@ -73,7 +73,7 @@ struct CompileOptions {
   uint64_t max_task_bytes = UINT64_MAX;
   // Passes Circuit::has_private_weights on to the circuits that the compiler derives from one.
   bool has_private_weights = false;
-  // Bounds the compile time to a few seconds; see journal/review-compiler-and-client.md.
+  // Bounds the compile time to a few seconds; see journal/decisions/review-compiler-and-client.md.
   uint64_t max_work_units = 5'000'000'000;
   // Is called on the compiling thread. Its error is the result.
   InterruptionCheck interruption_check;

@@ -7,9 +7,9 @@
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
-#include "base/key_restrictions.h"
+#include "tenancy/key_restrictions.h"
 #include "base/logging.h"
-#include "base/retention_period.h"
+#include "tenancy/retention_period.h"
 #include "net/node.h"
 #include "runtime/combinators.h"
 

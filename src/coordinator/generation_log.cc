@@ -10,7 +10,7 @@
 #include "base/file_io.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
-#include "base/key_restrictions.h"
+#include "tenancy/key_restrictions.h"
 #include "base/logging.h"
 #include "base/status.h"
 

@@ -10,7 +10,7 @@
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/logging.h"
-#include "base/tenant_id.h"
+#include "tenancy/tenant_id.h"
 #include "coordinator/shard/operator_revision.h"
 #include "coordinator/shard/takeover.h"
 #include "net/node.h"

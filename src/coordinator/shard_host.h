@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "coordinator/cell_registry.h"
+#include "coordinator/shard_registry.h"
 #include "coordinator/shard/shard.h"
 #include "coordinator/shard_client.h"
 

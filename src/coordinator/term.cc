@@ -7,8 +7,8 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "base/digest.h"
-#include "base/object_names.h"
-#include "base/tenant_id.h"
+#include "tenancy/object_names.h"
+#include "tenancy/tenant_id.h"
 #include "net/node.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"

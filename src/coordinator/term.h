@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "coordinator/acknowledged_key_log.h"
-#include "coordinator/cell_registry.h"
+#include "coordinator/shard_registry.h"
 #include "coordinator/dispatcher.h"
 #include "coordinator/generation_log.h"
 #include "coordinator/link_comparison.h"

@@ -10,8 +10,8 @@
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/status.h"
-#include "deployment/systemd_unit.h"
-#include "deployment/topology.h"
+#include "deployment/topology/systemd_unit.h"
+#include "deployment/topology/topology.h"
 #include "plan/task_memory.h"
 
 namespace keylease::deployment {

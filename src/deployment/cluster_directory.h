@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "deployment/authority.h"
+#include "deployment/authority/authority.h"
 #include "keylease/v1/node.pb.h"
 #include "keylease/v1/topology.pb.h"
 #include "net/pki.h"

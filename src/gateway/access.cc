@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/status.h"
-#include "base/tenant_id.h"
+#include "tenancy/tenant_id.h"
 
 namespace keylease::gateway {
 

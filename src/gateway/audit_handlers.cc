@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/identifiers.h"
-#include "base/tenant_id.h"
+#include "tenancy/tenant_id.h"
 
 namespace keylease::gateway {
 

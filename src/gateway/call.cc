@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/digest.h"
-#include "base/generation_identity.h"
+#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
 
 namespace keylease::gateway {

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/identifiers.h"
-#include "base/object_names.h"
-#include "base/tenant_id.h"
+#include "tenancy/object_names.h"
+#include "tenancy/tenant_id.h"
 
 namespace keylease::gateway {
 namespace {

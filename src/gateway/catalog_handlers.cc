@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <map>
 
-#include "base/circuit_revisions.h"
+#include "tenancy/circuit_revisions.h"
 #include "base/identifiers.h"
-#include "base/object_names.h"
-#include "base/subscriptions.h"
+#include "tenancy/object_names.h"
+#include "tenancy/subscriptions.h"
 #include "ckks/keys/key_id.h"
 #include "gateway/circuit_handlers.h"
 #include "gateway/circuit_store.h"

@@ -6,12 +6,12 @@
 #include <map>
 #include <set>
 
-#include "base/circuit_revisions.h"
+#include "tenancy/circuit_revisions.h"
 #include "base/digest.h"
-#include "base/generation_identity.h"
+#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
-#include "base/object_names.h"
-#include "base/subscriptions.h"
+#include "tenancy/object_names.h"
+#include "tenancy/subscriptions.h"
 #include "gateway/circuit_store.h"
 #include "plan/plan.h"
 #include "plan/private_weights.h"

@@ -9,7 +9,7 @@
 #include "base/digest.h"
 #include "base/machine.h"
 #include "base/metrics.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "gateway/compilation.h"
 #include "gateway/compiler_process.h"
 #include "gateway/tenant_objects.h"

@@ -9,10 +9,10 @@
 
 #include "base/byte_size.h"
 #include "base/format_version.h"
-#include "base/generation_identity.h"
+#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
-#include "base/key_restrictions.h"
-#include "base/object_names.h"
+#include "tenancy/key_restrictions.h"
+#include "tenancy/object_names.h"
 #include "ckks/evaluator/public_key_format.h"
 #include "ckks/keys/key_format.h"
 #include "ckks/ring/parameter_choice.h"

@@ -4,8 +4,8 @@
 
 #include "base/byte_size.h"
 #include "base/format_version.h"
-#include "base/generation_identity.h"
-#include "base/object_names.h"
+#include "tenancy/generation_identity.h"
+#include "tenancy/object_names.h"
 #include "gateway/tenant_objects.h"
 
 namespace keylease::gateway {

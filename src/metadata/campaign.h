@@ -6,7 +6,7 @@
 #include <memory>
 #include <string>
 
-#include "metadata/cell_session.h"
+#include "metadata/shard_session.h"
 
 namespace keylease::metadata {
 

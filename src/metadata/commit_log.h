@@ -9,7 +9,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "metadata/mutation.h"
-#include "metadata/stored_cell.h"
+#include "metadata/stored_shard.h"
 
 namespace keylease::metadata {
 

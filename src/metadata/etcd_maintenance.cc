@@ -2,9 +2,9 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "base/status.h"
-#include "metadata/stored_cell.h"
+#include "metadata/stored_shard.h"
 #include "net/identity.h"
 
 namespace keylease::metadata {

@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "metadata/stored_cell.h"
+#include "metadata/stored_shard.h"
 #include "runtime/runtime.h"
 
 namespace keylease::metadata {

@@ -16,7 +16,7 @@
 #include "metadata/member_history.h"
 #include "metadata/restart_plan.h"
 #include "metadata/roster.h"
-#include "metadata/stored_cell.h"
+#include "metadata/stored_shard.h"
 #include "metadata/write_ahead_log.h"
 #include "net/hosted_node.h"
 #include "net/node.h"

@@ -9,7 +9,7 @@
 #include "absl/algorithm/container.h"
 #include "absl/strings/str_split.h"
 #include "base/status.h"
-#include "base/tenant_id.h"
+#include "tenancy/tenant_id.h"
 #include "net/serial_bound.h"
 
 namespace keylease {

@@ -17,7 +17,7 @@
 #include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/status.h"
-#include "base/tenant_id.h"
+#include "tenancy/tenant_id.h"
 #include "net/serial_bound.h"
 #include "runtime/asio/tls_session.h"
 

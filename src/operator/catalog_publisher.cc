@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include "base/identifiers.h"
-#include "base/tenant_id.h"
+#include "tenancy/tenant_id.h"
 #include "client/circuit_service.h"
 #include "compiler/compiler.h"
 #include "deployment/fenced_change.h"
-#include "deployment/tenant_removal.h"
+#include "deployment/authority/tenant_removal.h"
 #include "plan/plan.h"
 #include "plan/private_weights.h"
 

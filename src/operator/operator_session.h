@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "client/gateway_pool.h"
+#include "client/connection/gateway_pool.h"
 #include "deployment/cluster_client.h"
 
 namespace keylease {

@@ -8,7 +8,7 @@
 
 #include "base/digest.h"
 #include "base/format_version.h"
-#include "base/generation_identity.h"
+#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
 #include "ckks/evaluator/ciphertext.h"
 #include "ckks/keys/resident_key.h"

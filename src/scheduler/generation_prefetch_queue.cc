@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/generation_identity.h"
+#include "tenancy/generation_identity.h"
 
 namespace keylease::scheduler {
 namespace {

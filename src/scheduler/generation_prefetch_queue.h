@@ -14,7 +14,7 @@ namespace keylease::scheduler {
 
 // A transfer takes most of a worker's core, while the tenant's jobs still need the pool. So only a
 // part of the pool loads one generation at a time, and every working set gets its first copy before
-// any gets a second. See journal/generation-prefetch.md.
+// any gets a second. See journal/decisions/generation-prefetch.md.
 class GenerationPrefetchQueue {
  public:
   GenerationPrefetchQueue(Pool& pool, PlanRegistry& plans, Policy& policy)

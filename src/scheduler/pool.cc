@@ -4,7 +4,7 @@
 #include <set>
 
 #include "absl/container/flat_hash_set.h"
-#include "base/generation_identity.h"
+#include "tenancy/generation_identity.h"
 
 namespace keylease::scheduler {
 namespace {

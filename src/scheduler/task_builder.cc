@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "plan/task_memory.h"
 #include "scheduler/pool.h"
 

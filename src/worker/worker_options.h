@@ -41,13 +41,13 @@ struct WorkerOptions {
   ckks::KeyStorage key_storage = ckks::KeyStorage::kAuto;
   // "worker.disk_cache": the size of the key cache in the data directory. Gains: a restart or a
   // miss reads no key over the network. Off because the disk's size and speed are unknown. Turn it
-  // on where the disk is faster than the link; see journal/key-disk-cache.md.
+  // on where the disk is faster than the link; see journal/decisions/key-disk-cache.md.
   uint64_t disk_cache_bytes = 0;
   // "worker.min_parallel_ring_degree". On smaller rings, waking a thread costs more than a limb's
-  // work; see journal/worker-execution.md.
+  // work; see journal/decisions/worker-execution.md.
   size_t min_parallel_ring_degree = 32768;
   // "worker.max_shared_chunks": the most chunks, of one task or several, that share one pass over
-  // their keys. More than two gained nothing; see journal/worker-execution.md.
+  // their keys. More than two gained nothing; see journal/decisions/worker-execution.md.
   uint32_t max_shared_chunk_count = 2;
 };
 

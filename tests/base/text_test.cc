@@ -2,7 +2,7 @@
 
 #include "base/byte_size.h"
 #include "base/identifiers.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 
 namespace keylease {
 namespace {

@@ -6,7 +6,7 @@
 #include "bench/driver/rate_search.h"
 #include "bench/driver/run_report.h"
 #include "bench/driver/shard.h"
-#include "client/reference_rows.h"
+#include "client/records/reference_rows.h"
 #include "tests/support/test_authority.h"
 
 namespace keylease::bench {

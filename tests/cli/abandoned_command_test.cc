@@ -1,5 +1,5 @@
 // The request of an operator's command that has failed, when it arrives after a later command.
-#include "base/tenant_id.h"
+#include "tenancy/tenant_id.h"
 #include "net/grpc/unary_call.h"
 #include "net/node.h"
 #include "operator/operator_session.h"

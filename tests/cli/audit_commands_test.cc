@@ -1,5 +1,5 @@
 // The audit log, usage and deletions, as an operator and a hospital use them.
-#include "deployment/tenants.h"
+#include "deployment/authority/tenants.h"
 #include "tests/cli/command_runner.h"
 #include "tests/support/test_cluster.h"
 

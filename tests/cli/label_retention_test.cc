@@ -1,7 +1,7 @@
 // Saved identifiers stay while their job exists or can be accepted.
 #include "base/digest.h"
 #include "base/identifiers.h"
-#include "client/batch.h"
+#include "client/records/batch.h"
 #include "tests/cli/command_runner.h"
 #include "tests/support/test_cluster.h"
 #include "tests/support/wait_until.h"

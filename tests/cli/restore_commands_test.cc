@@ -1,7 +1,7 @@
 // The operator's changes that a restore applies again.
-#include "base/object_names.h"
-#include "deployment/backup.h"
-#include "deployment/backup_contents.h"
+#include "tenancy/object_names.h"
+#include "deployment/backup/backup.h"
+#include "deployment/backup/backup_contents.h"
 #include "tests/cli/command_runner.h"
 #include "tests/support/test_cluster.h"
 #include "tests/support/wait_until.h"

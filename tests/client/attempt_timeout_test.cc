@@ -3,7 +3,7 @@
 
 #include <atomic>
 
-#include "client/gateway_pool.h"
+#include "client/connection/gateway_pool.h"
 #include "tests/client/test_support.h"
 #include "tests/support/test_authority.h"
 

@@ -1,10 +1,10 @@
 // Encryption, BATCH files and result verification, without a cluster.
-#include "client/batch.h"
+#include "client/records/batch.h"
 
 #include <gtest/gtest.h>
 
-#include "client/batch_encryptor.h"
-#include "client/result_decryptor.h"
+#include "client/records/batch_encryptor.h"
+#include "client/records/result_decryptor.h"
 #include "compiler/compiler.h"
 #include "compiler/passes/packing.h"
 #include "plan/plan.h"

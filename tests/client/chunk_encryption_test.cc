@@ -1,10 +1,10 @@
 // The client's checks of a result whose records lie in the coefficients.
-#include "client/chunk_encryption.h"
+#include "client/records/chunk_encryption.h"
 
 #include <gtest/gtest.h>
 
 #include "base/status.h"
-#include "client/secret_key.h"
+#include "client/keys/secret_key.h"
 #include "compiler/compiler.h"
 #include "plan/executor.h"
 #include "plan/ports.h"

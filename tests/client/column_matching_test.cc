@@ -1,4 +1,4 @@
-#include "client/column_matching.h"
+#include "client/records/column_matching.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

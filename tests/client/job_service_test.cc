@@ -1,5 +1,5 @@
 // Retries, failover and asynchronous jobs, against scripted gateways.
-#include "client/job_service.h"
+#include "client/jobs/job_service.h"
 
 #include <gtest/gtest.h>
 
@@ -9,8 +9,8 @@
 #include <stop_token>
 #include <thread>
 
-#include "client/idempotency.h"
-#include "client/label_service.h"
+#include "client/jobs/idempotency.h"
+#include "client/records/label_service.h"
 #include "tests/client/test_support.h"
 #include "tests/support/await.h"
 #include "tests/support/tcp_relay.h"

@@ -1,4 +1,4 @@
-#include "client/keyring.h"
+#include "client/keys/keyring.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // From a circuit's "preprocessing" field to the elements that the client encrypts.
-#include "client/preprocessing.h"
+#include "client/records/preprocessing.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
@@ -8,7 +8,7 @@
 #include <cmath>
 
 #include "base/status.h"
-#include "client/cell_conversion.h"
+#include "client/records/cell_conversion.h"
 #include "compiler/frontend/circuit.h"
 #include "compiler/passes/plan_interface.h"
 

@@ -1,12 +1,12 @@
 // The added noise and the known answers, on results that the evaluator computed.
-#include "client/result_decryptor.h"
+#include "client/records/result_decryptor.h"
 
 #include <fmt/format.h>
 
 #include "base/format_version.h"
-#include "client/chunk_encryption.h"
-#include "client/key_generator.h"
-#include "client/output_noise.h"
+#include "client/records/chunk_encryption.h"
+#include "client/keys/key_generator.h"
+#include "client/records/output_noise.h"
 #include "compiler/compiler.h"
 #include "plan/executor.h"
 #include "plan/plan.h"

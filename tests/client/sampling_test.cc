@@ -1,4 +1,4 @@
-#include "client/sampling.h"
+#include "client/keys/sampling.h"
 
 #include <gtest/gtest.h>
 

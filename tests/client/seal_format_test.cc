@@ -6,7 +6,7 @@
 #include <zstd.h>
 
 #include "client/seal/seal_reader.h"
-#include "client/secret_key.h"
+#include "client/keys/secret_key.h"
 #include "tests/client/test_support.h"
 
 namespace keylease::client {

@@ -1,4 +1,4 @@
-#include "client/secret_key.h"
+#include "client/keys/secret_key.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 
 #include "ckks/evaluator/evaluator.h"
 #include "ckks/keys/key_writer.h"
-#include "client/key_generator.h"
+#include "client/keys/key_generator.h"
 #include "client/seal/seal_cipher.h"
 #include "client/seal/seal_format.h"
 #include "tests/client/test_support.h"

@@ -5,8 +5,8 @@
 #include <cinttypes>
 #include <fstream>
 
-#include "client/key_generator.h"
-#include "client/secret_key.h"
+#include "client/keys/key_generator.h"
+#include "client/keys/secret_key.h"
 
 // A sanitizer's shadow memory is too large to search.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__) && \

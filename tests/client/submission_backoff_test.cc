@@ -1,4 +1,4 @@
-#include "client/submission_backoff.h"
+#include "client/connection/submission_backoff.h"
 
 #include <gtest/gtest.h>
 

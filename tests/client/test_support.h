@@ -6,7 +6,7 @@
 #include <random>
 
 #include "base/status.h"
-#include "client/slot_cipher.h"
+#include "client/keys/slot_cipher.h"
 
 namespace keylease::client {
 

@@ -1,4 +1,4 @@
-#include "client/upload_window.h"
+#include "client/connection/upload_window.h"
 
 #include <gtest/gtest.h>
 

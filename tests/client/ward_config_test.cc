@@ -1,4 +1,4 @@
-#include "client/ward_config.h"
+#include "client/keys/ward_config.h"
 
 #include <gtest/gtest.h>
 

@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 
 #include "absl/time/clock.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "tests/cluster/backup_fixture.h"
 #include "tests/support/blocking_store.h"
 

@@ -9,8 +9,8 @@
 
 #include "base/digest.h"
 #include "base/file_io.h"
-#include "deployment/backup.h"
-#include "deployment/backup_directory.h"
+#include "deployment/backup/backup.h"
+#include "deployment/backup/backup_directory.h"
 #include "tests/cluster/test_tenant.h"
 
 namespace keylease::test {

@@ -1,5 +1,5 @@
 // Backup and restore, as docs/operations.md describes them.
-#include "deployment/backup.h"
+#include "deployment/backup/backup.h"
 
 #include <gtest/gtest.h>
 
@@ -8,11 +8,11 @@
 #include <future>
 
 #include "base/file_io.h"
-#include "base/object_names.h"
-#include "deployment/backup_contents.h"
+#include "tenancy/object_names.h"
+#include "deployment/backup/backup_contents.h"
 #include "deployment/store_connection.h"
-#include "deployment/tenant_removal.h"
-#include "deployment/tenants.h"
+#include "deployment/authority/tenant_removal.h"
+#include "deployment/authority/tenants.h"
 #include "runtime/blocking.h"
 #include "store/client/protocol.h"
 #include "store/client/replica_channel.h"

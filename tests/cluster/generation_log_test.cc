@@ -1,6 +1,6 @@
 // The coordinators' generation logs under file-level rollbacks and write failures.
-#include "base/generation_identity.h"
-#include "base/object_names.h"
+#include "tenancy/generation_identity.h"
+#include "tenancy/object_names.h"
 #include "coordinator/fingerprint_archive.h"
 #include "tests/cluster/backup_fixture.h"
 #include "tests/support/blocking_store.h"

@@ -1,7 +1,7 @@
 // A tenant reaches only its own jobs, circuits and keys, and only through a gateway.
 #include <gtest/gtest.h>
 
-#include "deployment/tenants.h"
+#include "deployment/authority/tenants.h"
 #include "keylease/v1/coordinator.grpc.pb.h"
 #include "net/frames/message_stream.h"
 #include "net/node.h"

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/identifiers.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "tests/cluster/test_tenant.h"
 
 namespace keylease::test {

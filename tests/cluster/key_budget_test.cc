@@ -7,7 +7,7 @@
 #include <fstream>
 #include <numeric>
 
-#include "client/key_generator.h"
+#include "client/keys/key_generator.h"
 #include "plan/plan.h"
 #include "tests/cluster/test_tenant.h"
 #include "tests/compiler_support/sample_circuits.h"

@@ -2,7 +2,7 @@
 // on peers and in the cache.
 #include <gtest/gtest.h>
 
-#include "client/key_generator.h"
+#include "client/keys/key_generator.h"
 #include "tests/cluster/test_tenant.h"
 
 namespace keylease::test {

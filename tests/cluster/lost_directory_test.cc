@@ -1,6 +1,6 @@
 // The recovery of a cluster whose directory is lost while its disks are intact.
 #include "base/history.h"
-#include "deployment/tenants.h"
+#include "deployment/authority/tenants.h"
 #include "tests/cluster/backup_fixture.h"
 
 namespace keylease::test {

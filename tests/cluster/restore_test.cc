@@ -1,8 +1,8 @@
 // What holds during and after a restore, however it is interrupted.
 #include <sys/inotify.h>
 
-#include "deployment/tenant_removal.h"
-#include "deployment/tenants.h"
+#include "deployment/authority/tenant_removal.h"
+#include "deployment/authority/tenants.h"
 #include "tests/cluster/backup_fixture.h"
 
 namespace keylease::test {

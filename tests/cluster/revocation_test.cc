@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "client/audit_reader.h"
-#include "deployment/tenant_removal.h"
+#include "deployment/authority/tenant_removal.h"
 #include "keylease/v1/gateway.grpc.pb.h"
 #include "metadata/mutation.h"
 #include "net/grpc/unary_call.h"

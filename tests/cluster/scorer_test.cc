@@ -1,5 +1,5 @@
 // Concurrent calls of one record each, combined into shared jobs.
-#include "client/scorer.h"
+#include "client/jobs/scorer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,11 +1,11 @@
 // Which secrets may become a generation, and who can recover them.
 #include <gtest/gtest.h>
 
-#include "client/home_seed.h"
+#include "client/keys/home_seed.h"
 #include "client/seal/fingerprint_file.h"
 #include "client/seal/seal_format.h"
 #include "client/seal/seal_generation.h"
-#include "client/secret_backup.h"
+#include "client/keys/secret_backup.h"
 #include "plan/plan.h"
 #include "tests/cluster/test_tenant.h"
 

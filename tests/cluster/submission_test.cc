@@ -1,5 +1,5 @@
 // Idempotency keys, resumed uploads, encryption after a regeneration, and the job stream.
-#include "client/submission.h"
+#include "client/jobs/submission.h"
 
 #include <gtest/gtest.h>
 
@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/digest.h"
-#include "client/home_seed.h"
+#include "client/keys/home_seed.h"
 #include "tests/cluster/test_tenant.h"
 
 namespace keylease::test {

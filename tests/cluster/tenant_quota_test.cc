@@ -3,7 +3,7 @@
 
 #include <cstdlib>
 
-#include "deployment/tenants.h"
+#include "deployment/authority/tenants.h"
 #include "tests/cluster/test_tenant.h"
 
 namespace keylease::test {

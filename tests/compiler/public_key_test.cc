@@ -1,5 +1,5 @@
 // The noise of public-key encryption, in the bound and in the safe output count.
-#include "client/public_key_cipher.h"
+#include "client/keys/public_key_cipher.h"
 #include "compiler/analysis/noise_model.h"
 #include "plan/noise_budget.h"
 #include "tests/compiler/compiler_fixture.h"

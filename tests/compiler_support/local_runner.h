@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "client/secret_key.h"
+#include "client/keys/secret_key.h"
 #include "compiler/frontend/reference.h"
 #include "plan/executor.h"
 

@@ -1,11 +1,11 @@
 // Quotas, the noise budget, and what admissions may cost the coordinator.
 #include <malloc.h>
 
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "plan/noise_budget.h"
 #include "plan/plan.h"
 #include "store/client/redirected_name.h"
-#include "tests/coordinator/simulated_cell.h"
+#include "tests/coordinator/simulated_shard.h"
 
 namespace keylease::coordinator {
 namespace {

@@ -2,9 +2,9 @@
 #include <fmt/format.h>
 
 #include "base/format_version.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "metadata/compression.h"
-#include "tests/coordinator/simulated_cell.h"
+#include "tests/coordinator/simulated_shard.h"
 
 namespace keylease::coordinator {
 namespace {

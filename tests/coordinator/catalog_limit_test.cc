@@ -1,8 +1,8 @@
 // The limit on the versions of the catalog, and records of a release that kept less about them.
-#include "base/object_names.h"
-#include "base/subscriptions.h"
-#include "base/tenant_id.h"
-#include "tests/coordinator/simulated_cell.h"
+#include "tenancy/object_names.h"
+#include "tenancy/subscriptions.h"
+#include "tenancy/tenant_id.h"
+#include "tests/coordinator/simulated_shard.h"
 
 namespace keylease::coordinator {
 namespace {

@@ -1,7 +1,7 @@
 // Archival, retention and tombstone merging, also under wrong clocks.
 #include "base/format_version.h"
-#include "base/object_names.h"
-#include "tests/coordinator/simulated_cell.h"
+#include "tenancy/object_names.h"
+#include "tests/coordinator/simulated_shard.h"
 
 namespace keylease::coordinator {
 namespace {

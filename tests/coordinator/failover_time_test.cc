@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "net/node.h"
-#include "tests/coordinator/simulated_cell.h"
+#include "tests/coordinator/simulated_shard.h"
 
 namespace keylease::coordinator {
 namespace {

@@ -2,9 +2,9 @@
 // the number of seeds.
 #include <cstdlib>
 
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "net/node.h"
-#include "tests/coordinator/simulated_cell.h"
+#include "tests/coordinator/simulated_shard.h"
 
 namespace keylease::coordinator {
 namespace {

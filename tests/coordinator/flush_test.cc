@@ -1,9 +1,9 @@
 // The flush that a backup requests, beside slow stores and under load.
 #include <gtest/gtest-spi.h>
 
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "net/node.h"
-#include "tests/coordinator/simulated_cell.h"
+#include "tests/coordinator/simulated_shard.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -70,7 +70,7 @@ double MeasureFlushSeconds(int mebibyte_count) {
   return ToSeconds(runtime.GetTime() - start_time);
 }
 
-// See journal/bug-backup-of-many-refused-objects.md. The flush must not wait for space.
+// See journal/bugs/backup/backup-of-many-refused-objects.md. The flush must not wait for space.
 TEST(FlushTest, KnownIssueAFlushReturnsMoreThan32MiBOfRefusedObjects) {
   EXPECT_LT(MeasureFlushSeconds(1), 10);
   const double duration_s = MeasureFlushSeconds(33);

@@ -1,5 +1,5 @@
 // A leader that cannot do its job gives way, and only such a leader does.
-#include "tests/coordinator/simulated_cell.h"
+#include "tests/coordinator/simulated_shard.h"
 #include "tests/support/test_authority.h"
 
 namespace keylease::coordinator {

@@ -1,6 +1,6 @@
 // A tenant's job records and audit blocks after its home group has filled up.
-#include "base/object_names.h"
-#include "tests/coordinator/simulated_cell.h"
+#include "tenancy/object_names.h"
+#include "tests/coordinator/simulated_shard.h"
 
 namespace keylease::coordinator {
 namespace {

@@ -1,7 +1,7 @@
 // A leader whose loop cannot keep up refuses the tenants that have a backlog, and only those.
 #include "base/metrics.h"
 #include "runtime/combinators.h"
-#include "tests/coordinator/simulated_cell.h"
+#include "tests/coordinator/simulated_shard.h"
 
 namespace keylease::coordinator {
 namespace {

@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 #include <gtest/gtest-spi.h>
 
-#include "client/submission_backoff.h"
+#include "client/connection/submission_backoff.h"
 #include "gateway/limits/submission_queue.h"
-#include "tests/coordinator/simulated_cell.h"
+#include "tests/coordinator/simulated_shard.h"
 
 namespace keylease::coordinator {
 namespace {

@@ -1,8 +1,8 @@
 // Takeovers, restores of old metadata, store groups and generations.
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "net/node.h"
 #include "runtime/combinators.h"
-#include "tests/coordinator/simulated_cell.h"
+#include "tests/coordinator/simulated_shard.h"
 
 namespace keylease::coordinator {
 namespace {

@@ -1,6 +1,6 @@
 // The result quota's usage becomes exact after a loss of metadata, whatever the number of jobs.
-#include "base/object_names.h"
-#include "tests/coordinator/simulated_cell.h"
+#include "tenancy/object_names.h"
+#include "tests/coordinator/simulated_shard.h"
 
 namespace keylease::coordinator {
 namespace {

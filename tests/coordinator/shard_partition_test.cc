@@ -1,5 +1,5 @@
 // Calls between shards whose leaders do not reach each other.
-#include "tests/coordinator/simulated_cell.h"
+#include "tests/coordinator/simulated_shard.h"
 
 namespace keylease::coordinator {
 namespace {

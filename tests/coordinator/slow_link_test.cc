@@ -4,7 +4,7 @@
 #include <list>
 
 #include "net/node.h"
-#include "tests/coordinator/simulated_cell.h"
+#include "tests/coordinator/simulated_shard.h"
 #include "tests/support/test_authority.h"
 
 namespace keylease::coordinator {

@@ -1,8 +1,8 @@
 // Tenants in several shards, and their moves.
 #include <gmock/gmock.h>
 
-#include "base/object_names.h"
-#include "tests/coordinator/simulated_cell.h"
+#include "tenancy/object_names.h"
+#include "tests/coordinator/simulated_shard.h"
 
 namespace keylease::coordinator {
 namespace {

@@ -1,5 +1,5 @@
 // Which stores get the marker of a backup.
-#include "deployment/backup_markers.h"
+#include "deployment/backup/backup_markers.h"
 
 #include "base/digest.h"
 #include "store/client/object_kind.h"

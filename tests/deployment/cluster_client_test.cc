@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "absl/synchronization/notification.h"
-#include "deployment/local_topology.h"
+#include "deployment/topology/local_topology.h"
 #include "tests/support/test_authority.h"
 
 namespace keylease::deployment {

@@ -1,4 +1,4 @@
-#include "deployment/topology.h"
+#include "deployment/topology/topology.h"
 
 #include <gmock/gmock.h>
 
@@ -6,7 +6,7 @@
 
 #include "base/status.h"
 #include "deployment/cluster_directory.h"
-#include "deployment/local_topology.h"
+#include "deployment/topology/local_topology.h"
 #include "tests/support/test_authority.h"
 
 namespace keylease::deployment {

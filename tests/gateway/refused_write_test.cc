@@ -1,9 +1,9 @@
 // A repeated write must not count the one copy that its refused predecessor has left.
 #include <gmock/gmock.h>
 
-#include "base/generation_identity.h"
+#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "gateway/seal_fingerprints.h"
 #include "gateway/tenant_objects.h"
 #include "net/node.h"

@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest-spi.h>
 
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "tests/scheduler/scheduler_fixture.h"
 
 namespace keylease::scheduler {

@@ -214,7 +214,7 @@ TEST_P(ClusterHistoryTest, KeepsEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ClusterHistoryTest,
                          testing::Range(uint64_t{0}, kTestCount* kSeedsPerTest, kSeedsPerTest));
 
-// A long search reported this seed (journal/bug-simulated-operator-misses-leader.md).
+// A long search reported this seed (journal/bugs/testing/simulated-operator-misses-leader.md).
 TEST(ReportedSeedTest, KeepsEveryPromise) {
   EXPECT_THAT(ClusterHistory(337097).GetReport().violations, testing::IsEmpty());
 }

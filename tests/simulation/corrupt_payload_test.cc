@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/digest.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "store/client/quorum_store.h"
 #include "tests/store_fakes/simulated_group.h"
 

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/format_version.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "gateway/circuit_handlers.h"
 #include "metadata/compression.h"
 #include "store/client/quorum_store.h"

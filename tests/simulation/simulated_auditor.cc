@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "base/object_names.h"
-#include "base/tenant_id.h"
+#include "tenancy/object_names.h"
+#include "tenancy/tenant_id.h"
 #include "gateway/audit_handlers.h"
 #include "gateway/circuit_handlers.h"
 #include "store/client/quorum_store.h"

@@ -5,9 +5,9 @@
 #include <set>
 
 #include "base/identifiers.h"
-#include "client/batch_encryptor.h"
-#include "client/key_generator.h"
-#include "client/result_decryptor.h"
+#include "client/records/batch_encryptor.h"
+#include "client/keys/key_generator.h"
+#include "client/records/result_decryptor.h"
 #include "compiler/compiler.h"
 #include "gateway/circuit_handlers.h"
 #include "gateway/job_handlers.h"

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "client/bound_plan.h"
-#include "client/secret_key.h"
+#include "client/keys/secret_key.h"
 #include "keylease/v1/gateway.pb.h"
 #include "runtime/backoff.h"
 #include "tests/simulation/simulated_cluster.h"

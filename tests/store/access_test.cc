@@ -1,5 +1,5 @@
 // What each role may do, and which nodes count toward a quorum.
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {

@@ -4,7 +4,7 @@
 #include <fstream>
 #include <random>
 
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "store/disk/data_directory.h"
 #include "store/disk/posix_disk.h"
 #include "tests/store_fakes/test_group.h"

@@ -2,7 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "base/format_version.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "keylease/v1/backup.pb.h"
 #include "store/client/quorum_store.h"
 #include "store/disk/local_store.h"
@@ -441,7 +441,7 @@ TEST_F(DiskHistoryTest, AnUnreadableSetAsideDirectoryBlocksNoErasureAndCanBeRemo
   }
 }
 
-// See journal/bug-upgrade-after-lost-cursors.md.
+// See journal/bugs/store/upgrade-after-lost-cursors.md.
 TEST_F(DiskHistoryTest, KnownIssueAnUpgradeJoinsTwoDifferentDisksWithoutCursorsForEachOther) {
   CreateOtherHistory("");
   ReplaceStoreBySpare(2);

@@ -6,7 +6,7 @@
 
 #include <sstream>
 
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "store/client/quorum_store.h"
 #include "store/client/replica_channel.h"
 #include "tests/store_fakes/simulated_group.h"

@@ -8,7 +8,7 @@
 
 #include "base/digest.h"
 #include "base/file_io.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "store/disk/index_batch.h"
 #include "store/disk/local_store.h"
 #include "store/disk/posix_disk.h"

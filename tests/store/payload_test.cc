@@ -3,7 +3,7 @@
 
 #include <latch>
 
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "store/disk/posix_disk.h"
 #include "store/replica/payload_cache.h"
 #include "tests/store_fakes/test_group.h"

@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/metrics.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "runtime/combinators.h"
 #include "store/client/quorum_store.h"
 #include "store/client/redirected_name.h"

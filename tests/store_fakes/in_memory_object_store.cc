@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "store/client/object_kind.h"
 #include "store/client/protocol.h"
 

@@ -6,7 +6,7 @@
 #include <stdexcept>
 
 #include "base/status.h"
-#include "deployment/tenants.h"
+#include "deployment/authority/tenants.h"
 #include "tests/support/wait_until.h"
 
 namespace keylease::test {

@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "deployment/local_cluster.h"
+#include "deployment/topology/local_cluster.h"
 #include "tests/support/test_authority.h"
 
 namespace keylease::test {

@@ -7,10 +7,10 @@
 #include <random>
 
 #include "base/format_version.h"
-#include "base/object_names.h"
-#include "client/batch_encryptor.h"
-#include "client/key_generator.h"
-#include "client/result_decryptor.h"
+#include "tenancy/object_names.h"
+#include "client/records/batch_encryptor.h"
+#include "client/keys/key_generator.h"
+#include "client/records/result_decryptor.h"
 #include "compiler/compiler.h"
 #include "compiler/frontend/reference.h"
 #include "plan/plan.h"

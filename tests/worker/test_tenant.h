@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "client/bound_plan.h"
-#include "client/secret_key.h"
+#include "client/keys/secret_key.h"
 #include "compiler/frontend/circuit.h"
 #include "keylease/v1/worker.pb.h"
 #include "tests/worker/test_store.h"

@@ -9,7 +9,7 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_join.h"
 #include "absl/strings/str_split.h"
-#include "client/cell_text.h"
+#include "client/records/cell_text.h"
 
 namespace keylease::cli {
 namespace {

@@ -10,7 +10,7 @@
 #include "base/file_io.h"
 #include "base/standard_streams.h"
 #include "base/status.h"
-#include "client/cell_text.h"
+#include "client/records/cell_text.h"
 
 namespace keylease::cli {
 namespace {

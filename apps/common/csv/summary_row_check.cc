@@ -12,7 +12,7 @@
 #include "apps/common/csv/row_kinds.h"
 #include "base/identifiers.h"
 #include "base/status.h"
-#include "client/cell_text.h"
+#include "client/records/cell_text.h"
 
 namespace keylease::cli {
 namespace {

@@ -12,8 +12,8 @@
 #include "apps/common/csv/row_kinds.h"
 #include "base/identifiers.h"
 #include "base/status.h"
-#include "client/cell_text.h"
-#include "client/column_matching.h"
+#include "client/records/cell_text.h"
+#include "client/records/column_matching.h"
 
 namespace keylease::cli {
 namespace {

@@ -14,9 +14,9 @@
 #include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/status.h"
-#include "client/cell_conversion.h"
-#include "client/column_matching.h"
-#include "client/preprocessing.h"
+#include "client/records/cell_conversion.h"
+#include "client/records/column_matching.h"
+#include "client/records/preprocessing.h"
 
 namespace keylease::cli {
 namespace {

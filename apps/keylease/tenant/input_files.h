@@ -9,10 +9,10 @@
 #include "apps/common/command_registry.h"
 #include "apps/common/csv/table_reader.h"
 #include "apps/common/progress_bar.h"
-#include "client/record_validation.h"
-#include "client/records.h"
-#include "client/row_labels.h"
-#include "client/spooled_records.h"
+#include "client/records/record_validation.h"
+#include "client/records/records.h"
+#include "client/records/row_labels.h"
+#include "client/records/spooled_records.h"
 #include "keylease/v1/plan.pb.h"
 
 namespace keylease::cli {

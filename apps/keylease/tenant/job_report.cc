@@ -9,7 +9,7 @@
 #include "apps/common/text_format.h"
 #include "base/byte_size.h"
 #include "base/digest.h"
-#include "client/job_service.h"
+#include "client/jobs/job_service.h"
 
 namespace keylease::cli {
 namespace {

@@ -13,9 +13,9 @@
 #include "base/identifiers.h"
 #include "base/standard_streams.h"
 #include "base/status.h"
-#include "client/column_matching.h"
-#include "client/preprocessing.h"
-#include "client/reference_rows.h"
+#include "client/records/column_matching.h"
+#include "client/records/preprocessing.h"
+#include "client/records/reference_rows.h"
 #include "compiler/report.h"
 #include "plan/plan.h"
 

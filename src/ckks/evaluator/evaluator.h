@@ -23,7 +23,7 @@ enum class DigitWidth {
   kOnePrime,
   // Halves the NTTs, and multiplies the noise by about one prime. That is harmless only before a
   // rescale. With an odd limb count, the first prime is a digit by itself. See
-  // journal/two-prime-digits.md.
+  // journal/decisions/two-prime-digits.md.
   kTwoPrimes,
 };
 

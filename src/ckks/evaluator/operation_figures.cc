@@ -8,7 +8,7 @@
 namespace keylease::ckks {
 namespace {
 
-// Nanoseconds per residue. See journal/hybrid-keys.md for the fit.
+// Nanoseconds per residue. See journal/decisions/hybrid-keys.md for the fit.
 constexpr double kNttStageNanoseconds = 0.095;
 constexpr double kConversionTermNanoseconds = 0.06;
 constexpr double kKeyBitNanoseconds = 0.007;

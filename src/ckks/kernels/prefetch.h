@@ -1,5 +1,5 @@
 // Software prefetching. The kernels read more streams, and shorter ones, than a hardware prefetcher
-// follows. See journal/software-prefetching.md.
+// follows. See journal/decisions/software-prefetching.md.
 #pragma once
 
 #include <cstddef>

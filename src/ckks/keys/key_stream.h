@@ -20,7 +20,7 @@ class KeyStream {
   static constexpr size_t kMaxByteCount = 16384;
 
   // Uses ipsec-mb with AVX-512 and VAES, and otherwise Libgcrypt. OpenSSL 3.0 has no VAES code for
-  // this mode. See journal/resident-key-storage.md.
+  // this mode. See journal/decisions/resident-key-storage.md.
   static std::unique_ptr<KeyStream> Create(const CipherBlock& key, InstructionSet instruction_set);
   virtual ~KeyStream() = default;
 

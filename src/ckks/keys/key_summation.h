@@ -1,4 +1,4 @@
-// Hybrid keys from a chain key, without the secret. See journal/hybrid-keys.md.
+// Hybrid keys from a chain key, without the secret. See journal/decisions/hybrid-keys.md.
 #pragma once
 
 #include <memory>

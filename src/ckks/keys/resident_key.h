@@ -13,7 +13,7 @@
 namespace keylease::ckks {
 
 // How a resident key holds its residues. All forms give identical results. See
-// journal/resident-key-storage.md.
+// journal/decisions/resident-key-storage.md.
 enum class KeyStorage {
   // One 64-bit word per residue, as in SEAL. Gains: key switches are about 5% faster with
   // AVX2. Off because it takes 1.4 times the memory. Use it without AVX-512 if every key fits.
@@ -21,7 +21,7 @@ enum class KeyStorage {
   // Both halves bit-packed, and unpacked in registers.
   kPacked,
   // As kPacked, but the uniform half is expanded from its seed at each use. Gains: half the
-  // memory. Off because key switches take 1.1 to 1.2 times as long (journal/loaded-kernels.md). Use
+  // memory. Off because key switches take 1.1 to 1.2 times as long (journal/decisions/loaded-kernels.md). Use
   // it with a baseline policy when the working set exceeds the budgets.
   kSeeded,
   // As kSeeded, and a prefix of the uniform half can be cached: see ResidentKey::BindExpanded.

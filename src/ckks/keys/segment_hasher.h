@@ -1,4 +1,4 @@
-// The digest of a key segment. See journal/key-generation.md.
+// The digest of a key segment. See journal/decisions/key-generation.md.
 #pragma once
 
 #include <cstdint>

@@ -8,11 +8,11 @@
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
-#include "base/generation_identity.h"
+#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
-#include "client/home_seed.h"
+#include "client/keys/home_seed.h"
 #include "client/little_endian.h"
-#include "client/secret_directory.h"
+#include "client/keys/secret_directory.h"
 
 namespace keylease::client {
 namespace {

@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
-#include "client/secret_seed.h"
+#include "client/keys/secret_seed.h"
 
 namespace keylease::client {
 

@@ -7,7 +7,7 @@
 
 #include "base/status.h"
 #include "ckks/evaluator/evaluator.h"
-#include "client/sampling.h"
+#include "client/keys/sampling.h"
 #include "client/seal/seal_format.h"
 
 namespace keylease::client {

@@ -10,8 +10,8 @@
 
 #include "ckks/keys/key_format.h"
 #include "client/seal/seal_reader.h"
-#include "client/secret_seed.h"
-#include "client/slot_cipher.h"
+#include "client/keys/secret_seed.h"
+#include "client/keys/slot_cipher.h"
 
 namespace keylease::client {
 

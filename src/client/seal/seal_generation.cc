@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/generation_identity.h"
+#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
 #include "ckks/keys/key_summation.h"
 #include "client/seal/fingerprint_file.h"

@@ -2,7 +2,7 @@
 //
 // A lane is a copy of the argument in otherwise idle slots. It adds a constant of its own before
 // each squaring, so k products of ciphertexts do the work of about 2^(k/2 + 1). See
-// journal/fitted-plans.md.
+// journal/decisions/fitted-plans.md.
 #pragma once
 
 #include <optional>

@@ -62,7 +62,7 @@ class NoiseModel {
 
   // The tail factor of a weighted sum of `term_count` such coefficients. They share the secret, so
   // the weights may select the frequencies at which it is large. The factor is Bernstein's bound
-  // for 2^-89; see journal/public-key-encryption.md.
+  // for 2^-89; see journal/decisions/public-key-encryption.md.
   double GetPublicKeyTailFactor(size_t term_count) const {
     constexpr double kLogInverseProbability = 62.4;
     return kCoefficientTailFactor +

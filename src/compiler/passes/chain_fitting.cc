@@ -356,7 +356,7 @@ class ChainFitter {
   const std::vector<NodeScale> structure_;
   // Whether a value with several uses stays at its least scale. A polynomial of high degree has
   // hundreds of them, and a request from one use would disturb the others. See
-  // journal/functions.md.
+  // journal/decisions/functions.md.
   const bool fixes_shared_scales_;
   WorkBudget& budget_;
   std::vector<double> min_scales_;

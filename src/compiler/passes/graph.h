@@ -143,7 +143,7 @@ struct GraphOutput {
 };
 
 // The terms that one hoisted decomposition serves in a sum of rotations. See
-// journal/fitted-plans.md.
+// journal/decisions/fitted-plans.md.
 inline constexpr size_t kHoistedSumRadix = 4;
 
 // How records lie in the slots, and which forms the lowering may use.

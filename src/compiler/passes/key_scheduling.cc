@@ -11,7 +11,7 @@ namespace keylease::compiler {
 namespace {
 
 // What the key-aware objective charges per key byte that a plan reads: the transfer, times the
-// chance that a job must make it. See journal/rotation-schedules.md.
+// chance that a job must make it. See journal/decisions/rotation-schedules.md.
 constexpr double kKeyByteMicroseconds = 1e-4;
 // The keys of the catalog's pools are small enough to stay resident.
 constexpr double kCatalogKeyByteMicroseconds = 2e-5;

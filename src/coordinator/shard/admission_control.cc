@@ -4,9 +4,9 @@
 
 #include "base/byte_size.h"
 #include "base/format_version.h"
-#include "base/generation_identity.h"
+#include "tenancy/generation_identity.h"
 #include "base/metrics.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "net/node.h"
 #include "plan/plan.h"
 #include "plan/ports.h"

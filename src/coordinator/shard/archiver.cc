@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "runtime/combinators.h"
 
 namespace keylease::coordinator {

@@ -6,7 +6,7 @@
 
 #include "base/format_version.h"
 #include "base/logging.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "metadata/compression.h"
 #include "runtime/combinators.h"
 

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "base/circuit_revisions.h"
-#include "base/object_names.h"
-#include "base/subscriptions.h"
+#include "tenancy/circuit_revisions.h"
+#include "tenancy/object_names.h"
+#include "tenancy/subscriptions.h"
 #include "coordinator/shard/request_log.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"

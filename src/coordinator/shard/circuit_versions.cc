@@ -4,8 +4,8 @@
 
 #include "absl/algorithm/container.h"
 #include "base/digest.h"
-#include "base/object_names.h"
-#include "base/subscriptions.h"
+#include "tenancy/object_names.h"
+#include "tenancy/subscriptions.h"
 #include "store/client/home_groups.h"
 
 namespace keylease::coordinator {

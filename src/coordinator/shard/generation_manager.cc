@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
-#include "base/generation_identity.h"
-#include "base/key_restrictions.h"
+#include "tenancy/generation_identity.h"
+#include "tenancy/key_restrictions.h"
 #include "base/logging.h"
-#include "base/object_names.h"
-#include "base/subscriptions.h"
+#include "tenancy/object_names.h"
+#include "tenancy/subscriptions.h"
 #include "coordinator/shard/key_collector.h"
 #include "runtime/combinators.h"
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "runtime/combinators.h"
 
 namespace keylease::coordinator {

@@ -4,13 +4,13 @@
 
 #include <algorithm>
 
-#include "base/generation_identity.h"
+#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
 #include "base/logging.h"
 #include "base/metrics.h"
-#include "base/object_names.h"
-#include "base/stored_bytes.h"
-#include "base/tenant_usage.h"
+#include "tenancy/object_names.h"
+#include "tenancy/stored_bytes.h"
+#include "tenancy/tenant_usage.h"
 #include "net/identity.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"

@@ -5,7 +5,7 @@
 #include "absl/cleanup/cleanup.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "runtime/combinators.h"
 
 namespace keylease::coordinator {

@@ -5,7 +5,7 @@
 #include "base/deterministic_serialization.h"
 #include "base/format_version.h"
 #include "base/logging.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
 

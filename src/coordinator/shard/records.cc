@@ -3,7 +3,7 @@
 #include "absl/strings/str_cat.h"
 #include "base/deterministic_serialization.h"
 #include "base/format_version.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::coordinator {
 namespace {

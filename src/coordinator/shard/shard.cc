@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "base/circuit_revisions.h"
+#include "tenancy/circuit_revisions.h"
 #include "coordinator/shard/request_log.h"
 #include "net/frames/message.h"
 #include "runtime/combinators.h"

@@ -1,6 +1,6 @@
 #include "coordinator/shard/shard_context.h"
 
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "runtime/combinators.h"
 
 namespace keylease::coordinator {

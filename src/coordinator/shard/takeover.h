@@ -3,7 +3,7 @@
 
 #include "coordinator/shard/records.h"
 #include "keylease/v1/node.pb.h"
-#include "metadata/cell_session.h"
+#include "metadata/shard_session.h"
 #include "store/client/object_store.h"
 
 namespace keylease::coordinator {

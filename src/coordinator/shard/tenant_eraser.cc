@@ -3,7 +3,7 @@
 #include <limits>
 
 #include "base/logging.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
 

@@ -1,7 +1,7 @@
 // An OpenSSL provider that runs AES-GCM on the VAES code of Intel's ipsec-mb library.
 //
 // OpenSSL 3.0 has no such code. The provider serves gRPC and frames alike, and changes nothing on
-// the wire. journal/data-path.md has its gain.
+// the wire. journal/decisions/data-path.md has its gain.
 #pragma once
 
 namespace keylease {

@@ -1,4 +1,4 @@
-// The names of the backups' markers (deployment/backup_markers.h).
+// The names of the backups' markers (deployment/backup/backup_markers.h).
 #pragma once
 
 #include <fmt/format.h>

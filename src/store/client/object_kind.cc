@@ -1,6 +1,6 @@
 #include "store/client/object_kind.h"
 
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::store {
 namespace {

@@ -1,4 +1,4 @@
-// What an object holds, according to its name (base/object_names.h).
+// What an object holds, according to its name (tenancy/object_names.h).
 #pragma once
 
 #include <string_view>
@@ -28,7 +28,7 @@ inline bool IsPayload(ObjectKind kind) {
 // Whether such objects may be in any group. All others have groups in which readers look.
 inline bool IsRelocatable(ObjectKind kind) { return IsPayload(kind) || kind == ObjectKind::kKey; }
 
-// Starts the name of each backup's marker (deployment/backup_markers.h). It follows all other
+// Starts the name of each backup's marker (deployment/backup/backup_markers.h). It follows all other
 // names, so a repair reaches the markers last.
 inline constexpr std::string_view kBackupMarkerRoot = "~backups/";
 

@@ -6,7 +6,7 @@
 #include <tuple>
 
 #include "base/digest.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "runtime/combinators.h"
 #include "store/client/object_kind.h"
 #include "store/client/protocol.h"

@@ -19,7 +19,7 @@ struct QuorumOptions {
   // "gateway.forward_inputs": an input of this size goes to one replica, which sends it to a
   // second. Gains: a gateway sends 45% fewer bytes per job. Off because the stores send those bytes
   // instead, and an input crosses two links in series. Turn it on where the gateways' links are the
-  // limit; see journal/input-forwarding.md.
+  // limit; see journal/decisions/input-forwarding.md.
   size_t min_forwarded_size = SIZE_MAX;
 };
 

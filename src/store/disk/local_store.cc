@@ -6,7 +6,7 @@
 #include "base/digest.h"
 #include "base/history.h"
 #include "base/logging.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "store/disk/set_aside_erasure.h"
 
 namespace keylease::store {

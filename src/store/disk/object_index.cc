@@ -7,7 +7,7 @@
 #include <map>
 #include <utility>
 
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "store/client/protocol.h"
 #include "store/disk/index_batch.h"
 

@@ -21,7 +21,7 @@
 
 #include "base/file_io.h"
 #include "base/logging.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::store {
 namespace {

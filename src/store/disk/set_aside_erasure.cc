@@ -1,7 +1,7 @@
 #include "store/disk/set_aside_erasure.h"
 
 #include "base/history.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "store/client/object_kind.h"
 #include "store/client/protocol.h"
 #include "store/disk/index_batch.h"

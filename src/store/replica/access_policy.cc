@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/identifiers.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "store/client/object_kind.h"
 #include "store/client/object_store.h"
 

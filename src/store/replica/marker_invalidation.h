@@ -1,4 +1,4 @@
-// Makes the loss of a backup's marker (deployment/backup_markers.h) permanent.
+// Makes the loss of a backup's marker (deployment/backup/backup_markers.h) permanent.
 //
 // A group that serves on old disks may delete the names of the objects that it has lost. A newer
 // disk that returns afterwards loses those objects to the tombstones, and must lose the marker too.

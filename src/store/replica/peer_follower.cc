@@ -4,7 +4,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "store/client/object_kind.h"
 #include "store/replica/marker_invalidation.h"
 

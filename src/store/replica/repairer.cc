@@ -4,7 +4,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "runtime/backoff.h"
 
 namespace keylease::store {

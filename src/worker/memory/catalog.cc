@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/format_version.h"
-#include "base/generation_identity.h"
+#include "tenancy/generation_identity.h"
 #include "plan/task_memory.h"
 #include "runtime/combinators.h"
 

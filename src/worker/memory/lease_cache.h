@@ -25,7 +25,7 @@ namespace keylease::worker {
 // An expandable entry, which is a key under KeyStorage::kAuto, can also have an expansion: a
 // shorter or equal prefix that is charged a second time. Expansions only save compute time, so they
 // occupy memory that no recently used segment needs, and are evicted before any segment. See
-// journal/automatic-key-storage.md.
+// journal/decisions/automatic-key-storage.md.
 //
 // Not thread-safe.
 class LeaseCache {

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/digest.h"
-#include "base/generation_identity.h"
+#include "tenancy/generation_identity.h"
 #include "plan/plan.h"
 #include "runtime/combinators.h"
 

@@ -9,7 +9,7 @@
 #include "ckks/keys/resident_key.h"
 #include "ckks/ring/catalog.h"
 #include "client/client.h"
-#include "client/key_generator.h"
+#include "client/keys/key_generator.h"
 #include "deployment/cluster_client.h"
 #include "plan/executor.h"
 #include "tests/support/blocking_store.h"

@@ -7,10 +7,10 @@
 #include <span>
 
 #include "base/interruptible_sleep.h"
-#include "base/object_names.h"
+#include "tenancy/object_names.h"
 #include "client/parallel.h"
 #include "deployment/store_connection.h"
-#include "deployment/tenants.h"
+#include "deployment/authority/tenants.h"
 #include "runtime/blocking.h"
 
 namespace keylease::faults {

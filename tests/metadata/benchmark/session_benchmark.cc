@@ -1,4 +1,4 @@
-// Prints the figures of journal/metadata-session.md and journal/metadata-restarts.md.
+// Prints the figures of journal/decisions/metadata-session.md and journal/decisions/metadata-restarts.md.
 
 #include <fmt/format.h>
 

@@ -1,6 +1,6 @@
 #include "tests/simulation/etcd_model/etcd_model.h"
 
-#include "metadata/stored_cell.h"
+#include "metadata/stored_shard.h"
 
 namespace keylease::simulation {
 namespace {

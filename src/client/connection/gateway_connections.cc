@@ -1,0 +1,380 @@
+#include "client/connection/gateway_connections.h"
+
+#include <algorithm>
+#include <random>
+#include <tuple>
+
+#include "base/status.h"
+#include "net/grpc/channel_sockets.h"
+
+namespace keylease::client {
+namespace {
+
+using namespace std::chrono_literals;
+using Duration = GatewayConnections::Clock::duration;
+
+// One thread at a time encrypts for a connection. A call takes the next connection or gateway when
+// the previous ones each have this many more bytes outstanding.
+constexpr size_t kBytesPerConnection = 2 << 20;
+constexpr size_t kConnectionsPerGateway = 4;
+// What an outstanding call adds to the load of its gateway, besides its request.
+constexpr size_t kLoadBytesPerCall = 64 << 10;
+// A stream takes new calls for this long, so that its connection can end once it is idle or old.
+constexpr Duration kStreamUseTime = 20s;
+
+constexpr Duration kCheckInterval = 100ms;
+// A connection is pinged after this time without progress, and suspected after as much again.
+constexpr Duration kPingDelay = 400ms;
+// A firewall may have dropped a connection that was idle for this long, so a ping precedes the
+// next request. No payload can then explain that the ping is late.
+constexpr Duration kIdleTimeBeforePing = 1s;
+// A gateway has failed if it takes this long, and this many times as long as another. The factor
+// covers the round trips of a TLS handshake.
+constexpr Duration kMinFailureTimeout = 600ms;
+constexpr int kProbeLatencyFactor = 6;
+constexpr Duration kMinStallTimeout = 1500ms;
+constexpr size_t kSlowestBytesPerMillisecond = 32;
+constexpr Duration kUnreachableTimeout = 10s;
+// A ping that waits this long behind this many bytes shows a slow transfer.
+constexpr Duration kMinPayloadDelay = 100ms;
+constexpr size_t kMinPayloadBytes = 64 << 10;
+// The link counts as saturated once a payload has delayed a ping for this long. Its queue can then
+// delay or drop the probes of one gateway and not those of another, so only a timeout is evidence.
+constexpr Duration kMinSaturationDelay = 3s;
+constexpr Duration kSaturationLifetime = 1min;
+constexpr Duration kSaturatedUnreachableTimeout = 30s;
+constexpr Duration kLinkDelayLifetime = 5min;
+// A connection counts as dropped after this time without a TCP acknowledgment.
+constexpr auto kAcknowledgmentTimeout = 30s;
+
+// Keeps a channel's sockets with its stub, which passes from a probe to a connection.
+struct StubDeleter {
+  void operator()(v1::Gateway::Stub* stub) const { delete stub; }
+
+  std::shared_ptr<ChannelSockets> sockets;
+};
+
+const std::shared_ptr<ChannelSockets>& GetSockets(const GatewayStub& stub) {
+  return std::get_deleter<StubDeleter>(stub)->sockets;
+}
+
+}  // namespace
+
+GatewayConnections::GatewayConnections(TlsContext tls, std::vector<GatewayRoute> routes)
+    : routes_(std::move(routes)),
+      tls_(std::move(tls)),
+      preferred_index_(std::random_device()() % routes_.size()) {
+  for (const GatewayRoute& route : routes_) {
+    const StubFactory create_stub = [this, &route] {
+      mutex_.AssertHeld();
+      const auto sockets = std::make_shared<ChannelSockets>();
+      const auto channel = tls_.CreateChannel({route.address, Role::kGateway, ""},
+                                              {kTenantKeepaliveTimeout, route.proxy, sockets});
+      return GatewayStub(v1::Gateway::NewStub(channel).release(), StubDeleter{sockets});
+    };
+    Gateway& gateway = gateways_.emplace_back(create_stub, GatewayProbe(create_stub));
+    while (gateway.connections.size() < kConnectionsPerGateway) {
+      gateway.connections.push_back(std::make_shared<Connection>());
+    }
+  }
+}
+
+std::string GatewayConnections::DescribeGateway(size_t gateway_index) const {
+  const GatewayRoute& route = routes_[gateway_index];
+  return "gateway " + route.address + (route.proxy.empty() ? "" : " through a proxy");
+}
+
+void GatewayConnections::OpenConnections() {
+  for (size_t index = 0; index < routes_.size(); ++index) {
+    absl::ReleasableMutexLock lock(&mutex_);
+    GatewayStub& first_stub = gateways_[index].connections.front()->stub;
+    if (!first_stub) first_stub = gateways_[index].create_stub();
+    const GatewayStub stub = first_stub;
+    lock.Release();
+    grpc::ClientContext context;
+    SetTimeout(context, 1s);
+    v1::PingResponse response;
+    stub->Ping(&context, {}, &response);
+  }
+}
+
+absl::StatusOr<GatewayConnections::Attempt> GatewayConnections::BeginAttempt(size_t request_bytes,
+                                                                             bool is_streamed) {
+  auto context = is_streamed ? nullptr : std::make_shared<grpc::ClientContext>();
+  const absl::MutexLock lock(&mutex_);
+  if (is_shut_down_) return MakeError(ErrorCode::kCancelled, "the client is closed");
+  const size_t gateway_index = preferred_index_ = ChooseGateway();
+  Gateway& gateway = gateways_[gateway_index];
+  const std::shared_ptr<Connection>& connection = *std::ranges::min_element(
+      gateway.connections, {},
+      [](const auto& candidate) { return candidate->request_bytes / kBytesPerConnection; });
+  if (connection->contexts.empty()) {
+    const Clock::time_point now = Clock::now();
+    if (!connection->stub) {
+      connection->stub = gateway.create_stub();
+    } else if (!connection->ping && now - connection->progress_time > kIdleTimeBeforePing) {
+      connection->ping = std::make_unique<Ping>(connection->stub);
+      connection->bytes_ahead_of_ping = 0;
+    }
+    connection->progress_time = now;
+  }
+  connection->request_bytes += request_bytes;
+  ++attempt_count_;
+  ScheduleCheck();
+  const std::shared_ptr<JobStream> stream = is_streamed ? GetStream(*connection) : nullptr;
+  if (stream) context = {stream, &stream->GetContext()};
+  const auto registration = connection->contexts.insert(connection->contexts.end(), context);
+  return Attempt{connection->stub, stream,     context,     gateway_index,
+                 request_bytes,    connection, registration};
+}
+
+std::shared_ptr<JobStream> GatewayConnections::GetStream(Connection& connection) {
+  const Clock::time_point now = Clock::now();
+  if (connection.stream && connection.stream->AcceptsCalls() &&
+      now - connection.stream_start_time < kStreamUseTime) {
+    return connection.stream;
+  }
+  connection.stream = std::make_shared<JobStream>(connection.stub);
+  connection.stream_start_time = now;
+  SetTimeout(connection.stream->GetContext(), kAttemptTimeout);
+  // The deleter runs when the timer expires, or when the loop is destroyed before that.
+  const std::shared_ptr<void> closer(
+      nullptr, [weak_stream = std::weak_ptr(connection.stream)](void* /*unused*/) {
+        if (const auto stream = weak_stream.lock()) stream->Close();
+      });
+  check_loop_.PostAfter(2 * kStreamUseTime, [closer] {});
+  return connection.stream;
+}
+
+void GatewayConnections::RecordProgress(const Attempt& attempt) {
+  const absl::MutexLock lock(&mutex_);
+  attempt.connection->progress_time = Clock::now();
+}
+
+bool GatewayConnections::EndAttempt(Attempt attempt, bool has_failed) {
+  const absl::MutexLock lock(&mutex_);
+  // Moved here so that it releases its references under the lock, where they are never the last.
+  const Attempt ended = std::move(attempt);
+  Connection& connection = *ended.connection;
+  connection.contexts.erase(ended.registration);
+  connection.request_bytes -= ended.request_bytes;
+  --attempt_count_;
+  if (!has_failed) {
+    connection.progress_time = Clock::now();
+  } else if (!connection.has_stalled) {
+    gateways_[ended.gateway_index].failure_time = Clock::now();
+    if (preferred_index_ == ended.gateway_index) {
+      preferred_index_ = (preferred_index_ + 1) % gateways_.size();
+    }
+  }
+  return connection.has_stalled || connection.slow_transfer_time > ended.start_time;
+}
+
+void GatewayConnections::ReplaceCredentials(TlsContext tls) {
+  const absl::MutexLock lock(&mutex_);
+  tls_ = std::move(tls);
+  for (Gateway& gateway : gateways_) {
+    gateway.probe.DiscardConnections(Clock::now());
+    for (std::shared_ptr<Connection>& connection : gateway.connections)
+      RetireConnection(connection);
+  }
+}
+
+void GatewayConnections::Cancellation::AddConnection(const Connection& connection) {
+  if (connection.stub) sockets.push_back(GetSockets(connection.stub));
+  std::ranges::copy(connection.contexts, std::back_inserter(contexts));
+}
+
+void GatewayConnections::Cancellation::CancelCalls() const {
+  for (const auto& context : contexts) context->TryCancel();
+  for (const auto& channel_sockets : sockets) channel_sockets->ShutDownAll();
+}
+
+void GatewayConnections::Shutdown() {
+  Cancellation cancellation;
+  {
+    const absl::MutexLock lock(&mutex_);
+    is_shut_down_ = true;
+    for (const auto& connection : retired_connections_) cancellation.AddConnection(*connection);
+    for (const Gateway& gateway : gateways_) {
+      for (const auto& connection : gateway.connections) cancellation.AddConnection(*connection);
+    }
+  }
+  cancellation.CancelCalls();
+}
+
+size_t GatewayConnections::ChooseGateway() const {
+  size_t best_index = preferred_index_;
+  std::tuple<bool, bool, size_t> best_rank = {true, true, SIZE_MAX};
+  for (size_t offset = 0; offset < gateways_.size(); ++offset) {
+    const size_t index = (preferred_index_ + offset) % gateways_.size();
+    const Gateway& gateway = gateways_[index];
+    size_t load_bytes = 0;
+    for (const auto& connection : gateway.connections) {
+      load_bytes += connection->request_bytes + connection->contexts.size() * kLoadBytesPerCall;
+    }
+    const std::tuple rank = {gateway.failure_time.has_value(), gateway.is_suspected,
+                             load_bytes / kBytesPerConnection};
+    if (rank < best_rank) std::tie(best_index, best_rank) = std::pair(index, rank);
+  }
+  return best_index;
+}
+
+void GatewayConnections::ScheduleCheck() {
+  if (std::exchange(is_check_scheduled_, true)) return;
+  check_loop_.PostAfter(kCheckInterval, [this] { CheckGateways(); });
+}
+
+void GatewayConnections::CheckGateways() {
+  Cancellation cancellation;
+  {
+    const absl::MutexLock lock(&mutex_);
+    is_check_scheduled_ = false;
+    if (is_shut_down_) return;
+    retired_connections_.remove_if([](const auto& retired) {
+      return retired->contexts.empty() && (!retired->ping || retired->ping->IsFinished());
+    });
+    for (const auto& connection : retired_connections_) connection->ShutDownDroppedSockets();
+    const Clock::time_point now = Clock::now();
+    for (size_t index = 0; index < gateways_.size(); ++index) {
+      CheckGateway(index, now, cancellation);
+    }
+    if (attempt_count_ > 0) ScheduleCheck();
+  }
+  cancellation.CancelCalls();
+}
+
+void GatewayConnections::Connection::ShutDownDroppedSockets() const {
+  if (!contexts.empty()) GetSockets(stub)->ShutDownUnresponsive(kAcknowledgmentTimeout);
+}
+
+void GatewayConnections::CheckGateway(size_t gateway_index, Clock::time_point now,
+                                      Cancellation& cancellation) {
+  Gateway& gateway = gateways_[gateway_index];
+  if (gateway.failure_time) {
+    gateway.probe.Update(now);
+    if (gateway.probe.IsServingSince(*gateway.failure_time)) gateway.failure_time.reset();
+  }
+  gateway.is_suspected = false;
+  for (std::shared_ptr<Connection>& connection : gateway.connections) {
+    connection->ShutDownDroppedSockets();
+    const Health health = CheckConnection(gateway_index, *connection, now);
+    gateway.is_suspected |= health == Health::kSuspected;
+    if (health == Health::kResponsive || health == Health::kSuspected) continue;
+    if (health == Health::kFailedGateway) gateway.failure_time = now;
+    connection->has_stalled = health == Health::kStalledConnection;
+    cancellation.AddConnection(*connection);
+    RetireConnection(connection);
+    // A load balancer could route a new connection to the same unresponsive gateway.
+    if (health == Health::kStalledConnection) {
+      connection->stub = gateway.probe.TakeResponsiveStub(Clock::now());
+      connection->progress_time = now;
+    }
+  }
+}
+
+GatewayConnections::Health GatewayConnections::CheckConnection(size_t gateway_index,
+                                                               Connection& connection,
+                                                               Clock::time_point now) {
+  std::unique_ptr<Ping>& ping = connection.ping;
+  if (ping && ping->IsFinished()) {
+    if (ping->HasResponse()) {
+      connection.progress_time =
+          std::max(connection.progress_time, ping->GetStartTime() + ping->GetLatency());
+      RecordLinkDelay(ping->GetLatency(), now);
+      if (ping->IsServing() && connection.bytes_ahead_of_ping >= kMinPayloadBytes &&
+          ping->GetLatency() >= kMinPayloadDelay) {
+        connection.slow_transfer_time = ping->GetStartTime() + ping->GetLatency();
+      }
+      connection.unserved_since =
+          ping->IsServing()
+              ? std::nullopt
+              : std::optional(connection.unserved_since.value_or(ping->GetStartTime()));
+    }
+    ping.reset();
+  }
+  if (connection.contexts.empty()) {
+    connection.unserved_since.reset();
+    return Health::kResponsive;
+  }
+  // The delay keeps calls in place while all gateways attach to a new leader, one after another.
+  if (connection.unserved_since && now - *connection.unserved_since > kMinFailureTimeout) {
+    GatewayProbe& own_probe = gateways_[gateway_index].probe;
+    own_probe.Update(now);
+    if (IsAnotherGatewayServing(gateway_index, *connection.unserved_since, now) &&
+        !own_probe.IsServingSince(*connection.unserved_since)) {
+      return Health::kFailedGateway;
+    }
+  }
+  if (!ping) {
+    if (now - connection.progress_time < kPingDelay) return Health::kResponsive;
+    ping = std::make_unique<Ping>(connection.stub);
+    connection.bytes_ahead_of_ping = connection.request_bytes;
+  }
+  const Clock::time_point waiting_since = std::max(ping->GetStartTime(), connection.progress_time);
+  const Duration wait_time = now - waiting_since;
+  if (wait_time < kPingDelay) return Health::kResponsive;
+
+  GatewayProbe& probe = gateways_[gateway_index].probe;
+  probe.Update(now);
+  if (connection.bytes_ahead_of_ping >= kMinPayloadBytes && probe.IsServingSince(waiting_since)) {
+    connection.slow_transfer_time = probe.GetResponseTime();
+    if (connection.slow_transfer_time - waiting_since > kMinSaturationDelay) {
+      saturation_end_time_ =
+          std::max(saturation_end_time_, connection.slow_transfer_time + kSaturationLifetime);
+    }
+  }
+  const Duration unresponsive_time = probe.GetUnresponsiveTime(now);
+  const bool is_saturated = now < saturation_end_time_;
+  if (unresponsive_time > (is_saturated ? kSaturatedUnreachableTimeout : kUnreachableTimeout)) {
+    return Health::kFailedGateway;
+  }
+  if (!is_saturated && unresponsive_time >= kCheckInterval) {
+    for (size_t offset = 1; offset < gateways_.size(); ++offset) {
+      GatewayProbe& other = gateways_[(gateway_index + offset) % gateways_.size()].probe;
+      other.Update(now);
+      if (other.HasRespondedSince(waiting_since)) {
+        const Duration timeout =
+            std::max(kMinFailureTimeout, kProbeLatencyFactor * other.GetLatency());
+        return unresponsive_time > timeout ? Health::kFailedGateway : Health::kSuspected;
+      }
+      if (other.GetUnresponsiveTime(now) < kPingDelay) break;
+    }
+  }
+  const Duration stall_timeout =
+      std::max({kMinStallTimeout, kProbeLatencyFactor * probe.GetLatency(), 2 * GetLinkDelay(now),
+                Duration(1ms * (connection.bytes_ahead_of_ping / kSlowestBytesPerMillisecond))});
+  if (!probe.HasRespondedSince(waiting_since) || wait_time < stall_timeout) {
+    return Health::kSuspected;
+  }
+  // A payload in either direction may be that slow, so the next attempt gets twice the time.
+  if (connection.bytes_ahead_of_ping > 0) RecordLinkDelay(wait_time, now);
+  return Health::kStalledConnection;
+}
+
+bool GatewayConnections::IsAnotherGatewayServing(size_t gateway_index, Clock::time_point since,
+                                                 Clock::time_point now) {
+  for (size_t offset = 1; offset < gateways_.size(); ++offset) {
+    GatewayProbe& other = gateways_[(gateway_index + offset) % gateways_.size()].probe;
+    other.Update(now);
+    if (other.IsServingSince(since)) return true;
+  }
+  return false;
+}
+
+void GatewayConnections::RetireConnection(std::shared_ptr<Connection>& connection) {
+  if (connection->ping) connection->ping->Cancel();
+  retired_connections_.push_back(std::exchange(connection, std::make_shared<Connection>()));
+}
+
+Duration GatewayConnections::GetLinkDelay(Clock::time_point now) const {
+  return now - link_delay_time_ < kLinkDelayLifetime ? link_delay_ : Duration::zero();
+}
+
+void GatewayConnections::RecordLinkDelay(Duration delay, Clock::time_point now) {
+  if (delay < GetLinkDelay(now)) return;
+  link_delay_ = delay;
+  link_delay_time_ = now;
+}
+
+}  // namespace keylease::client

@@ -1,0 +1,358 @@
+#include "client/connection/gateway_pool.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <random>
+
+#include "absl/strings/match.h"
+#include "base/digest.h"
+#include "base/file_io.h"
+
+namespace keylease::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A streamed call returns sooner than this, so a later deadline needs no timer.
+constexpr auto kMaxStreamedCallTime = 1min;
+// What socket buffers and a proxy hold of a streamed request.
+constexpr size_t kBufferedStreamBytes = 8 << 20;
+// A request's share of the slowest link that a gateway waits for.
+constexpr size_t kMinRequestBytesPerMillisecond = 2;
+// Each stall doubles the timeout of the next attempt.
+constexpr int kMaxStallCount = 8;
+constexpr auto kInitialBackoff = 10ms;
+constexpr auto kMaxBackoff = 400ms;
+// A retry hint ignores how many requests are waiting. So a refused request also waits for this
+// fraction of the time since its first refusal, up to the maximum.
+constexpr int kOverloadBackoffDivisor = 4;
+// The random extra of up to a half makes it 5 s.
+constexpr auto kMaxOverloadBackoff = 3333ms;
+// How often a call that waits for its next attempt looks at its stop token.
+constexpr auto kStopCheckInterval = 100ms;
+constexpr auto kExpiryCheckInterval = 1s;
+
+// OpenSSL's text is the only sign of this failure that gRPC passes on.
+absl::Status ExplainUntrustedGateway(const absl::Status& status) {
+  if (!absl::StrContains(status.message(), "certificate verify failed")) return status;
+  return AddContext(status,
+                    "the gateway's certificate has expired, or is not from the authority in "
+                    "tls/authority.pem; after a rotation of the authority, ask the operator for a "
+                    "new certificate");
+}
+
+// Returns a uniform value in [0, 1).
+double DrawFraction() {
+  thread_local std::minstd_rand generator{std::random_device()()};
+  return std::uniform_real_distribution<double>()(generator);
+}
+
+void SendAdmissionRequest(GatewayPool::Stub& stub, grpc::ClientContext& context,
+                          const v1::JobHeader& header, std::function<void(grpc::Status)> done) {
+  auto messages =
+      std::make_shared<std::pair<v1::UploadJobPartRequest, v1::UploadJobPartResponse>>();
+  *messages->first.mutable_header() = header;
+  stub.async()->UploadJobPart(
+      &context, &messages->first, &messages->second,
+      [messages, done = std::move(done)](const grpc::Status& status) { done(status); });
+}
+
+// Rounded up, so that a call which ends at its timeout finds its deadline passed.
+std::chrono::milliseconds GetRemainingTime(Deadline deadline) {
+  if (deadline == kNoDeadline) return std::chrono::milliseconds::max();
+  return std::chrono::ceil<std::chrono::milliseconds>(deadline - Deadline::clock::now()) + 1ms;
+}
+
+std::function<void()> MakeCanceller(const std::shared_ptr<grpc::ClientContext>& context) {
+  return [weak_context = std::weak_ptr(context)] {
+    if (const auto locked = weak_context.lock()) locked->TryCancel();
+  };
+}
+
+std::string ReadDigest(const std::string& path) {
+  return ComputeDigest(ReadFile(path).value_or(""));
+}
+
+absl::Status MakeShutdownError() {
+  return MakeError(ErrorCode::kCancelled, "the client is closed");
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<GatewayPool>> GatewayPool::Create(const v1::TlsFiles& tls_files,
+                                                                 std::vector<GatewayRoute> routes,
+                                                                 RetryOptions retry_options) {
+  // Read first, so that a renewal in between causes at most a needless reload.
+  std::string identity_digest = ReadDigest(tls_files.identity());
+  KL_ASSIGN_OR_RETURN(TlsContext tls, TlsContext::Load(tls_files));
+  return std::unique_ptr<GatewayPool>(new GatewayPool(
+      tls_files, std::move(identity_digest), std::move(tls), std::move(routes), retry_options));
+}
+
+GatewayPool::GatewayPool(v1::TlsFiles tls_files, std::string identity_digest, TlsContext tls,
+                         std::vector<GatewayRoute> routes, RetryOptions retry_options)
+    : tls_files_(std::move(tls_files)),
+      retry_options_(retry_options),
+      connections_(std::move(tls), std::move(routes)),
+      identity_digest_(std::move(identity_digest)) {}
+
+GatewayPool::~GatewayPool() { Shutdown(); }
+
+void GatewayPool::Shutdown() {
+  std::list<std::shared_ptr<AsyncRequest>> delayed_requests;
+  {
+    const std::lock_guard lock(mutex_);
+    is_shut_down_ = true;
+    delayed_requests.swap(delayed_requests_);
+    changed_.notify_all();
+  }
+  connections_.Shutdown();
+  for (const auto& request : delayed_requests) FinishRequest(*request, MakeShutdownError());
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [this] { return open_request_count_ == 0; });
+}
+
+absl::Status GatewayPool::CallBlocking(const StreamingCall& call) {
+  KL_RETURN_IF_ERROR(ClaimNetwork());
+  const CallContext& context = GetCallContext();
+  if (context.deadline == kNoDeadline && !context.stop_token.stop_possible()) {
+    return RepeatStreamingCall(call);
+  }
+  std::future<absl::Status> outcome =
+      std::async(std::launch::async, [this, owned_call = call, context]() mutable {
+        const ScopedCallContext scoped_context(context);
+        // Frees the request when the call ends, although `abandoned_calls_` may keep the future.
+        return RepeatStreamingCall(std::exchange(owned_call, {}));
+      });
+  while (outcome.wait_for(kExpiryCheckInterval) != std::future_status::ready) {
+    absl::Status expiry = context.Check();
+    if (expiry.ok()) continue;
+    const std::lock_guard lock(mutex_);
+    std::erase_if(abandoned_calls_, [](const auto& abandoned_call) {
+      return abandoned_call.wait_for(0s) == std::future_status::ready;
+    });
+    abandoned_calls_.push_back(std::move(outcome));
+    return expiry;
+  }
+  return outcome.get();
+}
+
+absl::Status GatewayPool::RepeatStreamingCall(const StreamingCall& call) {
+  for (RetryState retry;;) {
+    KL_ASSIGN_OR_RETURN(Attempt attempt,
+                        BeginAttempt(kBufferedStreamBytes, /*is_streamed=*/false, retry));
+    if (retry.context.deadline != kNoDeadline) {
+      SetTimeout(*attempt.context, GetRemainingTime(retry.context.deadline));
+    }
+    const std::stop_callback on_stop(retry.context.stop_token, MakeCanceller(attempt.context));
+    const absl::Status status = FromGrpcStatus(
+        call(*attempt.stub, *attempt.context, [&] { connections_.RecordProgress(attempt); }));
+    const RetryDecision decision = EndAttempt(std::move(attempt), status, retry);
+    if (!decision.retry_delay) return decision.status;
+    const Clock::time_point retry_time = Clock::now() + *decision.retry_delay;
+    std::unique_lock lock(mutex_);
+    while (!is_shut_down_ && Clock::now() < retry_time &&
+           !retry.context.stop_token.stop_requested()) {
+      changed_.wait_until(lock, std::min(retry_time, Clock::now() + kStopCheckInterval));
+    }
+  }
+}
+
+uint64_t GatewayPool::GetOverloadedCount() const {
+  const std::lock_guard lock(mutex_);
+  return overloaded_count_;
+}
+
+absl::StatusOr<GatewayPool::Attempt> GatewayPool::BeginAttempt(size_t request_bytes,
+                                                               bool is_streamed,
+                                                               RetryState& retry) {
+  KL_RETURN_IF_ERROR(retry.context.Check());
+  retry.renewal_count = renewal_count_;
+  return connections_.BeginAttempt(request_bytes, is_streamed);
+}
+
+bool GatewayPool::ReloadCertificate(const RetryState& retry) {
+  const std::lock_guard lock(mutex_);
+  if (std::string digest = ReadDigest(tls_files_.identity()); digest != identity_digest_) {
+    absl::StatusOr<TlsContext> tls = TlsContext::Load(tls_files_);
+    if (!tls.ok()) return false;
+    connections_.ReplaceCredentials(*std::move(tls));
+    identity_digest_ = std::move(digest);
+    ++renewal_count_;
+  }
+  return retry.renewal_count != renewal_count_;
+}
+
+void GatewayPool::StartAttempt(const std::shared_ptr<AsyncRequest>& request) {
+  if (request->job_header == nullptr || request->is_admitted) {
+    return SendAttempt(request, /*requests_admission=*/false);
+  }
+  const absl::StatusOr<bool> needs_admission = backoff_.CheckSubmission();
+  if (needs_admission.ok()) return SendAttempt(request, *needs_admission);
+  ApplyRetryDecision(request, DecideRetry(needs_admission.status(), request->retry));
+}
+
+void GatewayPool::SendAttempt(const std::shared_ptr<AsyncRequest>& request,
+                              bool requests_admission) {
+  struct RunningAttempt {
+    Attempt attempt;
+    std::optional<std::stop_callback<std::function<void()>>> on_stop;
+  };
+  const absl::StatusOr<Attempt> attempt =
+      BeginAttempt(requests_admission ? 0 : request->request_bytes,
+                   request->is_streamed && !requests_admission, request->retry);
+  if (!attempt.ok()) return FinishRequest(*request, attempt.status());
+  const auto running = std::make_shared<RunningAttempt>();
+  running->attempt = *attempt;
+  auto on_finished = [this, request, requests_admission, running](const absl::Status& status) {
+    if (request->job_header != nullptr) backoff_.RecordAnswer(status);
+    const RetryDecision decision = EndAttempt(std::move(running->attempt), status, request->retry);
+    if (!requests_admission || !status.ok()) return ApplyRetryDecision(request, decision);
+    request->is_admitted = true;
+    ScheduleAttempt(request, {});
+  };
+  const std::stop_token stop_token = request->retry.context.stop_token;
+  running->on_stop.emplace(
+      stop_token, attempt->stream
+                      ? SendStreamed(*request, *attempt->stream, std::move(on_finished))
+                      : SendUnary(*request, *attempt, requests_admission, std::move(on_finished)));
+}
+
+std::function<void()> GatewayPool::SendUnary(const AsyncRequest& request, const Attempt& attempt,
+                                             bool requests_admission,
+                                             JobStream::Callback on_finished) {
+  const std::chrono::milliseconds timeout =
+      GatewayConnections::kAttemptTimeout +
+      std::chrono::milliseconds(attempt.request_bytes / kMinRequestBytesPerMillisecond);
+  SetTimeout(*attempt.context, std::min(timeout, GetRemainingTime(request.retry.context.deadline)));
+  AttemptCallback done = [on_finished = std::move(on_finished)](const grpc::Status& status) {
+    on_finished(FromGrpcStatus(status));
+  };
+  if (requests_admission) {
+    SendAdmissionRequest(*attempt.stub, *attempt.context, *request.job_header, std::move(done));
+  } else {
+    request.start_attempt(*attempt.stub, *attempt.context, std::move(done));
+  }
+  return MakeCanceller(attempt.context);
+}
+
+std::function<void()> GatewayPool::SendStreamed(const AsyncRequest& request, JobStream& stream,
+                                                JobStream::Callback on_finished) {
+  const Deadline deadline = request.retry.context.deadline;
+  const uint64_t call_id =
+      stream.StartCall(*request.request_message, *request.response_message, std::move(on_finished));
+  std::function<void()> abandon = [weak_stream = stream.weak_from_this(), call_id] {
+    if (const auto locked = weak_stream.lock()) locked->AbandonCall(call_id);
+  };
+  if (deadline < Clock::now() + kMaxStreamedCallTime) attempt_loop_.PostAt(deadline, abandon);
+  return abandon;
+}
+
+void GatewayPool::ApplyRetryDecision(const std::shared_ptr<AsyncRequest>& request,
+                                     const RetryDecision& decision) {
+  decision.retry_delay ? ScheduleAttempt(request, *decision.retry_delay)
+                       : FinishRequest(*request, decision.status);
+}
+
+void GatewayPool::ScheduleAttempt(const std::shared_ptr<AsyncRequest>& request,
+                                  Clock::duration delay) {
+  std::unique_lock lock(mutex_);
+  if (is_shut_down_) {
+    lock.unlock();
+    return FinishRequest(*request, MakeShutdownError());
+  }
+  const auto registration = delayed_requests_.insert(delayed_requests_.end(), request);
+  const Clock::duration step = request->retry.context.stop_token.stop_possible()
+                                   ? std::min<Clock::duration>(delay, kStopCheckInterval)
+                                   : delay;
+  attempt_loop_.PostAfter(step, [this, request, registration, remaining = delay - step] {
+    {
+      const std::lock_guard timer_lock(mutex_);
+      if (is_shut_down_) return;
+      delayed_requests_.erase(registration);
+    }
+    if (request->retry.context.stop_token.stop_requested()) {
+      return FinishRequest(*request, request->retry.context.Check());
+    }
+    remaining > Clock::duration::zero() ? ScheduleAttempt(request, remaining)
+                                        : StartAttempt(request);
+  });
+}
+
+void GatewayPool::ScheduleExpiryCheck(const std::shared_ptr<AsyncRequest>& request) {
+  const CallContext& context = request->retry.context;
+  if (context.deadline == kNoDeadline && !context.stop_token.stop_possible()) return;
+  attempt_loop_.PostAfter(kExpiryCheckInterval, [this, weak_request = std::weak_ptr(request)] {
+    const std::shared_ptr<AsyncRequest> open_request = weak_request.lock();
+    if (!open_request) return;
+    const absl::Status expiry = open_request->retry.context.Check();
+    {
+      const std::lock_guard lock(mutex_);
+      if (is_shut_down_) return;
+      if (expiry.ok()) return ScheduleExpiryCheck(open_request);
+      ++open_request_count_;
+    }
+    FinishRequest(*open_request, expiry);
+  });
+}
+
+void GatewayPool::FinishRequest(const AsyncRequest& request, const absl::Status& status) {
+  request.finish(status);
+  const std::lock_guard lock(mutex_);
+  if (--open_request_count_ == 0) changed_.notify_all();
+}
+
+GatewayPool::RetryDecision GatewayPool::EndAttempt(Attempt attempt, absl::Status status,
+                                                   RetryState& retry) {
+  const bool is_overloaded = HasErrorCode(status, ErrorCode::kOverloaded);
+  const absl::Status expiry = IsRetryable(status) ? retry.context.Check() : absl::OkStatus();
+  const bool has_failed = IsRetryable(status) && !is_overloaded;
+  if (has_failed) {
+    status = AddContext(status, connections_.DescribeGateway(attempt.gateway_index));
+  }
+  const bool was_delayed = connections_.EndAttempt(std::move(attempt), has_failed);
+  if (!expiry.ok()) return {expiry};
+  if (HasErrorCode(status, ErrorCode::kPermissionDenied) && ReloadCertificate(retry)) {
+    return {status, Clock::duration::zero()};
+  }
+  // The service was available during such an attempt, so its failure begins a new outage.
+  if (was_delayed && ++retry.stall_count <= kMaxStallCount) retry.unavailable_since.reset();
+  const std::lock_guard lock(mutex_);
+  if (is_shut_down_ && !status.ok()) return {MakeShutdownError()};
+  if (is_overloaded) ++overloaded_count_;
+  return DecideRetry(status, retry);
+}
+
+GatewayPool::RetryDecision GatewayPool::DecideRetry(const absl::Status& status,
+                                                    RetryState& retry) const {
+  if (!IsRetryable(status)) return {status};
+  const bool is_overloaded = HasErrorCode(status, ErrorCode::kOverloaded);
+  if (is_overloaded) retry.unavailable_since.reset();
+  auto& since = is_overloaded ? retry.overloaded_since : retry.unavailable_since;
+  const auto timeout =
+      is_overloaded ? retry_options_.overloaded_timeout : retry_options_.unavailable_timeout;
+  const Clock::time_point now = Clock::now();
+  if (!since) since = now;
+  if (now - *since >= timeout) {
+    return {AddContext(
+        ExplainUntrustedGateway(status),
+        fmt::format("the service was {} for {:g} s", is_overloaded ? "overloaded" : "unavailable",
+                    std::chrono::duration<double>(timeout).count()))};
+  }
+  const auto backoff = std::min(kMaxBackoff, kInitialBackoff * (1 << retry.failure_count));
+  if (backoff < kMaxBackoff) ++retry.failure_count;
+  const auto hint = GetRetryAfter(status);
+  Clock::duration min_delay = hint > 0ms ? hint : backoff;
+  if (is_overloaded) {
+    min_delay = std::max(
+        min_delay,
+        std::min<Clock::duration>((now - *since) / kOverloadBackoffDivisor, kMaxOverloadBackoff));
+  }
+  // The random extra keeps refused clients from returning together.
+  const auto delay = min_delay * (1 + DrawFraction() / 2);
+  return {status, std::min(std::chrono::duration_cast<Clock::duration>(delay),
+                           retry.context.deadline - now)};
+}
+
+}  // namespace keylease::client

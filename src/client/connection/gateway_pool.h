@@ -1,0 +1,224 @@
+// Calls to the tenant API, with retries and failover between gateways.
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <condition_variable>
+#include <functional>
+#include <future>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "base/status.h"
+#include "client/connection/deadline.h"
+#include "client/connection/fork_guard.h"
+#include "client/connection/gateway_connections.h"
+#include "client/connection/submission_backoff.h"
+#include "keylease/v1/gateway.grpc.pb.h"
+#include "net/grpc/rpc.h"
+
+namespace keylease::client {
+
+// How long one request is repeated, counted from its first failure of that kind.
+struct RetryOptions {
+  // While no gateway answers, or the service answers UNAVAILABLE.
+  std::chrono::milliseconds unavailable_timeout = std::chrono::seconds(30);
+  // While the service answers OVERLOADED. Each retry waits as long as the service asks.
+  std::chrono::milliseconds overloaded_timeout = std::chrono::minutes(5);
+};
+
+// GatewayConnections chooses the gateway of each attempt. A request ends with the CallContext of
+// the thread that made it.
+//
+// SubmitJob normally sends its payload with the header, and backs off after a refusal as
+// SubmissionBackoff says. Thread-safe.
+class GatewayPool {
+ public:
+  using Stub = v1::Gateway::Stub;
+  // Names the unary methods, as in &Calls::GetJob.
+  using Calls = class Stub::async;
+  template <typename Request, typename Response>
+  using Method = void (Calls::*)(grpc::ClientContext*, const Request*, Response*,
+                                 std::function<void(grpc::Status)>);
+  template <typename Response>
+  using Callback = std::function<void(absl::StatusOr<Response>)>;
+
+  // Requires at least one route. If a call is refused and the certificate in `tls_files` has been
+  // renewed meanwhile, the call is repeated with the new one.
+  static absl::StatusOr<std::unique_ptr<GatewayPool>> Create(const v1::TlsFiles& tls_files,
+                                                             std::vector<GatewayRoute> routes,
+                                                             RetryOptions retry_options);
+  ~GatewayPool();
+
+  // Opens the connections that light traffic uses, instead of at their first use.
+  void OpenConnections() { connections_.OpenConnections(); }
+
+  // Ends the outstanding and all later requests with CANCELLED, and waits for the callbacks.
+  void Shutdown();
+  bool IsShutDown() const {
+    const std::lock_guard lock(mutex_);
+    return is_shut_down_;
+  }
+
+  // Repeats a unary call until it has a final answer. `callback` must not block. The pool's thread
+  // serializes and encrypts the request, so that one caller can feed many pools. Small requests
+  // about jobs share a JobStream.
+  template <typename Request, typename Response>
+  void CallAsync(Method<Request, Response> method, Request request,
+                 std::type_identity_t<Callback<Response>> callback) {
+    if (absl::Status status = ClaimNetwork(); !status.ok()) return callback(status);
+    const auto opened = OpenRequest(method, std::move(request), std::move(callback));
+    opened->is_streamed = JobStream::CanCarry(*opened->request_message, opened->request_bytes);
+    ScheduleAttempt(opened, {});
+  }
+
+  // As CallAsync, but the caller's thread sends the first attempt, as a unary call.
+  template <typename Request, typename Response>
+  std::future<absl::StatusOr<Response>> StartCall(Method<Request, Response> method,
+                                                  Request request) {
+    auto promise = std::make_shared<std::promise<absl::StatusOr<Response>>>();
+    auto future = promise->get_future();
+    if (absl::Status status = ClaimNetwork(); !status.ok()) {
+      promise->set_value(status);
+      return future;
+    }
+    StartAttempt(OpenRequest(
+        method, std::move(request),
+        [promise](absl::StatusOr<Response> response) { promise->set_value(std::move(response)); }));
+    return future;
+  }
+
+  template <typename Request, typename Response>
+  absl::StatusOr<Response> Call(Method<Request, Response> method, Request request) {
+    return StartCall(method, std::move(request)).get();
+  }
+
+  // A call that streams a large request. It calls `record_progress` after each message.
+  using StreamingCall = std::function<grpc::Status(Stub&, grpc::ClientContext&,
+                                                   const std::function<void()>& record_progress)>;
+  // Repeats `call` until it has a final answer. `call` must own its data: after a timeout or a
+  // cancellation, a copy may still be blocked in a write on another thread.
+  absl::Status CallBlocking(const StreamingCall& call);
+
+  // The number of attempts that the service has answered with OVERLOADED.
+  uint64_t GetOverloadedCount() const;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  using AttemptCallback = std::function<void(grpc::Status)>;
+  using AttemptStarter = std::function<void(Stub&, grpc::ClientContext&, AttemptCallback)>;
+
+  using Attempt = GatewayConnections::Attempt;
+
+  struct RetryState {
+    CallContext context = GetCallContext();
+    // The value of `renewal_count_` when the last attempt began.
+    uint64_t renewal_count = 0;
+    int failure_count = 0;
+    int stall_count = 0;
+    std::optional<Clock::time_point> unavailable_since;
+    std::optional<Clock::time_point> overloaded_since;
+  };
+
+  // What follows an attempt: a retry after `retry_delay` if that is set, and else `status`.
+  struct RetryDecision {
+    absl::Status status;
+    std::optional<Clock::duration> retry_delay;
+  };
+
+  struct AsyncRequest {
+    AttemptStarter start_attempt;
+    // Only its first call has an effect.
+    std::function<void(const absl::Status&)> finish;
+    size_t request_bytes;
+    // `start_attempt` owns these three. The header is set if the request has a job's payload.
+    const google::protobuf::Message* request_message;
+    google::protobuf::Message* response_message;
+    const v1::JobHeader* job_header;
+    bool is_streamed = false;
+    // Stays set: under a low call rate quota, asking again would use every permitted call.
+    bool is_admitted = false;
+    RetryState retry;
+  };
+
+  static const v1::JobHeader* FindPayloadHeader(const google::protobuf::Message& /*request*/) {
+    return nullptr;
+  }
+  static const v1::JobHeader* FindPayloadHeader(const v1::SubmitJobRequest& request) {
+    return request.payload().empty() ? nullptr : &request.header();
+  }
+
+  template <typename Request, typename Response>
+  std::shared_ptr<AsyncRequest> OpenRequest(Method<Request, Response> method, Request request,
+                                            std::type_identity_t<Callback<Response>> callback) {
+    auto messages = std::make_shared<std::pair<Request, Response>>(std::move(request), Response());
+    ++open_request_count_;
+    const auto opened = std::make_shared<AsyncRequest>(AsyncRequest{
+        [method, messages](Stub& stub, grpc::ClientContext& context, AttemptCallback done) {
+          (stub.async()->*method)(&context, &messages->first, &messages->second, std::move(done));
+        },
+        [messages, callback = std::move(callback),
+         is_finished = std::make_shared<std::atomic<bool>>()](const absl::Status& status) {
+          if (is_finished->exchange(true)) return;
+          status.ok() ? callback(std::move(messages->second)) : callback(status);
+        },
+        messages->first.ByteSizeLong(), &messages->first, &messages->second,
+        FindPayloadHeader(messages->first)});
+    ScheduleExpiryCheck(opened);
+    return opened;
+  }
+
+  GatewayPool(v1::TlsFiles tls_files, std::string identity_digest, TlsContext tls,
+              std::vector<GatewayRoute> routes, RetryOptions retry_options);
+
+  absl::Status RepeatStreamingCall(const StreamingCall& call);
+  absl::StatusOr<Attempt> BeginAttempt(size_t request_bytes, bool is_streamed, RetryState& retry);
+  // Returns whether the certificate is now another than that of the last attempt of `retry`.
+  bool ReloadCertificate(const RetryState& retry);
+  void StartAttempt(const std::shared_ptr<AsyncRequest>& request);
+  void SendAttempt(const std::shared_ptr<AsyncRequest>& request, bool requests_admission);
+  // These two return a function that ends the attempt early.
+  static std::function<void()> SendUnary(const AsyncRequest& request, const Attempt& attempt,
+                                         bool requests_admission, JobStream::Callback on_finished);
+  std::function<void()> SendStreamed(const AsyncRequest& request, JobStream& stream,
+                                     JobStream::Callback on_finished);
+  void ApplyRetryDecision(const std::shared_ptr<AsyncRequest>& request,
+                          const RetryDecision& decision);
+  void ScheduleAttempt(const std::shared_ptr<AsyncRequest>& request, Clock::duration delay);
+  // gRPC ends a cancelled or expired call only after its pending write, which blocks on a dropped
+  // connection. So the callback runs without that, and the request stays open until gRPC ends it.
+  void ScheduleExpiryCheck(const std::shared_ptr<AsyncRequest>& request);
+  void FinishRequest(const AsyncRequest& request, const absl::Status& status);
+  RetryDecision EndAttempt(Attempt attempt, absl::Status status, RetryState& retry);
+  RetryDecision DecideRetry(const absl::Status& status, RetryState& retry) const;
+
+  const v1::TlsFiles tls_files_;
+  const RetryOptions retry_options_;
+  SubmissionBackoff backoff_;
+  GatewayConnections connections_;
+
+  // Guards the members below.
+  mutable std::mutex mutex_;
+  std::condition_variable changed_;
+  // Decremented only under the lock.
+  std::atomic<size_t> open_request_count_ = 0;
+  // Requests that wait for their next attempt.
+  std::list<std::shared_ptr<AsyncRequest>> delayed_requests_;
+  uint64_t overloaded_count_ = 0;
+  // Of the file from which the connections have their certificate.
+  std::string identity_digest_;
+  // Incremented only under the lock.
+  std::atomic<uint64_t> renewal_count_ = 0;
+  bool is_shut_down_ = false;
+  // Of CallBlocking. Destruction waits for their threads, which use the members above.
+  std::vector<std::future<absl::Status>> abandoned_calls_;
+
+  EventLoop attempt_loop_;
+};
+
+}  // namespace keylease::client

@@ -1,0 +1,177 @@
+#include "client/keys/generation_history.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "absl/strings/numbers.h"
+#include "base/digest.h"
+#include "base/file_io.h"
+#include "tenancy/generation_identity.h"
+#include "base/status.h"
+#include "client/keys/secret_directory.h"
+
+namespace keylease::client {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kAcknowledgedPrefix = "acknowledged-";
+
+std::string GetPendingName(std::string_view secret_key_id) {
+  return "pending-" + EncodeHex(secret_key_id);
+}
+
+std::string GetActivatingName(std::string_view secret_key_id) {
+  return "activating-" + EncodeHex(secret_key_id);
+}
+
+std::string GetAcknowledgedName(uint64_t generation) {
+  return fmt::format("{}{}", kAcknowledgedPrefix, generation);
+}
+
+std::string GetArrivalName(std::string_view target) { return fmt::format("arrival-{}", target); }
+
+// Empty if the acknowledgment marker is missing or does not hold an identifier.
+std::string ReadSecretKeyId(const fs::path& directory, uint64_t generation) {
+  std::string content = ReadFile(directory / GetAcknowledgedName(generation)).value_or("");
+  if (content.size() != kSecretKeyIdSize) content.clear();
+  return content;
+}
+
+// The generations that have an acknowledgment marker.
+std::vector<uint64_t> ListAcknowledged(const fs::path& directory) {
+  std::vector<uint64_t> generations;
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored)) {
+    const std::string name = entry.path().filename();
+    uint64_t generation = 0;
+    if (name.starts_with(kAcknowledgedPrefix) &&
+        absl::SimpleAtoi(name.substr(kAcknowledgedPrefix.size()), &generation)) {
+      generations.push_back(generation);
+    }
+  }
+  return generations;
+}
+
+uint64_t ReadNewestGeneration(const fs::path& directory) {
+  const std::vector<uint64_t> generations = ListAcknowledged(directory);
+  return generations.empty() ? 0 : std::ranges::max(generations);
+}
+
+// Zero if an earlier release may have recorded the newest generation. It writes no identifier, and
+// does not note the targets that were already there.
+uint64_t ReadNewestGenerationWithArrivals(const fs::path& directory) {
+  const uint64_t generation = ReadNewestGeneration(directory);
+  return ReadSecretKeyId(directory, generation).empty() ? 0 : generation;
+}
+
+}  // namespace
+
+absl::Status GenerationHistory::MarkPending(std::string_view secret_key_id) const {
+  return CreateMarker(GetPendingName(secret_key_id));
+}
+
+absl::Status GenerationHistory::ClearPending(std::string_view secret_key_id) const {
+  return RemoveMarker(GetPendingName(secret_key_id));
+}
+
+bool GenerationHistory::IsPending(std::string_view secret_key_id) const {
+  std::error_code ignored;
+  return fs::exists(directory_ / GetPendingName(secret_key_id), ignored);
+}
+
+absl::Status GenerationHistory::MarkActivating(std::string_view secret_key_id) const {
+  return CreateMarker(GetActivatingName(secret_key_id));
+}
+
+absl::Status GenerationHistory::ClearActivating(std::string_view secret_key_id) const {
+  return RemoveMarker(GetActivatingName(secret_key_id));
+}
+
+bool GenerationHistory::IsActivating(std::string_view secret_key_id) const {
+  std::error_code ignored;
+  return fs::exists(directory_ / GetActivatingName(secret_key_id), ignored);
+}
+
+absl::Status GenerationHistory::MarkAcknowledged(uint64_t generation,
+                                                 std::string_view secret_key_id) const {
+  std::error_code ignored;
+  if (generation > ReadNewestGenerationWithArrivals(directory_)) {
+    const fs::path secret_directory = directory_.parent_path() / kSecretDirectoryName;
+    for (const fs::path& path : ListFiles(secret_directory, kTargetPrefix, ".key")) {
+      const std::string target = GetTargetOfFile(path);
+      if (fs::exists(directory_ / GetArrivalName(target), ignored)) continue;
+      KL_RETURN_IF_ERROR(SetTargetArrival(target, GetTargetArrival(target)));
+    }
+  }
+  const std::string content =
+      secret_key_id.empty() ? ReadSecretKeyId(directory_, generation) : std::string(secret_key_id);
+  KL_RETURN_IF_ERROR(CreateMarker(GetAcknowledgedName(generation), content));
+  for (const uint64_t other : ListAcknowledged(directory_)) {
+    if (other < generation) fs::remove(directory_ / GetAcknowledgedName(other), ignored);
+  }
+  return absl::OkStatus();
+}
+
+void GenerationHistory::MarkObserved(uint64_t generation, std::string_view secret_key_id) const {
+  for (uint64_t newest = newest_observed_; newest < generation;) {
+    if (!newest_observed_.compare_exchange_weak(newest, generation)) continue;
+    MarkAcknowledged(generation, secret_key_id).IgnoreError();
+    return;
+  }
+}
+
+uint64_t GenerationHistory::GetNewestAcknowledged() const {
+  return std::max(ReadNewestGeneration(directory_), newest_observed_.load());
+}
+
+v1::GenerationIdentity GenerationHistory::ReadNewestIdentity() const {
+  v1::GenerationIdentity identity;
+  identity.set_generation(GetNewestAcknowledged());
+  identity.set_secret_key_id(ReadSecretKeyId(directory_, identity.generation()));
+  return identity;
+}
+
+uint64_t GenerationHistory::GetTargetArrival(std::string_view target) const {
+  // Read first, because another process writes the marker before it records a newer generation.
+  const uint64_t newest_generation = ReadNewestGenerationWithArrivals(directory_);
+  const absl::StatusOr<std::string> content = ReadFile(directory_ / GetArrivalName(target));
+  if (HasErrorCode(content.status(), ErrorCode::kNotFound)) return newest_generation;
+  uint64_t generation = 0;
+  return content.ok() && absl::SimpleAtoi(*content, &generation) ? generation : 0;
+}
+
+absl::Status GenerationHistory::SetTargetArrival(std::string_view target,
+                                                 uint64_t generation) const {
+  return CreateMarker(GetArrivalName(target), std::to_string(generation));
+}
+
+absl::Status GenerationHistory::ClearTargetArrival(std::string_view target) const {
+  return RemoveMarker(GetArrivalName(target));
+}
+
+absl::Status GenerationHistory::RemoveMarker(const std::string& name) const {
+  const fs::path path = directory_ / name;
+  std::error_code error;
+  if (fs::remove(path, error)) return SyncDirectory(directory_);
+  return error ? MakeFileError("remove", path, error.value()) : absl::OkStatus();
+}
+
+absl::Status GenerationHistory::CreateMarker(const std::string& name,
+                                             std::string_view content) const {
+  KL_RETURN_IF_ERROR(CreateDirectories(directory_));
+  return WriteFileAtomically(directory_ / name, content);
+}
+
+absl::Status CheckGenerationIsNewest(const v1::GenerationIdentity& current,
+                                     uint64_t newest_acknowledged) {
+  if (current.generation() >= newest_acknowledged) return absl::OkStatus();
+  return MakeError(ErrorCode::kStaleGeneration,
+                   fmt::format("the service is at generation {}, but it has acknowledged "
+                               "generation {}, so its metadata was restored from an older copy; "
+                               "run `keylease keys generate`",
+                               current.generation(), newest_acknowledged));
+}
+
+}  // namespace keylease::client

@@ -1,0 +1,229 @@
+// The methods of KeyService that derive the required keys from the registered circuits.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <iterator>
+#include <set>
+#include <utility>
+
+#include "absl/algorithm/container.h"
+#include "base/identifiers.h"
+#include "tenancy/key_restrictions.h"
+#include "ckks/keys/key_id.h"
+#include "client/connection/deadline.h"
+#include "client/keys/key_service.h"
+#include "plan/plan.h"
+
+namespace keylease::client {
+namespace {
+
+using Calls = GatewayPool::Calls;
+
+absl::Status CheckInterruption(const GatewayPool& gateways) {
+  if (gateways.IsShutDown()) return MakeError(ErrorCode::kCancelled, "the client is closed");
+  return GetCallContext().Check();
+}
+
+absl::Status CheckCompilation(const GatewayPool& gateways, const compiler::Circuit& circuit,
+                              const ckks::ParameterChoice& parameters) {
+  const auto check = [&] { return CheckInterruption(gateways); };
+  return compiler::Compile(circuit, parameters, {.interruption_check = check}).status();
+}
+
+// Whether the tenant's generation has other parameters, under which `circuit` compiles.
+bool NeedsCurrentParameters(const GatewayPool& gateways, const v1::GetTenantResponse& tenant,
+                            const ckks::ParameterChoice& parameters,
+                            const compiler::Circuit& circuit) {
+  const auto current = ckks::ParameterChoice::FromProto(tenant.manifest().parameters());
+  return current.ok() && !(*current == parameters) &&
+         CheckCompilation(gateways, circuit, *current).ok();
+}
+
+// Removes the circuits that do not compile under `parameters`, and returns their errors.
+absl::StatusOr<std::vector<std::string>> RemoveInvalidCircuits(
+    const GatewayPool& gateways, const v1::GetTenantResponse& tenant,
+    const ckks::ParameterChoice& parameters, std::vector<compiler::Circuit>& circuits) {
+  std::vector<std::string> errors;
+  for (compiler::Circuit& circuit : std::exchange(circuits, {})) {
+    absl::Status status = CheckCompilation(gateways, circuit, parameters);
+    if (status.ok()) {
+      circuits.push_back(std::move(circuit));
+      continue;
+    }
+    if (NeedsCurrentParameters(gateways, tenant, parameters, circuit)) return status;
+    // An interrupted compilation says nothing about the circuit.
+    KL_RETURN_IF_ERROR(CheckInterruption(gateways));
+    errors.emplace_back(status.message());
+  }
+  return errors;
+}
+
+std::vector<std::string> ListTargets(const compiler::Circuit& circuit) {
+  std::vector<std::string> targets;
+  for (const compiler::CircuitNode& node : circuit.nodes) {
+    if (!node.target.empty()) targets.push_back(node.target);
+  }
+  return targets;
+}
+
+bool IsTargetWithdrawn(const Keyring& keyring, const v1::GetTenantResponse& tenant,
+                       const std::string& name) {
+  if (keyring.IsTargetWithdrawn(name)) return true;
+  const v1::KeyRestrictions& restrictions = tenant.key_restrictions();
+  if (const absl::StatusOr<Target> target = keyring.ReadTarget(name); target.ok()) {
+    // A host of an earlier release that lacked the file has recorded only the name.
+    const auto has_only_name = [&](const v1::WithdrawnTarget& entry) {
+      return entry.name() == name && entry.secret_key_id().empty();
+    };
+    return target->PrecedesImmediateCommit(restrictions, tenant.tenant()) ||
+           (target->creation_generation == 0 &&
+            std::ranges::any_of(restrictions.withdrawn_targets(), has_only_name)) ||
+           HasWithdrawnTarget(restrictions, target->seed.secret_key_id);
+  }
+  // Without the secret no key can be made, so this only chooses between a skip and an error.
+  return std::ranges::count(restrictions.withdrawn_targets(), name, &v1::WithdrawnTarget::name) >
+             0 &&
+         std::ranges::count(plan::GetManifestKeys(tenant.manifest()), name,
+                            &v1::KeySlice::target) == 0;
+}
+
+// Removes the circuits that switch to a withdrawn target, and returns the reasons.
+std::vector<std::string> RemoveWithdrawnCircuits(const Keyring& keyring,
+                                                 const v1::GetTenantResponse& tenant,
+                                                 std::vector<compiler::Circuit>& circuits) {
+  std::vector<std::string> errors;
+  std::erase_if(circuits, [&](const compiler::Circuit& circuit) {
+    for (const std::string& target : ListTargets(circuit)) {
+      if (!IsTargetWithdrawn(keyring, tenant, target)) continue;
+      errors.push_back(fmt::format(
+          "circuit {}: an immediate regeneration or a deletion has withdrawn target {}, whose "
+          "holder could "
+          "recover the new secret; add a target with another name, register the circuit with it, "
+          "and run `keylease keys extend`",
+          QuoteText(circuit.name), QuoteText(target)));
+      return true;
+    }
+    return false;
+  });
+  return errors;
+}
+
+bool HasSubscriptions(const v1::GetTenantResponse& tenant) {
+  return !tenant.subscription_names().empty() || !tenant.pending_subscription_names().empty();
+}
+
+// Only the service can compile the catalog's models, so it says which further keys they need.
+absl::Status AddModelKeys(GatewayPool& gateways, const ckks::ParameterChoice& parameters,
+                          std::span<const v1::KeySlice> existing_keys, KeySelection& selection,
+                          v1::SelectModelKeysRequest request = {}) {
+  std::vector<v1::KeySlice> keys(existing_keys.begin(), existing_keys.end());
+  for (const v1::KeySlice& slice : selection.slices) plan::MergeKey(slice, keys);
+  *request.mutable_parameters() = parameters.ToProto();
+  request.mutable_existing_keys()->Assign(keys.begin(), keys.end());
+  KL_ASSIGN_OR_RETURN(const auto response, gateways.Call(&Calls::SelectModelKeys, request));
+  for (const v1::KeySlice& slice : response.keys()) {
+    KL_ASSIGN_OR_RETURN(const ckks::Parameters ring, parameters.GetKeyRing(slice));
+    KL_RETURN_IF_ERROR(ckks::ValidateKeySlice(ring, slice));
+    if (slice.role() == v1::KEY_ROLE_SWITCH) {
+      return MakeError(ErrorCode::kPermissionDenied,
+                       fmt::format("a model of the catalog asks for a switch key to target {}",
+                                   QuoteText(slice.target())));
+    }
+    plan::MergeKey(slice, selection.slices);
+  }
+  std::ranges::copy(response.skipped_circuit_errors(),
+                    std::back_inserter(selection.skipped_circuit_errors));
+  selection.needs_public_keys |= response.needs_public_keys();
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<KeySelection> KeyService::SelectKeys(
+    const ckks::ParameterChoice& parameters, std::span<const v1::KeySlice> existing_keys) const {
+  KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, GetTenant());
+  KL_ASSIGN_OR_RETURN(std::vector<compiler::Circuit> circuits, GetCircuits(tenant));
+  KeySelection selection{.skipped_circuit_errors =
+                             RemoveWithdrawnCircuits(keyring_, tenant, circuits)};
+  const auto select_slices = [&] {
+    return compiler::SelectKeys(circuits, parameters, existing_keys, compiler::Objective::kKeyAware,
+                                compiler::KeyForm::kHybrid,
+                                [this] { return CheckInterruption(gateways_); });
+  };
+  auto slices = select_slices();
+  if (HasErrorCode(slices.status(), ErrorCode::kInvalidCircuit)) {
+    KL_ASSIGN_OR_RETURN(auto errors,
+                        RemoveInvalidCircuits(gateways_, tenant, parameters, circuits));
+    std::ranges::move(errors, std::back_inserter(selection.skipped_circuit_errors));
+    if (circuits.empty() && !tenant.has_manifest() && !HasSubscriptions(tenant))
+      return slices.status();
+    slices = select_slices();
+  }
+  KL_ASSIGN_OR_RETURN(selection.slices, std::move(slices));
+  selection.needs_public_keys =
+      std::ranges::any_of(circuits, &compiler::Circuit::allows_public_key);
+  if (HasSubscriptions(tenant)) {
+    KL_RETURN_IF_ERROR(AddModelKeys(gateways_, parameters, existing_keys, selection));
+  }
+  return selection;
+}
+
+absl::StatusOr<std::vector<v1::KeySlice>> KeyService::SelectVersionKeys(
+    const v1::Plan& plan, const ckks::ParameterChoice& parameters,
+    std::span<const v1::KeySlice> existing_keys) const {
+  if (plan.has_private_weights()) {
+    v1::SelectModelKeysRequest request;
+    request.set_circuit_name(plan.circuit_name());
+    request.set_circuit_digest(plan.circuit_digest());
+    KeySelection selection;
+    KL_RETURN_IF_ERROR(AddModelKeys(gateways_, parameters, existing_keys, selection, request));
+    return selection.slices;
+  }
+  v1::GetCircuitRequest request;
+  request.set_circuit_name(plan.circuit_name());
+  request.set_circuit_digest(plan.circuit_digest());
+  KL_ASSIGN_OR_RETURN(const auto response, gateways_.Call(&Calls::GetCircuit, request));
+  std::vector<compiler::Circuit> circuits;
+  KL_ASSIGN_OR_RETURN(circuits.emplace_back(), compiler::ParseCircuit(response.circuit_json()));
+  return compiler::SelectKeys(circuits, parameters, existing_keys, compiler::Objective::kKeyAware,
+                              compiler::KeyForm::kHybrid,
+                              [this] { return CheckInterruption(gateways_); });
+}
+
+absl::StatusOr<std::vector<compiler::Circuit>> KeyService::GetCircuits(
+    const v1::GetTenantResponse& tenant) const {
+  std::vector<v1::GetCircuitRequest> requests;
+  for (const std::string& name : tenant.circuit_names()) {
+    if (!absl::c_linear_search(tenant.subscription_names(), name))
+      requests.emplace_back().set_circuit_name(name);
+    if (!tenant.pending_circuit_digests().contains(name) ||
+        absl::c_linear_search(tenant.pending_subscription_names(), name))
+      continue;
+    requests.emplace_back().set_circuit_name(name);
+    requests.back().set_circuit_digest(tenant.pending_circuit_digests().at(name));
+  }
+  std::vector<compiler::Circuit> circuits;
+  for (const v1::GetCircuitRequest& request : requests) {
+    KL_ASSIGN_OR_RETURN(const auto response, gateways_.Call(&Calls::GetCircuit, request));
+    KL_ASSIGN_OR_RETURN(circuits.emplace_back(), compiler::ParseCircuit(response.circuit_json()));
+  }
+  return circuits;
+}
+
+// A switch key reveals the new secret to whoever has taken a target with the old one.
+absl::Status KeyService::WithdrawTargets(const v1::GetTenantResponse& tenant) const {
+  std::vector<std::string> targets = keyring_.ListTargetNames();
+  for (const v1::ManifestEntry& key : tenant.manifest().keys()) {
+    if (key.slice().role() == v1::KEY_ROLE_SWITCH) targets.push_back(key.slice().target());
+  }
+  KL_ASSIGN_OR_RETURN(const auto circuits, GetCircuits(tenant));
+  for (const compiler::Circuit& circuit : circuits) {
+    std::ranges::move(ListTargets(circuit), std::back_inserter(targets));
+  }
+  for (const std::string& name : std::set(targets.begin(), targets.end())) {
+    KL_RETURN_IF_ERROR(keyring_.WithdrawTarget(name, tenant.manifest()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace keylease::client

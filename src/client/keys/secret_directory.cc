@@ -1,0 +1,112 @@
+#include "client/keys/secret_directory.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "absl/cleanup/cleanup.h"
+#include "base/digest.h"
+#include "base/file_io.h"
+#include "base/protected_file.h"
+#include "base/status.h"
+#include "client/keys/ward_config.h"
+
+namespace keylease::client {
+
+namespace fs = std::filesystem;
+
+std::string GetTargetOfFile(const fs::path& path) {
+  const std::string stem = path.stem();
+  if (path.extension() != ".key" || !stem.starts_with(kTargetPrefix)) return "";
+  return stem.substr(kTargetPrefix.size());
+}
+
+std::string GetLabelKeyName(std::string_view verification_key) {
+  return fmt::format("{}{}.key", kLabelKeyPrefix, EncodeHex(verification_key));
+}
+
+std::string GetRetirementName(std::string_view verification_key) {
+  return fmt::format("signing-{}.retired", EncodeHex(verification_key));
+}
+
+std::vector<fs::path> ListFiles(const fs::path& directory, std::string_view prefix,
+                                std::string_view extension) {
+  std::vector<fs::path> paths;
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored)) {
+    const fs::path& path = entry.path();
+    if (path.filename().string().starts_with(prefix) && path.extension() == extension) {
+      paths.push_back(path);
+    }
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
+
+absl::StatusOr<SecretDirectory> SecretDirectory::Lock(const fs::path& root) {
+  KL_RETURN_IF_ERROR(CreateDirectories(root, kSecretDirectoryMode));
+  KL_ASSIGN_OR_RETURN(FileLock lock, LockDirectory(root / kSecretDirectoryName));
+  return SecretDirectory(root / kSecretDirectoryName, std::move(lock));
+}
+
+absl::Status SecretDirectory::CreateSecret(std::string_view name, const SecretFile& secret) const {
+  return WriteSecret(name, secret, /*may_replace=*/false);
+}
+
+absl::Status SecretDirectory::ReplaceSecret(std::string_view name, const SecretFile& secret) const {
+  return WriteSecret(name, secret, /*may_replace=*/true);
+}
+
+absl::Status SecretDirectory::SaveLabelKey(const v1::WardConfig& config) const {
+  const std::string name = GetLabelKeyName(config.verification_key());
+  absl::Status status = ReadSecretFile(path_ / name).status();
+  if (!HasErrorCode(status, ErrorCode::kNotFound) && !HasErrorCode(status, ErrorCode::kDataLoss)) {
+    return status;
+  }
+  return ReplaceSecret(name, {GetLabelKey(config)});
+}
+
+absl::Status SecretDirectory::WriteFile(std::string_view name, std::string_view content) const {
+  KL_RETURN_IF_ERROR(CreateDirectories(path_, kSecretDirectoryMode));
+  KL_RETURN_IF_ERROR(WriteFileAtomically(path_ / name, content, kPrivateFileMode));
+  return InheritGroupAccess(path_ / name);
+}
+
+absl::Status SecretDirectory::RemoveFile(std::string_view name) const {
+  const fs::path path = path_ / name;
+  if (std::remove(path.c_str()) != 0) return MakeFileError("remove", path, errno);
+  return SyncDirectory(path_);
+}
+
+absl::Status SecretDirectory::SetPassphrase(const std::optional<std::string>& passphrase,
+                                            const std::vector<std::string>& skipped_names) const {
+  KL_RETURN_IF_ERROR(CreateDirectories(path_, kSecretDirectoryMode));
+  std::vector<fs::path> paths = ListFiles(path_, "", ".key");
+  std::erase_if(paths, [&](const fs::path& path) {
+    return std::ranges::count(skipped_names, path.filename().string()) > 0;
+  });
+  KL_RETURN_IF_ERROR(SetDirectoryProtection(path_, paths, passphrase));
+  return passphrase ? InheritGroupAccess(path_ / kPassphraseCheckFile) : absl::OkStatus();
+}
+
+absl::Status SecretDirectory::ProtectSecret(std::string_view name) const {
+  return ApplyDirectoryProtection(path_ / name);
+}
+
+absl::Status SecretDirectory::WriteSecret(std::string_view name, const SecretFile& secret,
+                                          bool may_replace) const {
+  KL_RETURN_IF_ERROR(CreateDirectories(path_, kSecretDirectoryMode));
+  std::string content = SerializeSecretFile(secret);
+  const absl::Cleanup cleanser = [&content] { OPENSSL_cleanse(content.data(), content.size()); };
+  KL_ASSIGN_OR_RETURN(std::string stored, ProtectContent(path_, content));
+  const absl::Cleanup stored_cleanser = [&stored] {
+    OPENSSL_cleanse(stored.data(), stored.size());
+  };
+  KL_ASSIGN_OR_RETURN(const auto file, AtomicFile::Create(path_ / name, kPrivateFileMode));
+  KL_RETURN_IF_ERROR(file->Append(stored));
+  KL_RETURN_IF_ERROR(may_replace ? file->Commit() : file->CommitNew());
+  return InheritGroupAccess(path_ / name);
+}
+
+}  // namespace keylease::client

@@ -1,0 +1,91 @@
+// A secret file is the magic bytes, a 32-bit little-endian format version, the secret key
+// identifier, the seed, the parameter digest, and the SHA-256 of all that. Every version
+// ends with that checksum, which tells a corrupt version field from a newer format.
+#include "client/keys/secret_file.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "absl/cleanup/cleanup.h"
+#include "base/digest.h"
+#include "base/file_io.h"
+#include "base/format_version.h"
+#include "tenancy/generation_identity.h"
+#include "base/identifiers.h"
+#include "base/protected_file.h"
+#include "client/little_endian.h"
+
+namespace keylease::client {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kMagic = "KLSECRET";
+constexpr size_t kIdOffset = kMagic.size() + sizeof(uint32_t);
+constexpr size_t kSeedOffset = kIdOffset + kSecretKeyIdSize;
+constexpr size_t kParametersOffset = kSeedOffset + sizeof(SecretSeed::bytes);
+constexpr size_t kChecksumOffset = kParametersOffset + kDigestSize;
+constexpr size_t kFileSize = kChecksumOffset + kDigestSize;
+
+}  // namespace
+
+std::string SerializeSecretFile(const SecretFile& secret) {
+  std::string content(kMagic);
+  content.reserve(kFileSize);
+  AppendField(content, kSecretFileVersion);
+  content += secret.seed.secret_key_id;
+  AppendField(content, secret.seed.bytes);
+  content += secret.parameters_digest;
+  content.resize(kChecksumOffset);
+  content += ComputeDigest(content);
+  return content;
+}
+
+absl::StatusOr<SecretFile> ReadSecretFile(const fs::path& path,
+                                          const std::optional<std::string>& other_passphrase) {
+  KL_ASSIGN_OR_RETURN(std::string content, ReadProtectedFile(path, other_passphrase));
+  const absl::Cleanup cleanser = [&content] { OPENSSL_cleanse(content.data(), content.size()); };
+  const std::string_view bytes = content;
+  const std::string description = "secret key file " + QuoteText(path.string());
+  const bool is_intact =
+      bytes.starts_with(kMagic) && bytes.size() >= kIdOffset + kDigestSize &&
+      bytes.ends_with(ComputeDigest(bytes.substr(0, bytes.size() - kDigestSize)));
+  if (is_intact) {
+    KL_RETURN_IF_ERROR(CheckFormatVersion(description, LoadField<uint32_t>(bytes, kMagic.size()),
+                                          kSecretFileVersion));
+  }
+  if (!is_intact || bytes.size() != kFileSize) {
+    return MakeError(ErrorCode::kDataLoss, description + " is corrupt; restore it from a backup");
+  }
+  SecretFile secret;
+  secret.seed.secret_key_id = bytes.substr(kIdOffset, kSecretKeyIdSize);
+  std::copy_n(bytes.begin() + kSeedOffset, secret.seed.bytes.size(), secret.seed.bytes.begin());
+  secret.parameters_digest = bytes.substr(kParametersOffset, kDigestSize);
+  return secret;
+}
+
+absl::Status InheritGroupAccess(const fs::path& path) {
+  struct stat directory{};
+  if (stat(path.parent_path().c_str(), &directory) != 0 || (directory.st_mode & S_IXGRP) == 0) {
+    return absl::OkStatus();
+  }
+  bool is_shared = (directory.st_mode & S_ISGID) != 0;
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(path.parent_path(), ignored)) {
+    if (entry.path().extension() != ".key" || entry.path() == path) continue;
+    struct stat other{};
+    is_shared = stat(entry.path().c_str(), &other) == 0 && (other.st_mode & S_IRGRP) != 0 &&
+                other.st_gid == directory.st_gid;
+    if (!is_shared) break;
+  }
+  if (!is_shared || (chown(path.c_str(), static_cast<uid_t>(-1), directory.st_gid) == 0 &&
+                     chmod(path.c_str(), kPrivateFileMode | S_IRGRP) == 0)) {
+    return absl::OkStatus();
+  }
+  return MakeFileError("give the directory's group access to", path, errno);
+}
+
+}  // namespace keylease::client

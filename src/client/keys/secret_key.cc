@@ -1,0 +1,102 @@
+#include "client/keys/secret_key.h"
+
+#include <fmt/format.h>
+
+#include "base/identifiers.h"
+#include "base/status.h"
+#include "ckks/evaluator/encoder.h"
+#include "client/keys/limb_encryptor.h"
+
+namespace keylease::client {
+
+SecretKey::SecretKey(std::shared_ptr<const ckks::Context> context, const SecretSeed& seed)
+    : context_(std::move(context)),
+      secret_key_id_(seed.secret_key_id),
+      coefficients_(DeriveTernarySecret(seed, context_->GetParameters().GetDigest(),
+                                        context_->GetRingDegree())) {
+  const ckks::StackWiper stack_wiper;
+  polynomial_ = SubstitutePower(ckks::kIdentityGaloisElement, context_->GetParameters().GetPool());
+  negated_polynomial_ = polynomial_.Clone();
+  ckks::NegatePolynomial(*context_, negated_polynomial_);
+}
+
+v1::GenerationIdentity SecretKey::MakeIdentity(const std::string& tenant,
+                                               uint64_t generation) const {
+  v1::GenerationIdentity identity;
+  identity.set_tenant(tenant);
+  identity.set_generation(generation);
+  identity.set_secret_key_id(secret_key_id_);
+  identity.set_parameters_digest(context_->GetParameters().GetDigest());
+  return identity;
+}
+
+ckks::Polynomial SecretKey::SubstitutePower(uint32_t galois_element, ckks::PrimeSet primes) const {
+  const size_t degree = context_->GetRingDegree();
+  const ckks::SecretArray<int64_t> result(degree);
+  for (size_t index = 0; index < degree; ++index) {
+    const size_t exponent = index * galois_element;
+    result[exponent & (degree - 1)] = coefficients_[index] * ((exponent & degree) == 0 ? 1 : -1);
+  }
+  return ckks::TransformCoefficients(*context_, result, 1, {primes}, ckks::BlockUse::kSecret);
+}
+
+template <typename Encode>
+absl::StatusOr<std::string> SecretKey::EncryptEncoded(const EncryptionOptions& options,
+                                                      const Encode& encode) const {
+  KL_RETURN_IF_ERROR(ckks::ValidateCiphertextShape(
+      context_->GetParameters(),
+      {.basis = {options.primes}, .is_seeded = true, .compaction = options.compaction}));
+  const ckks::StackWiper stack_wiper;
+  const SecretCoefficients errors = SampleErrors(context_->GetRingDegree());
+  KL_ASSIGN_OR_RETURN(
+      ckks::Plaintext plaintext,
+      encode({.scale = options.scale, .basis = {options.primes}, .errors = errors}));
+  const std::string seed = GenerateRandomBytes(ckks::kSeedSize);
+  LimbEncryptor encryptor(*context_, negated_polynomial_, seed);
+  ckks::Polynomial& c0 = plaintext.polynomial;
+  for (const size_t prime_index : options.primes) {
+    encryptor.ApplyMask(0, prime_index, c0.GetLimb(prime_index));
+  }
+  return ckks::SerializeSeededCiphertext(*context_, c0, seed, options.scale, options.compaction);
+}
+
+absl::StatusOr<std::string> SecretKey::EncryptSlots(std::span<const std::complex<double>> slots,
+                                                    const EncryptionOptions& options) const {
+  return EncryptEncoded(options, [&](const ckks::EncodingOptions& encoding) {
+    return ckks::Encode(*context_, slots, encoding);
+  });
+}
+
+absl::StatusOr<std::string> SecretKey::EncryptCoefficients(std::span<const double> coefficients,
+                                                           const EncryptionOptions& options) const {
+  return EncryptEncoded(options, [&](const ckks::EncodingOptions& encoding) {
+    return ckks::EncodeCoefficients(*context_, coefficients, encoding);
+  });
+}
+
+absl::StatusOr<Slots> SecretKey::Decrypt(const ckks::Ciphertext& ciphertext) const {
+  KL_ASSIGN_OR_RETURN(std::vector<double> coefficients, DecryptCoefficients(ciphertext));
+  return ckks::ConvertCoefficientsToSlots(*context_, std::move(coefficients));
+}
+
+absl::StatusOr<std::vector<double>> SecretKey::DecryptCoefficients(
+    const ckks::Ciphertext& ciphertext) const {
+  const std::vector<ckks::Polynomial>& polynomials = ciphertext.polynomials;
+  if (polynomials.size() < 2 || !ciphertext.GetBasis().special.IsEmpty() ||
+      polynomials.front().GetLimbSize() != context_->GetRingDegree() ||
+      !polynomial_.Covers(ciphertext.GetBasis().data)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("decryption needs a ciphertext over Q with parameters {}",
+                                 context_->GetParameters().GetName()));
+  }
+  const ckks::StackWiper stack_wiper;
+  ckks::Polynomial message =
+      polynomials.back().Clone(ciphertext.GetBasis(), ckks::BlockUse::kSecret);
+  for (size_t index = polynomials.size() - 1; index-- > 0;) {
+    ckks::MultiplyPolynomial(*context_, polynomial_, message);
+    ckks::AddPolynomial(*context_, polynomials[index], message);
+  }
+  return ckks::DecodeCoefficients(*context_, message, ciphertext.scale);
+}
+
+}  // namespace keylease::client

@@ -1,0 +1,45 @@
+// Encryption of records for one plan.
+#pragma once
+
+#include <memory>
+
+#include "client/records/batch.h"
+#include "client/bound_plan.h"
+#include "client/progress.h"
+#include "client/records/records.h"
+#include "client/keys/slot_cipher.h"
+
+namespace keylease::client {
+
+struct EncryptOptions {
+  // Accepts a subset of the plan's inputs. MemoryBatch::Merge joins such batches.
+  bool allow_missing_inputs = false;
+  // Becomes JobHeader.timeout_s.
+  uint32_t job_timeout_s = 0;
+  // Zero means one per available CPU.
+  size_t thread_count = 0;
+  ProgressCallback progress;
+};
+
+// Reads all records, checks their ranges and returns their count. Fails with INPUT_OUT_OF_RANGE or
+// INVALID_INPUT, naming the value.
+absl::StatusOr<uint64_t> ValidateRecords(const v1::Plan& plan, const InputSources& sources,
+                                         const EncryptOptions& options = {});
+
+// Returns a batch with a new job identifier, for the `record_count` that ValidateRecords returned
+// under any plan of the same circuit. Each VisitParts reads the sources again and encrypts a few
+// parts at a time, so the batch is not thread-safe. `cipher` must hold the secret of
+// `plan.identity` in the plan's ring.
+absl::StatusOr<std::unique_ptr<Batch>> EncryptValidRecords(BoundPlan plan,
+                                                           std::shared_ptr<const SlotCipher> cipher,
+                                                           const InputSources& sources,
+                                                           uint64_t record_count,
+                                                           EncryptOptions options = {});
+
+// ValidateRecords, then EncryptValidRecords.
+absl::StatusOr<std::unique_ptr<Batch>> EncryptBatch(BoundPlan plan,
+                                                    std::shared_ptr<const SlotCipher> cipher,
+                                                    const InputSources& sources,
+                                                    EncryptOptions options = {});
+
+}  // namespace keylease::client

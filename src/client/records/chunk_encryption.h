@@ -1,0 +1,41 @@
+// Encryption and decryption of one chunk of one block (plan/ports.h), in any layout.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "client/keys/slot_cipher.h"
+#include "keylease/v1/plan.pb.h"
+
+namespace keylease::client {
+
+// The records of a job that one ciphertext per block holds.
+struct ChunkRange {
+  // Counted from the start of the job.
+  uint64_t index = 0;
+  uint32_t record_count = 0;
+  // For the result of a per-batch plan, how many chunks it sums.
+  uint64_t summed_count = 1;
+};
+
+// Returns the columns of `block` from `records`, which have all columns of `input`.
+std::vector<double> SelectBlockColumns(const v1::PlanInput& input, const v1::PlanInput& block,
+                                       std::span<const double> records);
+
+// `records` have the columns of `block`. Returns INPUT_OUT_OF_RANGE as compiler::PackInput does.
+absl::StatusOr<std::string> EncryptBlock(const SlotCipher& cipher, const v1::Plan& plan,
+                                         const v1::PlanInput& block, uint64_t chunk_index,
+                                         std::span<const double> records);
+
+// Returns `block.length()` elements per record, with their noise: first those of the chunk's
+// records, then those of each index that holds the known answer. Coefficients that did not travel
+// do not affect them.
+//
+// Returns VERIFICATION_FAILED, with a message that continues "output NAME", if the ciphertext does
+// not have the planned form and position, or its records do not match their checksum.
+absl::StatusOr<Slots> DecryptBlock(const SlotCipher& cipher, const ckks::Context& context,
+                                   const v1::Plan& plan, const v1::PlanOutput& block,
+                                   const ChunkRange& chunk, std::string_view ciphertext);
+
+}  // namespace keylease::client

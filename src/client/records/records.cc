@@ -1,0 +1,77 @@
+#include "client/records/records.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/identifiers.h"
+#include "base/status.h"
+
+namespace keylease::client {
+namespace {
+
+class MatrixSource final : public RecordSource {
+ public:
+  MatrixSource(std::span<const double> values, size_t column_count,
+               std::vector<std::string> column_names)
+      : values_(values), column_count_(column_count), column_names_(std::move(column_names)) {}
+
+  absl::Status Rewind(size_t column_count) override {
+    if (column_count != column_count_ || values_.size() % column_count != 0) {
+      return MakeError(
+          ErrorCode::kInvalidInput,
+          fmt::format("expected records of {} columns, but got {} values in {} columns",
+                      column_count, values_.size(), column_count_));
+    }
+    next_row_index_ = 0;
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<bool> ReadRecord(std::span<double> values) override {
+    const size_t offset = next_row_index_ * column_count_;
+    if (offset == values_.size()) return false;
+    std::copy_n(values_.begin() + offset, column_count_, values.begin());
+    ++next_row_index_;
+    return true;
+  }
+
+  std::string DescribeValue(size_t column_index) const override {
+    return fmt::format("row index {}, column {}", next_row_index_ - 1,
+                       column_names_.size() == column_count_
+                           ? QuoteText(column_names_[column_index])
+                           : fmt::format("index {}", column_index));
+  }
+
+ private:
+  const std::span<const double> values_;
+  const size_t column_count_;
+  const std::vector<std::string> column_names_;
+  size_t next_row_index_ = 0;
+};
+
+}  // namespace
+
+std::shared_ptr<RecordSource> MakeMatrixSource(std::span<const double> values, size_t column_count,
+                                               std::vector<std::string> column_names) {
+  return std::make_shared<MatrixSource>(values, column_count, std::move(column_names));
+}
+
+std::shared_ptr<RecordSource> MakeInputSource(const v1::Plan& plan, const std::string& name,
+                                              std::span<const double> values, size_t column_count) {
+  std::vector<std::string> columns;
+  for (const v1::PlanInput& input : plan.inputs()) {
+    if (input.name() == name) columns.assign(input.columns().begin(), input.columns().end());
+  }
+  return MakeMatrixSource(values, column_count, std::move(columns));
+}
+
+ResultSink MakeCollectingSink(ResultRows& rows) {
+  return [&rows](const ResultRows& next_rows) {
+    rows.row_count += next_rows.row_count;
+    rows.column_count = next_rows.column_count;
+    rows.values.insert(rows.values.end(), next_rows.values.begin(), next_rows.values.end());
+    return absl::OkStatus();
+  };
+}
+
+}  // namespace keylease::client

@@ -1,0 +1,273 @@
+#include "client/records/result_decryptor.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/format_version.h"
+#include "tenancy/generation_identity.h"
+#include "base/identifiers.h"
+#include "base/status.h"
+#include "client/records/chunk_encryption.h"
+#include "client/records/output_noise.h"
+#include "client/parallel.h"
+#include "compiler/passes/packing.h"
+#include "plan/plan.h"
+#include "plan/ports.h"
+
+namespace keylease::client {
+namespace {
+
+// One ciphertext, and where its records go.
+struct ChunkTask {
+  const v1::PlanOutput* block;
+  // Among the blocks of all outputs.
+  uint32_t block_index;
+  const SlotCipher* cipher;
+  std::string_view ciphertext;
+  ChunkRange chunk;
+  size_t first_value_index;
+  // False if a softmax follows, whose results are rounded instead.
+  bool is_rounded;
+};
+
+// No message quotes a decrypted value: with its ciphertext, that could reveal the secret.
+absl::Status MakeVerificationError(std::string_view problem) {
+  return MakeError(ErrorCode::kVerificationFailed,
+                   fmt::format("{}; the result was discarded, so run the job again", problem));
+}
+
+absl::Status MakeOutputError(const v1::PlanOutput& output, std::string_view problem) {
+  return MakeVerificationError(fmt::format("output {} {}", QuoteText(output.name()), problem));
+}
+
+// Returns null for a deleted target.
+absl::StatusOr<const SlotCipher*> SelectCipher(const ResultKeys& keys, const v1::PlanOutput& output,
+                                               const v1::EncryptedValue& value) {
+  if (output.switch_target().empty() && keys.generation) return keys.generation.get();
+  const auto target = keys.targets.find(output.switch_target());
+  if (target == keys.targets.end()) {
+    return MakeError(ErrorCode::kMissingKey, fmt::format("no secret key was given for output {}",
+                                                         QuoteText(output.name())));
+  }
+  if (target->second && target->second->GetId() == value.target_secret_key_id()) {
+    return target->second.get();
+  }
+  if (keys.is_target_deleted) {
+    KL_ASSIGN_OR_RETURN(const bool is_deleted,
+                        keys.is_target_deleted(value.target_secret_key_id()));
+    if (is_deleted) return nullptr;
+  }
+  if (!target->second) {
+    return MakeError(
+        ErrorCode::kMissingKey,
+        fmt::format("this host lacks the secret of target {} for output {}; copy its file",
+                    QuoteText(output.switch_target()), QuoteText(output.name())));
+  }
+  return MakeOutputError(output, fmt::format("was switched to another secret than target {}",
+                                             QuoteText(output.switch_target())));
+}
+
+absl::StatusOr<const v1::EncryptedValue*> FindValue(const v1::JobPart& part,
+                                                    const v1::PlanOutput& output,
+                                                    const v1::JobHeader& header,
+                                                    int ciphertext_count) {
+  const auto value =
+      std::find_if(part.values().begin(), part.values().end(),
+                   [&](const v1::EncryptedValue& other) { return other.name() == output.name(); });
+  if (value == part.values().end()) return MakeOutputError(output, "is missing");
+  if (!IsSameGeneration(value->identity(), header.identity())) {
+    return MakeOutputError(output, "belongs to another tenant or generation");
+  }
+  if (value->plan_digest() != header.plan_digest()) {
+    return MakeOutputError(output, "was computed by another plan");
+  }
+  if (value->record_count() != 0 && value->record_count() != header.record_count()) {
+    return MakeOutputError(output, fmt::format("was computed for {} records instead of {}",
+                                               value->record_count(), header.record_count()));
+  }
+  if (value->ciphertexts_size() != ciphertext_count) {
+    return MakeOutputError(output, fmt::format("has {} ciphertexts instead of {}",
+                                               value->ciphertexts_size(), ciphertext_count));
+  }
+  return &*value;
+}
+
+// Checks the elements of one record and writes its unrounded columns. The comparisons fail for NaN.
+absl::Status CheckRecord(const v1::PlanOutput& output,
+                         std::span<const std::complex<double>> elements,
+                         std::span<double> columns) {
+  const double bound = output.unrounded_error_bound();
+  size_t column_count = 0;
+  for (const std::complex<double>& element : elements) {
+    columns[column_count++] = element.real();
+    if (output.is_complex()) {
+      columns[column_count++] = element.imag();
+    } else if (!(std::abs(element.imag()) <= bound)) {
+      return MakeOutputError(output, "has an imaginary part above its error bound");
+    }
+  }
+  for (size_t index = 0; index < column_count; ++index) {
+    if (!(columns[index] >= output.minimum(index) - bound &&
+          columns[index] <= output.maximum(index) + bound)) {
+      return MakeOutputError(output, "is outside the interval that the circuit can produce");
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckKnownAnswer(const ChunkTask& task, std::span<const double> columns) {
+  const std::span<const double> expected = plan::GetKnownAnswer(*task.block, task.chunk.index);
+  for (size_t index = 0; index < expected.size(); ++index) {
+    if (std::abs(columns[index] - expected[index]) > task.block->unrounded_error_bound()) {
+      return MakeOutputError(*task.block, "is wrong for the known-answer record");
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status DecryptChunk(const BoundPlan& bound, const ChunkTask& task, ResultRows& rows) {
+  const v1::Plan& plan = *bound.plan;
+  const v1::PlanOutput& output = *task.block;
+  absl::StatusOr<Slots> records =
+      DecryptBlock(*task.cipher, *bound.context, plan, output, task.chunk, task.ciphertext);
+  if (HasErrorCode(records.status(), ErrorCode::kVerificationFailed)) {
+    return MakeOutputError(output, std::string(records.status().message()));
+  }
+  KL_RETURN_IF_ERROR(records.status());
+  std::vector<double> columns(output.minimum_size());
+  const ckks::SecretArray<double> noise = SampleOutputNoise(
+      *task.cipher, {bound.digest, task.ciphertext, task.block_index, output.added_noise_stddev()},
+      task.chunk.record_count * columns.size());
+  for (size_t record_index = 0; record_index < records->size() / output.length(); ++record_index) {
+    const auto elements =
+        std::span(*records).subspan(record_index * output.length(), output.length());
+    if (plan.is_per_batch())
+      compiler::SubtractKnownAnswers(output, task.chunk.summed_count, elements);
+    KL_RETURN_IF_ERROR(CheckRecord(output, elements, columns));
+    if (record_index >= task.chunk.record_count) {
+      KL_RETURN_IF_ERROR(CheckKnownAnswer(task, columns));
+      continue;
+    }
+    std::transform(columns.begin(), columns.end(), noise.begin() + record_index * columns.size(),
+                   rows.values.begin() + task.first_value_index + record_index * rows.column_count,
+                   [&](double value, double addend) {
+                     return task.is_rounded ? compiler::RoundOutput(output, value + addend)
+                                            : value + addend;
+                   });
+  }
+  return absl::OkStatus();
+}
+
+// A probability errs by no more than the columns do. The bound of each block includes half of its
+// own grid, so it covers the rounding to the finest grid.
+void ApplyRoundedSoftmax(const v1::PlanOutput& output, std::span<double> columns) {
+  const v1::PlanOutput* finest_block =
+      std::ranges::min(plan::ListBlocks(output), {}, &v1::PlanOutput::rounding_grid);
+  compiler::ApplySoftmax(columns);
+  for (double& column : columns) column = compiler::RoundOutput(*finest_block, column);
+}
+
+void ApplyFinalSteps(const v1::Plan& plan, ResultRows& rows) {
+  size_t first_column_index = 0;
+  for (const v1::PlanOutput& output : plan.outputs()) {
+    for (size_t row = 0; row < rows.row_count; ++row) {
+      const std::span<double> columns =
+          std::span(rows.values)
+              .subspan(row * rows.column_count + first_column_index, output.minimum_size());
+      if (output.applies_softmax()) ApplyRoundedSoftmax(output, columns);
+      for (int index = 0; index < output.clamp_minimum_size(); ++index) {
+        columns[index] = std::min(std::max(columns[index], output.clamp_minimum(index)),
+                                  output.clamp_maximum(index));
+      }
+    }
+    first_column_index += output.minimum_size();
+  }
+}
+
+absl::StatusOr<v1::JobPart> ParseResultPart(const BoundPlan& bound, const v1::JobHeader& header,
+                                            uint32_t part_index, std::string_view payload) {
+  if (header.plan_digest() != bound.digest) {
+    return MakeError(ErrorCode::kPlanMismatch,
+                     fmt::format("job {} was encrypted for another plan", header.job_id()));
+  }
+  KL_RETURN_IF_ERROR(plan::ValidateRecordCount(*bound.plan, header.record_count()));
+  absl::StatusOr<v1::JobPart> part =
+      ParseVersioned<v1::JobPart, kJobPartVersion>("result part", payload);
+  if (!part.ok()) return MakeVerificationError(std::string(part.status().message()));
+  if (part->job_id() != header.job_id() || part->part_index() != part_index ||
+      part_index >= plan::GetResultPartCount(*bound.plan, header.record_count())) {
+    return MakeVerificationError(
+        fmt::format("expected part {} of job {}, but got part {} of job {}", part_index,
+                    header.job_id(), part->part_index(), QuoteText(part->job_id())));
+  }
+  return part;
+}
+
+}  // namespace
+
+size_t GetResultColumnCount(const v1::Plan& plan) {
+  size_t column_count = 0;
+  for (const v1::PlanOutput& output : plan.outputs()) column_count += output.minimum_size();
+  return column_count;
+}
+
+absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const ResultKeys& keys,
+                                             const v1::JobHeader& header, uint32_t part_index,
+                                             std::string_view payload, size_t thread_count) {
+  KL_ASSIGN_OR_RETURN(const v1::JobPart part, ParseResultPart(plan, header, part_index, payload));
+  const uint64_t rows_per_chunk = plan.plan->records_per_chunk();
+  const uint64_t rows_per_part = rows_per_chunk * plan.plan->chunks_per_part();
+  const uint64_t total_row_count = plan.plan->is_per_batch() ? 1 : header.record_count();
+  ResultRows rows{.first_row_index = part_index * rows_per_part,
+                  .column_count = GetResultColumnCount(*plan.plan)};
+  rows.row_count = std::min(rows_per_part, total_row_count - rows.first_row_index);
+  const int chunk_count = (rows.row_count + rows_per_chunk - 1) / rows_per_chunk;
+  const uint64_t summed_count =
+      plan.plan->is_per_batch() ? plan::GetChunkCount(*plan.plan, header.record_count()) : 1;
+
+  std::vector<ChunkTask> tasks;
+  size_t first_column_index = 0;
+  uint32_t block_index = 0;
+  for (const v1::PlanOutput& output : plan.plan->outputs()) {
+    const std::vector<const v1::PlanOutput*> blocks = plan::ListBlocks(output);
+    KL_ASSIGN_OR_RETURN(const auto* value,
+                        FindValue(part, output, header, chunk_count * blocks.size()));
+    KL_ASSIGN_OR_RETURN(const SlotCipher* cipher, SelectCipher(keys, output, *value));
+    if (cipher == nullptr) {
+      block_index += blocks.size();
+      first_column_index += output.minimum_size();
+      continue;
+    }
+    for (size_t index = 0; index < blocks.size(); ++index, ++block_index) {
+      for (int chunk_index = 0; chunk_index < chunk_count; ++chunk_index) {
+        const size_t row_index = chunk_index * rows_per_chunk;
+        const ChunkRange chunk{
+            (rows.first_row_index + row_index) / rows_per_chunk,
+            static_cast<uint32_t>(std::min(rows_per_chunk, rows.row_count - row_index)),
+            summed_count};
+        tasks.push_back({blocks[index], block_index, cipher,
+                         value->ciphertexts(chunk_index * blocks.size() + index), chunk,
+                         row_index * rows.column_count + first_column_index,
+                         !output.applies_softmax()});
+      }
+      first_column_index += blocks[index]->minimum_size();
+    }
+  }
+  if (tasks.empty()) {
+    return MakeError(
+        ErrorCode::kMissingKey,
+        fmt::format("the target of each output of job {} has been deleted", header.job_id()));
+  }
+  // The outputs of a deleted target stay NaN.
+  rows.values.resize(rows.row_count * rows.column_count, NAN);
+  KL_RETURN_IF_ERROR(RunInParallel(tasks.size(), thread_count, [&](size_t index) {
+    return DecryptChunk(plan, tasks[index], rows);
+  }));
+  ApplyFinalSteps(*plan.plan, rows);
+  return rows;
+}
+
+}  // namespace keylease::client

@@ -1,0 +1,198 @@
+#include "client/records/row_labels.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/digest.h"
+#include "base/status.h"
+#include "client/little_endian.h"
+
+namespace keylease::client {
+namespace {
+
+// Separates this use of a seed from the derivation of secret keys and of noise.
+constexpr std::string_view kHmacContext = "keylease row labels 1";
+constexpr std::string_view kSkipContext = "keylease skipped rows 1";
+constexpr size_t kSkipNonceSize = 16;
+
+// The hashed bytes determine the labels and the skipped rows.
+absl::StatusOr<std::string> ComputeLabelDigest(const RowLabels& labels) {
+  Hasher hasher;
+  std::string layout;
+  AppendField<uint64_t>(layout, labels.skipped_rows.size());
+  KL_RETURN_IF_ERROR(labels.skipped_rows.VisitRows([&](const SkippedRow& row) {
+    AppendField(layout, row.row_index);
+    hasher.Update(layout);
+    layout.clear();
+    return absl::OkStatus();
+  }));
+  AppendField<uint64_t>(layout, labels.columns.size());
+  for (const LabelColumn& column : labels.columns) {
+    AppendField<uint64_t>(layout, column.GetRowCount());
+  }
+  hasher.Update(layout);
+  const auto update = [&hasher](std::string_view bytes) {
+    hasher.Update(bytes);
+    return absl::OkStatus();
+  };
+  for (const LabelColumn& column : labels.columns) {
+    KL_RETURN_IF_ERROR(column.VisitEndOffsets(update));
+    KL_RETURN_IF_ERROR(column.VisitText(update));
+  }
+  return hasher.Finish();
+}
+
+absl::Status VisitSpool(const EncryptedSpool& spool, const LabelColumn::ByteVisitor& visitor) {
+  std::string block;
+  for (EncryptedSpool::Reader reader(spool); reader.GetRemainingBytes() > 0;) {
+    block.resize(std::min<uint64_t>(reader.GetRemainingBytes(), EncryptedSpool::kBlockBytes));
+    KL_RETURN_IF_ERROR(reader.Read(std::as_writable_bytes(std::span(block))));
+    KL_RETURN_IF_ERROR(visitor(block));
+  }
+  return absl::OkStatus();
+}
+
+size_t CountLabelBytes(const RowLabels& labels) {
+  size_t byte_count = 0;
+  for (const LabelColumn& column : labels.columns) {
+    byte_count += column.GetTextSize() + column.GetRowCount() * sizeof(uint32_t);
+  }
+  return byte_count + labels.skipped_rows.GetByteCount();
+}
+
+}  // namespace
+
+LabelColumn::LabelColumn(std::string name, std::string type) {
+  proto_.set_name(std::move(name));
+  proto_.set_type(std::move(type));
+}
+
+void LabelColumn::Append(std::string_view label) {
+  proto_.mutable_text()->append(label);
+  proto_.add_end_offsets(proto_.text().size());
+}
+
+absl::Status LabelColumn::AppendToSpool(std::string_view label) {
+  if (!spools_) spools_ = std::make_shared<Spools>();
+  KL_RETURN_IF_ERROR(spools_->text.Append(std::as_bytes(std::span(label))));
+  const uint32_t end_offset = spools_->text.GetSize();
+  return spools_->end_offsets.Append(std::as_bytes(std::span(&end_offset, 1)));
+}
+
+size_t LabelColumn::GetRowCount() const {
+  return spools_ ? spools_->end_offsets.GetSize() / sizeof(uint32_t) : proto_.end_offsets_size();
+}
+
+absl::Status LabelColumn::VisitText(const ByteVisitor& visitor) const {
+  return spools_ ? VisitSpool(spools_->text, visitor) : visitor(proto_.text());
+}
+
+absl::Status LabelColumn::VisitEndOffsets(const ByteVisitor& visitor) const {
+  if (spools_) return VisitSpool(spools_->end_offsets, visitor);
+  return visitor({reinterpret_cast<const char*>(proto_.end_offsets().data()),
+                  GetRowCount() * sizeof(uint32_t)});
+}
+
+LabelColumn::Reader::Reader(const LabelColumn& column) : column_(&column) {
+  if (!column.spools_) return;
+  text_.emplace(column.spools_->text);
+  end_offsets_.emplace(column.spools_->end_offsets);
+}
+
+absl::StatusOr<std::string_view> LabelColumn::Reader::ReadLabel() {
+  if (!text_) return column_->GetLabel(row_index_++);
+  const uint32_t begin = offset_;
+  KL_RETURN_IF_ERROR(end_offsets_->Read(std::as_writable_bytes(std::span(&offset_, 1))));
+  label_.resize(offset_ - begin);
+  KL_RETURN_IF_ERROR(text_->Read(std::as_writable_bytes(std::span(label_))));
+  return label_;
+}
+
+std::string_view LabelColumn::GetLabel(size_t row_index) const {
+  const size_t begin = row_index == 0 ? 0 : proto_.end_offsets(row_index - 1);
+  return std::string_view(proto_.text()).substr(begin, proto_.end_offsets(row_index) - begin);
+}
+
+absl::Status ValidateLabels(const RowLabels& labels, uint64_t record_count) {
+  if (const size_t byte_count = CountLabelBytes(labels); byte_count > kMaxLabelBytes) {
+    return MakeError(ErrorCode::kLimitExceeded,
+                     fmt::format("the row labels have {} bytes, above the limit of {}; split the "
+                                 "batch",
+                                 byte_count, kMaxLabelBytes));
+  }
+  const uint64_t row_count = record_count + labels.skipped_rows.size();
+  for (const LabelColumn& column : labels.columns) {
+    if (column.GetRowCount() != row_count) {
+      return MakeError(ErrorCode::kInvalidInput, fmt::format("there are {} row labels for {} rows",
+                                                             column.GetRowCount(), row_count));
+    }
+    const auto& offsets = column.GetProto().end_offsets();
+    if (!std::is_sorted(offsets.begin(), offsets.end()) ||
+        (offsets.empty() ? 0 : *offsets.rbegin()) != column.GetProto().text().size()) {
+      return MakeError(ErrorCode::kInvalidInput, "the row labels have invalid end_offsets");
+    }
+  }
+  uint64_t min_row_index = 0;
+  return labels.skipped_rows.VisitRows([&](const SkippedRow& row) {
+    if (row.row_index < min_row_index || row.row_index >= row_count) {
+      return MakeError(ErrorCode::kInvalidInput,
+                       fmt::format("the skipped row index {} is outside [{}, {})", row.row_index,
+                                   min_row_index, row_count));
+    }
+    min_row_index = row.row_index + 1;
+    return absl::OkStatus();
+  });
+}
+
+RowLabels MakeRowNumbers(uint64_t row_count) {
+  RowLabels labels;
+  LabelColumn& column = labels.columns.emplace_back("", "int64");
+  for (uint64_t row_index = 0; row_index < row_count; ++row_index) {
+    const fmt::format_int text(row_index);
+    column.Append({text.data(), text.size()});
+  }
+  return labels;
+}
+
+absl::StatusOr<std::optional<RowLabels>> MakeEquivalentLabels(const RowLabels& labels,
+                                                              uint64_t record_count) {
+  if (labels.skipped_rows.empty() || labels.columns.size() > 1) return std::nullopt;
+  const uint64_t row_count = record_count + labels.skipped_rows.size();
+  RowLabels equivalent{.skipped_rows = labels.skipped_rows};
+  if (labels.columns.empty()) {
+    LabelColumn& column = equivalent.columns.emplace_back("");
+    for (uint64_t row_index = 0; row_index < row_count; ++row_index) {
+      KL_RETURN_IF_ERROR(column.AppendToSpool(std::to_string(row_index)));
+    }
+    return equivalent;
+  }
+  LabelColumn::Reader reader(labels.columns.front());
+  for (uint64_t row_index = 0; row_index < row_count; ++row_index) {
+    KL_ASSIGN_OR_RETURN(const std::string_view label, reader.ReadLabel());
+    if (label != std::to_string(row_index)) return std::nullopt;
+  }
+  return equivalent;
+}
+
+absl::StatusOr<v1::LabelBinding> ComputeLabelBinding(const SecretSeed& key,
+                                                     const RowLabels& labels) {
+  KL_ASSIGN_OR_RETURN(const std::string digest, ComputeLabelDigest(labels));
+  v1::LabelBinding binding;
+  binding.set_key_id(key.secret_key_id);
+  binding.set_hmac(key.ComputeHmac(std::string(kHmacContext) + digest));
+  return binding;
+}
+
+std::string ComputeSkipTag(const SecretSeed& key, std::string_view nonce_source,
+                           bool has_skipped_rows) {
+  const std::string nonce(nonce_source.substr(0, kSkipNonceSize));
+  const std::string message = std::string(kSkipContext) + (has_skipped_rows ? '1' : '0') + nonce;
+  return (nonce + key.ComputeHmac(message)).substr(0, kDigestSize);
+}
+
+std::string ComputeLabelCommitment(std::string_view job_id, std::string_view hmac) {
+  return hmac.empty() ? "" : ComputeDigest(std::string(job_id).append(hmac));
+}
+
+}  // namespace keylease::client

@@ -1,0 +1,70 @@
+// The rotation of the authority and the revocation of nodes, while the cluster serves.
+//
+// Each change is written to DIR/nodes/, and is complete once every node reports that it uses those
+// files. For a local cluster these functions wait for that, and restart the metadata nodes one at a
+// time, because etcd reads whom to trust only at its start. For several hosts they return the nodes
+// that the operator has to update.
+//
+// DIR may be an old copy, so each change first adds the nodes' revocation lists to that of DIR. On
+// several hosts, a rotation or revocation fails with UNAVAILABLE if no node responds.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "deployment/authority/authority.h"
+#include "deployment/cluster_directory.h"
+#include "deployment/topology/node_launcher.h"
+
+namespace keylease::deployment {
+
+// Adds the revocations in the status of `nodes`, and those in nodes/, to the list of `directory`.
+// Returns whether one of `nodes` has responded. A shared lock of `directory` suffices.
+absl::StatusOr<bool> CollectRevocations(const ClusterDirectory& directory,
+                                        const std::vector<v1::NodeDescription>& nodes);
+
+// Returns PEM text with the revocations of `directory`, of nodes/ and of the coordinators, for
+// Authority::MergeRevocationLists. It has several lists if no single one has every entry. Unlike
+// CollectRevocations, it neither writes to `directory` nor needs the authority's key.
+std::string FetchLatestRevocationList(const ClusterDirectory& directory);
+
+// Writes the revocation list to each directory of nodes/, and replaces revoked certificates there.
+absl::Status WriteNodeRevocationLists(const ClusterDirectory& directory);
+
+// Collects and writes the revocation lists of a cluster on several hosts. Fails with
+// FAILED_PRECONDITION while a responding node lacks a revocation or has a revoked certificate. A
+// shared lock of `directory` suffices.
+absl::Status RequireRevocationsOnHosts(const ClusterDirectory& directory);
+
+// Replaces the nodes' and the operator's certificates. It needs no running node.
+absl::Status RenewClusterCertificates(const std::filesystem::path& cluster_path,
+                                      std::chrono::days validity);
+
+struct RotationReport {
+  // kNone once the rotation is complete.
+  RotationStage stage = RotationStage::kNone;
+  // They do not use the files in their DIR/nodes/NAME/ yet.
+  std::vector<std::string> pending_nodes;
+  // The valid certificates from the old authority, as "TENANT/SERIAL".
+  std::vector<std::string> pending_tenant_certificates;
+};
+
+// Begins or continues a rotation, as far as it can without locking out a node or a tenant.
+absl::StatusOr<RotationReport> RotateAuthority(const std::filesystem::path& cluster_path,
+                                               const LaunchOptions& launch = {});
+
+struct RevocationReport {
+  std::vector<std::string> revoked_serials;
+  // As in RotationReport.
+  std::vector<std::string> pending_nodes;
+};
+
+// Revokes every certificate that the node has had. If it is still in the topology, its directory
+// gets a new one.
+absl::StatusOr<RevocationReport> RevokeNode(const std::filesystem::path& cluster_path,
+                                            const std::string& node_name,
+                                            const LaunchOptions& launch = {});
+
+}  // namespace keylease::deployment

@@ -1,0 +1,44 @@
+// Backup and restore of a cluster. The stores hold a copy of all metadata but the unfinished jobs,
+// so a backup is a copy of the stores, and a restore refills them and creates an empty etcd.
+#pragma once
+
+#include <filesystem>
+
+#include "deployment/cluster_client.h"
+#include "deployment/topology/node_launcher.h"
+#include "keylease/v1/backup.pb.h"
+#include "store/client/object_store.h"
+
+namespace keylease::deployment {
+
+// A record copy or an audit block replaces its predecessors with a tombstone that ends at its own
+// name. A page may have that tombstone without the object, because the two were read at different
+// times or from different replicas. Returns the least such name, or else the end of the page.
+std::string FindMissedSuccessor(const store::ScanResult& scan);
+
+// Fails unless the cluster has every store of the backup, because records name a store by its
+// address.
+absl::Status CheckSameStores(const ClusterDirectory& directory, const v1::BackupIndex& index);
+
+// Copies a running cluster to `output_directory`, and replaces the backup that is there. Objects
+// that it already has are not transferred again. Fails with FAILED_PRECONDITION if that would drop
+// an object that the cluster has not deleted, and with DATA_LOSS if the stores lack an object that
+// a record refers to. The previous backup is then unchanged. If a loss can be neither proven nor
+// ruled out, it succeeds and preserves the previous backup (see ListPreservedBackups).
+absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
+                                              const std::filesystem::path& output_directory);
+
+// Fails with DATA_LOSS if a file of the backup is missing or corrupt, or if the backup lacks an
+// object that one of its records refers to.
+absl::StatusOr<v1::BackupIndex> VerifyBackup(const std::filesystem::path& backup_directory);
+
+// Earlier releases saved a backup even if it lacked objects that its records refer to.
+enum class MissingObjects { kRefuse, kAccept };
+
+// Refuses a cluster that has data of its own, and may be repeated after an interruption. A local
+// cluster must be stopped, and serves afterwards. Any other must run all nodes but its gateways.
+absl::StatusOr<v1::BackupIndex> RestoreCluster(
+    const ClusterClient& cluster, const std::filesystem::path& input_directory,
+    const LaunchOptions& launch, MissingObjects missing_objects = MissingObjects::kRefuse);
+
+}  // namespace keylease::deployment

@@ -1,0 +1,349 @@
+#include "deployment/backup/backup_contents.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <span>
+
+#include "absl/hash/hash.h"
+#include "absl/strings/str_split.h"
+#include "base/format_version.h"
+#include "tenancy/object_names.h"
+#include "base/status.h"
+#include "metadata/compression.h"
+#include "net/node.h"
+#include "store/client/home_groups.h"
+#include "store/client/object_kind.h"
+#include "store/client/object_store.h"
+
+namespace keylease::deployment {
+namespace {
+
+constexpr size_t kMaxAuditBlockBytes = size_t{1} << 30;
+
+size_t HashObject(std::string_view name, std::string_view digest) {
+  return absl::Hash<std::pair<std::string_view, std::string_view>>()({name, digest});
+}
+
+size_t HashReference(uint32_t group, std::string_view name, std::string_view digest) {
+  return absl::Hash<std::pair<uint32_t, size_t>>()({group, HashObject(name, digest)});
+}
+
+size_t HashReference(const v1::ObjectReference& reference) {
+  return HashReference(reference.group(), reference.name(), reference.digest());
+}
+
+// Returns the empty string if `name` has too few components.
+std::string GetNameComponent(std::string_view name, size_t index) {
+  const std::vector<std::string> components = absl::StrSplit(std::string(name), '/');
+  return index < components.size() ? components[index] : "";
+}
+
+// They are named tenants/TENANT/generations/SECRET_KEY_ID/entries/KEY_DIGEST.
+bool IsManifestEntry(std::string_view name) {
+  return store::GetObjectKind(name) == store::ObjectKind::kManifest &&
+         GetNameComponent(name, 4) == "entries";
+}
+
+std::string DescribeMissingObject(std::string_view name, std::string_view referrer) {
+  return fmt::format("{} (for {})", name, referrer);
+}
+
+bool IsActive(const v1::TenantRecord& tenant) { return tenant.state() == v1::TENANT_STATE_ACTIVE; }
+
+}  // namespace
+
+// The copies are named records/SHARD/cell/VERSION and records/SHARD/tenants/TENANT/VERSION.
+bool IsTenantRecordCopy(std::string_view name) {
+  return name.starts_with(kRecordCopyRoot) && GetNameComponent(name, 2) == "tenants";
+}
+
+bool IsCellRecordCopy(std::string_view name) {
+  return name.starts_with(kRecordCopyRoot) && GetNameComponent(name, 2) == "cell";
+}
+
+std::string GetTenantOfObject(std::string_view name) {
+  std::string tenant_id = GetNameComponent(name, 1);
+  return name.starts_with(GetTenantPrefix(tenant_id)) ? tenant_id : "";
+}
+
+std::string SummarizeDescriptions(const std::vector<std::string>& descriptions) {
+  constexpr size_t kMaxListedCount = 3;
+  const size_t listed_count = std::min(descriptions.size(), kMaxListedCount);
+  const size_t other_count = descriptions.size() - listed_count;
+  return fmt::format("{}{}", fmt::join(std::span(descriptions).first(listed_count), ", "),
+                     other_count == 0 ? "" : fmt::format(" and {} more", other_count));
+}
+
+absl::StatusOr<BackupContents> BackupContents::Load(const BackupDirectory& directory,
+                                                    v1::BackupIndex index) {
+  BackupContents contents(directory, std::move(index));
+  KL_RETURN_IF_ERROR(contents.VisitPages([&](const v1::BackupPage& page) {
+    for (const v1::NameRange& range : page.tombstones()) {
+      contents.AddTombstone(page.group(), range.begin(), range.end());
+    }
+    return absl::OkStatus();
+  }));
+  KL_RETURN_IF_ERROR(contents.VisitPages([&](const v1::BackupPage& page) {
+    for (const v1::StoredObject& object : page.objects()) {
+      if (contents.IsDeleted(page.group(), object.name())) continue;
+      KL_RETURN_IF_ERROR(contents.AddObject(page.group(), object));
+      if (!contents.AddReferences(object).ok()) contents.has_unreadable_referrer_ = true;
+    }
+    return absl::OkStatus();
+  }));
+  std::erase_if(contents.missing_keys_,
+                [&](const auto& key) { return contents.HasReferencedObject(key.second); });
+  return contents;
+}
+
+void BackupContents::AddTombstone(uint32_t group, std::string begin, std::string end) {
+  std::map<std::string, std::string>& ranges = tombstones_[group];
+  for (auto range = ranges.lower_bound(begin); range != ranges.end() && range->second <= end;
+       range = ranges.erase(range)) {
+    begin = std::min(begin, range->second);
+    end = std::max(end, range->first);
+  }
+  ranges.emplace(std::move(end), std::move(begin));
+}
+
+absl::Status BackupContents::AddObject(uint32_t group, const v1::StoredObject& object) {
+  const std::string& name = object.name();
+  object_hashes_.insert(HashObject(name, object.digest()));
+  reference_hashes_.insert(HashReference(group, name, object.digest()));
+  if (name.starts_with(kRestoreRoot)) {
+    KL_ASSIGN_OR_RETURN(const std::string bytes, ReadObject(object));
+    KL_ASSIGN_OR_RETURN(restores_[name], ParseVersioned<v1::RestoreRecord, kRestoreRecordVersion>(
+                                             "restore record", bytes));
+  } else if (IsTenantRecordCopy(name)) {
+    KL_ASSIGN_OR_RETURN(const v1::TenantRecord copy, ReadTenantRecord(object));
+    tenant_ids_by_shard_[GetNameComponent(name, 1)].insert(copy.name());
+    if (copy.location().state() == v1::TenantLocation::STUB) return absl::OkStatus();
+    v1::TenantRecord& tenant = tenants_[copy.name()];
+    if (copy.revision() >= tenant.revision()) tenant = copy;
+  } else if (IsCellRecordCopy(name)) {
+    shards_with_cell_record_.insert(GetNameComponent(name, 1));
+  } else if (store::GetObjectKind(name) == store::ObjectKind::kJobRecord) {
+    job_record_hashes_.insert(HashObject(name, ""));
+  } else if (IsManifestEntry(name)) {
+    KL_ASSIGN_OR_RETURN(const std::string bytes, ReadObject(object));
+    KL_ASSIGN_OR_RETURN(const auto entry,
+                        ParseVersioned<v1::Manifest, kManifestVersion>("key record", bytes));
+    // Load removes the keys that it finds.
+    for (const v1::ManifestEntry& key : entry.keys()) {
+      missing_keys_.emplace(name, key.object());
+      referenced_hashes_.insert(HashReference(key.object()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status BackupContents::AddReferences(const v1::StoredObject& object) {
+  const store::ObjectKind kind = store::GetObjectKind(object.name());
+  if (kind == store::ObjectKind::kJobRecord) {
+    KL_ASSIGN_OR_RETURN(const v1::JobRecord job, ReadJobRecord(object));
+    for (const v1::ObjectReference& result : job.results()) {
+      referenced_hashes_.insert(HashReference(result));
+    }
+  } else if (kind == store::ObjectKind::kManifest &&
+             GetNameComponent(object.name(), 4) == "manifests") {
+    KL_ASSIGN_OR_RETURN(const std::string bytes, ReadObject(object));
+    KL_ASSIGN_OR_RETURN(const auto manifest,
+                        ParseVersioned<v1::Manifest, kManifestVersion>("manifest", bytes));
+    for (const v1::ManifestEntry& key : manifest.keys()) {
+      referenced_hashes_.insert(HashReference(key.object()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+bool BackupContents::IsUnreferenced(uint32_t group, const v1::StoredObject& object) const {
+  return store::IsRelocatable(store::GetObjectKind(object.name())) && !has_unreadable_referrer_ &&
+         !referenced_hashes_.contains(HashReference(group, object.name(), object.digest()));
+}
+
+bool BackupContents::HasObject(std::string_view name, std::string_view digest) const {
+  return object_hashes_.contains(HashObject(name, digest));
+}
+
+bool BackupContents::HasReferencedObject(const v1::ObjectReference& reference) const {
+  return reference_hashes_.contains(HashReference(reference));
+}
+
+bool BackupContents::IsRangeDeleted(uint32_t group, const std::string& begin,
+                                    const std::string& end) const {
+  const auto ranges = tombstones_.find(group);
+  if (ranges == tombstones_.end()) return false;
+  const auto range = ranges->second.lower_bound(end);
+  return range != ranges->second.end() && range->second <= begin;
+}
+
+bool BackupContents::IsDeleted(uint32_t group, const std::string& name) const {
+  return IsRangeDeleted(group, name, store::GetNameSuccessor(name));
+}
+
+bool BackupContents::IsRecordOfDeletedJob(const std::string& name) const {
+  if (store::GetObjectKind(name) != store::ObjectKind::kJobRecord) return false;
+  const auto tenant = tenants_.find(GetTenantOfObject(name));
+  return tenant != tenants_.end() &&
+         std::ranges::any_of(store::GetHomeGroups(tenant->second),
+                             [&](uint32_t group) { return IsDeleted(group, name); });
+}
+
+bool BackupContents::IsOfUnknownJob(const std::string& begin, const std::string& end) const {
+  if (store::GetObjectKind(begin) != store::ObjectKind::kResult) return false;
+  const std::string tenant_id = GetTenantOfObject(begin);
+  const std::string job_id = GetNameComponent(begin, 3);
+  const std::string prefix = GetResultPrefix(tenant_id, job_id);
+  if (!begin.starts_with(prefix) || end > GetPrefixEnd(prefix)) return false;
+  const std::string record_name = GetJobRecordPrefix(tenant_id) + job_id;
+  return !job_record_hashes_.contains(HashObject(record_name, "")) &&
+         std::ranges::none_of(
+             tombstones_, [&](const auto& group) { return IsDeleted(group.first, record_name); });
+}
+
+bool BackupContents::IsRestorable(uint32_t group, const v1::StoredObject& object) const {
+  return !IsDeleted(group, object.name()) && !missing_keys_.contains(object.name()) &&
+         !IsUnreferenced(group, object) && !IsRecordOfDeletedJob(object.name()) &&
+         !IsOfUnknownJob(object.name(), store::GetNameSuccessor(object.name()));
+}
+
+bool BackupContents::IsRestorable(const v1::NameRange& tombstone) const {
+  return !IsOfUnknownJob(tombstone.begin(), tombstone.end());
+}
+
+absl::Status BackupContents::VisitPages(
+    const std::function<absl::Status(v1::BackupPage)>& visit) const {
+  for (const std::string& digest : index_.page_digests()) {
+    KL_ASSIGN_OR_RETURN(v1::BackupPage page, directory_->ReadPage(digest));
+    KL_RETURN_IF_ERROR(visit(std::move(page)));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status BackupContents::VisitObjects(const ObjectVisitor& visit) const {
+  return VisitPages([&](const v1::BackupPage& page) {
+    for (const v1::StoredObject& object : page.objects()) {
+      if (IsRestorable(page.group(), object)) KL_RETURN_IF_ERROR(visit(page.group(), object));
+    }
+    return absl::OkStatus();
+  });
+}
+
+absl::StatusOr<std::string> BackupContents::ReadObject(const v1::StoredObject& object) const {
+  if (object.size() == object.content().size()) return object.content();
+  return directory_->ReadContent(object.digest());
+}
+
+absl::StatusOr<v1::TenantRecord> BackupContents::ReadTenantRecord(
+    const v1::StoredObject& object) const {
+  KL_ASSIGN_OR_RETURN(const std::string bytes, ReadObject(object));
+  return ParseVersioned<v1::TenantRecord, kTenantRecordVersion>("tenant record", bytes);
+}
+
+absl::StatusOr<v1::JobRecord> BackupContents::ReadJobRecord(const v1::StoredObject& object) const {
+  KL_ASSIGN_OR_RETURN(const std::string bytes, ReadObject(object));
+  return ParseVersioned<v1::JobRecord, kJobRecordVersion>("job record", bytes);
+}
+
+absl::StatusOr<v1::AuditBlock> BackupContents::ReadAuditBlock(
+    const v1::StoredObject& object) const {
+  KL_ASSIGN_OR_RETURN(const std::string frame, ReadObject(object));
+  KL_ASSIGN_OR_RETURN(const std::string bytes,
+                      metadata::DecompressBytes("audit block", frame, kMaxAuditBlockBytes));
+  return ParseVersioned<v1::AuditBlock, kAuditBlockVersion>("audit block", bytes);
+}
+
+absl::StatusOr<std::vector<std::string>> BackupContents::ListMissingObjects() const {
+  std::vector<std::string> missing;
+  CheckRecordCopies(missing);
+  for (const auto& [tenant_id, tenant] : tenants_) {
+    if (IsActive(tenant)) CheckTenant(tenant, missing);
+  }
+  KL_RETURN_IF_ERROR(VisitObjects([&](uint32_t /*group*/, const v1::StoredObject& object) {
+    return CheckObject(object, missing);
+  }));
+  return missing;
+}
+
+// A shard adopts its tenants only together with its cell record, and the operator's calls reach a
+// tenant through its record or stub in the main shard.
+void BackupContents::CheckRecordCopies(std::vector<std::string>& missing) const {
+  for (const std::string& tenant_id : index_.tenant_ids()) {
+    if (!tenants_.contains(tenant_id)) missing.push_back("the record of tenant " + tenant_id);
+  }
+  for (const auto& [shard, tenant_ids] : tenant_ids_by_shard_) {
+    if (!shards_with_cell_record_.contains(shard)) missing.push_back("the record of " + shard);
+  }
+  const auto main_shard = tenant_ids_by_shard_.find(std::string(kMainShard));
+  for (const auto& [tenant_id, tenant] : tenants_) {
+    if (IsActive(tenant) &&
+        (main_shard == tenant_ids_by_shard_.end() || !main_shard->second.contains(tenant_id))) {
+      missing.push_back(fmt::format("the record of tenant {} in {}", tenant_id, kMainShard));
+    }
+  }
+}
+
+void BackupContents::CheckTenant(const v1::TenantRecord& tenant,
+                                 std::vector<std::string>& missing) const {
+  if (tenant.has_current()) {
+    CheckReference(tenant.current().manifest(), "the keys of tenant " + tenant.name(), missing);
+  }
+  if (tenant.has_prepared()) {
+    // It has no manifest yet. Its activation commits the keys that have an entry.
+    const std::string prefix =
+        GetManifestEntryPrefix(tenant.name(), tenant.prepared().identity().secret_key_id());
+    for (const auto& [entry_name, key] : missing_keys_) {
+      if (!entry_name.starts_with(prefix)) continue;
+      CheckReference(key, "the prepared keys of tenant " + tenant.name(), missing);
+    }
+  }
+  for (const auto* circuits : {&tenant.circuits(), &tenant.pending_circuits()}) {
+    for (const auto& [name, source] : *circuits) {
+      // A subscription outlasts its model.
+      if (IsCatalogObject(source.name()) && IsDeleted(source.group(), source.name())) continue;
+      CheckReference(source, fmt::format("circuit {} of tenant {}", name, tenant.name()), missing);
+    }
+  }
+  for (const v1::CatalogModel& model : tenant.models()) {
+    if (model.is_withdrawn()) continue;
+    CheckReference(model.source(),
+                   fmt::format("version {} of model {}", model.version(), model.name()), missing);
+  }
+}
+
+absl::Status BackupContents::CheckObject(const v1::StoredObject& object,
+                                         std::vector<std::string>& missing) const {
+  const auto entry = tenants_.find(GetTenantOfObject(object.name()));
+  if (entry == tenants_.end() || !IsActive(entry->second)) return absl::OkStatus();
+  const v1::TenantRecord& tenant = entry->second;
+  if (object.name() == tenant.current().manifest().name()) {
+    KL_ASSIGN_OR_RETURN(const std::string bytes, ReadObject(object));
+    KL_ASSIGN_OR_RETURN(const auto manifest,
+                        ParseVersioned<v1::Manifest, kManifestVersion>("manifest", bytes));
+    for (const v1::ManifestEntry& key : manifest.keys()) {
+      CheckReference(key.object(), "the keys of tenant " + tenant.name(), missing);
+    }
+  }
+  if (store::GetObjectKind(object.name()) != store::ObjectKind::kJobRecord) return absl::OkStatus();
+  KL_ASSIGN_OR_RETURN(const v1::JobRecord job, ReadJobRecord(object));
+  if (job.state() != v1::JOB_STATE_SUCCEEDED) return absl::OkStatus();
+  const std::string referrer =
+      fmt::format("job {} of tenant {}", job.header().job_id(), tenant.name());
+  for (const v1::ObjectReference& result : job.results()) CheckReference(result, referrer, missing);
+  // A client needs the plan to decrypt the results.
+  const std::string& plan_digest = job.header().plan_digest();
+  const std::string plan_name = GetPlanName(tenant.name(), plan_digest);
+  if (!IsDeleted(tenant.home_group(), plan_name) && !HasObject(plan_name, plan_digest)) {
+    missing.push_back(DescribeMissingObject(plan_name, referrer));
+  }
+  return absl::OkStatus();
+}
+
+void BackupContents::CheckReference(const v1::ObjectReference& reference, std::string_view referrer,
+                                    std::vector<std::string>& missing) const {
+  if (HasReferencedObject(reference)) return;
+  missing.push_back(DescribeMissingObject(reference.name(), referrer));
+}
+
+}  // namespace keylease::deployment

@@ -1,0 +1,211 @@
+#include <fmt/format.h>
+
+#include <set>
+
+#include "absl/algorithm/container.h"
+#include "base/format_version.h"
+#include "base/status.h"
+#include "deployment/backup/backup.h"
+#include "deployment/authority/credential_changes.h"
+#include "deployment/topology/local_cluster.h"
+#include "deployment/backup/restore_stores.h"
+#include "deployment/store_connection.h"
+#include "deployment/authority/tenant_removal.h"
+#include "runtime/blocking.h"
+
+namespace keylease::deployment {
+namespace {
+
+absl::Status MakeRefusal(std::string_view reason) {
+  return MakeError(ErrorCode::kFailedPrecondition, reason);
+}
+
+absl::StatusOr<BackupContents> LoadVerifiedBackup(const BackupDirectory& directory,
+                                                  MissingObjects missing_objects) {
+  KL_ASSIGN_OR_RETURN(v1::BackupIndex index, directory.ReadIndex());
+  KL_ASSIGN_OR_RETURN(BackupContents backup, BackupContents::Load(directory, std::move(index)));
+  KL_RETURN_IF_ERROR(backup.VisitPages([&](const v1::BackupPage& page) {
+    for (const v1::StoredObject& object : page.objects()) {
+      KL_RETURN_IF_ERROR(backup.ReadObject(object).status());
+    }
+    return absl::OkStatus();
+  }));
+  KL_ASSIGN_OR_RETURN(const std::vector<std::string> missing, backup.ListMissingObjects());
+  if (missing.empty() || missing_objects == MissingObjects::kAccept) return backup;
+  return MakeError(ErrorCode::kDataLoss,
+                   fmt::format("the backup lacks {}; `keylease cluster restore --accept-data-loss` "
+                               "restores the rest",
+                               SummarizeDescriptions(missing)));
+}
+
+absl::Status CheckStopped(const ClusterClient& cluster) {
+  const ClusterDirectory& directory = cluster.GetDirectory();
+  for (const NodeReport& report : cluster.GetNodeReports(
+           directory.IsLocal() ? directory.GetNodes() : directory.GetNodes(Role::kGateway))) {
+    if (report.state != NodeState::kDown) {
+      return MakeRefusal(fmt::format("{} is running; stop {} first", report.description.name(),
+                                     directory.IsLocal() ? "the cluster" : "every gateway"));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// The secrets of the tenant's generations and targets.
+absl::StatusOr<std::set<std::string>> ListSecretKeyIds(const StoreConnection& connection,
+                                                       const BackupContents& backup,
+                                                       const v1::TenantRecord& tenant) {
+  std::set<std::string> ids = {tenant.current().identity().secret_key_id()};
+  for (const v1::SecretUsage& usage : tenant.secret_usage()) ids.insert(usage.secret_key_id());
+  const v1::ObjectReference& reference = tenant.current().manifest();
+  if (backup.HasObject(reference.name(), reference.digest())) {
+    KL_ASSIGN_OR_RETURN(const Buffer bytes,
+                        RunOnLoop(connection.GetRuntime(), connection.GetStores().Get(reference)));
+    KL_ASSIGN_OR_RETURN(const auto manifest, ParseVersioned<v1::Manifest, kManifestVersion>(
+                                                 "manifest", bytes.GetView()));
+    for (const v1::ManifestEntry& key : manifest.keys()) ids.insert(key.target_secret_key_id());
+  }
+  ids.erase("");
+  return ids;
+}
+
+// The catalog comes first, because the tenants' calls read it.
+std::vector<v1::TenantRecord> ListAllTenants(const v1::GetCellResponse& cell) {
+  std::vector<v1::TenantRecord> tenants(cell.inactive_tenants().begin(),
+                                        cell.inactive_tenants().end());
+  tenants.insert(tenants.end(), cell.tenants().begin(), cell.tenants().end());
+  return tenants;
+}
+
+// Lets the cluster serve its tenants.
+absl::Status FinishTenants(const ClusterClient& cluster, const BackupContents& backup) {
+  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, cluster.GetCell());
+  KL_ASSIGN_OR_RETURN(const auto connection,
+                      StoreConnection::Open(cluster.GetDirectory().GetOperatorTlsFiles(),
+                                            cluster.GetConfiguredStoreGroups()));
+  for (const v1::TenantRecord& tenant : ListAllTenants(cell)) {
+    if (!tenant.is_restoring()) continue;
+    // Any of the backup's secrets may have published all its outputs after the backup.
+    KL_ASSIGN_OR_RETURN(const std::set<std::string> ids,
+                        ListSecretKeyIds(*connection, backup, tenant));
+    v1::UpdateTenantRequest request;
+    request.set_name(tenant.name());
+    request.mutable_exhausted_secret_key_ids()->Add(ids.begin(), ids.end());
+    request.set_finish_restore(true);
+    KL_RETURN_IF_ERROR(cluster.UpdateTenant(request).status());
+  }
+  // A later loss of metadata must not return to the records that refuse every call. The stores may
+  // be too full for audit events, as they were at the backup.
+  return cluster.FlushToStores(/*returns_refused_objects=*/true).status();
+}
+
+// Whether the coordinators have the records that `restore` has written, and not those of earlier
+// metadata disks or of a restore that has finished.
+absl::StatusOr<bool> IsRestoreInProgress(const ClusterClient& cluster, const BackupContents& backup,
+                                         const v1::RestoreRecord& restore) {
+  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, cluster.GetCell());
+  bool is_in_progress = cluster.GetDirectory().HasUnfinishedRestore(restore.backup_id());
+  for (const v1::TenantRecord& tenant : ListAllTenants(cell)) {
+    if (tenant.state() != v1::TENANT_STATE_ACTIVE || !backup.GetTenants().contains(tenant.name())) {
+      continue;
+    }
+    if (tenant.restore_unix_ms() != restore.start_unix_ms()) return false;
+    is_in_progress = is_in_progress || tenant.is_restoring();
+  }
+  return is_in_progress;
+}
+
+// A leader does not report that it serves until a gateway has attached.
+absl::Status WaitForLeaders(const ClusterClient& cluster, std::chrono::seconds timeout) {
+  for (const auto deadline = std::chrono::steady_clock::now() + timeout;;) {
+    // Each call retries for a while.
+    absl::Status status = cluster.GetCell().status();
+    if (!IsRetryable(status) || std::chrono::steady_clock::now() >= deadline) return status;
+  }
+}
+
+// Expects the metadata nodes, the coordinators and the stores to run.
+absl::Status RestoreRunningNodes(const ClusterClient& cluster, const BackupContents& backup,
+                                 std::chrono::seconds timeout) {
+  const ClusterDirectory& directory = cluster.GetDirectory();
+  absl::Status emptiness = cluster.CheckMetadataIsEmpty(timeout);
+  if (!HasErrorCode(emptiness, ErrorCode::kFailedPrecondition)) KL_RETURN_IF_ERROR(emptiness);
+  KL_RETURN_IF_ERROR(cluster.WaitUntilServing(directory.GetNodes(Role::kStore), timeout));
+  std::optional<v1::RestoreRecord> restore;
+  if (emptiness.ok()) {
+    KL_ASSIGN_OR_RETURN(restore, RefillStores(cluster, backup, timeout));
+  } else {
+    // An earlier attempt has created the metadata only if it had refilled the stores.
+    KL_ASSIGN_OR_RETURN(restore, FindRestoreRecord(cluster, backup.GetIndex()));
+  }
+  if (!restore) return emptiness;
+  KL_RETURN_IF_ERROR(cluster.CreateMetadataCluster(timeout));
+  KL_RETURN_IF_ERROR(WaitForLeaders(cluster, timeout));
+  KL_ASSIGN_OR_RETURN(const bool is_in_progress, IsRestoreInProgress(cluster, backup, *restore));
+  if (!is_in_progress) {
+    return MakeRefusal(
+        "the cluster has data of its own; move the data directories of the stores and the metadata "
+        "nodes away first");
+  }
+  KL_RETURN_IF_ERROR(ReapplyTenantRemovals(cluster));
+  KL_RETURN_IF_ERROR(FinishTenants(cluster, backup));
+  return directory.IsLocal() ? directory.MarkRestoreAwaitingStart()
+                             : directory.MarkRestoreFinished();
+}
+
+// The cluster directory may be older than the backup, and the tenants' homes may have the later
+// list.
+absl::Status RestoreNodeRevocations(const ClusterDirectory& directory,
+                                    const v1::BackupIndex& index) {
+  if (index.node_revocation_list().empty()) return absl::OkStatus();
+  const Authority authority = directory.GetAuthority();
+  KL_ASSIGN_OR_RETURN(const std::set<uint64_t> previous_serials, authority.ReadRevokedSerials());
+  KL_RETURN_IF_ERROR(authority.MergeRevocationLists({index.node_revocation_list()}));
+  KL_RETURN_IF_ERROR(WriteNodeRevocationLists(directory));
+  KL_ASSIGN_OR_RETURN(const std::set<uint64_t> serials, authority.ReadRevokedSerials());
+  if (directory.IsLocal() || serials == previous_serials) return absl::OkStatus();
+  return MakeRefusal(
+      "the backup has node revocations that the cluster directory lacked; copy each "
+      "nodes/NAME/*.pem to its host, restart the running nodes, and repeat this command");
+}
+
+std::vector<std::string> GetNamesWithoutGateways(const ClusterDirectory& directory) {
+  std::vector<std::string> names;
+  for (const v1::NodeDescription& node : directory.GetNodes()) {
+    if (node.role() != GetRoleName(Role::kGateway)) names.push_back(node.name());
+  }
+  return names;
+}
+
+}  // namespace
+
+absl::StatusOr<v1::BackupIndex> VerifyBackup(const std::filesystem::path& backup_directory) {
+  KL_ASSIGN_OR_RETURN(const auto directory, BackupDirectory::OpenForReading(backup_directory));
+  KL_ASSIGN_OR_RETURN(const auto backup, LoadVerifiedBackup(directory, MissingObjects::kRefuse));
+  return backup.GetIndex();
+}
+
+absl::StatusOr<v1::BackupIndex> RestoreCluster(const ClusterClient& cluster,
+                                               const std::filesystem::path& input_directory,
+                                               const LaunchOptions& launch,
+                                               MissingObjects missing_objects) {
+  KL_RETURN_IF_ERROR(CheckStopped(cluster));
+  KL_ASSIGN_OR_RETURN(const auto directory, BackupDirectory::OpenForReading(input_directory));
+  KL_ASSIGN_OR_RETURN(const auto backup, LoadVerifiedBackup(directory, missing_objects));
+  const v1::BackupIndex& index = backup.GetIndex();
+  KL_RETURN_IF_ERROR(CheckSameStores(cluster.GetDirectory(), index));
+  KL_RETURN_IF_ERROR(RestoreNodeRevocations(cluster.GetDirectory(), index));
+  if (!cluster.GetDirectory().IsLocal()) {
+    KL_RETURN_IF_ERROR(RestoreRunningNodes(cluster, backup, launch.timeout));
+    return index;
+  }
+  KL_ASSIGN_OR_RETURN(const auto local,
+                      LocalCluster::Open(cluster.GetDirectory().GetPath(), launch));
+  absl::Status status = local->StartNodes(GetNamesWithoutGateways(cluster.GetDirectory()));
+  if (status.ok()) status = RestoreRunningNodes(cluster, backup, launch.timeout);
+  if (status.ok()) status = local->StartAllNodes();
+  if (status.ok()) return index;
+  local->StopAllNodes().IgnoreError();
+  return status;
+}
+
+}  // namespace keylease::deployment

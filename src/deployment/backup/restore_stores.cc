@@ -1,0 +1,401 @@
+#include "deployment/backup/restore_stores.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <thread>
+
+#include "base/deterministic_serialization.h"
+#include "base/digest.h"
+#include "base/format_version.h"
+#include "base/identifiers.h"
+#include "tenancy/key_restrictions.h"
+#include "tenancy/object_names.h"
+#include "base/status.h"
+#include "tenancy/stored_bytes.h"
+#include "tenancy/tenant_usage.h"
+#include "deployment/backup/backup_markers.h"
+#include "deployment/backup/generation_evidence.h"
+#include "deployment/backup/group_histories.h"
+#include "deployment/authority/retention_record.h"
+#include "deployment/store_connection.h"
+#include "runtime/blocking.h"
+#include "runtime/combinators.h"
+#include "store/client/object_kind.h"
+
+namespace keylease::deployment {
+namespace {
+
+// Covers the restore of a large cluster over a slow link.
+constexpr std::chrono::days kRestoreCertificateValidity{7};
+constexpr uint32_t kRestoreRecordGroup = 0;
+constexpr std::chrono::milliseconds kPollInterval{200};
+
+// The content of the objects that a restore adds or changes, by name.
+using ChangedObjects = std::map<std::string, std::string>;
+
+std::string GetRestoreRecordName(const v1::RestoreRecord& record) {
+  return fmt::format("{}{:016x}", kRestoreRoot, record.start_unix_ms());
+}
+
+// The restore needs every coordinator later, so it waits for one that is starting. A log that
+// cannot be read gives empty evidence, which proves nothing.
+absl::StatusOr<GenerationEvidence> WaitForEvidence(const ClusterDirectory& directory,
+                                                   std::chrono::seconds timeout) {
+  for (const auto deadline = std::chrono::steady_clock::now() + timeout;;) {
+    absl::StatusOr<GenerationEvidence> evidence = ReadGenerationEvidence(directory);
+    if (!IsRetryable(evidence.status())) return std::move(evidence).value_or(GenerationEvidence());
+    if (std::chrono::steady_clock::now() >= deadline) return evidence;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+// If the coordinators' logs may lack entries, the time bounds the generations that followed the
+// backup: they count up from 1 or from an earlier restore's time, and each takes over a
+// millisecond.
+v1::RestoreRecord MakeRestoreRecord(const BackupContents& backup, GenerationEvidence evidence) {
+  v1::RestoreRecord record;
+  record.set_format_version(kRestoreRecordVersion);
+  record.set_backup_id(GetBackupId(backup.GetIndex()));
+  record.set_backup_start_unix_ms(backup.GetIndex().start_unix_ms());
+  record.set_start_unix_ms(GetUnixMilliseconds());
+  for (const auto& [name, restore] : backup.GetRestores()) {
+    record.set_start_unix_ms(std::max(record.start_unix_ms(), restore.start_unix_ms() + 1));
+  }
+  record.mutable_key_restrictions()->insert(evidence.key_restrictions.begin(),
+                                            evidence.key_restrictions.end());
+  const bool is_complete =
+      !evidence.log_ids.empty() &&
+      std::ranges::equal(evidence.log_ids, backup.GetIndex().generation_log_ids());
+  for (const auto& [tenant_id, tenant] : backup.GetTenants()) {
+    const uint64_t current = tenant.current().identity().generation();
+    const uint64_t highest = std::max(
+        {current, evidence.generations[tenant_id], is_complete ? 0 : record.start_unix_ms()});
+    if (is_complete && highest == current) continue;
+    (*record.mutable_min_generations())[tenant_id] = std::max(highest + 1, tenant.min_generation());
+  }
+  return record;
+}
+
+// An upload or a prepared generation may have been activated and retired after the backup.
+void AbandonUploads(v1::TenantRecord& tenant) {
+  for (const v1::KeyUpload& upload : tenant.uploads()) {
+    tenant.add_collectable_secret_key_ids(upload.identity().secret_key_id());
+  }
+  if (tenant.has_prepared()) {
+    tenant.add_collectable_secret_key_ids(tenant.prepared().identity().secret_key_id());
+  }
+  tenant.clear_uploads();
+  tenant.clear_prepared();
+}
+
+// Empty stores have the topology's membership, whichever slots spares had taken at the backup.
+absl::StatusOr<std::string> ResetMemberships(const BackupContents& backup,
+                                             const v1::StoredObject& cell_copy,
+                                             const std::vector<v1::StoreGroup>& groups) {
+  KL_ASSIGN_OR_RETURN(const std::string bytes, backup.ReadObject(cell_copy));
+  KL_ASSIGN_OR_RETURN(auto cell,
+                      ParseVersioned<v1::CellRecord, kCellRecordVersion>("cell record", bytes));
+  cell.clear_store_groups();
+  for (const v1::StoreGroup& group : groups) {
+    if (std::ranges::count(backup.GetIndex().groups(), group.index(), &v1::StoreGroup::index) > 0) {
+      *cell.add_store_groups() = group;
+    }
+  }
+  return SerializeDeterministically(cell);
+}
+
+// Adds the jobs that finished after their tenant's snapshot, and of which `backup` has only a
+// tombstone. Their batches cannot be submitted again.
+absl::Status AddUsageOfDeletedJobs(
+    const BackupContents& backup,
+    std::map<std::string, v1::BackupIndex::UsageSnapshot>& snapshots_by_tenant) {
+  // Audit blocks may overlap.
+  absl::flat_hash_set<std::string> counted_names;
+  return backup.VisitObjects([&](uint32_t /*group*/, const v1::StoredObject& object) {
+    const std::string& name = object.name();
+    if (!name.starts_with(kAuditRoot)) return absl::OkStatus();
+    const auto entry =
+        snapshots_by_tenant.find(name.substr(0, name.rfind('/')).substr(kAuditRoot.size()));
+    if (entry == snapshots_by_tenant.end()) return absl::OkStatus();
+    auto& [tenant_id, snapshot] = *entry;
+    // Earlier events may have revisions from before another restore. A block's name starts with its
+    // last sequence.
+    const uint64_t sequence = snapshot.archived_audit_sequence();
+    if (name < fmt::format("{}{:016x}", GetAuditPrefix(tenant_id), sequence)) {
+      return absl::OkStatus();
+    }
+    KL_ASSIGN_OR_RETURN(const v1::AuditBlock block, backup.ReadAuditBlock(object));
+    for (const v1::AuditEvent& event : block.events()) {
+      if (event.sequence() <= sequence || event.usage_revision() <= snapshot.revision()) continue;
+      const std::string record_name = GetJobRecordPrefix(tenant_id) + event.target();
+      if (backup.IsRecordOfDeletedJob(record_name) && counted_names.insert(record_name).second) {
+        AddUsage(event.job_usage(), *snapshot.mutable_usage());
+      }
+    }
+    return absl::OkStatus();
+  });
+}
+
+absl::StatusOr<ChangedObjects> MakeChangedObjects(const ClusterDirectory& directory,
+                                                  const BackupContents& backup,
+                                                  const std::vector<v1::StoreGroup>& groups,
+                                                  const v1::RestoreRecord& restore) {
+  ChangedObjects objects = {{GetRestoreRecordName(restore), SerializeDeterministically(restore)}};
+  // A record was copied after the jobs, so its counts include jobs that the backup lacks.
+  std::map<std::string, uint64_t> result_bytes_by_tenant;
+  std::map<std::string, v1::BackupIndex::UsageSnapshot> snapshots_by_tenant;
+  for (const auto& snapshot : backup.GetIndex().usage_snapshots()) {
+    snapshots_by_tenant[snapshot.tenant_id()] = snapshot;
+  }
+  KL_RETURN_IF_ERROR(AddUsageOfDeletedJobs(backup, snapshots_by_tenant));
+  std::map<std::string, v1::TenantRecord> copies_by_name;
+  // A job's record may be in several of its tenant's home groups.
+  absl::flat_hash_set<std::string> counted_names;
+  KL_RETURN_IF_ERROR(backup.VisitObjects([&](uint32_t /*group*/, const v1::StoredObject& object) {
+    if (store::GetObjectKind(object.name()) == store::ObjectKind::kJobRecord) {
+      const auto tenant = backup.GetTenants().find(GetTenantOfObject(object.name()));
+      if (tenant != backup.GetTenants().end() && !tenant->second.overflow_groups().empty() &&
+          !counted_names.insert(object.name()).second) {
+        return absl::OkStatus();
+      }
+      KL_ASSIGN_OR_RETURN(const v1::JobRecord job, backup.ReadJobRecord(object));
+      result_bytes_by_tenant[GetTenantOfObject(object.name())] += GetStoredBytes(job);
+      const auto snapshot = snapshots_by_tenant.find(GetTenantOfObject(object.name()));
+      if (snapshot != snapshots_by_tenant.end() &&
+          job.usage_revision() > snapshot->second.revision()) {
+        AddUsage(job, *snapshot->second.mutable_usage());
+      }
+    } else if (IsTenantRecordCopy(object.name())) {
+      KL_ASSIGN_OR_RETURN(copies_by_name[object.name()], backup.ReadTenantRecord(object));
+    } else if (IsCellRecordCopy(object.name())) {
+      KL_ASSIGN_OR_RETURN(objects[object.name()], ResetMemberships(backup, object, groups));
+    }
+    return absl::OkStatus();
+  }));
+  for (auto& [name, tenant] : copies_by_name) {
+    if (tenant.location().state() == v1::TenantLocation::STUB) continue;
+    KL_RETURN_IF_ERROR(ExtendRetention(directory, tenant));
+    if (tenant.state() == v1::TENANT_STATE_ACTIVE) {
+      tenant.set_is_restoring(true);
+      tenant.set_restore_unix_ms(restore.start_unix_ms());
+      tenant.set_restored_generation(tenant.current().identity().generation());
+      tenant.set_result_bytes(result_bytes_by_tenant[tenant.name()]);
+      if (snapshots_by_tenant.contains(tenant.name())) {
+        *tenant.mutable_usage() = snapshots_by_tenant.at(tenant.name()).usage();
+      }
+      if (restore.key_restrictions().contains(tenant.name())) {
+        MergeCommittedRestrictions(restore.key_restrictions().at(tenant.name()),
+                                   *tenant.mutable_key_restrictions());
+      }
+      if (restore.min_generations().contains(tenant.name())) {
+        tenant.set_min_generation(restore.min_generations().at(tenant.name()));
+        AbandonUploads(tenant);
+      }
+    }
+    objects[name] = SerializeDeterministically(tenant);
+  }
+  return objects;
+}
+
+absl::Status MakeNotEmptyError(uint32_t group, std::string_view content) {
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   fmt::format("store group {} is not empty: it has {}. Move the stores' data "
+                               "directories away first",
+                               group, content));
+}
+
+// Another tombstone would refuse an object of the backup, or a later write.
+absl::Status CheckNoOtherData(const StoreConnection& connection, uint32_t group,
+                              const BackupContents& backup, const ChangedObjects& changed_objects) {
+  const std::string end = GetPrefixEnd("");
+  for (std::string begin; begin < end;) {
+    KL_ASSIGN_OR_RETURN(
+        const store::ScanResult page,
+        RunOnLoop(connection.GetRuntime(),
+                  connection.GetStores().Scan(group, begin, end, store::kMaxListLimit)));
+    for (const auto& [reference, content] : page.objects) {
+      // An interrupted WriteMarkers or RestoreFingerprints may have written it.
+      if (store::IsBackupMarker(reference.name())) continue;
+      const std::string tenant_id(GetTenantOfObject(reference.name()));
+      if (reference.name().starts_with(GetFingerprintPrefix(tenant_id))) continue;
+      const auto changed = changed_objects.find(reference.name());
+      const bool is_expected = changed != changed_objects.end()
+                                   ? ComputeDigest(changed->second) == reference.digest()
+                                   : backup.HasObject(reference.name(), reference.digest());
+      if (!is_expected) return MakeNotEmptyError(group, QuoteText(reference.name()));
+    }
+    for (const auto& [deleted_begin, deleted_end] : page.tombstones) {
+      // A restarted store deletes the unused names of markers.
+      if (store::IsBackupMarker(deleted_begin)) continue;
+      if (backup.IsRangeDeleted(group, deleted_begin, deleted_end)) continue;
+      return MakeNotEmptyError(group, "the tombstone of " + QuoteText(deleted_begin));
+    }
+    begin = page.end;
+  }
+  return absl::OkStatus();
+}
+
+Task<absl::Status> PutObject(const StoreConnection& connection, uint32_t group, std::string name,
+                             std::string content, std::string digest = {}) {
+  store::ObjectStore& stores = connection.GetStores();
+  const absl::Status status =
+      (co_await stores.Put(group, name, Buffer(std::move(content)), std::move(digest))).status();
+  if (!HasErrorCode(status, ErrorCode::kDiskFull)) co_return status;
+  // A full store also refuses an object that an interrupted restore has written. CheckNoOtherData
+  // has compared its digest.
+  co_return (co_await stores.StatReplicated(group, std::move(name))).ok() ? absl::OkStatus()
+                                                                          : status;
+}
+
+Task<absl::Status> RestoreObject(const StoreConnection& connection, const BackupContents& backup,
+                                 uint32_t group, v1::StoredObject object) {
+  KL_CO_ASSIGN_OR_RETURN(std::string content, co_await RunOnPool(connection.GetRuntime(),
+                                                                 Pool::kDisk, [&backup, object] {
+                                                                   return backup.ReadObject(object);
+                                                                 }));
+  co_return co_await PutObject(connection, group, object.name(), std::move(content),
+                               object.digest());
+}
+
+// Keys and results may not use the disk space that is reserved for other objects, so they come
+// first.
+enum class RestorePass { kRelocatableObjects, kOtherObjects };
+
+RestorePass GetRestorePass(const v1::StoredObject& object) {
+  return store::IsRelocatable(store::GetObjectKind(object.name()))
+             ? RestorePass::kRelocatableObjects
+             : RestorePass::kOtherObjects;
+}
+
+Task<absl::Status> RestorePage(const StoreConnection& connection, const BackupContents& backup,
+                               const ChangedObjects& changed_objects, RestorePass pass,
+                               v1::BackupPage page) {
+  std::vector<Task<absl::Status>> writes;
+  uint64_t max_size = 0;
+  for (const v1::NameRange& range : page.tombstones()) {
+    if (pass != RestorePass::kOtherObjects || !backup.IsRestorable(range)) continue;
+    writes.push_back(connection.GetStores().DeleteRange(page.group(), range.begin(), range.end()));
+  }
+  for (const v1::StoredObject& object : page.objects()) {
+    if (GetRestorePass(object) != pass || !backup.IsRestorable(page.group(), object)) continue;
+    max_size = std::max(max_size, object.size());
+    const auto changed = changed_objects.find(object.name());
+    writes.push_back(changed != changed_objects.end()
+                         ? PutObject(connection, page.group(), object.name(), changed->second)
+                         : RestoreObject(connection, backup, page.group(), object));
+  }
+  co_return co_await WhenAllSucceed(connection.GetRuntime(), std::move(writes),
+                                    GetTransferConcurrency(max_size));
+}
+
+// Adds the fingerprints of the SEAL secrets that were imported after the backup.
+absl::Status RestoreFingerprints(const ClusterDirectory& directory,
+                                 const StoreConnection& connection, const BackupContents& backup,
+                                 const v1::RestoreRecord& restore,
+                                 const GenerationEvidence& evidence,
+                                 const std::vector<v1::StoreGroup>& groups) {
+  std::vector<std::string> tenant_ids;
+  for (const auto& [tenant_id, generation] : evidence.generations) {
+    if (!backup.GetTenants().contains(tenant_id)) tenant_ids.push_back(tenant_id);
+  }
+  for (const auto& [tenant_id, tenant] : backup.GetTenants()) {
+    if (tenant.state() == v1::TENANT_STATE_ACTIVE &&
+        restore.min_generations().contains(tenant_id)) {
+      tenant_ids.push_back(tenant_id);
+    }
+  }
+  return VisitArchivedFingerprints(
+      directory, tenant_ids,
+      [&](const std::string& tenant_id, const v1::SealFingerprint& fingerprint) {
+        const auto tenant = backup.GetTenants().find(tenant_id);
+        const std::string name =
+            GetFingerprintPrefix(tenant_id) + EncodeHex(fingerprint.identity().secret_key_id());
+        for (const v1::StoreGroup& group : groups) {
+          // A tenant that the backup lacks may get any home group when it is created again.
+          if (tenant != backup.GetTenants().end() && tenant->second.home_group() != group.index()) {
+            continue;
+          }
+          const absl::Status status = RunOnLoop(
+              connection.GetRuntime(),
+              PutObject(connection, group.index(), name, fingerprint.SerializeAsString()));
+          if (!HasErrorCode(status, ErrorCode::kAlreadyExists)) KL_RETURN_IF_ERROR(status);
+        }
+        return absl::OkStatus();
+      });
+}
+
+}  // namespace
+
+std::string GetBackupId(const v1::BackupIndex& index) {
+  return EncodeHex(ComputeDigest(index.SerializeAsString()));
+}
+
+absl::StatusOr<std::optional<v1::RestoreRecord>> FindRestoreRecord(const ClusterClient& cluster,
+                                                                   const v1::BackupIndex& index) {
+  KL_ASSIGN_OR_RETURN(const auto connection,
+                      StoreConnection::Open(cluster.GetDirectory().GetOperatorTlsFiles(),
+                                            cluster.GetConfiguredStoreGroups()));
+  const std::string backup_id = GetBackupId(index);
+  for (store::ListRequest request{.prefix = std::string(kRestoreRoot)};;) {
+    KL_ASSIGN_OR_RETURN(const std::vector<store::Object> objects,
+                        RunOnLoop(connection->GetRuntime(),
+                                  connection->GetStores().List(kRestoreRecordGroup, request)));
+    for (const store::Object& object : objects) {
+      KL_ASSIGN_OR_RETURN(
+          const Buffer bytes,
+          RunOnLoop(connection->GetRuntime(), connection->GetStores().Get(object.reference)));
+      KL_ASSIGN_OR_RETURN(auto record, ParseVersioned<v1::RestoreRecord, kRestoreRecordVersion>(
+                                           "restore record", bytes.GetView()));
+      if (record.backup_id() == backup_id) return record;
+    }
+    if (objects.size() < request.limit) return std::nullopt;
+    request.start_after = objects.back().reference.name();
+  }
+}
+
+absl::StatusOr<v1::RestoreRecord> RefillStores(const ClusterClient& cluster,
+                                               const BackupContents& backup,
+                                               std::chrono::seconds timeout) {
+  KL_ASSIGN_OR_RETURN(const auto interrupted, FindRestoreRecord(cluster, backup.GetIndex()));
+  KL_ASSIGN_OR_RETURN(const GenerationEvidence evidence,
+                      WaitForEvidence(cluster.GetDirectory(), timeout));
+  v1::RestoreRecord restore = interrupted.value_or(MakeRestoreRecord(backup, evidence));
+  const std::vector<v1::StoreGroup> groups = cluster.GetConfiguredStoreGroups();
+  if (!interrupted) {
+    *restore.mutable_backup_group_histories() = backup.GetIndex().group_histories();
+    KL_ASSIGN_OR_RETURN(*restore.mutable_group_histories(),
+                        ReadGroupHistories(cluster.GetDirectory(), groups));
+  }
+  KL_ASSIGN_OR_RETURN(const ChangedObjects changed_objects,
+                      MakeChangedObjects(cluster.GetDirectory(), backup, groups, restore));
+
+  // This identity may write and delete any object, so it never reaches a disk.
+  KL_ASSIGN_OR_RETURN(const FileDescriptor identity,
+                      cluster.GetDirectory().GetAuthority().IssueTransientIdentity(
+                          {Role::kRestore, "restore", {}, kRestoreCertificateValidity}));
+  v1::TlsFiles tls = cluster.GetDirectory().GetOperatorTlsFiles();
+  tls.set_identity(fmt::format("/proc/self/fd/{}", identity.Get()));
+  KL_ASSIGN_OR_RETURN(const auto connection, StoreConnection::Open(tls, groups));
+  for (const v1::StoreGroup& group : groups) {
+    KL_RETURN_IF_ERROR(CheckNoOtherData(*connection, group.index(), backup, changed_objects));
+  }
+  KL_RETURN_IF_ERROR(cluster.GetDirectory().MarkRestoreStarted(restore.backup_id()));
+  Runtime& runtime = connection->GetRuntime();
+  KL_RETURN_IF_ERROR(
+      RunOnLoop(runtime, PutObject(*connection, kRestoreRecordGroup, GetRestoreRecordName(restore),
+                                   SerializeDeterministically(restore))));
+  for (const RestorePass pass : {RestorePass::kRelocatableObjects, RestorePass::kOtherObjects}) {
+    KL_RETURN_IF_ERROR(backup.VisitPages([&](v1::BackupPage page) {
+      return RunOnLoop(runtime,
+                       RestorePage(*connection, backup, changed_objects, pass, std::move(page)));
+    }));
+  }
+  KL_RETURN_IF_ERROR(
+      RestoreFingerprints(cluster.GetDirectory(), *connection, backup, restore, evidence, groups));
+  KL_RETURN_IF_ERROR(WriteMarkers(*connection, groups, backup, MarkerSelection::kOwnAndEarlier));
+  return restore;
+}
+
+}  // namespace keylease::deployment

@@ -1,0 +1,26 @@
+// The step of a restore that writes a backup's objects to empty stores.
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+
+#include "deployment/backup/backup_contents.h"
+#include "deployment/cluster_client.h"
+
+namespace keylease::deployment {
+
+std::string GetBackupId(const v1::BackupIndex& index);
+
+// Returns the record that a restore of this backup has written to the stores, if there is one.
+absl::StatusOr<std::optional<v1::RestoreRecord>> FindRestoreRecord(const ClusterClient& cluster,
+                                                                   const v1::BackupIndex& index);
+
+// Refuses stores that hold anything but what an interrupted call has written. Each active tenant's
+// record is written with `is_restoring`, any `min_generation` and the size of its restored jobs, so
+// no coordinator ever has it without them. `timeout` limits the wait for the coordinators' logs.
+absl::StatusOr<v1::RestoreRecord> RefillStores(const ClusterClient& cluster,
+                                               const BackupContents& backup,
+                                               std::chrono::seconds timeout);
+
+}  // namespace keylease::deployment

@@ -1,0 +1,193 @@
+#include "metadata/shard_session.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "runtime/backoff.h"
+#include "runtime/combinators.h"
+
+namespace keylease::metadata {
+namespace {
+
+// A batch stays within these unless its first commit alone exceeds them.
+constexpr size_t kBatchMutationCount = kMaxCommitMutationCount;
+constexpr size_t kBatchBytes = size_t{3} << 20;
+// Of a batch before its compression, and of a checkpoint.
+constexpr size_t kCongestedBatchBytes = size_t{16} << 10;
+constexpr size_t kCongestedCheckpointBytes = size_t{2} << 10;
+// Most of the members' CPU time is per transaction, not per record. So transactions that
+// many callers share are spaced out, while that of a lone caller is followed by the next at once.
+constexpr Duration kIntervalPerWaiter = std::chrono::milliseconds(1);
+constexpr Duration kMaxBatchInterval = std::chrono::milliseconds(20);
+
+Task<absl::Status> ConfirmLeadership(CellSession& session) {
+  co_await session.WaitUntilDurable();
+  co_return absl::OkStatus();
+}
+
+}  // namespace
+
+CellSession::CellSession(Runtime& runtime, const SessionOptions& options, CellStorage storage,
+                         v1::LeaderRecord record)
+    : runtime_(runtime),
+      options_(options),
+      storage_(std::move(storage)),
+      record_(std::move(record)) {
+  writer_.Spawn(RunWriter());
+}
+
+Task<absl::Status> CellSession::LoadSnapshot() {
+  KL_CO_ASSIGN_OR_RETURN(StoredCell cell, co_await storage_.ReadVerifiedCell(record_));
+  // The recovery of a long log must not delay the heartbeat.
+  const auto log = std::make_shared<CommitLog>(GetEpoch(), options_.log_retention);
+  KL_CO_ASSIGN_OR_RETURN(snapshot_, co_await RunOnPool(runtime_, Pool::kHashing,
+                                                       [log, cell = std::move(cell),
+                                                        now = runtime_.GetTime()]() mutable {
+                                                         return log->Recover(std::move(cell), now);
+                                                       }));
+  log_ = std::move(*log);
+  co_return co_await WhenAny(runtime_, ConfirmLeadership(*this), WaitUntilEnded());
+}
+
+Task<Snapshot> CellSession::ReadSnapshot() {
+  co_await WaitUntilDurable();
+  const uint64_t min_sequence = durable_sequence_;
+  absl::StatusOr<StoredCell> cell = co_await RetryUntil(
+      runtime_, runtime_.GetTime() + options_.commit_timeout, {},
+      [&] { return storage_.ReadCellSince(record_.session_id(), min_sequence); });
+  absl::StatusOr<Snapshot> snapshot = co_await RunOnPool(
+      runtime_, Pool::kHashing,
+      [cell = std::move(cell), epoch = GetEpoch()]() mutable -> absl::StatusOr<Snapshot> {
+        KL_RETURN_IF_ERROR(cell.status());
+        return CommitLog(epoch, {}).Recover(*std::move(cell), {});
+      });
+  if (snapshot.ok()) co_return *std::move(snapshot);
+  Close(snapshot.status());
+  co_await WaitUntilCancelled();
+  co_return Snapshot();
+}
+
+void CellSession::Commit(std::vector<Mutation> mutations) {
+  size_t byte_count = 0;
+  for (const Mutation& mutation : mutations) {
+    byte_count += mutation.key.size() + (mutation.value ? mutation.value->size() : 0);
+  }
+  if (mutations.size() > kMaxCommitMutationCount || byte_count > kMaxCommitBytes) {
+    Close(MakeError(
+        ErrorCode::kLimitExceeded,
+        fmt::format("a commit of {} mutations and {} bytes exceeds the limits of {} and {}",
+                    mutations.size(), byte_count, kMaxCommitMutationCount, kMaxCommitBytes)));
+  }
+  if (close_reason_.ok()) queue_.push_back({std::move(mutations), byte_count});
+}
+
+Task<void> CellSession::WaitUntilDurable() {
+  Future<> durable(runtime_);
+  if (close_reason_.ok()) {
+    queue_.push_back({.waiter = durable.GetPromise()});
+    if (++queued_waiter_count_ == 1) batch_due_.NotifyAll();
+  }
+  co_await durable;
+}
+
+void CellSession::Close(absl::Status reason) {
+  close_reason_.Update(std::move(reason));
+  batch_due_.NotifyAll();
+}
+
+Task<absl::Status> CellSession::WaitUntilEnded() {
+  while (!has_ended_) co_await ended_.Wait();
+  co_return close_reason_;
+}
+
+Task<void> CellSession::RunWriter() {
+  absl::Status status;
+  while (status.ok()) {
+    if (queued_waiter_count_ == 0 && queue_.size() < kBatchMutationCount && close_reason_.ok()) {
+      co_await WhenAny(runtime_, batch_due_.Wait(), runtime_.Sleep(options_.heartbeat_interval));
+    }
+    if (!close_reason_.ok()) break;
+    Batch batch = TakeBatch();
+    const TimePoint next_batch_time =
+        runtime_.GetTime() + UpdateBatchInterval(batch.waiters.size());
+    status = co_await WriteBatch(std::move(batch.mutations));
+    if (!status.ok()) break;
+    for (const Promise<>& waiter : batch.waiters) waiter.SetValue();
+    const Duration delay = next_batch_time - runtime_.GetTime();
+    if (delay > Duration::zero() && queue_.size() < kBatchMutationCount / 2) {
+      co_await runtime_.Sleep(delay);
+    }
+  }
+  close_reason_.Update(status);
+  if (status.ok()) {
+    const std::string expected = EncodeLeaderRecord(record_);
+    record_.set_resigned(true);
+    // If this fails, a standby takes over after its timeout instead.
+    co_await IgnoreResult(storage_.CompareAndSwap(expected, EncodeLeaderRecord(record_), {}, {}));
+  }
+  LogEvent(LogLevel::kInfo, "cell_session_ended",
+           {{"epoch", GetEpoch()}, {"reason", close_reason_}});
+  has_ended_ = true;
+  ended_.NotifyAll();
+}
+
+CellSession::Batch CellSession::TakeBatch() {
+  const size_t max_byte_count = storage_.IsLinkCongested() ? kCongestedBatchBytes : kBatchBytes;
+  Batch batch;
+  for (size_t byte_count = 0; !queue_.empty(); queue_.pop_front()) {
+    QueueEntry& entry = queue_.front();
+    byte_count += entry.byte_count;
+    const bool is_full = batch.mutations.size() + entry.mutations.size() > kBatchMutationCount ||
+                         byte_count > max_byte_count;
+    if (is_full && !batch.mutations.empty() && !entry.waiter) break;
+    std::ranges::move(entry.mutations, std::back_inserter(batch.mutations));
+    if (entry.waiter) batch.waiters.push_back(*std::move(entry.waiter));
+  }
+  queued_waiter_count_ -= batch.waiters.size();
+  return batch;
+}
+
+Duration CellSession::UpdateBatchInterval(size_t waiter_count) {
+  // One large batch alone, such as a client's list of deletions, is no sign of load.
+  const size_t sustained_count =
+      std::min(waiter_count, std::exchange(last_waiter_count_, waiter_count));
+  // One job has up to two waiters at each of its commits.
+  constexpr size_t kIdleWaiterCount = 2;
+  if (sustained_count <= kIdleWaiterCount) return {};
+  return std::min<Duration>(sustained_count * kIntervalPerWaiter, kMaxBatchInterval);
+}
+
+Task<absl::Status> CellSession::WriteBatch(std::vector<Mutation> mutations) {
+  static prometheus::Counter& record_counter =
+      GetCounter("metadata_written_records_total", "Records put into or deleted from etcd.");
+  static prometheus::Histogram& duration_histogram = GetDurationHistogram(
+      "metadata_transaction_seconds", "Duration of etcd transactions, retries included.");
+  const size_t record_count = mutations.size();
+  const TimePoint start_time = runtime_.GetTime();
+  std::string expected = EncodeLeaderRecord(record_);
+  WriteSet writes;
+  if (log_) {
+    log_->SetCheckpointLimit(storage_.IsLinkCongested() ? kCongestedCheckpointBytes : SIZE_MAX);
+    KL_CO_ASSIGN_OR_RETURN(writes, log_->Append(std::move(mutations), start_time));
+    record_.set_content_checksum(log_->GetContentChecksum());
+  }
+  record_.set_sequence(record_.sequence() + 1);
+  if (reachability_) *record_.mutable_reachability() = *reachability_;
+  KL_CO_ASSIGN_OR_RETURN(
+      const uint64_t handover_epoch,
+      co_await storage_.CompareAndSwap(std::move(expected), EncodeLeaderRecord(record_),
+                                       std::move(writes), options_.commit_timeout));
+  durable_sequence_ = record_.sequence();
+  record_counter.Increment(static_cast<double>(record_count));
+  duration_histogram.Observe(ToSeconds(runtime_.GetTime() - start_time));
+  // A request follows a published reachability, so an older one is from before a restore.
+  if (handover_epoch == GetEpoch() && reachability_) {
+    Close(MakeError(ErrorCode::kCancelled, "a standby reaches nodes that this leader does not"));
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace keylease::metadata

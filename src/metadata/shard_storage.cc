@@ -1,0 +1,185 @@
+#include "metadata/shard_storage.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "absl/strings/numbers.h"
+#include "base/metrics.h"
+#include "runtime/combinators.h"
+#include "runtime/synchronization.h"
+
+namespace keylease::metadata {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A request that reaches a paused member or leader blocks for seconds, so attempts are short. They
+// get longer with the request's size, and with each timeout in case the members are only slow.
+constexpr Duration kFirstAttemptTimeout = milliseconds(400);
+constexpr Duration kMaxAttemptTimeout = milliseconds(4000);
+constexpr Duration kCongestedAttemptTimeout = milliseconds(2000);
+constexpr Duration kReadTimeout = milliseconds(800);
+constexpr size_t kRequestBytesPerMillisecond = 4096;
+constexpr Duration kRetryDelay = milliseconds(20);
+
+std::string GetFirstValue(const etcd::RangeResponse& response) {
+  return response.kvs().empty() ? std::string() : response.kvs(0).value();
+}
+
+}  // namespace
+
+CellStorage::CellStorage(Runtime& runtime, EtcdMembers members, std::string cell_name)
+    : runtime_(&runtime),
+      members_(std::move(members)),
+      cell_name_(std::move(cell_name)),
+      cell_prefix_(GetCellPrefix(cell_name_)),
+      leader_key_(cell_prefix_ + kLeaderKey),
+      // Outside the cell's prefix, because a standby writes it and no checksum covers it.
+      handover_key_(fmt::format("{}{}:handover", kCellRoot, cell_name_)) {}
+
+void CellStorage::RecordFailure() {
+  static prometheus::Counter& failure_counter =
+      GetCounter("metadata_failed_requests_total", "etcd requests that failed or timed out.");
+  failure_counter.Increment();
+  SkipMember();
+}
+
+Task<absl::StatusOr<std::string>> CellStorage::ReadValue(std::string key) {
+  auto value = co_await members_[member_index_]->ReadValue(std::move(key), kReadTimeout);
+  if (!value.ok()) RecordFailure();
+  co_return value;
+}
+
+Task<absl::Status> CellStorage::RequestHandover(uint64_t epoch) {
+  etcd::TxnRequest request;
+  AddPut(handover_key_, std::to_string(epoch), request);
+  co_return (co_await RetryTransaction(std::move(request), {})).status();
+}
+
+Task<absl::StatusOr<std::string>> CellStorage::ReadAgreedLeaderRecord() const {
+  AsyncQueue<absl::StatusOr<std::string>> responses(*runtime_);
+  TaskGroup reads;
+  for (const auto& member : members_) {
+    reads.Spawn(ForwardResult(member->ReadValue(leader_key_, kMaxAttemptTimeout),
+                              [&](auto response) { responses.Push(std::move(response)); }));
+  }
+  std::vector<std::string> copies;
+  for (size_t count = 0; count < members_.size(); ++count) {
+    absl::StatusOr<std::string> response = co_await responses.Pop();
+    if (response.ok()) copies.push_back(*std::move(response));
+    if (auto choice = ChooseLeaderRecord(copies)) co_return *std::move(choice);
+  }
+  co_return MakeError(ErrorCode::kUnavailable, "no two etcd members returned the leader record");
+}
+
+Task<absl::StatusOr<etcd::TxnResponse>> CellStorage::RetryTransaction(etcd::TxnRequest request,
+                                                                      Duration timeout) {
+  Duration attempt_timeout =
+      kFirstAttemptTimeout + milliseconds(request.ByteSizeLong() / kRequestBytesPerMillisecond);
+  if (is_link_congested_) attempt_timeout = std::max(attempt_timeout, kCongestedAttemptTimeout);
+  std::optional<etcd::TxnResponse> first_response;
+  std::optional<Promise<absl::Status>> latest_attempt;
+  TaskGroup attempts;
+  // A pause of this process counts as one attempt at most, however long it lasts.
+  for (Duration elapsed{};;) {
+    const TimePoint start_time = runtime_->GetTime();
+    Future<absl::Status> finished(*runtime_);
+    latest_attempt = finished.GetPromise();
+    // An attempt stays open beside the next ones, because a slow link delays those as much.
+    Duration call_timeout = std::max(attempt_timeout, timeout - elapsed);
+    attempts.Spawn(ForwardResult(
+        members_[member_index_]->RunTransaction(request, call_timeout),
+        [&, promise = finished.GetPromise()](absl::StatusOr<etcd::TxnResponse> response) {
+          promise.SetValue(response.status());
+          if (!response.ok() || first_response) return;
+          first_response = *std::move(response);
+          latest_attempt->SetValue(absl::OkStatus());
+        }));
+    const absl::Status status =
+        co_await WithTimeout(*runtime_, attempt_timeout, AwaitFuture(std::move(finished)));
+    if (first_response) co_return *std::move(first_response);
+    RecordFailure();
+    elapsed += std::min(runtime_->GetTime() - start_time, attempt_timeout) + kRetryDelay;
+    if (elapsed >= timeout) {
+      co_return MakeError(ErrorCode::kUnavailable, "no etcd member confirmed the transaction: " +
+                                                       std::string(status.message()));
+    }
+    if (absl::IsDeadlineExceeded(status)) {
+      attempt_timeout = std::min(attempt_timeout * 3 / 2, kMaxAttemptTimeout);
+    }
+    co_await runtime_->Sleep(kRetryDelay);
+    if (first_response) co_return *std::move(first_response);
+  }
+}
+
+Task<absl::StatusOr<uint64_t>> CellStorage::CompareAndSwap(std::string expected, std::string next,
+                                                           WriteSet writes, Duration timeout) {
+  etcd::TxnRequest request = MakeGuardedTransaction(leader_key_, std::move(expected));
+  request.add_failure()->mutable_request_range()->set_key(leader_key_);
+  // With these two operations, every transaction exceeds the limit of a sole voter.
+  request.add_success()->mutable_request_range()->set_key(handover_key_);
+  AddPut(leader_key_, next, request);
+  for (auto& [key, value] : writes) {
+    if (value) {
+      AddPut(cell_prefix_ + key, *std::move(value), request);
+    } else {
+      request.add_success()->mutable_request_delete_range()->set_key(cell_prefix_ + key);
+    }
+  }
+  KL_CO_ASSIGN_OR_RETURN(const etcd::TxnResponse response,
+                         co_await RetryTransaction(std::move(request), timeout));
+  const std::string value = GetFirstValue(response.responses(0).response_range());
+  if (!response.succeeded() && value != next) {
+    co_return MakeError(ErrorCode::kFailedPrecondition,
+                        "another coordinator has taken over the cell");
+  }
+  uint64_t handover_epoch = 0;
+  co_return response.succeeded() && absl::SimpleAtoi(value, &handover_epoch) ? handover_epoch : 0;
+}
+
+Task<absl::StatusOr<StoredCell>> CellStorage::ReadCellSince(std::string session_id,
+                                                            uint64_t min_sequence) const {
+  for (size_t count = 0; count < members_.size(); ++count) {
+    absl::StatusOr<StoredCell> cell =
+        co_await members_[(member_index_ + count) % members_.size()]->ReadCell(cell_name_);
+    const absl::StatusOr<v1::LeaderRecord> leader = cell.ok() ? VerifyCell(*cell) : cell.status();
+    if (leader.ok() && leader->session_id() == session_id && leader->sequence() >= min_sequence) {
+      co_return cell;
+    }
+  }
+  co_return MakeError(
+      ErrorCode::kUnavailable,
+      fmt::format("no etcd member returned the current records of cell {}", cell_name_));
+}
+
+Task<absl::StatusOr<StoredCell>> CellStorage::ReadVerifiedCell(v1::LeaderRecord leader) const {
+  std::set<uint64_t> expected_checksums;
+  if (leader.has_content_checksum()) expected_checksums.insert(leader.content_checksum());
+  absl::Status status;
+  int damaged_count = 0;
+  for (size_t count = 0; count < members_.size(); ++count) {
+    absl::StatusOr<StoredCell> cell =
+        co_await members_[(member_index_ + count) % members_.size()]->ReadCell(cell_name_);
+    status.Update(cell.status());
+    if (!cell.ok()) continue;
+    // A member that was paused can return old data to a linearizable read (etcd issue 20418).
+    const auto stored_leader = ParseLeaderRecord(cell->leader_record);
+    if (!stored_leader.ok() || stored_leader->session_id() != leader.session_id()) {
+      status.Update(MakeError(ErrorCode::kUnavailable, "a member has another leader record"));
+      continue;
+    }
+    if (expected_checksums.contains(cell->content_checksum)) co_return cell;
+    if (!leader.has_content_checksum()) expected_checksums.insert(cell->content_checksum);
+    ++damaged_count;
+  }
+  // A spare runs no etcd, so its error says nothing.
+  if (damaged_count < kMemberCount) KL_CO_RETURN_IF_ERROR(status);
+  co_return MakeError(ErrorCode::kDataLoss,
+                      fmt::format("the records of cell {} are damaged on every metadata node; "
+                                  "restore a metadata directory",
+                                  cell_name_));
+}
+
+}  // namespace keylease::metadata

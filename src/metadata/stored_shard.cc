@@ -1,0 +1,139 @@
+#include "metadata/stored_shard.h"
+
+#include <endian.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstring>
+#include <tuple>
+
+#include "absl/algorithm/container.h"
+#include "base/digest.h"
+#include "base/format_version.h"
+#include "tenancy/object_names.h"
+#include "base/status.h"
+#include "net/grpc/rpc.h"
+
+namespace keylease::metadata {
+namespace {
+
+// Version 2 added the log segments, and version 3 the checksums.
+constexpr uint32_t kLeaderRecordVersion = 3;
+constexpr uint32_t kFirstVersionWithChecksum = 3;
+// etcd limits a page by records only, and a page above kMaxMessageBytes cannot be received. The
+// smallest page fits even with records of the largest size.
+constexpr int64_t kMinPageRecordCount = kMaxMessageBytes / kMaxCommitBytes / 2;
+constexpr int64_t kMaxPageRecordCount = 8192;
+constexpr size_t kTypicalPageBytes = size_t{4} << 20;
+
+// The checksum is the last field, and covers the bytes before its value.
+uint64_t ComputeLeaderChecksum(std::string_view bytes) {
+  return ComputeKeyChecksum(kLeaderKey, bytes.substr(0, bytes.size() - sizeof(uint64_t)));
+}
+
+}  // namespace
+
+std::string GetCellPrefix(std::string_view cell_name) {
+  return fmt::format("{}{}/", kCellRoot, cell_name);
+}
+
+uint64_t ComputeKeyChecksum(std::string_view key, std::string_view value) {
+  Hasher hasher;
+  hasher.Update(fmt::format("{}:{}", key.size(), key));
+  hasher.Update(value);
+  uint64_t checksum = 0;
+  std::memcpy(&checksum, hasher.Finish().data(), sizeof(checksum));
+  return le64toh(checksum);
+}
+
+std::string EncodeLeaderRecord(v1::LeaderRecord record) {
+  record.set_format_version(kLeaderRecordVersion);
+  record.set_checksum(0);
+  record.set_checksum(ComputeLeaderChecksum(record.SerializeAsString()));
+  return record.SerializeAsString();
+}
+
+absl::StatusOr<v1::LeaderRecord> ParseLeaderRecord(std::string_view bytes) {
+  v1::LeaderRecord record;
+  if (bytes.empty()) return record;
+  const bool is_parsed = record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+  const bool is_intact = record.has_checksum()
+                             ? record.checksum() == ComputeLeaderChecksum(bytes)
+                             : record.format_version() < kFirstVersionWithChecksum;
+  if (!is_parsed || !is_intact) {
+    return MakeError(ErrorCode::kDataLoss, "the leader record does not match its checksum");
+  }
+  KL_RETURN_IF_ERROR(
+      CheckFormatVersion("leader record", record.format_version(), kLeaderRecordVersion));
+  return record;
+}
+
+bool IsWrittenBefore(const v1::LeaderRecord& left, const v1::LeaderRecord& right) {
+  return std::tuple(left.epoch(), left.sequence(), left.resigned()) <
+         std::tuple(right.epoch(), right.sequence(), right.resigned());
+}
+
+std::optional<std::string> ChooseLeaderRecord(const std::vector<std::string>& copies) {
+  if (copies.size() < 2) return std::nullopt;
+  std::optional<std::string> choice;
+  v1::LeaderRecord latest;
+  for (const std::string& copy : copies) {
+    const absl::StatusOr<v1::LeaderRecord> record = ParseLeaderRecord(copy);
+    if (record.ok() && record->has_checksum() && IsWrittenBefore(latest, *record)) {
+      choice = copy;
+      latest = *record;
+    } else if (!choice && absl::c_count(copies, copy) >= 2) {
+      choice = copy;
+    }
+  }
+  return choice;
+}
+
+absl::StatusOr<v1::LeaderRecord> VerifyCell(const StoredCell& cell) {
+  KL_ASSIGN_OR_RETURN(v1::LeaderRecord leader, ParseLeaderRecord(cell.leader_record));
+  const bool has_checksum = leader.has_content_checksum() || cell.leader_record.empty();
+  if (!has_checksum || leader.content_checksum() == cell.content_checksum) return leader;
+  return MakeError(ErrorCode::kDataLoss,
+                   fmt::format("{} records and {} log segments have the checksum {:016x} instead "
+                               "of {:016x}",
+                               cell.records.size(), cell.segments.size(), cell.content_checksum,
+                               leader.content_checksum()));
+}
+
+CellReader::CellReader(std::string_view cell_name) : prefix_(GetCellPrefix(cell_name)) {
+  request_.set_key(prefix_);
+  request_.set_range_end(GetPrefixEnd(prefix_));
+  request_.set_limit(kMaxPageRecordCount);
+}
+
+absl::Status CellReader::AddPage(absl::StatusOr<etcd::RangeResponse> page) {
+  if (!page.ok()) {
+    if (request_.limit() == kMinPageRecordCount) return page.status();
+    request_.set_limit(kMinPageRecordCount);
+    return absl::OkStatus();
+  }
+  if (page->ByteSizeLong() < kTypicalPageBytes) {
+    request_.set_limit(std::min(4 * request_.limit(), kMaxPageRecordCount));
+  }
+  if (request_.revision() == 0) request_.set_revision(page->header().revision());
+  for (etcd::KeyValue& entry : *page->mutable_kvs()) {
+    // etcd selects keys by its index in memory, but returns them from the database.
+    if (!entry.key().starts_with(prefix_) || entry.key() < request_.key()) {
+      return MakeError(ErrorCode::kDataLoss, "etcd returned a key outside the requested range");
+    }
+    request_.set_key(entry.key() + '\0');
+    const std::string key = entry.key().substr(prefix_.size());
+    if (key == kLeaderKey) {
+      cell_.leader_record = entry.value();
+      continue;
+    }
+    cell_.content_checksum += ComputeKeyChecksum(key, entry.value());
+    Snapshot& entries = key.starts_with(kSegmentPrefix) ? cell_.segments : cell_.records;
+    entries.emplace_hint(entries.end(), key.substr(key.find('/') + 1),
+                         std::move(*entry.mutable_value()));
+  }
+  is_complete_ = !page->more();
+  return absl::OkStatus();
+}
+
+}  // namespace keylease::metadata

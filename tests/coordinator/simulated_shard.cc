@@ -1,0 +1,408 @@
+#include "tests/coordinator/simulated_shard.h"
+
+#include <fmt/format.h>
+
+#include "base/digest.h"
+#include "base/format_version.h"
+#include "base/identifiers.h"
+#include "tenancy/object_names.h"
+#include "compiler/compiler.h"
+#include "compiler/frontend/circuit.h"
+#include "net/node.h"
+
+namespace keylease::coordinator {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr char kCircuit[] = R"({
+  "name": "double", "max_error": 0.001,
+  "inputs": [{"name": "x", "length": 4, "min": -1, "max": 1}],
+  "nodes": [{"name": "y", "op": "add", "inputs": ["x", "x"]}],
+  "outputs": ["y"]})";
+constexpr char kInput[] = "input";
+
+const ckks::Parameters& GetParameters() {
+  static const ckks::Parameters kParameters = ckks::Parameters::FromName("model-256").value();
+  return kParameters;
+}
+
+void AddPeer(v1::NodeConfig& config, const std::string& name, Role role,
+             const std::string& shard = kMainShard) {
+  v1::NodeDescription& peer = *config.add_peers();
+  peer.set_name(name);
+  peer.set_role(std::string(GetRoleName(role)));
+  peer.set_address(name + ":1");
+  peer.set_cell(shard);
+}
+
+}  // namespace
+
+class SimulatedCell::StoreClient final : public store::InMemoryObjectStore {
+ public:
+  StoreClient(SimulatedCell& cell, std::string node_name, Runtime& runtime)
+      : InMemoryObjectStore(runtime, cell.store_state), cell_(cell), name_(std::move(node_name)) {}
+
+ private:
+  template <typename Result>
+  Task<Result> RunIfReachable(Task<Result> operation) {
+    if (!cell_.cut_from_stores.contains(name_)) co_return co_await std::move(operation);
+    co_await GetRuntime().Sleep(std::chrono::seconds(10));
+    co_return MakeError(ErrorCode::kUnavailable, "no quorum");
+  }
+
+  Task<absl::Status> WriteObject(v1::ObjectReference reference, Buffer content) override {
+    return RunIfReachable(InMemoryObjectStore::WriteObject(reference, content));
+  }
+  Task<absl::StatusOr<store::ScanResult>> ScanNames(uint32_t group, ScanOptions options) override {
+    if (options.begin.find("/jobs/") != std::string::npos) ++cell_.archive_read_count;
+    if (options.omit_missing_content && cell_.unreplicated_names.contains(options.begin)) {
+      options.end = options.begin;
+    }
+    return RunIfReachable(InMemoryObjectStore::ScanNames(group, options));
+  }
+  Task<absl::Status> DeleteNames(uint32_t group, std::string begin, std::string end) override {
+    return RunIfReachable(InMemoryObjectStore::DeleteNames(group, begin, end));
+  }
+
+  SimulatedCell& cell_;
+  const std::string name_;
+};
+
+// Reads each task's input, and stores a result.
+class SimulatedCell::Worker {
+ public:
+  Worker(SimulatedCell& cell, std::string name, Runtime& runtime)
+      : cell_(cell),
+        name_(std::move(name)),
+        stores_(runtime, cell.store_state),
+        link_(runtime, GetCoordinatorEndpoints(cell.config, "main"),
+              {[this] { SendHello(); }, std::bind_front(&Worker::HandleMessage, this),
+               [this] { tasks_.CancelTasks(); }}) {}
+
+ private:
+  void SendHello() {
+    v1::WorkerHello& hello = *link_.GetOutbox()->mutable_hello();
+    hello.set_incarnation(1);
+    hello.set_key_budget_bytes(1 << 30);
+    hello.set_workspace_budget_bytes(1 << 30);
+    hello.set_max_task_workspace_bytes(1 << 30);
+    hello.set_task_workspace_bytes(1 << 30);
+    hello.set_thread_count(cell_.worker_thread_count);
+    if (cell_.small_workers.contains(name_)) {
+      hello.set_workspace_budget_bytes(1);
+      hello.set_max_task_workspace_bytes(1);
+      hello.set_task_workspace_bytes(1);
+    }
+    if (cell_.workers_without_stores.contains(name_)) {
+      link_.GetOutbox()->mutable_report()->add_store_reachability()->add_unreachable_groups(0);
+    }
+  }
+
+  void HandleMessage(v1::CoordinatorToWorker& message) {
+    link_.GetOutbox()->mutable_applied_minimum_generations()->MergeFrom(
+        message.minimum_generations());
+    for (const v1::Task& task : message.command().tasks()) tasks_.Spawn(RunTask(task));
+  }
+
+  Task<void> RunTask(v1::Task task) {
+    absl::StatusOr<v1::ObjectReference> object =
+        (co_await stores_.Get(task.input())).status().ok()
+            ? co_await stores_.PutInAnyGroup(task.result_name(), Buffer(task.header().job_id()))
+            : absl::StatusOr<v1::ObjectReference>(MakeError(ErrorCode::kInvalidInput, "no input"));
+    v1::TaskResult& result = *link_.GetOutbox()->mutable_report()->add_results();
+    result.set_task_id(task.task_id());
+    if (!object.ok()) {
+      *result.mutable_trace()->mutable_error() = ToErrorProto(object.status());
+      co_return;
+    }
+    if (!cell_.reported_result_name.empty()) object->set_name(cell_.reported_result_name);
+    *result.mutable_result() = *object;
+  }
+
+  SimulatedCell& cell_;
+  const std::string name_;
+  store::InMemoryObjectStore stores_;
+  net::CoordinatorLink<v1::CoordinatorToWorker, v1::WorkerToCoordinator> link_;
+  TaskGroup tasks_;
+};
+
+SimulatedCell::SimulatedCell(uint64_t seed, uint32_t shard_count) : simulator(seed) {
+  for (uint32_t index = 0; index < 2 * shard_count; ++index) {
+    AddPeer(config, fmt::format("coordinator-{}", index), Role::kCoordinator,
+            GetShardName(index / 2));
+  }
+  for (const char* name : {"store-0", "store-1", "store-2"}) AddPeer(config, name, Role::kStore);
+  gateway_.emplace(runtime_, config, [this](const v1::CoordinatorToGateway& message) {
+    if (message.store_groups().empty()) return;
+    gateway_store_groups.assign(message.store_groups().begin(), message.store_groups().end());
+  });
+  for (const std::string& name : ListCoordinators()) StartNode(name);
+  StartWorkers();
+  AddTenant(kTenant);
+}
+
+SimulatedCell::~SimulatedCell() {
+  StopWorkers();
+  for (const std::string& name : ListCoordinators()) simulator.CrashNode(name);
+}
+
+Task<void> SimulatedCell::RunCoordinator(std::string name, Runtime& runtime) {
+  v1::NodeConfig own_config = config;
+  *own_config.mutable_node() = *std::ranges::find(config.peers(), name, &v1::NodeDescription::name);
+  const auto create_store_client = [this, name](Runtime& client_runtime, bool /*is_background*/) {
+    return std::make_unique<StoreClient>(*this, name, client_runtime);
+  };
+  CoordinatorEnvironment environment{etcd.Connect(runtime, name), create_store_client};
+  if (!generation_log_directory.empty()) {
+    std::filesystem::create_directories(generation_log_directory / name);
+    environment.generation_log =
+        std::make_shared<GenerationLog>(generation_log_directory / name, name);
+  }
+  const auto coordinator = Coordinator::Create(runtime, own_config, std::move(environment)).value();
+  coordinators_[name] = coordinator.get();
+  const absl::Cleanup unregister = [&] { coordinators_.erase(name); };
+  co_await WaitUntilCancelled();
+}
+
+Task<void> SimulatedCell::RunWorker(std::string name, Runtime& runtime) {
+  const Worker worker(*this, std::move(name), runtime);
+  co_await WaitUntilCancelled();
+}
+
+void SimulatedCell::StartNode(const std::string& name) {
+  const bool is_worker = name.starts_with("worker");
+  simulator.StartNode(name, is_worker ? Role::kWorker : Role::kCoordinator,
+                      [=, this](Runtime& runtime) {
+                        return is_worker ? RunWorker(name, runtime) : RunCoordinator(name, runtime);
+                      });
+}
+
+void SimulatedCell::StopWorkers() {
+  for (const std::string& name : kWorkers) {
+    simulator.CrashNode(name, simulation::Simulator::Crash::kProcess);
+  }
+}
+
+void SimulatedCell::StartWorkers() {
+  for (const std::string& name : kWorkers) StartNode(name);
+}
+
+void SimulatedCell::RestartCoordinators() {
+  for (const std::string& name : ListCoordinators()) {
+    simulator.CrashNode(name, simulation::Simulator::Crash::kProcess);
+  }
+  for (const std::string& name : ListCoordinators()) StartNode(name);
+}
+
+std::vector<std::string> SimulatedCell::ListCoordinators() const {
+  std::vector<std::string> names;
+  for (const auto& node : GetPeers(config, Role::kCoordinator)) names.push_back(node.name());
+  return names;
+}
+
+std::string SimulatedCell::WaitForLeader(uint32_t shard_index) {
+  while (true) {
+    for (const Endpoint& endpoint : GetCoordinatorEndpoints(config, GetShardName(shard_index))) {
+      const std::string& name = endpoint.node_name;
+      if (coordinators_.contains(name) && GetStatus(name).leader()) return name;
+    }
+    if (simulator.GetElapsedTime() > std::chrono::days(1)) throw std::runtime_error("no leader");
+    simulator.RunFor(milliseconds(10));
+  }
+}
+
+void SimulatedCell::CutLink(const std::string& first, const std::string& second) {
+  simulator.SetLink(first, second, {.is_blocked = true});
+  simulator.SetLink(second, first, {.is_blocked = true});
+}
+
+void SimulatedCell::UpdateSettings(const v1::TenantSettings& settings, const std::string& tenant) {
+  v1::UpdateTenantRequest request;
+  request.set_name(tenant);
+  *request.mutable_settings() = settings;
+  CallOperator(&Term::UpdateTenant, request).value();
+}
+
+Task<absl::Status> SimulatedCell::RequestMove(v1::MoveTenantRequest request) {
+  for (const std::string& name : kCoordinators) {
+    if (!coordinators_.contains(name) || !GetStatus(name).leader()) continue;
+    co_return (co_await WithTimeout(runtime_, std::chrono::seconds(4),
+                                    coordinators_.at(name)->CallTerm(&Term::MoveTenant, request)))
+        .status();
+  }
+  co_return MakeError(ErrorCode::kUnavailable, "the main shard has no leader");
+}
+
+void SimulatedCell::MoveTenant(const std::string& tenant, uint32_t shard_index) {
+  v1::MoveTenantRequest request;
+  request.set_name(tenant);
+  request.set_shard(GetShardName(shard_index));
+  CallOperator(&Term::MoveTenant, request).value();
+}
+
+void SimulatedCell::AddTenant(const std::string& name) {
+  v1::CreateTenantRequest request;
+  request.set_name(name);
+  request.set_allow_existing(true);
+  home_groups_[name] = CallOperator(&Term::CreateTenant, request).value().home_group();
+  StorePlan(name, CompilePlan());
+  EXPECT_EQ(simulator.RunTask(CommitGeneration(MakeNextIdentity(name))), absl::OkStatus());
+}
+
+v1::Plan SimulatedCell::CompilePlan() {
+  static const v1::Plan kPlan =
+      compiler::Compile(compiler::ParseCircuit(kCircuit).value(), GetParameters()).value();
+  return kPlan;
+}
+
+void SimulatedCell::StorePlan(const std::string& tenant, const v1::Plan& plan) {
+  const Buffer bytes(plan.SerializeAsString());
+  const std::string& digest = plan_digests_[tenant] = ComputeDigest(bytes.GetView());
+  simulator.RunTask(stores_.Put(home_groups_.at(tenant), GetPlanName(tenant, digest), bytes))
+      .value();
+}
+
+Task<SimulatedCell::Response> SimulatedCell::Send(std::string tenant, v1::TenantRequest request) {
+  request.set_tenant(std::move(tenant));
+  return gateway_->Call(std::move(request));
+}
+
+Task<SimulatedCell::Response> SimulatedCell::SendUntilAvailable(std::string tenant,
+                                                                v1::TenantRequest request) {
+  while (true) {
+    Response response = co_await Send(tenant, request);
+    if (!HasErrorCode(response.status(), ErrorCode::kUnavailable)) co_return response;
+    co_await runtime_.Sleep(milliseconds(10));
+  }
+}
+
+v1::TenantRecord SimulatedCell::ReadTenant(const std::string& tenant) {
+  v1::TenantRequest request;
+  request.mutable_read_tenant();
+  return Call(tenant, request).value().tenant();
+}
+
+v1::GenerationIdentity SimulatedCell::MakeNextIdentity(const std::string& tenant) {
+  v1::GenerationIdentity identity;
+  identity.set_tenant(tenant);
+  identity.set_generation(identities_[tenant].generation() + 1);
+  identity.set_secret_key_id(runtime_.GenerateRandomBytes(16));
+  identity.set_parameters_digest(GetParameters().GetDigest());
+  return identity;
+}
+
+Task<absl::Status> SimulatedCell::CommitGeneration(v1::GenerationIdentity identity,
+                                                   bool is_immediate) {
+  const std::string& tenant = identity.tenant();
+  v1::TenantRequest request;
+  *request.mutable_begin_key_upload() = identity;
+  KL_CO_ASSIGN_OR_RETURN(const auto upload, co_await SendUntilAvailable(tenant, request));
+  v1::Manifest manifest;
+  manifest.set_format_version(kManifestVersion);
+  *manifest.mutable_identity() = identity;
+  *manifest.mutable_parameters() = GetParameters().ToProto();
+  const Buffer bytes(manifest.SerializeAsString());
+  v1::TenantRequest::CommitManifest& commit = *request.mutable_commit_manifest();
+  commit.set_immediate(is_immediate);
+  commit.set_circuit_revision(upload.tenant().circuit_revision());
+  *commit.mutable_generation()->mutable_identity() = identity;
+  KL_CO_ASSIGN_OR_RETURN(*commit.mutable_generation()->mutable_manifest(),
+                         co_await stores_.Put(upload.tenant().home_group(),
+                                              GetManifestName(tenant, identity.secret_key_id(),
+                                                              ComputeDigest(bytes.GetView())),
+                                              bytes));
+  KL_CO_RETURN_IF_ERROR((co_await SendUntilAvailable(tenant, request)).status());
+  identities_[tenant] = identity;
+  co_return absl::OkStatus();
+}
+
+v1::JobHeader SimulatedCell::MakeHeader(const std::string& tenant, Duration clock_offset) {
+  v1::JobHeader header;
+  header.set_job_id(
+      FormatJobIdPrefix(runtime_.GetUnixMilliseconds() + clock_offset / milliseconds(1)) +
+      EncodeHex(runtime_.GenerateRandomBytes(10)));
+  *header.mutable_identity() = identities_.at(tenant);
+  header.set_plan_digest(plan_digests_.at(tenant));
+  header.set_record_count(1);
+  return header;
+}
+
+v1::TenantRequest SimulatedCell::MakeAdmission(const v1::JobHeader& header,
+                                               uint64_t payload_bytes) {
+  v1::TenantRequest request;
+  *request.mutable_admit_job() = header;
+  request.set_payload_bytes(payload_bytes);
+  return request;
+}
+
+Task<absl::StatusOr<v1::JobRecord>> SimulatedCell::SubmitJob(v1::JobHeader header) {
+  const std::string& tenant = header.identity().tenant();
+  while (true) {
+    KL_CO_ASSIGN_OR_RETURN(
+        const v1::TenantResponse admitted,
+        co_await SendUntilAvailable(tenant, MakeAdmission(header, std::size(kInput) - 1)));
+    if (admitted.has_job()) co_return admitted.job();
+    const auto input = co_await stores_.PutInAnyGroup(
+        fmt::format("{}0-{:x}", admitted.admission().input_prefix(), runtime_.GenerateRandom()),
+        Buffer(kInput));
+    if (!input.ok()) continue;
+    v1::TenantRequest request;
+    *request.mutable_accept_job()->mutable_header() = header;
+    *request.mutable_accept_job()->add_inputs() = *input;
+    const Response accepted = co_await Send(tenant, request);
+    if (accepted.ok()) co_return accepted->job();
+    if (!HasErrorCode(accepted.status(), ErrorCode::kUnavailable)) co_return accepted.status();
+  }
+}
+
+Task<absl::StatusOr<v1::JobRecord>> SimulatedCell::WaitForOutcome(v1::JobHeader header) {
+  v1::TenantRequest request;
+  request.mutable_read_job()->set_job_id(header.job_id());
+  request.mutable_read_job()->set_wait_ms(30'000);
+  while (true) {
+    KL_CO_ASSIGN_OR_RETURN(const v1::TenantResponse response,
+                           co_await SendUntilAvailable(header.identity().tenant(), request));
+    if (response.job().state() > v1::JOB_STATE_RUNNING) co_return response.job();
+  }
+}
+
+Task<absl::Status> SimulatedCell::DeleteJob(v1::JobHeader header) {
+  v1::TenantRequest request;
+  request.set_delete_job(header.job_id());
+  absl::Status status = (co_await SendUntilAvailable(header.identity().tenant(), request)).status();
+  co_return HasErrorCode(status, ErrorCode::kDeleted) ? absl::OkStatus() : status;
+}
+
+absl::Status SimulatedCell::CheckOutcome(const v1::JobHeader& header) {
+  KL_ASSIGN_OR_RETURN(const v1::JobRecord job,
+                      simulator.RunTask(WaitForOutcome(header), std::chrono::hours(2)));
+  KL_RETURN_IF_ERROR(FromErrorProto(job.error()));
+  if (job.results_size() == 1 && simulator.RunTask(stores_.Get(job.results(0))).ok()) {
+    return absl::OkStatus();
+  }
+  return MakeError(ErrorCode::kDataLoss, "the result is not in the stores");
+}
+
+absl::Status SimulatedCell::RunJob(const v1::JobHeader& header) {
+  KL_RETURN_IF_ERROR(Submit(header));
+  return CheckOutcome(header);
+}
+
+void SimulatedCell::WaitUntilArchived() {
+  for (int count = 0; GetCell().recent_job_count() > GetCell().open_job_count(); ++count) {
+    if (count == 600) throw std::runtime_error("the finished jobs stay in etcd");
+    simulator.RunFor(std::chrono::seconds(1));
+  }
+}
+
+size_t SimulatedCell::CountObjects(const std::string& prefix) const {
+  size_t object_count = 0;
+  for (const auto& [index, group] : store_state->groups) {
+    object_count += std::distance(group.objects.lower_bound(prefix),
+                                  group.objects.lower_bound(GetPrefixEnd(prefix)));
+  }
+  return object_count;
+}
+
+}  // namespace keylease::coordinator

@@ -20,7 +20,8 @@ namespace {
 constexpr double kMinCapacityJobCount = 5000;
 // Spare workers, for failures and for what the simulator does not model.
 constexpr double kCapacityMargin = 0.3;
-// Of loaded workers at `auto`, whose keys do not fit the caches. See journal/decisions/simulator.md.
+// Of loaded workers at `auto`, whose keys do not fit the caches. See
+// journal/decisions/simulator.md.
 constexpr double kCapacityComputeFactor = 1.67;
 
 struct SimulationOptions {

@@ -7,9 +7,9 @@
 #include "base/byte_size.h"
 #include "base/digest.h"
 #include "base/identifiers.h"
-#include "tenancy/tenant_id.h"
 #include "client/audit_reader.h"
 #include "operator/operator_session.h"
+#include "tenancy/tenant_id.h"
 
 namespace keylease::cli {
 namespace {
@@ -24,8 +24,8 @@ struct AuditOptions : SessionOptions {
 absl::StatusOr<client::AuditPage> ListAsOperator(const AuditOptions& options,
                                                  client::AuditQuery query) {
   KL_ASSIGN_OR_RETURN(const OperatorSession session, OperatorSession::Open(options.directory));
-  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, session.cluster->GetCell());
-  for (const auto* tenants : {&cell.tenants(), &cell.inactive_tenants()}) {
+  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, session.cluster->GetShard());
+  for (const auto* tenants : {&shard.tenants(), &shard.inactive_tenants()}) {
     for (const v1::TenantRecord& tenant : *tenants) {
       if (options.tenant.empty() || options.tenant == GetNameOfTenant(tenant.name())) {
         query.tenant_ids.push_back(tenant.name());
@@ -115,12 +115,12 @@ void AddUsage(const v1::TenantRecord& tenant, Json& tenants, std::vector<TableRo
 
 CommandResult RunUsage(const AuditOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto cluster, deployment::ClusterClient::Open(options.directory));
-  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, cluster->GetCell());
+  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, cluster->GetShard());
   Json json = {{"tenants", Json::array()}, {"deleted_tenants", Json::array()}};
   std::vector<TableRow> rows = {
       {"TENANT", "JOBS", "FAILED", "RECORDS", "CORE (S)", "INPUTS", "RESULTS", "STORED"}};
-  for (const v1::TenantRecord& tenant : cell.tenants()) AddUsage(tenant, json["tenants"], rows);
-  for (const v1::TenantRecord& tenant : cell.inactive_tenants()) {
+  for (const v1::TenantRecord& tenant : shard.tenants()) AddUsage(tenant, json["tenants"], rows);
+  for (const v1::TenantRecord& tenant : shard.inactive_tenants()) {
     if (tenant.name() != kCatalogTenantId) AddUsage(tenant, json["deleted_tenants"], rows);
   }
   return CommandOutput{json, FormatTable(rows)};

@@ -7,8 +7,8 @@
 #include "apps/keylease/credential_commands.h"
 #include "apps/keylease/passphrase_options.h"
 #include "base/status.h"
-#include "deployment/cluster_directory.h"
 #include "deployment/authority/credential_changes.h"
+#include "deployment/cluster_directory.h"
 #include "deployment/directory_lock.h"
 
 namespace keylease::cli {

@@ -6,12 +6,12 @@
 #include "apps/keylease/cluster_options.h"
 #include "apps/keylease/commands.h"
 #include "base/byte_size.h"
-#include "tenancy/generation_identity.h"
 #include "base/status.h"
-#include "tenancy/tenant_id.h"
 #include "deployment/backup/backup.h"
 #include "deployment/backup/backup_directory.h"
 #include "deployment/directory_lock.h"
+#include "tenancy/generation_identity.h"
+#include "tenancy/tenant_id.h"
 
 namespace keylease::cli {
 namespace {
@@ -70,9 +70,9 @@ CommandResult RunRestore(const BackupOptions& options) {
   output.text += cluster->GetDirectory().IsLocal()
                      ? "The cluster is serving.\n"
                      : "Start the gateways, and run `keylease cluster init`.\n";
-  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, cluster->GetCell());
+  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, cluster->GetShard());
   std::vector<std::string> names;
-  for (const v1::TenantRecord& tenant : cell.tenants()) {
+  for (const v1::TenantRecord& tenant : shard.tenants()) {
     if (tenant.has_current() && !CheckTenantHasKeys(tenant).ok()) {
       names.push_back(GetNameOfTenant(tenant.name()));
     }

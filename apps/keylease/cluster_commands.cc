@@ -7,8 +7,8 @@
 #include "base/byte_size.h"
 #include "base/status.h"
 #include "deployment/authority/credential_changes.h"
-#include "deployment/directory_lock.h"
 #include "deployment/backup/group_histories.h"
+#include "deployment/directory_lock.h"
 #include "deployment/topology/local_cluster.h"
 #include "deployment/topology/topology.h"
 

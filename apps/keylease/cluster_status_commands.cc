@@ -82,10 +82,10 @@ std::string SummarizeNode(const NodeReport& report) {
                      FormatByteSize(status.peak_key_bytes()));
 }
 
-// Two views of the cell, from which rates are computed.
-struct CellInterval {
-  v1::GetCellResponse before;
-  v1::GetCellResponse after;
+// Two views of the shard, from which rates are computed.
+struct ShardInterval {
+  v1::GetShardResponse before;
+  v1::GetShardResponse after;
   double seconds;
 
   // A total restarts from zero when its worker reattaches.
@@ -95,7 +95,7 @@ struct CellInterval {
 };
 
 // Adds the rate and the latency of the jobs that finished in `interval`.
-void AppendJobs(const CellInterval& interval, CommandOutput& output) {
+void AppendJobs(const ShardInterval& interval, CommandOutput& output) {
   std::map<double, int64_t> counts_by_duration;
   for (const v1::DurationBucket& bucket : interval.after.job_durations()) {
     counts_by_duration[bucket.max_duration_s()] += static_cast<int64_t>(bucket.job_count());
@@ -135,7 +135,7 @@ std::string SummarizeResidency(const v1::WorkerSnapshot& worker) {
   return fmt::format("{}", fmt::join(entries, ", "));
 }
 
-void AppendWorkers(const CellInterval& interval, CommandOutput& output) {
+void AppendWorkers(const ShardInterval& interval, CommandOutput& output) {
   std::map<std::string, v1::WorkerSnapshot> earlier_workers;
   for (const auto& worker : interval.before.pool().workers())
     earlier_workers[worker.name()] = worker;
@@ -241,7 +241,7 @@ CommandResult RunStatus(const StatusOptions& options) {
 CommandResult RunTop(const TopOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
   while (true) {
-    KL_ASSIGN_OR_RETURN(CommandOutput output, SampleCell(*cluster, options.interval_s));
+    KL_ASSIGN_OR_RETURN(CommandOutput output, SampleShard(*cluster, options.interval_s));
     if (options.print_once || isatty(STDOUT_FILENO) == 0) return output;
     // The escape sequences move the cursor home and clear the screen.
     fmt::print("\033[H\033[J{}", output.text);
@@ -270,34 +270,34 @@ CommandResult DescribeNodes(const ClusterClient& cluster) {
   return CommandOutput{{{"nodes", nodes}}, FormatTable(rows) + warnings};
 }
 
-CommandResult SampleCell(const ClusterClient& cluster, double interval_s) {
-  CellInterval interval;
-  KL_ASSIGN_OR_RETURN(interval.before, cluster.GetCell());
+CommandResult SampleShard(const ClusterClient& cluster, double interval_s) {
+  ShardInterval interval;
+  KL_ASSIGN_OR_RETURN(interval.before, cluster.GetShard());
   const Clock::time_point start_time = Clock::now();
   std::this_thread::sleep_for(std::chrono::duration<double>(interval_s));
-  KL_ASSIGN_OR_RETURN(interval.after, cluster.GetCell());
+  KL_ASSIGN_OR_RETURN(interval.after, cluster.GetShard());
   interval.seconds = std::chrono::duration<double>(Clock::now() - start_time).count();
 
-  const v1::GetCellResponse& cell = interval.after;
+  const v1::GetShardResponse& shard = interval.after;
   const double task_rate = interval.GetRate(interval.before.pool().dispatched_task_count(),
-                                            cell.pool().dispatched_task_count());
+                                            shard.pool().dispatched_task_count());
   CommandOutput output{
-      {{"coordinator", cell.coordinator()},
-       {"epoch", cell.epoch()},
-       {"policy", cell.pool().policy()},
-       {"gateway_count", cell.gateway_count()},
-       {"store_group_count", cell.cell().store_groups_size()},
-       {"open_job_count", cell.open_job_count()},
+      {{"coordinator", shard.coordinator()},
+       {"epoch", shard.epoch()},
+       {"policy", shard.pool().policy()},
+       {"gateway_count", shard.gateway_count()},
+       {"store_group_count", shard.record().store_groups_size()},
+       {"open_job_count", shard.open_job_count()},
        {"tasks_per_s", task_rate},
-       {"retried_task_count", cell.pool().retried_task_count()}},
+       {"retried_task_count", shard.pool().retried_task_count()}},
       fmt::format("{}, epoch {}, policy {}; gateways: {}, store groups: {}, open jobs: {}, "
                   "tasks: {:.0f}/s, retried: {}\n",
-                  cell.coordinator(), cell.epoch(), cell.pool().policy(), cell.gateway_count(),
-                  cell.cell().store_groups_size(), cell.open_job_count(), task_rate,
-                  cell.pool().retried_task_count())};
+                  shard.coordinator(), shard.epoch(), shard.pool().policy(), shard.gateway_count(),
+                  shard.record().store_groups_size(), shard.open_job_count(), task_rate,
+                  shard.pool().retried_task_count())};
   AppendJobs(interval, output);
   AppendWorkers(interval, output);
-  AppendTenants(cell.pool(), output);
+  AppendTenants(shard.pool(), output);
   return output;
 }
 

@@ -9,6 +9,6 @@ namespace keylease::cli {
 // The output of `cluster status`.
 CommandResult DescribeNodes(const deployment::ClusterClient& cluster);
 // The output of `cluster top`. Blocks for `interval_s`, over which it measures the rates.
-CommandResult SampleCell(const deployment::ClusterClient& cluster, double interval_s);
+CommandResult SampleShard(const deployment::ClusterClient& cluster, double interval_s);
 
 }  // namespace keylease::cli

@@ -9,9 +9,9 @@
 #include "base/byte_size.h"
 #include "base/file_io.h"
 #include "base/status.h"
-#include "tenancy/tenant_id.h"
 #include "deployment/authority/retention_record.h"
 #include "deployment/authority/tenants.h"
+#include "tenancy/tenant_id.h"
 
 namespace keylease::cli {
 namespace {
@@ -199,11 +199,11 @@ CommandResult RunDelete(const TenantOptions& options) {
 
 CommandResult RunList(const TenantOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
-  KL_ASSIGN_OR_RETURN(v1::GetCellResponse cell, cluster->GetCell());
-  absl::c_sort(*cell.mutable_tenants(),
+  KL_ASSIGN_OR_RETURN(v1::GetShardResponse shard, cluster->GetShard());
+  absl::c_sort(*shard.mutable_tenants(),
                [](const auto& left, const auto& right) { return left.name() < right.name(); });
   Json tenants = Json::array();
-  for (const v1::TenantRecord& tenant : cell.tenants()) {
+  for (const v1::TenantRecord& tenant : shard.tenants()) {
     tenants.push_back(DescribeTenant(*cluster, tenant));
   }
   return CommandOutput{{{"tenants", tenants}}, FormatTenants(tenants)};

@@ -18,7 +18,7 @@ ClusterMonitor::ClusterMonitor(const deployment::ClusterClient& cluster, bool is
     : cluster_(cluster),
       is_driver_only_(is_driver_only),
       initial_driver_cpu_seconds_(GetDriverCpuSeconds()) {
-  TakeSample(0, /*includes_cell=*/true);
+  TakeSample(0, /*includes_shard=*/true);
 }
 
 void ClusterMonitor::Start(const RunClock& clock, double measurement_start_s) {
@@ -37,16 +37,16 @@ void ClusterMonitor::Start(const RunClock& clock, double measurement_start_s) {
 
 std::vector<ClusterSample> ClusterMonitor::Stop(const RunClock& clock) {
   thread_ = {};
-  TakeSample(clock.GetSeconds(), /*includes_cell=*/true);
+  TakeSample(clock.GetSeconds(), /*includes_shard=*/true);
   const std::lock_guard lock(mutex_);
   return samples_;
 }
 
-void ClusterMonitor::TakeSample(double time_s, bool includes_cell) {
-  absl::StatusOr<v1::GetCellResponse> cell;
+void ClusterMonitor::TakeSample(double time_s, bool includes_shard) {
+  absl::StatusOr<v1::GetShardResponse> shard;
   std::vector<deployment::NodeReport> reports;
   if (!is_driver_only_) {
-    if (includes_cell) cell = cluster_.GetCell();
+    if (includes_shard) shard = cluster_.GetShard();
     reports = cluster_.GetNodeReports();
   }
   const double driver_cpu_seconds = GetDriverCpuSeconds() - initial_driver_cpu_seconds_;
@@ -59,10 +59,10 @@ void ClusterMonitor::TakeSample(double time_s, bool includes_cell) {
   }
   sample.cpu_seconds_by_role["driver"] = driver_cpu_seconds;
   for (const deployment::NodeReport& report : reports) AddNodeReport(report, sample);
-  if (cell.ok()) {
-    sample.coordinator_epoch = cell->epoch();
-    sample.coordinator_busy_seconds = cell->busy_seconds();
-    for (const v1::WorkerSnapshot& worker : cell->pool().workers()) {
+  if (shard.ok()) {
+    sample.coordinator_epoch = shard->epoch();
+    sample.coordinator_busy_seconds = shard->busy_seconds();
+    for (const v1::WorkerSnapshot& worker : shard->pool().workers()) {
       for (const v1::TenantResidency& residency : worker.tenants()) {
         sample.resident_key_bytes_by_tenant[residency.tenant()] += residency.key_bytes();
       }

@@ -38,7 +38,7 @@ class ClusterMonitor {
     bool is_serving = false;
   };
 
-  void TakeSample(double time_s, bool includes_cell);
+  void TakeSample(double time_s, bool includes_shard);
   void AddNodeReport(const deployment::NodeReport& report, ClusterSample& sample);
 
   const deployment::ClusterClient& cluster_;

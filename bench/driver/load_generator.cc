@@ -112,8 +112,8 @@ class LoadRun {
   void WaitUntilIdle() const {
     for (const RunClock clock; clock.GetSeconds() < kIdleTimeoutSeconds;) {
       RunClock().SleepUntil(kSupervisionIntervalSeconds);
-      const absl::StatusOr<v1::GetCellResponse> cell = cluster_.GetClient().GetCell();
-      if (!cell.ok() || cell->open_job_count() == 0) return;
+      const absl::StatusOr<v1::GetShardResponse> shard = cluster_.GetClient().GetShard();
+      if (!shard.ok() || shard->open_job_count() == 0) return;
     }
   }
 
@@ -155,8 +155,9 @@ class LoadRun {
                     .circuit_index = static_cast<uint32_t>(tenant.GetCircuitCount() - 1)};
     KL_ASSIGN_OR_RETURN(record.time_s, tracker_.SubmitTogether(job, rotation.in_flight_job_count));
     // The driver's own count would include the results that are still on the link.
-    const v1::GetCellResponse cell = cluster_.GetClient().GetCell().value_or(v1::GetCellResponse());
-    for (const v1::TenantSnapshot& entry : cell.pool().tenants()) {
+    const v1::GetShardResponse shard =
+        cluster_.GetClient().GetShard().value_or(v1::GetShardResponse());
+    for (const v1::TenantSnapshot& entry : shard.pool().tenants()) {
       if (entry.tenant() == tenant.GetName()) record.in_flight_job_count = entry.open_job_count();
     }
     return absl::OkStatus();

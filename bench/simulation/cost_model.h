@@ -3,7 +3,8 @@
 
 namespace keylease::scheduler {
 
-// journal/decisions/simulator.md says how the defaults were measured and how well they predict a cluster.
+// journal/decisions/simulator.md says how the defaults were measured and how well they predict a
+// cluster.
 struct CostModel {
   // Adds a network to the delays, which are those of one machine by default.
   void AddRoundTrip(double round_trip_s) {

@@ -3,8 +3,8 @@
 
 #include <exception>
 
-#include "client/seal/seal_cipher.h"
 #include "client/jobs/submission.h"
+#include "client/seal/seal_cipher.h"
 #include "python/bindings/bindings.h"
 
 namespace keylease::python {

@@ -1,7 +1,7 @@
 // A cluster on this machine.
 #include "base/byte_size.h"
-#include "deployment/topology/local_cluster.h"
 #include "deployment/authority/tenants.h"
+#include "deployment/topology/local_cluster.h"
 #include "python/bindings/bindings.h"
 
 namespace keylease::python {

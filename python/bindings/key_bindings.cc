@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "client/connection/certificates.h"
-#include "client/seal/seal_generation.h"
 #include "client/keys/secret_backup.h"
+#include "client/seal/seal_generation.h"
 #include "python/bindings/callbacks.h"
 
 namespace keylease::python {

@@ -16,7 +16,7 @@ HAS_TRIGGER = os.environ.get("KEYLEASE_OMIT_TRIGGERS") != "1"
 def mark_known_issue(journal_name: str, *, strict: bool) -> pytest.MarkDecorator:
     """`strict` is false for a bug that depends on timing."""
     return pytest.mark.xfail(
-        raises=KnownIssueError, strict=strict, reason=f"journal/bug-{journal_name}.md"
+        raises=KnownIssueError, strict=strict, reason=f"journal/bugs/*/{journal_name}.md"
     )
 
 

@@ -6,12 +6,12 @@
 #include <utility>
 
 #include "base/status.h"
-#include "client/records/column_matching.h"
 #include "client/connection/deadline.h"
 #include "client/connection/fork_guard.h"
-#include "client/records/preprocessing.h"
 #include "client/jobs/scorer.h"
 #include "client/jobs/submission.h"
+#include "client/records/column_matching.h"
+#include "client/records/preprocessing.h"
 #include "client/records/table_conversion.h"
 
 namespace keylease {

@@ -31,7 +31,7 @@ inline constexpr uint32_t kRestoreRecordVersion = 1;
 inline constexpr uint32_t kJobRecordVersion = 1;
 // Version 2 added deleted tenants, whose certificates an older reader would accept.
 inline constexpr uint32_t kTenantRecordVersion = 2;
-inline constexpr uint32_t kCellRecordVersion = 1;
+inline constexpr uint32_t kShardRecordVersion = 1;
 inline constexpr uint32_t kWatermarkRecordVersion = 1;
 inline constexpr uint32_t kLogSegmentVersion = 1;
 inline constexpr uint32_t kRosterVersion = 1;

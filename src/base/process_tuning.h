@@ -1,4 +1,5 @@
-// Process-wide settings of the libraries on the data path. journal/decisions/data-path.md has their gains.
+// Process-wide settings of the libraries on the data path. journal/decisions/data-path.md has their
+// gains.
 #pragma once
 
 namespace keylease {

@@ -4,10 +4,10 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
-#include "tenancy/circuit_revisions.h"
 #include "base/identifiers.h"
 #include "client/connection/gateway_pool.h"
 #include "keylease/v1/plan.pb.h"
+#include "tenancy/circuit_revisions.h"
 
 namespace keylease::client {
 

@@ -8,9 +8,7 @@
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
-#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
-#include "tenancy/key_restrictions.h"
 #include "base/protected_file.h"
 #include "client/circuit_service.h"
 #include "client/connection/fork_guard.h"
@@ -18,6 +16,8 @@
 #include "client/jobs/submission.h"
 #include "plan/noise_budget.h"
 #include "plan/plan.h"
+#include "tenancy/generation_identity.h"
+#include "tenancy/key_restrictions.h"
 
 namespace keylease::client {
 namespace {

@@ -20,9 +20,9 @@
 #include <string_view>
 #include <vector>
 
-#include "client/records/batch_encryptor.h"
 #include "client/jobs/job_service.h"
 #include "client/keys/key_service.h"
+#include "client/records/batch_encryptor.h"
 #include "client/records/label_service.h"
 #include "client/records/result_decryptor.h"
 

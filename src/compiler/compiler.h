@@ -16,7 +16,8 @@ namespace keylease::compiler {
 enum class Objective {
   // The least compute time plus a charge for each key byte.
   kKeyAware,
-  // The least compute time. For policies that lease whole keys; see journal/decisions/rotation-schedules.md.
+  // The least compute time. For policies that lease whole keys; see
+  // journal/decisions/rotation-schedules.md.
   kConventional,
 };
 
@@ -65,8 +66,9 @@ struct CompileOptions {
   uint64_t record_count = 0;
   // Of the new keys of a fixed parameter set. The pools of the catalog have only hybrid keys.
   KeyForm key_form = KeyForm::kHybrid;
-  // Forces one variant. Gains: the comparison in journal/decisions/rotation-schedules.md. Off because the
-  // compiler otherwise selects the cheapest per product. Set it only to measure a variant.
+  // Forces one variant. Gains: the comparison in journal/decisions/rotation-schedules.md. Off
+  // because the compiler otherwise selects the cheapest per product. Set it only to measure a
+  // variant.
   std::optional<TransformVariant> variant;
   // What a task may use on the worker with the most workspace. Parts shrink to fit it, and a batch
   // takes columns only if they fit.

@@ -7,11 +7,11 @@
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
-#include "tenancy/key_restrictions.h"
 #include "base/logging.h"
-#include "tenancy/retention_period.h"
 #include "net/node.h"
 #include "runtime/combinators.h"
+#include "tenancy/key_restrictions.h"
+#include "tenancy/retention_period.h"
 
 namespace keylease::coordinator {
 namespace {

@@ -219,7 +219,7 @@ Task<void> Coordinator::RunElections() {
   while (!is_stopping_) {
     auto session = co_await metadata::Campaign(
         runtime_, {.members = environment_.etcd_members,
-                   .cell_name = config_.node().cell(),
+                   .shard_name = config_.node().cell(),
                    .node_name = config_.node().name(),
                    .min_epoch = min_epoch_,
                    .deferral_period = std::exchange(deferral_period, {}),
@@ -280,7 +280,7 @@ Task<absl::Status> Coordinator::RunTerm() {
   // A restore can remove a store group, so no client outlives its term.
   const auto stores = environment_.create_store_client(runtime_, /*is_background=*/true);
   KL_CO_ASSIGN_OR_RETURN(PartitionedRecords records,
-                         co_await TakeOverCell(runtime_, config_, *session_, *stores, min_epoch_));
+                         co_await TakeOverShard(runtime_, config_, *session_, *stores, min_epoch_));
   Term term(
       {runtime_, config_, *session_, *stores, remote_scheduler_.get(), environment_.generation_log,
        std::bind_front(&Coordinator::HandleGenerationLogFailure, this), acknowledged_keys_.get(),

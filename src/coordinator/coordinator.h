@@ -112,7 +112,7 @@ class Coordinator final : public HostedNode {
   int failed_poll_count_ = 0;
   bool is_stopping_ = false;
 
-  std::unique_ptr<metadata::CellSession> session_;
+  std::unique_ptr<metadata::ShardSession> session_;
   Condition replaced_{runtime_};
   // RunTerm owns the term.
   Term* term_ = nullptr;

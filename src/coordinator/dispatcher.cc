@@ -82,7 +82,7 @@ bool Dispatcher::HasLargerUnusableWorker(bool is_attached) const {
     if (scheduler_->IsWorkerUsable(name)) {
       usable_budgets.insert(budgets);
     } else if (workers_.contains(name) == is_attached &&
-               !absl::c_linear_search(cell_.draining_workers(), name)) {
+               !absl::c_linear_search(shard_.draining_workers(), name)) {
       unusable_budgets.insert(budgets);
     }
   }
@@ -137,7 +137,7 @@ Task<void> Dispatcher::RunScheduler() {
 void Dispatcher::SendInitialState(Links::Peer& link) {
   v1::CoordinatorToWorker& message = link.stream.GetOutbox();
   message.set_epoch(epoch_);
-  *message.mutable_store_groups() = cell_.store_groups();
+  *message.mutable_store_groups() = shard_.store_groups();
   for (const auto& [tenant, generation] : minimum_generations_) {
     AddMinimumGeneration(tenant, generation, message);
   }
@@ -200,13 +200,13 @@ void Dispatcher::HandleDetach(Links::Peer& link) {
 
 void Dispatcher::ApplyDraining(const std::string& worker_name) {
   scheduler_->SetWorkerDraining(worker_name,
-                                absl::c_linear_search(cell_.draining_workers(), worker_name));
+                                absl::c_linear_search(shard_.draining_workers(), worker_name));
 }
 
-void Dispatcher::SetCell(const v1::CellRecord& cell) {
-  cell_ = cell;
+void Dispatcher::SetShard(const v1::ShardRecord& shard) {
+  shard_ = shard;
   for (Links::Peer& link : links_.GetPeers()) {
-    *link.stream.GetOutbox().mutable_store_groups() = cell_.store_groups();
+    *link.stream.GetOutbox().mutable_store_groups() = shard_.store_groups();
     ApplyDraining(link.GetName());
   }
   RequestAdvance();

@@ -51,8 +51,8 @@ class Dispatcher {
   void WatchLinkReports(std::function<void(const Identity&, const v1::LinkReport&)> handler) {
     handle_link_report_ = std::move(handler);
   }
-  // Applies the store groups and the draining workers of `cell`, which must be durable.
-  void SetCell(const v1::CellRecord& cell);
+  // Applies the store groups and the draining workers of `shard`, which must be durable.
+  void SetShard(const v1::ShardRecord& shard);
 
  private:
   friend class LocalSchedulerLink;
@@ -84,7 +84,7 @@ class Dispatcher {
   const uint64_t epoch_;
   const TimePoint start_time_ = runtime_.GetTime();
   const std::unique_ptr<scheduler::Scheduler> scheduler_;
-  v1::CellRecord cell_;
+  v1::ShardRecord shard_;
   uint64_t max_workspace_bytes_ = 0;
   // Until then, LacksLargeWorker holds because of a refused job.
   TimePoint budget_refusal_expiry_time_ = TimePoint::min();

@@ -10,9 +10,9 @@
 #include "base/file_io.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
-#include "tenancy/key_restrictions.h"
 #include "base/logging.h"
 #include "base/status.h"
+#include "tenancy/key_restrictions.h"
 
 namespace keylease::coordinator {
 namespace {

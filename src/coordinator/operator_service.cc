@@ -38,18 +38,18 @@ class OperatorService final : public v1::Operator::CallbackService {
     return Serve(*call, Forward(&Term::MoveTenant, *request, *response));
   }
   Reactor* AddStoreGroup(Context* call, const v1::StoreGroup* request,
-                         v1::CellRecord* response) override {
+                         v1::ShardRecord* response) override {
     return Serve(*call, Forward(&Term::AddStoreGroup, *request, *response));
   }
 
   Reactor* SetWorkerDraining(Context* call, const v1::SetWorkerDrainingRequest* request,
-                             v1::CellRecord* response) override {
+                             v1::ShardRecord* response) override {
     return Serve(*call, Forward(&Term::SetWorkerDraining, *request, *response));
   }
 
-  Reactor* GetCell(Context* call, const v1::GetCellRequest* request,
-                   v1::GetCellResponse* response) override {
-    return Serve(*call, DescribeCell(*request, *response));
+  Reactor* GetShard(Context* call, const v1::GetShardRequest* request,
+                    v1::GetShardResponse* response) override {
+    return Serve(*call, DescribeShard(*request, *response));
   }
 
   Reactor* GetGenerationLog(Context* call, const v1::GetGenerationLogRequest* /*request*/,
@@ -95,9 +95,9 @@ class OperatorService final : public v1::Operator::CallbackService {
     co_return absl::OkStatus();
   }
 
-  Task<absl::Status> DescribeCell(const v1::GetCellRequest& request,
-                                  v1::GetCellResponse& response) {
-    KL_CO_RETURN_IF_ERROR(co_await Forward(&Term::GetCell, request, response));
+  Task<absl::Status> DescribeShard(const v1::GetShardRequest& request,
+                                   v1::GetShardResponse& response) {
+    KL_CO_RETURN_IF_ERROR(co_await Forward(&Term::GetShard, request, response));
     response.set_busy_seconds(GetThreadCpuSeconds());
     co_return absl::OkStatus();
   }

@@ -10,12 +10,12 @@
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/logging.h"
-#include "tenancy/tenant_id.h"
 #include "coordinator/shard/operator_revision.h"
 #include "coordinator/shard/takeover.h"
 #include "net/node.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
+#include "tenancy/tenant_id.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -57,7 +57,7 @@ ShardHost::ShardHost(Dependencies dependencies, PartitionedRecords records)
   }
 }
 
-void ShardHost::StartShard(CellRecords records) {
+void ShardHost::StartShard(ShardRecords records) {
   dependencies_.scheduler.Reset(
       [this](scheduler::JobCompletion completion) { shard_->CompleteJob(std::move(completion)); });
   for (auto& [name, tenant] : records.tenants) {
@@ -65,7 +65,7 @@ void ShardHost::StartShard(CellRecords records) {
     dependencies_.publish_tenant(tenant);
   }
   shard_.emplace(
-      ShardContext{runtime_, dependencies_.cell, dependencies_.stores, dependencies_.scheduler,
+      ShardContext{runtime_, dependencies_.registry, dependencies_.stores, dependencies_.scheduler,
                    GetShardName(), admission_counters_, dependencies_.acknowledged_keys},
       dependencies_.config.settings(), std::move(records));
   shard_->GetAdmissions().RestoreState(std::exchange(saved_admissions_, {}));
@@ -175,7 +175,7 @@ Task<absl::StatusOr<v1::TenantRecord>> ShardHost::CreateTenant(v1::CreateTenantR
   {
     const Semaphore::Permit lock = co_await LockShared();
     // Otherwise the shard refuses a new tenant.
-    if (dependencies_.cell.CheckCompared().ok()) ReserveName(request.name());
+    if (dependencies_.registry.CheckCompared().ok()) ReserveName(request.name());
     if (!departed_tenants_.contains(request.name())) {
       co_return PublishTenant(co_await shard_->CreateTenant(request));
     }
@@ -194,7 +194,7 @@ Task<absl::StatusOr<v1::TenantRecord>> ShardHost::UpdateTenant(v1::UpdateTenantR
       // The change takes effect at once, but is lost if the stores show that the tenant has moved.
       if (ListShardNames(dependencies_.config).size() > 1 &&
           (request.delete_tenant() || !request.revoke_serials().empty())) {
-        KL_CO_RETURN_IF_ERROR(dependencies_.cell.CheckCompared());
+        KL_CO_RETURN_IF_ERROR(dependencies_.registry.CheckCompared());
       }
       co_return tenant;
     }
@@ -213,7 +213,7 @@ Task<absl::StatusOr<v1::TenantRecord>> ShardHost::MoveTenant(v1::MoveTenantReque
   {
     const Semaphore::Permit lock = co_await LockExclusive();
     if (!departed_tenants_.contains(request.name())) {
-      KL_CO_RETURN_IF_ERROR(dependencies_.cell.CheckCompared());
+      KL_CO_RETURN_IF_ERROR(dependencies_.registry.CheckCompared());
       KL_CO_ASSIGN_OR_RETURN(v1::TenantRecord tenant, co_await shard_->ReadTenant(request.name()));
       const bool is_fenced =
           request.has_seen_operator_revision() && tenant.state() == v1::TENANT_STATE_ACTIVE;
@@ -235,18 +235,18 @@ Task<absl::StatusOr<v1::TenantRecord>> ShardHost::MoveTenant(v1::MoveTenantReque
   co_return co_await ForwardCall(request.name(), std::move(forwarded));
 }
 
-Task<v1::GetCellResponse> ShardHost::DescribeTenants(const v1::GetCellRequest& request) {
+Task<v1::GetShardResponse> ShardHost::DescribeTenants(const v1::GetShardRequest& request) {
   const Semaphore::Permit lock = co_await LockShared();
   std::vector<v1::RefusedObject> refused_objects;
   if (request.flush()) refused_objects = co_await shard_->Flush(request);
-  v1::GetCellResponse frozen;
+  v1::GetShardResponse frozen;
   std::set<std::string> next_shards;
   for (const auto& [name, tenant] : departed_tenants_) {
     *(IsStub(tenant) ? frozen.add_tenant_stubs() : frozen.add_tenants()) = tenant;
     next_shards.insert(tenant.location().next_shard());
   }
   frozen.mutable_referenced_shards()->Add(next_shards.begin(), next_shards.end());
-  v1::GetCellResponse response = co_await shard_->DescribeTenants();
+  v1::GetShardResponse response = co_await shard_->DescribeTenants();
   response.MergeFrom(frozen);
   for (auto& object : refused_objects) *response.add_refused_objects() = std::move(object);
   for (const v1::TenantRecord& tenant : response.tenants()) {
@@ -257,7 +257,7 @@ Task<v1::GetCellResponse> ShardHost::DescribeTenants(const v1::GetCellRequest& r
 
 Task<absl::Status> ShardHost::CopyToStores(v1::TenantRecord tenant) {
   co_await session_.WaitUntilDurable();
-  co_await dependencies_.cell.WaitUntilCompared();
+  co_await dependencies_.registry.WaitUntilCompared();
   absl::Status status = co_await WriteBackup(
       dependencies_.stores, GetTenantBackupPrefix(GetShardName(), tenant.name()),
       session_.GetEpoch(), tenant.revision(), SerializeDeterministically(tenant));
@@ -266,7 +266,7 @@ Task<absl::Status> ShardHost::CopyToStores(v1::TenantRecord tenant) {
 }
 
 Task<absl::Status> ShardHost::FreezeTenant(v1::TenantRecord tenant, std::string next_shard) {
-  if (shard_->HasJobWithInputsPerCell(tenant.name())) {
+  if (shard_->HasJobWithInputsPerShard(tenant.name())) {
     co_return MakeError(
         ErrorCode::kFailedPrecondition,
         fmt::format("tenant {} has jobs that were accepted before the upgrade; move it "
@@ -287,7 +287,7 @@ Task<absl::Status> ShardHost::FreezeTenant(v1::TenantRecord tenant, std::string 
   location.set_move_count(location.move_count() + 1);
   location.set_next_shard(std::move(next_shard));
   location.set_time_offset_ms(location.time_offset_ms() +
-                              static_cast<int64_t>(dependencies_.cell.GetCellTimeMs()));
+                              static_cast<int64_t>(dependencies_.registry.GetShardTimeMs()));
   CommitDepartedTenant(tenant);
   exports_.Spawn(ExportTenant(departed_tenants_.at(tenant.name())));
   co_await RecoverShard();
@@ -303,7 +303,7 @@ Task<void> ShardHost::ExportTenant(v1::TenantRecord tenant) {
   *exported.mutable_tenant() = tenant;
   exported.mutable_records()->insert(records.begin(), records.end());
   // CopyToStores makes these durable.
-  *exported.mutable_store_groups() = dependencies_.cell.GetCell().store_groups();
+  *exported.mutable_store_groups() = dependencies_.registry.GetShard().store_groups();
   for (Backoff backoff(runtime_, {});; co_await backoff.Wait()) {
     absl::Status status = co_await CopyToStores(tenant);
     if (status.ok()) {
@@ -356,7 +356,7 @@ Task<absl::Status> ShardHost::CommitImport(v1::TenantExport exported) {
   location.set_state(v1::TenantLocation::OWNED);
   location.clear_next_shard();
   location.set_time_offset_ms(location.time_offset_ms() -
-                              static_cast<int64_t>(dependencies_.cell.GetCellTimeMs()));
+                              static_cast<int64_t>(dependencies_.registry.GetShardTimeMs()));
   // Sorted, because a simulation must replay.
   for (const auto& [key, value] :
        metadata::Snapshot(exported.records().begin(), exported.records().end())) {

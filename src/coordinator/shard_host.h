@@ -6,9 +6,9 @@
 #include <optional>
 #include <string>
 
-#include "coordinator/shard_registry.h"
 #include "coordinator/shard/shard.h"
 #include "coordinator/shard_client.h"
+#include "coordinator/shard_registry.h"
 
 namespace keylease::coordinator {
 
@@ -31,8 +31,8 @@ class ShardHost {
   struct Dependencies {
     Runtime& runtime;
     const v1::NodeConfig& config;
-    metadata::CellSession& session;
-    CellRegistry& cell;
+    metadata::ShardSession& session;
+    ShardRegistry& registry;
     store::ObjectStore& stores;
     SchedulerLink& scheduler;
     ShardClient& other_shards;
@@ -55,7 +55,7 @@ class ShardHost {
   Task<absl::StatusOr<v1::TenantRecord>> UpdateTenant(v1::UpdateTenantRequest request);
   Task<absl::StatusOr<v1::TenantRecord>> MoveTenant(v1::MoveTenantRequest request);
   // Includes the frozen tenants.
-  Task<v1::GetCellResponse> DescribeTenants(const v1::GetCellRequest& request);
+  Task<v1::GetShardResponse> DescribeTenants(const v1::GetShardRequest& request);
   // Call it when `acknowledged_keys` has changed.
   void ReapplyAcknowledgedKeys();
   // Step 3. Do not cancel it before the term ends.
@@ -72,7 +72,7 @@ class ShardHost {
 
   const std::string& GetShardName() const { return dependencies_.config.node().cell(); }
   bool IsFrozen(const std::string& tenant) const;
-  void StartShard(CellRecords records);
+  void StartShard(ShardRecords records);
   void StopShard();
   Task<void> RecoverShard();
 
@@ -95,7 +95,7 @@ class ShardHost {
 
   const Dependencies dependencies_;
   Runtime& runtime_;
-  metadata::CellSession& session_;
+  metadata::ShardSession& session_;
   // The frozen tenants and the stubs, by name. `shard_` has the others.
   std::map<std::string, v1::TenantRecord> departed_tenants_;
   // The last error of each unfinished export, by tenant.

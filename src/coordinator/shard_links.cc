@@ -22,9 +22,9 @@ std::shared_ptr<const Message> MoveToShared(Message* message) {
 
 }  // namespace
 
-ShardLinks::ShardLinks(Runtime& runtime, Dispatcher& dispatcher, const v1::CellRecord& cell)
+ShardLinks::ShardLinks(Runtime& runtime, Dispatcher& dispatcher, const v1::ShardRecord& shard)
     : dispatcher_(dispatcher),
-      store_groups_(cell.store_groups()),
+      store_groups_(shard.store_groups()),
       links_(runtime, {.on_attach = std::bind_front(&ShardLinks::StartSession, this),
                        .on_message =
                            [this](Links::Peer& link, v1::ShardToScheduler& message) {
@@ -41,8 +41,8 @@ bool ShardLinks::IsResponsiveLeader(const std::string& coordinator) const {
   }) > 0;
 }
 
-void ShardLinks::SetCell(const v1::CellRecord& cell) {
-  store_groups_ = cell.store_groups();
+void ShardLinks::SetShard(const v1::ShardRecord& shard) {
+  store_groups_ = shard.store_groups();
   for (Links::Peer& link : links_.GetPeers()) {
     *link.stream.GetOutbox().mutable_store_groups() = store_groups_;
   }

@@ -17,15 +17,15 @@ namespace keylease::coordinator {
 // it can commit no completion. Not thread-safe.
 class ShardLinks {
  public:
-  // `cell` must be durable.
-  ShardLinks(Runtime& runtime, Dispatcher& dispatcher, const v1::CellRecord& cell);
+  // `shard` must be durable.
+  ShardLinks(Runtime& runtime, Dispatcher& dispatcher, const v1::ShardRecord& shard);
 
   void Attach(net::Connection connection) { links_.Attach(std::move(connection)); }
   bool IsResponsive(const std::string& coordinator) { return links_.IsResponsive(coordinator); }
   // Also requires that `coordinator` has reported that it leads its shard.
   bool IsResponsiveLeader(const std::string& coordinator) const;
-  // Call it before any worker learns of the cell's store groups.
-  void SetCell(const v1::CellRecord& cell);
+  // Call it before any worker learns of the shard's store groups.
+  void SetShard(const v1::ShardRecord& shard);
 
  private:
   using Links = PeerSet<v1::ShardToScheduler, v1::SchedulerToShard>;

@@ -1,4 +1,4 @@
-// The cell's own record, and its copy in the stores.
+// The shard's own record, and its copy in the stores.
 #pragma once
 
 #include <string>
@@ -11,15 +11,15 @@
 
 namespace keylease::coordinator {
 
-// Each mutating method queues the commit of its change. The cell time is committed and copied every
-// few seconds. Not thread-safe.
-class CellRegistry final : public MetadataLink {
+// Each mutating method queues the commit of its change. The shard time is committed and copied
+// every few seconds. Not thread-safe.
+class ShardRegistry final : public MetadataLink {
  public:
-  // `cell` must be durable.
-  CellRegistry(Runtime& runtime, metadata::CellSession& session, store::ObjectStore& stores,
-               std::string cell_name, v1::CellRecord cell);
+  // `shard` must be durable.
+  ShardRegistry(Runtime& runtime, metadata::ShardSession& session, store::ObjectStore& stores,
+                std::string shard_name, v1::ShardRecord shard);
 
-  const v1::CellRecord& GetCell() const { return cell_; }
+  const v1::ShardRecord& GetShard() const { return shard_; }
   // Succeeds without change if the group exists with the same addresses.
   absl::Status AddStoreGroup(const v1::StoreGroup& group);
   // Adds the group, or replaces a membership of an earlier epoch. Returns whether it did either.
@@ -32,29 +32,29 @@ class CellRegistry final : public MetadataLink {
     has_later_commit_ = true;
   }
   Task<void> WaitUntilDurable() override { return session_.WaitUntilDurable(); }
-  uint64_t GetCellTimeMs() const override;
+  uint64_t GetShardTimeMs() const override;
   Task<void> WaitUntilCompared() override;
   absl::Status CheckCompared() const override;
-  uint64_t CommitCellTime() override;
-  Task<void> WaitUntilCellCopied(uint64_t revision) override;
+  uint64_t CommitShardTime() override;
+  Task<void> WaitUntilShardCopied(uint64_t revision) override;
 
  private:
-  void CommitCell();
-  void CommitCellIfDue();
+  void CommitShard();
+  void CommitShardIfDue();
   Task<void> CompareWithStores();
   Task<void> CopyChanges();
 
   Runtime& runtime_;
-  metadata::CellSession& session_;
+  metadata::ShardSession& session_;
   store::ObjectStore& stores_;
-  const std::string cell_name_;
-  v1::CellRecord cell_;
-  // The time at which the cell time was zero, had this term lasted since.
-  const TimePoint cell_time_origin_;
+  const std::string shard_name_;
+  v1::ShardRecord shard_;
+  // The time at which the shard time was zero, had this term lasted since.
+  const TimePoint shard_time_origin_;
   uint64_t commit_count_ = 0;
   // The value of `commit_count_` that the copy in the stores has.
   uint64_t copied_revision_ = 0;
-  // Whether another record has been committed since the cell's.
+  // Whether another record has been committed since the shard's.
   bool has_later_commit_ = false;
   Condition changed_{runtime_};
   Condition copied_{runtime_};

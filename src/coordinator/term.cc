@@ -7,11 +7,11 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "base/digest.h"
-#include "tenancy/object_names.h"
-#include "tenancy/tenant_id.h"
 #include "net/node.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
+#include "tenancy/object_names.h"
+#include "tenancy/tenant_id.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -40,7 +40,7 @@ void MergeTenants(google::protobuf::RepeatedPtrField<v1::TenantRecord>& tenants)
 
 // Otherwise the response would silently lack that shard's tenants.
 absl::Status CheckShardsAreKnown(const v1::NodeConfig& config,
-                                 const v1::GetCellResponse& response) {
+                                 const v1::GetShardResponse& response) {
   const auto known_shards = ListShardNames(config);
   for (const std::string& shard : response.referenced_shards()) {
     if (shard == kMainShard || known_shards.contains(shard)) continue;
@@ -52,7 +52,7 @@ absl::Status CheckShardsAreKnown(const v1::NodeConfig& config,
   return absl::OkStatus();
 }
 
-void SeparateInactiveTenants(v1::GetCellResponse& response) {
+void SeparateInactiveTenants(v1::GetShardResponse& response) {
   for (v1::TenantRecord& tenant : std::exchange(*response.mutable_tenants(), {})) {
     const bool is_active =
         tenant.state() == v1::TENANT_STATE_ACTIVE && tenant.name() != kCatalogTenantId;
@@ -63,11 +63,11 @@ void SeparateInactiveTenants(v1::GetCellResponse& response) {
 // By tenant.
 using MoveCounts = std::map<std::string, uint32_t>;
 
-// Returns the tenants of which `cell` has only stubs.
-MoveCounts FindMissingTenants(const v1::GetCellResponse& cell) {
+// Returns the tenants of which `shard` has only stubs.
+MoveCounts FindMissingTenants(const v1::GetShardResponse& shard) {
   MoveCounts counts;
-  for (const v1::TenantRecord& stub : cell.tenant_stubs()) {
-    if (cell.tenant_shards().contains(stub.name())) continue;
+  for (const v1::TenantRecord& stub : shard.tenant_stubs()) {
+    if (shard.tenant_shards().contains(stub.name())) continue;
     uint32_t& count = counts[stub.name()];
     count = std::max(count, stub.location().move_count());
   }
@@ -77,17 +77,17 @@ MoveCounts FindMissingTenants(const v1::GetCellResponse& cell) {
 }  // namespace
 
 Term::MainParts::MainParts(Term& term)
-    : dispatcher(term.runtime_, term.cell_.GetEpoch(),
+    : dispatcher(term.runtime_, term.registry_.GetEpoch(),
                  // Coordinator::Create has validated the settings.
-                 CreateScheduler(term.config_.settings(), term.cell_.GetEpoch()).value()),
-      shard_links(term.runtime_, dispatcher, term.durable_cell_),
+                 CreateScheduler(term.config_.settings(), term.registry_.GetEpoch()).value()),
+      shard_links(term.runtime_, dispatcher, term.durable_record_),
       spares(term.runtime_,
              {.stores = GetPeers(term.config_, Role::kStore),
               .timeout = GetSpareTimeout(term.config_.settings()),
-              .term = term.cell_.GetEpoch(),
+              .term = term.registry_.GetEpoch(),
               .get_groups = std::bind_front(&Term::GetStoreGroups, &term),
               .commit_group = std::bind_front(&Term::CommitStoreMembership, &term)}) {
-  dispatcher.SetCell(term.durable_cell_);
+  dispatcher.SetShard(term.durable_record_);
   dispatcher.WatchMaxWorkspace(std::bind_front(&Term::PublishMaxWorkspace, &term));
   dispatcher.WatchLinkReports(std::bind_front(&Term::RecordLinkReport, &term));
 }
@@ -102,9 +102,10 @@ Term::Term(const Dependencies& dependencies, PartitionedRecords records)
       acknowledged_keys_(dependencies.acknowledged_keys),
       link_probe_(dependencies.link_probe),
       upload_token_key_(runtime_.GenerateRandomBytes(kDigestSize)),
-      durable_cell_(records.owned.cell),
+      durable_record_(records.owned.shard),
       link_comparison_(runtime_, config_, dependencies.get_sent_bytes),
-      cell_(runtime_, dependencies.session, stores_, config_.node().cell(), records.owned.cell),
+      registry_(runtime_, dependencies.session, stores_, config_.node().cell(),
+                records.owned.shard),
       gateways_(runtime_, {.on_attach = std::bind_front(&Term::SendInitialState, this),
                            .on_message = std::bind_front(&Term::HandleMessage, this),
                            .on_detach = [this](Gateways::Peer& gateway) {
@@ -115,16 +116,16 @@ Term::Term(const Dependencies& dependencies, PartitionedRecords records)
     remote_scheduler_->SetLeader(true);
   } else {
     main_.emplace(*this);
-    const bool needs_inputs_per_cell =
+    const bool needs_inputs_per_shard =
         std::ranges::any_of(records.owned.jobs, [&](const auto& job) {
-          return !HasOutcome(job) && HasInputsPerCell(config_.node().cell(), job);
+          return !HasOutcome(job) && HasInputsPerShard(config_.node().cell(), job);
         });
-    if (!needs_inputs_per_cell) tasks_.Spawn(DeleteInputsPerCell());
+    if (!needs_inputs_per_shard) tasks_.Spawn(DeleteInputsPerShard());
   }
   const auto cancel_requests = [this] {
     for (Gateways::Peer& gateway : gateways_.GetPeers()) gateway.tasks.CancelTasks();
   };
-  host_.emplace(ShardHost::Dependencies{runtime_, config_, dependencies.session, cell_, stores_,
+  host_.emplace(ShardHost::Dependencies{runtime_, config_, dependencies.session, registry_, stores_,
                                         GetScheduler(), other_shards_, cancel_requests,
                                         std::bind_front(&Term::PublishTenant, this),
                                         acknowledged_keys_ != nullptr
@@ -151,8 +152,8 @@ SchedulerLink& Term::GetScheduler() {
   return *remote_scheduler_;
 }
 
-Task<void> Term::DeleteInputsPerCell() {
-  const std::string prefix = GetCellInputPrefix(config_.node().cell());
+Task<void> Term::DeleteInputsPerShard() {
+  const std::string prefix = GetShardInputPrefix(config_.node().cell());
   for (const uint32_t group : stores_.GetGroupIndexes()) {
     Backoff backoff(runtime_, {});
     while (!(co_await stores_.DeleteRange(group, prefix, GetPrefixEnd(prefix))).ok()) {
@@ -227,13 +228,13 @@ void Term::AddDetachedCoordinators(const std::string& shard, v1::Reachability& r
 }
 
 std::vector<v1::StoreGroup> Term::GetStoreGroups() const {
-  return {durable_cell_.store_groups().begin(), durable_cell_.store_groups().end()};
+  return {durable_record_.store_groups().begin(), durable_record_.store_groups().end()};
 }
 
 void Term::SendInitialState(Gateways::Peer& gateway) {
   v1::CoordinatorToGateway& message = gateway.stream.GetOutbox();
-  message.set_epoch(cell_.GetEpoch());
-  *message.mutable_store_groups() = durable_cell_.store_groups();
+  message.set_epoch(registry_.GetEpoch());
+  *message.mutable_store_groups() = durable_record_.store_groups();
   message.set_upload_token_key(upload_token_key_);
   if (main_) message.set_max_workspace_bytes(main_->dispatcher.GetMaxWorkspaceBytes());
   for (const auto& [name, settings] : gateway_settings_)
@@ -328,26 +329,26 @@ void Term::PublishMaxWorkspace() {
 void Term::PublishStoreGroups() {
   stores_.SetGroups(GetStoreGroups());
   for (Gateways::Peer& gateway : gateways_.GetPeers()) {
-    *gateway.stream.GetOutbox().mutable_store_groups() = durable_cell_.store_groups();
+    *gateway.stream.GetOutbox().mutable_store_groups() = durable_record_.store_groups();
   }
 }
 
-Task<absl::StatusOr<v1::CellRecord>> Term::PublishCell(absl::Status change_status) {
-  v1::CellRecord cell = cell_.GetCell();
-  co_await cell_.WaitUntilDurable();
+Task<absl::StatusOr<v1::ShardRecord>> Term::PublishShard(absl::Status change_status) {
+  v1::ShardRecord record = registry_.GetShard();
+  co_await registry_.WaitUntilDurable();
   KL_CO_RETURN_IF_ERROR(change_status);
-  durable_cell_ = cell;
-  main_->shard_links.SetCell(cell);
-  main_->dispatcher.SetCell(cell);
+  durable_record_ = record;
+  main_->shard_links.SetShard(record);
+  main_->dispatcher.SetShard(record);
   PublishStoreGroups();
-  co_return cell;
+  co_return record;
 }
 
 void Term::AdoptStoreGroups(const std::vector<v1::StoreGroup>& groups) {
   bool has_changed = false;
-  for (const v1::StoreGroup& group : groups) has_changed |= cell_.AdoptStoreGroup(group);
+  for (const v1::StoreGroup& group : groups) has_changed |= registry_.AdoptStoreGroup(group);
   if (!has_changed) return;
-  durable_cell_ = cell_.GetCell();
+  durable_record_ = registry_.GetShard();
   PublishStoreGroups();
 }
 
@@ -378,42 +379,44 @@ Task<TenantResult> Term::MoveTenant(v1::MoveTenantRequest request) {
   co_return co_await host_->MoveTenant(std::move(request));
 }
 
-Task<absl::StatusOr<v1::CellRecord>> Term::AddStoreGroup(v1::StoreGroup group) {
-  co_return co_await PublishCell(cell_.AddStoreGroup(group));
+Task<absl::StatusOr<v1::ShardRecord>> Term::AddStoreGroup(v1::StoreGroup group) {
+  co_return co_await PublishShard(registry_.AddStoreGroup(group));
 }
 
 Task<absl::Status> Term::CommitStoreMembership(v1::StoreGroup group) {
-  cell_.AdoptStoreGroup(group);
-  co_return (co_await PublishCell(absl::OkStatus())).status();
+  registry_.AdoptStoreGroup(group);
+  co_return (co_await PublishShard(absl::OkStatus())).status();
 }
 
-Task<absl::StatusOr<v1::CellRecord>> Term::SetWorkerDraining(v1::SetWorkerDrainingRequest request) {
-  co_return co_await PublishCell(cell_.SetWorkerDraining(request));
+Task<absl::StatusOr<v1::ShardRecord>> Term::SetWorkerDraining(
+    v1::SetWorkerDrainingRequest request) {
+  co_return co_await PublishShard(registry_.SetWorkerDraining(request));
 }
 
-Task<absl::StatusOr<v1::GetCellResponse>> Term::DescribeShards(v1::GetCellRequest request) {
+Task<absl::StatusOr<v1::GetShardResponse>> Term::DescribeShards(v1::GetShardRequest request) {
   v1::ShardRequest shard_request;
-  *shard_request.mutable_get_cell() = std::move(request);
+  *shard_request.mutable_get_shard() = std::move(request);
   std::vector<Task<absl::StatusOr<v1::ShardResponse>>> calls;
   calls.push_back(HandleShardRequest(shard_request));
   for (const std::string& shard : other_shards_.GetShardNames()) {
     calls.push_back(other_shards_.Call(shard, shard_request));
   }
-  v1::GetCellResponse response;
+  v1::GetShardResponse response;
   for (const absl::StatusOr<v1::ShardResponse>& part :
        co_await WhenAll(runtime_, std::move(calls))) {
     KL_CO_RETURN_IF_ERROR(part.status());
-    const uint64_t open_job_count = response.open_job_count() + part->cell().open_job_count();
-    const uint64_t recent_job_count = response.recent_job_count() + part->cell().recent_job_count();
-    response.MergeFrom(part->cell());
+    const uint64_t open_job_count = response.open_job_count() + part->shard().open_job_count();
+    const uint64_t recent_job_count =
+        response.recent_job_count() + part->shard().recent_job_count();
+    response.MergeFrom(part->shard());
     response.set_open_job_count(open_job_count);
     response.set_recent_job_count(recent_job_count);
   }
   co_return response;
 }
 
-Task<absl::StatusOr<v1::GetCellResponse>> Term::GetCell(v1::GetCellRequest request) {
-  KL_CO_ASSIGN_OR_RETURN(v1::GetCellResponse response, co_await DescribeShards(request));
+Task<absl::StatusOr<v1::GetShardResponse>> Term::GetShard(v1::GetShardRequest request) {
+  KL_CO_ASSIGN_OR_RETURN(v1::GetShardResponse response, co_await DescribeShards(request));
   // A move's target can respond before the import, and its source after it. A tenant that is
   // missing twice without another move is lost.
   MoveCounts previous_counts;
@@ -426,10 +429,10 @@ Task<absl::StatusOr<v1::GetCellResponse>> Term::GetCell(v1::GetCellRequest reque
   KL_CO_RETURN_IF_ERROR(CheckShardsAreKnown(config_, response));
   MergeTenants(*response.mutable_tenants());
   SeparateInactiveTenants(response);
-  *response.mutable_cell() = durable_cell_;
-  response.mutable_cell()->set_cell_time_ms(cell_.GetCellTimeMs());
+  *response.mutable_record() = durable_record_;
+  response.mutable_record()->set_shard_time_ms(registry_.GetShardTimeMs());
   response.set_coordinator(config_.node().name());
-  response.set_epoch(cell_.GetEpoch());
+  response.set_epoch(registry_.GetEpoch());
   *response.mutable_pool() = main_->dispatcher.GetSnapshot();
   response.set_gateway_count(gateways_.GetPeers().size());
   co_return response;
@@ -451,8 +454,8 @@ Task<absl::StatusOr<v1::ShardResponse>> Term::HandleShardRequest(v1::ShardReques
       KL_CO_ASSIGN_OR_RETURN(tenant, co_await MoveTenant(request.move_tenant()));
       co_return response;
     }
-    case v1::ShardRequest::kGetCell:
-      *response.mutable_cell() = co_await host_->DescribeTenants(request.get_cell());
+    case v1::ShardRequest::kGetShard:
+      *response.mutable_shard() = co_await host_->DescribeTenants(request.get_shard());
       co_return response;
     case v1::ShardRequest::kImportTenant: {
       const auto& groups = request.import_tenant().store_groups();

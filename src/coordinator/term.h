@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "coordinator/acknowledged_key_log.h"
-#include "coordinator/shard_registry.h"
 #include "coordinator/dispatcher.h"
 #include "coordinator/generation_log.h"
 #include "coordinator/link_comparison.h"
@@ -18,6 +17,7 @@
 #include "coordinator/remote_scheduler_link.h"
 #include "coordinator/shard_host.h"
 #include "coordinator/shard_links.h"
+#include "coordinator/shard_registry.h"
 #include "store/client/spare_manager.h"
 
 namespace keylease::coordinator {
@@ -29,7 +29,7 @@ class Term {
   struct Dependencies {
     Runtime& runtime;
     const v1::NodeConfig& config;
-    metadata::CellSession& session;
+    metadata::ShardSession& session;
     store::ObjectStore& stores;
     // Null in the main shard.
     RemoteSchedulerLink* remote_scheduler;
@@ -44,7 +44,7 @@ class Term {
     const LinkProbe& link_probe;
   };
 
-  // The dependencies must outlive the term. `records` come from TakeOverCell.
+  // The dependencies must outlive the term. `records` come from TakeOverShard.
   Term(const Dependencies& dependencies, PartitionedRecords records);
   ~Term();
 
@@ -66,9 +66,9 @@ class Term {
   Task<absl::StatusOr<v1::TenantRecord>> CreateTenant(v1::CreateTenantRequest request);
   Task<absl::StatusOr<v1::TenantRecord>> UpdateTenant(v1::UpdateTenantRequest request);
   Task<absl::StatusOr<v1::TenantRecord>> MoveTenant(v1::MoveTenantRequest request);
-  Task<absl::StatusOr<v1::CellRecord>> AddStoreGroup(v1::StoreGroup group);
-  Task<absl::StatusOr<v1::CellRecord>> SetWorkerDraining(v1::SetWorkerDrainingRequest request);
-  Task<absl::StatusOr<v1::GetCellResponse>> GetCell(v1::GetCellRequest request);
+  Task<absl::StatusOr<v1::ShardRecord>> AddStoreGroup(v1::StoreGroup group);
+  Task<absl::StatusOr<v1::ShardRecord>> SetWorkerDraining(v1::SetWorkerDrainingRequest request);
+  Task<absl::StatusOr<v1::GetShardResponse>> GetShard(v1::GetShardRequest request);
   // The call of another shard. Run it with Spawn.
   Task<absl::StatusOr<v1::ShardResponse>> HandleShardRequest(v1::ShardRequest request);
 
@@ -87,11 +87,11 @@ class Term {
 
   SchedulerLink& GetScheduler();
   // Merges the responses of all shards.
-  Task<absl::StatusOr<v1::GetCellResponse>> DescribeShards(v1::GetCellRequest request);
+  Task<absl::StatusOr<v1::GetShardResponse>> DescribeShards(v1::GetShardRequest request);
   void PublishTenant(const v1::TenantRecord& tenant);
   void PublishMaxWorkspace();
   void PublishStoreGroups();
-  Task<absl::StatusOr<v1::CellRecord>> PublishCell(absl::Status change_status);
+  Task<absl::StatusOr<v1::ShardRecord>> PublishShard(absl::Status change_status);
   Task<absl::Status> CommitStoreMembership(v1::StoreGroup group);
   // `groups` must be durable in the main shard.
   void AdoptStoreGroups(const std::vector<v1::StoreGroup>& groups);
@@ -103,7 +103,7 @@ class Term {
   void SendInitialState(Gateways::Peer& gateway);
   void HandleMessage(Gateways::Peer& gateway, v1::GatewayToCoordinator& message);
   Task<void> ServeRequest(Gateways::Peer& gateway, v1::TenantRequest request);
-  Task<void> DeleteInputsPerCell();
+  Task<void> DeleteInputsPerShard();
   Task<void> WatchAcknowledgedKeys();
   // Handles a request that may commit a generation, once the generation log has it.
   Task<v1::TenantResponse> HandleManifestCommit(v1::TenantRequest& request);
@@ -122,12 +122,12 @@ class Term {
   const LinkProbe& link_probe_;
   const std::string upload_token_key_;
   // Only its store groups may leave the process: a reference to any other could become invalid.
-  v1::CellRecord durable_cell_;
+  v1::ShardRecord durable_record_;
   // Of the tenants that the shard has owned in this term, by name.
   std::map<std::string, v1::CoordinatorToGateway::Tenant> gateway_settings_;
 
   LinkComparison link_comparison_;
-  CellRegistry cell_;
+  ShardRegistry registry_;
   std::optional<MainParts> main_;
   ShardClient other_shards_{runtime_, config_};
   std::optional<ShardHost> host_;

@@ -9,12 +9,12 @@
 
 #include "absl/algorithm/container.h"
 #include "base/identifiers.h"
+#include "deployment/authority/retention_record.h"
+#include "deployment/authority/tenant_removal.h"
 #include "deployment/fenced_change.h"
 #include "deployment/metadata_history.h"
 #include "deployment/topology/node_restart.h"
 #include "deployment/topology/pid_file.h"
-#include "deployment/authority/retention_record.h"
-#include "deployment/authority/tenant_removal.h"
 #include "keylease/v1/metadata.grpc.pb.h"
 #include "metadata/restart_plan.h"
 #include "net/frames/server.h"
@@ -257,17 +257,17 @@ absl::Status ClusterClient::Initialize(std::chrono::seconds timeout) const {
   if (!directory_.IsInitialized()) KL_RETURN_IF_ERROR(CreateMetadataCluster(timeout));
   KL_RETURN_IF_ERROR(WaitUntilServing(directory_.GetNodes(), timeout));
   KL_RETURN_IF_ERROR(SaveMetadataHistory(timeout));
-  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, GetCell());
-  KL_RETURN_IF_ERROR(RegisterStoreGroups(cell.cell()));
-  KL_RETURN_IF_ERROR(UndrainRemovedWorkers(cell.cell()));
-  for (const v1::TenantRecord& tenant : cell.tenants()) {
+  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, GetShard());
+  KL_RETURN_IF_ERROR(RegisterStoreGroups(shard.record()));
+  KL_RETURN_IF_ERROR(UndrainRemovedWorkers(shard.record()));
+  for (const v1::TenantRecord& tenant : shard.tenants()) {
     KL_RETURN_IF_ERROR(RecordRetentionIfMissing(directory_, tenant));
   }
   return ReapplyTenantRemovals(*this);
 }
 
-absl::Status ClusterClient::UndrainRemovedWorkers(const v1::CellRecord& cell) const {
-  for (const std::string& name : cell.draining_workers()) {
+absl::Status ClusterClient::UndrainRemovedWorkers(const v1::ShardRecord& shard) const {
+  for (const std::string& name : shard.draining_workers()) {
     if (directory_.FindNode(name).ok()) continue;
     KL_RETURN_IF_ERROR(SendDrainingChange(name, /*draining=*/false));
   }
@@ -280,10 +280,10 @@ std::vector<v1::StoreGroup> ClusterClient::GetConfiguredStoreGroups() const {
   return GetStoreGroups(config);
 }
 
-absl::Status ClusterClient::RegisterStoreGroups(const v1::CellRecord& cell) const {
+absl::Status ClusterClient::RegisterStoreGroups(const v1::ShardRecord& shard) const {
   const std::vector<v1::StoreGroup> groups = GetConfiguredStoreGroups();
   KL_RETURN_IF_ERROR(directory_.MarkStoreGroupsRegistered());
-  for (size_t index = cell.store_groups_size(); index < groups.size(); ++index) {
+  for (size_t index = shard.store_groups_size(); index < groups.size(); ++index) {
     KL_RETURN_IF_ERROR(CallCoordinator(&v1::Operator::Stub::AddStoreGroup, groups[index]).status());
   }
   return absl::OkStatus();
@@ -335,19 +335,19 @@ absl::StatusOr<Response> ClusterClient::CallCoordinator(
   return response;
 }
 
-absl::StatusOr<v1::GetCellResponse> ClusterClient::GetCell() const {
-  return CallCoordinator(&v1::Operator::Stub::GetCell, v1::GetCellRequest());
+absl::StatusOr<v1::GetShardResponse> ClusterClient::GetShard() const {
+  return CallCoordinator(&v1::Operator::Stub::GetShard, v1::GetShardRequest());
 }
 
-absl::StatusOr<v1::GetCellResponse> ClusterClient::FlushToStores(
+absl::StatusOr<v1::GetShardResponse> ClusterClient::FlushToStores(
     bool returns_refused_objects) const {
-  v1::GetCellRequest request;
+  v1::GetShardRequest request;
   request.set_flush(true);
   request.set_returns_refused_objects(returns_refused_objects);
   request.set_flush_id(GenerateNonzeroNumber());
-  absl::StatusOr<v1::GetCellResponse> response;
+  absl::StatusOr<v1::GetShardResponse> response;
   const absl::Status status = RetryUntilTimeout(kFlushTimeout, [&] {
-    response = CallCoordinator(&v1::Operator::Stub::GetCell, request);
+    response = CallCoordinator(&v1::Operator::Stub::GetShard, request);
     return response.status();
   });
   if (!IsRetryable(status)) return response;
@@ -422,15 +422,15 @@ absl::Status ClusterClient::SendDrainingChange(const std::string& worker_name,
     return CallCoordinator(kMethod, request);
   };
   return SendFencedChange([&] { return CallCoordinator(kMethod, v1::SetWorkerDrainingRequest()); },
-                          &v1::CellRecord::operator_revision, send_change)
+                          &v1::ShardRecord::operator_revision, send_change)
       .status();
 }
 
 absl::Status ClusterClient::WaitUntilWorkerIdle(const std::string& worker_name,
                                                 std::chrono::seconds timeout) const {
   return RetryUntilTimeout(timeout, [&]() -> absl::Status {
-    KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, GetCell());
-    for (const v1::WorkerSnapshot& worker : cell.pool().workers()) {
+    KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, GetShard());
+    for (const v1::WorkerSnapshot& worker : shard.pool().workers()) {
       if (worker.name() != worker_name || worker.task_count() == 0) continue;
       return MakeError(ErrorCode::kDeadlineExceeded,
                        fmt::format("{} still has {} tasks after {} s", worker_name,

@@ -54,10 +54,10 @@ class ClusterClient {
   absl::Status WaitUntilServing(const std::vector<v1::NodeDescription>& nodes,
                                 std::chrono::seconds timeout) const;
 
-  absl::StatusOr<v1::GetCellResponse> GetCell() const;
-  // GetCell, once the stores hold all present metadata but the open jobs. See GetCellRequest for
+  absl::StatusOr<v1::GetShardResponse> GetShard() const;
+  // GetShard, once the stores hold all present metadata but the open jobs. See GetShardRequest for
   // `returns_refused_objects`.
-  absl::StatusOr<v1::GetCellResponse> FlushToStores(bool returns_refused_objects = false) const;
+  absl::StatusOr<v1::GetShardResponse> FlushToStores(bool returns_refused_objects = false) const;
   absl::StatusOr<v1::TenantRecord> CreateTenant(const v1::CreateTenantRequest& request) const;
   // Returns an empty record unless the tenant is active.
   absl::StatusOr<v1::TenantRecord> ReadTenantOrDefault(const std::string& name) const;
@@ -94,9 +94,9 @@ class ClusterClient {
   absl::StatusOr<v1::MemberState> ReadMemberState(const v1::NodeDescription& node) const;
   // For the override, which must not choose a log of another history.
   absl::Status SaveMetadataHistory(std::chrono::seconds timeout) const;
-  absl::Status RegisterStoreGroups(const v1::CellRecord& cell) const;
+  absl::Status RegisterStoreGroups(const v1::ShardRecord& shard) const;
   // Otherwise a later worker of the same name would get no task.
-  absl::Status UndrainRemovedWorkers(const v1::CellRecord& cell) const;
+  absl::Status UndrainRemovedWorkers(const v1::ShardRecord& shard) const;
 
   const ClusterDirectory directory_;
   const TlsContext tls_;

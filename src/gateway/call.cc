@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/digest.h"
-#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
+#include "tenancy/generation_identity.h"
 
 namespace keylease::gateway {
 

@@ -5,15 +5,15 @@
 #include <algorithm>
 #include <map>
 
-#include "tenancy/circuit_revisions.h"
 #include "base/identifiers.h"
-#include "tenancy/object_names.h"
-#include "tenancy/subscriptions.h"
 #include "ckks/keys/key_id.h"
 #include "gateway/circuit_handlers.h"
 #include "gateway/circuit_store.h"
 #include "gateway/tenant_objects.h"
 #include "plan/plan.h"
+#include "tenancy/circuit_revisions.h"
+#include "tenancy/object_names.h"
+#include "tenancy/subscriptions.h"
 
 namespace keylease::gateway {
 namespace {

@@ -6,16 +6,16 @@
 #include <map>
 #include <set>
 
-#include "tenancy/circuit_revisions.h"
 #include "base/digest.h"
-#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
-#include "tenancy/object_names.h"
-#include "tenancy/subscriptions.h"
 #include "gateway/circuit_store.h"
 #include "plan/plan.h"
 #include "plan/private_weights.h"
 #include "store/client/home_groups.h"
+#include "tenancy/circuit_revisions.h"
+#include "tenancy/generation_identity.h"
+#include "tenancy/object_names.h"
+#include "tenancy/subscriptions.h"
 
 namespace keylease::gateway {
 namespace {

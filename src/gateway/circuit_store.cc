@@ -9,11 +9,11 @@
 #include "base/digest.h"
 #include "base/machine.h"
 #include "base/metrics.h"
-#include "tenancy/object_names.h"
 #include "gateway/compilation.h"
 #include "gateway/compiler_process.h"
 #include "gateway/tenant_objects.h"
 #include "plan/plan.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::gateway {
 namespace {

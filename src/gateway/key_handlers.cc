@@ -9,10 +9,7 @@
 
 #include "base/byte_size.h"
 #include "base/format_version.h"
-#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
-#include "tenancy/key_restrictions.h"
-#include "tenancy/object_names.h"
 #include "ckks/evaluator/public_key_format.h"
 #include "ckks/keys/key_format.h"
 #include "ckks/ring/parameter_choice.h"
@@ -20,6 +17,9 @@
 #include "gateway/seal_fingerprints.h"
 #include "gateway/tenant_objects.h"
 #include "runtime/combinators.h"
+#include "tenancy/generation_identity.h"
+#include "tenancy/key_restrictions.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::gateway {
 namespace {

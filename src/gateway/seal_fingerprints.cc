@@ -4,9 +4,9 @@
 
 #include "base/byte_size.h"
 #include "base/format_version.h"
+#include "gateway/tenant_objects.h"
 #include "tenancy/generation_identity.h"
 #include "tenancy/object_names.h"
-#include "gateway/tenant_objects.h"
 
 namespace keylease::gateway {
 namespace {

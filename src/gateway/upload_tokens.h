@@ -7,7 +7,7 @@
 
 namespace keylease::gateway {
 
-// `key` is the upload token key of the tenant's cell.
+// `key` is the upload token key of the tenant's shard.
 v1::ObjectReference SignUploadToken(std::string_view key, v1::ObjectReference object);
 
 // Whether SignUploadToken has returned `upload_token` for `key`.

@@ -9,7 +9,7 @@
 namespace keylease::metadata {
 namespace {
 
-using SessionResult = absl::StatusOr<std::unique_ptr<CellSession>>;
+using SessionResult = absl::StatusOr<std::unique_ptr<ShardSession>>;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(100);
 constexpr size_t kSessionIdBytes = 16;
@@ -45,7 +45,7 @@ class StallTimer {
   Duration stall_duration_{};
 };
 
-Task<SessionResult> TakeOver(Runtime& runtime, const CampaignConfig& config, CellStorage& storage,
+Task<SessionResult> TakeOver(Runtime& runtime, const CampaignConfig& config, ShardStorage& storage,
                              const std::string& stored_record, const v1::LeaderRecord& leader) {
   v1::LeaderRecord record;
   KL_CO_ASSIGN_OR_RETURN(*record.mutable_recovery_marker(), co_await storage.ReadRecoveryMarker());
@@ -65,7 +65,8 @@ Task<SessionResult> TakeOver(Runtime& runtime, const CampaignConfig& config, Cel
   if (marker != record.recovery_marker()) {
     co_return MakeError(ErrorCode::kUnavailable, "the metadata was recovered during the takeover");
   }
-  auto session = std::make_unique<CellSession>(runtime, config.session, storage, std::move(record));
+  auto session =
+      std::make_unique<ShardSession>(runtime, config.session, storage, std::move(record));
   KL_CO_RETURN_IF_ERROR(co_await session->LoadSnapshot());
   co_return session;
 }
@@ -73,8 +74,8 @@ Task<SessionResult> TakeOver(Runtime& runtime, const CampaignConfig& config, Cel
 }  // namespace
 
 Task<SessionResult> Campaign(Runtime& runtime, CampaignConfig config) {
-  KL_CO_RETURN_IF_ERROR(ValidateName("cell name", config.cell_name));
-  CellStorage storage(runtime, config.members, config.cell_name);
+  KL_CO_RETURN_IF_ERROR(ValidateName("shard name", config.shard_name));
+  ShardStorage storage(runtime, config.members, config.shard_name);
   StallTimer stall_timer;
   const TimePoint deferral_end_time = runtime.GetTime() + config.deferral_period;
   // The error of the last ReadAgreedLeaderRecord. It applies until the polled record changes.

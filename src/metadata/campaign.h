@@ -1,4 +1,4 @@
-// The election of a cell's leader. It uses neither etcd leases nor watches, and timing affects
+// The election of a shard's leader. It uses neither etcd leases nor watches, and timing affects
 // only who leads: the compare-and-swap of the leader record fences every earlier session.
 #pragma once
 
@@ -12,8 +12,8 @@ namespace keylease::metadata {
 
 struct CampaignConfig {
   EtcdMembers members;
-  std::string cell_name;
-  // Unique among the cell's coordinators, and the same after a restart.
+  std::string shard_name;
+  // Unique among the shard's coordinators, and the same after a restart.
   std::string node_name;
   // The session's epoch is at least this.
   uint64_t min_epoch = 1;
@@ -30,10 +30,10 @@ struct CampaignConfig {
   std::function<bool(const absl::StatusOr<v1::LeaderRecord>&)> observe_leader;
 };
 
-// Finishes once this node is the leader of the cell, and retries while etcd is unavailable. Returns
-// FAILED_PRECONDITION for an unknown stored format, and DATA_LOSS if no member has an intact copy
-// of the cell.
-Task<absl::StatusOr<std::unique_ptr<CellSession>>> Campaign(Runtime& runtime,
-                                                            CampaignConfig config);
+// Finishes once this node is the leader of the shard, and retries while etcd is unavailable.
+// Returns FAILED_PRECONDITION for an unknown stored format, and DATA_LOSS if no member has an
+// intact copy of the shard.
+Task<absl::StatusOr<std::unique_ptr<ShardSession>>> Campaign(Runtime& runtime,
+                                                             CampaignConfig config);
 
 }  // namespace keylease::metadata

@@ -70,10 +70,10 @@ void RemoveSuperseded(std::vector<Mutation>& mutations) {
 
 }  // namespace
 
-absl::StatusOr<Snapshot> CommitLog::Recover(StoredCell cell, Clock::time_point now) {
-  Snapshot records = std::move(cell.records);
+absl::StatusOr<Snapshot> CommitLog::Recover(StoredShard shard, Clock::time_point now) {
+  Snapshot records = std::move(shard.records);
   for (const auto& [key, value] : records) UpdateChecksum(kRecordPrefix + key, value);
-  for (const auto& [name, frame] : cell.segments) {
+  for (const auto& [name, frame] : shard.segments) {
     UpdateChecksum(kSegmentPrefix + name, frame);
     absl::StatusOr<std::vector<Mutation>> mutations = DecodeSegment(frame);
     if (!mutations.ok()) {

@@ -1,4 +1,4 @@
-// Maps a cell's mutations to etcd keys, so that a short-lived record costs etcd no operation.
+// Maps a shard's mutations to etcd keys, so that a short-lived record costs etcd no operation.
 #pragma once
 
 #include <chrono>
@@ -15,7 +15,7 @@ namespace keylease::metadata {
 
 // A batch of mutations is stored as one compressed segment under kSegmentPrefix. After `retention`,
 // a checkpoint writes the mutations that no later segment supersedes under kRecordPrefix and
-// deletes the segment. The cell's state is its records with its segments applied in key order.
+// deletes the segment. The shard's state is its records with its segments applied in key order.
 //
 // etcd's cost is per key. So if many of a due segment's records are still live, as when archival
 // lags under load, they are copied to a new segment instead, up to ten times.
@@ -28,8 +28,8 @@ class CommitLog {
   // `epoch` must exceed that of every stored segment.
   CommitLog(uint64_t epoch, Clock::duration retention) : epoch_(epoch), retention_(retention) {}
 
-  // Adopts `cell` and returns its state. Returns DATA_LOSS if a segment cannot be decoded.
-  absl::StatusOr<Snapshot> Recover(StoredCell cell, Clock::time_point now);
+  // Adopts `shard` and returns its state. Returns DATA_LOSS if a segment cannot be decoded.
+  absl::StatusOr<Snapshot> Recover(StoredShard shard, Clock::time_point now);
 
   // Returns the writes that store `mutations`, which may be empty, and any checkpoint that is due.
   absl::StatusOr<WriteSet> Append(std::vector<Mutation> mutations, Clock::time_point now);
@@ -37,7 +37,7 @@ class CommitLog {
   // Each later checkpoint ends once it has written `byte_count` bytes of records.
   void SetCheckpointLimit(size_t byte_count) { checkpoint_limit_ = byte_count; }
 
-  // The content checksum of the cell once every returned WriteSet has been applied.
+  // The content checksum of the shard once every returned WriteSet has been applied.
   uint64_t GetContentChecksum() const { return content_checksum_; }
 
  private:

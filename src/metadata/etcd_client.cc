@@ -30,7 +30,7 @@ Task<absl::StatusOr<etcd::TxnResponse>> EtcdClient::RunTransaction(etcd::TxnRequ
 
 Task<absl::StatusOr<int64_t>> EtcdClient::ReadRevision(Duration timeout) {
   etcd::RangeRequest request;
-  request.set_key(kCellRoot);
+  request.set_key(kShardRoot);
   KL_CO_ASSIGN_OR_RETURN(const auto response, co_await ReadRange(std::move(request), timeout));
   co_return response.header().revision();
 }

@@ -2,10 +2,10 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
-#include "tenancy/object_names.h"
 #include "base/status.h"
 #include "metadata/stored_shard.h"
 #include "net/identity.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::metadata {
 namespace {
@@ -79,7 +79,7 @@ Task<absl::Status> RestrictAccess(EtcdClient& member) {
         co_await AddUser(member, std::string(GetRoleName(Role::kMetadata)), kRootName));
     KL_CO_RETURN_IF_ERROR(co_await AddRole(member, coordinator));
     KL_CO_RETURN_IF_ERROR(
-        co_await GrantPrefix(member, coordinator, kCellRoot, etcd::Permission::READ_WRITE));
+        co_await GrantPrefix(member, coordinator, kShardRoot, etcd::Permission::READ_WRITE));
     KL_CO_RETURN_IF_ERROR(
         co_await GrantPrefix(member, coordinator, kRecoveryMarkerKey, etcd::Permission::READ));
     KL_CO_RETURN_IF_ERROR(co_await AddUser(member, coordinator, coordinator));

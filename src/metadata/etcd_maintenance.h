@@ -6,7 +6,7 @@
 namespace keylease::metadata {
 
 // Enables etcd's access control. Metadata nodes may do everything. Coordinators may write the keys
-// of cells and read the recovery marker.
+// of shards and read the recovery marker.
 Task<absl::Status> RestrictAccess(EtcdClient& member);
 
 // For a sole voter, which accepts this transaction because it has one operation.

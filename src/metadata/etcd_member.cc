@@ -33,13 +33,13 @@ Task<absl::StatusOr<std::string>> EtcdMember::ReadValue(std::string key, Duratio
   co_return response.kvs().empty() ? std::string() : response.kvs(0).value();
 }
 
-Task<absl::StatusOr<StoredCell>> EtcdMember::ReadCell(std::string cell_name) {
-  CellReader reader(cell_name);
+Task<absl::StatusOr<StoredShard>> EtcdMember::ReadShard(std::string shard_name) {
+  ShardReader reader(shard_name);
   while (!reader.IsComplete()) {
     KL_CO_RETURN_IF_ERROR(
         reader.AddPage(co_await ReadRange(reader.GetNextRequest(), kPageTimeout)));
   }
-  co_return reader.TakeCell();
+  co_return reader.TakeShard();
 }
 
 }  // namespace keylease::metadata

@@ -27,7 +27,7 @@ class EtcdMember {
 
   // An absent key gives an empty value.
   Task<absl::StatusOr<std::string>> ReadValue(std::string key, Duration timeout);
-  Task<absl::StatusOr<StoredCell>> ReadCell(std::string cell_name);
+  Task<absl::StatusOr<StoredShard>> ReadShard(std::string shard_name);
 };
 
 // Adds the calls that change the cluster's membership.

@@ -21,7 +21,7 @@ enum class EtcdStartMode {
   kJoin,
   // An existing log.
   kResume,
-  // An existing log, with every other member removed and the transactions of cells refused.
+  // An existing log, with every other member removed and the transactions of shards refused.
   kSoleVoter,
 };
 

@@ -26,7 +26,7 @@ MemberCheck::MemberCheck(Runtime& runtime, const v1::NodeConfig& config, EtcdCli
                          SupervisorPeers& peers)
     : runtime_(runtime), node_name_(config.node().name()), member_(member), peers_(peers) {
   for (const v1::NodeDescription& node : GetPeers(config, Role::kCoordinator)) {
-    cell_names_.insert(node.cell());
+    shard_names_.insert(node.cell());
   }
 }
 
@@ -58,8 +58,8 @@ Task<void> MemberCheck::MaybeRun() {
 
 Task<absl::Status> MemberCheck::CheckDatabase() {
   const Members peers = peers_.SelectMembers(co_await peers_.FetchStates(), HasQuorum);
-  for (const std::string& cell_name : cell_names_) {
-    KL_CO_RETURN_IF_ERROR(co_await CheckCell(cell_name, peers));
+  for (const std::string& shard_name : shard_names_) {
+    KL_CO_RETURN_IF_ERROR(co_await CheckShard(shard_name, peers));
   }
   KL_CO_ASSIGN_OR_RETURN(const std::string roster,
                          co_await member_.ReadValue(kRosterKey, kPeerTimeout));
@@ -69,29 +69,29 @@ Task<absl::Status> MemberCheck::CheckDatabase() {
   co_return MakeError(ErrorCode::kDataLoss, "its hash differs from that of the other two members");
 }
 
-Task<absl::Status> MemberCheck::CheckCell(const std::string& cell_name, const Members& peers) {
+Task<absl::Status> MemberCheck::CheckShard(const std::string& shard_name, const Members& peers) {
   // Read before the member's own record, which therefore cannot be older.
   v1::LeaderRecord latest;
   for (EtcdClient* peer : peers) {
     const auto bytes =
-        co_await peer->ReadValue(GetCellPrefix(cell_name) + kLeaderKey, kPeerTimeout);
+        co_await peer->ReadValue(GetShardPrefix(shard_name) + kLeaderKey, kPeerTimeout);
     const auto record = ParseLeaderRecord(bytes.value_or(""));
     if (record.ok() && record->has_checksum() && IsWrittenBefore(latest, *record)) latest = *record;
   }
-  KL_CO_ASSIGN_OR_RETURN(const StoredCell cell, co_await member_.ReadCell(cell_name));
-  KL_CO_ASSIGN_OR_RETURN(const v1::LeaderRecord leader, VerifyCell(cell));
+  KL_CO_ASSIGN_OR_RETURN(const StoredShard shard, co_await member_.ReadShard(shard_name));
+  KL_CO_ASSIGN_OR_RETURN(const v1::LeaderRecord leader, VerifyShard(shard));
   if (IsWrittenBefore(leader, latest)) {
     co_return MakeError(
         ErrorCode::kDataLoss,
         fmt::format("it has transaction {} of epoch {}, but another member has {} of epoch {}",
                     leader.sequence(), leader.epoch(), latest.sequence(), latest.epoch()));
   }
-  if (leader.has_content_checksum() || cell.leader_record.empty()) co_return absl::OkStatus();
+  if (leader.has_content_checksum() || shard.leader_record.empty()) co_return absl::OkStatus();
 
-  // No coordinator has added checksums to this cell yet, so only an equal copy verifies it.
+  // No coordinator has added checksums to this shard yet, so only an equal copy verifies it.
   for (EtcdClient* peer : peers) {
-    KL_CO_ASSIGN_OR_RETURN(const StoredCell copy, co_await peer->ReadCell(cell_name));
-    if (copy.content_checksum == cell.content_checksum) co_return absl::OkStatus();
+    KL_CO_ASSIGN_OR_RETURN(const StoredShard copy, co_await peer->ReadShard(shard_name));
+    if (copy.content_checksum == shard.content_checksum) co_return absl::OkStatus();
   }
   if (peers.empty()) co_return absl::OkStatus();
   co_return MakeError(peers.size() == 1 ? ErrorCode::kFailedPrecondition : ErrorCode::kDataLoss,

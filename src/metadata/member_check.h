@@ -9,7 +9,7 @@
 
 namespace keylease::metadata {
 
-// The checksums of stored_cell.h decide without a majority, so they also work while two members
+// The checksums of stored_shard.h decide without a majority, so they also work while two members
 // have the same damage. The comparison of etcd's own hashes covers the rest of the database. One
 // object serves one execution of etcd. Not thread-safe.
 class MemberCheck {
@@ -28,13 +28,13 @@ class MemberCheck {
   using Members = std::vector<EtcdClient*>;
 
   Task<absl::Status> CheckDatabase();
-  Task<absl::Status> CheckCell(const std::string& cell_name, const Members& peers);
+  Task<absl::Status> CheckShard(const std::string& shard_name, const Members& peers);
   // Whether both peers have one hash of the database, and this member has another.
   Task<bool> IsHashInMinority(const Members& peers);
 
   Runtime& runtime_;
   const std::string node_name_;
-  std::set<std::string> cell_names_;
+  std::set<std::string> shard_names_;
   EtcdClient& member_;
   SupervisorPeers& peers_;
   absl::Status status_ = absl::UnavailableError("the database has not been checked yet");

@@ -1,4 +1,4 @@
-// The records of a cell, and changes to them.
+// The records of a shard, and changes to them.
 #pragma once
 
 #include <cstddef>
@@ -13,7 +13,7 @@ namespace keylease::metadata {
 inline constexpr size_t kMaxCommitMutationCount = 8192;
 inline constexpr size_t kMaxCommitBytes = size_t{8} << 20;
 
-// A put or a delete of one record. `key` is relative to the cell's prefix.
+// A put or a delete of one record. `key` is relative to the shard's prefix.
 struct Mutation {
   static Mutation Put(std::string key, std::string value) {
     return {std::move(key), std::move(value)};
@@ -24,10 +24,10 @@ struct Mutation {
   std::optional<std::string> value;  // Empty for a delete.
 };
 
-// Every record of a cell, by key relative to the cell's prefix.
+// Every record of a shard, by key relative to the shard's prefix.
 using Snapshot = std::map<std::string, std::string>;
 
-// The final value of each etcd key that one transaction writes, relative to the cell's prefix. No
+// The final value of each etcd key that one transaction writes, relative to the shard's prefix. No
 // value means a delete.
 using WriteSet = std::map<std::string, std::optional<std::string>>;
 

@@ -23,15 +23,15 @@ constexpr size_t kCongestedCheckpointBytes = size_t{2} << 10;
 constexpr Duration kIntervalPerWaiter = std::chrono::milliseconds(1);
 constexpr Duration kMaxBatchInterval = std::chrono::milliseconds(20);
 
-Task<absl::Status> ConfirmLeadership(CellSession& session) {
+Task<absl::Status> ConfirmLeadership(ShardSession& session) {
   co_await session.WaitUntilDurable();
   co_return absl::OkStatus();
 }
 
 }  // namespace
 
-CellSession::CellSession(Runtime& runtime, const SessionOptions& options, CellStorage storage,
-                         v1::LeaderRecord record)
+ShardSession::ShardSession(Runtime& runtime, const SessionOptions& options, ShardStorage storage,
+                           v1::LeaderRecord record)
     : runtime_(runtime),
       options_(options),
       storage_(std::move(storage)),
@@ -39,30 +39,30 @@ CellSession::CellSession(Runtime& runtime, const SessionOptions& options, CellSt
   writer_.Spawn(RunWriter());
 }
 
-Task<absl::Status> CellSession::LoadSnapshot() {
-  KL_CO_ASSIGN_OR_RETURN(StoredCell cell, co_await storage_.ReadVerifiedCell(record_));
+Task<absl::Status> ShardSession::LoadSnapshot() {
+  KL_CO_ASSIGN_OR_RETURN(StoredShard shard, co_await storage_.ReadVerifiedShard(record_));
   // The recovery of a long log must not delay the heartbeat.
   const auto log = std::make_shared<CommitLog>(GetEpoch(), options_.log_retention);
   KL_CO_ASSIGN_OR_RETURN(snapshot_, co_await RunOnPool(runtime_, Pool::kHashing,
-                                                       [log, cell = std::move(cell),
+                                                       [log, shard = std::move(shard),
                                                         now = runtime_.GetTime()]() mutable {
-                                                         return log->Recover(std::move(cell), now);
+                                                         return log->Recover(std::move(shard), now);
                                                        }));
   log_ = std::move(*log);
   co_return co_await WhenAny(runtime_, ConfirmLeadership(*this), WaitUntilEnded());
 }
 
-Task<Snapshot> CellSession::ReadSnapshot() {
+Task<Snapshot> ShardSession::ReadSnapshot() {
   co_await WaitUntilDurable();
   const uint64_t min_sequence = durable_sequence_;
-  absl::StatusOr<StoredCell> cell = co_await RetryUntil(
+  absl::StatusOr<StoredShard> shard = co_await RetryUntil(
       runtime_, runtime_.GetTime() + options_.commit_timeout, {},
-      [&] { return storage_.ReadCellSince(record_.session_id(), min_sequence); });
+      [&] { return storage_.ReadShardSince(record_.session_id(), min_sequence); });
   absl::StatusOr<Snapshot> snapshot = co_await RunOnPool(
       runtime_, Pool::kHashing,
-      [cell = std::move(cell), epoch = GetEpoch()]() mutable -> absl::StatusOr<Snapshot> {
-        KL_RETURN_IF_ERROR(cell.status());
-        return CommitLog(epoch, {}).Recover(*std::move(cell), {});
+      [shard = std::move(shard), epoch = GetEpoch()]() mutable -> absl::StatusOr<Snapshot> {
+        KL_RETURN_IF_ERROR(shard.status());
+        return CommitLog(epoch, {}).Recover(*std::move(shard), {});
       });
   if (snapshot.ok()) co_return *std::move(snapshot);
   Close(snapshot.status());
@@ -70,7 +70,7 @@ Task<Snapshot> CellSession::ReadSnapshot() {
   co_return Snapshot();
 }
 
-void CellSession::Commit(std::vector<Mutation> mutations) {
+void ShardSession::Commit(std::vector<Mutation> mutations) {
   size_t byte_count = 0;
   for (const Mutation& mutation : mutations) {
     byte_count += mutation.key.size() + (mutation.value ? mutation.value->size() : 0);
@@ -84,7 +84,7 @@ void CellSession::Commit(std::vector<Mutation> mutations) {
   if (close_reason_.ok()) queue_.push_back({std::move(mutations), byte_count});
 }
 
-Task<void> CellSession::WaitUntilDurable() {
+Task<void> ShardSession::WaitUntilDurable() {
   Future<> durable(runtime_);
   if (close_reason_.ok()) {
     queue_.push_back({.waiter = durable.GetPromise()});
@@ -93,17 +93,17 @@ Task<void> CellSession::WaitUntilDurable() {
   co_await durable;
 }
 
-void CellSession::Close(absl::Status reason) {
+void ShardSession::Close(absl::Status reason) {
   close_reason_.Update(std::move(reason));
   batch_due_.NotifyAll();
 }
 
-Task<absl::Status> CellSession::WaitUntilEnded() {
+Task<absl::Status> ShardSession::WaitUntilEnded() {
   while (!has_ended_) co_await ended_.Wait();
   co_return close_reason_;
 }
 
-Task<void> CellSession::RunWriter() {
+Task<void> ShardSession::RunWriter() {
   absl::Status status;
   while (status.ok()) {
     if (queued_waiter_count_ == 0 && queue_.size() < kBatchMutationCount && close_reason_.ok()) {
@@ -134,7 +134,7 @@ Task<void> CellSession::RunWriter() {
   ended_.NotifyAll();
 }
 
-CellSession::Batch CellSession::TakeBatch() {
+ShardSession::Batch ShardSession::TakeBatch() {
   const size_t max_byte_count = storage_.IsLinkCongested() ? kCongestedBatchBytes : kBatchBytes;
   Batch batch;
   for (size_t byte_count = 0; !queue_.empty(); queue_.pop_front()) {
@@ -150,7 +150,7 @@ CellSession::Batch CellSession::TakeBatch() {
   return batch;
 }
 
-Duration CellSession::UpdateBatchInterval(size_t waiter_count) {
+Duration ShardSession::UpdateBatchInterval(size_t waiter_count) {
   // One large batch alone, such as a client's list of deletions, is no sign of load.
   const size_t sustained_count =
       std::min(waiter_count, std::exchange(last_waiter_count_, waiter_count));
@@ -160,7 +160,7 @@ Duration CellSession::UpdateBatchInterval(size_t waiter_count) {
   return std::min<Duration>(sustained_count * kIntervalPerWaiter, kMaxBatchInterval);
 }
 
-Task<absl::Status> CellSession::WriteBatch(std::vector<Mutation> mutations) {
+Task<absl::Status> ShardSession::WriteBatch(std::vector<Mutation> mutations) {
   static prometheus::Counter& record_counter =
       GetCounter("metadata_written_records_total", "Records put into or deleted from etcd.");
   static prometheus::Histogram& duration_histogram = GetDurationHistogram(

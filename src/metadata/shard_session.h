@@ -7,14 +7,14 @@
 #include <vector>
 
 #include "keylease/v1/metadata.pb.h"
-#include "metadata/shard_storage.h"
 #include "metadata/commit_log.h"
+#include "metadata/shard_storage.h"
 #include "runtime/synchronization.h"
 
 namespace keylease::metadata {
 
 struct SessionOptions {
-  // An idle leader advances the cell's sequence number at this interval.
+  // An idle leader advances the shard's sequence number at this interval.
   Duration heartbeat_interval = std::chrono::milliseconds(200);
   // A leader gives up when one transaction stays unconfirmed for this long.
   Duration commit_timeout = std::chrono::seconds(8);
@@ -23,16 +23,16 @@ struct SessionOptions {
   Duration log_retention = std::chrono::seconds(6);
 };
 
-// One term of one coordinator as the leader of a cell. Only the leader writes the cell's records,
-// so the snapshot plus the durable commits is the cell's exact state. One transaction is in flight
+// One term of one coordinator as the leader of a shard. Only the leader writes the shard's records,
+// so the snapshot plus the durable commits is the shard's exact state. One transaction is in flight
 // at a time, and the commits that arrive meanwhile form the next. Campaign creates a session.
 //
 // Not thread-safe.
-class CellSession {
+class ShardSession {
  public:
   // `record` is the leader record that the takeover wrote. The heartbeat starts at once.
-  CellSession(Runtime& runtime, const SessionOptions& options, CellStorage storage,
-              v1::LeaderRecord record);
+  ShardSession(Runtime& runtime, const SessionOptions& options, ShardStorage storage,
+               v1::LeaderRecord record);
 
   // Reads the records, and confirms that no other leader has written meanwhile. It must succeed
   // before the first Commit.
@@ -43,7 +43,7 @@ class CellSession {
   // lasting failure ends the session, and the task then never finishes.
   Task<Snapshot> ReadSnapshot();
 
-  // Greater than the epoch of every earlier session of the cell; at least 1.
+  // Greater than the epoch of every earlier session of the shard; at least 1.
   uint64_t GetEpoch() const { return record_.epoch(); }
   // Changes whenever etcd restarts from the log of one member, which may lack durable commits.
   const std::string& GetRecoveryMarker() const { return record_.recovery_marker(); }
@@ -91,7 +91,7 @@ class CellSession {
 
   Runtime& runtime_;
   const SessionOptions options_;
-  CellStorage storage_;
+  ShardStorage storage_;
   v1::LeaderRecord record_;
   uint64_t durable_sequence_ = 0;
   std::optional<v1::Reachability> reachability_;

@@ -30,35 +30,35 @@ std::string GetFirstValue(const etcd::RangeResponse& response) {
 
 }  // namespace
 
-CellStorage::CellStorage(Runtime& runtime, EtcdMembers members, std::string cell_name)
+ShardStorage::ShardStorage(Runtime& runtime, EtcdMembers members, std::string shard_name)
     : runtime_(&runtime),
       members_(std::move(members)),
-      cell_name_(std::move(cell_name)),
-      cell_prefix_(GetCellPrefix(cell_name_)),
-      leader_key_(cell_prefix_ + kLeaderKey),
-      // Outside the cell's prefix, because a standby writes it and no checksum covers it.
-      handover_key_(fmt::format("{}{}:handover", kCellRoot, cell_name_)) {}
+      shard_name_(std::move(shard_name)),
+      shard_prefix_(GetShardPrefix(shard_name_)),
+      leader_key_(shard_prefix_ + kLeaderKey),
+      // Outside the shard's prefix, because a standby writes it and no checksum covers it.
+      handover_key_(fmt::format("{}{}:handover", kShardRoot, shard_name_)) {}
 
-void CellStorage::RecordFailure() {
+void ShardStorage::RecordFailure() {
   static prometheus::Counter& failure_counter =
       GetCounter("metadata_failed_requests_total", "etcd requests that failed or timed out.");
   failure_counter.Increment();
   SkipMember();
 }
 
-Task<absl::StatusOr<std::string>> CellStorage::ReadValue(std::string key) {
+Task<absl::StatusOr<std::string>> ShardStorage::ReadValue(std::string key) {
   auto value = co_await members_[member_index_]->ReadValue(std::move(key), kReadTimeout);
   if (!value.ok()) RecordFailure();
   co_return value;
 }
 
-Task<absl::Status> CellStorage::RequestHandover(uint64_t epoch) {
+Task<absl::Status> ShardStorage::RequestHandover(uint64_t epoch) {
   etcd::TxnRequest request;
   AddPut(handover_key_, std::to_string(epoch), request);
   co_return (co_await RetryTransaction(std::move(request), {})).status();
 }
 
-Task<absl::StatusOr<std::string>> CellStorage::ReadAgreedLeaderRecord() const {
+Task<absl::StatusOr<std::string>> ShardStorage::ReadAgreedLeaderRecord() const {
   AsyncQueue<absl::StatusOr<std::string>> responses(*runtime_);
   TaskGroup reads;
   for (const auto& member : members_) {
@@ -74,8 +74,8 @@ Task<absl::StatusOr<std::string>> CellStorage::ReadAgreedLeaderRecord() const {
   co_return MakeError(ErrorCode::kUnavailable, "no two etcd members returned the leader record");
 }
 
-Task<absl::StatusOr<etcd::TxnResponse>> CellStorage::RetryTransaction(etcd::TxnRequest request,
-                                                                      Duration timeout) {
+Task<absl::StatusOr<etcd::TxnResponse>> ShardStorage::RetryTransaction(etcd::TxnRequest request,
+                                                                       Duration timeout) {
   Duration attempt_timeout =
       kFirstAttemptTimeout + milliseconds(request.ByteSizeLong() / kRequestBytesPerMillisecond);
   if (is_link_congested_) attempt_timeout = std::max(attempt_timeout, kCongestedAttemptTimeout);
@@ -114,8 +114,8 @@ Task<absl::StatusOr<etcd::TxnResponse>> CellStorage::RetryTransaction(etcd::TxnR
   }
 }
 
-Task<absl::StatusOr<uint64_t>> CellStorage::CompareAndSwap(std::string expected, std::string next,
-                                                           WriteSet writes, Duration timeout) {
+Task<absl::StatusOr<uint64_t>> ShardStorage::CompareAndSwap(std::string expected, std::string next,
+                                                            WriteSet writes, Duration timeout) {
   etcd::TxnRequest request = MakeGuardedTransaction(leader_key_, std::move(expected));
   request.add_failure()->mutable_request_range()->set_key(leader_key_);
   // With these two operations, every transaction exceeds the limit of a sole voter.
@@ -123,9 +123,9 @@ Task<absl::StatusOr<uint64_t>> CellStorage::CompareAndSwap(std::string expected,
   AddPut(leader_key_, next, request);
   for (auto& [key, value] : writes) {
     if (value) {
-      AddPut(cell_prefix_ + key, *std::move(value), request);
+      AddPut(shard_prefix_ + key, *std::move(value), request);
     } else {
-      request.add_success()->mutable_request_delete_range()->set_key(cell_prefix_ + key);
+      request.add_success()->mutable_request_delete_range()->set_key(shard_prefix_ + key);
     }
   }
   KL_CO_ASSIGN_OR_RETURN(const etcd::TxnResponse response,
@@ -133,53 +133,54 @@ Task<absl::StatusOr<uint64_t>> CellStorage::CompareAndSwap(std::string expected,
   const std::string value = GetFirstValue(response.responses(0).response_range());
   if (!response.succeeded() && value != next) {
     co_return MakeError(ErrorCode::kFailedPrecondition,
-                        "another coordinator has taken over the cell");
+                        "another coordinator has taken over the shard");
   }
   uint64_t handover_epoch = 0;
   co_return response.succeeded() && absl::SimpleAtoi(value, &handover_epoch) ? handover_epoch : 0;
 }
 
-Task<absl::StatusOr<StoredCell>> CellStorage::ReadCellSince(std::string session_id,
-                                                            uint64_t min_sequence) const {
+Task<absl::StatusOr<StoredShard>> ShardStorage::ReadShardSince(std::string session_id,
+                                                               uint64_t min_sequence) const {
   for (size_t count = 0; count < members_.size(); ++count) {
-    absl::StatusOr<StoredCell> cell =
-        co_await members_[(member_index_ + count) % members_.size()]->ReadCell(cell_name_);
-    const absl::StatusOr<v1::LeaderRecord> leader = cell.ok() ? VerifyCell(*cell) : cell.status();
+    absl::StatusOr<StoredShard> shard =
+        co_await members_[(member_index_ + count) % members_.size()]->ReadShard(shard_name_);
+    const absl::StatusOr<v1::LeaderRecord> leader =
+        shard.ok() ? VerifyShard(*shard) : shard.status();
     if (leader.ok() && leader->session_id() == session_id && leader->sequence() >= min_sequence) {
-      co_return cell;
+      co_return shard;
     }
   }
   co_return MakeError(
       ErrorCode::kUnavailable,
-      fmt::format("no etcd member returned the current records of cell {}", cell_name_));
+      fmt::format("no etcd member returned the current records of shard {}", shard_name_));
 }
 
-Task<absl::StatusOr<StoredCell>> CellStorage::ReadVerifiedCell(v1::LeaderRecord leader) const {
+Task<absl::StatusOr<StoredShard>> ShardStorage::ReadVerifiedShard(v1::LeaderRecord leader) const {
   std::set<uint64_t> expected_checksums;
   if (leader.has_content_checksum()) expected_checksums.insert(leader.content_checksum());
   absl::Status status;
   int damaged_count = 0;
   for (size_t count = 0; count < members_.size(); ++count) {
-    absl::StatusOr<StoredCell> cell =
-        co_await members_[(member_index_ + count) % members_.size()]->ReadCell(cell_name_);
-    status.Update(cell.status());
-    if (!cell.ok()) continue;
+    absl::StatusOr<StoredShard> shard =
+        co_await members_[(member_index_ + count) % members_.size()]->ReadShard(shard_name_);
+    status.Update(shard.status());
+    if (!shard.ok()) continue;
     // A member that was paused can return old data to a linearizable read (etcd issue 20418).
-    const auto stored_leader = ParseLeaderRecord(cell->leader_record);
+    const auto stored_leader = ParseLeaderRecord(shard->leader_record);
     if (!stored_leader.ok() || stored_leader->session_id() != leader.session_id()) {
       status.Update(MakeError(ErrorCode::kUnavailable, "a member has another leader record"));
       continue;
     }
-    if (expected_checksums.contains(cell->content_checksum)) co_return cell;
-    if (!leader.has_content_checksum()) expected_checksums.insert(cell->content_checksum);
+    if (expected_checksums.contains(shard->content_checksum)) co_return shard;
+    if (!leader.has_content_checksum()) expected_checksums.insert(shard->content_checksum);
     ++damaged_count;
   }
   // A spare runs no etcd, so its error says nothing.
   if (damaged_count < kMemberCount) KL_CO_RETURN_IF_ERROR(status);
   co_return MakeError(ErrorCode::kDataLoss,
-                      fmt::format("the records of cell {} are damaged on every metadata node; "
+                      fmt::format("the records of shard {} are damaged on every metadata node; "
                                   "restore a metadata directory",
-                                  cell_name_));
+                                  shard_name_));
 }
 
 }  // namespace keylease::metadata

@@ -1,4 +1,4 @@
-// A cell's keys in etcd, reached through whichever member responds.
+// A shard's keys in etcd, reached through whichever member responds.
 #pragma once
 
 #include <string>
@@ -11,9 +11,9 @@ namespace keylease::metadata {
 
 // The leader record is passed as its stored bytes, which are empty while it is absent. Copies are
 // independent and share the connections. Not thread-safe.
-class CellStorage {
+class ShardStorage {
  public:
-  CellStorage(Runtime& runtime, EtcdMembers members, std::string cell_name);
+  ShardStorage(Runtime& runtime, EtcdMembers members, std::string shard_name);
 
   // Each makes one attempt, on one member.
   Task<absl::StatusOr<std::string>> ReadLeaderRecord() { return ReadValue(leader_key_); }
@@ -41,14 +41,14 @@ class CellStorage {
   Task<absl::StatusOr<uint64_t>> CompareAndSwap(std::string expected, std::string next,
                                                 WriteSet writes, Duration timeout);
 
-  // Returns the cell from a member whose copy has the content checksum of `leader`, which a
+  // Returns the shard from a member whose copy has the content checksum of `leader`, which a
   // takeover has just written. If `leader` has none, two members must have equal copies. Returns
   // DATA_LOSS if no copy qualifies.
-  Task<absl::StatusOr<StoredCell>> ReadVerifiedCell(v1::LeaderRecord leader) const;
+  Task<absl::StatusOr<StoredShard>> ReadVerifiedShard(v1::LeaderRecord leader) const;
   // Returns an intact copy that holds the session's transactions up to `min_sequence` at least, or
   // UNAVAILABLE. The session may write meanwhile.
-  Task<absl::StatusOr<StoredCell>> ReadCellSince(std::string session_id,
-                                                 uint64_t min_sequence) const;
+  Task<absl::StatusOr<StoredShard>> ReadShardSince(std::string session_id,
+                                                   uint64_t min_sequence) const;
 
  private:
   Task<absl::StatusOr<std::string>> ReadValue(std::string key);
@@ -58,8 +58,8 @@ class CellStorage {
 
   Runtime* runtime_;
   EtcdMembers members_;
-  std::string cell_name_;
-  std::string cell_prefix_;
+  std::string shard_name_;
+  std::string shard_prefix_;
   std::string leader_key_;
   std::string handover_key_;
   size_t member_index_ = 0;

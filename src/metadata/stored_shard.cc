@@ -10,9 +10,9 @@
 #include "absl/algorithm/container.h"
 #include "base/digest.h"
 #include "base/format_version.h"
-#include "tenancy/object_names.h"
 #include "base/status.h"
 #include "net/grpc/rpc.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::metadata {
 namespace {
@@ -33,8 +33,8 @@ uint64_t ComputeLeaderChecksum(std::string_view bytes) {
 
 }  // namespace
 
-std::string GetCellPrefix(std::string_view cell_name) {
-  return fmt::format("{}{}/", kCellRoot, cell_name);
+std::string GetShardPrefix(std::string_view shard_name) {
+  return fmt::format("{}{}/", kShardRoot, shard_name);
 }
 
 uint64_t ComputeKeyChecksum(std::string_view key, std::string_view value) {
@@ -89,24 +89,24 @@ std::optional<std::string> ChooseLeaderRecord(const std::vector<std::string>& co
   return choice;
 }
 
-absl::StatusOr<v1::LeaderRecord> VerifyCell(const StoredCell& cell) {
-  KL_ASSIGN_OR_RETURN(v1::LeaderRecord leader, ParseLeaderRecord(cell.leader_record));
-  const bool has_checksum = leader.has_content_checksum() || cell.leader_record.empty();
-  if (!has_checksum || leader.content_checksum() == cell.content_checksum) return leader;
+absl::StatusOr<v1::LeaderRecord> VerifyShard(const StoredShard& shard) {
+  KL_ASSIGN_OR_RETURN(v1::LeaderRecord leader, ParseLeaderRecord(shard.leader_record));
+  const bool has_checksum = leader.has_content_checksum() || shard.leader_record.empty();
+  if (!has_checksum || leader.content_checksum() == shard.content_checksum) return leader;
   return MakeError(ErrorCode::kDataLoss,
                    fmt::format("{} records and {} log segments have the checksum {:016x} instead "
                                "of {:016x}",
-                               cell.records.size(), cell.segments.size(), cell.content_checksum,
+                               shard.records.size(), shard.segments.size(), shard.content_checksum,
                                leader.content_checksum()));
 }
 
-CellReader::CellReader(std::string_view cell_name) : prefix_(GetCellPrefix(cell_name)) {
+ShardReader::ShardReader(std::string_view shard_name) : prefix_(GetShardPrefix(shard_name)) {
   request_.set_key(prefix_);
   request_.set_range_end(GetPrefixEnd(prefix_));
   request_.set_limit(kMaxPageRecordCount);
 }
 
-absl::Status CellReader::AddPage(absl::StatusOr<etcd::RangeResponse> page) {
+absl::Status ShardReader::AddPage(absl::StatusOr<etcd::RangeResponse> page) {
   if (!page.ok()) {
     if (request_.limit() == kMinPageRecordCount) return page.status();
     request_.set_limit(kMinPageRecordCount);
@@ -124,11 +124,11 @@ absl::Status CellReader::AddPage(absl::StatusOr<etcd::RangeResponse> page) {
     request_.set_key(entry.key() + '\0');
     const std::string key = entry.key().substr(prefix_.size());
     if (key == kLeaderKey) {
-      cell_.leader_record = entry.value();
+      shard_.leader_record = entry.value();
       continue;
     }
-    cell_.content_checksum += ComputeKeyChecksum(key, entry.value());
-    Snapshot& entries = key.starts_with(kSegmentPrefix) ? cell_.segments : cell_.records;
+    shard_.content_checksum += ComputeKeyChecksum(key, entry.value());
+    Snapshot& entries = key.starts_with(kSegmentPrefix) ? shard_.segments : shard_.records;
     entries.emplace_hint(entries.end(), key.substr(key.find('/') + 1),
                          std::move(*entry.mutable_value()));
   }

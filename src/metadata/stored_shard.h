@@ -1,4 +1,4 @@
-// A cell's keys as one etcd member stores them, and their checksums. Performs no I/O.
+// A shard's keys as one etcd member stores them, and their checksums. Performs no I/O.
 //
 // etcd's database has no checksums. The leader record therefore has one of its own, and holds the
 // sum of the checksums of all other keys, which every transaction updates. That detects an altered
@@ -20,8 +20,8 @@ namespace keylease::metadata {
 
 namespace etcd = etcdserverpb;
 
-inline constexpr char kCellRoot[] = "/keylease/cells/";
-// These three are relative to a cell's prefix.
+inline constexpr char kShardRoot[] = "/keylease/cells/";
+// These three are relative to a shard's prefix.
 inline constexpr char kLeaderKey[] = "leader";
 inline constexpr char kRecordPrefix[] = "records/";
 inline constexpr char kSegmentPrefix[] = "log/";
@@ -30,9 +30,9 @@ inline constexpr char kSegmentPrefix[] = "log/";
 // alone. That log may lack the latest transactions.
 inline constexpr char kRecoveryMarkerKey[] = "/keylease/recovery";
 
-std::string GetCellPrefix(std::string_view cell_name);
+std::string GetShardPrefix(std::string_view shard_name);
 
-// `key` is relative to the cell's prefix.
+// `key` is relative to the shard's prefix.
 uint64_t ComputeKeyChecksum(std::string_view key, std::string_view value);
 
 // Sets the format version and the checksum.
@@ -47,7 +47,7 @@ bool IsWrittenBefore(const v1::LeaderRecord& left, const v1::LeaderRecord& right
 // checksum need two equal copies.
 std::optional<std::string> ChooseLeaderRecord(const std::vector<std::string>& copies);
 
-struct StoredCell {
+struct StoredShard {
   std::string leader_record;
   // By key, without kRecordPrefix or kSegmentPrefix.
   Snapshot records;
@@ -57,23 +57,23 @@ struct StoredCell {
 };
 
 // Returns the leader record, or DATA_LOSS if a checksum does not match.
-absl::StatusOr<v1::LeaderRecord> VerifyCell(const StoredCell& cell);
+absl::StatusOr<v1::LeaderRecord> VerifyShard(const StoredShard& shard);
 
-// Assembles a StoredCell from the pages of one member, all at one revision.
-class CellReader {
+// Assembles a StoredShard from the pages of one member, all at one revision.
+class ShardReader {
  public:
-  explicit CellReader(std::string_view cell_name);
+  explicit ShardReader(std::string_view shard_name);
 
   bool IsComplete() const { return is_complete_; }
   const etcd::RangeRequest& GetNextRequest() const { return request_; }
   // Returns the error of `page`, unless a smaller page may avoid it.
   absl::Status AddPage(absl::StatusOr<etcd::RangeResponse> page);
-  StoredCell TakeCell() { return std::move(cell_); }
+  StoredShard TakeShard() { return std::move(shard_); }
 
  private:
   const std::string prefix_;
   etcd::RangeRequest request_;
-  StoredCell cell_;
+  StoredShard shard_;
   bool is_complete_ = false;
 };
 

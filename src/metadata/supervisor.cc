@@ -282,7 +282,7 @@ Task<bool> Supervisor::HasStalledLeaderRecord() {
   for (const std::string& shard : shards) {
     const TimePoint start_time = runtime_.GetTime();
     const absl::StatusOr<std::string> content =
-        co_await local_etcd_.ReadValue(GetCellPrefix(shard) + kLeaderKey, kRequestTimeout);
+        co_await local_etcd_.ReadValue(GetShardPrefix(shard) + kLeaderKey, kRequestTimeout);
     if (!content.ok()) {
       leader_records_.clear();
       co_return false;

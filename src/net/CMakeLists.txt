@@ -1,1 +1,1 @@
-keylease_add_library(net keylease_runtime keylease_grpc_services OpenSSL::SSL)
+keylease_add_library(net keylease_runtime keylease_tenancy keylease_grpc_services OpenSSL::SSL)

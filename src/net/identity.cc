@@ -9,8 +9,8 @@
 #include "absl/algorithm/container.h"
 #include "absl/strings/str_split.h"
 #include "base/status.h"
-#include "tenancy/tenant_id.h"
 #include "net/serial_bound.h"
+#include "tenancy/tenant_id.h"
 
 namespace keylease {
 namespace {

@@ -28,10 +28,10 @@ Endpoint GetEtcdEndpoint(const v1::NodeDescription& node) {
 }
 
 std::vector<Endpoint> GetCoordinatorEndpoints(const v1::NodeConfig& config,
-                                              const std::string& cell) {
+                                              const std::string& shard) {
   std::vector<Endpoint> endpoints;
   for (const v1::NodeDescription& peer : GetPeers(config, Role::kCoordinator)) {
-    if (peer.cell() == cell) endpoints.push_back(GetEndpoint(peer));
+    if (peer.cell() == shard) endpoints.push_back(GetEndpoint(peer));
   }
   return endpoints;
 }

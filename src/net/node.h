@@ -32,7 +32,7 @@ Endpoint GetEndpoint(const v1::NodeDescription& node);
 // The client port of the etcd that a metadata node runs, with that node's certificate.
 Endpoint GetEtcdEndpoint(const v1::NodeDescription& node);
 std::vector<Endpoint> GetCoordinatorEndpoints(const v1::NodeConfig& config,
-                                              const std::string& cell);
+                                              const std::string& shard);
 // Returns the name of the shard that a topology gives this index.
 std::string GetShardName(uint32_t index);
 // The shards that have a coordinator among the peers.

@@ -17,9 +17,9 @@
 #include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/status.h"
-#include "tenancy/tenant_id.h"
 #include "net/serial_bound.h"
 #include "runtime/asio/tls_session.h"
+#include "tenancy/tenant_id.h"
 
 namespace keylease {
 namespace {

@@ -3,13 +3,13 @@
 #include <fmt/format.h>
 
 #include "base/identifiers.h"
-#include "tenancy/tenant_id.h"
 #include "client/circuit_service.h"
 #include "compiler/compiler.h"
-#include "deployment/fenced_change.h"
 #include "deployment/authority/tenant_removal.h"
+#include "deployment/fenced_change.h"
 #include "plan/plan.h"
 #include "plan/private_weights.h"
+#include "tenancy/tenant_id.h"
 
 namespace keylease {
 namespace {

@@ -8,13 +8,13 @@
 
 #include "base/digest.h"
 #include "base/format_version.h"
-#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
 #include "ckks/evaluator/ciphertext.h"
 #include "ckks/keys/resident_key.h"
 #include "plan/noise_budget.h"
 #include "plan/ports.h"
 #include "plan/position_tag.h"
+#include "tenancy/generation_identity.h"
 
 namespace keylease::plan {
 namespace {

@@ -71,9 +71,9 @@ struct AttachPeriod {
   TimePoint end_time;
 };
 
-class CellScheduler final : public Scheduler {
+class ShardScheduler final : public Scheduler {
  public:
-  CellScheduler(const PolicyDescription& description, const Tuning& tuning, uint64_t epoch)
+  ShardScheduler(const PolicyDescription& description, const Tuning& tuning, uint64_t epoch)
       : policy_name_(description.name),
         tuning_(tuning),
         pool_(tuning_, epoch),
@@ -482,7 +482,7 @@ absl::StatusOr<std::unique_ptr<Scheduler>> Scheduler::Create(const SchedulerOpti
   }
   Tuning tuning = GetDefaultTuning(description->name);
   KL_RETURN_IF_ERROR(ApplyTuningOverrides(options.tuning, tuning));
-  return std::make_unique<CellScheduler>(*description, tuning, options.epoch);
+  return std::make_unique<ShardScheduler>(*description, tuning, options.epoch);
 }
 
 }  // namespace keylease::scheduler

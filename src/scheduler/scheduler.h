@@ -1,4 +1,4 @@
-// Admission, placement, retries and hedging for one cell.
+// Admission, placement, retries and hedging for one shard.
 #pragma once
 
 #include <cstdint>

@@ -6,9 +6,9 @@
 #include <map>
 #include <set>
 
-#include "tenancy/object_names.h"
 #include "plan/task_memory.h"
 #include "scheduler/pool.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::scheduler {
 namespace {

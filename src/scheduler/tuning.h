@@ -23,8 +23,8 @@ enum class OversizedJobMode {
 };
 
 // The defaults are those of the `schedule` policy. A member's name is its name in
-// SchedulerOptions::tuning, and a Boolean is "on" or "off". journal/decisions/placement-switches.md has the
-// measured effect of each switch.
+// SchedulerOptions::tuning, and a Boolean is "on" or "off". journal/decisions/placement-switches.md
+// has the measured effect of each switch.
 struct Tuning {
   // Tasks wait in the scheduler until a worker with their keys is about to need work.
   bool late_binding = true;

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
+#include "tenancy/generation_identity.h"
 
 namespace keylease {
 namespace {

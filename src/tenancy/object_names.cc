@@ -39,12 +39,12 @@ std::string GetManifestName(std::string_view tenant, std::string_view secret_key
   return GetGenerationPrefix(tenant, secret_key_id) + "manifests/" + EncodeHex(digest);
 }
 
-std::string GetCellInputPrefix(std::string_view cell) {
-  return fmt::format("{}{}/inputs/", kInputRoot, cell);
+std::string GetShardInputPrefix(std::string_view shard) {
+  return fmt::format("{}{}/inputs/", kInputRoot, shard);
 }
 
 std::string GetTenantInputPrefix(std::string_view tenant) {
-  // No cell has this name.
+  // No shard has this name.
   return fmt::format("{}_inputs/{}/", kInputRoot, tenant);
 }
 

@@ -1,8 +1,8 @@
 // The request of an operator's command that has failed, when it arrives after a later command.
-#include "tenancy/tenant_id.h"
 #include "net/grpc/unary_call.h"
 #include "net/node.h"
 #include "operator/operator_session.h"
+#include "tenancy/tenant_id.h"
 #include "tests/cli/command_runner.h"
 #include "tests/support/test_cluster.h"
 
@@ -20,7 +20,7 @@ class AbandonedCommandTest : public CommandTest {
   template <typename Method, typename Request>
   absl::Status SendLate(Method method, const Request& request) const {
     const TlsContext tls = TlsContext::Load(cluster_.GetDirectory().GetOperatorTlsFiles()).value();
-    const std::string name = cluster_.GetClient().GetCell().value().coordinator();
+    const std::string name = cluster_.GetClient().GetShard().value().coordinator();
     const Endpoint endpoint = GetEndpoint(cluster_.GetDirectory().FindNode(name).value());
     return CallUnary(*v1::Operator::NewStub(tls.CreateChannel(endpoint)), method, request,
                      std::chrono::seconds(60))
@@ -61,7 +61,7 @@ TEST_F(AbandonedCommandTest, ALateChangeOfATenantUndoesNoLaterOne) {
     move.set_shard(GetShardName(1));
     RunJson("tenant move north --cluster c --shard 0");
     ExpectRefusal(SendLate(&Stub::MoveTenant, move));
-    EXPECT_EQ(cluster_.GetClient().GetCell().value().tenant_shards().at("north"), GetShardName(0));
+    EXPECT_EQ(cluster_.GetClient().GetShard().value().tenant_shards().at("north"), GetShardName(0));
   }
   auto deletion = MakeTenantRequest<v1::UpdateTenantRequest>();
   deletion.set_delete_tenant(true);
@@ -89,10 +89,10 @@ TEST_F(AbandonedCommandTest, ALateDrainOrUndrainUndoesNoLaterOne) {
     request.set_worker("worker-0");
     request.set_draining(!is_draining);
     request.set_seen_operator_revision(
-        cluster_.GetClient().GetCell().value().cell().operator_revision());
+        cluster_.GetClient().GetShard().value().record().operator_revision());
     RunJson(is_draining ? "cluster drain c worker-0" : "cluster undrain c worker-0");
     ExpectRefusal(SendLate(&Stub::SetWorkerDraining, request));
-    EXPECT_EQ(cluster_.GetClient().GetCell().value().cell().draining_workers_size(),
+    EXPECT_EQ(cluster_.GetClient().GetShard().value().record().draining_workers_size(),
               is_draining ? 1 : 0);
   }
 }

@@ -119,7 +119,7 @@ class AuthorityCommandsTest : public CommandTest {
 
   // Expects the same result from a coordinator's check and from the gateway.
   void ExpectRevokedHome(const std::string& home, const std::string& serial) {
-    const v1::TenantRecord tenant = cluster_.GetClient().GetCell().value().tenants(0);
+    const v1::TenantRecord tenant = cluster_.GetClient().GetShard().value().tenants(0);
     EXPECT_FALSE(CheckNotRevoked(tenant.name(), serial, tenant.revoked_serials()).ok());
     EXPECT_TRUE(CheckNotRevoked(tenant.name(), "", tenant.revoked_serials()).ok());
     ExpectFailure("job list --home " + home, "PERMISSION_DENIED", "is revoked");
@@ -735,8 +735,8 @@ TEST_F(AuthorityCommandsTest, ARetiredAuthorityLosesItsOpenConnections) {
   ASSERT_EQ(RunJson("cluster rotate-authority c")["stage"], "complete");
   EXPECT_FALSE(ping().ok());
   EXPECT_TRUE(test::WaitUntil([&] {
-    const v1::GetCellResponse cell = cluster_.GetClient().GetCell().value();
-    return cell.pool().workers_size() == 1 && cell.pool().workers(0).name() == "worker-0";
+    const v1::GetShardResponse shard = cluster_.GetClient().GetShard().value();
+    return shard.pool().workers_size() == 1 && shard.pool().workers(0).name() == "worker-0";
   }));
 }
 

@@ -33,7 +33,7 @@ TEST_F(CommandTest, BenchUsesARunningClusterAndLeavesItRunning) {
       kSmallRun + ("--cluster " + cluster.GetDirectory().GetPath().string());
   ExpectAllVerified(RunJson(command));
   ExpectFailure(command + " --policy pinned", "FAILED_PRECONDITION", "omit --cluster");
-  EXPECT_EQ(cluster.GetClient().GetCell().value().open_job_count(), 0);
+  EXPECT_EQ(cluster.GetClient().GetShard().value().open_job_count(), 0);
 }
 
 TEST_F(CommandTest, BenchMergesTheShardsOfOneArrivalStream) {

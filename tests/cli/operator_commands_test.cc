@@ -287,8 +287,8 @@ TEST_F(OperatorCommandTest, RunningNodesPresentRenewedCertificates) {
     // Only the coordinator has this method, but every gRPC server presents its certificate.
     EXPECT_TRUE(test::WaitUntil([&] {
       grpc::ClientContext context;
-      v1::GetCellResponse cell;
-      v1::Operator::NewStub(tls.CreateChannel(GetEndpoint(node)))->GetCell(&context, {}, &cell);
+      v1::GetShardResponse shard;
+      v1::Operator::NewStub(tls.CreateChannel(GetEndpoint(node)))->GetShard(&context, {}, &shard);
       const auto presented =
           context.auth_context()
               ? context.auth_context()->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME)

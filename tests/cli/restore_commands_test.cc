@@ -1,7 +1,7 @@
 // The operator's changes that a restore applies again.
-#include "tenancy/object_names.h"
 #include "deployment/backup/backup.h"
 #include "deployment/backup/backup_contents.h"
+#include "tenancy/object_names.h"
 #include "tests/cli/command_runner.h"
 #include "tests/support/test_cluster.h"
 #include "tests/support/wait_until.h"
@@ -33,7 +33,7 @@ TEST_F(RestoreCommandsTest, AWithdrawalHoldsBeforeAnyGatewayServes) {
     if (node.name() != "gateway-0") names.push_back(node.name());
   }
   test::ThrowIfError(cluster.GetProcesses().StartNodes(names));
-  const v1::TenantRecord catalog = cluster.GetClient().GetCell().value().inactive_tenants(0);
+  const v1::TenantRecord catalog = cluster.GetClient().GetShard().value().inactive_tenants(0);
   EXPECT_FALSE(catalog.is_restoring());
   EXPECT_TRUE(catalog.models(0).is_withdrawn());
 }
@@ -107,7 +107,7 @@ TEST_F(RestoreCommandsTest, AnExtendedRetentionOutlastsARestore) {
   test::ThrowIfError(cluster.GetProcesses().KillAllNodes());
   std::filesystem::remove_all(directory + "/data");
   RunJson(fmt::format("cluster restore '{}' --input backup", directory));
-  const v1::TenantSettings settings = cluster.GetClient().GetCell().value().tenants(0).settings();
+  const v1::TenantSettings settings = cluster.GetClient().GetShard().value().tenants(0).settings();
   EXPECT_EQ(settings.retention_s(), 0);
   EXPECT_EQ(settings.audit_retention_s(), 6000);
 }
@@ -128,10 +128,10 @@ TEST_F(RestoreCommandsTest, ATenantThatARestoreHasLostKeepsAnExtendedAuditRetent
   RunJson("cluster restore c --input backup");
   create_tenant("north");
   create_tenant("south", "--retention 10 --audit-retention 6000");
-  const v1::GetCellResponse cell = cluster.GetClient().GetCell().value();
-  EXPECT_EQ(cell.tenants(0).settings().audit_retention_s(), 0);
-  EXPECT_EQ(cell.tenants(1).settings().audit_retention_s(), 0);
-  EXPECT_EQ(cell.tenants(1).settings().retention_s(), 0);
+  const v1::GetShardResponse shard = cluster.GetClient().GetShard().value();
+  EXPECT_EQ(shard.tenants(0).settings().audit_retention_s(), 0);
+  EXPECT_EQ(shard.tenants(1).settings().audit_retention_s(), 0);
+  EXPECT_EQ(shard.tenants(1).settings().retention_s(), 0);
 }
 
 TEST_F(RestoreCommandsTest, AWrongClockDoesNotReorderBackups) {

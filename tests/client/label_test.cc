@@ -7,10 +7,10 @@
 #include "base/file_io.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
-#include "client/records/batch.h"
 #include "client/keys/home_seed.h"
-#include "client/records/label_store.h"
 #include "client/little_endian.h"
+#include "client/records/batch.h"
+#include "client/records/label_store.h"
 #include "tests/client/test_support.h"
 #include "tests/support/test_authority.h"
 

@@ -4,8 +4,8 @@
 #include <fmt/format.h>
 
 #include "base/format_version.h"
-#include "client/records/chunk_encryption.h"
 #include "client/keys/key_generator.h"
+#include "client/records/chunk_encryption.h"
 #include "client/records/output_noise.h"
 #include "compiler/compiler.h"
 #include "plan/executor.h"

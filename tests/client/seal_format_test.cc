@@ -5,8 +5,8 @@
 #include <zlib.h>
 #include <zstd.h>
 
-#include "client/seal/seal_reader.h"
 #include "client/keys/secret_key.h"
+#include "client/seal/seal_reader.h"
 #include "tests/client/test_support.h"
 
 namespace keylease::client {

@@ -42,7 +42,7 @@ class AuditPagingTest : public testing::Test {
     const absl::Status status = cluster_.GetProcesses().StartNodes(coordinators);
     unsetenv("LD_PRELOAD");
     ThrowIfError(status);
-    ThrowIfError(cluster_.GetClient().GetCell().status());
+    ThrowIfError(cluster_.GetClient().GetShard().status());
   }
 
   const TestCluster cluster_;

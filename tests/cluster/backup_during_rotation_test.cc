@@ -48,8 +48,8 @@ TEST_F(BackupDuringRotationTest, KeysThatAreDeletedAfterTheirScanAreNotLost) {
     std::filesystem::remove(fifo);
     ThrowIfError(tenant.GenerateKeys());
     ASSERT_TRUE(WaitUntil([&] {
-      const v1::GetCellResponse cell = cluster_.GetClient().GetCell().value();
-      return absl::c_all_of(cell.tenants(), [](const v1::TenantRecord& record) {
+      const v1::GetShardResponse shard = cluster_.GetClient().GetShard().value();
+      return absl::c_all_of(shard.tenants(), [](const v1::TenantRecord& record) {
         return record.collectable_secret_key_ids().empty();
       });
     }));

@@ -5,8 +5,8 @@
 #include <map>
 #include <random>
 
-#include "tenancy/object_names.h"
 #include "deployment/backup/backup_contents.h"
+#include "tenancy/object_names.h"
 #include "tests/cluster/backup_fixture.h"
 
 namespace keylease::test {

@@ -5,13 +5,13 @@
 
 #include "base/file_io.h"
 #include "base/format_version.h"
-#include "tenancy/object_names.h"
-#include "tenancy/tenant_id.h"
+#include "deployment/authority/tenant_removal.h"
 #include "deployment/backup/backup_contents.h"
 #include "deployment/store_connection.h"
-#include "deployment/authority/tenant_removal.h"
 #include "metadata/compression.h"
 #include "runtime/blocking.h"
+#include "tenancy/object_names.h"
+#include "tenancy/tenant_id.h"
 #include "tests/cluster/backup_fixture.h"
 #include "tests/support/blocking_store.h"
 
@@ -100,7 +100,7 @@ TEST_F(BackupReplacementTest, KnownIssueAnOlderBackupOfUnrecordedOrderIsReplaced
   ThrowIfError(RestoreFrom(other_backup_));
   ThrowIfError(tenant_.GenerateKeys());
   ASSERT_TRUE(WaitUntil([&] {
-    return cluster_.GetClient().GetCell().value().tenants(0).collectable_secret_key_ids().empty();
+    return cluster_.GetClient().GetShard().value().tenants(0).collectable_secret_key_ids().empty();
   }));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(BackUpTo(backup_), absl::OkStatus()), "nor has deleted");
 }
@@ -378,7 +378,7 @@ TEST_F(BackupReplacementTest, DeletedObjectsLeaveTheBackup) {
   ThrowIfError(tenant_.GenerateKeys());
   ThrowIfError(deployment::DeleteTenant(cluster_.GetClient(), "south"));
   ASSERT_TRUE(WaitUntil([&] {
-    return cluster_.GetClient().GetCell().value().tenants(0).collectable_secret_key_ids().empty();
+    return cluster_.GetClient().GetShard().value().tenants(0).collectable_secret_key_ids().empty();
   }));
   const auto second = deployment::BackUpCluster(cluster_.GetClient(), backup_);
   ASSERT_EQ(second.status(), absl::OkStatus());

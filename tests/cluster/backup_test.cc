@@ -8,14 +8,14 @@
 #include <future>
 
 #include "base/file_io.h"
-#include "tenancy/object_names.h"
-#include "deployment/backup/backup_contents.h"
-#include "deployment/store_connection.h"
 #include "deployment/authority/tenant_removal.h"
 #include "deployment/authority/tenants.h"
+#include "deployment/backup/backup_contents.h"
+#include "deployment/store_connection.h"
 #include "runtime/blocking.h"
 #include "store/client/protocol.h"
 #include "store/client/replica_channel.h"
+#include "tenancy/object_names.h"
 #include "tests/cluster/backup_fixture.h"
 #include "tests/support/wait_until.h"
 
@@ -141,7 +141,7 @@ TEST_F(BackupTest, ARestoreReappliesLaterRevocationsAndDeletions) {
   ASSERT_EQ(Restore(), absl::OkStatus());
   EXPECT_THAT(tenant_.VerifyResult(batch), HasCode(ErrorCode::kPermissionDenied));
   EXPECT_THAT(deleted_tenant.VerifyResult(deleted_batch), HasCode(ErrorCode::kPermissionDenied));
-  EXPECT_EQ(cluster_.GetClient().GetCell().value().tenants_size(), 1);
+  EXPECT_EQ(cluster_.GetClient().GetShard().value().tenants_size(), 1);
   EXPECT_EQ(create_newer_tenant("second"), absl::OkStatus());
   EXPECT_THAT(create_newer_tenant("third"), HasCode(ErrorCode::kAlreadyExists));
 }
@@ -203,7 +203,7 @@ TEST_F(BackupTest, SkipsAResultThatOnlyOneReplicaHas) {
 }
 
 TEST_F(BackupTest, TheResultQuotaOmitsAJobThatIsDeletedInOneHomeGroup) {
-  const auto get_tenant = [&] { return cluster_.GetClient().GetCell().value().tenants(0); };
+  const auto get_tenant = [&] { return cluster_.GetClient().GetShard().value().tenants(0); };
   const TestBatch batch = RunJob(tenant_);
   const uint64_t expected_bytes = get_tenant().result_bytes();
   const uint32_t overflow_group = 1 - get_tenant().home_group();

@@ -41,7 +41,8 @@ TEST(SpareStoreTest, ARestartAfterALostStoreIsNoOutage) {
 
   ASSERT_EQ(cluster.GetProcesses().KillNodes({"store-1"}), absl::OkStatus());
   ASSERT_TRUE(WaitUntil([&] {
-    return cluster.GetClient().GetCell()->cell().store_groups(0).node_names(1) == "spare-store-0";
+    return cluster.GetClient().GetShard()->record().store_groups(0).node_names(1) ==
+           "spare-store-0";
   }));
   // Every other node restarts, with a configuration that still names the lost store.
   std::vector<v1::NodeDescription> nodes = cluster.GetDirectory().GetNodes();

@@ -1,7 +1,7 @@
 // The coordinators' generation logs under file-level rollbacks and write failures.
+#include "coordinator/fingerprint_archive.h"
 #include "tenancy/generation_identity.h"
 #include "tenancy/object_names.h"
-#include "coordinator/fingerprint_archive.h"
 #include "tests/cluster/backup_fixture.h"
 #include "tests/support/blocking_store.h"
 
@@ -82,7 +82,7 @@ TEST_F(GenerationLogTest, UndoingARestoreShortensNoRetentionPeriod) {
   const auto start_and_read_periods = [&] {
     ThrowIfError(cluster_.GetProcesses().StartAllNodes());
     const v1::TenantSettings settings =
-        cluster_.GetClient().GetCell().value().tenants(0).settings();
+        cluster_.GetClient().GetShard().value().tenants(0).settings();
     return std::pair(settings.retention_s(), settings.audit_retention_s());
   };
   ThrowIfError(BackUpTo(backup_));

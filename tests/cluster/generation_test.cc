@@ -79,7 +79,7 @@ TEST_F(GenerationTest, TheNextCoordinatorFinishesADrainOf300Jobs) {
   ASSERT_TRUE(cluster_.GetProcesses().StartNodes(ListNodeNames(cluster_, Role::kWorker)).ok());
 
   ASSERT_EQ(regeneration.get(), absl::OkStatus());
-  EXPECT_EQ(cluster_.GetClient().GetCell().value().open_job_count(), 0);
+  EXPECT_EQ(cluster_.GetClient().GetShard().value().open_job_count(), 0);
   for (const TestBatch& batch : batches) EXPECT_EQ(tenant_.VerifyResult(batch), absl::OkStatus());
 }
 
@@ -96,7 +96,7 @@ TEST_F(GenerationTest, ADrainOutlastsACoordinatorOutage) {
   const absl::Status start_status = cluster_.GetProcesses().StartNodes(coordinators);
   unsetenv("LD_PRELOAD");
   ASSERT_EQ(start_status, absl::OkStatus());
-  ASSERT_TRUE(cluster_.GetClient().GetCell().ok());
+  ASSERT_TRUE(cluster_.GetClient().GetShard().ok());
   ASSERT_TRUE(cluster_.GetProcesses().StartAllNodes().ok());
   EXPECT_EQ(tenant_.VerifyResult(batches[0]), absl::OkStatus());
   EXPECT_EQ(regeneration.get(), absl::OkStatus());

@@ -53,8 +53,8 @@ TEST_F(IsolationTest, ATenantCannotCallTheCoordinator) {
   const auto channel = TlsContext::Load(files).value().CreateChannel(coordinator);
 
   grpc::ClientContext operator_call;
-  v1::GetCellResponse cell;
-  EXPECT_THAT(FromGrpcStatus(v1::Operator::NewStub(channel)->GetCell(&operator_call, {}, &cell)),
+  v1::GetShardResponse shard;
+  EXPECT_THAT(FromGrpcStatus(v1::Operator::NewStub(channel)->GetShard(&operator_call, {}, &shard)),
               HasCode(ErrorCode::kPermissionDenied));
   const auto runtime = AsioRuntime::Create({TlsCredentials::Load(files).value()});
   EXPECT_THAT(RunOnLoop(*runtime, AttachToCoordinator(*runtime, coordinator)),

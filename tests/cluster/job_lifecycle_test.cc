@@ -65,7 +65,7 @@ TEST_F(JobLifecycleTest, ListingSpansPagesOfRecentAndArchivedJobs) {
   for (int index = 0; index < 620; ++index) {
     if (index == 560) {
       ASSERT_TRUE(
-          WaitUntil([&] { return cluster_.GetClient().GetCell()->recent_job_count() == 0; }));
+          WaitUntil([&] { return cluster_.GetClient().GetShard()->recent_job_count() == 0; }));
     }
     const TestBatch batch = batch_.CopyWithNewJobId();
     ASSERT_EQ(tenant_.GetJobs().Submit(batch.ciphertexts).status(), absl::OkStatus());

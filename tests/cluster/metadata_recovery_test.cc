@@ -31,7 +31,7 @@ class MetadataRecoveryTest : public testing::TestWithParam<Procedure> {
 
   // The other nodes keep running.
   void LoseAndRecoverMetadata() const {
-    const uint64_t lost_epoch = cluster_.GetClient().GetCell().value().epoch();
+    const uint64_t lost_epoch = cluster_.GetClient().GetShard().value().epoch();
     ThrowIfError(GetProcesses().KillNodes(members_));
     for (const std::string& name : members_) {
       const std::filesystem::path directory = cluster_.GetDirectory().GetDataDirectory(name);
@@ -47,7 +47,7 @@ class MetadataRecoveryTest : public testing::TestWithParam<Procedure> {
     } else if (GetParam() == Procedure::kCreateMetadataCluster) {
       ThrowIfError(cluster_.GetClient().CreateMetadataCluster(deployment::kDefaultStartTimeout));
     }
-    EXPECT_GT(cluster_.GetClient().GetCell().value().epoch(), lost_epoch);
+    EXPECT_GT(cluster_.GetClient().GetShard().value().epoch(), lost_epoch);
   }
 
   TestBatch SubmitBlockedJob() {
@@ -92,7 +92,7 @@ TEST_P(MetadataRecoveryTest, LaterResultsDeletionsKeysAndTenantsSurvive) {
   EXPECT_EQ(tenant_.VerifyResult(later_batch), absl::OkStatus());
   EXPECT_THAT(tenant_.SubmitAndVerify(deleted_batch), HasCode(ErrorCode::kDeleted));
   EXPECT_THAT(tenant_.SubmitAndVerify(later_deleted_batch), HasCode(ErrorCode::kDeleted));
-  EXPECT_EQ(cluster_.GetClient().GetCell().value().tenants(0).settings().retention_s(), 0);
+  EXPECT_EQ(cluster_.GetClient().GetShard().value().tenants(0).settings().retention_s(), 0);
   EXPECT_EQ(tenant_.SubmitAndVerify(later_batch.CopyWithNewJobId()), absl::OkStatus());
   EXPECT_EQ(later_tenant.SubmitAndVerify(later_tenant.EncryptRecords(2)), absl::OkStatus());
   ASSERT_EQ(tenant_.GenerateKeys(), absl::OkStatus());

@@ -200,7 +200,7 @@ TEST_F(RestoreTest, ATenantThatIsNewerThanTheBackupCanBeDeletedRevokedOrCreatedA
 
 TEST_F(RestoreTest, TheResultQuotaCountsOnlyTheRestoredJobs) {
   const auto get_result_bytes = [&] {
-    return cluster_.GetClient().GetCell().value().tenants(0).result_bytes();
+    return cluster_.GetClient().GetShard().value().tenants(0).result_bytes();
   };
   const TestBatch batch = RunJob(tenant_);
   const uint64_t expected_bytes = get_result_bytes();
@@ -217,7 +217,7 @@ TEST_F(RestoreTest, TheResultQuotaCountsOnlyTheRestoredJobs) {
 
 TEST_F(RestoreTest, TheUsageCountsOnlyTheRestoredJobs) {
   const auto get_usage = [&] {
-    return cluster_.GetClient().GetCell().value().tenants(0).usage().DebugString();
+    return cluster_.GetClient().GetShard().value().tenants(0).usage().DebugString();
   };
   RunJob(tenant_);
   ThrowIfError(tenant_.GetJobs().Delete({RunJob(tenant_).GetJobId()}));
@@ -240,7 +240,7 @@ TEST_F(RestoreTest, TheUsageCountsOnlyTheRestoredJobs) {
 
 TEST_F(RestoreTest, TheUsageCountsAJobThatWasDeletedDuringTheBackup) {
   const auto get_usage = [&] {
-    return cluster_.GetClient().GetCell().value().tenants(0).usage().DebugString();
+    return cluster_.GetClient().GetShard().value().tenants(0).usage().DebugString();
   };
   const TestBatch counted_batch = RunJob(tenant_);
   const auto first_index = deployment::BackUpCluster(cluster_.GetClient(), backup_).value();
@@ -364,7 +364,7 @@ class SpareRestoreTest : public BackupFixture {
   // Stops the holder of `slot` until the spare has taken it, so that it returns as the spare.
   void ReplaceHolder(int slot) const {
     const auto get_holder = [&] {
-      return cluster_.GetClient().GetCell().value().cell().store_groups(0).node_names(slot);
+      return cluster_.GetClient().GetShard().value().record().store_groups(0).node_names(slot);
     };
     const std::string holder = get_holder();
     ThrowIfError(cluster_.GetProcesses().KillNodes({holder}));
@@ -377,13 +377,13 @@ TEST_F(SpareRestoreTest, ABackupRestoresAfterTwoStoresWereReplaced) {
   ReplaceHolder(0);
   ReplaceHolder(1);
   const TestBatch batch = RunJob(tenant_);
-  // The copy of the cell record follows its commit.
+  // The copy of the shard record follows its commit.
   ASSERT_TRUE(WaitUntil([&] {
     const auto copies =
         OpenStores(cluster_)->List(0, {.prefix = "records/main/cell/", .include_content = true});
-    v1::CellRecord cell;
-    return copies.ok() && !copies->empty() && cell.ParseFromString(copies->back().content) &&
-           cell.store_groups(0).node_names(1) != "store-1";
+    v1::ShardRecord shard;
+    return copies.ok() && !copies->empty() && shard.ParseFromString(copies->back().content) &&
+           shard.store_groups(0).node_names(1) != "store-1";
   }));
   ThrowIfError(BackUpTo(backup_));
   LoseAllDisks();

@@ -165,11 +165,11 @@ TEST_F(RevocationTest, AWaitingCallGetsNoResultAfterItsRevocation) {
 }
 
 TEST_F(RevocationTest, MoreCertificatesThanOneCommitHoldsAreRevokedInOneTerm) {
-  const uint64_t epoch = cluster_.GetClient().GetCell().value().epoch();
+  const uint64_t epoch = cluster_.GetClient().GetShard().value().epoch();
   ASSERT_EQ(RevokeCertificate(metadata::kMaxCommitMutationCount), absl::OkStatus());
   EXPECT_THAT(CallUnary(*gateway_, &v1::Gateway::Stub::ListJobs, {}, kCallTimeout).status(),
               HasCode(ErrorCode::kPermissionDenied));
-  EXPECT_EQ(cluster_.GetClient().GetCell().value().epoch(), epoch);
+  EXPECT_EQ(cluster_.GetClient().GetShard().value().epoch(), epoch);
   EXPECT_EQ(std::ranges::count(ListEvents(), v1::AUDIT_ACTION_REVOKE_CERTIFICATE,
                                [](const auto& entry) { return entry.event.action(); }),
             metadata::kMaxCommitMutationCount + 1);

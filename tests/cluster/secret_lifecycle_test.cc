@@ -2,10 +2,10 @@
 #include <gtest/gtest.h>
 
 #include "client/keys/home_seed.h"
+#include "client/keys/secret_backup.h"
 #include "client/seal/fingerprint_file.h"
 #include "client/seal/seal_format.h"
 #include "client/seal/seal_generation.h"
-#include "client/keys/secret_backup.h"
 #include "plan/plan.h"
 #include "tests/cluster/test_tenant.h"
 

@@ -25,11 +25,11 @@ TEST(ShardTest, EveryTenantKeepsItsJobsThroughMovesAndTakeovers) {
     ASSERT_EQ(tenant.GetJobs().Delete({jobs.back().second.GetJobId()}), absl::OkStatus());
     jobs.pop_back();
   }
-  EXPECT_EQ(cluster.GetClient().GetCell().value().open_job_count(), jobs.size());
+  EXPECT_EQ(cluster.GetClient().GetShard().value().open_job_count(), jobs.size());
 
   ASSERT_EQ(cluster.GetClient().MoveTenant("t1", 0), absl::OkStatus());
   ASSERT_EQ(cluster.GetClient().MoveTenant("t2", 2), absl::OkStatus());
-  EXPECT_THAT(cluster.GetClient().GetCell().value().tenant_shards(),
+  EXPECT_THAT(cluster.GetClient().GetShard().value().tenant_shards(),
               testing::UnorderedElementsAre(
                   testing::Pair("t1", "main"), testing::Pair("t2", "shard-2"),
                   testing::Pair("t3", "shard-2"), testing::Pair("t4", "shard-1")));
@@ -40,9 +40,9 @@ TEST(ShardTest, EveryTenantKeepsItsJobsThroughMovesAndTakeovers) {
     ASSERT_EQ(tenant.GenerateKeys(), absl::OkStatus());
     EXPECT_EQ(tenant.SubmitAndVerify(tenant.EncryptRecords(2)), absl::OkStatus());
   }
-  const v1::GetCellResponse cell = cluster.GetClient().GetCell().value();
-  EXPECT_EQ(cell.tenants_size(), tenants.size());
-  for (const v1::TenantRecord& tenant : cell.tenants()) {
+  const v1::GetShardResponse shard = cluster.GetClient().GetShard().value();
+  EXPECT_EQ(shard.tenants_size(), tenants.size());
+  for (const v1::TenantRecord& tenant : shard.tenants()) {
     EXPECT_GT(tenant.usage().compute_us(), 0) << tenant.name();
   }
 }

@@ -57,7 +57,7 @@ TEST_F(StateAfterBackupTest, ARetentionPeriodThatAnEarlierReleaseLiftedStaysLift
     if (entry.path().filename() == "acknowledged-keys") std::filesystem::remove(entry.path());
   }
   ThrowIfError(RestoreFrom(backup_));
-  EXPECT_EQ(cluster_.GetClient().GetCell().value().tenants(0).settings().retention_s(), 0);
+  EXPECT_EQ(cluster_.GetClient().GetShard().value().tenants(0).settings().retention_s(), 0);
 }
 
 TEST_F(StateAfterBackupTest, AChangeDuringTheBackupIsRestoredWithItsAuditEvent) {
@@ -87,7 +87,8 @@ TEST_F(StateAfterBackupTest, AChangeDuringTheBackupIsRestoredWithItsAuditEvent) 
   LoseAllDisks();
   ThrowIfError(RestoreFrom(backup_));
   const size_t change_count =
-      cluster_.GetClient().GetCell().value().tenants(0).settings().open_job_quota() - kInitialQuota;
+      cluster_.GetClient().GetShard().value().tenants(0).settings().open_job_quota() -
+      kInitialQuota;
   const size_t event_count = std::ranges::count_if(
       list_events(), [&](const auto& entry) { return entry.event.sequence() <= last_sequence; });
   EXPECT_GE(event_count, initial_event_count + change_count);

@@ -70,15 +70,15 @@ std::unique_ptr<BlockingStore> OpenStores(const TestCluster& cluster) {
   files.set_identity(cluster.GetScratchDirectory() / "store-reader.pem");
   cluster.GetDirectory().IssueIdentity({Role::kOperator, "store-reader"}, files).value();
   auto stores = std::make_unique<BlockingStore>(files);
-  const v1::CellRecord cell = cluster.GetClient().GetCell().value().cell();
-  stores->SetGroups({cell.store_groups().begin(), cell.store_groups().end()});
+  const v1::ShardRecord shard = cluster.GetClient().GetShard().value().record();
+  stores->SetGroups({shard.store_groups().begin(), shard.store_groups().end()});
   return stores;
 }
 
 bool WaitUntilArchived(const TestCluster& cluster) {
   return WaitUntil([&] {
-    const auto cell = cluster.GetClient().GetCell();
-    return cell.ok() && cell->recent_job_count() == cell->open_job_count();
+    const auto shard = cluster.GetClient().GetShard();
+    return shard.ok() && shard->recent_job_count() == shard->open_job_count();
   });
 }
 

@@ -3,9 +3,9 @@
 #include <ctime>
 
 #include "base/status.h"
-#include "client/records/chunk_encryption.h"
 #include "client/keys/key_generator.h"
 #include "client/keys/public_key_cipher.h"
+#include "client/records/chunk_encryption.h"
 #include "compiler/functions/output_clamp.h"
 #include "compiler/passes/packing.h"
 #include "plan/basis.h"

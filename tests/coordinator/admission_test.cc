@@ -1,10 +1,10 @@
 // Quotas, the noise budget, and what admissions may cost the coordinator.
 #include <malloc.h>
 
-#include "tenancy/object_names.h"
 #include "plan/noise_budget.h"
 #include "plan/plan.h"
 #include "store/client/redirected_name.h"
+#include "tenancy/object_names.h"
 #include "tests/coordinator/simulated_shard.h"
 
 namespace keylease::coordinator {
@@ -19,32 +19,32 @@ class AdmissionTest : public testing::Test {
   void SetInputQuota(uint64_t byte_count) {
     v1::TenantSettings settings;
     settings.set_input_quota_bytes(byte_count);
-    cell_.UpdateSettings(settings);
+    shard_.UpdateSettings(settings);
   }
 
   v1::JobHeader MakeLargeHeader() {
-    v1::JobHeader header = cell_.MakeHeader();
+    v1::JobHeader header = shard_.MakeHeader();
     header.set_record_count(uint64_t{kPartCount} * plan_.records_per_chunk() *
                             plan_.chunks_per_part());
     return header;
   }
 
   absl::Status StartUpload(const v1::JobHeader& header) {
-    v1::TenantRequest request = SimulatedCell::MakeAdmission(header, 0);
+    v1::TenantRequest request = SimulatedShard::MakeAdmission(header, 0);
     request.set_starts_upload(true);
-    return cell_.Call(kTenant, request).status();
+    return shard_.Call(kTenant, request).status();
   }
 
   absl::Status UploadParts(const v1::JobHeader& header, uint32_t part_count) {
     for (uint32_t index = 0; index < part_count; ++index) {
       KL_RETURN_IF_ERROR(
-          cell_.Call(kTenant, SimulatedCell::MakeAdmission(header, part_bytes_)).status());
+          shard_.Call(kTenant, SimulatedShard::MakeAdmission(header, part_bytes_)).status());
     }
     return absl::OkStatus();
   }
 
-  SimulatedCell cell_;
-  v1::Plan plan_ = SimulatedCell::CompilePlan();
+  SimulatedShard shard_;
+  v1::Plan plan_ = SimulatedShard::CompilePlan();
   const uint64_t part_bytes_ =
       plan_.chunks_per_part() * plan_.values(plan_.inputs(0).value_index()).wire_bytes() + 100;
 };
@@ -65,7 +65,7 @@ TEST_F(AdmissionTest, ARetryNearTheQuotaReplacesItsEarlierUploads) {
   ASSERT_EQ(StartUpload(header), absl::OkStatus());
   ASSERT_EQ(UploadParts(header, kPartCount - 1), absl::OkStatus());
   EXPECT_THAT(StartUpload(header), HasCode(ErrorCode::kOverloaded));
-  cell_.simulator.RunFor(seconds(1));
+  shard_.simulator.RunFor(seconds(1));
   EXPECT_EQ(StartUpload(header), absl::OkStatus());
   EXPECT_EQ(UploadParts(header, kPartCount), absl::OkStatus());
 }
@@ -85,10 +85,10 @@ TEST_F(AdmissionTest, ADelayedAttemptOfAnUpdateUndoesNoLaterOne) {
   update.set_name(kTenant);
   update.set_request_id(1);
   update.mutable_settings()->set_input_quota_bytes(1000);
-  ASSERT_TRUE(cell_.CallOperator(&Term::UpdateTenant, update).ok());
+  ASSERT_TRUE(shard_.CallOperator(&Term::UpdateTenant, update).ok());
   SetInputQuota(2000);
-  ASSERT_TRUE(cell_.CallOperator(&Term::UpdateTenant, update).ok());
-  EXPECT_EQ(cell_.ReadTenant().settings().input_quota_bytes(), 2000);
+  ASSERT_TRUE(shard_.CallOperator(&Term::UpdateTenant, update).ok());
+  EXPECT_EQ(shard_.ReadTenant().settings().input_quota_bytes(), 2000);
 }
 
 TEST_F(AdmissionTest, ACancellationBeforeTheAcceptanceFreesTheQuotaAndStopsARequestInTransit) {
@@ -97,9 +97,9 @@ TEST_F(AdmissionTest, ACancellationBeforeTheAcceptanceFreesTheQuotaAndStopsARequ
   ASSERT_EQ(StartUpload(header), absl::OkStatus());
   v1::TenantRequest cancellation;
   cancellation.set_cancel_job(header.job_id());
-  EXPECT_THAT(cell_.Call(kTenant, cancellation).status(), HasCode(ErrorCode::kNotFound));
-  const auto attempt = SimulatedCell::MakeAdmission(header, part_bytes_);
-  EXPECT_THAT(cell_.simulator.RunTask(cell_.Send(kTenant, attempt)).status(),
+  EXPECT_THAT(shard_.Call(kTenant, cancellation).status(), HasCode(ErrorCode::kNotFound));
+  const auto attempt = SimulatedShard::MakeAdmission(header, part_bytes_);
+  EXPECT_THAT(shard_.simulator.RunTask(shard_.Send(kTenant, attempt)).status(),
               HasCode(ErrorCode::kUnavailable));
   EXPECT_EQ(StartUpload(MakeLargeHeader()), absl::OkStatus());
   // A new call, which retries, is admitted again.
@@ -111,12 +111,12 @@ TEST_F(AdmissionTest, AFailedUploadLosesItsAdmissionOnlyIfItIsNotRepeatedAndTheQ
   SetInputQuota(part_bytes_ * kPartCount * 3 / 2);
   const v1::JobHeader header = MakeLargeHeader();
   const auto renew_admission = [&] {
-    return cell_.Call(kTenant, SimulatedCell::MakeAdmission(header, 0)).value().admission();
+    return shard_.Call(kTenant, SimulatedShard::MakeAdmission(header, 0)).value().admission();
   };
   const auto start_other_upload = [&] {
     for (int count = 0; count < 20; ++count) {
       if (StartUpload(MakeLargeHeader()).ok()) return true;
-      cell_.simulator.RunFor(seconds(1));
+      shard_.simulator.RunFor(seconds(1));
     }
     return false;
   };
@@ -124,77 +124,77 @@ TEST_F(AdmissionTest, AFailedUploadLosesItsAdmissionOnlyIfItIsNotRepeatedAndTheQ
   failure.mutable_end_admission()->set_job_id(header.job_id());
   failure.mutable_end_admission()->set_input_prefix(renew_admission().input_prefix());
   failure.mutable_end_admission()->set_is_conditional(true);
-  ASSERT_TRUE(cell_.Call(kTenant, failure).ok());
-  cell_.simulator.RunFor(seconds(120));
+  ASSERT_TRUE(shard_.Call(kTenant, failure).ok());
+  shard_.simulator.RunFor(seconds(120));
   EXPECT_FALSE(renew_admission().is_new());
   EXPECT_FALSE(start_other_upload());
-  ASSERT_TRUE(cell_.Call(kTenant, failure).ok());
+  ASSERT_TRUE(shard_.Call(kTenant, failure).ok());
   EXPECT_TRUE(start_other_upload());
 }
 
 TEST_F(AdmissionTest, ANewGenerationFreesTheQuotaOfAnUploadUnderTheOldOne) {
   SetInputQuota(5 * part_bytes_);
   ASSERT_EQ(StartUpload(MakeLargeHeader()), absl::OkStatus());
-  cell_.RegenerateKeys();
-  cell_.simulator.RunFor(seconds(6));
+  shard_.RegenerateKeys();
+  shard_.simulator.RunFor(seconds(6));
   EXPECT_EQ(StartUpload(MakeLargeHeader()), absl::OkStatus());
 }
 
 TEST_F(AdmissionTest, TheJobsOfADrainingGenerationCountTowardTheQuota) {
   v1::TenantSettings settings;
   settings.set_open_job_quota(1);
-  cell_.UpdateSettings(settings);
-  cell_.StopWorkers();
-  v1::JobHeader header = cell_.MakeHeader();
-  ASSERT_EQ(cell_.Submit(header), absl::OkStatus());
-  *header.mutable_identity() = cell_.MakeNextIdentity();
-  header.set_job_id(cell_.MakeHeader().job_id());
+  shard_.UpdateSettings(settings);
+  shard_.StopWorkers();
+  v1::JobHeader header = shard_.MakeHeader();
+  ASSERT_EQ(shard_.Submit(header), absl::OkStatus());
+  *header.mutable_identity() = shard_.MakeNextIdentity();
+  header.set_job_id(shard_.MakeHeader().job_id());
   TaskGroup commit;
-  commit.Spawn(IgnoreResult(cell_.CommitGeneration(header.identity())));
-  cell_.simulator.RunFor(seconds(30));
-  ASSERT_TRUE(cell_.ReadTenant().has_retiring());
-  EXPECT_THAT(cell_.Submit(header), HasCode(ErrorCode::kOverloaded));
+  commit.Spawn(IgnoreResult(shard_.CommitGeneration(header.identity())));
+  shard_.simulator.RunFor(seconds(30));
+  ASSERT_TRUE(shard_.ReadTenant().has_retiring());
+  EXPECT_THAT(shard_.Submit(header), HasCode(ErrorCode::kOverloaded));
 }
 
 TEST_F(AdmissionTest, ANewLeaderRefusesALargeJobForGoodOnlyOnceWorkersHadTimeToAttach) {
   v1::Plan plan = plan_;
   for (auto& value : *plan.mutable_values()) value.set_wire_bytes(uint64_t{1} << 32);
-  cell_.StorePlan(kTenant, plan);
-  cell_.RestartCoordinators();
-  cell_.ReadTenant();
-  cell_.simulator.RunFor(seconds(3));
-  const auto request = SimulatedCell::MakeAdmission(cell_.MakeHeader(), 1);
-  EXPECT_THAT(cell_.simulator.RunTask(cell_.Send(kTenant, request)).status(),
+  shard_.StorePlan(kTenant, plan);
+  shard_.RestartCoordinators();
+  shard_.ReadTenant();
+  shard_.simulator.RunFor(seconds(3));
+  const auto request = SimulatedShard::MakeAdmission(shard_.MakeHeader(), 1);
+  EXPECT_THAT(shard_.simulator.RunTask(shard_.Send(kTenant, request)).status(),
               HasCode(ErrorCode::kUnavailable));
-  EXPECT_THAT(cell_.Call(kTenant, request).status(), HasCode(ErrorCode::kExceedsBudget));
+  EXPECT_THAT(shard_.Call(kTenant, request).status(), HasCode(ErrorCode::kExceedsBudget));
 }
 
 TEST_F(AdmissionTest, TheInputsOfOpenJobsCountAcrossATakeover) {
   SetInputQuota(9);
-  cell_.StopWorkers();
-  const v1::JobHeader header = cell_.MakeHeader();
-  ASSERT_EQ(cell_.Submit(header), absl::OkStatus());
-  cell_.RestartCoordinators();
-  EXPECT_THAT(cell_.Submit(cell_.MakeHeader()), HasCode(ErrorCode::kOverloaded));
-  cell_.StartWorkers();
-  ASSERT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
-  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+  shard_.StopWorkers();
+  const v1::JobHeader header = shard_.MakeHeader();
+  ASSERT_EQ(shard_.Submit(header), absl::OkStatus());
+  shard_.RestartCoordinators();
+  EXPECT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kOverloaded));
+  shard_.StartWorkers();
+  ASSERT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
 }
 
 TEST_F(AdmissionTest, AHeldAdmissionDelaysNoOtherTenantsInputs) {
-  cell_.AddTenant("south");
-  ASSERT_TRUE(cell_.Call(kTenant, SimulatedCell::MakeAdmission(cell_.MakeHeader(), 1)).ok());
-  ASSERT_EQ(cell_.RunJob(cell_.MakeHeader("south")), absl::OkStatus());
-  EXPECT_TRUE(cell_.simulator.RunUntil(
-      [&] { return cell_.CountObjects(GetTenantInputPrefix("south")) == 0; }, seconds(3)));
+  shard_.AddTenant("south");
+  ASSERT_TRUE(shard_.Call(kTenant, SimulatedShard::MakeAdmission(shard_.MakeHeader(), 1)).ok());
+  ASSERT_EQ(shard_.RunJob(shard_.MakeHeader("south")), absl::OkStatus());
+  EXPECT_TRUE(shard_.simulator.RunUntil(
+      [&] { return shard_.CountObjects(GetTenantInputPrefix("south")) == 0; }, seconds(3)));
 }
 
 TEST_F(AdmissionTest, DefaultQuotasLeaveHalfOfTheStoresToOtherTenants) {
-  cell_.AddTenant("south");
-  ASSERT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
-  cell_.store_state->groups[0].writable_bytes = cell_.ReadTenant().result_bytes() - 1;
-  EXPECT_THAT(cell_.Submit(cell_.MakeHeader()), HasCode(ErrorCode::kDiskFull));
-  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader("south")), absl::OkStatus());
+  shard_.AddTenant("south");
+  ASSERT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
+  shard_.store_state->groups[0].writable_bytes = shard_.ReadTenant().result_bytes() - 1;
+  EXPECT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kDiskFull));
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader("south")), absl::OkStatus());
 }
 
 TEST_F(AdmissionTest, AdmissionsHoldNoCopyOfLargePlans) {
@@ -204,8 +204,8 @@ TEST_F(AdmissionTest, AdmissionsHoldNoCopyOfLargePlans) {
   for (int index = 0; index < kPlanCount; ++index) {
     v1::Plan plan = plan_;
     plan.add_constants()->mutable_values()->Resize(kPlanBytes / sizeof(double), index);
-    cell_.StorePlan(kTenant, plan);
-    headers.push_back(cell_.MakeHeader());
+    shard_.StorePlan(kTenant, plan);
+    headers.push_back(shard_.MakeHeader());
   }
   const auto get_heap_bytes = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
   const size_t initial_bytes = get_heap_bytes();
@@ -217,96 +217,96 @@ TEST_F(AdmissionTest, ARequestForOneCircuitCopiesNoOther) {
   v1::TenantRequest request;
   for (const char* name : {"first", "second"}) {
     request.mutable_put_circuit()->set_name(name);
-    ASSERT_TRUE(cell_.Call(kTenant, request).ok());
+    ASSERT_TRUE(shard_.Call(kTenant, request).ok());
   }
   request.mutable_read_tenant()->set_circuit_name("second");
-  const v1::TenantRecord tenant = cell_.Call(kTenant, request).value().tenant();
+  const v1::TenantRecord tenant = shard_.Call(kTenant, request).value().tenant();
   EXPECT_EQ(tenant.circuits_size(), 1);
   EXPECT_TRUE(tenant.circuits().contains("second"));
-  EXPECT_EQ(cell_.ReadTenant().circuits_size(), 2);
+  EXPECT_EQ(shard_.ReadTenant().circuits_size(), 2);
 }
 
 TEST_F(AdmissionTest, AVersionThatIsStoredDuringADeletionNeitherDelaysNorOutlivesIt) {
   v1::TenantRequest request;
   request.mutable_put_circuit()->set_name("dose");
   request.mutable_put_circuit()->mutable_object()->set_name(GetCircuitName(kTenant, "first"));
-  ASSERT_TRUE(cell_.Call(kTenant, request).ok());
+  ASSERT_TRUE(shard_.Call(kTenant, request).ok());
   v1::TenantRequest deletion;
   deletion.mutable_delete_circuit()->set_name("dose");
-  deletion.mutable_delete_circuit()->set_circuit_revision(cell_.ReadTenant().circuit_revision());
+  deletion.mutable_delete_circuit()->set_circuit_revision(shard_.ReadTenant().circuit_revision());
   const std::string stored_name = GetCircuitName(kTenant, "second");
-  cell_.store_state->groups[0].objects[stored_name].reference.set_name(stored_name);
+  shard_.store_state->groups[0].objects[stored_name].reference.set_name(stored_name);
   request.mutable_put_circuit()->set_keep_registered_version(true);
   request.mutable_put_circuit()->mutable_object()->set_name(stored_name);
-  ASSERT_TRUE(cell_.Call(kTenant, request).ok());
-  ASSERT_EQ(cell_.simulator.RunTask(cell_.Send(kTenant, deletion)).status(), absl::OkStatus());
-  EXPECT_TRUE(cell_.simulator.RunUntil([&] { return cell_.CountObjects(stored_name) == 0; }));
+  ASSERT_TRUE(shard_.Call(kTenant, request).ok());
+  ASSERT_EQ(shard_.simulator.RunTask(shard_.Send(kTenant, deletion)).status(), absl::OkStatus());
+  EXPECT_TRUE(shard_.simulator.RunUntil([&] { return shard_.CountObjects(stored_name) == 0; }));
 }
 
 TEST_F(AdmissionTest, AWorkerCannotNameAnotherObjectAsItsResult) {
-  const v1::JobHeader header = cell_.MakeHeader();
-  cell_.reported_result_name = GetPlanName(kTenant, header.plan_digest());
-  EXPECT_THAT(cell_.RunJob(header), HasCode(ErrorCode::kInternal));
-  ASSERT_EQ(cell_.simulator.RunTask(cell_.DeleteJob(header)), absl::OkStatus());
-  cell_.WaitUntilArchived();
-  EXPECT_EQ(cell_.CountObjects(cell_.reported_result_name), 1);
+  const v1::JobHeader header = shard_.MakeHeader();
+  shard_.reported_result_name = GetPlanName(kTenant, header.plan_digest());
+  EXPECT_THAT(shard_.RunJob(header), HasCode(ErrorCode::kInternal));
+  ASSERT_EQ(shard_.simulator.RunTask(shard_.DeleteJob(header)), absl::OkStatus());
+  shard_.WaitUntilArchived();
+  EXPECT_EQ(shard_.CountObjects(shard_.reported_result_name), 1);
 }
 
 TEST_F(AdmissionTest, TheAbandonedWriteOfARedirectedResultIsDeleted) {
-  const v1::JobHeader header = cell_.MakeHeader();
+  const v1::JobHeader header = shard_.MakeHeader();
   const std::string prefix = GetResultPrefix(kTenant, header.job_id());
   // Only the abandoned write is stored.
-  cell_.reported_result_name = prefix + "0" + std::string(store::kRedirectedNameSuffix);
-  ASSERT_EQ(cell_.Submit(header), absl::OkStatus());
-  ASSERT_EQ(cell_.simulator.RunTask(cell_.WaitForOutcome(header)).value().state(),
+  shard_.reported_result_name = prefix + "0" + std::string(store::kRedirectedNameSuffix);
+  ASSERT_EQ(shard_.Submit(header), absl::OkStatus());
+  ASSERT_EQ(shard_.simulator.RunTask(shard_.WaitForOutcome(header)).value().state(),
             v1::JOB_STATE_SUCCEEDED);
-  ASSERT_EQ(cell_.CountObjects(prefix), 1);
-  cell_.WaitUntilArchived();
-  EXPECT_EQ(cell_.CountObjects(prefix), 0);
+  ASSERT_EQ(shard_.CountObjects(prefix), 1);
+  shard_.WaitUntilArchived();
+  EXPECT_EQ(shard_.CountObjects(prefix), 0);
 }
 
 TEST_F(AdmissionTest, SucceededJobsSpendTheNoiseBudgetOfTheirSecret) {
   const v1::Plan stored_plan = plan::ParsePlan(plan_.SerializeAsString()).value();
   const double job_fraction = plan::GetNoiseSpending(stored_plan, 1).front().budget_fraction;
   ASSERT_GT(job_fraction, 0);
-  ASSERT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
-  cell_.StopWorkers();
-  const v1::JobHeader resumed = cell_.MakeHeader();
-  const v1::JobHeader cancelled = cell_.MakeHeader();
-  ASSERT_EQ(cell_.Submit(resumed), absl::OkStatus());
-  ASSERT_EQ(cell_.Submit(cancelled), absl::OkStatus());
-  ASSERT_EQ(cell_.simulator.RunTask(cell_.DeleteJob(cancelled)), absl::OkStatus());
-  cell_.RestartCoordinators();
-  cell_.StartWorkers();
-  ASSERT_EQ(cell_.CheckOutcome(resumed), absl::OkStatus());
-  cell_.RestartCoordinators();
-  ASSERT_EQ(cell_.ReadTenant().secret_usage_size(), 1);
-  EXPECT_DOUBLE_EQ(cell_.ReadTenant().secret_usage(0).budget_fraction(), 2 * job_fraction);
-  cell_.RegenerateKeys();
-  EXPECT_EQ(cell_.ReadTenant().secret_usage_size(), 0);
+  ASSERT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
+  shard_.StopWorkers();
+  const v1::JobHeader resumed = shard_.MakeHeader();
+  const v1::JobHeader cancelled = shard_.MakeHeader();
+  ASSERT_EQ(shard_.Submit(resumed), absl::OkStatus());
+  ASSERT_EQ(shard_.Submit(cancelled), absl::OkStatus());
+  ASSERT_EQ(shard_.simulator.RunTask(shard_.DeleteJob(cancelled)), absl::OkStatus());
+  shard_.RestartCoordinators();
+  shard_.StartWorkers();
+  ASSERT_EQ(shard_.CheckOutcome(resumed), absl::OkStatus());
+  shard_.RestartCoordinators();
+  ASSERT_EQ(shard_.ReadTenant().secret_usage_size(), 1);
+  EXPECT_DOUBLE_EQ(shard_.ReadTenant().secret_usage(0).budget_fraction(), 2 * job_fraction);
+  shard_.RegenerateKeys();
+  EXPECT_EQ(shard_.ReadTenant().secret_usage_size(), 0);
 }
 
 TEST_F(AdmissionTest, PublishedOutputsAreRefusedUntilTheSecretIsReplaced) {
   // A job has four outputs.
   plan_.set_max_published_outputs(8);
-  cell_.StorePlan(kTenant, plan_);
-  const simulation::EtcdModel::Keys old_metadata = cell_.etcd.GetKeys();
+  shard_.StorePlan(kTenant, plan_);
+  const simulation::EtcdModel::Keys old_metadata = shard_.etcd.GetKeys();
   for (int count = 0; count < 2; ++count)
-    ASSERT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
-  EXPECT_THAT(cell_.Submit(cell_.MakeHeader()), HasCode(ErrorCode::kLimitExceeded));
+    ASSERT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
+  EXPECT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kLimitExceeded));
 
   plan_.set_max_published_outputs(1000);
-  cell_.StorePlan(kTenant, plan_);
-  EXPECT_THAT(cell_.Submit(cell_.MakeHeader()), HasCode(ErrorCode::kLimitExceeded));
-  cell_.etcd.Restore(old_metadata);
-  cell_.etcd.ReplaceRecoveryMarker();
-  EXPECT_THAT(cell_.Submit(cell_.MakeHeader()), HasCode(ErrorCode::kLimitExceeded));
-  cell_.RegenerateKeys();
-  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+  shard_.StorePlan(kTenant, plan_);
+  EXPECT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kLimitExceeded));
+  shard_.etcd.Restore(old_metadata);
+  shard_.etcd.ReplaceRecoveryMarker();
+  EXPECT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kLimitExceeded));
+  shard_.RegenerateKeys();
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
 }
 
 TEST(NoiseUsageTest, PublishedOutputsAddUpOverThePlansOfAllRings) {
-  v1::Plan plan = plan::ParsePlan(SimulatedCell::CompilePlan().SerializeAsString()).value();
+  v1::Plan plan = plan::ParsePlan(SimulatedShard::CompilePlan().SerializeAsString()).value();
   // A record has four outputs.
   plan.set_max_published_outputs(12);
   v1::Plan larger_ring_plan = plan;
@@ -321,7 +321,7 @@ TEST(NoiseUsageTest, PublishedOutputsAddUpOverThePlansOfAllRings) {
 }
 
 TEST(NoiseUsageTest, ATargetKeepsItsUsageAcrossGenerations) {
-  v1::Plan plan = plan::ParsePlan(SimulatedCell::CompilePlan().SerializeAsString()).value();
+  v1::Plan plan = plan::ParsePlan(SimulatedShard::CompilePlan().SerializeAsString()).value();
   plan.set_max_published_outputs(4);
   plan.mutable_outputs(0)->set_switch_target("registry");
   v1::KeySlice& slice = *plan.mutable_stages(0)->add_keys();

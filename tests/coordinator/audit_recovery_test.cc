@@ -2,8 +2,8 @@
 #include <fmt/format.h>
 
 #include "base/format_version.h"
-#include "tenancy/object_names.h"
 #include "metadata/compression.h"
+#include "tenancy/object_names.h"
 #include "tests/coordinator/simulated_shard.h"
 
 namespace keylease::coordinator {
@@ -15,21 +15,21 @@ using Sequences = std::vector<uint64_t>;
 class AuditRecoveryTest : public testing::Test {
  protected:
   void Restore(const simulation::EtcdModel::Keys& keys, std::chrono::hours clock_offset = {}) {
-    for (const std::string& name : kCoordinators) cell_.simulator.CrashNode(name);
-    cell_.simulator.RunFor(seconds(1));
-    cell_.etcd.Restore(keys);
-    cell_.etcd.ReplaceRecoveryMarker();
+    for (const std::string& name : kCoordinators) shard_.simulator.CrashNode(name);
+    shard_.simulator.RunFor(seconds(1));
+    shard_.etcd.Restore(keys);
+    shard_.etcd.ReplaceRecoveryMarker();
     for (const std::string& name : kCoordinators) {
-      cell_.simulator.SetClockOffset(name, clock_offset);
-      cell_.StartNode(name);
+      shard_.simulator.SetClockOffset(name, clock_offset);
+      shard_.StartNode(name);
     }
   }
 
   // Each job adds at least one event.
   void RunJobs(int job_count) {
     for (int index = 0; index < job_count; ++index) {
-      ASSERT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
-      cell_.simulator.RunFor(std::chrono::milliseconds(20));
+      ASSERT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
+      shard_.simulator.RunFor(std::chrono::milliseconds(20));
     }
   }
 
@@ -38,7 +38,7 @@ class AuditRecoveryTest : public testing::Test {
     for (bool has_more = true; has_more;) {
       v1::TenantRequest request;
       request.set_list_audit_events(sequences.empty() ? 0 : sequences.back());
-      const v1::ListAuditEventsResponse page = cell_.Call(kTenant, request).value().audit_page();
+      const v1::ListAuditEventsResponse page = shard_.Call(kTenant, request).value().audit_page();
       for (const v1::AuditEvent& event : page.events()) sequences.push_back(event.sequence());
       has_more = page.has_more();
     }
@@ -48,11 +48,11 @@ class AuditRecoveryTest : public testing::Test {
   // Returns a copy that has an unarchived event whose block was later replaced several times.
   simulation::EtcdModel::Keys CopyMetadataAndRunJobs() {
     RunJobs(1);
-    cell_.simulator.RunFor(seconds(3));
+    shard_.simulator.RunFor(seconds(3));
     RunJobs(1);
-    simulation::EtcdModel::Keys keys = cell_.etcd.GetKeys();
+    simulation::EtcdModel::Keys keys = shard_.etcd.GetKeys();
     RunJobs(1200);
-    cell_.simulator.RunFor(seconds(10));
+    shard_.simulator.RunFor(seconds(10));
     return keys;
   }
 
@@ -63,12 +63,12 @@ class AuditRecoveryTest : public testing::Test {
     const std::string name = fmt::format("{}{:016x}-{:016x}-{:016x}", GetAuditPrefix(kTenant),
                                          sequences.back(), sequences.front(), 0);
     Buffer frame(metadata::CompressBytes("audit block", block.SerializeAsString()).value());
-    ASSERT_TRUE(cell_.simulator.RunTask(stores_.Put(0, name, std::move(frame))).ok());
+    ASSERT_TRUE(shard_.simulator.RunTask(stores_.Put(0, name, std::move(frame))).ok());
   }
 
-  SimulatedCell cell_;
-  store::InMemoryObjectStore stores_{cell_.simulator.AddNode("writer", Role::kCoordinator),
-                                     cell_.store_state};
+  SimulatedShard shard_;
+  store::InMemoryObjectStore stores_{shard_.simulator.AddNode("writer", Role::kCoordinator),
+                                     shard_.store_state};
 };
 
 TEST_F(AuditRecoveryTest, ArchivalResumesAndALaterTermListsEveryEvent) {
@@ -76,16 +76,16 @@ TEST_F(AuditRecoveryTest, ArchivalResumesAndALaterTermListsEveryEvent) {
   const Sequences archived = ListSequences();
   Restore(old_metadata);
   RunJobs(3);
-  cell_.simulator.RunFor(seconds(10));
+  shard_.simulator.RunFor(seconds(10));
   const Sequences expected = ListSequences();
   EXPECT_GE(expected.size(), archived.size() + 3);
   EXPECT_TRUE(std::ranges::includes(expected, archived));
-  EXPECT_EQ(cell_.ReadTenant().archived_audit_sequence(), expected.back());
-  const auto& objects = cell_.store_state->groups[0].objects;
+  EXPECT_EQ(shard_.ReadTenant().archived_audit_sequence(), expected.back());
+  const auto& objects = shard_.store_state->groups[0].objects;
   EXPECT_NE(objects.lower_bound(fmt::format("{}{:016x}", GetAuditPrefix(kTenant), expected.back())),
             objects.lower_bound(GetPrefixEnd(GetAuditPrefix(kTenant))));
-  cell_.RestartCoordinators();
-  cell_.simulator.RunFor(seconds(10));
+  shard_.RestartCoordinators();
+  shard_.simulator.RunFor(seconds(10));
   EXPECT_TRUE(ListSequences() == expected);
 }
 
@@ -97,13 +97,13 @@ TEST_F(AuditRecoveryTest, AClockThatIsBehindPutsNewEventsAfterTheStoredOnes) {
   Restore(old_metadata, -std::chrono::hours(1));
   v1::TenantSettings settings;
   settings.set_retention_s(1000);
-  cell_.UpdateSettings(settings);
-  cell_.simulator.RunFor(seconds(10));
+  shard_.UpdateSettings(settings);
+  shard_.simulator.RunFor(seconds(10));
   EXPECT_GT(ListSequences().back(), last_sequence);
 }
 
 TEST_F(AuditRecoveryTest, AListingMergesABlockThatSpansOthers) {
-  cell_.simulator.RunFor(seconds(10));
+  shard_.simulator.RunFor(seconds(10));
   const Sequences recent = ListSequences();
   for (const uint64_t block_count : {3, 40}) {
     const uint64_t first_sequence = 100 * block_count;

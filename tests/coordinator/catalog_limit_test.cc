@@ -9,13 +9,13 @@ namespace {
 
 class CatalogLimitTest : public testing::Test {
  protected:
-  SimulatedCell::Response PublishModel(int content, bool is_withdrawn = false) {
+  SimulatedShard::Response PublishModel(int content, bool is_withdrawn = false) {
     v1::TenantRequest request;
     request.set_is_operator(true);
     request.mutable_publish_model()->set_name("risk");
     request.mutable_publish_model()->set_is_withdrawn(is_withdrawn);
     request.mutable_publish_model()->mutable_source()->set_digest(std::to_string(content));
-    return cell_.Call(kTenant, request);
+    return shard_.Call(kTenant, request);
   }
 
   void Subscribe(const std::string& name, const std::string& digest, bool is_pending = false) {
@@ -25,10 +25,10 @@ class CatalogLimitTest : public testing::Test {
     request.mutable_put_circuit()->mutable_object()->set_name(
         GetCircuitName(kCatalogTenantId, digest));
     request.mutable_put_circuit()->mutable_object()->set_digest(digest);
-    ASSERT_EQ(cell_.Call(kTenant, request).status(), absl::OkStatus());
+    ASSERT_EQ(shard_.Call(kTenant, request).status(), absl::OkStatus());
   }
 
-  SimulatedCell cell_;
+  SimulatedShard shard_;
 };
 
 TEST_F(CatalogLimitTest, WithdrawnVersionsLeaveRoomAndTheirNumbersAreNotReused) {
@@ -37,13 +37,13 @@ TEST_F(CatalogLimitTest, WithdrawnVersionsLeaveRoomAndTheirNumbersAreNotReused) 
   EXPECT_THAT(PublishModel(kLimit).status(), HasCode(ErrorCode::kLimitExceeded));
   v1::TenantRequest withdrawal;
   withdrawal.mutable_withdraw_model()->set_name("risk");
-  ASSERT_TRUE(cell_.Call(kTenant, withdrawal).ok());
+  ASSERT_TRUE(shard_.Call(kTenant, withdrawal).ok());
   for (int content = kLimit; content < kLimit + 3; ++content) {
-    const SimulatedCell::Response response = PublishModel(content);
+    const SimulatedShard::Response response = PublishModel(content);
     ASSERT_EQ(response.status(), absl::OkStatus());
     EXPECT_EQ(response->models(0).version(), content + 1);
   }
-  EXPECT_EQ(cell_.ReadTenant().models_size(), kLimit);
+  EXPECT_EQ(shard_.ReadTenant().models_size(), kLimit);
 }
 
 TEST_F(CatalogLimitTest, ARepeatedWithdrawalCoversAnEarlierVersionWithTheSameContent) {
@@ -52,16 +52,16 @@ TEST_F(CatalogLimitTest, ARepeatedWithdrawalCoversAnEarlierVersionWithTheSameCon
   v1::TenantRequest withdrawal;
   withdrawal.mutable_withdraw_model()->set_name("risk");
   withdrawal.mutable_withdraw_model()->set_version(3);
-  ASSERT_TRUE(cell_.Call(kTenant, withdrawal).ok());
-  EXPECT_TRUE(cell_.ReadTenant().models(0).is_withdrawn());
-  EXPECT_FALSE(cell_.ReadTenant().models(1).is_withdrawn());
+  ASSERT_TRUE(shard_.Call(kTenant, withdrawal).ok());
+  EXPECT_TRUE(shard_.ReadTenant().models(0).is_withdrawn());
+  EXPECT_FALSE(shard_.ReadTenant().models(1).is_withdrawn());
 }
 
 TEST_F(CatalogLimitTest, AnActivationRemembersTheSubscriptionThatItReplaces) {
   Subscribe("risk", "registered");
   Subscribe("risk", "pending", /*is_pending=*/true);
   for (int index = 0; index < 1024; ++index) Subscribe("other", std::to_string(index));
-  const v1::TenantRecord tenant = cell_.ReadTenant();
+  const v1::TenantRecord tenant = shard_.ReadTenant();
   ASSERT_FALSE(HasSubscribed(tenant, "registered"));
   v1::TenantRequest request;
   *request.mutable_commit_manifest()->mutable_generation() = tenant.current();
@@ -69,9 +69,9 @@ TEST_F(CatalogLimitTest, AnActivationRemembersTheSubscriptionThatItReplaces) {
   request.mutable_commit_manifest()->add_runnable_circuit_names("risk");
   // A manifest that differs from the current one counts as an extension of the keys.
   request.mutable_commit_manifest()->mutable_generation()->mutable_manifest()->set_digest("next");
-  ASSERT_EQ(cell_.Call(kTenant, request).status(), absl::OkStatus());
-  ASSERT_EQ(cell_.ReadTenant().circuits().at("risk").digest(), "pending");
-  EXPECT_TRUE(HasSubscribed(cell_.ReadTenant(), "registered"));
+  ASSERT_EQ(shard_.Call(kTenant, request).status(), absl::OkStatus());
+  ASSERT_EQ(shard_.ReadTenant().circuits().at("risk").digest(), "pending");
+  EXPECT_TRUE(HasSubscribed(shard_.ReadTenant(), "registered"));
 }
 
 }  // namespace

@@ -14,25 +14,25 @@ class CollectionTest : public testing::Test {
   static constexpr seconds kWindow{60};
 
   CollectionTest() {
-    cell_.store_state->groups[1];
+    shard_.store_state->groups[1];
     settings_.set_submission_window_s(kWindow.count());
-    cell_.UpdateSettings(settings_);
+    shard_.UpdateSettings(settings_);
   }
 
   v1::JobHeader RunJob(Duration clock_offset = {}) {
-    v1::JobHeader header = cell_.MakeHeader(kTenant, clock_offset);
-    EXPECT_EQ(cell_.RunJob(header), absl::OkStatus());
+    v1::JobHeader header = shard_.MakeHeader(kTenant, clock_offset);
+    EXPECT_EQ(shard_.RunJob(header), absl::OkStatus());
     return header;
   }
 
   void Delete(const v1::JobHeader& header) {
-    EXPECT_EQ(cell_.simulator.RunTask(cell_.DeleteJob(header)), absl::OkStatus());
+    EXPECT_EQ(shard_.simulator.RunTask(shard_.DeleteJob(header)), absl::OkStatus());
   }
 
   // Counts as a store does, which joins the ranges that overlap or adjoin.
   size_t CountJobTombstones() const {
     size_t tombstone_count = 0;
-    for (const auto& [index, group] : cell_.store_state->groups) {
+    for (const auto& [index, group] : shard_.store_state->groups) {
       std::string covered_end;
       for (const auto& [begin, end] :
            std::set(group.deleted_ranges.begin(), group.deleted_ranges.end())) {
@@ -46,29 +46,29 @@ class CollectionTest : public testing::Test {
 
   // Writes finished jobs of long ago to the archive.
   void FillArchive(size_t job_count, Duration clock_offset) {
-    store::InMemoryObjectStore stores(cell_.simulator.AddNode("filler", Role::kGateway),
-                                      cell_.store_state);
+    store::InMemoryObjectStore stores(shard_.simulator.AddNode("filler", Role::kGateway),
+                                      shard_.store_state);
     for (size_t index = 0; index < job_count; ++index) {
       v1::JobRecord job;
       job.set_format_version(kJobRecordVersion);
-      *job.mutable_header() = cell_.MakeHeader(kTenant, clock_offset);
+      *job.mutable_header() = shard_.MakeHeader(kTenant, clock_offset);
       job.set_state(v1::JOB_STATE_FAILED);
       if (clock_offset == Duration::zero()) job.set_finished_unix_ms(UINT64_MAX / 2);
       const std::string name = GetJobRecordPrefix(kTenant) + job.header().job_id();
       ASSERT_TRUE(
-          cell_.simulator.RunTask(stores.Put(0, name, Buffer(job.SerializeAsString()))).ok());
+          shard_.simulator.RunTask(stores.Put(0, name, Buffer(job.SerializeAsString()))).ok());
     }
   }
 
   // A takeover after a recovery learns of the jobs that FillArchive wrote.
   void StartRetention(uint64_t retention_s) {
-    cell_.etcd.ReplaceRecoveryMarker();
-    cell_.RestartCoordinators();
+    shard_.etcd.ReplaceRecoveryMarker();
+    shard_.RestartCoordinators();
     settings_.set_retention_s(retention_s);
-    cell_.UpdateSettings(settings_);
+    shard_.UpdateSettings(settings_);
   }
 
-  SimulatedCell cell_;
+  SimulatedShard shard_;
   v1::TenantSettings settings_;
 };
 
@@ -76,80 +76,80 @@ TEST_F(CollectionTest, TombstonesFollowTheKeptJobsAndNotTheDeletedOnes) {
   // More kept jobs than one page of the merger holds.
   std::vector<v1::JobHeader> kept_jobs;
   std::vector<v1::JobHeader> deleted_jobs;
-  const v1::JobHeader unsubmitted = cell_.MakeHeader();
+  const v1::JobHeader unsubmitted = shard_.MakeHeader();
   for (int index = 0; index < 900; ++index) {
     (index % 3 == 0 ? kept_jobs : deleted_jobs).push_back(RunJob());
     if (index % 3 != 0) Delete(deleted_jobs.back());
   }
-  cell_.simulator.RunFor(kWindow);
-  cell_.RestartCoordinators();
-  cell_.simulator.RunFor(2 * kWindow);
-  for (const auto& header : kept_jobs) ASSERT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+  shard_.simulator.RunFor(kWindow);
+  shard_.RestartCoordinators();
+  shard_.simulator.RunFor(2 * kWindow);
+  for (const auto& header : kept_jobs) ASSERT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
   for (const auto& header : deleted_jobs)
-    ASSERT_THAT(cell_.Submit(header), HasCode(ErrorCode::kDeleted));
-  EXPECT_THAT(cell_.Submit(unsubmitted), HasCode(ErrorCode::kDeleted));
-  EXPECT_EQ(cell_.CountObjects(GetTenantResultPrefix(kTenant)), kept_jobs.size());
+    ASSERT_THAT(shard_.Submit(header), HasCode(ErrorCode::kDeleted));
+  EXPECT_THAT(shard_.Submit(unsubmitted), HasCode(ErrorCode::kDeleted));
+  EXPECT_EQ(shard_.CountObjects(GetTenantResultPrefix(kTenant)), kept_jobs.size());
 
   // What remains is a barrier and one range per prefix and group, and the last job's result in each
   // group.
   for (const v1::JobHeader& header : kept_jobs) Delete(header);
-  cell_.WaitUntilArchived();
-  const size_t group_count = cell_.store_state->groups.size();
+  shard_.WaitUntilArchived();
+  const size_t group_count = shard_.store_state->groups.size();
   EXPECT_EQ(CountJobTombstones(), 2 * (1 + group_count) + group_count);
 }
 
 TEST_F(CollectionTest, MergingWaitsForAJobThatIsNotArchived) {
-  cell_.StopWorkers();
-  const v1::JobHeader slow_job = cell_.MakeHeader();
-  ASSERT_EQ(cell_.Submit(slow_job), absl::OkStatus());
-  const v1::JobHeader later_job = cell_.MakeHeader(kTenant, seconds(1));
-  ASSERT_EQ(cell_.Submit(later_job), absl::OkStatus());
+  shard_.StopWorkers();
+  const v1::JobHeader slow_job = shard_.MakeHeader();
+  ASSERT_EQ(shard_.Submit(slow_job), absl::OkStatus());
+  const v1::JobHeader later_job = shard_.MakeHeader(kTenant, seconds(1));
+  ASSERT_EQ(shard_.Submit(later_job), absl::OkStatus());
   Delete(later_job);
-  cell_.simulator.RunFor(3 * kWindow);
-  cell_.StartWorkers();
-  ASSERT_EQ(cell_.CheckOutcome(slow_job), absl::OkStatus());
-  cell_.simulator.RunFor(kWindow);
-  EXPECT_EQ(cell_.CheckOutcome(slow_job), absl::OkStatus());
+  shard_.simulator.RunFor(3 * kWindow);
+  shard_.StartWorkers();
+  ASSERT_EQ(shard_.CheckOutcome(slow_job), absl::OkStatus());
+  shard_.simulator.RunFor(kWindow);
+  EXPECT_EQ(shard_.CheckOutcome(slow_job), absl::OkStatus());
 }
 
 TEST_F(CollectionTest, ALeaderThatCannotCommitDeletesNothing) {
   Delete(RunJob());
-  cell_.etcd.SetQuorum(false);
-  const auto deleted_ranges = cell_.store_state->groups[0].deleted_ranges;
-  cell_.simulator.RunFor(3 * kWindow);
-  EXPECT_EQ(cell_.store_state->groups[0].deleted_ranges, deleted_ranges);
+  shard_.etcd.SetQuorum(false);
+  const auto deleted_ranges = shard_.store_state->groups[0].deleted_ranges;
+  shard_.simulator.RunFor(3 * kWindow);
+  EXPECT_EQ(shard_.store_state->groups[0].deleted_ranges, deleted_ranges);
 }
 
 TEST_F(CollectionTest, AWindowOfZeroRefusesNoIdentifier) {
   settings_.set_submission_window_s(0);
-  cell_.UpdateSettings(settings_);
-  const v1::JobHeader old_header = cell_.MakeHeader(kTenant, -days(100));
+  shard_.UpdateSettings(settings_);
+  const v1::JobHeader old_header = shard_.MakeHeader(kTenant, -days(100));
   Delete(RunJob());
-  cell_.simulator.RunFor(3 * kWindow);
-  EXPECT_EQ(cell_.RunJob(old_header), absl::OkStatus());
+  shard_.simulator.RunFor(3 * kWindow);
+  EXPECT_EQ(shard_.RunJob(old_header), absl::OkStatus());
 }
 
 TEST_F(CollectionTest, ClocksThatAreBrieflyAheadRefuseNoLaterBatch) {
   Delete(RunJob(days(30)));
-  cell_.simulator.RunFor(3 * kWindow);
-  for (const std::string& name : kCoordinators) cell_.simulator.SetClockOffset(name, days(30));
-  cell_.RestartCoordinators();
-  cell_.simulator.RunFor(kWindow - seconds(5));
-  for (const std::string& name : kCoordinators) cell_.simulator.SetClockOffset(name, {});
-  cell_.simulator.RunFor(3 * kWindow);
-  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+  shard_.simulator.RunFor(3 * kWindow);
+  for (const std::string& name : kCoordinators) shard_.simulator.SetClockOffset(name, days(30));
+  shard_.RestartCoordinators();
+  shard_.simulator.RunFor(kWindow - seconds(5));
+  for (const std::string& name : kCoordinators) shard_.simulator.SetClockOffset(name, {});
+  shard_.simulator.RunFor(3 * kWindow);
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
 }
 
 TEST_F(CollectionTest, AnIdentifierFromTheFutureCostsOtherAdmissionsNoRead) {
   const v1::JobHeader future_job = RunJob(days(30));
-  cell_.WaitUntilArchived();
-  cell_.RestartCoordinators();
+  shard_.WaitUntilArchived();
+  shard_.RestartCoordinators();
   // A tenant's first admission in a term scans the archive.
   RunJob();
-  cell_.archive_read_count = 0;
+  shard_.archive_read_count = 0;
   RunJob();
-  EXPECT_EQ(cell_.archive_read_count, 0);
-  EXPECT_EQ(cell_.CheckOutcome(future_job), absl::OkStatus());
+  EXPECT_EQ(shard_.archive_read_count, 0);
+  EXPECT_EQ(shard_.CheckOutcome(future_job), absl::OkStatus());
 }
 
 TEST_F(CollectionTest, RetentionReachesAnIdentifierFromTheFuture) {
@@ -159,18 +159,18 @@ TEST_F(CollectionTest, RetentionReachesAnIdentifierFromTheFuture) {
   // The archive always has more than a page of jobs within the retention period.
   for (int count = 0; count < 3; ++count) {
     FillArchive(600, {});
-    cell_.simulator.RunFor(seconds(50));
+    shard_.simulator.RunFor(seconds(50));
   }
-  EXPECT_EQ(cell_.CountObjects(GetJobRecordPrefix(kTenant)), 4 * 600);
+  EXPECT_EQ(shard_.CountObjects(GetJobRecordPrefix(kTenant)), 4 * 600);
 }
 
 TEST_F(CollectionTest, RetentionDeletesABacklogOnePageAtATime) {
   FillArchive(3000, -days(1));
   StartRetention(1);
   uint64_t max_recent_job_count = 0;
-  while (cell_.CountObjects(GetJobRecordPrefix(kTenant)) > 0) {
-    ASSERT_LT(cell_.simulator.GetElapsedTime(), seconds(60));
-    max_recent_job_count = std::max(max_recent_job_count, cell_.GetCell().recent_job_count());
+  while (shard_.CountObjects(GetJobRecordPrefix(kTenant)) > 0) {
+    ASSERT_LT(shard_.simulator.GetElapsedTime(), seconds(60));
+    max_recent_job_count = std::max(max_recent_job_count, shard_.GetShard().recent_job_count());
   }
   EXPECT_EQ(max_recent_job_count, 500);
 }

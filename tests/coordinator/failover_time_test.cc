@@ -16,30 +16,30 @@ using std::chrono::seconds;
 constexpr Duration kMaxDelay = seconds(3);
 constexpr uint64_t kSeedCount = 8;
 
-using Fault = std::function<void(SimulatedCell&, const std::string& leader)>;
+using Fault = std::function<void(SimulatedShard&, const std::string& leader)>;
 
-Task<void> TimeJob(SimulatedCell& cell, Duration& max_latency) {
-  const Duration start_time = cell.simulator.GetElapsedTime();
-  const v1::JobHeader header = cell.MakeHeader();
-  EXPECT_EQ((co_await cell.SubmitJob(header)).status(), absl::OkStatus());
-  EXPECT_EQ((co_await cell.WaitForOutcome(header)).value_or(v1::JobRecord()).state(),
+Task<void> TimeJob(SimulatedShard& shard, Duration& max_latency) {
+  const Duration start_time = shard.simulator.GetElapsedTime();
+  const v1::JobHeader header = shard.MakeHeader();
+  EXPECT_EQ((co_await shard.SubmitJob(header)).status(), absl::OkStatus());
+  EXPECT_EQ((co_await shard.WaitForOutcome(header)).value_or(v1::JobRecord()).state(),
             v1::JOB_STATE_SUCCEEDED);
-  max_latency = std::max(max_latency, cell.simulator.GetElapsedTime() - start_time);
+  max_latency = std::max(max_latency, shard.simulator.GetElapsedTime() - start_time);
 }
 
 // With two shards, the tenant is in shard 1. The fault acts on the leader of `shard_index`.
 void ExpectShortDelay(uint32_t shard_count, uint32_t shard_index, const Fault& inject_fault) {
   for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
-    SimulatedCell cell(seed, shard_count);
-    cell.simulator.RunFor(seconds(5) + milliseconds(cell.simulator.DrawInteger(400)));
+    SimulatedShard shard(seed, shard_count);
+    shard.simulator.RunFor(seconds(5) + milliseconds(shard.simulator.DrawInteger(400)));
     Duration max_latency{};
     TaskGroup jobs;
     for (int index = 0; index < 60; ++index) {
-      jobs.Spawn(TimeJob(cell, max_latency));
-      if (index == 5) inject_fault(cell, cell.WaitForLeader(shard_index));
-      cell.simulator.RunFor(milliseconds(100));
+      jobs.Spawn(TimeJob(shard, max_latency));
+      if (index == 5) inject_fault(shard, shard.WaitForLeader(shard_index));
+      shard.simulator.RunFor(milliseconds(100));
     }
-    ASSERT_TRUE(cell.simulator.RunUntil([&] { return jobs.GetTaskCount() == 0; }));
+    ASSERT_TRUE(shard.simulator.RunUntil([&] { return jobs.GetTaskCount() == 0; }));
     EXPECT_LE(ToSeconds(max_latency), ToSeconds(kMaxDelay))
         << "shard " << shard_index << " of " << shard_count << ", seed " << seed;
   }
@@ -52,41 +52,41 @@ void ExpectShortDelayForEveryLeader(const Fault& inject_fault) {
 }
 
 TEST(FailoverTimeTest, ALeaderLosesPower) {
-  ExpectShortDelayForEveryLeader([](SimulatedCell& cell, const std::string& leader) {
-    cell.simulator.CrashNode(leader, Simulator::Crash::kPowerLoss);
+  ExpectShortDelayForEveryLeader([](SimulatedShard& shard, const std::string& leader) {
+    shard.simulator.CrashNode(leader, Simulator::Crash::kPowerLoss);
   });
 }
 
 TEST(FailoverTimeTest, TheLeadersOfTwoShardsLosePower) {
-  ExpectShortDelay(2, 1, [](SimulatedCell& cell, const std::string& leader) {
-    cell.simulator.CrashNode(cell.WaitForLeader(0), Simulator::Crash::kPowerLoss);
-    cell.simulator.CrashNode(leader, Simulator::Crash::kPowerLoss);
+  ExpectShortDelay(2, 1, [](SimulatedShard& shard, const std::string& leader) {
+    shard.simulator.CrashNode(shard.WaitForLeader(0), Simulator::Crash::kPowerLoss);
+    shard.simulator.CrashNode(leader, Simulator::Crash::kPowerLoss);
   });
 }
 
 TEST(FailoverTimeTest, ALeaderIsCutFromEtcd) {
-  ExpectShortDelayForEveryLeader([](SimulatedCell& cell, const std::string& leader) {
-    cell.etcd.SetReachable(leader, false);
+  ExpectShortDelayForEveryLeader([](SimulatedShard& shard, const std::string& leader) {
+    shard.etcd.SetReachable(leader, false);
   });
 }
 
 TEST(FailoverTimeTest, ALeaderIsCutFromTheGateways) {
   ExpectShortDelayForEveryLeader(
-      [](SimulatedCell& cell, const std::string& leader) { cell.CutLink(leader, kGateway); });
+      [](SimulatedShard& shard, const std::string& leader) { shard.CutLink(leader, kGateway); });
 }
 
 TEST(FailoverTimeTest, ALeaderIsCutFromTheWorkers) {
-  ExpectShortDelayForEveryLeader([](SimulatedCell& cell, const std::string& leader) {
-    for (const std::string& worker : kWorkers) cell.CutLink(leader, worker);
+  ExpectShortDelayForEveryLeader([](SimulatedShard& shard, const std::string& leader) {
+    for (const std::string& worker : kWorkers) shard.CutLink(leader, worker);
   });
 }
 
 TEST(FailoverTimeTest, ALeaderIsCutFromTheOtherShard) {
   for (const uint32_t shard_index : {0, 1}) {
-    ExpectShortDelay(2, shard_index, [&](SimulatedCell& cell, const std::string& leader) {
+    ExpectShortDelay(2, shard_index, [&](SimulatedShard& shard, const std::string& leader) {
       for (const Endpoint& other :
-           GetCoordinatorEndpoints(cell.config, GetShardName(1 - shard_index))) {
-        cell.CutLink(leader, other.node_name);
+           GetCoordinatorEndpoints(shard.config, GetShardName(1 - shard_index))) {
+        shard.CutLink(leader, other.node_name);
       }
     });
   }

@@ -2,8 +2,8 @@
 // the number of seeds.
 #include <cstdlib>
 
-#include "tenancy/object_names.h"
 #include "net/node.h"
+#include "tenancy/object_names.h"
 #include "tests/coordinator/simulated_shard.h"
 
 namespace keylease::coordinator {
@@ -19,34 +19,34 @@ constexpr int kFaultCount = 15;
 
 class FaultHistory {
  public:
-  explicit FaultHistory(uint64_t seed) : shard_count_(1 + seed % 3), cell_(seed, shard_count_) {}
+  explicit FaultHistory(uint64_t seed) : shard_count_(1 + seed % 3), shard_(seed, shard_count_) {}
 
   // Returns the digest of the simulator's trace.
   uint64_t Run() {
     v1::TenantSettings settings;
     settings.set_submission_window_s(20);
     for (const char* tenant : kTenants) {
-      if (tenant != std::string_view(kTenant)) cell_.AddTenant(tenant);
-      cell_.UpdateSettings(settings, tenant);
+      if (tenant != std::string_view(kTenant)) shard_.AddTenant(tenant);
+      shard_.UpdateSettings(settings, tenant);
     }
     for (int index = 0; index < kClientCount; ++index) clients_.Spawn(RunClient());
     clients_.Spawn(ReplaceGenerations());
     clients_.Spawn(MoveTenants());
     for (int index = 0; index < kFaultCount; ++index) InjectFault();
     is_stopping_ = true;
-    EXPECT_TRUE(cell_.simulator.RunUntil([this] { return clients_.GetTaskCount() == 0; }));
+    EXPECT_TRUE(shard_.simulator.RunUntil([this] { return clients_.GetTaskCount() == 0; }));
     CheckFinalState();
-    return cell_.simulator.GetTraceDigest();
+    return shard_.simulator.GetTraceDigest();
   }
 
  private:
-  uint64_t Draw(uint64_t limit) { return cell_.simulator.DrawInteger(limit); }
+  uint64_t Draw(uint64_t limit) { return shard_.simulator.DrawInteger(limit); }
 
   const char* DrawTenant() { return kTenants[Draw(kTenants.size())]; }
 
   void InjectFault() {
-    Simulator& simulator = cell_.simulator;
-    const std::vector<std::string> coordinators = cell_.ListCoordinators();
+    Simulator& simulator = shard_.simulator;
+    const std::vector<std::string> coordinators = shard_.ListCoordinators();
     const std::string& coordinator = coordinators[Draw(coordinators.size())];
     const std::string& worker = kWorkers[Draw(kWorkers.size())];
     const std::string& node = Draw(3) == 0 ? worker : coordinator;
@@ -57,29 +57,29 @@ class FaultHistory {
         simulator.CrashNode(
             node, Draw(2) == 0 ? Simulator::Crash::kProcess : Simulator::Crash::kPowerLoss);
         wait();
-        return cell_.StartNode(node);
+        return shard_.StartNode(node);
       case 2:
         simulator.PauseNode(node);
         wait();
         return simulator.ResumeNode(node);
       case 3:
-        cell_.CutLink(coordinator,
-                      std::array<std::string, 3>{worker, kGateway,
-                                                 coordinators[Draw(coordinators.size())]}[Draw(3)]);
+        shard_.CutLink(coordinator,
+                       std::array<std::string, 3>{
+                           worker, kGateway, coordinators[Draw(coordinators.size())]}[Draw(3)]);
         wait();
         return simulator.RepairNetwork();
       case 4:
-        cell_.etcd.SetReachable(coordinator, false);
+        shard_.etcd.SetReachable(coordinator, false);
         wait();
-        return cell_.etcd.SetReachable(coordinator, true);
+        return shard_.etcd.SetReachable(coordinator, true);
       case 5:
-        cell_.etcd.SetFaultPercent(20);
+        shard_.etcd.SetFaultPercent(20);
         wait();
-        return cell_.etcd.SetFaultPercent(0);
+        return shard_.etcd.SetFaultPercent(0);
       case 6:
-        cell_.cut_from_stores.insert(coordinator);
+        shard_.cut_from_stores.insert(coordinator);
         wait();
-        return cell_.cut_from_stores.clear();
+        return shard_.cut_from_stores.clear();
       default:
         simulator.SetClockOffset(coordinator, seconds(static_cast<int64_t>(Draw(20)) - 10));
         wait();
@@ -89,8 +89,8 @@ class FaultHistory {
   Task<void> RunClient() {
     while (!is_stopping_) {
       co_await runtime_.Sleep(milliseconds(Draw(300)));
-      const v1::JobHeader header = cell_.MakeHeader(DrawTenant());
-      const absl::Status submission = (co_await cell_.SubmitJob(header)).status();
+      const v1::JobHeader header = shard_.MakeHeader(DrawTenant());
+      const absl::Status submission = (co_await shard_.SubmitJob(header)).status();
       if (!submission.ok()) {
         // The generation was replaced, or the submission window ended, during a fault.
         EXPECT_THAT(submission,
@@ -99,13 +99,13 @@ class FaultHistory {
         continue;
       }
       if (Draw(4) != 0) {
-        const absl::StatusOr<v1::JobRecord> outcome = co_await cell_.WaitForOutcome(header);
+        const absl::StatusOr<v1::JobRecord> outcome = co_await shard_.WaitForOutcome(header);
         EXPECT_EQ(outcome.status(), absl::OkStatus());
         outcomes_[header.job_id()] = outcome.value_or(v1::JobRecord());
       }
       if (outcomes_.contains(header.job_id()) && Draw(2) == 0) continue;
       outcomes_.erase(header.job_id());
-      EXPECT_EQ(co_await cell_.DeleteJob(header), absl::OkStatus());
+      EXPECT_EQ(co_await shard_.DeleteJob(header), absl::OkStatus());
       deleted_jobs_.push_back(header);
     }
   }
@@ -113,11 +113,11 @@ class FaultHistory {
   Task<void> ReplaceGenerations() {
     while (!is_stopping_) {
       co_await runtime_.Sleep(milliseconds(Draw(10'000)));
-      const v1::JobHeader old_header = cell_.MakeHeader(DrawTenant());
+      const v1::JobHeader old_header = shard_.MakeHeader(DrawTenant());
       EXPECT_EQ(
-          co_await cell_.CommitGeneration(cell_.MakeNextIdentity(old_header.identity().tenant())),
+          co_await shard_.CommitGeneration(shard_.MakeNextIdentity(old_header.identity().tenant())),
           absl::OkStatus());
-      EXPECT_FALSE((co_await cell_.SubmitJob(old_header)).ok());
+      EXPECT_FALSE((co_await shard_.SubmitJob(old_header)).ok());
     }
   }
 
@@ -127,39 +127,40 @@ class FaultHistory {
       v1::MoveTenantRequest request;
       request.set_name(DrawTenant());
       request.set_shard(GetShardName(Draw(shard_count_)));
-      const absl::Status status = co_await cell_.RequestMove(request);
+      const absl::Status status = co_await shard_.RequestMove(request);
       EXPECT_TRUE(status.ok() || IsRetryable(status)) << status;
     }
   }
 
   void CheckFinalState() {
-    cell_.simulator.RunFor(seconds(60));
+    shard_.simulator.RunFor(seconds(60));
     uint64_t result_bytes = 0;
     for (const auto& [job_id, outcome] : outcomes_) {
-      ASSERT_EQ(cell_.CheckOutcome(outcome.header()), absl::OkStatus()) << job_id;
-      const v1::JobRecord job = cell_.simulator.RunTask(cell_.SubmitJob(outcome.header())).value();
+      ASSERT_EQ(shard_.CheckOutcome(outcome.header()), absl::OkStatus()) << job_id;
+      const v1::JobRecord job =
+          shard_.simulator.RunTask(shard_.SubmitJob(outcome.header())).value();
       ASSERT_EQ(job.results(0).name(), outcome.results(0).name());
       result_bytes += 1000 + job.results(0).size();
     }
     for (const v1::JobHeader& header : deleted_jobs_) {
-      ASSERT_THAT(cell_.Submit(header), HasCode(ErrorCode::kDeleted)) << header.job_id();
+      ASSERT_THAT(shard_.Submit(header), HasCode(ErrorCode::kDeleted)) << header.job_id();
     }
     EXPECT_FALSE(outcomes_.empty());
-    EXPECT_EQ(cell_.GetCell().recent_job_count(), 0);
+    EXPECT_EQ(shard_.GetShard().recent_job_count(), 0);
     size_t result_count = 0;
     for (const char* tenant : kTenants) {
-      result_bytes -= cell_.ReadTenant(tenant).result_bytes();
-      result_count += cell_.CountObjects(GetTenantResultPrefix(tenant));
-      EXPECT_EQ(cell_.CountObjects(GetTenantInputPrefix(tenant)), 0);
-      EXPECT_EQ(cell_.CountObjects(std::string("tenants/") + tenant + "/generations/"), 1);
+      result_bytes -= shard_.ReadTenant(tenant).result_bytes();
+      result_count += shard_.CountObjects(GetTenantResultPrefix(tenant));
+      EXPECT_EQ(shard_.CountObjects(GetTenantInputPrefix(tenant)), 0);
+      EXPECT_EQ(shard_.CountObjects(std::string("tenants/") + tenant + "/generations/"), 1);
     }
     EXPECT_EQ(result_bytes, 0);
     EXPECT_EQ(result_count, outcomes_.size());
   }
 
   const uint32_t shard_count_;
-  SimulatedCell cell_;
-  Runtime& runtime_ = cell_.simulator.AddNode("client", Role::kTenant);
+  SimulatedShard shard_;
+  Runtime& runtime_ = shard_.simulator.AddNode("client", Role::kTenant);
   // By job identifier, of the jobs that were not deleted.
   std::map<std::string, v1::JobRecord> outcomes_;
   std::vector<v1::JobHeader> deleted_jobs_;

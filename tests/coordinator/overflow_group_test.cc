@@ -12,18 +12,18 @@ using testing::IsEmpty;
 // The parameter tells whether the group reports that it is full before it refuses a record.
 class OverflowGroupTest : public testing::TestWithParam<bool> {
  protected:
-  OverflowGroupTest() : cell_(/*seed=*/1, /*shard_count=*/2) { cell_.store_state->groups[1]; }
+  OverflowGroupTest() : shard_(/*seed=*/1, /*shard_count=*/2) { shard_.store_state->groups[1]; }
 
   void SetFull(uint32_t index, bool is_full) {
-    store::InMemoryObjectStore::Group& group = cell_.store_state->groups[index];
+    store::InMemoryObjectStore::Group& group = shard_.store_state->groups[index];
     group.is_reserve_exhausted = is_full;
     if (GetParam()) group.writable_bytes = is_full ? 0 : uint64_t{1} << 50;
   }
 
   v1::JobHeader RunAndArchiveJob() {
-    v1::JobHeader header = cell_.MakeHeader();
-    EXPECT_EQ(cell_.RunJob(header), absl::OkStatus());
-    cell_.WaitUntilArchived();
+    v1::JobHeader header = shard_.MakeHeader();
+    EXPECT_EQ(shard_.RunJob(header), absl::OkStatus());
+    shard_.WaitUntilArchived();
     job_ids_.push_back(header.job_id());
     return header;
   }
@@ -31,7 +31,7 @@ class OverflowGroupTest : public testing::TestWithParam<bool> {
   std::vector<std::string> ListJobIds() {
     v1::TenantRequest request;
     request.set_list_jobs("");
-    const v1::TenantResponse response = cell_.Call(kTenant, request).value();
+    const v1::TenantResponse response = shard_.Call(kTenant, request).value();
     std::vector<std::string> ids;
     for (const auto& job : response.jobs()) ids.push_back(job.header().job_id());
     return ids;
@@ -40,7 +40,7 @@ class OverflowGroupTest : public testing::TestWithParam<bool> {
   std::vector<uint64_t> ListAuditSequences() {
     v1::TenantRequest request;
     request.set_list_audit_events(0);
-    const v1::TenantResponse response = cell_.Call(kTenant, request).value();
+    const v1::TenantResponse response = shard_.Call(kTenant, request).value();
     std::vector<uint64_t> sequences;
     for (const v1::AuditEvent& event : response.audit_page().events()) {
       sequences.push_back(event.sequence());
@@ -48,7 +48,7 @@ class OverflowGroupTest : public testing::TestWithParam<bool> {
     return sequences;
   }
 
-  SimulatedCell cell_;
+  SimulatedShard shard_;
   std::vector<std::string> job_ids_;
 };
 
@@ -57,32 +57,32 @@ INSTANTIATE_TEST_SUITE_P(All, OverflowGroupTest, testing::Bool());
 TEST_P(OverflowGroupTest, ATenantWithSpaceInItsHomeGroupUsesNoOther) {
   SetFull(1, true);
   RunAndArchiveJob();
-  EXPECT_THAT(cell_.ReadTenant().overflow_groups(), IsEmpty());
+  EXPECT_THAT(shard_.ReadTenant().overflow_groups(), IsEmpty());
 }
 
 TEST_P(OverflowGroupTest, JobsAreArchivedListedAndDeletedInEveryHomeGroup) {
   v1::TenantSettings settings;
   settings.set_submission_window_s(120);
-  cell_.UpdateSettings(settings);
+  shard_.UpdateSettings(settings);
   std::vector<v1::JobHeader> headers = {RunAndArchiveJob()};
   SetFull(0, true);
   headers.push_back(RunAndArchiveJob());
   headers.push_back(RunAndArchiveJob());
   SetFull(0, false);
   headers.push_back(RunAndArchiveJob());
-  EXPECT_THAT(cell_.ReadTenant().overflow_groups(), ElementsAre(1));
-  cell_.MoveTenant(kTenant, 1);
+  EXPECT_THAT(shard_.ReadTenant().overflow_groups(), ElementsAre(1));
+  shard_.MoveTenant(kTenant, 1);
   EXPECT_EQ(ListJobIds(), job_ids_);
 
   // The merging of tombstones must keep the results of the job whose record is in group 1.
   for (const size_t index : {0, 1, 3}) {
-    ASSERT_EQ(cell_.simulator.RunTask(cell_.DeleteJob(headers[index])), absl::OkStatus());
+    ASSERT_EQ(shard_.simulator.RunTask(shard_.DeleteJob(headers[index])), absl::OkStatus());
   }
-  cell_.WaitUntilArchived();
-  EXPECT_THAT(cell_.Submit(headers[1]), HasCode(ErrorCode::kDeleted));
-  EXPECT_EQ(cell_.CountObjects(GetJobRecordPrefix(kTenant)), 1);
-  cell_.simulator.RunFor(seconds(400));
-  EXPECT_EQ(cell_.CheckOutcome(headers[2]), absl::OkStatus());
+  shard_.WaitUntilArchived();
+  EXPECT_THAT(shard_.Submit(headers[1]), HasCode(ErrorCode::kDeleted));
+  EXPECT_EQ(shard_.CountObjects(GetJobRecordPrefix(kTenant)), 1);
+  shard_.simulator.RunFor(seconds(400));
+  EXPECT_EQ(shard_.CheckOutcome(headers[2]), absl::OkStatus());
   EXPECT_THAT(ListJobIds(), ElementsAre(job_ids_[2]));
 }
 
@@ -90,13 +90,13 @@ TEST_P(OverflowGroupTest, ADeletionRemovesAResultFromAGroupThatRefusedIt) {
   SetFull(1, true);
   const v1::JobHeader header = RunAndArchiveJob();
   const v1::ObjectReference result =
-      cell_.simulator.RunTask(cell_.WaitForOutcome(header))->results(0);
-  auto& groups = cell_.store_state->groups;
+      shard_.simulator.RunTask(shard_.WaitForOutcome(header))->results(0);
+  auto& groups = shard_.store_state->groups;
   // As if the third replica had kept it.
   groups.at(1 - result.group()).objects[result.name()] =
       groups.at(result.group()).objects.at(result.name());
-  ASSERT_EQ(cell_.simulator.RunTask(cell_.DeleteJob(header)), absl::OkStatus());
-  cell_.WaitUntilArchived();
+  ASSERT_EQ(shard_.simulator.RunTask(shard_.DeleteJob(header)), absl::OkStatus());
+  shard_.WaitUntilArchived();
   for (const auto& [index, group] : groups) {
     EXPECT_FALSE(group.objects.contains(result.name())) << "group " << index;
   }
@@ -104,21 +104,21 @@ TEST_P(OverflowGroupTest, ADeletionRemovesAResultFromAGroupThatRefusedIt) {
 
 TEST_P(OverflowGroupTest, MetadataFromBeforeTheOverflowHidesNoJobOrAuditEvent) {
   RunAndArchiveJob();
-  const simulation::EtcdModel::Keys old_keys = cell_.etcd.GetKeys();
+  const simulation::EtcdModel::Keys old_keys = shard_.etcd.GetKeys();
   SetFull(0, true);
   const v1::JobHeader header = RunAndArchiveJob();
   const std::vector<uint64_t> sequences = ListAuditSequences();
-  cell_.simulator.RunFor(seconds(5));
-  ASSERT_EQ(cell_.ReadTenant().archived_audit_sequence(), sequences.back());
+  shard_.simulator.RunFor(seconds(5));
+  ASSERT_EQ(shard_.ReadTenant().archived_audit_sequence(), sequences.back());
 
-  for (const std::string& name : cell_.ListCoordinators()) cell_.simulator.CrashNode(name);
-  cell_.simulator.RunFor(seconds(1));
-  cell_.etcd.Restore(old_keys);
-  cell_.etcd.ReplaceRecoveryMarker();
-  for (const std::string& name : cell_.ListCoordinators()) cell_.StartNode(name);
+  for (const std::string& name : shard_.ListCoordinators()) shard_.simulator.CrashNode(name);
+  shard_.simulator.RunFor(seconds(1));
+  shard_.etcd.Restore(old_keys);
+  shard_.etcd.ReplaceRecoveryMarker();
+  for (const std::string& name : shard_.ListCoordinators()) shard_.StartNode(name);
   EXPECT_EQ(ListAuditSequences(), sequences);
   EXPECT_EQ(ListJobIds(), job_ids_);
-  EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+  EXPECT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
 }
 
 TEST_P(OverflowGroupTest, AuditBlocksExpireInEveryHomeGroup) {
@@ -127,9 +127,9 @@ TEST_P(OverflowGroupTest, AuditBlocksExpireInEveryHomeGroup) {
   RunAndArchiveJob();
   v1::TenantSettings settings;
   settings.set_audit_retention_s(60);
-  cell_.UpdateSettings(settings);
-  cell_.simulator.RunFor(seconds(100));
-  EXPECT_EQ(cell_.CountObjects(GetAuditPrefix(kTenant)), 0);
+  shard_.UpdateSettings(settings);
+  shard_.simulator.RunFor(seconds(100));
+  EXPECT_EQ(shard_.CountObjects(GetAuditPrefix(kTenant)), 0);
 }
 
 }  // namespace

@@ -13,33 +13,33 @@ using std::chrono::seconds;
 class OverloadTest : public testing::Test {
  protected:
   OverloadTest() {
-    cell_.AddTenant("idle");
-    cell_.AddTenant("light");
-    cell_.StopWorkers();
+    shard_.AddTenant("idle");
+    shard_.AddTenant("light");
+    shard_.StopWorkers();
     for (int count = 0; count < 400; ++count) {
-      EXPECT_EQ(cell_.Submit(cell_.MakeHeader()), absl::OkStatus());
+      EXPECT_EQ(shard_.Submit(shard_.MakeHeader()), absl::OkStatus());
     }
-    EXPECT_EQ(cell_.Submit(cell_.MakeHeader("light")), absl::OkStatus());
+    EXPECT_EQ(shard_.Submit(shard_.MakeHeader("light")), absl::OkStatus());
   }
 
   void PauseLeader(Duration duration, int pause_count) {
     for (int count = 0; count < pause_count; ++count) {
-      cell_.simulator.PauseNode(leader_);
-      cell_.simulator.RunFor(duration);
-      cell_.simulator.ResumeNode(leader_);
-      cell_.simulator.RunFor(milliseconds(1));
+      shard_.simulator.PauseNode(leader_);
+      shard_.simulator.RunFor(duration);
+      shard_.simulator.ResumeNode(leader_);
+      shard_.simulator.RunFor(milliseconds(1));
     }
   }
 
   absl::Status RequestAdmission(const std::string& tenant, bool starts_upload = true) {
     v1::TenantRequest request =
-        SimulatedCell::MakeAdmission(cell_.MakeHeader(tenant), starts_upload ? 0 : 1);
+        SimulatedShard::MakeAdmission(shard_.MakeHeader(tenant), starts_upload ? 0 : 1);
     request.set_starts_upload(starts_upload);
-    return cell_.simulator.RunTask(cell_.Send(tenant, request)).status();
+    return shard_.simulator.RunTask(shard_.Send(tenant, request)).status();
   }
 
-  SimulatedCell cell_;
-  const std::string leader_ = cell_.WaitForLeader();
+  SimulatedShard shard_;
+  const std::string leader_ = shard_.WaitForLeader();
 };
 
 TEST_F(OverloadTest, OnlyATenantWithABacklogIsRefusedAndOnlyDuringTheOverload) {
@@ -47,7 +47,7 @@ TEST_F(OverloadTest, OnlyATenantWithABacklogIsRefusedAndOnlyDuringTheOverload) {
   EXPECT_THAT(RequestAdmission(kTenant), HasCode(ErrorCode::kOverloaded));
   EXPECT_EQ(RequestAdmission("idle"), absl::OkStatus());
   EXPECT_EQ(RequestAdmission("light"), absl::OkStatus());
-  cell_.simulator.RunFor(seconds(2));
+  shard_.simulator.RunFor(seconds(2));
   EXPECT_EQ(RequestAdmission(kTenant), absl::OkStatus());
 }
 
@@ -70,25 +70,25 @@ TEST_F(OverloadTest, TheGatewayRepeatsARefusalExceptForAPayload) {
   for (int count = 0; count < 5; ++count) {
     ASSERT_THAT(RequestAdmission(kTenant), HasCode(ErrorCode::kOverloaded));
   }
-  const Duration refusal_time = cell_.simulator.GetElapsedTime();
+  const Duration refusal_time = shard_.simulator.GetElapsedTime();
   EXPECT_THAT(RequestAdmission(kTenant), HasCode(ErrorCode::kOverloaded));
-  EXPECT_EQ(cell_.simulator.GetElapsedTime(), refusal_time);
+  EXPECT_EQ(shard_.simulator.GetElapsedTime(), refusal_time);
   EXPECT_THAT(RequestAdmission(kTenant, /*starts_upload=*/false), HasCode(ErrorCode::kOverloaded));
-  EXPECT_GT(cell_.simulator.GetElapsedTime(), refusal_time);
+  EXPECT_GT(shard_.simulator.GetElapsedTime(), refusal_time);
 }
 
 TEST_F(OverloadTest, MostOfABurstBeforeTheFirstRefusalDoesNotReachTheLeader) {
   const auto& refused_count = GetCounter("jobs_refused_total", "Refusals for lack of capacity");
   const double initial_count = refused_count.Value();
   PauseLeader(milliseconds(100), 30);
-  std::vector<Task<SimulatedCell::Response>> calls;
+  std::vector<Task<SimulatedShard::Response>> calls;
   for (int count = 0; count < 1000; ++count) {
-    v1::TenantRequest request = SimulatedCell::MakeAdmission(cell_.MakeHeader(), 0);
+    v1::TenantRequest request = SimulatedShard::MakeAdmission(shard_.MakeHeader(), 0);
     request.set_starts_upload(true);
-    calls.push_back(cell_.Send(kTenant, request));
+    calls.push_back(shard_.Send(kTenant, request));
   }
-  Runtime& runtime = cell_.simulator.AddNode("client", Role::kTenant);
-  for (const auto& response : cell_.simulator.RunTask(WhenAll(runtime, std::move(calls)))) {
+  Runtime& runtime = shard_.simulator.AddNode("client", Role::kTenant);
+  for (const auto& response : shard_.simulator.RunTask(WhenAll(runtime, std::move(calls)))) {
     ASSERT_THAT(response.status(), HasCode(ErrorCode::kOverloaded));
   }
   EXPECT_LE(refused_count.Value() - initial_count, 50);

@@ -28,26 +28,26 @@ struct Costs {
 // GatewayPool, and the gateway those of GatewayService, neither of which runs without gRPC.
 class LoadGenerator {
  public:
-  LoadGenerator(uint64_t seed, const Costs& costs) : cell_(seed), costs_(costs) {
-    for (size_t index = 0; index < kTenantCount; ++index) cell_.AddTenant(FormatTenantName(index));
-    const std::string leader = cell_.WaitForLeader();
-    cell_.simulator.CrashNode(kCoordinators[leader == kCoordinators[0] ? 1 : 0]);
-    cell_.StopWorkers();
-    cell_.worker_thread_count = 2;
-    cell_.StartNode(kWorkers[0]);
-    cell_.simulator.RunFor(seconds(5));
-    cell_.simulator.SetLoopCosts(leader, costs.coordinator);
-    cell_.simulator.SetLoopCosts(kGateway, {});
+  LoadGenerator(uint64_t seed, const Costs& costs) : shard_(seed), costs_(costs) {
+    for (size_t index = 0; index < kTenantCount; ++index) shard_.AddTenant(FormatTenantName(index));
+    const std::string leader = shard_.WaitForLeader();
+    shard_.simulator.CrashNode(kCoordinators[leader == kCoordinators[0] ? 1 : 0]);
+    shard_.StopWorkers();
+    shard_.worker_thread_count = 2;
+    shard_.StartNode(kWorkers[0]);
+    shard_.simulator.RunFor(seconds(5));
+    shard_.simulator.SetLoopCosts(leader, costs.coordinator);
+    shard_.simulator.SetLoopCosts(kGateway, {});
   }
-  ~LoadGenerator() { cell_.simulator.CrashNode(kGateway); }
+  ~LoadGenerator() { shard_.simulator.CrashNode(kGateway); }
 
   // Returns the jobs per minute that succeed during `duration`. Call it once.
   int64_t MeasureThroughput(int64_t offered_jobs_per_minute,
                             Duration duration = kMeasuredDuration) {
     tasks_.Spawn(OfferJobs(Duration(seconds(60)) / offered_jobs_per_minute));
-    cell_.simulator.RunFor(kWarmUpDuration);
+    shard_.simulator.RunFor(kWarmUpDuration);
     success_count_ = 0;
-    cell_.simulator.RunFor(duration);
+    shard_.simulator.RunFor(duration);
     return success_count_ * seconds(60) / duration;
   }
 
@@ -55,18 +55,18 @@ class LoadGenerator {
   static std::string FormatTenantName(size_t index) { return fmt::format("tenant-{}", index); }
 
   Duration DrawDuration(Duration limit) {
-    return Duration(cell_.simulator.DrawInteger(limit.count() + 1));
+    return Duration(shard_.simulator.DrawInteger(limit.count() + 1));
   }
 
   Task<void> OfferJobs(Duration mean_interval) {
     while (true) {
       co_await client_runtime_.Sleep(DrawDuration(2 * mean_interval));
-      tasks_.Spawn(RunJob(cell_.simulator.DrawInteger(kTenantCount)));
+      tasks_.Spawn(RunJob(shard_.simulator.DrawInteger(kTenantCount)));
     }
   }
 
   Task<void> RunJob(size_t tenant_index) {
-    const v1::JobHeader header = cell_.MakeHeader(FormatTenantName(tenant_index));
+    const v1::JobHeader header = shard_.MakeHeader(FormatTenantName(tenant_index));
     client::SubmissionBackoff& backoff = backoffs_[tenant_index];
     const TimePoint start_time = client_runtime_.GetTime();
     for (bool is_admitted = false;;) {
@@ -93,10 +93,10 @@ class LoadGenerator {
     const std::string& tenant = header.identity().tenant();
     co_await Yield(gateway_runtime_);
     co_await submissions_.WaitToStart({tenant, requests_admission ? "UploadJobPart" : "SubmitJob"});
-    cell_.simulator.ChargeLoop(kGateway, costs_.gateway_call);
-    v1::TenantRequest request = SimulatedCell::MakeAdmission(header, requests_admission ? 0 : 1);
+    shard_.simulator.ChargeLoop(kGateway, costs_.gateway_call);
+    v1::TenantRequest request = SimulatedShard::MakeAdmission(header, requests_admission ? 0 : 1);
     request.set_starts_upload(requests_admission);
-    KL_CO_ASSIGN_OR_RETURN(v1::TenantResponse response, co_await cell_.Send(tenant, request));
+    KL_CO_ASSIGN_OR_RETURN(v1::TenantResponse response, co_await shard_.Send(tenant, request));
     if (requests_admission) co_return absl::OkStatus();
     if (!response.has_job()) {
       v1::TenantRequest::AcceptJob& job = *request.mutable_accept_job();
@@ -105,18 +105,18 @@ class LoadGenerator {
       const std::string name = fmt::format("{}0-{:x}", response.admission().input_prefix(),
                                            gateway_runtime_.GenerateRandom());
       KL_CO_ASSIGN_OR_RETURN(*job.add_inputs(), co_await stores_.PutInAnyGroup(name, Buffer("x")));
-      KL_CO_ASSIGN_OR_RETURN(response, co_await cell_.Send(tenant, request));
+      KL_CO_ASSIGN_OR_RETURN(response, co_await shard_.Send(tenant, request));
     }
     if (response.job().state() == v1::JOB_STATE_SUCCEEDED) co_return absl::OkStatus();
-    KL_CO_ASSIGN_OR_RETURN(const v1::JobRecord job, co_await cell_.WaitForOutcome(header));
+    KL_CO_ASSIGN_OR_RETURN(const v1::JobRecord job, co_await shard_.WaitForOutcome(header));
     co_return FromErrorProto(job.error());
   }
 
-  SimulatedCell cell_;
+  SimulatedShard shard_;
   const Costs costs_;
-  Runtime& client_runtime_ = cell_.simulator.AddNode("client", Role::kTenant);
-  Runtime& gateway_runtime_ = cell_.simulator.AddNode(kGateway, Role::kGateway);
-  store::InMemoryObjectStore stores_{gateway_runtime_, cell_.store_state};
+  Runtime& client_runtime_ = shard_.simulator.AddNode("client", Role::kTenant);
+  Runtime& gateway_runtime_ = shard_.simulator.AddNode(kGateway, Role::kGateway);
+  store::InMemoryObjectStore stores_{gateway_runtime_, shard_.store_state};
   gateway::SubmissionQueue submissions_{gateway_runtime_};
   std::array<client::SubmissionBackoff, kTenantCount> backoffs_;
   int64_t success_count_ = 0;

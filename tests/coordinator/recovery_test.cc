@@ -1,7 +1,7 @@
 // Takeovers, restores of old metadata, store groups and generations.
-#include "tenancy/object_names.h"
 #include "net/node.h"
 #include "runtime/combinators.h"
+#include "tenancy/object_names.h"
 #include "tests/coordinator/simulated_shard.h"
 
 namespace keylease::coordinator {
@@ -12,28 +12,28 @@ using std::chrono::seconds;
 
 class RecoveryTest : public testing::Test {
  protected:
-  explicit RecoveryTest(uint32_t shard_count = 1) : cell_(/*seed=*/1, shard_count) {}
+  explicit RecoveryTest(uint32_t shard_count = 1) : shard_(/*seed=*/1, shard_count) {}
 
   void Restore(const simulation::EtcdModel::Keys& keys) {
-    for (const std::string& name : kCoordinators) cell_.simulator.CrashNode(name);
-    cell_.simulator.RunFor(seconds(1));
-    cell_.etcd.Restore(keys);
-    cell_.etcd.ReplaceRecoveryMarker();
-    for (const std::string& name : kCoordinators) cell_.StartNode(name);
+    for (const std::string& name : kCoordinators) shard_.simulator.CrashNode(name);
+    shard_.simulator.RunFor(seconds(1));
+    shard_.etcd.Restore(keys);
+    shard_.etcd.ReplaceRecoveryMarker();
+    for (const std::string& name : kCoordinators) shard_.StartNode(name);
   }
 
   // As when all three metadata disks return to a snapshot.
   void RestoreWithoutMarker(const simulation::EtcdModel::Keys& keys) {
-    for (const std::string& name : cell_.ListCoordinators()) cell_.simulator.CrashNode(name);
-    cell_.simulator.RunFor(seconds(1));
-    cell_.etcd.Restore(keys);
-    for (const std::string& name : cell_.ListCoordinators()) cell_.StartNode(name);
+    for (const std::string& name : shard_.ListCoordinators()) shard_.simulator.CrashNode(name);
+    shard_.simulator.RunFor(seconds(1));
+    shard_.etcd.Restore(keys);
+    for (const std::string& name : shard_.ListCoordinators()) shard_.StartNode(name);
   }
 
   // Starts a term that cannot compare `keys` with the stores.
   void RestoreWithoutStores(const simulation::EtcdModel::Keys& keys) {
-    cell_.simulator.RunFor(seconds(15));
-    for (const std::string& name : cell_.ListCoordinators()) cell_.cut_from_stores.insert(name);
+    shard_.simulator.RunFor(seconds(15));
+    for (const std::string& name : shard_.ListCoordinators()) shard_.cut_from_stores.insert(name);
     RestoreWithoutMarker(keys);
   }
 
@@ -42,13 +42,13 @@ class RecoveryTest : public testing::Test {
     RestoreWithoutStores(keys);
     tasks_.Spawn(
         ForwardResult(ReturnAfter(runtime_, seconds(60), absl::OkStatus()),
-                      [this](const absl::Status& /*status*/) { cell_.cut_from_stores.clear(); }));
+                      [this](const absl::Status& /*status*/) { shard_.cut_from_stores.clear(); }));
   }
 
   v1::TenantRecord ReconnectAndReadTenant() {
-    cell_.cut_from_stores.clear();
-    cell_.simulator.RunFor(seconds(60));
-    return cell_.ReadTenant();
+    shard_.cut_from_stores.clear();
+    shard_.simulator.RunFor(seconds(60));
+    return shard_.ReadTenant();
   }
 
   void RegisterCircuit(const std::string& name, const std::string& version = "") {
@@ -56,7 +56,7 @@ class RecoveryTest : public testing::Test {
     request.set_request_id(++request_count_);
     request.mutable_put_circuit()->set_name(name);
     request.mutable_put_circuit()->mutable_object()->set_name(name + version);
-    ASSERT_EQ(cell_.Call(kTenant, request).status(), absl::OkStatus());
+    ASSERT_EQ(shard_.Call(kTenant, request).status(), absl::OkStatus());
   }
 
   // As a gateway does, reads the record again for each attempt.
@@ -65,9 +65,10 @@ class RecoveryTest : public testing::Test {
     request.set_request_id(++request_count_);
     request.mutable_delete_circuit()->set_name(name);
     absl::Status status = MakeError(ErrorCode::kUnavailable, "no attempt yet");
-    for (; IsRetryable(status); cell_.simulator.RunFor(seconds(1))) {
-      request.mutable_delete_circuit()->set_circuit_revision(cell_.ReadTenant().circuit_revision());
-      status = cell_.simulator.RunTask(cell_.Send(kTenant, request)).status();
+    for (; IsRetryable(status); shard_.simulator.RunFor(seconds(1))) {
+      request.mutable_delete_circuit()->set_circuit_revision(
+          shard_.ReadTenant().circuit_revision());
+      status = shard_.simulator.RunTask(shard_.Send(kTenant, request)).status();
     }
     ASSERT_EQ(status, absl::OkStatus());
   }
@@ -76,7 +77,7 @@ class RecoveryTest : public testing::Test {
     v1::CreateTenantRequest request;
     request.set_name(name);
     request.set_allow_existing(allow_existing);
-    return cell_.CallOperator(&Term::CreateTenant, request);
+    return shard_.CallOperator(&Term::CreateTenant, request);
   }
 
   void UpdateTenant(v1::UpdateTenantRequest request) {
@@ -85,8 +86,8 @@ class RecoveryTest : public testing::Test {
     absl::Status status;
     // As SendFencedChange does, because a reconciliation may raise the revision.
     do {
-      request.set_seen_operator_revision(cell_.ReadTenant().operator_revision());
-      status = cell_.CallOperator(&Term::UpdateTenant, request).status();
+      request.set_seen_operator_revision(shard_.ReadTenant().operator_revision());
+      status = shard_.CallOperator(&Term::UpdateTenant, request).status();
     } while (HasErrorCode(status, ErrorCode::kFailedPrecondition));
     ASSERT_EQ(status, absl::OkStatus());
   }
@@ -106,13 +107,13 @@ class RecoveryTest : public testing::Test {
   // Returns the name of the copy that one store has kept of a refused result.
   std::string AddRefusedResult(const v1::JobHeader& header) {
     std::string name = GetResultPrefix(kTenant, header.job_id()) + "0~refused";
-    cell_.store_state->groups[0].objects[name].reference.set_name(name);
-    cell_.unreplicated_names.insert(name);
+    shard_.store_state->groups[0].objects[name].reference.set_name(name);
+    shard_.unreplicated_names.insert(name);
     return name;
   }
 
-  SimulatedCell cell_;
-  Runtime& runtime_ = cell_.simulator.AddNode("timer", Role::kGateway);
+  SimulatedShard shard_;
+  Runtime& runtime_ = shard_.simulator.AddNode("timer", Role::kGateway);
   uint64_t request_count_ = 0;
   TaskGroup tasks_;
 };
@@ -123,237 +124,237 @@ class ShardedRecoveryTest : public RecoveryTest {
 };
 
 TEST_F(RecoveryTest, ARestoreAdoptsTheResultOfAJobThatWasNotArchivedYet) {
-  cell_.StopWorkers();
-  const v1::JobHeader header = cell_.MakeHeader();
-  ASSERT_EQ(cell_.Submit(header), absl::OkStatus());
-  const auto old_metadata = cell_.etcd.GetKeys();
-  cell_.StartWorkers();
-  ASSERT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
-  ASSERT_TRUE(cell_.simulator.RunUntil([&] { return cell_.CountObjects("cells/") == 0; }));
-  ASSERT_EQ(cell_.CountObjects(GetJobRecordPrefix(kTenant)), 0);
+  shard_.StopWorkers();
+  const v1::JobHeader header = shard_.MakeHeader();
+  ASSERT_EQ(shard_.Submit(header), absl::OkStatus());
+  const auto old_metadata = shard_.etcd.GetKeys();
+  shard_.StartWorkers();
+  ASSERT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
+  ASSERT_TRUE(shard_.simulator.RunUntil([&] { return shard_.CountObjects("cells/") == 0; }));
+  ASSERT_EQ(shard_.CountObjects(GetJobRecordPrefix(kTenant)), 0);
   Restore(old_metadata);
-  cell_.WaitUntilArchived();
-  EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+  shard_.WaitUntilArchived();
+  EXPECT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
 }
 
 TEST_F(RecoveryTest, ARestoreRecountsTheResultBytes) {
   for (int delay_s = 0; delay_s < 10; ++delay_s) {
-    const std::array headers = {cell_.MakeHeader(), cell_.MakeHeader(), cell_.MakeHeader()};
-    ASSERT_EQ(cell_.RunJob(headers[0]), absl::OkStatus());
-    ASSERT_EQ(cell_.RunJob(headers[1]), absl::OkStatus());
-    cell_.WaitUntilArchived();
-    ASSERT_EQ(cell_.RunJob(headers[2]), absl::OkStatus());
-    const auto old_metadata = cell_.etcd.GetKeys();
-    cell_.simulator.RunFor(seconds(delay_s));
-    ASSERT_EQ(cell_.simulator.RunTask(cell_.DeleteJob(headers[0])), absl::OkStatus());
-    const uint64_t result_bytes = cell_.ReadTenant().result_bytes();
-    ASSERT_TRUE(cell_.simulator.RunUntil([&] {
-      return cell_.CountObjects(GetJobRecordPrefix(kTenant) + headers[0].job_id()) == 0;
+    const std::array headers = {shard_.MakeHeader(), shard_.MakeHeader(), shard_.MakeHeader()};
+    ASSERT_EQ(shard_.RunJob(headers[0]), absl::OkStatus());
+    ASSERT_EQ(shard_.RunJob(headers[1]), absl::OkStatus());
+    shard_.WaitUntilArchived();
+    ASSERT_EQ(shard_.RunJob(headers[2]), absl::OkStatus());
+    const auto old_metadata = shard_.etcd.GetKeys();
+    shard_.simulator.RunFor(seconds(delay_s));
+    ASSERT_EQ(shard_.simulator.RunTask(shard_.DeleteJob(headers[0])), absl::OkStatus());
+    const uint64_t result_bytes = shard_.ReadTenant().result_bytes();
+    ASSERT_TRUE(shard_.simulator.RunUntil([&] {
+      return shard_.CountObjects(GetJobRecordPrefix(kTenant) + headers[0].job_id()) == 0;
     }));
     Restore(old_metadata);
-    ASSERT_EQ(cell_.ReadTenant().result_bytes(), result_bytes) << "after " << delay_s << " s";
+    ASSERT_EQ(shard_.ReadTenant().result_bytes(), result_bytes) << "after " << delay_s << " s";
   }
 }
 
 TEST_F(RecoveryTest, ARestoreRunsAJobAgainWhoseResultWasRefused) {
-  cell_.StopWorkers();
-  const v1::JobHeader header = cell_.MakeHeader();
-  ASSERT_EQ(cell_.Submit(header), absl::OkStatus());
+  shard_.StopWorkers();
+  const v1::JobHeader header = shard_.MakeHeader();
+  ASSERT_EQ(shard_.Submit(header), absl::OkStatus());
   const std::string refused_name = AddRefusedResult(header);
-  const auto metadata = cell_.etcd.GetKeys();
+  const auto metadata = shard_.etcd.GetKeys();
   Restore(metadata);
-  cell_.StartWorkers();
-  EXPECT_NE(cell_.simulator.RunTask(cell_.WaitForOutcome(header)).value().results(0).name(),
+  shard_.StartWorkers();
+  EXPECT_NE(shard_.simulator.RunTask(shard_.WaitForOutcome(header)).value().results(0).name(),
             refused_name);
-  EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+  EXPECT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
 }
 
 TEST_F(RecoveryTest, ARestorePrefersAReplicatedResultAndDeletesBoth) {
-  cell_.StopWorkers();
-  const v1::JobHeader header = cell_.MakeHeader();
-  ASSERT_EQ(cell_.Submit(header), absl::OkStatus());
-  const auto old_metadata = cell_.etcd.GetKeys();
-  cell_.StartWorkers();
-  ASSERT_TRUE(cell_.simulator.RunUntil([&] { return cell_.CountObjects("cells/") == 0; }));
+  shard_.StopWorkers();
+  const v1::JobHeader header = shard_.MakeHeader();
+  ASSERT_EQ(shard_.Submit(header), absl::OkStatus());
+  const auto old_metadata = shard_.etcd.GetKeys();
+  shard_.StartWorkers();
+  ASSERT_TRUE(shard_.simulator.RunUntil([&] { return shard_.CountObjects("cells/") == 0; }));
   const std::string refused_name = AddRefusedResult(header);
   Restore(old_metadata);
-  EXPECT_NE(cell_.simulator.RunTask(cell_.WaitForOutcome(header)).value().results(0).name(),
+  EXPECT_NE(shard_.simulator.RunTask(shard_.WaitForOutcome(header)).value().results(0).name(),
             refused_name);
-  cell_.WaitUntilArchived();
-  ASSERT_EQ(cell_.simulator.RunTask(cell_.DeleteJob(header)), absl::OkStatus());
-  cell_.WaitUntilArchived();
-  EXPECT_EQ(cell_.CountObjects(GetTenantResultPrefix(kTenant)), 0);
+  shard_.WaitUntilArchived();
+  ASSERT_EQ(shard_.simulator.RunTask(shard_.DeleteJob(header)), absl::OkStatus());
+  shard_.WaitUntilArchived();
+  EXPECT_EQ(shard_.CountObjects(GetTenantResultPrefix(kTenant)), 0);
 }
 
 TEST_F(RecoveryTest, ARestoreAdoptsTheLastCopyOfAResultWhoseInputsAreDeleted) {
-  cell_.StopWorkers();
-  const v1::JobHeader header = cell_.MakeHeader();
-  ASSERT_EQ(cell_.Submit(header), absl::OkStatus());
-  const auto old_metadata = cell_.etcd.GetKeys();
-  cell_.StartWorkers();
-  cell_.unreplicated_names.insert(
-      cell_.simulator.RunTask(cell_.WaitForOutcome(header)).value().results(0).name());
-  ASSERT_TRUE(cell_.simulator.RunUntil([&] { return cell_.CountObjects("cells/") == 0; }));
+  shard_.StopWorkers();
+  const v1::JobHeader header = shard_.MakeHeader();
+  ASSERT_EQ(shard_.Submit(header), absl::OkStatus());
+  const auto old_metadata = shard_.etcd.GetKeys();
+  shard_.StartWorkers();
+  shard_.unreplicated_names.insert(
+      shard_.simulator.RunTask(shard_.WaitForOutcome(header)).value().results(0).name());
+  ASSERT_TRUE(shard_.simulator.RunUntil([&] { return shard_.CountObjects("cells/") == 0; }));
   Restore(old_metadata);
-  EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+  EXPECT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
 }
 
 TEST_F(RecoveryTest, ARestoreKeepsAJobWhoseRecordWasRefused) {
-  const v1::JobHeader header = cell_.MakeHeader();
-  ASSERT_EQ(cell_.Submit(header), absl::OkStatus());
-  ASSERT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
-  const auto metadata = cell_.etcd.GetKeys();
-  cell_.WaitUntilArchived();
+  const v1::JobHeader header = shard_.MakeHeader();
+  ASSERT_EQ(shard_.Submit(header), absl::OkStatus());
+  ASSERT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
+  const auto metadata = shard_.etcd.GetKeys();
+  shard_.WaitUntilArchived();
   const std::string name = GetJobRecordPrefix(kTenant) + header.job_id();
-  cell_.unreplicated_names.insert(name);
+  shard_.unreplicated_names.insert(name);
   Restore(metadata);
-  ASSERT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+  ASSERT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
   // The only disk with that record is lost.
-  ASSERT_EQ(cell_.store_state->groups[0].objects.erase(name), 1);
-  cell_.WaitUntilArchived();
-  EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
-  EXPECT_EQ(cell_.CountObjects(GetJobRecordPrefix(kTenant)), 1);
+  ASSERT_EQ(shard_.store_state->groups[0].objects.erase(name), 1);
+  shard_.WaitUntilArchived();
+  EXPECT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
+  EXPECT_EQ(shard_.CountObjects(GetJobRecordPrefix(kTenant)), 1);
 }
 
 TEST_F(RecoveryTest, TwoRestoresOfOneCopyUseDifferentEpochs) {
-  const auto old_metadata = cell_.etcd.GetKeys();
+  const auto old_metadata = shard_.etcd.GetKeys();
   uint64_t last_epoch = 0;
   for (int count = 0; count < 3; ++count) {
     Restore(old_metadata);
-    EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
-    EXPECT_GT(cell_.GetCell().epoch(), std::exchange(last_epoch, cell_.GetCell().epoch()));
-    cell_.WaitUntilArchived();
+    EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
+    EXPECT_GT(shard_.GetShard().epoch(), std::exchange(last_epoch, shard_.GetShard().epoch()));
+    shard_.WaitUntilArchived();
   }
 }
 
 TEST_F(RecoveryTest, ARestoreKeepsTheKeysOfAnUploadThatBecameCurrent) {
-  const v1::GenerationIdentity identity = cell_.MakeNextIdentity();
+  const v1::GenerationIdentity identity = shard_.MakeNextIdentity();
   v1::TenantRequest request;
   *request.mutable_begin_key_upload() = identity;
-  ASSERT_TRUE(cell_.Call(kTenant, request).ok());
-  const v1::JobHeader old_header = cell_.MakeHeader();
-  const auto old_metadata = cell_.etcd.GetKeys();
-  ASSERT_EQ(cell_.simulator.RunTask(cell_.CommitGeneration(identity)), absl::OkStatus());
+  ASSERT_TRUE(shard_.Call(kTenant, request).ok());
+  const v1::JobHeader old_header = shard_.MakeHeader();
+  const auto old_metadata = shard_.etcd.GetKeys();
+  ASSERT_EQ(shard_.simulator.RunTask(shard_.CommitGeneration(identity)), absl::OkStatus());
   Restore(old_metadata);
-  EXPECT_THAT(cell_.Submit(old_header), HasCode(ErrorCode::kStaleGeneration));
-  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+  EXPECT_THAT(shard_.Submit(old_header), HasCode(ErrorCode::kStaleGeneration));
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
 }
 
 TEST_F(RecoveryTest, AnUnreportedRestoreWhileTheStoresAreDownDeletesNothing) {
-  cell_.StopWorkers();
-  const v1::JobHeader header = cell_.MakeHeader();
-  ASSERT_EQ(cell_.Submit(header), absl::OkStatus());
-  const auto old_metadata = cell_.etcd.GetKeys();
-  cell_.RestartCoordinators();
-  cell_.StartWorkers();
-  ASSERT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
-  cell_.WaitUntilArchived();
+  shard_.StopWorkers();
+  const v1::JobHeader header = shard_.MakeHeader();
+  ASSERT_EQ(shard_.Submit(header), absl::OkStatus());
+  const auto old_metadata = shard_.etcd.GetKeys();
+  shard_.RestartCoordinators();
+  shard_.StartWorkers();
+  ASSERT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
+  shard_.WaitUntilArchived();
 
-  cell_.cut_from_stores = {kCoordinators.begin(), kCoordinators.end()};
-  cell_.etcd.Restore(old_metadata);
-  cell_.RestartCoordinators();
-  cell_.simulator.RunFor(seconds(35));
-  cell_.cut_from_stores.clear();
-  cell_.simulator.RunFor(seconds(60));
-  EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+  shard_.cut_from_stores = {kCoordinators.begin(), kCoordinators.end()};
+  shard_.etcd.Restore(old_metadata);
+  shard_.RestartCoordinators();
+  shard_.simulator.RunFor(seconds(35));
+  shard_.cut_from_stores.clear();
+  shard_.simulator.RunFor(seconds(60));
+  EXPECT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
 }
 
 TEST_F(RecoveryTest, AnUnreportedRestoreOfTheSameEpochSurvivesTermsWithoutStores) {
-  cell_.StopWorkers();
-  const v1::JobHeader header = cell_.MakeHeader();
-  ASSERT_EQ(cell_.Submit(header), absl::OkStatus());
-  const auto old_metadata = cell_.etcd.GetKeys();
-  cell_.StartWorkers();
-  ASSERT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
-  cell_.WaitUntilArchived();
-  cell_.RegenerateKeys();
-  cell_.simulator.RunFor(seconds(15));
+  shard_.StopWorkers();
+  const v1::JobHeader header = shard_.MakeHeader();
+  ASSERT_EQ(shard_.Submit(header), absl::OkStatus());
+  const auto old_metadata = shard_.etcd.GetKeys();
+  shard_.StartWorkers();
+  ASSERT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
+  shard_.WaitUntilArchived();
+  shard_.RegenerateKeys();
+  shard_.simulator.RunFor(seconds(15));
 
-  cell_.cut_from_stores = {kCoordinators.begin(), kCoordinators.end()};
+  shard_.cut_from_stores = {kCoordinators.begin(), kCoordinators.end()};
   RestoreWithoutMarker(old_metadata);
   // Each term lasts longer than the interval that etcd has lost.
-  cell_.simulator.RunFor(seconds(60));
-  cell_.RestartCoordinators();
-  cell_.simulator.RunFor(seconds(60));
-  cell_.cut_from_stores.clear();
-  cell_.simulator.RunFor(seconds(60));
-  EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
-  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+  shard_.simulator.RunFor(seconds(60));
+  shard_.RestartCoordinators();
+  shard_.simulator.RunFor(seconds(60));
+  shard_.cut_from_stores.clear();
+  shard_.simulator.RunFor(seconds(60));
+  EXPECT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
 }
 
 TEST_F(RecoveryTest, AnUnreportedRestoreKeepsTheLastAcknowledgedGeneration) {
   for (int count = 0; count < 5; ++count) {
-    const v1::JobHeader old_header = cell_.MakeHeader();
-    cell_.ReadTenant();
-    const auto old_metadata = cell_.etcd.GetKeys();
-    cell_.RegenerateKeys();
+    const v1::JobHeader old_header = shard_.MakeHeader();
+    shard_.ReadTenant();
+    const auto old_metadata = shard_.etcd.GetKeys();
+    shard_.RegenerateKeys();
     RestoreWithoutMarker(old_metadata);
-    EXPECT_THAT(cell_.Submit(old_header), HasCode(ErrorCode::kStaleGeneration));
-    ASSERT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+    EXPECT_THAT(shard_.Submit(old_header), HasCode(ErrorCode::kStaleGeneration));
+    ASSERT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
   }
 }
 
 TEST_F(RecoveryTest, AnUnreportedRestoreKeepsTheLastArchivedJob) {
   for (int delay_s = 0; delay_s < 10; ++delay_s) {
-    cell_.ReadTenant();
-    cell_.simulator.RunFor(seconds(delay_s));
-    const auto old_metadata = cell_.etcd.GetKeys();
-    const v1::JobHeader header = cell_.MakeHeader();
-    ASSERT_EQ(cell_.RunJob(header), absl::OkStatus());
-    ASSERT_TRUE(cell_.simulator.RunUntil(
-        [&] { return cell_.CountObjects(GetJobRecordPrefix(kTenant) + header.job_id()) > 0; }));
+    shard_.ReadTenant();
+    shard_.simulator.RunFor(seconds(delay_s));
+    const auto old_metadata = shard_.etcd.GetKeys();
+    const v1::JobHeader header = shard_.MakeHeader();
+    ASSERT_EQ(shard_.RunJob(header), absl::OkStatus());
+    ASSERT_TRUE(shard_.simulator.RunUntil(
+        [&] { return shard_.CountObjects(GetJobRecordPrefix(kTenant) + header.job_id()) > 0; }));
     RestoreWithoutMarker(old_metadata);
-    ASSERT_EQ(cell_.CheckOutcome(header), absl::OkStatus()) << "after " << delay_s << " s";
+    ASSERT_EQ(shard_.CheckOutcome(header), absl::OkStatus()) << "after " << delay_s << " s";
   }
 }
 
 // As when the hosts of the metadata and of group 0 return to a snapshot, but the home group does
 // not.
 TEST_F(RecoveryTest, ARestoreTogetherWithTheRecordCopiesKeepsArchivedJobsReadable) {
-  cell_.simulator.RunFor(seconds(15));
-  const auto old_metadata = cell_.etcd.GetKeys();
-  auto old_group = cell_.store_state->groups[0];
-  const v1::JobHeader header = cell_.MakeHeader();
-  ASSERT_EQ(cell_.RunJob(header), absl::OkStatus());
-  cell_.simulator.RunFor(seconds(15));
-  for (const auto& [name, object] : cell_.store_state->groups[0].objects) {
+  shard_.simulator.RunFor(seconds(15));
+  const auto old_metadata = shard_.etcd.GetKeys();
+  auto old_group = shard_.store_state->groups[0];
+  const v1::JobHeader header = shard_.MakeHeader();
+  ASSERT_EQ(shard_.RunJob(header), absl::OkStatus());
+  shard_.simulator.RunFor(seconds(15));
+  for (const auto& [name, object] : shard_.store_state->groups[0].objects) {
     if (name.starts_with(GetTenantPrefix(kTenant))) old_group.objects[name] = object;
   }
-  cell_.store_state->groups[0] = old_group;
+  shard_.store_state->groups[0] = old_group;
   RestoreWithoutMarker(old_metadata);
-  EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+  EXPECT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
 }
 
 TEST_F(RecoveryTest, ATermWithLateStoresDoesNotDenyAnArchivedJob) {
-  const auto old_metadata = cell_.etcd.GetKeys();
-  const v1::JobHeader header = cell_.MakeHeader();
-  ASSERT_EQ(cell_.RunJob(header), absl::OkStatus());
+  const auto old_metadata = shard_.etcd.GetKeys();
+  const v1::JobHeader header = shard_.MakeHeader();
+  ASSERT_EQ(shard_.RunJob(header), absl::OkStatus());
   RestoreWithLateStores(old_metadata);
-  EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+  EXPECT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
 }
 
 TEST_F(RecoveryTest, ATermWithLateStoresFindsAJobFromAClockThatIsAhead) {
-  const auto old_metadata = cell_.etcd.GetKeys();
-  const v1::JobHeader header = cell_.MakeHeader(kTenant, std::chrono::hours(2));
-  ASSERT_EQ(cell_.RunJob(header), absl::OkStatus());
+  const auto old_metadata = shard_.etcd.GetKeys();
+  const v1::JobHeader header = shard_.MakeHeader(kTenant, std::chrono::hours(2));
+  ASSERT_EQ(shard_.RunJob(header), absl::OkStatus());
   RestoreWithLateStores(old_metadata);
-  EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+  EXPECT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
 }
 
 TEST_F(RecoveryTest, ARestoreTogetherWithTheRecordCopiesKeepsIdentifiersFromTheFutureInUse) {
   // Its identifier is etcd's future range. The other jobs lie below and above that range.
-  ASSERT_EQ(cell_.RunJob(cell_.MakeHeader(kTenant, hours(3))), absl::OkStatus());
-  cell_.simulator.RunFor(seconds(15));
-  const auto old_metadata = cell_.etcd.GetKeys();
-  auto old_group = cell_.store_state->groups[0];
-  const std::array headers = {cell_.MakeHeader(kTenant, hours(2)),
-                              cell_.MakeHeader(kTenant, hours(4))};
-  const v1::JobHeader deleted_header = cell_.MakeHeader(kTenant, hours(5));
-  for (const v1::JobHeader& header : headers) ASSERT_EQ(cell_.RunJob(header), absl::OkStatus());
-  ASSERT_EQ(cell_.RunJob(deleted_header), absl::OkStatus());
-  ASSERT_EQ(cell_.simulator.RunTask(cell_.DeleteJob(deleted_header)), absl::OkStatus());
-  cell_.simulator.RunFor(seconds(15));
-  auto& group = cell_.store_state->groups[0];
+  ASSERT_EQ(shard_.RunJob(shard_.MakeHeader(kTenant, hours(3))), absl::OkStatus());
+  shard_.simulator.RunFor(seconds(15));
+  const auto old_metadata = shard_.etcd.GetKeys();
+  auto old_group = shard_.store_state->groups[0];
+  const std::array headers = {shard_.MakeHeader(kTenant, hours(2)),
+                              shard_.MakeHeader(kTenant, hours(4))};
+  const v1::JobHeader deleted_header = shard_.MakeHeader(kTenant, hours(5));
+  for (const v1::JobHeader& header : headers) ASSERT_EQ(shard_.RunJob(header), absl::OkStatus());
+  ASSERT_EQ(shard_.RunJob(deleted_header), absl::OkStatus());
+  ASSERT_EQ(shard_.simulator.RunTask(shard_.DeleteJob(deleted_header)), absl::OkStatus());
+  shard_.simulator.RunFor(seconds(15));
+  auto& group = shard_.store_state->groups[0];
   const std::string prefix = GetTenantPrefix(kTenant);
   for (const auto& [name, object] : group.objects) {
     if (name.starts_with(prefix)) old_group.objects[name] = object;
@@ -364,21 +365,21 @@ TEST_F(RecoveryTest, ARestoreTogetherWithTheRecordCopiesKeepsIdentifiersFromTheF
   group = old_group;
   RestoreWithoutMarker(old_metadata);
   // The first job starts the scan of the archive, so the later requests depend on its result.
-  ASSERT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+  ASSERT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
   for (const v1::JobHeader& header : headers) {
-    const auto response = cell_.Call(kTenant, SimulatedCell::MakeAdmission(header, 1));
+    const auto response = shard_.Call(kTenant, SimulatedShard::MakeAdmission(header, 1));
     ASSERT_EQ(response.status(), absl::OkStatus());
     EXPECT_EQ(response->job().state(), v1::JOB_STATE_SUCCEEDED);
-    EXPECT_EQ(cell_.CheckOutcome(header), absl::OkStatus());
+    EXPECT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
   }
-  EXPECT_THAT(cell_.Submit(deleted_header), HasCode(ErrorCode::kDeleted));
+  EXPECT_THAT(shard_.Submit(deleted_header), HasCode(ErrorCode::kDeleted));
 }
 
 TEST_F(RecoveryTest, AnOldRecordWithAGreaterRevisionDoesNotUndoLaterChanges) {
-  const v1::JobHeader old_header = cell_.MakeHeader();
-  const auto old_metadata = cell_.etcd.GetKeys();
+  const v1::JobHeader old_header = shard_.MakeHeader();
+  const auto old_metadata = shard_.etcd.GetKeys();
   RegisterCircuit("later");
-  cell_.RegenerateKeys();
+  shard_.RegenerateKeys();
   SetWeight(7);
   RevokeCertificate("01");
   RestoreWithoutStores(old_metadata);
@@ -390,42 +391,42 @@ TEST_F(RecoveryTest, AnOldRecordWithAGreaterRevisionDoesNotUndoLaterChanges) {
   EXPECT_TRUE(tenant.circuits().contains("later"));
   EXPECT_EQ(tenant.settings().weight(), 7);
   EXPECT_EQ(tenant.revoked_serials_size(), kRevocationCount + 1);
-  EXPECT_THAT(cell_.Submit(old_header), HasCode(ErrorCode::kStaleGeneration));
-  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+  EXPECT_THAT(shard_.Submit(old_header), HasCode(ErrorCode::kStaleGeneration));
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
 }
 
 TEST_F(RecoveryTest, ACopyWithAGreaterRevisionDoesNotUndoTheChangesOfATermWithoutStores) {
-  const auto old_metadata = cell_.etcd.GetKeys();
-  cell_.RegenerateKeys();
+  const auto old_metadata = shard_.etcd.GetKeys();
+  shard_.RegenerateKeys();
   for (int count = 0; count < 20; ++count) {
-    ASSERT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+    ASSERT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
   }
   RestoreWithLateStores(old_metadata);
   RevokeCertificate("01");
-  ASSERT_FALSE(cell_.cut_from_stores.empty());
+  ASSERT_FALSE(shard_.cut_from_stores.empty());
   RegisterCircuit("uncompared");
   SetWeight(7);
   const v1::TenantRecord tenant = ReconnectAndReadTenant();
   EXPECT_TRUE(tenant.circuits().contains("uncompared"));
   EXPECT_EQ(tenant.settings().weight(), 7);
   EXPECT_THAT(tenant.revoked_serials(), testing::ElementsAre("01"));
-  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
 }
 
 TEST_F(RecoveryTest, ACopyDoesNotUndoTheTenantDeletionOfATermWithoutStores) {
-  const auto old_metadata = cell_.etcd.GetKeys();
-  for (int count = 0; count < 5; ++count) cell_.RegenerateKeys();
+  const auto old_metadata = shard_.etcd.GetKeys();
+  for (int count = 0; count < 5; ++count) shard_.RegenerateKeys();
   RestoreWithoutStores(old_metadata);
   v1::UpdateTenantRequest request;
   request.set_delete_tenant(true);
   UpdateTenant(request);
-  cell_.cut_from_stores.clear();
-  cell_.simulator.RunFor(seconds(120));
-  EXPECT_EQ(cell_.CountObjects(GetTenantPrefix(kTenant)), 0);
+  shard_.cut_from_stores.clear();
+  shard_.simulator.RunFor(seconds(120));
+  EXPECT_EQ(shard_.CountObjects(GetTenantPrefix(kTenant)), 0);
 }
 
 TEST_F(RecoveryTest, LateStoresLoseNoChangeOfSettings) {
-  const auto old_metadata = cell_.etcd.GetKeys();
+  const auto old_metadata = shard_.etcd.GetKeys();
   SetWeight(7);
   RestoreWithLateStores(old_metadata);
   v1::UpdateTenantRequest request;
@@ -439,7 +440,7 @@ TEST_F(RecoveryTest, LateStoresLoseNoChangeOfSettings) {
 TEST_F(RecoveryTest, LateStoresLoseNoReplacementOfACircuit) {
   RegisterCircuit("first");
   RegisterCircuit("second");
-  const auto old_metadata = cell_.etcd.GetKeys();
+  const auto old_metadata = shard_.etcd.GetKeys();
   RegisterCircuit("first", "-2");
   RestoreWithLateStores(old_metadata);
   RegisterCircuit("second", "-2");
@@ -450,7 +451,7 @@ TEST_F(RecoveryTest, LateStoresLoseNoReplacementOfACircuit) {
 
 TEST_F(RecoveryTest, ACircuitDeletionBeforeLateStoresLosesNoOtherCircuit) {
   RegisterCircuit("first");
-  const auto old_metadata = cell_.etcd.GetKeys();
+  const auto old_metadata = shard_.etcd.GetKeys();
   RegisterCircuit("second");
   RestoreWithLateStores(old_metadata);
   DeleteCircuit("first");
@@ -459,22 +460,22 @@ TEST_F(RecoveryTest, ACircuitDeletionBeforeLateStoresLosesNoOtherCircuit) {
 
 TEST_F(RecoveryTest, ARegenerationBeforeLateStoresLosesNoReplacementOfACircuit) {
   RegisterCircuit("first");
-  const auto old_metadata = cell_.etcd.GetKeys();
+  const auto old_metadata = shard_.etcd.GetKeys();
   RegisterCircuit("first", "-2");
   RestoreWithLateStores(old_metadata);
-  cell_.RegenerateKeys();
+  shard_.RegenerateKeys();
   EXPECT_EQ(ReconnectAndReadTenant().circuits().at("first").name(), "first-2");
 }
 
 TEST_F(RecoveryTest, RevocationsBeforeLateStoresLoseNoPreparedGenerationOrSetting) {
   SetWeight(2);
-  const auto old_metadata = cell_.etcd.GetKeys();
-  const v1::GenerationIdentity identity = cell_.MakeNextIdentity();
+  const auto old_metadata = shard_.etcd.GetKeys();
+  const v1::GenerationIdentity identity = shard_.MakeNextIdentity();
   v1::TenantRequest request;
   *request.mutable_begin_key_upload() = identity;
-  ASSERT_EQ(cell_.Call(kTenant, request).status(), absl::OkStatus());
+  ASSERT_EQ(shard_.Call(kTenant, request).status(), absl::OkStatus());
   *request.mutable_prepare_generation()->mutable_generation()->mutable_identity() = identity;
-  ASSERT_EQ(cell_.Call(kTenant, request).status(), absl::OkStatus());
+  ASSERT_EQ(shard_.Call(kTenant, request).status(), absl::OkStatus());
   SetWeight(7);
   RestoreWithoutStores(old_metadata);
   for (int index = 0; index < 10; ++index) RevokeCertificate(std::to_string(1000 + index));
@@ -486,105 +487,105 @@ TEST_F(RecoveryTest, RevocationsBeforeLateStoresLoseNoPreparedGenerationOrSettin
 
 // `tenant revoke` takes NOT_FOUND to mean that the cluster needs no revocation.
 TEST_F(RecoveryTest, ARevocationReachesATenantThatOnlyLateStoresKnow) {
-  const auto old_metadata = cell_.etcd.GetKeys();
-  cell_.AddTenant("south");
+  const auto old_metadata = shard_.etcd.GetKeys();
+  shard_.AddTenant("south");
   RestoreWithLateStores(old_metadata);
   v1::UpdateTenantRequest request;
   request.set_name("south");
   request.add_revoke_serials("01");
-  EXPECT_EQ(cell_.CallOperator(&Term::UpdateTenant, request).status(), absl::OkStatus());
+  EXPECT_EQ(shard_.CallOperator(&Term::UpdateTenant, request).status(), absl::OkStatus());
 }
 
 TEST_F(RecoveryTest, ATenantThatOnlyLateStoresKnowIsNotCreatedAgain) {
-  const auto old_metadata = cell_.etcd.GetKeys();
-  cell_.AddTenant("south");
+  const auto old_metadata = shard_.etcd.GetKeys();
+  shard_.AddTenant("south");
   RestoreWithLateStores(old_metadata);
   EXPECT_THAT(CreateTenant("south", /*allow_existing=*/false).status(),
               HasCode(ErrorCode::kAlreadyExists));
 }
 
 TEST_F(RecoveryTest, LateStoresLoseNoDrainOfAWorker) {
-  const auto old_metadata = cell_.etcd.GetKeys();
+  const auto old_metadata = shard_.etcd.GetKeys();
   RestoreWithLateStores(old_metadata);
   v1::SetWorkerDrainingRequest request;
   request.set_worker(kWorkers[0]);
   request.set_draining(true);
-  ASSERT_EQ(cell_.CallOperator(&Term::SetWorkerDraining, request).status(), absl::OkStatus());
+  ASSERT_EQ(shard_.CallOperator(&Term::SetWorkerDraining, request).status(), absl::OkStatus());
   ReconnectAndReadTenant();
-  EXPECT_THAT(cell_.GetCell().cell().draining_workers(), testing::ElementsAre(kWorkers[0]));
+  EXPECT_THAT(shard_.GetShard().record().draining_workers(), testing::ElementsAre(kWorkers[0]));
 }
 
 TEST_F(ShardedRecoveryTest, ARevocationBeforeLateStoresFollowsAMovedTenant) {
-  const auto old_metadata = cell_.etcd.GetKeys();
-  cell_.MoveTenant(kTenant, 0);
+  const auto old_metadata = shard_.etcd.GetKeys();
+  shard_.MoveTenant(kTenant, 0);
   RestoreWithLateStores(old_metadata);
   v1::UpdateTenantRequest request;
   request.set_name(kTenant);
   request.add_revoke_serials("01");
-  ASSERT_EQ(cell_.CallOperator(&Term::UpdateTenant, request).status(), absl::OkStatus());
+  ASSERT_EQ(shard_.CallOperator(&Term::UpdateTenant, request).status(), absl::OkStatus());
   EXPECT_THAT(ReconnectAndReadTenant().revoked_serials(), testing::ElementsAre("01"));
 }
 
 TEST_F(ShardedRecoveryTest, ATenantThatOnlyLateStoresKnowKeepsItsShard) {
-  const auto old_metadata = cell_.etcd.GetKeys();
-  cell_.AddTenant("east");
-  cell_.AddTenant("south");
+  const auto old_metadata = shard_.etcd.GetKeys();
+  shard_.AddTenant("east");
+  shard_.AddTenant("south");
   RestoreWithLateStores(old_metadata);
   EXPECT_TRUE(CreateTenant("south", /*allow_existing=*/true).value().has_current());
 }
 
 TEST_F(RecoveryTest, OnlyTheOperatorAddsAStoreGroup) {
   for (const char* name : {"store-3", "store-4", "store-5"}) {
-    v1::NodeDescription& peer = *cell_.config.add_peers();
+    v1::NodeDescription& peer = *shard_.config.add_peers();
     peer.set_name(name);
     peer.set_role("store");
     peer.set_address(std::string(name) + ":1");
     peer.set_store_group(1);
   }
-  cell_.RestartCoordinators();
-  cell_.ReadTenant();
-  EXPECT_EQ(cell_.gateway_store_groups.size(), 1);
+  shard_.RestartCoordinators();
+  shard_.ReadTenant();
+  EXPECT_EQ(shard_.gateway_store_groups.size(), 1);
 
-  v1::StoreGroup group = GetStoreGroups(cell_.config).back();
-  ASSERT_TRUE(cell_.CallOperator(&Term::AddStoreGroup, group).ok());
-  cell_.ReadTenant();
-  EXPECT_EQ(cell_.gateway_store_groups.size(), 2);
+  v1::StoreGroup group = GetStoreGroups(shard_.config).back();
+  ASSERT_TRUE(shard_.CallOperator(&Term::AddStoreGroup, group).ok());
+  shard_.ReadTenant();
+  EXPECT_EQ(shard_.gateway_store_groups.size(), 2);
   group.set_addresses(0, "elsewhere:1");
-  EXPECT_THAT(cell_.CallOperator(&Term::AddStoreGroup, group).status(),
+  EXPECT_THAT(shard_.CallOperator(&Term::AddStoreGroup, group).status(),
               HasCode(ErrorCode::kFailedPrecondition));
 }
 
 TEST_F(RecoveryTest, ADrainLastsUntilTheJobsOwnDeadlines) {
-  cell_.StopWorkers();
-  const v1::JobHeader long_job = cell_.MakeHeader();
-  v1::JobHeader short_job = cell_.MakeHeader();
+  shard_.StopWorkers();
+  const v1::JobHeader long_job = shard_.MakeHeader();
+  v1::JobHeader short_job = shard_.MakeHeader();
   short_job.set_timeout_s(200);
-  ASSERT_EQ(cell_.Submit(long_job), absl::OkStatus());
-  ASSERT_EQ(cell_.Submit(short_job), absl::OkStatus());
+  ASSERT_EQ(shard_.Submit(long_job), absl::OkStatus());
+  ASSERT_EQ(shard_.Submit(short_job), absl::OkStatus());
   std::optional<absl::Status> commit_status;
   TaskGroup commit;
-  commit.Spawn(ForwardResult(cell_.CommitGeneration(cell_.MakeNextIdentity()),
+  commit.Spawn(ForwardResult(shard_.CommitGeneration(shard_.MakeNextIdentity()),
                              [&](const absl::Status& status) { commit_status = status; }));
-  cell_.simulator.RunFor(seconds(300));
-  cell_.RestartCoordinators();
-  cell_.simulator.RunFor(seconds(300));
+  shard_.simulator.RunFor(seconds(300));
+  shard_.RestartCoordinators();
+  shard_.simulator.RunFor(seconds(300));
   EXPECT_EQ(commit_status, std::nullopt);
-  cell_.StartWorkers();
-  EXPECT_EQ(cell_.CheckOutcome(long_job), absl::OkStatus());
-  EXPECT_THAT(cell_.CheckOutcome(short_job), HasCode(ErrorCode::kDeadlineExceeded));
-  EXPECT_TRUE(cell_.simulator.RunUntil([&] { return commit_status == absl::OkStatus(); }));
+  shard_.StartWorkers();
+  EXPECT_EQ(shard_.CheckOutcome(long_job), absl::OkStatus());
+  EXPECT_THAT(shard_.CheckOutcome(short_job), HasCode(ErrorCode::kDeadlineExceeded));
+  EXPECT_TRUE(shard_.simulator.RunUntil([&] { return commit_status == absl::OkStatus(); }));
 }
 
 TEST_F(RecoveryTest, ARetiredSecretIsNeverAcceptedAgain) {
-  const std::string retired_id = cell_.MakeHeader().identity().secret_key_id();
-  cell_.RegenerateKeys();
+  const std::string retired_id = shard_.MakeHeader().identity().secret_key_id();
+  shard_.RegenerateKeys();
   v1::TenantRequest request;
-  *request.mutable_begin_key_upload() = cell_.MakeNextIdentity();
+  *request.mutable_begin_key_upload() = shard_.MakeNextIdentity();
   request.mutable_begin_key_upload()->set_secret_key_id(retired_id);
-  EXPECT_THAT(cell_.Call(kTenant, request).status(), HasCode(ErrorCode::kGenerationConflict));
-  cell_.simulator.RunFor(seconds(10));
-  ASSERT_EQ(cell_.ReadTenant().collectable_secret_key_ids_size(), 0);
-  EXPECT_THAT(cell_.Call(kTenant, request).status(), HasCode(ErrorCode::kGenerationConflict));
+  EXPECT_THAT(shard_.Call(kTenant, request).status(), HasCode(ErrorCode::kGenerationConflict));
+  shard_.simulator.RunFor(seconds(10));
+  ASSERT_EQ(shard_.ReadTenant().collectable_secret_key_ids_size(), 0);
+  EXPECT_THAT(shard_.Call(kTenant, request).status(), HasCode(ErrorCode::kGenerationConflict));
 }
 
 }  // namespace

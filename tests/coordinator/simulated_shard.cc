@@ -5,10 +5,10 @@
 #include "base/digest.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
-#include "tenancy/object_names.h"
 #include "compiler/compiler.h"
 #include "compiler/frontend/circuit.h"
 #include "net/node.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -38,15 +38,17 @@ void AddPeer(v1::NodeConfig& config, const std::string& name, Role role,
 
 }  // namespace
 
-class SimulatedCell::StoreClient final : public store::InMemoryObjectStore {
+class SimulatedShard::StoreClient final : public store::InMemoryObjectStore {
  public:
-  StoreClient(SimulatedCell& cell, std::string node_name, Runtime& runtime)
-      : InMemoryObjectStore(runtime, cell.store_state), cell_(cell), name_(std::move(node_name)) {}
+  StoreClient(SimulatedShard& shard, std::string node_name, Runtime& runtime)
+      : InMemoryObjectStore(runtime, shard.store_state),
+        shard_(shard),
+        name_(std::move(node_name)) {}
 
  private:
   template <typename Result>
   Task<Result> RunIfReachable(Task<Result> operation) {
-    if (!cell_.cut_from_stores.contains(name_)) co_return co_await std::move(operation);
+    if (!shard_.cut_from_stores.contains(name_)) co_return co_await std::move(operation);
     co_await GetRuntime().Sleep(std::chrono::seconds(10));
     co_return MakeError(ErrorCode::kUnavailable, "no quorum");
   }
@@ -55,8 +57,8 @@ class SimulatedCell::StoreClient final : public store::InMemoryObjectStore {
     return RunIfReachable(InMemoryObjectStore::WriteObject(reference, content));
   }
   Task<absl::StatusOr<store::ScanResult>> ScanNames(uint32_t group, ScanOptions options) override {
-    if (options.begin.find("/jobs/") != std::string::npos) ++cell_.archive_read_count;
-    if (options.omit_missing_content && cell_.unreplicated_names.contains(options.begin)) {
+    if (options.begin.find("/jobs/") != std::string::npos) ++shard_.archive_read_count;
+    if (options.omit_missing_content && shard_.unreplicated_names.contains(options.begin)) {
       options.end = options.begin;
     }
     return RunIfReachable(InMemoryObjectStore::ScanNames(group, options));
@@ -65,18 +67,18 @@ class SimulatedCell::StoreClient final : public store::InMemoryObjectStore {
     return RunIfReachable(InMemoryObjectStore::DeleteNames(group, begin, end));
   }
 
-  SimulatedCell& cell_;
+  SimulatedShard& shard_;
   const std::string name_;
 };
 
 // Reads each task's input, and stores a result.
-class SimulatedCell::Worker {
+class SimulatedShard::Worker {
  public:
-  Worker(SimulatedCell& cell, std::string name, Runtime& runtime)
-      : cell_(cell),
+  Worker(SimulatedShard& shard, std::string name, Runtime& runtime)
+      : shard_(shard),
         name_(std::move(name)),
-        stores_(runtime, cell.store_state),
-        link_(runtime, GetCoordinatorEndpoints(cell.config, "main"),
+        stores_(runtime, shard.store_state),
+        link_(runtime, GetCoordinatorEndpoints(shard.config, "main"),
               {[this] { SendHello(); }, std::bind_front(&Worker::HandleMessage, this),
                [this] { tasks_.CancelTasks(); }}) {}
 
@@ -88,13 +90,13 @@ class SimulatedCell::Worker {
     hello.set_workspace_budget_bytes(1 << 30);
     hello.set_max_task_workspace_bytes(1 << 30);
     hello.set_task_workspace_bytes(1 << 30);
-    hello.set_thread_count(cell_.worker_thread_count);
-    if (cell_.small_workers.contains(name_)) {
+    hello.set_thread_count(shard_.worker_thread_count);
+    if (shard_.small_workers.contains(name_)) {
       hello.set_workspace_budget_bytes(1);
       hello.set_max_task_workspace_bytes(1);
       hello.set_task_workspace_bytes(1);
     }
-    if (cell_.workers_without_stores.contains(name_)) {
+    if (shard_.workers_without_stores.contains(name_)) {
       link_.GetOutbox()->mutable_report()->add_store_reachability()->add_unreachable_groups(0);
     }
   }
@@ -116,18 +118,18 @@ class SimulatedCell::Worker {
       *result.mutable_trace()->mutable_error() = ToErrorProto(object.status());
       co_return;
     }
-    if (!cell_.reported_result_name.empty()) object->set_name(cell_.reported_result_name);
+    if (!shard_.reported_result_name.empty()) object->set_name(shard_.reported_result_name);
     *result.mutable_result() = *object;
   }
 
-  SimulatedCell& cell_;
+  SimulatedShard& shard_;
   const std::string name_;
   store::InMemoryObjectStore stores_;
   net::CoordinatorLink<v1::CoordinatorToWorker, v1::WorkerToCoordinator> link_;
   TaskGroup tasks_;
 };
 
-SimulatedCell::SimulatedCell(uint64_t seed, uint32_t shard_count) : simulator(seed) {
+SimulatedShard::SimulatedShard(uint64_t seed, uint32_t shard_count) : simulator(seed) {
   for (uint32_t index = 0; index < 2 * shard_count; ++index) {
     AddPeer(config, fmt::format("coordinator-{}", index), Role::kCoordinator,
             GetShardName(index / 2));
@@ -142,12 +144,12 @@ SimulatedCell::SimulatedCell(uint64_t seed, uint32_t shard_count) : simulator(se
   AddTenant(kTenant);
 }
 
-SimulatedCell::~SimulatedCell() {
+SimulatedShard::~SimulatedShard() {
   StopWorkers();
   for (const std::string& name : ListCoordinators()) simulator.CrashNode(name);
 }
 
-Task<void> SimulatedCell::RunCoordinator(std::string name, Runtime& runtime) {
+Task<void> SimulatedShard::RunCoordinator(std::string name, Runtime& runtime) {
   v1::NodeConfig own_config = config;
   *own_config.mutable_node() = *std::ranges::find(config.peers(), name, &v1::NodeDescription::name);
   const auto create_store_client = [this, name](Runtime& client_runtime, bool /*is_background*/) {
@@ -165,12 +167,12 @@ Task<void> SimulatedCell::RunCoordinator(std::string name, Runtime& runtime) {
   co_await WaitUntilCancelled();
 }
 
-Task<void> SimulatedCell::RunWorker(std::string name, Runtime& runtime) {
+Task<void> SimulatedShard::RunWorker(std::string name, Runtime& runtime) {
   const Worker worker(*this, std::move(name), runtime);
   co_await WaitUntilCancelled();
 }
 
-void SimulatedCell::StartNode(const std::string& name) {
+void SimulatedShard::StartNode(const std::string& name) {
   const bool is_worker = name.starts_with("worker");
   simulator.StartNode(name, is_worker ? Role::kWorker : Role::kCoordinator,
                       [=, this](Runtime& runtime) {
@@ -178,30 +180,30 @@ void SimulatedCell::StartNode(const std::string& name) {
                       });
 }
 
-void SimulatedCell::StopWorkers() {
+void SimulatedShard::StopWorkers() {
   for (const std::string& name : kWorkers) {
     simulator.CrashNode(name, simulation::Simulator::Crash::kProcess);
   }
 }
 
-void SimulatedCell::StartWorkers() {
+void SimulatedShard::StartWorkers() {
   for (const std::string& name : kWorkers) StartNode(name);
 }
 
-void SimulatedCell::RestartCoordinators() {
+void SimulatedShard::RestartCoordinators() {
   for (const std::string& name : ListCoordinators()) {
     simulator.CrashNode(name, simulation::Simulator::Crash::kProcess);
   }
   for (const std::string& name : ListCoordinators()) StartNode(name);
 }
 
-std::vector<std::string> SimulatedCell::ListCoordinators() const {
+std::vector<std::string> SimulatedShard::ListCoordinators() const {
   std::vector<std::string> names;
   for (const auto& node : GetPeers(config, Role::kCoordinator)) names.push_back(node.name());
   return names;
 }
 
-std::string SimulatedCell::WaitForLeader(uint32_t shard_index) {
+std::string SimulatedShard::WaitForLeader(uint32_t shard_index) {
   while (true) {
     for (const Endpoint& endpoint : GetCoordinatorEndpoints(config, GetShardName(shard_index))) {
       const std::string& name = endpoint.node_name;
@@ -212,19 +214,19 @@ std::string SimulatedCell::WaitForLeader(uint32_t shard_index) {
   }
 }
 
-void SimulatedCell::CutLink(const std::string& first, const std::string& second) {
+void SimulatedShard::CutLink(const std::string& first, const std::string& second) {
   simulator.SetLink(first, second, {.is_blocked = true});
   simulator.SetLink(second, first, {.is_blocked = true});
 }
 
-void SimulatedCell::UpdateSettings(const v1::TenantSettings& settings, const std::string& tenant) {
+void SimulatedShard::UpdateSettings(const v1::TenantSettings& settings, const std::string& tenant) {
   v1::UpdateTenantRequest request;
   request.set_name(tenant);
   *request.mutable_settings() = settings;
   CallOperator(&Term::UpdateTenant, request).value();
 }
 
-Task<absl::Status> SimulatedCell::RequestMove(v1::MoveTenantRequest request) {
+Task<absl::Status> SimulatedShard::RequestMove(v1::MoveTenantRequest request) {
   for (const std::string& name : kCoordinators) {
     if (!coordinators_.contains(name) || !GetStatus(name).leader()) continue;
     co_return (co_await WithTimeout(runtime_, std::chrono::seconds(4),
@@ -234,14 +236,14 @@ Task<absl::Status> SimulatedCell::RequestMove(v1::MoveTenantRequest request) {
   co_return MakeError(ErrorCode::kUnavailable, "the main shard has no leader");
 }
 
-void SimulatedCell::MoveTenant(const std::string& tenant, uint32_t shard_index) {
+void SimulatedShard::MoveTenant(const std::string& tenant, uint32_t shard_index) {
   v1::MoveTenantRequest request;
   request.set_name(tenant);
   request.set_shard(GetShardName(shard_index));
   CallOperator(&Term::MoveTenant, request).value();
 }
 
-void SimulatedCell::AddTenant(const std::string& name) {
+void SimulatedShard::AddTenant(const std::string& name) {
   v1::CreateTenantRequest request;
   request.set_name(name);
   request.set_allow_existing(true);
@@ -250,26 +252,26 @@ void SimulatedCell::AddTenant(const std::string& name) {
   EXPECT_EQ(simulator.RunTask(CommitGeneration(MakeNextIdentity(name))), absl::OkStatus());
 }
 
-v1::Plan SimulatedCell::CompilePlan() {
+v1::Plan SimulatedShard::CompilePlan() {
   static const v1::Plan kPlan =
       compiler::Compile(compiler::ParseCircuit(kCircuit).value(), GetParameters()).value();
   return kPlan;
 }
 
-void SimulatedCell::StorePlan(const std::string& tenant, const v1::Plan& plan) {
+void SimulatedShard::StorePlan(const std::string& tenant, const v1::Plan& plan) {
   const Buffer bytes(plan.SerializeAsString());
   const std::string& digest = plan_digests_[tenant] = ComputeDigest(bytes.GetView());
   simulator.RunTask(stores_.Put(home_groups_.at(tenant), GetPlanName(tenant, digest), bytes))
       .value();
 }
 
-Task<SimulatedCell::Response> SimulatedCell::Send(std::string tenant, v1::TenantRequest request) {
+Task<SimulatedShard::Response> SimulatedShard::Send(std::string tenant, v1::TenantRequest request) {
   request.set_tenant(std::move(tenant));
   return gateway_->Call(std::move(request));
 }
 
-Task<SimulatedCell::Response> SimulatedCell::SendUntilAvailable(std::string tenant,
-                                                                v1::TenantRequest request) {
+Task<SimulatedShard::Response> SimulatedShard::SendUntilAvailable(std::string tenant,
+                                                                  v1::TenantRequest request) {
   while (true) {
     Response response = co_await Send(tenant, request);
     if (!HasErrorCode(response.status(), ErrorCode::kUnavailable)) co_return response;
@@ -277,13 +279,13 @@ Task<SimulatedCell::Response> SimulatedCell::SendUntilAvailable(std::string tena
   }
 }
 
-v1::TenantRecord SimulatedCell::ReadTenant(const std::string& tenant) {
+v1::TenantRecord SimulatedShard::ReadTenant(const std::string& tenant) {
   v1::TenantRequest request;
   request.mutable_read_tenant();
   return Call(tenant, request).value().tenant();
 }
 
-v1::GenerationIdentity SimulatedCell::MakeNextIdentity(const std::string& tenant) {
+v1::GenerationIdentity SimulatedShard::MakeNextIdentity(const std::string& tenant) {
   v1::GenerationIdentity identity;
   identity.set_tenant(tenant);
   identity.set_generation(identities_[tenant].generation() + 1);
@@ -292,8 +294,8 @@ v1::GenerationIdentity SimulatedCell::MakeNextIdentity(const std::string& tenant
   return identity;
 }
 
-Task<absl::Status> SimulatedCell::CommitGeneration(v1::GenerationIdentity identity,
-                                                   bool is_immediate) {
+Task<absl::Status> SimulatedShard::CommitGeneration(v1::GenerationIdentity identity,
+                                                    bool is_immediate) {
   const std::string& tenant = identity.tenant();
   v1::TenantRequest request;
   *request.mutable_begin_key_upload() = identity;
@@ -317,7 +319,7 @@ Task<absl::Status> SimulatedCell::CommitGeneration(v1::GenerationIdentity identi
   co_return absl::OkStatus();
 }
 
-v1::JobHeader SimulatedCell::MakeHeader(const std::string& tenant, Duration clock_offset) {
+v1::JobHeader SimulatedShard::MakeHeader(const std::string& tenant, Duration clock_offset) {
   v1::JobHeader header;
   header.set_job_id(
       FormatJobIdPrefix(runtime_.GetUnixMilliseconds() + clock_offset / milliseconds(1)) +
@@ -328,15 +330,15 @@ v1::JobHeader SimulatedCell::MakeHeader(const std::string& tenant, Duration cloc
   return header;
 }
 
-v1::TenantRequest SimulatedCell::MakeAdmission(const v1::JobHeader& header,
-                                               uint64_t payload_bytes) {
+v1::TenantRequest SimulatedShard::MakeAdmission(const v1::JobHeader& header,
+                                                uint64_t payload_bytes) {
   v1::TenantRequest request;
   *request.mutable_admit_job() = header;
   request.set_payload_bytes(payload_bytes);
   return request;
 }
 
-Task<absl::StatusOr<v1::JobRecord>> SimulatedCell::SubmitJob(v1::JobHeader header) {
+Task<absl::StatusOr<v1::JobRecord>> SimulatedShard::SubmitJob(v1::JobHeader header) {
   const std::string& tenant = header.identity().tenant();
   while (true) {
     KL_CO_ASSIGN_OR_RETURN(
@@ -356,7 +358,7 @@ Task<absl::StatusOr<v1::JobRecord>> SimulatedCell::SubmitJob(v1::JobHeader heade
   }
 }
 
-Task<absl::StatusOr<v1::JobRecord>> SimulatedCell::WaitForOutcome(v1::JobHeader header) {
+Task<absl::StatusOr<v1::JobRecord>> SimulatedShard::WaitForOutcome(v1::JobHeader header) {
   v1::TenantRequest request;
   request.mutable_read_job()->set_job_id(header.job_id());
   request.mutable_read_job()->set_wait_ms(30'000);
@@ -367,14 +369,14 @@ Task<absl::StatusOr<v1::JobRecord>> SimulatedCell::WaitForOutcome(v1::JobHeader 
   }
 }
 
-Task<absl::Status> SimulatedCell::DeleteJob(v1::JobHeader header) {
+Task<absl::Status> SimulatedShard::DeleteJob(v1::JobHeader header) {
   v1::TenantRequest request;
   request.set_delete_job(header.job_id());
   absl::Status status = (co_await SendUntilAvailable(header.identity().tenant(), request)).status();
   co_return HasErrorCode(status, ErrorCode::kDeleted) ? absl::OkStatus() : status;
 }
 
-absl::Status SimulatedCell::CheckOutcome(const v1::JobHeader& header) {
+absl::Status SimulatedShard::CheckOutcome(const v1::JobHeader& header) {
   KL_ASSIGN_OR_RETURN(const v1::JobRecord job,
                       simulator.RunTask(WaitForOutcome(header), std::chrono::hours(2)));
   KL_RETURN_IF_ERROR(FromErrorProto(job.error()));
@@ -384,19 +386,19 @@ absl::Status SimulatedCell::CheckOutcome(const v1::JobHeader& header) {
   return MakeError(ErrorCode::kDataLoss, "the result is not in the stores");
 }
 
-absl::Status SimulatedCell::RunJob(const v1::JobHeader& header) {
+absl::Status SimulatedShard::RunJob(const v1::JobHeader& header) {
   KL_RETURN_IF_ERROR(Submit(header));
   return CheckOutcome(header);
 }
 
-void SimulatedCell::WaitUntilArchived() {
-  for (int count = 0; GetCell().recent_job_count() > GetCell().open_job_count(); ++count) {
+void SimulatedShard::WaitUntilArchived() {
+  for (int count = 0; GetShard().recent_job_count() > GetShard().open_job_count(); ++count) {
     if (count == 600) throw std::runtime_error("the finished jobs stay in etcd");
     simulator.RunFor(std::chrono::seconds(1));
   }
 }
 
-size_t SimulatedCell::CountObjects(const std::string& prefix) const {
+size_t SimulatedShard::CountObjects(const std::string& prefix) const {
   size_t object_count = 0;
   for (const auto& [index, group] : store_state->groups) {
     object_count += std::distance(group.objects.lower_bound(prefix),

@@ -24,13 +24,13 @@ inline const std::vector<std::string> kCoordinators = {"coordinator-0", "coordin
 inline const std::vector<std::string> kWorkers = {"worker-0", "worker-1", "worker-2"};
 
 // Failures of the methods that return no status throw.
-class SimulatedCell {
+class SimulatedShard {
  public:
   using Response = absl::StatusOr<v1::TenantResponse>;
 
   // Starts every node, and adds kTenant.
-  explicit SimulatedCell(uint64_t seed = 1, uint32_t shard_count = 1);
-  ~SimulatedCell();
+  explicit SimulatedShard(uint64_t seed = 1, uint32_t shard_count = 1);
+  ~SimulatedShard();
 
   // For a coordinator or a worker that is not running.
   void StartNode(const std::string& name);
@@ -54,7 +54,7 @@ class SimulatedCell {
   }
   // Sends it once, to the first coordinator of the main shard that takes itself for the leader.
   Task<absl::Status> RequestMove(v1::MoveTenantRequest request);
-  v1::GetCellResponse GetCell() { return CallOperator(&Term::GetCell, {}).value(); }
+  v1::GetShardResponse GetShard() { return CallOperator(&Term::GetShard, {}).value(); }
   void UpdateSettings(const v1::TenantSettings& settings, const std::string& tenant = kTenant);
   void MoveTenant(const std::string& tenant, uint32_t shard_index);
   // Creates the tenant, with a first generation and a plan that needs no key.

@@ -22,13 +22,13 @@ class SlowLinkTest : public testing::Test {
  protected:
   SlowLinkTest() {
     const auto echo = std::bind_front(&SlowLinkTest::EchoRequest, this);
-    for (const v1::NodeDescription& store : GetPeers(cell_.config, Role::kStore)) {
-      Runtime& runtime = cell_.simulator.AddNode(store.name(), Role::kStore);
+    for (const v1::NodeDescription& store : GetPeers(shard_.config, Role::kStore)) {
+      Runtime& runtime = shard_.simulator.AddNode(store.name(), Role::kStore);
       servers_.emplace_back(
           runtime, runtime.Listen(store.address()).value(),
           net::Server::Options{.allowed_roles = {Role::kCoordinator}, .handle_request = echo});
     }
-    cell_.simulator.RunFor(seconds(10));
+    shard_.simulator.RunFor(seconds(10));
   }
 
   Task<net::Message> EchoRequest(const Identity& peer, net::Message request) {
@@ -39,250 +39,251 @@ class SlowLinkTest : public testing::Test {
   void SetLinks(const std::string& coordinator, const LinkConditions& conditions,
                 const std::vector<std::string>& stores = {"store-0", "store-1", "store-2"}) {
     for (const std::string& store : stores) {
-      cell_.simulator.SetLink(coordinator, store, conditions);
-      cell_.simulator.SetLink(store, coordinator, conditions);
+      shard_.simulator.SetLink(coordinator, store, conditions);
+      shard_.simulator.SetLink(store, coordinator, conditions);
     }
   }
 
   void ExpectHandoverTo(const std::string& name, Duration timeout = seconds(15)) {
-    ASSERT_TRUE(cell_.simulator.RunUntil([&] { return cell_.GetStatus(name).leader(); }, timeout));
+    ASSERT_TRUE(
+        shard_.simulator.RunUntil([&] { return shard_.GetStatus(name).leader(); }, timeout));
     ExpectNoHandover();
   }
 
   void ExpectNoHandover() {
-    const uint64_t epoch = cell_.GetCell().epoch();
-    cell_.simulator.RunFor(seconds(60));
-    EXPECT_EQ(cell_.GetCell().epoch(), epoch);
+    const uint64_t epoch = shard_.GetShard().epoch();
+    shard_.simulator.RunFor(seconds(60));
+    EXPECT_EQ(shard_.GetShard().epoch(), epoch);
   }
 
   void ExpectOneAttemptUntilRepaired(const std::vector<std::string>& cut_peers) {
-    const uint64_t epoch = cell_.GetCell().epoch();
-    for (const std::string& peer : cut_peers) cell_.CutLink(standby_, peer);
+    const uint64_t epoch = shard_.GetShard().epoch();
+    for (const std::string& peer : cut_peers) shard_.CutLink(standby_, peer);
     SetLinks(leader_, kSlowLink);
-    cell_.simulator.RunFor(seconds(300));
-    ASSERT_LE(cell_.GetCell().epoch(), epoch + 2);
-    EXPECT_EQ(cell_.WaitForLeader(), leader_);
-    EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+    shard_.simulator.RunFor(seconds(300));
+    ASSERT_LE(shard_.GetShard().epoch(), epoch + 2);
+    EXPECT_EQ(shard_.WaitForLeader(), leader_);
+    EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
     SetLinks(standby_, {}, cut_peers);
-    ASSERT_TRUE(
-        cell_.simulator.RunUntil([&] { return cell_.GetStatus(standby_).leader(); }, seconds(360)));
+    ASSERT_TRUE(shard_.simulator.RunUntil([&] { return shard_.GetStatus(standby_).leader(); },
+                                          seconds(360)));
     ExpectNoHandover();
   }
 
   size_t leader_echo_bytes_ = 0;
-  SimulatedCell cell_;
+  SimulatedShard shard_;
   std::list<net::Server> servers_;
-  const std::string leader_ = cell_.WaitForLeader();
+  const std::string leader_ = shard_.WaitForLeader();
   const std::string standby_ = kCoordinators[leader_ == kCoordinators[0] ? 1 : 0];
 };
 
 TEST_F(SlowLinkTest, KnownIssueASlowStandbyTakesOverForALargeWorkerOnce) {
-  cell_.small_workers = {kWorkers[1], kWorkers[2]};
-  cell_.StopWorkers();
-  cell_.StartWorkers();
+  shard_.small_workers = {kWorkers[1], kWorkers[2]};
+  shard_.StopWorkers();
+  shard_.StartWorkers();
   SetLinks(standby_, kSlowLink);
-  cell_.simulator.RunFor(seconds(20));
-  const uint64_t epoch = cell_.GetCell().epoch();
-  cell_.CutLink(leader_, kWorkers[0]);
+  shard_.simulator.RunFor(seconds(20));
+  const uint64_t epoch = shard_.GetShard().epoch();
+  shard_.CutLink(leader_, kWorkers[0]);
   for (int count = 0; count < 40; ++count) {
-    cell_.simulator.RunFor(seconds(5));
-    cell_.Submit(cell_.MakeHeader()).IgnoreError();
+    shard_.simulator.RunFor(seconds(5));
+    shard_.Submit(shard_.MakeHeader()).IgnoreError();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(cell_.GetCell().epoch(), epoch), "epoch");
-  EXPECT_LE(cell_.GetCell().epoch(), epoch + 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(shard_.GetShard().epoch(), epoch), "epoch");
+  EXPECT_LE(shard_.GetShard().epoch(), epoch + 2);
 }
 
 TEST_F(SlowLinkTest, OversizedJobsCauseNoHandoverToASlowStandbyThatCannotStartATerm) {
-  cell_.small_workers = {kWorkers.begin(), kWorkers.end()};
-  cell_.StopWorkers();
-  cell_.StartWorkers();
+  shard_.small_workers = {kWorkers.begin(), kWorkers.end()};
+  shard_.StopWorkers();
+  shard_.StartWorkers();
   SetLinks(standby_, kCongestedLink);
-  cell_.simulator.RunFor(seconds(20));
-  const uint64_t epoch = cell_.GetCell().epoch();
-  cell_.CutLink(leader_, kWorkers[0]);
-  cell_.etcd.SetLatency(standby_, milliseconds(150));
+  shard_.simulator.RunFor(seconds(20));
+  const uint64_t epoch = shard_.GetShard().epoch();
+  shard_.CutLink(leader_, kWorkers[0]);
+  shard_.etcd.SetLatency(standby_, milliseconds(150));
   for (int count = 0; count < 1500; ++count) {
-    cell_.simulator.RunFor(milliseconds(100));
-    const bool is_leading = cell_.GetStatus(leader_).leader();
+    shard_.simulator.RunFor(milliseconds(100));
+    const bool is_leading = shard_.GetStatus(leader_).leader();
     // The standby can request the lead, but each of its takeovers times out.
-    cell_.etcd.SetReachable(standby_, is_leading);
+    shard_.etcd.SetReachable(standby_, is_leading);
     if (!is_leading) continue;
-    const v1::TenantRequest request = SimulatedCell::MakeAdmission(cell_.MakeHeader(), 1);
-    ASSERT_FALSE(cell_.simulator.RunTask(cell_.Send(kTenant, request)).ok());
+    const v1::TenantRequest request = SimulatedShard::MakeAdmission(shard_.MakeHeader(), 1);
+    ASSERT_FALSE(shard_.simulator.RunTask(shard_.Send(kTenant, request)).ok());
   }
-  EXPECT_EQ(cell_.GetCell().epoch(), epoch);
+  EXPECT_EQ(shard_.GetShard().epoch(), epoch);
 }
 
 TEST_F(SlowLinkTest, ACongestedStandbyWithMoreWorkersDoesNotInterruptTheLeader) {
   SetLinks(standby_, kCongestedLink);
-  cell_.simulator.RunFor(seconds(20));
-  const uint64_t epoch = cell_.GetCell().epoch();
-  for (const size_t index : {0, 1}) cell_.CutLink(leader_, kWorkers[index]);
-  cell_.etcd.SetLatency(standby_, milliseconds(150));
+  shard_.simulator.RunFor(seconds(20));
+  const uint64_t epoch = shard_.GetShard().epoch();
+  for (const size_t index : {0, 1}) shard_.CutLink(leader_, kWorkers[index]);
+  shard_.etcd.SetLatency(standby_, milliseconds(150));
   for (int count = 0; count < 1500; ++count) {
-    cell_.simulator.RunFor(milliseconds(100));
-    cell_.etcd.SetReachable(standby_, cell_.GetStatus(leader_).leader());
+    shard_.simulator.RunFor(milliseconds(100));
+    shard_.etcd.SetReachable(standby_, shard_.GetStatus(leader_).leader());
   }
-  EXPECT_EQ(cell_.GetCell().epoch(), epoch);
-  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
-  cell_.etcd.SetReachable(standby_, true);
-  cell_.etcd.SetLatency(standby_, milliseconds(1));
+  EXPECT_EQ(shard_.GetShard().epoch(), epoch);
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
+  shard_.etcd.SetReachable(standby_, true);
+  shard_.etcd.SetLatency(standby_, milliseconds(1));
   SetLinks(standby_, {});
   ExpectHandoverTo(standby_);
 }
 
 TEST_F(SlowLinkTest, ACongestedStandbyTakesOverFromALeaderWithoutWorkers) {
   SetLinks(standby_, kCongestedLink);
-  cell_.simulator.RunFor(seconds(20));
-  for (const std::string& worker : kWorkers) cell_.CutLink(leader_, worker);
+  shard_.simulator.RunFor(seconds(20));
+  for (const std::string& worker : kWorkers) shard_.CutLink(leader_, worker);
   ASSERT_TRUE(
-      cell_.simulator.RunUntil([&] { return cell_.GetStatus(standby_).leader(); }, seconds(15)));
-  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+      shard_.simulator.RunUntil([&] { return shard_.GetStatus(standby_).leader(); }, seconds(15)));
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
 }
 
 TEST_F(SlowLinkTest, ARestartedFastStandbyWithMoreWorkersTakesOver) {
-  cell_.simulator.CrashNode(standby_);
-  for (const size_t index : {0, 1}) cell_.CutLink(leader_, kWorkers[index]);
-  cell_.simulator.RunFor(seconds(20));
-  cell_.StartNode(standby_);
+  shard_.simulator.CrashNode(standby_);
+  for (const size_t index : {0, 1}) shard_.CutLink(leader_, kWorkers[index]);
+  shard_.simulator.RunFor(seconds(20));
+  shard_.StartNode(standby_);
   ExpectHandoverTo(standby_);
 }
 
 TEST_F(SlowLinkTest, ARestartedSlowStandbyIgnoresOversizedJobs) {
-  cell_.small_workers = {kWorkers.begin(), kWorkers.end()};
-  cell_.StopWorkers();
-  cell_.StartWorkers();
+  shard_.small_workers = {kWorkers.begin(), kWorkers.end()};
+  shard_.StopWorkers();
+  shard_.StartWorkers();
   SetLinks(standby_, kCongestedLink);
-  cell_.simulator.RunFor(seconds(20));
-  const uint64_t epoch = cell_.GetCell().epoch();
-  cell_.CutLink(leader_, kWorkers[0]);
-  cell_.simulator.RunFor(seconds(20));
-  const v1::TenantRequest request = SimulatedCell::MakeAdmission(cell_.MakeHeader(), 1);
-  ASSERT_FALSE(cell_.simulator.RunTask(cell_.Send(kTenant, request)).ok());
-  cell_.simulator.CrashNode(standby_);
-  cell_.StartNode(standby_);
-  cell_.simulator.RunFor(seconds(20));
-  EXPECT_EQ(cell_.GetCell().epoch(), epoch);
+  shard_.simulator.RunFor(seconds(20));
+  const uint64_t epoch = shard_.GetShard().epoch();
+  shard_.CutLink(leader_, kWorkers[0]);
+  shard_.simulator.RunFor(seconds(20));
+  const v1::TenantRequest request = SimulatedShard::MakeAdmission(shard_.MakeHeader(), 1);
+  ASSERT_FALSE(shard_.simulator.RunTask(shard_.Send(kTenant, request)).ok());
+  shard_.simulator.CrashNode(standby_);
+  shard_.StartNode(standby_);
+  shard_.simulator.RunFor(seconds(20));
+  EXPECT_EQ(shard_.GetShard().epoch(), epoch);
 }
 
 TEST_F(SlowLinkTest, OneOversizedJobDoesNotMoveTheLeadToASlowStandby) {
-  cell_.small_workers = {kWorkers.begin(), kWorkers.end()};
-  cell_.StopWorkers();
-  cell_.StartWorkers();
+  shard_.small_workers = {kWorkers.begin(), kWorkers.end()};
+  shard_.StopWorkers();
+  shard_.StartWorkers();
   SetLinks(standby_, kCongestedLink);
-  cell_.simulator.RunFor(seconds(20));
-  const uint64_t epoch = cell_.GetCell().epoch();
-  cell_.CutLink(leader_, kWorkers[0]);
-  cell_.simulator.RunFor(seconds(20));
-  const v1::TenantRequest request = SimulatedCell::MakeAdmission(cell_.MakeHeader(), 1);
-  ASSERT_FALSE(cell_.simulator.RunTask(cell_.Send(kTenant, request)).ok());
-  cell_.simulator.RunFor(seconds(90));
-  EXPECT_EQ(cell_.WaitForLeader(), leader_);
-  EXPECT_EQ(cell_.GetCell().epoch(), epoch);
+  shard_.simulator.RunFor(seconds(20));
+  const uint64_t epoch = shard_.GetShard().epoch();
+  shard_.CutLink(leader_, kWorkers[0]);
+  shard_.simulator.RunFor(seconds(20));
+  const v1::TenantRequest request = SimulatedShard::MakeAdmission(shard_.MakeHeader(), 1);
+  ASSERT_FALSE(shard_.simulator.RunTask(shard_.Send(kTenant, request)).ok());
+  shard_.simulator.RunFor(seconds(90));
+  EXPECT_EQ(shard_.WaitForLeader(), leader_);
+  EXPECT_EQ(shard_.GetShard().epoch(), epoch);
 }
 
 TEST_F(SlowLinkTest, ASlowStandbyWithLateCommitsTakesOverOnceForAJobThatFitsNoWorker) {
-  cell_.small_workers = {kWorkers.begin(), kWorkers.end()};
-  cell_.StopWorkers();
-  cell_.StartWorkers();
+  shard_.small_workers = {kWorkers.begin(), kWorkers.end()};
+  shard_.StopWorkers();
+  shard_.StartWorkers();
   SetLinks(standby_, kSlowLink);
-  cell_.simulator.RunFor(seconds(20));
-  const uint64_t epoch = cell_.GetCell().epoch();
-  cell_.CutLink(leader_, kWorkers[0]);
+  shard_.simulator.RunFor(seconds(20));
+  const uint64_t epoch = shard_.GetShard().epoch();
+  shard_.CutLink(leader_, kWorkers[0]);
   int leading_count = 0;
   for (int count = 0; count < 3000; ++count) {
-    cell_.simulator.RunFor(milliseconds(100));
-    const v1::TenantRequest request = SimulatedCell::MakeAdmission(cell_.MakeHeader(), 1);
-    ASSERT_FALSE(cell_.simulator.RunTask(cell_.Send(kTenant, request)).ok());
-    leading_count = cell_.GetStatus(standby_).leader() ? leading_count + 1 : 0;
-    cell_.etcd.SetReachable(standby_, leading_count < 28);
+    shard_.simulator.RunFor(milliseconds(100));
+    const v1::TenantRequest request = SimulatedShard::MakeAdmission(shard_.MakeHeader(), 1);
+    ASSERT_FALSE(shard_.simulator.RunTask(shard_.Send(kTenant, request)).ok());
+    leading_count = shard_.GetStatus(standby_).leader() ? leading_count + 1 : 0;
+    shard_.etcd.SetReachable(standby_, leading_count < 28);
   }
-  EXPECT_LE(cell_.GetCell().epoch(), epoch + 2);
+  EXPECT_LE(shard_.GetShard().epoch(), epoch + 2);
 }
 
 TEST_F(SlowLinkTest, EchoRequestsLeaveMostOfACongestedLinkToJobs) {
-  cell_.simulator.CrashNode(standby_);
+  shard_.simulator.CrashNode(standby_);
   const gateway::CoordinatorClient other_gateway(
-      cell_.simulator.AddNode("gateway-1", Role::kGateway), cell_.config,
+      shard_.simulator.AddNode("gateway-1", Role::kGateway), shard_.config,
       [this](const v1::CoordinatorToGateway& message) {
         // Each of the five peers gets as many requests.
         if (message.requests_link_report()) leader_echo_bytes_ += 5 * kEchoBytes;
       });
   SetLinks(leader_, kCongestedLink);
-  cell_.simulator.RunFor(seconds(15));
+  shard_.simulator.RunFor(seconds(15));
   leader_echo_bytes_ = 0;
-  cell_.simulator.RunFor(seconds(240));
+  shard_.simulator.RunFor(seconds(240));
   EXPECT_LT(leader_echo_bytes_ / 240, kCongestedLink.bytes_per_second / 2);
 }
 
 TEST_F(SlowLinkTest, PayloadsAvoidACongestedLinkUntilItsRepair) {
   const auto fetch_max_inline_bytes = [this] {
-    const v1::TenantRequest request = SimulatedCell::MakeAdmission(cell_.MakeHeader(), 1);
-    return cell_.Call(kTenant, request).value().admission().max_inline_bytes();
+    const v1::TenantRequest request = SimulatedShard::MakeAdmission(shard_.MakeHeader(), 1);
+    return shard_.Call(kTenant, request).value().admission().max_inline_bytes();
   };
-  cell_.simulator.CrashNode(standby_);
+  shard_.simulator.CrashNode(standby_);
   SetLinks(leader_, kCongestedLink);
   for (int count = 0; count < 20; ++count) {
-    cell_.simulator.RunFor(seconds(15));
+    shard_.simulator.RunFor(seconds(15));
     ASSERT_EQ(fetch_max_inline_bytes(), 0);
   }
-  cell_.simulator.RepairNetwork();
-  cell_.simulator.RunFor(seconds(12));
+  shard_.simulator.RepairNetwork();
+  shard_.simulator.RunFor(seconds(12));
   EXPECT_GT(fetch_max_inline_bytes(), 0);
 }
 
 TEST_F(SlowLinkTest, CommitsThatExceedEachAttemptsTimeoutKeepTheTerm) {
-  const uint64_t epoch = cell_.GetCell().epoch();
-  cell_.simulator.CrashNode(standby_);
-  cell_.etcd.SetLatency(leader_, seconds(2));
+  const uint64_t epoch = shard_.GetShard().epoch();
+  shard_.simulator.CrashNode(standby_);
+  shard_.etcd.SetLatency(leader_, seconds(2));
   ASSERT_FALSE(
-      cell_.simulator.RunUntil([&] { return !cell_.GetStatus(leader_).leader(); }, seconds(30)));
-  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
-  EXPECT_EQ(cell_.GetCell().epoch(), epoch);
+      shard_.simulator.RunUntil([&] { return !shard_.GetStatus(leader_).leader(); }, seconds(30)));
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
+  EXPECT_EQ(shard_.GetShard().epoch(), epoch);
 }
 
 TEST_F(SlowLinkTest, ALeaderThatGivesWayDoesNotWinTheElectionAgainstASlowStandby) {
-  const uint64_t epoch = cell_.GetCell().epoch();
-  cell_.etcd.SetLatency(standby_, milliseconds(150));
-  for (const std::string& worker : kWorkers) cell_.CutLink(leader_, worker);
+  const uint64_t epoch = shard_.GetShard().epoch();
+  shard_.etcd.SetLatency(standby_, milliseconds(150));
+  for (const std::string& worker : kWorkers) shard_.CutLink(leader_, worker);
   ExpectHandoverTo(standby_);
-  EXPECT_EQ(cell_.GetCell().epoch(), epoch + 1);
+  EXPECT_EQ(shard_.GetShard().epoch(), epoch + 1);
 }
 
 TEST_F(SlowLinkTest, TheRepairOfACutThatBeganDuringAnAttemptPermitsTheNextAttempt) {
   SetLinks(leader_, kSlowLink);
-  ASSERT_TRUE(cell_.simulator.RunUntil([&] { return cell_.GetStatus(standby_).leader(); }));
-  cell_.simulator.RunFor(milliseconds(500));
-  cell_.CutLink(standby_, kGateway);
+  ASSERT_TRUE(shard_.simulator.RunUntil([&] { return shard_.GetStatus(standby_).leader(); }));
+  shard_.simulator.RunFor(milliseconds(500));
+  shard_.CutLink(standby_, kGateway);
   ExpectHandoverTo(leader_);
   SetLinks(standby_, {}, {kGateway});
   ExpectHandoverTo(standby_, seconds(40));
 }
 
 TEST_F(SlowLinkTest, KnownIssueAStandbyTakesOverForALargeWorkerAfterTwoRepairedCuts) {
-  cell_.small_workers = {kWorkers[1], kWorkers[2]};
-  cell_.StopWorkers();
-  cell_.StartWorkers();
+  shard_.small_workers = {kWorkers[1], kWorkers[2]};
+  shard_.StopWorkers();
+  shard_.StartWorkers();
   for (int count = 0; count < 2; ++count) {
-    cell_.CutLink(standby_, kGateway);
+    shard_.CutLink(standby_, kGateway);
     SetLinks(leader_, kSlowLink);
-    cell_.simulator.RunFor(seconds(60));
+    shard_.simulator.RunFor(seconds(60));
     SetLinks(leader_, {});
-    cell_.simulator.RunFor(seconds(20));
-    cell_.simulator.RepairNetwork();
-    cell_.simulator.RunFor(seconds(20));
+    shard_.simulator.RunFor(seconds(20));
+    shard_.simulator.RepairNetwork();
+    shard_.simulator.RunFor(seconds(20));
   }
-  ASSERT_EQ(cell_.WaitForLeader(), leader_);
-  cell_.CutLink(leader_, kWorkers[0]);
-  cell_.simulator.RunFor(seconds(5));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus()),
+  ASSERT_EQ(shard_.WaitForLeader(), leader_);
+  shard_.CutLink(leader_, kWorkers[0]);
+  shard_.simulator.RunFor(seconds(5));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus()),
                           "larger workers");
 }
 
 TEST_F(SlowLinkTest, TheLeadFollowsTheFasterLink) {
   SetLinks(leader_, kSlowLink);
   ExpectHandoverTo(standby_);
-  cell_.simulator.RepairNetwork();
+  shard_.simulator.RepairNetwork();
   SetLinks(standby_, {.extra_latency = milliseconds(200)});
   ExpectHandoverTo(leader_);
 }
@@ -295,7 +296,7 @@ TEST_F(SlowLinkTest, ASlowLinkThatBothShareOrThatReachesSomeStoresKeepsTheLeader
 }
 
 TEST_F(SlowLinkTest, AStandbyWithoutStoresDoesNotTakeOverForItsLink) {
-  cell_.cut_from_stores.insert(standby_);
+  shard_.cut_from_stores.insert(standby_);
   SetLinks(leader_, kSlowLink);
   ExpectNoHandover();
 }
@@ -309,77 +310,77 @@ TEST_F(SlowLinkTest, AStandbyWithoutWorkersTakesOverForItsLinkOnlyOnce) {
 }
 
 TEST_F(SlowLinkTest, AStandbyWithoutWorkersReturnsTheLeadOverASlowLinkToEtcd) {
-  const uint64_t epoch = cell_.GetCell().epoch();
-  for (const std::string& worker : kWorkers) cell_.CutLink(standby_, worker);
+  const uint64_t epoch = shard_.GetShard().epoch();
+  for (const std::string& worker : kWorkers) shard_.CutLink(standby_, worker);
   SetLinks(leader_, kSlowLink);
-  cell_.etcd.SetLatency(leader_, milliseconds(150));
-  cell_.simulator.RunFor(seconds(300));
-  ASSERT_LE(cell_.GetCell().epoch(), epoch + 3);
-  EXPECT_EQ(cell_.WaitForLeader(), leader_);
-  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+  shard_.etcd.SetLatency(leader_, milliseconds(150));
+  shard_.simulator.RunFor(seconds(300));
+  ASSERT_LE(shard_.GetShard().epoch(), epoch + 3);
+  EXPECT_EQ(shard_.WaitForLeader(), leader_);
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
 }
 
 TEST_F(SlowLinkTest, ALateCommitDoesNotRenewTheAttemptOfAStandbyWithoutWorkers) {
-  for (const std::string& worker : kWorkers) cell_.CutLink(standby_, worker);
+  for (const std::string& worker : kWorkers) shard_.CutLink(standby_, worker);
   SetLinks(leader_, kSlowLink);
-  cell_.simulator.RunFor(seconds(60));
-  const uint64_t epoch = cell_.GetCell().epoch();
-  cell_.etcd.SetReachable(leader_, false);
-  ASSERT_TRUE(cell_.simulator.RunUntil([&] { return cell_.GetStatus(standby_).leader(); }));
-  cell_.etcd.SetReachable(leader_, true);
-  cell_.simulator.RunFor(seconds(120));
-  EXPECT_EQ(cell_.GetCell().epoch(), epoch + 2);
+  shard_.simulator.RunFor(seconds(60));
+  const uint64_t epoch = shard_.GetShard().epoch();
+  shard_.etcd.SetReachable(leader_, false);
+  ASSERT_TRUE(shard_.simulator.RunUntil([&] { return shard_.GetStatus(standby_).leader(); }));
+  shard_.etcd.SetReachable(leader_, true);
+  shard_.simulator.RunFor(seconds(120));
+  EXPECT_EQ(shard_.GetShard().epoch(), epoch + 2);
 }
 
 TEST_F(SlowLinkTest, AStandbyThatGaveWayDuringARepairedCutTakesOverForItsLink) {
-  cell_.CutLink(leader_, kGateway);
+  shard_.CutLink(leader_, kGateway);
   ExpectHandoverTo(standby_);
-  cell_.simulator.RepairNetwork();
+  shard_.simulator.RepairNetwork();
   SetLinks(standby_, kSlowLink);
   ExpectHandoverTo(leader_);
   // The same holds after a term that began for the link, and reached the gateway.
-  cell_.simulator.RepairNetwork();
-  cell_.CutLink(leader_, kGateway);
+  shard_.simulator.RepairNetwork();
+  shard_.CutLink(leader_, kGateway);
   ExpectHandoverTo(standby_);
-  cell_.simulator.RepairNetwork();
+  shard_.simulator.RepairNetwork();
   SetLinks(standby_, kSlowLink, {kGateway});
   ExpectHandoverTo(leader_, kPeerHandoverTimeout);
 }
 
 TEST_F(SlowLinkTest, AStandbyThatGaveWayDuringALastingCutTakesOverForItsLinkOnlyOnce) {
-  cell_.CutLink(leader_, kGateway);
+  shard_.CutLink(leader_, kGateway);
   ExpectHandoverTo(standby_);
-  const uint64_t epoch = cell_.GetCell().epoch();
+  const uint64_t epoch = shard_.GetShard().epoch();
   SetLinks(standby_, kSlowLink);
-  cell_.simulator.RunFor(seconds(300));
-  EXPECT_LE(cell_.GetCell().epoch(), epoch + 2);
-  EXPECT_EQ(cell_.WaitForLeader(), standby_);
+  shard_.simulator.RunFor(seconds(300));
+  EXPECT_LE(shard_.GetShard().epoch(), epoch + 2);
+  EXPECT_EQ(shard_.WaitForLeader(), standby_);
 }
 
 TEST_F(SlowLinkTest, AStandbyWhoseGenerationLogHangsDoesNotTakeOverForItsLink) {
   const test::TemporaryDirectory directory;
-  cell_.generation_log_directory = directory.GetPath();
-  cell_.RestartCoordinators();
-  const std::string impaired_name = cell_.WaitForLeader();
-  cell_.simulator.SetPoolDelay(impaired_name, Pool::kDisk, std::chrono::hours(1));
-  cell_.RegenerateKeys();
-  ASSERT_NE(cell_.WaitForLeader(), impaired_name);
-  SetLinks(cell_.WaitForLeader(), kSlowLink);
+  shard_.generation_log_directory = directory.GetPath();
+  shard_.RestartCoordinators();
+  const std::string impaired_name = shard_.WaitForLeader();
+  shard_.simulator.SetPoolDelay(impaired_name, Pool::kDisk, std::chrono::hours(1));
+  shard_.RegenerateKeys();
+  ASSERT_NE(shard_.WaitForLeader(), impaired_name);
+  SetLinks(shard_.WaitForLeader(), kSlowLink);
   ExpectNoHandover();
 }
 
 TEST_F(SlowLinkTest, ALeaderWithASlowLinkToGatewaysAndWorkersGivesWay) {
   SetLinks(leader_, kSlowLink, kWorkers);
   SetLinks(leader_, kSlowLink, {kGateway});
-  ASSERT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+  ASSERT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
   ExpectHandoverTo(standby_, kPeerHandoverTimeout);
-  EXPECT_EQ(cell_.RunJob(cell_.MakeHeader()), absl::OkStatus());
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
 }
 
 TEST_F(SlowLinkTest, TheLeadFollowsTheFasterLinkToGatewaysOrToMostWorkers) {
   SetLinks(leader_, kSlowLink, {kGateway});
   ExpectHandoverTo(standby_, kPeerHandoverTimeout);
-  cell_.simulator.RepairNetwork();
+  shard_.simulator.RepairNetwork();
   SetLinks(standby_, {.extra_latency = milliseconds(200)}, {kWorkers[0], kWorkers[1]});
   ExpectHandoverTo(leader_, kPeerHandoverTimeout);
 }
@@ -410,35 +411,35 @@ TEST_F(SlowLinkTest, AStandbyThatIsWorseTowardAnotherRoleDoesNotTakeOverForTheGa
 }
 
 TEST_F(SlowLinkTest, ShortPeriodsOfASlowLinkToGatewaysKeepTheLeader) {
-  const uint64_t epoch = cell_.GetCell().epoch();
+  const uint64_t epoch = shard_.GetShard().epoch();
   for (int count = 0; count < 20; ++count) {
     SetLinks(leader_, count % 2 == 0 ? kSlowLink : LinkConditions(), {kGateway});
-    cell_.simulator.RunFor(seconds(7));
+    shard_.simulator.RunFor(seconds(7));
   }
-  EXPECT_EQ(cell_.GetCell().epoch(), epoch);
+  EXPECT_EQ(shard_.GetShard().epoch(), epoch);
 }
 
 TEST_F(SlowLinkTest, WorkersWithBusyLoopsKeepTheLeader) {
-  const uint64_t epoch = cell_.GetCell().epoch();
+  const uint64_t epoch = shard_.GetShard().epoch();
   SetLinks(leader_, {.extra_latency = milliseconds(20)}, kWorkers);
   for (int count = 0; count < 300; ++count) {
-    for (const std::string& name : kWorkers) cell_.simulator.PauseNode(name);
-    cell_.simulator.RunFor(milliseconds(300));
-    for (const std::string& name : kWorkers) cell_.simulator.ResumeNode(name);
-    cell_.simulator.RunFor(milliseconds(30));
+    for (const std::string& name : kWorkers) shard_.simulator.PauseNode(name);
+    shard_.simulator.RunFor(milliseconds(300));
+    for (const std::string& name : kWorkers) shard_.simulator.ResumeNode(name);
+    shard_.simulator.RunFor(milliseconds(30));
   }
-  EXPECT_EQ(cell_.GetCell().epoch(), epoch);
+  EXPECT_EQ(shard_.GetShard().epoch(), epoch);
 }
 
 TEST_F(SlowLinkTest, ALeaderWithABusyLoopStays) {
-  const uint64_t epoch = cell_.GetCell().epoch();
+  const uint64_t epoch = shard_.GetShard().epoch();
   for (int count = 0; count < 300; ++count) {
-    cell_.simulator.PauseNode(leader_);
-    cell_.simulator.RunFor(milliseconds(200));
-    cell_.simulator.ResumeNode(leader_);
-    cell_.simulator.RunFor(std::chrono::microseconds(200));
+    shard_.simulator.PauseNode(leader_);
+    shard_.simulator.RunFor(milliseconds(200));
+    shard_.simulator.ResumeNode(leader_);
+    shard_.simulator.RunFor(std::chrono::microseconds(200));
   }
-  EXPECT_EQ(cell_.GetCell().epoch(), epoch);
+  EXPECT_EQ(shard_.GetShard().epoch(), epoch);
 }
 
 TEST(HandoverPolicyTest, TrafficThatWouldSaturateTheStandbysLinkKeepsTheLeader) {

@@ -13,7 +13,7 @@
 namespace keylease::deployment {
 namespace {
 
-// Responds to GetCell with what `handle_call` returns.
+// Responds to GetShard with what `handle_call` returns.
 class FakeCoordinator final : public v1::Operator::Service {
  public:
   FakeCoordinator(const ClusterDirectory& directory, const std::string& name,
@@ -29,8 +29,8 @@ class FakeCoordinator final : public v1::Operator::Service {
                   .value();
   }
 
-  grpc::Status GetCell(grpc::ServerContext* /*context*/, const v1::GetCellRequest* request,
-                       v1::GetCellResponse* /*response*/) override {
+  grpc::Status GetShard(grpc::ServerContext* /*context*/, const v1::GetShardRequest* request,
+                        v1::GetShardResponse* /*response*/) override {
     last_flush_id = request->flush_id();
     return handle_call_();
   }
@@ -66,7 +66,7 @@ TEST(ClusterClientTest, ConcurrentCallsEachMoveOnFromAStandby) {
   });
 
   const std::unique_ptr<ClusterClient> client = ClusterClient::Open(directory.GetPath()).value();
-  const auto call = [&] { EXPECT_EQ(client->GetCell().status(), absl::OkStatus()); };
+  const auto call = [&] { EXPECT_EQ(client->GetShard().status(), absl::OkStatus()); };
   std::thread other_caller(call);
   call();
   other_caller.join();

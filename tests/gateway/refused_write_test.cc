@@ -1,13 +1,13 @@
 // A repeated write must not count the one copy that its refused predecessor has left.
 #include <gmock/gmock.h>
 
-#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
-#include "tenancy/object_names.h"
 #include "gateway/seal_fingerprints.h"
 #include "gateway/tenant_objects.h"
 #include "net/node.h"
 #include "store/client/quorum_store.h"
+#include "tenancy/generation_identity.h"
+#include "tenancy/object_names.h"
 #include "tests/store_fakes/simulated_group.h"
 #include "tests/store_fakes/test_group.h"
 

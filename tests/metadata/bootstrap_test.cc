@@ -39,7 +39,7 @@ TEST_F(BootstrapTest, SucceedsWhileTheFirstNodeOfTheTopologyIsTheSpare) {
   ASSERT_EQ(cluster_.GetClient().CreateMetadataCluster(deployment::kDefaultStartTimeout),
             absl::OkStatus());
   WriteRecord("after");
-  EXPECT_THAT(ReadCell(), testing::ElementsAre(testing::Key("after")));
+  EXPECT_THAT(ReadShard(), testing::ElementsAre(testing::Key("after")));
 }
 
 }  // namespace

@@ -35,12 +35,12 @@ class CommitLogTest : public testing::Test {
     return writes;
   }
 
-  StoredCell GetStoredCell() const { return {.records = records_, .segments = segments_}; }
+  StoredShard GetStoredShard() const { return {.records = records_, .segments = segments_}; }
 
   // Replaces the log by that of the next leader.
   absl::StatusOr<Snapshot> TakeOver() {
     log_ = CommitLog(++epoch_, kRetention);
-    return log_.Recover(GetStoredCell(), now_);
+    return log_.Recover(GetStoredShard(), now_);
   }
 
   static void ApplyMutation(const Mutation& mutation, Snapshot& state) {
@@ -84,7 +84,7 @@ TEST_F(CommitLogTest, ACheckpointLimitDividesABacklogAmongTransactions) {
   for (size_t round = 1; round <= 20; ++round) {
     Append({});
     ASSERT_EQ(records_.size(), 10 * round);
-    ASSERT_EQ(CommitLog(0, kRetention).Recover(GetStoredCell(), now_).value(), expected);
+    ASSERT_EQ(CommitLog(0, kRetention).Recover(GetStoredShard(), now_).value(), expected);
   }
   Append({});
   EXPECT_THAT(segments_, IsEmpty());
@@ -102,7 +102,7 @@ TEST_F(CommitLogTest, ABacklogIsCopiedForwardInsteadOfBecomingKeys) {
     const Mutation deletion = Mutation::Delete(std::to_string(round));
     ApplyMutation(deletion, expected);
     EXPECT_LE(Append({deletion}).size(), 4);
-    ASSERT_EQ(CommitLog(0, kRetention).Recover(GetStoredCell(), now_).value(), expected);
+    ASSERT_EQ(CommitLog(0, kRetention).Recover(GetStoredShard(), now_).value(), expected);
   }
   EXPECT_THAT(records_, IsEmpty());
   now_ += kRetention;
@@ -124,7 +124,7 @@ TEST_F(CommitLogTest, EveryTakeoverReadsTheCommittedState) {
       }
       Append(std::move(mutations));
       now_ += seconds(random() % 3);
-      ASSERT_EQ(CommitLog(0, kRetention).Recover(GetStoredCell(), now_).value(), expected);
+      ASSERT_EQ(CommitLog(0, kRetention).Recover(GetStoredShard(), now_).value(), expected);
       if (random() % 20 == 0) {
         ASSERT_TRUE(TakeOver().ok());
       }
@@ -152,7 +152,7 @@ TEST_F(CommitLogTest, LargeCheckpointSpansTransactionsWithinTheLimits) {
     for (const auto& [key, value] : writes) byte_count += value.value_or("").size();
     EXPECT_LE(writes.size(), kMaxCommitMutationCount);
     EXPECT_LE(byte_count, kMaxCommitBytes + (size_t{1} << 20));
-    EXPECT_TRUE(CommitLog(0, kRetention).Recover(GetStoredCell(), now_).value() == expected);
+    EXPECT_TRUE(CommitLog(0, kRetention).Recover(GetStoredShard(), now_).value() == expected);
   };
   append_records(1, kMaxCommitBytes - 8);
   append_records(kMaxCommitMutationCount, 1);

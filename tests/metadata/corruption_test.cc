@@ -51,8 +51,8 @@ class CorruptionTest : public MetadataFixture {
     EtcdClient& member = ConnectToMember(name);
     ASSERT_TRUE(test::WaitUntil([&] {
       FlipBit(name, text);
-      const auto cell = Await(member.ReadCell("main"));
-      return HasErrorCode(cell.ok() ? VerifyCell(*cell).status() : cell.status(),
+      const auto shard = Await(member.ReadShard("main"));
+      return HasErrorCode(shard.ok() ? VerifyShard(*shard).status() : shard.status(),
                           ErrorCode::kDataLoss);
     }));
   }
@@ -61,8 +61,8 @@ class CorruptionTest : public MetadataFixture {
     for (const std::string& name : members_) {
       EtcdClient& member = ConnectToMember(name);
       EXPECT_TRUE(test::WaitUntil([&] {
-        const auto cell = Await(member.ReadCell("main"));
-        return cell.ok() && VerifyCell(*cell).ok() && cell->records == expected_records_;
+        const auto shard = Await(member.ReadShard("main"));
+        return shard.ok() && VerifyShard(*shard).ok() && shard->records == expected_records_;
       })) << name;
     }
     WaitUntilServing(members_);
@@ -81,14 +81,14 @@ TEST_P(FlippedBitTest, ATakeoverAfterARestartReadsTheIntactCopy) {
   FlipBit("metadata-0", GetParam());
   ASSERT_TRUE(ReadFile(GetDatabasePath("metadata-0")) != absl::StatusOr<std::string>(intact_bytes));
   StartMembers(members_);
-  EXPECT_EQ(ReadCell(), expected_records_);
+  EXPECT_EQ(ReadShard(), expected_records_);
   ExpectRepair();
 }
 
 TEST_P(FlippedBitTest, ARunningLeaderIsNamedAndRepaired) {
   const std::string name = cluster_.WaitForLeader(Role::kMetadata);
   DamageRunningMember(name, GetParam());
-  EXPECT_EQ(ReadCell(), expected_records_);
+  EXPECT_EQ(ReadShard(), expected_records_);
   EXPECT_TRUE(test::WaitUntil([&] {
     const std::string log = ReadFile(cluster_.GetDirectory().GetLogPath(name)).value();
     return log.find("the database of " + name + " is damaged") != std::string::npos;
@@ -101,7 +101,7 @@ INSTANTIATE_TEST_SUITE_P(Location, FlippedBitTest, testing::Values(kValue, kKey,
 TEST_F(CorruptionTest, TwoMembersWithEqualDamageDoNotOutvoteTheIntactOne) {
   DamageRunningMember("metadata-0", kValue);
   DamageRunningMember("metadata-1", kValue);
-  EXPECT_EQ(ReadCell(), expected_records_);
+  EXPECT_EQ(ReadShard(), expected_records_);
   ExpectRepair();
 }
 
@@ -117,7 +117,7 @@ TEST_F(CorruptionTest, DamageOnEveryMemberIsReported) {
               HasSubstr("damaged on every metadata node"));
 }
 
-TEST_F(CorruptionTest, TheHashFindsDamageOutsideTheCells) {
+TEST_F(CorruptionTest, TheHashFindsDamageOutsideTheShards) {
   const std::string text = "a value without a checksum";
   etcd::TxnRequest request;
   etcd::PutRequest& put = *request.add_success()->mutable_request_put();
@@ -153,7 +153,7 @@ TEST_F(CorruptionTest, AlarmsAreDisarmed) {
     }));
     WriteRecord(etcd::AlarmType_Name(alarm));
   }
-  EXPECT_EQ(ReadCell().size(), 3);
+  EXPECT_EQ(ReadShard().size(), 3);
 }
 
 TEST(LeaderRecordTest, EveryFlippedBitIsOutvotedByOneIntactCopy) {

@@ -47,7 +47,7 @@ class DiskHistoryTest : public MetadataFixture {
 
   void ExpectSetAside(const std::string& name) const {
     WaitUntilServing(members_);
-    EXPECT_THAT(ReadCell(), ElementsAre(Key("current")));
+    EXPECT_THAT(ReadShard(), ElementsAre(Key("current")));
     WaitForDetail(name, kSetAsideDirectory);
     for (const std::string& member : members_) {
       const auto path = cluster_.GetDirectory().GetDataDirectory(member) / kSetAsideDirectory;
@@ -85,7 +85,7 @@ TEST_F(DiskHistoryTest, TwoLogsFromBeforeARestoreDoNotOutvoteTheCurrentOne) {
   for (const std::string& name : members_) WaitForDetail(name, "from before a restore");
   EXPECT_EQ(cluster_.GetClient().ForceMetadataRecovery().value().node_name, "metadata-2");
   WaitUntilServing(members_);
-  EXPECT_THAT(ReadCell(), ElementsAre(Key("current")));
+  EXPECT_THAT(ReadShard(), ElementsAre(Key("current")));
 }
 
 TEST_F(DiskHistoryTest, TheOverrideRefusesACopyFromBeforeARestore) {

@@ -6,14 +6,14 @@
 namespace keylease::metadata {
 namespace {
 
-Task<absl::Status> WaitForCommit(CellSession& session) {
+Task<absl::Status> WaitForCommit(ShardSession& session) {
   co_await session.WaitUntilDurable();
   co_return absl::OkStatus();
 }
 
 }  // namespace
 
-BlockingSession::BlockingSession(Runtime& runtime, std::unique_ptr<CellSession> session)
+BlockingSession::BlockingSession(Runtime& runtime, std::unique_ptr<ShardSession> session)
     : runtime_(runtime),
       session_(std::move(session)),
       epoch_(CallOnLoop(runtime, [this] { return session_->GetEpoch(); })) {}
@@ -59,7 +59,7 @@ CampaignConfig MetadataFixture::MakeConfig(const std::string& node_name) const {
     *node.add_peers() = member;
   }
   return {.members = ConnectToEtcd(*runtime_, node).value(),
-          .cell_name = "main",
+          .shard_name = "main",
           .node_name = node_name,
           .session = {.commit_timeout = std::chrono::seconds(90)}};
 }
@@ -77,14 +77,14 @@ void MetadataFixture::WriteRecord(const std::string& key) const {
 
 absl::Status MetadataFixture::CompareAndSwap(const std::string& expected, const std::string& next,
                                              WriteSet writes, Duration timeout) const {
-  CellStorage storage(*runtime_, MakeConfig("writer").members, "main");
+  ShardStorage storage(*runtime_, MakeConfig("writer").members, "main");
   return RunOnLoop(*runtime_, storage.CompareAndSwap(expected, next, std::move(writes), timeout))
       .status();
 }
 
 std::string MetadataFixture::ReadLeaderRecord() const {
   return Await(ConnectToMember("metadata-0")
-                   .ReadValue(GetCellPrefix("main") + kLeaderKey, std::chrono::seconds(30)))
+                   .ReadValue(GetShardPrefix("main") + kLeaderKey, std::chrono::seconds(30)))
       .value();
 }
 

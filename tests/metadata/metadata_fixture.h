@@ -19,7 +19,7 @@ namespace keylease::metadata {
 // Lets a test's thread use a session. The destructor resigns.
 class BlockingSession {
  public:
-  BlockingSession(Runtime& runtime, std::unique_ptr<CellSession> session);
+  BlockingSession(Runtime& runtime, std::unique_ptr<ShardSession> session);
   ~BlockingSession();
 
   uint64_t GetEpoch() const { return epoch_; }
@@ -31,7 +31,7 @@ class BlockingSession {
 
  private:
   Runtime& runtime_;
-  std::unique_ptr<CellSession> session_;
+  std::unique_ptr<ShardSession> session_;
   const uint64_t epoch_;
 };
 
@@ -52,8 +52,8 @@ class MetadataFixture : public testing::Test {
   std::unique_ptr<BlockingSession> BecomeLeader(const std::string& node_name) const {
     return RunCampaign(MakeConfig(node_name)).value();
   }
-  // Takes over the cell and returns its records.
-  Snapshot ReadCell() const { return BecomeLeader("coordinator-0")->TakeSnapshot(); }
+  // Takes over the shard and returns its records.
+  Snapshot ReadShard() const { return BecomeLeader("coordinator-0")->TakeSnapshot(); }
   // Commits one record in a session of its own.
   void WriteRecord(const std::string& key) const;
   // Runs one transaction outside any session.

@@ -17,9 +17,9 @@ namespace {
 using testing::ElementsAre;
 using testing::Pair;
 
-using CellSessionTest = MetadataFixture;
+using ShardSessionTest = MetadataFixture;
 
-TEST_F(CellSessionTest, AppliesCommitsInOrderAndReadsThemInPages) {
+TEST_F(ShardSessionTest, AppliesCommitsInOrderAndReadsThemInPages) {
   constexpr int kCommitCount = 20'000;
   Snapshot expected;
   {
@@ -41,7 +41,7 @@ TEST_F(CellSessionTest, AppliesCommitsInOrderAndReadsThemInPages) {
   EXPECT_EQ(successor->TakeSnapshot(), expected);
 }
 
-TEST_F(CellSessionTest, AcceptsACommitAtTheLimitsAndEndsAtALargerOne) {
+TEST_F(ShardSessionTest, AcceptsACommitAtTheLimitsAndEndsAtALargerOne) {
   std::vector<Mutation> mutations;
   mutations.reserve(kMaxCommitMutationCount + 1);
   for (size_t index = 0; index < kMaxCommitMutationCount; ++index) {
@@ -55,7 +55,7 @@ TEST_F(CellSessionTest, AcceptsACommitAtTheLimitsAndEndsAtALargerOne) {
   EXPECT_THAT(session->CommitAndWait(mutations).ToString(), testing::HasSubstr("exceeds"));
 }
 
-TEST_F(CellSessionTest, TakesOverRecordsThatTogetherExceedOneMessage) {
+TEST_F(ShardSessionTest, TakesOverRecordsThatTogetherExceedOneMessage) {
   const std::string value = GenerateRandomBytes(size_t{1} << 20);
   const size_t record_count = kMaxMessageBytes / value.size() + 1;
   {
@@ -68,7 +68,7 @@ TEST_F(CellSessionTest, TakesOverRecordsThatTogetherExceedOneMessage) {
   EXPECT_EQ(BecomeLeader("coordinator-1")->TakeSnapshot().size(), record_count);
 }
 
-TEST_F(CellSessionTest, SupersededSessionWritesNothing) {
+TEST_F(ShardSessionTest, SupersededSessionWritesNothing) {
   const auto first = BecomeLeader("coordinator-0");
   ASSERT_EQ(first->CommitAndWait({Mutation::Put("key", "first")}), absl::OkStatus());
   const auto second = BecomeLeader("coordinator-0");
@@ -77,10 +77,10 @@ TEST_F(CellSessionTest, SupersededSessionWritesNothing) {
                 testing::HasSubstr("another coordinator has taken over"));
   }
   EXPECT_GT(second->GetEpoch(), first->GetEpoch());
-  EXPECT_THAT(ReadCell(), ElementsAre(Pair("key", "first")));
+  EXPECT_THAT(ReadShard(), ElementsAre(Pair("key", "first")));
 }
 
-TEST_F(CellSessionTest, StandbyTakesOverOnlyFromAStalledLeader) {
+TEST_F(ShardSessionTest, StandbyTakesOverOnlyFromAStalledLeader) {
   CampaignConfig standby_config = MakeConfig("coordinator-1");
   standby_config.takeover_timeout = std::chrono::minutes(5);
   {
@@ -97,19 +97,19 @@ TEST_F(CellSessionTest, StandbyTakesOverOnlyFromAStalledLeader) {
   EXPECT_FALSE(stalled_leader->CommitAndWait({}).ok());
 }
 
-TEST_F(CellSessionTest, DuplicateOfATransactionIsNotApplied) {
+TEST_F(ShardSessionTest, DuplicateOfATransactionIsNotApplied) {
   ASSERT_EQ(CompareAndSwap("", "1", {{"records/key", "old"}}), absl::OkStatus());
   EXPECT_EQ(CompareAndSwap("", "1", {{"records/key", "retry"}}), absl::OkStatus());
-  EXPECT_THAT(Await(ConnectToMember("metadata-0").ReadCell("main")).value().records,
+  EXPECT_THAT(Await(ConnectToMember("metadata-0").ReadShard("main")).value().records,
               ElementsAre(Pair("key", "old")));
   ASSERT_EQ(CompareAndSwap("1", "2", {{"records/key", "new"}}), absl::OkStatus());
   EXPECT_TRUE(HasErrorCode(CompareAndSwap("", "1", {{"records/key", "old"}}),
                            ErrorCode::kFailedPrecondition));
-  EXPECT_THAT(Await(ConnectToMember("metadata-0").ReadCell("main")).value().records,
+  EXPECT_THAT(Await(ConnectToMember("metadata-0").ReadShard("main")).value().records,
               ElementsAre(Pair("key", "new")));
 }
 
-TEST_F(CellSessionTest, OpensACellOfFormatVersion1AndRaisesItsVersion) {
+TEST_F(ShardSessionTest, OpensAShardOfFormatVersion1AndRaisesItsVersion) {
   v1::LeaderRecord record;
   record.set_format_version(1);
   record.set_epoch(7);
@@ -123,11 +123,11 @@ TEST_F(CellSessionTest, OpensACellOfFormatVersion1AndRaisesItsVersion) {
   ASSERT_TRUE(record.ParseFromString(ReadLeaderRecord()));
   EXPECT_EQ(record.format_version(), 3);
   ASSERT_EQ(session->CommitAndWait({Mutation::Delete("removed")}), absl::OkStatus());
-  EXPECT_THAT(Await(ConnectToMember("metadata-0").ReadCell("main")).value().records,
+  EXPECT_THAT(Await(ConnectToMember("metadata-0").ReadShard("main")).value().records,
               ElementsAre(Pair("kept", "1")));
 }
 
-TEST_F(CellSessionTest, RefusesAnUnknownLeaderRecordVersion) {
+TEST_F(ShardSessionTest, RefusesAnUnknownLeaderRecordVersion) {
   v1::LeaderRecord record;
   record.set_format_version(99);
   record.set_checksum(0);
@@ -138,7 +138,7 @@ TEST_F(CellSessionTest, RefusesAnUnknownLeaderRecordVersion) {
   EXPECT_TRUE(HasErrorCode(RunCampaign(config).status(), ErrorCode::kFailedPrecondition));
 }
 
-TEST_F(CellSessionTest, ReportsAMalformedLogSegmentInsteadOfRepeatingTheTakeover) {
+TEST_F(ShardSessionTest, ReportsAMalformedLogSegmentInsteadOfRepeatingTheTakeover) {
   v1::LeaderRecord record;
   record.set_format_version(2);
   record.set_resigned(true);
@@ -150,17 +150,17 @@ TEST_F(CellSessionTest, ReportsAMalformedLogSegmentInsteadOfRepeatingTheTakeover
   EXPECT_THAT(status.ToString(), testing::HasSubstr("log/0-0"));
 }
 
-TEST_F(CellSessionTest, ContinuesWhileAnyOneMemberIsPaused) {
+TEST_F(ShardSessionTest, ContinuesWhileAnyOneMemberIsPaused) {
   const auto session = BecomeLeader("coordinator-0");
   for (const std::string& name : members_) {
     ASSERT_TRUE(cluster_.GetProcesses().SignalNode(name, SIGSTOP).ok());
     EXPECT_EQ(session->CommitAndWait({Mutation::Put(name, "value")}), absl::OkStatus());
     ASSERT_TRUE(cluster_.GetProcesses().SignalNode(name, SIGCONT).ok());
   }
-  EXPECT_EQ(ReadCell().size(), members_.size());
+  EXPECT_EQ(ReadShard().size(), members_.size());
 }
 
-TEST_F(CellSessionTest, LeaderGivesUpWithoutAQuorum) {
+TEST_F(ShardSessionTest, LeaderGivesUpWithoutAQuorum) {
   CampaignConfig config = MakeConfig("coordinator-0");
   config.session.commit_timeout = std::chrono::seconds(2);
   const auto session = RunCampaign(config).value();
@@ -168,7 +168,7 @@ TEST_F(CellSessionTest, LeaderGivesUpWithoutAQuorum) {
   EXPECT_TRUE(HasErrorCode(session->CommitAndWait({}), ErrorCode::kUnavailable));
 }
 
-TEST_F(CellSessionTest, EtcdAcceptsOnlyCoordinatorAndMetadataCertificates) {
+TEST_F(ShardSessionTest, EtcdAcceptsOnlyCoordinatorAndMetadataCertificates) {
   for (const Role role : {Role::kCoordinator, Role::kMetadata, Role::kTenant, Role::kWorker,
                           Role::kGateway, Role::kStore, Role::kOperator}) {
     EXPECT_EQ(
@@ -178,7 +178,7 @@ TEST_F(CellSessionTest, EtcdAcceptsOnlyCoordinatorAndMetadataCertificates) {
   }
 }
 
-TEST_F(CellSessionTest, ACoordinatorCannotAdministerEtcd) {
+TEST_F(ShardSessionTest, ACoordinatorCannotAdministerEtcd) {
   EtcdClient& client = ConnectToMember("metadata-0");
   etcd::TxnRequest request;
   request.add_success()->mutable_request_put()->set_key(kRecoveryMarkerKey);

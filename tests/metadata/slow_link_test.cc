@@ -151,7 +151,7 @@ TEST_F(SlowLinkTest, AVoterThatWasCutOffOutlastsTheLossOfTheLeader) {
   KillMembers({"metadata-1"});
   relays_.back().SetDelay(milliseconds(0));
   WaitUntilServing({kNode, "metadata-2"});
-  EXPECT_THAT(ReadCell(), ElementsAre(Key("base")));
+  EXPECT_THAT(ReadShard(), ElementsAre(Key("base")));
 }
 
 v1::MemberState MakeFollower(const std::string& name, uint64_t leader_round_trip_ms) {

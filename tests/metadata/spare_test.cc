@@ -44,7 +44,7 @@ TEST_F(SpareTest, TheClusterRestartsWithoutALostNodeAndWithAnotherEmptyDisk) {
   EraseDisk("metadata-0");
   StartMembers({"metadata-0", "metadata-1", kSpare});
   WaitUntilServing({"metadata-0", "metadata-1", kSpare});
-  EXPECT_THAT(ReadCell(), ElementsAre(Key("after"), Key("before")));
+  EXPECT_THAT(ReadShard(), ElementsAre(Key("after"), Key("before")));
 }
 
 TEST_F(SpareTest, AReplacedNodeThatResumesIsTheNextSpare) {
@@ -57,7 +57,7 @@ TEST_F(SpareTest, AReplacedNodeThatResumesIsTheNextSpare) {
 
   KillMembers({"metadata-0"});
   WaitUntilSpare("metadata-2", false);
-  EXPECT_THAT(ReadCell(), ElementsAre(Key("after"), Key("before")));
+  EXPECT_THAT(ReadShard(), ElementsAre(Key("after"), Key("before")));
 }
 
 }  // namespace

@@ -92,9 +92,9 @@ class SupervisorTest : public MetadataFixture {
 
   void ExpectRecordsOnEveryMember() const {
     for (const std::string& name : members_) {
-      const StoredCell cell = Await(ConnectToMember(name).ReadCell("main")).value();
-      EXPECT_EQ(VerifyCell(cell).status(), absl::OkStatus());
-      EXPECT_THAT(CommitLog(0, {}).Recover(cell, {}).value(),
+      const StoredShard shard = Await(ConnectToMember(name).ReadShard("main")).value();
+      EXPECT_EQ(VerifyShard(shard).status(), absl::OkStatus());
+      EXPECT_THAT(CommitLog(0, {}).Recover(shard, {}).value(),
                   ElementsAre(Key("base"), Key("confirmed")));
     }
   }
@@ -218,7 +218,7 @@ TEST_F(SupervisorTest, TheOverrideNeverChoosesOneOfTwoCorruptDatabases) {
   WriteRecord("base");
   WriteRecord("confirmed");
   // The read waits until this member has the record.
-  ASSERT_TRUE(Await(ConnectToMember("metadata-2").ReadCell("main")).ok());
+  ASSERT_TRUE(Await(ConnectToMember("metadata-2").ReadShard("main")).ok());
   KillMembers(members_);
   for (const char* name : {"metadata-0", "metadata-1"}) {
     std::ofstream(cluster_.GetDirectory().GetDataDirectory(name) / "etcd/member/snap/db")
@@ -370,7 +370,7 @@ TEST_F(SupervisorTest, RandomCrashesUnderLoadLoseNoConfirmedWrite) {
         test::WaitUntil([&] { return confirmed_count > earlier_count + 20 || HasFailure(); }));
   }
   writer = {};
-  EXPECT_EQ(ReadCell().size(), confirmed_count);
+  EXPECT_EQ(ReadShard().size(), confirmed_count);
 }
 
 }  // namespace

@@ -225,11 +225,11 @@ TEST(CallbackQueueTest, OutlivesTheLastChannel) {
         v1::Operator::NewStub(tls.CreateChannel({test::PickLoopbackAddress(), Role::kStore, ""}));
     grpc::ClientContext context;
     SetTimeout(context, std::chrono::seconds(1));
-    const v1::GetCellRequest request;
-    v1::GetCellResponse response;
+    const v1::GetShardRequest request;
+    v1::GetShardResponse response;
     const auto finished = std::make_shared<std::promise<void>>();
-    stub->async()->GetCell(&context, &request, &response,
-                           [finished](const grpc::Status& /*status*/) { finished->set_value(); });
+    stub->async()->GetShard(&context, &request, &response,
+                            [finished](const grpc::Status& /*status*/) { finished->set_value(); });
     finished->get_future().wait();
   }
   EXPECT_TRUE(HasCallbackThread());

@@ -119,11 +119,11 @@ class ClusterHistory {
 
   Task<void> WaitUntilEtcdHasNoJob() {
     while (true) {
-      const auto cell =
-          co_await cluster_.CallOperator(&coordinator::Term::GetCell, v1::GetCellRequest());
-      if (cell.ok() && cell->recent_job_count() == 0) {
-        report_.has_used_spare = cell->cell().store_groups(0).epoch() > 0;
-        for (const SimulatedTenant& tenant : tenants_) tenant.CheckRecord(*cell);
+      const auto shard =
+          co_await cluster_.CallOperator(&coordinator::Term::GetShard, v1::GetShardRequest());
+      if (shard.ok() && shard->recent_job_count() == 0) {
+        report_.has_used_spare = shard->record().store_groups(0).epoch() > 0;
+        for (const SimulatedTenant& tenant : tenants_) tenant.CheckRecord(*shard);
         co_return;
       }
       co_await cluster_.GetClientRuntime().Sleep(milliseconds(500));

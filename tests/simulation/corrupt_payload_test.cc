@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "base/digest.h"
-#include "tenancy/object_names.h"
 #include "store/client/quorum_store.h"
+#include "tenancy/object_names.h"
 #include "tests/store_fakes/simulated_group.h"
 
 namespace keylease::simulation {

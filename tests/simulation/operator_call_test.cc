@@ -12,9 +12,9 @@ TEST(OperatorCallTest, EachCallReachesTheLeaderOfAHealthyCluster) {
   Simulator& simulator = cluster.GetSimulator();
   simulator.RunFor(std::chrono::seconds(30));
   for (int call_index = 0; call_index < 20; ++call_index) {
-    const auto cell =
-        simulator.RunTask(cluster.CallOperator(&coordinator::Term::GetCell, v1::GetCellRequest()));
-    ASSERT_EQ(cell.status(), absl::OkStatus()) << "call " << call_index;
+    const auto shard = simulator.RunTask(
+        cluster.CallOperator(&coordinator::Term::GetShard, v1::GetShardRequest()));
+    ASSERT_EQ(shard.status(), absl::OkStatus()) << "call " << call_index;
   }
 }
 

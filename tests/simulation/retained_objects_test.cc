@@ -3,10 +3,10 @@
 #include <gmock/gmock.h>
 
 #include "base/format_version.h"
-#include "tenancy/object_names.h"
 #include "gateway/circuit_handlers.h"
 #include "metadata/compression.h"
 #include "store/client/quorum_store.h"
+#include "tenancy/object_names.h"
 #include "tests/simulation/simulated_auditor.h"
 
 namespace keylease::simulation {

@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
-#include "tenancy/object_names.h"
-#include "tenancy/tenant_id.h"
 #include "gateway/audit_handlers.h"
 #include "gateway/circuit_handlers.h"
 #include "store/client/quorum_store.h"
+#include "tenancy/object_names.h"
+#include "tenancy/tenant_id.h"
 
 namespace keylease::simulation {
 namespace {
@@ -57,8 +57,8 @@ Task<void> SimulatedAuditor::ReadEvents(std::string tenant, std::vector<v1::Audi
 
 Task<size_t> SimulatedAuditor::CountObjects(std::string prefix) {
   // A spare may have taken a store's slot.
-  const auto cell = co_await CallOperator(&coordinator::Term::GetCell, v1::GetCellRequest());
-  stores_->SetGroups({cell.value().cell().store_groups(0)});
+  const auto shard = co_await CallOperator(&coordinator::Term::GetShard, v1::GetShardRequest());
+  stores_->SetGroups({shard.value().record().store_groups(0)});
   const auto objects = co_await RetryUntil(runtime_, TimePoint::max(), {},
                                            [&] { return stores_->List(0, {.prefix = prefix}); });
   co_return objects.value().size();
@@ -132,9 +132,9 @@ Task<void> SimulatedAuditor::CheckRecords(const SimulatedTenant& tenant) {
 }
 
 Task<void> SimulatedAuditor::CheckUsage(const SimulatedTenant& tenant) {
-  const auto cell = co_await CallOperator(&coordinator::Term::GetCell, v1::GetCellRequest());
+  const auto shard = co_await CallOperator(&coordinator::Term::GetShard, v1::GetShardRequest());
   const auto record =
-      std::ranges::find(cell.value().tenants(), tenant.GetName(), &v1::TenantRecord::name);
+      std::ranges::find(shard.value().tenants(), tenant.GetName(), &v1::TenantRecord::name);
   const auto accepted_count =
       std::ranges::count(tenant.SummarizeJobs(), true, &JobSummary::is_accepted);
   Expect(std::cmp_equal(record->usage().job_count(), accepted_count), "G9", tenant.GetName(),

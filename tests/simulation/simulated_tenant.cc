@@ -5,8 +5,8 @@
 #include <set>
 
 #include "base/identifiers.h"
-#include "client/records/batch_encryptor.h"
 #include "client/keys/key_generator.h"
+#include "client/records/batch_encryptor.h"
 #include "client/records/result_decryptor.h"
 #include "compiler/compiler.h"
 #include "gateway/circuit_handlers.h"
@@ -308,11 +308,11 @@ Task<void> SimulatedTenant::CheckAllJobs(std::string other_tenant) {
   }
 }
 
-void SimulatedTenant::CheckRecord(const v1::GetCellResponse& cell) const {
+void SimulatedTenant::CheckRecord(const v1::GetShardResponse& shard) const {
   uint64_t expected_bytes = 0;
   for (const Job& job : jobs_) expected_bytes += job.known.is_deleted ? 0 : job.stored_bytes;
-  const auto record = std::ranges::find(cell.tenants(), name_, &v1::TenantRecord::name);
-  if (record == cell.tenants().end())
+  const auto record = std::ranges::find(shard.tenants(), name_, &v1::TenantRecord::name);
+  if (record == shard.tenants().end())
     return report_.violations.push_back("G3: no shard has " + name_);
   if (record->result_bytes() == expected_bytes) return;
   report_.violations.push_back(fmt::format("G8: {} is charged {} result bytes instead of {}", name_,

@@ -56,7 +56,7 @@ class SimulatedTenant {
   // Reads every job and the listing, and tries to read the jobs as `other_tenant`.
   Task<void> CheckAllJobs(std::string other_tenant);
   // Compares the tenant's stored usage with its jobs. Call it after CheckAllJobs.
-  void CheckRecord(const v1::GetCellResponse& cell) const;
+  void CheckRecord(const v1::GetShardResponse& shard) const;
 
  private:
   struct Generation {

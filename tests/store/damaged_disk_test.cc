@@ -4,9 +4,9 @@
 #include <fstream>
 #include <random>
 
-#include "tenancy/object_names.h"
 #include "store/disk/data_directory.h"
 #include "store/disk/posix_disk.h"
+#include "tenancy/object_names.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {

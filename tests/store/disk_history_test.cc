@@ -2,10 +2,10 @@
 #include <gtest/gtest-spi.h>
 
 #include "base/format_version.h"
-#include "tenancy/object_names.h"
 #include "keylease/v1/backup.pb.h"
 #include "store/client/quorum_store.h"
 #include "store/disk/local_store.h"
+#include "tenancy/object_names.h"
 #include "tests/store_fakes/simulated_group.h"
 #include "tests/store_fakes/test_group.h"
 

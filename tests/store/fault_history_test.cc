@@ -6,9 +6,9 @@
 
 #include <sstream>
 
-#include "tenancy/object_names.h"
 #include "store/client/quorum_store.h"
 #include "store/client/replica_channel.h"
+#include "tenancy/object_names.h"
 #include "tests/store_fakes/simulated_group.h"
 #include "tests/store_fakes/test_group.h"
 

@@ -8,10 +8,10 @@
 
 #include "base/digest.h"
 #include "base/file_io.h"
-#include "tenancy/object_names.h"
 #include "store/disk/index_batch.h"
 #include "store/disk/local_store.h"
 #include "store/disk/posix_disk.h"
+#include "tenancy/object_names.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {

@@ -3,9 +3,9 @@
 
 #include <latch>
 
-#include "tenancy/object_names.h"
 #include "store/disk/posix_disk.h"
 #include "store/replica/payload_cache.h"
+#include "tenancy/object_names.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {

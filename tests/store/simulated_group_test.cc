@@ -4,11 +4,11 @@
 #include <fmt/format.h>
 
 #include "base/metrics.h"
-#include "tenancy/object_names.h"
 #include "runtime/combinators.h"
 #include "store/client/quorum_store.h"
 #include "store/client/redirected_name.h"
 #include "store/client/replica_channel.h"
+#include "tenancy/object_names.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {

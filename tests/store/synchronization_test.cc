@@ -8,9 +8,9 @@
 #include <thread>
 
 #include "base/digest.h"
-#include "tenancy/object_names.h"
 #include "store/disk/local_store.h"
 #include "store/disk/posix_disk.h"
+#include "tenancy/object_names.h"
 #include "tests/store_fakes/test_group.h"
 
 namespace keylease::store {

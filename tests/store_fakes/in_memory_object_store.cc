@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "tenancy/object_names.h"
 #include "store/client/object_kind.h"
 #include "store/client/protocol.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::store {
 namespace {

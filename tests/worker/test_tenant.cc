@@ -7,13 +7,13 @@
 #include <random>
 
 #include "base/format_version.h"
-#include "tenancy/object_names.h"
-#include "client/records/batch_encryptor.h"
 #include "client/keys/key_generator.h"
+#include "client/records/batch_encryptor.h"
 #include "client/records/result_decryptor.h"
 #include "compiler/compiler.h"
 #include "compiler/frontend/reference.h"
 #include "plan/plan.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::test {
 namespace {

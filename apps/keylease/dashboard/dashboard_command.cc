@@ -69,7 +69,7 @@ class DashboardHandler final : public CivetHandler {
       // Each request reads the directory, so added nodes and renewed certificates take effect.
       const auto cluster = deployment::ClusterClient::Open(directory_);
       if (!cluster.ok()) return MakeJsonResponse(cluster.status());
-      return MakeJsonResponse(path == "/pool.json" ? SampleCell(**cluster, kSampleIntervalSeconds)
+      return MakeJsonResponse(path == "/pool.json" ? SampleShard(**cluster, kSampleIntervalSeconds)
                                                    : DescribeNodes(**cluster));
     }
     if (path == "/") return {200, "text/html", assets_.at("index")};

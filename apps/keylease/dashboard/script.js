@@ -132,7 +132,7 @@ function showPool(pool) {
   for (const figure of FIGURES) {
     figure.history = [...figure.history, figure.getValue(pool)].slice(-HISTORY_LENGTH);
   }
-  fillElement("cell", [`${pool.coordinator}, epoch ${pool.epoch}, policy ${pool.policy}`]);
+  fillElement("shard", [`${pool.coordinator}, epoch ${pool.epoch}, policy ${pool.policy}`]);
   fillElement("figures", FIGURES.map(createFigure));
   showPlacement(pool);
 }

@@ -21,7 +21,8 @@ enum class KeyStorage {
   // Both halves bit-packed, and unpacked in registers.
   kPacked,
   // As kPacked, but the uniform half is expanded from its seed at each use. Gains: half the
-  // memory. Off because key switches take 1.1 to 1.2 times as long (journal/decisions/loaded-kernels.md). Use
+  // memory. Off because key switches take 1.1 to 1.2 times as long
+  // (journal/decisions/loaded-kernels.md). Use
   // it with a baseline policy when the working set exceeds the budgets.
   kSeeded,
   // As kSeeded, and a prefix of the uniform half can be cached: see ResidentKey::BindExpanded.

@@ -9,9 +9,9 @@
 #include <vector>
 
 #include "client/jobs/job_service.h"
+#include "client/keys/secret_seed.h"
 #include "client/records/records.h"
 #include "client/records/row_labels.h"
-#include "client/keys/secret_seed.h"
 #include "keylease/v1/plan.pb.h"
 
 namespace keylease::client {

@@ -12,11 +12,11 @@
 #include <string>
 #include <vector>
 
-#include "client/records/batch.h"
 #include "client/connection/gateway_pool.h"
 #include "client/keys/generation_history.h"
-#include "client/records/label_store.h"
 #include "client/progress.h"
+#include "client/records/batch.h"
+#include "client/records/label_store.h"
 
 namespace keylease::client {
 

@@ -7,9 +7,9 @@
 #include "absl/strings/numbers.h"
 #include "base/digest.h"
 #include "base/file_io.h"
-#include "tenancy/generation_identity.h"
 #include "base/status.h"
 #include "client/keys/secret_directory.h"
+#include "tenancy/generation_identity.h"
 
 namespace keylease::client {
 namespace {

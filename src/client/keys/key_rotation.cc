@@ -4,9 +4,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "tenancy/generation_identity.h"
 #include "client/keys/key_service.h"
 #include "plan/plan.h"
+#include "tenancy/generation_identity.h"
 
 namespace keylease::client {
 

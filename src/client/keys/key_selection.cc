@@ -8,11 +8,11 @@
 
 #include "absl/algorithm/container.h"
 #include "base/identifiers.h"
-#include "tenancy/key_restrictions.h"
 #include "ckks/keys/key_id.h"
 #include "client/connection/deadline.h"
 #include "client/keys/key_service.h"
 #include "plan/plan.h"
+#include "tenancy/key_restrictions.h"
 
 namespace keylease::client {
 namespace {

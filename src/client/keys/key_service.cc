@@ -7,17 +7,17 @@
 #include <mutex>
 #include <utility>
 
-#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
-#include "tenancy/key_restrictions.h"
 #include "client/connection/certificates.h"
+#include "client/connection/upload_window.h"
 #include "client/keys/home_seed.h"
 #include "client/keys/key_generator.h"
 #include "client/parallel.h"
 #include "client/seal/fingerprint_file.h"
-#include "client/connection/upload_window.h"
 #include "net/identity.h"
 #include "plan/plan.h"
+#include "tenancy/generation_identity.h"
+#include "tenancy/key_restrictions.h"
 
 namespace keylease::client {
 namespace {

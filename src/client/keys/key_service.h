@@ -11,8 +11,8 @@
 #include "ckks/ring/parameter_choice.h"
 #include "client/connection/gateway_pool.h"
 #include "client/keys/keyring.h"
-#include "client/progress.h"
 #include "client/keys/public_key_service.h"
+#include "client/progress.h"
 #include "compiler/compiler.h"
 
 namespace keylease::client {

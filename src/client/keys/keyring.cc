@@ -13,15 +13,15 @@
 #include "absl/strings/str_split.h"
 #include "base/digest.h"
 #include "base/file_io.h"
-#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
-#include "tenancy/key_restrictions.h"
 #include "base/protected_file.h"
 #include "base/status.h"
 #include "ckks/evaluator/public_key_format.h"
-#include "client/little_endian.h"
 #include "client/keys/secret_directory.h"
 #include "client/keys/ward_config.h"
+#include "client/little_endian.h"
+#include "tenancy/generation_identity.h"
+#include "tenancy/key_restrictions.h"
 
 namespace keylease::client {
 namespace {

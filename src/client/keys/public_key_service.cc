@@ -7,13 +7,13 @@
 #include <utility>
 
 #include "base/format_version.h"
-#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
-#include "tenancy/key_restrictions.h"
 #include "ckks/evaluator/public_key_format.h"
 #include "ckks/ring/catalog.h"
 #include "client/keys/public_key_cipher.h"
 #include "client/keys/ward_config.h"
+#include "tenancy/generation_identity.h"
+#include "tenancy/key_restrictions.h"
 
 namespace keylease::client {
 namespace {

@@ -11,14 +11,14 @@
 #include "base/identifiers.h"
 #include "base/protected_file.h"
 #include "base/status.h"
-#include "tenancy/tenant_id.h"
 #include "client/keys/generation_history.h"
 #include "client/keys/home_seed.h"
-#include "client/seal/fingerprint_file.h"
 #include "client/keys/secret_directory.h"
 #include "client/keys/secret_inventory.h"
 #include "client/keys/ward_config.h"
+#include "client/seal/fingerprint_file.h"
 #include "keylease/v1/node.pb.h"
+#include "tenancy/tenant_id.h"
 
 namespace keylease::client {
 namespace {

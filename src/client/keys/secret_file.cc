@@ -13,10 +13,10 @@
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
-#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
 #include "base/protected_file.h"
 #include "client/little_endian.h"
+#include "tenancy/generation_identity.h"
 
 namespace keylease::client {
 namespace {

@@ -8,9 +8,9 @@
 #include "base/protected_file.h"
 #include "base/status.h"
 #include "client/keys/home_seed.h"
-#include "client/seal/fingerprint_file.h"
 #include "client/keys/secret_directory.h"
 #include "client/keys/ward_config.h"
+#include "client/seal/fingerprint_file.h"
 
 namespace keylease::client {
 namespace {

@@ -6,8 +6,8 @@
 #include <stdexcept>
 
 #include "base/digest.h"
-#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
+#include "tenancy/generation_identity.h"
 
 namespace keylease::client {
 

@@ -12,12 +12,12 @@
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
-#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
 #include "ckks/evaluator/public_key_format.h"
 #include "ckks/ring/secret_memory.h"
-#include "client/little_endian.h"
 #include "client/keys/pseudorandom_stream.h"
+#include "client/little_endian.h"
+#include "tenancy/generation_identity.h"
 
 namespace keylease::client {
 namespace {

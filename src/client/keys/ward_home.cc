@@ -2,12 +2,12 @@
 #include <fmt/format.h>
 
 #include "base/file_io.h"
-#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
 #include "client/keys/key_service.h"
 #include "client/keys/secret_file.h"
 #include "client/keys/ward_config.h"
 #include "keylease/v1/node.pb.h"
+#include "tenancy/generation_identity.h"
 
 namespace keylease::client {
 namespace {

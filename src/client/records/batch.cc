@@ -7,9 +7,9 @@
 
 #include "base/digest.h"
 #include "base/format_version.h"
-#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "tenancy/generation_identity.h"
 
 namespace keylease::client {
 namespace {

@@ -3,11 +3,11 @@
 
 #include <memory>
 
-#include "client/records/batch.h"
 #include "client/bound_plan.h"
-#include "client/progress.h"
-#include "client/records/records.h"
 #include "client/keys/slot_cipher.h"
+#include "client/progress.h"
+#include "client/records/batch.h"
+#include "client/records/records.h"
 
 namespace keylease::client {
 

@@ -17,8 +17,8 @@
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/status.h"
-#include "client/records/batch.h"
 #include "client/little_endian.h"
+#include "client/records/batch.h"
 #include "net/grpc/rpc.h"
 
 namespace keylease::client {

@@ -6,12 +6,12 @@
 #include <random>
 
 #include "base/digest.h"
-#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
 #include "client/keys/home_seed.h"
 #include "client/keys/key_service.h"
-#include "client/seal/fingerprint_file.h"
 #include "client/keys/ward_config.h"
+#include "client/seal/fingerprint_file.h"
+#include "tenancy/generation_identity.h"
 
 namespace keylease::client {
 namespace {

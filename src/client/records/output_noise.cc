@@ -5,8 +5,8 @@
 #include <string>
 
 #include "base/digest.h"
-#include "client/little_endian.h"
 #include "client/keys/pseudorandom_stream.h"
+#include "client/little_endian.h"
 #include "plan/noise_budget.h"
 
 namespace keylease::client {

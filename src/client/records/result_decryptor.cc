@@ -7,15 +7,15 @@
 #include <utility>
 
 #include "base/format_version.h"
-#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "client/parallel.h"
 #include "client/records/chunk_encryption.h"
 #include "client/records/output_noise.h"
-#include "client/parallel.h"
 #include "compiler/passes/packing.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
+#include "tenancy/generation_identity.h"
 
 namespace keylease::client {
 namespace {

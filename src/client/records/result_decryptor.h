@@ -8,8 +8,8 @@
 #include <string_view>
 
 #include "client/bound_plan.h"
-#include "client/records/records.h"
 #include "client/keys/secret_key.h"
+#include "client/records/records.h"
 #include "keylease/v1/job.pb.h"
 
 namespace keylease::client {

@@ -8,11 +8,11 @@
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
-#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
 #include "client/keys/home_seed.h"
-#include "client/little_endian.h"
 #include "client/keys/secret_directory.h"
+#include "client/little_endian.h"
+#include "tenancy/generation_identity.h"
 
 namespace keylease::client {
 namespace {

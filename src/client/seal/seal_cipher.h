@@ -9,9 +9,9 @@
 #include <string_view>
 
 #include "ckks/keys/key_format.h"
-#include "client/seal/seal_reader.h"
 #include "client/keys/secret_seed.h"
 #include "client/keys/slot_cipher.h"
+#include "client/seal/seal_reader.h"
 
 namespace keylease::client {
 

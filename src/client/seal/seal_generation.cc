@@ -4,12 +4,12 @@
 
 #include <algorithm>
 
-#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
 #include "ckks/keys/key_summation.h"
 #include "client/seal/fingerprint_file.h"
 #include "client/seal/seal_format.h"
 #include "plan/plan.h"
+#include "tenancy/generation_identity.h"
 
 namespace keylease::client {
 namespace {

@@ -13,7 +13,8 @@ constexpr size_t kMaxGiantCount = 6;
 // Up to this period every step is a candidate. Above it, only the offsets' differences are.
 constexpr size_t kMaxExhaustivePeriod = 512;
 
-// How many of the best single giant steps are extended. See journal/decisions/rotation-schedules.md.
+// How many of the best single giant steps are extended. See
+// journal/decisions/rotation-schedules.md.
 constexpr size_t kStartCount = 8;
 
 constexpr uint64_t kWorkPerBabyStep = 4;

@@ -4,14 +4,14 @@
 
 #include "base/byte_size.h"
 #include "base/format_version.h"
-#include "tenancy/generation_identity.h"
 #include "base/metrics.h"
-#include "tenancy/object_names.h"
 #include "net/node.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
 #include "plan/task_memory.h"
 #include "runtime/combinators.h"
+#include "tenancy/generation_identity.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -237,7 +237,7 @@ absl::StatusOr<v1::TenantResponse> AdmissionControl::GrantAdmission(
                                                  .uploaded_bytes = request.payload_bytes(),
                                                  .expiry = now + kAdmissionLifetime,
                                                  .last_expiry = now + kMaxAdmissionLifetime};
-  v1::TenantResponse response = DescribeAdmission(*job, context_.cell_name, jobs_.CountOpenJobs());
+  v1::TenantResponse response = DescribeAdmission(*job, context_.shard_name, jobs_.CountOpenJobs());
   response.mutable_admission()->set_is_new(true);
   return response;
 }
@@ -280,7 +280,7 @@ absl::StatusOr<v1::TenantResponse> AdmissionControl::RenewAdmission(
   parts_.inputs.SetCharge(tenant.name(), admission.job->admission_number(), charge);
   admission.expiry =
       std::min(context_.runtime.GetTime() + kAdmissionLifetime, admission.last_expiry);
-  return DescribeAdmission(*admission.job, context_.cell_name, jobs_.CountOpenJobs());
+  return DescribeAdmission(*admission.job, context_.shard_name, jobs_.CountOpenJobs());
 }
 
 absl::Status AdmissionControl::CheckCapacity(const v1::TenantRecord& tenant,

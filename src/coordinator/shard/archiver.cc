@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/logging.h"
-#include "tenancy/object_names.h"
 #include "runtime/combinators.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::coordinator {
 namespace {

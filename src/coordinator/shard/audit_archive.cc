@@ -6,9 +6,9 @@
 
 #include "base/format_version.h"
 #include "base/logging.h"
-#include "tenancy/object_names.h"
 #include "metadata/compression.h"
 #include "runtime/combinators.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -29,9 +29,9 @@ constexpr size_t kNumberDigitCount = 16;
 
 // A block's name has its last sequence, its first sequence and the tenant's time at its creation.
 std::string FormatBlockName(const std::string& tenant, uint64_t last_sequence,
-                            uint64_t first_sequence, uint64_t cell_time_ms) {
+                            uint64_t first_sequence, uint64_t shard_time_ms) {
   return fmt::format("{}{:016x}-{:016x}-{:016x}", GetAuditPrefix(tenant), last_sequence,
-                     first_sequence, cell_time_ms);
+                     first_sequence, shard_time_ms);
 }
 
 uint64_t ParseNumber(const std::string& name, size_t offset) {
@@ -263,7 +263,7 @@ void AuditArchive::RemoveStoredEvents(v1::TenantRecord& tenant, size_t event_cou
   }
 }
 
-// As for results, the retention period must pass both on the wall clock and in cell time.
+// As for results, the retention period must pass both on the wall clock and in shard time.
 Task<absl::Status> AuditArchive::DeleteExpiredBlocks(const v1::TenantRecord& tenant) {
   const std::string prefix = GetAuditPrefix(tenant.name());
   KL_CO_ASSIGN_OR_RETURN(
@@ -274,9 +274,9 @@ Task<absl::Status> AuditArchive::DeleteExpiredBlocks(const v1::TenantRecord& ten
   const auto first_kept = std::ranges::find_if_not(blocks, [&](const store::Object& block) {
     const std::string& name = block.reference.name();
     const uint64_t unix_ms = ParseNumber(name, prefix.size()) / 1000;
-    const uint64_t cell_time_ms = ParseNumber(name, name.size() - kNumberDigitCount);
+    const uint64_t shard_time_ms = ParseNumber(name, name.size() - kNumberDigitCount);
     return retention_ms != 0 && unix_ms + retention_ms <= context_.runtime.GetUnixMilliseconds() &&
-           cell_time_ms + retention_ms <= GetTenantTimeMs(context_, tenant);
+           shard_time_ms + retention_ms <= GetTenantTimeMs(context_, tenant);
   });
   if (first_kept == blocks.begin()) co_return absl::OkStatus();
   if (first_kept == blocks.end()) GetTenant(tenant.name()).open_block = {};

@@ -26,7 +26,7 @@ v1::AuditEvent MakeCircuitEvent(v1::AuditAction action, std::string_view certifi
 class RecentAuditEvents {
  public:
   // Moves the events out of `records`.
-  RecentAuditEvents(Runtime& runtime, CellRecords& records)
+  RecentAuditEvents(Runtime& runtime, ShardRecords& records)
       : runtime_(runtime), events_(std::move(records.audit_events)) {}
 
   // Gives `event` its sequence and time. The caller commits the result before it suspends.

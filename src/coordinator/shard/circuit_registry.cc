@@ -4,12 +4,12 @@
 
 #include <algorithm>
 
-#include "tenancy/circuit_revisions.h"
-#include "tenancy/object_names.h"
-#include "tenancy/subscriptions.h"
 #include "coordinator/shard/request_log.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
+#include "tenancy/circuit_revisions.h"
+#include "tenancy/object_names.h"
+#include "tenancy/subscriptions.h"
 
 namespace keylease::coordinator {
 namespace {

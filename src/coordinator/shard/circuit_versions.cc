@@ -4,9 +4,9 @@
 
 #include "absl/algorithm/container.h"
 #include "base/digest.h"
+#include "store/client/home_groups.h"
 #include "tenancy/object_names.h"
 #include "tenancy/subscriptions.h"
-#include "store/client/home_groups.h"
 
 namespace keylease::coordinator {
 

@@ -4,13 +4,13 @@
 
 #include <algorithm>
 
-#include "tenancy/generation_identity.h"
-#include "tenancy/key_restrictions.h"
 #include "base/logging.h"
-#include "tenancy/object_names.h"
-#include "tenancy/subscriptions.h"
 #include "coordinator/shard/key_collector.h"
 #include "runtime/combinators.h"
+#include "tenancy/generation_identity.h"
+#include "tenancy/key_restrictions.h"
+#include "tenancy/object_names.h"
+#include "tenancy/subscriptions.h"
 
 namespace keylease::coordinator {
 namespace {

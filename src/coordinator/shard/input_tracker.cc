@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "tenancy/object_names.h"
 #include "runtime/combinators.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -20,8 +20,8 @@ uint64_t SumInputBytes(const v1::JobRecord& job) {
 
 }  // namespace
 
-bool HasInputsPerCell(const std::string& cell_name, const v1::JobRecord& job) {
-  return !job.inputs().empty() && job.inputs(0).name().starts_with(GetCellInputPrefix(cell_name));
+bool HasInputsPerShard(const std::string& shard_name, const v1::JobRecord& job) {
+  return !job.inputs().empty() && job.inputs(0).name().starts_with(GetShardInputPrefix(shard_name));
 }
 
 InputTracker::InputTracker(const ShardContext& context, const Registry& registry)
@@ -75,7 +75,7 @@ void InputTracker::ReleaseAdmission(const std::string& tenant_name,
 }
 
 bool InputTracker::AreInputsDeleted(const v1::JobRecord& job) {
-  return !HasInputsPerCell(context_.cell_name, job) &&
+  return !HasInputsPerShard(context_.shard_name, job) &&
          job.admission_number() < tenants_[GetTenantName(job)].deleted_end;
 }
 

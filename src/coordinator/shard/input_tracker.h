@@ -10,8 +10,8 @@
 
 namespace keylease::coordinator {
 
-// Whether the job's inputs have the names of releases up to 0.3, under one prefix for the cell.
-bool HasInputsPerCell(const std::string& cell_name, const v1::JobRecord& job);
+// Whether the job's inputs have the names of releases up to 0.3, under one prefix for the shard.
+bool HasInputsPerShard(const std::string& shard_name, const v1::JobRecord& job);
 
 // A job's inputs are stored under its tenant and its admission number. The number is held from the
 // admission until the outcome, or until the admission ends without a job. A job is accepted only

@@ -4,17 +4,17 @@
 
 #include <algorithm>
 
-#include "tenancy/generation_identity.h"
 #include "base/identifiers.h"
 #include "base/logging.h"
 #include "base/metrics.h"
-#include "tenancy/object_names.h"
-#include "tenancy/stored_bytes.h"
-#include "tenancy/tenant_usage.h"
 #include "net/identity.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
 #include "store/client/redirected_name.h"
+#include "tenancy/generation_identity.h"
+#include "tenancy/object_names.h"
+#include "tenancy/stored_bytes.h"
+#include "tenancy/tenant_usage.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -200,14 +200,14 @@ void JobManager::CompleteJob(scheduler::JobCompletion completion) {
   }
   RejectForeignResults(completion);
 
-  // Bytes through etcd limit a cell's job rate, so a record keeps only what is still needed.
+  // Bytes through etcd limit a shard's job rate, so a record keeps only what is still needed.
   job->clear_plan();
   job->clear_manifest();
   ClearDigests(*job->mutable_inputs());
   job->set_state(GetOutcomeState(completion.status));
   job->set_finished_unix_ms(context_.runtime.GetUnixMilliseconds());
   v1::TenantRecord& tenant = parts_.registry.GetTenants().at(completion.tenant);
-  job->set_finished_cell_time_ms(GetTenantTimeMs(context_, tenant));
+  job->set_finished_shard_time_ms(GetTenantTimeMs(context_, tenant));
   if (completion.has_losing_attempts) job->set_has_losing_attempts(true);
   if (!completion.status.ok()) *job->mutable_error() = ToErrorProto(completion.status);
   for (v1::ObjectReference& result : completion.results) {

@@ -5,8 +5,8 @@
 #include "absl/cleanup/cleanup.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
-#include "tenancy/object_names.h"
 #include "runtime/combinators.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -56,7 +56,7 @@ absl::Status MakeDeletedError(const std::string& job_id) {
       fmt::format("job {} was deleted; to run its batch again, encrypt it again", job_id));
 }
 
-JobTable::JobTable(const ShardContext& context, CellRecords& records) : context_(context) {
+JobTable::JobTable(const ShardContext& context, ShardRecords& records) : context_(context) {
   for (auto& [name, job_id] : records.greatest_archived_ids) {
     tenants_[name].greatest_archived_id = std::move(job_id);
   }

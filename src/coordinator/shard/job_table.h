@@ -24,7 +24,7 @@ class JobTable {
   using RecentJobs = absl::btree_map<std::string, JobPointer>;
 
   // Moves the jobs and watermarks out of `records`.
-  JobTable(const ShardContext& context, CellRecords& records);
+  JobTable(const ShardContext& context, ShardRecords& records);
 
   const RecentJobs& GetRecentJobs(const std::string& tenant) {
     return tenants_[tenant].recent_jobs;

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "tenancy/object_names.h"
 #include "runtime/combinators.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::coordinator {
 namespace {

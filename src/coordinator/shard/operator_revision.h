@@ -7,7 +7,7 @@
 
 namespace keylease::coordinator {
 
-// `record` is a TenantRecord or a CellRecord.
+// `record` is a TenantRecord or a ShardRecord.
 template <typename Record, typename Request>
 absl::Status CheckOperatorRevision(const Record& record, const Request& request) {
   if (!request.has_seen_operator_revision() ||

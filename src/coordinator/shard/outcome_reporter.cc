@@ -29,7 +29,7 @@ void OutcomeReporter::AddOutcome(const v1::JobRecord& job) {
   ++job_counts_by_bucket_[static_cast<int>(std::ceil(doubling_count * kBucketsPerDoubling))];
 }
 
-void OutcomeReporter::DescribeDurations(v1::GetCellResponse& response) const {
+void OutcomeReporter::DescribeDurations(v1::GetShardResponse& response) const {
   for (const auto& [index, job_count] : job_counts_by_bucket_) {
     v1::DurationBucket& bucket = *response.add_job_durations();
     bucket.set_max_duration_s(std::exp2(index / kBucketsPerDoubling) / 1000);

@@ -20,7 +20,7 @@ class OutcomeReporter {
 
   void AddOutcome(const v1::JobRecord& job);
   // Sets `job_durations`.
-  void DescribeDurations(v1::GetCellResponse& response) const;
+  void DescribeDurations(v1::GetShardResponse& response) const;
 
  private:
   struct Outcome {

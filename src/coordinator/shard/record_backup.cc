@@ -5,9 +5,9 @@
 #include "base/deterministic_serialization.h"
 #include "base/format_version.h"
 #include "base/logging.h"
-#include "tenancy/object_names.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -17,23 +17,23 @@ constexpr size_t kMaxConcurrentCopyCount = 64;
 
 }  // namespace
 
-std::string GetCellBackupPrefix(std::string_view cell_name) {
-  return fmt::format("{}{}/cell/", kRecordCopyRoot, cell_name);
+std::string GetShardBackupPrefix(std::string_view shard_name) {
+  return fmt::format("{}{}/cell/", kRecordCopyRoot, shard_name);
 }
 
-std::string GetTenantBackupPrefix(std::string_view cell_name, std::string_view tenant) {
-  return fmt::format("{}{}/tenants/{}{}", kRecordCopyRoot, cell_name, tenant,
+std::string GetTenantBackupPrefix(std::string_view shard_name, std::string_view tenant) {
+  return fmt::format("{}{}/tenants/{}{}", kRecordCopyRoot, shard_name, tenant,
                      tenant.empty() ? "" : "/");
 }
 
-Task<absl::StatusOr<v1::CellRecord>> ReadCellBackup(store::ObjectStore& stores,
-                                                    std::string cell_name) {
-  KL_CO_ASSIGN_OR_RETURN(
-      const std::vector<store::Object> copies,
-      co_await ListWithContent(stores, {kBackupGroup}, {.prefix = GetCellBackupPrefix(cell_name)}));
-  if (copies.empty()) co_return v1::CellRecord();
-  co_return ParseVersioned<v1::CellRecord, kCellRecordVersion>("cell record",
-                                                               copies.back().content);
+Task<absl::StatusOr<v1::ShardRecord>> ReadShardBackup(store::ObjectStore& stores,
+                                                      std::string shard_name) {
+  KL_CO_ASSIGN_OR_RETURN(const std::vector<store::Object> copies,
+                         co_await ListWithContent(stores, {kBackupGroup},
+                                                  {.prefix = GetShardBackupPrefix(shard_name)}));
+  if (copies.empty()) co_return v1::ShardRecord();
+  co_return ParseVersioned<v1::ShardRecord, kShardRecordVersion>("shard record",
+                                                                 copies.back().content);
 }
 
 Task<absl::Status> WriteBackup(store::ObjectStore& stores, std::string prefix, uint64_t epoch,
@@ -89,22 +89,22 @@ Task<absl::Status> RecordBackup::CopyRecords(std::set<std::string> tenant_names)
     return IsCopied(name, registry_.GetTenants().at(name).revision());
   });
   if (tenant_names.empty()) co_return absl::OkStatus();
-  // A takeover reads the tenants' copies only if the cell's copy is later than etcd.
-  const uint64_t cell_revision = context_.session.CommitCellTime();
+  // A takeover reads the tenants' copies only if the shard's copy is later than etcd.
+  const uint64_t shard_revision = context_.session.CommitShardTime();
   std::vector<Task<absl::Status>> copies;
   copies.reserve(tenant_names.size());
   for (const std::string& name : tenant_names) {
-    copies.push_back(CopyTenant(registry_.GetTenants().at(name), cell_revision));
+    copies.push_back(CopyTenant(registry_.GetTenants().at(name), shard_revision));
   }
   co_await context_.session.WaitUntilDurable();
   co_return co_await WhenAllSucceed(context_.runtime, std::move(copies), kMaxConcurrentCopyCount);
 }
 
-Task<absl::Status> RecordBackup::CopyTenant(v1::TenantRecord tenant, uint64_t cell_revision) {
+Task<absl::Status> RecordBackup::CopyTenant(v1::TenantRecord tenant, uint64_t shard_revision) {
   KL_CO_RETURN_IF_ERROR(co_await WriteBackup(
-      context_.stores, GetTenantBackupPrefix(context_.cell_name, tenant.name()),
+      context_.stores, GetTenantBackupPrefix(context_.shard_name, tenant.name()),
       context_.session.GetEpoch(), tenant.revision(), SerializeDeterministically(tenant)));
-  co_await context_.session.WaitUntilCellCopied(cell_revision);
+  co_await context_.session.WaitUntilShardCopied(shard_revision);
   copied_revisions_[tenant.name()] = tenant.revision();
   copied_.NotifyAll();
   co_return absl::OkStatus();

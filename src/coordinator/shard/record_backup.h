@@ -1,4 +1,4 @@
-// Copies the records of the cell and its tenants to the stores, for the recovery from a loss of
+// Copies the records of the shard and its tenants to the stores, for the recovery from a loss of
 // metadata. See takeover.h.
 #pragma once
 
@@ -12,21 +12,21 @@
 
 namespace keylease::coordinator {
 
-// Every cell has this group.
+// Every shard has this group.
 inline constexpr uint32_t kBackupGroup = 0;
 // A copy's name is one of these prefixes followed by the epoch and a revision. The greatest name
 // under a prefix is the latest copy. An empty `tenant` gives the prefix of all tenants.
-std::string GetCellBackupPrefix(std::string_view cell_name);
-std::string GetTenantBackupPrefix(std::string_view cell_name, std::string_view tenant);
+std::string GetShardBackupPrefix(std::string_view shard_name);
+std::string GetTenantBackupPrefix(std::string_view shard_name, std::string_view tenant);
 
 // Returns an empty record if there is no copy.
-Task<absl::StatusOr<v1::CellRecord>> ReadCellBackup(store::ObjectStore& stores,
-                                                    std::string cell_name);
+Task<absl::StatusOr<v1::ShardRecord>> ReadShardBackup(store::ObjectStore& stores,
+                                                      std::string shard_name);
 
-// If `copy` is later than etcd's `cell`, etcd has lost commits.
-inline bool IsLaterCell(const v1::CellRecord& copy, const v1::CellRecord& cell) {
-  return std::pair(copy.epoch(), copy.cell_time_ms()) >
-         std::pair(cell.epoch(), cell.cell_time_ms());
+// If `copy` is later than etcd's `shard`, etcd has lost commits.
+inline bool IsLaterShard(const v1::ShardRecord& copy, const v1::ShardRecord& shard) {
+  return std::pair(copy.epoch(), copy.shard_time_ms()) >
+         std::pair(shard.epoch(), shard.shard_time_ms());
 }
 
 // Replaces the copies under `prefix`. Within an epoch, equal revisions must have equal content.
@@ -46,7 +46,7 @@ class RecordBackup {
   bool IsCopied(const std::string& tenant, uint64_t revision) const;
   Task<void> RunRounds();
   Task<absl::Status> CopyRecords(std::set<std::string> tenant_names);
-  Task<absl::Status> CopyTenant(v1::TenantRecord tenant, uint64_t cell_revision);
+  Task<absl::Status> CopyTenant(v1::TenantRecord tenant, uint64_t shard_revision);
 
   const ShardContext& context_;
   Registry& registry_;

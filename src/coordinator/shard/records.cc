@@ -10,7 +10,7 @@ namespace {
 
 using metadata::Mutation;
 
-constexpr char kCellKey[] = "cell";
+constexpr char kShardKey[] = "cell";
 constexpr char kTenantPrefix[] = "tenants/";
 // Sorts after kTenantPrefix, so that the tenant is parsed first.
 constexpr char kUsagePrefix[] = "usage/";
@@ -36,11 +36,11 @@ void CopyUsage(const v1::TenantRecord& source, v1::TenantRecord& target) {
   target.set_archived_audit_sequence(source.archived_audit_sequence());
 }
 
-absl::Status AddRecord(const std::string& key, const std::string& value, CellRecords& records) {
+absl::Status AddRecord(const std::string& key, const std::string& value, ShardRecords& records) {
   const std::string name = key.substr(key.find('/') + 1);
-  if (key == kCellKey) {
-    KL_ASSIGN_OR_RETURN(records.cell,
-                        ParseVersioned<v1::CellRecord, kCellRecordVersion>("cell record", value));
+  if (key == kShardKey) {
+    KL_ASSIGN_OR_RETURN(
+        records.shard, ParseVersioned<v1::ShardRecord, kShardRecordVersion>("shard record", value));
   } else if (key.starts_with(kTenantPrefix) || key.starts_with(kUsagePrefix)) {
     KL_ASSIGN_OR_RETURN(const auto record, ParseVersioned<v1::TenantRecord, kTenantRecordVersion>(
                                                "tenant record", value));
@@ -66,7 +66,7 @@ absl::Status AddRecord(const std::string& key, const std::string& value, CellRec
   return absl::OkStatus();
 }
 
-// Returns an empty name for the cell record.
+// Returns an empty name for the shard record.
 std::string_view GetTenantOfKey(std::string_view key) {
   const size_t separator = key.find('/');
   if (separator == std::string_view::npos) return {};
@@ -76,16 +76,16 @@ std::string_view GetTenantOfKey(std::string_view key) {
 
 }  // namespace
 
-absl::StatusOr<v1::CellRecord> ParseCellRecord(const metadata::Snapshot& snapshot) {
-  const auto [begin, end] = snapshot.equal_range(kCellKey);
-  KL_ASSIGN_OR_RETURN(CellRecords records, ParseCellRecords({begin, end}));
-  return std::move(records.cell);
+absl::StatusOr<v1::ShardRecord> ParseShardRecord(const metadata::Snapshot& snapshot) {
+  const auto [begin, end] = snapshot.equal_range(kShardKey);
+  KL_ASSIGN_OR_RETURN(ShardRecords records, ParseShardRecords({begin, end}));
+  return std::move(records.shard);
 }
 
 absl::StatusOr<PartitionedRecords> PartitionRecords(metadata::Snapshot snapshot) {
-  KL_ASSIGN_OR_RETURN(const CellRecords all,
-                      ParseCellRecords({snapshot.lower_bound(kTenantPrefix),
-                                        snapshot.lower_bound(GetPrefixEnd(kTenantPrefix))}));
+  KL_ASSIGN_OR_RETURN(const ShardRecords all,
+                      ParseShardRecords({snapshot.lower_bound(kTenantPrefix),
+                                         snapshot.lower_bound(GetPrefixEnd(kTenantPrefix))}));
   PartitionedRecords records;
   for (auto entry = snapshot.begin(); entry != snapshot.end();) {
     const std::string name(GetTenantOfKey(entry->first));
@@ -103,7 +103,7 @@ absl::StatusOr<PartitionedRecords> PartitionRecords(metadata::Snapshot snapshot)
     }
     entry = snapshot.erase(entry);
   }
-  KL_ASSIGN_OR_RETURN(records.owned, ParseCellRecords(snapshot));
+  KL_ASSIGN_OR_RETURN(records.owned, ParseShardRecords(snapshot));
   return records;
 }
 
@@ -114,9 +114,9 @@ metadata::Snapshot SelectTenantRecords(metadata::Snapshot snapshot, const std::s
   return snapshot;
 }
 
-absl::StatusOr<CellRecords> ParseCellRecords(const metadata::Snapshot& snapshot) {
-  CellRecords records;
-  records.cell.set_format_version(kCellRecordVersion);
+absl::StatusOr<ShardRecords> ParseShardRecords(const metadata::Snapshot& snapshot) {
+  ShardRecords records;
+  records.shard.set_format_version(kShardRecordVersion);
   for (const auto& [key, value] : snapshot) {
     KL_RETURN_IF_ERROR(AddContext(AddRecord(key, value, records), key));
   }
@@ -130,8 +130,8 @@ void AddFutureId(const std::string& job_id, const std::string& greatest_archived
   if (job_id > record.greatest_future_id()) record.set_greatest_future_id(job_id);
 }
 
-Mutation PutCell(const v1::CellRecord& cell) {
-  return Mutation::Put(kCellKey, cell.SerializeAsString());
+Mutation PutShard(const v1::ShardRecord& shard) {
+  return Mutation::Put(kShardKey, shard.SerializeAsString());
 }
 
 Mutation PutTenant(const v1::TenantRecord& tenant) {

@@ -1,4 +1,4 @@
-// The keys of a cell's records in etcd, and their parsing.
+// The keys of a shard's records in etcd, and their parsing.
 #pragma once
 
 #include <deque>
@@ -21,8 +21,8 @@ struct AuditRecord {
 };
 
 // Everything that a term recovers.
-struct CellRecords {
-  v1::CellRecord cell;
+struct ShardRecords {
+  v1::ShardRecord shard;
   // These three are by tenant.
   std::map<std::string, v1::TenantRecord> tenants;
   std::map<std::string, v1::WatermarkRecord> watermarks;
@@ -37,13 +37,13 @@ struct CellRecords {
   std::map<std::string, std::deque<AuditRecord>> audit_events;
 };
 
-absl::StatusOr<CellRecords> ParseCellRecords(const metadata::Snapshot& snapshot);
+absl::StatusOr<ShardRecords> ParseShardRecords(const metadata::Snapshot& snapshot);
 // Returns an empty record if the snapshot has none.
-absl::StatusOr<v1::CellRecord> ParseCellRecord(const metadata::Snapshot& snapshot);
+absl::StatusOr<v1::ShardRecord> ParseShardRecord(const metadata::Snapshot& snapshot);
 
-// A cell's records, divided by the state of their tenant.
+// A shard's records, divided by the state of their tenant.
 struct PartitionedRecords {
-  CellRecords owned;
+  ShardRecords owned;
   // The frozen tenants and the stubs, by name.
   std::map<std::string, v1::TenantRecord> departed_tenants;
   // What an interrupted import or release has left: keys of a tenant that is absent or a stub.
@@ -58,7 +58,7 @@ void AddFutureId(const std::string& job_id, const std::string& greatest_archived
                  v1::WatermarkRecord& record);
 
 // Each returns the mutation that stores its argument.
-metadata::Mutation PutCell(const v1::CellRecord& cell);
+metadata::Mutation PutShard(const v1::ShardRecord& shard);
 metadata::Mutation PutTenant(const v1::TenantRecord& tenant);
 // Stores only the fields that jobs change. They override those of the last PutTenant.
 metadata::Mutation PutTenantUsage(const v1::TenantRecord& tenant);

@@ -10,12 +10,12 @@
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/logging.h"
-#include "tenancy/retention_period.h"
-#include "tenancy/tenant_id.h"
 #include "coordinator/shard/noise_usage.h"
 #include "coordinator/shard/operator_revision.h"
 #include "coordinator/shard/request_log.h"
 #include "net/identity.h"
+#include "tenancy/retention_period.h"
+#include "tenancy/tenant_id.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -125,7 +125,7 @@ bool HasDefaultStorageQuotas(const v1::TenantRecord& tenant) {
          tenant.settings().result_quota_bytes() == kDefaults.result_quota_bytes();
 }
 
-Registry::Registry(const ShardContext& context, CellRecords& records)
+Registry::Registry(const ShardContext& context, ShardRecords& records)
     : context_(context),
       tenants_(std::move(records.tenants)),
       audit_events_(context.runtime, records),

@@ -24,7 +24,7 @@ bool HasDefaultStorageQuotas(const v1::TenantRecord& tenant);
 class Registry {
  public:
   // Moves the tenants out of `records`. They must be durable, and have complete settings.
-  Registry(const ShardContext& context, CellRecords& records);
+  Registry(const ShardContext& context, ShardRecords& records);
 
   // These three concern the changes other than the usage of jobs.
   void MarkChanged(const std::string& tenant);

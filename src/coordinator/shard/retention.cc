@@ -42,10 +42,10 @@ Task<void> RetentionSweeper::SweepTenant(const v1::TenantRecord& tenant) {
 
 bool RetentionSweeper::HasExpired(const v1::TenantRecord& tenant, const v1::JobRecord& job) const {
   const uint64_t retention_ms = tenant.settings().retention_s() * 1000;
-  // The cell time protects against a wrong wall clock, now or at the outcome. The wall clock
-  // protects a record that has no cell time.
+  // The shard time protects against a wrong wall clock, now or at the outcome. The wall clock
+  // protects a record that has no shard time.
   return retention_ms != 0 &&
-         job.finished_cell_time_ms() + retention_ms <= GetTenantTimeMs(parts_.context, tenant) &&
+         job.finished_shard_time_ms() + retention_ms <= GetTenantTimeMs(parts_.context, tenant) &&
          job.finished_unix_ms() + retention_ms <= parts_.context.runtime.GetUnixMilliseconds();
 }
 

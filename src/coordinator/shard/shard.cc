@@ -2,10 +2,10 @@
 
 #include <optional>
 
-#include "tenancy/circuit_revisions.h"
 #include "coordinator/shard/request_log.h"
 #include "net/frames/message.h"
 #include "runtime/combinators.h"
+#include "tenancy/circuit_revisions.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -59,7 +59,7 @@ bool ChangesDefinitions(const v1::TenantRequest& request) {
 
 }  // namespace
 
-Shard::Shard(ShardContext context, const v1::ClusterSettings& settings, CellRecords records)
+Shard::Shard(ShardContext context, const v1::ClusterSettings& settings, ShardRecords records)
     : context_(std::move(context)),
       registry_(context_, records),
       table_(context_, records),
@@ -95,9 +95,9 @@ Task<absl::StatusOr<v1::TenantRecord>> Shard::UpdateTenant(const v1::UpdateTenan
   co_return co_await CopyDurableTenant(tenant);
 }
 
-bool Shard::HasJobWithInputsPerCell(const std::string& tenant) {
+bool Shard::HasJobWithInputsPerShard(const std::string& tenant) {
   return std::ranges::any_of(table_.GetRecentJobs(tenant), [&](const auto& entry) {
-    return HasInputsPerCell(context_.cell_name, *entry.second);
+    return HasInputsPerShard(context_.shard_name, *entry.second);
   });
 }
 
@@ -110,7 +110,7 @@ uint64_t Shard::CountRecentBytes(const std::string& tenant) {
   return byte_count;
 }
 
-Task<std::vector<v1::RefusedObject>> Shard::Flush(v1::GetCellRequest request) {
+Task<std::vector<v1::RefusedObject>> Shard::Flush(v1::GetShardRequest request) {
   const auto policy =
       request.returns_refused_objects() ? RefusalPolicy::kSkip : RefusalPolicy::kWait;
   co_await WaitForFlush(request.flush_id(), policy);
@@ -154,8 +154,8 @@ Task<void> Shard::WaitUntilStored(RefusalPolicy policy) {
   co_await WhenAll(context_.runtime, std::move(copies));
 }
 
-Task<v1::GetCellResponse> Shard::DescribeTenants() {
-  v1::GetCellResponse response;
+Task<v1::GetShardResponse> Shard::DescribeTenants() {
+  v1::GetShardResponse response;
   for (const auto& [name, tenant] : registry_.GetTenants()) *response.add_tenants() = tenant;
   response.set_open_job_count(jobs_.CountOpenJobs());
   response.set_recent_job_count(table_.CountRecentJobs());

@@ -18,7 +18,7 @@ namespace keylease::coordinator {
 class Shard {
  public:
   // `records` must be durable.
-  Shard(ShardContext context, const v1::ClusterSettings& settings, CellRecords records);
+  Shard(ShardContext context, const v1::ClusterSettings& settings, ShardRecords records);
 
   // May move from `request`. A cancellation leaves the request applied either wholly or not at all.
   Task<v1::TenantResponse> HandleRequest(v1::TenantRequest& request);
@@ -35,8 +35,8 @@ class Shard {
     return registry_.FindTenant(name).value_or(nullptr);
   }
   AdmissionControl& GetAdmissions() { return admissions_; }
-  // Whether HasInputsPerCell holds for a recent job of the tenant.
-  bool HasJobWithInputsPerCell(const std::string& tenant);
+  // Whether HasInputsPerShard holds for a recent job of the tenant.
+  bool HasJobWithInputsPerShard(const std::string& tenant);
   // The size of the tenant's job records and audit events that have not been archived.
   uint64_t CountRecentBytes(const std::string& tenant);
 
@@ -47,11 +47,11 @@ class Shard {
   Task<absl::StatusOr<v1::TenantRecord>> CreateTenant(const v1::CreateTenantRequest& request);
   Task<absl::StatusOr<v1::TenantRecord>> UpdateTenant(const v1::UpdateTenantRequest& request);
   // Sets the tenants and the counts of jobs.
-  Task<v1::GetCellResponse> DescribeTenants();
+  Task<v1::GetShardResponse> DescribeTenants();
   // Finishes once the stores hold every job that has an outcome now, and all else but open jobs.
   // A call with the nonzero `flush_id` of an earlier one waits only for what that one has started.
   // Returns the `refused_objects` of the response.
-  Task<std::vector<v1::RefusedObject>> Flush(v1::GetCellRequest request);
+  Task<std::vector<v1::RefusedObject>> Flush(v1::GetShardRequest request);
 
  private:
   using Result = absl::StatusOr<v1::TenantResponse>;

@@ -1,14 +1,14 @@
 #include "coordinator/shard/shard_context.h"
 
-#include "tenancy/object_names.h"
 #include "runtime/combinators.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::coordinator {
 
 uint64_t GetTenantTimeMs(const ShardContext& context, const v1::TenantRecord& tenant) {
-  // A takeover sets the cell time back to its last commit, which may precede the tenant's import.
+  // A takeover sets the shard time back to its last commit, which may precede the tenant's import.
   return std::max<int64_t>(
-      static_cast<int64_t>(context.session.GetCellTimeMs()) + tenant.location().time_offset_ms(),
+      static_cast<int64_t>(context.session.GetShardTimeMs()) + tenant.location().time_offset_ms(),
       1);
 }
 

@@ -23,13 +23,13 @@ struct ShardContext {
   MetadataLink& session;
   store::ObjectStore& stores;
   SchedulerLink& scheduler;
-  std::string cell_name;
+  std::string shard_name;
   // By tenant. They last for the whole epoch, which may outlast the shard.
   std::map<std::string, uint64_t>& admission_counters;
   const v1::AcknowledgedKeys& acknowledged_keys;
 };
 
-// The cell time of the shard that created the tenant, continued by each shard that has owned it.
+// The shard time of the shard that created the tenant, continued by each shard that has owned it.
 uint64_t GetTenantTimeMs(const ShardContext& context, const v1::TenantRecord& tenant);
 
 // Deletes the names in [begin, end), for objects whose store group is not recorded.

@@ -9,8 +9,6 @@
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/logging.h"
-#include "tenancy/object_names.h"
-#include "tenancy/stored_bytes.h"
 #include "coordinator/shard/archiver.h"
 #include "coordinator/shard/audit_archive.h"
 #include "coordinator/shard/record_backup.h"
@@ -18,6 +16,8 @@
 #include "net/node.h"
 #include "plan/plan.h"
 #include "runtime/combinators.h"
+#include "tenancy/object_names.h"
+#include "tenancy/stored_bytes.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -54,15 +54,16 @@ Task<absl::StatusOr<std::vector<store::Object>>> ListAll(store::ObjectStore& sto
   }
 }
 
-// A configured group joins an existing cell only through AddStoreGroup, once it serves. Other
+// A configured group joins an existing shard only through AddStoreGroup, once it serves. Other
 // shards than the main one start with the group of the copies, and learn the rest from it.
-void CompleteStoreGroups(const v1::NodeConfig& config, v1::CellRecord& cell) {
-  const bool is_new_cell = cell.store_groups().empty();
+void CompleteStoreGroups(const v1::NodeConfig& config, v1::ShardRecord& shard) {
+  const bool is_new_shard = shard.store_groups().empty();
   for (const v1::StoreGroup& configured : GetStoreGroups(config)) {
-    if (is_new_cell && (config.node().cell() == kMainShard || configured.index() == kBackupGroup)) {
-      *cell.add_store_groups() = configured;
+    if (is_new_shard &&
+        (config.node().cell() == kMainShard || configured.index() == kBackupGroup)) {
+      *shard.add_store_groups() = configured;
     }
-    for (v1::StoreGroup& group : *cell.mutable_store_groups()) {
+    for (v1::StoreGroup& group : *shard.mutable_store_groups()) {
       // Older records have no node names.
       if (group.node_names().empty() &&
           std::ranges::equal(group.addresses(), configured.addresses()) &&
@@ -76,12 +77,12 @@ void CompleteStoreGroups(const v1::NodeConfig& config, v1::CellRecord& cell) {
 // Commits the changes that bring `records` up to date.
 class Reconciliation {
  public:
-  Reconciliation(Runtime& runtime, metadata::CellSession& session, store::ObjectStore& stores,
-                 CellRecords& records)
+  Reconciliation(Runtime& runtime, metadata::ShardSession& session, store::ObjectStore& stores,
+                 ShardRecords& records)
       : runtime_(runtime), session_(session), stores_(stores), records_(records) {}
 
-  Task<absl::Status> Run(std::string cell_name) {
-    KL_CO_RETURN_IF_ERROR(co_await AdoptTenants(cell_name));
+  Task<absl::Status> Run(std::string shard_name) {
+    KL_CO_RETURN_IF_ERROR(co_await AdoptTenants(shard_name));
     std::vector<Task<absl::Status>> jobs;
     for (v1::JobRecord& job : records_.jobs) {
       const auto tenant = records_.tenants.find(GetTenantName(job));
@@ -92,10 +93,10 @@ class Reconciliation {
   }
 
  private:
-  Task<absl::Status> AdoptTenants(const std::string& cell_name) {
+  Task<absl::Status> AdoptTenants(const std::string& shard_name) {
     KL_CO_ASSIGN_OR_RETURN(const auto copies,
                            co_await ListAll(stores_, {kBackupGroup},
-                                            {.prefix = GetTenantBackupPrefix(cell_name, ""),
+                                            {.prefix = GetTenantBackupPrefix(shard_name, ""),
                                              .include_content = true}));
     std::map<std::string, v1::TenantRecord> latest_copies;
     for (const store::Object& object : copies) {
@@ -214,13 +215,13 @@ class Reconciliation {
   }
 
   Runtime& runtime_;
-  metadata::CellSession& session_;
+  metadata::ShardSession& session_;
   store::ObjectStore& stores_;
-  CellRecords& records_;
+  ShardRecords& records_;
 };
 
 // `jobs` are those in etcd, which take precedence over their archived records.
-Task<absl::Status> RecountResultBytes(metadata::CellSession& session, store::ObjectStore& stores,
+Task<absl::Status> RecountResultBytes(metadata::ShardSession& session, store::ObjectStore& stores,
                                       const std::vector<v1::JobRecord>& jobs,
                                       v1::TenantRecord& tenant) {
   store::ListRequest request{.prefix = GetJobRecordPrefix(tenant.name())};
@@ -247,8 +248,8 @@ Task<absl::Status> RecountResultBytes(metadata::CellSession& session, store::Obj
 }
 
 // A tenant's copy is up to 10 s older than the records and tombstones of its jobs.
-Task<absl::Status> RecountTenants(Runtime& runtime, metadata::CellSession& session,
-                                  store::ObjectStore& stores, CellRecords records) {
+Task<absl::Status> RecountTenants(Runtime& runtime, metadata::ShardSession& session,
+                                  store::ObjectStore& stores, ShardRecords records) {
   std::map<std::string, std::vector<v1::JobRecord>> jobs_by_tenant;
   for (v1::JobRecord& job : records.jobs) {
     std::vector<v1::JobRecord>& jobs = jobs_by_tenant[GetTenantName(job)];
@@ -277,40 +278,40 @@ Task<absl::StatusOr<PartitionedRecords>> PartitionOnPool(Runtime& runtime,
   });
 }
 
-Task<absl::StatusOr<PartitionedRecords>> TakeOverCell(Runtime& runtime,
-                                                      const v1::NodeConfig& config,
-                                                      metadata::CellSession& session,
-                                                      store::ObjectStore& stores,
-                                                      uint64_t& min_epoch) {
+Task<absl::StatusOr<PartitionedRecords>> TakeOverShard(Runtime& runtime,
+                                                       const v1::NodeConfig& config,
+                                                       metadata::ShardSession& session,
+                                                       store::ObjectStore& stores,
+                                                       uint64_t& min_epoch) {
   metadata::Snapshot snapshot = session.TakeSnapshot();
-  KL_CO_ASSIGN_OR_RETURN(v1::CellRecord cell, ParseCellRecord(snapshot));
-  const bool is_recovered = cell.recovery_marker() != session.GetRecoveryMarker();
+  KL_CO_ASSIGN_OR_RETURN(v1::ShardRecord shard, ParseShardRecord(snapshot));
+  const bool is_recovered = shard.recovery_marker() != session.GetRecoveryMarker();
   // An empty etcd may be a replacement for a lost one.
-  const bool needs_backup = is_recovered || cell.store_groups().empty();
-  CompleteStoreGroups(config, cell);
-  stores.SetGroups({cell.store_groups().begin(), cell.store_groups().end()});
+  const bool needs_backup = is_recovered || shard.store_groups().empty();
+  CompleteStoreGroups(config, shard);
+  stores.SetGroups({shard.store_groups().begin(), shard.store_groups().end()});
 
-  const absl::StatusOr<v1::CellRecord> read =
+  const absl::StatusOr<v1::ShardRecord> read =
       co_await WithTimeout(runtime, needs_backup ? kRequiredBackupReadTimeout : kBackupReadTimeout,
-                           ReadCellBackup(stores, config.node().cell()));
+                           ReadShardBackup(stores, config.node().cell()));
   if (needs_backup)
     KL_CO_RETURN_IF_ERROR(AddContext(read.status(), "cannot read the record backup"));
-  const v1::CellRecord backup = read.value_or(v1::CellRecord());
+  const v1::ShardRecord backup = read.value_or(v1::ShardRecord());
   if (backup.epoch() >= session.GetEpoch()) {
     min_epoch = backup.epoch() + kEpochAllowance;
     co_return MakeError(ErrorCode::kUnavailable,
                         fmt::format("the stores have records of epoch {}, so epoch {} cannot lead",
                                     backup.epoch(), session.GetEpoch()));
   }
-  const bool is_backup_newer = IsLaterCell(backup, cell);
-  if (is_backup_newer) cell = backup;
+  const bool is_backup_newer = IsLaterShard(backup, shard);
+  if (is_backup_newer) shard = backup;
   if (is_backup_newer || is_recovered) {
-    stores.SetGroups({cell.store_groups().begin(), cell.store_groups().end()});
-    KL_CO_ASSIGN_OR_RETURN(CellRecords records, ParseCellRecords(snapshot));
+    stores.SetGroups({shard.store_groups().begin(), shard.store_groups().end()});
+    KL_CO_ASSIGN_OR_RETURN(ShardRecords records, ParseShardRecords(snapshot));
     KL_CO_RETURN_IF_ERROR(
         co_await Reconciliation(runtime, session, stores, records).Run(config.node().cell()));
     snapshot = co_await session.ReadSnapshot();
-    KL_CO_ASSIGN_OR_RETURN(records, ParseCellRecords(snapshot));
+    KL_CO_ASSIGN_OR_RETURN(records, ParseShardRecords(snapshot));
     const absl::Status status = co_await WithTimeout(
         runtime, kRecountTimeout, RecountTenants(runtime, session, stores, std::move(records)));
     if (!status.ok()) LogEvent(LogLevel::kWarning, "result_recount_postponed", {{"error", status}});
@@ -319,12 +320,12 @@ Task<absl::StatusOr<PartitionedRecords>> TakeOverCell(Runtime& runtime,
   }
   KL_CO_ASSIGN_OR_RETURN(PartitionedRecords records,
                          co_await PartitionOnPool(runtime, std::move(snapshot)));
-  // The cell record comes last, so that the next term repeats an interrupted reconciliation.
-  // Otherwise CellRegistry repeats the comparison once the stores respond.
-  if (read.ok()) cell.set_epoch(session.GetEpoch());
-  cell.set_recovery_marker(session.GetRecoveryMarker());
-  session.Commit({PutCell(cell)});
-  records.owned.cell = std::move(cell);
+  // The shard record comes last, so that the next term repeats an interrupted reconciliation.
+  // Otherwise ShardRegistry repeats the comparison once the stores respond.
+  if (read.ok()) shard.set_epoch(session.GetEpoch());
+  shard.set_recovery_marker(session.GetRecoveryMarker());
+  session.Commit({PutShard(shard)});
+  records.owned.shard = std::move(shard);
   co_await session.WaitUntilDurable();
   co_return records;
 }

@@ -1,4 +1,4 @@
-// Reads a cell's records at the start of a term, and repairs them after a loss of metadata.
+// Reads a shard's records at the start of a term, and repairs them after a loss of metadata.
 #pragma once
 
 #include "coordinator/shard/records.h"
@@ -14,11 +14,11 @@ namespace keylease::coordinator {
 //
 // Returns the records once every change to them is durable. If the stores show that the session's
 // epoch has been used before, it fails and raises `min_epoch` for the next campaign.
-Task<absl::StatusOr<PartitionedRecords>> TakeOverCell(Runtime& runtime,
-                                                      const v1::NodeConfig& config,
-                                                      metadata::CellSession& session,
-                                                      store::ObjectStore& stores,
-                                                      uint64_t& min_epoch);
+Task<absl::StatusOr<PartitionedRecords>> TakeOverShard(Runtime& runtime,
+                                                       const v1::NodeConfig& config,
+                                                       metadata::ShardSession& session,
+                                                       store::ObjectStore& stores,
+                                                       uint64_t& min_epoch);
 
 // Runs PartitionRecords off the loop, whose heartbeats it would delay.
 Task<absl::StatusOr<PartitionedRecords>> PartitionOnPool(Runtime& runtime,

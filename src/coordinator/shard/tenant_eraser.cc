@@ -3,9 +3,9 @@
 #include <limits>
 
 #include "base/logging.h"
-#include "tenancy/object_names.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::coordinator {
 namespace {

@@ -6,11 +6,11 @@
 #include <tuple>
 
 #include "absl/container/flat_hash_set.h"
-#include "tenancy/circuit_revisions.h"
-#include "tenancy/key_restrictions.h"
 #include "coordinator/shard/noise_usage.h"
 #include "coordinator/shard/records.h"
 #include "coordinator/shard/request_log.h"
+#include "tenancy/circuit_revisions.h"
+#include "tenancy/key_restrictions.h"
 
 namespace keylease::coordinator {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "base/identifiers.h"
 #include "base/logging.h"
-#include "tenancy/object_names.h"
 #include "runtime/combinators.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -42,9 +42,9 @@ Task<void> TombstoneMerger::RunPasses() {
       const uint64_t window_ms = tenant.settings().submission_window_s() * 1000;
       v1::WatermarkRecord& record = table_.GetWatermark(name);
       if (window_ms != 0) {
-        const uint64_t cell_time_ms = GetTenantTimeMs(context_, tenant);
-        const bool has_new_offset = ObserveClock(window_ms, cell_time_ms, record);
-        if (RaiseWatermark(window_ms, cell_time_ms, record) || has_new_offset)
+        const uint64_t shard_time_ms = GetTenantTimeMs(context_, tenant);
+        const bool has_new_offset = ObserveClock(window_ms, shard_time_ms, record);
+        if (RaiseWatermark(window_ms, shard_time_ms, record) || has_new_offset)
           table_.SaveWatermark(name);
       }
       if (GetMergedEnd(record) >= record.watermark()) continue;
@@ -58,29 +58,29 @@ Task<void> TombstoneMerger::RunPasses() {
 }
 
 // A watermark in the future would refuse every new batch, and cannot be lowered. So the time is
-// the cell time, which is never fast, plus the least offset of the wall clock over a whole window.
+// the shard time, which is never fast, plus the least offset of the wall clock over a whole window.
 // It is ahead only if the wall clock has been ahead for that long.
-bool TombstoneMerger::ObserveClock(uint64_t window_ms, uint64_t cell_time_ms,
+bool TombstoneMerger::ObserveClock(uint64_t window_ms, uint64_t shard_time_ms,
                                    v1::WatermarkRecord& record) const {
   const auto offset_ms =
-      static_cast<int64_t>(context_.runtime.GetUnixMilliseconds() - cell_time_ms);
-  const uint64_t start_ms = record.period_start_cell_time_ms();
-  if (start_ms != 0 && cell_time_ms < start_ms + window_ms) {
+      static_cast<int64_t>(context_.runtime.GetUnixMilliseconds() - shard_time_ms);
+  const uint64_t start_ms = record.period_start_shard_time_ms();
+  if (start_ms != 0 && shard_time_ms < start_ms + window_ms) {
     if (offset_ms > record.period_clock_offset_ms() - kClockToleranceMs) return false;
   } else {
     if (start_ms != 0) record.set_previous_clock_offset_ms(record.period_clock_offset_ms());
-    record.set_period_start_cell_time_ms(cell_time_ms);
+    record.set_period_start_shard_time_ms(shard_time_ms);
   }
   record.set_period_clock_offset_ms(offset_ms);
   return true;
 }
 
-bool TombstoneMerger::RaiseWatermark(uint64_t window_ms, uint64_t cell_time_ms,
+bool TombstoneMerger::RaiseWatermark(uint64_t window_ms, uint64_t shard_time_ms,
                                      v1::WatermarkRecord& record) const {
   if (!record.has_previous_clock_offset_ms()) return false;
   const uint64_t now_ms = std::min<uint64_t>(
       context_.runtime.GetUnixMilliseconds(),
-      cell_time_ms + std::min(record.previous_clock_offset_ms(), record.period_clock_offset_ms()));
+      shard_time_ms + std::min(record.previous_clock_offset_ms(), record.period_clock_offset_ms()));
   if (window_ms > now_ms) return false;
   const uint64_t step_ms = std::min(window_ms / kStepsPerWindow, kMaxStepMs);
   // Without tombstones to merge, nothing is refused.

@@ -25,8 +25,9 @@ class TombstoneMerger {
   // A pass visits one tenant at a time, which limits the load on the stores.
   Task<void> RunPasses();
   // These two return whether they have changed the record enough to commit it.
-  bool ObserveClock(uint64_t window_ms, uint64_t cell_time_ms, v1::WatermarkRecord& record) const;
-  bool RaiseWatermark(uint64_t window_ms, uint64_t cell_time_ms, v1::WatermarkRecord& record) const;
+  bool ObserveClock(uint64_t window_ms, uint64_t shard_time_ms, v1::WatermarkRecord& record) const;
+  bool RaiseWatermark(uint64_t window_ms, uint64_t shard_time_ms,
+                      v1::WatermarkRecord& record) const;
   Task<absl::Status> MergeTombstones(const v1::TenantRecord& tenant);
   // Deletes the names of [begin, end) that belong to none of `records`. The bounds are identifiers.
   Task<absl::Status> DeleteUnusedNames(const v1::TenantRecord& tenant, const std::string& begin,

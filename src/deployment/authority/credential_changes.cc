@@ -11,16 +11,16 @@
 #include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/status.h"
-#include "tenancy/tenant_id.h"
+#include "deployment/authority/tenants.h"
 #include "deployment/directory_lock.h"
 #include "deployment/topology/local_cluster.h"
 #include "deployment/topology/node_restart.h"
-#include "deployment/authority/tenants.h"
 #include "net/credential_monitor.h"
 #include "net/frames/connection.h"
 #include "net/node.h"
 #include "runtime/asio/asio_runtime.h"
 #include "runtime/blocking.h"
+#include "tenancy/tenant_id.h"
 
 namespace keylease::deployment {
 namespace {
@@ -90,10 +90,10 @@ absl::StatusOr<Names> ApplyNodeFiles(const std::filesystem::path& path,
 // The holder of such a certificate may not trust the new authority either.
 absl::StatusOr<Names> ListOldTenantCertificates(const std::filesystem::path& path) {
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(path));
-  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, cluster->GetCell());
+  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, cluster->GetShard());
   const ClusterDirectory& directory = cluster->GetDirectory();
   Names names;
-  for (const v1::TenantRecord& tenant : cell.tenants()) {
+  for (const v1::TenantRecord& tenant : shard.tenants()) {
     for (const CertificateInfo& certificate : ListValidCertificates(directory, tenant)) {
       if (directory.GetAuthority().IsIssuedByNewest(certificate)) continue;
       names.push_back(fmt::format("{}/{}", GetNameOfTenant(tenant.name()), certificate.serial));

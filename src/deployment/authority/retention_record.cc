@@ -1,8 +1,8 @@
 #include "deployment/authority/retention_record.h"
 
 #include "base/file_io.h"
-#include "tenancy/retention_period.h"
 #include "base/status.h"
+#include "tenancy/retention_period.h"
 
 namespace keylease::deployment {
 namespace {

@@ -13,9 +13,9 @@
 #include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/status.h"
-#include "tenancy/tenant_id.h"
 #include "net/credential_monitor.h"
 #include "net/serial_bound.h"
+#include "tenancy/tenant_id.h"
 
 namespace keylease::deployment {
 namespace {
@@ -63,7 +63,7 @@ absl::StatusOr<v1::TenantRecord> RequestDeletion(const ClusterClient& cluster,
   return cluster.UpdateTenant(request);
 }
 
-// Fails with NOT_FOUND unless the tenant is active. Unlike GetCell, it needs no other shard.
+// Fails with NOT_FOUND unless the tenant is active. Unlike GetShard, it needs no other shard.
 absl::StatusOr<v1::TenantRecord> ReadTenant(const ClusterClient& cluster,
                                             const std::string& tenant_id) {
   v1::UpdateTenantRequest empty_update;
@@ -189,8 +189,8 @@ absl::StatusOr<bool> IsPossiblyLostSerial(const ClusterClient& cluster,
   };
   if (absl::c_any_of(ListDirectorySerials(cluster.GetDirectory()), is_similar)) return false;
   // The directory may be older than the tenants' records.
-  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, cluster.GetCell());
-  return absl::c_none_of(cell.tenants(), [&](const v1::TenantRecord& record) {
+  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, cluster.GetShard());
+  return absl::c_none_of(shard.tenants(), [&](const v1::TenantRecord& record) {
     return absl::c_any_of(record.recent_serials(), is_similar);
   });
 }
@@ -297,8 +297,8 @@ absl::StatusOr<std::string> ResolveTenantId(const ClusterClient& cluster, const 
   absl::Status status = ReadTenant(cluster, tenant_id).status();
   if (status.ok()) return tenant_id;
   if (!HasErrorCode(status, ErrorCode::kNotFound)) return status;
-  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, cluster.GetCell());
-  for (const v1::TenantRecord& tenant : cell.inactive_tenants()) {
+  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, cluster.GetShard());
+  for (const v1::TenantRecord& tenant : shard.inactive_tenants()) {
     if (GetNameOfTenant(tenant.name()) != name) continue;
     KL_RETURN_IF_ERROR(RecordTenantDeletion(cluster.GetDirectory(), tenant.name()));
   }
@@ -412,22 +412,22 @@ absl::Status ReapplyRevocations(const ClusterClient& cluster, const v1::TenantRe
 
 absl::Status ReapplyTenantRemovals(const ClusterClient& cluster) {
   const ClusterDirectory& directory = cluster.GetDirectory();
-  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, cluster.GetCell());
+  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, cluster.GetShard());
   std::error_code ignored;
   for (const auto& entry :
        std::filesystem::directory_iterator(directory.GetTenantDirectory(""), ignored)) {
     const std::string tenant_id = entry.path().filename();
     const auto has_id = [&](const v1::TenantRecord& tenant) { return tenant.name() == tenant_id; };
     if (!IsRecordedAsDeleted(directory, tenant_id) ||
-        absl::c_any_of(cell.inactive_tenants(), has_id)) {
+        absl::c_any_of(shard.inactive_tenants(), has_id)) {
       continue;
     }
     KL_RETURN_IF_ERROR(CreateAndRequestDeletion(cluster, tenant_id).status());
   }
-  for (const v1::TenantRecord& tenant : cell.inactive_tenants()) {
+  for (const v1::TenantRecord& tenant : shard.inactive_tenants()) {
     if (tenant.name() == kCatalogTenantId) KL_RETURN_IF_ERROR(ReapplyWithdrawals(cluster, tenant));
   }
-  for (const v1::TenantRecord& tenant : cell.tenants()) {
+  for (const v1::TenantRecord& tenant : shard.tenants()) {
     if (IsRecordedAsDeleted(directory, tenant.name())) continue;
     KL_RETURN_IF_ERROR(ReapplyRevocations(cluster, tenant));
   }

@@ -14,13 +14,13 @@
 #include "base/file_io.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
-#include "tenancy/retention_period.h"
 #include "base/status.h"
-#include "tenancy/tenant_id.h"
 #include "deployment/authority/credential_changes.h"
-#include "deployment/directory_lock.h"
 #include "deployment/authority/retention_record.h"
+#include "deployment/directory_lock.h"
 #include "net/serial_bound.h"
+#include "tenancy/retention_period.h"
+#include "tenancy/tenant_id.h"
 
 namespace keylease::deployment {
 namespace {

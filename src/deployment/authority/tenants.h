@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "deployment/cluster_client.h"
 #include "deployment/authority/tenant_removal.h"
+#include "deployment/cluster_client.h"
 
 namespace keylease::deployment {
 

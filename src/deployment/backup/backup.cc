@@ -15,12 +15,11 @@
 #include "base/file_io.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
-#include "tenancy/object_names.h"
 #include "base/status.h"
+#include "deployment/authority/credential_changes.h"
 #include "deployment/backup/backup_markers.h"
 #include "deployment/backup/backup_order.h"
 #include "deployment/backup/backup_replacement.h"
-#include "deployment/authority/credential_changes.h"
 #include "deployment/backup/generation_evidence.h"
 #include "deployment/backup/group_histories.h"
 #include "deployment/backup/restore_stores.h"
@@ -28,6 +27,7 @@
 #include "runtime/blocking.h"
 #include "runtime/combinators.h"
 #include "store/client/object_kind.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::deployment {
 namespace {
@@ -110,12 +110,12 @@ class BackupWriter {
                                     kMaxAttemptCount));
   }
 
-  // Adds the selected `refused_objects` of `cell`. Later scans omit the stores' copies of them.
-  Task<absl::Status> AddRefusedObjects(const v1::GetCellResponse& cell,
+  // Adds the selected `refused_objects` of `shard`. Later scans omit the stores' copies of them.
+  Task<absl::Status> AddRefusedObjects(const v1::GetShardResponse& shard,
                                        bool (*is_selected)(ObjectKind)) {
     Pass pass{is_selected};
     std::map<uint32_t, v1::BackupPage> pages_by_group;
-    for (const v1::RefusedObject& refused : cell.refused_objects()) {
+    for (const v1::RefusedObject& refused : shard.refused_objects()) {
       if (!is_selected(store::GetObjectKind(refused.name()))) continue;
       refused_names_.insert(refused.name());
       v1::BackupPage& page = pages_by_group[refused.group()];
@@ -288,8 +288,9 @@ class BackupWriter {
 };
 
 // Objects in a new group, and the records of a tenant that is between shards, may have been missed.
-absl::Status CheckSameLocations(const v1::GetCellResponse& first, const v1::GetCellResponse& last) {
-  if (first.cell().store_groups_size() != last.cell().store_groups_size()) {
+absl::Status CheckSameLocations(const v1::GetShardResponse& first,
+                                const v1::GetShardResponse& last) {
+  if (first.record().store_groups_size() != last.record().store_groups_size()) {
     return MakeError(ErrorCode::kUnavailable, "a store group was added during the backup");
   }
   std::map<std::string, uint32_t> move_counts;
@@ -308,10 +309,10 @@ absl::Status CheckSameLocations(const v1::GetCellResponse& first, const v1::GetC
 
 // Otherwise `index` would ascribe the tombstones of a new history to the earlier one.
 absl::Status CheckSameHistories(const ClusterDirectory& cluster, const v1::BackupIndex& index,
-                                const v1::CellRecord& last_cell) {
+                                const v1::ShardRecord& last_shard) {
   KL_ASSIGN_OR_RETURN(const GroupHistories histories,
-                      ReadGroupHistories(cluster, {last_cell.store_groups().begin(),
-                                                   last_cell.store_groups().end()}));
+                      ReadGroupHistories(cluster, {last_shard.store_groups().begin(),
+                                                   last_shard.store_groups().end()}));
   for (const v1::StoreGroup& group : index.groups()) {
     if (HasSameHistory(group.index(), index.group_histories(), histories)) continue;
     return MakeError(ErrorCode::kUnavailable,
@@ -348,9 +349,9 @@ absl::Status CheckIsComplete(const BackupContents& backup, const ClusterDirector
 
 // Only the jobs of the reported tenants have been copied.
 absl::Status CheckTenantsWereReported(const BackupContents& backup,
-                                      const v1::GetCellResponse& last_cell) {
+                                      const v1::GetShardResponse& last_shard) {
   for (const auto& [tenant_id, tenant] : backup.GetTenants()) {
-    if (last_cell.tenant_shards().contains(tenant_id)) continue;
+    if (last_shard.tenant_shards().contains(tenant_id)) continue;
     return MakeError(ErrorCode::kUnavailable,
                      fmt::format("the stores have tenant {}, but no shard reports it; unless it is "
                                  "moving, restart all coordinators",
@@ -359,24 +360,24 @@ absl::Status CheckTenantsWereReported(const BackupContents& backup,
   return absl::OkStatus();
 }
 
-// `first_cell` precedes the flush, so the backup has every job that its usage counts. A tenant that
-// only `flushed_cell` has starts from zero.
-void AddUsageSnapshots(const v1::GetCellResponse& first_cell,
-                       const v1::GetCellResponse& flushed_cell, v1::BackupIndex& index) {
+// `first_shard` precedes the flush, so the backup has every job that its usage counts. A tenant
+// that only `flushed_shard` has starts from zero.
+void AddUsageSnapshots(const v1::GetShardResponse& first_shard,
+                       const v1::GetShardResponse& flushed_shard, v1::BackupIndex& index) {
   std::map<std::string, v1::BackupIndex::UsageSnapshot> snapshots;
-  for (const v1::TenantRecord& tenant : first_cell.tenants()) {
+  for (const v1::TenantRecord& tenant : first_shard.tenants()) {
     snapshots[tenant.name()].set_revision(tenant.revision());
     snapshots[tenant.name()].set_archived_audit_sequence(tenant.archived_audit_sequence());
     *snapshots[tenant.name()].mutable_usage() = tenant.usage();
   }
-  for (const v1::TenantRecord& tenant : flushed_cell.tenants()) {
+  for (const v1::TenantRecord& tenant : flushed_shard.tenants()) {
     snapshots[tenant.name()].set_tenant_id(tenant.name());
     *index.add_usage_snapshots() = snapshots[tenant.name()];
   }
 }
 
-absl::Status CheckNoTenantIsRestoring(const v1::GetCellResponse& cell) {
-  if (absl::c_none_of(cell.tenants(), std::mem_fn(&v1::TenantRecord::is_restoring))) {
+absl::Status CheckNoTenantIsRestoring(const v1::GetShardResponse& shard) {
+  if (absl::c_none_of(shard.tenants(), std::mem_fn(&v1::TenantRecord::is_restoring))) {
     return absl::OkStatus();
   }
   return MakeError(ErrorCode::kFailedPrecondition,
@@ -433,21 +434,21 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
   index.set_start_unix_ms(absl::ToUnixMillis(absl::Now()));
   index.set_cluster_id(cluster.GetDirectory().GetClusterId());
   index.set_node_revocation_list(FetchLatestRevocationList(cluster.GetDirectory()));
-  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse first_cell, cluster.GetCell());
+  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse first_shard, cluster.GetShard());
   // Without the identifiers, a restore makes every tenant replace its keys.
   if (const auto evidence = ReadGenerationEvidence(cluster.GetDirectory()); evidence.ok()) {
     index.mutable_generation_log_ids()->Add(evidence->log_ids.begin(), evidence->log_ids.end());
   }
-  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell,
+  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard,
                       cluster.FlushToStores(/*returns_refused_objects=*/true));
-  KL_RETURN_IF_ERROR(CheckNoTenantIsRestoring(cell));
-  AddUsageSnapshots(first_cell, cell, index);
-  *index.mutable_groups() = cell.cell().store_groups();
-  for (const v1::TenantRecord& tenant : cell.inactive_tenants())
+  KL_RETURN_IF_ERROR(CheckNoTenantIsRestoring(shard));
+  AddUsageSnapshots(first_shard, shard, index);
+  *index.mutable_groups() = shard.record().store_groups();
+  for (const v1::TenantRecord& tenant : shard.inactive_tenants())
     index.add_tenant_ids(tenant.name());
   NameRanges jobs;
   NameRanges results;
-  for (const v1::TenantRecord& tenant : cell.tenants()) {
+  for (const v1::TenantRecord& tenant : shard.tenants()) {
     index.add_tenant_ids(tenant.name());
     jobs.push_back(GetPrefixRange(GetJobRecordPrefix(tenant.name())));
     results.push_back(GetPrefixRange(GetTenantResultPrefix(tenant.name())));
@@ -472,7 +473,7 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
       ReadGroupHistories(cluster.GetDirectory(), {index.groups().begin(), index.groups().end()}));
   Runtime& runtime = connection->GetRuntime();
   BackupWriter writer(*connection, directory);
-  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRefusedObjects(cell, IsJobRecord)));
+  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRefusedObjects(shard, IsJobRecord)));
   KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges(jobs, IsJobRecord)));
   KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges(results, IsResult)));
   // A job whose result was deleted after its record had been copied must be restored as deleted.
@@ -481,13 +482,13 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
   KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddDefinitions(records, GetComplement(others))));
   // A record reaches the stores before the audit event of its change. A restore also needs the
   // event of each job's tombstone, for the job's usage.
-  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse audit_cell,
+  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse audit_shard,
                       cluster.FlushToStores(/*returns_refused_objects=*/true));
-  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRefusedObjects(audit_cell, IsDefinition)));
+  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRefusedObjects(audit_shard, IsDefinition)));
   KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges({audit_log}, IsDefinition)));
-  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse last_cell, cluster.GetCell());
-  KL_RETURN_IF_ERROR(CheckSameLocations(first_cell, last_cell));
-  KL_RETURN_IF_ERROR(CheckSameHistories(cluster.GetDirectory(), index, last_cell.cell()));
+  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse last_shard, cluster.GetShard());
+  KL_RETURN_IF_ERROR(CheckSameLocations(first_shard, last_shard));
+  KL_RETURN_IF_ERROR(CheckSameHistories(cluster.GetDirectory(), index, last_shard.record()));
 
   index.MergeFrom(writer.GetIndex());
   KL_RETURN_IF_ERROR(AddMarkersToIndex(*connection, index));
@@ -495,7 +496,7 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
   const absl::StatusOr<BackupReplacement> replacement =
       CheckNothingIsLost(cluster.GetDirectory(), directory, backup, writer.GetUsedDigests());
   absl::Status status = AddContext(replacement.status(), context);
-  if (status.ok()) status = CheckTenantsWereReported(backup, last_cell);
+  if (status.ok()) status = CheckTenantsWereReported(backup, last_shard);
   if (status.ok()) status = CheckIsComplete(backup, cluster.GetDirectory());
   if (status.ok()) {
     status = WriteMarkers(*connection, {index.groups().begin(), index.groups().end()}, backup,

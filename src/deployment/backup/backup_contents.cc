@@ -8,13 +8,13 @@
 #include "absl/hash/hash.h"
 #include "absl/strings/str_split.h"
 #include "base/format_version.h"
-#include "tenancy/object_names.h"
 #include "base/status.h"
 #include "metadata/compression.h"
 #include "net/node.h"
 #include "store/client/home_groups.h"
 #include "store/client/object_kind.h"
 #include "store/client/object_store.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::deployment {
 namespace {
@@ -58,7 +58,7 @@ bool IsTenantRecordCopy(std::string_view name) {
   return name.starts_with(kRecordCopyRoot) && GetNameComponent(name, 2) == "tenants";
 }
 
-bool IsCellRecordCopy(std::string_view name) {
+bool IsShardRecordCopy(std::string_view name) {
   return name.starts_with(kRecordCopyRoot) && GetNameComponent(name, 2) == "cell";
 }
 
@@ -121,8 +121,8 @@ absl::Status BackupContents::AddObject(uint32_t group, const v1::StoredObject& o
     if (copy.location().state() == v1::TenantLocation::STUB) return absl::OkStatus();
     v1::TenantRecord& tenant = tenants_[copy.name()];
     if (copy.revision() >= tenant.revision()) tenant = copy;
-  } else if (IsCellRecordCopy(name)) {
-    shards_with_cell_record_.insert(GetNameComponent(name, 1));
+  } else if (IsShardRecordCopy(name)) {
+    shards_with_shard_record_.insert(GetNameComponent(name, 1));
   } else if (store::GetObjectKind(name) == store::ObjectKind::kJobRecord) {
     job_record_hashes_.insert(HashObject(name, ""));
   } else if (IsManifestEntry(name)) {
@@ -266,14 +266,14 @@ absl::StatusOr<std::vector<std::string>> BackupContents::ListMissingObjects() co
   return missing;
 }
 
-// A shard adopts its tenants only together with its cell record, and the operator's calls reach a
+// A shard adopts its tenants only together with its shard record, and the operator's calls reach a
 // tenant through its record or stub in the main shard.
 void BackupContents::CheckRecordCopies(std::vector<std::string>& missing) const {
   for (const std::string& tenant_id : index_.tenant_ids()) {
     if (!tenants_.contains(tenant_id)) missing.push_back("the record of tenant " + tenant_id);
   }
   for (const auto& [shard, tenant_ids] : tenant_ids_by_shard_) {
-    if (!shards_with_cell_record_.contains(shard)) missing.push_back("the record of " + shard);
+    if (!shards_with_shard_record_.contains(shard)) missing.push_back("the record of " + shard);
   }
   const auto main_shard = tenant_ids_by_shard_.find(std::string(kMainShard));
   for (const auto& [tenant_id, tenant] : tenants_) {

@@ -15,7 +15,7 @@
 namespace keylease::deployment {
 
 bool IsTenantRecordCopy(std::string_view name);
-bool IsCellRecordCopy(std::string_view name);
+bool IsShardRecordCopy(std::string_view name);
 
 // A backup may have copied an object and later its tombstone, or the results of a job that finished
 // after the job records had been copied. Such objects are not restorable. Nor is the manifest entry
@@ -103,7 +103,7 @@ class BackupContents {
   std::map<std::string, v1::TenantRecord> tenants_;
   // By shard, the tenants of which it has a record or a stub.
   std::map<std::string, std::set<std::string>> tenant_ids_by_shard_;
-  std::set<std::string> shards_with_cell_record_;
+  std::set<std::string> shards_with_shard_record_;
   std::map<std::string, v1::RestoreRecord> restores_;
 };
 

@@ -7,13 +7,13 @@
 #include "absl/algorithm/container.h"
 #include "base/digest.h"
 #include "base/identifiers.h"
-#include "tenancy/object_names.h"
 #include "base/status.h"
 #include "runtime/blocking.h"
 #include "runtime/combinators.h"
 #include "runtime/synchronization.h"
 #include "store/client/backup_marker_names.h"
 #include "store/client/replica_group.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::deployment {
 namespace {

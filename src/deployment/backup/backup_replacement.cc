@@ -5,7 +5,6 @@
 #include "absl/algorithm/container.h"
 #include "absl/hash/hash.h"
 #include "base/digest.h"
-#include "tenancy/object_names.h"
 #include "base/status.h"
 #include "deployment/backup/backup_markers.h"
 #include "deployment/backup/backup_order.h"
@@ -13,6 +12,7 @@
 #include "deployment/backup/restore_stores.h"
 #include "keylease/v1/audit.pb.h"
 #include "store/client/object_kind.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::deployment {
 namespace {

@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <chrono>
 
-#include "tenancy/key_restrictions.h"
 #include "base/status.h"
 #include "keylease/v1/coordinator.grpc.pb.h"
 #include "net/grpc/rpc.h"
 #include "net/grpc/unary_call.h"
 #include "net/node.h"
+#include "tenancy/key_restrictions.h"
 
 namespace keylease::deployment {
 namespace {

@@ -109,8 +109,8 @@ absl::Status ReconcileGroupIdentifiers(const ClusterDirectory& directory) {
   for (const auto& [group, ids] : disk_ids_by_group) {
     if (ids.size() < 2 || !std::ranges::all_of(ids, &std::string::empty)) continue;
     // The disks of an unregistered group are left over from another cluster.
-    KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, (*cluster)->GetCell());
-    if (std::cmp_less(group, cell.cell().store_groups_size())) {
+    KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, (*cluster)->GetShard());
+    if (std::cmp_less(group, shard.record().store_groups_size())) {
       KL_RETURN_IF_ERROR(directory.RemoveDerivedId(group));
     }
   }

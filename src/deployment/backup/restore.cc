@@ -5,12 +5,12 @@
 #include "absl/algorithm/container.h"
 #include "base/format_version.h"
 #include "base/status.h"
-#include "deployment/backup/backup.h"
 #include "deployment/authority/credential_changes.h"
-#include "deployment/topology/local_cluster.h"
+#include "deployment/authority/tenant_removal.h"
+#include "deployment/backup/backup.h"
 #include "deployment/backup/restore_stores.h"
 #include "deployment/store_connection.h"
-#include "deployment/authority/tenant_removal.h"
+#include "deployment/topology/local_cluster.h"
 #include "runtime/blocking.h"
 
 namespace keylease::deployment {
@@ -69,20 +69,20 @@ absl::StatusOr<std::set<std::string>> ListSecretKeyIds(const StoreConnection& co
 }
 
 // The catalog comes first, because the tenants' calls read it.
-std::vector<v1::TenantRecord> ListAllTenants(const v1::GetCellResponse& cell) {
-  std::vector<v1::TenantRecord> tenants(cell.inactive_tenants().begin(),
-                                        cell.inactive_tenants().end());
-  tenants.insert(tenants.end(), cell.tenants().begin(), cell.tenants().end());
+std::vector<v1::TenantRecord> ListAllTenants(const v1::GetShardResponse& shard) {
+  std::vector<v1::TenantRecord> tenants(shard.inactive_tenants().begin(),
+                                        shard.inactive_tenants().end());
+  tenants.insert(tenants.end(), shard.tenants().begin(), shard.tenants().end());
   return tenants;
 }
 
 // Lets the cluster serve its tenants.
 absl::Status FinishTenants(const ClusterClient& cluster, const BackupContents& backup) {
-  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, cluster.GetCell());
+  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, cluster.GetShard());
   KL_ASSIGN_OR_RETURN(const auto connection,
                       StoreConnection::Open(cluster.GetDirectory().GetOperatorTlsFiles(),
                                             cluster.GetConfiguredStoreGroups()));
-  for (const v1::TenantRecord& tenant : ListAllTenants(cell)) {
+  for (const v1::TenantRecord& tenant : ListAllTenants(shard)) {
     if (!tenant.is_restoring()) continue;
     // Any of the backup's secrets may have published all its outputs after the backup.
     KL_ASSIGN_OR_RETURN(const std::set<std::string> ids,
@@ -102,9 +102,9 @@ absl::Status FinishTenants(const ClusterClient& cluster, const BackupContents& b
 // metadata disks or of a restore that has finished.
 absl::StatusOr<bool> IsRestoreInProgress(const ClusterClient& cluster, const BackupContents& backup,
                                          const v1::RestoreRecord& restore) {
-  KL_ASSIGN_OR_RETURN(const v1::GetCellResponse cell, cluster.GetCell());
+  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, cluster.GetShard());
   bool is_in_progress = cluster.GetDirectory().HasUnfinishedRestore(restore.backup_id());
-  for (const v1::TenantRecord& tenant : ListAllTenants(cell)) {
+  for (const v1::TenantRecord& tenant : ListAllTenants(shard)) {
     if (tenant.state() != v1::TENANT_STATE_ACTIVE || !backup.GetTenants().contains(tenant.name())) {
       continue;
     }
@@ -118,7 +118,7 @@ absl::StatusOr<bool> IsRestoreInProgress(const ClusterClient& cluster, const Bac
 absl::Status WaitForLeaders(const ClusterClient& cluster, std::chrono::seconds timeout) {
   for (const auto deadline = std::chrono::steady_clock::now() + timeout;;) {
     // Each call retries for a while.
-    absl::Status status = cluster.GetCell().status();
+    absl::Status status = cluster.GetShard().status();
     if (!IsRetryable(status) || std::chrono::steady_clock::now() >= deadline) return status;
   }
 }

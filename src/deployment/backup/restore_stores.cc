@@ -10,19 +10,19 @@
 #include "base/digest.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
-#include "tenancy/key_restrictions.h"
-#include "tenancy/object_names.h"
 #include "base/status.h"
-#include "tenancy/stored_bytes.h"
-#include "tenancy/tenant_usage.h"
+#include "deployment/authority/retention_record.h"
 #include "deployment/backup/backup_markers.h"
 #include "deployment/backup/generation_evidence.h"
 #include "deployment/backup/group_histories.h"
-#include "deployment/authority/retention_record.h"
 #include "deployment/store_connection.h"
 #include "runtime/blocking.h"
 #include "runtime/combinators.h"
 #include "store/client/object_kind.h"
+#include "tenancy/key_restrictions.h"
+#include "tenancy/object_names.h"
+#include "tenancy/stored_bytes.h"
+#include "tenancy/tenant_usage.h"
 
 namespace keylease::deployment {
 namespace {
@@ -92,18 +92,18 @@ void AbandonUploads(v1::TenantRecord& tenant) {
 
 // Empty stores have the topology's membership, whichever slots spares had taken at the backup.
 absl::StatusOr<std::string> ResetMemberships(const BackupContents& backup,
-                                             const v1::StoredObject& cell_copy,
+                                             const v1::StoredObject& shard_copy,
                                              const std::vector<v1::StoreGroup>& groups) {
-  KL_ASSIGN_OR_RETURN(const std::string bytes, backup.ReadObject(cell_copy));
-  KL_ASSIGN_OR_RETURN(auto cell,
-                      ParseVersioned<v1::CellRecord, kCellRecordVersion>("cell record", bytes));
-  cell.clear_store_groups();
+  KL_ASSIGN_OR_RETURN(const std::string bytes, backup.ReadObject(shard_copy));
+  KL_ASSIGN_OR_RETURN(auto shard,
+                      ParseVersioned<v1::ShardRecord, kShardRecordVersion>("shard record", bytes));
+  shard.clear_store_groups();
   for (const v1::StoreGroup& group : groups) {
     if (std::ranges::count(backup.GetIndex().groups(), group.index(), &v1::StoreGroup::index) > 0) {
-      *cell.add_store_groups() = group;
+      *shard.add_store_groups() = group;
     }
   }
-  return SerializeDeterministically(cell);
+  return SerializeDeterministically(shard);
 }
 
 // Adds the jobs that finished after their tenant's snapshot, and of which `backup` has only a
@@ -169,7 +169,7 @@ absl::StatusOr<ChangedObjects> MakeChangedObjects(const ClusterDirectory& direct
       }
     } else if (IsTenantRecordCopy(object.name())) {
       KL_ASSIGN_OR_RETURN(copies_by_name[object.name()], backup.ReadTenantRecord(object));
-    } else if (IsCellRecordCopy(object.name())) {
+    } else if (IsShardRecordCopy(object.name())) {
       KL_ASSIGN_OR_RETURN(objects[object.name()], ResetMemberships(backup, object, groups));
     }
     return absl::OkStatus();

@@ -13,8 +13,8 @@
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "deployment/authority/credential_changes.h"
-#include "deployment/directory_lock.h"
 #include "deployment/backup/group_histories.h"
+#include "deployment/directory_lock.h"
 #include "deployment/topology/node_restart.h"
 #include "deployment/topology/pid_file.h"
 #include "deployment/topology/topology.h"
@@ -51,7 +51,7 @@ absl::Status CheckRunningNodesUnchanged(const ClusterDirectory& directory,
   const bool adds_shard = std::ranges::any_of(nodes, [&](const v1::NodeDescription& node) {
     return node.role() == GetRoleName(Role::kCoordinator) &&
            std::ranges::count(directory.GetNodes(Role::kCoordinator), node.cell(),
-                              &v1::NodeDescription::cell) == 0;
+                              &v1::NodeDescription::shard) == 0;
   });
   for (const v1::NodeDescription& node : directory.GetNodes()) {
     const v1::NodeDescription* const new_node = nodes_by_name[node.name()];

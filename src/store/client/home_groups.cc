@@ -5,9 +5,9 @@
 #include <tuple>
 
 #include "base/digest.h"
-#include "tenancy/object_names.h"
 #include "runtime/combinators.h"
 #include "store/client/protocol.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::store {
 namespace {

@@ -6,11 +6,11 @@
 #include <tuple>
 
 #include "base/digest.h"
-#include "tenancy/object_names.h"
 #include "runtime/combinators.h"
 #include "store/client/object_kind.h"
 #include "store/client/protocol.h"
 #include "store/client/redirected_name.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::store {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "tenancy/object_names.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::store {
 namespace {

@@ -6,8 +6,8 @@
 #include "base/digest.h"
 #include "base/history.h"
 #include "base/logging.h"
-#include "tenancy/object_names.h"
 #include "store/disk/set_aside_erasure.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::store {
 namespace {

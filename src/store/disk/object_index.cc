@@ -7,9 +7,9 @@
 #include <map>
 #include <utility>
 
-#include "tenancy/object_names.h"
 #include "store/client/protocol.h"
 #include "store/disk/index_batch.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::store {
 namespace {

@@ -1,11 +1,11 @@
 #include "store/disk/set_aside_erasure.h"
 
 #include "base/history.h"
-#include "tenancy/object_names.h"
 #include "store/client/object_kind.h"
 #include "store/client/protocol.h"
 #include "store/disk/index_batch.h"
 #include "store/disk/segment_files.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::store {
 namespace {

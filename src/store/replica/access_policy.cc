@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/identifiers.h"
-#include "tenancy/object_names.h"
 #include "store/client/object_kind.h"
 #include "store/client/object_store.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::store {
 namespace {

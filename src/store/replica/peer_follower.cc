@@ -4,9 +4,9 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
-#include "tenancy/object_names.h"
 #include "store/client/object_kind.h"
 #include "store/replica/marker_invalidation.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::store {
 namespace {

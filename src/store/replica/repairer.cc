@@ -4,8 +4,8 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
-#include "tenancy/object_names.h"
 #include "runtime/backoff.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::store {
 namespace {

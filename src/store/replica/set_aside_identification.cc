@@ -2,10 +2,10 @@
 
 #include "base/format_version.h"
 #include "base/history.h"
-#include "tenancy/object_names.h"
 #include "keylease/v1/backup.pb.h"
 #include "store/client/quorum_store.h"
 #include "store/disk/set_aside_erasure.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::store {
 namespace {

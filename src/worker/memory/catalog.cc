@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/format_version.h"
-#include "tenancy/generation_identity.h"
 #include "plan/task_memory.h"
 #include "runtime/combinators.h"
+#include "tenancy/generation_identity.h"
 
 namespace keylease::worker {
 namespace {

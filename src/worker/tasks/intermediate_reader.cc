@@ -5,9 +5,9 @@
 #include <set>
 
 #include "base/digest.h"
-#include "tenancy/generation_identity.h"
 #include "plan/plan.h"
 #include "runtime/combinators.h"
+#include "tenancy/generation_identity.h"
 
 namespace keylease::worker {
 namespace {

@@ -182,11 +182,11 @@ void RunBenchmark(uint32_t shard_count, size_t concurrent_job_count, size_t work
   };
 
   std::this_thread::sleep_for(kWarmup);
-  const v1::GetCellResponse first = cluster.GetClient().GetCell().value();
+  const v1::GetShardResponse first = cluster.GetClient().GetShard().value();
   take_latencies();
   std::this_thread::sleep_for(duration);
   const std::vector<double> latencies_s = take_latencies();
-  const v1::GetCellResponse last = cluster.GetClient().GetCell().value();
+  const v1::GetShardResponse last = cluster.GetClient().GetShard().value();
   const double busy_s = last.busy_seconds() - first.busy_seconds();
   fmt::print(
       "{:.0f} jobs a minute, p50 {:.3f} s, p99 {:.3f} s; main loop: {:.0f} us per job, {:.0f}% "

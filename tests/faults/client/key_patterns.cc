@@ -104,8 +104,8 @@ std::unique_ptr<test::BlockingStore> OpenStores(const fs::path& cluster_director
   const auto cluster = RequireValue(deployment::ClusterClient::Open(cluster_directory));
   auto stores =
       std::make_unique<test::BlockingStore>(cluster->GetDirectory().GetOperatorTlsFiles());
-  const v1::CellRecord cell = RequireValue(cluster->GetCell()).cell();
-  stores->SetGroups({cell.store_groups().begin(), cell.store_groups().end()});
+  const v1::ShardRecord shard = RequireValue(cluster->GetShard()).record();
+  stores->SetGroups({shard.store_groups().begin(), shard.store_groups().end()});
   return stores;
 }
 

@@ -7,11 +7,11 @@
 #include <span>
 
 #include "base/interruptible_sleep.h"
-#include "tenancy/object_names.h"
 #include "client/parallel.h"
-#include "deployment/store_connection.h"
 #include "deployment/authority/tenants.h"
+#include "deployment/store_connection.h"
 #include "runtime/blocking.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::faults {
 namespace {
@@ -353,13 +353,13 @@ void Load::RegenerateKeys(const std::string& tenant_name, bool immediate) {
 void Load::WaitUntilArchived() {
   Json event = History::BeginEvent("wait_until_archived", "");
   const double deadline = GetMonotonicSeconds() + kArchivalTimeoutSeconds;
-  absl::StatusOr<v1::GetCellResponse> cell;
+  absl::StatusOr<v1::GetShardResponse> shard;
   do {
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
-    cell = cluster_->GetCell();
-  } while ((!cell.ok() || cell->recent_job_count() > 0) && GetMonotonicSeconds() < deadline);
-  History::EndEvent(event, cell.status());
-  if (cell.ok()) event["recent_job_count"] = cell->recent_job_count();
+    shard = cluster_->GetShard();
+  } while ((!shard.ok() || shard->recent_job_count() > 0) && GetMonotonicSeconds() < deadline);
+  History::EndEvent(event, shard.status());
+  if (shard.ok()) event["recent_job_count"] = shard->recent_job_count();
   history_.AppendEvent(event);
 }
 
@@ -400,11 +400,11 @@ void Load::AuditTenant(RecordedTenant& tenant, Random& random) {
 }
 
 void Load::RecordTenantStorage() {
-  const v1::GetCellResponse cell = RequireValue(cluster_->GetCell());
-  const auto& groups = cell.cell().store_groups();
+  const v1::GetShardResponse shard = RequireValue(cluster_->GetShard());
+  const auto& groups = shard.record().store_groups();
   const auto connection = RequireValue(deployment::StoreConnection::Open(
       cluster_->GetDirectory().GetOperatorTlsFiles(), {groups.begin(), groups.end()}));
-  for (const auto* tenants : {&cell.tenants(), &cell.inactive_tenants()}) {
+  for (const auto* tenants : {&shard.tenants(), &shard.inactive_tenants()}) {
     for (const v1::TenantRecord& tenant : *tenants) {
       Json event = History::BeginEvent("tenant_storage", tenant.name());
       event["object_names"] = event["workers"] = Json::array();
@@ -419,7 +419,7 @@ void Load::RecordTenantStorage() {
           }
         }
       }
-      for (const v1::WorkerSnapshot& worker : cell.pool().workers()) {
+      for (const v1::WorkerSnapshot& worker : shard.pool().workers()) {
         for (const v1::TenantResidency& residency : worker.tenants()) {
           if (residency.tenant() == tenant.name()) event["workers"].push_back(worker.name());
         }

@@ -1,4 +1,5 @@
-// Prints the figures of journal/decisions/metadata-session.md and journal/decisions/metadata-restarts.md.
+// Prints the figures of journal/decisions/metadata-session.md and
+// journal/decisions/metadata-restarts.md.
 
 #include <fmt/format.h>
 
@@ -68,7 +69,7 @@ TEST_F(SessionBenchmark, SustainedLoadAndRestarts) {
       const auto session = BecomeLeader("coordinator-0");
       for (int period = 0; period < 3; ++period) RunLoad(*session, 4096, 10'000, 10);
     }
-    fmt::print("takeover with snapshot: {:.2f} s\n", MeasureSeconds([&] { ReadCell(); }));
+    fmt::print("takeover with snapshot: {:.2f} s\n", MeasureSeconds([&] { ReadShard(); }));
     for (const auto& names : {std::vector<std::string>{members_[repetition]}, members_}) {
       KillMembers(names);
       fmt::print("restart of {} members: {:.2f} s\n", names.size(), MeasureSeconds([&] {

@@ -20,7 +20,7 @@ class EtcdModel::Member final : public metadata::EtcdMember {
   Task<absl::StatusOr<etcd::RangeResponse>> ReadRange(etcd::RangeRequest request,
                                                       Duration timeout) override {
     auto response = co_await Call<etcd::RangeResponse>(std::move(request), timeout);
-    // The leader record is a cell's first key.
+    // The leader record is a shard's first key.
     if (response.ok() && model_.damaged_index_ == index_ && response->kvs_size() > 1) {
       response->mutable_kvs()->DeleteSubrange(1, 1);
     }

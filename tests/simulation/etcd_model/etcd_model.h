@@ -34,7 +34,7 @@ class EtcdModel {
   // This share of the requests is delayed by up to 5 s, and the same share loses its response.
   void SetFaultPercent(uint64_t percent) { fault_percent_ = percent; }
 
-  // From now on this member, and no other, omits a key of each cell that is read from it.
+  // From now on this member, and no other, omits a key of each shard that is read from it.
   void DamageMember(size_t index) { damaged_index_ = index; }
 
   const Keys& GetKeys() const { return keys_; }

@@ -7,6 +7,7 @@ set(KEYLEASE_SANITIZER "" CACHE STRING "Value for -fsanitize, such as address,un
 
 include(cmake/Toolchain.cmake)
 include(cmake/Dependencies.cmake)
+include(cmake/PrecompiledHeaders.cmake)
 include(cmake/Targets.cmake)
 
 # A directory depends only on those before it.

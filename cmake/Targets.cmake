@@ -13,6 +13,7 @@ function(keylease_add_library name)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(keylease_${name} STATIC ${sources})
   keylease_set_target_options(keylease_${name})
+  keylease_use_precompiled_header(keylease_${name} library ${sources})
   target_link_libraries(keylease_${name} PUBLIC ${ARGN})
 endfunction()
 
@@ -36,9 +37,8 @@ function(keylease_add_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
   keylease_set_target_options(${name}_test)
-  target_compile_definitions(${name}_test PRIVATE
-    KEYLEASE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
-    KEYLEASE_PROGRAM_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
+  keylease_use_precompiled_header(${name}_test test ${sources})
+  target_include_directories(${name}_test SYSTEM PRIVATE ${PROJECT_BINARY_DIR}/tests/include)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main rapidcheck)
   set_target_properties(${name}_test PROPERTIES
     RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)

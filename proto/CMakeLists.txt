@@ -14,10 +14,14 @@ foreach(proto_file ${proto_files})
             --plugin=protoc-gen-grpc=${GRPC_CPP_PLUGIN} ${proto_file}
     DEPENDS ${proto_files})
   list(APPEND message_sources ${prefix}.pb.cc)
-  list(APPEND service_sources ${prefix}.grpc.pb.cc)
+  file(STRINGS ${proto_file} services REGEX "^service ")
+  if(services)
+    list(APPEND service_sources ${prefix}.grpc.pb.cc)
+  endif()
 endforeach()
 
 add_library(keylease_proto STATIC ${message_sources})
+keylease_use_precompiled_header(keylease_proto library ${message_sources})
 target_include_directories(keylease_proto SYSTEM PUBLIC ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(keylease_proto PUBLIC protobuf::libprotobuf)
 

@@ -12,8 +12,8 @@
 #include <string_view>
 #include <system_error>
 
-#include "apps/common/decimal_options.h"
 #include "base/byte_size.h"
+#include "base/decimal_options.h"
 #include "base/file_io.h"
 #include "base/program.h"
 #include "base/status.h"

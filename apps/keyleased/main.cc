@@ -2,9 +2,9 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
-#include "apps/common/decimal_options.h"
 #include "apps/keyleased/allocator.h"
 #include "apps/keyleased/run_node.h"
+#include "base/decimal_options.h"
 #include "gateway/compiler_process.h"
 
 int main(int argument_count, char** arguments) {

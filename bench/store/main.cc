@@ -2,7 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
-#include "apps/common/decimal_options.h"
+#include "base/decimal_options.h"
 #include "base/process_tuning.h"
 #include "bench/store/benchmarks.h"
 #include "runtime/asio/gcm_provider.h"

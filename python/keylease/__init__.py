@@ -1,5 +1,6 @@
 """Run CKKS circuits on encrypted records in a Keylease cluster."""
 
+from keylease import _numpy_functions  # noqa: F401 (registers the NumPy functions of a Value)
 from keylease._core import (
     CatalogModel,
     Certificate,

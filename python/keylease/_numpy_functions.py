@@ -11,7 +11,15 @@ import numpy as np
 from keylease._constants import convert_constant
 from keylease.errors import InvalidCircuitError
 from keylease.functions import exp, log, sigmoid, sqrt, tanh
-from keylease.values import Node, Value, check_condition, is_complex, map_elements
+from keylease.values import (
+    ARRAY_FUNCTIONS,
+    UFUNCS,
+    Node,
+    Value,
+    check_condition,
+    is_complex,
+    map_elements,
+)
 
 
 def concatenate(arrays: Iterable[Any], axis: int | None = 0) -> Value:
@@ -147,7 +155,7 @@ _minimum = _commute("minimum")
 _maximum = _commute("maximum")
 
 # By name, because expit is SciPy's.
-UFUNCS: dict[str, Callable[..., Any]] = {
+UFUNCS |= {
     "absolute": abs,
     "add": _commute("add"),
     "bitwise_and": _dispatch("__and__", "__and__"),
@@ -184,7 +192,7 @@ UFUNCS: dict[str, Callable[..., Any]] = {
     "tanh": tanh,
 }
 
-ARRAY_FUNCTIONS: dict[object, Callable[..., Any]] = {
+ARRAY_FUNCTIONS |= {
     np.around: lambda a, decimals=0: round(a, decimals),
     np.clip: _clip,
     np.concatenate: concatenate,

@@ -2,7 +2,7 @@
 
 import operator
 import weakref
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, NoReturn, TypeAlias, cast
 
@@ -13,6 +13,10 @@ from keylease._constants import Constant, convert_constant
 from keylease._numbers import Floats
 from keylease._tables import match_columns
 from keylease.errors import InvalidCircuitError, InvalidInputError
+
+# NumPy's ufuncs, by name, and its functions that accept a Value. `_numpy_functions` fills both.
+UFUNCS: dict[str, Callable[..., Any]] = {}
+ARRAY_FUNCTIONS: dict[object, Callable[..., Any]] = {}
 
 ConstantLike: TypeAlias = "ArrayLike | Mapping[str, float]"
 Operand: TypeAlias = "Value | ConstantLike"
@@ -232,15 +236,11 @@ class Value:
         return value
 
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
-        from keylease._numpy_functions import UFUNCS
-
         if method != "__call__" or options or ufunc.__name__ not in UFUNCS:
             return NotImplemented
         return UFUNCS[ufunc.__name__](*inputs)
 
     def __array_function__(self, function: Any, _types: Any, arguments: Any, options: Any) -> Any:
-        from keylease._numpy_functions import ARRAY_FUNCTIONS
-
         if function not in ARRAY_FUNCTIONS:
             return NotImplemented
         return ARRAY_FUNCTIONS[function](*arguments, **options)

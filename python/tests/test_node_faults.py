@@ -343,7 +343,9 @@ def run_benchmark(cluster: Cluster, jobs_per_minute: int) -> Iterator[None]:
 
 
 @pytest.mark.xfail(
-    raises=KnownIssueError, strict=False, reason="journal/bugs/coordinator/overload-lowers-throughput.md"
+    raises=KnownIssueError,
+    strict=False,
+    reason="journal/bugs/coordinator/overload-lowers-throughput.md",
 )
 @run_in_namespaces
 def test_overloaded_coordinator_keeps_its_throughput() -> None:

@@ -102,7 +102,7 @@ absl::Status CheckDurableNodesKept(const ClusterDirectory& before, const Cluster
   // A shard's records name the next shard of each tenant that it has had.
   for (const v1::NodeDescription& node : before.GetNodes(Role::kCoordinator)) {
     if (std::ranges::count(after.GetNodes(Role::kCoordinator), node.cell(),
-                           &v1::NodeDescription::shard) == 0) {
+                           &v1::NodeDescription::cell) == 0) {
       return MakeError(ErrorCode::kFailedPrecondition,
                        fmt::format("{} holds records, so it must keep a coordinator", node.cell()));
     }

@@ -6,6 +6,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "base/identifiers.h"
+#include "build_paths.h"
 #include "deployment/topology/pid_file.h"
 #include "keylease/v1/gateway.grpc.pb.h"
 #include "net/credential_monitor.h"

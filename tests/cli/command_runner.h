@@ -12,6 +12,7 @@
 #include <string>
 
 #include "base/file_io.h"
+#include "tests/support/program_directory.h"
 #include "tests/support/test_authority.h"
 
 namespace keylease::cli {
@@ -34,7 +35,7 @@ class CommandTest : public ::testing::Test {
     const int status =
         std::system(fmt::format("cd '{}' && export KEYLEASE_HOME='{}' PATH='{}':\"$PATH\" && {}",
                                 directory_.GetPath().string(), home_.string(),
-                                KEYLEASE_PROGRAM_DIRECTORY, script)
+                                test::GetProgramDirectory().string(), script)
                         .c_str());
     return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
   }

@@ -10,6 +10,7 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
 #include "absl/strings/str_split.h"
+#include "build_paths.h"
 #include "tests/cli/read_table.h"
 
 namespace keylease::cli {

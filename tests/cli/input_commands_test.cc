@@ -2,6 +2,7 @@
 #include <csignal>
 #include <future>
 
+#include "build_paths.h"
 #include "tests/cli/command_runner.h"
 #include "tests/support/test_cluster.h"
 
@@ -245,7 +246,7 @@ TEST_F(InputCommandTest, RunsWithinALimitedAddressSpace) {
 }
 
 TEST_F(InputCommandTest, HomeAndOutputMayBeOnNfs) {
-  ASSERT_EQ(RunShell("export LD_PRELOAD='" KEYLEASE_NFS_SHIM "' "
+  ASSERT_EQ(RunShell("export LD_PRELOAD='" KEYLEASE_PROGRAM_DIRECTORY "/libnfs_shim.so' "
                      "ASAN_OPTIONS=\"$ASAN_OPTIONS:verify_asan_link_order=0\" && "
                      "keylease keys generate --parameters small && "
                      "keylease run score --input in.csv --id-column id --output out.csv"),

@@ -1,5 +1,6 @@
 // Withdrawn targets and replaced signing keys stay so on every host, and earlier results keep their
 // row labels.
+#include "build_paths.h"
 #include "tests/cli/command_runner.h"
 #include "tests/support/test_cluster.h"
 

@@ -1,4 +1,5 @@
 // The operator's changes that a restore applies again.
+#include "build_paths.h"
 #include "deployment/backup/backup.h"
 #include "deployment/backup/backup_contents.h"
 #include "tenancy/object_names.h"

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "base/protected_file.h"
+#include "build_paths.h"
 #include "tests/cli/command_runner.h"
 #include "tests/support/test_cluster.h"
 #include "tests/support/wait_until.h"

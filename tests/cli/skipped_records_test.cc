@@ -5,6 +5,7 @@
 #include <array>
 #include <fstream>
 
+#include "build_paths.h"
 #include "tests/cli/command_runner.h"
 #include "tests/support/test_cluster.h"
 

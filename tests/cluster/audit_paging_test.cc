@@ -1,6 +1,7 @@
 // The pages of an audit listing of several tenants.
 #include <fmt/format.h>
 
+#include "build_paths.h"
 #include "client/audit_reader.h"
 #include "operator/operator_session.h"
 #include "tests/cluster/test_tenant.h"

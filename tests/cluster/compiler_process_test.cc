@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "build_paths.h"
 #include "gateway/compilation.h"
 #include "tests/cluster/test_tenant.h"
 #include "tests/support/test_authority.h"

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <future>
 
+#include "build_paths.h"
 #include "tests/cluster/test_tenant.h"
 
 namespace keylease::test {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/file_io.h"
+#include "build_paths.h"
 #include "tests/cluster/test_tenant.h"
 
 namespace keylease::test {

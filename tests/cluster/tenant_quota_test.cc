@@ -3,6 +3,7 @@
 
 #include <cstdlib>
 
+#include "build_paths.h"
 #include "deployment/authority/tenants.h"
 #include "tests/cluster/test_tenant.h"
 

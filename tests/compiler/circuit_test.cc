@@ -6,6 +6,7 @@
 #include <fstream>
 #include <set>
 
+#include "build_paths.h"
 #include "compiler/frontend/reference.h"
 #include "tests/compiler/compiler_fixture.h"
 

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/status.h"
+#include "build_paths.h"
 #include "deployment/cluster_directory.h"
 #include "deployment/topology/local_topology.h"
 #include "tests/support/test_authority.h"

@@ -5,6 +5,7 @@
 #include "base/file_io.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
+#include "build_paths.h"
 #include "compiler/compiler.h"
 #include "gateway/circuit_handlers.h"
 #include "gateway/key_handlers.h"

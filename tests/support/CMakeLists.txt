@@ -1,4 +1,3 @@
 keylease_add_library(test_support keylease_deployment GTest::gtest)
-target_compile_definitions(keylease_test_support PRIVATE
-  KEYLEASE_DAEMON_PATH="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/keyleased")
+target_include_directories(keylease_test_support SYSTEM PRIVATE ${PROJECT_BINARY_DIR}/tests/include)
 add_dependencies(keylease_test_support keyleased)

@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "deployment/authority/tenants.h"
+#include "tests/support/program_directory.h"
 #include "tests/support/wait_until.h"
 
 namespace keylease::test {
@@ -45,9 +46,9 @@ TestCluster::TestCluster(deployment::LocalClusterOptions options, StartedRoles r
   const std::filesystem::path path = root_.GetPath() / "cluster";
   ThrowIfError(deployment::ClusterDirectory::Configure(path, ApplyLocalOptions({}, options).value())
                    .status());
-  cluster_ =
-      LocalCluster::Open(path, {.daemon_path = KEYLEASE_DAEMON_PATH, .exit_with_caller = true})
-          .value();
+  cluster_ = LocalCluster::Open(path, {.daemon_path = GetProgramDirectory() / "keyleased",
+                                       .exit_with_caller = true})
+                 .value();
   const absl::Status status = StartRoles(*cluster_, roles);
   if (!status.ok()) {
     cluster_->KillAllNodes().IgnoreError();

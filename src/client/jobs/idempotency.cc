@@ -41,7 +41,7 @@ class RecordCanonicalizer {
     for (size_t index = 0; index < record.size(); ++index) {
       double& value = record[index];
       const auto bits = std::bit_cast<uint64_t>(value);
-      if (bits == std::bit_cast<uint64_t>(kNullShard) && distinguishes_null_[index]) continue;
+      if (bits == std::bit_cast<uint64_t>(kNullCell) && distinguishes_null_[index]) continue;
       if (value == 0) value = 0;
       if (std::isnan(value)) value = std::numeric_limits<double>::quiet_NaN();
       has_changed |= std::bit_cast<uint64_t>(value) != bits;

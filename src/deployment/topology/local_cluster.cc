@@ -51,7 +51,7 @@ absl::Status CheckRunningNodesUnchanged(const ClusterDirectory& directory,
   const bool adds_shard = std::ranges::any_of(nodes, [&](const v1::NodeDescription& node) {
     return node.role() == GetRoleName(Role::kCoordinator) &&
            std::ranges::count(directory.GetNodes(Role::kCoordinator), node.cell(),
-                              &v1::NodeDescription::shard) == 0;
+                              &v1::NodeDescription::cell) == 0;
   });
   for (const v1::NodeDescription& node : directory.GetNodes()) {
     const v1::NodeDescription* const new_node = nodes_by_name[node.name()];

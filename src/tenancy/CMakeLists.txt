@@ -1,0 +1,1 @@
+keylease_add_library(tenancy keylease_base)

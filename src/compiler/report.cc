@@ -24,6 +24,10 @@ std::string GetRoleName(v1::KeyRole role) {
       return "conjugation";
     case v1::KEY_ROLE_CUBIC_RELINEARIZATION:
       return "cubic relinearization";
+    case v1::KEY_ROLE_TO_SPARSE:
+      return "to sparse secret";
+    case v1::KEY_ROLE_FROM_SPARSE:
+      return "from sparse secret";
     default:
       return "switch";
   }

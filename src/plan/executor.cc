@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/status.h"
+#include "ckks/bootstrap/transform_factor.h"
 #include "plan/basis.h"
 #include "plan/coefficient_product.h"
 #include "plan/plan.h"
@@ -206,6 +207,9 @@ class Execution {
     if (instruction.has_coefficient_product()) return MultiplyCoefficients(instruction);
     if (instruction.has_key_switch()) return SwitchKey(instruction, primes);
     if (instruction.has_mask_records()) return MaskRecords(instruction, primes);
+    if (instruction.has_raise_modulus()) {
+      return evaluator_.RaiseModulus(GetValue(instruction.operands(0)), primes);
+    }
     if (!instruction.has_rescale() && !instruction.has_mod_down()) {
       return MakeError(ErrorCode::kFailedPrecondition, "the plan has an unknown instruction");
     }
@@ -477,6 +481,15 @@ absl::StatusOr<Plaintext> EncodeConstant(const ckks::Context& context, const v1:
   if (plan.has_coefficient_layout()) return EncodeCoefficientConstant(context, plan, constant);
   const ckks::Parameters& parameters = context.GetParameters();
   const ckks::EncodingOptions options = {constant.scale(), GetBasis(parameters, constant)};
+  if (constant.has_transform_diagonal()) {
+    const v1::PlanConstant::TransformDiagonal& diagonal = constant.transform_diagonal();
+    return ckks::EncodeDiagonal(context,
+                                {diagonal.first_bit(), diagonal.bit_count(), diagonal.is_inverse()},
+                                diagonal.offset(), diagonal.rotation(), options);
+  }
+  if (constant.has_imaginary_unit_power()) {
+    return ckks::EncodeImaginaryUnitPower(context, constant.imaginary_unit_power(), options);
+  }
   if (!constant.imaginary_values().empty()) {
     return ckks::Encode(context, ExpandConstant(constant, parameters.GetSlotCount()), options);
   }

@@ -255,6 +255,7 @@ v1::KeySlice MakeHoistedKey(const ckks::Parameters& parameters,
   v1::KeySlice slice =
       MakeKeySlice(is_conjugation ? v1::KEY_ROLE_CONJUGATION : v1::KEY_ROLE_ROTATION,
                    galois_element, sums.has_key_shape() ? 1 : data.GetCount());
+  if (sums.is_from_sparse_secret()) slice.set_role(v1::KEY_ROLE_FROM_SPARSE);
   if (sums.has_key_shape()) *slice.mutable_shape() = sums.key_shape();
   return slice;
 }

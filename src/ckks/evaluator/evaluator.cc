@@ -9,6 +9,7 @@
 #include "ckks/evaluator/limb_operations.h"
 #include "ckks/evaluator/operand_checks.h"
 #include "ckks/ring/division.h"
+#include "ckks/ring/remainder.h"
 
 namespace keylease::ckks {
 namespace {
@@ -270,6 +271,35 @@ absl::Status Evaluator::RescaleInPlace(Ciphertext& target) const {
   const PrimeSet data = target.GetBasis().data;
   if (data.GetCount() == 1) return MakeArgumentError("cannot rescale a ciphertext on one prime");
   return DivideInPlace(target, data - PrimeSet{data.GetLast()});
+}
+
+absl::StatusOr<Ciphertext> Evaluator::RaiseModulus(const Ciphertext& input, PrimeSet primes) const {
+  KL_RETURN_IF_ERROR(CheckCiphertext(*context_, input, 2, 2));
+  KL_RETURN_IF_ERROR(context_->GetParameters().ValidateBasis({primes}));
+  const PrimeSet source = input.GetBasis().GetPrimes();
+  if (source.GetCount() != 1 || !primes.Contains(source)) {
+    return MakeArgumentError("cannot raise the modulus of a ciphertext from {} to primes {}",
+                             DescribeBasis(input.GetBasis()), DescribePrimes(primes));
+  }
+  const RemainderRequest requests[] = {{&input.polynomials[0], source, primes - source},
+                                       {&input.polynomials[1], source, primes - source}};
+  const std::vector<Remainder> remainders = ComputeRemainders(*context_, parallel_for_, requests);
+  const size_t degree = context_->GetRingDegree();
+  Ciphertext result = AllocateCiphertext(*context_, {primes}, 2, input.scale);
+  ForEachPrime(parallel_for_, primes, [&](size_t prime_index) {
+    for (size_t index = 0; index < 2; ++index) {
+      uint64_t* const limb = result.polynomials[index].GetLimb(prime_index).data();
+      if (source.Contains(prime_index)) {
+        std::ranges::copy(input.polynomials[index].GetLimb(prime_index), limb);
+        continue;
+      }
+      const Coefficients coefficients = remainders[index].GetCoefficients(prime_index);
+      context_->GetKernels(prime_index)
+          .ForwardNtt(coefficients.low, coefficients.magnitude, degree, Reduction::kCanonical,
+                      limb);
+    }
+  });
+  return result;
 }
 
 }  // namespace keylease::ckks

@@ -36,8 +36,8 @@ std::vector<DigitPrimes> ListDigits(size_t limb_count, DigitWidth digit_width);
 
 // One term of SumRotations: sums[sum_index] += plaintext * rotate(input).
 struct RotationTerm {
-  // A rotation or conjugation key, or null for the unrotated input. Terms with the same pointer
-  // share one key product.
+  // A rotation or conjugation key, one from the sparse secret, or null for the unrotated input.
+  // Terms with the same pointer share one key product.
   const BoundKey* key = nullptr;
   // On every prime of the result, or null for no multiplication.
   const Plaintext* plaintext = nullptr;
@@ -101,6 +101,9 @@ class Evaluator {
   void ModDownInPlace(Ciphertext& target) const;
   // DivideInPlace to all data primes but the last.
   absl::Status RescaleInPlace(Ciphertext& target) const;
+  // Reads the centered coefficients of a ciphertext on one prime q as integers on `primes`, which
+  // contain q. The result has the same scale, and its message is larger by a multiple of q.
+  absl::StatusOr<Ciphertext> RaiseModulus(const Ciphertext& input, PrimeSet primes) const;
 
   // The key switches. Each returns two polynomials on the input's data primes and the key's special
   // primes. The input may have those special primes too; then only the switched polynomial is first
@@ -114,6 +117,7 @@ class Evaluator {
   absl::StatusOr<Ciphertext> Rotate(const Ciphertext& input, const BoundKey& key,
                                     DigitWidth digit_width = DigitWidth::kOnePrime) const;
   absl::StatusOr<Ciphertext> Conjugate(const Ciphertext& input, const BoundKey& key) const;
+  // To a target's secret, or to the sparse secret.
   absl::StatusOr<Ciphertext> SwitchKey(const Ciphertext& input, const BoundKey& key) const;
 
   // Hoisted rotations: decomposes `input` once, and returns the sums of `terms` over QP, indexed

@@ -169,7 +169,9 @@ absl::StatusOr<Ciphertext> Evaluator::Conjugate(const Ciphertext& input,
 
 absl::StatusOr<Ciphertext> Evaluator::SwitchKey(const Ciphertext& input,
                                                 const BoundKey& key) const {
-  return SwitchPolynomials(*context_, parallel_for_, input, {{&key, v1::KEY_ROLE_SWITCH}});
+  const bool is_to_sparse = key.GetSlice().role() == v1::KEY_ROLE_TO_SPARSE;
+  return SwitchPolynomials(*context_, parallel_for_, input,
+                           {{&key, is_to_sparse ? v1::KEY_ROLE_TO_SPARSE : v1::KEY_ROLE_SWITCH}});
 }
 
 absl::StatusOr<std::vector<Ciphertext>> Evaluator::SumRotations(

@@ -5,6 +5,7 @@
 
 #include "base/identifiers.h"
 #include "ckks/errors.h"
+#include "ckks/keys/sparse_secret.h"
 
 namespace keylease::ckks {
 namespace {
@@ -56,7 +57,10 @@ bool HasValidElement(const Parameters& parameters, const v1::KeySlice& slice) {
     case v1::KEY_ROLE_SWITCH:
     case v1::KEY_ROLE_RELINEARIZATION:
     case v1::KEY_ROLE_CUBIC_RELINEARIZATION:
+    case v1::KEY_ROLE_TO_SPARSE:
       return element == 0;
+    case v1::KEY_ROLE_FROM_SPARSE:
+      return element % 2 == 1 && element <= parameters.GetConjugationElement();
     case v1::KEY_ROLE_ROTATION:
       return element % 2 == 1 && element > kIdentityGaloisElement &&
              element < parameters.GetConjugationElement();
@@ -108,6 +112,9 @@ KeySwitchShape GetKeyShape(const Parameters& parameters, const v1::KeySlice& sli
 
 absl::Status ValidateKeySlice(const Parameters& parameters, const v1::KeySlice& slice) {
   KL_RETURN_IF_ERROR(ValidateShape(parameters, slice));
+  if (slice.role() == v1::KEY_ROLE_TO_SPARSE || slice.role() == v1::KEY_ROLE_FROM_SPARSE) {
+    KL_RETURN_IF_ERROR(ValidateSparseSecretSlice(parameters, slice));
+  }
   const bool is_switch = slice.role() == v1::KEY_ROLE_SWITCH;
   if (is_switch) KL_RETURN_IF_ERROR(ValidateName("switch key target", slice.target()));
   if (HasValidElement(parameters, slice) && (is_switch || slice.target().empty())) {
@@ -129,9 +136,9 @@ bool Covers(const v1::KeySlice& held, const v1::KeySlice& needed) {
 }
 
 std::string DescribeKeySlice(const v1::KeySlice& slice) {
-  constexpr std::string_view kRoleNames[] = {"unspecified", "relinearization",
-                                             "rotation",    "conjugation",
-                                             "switch",      "cubic relinearization"};
+  constexpr std::string_view kRoleNames[] = {
+      "unspecified", "relinearization",       "rotation",  "conjugation",
+      "switch",      "cubic relinearization", "to-sparse", "from-sparse"};
   const auto role_index = static_cast<size_t>(slice.role());
   std::string text =
       fmt::format("{} key", kRoleNames[role_index < std::size(kRoleNames) ? role_index : 0]);

@@ -34,7 +34,8 @@ v1::KeySlice MakeHybridSlice(const Parameters& parameters, v1::KeyRole role,
 // The shape of a valid slice of either kind.
 KeySwitchShape GetKeyShape(const Parameters& parameters, const v1::KeySlice& slice);
 
-// Checks that role, Galois element, target, shape and limb count are consistent and in range.
+// Checks that role, Galois element, target, shape and limb count are consistent and in range, and
+// that a key to the sparse secret is secure.
 absl::Status ValidateKeySlice(const Parameters& parameters, const v1::KeySlice& slice);
 
 // All of a slice but its depth, as an ordered and hashable value: the role, Galois element and

@@ -1,4 +1,5 @@
-add_library(keylease_engine_bench STATIC engine_benchmark.cc keylease_library.cc)
+add_library(keylease_engine_bench STATIC bootstrap_benchmark.cc bootstrap_runner.cc
+  engine_benchmark.cc keylease_library.cc)
 keylease_set_target_options(keylease_engine_bench)
 target_link_libraries(keylease_engine_bench PUBLIC keylease_client)
 

@@ -5,6 +5,8 @@
 #include <cmath>
 #include <span>
 
+#include "ckks/keys/sparse_secret.h"
+
 namespace keylease::client {
 namespace {
 
@@ -30,6 +32,26 @@ double ComputeCorrelation(std::span<const int8_t> left, std::span<const int8_t> 
 
 void ExpectUncorrelated(std::span<const int8_t> left, std::span<const int8_t> right) {
   EXPECT_NEAR(ComputeCorrelation(left, right), 0, kMaxDeviationCount / std::sqrt(right.size()));
+}
+
+TEST(SamplingTest, SparseSecretsHaveTheirWeightAtUniformIndices) {
+  constexpr size_t kDegree = 64;
+  constexpr size_t kSecretCount = 4000;
+  const SecretSeed seed = SecretSeed::Generate();
+  std::vector<std::vector<int8_t>> values_by_index(kDegree);
+  for (size_t trial = 0; trial < kSecretCount; ++trial) {
+    const SecretCoefficients secret =
+        ExpandSparseSecret(DeriveSparseSecretWords(seed, std::to_string(trial)), kDegree);
+    ASSERT_EQ(std::ranges::count(secret, 1) + std::ranges::count(secret, -1),
+              ckks::kSparseSecretWeight);
+    for (size_t index = 0; index < kDegree; ++index)
+      values_by_index[index].push_back(secret[index]);
+  }
+  for (const std::vector<int8_t>& values : values_by_index) {
+    for (const int sign : {-1, 1}) {
+      ExpectFrequency(values, sign, ckks::kSparseSecretWeight / 2.0 / kDegree);
+    }
+  }
 }
 
 TEST(SamplingTest, ErrorsFollowTheCenteredBinomialDistribution) {

@@ -7,6 +7,7 @@ namespace {
 
 // The widest primes that the vector kernels support.
 constexpr int kWideBits = 50;
+constexpr char kBootstrapPoolName[] = "bootstrap-65536";
 
 // A chain of equal rescaling primes between a first prime and the special prime.
 BuiltInSet MakeChain(std::string name, size_t ring_degree, size_t limb_count, int first_bit_count,
@@ -35,6 +36,9 @@ std::span<const BuiltInSet> GetBuiltInSets() {
                         MakeChain("full", 32768, 16, 50, 45), MakePool(4096, 1, {45}),
                         MakePool(8192, 3, {34, 30}),          MakePool(16384, 6, {23, 30, 36, 41}),
                         MakePool(32768, 16, {27, 29}),        MakePool(65536, 33, {27, 29, 40})};
+    // Pairs of the narrow primes are the divisors of GetDefaultBootstrapSettings above 50 bits.
+    sets->push_back(MakePool(65536, 30, {31, 31, 30, 30, 28, 29, 29, 29}));
+    sets->back().name = kBootstrapPoolName;
     for (size_t degree = kMinRingDegree; degree <= kMaxModelRingDegree; degree *= 2) {
       sets->push_back(MakeChain(fmt::format("model-{}", degree), degree, 16, 50, 45));
     }
@@ -47,11 +51,17 @@ std::span<const Parameters> GetCatalog() {
   static const auto& catalog = *[] {
     auto* pools = new std::vector<Parameters>;
     for (const BuiltInSet& set : GetBuiltInSets()) {
-      if (set.is_catalog_pool) pools->push_back(Parameters::FromName(set.name).value());
+      if (!set.is_catalog_pool || set.name == kBootstrapPoolName) continue;
+      pools->push_back(Parameters::FromName(set.name).value());
     }
     return pools;
   }();
   return catalog;
+}
+
+const Parameters& GetBootstrapPool() {
+  static const auto& pool = *new Parameters(Parameters::FromName(kBootstrapPoolName).value());
+  return pool;
 }
 
 }  // namespace keylease::ckks

@@ -14,6 +14,10 @@ namespace keylease::ckks {
 // 2024 security guidelines for 128 bits as a whole, so any subset of its primes is too.
 std::span<const Parameters> GetCatalog();
 
+// The pool for plans with a bootstrap. It has the catalog's security, and `auto` has keys in it,
+// but no plan without a bootstrap selects it.
+const Parameters& GetBootstrapPool();
+
 // The definition of a set that Parameters::FromName knows. Stored keys depend on these values.
 struct BuiltInSet {
   std::string name;

@@ -43,6 +43,7 @@ absl::StatusOr<Parameters> ParameterChoice::FindRing(std::string_view parameters
   for (const Parameters& ring : fixed_ ? std::span(&*fixed_, 1) : GetCatalog()) {
     if (ring.GetDigest() == parameters_digest) return ring;
   }
+  if (!fixed_ && GetBootstrapPool().GetDigest() == parameters_digest) return GetBootstrapPool();
   return FormatError(ErrorCode::kKeyMismatch, "parameters {} have no ring with digest {}",
                      GetName(), EncodeHex(parameters_digest.substr(0, 8)));
 }

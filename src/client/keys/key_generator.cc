@@ -40,6 +40,9 @@ ckks::PrimeSet GetDataPrimes(const SecretKey& secret, const v1::KeySlice& slice)
 // Returns the secret s' from which the key switches.
 ckks::Polynomial ComputeSourceSecret(const SecretKey& secret, const v1::KeySlice& slice) {
   const uint32_t galois_element = std::max(slice.galois_element(), ckks::kIdentityGaloisElement);
+  if (slice.role() == v1::KEY_ROLE_FROM_SPARSE) {
+    return secret.SubstitutePowerInSparseSecret(galois_element, GetDataPrimes(secret, slice));
+  }
   ckks::Polynomial source = secret.SubstitutePower(galois_element, GetDataPrimes(secret, slice));
   const int exponent = slice.role() == v1::KEY_ROLE_RELINEARIZATION         ? 2
                        : slice.role() == v1::KEY_ROLE_CUBIC_RELINEARIZATION ? 3
@@ -54,8 +57,25 @@ ckks::Polynomial ComputeSourceSecret(const SecretKey& secret, const v1::KeySlice
 // repeat a mistake of the generator.
 ckks::Polynomial ComputeExpectedSourceSecret(const SecretKey& secret, const v1::KeySlice& slice) {
   if (slice.galois_element() == 0) return ComputeSourceSecret(secret, slice);
+  if (slice.role() == v1::KEY_ROLE_FROM_SPARSE) {
+    return ckks::ApplyAutomorphism(*secret.GetContext(),
+                                   secret.SubstitutePowerInSparseSecret(
+                                       ckks::kIdentityGaloisElement, GetDataPrimes(secret, slice)),
+                                   slice.galois_element());
+  }
   return ckks::ApplyAutomorphism(*secret.GetContext(), secret.GetPolynomial(),
                                  slice.galois_element());
+}
+
+// The negated sparse secret on the primes of a key to it, and else an empty polynomial.
+ckks::Polynomial ComputeNegatedSparseSecret(const SecretKey& secret, const v1::KeySlice& slice) {
+  if (slice.role() != v1::KEY_ROLE_TO_SPARSE) return {};
+  const ckks::Context& context = *secret.GetContext();
+  ckks::Polynomial sparse_secret = secret.SubstitutePowerInSparseSecret(
+      ckks::kIdentityGaloisElement,
+      ckks::GetKeyShape(context.GetParameters(), slice).GetBasis().GetPrimes());
+  ckks::NegatePolynomial(context, sparse_secret);
+  return sparse_secret;
 }
 
 // The limbs of one key: digit j is (e_j - a_j s + P s' on the primes of the digit, a_j).
@@ -65,7 +85,12 @@ class KeyLimbs {
       : context_(*destination.GetContext()),
         shape_(ckks::GetKeyShape(context_.GetParameters(), header.slice())),
         source_(std::move(source)),
-        encryptor_(context_, destination.GetNegatedPolynomial(), header.seed()) {}
+        negated_sparse_secret_(ComputeNegatedSparseSecret(destination, header.slice())),
+        encryptor_(context_,
+                   header.slice().role() == v1::KEY_ROLE_TO_SPARSE
+                       ? negated_sparse_secret_
+                       : destination.GetNegatedPolynomial(),
+                   header.seed()) {}
 
   size_t GetDigitCount() const { return shape_.digits.size(); }
 
@@ -120,6 +145,7 @@ class KeyLimbs {
   const ckks::Context& context_;
   const ckks::KeySwitchShape shape_;
   const ckks::Polynomial source_;
+  const ckks::Polynomial negated_sparse_secret_;
   LimbEncryptor encryptor_;
 };
 

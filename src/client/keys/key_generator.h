@@ -12,6 +12,7 @@ namespace keylease::client {
 
 // Generates the seeded key that `slice` names, with a fresh mask. `secret` is that of `identity` in
 // the key's ring. `target` is the secret to which a switch key leads, and null for other roles.
+// Returns INVALID_ARGUMENT for a key that would expose the sparse secret, whoever asks for it.
 absl::StatusOr<ckks::SerializedKey> GenerateKey(const SecretKey& secret,
                                                 const v1::GenerationIdentity& identity,
                                                 const v1::KeySlice& slice,

@@ -7,12 +7,14 @@
 #include <stdexcept>
 #include <string>
 
+#include "ckks/keys/sparse_secret.h"
 #include "client/keys/pseudorandom_stream.h"
 
 namespace keylease::client {
 namespace {
 
 constexpr std::string_view kSecretLabel = "keylease ternary secret v1";
+constexpr std::string_view kSparseSecretLabel = "keylease sparse secret v1";
 
 unsigned char* GetBytes(const ckks::SecretArray<uint64_t>& words) {
   return reinterpret_cast<unsigned char*>(words.data());
@@ -53,6 +55,37 @@ SecretCoefficients DeriveTernarySecret(const SecretSeed& seed, std::string_view 
   SecretCoefficients secret(coefficient_count);
   std::transform(words.begin(), words.end(), secret.begin(),
                  [](__uint128_t word) { return static_cast<int8_t>((word * 3 >> 64) - 1); });
+  return secret;
+}
+
+ckks::SecretArray<uint64_t> DeriveSparseSecretWords(const SecretSeed& seed,
+                                                    std::string_view parameters_digest) {
+  // An index and a sign per nonzero coefficient.
+  ckks::SecretArray<uint64_t> words(size_t{2} * ckks::kSparseSecretWeight);
+  PseudorandomStream(std::as_bytes(std::span(seed.bytes)),
+                     std::string(kSparseSecretLabel).append(parameters_digest))
+      .FillWords({words.begin(), words.end()});
+  return words;
+}
+
+SecretCoefficients ExpandSparseSecret(const ckks::SecretArray<uint64_t>& words,
+                                      size_t coefficient_count) {
+  SecretCoefficients secret(coefficient_count);
+  for (size_t count = 0; count < words.size() / 2; ++count) {
+    // Among the coefficients that are still zero. It is uniform to within 2^-48.
+    auto remaining =
+        static_cast<uint64_t>(__uint128_t{words[2 * count]} * (coefficient_count - count) >> 64);
+    const uint64_t sign = (words[2 * count + 1] & 2) - 1;
+    for (int8_t& coefficient : secret) {
+      const uint64_t is_zero = ~coefficient & 1;
+      // The top bit appears when `remaining` passes zero, which happens at one coefficient.
+      uint64_t mask = -((~remaining & (remaining - is_zero)) >> 63);
+      // The compiler must not see that the mask has two values, or it could branch on them.
+      asm("" : "+r"(mask));
+      coefficient = static_cast<int8_t>(coefficient | (sign & mask));
+      remaining -= is_zero;
+    }
+  }
   return secret;
 }
 

@@ -21,4 +21,12 @@ SecretCoefficients SampleErrors(size_t coefficient_count);
 SecretCoefficients DeriveTernarySecret(const SecretSeed& seed, std::string_view parameters_digest,
                                        size_t coefficient_count);
 
+// The random words from which ExpandSparseSecret makes the sparse secret of a ring. They are
+// independent of its ternary secret.
+ckks::SecretArray<uint64_t> DeriveSparseSecretWords(const SecretSeed& seed,
+                                                    std::string_view parameters_digest);
+// ckks::kSparseSecretWeight coefficients are 1 or -1, at uniform distinct indices.
+SecretCoefficients ExpandSparseSecret(const ckks::SecretArray<uint64_t>& words,
+                                      size_t coefficient_count);
+
 }  // namespace keylease::client

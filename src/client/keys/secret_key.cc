@@ -8,12 +8,28 @@
 #include "client/keys/limb_encryptor.h"
 
 namespace keylease::client {
+namespace {
+
+ckks::Polynomial TransformSubstituted(const ckks::Context& context,
+                                      const SecretCoefficients& coefficients,
+                                      uint32_t galois_element, ckks::PrimeSet primes) {
+  const size_t degree = context.GetRingDegree();
+  const ckks::SecretArray<int64_t> result(degree);
+  for (size_t index = 0; index < degree; ++index) {
+    const size_t exponent = index * galois_element;
+    result[exponent & (degree - 1)] = coefficients[index] * ((exponent & degree) == 0 ? 1 : -1);
+  }
+  return ckks::TransformCoefficients(context, result, 1, {primes}, ckks::BlockUse::kSecret);
+}
+
+}  // namespace
 
 SecretKey::SecretKey(std::shared_ptr<const ckks::Context> context, const SecretSeed& seed)
     : context_(std::move(context)),
       secret_key_id_(seed.secret_key_id),
       coefficients_(DeriveTernarySecret(seed, context_->GetParameters().GetDigest(),
-                                        context_->GetRingDegree())) {
+                                        context_->GetRingDegree())),
+      sparse_secret_words_(DeriveSparseSecretWords(seed, context_->GetParameters().GetDigest())) {
   const ckks::StackWiper stack_wiper;
   polynomial_ = SubstitutePower(ckks::kIdentityGaloisElement, context_->GetParameters().GetPool());
   negated_polynomial_ = polynomial_.Clone();
@@ -31,13 +47,14 @@ v1::GenerationIdentity SecretKey::MakeIdentity(const std::string& tenant,
 }
 
 ckks::Polynomial SecretKey::SubstitutePower(uint32_t galois_element, ckks::PrimeSet primes) const {
-  const size_t degree = context_->GetRingDegree();
-  const ckks::SecretArray<int64_t> result(degree);
-  for (size_t index = 0; index < degree; ++index) {
-    const size_t exponent = index * galois_element;
-    result[exponent & (degree - 1)] = coefficients_[index] * ((exponent & degree) == 0 ? 1 : -1);
-  }
-  return ckks::TransformCoefficients(*context_, result, 1, {primes}, ckks::BlockUse::kSecret);
+  return TransformSubstituted(*context_, coefficients_, galois_element, primes);
+}
+
+ckks::Polynomial SecretKey::SubstitutePowerInSparseSecret(uint32_t galois_element,
+                                                          ckks::PrimeSet primes) const {
+  return TransformSubstituted(*context_,
+                              ExpandSparseSecret(sparse_secret_words_, context_->GetRingDegree()),
+                              galois_element, primes);
 }
 
 template <typename Encode>

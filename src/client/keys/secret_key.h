@@ -27,6 +27,9 @@ class SecretKey final : public SlotCipher {
   const ckks::Polynomial& GetNegatedPolynomial() const { return negated_polynomial_; }
   // Returns s(X^galois_element), computed from the coefficients.
   ckks::Polynomial SubstitutePower(uint32_t galois_element, ckks::PrimeSet primes) const;
+  // The same for the ring's sparse secret. Only GenerateKey may encrypt under that one.
+  ckks::Polynomial SubstitutePowerInSparseSecret(uint32_t galois_element,
+                                                 ckks::PrimeSet primes) const;
 
   // Encryption gives seeded ciphertexts. Decryption accepts any polynomial count.
   absl::StatusOr<std::string> EncryptSlots(std::span<const std::complex<double>> slots,
@@ -49,6 +52,7 @@ class SecretKey final : public SlotCipher {
   std::shared_ptr<const ckks::Context> context_;
   std::string secret_key_id_;
   SecretCoefficients coefficients_;
+  ckks::SecretArray<uint64_t> sparse_secret_words_;
   ckks::Polynomial polynomial_;
   ckks::Polynomial negated_polynomial_;
 };

@@ -1,0 +1,1 @@
+keylease_add_test(bootstrap keylease_engine_bench)

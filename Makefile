@@ -4,8 +4,13 @@ BUILD_DIRECTORY ?= build
 # One compiler process needs up to 1.5 GB.
 JOBS ?= $(shell scripts/count_build_jobs.sh)
 CMAKE_OPTIONS ?=
+BASE ?= HEAD
 
-.PHONY: all demo test build-tests fault-check broken-builds lint sanitize thread-check package wheel clean
+RUN_PHASES = scripts/run_phases.sh $(BUILD_DIRECTORY)/logs
+LINT_PHASES = lint-cpp 'scripts/lint_cpp.sh $(BUILD_DIRECTORY)' lint-python scripts/lint_python.sh
+
+.PHONY: all demo test check build-tests python-environment fault-check broken-builds lint sanitize \
+  thread-check package wheel clean
 
 all:
 	scripts/install_dependencies.sh build
@@ -20,10 +25,19 @@ build-tests:
 	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja -DKEYLEASE_BUILD_TESTS=ON $(CMAKE_OPTIONS)
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 
-# A live-cluster test runs a dozen processes, so each test gets four cores.
-test: build-tests
-	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $$(( ($$(nproc) + 3) / 4 ))
-	KEYLEASE_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) scripts/test_python.sh
+# After build-tests, ccache has nearly all of the wheel's objects.
+python-environment: build-tests
+	scripts/build_python_environment.sh
+
+test: build-tests python-environment
+	KEYLEASE_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) $(RUN_PHASES) \
+	  ctest 'ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $(shell nproc)' \
+	  pytest scripts/test_python.sh \
+	  installations 'scripts/test_python.sh --cox && scripts/test_python.sh --git'
+
+# The linters, and the unit suites that the differences from BASE affect.
+check: build-tests python-environment
+	$(RUN_PHASES) unit-tests 'scripts/check_changes.sh $(BUILD_DIRECTORY) $(BASE)' $(LINT_PHASES)
 
 # See docs/guarantees.md.
 fault-check: build-tests
@@ -32,8 +46,8 @@ fault-check: build-tests
 broken-builds: build-tests
 	PYTHONPATH=tests/faults python3 -m fault_check break
 
-lint: build-tests
-	scripts/lint.sh $(BUILD_DIRECTORY)
+lint: build-tests python-environment
+	$(RUN_PHASES) $(LINT_PHASES)
 
 # See docs/development.md.
 sanitize:

@@ -32,16 +32,23 @@ function(keylease_embed_files target output_name)
 endfunction()
 
 # Builds <name>_test from every .cc file in the current directory and registers its test cases.
-# The remaining arguments are the libraries that it links.
+# The remaining arguments are the libraries that it links, and LIVE if its tests start servers.
+# CTest then reserves two cores for each, and `make check` omits them.
 function(keylease_add_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 suite LIVE "" "")
+  if(suite_LIVE)
+    set(properties LABELS live PROCESSORS 2)
+  else()
+    set(properties LABELS unit)
+  endif()
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
   keylease_set_target_options(${name}_test)
   keylease_use_precompiled_header(${name}_test test ${sources})
   target_include_directories(${name}_test SYSTEM PRIVATE ${PROJECT_BINARY_DIR}/tests/include)
-  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main rapidcheck)
+  target_link_libraries(${name}_test PRIVATE ${suite_UNPARSED_ARGUMENTS} GTest::gmock_main rapidcheck)
   set_target_properties(${name}_test PROPERTIES
     RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
-    DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600 ENVIRONMENT RC_PARAMS=seed=1)
+    DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600 ENVIRONMENT RC_PARAMS=seed=1 ${properties})
 endfunction()

@@ -4,6 +4,7 @@ import functools
 import importlib
 import json
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -29,6 +30,14 @@ class KnownIssueError(AssertionError):
     """The symptom of an open bug. Any other exception fails the test."""
 
 
+def keep_logs(directory: Path) -> None:
+    """Copy each logs/ below `directory`, which is about to be deleted, to a sibling directory."""
+    output_directory = directory.with_name(f"{directory.name}-logs")
+    for path in directory.rglob("logs"):
+        shutil.copytree(path, output_directory / path.relative_to(directory))
+    print(f"The nodes' logs are in {output_directory}")
+
+
 def run_in_namespaces(test: Callable[[], None]) -> Callable[[], None]:
     """Run `test` in a new process with private network, mount and PID namespaces.
 
@@ -50,6 +59,8 @@ def run_in_namespaces(test: Callable[[], None]) -> Callable[[], None]:
                 timeout=TEST_TIMEOUT_S,
                 check=False,
             )
+            if process.returncode not in (0, KNOWN_ISSUE_EXIT_CODE):
+                keep_logs(Path(directory))
         print(process.stdout)
         if process.returncode == KNOWN_ISSUE_EXIT_CODE:
             raise KnownIssueError(process.stdout.splitlines()[-1])

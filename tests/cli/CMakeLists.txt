@@ -1,4 +1,4 @@
-keylease_add_test(cli keylease_cli keylease_test_support)
+keylease_add_test(cli LIVE keylease_cli keylease_test_support)
 add_dependencies(cli_test keylease keyleased keylease_clock_skew)
 
 add_library(nfs_shim MODULE nfs/nfs_shim.cc)

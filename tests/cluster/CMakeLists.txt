@@ -1,3 +1,3 @@
-keylease_add_test(cluster keylease_test_support keylease_client keylease_store
+keylease_add_test(cluster LIVE keylease_test_support keylease_client keylease_store
   keylease_compiler_support keylease_operator keylease_gateway keylease_coordinator)
 add_dependencies(cluster_test keylease_clock_skew)

@@ -12,19 +12,16 @@ keylease_set_target_options(keylease_clock_skew)
 add_custom_target(fault_check_programs)
 add_dependencies(fault_check_programs keylease keyleased keylease_fault_client keylease_clock_skew)
 
-function(keylease_add_fault_test name)
-  add_test(NAME ${name}
-    COMMAND Python3::Interpreter -m fault_check run --profile short
-            --programs ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} ${ARGN}
-    WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  set_tests_properties(${name} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 1800)
-endfunction()
-
+# A sanitizer's shadow memory is part of the resident set, and too large to search.
 if(KEYLEASE_SANITIZER)
-  # A sanitizer's shadow memory is part of the resident set, and too large to search. One run of all
-  # cases would exceed the timeout.
-  keylease_add_fault_test(faults.ShortRunKeepsEveryPromise/0 --sanitized --half 0)
-  keylease_add_fault_test(faults.ShortRunKeepsEveryPromise/1 --sanitized --half 1)
-else()
-  keylease_add_fault_test(faults.ShortRunKeepsEveryPromise)
+  set(sanitizer_option --sanitized)
 endif()
+# These take longest of all tests, so their cost makes CTest start them first.
+foreach(half 0 1)
+  set(name faults.ShortRunKeepsEveryPromise/${half})
+  add_test(NAME ${name}
+    COMMAND Python3::Interpreter -m fault_check run --profile short --half ${half}
+            --programs ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} ${sanitizer_option}
+    WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(${name} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 1800 PROCESSORS 2 COST 1000)
+endforeach()

@@ -1,4 +1,4 @@
-keylease_add_test(metadata keylease_test_support)
+keylease_add_test(metadata LIVE keylease_test_support)
 
 # Measures throughput, failover and restart times. It is not a test: run it by hand.
 add_executable(metadata_benchmark benchmark/session_benchmark.cc metadata_fixture.cc)

@@ -20,4 +20,5 @@ set_target_properties(interface_test table_runner PROPERTIES
 add_test(NAME package.InstalledLibraryRunsOnALocalCluster
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/test_installation.sh
           ${PROJECT_BINARY_DIR} $<TARGET_FILE:interface_test>)
-set_tests_properties(package.InstalledLibraryRunsOnALocalCluster PROPERTIES TIMEOUT 600)
+set_tests_properties(package.InstalledLibraryRunsOnALocalCluster PROPERTIES
+  TIMEOUT 600 PROCESSORS 2 COST 500)

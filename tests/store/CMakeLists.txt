@@ -1,1 +1,1 @@
-keylease_add_test(store keylease_store keylease_store_fakes)
+keylease_add_test(store LIVE keylease_store keylease_store_fakes)

@@ -14,6 +14,7 @@
 #include "base/identifiers.h"
 #include "net/grpc/rpc.h"
 #include "net/pki.h"
+#include "tests/support/failed_test_logs.h"
 
 namespace keylease::test {
 
@@ -24,6 +25,7 @@ class TemporaryDirectory {
   TemporaryDirectory(const TemporaryDirectory&) = delete;
   TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
   ~TemporaryDirectory() {
+    KeepLogsOfFailedTest(path_);
     std::error_code ignored;
     std::filesystem::remove_all(path_, ignored);
   }

@@ -1,42 +1,21 @@
 """Starts this build on the data that each released version wrote."""
 
 import contextlib
-import csv
-import fcntl
-import json
 import os
 import shutil
 import subprocess
-import tempfile
 import time
 import unittest
-from pathlib import Path
 
-from fixture import CIRCUITS, IDENTIFIERS, TENANTS, Commands, list_input_options
-
-ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
-
-# Release 0.3.0 had no backups.
-ARCHIVES_WITH_BACKUPS = [path for path in ARCHIVES if path.name != "0.3.0.tar.xz"]
-
-
-@contextlib.contextmanager
-def extract_archive(archive_path):
-    """Yields the commands for a copy of the archive, and stops its cluster afterwards."""
-    # An archive's addresses are fixed, so one run at a time may use them.
-    lock_path = Path(tempfile.gettempdir(), "keylease-compatibility.lock")
-    with lock_path.open("a") as lock, tempfile.TemporaryDirectory() as directory:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        subprocess.run(["tar", "--extract", "--file", archive_path], cwd=directory, check=True)
-        commands = Commands(os.environ["KEYLEASE_PROGRAM_DIRECTORY"], Path(directory))
-        try:
-            yield commands
-        finally:
-            commands.run("cluster", "down", "cluster")
-
-
-def read_jobs_by_tenant(commands):
-    return json.loads((commands.directory / "jobs.json").read_text())
+from archives import (
+    ARCHIVE_DIRECTORY,
+    check_result,
+    check_stored_results,
+    extract_archive,
+    get_selected_archive,
+    read_jobs_by_tenant,
+)
+from commands import TENANTS, list_input_options
 
 
 def list_set_aside_nodes(commands, role=""):
@@ -51,18 +30,6 @@ def has_content(path):
 
 
 class ReleasedDataTest(unittest.TestCase):
-    def check_result(self, commands, tenant, circuit, *arguments):
-        report = commands.run(*arguments, "--output=result.csv", "--home", tenant)
-        assert report["error_bound"] <= 0.01
-        with (commands.directory / "result.csv").open() as file:
-            rows = list(csv.reader(file))[1:]
-        if circuit != "total":
-            identifiers = [row.pop(0) for row in rows]
-            assert identifiers == IDENTIFIERS, (circuit, identifiers)
-        for row, expected_row in zip(rows, CIRCUITS[circuit][1], strict=True):
-            for value, expected in zip(row, expected_row, strict=True):
-                assert abs(float(value) - expected) <= report["error_bound"], (circuit, row)
-
     def check_tenant(self, commands, tenant, jobs):
         parameters, circuits = TENANTS[tenant]
         home = ["--home", tenant]
@@ -72,50 +39,43 @@ class ReleasedDataTest(unittest.TestCase):
         assert refusal["error"]["code"] == "DELETED", refusal
         for circuit in circuits:
             job_id = commands.run("submit", f"{circuit}.batch", *home)["job_id"]
-            self.check_result(commands, tenant, circuit, "job", "result", job_id)
+            check_result(commands, tenant, circuit, "job", "result", job_id)
         # The stored keys serve new plans, and the stored results outlive their generation.
         for key_command in [["status"], ["extend"], ["generate", "--parameters", parameters]]:
             commands.run("keys", *key_command, *home)
             for circuit in circuits:
                 options = list_input_options(circuit)
-                self.check_result(commands, tenant, circuit, "run", circuit, *options)
+                check_result(commands, tenant, circuit, "run", circuit, *options)
                 for job_id in jobs["finished"][circuit]:
-                    self.check_result(commands, tenant, circuit, "job", "result", job_id)
-
-    def check_stored_results(self, commands):
-        for tenant, jobs in read_jobs_by_tenant(commands).items():
-            listed_jobs = commands.run("job", "list", "--home", tenant)["jobs"]
-            assert [job["job_id"] for job in listed_jobs] == sorted(
-                job_id for job_ids in jobs["finished"].values() for job_id in job_ids
-            )
-            for circuit, job_ids in jobs["finished"].items():
-                for job_id in job_ids:
-                    self.check_result(commands, tenant, circuit, "job", "result", job_id)
+                    check_result(commands, tenant, circuit, "job", "result", job_id)
 
     def test_results_batches_and_keys_of_every_release_work(self):
-        assert ARCHIVES
-        for path in ARCHIVES:
-            with self.subTest(path.name), extract_archive(path) as commands:
-                commands.run("cluster", "up", "cluster")
-                for tenant, jobs in read_jobs_by_tenant(commands).items():
-                    self.check_tenant(commands, tenant, jobs)
-                assert not list_set_aside_nodes(commands, role="store")
+        with extract_archive(get_selected_archive()) as commands:
+            set_aside_nodes = list_set_aside_nodes(commands, role="store")
+            commands.run("cluster", "up", "cluster")
+            for tenant, jobs in read_jobs_by_tenant(commands).items():
+                self.check_tenant(commands, tenant, jobs)
+            assert list_set_aside_nodes(commands, role="store") == set_aside_nodes
 
     def test_an_index_that_does_not_open_at_the_upgrade_is_repaired_in_place(self):
-        for path in ARCHIVES:
-            with self.subTest(path.name), extract_archive(path) as commands:
-                index_directory = commands.directory / "cluster/data/store-0/index"
-                (index_directory / "CURRENT").unlink()
-                # A disk with the same index as its peers would need no history.
-                for log_path in index_directory.glob("*.log"):
-                    os.truncate(log_path, log_path.stat().st_size // 2)
-                commands.run("cluster", "up", "cluster")
-                self.check_stored_results(commands)
-                assert not list_set_aside_nodes(commands, role="store")
+        with extract_archive(get_selected_archive()) as commands:
+            set_aside_nodes = list_set_aside_nodes(commands, role="store")
+            index_directory = commands.directory / "cluster/data/store-0/index"
+            (index_directory / "CURRENT").unlink()
+            # A disk with the same index as its peers would need no history.
+            for log_path in index_directory.glob("*.log"):
+                os.truncate(log_path, log_path.stat().st_size // 2)
+            commands.run("cluster", "up", "cluster")
+            check_stored_results(commands)
+            assert list_set_aside_nodes(commands, role="store") == set_aside_nodes
+
+
+class OldDiskTest(unittest.TestCase):
+    """Release 2e55e21 recorded no history on its disks."""
 
     def test_disks_of_an_earlier_release_are_set_aside_after_a_restore(self):
         old_nodes = ["metadata-2", "store-0"]
-        with extract_archive(ARCHIVES_WITH_BACKUPS[0]) as commands:
+        with extract_archive(ARCHIVE_DIRECTORY / "2e55e21.tar.xz") as commands:
             data_directory = commands.directory / "cluster/data"
             old_directory = data_directory.rename(commands.directory / "old")
             commands.run("cluster", "restore", "cluster", "--input=backup")
@@ -124,7 +84,7 @@ class ReleasedDataTest(unittest.TestCase):
                 shutil.rmtree(data_directory / name)
                 (old_directory / name).rename(data_directory / name)
             commands.run("cluster", "up", "cluster")
-            self.check_stored_results(commands)
+            check_stored_results(commands)
             assert list_set_aside_nodes(commands) == old_nodes
 
             segments = list(data_directory.glob("store-0/set-aside/*/segments/*"))
@@ -137,44 +97,40 @@ class ReleasedDataTest(unittest.TestCase):
                 time.sleep(0.2)
 
     def test_an_upgrade_sets_aside_a_metadata_disk_from_before_a_restore(self):
-        archive_directory = Path(__file__).parent
-        with extract_archive(archive_directory / "2e55e21.tar.xz") as commands:
+        with extract_archive(ARCHIVE_DIRECTORY / "2e55e21.tar.xz") as commands:
             data_directory = commands.directory / "cluster/data"
             old_directory = data_directory.rename(commands.directory / "old")
             # What 2e55e21 wrote for `cluster restore` and `cluster down`.
-            restored_path = archive_directory / "restored/2e55e21-data.tar.xz"
+            restored_path = ARCHIVE_DIRECTORY / "restored/2e55e21-data.tar.xz"
             subprocess.run(["tar", "-xf", restored_path], cwd=commands.directory, check=True)
             shutil.rmtree(data_directory / "metadata-2")
             (old_directory / "metadata-2").rename(data_directory / "metadata-2")
             commands.run("cluster", "up", "cluster")
-            self.check_stored_results(commands)
+            check_stored_results(commands)
             assert list_set_aside_nodes(commands) == ["metadata-2"]
 
+
+class ReleasedBackupTest(unittest.TestCase):
     def test_backups_of_every_release_restore(self):
-        assert ARCHIVES_WITH_BACKUPS
-        for path in ARCHIVES_WITH_BACKUPS:
-            with self.subTest(path.name), extract_archive(path) as commands:
-                shutil.rmtree(commands.directory / "cluster/data")
-                commands.run("cluster", "verify-backup", "backup")
-                commands.run("cluster", "restore", "cluster", "--input=backup")
-                for tenant in TENANTS:
-                    shutil.rmtree(commands.directory / tenant / "secrets")
-                    options = [f"--input={tenant}-key-backup", "--home", tenant]
-                    commands.run("keys", "restore", *options)
-                    commands.run("keys", "verify", *options)
-                self.check_stored_results(commands)
-                for tenant, (parameters, circuits) in TENANTS.items():
-                    commands.run("keys", "generate", "--parameters", parameters, "--home", tenant)
-                    options = list_input_options(circuits[0])
-                    self.check_result(commands, tenant, circuits[0], "run", circuits[0], *options)
+        with extract_archive(get_selected_archive()) as commands:
+            shutil.rmtree(commands.directory / "cluster/data")
+            commands.run("cluster", "verify-backup", "backup")
+            commands.run("cluster", "restore", "cluster", "--input=backup")
+            for tenant in TENANTS:
+                shutil.rmtree(commands.directory / tenant / "secrets")
+                options = [f"--input={tenant}-key-backup", "--home", tenant]
+                commands.run("keys", "restore", *options)
+                commands.run("keys", "verify", *options)
+            check_stored_results(commands)
+            for tenant, (parameters, circuits) in TENANTS.items():
+                commands.run("keys", "generate", "--parameters", parameters, "--home", tenant)
+                options = list_input_options(circuits[0])
+                check_result(commands, tenant, circuits[0], "run", circuits[0], *options)
 
     def test_backups_of_every_release_can_be_updated(self):
-        for path in ARCHIVES_WITH_BACKUPS:
-            with self.subTest(path.name), extract_archive(path) as commands:
-                commands.run("cluster", "up", "cluster")
-                commands.run("cluster", "backup", "cluster", "--output=backup")
-                commands.run("cluster", "verify-backup", "backup")
-                for tenant in TENANTS:
-                    commands.run(
-                        "keys", "backup", f"--output={tenant}-key-backup", "--home", tenant
-                    )
+        with extract_archive(get_selected_archive()) as commands:
+            commands.run("cluster", "up", "cluster")
+            commands.run("cluster", "backup", "cluster", "--output=backup")
+            commands.run("cluster", "verify-backup", "backup")
+            for tenant in TENANTS:
+                commands.run("keys", "backup", f"--output={tenant}-key-backup", "--home", tenant)

@@ -11,6 +11,7 @@
 #include "deployment/directory_lock.h"
 #include "deployment/topology/local_cluster.h"
 #include "deployment/topology/topology.h"
+#include "deployment/upgrade.h"
 
 namespace keylease::cli {
 namespace {
@@ -95,6 +96,7 @@ CommandResult RunUp(const UpOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto cluster,
                       LocalCluster::Start(options.directory, cluster_options,
                                           {.timeout = std::chrono::seconds(options.timeout_s)}));
+  deployment::AnnounceClusterVersion(cluster->GetClient());
   return DescribeCluster(cluster->GetDirectory(), "Cluster is serving");
 }
 
@@ -149,6 +151,7 @@ CommandResult RunInit(const ClusterOptions& options) {
   }
   KL_RETURN_IF_ERROR(status);
   KL_RETURN_IF_ERROR(revocation_status);
+  deployment::AnnounceClusterVersion(*cluster);
   return DescribeCluster(cluster->GetDirectory(), "Cluster is serving");
 }
 
@@ -307,6 +310,7 @@ void RegisterClusterCommands(CommandRegistry& registry) {
   RegisterDashboardCommand(registry);
   RegisterBackupCommands(registry);
   RegisterMaintenanceCommands(registry);
+  RegisterUpgradeCommand(registry);
 }
 
 }  // namespace keylease::cli

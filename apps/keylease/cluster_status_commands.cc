@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <future>
 #include <thread>
 
 #include "apps/common/text_format.h"
@@ -14,6 +15,7 @@
 #include "base/byte_size.h"
 #include "base/status.h"
 #include "deployment/cluster_client.h"
+#include "deployment/upgrade.h"
 
 namespace keylease::cli {
 namespace {
@@ -80,6 +82,17 @@ std::string SummarizeNode(const NodeReport& report) {
   return fmt::format("keys {} of {}, peak {}", FormatByteSize(status.resident_key_bytes()),
                      FormatByteSize(report.description.key_budget_bytes()),
                      FormatByteSize(status.peak_key_bytes()));
+}
+
+std::string DescribePendingUpgrade(const deployment::ClusterVersions& versions) {
+  const auto later_count = std::ranges::count_if(versions.hellos, [&](const auto& entry) {
+    return entry.second.newest_version() > versions.cluster_version;
+  });
+  if (versions.cluster_version == 0 || later_count == 0) return "";
+  return fmt::format(
+      "The cluster has version {}, and {} of {} responding nodes support a later one. Once all do, "
+      "run `keylease cluster upgrade`.\n",
+      versions.cluster_version, later_count, versions.hellos.size());
 }
 
 // Two views of the shard, from which rates are computed.
@@ -255,7 +268,11 @@ CommandResult DescribeNodes(const ClusterClient& cluster) {
   Json nodes = Json::array();
   std::vector<TableRow> rows = {{"NAME", "STATE", "PID", "ADDRESS", "DETAIL"}};
   std::string warnings;
-  for (const NodeReport& report : cluster.GetNodeReports()) {
+  auto pending_versions =
+      std::async(std::launch::async, deployment::ReadClusterVersions, std::cref(cluster));
+  const std::vector<NodeReport> reports = cluster.GetNodeReports();
+  const deployment::ClusterVersions versions = pending_versions.get();
+  for (const NodeReport& report : reports) {
     if (report.status.has_credentials()) {
       const v1::CredentialStatus& files = report.status.credentials();
       const std::string& name = report.description.name();
@@ -263,11 +280,17 @@ CommandResult DescribeNodes(const ClusterClient& cluster) {
                   WarnOfExpiry("The authority of " + name, files.authority_expiry_unix_s());
     }
     nodes.push_back(DescribeNodeAsJson(cluster.GetDirectory(), report));
+    if (const auto hello = versions.hellos.find(report.description.name());
+        hello != versions.hellos.end()) {
+      nodes.back()["newest_cluster_version"] = hello->second.newest_version();
+    }
     rows.push_back({report.description.name(), std::string(GetNodeStateName(report.state)),
                     report.status.pid() == 0 ? "-" : std::to_string(report.status.pid()),
                     report.description.address(), SummarizeNode(report)});
   }
-  return CommandOutput{{{"nodes", nodes}}, FormatTable(rows) + warnings};
+  const Json version = versions.cluster_version == 0 ? Json() : Json(versions.cluster_version);
+  return CommandOutput{{{"nodes", nodes}, {"cluster_version", version}},
+                       FormatTable(rows) + warnings + DescribePendingUpgrade(versions)};
 }
 
 CommandResult SampleShard(const ClusterClient& cluster, double interval_s) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/cluster_version.h"
 #include "base/identifiers.h"
 #include "base/logging.h"
 #include "runtime/combinators.h"
@@ -55,6 +56,7 @@ Task<SessionResult> TakeOver(Runtime& runtime, const CampaignConfig& config, Sha
   if (leader.has_content_checksum() || stored_record.empty()) {
     record.set_content_checksum(leader.content_checksum());
   }
+  record.set_cluster_version(runtime.GetClusterVersion());
   record.set_node_name(config.node_name);
   record.set_session_id(runtime.GenerateRandomBytes(kSessionIdBytes));
   KL_CO_RETURN_IF_ERROR((co_await storage.CompareAndSwap(stored_record, EncodeLeaderRecord(record),
@@ -91,6 +93,10 @@ Task<SessionResult> Campaign(Runtime& runtime, CampaignConfig config) {
          runtime.GetTime() >= stall_timer.GetChangeTime() + config.deferred_takeover_timeout);
     const absl::StatusOr<v1::LeaderRecord> leader =
         polled_record.ok() ? ParseLeaderRecord(*polled_record) : polled_record.status();
+    if (leader.ok()) {
+      KL_CO_RETURN_IF_ERROR(CheckClusterVersion(leader->cluster_version()));
+      runtime.RaiseClusterVersion(leader->cluster_version());
+    }
     if (stall_timer.GetChangeTime() > agreement_time) agreement_status = absl::OkStatus();
     const bool requests_handover =
         config.observe_leader &&

@@ -31,8 +31,8 @@ struct CampaignConfig {
 };
 
 // Finishes once this node is the leader of the shard, and retries while etcd is unavailable.
-// Returns FAILED_PRECONDITION for an unknown stored format, and DATA_LOSS if no member has an
-// intact copy of the shard.
+// Returns FAILED_PRECONDITION for an unknown stored format or cluster version, and DATA_LOSS if no
+// member has an intact copy of the shard.
 Task<absl::StatusOr<std::unique_ptr<ShardSession>>> Campaign(Runtime& runtime,
                                                              CampaignConfig config);
 

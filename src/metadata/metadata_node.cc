@@ -50,6 +50,11 @@ class MetadataNode final : public HostedNode, public v1::Supervisor::CallbackSer
     return ServeOperator(*call, supervisor_.RequestForcedRecovery());
   }
 
+  Reactor* RaiseClusterVersion(Context* call, const v1::RaiseClusterVersionRequest* request,
+                               v1::RaiseClusterVersionResponse* response) override {
+    return ServeOperator(*call, CommitVersion(request->cluster_version(), *response));
+  }
+
  private:
   Reactor* ServeOperator(Context& call, Task<absl::Status> handler) {
     return net::ServeUnaryCall(call, {Role::kOperator}, runtime_, calls_, std::move(handler));
@@ -62,6 +67,13 @@ class MetadataNode final : public HostedNode, public v1::Supervisor::CallbackSer
 
   Task<absl::Status> ReadEntries(v1::ReadLogEntriesRequest request, v1::LogEntries& response) {
     KL_CO_ASSIGN_OR_RETURN(response, co_await supervisor_.ReadEntries(std::move(request)));
+    co_return absl::OkStatus();
+  }
+
+  Task<absl::Status> CommitVersion(uint32_t version, v1::RaiseClusterVersionResponse& response) {
+    KL_CO_ASSIGN_OR_RETURN(const uint32_t previous_version,
+                           co_await supervisor_.RaiseClusterVersion(version));
+    response.set_previous_version(previous_version);
     co_return absl::OkStatus();
   }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "absl/algorithm/container.h"
+#include "base/cluster_version.h"
 #include "base/format_version.h"
 #include "base/status.h"
 
@@ -32,6 +33,10 @@ std::optional<int> FindSlot(const v1::MemberNames& names, const std::string& nam
   const auto entry = absl::c_find(names.names(), name);
   if (entry == names.names().end()) return std::nullopt;
   return entry - names.names().begin();
+}
+
+uint32_t GetClusterVersion(const v1::Roster& roster) {
+  return std::max(roster.cluster_version(), kFirstClusterVersion);
 }
 
 std::string EncodeRoster(v1::Roster roster) {
@@ -78,6 +83,7 @@ Task<absl::StatusOr<v1::Roster>> RosterEditor::ClaimSlot(std::string name,
   KL_CO_ASSIGN_OR_RETURN(std::string stored,
                          co_await member_.ReadValue(kRosterKey, kRequestTimeout));
   KL_CO_ASSIGN_OR_RETURN(v1::Roster roster, ParseRoster(stored));
+  KL_CO_RETURN_IF_ERROR(CheckClusterVersion(roster.cluster_version()));
   // After a linearizable read, this member's list is at least as new as the roster.
   KL_CO_ASSIGN_OR_RETURN(const etcd::MemberListResponse list, co_await member_.ListMembers());
   const std::optional<int> slot = FindSlot(roster.members(), replaced_name);

@@ -17,6 +17,8 @@ inline constexpr char kRosterKey[] = "/keylease/roster";
 std::string GetPeerUrl(const v1::NodeDescription& member);
 std::optional<int> FindSlot(const v1::MemberNames& names, const std::string& name);
 
+uint32_t GetClusterVersion(const v1::Roster& roster);
+
 // Sets the format version and the checksum.
 std::string EncodeRoster(v1::Roster roster);
 // Returns NOT_FOUND for empty `bytes`, and DATA_LOSS for damage.

@@ -175,6 +175,7 @@ Task<absl::Status> ShardSession::WriteBatch(std::vector<Mutation> mutations) {
     record_.set_content_checksum(log_->GetContentChecksum());
   }
   record_.set_sequence(record_.sequence() + 1);
+  record_.set_cluster_version(runtime_.GetClusterVersion());
   if (reachability_) *record_.mutable_reachability() = *reachability_;
   KL_CO_ASSIGN_OR_RETURN(
       const uint64_t handover_epoch,

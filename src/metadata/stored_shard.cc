@@ -17,8 +17,9 @@
 namespace keylease::metadata {
 namespace {
 
-// Version 2 added the log segments, and version 3 the checksums.
-constexpr uint32_t kLeaderRecordVersion = 3;
+// Version 2 added the log segments, and version 3 the checksums. Version 4 added the cluster
+// version, which an older coordinator would not obey.
+constexpr uint32_t kLeaderRecordVersion = 4;
 constexpr uint32_t kFirstVersionWithChecksum = 3;
 // etcd limits a page by records only, and a page above kMaxMessageBytes cannot be received. The
 // smallest page fits even with records of the largest size.

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "absl/algorithm/container.h"
+#include "base/cluster_version.h"
 #include "base/file_io.h"
 #include "base/history.h"
 #include "base/logging.h"
@@ -199,6 +200,21 @@ Task<absl::Status> Supervisor::RequestForcedRecovery() {
   }
   is_recovery_forced_ = true;
   co_return absl::OkStatus();
+}
+
+Task<absl::StatusOr<uint32_t>> Supervisor::RaiseClusterVersion(uint32_t version) {
+  KL_CO_RETURN_IF_ERROR(CheckClusterVersion(version));
+  KL_CO_ASSIGN_OR_RETURN(std::string stored,
+                         co_await local_etcd_.ReadValue(kRosterKey, kRequestTimeout));
+  KL_CO_ASSIGN_OR_RETURN(v1::Roster roster, ParseRoster(stored));
+  const uint32_t previous_version = GetClusterVersion(roster);
+  if (previous_version < version) {
+    roster.set_cluster_version(version);
+    RosterEditor editor(local_etcd_, nodes_);
+    KL_CO_RETURN_IF_ERROR((co_await editor.ReplaceRoster(std::move(stored), roster)).status());
+  }
+  runtime_.RaiseClusterVersion(version);
+  co_return previous_version;
 }
 
 Task<void> Supervisor::Run() {
@@ -492,7 +508,9 @@ Task<absl::Status> Supervisor::ResetRoster(std::string stored_roster) {
   absl::StatusOr<v1::Roster> roster = ParseRoster(stored_roster);
   if (run_->is_forced) {
     // The roster may be old, and the third node may never store any names.
+    const uint32_t cluster_version = roster.ok() ? roster->cluster_version() : 0;
     *roster.emplace().mutable_members() = peers_.GetNames();
+    roster->set_cluster_version(cluster_version);
     roster->set_revision(runtime_.GenerateRandom() / 2);
     roster->mutable_members()->set_epoch(peers_.GetNames().epoch() + kRecoveryEpochIncrement);
   } else if (!roster.ok() || !roster->has_vacancy()) {
@@ -510,6 +528,13 @@ Task<absl::Status> Supervisor::FollowRoster(std::string stored_roster) {
   if (!stored_roster.empty()) {
     KL_CO_ASSIGN_OR_RETURN(roster, ParseRoster(stored_roster));
   }
+  KL_CO_RETURN_IF_ERROR(CheckClusterVersion(roster.cluster_version()));
+  if (stored_roster.empty() && run_->mode == EtcdStartMode::kBootstrap) {
+    roster.set_cluster_version(GetSupportedVersions().newest_version);
+  }
+  // The override can lose the commit of a version that this process has learned.
+  const bool lacks_version = GetClusterVersion(roster) < runtime_.GetClusterVersion();
+  if (lacks_version) roster.set_cluster_version(runtime_.GetClusterVersion());
   const uint64_t etcd_cluster_id = peers_.GetEtcdClusterId();
   const bool lacks_history = roster.members().etcd_cluster_id() != etcd_cluster_id;
   if (lacks_history) {
@@ -523,9 +548,10 @@ Task<absl::Status> Supervisor::FollowRoster(std::string stored_roster) {
     *roster.mutable_members()->mutable_history() = std::move(history);
     roster.mutable_members()->set_etcd_cluster_id(etcd_cluster_id);
   }
-  if (lacks_history || stored_roster.empty()) {
+  if (lacks_history || lacks_version || stored_roster.empty()) {
     KL_CO_ASSIGN_OR_RETURN(roster, co_await editor.ReplaceRoster(stored_roster, std::move(roster)));
   }
+  runtime_.RaiseClusterVersion(GetClusterVersion(roster));
   KL_CO_RETURN_IF_ERROR(co_await peers_.StoreNames(roster.members()));
   // Another supervisor may be faster, and the next round repeats it.
   co_await IgnoreResult(editor.AdvanceVacancy(roster));

@@ -58,6 +58,8 @@ class Supervisor {
   void FillStatus(v1::NodeStatus& status) const;
   Task<absl::Status> PermitBootstrap();
   Task<absl::Status> RequestForcedRecovery();
+  // Returns the previous version.
+  Task<absl::StatusOr<uint32_t>> RaiseClusterVersion(uint32_t version);
 
  private:
   // One execution of etcd.

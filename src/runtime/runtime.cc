@@ -10,4 +10,9 @@ uint64_t Runtime::GenerateRandom() {
   return value;
 }
 
+uint64_t Runtime::GetInstanceId() {
+  while (instance_id_ == 0) instance_id_ = GenerateRandom();
+  return instance_id_;
+}
+
 }  // namespace keylease

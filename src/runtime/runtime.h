@@ -2,6 +2,7 @@
 // network and thread pools. Production uses runtime/asio, and tests use tests/simulation.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <span>
 #include <string>
@@ -72,6 +73,26 @@ class Runtime : public Executor {
   virtual absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address) = 0;
   // Has no timeout. A refused connection may be reported only by Stream::Authenticate.
   virtual Task<absl::StatusOr<std::unique_ptr<Stream>>> Connect(std::string address) = 0;
+
+  // Random and nonzero. It distinguishes two processes with one name.
+  uint64_t GetInstanceId();
+  // The highest committed cluster version (base/cluster_version.h) that this process has learned
+  // from the metadata or from a peer's hello, or 0.
+  uint32_t GetClusterVersion() const { return cluster_version_; }
+  void RaiseClusterVersion(uint32_t version) {
+    cluster_version_ = std::max(cluster_version_, version);
+  }
+
+ protected:
+  // For a simulation, whose runtimes outlive their processes.
+  void ResetProcessState() {
+    instance_id_ = 0;
+    cluster_version_ = 0;
+  }
+
+ private:
+  uint64_t instance_id_ = 0;
+  uint32_t cluster_version_ = 0;
 };
 
 }  // namespace keylease

@@ -57,6 +57,29 @@ class ReleasedDataTest(unittest.TestCase):
                 self.check_tenant(commands, tenant, jobs)
             assert list_set_aside_nodes(commands, role="store") == set_aside_nodes
 
+    def test_an_upgrade_needs_every_node_and_lasts(self):
+        with extract_archive(get_selected_archive()) as commands:
+            commands.run("cluster", "up", "cluster")
+            status = commands.run("cluster", "status", "cluster")
+            assert status["cluster_version"] == 1
+            (version,) = {node["newest_cluster_version"] for node in status["nodes"]}
+
+            commands.run("cluster", "down", "cluster", "gateway-1")
+            error = commands.run("cluster", "upgrade", "cluster", expect_success=False)["error"]
+            assert error["code"] == "UNAVAILABLE"
+            assert "gateway-1" in error["message"]
+            commands.run("cluster", "up", "cluster")
+            for previous_version in (1, version):
+                report = commands.run("cluster", "upgrade", "cluster")
+                assert report["previous_cluster_version"] == previous_version
+                assert report["cluster_version"] == version
+
+            commands.run("cluster", "down", "cluster")
+            assert commands.run("cluster", "status", "cluster")["cluster_version"] is None
+            commands.run("cluster", "up", "cluster")
+            assert commands.run("cluster", "status", "cluster")["cluster_version"] == version
+            check_stored_results(commands)
+
     def test_an_index_that_does_not_open_at_the_upgrade_is_repaired_in_place(self):
         with extract_archive(get_selected_archive()) as commands:
             set_aside_nodes = list_set_aside_nodes(commands, role="store")

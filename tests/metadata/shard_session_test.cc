@@ -121,7 +121,7 @@ TEST_F(ShardSessionTest, OpensAShardOfFormatVersion1AndRaisesItsVersion) {
   const auto session = RunCampaign(config).value();
   EXPECT_THAT(session->TakeSnapshot(), ElementsAre(Pair("kept", "1"), Pair("removed", "2")));
   ASSERT_TRUE(record.ParseFromString(ReadLeaderRecord()));
-  EXPECT_EQ(record.format_version(), 3);
+  EXPECT_EQ(record.format_version(), 4);
   ASSERT_EQ(session->CommitAndWait({Mutation::Delete("removed")}), absl::OkStatus());
   EXPECT_THAT(Await(ConnectToMember("metadata-0").ReadShard("main")).value().records,
               ElementsAre(Pair("kept", "1")));

@@ -6,6 +6,7 @@
 #include <array>
 #include <bit>
 
+#include "net/frames/hello.h"
 #include "runtime/combinators.h"
 
 namespace keylease::net {
@@ -58,10 +59,36 @@ Task<absl::StatusOr<Connection>> Authenticate(std::unique_ptr<Stream> stream) {
   co_return Connection{std::move(stream), *std::move(peer), certificate.expiry_unix_ms};
 }
 
-Task<absl::StatusOr<Connection>> ConnectWithoutTimeout(Runtime& runtime, Endpoint server) {
+Task<absl::StatusOr<Connection>> SendClientHello(Runtime& runtime, Endpoint server, bool is_probe) {
   KL_CO_ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream, co_await runtime.Connect(server.address));
   KL_CO_ASSIGN_OR_RETURN(Connection connection, co_await Authenticate(std::move(stream)));
   KL_CO_RETURN_IF_ERROR(CheckServerIdentity(server, FormatIdentityUri(connection.peer)));
+  KL_CO_RETURN_IF_ERROR(co_await WriteHello(runtime, *connection.stream, is_probe));
+  co_return connection;
+}
+
+Task<absl::StatusOr<Connection>> ConnectWithoutTimeout(Runtime& runtime, Endpoint server) {
+  KL_CO_ASSIGN_OR_RETURN(Connection connection,
+                         co_await SendClientHello(runtime, std::move(server), /*is_probe=*/false));
+  connection.stream = ExpectHello(runtime, connection.peer, std::move(connection.stream));
+  co_return connection;
+}
+
+Task<absl::StatusOr<Connection>> AuthenticateWithoutTimeout(Runtime& runtime,
+                                                            std::unique_ptr<Stream> stream) {
+  KL_CO_ASSIGN_OR_RETURN(Connection connection, co_await Authenticate(std::move(stream)));
+  KL_CO_ASSIGN_OR_RETURN(const v1::Hello hello, co_await ReadHello(*connection.stream));
+  const absl::Status compatibility = AcceptHello(runtime, connection.peer, hello);
+  // An incompatible client derives the reason from this hello.
+  KL_CO_RETURN_IF_ERROR(co_await WriteHello(runtime, *connection.stream));
+  if (hello.is_probe() || !compatibility.ok()) {
+    // The client closes the connection once it has the hello, which an earlier close could discard.
+    for (std::array<char, 1024> ignored{}; (co_await connection.stream->Read(ignored)).ok();) {
+    }
+    co_return hello.is_probe() ? MakeError(ErrorCode::kCancelled, "the client has read the hello")
+                               : compatibility;
+  }
+  connection.peer_instance_id = hello.instance_id();
   co_return connection;
 }
 
@@ -90,9 +117,15 @@ Task<absl::StatusOr<Connection>> Connect(Runtime& runtime, Endpoint server) {
                  FailHandshakeAfter(runtime, kConnectTimeout));
 }
 
+Task<absl::StatusOr<v1::Hello>> FetchHello(Runtime& runtime, Endpoint server) {
+  KL_CO_ASSIGN_OR_RETURN(const Connection connection,
+                         co_await SendClientHello(runtime, std::move(server), /*is_probe=*/true));
+  co_return co_await ReadHello(*connection.stream);
+}
+
 Task<absl::StatusOr<Connection>> AuthenticateClient(Runtime& runtime,
                                                     std::unique_ptr<Stream> stream) {
-  return WhenAny(runtime, Authenticate(std::move(stream)),
+  return WhenAny(runtime, AuthenticateWithoutTimeout(runtime, std::move(stream)),
                  FailHandshakeAfter(runtime, kHandshakeTimeout));
 }
 
@@ -142,6 +175,13 @@ Task<absl::StatusOr<TaggedMessage>> ReadFrameBody(Stream& stream, FrameSizes siz
     }
   }
   co_return TaggedMessage{sizes.call_id, std::move(message)};
+}
+
+Task<absl::Status> WriteFrame(Stream& stream, uint64_t call_id, std::string header) {
+  const FrameSizes sizes{call_id, static_cast<uint32_t>(header.size()), 0};
+  header.insert(0, reinterpret_cast<const char*>(&sizes), sizeof(sizes));
+  const std::array<std::string_view, 1> pieces = {header};
+  co_return co_await stream.Write(pieces);
 }
 
 void FrameWriter::Send(uint64_t call_id, Message message) {

@@ -8,6 +8,7 @@
 #include <functional>
 #include <memory>
 
+#include "keylease/v1/hello.pb.h"
 #include "net/frames/message.h"
 #include "net/identity.h"
 #include "runtime/runtime.h"
@@ -23,17 +24,28 @@ inline constexpr uint64_t kStatusCallId = UINT64_MAX - 1;
 // header is the request's call identifier in decimal.
 inline constexpr uint64_t kProgressCallId = UINT64_MAX - 2;
 inline constexpr std::chrono::seconds kProgressInterval{1};
+// Of the first frame in each direction (hello.h).
+inline constexpr uint64_t kHelloCallId = UINT64_MAX - 3;
+// Of the only frame of a server that refuses a MessageStream. Its header is the reason.
+inline constexpr uint64_t kRefusalCallId = UINT64_MAX - 4;
 
 struct Connection {
   std::unique_ptr<Stream> stream;
   Identity peer;
   uint64_t peer_expiry_unix_ms = 0;
+  // Only at the server's end. See Runtime::GetInstanceId.
+  uint64_t peer_instance_id = 0;
 };
 
 // Fails with UNAVAILABLE after a few seconds, or if the address reaches another node than `server`
-// names. No frame is sent before that check.
+// names. No frame is sent before that check. The first read fails if the server's release is
+// incompatible.
 Task<absl::StatusOr<Connection>> Connect(Runtime& runtime, Endpoint server);
-// Completes the handshake of an accepted stream, within a few seconds.
+// Returns the hello of the process that the address reaches now, even an incompatible one. Any role
+// may call it. Has no timeout.
+Task<absl::StatusOr<v1::Hello>> FetchHello(Runtime& runtime, Endpoint server);
+// Completes the handshake of an accepted stream, within a few seconds. Returns CANCELLED after it
+// has served FetchHello.
 Task<absl::StatusOr<Connection>> AuthenticateClient(Runtime& runtime,
                                                     std::unique_ptr<Stream> stream);
 // Returns UNAVAILABLE once the peer's certificate has expired. A new connection presents the
@@ -63,6 +75,9 @@ Task<absl::StatusOr<TaggedMessage>> ReadFrame(Stream& stream,
 Task<absl::StatusOr<FrameSizes>> ReadFrameSizes(Stream& stream);
 Task<absl::StatusOr<TaggedMessage>> ReadFrameBody(Stream& stream, FrameSizes sizes,
                                                   const ProgressObserver* observer = nullptr);
+
+// For a stream without a FrameWriter.
+Task<absl::Status> WriteFrame(Stream& stream, uint64_t call_id, std::string header);
 
 // Queues frames and writes them in order. Small frames that are queued during one iteration of the
 // loop, or during a write, share one write, so batching needs no timer and delays nothing.

@@ -17,8 +17,8 @@
 namespace keylease {
 
 // A client sends these bytes before its handshake. They tell its connection from gRPC's, which
-// starts with a TLS record, and they carry the protocol version.
-inline constexpr std::string_view kPreface = "KLF1";
+// starts with a TLS record, and from that of a release before 0.5.0, which sends no hello.
+inline constexpr std::string_view kPreface = "KLF2";
 
 // A process's certificate and authority. New connections use a renewed certificate. Thread-safe.
 class TlsCredentials {

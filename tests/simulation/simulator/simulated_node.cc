@@ -63,6 +63,7 @@ void SimulatedNode::Crash(Simulator::Crash crash) {
   state_ = crash == Simulator::Crash::kProcess ? State::kProcessCrashed : State::kPoweredOff;
   tasks_.CancelTasks();
   programs_.clear();
+  ResetProcessState();
   std::exchange(paused_callbacks_, {}).clear();
   std::exchange(ready_callbacks_, {}).clear();
   ++crash_count_;

@@ -70,6 +70,12 @@ void RegisterBootstrapCommand(CommandRegistry& registry) {
       ->capture_default_str();
   app.add_option("--output-primes", benchmark.bootstrap.output_prime_count,
                  "Primes of the results, by default the most");
+  app.add_option("--arcsine-degree", benchmark.bootstrap.arcsine_degree,
+                 "Of the polynomial that undoes the sine, or 0")
+      ->capture_default_str();
+  app.add_option("--message-ratio", benchmark.bootstrap.message_ratio,
+                 "The message over the first prime")
+      ->capture_default_str();
   app.add_option("--threads", benchmark.thread_count, "Threads")->capture_default_str();
   app.add_option("--key-storage", options.key_storage, "Resident keys: words, packed or seeded")
       ->capture_default_str();

@@ -60,7 +60,7 @@ void BootstrapRunner::RunStages(const ckks::Evaluator& evaluator, size_t begin, 
 
 client::Slots BootstrapRunner::ComputeErrors(const plan::ValueMap& values) const {
   client::Slots errors;
-  for (size_t index = 0; index < design_.operand_count; ++index) {
+  for (size_t index = 0; index < design_.options.operand_count; ++index) {
     const client::Slots operand = GetValueOrThrow(secret_.Decrypt(values.at(index)));
     const client::Slots result =
         GetValueOrThrow(secret_.Decrypt(values.at(plan_.outputs(index).value_index())));

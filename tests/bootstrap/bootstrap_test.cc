@@ -46,7 +46,7 @@ class BootstrapTest : public testing::Test {
     ErrorFigures figures;
     double variance = 0;
     for (size_t kind = 0; kind < kKindCount; ++kind) {
-      plan::ValueMap values = Encrypt(design.operand_count, kind);
+      plan::ValueMap values = Encrypt(design.options.operand_count, kind);
       runner_.RunStages(evaluator_, 0, runner_.GetPlan().stages_size(), values);
       const ckks::Ciphertext& result = values.at(runner_.GetPlan().outputs(0).value_index());
       EXPECT_EQ(result.GetBasis(), ckks::Basis{design.GetOutputPrimes()});
@@ -80,6 +80,22 @@ class BootstrapTest : public testing::Test {
 TEST_F(BootstrapTest, OneAndTwoOperandsStayWithinTheBound) {
   for (const size_t operand_count : {1, 2}) {
     EXPECT_LT(ExpectWithinBounds(Design({operand_count})).largest, 0x1p-30);
+  }
+}
+
+TEST_F(BootstrapTest, AnArcsineRestoresTheOperandAtAnyScale) {
+  const ckks::BootstrapOptions cases[] = {{1, {}, 7, 0x1p-4, 0x1.3p47, 0x1.7p52},
+                                          {2, 5, 3, 0x1p-7, 0x1.5p55, 0x1.1p45},
+                                          {2, 2, 15, 0x1p-3}};
+  for (const ckks::BootstrapOptions& options : cases) {
+    const BootstrapDesign design = Design(options);
+    EXPECT_EQ(design.ComputeResult(0.7), 0.7);
+    EXPECT_EQ(design.GetOutputScale(), options.output_scale);
+    EXPECT_EQ(design.GetOutputPrimes().GetCount(), options.output_prime_count.value_or(13));
+    // The arcsine's own error is the largest, and its bound is tight.
+    const double largest = ExpectWithinBounds(design).largest;
+    EXPECT_LT(largest, 0x1p-21);
+    EXPECT_LT(ckks::BoundBootstrapError(parameters_, design).approximation_bound, 1.2 * largest);
   }
 }
 
@@ -117,7 +133,7 @@ TEST_F(BootstrapTest, AnyBabyAndGiantStepsGiveTheSameFunction) {
 // that source.
 TEST_F(BootstrapTest, TheBoundFollowsEachSourceOfError) {
   const std::map<std::string, std::function<void(BootstrapSettings&)>> changes = {
-      {"forward key noise", [](auto& settings) { settings.packed_scale = 0x1p34; }},
+      {"forward key noise", [](auto& settings) { settings.first_factor_scale = 0x1p32; }},
       {"forward plaintexts",
        [](auto& settings) { settings.forward_factors[1].relative_scale_bits -= 22; }},
       {"raised stage's noise", [](auto& settings) { settings.raised_factor_scale = 0x1p36; }},
@@ -198,7 +214,14 @@ TEST_F(BootstrapTest, RefusesInvalidOptionsAndPools) {
     EXPECT_TRUE(HasErrorCode(ckks::DesignBootstrap(parameters, settings_, options).status(),
                              ErrorCode::kInvalidArgument));
   };
-  for (const ckks::BootstrapOptions options : {ckks::BootstrapOptions{0}, {3}, {1, 1}, {1, 17}}) {
+  for (const ckks::BootstrapOptions options : {ckks::BootstrapOptions{0},
+                                               {3},
+                                               {1, 1},
+                                               {1, 17},
+                                               {1, 14, 7},
+                                               {1, {}, 4},
+                                               {1, {}, 0, 0.25},
+                                               {1, {}, 0, 0.125, 0}}) {
     expect_refusal(parameters_, options);
   }
   expect_refusal(ckks::Parameters::FromName("model-1024").value(), {});

@@ -4,13 +4,12 @@
 #include <bit>
 #include <cmath>
 #include <numbers>
-#include <set>
 
+#include "ckks/bootstrap/polynomial_error.h"
 #include "ckks/bootstrap/shape_selection.h"
 #include "ckks/errors.h"
 #include "ckks/evaluator/evaluator.h"
 #include "ckks/kernels/limb_kernels.h"
-#include "ckks/keys/sparse_secret.h"
 
 namespace keylease::ckks {
 namespace {
@@ -18,9 +17,10 @@ namespace {
 // A digit of a key switch that a division follows may exceed the special primes by the divisor's
 // bits less this. Its noise then has 1 / 64 of the variance of the division's.
 constexpr double kDivisorMarginBits = 5;
+constexpr size_t kMaxArcsineDegree = 31;
+constexpr long double kFullTurn = 2 * std::numbers::pi_v<long double>;
 
-absl::Status ValidateSettings(const Parameters& parameters, const BootstrapSettings& settings,
-                              const BootstrapOptions& options) {
+absl::Status ValidateSettings(const Parameters& parameters, const BootstrapSettings& settings) {
   const auto count_bits = [](const std::vector<FactorSettings>& factors) {
     int bit_count = 0;
     for (const FactorSettings& factor : factors) bit_count += factor.bit_count;
@@ -30,8 +30,8 @@ absl::Status ValidateSettings(const Parameters& parameters, const BootstrapSetti
     return factor.bit_count > 0 && factor.hoisted_count > 0 && factor.link_count > 0;
   };
   const int slot_bits = std::countr_zero(parameters.GetSlotCount());
-  if (count_bits(settings.forward_factors) != slot_bits || settings.inverse_factors.empty() ||
-      settings.raised_factor_bit_count < 1 ||
+  if (count_bits(settings.forward_factors) != slot_bits || settings.forward_factors.size() < 2 ||
+      settings.inverse_factors.empty() || settings.raised_factor_bit_count < 1 ||
       count_bits(settings.inverse_factors) + settings.raised_factor_bit_count != slot_bits ||
       !std::ranges::all_of(settings.forward_factors, is_valid) ||
       !std::ranges::all_of(settings.inverse_factors, is_valid)) {
@@ -46,7 +46,27 @@ absl::Status ValidateSettings(const Parameters& parameters, const BootstrapSetti
         "the reduction needs {} divisors, and relinearization_levels that ascend from 0",
         level_count);
   }
-  const size_t max_count = settings.max_output_prime_count;
+  return absl::OkStatus();
+}
+
+// The primes of the sine, which precedes the arcsine.
+size_t GetSinePrimeCount(const BootstrapSettings& settings, const BootstrapOptions& options) {
+  return options.output_prime_count
+             ? *options.output_prime_count + std::bit_width(options.arcsine_degree)
+             : settings.max_output_prime_count;
+}
+
+absl::Status ValidateOptions(const BootstrapSettings& settings, const BootstrapOptions& options) {
+  const size_t degree = options.arcsine_degree;
+  if (degree > kMaxArcsineDegree || (degree > 0 && degree % 2 == 0) ||
+      !(options.message_ratio > 0 && options.message_ratio <= kMaxMessageRatio)) {
+    return MakeArgumentError(
+        "a bootstrap has arcsine_degree {} and message_ratio {}, but needs 0 or an odd degree up "
+        "to "
+        "{}, and a positive ratio up to {}",
+        degree, options.message_ratio, kMaxArcsineDegree, kMaxMessageRatio);
+  }
+  const size_t max_count = settings.max_output_prime_count - std::bit_width(degree);
   const size_t prime_count = options.output_prime_count.value_or(max_count);
   if (options.operand_count < 1 || options.operand_count > 2 || prime_count < 2 ||
       prime_count > max_count) {
@@ -54,7 +74,8 @@ absl::Status ValidateSettings(const Parameters& parameters, const BootstrapSetti
         "a bootstrap has operand_count {} and output_prime_count {}, but needs 1 or 2 and 2 to {}",
         options.operand_count, prime_count, max_count);
   }
-  return absl::OkStatus();
+  KL_RETURN_IF_ERROR(ValidateScale(options.input_scale));
+  return ValidateScale(options.output_scale);
 }
 
 // The primes from the result of the raised factor to the most output primes.
@@ -97,18 +118,17 @@ class Designer {
       : parameters_(parameters),
         settings_(settings),
         levels_(std::move(levels)),
-        omitted_primes_(levels_.back() - PrimeSet::MakePrefix(options.output_prime_count.value_or(
-                                             settings.max_output_prime_count))),
-        design_{options.operand_count, settings.message_ratio} {}
+        omitted_primes_(levels_.back() -
+                        PrimeSet::MakePrefix(GetSinePrimeCount(settings, options))),
+        design_{options} {}
 
   BootstrapDesign Run() && {
-    // The magnitude of the integer part, the message, and the shift from sine to cosine.
-    design_.reduction.frequency =
-        kMaxIntegerPart + settings_.message_ratio * kMaxBootstrapOperand + 0.25;
     AddForwardStages();
     AddRaisedStage();
     AddInverseStages();
-    AddReduction();
+    AddCosine();
+    if (design_.options.arcsine_degree > 0) AddArcsine();
+    SelectRelinearizationShapes();
     return std::move(design_);
   }
 
@@ -123,9 +143,20 @@ class Designer {
     for (size_t index = 0; index <= count; ++index) {
       levels.push_back(PrimeSet::MakePrefix(count + 1 - index));
     }
-    design_.forward_stages =
-        MakeStages(settings_.forward_factors, false, levels, settings_.packed_scale,
-                   settings_.message_ratio * parameters_.GetPrime(0));
+    // The first factor, whose plaintexts are the smallest, absorbs the options.
+    const BootstrapOptions& options = design_.options;
+    const double fraction = options.message_ratio / kMaxMessageRatio;
+    const std::span factors = settings_.forward_factors;
+    std::vector<LinearStage>& stages = design_.forward_stages;
+    AddStages(factors.first(1), std::span(levels).first(2),
+              options.input_scale * options.operand_count, settings_.first_factor_scale * fraction,
+              stages);
+    AddStages(factors.subspan(1), std::span(levels).subspan(1), settings_.first_factor_scale,
+              kMaxMessageRatio * parameters_.GetPrime(0), stages);
+    for (LinearStage& stage : std::span(stages).subspan(1)) {
+      stage.input_scale *= fraction;
+      stage.output_scale *= fraction;
+    }
   }
 
   void AddRaisedStage() {
@@ -156,27 +187,27 @@ class Designer {
 
   void AddInverseStages() {
     const std::span levels = std::span(levels_).first(settings_.inverse_factors.size() + 1);
-    for (LinearStage& stage :
-         MakeStages(settings_.inverse_factors, true, levels, settings_.raised_factor_scale,
-                    settings_.argument_scale / (2 * design_.reduction.frequency))) {
+    std::vector<LinearStage>& stages = design_.inverse_stages;
+    AddStages(settings_.inverse_factors, levels, settings_.raised_factor_scale,
+              settings_.argument_scale / (2 * kCosineFrequency), stages);
+    for (LinearStage& stage : stages) {
       stage.data = stage.data - omitted_primes_;
       stage.kept = stage.kept - omitted_primes_;
-      design_.inverse_stages.push_back(std::move(stage));
     }
   }
 
-  std::vector<LinearStage> MakeStages(const std::vector<FactorSettings>& factors, bool is_inverse,
-                                      std::span<const PrimeSet> levels, double scale,
-                                      double final_scale) {
+  // Continues the transform of `stages`, from `scale` to `final_scale`.
+  void AddStages(std::span<const FactorSettings> factors, std::span<const PrimeSet> levels,
+                 double scale, double final_scale, std::vector<LinearStage>& stages) {
     const double mean_scale =
         std::pow(final_scale / scale / GetScaleFactor(parameters_, levels.front(), levels.back()),
                  1.0 / factors.size());
-    std::vector<LinearStage> stages;
-    int next_bit = is_inverse ? design_.inverse_stages.front().factor.first_bit : 0;
     for (size_t index = 0; index < factors.size(); ++index) {
       const FactorSettings& settings = factors[index];
-      const int first_bit = is_inverse ? next_bit - settings.bit_count : next_bit;
-      next_bit = is_inverse ? first_bit : first_bit + settings.bit_count;
+      const TransformFactor previous = stages.empty() ? TransformFactor() : stages.back().factor;
+      const bool is_inverse = previous.is_inverse;
+      const int first_bit =
+          previous.first_bit + (is_inverse ? -settings.bit_count : previous.bit_count);
       LinearStage& stage =
           stages.emplace_back(LinearStage{.factor = {first_bit, settings.bit_count, is_inverse},
                                           .data = levels[index],
@@ -190,7 +221,6 @@ class Designer {
       AddTerms(settings, stage);
       SelectShapes(settings, /*is_conjugated=*/is_inverse && is_last, stage);
     }
-    return stages;
   }
 
   void AddTerms(const FactorSettings& settings, LinearStage& stage) {
@@ -226,18 +256,65 @@ class Designer {
     stage.giant_shape = shapes[1];
   }
 
-  void AddReduction() {
-    ModularReduction& reduction = design_.reduction;
-    const std::span levels = std::span(levels_).subspan(settings_.inverse_factors.size());
-    for (const PrimeSet primes : levels) reduction.levels.push_back(primes - omitted_primes_);
-    reduction.output_factor = 1 / std::sin(2 * std::numbers::pi * settings_.message_ratio);
-    reduction = BuildModularReduction(parameters_, settings_.reduction, settings_.argument_scale,
-                                      settings_.output_scale, reduction);
+  // With the most output primes.
+  std::span<const PrimeSet> GetCosineLevels() const {
+    return std::span(levels_).subspan(settings_.inverse_factors.size());
+  }
+
+  void AddCosine() {
+    const BootstrapOptions& options = design_.options;
+    const ReductionSettings& reduction = settings_.reduction;
+    const bool has_arcsine = options.arcsine_degree > 0;
+    design_.max_sine =
+        std::sin(kFullTurn * options.message_ratio * (has_arcsine ? kMaxBootstrapOperand : 1));
+    // The margin keeps the arcsine's argument within [-1, 1] despite that rounding.
+    if (has_arcsine) design_.max_sine *= 1 + 0x1p-40;
+    std::vector<PrimeSet> levels;
+    for (const PrimeSet primes : GetCosineLevels()) levels.push_back(primes - omitted_primes_);
+    PolynomialBuilder builder(parameters_, levels, settings_.argument_scale, reduction.baby_count);
+    size_t level = reduction.GetLevelCount();
+    double scale =
+        (has_arcsine ? settings_.arcsine_argument_scale : options.output_scale) / design_.max_sine;
+    for (size_t step = 0; step < reduction.double_angle_count; ++step) {
+      scale = std::sqrt(2 * scale * builder.GetDivisor(--level));
+    }
+    const size_t multiple = size_t{1} << reduction.double_angle_count;
+    const std::vector<double> series = ComputeChebyshevSeries(
+        [&](long double square) {
+          return std::cos(kFullTurn * kCosineFrequency / multiple * std::sqrt((square + 1) / 2));
+        },
+        reduction.degree);
+    builder.AddChebyshev(builder.AddSeries(builder.AddChebyshev(0, 2), series, level, scale),
+                         multiple);
+    design_.cosine = std::move(builder).Finish();
+    design_.cosine.nodes.back().scale *= design_.max_sine;
+  }
+
+  void AddArcsine() {
+    const BootstrapOptions& options = design_.options;
+    const size_t level_count = std::bit_width(options.arcsine_degree);
+    std::vector<PrimeSet> levels = {design_.cosine.levels.back()};
+    while (levels.size() <= level_count) {
+      levels.push_back(PrimeSet::MakePrefix(levels.back().GetCount() - 1));
+    }
+    PolynomialBuilder builder(parameters_, levels, design_.cosine.nodes.back().scale,
+                              /*baby_count=*/2);
+    const TargetFunction arcsine =
+        MakeArcsine(1 / (kFullTurn * options.message_ratio), design_.max_sine);
+    builder.AddSeries(0, ComputeChebyshevSeries(arcsine.evaluate, options.arcsine_degree),
+                      level_count, options.output_scale);
+    design_.arcsine = std::move(builder).Finish();
+  }
+
+  void SelectRelinearizationShapes() {
+    const std::span<const PrimeSet> levels = GetCosineLevels();
     std::vector<size_t> bounds = settings_.relinearization_levels;
     bounds.push_back(levels.size() - 1);
     for (size_t index = 0; index + 1 < bounds.size(); ++index) {
-      SwitchDemand demand{INFINITY, 0, 1};
-      for (const ReductionNode& node : reduction.nodes) {
+      // The last key also serves the arcsine, whose divisors are single primes.
+      SwitchDemand demand{
+          index + 2 == bounds.size() ? kMaxVectorPrimeBits - kDivisorMarginBits : INFINITY, 0, 1};
+      for (const PolynomialNode& node : design_.cosine.nodes) {
         if (!node.HasProduct() || node.level <= bounds[index] || node.level > bounds[index + 1]) {
           continue;
         }
@@ -246,8 +323,8 @@ class Designer {
             demand.digit_excess_bits,
             GetDivisorBits(levels[node.level - 1], levels[node.level]) - kDivisorMarginBits);
       }
-      design_.relinearization_shapes.resize(
-          bounds[index + 1], SelectSharedShapes(parameters_, levels[bounds[index]], {demand})[0]);
+      design_.relinearization_shapes.push_back(
+          SelectSharedShapes(parameters_, levels[bounds[index]], {demand})[0]);
     }
   }
 
@@ -271,22 +348,29 @@ size_t LinearStage::GetDiagonalCount() const {
 
 double BootstrapDesign::GetArgumentSumScale() const {
   const LinearStage& stage = inverse_stages.back();
-  return stage.input_scale * stage.plaintext_scale * 2 * reduction.frequency;
+  return stage.input_scale * stage.plaintext_scale * 2 * kCosineFrequency;
+}
+
+const KeySwitchShape& BootstrapDesign::GetRelinearizationShape(PrimeSet data) const {
+  return *std::find_if(
+      relinearization_shapes.rbegin(), relinearization_shapes.rend(),
+      [&](const KeySwitchShape& shape) { return shape.GetBasis().data.Contains(data); });
 }
 
 double BootstrapDesign::ComputeResult(double operand) const {
-  return reduction.output_factor * std::sin(2 * std::numbers::pi * message_ratio * operand);
+  return arcsine ? operand : std::sin(kFullTurn * options.message_ratio * operand) / max_sine;
 }
 
 double BootstrapDesign::GetMaxSlope() const {
-  return reduction.output_factor * 2 * std::numbers::pi * message_ratio;
+  return arcsine ? 1 : kFullTurn * options.message_ratio / max_sine;
 }
 
 absl::StatusOr<BootstrapDesign> DesignBootstrap(const Parameters& parameters,
                                                 const BootstrapSettings& settings,
                                                 const BootstrapOptions& options) {
   KL_RETURN_IF_ERROR(ValidateKeySlice(parameters, MakeToSparseSlice(parameters)));
-  KL_RETURN_IF_ERROR(ValidateSettings(parameters, settings, options));
+  KL_RETURN_IF_ERROR(ValidateSettings(parameters, settings));
+  KL_RETURN_IF_ERROR(ValidateOptions(settings, options));
   KL_ASSIGN_OR_RETURN(std::vector<PrimeSet> levels, AssignLevels(parameters, settings));
   return Designer(parameters, settings, options, std::move(levels)).Run();
 }

@@ -2,21 +2,26 @@
 // plan instructions. See docs/compiler.md.
 //
 // For a slot whose real part is z, the result is sin(2 pi r z) / sin(2 pi r), with r the message
-// ratio. The function that follows absorbs the arcsine.
+// ratio, and the function that follows absorbs the arcsine. With `arcsine_degree` it is z.
 #pragma once
 
 #include <vector>
 
 #include "absl/status/statusor.h"
 #include "ckks/bootstrap/bootstrap_settings.h"
+#include "ckks/bootstrap/polynomial_program.h"
 #include "ckks/bootstrap/transform_factor.h"
-#include "ckks/keys/key_id.h"
+#include "ckks/keys/sparse_secret.h"
 
 namespace keylease::ckks {
 
 // The error bound holds for operands whose real and imaginary parts, errors included, are at most
 // this. The excess over 1 leaves room for those errors.
 inline constexpr double kMaxBootstrapOperand = 1.125;
+inline constexpr double kMaxMessageRatio = 0.125;
+// Bounds the sum of the integer part, the message, and the shift from sine to cosine.
+inline constexpr double kCosineFrequency =
+    kMaxIntegerPart + kMaxMessageRatio * kMaxBootstrapOperand + 0.25;
 
 // Sum `giant_index` has the product of a diagonal and a rotation of the link's input.
 struct DiagonalTerm {
@@ -54,41 +59,53 @@ struct LinearStage {
   uint32_t giant_element = 0;
 };
 
+// All options have the same keys, and the same constants but for the first factor's.
 struct BootstrapOptions {
   // With 2, two ciphertexts share the transforms as the parts of a complex one.
   size_t operand_count = 1;
   // The results are on this many primes from the start of the pool, or else on the most. Fewer take
-  // less time, with the same keys and constants.
+  // less time.
   std::optional<size_t> output_prime_count;
+  // Zero, or the odd degree of a polynomial that undoes the sine. It takes bit_width(degree)
+  // primes.
+  size_t arcsine_degree = 0;
+  // The message for a slot of 1, over the first prime. Halving it doubles the noise, and divides
+  // the arcsine's error by about 2^(degree + 1).
+  double message_ratio = kMaxMessageRatio;
+  // The error bound rises if these are far from their defaults.
+  double input_scale = 0x1p50;
+  double output_scale = 0x1p50;
 };
 
 struct BootstrapDesign {
   PrimeSet GetInputPrimes() const { return forward_stages.front().data; }
-  double GetInputScale() const { return forward_stages.front().input_scale / operand_count; }
-  PrimeSet GetOutputPrimes() const { return reduction.levels.back(); }
-  double GetOutputScale() const { return reduction.nodes.back().scale; }
-  // The scale of the last stage's sum, read as the reduction's argument.
+  PrimeSet GetOutputPrimes() const { return (arcsine ? *arcsine : cosine).levels.back(); }
+  double GetInputScale() const { return options.input_scale; }
+  double GetOutputScale() const { return (arcsine ? *arcsine : cosine).nodes.back().scale; }
+  // The scale of the last stage's sum, read as the cosine's argument.
   double GetArgumentSumScale() const;
   // What that sum needs added, so that the cosine gives a sine.
-  double GetArgumentOffset() const { return -0.25 / reduction.frequency; }
-  const KeySwitchShape& GetRelinearizationShape(const ReductionNode& node) const {
-    return relinearization_shapes[node.level - 1];
-  }
+  static double GetArgumentOffset() { return -0.25 / kCosineFrequency; }
+  // The smallest for a product on the primes `data`.
+  const KeySwitchShape& GetRelinearizationShape(PrimeSet data) const;
 
   // The exact function of a real operand, and the largest magnitude of its derivative.
   double ComputeResult(double operand) const;
   double GetMaxSlope() const;
 
-  size_t operand_count = 1;
-  double message_ratio = 0;
+  BootstrapOptions options;
   // Two operands a and b are packed as (a + i b) + conj(a - i b), with the first stage's baby
   // shape.
   std::vector<LinearStage> forward_stages;
   // A switch to the sparse secret and RaiseModulus precede these. The sum of the last is added to
   // its conjugate, with its giant shape, before its division.
   std::vector<LinearStage> inverse_stages;
-  ModularReduction reduction;
-  // By level of the reduction.
+  // cos(2 pi kCosineFrequency u) / max_sine.
+  PolynomialProgram cosine;
+  double max_sine = 1;
+  // asin(max_sine * u) / (2 pi message_ratio).
+  std::optional<PolynomialProgram> arcsine;
+  // By descending primes.
   std::vector<KeySwitchShape> relinearization_shapes;
 };
 

@@ -9,7 +9,7 @@
 #include <cmath>
 #include <numbers>
 
-#include "ckks/bootstrap/reduction_error.h"
+#include "ckks/bootstrap/polynomial_error.h"
 #include "ckks/evaluator/evaluator.h"
 #include "ckks/keys/sparse_secret.h"
 
@@ -55,49 +55,63 @@ class ErrorAnalysis {
   BootstrapError Run() && {
     AddForwardTransform();
     AddInverseTransform();
-    const ModularReduction& reduction = design_.reduction;
+    constexpr long double kFullTurn = 2 * std::numbers::pi_v<long double>;
     // The argument is a real or an imaginary part of a coefficient, over the frequency.
-    const double frequency = reduction.frequency;
-    const double constant_bound = (1 + kPerturbationMargin) * constant_bound_ / frequency;
-    const double variance_factor = std::pow((1 + kPerturbationMargin) / frequency, 2);
-    std::vector<SlotError> errors = {
-        {(1 + kPerturbationMargin) * noise_.bound / frequency + constant_bound,
-         variance_factor * (noise_.variance + integer_part_variance_)}};
+    const double gain = (1 + kPerturbationMargin) / kCosineFrequency;
+    SlotError noise{gain * noise_.bound,
+                    gain * gain * (noise_.variance + integer_part_stddev_ * integer_part_stddev_)};
     const LinearStage& last = design_.inverse_stages.back();
     const double sum_scale = design_.GetArgumentSumScale();
-    AddSource(rounding_variance_, sum_scale, 1, errors[0]);
-    AddSource(GetKeyVariance(last.giant_shape, last.data), sum_scale, 1, errors[0]);
-    AddSource(rounding_variance_, reduction.nodes[0].scale, 1, errors[0]);
-    for (const ReductionNode& node : std::span(reduction.nodes).subspan(1)) {
-      SlotError& error = errors.emplace_back();
-      AddSource(rounding_variance_, node.scale, 1, error);
-      if (!node.HasProduct()) continue;
-      AddSource(
-          GetKeyVariance(design_.GetRelinearizationShape(node), reduction.levels[node.level - 1]),
-          node.scale * GetScaleFactor(parameters_, reduction.levels[node.level],
-                                      reduction.levels[node.level - 1]),
-          1, error);
-    }
-    const ReductionError result = BoundReductionError(parameters_, reduction, errors);
-    errors.assign(errors.size(), {});
-    errors[0].bound = constant_bound;
-    const double propagated_constant_bound =
-        BoundReductionError(parameters_, reduction, errors).propagated.bound;
-    const bool is_valid = perturbation_ * std::sqrt(degree_) <= kPerturbationMargin;
-    return {
-        .noise_bound = is_valid ? result.propagated.bound - propagated_constant_bound : INFINITY,
-        .constant_bound = propagated_constant_bound,
-        .approximation_bound = result.approximation_bound,
-        .variance = result.propagated.variance,
+    AddSource(rounding_variance_, sum_scale, 1, noise);
+    AddSource(GetKeyVariance(last.giant_shape, last.data), sum_scale, 1, noise);
+    AddSource(rounding_variance_, design_.cosine.nodes.front().scale, 1, noise);
+    BootstrapError error{
+        .noise_bound = noise.bound,
+        .constant_bound = gain * constant_bound_,
+        .variance = noise.variance,
         .sparse_secret_stddev =
-            result.approximation_bound +
-            result.max_slope * (std::sqrt(variance_factor * integer_part_variance_ / 2) +
-                                integer_part_bias_ / frequency),
-        .failure_probability =
-            kEventProbability * source_count_ * design_.operand_count * parameters_.GetSlotCount()};
+            gain * (integer_part_stddev_ / std::numbers::sqrt2 + integer_part_bias_)};
+    error = PassThrough(design_.cosine,
+                        MakeCosine(1.0L / design_.max_sine, kFullTurn * kCosineFrequency), error);
+    // The cosine's own error differs between the integer parts, and the arcsine's does not.
+    error.sparse_secret_stddev += error.approximation_bound;
+    if (design_.arcsine) {
+      error = PassThrough(
+          *design_.arcsine,
+          MakeArcsine(1 / (kFullTurn * design_.options.message_ratio), design_.max_sine), error);
+    }
+    if (!(perturbation_ * std::sqrt(degree_) <= kPerturbationMargin)) error.noise_bound = INFINITY;
+    error.failure_probability = kEventProbability * source_count_ * design_.options.operand_count *
+                                parameters_.GetSlotCount();
+    return error;
   }
 
  private:
+  // The error of a program's result, given that of its argument.
+  BootstrapError PassThrough(const PolynomialProgram& program, const TargetFunction& target,
+                             const BootstrapError& argument) {
+    std::vector<SlotError> errors = {{argument.GetBound(), argument.variance}};
+    for (const PolynomialNode& node : std::span(program.nodes).subspan(1)) {
+      SlotError& error = errors.emplace_back();
+      AddSource(rounding_variance_, node.scale, 1, error);
+      if (!node.HasProduct()) continue;
+      const PrimeSet data = program.levels[node.level - 1];
+      AddSource(GetKeyVariance(design_.GetRelinearizationShape(data), data),
+                node.scale * GetScaleFactor(parameters_, program.levels[node.level], data), 1,
+                error);
+    }
+    const PolynomialError result = BoundPolynomialError(parameters_, program, target, errors);
+    // Only the sum of the three bounds is certified.
+    const double slope = result.max_slope;
+    return {
+        .noise_bound = result.propagated.bound -
+                       slope * (argument.constant_bound + argument.approximation_bound),
+        .constant_bound = slope * argument.constant_bound,
+        .approximation_bound = slope * argument.approximation_bound + result.approximation_bound,
+        .variance = result.propagated.variance,
+        .sparse_secret_stddev = slope * argument.sparse_secret_stddev};
+  }
+
   // Of one slot, for an operand on `data`.
   double GetKeyVariance(const KeySwitchShape& shape, PrimeSet data) const {
     double variance = 0;
@@ -168,10 +182,10 @@ class ErrorAnalysis {
   }
 
   void AddForwardTransform() {
-    const double ratio = design_.message_ratio;
+    const double ratio = design_.options.message_ratio;
     const double max_slot = std::numbers::sqrt2 * kMaxBootstrapOperand;
     const LinearStage& first = design_.forward_stages.front();
-    if (design_.operand_count == 2) {
+    if (design_.options.operand_count == 2) {
       AddSource(ratio * ratio * GetKeyVariance(first.baby_shape, first.data), first.input_scale, 1,
                 noise_);
       AddSource(ratio * ratio * rounding_variance_, first.input_scale, 1, noise_);
@@ -207,13 +221,11 @@ class ErrorAnalysis {
       // Each of two polynomials may have the event in its real or imaginary part, with either sign.
       source_count_ += 8;
     }
-    integer_part_variance_ = integer_part_stddev_ * integer_part_stddev_;
-    const ModularReduction& reduction = design_.reduction;
     // The offset is rounded to the scale of the sum.
-    integer_part_bias_ = reduction.frequency *
-                         (GetScaleMismatch(design_.inverse_stages,
-                                           reduction.nodes[0].scale / (2 * reduction.frequency)) +
-                          1 / design_.GetArgumentSumScale());
+    const double stated_scale = design_.cosine.nodes.front().scale / (2 * kCosineFrequency);
+    integer_part_bias_ =
+        kCosineFrequency * (GetScaleMismatch(design_.inverse_stages, stated_scale) +
+                            1 / design_.GetArgumentSumScale());
     constant_bound_ += integer_part_bias_;
   }
 
@@ -227,7 +239,6 @@ class ErrorAnalysis {
   SlotError noise_;
   double constant_bound_ = 0;
   double integer_part_stddev_ = 0;
-  double integer_part_variance_ = 0;
   double integer_part_bias_ = 0;
   double perturbation_ = 0;
   double source_count_ = 0;

@@ -18,13 +18,13 @@ struct BootstrapError {
   double noise_bound = 0;
   // From the rounding of the transforms' plaintexts and scales.
   double constant_bound = 0;
-  // From the reduction's polynomial.
+  // From the polynomials.
   double approximation_bound = 0;
 
   // Twice the variance of the real part over repeated encryptions, as for circular complex noise.
   double variance = 0;
   // Bounds the deviation of the part that is a function of the integer part, and so of the sparse
-  // secret. Only added noise 2^15 times as large protects that secret for 2^30 outputs.
+  // secret. Added noise k times as large protects that secret for k^2 outputs.
   double sparse_secret_stddev = 0;
   // That any slot of any result exceeds the bound. The integer part cannot leave its range.
   double failure_probability = 0;

@@ -22,9 +22,9 @@ BootstrapSettings GetDefaultBootstrapSettings(size_t ring_degree) {
     return (slot_bits + count - 1 - index) / count;
   };
   return {
-      .forward_factors = {{get_share(0, 3), 7, 1, -4, -10},
-                          {get_share(1, 3), 7, 1, 0, -10},
-                          {get_share(2, 3), 7, 1, 4, -10}},
+      .forward_factors = {{get_share(0, 3), 7, 1, 0, -10},
+                          {get_share(1, 3), 7, 1, -2, -10},
+                          {get_share(2, 3), 7, 1, 2, -10}},
       .raised_factor_bit_count = get_share(0, 4),
       .inverse_factors = {{get_share(1, 4), 5, 2, 2.5, 1},
                           {get_share(2, 4), 5, 2, 0.5, 1},
@@ -32,11 +32,10 @@ BootstrapSettings GetDefaultBootstrapSettings(size_t ring_degree) {
       .reduction_divisor_bits = {50, 62, 60, 57, 50, 58, 50, 50},
       .relinearization_levels = {0, 4},
       .max_output_prime_count = 16,
-      .message_ratio = 0.125,
-      .packed_scale = 0x1p50,
+      .first_factor_scale = 0x1p47,
       .raised_factor_scale = 0x1p49,
       .argument_scale = std::exp2(55.75),
-      .output_scale = 0x1p50,
+      .arcsine_argument_scale = 0x1p51,
   };
 }
 

@@ -55,10 +55,13 @@ class BootstrapEmitter {
     std::vector<uint32_t> results = EmitUnpacking(value);
     for (uint32_t& result : results) {
       result = EmitSum({{result, 1}}, GetBasis(result), design_.GetArgumentSumScale(),
-                       design_.GetArgumentOffset());
-      result = EmitDivision(result, design_.reduction.levels[0], design_.reduction.nodes[0].scale);
+                       ckks::BootstrapDesign::GetArgumentOffset());
+      result = EmitDivision(result, design_.cosine.levels[0], design_.cosine.nodes[0].scale);
     }
-    for (uint32_t& result : results) result = EmitReduction(result);
+    for (uint32_t& result : results) {
+      result = EmitPolynomial(design_.cosine, result);
+      if (design_.arcsine) result = EmitPolynomial(*design_.arcsine, result);
+    }
     return results;
   }
 
@@ -299,8 +302,8 @@ class BootstrapEmitter {
     HoistedOperation operation{
         .input = value,
         .terms = {{0}, {conjugation}},
-        .scales = std::vector(design_.operand_count, design_.GetArgumentSumScale())};
-    if (design_.operand_count == 2) {
+        .scales = std::vector(design_.options.operand_count, design_.GetArgumentSumScale())};
+    if (design_.options.operand_count == 2) {
       const auto add_unit = [&](uint32_t exponent) {
         return AddImaginaryUnitPower(exponent, stage.giant_shape.GetBasis());
       };
@@ -312,22 +315,21 @@ class BootstrapEmitter {
     return EmitHoisted({parameters_, stage.data, stage.giant_shape}, operation);
   }
 
-  uint32_t EmitReduction(uint32_t argument) {
-    const ckks::ModularReduction& reduction = design_.reduction;
+  uint32_t EmitPolynomial(const ckks::PolynomialProgram& polynomial, uint32_t argument) {
     std::vector<uint32_t> values = {argument};
-    for (const ckks::ReductionNode& node : std::span(reduction.nodes).subspan(1)) {
+    for (const ckks::PolynomialNode& node : std::span(polynomial.nodes).subspan(1)) {
       std::vector<SumTerm> terms;
-      for (const ckks::ReductionTerm& term : node.terms) {
+      for (const ckks::PolynomialTerm& term : node.terms) {
         terms.push_back({values[term.left], term.multiplier});
         if (term.right) terms.back().right = values[*term.right];
       }
       uint32_t sum =
-          EmitSum(terms, {reduction.levels[node.level - 1]}, node.sum_scale, node.constant);
+          EmitSum(terms, {polynomial.levels[node.level - 1]}, node.sum_scale, node.constant);
       if (node.HasProduct()) {
-        sum =
-            EmitKeySwitch(sum, v1::KEY_ROLE_RELINEARIZATION, design_.GetRelinearizationShape(node));
+        sum = EmitKeySwitch(sum, v1::KEY_ROLE_RELINEARIZATION,
+                            design_.GetRelinearizationShape(GetBasis(sum).data));
       }
-      values.push_back(EmitDivision(sum, reduction.levels[node.level], node.scale));
+      values.push_back(EmitDivision(sum, polynomial.levels[node.level], node.scale));
     }
     return values.back();
   }
@@ -351,7 +353,7 @@ v1::Plan MakeBootstrapPlan(const ckks::Parameters& parameters,
                            const ckks::BootstrapDesign& design) {
   Program program;
   std::vector<uint32_t> operands;
-  while (operands.size() < design.operand_count) {
+  while (operands.size() < design.options.operand_count) {
     operands.push_back(program.values.size());
     program.values.push_back(
         plan::MakeValue(parameters, {{design.GetInputPrimes()}}, design.GetInputScale()));
@@ -367,7 +369,7 @@ v1::Plan MakeBootstrapPlan(const ckks::Parameters& parameters,
   }
   Circuit circuit;
   circuit.nodes.emplace_back().name = "bootstrap";
-  circuit.input_count = design.operand_count;
+  circuit.input_count = design.options.operand_count;
   Graph graph;
   graph.nodes.emplace_back();
   v1::Plan plan;

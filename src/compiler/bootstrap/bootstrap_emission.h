@@ -10,8 +10,8 @@
 namespace keylease::compiler {
 
 // Appends per-chunk instructions of `node` to `program`, raises its `max_key_bytes` to the largest
-// key, and returns one result per operand. There are design.operand_count operands, each of two
-// polynomials over Q, on at least design.GetInputPrimes() and at design.GetInputScale().
+// key, and returns one result per operand. There are one or two operands, as in `design`, each of
+// two polynomials over Q, on at least design.GetInputPrimes() and at design.GetInputScale().
 std::vector<uint32_t> EmitBootstrap(const ckks::Parameters& parameters,
                                     const ckks::BootstrapDesign& design,
                                     std::span<const uint32_t> operands, NodeId node,

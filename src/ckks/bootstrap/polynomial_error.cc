@@ -7,7 +7,7 @@
 // The error of a product is x dy + y dx + dx dy. With the last term counted as an error that the
 // node adds, the errors obey a linear recurrence whose gains are exactly those derivatives.
 
-#include "ckks/bootstrap/reduction_error.h"
+#include "ckks/bootstrap/polynomial_error.h"
 
 #include <algorithm>
 #include <cmath>
@@ -22,6 +22,8 @@ using Real = long double;
 constexpr Real kPi = std::numbers::pi_v<Real>;
 // m over d.
 constexpr size_t kOversampling = 16;
+// The least d, at which a target's tail is negligible.
+constexpr size_t kMinDegree = 64;
 // Bounds the relative error of one coefficient, product or sum below, several times over.
 constexpr Real kOperationError = 16 * std::numeric_limits<Real>::epsilon();
 
@@ -34,18 +36,18 @@ struct ExactNode {
 };
 
 std::vector<ExactNode> ListExactNodes(const Parameters& parameters,
-                                      const ModularReduction& reduction) {
-  const std::vector<ReductionNode>& nodes = reduction.nodes;
+                                      const PolynomialProgram& program) {
+  const std::vector<PolynomialNode>& nodes = program.nodes;
   std::vector<ExactNode> exact_nodes(nodes.size());
   for (size_t index = 1; index < nodes.size(); ++index) {
-    const ReductionNode& node = nodes[index];
+    const PolynomialNode& node = nodes[index];
     ExactNode& exact = exact_nodes[index];
     Real sum_scale = node.scale;
-    for (const size_t prime : reduction.levels[node.level - 1] - reduction.levels[node.level]) {
+    for (const size_t prime : program.levels[node.level - 1] - program.levels[node.level]) {
       sum_scale *= parameters.GetPrime(prime);
     }
     exact.constant = std::round(node.constant * node.sum_scale) / sum_scale;
-    for (const ReductionTerm& term : node.terms) {
+    for (const PolynomialTerm& term : node.terms) {
       exact.coefficients.push_back(Real{term.multiplier} * nodes[term.left].scale *
                                    (term.right ? nodes[*term.right].scale : 1) / sum_scale);
       exact.degree = std::max(exact.degree, exact_nodes[term.left].degree +
@@ -59,11 +61,11 @@ std::vector<ExactNode> ListExactNodes(const Parameters& parameters,
 struct GridPoint {
   std::vector<Real> values;
   std::vector<Real> gains;
-  // Bounds the floating-point error of the result and of the cosine that it is compared with.
+  // Bounds the floating-point error of the result.
   Real rounding_error = 0;
 };
 
-GridPoint EvaluateNodes(const std::vector<ReductionNode>& nodes,
+GridPoint EvaluateNodes(const std::vector<PolynomialNode>& nodes,
                         const std::vector<ExactNode>& exact_nodes, Real argument) {
   GridPoint point{std::vector<Real>(nodes.size(), argument), std::vector<Real>(nodes.size())};
   std::vector<Real>& values = point.values;
@@ -72,7 +74,7 @@ GridPoint EvaluateNodes(const std::vector<ReductionNode>& nodes,
     values[index] = exact_nodes[index].constant;
     magnitude_sums[index] = std::abs(values[index]);
     for (size_t position = 0; position < nodes[index].terms.size(); ++position) {
-      const ReductionTerm& term = nodes[index].terms[position];
+      const PolynomialTerm& term = nodes[index].terms[position];
       const Real addend = exact_nodes[index].coefficients[position] * values[term.left] *
                           (term.right ? values[*term.right] : 1);
       values[index] += addend;
@@ -83,7 +85,7 @@ GridPoint EvaluateNodes(const std::vector<ReductionNode>& nodes,
   for (size_t index = nodes.size(); index-- > 0;) {
     point.rounding_error += kOperationError * magnitude_sums[index] * std::abs(point.gains[index]);
     for (size_t position = 0; position < nodes[index].terms.size(); ++position) {
-      const ReductionTerm& term = nodes[index].terms[position];
+      const PolynomialTerm& term = nodes[index].terms[position];
       const Real gain = point.gains[index] * exact_nodes[index].coefficients[position];
       point.gains[term.left] += gain * (term.right ? values[*term.right] : 1);
       if (term.right) point.gains[*term.right] += gain * values[term.left];
@@ -92,19 +94,9 @@ GridPoint EvaluateNodes(const std::vector<ReductionNode>& nodes,
   return point;
 }
 
-// Bounds the Chebyshev series of cos(angle * u) beyond `degree`. Coefficient k is 2 J_k(angle), and
-// |J_k(x)| <= (x / 2)^k / k!.
-Real BoundCosineTail(Real angle, size_t degree) {
-  const Real ratio = angle / 2 / (degree + 2);
-  if (ratio >= 1) return INFINITY;
-  Real term = 2;
-  for (size_t order = 1; order <= degree + 1; ++order) term *= angle / 2 / order;
-  return term / (1 - ratio);
-}
-
 // By node: its own error plus the products of its operands' errors, which are bounded by
 // magnitudes.
-std::vector<Real> AddSecondOrderErrors(const std::vector<ReductionNode>& nodes,
+std::vector<Real> AddSecondOrderErrors(const std::vector<PolynomialNode>& nodes,
                                        const std::vector<ExactNode>& exact_nodes,
                                        const std::vector<Real>& magnitudes,
                                        std::span<const SlotError> added_errors) {
@@ -127,14 +119,36 @@ std::vector<Real> AddSecondOrderErrors(const std::vector<ReductionNode>& nodes,
 
 }  // namespace
 
-ReductionError BoundReductionError(const Parameters& parameters, const ModularReduction& reduction,
-                                   std::span<const SlotError> added_errors) {
-  const std::vector<ReductionNode>& nodes = reduction.nodes;
-  const std::vector<ExactNode> exact_nodes = ListExactNodes(parameters, reduction);
-  const size_t cell_count = kOversampling * exact_nodes.back().degree;
+// Coefficient k is 2 J_k(angle), and |J_k(x)| <= (x / 2)^k / k!.
+TargetFunction MakeCosine(Real factor, Real angle) {
+  const auto bound_tail = [=](size_t degree) -> Real {
+    const Real ratio = angle / 2 / (degree + 2);
+    Real term = 2 * factor;
+    for (size_t order = 1; order <= degree + 1; ++order) term *= angle / 2 / order;
+    return ratio < 1 ? term / (1 - ratio) : INFINITY;
+  };
+  return {[=](Real argument) { return factor * std::cos(angle * argument); },
+          kOperationError * factor * (1 + angle), bound_tail};
+}
+
+// The arcsine is at most pi / 2 on the unit disc, which contains a Bernstein ellipse of the
+// argument.
+TargetFunction MakeArcsine(Real factor, Real radius) {
+  const Real decay = (1 + std::sqrt(1 - radius * radius)) / radius;
+  return {[=](Real argument) { return factor * std::asin(radius * argument); },
+          kOperationError * factor,
+          [=](size_t degree) { return factor * kPi / std::pow(decay, degree) / (decay - 1); }};
+}
+
+PolynomialError BoundPolynomialError(const Parameters& parameters, const PolynomialProgram& program,
+                                     const TargetFunction& target,
+                                     std::span<const SlotError> added_errors) {
+  const std::vector<PolynomialNode>& nodes = program.nodes;
+  const std::vector<ExactNode> exact_nodes = ListExactNodes(parameters, program);
+  const size_t degree = std::max(exact_nodes.back().degree, kMinDegree);
+  const size_t cell_count = kOversampling * degree;
   // The excess covers the floating-point error of the magnitudes, the gains and the points.
   const Real grid_factor = (1 + 0x1p-20L) / std::cos(kPi / 2 / kOversampling);
-  const Real angle = 2 * kPi * reduction.frequency;
 
   std::vector<GridPoint> points;
   std::vector<Real> magnitudes(nodes.size());
@@ -145,9 +159,8 @@ ReductionError BoundReductionError(const Parameters& parameters, const ModularRe
     for (size_t index = 0; index < nodes.size(); ++index) {
       magnitudes[index] = std::max(magnitudes[index], grid_factor * std::abs(point.values[index]));
     }
-    const Real cosine = reduction.output_factor * std::cos(angle * argument);
-    distance = std::max(distance, std::abs(point.values.back() - cosine) + point.rounding_error +
-                                      kOperationError * angle * reduction.output_factor);
+    distance = std::max(distance, std::abs(point.values.back() - target.evaluate(argument)) +
+                                      point.rounding_error + target.evaluation_error);
   }
 
   const std::vector<Real> added =
@@ -166,8 +179,8 @@ ReductionError BoundReductionError(const Parameters& parameters, const ModularRe
     bound = std::max(bound, point_bound);
     variance = std::max(variance, point_variance);
   }
-  // The cosine is a polynomial of that degree plus a tail.
-  const Real tail = reduction.output_factor * BoundCosineTail(angle, exact_nodes.back().degree);
+  // The target is a polynomial of that degree plus a tail.
+  const Real tail = target.bound_tail(degree);
   return {.approximation_bound = static_cast<double>(grid_factor * (distance + tail) + tail),
           .max_slope = static_cast<double>(grid_factor * slope),
           .propagated = {static_cast<double>(grid_factor * bound),

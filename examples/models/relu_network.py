@@ -14,7 +14,10 @@ patients = patients[["worst radius", "worst texture", "worst smoothness", "worst
 training, records, labels, _ = train_test_split(patients, diagnoses, random_state=0)
 network = MLPClassifier((8, 4), alpha=1, max_iter=2000, random_state=0)
 model = make_pipeline(StandardScaler(), network).fit(training, labels)
-circuit = keylease.convert_sklearn(model, "relu_network", samples=training, max_error=0.01)
+# The benchmark of this model includes its sigmoid. The default, link="client", is faster.
+circuit = keylease.convert_sklearn(
+    model, "relu_network", samples=training, max_error=0.01, link="server"
+)
 expected = model.predict_proba(records)[:, 1]
 
 if __name__ == "__main__":

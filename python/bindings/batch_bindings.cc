@@ -91,6 +91,7 @@ void BindLabels(nb::module_& module) {
       .def("__init__", CreateRowLabels)
       .def_ro("columns", &RowLabels::columns)
       .def_rw("may_skip_rows", &RowLabels::may_skip_rows)
+      .def_ro("unknown_category_counts", &RowLabels::unknown_category_counts)
       .def_prop_ro("skip_reasons", GetSkipReasons);
   module.def("match_columns", [](const Texts& names, const Texts& labels, const Texts& others) {
     return Unwrap(client::MatchColumns(names, labels, others));

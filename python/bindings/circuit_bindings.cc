@@ -2,6 +2,7 @@
 #include "base/digest.h"
 #include "client/bound_plan.h"
 #include "client/records/preprocessing.h"
+#include "client/records/unknown_categories.h"
 #include "compiler/compiler.h"
 #include "compiler/frontend/reference.h"
 #include "compiler/passes/plan_interface.h"
@@ -43,7 +44,7 @@ std::vector<ValueLayout> DescribeValues(
   return layouts;
 }
 
-// The cleartext evaluation checks neither ranges nor resolutions.
+// The cleartext evaluation checks neither the ranges nor the resolutions of elements.
 std::unique_ptr<v1::PlanInput> DescribeUnboundedInput(const compiler::CircuitNode& node) {
   auto input = std::make_unique<v1::PlanInput>();
   compiler::DescribeInputColumns(node, *input);
@@ -60,9 +61,11 @@ nb::list EvaluateCircuit(const Circuit& circuit, const std::vector<InputMatrix>&
     for (size_t index = 0; index < inputs.size(); ++index) {
       const compiler::CircuitNode& node = circuit.nodes.at(index);
       const std::span<const double> values(inputs[index].data(), inputs[index].size());
-      records.push_back(node.preprocessing ? Unwrap(client::PreprocessRecords(
-                                                 *DescribeUnboundedInput(node), values))
-                                           : compiler::Records(values.begin(), values.end()));
+      const bool is_checked =
+          node.preprocessing || std::ranges::any_of(values, client::IsMissingInteger);
+      records.push_back(
+          is_checked ? Unwrap(client::PreprocessRecords(*DescribeUnboundedInput(node), values))
+                     : compiler::Records(values.begin(), values.end()));
     }
     records = Unwrap(compiler::EvaluateCircuit(circuit, records));
   }
@@ -111,6 +114,9 @@ void BindPlan(nb::module_& module) {
       .def_prop_ro("circuit_digest",
                    [](const BoundPlan& self) { return EncodeHex(self.plan->circuit_digest()); })
       .def_prop_ro("is_per_batch", [](const BoundPlan& self) { return self.plan->is_per_batch(); })
+      .def_prop_ro(
+          "accepts_unknown_categories",
+          [](const BoundPlan& self) { return client::AcceptsUnknownCategories(*self.plan); })
       .def_prop_ro("key_bytes",
                    [](const BoundPlan& self) {
                      return plan::GetKeyBytes(self.context->GetParameters(),

@@ -42,9 +42,11 @@ class PendingJob {
 void CreateSubmission(Submission* self, Client& client, const BoundPlan& plan,
                       const std::map<std::string, InputMatrix>& matrices, client::RowLabels* labels,
                       bool saves_labels, std::optional<std::string> idempotency_key,
-                      bool allow_missing_inputs) {
+                      bool allow_missing_inputs,
+                      client::UnknownCategoryCounts unknown_category_counts) {
   client::JobRequest request{.plan = plan,
                              .saves_labels = saves_labels,
+                             .unknown_category_counts = std::move(unknown_category_counts),
                              .idempotency_key = std::move(idempotency_key),
                              .allow_missing_inputs = allow_missing_inputs};
   for (const auto& [name, matrix] : matrices) {
@@ -93,8 +95,8 @@ void BindSubmission(nb::module_& module) {
           ReleaseGil());
   nb::class_<Submission>(module, "Submission")
       .def("__init__", CreateSubmission, nb::arg(), nb::arg(), nb::arg().noconvert(),
-           nb::arg().none(), nb::arg(), nb::arg().none(), nb::arg(), nb::keep_alive<1, 2>(),
-           nb::keep_alive<1, 4>())
+           nb::arg().none(), nb::arg(), nb::arg().none(), nb::arg(), nb::arg(),
+           nb::keep_alive<1, 2>(), nb::keep_alive<1, 4>())
       .def("encrypt", Encrypt, ReleaseGil())
       .def(
           "submit",

@@ -13,6 +13,7 @@
 #include "client/records/cell_conversion.h"
 #include "client/records/column_matching.h"
 #include "client/records/preprocessing.h"
+#include "client/records/unknown_categories.h"
 
 namespace keylease::python {
 namespace {
@@ -26,7 +27,11 @@ const v1::PlanInput& GetInput(const ValueLayout& layout) {
 // for numbers among which None differs from NaN.
 std::vector<std::string> ListColumnKinds(const ValueLayout& layout) {
   const v1::PlanInput& input = GetInput(layout);
-  std::vector<std::string> kinds(input.preprocessing().columns_size(), "unused");
+  if (!input.has_preprocessing()) return {};
+  std::vector<std::string> kinds;
+  for (const bool is_used : client::FindUsedColumns(input)) {
+    kinds.emplace_back(is_used ? "number" : "unused");
+  }
   for (const v1::Preprocessing::Element& element : input.preprocessing().elements()) {
     const size_t index = element.column_index();
     const bool is_nullable =
@@ -104,6 +109,30 @@ std::map<uint64_t, std::pair<std::string, std::string>> FindInvalidRows(
   return errors;
 }
 
+// `input_count` is that of the circuit.
+client::UnknownCategoryCounts CountUnknownCategories(const ValueLayout& layout,
+                                                     const InputMatrix& records,
+                                                     size_t input_count) {
+  client::UnknownCategoryCounts counts;
+  client::UnknownCategoryCounter(GetInput(layout), input_count)
+      .CountRecords({records.data(), records.size()}, counts);
+  return counts;
+}
+
+std::vector<size_t> GetShape(const ValueLayout& layout) {
+  const auto& shape = GetInput(layout).shape();
+  return {shape.begin(), shape.end()};
+}
+
+void CheckSameRowCount(const std::vector<std::pair<std::string, uint64_t>>& counts_by_input) {
+  std::vector<client::InputRowCount> row_counts;
+  row_counts.reserve(counts_by_input.size());
+  for (const auto& [name, count] : counts_by_input) {
+    row_counts.push_back({"input " + QuoteText(name), count});
+  }
+  Unwrap(client::CheckSameRowCount(row_counts));
+}
+
 }  // namespace
 
 void BindValueLayout(nb::module_& module) {
@@ -119,10 +148,15 @@ void BindValueLayout(nb::module_& module) {
       .def_prop_ro("float32_columns", ListFlaggedColumns<&Element::requires_float32>)
       .def_prop_ro("dtype_groups", ListDtypeGroups)
       .def_prop_ro("distinct_null_columns", ListFlaggedColumns<DistinguishesNull>)
+      .def_prop_ro("shape", GetShape)
       .def("convert_texts", ConvertTexts)
+      .def("count_unknown_categories", CountUnknownCategories)
       .def("find_invalid_rows", FindInvalidRows, ReleaseGil());
   module.attr("AMBIGUOUS_CELL") = client::kAmbiguousCell;
   module.attr("NULL_CELL") = client::kNullCell;
+  module.def("check_same_row_count", CheckSameRowCount);
+  module.attr("MISSING_INTEGERS") =
+      std::vector(client::kMissingIntegers.begin(), client::kMissingIntegers.end());
   module.def("make_distinct_names", client::MakeDistinctNames);
 }
 

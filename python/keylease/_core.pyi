@@ -69,6 +69,9 @@ class Parameters:
 
 AMBIGUOUS_CELL: float
 NULL_CELL: float
+MISSING_INTEGERS: list[float]
+
+def check_same_row_count(counts_by_input: Sequence[tuple[str, int]], /) -> None: ...
 
 class ValueLayout:
     name: str
@@ -81,6 +84,8 @@ class ValueLayout:
     float32_columns: list[int]
     dtype_groups: list[tuple[list[int], str]]
     distinct_null_columns: list[int]
+    shape: list[int]
+    def count_unknown_categories(self, records: _Floats, input_count: int, /) -> dict[str, int]: ...
     def convert_texts(
         self, column_index: int, cells: Sequence[tuple[bytes, bool]], /
     ) -> list[float]: ...
@@ -91,6 +96,8 @@ class Plan:
 
     @property
     def error_bound(self) -> float: ...
+    @property
+    def accepts_unknown_categories(self) -> bool: ...
     @property
     def key_bytes(self) -> int: ...
     @property
@@ -152,6 +159,7 @@ class RowLabels:
     columns: list[LabelColumn]
     skip_reasons: dict[int, str]
     may_skip_rows: bool
+    unknown_category_counts: dict[str, int] | None
     def __init__(self, columns: Sequence[LabelColumn], skip_reasons: dict[int, str], /) -> None: ...
 
 class JobStatus:
@@ -192,6 +200,7 @@ class Submission:
         saves_labels: bool,
         idempotency_key: str | None,
         allow_missing_inputs: bool,
+        unknown_category_counts: dict[str, int],
         /,
     ) -> None: ...
     def encrypt(self, callbacks: Callbacks, /) -> MemoryBatch: ...

@@ -9,7 +9,7 @@ import itertools
 import math
 import sys
 from collections import deque
-from collections.abc import Iterable, Mapping, Sized
+from collections.abc import Iterable, Mapping, Sequence, Sized
 from decimal import Decimal
 from fractions import Fraction
 from typing import Any, TypeAlias
@@ -123,6 +123,27 @@ def convert_numbers(values: Any, description: str, depth: int = 0) -> Numbers:
         f"{description} has a value of type {type(values).__name__}, expected numbers in a list, "
         "a NumPy array or a table"
     )
+
+
+def flatten_records(
+    records: NDArray[Any], value_count: int, shape: Sequence[int], description: str
+) -> NDArray[Any]:
+    """Return an array of three or more axes as a matrix with one row per record.
+
+    A record must be flat, or have the declared `shape`, which may be empty. Axes of size 1 do not
+    change the order of its values, so they are ignored.
+    """
+
+    def squeeze(sizes: Sequence[int]) -> list[int]:
+        return [size for size in sizes if size != 1]
+
+    allowed_shapes = [[value_count], *([shape] if shape else [])]
+    if squeeze(records.shape[1:]) in map(squeeze, allowed_shapes):
+        return records.reshape(-1, value_count)
+    expected = " or ".join(
+        f"(record_count, {', '.join(map(str, sizes))})" for sizes in allowed_shapes[::-1]
+    )
+    raise InvalidInputError(f"{description} has shape {records.shape}, expected {expected}")
 
 
 def convert_pandas_column(column: Any, description: str) -> Numbers:

@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING, Any, Literal, TypeAlias
 
 import numpy as np
@@ -21,6 +21,7 @@ from keylease._numbers import (
     convert_pandas_column,
     describe_common_dtype,
     find_numeric_dtype,
+    flatten_records,
     get_container_name,
     is_instance_of,
     is_pandas_missing,
@@ -48,6 +49,15 @@ OnInvalid: TypeAlias = Literal["refuse", "skip"]
 
 
 @dataclass(frozen=True)
+class InputSummary:
+    """What a result needs of its job's records. The defaults leave it to the home directory."""
+
+    row_index: "RowIndex | None" = None
+    skipped: dict[int, str] = field(default_factory=dict)
+    unknown_category_counts: dict[str, int] | None = None
+
+
+@dataclass(frozen=True)
 class ConvertedInputs:
     """One matrix per given input, with one row per record.
 
@@ -56,6 +66,7 @@ class ConvertedInputs:
         skipped: By row index, why a row is not in the matrices.
         may_skip_rows: Whether `on_invalid` is "skip".
         needs_job: False if no record remains, and the result consists of the skipped rows.
+        unknown_category_counts: Of the records in the matrices, as in `Result`.
     """
 
     matrices: dict[str, Floats]
@@ -63,6 +74,10 @@ class ConvertedInputs:
     skipped: dict[int, str] = field(default_factory=dict)
     may_skip_rows: bool = False
     needs_job: bool = True
+    unknown_category_counts: dict[str, int] = field(default_factory=dict)
+
+    def get_summary(self) -> InputSummary:
+        return InputSummary(self.row_index, self.skipped, self.unknown_category_counts)
 
 
 def convert_inputs(
@@ -102,9 +117,15 @@ def convert_inputs(
         row_indexes.append(None if table is None else table.row_index)
     check_positional_labels(positional_labels)
     converted = ConvertedInputs(matrices, get_common_index(row_indexes))
-    if on_invalid == "refuse":
-        return converted
-    return _skip_invalid_rows(converted, layouts, requires_valid_record=requires_valid_record)
+    if on_invalid == "skip":
+        converted = _skip_invalid_rows(
+            converted, layouts, requires_valid_record=requires_valid_record
+        )
+    counts: dict[str, int] = {}
+    for layout in layouts:
+        if layout.name in converted.matrices:
+            counts |= layout.count_unknown_categories(converted.matrices[layout.name], len(layouts))
+    return replace(converted, unknown_category_counts=counts)
 
 
 def split_elements(columns: Floats, length: int, is_complex: bool) -> NDArray[Any]:
@@ -269,8 +290,7 @@ def _skip_invalid_rows(
     records: ConvertedInputs, layouts: Sequence[ValueLayout], *, requires_valid_record: bool
 ) -> ConvertedInputs:
     row_counts = {name: len(matrix) for name, matrix in records.matrices.items()}
-    if len(set(row_counts.values())) > 1:
-        raise InvalidInputError(f"the inputs have different record counts: {row_counts}")
+    _core.check_same_row_count(list(row_counts.items()))
     errors: dict[int, tuple[str, str]] = {}
     for layout in layouts:
         if layout.name in records.matrices:
@@ -370,8 +390,8 @@ def _shape_matrix(array: Numbers, layout: ValueLayout, description: str) -> Floa
     length = _count_columns(layout)
     if array.ndim <= 1:
         array = array.reshape(-1, 1) if length == 1 else array.reshape(1, array.size)
-    elif array.ndim > 2 and math.prod(array.shape[1:]) == length:
-        array = array.reshape(-1, length)
+    elif array.ndim > 2:
+        array = flatten_records(array, length, layout.shape, description)
     if array.dtype.kind == "c" and not layout.is_complex:
         raise InvalidInputError(f"{description} is real, but got complex numbers")
     if array.ndim == 2 and layout.is_complex and array.shape[1] == length:

@@ -226,7 +226,7 @@ class AsyncClient:
             await call.wait_for_signal()
             if encrypted_result := submission.finish_attempt(job, callbacks):
                 return await call.run_step(
-                    client._decrypt, encrypted_result, records.row_index, records.skipped, callbacks
+                    client._decrypt, encrypted_result, records.get_summary(), callbacks
                 )
             job = await call.run_step(submission.start, callbacks, call.signal)
 
@@ -299,7 +299,9 @@ class AsyncScorer:
                         scoring.run_step, connection, self._client._make_callbacks()
                     )
                     await call.wait_for_signal()
-                return Result(*scoring.get_result(), records.row_index, {})
+                return Result(
+                    *scoring.get_result(), records.row_index, {}, records.unknown_category_counts
+                )
             finally:
                 scoring.leave()
 

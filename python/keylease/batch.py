@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from typing import Any, Self
 
 from keylease import _core
-from keylease._tables import RowIndex
+from keylease._records import InputSummary
 
 
 class EncryptedBatch:
@@ -22,13 +22,11 @@ class EncryptedBatch:
     def __init__(
         self,
         batch: _core.MemoryBatch,
-        row_index: "RowIndex | None" = None,
-        skipped: dict[int, str] | None = None,
+        summary: InputSummary | None = None,
     ) -> None:
         """Users get a batch from `Client.encrypt`, `load` or `merge` instead."""
         self._batch = batch
-        self._row_index = row_index
-        self._skipped = skipped
+        self._summary = summary or InputSummary()
         self.job_id = batch.job_id
         self.record_count = batch.record_count
         self.generation = batch.generation
@@ -40,12 +38,20 @@ class EncryptedBatch:
 
     @classmethod
     def merge(cls, batches: Iterable["EncryptedBatch"]) -> Self:
-        """Join batches that hold different inputs of the same records, with the same row labels."""
+        """Join batches that hold different inputs of the same rows.
+
+        They must have the same row labels, if any, and have skipped the same rows.
+        """
         batches = list(batches)
         merged = _core.MemoryBatch.merge([batch._batch for batch in batches])
-        indexes = (batch._row_index for batch in batches if batch._row_index is not None)
-        skipped = (batch._skipped for batch in batches if batch._skipped)
-        return cls(merged, next(indexes, None), next(skipped, None))
+        summaries = [batch._summary for batch in batches]
+        indexes = (summary.row_index for summary in summaries if summary.row_index is not None)
+        skipped = (summary.skipped for summary in summaries if summary.skipped)
+        counts: dict[str, int] | None = {}
+        for summary in summaries:
+            other_counts = summary.unknown_category_counts
+            counts = None if counts is None or other_counts is None else counts | other_counts
+        return cls(merged, InputSummary(next(indexes, None), next(skipped, {}), counts))
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the file that `keylease submit` takes."""

@@ -6,7 +6,7 @@ import os
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Literal, Self, TypeAlias
 
 from numpy.typing import NDArray
 
@@ -17,6 +17,8 @@ from keylease.errors import InvalidCircuitError, InvalidInputError
 from keylease.values import Node, Value
 
 DEFAULT_MAX_ERROR = 0.001
+# Who applies an output's final sigmoid, tanh, exponential or softmax.
+LinkOwner: TypeAlias = Literal["client", "server"]
 
 
 class Circuit:
@@ -46,6 +48,7 @@ class Circuit:
         *,
         max_error: float = DEFAULT_MAX_ERROR,
         max_records: int | None = None,
+        link: LinkOwner = "server",
     ) -> Self:
         """Build the circuit that computes `outputs`. A single value is named "output".
 
@@ -54,11 +57,15 @@ class Circuit:
             outputs: The values to return, by name.
             max_error: The largest absolute error that the circuit may have.
             max_records: The largest batch. Required with `sum_records`.
+            link: With "client", an output's final sigmoid, tanh, exponential or softmax is applied
+                after decryption. That is faster, and shows its argument to the secret's holder.
         """
         named_outputs = {"output": outputs} if isinstance(outputs, Value) else outputs
         document: dict[str, object] = {"name": name, "max_error": float(max_error)}
         if max_records is not None:
             document["max_records"] = int(max_records)
+        if link != "server":
+            document["link"] = link
         return cls(json.dumps(document | _describe_graph(named_outputs)))
 
     @classmethod

@@ -12,9 +12,8 @@ from keylease import _core
 from keylease._core import CatalogModel, JobStatus, KeyReport, KeyStatus, Parameters, Plan
 from keylease._deadline import Deadline, convert_timeout, limit_time
 from keylease._pipeline import BatchKeys, Pipeline, iterate_until_error, unwrap_batch
-from keylease._records import ConvertedInputs, Inputs, OnInvalid, convert_inputs
+from keylease._records import ConvertedInputs, Inputs, InputSummary, OnInvalid, convert_inputs
 from keylease._row_labels import LabelTexts, encode_index, is_row_numbering
-from keylease._tables import RowIndex
 from keylease.batch import EncryptedBatch
 from keylease.catalog import encode_version
 from keylease.circuit import Circuit, resolve_parameters
@@ -283,7 +282,7 @@ class Client:
                 return create_skipped_result(plan, records)
             submission = self._create_submission(plan, records, idempotency_key)
             encrypted_result = submission.submit_and_wait(callbacks)
-            return self._decrypt(encrypted_result, records.row_index, records.skipped, callbacks)
+            return self._decrypt(encrypted_result, records.get_summary(), callbacks)
 
     def run_many(
         self,
@@ -332,7 +331,7 @@ class Client:
             while (encrypted := submission.finish_attempt(job, callbacks)) is None:
                 job = start_job(submission)
             with deadline.enforce():
-                return self._decrypt(encrypted, records.row_index, records.skipped, callbacks)
+                return self._decrypt(encrypted, records.get_summary(), callbacks)
 
         # Separate pools, so that threads that wait for results never delay encryption.
         thread_count = self._thread_count or len(os.sched_getaffinity(0))
@@ -389,7 +388,7 @@ class Client:
             records = convert_inputs(inputs, plan.inputs, on_invalid)
             submission = self._create_submission(plan, records, idempotency_key)
             status = submission.submit(self._make_callbacks())
-            return Job(self, status.job_id, records.row_index, records.skipped)
+            return Job(self, status.job_id, records.get_summary())
 
     def encrypt(
         self,
@@ -408,14 +407,14 @@ class Client:
                 plan, records, idempotency_key, allow_missing_inputs=True
             ).encrypt(self._make_callbacks())
             self._connection.save_labels(batch)
-            return EncryptedBatch(batch, records.row_index, records.skipped)
+            return EncryptedBatch(batch, records.get_summary())
 
     def submit_batch(self, batch: EncryptedBatch, *, timeout: float | None = None) -> Job:
         """Submit `batch`. Submitting it again returns the same job."""
         with limit_time(timeout):
             self._connection.save_labels(batch._batch)
             status = self._connection.submit(batch._batch, self._make_callbacks())
-            return Job(self, status.job_id, batch._row_index, batch._skipped)
+            return Job(self, status.job_id, batch._summary)
 
     def get_job(self, job_id: str) -> Job:
         """Return a handle for a job that any process of this tenant submitted."""
@@ -501,20 +500,23 @@ class Client:
             saves_labels,
             idempotency_key,
             allow_missing_inputs,
+            records.unknown_category_counts,
         )
 
     def _decrypt(
         self,
         encrypted_result: _core.EncryptedResult,
-        row_index: "RowIndex | None",
-        skipped: dict[int, str],
+        summary: InputSummary,
         callbacks: _core.Callbacks,
     ) -> Result:
-        """Without `row_index` and `skipped`, to which the batch was bound, use the saved labels."""
+        """What `summary` lacks is taken from the saved labels."""
         plan, values = self._connection.decrypt(encrypted_result, callbacks)
         status = encrypted_result.status
-        if row_index is not None or skipped:
-            return Result(status, plan, values, row_index, skipped)
+        counts = summary.unknown_category_counts
+        if counts is None:
+            counts = self._find_saved_counts(encrypted_result, plan)
+        if summary.row_index is not None or summary.skipped:
+            return Result(status, plan, values, summary.row_index, summary.skipped, counts)
         try:
             saved = self._connection.find_labels(encrypted_result)
         except KeyleaseError as error:
@@ -525,13 +527,24 @@ class Client:
                 )
                 message = f"{error}, and they tell which rows of its input were skipped; {remedy}"
                 raise make_error(error.code, message, 0) from None
-            return Result(status, plan, values, error.with_traceback(None), {})
+            return Result(status, plan, values, error.with_traceback(None), {}, counts)
         if saved is None:
-            return Result(status, plan, values, None, {})
+            return Result(status, plan, values, None, {}, counts)
         columns = [
             LabelTexts(column.name, column.type, column.get_texts()) for column in saved.columns
         ]
-        return Result(status, plan, values, columns or None, saved.skip_reasons)
+        return Result(status, plan, values, columns or None, saved.skip_reasons, counts)
+
+    def _find_saved_counts(
+        self, encrypted_result: _core.EncryptedResult, plan: Plan
+    ) -> dict[str, int] | None:
+        if not plan.accepts_unknown_categories:
+            return {}
+        try:
+            saved = self._connection.find_labels(encrypted_result)
+        except KeyleaseError:
+            return None
+        return None if saved is None else saved.unknown_category_counts
 
 
 def _redact_reasons(skipped: dict[int, str]) -> dict[int, str]:

@@ -1,6 +1,7 @@
 """Conversion of fitted scikit-learn and Cox models to circuits."""
 
 import contextlib
+import json
 from collections.abc import Sequence
 from typing import Any
 
@@ -8,7 +9,7 @@ import numpy as np
 
 from keylease._conversion import comparison
 from keylease._conversion.builder import CircuitBuilder, remove_link
-from keylease._conversion.columns import Columns
+from keylease._conversion.columns import Columns, find_sample_names
 from keylease._conversion.containers import (
     convert_to_array,
     get_float_type,
@@ -22,8 +23,8 @@ from keylease._conversion.samples import arrange_samples, make_records, make_sim
 from keylease._conversion.sklearn_models import Method, convert_model, get_class_name, get_delegate
 from keylease._conversion.step_input import StepInput
 from keylease._numbers import Floats, is_instance_of
-from keylease._records import Records
-from keylease.circuit import DEFAULT_MAX_ERROR, Circuit
+from keylease._records import Records, check_positional_labels
+from keylease.circuit import DEFAULT_MAX_ERROR, Circuit, LinkOwner
 from keylease.errors import InvalidCircuitError
 from keylease.inputs import DEFAULT_MARGIN
 from keylease.values import ConstantLike
@@ -39,6 +40,7 @@ def convert_sklearn(
     maximum: "ConstantLike | None" = None,
     max_error: float = DEFAULT_MAX_ERROR,
     logits: bool = False,
+    link: LinkOwner = "client",
 ) -> Circuit:
     """Convert a fitted estimator or pipeline of the classes that docs/models.md lists.
 
@@ -48,21 +50,30 @@ def convert_sklearn(
 
     Args:
         model: The estimator. If it was fitted on a data frame, columns are matched by name,
-            and those that a `ColumnTransformer` drops are not inputs.
+            and those that a `ColumnTransformer` drops are not inputs. Otherwise they take the
+            names of a table of `samples`, in that order.
         name: The circuit's name.
         samples: Records from which the input ranges are taken, widened by `margin`. Categories
             and the features of trees need no range. The circuit computes what the model does on
             records of their container and dtype, and is compared with the model on them.
             Required for an XGBoost model, unless it or the steps before it exclude a sparse matrix.
         margin: The fraction of each column's observed width to add at each end.
-        minimum: With `maximum`, the input ranges, instead of `samples`.
+        minimum: With `maximum`, the input ranges, instead of `samples`. A client enforces them
+            in every column of numbers, also for trees.
         maximum: One number, or one per column.
         max_error: The largest absolute error that the circuit may have.
         logits: Returns a classifier's scores before the sigmoid or softmax, or the logarithm of
             a partial hazard.
+        link: Who applies the final sigmoid, softmax or exponential. The client does so after
+            decryption, which is faster, and shows the scores to the holder of the secret.
     """
     column_count, names = _describe_columns(model)
-    columns = Columns(column_count, names, samples, margin, minimum, maximum)
+    is_positional = names is None
+    if names is None and (names := find_sample_names(samples, column_count)):
+        check_positional_labels({"samples": list(names)})
+    columns = Columns(
+        column_count, names, samples, margin, minimum, maximum, has_positional_model=is_positional
+    )
     method, attribute, output_name = _select_method(model, logits)
     omits_link = logits and method == "predict_proba"
 
@@ -77,7 +88,12 @@ def convert_sklearn(
         is_binary = method == "predict_proba" and len(features) == 2
         output = builder.encrypt(features[1:] if is_binary else features)
         outputs = {"logit": remove_link(output)} if omits_link else {output_name: output}
-        return builder.build(name, outputs, max_error), builder
+        circuit = builder.build(name, outputs, max_error, link)
+        if "probability" in outputs and output.node.operation not in ("sigmoid", "softmax"):
+            # The compiler cannot prove this range for every sum or quotient.
+            ranges = {"output_ranges": {"probability": [0, 1]}}
+            circuit = Circuit(json.dumps(json.loads(circuit.json_text) | ranges))
+        return circuit, builder
 
     def compare(outputs: list[Floats], records: Any) -> list[Floats]:
         expected = convert_to_array(comparison.call_model(getattr(model, attribute), records))
@@ -217,7 +233,10 @@ def _describe_columns(model: Any) -> tuple[int, Sequence[str] | None]:
         names = getattr(model, "feature_names_in_", None)
         if names is None:
             names = _find_lightgbm_names(model)
-        return model.n_features_in_, None if names is None else list(map(str, names))
+        # LightGBM names the columns of an array.
+        if names is None or all(name == f"Column_{index}" for index, name in enumerate(names)):
+            return model.n_features_in_, None
+        return model.n_features_in_, list(map(str, names))
     for _, step in getattr(model, "steps", ()):
         if step is not None and step != "passthrough":
             return _describe_columns(step)
@@ -232,7 +251,7 @@ def _find_lightgbm_names(model: Any) -> Sequence[str] | None:
     Before 4.5, it lacks the attribute from which scikit-learn's wrappers take theirs.
     """
     if names := getattr(model, "feature_name_", None):
-        return None if names[0] == "Column_0" else list(names)
+        return list(names)
     steps = [step for _, step in getattr(model, "steps", ()) if step not in (None, "passthrough")]
     is_parallel = get_class_name(model).startswith(("OneVsRest", "Voting"))
     inner_models = [

@@ -4,9 +4,11 @@ import math
 import operator
 from collections.abc import Sequence
 from fractions import Fraction
+from typing import Any
 
 import numpy as np
 
+from keylease import _core
 from keylease._constants import convert_constant
 from keylease._numbers import Floats, convert_numbers
 from keylease._records import Records, check_positional_labels
@@ -31,6 +33,7 @@ class Input(Value):
         columns: Sequence[str] | None = None,
         resolution: "ConstantLike | None" = None,
         is_complex: bool = False,
+        shape: Sequence[int] | None = None,
     ) -> None:
         """Declare an input.
 
@@ -44,6 +47,8 @@ class Input(Value):
             resolution: The number of which valid values are multiples, which comparisons need: one
                 number, or one per element. Zero admits any value.
             is_complex: Whether elements are complex. The range then applies to both parts.
+            shape: The axes of one record, such as (leads, samples). Records may then be an array of
+                shape (record_count, *shape), which is flattened in row-major order.
         """
         names = _convert_column_names(columns)
         bounds = (
@@ -57,6 +62,8 @@ class Input(Value):
         # A complex element has two columns, but one range.
         element_names = None if is_complex else names
         lower, upper = (bound.align(element_names) for bound in bounds)
+        if length is None and shape is not None:
+            length = math.prod(shape)
         if length is None:
             length = max(lower.size, upper.size, len(names or ()) // (2 if is_complex else 1))
         length = operator.index(length)
@@ -71,6 +78,8 @@ class Input(Value):
             fields["resolution"] = self.resolution.tolist()
         if is_complex:
             fields["type"] = "complex"
+        if shape is not None:
+            fields["shape"] = list(map(operator.index, shape))
         super().__init__(Node("input", (), length, fields, element_names))
         self.name = name
         self.columns = names
@@ -105,12 +114,17 @@ class Input(Value):
             matrix = table.read_columns(match_columns(names, table.column_labels, "samples"))
         else:
             matrix = table.read_all_columns()
-            if all(isinstance(label, str) for label in table.column_labels):
-                names = tuple(table.column_labels)
-            else:
-                check_positional_labels({"samples": table.column_labels})
+            names = _convert_column_names(find_column_names(table.column_labels))
         lower, upper = estimate_ranges(matrix, margin)
         return cls(name, minimum=lower, maximum=upper, columns=names, resolution=resolution)
+
+
+def find_column_names(labels: list[Any]) -> list[str] | None:
+    """Return the names that the column `labels` of samples give, or None if they are numbers."""
+    if all(isinstance(label, int | np.integer) for label in labels):
+        check_positional_labels({"samples": labels})
+        return None
+    return list(map(str, labels))
 
 
 def estimate_ranges(matrix: Floats, margin: float) -> tuple[Floats, Floats]:
@@ -121,6 +135,11 @@ def estimate_ranges(matrix: Floats, margin: float) -> tuple[Floats, Floats]:
         )
     if matrix.dtype.kind == "c" or np.isinf(matrix).any():
         raise InvalidCircuitError("samples must be finite real numbers")
+    if np.isin(matrix, _core.MISSING_INTEGERS).any():
+        raise InvalidCircuitError(
+            f"samples has {np.nanmin(matrix):.0f}, which is no number, but an integer NA of R or a "
+            "NaT; pass a missing value as NaN, in a column of doubles"
+        )
     if not 0 <= margin < math.inf:
         raise InvalidCircuitError(f"margin is {margin}, expected a finite number of at least 0")
     lower, upper = np.nanmin(matrix, axis=0), np.nanmax(matrix, axis=0)

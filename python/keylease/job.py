@@ -1,14 +1,14 @@
 """A handle for an accepted job."""
 
 from collections.abc import Iterable
+from dataclasses import replace
 from typing import TYPE_CHECKING
 
 from keylease import _core
 from keylease._core import JobStatus
 from keylease._deadline import convert_timeout, limit_time
-from keylease._records import Inputs, convert_inputs
+from keylease._records import Inputs, InputSummary, convert_inputs
 from keylease._row_labels import convert_index, encode_index
-from keylease._tables import RowIndex
 from keylease.errors import InvalidArgumentError, KeyleaseError
 from keylease.result import Result
 
@@ -23,12 +23,10 @@ class Job:
         self,
         client: "Client",
         job_id: str,
-        row_index: "RowIndex | None" = None,
-        skipped: dict[int, str] | None = None,
+        summary: InputSummary | None = None,
     ) -> None:
         self._client = client
-        self._skipped = skipped or {}
-        self._row_index = row_index
+        self._summary = summary or InputSummary()
         self._job_id = job_id
 
     @property
@@ -39,7 +37,7 @@ class Job:
     @job_id.setter
     def job_id(self, job_id: str) -> None:
         if job_id != self._job_id:
-            self._job_id, self._row_index, self._skipped = job_id, None, {}
+            self._job_id, self._summary = job_id, InputSummary()
 
     def get_result(
         self,
@@ -97,14 +95,22 @@ class Job:
             columns = [] if records.row_index is None else encode_index(records.row_index)
             labels = _core.RowLabels(columns, records.skipped)
             self._client._connection.check_labels(encrypted_result, labels)
-            return Result(encrypted_result.status, plan, values, records.row_index, records.skipped)
-        row_index, skipped = self._row_index, self._skipped
+            return Result(
+                encrypted_result.status,
+                plan,
+                values,
+                records.row_index,
+                records.skipped,
+                records.unknown_category_counts,
+            )
+        summary = self._summary
         if index is not None:
             row_index = convert_index(index)
-            skipped = skipped or self._find_saved_skip_reasons(encrypted_result)
+            skipped = summary.skipped or self._find_saved_skip_reasons(encrypted_result)
             labels = _core.RowLabels(encode_index(row_index), skipped)
             self._client._connection.check_labels(encrypted_result, labels)
-        return self._client._decrypt(encrypted_result, row_index, skipped, callbacks)
+            summary = replace(summary, row_index=row_index, skipped=skipped)
+        return self._client._decrypt(encrypted_result, summary, callbacks)
 
     def _find_saved_skip_reasons(self, encrypted_result: _core.EncryptedResult) -> dict[int, str]:
         try:

@@ -7,13 +7,12 @@ import numpy as np
 
 from keylease._conversion import comparison
 from keylease._conversion.builder import CircuitBuilder, Features
-from keylease._conversion.columns import Columns
+from keylease._conversion.columns import Columns, find_sample_names
 from keylease._conversion.features import Combination
 from keylease._conversion.samples import arrange_samples, make_records
 from keylease._numbers import Floats
 from keylease._records import Records
-from keylease._tables import open_table
-from keylease.circuit import DEFAULT_MAX_ERROR, Circuit
+from keylease.circuit import DEFAULT_MAX_ERROR, Circuit, LinkOwner
 from keylease.errors import InvalidCircuitError
 from keylease.inputs import DEFAULT_MARGIN
 from keylease.values import ConstantLike
@@ -35,13 +34,15 @@ def convert_onnx(
     maximum: "ConstantLike | None" = None,
     max_error: float = DEFAULT_MAX_ERROR,
     logits: bool = False,
+    link: LinkOwner = "client",
 ) -> Circuit:
     """Convert an `onnx.ModelProto`, its bytes or its file, with the options of `convert_sklearn`.
 
-    A record is the model's inputs, flattened and joined. Its columns have the names of those inputs
-    if each is one number, and else those of a table of `samples`, in that order. The outputs keep
-    their names. A classifier's labels are left out. Its other output is "probability" if that has
-    the probabilities of the classes, and "logit" if it has a classifier operator's raw scores.
+    A record is the model's inputs, flattened and joined, or has the shape of its only input. Its
+    columns have the names of those inputs if each is one number, and else those of a table of
+    `samples`, in that order. The outputs keep their names. A classifier's labels are left out. Its
+    other output is "probability" if that has the probabilities of the classes, and "logit" if it
+    has a classifier operator's raw scores.
     """
     from keylease._conversion.onnx_graph import OnnxGraph
 
@@ -51,9 +52,11 @@ def convert_onnx(
     names = (
         list(graph.input_sizes)
         if len(sizes) == sum(sizes) > 1
-        else _list_labels(samples, sum(sizes))
+        else find_sample_names(samples, sum(sizes))
     )
-    columns = Columns(sum(sizes), names, samples, margin, minimum, maximum)
+    columns = Columns(
+        sum(sizes), names, samples, margin, minimum, maximum, graph.get_record_shape()
+    )
     builder = CircuitBuilder(columns)
     features = graph.convert(builder)
     for output_features in features:
@@ -77,8 +80,8 @@ def convert_onnx(
         output_names[0], binary_weights = _describe_output(graph, features[0], examples[0], logits)
     if binary_weights is not None and len(features[0]) == 2:
         features = [[builder.combine(features[0], binary_weights)]]
-    outputs = dict(zip(output_names, map(builder.encrypt, features), strict=True))
-    circuit = builder.build(name, outputs, max_error)
+    values = [builder.encrypt_output(output_features, link) for output_features in features]
+    circuit = builder.build(name, dict(zip(output_names, values, strict=True)), max_error, link)
 
     def compare(actual: list[Floats], records: Any) -> list[Floats]:
         expected = comparison.call_model(graph.run, records)
@@ -174,14 +177,3 @@ def _load_model(model: Any) -> Any:
             "bytes or its path"
         )
     return model
-
-
-def _list_labels(samples: "Records | None", column_count: int) -> list[str] | None:
-    table = open_table(samples, "samples")
-    if table is None or not all(isinstance(label, str) for label in table.column_labels):
-        return None
-    if len(table.column_labels) != column_count:
-        raise InvalidCircuitError(
-            f"samples has {len(table.column_labels)} columns, but the model has {column_count}"
-        )
-    return table.column_labels

@@ -26,6 +26,9 @@ class Result:
         error_bound: Bounds the absolute error of every value.
         error_bounds: The same for each output.
         skipped: By row index, why a row of the input was not encrypted. Its values are NaN.
+        unknown_category_counts: How many cells were scored as an unknown category, for each column
+            that has any. The key is the column's name or index, after "INPUT." if the circuit has
+            several inputs. None if neither this process nor its home directory has the counts.
         job_id: Identifies the stored result, which stays until it is deleted. None if every
             record was skipped, so that no job ran.
         generation: The key generation under which the job ran, or None without a job.
@@ -39,6 +42,7 @@ class Result:
         values: Floats,
         row_labels: "RowIndex | list[LabelTexts] | KeyleaseError | None",
         skipped: Mapping[int, str],
+        unknown_category_counts: Mapping[str, int] | None,
     ) -> None:
         """`row_labels` is an index, its saved form, or the reason that it is unavailable."""
         layouts = plan.outputs
@@ -55,6 +59,9 @@ class Result:
             positions = np.array(sorted(skipped)) - np.arange(len(skipped))
             self.values = np.insert(self.values, positions, np.nan, axis=0)
         self.skipped = dict(skipped)
+        self.unknown_category_counts = (
+            None if unknown_category_counts is None else dict(unknown_category_counts)
+        )
         self.error_bound = plan.error_bound
         self.error_bounds = {layout.name: layout.error_bound for layout in layouts}
         self.job_id = None if status is None else status.job_id
@@ -95,4 +102,4 @@ class Result:
 
 def create_skipped_result(plan: Plan, records: ConvertedInputs) -> Result:
     """Return the result of a batch whose records were all skipped."""
-    return Result(None, plan, np.empty(0), records.row_index, records.skipped)
+    return Result(None, plan, np.empty(0), records.row_index, records.skipped, {})

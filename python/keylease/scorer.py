@@ -28,7 +28,9 @@ class Scorer:
             status, plan, values = self._scorer.score(
                 self._client._connection, records.matrices, self._client._make_callbacks()
             )
-            return Result(status, plan, values, records.row_index, {})
+            return Result(
+                status, plan, values, records.row_index, {}, records.unknown_category_counts
+            )
 
     def _convert_record(self, record: Inputs) -> ConvertedInputs:
         records = convert_inputs(record, self._input_layouts)

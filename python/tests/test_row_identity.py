@@ -91,6 +91,27 @@ def test_merge_requires_the_same_labels_in_the_same_order(hospital):
         assert_rows(job.get_result(), patients["after"] - patients["before"])
 
 
+def test_merge_refuses_the_rows_that_run_refuses(hospital):
+    def merge_inputs(before, after):
+        batches = [
+            pickle.loads(pickle.dumps(hospital.encrypt(CHANGE, {name: rows}, on_invalid="skip")))
+            for name, rows in (("before", before), ("after", after))
+        ]
+        return EncryptedBatch.merge(batches)
+
+    skipping, short = [1, np.nan, 3, 4], [10, 20, 30]
+    for before, after in ((skipping, short), (short, skipping), (pd.Series(skipping), short)):
+        with pytest.raises(keylease.InvalidInputError, match="different record counts"):
+            hospital.run(CHANGE, {"before": before, "after": after}, on_invalid="skip")
+        with pytest.raises(keylease.InvalidInputError, match="different record counts"):
+            merge_inputs(before, after)
+    with pytest.raises(keylease.InvalidInputError, match="skipped different rows"):
+        merge_inputs(skipping, [10, 20, np.nan, 40])
+    for before, after in ((skipping, [10, np.nan, 30, 40]), (pd.Series([1, 2, 3]), short)):
+        result = hospital.submit_batch(merge_inputs(before, after)).get_result()
+        np.testing.assert_allclose(result.values[:, 0], np.subtract(after, before), atol=0.001)
+
+
 def test_merge_with_a_new_input_is_a_new_job(hospital):
     before = hospital.encrypt(CHANGE, {"before": [1, 2]})
     for value in (10, 50):

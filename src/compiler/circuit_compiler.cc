@@ -58,7 +58,8 @@ CircuitCompiler::CircuitCompiler(const Circuit& circuit, ckks::ParameterChoice c
                                  CompileOptions options)
     : choice_(std::move(choice)),
       options_(std::move(options)),
-      circuit_(ExpandVectorOperations(ExpandSoftmax(circuit))),
+      final_steps_(options_),
+      circuit_(final_steps_.RemoveFrom(ExpandVectorOperations(ExpandSoftmax(circuit)))),
       prepared_(circuit_, options_.max_work_units * (options_.available_keys ? 2 : 1)) {
   prepared_.budget.SetInterruptionCheck(options_.interruption_check);
   options_.has_private_weights |= circuit.has_private_weights;
@@ -426,6 +427,7 @@ std::optional<CircuitCompiler::Attempt> CircuitCompiler::CompileWithClientClamps
 absl::StatusOr<v1::Plan> CircuitCompiler::CompilePlan(uint64_t record_count) {
   KL_RETURN_IF_ERROR(options_.CheckInterruption());
   Attempt plan = FindPlan(record_count);
+  if (plan.ok()) final_steps_.AddToPlan(circuit_, *plan);
   KL_RETURN_IF_ERROR(options_.CheckInterruption());
   return plan;
 }

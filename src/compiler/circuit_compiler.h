@@ -8,6 +8,7 @@
 
 #include "compiler/analysis/job_cost.h"
 #include "compiler/coefficients/affine_circuit.h"
+#include "compiler/functions/final_steps.h"
 #include "compiler/functions/output_clamp.h"
 #include "compiler/slot_planner.h"
 
@@ -69,6 +70,8 @@ class CircuitCompiler {
 
   const ckks::ParameterChoice choice_;
   CompileOptions options_;
+  FinalSteps final_steps_;
+  // What the workers compute.
   const Circuit circuit_;
   PreparedCircuit prepared_;
   // Set if the circuit is affine and the parameters are from the catalog.

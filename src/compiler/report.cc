@@ -131,6 +131,10 @@ std::string EscapeLabel(std::string_view text) {
   return escaped;
 }
 
+bool HasClientLink(const v1::PlanOutput& output) {
+  return output.has_link() || output.applies_softmax();
+}
+
 }  // namespace
 
 uint64_t GetWholeKeyBytes(const ckks::Parameters& parameters, size_t key_count) {
@@ -147,6 +151,7 @@ std::string FormatPlanText(const ckks::Parameters& parameters, const v1::Plan& p
   for (const v1::PlanInput& input : plan.inputs()) text += FormatPortText("Input", plan, input);
   for (const v1::PlanOutput& output : plan.outputs()) {
     text += FormatPortText("Output", plan, output);
+    if (HasClientLink(output)) text += "  the client applies its final link\n";
     for (const v1::ErrorContribution& part : output.error_contributions()) {
       text += fmt::format("  error from {:<18}{:.2e}\n", part.source(), part.bound());
     }
@@ -180,6 +185,7 @@ Json FormatPlanJson(const ckks::Parameters& parameters, const v1::Plan& plan) {
     entry["added_noise_stddev"] = output.added_noise_stddev();
     entry["decryption_noise_stddev"] = output.decryption_noise_stddev();
     entry["rounding_grid"] = output.rounding_grid();
+    entry["link"] = HasClientLink(output) ? "client" : "server";
     for (const v1::ErrorContribution& part : output.error_contributions()) {
       entry["error_sources"][part.source()] = part.bound();
     }

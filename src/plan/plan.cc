@@ -38,6 +38,15 @@ bool HasValidClamp(const v1::PlanOutput& output) {
          (output.clamp_minimum().empty() || output.clamp_minimum_size() == output.minimum_size());
 }
 
+bool HasValidLink(const v1::PlanOutput& output) {
+  const v1::OutputLink& link = output.link();
+  const auto is_known = [](const v1::OutputLink::Step& step) {
+    return v1::OutputLink::Function_IsValid(step.function());
+  };
+  return !output.has_link() || (link.scale() > 0 && link.minimum() <= link.maximum() &&
+                                std::ranges::all_of(link.steps(), is_known));
+}
+
 // Whether the client can preprocess a record within the plan's arrays.
 bool HasValidPreprocessing(const v1::PlanInput& input) {
   const auto& columns = input.preprocessing().columns();
@@ -96,6 +105,7 @@ bool HasValidLayout(const v1::Plan& plan) {
          std::ranges::all_of(plan.inputs(), HasValidPreprocessing) &&
          std::ranges::all_of(plan.outputs(), HasValidColumns<v1::PlanOutput>) &&
          std::ranges::all_of(plan.outputs(), HasValidClamp) &&
+         std::ranges::all_of(plan.outputs(), HasValidLink) &&
          std::ranges::all_of(ListBlocks(plan.inputs()), is_valid_input) &&
          std::ranges::all_of(ListBlocks(plan.outputs()), is_valid_output);
 }
@@ -189,13 +199,25 @@ uint64_t GetBatchClass(uint64_t record_count) {
 }
 
 uint32_t GetOldestFormatVersion(const v1::Plan& plan) {
+  const auto has_constraint = [](const v1::PlanInput& input) {
+    return !input.shape().empty() || std::ranges::any_of(input.preprocessing().columns(),
+                                                         &v1::Preprocessing::Column::has_minimum);
+  };
+  if (std::ranges::any_of(plan.inputs(), has_constraint) ||
+      std::ranges::any_of(plan.outputs(), &v1::PlanOutput::has_link)) {
+    return 5;
+  }
   const auto needs_version_4 = [](const v1::Preprocessing::Element& element) {
     return !element.intervals().empty() || element.has_null_value() || element.rejects_null();
   };
   for (const v1::PlanInput& input : plan.inputs()) {
     if (std::ranges::any_of(input.preprocessing().elements(), needs_version_4)) return 4;
   }
-  if (std::ranges::any_of(plan.outputs(), &v1::PlanOutput::clamp_minimum_size)) return 4;
+  // A result that is not clamped to its proved range is still within its bound.
+  const auto has_exact_clamp = [](const v1::PlanOutput& output) {
+    return output.exact_resolution() > 0 && !output.clamp_minimum().empty();
+  };
+  if (std::ranges::any_of(plan.outputs(), has_exact_clamp)) return 4;
   const bool has_input_step = std::ranges::any_of(plan.inputs(), [](const v1::PlanInput& input) {
     return !input.resolution().empty() || input.has_preprocessing();
   });

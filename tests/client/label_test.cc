@@ -104,6 +104,22 @@ TEST_F(LabelTest, MergeKeepsTheSkipTagOfAnyBatch) {
   }
 }
 
+TEST_F(LabelTest, AnOlderBatchThatMayHaveSkippedRowsMergesOnlyWithLabelledOnes) {
+  MemoryBatch older = MakeBatch("x", labels_);
+  older.SetSkipTag(ComputeSkipTag(key_, kMaySkipPrefix, true));
+  EXPECT_THAT(MemoryBatch::Merge({older, MakeBatch("y", labels_)}), IsOk());
+  EXPECT_THAT(MemoryBatch::Merge({older, MakeBatch("y", nullptr)}),
+              FailsWith(ErrorCode::kInvalidInput, "does not state how many rows it skipped"));
+}
+
+TEST_F(LabelTest, MergeNamesTenantsAsTheCauseOfDifferentKeys) {
+  const MemoryBatch x = MakeBatch("x", nullptr);
+  v1::JobHeader header = x.GetHeader();
+  header.mutable_identity()->set_tenant("other");
+  EXPECT_THAT(MemoryBatch::Merge({x, MemoryBatch(header, x.GetParts())}),
+              FailsWith(ErrorCode::kMixedGenerations, "different tenants"));
+}
+
 TEST_F(LabelTest, MergedJobIdentifierCoversEveryBatch) {
   const MemoryBatch x = MakeBatch("x", nullptr);
   const MemoryBatch y = MakeBatch("y", nullptr);

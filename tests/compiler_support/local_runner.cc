@@ -6,8 +6,11 @@
 #include "client/keys/key_generator.h"
 #include "client/keys/public_key_cipher.h"
 #include "client/records/chunk_encryption.h"
+#include "compiler/functions/final_steps.h"
 #include "compiler/functions/output_clamp.h"
+#include "compiler/functions/softmax.h"
 #include "compiler/passes/packing.h"
+#include "compiler/passes/vector_expansion.h"
 #include "plan/basis.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
@@ -34,7 +37,13 @@ void RaiseMaximum(double value, double& maximum) {
 
 // The circuit without the steps that the client applies to decrypted outputs.
 Circuit RemoveFinalSteps(Circuit circuit, const v1::Plan& plan) {
-  if (std::ranges::any_of(plan.outputs(), &v1::PlanOutput::clamp_minimum_size)) {
+  if (circuit.has_client_link || !circuit.output_ranges.empty()) {
+    circuit = FinalSteps({}).RemoveFrom(ExpandVectorOperations(ExpandSoftmax(circuit)));
+  }
+  const auto has_exact_clamp = [](const v1::PlanOutput& output) {
+    return output.exact_resolution() > 0 && !output.clamp_minimum().empty();
+  };
+  if (std::ranges::any_of(plan.outputs(), has_exact_clamp)) {
     circuit = RemoveOutputClamps(circuit).value().circuit;
   }
   for (int index = 0; index < plan.outputs_size(); ++index) {

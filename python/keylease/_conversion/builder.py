@@ -10,7 +10,7 @@ import numpy as np
 from keylease._conversion.columns import Columns
 from keylease._conversion.features import ColumnFeature, Combination, Feature, Scaling, is_number
 from keylease._conversion.model_input import Element, ModelInput
-from keylease.circuit import Circuit
+from keylease.circuit import Circuit, LinkOwner
 from keylease.errors import InvalidCircuitError
 from keylease.functions import sigmoid, softmax
 from keylease.values import Node, Value
@@ -106,7 +106,16 @@ class CircuitBuilder:
             self._values[key] = self._emit_affine_map(list(map(self._linearize, features)))
         return self._values[key]
 
-    def build(self, name: str, outputs: Mapping[str, Value], max_error: float) -> Circuit:
+    def encrypt_output(self, features: Features, link: LinkOwner) -> Value:
+        """As `encrypt`, but the probabilities of two classes end in a link for the client."""
+        logits = [_find_logit(feature) for feature in features]
+        if link == "server" or len(features) == 1 or None in logits:
+            return self.encrypt(features)
+        return sigmoid(self.encrypt([logit for logit in logits if logit is not None]))
+
+    def build(
+        self, name: str, outputs: Mapping[str, Value], max_error: float, link: LinkOwner
+    ) -> Circuit:
         """Return the circuit, which is yet to be compared with the model."""
         fields, final_indexes = self.input.declare()
         if not final_indexes:
@@ -114,7 +123,7 @@ class CircuitBuilder:
         self._input_node.fields.update(fields)
         for entry in self._input_entries:
             entry[1] = final_indexes[entry[1]]
-        return Circuit.from_outputs(name, outputs, max_error=max_error)
+        return Circuit.from_outputs(name, outputs, max_error=max_error, link=link)
 
     def _emit_affine_map(self, combinations: Sequence[Combination]) -> Value:
         bias = [combination.bias for combination in combinations]
@@ -145,6 +154,16 @@ class CircuitBuilder:
             element = self.read_element(_describe_element(feature, weight, bias))
             self._combinations[feature] = self.combine([element], [weight], bias)
         return self._combinations[feature]
+
+
+def _find_logit(feature: Feature) -> Combination | None:
+    """Return z if `feature` is sigmoid(z), or 1 - sigmoid(-z)."""
+    if not isinstance(feature, Combination) or len(feature.weights) != 1:
+        return None
+    (((node, index), weight),) = feature.weights.items()
+    if node.operation != "sigmoid" or (weight, feature.bias) not in ((1, 0), (-1, 1)):
+        return None
+    return Combination({(node.operands[0], index): weight})
 
 
 def _describe_element(feature: ColumnFeature, weight: float, bias: float) -> Element:

@@ -34,6 +34,9 @@ class Element:
     def is_continuous(self) -> bool:
         return self.categories is None and self.thresholds is None
 
+    def has_texts(self) -> bool:
+        return any(isinstance(category, str) for category in (self.categories or ())[:1])
+
     def list_constants(self) -> list[float]:
         """Return the values that it can have, apart from a column's own numbers."""
         ranks = () if self.thresholds is None else (0, len(self.thresholds))
@@ -55,6 +58,8 @@ class ModelInput:
         float64_columns: Those of float64 that the model would scale or match otherwise in float32.
         rounded_columns: Those of float32 that the model would scale or match otherwise in float64.
         float32_columns: Those that reach a step which was fitted on float32.
+        text_columns: Those that the model declares as texts.
+        integer_ranges: By column, the range of the integer type that the model declares.
         dtypes: Those of the columns in the samples.
         container_names: Likewise, by `get_container_name`.
     """
@@ -69,6 +74,8 @@ class ModelInput:
         self.float64_columns: set[int] = set()
         self.rounded_columns: set[int] = set()
         self.float32_columns: set[int] = set()
+        self.text_columns: set[int] = set()
+        self.integer_ranges: dict[int, tuple[float, float]] = {}
         self.dtypes: Sequence[Any] = [np.float64] * columns.count
         self.container_names = [""] * columns.count
         self._dtype_groups: set[frozenset[int]] = set()
@@ -76,6 +83,8 @@ class ModelInput:
         self._domain_limits: dict[int, float] = {}
         # By column: the minimum, a typical value and the maximum.
         self._ranges: dict[int, tuple[float, float, float]] = {}
+        # By column: the numbers that the caller and the model allow.
+        self._valid_ranges: dict[int, tuple[float, float]] = {}
 
     def add_element(self, element: Element) -> int:
         """Return the element's provisional index, which `declare` maps to its final one."""
@@ -111,6 +120,7 @@ class ModelInput:
         """Return the input's JSON fields, and the final index of each element."""
         keys = sorted(self._elements, key=lambda element: element.column)
         elements = list(map(self._restrict_dtype, self._resolve_nulls(keys)))
+        elements = list(map(self._complete_categories, elements))
         self._find_ranges([element for element in elements if element.is_continuous()])
         values = [
             element.list_constants()
@@ -132,22 +142,24 @@ class ModelInput:
         column_indexes = self.list_record_columns()
         if self.columns.names is not None:
             fields["columns"] = self.columns.get_names(column_indexes)
-        if elements != list(map(Element, column_indexes)):
+        if self.columns.shape:
+            fields["shape"] = list(self.columns.shape)
+        constraints = self._describe_constraints(elements, values)
+        if constraints or elements != list(map(Element, column_indexes)):
             fields["preprocessing"] = list(map(self._describe_element, elements))
             if self.columns.names is None:
                 fields["column_count"] = self.columns.count
+        if constraints:
+            fields["column_constraints"] = constraints
         if dtype_groups := self._describe_dtype_groups(elements, column_indexes):
             fields["dtype_groups"] = dtype_groups
         return fields, {self._elements[key]: index for index, key in enumerate(keys)}
 
     def list_record_columns(self) -> list[int]:
         """Return the columns of the circuit's records."""
-        dropped = self.dropped_columns - {element.column for element in self._elements}
-        return [
-            index
-            for index in range(self.columns.count)
-            if self.columns.names is None or index not in dropped
-        ]
+        if self.columns.has_positional_model:
+            return list(range(self.columns.count))
+        return self._list_undropped_columns()
 
     def make_check_records(self, *, has_missing_cells: bool) -> list[list[Any]]:
         """Return all columns of random records: typical ones, extremes, ties and markers."""
@@ -171,6 +183,63 @@ class ModelInput:
                     cells[row_index] = special_cells[row_index % len(special_cells)]
             columns.append(cells)
         return columns
+
+    def _list_undropped_columns(self) -> list[int]:
+        dropped = self.dropped_columns - {element.column for element in self._elements}
+        return [index for index in range(self.columns.count) if index not in dropped]
+
+    def _describe_constraints(
+        self, elements: list[Element], values: list[list[float]]
+    ) -> list[dict[str, object]]:
+        """Enforce each given range and declared type, unless an element's range does that."""
+        text_columns = self.text_columns | self.object_columns
+        text_columns |= {element.column for element in elements if element.has_texts()}
+        text_columns |= {
+            column
+            for column, cells in self.categories.items()
+            if any(isinstance(cell, str) for cell in cells)
+        }
+        indexes = [index for index in self._list_undropped_columns() if index not in text_columns]
+        self._valid_ranges = self.columns.find_given_ranges(indexes)
+        for column, (lower, upper) in self.integer_ranges.items():
+            minimum, maximum = self._valid_ranges.get(column, (lower, upper))
+            self._valid_ranges[column] = (max(minimum, lower), min(maximum, upper))
+        # An imputed value widens the range of an element, and a rank or a code has another.
+        enforced_ranges = {
+            (element.column, (min(numbers), max(numbers)))
+            for element, numbers in zip(elements, values, strict=True)
+            if element.is_continuous() and element.column not in self.integer_ranges
+        }
+        constraints = []
+        for column, limits in sorted(self._valid_ranges.items()):
+            if (column, limits) in enforced_ranges:
+                continue
+            fields: dict[str, object] = {"column": self._get_column_label(column)}
+            fields |= {
+                name: limit
+                for name, limit in zip(("min", "max"), limits, strict=True)
+                if math.isfinite(limit)
+            }
+            constraints.append(
+                fields | ({"integer": True} if column in self.integer_ranges else {})
+            )
+        return constraints
+
+    def _complete_categories(self, element: Element) -> Element:
+        """An indicator lists few categories, but the client must know all to count unknown ones."""
+        if element.categories is None or element.codes is None or element.unknown is None:
+            return element
+        listed = set(element.categories)
+        others = [
+            cell
+            for cell in self.categories.get(element.column, ())
+            if isinstance(cell, str) and element.has_texts() and cell not in listed
+        ]
+        return replace(
+            element,
+            categories=(*element.categories, *others),
+            codes=element.codes + (element.unknown,) * len(others),
+        )
 
     def _restrict_dtype(self, element: Element) -> Element:
         """Only a comparison turns a rounding error into another answer."""
@@ -235,16 +304,22 @@ class ModelInput:
             return list(numbers.tolist())
         if not choices:
             ties = np.array([value for element in elements for value in element.thresholds or ()])
-            choices = [*ties.tolist(), *np.nextafter(ties, math.inf).tolist(), 0.0]
+            ties = np.append(ties, np.nextafter(ties, math.inf))
+            lower, upper = self._valid_ranges.get(column, (-math.inf, math.inf))
+            center = 0.0 if lower <= 0 <= upper else (lower + upper) / 2
+            choices = ties[(lower <= ties) & (ties <= upper)].tolist()
+            choices.append(center if math.isfinite(center) else min(max(0.0, lower), upper))
         return [choices[index] for index in generator.integers(len(choices), size=len(radii))]
 
     def _describe_element(self, element: Element) -> dict[str, object]:
         fields = {name: value for name, value in vars(element).items() if value is not None}
-        if element.categories and isinstance(element.categories[0], str):
+        if element.has_texts():
             fields["exact_text"] = True
-        if self.columns.names is not None:
-            fields["column"] = self.columns.names[element.column]
+        fields["column"] = self._get_column_label(element.column)
         return fields
+
+    def _get_column_label(self, column: int) -> str | int:
+        return column if self.columns.names is None else self.columns.names[column]
 
     def _find_ranges(self, elements: list[Element]) -> None:
         intervals = {element.column: element.intervals or () for element in elements}

@@ -12,7 +12,7 @@ from onnx.reference import ReferenceEvaluator
 
 from keylease._conversion.builder import CircuitBuilder, Features
 from keylease._conversion.containers import is_sparse
-from keylease._conversion.features import TO_FLOAT32, Combination
+from keylease._conversion.features import TO_FLOAT32, ColumnFeature, Combination
 from keylease._conversion.onnx_links import LinkRemover, find_source, has_raw_scores
 from keylease._conversion.onnx_ml_operators import ML_OPERATORS
 from keylease._conversion.onnx_operators import (
@@ -94,6 +94,11 @@ class OnnxGraph:
             remover.remove_links(self.output_names)
             self.logit_names, self.softmax_names = remover.logit_names, remover.softmax_names
 
+    def get_record_shape(self) -> list[int]:
+        """Return the axes of the only input's records. Empty if a record can only be flat."""
+        shape, *other_shapes = self._shapes.values()
+        return shape if not other_shapes and sum(size > 1 for size in shape) > 1 else []
+
     def list_column_dtypes(self) -> list[np.dtype[Any]]:
         return [
             self._input_dtypes[name] for name, size in self.input_sizes.items() for _ in range(size)
@@ -112,6 +117,7 @@ class OnnxGraph:
             features = [next(columns) for _ in range(self.input_sizes[item.name])]
             if self._input_dtypes[item.name] == np.float32:
                 features = [feature.scale(TO_FLOAT32) for feature in features]
+            _declare_type(builder, features, self._input_dtypes[item.name])
             tensors[item.name] = make_tensor(features, (1, *self._shapes[item.name]))
         # Of the tensors that depend on the record.
         dtypes = dict(self._input_dtypes)
@@ -228,6 +234,18 @@ class OnnxGraph:
         )
         outputs = ReferenceEvaluator(graph, opsets).run(None, feeds)
         return dict(zip(node.output, outputs, strict=True))
+
+
+def _declare_type(
+    builder: CircuitBuilder, features: Sequence[ColumnFeature], dtype: np.dtype[Any]
+) -> None:
+    """Record which cells an input of `dtype` can hold."""
+    columns = [feature.column_index for feature in features]
+    if dtype.kind == "O":
+        builder.input.text_columns.update(columns)
+    elif dtype.kind in "biu":
+        limits = (0, 1) if dtype.kind == "b" else (np.iinfo(dtype).min, np.iinfo(dtype).max)
+        builder.input.integer_ranges |= dict.fromkeys(columns, (float(limits[0]), float(limits[1])))
 
 
 def _get_input_dtype(item: Any) -> np.dtype[Any]:

@@ -121,7 +121,7 @@ def _arrange_matrix(columns: Columns) -> Any:
             matrix = matrix.astype(dtype)
     if matrix.ndim < 2 and columns.count > 1:
         return matrix.reshape(1, -1)
-    return matrix.reshape(len(matrix), math.prod(matrix.shape[1:]))
+    return matrix.reshape(-1, 1) if matrix.ndim < 2 else columns.flatten_samples(matrix)
 
 
 def _arrange_table(columns: Columns, table: Table, generated: Sequence[Sequence[Any]]) -> Any:

@@ -193,7 +193,10 @@ def _impute(builder: CircuitBuilder, model: Any, inputs: StepInput) -> Features:
         # An encoding needs one category of the column's type.
         examples = [fill_values[index], markers[1], *(cells[index] if len(cells) else ())]
         example = next((str(cell) for cell in examples if isinstance(cell, str)), 0.0)
-        indicator = columns[index].encode({example: 0.0} | dict.fromkeys(markers, 1.0), 0.0)
+        # A numeric marker becomes an interval, because other numbers are no unknown categories.
+        marked = columns[index].impute_all(math.nan, filter(is_number, markers))
+        codes = dict.fromkeys((marker for marker in markers if not is_number(marker)), 1.0)
+        indicator = marked.encode({example: 0.0} | codes, 0.0)
         outputs.append(indicator)
         if isinstance(example, str):
             builder.input.add_categories(indicator)

@@ -20,6 +20,8 @@ struct JobRequest {
   SharedLabels labels;
   // Whether a later process needs them.
   bool saves_labels = false;
+  // Saved with the labels, for a process that reads the result without the records.
+  std::optional<UnknownCategoryCounts> unknown_category_counts;
   std::optional<std::string> idempotency_key;
   // Submits nothing unless this host can decrypt the result. SubmitAndWait and Start imply it.
   bool decrypts_result = false;
@@ -73,6 +75,8 @@ class Submission {
 
  private:
   absl::StatusOr<std::unique_ptr<Batch>> CreateBatch(const StepOptions& options);
+  // Null if no later process needs anything but the result.
+  SharedLabels SelectSavedLabels(const Batch& batch) const;
   // Requires an idempotency key and valid records. Sets `job_id_` and `existing_job_`.
   absl::StatusOr<IdempotentRequest::Job> FindKeyedJob();
   // Returns null if the service has the job of the idempotency key.
@@ -84,6 +88,7 @@ class Submission {
   JobRequest request_;
   std::optional<IdempotentRequest> idempotent_request_;
   std::string job_id_;
+  bool has_saved_labels_ = false;
   std::optional<v1::JobRecord> existing_job_;
   uint64_t newest_generation_ = 0;
   // Since the first attempt under `newest_generation_`.

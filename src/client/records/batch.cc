@@ -9,6 +9,7 @@
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "client/records/records.h"
 #include "tenancy/generation_identity.h"
 
 namespace keylease::client {
@@ -17,23 +18,55 @@ namespace {
 absl::Status CheckSameJob(const Batch& first, const Batch& other) {
   const v1::JobHeader& expected = first.GetHeader();
   const v1::JobHeader& actual = other.GetHeader();
-  if (!IsSameGeneration(actual.identity(), expected.identity())) {
+  if (actual.identity().tenant() != expected.identity().tenant()) {
     return MakeError(ErrorCode::kMixedGenerations,
-                     fmt::format("the inputs were encrypted under different keys, of generations "
-                                 "{} and {}; encrypt all of them under the current generation",
-                                 expected.identity().generation(), actual.identity().generation()));
+                     "the inputs were encrypted by different tenants, but a job has the keys of "
+                     "one; encrypt all of them as that tenant, or as its wards");
   }
-  if (actual.plan_digest() != expected.plan_digest()) {
+  if (!IsSameGeneration(actual.identity(), expected.identity())) {
+    return MakeError(
+        ErrorCode::kMixedGenerations,
+        fmt::format("the inputs were encrypted under different keys, of generations {} and {}; "
+                    "encrypt all of them under the current generation",
+                    expected.identity().generation(), actual.identity().generation()));
+  }
+  if (actual.record_count() != expected.record_count()) {
+    return MakeError(ErrorCode::kInvalidInput,
+                     fmt::format("the inputs have different record counts after invalid rows were "
+                                 "skipped: {} and {}; remove those rows from every input",
+                                 expected.record_count(), actual.record_count()));
+  }
+  if (actual.plan_digest() != expected.plan_digest() ||
+      other.GetPartCount() != first.GetPartCount()) {
     return MakeError(ErrorCode::kPlanMismatch,
                      "the inputs were encrypted for different plans; encrypt all of them again");
   }
-  if (actual.record_count() != expected.record_count() ||
-      other.GetPartCount() != first.GetPartCount()) {
-    return MakeError(ErrorCode::kInvalidInput,
-                     fmt::format("the inputs have different record counts: {} and {}",
-                                 expected.record_count(), actual.record_count()));
-  }
   return absl::OkStatus();
+}
+
+// Equal counts of rows and of records mean that all batches or none have skipped rows. Those that
+// have are bound to labels, whose comparison covers which rows they skipped.
+absl::Status CheckSameRows(const std::vector<MemoryBatch>& batches) {
+  const auto has_labels = [](const Batch& batch) {
+    return !batch.GetLabelBinding().hmac().empty();
+  };
+  const bool has_all_labels = std::ranges::all_of(batches, has_labels);
+  std::vector<InputRowCount> row_counts;
+  for (const MemoryBatch& batch : batches) {
+    const std::string description = fmt::format("batch index {}", &batch - batches.data());
+    const v1::LabelBinding& binding = batch.GetLabelBinding();
+    if (binding.has_skipped_row_count() ||
+        !batch.GetHeader().skip_tag().starts_with(kMaySkipPrefix)) {
+      row_counts.push_back(
+          {description, batch.GetHeader().record_count() + binding.skipped_row_count()});
+    } else if (!has_all_labels) {
+      return MakeError(ErrorCode::kInvalidInput,
+                       fmt::format("{} does not state how many rows it skipped, and another batch "
+                                   "has no row labels; encrypt it again",
+                                   description));
+    }
+  }
+  return CheckSameRowCount(row_counts);
 }
 
 absl::StatusOr<std::string> MergePart(const std::vector<MemoryBatch>& batches, size_t part_index) {
@@ -70,8 +103,8 @@ absl::Status CheckSameLabels(const v1::LabelBinding& expected, const v1::LabelBi
   if (actual.hmac() == expected.hmac()) return absl::OkStatus();
   return MakeError(ErrorCode::kInvalidInput,
                    actual.key_id() == expected.key_id()
-                       ? "the batches have different row labels; align their rows, and encrypt "
-                         "them again"
+                       ? "the batches have different row labels, or have skipped different rows; "
+                         "align their rows, and encrypt them again"
                        : "the row labels of the batches cannot be compared, because they were "
                          "bound under different keys; encrypt them with copies of one home "
                          "directory that has home.seed");
@@ -126,6 +159,7 @@ absl::StatusOr<MemoryBatch> MemoryBatch::Load(const Batch& batch) {
 absl::StatusOr<MemoryBatch> MemoryBatch::Merge(const std::vector<MemoryBatch>& batches) {
   if (batches.empty()) return MakeError(ErrorCode::kInvalidArgument, "batches is empty");
   if (batches.size() == 1) return batches.front();
+  KL_RETURN_IF_ERROR(CheckSameRows(batches));
   for (const MemoryBatch& batch : batches) {
     KL_RETURN_IF_ERROR(ValidateJobId(batch.GetHeader().job_id()));
     KL_RETURN_IF_ERROR(CheckSameJob(batches.front(), batch));

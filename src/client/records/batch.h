@@ -68,7 +68,8 @@ class MemoryBatch final : public Batch {
 
   // Joins batches that hold different inputs of the same records, under a job identifier that
   // depends on all of theirs. Fails with MIXED_GENERATIONS, PLAN_MISMATCH or INVALID_INPUT if they
-  // do not belong together. A batch without labels takes those of the others.
+  // do not belong together. A batch without labels takes those of the others, unless they have
+  // skipped rows.
   static absl::StatusOr<MemoryBatch> Merge(const std::vector<MemoryBatch>& batches);
 
   // Returns the same ciphertexts as a new job.

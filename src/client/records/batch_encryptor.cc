@@ -202,16 +202,13 @@ absl::StatusOr<uint64_t> ValidateRecords(const v1::Plan& plan, const InputSource
                                          const EncryptOptions& options) {
   KL_ASSIGN_OR_RETURN(const std::vector<Input> inputs,
                       MatchInputs(plan, sources, options.allow_missing_inputs));
-  KL_ASSIGN_OR_RETURN(const uint64_t record_count, CountValidRecords(inputs.front()));
-  for (const Input& input : std::span(inputs).subspan(1)) {
-    KL_ASSIGN_OR_RETURN(const uint64_t other_count, CountValidRecords(input));
-    if (other_count != record_count) {
-      return MakeError(ErrorCode::kInvalidInput,
-                       fmt::format("{} has {} records, but {} has {}", input.Describe(),
-                                   other_count, inputs.front().Describe(), record_count));
-    }
+  std::vector<InputRowCount> row_counts;
+  for (const Input& input : inputs) {
+    KL_ASSIGN_OR_RETURN(const uint64_t record_count, CountValidRecords(input));
+    row_counts.push_back({input.Describe(), record_count});
   }
-  return record_count;
+  KL_RETURN_IF_ERROR(CheckSameRowCount(row_counts));
+  return row_counts.front().row_count;
 }
 
 absl::StatusOr<std::unique_ptr<Batch>> EncryptValidRecords(BoundPlan plan,

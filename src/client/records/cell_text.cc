@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <vector>
 
 namespace keylease::client {
 namespace {
@@ -14,6 +15,42 @@ bool IsAscii(std::string_view text) {
 
 const utf8proc_uint8_t* GetBytes(std::string_view text) {
   return reinterpret_cast<const utf8proc_uint8_t*>(text.data());
+}
+
+using CodePoints = std::vector<utf8proc_int32_t>;
+
+// Invalid UTF-8 gives no code point.
+CodePoints DecodeText(std::string_view text, int options) {
+  CodePoints code_points(text.size());
+  while (true) {
+    const utf8proc_ssize_t count =
+        utf8proc_decompose(GetBytes(text), std::ssize(text), code_points.data(),
+                           std::ssize(code_points), static_cast<utf8proc_option_t>(options));
+    const bool is_complete = count <= std::ssize(code_points);
+    code_points.resize(std::max<utf8proc_ssize_t>(count, 0));
+    if (is_complete) return code_points;
+  }
+}
+
+std::string EncodeText(const CodePoints& code_points) {
+  std::string text;
+  for (const utf8proc_int32_t code_point : code_points) {
+    utf8proc_uint8_t bytes[4];
+    text.append(bytes, bytes + utf8proc_encode_char(code_point, bytes));
+  }
+  return text;
+}
+
+bool IsLetterOrDigit(utf8proc_int32_t code_point) {
+  const utf8proc_category_t category = utf8proc_category(code_point);
+  return (category >= UTF8PROC_CATEGORY_LU && category <= UTF8PROC_CATEGORY_LO) ||
+         (category >= UTF8PROC_CATEGORY_ND && category <= UTF8PROC_CATEGORY_NO);
+}
+
+bool IsSeparator(utf8proc_int32_t code_point) {
+  const utf8proc_category_t category = utf8proc_category(code_point);
+  return code_point == '_' || code_point == '.' || category == UTF8PROC_CATEGORY_PD ||
+         category == UTF8PROC_CATEGORY_ZS;
 }
 
 }  // namespace
@@ -63,6 +100,36 @@ std::string ConvertToLowerCase(std::string_view text) {
   std::string lower_case_text(reinterpret_cast<const char*>(bytes), size);
   std::free(bytes);
   return lower_case_text;
+}
+
+std::string FoldSpelling(std::string_view text) {
+  CodePoints code_points =
+      DecodeText(text, UTF8PROC_DECOMPOSE | UTF8PROC_COMPAT | UTF8PROC_CASEFOLD | UTF8PROC_IGNORE);
+  // The combining diacritical marks. The marks of other blocks are vowels or change a letter.
+  std::erase_if(code_points, [](utf8proc_int32_t code_point) {
+    return code_point >= 0x300 && code_point <= 0x36f;
+  });
+  return std::string(TrimCell(EncodeText(code_points)));
+}
+
+std::string RemoveInnerSeparators(std::string_view text) {
+  const CodePoints code_points = DecodeText(text, 0);
+  CodePoints kept;
+  for (auto begin = code_points.begin(); begin != code_points.end();) {
+    const auto end = std::find_if_not(begin, code_points.end(), IsSeparator);
+    const bool is_last = end == code_points.end();
+    if (is_last || kept.empty() || !IsLetterOrDigit(kept.back()) || !IsLetterOrDigit(*end)) {
+      kept.insert(kept.end(), begin, end);
+    }
+    if (is_last) break;
+    kept.push_back(*end);
+    begin = end + 1;
+  }
+  return EncodeText(kept);
+}
+
+bool HasLetterOrDigit(std::string_view text) {
+  return std::ranges::any_of(DecodeText(text, 0), IsLetterOrDigit);
 }
 
 bool IsMissingValue(std::string_view cell) {

@@ -17,6 +17,17 @@ std::string NormalizeText(std::string_view text);
 // Converts each letter by itself, so "ß" stays distinct from "ss". Invalid UTF-8 is unchanged.
 std::string ConvertToLowerCase(std::string_view text);
 
+// Returns `text` trimmed and without what distinguishes the spellings of one word: letter case,
+// width and other compatibility forms, accents, and invisible characters. Requires valid UTF-8.
+std::string FoldSpelling(std::string_view text);
+
+// Removes each run of spaces, '_', '-' and '.' that is between two letters or digits. A sign at an
+// end stays, as in "HER2-". Requires valid UTF-8.
+std::string RemoveInnerSeparators(std::string_view text);
+
+// Of any script. Requires valid UTF-8.
+bool HasLetterOrDigit(std::string_view text);
+
 // Whether the trimmed `cell` is empty, or is what pandas, R or a database writes for a missing
 // value.
 bool IsMissingValue(std::string_view cell);

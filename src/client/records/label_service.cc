@@ -19,8 +19,6 @@ namespace {
 constexpr std::chrono::seconds kExpiryCheckInterval{1};
 // Bounds the calls of one check. A random sample reaches every file in the end.
 constexpr size_t kExpiryCheckSampleSize = 16;
-// Starts the nonce of a skip tag if RowLabels::may_skip_rows, which says nothing about the records.
-constexpr std::string_view kMaySkipPrefix = "MAYSKIP";
 
 bool IsKeyMissing(const absl::Status& status) {
   return HasErrorCode(status, ErrorCode::kMissingKey) || HasErrorCode(status, ErrorCode::kNotFound);
@@ -39,6 +37,7 @@ absl::Status LabelService::BindLabels(Batch& batch, SharedLabels labels,
     KL_ASSIGN_OR_RETURN(key, LoadKey(batch.GetHeader().identity()));
   }
   KL_ASSIGN_OR_RETURN(v1::LabelBinding binding, ComputeLabelBinding(*key, *labels));
+  if (batch.IsPartial()) binding.set_skipped_row_count(labels->skipped_rows.size());
   const std::string nonce_source = std::string(labels->may_skip_rows ? kMaySkipPrefix : "") +
                                    ComputeDigest(batch.GetHeader().job_id());
   batch.SetSkipTag(ComputeSkipTag(*key, nonce_source, !labels->skipped_rows.empty()));

@@ -135,6 +135,10 @@ absl::StatusOr<std::unique_ptr<AtomicFile>> WriteLabelFile(const fs::path& path,
   saved.set_is_complete(!is_partial);
   saved.set_hmac(hmac);
   saved.set_generation(header.identity().generation());
+  if (const auto& counts = labels.unknown_category_counts) {
+    saved.mutable_unknown_categories()->mutable_counts_by_column()->insert(counts->begin(),
+                                                                           counts->end());
+  }
   KL_RETURN_IF_ERROR(CreateDirectories(path.parent_path(), kDirectoryMode));
   KL_ASSIGN_OR_RETURN(auto file, AtomicFile::Create(path, kPrivateFileMode));
   Hasher hasher;
@@ -197,7 +201,7 @@ bool HasRetiredGeneration(const fs::path& path, const v1::GetTenantResponse& ten
   const absl::StatusOr<v1::SavedLabels> saved = ReadLabelFile(path);
   // A file of version 1 does not state its generation. A job from before a restore may be in a
   // newer backup, which can still be restored.
-  return saved.ok() && !saved->hmac().empty() && saved->generation() >= tenant.min_generation() &&
+  return saved.ok() && saved->generation() >= tenant.min_generation() &&
          saved->generation() > tenant.restored_generation() &&
          saved->generation() < tenant.manifest().identity().generation();
 }
@@ -248,6 +252,10 @@ absl::StatusOr<SharedLabels> LabelStore::Load(const std::string& job_id,
   }
   for (const v1::SkippedRow& row : saved.skipped_rows()) {
     KL_RETURN_IF_ERROR(labels->skipped_rows.Append(row.row_index(), row.reason()));
+  }
+  if (saved.has_unknown_categories()) {
+    const auto& counts = saved.unknown_categories().counts_by_column();
+    labels->unknown_category_counts.emplace(counts.begin(), counts.end());
   }
   if (ComputeLabelCommitment(header.job_id(), saved.hmac()) != header.label_commitment() ||
       !ValidateLabels(*labels, header.record_count()).ok()) {

@@ -48,6 +48,57 @@ double ComputeElement(const Element& element, double value) {
   return encoding.has_unknown() ? encoding.unknown() : NAN;
 }
 
+// Whether an element of the column has the number `value` as a category or a marker.
+bool IsDeclaredValue(const v1::PlanInput& input, size_t column_index, double value) {
+  return std::ranges::any_of(input.preprocessing().elements(), [&](const Element& element) {
+    return element.column_index() == column_index && DeclaresValue(element, value);
+  });
+}
+
+// The checks of a cell that do not depend on the elements which are derived from it.
+bool IsValidCell(const v1::PlanInput& input, size_t column_index, double value) {
+  bool is_valid = !IsMissingInteger(value);
+  if (input.has_preprocessing()) {
+    const v1::Preprocessing::Column& column = input.preprocessing().columns(column_index);
+    if (column.has_minimum() && !std::isnan(value)) {
+      is_valid &= value >= column.minimum() && value <= column.maximum() &&
+                  (!column.is_integer() || value == std::floor(value));
+    }
+  }
+  return is_valid || IsDeclaredValue(input, column_index, value);
+}
+
+absl::Status MakeRangeError(const v1::PlanInput& input, double value, double minimum,
+                            double maximum) {
+  const std::string name = QuoteText(input.name());
+  if (std::isinf(value)) {
+    return MakeError(ErrorCode::kInputOutOfRange,
+                     fmt::format("the value of input {} is not a finite number", name));
+  }
+  return MakeError(ErrorCode::kInputOutOfRange,
+                   fmt::format("{} is outside the range [{}, {}] of input {}; correct the value, "
+                               "or widen the range and register the circuit again",
+                               value, minimum, maximum, name));
+}
+
+// Requires that IsValidCell is false.
+absl::Status MakeCellError(const v1::PlanInput& input, size_t column_index, double value) {
+  if (IsMissingInteger(value)) {
+    return MakeError(
+        ErrorCode::kInputOutOfRange,
+        fmt::format("{:.0f} in input {} is no number, but an integer NA of R or a NaT; "
+                    "pass a missing value as NaN, in a column of doubles",
+                    value, QuoteText(input.name())));
+  }
+  const v1::Preprocessing::Column& column = input.preprocessing().columns(column_index);
+  if (value < column.minimum() || value > column.maximum()) {
+    return MakeRangeError(input, value, column.minimum(), column.maximum());
+  }
+  return MakeError(ErrorCode::kInvalidInput,
+                   fmt::format("{} is not an integer, which input {} requires in this column",
+                               value, QuoteText(input.name())));
+}
+
 // Returns NaN for an invalid value.
 double SnapElement(const v1::PlanInput& input, int index, double value) {
   const double minimum = input.minimum(index);
@@ -96,11 +147,12 @@ absl::Status MakeValueError(const v1::PlanInput& input, int index, double value)
     return MakeError(
         ErrorCode::kInvalidInput,
         value == kAmbiguousCell
-            ? fmt::format("the value resembles a category or a missing value of input {}, but may "
-                          "be an unknown category; pass {} for a missing value, or exactly one "
-                          "of the texts {}",
-                          name, element.rejects_null() ? "NaN" : "None or NaN",
-                          FormatCategories(input, element))
+            ? fmt::format(
+                  "the value resembles a category, a code or a missing value of input {}, but "
+                  "may be an unknown category; pass {} for a missing value, or exactly one "
+                  "of the texts {}",
+                  name, element.rejects_null() ? "NaN" : "None or NaN",
+                  FormatCategories(input, element))
             : fmt::format("the value of input {} is neither a finite number nor correctly decoded "
                           "UTF-8 text, so it is not a category",
                           name));
@@ -110,20 +162,13 @@ absl::Status MakeValueError(const v1::PlanInput& input, int index, double value)
                      fmt::format("the value is not a category of input {}, which has {}", name,
                                  FormatCategories(input, element)));
   }
-  if (std::isinf(value)) {
-    return MakeError(ErrorCode::kInputOutOfRange,
-                     fmt::format("the value of input {} is not a finite number", name));
-  }
   if (value >= input.minimum(index) && value <= input.maximum(index)) {
     return MakeError(ErrorCode::kInvalidInput,
                      fmt::format("{} is not a multiple of the resolution {} of input {}; round the "
                                  "value, or declare a finer resolution",
                                  value, input.resolution(index), name));
   }
-  return MakeError(ErrorCode::kInputOutOfRange,
-                   fmt::format("{} is outside the range [{}, {}] of input {}; correct the value, "
-                               "or widen the range and register the circuit again",
-                               value, input.minimum(index), input.maximum(index), name));
+  return MakeRangeError(input, value, input.minimum(index), input.maximum(index));
 }
 
 class PreprocessedSource final : public RecordSource {
@@ -166,7 +211,19 @@ std::vector<bool> FindUsedColumns(const v1::PlanInput& input) {
   for (const Element& element : input.preprocessing().elements()) {
     is_used[element.column_index()] = true;
   }
+  for (int index = 0; index < input.preprocessing().columns_size(); ++index) {
+    if (input.preprocessing().columns(index).has_minimum()) is_used[index] = true;
+  }
   return is_used;
+}
+
+bool DeclaresValue(const Element& element, double value) {
+  const auto contains_value = [value](const v1::Preprocessing::Interval& interval) {
+    return value >= interval.minimum() && value <= interval.maximum();
+  };
+  return (element.has_missing_marker() && value == element.missing_marker()) ||
+         std::ranges::any_of(element.intervals(), contains_value) ||
+         std::ranges::binary_search(element.encoding().values(), value);
 }
 
 bool HasTextCategories(const v1::PlanInput& input, size_t column_index) {
@@ -197,6 +254,12 @@ bool DiffersFromUnknownCategory(const v1::PlanInput& input, size_t column_index,
 bool PreprocessRecord(const v1::PlanInput& input, std::span<const double> record,
                       std::span<double> elements, InvalidValueHandler handle_invalid_value) {
   const bool has_preprocessing = input.has_preprocessing();
+  bool has_valid_cells = true;
+  for (size_t index = 0; index < record.size(); ++index) {
+    if (IsValidCell(input, index, record[index])) continue;
+    has_valid_cells = false;
+    handle_invalid_value(index, MakeCellError(input, index, record[index]));
+  }
   std::optional<size_t> invalid_column_index;
   for (int index = 0; index < input.minimum_size(); ++index) {
     const Element* element = has_preprocessing ? &input.preprocessing().elements(index) : nullptr;
@@ -207,9 +270,10 @@ bool PreprocessRecord(const v1::PlanInput& input, std::span<const double> record
     // The elements of a one-hot encoding are adjacent, and give one error.
     if (!std::isnan(elements[index]) || invalid_column_index == column_index) continue;
     invalid_column_index = column_index;
+    if (!IsValidCell(input, column_index, value)) continue;
     handle_invalid_value(column_index, MakeValueError(input, index, value));
   }
-  return !invalid_column_index;
+  return has_valid_cells && !invalid_column_index;
 }
 
 std::shared_ptr<RecordSource> MakePreprocessedSource(const v1::PlanInput& input,

@@ -6,6 +6,7 @@
 // number is the result of CellConverter.
 #pragma once
 
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <limits>
@@ -31,11 +32,22 @@ inline constexpr double kAmbiguousCell = -kInvalidCell;
 // unless an element has "null" or "rejects_null".
 inline constexpr double kNullCell = std::bit_cast<double>(uint64_t{0x7ff8'0000'0000'0001});
 
+// The least integers of 32 and 64 bits, in which R stores an integer NA and NumPy stores NaT. They
+// are invalid in every column, unless an element has them as a marker or a category.
+inline constexpr std::array<double, 2> kMissingIntegers = {-0x1p31, -0x1p63};
+
+inline bool IsMissingInteger(double value) {
+  return value == kMissingIntegers[0] || value == kMissingIntegers[1];
+}
+
 // The numbers in one record. With preprocessing, it may differ from the count of elements.
 size_t GetRecordColumnCount(const v1::PlanInput& input);
 
-// By column, whether an element reads it.
+// By column, whether an element reads it or it has a constraint.
 std::vector<bool> FindUsedColumns(const v1::PlanInput& input);
+
+// Whether `element` has `value`, which is not NaN, as a category, as a marker or in an interval.
+bool DeclaresValue(const v1::Preprocessing::Element& element, double value);
 
 bool HasTextCategories(const v1::PlanInput& input, size_t column_index);
 

@@ -65,6 +65,18 @@ std::shared_ptr<RecordSource> MakeInputSource(const v1::Plan& plan, const std::s
   return MakeMatrixSource(values, column_count, std::move(columns));
 }
 
+absl::Status CheckSameRowCount(std::span<const InputRowCount> inputs) {
+  for (const InputRowCount& input : inputs) {
+    if (input.row_count == inputs.front().row_count) continue;
+    return MakeError(ErrorCode::kInvalidInput,
+                     fmt::format("the inputs have different record counts: {} has {} records, but "
+                                 "{} has {}",
+                                 input.description, input.row_count, inputs.front().description,
+                                 inputs.front().row_count));
+  }
+  return absl::OkStatus();
+}
+
 ResultSink MakeCollectingSink(ResultRows& rows) {
   return [&rows](const ResultRows& next_rows) {
     rows.row_count += next_rows.row_count;

@@ -41,6 +41,16 @@ std::shared_ptr<RecordSource> MakeMatrixSource(std::span<const double> values, s
 std::shared_ptr<RecordSource> MakeInputSource(const v1::Plan& plan, const std::string& name,
                                               std::span<const double> values, size_t column_count);
 
+// The rows that a caller gave for one input, skipped ones included.
+struct InputRowCount {
+  // Such as `input "age"`.
+  std::string description;
+  uint64_t row_count = 0;
+};
+
+// The inputs of a job are joined by position. Fails with INVALID_INPUT unless all counts are equal.
+absl::Status CheckSameRowCount(std::span<const InputRowCount> inputs);
+
 // Consecutive rows of a result. Each row has the plan's outputs side by side, and a complex
 // element takes two columns.
 struct ResultRows {

@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "client/parallel.h"
 #include "client/records/chunk_encryption.h"
+#include "client/records/output_finisher.h"
 #include "client/records/output_noise.h"
 #include "compiler/passes/packing.h"
 #include "plan/plan.h"
@@ -29,8 +30,6 @@ struct ChunkTask {
   std::string_view ciphertext;
   ChunkRange chunk;
   size_t first_value_index;
-  // False if a softmax follows, whose results are rounded instead.
-  bool is_rounded;
 };
 
 // No message quotes a decrypted value: with its ciphertext, that could reveal the secret.
@@ -153,35 +152,19 @@ absl::Status DecryptChunk(const BoundPlan& bound, const ChunkTask& task, ResultR
     }
     std::transform(columns.begin(), columns.end(), noise.begin() + record_index * columns.size(),
                    rows.values.begin() + task.first_value_index + record_index * rows.column_count,
-                   [&](double value, double addend) {
-                     return task.is_rounded ? compiler::RoundOutput(output, value + addend)
-                                            : value + addend;
-                   });
+                   std::plus());
   }
   return absl::OkStatus();
 }
 
-// A probability errs by no more than the columns do. The bound of each block includes half of its
-// own grid, so it covers the rounding to the finest grid.
-void ApplyRoundedSoftmax(const v1::PlanOutput& output, std::span<double> columns) {
-  const v1::PlanOutput* finest_block =
-      std::ranges::min(plan::ListBlocks(output), {}, &v1::PlanOutput::rounding_grid);
-  compiler::ApplySoftmax(columns);
-  for (double& column : columns) column = compiler::RoundOutput(*finest_block, column);
-}
-
-void ApplyFinalSteps(const v1::Plan& plan, ResultRows& rows) {
+void FinishRows(const v1::Plan& plan, ResultRows& rows) {
   size_t first_column_index = 0;
   for (const v1::PlanOutput& output : plan.outputs()) {
+    const OutputFinisher finisher(output);
     for (size_t row = 0; row < rows.row_count; ++row) {
-      const std::span<double> columns =
+      finisher.FinishRecord(
           std::span(rows.values)
-              .subspan(row * rows.column_count + first_column_index, output.minimum_size());
-      if (output.applies_softmax()) ApplyRoundedSoftmax(output, columns);
-      for (int index = 0; index < output.clamp_minimum_size(); ++index) {
-        columns[index] = std::min(std::max(columns[index], output.clamp_minimum(index)),
-                                  output.clamp_maximum(index));
-      }
+              .subspan(row * rows.column_count + first_column_index, output.minimum_size()));
     }
     first_column_index += output.minimum_size();
   }
@@ -250,8 +233,7 @@ absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const Result
             summed_count};
         tasks.push_back({blocks[index], block_index, cipher,
                          value->ciphertexts(chunk_index * blocks.size() + index), chunk,
-                         row_index * rows.column_count + first_column_index,
-                         !output.applies_softmax()});
+                         row_index * rows.column_count + first_column_index});
       }
       first_column_index += blocks[index]->minimum_size();
     }
@@ -266,7 +248,7 @@ absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const Result
   KL_RETURN_IF_ERROR(RunInParallel(tasks.size(), thread_count, [&](size_t index) {
     return DecryptChunk(plan, tasks[index], rows);
   }));
-  ApplyFinalSteps(*plan.plan, rows);
+  FinishRows(*plan.plan, rows);
   return rows;
 }
 

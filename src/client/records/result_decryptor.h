@@ -26,8 +26,8 @@ struct ResultKeys {
 // The numbers in one row of a result: those of all outputs.
 size_t GetResultColumnCount(const v1::Plan& plan);
 
-// Decrypts one serialized result part of the job `header`, adds each output's noise and rounds to
-// its grid. The same part always gives the same rows.
+// Decrypts one serialized result part of the job `header`, adds each output's noise and applies
+// its OutputFinisher. The same part always gives the same rows.
 // `thread_count` is zero for one thread per available CPU.
 //
 // Returns VERIFICATION_FAILED, and no value, unless the part names this job, part index, plan and

@@ -14,6 +14,7 @@
 #include "base/encrypted_spool.h"
 #include "client/keys/secret_seed.h"
 #include "client/records/skipped_rows.h"
+#include "client/records/unknown_categories.h"
 #include "keylease/v1/labels.pb.h"
 
 namespace keylease::client {
@@ -80,6 +81,8 @@ struct RowLabels {
   SkippedRowList skipped_rows;
   // Whether the caller chose to skip invalid rows, even if there were none. Not saved or compared.
   bool may_skip_rows = false;
+  // Of the records. Saved, but not compared. No value if they were not counted.
+  std::optional<UnknownCategoryCounts> unknown_category_counts;
 };
 
 using SharedLabels = std::shared_ptr<const RowLabels>;
@@ -100,6 +103,9 @@ absl::StatusOr<std::optional<RowLabels>> MakeEquivalentLabels(const RowLabels& l
 
 absl::StatusOr<v1::LabelBinding> ComputeLabelBinding(const SecretSeed& key,
                                                      const RowLabels& labels);
+
+// Starts the nonce of a skip tag if RowLabels::may_skip_rows, which says nothing about the records.
+inline constexpr std::string_view kMaySkipPrefix = "MAYSKIP";
 
 // Returns JobHeader.skip_tag with the nonce that `nonce_source` starts with. Only a holder of `key`
 // can tell the two values of `has_skipped_rows` apart.

@@ -9,6 +9,7 @@
 #include "base/identifiers.h"
 #include "compiler/frontend/json_fields.h"
 #include "compiler/frontend/preprocessing.h"
+#include "keylease/v1/preprocessing.pb.h"
 
 namespace keylease::compiler {
 namespace {
@@ -21,6 +22,7 @@ constexpr size_t kMaxElementCount = size_t{1} << 23;
 constexpr size_t kMaxConcatenatedElementCount = size_t{1} << 24;
 // Of an input's resolution. Doubles could not tell larger multiples within kResolutionTolerance.
 constexpr double kMaxMultiple = 1e9;
+constexpr size_t kMaxAxisCount = 8;
 
 absl::StatusOr<Operation> ParseOperation(const std::string& name) {
   std::vector<std::string_view> names;
@@ -74,6 +76,21 @@ absl::Status ParseInputResolution(FieldReader& fields, CircuitNode& input) {
   return absl::OkStatus();
 }
 
+absl::Status ParseShape(FieldReader& fields, CircuitNode& input) {
+  KL_ASSIGN_OR_RETURN(const Json* sizes, fields.GetArray("shape", 1, kMaxAxisCount));
+  double product = 1;
+  for (const Json& size : *sizes) {
+    KL_ASSIGN_OR_RETURN(input.shape.emplace_back(),
+                        ReadCount(size, "an entry of \"shape\"", 1, kMaxVectorLength));
+    product *= input.shape.back();
+  }
+  const size_t value_count =
+      input.preprocessing ? input.preprocessing->columns_size() : input.length;
+  if (product == static_cast<double>(value_count)) return absl::OkStatus();
+  return MakeCircuitError("\"shape\" is [{}], but a record has {} values",
+                          fmt::join(input.shape, ", "), value_count);
+}
+
 absl::Status ParseInput(FieldReader& fields, CircuitNode& input) {
   KL_ASSIGN_OR_RETURN(input.length, fields.GetCount("length", 1, kMaxVectorLength));
   if (fields.HasField("type")) {
@@ -91,8 +108,12 @@ absl::Status ParseInput(FieldReader& fields, CircuitNode& input) {
                             input.minimum[index], input.maximum[index]);
   }
   if (fields.HasField("resolution")) KL_RETURN_IF_ERROR(ParseInputResolution(fields, input));
-  if (fields.HasField("preprocessing")) return ParsePreprocessing(fields, input);
-  return fields.HasField("columns") ? ParseColumns(fields, input) : absl::OkStatus();
+  if (fields.HasField("preprocessing")) {
+    KL_RETURN_IF_ERROR(ParsePreprocessing(fields, input));
+  } else if (fields.HasField("columns")) {
+    KL_RETURN_IF_ERROR(ParseColumns(fields, input));
+  }
+  return fields.HasField("shape") ? ParseShape(fields, input) : absl::OkStatus();
 }
 
 absl::Status ParseSteps(FieldReader& fields, CircuitNode& node) {
@@ -270,6 +291,9 @@ class CircuitParser {
     }
     KL_RETURN_IF_ERROR(AddNodes(*nodes, "node"));
     KL_RETURN_IF_ERROR(ParseOutputs(fields));
+    if (fields.HasField("output_ranges")) {
+      KL_RETURN_IF_ERROR(AddContext(ParseOutputRanges(fields), "\"output_ranges\""));
+    }
     KL_RETURN_IF_ERROR(fields.CheckNoUnknownField());
     return std::move(circuit_);
   }
@@ -285,6 +309,7 @@ class CircuitParser {
     }
     KL_RETURN_IF_ERROR(ParsePublication(fields));
     if (fields.HasField("encryption")) KL_RETURN_IF_ERROR(ParseEncryption(fields));
+    if (fields.HasField("link")) KL_RETURN_IF_ERROR(ParseLink(fields));
     KL_ASSIGN_OR_RETURN(circuit_.max_error, fields.GetNumber("max_error", kDefaultMaxError));
     if (circuit_.max_error <= 0) {
       return MakeCircuitError("\"max_error\" is {}, but must be positive", circuit_.max_error);
@@ -303,6 +328,13 @@ class CircuitParser {
     if (circuit_.allows_public_key || encryption == "secret_key") return absl::OkStatus();
     return MakeCircuitError(R"("encryption" is {}, but must be "secret_key" or "public_key")",
                             QuoteText(encryption));
+  }
+
+  absl::Status ParseLink(FieldReader& fields) {
+    KL_ASSIGN_OR_RETURN(const std::string link, fields.GetText("link"));
+    circuit_.has_client_link = link == "client" && circuit_.max_published_outputs == 0;
+    if (link == "client" || link == "server") return absl::OkStatus();
+    return MakeCircuitError(R"("link" is {}, but must be "client" or "server")", QuoteText(link));
   }
 
   absl::Status ParsePublication(FieldReader& fields) {
@@ -451,6 +483,27 @@ class CircuitParser {
       if (!status.ok()) return AddContext(status, "\"outputs\" must be of one kind");
     }
     return absl::OkStatus();
+  }
+
+  absl::Status ParseOutputRanges(FieldReader& circuit_fields) {
+    KL_ASSIGN_OR_RETURN(const Json* object, circuit_fields.GetField("output_ranges"));
+    KL_ASSIGN_OR_RETURN(FieldReader fields, FieldReader::Create(*object));
+    for (const size_t index : circuit_.outputs) {
+      const CircuitNode& node = circuit_.nodes[index];
+      Interval& range = circuit_.output_ranges.emplace_back(Interval{-INFINITY, INFINITY});
+      if (!fields.HasField(node.name)) continue;
+      KL_ASSIGN_OR_RETURN(const std::vector<double> limits, fields.GetNumbers(node.name, 2));
+      if (limits.size() != 2 || limits[0] > limits[1]) {
+        return MakeCircuitError("{} must be [minimum, maximum], with minimum <= maximum",
+                                QuoteText(node.name));
+      }
+      if (node.is_complex || node.operation == Operation::kRound) {
+        return MakeCircuitError("output {} is complex or rounded, so it cannot have a range",
+                                QuoteText(node.name));
+      }
+      range = {limits[0], limits[1]};
+    }
+    return fields.CheckNoUnknownField();
   }
 
   Circuit circuit_;

@@ -75,6 +75,8 @@ struct CircuitNode {
   std::vector<double> resolution;
   // Null, or how the client derives the elements. `columns` then names the columns that it reads.
   std::shared_ptr<const v1::Preprocessing> preprocessing;
+  // Empty, or the sizes of the axes of one record.
+  std::vector<uint32_t> shape;
 
   // `constant` or `bias`, with one entry per element.
   std::vector<double> constants;
@@ -125,6 +127,8 @@ struct Circuit {
   uint64_t max_published_outputs = 0;
   // Whether it has `"encryption": "public_key"`.
   bool allows_public_key = false;
+  // Whether it has `"link": "client"`, and no `publish`.
+  bool has_client_link = false;
   // Not part of the JSON. The ports of its plans then have no weight, and the same two known
   // answers.
   bool has_private_weights = false;
@@ -135,6 +139,8 @@ struct Circuit {
   size_t input_count = 0;
   // Indices into `nodes`.
   std::vector<size_t> outputs;
+  // Empty, or per output the limits to which it is clipped. They may be infinite.
+  std::vector<Interval> output_ranges;
 
   bool IsPerBatch() const { return nodes[outputs.front()].is_per_batch; }
 };

@@ -41,6 +41,14 @@ class PreprocessingParser {
         KL_RETURN_IF_ERROR(AddContext(ParseDtypeGroup(group), "an entry of \"dtype_groups\""));
       }
     }
+    if (fields.HasField("column_constraints")) {
+      KL_ASSIGN_OR_RETURN(const Json* constraints,
+                          fields.GetArray("column_constraints", 0, result_.columns_size()));
+      for (const Json& constraint : *constraints) {
+        KL_RETURN_IF_ERROR(
+            AddContext(ParseConstraint(constraint), "an entry of \"column_constraints\""));
+      }
+    }
     return std::move(result_);
   }
 
@@ -80,6 +88,26 @@ class PreprocessingParser {
                               QuoteText(dtype));
     }
     group.set_dtype(dtype);
+    return fields.CheckNoUnknownField();
+  }
+
+  absl::Status ParseConstraint(const Json& object) {
+    KL_ASSIGN_OR_RETURN(FieldReader fields, FieldReader::Create(object));
+    KL_ASSIGN_OR_RETURN(const size_t column_index, GetColumnIndex(fields));
+    v1::Preprocessing::Column& column = *result_.mutable_columns(column_index);
+    if (column.has_minimum() || !column.categories().empty()) {
+      return MakeCircuitError("column index {} has text categories, or an earlier entry",
+                              column_index);
+    }
+    KL_ASSIGN_OR_RETURN(const double minimum, fields.GetNumber("min", -kMaxNumber));
+    KL_ASSIGN_OR_RETURN(const double maximum, fields.GetNumber("max", kMaxNumber));
+    if (minimum > maximum) {
+      return MakeCircuitError("\"min\" {} is above \"max\" {}", minimum, maximum);
+    }
+    KL_ASSIGN_OR_RETURN(const bool is_integer, fields.GetBoolean("integer", false));
+    column.set_minimum(minimum);
+    column.set_maximum(maximum);
+    column.set_is_integer(is_integer);
     return fields.CheckNoUnknownField();
   }
 

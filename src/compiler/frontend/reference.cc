@@ -151,8 +151,11 @@ Vector ReadRecord(const CircuitNode& input, const Records& records, size_t recor
 void AppendOutputs(const Circuit& circuit, const std::vector<Vector>& values,
                    std::vector<Records>& outputs) {
   for (size_t index = 0; index < outputs.size(); ++index) {
+    const Interval range = circuit.output_ranges.empty() ? Interval{-INFINITY, INFINITY}
+                                                         : circuit.output_ranges[index];
     for (const Number& element : values[circuit.outputs[index]]) {
-      outputs[index].push_back(static_cast<double>(element.real()));
+      outputs[index].push_back(
+          std::clamp(static_cast<double>(element.real()), range.minimum, range.maximum));
       if (circuit.nodes[circuit.outputs[index]].is_complex) {
         outputs[index].push_back(static_cast<double>(element.imag()));
       }

@@ -78,8 +78,8 @@ Circuit ExpandSoftmax(Circuit circuit) {
     for (size_t& operand : node.operands) operand = indices[operand];
     if (node.operation != Operation::kSoftmax) {
       circuit.nodes.push_back(std::move(node));
-    } else if (node.length > kMaxEncryptedOutputClassCount && !is_read[indices.size()] &&
-               !node.is_complex) {
+    } else if ((circuit.has_client_link || node.length > kMaxEncryptedOutputClassCount) &&
+               !is_read[indices.size()] && !node.is_complex) {
       SoftmaxExpander(node, circuit.nodes).AddClientSoftmax();
     } else {
       SoftmaxExpander(node, circuit.nodes).AddEncryptedSoftmax();

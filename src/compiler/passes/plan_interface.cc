@@ -112,6 +112,7 @@ void DescribeInputColumns(const CircuitNode& node, v1::PlanInput& input) {
   DescribeShape(node, input);
   input.mutable_columns()->Add(node.columns.begin(), node.columns.end());
   input.mutable_resolution()->Add(node.resolution.begin(), node.resolution.end());
+  input.mutable_shape()->Add(node.shape.begin(), node.shape.end());
   if (node.preprocessing) *input.mutable_preprocessing() = *node.preprocessing;
   for (size_t column = 0; column < node.GetColumnCount(); ++column) {
     const size_t element = node.is_complex ? column / 2 : column;

@@ -1,0 +1,43 @@
+# The final link on the client
+
+## Problem
+
+A logistic regression is one dot product and a sigmoid. The sigmoid took nearly all of its time and all of its keys, and its polynomial's error is absolute,
+so a rare outcome's probabilities were mostly noise ([W7](../bugs/compiler/negative-probabilities.md)). Boosting pays the same on top of its trees. The
+client already applied a final softmax of over three classes.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Tell users to pass `logits=True` and apply the sigmoid themselves | The stated bound would be against another function, and the command line could not do it |
+| One flag per function, as `applies_softmax` | Each flag is carried through fusion and splitting, and a survival curve `1 - S ** exp(z)` needs a chain |
+| Any trailing subgraph | The plan would carry a circuit, and a catalog model's weights with it |
+| A chain of sigmoid, tanh, exp and uniform arithmetic, removed before compilation | Chosen |
+
+## Design
+
+`FinalSteps::RemoveFrom` replaces the chain f by a product with L, a bound of |f'|. The workers' output L z then has the circuit's own `max_error`, and no pass,
+noise rule or check needs to know about the link. The client divides by L, clamps z to the interval on which L holds, and applies f. So its error is at most that
+of L z, which the verifier has bounded. The rounding to the grid is already part of that bound.
+
+L comes from interval arithmetic on 256 parts of z's range. On the whole range, the product of the steps' slopes for `1 - 0.9 ** exp(z)` with |z| <= 12
+would be 17,000, against a true 0.37. Sigmoid and tanh need no range. An exponential takes it from `FuseFunctions`, and stays on the workers without one.
+
+The noise is added to L z, so `safe_output_count` keeps its meaning. What changes is that the secret's holder learns z where f is saturated. So
+`publish` and `switch_key` ignore the field, and circuits that do not ask for it run as written. The converters ask for it by default.
+
+## Measurements
+
+Death within 30 days on flchain: 9 features, `max_error` 0.01, one worker. Times are the tasks' `compute_s` in three alternating runs on a busy machine.
+
+| | `link="server"` | `link="client"` |
+|---|---|---|
+| Ring degree | 16384 | 4096 |
+| Uploaded keys | 31.6 MB | 49 kB |
+| One record | 87 to 130 ms | 0.32 to 0.42 ms |
+| 7,874 records | 92 to 93 ms | 1.8 to 2.2 ms |
+| Largest error | 0.0066 | 0.0011 |
+| Sum of the probabilities, expected 49.94 | 54.57 | 49.95 |
+
+The sum on the server was 46.2 before results were clamped at 0. This gain changes the work, so the benchmark's circuits keep their sigmoids on the workers.

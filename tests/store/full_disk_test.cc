@@ -1,9 +1,10 @@
 // Stores on a small file system that fills up.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 #include <sys/mount.h>
 
 #include <fstream>
+#include <map>
 #include <set>
 
 #include "base/digest.h"
@@ -180,35 +181,100 @@ TEST_F(FullDiskTest, IndexPostponesItsFlushUntilThereIsSpace) {
   EXPECT_TRUE(WaitUntil([&] { return !std::filesystem::exists(oldest_log); }));
 }
 
-TEST_F(FullDiskTest, KnownIssueADeletedTenantsSmallObjectsLeaveAFullIndex) {
-  const auto store =
-      LocalStore::Open(DataDirectory(CreatePosixDisk(), disk_.GetPath()), 0, 1).value();
-  const std::string content = content_.substr(0, 1000);
-  const auto has_content = [&] {
-    return std::ranges::any_of(
-        std::filesystem::directory_iterator(disk_.GetPath() / "index"), [&](const auto& file) {
-          return ReadFile(file.path()).value_or("").find(content) != std::string::npos;
-        });
-  };
-  Change write = ObjectWrite{.content = Buffer(content)};
-  v1::StoredObject& object = std::get<ObjectWrite>(write).object;
-  object.set_name(GetCircuitName("north", "circuit"));
-  object.set_size(content.size());
-  object.set_digest(ComputeDigest(content));
-  ASSERT_EQ(store->Commit({&write, 1}).front(), absl::OkStatus());
-  for (int round = 0; round < 3; ++round) {
-    ASSERT_EQ(store->MaintainDisk({}).status(), absl::OkStatus());
-    FillDisk();
+class FullDiskPurgeTest : public FullDiskTest {
+ protected:
+  // Stores `count` incompressible objects in the index, and returns a part of the first.
+  std::string WriteSmallObjects(const std::string& tenant, int count) {
+    std::vector<Change> changes;
+    for (int index = 0; index < count; ++index) {
+      ObjectWrite write{.content = Buffer(GenerateRandomBytes(1000))};
+      write.object.set_name(GetCircuitName(tenant, std::to_string(index)));
+      write.object.set_size(write.content->GetSize());
+      write.object.set_digest(ComputeDigest(write.content->GetView()));
+      changes.emplace_back(std::move(write));
+    }
+    EXPECT_THAT(store_->Commit(changes), testing::Each(absl::OkStatus()));
+    return std::string(std::get<ObjectWrite>(changes[0]).content->GetView().substr(500, 16));
   }
-  Change deletion = MakeRange(GetTenantPrefix("north"), GetPrefixEnd(GetTenantPrefix("north")));
-  ASSERT_EQ(store->Commit({&deletion, 1}).front(), absl::OkStatus());
-  FillDisk();
-  store->PurgeTenants({"north"}).IgnoreError();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_content()), "has_content");
 
-  std::filesystem::remove(filler_path_);
-  ASSERT_EQ(store->PurgeTenants({"north"}), absl::OkStatus());
-  EXPECT_TRUE(WaitUntil([&] { return store->MaintainDisk({}).ok() && !has_content(); }));
+  void MaintainAndFillDisk() {
+    for (int round = 0; round < 3; ++round) {
+      ASSERT_EQ(store_->MaintainDisk({}).status(), absl::OkStatus());
+      FillDisk();
+    }
+  }
+
+  void DeleteAndPurgeTenant(const std::string& tenant) {
+    Change deletion = MakeRange(GetTenantPrefix(tenant), GetPrefixEnd(GetTenantPrefix(tenant)));
+    ASSERT_EQ(store_->Commit({&deletion, 1}).front(), absl::OkStatus());
+    FillDisk();
+    ASSERT_EQ(store_->PurgeTenants({tenant}), absl::OkStatus());
+  }
+
+  bool IsOnDisk(const std::string& content) const {
+    return std::ranges::any_of(
+        std::filesystem::recursive_directory_iterator(disk_.GetPath()), [&](const auto& file) {
+          return file.path() != filler_path_ &&
+                 ReadFile(file.path()).value_or("").find(content) != std::string::npos;
+        });
+  }
+
+  void OpenStore(uint64_t incarnation) {
+    store_ = nullptr;
+    store_ =
+        LocalStore::Open(DataDirectory(CreatePosixDisk(), disk_.GetPath()), 0, incarnation).value();
+  }
+
+  std::unique_ptr<LocalStore> store_;
+};
+
+TEST_F(FullDiskPurgeTest, ADeletedTenantsSmallObjectsLeaveAFullIndex) {
+  OpenStore(1);
+  const std::string content = WriteSmallObjects("north", 1);
+  MaintainAndFillDisk();
+  ASSERT_TRUE(IsOnDisk(content));
+  DeleteAndPurgeTenant("north");
+  EXPECT_FALSE(IsOnDisk(content));
+}
+
+TEST_F(FullDiskPurgeTest, SeveralTenantsLeaveALargeIndexWhoseDiskStaysFull) {
+  OpenStore(1);
+  // The first purge moves these rows to a table file, and the later ones stay in the write-ahead
+  // log.
+  const std::string kept_content = WriteSmallObjects("kept", 8000);
+  std::map<std::string, std::string> contents = {{"east", WriteSmallObjects("east", 500)},
+                                                 {"west", WriteSmallObjects("west", 500)}};
+  ASSERT_EQ(store_->PurgeTenants({"absent"}), absl::OkStatus());
+  OpenStore(2);
+  WriteSmallObjects("later", 4000);
+  contents["north"] = WriteSmallObjects("north", 500);
+  for (const auto& [tenant, content] : contents) {
+    SCOPED_TRACE(tenant);
+    MaintainAndFillDisk();
+    ASSERT_TRUE(IsOnDisk(content));
+    DeleteAndPurgeTenant(tenant);
+    EXPECT_FALSE(IsOnDisk(content));
+  }
+  EXPECT_TRUE(IsOnDisk(kept_content));
+  EXPECT_EQ(store_->GetIndex().VerifyChecksums(), absl::OkStatus());
+}
+
+TEST_F(FullDiskPurgeTest, ADeletedTenantLeavesASetAsideIndex) {
+  v1::History history;
+  history.set_cluster_id("cluster");
+  history.add_ids(1);
+  OpenStore(1);
+  ASSERT_EQ(store_->RecordHistory(history), absl::OkStatus());
+  const std::string content = WriteSmallObjects("north", 500);
+  ASSERT_EQ(store_->MaintainDisk({}).status(), absl::OkStatus());
+  ASSERT_EQ(store_->GetDirectory().StartSettingDataAside(), absl::OkStatus());
+  OpenStore(2);
+  history.set_ids(0, 2);
+  ASSERT_EQ(store_->RecordHistory(history), absl::OkStatus());
+  MaintainAndFillDisk();
+  ASSERT_TRUE(IsOnDisk(content));
+  DeleteAndPurgeTenant("north");
+  EXPECT_FALSE(IsOnDisk(content));
 }
 
 TEST_F(FullDiskTest, FailedWriteOfASegmentIsReportedAndLaterOnesSucceed) {

@@ -187,9 +187,9 @@ absl::StatusOr<bool> DataDirectory::FinishSettingDataAside() const {
   const Path incomplete_path = path_ / kIncompleteSetAsideDirectory;
   if (!HasEntry(kIncompleteSetAsideDirectory)) return false;
   for (const Path& source :
-       {GetIndexPath(), GetSalvagePath(), GetSegmentPath(), GetQuarantinePath(),
-        path_ / kDamagedDirectory, path_ / kMembershipFile, path_ / kIdentityFile,
-        path_ / kHistoryFiles[0], path_ / kHistoryFiles[1]}) {
+       {GetIndexPath(), GetPurgeReservePath(GetIndexPath()), GetSalvagePath(), GetSegmentPath(),
+        GetQuarantinePath(), path_ / kDamagedDirectory, path_ / kMembershipFile,
+        path_ / kIdentityFile, path_ / kHistoryFiles[0], path_ / kHistoryFiles[1]}) {
     if (!Exists(source)) continue;
     KL_RETURN_IF_ERROR(disk_->Rename(source, incomplete_path / source.filename()));
   }

@@ -90,7 +90,8 @@ class Database {
   virtual absl::Status VerifyChecksums() = 0;
 
   // Rewrites the files that still have deleted rows of kObjects whose keys start with `prefix`. No
-  // such key may be written again. Fails with DISK_FULL, without harm, if that might not fit.
+  // such key may be written again. It uses the space of ReservePurgeSpace, and fails with
+  // DISK_FULL, without harm, only if that and the free space together might not suffice.
   virtual absl::Status PurgeDeletedObjects(const std::string& /*prefix*/) {
     return absl::OkStatus();
   }
@@ -98,12 +99,19 @@ class Database {
   // One thread at a time may call the methods below.
   // Allocates the blocks for up to `size` bytes of later writes, so that those need no free space.
   virtual void AllocateWriteSpace(uint64_t /*size*/) {}
+  // Holds the space that PurgeDeletedObjects needs now. Takes at most `max_growth` more bytes.
+  virtual void ReservePurgeSpace(uint64_t /*max_growth*/) {}
   // Lets kLog drop its oldest rows: those before `first_needed_key`, and more above a size limit.
   virtual absl::Status TrimLog(std::string_view first_needed_key) = 0;
   // Fails with DATA_LOSS if another program has removed or replaced one of the files. Also
   // removes the files that PurgeDeletedObjects had to leave.
   virtual absl::Status CheckFiles() = 0;
 };
+
+// The file with the space of Database::ReservePurgeSpace. It must move with `directory`.
+inline std::filesystem::path GetPurgeReservePath(std::filesystem::path directory) {
+  return directory += "-reserve";
+}
 
 enum class OpenMode { kRead, kWrite, kCreateNew };
 

@@ -186,7 +186,9 @@ LocalStore::LocalStore(DataDirectory directory, std::unique_ptr<ObjectIndex> ind
     : directory_(std::move(directory)),
       index_(std::move(index)),
       segments_(std::move(segments)),
-      has_lost_data_(has_lost_data) {}
+      has_lost_data_(has_lost_data) {
+  index_->ReservePurgeSpace(GetWritableBytes(directory_.GetSpace(), ObjectKind::kResult));
+}
 
 absl::StatusOr<bool> LocalStore::HasData() const {
   KL_ASSIGN_OR_RETURN(const bool is_index_empty, index_->IsEmpty());
@@ -377,6 +379,7 @@ void LocalStore::ClaimFreeSpace() {
     index_->AllocateWriteSpace(GetReserveFileSize(space) / 4);
   }
   directory_.RefillStartupReserve();
+  index_->ReservePurgeSpace(GetWritableBytes(directory_.GetSpace(), ObjectKind::kOther));
 }
 
 absl::StatusOr<DiskReport> LocalStore::MaintainDisk(const GroupState& group) {

@@ -103,6 +103,7 @@ class ObjectIndex {
   // As the methods of Database.
   void AllocateWriteSpace(uint64_t size) { database_->AllocateWriteSpace(size); }
   absl::Status TrimLog(uint64_t first_needed_sequence);
+  void ReservePurgeSpace(uint64_t max_growth) { database_->ReservePurgeSpace(max_growth); }
   absl::Status PurgeDeletedObjects(const std::string& prefix) {
     return database_->PurgeDeletedObjects(prefix);
   }

@@ -19,8 +19,10 @@
 #include <set>
 #include <utility>
 
+#include "absl/cleanup/cleanup.h"
 #include "base/file_io.h"
 #include "base/logging.h"
+#include "store/disk/purge_reserve.h"
 #include "tenancy/object_names.h"
 
 namespace keylease::store {
@@ -42,6 +44,8 @@ constexpr uint64_t kFlushCheckIntervalBytes = uint64_t{64} << 10;
 constexpr uint64_t kMinFlushSpaceBytes = uint64_t{1} << 20;
 // About what one compaction writes before it removes its input.
 constexpr uint64_t kMaxCompactionSpaceBytes = uint64_t{512} << 20;
+// For the manifest and the tables' own blocks. The purge reserve is a multiple of it.
+constexpr uint64_t kPurgeOverheadBytes = uint64_t{256} << 10;
 
 // Replaces RocksDB's log file, whose writer aborts the process on a full disk (RocksDB 7.8 with
 // assertions, as Debian builds it).
@@ -165,7 +169,8 @@ class RocksDatabase final : public Database {
     for (rocksdb::ColumnFamilyHandle* table : tables_) delete table;
   }
 
-  absl::Status Open(const rocksdb::DBOptions& options) {
+  absl::Status Open(rocksdb::DBOptions options) {
+    options.env = environment_.get();
     rocksdb::DB* database = nullptr;
     KL_RETURN_IF_ERROR(ConvertStatus(
         rocksdb::DB::Open(options, directory_, DescribeTables(), &tables_, &database)));
@@ -202,16 +207,18 @@ class RocksDatabase final : public Database {
   absl::Status PurgeDeletedObjects(const std::string& prefix) override {
     KL_ASSIGN_OR_RETURN(const auto marker, Get(Table::kCursors, prefix));
     if (marker) return absl::OkStatus();
-    uint64_t buffer_bytes = 0;
-    uint64_t table_bytes = 0;
-    database_->GetAggregatedIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables,
-                                        &buffer_bytes);
-    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &table_bytes);
-    const uint64_t needed_bytes = buffer_bytes + std::min(table_bytes, kMaxCompactionSpaceBytes);
-    if (GetFreeBytes() < needed_bytes) {
+    const absl::MutexLock lock(&purge_mutex_);
+    const uint64_t needed_bytes = EstimatePurgeBytes();
+    const uint64_t reserved_bytes = reserve_->GetSize();
+    if (GetFreeBytes() + reserved_bytes < needed_bytes) {
       return MakeError(ErrorCode::kDiskFull, fmt::format("the compaction of {} needs {} free bytes",
                                                          directory_.string(), needed_bytes));
     }
+    const absl::Cleanup refill_reserve = [&, was_available = reserve_->IsAvailable()] {
+      reserve_->SetAvailable(was_available);
+      reserve_->Resize(reserved_bytes, GetFreeBytes());
+    };
+    reserve_->SetAvailable(true);
     // This removes the write-ahead logs.
     KL_RETURN_IF_ERROR(ConvertStatus(database_->Flush({}, tables_)));
     rocksdb::CompactRangeOptions options;
@@ -237,6 +244,17 @@ class RocksDatabase final : public Database {
            errno == ENOSPC) {
       size /= 2;
     }
+  }
+
+  // Until the first call, every write may use the reserve. So a full disk lets a set-aside index be
+  // opened and record a tenant's deletion.
+  void ReservePurgeSpace(uint64_t max_growth) override {
+    if (!purge_mutex_.TryLock()) return;
+    reserve_->SetAvailable(false);
+    // The deletion that precedes a purge adds a marker for each row.
+    const uint64_t byte_count = EstimatePurgeBytes() / 2 * 3;
+    reserve_->Resize((byte_count / kPurgeOverheadBytes + 2) * kPurgeOverheadBytes, max_growth);
+    purge_mutex_.Unlock();
   }
 
   absl::Status TrimLog(std::string_view first_needed_key) override {
@@ -273,6 +291,19 @@ class RocksDatabase final : public Database {
  private:
   rocksdb::ColumnFamilyHandle* GetHandle(Table table) const {
     return tables_[static_cast<size_t>(table)];
+  }
+
+  // What a flush and a compaction write before they remove their inputs.
+  uint64_t EstimatePurgeBytes() {
+    uint64_t table_bytes = 0;
+    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &table_bytes);
+    uint64_t byte_count = kPurgeOverheadBytes + std::min(table_bytes, kMaxCompactionSpaceBytes);
+    std::error_code error;
+    for (const fs::path& path : std::set<fs::path>(fs::directory_iterator(directory_, error), {})) {
+      const uint64_t size = path.extension() == ".log" ? fs::file_size(path, error) : 0;
+      if (size > 0 && !error) byte_count += size;
+    }
+    return byte_count;
   }
 
   // RocksDB keeps a compacted file until its next flush, if a concurrent read was using it.
@@ -346,6 +377,11 @@ class RocksDatabase final : public Database {
   }
 
   const fs::path directory_;
+  const std::shared_ptr<PurgeReserve> reserve_ = std::make_shared<PurgeReserve>(directory_);
+  const std::unique_ptr<rocksdb::Env> environment_ =
+      rocksdb::NewCompositeEnv(CreateReserveFileSystem(reserve_));
+  // Held while a purge uses the reserve.
+  absl::Mutex purge_mutex_;
   std::unique_ptr<rocksdb::DB> database_;
   std::vector<rocksdb::ColumnFamilyHandle*> tables_;
   // The limit that TrimLog has set, or 0.

@@ -7,6 +7,8 @@
 #include <random>
 
 #include "base/status.h"
+#include "bench/driver/random_records.h"
+#include "client/records/preprocessing.h"
 #include "client/records/reference_rows.h"
 #include "plan/plan.h"
 
@@ -22,21 +24,21 @@ absl::StatusOr<PooledBatch> MakeBatch(client::Client& client, const compiler::Ci
                                       std::mt19937_64& random) {
   KL_RETURN_IF_ERROR(plan::ValidateRecordCount(*bound.plan, record_count));
   std::vector<compiler::Records> inputs(bound.plan->inputs_size());
+  // What the circuit computes on: the records after their preprocessing.
+  std::vector<compiler::Records> elements(inputs.size());
   client::InputSources sources;
   for (size_t index = 0; index < inputs.size(); ++index) {
     const v1::PlanInput& input = bound.plan->inputs(index);
-    const size_t column_count = input.minimum_size();
-    for (size_t i = 0; i < record_count * column_count; ++i) {
-      inputs[index].push_back(std::uniform_real_distribution(
-          input.minimum(i % column_count), input.maximum(i % column_count))(random));
-    }
-    sources[input.name()] = client::MakeMatrixSource(inputs[index], column_count);
+    KL_ASSIGN_OR_RETURN(inputs[index], DrawRecords(input, record_count, random));
+    KL_ASSIGN_OR_RETURN(elements[index], client::PreprocessRecords(input, inputs[index]));
+    sources[input.name()] =
+        client::MakeMatrixSource(inputs[index], client::GetRecordColumnCount(input));
   }
   KL_ASSIGN_OR_RETURN(const auto stream, client.Encrypt(bound, sources));
   KL_ASSIGN_OR_RETURN(client::MemoryBatch batch, client::MemoryBatch::Load(*stream));
   KL_ASSIGN_OR_RETURN(const client::BoundPlan used, client.GetJobPlan(batch.GetHeader()));
   PooledBatch pooled{std::move(batch), used.plan};
-  KL_ASSIGN_OR_RETURN(pooled.expected_rows, client::EvaluateReferenceRows(circuit, inputs));
+  KL_ASSIGN_OR_RETURN(pooled.expected_rows, client::EvaluateReferenceRows(circuit, elements));
   for (const std::string& part : pooled.batch.GetParts()) pooled.byte_count += part.size();
   return pooled;
 }

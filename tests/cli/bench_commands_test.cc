@@ -104,6 +104,28 @@ TEST_F(CommandTest, BenchReplayCreatesTheTargetsOfSwitchKey) {
       "bench replay trace.csv --circuits . --workers 1 --key-budget 8MB --parameters model-256"));
 }
 
+TEST_F(CommandTest, BenchReplayVerifiesCircuitsWithPreprocessingOrResolution) {
+  const std::map<std::string, std::string> inputs_by_circuit = {
+      {"ranked", R"("length": 2, "min": 0, "max": 3, "columns": ["age", "weight"],
+          "preprocessing": [{"column": "age", "thresholds": [40, 65, 80]},
+                            {"column": "weight", "thresholds": [1, 1.5, 2], "missing": 1}])"},
+      {"stepped", R"("length": 2, "min": [0.3, -5], "max": [2.2, 5], "resolution": [0.5, 1])"},
+      {"encoded", R"("length": 4, "min": 0, "max": [1, 1, 9, 4], "columns": ["id", "sex", "dose"],
+          "preprocessing": [{"column": "sex", "categories": ["F", "M"], "codes": [1, 0]},
+                            {"column": "sex", "categories": ["F", "M"], "codes": [0, 1]},
+                            {"column": "dose"}, {"column": "dose"}])"}};
+  for (const auto& [name, input] : inputs_by_circuit) {
+    SCOPED_TRACE(name);
+    WriteText(name + ".json", fmt::format(R"({{"name": "{}", "inputs": [{{"name": "x", {}}}],
+        "nodes": [{{"name": "y", "op": "multiply", "inputs": ["x", "x"]}}], "outputs": ["y"]}})",
+                                          name, input));
+    WriteText("trace.csv",
+              fmt::format("arrival_s,tenant,circuit,record_count,event\n0,a,{},50,job\n", name));
+    ExpectAllVerified(RunJson(
+        "bench replay trace.csv --circuits . --workers 1 --key-budget 8MB --parameters model-256"));
+  }
+}
+
 TEST_F(CommandTest, BenchRefusesInvalidArgumentsBeforeStartingACluster) {
   ExpectFailure("bench run --scenario absent", "NOT_FOUND", "scarce");
   ExpectFailure("bench run --policy random", "INVALID_ARGUMENT", "bounded-hash");

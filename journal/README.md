@@ -182,6 +182,8 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [`1.250` in a tab-separated file was read as 1.25](bugs/records/thousands-in-tab-separated-file.md)
 - [WRONG-24: snapping an input to its resolution was outside the error bound](bugs/compiler/resolution-snap-error.md)
 - [A flipped bit in a running task (WRONG-25)](bugs/worker/running-task-bit-flip.md)
+- [Faults in the compiler and the encoder (W8)](bugs/worker/compiler-and-encoder-faults.md)
+- [`bench replay` called right results wrong (W10)](bugs/testing/replay-skips-preprocessing.md)
 
 ### Security
 
@@ -409,6 +411,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [The check for expired row labels delayed a job by up to 17 round trips](bugs/records/label-expiry-delays-jobs.md)
 - [A padded `TRUE`, and a numeric note below Booleans, were scored as unknown categories](bugs/models/boolean-categories.md)
 - [A compacted index file kept a deleted tenant's small objects](bugs/store/compacted-file-keeps-deleted-tenant.md)
+- [A full store kept a deleted tenant's small objects (L4)](bugs/store/purge-needs-free-space.md)
 - [A slow standby that reaches more workers repeatedly stops all jobs](bugs/coordinator/slow-standby-with-more-workers.md)
 - [After a renewal, `revoke-node` missed an earlier release's certificate that only its host had](bugs/authority/renewal-hides-unknown-serial.md)
 - [`rotate-authority` never left `trusting` if a node's identity was only on its host](bugs/authority/rotation-stuck-without-identities.md)

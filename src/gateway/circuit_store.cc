@@ -7,6 +7,7 @@
 #include "absl/algorithm/container.h"
 #include "base/byte_size.h"
 #include "base/digest.h"
+#include "base/logging.h"
 #include "base/machine.h"
 #include "base/metrics.h"
 #include "gateway/compilation.h"
@@ -41,6 +42,32 @@ struct Compilation {
   uint64_t workspace_bytes = 0;
 };
 
+using CompilerResponse = absl::StatusOr<v1::CompilationResponse>;
+
+// The client repeats its call, and nothing is cached.
+absl::Status MakeCompilationFaultError(std::string_view symptom) {
+  GetCounter("gateway_corruptions_total", "Compilations that a hardware fault has changed")
+      .Increment();
+  LogEvent(LogLevel::kError, "compilation_corrupted", {{"symptom", symptom}});
+  return MakeError(ErrorCode::kUnavailable,
+                   fmt::format("a hardware fault in the gateway was detected: {}", symptom));
+}
+
+// Returns the first error, or else the response that all runs gave.
+CompilerResponse SelectAgreedResponse(std::vector<CompilerResponse> responses) {
+  for (const CompilerResponse& response : responses) KL_RETURN_IF_ERROR(response.status());
+  v1::CompilationResponse& first = *responses.front();
+  const v1::CompilationResponse& last = *responses.back();
+  if (first.has_error() && HasErrorCode(FromErrorProto(first.error()), ErrorCode::kDataLoss)) {
+    return MakeCompilationFaultError(first.error().message());
+  }
+  if (first.plan_digest() != last.plan_digest() ||
+      first.error().SerializeAsString() != last.error().SerializeAsString()) {
+    return MakeCompilationFaultError("two compilations of one circuit differ");
+  }
+  return std::move(first);
+}
+
 Task<absl::StatusOr<CompilationCache::Pointer>> WaitForOutcome(Backend& backend, Compilation input);
 
 // An error is transient. The compiler's refusal is an outcome, which is cached.
@@ -67,8 +94,10 @@ Task<absl::StatusOr<CompilationCache::Entry>> RunCompilation(Backend& backend, C
   options.set_conventional(input.variant.objective == compiler::Objective::kConventional);
   options.set_batch_class(input.variant.batch_class);
   options.set_workspace_bytes(input.workspace_bytes);
-  KL_CO_ASSIGN_OR_RETURN(v1::CompilationResponse response,
-                         co_await RunCompiler(backend, tenant, reservation, std::move(request)));
+  const CompilerRuns runs = input.stores_plan ? CompilerRuns::kTwoThatAgree : CompilerRuns::kOne;
+  KL_CO_ASSIGN_OR_RETURN(
+      v1::CompilationResponse response,
+      co_await RunCompiler(backend, tenant, reservation, std::move(request), runs));
   absl::StatusOr<v1::ObjectReference> outcome = v1::ObjectReference();
   if (response.has_error()) {
     outcome = FromErrorProto(response.error());
@@ -76,10 +105,16 @@ Task<absl::StatusOr<CompilationCache::Entry>> RunCompilation(Backend& backend, C
     const Buffer plan(std::move(*response.mutable_plan()));
     const std::string digest = co_await ProcessBytes(
         backend.GetRuntime(), plan.GetSize(), [plan] { return ComputeDigest(plan.GetView()); });
+    if (digest != response.plan_digest()) {
+      co_return MakeCompilationFaultError("a plan has changed since its compilation");
+    }
     outcome->set_digest(digest);
     if (input.stores_plan) {
       KL_CO_ASSIGN_OR_RETURN(outcome, co_await PutWithinQuota(backend, input.tenant,
                                                               GetPlanName(tenant, digest), plan));
+      if (outcome->digest() != digest) {
+        co_return MakeCompilationFaultError("a plan has changed while it was stored");
+      }
     }
   }
   const size_t byte_count = kCacheEntryBytes + outcome.status().message().size();
@@ -128,24 +163,36 @@ Task<absl::StatusOr<CompilationReservation>> ReserveCompilation(Backend& backend
 
 Task<absl::StatusOr<v1::CompilationResponse>> RunCompiler(Backend& backend, std::string tenant,
                                                           CompilationReservation reservation,
-                                                          v1::CompilationRequest request) {
-  using Response = absl::StatusOr<v1::CompilationResponse>;
+                                                          v1::CompilationRequest request,
+                                                          CompilerRuns runs) {
+  const size_t run_count = runs == CompilerRuns::kOne ? 1 : 2;
   const auto input = std::make_shared<const v1::CompilationRequest>(std::move(request));
   const auto compile = [&](uint64_t max_bytes, WeightedQueue::Permit large_permit) {
     return RunOnPool(backend.GetRuntime(), Pool::kCompute,
                      [input, max_bytes, program = backend.GetCompilerProgram(), reservation,
-                      large_permit = std::move(large_permit)]() -> Response {
+                      large_permit = std::move(large_permit)]() -> CompilerResponse {
                        if (program.empty()) return ExecuteCompilation(*input);
                        return RunCompilerProcess(program, *input,
                                                  std::min(max_bytes, GetMemoryLimitBytes() / 2));
                      });
   };
-  // A failed allocation in a library may also look like a crash.
-  Response response = co_await compile(kCompilationMemoryBytes, nullptr);
-  if (response.ok()) co_return response;
-  KL_CO_ASSIGN_OR_RETURN(WeightedQueue::Permit permit,
-                         co_await backend.GetLimits().WaitForLargeCompilation(tenant));
-  response = co_await compile(kLargeCompilationMemoryBytes, std::move(permit));
+  std::vector<Task<CompilerResponse>> compilations;
+  while (compilations.size() < run_count) {
+    compilations.push_back(compile(kCompilationMemoryBytes, nullptr));
+  }
+  std::vector<CompilerResponse> responses =
+      co_await WhenAll(backend.GetRuntime(), std::move(compilations));
+  WeightedQueue::Permit permit;
+  for (CompilerResponse& response : responses) {
+    // A failed allocation in a library may also look like a crash.
+    if (response.ok()) continue;
+    if (!permit) {
+      KL_CO_ASSIGN_OR_RETURN(permit, co_await backend.GetLimits().WaitForLargeCompilation(tenant));
+    }
+    response = co_await compile(kLargeCompilationMemoryBytes, permit);
+    if (!response.ok()) break;
+  }
+  CompilerResponse response = SelectAgreedResponse(std::move(responses));
   if (!HasErrorCode(response.status(), ErrorCode::kLimitExceeded)) co_return response;
   v1::CompilationResponse refusal;
   *refusal.mutable_error() = ToErrorProto(response.status());

@@ -27,11 +27,18 @@ Task<absl::StatusOr<CompilationReservation>> ReserveCompilation(Backend& backend
                                                                 std::string tenant,
                                                                 uint64_t json_size);
 
+enum class CompilerRuns {
+  kOne,
+  // For a response that is stored. A flipped bit in the compiler can give a plausible wrong plan.
+  kTwoThatAgree,
+};
+
 // Runs the compiler in the turn that `reservation` holds. An error is transient. A refusal, also
 // for lack of memory, is in the response.
 Task<absl::StatusOr<v1::CompilationResponse>> RunCompiler(Backend& backend, std::string tenant,
                                                           CompilationReservation reservation,
-                                                          v1::CompilationRequest request);
+                                                          v1::CompilationRequest request,
+                                                          CompilerRuns runs = CompilerRuns::kOne);
 
 // What selects one of a circuit's plans, besides the keys.
 struct PlanVariant {
@@ -53,8 +60,8 @@ Task<absl::StatusOr<v1::ObjectReference>> PutWithinQuota(Backend& backend,
                                                          const v1::TenantRecord& tenant,
                                                          std::string name, Buffer content);
 
-// Returns the stored plan of the circuit `source` for the tenant's current keys. A gateway compiles
-// it once, however many calls wait for it, and remembers a refusal too.
+// Returns the stored plan of the circuit `source` for the tenant's current keys. All calls that
+// wait for it share its compilation, and the gateway remembers a refusal too.
 Task<absl::StatusOr<v1::ObjectReference>> GetOrCompilePlan(Backend& backend,
                                                            const v1::TenantRecord& tenant,
                                                            const v1::ObjectReference& source,

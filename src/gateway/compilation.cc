@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/digest.h"
 #include "base/identifiers.h"
 #include "compiler/compiler.h"
 #include "gateway/catalog.h"
@@ -39,10 +40,16 @@ absl::Status FillResponse(const v1::CompilationRequest& request,
                       ckks::ParameterChoice::FromProto(request.parameters()));
   KL_ASSIGN_OR_RETURN(const compiler::Circuit circuit,
                       ParseStoredCircuit(request.source(), request.circuit_json()));
+  // Both compilations of a plan read one copy of the text.
+  if (!request.source().digest().empty() && circuit.digest != request.source().digest()) {
+    return MakeError(ErrorCode::kDataLoss, "the circuit's text does not have its stored digest");
+  }
   std::vector<v1::KeySlice> keys(request.keys().begin(), request.keys().end());
   if (request.has_plan()) {
-    return CompilePlan(circuit, parameters, std::move(keys), request.plan(),
-                       *response.mutable_plan());
+    KL_RETURN_IF_ERROR(CompilePlan(circuit, parameters, std::move(keys), request.plan(),
+                                   *response.mutable_plan()));
+    response.set_plan_digest(ComputeDigest(response.plan()));
+    return absl::OkStatus();
   }
   const auto added_keys = compiler::SelectKeys(std::span(&circuit, 1), parameters, keys);
   KL_RETURN_IF_ERROR(RedactModelError(circuit, parameters.GetName(), added_keys.status()));

@@ -66,7 +66,8 @@ Task<absl::StatusOr<std::unique_ptr<HostedNode>>> CreateGateway(v1::NodeConfig c
 
 absl::StatusOr<std::unique_ptr<Node>> StartGateway(const v1::NodeConfig& config) {
   const NodeHostOptions options{
-      .runtime = {.compute_thread_count = kMaxCompilationCount,
+      // Each thread waits for one compiler process, and a stored plan takes two.
+      .runtime = {.compute_thread_count = 2 * kMaxCompilationCount,
                   .hashing_thread_count =
                       std::clamp<size_t>(GetAllowedCpus().size(), 2, kMaxHashingThreadCount)},
       .grpc = {.max_buffered_bytes = kMaxBufferedBytes,

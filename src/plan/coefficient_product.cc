@@ -46,9 +46,11 @@ absl::Status AddBlockTerm(const v1::CoefficientLayout& layout,
 
 absl::StatusOr<ckks::Plaintext> EncodeCoefficientConstant(const ckks::Context& context,
                                                           const v1::Plan& plan,
-                                                          const v1::PlanConstant& constant) {
+                                                          const v1::PlanConstant& constant,
+                                                          ckks::EncodingPath path) {
   std::vector<double> coefficients(context.GetRingDegree());
-  ckks::EncodingOptions options{.scale = 1, .basis = GetBasis(context.GetParameters(), constant)};
+  ckks::EncodingOptions options{
+      .scale = 1, .basis = GetBasis(context.GetParameters(), constant), .path = path};
   if (constant.has_block_term()) {
     KL_RETURN_IF_ERROR(
         AddBlockTerm(plan.coefficient_layout(), constant.block_term(), coefficients));

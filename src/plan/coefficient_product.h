@@ -21,7 +21,8 @@ inline uint32_t GetBlockGaloisElement(size_t ring_degree, size_t rank) {
 // For a constant of `plan` with a kernel or a block term.
 absl::StatusOr<ckks::Plaintext> EncodeCoefficientConstant(const ckks::Context& context,
                                                           const v1::Plan& plan,
-                                                          const v1::PlanConstant& constant);
+                                                          const v1::PlanConstant& constant,
+                                                          ckks::EncodingPath path);
 
 // Computes an Instruction.CoefficientProduct by Horner's rule, so that one key serves all steps.
 // `products` has `operand_count` entries for each of one or more steps.

@@ -53,6 +53,7 @@ class Execution {
         inputs_(*chunk.values),
         record_count_(chunk.record_count),
         job_record_count_(std::max<uint64_t>(chunk.job_record_count, chunk.record_count)),
+        mask_encoding_path_(chunk.mask_encoding_path),
         resources_(resources),
         remaining_uses_(plan.values_size()) {}
 
@@ -356,7 +357,8 @@ class Execution {
       std::fill_n(slots.begin() + first, record_count_, weight);
       if (mask.keeps_known_answer()) slots[first + record_count_] = {0, 1};
     }
-    return ckks::Encode(context, slots, {mask.scale(), {primes}});
+    return ckks::Encode(context, slots,
+                        {.scale = mask.scale(), .basis = {primes}, .path = mask_encoding_path_});
   }
 
   absl::StatusOr<Ciphertext> MaskRecords(const Instruction& instruction, PrimeSet primes) const {
@@ -455,6 +457,7 @@ class Execution {
   const ValueMap& inputs_;
   uint32_t record_count_;
   uint64_t job_record_count_;
+  ckks::EncodingPath mask_encoding_path_;
   ExecutionResources& resources_;
   std::vector<uint32_t> remaining_uses_;
   ValueMap values_;
@@ -477,10 +480,13 @@ std::vector<std::complex<double>> ExpandConstant(const v1::PlanConstant& constan
 }
 
 absl::StatusOr<Plaintext> EncodeConstant(const ckks::Context& context, const v1::Plan& plan,
-                                         const v1::PlanConstant& constant) {
-  if (plan.has_coefficient_layout()) return EncodeCoefficientConstant(context, plan, constant);
+                                         const v1::PlanConstant& constant,
+                                         ckks::EncodingPath path) {
+  if (plan.has_coefficient_layout())
+    return EncodeCoefficientConstant(context, plan, constant, path);
   const ckks::Parameters& parameters = context.GetParameters();
-  const ckks::EncodingOptions options = {constant.scale(), GetBasis(parameters, constant)};
+  const ckks::EncodingOptions options{
+      .scale = constant.scale(), .basis = GetBasis(parameters, constant), .path = path};
   if (constant.has_transform_diagonal()) {
     const v1::PlanConstant::TransformDiagonal& diagonal = constant.transform_diagonal();
     return ckks::EncodeDiagonal(context,

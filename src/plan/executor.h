@@ -36,8 +36,9 @@ std::vector<std::complex<double>> ExpandConstant(const v1::PlanConstant& constan
                                                  size_t slot_count);
 
 // For a constant of `plan`. The result takes `constant.memory_bytes()`.
-absl::StatusOr<ckks::Plaintext> EncodeConstant(const ckks::Context& context, const v1::Plan& plan,
-                                               const v1::PlanConstant& constant);
+absl::StatusOr<ckks::Plaintext> EncodeConstant(
+    const ckks::Context& context, const v1::Plan& plan, const v1::PlanConstant& constant,
+    ckks::EncodingPath path = ckks::EncodingPath::kDirect);
 
 // Runs `stages`, which are ascending and all per-chunk or all per-batch, on one chunk of
 // `chunk_record_count` records (1 for per-batch stages). `inputs` must hold each input value of
@@ -55,6 +56,7 @@ struct ChunkInputs {
   uint32_t record_count = 0;
   // Of the whole job, by which a mean divides. Zero if the chunk is the whole job.
   uint64_t job_record_count = 0;
+  ckks::EncodingPath mask_encoding_path = ckks::EncodingPath::kDirect;
 };
 
 // ExecuteStages for one or more chunks, with identical results. The chunks advance together, so

@@ -1,6 +1,8 @@
 // The handlers on the simulator, with in-memory stores and a scripted coordinator.
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
@@ -8,6 +10,8 @@
 #include "build_paths.h"
 #include "compiler/compiler.h"
 #include "gateway/circuit_handlers.h"
+#include "gateway/circuit_store.h"
+#include "gateway/compilation.h"
 #include "gateway/key_handlers.h"
 #include "gateway/submission_handlers.h"
 #include "net/frames/server.h"
@@ -16,6 +20,7 @@
 #include "tenancy/object_names.h"
 #include "tests/simulation/simulator/simulator.h"
 #include "tests/store_fakes/in_memory_object_store.h"
+#include "tests/support/test_authority.h"
 
 namespace keylease::gateway {
 namespace {
@@ -51,7 +56,9 @@ class PartlyFullStore final : public store::InMemoryObjectStore {
 // responds only if `admission_` has a plan.
 class HandlerTest : public testing::Test {
  protected:
-  HandlerTest() {
+  explicit HandlerTest(const std::string& compiler_program = "")
+      : backend_(runtime_, MakeConfig(), std::make_unique<PartlyFullStore>(runtime_, stores_),
+                 compiler_program) {
     simulator_.StartNode("coordinator", Role::kCoordinator,
                          std::bind_front(&HandlerTest::RunCoordinator, this));
     tenant_.set_name("north");
@@ -143,7 +150,7 @@ class HandlerTest : public testing::Test {
       std::make_shared<store::InMemoryObjectStore::State>();
   simulation::Simulator simulator_{1};
   Runtime& runtime_ = simulator_.AddNode("gateway", Role::kGateway);
-  Backend backend_{runtime_, MakeConfig(), std::make_unique<PartlyFullStore>(runtime_, stores_)};
+  Backend backend_;
   TaskGroup calls_;
 };
 
@@ -177,6 +184,80 @@ TEST_F(HandlerTest, CallsThatAreShorterThanACompilationGetItsOutcome) {
   }
   EXPECT_TRUE(has_outcome);
   EXPECT_EQ(GetCompilationCount() - initial_compilation_count_, 1);
+}
+
+// A compiler program whose first run gives another response than the later ones.
+class FaultyCompiler {
+ protected:
+  std::filesystem::path GetProgramPath() const { return directory_.GetPath() / "compiler"; }
+
+  void SetResponses(const v1::CompilationResponse& first, const v1::CompilationResponse& later) {
+    std::ofstream(directory_.GetPath() / "first") << first.SerializeAsString();
+    std::ofstream(directory_.GetPath() / "later") << later.SerializeAsString();
+    std::ofstream(GetProgramPath())
+        << "#!/bin/sh\ncd " << directory_.GetPath()
+        << "\nif mkdir started 2>/dev/null; then cat first; else cat later; fi\n";
+    std::filesystem::permissions(GetProgramPath(), std::filesystem::perms::owner_all);
+  }
+
+ private:
+  const test::TemporaryDirectory directory_;
+};
+
+class FaultyCompilerTest : protected FaultyCompiler, public HandlerTest {
+ protected:
+  FaultyCompilerTest() : HandlerTest(GetProgramPath()) {}
+
+  static v1::CompilationResponse MakeResponse(const std::string& plan) {
+    v1::CompilationResponse response;
+    response.set_plan(plan);
+    response.set_plan_digest(ComputeDigest(plan));
+    return response;
+  }
+
+  void ExpectOnlyTheRightPlanIsStored(const v1::CompilationResponse& faulty_response) {
+    SetResponses(faulty_response, MakeResponse("right plan"));
+    const v1::ObjectReference source = Put("circuit", "{}");
+    const auto get_plan = [&] {
+      return simulator_.RunTask(GetOrCompilePlan(backend_, tenant_, source, {}));
+    };
+    absl::StatusOr<v1::ObjectReference> plan = get_plan();
+    EXPECT_TRUE(IsRetryable(plan.status())) << plan.status();
+    plan = get_plan();
+    ASSERT_EQ(plan.status(), absl::OkStatus());
+    EXPECT_EQ(plan->digest(), ComputeDigest("right plan"));
+    EXPECT_THAT(
+        simulator_.RunTask(ListDefinitions(backend_, tenant_, GetPlanName("north", ""))).value(),
+        testing::SizeIs(1));
+  }
+};
+
+TEST_F(FaultyCompilerTest, APlanThatOnlyOneCompilationGivesIsNotStored) {
+  ExpectOnlyTheRightPlanIsStored(MakeResponse("wrong plan"));
+}
+
+TEST_F(FaultyCompilerTest, APlanThatChangesAfterItsCompilationIsNotStored) {
+  v1::CompilationResponse response = MakeResponse("right plan");
+  response.set_plan("wrong plan");
+  ExpectOnlyTheRightPlanIsStored(response);
+}
+
+TEST_F(FaultyCompilerTest, ARefusalThatOnlyOneCompilationGivesIsNotCached) {
+  v1::CompilationResponse response;
+  *response.mutable_error() = ToErrorProto(MakeError(ErrorCode::kInvalidCircuit, "too deep"));
+  ExpectOnlyTheRightPlanIsStored(response);
+}
+
+TEST_F(HandlerTest, ACircuitThatChangesOnItsWayToTheCompilerIsNotCompiled) {
+  std::string json =
+      ReadFile(KEYLEASE_SOURCE_DIRECTORY "/examples/circuits/weekly_dose.json").value();
+  v1::CompilationRequest request;
+  *request.mutable_source() = Put("circuit", json);
+  *request.mutable_parameters() = parameters_.ToProto();
+  json[json.find("weekly")] ^= 1;
+  request.set_circuit_json(json);
+  const auto response = simulator_.RunTask(RunCompiler(backend_, "north", {}, request));
+  EXPECT_TRUE(IsRetryable(response.status())) << response.status();
 }
 
 TEST_F(HandlerTest, CancelledSubmissionsThatAreStillQueuedNeverReachTheCoordinator) {

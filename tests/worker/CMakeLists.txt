@@ -6,4 +6,7 @@ target_link_options(worker_test PRIVATE
   LINKER:--wrap=_ZN8keylease4ckks5BlockD1Ev
   LINKER:--wrap=_ZN8keylease4ckks8Checksum6UpdateERKNS0_5BlockE
   LINKER:--wrap=_ZN8keylease4ckks19SerializeCiphertextB5cxx11ERKNS0_7ContextERKNS0_10CiphertextE
+  LINKER:--wrap=_ZNK8keylease4ckks11LimbKernels10ForwardNttEPKlmmNS0_9ReductionEPm
+  LINKER:--wrap=_ZNK8keylease4ckks13SlotTransform19ComputeCoefficientsIdEESt6vectorIdSaIdEESt4spanIKT_Lm18446744073709551615EEmd
+  LINKER:--wrap=_ZNK8keylease4ckks13SlotTransform19ComputeCoefficientsISt7complexIdEEESt6vectorIdSaIdEESt4spanIKT_Lm18446744073709551615EEmd
   LINKER:--wrap=_ZN8keylease4plan9ParsePlanESt17basic_string_viewIcSt11char_traitsIcEE)

@@ -1,6 +1,10 @@
 #include "tests/worker/bit_flip_injector.h"
 
+#include <bit>
+
 #include "ckks/evaluator/ciphertext.h"
+#include "ckks/evaluator/slot_transform.h"
+#include "ckks/kernels/limb_kernels.h"
 #include "ckks/ring/checksum.h"
 #include "plan/plan.h"
 
@@ -8,6 +12,7 @@ namespace keylease::test {
 namespace {
 
 thread_local BitFlipInjector* injector = nullptr;
+thread_local DefectSite defect_site = DefectSite::kNone;
 
 bool IsFlipDue(InjectionPoint point) { return injector != nullptr && injector->CountEvent(point); }
 
@@ -15,7 +20,20 @@ std::span<uint64_t> GetWords(const ckks::Block& block) {
   return {block.GetData(), block.GetByteCount() / sizeof(uint64_t)};
 }
 
+// Changes a nonzero coefficient by up to 6%, whatever its sign.
+std::vector<double> ApplyFftDefect(std::vector<double> coefficients) {
+  if (defect_site != DefectSite::kEncoderFft) return coefficients;
+  for (double& coefficient : std::span(coefficients).first(4)) {
+    coefficient = std::bit_cast<double>(std::bit_cast<uint64_t>(coefficient) | uint64_t{1} << 48);
+  }
+  return coefficients;
+}
+
 }  // namespace
+
+RepeatingDefect::RepeatingDefect(DefectSite site) { defect_site = site; }
+
+RepeatingDefect::~RepeatingDefect() { defect_site = DefectSite::kNone; }
 
 BitFlipInjector::BitFlipInjector(InjectionPoint point, size_t event_index)
     : point_(point), event_index_(event_index), generator_(event_index) {
@@ -61,6 +79,38 @@ KL_DECLARE_WRAPPER(
 KL_DECLARE_WRAPPER(ParsePlan,
                    "_ZN8keylease4plan9ParsePlanESt17basic_string_viewIcSt11char_traitsIcEE",
                    absl::StatusOr<v1::Plan>, std::string_view);
+KL_DECLARE_WRAPPER(ForwardNtt, "_ZNK8keylease4ckks11LimbKernels10ForwardNttEPKlmmNS0_9ReductionEPm",
+                   void, const ckks::LimbKernels*, const int64_t*, uint64_t, size_t,
+                   ckks::Reduction, uint64_t*);
+KL_DECLARE_WRAPPER(TransformRealSlots,
+                   "_ZNK8keylease4ckks13SlotTransform19ComputeCoefficientsIdEESt6vectorIdS"
+                   "aIdEESt4spanIKT_Lm18446744073709551615EEmd",
+                   std::vector<double>, const ckks::SlotTransform*, std::span<const double>, size_t,
+                   double);
+KL_DECLARE_WRAPPER(TransformComplexSlots,
+                   "_ZNK8keylease4ckks13SlotTransform19ComputeCoefficientsISt7complexIdEEE"
+                   "St6vectorIdSaIdEESt4spanIKT_Lm18446744073709551615EEmd",
+                   std::vector<double>, const ckks::SlotTransform*,
+                   std::span<const std::complex<double>>, size_t, double);
+
+void WrapForwardNtt(const ckks::LimbKernels* kernels, const int64_t* input, uint64_t magnitude,
+                    size_t size, ckks::Reduction reduction, uint64_t* output) {
+  RealForwardNtt(kernels, input, magnitude, size, reduction, output);
+  if (defect_site != DefectSite::kEncoderNtt) return;
+  for (uint64_t& residue : std::span(output, 16)) residue |= 1;
+}
+
+std::vector<double> WrapTransformRealSlots(const ckks::SlotTransform* transform,
+                                           std::span<const double> values, size_t slot_count,
+                                           double scale) {
+  return ApplyFftDefect(RealTransformRealSlots(transform, values, slot_count, scale));
+}
+
+std::vector<double> WrapTransformComplexSlots(const ckks::SlotTransform* transform,
+                                              std::span<const std::complex<double>> values,
+                                              size_t slot_count, double scale) {
+  return ApplyFftDefect(RealTransformComplexSlots(transform, values, slot_count, scale));
+}
 
 void WrapConstructBlock(ckks::Block* block, size_t byte_count, ckks::BlockUse use) {
   RealConstructBlock(block, byte_count, use);

@@ -1,4 +1,4 @@
-// Flips one bit in the memory of a simulated worker while it computes.
+// Injects hardware faults into a simulated worker while it computes.
 #pragma once
 
 #include <cstddef>
@@ -42,6 +42,16 @@ class BitFlipInjector {
   size_t event_count_ = 0;
   std::mt19937_64 generator_;
   std::vector<std::span<uint64_t>> blocks_;
+};
+
+// Where a defective core sets one bit of every result.
+enum class DefectSite { kNone, kEncoderNtt, kEncoderFft };
+
+// Acts on the thread that has created it, until it is destroyed.
+class RepeatingDefect {
+ public:
+  explicit RepeatingDefect(DefectSite site);
+  ~RepeatingDefect();
 };
 
 }  // namespace keylease::test

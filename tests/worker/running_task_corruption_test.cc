@@ -7,13 +7,6 @@
 namespace keylease::test {
 namespace {
 
-// Its result has no known answer.
-constexpr char kMeanCircuit[] = R"({
-  "name": "mean", "max_records": 400, "max_error": 0.01,
-  "inputs": [{"name": "x", "length": 16, "min": -1, "max": 1}],
-  "nodes": [{"name": "y", "op": "mean_records", "inputs": ["x"]}],
-  "outputs": ["y"]})";
-
 class RunningTaskCorruptionTest : public WorkerTest,
                                   public testing::WithParamInterface<v1::LeaseMode> {
  protected:
@@ -73,8 +66,8 @@ class RunningTaskCorruptionTest : public WorkerTest,
 };
 
 TEST_P(RunningTaskCorruptionTest, DetectsAFlipInASerializedResult) {
-  ExpectFlipsAreDetected(TestTenant(stores_, "south", kMeanCircuit), InjectionPoint::kSerialization,
-                         8);
+  ExpectFlipsAreDetected(TestTenant(stores_, "south", MakeMeanCircuit()),
+                         InjectionPoint::kSerialization, 8);
 }
 
 TEST_P(RunningTaskCorruptionTest, DetectsAFlipInAnyLiveBlock) {

@@ -77,8 +77,29 @@ std::string MakeNetworkCircuit() {
       .dump();
 }
 
+std::string MakeDeepNetworkCircuit() {
+  json nodes = json::array();
+  std::string input = "x";
+  for (int layer = 0; layer < 3; ++layer) {
+    const std::string hidden = "hidden" + std::to_string(layer);
+    nodes.push_back(MakeDenseLayer(hidden, input, 100 * (layer + 1)));
+    input = "square" + std::to_string(layer);
+    nodes.push_back({{"name", input}, {"op", "multiply"}, {"inputs", {hidden, hidden}}});
+  }
+  nodes.push_back(MakeDenseLayer("y", input, 400));
+  return MakeCircuit(nodes).dump();
+}
+
 std::string MakeRotationCircuit(int steps) {
   return MakeCircuit(json::array({MakeRotation(steps)})).dump();
+}
+
+std::string MakeMeanCircuit() {
+  return R"({
+    "name": "mean", "max_records": 400, "max_error": 0.01,
+    "inputs": [{"name": "x", "length": 16, "min": -1, "max": 1}],
+    "nodes": [{"name": "y", "op": "mean_records", "inputs": ["x"]}],
+    "outputs": ["y"]})";
 }
 
 std::string MakeBatchSumCircuit() {

@@ -15,10 +15,14 @@ namespace keylease::test {
 
 // Two dense 16 x 16 layers with a cubic activation between them.
 std::string MakeNetworkCircuit();
+// Four such layers with activations, whose constants take more memory than any step.
+std::string MakeDeepNetworkCircuit();
 // One rotation of 16 elements.
 std::string MakeRotationCircuit(int steps);
 // A rotation, a sum over the batch, and a square of the sum.
 std::string MakeBatchSumCircuit();
+// A mean over the batch. It has a mask, and its result has no known answer.
+std::string MakeMeanCircuit();
 
 struct TestJob {
   v1::JobHeader header;

@@ -58,5 +58,7 @@ bytes of an undisturbed run, and at most one may fail. Each case failed without 
 
 ## Not covered
 
+[A later fix](compiler-and-encoder-faults.md) covers the gateway's compiler and a defect in the encoder.
+
 - A fault that repeats identically in both runs, such as a defective core. The two may run on the same one.
 - A flip in the client, or in a gateway while it compiles a plan. Neither is a task, and no test has tried them.

@@ -91,8 +91,10 @@ uint64_t LoadedPlan::GetMemoryBytes() const {
 bool LoadedPlan::IsIntact() const { return ComputeChecksum(message_) == checksum_; }
 
 absl::StatusOr<SharedPlaintext> LoadedPlan::EncodeConstant(const ckks::Context& context,
-                                                           const v1::PlanConstant& constant) const {
-  absl::StatusOr<ckks::Plaintext> plaintext = plan::EncodeConstant(context, message_, constant);
+                                                           const v1::PlanConstant& constant,
+                                                           ckks::EncodingPath path) const {
+  absl::StatusOr<ckks::Plaintext> plaintext =
+      plan::EncodeConstant(context, message_, constant, path);
   const auto expected = constant_checksums_.find(constant.digest());
   if (expected == constant_checksums_.end() ||
       expected->second != ComputeChecksum(message_, constant)) {

@@ -41,7 +41,8 @@ class LoadedPlan {
   // `constant` belongs to this plan. Returns DATA_LOSS if it has changed, so that a plaintext which
   // other plans share never comes from a corrupt one.
   absl::StatusOr<SharedPlaintext> EncodeConstant(const ckks::Context& context,
-                                                 const v1::PlanConstant& constant) const;
+                                                 const v1::PlanConstant& constant,
+                                                 ckks::EncodingPath path) const;
 
  private:
   const v1::Plan message_;

@@ -44,10 +44,12 @@ absl::StatusOr<SharedPlaintext> ConstantSet::GetOrEncode(const Program& program,
   if (slot.plaintext) return slot.plaintext;
   const ckks::Context& context = *program.context;
   const uint64_t repair_count = context.GetRepairCount();
-  KL_ASSIGN_OR_RETURN(SharedPlaintext plaintext, program.plan->EncodeConstant(context, constant));
-  // A bit that flips during the encoding precedes the checksum, so only a second encoding shows it.
+  // A fault during the encoding precedes the checksum, so only a second encoding shows it.
+  KL_ASSIGN_OR_RETURN(SharedPlaintext plaintext,
+                      program.plan->EncodeConstant(context, constant, ckks::EncodingPath::kDirect));
   const ckks::Checksum expected_checksum = std::exchange(plaintext, nullptr)->checksum;
-  KL_ASSIGN_OR_RETURN(plaintext, program.plan->EncodeConstant(context, constant));
+  KL_ASSIGN_OR_RETURN(
+      plaintext, program.plan->EncodeConstant(context, constant, ckks::EncodingPath::kNegated));
   // A plaintext from a corrupt table would have a valid checksum, and outlive the table's repair.
   const ckks::PrimeSet primes = plan::GetBasis(context.GetParameters(), constant).GetPrimes();
   if (context.VerifyTables(primes) != repair_count) return MakeCorruptionError("table");

@@ -24,11 +24,13 @@ struct ParallelLoop {
   std::atomic<uint32_t> finished_count = 0;
 };
 
-// Both must hold the same expansions and constants, because each verifies only its own.
+// Both must hold the same expansions and constants, because each verifies only its own. Constants
+// that are not cached must take each run's own encoding path.
 bool CanShareStep(const Computation& first, const Computation& second) {
+  const bool caches_constants = !first.schedule.cached_constant_stages.empty();
   return first.schedule.is_lease_expanded == second.schedule.is_lease_expanded &&
-         first.schedule.cached_constant_stages.empty() ==
-             second.schedule.cached_constant_stages.empty() &&
+         caches_constants == !second.schedule.cached_constant_stages.empty() &&
+         (caches_constants || first.is_second_run == second.is_second_run) &&
          first.program.plan == second.program.plan &&
          first.program.keyset == second.program.keyset && first.CanContinue() &&
          second.CanContinue() &&
@@ -158,7 +160,11 @@ std::vector<ComputeQueue::Entry> ComputeQueue::RunGroup(std::vector<Entry> group
         !computation.program.plan->IsIntact()) {
       computation.status = MakeCorruptionError("plan");
     }
-    // Nor is an error that only one of the two runs has.
+    // A corrupt table can fail the encoder before any run has verified it.
+    if (HasErrorCode(computation.status, ErrorCode::kDataLoss)) {
+      computation.program.context->VerifyTables(computation.schedule.primes);
+    }
+    // An error that only one of the two runs has is not the job's either.
     if (computation.is_second_run && !computation.status.ok() && !computation.is_cancelled &&
         !computation.has_corrupt_key && !HasErrorCode(computation.status, ErrorCode::kDataLoss)) {
       computation.status = MakeCorruptionError("computation");
@@ -199,7 +205,8 @@ absl::StatusOr<std::vector<plan::ChunkInputs>> ComputeQueue::PrepareStep(Computa
     }
     computation.execution = std::make_unique<TaskExecution>(
         *computation.request, computation.program, computation.schedule, computation.is_cancelled,
-        parallel_for);
+        parallel_for,
+        computation.is_second_run ? ckks::EncodingPath::kNegated : ckks::EncodingPath::kDirect);
     KL_RETURN_IF_ERROR(computation.execution->SetInputs(std::move(computation.inputs)));
   }
   return computation.execution->PrepareStep();

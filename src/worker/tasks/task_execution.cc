@@ -42,13 +42,14 @@ SerializedValue SerializeWithDigest(const google::protobuf::MessageLite& message
 
 TaskExecution::TaskExecution(const v1::Task& task, const Program& program,
                              const TaskSchedule& schedule, const std::atomic<bool>& is_cancelled,
-                             ckks::ParallelFor parallel_for)
+                             ckks::ParallelFor parallel_for, ckks::EncodingPath encoding_path)
     : task_(task),
       program_(program),
       plan_(program.plan->GetMessage()),
       schedule_(schedule),
       is_cancelled_(is_cancelled),
       evaluator_(program.context, std::move(parallel_for)),
+      encoding_path_(encoding_path),
       chunk_values_(schedule.chunk_count) {}
 
 absl::Status TaskExecution::SetInputs(TaskInputs inputs) {
@@ -129,7 +130,7 @@ absl::StatusOr<std::vector<plan::ChunkInputs>> TaskExecution::PrepareStep() {
   const Step& step = schedule_.steps[step_index_];
   std::vector<plan::ChunkInputs> chunks(GetStepChunkCount());
   if (step.is_per_batch) {
-    chunks.front() = {&inputs_.intermediates.batch_values, 1};
+    chunks.front() = {&inputs_.intermediates.batch_values, 1, 0, encoding_path_};
     return chunks;
   }
 
@@ -137,7 +138,7 @@ absl::StatusOr<std::vector<plan::ChunkInputs>> TaskExecution::PrepareStep() {
     const uint32_t index = chunk_index_ + offset;
     KL_RETURN_IF_ERROR(ParseStepInputs(step, index));
     chunks[offset] = {&chunk_values_[index], GetChunkRecordCount(index),
-                      task_.header().record_count()};
+                      task_.header().record_count(), encoding_path_};
   }
   return chunks;
 }
@@ -276,7 +277,7 @@ absl::StatusOr<SharedPlaintext> TaskExecution::GetConstant(const v1::PlanConstan
                         cached->second.set->GetOrEncode(program_, constant));
     if (plaintext) return plaintext;
   }
-  return program_.plan->EncodeConstant(*program_.context, constant);
+  return program_.plan->EncodeConstant(*program_.context, constant, encoding_path_);
 }
 
 absl::Status TaskExecution::CheckCancellation() {

@@ -31,8 +31,10 @@ struct TaskOutputs {
 // Performs no I/O and never blocks. Not thread-safe. The references must outlive it.
 class TaskExecution : private plan::ExecutionResources {
  public:
+  // `encoding_path` is for masks and for the constants that are not cached.
   TaskExecution(const v1::Task& task, const Program& program, const TaskSchedule& schedule,
-                const std::atomic<bool>& is_cancelled, ckks::ParallelFor parallel_for);
+                const std::atomic<bool>& is_cancelled, ckks::ParallelFor parallel_for,
+                ckks::EncodingPath encoding_path);
 
   // Validates the input part against the plan and the job's header.
   absl::Status SetInputs(TaskInputs inputs);
@@ -83,6 +85,7 @@ class TaskExecution : private plan::ExecutionResources {
   const TaskSchedule& schedule_;
   const std::atomic<bool>& is_cancelled_;
   const ckks::Evaluator evaluator_;
+  const ckks::EncodingPath encoding_path_;
 
   TaskInputs inputs_;
   v1::JobPart input_part_;

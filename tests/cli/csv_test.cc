@@ -195,10 +195,12 @@ TEST(TableReaderTest, NeverScoresASecondHeader) {
   ExpectErrors(TableSchema{2, {}, "id"}, {{"id,1,2\na,5,6\nid,1,2\n", "row 3 is a second header"}});
 }
 
-TEST(TableReaderTest, NeverScoresASummaryRow) {
-  ExpectSampleValues(kNamedSchema, {"id,age,blood_pressure\nsum_Qx,45,120.5\nMax Roe,61,-0.25\n"});
+TEST(TableReaderTest, NeverAddsASummaryRowToAStatistic) {
+  TableSchema schema = kNamedSchema;
+  schema.is_per_batch = true;
+  ExpectSampleValues(schema, {"id,age,blood_pressure\nsum_Qx,45,120.5\nMax Roe,61,-0.25\n"});
   ExpectErrors(
-      kNamedSchema,
+      schema,
       {{"id,age,blood_pressure\na,1,2\nAverage,50,25\n", "row 3 has the label"},
        {"n,age,blood_pressure\nWard A Total,1,2\nb,1,2\n", "row 2 has the label"},
        {"age,blood_pressure,n\n1,2,a\n1,2,b\n1,2,Mean (n=2)\n", "row 4 has the label"},
@@ -206,14 +208,13 @@ TEST(TableReaderTest, NeverScoresASummaryRow) {
        {"n,age,blood_pressure\np1,1,2\np2,2,5\nAll patients,1.5,3.5\n", "row 4 has the label"},
        {"n,age,blood_pressure\np1,1,2\np2,2,5\nRazem,3,7\n", "row 4 has the label"},
        {"n,age,blood_pressure\na,1,2\nb,1,2\n,2,4\n", "row 4 has an empty first cell"}});
-  ExpectSampleValues(kNamedSchema,
-                     {"age,blood_pressure,health\n45,120.5,Average\n61,-0.25,Average\n"});
-  EXPECT_THAT(ReadTable("id,age,blood_pressure\np1,1,2\np2,2,5\np3,3,7\n", kNamedSchema)->ids,
+  ExpectSampleValues(schema, {"age,blood_pressure,health\n45,120.5,Average\n61,-0.25,Average\n"});
+  EXPECT_THAT(ReadTable("id,age,blood_pressure\np1,1,2\np2,2,5\np3,3,7\n", schema)->ids,
               ElementsAre("p1", "p2", "p3"));
-  EXPECT_THAT(ReadTable("id,age,blood_pressure\nTotal,1,2\n", kNamedSchema,
-                        {.may_have_summary_rows = false})
-                  ->ids,
-              ElementsAre("Total"));
+  EXPECT_THAT(
+      ReadTable("id,age,blood_pressure\nTotal,1,2\n", schema, {.may_have_summary_rows = false})
+          ->ids,
+      ElementsAre("Total"));
 }
 
 TEST(TableReaderTest, RefusesAFileThatIsRewrittenWhileItIsRead) {

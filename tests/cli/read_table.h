@@ -16,13 +16,18 @@ struct Table {
   std::vector<uint64_t> skipped_rows;
 };
 
-inline absl::StatusOr<Table> ReadTable(std::string_view content, const TableSchema& schema,
-                                       const CsvDialect& dialect = {}) {
+inline absl::StatusOr<std::unique_ptr<TableReader>> OpenTable(std::string_view content,
+                                                              const TableSchema& schema,
+                                                              const CsvDialect& dialect) {
   KL_ASSIGN_OR_RETURN(const FileDescriptor file, CreateTemporaryFile());
   KL_RETURN_IF_ERROR(WriteBytes(file.Get(), content, "table"));
   lseek(file.Get(), 0, SEEK_SET);
-  KL_ASSIGN_OR_RETURN(const auto reader,
-                      TableReader::Open("/dev/fd/" + std::to_string(file.Get()), schema, dialect));
+  return TableReader::Open("/dev/fd/" + std::to_string(file.Get()), schema, dialect);
+}
+
+inline absl::StatusOr<Table> ReadTable(std::string_view content, const TableSchema& schema,
+                                       const CsvDialect& dialect = {}) {
+  KL_ASSIGN_OR_RETURN(const auto reader, OpenTable(content, schema, dialect));
   Table table;
   while (true) {
     KL_ASSIGN_OR_RETURN(const bool has_record, reader->ReadRecord());

@@ -14,13 +14,48 @@ namespace {
 
 using ::testing::HasSubstr;
 
-const TableSchema kDoseSchema{1, {"dose"}};
+TableSchema MakeStatisticSchema(const std::vector<std::string>& names, std::string id_column = "") {
+  return {.column_count = names.size(),
+          .column_names = names,
+          .id_column = std::move(id_column),
+          .is_per_batch = true};
+}
+
+const TableSchema kDoseSchema = MakeStatisticSchema({"dose"});
 
 void ExpectRefusal(const std::string& content, const std::string& expected_message) {
   const std::string message(ReadTable(content, kDoseSchema).status().message());
   EXPECT_THAT(message, HasSubstr(expected_message)) << content;
   EXPECT_THAT(message, HasSubstr("--no-summary-rows")) << content;
   EXPECT_TRUE(ReadTable(content, kDoseSchema, {.may_have_summary_rows = false}).ok()) << content;
+}
+
+TEST(SummaryRowTest, ValuesAndPhrasesRefuseOnlyTheInputOfAStatistic) {
+  for (const char* content :
+       {"endpoint,dose\nOverall Survival,61\nRecurrence,50\n",
+        "procedure,dose\nTotal knee replacement,61\nArthroscopy,50\n",
+        "diagnosis,dose\nAML,61\nALL,50\n", "name,dose\nCount,61\nOverall,50\nMax,7\n",
+        "comment,dose\nseen,61\nseen,50\nseen,33\n,70\n",
+        "name,dose\nAnn,1990\nBo,1994\nCy,1998\nVan Dijk,1994\n", "dose\n60\n50\n40\n30\n180\n",
+        "dose\n60\n51\n40\n30\n45.25\n"}) {
+    EXPECT_EQ(ReadTable(content, {1, {"dose"}}).status(), absl::OkStatus()) << content;
+    ExpectRefusal(content, "may be a summary");
+  }
+}
+
+TEST(SummaryRowTest, AWholeSummaryWordRefusesEveryTable) {
+  for (const std::string label :
+       {"Total", "SUBTOTAL", "Sum:", "mean", "Average", "Grand Total", "Zwischensumme"}) {
+    for (const std::string& content :
+         {"ward,id,dose\nA,P1,6\n" + label + ",P2,7\n", "ward,id,dose\nA," + label + ",7\nA,P1,6\n",
+          ",ward,id,dose\n0,A,P1,6\n1," + label + ",P2,7\n"}) {
+      EXPECT_THAT(std::string(ReadTable(content, {1, {"dose"}, "id"}).status().message()),
+                  HasSubstr("has the label \"" + label))
+          << content;
+    }
+  }
+  EXPECT_EQ(ReadTable("id,resection,dose\n1,Partial,6\n2,Total,7\n", {1, {"dose"}}).status(),
+            absl::OkStatus());
 }
 
 TEST(SummaryRowTest, RefusesSeveralMarkedRows) {
@@ -47,7 +82,7 @@ TEST(SummaryRowTest, RefusesSubtotalsWithOtherStatistics) {
   const absl::Status status =
       ReadTable(
           "patient,age,dose\nP1,61,12\nP2,48,31\nRazem,2,43\nP3,75,17\nP4,39,45\nRazem,2,62\n",
-          {2, {"age", "dose"}})
+          MakeStatisticSchema({"age", "dose"}))
           .status();
   EXPECT_THAT(std::string(status.message()), HasSubstr("row 4 has the label"));
 }
@@ -72,7 +107,7 @@ TEST(SummaryRowTest, RefusesSumsThatWereComputedBeforeTheCellsWereRounded) {
   // In six significant digits, or in float32.
   ExpectRefusal("dose\n601.317\n502.442\n403.151\n304.234\n1811.14\n", "row 6 has the sums");
   EXPECT_THAT(std::string(ReadTable("cost,days\n601,3\n502,8\n403,5\n305,2\n1811,19\n",
-                                    {2, {"cost", "days"}})
+                                    MakeStatisticSchema({"cost", "days"}))
                               .status()
                               .message()),
               HasSubstr("row 6 has the sums"));
@@ -145,7 +180,7 @@ TEST(SummaryRowTest, RefusesUnmarkedMeansThatAreRoundedLikeTheRecords) {
       ReadTable(
           "age,bmi,dose\n61,27.5,120\n48,31.2,95\n75,22.8,210\n39,35.9,64\n83,24.1,155\n"
           "52,19.6,181\n60,26.8,138\n",
-          {3, {"age", "bmi", "dose"}})
+          MakeStatisticSchema({"age", "bmi", "dose"}))
           .status();
   EXPECT_THAT(std::string(status.message()), HasSubstr("row 8 has the means"));
 }
@@ -155,7 +190,7 @@ TEST(SummaryRowTest, OtherColumnsTellAnImputedRecordFromMeans) {
   const std::string header = "patient,age,dose\n";
   const std::string table = header + rows;
   EXPECT_EQ(ReadTable(table + "105,83,45.25\n", kDoseSchema).status(), absl::OkStatus());
-  EXPECT_EQ(ReadTable(table + "17,56,45.25\n", {1, {"dose"}, "patient"}).status(),
+  EXPECT_EQ(ReadTable(table + "17,56,45.25\n", MakeStatisticSchema({"dose"}, "patient")).status(),
             absl::OkStatus());
   EXPECT_EQ(ReadTable(header + "100,83,45.25\n" + rows, kDoseSchema).status(), absl::OkStatus());
   for (const char* row : {"102.5,55.75,45.25\n", "4,56,45.25\n", "410,,45.25\n"}) {
@@ -175,11 +210,7 @@ TEST(SummaryRowTest, TheRowIndexOfASortedFrameDoesNotHideMeans) {
 // Reads no cell, so that missing values are valid, as they are for a circuit that imputes.
 absl::StatusOr<size_t> CountRecords(std::string_view content, const TableSchema& schema,
                                     const CsvDialect& dialect = {}) {
-  KL_ASSIGN_OR_RETURN(const FileDescriptor file, CreateTemporaryFile());
-  KL_RETURN_IF_ERROR(WriteBytes(file.Get(), content, "table"));
-  lseek(file.Get(), 0, SEEK_SET);
-  KL_ASSIGN_OR_RETURN(const auto reader,
-                      TableReader::Open("/dev/fd/" + std::to_string(file.Get()), schema, dialect));
+  KL_ASSIGN_OR_RETURN(const auto reader, OpenTable(content, schema, dialect));
   for (size_t record_count = 0;; ++record_count) {
     KL_ASSIGN_OR_RETURN(const bool has_record, reader->ReadRecord());
     if (!has_record) return record_count;
@@ -210,9 +241,10 @@ TEST(SummaryRowTest, ARenamedRowIndexHidesNoHeadingOrMeans) {
 }
 
 TEST(SummaryRowTest, ANumberInTheIdentifierColumnMarksARecord) {
-  EXPECT_EQ(
-      ReadTable("id,dose\n13,60\n7,51\n22,40\n5,30\n23,45.25\n", {1, {"dose"}, "id"}).status(),
-      absl::OkStatus());
+  EXPECT_EQ(ReadTable("id,dose\n13,60\n7,51\n22,40\n5,30\n23,45.25\n",
+                      MakeStatisticSchema({"dose"}, "id"))
+                .status(),
+            absl::OkStatus());
 }
 
 TEST(SummaryRowTest, RefusesHeadingsAndNotesThatWouldBeImputed) {
@@ -260,8 +292,9 @@ TEST(SummaryRowTest, RefusesANoteThatWouldBeAnUnknownCategory) {
   TableSchema text_schema = schema;
   text_schema.text_columns[1] = [](std::string_view cell) { return cell == "adult"; };
   EXPECT_THAT(
-      std::string(CountRecords("sex,age\n---,---\nF,adult\n", text_schema).status().message()),
+      std::string(CountRecords("sex,age\ntext,text\nF,adult\n", text_schema).status().message()),
       HasSubstr("row 2 has no value"));
+  EXPECT_EQ(CountRecords("sex,age\n---,---\nF,adult\n", text_schema), absl::StatusOr<size_t>(1));
   text_schema.text_columns = {{0, [](std::string_view cell) { return cell.starts_with('C'); }}};
   std::string codes = "sex,age\n";
   for (int index = 0; index < 100; ++index) codes += fmt::format("C{},61\n", index);

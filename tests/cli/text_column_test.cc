@@ -201,6 +201,27 @@ TEST_F(TextColumnTest, ANoteMayFillSeveralColumnsThatRejectMissingValues) {
   ExpectSums("sex,ward,age\nF,ICU,61\nX,day,48\nX,ICU,\n", {561, 1148, 750});
 }
 
+TEST_F(TextColumnTest, ADatabaseClientsRuleAndFooterAreNoUnknownCategories) {
+  RegisterCircuit(1, R"("columns": ["sex"], "preprocessing": [
+      {"column": "sex", "categories": ["F", "M"], "codes": [1, 2], "unknown": 9}])");
+  ExpectSums(" sex \n-----\n F\n X\n M\n(3 rows)\n\n", {1, 9, 2});
+  const auto rows = RunJson("run c --input in.csv --output out.csv")["skipped_rows"];
+  ASSERT_EQ(rows.size(), 3);
+  EXPECT_EQ(rows[0]["reason"], "rule");
+  EXPECT_EQ(rows[1]["reason"], "footer");
+}
+
+TEST_F(TextColumnTest, ASubtotalGetsItsOwnOutputRowButEntersNoSum) {
+  RegisterCircuit(1, R"("columns": ["dose"])");
+  ExpectSums("id,dose\nP1,12\nP2,31\nP3,24\nNorth,67\n", {12, 31, 24, 67});
+  WriteText("sum.json", R"({"name": "sum", "max_error": 0.1, "max_records": 8, "outputs": ["y"],
+      "inputs": [{"name": "x", "length": 1, "min": 0, "max": 2000, "columns": ["dose"]}],
+      "nodes": [{"name": "y", "op": "sum_records", "inputs": ["x"]}]})");
+  RunJson("circuit register sum.json");
+  RunJson("keys generate");
+  ExpectFailure("run sum --input in.csv --output out.csv", "INVALID_INPUT", "may be a summary");
+}
+
 TEST_F(TextColumnTest, RefusesTwoValidReadingsIfTheDelimiterImpliesNoDecimalSeparator) {
   RegisterCircuit(1, R"("columns": ["cd4"])");
   for (const char* content :

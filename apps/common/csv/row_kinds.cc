@@ -11,10 +11,6 @@
 namespace keylease::cli {
 namespace {
 
-bool Contains(std::initializer_list<std::string_view> words, std::string_view word) {
-  return std::find(words.begin(), words.end(), word) != words.end();
-}
-
 bool MayBeRecordWithDelimiter(const std::string& line, char delimiter, const TableShape& table) {
   const std::vector<std::string> cells = absl::StrSplit(line, delimiter);
   size_t data_count = 0;
@@ -57,28 +53,14 @@ bool MayEncloseRecord(const std::string& cell, char delimiter, size_t cell_count
   return std::any_of(pieces.begin(), pieces.end(), IsDataCell);
 }
 
-bool IsSummaryLabel(std::string_view cell) {
-  // Identifiers such as "P0017" take this exit.
-  if (cell.size() < 3 || cell.size() > 64 ||
-      (absl::ascii_isdigit(cell.back()) && cell.find(' ') == std::string_view::npos)) {
-    return false;
+std::string GetLabelForm(std::string_view label) {
+  std::string form;
+  for (const char character : label) {
+    const bool is_letter = absl::ascii_isalpha(character) || !absl::ascii_isascii(character);
+    const char kind = absl::ascii_isdigit(character) ? '0' : is_letter ? 'a' : character;
+    if (!form.ends_with(kind)) form += kind;
   }
-  // Not split at '_' or '-': among a million base64url pseudonyms, some start with "sum_".
-  const std::vector<std::string> words =
-      absl::StrSplit(absl::AsciiStrToLower(std::string(cell.substr(0, cell.find('(')))),
-                     absl::ByAnyChar(" :.*"), absl::SkipEmpty());
-  if (words.empty()) return false;
-  const auto is_aggregate = [](std::string_view word) {
-    return Contains(
-        {"total",          "totals",     "subtotal",     "sum",     "average", "averages", "avg",
-         "mean",           "median",     "overall",      "summary", "stdev",   "stddev",   "std",
-         "deviation",      "variance",   "minimum",      "maximum", "count",   "summe",    "gesamt",
-         "gesamtergebnis", "mittelwert", "durchschnitt", "moyenne", "somme",   "totale",   "totaal",
-         "gemiddelde",     "promedio",   "suma"},
-        word);
-  };
-  return is_aggregate(words.front()) || is_aggregate(words.back()) ||
-         (words.size() == 1 && Contains({"min", "max", "all", "grand_total"}, words[0]));
+  return form;
 }
 
 }  // namespace keylease::cli

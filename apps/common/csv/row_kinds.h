@@ -1,4 +1,4 @@
-// Tells records from the other rows of an export: titles and summaries.
+// Tells records from the other rows of an export.
 #pragma once
 
 #include <cstddef>
@@ -22,7 +22,7 @@ bool MayBeRecord(std::string_view text, const TableShape& table);
 // two rows, such as a ditto mark, makes such a cell of the text between them.
 bool MayEncloseRecord(const std::string& cell, char delimiter, size_t cell_count);
 
-// Whether `cell` is the label of a summary row, such as "Total", "Mean (n=5)" or "Ward 4 Average".
-bool IsSummaryLabel(std::string_view cell);
+// The kinds of character in `label`, in order and without repetitions: "a0" for "P0017".
+std::string GetLabelForm(std::string_view label);
 
 }  // namespace keylease::cli

@@ -1,11 +1,10 @@
-// Refuses a table with rows of totals, subtotals or averages, which would be scored as patients.
+// Refuses a table with rows of totals, subtotals or averages, which would count as patients.
 #pragma once
 
 #include <array>
 #include <bitset>
 #include <cmath>
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -16,6 +15,10 @@
 #include "apps/common/csv/table_layout.h"
 
 namespace keylease::cli {
+
+// Fails with INVALID_INPUT if the identifier of `row`, its row index or its first other cell that
+// is not empty is a summary word, such as "Total", and no declared category.
+absl::Status CheckSummaryWords(const CsvRow& row, const TableLayout& layout);
 
 // The statistics of some rows, per column of numbers. In `values`, NaN is a cell without a number.
 class RowGroup {
@@ -59,54 +62,9 @@ class RowGroup {
   bool may_be_rounded_;
 };
 
-// For a circuit that would impute all values of a heading or a note, and score it. Refuses a row
-// without values if none of its cells, apart from a row index, resembles those of the rows with
-// values, or if it directly follows a header of several rows, where pandas names the index. An
-// unknown category is no value, unless the circuit has only that column, or it is a number and
-// the rows with values have one in that column too.
-class HeadingRowCheck {
- public:
-  // `layout` must outlive the check.
-  explicit HeadingRowCheck(const TableLayout& layout);
-
-  // Takes each row above the header.
-  void AddTitle(const CsvRow& row);
-  // These fail with INVALID_INPUT. A row that the user has declared a record is never refused.
-  absl::Status AddRecord(const CsvRow& row, bool is_declared_record);
-  absl::Status Finish() const;
-
- private:
-  // The forms of an unread column's cells in the rows with values, such as "a0" for "P0017".
-  struct ColumnForms {
-    // Several forms, as of random identifiers, match any other, unless only that has a space.
-    bool MatchesForm(const std::string& form) const;
-
-    // At most two.
-    std::unordered_set<std::string> forms;
-    bool has_space = false;
-  };
-  // By cell index. A column of categories has its text instead.
-  using RowForms = std::map<size_t, std::string>;
-
-  bool ResemblesRecords(const RowForms& forms) const;
-
-  const TableLayout& layout_;
-  bool has_upper_header_ = false;
-  // Whether the row above the header may be a merged cell above the read columns, or a title.
-  bool may_have_upper_header_ = false;
-  bool has_values_ = false;
-  // By cell index: the first unread columns, and the identifier.
-  std::map<size_t, ColumnForms> columns_;
-  // By cell index: the first texts of each column of categories, in the rows with values.
-  std::map<size_t, std::unordered_set<std::string>> record_texts_;
-  // The cell indexes of the text columns in which a row with values has a number.
-  std::unordered_set<size_t> numeric_text_indexes_;
-  // Of the rows without values that resembled no earlier record.
-  std::map<RowForms, absl::Status> errors_by_forms_;
-};
-
-// Sees every record once, in constant memory. A row may be a summary if any of these holds:
-// - its first cell or its identifier is a summary label, such as "Total";
+// Only for the input of a statistic of the batch, whose answer an extra row changes. Sees every
+// record once, in constant memory. A row may be a summary if any of these holds:
+// - its first cell or its identifier is a summary label, such as "Ward 4 Total";
 // - it is marked (see Marker), and it is among the last rows or aggregates the rows above it;
 // - it starts each group of rows with a summary label (see LeadingLabel);
 // - whatever its labels, the whole table consists of groups of rows and their exact sums;

@@ -9,6 +9,7 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/numbers.h"
 #include "apps/common/csv/number_format.h"
+#include "apps/common/csv/query_output.h"
 #include "apps/common/csv/row_kinds.h"
 #include "base/identifiers.h"
 #include "base/status.h"
@@ -20,7 +21,7 @@ namespace {
 
 constexpr size_t kPreviewRowCount = 1000;
 
-// Rows of a preview that are not blank.
+// Rows of a preview, without blank ones and a database client's rules and footers.
 using Rows = std::span<const PreviewRow>;
 
 template <typename... Arguments>
@@ -323,15 +324,18 @@ char FindDecimalSeparator(Rows rows, const TableLayout& layout) {
 
 struct Candidate {
   char delimiter;
-  // Without blank rows.
+  // As in Rows.
   CsvPreview preview;
   // The number of rows that have the most frequent cell count above 1.
   size_t regular_row_count = 0;
 };
 
-Candidate MakeCandidate(const CsvFile& file, char delimiter) {
+Candidate MakeCandidate(const CsvFile& file, const TableSchema& schema, char delimiter) {
   Candidate candidate{delimiter, CsvRowReader::PreviewRows(file, delimiter, kPreviewRowCount)};
-  std::erase_if(candidate.preview.rows, [](const CsvRow& row) { return row.GetWidth() == 0; });
+  std::erase_if(candidate.preview.rows, [&](const CsvRow& row) {
+    return row.GetWidth() == 0 || (ClassifyQueryLine(row, delimiter, 0) != QueryLine::kNone &&
+                                   CountCategories(row, schema) == 0);
+  });
   std::map<size_t, size_t> row_counts;
   for (const CsvRow& row : candidate.preview.rows) ++row_counts[row.cells.size()];
   // A table of one column often has a space in its header.
@@ -345,12 +349,13 @@ Candidate MakeCandidate(const CsvFile& file, char delimiter) {
 }
 
 // Returns the file's first rows under each plausible delimiter, the most regular table first.
-std::vector<Candidate> ListCandidates(const CsvFile& file, const CsvDialect& dialect) {
-  if (dialect.delimiter) return {MakeCandidate(file, *dialect.delimiter)};
+std::vector<Candidate> ListCandidates(const CsvFile& file, const TableSchema& schema,
+                                      const CsvDialect& dialect) {
+  if (dialect.delimiter) return {MakeCandidate(file, schema, *dialect.delimiter)};
   std::vector<Candidate> candidates;
   // Decimal commas can make a file regular under ',' too, so that loses a tie.
   for (const char delimiter : {';', '\t', '|', ',', ' '}) {
-    Candidate candidate = MakeCandidate(file, delimiter);
+    Candidate candidate = MakeCandidate(file, schema, delimiter);
     if (delimiter == ',' || candidate.regular_row_count > 0) {
       candidates.push_back(std::move(candidate));
     }
@@ -367,6 +372,13 @@ absl::StatusOr<TableLayout> MatchCandidate(const Candidate& candidate, const Tab
   const Rows rows = candidate.preview.rows;
   const char delimiter = candidate.delimiter;
   if (rows.empty()) return MakeInputError("the file has no records");
+  // U+2502 would become a part of each cell.
+  const auto boxed_row = std::ranges::find_if(
+      rows, [](const PreviewRow& row) { return row.text.starts_with("\u2502"); });
+  if (boxed_row != rows.end()) {
+    return MakeInputError("row {} has box-drawing characters; export the table as CSV",
+                          boxed_row->number);
+  }
   KL_ASSIGN_OR_RETURN(TableLayout layout, schema.column_names.empty()
                                               ? MatchByPosition(rows, schema, dialect, delimiter)
                                               : MatchByName(rows, schema, dialect, delimiter));
@@ -376,6 +388,7 @@ absl::StatusOr<TableLayout> MatchCandidate(const Candidate& candidate, const Tab
   }
   layout.delimiter = delimiter;
   layout.imputes_missing_values = schema.imputes_missing_values;
+  layout.is_per_batch = schema.is_per_batch;
   for (size_t column = 0; column < layout.column_indexes.size(); ++column) {
     const size_t index = layout.column_indexes[column];
     if (const auto text = schema.text_columns.find(column); text != schema.text_columns.end()) {
@@ -426,10 +439,16 @@ bool TableLayout::IsCategory(size_t index, std::string_view cell) const {
   return column != text_columns.end() && column->second(cell);
 }
 
+bool TableLayout::IsRowIndex(size_t index) const {
+  constexpr std::string_view kLabels[] = {"", "index", "level_0", "X", "...1", "rowname"};
+  return index < header.size() &&
+         (std::ranges::count(kLabels, header[index]) > 0 || header[index].starts_with("Unnamed: "));
+}
+
 absl::StatusOr<TableLayout> FindTableLayout(const CsvFile& file, const TableSchema& schema,
                                             const CsvDialect& dialect) {
   absl::Status first_error;
-  for (const Candidate& candidate : ListCandidates(file, dialect)) {
+  for (const Candidate& candidate : ListCandidates(file, schema, dialect)) {
     absl::StatusOr<TableLayout> layout = MatchCandidate(candidate, schema, dialect);
     if (layout.ok()) return layout;
     for (const CsvRow& row : candidate.preview.rows) {

@@ -45,6 +45,8 @@ struct TableSchema {
   bool imputes_missing_values = false;
   // By column, a magnitude that no valid number exceeds. May be empty.
   std::vector<double> max_magnitudes;
+  // Whether the records enter a statistic of the batch. Only then can its values refuse a row.
+  bool is_per_batch = false;
 };
 
 struct TableLayout {
@@ -71,6 +73,7 @@ struct TableLayout {
   std::optional<size_t> id_index;
   // As in TableSchema.
   bool imputes_missing_values = false;
+  bool is_per_batch = false;
 
   // The header's cells at `column_indexes`. Requires a header.
   std::vector<std::string> GetColumnLabels() const;
@@ -78,6 +81,8 @@ struct TableLayout {
   std::vector<size_t> GetTextIndexes() const;
   // Whether `cell` is a declared category of the column at the cell index `index`.
   bool IsCategory(size_t index, std::string_view cell) const;
+  // Whether the column has a label that pandas or R gives to a row index.
+  bool IsRowIndex(size_t index) const;
   // Returns the value of a number or a Boolean, or nothing for another cell.
   std::optional<double> ParseCell(std::string_view cell) const;
   char GetConventionalDecimalSeparator() const { return delimiter == ';' ? ',' : '.'; }

@@ -80,10 +80,23 @@ std::string FindShapeProblem(const CsvRow& row, const TableLayout& layout) {
   return "";
 }
 
+// `line` is kNone for an empty row.
+std::string_view GetSkipReason(QueryLine line) {
+  if (line == QueryLine::kNone) return "empty";
+  return line == QueryLine::kFooter ? "footer" : "rule";
+}
+
 }  // namespace
 
 void SkippedRows::Add(Row row) {
   if (count++ < kMaxListedCount) first_rows.push_back(row);
+}
+
+void SkippedRows::Merge(const SkippedRows& other) {
+  count += other.count;
+  first_rows.insert(first_rows.end(), other.first_rows.begin(), other.first_rows.end());
+  std::ranges::sort(first_rows, {}, &Row::number);
+  first_rows.resize(std::min(first_rows.size(), kMaxListedCount));
 }
 
 absl::StatusOr<std::unique_ptr<TableReader>> TableReader::Open(const std::filesystem::path& path,
@@ -103,12 +116,13 @@ TableReader::TableReader(std::string path, CsvFile file, TableLayout layout,
       layout_(std::move(layout)),
       keeps_trailing_empty_records_(dialect.keeps_trailing_empty_records),
       requires_utf8_(dialect.requires_utf8),
+      may_have_summary_rows_(dialect.may_have_summary_rows),
       starts_with_record_(dialect.has_header == false),
       file_(std::move(file)),
       rows_(file_, layout_.delimiter) {
   if (!dialect.decimal_separator) decimal_separator_check_.emplace(layout_);
-  if (dialect.may_have_summary_rows) summary_row_check_.emplace(layout_);
-  if (dialect.may_have_summary_rows && layout_.imputes_missing_values) {
+  if (may_have_summary_rows_ && layout_.is_per_batch) summary_row_check_.emplace(layout_);
+  if (may_have_summary_rows_ && layout_.imputes_missing_values) {
     heading_row_check_.emplace(layout_);
   }
   empty_record_.cells.resize(layout_.width);
@@ -117,6 +131,7 @@ TableReader::TableReader(std::string path, CsvFile file, TableLayout layout,
 absl::StatusOr<bool> TableReader::ReadRecord() {
   if (next_row_ == nullptr && empty_record_count_ == 0)
     KL_RETURN_IF_ERROR(AddContext(FindNextRow(), path_));
+  ++record_count_;
   if (empty_record_count_ > 0) {
     --empty_record_count_;
     ++empty_record_.number;
@@ -128,29 +143,63 @@ absl::StatusOr<bool> TableReader::ReadRecord() {
 }
 
 absl::Status TableReader::FindNextRow() {
-  uint64_t trailing_row_count = 0;
+  // The empty records that are skipped unless a record follows.
+  SkippedRows trailing_rows;
+  uint64_t rule_row = 0;
   while (true) {
     KL_ASSIGN_OR_RETURN(const CsvRow* row, rows_.ReadRow());
-    if (row == nullptr) return Finish(trailing_row_count);
+    if (row == nullptr) return Finish(trailing_rows);
     if (requires_utf8_) KL_RETURN_IF_ERROR(CheckEncoding(*row));
     if (row->number == layout_.header_row) continue;
-    const bool is_empty = row->GetWidth() == 0;
+    const QueryLine line = ClassifyRow(*row);
+    const bool has_cells = line == QueryLine::kNone && row->GetWidth() > 0;
+    const SkippedRows::Row skipped_row{row->number, has_cells ? "title" : GetSkipReason(line)};
     if (row->number < layout_.first_record_row) {
-      skipped_rows_.Add({row->number, is_empty ? "empty" : "title"});
+      skipped_rows_.Add(skipped_row);
       if (heading_row_check_) heading_row_check_->AddTitle(*row);
-    } else if (!is_empty) {
+    } else if (has_cells) {
+      if (underline_row_ > 0 && rule_row > 0) {
+        return MakeError(ErrorCode::kInvalidInput,
+                         fmt::format("rows {} and {} may be rules, or records without values; "
+                                     "remove them, or pass --id-column",
+                                     underline_row_, rule_row));
+      }
       next_row_ = row;
       return CheckRow(*row);
-    } else if (!HasIdColumn() && (row->cells.size() > 1 || layout_.cell_count == 1)) {
+    } else if (!MayBeEmptyRecord(*row, line)) {
+      skipped_rows_.Add(skipped_row);
+    } else if (line == QueryLine::kPlainRule && row->number == layout_.first_record_row &&
+               row->number > 1) {
+      underline_row_ = row->number;
+      skipped_rows_.Add(skipped_row);
+    } else {
+      if (line == QueryLine::kPlainRule) rule_row = row->number;
       if (empty_record_count_++ == 0) empty_record_.number = row->number - 1;
+      trailing_rows.Add(skipped_row);
       // A single cell is quoted, which is how pandas writes a missing value of one column.
       const bool is_kept =
           keeps_trailing_empty_records_ ? !row->cells.empty() : row->cells.size() == 1;
-      trailing_row_count = is_kept ? 0 : trailing_row_count + 1;
-    } else {
-      skipped_rows_.Add({row->number, "empty"});
+      if (is_kept && line == QueryLine::kNone) trailing_rows = {};
     }
   }
+}
+
+QueryLine TableReader::ClassifyRow(const CsvRow& row) const {
+  const QueryLine line = StatesRowCount(row, record_count_, record_count_ + empty_record_count_)
+                             ? QueryLine::kFooter
+                             : ClassifyQueryLine(row, layout_.delimiter, layout_.cell_count);
+  const auto has_category = [&](const auto& column) {
+    return column.first < row.cells.size() && column.second(row.cells[column.first]);
+  };
+  return line != QueryLine::kNone && std::ranges::none_of(layout_.text_columns, has_category)
+             ? line
+             : QueryLine::kNone;
+}
+
+bool TableReader::MayBeEmptyRecord(const CsvRow& row, QueryLine line) const {
+  if (HasIdColumn() || line == QueryLine::kJoinedRule) return false;
+  if (line != QueryLine::kNone) return row.cells.size() == layout_.cell_count;
+  return row.cells.size() > 1 || layout_.cell_count == 1;
 }
 
 absl::Status TableReader::CheckRow(const CsvRow& row) {
@@ -161,15 +210,14 @@ absl::Status TableReader::CheckRow(const CsvRow& row) {
   if (heading_row_check_) {
     KL_RETURN_IF_ERROR(heading_row_check_->AddRecord(row, row.number == 1 && starts_with_record_));
   }
+  if (may_have_summary_rows_) KL_RETURN_IF_ERROR(CheckSummaryWords(row, layout_));
   return summary_row_check_ ? summary_row_check_->AddRecord(row) : absl::OkStatus();
 }
 
-absl::Status TableReader::Finish(uint64_t trailing_row_count) {
+absl::Status TableReader::Finish(const SkippedRows& trailing_rows) {
   // Spreadsheets save empty rows below a table, where they shift no record.
-  empty_record_count_ -= trailing_row_count;
-  for (uint64_t offset = 1; offset <= trailing_row_count; ++offset) {
-    skipped_rows_.Add({empty_record_.number + empty_record_count_ + offset, "empty"});
-  }
+  empty_record_count_ -= trailing_rows.count;
+  skipped_rows_.Merge(trailing_rows);
   if (decimal_separator_check_) KL_RETURN_IF_ERROR(decimal_separator_check_->Finish());
   if (heading_row_check_) KL_RETURN_IF_ERROR(heading_row_check_->Finish());
   return summary_row_check_ ? summary_row_check_->Finish() : absl::OkStatus();
@@ -184,8 +232,8 @@ absl::StatusOr<double> TableReader::GetNumber(size_t column) const {
                   layout_.decimal_separator);
   if (IsEmptyRecord()) {
     problem =
-        "the row is empty, so it may be a record without values or a gap; fill it in, remove it, "
-        "or pass --id-column";
+        "the row is empty, a rule or a footer, so it may be a record without values or a gap; fill "
+        "it in, remove it, or pass --id-column";
   } else if (cell.empty()) {
     problem = "the value is missing; fill it in or remove the row";
   } else if (MayGroupThousands(cell)) {

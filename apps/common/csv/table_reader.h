@@ -8,6 +8,8 @@
 #include <string_view>
 #include <vector>
 
+#include "apps/common/csv/heading_row_check.h"
+#include "apps/common/csv/query_output.h"
 #include "apps/common/csv/row_reader.h"
 #include "apps/common/csv/summary_row_check.h"
 #include "apps/common/csv/table_checks.h"
@@ -20,7 +22,7 @@ struct SkippedRows {
   static constexpr size_t kMaxListedCount = 20;
   struct Row {
     uint64_t number;
-    // "title" or "empty".
+    // "title", "empty", "rule" or "footer".
     std::string_view reason;
   };
 
@@ -28,6 +30,7 @@ struct SkippedRows {
   std::vector<Row> first_rows;
 
   void Add(Row row);
+  void Merge(const SkippedRows& other);
 };
 
 // Reads its file once, in bounded memory. Every error names the file, and the row and column if it
@@ -46,7 +49,8 @@ class TableReader {
   // Advances to the next record. Returns false at the end.
   //
   // Without identifiers, only its position relates a result to its record. So an empty row that has
-  // the table's delimiters and precedes a record is a record too, whose values are missing.
+  // the table's delimiters and precedes a record is a record too, whose values are missing. So is a
+  // database client's rule or footer, apart from the rule below the header.
   absl::StatusOr<bool> ReadRecord();
   bool IsEmptyRecord() const { return record_ == &empty_record_; }
 
@@ -81,14 +85,18 @@ class TableReader {
 
   // Sets next_row_ to the next row that has a value, or to null at the end.
   absl::Status FindNextRow();
+  QueryLine ClassifyRow(const CsvRow& row) const;
+  // Whether `row`, which is empty or a `line` of a database client, may stand for a record.
+  bool MayBeEmptyRecord(const CsvRow& row, QueryLine line) const;
   absl::Status CheckRow(const CsvRow& row);
-  // Skips the last `trailing_row_count` empty records, and completes the checks.
-  absl::Status Finish(uint64_t trailing_row_count);
+  // Skips the last empty records, which are `trailing_rows`, and completes the checks.
+  absl::Status Finish(const SkippedRows& trailing_rows);
 
   const std::string path_;
   const TableLayout layout_;
   const bool keeps_trailing_empty_records_;
   const bool requires_utf8_;
+  const bool may_have_summary_rows_;
   // Whether the user has stated that.
   const bool starts_with_record_;
   CsvFile file_;
@@ -97,6 +105,10 @@ class TableReader {
   std::optional<SummaryRowCheck> summary_row_check_;
   std::optional<HeadingRowCheck> heading_row_check_;
   SkippedRows skipped_rows_;
+  // The number of the plain rule below the header, if it may also be a record. Otherwise 0.
+  uint64_t underline_row_ = 0;
+  // Of the records returned.
+  uint64_t record_count_ = 0;
 
   const CsvRow* record_ = nullptr;
   // Read, but not yet returned.

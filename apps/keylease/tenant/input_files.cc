@@ -233,7 +233,9 @@ class InputReader {
     const size_t column_count = client::GetRecordColumnCount(input);
     auto file = std::ranges::find(files_, id, &InputFile::id);
     if (file == files_.end()) {
-      file = files_.insert(file, {path, id, {.id_column = options_.id_column}});
+      file = files_.insert(
+          file,
+          {path, id, {.id_column = options_.id_column, .is_per_batch = plan_.is_per_batch()}});
       for (const v1::PlanInput& other : plan_.inputs()) {
         std::ranges::copy(other.columns(), std::back_inserter(file->schema.other_column_names));
       }

@@ -1,0 +1,59 @@
+#include "apps/common/csv/query_output.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
+#include "absl/strings/str_join.h"
+#include "client/records/query_footer.h"
+
+namespace keylease::cli {
+namespace {
+
+// "-" and "--" are common in place of a missing value.
+constexpr const char* kRuleSegments[] = {"---", "===", "___"};
+
+QueryLine ClassifyRule(const CsvRow& row) {
+  const auto has_only_rule_characters = [](const std::string& cell) {
+    return cell.find_first_not_of("-=_+|: ") == std::string::npos;
+  };
+  if (!std::ranges::all_of(row.cells, has_only_rule_characters)) return QueryLine::kNone;
+  const std::string text = absl::StrJoin(row.cells, ",");
+  const auto has_segment = [&](const char* part) { return absl::StrContains(text, part); };
+  if (std::ranges::none_of(kRuleSegments, has_segment)) return QueryLine::kNone;
+  return text.find_first_of("+|") == std::string::npos ? QueryLine::kPlainRule
+                                                       : QueryLine::kJoinedRule;
+}
+
+bool IsFooter(const CsvRow& row, char delimiter, size_t cell_count) {
+  if (delimiter == ' ' && row.cells.size() > 1) {
+    // Avoids joining the cells of a row of numbers.
+    if (absl::ascii_isdigit(row.cells[1][0]) && !row.cells[0].ends_with(':')) return false;
+    return client::IsQueryFooter(absl::StrJoin(row.cells, " "));
+  }
+  // mysql's footer may have a comma: "3 rows in set, 1 warning".
+  return client::IsQueryFooter(row.cells[0]) &&
+         (row.GetWidth() == 1 || row.cells[0].ends_with(" in set") ||
+          (cell_count > 0 && row.cells.size() != cell_count));
+}
+
+}  // namespace
+
+QueryLine ClassifyQueryLine(const CsvRow& row, char delimiter, size_t cell_count) {
+  if (row.cells.empty()) return QueryLine::kNone;
+  return IsFooter(row, delimiter, cell_count) ? QueryLine::kFooter : ClassifyRule(row);
+}
+
+bool StatesRowCount(const CsvRow& row, uint64_t min_count, uint64_t max_count) {
+  if (row.GetWidth() != 1) return false;
+  const std::string& cell = row.cells[0];
+  if (!cell.starts_with('(') || !cell.ends_with(')')) return false;
+  uint64_t count = 0;
+  const auto [end, error] = std::from_chars(cell.data() + 1, cell.data() + cell.size(), count);
+  const char next_character = end[*end == ' ' ? 1 : 0];
+  return error == std::errc() && count >= min_count && count <= max_count &&
+         (absl::ascii_isalpha(next_character) || !absl::ascii_isascii(next_character));
+}
+
+}  // namespace keylease::cli

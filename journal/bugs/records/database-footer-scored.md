@@ -1,0 +1,38 @@
+# W6: a database client's rule or footer was scored as a patient
+
+**Found by** an independent test of the clients.
+
+**How it showed.** For a circuit of one categorical column with an `unknown` code, psql's output ` sex⏎-----⏎ F⏎ X⏎ M⏎(3 rows)`
+gave five scores. The rule came first, so each patient got the previous one's.
+
+**Cause.** In such a table every line is a valid record. The check for headings exempts it on purpose, because there an unknown category
+is all that a patient has. With several columns the same lines were refused for their cell count, so no such export could be read.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Refuse every such line | Safe, but these are ordinary exports with one reading |
+| Skip such a line wherever it is | Exports also write `-`, `--` and `---` for a missing value. Skipping that record shifts every later one, which is the same bug |
+| Skip it only where it can shift nobody | Chosen |
+| Compare the footer's count with the records | It would refuse an export that was filtered afterward. The count only identifies a footer in a language that the word list lacks |
+
+## Fix
+
+`ClassifyQueryLine` recognizes rules and footers, unless a cell is a declared category. They take the path of an empty row, whose rule
+already existed: skipped and reported above the header, below the last record, with `--id-column`, or if the row has another cell count
+than the records. Otherwise the row is a record without values, which is invalid. Two cases are added:
+
+- A rule with a junction, such as `+---+`, is no cell's value, and is skipped anywhere.
+- A plain rule directly below the header is skipped. If another one lies between records, both may be patients, and the file is refused.
+
+The layout is inferred without these lines, so the aligned tables of psql, mysql and sqlite are now read with the delimiter `|`.
+sqlite's box mode is refused by name: by position, `│ F │` was an unknown category.
+
+A rule needs three dashes. I first wanted to accept as many as the label has, because `sqlcmd -W` prints `-` below a column `K`. But that is also
+a first patient without a potassium value, who would have been dropped.
+
+**Cost.** A first or last patient whose only cells are `---` is skipped and reported, if no other has them. The rule below a single label of one or two characters
+is an invalid record. Oracle's header on each page is still refused as a second header.
+
+**Tests.** The first four of `tests/cli/query_output_test.cc`, and `TextColumnTest.ADatabaseClientsRuleAndFooterAreNoUnknownCategories`, fail without the fix.

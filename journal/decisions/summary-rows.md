@@ -1,0 +1,34 @@
+# Summary rows are guessed only where they change an answer
+
+## Problem
+
+A test with 3,130 public tables refused 19 for supposed summary rows, and misread none: the endpoint "Overall Survival", the procedure "Total knee replacement",
+the diagnosis "ALL", an empty comment in the last row, and a name beside a year that equals the mean. The checks had grown to 1,141 lines through
+[repeated fixes](../bugs/records/subtotal-rows.md), each of which traded a missed total against a refused file. No such guess can be complete.
+
+The two errors do not cost the same. If each record gets its own output row, a total that passes gets one meaningless row, and every patient keeps the right
+score. In a statistic of the batch it doubles the answer.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Tune the thresholds again | Each earlier round broke the one before |
+| Never look at values, and require identifiers or a declared record count for statistics | It removes about 900 lines. But a subtotal has an identifier too, such as `North`, and a count taken from the file includes it |
+| Keep the guesses only for statistics of a batch | Chosen |
+
+## Rule
+
+- Every table: a row is refused if its identifier, its row index or its first other cell is, as a whole, a word such as `Total`, `Subtotal`, `Sum`, `Mean` or
+  `Average`. `ALL`, `Overall`, `Count`, `Max`, `STD` and `Somme` are diagnoses, endpoints, names or places too, and are not such words. Later columns do not count,
+  because `Total` is also the extent of a resection, and `Average` a rating.
+- Statistics of a batch: also the phrases, markers, sums and means of `SummaryRowCheck` and `MeanRowCheck`, unchanged.
+
+So no other circuit runs those two classes, but their code stays: each of their cases is a row that would enter a sum.
+
+`HeadingRowCheck` stays for every circuit that imputes. It looks only at rows without any value, and pandas' index-name row, which it refuses, would shift every result.
+
+**Cost.** `Ward A Total` and an unlabelled total now get a score of their own. The five kinds of file above still need `--no-summary-rows` for a statistic.
+
+**Tests.** `SummaryRowTest.ValuesAndPhrasesRefuseOnlyTheInputOfAStatistic` and `TextColumnTest.ASubtotalGetsItsOwnOutputRowButEntersNoSum` fail without the change.
+The earlier cases of `summary_row_test.cc` now read the input of a statistic, and expect what they did.

@@ -1,0 +1,57 @@
+#include "client/records/summary_labels.h"
+
+#include <algorithm>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/str_split.h"
+
+namespace keylease::client {
+namespace {
+
+constexpr std::string_view kSummaryWords[] = {
+    "total", "totals", "subtotal", "subtotals", "sub-total", "sub total", "grand total",
+    "grand_total", "sum", "average", "averages", "avg", "mean", "median",
+    // German, French, Italian, Dutch and Spanish.
+    "summe", "gesamt", "gesamtergebnis", "gesamtsumme", "zwischensumme", "mittelwert",
+    "durchschnitt", "sous-total", "moyenne", "totale", "totaal", "gemiddelde", "promedio"};
+// These are also endpoints, diagnoses, places or names.
+constexpr std::string_view kAmbiguousWords[] = {"overall", "summary",   "stdev",    "stddev",
+                                                "std",     "deviation", "variance", "minimum",
+                                                "maximum", "count",     "somme",    "suma"};
+constexpr std::string_view kAmbiguousSingleWords[] = {"min", "max", "all"};
+
+bool Contains(std::span<const std::string_view> words, std::string_view word) {
+  return std::ranges::find(words, word) != words.end();
+}
+
+}  // namespace
+
+bool IsSummaryWord(std::string_view cell) {
+  cell = cell.substr(0, cell.find_last_not_of(" :.*") + 1);
+  return std::ranges::any_of(kSummaryWords, [cell](std::string_view word) {
+    return std::ranges::equal(word, cell, {}, {}, absl::ascii_tolower);
+  });
+}
+
+bool IsSummaryLabel(std::string_view cell) {
+  // Identifiers such as "P0017" take this exit.
+  if (cell.size() < 3 || cell.size() > 64 ||
+      (absl::ascii_isdigit(cell.back()) && cell.find(' ') == std::string_view::npos)) {
+    return false;
+  }
+  // Not split at '_' or '-': among a million base64url pseudonyms, some start with "sum_".
+  const std::vector<std::string> words =
+      absl::StrSplit(absl::AsciiStrToLower(std::string(cell.substr(0, cell.find('(')))),
+                     absl::ByAnyChar(" :.*"), absl::SkipEmpty());
+  if (words.empty()) return false;
+  const auto is_aggregate = [](std::string_view word) {
+    return Contains(kSummaryWords, word) || Contains(kAmbiguousWords, word);
+  };
+  return is_aggregate(words.front()) || is_aggregate(words.back()) ||
+         (words.size() == 1 && Contains(kAmbiguousSingleWords, words[0]));
+}
+
+}  // namespace keylease::client

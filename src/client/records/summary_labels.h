@@ -1,0 +1,16 @@
+// The labels that mark a row of totals or averages, in a file or a data frame.
+#pragma once
+
+#include <string_view>
+
+namespace keylease::client {
+
+// Whether the whole of `cell` is a word such as "Total", "Subtotal" or "Mean", in any letter case
+// and with any final colon. Such a label refuses every table.
+bool IsSummaryWord(std::string_view cell);
+
+// Also true for "All", "Mean (n=5)" or "Ward 4 Average", and so for "Total knee replacement". Such
+// a label refuses only the input of a statistic of the batch, whose answer an extra row changes.
+bool IsSummaryLabel(std::string_view cell);
+
+}  // namespace keylease::client

@@ -1,0 +1,118 @@
+// The output of database clients, whose rules and footers are no records.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "tests/cli/read_table.h"
+
+namespace keylease::cli {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+const TableSchema kGroupSchema{
+    .column_count = 1,
+    .column_names = {"sex"},
+    .text_columns = {{0, [](std::string_view cell) { return cell == "F" || cell == "M"; }}},
+    .imputes_missing_values = true};
+
+struct TextTable {
+  // Empty for a record without values.
+  std::vector<std::string> first_cells;
+  std::vector<std::string> skipped_rows;
+};
+
+absl::StatusOr<TextTable> ReadTexts(std::string_view content,
+                                    const TableSchema& schema = kGroupSchema,
+                                    const CsvDialect& dialect = {}) {
+  KL_ASSIGN_OR_RETURN(const auto reader, OpenTable(content, schema, dialect));
+  TextTable table;
+  while (true) {
+    KL_ASSIGN_OR_RETURN(const bool has_record, reader->ReadRecord());
+    if (!has_record) break;
+    table.first_cells.push_back(reader->GetText(0));
+  }
+  for (const auto& [number, reason] : reader->GetSkippedRows().first_rows) {
+    table.skipped_rows.push_back(fmt::format("{} {}", number, reason));
+  }
+  return table;
+}
+
+TEST(QueryOutputTest, SkipsTheRulesAndFootersOfEachClient) {
+  for (const char* content : {
+           // psql
+           " sex \n-----\n F\n X\n(2 rows)\n\n",
+           "sex\nF\nX\n(2 rows)\nTime: 0.412 ms\n",
+           " sex | age \n-----+-----\n F   |  61\n X   |  48\n(2 Zeilen)\n\n",
+           "+-----+\n| sex |\n+-----+\n| F   |\n| X   |\n+-----+\n(2 rows)\n",
+           "sex\nF\nX\n(2 sat\u0131r)\n",
+           // mysql
+           "+------+\n| sex  |\n+------+\n| F    |\n| X    |\n+------+\n2 rows in set (0.00 sec)\n",
+           "sex,age\nF,61\nX,48\n2 rows in set, 1 warning (0.00 sec)\n",
+           // sqlcmd and SQL Server Management Studio
+           "sex\r\n---\r\nF\r\nX\r\n\r\n(2 rows affected)\r\n",
+           "id,sex\r\n--,---\r\n1,F\r\n2,X\r\n\r\n(2 rows affected)\r\n",
+           "sex\n----\nF\nX\n\n(2 row(s) affected)\n\nCompletion time: 2024-05-01T10:00:00\n",
+           "age sex\n--- ---\n61 F\n48 X\n\n(2 rows affected)\n",
+           // sqlite
+           "sex\n---\nF  \nX  \nRun Time: real 0.000 user 0.000084 sys 0.000000\n",
+           "| sex |\n|-----|\n| F   |\n| X   |\n",
+           // Oracle and Db2
+           "SQL> select sex from t;\n\nSEX\n------\nF\nX\n\n2 rows selected.\n\nSQL> spool off\n",
+           "\nSEX\n---\nF  \nX  \n\n  2 record(s) selected.\n\n",
+           // Saved again by a spreadsheet.
+           "sex,age\n---,---\nF,61\nX,48\n,\n(2 rows affected),\n",
+       }) {
+    const absl::StatusOr<TextTable> table = ReadTexts(content);
+    ASSERT_EQ(table.status(), absl::OkStatus()) << content;
+    EXPECT_THAT(table->first_cells, ElementsAre("F", "X")) << content;
+  }
+}
+
+TEST(QueryOutputTest, ReportsEachSkippedLine) {
+  for (const bool skips_invalid_records : {false, true}) {
+    EXPECT_THAT(ReadTexts("sex\n---\nF\n---\n\n(1 row affected)\n", kGroupSchema,
+                          {.keeps_trailing_empty_records = skips_invalid_records})
+                    .value()
+                    .skipped_rows,
+                ElementsAre("2 rule", "4 rule", "5 empty", "6 footer"));
+  }
+  EXPECT_THAT(ReadTexts(" sex \n-----\n(0 rows)\n").value().first_cells, IsEmpty());
+}
+
+TEST(QueryOutputTest, SkipsThemBesideNumbersAndIdentifiers) {
+  const char* const content =
+      " id | age \n----+-----\n P1 |  61\n----+-----\n P2 |  48\n(2 rows)\n";
+  EXPECT_THAT(ReadTable(content, {1, {"age"}, "id"}).value().ids, ElementsAre("P1", "P2"));
+  EXPECT_THAT(ReadTable(" age \n-----\n  61\n  48\n(2 rows)\n", {1}).value().values,
+              ElementsAre(61, 48));
+}
+
+TEST(QueryOutputTest, NeverShiftsARecordThatResemblesThem) {
+  EXPECT_THAT(ReadTexts("sex\n-\nF\n--\n").value().first_cells, ElementsAre("-", "F", "--"));
+  EXPECT_THAT(ReadTexts("sex\nF\n---\nM\n(2 rows)\nF\n").value().first_cells,
+              ElementsAre("F", "", "M", "", "F"));
+  EXPECT_THAT(ReadTexts("sex\n2 records\n(7 days)\n").value().first_cells,
+              ElementsAre("2 records", "(7 days)"));
+  EXPECT_THAT(std::string(ReadTexts("sex\n---\nF\n---\nM\n").status().message()),
+              HasSubstr("rows 2 and 4 may be rules, or records"));
+  TableSchema schema = kGroupSchema;
+  schema.text_columns[0] = [](std::string_view cell) {
+    return cell == "---" || cell == "(2 rows)";
+  };
+  EXPECT_THAT(ReadTexts("sex\n---\nF\n(2 rows)\n", schema).value().first_cells,
+              ElementsAre("---", "F", "(2 rows)"));
+}
+
+TEST(QueryOutputTest, RefusesBoxDrawingCharacters) {
+  TableSchema schema = kGroupSchema;
+  schema.column_names.clear();
+  const char* const content = "┌─────┐\n│ sex │\n├─────┤\n│ F   │\n└─────┘\n";
+  EXPECT_THAT(std::string(ReadTexts(content, schema, {.has_header = true}).status().message()),
+              HasSubstr("row 2 has box-drawing characters"));
+}
+
+}  // namespace
+}  // namespace keylease::cli

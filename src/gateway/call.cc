@@ -15,6 +15,14 @@ absl::Status Call::ChargeBytes(uint64_t byte_count) {
   return absl::OkStatus();
 }
 
+absl::Status Call::AttributeToOutage(absl::Status status) const {
+  if (!HasErrorCode(status, ErrorCode::kOverloaded)) return status;
+  // Unlike CheckLinks, these ignore the late heartbeats and reads of a real overload.
+  KL_RETURN_IF_ERROR(backend.GetCoordinator().CheckAttached(caller.name));
+  KL_RETURN_IF_ERROR(backend.CheckStores());
+  return status;
+}
+
 Task<absl::StatusOr<v1::TenantResponse>> Call::CallCoordinator(v1::TenantRequest request) {
   request.set_is_operator(caller.role == Role::kOperator);
   if (!request.is_operator() || request.tenant().empty()) request.set_tenant(caller.name);

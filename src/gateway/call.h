@@ -28,6 +28,11 @@ class Call {
   // Pool work that holds the call's memory captures this, because a cancellation does not stop it.
   std::shared_ptr<const void> GetCharges() const { return charges_; }
 
+  // Replaces OVERLOADED with UNAVAILABLE while the gateway lacks the tenant's coordinator or all
+  // stores. The calls that wait for those fill every quota, and clients retry an overload for
+  // longer.
+  absl::Status AttributeToOutage(absl::Status status) const;
+
   // Only an operator's `request` may name another tenant than the caller's.
   Task<absl::StatusOr<v1::TenantResponse>> CallCoordinator(v1::TenantRequest request);
   Task<absl::StatusOr<v1::TenantRecord>> ReadTenant(v1::TenantRequest::ReadTenant read = {});

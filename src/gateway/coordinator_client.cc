@@ -60,8 +60,12 @@ bool CoordinatorClient::SetRoute(const std::string& tenant, Route route) {
   return true;
 }
 
+absl::Status CoordinatorClient::CheckAttached(const std::string& tenant) const {
+  return IsAttached(tenant) ? absl::OkStatus() : MakeDetachedError();
+}
+
 absl::Status CoordinatorClient::CheckLink(const std::string& tenant) const {
-  if (!IsAttached(tenant)) return MakeDetachedError();
+  KL_RETURN_IF_ERROR(CheckAttached(tenant));
   if (!GetRoute(tenant).shard->link.IsSuspected()) return absl::OkStatus();
   return MakeError(ErrorCode::kUnavailable, "the gateway's coordinator has missed heartbeats");
 }
@@ -70,7 +74,7 @@ Task<absl::Status> CoordinatorClient::WaitForCoordinator(const std::string& tena
   if (!IsAttached(tenant)) {
     co_await WhenAny(runtime_, WaitUntilAttached(tenant), runtime_.Sleep(kAttachTimeout));
   }
-  co_return IsAttached(tenant) ? absl::OkStatus() : MakeDetachedError();
+  co_return CheckAttached(tenant);
 }
 
 Task<void> CoordinatorClient::WaitUntilAttached(const std::string& tenant) {

@@ -28,7 +28,9 @@ class CoordinatorClient {
 
   // Whether the coordinator of any shard is attached.
   bool IsAttached() const;
-  // Fails with UNAVAILABLE unless the tenant's coordinator is attached and its heartbeats arrive.
+  // Fails with UNAVAILABLE unless the tenant's coordinator is attached.
+  absl::Status CheckAttached(const std::string& tenant) const;
+  // The same, and also unless its heartbeats arrive.
   absl::Status CheckLink(const std::string& tenant) const;
   // That of the coordinator of the tenant's shard which attached last.
   const std::string& GetUploadTokenKey(const std::string& tenant) const {

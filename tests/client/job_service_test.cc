@@ -266,6 +266,22 @@ TEST_F(JobServiceTest, ReportsBackpressureAfterItsTimeout) {
               FailsWith(ErrorCode::kOverloaded, "overloaded for 0.05 s: full"));
 }
 
+TEST_F(JobServiceTest, BriefOverloadsDoNotRestartTheTimeoutOfAnOutage) {
+  for (int index = 0; index < 5000; ++index) {
+    LockBackend()->submission_errors.push_back(MakeError(ErrorCode::kUnavailable, "down", 1ms));
+    LockBackend()->submission_errors.push_back(MakeError(ErrorCode::kOverloaded, "full", 1ms));
+  }
+  EXPECT_THAT(Connect({.unavailable_timeout = 2s, .overloaded_timeout = 20s}).Submit(batch_),
+              FailsWith(ErrorCode::kUnavailable, "unavailable for 2 s"));
+}
+
+TEST_F(JobServiceTest, ALongOverloadSeparatesTwoOutages) {
+  const absl::Status outage = MakeError(ErrorCode::kUnavailable, "down", 1ms);
+  const absl::Status refusal = MakeError(ErrorCode::kOverloaded, "full", 100ms);
+  LockBackend()->submission_errors = {outage, refusal, refusal, outage};
+  EXPECT_THAT(Connect({.unavailable_timeout = 100ms}).Submit(batch_), IsOk());
+}
+
 TEST_F(JobServiceTest, RetriesBecomeRarerDuringALongOverload) {
   LockBackend()->submission_errors.assign(2000, MakeError(ErrorCode::kOverloaded, "full", 1ms));
   EXPECT_THAT(Connect({.overloaded_timeout = 1s}).Submit(batch_),

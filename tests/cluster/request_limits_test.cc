@@ -149,6 +149,34 @@ TEST_F(RequestLimitsTest, QueuedInputsFailTogetherWithoutACoordinator) {
   EXPECT_EQ(unavailable_count, kCallCount);
 }
 
+TEST_F(RequestLimitsTest, CallsAboveTheMemoryQuotaReportTheOutageThatFilledIt) {
+  // The tenant's quota holds 128 of these calls.
+  constexpr int kCallCount = 600;
+  ThrowIfError(cluster_.GetProcesses().KillNodes(ListNodeNames(cluster_, Role::kCoordinator)));
+  v1::GetPlanRequest request;
+  request.set_circuit_name("risk");
+  // The gateway has then noticed the outage.
+  ASSERT_THAT(CallUnary(*gateway_, &v1::Gateway::Stub::GetPlan, request, kCallTimeout).status(),
+              HasCode(ErrorCode::kUnavailable));
+  struct PendingCall {
+    grpc::ClientContext context;
+    v1::GetPlanResponse response;
+    std::promise<grpc::StatusCode> code;
+  };
+  std::list<PendingCall> calls(kCallCount);
+  for (PendingCall& call : calls) {
+    SetTimeout(call.context, kCallTimeout);
+    gateway_->async()->GetPlan(
+        &call.context, &request, &call.response,
+        [&call](const grpc::Status& status) { call.code.set_value(status.error_code()); });
+  }
+  int unavailable_count = 0;
+  for (PendingCall& call : calls) {
+    if (call.code.get_future().get() == grpc::StatusCode::UNAVAILABLE) ++unavailable_count;
+  }
+  EXPECT_EQ(unavailable_count, kCallCount);
+}
+
 TEST_F(RequestLimitsTest, ARequestWithExcessFieldsIsRefusedBeforeItIsParsed) {
   v1::SubmitJobRequest submission;
   v1::BeginKeyUploadRequest upload;

@@ -328,11 +328,16 @@ GatewayPool::RetryDecision GatewayPool::DecideRetry(const absl::Status& status,
                                                     RetryState& retry) const {
   if (!IsRetryable(status)) return {status};
   const bool is_overloaded = HasErrorCode(status, ErrorCode::kOverloaded);
-  if (is_overloaded) retry.unavailable_since.reset();
+  const Clock::time_point now = Clock::now();
+  // An outage also fills quotas, so OVERLOADED ends it only after a whole unavailable_timeout.
+  if (!is_overloaded) {
+    retry.last_unavailable_time = now;
+  } else if (now - retry.last_unavailable_time >= retry_options_.unavailable_timeout) {
+    retry.unavailable_since.reset();
+  }
   auto& since = is_overloaded ? retry.overloaded_since : retry.unavailable_since;
   const auto timeout =
       is_overloaded ? retry_options_.overloaded_timeout : retry_options_.unavailable_timeout;
-  const Clock::time_point now = Clock::now();
   if (!since) since = now;
   if (now - *since >= timeout) {
     return {AddContext(

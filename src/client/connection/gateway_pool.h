@@ -26,7 +26,8 @@ namespace keylease::client {
 
 // How long one request is repeated, counted from its first failure of that kind.
 struct RetryOptions {
-  // While no gateway answers, or the service answers UNAVAILABLE.
+  // While no gateway answers, or the service answers UNAVAILABLE. Answers of OVERLOADED in between
+  // restart it only if they last this long.
   std::chrono::milliseconds unavailable_timeout = std::chrono::seconds(30);
   // While the service answers OVERLOADED. Each retry waits as long as the service asks.
   std::chrono::milliseconds overloaded_timeout = std::chrono::minutes(5);
@@ -122,6 +123,7 @@ class GatewayPool {
     int failure_count = 0;
     int stall_count = 0;
     std::optional<Clock::time_point> unavailable_since;
+    Clock::time_point last_unavailable_time;
     std::optional<Clock::time_point> overloaded_since;
   };
 

@@ -159,6 +159,7 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
       response = co_await handle(call, std::move(static_cast<Request&>(request)));
       status = response.status();
     }
+    status = call.AttributeToOutage(std::move(status));
     CountCall(status);
     KL_CO_RETURN_IF_ERROR(status);
     co_return SerializeResponse(*response, call.attachment);
@@ -215,12 +216,12 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
     Runtime& runtime = backend_.GetRuntime();
     Call call(backend_, std::move(caller));
     KL_CO_RETURN_IF_ERROR(backend_.GetLimits().CheckCertificate(call.caller));
-    KL_CO_ASSIGN_OR_RETURN(grpc::ByteBuffer response,
-                           co_await WhenAny(runtime, FailOnCancellation(raw_call),
-                                            FailOnRefusal(call), method(raw_call, call)));
+    SerializedResponse response = co_await WhenAny(runtime, FailOnCancellation(raw_call),
+                                                   FailOnRefusal(call), method(raw_call, call));
+    KL_CO_RETURN_IF_ERROR(call.AttributeToOutage(response.status()));
     KL_CO_RETURN_IF_ERROR(CheckAuthorization(raw_call, call));
     CountCall(absl::OkStatus());
-    co_await WhenAny(runtime, raw_call.Respond(std::move(response)),
+    co_await WhenAny(runtime, raw_call.Respond(*std::move(response)),
                      CancelOnRefusal(raw_call, call));
     co_return absl::OkStatus();
   }

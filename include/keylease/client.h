@@ -11,6 +11,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -57,6 +58,8 @@ struct Result {
   std::string job_id;
   // The key generation under which the job ran.
   std::uint64_t generation = 0;
+  // By name, why this host cannot decrypt an output. Its values are NaN.
+  std::map<std::string, std::string> unreadable_outputs;
 };
 
 // Runs one version of a circuit on one record per call. Concurrent calls share jobs, which are

@@ -36,7 +36,7 @@ JobResult Wait(Client& client, const std::string& job_id, std::optional<millisec
       client.GetJobService().Wait(job_id, {timeout, callbacks.MakeProgressCallback()}));
 }
 
-// Returns the plan and the result's rows, one after another.
+// Returns the plan, the result's rows, one after another, and its unreadable outputs.
 nb::tuple Decrypt(Client& client, const JobResult& result, Callbacks& callbacks) {
   BoundPlan plan;
   client::ResultRows rows;
@@ -47,7 +47,7 @@ nb::tuple Decrypt(Client& client, const JobResult& result, Callbacks& callbacks)
                                     callbacks.MakeProgressCallback(),
                                     callbacks.OpenCipher(client, plan)));
   }
-  return nb::make_tuple(plan, MoveToArray(std::move(rows.values)));
+  return nb::make_tuple(plan, MoveToArray(std::move(rows.values)), rows.unreadable_outputs);
 }
 
 // In a read-only home directory the labels stay in the caller's objects only, and a later process

@@ -1,5 +1,6 @@
 """A tenant's connection to a cluster."""
 
+import functools
 import os
 import threading
 import warnings
@@ -510,13 +511,15 @@ class Client:
         callbacks: _core.Callbacks,
     ) -> Result:
         """What `summary` lacks is taken from the saved labels."""
-        plan, values = self._connection.decrypt(encrypted_result, callbacks)
-        status = encrypted_result.status
+        plan, values, unreadable_outputs = self._connection.decrypt(encrypted_result, callbacks)
+        create_result = functools.partial(
+            Result, encrypted_result.status, plan, values, unreadable_outputs=unreadable_outputs
+        )
         counts = summary.unknown_category_counts
         if counts is None:
             counts = self._find_saved_counts(encrypted_result, plan)
         if summary.row_index is not None or summary.skipped:
-            return Result(status, plan, values, summary.row_index, summary.skipped, counts)
+            return create_result(summary.row_index, summary.skipped, counts)
         try:
             saved = self._connection.find_labels(encrypted_result)
         except KeyleaseError as error:
@@ -527,13 +530,13 @@ class Client:
                 )
                 message = f"{error}, and they tell which rows of its input were skipped; {remedy}"
                 raise make_error(error.code, message, 0) from None
-            return Result(status, plan, values, error.with_traceback(None), {}, counts)
+            return create_result(error.with_traceback(None), {}, counts)
         if saved is None:
-            return Result(status, plan, values, None, {}, counts)
+            return create_result(None, {}, counts)
         columns = [
             LabelTexts(column.name, column.type, column.get_texts()) for column in saved.columns
         ]
-        return Result(status, plan, values, columns or None, saved.skip_reasons, counts)
+        return create_result(columns or None, saved.skip_reasons, counts)
 
     def _find_saved_counts(
         self, encrypted_result: _core.EncryptedResult, plan: Plan

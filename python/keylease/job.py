@@ -90,11 +90,12 @@ class Job:
         if inputs is not None:
             if index is not None:
                 raise InvalidArgumentError("index and inputs exclude each other")
-            plan, values = self._client._connection.decrypt(encrypted_result, callbacks)
+            connection = self._client._connection
+            plan, values, unreadable_outputs = connection.decrypt(encrypted_result, callbacks)
             records = convert_inputs(inputs, plan.inputs, "skip")
             columns = [] if records.row_index is None else encode_index(records.row_index)
             labels = _core.RowLabels(columns, records.skipped)
-            self._client._connection.check_labels(encrypted_result, labels)
+            connection.check_labels(encrypted_result, labels)
             return Result(
                 encrypted_result.status,
                 plan,
@@ -102,6 +103,7 @@ class Job:
                 records.row_index,
                 records.skipped,
                 records.unknown_category_counts,
+                unreadable_outputs=unreadable_outputs,
             )
         summary = self._summary
         if index is not None:

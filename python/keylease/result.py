@@ -1,5 +1,6 @@
 """Decrypted results."""
 
+import logging
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any
 
@@ -16,6 +17,8 @@ from keylease.errors import KeyleaseError, make_error
 if TYPE_CHECKING:
     import pandas as pd
 
+_LOGGER = logging.getLogger("keylease")
+
 
 class Result:
     """The verified outputs of one job. `result[name]` is one output, with a row per record.
@@ -29,6 +32,7 @@ class Result:
         unknown_category_counts: How many cells were scored as an unknown category, for each column
             that has any. The key is the column's name or index, after "INPUT." if the circuit has
             several inputs. None if neither this process nor its home directory has the counts.
+        unreadable_outputs: By name, why this host cannot decrypt an output. Its values are NaN.
         job_id: Identifies the stored result, which stays until it is deleted. None if every
             record was skipped, so that no job ran.
         generation: The key generation under which the job ran, or None without a job.
@@ -43,6 +47,8 @@ class Result:
         row_labels: "RowIndex | list[LabelTexts] | KeyleaseError | None",
         skipped: Mapping[int, str],
         unknown_category_counts: Mapping[str, int] | None,
+        *,
+        unreadable_outputs: Mapping[str, str] | None = None,
     ) -> None:
         """`row_labels` is an index, its saved form, or the reason that it is unavailable."""
         layouts = plan.outputs
@@ -62,6 +68,9 @@ class Result:
         self.unknown_category_counts = (
             None if unknown_category_counts is None else dict(unknown_category_counts)
         )
+        self.unreadable_outputs = dict(unreadable_outputs or {})
+        for name, reason in self.unreadable_outputs.items():
+            _LOGGER.warning("output %r is NaN: %s", name, reason)
         self.error_bound = plan.error_bound
         self.error_bounds = {layout.name: layout.error_bound for layout in layouts}
         self.job_id = None if status is None else status.job_id

@@ -240,7 +240,7 @@ def test_other_outputs_stay_readable_after_the_deletion_of_a_target(client, tmp_
     ignore = shutil.ignore_patterns("target-*.key")
     other_home = shutil.copytree(client.home, tmp_path / "other", ignore=ignore)
     with keylease.Client(other_home) as other_client, pytest.raises(keylease.MissingKeyError):
-        other_client.get_job(expected.job_id).get_result()
+        other_client.get_job(shared_result.job_id).get_result()
     for name in outputs_by_name:
         client.delete_circuit(name)
     client.delete_target("registry")
@@ -257,7 +257,9 @@ def test_other_outputs_stay_readable_after_the_deletion_of_a_target(client, tmp_
 
 
 @pytest.mark.parametrize("reuses_name", [False, True])
-def test_a_target_that_this_host_did_not_delete_is_reported_missing(client, tmp_path, reuses_name):
+def test_a_target_that_this_host_did_not_delete_is_reported_missing(
+    client, tmp_path, caplog, reuses_name
+):
     x = keylease.Input("x", columns=["x"], minimum=0, maximum=100)
     client.add_target("registry")
     if reuses_name:
@@ -271,8 +273,9 @@ def test_a_target_that_this_host_did_not_delete_is_reported_missing(client, tmp_
     with keylease.Client(shutil.copytree(client.home, tmp_path / "other", ignore=ignore)) as other:
         if not reuses_name:
             other.generate_keys(immediate=True)
-        with pytest.raises(keylease.MissingKeyError):
-            other.get_job(job_id).get_result()
+        result = other.get_job(job_id).get_result()
+    assert 'lacks the secret of target "registry"' in result.unreadable_outputs["shared"]
+    assert "output 'shared' is NaN" in caplog.text
 
 
 def run_job_with_target(client):

@@ -10,7 +10,6 @@ import subprocess
 import sys
 
 import pandas as pd
-import pytest
 from isolated_cluster import run_command
 from test_known_issues import HAS_TRIGGER, detect_symptom, mark_known_issue
 from test_seal import SMALL, TensealSecret, start_replaced_run_many
@@ -19,38 +18,6 @@ import keylease
 
 X = keylease.Input("x", columns=["x"], minimum=0, maximum=1)
 PATIENTS = pd.DataFrame({"x": [0.5]}, pd.Index(["p1"], name="id"))
-
-
-def run_and_delete_target(client, outputs, target_name, prepare_deletion=lambda: None):
-    for name in ("first", "second"):
-        client.add_target(name)
-    client.register_circuit(keylease.Circuit.from_outputs("risk", outputs))
-    client.generate_keys("model-256")
-    job_id = client.run("risk", PATIENTS).job_id
-    client.delete_circuit("risk")
-    prepare_deletion()
-    client.delete_target(target_name)
-    return keylease.Client(client.home).get_job(job_id)
-
-
-@mark_known_issue("deleted-target-hides-other-outputs", strict=True)
-def test_other_outputs_stay_readable_after_the_deletion_of_a_corrupt_target(client):
-    def corrupt_target():
-        if HAS_TRIGGER:
-            (client.home / "secrets/target-first.key").write_bytes(b"corrupt")
-
-    outputs = {"shared": (X + 1).switch_key("first"), "own": 2 * X}
-    job = run_and_delete_target(client, outputs, "first", corrupt_target)
-    with detect_symptom(keylease.MissingKeyError):
-        assert job.get_result()["own"] == pytest.approx(1, abs=0.01)
-
-
-@mark_known_issue("deleted-target-hides-other-outputs", strict=True)
-def test_labels_can_be_supplied_after_the_deletion_of_the_last_target(client):
-    outputs = {"first": (X + 1).switch_key("first"), "second": (2 * X).switch_key("second")}
-    job = run_and_delete_target(client, outputs, "second" if HAS_TRIGGER else "first")
-    with detect_symptom(keylease.InvalidInputError, message="differ"):
-        assert list(job.get_result(index=PATIENTS.index).to_frame().index) == ["p1"]
 
 
 @mark_known_issue("run-many-stops-after-rotation", strict=True)

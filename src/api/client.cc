@@ -71,7 +71,9 @@ Result RunTables(client::Client& connection, const std::string& circuit_name, co
   const client::BoundPlan job_plan = Unwrap(connection.GetJobPlan(encrypted.job.header()));
   client::ResultRows rows;
   ThrowIfError(connection.Decrypt(encrypted, client::MakeCollectingSink(rows)));
-  return MakeResult(encrypted.job, *job_plan.plan, rows.values);
+  Result result = MakeResult(encrypted.job, *job_plan.plan, rows.values);
+  result.unreadable_outputs = std::move(rows.unreadable_outputs);
+  return result;
 }
 
 template <typename Values>

@@ -345,17 +345,9 @@ absl::Status Client::Decrypt(const JobResult& result, const ResultSink& sink,
                              std::shared_ptr<const SlotCipher> cipher) {
   const v1::JobHeader& header = result.job.header();
   KL_ASSIGN_OR_RETURN(const BoundPlan plan, GetJobPlan(header));
-  KL_ASSIGN_OR_RETURN(ResultKeys keys,
-                      LoadResultKeys(plan, std::move(cipher), /*requires_all_targets=*/false));
-  std::optional<v1::GetTenantResponse> tenant;
-  keys.is_target_deleted = [&](const std::string& secret_key_id) -> absl::StatusOr<bool> {
-    const std::string tombstone_id = DeriveTombstoneId(secret_key_id);
-    if (HasWithdrawnTarget(keyring_.GetRestrictions(), tombstone_id)) return true;
-    if (!tenant) {
-      KL_ASSIGN_OR_RETURN(tenant, GetTenant());
-    }
-    return HasWithdrawnTarget(tenant->key_restrictions(), tombstone_id);
-  };
+  const ResultKeys keys = LoadResultKeys(plan, std::move(cipher));
+  // A timeout or a cancellation may have ended the passphrase command.
+  KL_RETURN_IF_ERROR(GetCallContext().Check());
   KL_RETURN_IF_ERROR(plan::ValidateRecordCount(*plan.plan, header.record_count()));
   const int part_count = plan::GetResultPartCount(*plan.plan, header.record_count());
   if (result.job.results_size() != part_count) {
@@ -463,29 +455,30 @@ absl::StatusOr<std::shared_ptr<const SlotCipher>> Client::LoadEncryptionKey(cons
                                                  QuoteText(plan.plan->circuit_name())));
 }
 
-absl::StatusOr<ResultKeys> Client::LoadResultKeys(const BoundPlan& plan,
-                                                  std::shared_ptr<const SlotCipher> cipher,
-                                                  bool requires_all_targets) {
+ResultKeys Client::LoadResultKeys(const BoundPlan& plan, std::shared_ptr<const SlotCipher> cipher) {
   ResultKeys keys{.generation = std::move(cipher)};
-  absl::Status missing_target_error;
-  bool has_readable_output = false;
   for (const v1::PlanOutput& output : plan.plan->outputs()) {
-    if (const std::string& target = output.switch_target(); !target.empty()) {
-      const absl::StatusOr<SecretSeed> seed = keyring_.LoadTarget(target);
-      if (!requires_all_targets && HasErrorCode(seed.status(), ErrorCode::kMissingKey)) {
-        missing_target_error = seed.status();
-        keys.targets[target] = nullptr;
-        continue;
+    const std::string& name = output.switch_target();
+    if (name.empty() && !keys.generation && keys.generation_error.ok()) {
+      const absl::StatusOr<std::shared_ptr<const SecretKey>> secret = LoadSecretKey(plan);
+      keys.generation = secret.value_or(nullptr);
+      keys.generation_error = secret.status();
+    } else if (!name.empty() && !keys.targets.contains(name)) {
+      if (const absl::StatusOr<SecretSeed> seed = keyring_.LoadTarget(name); seed.ok()) {
+        keys.targets[name] = std::make_shared<const SecretKey>(plan.context, *seed);
+      } else {
+        keys.targets[name] = seed.status();
       }
-      KL_RETURN_IF_ERROR(seed.status());
-      keys.targets[target] = std::make_shared<SecretKey>(plan.context, *seed);
-    } else if (!keys.generation) {
-      KL_ASSIGN_OR_RETURN(keys.generation, LoadSecretKey(plan));
     }
-    has_readable_output = true;
   }
-  if (!has_readable_output) KL_RETURN_IF_ERROR(missing_target_error);
   return keys;
+}
+
+absl::Status Client::CheckCanDecrypt(const BoundPlan& plan,
+                                     std::shared_ptr<const SlotCipher> cipher) {
+  const ResultKeys keys = LoadResultKeys(plan, std::move(cipher));
+  for (const auto& [name, secret] : keys.targets) KL_RETURN_IF_ERROR(secret.status());
+  return keys.generation_error;
 }
 
 }  // namespace keylease::client

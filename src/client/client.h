@@ -104,10 +104,8 @@ class Client {
                        const ProgressCallback& progress = {},
                        std::shared_ptr<const SlotCipher> cipher = {});
 
-  // Fails with MISSING_KEY if Decrypt would lack a secret for a result of `plan`.
-  absl::Status CheckCanDecrypt(const BoundPlan& plan, std::shared_ptr<const SlotCipher> cipher) {
-    return LoadResultKeys(plan, std::move(cipher), /*requires_all_targets=*/true).status();
-  }
+  // Fails unless Decrypt would have the secret of every output of `plan`.
+  absl::Status CheckCanDecrypt(const BoundPlan& plan, std::shared_ptr<const SlotCipher> cipher);
 
   // Submission::SubmitAndWait and Decrypt, in bounded memory. Returns the succeeded job.
   absl::StatusOr<v1::JobRecord> Run(const BoundPlan& plan, const InputSources& sources,
@@ -124,9 +122,7 @@ class Client {
   absl::StatusOr<std::shared_ptr<const SecretKey>> LoadSecretKey(const BoundPlan& plan);
   // The secret key, or else the public key if the plan allows it.
   absl::StatusOr<std::shared_ptr<const SlotCipher>> LoadEncryptionKey(const BoundPlan& plan);
-  absl::StatusOr<ResultKeys> LoadResultKeys(const BoundPlan& plan,
-                                            std::shared_ptr<const SlotCipher> cipher,
-                                            bool requires_all_targets);
+  ResultKeys LoadResultKeys(const BoundPlan& plan, std::shared_ptr<const SlotCipher> cipher);
 
   const std::filesystem::path home_directory_;
   const size_t thread_count_;

@@ -14,6 +14,7 @@
 #include "gateway/part_parser.h"
 #include "gateway/upload_tokens.h"
 #include "plan/plan.h"
+#include "tenancy/target_label_tags.h"
 
 namespace keylease::gateway {
 namespace {
@@ -85,6 +86,13 @@ absl::Status ValidateHeader(const Call& call, const v1::JobHeader& header) {
     return MakeError(ErrorCode::kInvalidArgument,
                      fmt::format("skip_tag has {} bytes, but may have {}", header.skip_tag().size(),
                                  kDigestSize));
+  }
+  const auto& tags = header.target_label_tags();
+  if (tags.size() > kMaxTargetLabelTagCount ||
+      std::ranges::count(tags, kTargetLabelTagSize, &std::string::size) != tags.size()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("target_label_tags may have {} entries of {} bytes each",
+                                 kMaxTargetLabelTagCount, kTargetLabelTagSize));
   }
   if (header.timeout_s() > kMaxTimeoutSeconds) {
     return MakeError(ErrorCode::kLimitExceeded,

@@ -5,6 +5,7 @@
 
 #include <cerrno>
 #include <cmath>
+#include <map>
 
 #include "apps/common/csv/csv_writer.h"
 #include "apps/common/text_format.h"
@@ -74,7 +75,7 @@ class ResultWriter {
       KL_RETURN_IF_ERROR(BeginRow());
       for (size_t column = 0; column < rows.column_count; ++column) {
         const double value = rows.values[row * rows.column_count + column];
-        // NaN is an output of a deleted target.
+        // NaN is an output whose secret this host lacks.
         std::isnan(value) ? writer_.AddText("") : writer_.AddNumber(value);
       }
       KL_RETURN_IF_ERROR(writer_.EndRow());
@@ -139,7 +140,14 @@ class ReferenceCheck {
                           client::PreprocessRecords(plan.inputs(index), records));
     }
     KL_ASSIGN_OR_RETURN(const auto expected, client::EvaluateReferenceRows(circuit_, inputs));
-    error_.AddRows(plan, rows.values, expected);
+    std::vector<double> actual = rows.values;
+    // An output whose secret this host lacks cannot be compared.
+    for (size_t index = 0; index < std::min(actual.size(), expected.size()); ++index) {
+      if (!rows.unreadable_outputs.empty() && std::isnan(actual[index])) {
+        actual[index] = expected[index];
+      }
+    }
+    error_.AddRows(plan, actual, expected);
     if (error_.bound_fraction <= 1) return absl::OkStatus();
     return MakeError(
         ErrorCode::kVerificationFailed,
@@ -242,7 +250,9 @@ CommandResult WriteResultFile(const Session& session, const client::JobResult& r
   const client::RowLabels no_labels;
   ResultWriter writer(plan, labels && !plan.is_per_batch() ? *labels : no_labels, std::move(file));
   KL_RETURN_IF_ERROR(writer.WriteHeader());
+  std::map<std::string, std::string> unreadable_outputs;
   const client::ResultSink sink = [&](const client::ResultRows& rows) {
+    unreadable_outputs.insert(rows.unreadable_outputs.begin(), rows.unreadable_outputs.end());
     if (check) KL_RETURN_IF_ERROR(check->CheckRows(plan, rows));
     return writer.WriteRows(rows);
   };
@@ -250,6 +260,10 @@ CommandResult WriteResultFile(const Session& session, const client::JobResult& r
   KL_RETURN_IF_ERROR(writer.Commit());
 
   CommandOutput output = SummarizeResult(result.job, bound, check);
+  output.json["unreadable_outputs"] = unreadable_outputs;
+  for (const auto& [name, reason] : unreadable_outputs) {
+    output.text += fmt::format("Output {} is empty: {}\n", QuoteText(name), reason);
+  }
   if (labels || result.job.header().label_commitment().empty()) {
     ReportCount("skipped_record_count", labels ? labels->skipped_rows.size() : 0,
                 plan.is_per_batch() ? "Invalid records left out of the result"

@@ -1,5 +1,7 @@
 # After `keys delete-target`, a job's other outputs could not be read
 
+Superseded by [each output needs only its own secret](lost-target-hides-other-outputs.md), which closes both open cases.
+
 **Found by** an independent test of the clients (promises KEY-2 and CLI-5).
 
 **How it showed.** A job had one output under the hospital's secret and one under the target. After the deletion, `job result` gave `MISSING_KEY`.

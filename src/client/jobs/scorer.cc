@@ -342,7 +342,12 @@ absl::Status Scorer::DecryptRows(SharedJob& job, const StepOptions& options) con
   KL_ASSIGN_OR_RETURN(auto cipher, options.OpenCipher(job.plan));
   job.rows = {};
   job.record = std::make_shared<const v1::JobRecord>(job.encrypted_result.job);
-  return client_.Decrypt(job.encrypted_result, MakeCollectingSink(job.rows), {}, std::move(cipher));
+  KL_RETURN_IF_ERROR(
+      client_.Decrypt(job.encrypted_result, MakeCollectingSink(job.rows), {}, std::move(cipher)));
+  // A scorer's job is deleted, so its other outputs could never be read.
+  if (job.rows.unreadable_outputs.empty()) return absl::OkStatus();
+  const auto& [name, reason] = *job.rows.unreadable_outputs.begin();
+  return MakeError(ErrorCode::kMissingKey, fmt::format("output {}: {}", QuoteText(name), reason));
 }
 
 }  // namespace keylease::client

@@ -45,16 +45,17 @@ absl::StatusOr<BoundPlan> FallBackToJobPlan(Client& client, absl::StatusOr<Bound
   return job->record ? client.GetJobPlan(job->record->header()) : plan;
 }
 
-// Returns a target that every reader of the result has, if a reader needs no generation's secret.
-// A partial batch gets none, because it must merge with those of hosts that lack the target.
-std::string SelectLabelTarget(const v1::Plan& plan, const InputSources& sources) {
-  if (std::ssize(sources) < plan.inputs_size()) return "";
-  std::string target;
-  for (const v1::PlanOutput& output : plan.outputs()) {
-    target = output.switch_target();
-    if (target.empty()) break;
+// Returns the targets of the outputs of `plan` whose current secrets this host has.
+absl::StatusOr<std::vector<std::string>> ListLabelTargets(Client& client, const BoundPlan& plan) {
+  std::vector<std::string> names;
+  for (const v1::PlanOutput& output : plan.plan->outputs()) {
+    const std::string& name = output.switch_target();
+    if (name.empty() || std::ranges::count(names, name) > 0) continue;
+    KL_ASSIGN_OR_RETURN(const bool is_current, client.GetLabelService().HasCurrentTarget(
+                                                   plan.identity, name, client.GetKeyService()));
+    if (is_current) names.push_back(name);
   }
-  return target;
+  return names;
 }
 
 }  // namespace
@@ -104,14 +105,8 @@ absl::StatusOr<std::unique_ptr<Batch>> Submission::CreateBatch(const StepOptions
   KL_ASSIGN_OR_RETURN(std::unique_ptr<Batch> batch,
                       client_.Encrypt(plan, request_.sources, encryption, std::move(cipher)));
   if (request_.labels) {
-    LabelService& labels = client_.GetLabelService();
-    std::string target = SelectLabelTarget(*plan.plan, request_.sources);
-    if (!target.empty()) {
-      KL_ASSIGN_OR_RETURN(const bool is_current,
-                          labels.HasCurrentTarget(plan.identity, target, client_.GetKeyService()));
-      if (!is_current) target.clear();
-    }
-    KL_RETURN_IF_ERROR(labels.BindLabels(*batch, request_.labels, target));
+    KL_ASSIGN_OR_RETURN(const std::vector<std::string> targets, ListLabelTargets(client_, plan));
+    KL_RETURN_IF_ERROR(client_.GetLabelService().BindLabels(*batch, request_.labels, targets));
   }
   if (request_.idempotency_key) {
     KL_ASSIGN_OR_RETURN(IdempotentRequest::Job job, FindKeyedJob());

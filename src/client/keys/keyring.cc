@@ -86,11 +86,6 @@ std::optional<PendingSecret> FindResumableSecret(const fs::path& directory,
 
 }  // namespace
 
-std::string DeriveTombstoneId(std::string_view secret_key_id) {
-  return ComputeDigest(std::string("keylease deleted target 1").append(secret_key_id))
-      .substr(0, kSecretKeyIdSize);
-}
-
 bool Target::PrecedesImmediateCommit(const v1::KeyRestrictions& restrictions,
                                      std::string_view tenant) const {
   const bool is_foreign = tenant_hash != 0 && tenant_hash != HashTenant(tenant);
@@ -218,19 +213,15 @@ absl::Status Keyring::WithdrawTarget(std::string_view name, const v1::Manifest& 
   KL_RETURN_IF_ERROR(ValidateName("target name", name));
   KL_ASSIGN_OR_RETURN(const SecretDirectory directory, SecretDirectory::Lock(home_directory_));
   const absl::StatusOr<Target> target = ReadTarget(name);
-  // A tombstone needs the identifier in the file.
+  // Once the file is gone, only its identifier withdraws the copies on other hosts.
   if (is_deletion && IsPassphraseError(target.status())) return target.status();
   std::set<std::string> ids;
-  const auto add_id = [&](const std::string& secret_key_id) {
-    ids.insert(secret_key_id);
-    if (is_deletion) ids.insert(DeriveTombstoneId(secret_key_id));
-  };
-  if (target.ok()) add_id(target->seed.secret_key_id);
+  if (target.ok()) ids.insert(target->seed.secret_key_id);
   // A file that cannot be read may hold any secret, which only an empty marker covers.
   if (target.ok() || HasErrorCode(target.status(), ErrorCode::kMissingKey)) {
     for (const v1::ManifestEntry& key : manifest.keys()) {
       if (key.slice().target() == name && key.target_secret_key_id().size() == kSecretKeyIdSize) {
-        add_id(key.target_secret_key_id());
+        ids.insert(key.target_secret_key_id());
       }
     }
     if (const auto earlier_ids = ReadWithdrawal(name); earlier_ids.ok()) {

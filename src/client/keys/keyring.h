@@ -41,10 +41,6 @@ struct Target {
   uint64_t tenant_hash = 0;
 };
 
-// The identifier that a deletion withdraws besides the target's `secret_key_id`. It distinguishes a
-// deleted secret from one that still decrypts its results, in every copy of the withdrawals.
-std::string DeriveTombstoneId(std::string_view secret_key_id);
-
 // Each secret is one private file, synchronized before any method returns it, removed only by
 // RemoveTarget, and changed only by SetPassphrase. Safe for concurrent threads and processes.
 class Keyring {
@@ -79,7 +75,7 @@ class Keyring {
   std::vector<std::string> ListTargetNames() const;
   // Records that no further key may switch to this host's target `name`, nor to that name's secrets
   // in `manifest`. The target still decrypts its results. AddTarget ends this for a name whose file
-  // is gone. With `is_deletion`, also records the tombstone of each of these secrets.
+  // is gone. With `is_deletion`, fails if the file's passphrase is missing.
   absl::Status WithdrawTarget(std::string_view name, const v1::Manifest& manifest,
                               bool is_deletion = false) const;
   // Whether this host has recorded that for the present file, or for the name if there is none.

@@ -32,6 +32,10 @@ class Batch {
 
   // Call it before the batch is shared.
   void SetSkipTag(std::string skip_tag) { header_.set_skip_tag(std::move(skip_tag)); }
+  // Call it before the batch is shared.
+  void SetTargetLabelTags(const std::vector<std::string>& tags) {
+    header_.mutable_target_label_tags()->Assign(tags.begin(), tags.end());
+  }
 
   // Whether this process encrypted the batch with only some of its plan's inputs.
   bool IsPartial() const { return is_partial_; }

@@ -12,6 +12,7 @@
 #include "client/keys/ward_config.h"
 #include "client/seal/fingerprint_file.h"
 #include "tenancy/generation_identity.h"
+#include "tenancy/target_label_tags.h"
 
 namespace keylease::client {
 namespace {
@@ -24,15 +25,42 @@ bool IsKeyMissing(const absl::Status& status) {
   return HasErrorCode(status, ErrorCode::kMissingKey) || HasErrorCode(status, ErrorCode::kNotFound);
 }
 
+// Returns the entry of `target_label_tags` that was computed under `key`, or null.
+const std::string* FindTargetLabelTag(const v1::JobHeader& header, const SecretSeed& key) {
+  for (const std::string& tag : header.target_label_tags()) {
+    if (ReadSkipTag(key, tag).has_value()) return &tag;
+  }
+  return nullptr;
+}
+
+// Returns whether the job skipped rows, or nothing if its labels were bound under none of `keys`.
+std::optional<bool> ReadSkipTags(const v1::JobHeader& header,
+                                 const std::vector<absl::StatusOr<SecretSeed>>& keys) {
+  for (const absl::StatusOr<SecretSeed>& key : keys) {
+    if (!key.ok()) continue;
+    const std::string* const tag = FindTargetLabelTag(header, *key);
+    const std::optional<bool> has_skipped_rows = ReadSkipTag(*key, tag ? *tag : header.skip_tag());
+    if (has_skipped_rows.has_value()) return has_skipped_rows;
+  }
+  return std::nullopt;
+}
+
+// Returns the HMAC that the job's commitment has if it was bound to `labels` under `key`.
+absl::StatusOr<std::string> DeriveLabelHmac(const v1::JobHeader& header, const SecretSeed& key,
+                                            const RowLabels& labels) {
+  if (const std::string* const tag = FindTargetLabelTag(header, key)) {
+    return RecoverLabelHmac(key, labels, *tag);
+  }
+  KL_ASSIGN_OR_RETURN(const v1::LabelBinding binding, ComputeLabelBinding(key, labels));
+  return binding.hmac();
+}
+
 }  // namespace
 
 absl::Status LabelService::BindLabels(Batch& batch, SharedLabels labels,
-                                      std::string_view target) const {
+                                      const std::vector<std::string>& targets) const {
   KL_RETURN_IF_ERROR(ValidateLabels(*labels, batch.GetHeader().record_count()));
   std::optional<SecretSeed> key = FindWardKey(batch.GetHeader());
-  if (!target.empty()) {
-    if (const auto secret = keyring_.ReadTarget(target); secret.ok()) key = secret->seed;
-  }
   if (!key) {
     KL_ASSIGN_OR_RETURN(key, LoadKey(batch.GetHeader().identity()));
   }
@@ -41,6 +69,14 @@ absl::Status LabelService::BindLabels(Batch& batch, SharedLabels labels,
   const std::string nonce_source = std::string(labels->may_skip_rows ? kMaySkipPrefix : "") +
                                    ComputeDigest(batch.GetHeader().job_id());
   batch.SetSkipTag(ComputeSkipTag(*key, nonce_source, !labels->skipped_rows.empty()));
+  std::vector<std::string> tags;
+  for (const std::string& name : targets) {
+    const absl::StatusOr<Target> target = keyring_.ReadTarget(name);
+    if (!target.ok() || tags.size() == kMaxTargetLabelTagCount) continue;
+    KL_ASSIGN_OR_RETURN(tags.emplace_back(),
+                        ComputeTargetLabelTag(target->seed, *labels, nonce_source, binding.hmac()));
+  }
+  batch.SetTargetLabelTags(tags);
   batch.SetLabels(std::move(binding), std::move(labels));
   return absl::OkStatus();
 }
@@ -120,12 +156,7 @@ absl::StatusOr<SharedLabels> LabelService::FindLabels(const v1::JobHeader& heade
 bool LabelService::HasSkippedRows(const v1::JobHeader& header) const {
   const std::string& tag = header.skip_tag();
   if (tag.empty()) return false;
-  for (const absl::StatusOr<SecretSeed>& key : ListKeys(header)) {
-    for (const bool has_skipped_rows : {false, true}) {
-      if (key.ok() && tag == ComputeSkipTag(*key, tag, has_skipped_rows)) return has_skipped_rows;
-    }
-  }
-  return tag.starts_with(kMaySkipPrefix);
+  return ReadSkipTags(header, ListKeys(header)).value_or(tag.starts_with(kMaySkipPrefix));
 }
 
 absl::Status LabelService::CheckLabels(const v1::JobHeader& header, const RowLabels& labels) const {
@@ -145,28 +176,33 @@ absl::StatusOr<std::string> LabelService::FindLabelHmac(const v1::JobHeader& hea
   std::vector<const RowLabels*> candidates = {&labels};
   if (equivalent_labels) candidates.push_back(&*equivalent_labels);
   absl::Status key_error;
-  for (const absl::StatusOr<SecretSeed>& key : ListKeys(header)) {
+  const std::vector<absl::StatusOr<SecretSeed>> keys = ListKeys(header);
+  for (const absl::StatusOr<SecretSeed>& key : keys) {
     if (!key.ok()) {
       if (!IsKeyMissing(key.status())) key_error.Update(key.status());
       continue;
     }
     for (const RowLabels* candidate : candidates) {
-      KL_ASSIGN_OR_RETURN(const v1::LabelBinding binding, ComputeLabelBinding(*key, *candidate));
-      if (ComputeLabelCommitment(header.job_id(), binding.hmac()) == header.label_commitment()) {
-        return binding.hmac();
-      }
+      KL_ASSIGN_OR_RETURN(std::string hmac, DeriveLabelHmac(header, *key, *candidate));
+      if (ComputeLabelCommitment(header.job_id(), hmac) == header.label_commitment()) return hmac;
     }
   }
-  KL_RETURN_IF_ERROR(key_error);
-  const std::string_view other_cause =
-      !LoadGenerationKey(header.identity()).ok()
-          ? ", or it was encrypted with another home.seed or a secret that this host lacks; then "
-            "copy identifiers/ from the host that encrypted it"
-      : allows_public_key_(header) ? ", or this host lacks the signing key of the job's ward"
-                                   : "";
+  const bool has_key = ReadSkipTags(header, keys).has_value();
+  if (!has_key) KL_RETURN_IF_ERROR(key_error);
   return MakeError(ErrorCode::kInvalidInput,
                    fmt::format("the row labels, or their order, differ from those of job {}{}",
-                               header.job_id(), other_cause));
+                               header.job_id(), has_key ? "" : DescribeMissingKey(header)));
+}
+
+std::string LabelService::DescribeMissingKey(const v1::JobHeader& header) const {
+  const bool has_generation_key = LoadGenerationKey(header.identity()).ok();
+  if (has_generation_key && allows_public_key_(header)) {
+    return ", or this host lacks the signing key of the job's ward";
+  }
+  // Without a skip tag, nothing shows that the key is missing.
+  if (has_generation_key && header.skip_tag().empty()) return "";
+  return ", or it was encrypted with another home.seed or a secret that this host lacks; then copy "
+         "identifiers/ from the host that encrypted it";
 }
 
 std::vector<absl::StatusOr<SecretSeed>> LabelService::ListKeys(const v1::JobHeader& header) const {

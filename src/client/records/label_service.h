@@ -35,10 +35,11 @@ class LabelService {
         allows_public_key_(std::move(allows_public_key)) {}
   ~LabelService() { StopExpiryChecks(); }
 
-  // Gives `batch` the labels and their HMAC. Its key is the secret of `target` if this host has
-  // that, or else the wards' label key if wards can encrypt for the batch's plan, or else the
-  // generation's secret or SEAL seed, or else the home's seed.
-  absl::Status BindLabels(Batch& batch, SharedLabels labels, std::string_view target = {}) const;
+  // Gives `batch` the labels and their HMAC. Its key is the wards' label key if wards can encrypt
+  // for the batch's plan, or else the generation's secret or SEAL seed, or else the home's seed.
+  // The secret of each of the first kMaxTargetLabelTagCount `targets` verifies the labels too.
+  absl::Status BindLabels(Batch& batch, SharedLabels labels,
+                          const std::vector<std::string>& targets = {}) const;
 
   // Whether this host has the secret to which the keys of `identity` switch for target `name`,
   // rather than none or that of a deleted target. Asks the service once per generation.
@@ -78,6 +79,8 @@ class LabelService {
   // The HMAC with which the job's batch was bound to `labels`. Fails as CheckLabels does.
   absl::StatusOr<std::string> FindLabelHmac(const v1::JobHeader& header,
                                             const RowLabels& labels) const;
+  // For a job whose skip tags match no key of this host: which key it may lack, or an empty string.
+  std::string DescribeMissingKey(const v1::JobHeader& header) const;
   // Every key under which the job's labels may have been bound. Creates none.
   std::vector<absl::StatusOr<SecretSeed>> ListKeys(const v1::JobHeader& header) const;
   absl::StatusOr<SecretSeed> LoadGenerationKey(const v1::GenerationIdentity& identity) const;

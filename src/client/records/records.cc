@@ -82,6 +82,8 @@ ResultSink MakeCollectingSink(ResultRows& rows) {
     rows.row_count += next_rows.row_count;
     rows.column_count = next_rows.column_count;
     rows.values.insert(rows.values.end(), next_rows.values.begin(), next_rows.values.end());
+    rows.unreadable_outputs.insert(next_rows.unreadable_outputs.begin(),
+                                   next_rows.unreadable_outputs.end());
     return absl::OkStatus();
   };
 }

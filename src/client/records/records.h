@@ -59,6 +59,8 @@ struct ResultRows {
   size_t column_count = 0;
   // Row-major.
   std::vector<double> values;
+  // By name, why this host cannot decrypt an output. Its values are NaN.
+  std::map<std::string, std::string> unreadable_outputs;
 };
 
 // Receives the rows of a result in order. If the operation fails later, discard all of them.

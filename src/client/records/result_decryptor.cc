@@ -42,31 +42,27 @@ absl::Status MakeOutputError(const v1::PlanOutput& output, std::string_view prob
   return MakeVerificationError(fmt::format("output {} {}", QuoteText(output.name()), problem));
 }
 
-// Returns null for a deleted target.
 absl::StatusOr<const SlotCipher*> SelectCipher(const ResultKeys& keys, const v1::PlanOutput& output,
                                                const v1::EncryptedValue& value) {
-  if (output.switch_target().empty() && keys.generation) return keys.generation.get();
-  const auto target = keys.targets.find(output.switch_target());
-  if (target == keys.targets.end()) {
-    return MakeError(ErrorCode::kMissingKey, fmt::format("no secret key was given for output {}",
-                                                         QuoteText(output.name())));
+  const std::string& name = output.switch_target();
+  if (name.empty()) {
+    if (keys.generation) return keys.generation.get();
+    KL_RETURN_IF_ERROR(keys.generation_error);
+    return MakeError(ErrorCode::kMissingKey, "the secret key of the generation was not given");
   }
-  if (target->second && target->second->GetId() == value.target_secret_key_id()) {
-    return target->second.get();
+  const auto target = keys.targets.find(name);
+  if (target == keys.targets.end() ||
+      HasErrorCode(target->second.status(), ErrorCode::kMissingKey)) {
+    return MakeError(ErrorCode::kMissingKey,
+                     fmt::format("this host lacks the secret of target {}; unless it was deleted, "
+                                 "copy its file or run `keylease keys restore`",
+                                 QuoteText(name)));
   }
-  if (keys.is_target_deleted) {
-    KL_ASSIGN_OR_RETURN(const bool is_deleted,
-                        keys.is_target_deleted(value.target_secret_key_id()));
-    if (is_deleted) return nullptr;
-  }
-  if (!target->second) {
-    return MakeError(
-        ErrorCode::kMissingKey,
-        fmt::format("this host lacks the secret of target {} for output {}; copy its file",
-                    QuoteText(output.switch_target()), QuoteText(output.name())));
-  }
-  return MakeOutputError(output, fmt::format("was switched to another secret than target {}",
-                                             QuoteText(output.switch_target())));
+  KL_ASSIGN_OR_RETURN(const std::shared_ptr<const SecretKey> secret, target->second);
+  if (secret->GetId() == value.target_secret_key_id()) return secret.get();
+  return MakeError(
+      ErrorCode::kMissingKey,
+      fmt::format("it was switched to another secret than this host's target {}", QuoteText(name)));
 }
 
 absl::StatusOr<const v1::EncryptedValue*> FindValue(const v1::JobPart& part,
@@ -212,14 +208,17 @@ absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const Result
       plan.plan->is_per_batch() ? plan::GetChunkCount(*plan.plan, header.record_count()) : 1;
 
   std::vector<ChunkTask> tasks;
+  absl::Status first_key_error;
   size_t first_column_index = 0;
   uint32_t block_index = 0;
   for (const v1::PlanOutput& output : plan.plan->outputs()) {
     const std::vector<const v1::PlanOutput*> blocks = plan::ListBlocks(output);
     KL_ASSIGN_OR_RETURN(const auto* value,
                         FindValue(part, output, header, chunk_count * blocks.size()));
-    KL_ASSIGN_OR_RETURN(const SlotCipher* cipher, SelectCipher(keys, output, *value));
-    if (cipher == nullptr) {
+    const absl::StatusOr<const SlotCipher*> cipher = SelectCipher(keys, output, *value);
+    if (!cipher.ok()) {
+      rows.unreadable_outputs[output.name()] = std::string(cipher.status().message());
+      first_key_error.Update(AddContext(cipher.status(), "output " + QuoteText(output.name())));
       block_index += blocks.size();
       first_column_index += output.minimum_size();
       continue;
@@ -231,19 +230,14 @@ absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const Result
             (rows.first_row_index + row_index) / rows_per_chunk,
             static_cast<uint32_t>(std::min(rows_per_chunk, rows.row_count - row_index)),
             summed_count};
-        tasks.push_back({blocks[index], block_index, cipher,
+        tasks.push_back({blocks[index], block_index, *cipher,
                          value->ciphertexts(chunk_index * blocks.size() + index), chunk,
                          row_index * rows.column_count + first_column_index});
       }
       first_column_index += blocks[index]->minimum_size();
     }
   }
-  if (tasks.empty()) {
-    return MakeError(
-        ErrorCode::kMissingKey,
-        fmt::format("the target of each output of job {} has been deleted", header.job_id()));
-  }
-  // The outputs of a deleted target stay NaN.
+  if (tasks.empty()) KL_RETURN_IF_ERROR(first_key_error);
   rows.values.resize(rows.row_count * rows.column_count, NAN);
   KL_RETURN_IF_ERROR(RunInParallel(tasks.size(), thread_count, [&](size_t index) {
     return DecryptChunk(plan, tasks[index], rows);

@@ -1,7 +1,6 @@
 // Decryption, verification and rounding of results.
 #pragma once
 
-#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -15,12 +14,11 @@
 namespace keylease::client {
 
 struct ResultKeys {
-  // The secret of the job's generation. May be null if all outputs are switched to targets.
+  // The secret of the job's generation. If it is null, `generation_error` may say why.
   std::shared_ptr<const SlotCipher> generation;
-  // By name, for switch_key outputs. Null if this host has no target of that name.
-  std::map<std::string, std::shared_ptr<const SecretKey>> targets;
-  // Optional. Called for a target's secret that `targets` lacks. Deleted ones give NaN outputs.
-  std::function<absl::StatusOr<bool>(const std::string& secret_key_id)> is_target_deleted;
+  absl::Status generation_error;
+  // By name, for switch_key outputs: the secret, or why this host cannot load it.
+  std::map<std::string, absl::StatusOr<std::shared_ptr<const SecretKey>>> targets;
 };
 
 // The numbers in one row of a result: those of all outputs.
@@ -29,6 +27,9 @@ size_t GetResultColumnCount(const v1::Plan& plan);
 // Decrypts one serialized result part of the job `header`, adds each output's noise and applies
 // its OutputFinisher. The same part always gives the same rows.
 // `thread_count` is zero for one thread per available CPU.
+//
+// Each output needs only its own secret. One whose secret `keys` lacks is NaN, and is listed in
+// ResultRows::unreadable_outputs. If that applies to all, the error of the first is returned.
 //
 // Returns VERIFICATION_FAILED, and no value, unless the part names this job, part index, plan and
 // generation; each ciphertext has the planned shape; each value lies in its output's interval; the

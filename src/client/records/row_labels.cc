@@ -14,6 +14,7 @@ namespace {
 // Separates this use of a seed from the derivation of secret keys and of noise.
 constexpr std::string_view kHmacContext = "keylease row labels 1";
 constexpr std::string_view kSkipContext = "keylease skipped rows 1";
+constexpr std::string_view kMaskContext = "keylease row label mask 1";
 constexpr size_t kSkipNonceSize = 16;
 
 // The hashed bytes determine the labels and the skipped rows.
@@ -41,6 +42,18 @@ absl::StatusOr<std::string> ComputeLabelDigest(const RowLabels& labels) {
     KL_RETURN_IF_ERROR(column.VisitText(update));
   }
   return hasher.Finish();
+}
+
+// XORs the first kDigestSize of `bytes` with a mask of `key`, `labels` and the nonce of `tag`.
+absl::StatusOr<std::string> ApplyLabelMask(const SecretSeed& key, const RowLabels& labels,
+                                           std::string_view tag, std::string_view bytes) {
+  KL_ASSIGN_OR_RETURN(const std::string digest, ComputeLabelDigest(labels));
+  std::string masked =
+      key.ComputeHmac(std::string(kMaskContext).append(tag.substr(0, kSkipNonceSize)) + digest);
+  for (size_t index = 0; index < std::min(masked.size(), bytes.size()); ++index) {
+    masked[index] ^= bytes[index];
+  }
+  return masked;
 }
 
 absl::Status VisitSpool(const EncryptedSpool& spool, const LabelColumn::ByteVisitor& visitor) {
@@ -189,6 +202,26 @@ std::string ComputeSkipTag(const SecretSeed& key, std::string_view nonce_source,
   const std::string nonce(nonce_source.substr(0, kSkipNonceSize));
   const std::string message = std::string(kSkipContext) + (has_skipped_rows ? '1' : '0') + nonce;
   return (nonce + key.ComputeHmac(message)).substr(0, kDigestSize);
+}
+
+std::optional<bool> ReadSkipTag(const SecretSeed& key, std::string_view tag) {
+  for (const bool has_skipped_rows : {false, true}) {
+    if (tag.starts_with(ComputeSkipTag(key, tag, has_skipped_rows))) return has_skipped_rows;
+  }
+  return std::nullopt;
+}
+
+absl::StatusOr<std::string> ComputeTargetLabelTag(const SecretSeed& key, const RowLabels& labels,
+                                                  std::string_view skip_tag,
+                                                  std::string_view hmac) {
+  KL_ASSIGN_OR_RETURN(const std::string masked_hmac, ApplyLabelMask(key, labels, skip_tag, hmac));
+  return ComputeSkipTag(key, skip_tag, !labels.skipped_rows.empty()) + masked_hmac;
+}
+
+absl::StatusOr<std::string> RecoverLabelHmac(const SecretSeed& key, const RowLabels& labels,
+                                             std::string_view target_label_tag) {
+  return ApplyLabelMask(key, labels, target_label_tag,
+                        target_label_tag.substr(std::min(kDigestSize, target_label_tag.size())));
 }
 
 std::string ComputeLabelCommitment(std::string_view job_id, std::string_view hmac) {

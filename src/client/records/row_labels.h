@@ -112,6 +112,19 @@ inline constexpr std::string_view kMaySkipPrefix = "MAYSKIP";
 std::string ComputeSkipTag(const SecretSeed& key, std::string_view nonce_source,
                            bool has_skipped_rows);
 
+// Returns whether rows were skipped if `tag`, which may also be one of JobHeader.target_label_tags,
+// was computed under `key`. Otherwise returns nothing.
+std::optional<bool> ReadSkipTag(const SecretSeed& key, std::string_view tag);
+
+// Returns an entry of JobHeader.target_label_tags, from which a holder of `key` and of `labels` can
+// recover `hmac`. Its nonce is that of `skip_tag`.
+absl::StatusOr<std::string> ComputeTargetLabelTag(const SecretSeed& key, const RowLabels& labels,
+                                                  std::string_view skip_tag, std::string_view hmac);
+
+// The inverse. With another key or other labels, the result is pseudorandom.
+absl::StatusOr<std::string> RecoverLabelHmac(const SecretSeed& key, const RowLabels& labels,
+                                             std::string_view target_label_tag);
+
 // Returns JobHeader.label_commitment, which is empty if `hmac` is.
 std::string ComputeLabelCommitment(std::string_view job_id, std::string_view hmac);
 

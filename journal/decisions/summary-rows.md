@@ -28,6 +28,12 @@ So no other circuit runs those two classes, but their code stays: each of their 
 
 `HeadingRowCheck` stays for every circuit that imputes. It looks only at rows without any value, and pandas' index-name row, which it refuses, would shift every result.
 
+## Python
+
+It had no check at all, so `frame.loc["Total"] = frame.sum()` doubled a sum. The same two C++ functions now test a table's index and its first column, if that is no input.
+`test_summary_rows.py` fails without that. Values are not examined: the check reads the digits of a cell's text, which a frame has lost, and a program's array
+that adds up by chance would need a new option on five methods.
+
 **Cost.** `Ward A Total` and an unlabelled total now get a score of their own. The five kinds of file above still need `--no-summary-rows` for a statistic.
 
 **Tests.** `SummaryRowTest.ValuesAndPhrasesRefuseOnlyTheInputOfAStatistic` and `TextColumnTest.ASubtotalGetsItsOwnOutputRowButEntersNoSum` fail without the change.

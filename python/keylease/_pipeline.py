@@ -95,7 +95,11 @@ class Pipeline(Generic[_Pending]):
             )
         plan = self.load_plan(key)
         records = convert_inputs(
-            inputs, self._layouts, self._on_invalid, requires_valid_record=plan.is_per_batch
+            inputs,
+            self._layouts,
+            self._on_invalid,
+            requires_valid_record=plan.is_per_batch,
+            job_plan=plan,
         )
         return plan, copy.deepcopy(records), key
 

@@ -28,6 +28,7 @@ from keylease._numbers import (
     is_plain_array,
     list_cells,
 )
+from keylease._summary_rows import check_summary_labels
 from keylease._tables import (
     RowIndex,
     Table,
@@ -86,10 +87,12 @@ def convert_inputs(
     on_invalid: OnInvalid = "refuse",
     *,
     requires_valid_record: bool = True,
+    job_plan: _core.Plan | None = None,
 ) -> ConvertedInputs:
     """Match `inputs` to the circuit's: by label where both have labels, and else by position.
 
-    With `requires_valid_record`, skipping every record is an error.
+    With `requires_valid_record`, skipping every record is an error. With the `job_plan` of a new
+    job, so is a row that is labelled as a summary.
     """
     if on_invalid not in ("refuse", "skip"):
         raise InvalidArgumentError(f"on_invalid is {on_invalid!r}, expected 'refuse' or 'skip'")
@@ -112,6 +115,11 @@ def convert_inputs(
             indexes = list(range(len(table.column_labels)))
             numbers = _read_table(table, indexes, layout, on_invalid)
             _check_precision(records, table, indexes, layout)
+        if table is not None and job_plan is not None:
+            input_columns = all_columns if layout.columns else []
+            check_summary_labels(
+                table, input_columns, description, is_per_batch=job_plan.is_per_batch
+            )
         matrices[layout.name] = _shape_matrix(numbers, layout, description)
         _check_float32_values(matrices[layout.name], layout)
         row_indexes.append(None if table is None else table.row_index)

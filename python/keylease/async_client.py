@@ -122,7 +122,11 @@ class AsyncClient:
         def convert_records() -> tuple[Plan, ConvertedInputs]:
             plan = self._blocking._get_request_plan(circuit, idempotency_key)
             return plan, convert_inputs(
-                inputs, plan.inputs, on_invalid, requires_valid_record=plan.is_per_batch
+                inputs,
+                plan.inputs,
+                on_invalid,
+                requires_valid_record=plan.is_per_batch,
+                job_plan=plan,
             )
 
         async with open_call(self._executor, timeout) as call:

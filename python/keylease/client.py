@@ -277,7 +277,11 @@ class Client:
             callbacks = self._make_callbacks()
             plan = self._get_request_plan(circuit, idempotency_key)
             records = convert_inputs(
-                inputs, plan.inputs, on_invalid, requires_valid_record=plan.is_per_batch
+                inputs,
+                plan.inputs,
+                on_invalid,
+                requires_valid_record=plan.is_per_batch,
+                job_plan=plan,
             )
             if not records.needs_job:
                 return create_skipped_result(plan, records)
@@ -386,7 +390,7 @@ class Client:
         """Encrypt and submit, and return once the job is accepted."""
         with limit_time(timeout):
             plan = self._get_request_plan(circuit, idempotency_key)
-            records = convert_inputs(inputs, plan.inputs, on_invalid)
+            records = convert_inputs(inputs, plan.inputs, on_invalid, job_plan=plan)
             submission = self._create_submission(plan, records, idempotency_key)
             status = submission.submit(self._make_callbacks())
             return Job(self, status.job_id, records.get_summary())
@@ -403,7 +407,7 @@ class Client:
         """Encrypt some or all inputs of a job. `EncryptedBatch.merge` joins partial batches."""
         with limit_time(timeout):
             plan = self.get_plan(circuit)
-            records = convert_inputs(inputs, plan.inputs, on_invalid)
+            records = convert_inputs(inputs, plan.inputs, on_invalid, job_plan=plan)
             batch = self._create_submission(
                 plan, records, idempotency_key, allow_missing_inputs=True
             ).encrypt(self._make_callbacks())

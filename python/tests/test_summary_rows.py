@@ -1,0 +1,36 @@
+"""The labels that refuse a CSV file also refuse a table."""
+
+import pandas as pd
+import pytest
+
+import keylease
+
+DOSE = keylease.Input("dose", columns=["dose"], minimum=0, maximum=500)
+DOUBLE = keylease.Circuit.from_outputs("double", {"y": 2 * DOSE})
+TOTAL = keylease.Circuit.from_outputs("total", {"y": DOSE.sum_records()}, max_records=8)
+
+
+def make_tables(label):
+    columns = {"name": ["Ann", "Bo", label], "dose": [12.0, 31.0, 43.0]}
+    frame = pd.DataFrame(columns)
+    nested = frame.assign(ward="A").set_index(["ward", "name"])
+    return [columns, frame, frame.set_index("name"), nested, frame.to_dict("records")]
+
+
+def test_a_summary_word_refuses_every_table_and_a_phrase_only_a_statistic(client):
+    for circuit in (DOUBLE, TOTAL):
+        client.register_circuit(circuit)
+    client.generate_keys()
+    for table in make_tables("Total") + make_tables(" subtotal:"):
+        for call in (client.run, client.submit, client.encrypt):
+            with pytest.raises(keylease.InvalidInputError, match=r"row index 2 .* a summary"):
+                call("double", table, on_invalid="skip")
+    for label in ("All", "Ward 4 Total", "Overall Survival"):
+        for table in make_tables(label):
+            assert len(client.run("double", table).values) == 3
+            with pytest.raises(keylease.InvalidInputError, match=label):
+                list(client.run_many("total", [table]))
+    assert client.run("total", make_tables("Cy")[2])["y"] == pytest.approx(86, abs=0.1)
+    # A single row summarizes no other.
+    mean_patient = make_tables("mean")[2].tail(1)
+    assert client.run("double", mean_patient)["y"] == pytest.approx(86, abs=0.1)

@@ -36,6 +36,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [secret-memory](decisions/secret-memory.md): constant-time decryption, and wiping secrets
 - [seal-interoperation](decisions/seal-interoperation.md): keeping the secret in SEAL
 - [csv-input](decisions/csv-input.md): reading CSV files without guessing
+- [summary-rows](decisions/summary-rows.md): totals are guessed only where they change an answer
 - [record-identity](decisions/record-identity.md): keeping each score with its patient
 - [python-interface](decisions/python-interface.md): what is in Python and what in C++
 - [installed-cpp-interface](decisions/installed-cpp-interface.md): the C++ headers and library that are installed
@@ -299,7 +300,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [`Client.run_many` never called `progress`](bugs/client/run-many-omits-progress.md)
 - [`run_many` of a replaced circuit stopped at the next key rotation](bugs/client/run-many-stops-after-rotation.md) (**partly open**)
 - [`--input` refused a path that contains `=`](bugs/records/input-path-with-equals-sign.md)
-- [After `keys delete-target`, a job's other outputs could not be read](bugs/client/deleted-target-hides-other-outputs.md) (**partly open**)
+- [After `keys delete-target`, a job's other outputs could not be read](bugs/client/deleted-target-hides-other-outputs.md) (superseded)
 - [Python's `register_circuit` did not report that the name kept its previous version](bugs/client/registration-hides-pending-version.md)
 - [A SEAL import did not report skipped circuits](bugs/records/seal-import-hides-skipped-circuits.md)
 - [With `skip`, a batch without a valid record is refused](bugs/records/skip-refuses-invalid-batch.md)
@@ -423,6 +424,9 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [`AsyncClient.run_many` ignored its timeout while its source waited](bugs/client/run-many-waits-for-source.md)
 - [`cluster configure` accepted IPv6 addresses, on which no node starts](bugs/deployment/ipv6-topology.md)
 - [`keys backup` and `keys verify` passed on a host that lacked the current secret](bugs/client/backup-lacks-current-secret.md)
+- [W6: a database client's rule or footer was scored as a patient](bugs/records/database-footer-scored.md)
+- [L3: one lost or corrupt target file made a job's other outputs unreadable](bugs/client/lost-target-hides-other-outputs.md)
+- [O3: during an outage, concurrent calls ignored the retry timeout](bugs/client/outage-ignores-retry-timeout.md)
 
 ### Suspicions that were examined
 

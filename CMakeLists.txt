@@ -12,9 +12,10 @@ include(cmake/Targets.cmake)
 
 # A directory depends only on those before it.
 foreach(directory
-    proto src/base src/tenancy src/runtime src/net src/ckks src/plan src/compiler src/scheduler
-    src/store src/metadata src/coordinator src/gateway src/worker src/client src/api src/deployment
-    src/operator bench apps/common apps/keylease-bench apps/keylease apps/keyleased python)
+    proto src/base src/tenancy src/runtime src/net src/migration src/ledger src/ckks src/plan
+    src/compiler src/scheduler src/store src/metadata src/coordinator src/gateway src/worker
+    src/client src/api src/deployment src/operator bench apps/common apps/keylease-bench
+    apps/keylease apps/keyleased python)
   add_subdirectory(${directory})
 endforeach()
 

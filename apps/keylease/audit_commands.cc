@@ -8,6 +8,7 @@
 #include "base/digest.h"
 #include "base/identifiers.h"
 #include "client/audit_reader.h"
+#include "deployment/authority/tenant_lookup.h"
 #include "operator/operator_session.h"
 #include "tenancy/tenant_id.h"
 
@@ -27,7 +28,7 @@ absl::StatusOr<client::AuditPage> ListAsOperator(const AuditOptions& options,
   KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, session.cluster->GetShard());
   for (const auto* tenants : {&shard.tenants(), &shard.inactive_tenants()}) {
     for (const v1::TenantRecord& tenant : *tenants) {
-      if (options.tenant.empty() || options.tenant == GetNameOfTenant(tenant.name())) {
+      if (options.tenant.empty() || deployment::IsTenantNamed(tenant.name(), options.tenant)) {
         query.tenant_ids.push_back(tenant.name());
       }
     }

@@ -7,6 +7,8 @@
 #include "base/byte_size.h"
 #include "base/status.h"
 #include "deployment/authority/credential_changes.h"
+#include "deployment/authority/directory_ledger.h"
+#include "deployment/authority/node_certificates.h"
 #include "deployment/backup/group_histories.h"
 #include "deployment/directory_lock.h"
 #include "deployment/topology/local_cluster.h"
@@ -130,6 +132,7 @@ CommandResult RunConfigure(const ClusterOptions& options) {
   KL_ASSIGN_OR_RETURN(const ClusterDirectory directory,
                       ClusterDirectory::Configure(options.directory, topology));
   KL_RETURN_IF_ERROR(deployment::WriteNodeRevocationLists(directory));
+  if (directory.IsInitialized()) KL_RETURN_IF_ERROR(SynchronizeLedger(directory).status());
   KL_RETURN_IF_ERROR(deployment::ReconcileGroupIdentifiers(directory));
   CommandOutput output = DescribeCluster(directory, "Cluster is configured");
   output.text +=

@@ -16,6 +16,7 @@
 #include "base/status.h"
 #include "deployment/cluster_client.h"
 #include "deployment/upgrade.h"
+#include "tenancy/tenant_id.h"
 
 namespace keylease::cli {
 namespace {
@@ -139,7 +140,7 @@ std::string FormatByteRate(double bytes_per_second) {
 std::string SummarizeResidency(const v1::WorkerSnapshot& worker) {
   std::vector<std::string> entries;
   for (int index = 0; index < std::min(worker.tenants_size(), kListedTenantsPerWorker); ++index) {
-    entries.push_back(worker.tenants(index).tenant() + " " +
+    entries.push_back(GetNameOfTenant(worker.tenants(index).tenant()) + " " +
                       FormatByteSize(worker.tenants(index).key_bytes()));
   }
   if (worker.tenants_size() > kListedTenantsPerWorker) {
@@ -174,7 +175,7 @@ void AppendWorkers(const ShardInterval& interval, CommandOutput& output) {
                          {"key_bytes", ring.key_bytes()},
                          {"key_count", ring.key_count()}});
       }
-      tenants.push_back({{"name", tenant.tenant()},
+      tenants.push_back({{"name", GetNameOfTenant(tenant.tenant())},
                          {"key_bytes", tenant.key_bytes()},
                          {"key_count", tenant.key_count()},
                          {"rings", rings}});
@@ -208,13 +209,13 @@ void AppendTenants(const v1::PoolSnapshot& pool, CommandOutput& output) {
     size_t worker_count = 0;
     std::map<uint32_t, uint64_t> key_bytes_by_ring_degree;
   };
-  std::map<std::string, TenantTotals> totals_by_name;
+  std::map<std::string, TenantTotals> totals_by_id;
   for (const v1::TenantSnapshot& tenant : pool.tenants()) {
-    if (tenant.open_job_count() > 0) totals_by_name[tenant.tenant()].queue = tenant;
+    if (tenant.open_job_count() > 0) totals_by_id[tenant.tenant()].queue = tenant;
   }
   for (const v1::WorkerSnapshot& worker : pool.workers()) {
     for (const v1::TenantResidency& tenant : worker.tenants()) {
-      TenantTotals& totals = totals_by_name[tenant.tenant()];
+      TenantTotals& totals = totals_by_id[tenant.tenant()];
       totals.key_bytes += tenant.key_bytes();
       ++totals.worker_count;
       for (const v1::RingResidency& ring : tenant.rings()) {
@@ -225,7 +226,8 @@ void AppendTenants(const v1::PoolSnapshot& pool, CommandOutput& output) {
   Json& tenants = output.json["tenants"] = Json::array();
   std::vector<TableRow> rows = {
       {"TENANT", "OPEN JOBS", "OPEN WORK", "QUEUED TASKS", "KEYS", "ON WORKERS", "KEYS BY RING"}};
-  for (const auto& [name, totals] : totals_by_name) {
+  for (const auto& [tenant_id, totals] : totals_by_id) {
+    const std::string name = GetNameOfTenant(tenant_id);
     const double open_work_s = static_cast<double>(totals.queue.open_work_us()) / 1e6;
     tenants.push_back({{"name", name},
                        {"open_job_count", totals.queue.open_job_count()},
@@ -243,7 +245,7 @@ void AppendTenants(const v1::PoolSnapshot& pool, CommandOutput& output) {
          std::to_string(totals.queue.queued_task_count()), FormatByteSize(totals.key_bytes),
          std::to_string(totals.worker_count), fmt::format("{}", fmt::join(rings, ", "))});
   }
-  if (!totals_by_name.empty()) output.text += "\n" + FormatTable(rows);
+  if (!totals_by_id.empty()) output.text += "\n" + FormatTable(rows);
 }
 
 CommandResult RunStatus(const StatusOptions& options) {

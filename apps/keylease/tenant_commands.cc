@@ -9,7 +9,8 @@
 #include "base/byte_size.h"
 #include "base/file_io.h"
 #include "base/status.h"
-#include "deployment/authority/retention_record.h"
+#include "deployment/authority/directory_ledger.h"
+#include "deployment/authority/tenant_facts.h"
 #include "deployment/authority/tenants.h"
 #include "tenancy/tenant_id.h"
 
@@ -35,13 +36,18 @@ struct TenantOptions {
   bool is_confirmed = false;
 };
 
-CommandOutput DescribeHome(const TenantOptions& options, const std::string& serial) {
-  return {{{"tenant", options.name}, {"home", options.home}, {"serial", serial}},
-          fmt::format("Tenant {} has the certificate {} in {}\nPass that directory {}.\n",
-                      options.name, serial, options.home,
-                      options.request_path.empty()
-                          ? "as --home or KEYLEASE_HOME"
-                          : "to `keylease certificate install` where the request was made")};
+CommandResult DescribeHome(const TenantOptions& options, const std::string& serial) {
+  KL_ASSIGN_OR_RETURN(const std::string tenant_id, deployment::ReadHomeTenantId(options.home));
+  return CommandOutput{
+      {{"tenant", options.name},
+       {"tenant_id", tenant_id},
+       {"home", options.home},
+       {"serial", serial}},
+      fmt::format("Tenant {} has the certificate {} in {}\nPass that directory {}.\n", options.name,
+                  serial, options.home,
+                  options.request_path.empty()
+                      ? "as --home or KEYLEASE_HOME"
+                      : "to `keylease certificate install` where the request was made")};
 }
 
 // Empty without --request.
@@ -53,17 +59,18 @@ absl::StatusOr<std::string> ReadSigningRequest(const TenantOptions& options) {
 }
 
 // A setting that is absent has the coordinator's default.
-Json DescribeTenant(const ClusterClient& cluster, const v1::TenantRecord& tenant) {
+Json DescribeTenant(const ClusterClient& cluster, const v1::Ledger& ledger,
+                    const v1::TenantRecord& tenant) {
   std::vector<std::string> serials;
   Json expiries = Json::object();
   Json roles = Json::object();
-  for (const CertificateInfo& certificate : ListValidCertificates(cluster.GetDirectory(), tenant)) {
-    serials.push_back(certificate.serial);
-    expiries[certificate.serial] = certificate.pem.empty()
-                                       ? "unknown"
-                                       : FormatUnixMilliseconds(certificate.expiry_unix_s * 1000);
-    const std::optional<Identity> identity = ParseIdentityUri(certificate.identity_uri);
-    roles[certificate.serial] = identity ? GetTenantRoleName(identity->tenant_role) : "unknown";
+  for (const auto& certificate : ListValidCertificates(cluster.GetDirectory(), ledger, tenant)) {
+    const std::string& serial = serials.emplace_back(FormatSerial(certificate.serial()));
+    const bool is_known = certificate.expiry_unix_s() != 0;
+    const TenantRole role = certificate.is_submit_only() ? TenantRole::kSubmit : TenantRole::kAdmin;
+    expiries[serial] =
+        is_known ? FormatUnixMilliseconds(certificate.expiry_unix_s() * 1000) : "unknown";
+    roles[serial] = is_known ? GetTenantRoleName(role) : "unknown";
   }
   const v1::TenantSettings& settings = tenant.settings();
   return {
@@ -112,14 +119,23 @@ std::string FormatTenants(const Json& tenants) {
 CommandResult RunCreate(const TenantOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
   KL_ASSIGN_OR_RETURN(const std::string request, ReadSigningRequest(options));
+  const bool is_new_home = !deployment::ReadHomeTenantId(options.home).ok();
   KL_ASSIGN_OR_RETURN(const std::string serial, CreateTenant(*cluster, options.name, options.home,
                                                              options.settings, request));
-  CommandOutput output = DescribeHome(options, serial);
+  KL_ASSIGN_OR_RETURN(CommandOutput output, DescribeHome(options, serial));
   // CreateTenant has recorded the periods that the tenant has now.
   v1::TenantRecord tenant;
-  KL_ASSIGN_OR_RETURN(*tenant.mutable_name(), FindTenantId(cluster->GetDirectory(), options.name));
+  tenant.set_name(output.json["tenant_id"].get<std::string>());
   *tenant.mutable_settings() = options.settings;
-  KL_RETURN_IF_ERROR(ExtendRetention(cluster->GetDirectory(), tenant));
+  KL_ASSIGN_OR_RETURN(const v1::Ledger ledger, ReadLedger(cluster->GetDirectory()));
+  deployment::ExtendRetention(ledger, tenant);
+  if (is_new_home &&
+      deployment::GetTenantFacts(ledger, tenant.name()).certificate_set().certificates_size() > 1) {
+    output.text += fmt::format(
+        "Tenant {0} was created before, and its earlier certificates work too. To give the name to "
+        "another hospital, run `keylease tenant delete {0}` first.\n",
+        options.name);
+  }
   const auto report_period = [&](const char* name, uint64_t requested_s, uint64_t period_s) {
     if (period_s == requested_s) return;
     output.json[name] = period_s;
@@ -157,8 +173,9 @@ CommandResult RunUpdate(const TenantOptions& options) {
   KL_ASSIGN_OR_RETURN(*request.mutable_name(), deployment::ResolveTenantId(*cluster, options.name));
   *request.mutable_settings() = options.settings;
   KL_ASSIGN_OR_RETURN(const v1::TenantRecord tenant, cluster->UpdateTenant(request));
-  KL_RETURN_IF_ERROR(RecordRetention(cluster->GetDirectory(), tenant));
-  const Json json = DescribeTenant(*cluster, tenant);
+  KL_RETURN_IF_ERROR(RecordTenant(cluster->GetDirectory(), tenant));
+  KL_ASSIGN_OR_RETURN(const v1::Ledger ledger, ReadLedger(cluster->GetDirectory()));
+  const Json json = DescribeTenant(*cluster, ledger, tenant);
   return CommandOutput{json, FormatTenants(Json::array({json}))};
 }
 
@@ -200,11 +217,13 @@ CommandResult RunDelete(const TenantOptions& options) {
 CommandResult RunList(const TenantOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
   KL_ASSIGN_OR_RETURN(v1::GetShardResponse shard, cluster->GetShard());
-  absl::c_sort(*shard.mutable_tenants(),
-               [](const auto& left, const auto& right) { return left.name() < right.name(); });
+  absl::c_sort(*shard.mutable_tenants(), [](const auto& left, const auto& right) {
+    return GetNameOfTenant(left.name()) < GetNameOfTenant(right.name());
+  });
+  KL_ASSIGN_OR_RETURN(const v1::Ledger ledger, ReadLedger(cluster->GetDirectory()));
   Json tenants = Json::array();
   for (const v1::TenantRecord& tenant : shard.tenants()) {
-    tenants.push_back(DescribeTenant(*cluster, tenant));
+    tenants.push_back(DescribeTenant(*cluster, ledger, tenant));
   }
   return CommandOutput{{{"tenants", tenants}}, FormatTenants(tenants)};
 }
@@ -214,7 +233,8 @@ Command<TenantOptions> AddTenantCommand(CommandRegistry& registry, const std::st
                                         CommandResult (*run)(const TenantOptions&)) {
   const auto command = registry.AddCommand("tenant", name, description, run);
   if (run != RunList) {
-    command.app.add_option("NAME", command.options.name, "The tenant's name")->required();
+    command.app.add_option("NAME", command.options.name, "The tenant's name, or its identifier")
+        ->required();
   }
   command.app.add_option("--cluster", command.options.directory, "The cluster directory")
       ->required();

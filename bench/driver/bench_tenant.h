@@ -46,7 +46,7 @@ class BenchTenant {
                                                              TenantSpec spec);
   explicit BenchTenant(TenantSpec spec) : spec_(std::move(spec)) {}
 
-  const std::string& GetName() const { return name_; }
+  const std::string& GetId() const { return id_; }
   client::Client& GetClient() const { return *client_; }
   size_t GetCircuitCount() const { return spec_.circuits->size(); }
 
@@ -67,7 +67,7 @@ class BenchTenant {
   absl::Status EncryptBatches();
 
   const TenantSpec spec_;
-  std::string name_;
+  std::string id_;
   std::unique_ptr<client::Client> client_;
   // The calls of RotateKeys in progress, of which `rotation_mutex_` lets one work.
   std::atomic<int> rotation_count_ = 0;

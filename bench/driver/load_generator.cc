@@ -143,7 +143,7 @@ class LoadRun {
     }
     const absl::Cleanup end_action = [this] { --active_count_; };
     BenchTenant& tenant = *tenants_[event.tenant_index];
-    record.target = tenant.GetName();
+    record.target = tenant.GetId();
     KL_RETURN_IF_ERROR(tenant.RotateKeys([&] { return SubmitInFlightJobs(event, record); }));
     return record;
   }
@@ -158,7 +158,7 @@ class LoadRun {
     const v1::GetShardResponse shard =
         cluster_.GetClient().GetShard().value_or(v1::GetShardResponse());
     for (const v1::TenantSnapshot& entry : shard.pool().tenants()) {
-      if (entry.tenant() == tenant.GetName()) record.in_flight_job_count = entry.open_job_count();
+      if (entry.tenant() == tenant.GetId()) record.in_flight_job_count = entry.open_job_count();
     }
     return absl::OkStatus();
   }

@@ -28,11 +28,11 @@ absl::StatusOr<std::vector<std::vector<compiler::Circuit>>> ParseCircuits(
   return circuits;
 }
 
-// Replaces the tenants' names in the cluster with their names in the workload.
+// Replaces the tenants' identifiers with their names in the workload.
 void RenameTenants(const BenchTenants& tenants, const std::vector<WorkloadTenant>& workload,
                    RunRecord& record) {
   std::map<std::string, std::string> names;
-  for (size_t i = 0; i < tenants.size(); ++i) names[tenants[i]->GetName()] = workload[i].name;
+  for (size_t i = 0; i < tenants.size(); ++i) names[tenants[i]->GetId()] = workload[i].name;
   for (EventRecord& event : record.events) {
     if (names.contains(event.target)) event.target = names[event.target];
   }

@@ -9,6 +9,8 @@ The shard has the same list for its operations.
 
 ## A new tenant of the same name
 
+The counted identifier is superseded by [random ones](ledger.md).
+
 A store's tombstones are permanent, which is what stops late writes. So after `tenants/NAME/` is deleted, that prefix is
 unusable. Workers' minimum generations and the caches by object name have the same problem.
 

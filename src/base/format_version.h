@@ -30,8 +30,9 @@ inline constexpr uint32_t kRestoreRecordVersion = 1;
 
 // Records in etcd. The leader record has its version in src/metadata/campaign.cc.
 inline constexpr uint32_t kJobRecordVersion = 1;
-// Version 2 added deleted tenants, whose certificates an older reader would accept.
-inline constexpr uint32_t kTenantRecordVersion = 2;
+// Version 2 added deleted tenants, whose certificates an older reader would accept. Version 3
+// added the list of certificates, for the same reason.
+inline constexpr uint32_t kTenantRecordVersion = 3;
 inline constexpr uint32_t kShardRecordVersion = 1;
 inline constexpr uint32_t kWatermarkRecordVersion = 1;
 inline constexpr uint32_t kLogSegmentVersion = 1;
@@ -46,7 +47,7 @@ inline constexpr uint32_t kReplicaIdentityVersion = 1;
 inline constexpr uint32_t kScenarioVersion = 1;
 inline constexpr uint32_t kBackupVersion = 1;
 inline constexpr uint32_t kGenerationLogVersion = 1;
-inline constexpr uint32_t kAcknowledgedKeysVersion = 1;
+inline constexpr uint32_t kLedgerVersion = 1;
 
 // Files of tenants.
 inline constexpr uint32_t kClientConfigVersion = 1;

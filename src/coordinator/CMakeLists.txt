@@ -1,1 +1,1 @@
-keylease_add_library(coordinator keylease_metadata keylease_scheduler keylease_store_client)
+keylease_add_library(coordinator keylease_ledger keylease_metadata keylease_scheduler keylease_store_client)

@@ -158,9 +158,8 @@ Task<net::Message> Coordinator::ServeShardRequest(const Identity& peer, net::Mes
     result = MakeError(ErrorCode::kPermissionDenied, "only a coordinator may call a shard");
   } else if (!request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     result = MakeError(ErrorCode::kUnavailable, "the coordinator cannot parse the request");
-  } else if (acknowledged_keys_ &&
-             (request.has_add_acknowledged_keys() || request.has_read_acknowledged_keys())) {
-    result = co_await acknowledged_keys_->HandleRequest(std::move(request));
+  } else if (ledger_ && (request.has_merge_ledger() || request.has_read_ledger())) {
+    result = co_await ledger_->HandleRequest(std::move(request));
   } else if (!is_leader && !request.has_relay()) {
     result = MakeError(ErrorCode::kUnavailable, "the coordinator has not handled the request");
   } else if (request.has_relay()) {
@@ -213,7 +212,7 @@ Task<absl::Status> Coordinator::WaitUntilReplaced() {
 }
 
 Task<void> Coordinator::RunElections() {
-  if (acknowledged_keys_) co_await acknowledged_keys_->WaitUntilLoaded();
+  if (ledger_) co_await ledger_->WaitUntilLoaded();
   TimePoint giving_way_time = TimePoint::min();
   Duration deferral_period{};
   while (!is_stopping_) {
@@ -283,7 +282,7 @@ Task<absl::Status> Coordinator::RunTerm() {
                          co_await TakeOverShard(runtime_, config_, *session_, *stores, min_epoch_));
   Term term(
       {runtime_, config_, *session_, *stores, remote_scheduler_.get(), environment_.generation_log,
-       std::bind_front(&Coordinator::HandleGenerationLogFailure, this), acknowledged_keys_.get(),
+       std::bind_front(&Coordinator::HandleGenerationLogFailure, this), ledger_.get(),
        environment_.get_sent_bytes, link_probe_},
       std::move(records));
   term_ = &term;

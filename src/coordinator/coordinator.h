@@ -41,6 +41,8 @@ class Coordinator final : public HostedNode {
   const std::shared_ptr<GenerationLog>& GetGenerationLog() const {
     return environment_.generation_log;
   }
+  // Requires a generation log.
+  LedgerReplica& GetLedgerReplica() { return *ledger_; }
 
   // Runs one of the operator's calls of Term. Fails with UNAVAILABLE unless this node leads the
   // main shard until the call ends. A cancellation does not stop the call.
@@ -98,9 +100,8 @@ class Coordinator final : public HostedNode {
   HandoverPolicy handover_policy_;
   uint64_t min_epoch_ = 1;
   // Null without a generation log.
-  const std::unique_ptr<AcknowledgedKeyLog> acknowledged_keys_ =
-      environment_.generation_log ? std::make_unique<AcknowledgedKeyLog>(runtime_, config_)
-                                  : nullptr;
+  const std::unique_ptr<LedgerReplica> ledger_ =
+      environment_.generation_log ? std::make_unique<LedgerReplica>(runtime_, config_) : nullptr;
   // Why the last term could not start, and why etcd is unavailable to a standby.
   absl::Status term_failure_;
   absl::Status etcd_failure_;

@@ -33,6 +33,11 @@ class OperatorService final : public v1::Operator::CallbackService {
     return Serve(*call, Forward(&Term::UpdateTenant, *request, *response));
   }
 
+  Reactor* ListTenantIds(Context* call, const v1::ListTenantIdsRequest* request,
+                         v1::ListTenantIdsResponse* response) override {
+    return Serve(*call, Forward(&Term::ListTenantIds, *request, *response));
+  }
+
   Reactor* MoveTenant(Context* call, const v1::MoveTenantRequest* request,
                       v1::TenantRecord* response) override {
     return Serve(*call, Forward(&Term::MoveTenant, *request, *response));
@@ -63,7 +68,16 @@ class OperatorService final : public v1::Operator::CallbackService {
     return Serve(*call, ReadFingerprints(request->tenant(), *response));
   }
 
+  Reactor* MergeLedger(Context* call, const v1::Ledger* request, v1::Ledger* response) override {
+    return Serve(*call, MergeIntoReplica(*request, *response));
+  }
+
  private:
+  Task<absl::Status> MergeIntoReplica(const v1::Ledger& request, v1::Ledger& response) {
+    response = co_await coordinator_.GetLedgerReplica().MergeAndSave(request);
+    co_return absl::OkStatus();
+  }
+
   Task<absl::Status> ReadFingerprints(std::string tenant,
                                       v1::ListSealFingerprintsResponse& response) {
     std::vector<v1::SealFingerprint> fingerprints =

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "base/byte_size.h"
 #include "base/deterministic_serialization.h"
@@ -66,15 +67,15 @@ void ShardHost::StartShard(ShardRecords records) {
   }
   shard_.emplace(
       ShardContext{runtime_, dependencies_.registry, dependencies_.stores, dependencies_.scheduler,
-                   GetShardName(), admission_counters_, dependencies_.acknowledged_keys},
+                   GetShardName(), admission_counters_, dependencies_.ledger},
       dependencies_.config.settings(), std::move(records));
   shard_->GetAdmissions().RestoreState(std::exchange(saved_admissions_, {}));
-  ReapplyAcknowledgedKeys();
+  ReapplyLedger();
   progressed_.NotifyAll();
 }
 
-void ShardHost::ReapplyAcknowledgedKeys() {
-  if (shard_) shard_->ReapplyAcknowledgedKeys(dependencies_.acknowledged_keys);
+void ShardHost::ReapplyLedger() {
+  if (shard_) shard_->ReapplyLedger(dependencies_.ledger);
 }
 
 void ShardHost::StopShard() {
@@ -158,7 +159,8 @@ void ShardHost::CommitDepartedTenant(v1::TenantRecord tenant) {
   departed_tenants_[tenant.name()] = tenant;
 }
 
-// The main shard's stubs keep names unique. With other shards, its loop is left to the scheduler.
+// The main shard's stubs keep identifiers unique. With other shards, its loop is left to the
+// scheduler.
 void ShardHost::ReserveName(const std::string& tenant) {
   const std::vector<std::string>& shards = dependencies_.other_shards.GetShardNames();
   if (GetShardName() != kMainShard || shards.empty() || departed_tenants_.contains(tenant) ||
@@ -193,7 +195,7 @@ Task<absl::StatusOr<v1::TenantRecord>> ShardHost::UpdateTenant(v1::UpdateTenantR
                              PublishTenant(co_await shard_->UpdateTenant(request)));
       // The change takes effect at once, but is lost if the stores show that the tenant has moved.
       if (ListShardNames(dependencies_.config).size() > 1 &&
-          (request.delete_tenant() || !request.revoke_serials().empty())) {
+          (request.delete_tenant() || request.has_certificate_set())) {
         KL_CO_RETURN_IF_ERROR(dependencies_.registry.CheckCompared());
       }
       co_return tenant;
@@ -233,6 +235,19 @@ Task<absl::StatusOr<v1::TenantRecord>> ShardHost::MoveTenant(v1::MoveTenantReque
   v1::ShardRequest forwarded;
   *forwarded.mutable_move_tenant() = request;
   co_return co_await ForwardCall(request.name(), std::move(forwarded));
+}
+
+Task<absl::StatusOr<v1::ListTenantIdsResponse>> ShardHost::ListTenantIds(std::string name) {
+  const Semaphore::Permit lock = co_await LockShared();
+  v1::ListTenantIdsResponse response;
+  for (const auto* tenants : {&std::as_const(departed_tenants_), &shard_->GetTenants()}) {
+    for (const auto& [tenant_id, tenant] : *tenants) {
+      if (GetNameOfTenant(tenant_id) == name) response.add_tenant_ids(tenant_id);
+    }
+  }
+  // Old metadata may lack the tenant.
+  if (response.tenant_ids().empty()) KL_CO_RETURN_IF_ERROR(dependencies_.registry.CheckCompared());
+  co_return response;
 }
 
 Task<v1::GetShardResponse> ShardHost::DescribeTenants(const v1::GetShardRequest& request) {

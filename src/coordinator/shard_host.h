@@ -40,7 +40,7 @@ class ShardHost {
     std::function<void()> cancel_requests;
     // Gets each owned tenant's durable record when a Shard starts, and after an operator's change.
     std::function<void(const v1::TenantRecord&)> publish_tenant;
-    const v1::AcknowledgedKeys& acknowledged_keys;
+    const v1::Ledger& ledger;
   };
 
   ShardHost(Dependencies dependencies, PartitionedRecords records);
@@ -54,10 +54,12 @@ class ShardHost {
   Task<absl::StatusOr<v1::TenantRecord>> CreateTenant(v1::CreateTenantRequest request);
   Task<absl::StatusOr<v1::TenantRecord>> UpdateTenant(v1::UpdateTenantRequest request);
   Task<absl::StatusOr<v1::TenantRecord>> MoveTenant(v1::MoveTenantRequest request);
+  // Includes the stubs, so the main shard returns those of the whole cluster.
+  Task<absl::StatusOr<v1::ListTenantIdsResponse>> ListTenantIds(std::string name);
   // Includes the frozen tenants.
   Task<v1::GetShardResponse> DescribeTenants(const v1::GetShardRequest& request);
-  // Call it when `acknowledged_keys` has changed.
-  void ReapplyAcknowledgedKeys();
+  // Call it when `ledger` has changed.
+  void ReapplyLedger();
   // Step 3. Do not cancel it before the term ends.
   Task<absl::Status> ImportTenant(v1::TenantExport exported);
   // Why a frozen tenant has not reached its next shard, or OK.

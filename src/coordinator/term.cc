@@ -99,7 +99,7 @@ Term::Term(const Dependencies& dependencies, PartitionedRecords records)
       remote_scheduler_(dependencies.remote_scheduler),
       generation_log_(dependencies.generation_log),
       handle_generation_log_failure_(dependencies.handle_generation_log_failure),
-      acknowledged_keys_(dependencies.acknowledged_keys),
+      ledger_(dependencies.ledger),
       link_probe_(dependencies.link_probe),
       upload_token_key_(runtime_.GenerateRandomBytes(kDigestSize)),
       durable_record_(records.owned.shard),
@@ -125,20 +125,19 @@ Term::Term(const Dependencies& dependencies, PartitionedRecords records)
   const auto cancel_requests = [this] {
     for (Gateways::Peer& gateway : gateways_.GetPeers()) gateway.tasks.CancelTasks();
   };
-  host_.emplace(ShardHost::Dependencies{runtime_, config_, dependencies.session, registry_, stores_,
-                                        GetScheduler(), other_shards_, cancel_requests,
-                                        std::bind_front(&Term::PublishTenant, this),
-                                        acknowledged_keys_ != nullptr
-                                            ? acknowledged_keys_->GetEntries()
-                                            : v1::AcknowledgedKeys::default_instance()},
-                std::move(records));
-  if (acknowledged_keys_ != nullptr) tasks_.Spawn(WatchAcknowledgedKeys());
+  host_.emplace(
+      ShardHost::Dependencies{
+          runtime_, config_, dependencies.session, registry_, stores_, GetScheduler(),
+          other_shards_, cancel_requests, std::bind_front(&Term::PublishTenant, this),
+          ledger_ != nullptr ? ledger_->GetLedger() : v1::Ledger::default_instance()},
+      std::move(records));
+  if (ledger_ != nullptr) tasks_.Spawn(WatchLedger());
   tasks_.Spawn(
       RunPeriodically(runtime_, LinkComparison::kSampleInterval, [this] { RequestLinkReports(); }));
 }
 
-Task<void> Term::WatchAcknowledgedKeys() {
-  for (;; co_await acknowledged_keys_->WaitForChange()) host_->ReapplyAcknowledgedKeys();
+Task<void> Term::WatchLedger() {
+  for (;; co_await ledger_->WaitForChange()) host_->ReapplyLedger();
 }
 
 Term::~Term() {
@@ -302,7 +301,7 @@ Task<v1::TenantResponse> Term::CommitAndLogKeys(v1::TenantRequest& request) {
   const v1::KeyRestrictions restrictions = request.commit_manifest().key_restrictions();
   v1::TenantResponse response = co_await host_->HandleRequest(request);
   if (!response.has_error() && !response.has_redirect()) {
-    co_await acknowledged_keys_->RecordCommit(tenant, generation, restrictions);
+    co_await ledger_->RecordCommit(tenant, generation, restrictions);
   }
   co_return response;
 }
@@ -312,6 +311,10 @@ void Term::PublishTenant(const v1::TenantRecord& tenant) {
   v1::CoordinatorToGateway::Tenant& settings = gateway_settings_[tenant.name()];
   settings.set_weight(tenant.settings().weight());
   settings.set_call_rate_quota(tenant.settings().call_rate_quota());
+  settings.clear_certificates();
+  for (const v1::ListedCertificate& certificate : tenant.certificates()) {
+    settings.add_certificates()->set_serial(certificate.serial());
+  }
   *settings.mutable_revoked_serials() = tenant.revoked_serials();
   settings.set_is_deleted(tenant.state() != v1::TENANT_STATE_ACTIVE);
   settings.set_move_count(tenant.location().move_count());
@@ -354,17 +357,22 @@ void Term::AdoptStoreGroups(const std::vector<v1::StoreGroup>& groups) {
 
 Task<TenantResult> Term::CreateTenant(v1::CreateTenantRequest request) {
   KL_CO_ASSIGN_OR_RETURN(v1::TenantRecord tenant, co_await host_->CreateTenant(std::move(request)));
-  if (acknowledged_keys_ != nullptr) co_await acknowledged_keys_->RecordRetention(tenant);
+  if (ledger_ != nullptr) co_await ledger_->RecordRetention(tenant);
   co_return tenant;
 }
 
 Task<TenantResult> Term::UpdateTenant(v1::UpdateTenantRequest request) {
   const bool changes_settings = request.has_settings() || request.reset_settings();
   KL_CO_ASSIGN_OR_RETURN(v1::TenantRecord tenant, co_await host_->UpdateTenant(std::move(request)));
-  if (changes_settings && acknowledged_keys_ != nullptr) {
-    co_await acknowledged_keys_->RecordRetention(tenant);
+  if (changes_settings && ledger_ != nullptr) {
+    co_await ledger_->RecordRetention(tenant);
   }
   co_return tenant;
+}
+
+Task<absl::StatusOr<v1::ListTenantIdsResponse>> Term::ListTenantIds(
+    v1::ListTenantIdsRequest request) {
+  return host_->ListTenantIds(std::move(*request.mutable_name()));
 }
 
 Task<TenantResult> Term::MoveTenant(v1::MoveTenantRequest request) {
@@ -467,8 +475,8 @@ Task<absl::StatusOr<v1::ShardResponse>> Term::HandleShardRequest(v1::ShardReques
     case v1::ShardRequest::kReportDetachedWorker:
       if (main_) main_->dispatcher.RecordDetachedWorker();
       co_return response;
-    case v1::ShardRequest::kAddAcknowledgedKeys:
-    case v1::ShardRequest::kReadAcknowledgedKeys:
+    case v1::ShardRequest::kMergeLedger:
+    case v1::ShardRequest::kReadLedger:
     case v1::ShardRequest::kAnnounceEpoch:
     case v1::ShardRequest::kProbe:
     case v1::ShardRequest::kRelay:

@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/acknowledged_key_log.h"
 #include "coordinator/dispatcher.h"
 #include "coordinator/generation_log.h"
+#include "coordinator/ledger_replica.h"
 #include "coordinator/link_comparison.h"
 #include "coordinator/link_probe.h"
 #include "coordinator/loop_monitor.h"
@@ -38,7 +38,7 @@ class Term {
     // Receives each failure to record a generation, and returns the error for the request.
     std::function<absl::Status(absl::Status)> handle_generation_log_failure;
     // Null if and only if `generation_log` is.
-    AcknowledgedKeyLog* acknowledged_keys;
+    LedgerReplica* ledger;
     // May be null.
     std::function<uint64_t()> get_sent_bytes;
     const LinkProbe& link_probe;
@@ -65,6 +65,7 @@ class Term {
   // Spawn.
   Task<absl::StatusOr<v1::TenantRecord>> CreateTenant(v1::CreateTenantRequest request);
   Task<absl::StatusOr<v1::TenantRecord>> UpdateTenant(v1::UpdateTenantRequest request);
+  Task<absl::StatusOr<v1::ListTenantIdsResponse>> ListTenantIds(v1::ListTenantIdsRequest request);
   Task<absl::StatusOr<v1::TenantRecord>> MoveTenant(v1::MoveTenantRequest request);
   Task<absl::StatusOr<v1::ShardRecord>> AddStoreGroup(v1::StoreGroup group);
   Task<absl::StatusOr<v1::ShardRecord>> SetWorkerDraining(v1::SetWorkerDrainingRequest request);
@@ -104,7 +105,7 @@ class Term {
   void HandleMessage(Gateways::Peer& gateway, v1::GatewayToCoordinator& message);
   Task<void> ServeRequest(Gateways::Peer& gateway, v1::TenantRequest request);
   Task<void> DeleteInputsPerShard();
-  Task<void> WatchAcknowledgedKeys();
+  Task<void> WatchLedger();
   // Handles a request that may commit a generation, once the generation log has it.
   Task<v1::TenantResponse> HandleManifestCommit(v1::TenantRequest& request);
   Task<v1::TenantResponse> CommitAndLogKeys(v1::TenantRequest& request);
@@ -118,7 +119,7 @@ class Term {
   RemoteSchedulerLink* const remote_scheduler_;
   const std::shared_ptr<GenerationLog> generation_log_;
   const std::function<absl::Status(absl::Status)> handle_generation_log_failure_;
-  AcknowledgedKeyLog* const acknowledged_keys_;
+  LedgerReplica* const ledger_;
   const LinkProbe& link_probe_;
   const std::string upload_token_key_;
   // Only its store groups may leave the process: a reference to any other could become invalid.

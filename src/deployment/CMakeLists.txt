@@ -1,1 +1,1 @@
-keylease_add_library(deployment keylease_metadata keylease_store_client)
+keylease_add_library(deployment keylease_ledger keylease_metadata keylease_store_client)

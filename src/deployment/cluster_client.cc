@@ -9,8 +9,7 @@
 
 #include "absl/algorithm/container.h"
 #include "base/identifiers.h"
-#include "deployment/authority/retention_record.h"
-#include "deployment/authority/tenant_removal.h"
+#include "deployment/authority/tenant_facts.h"
 #include "deployment/fenced_change.h"
 #include "deployment/metadata_history.h"
 #include "deployment/topology/node_restart.h"
@@ -260,10 +259,7 @@ absl::Status ClusterClient::Initialize(std::chrono::seconds timeout) const {
   KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, GetShard());
   KL_RETURN_IF_ERROR(RegisterStoreGroups(shard.record()));
   KL_RETURN_IF_ERROR(UndrainRemovedWorkers(shard.record()));
-  for (const v1::TenantRecord& tenant : shard.tenants()) {
-    KL_RETURN_IF_ERROR(RecordRetentionIfMissing(directory_, tenant));
-  }
-  return ReapplyTenantRemovals(*this);
+  return ApplyLedger(*this);
 }
 
 absl::Status ClusterClient::UndrainRemovedWorkers(const v1::ShardRecord& shard) const {
@@ -361,6 +357,14 @@ absl::StatusOr<v1::TenantRecord> ClusterClient::CreateTenant(
   return CallCoordinator(&v1::Operator::Stub::CreateTenant, request);
 }
 
+absl::StatusOr<std::set<std::string>> ClusterClient::ListTenantIds(const std::string& name) const {
+  v1::ListTenantIdsRequest request;
+  request.set_name(name);
+  KL_ASSIGN_OR_RETURN(const v1::ListTenantIdsResponse response,
+                      CallCoordinator(&v1::Operator::Stub::ListTenantIds, request));
+  return std::set<std::string>(response.tenant_ids().begin(), response.tenant_ids().end());
+}
+
 absl::StatusOr<v1::TenantRecord> ClusterClient::ReadTenantOrDefault(const std::string& name) const {
   v1::UpdateTenantRequest empty_update;
   empty_update.set_name(name);
@@ -387,9 +391,11 @@ absl::StatusOr<v1::TenantRecord> ClusterClient::UpdateTenant(
     const v1::UpdateTenantRequest& request) const {
   v1::UpdateTenantRequest identified = request;
   identified.set_request_id(GenerateNonzeroNumber());
-  // The other changes commute with every later one. A certificate fences an abandoned deletion.
+  // The other changes commute with every later one. A certificate fences an abandoned deletion or
+  // bulk revocation.
   if (!request.has_settings() && !request.reset_settings() && !request.delete_tenant() &&
-      !request.has_issued_certificate()) {
+      !request.has_issued_certificate() &&
+      absl::c_none_of(request.certificate_set().revoked_serials(), IsBulkRevocation)) {
     return CallCoordinator(&v1::Operator::Stub::UpdateTenant, identified);
   }
   return ChangeTenant(&v1::Operator::Stub::UpdateTenant, std::move(identified));

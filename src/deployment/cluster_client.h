@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -59,6 +60,8 @@ class ClusterClient {
   // `returns_refused_objects`.
   absl::StatusOr<v1::GetShardResponse> FlushToStores(bool returns_refused_objects = false) const;
   absl::StatusOr<v1::TenantRecord> CreateTenant(const v1::CreateTenantRequest& request) const;
+  // Those of the deleted tenants of `name` too.
+  absl::StatusOr<std::set<std::string>> ListTenantIds(const std::string& name) const;
   // Returns an empty record unless the tenant is active.
   absl::StatusOr<v1::TenantRecord> ReadTenantOrDefault(const std::string& name) const;
   // A failed call of these three may take effect later, but not after another one has succeeded.

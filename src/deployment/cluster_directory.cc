@@ -10,6 +10,8 @@
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "deployment/authority/directory_ledger.h"
+#include "deployment/authority/node_certificates.h"
 #include "deployment/topology/systemd_unit.h"
 #include "deployment/topology/topology.h"
 #include "plan/task_memory.h"
@@ -213,18 +215,14 @@ absl::StatusOr<ClusterDirectory> ClusterDirectory::Configure(const std::filesyst
     KL_RETURN_IF_ERROR(WriteFileAtomically(path / kIdentifiedGroupFile,
                                            fmt::format("{}\n", CountStoreGroups(previous))));
   }
-  for (const v1::NodeDescription& node : previous.nodes_) {
-    KL_RETURN_IF_ERROR(directory.GetAuthority().RecordMissingCertificate(
-        node.name(), directory.GetNodeTlsFiles(node.name())));
-  }
   for (size_t index = 0; index < directory.nodes_.size(); ++index) {
     KL_RETURN_IF_ERROR(directory.WriteNodeFiles(index, previous.topology_));
   }
   KL_RETURN_IF_ERROR(WriteIfChanged(path / kTopologyFile, topology_json));
   for (const v1::NodeDescription& node : previous.nodes_) {
     if (directory.FindNode(node.name()).ok()) continue;
-    KL_RETURN_IF_ERROR(directory.GetAuthority().RecordNodeCertificate(
-        node.name(), directory.GetNodeTlsFiles(node.name())));
+    // Until its first write, the ledger of an earlier release's directory is read from nodes/.
+    KL_RETURN_IF_ERROR(AddToLedger(directory, {}).status());
     std::error_code ignored;
     std::filesystem::remove_all(directory.GetConfigPath(node.name()).parent_path(), ignored);
   }
@@ -267,7 +265,7 @@ absl::Status ClusterDirectory::WriteNodeFiles(size_t node_index,
            node.host() == entry.host();
   });
   if (!is_unchanged || !FileExists(GetNodeTlsFiles(entry.name()).identity())) {
-    KL_RETURN_IF_ERROR(RenewNodeCertificate(entry.name(), kDefaultCertificateValidity));
+    KL_RETURN_IF_ERROR(RenewNodeCertificate(entry.name(), kDefaultCertificateValidity).status());
   }
 
   v1::NodeConfig config;
@@ -332,8 +330,8 @@ std::filesystem::path ClusterDirectory::GetPidPath(const std::string& node_name)
   return path_ / "run" / (node_name + ".pid");
 }
 
-std::filesystem::path ClusterDirectory::GetTenantDirectory(const std::string& tenant_name) const {
-  return path_ / "tenants" / tenant_name;
+std::filesystem::path ClusterDirectory::GetTenantDirectory(const std::string& tenant_id) const {
+  return path_ / "tenants" / tenant_id;
 }
 
 Authority ClusterDirectory::GetAuthority() const { return Authority(path_ / kAuthorityDirectory); }
@@ -385,9 +383,8 @@ absl::Status ClusterDirectory::MarkStoreGroupsRegistered() const {
   return RemoveDurably(path_ / kUnregisteredGroupFile);
 }
 
-absl::Status ClusterDirectory::RenewNodeCertificate(
-    const std::string& node_name, std::chrono::days validity,
-    const std::vector<std::string>& excluded_serials) const {
+absl::StatusOr<v1::ListedCertificate> ClusterDirectory::RenewNodeCertificate(
+    const std::string& node_name, std::chrono::days validity) const {
   const auto node = std::ranges::find(topology_.nodes(), node_name, &v1::TopologyNode::name);
   if (node == topology_.nodes().end()) return FindNode(node_name).status();
   CertificateRequest request{*ParseRole(node->role()), node_name, {}, validity};
@@ -395,17 +392,12 @@ absl::Status ClusterDirectory::RenewNodeCertificate(
   if (request.role == Role::kMetadata || request.role == Role::kGateway) {
     request.hosts = {node->host()};
   }
-  // A revocation must also cover the certificate that this one replaces.
-  const v1::TlsFiles files = GetNodeTlsFiles(node_name);
-  KL_RETURN_IF_ERROR(GetAuthority().RecordNodeCertificate(node_name, files));
-  return GetAuthority().IssueNodeIdentity(std::move(request), files, excluded_serials);
+  return IssueNodeCertificate(*this, std::move(request));
 }
 
 absl::Status ClusterDirectory::RenewCertificates(std::chrono::days validity) const {
   for (const v1::TopologyNode& node : topology_.nodes()) {
-    KL_RETURN_IF_ERROR(
-        GetAuthority().RecordMissingCertificate(node.name(), GetNodeTlsFiles(node.name())));
-    KL_RETURN_IF_ERROR(RenewNodeCertificate(node.name(), validity));
+    KL_RETURN_IF_ERROR(RenewNodeCertificate(node.name(), validity).status());
   }
   return IssueIdentity({Role::kOperator, "operator", {}, validity}, GetOperatorTlsFiles()).status();
 }

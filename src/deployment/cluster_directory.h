@@ -17,11 +17,13 @@ namespace keylease::deployment {
 //   topology.json
 //   cluster-id            absent if an earlier release created the directory
 //   authority/            the certificate authority and the operator's certificate
+//   ledger                the irreversible facts (authority/directory_ledger.h)
+//   locks/NAME            serializes the creations of the tenants of one name
 //   nodes/NAME/           config.json, authority.pem, identity.pem and the systemd unit
 //   data/NAME/            a local cluster's data directories
-//   generation-logs/NAME/ a local cluster's logs of generations, one for each coordinator
+//   generation-logs/NAME/ a local coordinator's generation log and copy of the ledger
 //   logs/, run/           logs and pid files of the nodes started on this machine
-//   tenants/NAME/         the tenant certificates issued so far, without their private keys
+//   tenants/ID/           the tenant certificates issued so far, without their private keys
 //
 // Not thread-safe. Cheap to copy.
 class ClusterDirectory {
@@ -53,7 +55,7 @@ class ClusterDirectory {
   std::filesystem::path GetDataDirectory(const std::string& node_name) const;
   std::filesystem::path GetLogPath(const std::string& node_name) const;
   std::filesystem::path GetPidPath(const std::string& node_name) const;
-  std::filesystem::path GetTenantDirectory(const std::string& tenant_name) const;
+  std::filesystem::path GetTenantDirectory(const std::string& tenant_id) const;
   Authority GetAuthority() const;
   v1::TlsFiles GetOperatorTlsFiles() const { return GetAuthority().GetOperatorTlsFiles(); }
   v1::TlsFiles GetNodeTlsFiles(const std::string& node_name) const;
@@ -81,9 +83,8 @@ class ClusterDirectory {
 
   // Replaces the certificates of the operator and of every node.
   absl::Status RenewCertificates(std::chrono::days validity) const;
-  // The new certificate stays valid after a revocation of `excluded_serials`.
-  absl::Status RenewNodeCertificate(const std::string& node_name, std::chrono::days validity,
-                                    const std::vector<std::string>& excluded_serials = {}) const;
+  absl::StatusOr<v1::ListedCertificate> RenewNodeCertificate(const std::string& node_name,
+                                                             std::chrono::days validity) const;
 
  private:
   static absl::StatusOr<ClusterDirectory> Create(const std::filesystem::path& path,

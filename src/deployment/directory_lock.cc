@@ -37,17 +37,21 @@ absl::Status WaitForLock(const FileDescriptor& file, const std::filesystem::path
   return absl::OkStatus();
 }
 
+absl::StatusOr<FileDescriptor> LockFile(const std::filesystem::path& path, LockMode mode,
+                                        LockTimeout timeout) {
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, kSharedFileMode));
+  if (!file.IsOpen()) return MakeFileError("lock", path, errno);
+  KL_RETURN_IF_ERROR(WaitForLock(file, path, mode, timeout));
+  return file;
+}
+
 // NFS grants an exclusive lock only on a file that is open for writing, so never on a directory.
 absl::StatusOr<FileDescriptor> LockClusterDirectory(const std::filesystem::path& path,
                                                     LockMode mode, LockTimeout timeout) {
   if (!ClusterDirectory::Exists(path)) {
     KL_RETURN_IF_ERROR(ClusterDirectory::Open(path).status());
   }
-  const std::filesystem::path lock_path = path / "lock";
-  FileDescriptor file(open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, kSharedFileMode));
-  if (!file.IsOpen()) return MakeFileError("lock", lock_path, errno);
-  KL_RETURN_IF_ERROR(WaitForLock(file, lock_path, mode, timeout));
-  return file;
+  return LockFile(path / "lock", mode, timeout);
 }
 
 }  // namespace keylease::deployment

@@ -26,6 +26,12 @@ using LockTimeout = std::optional<std::chrono::seconds>;
 absl::Status WaitForLock(const FileDescriptor& file, const std::filesystem::path& path,
                          LockMode mode, LockTimeout timeout);
 
+// Creates the file `path` if necessary, and waits for its lock, which lasts until the result is
+// destroyed.
+absl::StatusOr<FileDescriptor> LockFile(const std::filesystem::path& path,
+                                        LockMode mode = LockMode::kExclusive,
+                                        LockTimeout timeout = std::nullopt);
+
 // Waits for the lock of the existing cluster directory `path`, which lasts until the result is
 // destroyed. It is not recursive. Read the directory only afterwards.
 absl::StatusOr<FileDescriptor> LockClusterDirectory(const std::filesystem::path& path,

@@ -1,1 +1,1 @@
-keylease_add_library(gateway keylease_compiler keylease_store_client)
+keylease_add_library(gateway keylease_ledger keylease_compiler keylease_store_client)

@@ -18,7 +18,7 @@
 #include "base/metrics.h"
 #include "base/status.h"
 #include "net/pki.h"
-#include "runtime/revoked_certificates.h"
+#include "tenancy/tenant_id.h"
 
 namespace keylease {
 namespace {
@@ -68,8 +68,25 @@ absl::Status LoadRevocationList(const v1::TlsFiles& files) {
   return AddContext(serials.status(), QuoteText(path.string()));
 }
 
-absl::Status CheckNodeIsNotRevoked(const Identity& identity) {
-  if (!IsSerialRevoked(ParseSerial(identity.serial))) return absl::OkStatus();
+NodeListing MakeNodeListing(const v1::NodeCertificates& nodes) {
+  NodeListing listing;
+  for (const auto& [name, set] : nodes.nodes()) {
+    for (const auto& certificate : set.certificates())
+      listing.listed_serials.insert(certificate.serial());
+    for (const std::string& entry : set.revoked_serials()) {
+      if (IsBulkRevocation(entry)) listing.revocation_ids.insert(ParseRevocationEntry(entry));
+    }
+  }
+  return listing;
+}
+
+absl::Status CheckNodeIsNotRevoked(const Identity& identity,
+                                   std::span<const uint64_t> revocation_ids) {
+  const uint64_t serial = ParseSerial(identity.serial);
+  if (!IsSerialRevoked(serial) &&
+      (!IsServerRole(identity.role) || IsAcceptedByNodeListing(serial, revocation_ids))) {
+    return absl::OkStatus();
+  }
   return MakeError(ErrorCode::kPermissionDenied,
                    fmt::format("certificate {} of {} {} is revoked", identity.serial,
                                GetRoleName(identity.role), identity.name));
@@ -80,6 +97,7 @@ v1::CredentialStatus ReadCredentialStatus(const v1::TlsFiles& files) {
   for (const CertificateInfo& own : ListCertificates(ReadFile(files.identity()).value_or(""))) {
     status.set_serial(own.serial);
     status.set_expiry_unix_s(own.expiry_unix_s);
+    status.mutable_revocation_ids()->Assign(own.revocation_ids.begin(), own.revocation_ids.end());
   }
   const std::string authorities = ReadFile(files.authority_certificate()).value_or("");
   for (const CertificateInfo& authority : ListCertificates(authorities)) {
@@ -101,14 +119,15 @@ void RecordTenantCertificate(const Identity& tenant, uint64_t expiry_unix_ms,
   if (!recent_serials.insert(tenant.serial).second) return;
   static auto& all_uses = *new TenantCertificateUses;
   const absl::MutexLock lock(&all_uses.mutex);
-  std::map<uint64_t, uint64_t>& uses = all_uses.last_use_unix_ms[tenant.name];
+  const std::string name = GetNameOfTenant(tenant.name);
+  std::map<uint64_t, uint64_t>& uses = all_uses.last_use_unix_ms[name];
   uses[expiry_unix_ms] = now_unix_ms;
   std::erase_if(uses, [&](const auto& use) {
     return use.second + kTenantCertificateRetentionMs < now_unix_ms;
   });
   GetGauge("tenant_certificate_expiry_unix_seconds",
            "The earliest expiry of the certificates that a tenant used in the last day.",
-           {{"tenant", tenant.name}})
+           {{"tenant", name}})
       .Set(static_cast<double>(uses.begin()->first) / 1000);
 }
 
@@ -116,6 +135,14 @@ CredentialMonitor::CredentialMonitor(v1::TlsFiles files, Role role)
     : files_(std::move(files)), role_(role), latest_(ReadCredentialStatus(files_)) {
   SetAppliedStatus(latest_);
   UpdateRetiredAuthorities();
+  UpdateNodeListing(latest_.revocation_list());
+}
+
+void CredentialMonitor::UpdateNodeListing(const std::string& revocation_list) {
+  // The listing stays if the file is missing or invalid.
+  if (const auto nodes = ParseNodeCertificates(revocation_list); nodes.ok()) {
+    SetNodeListing(MakeNodeListing(*nodes));
+  }
 }
 
 void CredentialMonitor::UpdateRetiredAuthorities() {
@@ -135,6 +162,9 @@ void CredentialMonitor::Poll(std::chrono::steady_clock::time_point now) {
   v1::CredentialStatus status = ReadCredentialStatus(files_);
   // The operator sees an invalid list as a trust_digest that the node does not confirm.
   if (!LoadRevocationList(files_).ok()) return;
+  if (status.revocation_list() != latest_.revocation_list()) {
+    UpdateNodeListing(status.revocation_list());
+  }
   // etcd reads whom to trust only at its start.
   if (role_ == Role::kMetadata) {
     status.set_trust_digest(latest_.trust_digest());

@@ -5,11 +5,14 @@
 #include <cstdint>
 #include <filesystem>
 #include <set>
+#include <span>
 #include <string>
 
 #include "absl/status/status.h"
+#include "keylease/v1/ledger.pb.h"
 #include "keylease/v1/node.pb.h"
 #include "net/identity.h"
+#include "runtime/revoked_certificates.h"
 
 namespace keylease {
 
@@ -17,8 +20,11 @@ namespace keylease {
 std::filesystem::path GetRevocationListPath(const v1::TlsFiles& files);
 // Adds its entries to the process's revoked serial numbers.
 absl::Status LoadRevocationList(const v1::TlsFiles& files);
-// Fails with PERMISSION_DENIED if a loaded list has the certificate of `identity`.
-absl::Status CheckNodeIsNotRevoked(const Identity& identity);
+NodeListing MakeNodeListing(const v1::NodeCertificates& nodes);
+// Fails with PERMISSION_DENIED if a loaded list revokes the certificate of `identity`, or the
+// process's NodeListing does not accept it. `revocation_ids` are those of the certificate.
+absl::Status CheckNodeIsNotRevoked(const Identity& identity,
+                                   std::span<const uint64_t> revocation_ids);
 
 // The fields of an unreadable file are empty.
 v1::CredentialStatus ReadCredentialStatus(const v1::TlsFiles& files);
@@ -42,6 +48,7 @@ class CredentialMonitor {
  private:
   // Ends the connections whose peer is from an authority that has left the files.
   void UpdateRetiredAuthorities();
+  static void UpdateNodeListing(const std::string& revocation_list);
 
   const v1::TlsFiles files_;
   const Role role_;

@@ -6,10 +6,8 @@
 #include <array>
 #include <vector>
 
-#include "absl/algorithm/container.h"
 #include "absl/strings/str_split.h"
 #include "base/status.h"
-#include "net/serial_bound.h"
 #include "tenancy/tenant_id.h"
 
 namespace keylease {
@@ -83,23 +81,13 @@ absl::Status CheckNotExpired(const Identity& identity, uint64_t expiry_unix_ms,
                                (now_unix_ms - expiry_unix_ms) / 1000));
 }
 
-absl::Status CheckNotRevoked(
-    std::string_view tenant, std::string_view serial,
-    const google::protobuf::RepeatedPtrField<std::string>& revoked_serials) {
-  // A gateway's own request for a tenant has no certificate.
-  if (serial.empty()) return absl::OkStatus();
-  return absl::c_linear_search(revoked_serials, serial) ||
-                 IsRevokedByBound(serial, FindRevocationBound(revoked_serials),
-                                  FindRevocationEpoch(revoked_serials))
-             ? MakeRevokedCertificateError(tenant, serial)
-             : absl::OkStatus();
-}
-
 absl::Status MakeRevokedCertificateError(std::string_view tenant, std::string_view serial) {
   return MakeError(
       ErrorCode::kPermissionDenied,
-      fmt::format("certificate {} of tenant {} is revoked; ask an operator for a new one", serial,
-                  tenant));
+      fmt::format(
+          "certificate {} of tenant {} is revoked, or a restore has lost its record; ask an "
+          "operator for a new one",
+          serial, GetNameOfTenant(tenant)));
 }
 
 absl::Status MakeDeletedTenantError(std::string_view tenant, std::string_view serial) {
@@ -112,7 +100,7 @@ absl::Status MakeSubmitRoleError(std::string_view tenant, std::string_view seria
   return MakeError(ErrorCode::kPermissionDenied,
                    fmt::format("certificate {} of tenant {} has the role submit, which only runs "
                                "stored circuits and reads results; use an admin certificate",
-                               serial, tenant));
+                               serial, GetNameOfTenant(tenant)));
 }
 
 }  // namespace keylease

@@ -1,8 +1,6 @@
 // What a certificate says about its holder.
 #pragma once
 
-#include <google/protobuf/repeated_ptr_field.h>
-
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -76,12 +74,8 @@ std::optional<Identity> ParseIdentityUri(std::string_view uri);
 absl::Status CheckNotExpired(const Identity& identity, uint64_t expiry_unix_ms,
                              uint64_t now_unix_ms);
 
-// Fails with PERMISSION_DENIED if `serial` is one of the tenant's `revoked_serials`.
-absl::Status CheckNotRevoked(
-    std::string_view tenant, std::string_view serial,
-    const google::protobuf::RepeatedPtrField<std::string>& revoked_serials);
-
-// The PERMISSION_DENIED errors for a revoked certificate, and for one of a deleted tenant.
+// The PERMISSION_DENIED errors for a revoked or unlisted certificate, and for one of a deleted
+// tenant.
 absl::Status MakeRevokedCertificateError(std::string_view tenant, std::string_view serial);
 absl::Status MakeDeletedTenantError(std::string_view tenant, std::string_view serial);
 

@@ -7,7 +7,6 @@
 #include <openssl/x509v3.h>
 
 #include <algorithm>
-#include <charconv>
 #include <ctime>
 #include <iterator>
 #include <memory>
@@ -17,8 +16,8 @@
 #include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/status.h"
-#include "net/serial_bound.h"
 #include "runtime/asio/tls_session.h"
+#include "runtime/revoked_certificates.h"
 #include "tenancy/tenant_id.h"
 
 namespace keylease {
@@ -64,8 +63,11 @@ std::string WritePem(Writer writer) {
   return {data, size};
 }
 
-std::string GenerateSerial() {
-  return FormatTimedSerial(GetUnixMilliseconds(), GenerateNonzeroNumber());
+// The identifier of the extension with the v1::NodeCertificates. It is random, like a UUID under
+// the arc 2.25, but split into arcs of 31 bits, because etcd's parser refuses larger ones.
+Handle<ASN1_OBJECT, ASN1_OBJECT_free> MakeNodeExtensionId() {
+  return Handle<ASN1_OBJECT, ASN1_OBJECT_free>(
+      OBJ_txt2obj("2.25.1296817302.904451187.1730265519.611048273", /*no_name=*/1));
 }
 
 // OpenSSL would otherwise ask the terminal for the passphrase of an encrypted block.
@@ -179,6 +181,22 @@ absl::StatusOr<std::string> FormatHostName(const std::string& host) {
 
 }  // namespace
 
+uint64_t GetAuthorityId(const CertificateInfo& certificate) {
+  return ParseSerial(EncodeHex(ComputeDigest(certificate.issuer).substr(0, sizeof(uint64_t))));
+}
+
+v1::ListedCertificate MakeListedCertificate(const CertificateInfo& certificate) {
+  v1::ListedCertificate listed;
+  listed.set_serial(ParseSerial(certificate.serial));
+  listed.set_authority_id(GetAuthorityId(certificate));
+  const std::optional<Identity> identity = ParseIdentityUri(certificate.identity_uri);
+  if (identity && identity->role == Role::kTenant) {
+    listed.set_expiry_unix_s(certificate.expiry_unix_s);
+    listed.set_is_submit_only(identity->tenant_role == TenantRole::kSubmit);
+  }
+  return listed;
+}
+
 absl::StatusOr<Credential> CreateAuthority() {
   const std::string serial = GenerateSerial();
   return SignCertificate("Keylease authority " + serial, serial, kAuthorityValidity,
@@ -203,6 +221,8 @@ absl::StatusOr<Credential> IssueCertificate(const std::string& authority_pem,
   std::string names = fmt::format(
       "URI:{},DNS:{}", FormatIdentityUri({request.role, request.name, serial, request.tenant_role}),
       GetRoleHostName(request.role));
+  if (!request.revocation_ids.empty())
+    names += ",URI:" + FormatRevocationIds(request.revocation_ids);
   if (request.role == Role::kCoordinator || request.role == Role::kMetadata) {
     names += fmt::format(",DNS:{}", kEtcdClientHostName);
   }
@@ -248,8 +268,17 @@ absl::StatusOr<std::string> JoinIdentity(const std::string& private_key,
   return FormatPrivateKey(key.get()) + FormatCertificate(parsed.get());
 }
 
+std::set<uint64_t> ListRevocationEntries(const v1::NodeCertificates& nodes) {
+  std::set<uint64_t> entries;
+  for (const auto& [name, set] : nodes.nodes()) {
+    for (const std::string& entry : set.revoked_serials())
+      entries.insert(ParseRevocationEntry(entry));
+  }
+  return entries;
+}
+
 absl::StatusOr<std::string> IssueRevocationList(const std::string& authority_pem,
-                                                std::span<const uint64_t> serials) {
+                                                const v1::NodeCertificates& nodes) {
   KL_ASSIGN_OR_RETURN(const Issuer issuer, ReadIssuer(authority_pem));
   const RevocationList list(X509_CRL_new());
   const Time now(X509_gmtime_adj(nullptr, 0));
@@ -257,7 +286,7 @@ absl::StatusOr<std::string> IssueRevocationList(const std::string& authority_pem
   X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(issuer.certificate.get()));
   X509_CRL_set1_lastUpdate(list.get(), now.get());
   X509_CRL_set1_nextUpdate(list.get(), X509_get0_notAfter(issuer.certificate.get()));
-  for (const uint64_t serial : serials) {
+  for (const uint64_t serial : ListRevocationEntries(nodes)) {
     const Handle<ASN1_INTEGER, ASN1_INTEGER_free> number(ASN1_INTEGER_new());
     ASN1_INTEGER_set_uint64(number.get(), serial);
     X509_REVOKED* const entry = X509_REVOKED_new();
@@ -265,7 +294,13 @@ absl::StatusOr<std::string> IssueRevocationList(const std::string& authority_pem
     X509_REVOKED_set_revocationDate(entry, now.get());
     X509_CRL_add0_revoked(list.get(), entry);
   }
-  if (X509_CRL_sign(list.get(), issuer.key.get(), EVP_sha256()) == 0) {
+  const std::string bytes = nodes.SerializeAsString();
+  const Handle<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> value(ASN1_OCTET_STRING_new());
+  ASN1_STRING_set(value.get(), bytes.data(), static_cast<int>(bytes.size()));
+  const Handle<X509_EXTENSION, X509_EXTENSION_free> extension(
+      X509_EXTENSION_create_by_OBJ(nullptr, MakeNodeExtensionId().get(), /*crit=*/0, value.get()));
+  if (!extension || X509_CRL_add_ext(list.get(), extension.get(), -1) != 1 ||
+      X509_CRL_sign(list.get(), issuer.key.get(), EVP_sha256()) == 0) {
     return MakeOpenSslError("sign a revocation list");
   }
   return WritePem([&](BIO* output) { PEM_write_bio_X509_CRL(output, list.get()); });
@@ -281,6 +316,21 @@ absl::StatusOr<std::vector<uint64_t>> ParseRevocationList(const std::string& pem
                             X509_REVOKED_get0_serialNumber(sk_X509_REVOKED_value(entries, index)));
   }
   return serials;
+}
+
+absl::StatusOr<v1::NodeCertificates> ParseNodeCertificates(const std::string& pem) {
+  KL_ASSIGN_OR_RETURN(const std::vector<uint64_t> serials, ParseRevocationList(pem));
+  const auto list = ReadPem<RevocationList, PEM_read_bio_X509_CRL>(pem);
+  const int index = X509_CRL_get_ext_by_OBJ(list.get(), MakeNodeExtensionId().get(), -1);
+  v1::NodeCertificates nodes;
+  if (index < 0) {
+    v1::CertificateSet& set = (*nodes.mutable_nodes())[""];
+    for (const uint64_t serial : serials) set.add_revoked_serials(FormatSerial(serial));
+    return nodes;
+  }
+  const ASN1_OCTET_STRING* value = X509_EXTENSION_get_data(X509_CRL_get_ext(list.get(), index));
+  if (nodes.ParseFromArray(ASN1_STRING_get0_data(value), ASN1_STRING_length(value))) return nodes;
+  return MakeError(ErrorCode::kInvalidArgument, "the revocation list has a malformed extension");
 }
 
 bool IsRevocationListAuthentic(const std::string& pem, const std::string& authorities_pem) {
@@ -311,12 +361,6 @@ absl::Status InstallRevocationList(const std::filesystem::path& path, const std:
   return WriteFileAtomically(path, pem);
 }
 
-uint64_t ParseSerial(std::string_view serial) {
-  uint64_t number = 0;
-  const auto result = std::from_chars(serial.data(), serial.data() + serial.size(), number, 16);
-  return result.ptr == std::to_address(serial.end()) ? number : 0;
-}
-
 std::vector<CertificateInfo> ListCertificates(const std::string& pem) {
   std::vector<CertificateInfo> certificates;
   const Buffer input = OpenText(pem);
@@ -328,9 +372,10 @@ std::vector<CertificateInfo> ListCertificates(const std::string& pem) {
         ASN1_INTEGER_get_uint64(&serial, X509_get0_serialNumber(certificate.get())) != 1) {
       break;
     }
-    certificates.push_back({FormatCertificate(certificate.get()), fmt::format("{:x}", serial),
+    PeerCertificate names = DescribeCertificate(certificate.get());
+    certificates.push_back({FormatCertificate(certificate.get()), FormatSerial(serial),
                             timegm(&expiry), FormatIssuerName(certificate.get()),
-                            DescribeCertificate(certificate.get()).identity_uri});
+                            std::move(names.identity_uri), std::move(names.revocation_ids)});
   }
   // The end of the input is reported as an error, which a later TLS call would take for its own.
   ERR_clear_error();

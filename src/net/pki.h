@@ -4,13 +4,15 @@
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
-#include <span>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "keylease/v1/ledger.pb.h"
 #include "net/identity.h"
+#include "net/serial.h"
 
 namespace keylease {
 
@@ -39,6 +41,8 @@ struct CertificateRequest {
   std::string signing_request;
   // In hexadecimal, without a leading zero. Empty draws a random one.
   std::string serial;
+  // For a node: those of the bulk revocations so far. See NodeListing.
+  std::vector<uint64_t> revocation_ids;
 };
 
 // Holds a certificate from a signing request, in the directory of the identity file.
@@ -53,7 +57,12 @@ struct CertificateInfo {
   std::string issuer;
   // See ParseIdentityUri. Empty for an authority.
   std::string identity_uri;
+  std::vector<uint64_t> revocation_ids;
 };
+
+// A hash of `certificate.issuer`, so it is the same for an authority and for what it has signed.
+uint64_t GetAuthorityId(const CertificateInfo& certificate);
+v1::ListedCertificate MakeListedCertificate(const CertificateInfo& certificate);
 
 absl::StatusOr<Credential> CreateAuthority();
 
@@ -69,16 +78,20 @@ absl::StatusOr<std::string> CreateSigningRequest(const std::string& private_key)
 absl::StatusOr<std::string> JoinIdentity(const std::string& private_key,
                                          const std::string& certificate);
 
-// An X.509 certificate revocation list, as PEM text.
+// An X.509 certificate revocation list, as PEM text. It has an entry for each revoked serial number
+// and each bulk revocation of `nodes`, and all of `nodes` in an extension that etcd ignores.
 absl::StatusOr<std::string> IssueRevocationList(const std::string& authority_pem,
-                                                std::span<const uint64_t> serials);
+                                                const v1::NodeCertificates& nodes);
+// Returns its entries.
 absl::StatusOr<std::vector<uint64_t>> ParseRevocationList(const std::string& pem);
+// Returns its `nodes`. The entries of a list without the extension have the empty node name.
+absl::StatusOr<v1::NodeCertificates> ParseNodeCertificates(const std::string& pem);
+// The entries that IssueRevocationList writes.
+std::set<uint64_t> ListRevocationEntries(const v1::NodeCertificates& nodes);
 // Whether one of the certificates in `authorities_pem` has signed the revocation list `pem`.
 bool IsRevocationListAuthentic(const std::string& pem, const std::string& authorities_pem);
 // Writes the revocation list `pem` to `path`, unless the list there has all its entries and more.
 absl::Status InstallRevocationList(const std::filesystem::path& path, const std::string& pem);
-// Returns zero unless `serial` is a hexadecimal number of 64 bits.
-uint64_t ParseSerial(std::string_view serial);
 
 // The certificates in `pem` up to the first invalid one.
 std::vector<CertificateInfo> ListCertificates(const std::string& pem);

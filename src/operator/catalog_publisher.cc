@@ -5,7 +5,7 @@
 #include "base/identifiers.h"
 #include "client/circuit_service.h"
 #include "compiler/compiler.h"
-#include "deployment/authority/tenant_removal.h"
+#include "deployment/authority/withdrawals.h"
 #include "deployment/fenced_change.h"
 #include "plan/plan.h"
 #include "plan/private_weights.h"
@@ -76,7 +76,8 @@ absl::StatusOr<Publication> PublishModel(const OperatorSession& session,
   request.set_request_id(GenerateNonzeroNumber());
   KL_ASSIGN_OR_RETURN(publication.model,
                       ChangeCatalog(session, &Calls::PublishModel, std::move(request)));
-  deployment::RecordPublication(session.cluster->GetDirectory(), publication.model);
+  // If this fails, the time of an earlier withdrawal still precedes the publication.
+  deployment::RecordPublication(session.cluster->GetDirectory(), publication.model).IgnoreError();
   return publication;
 }
 
@@ -85,9 +86,7 @@ absl::StatusOr<v1::ModelList> WithdrawModel(const OperatorSession& session, cons
   KL_ASSIGN_OR_RETURN(v1::ModelSelector selector, client::MakeModelSelector(name, version));
   KL_ASSIGN_OR_RETURN(v1::ModelList withdrawn,
                       ChangeCatalog(session, &Calls::WithdrawModel, std::move(selector)));
-  for (const v1::CatalogModel& model : withdrawn.models()) {
-    KL_RETURN_IF_ERROR(deployment::RecordWithdrawal(session.cluster->GetDirectory(), model));
-  }
+  KL_RETURN_IF_ERROR(deployment::RecordWithdrawals(session.cluster->GetDirectory(), withdrawn));
   return withdrawn;
 }
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 namespace keylease {
 
@@ -10,6 +11,8 @@ struct PeerCertificate {
   // The first URI among the subject's alternative names, or empty.
   std::string identity_uri;
   uint64_t expiry_unix_ms = 0;
+  // See ParseRevocationIds.
+  std::vector<uint64_t> revocation_ids;
 };
 
 }  // namespace keylease

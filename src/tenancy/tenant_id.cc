@@ -2,18 +2,24 @@
 
 #include <fmt/format.h>
 
+#include "base/digest.h"
 #include "base/identifiers.h"
 
 namespace keylease {
 namespace {
 
 constexpr char kSeparator = '~';
-constexpr size_t kMaxOrdinalDigitCount = 9;
+constexpr size_t kRandomByteCount = 16;
 
 }  // namespace
 
-std::string FormatTenantId(std::string_view name, uint32_t ordinal) {
-  return ordinal == 1 ? std::string(name) : fmt::format("{}{}{}", name, kSeparator, ordinal);
+std::string GenerateTenantId(std::string_view name) {
+  return fmt::format("{}{}{}", name, kSeparator, EncodeHex(GenerateRandomBytes(kRandomByteCount)));
+}
+
+bool IsRandomTenantId(std::string_view tenant_id) {
+  const size_t index = tenant_id.find(kSeparator);
+  return index != std::string_view::npos && tenant_id.size() - index - 1 == 2 * kRandomByteCount;
 }
 
 std::string GetNameOfTenant(std::string_view tenant_id) {
@@ -23,11 +29,11 @@ std::string GetNameOfTenant(std::string_view tenant_id) {
 
 absl::Status ValidateTenantId(std::string_view tenant_id) {
   const size_t index = tenant_id.find(kSeparator);
-  const std::string_view ordinal =
+  const std::string_view suffix =
       index == std::string_view::npos ? "" : tenant_id.substr(index + 1);
-  const bool has_ordinal = !ordinal.empty() && ordinal.size() <= kMaxOrdinalDigitCount &&
-                           ordinal.find_first_not_of("0123456789") == std::string_view::npos;
-  return ValidateName("tenant name", has_ordinal ? tenant_id.substr(0, index) : tenant_id);
+  const bool has_suffix = !suffix.empty() && suffix.size() <= 2 * kRandomByteCount &&
+                          suffix.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+  return ValidateName("tenant name", has_suffix ? tenant_id.substr(0, index) : tenant_id);
 }
 
 }  // namespace keylease

@@ -1,4 +1,5 @@
 // The request of an operator's command that has failed, when it arrives after a later command.
+#include "ledger/certificate_set.h"
 #include "net/grpc/unary_call.h"
 #include "net/node.h"
 #include "operator/operator_session.h"
@@ -49,7 +50,7 @@ class AbandonedCommandTest : public CommandTest {
 
 // The later commands also confirm the present state, which changes nothing else.
 TEST_F(AbandonedCommandTest, ALateChangeOfATenantUndoesNoLaterOne) {
-  RunJson("tenant create north --cluster c --home north");
+  std::filesystem::create_directory_symlink(cluster_.CreateTenant("north"), GetPath("north"));
   for (int repetition = 0; repetition < 2; ++repetition) {
     auto update = MakeTenantRequest<v1::UpdateTenantRequest>();
     update.mutable_settings()->set_retention_s(1);
@@ -65,8 +66,11 @@ TEST_F(AbandonedCommandTest, ALateChangeOfATenantUndoesNoLaterOne) {
   }
   auto deletion = MakeTenantRequest<v1::UpdateTenantRequest>();
   deletion.set_delete_tenant(true);
+  auto revocation = MakeTenantRequest<v1::UpdateTenantRequest>();
+  revocation.mutable_certificate_set()->add_revoked_serials(ledger::GenerateBulkRevocation());
   RunJson("tenant create north --cluster c --home north");
   ExpectRefusal(SendLate(&Stub::UpdateTenant, deletion));
+  ExpectRefusal(SendLate(&Stub::UpdateTenant, revocation));
   EXPECT_EQ(ReadTenant().name(), "north");
 }
 
@@ -74,12 +78,14 @@ TEST_F(AbandonedCommandTest, ARepeatedRequestLogsACertificateOnce) {
   cluster_.CreateTenant("north");
   v1::UpdateTenantRequest request;
   request.set_name("north");
-  request.mutable_issued_certificate()->set_serial("0123abcd");
+  request.mutable_issued_certificate()->set_serial(0x8123abcd8123abcd);
   for (int repetition = 0; repetition < 2; ++repetition) {
     test::ThrowIfError(cluster_.GetClient().UpdateTenant(request).status());
   }
   const nlohmann::json events = RunJson("audit list --cluster c")["events"];
-  const auto is_issue = [](const nlohmann::json& event) { return event["target"] == "0123abcd"; };
+  const auto is_issue = [](const nlohmann::json& event) {
+    return event["target"] == "8123abcd8123abcd";
+  };
   EXPECT_EQ(std::count_if(events.begin(), events.end(), is_issue), 1);
 }
 

@@ -1,4 +1,5 @@
 // The audit log, usage and deletions, as an operator and a hospital use them.
+#include "deployment/authority/directory_ledger.h"
 #include "deployment/authority/tenants.h"
 #include "tests/cli/command_runner.h"
 #include "tests/support/test_cluster.h"
@@ -154,13 +155,15 @@ TEST_F(AuditCommandsTest, ANewTenantInheritsNothingFromADeletedOneOfItsName) {
   EXPECT_THAT(ListActions(RunAsOperator("audit list")), testing::Contains("delete_tenant"));
 }
 
-// The files are those that the directory would have, had the cluster lost these changes since.
+// The ledger is the one that the directory would have, had the cluster lost these changes since.
 TEST_F(AuditCommandsTest, RemovalsThatOnlyTheDirectoryRecordsAreReapplied) {
-  RunAsOperator("tenant create south --home south");
-  const deployment::ClusterDirectory& directory = cluster_.GetDirectory();
-  ASSERT_EQ(deployment::RecordTenantDeletion(directory, "south"), absl::OkStatus());
-  ASSERT_EQ(WriteFileAtomically(directory.GetTenantDirectory("north") / (serial_ + ".revoked"), ""),
-            absl::OkStatus());
+  const std::string south_id = RunAsOperator("tenant create south --home south")["tenant_id"];
+  v1::Ledger removals;
+  (*removals.mutable_tenants())[south_id].set_is_deleted(true);
+  (*removals.mutable_tenants())[deployment::ReadHomeTenantId(GetPath("north")).value()]
+      .mutable_certificate_set()
+      ->add_revoked_serials(serial_);
+  ASSERT_EQ(deployment::AddToLedger(cluster_.GetDirectory(), removals).status(), absl::OkStatus());
   ASSERT_EQ(cluster_.GetClient().Initialize(std::chrono::seconds(60)), absl::OkStatus());
   ExpectFailure("circuit list --home north", "PERMISSION_DENIED", "revoked");
   ExpectFailure("circuit list --home south", "PERMISSION_DENIED", "deleted");

@@ -60,12 +60,12 @@ TEST_F(RestoreCommandsTest, AWithdrawalCoversTheSameContentInANewerBackup) {
   ASSERT_EQ(count_models(), 0);
 
   // Neither a repeated withdrawal nor an old cluster directory covers a later publication.
-  ASSERT_EQ(RunShell("cp -a c/withdrawn-models ."), 0);
+  ASSERT_EQ(RunShell("cp c/ledger ."), 0);
   RunJson("catalog publish model.json --cluster c");
   RunJson(fmt::format("catalog withdraw {} --version 1 --cluster c", name));
   RunJson("cluster init c");
   EXPECT_EQ(count_models(), 1);
-  ASSERT_EQ(RunShell("cp -a withdrawn-models c/"), 0);
+  ASSERT_EQ(RunShell("cp ledger c/"), 0);
   RunJson("cluster init c");
   EXPECT_EQ(count_models(), 1);
 }

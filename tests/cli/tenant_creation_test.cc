@@ -1,4 +1,5 @@
 // The settings of a repeated `tenant create`, and the role of a renewed certificate.
+#include "deployment/authority/directory_ledger.h"
 #include "tests/cli/command_runner.h"
 #include "tests/support/test_cluster.h"
 
@@ -60,7 +61,6 @@ TEST_F(TenantCreationTest, AFailedRepetitionChangesNoSetting) {
   const std::string create = "tenant create north --cluster c --home h ";
   RunJson(create + "--retention 604800 --quota 5");
   const nlohmann::json expected = ReadTenant();
-  const std::string expected_periods = ReadText("c/tenants/north/retention.json");
 
   WriteText("invalid.csr", "not a signing request\n");
   const std::string options = "--retention 7 --audit-retention 7 --quota 9";
@@ -73,7 +73,12 @@ TEST_F(TenantCreationTest, AFailedRepetitionChangesNoSetting) {
   for (const char* name : {"retention_s", "audit_retention_s", "open_job_quota"}) {
     EXPECT_EQ(tenant.at(name), expected.at(name)) << name;
   }
-  EXPECT_EQ(ReadText("c/tenants/north/retention.json"), expected_periods);
+  const v1::Ledger::Tenant facts = deployment::ReadLedger(cluster_.GetDirectory())
+                                       .value()
+                                       .tenants()
+                                       .at(tenant["tenant_id"].get<std::string>());
+  EXPECT_EQ(facts.retention_s(), expected.at("retention_s"));
+  EXPECT_EQ(facts.audit_retention_s(), expected.at("audit_retention_s"));
 }
 
 TEST_F(TenantCreationTest, ARenewalKeepsTheRoleUnlessTheOperatorNamesAnother) {
@@ -91,20 +96,21 @@ TEST_F(TenantCreationTest, ARenewalOfAnUnknownRoleNeedsTheOption) {
   RunJson("certificate request --home ward --output ward.csr");
   const std::string request = "--request ward.csr --home reply";
   EXPECT_EQ(IssueAndGetRole("issue-certificate", request), "admin");
-  std::filesystem::copy(GetPath("c/tenants/north"), GetPath("old-records"));
+  const std::string old_ledger = ReadText("c/ledger");
   EXPECT_EQ(IssueAndGetRole("issue-certificate", "--home other --role submit"), "submit");
 
   const std::string issue = "tenant issue-certificate north --cluster c ";
   ExpectFailure(issue + request, "INVALID_ARGUMENT", "--role");
   ExpectFailure(issue + "--home new", "INVALID_ARGUMENT", "--role");
   // The cluster directory returns from a backup that lacks the submit certificate.
-  ASSERT_EQ(RunShell("rm -r c/tenants/north && mv old-records c/tenants/north"), 0);
+  WriteText("c/ledger", old_ledger);
   ExpectFailure(issue + "--home new", "INVALID_ARGUMENT", "--role");
 }
 
 TEST_F(TenantCreationTest, AnOldClusterDirectoryDoesNotCreateAnExistingTenant) {
+  const std::string old_ledger = ReadText("c/ledger");
   RunJson("tenant create north --cluster c --home main --quota 5");
-  std::filesystem::remove_all(GetPath("c/tenants/north"));
+  WriteText("c/ledger", old_ledger);
   ExpectFailure("tenant create north --cluster c --home other", "ALREADY_EXISTS");
   EXPECT_FALSE(std::filesystem::exists(GetPath("other/tls/identity.pem")));
   RunJson("tenant create north --cluster c --home main");
@@ -112,12 +118,14 @@ TEST_F(TenantCreationTest, AnOldClusterDirectoryDoesNotCreateAnExistingTenant) {
 }
 
 TEST_F(TenantCreationTest, ACertificateThatReachedNoHomeDoesNotPreventARepetition) {
-  // The state after an attempt that got no response to the recording of its certificate.
-  RunJson("tenant create north --cluster c --home main");
-  ASSERT_EQ(RunShell("rm -r main && cd c/tenants/north && "
-                     "for file in *.pem; do mv $file ${file%.pem}.undelivered; done"),
-            0);
-  RunJson("tenant create north --cluster c --home main");
+  // The attempt fails after the cluster has listed its certificate.
+  std::filesystem::create_directories(GetPath("main/tls/identity.pem"));
+  RunText("tenant create north --cluster c --home main --retention 7", /*expect_success=*/false);
+  const nlohmann::json tenant_id = ReadTenant()["tenant_id"];
+  std::filesystem::remove(GetPath("main/tls/identity.pem"));
+  EXPECT_EQ(RunJson("tenant create north --cluster c --home main")["tenant_id"], tenant_id);
+  EXPECT_TRUE(ReadTenant()["retention_s"].is_null());
+  RunJson("job list --home main");
 }
 
 }  // namespace

@@ -50,6 +50,15 @@ class BackupFixture : public testing::Test {
     EraseDisks(Role::kMetadata);
   }
 
+  // Removes the copies of the cluster directory and of the stopped coordinators.
+  void RemoveLedgers() const {
+    const std::filesystem::path& path = cluster_.GetDirectory().GetPath();
+    std::filesystem::remove(path / "ledger");
+    for (const std::string& name : ListNodeNames(cluster_, Role::kCoordinator)) {
+      std::filesystem::remove(path / "generation-logs" / name / "ledger");
+    }
+  }
+
   std::set<std::filesystem::path> ListBackupFiles() const {
     std::set<std::filesystem::path> files;
     for (const auto& entry : std::filesystem::recursive_directory_iterator(backup_)) {

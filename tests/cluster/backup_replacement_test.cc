@@ -213,8 +213,8 @@ TEST_F(BackupReplacementTest, ALossOfTheStoresKeepsTheBackup) {
   ThrowIfError(deployment::DeleteTenant(cluster_.GetClient(), "north"));
   EXPECT_EQ(BackUpTo(other_backup_), absl::OkStatus());
 
-  fs::remove(cluster_.GetDirectory().GetTenantDirectory("north") / "deleted");
   LoseAllDisks();
+  RemoveLedgers();
   ASSERT_EQ(RestoreFrom(backup_), absl::OkStatus());
   EXPECT_EQ(tenant_.VerifyResult(batch), absl::OkStatus());
   EXPECT_EQ(BackUpTo(backup_), absl::OkStatus());

@@ -60,10 +60,8 @@ TEST_F(BackupTest, ARestoreRevivesNoRetiredGenerationAndNoPublishedOutputs) {
   RunJob(sharer, 4);
   ThrowIfError(tenant_.GenerateKeys());
   LoseAllDisks();
-  // The deletion of an invalid name fails the restore after it has created the metadata.
-  ThrowIfError(deployment::RecordTenantDeletion(cluster_.GetDirectory(), "invalid name"));
-  ASSERT_THAT(Restore(), HasCode(ErrorCode::kInvalidArgument));
-  fs::remove_all(cluster_.GetDirectory().GetTenantDirectory("invalid name"));
+  ASSERT_THAT(cluster_.InterruptRestore([&] { return Restore(); }),
+              HasCode(ErrorCode::kInvalidArgument));
   ASSERT_THAT(cluster_.GetProcesses().StartAllNodes().message(), HasSubstr("unfinished restore"));
   EXPECT_THAT(BackUp().message(), HasSubstr("unfinished restore"));
   ASSERT_EQ(Restore(), absl::OkStatus());

@@ -126,7 +126,7 @@ TEST_F(GenerationLogTest, ATenantThatARestoreHasLostKeepsItsRestrictionsAndFinge
 
 TEST_F(GenerationLogTest, EveryCoordinatorKeepsAnAcknowledgedGeneration) {
   const auto read_log = [&](const std::string& name) {
-    return ReadFile(log_directory_ / name / "acknowledged-keys").value_or("");
+    return ReadFile(log_directory_ / name / "ledger").value_or("");
   };
   const auto are_logs_equal = [&] {
     return !read_log("coordinator-0").empty() &&

@@ -17,11 +17,9 @@ class RestoreTest : public BackupFixture {
     return cluster_.GetScratchDirectory() / "homes" / name;
   }
 
-  // The deletion of an invalid name fails the restore after it has created the metadata.
   void InterruptRestore() const {
-    ThrowIfError(deployment::RecordTenantDeletion(cluster_.GetDirectory(), "invalid name"));
-    ASSERT_THAT(RestoreFrom(backup_), HasCode(ErrorCode::kInvalidArgument));
-    fs::remove_all(cluster_.GetDirectory().GetTenantDirectory("invalid name"));
+    ASSERT_THAT(cluster_.InterruptRestore([&] { return RestoreFrom(backup_); }),
+                HasCode(ErrorCode::kInvalidArgument));
   }
 
   // Returns the outcome of a call from a new client of the home.
@@ -286,16 +284,14 @@ TEST_F(RestoreTest, ABatchWhoseJobFinishedDuringTheBackupRunsAgain) {
 TEST_F(RestoreTest, AnOldClusterDirectoryRemovesTheCurrentTenantsAndCertificates) {
   const deployment::ClusterClient& client = cluster_.GetClient();
   cluster_.CreateTenant("hospice");
-  const fs::path tenants_directory = cluster_.GetDirectory().GetPath() / "tenants";
-  const fs::path old_directory = cluster_.GetScratchDirectory() / "old-tenants";
-  fs::copy(tenants_directory, old_directory, fs::copy_options::recursive);
+  const fs::path ledger_path = cluster_.GetDirectory().GetPath() / "ledger";
+  const std::string old_ledger = ReadFile(ledger_path).value();
   ThrowIfError(deployment::IssueTenantCertificate(client, "north", GetHome("laptop"),
                                                   std::chrono::days(1), TenantRole::kAdmin)
                    .status());
   ThrowIfError(deployment::DeleteTenant(client, "hospice"));
   ThrowIfError(deployment::CreateTenant(client, "hospice", GetHome("new-hospice")).status());
-  fs::remove_all(tenants_directory);
-  fs::rename(old_directory, tenants_directory);
+  ThrowIfError(WriteFileAtomically(ledger_path, old_ledger));
 
   ThrowIfError(deployment::RevokeTenantCertificates(client, "north", {}).status());
   ThrowIfError(deployment::DeleteTenant(client, "hospice"));

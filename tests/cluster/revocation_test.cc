@@ -4,10 +4,10 @@
 #include "client/audit_reader.h"
 #include "deployment/authority/tenant_removal.h"
 #include "keylease/v1/gateway.grpc.pb.h"
+#include "ledger/certificate_set.h"
 #include "metadata/mutation.h"
 #include "net/grpc/unary_call.h"
 #include "net/node.h"
-#include "net/serial_bound.h"
 #include "tests/cluster/test_tenant.h"
 #include "tests/support/wait_until.h"
 
@@ -22,11 +22,15 @@ class RevocationTest : public testing::Test {
 
   // Returns a stub of the first gateway, and sets `serial` to that of its certificate.
   std::unique_ptr<v1::Gateway::Stub> ConnectWithNewCertificate(const std::string& file_name,
-                                                               std::string& serial) const {
+                                                               std::string& serial,
+                                                               bool is_listed = true) const {
     v1::TlsFiles files;
     files.set_authority_certificate(cluster_.GetScratchDirectory() / "authority.pem");
     files.set_identity(cluster_.GetScratchDirectory() / file_name);
-    serial = cluster_.GetDirectory().IssueIdentity({Role::kTenant, "north"}, files).value().serial;
+    serial =
+        is_listed
+            ? cluster_.IssueTenantIdentity("north", files)
+            : cluster_.GetDirectory().IssueIdentity({Role::kTenant, "north"}, files).value().serial;
     return v1::Gateway::NewStub(TlsContext::Load(files).value().CreateChannel(
         GetEndpoint(cluster_.GetDirectory().GetNodes(Role::kGateway).front())));
   }
@@ -36,19 +40,17 @@ class RevocationTest : public testing::Test {
     v1::UpdateTenantRequest request;
     request.set_name("north");
     for (size_t index = 0; index < other_count; ++index) {
-      request.add_revoke_serials(std::to_string(2'000'000'000'000'000 + index));
+      request.mutable_certificate_set()->add_revoked_serials(
+          std::to_string(2'000'000'000'000'000 + index));
     }
-    request.add_revoke_serials(serial_);
+    request.mutable_certificate_set()->add_revoked_serials(serial_);
     return cluster_.GetClient().UpdateTenant(request).status();
   }
 
-  // Begins an epoch that refuses the certificate of `gateway_`, without a bound that covers it.
-  absl::Status BeginRefusingEpoch() const {
-    uint64_t bound_unix_ms = 1;
-    while (!IsRevokedByBound(serial_, 0, FormatRevocationEpoch(bound_unix_ms, 0))) ++bound_unix_ms;
+  absl::Status RevokeAllCertificates() const {
     v1::UpdateTenantRequest request;
     request.set_name("north");
-    request.add_revoke_serials(FormatRevocationEpoch(bound_unix_ms, 0));
+    request.mutable_certificate_set()->add_revoked_serials(ledger::GenerateBulkRevocation());
     return cluster_.GetClient().UpdateTenant(request).status();
   }
 
@@ -109,18 +111,18 @@ TEST_F(RevocationTest, ARevocationEndsOpenStreamsAndRefusesEveryMethod) {
   EXPECT_EQ(tenant_.VerifyResult(batch_), absl::OkStatus());
 }
 
-TEST_F(RevocationTest, AnEpochEndsOpenStreamsAndRefusesEveryMethod) {
+TEST_F(RevocationTest, ABulkRevocationEndsOpenStreamsAndRefusesEveryMethod) {
   ASSERT_EQ(tenant_.SubmitAndVerify(batch_), absl::OkStatus());
   grpc::ClientContext context;
   const auto stream = OpenStream(context, batch_.GetJobId());
-  ASSERT_EQ(BeginRefusingEpoch(), absl::OkStatus());
+  ASSERT_EQ(RevokeAllCertificates(), absl::OkStatus());
   for (v1::StreamJobsResponse response; stream->Read(&response);) response.Clear();
   EXPECT_THAT(FromGrpcStatus(stream->Finish()), HasCode(ErrorCode::kPermissionDenied));
   ExpectNewCallsAreRefused();
 }
 
-TEST_F(RevocationTest, AnEpochRefusesTheFirstPing) {
-  ASSERT_EQ(BeginRefusingEpoch(), absl::OkStatus());
+TEST_F(RevocationTest, AnUnlistedCertificateIsRefusedFromItsFirstPing) {
+  gateway_ = ConnectWithNewCertificate("unlisted.pem", serial_, /*is_listed=*/false);
   std::string other_serial;
   const auto other_stub = ConnectWithNewCertificate("other.pem", other_serial);
   // The coordinator's response follows the tenant's settings on the gateway's connection.
@@ -134,6 +136,7 @@ TEST_F(RevocationTest, AnEpochRefusesTheFirstPing) {
     return !IsRetryable(status);
   }));
   EXPECT_THAT(status, HasCode(ErrorCode::kPermissionDenied));
+  ExpectNewCallsAreRefused();
 }
 
 TEST_F(RevocationTest, ADeletionEndsOpenStreamsAndRefusesEveryMethod) {

@@ -29,7 +29,7 @@ class SlowLinkTest : public testing::Test {
     v1::TlsFiles files;
     files.set_authority_certificate(cluster_.GetScratchDirectory() / "authority.pem");
     files.set_identity(cluster_.GetScratchDirectory() / "tenant.pem");
-    cluster_.GetDirectory().IssueIdentity({Role::kTenant, "north"}, files).value();
+    cluster_.IssueTenantIdentity("north", files);
     return v1::Gateway::NewStub(TlsContext::Load(files).value().CreateChannel(
         {address, Role::kGateway, ""}, {kTenantKeepaliveTimeout}));
   }

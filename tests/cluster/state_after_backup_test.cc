@@ -48,13 +48,13 @@ TEST_F(StateAfterBackupTest, ARetentionPeriodThatAnEarlierReleaseLiftedStaysLift
   set_retention(3000);
   ThrowIfError(BackUpTo(backup_));
   set_retention(0);
-  // That release wrote neither this file nor those of the coordinators.
-  std::filesystem::remove(cluster_.GetDirectory().GetTenantDirectory("north") / "retention.json");
+  // That release had no ledger.
+  std::filesystem::remove(cluster_.GetDirectory().GetPath() / "ledger");
   ThrowIfError(cluster_.GetClient().Initialize(deployment::kDefaultStartTimeout));
   LoseAllDisks();
-  for (const auto& entry :
-       std::filesystem::recursive_directory_iterator(cluster_.GetDirectory().GetPath())) {
-    if (entry.path().filename() == "acknowledged-keys") std::filesystem::remove(entry.path());
+  for (const std::string& name : ListNodeNames(cluster_, Role::kCoordinator)) {
+    std::filesystem::remove(cluster_.GetDirectory().GetPath() / "generation-logs" / name /
+                            "ledger");
   }
   ThrowIfError(RestoreFrom(backup_));
   EXPECT_EQ(cluster_.GetClient().GetShard().value().tenants(0).settings().retention_s(), 0);

@@ -56,7 +56,7 @@ TEST(StreamRefusalTest, AnotherTenantsJobDoesNotWaitForEveryStreamAtEachStep) {
   v1::TlsFiles files;
   files.set_authority_certificate(cluster.GetScratchDirectory() / "authority.pem");
   files.set_identity(cluster.GetScratchDirectory() / "tenant.pem");
-  ThrowIfError(cluster.GetDirectory().IssueIdentity({Role::kTenant, "north"}, files).status());
+  cluster.IssueTenantIdentity("north", files);
   const TestBatch batch = tenant.EncryptRecords(2);
   ASSERT_EQ(tenant.SubmitAndVerify(batch), absl::OkStatus());
 

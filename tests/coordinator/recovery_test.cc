@@ -94,7 +94,7 @@ class RecoveryTest : public testing::Test {
 
   void RevokeCertificate(const std::string& serial) {
     v1::UpdateTenantRequest request;
-    request.add_revoke_serials(serial);
+    request.mutable_certificate_set()->add_revoked_serials(serial);
     UpdateTenant(request);
   }
 
@@ -492,7 +492,7 @@ TEST_F(RecoveryTest, ARevocationReachesATenantThatOnlyLateStoresKnow) {
   RestoreWithLateStores(old_metadata);
   v1::UpdateTenantRequest request;
   request.set_name("south");
-  request.add_revoke_serials("01");
+  request.mutable_certificate_set()->add_revoked_serials("01");
   EXPECT_EQ(shard_.CallOperator(&Term::UpdateTenant, request).status(), absl::OkStatus());
 }
 
@@ -521,7 +521,7 @@ TEST_F(ShardedRecoveryTest, ARevocationBeforeLateStoresFollowsAMovedTenant) {
   RestoreWithLateStores(old_metadata);
   v1::UpdateTenantRequest request;
   request.set_name(kTenant);
-  request.add_revoke_serials("01");
+  request.mutable_certificate_set()->add_revoked_serials("01");
   ASSERT_EQ(shard_.CallOperator(&Term::UpdateTenant, request).status(), absl::OkStatus());
   EXPECT_THAT(ReconnectAndReadTenant().revoked_serials(), testing::ElementsAre("01"));
 }

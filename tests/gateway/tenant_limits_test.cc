@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "net/serial_bound.h"
+#include "net/serial.h"
 #include "tests/simulation/simulator/simulator.h"
 
 namespace keylease::gateway {
@@ -13,14 +13,14 @@ using std::chrono::seconds;
 
 class TenantLimitsTest : public testing::Test {
  protected:
-  TenantLimitsTest() { BeginEpoch(1000); }
+  TenantLimitsTest() { UpdateSettings(/*lists_later_caller=*/false); }
 
-  // Applies the settings of a `tenant revoke --all` at `bound_unix_ms`.
-  void BeginEpoch(uint64_t bound_unix_ms) {
+  void UpdateSettings(bool lists_later_caller) {
     v1::CoordinatorToGateway message;
     auto& settings = (*message.mutable_tenants())["north"];
-    settings.add_revoked_serials(FormatRevocationBound(bound_unix_ms));
-    settings.add_revoked_serials(FormatRevocationEpoch(bound_unix_ms, 0));
+    settings.add_revoked_serials(revoked_caller_.serial);
+    if (lists_later_caller)
+      settings.add_certificates()->set_serial(ParseSerial(later_caller_.serial));
     limits_.Update(message);
   }
 
@@ -39,8 +39,8 @@ class TenantLimitsTest : public testing::Test {
     co_return verdict;
   }
 
-  const Identity later_caller_ =
-      MakeCaller(FormatTimedSerial(3000, 0, FormatRevocationEpoch(2000, 0)));
+  const Identity revoked_caller_ = MakeCaller(GenerateSerial());
+  const Identity later_caller_ = MakeCaller(GenerateSerial());
   absl::Status verdict_ = MakeRevokedCertificateError("north", "serial");
   int check_count_ = 0;
   absl::Status call_status_;
@@ -50,7 +50,7 @@ class TenantLimitsTest : public testing::Test {
   TaskGroup tasks_;
 };
 
-TEST_F(TenantLimitsTest, StaleSettingsDoNotRefuseACertificateOfALaterEpoch) {
+TEST_F(TenantLimitsTest, StaleSettingsDoNotRefuseALaterCertificate) {
   for (const absl::Status& verdict : {MakeError(ErrorCode::kUnavailable, "no coordinator"), {}}) {
     verdict_ = verdict;
     tasks_.Spawn(RunOpenCall(later_caller_));
@@ -58,11 +58,11 @@ TEST_F(TenantLimitsTest, StaleSettingsDoNotRefuseACertificateOfALaterEpoch) {
     EXPECT_EQ(call_status_, absl::OkStatus());
     EXPECT_EQ(limits_.CheckCertificate(later_caller_), absl::OkStatus());
   }
-  EXPECT_FALSE(limits_.CheckCertificate(MakeCaller(FormatTimedSerial(500, 0))).ok());
+  EXPECT_FALSE(limits_.CheckCertificate(revoked_caller_).ok());
 }
 
-TEST_F(TenantLimitsTest, AGatewayRefusesACertificateThatOnlyTheEpochRevokes) {
-  const Identity caller = MakeCaller(FormatTimedSerial(3000, 0));
+TEST_F(TenantLimitsTest, AGatewayRefusesAnUnlistedCertificate) {
+  const Identity caller = MakeCaller(GenerateSerial());
   const absl::Status refusal =
       std::exchange(verdict_, MakeError(ErrorCode::kUnavailable, "no coordinator"));
   tasks_.Spawn(RunOpenCall(caller));
@@ -74,20 +74,20 @@ TEST_F(TenantLimitsTest, AGatewayRefusesACertificateThatOnlyTheEpochRevokes) {
   EXPECT_TRUE(HasErrorCode(limits_.CheckCertificate(caller), ErrorCode::kPermissionDenied));
 }
 
-TEST_F(TenantLimitsTest, ALaterEpochOverridesARefusal) {
+TEST_F(TenantLimitsTest, ALaterListingOverridesARefusal) {
   for (const milliseconds delay : {milliseconds(5), milliseconds(50)}) {
-    BeginEpoch(1000);
+    UpdateSettings(/*lists_later_caller=*/false);
     tasks_.Spawn(limits_.ConfirmRevocation(later_caller_));
     simulator_.RunFor(delay);
-    BeginEpoch(2000);
+    UpdateSettings(/*lists_later_caller=*/true);
     simulator_.RunFor(seconds(1));
     EXPECT_EQ(limits_.CheckCertificate(later_caller_), absl::OkStatus());
   }
   EXPECT_EQ(check_count_, 2);
 }
 
-TEST_F(TenantLimitsTest, ACertificateOfTheEpochNeedsNoRequest) {
-  BeginEpoch(2000);
+TEST_F(TenantLimitsTest, AListedCertificateNeedsNoRequest) {
+  UpdateSettings(/*lists_later_caller=*/true);
   tasks_.Spawn(RunOpenCall(later_caller_));
   simulator_.RunFor(seconds(5));
   EXPECT_EQ(call_status_, absl::OkStatus());

@@ -150,9 +150,11 @@ TEST_F(RpcTest, AClientRefusesARevokedServer) {
   const v1::TlsFiles files = authority_.IssueFiles(Role::kOperator, "root");
   const TlsContext tls = TlsContext::Load(files).value();
   ASSERT_EQ(Call(tls, Role::kStore).status(), absl::OkStatus());
-  const std::array serials = {ParseSerial(ReadCredentialStatus(server_files).serial())};
+  v1::NodeCertificates nodes;
+  (*nodes.mutable_nodes())["store-1"].add_revoked_serials(
+      ReadCredentialStatus(server_files).serial());
   std::ofstream(GetRevocationListPath(files))
-      << IssueRevocationList(CreateAuthority()->GetIdentityPem(), serials).value();
+      << IssueRevocationList(CreateAuthority()->GetIdentityPem(), nodes).value();
   EXPECT_TRUE(HasErrorCode(Call(tls, Role::kStore).status(), ErrorCode::kUnavailable));
 }
 

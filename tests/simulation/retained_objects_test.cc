@@ -31,8 +31,8 @@ class RetainedObjectsTest : public testing::Test {
     v1::UpdateTenantRequest request;
     request.set_name("north");
     *request.mutable_settings() = std::move(settings);
-    while (request.revoke_serials_size() < count)
-      request.add_revoke_serials(std::to_string(++last_serial_));
+    while (request.certificate_set().revoked_serials_size() < count)
+      request.mutable_certificate_set()->add_revoked_serials(std::to_string(++last_serial_));
     ASSERT_EQ(
         RunCall([&] { return cluster_.CallOperator(&coordinator::Term::UpdateTenant, request); }),
         absl::OkStatus());

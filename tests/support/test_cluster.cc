@@ -6,7 +6,9 @@
 #include <stdexcept>
 
 #include "base/status.h"
+#include "deployment/authority/directory_ledger.h"
 #include "deployment/authority/tenants.h"
+#include "ledger/ledger.h"
 #include "tests/support/program_directory.h"
 #include "tests/support/wait_until.h"
 
@@ -68,8 +70,48 @@ TestCluster::~TestCluster() {
 
 std::filesystem::path TestCluster::CreateTenant(const std::string& name) const {
   std::filesystem::path home = root_.GetPath() / "homes" / name;
-  ThrowIfError(deployment::CreateTenant(GetClient(), name, home).status());
+  if (std::filesystem::exists(home)) {
+    ThrowIfError(deployment::CreateTenant(GetClient(), name, home).status());
+    return home;
+  }
+  v1::CreateTenantRequest request;
+  request.set_name(name);
+  request.set_allow_existing(true);
+  ThrowIfError(GetClient().CreateTenant(request).status());
+  ThrowIfError(
+      deployment::IssueTenantCertificate(GetClient(), name, home, kDefaultCertificateValidity)
+          .status());
   return home;
+}
+
+std::string TestCluster::IssueTenantIdentity(const std::string& tenant_id,
+                                             const v1::TlsFiles& files) const {
+  const Credential credential =
+      GetDirectory().IssueIdentity({Role::kTenant, tenant_id}, files).value();
+  v1::UpdateTenantRequest request;
+  request.set_name(tenant_id);
+  *request.mutable_issued_certificate() =
+      MakeListedCertificate(ListCertificates(credential.certificate).at(0));
+  ThrowIfError(GetClient().UpdateTenant(request).status());
+  return credential.serial;
+}
+
+absl::Status TestCluster::InterruptRestore(const std::function<absl::Status()>& restore) const {
+  const std::string tenant_id = "invalid name";
+  v1::Ledger deletion;
+  (*deletion.mutable_tenants())[tenant_id].set_is_deleted(true);
+  ThrowIfError(deployment::AddToLedger(GetDirectory(), deletion).status());
+  absl::Status status = restore();
+  std::vector<std::filesystem::path> paths = {GetDirectory().GetPath() / "ledger"};
+  for (const v1::NodeDescription& node : GetDirectory().GetNodes(Role::kCoordinator)) {
+    paths.push_back(GetDirectory().GetPath() / "generation-logs" / node.name() / "ledger");
+  }
+  for (const std::filesystem::path& path : paths) {
+    v1::Ledger copy = ledger::ReadLedgerFile(path).value();
+    copy.mutable_tenants()->erase(tenant_id);
+    ThrowIfError(ledger::WriteLedgerFile(path, copy));
+  }
+  return status;
 }
 
 std::string TestCluster::WaitForLeader(Role role) const {

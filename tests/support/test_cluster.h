@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -34,8 +35,14 @@ class TestCluster {
   // A directory for the test's own files. It is outside the cluster directory.
   const std::filesystem::path& GetScratchDirectory() const { return root_.GetPath(); }
 
-  // Returns the new tenant's home directory.
+  // Returns the new tenant's home directory. Its identifier is `name`, as in an earlier release, so
+  // that a test can spell the names of its objects. deployment::CreateTenant gives a random one.
   std::filesystem::path CreateTenant(const std::string& name) const;
+  // Writes a further certificate of the tenant to `files`, and returns its serial number.
+  std::string IssueTenantIdentity(const std::string& tenant_id, const v1::TlsFiles& files) const;
+
+  // Makes `restore` fail after it has created the metadata, by the deletion of an invalid tenant.
+  absl::Status InterruptRestore(const std::function<absl::Status()>& restore) const;
 
   // Waits until a coordinator or metadata node, as `role` says, is the leader. Returns its name.
   std::string WaitForLeader(Role role) const;

@@ -1,5 +1,7 @@
 # A gateway kept the open calls of a certificate that only an epoch revoked
 
+Superseded by [the ledger](../../decisions/ledger.md).
+
 **Found by** reading, as the cost of a fix of the [epoch](revoke-all-below-earlier-bound.md).
 
 **How it showed.** A total loss had erased every record of a certificate with a future time. After `tenant revoke --all`, its streams

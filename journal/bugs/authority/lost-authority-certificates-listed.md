@@ -1,5 +1,7 @@
 # `tenant list` showed the certificates of a lost authority as valid
 
+Superseded by [the ledger](../../decisions/ledger.md).
+
 **Found by** an independent test of recovery, as a regression of [the rotation's fix](rotation-omits-later-certificates.md).
 
 **How it showed.** After the procedure for a lost cluster directory, a tenant had a listed certificate that no gateway accepted.

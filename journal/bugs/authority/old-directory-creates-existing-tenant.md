@@ -1,5 +1,7 @@
 # With an old cluster directory, `tenant create` gave a new home an existing tenant
 
+Superseded by [the ledger](../../decisions/ledger.md).
+
 **Found by** an independent test of the operator's tools, from reading the code.
 
 **How it showed.** The directory lacked a tenant. `tenant create` of its name into a new home issued an `admin`

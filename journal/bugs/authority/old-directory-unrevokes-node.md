@@ -1,5 +1,7 @@
 # With an old copy of the cluster directory, a revoked node certificate became valid again
 
+Superseded by [the ledger](../../decisions/ledger.md).
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** The directory came back from a copy that preceded `revoke-node worker-0`, and the operator revoked

@@ -1,5 +1,7 @@
 # After a renewal, `revoke-node` missed an earlier release's certificate that only its host had
 
+Superseded by [the ledger](../../decisions/ledger.md).
+
 **Found by** an independent test of recovery.
 
 **How it showed.** The node was down, and the directory lacked its `identity.pem`. After `renew-certificates`, `configure` or the node's

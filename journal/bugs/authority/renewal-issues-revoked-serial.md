@@ -1,5 +1,7 @@
 # After a total loss, a renewal gave a gateway a revoked serial number
 
+Superseded by [the ledger](../../decisions/ledger.md).
+
 **Found by** an independent test of recovery, as a regression of [derived serial numbers](old-directory-unrevokes-node.md).
 
 **How it showed.** The cluster directory came back from a backup that preceded a `revoke-node` of the gateway. After

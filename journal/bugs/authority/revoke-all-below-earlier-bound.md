@@ -1,5 +1,7 @@
 # `tenant revoke --all` missed a certificate at an earlier bound
 
+Superseded by [the ledger](../../decisions/ledger.md).
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** One `--all` ran with a clock that was 2 hours ahead. A total loss then left a later certificate unrecorded.

@@ -1,5 +1,7 @@
 # A backup from an old cluster directory omitted the nodes' revocations
 
+Superseded by [the ledger](../../decisions/ledger.md).
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** A backup ran from a copy of the directory that preceded a `revoke-node`. After a total loss and a restore, homes

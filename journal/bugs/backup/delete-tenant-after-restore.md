@@ -1,5 +1,7 @@
 # SEC-4: after a restore, `tenant delete` reported success without deleting
 
+Superseded by [the ledger](../../decisions/ledger.md).
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** The second tenant of a name was newer than the backup. Its deletion succeeded without effect, and its

@@ -1,5 +1,7 @@
 # Restoring a newer backup joins a lost tenant and a later one of its name
 
+Superseded by [the ledger](../../decisions/ledger.md).
+
 **Found by** an independent test of the fix for lost tenants (promises G5 and G10).
 
 **How it shows.** After a total loss, the operator restores a backup and a cluster directory that lack a tenant, repeats its deletion, and creates its name for

@@ -1,5 +1,7 @@
 # After a total loss, a later tenant certificate could not be revoked
 
+Superseded by [the ledger](../../decisions/ledger.md).
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** The cluster directory and the cluster came back from backups that preceded a certificate. `tenant revoke --serial`

@@ -130,7 +130,7 @@ GenerationManager::GenerationManager(const ShardParts& parts, JobManager& jobs,
   }
 }
 
-void GenerationManager::ReapplyAcknowledgedKeys(const v1::AcknowledgedKeys& keys) {
+void GenerationManager::ReapplyLedger(const v1::Ledger& keys) {
   for (auto& [name, tenant] : parts_.registry.GetTenants()) {
     const auto entry = keys.tenants().find(name);
     if (entry == keys.tenants().end() || tenant.state() != v1::TENANT_STATE_ACTIVE) continue;

@@ -33,7 +33,7 @@ class GenerationManager {
 
   // Gives a record that has been rolled back the restrictions in `keys`, and refuses new jobs under
   // a generation that a later one has retired.
-  void ReapplyAcknowledgedKeys(const v1::AcknowledgedKeys& keys);
+  void ReapplyLedger(const v1::Ledger& keys);
 
  private:
   absl::Status AddUpload(v1::TenantRecord& tenant, const v1::GenerationIdentity& identity);

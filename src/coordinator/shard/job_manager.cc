@@ -7,7 +7,7 @@
 #include "base/identifiers.h"
 #include "base/logging.h"
 #include "base/metrics.h"
-#include "net/identity.h"
+#include "ledger/certificate_set.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
 #include "store/client/redirected_name.h"
@@ -67,7 +67,7 @@ bool CanRead(const std::optional<ResultReader>& reader, const v1::JobRecord& job
   }
   const v1::TenantRecord& tenant = registry.GetTenants().at(GetTenantName(job));
   return tenant.state() == v1::TENANT_STATE_ACTIVE &&
-         CheckNotRevoked(tenant.name(), reader->certificate, tenant.revoked_serials()).ok();
+         ledger::CheckTenantCertificate(tenant.name(), reader->certificate, tenant).ok();
 }
 
 v1::TenantResponse DescribeJob(const v1::JobRecord& job) {

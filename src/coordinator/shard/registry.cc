@@ -5,15 +5,17 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 
-#include "absl/container/flat_hash_set.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/logging.h"
 #include "coordinator/shard/noise_usage.h"
 #include "coordinator/shard/operator_revision.h"
 #include "coordinator/shard/request_log.h"
+#include "ledger/certificate_set.h"
 #include "net/identity.h"
+#include "net/serial.h"
 #include "tenancy/retention_period.h"
 #include "tenancy/tenant_id.h"
 
@@ -23,10 +25,10 @@ namespace {
 constexpr double kMinWeight = 0.001;
 constexpr double kMaxWeight = 1000;
 // A commit above the session's limits would end the term. Each revocation adds an audit event to
-// one, and about 18 bytes to the tenant's record in it.
+// one, and about 18 bytes to the tenant's record in it. A listed certificate has about 30 bytes.
 constexpr size_t kMaxEventsPerCommit = metadata::kMaxCommitMutationCount / 2;
-constexpr size_t kMaxRevokedSerialCount = 200'000;
-constexpr int kMaxRecentSerialCount = 256;
+constexpr int kMaxRevokedSerialCount = 200'000;
+constexpr int kMaxListedCertificateCount = 100'000;
 constexpr uint64_t kMaxRetentionSeconds = 100ULL * 365 * 24 * 3600;
 
 absl::Status ValidateSettings(const v1::TenantSettings& settings) {
@@ -61,20 +63,26 @@ absl::Status ValidateSettings(const v1::TenantSettings& settings) {
   return absl::OkStatus();
 }
 
-// Returns those of `request.revoke_serials()` that `tenant` does not have yet, each once.
-absl::StatusOr<std::vector<std::string>> ListNewRevocations(
+// Returns the certificates that `tenant` has after `request`, or nothing if they do not change.
+absl::StatusOr<std::optional<v1::CertificateSet>> ComputeCertificates(
     const v1::TenantRecord& tenant, const v1::UpdateTenantRequest& request) {
-  std::vector<std::string> serials;
-  if (request.revoke_serials().empty()) return serials;
-  absl::flat_hash_set<std::string> revoked(tenant.revoked_serials().begin(),
-                                           tenant.revoked_serials().end());
-  for (const std::string& serial : request.revoke_serials()) {
-    if (revoked.insert(serial).second) serials.push_back(serial);
+  if (!request.has_certificate_set() && !request.has_issued_certificate()) return std::nullopt;
+  v1::CertificateSet set = ledger::CopyCertificates(tenant);
+  bool is_changed =
+      request.has_certificate_set() && ledger::MergeCertificates(request.certificate_set(), set);
+  if (request.has_issued_certificate()) {
+    is_changed |= ledger::ListCertificate(request.issued_certificate(), set);
   }
-  if (revoked.size() <= kMaxRevokedSerialCount) return serials;
-  return MakeError(ErrorCode::kLimitExceeded,
-                   fmt::format("tenant {} would have {} revoked certificates; the limit is {}",
-                               tenant.name(), revoked.size(), kMaxRevokedSerialCount));
+  if (set.revoked_serials_size() > kMaxRevokedSerialCount ||
+      set.certificates_size() > kMaxListedCertificateCount) {
+    return MakeError(
+        ErrorCode::kLimitExceeded,
+        fmt::format("tenant {} would have {} revoked and {} other certificates; the limits are {} "
+                    "and {}",
+                    tenant.name(), set.revoked_serials_size(), set.certificates_size(),
+                    kMaxRevokedSerialCount, kMaxListedCertificateCount));
+  }
+  return is_changed ? std::optional(std::move(set)) : std::nullopt;
 }
 
 // An operation that is not listed here needs an admin certificate.
@@ -86,7 +94,7 @@ bool IsAllowedForSubmit(v1::TenantRequest::OperationCase operation) {
   return std::ranges::find(kOperations, operation) != kOperations.end();
 }
 
-// Whether `request` at most revokes certificates or deletes the tenant. Those changes commute with
+// Whether `request` at most merges certificates or deletes the tenant. Those changes commute with
 // all that old metadata may lack.
 bool IsMergeable(const v1::UpdateTenantRequest& request) {
   return !request.has_settings() && !request.reset_settings() &&
@@ -153,7 +161,7 @@ absl::StatusOr<v1::TenantRecord*> Registry::AuthorizeTenant(const v1::TenantRequ
     return MakeDeletedTenantError(tenant->name(), request.certificate_serial());
   }
   KL_RETURN_IF_ERROR(
-      CheckNotRevoked(request.tenant(), request.certificate_serial(), tenant->revoked_serials()));
+      ledger::CheckTenantCertificate(request.tenant(), request.certificate_serial(), *tenant));
   if (request.is_submit_only() && !IsAllowedForSubmit(request.operation_case())) {
     return MakeSubmitRoleError(request.tenant(), request.certificate_serial());
   }
@@ -174,7 +182,7 @@ absl::StatusOr<v1::TenantRecord*> Registry::CreateTenant(const v1::CreateTenantR
   tenant.set_name(request.name());
   tenant.set_home_group(context_.stores.ChooseGroup(request.name()));
   *tenant.mutable_settings() = AddDefaults(request.settings());
-  *tenant.mutable_revoked_serials() = request.revoked_serials();
+  ledger::MergeCertificates(request.certificate_set(), tenant);
   tenant.set_min_generation(request.min_generation());
   RaiseRetentionRevision(tenant);
   if (request.is_deleted()) {
@@ -199,10 +207,12 @@ absl::StatusOr<v1::TenantRecord*> Registry::UpdateTenant(const v1::UpdateTenantR
     return tenant;
   }
   if (tenant->state() != v1::TENANT_STATE_ACTIVE) {
+    if (request.allow_deleted()) return tenant;
     return MakeError(ErrorCode::kNotFound,
                      fmt::format("tenant {} has been deleted", tenant->name()));
   }
-  KL_ASSIGN_OR_RETURN(const std::vector<std::string> serials, ListNewRevocations(*tenant, request));
+  KL_ASSIGN_OR_RETURN(auto certificates, ComputeCertificates(*tenant, request));
+  const bool changes_certificates = certificates.has_value();
   std::vector<v1::AuditEvent> events;
   const v1::TenantSettings settings =
       request.reset_settings() ? AddDefaults(request.settings()) : request.settings();
@@ -219,45 +229,57 @@ absl::StatusOr<v1::TenantRecord*> Registry::UpdateTenant(const v1::UpdateTenantR
     }
     events.push_back(MakeSettingsEvent(v1::AUDIT_ACTION_UPDATE_TENANT, *tenant, settings));
   }
-  for (const std::string& serial : serials) {
-    if (events.size() == kMaxEventsPerCommit) CommitTenant(*tenant, std::exchange(events, {}));
-    tenant->add_revoked_serials(serial);
-    events.push_back(MakeEvent(v1::AUDIT_ACTION_REVOKE_CERTIFICATE, kOperatorCertificate, serial));
-  }
-  if (request.has_issued_certificate() &&
-      std::ranges::count(tenant->recent_serials(), request.issued_certificate().serial()) == 0) {
-    const auto& issued = request.issued_certificate();
-    if (issued.role() == GetTenantRoleName(TenantRole::kSubmit)) {
-      tenant->set_has_submit_certificate(true);
-    }
-    tenant->add_recent_serials(issued.serial());
-    if (tenant->recent_serials_size() > kMaxRecentSerialCount) {
-      tenant->mutable_recent_serials()->DeleteSubrange(0, 1);
-    }
-    events.push_back(MakeEvent(v1::AUDIT_ACTION_ISSUE_CERTIFICATE, kOperatorCertificate,
-                               issued.serial(), "role " + issued.role()));
-  }
+  if (certificates) ReplaceCertificates(*tenant, *std::move(certificates), request, events);
   for (const std::string& id : request.exhausted_secret_key_ids()) {
     ExhaustPublishedOutputs(id, *tenant);
   }
   if (request.finish_restore()) tenant->clear_is_restoring();
   RaiseOperatorRevision(*tenant, request);
-  if (!events.empty() || !request.exhausted_secret_key_ids().empty() || request.finish_restore() ||
-      request.has_seen_operator_revision()) {
+  if (!events.empty() || changes_certificates || !request.exhausted_secret_key_ids().empty() ||
+      request.finish_restore() || request.has_seen_operator_revision()) {
     CommitTenant(*tenant, std::move(events));
   }
   return tenant;
 }
 
+void Registry::ReplaceCertificates(v1::TenantRecord& tenant, v1::CertificateSet set,
+                                   const v1::UpdateTenantRequest& request,
+                                   std::vector<v1::AuditEvent>& events) {
+  const v1::ListedCertificate& issued = request.issued_certificate();
+  const bool is_issued = request.has_issued_certificate() &&
+                         !ledger::IsListed(issued.serial(), tenant.certificates()) &&
+                         ledger::IsListed(issued.serial(), set.certificates());
+  // Each commit has the revocations of its events. The bulk revocations are in the last one, with
+  // the certificates that follow them.
+  v1::CertificateSet uncommitted;
+  for (int index = tenant.revoked_serials_size(); index < set.revoked_serials_size(); ++index) {
+    const std::string& entry = set.revoked_serials(index);
+    if (events.size() >= kMaxEventsPerCommit && !IsBulkRevocation(entry)) {
+      ledger::MergeCertificates(std::exchange(uncommitted, {}), tenant);
+      CommitTenant(tenant, std::exchange(events, {}));
+    }
+    uncommitted.add_revoked_serials(entry);
+    events.push_back(MakeEvent(v1::AUDIT_ACTION_REVOKE_CERTIFICATE, kOperatorCertificate, entry));
+  }
+  tenant.mutable_certificates()->Swap(set.mutable_certificates());
+  tenant.mutable_revoked_serials()->Swap(set.mutable_revoked_serials());
+  if (!is_issued) return;
+  if (issued.is_submit_only()) tenant.set_has_submit_certificate(true);
+  const TenantRole role = issued.is_submit_only() ? TenantRole::kSubmit : TenantRole::kAdmin;
+  events.push_back(MakeEvent(v1::AUDIT_ACTION_ISSUE_CERTIFICATE, kOperatorCertificate,
+                             FormatSerial(issued.serial()),
+                             fmt::format("role {}", GetTenantRoleName(role))));
+}
+
 void Registry::RaiseRetentionRevision(v1::TenantRecord& tenant) const {
-  const auto& entries = context_.acknowledged_keys.tenants();
+  const auto& entries = context_.ledger.tenants();
   const auto entry = entries.find(tenant.name());
   const uint64_t logged_revision = entry == entries.end() ? 0 : entry->second.retention_revision();
   tenant.set_retention_revision(std::max(tenant.retention_revision(), logged_revision) + 1);
 }
 
 void Registry::ReapplyAcknowledgedRetention() {
-  const auto& entries = context_.acknowledged_keys.tenants();
+  const auto& entries = context_.ledger.tenants();
   for (auto& [name, tenant] : tenants_) {
     const auto entry = entries.find(name);
     if (entry == entries.end() || tenant.state() != v1::TENANT_STATE_ACTIVE ||

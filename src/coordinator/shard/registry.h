@@ -34,7 +34,7 @@ class Registry {
   std::map<std::string, v1::TenantRecord>& GetTenants() { return tenants_; }
   const std::map<std::string, v1::TenantRecord>& GetTenants() const { return tenants_; }
   absl::StatusOr<v1::TenantRecord*> FindTenant(const std::string& name);
-  // Also refuses a deleted tenant, a revoked certificate and an operation beyond its role.
+  // Also refuses a deleted tenant, an invalid certificate and an operation beyond its role.
   absl::StatusOr<v1::TenantRecord*> AuthorizeTenant(const v1::TenantRequest& request);
   absl::StatusOr<v1::TenantRecord*> CreateTenant(const v1::CreateTenantRequest& request);
   absl::StatusOr<v1::TenantRecord*> UpdateTenant(const v1::UpdateTenantRequest& request);
@@ -47,6 +47,10 @@ class Registry {
 
  private:
   void DeleteTenant(v1::TenantRecord& tenant);
+  // `set` is the result of `request`. The caller commits it, with the `events` that remain.
+  void ReplaceCertificates(v1::TenantRecord& tenant, v1::CertificateSet set,
+                           const v1::UpdateTenantRequest& request,
+                           std::vector<v1::AuditEvent>& events);
   void RaiseRetentionRevision(v1::TenantRecord& tenant) const;
 
   const ShardContext& context_;

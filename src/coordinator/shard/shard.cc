@@ -25,6 +25,7 @@ v1::TenantResponse DescribeTenant(v1::TenantRecord& tenant,
   v1::TenantRecord omitted;
   const auto swap_circuits = [&] {
     tenant.mutable_applied_request_ids()->Swap(omitted.mutable_applied_request_ids());
+    tenant.mutable_certificates()->Swap(omitted.mutable_certificates());
     if (!circuit_name) return;
     tenant.mutable_circuits()->swap(*omitted.mutable_circuits());
     tenant.mutable_pending_circuits()->swap(*omitted.mutable_pending_circuits());
@@ -78,8 +79,8 @@ Task<absl::StatusOr<v1::TenantRecord>> Shard::CopyDurableTenant(
 Task<absl::StatusOr<v1::TenantRecord>> Shard::CreateTenant(const v1::CreateTenantRequest& request) {
   const absl::StatusOr<v1::TenantRecord*> tenant = registry_.CreateTenant(request);
   // A restore may have lost the tenant.
-  if (context_.acknowledged_keys.tenants().contains(request.name())) {
-    generations_.ReapplyAcknowledgedKeys(context_.acknowledged_keys);
+  if (context_.ledger.tenants().contains(request.name())) {
+    generations_.ReapplyLedger(context_.ledger);
   }
   co_return co_await CopyDurableTenant(tenant);
 }

@@ -26,13 +26,16 @@ class Shard {
   void CompleteJob(scheduler::JobCompletion completion) {
     jobs_.CompleteJob(std::move(completion));
   }
-  void ReapplyAcknowledgedKeys(const v1::AcknowledgedKeys& keys) {
-    generations_.ReapplyAcknowledgedKeys(keys);
+  void ReapplyLedger(const v1::Ledger& keys) {
+    generations_.ReapplyLedger(keys);
     registry_.ReapplyAcknowledgedRetention();
   }
   // Returns null for an unknown tenant. The record may not be durable yet.
   const v1::TenantRecord* FindTenant(const std::string& name) {
     return registry_.FindTenant(name).value_or(nullptr);
+  }
+  const std::map<std::string, v1::TenantRecord>& GetTenants() const {
+    return registry_.GetTenants();
   }
   AdmissionControl& GetAdmissions() { return admissions_; }
   // Whether HasInputsPerShard holds for a recent job of the tenant.

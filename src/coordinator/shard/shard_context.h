@@ -26,7 +26,7 @@ struct ShardContext {
   std::string shard_name;
   // By tenant. They last for the whole epoch, which may outlast the shard.
   std::map<std::string, uint64_t>& admission_counters;
-  const v1::AcknowledgedKeys& acknowledged_keys;
+  const v1::Ledger& ledger;
 };
 
 // The shard time of the shard that created the tenant, continued by each shard that has owned it.

@@ -9,6 +9,7 @@
 #include "coordinator/shard/noise_usage.h"
 #include "coordinator/shard/records.h"
 #include "coordinator/shard/request_log.h"
+#include "ledger/certificate_set.h"
 #include "tenancy/circuit_revisions.h"
 #include "tenancy/key_restrictions.h"
 
@@ -116,7 +117,7 @@ v1::TenantRecord MergeTenantRecords(const v1::TenantRecord& record, uint64_t ful
   *merged.mutable_settings() = later_settings.settings();
   merged.set_retention_revision(later_settings.retention_revision());
   merged.set_operator_revision(std::max(record.operator_revision(), copy.operator_revision()));
-  AddMissingValues(other.revoked_serials(), *merged.mutable_revoked_serials());
+  ledger::MergeCertificates(other, merged);
   AddMissingValues(other.overflow_groups(), *merged.mutable_overflow_groups());
   AddMissingValues(other.recent_serials(), *merged.mutable_recent_serials());
   if (other.has_submit_certificate()) merged.set_has_submit_certificate(true);

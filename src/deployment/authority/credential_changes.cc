@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <map>
 #include <set>
 #include <thread>
 
@@ -11,10 +12,14 @@
 #include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "deployment/authority/directory_ledger.h"
+#include "deployment/authority/node_certificates.h"
 #include "deployment/authority/tenants.h"
 #include "deployment/directory_lock.h"
 #include "deployment/topology/local_cluster.h"
 #include "deployment/topology/node_restart.h"
+#include "ledger/certificate_set.h"
+#include "ledger/ledger.h"
 #include "net/credential_monitor.h"
 #include "net/frames/connection.h"
 #include "net/node.h"
@@ -29,15 +34,21 @@ using Names = std::vector<std::string>;
 
 constexpr std::chrono::milliseconds kPollInterval{250};
 
-// Whether a node may keep `serial`, if its identity is only on its host.
-bool IsAcceptableSerial(const Authority& authority, const std::string& node_name,
-                        const std::string& serial) {
+// Whether a node may keep its certificate, if its identity is only on its host.
+bool IsAcceptable(const ClusterDirectory& directory, const NodeReport& report) {
+  const Authority authority = directory.GetAuthority();
+  const absl::StatusOr<v1::Ledger> ledger = ReadLedger(directory);
+  if (!ledger.ok()) return false;
+  v1::NodeCertificates nodes = SelectNodeCertificates(directory, *ledger);
+  const v1::CredentialStatus& credentials = report.status.credentials();
+  if (!NodeAcceptance(nodes).Accepts(credentials)) return false;
   // The next stage ends the trust in the old authority's certificates.
-  if (authority.GetRotationStage() == RotationStage::kRenewingNodes) {
-    return authority.IsNewestNodeSerial(node_name, serial);
-  }
-  const absl::StatusOr<std::set<uint64_t>> revoked_serials = authority.ReadRevokedSerials();
-  return revoked_serials.ok() && !revoked_serials->contains(ParseSerial(serial));
+  return authority.GetRotationStage() != RotationStage::kRenewingNodes ||
+         std::ranges::any_of((*nodes.mutable_nodes())[report.description.name()].certificates(),
+                             [&](const v1::ListedCertificate& certificate) {
+                               return certificate.serial() == ParseSerial(credentials.serial()) &&
+                                      authority.IsIssuedByNewest(certificate);
+                             });
 }
 
 bool IsCurrent(const ClusterDirectory& directory, const NodeReport& report) {
@@ -47,8 +58,7 @@ bool IsCurrent(const ClusterDirectory& directory, const NodeReport& report) {
       ReadCredentialStatus(directory.GetNodeTlsFiles(report.description.name()));
   const v1::CredentialStatus& actual = report.status.credentials();
   if (actual.trust_digest() != expected.trust_digest()) return false;
-  return expected.serial().empty() ? IsAcceptableSerial(directory.GetAuthority(),
-                                                        report.description.name(), actual.serial())
+  return expected.serial().empty() ? IsAcceptable(directory, report)
                                    : actual.serial() == expected.serial();
 }
 
@@ -92,11 +102,13 @@ absl::StatusOr<Names> ListOldTenantCertificates(const std::filesystem::path& pat
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(path));
   KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, cluster->GetShard());
   const ClusterDirectory& directory = cluster->GetDirectory();
+  KL_ASSIGN_OR_RETURN(const v1::Ledger ledger, ReadLedger(directory));
   Names names;
   for (const v1::TenantRecord& tenant : shard.tenants()) {
-    for (const CertificateInfo& certificate : ListValidCertificates(directory, tenant)) {
+    for (const auto& certificate : ListValidCertificates(directory, ledger, tenant)) {
       if (directory.GetAuthority().IsIssuedByNewest(certificate)) continue;
-      names.push_back(fmt::format("{}/{}", GetNameOfTenant(tenant.name()), certificate.serial));
+      names.push_back(
+          fmt::format("{}/{}", GetNameOfTenant(tenant.name()), FormatSerial(certificate.serial())));
     }
   }
   return names;
@@ -106,9 +118,11 @@ absl::StatusOr<Names> ListOldTenantCertificates(const std::filesystem::path& pat
 absl::Status RenewNodesOnce(const ClusterDirectory& directory) {
   KL_ASSIGN_OR_RETURN(const std::string pem, ReadFile(directory.GetOperatorTlsFiles().identity()));
   const bool is_renewed = std::ranges::any_of(ListCertificates(pem), [&](const auto& certificate) {
-    return directory.GetAuthority().IsIssuedByNewest(certificate);
+    return directory.GetAuthority().IsIssuedByNewest(MakeListedCertificate(certificate));
   });
-  return is_renewed ? absl::OkStatus() : directory.RenewCertificates(kDefaultCertificateValidity);
+  if (is_renewed) return absl::OkStatus();
+  KL_RETURN_IF_ERROR(directory.RenewCertificates(kDefaultCertificateValidity));
+  return SynchronizeLedger(directory).status();
 }
 
 // For the changes after which the operator copies the revocation list to the hosts.
@@ -120,18 +134,23 @@ absl::Status RequireCurrentRevocations(const ClusterDirectory& directory) {
                    "have; start a node, or see `keylease cluster status` for the cause");
 }
 
-Task<absl::StatusOr<std::string>> FetchPeerSerial(Runtime& runtime, Endpoint server) {
+Task<absl::StatusOr<v1::CredentialStatus>> FetchPeerCredentials(Runtime& runtime, Endpoint server) {
   KL_CO_ASSIGN_OR_RETURN(const net::Connection connection,
                          co_await net::Connect(runtime, std::move(server)));
-  co_return connection.peer.serial;
+  v1::CredentialStatus credentials;
+  credentials.set_serial(connection.peer.serial);
+  credentials.mutable_revocation_ids()->Add(connection.peer_revocation_ids.begin(),
+                                            connection.peer_revocation_ids.end());
+  co_return credentials;
 }
 
-// Returns the serial number of the certificate with which `node` completes a TLS handshake.
-absl::StatusOr<std::string> FetchPresentedSerial(const ClusterDirectory& directory,
-                                                 const v1::NodeDescription& node) {
+// Describes the certificate with which `node` completes a TLS handshake. Unlike the node's status,
+// that proves whose it is.
+absl::StatusOr<v1::CredentialStatus> FetchPresentedCredentials(const ClusterDirectory& directory,
+                                                               const v1::NodeDescription& node) {
   KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(directory.GetOperatorTlsFiles()));
   const auto runtime = AsioRuntime::Create({tls.GetFrameCredentials()});
-  return RunOnLoop(*runtime, FetchPeerSerial(*runtime, GetEndpoint(node)));
+  return RunOnLoop(*runtime, FetchPeerCredentials(*runtime, GetEndpoint(node)));
 }
 
 // Returns the reports of those `nodes` that respond.
@@ -145,8 +164,9 @@ std::vector<NodeReport> FetchCredentialReports(const ClusterDirectory& directory
   return reports;
 }
 
-std::set<std::string> ReadNodeRevocationLists(const ClusterDirectory& directory,
-                                              const std::vector<NodeReport>& reports) {
+// Returns the union of the ledgers, and of the revocation lists in `reports` and in nodes/.
+absl::StatusOr<v1::Ledger> MergeAllCopies(const ClusterDirectory& directory,
+                                          const std::vector<NodeReport>& reports) {
   std::set<std::string> lists;
   for (const NodeReport& report : reports) {
     lists.insert(report.status.credentials().revocation_list());
@@ -155,69 +175,63 @@ std::set<std::string> ReadNodeRevocationLists(const ClusterDirectory& directory,
     const v1::TlsFiles files = directory.GetNodeTlsFiles(node.name());
     lists.insert(ReadFile(GetRevocationListPath(files)).value_or(""));
   }
-  return lists;
+  KL_ASSIGN_OR_RETURN(v1::Ledger merged,
+                      reports.empty() ? ReadLedger(directory) : ExchangeLedger(directory));
+  ledger::MergeLedger(MakeNodeLedger(directory, MergeRevocationLists(directory, lists)), merged);
+  return merged;
 }
 
-// A random serial number cannot be derived once its node has stopped. Unlike the node's status, a
-// handshake proves whose it is.
-void RecordUnknownSerial(const ClusterDirectory& directory, const NodeReport& report) {
-  const Authority authority = directory.GetAuthority();
-  const std::string& name = report.description.name();
-  const std::string& reported_serial = report.status.credentials().serial();
-  if (!authority.TrustsRandomSerials() ||
-      reported_serial == ReadCredentialStatus(directory.GetNodeTlsFiles(name)).serial() ||
-      (std::ranges::count(authority.ListNodeSerials(name), reported_serial) > 0 &&
-       !authority.IsCertificateMissing(name, directory.GetNodeTlsFiles(name)))) {
-    return;
-  }
-  const absl::StatusOr<std::string> serial = FetchPresentedSerial(directory, report.description);
-  if (serial.ok()) authority.RecordPresentedSerial(name, *serial).IgnoreError();
-}
-
+// Also lists the valid certificates in use that no copy has, which the next revocation of any node
+// would otherwise refuse.
 absl::Status MergeNodeRevocations(const ClusterDirectory& directory,
                                   const std::vector<NodeReport>& reports) {
-  const Authority authority = directory.GetAuthority();
+  KL_ASSIGN_OR_RETURN(const v1::Ledger merged, MergeAllCopies(directory, reports));
+  v1::NodeCertificates nodes = SelectNodeCertificates(directory, merged);
+  const NodeAcceptance acceptance(nodes);
+  const auto list_if_valid = [&](const std::string& name, const v1::CredentialStatus& credentials) {
+    if (credentials.serial().empty() || !acceptance.Accepts(credentials)) return;
+    v1::ListedCertificate certificate;
+    certificate.set_serial(ParseSerial(credentials.serial()));
+    ledger::ListCertificate(certificate, (*nodes.mutable_nodes())[name]);
+  };
+  for (const v1::NodeDescription& node : directory.GetNodes()) {
+    list_if_valid(node.name(), ReadCredentialStatus(directory.GetNodeTlsFiles(node.name())));
+  }
   for (const NodeReport& report : reports) {
-    const std::string& name = report.description.name();
-    // The authority's directory may be read-only, and then issues no node certificate.
-    authority
-        .RecordReportedSerial(name, directory.GetNodeTlsFiles(name),
-                              report.status.credentials().serial())
-        .IgnoreError();
-    RecordUnknownSerial(directory, report);
+    if (acceptance.Knows(report.status.credentials())) continue;
+    const auto presented = FetchPresentedCredentials(directory, report.description);
+    if (presented.ok()) list_if_valid(report.description.name(), *presented);
   }
-  return authority.MergeRevocationLists(ReadNodeRevocationLists(directory, reports));
+  return AddNodeCertificates(directory, nodes).status();
 }
 
-bool AppliesRevocations(const ClusterDirectory& directory, const NodeReport& report,
-                        const std::set<uint64_t>& revoked_serials) {
-  const v1::CredentialStatus& credentials = report.status.credentials();
-  std::vector<uint64_t> serials =
-      ParseRevocationList(credentials.revocation_list()).value_or(std::vector<uint64_t>());
-  std::ranges::sort(serials);
-  // A metadata node reports the trust_digest of its start. etcd ignores a list that it lacked then.
-  const v1::TlsFiles files = directory.GetNodeTlsFiles(report.description.name());
-  const bool has_no_list = credentials.trust_digest() ==
-                           ComputeDigest(ReadFile(files.authority_certificate()).value_or(""));
-  return !has_no_list && std::ranges::includes(serials, revoked_serials) &&
-         !revoked_serials.contains(ParseSerial(credentials.serial()));
-}
-
-// Fails if the node may have a certificate whose serial number is neither recorded nor derived.
-absl::Status CheckSerialsAreKnown(const ClusterDirectory& directory, const std::string& node_name) {
-  const Authority authority = directory.GetAuthority();
-  const bool is_missing =
-      directory.FindNode(node_name).ok() &&
-      authority.IsCertificateMissing(node_name, directory.GetNodeTlsFiles(node_name));
-  if (!authority.TrustsRandomSerials() || (!is_missing && !authority.HasUnknownSerial(node_name))) {
-    return absl::OkStatus();
+// Returns the nodes of `reports` that disagree with `expected` about a certificate.
+Names ListDisagreeingNodes(const ClusterDirectory& directory,
+                           const std::vector<NodeReport>& reports, const NodeAcceptance& expected) {
+  const auto is_complete = [&](const std::string& list) {
+    const NodeAcceptance actual(ParseNodeCertificates(list).value_or(v1::NodeCertificates()));
+    return std::ranges::includes(actual.GetEntries(), expected.GetEntries()) &&
+           std::ranges::all_of(reports, [&](const NodeReport& peer) {
+             return actual.Accepts(peer.status.credentials()) ||
+                    !expected.Accepts(peer.status.credentials());
+           });
+  };
+  std::map<std::string, bool> is_complete_by_list;
+  Names names;
+  for (const NodeReport& report : reports) {
+    const v1::CredentialStatus& credentials = report.status.credentials();
+    const auto [entry, is_new] = is_complete_by_list.try_emplace(credentials.revocation_list());
+    if (is_new) entry->second = is_complete(entry->first);
+    // A metadata node reports the trust_digest of its start. etcd ignores a list that it lacked
+    // then.
+    const v1::TlsFiles files = directory.GetNodeTlsFiles(report.description.name());
+    const bool has_no_list = credentials.trust_digest() ==
+                             ComputeDigest(ReadFile(files.authority_certificate()).value_or(""));
+    if (has_no_list || !entry->second || !expected.Accepts(credentials)) {
+      names.push_back(report.description.name());
+    }
   }
-  return MakeError(
-      ErrorCode::kFailedPrecondition,
-      fmt::format("{0} may have a serial number of an earlier release, and the cluster directory "
-                  "lacks its certificate; restore that certificate as nodes/{0}/identity.pem, or "
-                  "run `keylease cluster rotate-authority`",
-                  node_name));
+  return names;
 }
 
 }  // namespace
@@ -229,68 +243,26 @@ absl::StatusOr<bool> CollectRevocations(const ClusterDirectory& directory,
   return !reports.empty();
 }
 
-std::string FetchLatestRevocationList(const ClusterDirectory& directory) {
-  const auto parse_serials = [](const std::string& list) {
-    const auto serials = ParseRevocationList(list).value_or(std::vector<uint64_t>());
-    return std::set<uint64_t>(serials.begin(), serials.end());
-  };
-  const v1::TlsFiles files = directory.GetOperatorTlsFiles();
-  const std::string trusted = ReadFile(files.authority_certificate()).value_or("");
-  std::string latest_list = ReadFile(GetRevocationListPath(files)).value_or("");
-  std::set<std::string> lists = ReadNodeRevocationLists(
-      directory, FetchCredentialReports(directory, directory.GetNodes(Role::kCoordinator)));
-  std::erase_if(lists, [&](const auto& list) { return !IsRevocationListAuthentic(list, trusted); });
-  std::set<uint64_t> known_serials = parse_serials(latest_list);
-  for (const std::string& list : lists) {
-    std::set<uint64_t> serials = parse_serials(list);
-    if (!std::ranges::includes(serials, known_serials)) continue;
-    latest_list = list;
-    known_serials = std::move(serials);
-  }
-  // A restore ignores a list that a retired authority has signed.
-  if (!IsRevocationListAuthentic(latest_list, trusted)) known_serials.clear();
-  for (const std::string& list : lists) {
-    std::set<uint64_t> serials = parse_serials(list);
-    if (!std::ranges::includes(known_serials, serials)) latest_list += "\n" + list;
-    known_serials.merge(serials);
-  }
-  return latest_list;
-}
-
-absl::Status WriteNodeRevocationLists(const ClusterDirectory& directory) {
-  const Authority authority = directory.GetAuthority();
-  KL_ASSIGN_OR_RETURN(const std::set<uint64_t> revoked_serials, authority.ReadRevokedSerials());
-  if (revoked_serials.empty()) return absl::OkStatus();
-  for (const v1::NodeDescription& node : directory.GetNodes()) {
-    const v1::TlsFiles files = directory.GetNodeTlsFiles(node.name());
-    const std::string serial = ReadCredentialStatus(files).serial();
-    // The operator may have moved the node's files to its host.
-    if (serial.empty()) continue;
-    KL_RETURN_IF_ERROR(
-        revoked_serials.contains(ParseSerial(serial))
-            ? directory.RenewNodeCertificate(node.name(), kDefaultCertificateValidity)
-            : authority.WriteRevocationList(files));
-  }
-  return absl::OkStatus();
+absl::StatusOr<v1::Ledger> FetchLatestLedger(const ClusterDirectory& directory) {
+  return MergeAllCopies(directory,
+                        FetchCredentialReports(directory, directory.GetNodes(Role::kCoordinator)));
 }
 
 absl::Status RequireRevocationsOnHosts(const ClusterDirectory& directory) {
   if (directory.IsLocal()) return absl::OkStatus();
   const std::vector<NodeReport> reports = FetchCredentialReports(directory, directory.GetNodes());
   KL_RETURN_IF_ERROR(MergeNodeRevocations(directory, reports));
-  KL_ASSIGN_OR_RETURN(const auto revoked_serials, directory.GetAuthority().ReadRevokedSerials());
-  if (revoked_serials.empty()) return absl::OkStatus();
+  KL_ASSIGN_OR_RETURN(const auto nodes, directory.GetAuthority().ReadRevocationList());
+  const NodeAcceptance acceptance(nodes);
+  if (acceptance.GetEntries().empty()) return absl::OkStatus();
   KL_RETURN_IF_ERROR(WriteNodeRevocationLists(directory));
-  Names names;
-  for (const NodeReport& report : reports) {
-    if (AppliesRevocations(directory, report, revoked_serials)) continue;
-    names.push_back(report.description.name());
-  }
+  const Names names = ListDisagreeingNodes(directory, reports, acceptance);
   if (names.empty()) return absl::OkStatus();
   return MakeError(
       ErrorCode::kFailedPrecondition,
       fmt::format(
-          "these nodes accept or present a revoked certificate: {}; copy nodes/NAME/*.pem to "
+          "these nodes lack the revocation list or present a revoked certificate: {}; copy "
+          "nodes/NAME/*.pem to "
           "their hosts, restart the metadata nodes among them one at a time, and repeat this "
           "command after 10 s",
           fmt::join(names, ", ")));
@@ -301,7 +273,8 @@ absl::Status RenewClusterCertificates(const std::filesystem::path& cluster_path,
   KL_ASSIGN_OR_RETURN(const FileDescriptor lock, LockClusterDirectory(cluster_path));
   KL_ASSIGN_OR_RETURN(const ClusterDirectory directory, ClusterDirectory::Open(cluster_path));
   KL_RETURN_IF_ERROR(CollectRevocations(directory, directory.GetNodes()).status());
-  return directory.RenewCertificates(validity);
+  KL_RETURN_IF_ERROR(directory.RenewCertificates(validity));
+  return SynchronizeLedger(directory).status();
 }
 
 absl::StatusOr<RotationReport> RotateAuthority(const std::filesystem::path& cluster_path,
@@ -339,40 +312,30 @@ absl::StatusOr<RevocationReport> RevokeNode(const std::filesystem::path& cluster
   KL_RETURN_IF_ERROR(ValidateName("node name", node_name));
   KL_ASSIGN_OR_RETURN(const FileDescriptor lock, LockClusterDirectory(cluster_path));
   KL_ASSIGN_OR_RETURN(const ClusterDirectory directory, ClusterDirectory::Open(cluster_path));
-  const Authority authority = directory.GetAuthority();
-  KL_RETURN_IF_ERROR(
-      authority.RecordNodeCertificate(node_name, directory.GetNodeTlsFiles(node_name)));
-  const absl::StatusOr<v1::NodeDescription> node = directory.FindNode(node_name);
-  // The operator may have moved the node's files to its host.
-  if (authority.ListNodeSerials(node_name).empty() && !authority.HasUnknownSerial(node_name)) {
-    KL_RETURN_IF_ERROR(node.status());
-  }
   KL_RETURN_IF_ERROR(RequireCurrentRevocations(directory));
-  // An old copy of the directory cannot derive the random serial numbers of earlier releases.
-  if (node.ok() && directory.IsInitialized()) {
-    const absl::StatusOr<std::string> serial = FetchPresentedSerial(directory, *node);
-    if (serial.ok()) KL_RETURN_IF_ERROR(authority.RecordPresentedSerial(node_name, *serial));
-  }
-  RevocationReport report{.revoked_serials = authority.ListNodeSerials(node_name)};
-  KL_ASSIGN_OR_RETURN(const std::vector<std::string> serials,
-                      authority.ListPossibleNodeSerials(node_name, report.revoked_serials));
-  const absl::Status completeness = CheckSerialsAreKnown(directory, node_name);
-  if (report.revoked_serials.empty()) {
-    KL_RETURN_IF_ERROR(completeness);
-    report.revoked_serials = serials;
-  }
-  // Without the record of HasUnknownSerial, a new identity would hide the missing one from a
-  // repetition.
-  if (node.ok() && (completeness.ok() || authority.HasUnknownSerial(node_name))) {
-    KL_RETURN_IF_ERROR(
-        directory.RenewNodeCertificate(node_name, kDefaultCertificateValidity, serials));
+  KL_ASSIGN_OR_RETURN(v1::NodeCertificates nodes, AddNodeCertificates(directory, {}));
+  const absl::StatusOr<v1::NodeDescription> node = directory.FindNode(node_name);
+  if (!nodes.nodes().contains(node_name)) KL_RETURN_IF_ERROR(node.status());
+  v1::NodeCertificates revocation;
+  v1::CertificateSet& set = (*revocation.mutable_nodes())[node_name];
+  set.add_revoked_serials(ledger::GenerateBulkRevocation());
+  if (node.ok()) {
+    // It is the only certificate of the node that survives.
+    KL_ASSIGN_OR_RETURN(*set.add_certificates(),
+                        directory.RenewNodeCertificate(node_name, kDefaultCertificateValidity));
     // A local node then stays connected. One that fails to do so must not prevent its revocation.
     if (directory.IsLocal()) ApplyNodeFiles(cluster_path, launch).IgnoreError();
   }
-  KL_RETURN_IF_ERROR(authority.RevokeSerials(serials));
-  const auto pending_nodes = ApplyNodeFiles(cluster_path, launch);
-  KL_RETURN_IF_ERROR(completeness);
-  KL_ASSIGN_OR_RETURN(report.pending_nodes, pending_nodes);
+  // With the earlier bulk revocations, a merge into an older list keeps the new certificate.
+  set.mutable_revoked_serials()->MergeFrom((*nodes.mutable_nodes())[node_name].revoked_serials());
+  KL_ASSIGN_OR_RETURN(nodes, AddNodeCertificates(directory, revocation));
+  KL_RETURN_IF_ERROR(SynchronizeLedger(directory).status());
+  KL_RETURN_IF_ERROR(WriteNodeRevocationLists(directory));
+  RevocationReport report;
+  for (const std::string& entry : nodes.nodes().at(node_name).revoked_serials()) {
+    if (!IsBulkRevocation(entry)) report.revoked_serials.push_back(entry);
+  }
+  KL_ASSIGN_OR_RETURN(report.pending_nodes, ApplyNodeFiles(cluster_path, launch));
   return report;
 }
 

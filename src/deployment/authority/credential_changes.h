@@ -5,8 +5,9 @@
 // time, because etcd reads whom to trust only at its start. For several hosts they return the nodes
 // that the operator has to update.
 //
-// DIR may be an old copy, so each change first adds the nodes' revocation lists to that of DIR. On
-// several hosts, a rotation or revocation fails with UNAVAILABLE if no node responds.
+// DIR may be an old copy, so each change first merges the coordinators' ledgers and the nodes'
+// revocation lists. On several hosts, a rotation or revocation fails with UNAVAILABLE if no node
+// responds.
 #pragma once
 
 #include <chrono>
@@ -20,18 +21,14 @@
 
 namespace keylease::deployment {
 
-// Adds the revocations in the status of `nodes`, and those in nodes/, to the list of `directory`.
-// Returns whether one of `nodes` has responded. A shared lock of `directory` suffices.
+// Adds to the ledger and the revocation list of `directory` what `nodes`, the coordinators and
+// nodes/ have. Returns whether one of `nodes` has responded. A shared lock of `directory` suffices.
 absl::StatusOr<bool> CollectRevocations(const ClusterDirectory& directory,
                                         const std::vector<v1::NodeDescription>& nodes);
 
-// Returns PEM text with the revocations of `directory`, of nodes/ and of the coordinators, for
-// Authority::MergeRevocationLists. It has several lists if no single one has every entry. Unlike
-// CollectRevocations, it neither writes to `directory` nor needs the authority's key.
-std::string FetchLatestRevocationList(const ClusterDirectory& directory);
-
-// Writes the revocation list to each directory of nodes/, and replaces revoked certificates there.
-absl::Status WriteNodeRevocationLists(const ClusterDirectory& directory);
+// Returns the union of the ledgers and revocation lists of `directory` and of the coordinators.
+// Unlike CollectRevocations, it neither writes to `directory` nor needs the authority's key.
+absl::StatusOr<v1::Ledger> FetchLatestLedger(const ClusterDirectory& directory);
 
 // Collects and writes the revocation lists of a cluster on several hosts. Fails with
 // FAILED_PRECONDITION while a responding node lacks a revocation or has a revoked certificate. A
@@ -61,8 +58,8 @@ struct RevocationReport {
   std::vector<std::string> pending_nodes;
 };
 
-// Revokes every certificate that the node has had. If it is still in the topology, its directory
-// gets a new one.
+// Revokes every certificate that the node has had, listed or not. If it is still in the topology,
+// its directory gets a new one. etcd and the tenants refuse only the `revoked_serials`.
 absl::StatusOr<RevocationReport> RevokeNode(const std::filesystem::path& cluster_path,
                                             const std::string& node_name,
                                             const LaunchOptions& launch = {});

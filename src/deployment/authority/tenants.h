@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "deployment/authority/tenant_lookup.h"
 #include "deployment/authority/tenant_removal.h"
 #include "deployment/cluster_client.h"
 
@@ -15,10 +16,11 @@ namespace keylease::deployment {
 // With a `signing_request`, these write a certificate for the tenant's own key, which
 // client::InstallCertificate then joins with that key.
 
-// Registers a tenant and writes `client.json` and its certificate to `home`. Returns the
-// certificate's serial number. A repetition with the same `home` applies the fields that
-// `settings` has, but shortens no retention period, and keeps the certificate's role; for another
-// `home`, an existing tenant gives ALREADY_EXISTS. The settings of a call that issued no
+// Registers a tenant with a new identifier, and writes `client.json` and its certificate to `home`.
+// Returns the certificate's serial number. A repetition with the same `home` applies the fields
+// that `settings` has, but shortens no retention period, and keeps the certificate's role. For
+// another `home`, an existing tenant gives ALREADY_EXISTS. A tenant that a restore has lost is
+// created again if `home` or the ledger has it. The settings of a call that delivered no
 // certificate do not remain. Thread-safe.
 absl::StatusOr<std::string> CreateTenant(const ClusterClient& cluster, const std::string& name,
                                          const std::filesystem::path& home,
@@ -36,9 +38,13 @@ absl::StatusOr<std::string> IssueTenantCertificate(const ClusterClient& cluster,
                                                    std::optional<TenantRole> role = {},
                                                    const std::string& signing_request = "");
 
-// The unrevoked and unexpired certificates of a tenant. A deleted tenant has none. One that an old
-// copy of the directory lacks has only its `serial`, and counts until it is revoked.
-std::vector<CertificateInfo> ListValidCertificates(const ClusterDirectory& directory,
-                                                   const v1::TenantRecord& tenant);
+// Returns the identifier in the `client.json` of `home`.
+absl::StatusOr<std::string> ReadHomeTenantId(const std::filesystem::path& home);
+
+// The listed certificates of a tenant that are neither revoked, expired nor of a lost or retired
+// authority. A deleted tenant has none. One of an earlier release may have only its `serial`.
+std::vector<v1::ListedCertificate> ListValidCertificates(const ClusterDirectory& directory,
+                                                         const v1::Ledger& ledger,
+                                                         const v1::TenantRecord& tenant);
 
 }  // namespace keylease::deployment

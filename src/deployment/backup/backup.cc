@@ -433,7 +433,7 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
   index.set_format_version(kBackupVersion);
   index.set_start_unix_ms(absl::ToUnixMillis(absl::Now()));
   index.set_cluster_id(cluster.GetDirectory().GetClusterId());
-  index.set_node_revocation_list(FetchLatestRevocationList(cluster.GetDirectory()));
+  KL_ASSIGN_OR_RETURN(*index.mutable_ledger(), FetchLatestLedger(cluster.GetDirectory()));
   KL_ASSIGN_OR_RETURN(const v1::GetShardResponse first_shard, cluster.GetShard());
   // Without the identifiers, a restore makes every tenant replace its keys.
   if (const auto evidence = ReadGenerationEvidence(cluster.GetDirectory()); evidence.ok()) {

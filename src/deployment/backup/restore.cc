@@ -5,12 +5,15 @@
 #include "absl/algorithm/container.h"
 #include "base/format_version.h"
 #include "base/status.h"
-#include "deployment/authority/credential_changes.h"
-#include "deployment/authority/tenant_removal.h"
+#include "deployment/authority/directory_ledger.h"
+#include "deployment/authority/node_certificates.h"
+#include "deployment/authority/tenant_facts.h"
 #include "deployment/backup/backup.h"
+#include "deployment/backup/generation_evidence.h"
 #include "deployment/backup/restore_stores.h"
 #include "deployment/store_connection.h"
 #include "deployment/topology/local_cluster.h"
+#include "ledger/ledger.h"
 #include "runtime/blocking.h"
 
 namespace keylease::deployment {
@@ -146,7 +149,8 @@ absl::Status RestoreRunningNodes(const ClusterClient& cluster, const BackupConte
         "the cluster has data of its own; move the data directories of the stores and the metadata "
         "nodes away first");
   }
-  KL_RETURN_IF_ERROR(ReapplyTenantRemovals(cluster));
+  KL_RETURN_IF_ERROR(AddToLedger(directory, backup.GetIndex().ledger()).status());
+  KL_RETURN_IF_ERROR(ApplyLedger(cluster));
   KL_RETURN_IF_ERROR(FinishTenants(cluster, backup));
   return directory.IsLocal() ? directory.MarkRestoreAwaitingStart()
                              : directory.MarkRestoreFinished();
@@ -156,13 +160,14 @@ absl::Status RestoreRunningNodes(const ClusterClient& cluster, const BackupConte
 // list.
 absl::Status RestoreNodeRevocations(const ClusterDirectory& directory,
                                     const v1::BackupIndex& index) {
-  if (index.node_revocation_list().empty()) return absl::OkStatus();
-  const Authority authority = directory.GetAuthority();
-  KL_ASSIGN_OR_RETURN(const std::set<uint64_t> previous_serials, authority.ReadRevokedSerials());
-  KL_RETURN_IF_ERROR(authority.MergeRevocationLists({index.node_revocation_list()}));
+  KL_ASSIGN_OR_RETURN(const auto previous, directory.GetAuthority().ReadRevocationList());
+  v1::NodeCertificates nodes = MergeRevocationLists(directory, {index.node_revocation_list()});
+  ledger::MergeNodeCertificates(SelectNodeCertificates(directory, index.ledger()), nodes);
+  KL_ASSIGN_OR_RETURN(nodes, AddNodeCertificates(directory, nodes));
   KL_RETURN_IF_ERROR(WriteNodeRevocationLists(directory));
-  KL_ASSIGN_OR_RETURN(const std::set<uint64_t> serials, authority.ReadRevokedSerials());
-  if (directory.IsLocal() || serials == previous_serials) return absl::OkStatus();
+  if (directory.IsLocal() || ListRevocationEntries(nodes) == ListRevocationEntries(previous)) {
+    return absl::OkStatus();
+  }
   return MakeRefusal(
       "the backup has node revocations that the cluster directory lacked; copy each "
       "nodes/NAME/*.pem to its host, restart the running nodes, and repeat this command");
@@ -174,6 +179,21 @@ std::vector<std::string> GetNamesWithoutGateways(const ClusterDirectory& directo
     if (node.role() != GetRoleName(Role::kGateway)) names.push_back(node.name());
   }
   return names;
+}
+
+// Starts all nodes but the gateways. If a coordinator has lost its disk since the backup, every
+// copy of the ledger may lack a revocation, so the nodes first get new certificates.
+absl::Status StartLocalNodes(const LocalCluster& cluster, const v1::BackupIndex& index) {
+  const ClusterDirectory& directory = cluster.GetDirectory();
+  KL_RETURN_IF_ERROR(cluster.StartNodes(GetNamesWithoutGateways(directory)));
+  const absl::StatusOr<GenerationEvidence> evidence = ReadGenerationEvidence(directory);
+  if (evidence.ok() && std::ranges::equal(evidence->log_ids, index.generation_log_ids())) {
+    return absl::OkStatus();
+  }
+  KL_RETURN_IF_ERROR(SynchronizeLedger(directory).status());
+  KL_RETURN_IF_ERROR(cluster.StopAllNodes());
+  KL_RETURN_IF_ERROR(ReplaceAllNodeCertificates(directory));
+  return cluster.StartNodes(GetNamesWithoutGateways(directory));
 }
 
 }  // namespace
@@ -200,7 +220,7 @@ absl::StatusOr<v1::BackupIndex> RestoreCluster(const ClusterClient& cluster,
   }
   KL_ASSIGN_OR_RETURN(const auto local,
                       LocalCluster::Open(cluster.GetDirectory().GetPath(), launch));
-  absl::Status status = local->StartNodes(GetNamesWithoutGateways(cluster.GetDirectory()));
+  absl::Status status = StartLocalNodes(*local, index);
   if (status.ok()) status = RestoreRunningNodes(cluster, backup, launch.timeout);
   if (status.ok()) status = local->StartAllNodes();
   if (status.ok()) return index;

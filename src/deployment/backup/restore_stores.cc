@@ -11,7 +11,8 @@
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/status.h"
-#include "deployment/authority/retention_record.h"
+#include "deployment/authority/directory_ledger.h"
+#include "deployment/authority/tenant_facts.h"
 #include "deployment/backup/backup_markers.h"
 #include "deployment/backup/generation_evidence.h"
 #include "deployment/backup/group_histories.h"
@@ -174,9 +175,10 @@ absl::StatusOr<ChangedObjects> MakeChangedObjects(const ClusterDirectory& direct
     }
     return absl::OkStatus();
   }));
+  KL_ASSIGN_OR_RETURN(const v1::Ledger ledger, ReadLedger(directory));
   for (auto& [name, tenant] : copies_by_name) {
     if (tenant.location().state() == v1::TenantLocation::STUB) continue;
-    KL_RETURN_IF_ERROR(ExtendRetention(directory, tenant));
+    ExtendRetention(ledger, tenant);
     if (tenant.state() == v1::TENANT_STATE_ACTIVE) {
       tenant.set_is_restoring(true);
       tenant.set_restore_unix_ms(restore.start_unix_ms());
@@ -329,7 +331,7 @@ absl::Status RestoreFingerprints(const ClusterDirectory& directory,
 }  // namespace
 
 std::string GetBackupId(const v1::BackupIndex& index) {
-  return EncodeHex(ComputeDigest(index.SerializeAsString()));
+  return EncodeHex(ComputeDigest(SerializeDeterministically(index)));
 }
 
 absl::StatusOr<std::optional<v1::RestoreRecord>> FindRestoreRecord(const ClusterClient& cluster,

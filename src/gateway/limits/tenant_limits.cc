@@ -1,6 +1,6 @@
 #include "gateway/limits/tenant_limits.h"
 
-#include "net/serial_bound.h"
+#include "ledger/certificate_set.h"
 #include "runtime/combinators.h"
 
 namespace keylease::gateway {
@@ -22,6 +22,10 @@ constexpr std::chrono::seconds kConfirmationRetryInterval{1};
 
 uint64_t GetTransferCost(uint64_t byte_count) { return 1 + byte_count / kBytesPerCost; }
 
+ledger::CertificateState GetState(const Identity& caller, const v1::CertificateSet& set) {
+  return ledger::GetCertificateState(caller.serial, set.certificates(), set.revoked_serials());
+}
+
 }  // namespace
 
 TenantLimits::TenantLimits(Runtime& runtime, CoordinatorCheck check_at_coordinator)
@@ -36,14 +40,11 @@ TenantLimits::TenantLimits(Runtime& runtime, CoordinatorCheck check_at_coordinat
 void TenantLimits::Update(const v1::CoordinatorToGateway& message) {
   for (const auto& [tenant, settings] : message.tenants()) {
     rate_limiter_.SetQuota(tenant, settings.call_rate_quota());
-    Tenant updated{settings.weight(),
-                   settings.is_deleted(),
-                   {settings.revoked_serials().begin(), settings.revoked_serials().end()},
-                   FindRevocationBound(settings.revoked_serials()),
-                   FindRevocationEpoch(settings.revoked_serials())};
+    Tenant updated{settings.weight(), settings.is_deleted(), ledger::CopyCertificates(settings)};
     Tenant& known = settings_by_tenant_[tenant];
     const bool has_changed =
-        updated.is_deleted != known.is_deleted || updated.revoked_serials != known.revoked_serials;
+        updated.is_deleted != known.is_deleted ||
+        updated.certificates.SerializeAsString() != known.certificates.SerializeAsString();
     known = std::move(updated);
     if (has_changed) revocations_changed_.NotifyAll();
   }
@@ -53,29 +54,24 @@ absl::Status TenantLimits::CheckCertificate(const Identity& caller) const {
   const auto tenant = settings_by_tenant_.find(caller.name);
   if (tenant == settings_by_tenant_.end()) return absl::OkStatus();
   if (tenant->second.is_deleted) return MakeDeletedTenantError(caller.name, caller.serial);
-  return tenant->second.revoked_serials.contains(caller.serial) ||
-                 GetIssueUnixMilliseconds(caller.serial) < tenant->second.revocation_bound_unix_ms
+  return tenant->second.refused_serials.contains(caller.serial) ||
+                 GetState(caller, tenant->second.certificates) == ledger::CertificateState::kRevoked
              ? MakeRevokedCertificateError(caller.name, caller.serial)
              : absl::OkStatus();
 }
 
-std::string TenantLimits::FindRefusingEpoch(const Identity& caller) const {
+bool TenantLimits::IsUnlisted(const Identity& caller) const {
   const auto tenant = settings_by_tenant_.find(caller.name);
-  if (tenant == settings_by_tenant_.end()) return "";
-  const std::string& epoch = tenant->second.revocation_epoch;
-  return IsRevokedByBound(caller.serial, /*bound_unix_ms=*/0, epoch) ? epoch : "";
+  return caller.role == Role::kTenant && tenant != settings_by_tenant_.end() &&
+         GetState(caller, tenant->second.certificates) == ledger::CertificateState::kUnlisted;
 }
 
 Task<void> TenantLimits::ConfirmRevocation(const Identity& caller) {
-  const std::string epoch = FindRefusingEpoch(caller);
-  if (epoch.empty()) co_return;
+  if (!IsUnlisted(caller)) co_return;
   const absl::Status status = co_await check_at_coordinator_(caller);
-  // The verdict may precede an epoch that has arrived since.
-  if (!HasErrorCode(status, ErrorCode::kPermissionDenied) || FindRefusingEpoch(caller) != epoch) {
-    co_return;
-  }
-  // The tenant's next settings remove this entry.
-  settings_by_tenant_.at(caller.name).revoked_serials.insert(caller.serial);
+  // The verdict may precede a listing that has arrived since.
+  if (!HasErrorCode(status, ErrorCode::kPermissionDenied) || !IsUnlisted(caller)) co_return;
+  settings_by_tenant_.at(caller.name).refused_serials.insert(caller.serial);
   revocations_changed_.NotifyAll();
 }
 
@@ -89,7 +85,7 @@ Task<void> TenantLimits::ConfirmRevocationPeriodically(const Identity& caller) {
 Task<absl::Status> TenantLimits::WaitUntilRefused(const Identity& caller) {
   while (true) {
     KL_CO_RETURN_IF_ERROR(CheckCertificate(caller));
-    if (FindRefusingEpoch(caller).empty()) {
+    if (!IsUnlisted(caller)) {
       co_await revocations_changed_.Wait();
     } else {
       co_await WhenAny(runtime_, revocations_changed_.Wait(),

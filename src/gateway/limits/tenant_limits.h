@@ -32,8 +32,8 @@ class TenantLimits {
   // Fails with PERMISSION_DENIED if the caller's certificate is known to be revoked, or its tenant
   // to be deleted.
   absl::Status CheckCertificate(const Identity& caller) const;
-  // Stale settings may have an old epoch, which refuses valid certificates. So if the epoch refuses
-  // that of `caller`, this asks the coordinator, and CheckCertificate then applies its refusal.
+  // Stale settings lack new certificates. So if they do not list that of `caller`, this asks the
+  // coordinator, and CheckCertificate then applies its refusal.
   // `caller` must outlive the task.
   Task<void> ConfirmRevocation(const Identity& caller);
   // Returns the error of CheckCertificate once it has one, and calls ConfirmRevocation meanwhile.
@@ -68,13 +68,13 @@ class TenantLimits {
   struct Tenant {
     double weight = 0;
     bool is_deleted = false;
-    absl::flat_hash_set<std::string> revoked_serials;
-    uint64_t revocation_bound_unix_ms = 0;
-    std::string revocation_epoch;
+    v1::CertificateSet certificates;
+    // The unlisted ones that the coordinator has refused since these settings arrived.
+    absl::flat_hash_set<std::string> refused_serials;
   };
 
-  // Returns the tenant's epoch if it refuses the certificate of `caller`, or an empty string.
-  std::string FindRefusingEpoch(const Identity& caller) const;
+  // False if the settings of the caller's tenant have not arrived.
+  bool IsUnlisted(const Identity& caller) const;
   // Never finishes.
   Task<void> ConfirmRevocationPeriodically(const Identity& caller);
   double GetWeight(const std::string& tenant) const;

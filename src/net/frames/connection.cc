@@ -56,7 +56,8 @@ Task<absl::StatusOr<Connection>> Authenticate(std::unique_ptr<Stream> stream) {
   if (!peer) {
     co_return MakeError(ErrorCode::kUnavailable, "the peer's certificate has no Keylease identity");
   }
-  co_return Connection{std::move(stream), *std::move(peer), certificate.expiry_unix_ms};
+  co_return Connection{std::move(stream), *std::move(peer), certificate.expiry_unix_ms,
+                       certificate.revocation_ids};
 }
 
 Task<absl::StatusOr<Connection>> SendClientHello(Runtime& runtime, Endpoint server, bool is_probe) {

@@ -33,6 +33,7 @@ struct Connection {
   std::unique_ptr<Stream> stream;
   Identity peer;
   uint64_t peer_expiry_unix_ms = 0;
+  std::vector<uint64_t> peer_revocation_ids;
   // Only at the server's end. See Runtime::GetInstanceId.
   uint64_t peer_instance_id = 0;
 };

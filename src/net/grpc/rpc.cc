@@ -45,18 +45,21 @@ class ServerVerifier final : public grpc::experimental::ExternalCertificateVerif
   bool Verify(Request* request, std::function<void(grpc::Status)> /*callback*/,
               grpc::Status* status) override {
     const std::vector<grpc::string_ref> uris = request->uri_names();
-    *status = ToGrpcStatus(
-        CheckServer(uris.empty() ? "" : std::string_view(uris[0].data(), uris[0].size())));
+    const auto get_uri = [&](size_t index) {
+      return index < uris.size() ? std::string_view(uris[index].data(), uris[index].size()) : "";
+    };
+    *status = ToGrpcStatus(CheckServer(get_uri(0), ParseRevocationIds(get_uri(1))));
     return true;
   }
   void Cancel(Request* /*request*/) override {}
 
  private:
-  absl::Status CheckServer(std::string_view identity_uri) const {
+  absl::Status CheckServer(std::string_view identity_uri,
+                           std::span<const uint64_t> revocation_ids) const {
     KL_RETURN_IF_ERROR(CheckServerIdentity(expected_, identity_uri));
     // A tenant's process has no CredentialMonitor.
     KL_RETURN_IF_ERROR(LoadRevocationList(files_));
-    return CheckNodeIsNotRevoked(*ParseIdentityUri(identity_uri));
+    return CheckNodeIsNotRevoked(*ParseIdentityUri(identity_uri), revocation_ids);
   }
 
   const Endpoint expected_;
@@ -66,6 +69,7 @@ class ServerVerifier final : public grpc::experimental::ExternalCertificateVerif
 struct ClientCertificate {
   uint64_t expiry_unix_ms = 0;
   std::string issuer;
+  std::vector<uint64_t> revocation_ids;
 };
 
 // Parsing a certificate takes longer than a small call, so each thread keeps the results. The
@@ -86,7 +90,8 @@ absl::StatusOr<const ClientCertificate*> GetClientCertificate(const grpc::AuthCo
   }
   if (certificates_by_pem.size() == kMaxCachedCount) certificates_by_pem.clear();
   ClientCertificate& certificate = certificates_by_pem[pem];
-  certificate = {static_cast<uint64_t>(parsed[0].expiry_unix_s) * 1000, parsed[0].issuer};
+  certificate = {static_cast<uint64_t>(parsed[0].expiry_unix_s) * 1000, parsed[0].issuer,
+                 parsed[0].revocation_ids};
   return &certificate;
 }
 
@@ -284,7 +289,7 @@ absl::StatusOr<Identity> Authorize(const grpc::ServerContextBase& context,
       if (identity->role == Role::kTenant) {
         RecordTenantCertificate(*identity, expiry_unix_ms, now_unix_ms);
       } else {
-        KL_RETURN_IF_ERROR(CheckNodeIsNotRevoked(*identity));
+        KL_RETURN_IF_ERROR(CheckNodeIsNotRevoked(*identity, certificate->revocation_ids));
       }
       return *std::move(identity);
     }

@@ -117,9 +117,13 @@ PeerCertificate DescribeCertificate(const X509* certificate) {
     const GENERAL_NAME* name = sk_GENERAL_NAME_value(names.get(), index);
     if (name->type != GEN_URI) continue;
     const ASN1_IA5STRING* uri = name->d.uniformResourceIdentifier;
-    peer.identity_uri.assign(reinterpret_cast<const char*>(ASN1_STRING_get0_data(uri)),
-                             ASN1_STRING_length(uri));
-    break;
+    const std::string_view text(reinterpret_cast<const char*>(ASN1_STRING_get0_data(uri)),
+                                ASN1_STRING_length(uri));
+    if (peer.identity_uri.empty()) {
+      peer.identity_uri = text;
+    } else {
+      peer.revocation_ids = ParseRevocationIds(text);
+    }
   }
   return peer;
 }
@@ -201,10 +205,14 @@ bool TlsSession::HasUnsentCiphertext() const { return BIO_ctrl_pending(network_b
 absl::Status TlsSession::CheckPeerIsNotRevoked() {
   const size_t revocation_version = GetRevocationVersion();
   if (revocation_version == checked_revocation_version_) return absl::OkStatus();
-  const X509* const certificate = SSL_get0_peer_certificate(ssl_.get());
+  X509* const certificate = SSL_get0_peer_certificate(ssl_.get());
   uint64_t serial = 0;
   ASN1_INTEGER_get_uint64(&serial, X509_get0_serialNumber(certificate));
-  if (IsSerialRevoked(serial)) {
+  // Only the certificate of a node can authenticate a server.
+  const bool is_node = (X509_get_extended_key_usage(certificate) & XKU_SSL_SERVER) != 0;
+  if (IsSerialRevoked(serial) ||
+      (is_node &&
+       !IsAcceptedByNodeListing(serial, DescribeCertificate(certificate).revocation_ids))) {
     return MakeError(ErrorCode::kUnavailable,
                      fmt::format("the peer's certificate {:x} is revoked", serial));
   }

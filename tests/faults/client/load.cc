@@ -12,6 +12,7 @@
 #include "deployment/store_connection.h"
 #include "runtime/blocking.h"
 #include "tenancy/object_names.h"
+#include "tenancy/tenant_id.h"
 
 namespace keylease::faults {
 namespace {
@@ -151,6 +152,7 @@ void Load::CreateTenants() {
     event["certificate"] = RequireValue(
         deployment::CreateTenant(*cluster_, definition.name, home_directory, definition.settings));
     History::EndEvent(event, absl::OkStatus());
+    event["tenant_id"] = RequireValue(deployment::ReadHomeTenantId(home_directory));
     event["submission_window_s"] = definition.settings.submission_window_s();
     event["result_quota_bytes"] = definition.settings.result_quota_bytes();
     event["input_quota_bytes"] = definition.settings.input_quota_bytes();
@@ -247,7 +249,7 @@ void Load::RetryRetainedBatch(Random& random) {
   const Submission submission =
       retained_submissions_[DrawInteger(random, 0, retained_submissions_.size() - 1)];
   lock.unlock();
-  RecordedTenant& tenant = GetTenant(submission.job->header.identity().tenant());
+  RecordedTenant& tenant = GetTenant(GetNameOfTenant(submission.job->header.identity().tenant()));
   if (tenant.Submit(submission)) tenant.WaitForOutcome(*submission.job);
   if (DrawEvent(random, 0.2)) tenant.Delete(*submission.job);
 }
@@ -371,7 +373,7 @@ void Load::AuditJobs() {
   WaitUntilArchived();
   VisitIndexes(retained_submissions_.size(), [&](size_t index) {
     const Submission& submission = retained_submissions_[index];
-    GetTenant(submission.job->header.identity().tenant()).Submit(submission);
+    GetTenant(GetNameOfTenant(submission.job->header.identity().tenant())).Submit(submission);
   });
   light_traffic_->SubmitRetainedBatches();
   Random random = MakeRandom();

@@ -23,9 +23,9 @@ class Administration:
     def run_lifecycle(self) -> None:
         name_index, deletion_count = divmod(len(self._lifecycles), KEPT_TENANT_PERIOD)
         name = f"clinic-{name_index}"
-        tenant_id = f"{name}~{deletion_count + 1}" if deletion_count > 0 else name
+        label = f"{name}~{deletion_count + 1}" if deletion_count > 0 else name
         directory = self._directory / str(len(self._lifecycles))
-        lifecycle = Lifecycle(self.commands, directory, tenant_id, self._generator)
+        lifecycle = Lifecycle(self.commands, directory, label, self._generator)
         self._lifecycles.append(lifecycle)
         lifecycle.run_commands()
         self.record_audit_log("audit_excerpt", "--tenant", name)

@@ -133,9 +133,25 @@ class History:
         return times
 
 
+def replace_tenant_ids(calls: list[Event]) -> None:
+    """Gives each tenant the label that the check chose before its random identifier existed."""
+    labels = {
+        call["tenant_id"]: call["tenant"]
+        for call in calls
+        if call["operation"] in ("create_tenant", "identify_tenant")
+    }
+    for call in calls:
+        if call["operation"] == "tenant_storage":
+            call["tenant"] = labels.get(call["tenant"], call["tenant"])
+        elif call["operation"] in ("audit_log", "audit_excerpt", "usage"):
+            for entry in call.get("events", []) + call.get("tenants", []):
+                entry["tenant_id"] = labels.get(entry["tenant_id"], entry["tenant_id"])
+
+
 def read_history(directory: Path) -> History:
     injector_events = read_events(directory / INJECTOR_LOG_NAME)
     calls = read_events(directory / CLIENT_HISTORY_NAME) + read_events(directory / COMMAND_LOG_NAME)
+    replace_tenant_ids(calls)
     restore_time = get_first_end([e for e in injector_events if e["operation"] == "empty_cluster"])
     earlier_calls = [call for call in calls if call["end"] < restore_time]
     history = History(earlier_calls + injector_events, has_injector_log=bool(injector_events))

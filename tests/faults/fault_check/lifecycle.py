@@ -29,16 +29,17 @@ class Home:
 
 class Lifecycle:
     def __init__(
-        self, commands: CommandRunner, directory: Path, tenant_id: str, generator: random.Random
+        self, commands: CommandRunner, directory: Path, label: str, generator: random.Random
     ) -> None:
-        """`tenant_id` is NAME, or NAME~N for the Nth tenant of that name."""
+        """`label` is NAME, or NAME~N for the Nth tenant of that name."""
         # Commands whose answer must never change: reads of jobs, and refusals of certificates.
         self.job_checks: list[Callable[[], object]] = []
         self.removal_checks: list[Callable[[], object]] = []
         self._commands = commands
         self._directory = directory
-        self._tenant_id = tenant_id
-        self._name = tenant_id.partition("~")[0]
+        self._label = label
+        self._tenant_id = ""
+        self._name = label.partition("~")[0]
         self._generator = generator
         self._weights = [generator.uniform(-0.5, 0.5) for _ in COLUMNS]
         self._homes: list[Home] = []
@@ -83,7 +84,7 @@ class Lifecycle:
         self, home: Home | None, action: str, target: str, *, is_required: bool = True
     ) -> AuditEntry:
         certificate = home.certificate if home else "operator"
-        return AuditEntry(self._tenant_id, certificate, action, target, is_required)
+        return AuditEntry(self._label, certificate, action, target, is_required)
 
     def _run_as_tenant(self, home: Home, name: str, *arguments: object, **options: Any) -> Event:
         return self._commands.run_command(name, *arguments, "--home", home.directory, **options)
@@ -104,6 +105,13 @@ class Lifecycle:
             *(self._name, "--home", directory, *arguments),
             audit_entries=[*entries, self._make_entry(None, "issue_certificate", "{serial}")],
         )
+        if not self._tenant_id:
+            self._tenant_id = output["tenant_id"]
+            self._commands.log.append_event(
+                "identify_tenant", tenant=self._label, tenant_id=self._tenant_id
+            )
+        description = f"the identifier in the {home_name} certificate of {self._label}"
+        self._commands.record_comparison("G5", description, output["tenant_id"], self._tenant_id)
         self._homes.append(Home(directory, output["serial"]))
         return self._homes[-1]
 
@@ -314,7 +322,7 @@ class Lifecycle:
         tenants = self._run_as_operator("tenant list")["tenants"]
         if any(tenant["tenant_id"] == self._tenant_id for tenant in tenants):
             return
-        self._commands.log.append_event("missing_tenant", tenant=self._tenant_id)
+        self._commands.log.append_event("missing_tenant", tenant=self._label)
         for home in self._homes:
             self._run_as_tenant(home, "job list", promise="G5", expected_code="NOT_FOUND")
         self._run_as_operator("tenant create", self._name, "--home", self._homes[0].directory)

@@ -1,4 +1,4 @@
-// The key generations, restrictions and retention periods that any coordinator has acknowledged.
+// A coordinator's copy of the ledger (src/ledger/ledger.h).
 #pragma once
 
 #include <filesystem>
@@ -13,20 +13,19 @@
 
 namespace keylease::coordinator {
 
-// Each coordinator keeps a copy beside its generation log. An entry is added only once the tenant's
-// record is durable, so a record that lacks it has been rolled back, as by the undoing of a
-// restore. Unlike the generation log, it proves nothing by an absence, so every copy stays valid.
-//
-// A new entry is sent to all coordinators, and one that starts reads those of all. Not thread-safe.
-class AcknowledgedKeyLog {
+// The file is beside the generation log. A generation or retention period is added only once the
+// tenant's record is durable, so a record that lacks it has been rolled back, as by the undoing of
+// a restore. Such an entry is sent to all coordinators, and one that starts reads the copies of
+// all. The operator's commands add the other facts to each coordinator. Not thread-safe.
+class LedgerReplica {
  public:
-  AcknowledgedKeyLog(Runtime& runtime, const v1::NodeConfig& config);
+  LedgerReplica(Runtime& runtime, const v1::NodeConfig& config);
 
-  const v1::AcknowledgedKeys& GetEntries() const { return entries_; }
+  const v1::Ledger& GetLedger() const { return ledger_; }
   // Finishes once the file has been read, and every coordinator has responded or a few seconds have
   // passed since the construction.
   Task<void> WaitUntilLoaded();
-  // Finishes when GetEntries() has changed.
+  // Finishes when GetLedger() has changed.
   Task<void> WaitForChange() { co_await changed_.Wait(); }
 
   // Finishes once this node's disk has the entry, has refused it, or has timed out.
@@ -34,28 +33,32 @@ class AcknowledgedKeyLog {
                           v1::KeyRestrictions restrictions);
   // The same for the retention periods of `tenant`.
   Task<void> RecordRetention(const v1::TenantRecord& tenant);
-  // Handles `add_acknowledged_keys` and `read_acknowledged_keys`.
+  // The same for `source`. Returns the result, or an empty ledger if `source` is of another
+  // cluster.
+  Task<v1::Ledger> MergeAndSave(v1::Ledger source);
+  // Handles `merge_ledger` and `read_ledger`.
   Task<v1::ShardResponse> HandleRequest(v1::ShardRequest request);
 
  private:
-  Task<void> RecordEntry(std::string tenant, v1::AcknowledgedKeys::Tenant entry);
+  Task<void> RecordEntry(std::string tenant, v1::Ledger::Tenant entry);
   // Ignores the entries of another cluster.
-  void MergeEntries(const v1::AcknowledgedKeys& source);
+  void MergeEntries(const v1::Ledger& source);
   Task<void> LoadAndSaveFile();
   Task<void> FetchEntries(net::Channel& channel);
   Task<void> SendEntry(net::Channel& channel, v1::ShardRequest request);
   Task<void> WaitUntilRead();
   Task<void> WaitUntilWritten(uint64_t revision);
+  Task<void> WaitForPendingWrite();
   Task<void> WaitUntilFetched();
 
   Runtime& runtime_;
   const std::filesystem::path path_;
   const TimePoint fetch_deadline_;
-  v1::AcknowledgedKeys entries_;
+  v1::Ledger ledger_;
   std::list<net::Channel> channels_;
   size_t fetched_count_ = 0;
   bool is_file_loaded_ = false;
-  // Counts the changes of `entries_`, and those that the last write included.
+  // Counts the changes of `ledger_`, and those that the last write included.
   uint64_t revision_ = 0;
   uint64_t written_revision_ = 0;
   TimePoint write_deadline_;

@@ -1,17 +1,13 @@
-#include "coordinator/acknowledged_key_log.h"
+#include "coordinator/ledger_replica.h"
 
 #include <sys/stat.h>
 
-#include <algorithm>
-
-#include "base/digest.h"
 #include "base/file_io.h"
-#include "base/format_version.h"
 #include "base/logging.h"
+#include "ledger/ledger.h"
+#include "migration/ledger_conversion.h"
 #include "net/node.h"
 #include "runtime/combinators.h"
-#include "tenancy/key_restrictions.h"
-#include "tenancy/retention_period.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -26,22 +22,18 @@ std::filesystem::path GetLogPath(const v1::NodeConfig& config) {
   const std::filesystem::path directory = config.generation_log_directory().empty()
                                               ? config.data_directory()
                                               : config.generation_log_directory();
-  return directory / "acknowledged-keys";
+  return directory / "ledger";
 }
 
-// The file has the message, followed by its SHA-256.
-absl::StatusOr<v1::AcknowledgedKeys> ReadEntries(const std::filesystem::path& path) {
-  KL_ASSIGN_OR_RETURN(const std::string file, ReadFile(path));
-  const std::string_view bytes(file.data(), file.size() - std::min(file.size(), kDigestSize));
-  if (!file.ends_with(ComputeDigest(bytes))) {
-    return MakeError(ErrorCode::kDataLoss, path.string() + " is corrupt");
-  }
-  return ParseVersioned<v1::AcknowledgedKeys, kAcknowledgedKeysVersion>(path.string(), bytes);
+absl::StatusOr<v1::Ledger> ReadEntries(const std::filesystem::path& path) {
+  absl::StatusOr<v1::Ledger> stored = ledger::ReadLedgerFile(path);
+  if (!HasErrorCode(stored.status(), ErrorCode::kNotFound)) return stored;
+  return ledger::ReadLedgerFile(path.parent_path() / migration::kAcknowledgedKeysFile);
 }
 
-absl::Status WriteEntries(const std::filesystem::path& path, const std::string& bytes) {
+absl::Status WriteEntries(const std::filesystem::path& path, const v1::Ledger& entries) {
   KL_RETURN_IF_ERROR(CreateDirectories(path.parent_path(), S_IRWXU));
-  return WriteFileAtomically(path, bytes + ComputeDigest(bytes), kPrivateFileMode);
+  return ledger::WriteLedgerFile(path, entries);
 }
 
 // Repeats the call until the coordinator responds.
@@ -61,12 +53,11 @@ Task<v1::ShardResponse> CallCoordinator(Runtime& runtime, net::Channel& channel,
 
 }  // namespace
 
-AcknowledgedKeyLog::AcknowledgedKeyLog(Runtime& runtime, const v1::NodeConfig& config)
+LedgerReplica::LedgerReplica(Runtime& runtime, const v1::NodeConfig& config)
     : runtime_(runtime),
       path_(GetLogPath(config)),
       fetch_deadline_(runtime.GetTime() + kFetchTimeout) {
-  entries_.set_format_version(kAcknowledgedKeysVersion);
-  entries_.set_cluster_id(config.cluster_id());
+  ledger_.set_cluster_id(config.cluster_id());
   tasks_.Spawn(LoadAndSaveFile());
   for (const v1::NodeDescription& node : GetPeers(config, Role::kCoordinator)) {
     if (node.name() == config.node().name()) continue;
@@ -74,121 +65,115 @@ AcknowledgedKeyLog::AcknowledgedKeyLog(Runtime& runtime, const v1::NodeConfig& c
   }
 }
 
-Task<void> AcknowledgedKeyLog::WaitUntilLoaded() {
+Task<void> LedgerReplica::WaitUntilLoaded() {
   co_await WhenAny(runtime_, WaitUntilRead(), runtime_.Sleep(kDiskTimeout));
   if (runtime_.GetTime() >= fetch_deadline_) co_return;
   co_await WhenAny(runtime_, WaitUntilFetched(),
                    runtime_.Sleep(fetch_deadline_ - runtime_.GetTime()));
 }
 
-Task<void> AcknowledgedKeyLog::WaitUntilRead() {
+Task<void> LedgerReplica::WaitUntilRead() {
   while (!is_file_loaded_) co_await progressed_.Wait();
 }
 
-Task<void> AcknowledgedKeyLog::WaitUntilWritten(uint64_t revision) {
+Task<void> LedgerReplica::WaitUntilWritten(uint64_t revision) {
   while (written_revision_ < revision) co_await progressed_.Wait();
 }
 
-Task<void> AcknowledgedKeyLog::WaitUntilFetched() {
+Task<void> LedgerReplica::WaitUntilFetched() {
   while (fetched_count_ < channels_.size()) co_await progressed_.Wait();
 }
 
-Task<void> AcknowledgedKeyLog::RecordCommit(std::string tenant, uint64_t generation,
-                                            v1::KeyRestrictions restrictions) {
-  v1::AcknowledgedKeys::Tenant entry;
+Task<void> LedgerReplica::RecordCommit(std::string tenant, uint64_t generation,
+                                       v1::KeyRestrictions restrictions) {
+  v1::Ledger::Tenant entry;
   entry.set_generation(generation);
   *entry.mutable_key_restrictions() = std::move(restrictions);
   return RecordEntry(std::move(tenant), std::move(entry));
 }
 
-Task<void> AcknowledgedKeyLog::RecordRetention(const v1::TenantRecord& tenant) {
-  v1::AcknowledgedKeys::Tenant entry;
+Task<void> LedgerReplica::RecordRetention(const v1::TenantRecord& tenant) {
+  v1::Ledger::Tenant entry;
   entry.set_retention_revision(tenant.retention_revision());
   entry.set_retention_s(tenant.settings().retention_s());
   entry.set_audit_retention_s(tenant.settings().audit_retention_s());
   return RecordEntry(tenant.name(), std::move(entry));
 }
 
-Task<void> AcknowledgedKeyLog::RecordEntry(std::string tenant, v1::AcknowledgedKeys::Tenant entry) {
+Task<void> LedgerReplica::RecordEntry(std::string tenant, v1::Ledger::Tenant entry) {
   v1::ShardRequest request;
-  v1::AcknowledgedKeys& added = *request.mutable_add_acknowledged_keys();
-  added.set_cluster_id(entries_.cluster_id());
+  v1::Ledger& added = *request.mutable_merge_ledger();
+  added.set_cluster_id(ledger_.cluster_id());
   (*added.mutable_tenants())[tenant] = std::move(entry);
   const uint64_t previous_revision = revision_;
   MergeEntries(added);
   if (revision_ != previous_revision) {
     for (net::Channel& channel : channels_) tasks_.Spawn(SendEntry(channel, request));
   }
+  co_await WaitForPendingWrite();
+}
+
+Task<v1::Ledger> LedgerReplica::MergeAndSave(v1::Ledger source) {
+  if (source.cluster_id() != ledger_.cluster_id()) co_return v1::Ledger();
+  co_await WaitUntilRead();
+  MergeEntries(source);
+  co_await WaitForPendingWrite();
+  co_return ledger_;
+}
+
+Task<void> LedgerReplica::WaitForPendingWrite() {
   // A repeated request does not restart the timeout.
   if (runtime_.GetTime() >= write_deadline_) co_return;
   co_await WhenAny(runtime_, WaitUntilWritten(revision_),
                    runtime_.Sleep(write_deadline_ - runtime_.GetTime()));
 }
 
-Task<v1::ShardResponse> AcknowledgedKeyLog::HandleRequest(v1::ShardRequest request) {
+Task<v1::ShardResponse> LedgerReplica::HandleRequest(v1::ShardRequest request) {
   co_await WaitUntilRead();
-  MergeEntries(request.add_acknowledged_keys());
+  MergeEntries(request.merge_ledger());
   v1::ShardResponse response;
-  if (request.read_acknowledged_keys()) *response.mutable_acknowledged_keys() = entries_;
+  if (request.read_ledger()) *response.mutable_ledger() = ledger_;
   co_return response;
 }
 
-void AcknowledgedKeyLog::MergeEntries(const v1::AcknowledgedKeys& source) {
-  if (source.cluster_id() != entries_.cluster_id()) return;
-  bool is_changed = false;
-  for (const auto& [tenant, added] : source.tenants()) {
-    v1::AcknowledgedKeys::Tenant& entry = (*entries_.mutable_tenants())[tenant];
-    is_changed |= added.generation() > entry.generation();
-    entry.set_generation(std::max(entry.generation(), added.generation()));
-    is_changed |=
-        MergeCommittedRestrictions(added.key_restrictions(), *entry.mutable_key_restrictions());
-    if (added.retention_revision() > entry.retention_revision()) {
-      entry.set_retention_revision(added.retention_revision());
-      entry.set_retention_s(added.retention_s());
-      entry.set_audit_retention_s(added.audit_retention_s());
-      is_changed = true;
-    } else if (added.retention_revision() == entry.retention_revision()) {
-      is_changed |= ExtendPeriods(added, entry);
-    }
-  }
-  if (!is_changed) return;
+void LedgerReplica::MergeEntries(const v1::Ledger& source) {
+  if (source.cluster_id() != ledger_.cluster_id() || !ledger::MergeLedger(source, ledger_)) return;
   ++revision_;
   write_deadline_ = runtime_.GetTime() + kDiskTimeout;
   changed_.NotifyAll();
 }
 
-Task<void> AcknowledgedKeyLog::LoadAndSaveFile() {
+Task<void> LedgerReplica::LoadAndSaveFile() {
   const auto stored =
       co_await RunOnPool(runtime_, Pool::kDisk, std::bind_front(ReadEntries, path_));
   if (stored.ok()) {
     MergeEntries(*stored);
   } else if (!HasErrorCode(stored.status(), ErrorCode::kNotFound)) {
-    LogEvent(LogLevel::kWarning, "acknowledged_keys_unreadable", {{"error", stored.status()}});
+    LogEvent(LogLevel::kWarning, "ledger_unreadable", {{"error", stored.status()}});
   }
   is_file_loaded_ = true;
   while (true) {
     progressed_.NotifyAll();
     while (written_revision_ == revision_) co_await changed_.Wait();
     const uint64_t revision = revision_;
-    const absl::Status status = co_await RunOnPool(
-        runtime_, Pool::kDisk, std::bind_front(WriteEntries, path_, entries_.SerializeAsString()));
+    const absl::Status status =
+        co_await RunOnPool(runtime_, Pool::kDisk, std::bind_front(WriteEntries, path_, ledger_));
     // The other coordinators have the entries too, and the next change repeats the write.
-    if (!status.ok())
-      LogEvent(LogLevel::kWarning, "acknowledged_keys_unsaved", {{"error", status}});
+    if (!status.ok()) LogEvent(LogLevel::kWarning, "ledger_unsaved", {{"error", status}});
     written_revision_ = revision;
   }
 }
 
-Task<void> AcknowledgedKeyLog::FetchEntries(net::Channel& channel) {
+Task<void> LedgerReplica::FetchEntries(net::Channel& channel) {
   v1::ShardRequest request;
-  request.set_read_acknowledged_keys(true);
-  MergeEntries((co_await CallCoordinator(runtime_, channel, request)).acknowledged_keys());
+  request.set_read_ledger(true);
+  MergeEntries((co_await CallCoordinator(runtime_, channel, request)).ledger());
   ++fetched_count_;
   progressed_.NotifyAll();
 }
 
 // A coordinator that is down for longer reads the entry when it starts.
-Task<void> AcknowledgedKeyLog::SendEntry(net::Channel& channel, v1::ShardRequest request) {
+Task<void> LedgerReplica::SendEntry(net::Channel& channel, v1::ShardRequest request) {
   co_await WhenAny(runtime_, IgnoreResult(CallCoordinator(runtime_, channel, std::move(request))),
                    runtime_.Sleep(std::chrono::minutes(1)));
 }

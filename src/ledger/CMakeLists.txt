@@ -1,0 +1,1 @@
+keylease_add_library(ledger keylease_migration keylease_net)

@@ -1,0 +1,100 @@
+#include "ledger/ledger.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/deterministic_serialization.h"
+#include "base/digest.h"
+#include "base/file_io.h"
+#include "base/format_version.h"
+#include "base/identifiers.h"
+#include "base/status.h"
+#include "ledger/certificate_set.h"
+#include "tenancy/key_restrictions.h"
+#include "tenancy/retention_period.h"
+
+namespace keylease::ledger {
+namespace {
+
+template <typename Value>
+bool MergeMap(const google::protobuf::Map<std::string, Value>& source,
+              google::protobuf::Map<std::string, Value>& target,
+              bool (*merge_value)(const Value&, Value&)) {
+  const size_t previous_size = target.size();
+  bool is_changed = false;
+  for (const auto& [key, value] : source) is_changed |= merge_value(value, target[key]);
+  return is_changed || target.size() != previous_size;
+}
+
+// The later revision decides. Two histories may have given one revision different periods.
+bool MergeRetention(const v1::Ledger::Tenant& source, v1::Ledger::Tenant& target) {
+  if (source.retention_revision() < target.retention_revision()) return false;
+  if (source.retention_revision() == target.retention_revision()) {
+    return ExtendPeriods(source, target);
+  }
+  target.set_retention_revision(source.retention_revision());
+  target.set_retention_s(source.retention_s());
+  target.set_audit_retention_s(source.audit_retention_s());
+  return true;
+}
+
+bool MergeWithdrawal(const v1::Ledger::Withdrawal& source, v1::Ledger::Withdrawal& target) {
+  // The first withdrawal counts, so that a repetition spares later publications.
+  const auto get_order = [](const v1::Ledger::Withdrawal& withdrawal) {
+    return std::tuple(withdrawal.is_republished(), !withdrawal.digest().empty(),
+                      ~withdrawal.withdrawn_unix_ms());
+  };
+  if (get_order(source) <= get_order(target)) return false;
+  target = source;
+  return true;
+}
+
+}  // namespace
+
+bool MergeTenantFacts(const v1::Ledger::Tenant& source, v1::Ledger::Tenant& target) {
+  const auto get_scalars = [&] {
+    return std::tuple(target.generation(), target.has_submit_certificate(), target.is_deleted());
+  };
+  const auto previous_scalars = get_scalars();
+  target.set_generation(std::max(target.generation(), source.generation()));
+  target.set_has_submit_certificate(target.has_submit_certificate() ||
+                                    source.has_submit_certificate());
+  target.set_is_deleted(target.is_deleted() || source.is_deleted());
+  bool is_changed = get_scalars() != previous_scalars;
+  is_changed |=
+      MergeCommittedRestrictions(source.key_restrictions(), *target.mutable_key_restrictions());
+  is_changed |= MergeRetention(source, target);
+  is_changed |= MergeCertificates(source.certificate_set(), *target.mutable_certificate_set());
+  return is_changed;
+}
+
+bool MergeNodeCertificates(const v1::NodeCertificates& source, v1::NodeCertificates& target) {
+  return MergeMap(source.nodes(), *target.mutable_nodes(),
+                  &MergeCertificates<v1::CertificateSet, v1::CertificateSet>);
+}
+
+bool MergeLedger(const v1::Ledger& source, v1::Ledger& target) {
+  bool is_changed = MergeMap(source.tenants(), *target.mutable_tenants(), MergeTenantFacts);
+  is_changed |= MergeMap(source.nodes_by_authority(), *target.mutable_nodes_by_authority(),
+                         MergeNodeCertificates);
+  is_changed |= MergeMap(source.withdrawals(), *target.mutable_withdrawals(), MergeWithdrawal);
+  return is_changed;
+}
+
+// The file has the message, followed by its SHA-256.
+absl::StatusOr<v1::Ledger> ReadLedgerFile(const std::filesystem::path& path) {
+  KL_ASSIGN_OR_RETURN(const std::string file, ReadFile(path));
+  const std::string_view bytes(file.data(), file.size() - std::min(file.size(), kDigestSize));
+  if (!file.ends_with(ComputeDigest(bytes))) {
+    return MakeError(ErrorCode::kDataLoss, QuoteText(path.string()) + " is corrupt");
+  }
+  return ParseVersioned<v1::Ledger, kLedgerVersion>(QuoteText(path.string()), bytes);
+}
+
+absl::Status WriteLedgerFile(const std::filesystem::path& path, v1::Ledger ledger) {
+  ledger.set_format_version(kLedgerVersion);
+  const std::string bytes = SerializeDeterministically(ledger);
+  return WriteFileAtomically(path, bytes + ComputeDigest(bytes));
+}
+
+}  // namespace keylease::ledger

@@ -1,0 +1,25 @@
+// The facts that no restore, old disk or old cluster directory may undo: issued and revoked
+// certificates, deleted tenants, retired generations, retention periods and withdrawn models.
+//
+// The cluster directory, every coordinator and every backup hold a copy. A copy only grows, and
+// merging is commutative, associative and idempotent, so copies of any age can be merged in any
+// order. A union cannot prove that it is complete; src/coordinator/generation_log.h does that.
+#pragma once
+
+#include <filesystem>
+
+#include "absl/status/statusor.h"
+#include "keylease/v1/ledger.pb.h"
+
+namespace keylease::ledger {
+
+// Each returns whether `target` has changed. `cluster_id` is neither compared nor copied.
+bool MergeLedger(const v1::Ledger& source, v1::Ledger& target);
+bool MergeTenantFacts(const v1::Ledger::Tenant& source, v1::Ledger::Tenant& target);
+bool MergeNodeCertificates(const v1::NodeCertificates& source, v1::NodeCertificates& target);
+
+// Fails with NOT_FOUND for a missing file, and with DATA_LOSS for a corrupt one.
+absl::StatusOr<v1::Ledger> ReadLedgerFile(const std::filesystem::path& path);
+absl::Status WriteLedgerFile(const std::filesystem::path& path, v1::Ledger ledger);
+
+}  // namespace keylease::ledger

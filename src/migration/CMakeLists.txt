@@ -1,0 +1,1 @@
+keylease_add_library(migration keylease_net)

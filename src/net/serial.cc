@@ -1,0 +1,32 @@
+#include "net/serial.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <cstring>
+#include <memory>
+
+#include "base/identifiers.h"
+
+namespace keylease {
+
+std::string GenerateSerial() {
+  uint64_t number = 0;
+  std::memcpy(&number, GenerateRandomBytes(sizeof(number)).data(), sizeof(number));
+  return FormatSerial(number | kRandomSerialBit);
+}
+
+std::string FormatSerial(uint64_t serial) { return fmt::format("{:x}", serial); }
+
+uint64_t ParseSerial(std::string_view serial) {
+  uint64_t number = 0;
+  const auto result = std::from_chars(serial.data(), serial.data() + serial.size(), number, 16);
+  return result.ptr == std::to_address(serial.end()) ? number : 0;
+}
+
+uint64_t ParseRevocationEntry(std::string_view entry) {
+  if (IsBulkRevocation(entry)) entry.remove_prefix(kBulkRevocationPrefix.size());
+  return ParseSerial(entry);
+}
+
+}  // namespace keylease

@@ -1,0 +1,1 @@
+keylease_add_test(ledger keylease_ledger keylease_test_support)

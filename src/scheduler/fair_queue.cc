@@ -35,17 +35,20 @@ void FairQueue::SetTenant(const std::string& tenant, const TenantOptions& option
   const double weight = std::max(kMinWeight, options.weight);
   for (Flow& flow : tenants_[tenant]) {
     if (flow.open_job_count > 0) active_weight_ += weight - flow.weight;
+    if (flow.HasOnlyReservations()) reserving_weight_ += weight - flow.weight;
     flow.weight = weight;
   }
 }
 
 void FairQueue::SetOverloaded(bool is_overloaded) {
   is_overloaded_ = is_overloaded;
+  reserving_weight_ = 0;
   if (std::exchange(reserved_job_count_, 0) == 0) return;
   for (auto& [tenant, flows] : tenants_) {
     for (Flow& flow : flows) {
       flow.reserved_job_count = is_overloaded ? flow.reserved_job_count / 2 : 0;
       reserved_job_count_ += flow.reserved_job_count;
+      if (flow.HasOnlyReservations()) reserving_weight_ += flow.weight;
     }
   }
 }
@@ -78,12 +81,14 @@ absl::Status FairQueue::CheckAdmission(const std::string& tenant, Flow& flow,
     return std::max(job_count / max_job_count, work_s / (tuning_.max_backlog_s * pool_size));
   };
   const uint32_t job_count = flow.open_job_count + flow.reserved_job_count;
-  const double total_weight = active_weight_ + (flow.open_job_count == 0 ? flow.weight : 0);
+  const double total_weight =
+      active_weight_ + reserving_weight_ + (job_count == 0 ? flow.weight : 0);
   if (job_count == 0 ||
       get_fill(open_job_count_ + reserved_job_count_, open_work_s_) < kSharedFraction ||
       get_fill(job_count, flow.open_work_s) < kSharedFraction * flow.weight / total_weight) {
     // Otherwise every waiting client would be admitted before the first of their jobs opened.
     if (is_overloaded_) {
+      if (job_count == 0) reserving_weight_ += flow.weight;
       ++flow.reserved_job_count;
       ++reserved_job_count_;
     }
@@ -96,6 +101,7 @@ absl::Status FairQueue::CheckAdmission(const std::string& tenant, Flow& flow,
 }
 
 void FairQueue::OpenJob(Flow& flow) {
+  if (flow.HasOnlyReservations()) reserving_weight_ -= flow.weight;
   if (flow.open_job_count++ == 0) active_weight_ += flow.weight;
   ++open_job_count_;
   if (flow.reserved_job_count == 0) return;
@@ -106,6 +112,7 @@ void FairQueue::OpenJob(Flow& flow) {
 void FairQueue::CloseJob(Flow& flow) {
   if (--flow.open_job_count == 0) {
     active_weight_ -= flow.weight;
+    if (flow.HasOnlyReservations()) reserving_weight_ += flow.weight;
     // Discards the accumulated rounding error.
     open_work_s_ -= std::exchange(flow.open_work_s, 0);
   }

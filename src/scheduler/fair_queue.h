@@ -21,6 +21,8 @@ namespace keylease::scheduler {
 class FairQueue {
  public:
   struct Flow {
+    bool HasOnlyReservations() const { return open_job_count == 0 && reserved_job_count > 0; }
+
     double weight = 1;
     uint32_t open_job_count = 0;
     // During an overload: the admitted jobs that have not been opened.
@@ -73,6 +75,8 @@ class FairQueue {
   double open_work_s_ = 0;
   // Of the flows with open jobs.
   double active_weight_ = 0;
+  // Of the flows that have only reservations. Without it, each could reserve the whole share.
+  double reserving_weight_ = 0;
 };
 
 }  // namespace keylease::scheduler

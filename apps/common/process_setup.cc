@@ -7,6 +7,7 @@
 
 #include "base/process_tuning.h"
 #include "runtime/asio/gcm_provider.h"
+#include "runtime/asio/name_resolver.h"
 
 namespace keylease::cli {
 
@@ -17,6 +18,7 @@ void SetUpProcess() {
   // parts. With one per thread, memory would grow with a job's size.
   mallopt(M_ARENA_MAX, 2);
   DisableDeadlockDetection();
+  ApplyResolverOptions();
   InstallGcmProvider();
 }
 

@@ -194,7 +194,8 @@ CommandResult RunRecoverMetadata(const ClusterOptions& options) {
   if (!options.accept_data_loss) {
     return MakeError(ErrorCode::kFailedPrecondition,
                      "this loses the confirmed writes that only the missing metadata nodes hold; "
-                     "start those nodes instead, or add --accept-data-loss");
+                     "start those nodes instead, with an empty data directory if one disk is lost, "
+                     "or add --accept-data-loss");
   }
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
   KL_ASSIGN_OR_RETURN(const auto recovery, cluster->ForceMetadataRecovery());

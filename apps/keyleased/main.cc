@@ -6,6 +6,7 @@
 #include "apps/keyleased/run_node.h"
 #include "base/decimal_options.h"
 #include "gateway/compiler_process.h"
+#include "runtime/asio/name_resolver.h"
 
 int main(int argument_count, char** arguments) {
   if (argument_count == 3 &&
@@ -28,6 +29,7 @@ int main(int argument_count, char** arguments) {
   keylease::cli::RequireDecimalNumbers(app);
   CLI11_PARSE(app, argument_count, arguments);
   if (options.role == "coordinator") keylease::daemon::MaybeRestartWithJemalloc(arguments);
+  keylease::ApplyResolverOptions();
 
   const absl::Status status = keylease::daemon::RunNode(options);
   if (!status.ok()) std::cerr << "keyleased: " << status.message() << "\n";

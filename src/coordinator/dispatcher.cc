@@ -3,6 +3,8 @@
 #include "absl/algorithm/container.h"
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "net/frames/hello.h"
+#include "runtime/combinators.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -16,6 +18,8 @@ constexpr size_t kMinLoadedEventCount = 20;
 constexpr Duration kBudgetRefusalLifetime = std::chrono::seconds(10);
 // Exceeds the interval of a standby's reports.
 constexpr Duration kDetachedWorkerLifetime = std::chrono::seconds(5);
+// A worker waits longer than this for its first message.
+constexpr Duration kAddressProbeTimeout = std::chrono::seconds(3);
 
 void AddMinimumGeneration(const std::string& tenant, uint64_t generation,
                           v1::CoordinatorToWorker& message) {
@@ -50,6 +54,29 @@ Dispatcher::Dispatcher(Runtime& runtime, uint64_t epoch,
                        .on_detach = std::bind_front(&Dispatcher::HandleDetach, this)}) {
   ReportWorkerCount(0);
   tasks_.Spawn(RunScheduler());
+}
+
+void Dispatcher::AttachWorker(net::Connection connection) {
+  if (!links_.HasOtherInstance(connection)) return links_.Attach(std::move(connection));
+  tasks_.Spawn(AttachIfAddressReaches(std::move(connection)));
+}
+
+Task<void> Dispatcher::AttachIfAddressReaches(net::Connection connection) {
+  const std::string name = connection.peer.name;
+  const auto worker = workers_.find(name);
+  // The other process has not sent its address yet. This one connects again.
+  if (worker == workers_.end()) co_return;
+  const Endpoint endpoint{worker->second.address, Role::kWorker, name};
+  const absl::StatusOr<v1::Hello> hello =
+      co_await WithTimeout(runtime_, kAddressProbeTimeout, net::FetchHello(runtime_, endpoint));
+  if ((hello.ok() && hello->instance_id() == connection.peer_instance_id) ||
+      !links_.HasOtherInstance(connection)) {
+    co_return links_.Attach(std::move(connection));
+  }
+  // The other process may have lost power a moment ago, which is no reason for a long delay.
+  if (!hello.ok()) co_return;
+  const absl::Status refusal = net::MakeReplacementError(name, endpoint.address);
+  co_await net::RefuseStream(runtime_, std::move(connection), std::string(refusal.message()));
 }
 
 size_t Dispatcher::CountUnusableWorkers() const {
@@ -150,7 +177,7 @@ void Dispatcher::HandleMessage(Links::Peer& link, v1::WorkerToCoordinator& messa
     if (worker.link != nullptr && worker.link != &link) {
       worker.link->stream.Close(MakeError(ErrorCode::kCancelled, "the worker has attached again"));
     }
-    worker = {&link, {}};
+    worker = {&link, {}, message.hello().address()};
     // The certificate names the worker.
     message.mutable_hello()->set_name(name);
     scheduler_->AttachWorker(message.hello());

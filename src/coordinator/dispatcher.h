@@ -26,7 +26,8 @@ class Dispatcher {
  public:
   Dispatcher(Runtime& runtime, uint64_t epoch, std::unique_ptr<scheduler::Scheduler> scheduler);
 
-  void AttachWorker(net::Connection connection) { links_.Attach(std::move(connection)); }
+  // A process replaces a responsive one of the same name only if the worker's address reaches it.
+  void AttachWorker(net::Connection connection);
   size_t CountResponsiveWorkers() const { return links_.CountResponsivePeers(); }
   // See the fields of v1::Reachability for these two.
   size_t CountUnusableWorkers() const;
@@ -63,8 +64,10 @@ class Dispatcher {
     Links::Peer* link;
     // Those whose minimum generation it has not confirmed.
     std::set<std::string> unconfirmed_tenants;
+    std::string address;
   };
 
+  Task<void> AttachIfAddressReaches(net::Connection connection);
   void SendInitialState(Links::Peer& link);
   void HandleMessage(Links::Peer& link, v1::WorkerToCoordinator& message);
   void HandleDetach(Links::Peer& link);

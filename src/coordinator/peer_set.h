@@ -60,6 +60,13 @@ class PeerSet {
       return peer.GetName() == name && peer.stream.GetMissedHeartbeatCount() < kSuspectCount;
     });
   }
+  // Whether another process with the name of the peer of `connection` is responsive.
+  bool HasOtherInstance(const net::Connection& connection) const {
+    return CountResponsivePeers([&](const Peer& peer) {
+             return peer.GetName() == connection.peer.name &&
+                    peer.stream.GetPeerInstanceId() != connection.peer_instance_id;
+           }) > 0;
+  }
 
  private:
   // In missed heartbeats. A late peer is taken to have failed, unless many are late at once. Then

@@ -66,7 +66,11 @@ absl::StatusOr<EtcdMembers> ConnectToEtcd(Runtime& runtime, const v1::NodeConfig
   KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(config.tls()));
   EtcdMembers members;
   for (const v1::NodeDescription& node : GetPeers(config, Role::kMetadata)) {
-    members.push_back(std::make_shared<EtcdClient>(runtime, tls, node));
+    const auto member = std::make_shared<EtcdClient>(runtime, tls, node);
+    // A takeover needs members that a standby has not polled, perhaps while no name server
+    // responds.
+    member->StartConnecting();
+    members.push_back(member);
   }
   if (members.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "the configuration names no metadata node");

@@ -38,6 +38,9 @@ class EtcdClient final : public EtcdAdministrator {
   // `node` is the metadata node that runs the member.
   EtcdClient(Runtime& runtime, const TlsContext& tls, const v1::NodeDescription& node);
 
+  // Otherwise the first call resolves the member's host name and connects.
+  void StartConnecting() { channel_->GetState(/*try_to_connect=*/true); }
+
   // `method` belongs to one of the four types above.
   template <typename Stub, typename Request, typename Response>
   Task<absl::StatusOr<Response>> Call(void (Stub::*method)(grpc::ClientContext*, const Request*,

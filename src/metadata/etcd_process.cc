@@ -22,6 +22,7 @@
 #include "net/credential_monitor.h"
 #include "net/identity.h"
 #include "net/node.h"
+#include "runtime/asio/name_resolver.h"
 
 namespace keylease::metadata {
 namespace {
@@ -96,7 +97,11 @@ std::vector<std::string> MakeArguments(const v1::NodeConfig& config, EtcdStartMo
 
 // Nothing is inherited, because etcd reads settings and proxies from its environment.
 // One writer sends all transactions, so more than two threads only add wake-ups.
-std::vector<std::string> MakeEnvironment() { return {"GOMAXPROCS=2"}; }
+// RES_OPTIONS also makes Go use glibc's resolver. etcd allows 1.5 s for a connection, lookup
+// included, and with `rotate` one of its next attempts starts at a name server that responds.
+std::vector<std::string> MakeEnvironment() {
+  return {"GOMAXPROCS=2", "RES_OPTIONS=rotate " + GetResolverOptions()};
+}
 
 // Runs between fork and exec, so it makes only async-signal-safe calls.
 [[noreturn]] void ExecuteChild(pid_t parent_pid, char* const* arguments, char* const* environment) {

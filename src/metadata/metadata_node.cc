@@ -55,6 +55,12 @@ class MetadataNode final : public HostedNode, public v1::Supervisor::CallbackSer
     return ServeOperator(*call, CommitVersion(request->cluster_version(), *response));
   }
 
+  Reactor* IdentifyPeer(Context* call, const v1::IdentifyPeerRequest* request,
+                        v1::IdentifyPeerResponse* response) override {
+    return net::ServeUnaryCall(*call, {Role::kMetadata}, runtime_, calls_,
+                               FetchInstanceId(request->name(), *response));
+  }
+
  private:
   Reactor* ServeOperator(Context& call, Task<absl::Status> handler) {
     return net::ServeUnaryCall(call, {Role::kOperator}, runtime_, calls_, std::move(handler));
@@ -74,6 +80,12 @@ class MetadataNode final : public HostedNode, public v1::Supervisor::CallbackSer
     KL_CO_ASSIGN_OR_RETURN(const uint32_t previous_version,
                            co_await supervisor_.RaiseClusterVersion(version));
     response.set_previous_version(previous_version);
+    co_return absl::OkStatus();
+  }
+
+  Task<absl::Status> FetchInstanceId(std::string name, v1::IdentifyPeerResponse& response) {
+    KL_CO_ASSIGN_OR_RETURN(const uint64_t id, co_await supervisor_.IdentifyPeer(std::move(name)));
+    response.set_instance_id(id);
     co_return absl::OkStatus();
   }
 

@@ -12,12 +12,10 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "metadata/etcd_maintenance.h"
-#include "metadata/leader_link.h"
 #include "metadata/log_comparison.h"
 #include "metadata/member_history.h"
 #include "metadata/restart_plan.h"
 #include "metadata/roster.h"
-#include "metadata/stored_shard.h"
 #include "metadata/write_ahead_log.h"
 #include "net/hosted_node.h"
 #include "net/node.h"
@@ -31,13 +29,6 @@ using std::chrono::milliseconds;
 constexpr milliseconds kServingPollInterval{200};
 constexpr milliseconds kRecoveringPollInterval{50};
 constexpr milliseconds kSetAsidePollInterval{1000};
-constexpr milliseconds kLinkPollInterval{500};
-// A leading coordinator changes its leader record several times in this period.
-constexpr std::chrono::seconds kLeaderRecordStallPeriod{3};
-// How long ShouldLeadCutOffFollower must hold. The links of a node recover at different times.
-constexpr std::chrono::seconds kCutConfirmationPeriod{2};
-// Limits the transfers of the leadership if a link or a disk fails intermittently.
-constexpr std::chrono::seconds kMinCutRequestInterval{20};
 constexpr milliseconds kRequestTimeout{1500};
 // How long a member runs without a quorum before it stops. It doubles with each such stop, in case
 // a start or a snapshot transfer is only slow.
@@ -58,7 +49,6 @@ constexpr size_t kStopTokenBytes = 16;
 constexpr std::chrono::seconds kNameStorageTimeout{5};
 // Exceeds the number of replacements that a forced recovery can have lost.
 constexpr uint64_t kRecoveryEpochIncrement = 1000;
-constexpr int kSlowDiskFactor = 8;
 
 absl::Status MakeWaitingStatus(std::string_view reason) {
   return MakeError(ErrorCode::kUnavailable, reason);
@@ -117,7 +107,7 @@ Supervisor::Supervisor(Runtime& runtime, v1::NodeConfig config, const TlsContext
   for (const v1::NodeDescription& node : nodes_) state_.add_configured_names(node.name());
   task_.Spawn(Run());
   task_.Spawn(MonitorPeers());
-  task_.Spawn(MonitorLeaderLink());
+  task_.Spawn(leadership_.MonitorLeaderLink());
   task_.Spawn(MonitorSetAsideData());
 }
 
@@ -251,81 +241,12 @@ void Supervisor::ClearDiskFindings() {
 Task<void> Supervisor::MonitorPeers() {
   while (true) {
     co_await runtime_.Sleep(kServingPollInterval);
-    co_await MaybeTransferLeadership();
+    co_await leadership_.MaybeLeaveSlowDisk();
     if (nodes_.size() == kMemberCount) continue;
     co_await peers_.FetchStates();
     const auto names = peers_.ListUnresponsiveNames(GetSpareTimeout(config_.settings()));
     state_.mutable_unresponsive_names()->Assign(names.begin(), names.end());
   }
-}
-
-// The leader cannot decide this, because on its link even the peers' states may time out.
-Task<void> Supervisor::MonitorLeaderLink() {
-  // The earliest time of a request for a follower that is cut off.
-  TimePoint cut_request_time;
-  for (;; co_await runtime_.Sleep(kLinkPollInterval)) {
-    if (!run_) continue;
-    bool is_follower_cut_off = false;
-    for (const v1::MemberState& peer : co_await peers_.FetchStates()) {
-      const v1::MemberState state = GetState();
-      const auto& names = state.members().names();
-      const auto leader_name = std::ranges::find_if(names, [&](const std::string& name) {
-        return name != state.name() && name != peer.name();
-      });
-      if (leader_name == names.end()) continue;
-      if (ShouldRequestLeadership(state, peer, *leader_name)) {
-        co_await RequestLeadership(*leader_name, peer, "distant_leader_replaced");
-      } else if (!state.is_leader() && ShouldLeadCutOffFollower(state, peer, *leader_name)) {
-        is_follower_cut_off = true;
-        // This member may be a worse leader, so only a takeover justifies the transfer.
-        const bool needs_takeover = co_await HasStalledLeaderRecord();
-        if (!needs_takeover || runtime_.GetTime() < cut_request_time) continue;
-        if (co_await RequestLeadership(*leader_name, peer, "cut_off_leader_replaced")) {
-          cut_request_time = runtime_.GetTime() + kMinCutRequestInterval;
-        }
-      }
-    }
-    if (!is_follower_cut_off) {
-      leader_records_.clear();
-      cut_request_time = std::max(cut_request_time, runtime_.GetTime() + kCutConfirmationPeriod);
-    }
-  }
-}
-
-Task<bool> Supervisor::HasStalledLeaderRecord() {
-  std::set<std::string> shards = ListShardNames(config_);
-  shards.insert(kMainShard);
-  for (const std::string& shard : shards) {
-    const TimePoint start_time = runtime_.GetTime();
-    const absl::StatusOr<std::string> content =
-        co_await local_etcd_.ReadValue(GetShardPrefix(shard) + kLeaderKey, kRequestTimeout);
-    if (!content.ok()) {
-      leader_records_.clear();
-      co_return false;
-    }
-    const auto known = leader_records_.find(shard);
-    if (known == leader_records_.end() || known->second.content != *content) {
-      leader_records_[shard] = {*content, runtime_.GetTime()};
-    } else if (start_time - known->second.first_read_time >= kLeaderRecordStallPeriod) {
-      co_return true;
-    }
-  }
-  co_return false;
-}
-
-Task<bool> Supervisor::RequestLeadership(const std::string& leader_name,
-                                         const v1::MemberState& other_follower,
-                                         std::string_view event) {
-  EtcdClient* const leader = peers_.FindMember(leader_name);
-  const absl::StatusOr<etcd::StatusResponse> local = co_await local_etcd_.GetStatus();
-  if (leader == nullptr || !local.ok() || local->leader() == 0 ||
-      local->leader() == local->header().member_id() ||
-      local->leader() == other_follower.member_id()) {
-    co_return false;
-  }
-  const absl::Status status = co_await leader->TransferLeadership(local->header().member_id());
-  LogEvent(LogLevel::kWarning, event, {{"peer", leader_name}, {"error", status}});
-  co_return true;
 }
 
 Task<void> Supervisor::MonitorSetAsideData() {
@@ -335,20 +256,6 @@ Task<void> Supervisor::MonitorSetAsideData() {
       std::error_code ignored;
       return std::filesystem::exists(path, ignored);
     });
-  }
-}
-
-Task<void> Supervisor::MaybeTransferLeadership() {
-  if (!run_ || !state_.is_leader() || disk_probe_.GetLatency() < kMaxLeaderDiskLatency) co_return;
-  for (const v1::MemberState& peer : co_await peers_.FetchStates()) {
-    if (!peer.has_quorum() || peer.integrity() != v1::MemberState::INTACT ||
-        std::chrono::microseconds(peer.disk_latency_us()) * kSlowDiskFactor >
-            disk_probe_.GetLatency()) {
-      continue;
-    }
-    const absl::Status status = co_await local_etcd_.TransferLeadership(peer.member_id());
-    co_return LogEvent(LogLevel::kWarning, "slow_leader_replaced",
-                       {{"peer", peer.name()}, {"error", status}});
   }
 }
 
@@ -418,11 +325,15 @@ Task<absl::Status> Supervisor::MaybeRestartCluster(const MemberStates& peer_stat
   if (peer_states.size() < peers_.GetCount()) {
     co_return MakeWaitingStatus(
         "waiting for the other two metadata nodes: a restarted node cannot exclude that its disk "
-        "is old; if one is lost for good, run `keylease cluster recover-metadata`");
+        "is old; if one is lost for good, start a replacement with its host name and an empty "
+        "data directory, which loses nothing");
   }
   const std::vector<std::string> tokens = GetStopTokens(peer_states);
-  if (tokens.size() < peers_.GetCount() ||
-      tokens != GetStopTokens(co_await peers_.FetchStatesAndNames())) {
+  const bool are_peers_stopped = tokens.size() == peers_.GetCount();
+  if (are_peers_stopped) {
+    KL_CO_RETURN_IF_ERROR(co_await peers_.ConfirmOwnAddress(peer_states.front().name()));
+  }
+  if (!are_peers_stopped || tokens != GetStopTokens(co_await peers_.FetchStatesAndNames())) {
     co_return MakeWaitingStatus("waiting for the other metadata nodes to reach a quorum or stop");
   }
   MemberStates states = peer_states;
@@ -479,6 +390,8 @@ Task<absl::Status> Supervisor::Rejoin(const MemberStates& peer_states, std::stri
   if (leaders.empty()) co_return MakeWaitingStatus("waiting for a leader with an intact database");
   EtcdClient& leader = *leaders.front();
   WithdrawLog();
+  KL_CO_RETURN_IF_ERROR(
+      co_await peers_.ConfirmOwnAddress(absl::c_find_if(peer_states, IsIntactLeader)->name()));
   KL_CO_ASSIGN_OR_RETURN(
       const RosterEditor::Admission admission,
       co_await RosterEditor(leader, nodes_).TakeSlot(config_.node(), replaced_name));

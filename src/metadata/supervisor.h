@@ -9,6 +9,7 @@
 
 #include "metadata/disk_probe.h"
 #include "metadata/etcd_process.h"
+#include "metadata/leadership_transfer.h"
 #include "metadata/member_check.h"
 #include "metadata/supervisor_peers.h"
 
@@ -39,6 +40,9 @@ namespace keylease::metadata {
 // node is a spare when it returns. "All three" are those of the latest names that a node has
 // stored.
 //
+// A process rejoins or plans a restart only if a peer reaches it at its node's address. So a host
+// that returns after its replacement evicts nobody.
+//
 // A log or names of another history (member_history.h) take no part in any of this.
 //
 // Not thread-safe.
@@ -55,6 +59,9 @@ class Supervisor {
   // Also has the log while etcd runs.
   Task<v1::MemberState> ReadStateWithLog();
   Task<absl::StatusOr<v1::LogEntries>> ReadEntries(v1::ReadLogEntriesRequest request);
+  Task<absl::StatusOr<uint64_t>> IdentifyPeer(std::string name) {
+    return peers_.IdentifyPeer(std::move(name));
+  }
   void FillStatus(v1::NodeStatus& status) const;
   Task<absl::Status> PermitBootstrap();
   Task<absl::Status> RequestForcedRecovery();
@@ -109,14 +116,7 @@ class Supervisor {
   Task<absl::Status> ResetRoster(std::string stored_roster);
   Task<absl::Status> FollowRoster(std::string stored_roster);
   Task<void> MonitorPeers();
-  Task<void> MonitorLeaderLink();
-  // Whether successive calls have read the same leader record of a shard for several seconds.
-  Task<bool> HasStalledLeaderRecord();
-  // Returns whether it has sent a request, which it does only if `leader_name` leads etcd.
-  Task<bool> RequestLeadership(const std::string& leader_name,
-                               const v1::MemberState& other_follower, std::string_view event);
   Task<void> MonitorSetAsideData();
-  Task<void> MaybeTransferLeadership();
   std::vector<v1::NodeDescription> ListSlotHolders() const;
   Task<absl::Status> MaybePromote(EtcdClient& leader);
   // Makes this member's log as recent as the peer's. etcd must be stopped.
@@ -142,6 +142,8 @@ class Supervisor {
   EtcdClient local_etcd_;
   SupervisorPeers peers_;
   DiskProbe disk_probe_{runtime_, config_.data_directory()};
+  LeadershipTransfer leadership_{runtime_, config_, local_etcd_, peers_,
+                                 [this] { return GetState(); }};
 
   v1::MemberState state_;
   absl::Status status_ = absl::UnavailableError("starting");
@@ -160,12 +162,6 @@ class Supervisor {
   // The last result of CheckLogsWithoutHistory, and the logs for which it holds.
   std::vector<std::string> compared_stop_tokens_;
   absl::Status comparison_status_;
-  struct ObservedRecord {
-    std::string content;
-    TimePoint first_read_time;
-  };
-  // By shard, while the other follower is cut off from etcd's leader.
-  std::map<std::string, ObservedRecord> leader_records_;
   TaskGroup task_;
 };
 

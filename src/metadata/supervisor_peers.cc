@@ -11,13 +11,19 @@
 #include "metadata/member_history.h"
 #include "metadata/roster.h"
 #include "metadata/write_ahead_log.h"
+#include "net/frames/connection.h"
+#include "net/frames/hello.h"
 #include "net/node.h"
+#include "runtime/combinators.h"
 
 namespace keylease::metadata {
 namespace {
 
 constexpr std::chrono::milliseconds kRequestTimeout{1500};
 constexpr std::chrono::seconds kLogReadTimeout{30};
+constexpr std::chrono::seconds kIdentificationTimeout{5};
+// Each check costs the witness a handshake.
+constexpr std::chrono::seconds kAddressCheckInterval{2};
 constexpr size_t kRoundTripSampleCount = 6;
 
 v1::MemberNames GetTopologyNames(const v1::NodeConfig& config) {
@@ -48,7 +54,8 @@ bool IsIntactLeader(const v1::MemberState& member) {
 SupervisorPeers::Peer::Peer(Runtime& runtime, const TlsContext& tls,
                             const v1::NodeDescription& node)
     : name(node.name()),
-      supervisor(v1::Supervisor::NewStub(tls.CreateChannel(GetEndpoint(node)))),
+      endpoint(GetEndpoint(node)),
+      supervisor(v1::Supervisor::NewStub(tls.CreateChannel(endpoint))),
       etcd(runtime, tls, node),
       response_time(runtime.GetTime()) {}
 
@@ -56,6 +63,7 @@ SupervisorPeers::SupervisorPeers(Runtime& runtime, const TlsContext& tls,
                                  const v1::NodeConfig& config)
     : runtime_(runtime),
       own_name_(config.node().name()),
+      own_address_(config.node().address()),
       cluster_id_(config.cluster_id()),
       names_path_(std::filesystem::path(config.data_directory()) / "member-names"),
       etcd_directory_(GetEtcdDirectory(config)),
@@ -123,6 +131,36 @@ Task<absl::StatusOr<v1::LogEntries>> SupervisorPeers::FetchLogEntries(
   co_return co_await CallMethod(caller_, peer->supervisor->async(),
                                 &v1::Supervisor::StubInterface::async_interface::ReadLogEntries,
                                 std::move(request), kLogReadTimeout);
+}
+
+Task<absl::StatusOr<uint64_t>> SupervisorPeers::IdentifyPeer(std::string name) {
+  const auto peer = std::ranges::find(peers_, name, &Peer::name);
+  if (peer == peers_.end()) co_return MakeError(ErrorCode::kNotFound, name + " is not a peer");
+  KL_CO_ASSIGN_OR_RETURN(const v1::Hello hello,
+                         co_await WithTimeout(runtime_, kIdentificationTimeout,
+                                              net::FetchHello(runtime_, peer->endpoint)));
+  co_return hello.instance_id();
+}
+
+Task<absl::Status> SupervisorPeers::ConfirmOwnAddress(std::string witness_name) {
+  if (runtime_.GetTime() < address_expiry_time_) co_return address_status_;
+  const auto witness = std::ranges::find(peers_, witness_name, &Peer::name);
+  if (witness == peers_.end()) {
+    co_return MakeError(ErrorCode::kNotFound, witness_name + " is not a peer");
+  }
+  v1::IdentifyPeerRequest request;
+  request.set_name(own_name_);
+  const absl::StatusOr<v1::IdentifyPeerResponse> response =
+      co_await CallMethod(caller_, witness->supervisor->async(),
+                          &v1::Supervisor::StubInterface::async_interface::IdentifyPeer,
+                          std::move(request), kIdentificationTimeout + kRequestTimeout);
+  KL_CO_RETURN_IF_ERROR(AddContext(
+      response.status(), fmt::format("{} does not reach {}", witness_name, own_address_)));
+  address_status_ = response->instance_id() == runtime_.GetInstanceId()
+                        ? absl::OkStatus()
+                        : net::MakeReplacementError(own_name_, own_address_);
+  address_expiry_time_ = runtime_.GetTime() + kAddressCheckInterval;
+  co_return address_status_;
 }
 
 Task<MemberStates> SupervisorPeers::FetchStates(bool holds_slot) {

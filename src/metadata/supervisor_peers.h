@@ -50,6 +50,11 @@ class SupervisorPeers {
   Task<MemberStates> FetchStatesAndHistory() { return FetchStatesAndNames(/*is_stopped=*/true); }
   Task<absl::StatusOr<v1::LogEntries>> FetchLogEntries(std::string name,
                                                        v1::ReadLogEntriesRequest request);
+  // Returns the instance identifier of the process that the address of the peer `name` reaches.
+  Task<absl::StatusOr<uint64_t>> IdentifyPeer(std::string name);
+  // Fails unless the peer `witness_name` reaches this process at this node's address. A host that
+  // has been replaced still reaches its peers, but its host name leads to the replacement.
+  Task<absl::Status> ConfirmOwnAddress(std::string witness_name);
   // The holders of a slot that have not responded to FetchStates for `timeout`.
   std::vector<std::string> ListUnresponsiveNames(Duration timeout) const;
   // Sets `round_trips_us`.
@@ -65,6 +70,7 @@ class SupervisorPeers {
     Peer(Runtime& runtime, const TlsContext& tls, const v1::NodeDescription& node);
 
     std::string name;
+    Endpoint endpoint;
     std::unique_ptr<v1::Supervisor::Stub> supervisor;
     EtcdClient etcd;
     TimePoint response_time;
@@ -80,6 +86,7 @@ class SupervisorPeers {
 
   Runtime& runtime_;
   const std::string own_name_;
+  const std::string own_address_;
   const std::string cluster_id_;
   const std::filesystem::path names_path_;
   const std::filesystem::path etcd_directory_;
@@ -89,6 +96,9 @@ class SupervisorPeers {
   uint64_t etcd_cluster_id_;
   // The etcd cluster in which this process has seen its log be current, or 0.
   uint64_t confirmed_etcd_cluster_id_ = 0;
+  // The last conclusive result of ConfirmOwnAddress, which holds until the expiry.
+  absl::Status address_status_;
+  TimePoint address_expiry_time_ = TimePoint::min();
   std::list<Peer> peers_;
   net::UnaryCaller caller_;
 };

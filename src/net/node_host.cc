@@ -32,7 +32,10 @@ class NodeHost final : public Node {
           [this](FileDescriptor socket) { early_sockets_.push_back(std::move(socket)); });
     });
     KL_ASSIGN_OR_RETURN(node_, RunOnLoop(*runtime_, create_node(*runtime_)));
-    CallOnLoop(*runtime_, [&] { node_->RecordConfiguredPeers(config); });
+    CallOnLoop(*runtime_, [&] {
+      node_->RecordConfiguredPeers(config);
+      for (const auto& peer : config.peers()) runtime_->PrefetchAddress(peer.address());
+    });
     const auto services = CallOnLoop(*runtime_, [this] { return node_->GetGrpcServices(); });
     // A node without gRPC services never starts gRPC's threads.
     if (!services.empty()) {

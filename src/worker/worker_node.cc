@@ -74,6 +74,7 @@ class WorkerNode final : public HostedNode {
 
   void FillStatus(v1::NodeStatus& status) const override {
     if (!link_.IsAttached()) ReportProblem(status, "not attached to a coordinator");
+    if (!link_.GetRefusal().ok()) ReportProblem(status, std::string(link_.GetRefusal().message()));
     const std::vector<uint32_t> groups = store_monitor_.ListUnreachableGroups(kStoreFailureTimeout);
     if (!groups.empty() && groups.size() == stores_->GetGroupIndexes().size()) {
       ReportProblem(status, "the worker reaches no quorum of any store group");

@@ -7,7 +7,7 @@ function(add_archive_test name archive)
     WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   # The archives of one cluster have the same addresses.
   string(REGEX REPLACE "-to-.*" "" cluster ${archive})
-  set_tests_properties(compatibility.${name}/${archive} PROPERTIES TIMEOUT 600
+  set_tests_properties(compatibility.${name}/${archive} PROPERTIES TIMEOUT 600 PROCESSORS 2
     RESOURCE_LOCK archive-${cluster} ENVIRONMENT
     "KEYLEASE_PROGRAM_DIRECTORY=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};KEYLEASE_ARCHIVE=${archive}")
 endfunction()

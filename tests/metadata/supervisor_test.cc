@@ -100,6 +100,16 @@ class SupervisorTest : public MetadataFixture {
   }
 };
 
+TEST_F(SupervisorTest, AdvisesAnEmptyReplacementForALostNodeWhichLosesNothing) {
+  WriteRecord("confirmed");
+  KillMembers(members_);
+  EraseDisk("metadata-0");
+  StartMembers({"metadata-1", "metadata-2"});
+  WaitForDetail("metadata-1", "start a replacement with its host name and an empty data directory");
+  RestartMembers();
+  EXPECT_THAT(ReadShard(), ElementsAre(Key("confirmed")));
+}
+
 TEST_F(SupervisorTest, EachMemberRejoinsWithAnEmptyDisk) {
   WriteRecord("base");
   WriteRecord("confirmed");

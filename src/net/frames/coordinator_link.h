@@ -34,6 +34,8 @@ class CoordinatorLink {
   }
 
   bool IsAttached() const { return is_attached_; }
+  // Why the active coordinator has refused this process, until it attaches. Otherwise OK.
+  const absl::Status& GetRefusal() const { return refusal_; }
   // Whether the attached coordinator has missed so many heartbeats that the others are probed.
   bool IsSuspected() const {
     return is_attached_ && stream_->GetMissedHeartbeatCount() > kSuspectHeartbeatCount;
@@ -55,6 +57,8 @@ class CoordinatorLink {
   // one adds a handshake, so without this backoff it would never catch up.
   static constexpr Backoff::Options kProbeBackoff{std::chrono::seconds(2),
                                                   std::chrono::seconds(20)};
+
+  static constexpr std::chrono::seconds kRefusalDelay{2};
 
   struct ProbeSchedule {
     Backoff backoff;
@@ -78,6 +82,7 @@ class CoordinatorLink {
         backoff.Reset();
         handlers_.on_detach();
       }
+      if (std::exchange(was_refused_, false)) co_await runtime_.Sleep(kRefusalDelay);
       index = active_index.value_or((index + 1) % coordinators_.size());
       if (!active_index && index == 0) co_await backoff.Wait();
     }
@@ -90,6 +95,7 @@ class CoordinatorLink {
       stream_.emplace(runtime_, *std::move(connection));
       status = co_await stream_->Run([this](Incoming& message) {
         if (!std::exchange(is_attached_, true)) {
+          refusal_ = absl::OkStatus();
           ResetProbeSchedules();
           handlers_.on_attach();
         }
@@ -100,6 +106,10 @@ class CoordinatorLink {
         }
         handlers_.on_message(message);
       });
+    }
+    was_refused_ = HasErrorCode(status, ErrorCode::kFailedPrecondition);
+    if (was_refused_ && std::exchange(refusal_, status).ok()) {
+      LogEvent(LogLevel::kWarning, "coordinator_link_refused", {{"error", status}});
     }
     LogEvent(is_attached_ ? LogLevel::kWarning : LogLevel::kDebug, "coordinator_link_closed",
              {{"coordinator", coordinators_[index].node_name}, {"error", status}});
@@ -154,6 +164,9 @@ class CoordinatorLink {
   std::vector<ProbeSchedule> probe_schedules_;
   std::optional<Stream> stream_;
   bool is_attached_ = false;
+  // Whether the last stream ended with `refusal_`.
+  bool was_refused_ = false;
+  absl::Status refusal_;
   CoordinatorProbe link_probe_{runtime_, coordinators_};
   bool is_measuring_links_ = false;
   TaskGroup report_task_;

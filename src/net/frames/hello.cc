@@ -88,6 +88,13 @@ absl::Status AcceptHello(Runtime& runtime, const Identity& peer, const v1::Hello
   return absl::OkStatus();
 }
 
+absl::Status MakeReplacementError(std::string_view name, std::string_view address) {
+  return MakeError(ErrorCode::kUnavailable,
+                   fmt::format("another process runs as {} at {}, so this one takes no part; stop "
+                               "it if its host has been replaced",
+                               name, address));
+}
+
 std::unique_ptr<Stream> ExpectHello(Runtime& runtime, Identity peer,
                                     std::unique_ptr<Stream> stream) {
   return std::make_unique<HelloExpectingStream>(runtime, std::move(peer), std::move(stream));

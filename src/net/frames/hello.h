@@ -19,6 +19,9 @@ Task<absl::StatusOr<v1::Hello>> ReadHello(Stream& stream);
 // learns the cluster version from `hello`, unless `peer` is a tenant.
 absl::Status AcceptHello(Runtime& runtime, const Identity& peer, const v1::Hello& hello);
 
+// For a process that has the node name `name`, although `address` does not reach it.
+absl::Status MakeReplacementError(std::string_view name, std::string_view address);
+
 // Returns a stream whose first Read starts with ReadHello and AcceptHello.
 std::unique_ptr<Stream> ExpectHello(Runtime& runtime, Identity peer,
                                     std::unique_ptr<Stream> stream);

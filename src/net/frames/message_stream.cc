@@ -3,8 +3,23 @@
 #include <fmt/format.h>
 
 #include "net/frames/message_splitter.h"
+#include "runtime/combinators.h"
 
 namespace keylease::net {
+namespace {
+
+Task<absl::Status> DiscardFrames(Stream& stream) {
+  while (true) KL_CO_RETURN_IF_ERROR((co_await ReadFrame(stream)).status());
+}
+
+}  // namespace
+
+Task<void> RefuseStream(Runtime& runtime, Connection connection, std::string reason) {
+  if (!(co_await WriteFrame(*connection.stream, kRefusalCallId, std::move(reason))).ok()) co_return;
+  // A close before the client's could discard the frame.
+  co_await IgnoreResult(WithTimeout(runtime, kMaxMissedHeartbeatCount * kHeartbeatInterval,
+                                    DiscardFrames(*connection.stream)));
+}
 
 MessageStreamBase::MessageStreamBase(Runtime& runtime, Connection connection)
     : runtime_(runtime), connection_(std::move(connection)) {}
@@ -36,6 +51,9 @@ Task<absl::Status> MessageStreamBase::ReadMessages(Proto& inbox,
     KL_CO_ASSIGN_OR_RETURN(const TaggedMessage frame,
                            co_await ReadFrame(*connection_.stream, &observer));
     KL_CO_RETURN_IF_ERROR(close_reason_);
+    if (frame.call_id == kRefusalCallId) {
+      co_return MakeError(ErrorCode::kFailedPrecondition, frame.message.header);
+    }
     detector_.RecordHeartbeat();
     if (frame.message.header.empty()) continue;
     if (!inbox.ParseFromString(frame.message.header)) {

@@ -15,10 +15,16 @@ namespace keylease::net {
 inline constexpr std::chrono::milliseconds kHeartbeatInterval{400};
 inline constexpr int kMaxMissedHeartbeatCount = 25;
 
+// Makes the client's MessageStream::Run return FAILED_PRECONDITION with `reason`. `connection`
+// comes from Server::Options::handle_stream.
+Task<void> RefuseStream(Runtime& runtime, Connection connection, std::string reason);
+
 // The part of MessageStream that does not depend on the message types.
 class MessageStreamBase {
  public:
   const Identity& GetPeer() const { return connection_.peer; }
+  // Only at the server's end.
+  uint64_t GetPeerInstanceId() const { return connection_.peer_instance_id; }
   // For an owner that suspects its peer earlier than the stream does.
   int GetMissedHeartbeatCount() const { return detector_.GetMissedIntervalCount(); }
   bool HasUnsentOutput() const { return has_output_ || writer_.GetUnsentBytes() > 0; }

@@ -14,6 +14,7 @@
 #include <list>
 
 #include "base/identifiers.h"
+#include "runtime/asio/name_resolver.h"
 #include "runtime/asio/offloaded_stream.h"
 #include "runtime/asio/socket.h"
 #include "runtime/asio/thread_pool.h"
@@ -24,8 +25,6 @@ namespace keylease {
 namespace {
 
 using Descriptor = asio::posix::stream_descriptor;
-
-constexpr size_t kResolverThreadCount = 4;
 
 // What streams and listeners use of their runtime.
 struct Reactor {
@@ -211,7 +210,7 @@ class ThreadedRuntime final : public AsioRuntime {
   // The loop ends once it has destroyed the results of the pools' work.
   ~ThreadedRuntime() override {
     for (BoundedThreadPool& pool : pools_) pool.Stop();
-    resolver_pool_.Stop();
+    resolver_.Stop();
     Post([this] { reactor_.context.stop(); });
     loop_thread_.join();
     // An offloaded stream posts its destruction from a callback, which must precede the stop.
@@ -224,6 +223,10 @@ class ThreadedRuntime final : public AsioRuntime {
 
   void SetOtherProtocolHandler(SocketHandler handler) override {
     reactor_.handle_other_protocol = std::move(handler);
+  }
+
+  void PrefetchAddress(const std::string& address) override {
+    if (!HasNumericHost(address)) resolver_.StartLookup(address);
   }
 
   void Post(Callback callback) override { asio::post(reactor_.context, std::move(callback)); }
@@ -250,7 +253,10 @@ class ThreadedRuntime final : public AsioRuntime {
                                          std::bind_front(&ThreadedRuntime::AdoptSocket, this));
   }
   Task<absl::StatusOr<std::unique_ptr<Stream>>> Connect(std::string address) override {
-    KL_CO_ASSIGN_OR_RETURN(FileDescriptor socket, co_await ResolveAndConnect(std::move(address)));
+    if (!HasNumericHost(address)) {
+      KL_CO_ASSIGN_OR_RETURN(address, co_await resolver_.ResolveAddress(address));
+    }
+    KL_CO_ASSIGN_OR_RETURN(FileDescriptor socket, StartConnecting(address));
     co_return std::make_unique<TlsStream>(reactor_, std::move(socket), TlsSession::Side::kClient);
   }
 
@@ -285,25 +291,13 @@ class ThreadedRuntime final : public AsioRuntime {
         });
   }
 
-  // Resolving a host name blocks. It has its own pool, which a frozen disk cannot occupy.
-  Task<absl::StatusOr<FileDescriptor>> ResolveAndConnect(std::string address) {
-    if (HasNumericHost(address)) co_return StartConnecting(address);
-    const auto is_awaited = std::make_shared<bool>();
-    Future<absl::StatusOr<FileDescriptor>> socket(*this);
-    resolver_pool_.Submit(
-        [address, waiter = std::weak_ptr(is_awaited), promise = socket.GetPromise()] {
-          if (!waiter.expired()) promise.SetValue(StartConnecting(address));
-        });
-    co_return co_await socket;
-  }
-
   Reactor reactor_;
   const asio::executor_work_guard<asio::io_context::executor_type> work_guard_ =
       asio::make_work_guard(reactor_.context);
   // Creates Asio's descriptors now, instead of failing when the first timer meets their limit.
   const asio::steady_timer initial_timer_{reactor_.context};
   std::array<BoundedThreadPool, kPoolCount> pools_;
-  BoundedThreadPool resolver_pool_{"resolver", kResolverThreadCount};
+  NameResolver resolver_{*this, LookUpAddress};
   std::list<IoLoop> io_loops_;
   std::jthread loop_thread_;
 };

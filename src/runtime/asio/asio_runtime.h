@@ -34,6 +34,8 @@ class AsioRuntime : public Runtime {
   // Lets gRPC share the ports of this runtime's listeners. Without a handler, such a socket is
   // closed. Call it on the loop.
   virtual void SetOtherProtocolHandler(SocketHandler handler) = 0;
+  // Lets a later Connect succeed even if no name server responds by then. Call it on the loop.
+  virtual void PrefetchAddress(const std::string& address) = 0;
 };
 
 }  // namespace keylease

@@ -6,6 +6,7 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <memory>
 #include <system_error>
 
@@ -31,15 +32,20 @@ absl::StatusOr<AddressList> ResolveAddress(const std::string& address, int flags
                    fmt::format("cannot resolve {}: {}", address, gai_strerror(result)));
 }
 
-// Calls `attach(socket, resolved_address)` on a new socket. IPv4 is preferred, so that a server
-// and its clients agree on a host name that has addresses of both families.
+// IPv4 is preferred, so that a server and its clients agree on a host name that has addresses of
+// both families.
+const addrinfo* ChooseAddress(const AddressList& list) {
+  const addrinfo* chosen = list.get();
+  while (chosen != nullptr && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
+  return chosen != nullptr ? chosen : list.get();
+}
+
+// Calls `attach(socket, resolved_address)` on a new socket.
 template <typename Attach>
 absl::StatusOr<FileDescriptor> OpenSocket(const std::string& address, std::string_view verb,
                                           const Attach& attach) {
   KL_ASSIGN_OR_RETURN(const AddressList list, ResolveAddress(address));
-  const addrinfo* chosen = list.get();
-  while (chosen != nullptr && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
-  if (chosen == nullptr) chosen = list.get();
+  const addrinfo* const chosen = ChooseAddress(list);
   FileDescriptor descriptor(
       socket(chosen->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (descriptor.IsOpen() && attach(descriptor.Get(), *chosen)) return descriptor;
@@ -69,6 +75,17 @@ absl::StatusOr<FileDescriptor> ListenOnAddress(const std::string& address) {
 
 bool HasNumericHost(const std::string& address) {
   return ResolveAddress(address, AI_NUMERICHOST).ok();
+}
+
+absl::StatusOr<std::string> LookUpAddress(const std::string& address) {
+  KL_ASSIGN_OR_RETURN(const AddressList list, ResolveAddress(address));
+  const addrinfo* const chosen = ChooseAddress(list);
+  std::array<char, NI_MAXHOST> host{};
+  getnameinfo(chosen->ai_addr, chosen->ai_addrlen, host.data(), host.size(), nullptr, 0,
+              NI_NUMERICHOST);
+  const std::string port_suffix = address.substr(address.rfind(':'));
+  return chosen->ai_family == AF_INET ? host.data() + port_suffix
+                                      : fmt::format("[{}]{}", host.data(), port_suffix);
 }
 
 absl::StatusOr<FileDescriptor> StartConnecting(const std::string& address) {

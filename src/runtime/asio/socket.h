@@ -17,6 +17,9 @@ absl::StatusOr<FileDescriptor> ListenOnAddress(const std::string& address);
 // Whether the host of `address` is an IP address, which resolves without blocking.
 bool HasNumericHost(const std::string& address);
 
+// Returns `address` with an IP address as its host. It may block.
+absl::StatusOr<std::string> LookUpAddress(const std::string& address);
+
 // Resolves `address`, which may block, and starts to connect.
 absl::StatusOr<FileDescriptor> StartConnecting(const std::string& address);
 

@@ -1,0 +1,112 @@
+#include "metadata/leadership_transfer.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "metadata/disk_probe.h"
+#include "metadata/leader_link.h"
+#include "metadata/stored_shard.h"
+#include "net/node.h"
+
+namespace keylease::metadata {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr milliseconds kLinkPollInterval{500};
+// A leading coordinator changes its leader record several times in this period.
+constexpr std::chrono::seconds kLeaderRecordStallPeriod{3};
+// How long ShouldLeadCutOffFollower must hold. The links of a node recover at different times.
+constexpr std::chrono::seconds kCutConfirmationPeriod{2};
+// Limits the transfers of the leadership if a link or a disk fails intermittently.
+constexpr std::chrono::seconds kMinCutRequestInterval{20};
+constexpr milliseconds kRequestTimeout{1500};
+constexpr int kSlowDiskFactor = 8;
+
+}  // namespace
+
+// The leader cannot decide this, because on its link even the peers' states may time out.
+Task<void> LeadershipTransfer::MonitorLeaderLink() {
+  // The earliest time of a request for a follower that is cut off.
+  TimePoint cut_request_time;
+  for (;; co_await runtime_.Sleep(kLinkPollInterval)) {
+    if (!get_state_().running()) continue;
+    bool is_follower_cut_off = false;
+    for (const v1::MemberState& peer : co_await peers_.FetchStates()) {
+      const v1::MemberState state = get_state_();
+      const auto& names = state.members().names();
+      const auto leader_name = std::ranges::find_if(names, [&](const std::string& name) {
+        return name != state.name() && name != peer.name();
+      });
+      if (leader_name == names.end()) continue;
+      if (ShouldRequestLeadership(state, peer, *leader_name)) {
+        co_await RequestLeadership(*leader_name, peer, "distant_leader_replaced");
+      } else if (!state.is_leader() && ShouldLeadCutOffFollower(state, peer, *leader_name)) {
+        is_follower_cut_off = true;
+        // This member may be a worse leader, so only a takeover justifies the transfer.
+        const bool needs_takeover = co_await HasStalledLeaderRecord();
+        if (!needs_takeover || runtime_.GetTime() < cut_request_time) continue;
+        if (co_await RequestLeadership(*leader_name, peer, "cut_off_leader_replaced")) {
+          cut_request_time = runtime_.GetTime() + kMinCutRequestInterval;
+        }
+      }
+    }
+    if (!is_follower_cut_off) {
+      leader_records_.clear();
+      cut_request_time = std::max(cut_request_time, runtime_.GetTime() + kCutConfirmationPeriod);
+    }
+  }
+}
+
+Task<bool> LeadershipTransfer::HasStalledLeaderRecord() {
+  std::set<std::string> shards = ListShardNames(config_);
+  shards.insert(kMainShard);
+  for (const std::string& shard : shards) {
+    const TimePoint start_time = runtime_.GetTime();
+    const absl::StatusOr<std::string> content =
+        co_await local_etcd_.ReadValue(GetShardPrefix(shard) + kLeaderKey, kRequestTimeout);
+    if (!content.ok()) {
+      leader_records_.clear();
+      co_return false;
+    }
+    const auto known = leader_records_.find(shard);
+    if (known == leader_records_.end() || known->second.content != *content) {
+      leader_records_[shard] = {*content, runtime_.GetTime()};
+    } else if (start_time - known->second.first_read_time >= kLeaderRecordStallPeriod) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+Task<bool> LeadershipTransfer::RequestLeadership(const std::string& leader_name,
+                                                 const v1::MemberState& other_follower,
+                                                 std::string_view event) {
+  EtcdClient* const leader = peers_.FindMember(leader_name);
+  const absl::StatusOr<etcd::StatusResponse> local = co_await local_etcd_.GetStatus();
+  if (leader == nullptr || !local.ok() || local->leader() == 0 ||
+      local->leader() == local->header().member_id() ||
+      local->leader() == other_follower.member_id()) {
+    co_return false;
+  }
+  const absl::Status status = co_await leader->TransferLeadership(local->header().member_id());
+  LogEvent(LogLevel::kWarning, event, {{"peer", leader_name}, {"error", status}});
+  co_return true;
+}
+
+Task<void> LeadershipTransfer::MaybeLeaveSlowDisk() {
+  const v1::MemberState state = get_state_();
+  const std::chrono::microseconds latency(state.disk_latency_us());
+  if (!state.is_leader() || latency < kMaxLeaderDiskLatency) co_return;
+  for (const v1::MemberState& peer : co_await peers_.FetchStates()) {
+    if (!peer.has_quorum() || peer.integrity() != v1::MemberState::INTACT ||
+        std::chrono::microseconds(peer.disk_latency_us()) * kSlowDiskFactor > latency) {
+      continue;
+    }
+    const absl::Status status = co_await local_etcd_.TransferLeadership(peer.member_id());
+    co_return LogEvent(LogLevel::kWarning, "slow_leader_replaced",
+                       {{"peer", peer.name()}, {"error", status}});
+  }
+}
+
+}  // namespace keylease::metadata

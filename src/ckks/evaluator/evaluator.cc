@@ -14,12 +14,24 @@
 namespace keylease::ckks {
 namespace {
 
+// A shorter element-wise pass ends before other threads have woken up.
+constexpr size_t kMinParallelResidueCount = size_t{1} << 19;
+
+// ForEachPrime for one pass over a polynomial.
+template <typename Body>
+void RunPass(const Context& context, const ParallelFor& parallel_for, PrimeSet primes,
+             const Body& body) {
+  const ParallelFor sequential;
+  const bool is_long = primes.GetCount() * context.GetRingDegree() >= kMinParallelResidueCount;
+  ForEachPrime(is_long ? parallel_for : sequential, primes, body);
+}
+
 // Writes left + integer * right, each lifted to the special primes of `output`. An operand that is
 // null counts as zero.
-void AddLifted(const Context& context, const Polynomial* left, const Polynomial* right,
-               double integer, Polynomial& output) {
+void AddLifted(const Context& context, const ParallelFor& parallel_for, const Polynomial* left,
+               const Polynomial* right, double integer, Polynomial& output) {
   const size_t degree = context.GetRingDegree();
-  for (const size_t index : output.GetPrimes()) {
+  RunPass(context, parallel_for, output.GetPrimes(), [&](size_t index) {
     const LimbKernels& kernels = context.GetKernels(index);
     const auto get_factor = [&](const Polynomial* operand) -> uint64_t {
       if (operand == nullptr) return 0;
@@ -32,7 +44,7 @@ void AddLifted(const Context& context, const Polynomial* left, const Polynomial*
     uint64_t* limb = output.GetLimb(index).data();
     if (left_factor == 0 && right_factor == 0) {
       std::fill_n(limb, degree, 0);
-      continue;
+      return;
     }
     // An operand with factor zero may have no such limb, so the other's stands in.
     const uint64_t* left_limb = (left_factor != 0 ? left : right)->FindLimb(index);
@@ -44,7 +56,7 @@ void AddLifted(const Context& context, const Polynomial* left, const Polynomial*
     } else {
       kernels.Combine(left_limb, left_factor, right_limb, right_factor, degree, limb);
     }
-  }
+  });
 }
 
 // The basis of a sum or product.
@@ -59,8 +71,9 @@ absl::StatusOr<Basis> GetCommonBasis(const Basis& left, const Basis& right) {
 }
 
 // target += integer * operand, where `integer` has scale `scale`.
-absl::Status AddCiphertext(const Context& context, const Ciphertext& operand, double integer,
-                           double scale, Ciphertext& target) {
+absl::Status AddCiphertext(const Context& context, const ParallelFor& parallel_for,
+                           const Ciphertext& operand, double integer, double scale,
+                           Ciphertext& target) {
   KL_RETURN_IF_ERROR(CheckCiphertext(context, target));
   KL_RETURN_IF_ERROR(CheckCiphertext(context, operand));
   KL_RETURN_IF_ERROR(CheckEqualScales(target.scale, operand.scale * scale));
@@ -73,10 +86,10 @@ absl::Status AddCiphertext(const Context& context, const Ciphertext& operand, do
         index < operand.polynomials.size() ? &operand.polynomials[index] : nullptr;
     if (index < old_count && left.GetBasis().special == basis.special) {
       left.Truncate(basis);
-      if (right != nullptr) AddLifted(context, &left, right, integer, left);
+      if (right != nullptr) AddLifted(context, parallel_for, &left, right, integer, left);
     } else {
       Polynomial sum(context.GetRingDegree(), basis);
-      AddLifted(context, index < old_count ? &left : nullptr, right, integer, sum);
+      AddLifted(context, parallel_for, index < old_count ? &left : nullptr, right, integer, sum);
       left = std::move(sum);
     }
   }
@@ -104,7 +117,7 @@ Evaluator::Evaluator(std::shared_ptr<const Context> context, ParallelFor paralle
 
 absl::Status Evaluator::AddInPlace(Ciphertext& target, const Ciphertext& operand) const {
   const Tag tag = target.tag + operand.tag;
-  KL_RETURN_IF_ERROR(AddCiphertext(*context_, operand, 1, 1, target));
+  KL_RETURN_IF_ERROR(AddCiphertext(*context_, parallel_for_, operand, 1, 1, target));
   target.tag = tag;
   return absl::OkStatus();
 }
@@ -112,7 +125,7 @@ absl::Status Evaluator::AddInPlace(Ciphertext& target, const Ciphertext& operand
 absl::Status Evaluator::AddMultipleInPlace(Ciphertext& target, const Ciphertext& operand,
                                            double value, double scale) const {
   KL_ASSIGN_OR_RETURN(const double integer, RoundScalar(value, scale));
-  return AddCiphertext(*context_, operand, integer, scale, target);
+  return AddCiphertext(*context_, parallel_for_, operand, integer, scale, target);
 }
 
 absl::Status Evaluator::AddPlaintextInPlace(Ciphertext& target, const Plaintext& plaintext) const {
@@ -146,14 +159,14 @@ absl::Status Evaluator::MultiplyScalarInPlace(Ciphertext& target, double value,
                                               double scale) const {
   KL_RETURN_IF_ERROR(CheckCiphertext(*context_, target));
   KL_ASSIGN_OR_RETURN(const double integer, RoundScalar(value, scale));
-  for (const size_t index : target.GetBasis().GetPrimes()) {
+  RunPass(*context_, parallel_for_, target.GetBasis().GetPrimes(), [&](size_t index) {
     const LimbKernels& kernels = context_->GetKernels(index);
     const uint64_t factor = kernels.GetModulus().ReduceDouble(integer);
     for (Polynomial& polynomial : target.polynomials) {
       const std::span<uint64_t> limb = polynomial.GetLimb(index);
       kernels.Scale(limb.data(), factor, 0, limb.size(), limb.data());
     }
-  }
+  });
   target.scale *= scale;
   return absl::OkStatus();
 }
@@ -249,7 +262,7 @@ absl::Status Evaluator::DivideInPlace(Ciphertext& target, PrimeSet kept) const {
   for (Polynomial& polynomial : target.polynomials) {
     if (polynomial.GetBasis() == basis) continue;
     Polynomial lifted(context_->GetRingDegree(), basis);
-    AddLifted(*context_, &polynomial, nullptr, 0, lifted);
+    AddLifted(*context_, parallel_for_, &polynomial, nullptr, 0, lifted);
     polynomial = std::move(lifted);
   }
   if (basis.GetPrimes() != kept) {

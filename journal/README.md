@@ -41,6 +41,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [python-interface](decisions/python-interface.md): what is in Python and what in C++
 - [installed-cpp-interface](decisions/installed-cpp-interface.md): the C++ headers and library that are installed
 - [model-conversion](decisions/model-conversion.md): preprocessing, exact trees, and the cost of clinical models
+- [final-link-on-client](decisions/final-link-on-client.md): the client applies a model's last sigmoid, within the same bound
 - [scorer](decisions/scorer.md): shared jobs for single records
 - [client-throughput](decisions/client-throughput.md): 64 callers and a million patients
 - [job-stream](decisions/job-stream.md): many jobs over one stream
@@ -183,6 +184,12 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [`1.250` in a tab-separated file was read as 1.25](bugs/records/thousands-in-tab-separated-file.md)
 - [WRONG-24: snapping an input to its resolution was outside the error bound](bugs/compiler/resolution-snap-error.md)
 - [A flipped bit in a running task (WRONG-25)](bugs/worker/running-task-bit-flip.md)
+- [W1: a given range was not enforced, and R's integer NA was a number](bugs/models/given-range-ignored.md)
+- [W2: the column names of `samples` were dropped](bugs/models/sample-names-dropped.md)
+- [W3: `merge` joined 4 rows with 3](bugs/records/merge-of-unequal-rows.md)
+- [W4: an array with its channels last was flattened](bugs/records/channels-last-flattened.md)
+- [W5: codes and other spellings were scored as unknown categories](bugs/records/codes-scored-as-unknown.md)
+- [W7: probabilities were negative](bugs/compiler/negative-probabilities.md)
 - [Faults in the compiler and the encoder (W8)](bugs/worker/compiler-and-encoder-faults.md)
 - [`bench replay` called right results wrong (W10)](bugs/testing/replay-skips-preprocessing.md)
 

@@ -66,6 +66,7 @@ absl::StatusOr<PreparedJob> PrepareJob(const Session& session, const EncryptOpti
        .labels = labels,
        // A per-batch result has no rows to label, but states how many records were skipped.
        .saves_labels = labels && (!bound.plan->is_per_batch() || !labels->skipped_rows.empty()),
+       .unknown_category_counts = inputs.unknown_category_counts,
        .idempotency_key = options.idempotency_key,
        .job_timeout_s = options.job_timeout_s}};
 }

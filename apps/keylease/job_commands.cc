@@ -131,6 +131,9 @@ CommandResult RunResult(const JobOptions& options) {
   KL_ASSIGN_OR_RETURN(const client::SharedLabels labels,
                       FindLabels(session, result.job.header(), options));
   CommandResult output = WriteResultFile(session, result, labels, std::move(file));
+  if (output.ok() && labels && labels->unknown_category_counts) {
+    ReportUnknownCategories(*labels->unknown_category_counts, *output);
+  }
   if (output.ok() && options.omit_labels &&
       session.client->GetLabelService().HasSkippedRows(result.job.header())) {
     output->json["omits_skipped_rows"] = true;

@@ -60,6 +60,9 @@ struct Result {
   std::uint64_t generation = 0;
   // By name, why this host cannot decrypt an output. Its values are NaN.
   std::map<std::string, std::string> unreadable_outputs;
+  // How many cells were scored as an unknown category, for each column that has any. The key is the
+  // column's name or index, after "INPUT." if the circuit has several inputs.
+  std::map<std::string, std::uint64_t> unknown_category_counts;
 };
 
 // Runs one version of a circuit on one record per call. Concurrent calls share jobs, which are

@@ -77,10 +77,10 @@ COLUMNS = [
         ["grosse"],
         [
             *(("groß", 1), ("groß\u00a0", 1), ("\tgroß ", 1), ("mäßig", 2), ("ma\u0308ßig", 2)),
-            *((2, 3), ("2", 3), (401.9, 4), ("401.9", 4), ("Groß", 5), ("klein", 5), (3, 5)),
+            *((2, 3), ("2", 3), (401.9, 4), ("401.9", 4), ("klein", 5), (3, 5)),
             *((cell, 6) for cell in MISSING_CELLS),
         ],
-        ["gro\udcdf", "m\ufffd\ufffdig", "2.0", "401.90"],
+        ["gro\udcdf", "m\ufffd\ufffdig", "2.0", "401.90", "Groß", "GROSS", "--", -(2**31)],
     ),
     Column(
         ["smoker", "Smoker"],
@@ -146,7 +146,8 @@ def run_command_line(client, case, generator):
     if process.returncode != 0:
         return {"error": json.loads(process.stdout or process.stderr)["error"]["code"]}
     columns, *rows = csv.reader(io.StringIO(process.stdout.decode()))
-    return {"columns": columns, "rows": [list(map(float, row)) for row in rows]}
+    counts = json.loads(process.stderr)["unknown_category_counts"]
+    return {"columns": columns, "rows": [list(map(float, row)) for row in rows], "counts": counts}
 
 
 def run_python(client, case, generator):
@@ -157,7 +158,11 @@ def run_python(client, case, generator):
         result = client.run(CIRCUIT["name"], generator.choice([records, columns, frame]))
     except keylease.KeyleaseError as error:
         return {"error": error.code}
-    return {"columns": result.columns, "rows": result.values.tolist()}
+    return {
+        "columns": result.columns,
+        "rows": result.values.tolist(),
+        "counts": result.unknown_category_counts,
+    }
 
 
 def run_cpp(program, client, cases):
@@ -231,6 +236,8 @@ def test_clients_agree_on_generated_tables(client, table_runner, seed):
                 assert result.get("error") in ("INVALID_INPUT", "INPUT_OUT_OF_RANGE"), context
                 continue
             assert result.get("columns") == OUTPUT_COLUMNS, context
+            unknown_count = sum(row[1] == 5 for row in case.expected)
+            assert result["counts"] == ({"größe": unknown_count} if unknown_count else {}), context
             np.testing.assert_allclose(
                 result["rows"], case.expected, rtol=0, atol=MAX_ERROR, err_msg=context
             )

@@ -38,9 +38,11 @@ client::ScopedCallContext EnterCallContext(const Options& options) {
 }
 
 // `values` is row-major.
-Result MakeResult(const v1::JobRecord& job, const v1::Plan& plan, std::span<const double> values) {
+Result MakeResult(const v1::JobRecord& job, const v1::Plan& plan, std::span<const double> values,
+                  client::UnknownCategoryCounts unknown_category_counts) {
   Result result{.job_id = job.header().job_id(),
-                .generation = job.header().identity().generation()};
+                .generation = job.header().identity().generation(),
+                .unknown_category_counts = std::move(unknown_category_counts)};
   for (const v1::PlanOutput& output : plan.outputs()) {
     result.columns.insert(result.columns.end(), output.columns().begin(), output.columns().end());
     result.error_bounds.resize(result.columns.size(), output.error_bound());
@@ -66,12 +68,14 @@ Result RunTables(client::Client& connection, const std::string& circuit_name, co
     request.sources[input.name()] = client::MakeInputSource(
         plan, input.name(), matrices.at(input.name()), client::GetRecordColumnCount(input));
   }
+  client::UnknownCategoryCounts counts = client::CountUnknownCategories(plan, matrices);
+  request.unknown_category_counts = counts;
   const client::JobResult encrypted =
       Unwrap(client::Submission(connection, std::move(request)).SubmitAndWait());
   const client::BoundPlan job_plan = Unwrap(connection.GetJobPlan(encrypted.job.header()));
   client::ResultRows rows;
   ThrowIfError(connection.Decrypt(encrypted, client::MakeCollectingSink(rows)));
-  Result result = MakeResult(encrypted.job, *job_plan.plan, rows.values);
+  Result result = MakeResult(encrypted.job, *job_plan.plan, rows.values, std::move(counts));
   result.unreadable_outputs = std::move(rows.unreadable_outputs);
   return result;
 }
@@ -79,9 +83,11 @@ Result RunTables(client::Client& connection, const std::string& circuit_name, co
 template <typename Values>
 Result ScoreRecord(client::Scorer& scorer, const Values& record, const CallOptions& options) {
   const auto context = EnterCallContext(options);
-  const client::ScoredRecord scored =
-      Unwrap(scorer.Score(Unwrap(client::ConvertRecord(*scorer.GetInitialPlan().plan, record))));
-  return MakeResult(*scored.job, *scored.plan.plan, scored.values);
+  const v1::Plan& plan = *scorer.GetInitialPlan().plan;
+  client::InputMatrices matrices = Unwrap(client::ConvertRecord(plan, record));
+  client::UnknownCategoryCounts counts = client::CountUnknownCategories(plan, matrices);
+  const client::ScoredRecord scored = Unwrap(scorer.Score(std::move(matrices)));
+  return MakeResult(*scored.job, *scored.plan.plan, scored.values, std::move(counts));
 }
 
 }  // namespace

@@ -169,10 +169,38 @@ TEST_F(TextColumnTest, AnotherSpellingOfACategorysNumberIsInvalid) {
 TEST_F(TextColumnTest, AnotherSpellingOfABooleanCategoryIsInvalid) {
   RegisterCircuit(1, R"("columns": ["smoker"], "preprocessing": [{"column": "smoker",
       "categories": ["True", "False", "FALSE", "Former"], "codes": [1, 2, 3, 4], "unknown": 9}])");
-  for (const char* cell : {"TRUE", "true", "false"}) {
+  for (const char* cell : {"TRUE", "true", "false", "FORMER"}) {
     ExpectAmbiguousCell(fmt::format("id;smoker\nA;{}\n", cell));
   }
-  ExpectSums("id;smoker\nA;True\nB;FALSE\nC;FORMER\nD;False\n", {1, 3, 9, 2});
+  ExpectSums("id;smoker\nA;True\nB;FALSE\nC;Current\nD;False\n", {1, 3, 9, 2});
+}
+
+TEST_F(TextColumnTest, ACodeASymbolOrAnotherSpellingIsNoUnknownCategory) {
+  RegisterCircuit(1, R"("columns": ["tag"], "preprocessing": [{"column": "tag", "unknown": 9,
+      "categories": ["Non smoker", "Straße", "E11.9", "HER2-", "+"], "codes": [1, 2, 3, 4, 5]}])");
+  for (const char* cell : {"1", "2.0", "TRUE", "non-smoker", "NONSMOKER", "STRASSE", "E119",
+                           "her2-", "\uFF2Eon smoker", "Non smoker\u200B", "++", "?", "\u2014"}) {
+    ExpectAmbiguousCell(fmt::format("id;tag\nA;{}\n", cell));
+  }
+  ExpectSums("id;tag\nA;HER2\nB;HER2+\nC;E11.8\nD;+\nE;\u5973\n", {9, 9, 9, 5, 9});
+  EXPECT_EQ(RunJson("run c --input in.csv --output out.csv")["unknown_category_counts"]["tag"], 4);
+}
+
+TEST_F(TextColumnTest, AnotherSpellingInTheFirstRowIsNoHeader) {
+  RegisterCircuit(1, R"("column_count": 1, "preprocessing": [
+      {"column": 0, "categories": ["F", "M"], "codes": [1, 2], "unknown": 3}])");
+  ExpectRefusal("f\nM\n", "a header or a record");
+}
+
+TEST_F(TextColumnTest, AColumnConstraintAppliesToARank) {
+  RegisterCircuit(1,
+                  R"("columns": ["age"], "preprocessing": [{"column": "age", "thresholds": [50]}],
+      "column_constraints": [{"column": "age", "min": 0, "max": 120}])");
+  ExpectSums("id,age\nA,0\nB,120\n", {0, 1});
+  for (const char* cell : {"121", "-2147483648"}) {
+    WriteText("in.csv", fmt::format("id,age\nA,{}\n", cell));
+    ExpectFailure("run c --input in.csv --output out.csv", "INPUT_OUT_OF_RANGE", cell);
+  }
 }
 
 TEST_F(TextColumnTest, BooleansAreNoNumbersThatANoteCouldResemble) {

@@ -2,7 +2,8 @@
 //
 // Usage: table_runner HOME_DIRECTORY CIRCUIT_NAME. Standard input is a JSON array of tables with
 // "columns" and "rows". A cell is a number, null for NaN, or the bytes of a text as an array.
-// Standard output has, for each table, the "columns" and "rows" of its result or an "error" code.
+// Standard output has, for each table, the "columns", "rows" and unknown categories' "counts" of
+// its result, or an "error" code.
 #include <keylease/client.h>
 
 #include <cmath>
@@ -30,7 +31,9 @@ Json RunTable(const keylease::Client& client, const std::string& circuit_name, c
   }
   try {
     const keylease::Result result = client.Run(circuit_name, table);
-    return {{"columns", result.columns}, {"rows", result.rows}};
+    return {{"columns", result.columns},
+            {"rows", result.rows},
+            {"counts", result.unknown_category_counts}};
   } catch (const keylease::Error& error) {
     return {{"error", error.GetCode()}};
   }

@@ -95,6 +95,7 @@ struct Input {
   std::vector<double> elements;
   client::CellConverter converter;
   std::vector<bool> is_column_used;
+  client::UnknownCategoryCounter unknown_categories;
 };
 
 // Inputs that name the same file share it, so that they see the same rows.
@@ -128,6 +129,8 @@ bool IsTextRecord(const v1::PlanInput& input, std::span<const std::string> cells
   std::vector<double> values(cells.size());
   for (size_t index = 0; index < cells.size(); ++index) {
     values[index] = converter.ConvertText(index, cells[index], client::CellSource::kFile);
+    // Another spelling of a category makes the row an invalid record, but no header.
+    if (values[index] == client::kAmbiguousCell) values[index] = client::kUnknownCategory;
   }
   std::vector<double> elements(input.minimum_size());
   return client::PreprocessRecord(input, values, elements, [](size_t, const absl::Status&) {});
@@ -224,6 +227,7 @@ class InputReader {
     ReportIgnoredHeaders();
     ReportSkippedRows();
     ReportSkippedRecords();
+    ReportUnknownCategories(result_.unknown_category_counts, result_.report);
     return std::move(result_);
   }
 
@@ -250,7 +254,8 @@ class InputReader {
     std::vector<std::string>& names = file->schema.column_names;
     inputs_.push_back({&input, static_cast<size_t>(file - files_.begin()), names.size(),
                        std::vector<double>(column_count), std::vector<double>(input.minimum_size()),
-                       client::CellConverter(input), client::FindUsedColumns(input)});
+                       client::CellConverter(input), client::FindUsedColumns(input),
+                       client::UnknownCategoryCounter(input, plan_.inputs_size())});
     for (size_t index = 0; index < column_count; ++index) {
       const bool has_categories = client::HasTextCategories(input, index);
       if (!has_categories && inputs_.back().is_column_used[index]) continue;
@@ -293,7 +298,9 @@ class InputReader {
     }
     ++result_.record_count;
     for (size_t index = 0; index < inputs_.size(); ++index) {
-      KL_RETURN_IF_ERROR(result_.records[index]->Append(inputs_[index].values));
+      const Input& input = inputs_[index];
+      KL_RETURN_IF_ERROR(result_.records[index]->Append(input.values));
+      input.unknown_categories.CountRecords(input.values, result_.unknown_category_counts);
     }
     return true;
   }
@@ -448,6 +455,14 @@ absl::StatusOr<InputRecords> ReadInputFiles(const v1::Plan& plan, const InputOpt
   InputReader reader(plan, options);
   KL_RETURN_IF_ERROR(reader.OpenFiles(output_path));
   return std::move(reader).ReadRecords(bar);
+}
+
+void ReportUnknownCategories(const client::UnknownCategoryCounts& counts, CommandOutput& output) {
+  output.json["unknown_category_counts"] = counts;
+  for (const auto& [column, count] : counts) {
+    output.text += fmt::format("Cells of column {} scored as an unknown category: {}\n",
+                               QuoteText(column), count);
+  }
 }
 
 absl::StatusOr<client::SharedLabels> ReadLabelFile(const std::filesystem::path& path,

@@ -40,6 +40,7 @@ struct InputRecords {
   client::InputSources sources;
   // Null if there is neither an identifier column nor a skipped record.
   client::SharedLabels labels;
+  client::UnknownCategoryCounts unknown_category_counts;
   // The rows that are no records, and the first errors of the skipped records.
   CommandOutput report;
 };
@@ -49,6 +50,9 @@ struct InputRecords {
 absl::StatusOr<InputRecords> ReadInputFiles(const v1::Plan& plan, const InputOptions& options,
                                             const std::filesystem::path& output_path,
                                             ProgressBar& bar);
+
+// Adds the counts to a command's JSON and text.
+void ReportUnknownCategories(const client::UnknownCategoryCounts& counts, CommandOutput& output);
 
 // Returns the column `name` of a CSV file.
 absl::StatusOr<client::SharedLabels> ReadLabelFile(const std::filesystem::path& path,

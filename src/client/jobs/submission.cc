@@ -112,9 +112,24 @@ absl::StatusOr<std::unique_ptr<Batch>> Submission::CreateBatch(const StepOptions
     KL_ASSIGN_OR_RETURN(IdempotentRequest::Job job, FindKeyedJob());
     batch->SetJobId(std::move(job.job_id), std::move(job.request_hmac));
   }
-  if (!request_.saves_labels || existing_job_) batch->SetLabels(batch->GetLabelBinding(), nullptr);
+  batch->SetLabels(batch->GetLabelBinding(), existing_job_ ? nullptr : SelectSavedLabels(*batch));
+  has_saved_labels_ = request_.saves_labels || batch->GetLabels() != nullptr;
   job_id_ = batch->GetHeader().job_id();
   return batch;
+}
+
+SharedLabels Submission::SelectSavedLabels(const Batch& batch) const {
+  const std::optional<UnknownCategoryCounts>& counts = request_.unknown_category_counts;
+  // A caller that waits for the result is spared a synchronized write that would only record zeros.
+  const bool saves_counts =
+      counts && !batch.IsPartial() &&
+      (!counts->empty() || request_.saves_labels || !request_.decrypts_result);
+  if (!saves_counts || !AcceptsUnknownCategories(*request_.plan.plan)) {
+    return request_.saves_labels ? request_.labels : nullptr;
+  }
+  auto labels = std::make_shared<RowLabels>(request_.labels ? *request_.labels : RowLabels());
+  labels->unknown_category_counts = counts;
+  return labels;
 }
 
 absl::StatusOr<IdempotentRequest::Job> Submission::FindKeyedJob() {
@@ -158,7 +173,7 @@ absl::StatusOr<Result> Submission::RepeatAttempts(const StepOptions& options, At
     KL_ASSIGN_OR_RETURN(const std::unique_ptr<Batch> batch, BeginAttempt(options));
     absl::StatusOr<Result> result = attempt(batch.get());
     if (result.ok()) return result;
-    if (request_.saves_labels) client_.GetLabelService().ReleaseLabels(job_id_, result.status());
+    if (has_saved_labels_) client_.GetLabelService().ReleaseLabels(job_id_, result.status());
     if (!PrepareRetry(result.status())) return result;
   }
 }

@@ -13,6 +13,7 @@
 #include "absl/strings/str_split.h"
 #include "client/records/cell_text.h"
 #include "client/records/preprocessing.h"
+#include "client/records/query_footer.h"
 
 namespace keylease::client {
 namespace {
@@ -26,6 +27,11 @@ std::optional<Number> ParseDecimal(std::string_view text) {
   const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
   if (error != std::errc() || end != text.end()) return std::nullopt;
   return number;
+}
+
+std::optional<double> ParseFiniteDecimal(std::string_view text) {
+  const std::optional<double> number = ParseDecimal<double>(text);
+  return number && std::isfinite(*number) ? number : std::nullopt;
 }
 
 // Returns `text` in the syntax of ParseDecimal, if it has a plus sign or a decimal comma.
@@ -46,6 +52,12 @@ std::optional<double> ParseGroupedInteger(std::string_view decimal) {
     return std::nullopt;
   }
   return ParseDecimal<double>(absl::StrJoin(groups, ""));
+}
+
+// The spellings of one category have equal keys. `folded` is from FoldSpelling. A number keeps its
+// point, because "1.5" and "15" differ.
+std::string MakeSpellingKey(const std::string& folded) {
+  return ParseFiniteDecimal(NormalizeDecimal(folded)) ? folded : RemoveInnerSeparators(folded);
 }
 
 bool IsExactText(const v1::Preprocessing::Column& column, std::string_view text) {
@@ -119,13 +131,11 @@ const CellConverter::CategoryIndex& CellConverter::GetCategoryIndex(size_t colum
         index.values_by_text.emplace(NormalizeText(category), category_index);
     if (!is_distinct) text->second = kAmbiguousCell;
     if (TrimCell(category) != category) index.trimmed_texts.emplace(TrimCell(category));
-    if (const std::string word = ConvertToLowerCase(TrimCell(category));
-        word == "true" || word == "false") {
-      index.boolean_texts.insert(word);
-    }
-    const std::string decimal = NormalizeDecimal(category);
-    const std::optional<double> number = ParseDecimal<double>(decimal);
-    if (!number || !std::isfinite(*number)) continue;
+    const std::string folded = FoldSpelling(category);
+    index.spelling_keys.insert(MakeSpellingKey(folded));
+    const std::string decimal = NormalizeDecimal(folded);
+    const std::optional<double> number = ParseFiniteDecimal(decimal);
+    if (!number) continue;
     ++index.counts_by_number[*number];
     // Integers are not rounded, because a neighbouring code is another category.
     const std::optional<float> rounded = ParseDecimal<float>(decimal);
@@ -158,15 +168,32 @@ double CellConverter::MatchText(size_t column_index, std::string_view text, Cell
   const auto found = index.values_by_text.find(NormalizeText(text));
   if (found != index.values_by_text.end()) return found->second;
   if (IsMissingValue(text)) return GetMissingValue(column_index);
-  // Excel and R write TRUE, pandas writes True, and Polars writes true, whichever they have read.
-  if (index.boolean_texts.contains(ConvertToLowerCase(TrimCell(text)))) return kAmbiguousCell;
+  return IsUnknownCategory(column_index, text, source) ? kUnknownCategory : kAmbiguousCell;
+}
+
+bool CellConverter::IsUnknownCategory(size_t column_index, std::string_view text,
+                                      CellSource source) {
+  const CategoryIndex& index = GetCategoryIndex(column_index);
+  const std::string folded = FoldSpelling(text);
+  if (!HasLetterOrDigit(folded) || IsQueryFooter(TrimCell(text)) ||
+      index.spelling_keys.contains(MakeSpellingKey(folded))) {
+    return false;
+  }
+  // A model that was fitted on texts refuses a column of numbers or Booleans.
+  const v1::Preprocessing::Column& column = input_->preprocessing().columns(column_index);
+  if (source == CellSource::kNumber && !column.exact_texts().empty()) return false;
+  // Otherwise such a cell is a code for one of the labels, unless the categories are codes too.
+  if (folded == "true" || folded == "false") {
+    return index.spelling_keys.contains("true") || index.spelling_keys.contains("false");
+  }
   // Spreadsheets and data frames rewrite the category "038" as 38, "2" as 2.0 or 2,0, and "1000"
   // as 1,000.
-  const std::string decimal = NormalizeDecimal(text);
-  const bool is_respelled = CountEqualNumbers(column_index, ParseDecimal<double>(decimal)) > 0 ||
-                            (source != CellSource::kNumber &&
-                             CountEqualNumbers(column_index, ParseGroupedInteger(decimal)) > 0);
-  return is_respelled ? kAmbiguousCell : kUnknownCategory;
+  const std::string decimal = NormalizeDecimal(folded);
+  const std::optional<double> number = ParseFiniteDecimal(decimal);
+  if (number && (index.counts_by_number.empty() || IsMissingInteger(*number))) return false;
+  return CountEqualNumbers(column_index, number) == 0 &&
+         (source == CellSource::kNumber ||
+          CountEqualNumbers(column_index, ParseGroupedInteger(decimal)) == 0);
 }
 
 }  // namespace keylease::client

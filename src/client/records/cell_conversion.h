@@ -29,7 +29,9 @@ class CellConverter {
   explicit CellConverter(const v1::PlanInput& input) : input_(&input) {}
 
   // Returns the index of a category, kUnknownCategory, NaN for a missing value, kInvalidCell or
-  // kAmbiguousCell. In a column of numbers, every text but a missing value is kInvalidCell.
+  // kAmbiguousCell. The last is for another spelling of a category, a code in a column of labels,
+  // and a text without a letter or digit. In a column of numbers, every text but a missing value is
+  // kInvalidCell.
   double ConvertText(size_t column_index, std::string_view text, CellSource source);
   // In a column of text categories, `number` matches the text that a CSV file has for it.
   double ConvertNumber(size_t column_index, double number);
@@ -43,8 +45,8 @@ class CellConverter {
   struct CategoryIndex {
     // Of the categories that have a Unicode space at an end.
     std::set<std::string, std::less<>> trimmed_texts;
-    // Of the categories that spell true or false, trimmed and in lower case.
-    std::set<std::string> boolean_texts;
+    // Of each category, by MakeSpellingKey.
+    std::set<std::string> spelling_keys;
     // By NormalizeText. kAmbiguousCell if several categories share the key.
     std::unordered_map<std::string, double> values_by_text;
     // By the value of categories such as "038" and "2.50", in double and in single precision: how
@@ -57,6 +59,8 @@ class CellConverter {
   const CategoryIndex& GetCategoryIndex(size_t column_index);
   // The number of categories that have the value `number`. Zero without a number.
   int CountEqualNumbers(size_t column_index, std::optional<double> number);
+  // Whether `text`, which is no category and no missing value, cannot be another form of one.
+  bool IsUnknownCategory(size_t column_index, std::string_view text, CellSource source);
   double MatchText(size_t column_index, std::string_view text, CellSource source);
 
   const v1::PlanInput* input_;

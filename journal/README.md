@@ -24,6 +24,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [long-vectors](decisions/long-vectors.md): vectors beyond one ciphertext, and statistics of a batch
 - [position-tags](decisions/position-tags.md): detecting a misplaced ciphertext that has no known answer
 - [functions](decisions/functions.md): logarithms, kinks, exact thresholds, and what needs bootstrapping
+- [tree-ensembles](decisions/tree-ensembles.md): default boosting and forests, in columns and in a grid
 - [decrypted-values](decisions/decrypted-values.md): noise on results, and the verifier
 
 ## Client

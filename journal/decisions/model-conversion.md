@@ -31,6 +31,8 @@ probing them takes one run per input element.
 
 ## Exact trees
 
+[tree-ensembles](tree-ensembles.md) supersedes the products of paths and the second ranking below. Commit b65e0cf8 has them.
+
 scikit-learn compares `float32(x) <= threshold`. Comparing doubles changed a held-out comparison in 7 of 30 forests.
 Rounding thresholds down to float32 fixes that only without a scaler. Instead each threshold is moved to the raw column by
 bisection over the doubles, through the model's own operations in their own precision. One method then covers scalers,

@@ -9,6 +9,7 @@ import numpy as np
 
 from keylease._conversion import comparison
 from keylease._conversion.builder import CircuitBuilder, remove_link
+from keylease._conversion.catboost_models import describe_catboost_columns
 from keylease._conversion.columns import Columns, find_sample_names
 from keylease._conversion.containers import (
     convert_to_array,
@@ -19,6 +20,7 @@ from keylease._conversion.containers import (
 )
 from keylease._conversion.features import ColumnFeature
 from keylease._conversion.model_input import ModelInput
+from keylease._conversion.native_boosters import adapt_booster
 from keylease._conversion.samples import arrange_samples, make_records, make_similar_records
 from keylease._conversion.sklearn_models import Method, convert_model, get_class_name, get_delegate
 from keylease._conversion.step_input import StepInput
@@ -67,6 +69,7 @@ def convert_sklearn(
         link: Who applies the final sigmoid, softmax or exponential. The client does so after
             decryption, which is faster, and shows the scores to the holder of the secret.
     """
+    model = adapt_booster(model)
     column_count, names = _describe_columns(model)
     is_positional = names is None
     if names is None and (names := find_sample_names(samples, column_count)):
@@ -227,6 +230,8 @@ def _describe_columns(model: Any) -> tuple[int, Sequence[str] | None]:
     """Return the count of the columns that `model` was fitted on, and their names if any."""
     if get_class_name(model) == "CoxPHFitter" and hasattr(model, "params_"):
         return len(model.params_), list(model.params_.index)
+    if get_class_name(model).startswith("CatBoost"):
+        return describe_catboost_columns(model)
     if (delegate := get_delegate(model)) is not None:
         return _describe_columns(delegate)
     if hasattr(model, "n_features_in_"):

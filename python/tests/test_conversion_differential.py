@@ -10,12 +10,15 @@ import random
 from dataclasses import dataclass
 from typing import Any
 
+import lightgbm
 import numpy as np
 import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pytest
 import skl2onnx
+import xgboost
+from catboost import CatBoostClassifier, CatBoostRegressor
 from lightgbm import LGBMClassifier, LGBMRegressor
 from onnxruntime import InferenceSession
 from sklearn import ensemble, linear_model, preprocessing, tree
@@ -170,12 +173,14 @@ def convert_container(frame, container):
     return table if container == "arrow" else pl.from_arrow(table)
 
 
-def fit_model(model, samples, severity, class_count):
+def make_targets(severity, class_count):
     severity = severity[:TRAINING_COUNT]
     boundaries = np.quantile(severity, np.linspace(0, 1, class_count + 1)[1:-1])
-    return model.fit(
-        samples, np.digitize(severity, boundaries) if class_count else np.exp(severity / 3)
-    )
+    return np.digitize(severity, boundaries) if class_count else np.exp(severity / 3)
+
+
+def fit_model(model, samples, severity, class_count):
+    return model.fit(samples, make_targets(severity, class_count))
 
 
 def draw_case(seed):
@@ -217,6 +222,65 @@ def draw_case(seed):
     fit_model(model, samples, severity, class_count)
     expected = model.predict_proba(records) if class_count else model.predict(records)
     return Case(model, samples, records, expected[:, 1] if class_count == 2 else expected, refusal)
+
+
+def draw_boosting_model(choices, samples, targets, class_count):
+    """Return a fitted model of a boosting library, and its function that gives the output."""
+    size = {"max_depth": choices.choice([2, 4, 9]), "random_state": 0}
+    library = choices.choice(["xgboost", "lightgbm", "catboost"])
+    is_native = choices.random() < 0.5
+    classes = {"num_class": 3} if class_count == 3 else {}
+    if library == "xgboost":
+        size |= {"max_cat_to_onehot": choices.choice([1, 8]), "n_jobs": 1}
+        if is_native:
+            objective = {0: "reg:gamma", 2: "binary:logistic", 3: "multi:softprob"}[class_count]
+            matrix = xgboost.DMatrix(samples, targets, enable_categorical=True)
+            booster = xgboost.train({"objective": objective} | size | classes, matrix, 4)
+            return booster, lambda x: booster.predict(xgboost.DMatrix(x, enable_categorical=True))
+        model_class = XGBClassifier if class_count else XGBRegressor
+        model = model_class(n_estimators=4, enable_categorical=True, **size)
+    elif library == "lightgbm":
+        size |= {"min_data_per_group": 3, "min_child_samples": 5, "n_jobs": 1, "verbosity": -1}
+        if is_native:
+            objective = {0: "poisson", 2: "binary", 3: "multiclass"}[class_count]
+            dataset = lightgbm.Dataset(samples, targets)
+            booster = lightgbm.train({"objective": objective} | size | classes, dataset, 4)
+            return booster, booster.predict
+        model = (LGBMClassifier if class_count else LGBMRegressor)(n_estimators=4, **size)
+    else:
+        size |= {"thread_count": 1, "verbose": 0, "allow_writing_files": False}
+        size["nan_mode"] = choices.choice(["Min", "Max"])
+        size["grow_policy"] = choices.choice(["SymmetricTree", "SymmetricTree", "Lossguide"])
+        loss = {} if class_count else {"loss_function": choices.choice(["RMSE", "Poisson"])}
+        model_class = CatBoostClassifier if class_count else CatBoostRegressor
+        encoder = preprocessing.OrdinalEncoder(handle_unknown="use_encoded_value", unknown_value=-1)
+        names = [name for name in samples if samples[name].dtype == "category"]
+        model = model_class(iterations=4, **size, **loss)
+        if names:
+            encoding = ColumnTransformer([("codes", encoder, names)], remainder="passthrough")
+            model = make_pipeline(encoding, model)
+    model.fit(samples, targets)
+    return model, model.predict_proba if class_count else model.predict
+
+
+def draw_boosting_case(seed):
+    """The libraries' own categories and missing values, without a step before them."""
+    choices, generator = random.Random(seed), np.random.default_rng(seed)
+    frame, severity = draw_patients(choices, generator)
+    category_names = choices.sample(["ward", "site"], choices.choice([0, 1, 2]))
+    frame = frame[NUMERIC_COLUMNS + category_names].copy()
+    for name in choices.sample(["age", "bmi"], choices.choice([0, 1, 2])):
+        remove_cells(frame, name, [np.nan], generator)
+    frame = frame.astype(dict.fromkeys(category_names, "category"))
+    for name in category_names if choices.random() < 0.5 else ():
+        frame.loc[generator.random(len(frame)) < 0.1, name] = np.nan
+    class_count = choices.choice([0, 2, 3])
+    samples = frame[:TRAINING_COUNT]
+    model, predict = draw_boosting_model(
+        choices, samples, make_targets(severity, class_count), class_count
+    )
+    expected = predict(frame)
+    return Case(model, samples, frame, expected[:, 1] if expected.shape[1:] == (2,) else expected)
 
 
 def draw_onnx_case(seed):
@@ -285,13 +349,21 @@ def test_pipeline_matches_its_library(seed):
     assert_matches_library(draw_case(seed))
 
 
+@pytest.mark.parametrize("seed", range(CASE_COUNT // 3))
+def test_boosting_model_matches_its_library(seed):
+    assert_matches_library(draw_boosting_case(seed))
+
+
 @pytest.mark.parametrize("seed", range(CASE_COUNT // 5))
 def test_exported_pipeline_matches_onnx_runtime(seed):
     assert_matches_library(draw_onnx_case(seed))
 
 
 @pytest.mark.parametrize(
-    ("draw", "seed"), [(draw_case, seed) for seed in (1, 4, 12, 14, 16)] + [(draw_onnx_case, 0)]
+    ("draw", "seed"),
+    [(draw_case, seed) for seed in (1, 4, 12, 14, 16)]
+    + [(draw_onnx_case, 0)]
+    + [(draw_boosting_case, seed) for seed in range(4)],
 )
 def test_encrypted_result_is_within_its_bound(client, draw, seed):
     case = draw(seed)

@@ -355,15 +355,6 @@ def test_unsupported_boosting_option_is_refused_by_name(model, targets, message)
         keylease.convert_sklearn(model, "model", samples=NUMBERS)
 
 
-@pytest.mark.parametrize(
-    "model", [LGBMRegressor(**OPTIONS), XGBRegressor(enable_categorical=True, **OPTIONS)], ids=type
-)
-def test_categorical_column_of_a_boosting_library_is_refused_by_name(model):
-    samples = NUMBERS.assign(stage=pd.Categorical(TRAINING["stage"], ordered=True))
-    with pytest.raises(keylease.InvalidCircuitError, match="categorical features"):
-        keylease.convert_sklearn(model.fit(samples, SEVERITY), "model", samples=samples)
-
-
 def test_unsupported_scikit_learn_option_is_refused_by_name():
     model = preprocessing.FunctionTransformer(np.sqrt, kw_args={"dtype": np.float32}).fit(NUMBERS)
     with pytest.raises(keylease.InvalidCircuitError, match="FunctionTransformer with kw_args"):

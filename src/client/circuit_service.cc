@@ -20,7 +20,9 @@ nlohmann::json DescribeKnownAnswers(const Ports& ports) {
   nlohmann::json records_by_name = nlohmann::json::object();
   for (const auto& port : ports) {
     std::vector<std::vector<double>> records;
-    for (const auto* block : plan::ListBlocks(port)) {
+    // The input of a tree ensemble keeps the records from which its blocks derive theirs.
+    for (const auto* block :
+         port.known_answer().empty() ? plan::ListBlocks(port) : std::vector{&port}) {
       records.resize(block->known_answer_size() / block->minimum_size());
       for (int index = 0; index < block->known_answer_size(); ++index) {
         records[index / block->minimum_size()].push_back(block->known_answer(index));

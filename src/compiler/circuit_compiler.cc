@@ -1,12 +1,14 @@
 #include "compiler/circuit_compiler.h"
 
 #include <cmath>
+#include <functional>
 #include <utility>
 
 #include "base/identifiers.h"
 #include "ckks/ring/catalog.h"
 #include "compiler/coefficients/coefficient_planner.h"
 #include "compiler/frontend/json_fields.h"
+#include "compiler/frontend/tree_ensemble.h"
 #include "compiler/functions/expansion.h"
 #include "compiler/functions/softmax.h"
 #include "compiler/passes/input_repetition.h"
@@ -254,6 +256,7 @@ const CircuitCompiler::Attempt& CircuitCompiler::CompileSegments(const ckks::Par
 
 CircuitCompiler::Attempt CircuitCompiler::CompileForChoice(const ckks::ParameterChoice& choice,
                                                            uint64_t record_count) {
+  if (HasTreeEnsemble(circuit_)) return CompileTrees(choice, record_count);
   const ckks::Parameters* fixed = choice.GetFixed();
   const size_t slot_count = (fixed ? *fixed : ckks::GetCatalog().back()).GetSlotCount();
   if (!is_split_ && GetMaxLength(circuit_) > slot_count) {
@@ -274,6 +277,34 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForChoice(const ckks::Parameter
   if (expanded.ok() || LacksKey(expanded) || !keeps_refusal) {
     KeepBetter(std::move(expanded), record_count, plan);
   }
+  return plan;
+}
+
+CircuitCompiler::Attempt CircuitCompiler::CompileTrees(const ckks::ParameterChoice& choice,
+                                                       uint64_t record_count) {
+  depends_on_parameters_ = true;
+  if (!tree_planner_) {
+    tree_planner_.emplace(circuit_, options_, prepared_.budget,
+                          std::bind_front(&CircuitCompiler::CompileDownstream, this));
+  }
+  Attempt plan = tree_planner_->PlanBatch(choice, record_count);
+  if (plan.ok() && options_.available_keys) {
+    KL_RETURN_IF_ERROR(DescribeMissingKey(*plan, *options_.available_keys));
+  }
+  return plan;
+}
+
+CircuitCompiler::Attempt CircuitCompiler::CompileDownstream(const Circuit& circuit,
+                                                            const ckks::Parameters& ring,
+                                                            uint64_t record_count) {
+  CompileOptions options = options_;
+  // A chain that follows other keys would change the primes of the trees, and so their keys.
+  if (ring.IsCatalogPool()) options.available_keys.reset();
+  CircuitCompiler compiler(circuit, ring, options);
+  compiler.affine_.reset();
+  compiler.is_split_ = true;
+  Attempt plan = compiler.CompileForChoice(ring, record_count);
+  prepared_.budget.Charge(compiler.prepared_.budget.GetUsedWorkUnits());
   return plan;
 }
 
@@ -393,7 +424,8 @@ CircuitCompiler::Attempt CircuitCompiler::SearchPlans(uint64_t batch_class) {
   // In columns each element has a function of its own, which may take less depth at any batch size.
   const bool suits_columns = batch_class >= kMinColumnRecordCount &&
                              (plan.ok() ? !plan->has_coefficient_layout() : LacksKey(plan));
-  if (!choice_.GetFixed() && (suits_columns || NeedsExpansion(circuit_))) {
+  if (!choice_.GetFixed() && !HasTreeEnsemble(circuit_) &&
+      (suits_columns || NeedsExpansion(circuit_))) {
     if (auto columns = CompileColumns(batch_class))
       KeepBetter(*std::move(columns), batch_class, plan);
   }

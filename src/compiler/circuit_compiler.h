@@ -11,6 +11,7 @@
 #include "compiler/functions/final_steps.h"
 #include "compiler/functions/output_clamp.h"
 #include "compiler/slot_planner.h"
+#include "compiler/trees/tree_planner.h"
 
 namespace keylease::compiler {
 
@@ -44,6 +45,10 @@ class CircuitCompiler {
   Attempt CompileForRing(const ckks::Parameters& ring, uint64_t record_count);
   Attempt CompileForCatalog(uint64_t record_count);
   Attempt CompileForChoice(const ckks::ParameterChoice& choice, uint64_t record_count);
+  // For a circuit with a tree_ensemble, and for the rest of such a circuit.
+  Attempt CompileTrees(const ckks::ParameterChoice& choice, uint64_t record_count);
+  Attempt CompileDownstream(const Circuit& circuit, const ckks::Parameters& ring,
+                            uint64_t record_count);
   // Compiles the circuit that ExpandFunctions gives.
   Attempt CompileExpansion(const ckks::ParameterChoice& choice, uint64_t record_count);
   // Replaces `best` by any better plan of `layouts`, or of FoldBestLayout.
@@ -76,6 +81,7 @@ class CircuitCompiler {
   PreparedCircuit prepared_;
   // Set if the circuit is affine and the parameters are from the catalog.
   std::optional<AffineCircuit> affine_;
+  std::optional<TreePlanner> tree_planner_;
   // From ExpandFunctions, once it is needed.
   std::optional<absl::StatusOr<std::unique_ptr<CircuitCompiler>>> expansion_;
   // From SplitIntoColumns, and from RepeatInputs by record period, once they are needed.

@@ -44,6 +44,14 @@ enum class KeyForm {
   kChain,
 };
 
+// How a tree ensemble lies in the slots.
+enum class TreeLayout {
+  // One record per slot.
+  kColumns,
+  // One leaf per lane.
+  kGrid,
+};
+
 // Fails once the caller wants the work to end, and from then on. Null never fails.
 using InterruptionCheck = std::function<absl::Status()>;
 
@@ -70,6 +78,10 @@ struct CompileOptions {
   // because the compiler otherwise selects the cheapest per product. Set it only to measure a
   // variant.
   std::optional<TransformVariant> variant;
+  // Forces one layout. Gains: the comparison in journal/decisions/tree-ensembles.md. Off because
+  // the compiler otherwise selects the cheaper per batch size. Set it only to measure or test a
+  // layout.
+  std::optional<TreeLayout> tree_layout;
   // What a task may use on the worker with the most workspace. Parts shrink to fit it, and a batch
   // takes columns only if they fit.
   uint64_t max_task_bytes = UINT64_MAX;

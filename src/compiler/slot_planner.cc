@@ -265,6 +265,12 @@ std::pair<size_t, const CircuitNode*> FindLongestValue(const FoldedCircuit& fold
 
 }  // namespace
 
+// A known answer tells a chunk from the others, so a batch of one chunk needs none.
+bool ReservesKnownAnswer(size_t record_capacity, uint64_t record_count) {
+  return record_capacity >= kMinReservingCapacity &&
+         plan::GetBatchClass(record_count) > record_capacity;
+}
+
 Layout ResizeLayout(const Circuit& circuit, const ckks::Parameters& parameters, Layout layout,
                     size_t record_period, uint64_t record_count) {
   size_t capacity = parameters.GetSlotCount() / record_period;
@@ -276,11 +282,10 @@ Layout ResizeLayout(const Circuit& circuit, const ckks::Parameters& parameters, 
   layout.record_period = parameters.GetSlotCount() / capacity;
   // A client that states no batch size may only know plans of version 1.
   layout.compacts_results = record_count > 0 || parameters.IsCatalogPool();
-  // A known answer tells a chunk from the others, so a batch of one chunk needs none.
   layout.reserves_known_answer =
-      capacity >= kMinReservingCapacity &&
-      (circuit.IsPerBatch() ? record_count > 0 && CanSumKnownAnswers(circuit)
-                            : plan::GetBatchClass(record_count) > capacity);
+      circuit.IsPerBatch()
+          ? capacity >= kMinReservingCapacity && record_count > 0 && CanSumKnownAnswers(circuit)
+          : ReservesKnownAnswer(capacity, record_count);
   return layout;
 }
 

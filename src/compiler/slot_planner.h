@@ -9,6 +9,9 @@
 
 namespace keylease::compiler {
 
+// Whether a chunk keeps one record index for a known answer, in a plan with one row per record.
+bool ReservesKnownAnswer(size_t record_capacity, uint64_t record_count);
+
 // The layout with the most records per ciphertext and no optional feature, for a batch of
 // `record_count`. Returns INVALID_CIRCUIT if a value is longer than the slots.
 absl::StatusOr<Layout> GetPlainLayout(const PreparedCircuit& prepared,

@@ -12,6 +12,7 @@
 #include "plan/plan.h"
 #include "plan/ports.h"
 #include "plan/position_tag.h"
+#include "plan/sparse_constant.h"
 
 namespace keylease::plan {
 namespace {
@@ -484,6 +485,8 @@ absl::StatusOr<Plaintext> EncodeConstant(const ckks::Context& context, const v1:
                                          ckks::EncodingPath path) {
   if (plan.has_coefficient_layout())
     return EncodeCoefficientConstant(context, plan, constant, path);
+  if (constant.sparse_value_count() > 0)
+    return EncodeConstant(context, plan, RestoreZeros(constant), path);
   const ckks::Parameters& parameters = context.GetParameters();
   const ckks::EncodingOptions options{
       .scale = constant.scale(), .basis = GetBasis(parameters, constant), .path = path};

@@ -23,13 +23,36 @@ uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
   return (dividend + divisor - 1) / divisor;
 }
 
+bool HasValidBlockColumns(const v1::PlanOutput& output) {
+  int64_t column_count = 0;
+  for (const v1::PlanOutput* block : ListBlocks(output)) column_count += block->minimum_size();
+  return column_count == output.minimum_size();
+}
+
+bool HasValidBlockColumns(const v1::PlanInput& input) {
+  if (input.blocks().empty()) return true;
+  const auto is_valid_comparison = [&](const v1::InputComparison& comparison) {
+    return std::cmp_less(comparison.column_index(), input.minimum_size());
+  };
+  int64_t column_count = 0;
+  bool has_comparisons = false;
+  for (const v1::PlanInput& block : input.blocks()) {
+    has_comparisons |= !block.comparisons().empty();
+    if (!has_comparisons) {
+      column_count += block.minimum_size();
+    } else if (block.comparisons_size() != block.minimum_size() ||
+               !std::ranges::all_of(block.comparisons(), is_valid_comparison)) {
+      return false;
+    }
+  }
+  return column_count == input.minimum_size() || (has_comparisons && column_count == 0);
+}
+
 template <typename Port>
 bool HasValidColumns(const Port& port) {
   const int64_t column_count = int64_t{port.length()} * (port.is_complex() ? 2 : 1);
-  int64_t block_column_count = 0;
-  for (const Port* block : ListBlocks(port)) block_column_count += block->minimum_size();
   return column_count > 0 && port.minimum_size() == column_count &&
-         port.maximum_size() == column_count && block_column_count == column_count &&
+         port.maximum_size() == column_count && HasValidBlockColumns(port) &&
          port.known_answer_size() % column_count == 0;
 }
 
@@ -101,6 +124,7 @@ bool HasValidLayout(const v1::Plan& plan) {
   };
   return plan.records_per_chunk() > 0 && plan.chunks_per_part() > 0 && !plan.stages().empty() &&
          !plan.inputs().empty() && !plan.outputs().empty() &&
+         std::ranges::none_of(plan.inputs(), &v1::PlanInput::comparisons_size) &&
          std::ranges::all_of(plan.inputs(), HasValidColumns<v1::PlanInput>) &&
          std::ranges::all_of(plan.inputs(), HasValidPreprocessing) &&
          std::ranges::all_of(plan.outputs(), HasValidColumns<v1::PlanOutput>) &&
@@ -207,6 +231,7 @@ uint32_t GetOldestFormatVersion(const v1::Plan& plan) {
       std::ranges::any_of(plan.outputs(), &v1::PlanOutput::has_link)) {
     return 5;
   }
+  if (std::ranges::any_of(plan.inputs(), HasComparisons)) return 5;
   const auto needs_version_4 = [](const v1::Preprocessing::Element& element) {
     return !element.intervals().empty() || element.has_null_value() || element.rejects_null();
   };

@@ -25,7 +25,42 @@ uint64_t SumBlockBytes(const ckks::Parameters& parameters, const v1::Plan& plan,
   return byte_count;
 }
 
+std::vector<double> EvaluateComparisons(const v1::PlanInput& input, const v1::PlanInput& block,
+                                        std::span<const double> records) {
+  std::vector<double> results;
+  results.reserve(records.size() / input.minimum_size() * block.comparisons_size());
+  for (size_t offset = 0; offset < records.size(); offset += input.minimum_size()) {
+    for (const v1::InputComparison& comparison : block.comparisons()) {
+      const std::span thresholds(comparison.thresholds().data(), comparison.thresholds_size());
+      results.push_back(
+          EvaluateComparison(thresholds, records[offset + comparison.column_index()]));
+    }
+  }
+  return results;
+}
+
 }  // namespace
+
+bool HasComparisons(const v1::PlanInput& input) {
+  return std::ranges::any_of(input.blocks(), &v1::PlanInput::comparisons_size);
+}
+
+std::vector<double> SelectBlockColumns(const v1::PlanInput& input, const v1::PlanInput& block,
+                                       std::span<const double> records) {
+  if (!block.comparisons().empty()) return EvaluateComparisons(input, block, records);
+  size_t first_column = 0;
+  for (const v1::PlanInput& other : input.blocks()) {
+    if (&other == &block) break;
+    first_column += other.minimum_size();
+  }
+  std::vector<double> selected;
+  selected.reserve(records.size() / input.minimum_size() * block.minimum_size());
+  for (size_t offset = first_column; offset < records.size(); offset += input.minimum_size()) {
+    const std::span<const double> columns = records.subspan(offset, block.minimum_size());
+    selected.insert(selected.end(), columns.begin(), columns.end());
+  }
+  return selected;
+}
 
 ckks::CiphertextHeader GetWireHeader(const v1::Plan& plan, const v1::PlanInput& block,
                                      uint32_t record_count) {

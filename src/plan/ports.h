@@ -4,7 +4,9 @@
 // chunk holds. An EncryptedValue lists the blocks of its first chunk, then those of the second.
 #pragma once
 
+#include <algorithm>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -30,6 +32,18 @@ std::vector<const Port*> ListBlocks(const google::protobuf::RepeatedPtrField<Por
   }
   return blocks;
 }
+
+// Whether an odd number of the ascending `thresholds` are below `value`.
+inline bool EvaluateComparison(std::span<const double> thresholds, double value) {
+  return (std::ranges::lower_bound(thresholds, value) - thresholds.begin()) % 2 == 1;
+}
+
+// Whether the client derives any block of `input` for a tree ensemble.
+bool HasComparisons(const v1::PlanInput& input);
+
+// Returns the columns of `block` from `records`, which have all columns of `input`.
+std::vector<double> SelectBlockColumns(const v1::PlanInput& input, const v1::PlanInput& block,
+                                       std::span<const double> records);
 
 // The serialized size of a full chunk of one port, or of Plan.inputs or Plan.outputs.
 template <typename Ports>

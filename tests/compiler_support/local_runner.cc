@@ -132,7 +132,7 @@ absl::StatusOr<plan::ValueMap> LocalRunner::EncryptChunk(const std::vector<Recor
       KL_ASSIGN_OR_RETURN(
           const std::string bytes,
           client::EncryptBlock(cipher, *plan_, *block, first_record / plan_->records_per_chunk(),
-                               client::SelectBlockColumns(input, *block, records)));
+                               plan::SelectBlockColumns(input, *block, records)));
       report_.input_bytes += bytes.size();
       KL_ASSIGN_OR_RETURN(values[block->value_index()], ckks::ParseCiphertext(*context_, bytes));
     }

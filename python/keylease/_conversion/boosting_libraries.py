@@ -10,7 +10,18 @@ from keylease._conversion.builder import CircuitBuilder, Features
 from keylease._conversion.containers import is_frame, is_sparse
 from keylease._conversion.features import TO_FLOAT32, ColumnFeature
 from keylease._conversion.step_input import StepInput
-from keylease._conversion.trees import Tree, group_splits, make_threshold_split, sum_trees
+from keylease._conversion.tree_categories import (
+    encode_lightgbm_categories,
+    encode_xgboost_categories,
+    make_code_condition,
+)
+from keylease._conversion.trees import (
+    Split,
+    Tree,
+    group_conditions,
+    make_threshold_split,
+    sum_trees,
+)
 from keylease._conversion.xgboost_container import may_have_sparse_training_data
 from keylease._numbers import Floats
 from keylease.errors import InvalidCircuitError
@@ -18,7 +29,6 @@ from keylease.errors import InvalidCircuitError
 # The function from a model's scores to its predictions.
 Link = Literal["identity", "exp", "sigmoid", "softmax"]
 
-_CATEGORY_REFUSAL = "cannot convert the categorical features of {}; put an encoder before it"
 # By link, the objectives that have it.
 _XGBOOST_OBJECTIVES: dict[Link, str] = {
     "identity": """binary:logitraw rank:map rank:ndcg rank:pairwise reg:absoluteerror
@@ -43,9 +53,7 @@ def sum_xgboost(builder: CircuitBuilder, model: Any, inputs: StepInput) -> tuple
     learner = json.loads(model.get_booster().save_raw("json"))["learner"]
     if learner["gradient_booster"]["name"] != "gbtree" or not math.isnan(model.missing):
         raise InvalidCircuitError(f'cannot convert {name} unless booster="gbtree" and missing=nan')
-    if "c" in learner.get("feature_types", ()):
-        raise InvalidCircuitError(_CATEGORY_REFUSAL.format(name))
-    link = _find_link(model, learner["objective"]["name"], _XGBOOST_OBJECTIVES)
+    link = find_link(model, learner["objective"]["name"], _XGBOOST_OBJECTIVES)
     if hasattr(model, "predict_proba") and int(learner["learner_model_param"]["num_target"]) > 1:
         raise InvalidCircuitError(f"cannot convert {name} with several labels per record")
     ensemble = learner["gradient_booster"]["model"]
@@ -57,15 +65,17 @@ def sum_xgboost(builder: CircuitBuilder, model: Any, inputs: StepInput) -> tuple
         number = float(np.float32(tree["split_conditions"][index]))
         if tree["left_children"][index] < 0:
             return leaf_weights * number
-        if tree["split_type"][index]:
-            raise InvalidCircuitError(_CATEGORY_REFUSAL.format(name))
-        return make_threshold_split(
-            tree["split_indices"][index],
-            math.nextafter(number, -math.inf),
-            bool(tree["default_left"][index]),
-            convert_node(tree, leaf_weights, tree["left_children"][index]),
-            convert_node(tree, leaf_weights, tree["right_children"][index]),
-        )
+        left = convert_node(tree, leaf_weights, tree["left_children"][index])
+        right = convert_node(tree, leaf_weights, tree["right_children"][index])
+        feature_index, is_missing_left = tree["split_indices"][index], tree["default_left"][index]
+        if not tree["split_type"][index]:
+            threshold = math.nextafter(number, -math.inf)
+            return make_threshold_split(feature_index, threshold, is_missing_left, left, right)
+        # The listed categories go right.
+        position = tree["categories_nodes"].index(index)
+        start = tree["categories_segments"][position]
+        codes = tree["categories"][start : start + tree["categories_sizes"][position]]
+        return Split(feature_index, make_code_condition(codes, not is_missing_left), right, left)
 
     # After early stopping, the model predicts with the trees up to its best iteration.
     tree_count = ensemble["iteration_indptr"][getattr(model, "best_iteration", -2) + 1]
@@ -73,7 +83,7 @@ def sum_xgboost(builder: CircuitBuilder, model: Any, inputs: StepInput) -> tuple
         convert_node(tree, weights[output], 0)
         for tree, output in zip(ensemble["trees"][:tree_count], ensemble["tree_info"], strict=False)
     ]
-    features = inputs.features
+    features = encode_xgboost_categories(builder, learner, inputs, name)
     if is_sparse(inputs.records):
         features = _mark_sparse_zeros(inputs, name)
     elif may_have_sparse_training_data(model.get_booster(), ensemble["trees"][:tree_count]):
@@ -109,12 +119,10 @@ def sum_lightgbm(
     """Return the scores and their link. With `is_raw`, those are the `decision_function`."""
     name = type(model).__name__
     ensemble = model.booster_.dump_model()
-    if ensemble.get("pandas_categorical"):
-        raise InvalidCircuitError(_CATEGORY_REFUSAL.format(name))
     if model.get_params().get("pred_early_stop"):
         raise InvalidCircuitError(f"cannot convert {name} with pred_early_stop")
     objective, *options = ensemble.get("objective", "custom").split()
-    link = "identity" if is_raw else _find_link(model, objective, _LIGHTGBM_OBJECTIVES)
+    link = "identity" if is_raw else find_link(model, objective, _LIGHTGBM_OBJECTIVES)
     weights = np.eye(ensemble["num_tree_per_iteration"])
     if ensemble["average_output"] and not is_raw:
         weights /= len(ensemble["tree_info"]) / len(weights)
@@ -132,8 +140,13 @@ def sum_lightgbm(
             raise InvalidCircuitError(f"cannot convert {name} with linear_tree")
         if "leaf_value" in node:
             return leaf_weights * float(node["leaf_value"])
-        if node["decision_type"] != "<=":
-            raise InvalidCircuitError(_CATEGORY_REFUSAL.format(name))
+        left = convert_node(node["left_child"], leaf_weights)
+        right = convert_node(node["right_child"], leaf_weights)
+        if node["decision_type"] == "==":
+            # It truncates a feature toward zero, and sends a missing one right.
+            codes = map(int, str(node["threshold"]).split("||"))
+            condition = make_code_condition(codes, False, min_zero_value=math.nextafter(-1, 0))
+            return Split(node["split_feature"], condition, left, right)
         if node["missing_type"] == "Zero":
             raise InvalidCircuitError(f"cannot convert {name} with zero_as_missing")
         # A feature that had no missing value takes one as zero.
@@ -143,22 +156,22 @@ def sum_lightgbm(
             threshold = math.nextafter(-_LIGHTGBM_ZERO_LIMIT, -math.inf)
         elif is_dense and 0 <= threshold < _LIGHTGBM_ZERO_LIMIT:
             threshold = _LIGHTGBM_ZERO_LIMIT
-        return make_threshold_split(
-            node["split_feature"],
-            threshold,
-            node["default_left"] if has_missing else node["threshold"] >= 0,
-            convert_node(node["left_child"], leaf_weights),
-            convert_node(node["right_child"], leaf_weights),
-        )
+        is_missing_left = node["default_left"] if has_missing else node["threshold"] >= 0
+        return make_threshold_split(node["split_feature"], threshold, is_missing_left, left, right)
 
     trees = [
         convert_node(tree["tree_structure"], weights[index % len(weights)])
         for index, tree in enumerate(ensemble["tree_info"])
     ]
-    features, records = inputs.features, inputs.records
+    features = encode_lightgbm_categories(builder, ensemble.get("pandas_categorical"), inputs, name)
+    records = inputs.records
     # LightGBM converts an array of integers to float32, but a frame without loss.
-    splits = [split for group in group_splits(trees).values() for split in group]
-    has_large_threshold = any(2**24 <= abs(split.thresholds[0]) < 2**63 for split in splits)
+    has_large_threshold = any(
+        2**24 <= abs(boundary) < 2**63
+        for conditions in group_conditions(trees).values()
+        for condition in conditions
+        for boundary in condition.list_boundaries()
+    )
     if (
         has_large_threshold
         and builder.input.columns.samples is None
@@ -174,7 +187,8 @@ def sum_lightgbm(
     return sum_trees(builder, trees, features, accepts_missing=True, model_name=name), link
 
 
-def _find_link(model: Any, objective: str, objectives: dict[Link, str]) -> Link:
+def find_link(model: Any, objective: str, objectives: dict[Link, str]) -> Link:
+    """`objectives` has the names of those of each link."""
     is_classifier = hasattr(model, "predict_proba")
     links = ("sigmoid", "softmax") if is_classifier else ("identity", "exp", "sigmoid")
     for link, names in objectives.items():
@@ -187,5 +201,5 @@ def _find_link(model: Any, objective: str, objectives: dict[Link, str]) -> Link:
 
 def _find_missing_leaf(tree: Tree) -> Floats:
     while not isinstance(tree, np.ndarray):
-        tree = tree.left if tree.is_missing_left else tree.right
+        tree = tree.left if tree.condition.is_missing_left else tree.right
     return tree

@@ -36,6 +36,8 @@ class CircuitBuilder:
         self._input_node = Node("input", (), 0)
         # The matrix entries whose column is an element's provisional index.
         self._input_entries: list[list[Any]] = []
+        # Likewise, the "features" of each tree.
+        self._tree_features: list[list[int]] = []
         self._combinations: dict[ColumnFeature, Combination] = {}
         self._values: dict[tuple[Feature, ...], Value] = {}
 
@@ -44,6 +46,12 @@ class CircuitBuilder:
 
     def read_element(self, element: Element) -> Combination:
         return Combination({(self._input_node, self.input.add_element(element)): 1})
+
+    def read_trees(self, trees: list[dict[str, Any]], bias: list[float]) -> list[Combination]:
+        """Return the outputs of a tree ensemble whose features are provisional element indexes."""
+        self._tree_features += [tree["features"] for tree in trees]
+        node = Node("tree_ensemble", (self._input_node,), len(bias), {"bias": bias, "trees": trees})
+        return [Combination({(node, index): 1}) for index in range(node.length)]
 
     def read_features(self, features: Features) -> None:
         """Add the input elements that `features` need."""
@@ -123,6 +131,8 @@ class CircuitBuilder:
         self._input_node.fields.update(fields)
         for entry in self._input_entries:
             entry[1] = final_indexes[entry[1]]
+        for features in self._tree_features:
+            features[:] = [final_indexes[index] for index in features]
         return Circuit.from_outputs(name, outputs, max_error=max_error, link=link)
 
     def _emit_affine_map(self, combinations: Sequence[Combination]) -> Value:

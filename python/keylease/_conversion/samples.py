@@ -66,7 +66,7 @@ def make_similar_records(cells: Sequence[Sequence[Any]], template: Any) -> Any:
         categorical_dtypes = {
             label: "category"
             for label, dtype in template.dtypes.items()
-            if hasattr(dtype, "categories") and get_numpy_dtype(dtype).itemsize <= 4
+            if hasattr(dtype, "categories")
         }
         return frame.astype(sparse_dtypes | categorical_dtypes)
     # Their columns of texts and Booleans have no NaN.

@@ -7,6 +7,7 @@ import numpy as np
 
 from keylease._conversion.boosting_libraries import sum_lightgbm, sum_xgboost
 from keylease._conversion.builder import CircuitBuilder, Features
+from keylease._conversion.catboost_models import sum_catboost
 from keylease._conversion.containers import get_float_type, list_dtypes
 from keylease._conversion.features import ColumnFeature, Feature, Scaling
 from keylease._conversion.sklearn_options import check_options
@@ -38,6 +39,9 @@ _CLASS_PREFIXES = {
     "lifelines": "Cox",
     "xgboost": "XGB",
     "lightgbm": "LGBM",
+    "catboost": "CatBoost",
+    # The adapters of native_boosters.py.
+    "keylease": "",
 }
 _TARGET_SCALERS = ("MaxAbsScaler", "MinMaxScaler", "RobustScaler", "StandardScaler")
 # By the class of a wrapper, the attribute with the model that it delegates to.
@@ -327,6 +331,8 @@ def _convert_boosting_library(
 ) -> Features:
     if hasattr(model, "get_booster"):
         scores, link = sum_xgboost(builder, model, inputs)
+    elif get_class_name(model).startswith("CatBoost"):
+        scores, link = sum_catboost(builder, model, inputs)
     else:
         scores, link = sum_lightgbm(builder, model, inputs, is_raw=method == "decision_function")
     if method == "predict" and link != "identity":
@@ -406,7 +412,8 @@ _PREDICTORS: dict[str, _Converter] = {
     "RFECV": _convert_elimination,
     "TransformedTargetRegressor": _convert_transformed_target,
     **dict.fromkeys(_LINEAR_MODELS.split(), _convert_linear),
-    **dict.fromkeys(_list_classes("LGBM", "XGB", "XGBRF"), _convert_boosting_library),
+    **dict.fromkeys(_list_classes("CatBoost", "LGBM", "XGB", "XGBRF"), _convert_boosting_library),
+    **dict.fromkeys(["LightGBMBooster", "XGBoostBooster"], _convert_boosting_library),
     **dict.fromkeys(_list_classes("MLP"), _convert_perceptron),
     **dict.fromkeys(_list_classes("Voting"), _convert_voting),
     **dict.fromkeys(_list_classes("GradientBoosting", "HistGradientBoosting"), _convert_boosting),

@@ -21,12 +21,15 @@ def average_forest(builder: CircuitBuilder, model: Any, inputs: StepInput) -> Fe
     """Return the predictions of a tree or forest, or the probabilities of its classes."""
     members = getattr(model, "estimators_", [model])
     is_classifier = hasattr(model, "classes_")
+    is_binary = is_classifier and len(model.classes_) == 2
 
     def convert_leaf(value: Floats) -> Floats:
-        return (value[0] / value[0].sum() if is_classifier else value[:, 0]) / len(members)
+        outputs = (value[0] / value[0].sum() if is_classifier else value[:, 0]) / len(members)
+        return outputs[1:] if is_binary else outputs
 
     trees = [_convert_tree(member, convert_leaf) for member in members]
-    return _sum_float32_trees(builder, model, trees, inputs)
+    sums = _sum_float32_trees(builder, model, trees, inputs)
+    return builder.add_complement(sums[0]) if is_binary else sums
 
 
 def sum_gradient_boosting(builder: CircuitBuilder, model: Any, inputs: StepInput) -> Features:

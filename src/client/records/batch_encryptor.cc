@@ -177,7 +177,7 @@ class StreamingBatch final : public Batch {
                                                  plan, GetHeader().record_count(), chunk_index)));
       for (const v1::PlanInput* block : plan::ListBlocks(*input.description)) {
         tasks.push_back({block, chunk_index,
-                         SelectBlockColumns(*input.description, *block, records),
+                         plan::SelectBlockColumns(*input.description, *block, records),
                          value.add_ciphertexts()});
       }
     }

@@ -108,22 +108,6 @@ absl::StatusOr<std::string> EncryptRecords(const SlotCipher& cipher, const v1::P
 
 }  // namespace
 
-std::vector<double> SelectBlockColumns(const v1::PlanInput& input, const v1::PlanInput& block,
-                                       std::span<const double> records) {
-  size_t first_column = 0;
-  for (const v1::PlanInput& other : input.blocks()) {
-    if (&other == &block) break;
-    first_column += other.minimum_size();
-  }
-  std::vector<double> selected;
-  selected.reserve(records.size() / input.minimum_size() * block.minimum_size());
-  for (size_t offset = first_column; offset < records.size(); offset += input.minimum_size()) {
-    const std::span<const double> columns = records.subspan(offset, block.minimum_size());
-    selected.insert(selected.end(), columns.begin(), columns.end());
-  }
-  return selected;
-}
-
 absl::StatusOr<std::string> EncryptBlock(const SlotCipher& cipher, const v1::Plan& plan,
                                          const v1::PlanInput& block, uint64_t chunk_index,
                                          std::span<const double> records) {

@@ -19,10 +19,6 @@ struct ChunkRange {
   uint64_t summed_count = 1;
 };
 
-// Returns the columns of `block` from `records`, which have all columns of `input`.
-std::vector<double> SelectBlockColumns(const v1::PlanInput& input, const v1::PlanInput& block,
-                                       std::span<const double> records);
-
 // `records` have the columns of `block`. Returns INPUT_OUT_OF_RANGE as compiler::PackInput does.
 absl::StatusOr<std::string> EncryptBlock(const SlotCipher& cipher, const v1::Plan& plan,
                                          const v1::PlanInput& block, uint64_t chunk_index,

@@ -46,4 +46,11 @@ struct ErrorBound {
   }
 };
 
+// The error of a value that earlier stages compute, before the division with which they end.
+struct InheritedError {
+  ErrorBound error;
+  // Of the random part of the complex value.
+  double variance = 0;
+};
+
 }  // namespace keylease::compiler

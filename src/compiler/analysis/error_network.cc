@@ -68,8 +68,8 @@ size_t ErrorNetwork::CountRows(const SiteRange& output) const {
   const size_t row_count = has_uniform_gains_ ? 1 : output.length;
   const uint64_t product_count =
       std::max(row_count, kBlockRowCount) * period_ * (edge_count_ + sites_.size());
-  if (product_count > kMaxRowProductCount || sites_.size() * period_ > kMaxRowPositionCount ||
-      budget_.IsExhausted()) {
+  if (product_count > limit_factor_ * kMaxRowProductCount ||
+      sites_.size() * period_ > limit_factor_ * kMaxRowPositionCount || budget_.IsExhausted()) {
     return 0;
   }
   budget_.Charge(product_count / kRowProductsPerWorkUnit);

@@ -44,7 +44,9 @@ struct SiteGain {
 
 class ErrorNetwork {
  public:
-  ErrorNetwork(size_t period, WorkBudget& budget) : period_(period), budget_(budget) {}
+  // `limit_factor` multiplies the size up to which ComputeVariance tells positions apart.
+  ErrorNetwork(size_t period, WorkBudget& budget, uint64_t limit_factor = 1)
+      : period_(period), limit_factor_(limit_factor), budget_(budget) {}
 
   // The operands are earlier sites.
   SiteId AddSite(ErrorSite site);
@@ -77,6 +79,7 @@ class ErrorNetwork {
   void RaiseToUniformGains(SiteId output, std::vector<SiteGain>& gains) const;
 
   const size_t period_;
+  const uint64_t limit_factor_;
   WorkBudget& budget_;
   std::vector<ErrorSite> sites_;
   std::vector<State> states_;

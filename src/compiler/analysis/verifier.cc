@@ -39,7 +39,7 @@ class Verifier {
         parameters_(parameters),
         model_(parameters),
         budget_(budget),
-        network_(graph.GetMaxPeriod(), budget),
+        network_(graph.GetMaxPeriod(), budget, graph.analysis_limit_factor),
         values_(program.values.size()) {}
 
   absl::StatusOr<Verification> Run() && {
@@ -115,11 +115,17 @@ class Verifier {
     const double relative_error = ckks::kEncoderRelativeError + graph_.relative_snap_error;
     ErrorSite site{.added_error =
                        ErrorBound::FromSource(kFloatingPoint, relative_error * node.magnitude)};
-    const Noise noise =
-        graph_.allows_public_key
-            ? model_.GetPublicKeyNoise(model_.GetEncryptionDivisor(GetBasis(node_id_).data))
-            : model_.GetEncryptionNoise();
-    AddNoise(kEncryption, noise, GetScale(node_id_), site);
+    if (node.inherited_error) {
+      site.added_error.AddScaled(node.inherited_error->error, 1);
+      site.added_variance = node.inherited_error->variance / graph_.GetAddendCount(node_id_);
+      AddNoise(kRescaling, model_.GetRoundingNoise(), GetScale(node_id_), site);
+    } else {
+      const Noise noise =
+          graph_.allows_public_key
+              ? model_.GetPublicKeyNoise(model_.GetEncryptionDivisor(GetBasis(node_id_).data))
+              : model_.GetEncryptionNoise();
+      AddNoise(kEncryption, noise, GetScale(node_id_), site);
+    }
     values_[node_id_] = {network_.AddSite(std::move(site)), &node};
     CheckFitsModulus(GetScale(node_id_) * GetNoisyMagnitude(node_id_), node_id_);
   }

@@ -9,6 +9,7 @@
 #include "base/identifiers.h"
 #include "compiler/frontend/json_fields.h"
 #include "compiler/frontend/preprocessing.h"
+#include "compiler/frontend/tree_ensemble.h"
 #include "keylease/v1/preprocessing.pb.h"
 
 namespace keylease::compiler {
@@ -373,7 +374,9 @@ class CircuitParser {
       KL_ASSIGN_OR_RETURN(const std::string operation, fields.GetText("op"));
       KL_ASSIGN_OR_RETURN(node.operation, ParseOperation(operation));
       KL_RETURN_IF_ERROR(ParseOperands(fields, node));
-      KL_RETURN_IF_ERROR(ParseOperationFields(fields, node));
+      KL_RETURN_IF_ERROR(node.operation == Operation::kTreeEnsemble
+                             ? ParseTreeEnsemble(fields, circuit_.nodes[node.operands[0]], node)
+                             : ParseOperationFields(fields, node));
     }
     KL_RETURN_IF_ERROR(CheckTotalSize(node));
     return fields.CheckNoUnknownField();
@@ -395,6 +398,14 @@ class CircuitParser {
 
   absl::Status CheckTotalSize(const CircuitNode& node) {
     KL_RETURN_IF_ERROR(CheckConcatenatedSize(node));
+    if (node.trees) split_count_ += node.trees->CountSplits();
+    if (split_count_ > kMaxSplitCount) {
+      return MakeCircuitError(
+          "the trees up to here have {} splits, counted once per output, but the limit is {}; "
+          "lower "
+          "their count or depth",
+          split_count_, kMaxSplitCount);
+    }
     element_count_ += node.length;
     weight_count_ += node.entries.size();
     if (node.operation == Operation::kConvolve) weight_count_ += node.coefficients.size();
@@ -511,6 +522,7 @@ class CircuitParser {
   size_t element_count_ = 0;
   size_t concatenated_element_count_ = 0;
   size_t weight_count_ = 0;
+  size_t split_count_ = 0;
 };
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "compiler/analysis/error_bound.h"
 #include "compiler/analysis/interval.h"
 #include "compiler/frontend/operations.h"
 
@@ -57,6 +58,8 @@ struct SeriesBounds {
   bool is_slope_local = false;
 };
 
+struct TreeEnsemble;
+
 // An input or an operation. A field that its operation does not use keeps its default.
 struct CircuitNode {
   std::string name;
@@ -93,8 +96,13 @@ struct CircuitNode {
   size_t window = 0;
   size_t dilation = 1;
   std::string target;
+  // Null unless it is a tree_ensemble, whose bias is in `constants`, and whose outputs are within
+  // `minimum` and `maximum`.
+  std::shared_ptr<const TreeEnsemble> trees;
 
-  // The compiler's rewrites set these. All but the first are for outputs.
+  // The compiler's rewrites set these. All but the first two are for outputs.
+  // Of an input that earlier stages compute, and that the client does not send.
+  std::optional<InheritedError> inherited_error;
   std::optional<SeriesBounds> series_bounds;
   // Bounds the distance from the original circuit's output.
   double approximation_error = 0;

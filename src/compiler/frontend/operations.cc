@@ -52,6 +52,7 @@ constexpr OperationTraits kOperations[] = {
     {kSumRecords, "sum_records", kBatch, true},
     {kSwitchKey, "switch_key", kUnary, true},
     {kTanh, "tanh", kUnary, false, [](Real x, Real) { return std::tanh(x); }},
+    {kTreeEnsemble, "tree_ensemble", kVector, false},
     {kSoftplus, "softplus", kUnary, false,
      [](Real x, Real) { return std::max(x, 0.0L) + std::log1p(std::exp(-std::abs(x))); }},
 };

@@ -41,6 +41,7 @@ enum class Operation {
   kSumRecords,
   kSwitchKey,
   kTanh,
+  kTreeEnsemble,
   // log(1 + exp(x)). Only the compiler's rewrite of softmax has it.
   kSoftplus,
 };

@@ -9,6 +9,7 @@
 
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "compiler/frontend/tree_ensemble.h"
 
 namespace keylease::compiler {
 namespace {
@@ -119,11 +120,21 @@ Vector Concatenate(const CircuitNode& node, const std::vector<Vector>& values) {
   return result;
 }
 
+Vector EvaluateTrees(const CircuitNode& node, const Vector& operand) {
+  std::vector<double> features;
+  features.reserve(operand.size());
+  for (const Number& element : operand) features.push_back(static_cast<double>(element.real()));
+  std::vector<long double> sums(node.constants.begin(), node.constants.end());
+  node.trees->AddLeaves(features, sums);
+  return {sums.begin(), sums.end()};
+}
+
 Vector EvaluateNode(const CircuitNode& node, const std::vector<Vector>& values) {
   const Vector& left = values[node.operands.front()];
   if (node.operation == Operation::kRollingSum) return SumWindows(left, node.window);
   if (node.operation == Operation::kSoftmax) return EvaluateSoftmax(left);
   if (node.operation == Operation::kConcatenate) return Concatenate(node, values);
+  if (node.trees) return EvaluateTrees(node, left);
   Vector result(node.length);
   if (node.operation == Operation::kCumulativeSum) {
     std::partial_sum(left.begin(), left.end(), result.begin());
@@ -204,6 +215,7 @@ uint64_t EstimateEvaluationWork(const Circuit& circuit) {
     const CircuitNode& node = circuit.nodes[index];
     if (!is_used[index]) continue;
     step_count += node.entries.size() + node.length * (kStepsPerElement + node.coefficients.size());
+    if (node.trees) step_count += node.trees->depth_sum + node.trees->trees.size() * node.length;
   }
   return kWorkPerStep * step_count;
 }

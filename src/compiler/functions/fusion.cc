@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/identifiers.h"
+#include "compiler/frontend/tree_ensemble.h"
 #include "compiler/functions/combination.h"
 #include "compiler/functions/gap_analysis.h"
 
@@ -117,6 +118,8 @@ class Fusion {
 
   absl::StatusOr<Combination> ConvertNode(const CircuitNode& node) {
     if (node.operation == kInput) return CopyNode(node);
+    // Only ProveOutputRanges passes trees, and it reads nothing but ranges.
+    if (node.trees) return CopyNode(ConvertTreesToInput(node));
     const Combination& first = values_[node.operands[0]];
     // The lowering recognizes the sum and the product of conjugates by their nodes.
     if (node.is_complex && GetTraits(node.operation).is_exact && node.operation != kChebyshev) {

@@ -184,7 +184,8 @@ class ChainFitter {
     scale = std::max(scale, kMinRelativeScale / std::max(node.magnitude, 0x1p-60));
     if (node.kind == NodeKind::kInput) {
       // This assumes that the input leaves a prime to divide by. The verifier does not.
-      const Noise noise = graph_.allows_public_key
+      const Noise noise = node.inherited_error ? model_.GetRoundingNoise()
+                          : graph_.allows_public_key
                               ? model_.GetPublicKeyNoise(std::exp2(ckks::kMinPrimeBits))
                               : model_.GetEncryptionNoise();
       scale = std::max(scale, limits_[id].rounding.GetMinScale(noise));

@@ -142,9 +142,7 @@ class Emitter {
   }
 
   uint64_t GetSwitchWorkspaceBytes(size_t key_count) const {
-    return GetMethod()->IsHybrid()
-               ? ckks::GetWorkspaceBytes(parameters_, GetMethod()->GetShape(), key_count)
-               : ckks::GetWorkspaceBytes(parameters_, GetPrimes().GetCount(), key_count);
+    return GetMethod()->GetWorkspaceBytes(parameters_, key_count);
   }
 
   // A key switch takes an operand over QP only with its own special primes.

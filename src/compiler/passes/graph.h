@@ -98,6 +98,8 @@ struct GraphNode {
   bool has_paired_elements = false;
   // kInput: it holds half of each element, and only its sum with its conjugate is read.
   bool is_folded = false;
+  // kInput: as in CircuitNode.
+  std::optional<InheritedError> inherited_error;
   std::vector<Diagonal> diagonals;
   // kRotate: in positions, or in slots with `crosses_records`.
   int64_t steps = 0;
@@ -177,6 +179,8 @@ struct Graph : Layout {
   bool allows_public_key = false;
   // As in Circuit.
   double relative_snap_error = 0;
+  // See ErrorNetwork. A graph that is verified only once can afford more.
+  uint64_t analysis_limit_factor = 1;
   // Whether a node has `divides_by_record_count`.
   bool has_mean = false;
   // In topological order. The first nodes are the circuit's inputs.

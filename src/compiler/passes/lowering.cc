@@ -302,6 +302,7 @@ class Lowering {
     GraphNode node{.kind = NodeKind::kInput,
                    .has_paired_elements = is_paired,
                    .is_folded = graph_.folds_inputs && CanFoldInput(folded_, graph_, source_),
+                   .inherited_error = input.inherited_error,
                    .period = std::bit_ceil(input.length) / (is_paired ? 2 : 1)};
     node.ranges.resize(node.period);
     for (size_t index = 0; index < input.length; ++index) {
@@ -515,7 +516,8 @@ bool CanPairElements(const FoldedCircuit& folded, size_t node_index) {
 }
 
 bool CanFoldInput(const FoldedCircuit& folded, const Layout& layout, size_t node_index) {
-  return !folded.circuit.nodes[node_index].is_complex && folded.use_counts[node_index] > 0 &&
+  const CircuitNode& input = folded.circuit.nodes[node_index];
+  return !input.is_complex && !input.inherited_error && folded.use_counts[node_index] > 0 &&
          !(layout.pairs_elements && CanPairElements(folded, node_index));
 }
 

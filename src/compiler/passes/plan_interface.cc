@@ -49,7 +49,18 @@ void DistributeColumns(const v1::Plan& plan, Port& port) {
   if (port.blocks().empty()) return;
   DescribeValue(plan, port.blocks(0).value_index(), port);
   int first_column = 0;
+  bool keeps_known_answers = false;
   for (Port& block : *port.mutable_blocks()) {
+    block.set_name(port.name());
+    if constexpr (std::is_same_v<Port, v1::PlanInput>) {
+      if (!block.comparisons().empty()) {
+        const std::vector<double> answers = plan::SelectBlockColumns(
+            port, block, std::span(port.known_answer().data(), port.known_answer_size()));
+        block.mutable_known_answer()->Assign(answers.begin(), answers.end());
+        keeps_known_answers = true;
+        continue;
+      }
+    }
     const int column_count = block.length() * (block.is_complex() ? 2 : 1);
     const auto select_columns = [&](const auto& source, auto& target) {
       target.Clear();
@@ -57,13 +68,12 @@ void DistributeColumns(const v1::Plan& plan, Port& port) {
         target.Add(source.begin() + index, source.begin() + index + column_count);
       }
     };
-    block.set_name(port.name());
     select_columns(port.minimum(), *block.mutable_minimum());
     select_columns(port.maximum(), *block.mutable_maximum());
     select_columns(port.known_answer(), *block.mutable_known_answer());
     first_column += column_count;
   }
-  port.clear_known_answer();
+  if (!keeps_known_answers) port.clear_known_answer();
 }
 
 template <typename Ports>
@@ -93,6 +103,22 @@ absl::Status SetBatchLimits(const Circuit& circuit, v1::Plan& plan) {
       plan.has_coefficient_layout() &&
       plan::GetUncutWorkspaceBytes(plan, 1) <= plan::kMinTaskWorkspaceBytes;
   LimitPartWorkspace(can_fit_minimum ? plan::kMinTaskWorkspaceBytes : UINT64_MAX, plan);
+  return absl::OkStatus();
+}
+
+absl::Status ReplaceKnownAnswers(const Circuit& circuit, v1::Plan& plan) {
+  for (v1::PlanInput& input : *plan.mutable_inputs()) input.clear_known_answer();
+  for (v1::PlanOutput& output : *plan.mutable_outputs()) output.clear_known_answer();
+  // The client checks a known answer before it rounds.
+  Circuit unrounded = circuit;
+  for (CircuitNode& node : unrounded.nodes) {
+    if (node.operation != Operation::kRound) continue;
+    node.operation = Operation::kMultiply;
+    node.constants.assign(node.length, 1);
+  }
+  KL_RETURN_IF_ERROR(AddKnownAnswers(unrounded, plan));
+  for (v1::PlanInput& input : *plan.mutable_inputs()) DistributeColumns(plan, input);
+  for (v1::PlanOutput& output : *plan.mutable_outputs()) DistributeColumns(plan, output);
   return absl::OkStatus();
 }
 
@@ -157,9 +183,7 @@ absl::Status CompleteInterface(const Circuit& circuit, const ckks::Parameters& p
   SetWireBytes(parameters, plan.outputs(), plan);
   KL_RETURN_IF_ERROR(plan::DeriveAddedNoise(circuit.max_error, plan));
   KL_RETURN_IF_ERROR(SetBatchLimits(circuit, plan));
-  KL_RETURN_IF_ERROR(AddKnownAnswers(circuit, plan));
-  for (v1::PlanInput& input : *plan.mutable_inputs()) DistributeColumns(plan, input);
-  for (v1::PlanOutput& output : *plan.mutable_outputs()) DistributeColumns(plan, output);
+  KL_RETURN_IF_ERROR(ReplaceKnownAnswers(circuit, plan));
   plan.set_format_version(plan::GetOldestFormatVersion(plan));
   return absl::OkStatus();
 }
@@ -167,19 +191,7 @@ absl::Status CompleteInterface(const Circuit& circuit, const ckks::Parameters& p
 absl::Status MarkWeightsPrivate(const Circuit& circuit, v1::Plan& plan) {
   plan.set_has_private_weights(true);
   plan.set_format_version(std::max(plan.format_version(), kPrivateWeightsPlanVersion));
-  for (v1::PlanInput& input : *plan.mutable_inputs()) input.clear_known_answer();
-  for (v1::PlanOutput& output : *plan.mutable_outputs()) output.clear_known_answer();
-  // The client checks a known answer before it rounds.
-  Circuit unrounded = circuit;
-  for (CircuitNode& node : unrounded.nodes) {
-    if (node.operation != Operation::kRound) continue;
-    node.operation = Operation::kMultiply;
-    node.constants.assign(node.length, 1);
-  }
-  KL_RETURN_IF_ERROR(AddKnownAnswers(unrounded, plan));
-  for (v1::PlanInput& input : *plan.mutable_inputs()) DistributeColumns(plan, input);
-  for (v1::PlanOutput& output : *plan.mutable_outputs()) DistributeColumns(plan, output);
-  return absl::OkStatus();
+  return ReplaceKnownAnswers(circuit, plan);
 }
 
 absl::Status DescribeSlotInterface(const Circuit& circuit, const FoldedCircuit& folded,

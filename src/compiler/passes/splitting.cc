@@ -25,7 +25,9 @@ bool IsWindow(const CircuitNode& node) {
 }
 
 bool ShouldPairElements(const Circuit& circuit, size_t input_index) {
-  if (circuit.nodes[input_index].is_complex ||
+  // The records of a tree ensemble's outputs may fill only some slots, which no rotation may mix.
+  const auto is_computed = [](const CircuitNode& node) { return node.inherited_error.has_value(); };
+  if (circuit.nodes[input_index].is_complex || std::ranges::any_of(circuit.nodes, is_computed) ||
       std::ranges::count(circuit.outputs, input_index) > 0) {
     return false;
   }

@@ -92,17 +92,22 @@ bool StartsOtherWork(const Graph& graph, const Program& program, const StageDraf
 bool TryExtend(const Graph& graph, const Program& program, const ckks::Parameters& parameters,
                StageDraft& draft) {
   const ProgramInstruction& next = program.instructions[draft.end];
-  std::vector<v1::KeySlice> keys = draft.keys;
-  plan::MergeKeys(next.keys, keys);
+  const bool adds_keys = !std::ranges::all_of(
+      next.keys, [&](const v1::KeySlice& key) { return plan::ContainsKey(draft.keys, key); });
+  std::vector<v1::KeySlice> keys;
+  if (adds_keys) {
+    keys = draft.keys;
+    plan::MergeKeys(next.keys, keys);
+  }
   if (draft.end > draft.begin &&
       (StartsOtherWork(graph, program, draft) ||
-       plan::GetKeyBytes(parameters, keys) > program.max_key_bytes ||
+       (adds_keys && plan::GetKeyBytes(parameters, keys) > program.max_key_bytes) ||
        draft.constants.size() + next.constants.size() > kMaxStageConstantCount)) {
     return false;
   }
   if (draft.keys.empty()) draft.source = graph.nodes[next.node].source;
   draft.is_per_batch = next.is_per_batch;
-  draft.keys = std::move(keys);
+  if (adds_keys) draft.keys = std::move(keys);
   draft.constants.insert(next.constants.begin(), next.constants.end());
   ++draft.end;
   return true;

@@ -48,6 +48,12 @@ v1::KeySlice SwitchMethod::MakeGaloisKey(uint32_t galois_element) const {
       galois_element);
 }
 
+uint64_t SwitchMethod::GetWorkspaceBytes(const ckks::Parameters& parameters,
+                                         size_t key_count) const {
+  return IsHybrid() ? ckks::GetWorkspaceBytes(parameters, shape_, key_count)
+                    : ckks::GetWorkspaceBytes(parameters, GetBasis().data.GetCount(), key_count);
+}
+
 bool SwitchMethod::HasShapeOf(const v1::KeySlice& key) const {
   const v1::KeyShape& own = key_.shape();
   const v1::KeyShape& other = key.shape();

@@ -30,6 +30,8 @@ class SwitchMethod {
   // applying the key for its square twice.
   bool HasCubeKey() const { return has_cube_key_; }
   uint64_t GetKeyBytes() const { return key_bytes_; }
+  // Of one operation with `key_count` hoisted keys.
+  uint64_t GetWorkspaceBytes(const ckks::Parameters& parameters, size_t key_count) const;
 
   // Estimated microseconds.
   double GetDecompositionCost() const { return decomposition_us_; }

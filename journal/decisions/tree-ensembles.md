@@ -1,0 +1,108 @@
+# Tree ensembles as one operation
+
+Figures are measured (M), calculated (C) or published (P). The default models are trained on 20,000 synthetic rows of 30 features, two
+fifths of them with missing values, or of 100 features for 500 trees.
+
+## The problem
+
+Default XGBoost, LightGBM and CatBoost were refused, and a default forest did not convert within two minutes. The converter wrote a tree as
+ordinary nodes: `greater` on ranks, then a matrix and a product per level ([model-conversion](model-conversion.md)).
+
+- **Depth.** A split compared a rank by a polynomial of up to 8 levels. Ten XGBoost trees took 29 limbs at N = 65536 and 6.8 GB of keys (M), for 12
+  records per core-second (C). A hundred exceeded the 35 limbs.
+- **Range.** Intervals gave XGBoost's logit ±660, where the leaves prove ±48.
+- **Size.** Columns stop at 8,192 nodes, and the default XGBoost has 4,999 splits.
+- **The forest** had 268,928 splits. The converter tabulated splits times thresholds, which took 73 of its first 99 s (M).
+
+## The design
+
+The client already ranked each feature. It now also writes the rank in a code on which a comparison is a short polynomial, so nothing is approximated.
+
+**One rule for a split.** A record goes right if an odd number of the split's thresholds are below its feature. That covers a threshold, a missing
+value (one more rank, and so one more threshold), a set of categories, and also each bit that the client sends. So the plan needs one new message,
+`InputComparison`, and the client one function. The prototype had a separate flag for missing values, and no categories.
+
+**Columns** (`column_layout.cc`), with one record per slot:
+
+- A rank is up to four digits in thermometer code: 244 bits for XGBoost's 2,911 thresholds. With A and B the steps of the high and low half,
+  rank >= (a, b) is A[a + 1] + (A[a] - A[a + 1]) B[b], applied twice.
+- Comparisons are shared between trees. When memory is short, the one whose next use is latest is computed again.
+- A subtree up to height 3 is `left + c (right - left)`, with integer leaves and one cubic relinearization. Above it, path indicators are multiplied in
+  a balanced order, and a sibling is a subtraction.
+
+**The grid** (`grid_layout.cc`), with one leaf per lane: the client sends shuffled copies of each distinct comparison's result. One matrix routes them
+into columns of lanes, by bipartite matching. A second counts each leaf's wrong turns, and a polynomial of degree 7 or 15 maps 0 to 1.
+
+### No new instruction
+
+The prototypes called the evaluator directly, and the first plan was an instruction per group of trees. Both layouts are instead written as the
+existing instructions. The executor, its memory accounting and its fault protection needed no change, and **the existing verifier derives the bound**,
+second-order terms included. It takes from a layout only the magnitudes of ideal values.
+
+The price is a longer plan, 1.7 MB for XGBoost and about 340 bytes per split, which sets the limit of 262,144 splits. The verifier also does not know
+that a comparison's error counts only on a record's path. The prototype's first-order bound did, and gave 9.1e-5 at scale 2^43 (C), against 4.3e-4
+here. Two choices keep it that close:
+
+| Choice | Effect (C) |
+|---|---|
+| The digits' scales are geometric means of the next scale and the prime, instead of one scale for all bits | A comparison has the error of about 2 roundings instead of 13, and its scale is exact for any primes |
+| Leaves are rounded once, and the change counts per tree | Counted per split by the verifier, it would be 25 times as large |
+
+The grid's deviation was first bounded at 3.2e-5 for 500 trees, which refused it. The error network had exceeded its size limit and stopped telling
+positions apart. With 16 times that limit the bound is 6.8e-8, for 0.3 s of compilation (M).
+
+### The rest of the circuit
+
+A link, a calibration, a vote with a linear model, `switch_key` and statistics of a batch may follow the trees. Options:
+
+| Option | Result |
+|---|---|
+| Only a link on the client | Calibrated and voting models would need the old conversion for ever |
+| Rewrite the grid as ordinary nodes | The passes would search scales for 200 diagonals of 8,192 weights per batch size, with the range ±660. Not built |
+| **Compile the rest alone, with the trees' outputs as inputs that inherit an error** | Chosen. Its primes and scale are the trees' target. The two depend on each other, and one repetition settled it in every case seen |
+
+The outputs of several classes share comparisons, but the verifier takes inputs for uncorrelated. Their variance is therefore multiplied by the number
+of them that one result reads.
+
+## Changes from the prototypes
+
+| Change | Reason or gain |
+|---|---|
+| Folded inputs instead of two bits per complex slot | The same bytes without a new client encoding. Separating a pair multiplies by X^(N/2), which is i only in even slots. It costs 122 more conjugations, about 3% (C) |
+| Features share a ciphertext by lanes, and rotations unpack them | The prototype unpacked by automorphisms, which takes one more prime. Here the other lanes hold valid codes of other features, so they compute bounded values. 256 records upload 11 MB instead of 73 |
+| A column of the grid takes leaves until the matching fails, in one layer | 194 plaintexts instead of 386 for XGBoost |
+| Sparse constants in the plan | The grid's plan has 0.9 MB instead of 13 (C) |
+| Uploaded bytes count four times what the servers spend on them | With the servers' cost alone, 256 records took one digit and 84 MB, to save 2 estimated core-s |
+
+## Options that the prototypes rejected
+
+For XGBoost and 8,192 records, against 15.7 core-s and 9.3 kB per record on a shared Xeon:
+
+| Option | Result |
+|---|---|
+| One thermometer bit per threshold | 9.7 s, 70 kB (M). The compiler takes it for small models |
+| Two digits | 16.5 s, 15.1 kB (M). The compiler takes it where four need a larger ring |
+| Eight digits | 17.3 s, 8.3 kB (M), and twice the bound |
+| No sharing between trees | 24.0 s, but 1.0 GB instead of 1.7 (M) |
+| Path sums in columns | 15,300 relinearizations (C) against 1,264 (M) |
+| One matrix for one record | 4,096 plaintexts (C) against 386 (M) |
+
+A third layout, the **sequence**, gave each lane consecutive leaves, one per ciphertext, and took 7.4 core-s for 100 records where columns took
+18.3 (M). It had no derived bound, needs 108 MB of keys of its own, and is no faster than the present grid on 100 records. It is not built.
+
+## Peers (P)
+
+From abstracts and notes. None gives a batch figure for 100 trees.
+
+| System | Result |
+|---|---|
+| LCPDTE (ePrint 2026/1263) | 8 trees of depth 8: 21 records per second, in batches |
+| Level Up (arXiv 2309.06496) | One tree of 1,000 nodes: under 2 s |
+| Kangaroo (arXiv 2509.03123), interactive | 969 trees, 411,825 nodes: 60 ms per tree |
+
+Concrete ML scored 0.036 records per second on 20 trees (M, [model-conversion](model-conversion.md)).
+
+## Libraries
+
+XGBoost 3.2 stores the categories `x`, `yé`, `z` as the four bytes of `xyé`, with offsets that count characters. Its own predictions then depend on
+the order of a frame's categories. Such a model is refused, because no circuit can follow it.

@@ -1,0 +1,298 @@
+#include "compiler/trees/grid_layout.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <functional>
+#include <map>
+
+#include "compiler/analysis/chebyshev.h"
+#include "plan/sparse_constant.h"
+
+namespace keylease::compiler {
+namespace {
+
+constexpr size_t kMaxHeight = 31;
+// Of a rotation's noise to that of a rounding. It admits special primes as wide as a digit.
+constexpr double kRotationNoiseRatio = 12;
+// The same for the sum over the lanes, relative to the last division.
+constexpr double kSumNoiseRatio = 0.2;
+// Covers the floating-point error of a magnitude.
+constexpr double kMagnitudeMargin = 1 + 0x1p-40;
+
+// The polynomial has the degree 2^depth - 1.
+size_t GetPolynomialDepth(const Forest& forest) {
+  return std::max<size_t>(2, std::bit_width(forest.GetMaxHeight()));
+}
+
+// One factor of the polynomial, or a product of several.
+struct Factor {
+  ValueId value = 0;
+  // By count, without the leaves. Only the first factor has those.
+  std::vector<double> ideal_values;
+};
+
+// Replaces the factors by the products of the first and the last, the second and the one before the
+// last, and so on, until two remain.
+template <typename Element, typename Multiply>
+void MultiplyPairs(std::vector<Element>& factors, size_t level, const Multiply& multiply) {
+  for (; factors.size() > 2; --level) {
+    const size_t count = factors.size() / 2;
+    for (size_t index = 0; index < count; ++index) {
+      factors[index] = multiply(factors[index], factors[2 * count - 1 - index], index, level);
+    }
+    factors.resize(count);
+  }
+}
+
+// With t = count - center, the indicator is -t / center times (t^2 - k^2) / (center^2 - k^2) for
+// each k from 1 to center - 1.
+class GridEmitter {
+ public:
+  GridEmitter(const Forest& forest, const TreeChain& chain, const Grid& grid, TreeProgram& program)
+      : forest_(forest),
+        chain_(chain),
+        grid_(grid),
+        program_(program),
+        count_level_(GetPolynomialDepth(forest) - 1),
+        center_(size_t{1} << count_level_),
+        capacity_(chain.parameters.GetSlotCount() / grid.lane_count) {}
+
+  void Run() && {
+    AddInputs();
+    for (auto begin = grid_.blocks.begin(); begin != grid_.blocks.end();) {
+      const auto end = std::find_if(begin, grid_.blocks.end(), [&](const GridBlock& block) {
+        return block.output_index != begin->output_index;
+      });
+      AddOutput({begin, end});
+      begin = end;
+    }
+  }
+
+ private:
+  struct Scales {
+    double count = 0;
+    // Of the first factor.
+    double weighted = 0;
+  };
+
+  void AddInputs() {
+    const size_t level = count_level_ + 2;
+    std::vector<v1::InputComparison> comparisons;
+    for (const uint32_t index : grid_.comparison_indices) {
+      const ForestComparison& comparison = forest_.comparisons[index];
+      const ForestFeature& feature = forest_.features[comparison.feature_index];
+      comparisons.emplace_back().set_column_index(feature.source.element);
+      for (const size_t rank : comparison.ranks) {
+        comparisons.back().add_thresholds(feature.thresholds[rank - 1]);
+      }
+      if (comparisons.size() < grid_.lane_count) continue;
+      inputs_.push_back(program_.AddInput(feature.source.node_index, comparisons, level,
+                                          chain_.GetDivisor(level), false));
+      comparisons.clear();
+    }
+  }
+
+  // The scales of the last two factors, if the first factor has the scale 1.
+  std::vector<double> DeriveLastScales(double count_scale) const {
+    std::vector<double> scales = {1};
+    for (size_t root = 1; root < center_; ++root) {
+      scales.push_back(count_scale * count_scale / chain_.GetDivisor(count_level_) *
+                       (center_ * center_ - root * root));
+    }
+    MultiplyPairs(scales, count_level_ - 1, [&](double left, double right, size_t, size_t level) {
+      return left * right / chain_.GetDivisor(level);
+    });
+    return scales;
+  }
+
+  // The rounding of the factor with the leaves counts in every lane, and that of the other in
+  // proportion to the leaves. These scales balance the two.
+  Scales SelectScales(std::span<const GridBlock> blocks) const {
+    const double sum_scale = chain_.GetSumScale(blocks.front().output_index);
+    double leaf_sum = 0;
+    for (const GridBlock& block : blocks) leaf_sum += SumMagnitudes(block.leaves);
+    const double mean_leaf = std::max(leaf_sum / (blocks.size() * grid_.lane_count), 0x1p-30);
+    const double trial_scale = chain_.GetDivisor(count_level_) / center_;
+    const double count_scale =
+        trial_scale * std::pow(std::sqrt(sum_scale * mean_leaf) / DeriveLastScales(trial_scale)[1],
+                               1.0 / center_);
+    const std::vector<double> last = DeriveLastScales(count_scale);
+    return {count_scale, sum_scale / last[0] / last[1]};
+  }
+
+  // The entries lie on the first `diagonal_count` diagonals that are multiples of `stride`. Baby
+  // steps are hoisted, and the giant steps share one key. The result is one level lower.
+  ValueId MultiplyMatrix(std::span<const ValueId> operands, std::span<const MatrixEntry> entries,
+                         size_t stride, size_t diagonal_count, size_t level, double scale) {
+    const size_t lane_count = grid_.lane_count;
+    const size_t baby_count = size_t{1} << std::bit_width(diagonal_count) / 2;
+    const size_t giant_count = diagonal_count / baby_count;
+    // By operand and diagonal. Each sum needs a term.
+    std::vector<std::map<size_t, std::vector<double>>> diagonals(operands.size());
+    for (size_t giant = 0; giant < giant_count; ++giant) {
+      diagonals[0][giant * baby_count].resize(lane_count);
+    }
+    for (const MatrixEntry& entry : entries) {
+      const size_t diagonal = (entry.column + lane_count - entry.row) % lane_count / stride;
+      std::vector<double>& weights = diagonals[entry.column / lane_count][diagonal];
+      weights.resize(lane_count);
+      // The giant steps will rotate the weights back.
+      weights[(entry.row + (diagonal - diagonal % baby_count) * stride) % lane_count] +=
+          entry.value;
+    }
+    program_.SelectRotationKeys(level, kRotationNoiseRatio, baby_count - 1);
+    const double sum_scale = scale * chain_.GetDivisor(level);
+    std::vector<ValueId> sums;
+    for (size_t index = 0; index < operands.size(); ++index) {
+      std::vector<WeightedRotation> terms;
+      for (auto& [diagonal, weights] : diagonals[index]) {
+        terms.push_back({diagonal % baby_count * stride * capacity_, std::move(weights),
+                         diagonal / baby_count});
+      }
+      if (terms.empty()) continue;
+      program_.AddWeightedRotations(operands[index], terms, level,
+                                    sum_scale / program_.GetScale(operands[index]), sums);
+    }
+    ValueId sum = sums.back();
+    for (size_t giant = giant_count - 1; giant-- > 0;) {
+      const ValueId rotated = program_.AddRotation(sum, baby_count * stride * capacity_);
+      sum = program_.AddSum({{{1, rotated}, {1, sums[giant]}}}, level, program_.GetScale(sum));
+    }
+    return program_.AddDivision(sum, level - 1);
+  }
+
+  // Returns t.
+  ValueId CountWrongTurns(const GridBlock& block, double scale) {
+    const size_t column_count = grid_.GetColumnCount();
+    const ValueId routed =
+        program_.SetMagnitude(MultiplyMatrix(inputs_, block.routing, 1, column_count,
+                                             count_level_ + 2, chain_.GetDivisor(count_level_ + 1)),
+                              1);
+    const ValueId counts =
+        program_.SetMagnitude(MultiplyMatrix({&routed, 1}, block.counting, column_count,
+                                             grid_.row_count, count_level_ + 1, scale),
+                              forest_.GetMaxHeight());
+    std::vector<double> offsets = block.offsets;
+    for (double& offset : offsets) offset -= center_;
+    return program_.SetMagnitude(program_.AddSum(TermSum::FromValue(counts), count_level_,
+                                                 program_.GetScale(counts), offsets),
+                                 center_);
+  }
+
+  // `leaves` is empty unless the factor includes them.
+  Factor MakeFactor(ValueId value, std::vector<double> ideal_values,
+                    std::span<const double> leaves) {
+    std::vector<double> magnitudes(std::max<size_t>(1, leaves.size()),
+                                   kMagnitudeMargin * GetMaxMagnitude(ideal_values));
+    for (size_t lane = 0; lane < leaves.size(); ++lane) magnitudes[lane] *= std::abs(leaves[lane]);
+    return {program_.SetMagnitudes(value, magnitudes), std::move(ideal_values)};
+  }
+
+  // By count.
+  template <typename Function>
+  std::vector<double> Tabulate(const Function& function) const {
+    std::vector<double> values(forest_.GetMaxHeight() + 1);
+    for (size_t count = 0; count < values.size(); ++count) {
+      values[count] = function(static_cast<double>(count) - center_);
+    }
+    return values;
+  }
+
+  // The product of two values on `level`, one level lower.
+  ValueId MultiplyValues(ValueId left, ValueId right, size_t level) {
+    const double scale = program_.GetScale(left) * program_.GetScale(right);
+    return program_.AddDivision(program_.AddSum({{{1, left, right}}}, level, scale), level - 1);
+  }
+
+  std::vector<Factor> ListFactors(const GridBlock& block, const Scales& scales) {
+    const ValueId variable = CountWrongTurns(block, scales.count);
+    const double center = center_;
+    WeightedRotation weights{.weights = block.leaves};
+    for (double& weight : weights.weights) weight /= -center;
+    std::vector<ValueId> weighted;
+    program_.AddWeightedRotations(variable, {&weights, 1}, count_level_,
+                                  scales.weighted * chain_.GetDivisor(count_level_) / scales.count,
+                                  weighted);
+    std::vector<Factor> factors = {MakeFactor(program_.AddDivision(weighted[0], count_level_ - 1),
+                                              Tabulate([&](double t) { return -t / center; }),
+                                              block.leaves)};
+    const ValueId square =
+        program_.SetMagnitude(MultiplyValues(variable, variable, count_level_), center * center);
+    for (size_t root = 1; root < center_; ++root) {
+      const double root_square = root * root;
+      const double divisor = center * center - root_square;
+      // The scale does the division.
+      const ValueId factor = program_.AddSum({{{1 / divisor, square}}, -root_square / divisor},
+                                             count_level_ - 1, program_.GetScale(square) * divisor);
+      factors.push_back(MakeFactor(
+          factor, Tabulate([&](double t) { return (t * t - root_square) / divisor; }), {}));
+    }
+    return factors;
+  }
+
+  // Each lane's leaf if a record reaches it, and otherwise 0.
+  Term SelectLeaves(const GridBlock& block, const Scales& scales) {
+    std::vector<Factor> factors = ListFactors(block, scales);
+    MultiplyPairs(
+        factors, count_level_ - 1,
+        [&](const Factor& left, const Factor& right, size_t index, size_t level) {
+          std::vector<double> products = left.ideal_values;
+          std::ranges::transform(products, right.ideal_values, products.begin(), std::multiplies());
+          return MakeFactor(MultiplyValues(left.value, right.value, level), std::move(products),
+                            index == 0 ? block.leaves : std::span<const double>());
+        });
+    return {1, factors[0].value, factors[1].value};
+  }
+
+  void AddOutput(std::span<const GridBlock> blocks) {
+    const ForestOutput& output = forest_.outputs[blocks.front().output_index];
+    const double scale = chain_.GetSumScale(blocks.front().output_index);
+    const Scales scales = SelectScales(blocks);
+    TermSum products;
+    for (const GridBlock& block : blocks) products.terms.push_back(SelectLeaves(block, scales));
+    ValueId sum =
+        program_.AddRelinearization(program_.AddSum(products, 0, scale), chain_.levels[0]);
+    program_.SelectRotationKeys(0, kSumNoiseRatio / grid_.lane_count *
+                                       ckks::GetScaleFactor(chain_.parameters, {}, chain_.base));
+    sum = program_.AddModDown(sum);
+    for (size_t lane_count = 1; lane_count < grid_.lane_count; lane_count *= 2) {
+      const ValueId rotated = program_.AddRotation(sum, lane_count * capacity_);
+      const bool is_last = 2 * lane_count == grid_.lane_count;
+      sum = program_.AddSum({{{1, rotated}, {1, sum}}, is_last ? output.bias : 0}, 0, scale);
+    }
+    program_.AddOutput(sum, output.range.GetMagnitude(), output.bias_error);
+  }
+
+  const Forest& forest_;
+  const TreeChain& chain_;
+  const Grid& grid_;
+  TreeProgram& program_;
+  const size_t count_level_;
+  const size_t center_;
+  const size_t capacity_;
+  std::vector<ValueId> inputs_;
+};
+
+}  // namespace
+
+bool CanUseGrid(const Forest& forest) {
+  return forest.GetMaxHeight() <= kMaxHeight &&
+         forest.features.front().source.node_index == forest.features.back().source.node_index;
+}
+
+size_t CountGridLevels(const Forest& forest) { return GetPolynomialDepth(forest) + 1; }
+
+absl::StatusOr<TreeStages> PlanGrid(const Circuit& circuit, const Forest& forest,
+                                    const TreeChain& chain, const Grid& grid, WorkBudget& budget) {
+  const size_t capacity = chain.parameters.GetSlotCount() / grid.lane_count;
+  TreeProgram program(chain, grid.lane_count, capacity, circuit.allows_public_key);
+  GridEmitter(forest, chain, grid, program).Run();
+  KL_ASSIGN_OR_RETURN(TreeStages stages,
+                      std::move(program).Finish(forest.node_name, false, budget));
+  for (v1::PlanConstant& constant : *stages.plan.mutable_constants()) plan::OmitZeros(constant);
+  stages.record_capacity = capacity;
+  return stages;
+}
+
+}  // namespace keylease::compiler

@@ -1,0 +1,45 @@
+// Part of the grid layout: assigns the comparisons and the leaves to lanes.
+//
+// Lane i is in row i / column_count and column i mod column_count. The inputs hold shuffled copies
+// of the comparisons, in an order that does not depend on the trees. A column has consecutive
+// leaves, and a row for each comparison on their paths, which a rotation by less than a row fills.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "compiler/trees/forest.h"
+#include "compiler/work_budget.h"
+
+namespace keylease::compiler {
+
+// One ciphertext of leaves.
+struct GridBlock {
+  uint32_t output_index = 0;
+  // Each entry moves a comparison, whose column counts the lanes of all inputs, to a lane.
+  std::vector<MatrixEntry> routing;
+  // With `offsets`, it counts the splits at which a record leaves the path of each lane's leaf.
+  std::vector<MatrixEntry> counting;
+  // By lane.
+  std::vector<double> offsets;
+  std::vector<double> leaves;
+};
+
+struct Grid {
+  size_t GetColumnCount() const { return lane_count / row_count; }
+  size_t GetInputCount() const { return comparison_indices.size() / lane_count; }
+
+  size_t lane_count = 0;
+  size_t row_count = 0;
+  // By lane of all inputs.
+  std::vector<uint32_t> comparison_indices;
+  // In order of outputs, each of which has at least one.
+  std::vector<GridBlock> blocks;
+};
+
+// Takes the fewest lanes that hold each output in one block, or else `max_lane_count`. No value if
+// it finds no placement.
+std::optional<Grid> PlaceLeaves(const Forest& forest, size_t max_lane_count, WorkBudget& budget);
+
+}  // namespace keylease::compiler

@@ -1,0 +1,301 @@
+#include "compiler/trees/tree_planner.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <set>
+
+#include "base/identifiers.h"
+#include "ckks/ring/catalog.h"
+#include "compiler/analysis/job_cost.h"
+#include "compiler/frontend/json_fields.h"
+#include "compiler/passes/plan_interface.h"
+#include "compiler/trees/grid_layout.h"
+#include "plan/plan.h"
+#include "plan/task_memory.h"
+
+namespace keylease::compiler {
+namespace {
+
+using ckks::PrimeSet;
+
+constexpr size_t kMaxBasePrimeCount = 2;
+// The errors of the trees and the targets of the downstream plan depend on each other a little.
+constexpr size_t kMaxIterationCount = 4;
+constexpr double kErrorMargin = 1.05;
+// Each doubling of the lanes takes a rotation key. More are used only if a chunk would not fit.
+constexpr size_t kMaxOptionalLaneCount = 8;
+// Smaller inputs are not worth a key.
+constexpr double kMinUnpackedBytes = 16e6;
+// What a task of columns may take if the workers have more. See the journal for what more gains.
+constexpr uint64_t kMaxColumnTaskBytes = uint64_t{5} << 29;
+
+// The rough figures by which the candidates are ordered, in passes over one limb per squared limb
+// count, from the stages' own estimates for default XGBoost and LightGBM.
+constexpr double kPassesPerStep = 8.5;
+constexpr double kPassesPerSplit = 8;
+constexpr double kPassesPerInput = 10;
+constexpr double kPassesPerDiagonal = 0.8;
+constexpr double kPassesPerBlock = 150;
+constexpr double kGridFill = 0.7;
+constexpr double kGridCopyCount = 2.2;
+// The client also encrypts and uploads each byte, often over a slow link.
+constexpr double kInputByteWeight = 4;
+constexpr double kLimbBytesPerCoefficient = 6.25;
+
+double Square(size_t limb_count) { return limb_count * limb_count; }
+
+double EstimateMicroseconds(const ckks::Parameters& ring, double pass_count, double input_bytes,
+                            uint64_t chunk_count) {
+  return chunk_count * (pass_count * ckks::EstimatePassMicroseconds(ring, 1) +
+                        kInputByteWeight * kPayloadByteMicroseconds * input_bytes);
+}
+
+uint64_t CountChunks(uint64_t batch_class, size_t capacity) {
+  // Most batches of the smallest class have one record.
+  constexpr uint64_t kSmallBatchRecordCount = 4;
+  const uint64_t record_count = batch_class == plan::kSmallestBatchClass
+                                    ? kSmallBatchRecordCount
+                                    : GetPlannedRecordCount(batch_class);
+  return (record_count + capacity - 1) / capacity;
+}
+
+// Levels take the widest primes of a pool, and the base the next. A fixed set has its own order.
+std::optional<TreeChain> SelectChain(const ckks::Parameters& ring,
+                                     std::span<const TreeTarget> targets, size_t base_prime_count,
+                                     size_t level_count) {
+  PrimeSet primes;
+  for (const TreeTarget& target : targets) primes = primes | target.primes;
+  std::vector<size_t> free;
+  for (const size_t index : ring.GetPool() - primes) free.push_back(index);
+  // A key switch needs a special prime.
+  if (free.size() <= base_prime_count + level_count) return std::nullopt;
+  if (ring.IsCatalogPool()) {
+    const auto get_bit_count = [&](size_t index) { return std::bit_width(ring.GetPrime(index)); };
+    std::ranges::stable_sort(free, std::greater(), get_bit_count);
+    if (level_count > 0 && get_bit_count(free[level_count - 1]) < get_bit_count(0)) {
+      return std::nullopt;
+    }
+    std::rotate(free.begin(), free.begin() + level_count,
+                free.begin() + level_count + base_prime_count);
+  }
+  TreeChain chain{ring, targets};
+  for (size_t index = 0; index < base_prime_count; ++index) {
+    chain.base = chain.base | PrimeSet{free[index]};
+  }
+  chain.levels = {primes | chain.base};
+  for (size_t index = 0; index < level_count; ++index) {
+    chain.levels.push_back(chain.levels.back() | PrimeSet{free[base_prime_count + index]});
+  }
+  return chain;
+}
+
+bool IsWithin(const InheritedError& error, const InheritedError& limit) {
+  return error.variance <= limit.variance &&
+         std::ranges::equal(error.error.parts, limit.error.parts, std::less_equal());
+}
+
+// Raises `limits` to `errors` with a margin. Returns whether they were within the limits already.
+bool RaiseLimits(std::span<const InheritedError> errors, std::vector<InheritedError>& limits) {
+  if (std::ranges::equal(errors, limits, IsWithin)) return true;
+  limits.resize(errors.size());
+  for (size_t index = 0; index < errors.size(); ++index) {
+    InheritedError& limit = limits[index];
+    limit.variance = std::max(limit.variance, kErrorMargin * errors[index].variance);
+    for (size_t source = 0; source < kErrorSourceCount; ++source) {
+      limit.error.parts[source] =
+          std::max(limit.error.parts[source], kErrorMargin * errors[index].error.parts[source]);
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+TreePlanner::TreePlanner(const Circuit& circuit, const CompileOptions& options, WorkBudget& budget,
+                         DownstreamCompiler compile_downstream)
+    : circuit_(circuit),
+      options_(options),
+      budget_(budget),
+      compile_downstream_(std::move(compile_downstream)),
+      downstream_(DownstreamCircuit::Create(circuit)) {}
+
+void TreePlanner::AddColumnCandidates(const ckks::Parameters& ring, uint64_t batch_class,
+                                      std::vector<Candidate>& candidates) const {
+  const Forest& forest = downstream_->GetForest();
+  // A sum over the batch would add the lanes.
+  const size_t max_lane_count = circuit_.IsPerBatch() ? 1 : std::bit_ceil(forest.features.size());
+  for (const size_t digit_count : {1, 2, 4}) {
+    for (size_t base_count = 1; base_count <= kMaxBasePrimeCount; ++base_count) {
+      const size_t limb_count = 1 + base_count + CountColumnLevels(forest, digit_count);
+      ColumnOptions columns{
+          .digit_count = digit_count,
+          .max_task_bytes = std::min(options_.max_task_bytes, kMaxColumnTaskBytes)};
+      const auto get_bytes = [&] {
+        return (1 + circuit_.allows_public_key - 0.5 * columns.folds_inputs) * limb_count *
+               kLimbBytesPerCoefficient * ring.GetRingDegree() *
+               CountColumnInputs(forest, digit_count, columns.lane_count);
+      };
+      const double bit_count = CountColumnInputs(forest, digit_count, 1);
+      columns.folds_inputs = ring.IsCatalogPool() && get_bytes() > kMinUnpackedBytes;
+      const size_t free_lane_count = std::min<size_t>(
+          kMaxOptionalLaneCount, ring.GetSlotCount() / GetPlannedRecordCount(batch_class));
+      const bool takes_free_lanes =
+          free_lane_count == kMaxOptionalLaneCount && get_bytes() > kMinUnpackedBytes;
+      while (columns.lane_count < std::min(max_lane_count, ring.GetSlotCount()) &&
+             (get_bytes() > kMaxChunkBytes ||
+              (takes_free_lanes && columns.lane_count < free_lane_count))) {
+        columns.lane_count *= 2;
+      }
+      if (get_bytes() > kMaxChunkBytes) continue;
+      // Each doubling of the digits adds a limb to the comparisons, but none to the splits.
+      const size_t split_limb_count = limb_count - std::countr_zero(digit_count);
+      const bool unpacks_inputs = columns.folds_inputs || columns.lane_count > 1;
+      const double pass_count = kPassesPerSplit * forest.CountSplits() * Square(split_limb_count) +
+                                (digit_count > 1) * kPassesPerStep * forest.comparisons.size() *
+                                    Square(split_limb_count + 1) +
+                                unpacks_inputs * kPassesPerInput * bit_count * Square(limb_count);
+      candidates.push_back(
+          {&ring, columns, base_count,
+           EstimateMicroseconds(
+               ring, pass_count, get_bytes(),
+               CountChunks(batch_class, ring.GetSlotCount() / columns.lane_count))});
+    }
+  }
+}
+
+void TreePlanner::AddGridCandidates(const ckks::Parameters& ring, uint64_t batch_class,
+                                    std::vector<Candidate>& candidates) const {
+  const Forest& forest = downstream_->GetForest();
+  if (!ring.IsCatalogPool() || circuit_.IsPerBatch() || !CanUseGrid(forest)) return;
+  const double output_count = forest.outputs.size();
+  const double leaf_lane_count =
+      (forest.CountSplits() + forest.trees.size()) / kGridFill / output_count;
+  const double copy_count = kGridCopyCount * forest.comparisons.size();
+  const size_t lane_count = std::min(
+      ring.GetSlotCount(), std::bit_ceil<size_t>(std::max({64.0, leaf_lane_count, copy_count})));
+  const double input_count = std::ceil(copy_count / lane_count);
+  const double pass_count =
+      output_count * std::ceil(leaf_lane_count / lane_count) *
+      (kPassesPerBlock + kPassesPerDiagonal * 2 * std::sqrt(input_count * lane_count));
+  for (size_t base_count = 1; base_count <= kMaxBasePrimeCount; ++base_count) {
+    const size_t limb_count = 1 + base_count + CountGridLevels(forest);
+    const double input_bytes = (1 + circuit_.allows_public_key) * input_count * limb_count *
+                               kLimbBytesPerCoefficient * ring.GetRingDegree();
+    candidates.push_back(
+        {&ring, std::nullopt, base_count,
+         EstimateMicroseconds(ring, pass_count * Square(limb_count), input_bytes,
+                              CountChunks(batch_class, ring.GetSlotCount() / lane_count))});
+  }
+}
+
+std::vector<TreePlanner::Candidate> TreePlanner::ListCandidates(const ckks::ParameterChoice& choice,
+                                                                uint64_t batch_class) {
+  std::vector<Candidate> candidates;
+  for (const ckks::Parameters& ring :
+       choice.GetFixed() ? std::span(choice.GetFixed(), 1) : ckks::GetCatalog()) {
+    if (downstream_->GetForest().outputs.empty()) {
+      candidates.push_back({&ring});
+      continue;
+    }
+    if (options_.tree_layout != TreeLayout::kGrid)
+      AddColumnCandidates(ring, batch_class, candidates);
+    if (options_.tree_layout != TreeLayout::kColumns)
+      AddGridCandidates(ring, batch_class, candidates);
+  }
+  std::ranges::stable_sort(candidates, {}, &Candidate::estimated_us);
+  return candidates;
+}
+
+const absl::StatusOr<TreeStages>& TreePlanner::PlanStages(const Candidate& candidate,
+                                                          const std::vector<TreeTarget>& targets) {
+  const ckks::Parameters& ring = *candidate.ring;
+  const auto [entry, is_new] = stages_.try_emplace(
+      {ring.GetDigest(), candidate.columns, candidate.base_prime_count, targets});
+  absl::StatusOr<TreeStages>& stages = entry->second;
+  // The budget of an earlier batch size may have ended the attempt.
+  if (!is_new && !HasErrorCode(stages.status(), ErrorCode::kCancelled)) return stages;
+  const Forest& forest = downstream_->GetForest();
+  const size_t level_count = candidate.columns
+                                 ? CountColumnLevels(forest, candidate.columns->digit_count)
+                                 : CountGridLevels(forest);
+  const std::optional<TreeChain> chain =
+      SelectChain(ring, targets, candidate.base_prime_count, level_count);
+  if (!chain) {
+    return stages = MakeCircuitError(
+               "the trees of node {} have a depth of {}, for which parameter set {} has too few "
+               "primes; lower their depth",
+               QuoteText(forest.node_name), forest.GetMaxHeight(), ring.GetName());
+  }
+  if (candidate.columns) {
+    stages = PlanColumns(circuit_, forest, *chain, *candidate.columns, budget_);
+  } else {
+    const auto [grid, is_new_grid] = grids_.try_emplace(ring.GetSlotCount());
+    if (is_new_grid) grid->second = PlaceLeaves(forest, ring.GetSlotCount(), budget_);
+    stages = grid->second ? PlanGrid(circuit_, forest, *chain, *grid->second, budget_)
+                          : MakeCircuitError("the leaves of node {} fit no grid",
+                                             QuoteText(forest.node_name));
+  }
+  if (budget_.IsExhausted()) stages = MakeError(ErrorCode::kCancelled, "the budget is exhausted");
+  return stages;
+}
+
+absl::StatusOr<v1::Plan> TreePlanner::PlanCandidate(const Candidate& candidate, v1::Plan plan,
+                                                    uint64_t batch_class, bool& is_imprecise) {
+  if (downstream_->GetForest().outputs.empty()) {
+    return downstream_->JoinPlans({}, std::move(plan), batch_class);
+  }
+  std::vector<InheritedError> limits;
+  for (size_t iteration = 0; iteration < kMaxIterationCount; ++iteration) {
+    const absl::StatusOr<TreeStages>& stages =
+        PlanStages(candidate, downstream_->ListTargets(plan));
+    KL_RETURN_IF_ERROR(stages.status());
+    if (RaiseLimits(stages->errors, limits)) {
+      return downstream_->JoinPlans(*stages, std::move(plan), batch_class);
+    }
+    absl::StatusOr<v1::Plan> next =
+        compile_downstream_(downstream_->MakeCircuit(limits), *candidate.ring, batch_class);
+    is_imprecise = !next.ok();
+    KL_ASSIGN_OR_RETURN(plan, std::move(next));
+  }
+  return MakeCircuitError("no chain of parameter set {} fits the circuit",
+                          candidate.ring->GetName());
+}
+
+absl::StatusOr<v1::Plan> TreePlanner::PlanBatch(const ckks::ParameterChoice& choice,
+                                                uint64_t batch_class) {
+  KL_RETURN_IF_ERROR(downstream_.status());
+  absl::Status failure = MakeCircuitError(
+      "the features of node {} have too many thresholds: their ciphertexts exceed the limit of {} "
+      "bytes per chunk",
+      QuoteText(downstream_->GetForest().node_name), kMaxChunkBytes);
+  // Of failures, a missing key is the most useful, and then one of precision.
+  int failure_rank = 0;
+  std::map<const ckks::Parameters*, absl::StatusOr<v1::Plan>> exact_plans;
+  // Whether columns, or the grid, were too imprecise with all base primes.
+  std::set<bool> imprecise_layouts;
+  for (const Candidate& candidate : ListCandidates(choice, batch_class)) {
+    if (imprecise_layouts.contains(candidate.columns.has_value())) continue;
+    const auto [exact, is_new] = exact_plans.try_emplace(candidate.ring);
+    if (is_new) {
+      exact->second =
+          compile_downstream_(downstream_->MakeCircuit({}), *candidate.ring, batch_class);
+    }
+    bool is_imprecise = false;
+    absl::StatusOr<v1::Plan> plan =
+        exact->second.ok() ? PlanCandidate(candidate, *exact->second, batch_class, is_imprecise)
+                           : exact->second.status();
+    if (plan.ok()) return plan;
+    if (budget_.IsExhausted()) return failure_rank > 0 ? failure : budget_.Check();
+    const int rank = HasErrorCode(plan.status(), ErrorCode::kMissingKey) ? 2 : is_imprecise;
+    if (rank >= failure_rank) failure = plan.status();
+    failure_rank = std::max(failure_rank, rank);
+    if (is_imprecise && candidate.base_prime_count == kMaxBasePrimeCount &&
+        candidate.ring->GetRingDegree() >= ckks::kMaxRingDegree / 2) {
+      imprecise_layouts.insert(candidate.columns.has_value());
+    }
+  }
+  return failure;
+}
+
+}  // namespace keylease::compiler

@@ -1,0 +1,67 @@
+// Chooses the ring, the layout and the primes for a circuit with a tree_ensemble.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "compiler/compiler.h"
+#include "compiler/trees/column_layout.h"
+#include "compiler/trees/downstream_circuit.h"
+#include "compiler/trees/grid_placement.h"
+
+namespace keylease::compiler {
+
+// Keeps the stages that it has made, so that another batch size costs little. Not thread-safe.
+class TreePlanner {
+ public:
+  // Compiles a circuit of DownstreamCircuit::MakeCircuit for one ring and batch class.
+  using DownstreamCompiler =
+      std::function<absl::StatusOr<v1::Plan>(const Circuit&, const ckks::Parameters&, uint64_t)>;
+
+  // The references must outlive it.
+  TreePlanner(const Circuit& circuit, const CompileOptions& options, WorkBudget& budget,
+              DownstreamCompiler compile_downstream);
+
+  // Does not check whether the trees' keys are available.
+  absl::StatusOr<v1::Plan> PlanBatch(const ckks::ParameterChoice& choice, uint64_t batch_class);
+
+ private:
+  struct Candidate {
+    const ckks::Parameters* ring = nullptr;
+    // No value for the grid.
+    std::optional<ColumnOptions> columns;
+    // The primes that the last division of the trees removes. A second one adds precision.
+    size_t base_prime_count = 1;
+    double estimated_us = 0;
+  };
+
+  std::vector<Candidate> ListCandidates(const ckks::ParameterChoice& choice, uint64_t batch_class);
+  void AddColumnCandidates(const ckks::Parameters& ring, uint64_t batch_class,
+                           std::vector<Candidate>& candidates) const;
+  void AddGridCandidates(const ckks::Parameters& ring, uint64_t batch_class,
+                         std::vector<Candidate>& candidates) const;
+  const absl::StatusOr<TreeStages>& PlanStages(const Candidate& candidate,
+                                               const std::vector<TreeTarget>& targets);
+  // `plan` is that of the downstream circuit for exact outputs of the trees. Sets `is_imprecise` if
+  // the stages exist, but their error is too large.
+  absl::StatusOr<v1::Plan> PlanCandidate(const Candidate& candidate, v1::Plan plan,
+                                         uint64_t batch_class, bool& is_imprecise);
+
+  const Circuit& circuit_;
+  const CompileOptions& options_;
+  WorkBudget& budget_;
+  const DownstreamCompiler compile_downstream_;
+  const absl::StatusOr<DownstreamCircuit> downstream_;
+  // By slot count.
+  std::map<size_t, std::optional<Grid>> grids_;
+  // By parameter digest, layout, base prime count and targets.
+  std::map<std::tuple<std::string, std::optional<ColumnOptions>, size_t, std::vector<TreeTarget>>,
+           absl::StatusOr<TreeStages>>
+      stages_;
+};
+
+}  // namespace keylease::compiler

@@ -36,5 +36,8 @@ that adds up by chance would need a new option on five methods.
 
 **Cost.** `Ward A Total` and an unlabelled total now get a score of their own. The five kinds of file above still need `--no-summary-rows` for a statistic.
 
+Of 66 variants of a file with three such labels in its second column, saved or typed in other ways, none was misread by a circuit per record or by a sum. Both refused
+the one with a `Total` row.
+
 **Tests.** `SummaryRowTest.ValuesAndPhrasesRefuseOnlyTheInputOfAStatistic` and `TextColumnTest.ASubtotalGetsItsOwnOutputRowButEntersNoSum` fail without the change.
 The earlier cases of `summary_row_test.cc` now read the input of a statistic, and expect what they did.

@@ -48,6 +48,7 @@ TEST(QueryOutputTest, SkipsTheRulesAndFootersOfEachClient) {
            " sex | age \n-----+-----\n F   |  61\n X   |  48\n(2 Zeilen)\n\n",
            "+-----+\n| sex |\n+-----+\n| F   |\n| X   |\n+-----+\n(2 rows)\n",
            "sex\nF\nX\n(2 sat\u0131r)\n",
+           " sex \n─────\n F\n X\n(2 rows)\n",
            // mysql
            "+------+\n| sex  |\n+------+\n| F    |\n| X    |\n+------+\n2 rows in set (0.00 sec)\n",
            "sex,age\nF,61\nX,48\n2 rows in set, 1 warning (0.00 sec)\n",

@@ -12,13 +12,21 @@ namespace keylease::cli {
 namespace {
 
 // "-" and "--" are common in place of a missing value.
-constexpr const char* kRuleSegments[] = {"---", "===", "___"};
+constexpr const char* kRuleSegments[] = {"---", "===", "___", "\u2500\u2500\u2500",
+                                         "\u2550\u2550\u2550"};
+
+// Those of ASCII, and the box-drawing characters U+2500 to U+257F.
+bool HasOnlyRuleCharacters(std::string_view cell) {
+  while (!cell.empty()) {
+    const bool is_box_drawing = cell.starts_with("\xE2\x94") || cell.starts_with("\xE2\x95");
+    if (!is_box_drawing && cell.substr(0, 1).find_first_not_of("-=_+|: ") == 0) return false;
+    cell.remove_prefix(std::min<size_t>(is_box_drawing ? 3 : 1, cell.size()));
+  }
+  return true;
+}
 
 QueryLine ClassifyRule(const CsvRow& row) {
-  const auto has_only_rule_characters = [](const std::string& cell) {
-    return cell.find_first_not_of("-=_+|: ") == std::string::npos;
-  };
-  if (!std::ranges::all_of(row.cells, has_only_rule_characters)) return QueryLine::kNone;
+  if (!std::ranges::all_of(row.cells, HasOnlyRuleCharacters)) return QueryLine::kNone;
   const std::string text = absl::StrJoin(row.cells, ",");
   const auto has_segment = [&](const char* part) { return absl::StrContains(text, part); };
   if (std::ranges::none_of(kRuleSegments, has_segment)) return QueryLine::kNone;

@@ -32,6 +32,12 @@ sqlite's box mode is refused by name: by position, `│ F │` was an unknown ca
 A rule needs three dashes. I first wanted to accept as many as the label has, because `sqlcmd -W` prints `-` below a column `K`. But that is also
 a first patient without a potassium value, who would have been dropped.
 
+## Real clients
+
+I ran the output of sqlite3 in 6 modes and of psql in 9 styles, with one and two columns. One of the 30 was still misread: psql's Unicode line style has a rule of `─`, which
+is now a rule too. Of the others, 18 gave the right scores, and 11 were refused with their cause, mostly for aligning columns with spaces or box-drawing characters.
+The samples of mysql, sqlcmd, Oracle and Db2 in the test are from memory.
+
 **Cost.** A first or last patient whose only cells are `---` is skipped and reported, if no other has them. The rule below a single label of one or two characters
 is an invalid record. Oracle's header on each page is still refused as a second header.
 

@@ -18,6 +18,7 @@
 #include "deployment/topology/pid_file.h"
 #include "gateway/gateway_node.h"
 #include "metadata/metadata_node.h"
+#include "migration/retired_tuning.h"
 #include "net/credential_monitor.h"
 #include "store/replica/store_node.h"
 #include "worker/worker_node.h"
@@ -33,6 +34,7 @@ absl::StatusOr<v1::NodeConfig> LoadConfig(const DaemonOptions& options) {
   KL_RETURN_IF_ERROR(ReadProtoJson(options.config_path, config));
   KL_RETURN_IF_ERROR(CheckFormatVersion(options.config_path.string(), config.format_version(),
                                         kNodeConfigVersion));
+  migration::RemoveRetiredTuning(*config.mutable_settings()->mutable_tuning());
   if (config.node().role() != options.role) {
     return MakeError(ErrorCode::kInvalidArgument,
                      fmt::format("{} configures the role {}, not {}", options.config_path.string(),

@@ -1,4 +1,4 @@
-keylease_add_library(workload keylease_base)
+keylease_add_library(workload keylease_migration)
 
 # An installed program knows the scenarios by name.
 file(GLOB scenario_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/bench/scenarios/*.json)

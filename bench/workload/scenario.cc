@@ -11,6 +11,7 @@
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "bench/workload/workload.h"
+#include "migration/retired_tuning.h"
 
 namespace keylease::bench {
 namespace {
@@ -37,6 +38,7 @@ absl::StatusOr<v1::Scenario> ReadScenario(const std::string& name_or_path) {
                                  QuoteText(name_or_path), fmt::join(ListScenarioNames(), ", ")));
   }
   KL_RETURN_IF_ERROR(CheckFormatVersion("scenario", scenario.format_version(), kScenarioVersion));
+  migration::RemoveRetiredTuning(*scenario.mutable_tuning());
   if (scenario.name().empty()) scenario.set_name(name_or_path);
   return scenario;
 }

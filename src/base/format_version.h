@@ -1,6 +1,7 @@
 // The newest version of each stored format, and the check of a stored version. A release reads
 // every version from 1 to the newest. Raise a version whenever an older reader would misread the
-// new content: protobuf readers ignore unknown fields.
+// new content: protobuf readers ignore unknown fields. A server may write a new version only under
+// the rule of cluster_version.h.
 #pragma once
 
 #include <fmt/format.h>
@@ -13,10 +14,8 @@
 namespace keylease {
 
 // Objects in the stores. Keys and ciphertexts have their versions in src/ckks.
-// Version 2 added `auto` and hybrid keys. A manifest that has neither is written as version 1,
-// which every client reads.
+// Version 2 added `auto` and hybrid keys.
 inline constexpr uint32_t kManifestVersion = 2;
-inline constexpr uint32_t kChainKeyManifestVersion = 1;
 
 // Version 2 added the catalog and compact results, and version 3 the steps that a client applies to
 // inputs and outputs. Version 4 added the intervals and null cells of an input's preprocessing, and
@@ -28,7 +27,7 @@ inline constexpr uint32_t kJobPartVersion = 1;
 inline constexpr uint32_t kSealFingerprintVersion = 1;
 inline constexpr uint32_t kRestoreRecordVersion = 1;
 
-// Records in etcd. The leader record has its version in src/metadata/campaign.cc.
+// Records in etcd. The leader record has its version in src/metadata/stored_shard.cc.
 inline constexpr uint32_t kJobRecordVersion = 1;
 // Version 2 added deleted tenants, whose certificates an older reader would accept. Version 3
 // added the list of certificates, for the same reason.

@@ -281,13 +281,6 @@ Task<absl::Status> ShardHost::CopyToStores(v1::TenantRecord tenant) {
 }
 
 Task<absl::Status> ShardHost::FreezeTenant(v1::TenantRecord tenant, std::string next_shard) {
-  if (shard_->HasJobWithInputsPerShard(tenant.name())) {
-    co_return MakeError(
-        ErrorCode::kFailedPrecondition,
-        fmt::format("tenant {} has jobs that were accepted before the upgrade; move it "
-                    "once they have finished",
-                    tenant.name()));
-  }
   if (const uint64_t byte_count = shard_->CountRecentBytes(tenant.name());
       byte_count > kMaxExportedBytes) {
     co_return MakeError(

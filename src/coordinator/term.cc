@@ -8,7 +8,6 @@
 #include "absl/cleanup/cleanup.h"
 #include "base/digest.h"
 #include "net/node.h"
-#include "runtime/backoff.h"
 #include "runtime/combinators.h"
 #include "tenancy/object_names.h"
 #include "tenancy/tenant_id.h"
@@ -116,11 +115,6 @@ Term::Term(const Dependencies& dependencies, PartitionedRecords records)
     remote_scheduler_->SetLeader(true);
   } else {
     main_.emplace(*this);
-    const bool needs_inputs_per_shard =
-        std::ranges::any_of(records.owned.jobs, [&](const auto& job) {
-          return !HasOutcome(job) && HasInputsPerShard(config_.node().cell(), job);
-        });
-    if (!needs_inputs_per_shard) tasks_.Spawn(DeleteInputsPerShard());
   }
   const auto cancel_requests = [this] {
     for (Gateways::Peer& gateway : gateways_.GetPeers()) gateway.tasks.CancelTasks();
@@ -149,16 +143,6 @@ Term::~Term() {
 SchedulerLink& Term::GetScheduler() {
   if (main_) return main_->scheduler;
   return *remote_scheduler_;
-}
-
-Task<void> Term::DeleteInputsPerShard() {
-  const std::string prefix = GetShardInputPrefix(config_.node().cell());
-  for (const uint32_t group : stores_.GetGroupIndexes()) {
-    Backoff backoff(runtime_, {});
-    while (!(co_await stores_.DeleteRange(group, prefix, GetPrefixEnd(prefix))).ok()) {
-      co_await backoff.Wait();
-    }
-  }
 }
 
 void Term::Attach(net::Connection connection) {

@@ -104,7 +104,6 @@ class Term {
   void SendInitialState(Gateways::Peer& gateway);
   void HandleMessage(Gateways::Peer& gateway, v1::GatewayToCoordinator& message);
   Task<void> ServeRequest(Gateways::Peer& gateway, v1::TenantRequest request);
-  Task<void> DeleteInputsPerShard();
   Task<void> WatchLedger();
   // Handles a request that may commit a generation, once the generation log has it.
   Task<v1::TenantResponse> HandleManifestCommit(v1::TenantRequest& request);

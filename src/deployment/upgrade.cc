@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/cluster_version.h"
+#include "deployment/shard_inputs.h"
 #include "keylease/v1/metadata.grpc.pb.h"
 #include "net/frames/connection.h"
 #include "net/grpc/unary_call.h"
@@ -36,6 +37,7 @@ absl::Status CheckNodesServe(const ClusterClient& cluster, const UpgradeOptions&
 // step must be idempotent, and must leave data that the previous release reads.
 constexpr UpgradeStep kUpgradeSteps[] = {
     {"upgrade before every node serves", CheckNodesServe},
+    {"delete the inputs that release 0.3 stored", DeleteShardInputs},
 };
 
 // The nodes learn `known_version`, which must be committed or 0.

@@ -48,14 +48,6 @@ absl::Status MakeKeyCountError(size_t key_count) {
                                key_count, kMaxKeyCount));
 }
 
-void SetFormatVersion(const ckks::ParameterChoice& parameters, v1::Manifest& manifest) {
-  const bool has_hybrid_key = std::ranges::any_of(
-      manifest.keys(), [](const v1::ManifestEntry& key) { return key.slice().has_shape(); });
-  manifest.set_format_version(parameters.GetFixed() == nullptr || has_hybrid_key
-                                  ? kManifestVersion
-                                  : kChainKeyManifestVersion);
-}
-
 std::string GetPublicKeyName(const Call& call, const v1::GenerationIdentity& identity,
                              std::string_view ring_digest) {
   return fmt::format("{}public-keys/{}",
@@ -316,7 +308,7 @@ Task<absl::StatusOr<v1::ManifestEntry>> UploadKey(Call& call, v1::UploadKeyReque
   // A manifest of this one key proves to any gateway that it was validated and stored.
   v1::Manifest record;
   *record.add_keys() = response;
-  SetFormatVersion(upload.parameters, record);
+  record.set_format_version(kManifestVersion);
   const absl::Status status =
       (co_await PutTenantObject(
            call.backend, upload.tenant,
@@ -417,7 +409,7 @@ Task<absl::StatusOr<v1::CommitKeysResponse>> CommitKeys(Call& call, v1::CommitKe
     KL_CO_RETURN_IF_ERROR(CheckSwitchTarget(restrictions, key));
   }
 
-  SetFormatVersion(upload.parameters, manifest);
+  manifest.set_format_version(kManifestVersion);
   const Buffer bytes(manifest.SerializeAsString());
   const auto object = co_await PutTenantObject(
       call.backend, upload.tenant,

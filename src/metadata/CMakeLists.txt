@@ -1,2 +1,2 @@
 pkg_check_modules(ZSTD REQUIRED IMPORTED_TARGET GLOBAL libzstd)
-keylease_add_library(metadata keylease_net PkgConfig::ZSTD)
+keylease_add_library(metadata keylease_migration PkgConfig::ZSTD)

@@ -12,11 +12,11 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "metadata/etcd_maintenance.h"
-#include "metadata/log_comparison.h"
 #include "metadata/member_history.h"
 #include "metadata/restart_plan.h"
 #include "metadata/roster.h"
 #include "metadata/write_ahead_log.h"
+#include "migration/log_comparison.h"
 #include "net/hosted_node.h"
 #include "net/node.h"
 #include "runtime/asio/socket.h"
@@ -355,8 +355,9 @@ Task<absl::Status> Supervisor::CheckLogsWithoutHistory(const MemberStates& state
   if (absl::c_any_of(states, has_history)) co_return absl::OkStatus();
   const std::vector<std::string> tokens = GetStopTokens(states);
   if (tokens == compared_stop_tokens_) co_return comparison_status_;
-  const auto foreign_name =
-      co_await FindForeignLog(states, [this](std::string name, v1::ReadLogEntriesRequest request) {
+  const auto foreign_name = co_await migration::FindForeignLog(
+      RankByLog(states), kSoleVoterTermIncrement,
+      [this](std::string name, v1::ReadLogEntriesRequest request) {
         return name == state_.name() ? ReadEntries(std::move(request))
                                      : peers_.FetchLogEntries(std::move(name), std::move(request));
       });

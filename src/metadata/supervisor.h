@@ -123,7 +123,7 @@ class Supervisor {
   Task<absl::Status> CopyEntries(const v1::MemberState& peer_state);
   Task<absl::Status> MaybeRestartCluster(const MemberStates& peer_states);
   // Fails while a log of an earlier release may be of another history, and sets it aside if it is
-  // this member's (log_comparison.h).
+  // this member's (migration/log_comparison.h).
   Task<absl::Status> CheckLogsWithoutHistory(const MemberStates& states);
   Task<absl::Status> FollowPlan(const v1::RestartPlan& plan);
   Task<absl::Status> StartEtcd(EtcdStartMode mode, const std::vector<v1::NodeDescription>& members,

@@ -13,10 +13,6 @@
 namespace keylease::scheduler {
 namespace {
 
-constexpr std::string_view kRetiredNames[] = {"constant_cost",   "early_start",
-                                              "eviction",        "fetch_overlap",
-                                              "parallel_stages", "spare_copy_threshold"};
-
 using Setter = std::function<absl::Status(const std::string& text)>;
 
 // Returns the value for `name`, or an error that lists the valid names.
@@ -108,10 +104,7 @@ absl::Status ApplyTuningOverrides(const std::map<std::string, std::string>& over
     if (name == "worker.key_storage") {
       KL_ASSIGN_OR_RETURN(tuning.key_storage, ckks::ParseKeyStorage(text));
     }
-    if (name.starts_with("worker.") || std::ranges::count(kRetiredNames, name) > 0 ||
-        (name == "key_source" && text == "peer")) {
-      continue;
-    }
+    if (name.starts_with("worker.")) continue;
     const absl::StatusOr<Setter> setter = FindByName(setters, name);
     if (!setter.ok()) return AddContext(setter.status(), "tuning name");
     if (const absl::Status status = (*setter)(text); !status.ok()) {

@@ -39,10 +39,6 @@ std::string GetManifestName(std::string_view tenant, std::string_view secret_key
   return GetGenerationPrefix(tenant, secret_key_id) + "manifests/" + EncodeHex(digest);
 }
 
-std::string GetShardInputPrefix(std::string_view shard) {
-  return fmt::format("{}{}/inputs/", kInputRoot, shard);
-}
-
 std::string GetTenantInputPrefix(std::string_view tenant) {
   // No shard has this name.
   return fmt::format("{}_inputs/{}/", kInputRoot, tenant);

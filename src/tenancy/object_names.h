@@ -33,8 +33,6 @@ inline constexpr std::string_view kRestoreRoot = "restores/";
 
 // Starts the name of every input, and of no other object.
 inline constexpr std::string_view kInputRoot = "cells/";
-// The inputs that releases up to 0.3 stored.
-std::string GetShardInputPrefix(std::string_view shard);
 // A tenant's inputs are in order of admission number.
 std::string GetTenantInputPrefix(std::string_view tenant);
 std::string GetInputPrefix(std::string_view tenant, std::string_view admission_number,

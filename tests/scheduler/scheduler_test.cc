@@ -30,7 +30,6 @@ TEST_F(SchedulerTest, RefusesUnknownPoliciesAndTuning) {
               HasSubstr("is not one of off, on"));
   EXPECT_FALSE(Scheduler::Create({.tuning = {{"lookahead_s", "nan"}}}).ok());
   EXPECT_TRUE(Scheduler::Create({.tuning = {{"worker.key_storage", "words"}}}).ok());
-  EXPECT_TRUE(Scheduler::Create({.tuning = {{"eviction", "lru"}, {"key_source", "peer"}}}).ok());
 }
 
 TEST_F(SchedulerTest, PrefersTheWorkerThatHasTheKeysOnItsDisk) {

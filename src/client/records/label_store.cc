@@ -20,6 +20,7 @@
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "client/file_lock.h"
+#include "migration/label_file.h"
 
 namespace keylease::client {
 namespace {
@@ -179,24 +180,6 @@ absl::StatusOr<std::string> ReadFilePrefix(const fs::path& path) {
   return prefix;
 }
 
-std::optional<std::string> ParseLegacyHmac(std::string_view body) {
-  using WireFormat = google::protobuf::internal::WireFormatLite;
-  if (ConsumeNumber(body, '\n') != 2) return std::nullopt;
-  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(body.data()),
-                                               body.size());
-  const auto read_field_number = [&] { return WireFormat::GetTagFieldNumber(input.ReadTag()); };
-  std::string hmac;
-  uint64_t generation = 0;
-  if (read_field_number() != v1::SavedLabels::kHmacFieldNumber ||
-      !WireFormat::ReadBytes(&input, &hmac) ||
-      read_field_number() != v1::SavedLabels::kGenerationFieldNumber ||
-      !input.ReadVarint64(&generation) ||
-      read_field_number() == v1::SavedLabels::kIsCompleteFieldNumber) {
-    return std::nullopt;
-  }
-  return hmac;
-}
-
 bool HasRetiredGeneration(const fs::path& path, const v1::GetTenantResponse& tenant) {
   const absl::StatusOr<v1::SavedLabels> saved = ReadLabelFile(path);
   // A file of version 1 does not state its generation. A job from before a restore may be in a
@@ -322,14 +305,14 @@ std::map<std::string, std::string> LabelStore::ListPartialBatches() const {
 std::optional<std::string> LabelStore::ReadLegacyHmac(const std::string& job_id) const {
   const absl::StatusOr<fs::path> path = GetPath(job_id);
   if (!path.ok() || IsKeyedJobId(job_id)) return std::nullopt;
-  return ParseLegacyHmac(ReadFilePrefix(*path).value_or(""));
+  return migration::ParseLegacyHmac(ReadFilePrefix(*path).value_or(""));
 }
 
 absl::StatusOr<bool> LabelStore::IsLegacy(const std::string& job_id) const {
   if (IsKeyedJobId(job_id)) return false;
   KL_ASSIGN_OR_RETURN(const fs::path path, GetPath(job_id));
   KL_ASSIGN_OR_RETURN(const std::string prefix, ReadFilePrefix(path));
-  return ParseLegacyHmac(prefix).has_value();
+  return migration::ParseLegacyHmac(prefix).has_value();
 }
 
 bool LabelStore::IsRetired(const std::string& job_id, const v1::GetTenantResponse& tenant) const {

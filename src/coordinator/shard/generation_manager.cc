@@ -176,8 +176,7 @@ absl::Status GenerationManager::AddUpload(v1::TenantRecord& tenant,
   if (identity.generation() < tenant.min_generation()) {
     return MakeError(ErrorCode::kGenerationConflict,
                      fmt::format("the cluster was restored, so generation {} may have been used; "
-                                 "`keylease keys generate` of release 0.4.0 or later creates "
-                                 "generation {}",
+                                 "`keylease keys generate` creates generation {}",
                                  identity.generation(), tenant.min_generation()));
   }
   // A client skips the generations that it has used and a loss of metadata has forgotten. They may

@@ -20,10 +20,6 @@ uint64_t SumInputBytes(const v1::JobRecord& job) {
 
 }  // namespace
 
-bool HasInputsPerShard(const std::string& shard_name, const v1::JobRecord& job) {
-  return !job.inputs().empty() && job.inputs(0).name().starts_with(GetShardInputPrefix(shard_name));
-}
-
 InputTracker::InputTracker(const ShardContext& context, const Registry& registry)
     : context_(context), registry_(registry) {
   tasks_.Spawn(RunPeriodically(context.runtime, kDeletionInterval, [this] { StartDeletions(); }));
@@ -75,8 +71,7 @@ void InputTracker::ReleaseAdmission(const std::string& tenant_name,
 }
 
 bool InputTracker::AreInputsDeleted(const v1::JobRecord& job) {
-  return !HasInputsPerShard(context_.shard_name, job) &&
-         job.admission_number() < tenants_[GetTenantName(job)].deleted_end;
+  return job.admission_number() < tenants_[GetTenantName(job)].deleted_end;
 }
 
 void InputTracker::StartDeletions() {

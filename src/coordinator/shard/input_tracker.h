@@ -10,9 +10,6 @@
 
 namespace keylease::coordinator {
 
-// Whether the job's inputs have the names of releases up to 0.3, under one prefix for the shard.
-bool HasInputsPerShard(const std::string& shard_name, const v1::JobRecord& job);
-
 // A job's inputs are stored under its tenant and its admission number. The number is held from the
 // admission until the outcome, or until the admission ends without a job. A job is accepted only
 // with a held number, and a tenant's numbers increase, also across epochs and moves. So once the

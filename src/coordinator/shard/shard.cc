@@ -96,12 +96,6 @@ Task<absl::StatusOr<v1::TenantRecord>> Shard::UpdateTenant(const v1::UpdateTenan
   co_return co_await CopyDurableTenant(tenant);
 }
 
-bool Shard::HasJobWithInputsPerShard(const std::string& tenant) {
-  return std::ranges::any_of(table_.GetRecentJobs(tenant), [&](const auto& entry) {
-    return HasInputsPerShard(context_.shard_name, *entry.second);
-  });
-}
-
 uint64_t Shard::CountRecentBytes(const std::string& tenant) {
   uint64_t byte_count = 0;
   for (const auto& [job_id, job] : table_.GetRecentJobs(tenant)) byte_count += job->ByteSizeLong();

@@ -38,8 +38,6 @@ class Shard {
     return registry_.GetTenants();
   }
   AdmissionControl& GetAdmissions() { return admissions_; }
-  // Whether HasInputsPerShard holds for a recent job of the tenant.
-  bool HasJobWithInputsPerShard(const std::string& tenant);
   // The size of the tenant's job records and audit events that have not been archived.
   uint64_t CountRecentBytes(const std::string& tenant);
 

@@ -1,12 +1,14 @@
-#include "metadata/log_comparison.h"
+#include "migration/log_comparison.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "metadata/restart_plan.h"
+#include "metadata/write_ahead_log.h"
 #include "runtime/asio/asio_runtime.h"
 #include "runtime/blocking.h"
 
-namespace keylease::metadata {
+namespace keylease::migration {
 namespace {
 
 // Every entry is committed.
@@ -40,7 +42,9 @@ std::string DescribeComparison(const std::vector<Log>& logs) {
   const auto read_entries = [&](const std::string& name, v1::ReadLogEntriesRequest request) {
     return ReadEntries(logs[std::stoi(name)], std::move(request));
   };
-  const auto name = RunOnLoop(*AsioRuntime::Create({}), FindForeignLog(members, read_entries));
+  const auto name = RunOnLoop(*AsioRuntime::Create({}),
+                              FindForeignLog(metadata::RankByLog(members),
+                                             metadata::kSoleVoterTermIncrement, read_entries));
   return name.ok() ? name->value_or("none") : "refused";
 }
 
@@ -67,4 +71,4 @@ TEST(LogComparisonTest, RefusesIfTheMostRecentLogMayBeForeign) {
 }
 
 }  // namespace
-}  // namespace keylease::metadata
+}  // namespace keylease::migration

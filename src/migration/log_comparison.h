@@ -10,7 +10,7 @@
 #include "keylease/v1/metadata.pb.h"
 #include "runtime/task.h"
 
-namespace keylease::metadata {
+namespace keylease::migration {
 
 using LogEntryReader = std::function<Task<absl::StatusOr<v1::LogEntries>>(
     std::string member_name, v1::ReadLogEntriesRequest)>;
@@ -18,7 +18,10 @@ using LogEntryReader = std::function<Task<absl::StatusOr<v1::LogEntries>>(
 // Logs of one history have the same committed entries. Returns the name of the member whose log
 // contradicts those of two that agree, or nothing. Fails with FAILED_PRECONDITION if the log that a
 // restart would choose may be of another history. Every member must be stopped.
+// `members` have logs, the most recent first. The override adds `override_term_increment` to a
+// term.
 Task<absl::StatusOr<std::optional<std::string>>> FindForeignLog(
-    std::vector<v1::MemberState> members, LogEntryReader read_entries);
+    std::vector<v1::MemberState> members, uint64_t override_term_increment,
+    LogEntryReader read_entries);
 
-}  // namespace keylease::metadata
+}  // namespace keylease::migration

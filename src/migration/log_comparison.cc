@@ -1,14 +1,12 @@
-#include "metadata/log_comparison.h"
+#include "migration/log_comparison.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "base/status.h"
-#include "metadata/restart_plan.h"
-#include "metadata/write_ahead_log.h"
 
-namespace keylease::metadata {
+namespace keylease::migration {
 namespace {
 
 // A leader's first entry is empty, but nearly all others have a random request identifier.
@@ -31,6 +29,7 @@ Relation CompareEntries(const v1::LogEntries& left, const v1::LogEntries& right)
 
 Task<absl::StatusOr<Relation>> CompareLogs(const v1::MemberState& newer,
                                            const v1::MemberState& older,
+                                           uint64_t override_term_increment,
                                            const LogEntryReader& read_entries) {
   Relation relation = Relation::kDifferent;
   if (newer.log().last_index() >= older.log().commit_index()) {
@@ -44,7 +43,7 @@ Task<absl::StatusOr<Relation>> CompareLogs(const v1::MemberState& newer,
   }
   // The override discards committed entries within one history.
   const bool may_follow_override =
-      newer.log().last_term() >= older.log().last_term() + kSoleVoterTermIncrement / 2;
+      newer.log().last_term() >= older.log().last_term() + override_term_increment / 2;
   co_return relation == Relation::kDifferent&& may_follow_override ? Relation::kUnknown : relation;
 }
 
@@ -65,14 +64,15 @@ absl::Status MakeAmbiguityError(const std::vector<v1::MemberState>& members) {
 }  // namespace
 
 Task<absl::StatusOr<std::optional<std::string>>> FindForeignLog(
-    std::vector<v1::MemberState> members, LogEntryReader read_entries) {
-  members = RankByLog(std::move(members));
+    std::vector<v1::MemberState> members, uint64_t override_term_increment,
+    LogEntryReader read_entries) {
   std::vector<int> agreement_counts(members.size());
   std::vector<int> conflict_counts(members.size());
   for (size_t newer = 0; newer < members.size(); ++newer) {
     for (size_t older = newer + 1; older < members.size(); ++older) {
       KL_CO_ASSIGN_OR_RETURN(const Relation relation,
-                             co_await CompareLogs(members[newer], members[older], read_entries));
+                             co_await CompareLogs(members[newer], members[older],
+                                                  override_term_increment, read_entries));
       for (const size_t index : {newer, older}) {
         agreement_counts[index] += relation == Relation::kSame ? 1 : 0;
         conflict_counts[index] += relation == Relation::kDifferent ? 1 : 0;
@@ -97,4 +97,4 @@ Task<absl::StatusOr<std::optional<std::string>>> FindForeignLog(
   co_return std::nullopt;
 }
 
-}  // namespace keylease::metadata
+}  // namespace keylease::migration

@@ -1,0 +1,1 @@
+keylease_add_test(migration keylease_migration keylease_metadata)

@@ -6,6 +6,8 @@
 
 #include "base/identifiers.h"
 #include "ckks/ring/catalog.h"
+#include "compiler/bootstrap/bootstrap_insertion.h"
+#include "compiler/bootstrap/bootstrap_node.h"
 #include "compiler/coefficients/coefficient_planner.h"
 #include "compiler/frontend/json_fields.h"
 #include "compiler/frontend/tree_ensemble.h"
@@ -70,6 +72,10 @@ CircuitCompiler::CircuitCompiler(const Circuit& circuit, ckks::ParameterChoice c
   if (!choice_.GetFixed() || choice_.GetFixed()->IsCatalogPool()) {
     affine_ = ComposeAffineCircuit(circuit_, prepared_.budget);
   }
+}
+
+bool CircuitCompiler::UsesBootstraps(const ckks::ParameterChoice& choice) const {
+  return choice.GetFixed() && !is_split_ && ckks::IsBootstrapRing(*choice.GetFixed());
 }
 
 bool CircuitCompiler::HasOnlyChainKeys() const {
@@ -217,6 +223,42 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForCatalog(uint64_t record_coun
   return best;
 }
 
+CircuitCompiler::Attempt CircuitCompiler::CompileForBootstrapRing(const ckks::Parameters& ring,
+                                                                  uint64_t record_count) {
+  KL_RETURN_IF_ERROR(CheckAdmitsBootstraps(circuit_, ring, options_));
+  KL_ASSIGN_OR_RETURN(const Layout plain, GetPlainLayout(prepared_, ring, record_count));
+  Attempt plan;
+  // The scales may take rescales that the graph does not foresee.
+  for (size_t depth = kMaxSegmentDepth; depth >= kMinSegmentDepth; --depth) {
+    Attempt attempt = PlanWithAvailableKeys(ring, MakeBootstrapLayout(plain, depth));
+    if (depth == kMaxSegmentDepth || attempt.ok() || LacksKey(attempt)) plan = std::move(attempt);
+    if (plan.ok() || LacksKey(plan) || prepared_.budget.IsExhausted()) break;
+  }
+  if (plan.ok() && options_.available_keys) {
+    KL_RETURN_IF_ERROR(DescribeMissingKey(*plan, *options_.available_keys));
+  }
+  if (plan.ok()) KL_RETURN_IF_ERROR(CheckKnownAnswersDiffer(*plan));
+  return plan;
+}
+
+CircuitCompiler::Attempt CircuitCompiler::CompileWithBootstraps(uint64_t batch_class,
+                                                                const absl::Status& refusal) {
+  const ckks::Parameters& pool = ckks::GetBootstrapPool();
+  absl::Status status = CheckAdmitsBootstraps(circuit_, pool, options_);
+  if (status.ok()) {
+    if (!bootstrap_compiler_) {
+      bootstrap_compiler_ = std::make_unique<CircuitCompiler>(circuit_, pool, options_);
+    }
+    Attempt plan = bootstrap_compiler_->SearchPlans(batch_class);
+    if (plan.ok() && plan::CountBootstraps(*plan) == 0) return refusal;
+    if (!HasErrorCode(plan.status(), ErrorCode::kInvalidCircuit)) return plan;
+    status = plan.status();
+  }
+  if (status.message() == refusal.message()) return refusal;
+  return MakeCircuitError("{} (with bootstraps: {})", std::string(refusal.message()),
+                          std::string(status.message()));
+}
+
 // The slots that overlap the next segment are wasted, and a larger ring wastes a smaller share.
 CircuitCompiler::Attempt CircuitCompiler::CompileSegmentsForCatalog(uint64_t record_count) {
   const size_t min_slot_count =
@@ -264,6 +306,7 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForChoice(const ckks::Parameter
   }
   if (NeedsExpansion(circuit_)) return CompileExpansion(choice, record_count);
   Attempt plan = !fixed                   ? CompileForCatalog(record_count)
+                 : UsesBootstraps(choice) ? CompileForBootstrapRing(*fixed, record_count)
                  : fixed->IsCatalogPool() ? CompileForRing(*fixed, record_count)
                                           : CompileForFixedSet(*fixed, record_count);
   // The expansion has higher degrees than the lowering's own approximations, and tighter ranges.
@@ -311,7 +354,8 @@ CircuitCompiler::Attempt CircuitCompiler::CompileDownstream(const Circuit& circu
 CircuitCompiler::Attempt CircuitCompiler::CompileExpansion(const ckks::ParameterChoice& choice,
                                                            uint64_t record_count) {
   if (!expansion_) {
-    const absl::StatusOr<Circuit> circuit = ExpandFunctions(circuit_, prepared_.budget);
+    const absl::StatusOr<Circuit> circuit =
+        ExpandFunctions(circuit_, prepared_.budget, UsesBootstraps(choice_));
     if (!circuit.ok()) {
       expansion_ = circuit.status();
     } else {
@@ -472,16 +516,19 @@ CircuitCompiler::Attempt CircuitCompiler::FindPlan(uint64_t record_count) {
   if (options_.available_keys && LacksKey(plan)) {
     if (auto free_plan = FindCoveredFreePlan(batch_class)) plan = *std::move(free_plan);
   }
+  if (HasErrorCode(plan.status(), ErrorCode::kInvalidCircuit)) {
+    // The client then decrypts the unclamped value, so only bootstraps come later.
+    if (auto clamped = CompileWithClientClamps(record_count)) return *std::move(clamped);
+    if (!choice_.GetFixed() && (depends_on_parameters_ || HasFunctions(circuit_))) {
+      plan = CompileWithBootstraps(batch_class, plan.status());
+    }
+  }
   if (plan.ok()) {
     LimitPartWorkspace(options_.max_task_bytes, *plan);
     if (options_.has_private_weights) KL_RETURN_IF_ERROR(MarkWeightsPrivate(circuit_, *plan));
     return plan;
   }
   absl::Status status = plan.status();
-  // The client then decrypts the unclamped value, so this is the last resort.
-  if (HasErrorCode(status, ErrorCode::kInvalidCircuit)) {
-    if (auto clamped = CompileWithClientClamps(record_count)) return *std::move(clamped);
-  }
   if (HasErrorCode(status, ErrorCode::kInvalidCircuit) && depends_on_parameters_ &&
       !prepared_.budget.IsExhausted()) {
     // Another parameter set would come with keys of its own.

@@ -35,6 +35,7 @@ class CircuitCompiler {
   std::optional<v1::Plan> FindCoveredFreePlan(uint64_t batch_class);
   // The plan whose client applies the clamps of rounded outputs. No value if there are none.
   std::optional<Attempt> CompileWithClientClamps(uint64_t record_count);
+  bool UsesBootstraps(const ckks::ParameterChoice& choice) const;
   bool HasOnlyChainKeys() const;
   // With any keys, or with only the available ones.
   const Attempt& PlanLayout(const ckks::Parameters& parameters, const Layout& layout,
@@ -44,6 +45,10 @@ class CircuitCompiler {
   Attempt CompileForFixedSet(const ckks::Parameters& parameters, uint64_t record_count);
   Attempt CompileForRing(const ckks::Parameters& ring, uint64_t record_count);
   Attempt CompileForCatalog(uint64_t record_count);
+  // For a ring with the primes of ckks::GetBootstrapPool.
+  Attempt CompileForBootstrapRing(const ckks::Parameters& ring, uint64_t record_count);
+  // Under `auto`, for a circuit that the catalog refuses with `refusal`.
+  Attempt CompileWithBootstraps(uint64_t batch_class, const absl::Status& refusal);
   Attempt CompileForChoice(const ckks::ParameterChoice& choice, uint64_t record_count);
   // For a circuit with a tree_ensemble, and for the rest of such a circuit.
   Attempt CompileTrees(const ckks::ParameterChoice& choice, uint64_t record_count);
@@ -89,6 +94,8 @@ class CircuitCompiler {
   std::map<size_t, std::unique_ptr<CircuitCompiler>> repetitions_;
   // Of the same circuit without `available_keys`, once it is needed.
   std::unique_ptr<CircuitCompiler> free_compiler_;
+  // Of the same circuit in the bootstrap pool, once it is needed.
+  std::unique_ptr<CircuitCompiler> bootstrap_compiler_;
   // From RemoveOutputClamps, once they are needed.
   std::optional<UnclampedCircuit> unclamped_;
   std::unique_ptr<CircuitCompiler> unclamped_compiler_;

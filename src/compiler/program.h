@@ -21,6 +21,8 @@ struct ProgramInstruction {
   std::vector<double> coefficients;
   // Whether it only gives its operand another scale, which takes no instruction in a plan.
   bool is_alias = false;
+  // Set for the instructions of a bootstrap, which are verified as a whole: its operand.
+  std::optional<uint32_t> bootstrap_operand;
 
   std::vector<v1::KeySlice> keys;
   std::vector<uint32_t> constants;

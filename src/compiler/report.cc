@@ -148,6 +148,9 @@ std::string FormatPlanText(const ckks::Parameters& parameters, const v1::Plan& p
       plan.max_records());
   text += fmt::format("Ring degree {}; safe output count {:.3g}\n", parameters.GetRingDegree(),
                       plan::GetSafeOutputCount(plan));
+  if (const size_t count = plan::CountBootstraps(plan); count > 0) {
+    text += fmt::format("Bootstraps per ciphertext: {}\n", count);
+  }
   for (const v1::PlanInput& input : plan.inputs()) text += FormatPortText("Input", plan, input);
   for (const v1::PlanOutput& output : plan.outputs()) {
     text += FormatPortText("Output", plan, output);
@@ -167,6 +170,7 @@ Json FormatPlanJson(const ckks::Parameters& parameters, const v1::Plan& plan) {
                  {"ring_degree", parameters.GetRingDegree()},
                  {"safe_output_count", static_cast<uint64_t>(plan::GetSafeOutputCount(plan))},
                  {"encoding", plan.has_coefficient_layout() ? "coefficients" : "slots"},
+                 {"bootstrap_count", plan::CountBootstraps(plan)},
                  {"records_per_chunk", plan.records_per_chunk()},
                  {"max_records", plan.max_records()},
                  {"key_bytes", plan::GetKeyBytes(parameters, keys)},

@@ -4,6 +4,7 @@
 
 #include "base/identifiers.h"
 #include "compiler/analysis/job_cost.h"
+#include "compiler/bootstrap/bootstrap_insertion.h"
 #include "compiler/frontend/json_fields.h"
 #include "compiler/passes/acceptance.h"
 #include "compiler/passes/chain_fitting.h"
@@ -48,9 +49,12 @@ struct Candidate {
 };
 
 absl::StatusOr<Graph> Lower(PreparedCircuit& prepared, const Layout& layout, double share) {
-  return LowerCircuit(prepared.folded, layout,
-                      share * (prepared.circuit.max_error - prepared.circuit.source_error),
-                      prepared.approximations, prepared.budget);
+  KL_ASSIGN_OR_RETURN(Graph graph, LowerCircuit(prepared.folded, layout,
+                                                share * (prepared.circuit.max_error -
+                                                         prepared.circuit.source_error),
+                                                prepared.approximations, prepared.budget));
+  if (layout.max_segment_depth > 0) return InsertBootstraps(graph);
+  return graph;
 }
 
 class SlotPlanner {
@@ -208,6 +212,7 @@ class SlotPlanner {
   }
 
   absl::Status CheckDepth(const Graph& graph, const ScaleAssignment& scales) const {
+    KL_RETURN_IF_ERROR(CheckBootstraps(circuit_, graph, scales, parameters_, budget_));
     std::vector<size_t> depths(graph.nodes.size());
     std::optional<NodeId> first_excess;
     size_t level = 0;
@@ -215,6 +220,7 @@ class SlotPlanner {
       for (const NodeId operand : graph.nodes[id].GetOperands()) {
         depths[id] = std::max(depths[id], depths[operand] + scales.nodes[id].rescale_count);
       }
+      if (graph.nodes[id].kind == NodeKind::kBootstrap) depths[id] = 0;
       level = std::max(level, depths[id] + scales.nodes[id].min_level);
       if (!first_excess && level > scales.chain.GetLevelCount()) first_excess = id;
     }

@@ -122,8 +122,9 @@ bool HasValidLayout(const v1::Plan& plan) {
                          lane_period * std::max(1, block->lane_weights_size())) &&
            block->known_answer().empty() == (plan.is_per_batch() && !plan.reserves_known_answer());
   };
-  return plan.records_per_chunk() > 0 && plan.chunks_per_part() > 0 && !plan.stages().empty() &&
-         !plan.inputs().empty() && !plan.outputs().empty() &&
+  return plan.records_per_chunk() > 0 && GetRecordCapacity(plan) >= plan.records_per_chunk() &&
+         plan.chunks_per_part() > 0 && !plan.stages().empty() && !plan.inputs().empty() &&
+         !plan.outputs().empty() &&
          std::ranges::none_of(plan.inputs(), &v1::PlanInput::comparisons_size) &&
          std::ranges::all_of(plan.inputs(), HasValidColumns<v1::PlanInput>) &&
          std::ranges::all_of(plan.inputs(), HasValidPreprocessing) &&
@@ -223,6 +224,7 @@ uint64_t GetBatchClass(uint64_t record_count) {
 }
 
 uint32_t GetOldestFormatVersion(const v1::Plan& plan) {
+  if (plan.extra_known_answer_count() > 0) return 5;
   const auto has_constraint = [](const v1::PlanInput& input) {
     return !input.shape().empty() || std::ranges::any_of(input.preprocessing().columns(),
                                                          &v1::Preprocessing::Column::has_minimum);
@@ -271,6 +273,14 @@ double GetCostMicroseconds(const v1::Plan& plan) {
   double cost_us = 0;
   for (const v1::Stage& stage : plan.stages()) cost_us += stage.cost_us();
   return cost_us;
+}
+
+size_t CountBootstraps(const v1::Plan& plan) {
+  size_t count = 0;
+  for (const v1::Stage& stage : plan.stages()) {
+    count += std::ranges::count_if(stage.instructions(), &v1::Instruction::has_raise_modulus);
+  }
+  return count;
 }
 
 std::vector<v1::KeySlice> GetRequiredKeys(const v1::Plan& plan) {

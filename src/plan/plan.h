@@ -32,7 +32,7 @@ uint32_t GetOldestFormatVersion(const v1::Plan& plan);
 
 // The record indices of one ciphertext.
 inline uint32_t GetRecordCapacity(const v1::Plan& plan) {
-  return plan.records_per_chunk() + plan.reserves_known_answer();
+  return plan.records_per_chunk() + plan.reserves_known_answer() + plan.extra_known_answer_count();
 }
 
 // The columns of the known answer of one chunk, for a PlanInput or PlanOutput. Empty if it has
@@ -47,6 +47,9 @@ std::span<const double> GetKnownAnswer(const Port& port, uint64_t chunk_index) {
 
 // The estimated time of all stages on one chunk and one core.
 double GetCostMicroseconds(const v1::Plan& plan);
+
+// On one chunk.
+size_t CountBootstraps(const v1::Plan& plan);
 
 // One slice per key, on the most limbs that any stage reads, in order of first use.
 std::vector<v1::KeySlice> GetRequiredKeys(const v1::Plan& plan);

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/format_version.h"
+#include "ckks/bootstrap/bootstrap_settings.h"
 #include "client/keys/key_generator.h"
 #include "client/records/chunk_encryption.h"
 #include "client/records/output_noise.h"
@@ -18,6 +19,10 @@ namespace {
 
 class ResultDecryptorTest : public testing::Test, private plan::ExecutionResources {
  protected:
+  explicit ResultDecryptorTest(
+      const ckks::Parameters& parameters = ckks::Parameters::FromName("model-2048").value())
+      : context_(ckks::Context::Get(parameters)) {}
+
   // The circuit applies `nodes` to the input x, and has the output y.
   void CompilePlan(std::string_view input, std::string_view nodes, uint64_t record_count,
                    uint64_t max_records = 1000) {
@@ -55,6 +60,7 @@ class ResultDecryptorTest : public testing::Test, private plan::ExecutionResourc
                     *context_, EncryptBlock(*secret_, plan, input, chunk_index, records).value())
                     .value();
     if (!has_tags_) inputs[0].tag = {};
+    if (flips_input_bit_) inputs[0].polynomials[0].GetLimb(0)[0] ^= 1;
     return RunStages(false, inputs, count);
   }
 
@@ -91,8 +97,7 @@ class ResultDecryptorTest : public testing::Test, private plan::ExecutionResourc
     return DecryptResultPart(bound_, {secret}, header_, 0, part.SerializeAsString());
   }
 
-  const std::shared_ptr<const ckks::Context> context_ =
-      ckks::Context::FromName("model-2048").value();
+  const std::shared_ptr<const ckks::Context> context_;
   const ckks::Evaluator evaluator_{context_};
   const std::shared_ptr<const SecretKey> secret_ = std::make_shared<SecretKey>(context_);
   BoundPlan bound_;
@@ -101,6 +106,7 @@ class ResultDecryptorTest : public testing::Test, private plan::ExecutionResourc
   double constant_change_ = 0;
   // Batches of older clients have none, and rely on the known answers alone.
   bool has_tags_ = true;
+  bool flips_input_bit_ = false;
   // Zero, as in the results of older workers.
   uint64_t computed_record_count_ = 0;
 
@@ -115,7 +121,7 @@ class ResultDecryptorTest : public testing::Test, private plan::ExecutionResourc
   absl::StatusOr<std::shared_ptr<const ckks::Plaintext>> GetConstant(
       const v1::PlanConstant& constant) override {
     v1::PlanConstant changed = constant;
-    changed.set_values(0, constant.values(0) + constant_change_);
+    if (constant_change_ != 0) changed.set_values(0, constant.values(0) + constant_change_);
     KL_ASSIGN_OR_RETURN(ckks::Plaintext plaintext,
                         plan::EncodeConstant(*context_, *bound_.plan, changed));
     return std::make_shared<const ckks::Plaintext>(std::move(plaintext));
@@ -308,6 +314,33 @@ TEST_F(ResultDecryptorTest, AppliesAFinalSoftmaxOfManyClasses) {
   const std::vector expected = {1 / 7.0, 2 / 7.0, 4 / 7.0, 0.0, 1 / 7.0, 2 / 7.0, 4 / 7.0, 0.0};
   EXPECT_THAT(rows.values, testing::Pointwise(testing::DoubleNear(0.001), expected));
   for (const double value : rows.values) EXPECT_EQ(value, std::round(value * 1e5) / 1e5);
+}
+
+class BootstrappedResultTest : public ResultDecryptorTest {
+ protected:
+  BootstrappedResultTest() : ResultDecryptorTest(ckks::MakeBootstrapRing(256).value()) {}
+};
+
+// A bootstrap turns any noise into small real values, and a full chunk has no unused index.
+TEST_F(BootstrappedResultTest, AFullChunkExposesCorruptData) {
+  std::string nodes;
+  for (int index = 0; index < 12; ++index) {
+    nodes += fmt::format(
+        R"({{"name": "n{}", "op": "polynomial", "inputs": ["{}"], "coefficients": [0.01, 1, -0.01]}},)",
+        index, index == 0 ? "x" : fmt::format("n{}", index - 1));
+  }
+  nodes += R"({"name": "y", "op": "multiply", "inputs": ["n11"], "constant": 0.5})";
+  CompilePlan(R"("length": 1, "min": -1, "max": 1)", nodes, 1);
+  ASSERT_GT(plan::CountBootstraps(*bound_.plan), 0);
+  header_.set_record_count(2 * bound_.plan->records_per_chunk());
+  has_tags_ = false;
+  const std::string first = Serialize(RunChunk(0, 0.5));
+  const std::string second = Serialize(RunChunk(1, 0.5));
+  ASSERT_THAT(Decrypt({first, second}), IsOk());
+  EXPECT_THAT(Decrypt({second, second}), FailsWith(ErrorCode::kVerificationFailed, "known-answer"));
+  flips_input_bit_ = true;
+  EXPECT_THAT(Decrypt({Serialize(RunChunk(0, 0.5)), second}),
+              FailsWith(ErrorCode::kVerificationFailed, ""));
 }
 
 }  // namespace

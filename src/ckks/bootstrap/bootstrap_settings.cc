@@ -1,5 +1,6 @@
 #include "ckks/bootstrap/bootstrap_settings.h"
 
+#include <algorithm>
 #include <bit>
 #include <cmath>
 
@@ -13,6 +14,12 @@ absl::StatusOr<Parameters> MakeBootstrapRing(size_t ring_degree) {
     bit_sizes.push_back(std::bit_width(prime));
   }
   return Parameters::FromBitSizes(ring_degree, bit_sizes);
+}
+
+bool IsBootstrapRing(const Parameters& parameters) {
+  const auto count_bits = [](uint64_t prime) { return std::bit_width(prime); };
+  return std::ranges::equal(parameters.GetPrimes(), GetBootstrapPool().GetPrimes(), {}, count_bits,
+                            count_bits);
 }
 
 BootstrapSettings GetDefaultBootstrapSettings(size_t ring_degree) {

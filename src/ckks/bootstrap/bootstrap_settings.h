@@ -60,6 +60,7 @@ struct BootstrapSettings {
 
 // The prime sizes of GetBootstrapPool at another ring degree. Below that pool's they are insecure.
 absl::StatusOr<Parameters> MakeBootstrapRing(size_t ring_degree);
+bool IsBootstrapRing(const Parameters& parameters);
 
 // For a ring of MakeBootstrapRing.
 BootstrapSettings GetDefaultBootstrapSettings(size_t ring_degree);

@@ -22,11 +22,12 @@ enum ErrorSource {
   kKeySwitching,
   kRescaling,
   kCompaction,
+  kBootstrapping,
   kErrorSourceCount,
 };
 inline constexpr std::array<std::string_view, kErrorSourceCount> kErrorSourceNames = {
-    "approximation",     "source model",  "floating point", "encryption",
-    "constant encoding", "key switching", "rescaling",      "result compaction"};
+    "approximation", "source model", "floating point",    "encryption",   "constant encoding",
+    "key switching", "rescaling",    "result compaction", "bootstrapping"};
 
 struct ErrorBound {
   std::array<double, kErrorSourceCount> parts{};

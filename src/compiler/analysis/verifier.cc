@@ -9,6 +9,7 @@
 #include "compiler/analysis/encoding_error.h"
 #include "compiler/analysis/error_network.h"
 #include "compiler/analysis/noise_model.h"
+#include "compiler/bootstrap/bootstrap_node.h"
 #include "compiler/passes/switch_method.h"
 #include "plan/basis.h"
 #include "plan/plan.h"
@@ -46,7 +47,11 @@ class Verifier {
     for (node_id_ = 0; node_id_ < graph_.input_count; ++node_id_) AddInput();
     for (const ProgramInstruction& instruction : program_.instructions) {
       node_id_ = instruction.node;
-      AddInstruction(instruction);
+      if (!instruction.bootstrap_operand) {
+        AddInstruction(instruction);
+      } else if (instruction.completes_node) {
+        AddBootstrap(*instruction.bootstrap_operand, instruction.instruction.results(0));
+      }
       if (instruction.completes_node) CompleteNode(instruction.instruction.results(0));
     }
     for (size_t index = 0; index < program_.outputs.size(); ++index) AddOutput(index);
@@ -342,6 +347,23 @@ class Verifier {
     values_[result].site = network_.AddSite(std::move(site));
   }
 
+  // The bound takes every slot to be in range, padding too.
+  void AddBootstrap(uint32_t operand, uint32_t result) {
+    const GraphNode& node = GetNode();
+    const absl::StatusOr<ckks::BootstrapDesign> design = DesignBootstrapNode(
+        parameters_, node, {GetScale(operand), GetScale(result), GetBasis(result).data.GetCount()});
+    ErrorSite site;
+    if (design.ok() && GetBasis(operand).data.Contains(design->GetInputPrimes()) &&
+        GetBasis(result) == ckks::Basis{design->GetOutputPrimes()} &&
+        GetNoisyMagnitude(operand) <= GetMaxBootstrapOperand(node)) {
+      site = BoundBootstrapNode(parameters_, node, *design, budget_);
+    } else {
+      MarkUnbounded();
+    }
+    site.edges = {{values_[operand].site}};
+    values_[result] = {network_.AddSite(std::move(site))};
+  }
+
   // Returns the site of a region's result, given that of its value for an exact argument.
   SiteId CloseRegion(const Region& region, SiteId site) {
     ErrorSite argument;
@@ -400,8 +422,8 @@ class Verifier {
     const double decoding_error =
         ckks::kEncoderRelativeError * std::max(magnitude, 1 / GetScale(value));
     const ErrorBound& sources = network_.GetSourceBounds(site);
-    const double random_error =
-        sources.parts[kEncryption] + sources.parts[kKeySwitching] + sources.parts[kRescaling];
+    const double random_error = sources.parts[kEncryption] + sources.parts[kKeySwitching] +
+                                sources.parts[kRescaling] + sources.parts[kBootstrapping];
     OutputError& output = result_.outputs.emplace_back(
         OutputError{graph_.ideal_errors[node_id_], std::min(total, random_error) + decoding_error,
                     std::sqrt(network_.ComputeVariance({site, graph_.outputs[index].length}) / 2) +

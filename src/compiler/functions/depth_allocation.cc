@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/identifiers.h"
-#include "ckks/ring/catalog.h"
 
 namespace keylease::compiler {
 namespace {
@@ -30,19 +29,16 @@ struct SiteState {
   bool is_final = false;
 };
 
-double CountProducts(size_t depth) {
-  return depth <= kMaxSeriesDepth ? 2 * std::exp2(depth / 2.0) : 3.0 * depth;
-}
-
 // Deepens one site at a time: the one that removes the most error per cost from the constraint
 // that is furthest from its limit.
 class DepthAllocator {
  public:
-  DepthAllocator(const FusedCircuit& fused, SiteApproximator& approximator)
+  DepthAllocator(const FusedCircuit& fused, SiteApproximator& approximator, size_t max_limb_count)
       : fused_(fused),
         circuit_(fused.circuit),
         scalars_(fused.graph.GetScalars()),
         approximator_(approximator),
+        max_limb_count_(max_limb_count),
         errors_(scalars_.size()) {
     for (const FunctionSite& site : fused.sites) {
       states_.push_back({{approximator.Approximate(site, 0, INFINITY)}});
@@ -79,6 +75,10 @@ class DepthAllocator {
   }
 
  private:
+  double CountProducts(size_t depth) const {
+    return depth <= approximator_.GetMaxSeriesDepth() ? 2 * std::exp2(depth / 2.0) : 3.0 * depth;
+  }
+
   void AddConstraints(size_t node_index, double limit) {
     for (const ScalarId id : fused_.graph.GetElements(node_index)) {
       constraints_.push_back({id, limit});
@@ -166,13 +166,13 @@ class DepthAllocator {
       }
     }
     const size_t total_depth = std::ranges::max(depths);
-    if (const size_t limit = ckks::GetCatalog().back().GetMaxLimbCount(); total_depth >= limit) {
+    if (total_depth >= max_limb_count_) {
       const size_t last = std::ranges::max_element(depths) - depths.begin();
       return MakeCircuitError(
           "the circuit is too deep: up to node {}, its functions need more than the {} limbs of "
           "the "
           "largest ring; shorten the circuit, narrow its ranges or raise max_error",
-          QuoteText(nodes[last].name), limit);
+          QuoteText(nodes[last].name), max_limb_count_);
     }
     std::vector<double> costs;
     for (const FunctionSite& site : fused_.sites) {
@@ -216,7 +216,7 @@ class DepthAllocator {
     state.negligible_error =
         std::max(std::min({state.negligible_error, negligible_error, error / 8}), min_error);
     state.is_final = error <= 16 * min_error ||
-                     (!keeps_depth && state.tried_depth == SiteApproximator::GetMaxDepth(site));
+                     (!keeps_depth && state.tried_depth == approximator_.GetMaxDepth(site));
     if (state.is_final) return;
     state.tried_depth += !keeps_depth;
     SiteApproximation next =
@@ -236,13 +236,15 @@ class DepthAllocator {
         "double precision, of degree at most {}, errs by {:.3g}, which is too much under any "
         "parameter set; narrow the inputs' ranges, declare their \"resolution\" or raise max_error",
         QuoteText(circuit_.nodes[site.node_index].name), site.arguments.range.minimum,
-        site.arguments.range.maximum, kMaxPolynomialDegree, GetApproximation(*site_index).error);
+        site.arguments.range.maximum, (size_t{1} << approximator_.GetMaxSeriesDepth()) - 1,
+        GetApproximation(*site_index).error);
   }
 
   const FusedCircuit& fused_;
   const Circuit& circuit_;
   const std::vector<Scalar>& scalars_;
   SiteApproximator& approximator_;
+  const size_t max_limb_count_;
   std::vector<Constraint> constraints_;
   std::vector<SiteState> states_;
   std::vector<double> errors_;
@@ -252,8 +254,9 @@ class DepthAllocator {
 }  // namespace
 
 absl::StatusOr<DepthAllocation> AllocateDepths(const FusedCircuit& fused,
-                                               SiteApproximator& approximator) {
-  return DepthAllocator(fused, approximator).Run();
+                                               SiteApproximator& approximator,
+                                               size_t max_limb_count) {
+  return DepthAllocator(fused, approximator, max_limb_count).Run();
 }
 
 }  // namespace keylease::compiler

@@ -17,6 +17,7 @@ struct DepthAllocation {
 
 // Returns INVALID_CIRCUIT if some function has no approximation that is accurate enough.
 absl::StatusOr<DepthAllocation> AllocateDepths(const FusedCircuit& fused,
-                                               SiteApproximator& approximator);
+                                               SiteApproximator& approximator,
+                                               size_t max_limb_count);
 
 }  // namespace keylease::compiler

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ckks/ring/catalog.h"
+#include "compiler/bootstrap/bootstrap_node.h"
 #include "compiler/functions/depth_allocation.h"
 #include "compiler/functions/fusion.h"
 
@@ -178,14 +180,17 @@ bool NeedsExpansion(const Circuit& circuit) {
   });
 }
 
-absl::StatusOr<Circuit> ExpandFunctions(const Circuit& circuit, WorkBudget& budget) {
-  SiteApproximator approximator(budget);
+absl::StatusOr<Circuit> ExpandFunctions(const Circuit& circuit, WorkBudget& budget,
+                                        bool allows_bootstraps) {
+  SiteApproximator approximator(budget, allows_bootstraps ? kMaxSegmentDepth : kMaxSeriesDepth);
+  const size_t max_limb_count =
+      allows_bootstraps ? SIZE_MAX : ckks::GetCatalog().back().GetMaxLimbCount();
   absl::Status failure;
   for (const FusionScope scope : {FusionScope::kAll, FusionScope::kSmoothFunctions}) {
     FusedCircuit fused(scope, budget);
     const absl::Status status = FuseFunctions(circuit, fused);
     const absl::StatusOr<DepthAllocation> allocation =
-        status.ok() ? AllocateDepths(fused, approximator) : status;
+        status.ok() ? AllocateDepths(fused, approximator, max_limb_count) : status;
     if (allocation.ok()) return SiteExpander(fused, *allocation).Run();
     failure.Update(allocation.status());
     if (!status.ok() || std::ranges::none_of(circuit.nodes, HasKink)) break;

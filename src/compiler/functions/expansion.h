@@ -16,6 +16,8 @@ bool NeedsExpansion(const Circuit& circuit);
 
 // Returns a circuit with the same inputs and outputs and only exact operations. Its chebyshev nodes
 // have `series_bounds`, and its outputs `approximation_error`. See FuseFunctions for `circuit`.
-absl::StatusOr<Circuit> ExpandFunctions(const Circuit& circuit, WorkBudget& budget);
+// With `allows_bootstraps` it may have any depth, but each series fits between two bootstraps.
+absl::StatusOr<Circuit> ExpandFunctions(const Circuit& circuit, WorkBudget& budget,
+                                        bool allows_bootstraps = false);
 
 }  // namespace keylease::compiler

@@ -147,11 +147,11 @@ FunctionSite MakePolynomialSite(const CircuitNode& node, const ValueSet& argumen
   return site;
 }
 
-size_t SiteApproximator::GetMaxDepth(const FunctionSite& site) {
+size_t SiteApproximator::GetMaxDepth(const FunctionSite& site) const {
   if (!site.function) return 0;
   const bool is_composed =
       site.gap > 0 || (IsHomogeneous(*site.function) && IsSymmetric(site.domain));
-  return is_composed ? kMaxCompositionDepth : kMaxSeriesDepth;
+  return is_composed ? kMaxCompositionDepth : max_series_depth_;
 }
 
 SeriesComposition SiteApproximator::ApproximateContinuous(const UnivariateFunction& function,
@@ -175,7 +175,7 @@ SeriesComposition SiteApproximator::ApproximateSign(double gap, size_t depth) {
 SeriesComposition SiteApproximator::ApproximateHomogeneous(const FunctionSite& site, size_t depth,
                                                            double negligible_error) {
   const double radius = site.domain.maximum;
-  if (depth <= kMaxSeriesDepth) {
+  if (depth <= max_series_depth_) {
     SeriesComposition result =
         ApproximateContinuous(*site.function, {-1, 1}, depth, negligible_error / radius);
     ScaleResult(radius, result);
@@ -205,7 +205,7 @@ SeriesComposition SiteApproximator::SelectMethod(const FunctionSite& site, size_
     return step;
   }
   SeriesComposition table;
-  if (site.arguments.IsTabulable() && depth <= kMaxSeriesDepth) {
+  if (site.arguments.IsTabulable() && depth <= max_series_depth_) {
     table = ApproximateOnLattice(*site.function, site.domain, *site.arguments.lattice, depth,
                                  negligible_error, budget_);
   }

@@ -48,9 +48,11 @@ struct SiteApproximation : SeriesComposition {
 // Shares its work among the sites that have the same function and domain. Not thread-safe.
 class SiteApproximator {
  public:
-  explicit SiteApproximator(WorkBudget& budget) : budget_(budget) {}
+  explicit SiteApproximator(WorkBudget& budget, size_t max_series_depth = kMaxSeriesDepth)
+      : budget_(budget), max_series_depth_(max_series_depth) {}
 
-  static size_t GetMaxDepth(const FunctionSite& site);
+  size_t GetMaxDepth(const FunctionSite& site) const;
+  size_t GetMaxSeriesDepth() const { return max_series_depth_; }
   // With at most `depth` levels. The error is infinite if no method applies at that depth.
   SiteApproximation Approximate(const FunctionSite& site, size_t depth, double negligible_error);
 
@@ -64,6 +66,7 @@ class SiteApproximator {
   SeriesComposition SelectMethod(const FunctionSite& site, size_t depth, double negligible_error);
 
   WorkBudget& budget_;
+  const size_t max_series_depth_;
   std::map<std::tuple<UnivariateFunction, Interval, size_t, double>, SeriesComposition> series_;
   // By gap.
   std::map<double, SignApproximator> signs_;

@@ -3,6 +3,8 @@
 #include <map>
 
 #include "compiler/analysis/chebyshev.h"
+#include "compiler/bootstrap/bootstrap_emission.h"
+#include "compiler/bootstrap/bootstrap_node.h"
 #include "plan/basis.h"
 #include "plan/plan.h"
 
@@ -262,6 +264,8 @@ class Emitter {
       }
       case NodeKind::kMaskRecords:
         return EmitMask(EmitModDown(value));
+      case NodeKind::kBootstrap:
+        return EmitBootstrapNode(EmitModDown(value));
       case NodeKind::kLaneSum:
         value = EmitSum({EmitModDown(value)}, GetPrimes(), GetScale().scale);
         program_.instructions.back().is_alias = true;
@@ -272,6 +276,20 @@ class Emitter {
         program_.values[value].set_is_summed_over_batch(true);
         return value;
     }
+  }
+
+  uint32_t EmitBootstrapNode(uint32_t operand) {
+    const BootstrapCall call{program_.values[operand].scale(), GetScale().scale, GetScale().level};
+    const ckks::BootstrapDesign design = DesignBootstrapNode(parameters_, GetNode(), call).value();
+    const size_t first_index = program_.instructions.size();
+    const uint32_t result =
+        EmitBootstrap(parameters_, design, {&operand, 1}, id_, program_).front();
+    for (ProgramInstruction& emitted : std::span(program_.instructions).subspan(first_index)) {
+      emitted.bootstrap_operand = operand;
+    }
+    // In the circuit's units.
+    program_.values[result].set_scale(call.output_scale);
+    return result;
   }
 
   double GetPlaintextScale() const {

@@ -34,6 +34,8 @@ enum class NodeKind {
   kSumChunks,
   // A transform with one weight per diagonal that the client applies when it decodes an output.
   kLaneSum,
+  // The operand, on more primes. See compiler/bootstrap.
+  kBootstrap,
 };
 
 // coefficient * left, or coefficient * left * right.
@@ -155,6 +157,9 @@ struct Layout {
   size_t record_period = 0;
   // Whether one of them is kept for a known answer.
   bool reserves_known_answer = false;
+  size_t extra_known_answer_count = 0;
+  // If positive, bootstraps are at most this many rescales apart.
+  size_t max_segment_depth = 0;
   // With 2, a sum over a period takes only steps that any keys can compose.
   size_t sum_radix = 2;
   // Whether an input that only matrices read has two elements in each slot.
@@ -168,7 +173,9 @@ struct Layout {
   // Whether results travel in their compact format, which clients of plan version 1 cannot read.
   bool compacts_results = false;
 
-  size_t GetRecordsPerChunk() const { return record_capacity - reserves_known_answer; }
+  size_t GetRecordsPerChunk() const {
+    return record_capacity - reserves_known_answer - extra_known_answer_count;
+  }
   auto operator<=>(const Layout&) const = default;
 };
 

@@ -200,6 +200,7 @@ absl::Status DescribeSlotInterface(const Circuit& circuit, const FoldedCircuit& 
                                    std::span<const uint32_t> output_values, v1::Plan& plan) {
   plan.set_records_per_chunk(graph.GetRecordsPerChunk());
   plan.set_reserves_known_answer(graph.reserves_known_answer);
+  plan.set_extra_known_answer_count(graph.extra_known_answer_count);
   for (size_t index = 0; index < circuit.input_count; ++index) {
     v1::PlanInput& input = *plan.add_inputs();
     DescribeValue(plan, index, input);

@@ -1,6 +1,7 @@
 #include "compiler/passes/scale_assignment.h"
 
 #include "compiler/analysis/chebyshev.h"
+#include "compiler/bootstrap/bootstrap_node.h"
 
 namespace keylease::compiler {
 namespace {
@@ -104,7 +105,7 @@ class ScaleAssigner {
   bool ComputeFlexibility(NodeId id) const {
     const GraphNode& node = nodes_[id];
     if (is_shared_[id] || IsFixed(id)) return false;
-    if (node.kind == NodeKind::kTransform ||
+    if (node.kind == NodeKind::kTransform || node.kind == NodeKind::kBootstrap ||
         (node.GetMinRescaleCount() > 0 && !node.HasProduct())) {
       return true;
     }
@@ -196,6 +197,9 @@ class ScaleAssigner {
   double SelectUnrescaledScale(NodeId id, double desired, double precision) {
     switch (nodes_[id].kind) {
       case NodeKind::kInput:
+        return desired;
+      case NodeKind::kBootstrap:
+        AssignScale(nodes_[id].GetOperand());
         return desired;
       case NodeKind::kCombine:
         return SelectCombineScale(id, desired, precision);
@@ -398,8 +402,12 @@ std::vector<NodeScale> AssignScales(const Graph& graph, const ModulusChain& chai
 void RaiseLevels(const Graph& graph, std::vector<NodeScale>& scales) {
   for (NodeId id = scales.size(); id-- > 0;) {
     scales[id].level = std::max(scales[id].level, scales[id].min_level);
+    const bool is_bootstrap = graph.nodes[id].kind == NodeKind::kBootstrap;
+    if (is_bootstrap) scales[id].level = std::max(scales[id].level, kMinBootstrapOutputLevel);
     for (const NodeId operand : graph.nodes[id].GetOperands()) {
-      scales[operand].level = std::max(scales[operand].level, scales[id].GetWorkingLevel());
+      scales[operand].level =
+          std::max(scales[operand].level,
+                   is_bootstrap ? kBootstrapInputLevel : scales[id].GetWorkingLevel());
     }
   }
 }

@@ -98,7 +98,11 @@ std::string FormatTenants(const Json& tenants) {
   std::vector<TableRow> rows = {{"TENANT", "GENERATION", "CIRCUITS", "WEIGHT", "QUOTA",
                                  "RETENTION (S)", "RESULTS", "CERTIFICATES"}};
   for (const Json& tenant : tenants) {
-    TableRow& row = rows.emplace_back(TableRow{tenant["name"].get<std::string>()});
+    const bool is_ambiguous = absl::c_count_if(tenants, [&](const Json& other) {
+      return other["name"] == tenant["name"];
+    }) > 1;
+    TableRow& row = rows.emplace_back(TableRow{
+        is_ambiguous ? deployment::FormatUniqueName(tenant["tenant_id"].get<std::string>()) : tenant["name"].get<std::string>()});
     for (const char* key :
          {"generation", "circuit_count", "weight", "open_job_quota", "retention_s"}) {
       row.push_back(tenant[key].is_null() ? "default" : tenant[key].dump());
@@ -225,7 +229,14 @@ CommandResult RunList(const TenantOptions& options) {
   for (const v1::TenantRecord& tenant : shard.tenants()) {
     tenants.push_back(DescribeTenant(*cluster, ledger, tenant));
   }
-  return CommandOutput{{{"tenants", tenants}}, FormatTenants(tenants)};
+  const std::set<std::string> lost_ids = deployment::ListLostTenantIds(ledger, shard);
+  CommandOutput output{{{"tenants", tenants}, {"lost_tenant_ids", lost_ids}}, FormatTenants(tenants)};
+  if (!lost_ids.empty()) {
+    output.text += fmt::format(
+        "A restore has lost these tenants. Repeat `keylease tenant create`, or delete them: {}\n",
+        fmt::join(lost_ids, ", "));
+  }
+  return output;
 }
 
 Command<TenantOptions> AddTenantCommand(CommandRegistry& registry, const std::string& name,

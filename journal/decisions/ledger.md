@@ -60,7 +60,8 @@ that precede a commit. A local restore now uses it for nodes too: without that p
 nodes already run, and the operator repeats `revoke-node`. Revoking all certificates in each renewal that reaches no node was rejected: if the hosts had merely been stopped,
 the operator's commands would refuse all of them afterwards.
 
-The SEAL fingerprints stay in their own files, because each has up to 1 MiB and the ledger is rewritten and exchanged whole.
+Moving the generation log's entries into the ledger would delete only two maps. Its identifier, its anchor file and the resignation of a leader that cannot write it would all stay, and every
+certificate would then reopen the interval in which a crash invalidates the proof. The SEAL fingerprints stay in their own files, because each has up to 1 MiB and the ledger is rewritten and exchanged whole.
 
 ## Names
 

@@ -227,9 +227,10 @@ TEST_F(TenantLedgerTest, NoLostTenantReachesALaterOneOfItsName) {
 
 TEST_F(TenantLedgerTest, ALostTenantOfTheLedgerKeepsItsNameUntilItsDeletion) {
   BackUpAll();
-  CreateNorth("first");
+  const std::string tenant_id = CreateNorth("first")["tenant_id"];
   BackUpDirectory();
   RestoreAfterTotalLoss();
+  EXPECT_EQ(RunJson("tenant list --cluster c")["lost_tenant_ids"], nlohmann::json::array({tenant_id}));
   EXPECT_THAT(RunText("tenant create north --cluster c --home second"),
               testing::HasSubstr("earlier certificates work too"));
   RunJson("job list --home first");
@@ -258,6 +259,7 @@ TEST_F(TenantLedgerTest, ANewerBackupDoesNotJoinTwoTenantsOfOneName) {
   ExpectFailure("tenant issue-certificate north --cluster c --home third", "INVALID_ARGUMENT",
                 second_id);
   EXPECT_EQ(CreateNorth("second")["tenant_id"], second_id);
+  EXPECT_THAT(RunText("tenant list --cluster c"), testing::HasSubstr(first_id));
   WriteText("score.json", kScoreCircuit);
   RunJson("circuit register score.json --home second");
   EXPECT_TRUE(RunJson("circuit list --home first")["circuits"].empty());

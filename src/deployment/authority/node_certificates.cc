@@ -62,8 +62,11 @@ absl::StatusOr<v1::ListedCertificate> IssueNodeCertificate(const ClusterDirector
   KL_ASSIGN_OR_RETURN(const Credential credential, authority.SignCertificate(request));
   v1::ListedCertificate listed =
       MakeListedCertificate(ListCertificates(credential.certificate).at(0));
-  ledger::ListCertificate(listed, (*nodes.mutable_nodes())[request.name]);
-  KL_RETURN_IF_ERROR(AddToLedger(directory, MakeNodeLedger(directory, std::move(nodes))).status());
+  v1::NodeCertificates added;
+  v1::CertificateSet& set = (*added.mutable_nodes())[request.name];
+  set = (*nodes.mutable_nodes())[request.name];
+  ledger::ListCertificate(listed, set);
+  KL_RETURN_IF_ERROR(AddToLedger(directory, MakeNodeLedger(directory, std::move(added))).status());
   const v1::TlsFiles files = directory.GetNodeTlsFiles(request.name);
   KL_RETURN_IF_ERROR(authority.WriteTrust(files));
   KL_RETURN_IF_ERROR(

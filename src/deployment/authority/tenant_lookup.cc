@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <set>
 
 #include "base/identifiers.h"
 #include "base/status.h"
@@ -73,6 +72,17 @@ absl::StatusOr<std::string> ResolveTenantId(const ClusterClient& cluster, const 
   KL_ASSIGN_OR_RETURN(std::vector<NamedTenant> tenants, ListNamedTenants(cluster, name));
   KL_ASSIGN_OR_RETURN(NamedTenant tenant, SelectOnlyTenant(std::move(tenants), name));
   return std::move(tenant.id);
+}
+
+std::set<std::string> ListLostTenantIds(const v1::Ledger& ledger, const v1::GetShardResponse& shard) {
+  std::set<std::string> tenant_ids;
+  for (const auto& [tenant_id, facts] : ledger.tenants()) {
+    if (!facts.is_deleted() && tenant_id != kCatalogTenantId) tenant_ids.insert(tenant_id);
+  }
+  for (const auto* tenants : {&shard.tenants(), &shard.inactive_tenants()}) {
+    for (const v1::TenantRecord& tenant : *tenants) tenant_ids.erase(tenant.name());
+  }
+  return tenant_ids;
 }
 
 }  // namespace keylease::deployment

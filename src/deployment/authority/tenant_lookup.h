@@ -5,6 +5,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,5 +32,8 @@ absl::StatusOr<NamedTenant> SelectOnlyTenant(std::vector<NamedTenant> tenants,
                                              const std::string& name);
 // Combines the two, and returns the identifier.
 absl::StatusOr<std::string> ResolveTenantId(const ClusterClient& cluster, const std::string& name);
+
+// Returns the undeleted tenants of `ledger` that the cluster's `shard` lacks.
+std::set<std::string> ListLostTenantIds(const v1::Ledger& ledger, const v1::GetShardResponse& shard);
 
 }  // namespace keylease::deployment

@@ -99,10 +99,11 @@ std::string FormatTenants(const Json& tenants) {
                                  "RETENTION (S)", "RESULTS", "CERTIFICATES"}};
   for (const Json& tenant : tenants) {
     const bool is_ambiguous = absl::c_count_if(tenants, [&](const Json& other) {
-      return other["name"] == tenant["name"];
-    }) > 1;
-    TableRow& row = rows.emplace_back(TableRow{
-        is_ambiguous ? deployment::FormatUniqueName(tenant["tenant_id"].get<std::string>()) : tenant["name"].get<std::string>()});
+                                return other["name"] == tenant["name"];
+                              }) > 1;
+    TableRow& row = rows.emplace_back(
+        TableRow{is_ambiguous ? deployment::FormatUniqueName(tenant["tenant_id"].get<std::string>())
+                              : tenant["name"].get<std::string>()});
     for (const char* key :
          {"generation", "circuit_count", "weight", "open_job_quota", "retention_s"}) {
       row.push_back(tenant[key].is_null() ? "default" : tenant[key].dump());
@@ -230,7 +231,8 @@ CommandResult RunList(const TenantOptions& options) {
     tenants.push_back(DescribeTenant(*cluster, ledger, tenant));
   }
   const std::set<std::string> lost_ids = deployment::ListLostTenantIds(ledger, shard);
-  CommandOutput output{{{"tenants", tenants}, {"lost_tenant_ids", lost_ids}}, FormatTenants(tenants)};
+  CommandOutput output{{{"tenants", tenants}, {"lost_tenant_ids", lost_ids}},
+                       FormatTenants(tenants)};
   if (!lost_ids.empty()) {
     output.text += fmt::format(
         "A restore has lost these tenants. Repeat `keylease tenant create`, or delete them: {}\n",

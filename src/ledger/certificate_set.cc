@@ -7,7 +7,7 @@
 #include "absl/algorithm/container.h"
 #include "absl/container/flat_hash_set.h"
 #include "migration/legacy_serials.h"
-#include "net/serial.h"
+#include "net/pki.h"
 
 namespace keylease::ledger {
 namespace {

@@ -197,6 +197,11 @@ v1::ListedCertificate MakeListedCertificate(const CertificateInfo& certificate) 
   return listed;
 }
 
+std::string GenerateSerial() {
+  return FormatSerial(ParseSerial(EncodeHex(GenerateRandomBytes(sizeof(uint64_t)))) |
+                      kRandomSerialBit);
+}
+
 absl::StatusOr<Credential> CreateAuthority() {
   const std::string serial = GenerateSerial();
   return SignCertificate("Keylease authority " + serial, serial, kAuthorityValidity,

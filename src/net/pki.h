@@ -64,6 +64,7 @@ struct CertificateInfo {
 uint64_t GetAuthorityId(const CertificateInfo& certificate);
 v1::ListedCertificate MakeListedCertificate(const CertificateInfo& certificate);
 
+std::string GenerateSerial();
 absl::StatusOr<Credential> CreateAuthority();
 
 // `authority_pem` is the authority's GetIdentityPem(). Tenant and operator certificates cannot

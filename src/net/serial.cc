@@ -3,18 +3,9 @@
 #include <fmt/format.h>
 
 #include <charconv>
-#include <cstring>
 #include <memory>
 
-#include "base/identifiers.h"
-
 namespace keylease {
-
-std::string GenerateSerial() {
-  uint64_t number = 0;
-  std::memcpy(&number, GenerateRandomBytes(sizeof(number)).data(), sizeof(number));
-  return FormatSerial(number | kRandomSerialBit);
-}
 
 std::string FormatSerial(uint64_t serial) { return fmt::format("{:x}", serial); }
 

@@ -10,7 +10,6 @@ namespace keylease {
 // Every serial number has this bit, except those of earlier releases. The others are random.
 inline constexpr uint64_t kRandomSerialBit = uint64_t{1} << 63;
 
-std::string GenerateSerial();
 std::string FormatSerial(uint64_t serial);
 // Returns zero unless `serial` is a hexadecimal number of 64 bits.
 uint64_t ParseSerial(std::string_view serial);

@@ -230,7 +230,8 @@ TEST_F(TenantLedgerTest, ALostTenantOfTheLedgerKeepsItsNameUntilItsDeletion) {
   const std::string tenant_id = CreateNorth("first")["tenant_id"];
   BackUpDirectory();
   RestoreAfterTotalLoss();
-  EXPECT_EQ(RunJson("tenant list --cluster c")["lost_tenant_ids"], nlohmann::json::array({tenant_id}));
+  EXPECT_EQ(RunJson("tenant list --cluster c")["lost_tenant_ids"],
+            nlohmann::json::array({tenant_id}));
   EXPECT_THAT(RunText("tenant create north --cluster c --home second"),
               testing::HasSubstr("earlier certificates work too"));
   RunJson("job list --home first");

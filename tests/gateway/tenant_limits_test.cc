@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "net/serial.h"
+#include "net/pki.h"
 #include "tests/simulation/simulator/simulator.h"
 
 namespace keylease::gateway {

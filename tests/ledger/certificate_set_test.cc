@@ -8,7 +8,7 @@
 #include <random>
 #include <set>
 
-#include "net/serial.h"
+#include "net/pki.h"
 
 namespace keylease::ledger {
 namespace {

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "deployment/authority/directory_ledger.h"
@@ -74,7 +73,8 @@ absl::StatusOr<std::string> ResolveTenantId(const ClusterClient& cluster, const 
   return std::move(tenant.id);
 }
 
-std::set<std::string> ListLostTenantIds(const v1::Ledger& ledger, const v1::GetShardResponse& shard) {
+std::set<std::string> ListLostTenantIds(const v1::Ledger& ledger,
+                                        const v1::GetShardResponse& shard) {
   std::set<std::string> tenant_ids;
   for (const auto& [tenant_id, facts] : ledger.tenants()) {
     if (!facts.is_deleted() && tenant_id != kCatalogTenantId) tenant_ids.insert(tenant_id);

@@ -34,6 +34,7 @@ absl::StatusOr<NamedTenant> SelectOnlyTenant(std::vector<NamedTenant> tenants,
 absl::StatusOr<std::string> ResolveTenantId(const ClusterClient& cluster, const std::string& name);
 
 // Returns the undeleted tenants of `ledger` that the cluster's `shard` lacks.
-std::set<std::string> ListLostTenantIds(const v1::Ledger& ledger, const v1::GetShardResponse& shard);
+std::set<std::string> ListLostTenantIds(const v1::Ledger& ledger,
+                                        const v1::GetShardResponse& shard);
 
 }  // namespace keylease::deployment

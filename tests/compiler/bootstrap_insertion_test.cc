@@ -2,8 +2,10 @@
 
 #include "compiler/bootstrap/bootstrap_insertion.h"
 
+#include "ckks/bootstrap/bootstrap_error.h"
 #include "ckks/bootstrap/bootstrap_settings.h"
 #include "ckks/ring/catalog.h"
+#include "compiler/bootstrap/bootstrap_node.h"
 #include "compiler/functions/expansion.h"
 #include "compiler/functions/softmax.h"
 #include "compiler/passes/vector_expansion.h"
@@ -93,6 +95,21 @@ TEST(BootstrapInsertion, AutoBootstrapsOnlyWhatNoPoolFits) {
   EXPECT_GE(plan::CountBootstraps(plan), 6);
   EXPECT_EQ(plan.format_version(), 5);
   EXPECT_EQ(plan::ParsePlan(plan.SerializeAsString()).status(), absl::OkStatus());
+}
+
+TEST(BootstrapInsertion, TheSafeOutputCountCoversTheSparseSecret) {
+  const ckks::Parameters& pool = ckks::GetBootstrapPool();
+  const GraphNode node{.kind = NodeKind::kBootstrap, .magnitude = 1.1};
+  const ckks::BootstrapDesign design =
+      DesignBootstrapNode(pool, node, {0x1p50, 0x1p50, kMaxBootstrapOutputLevel}).value();
+  WorkBudget budget(kRandomCircuitWork);
+  const ErrorSite site = BoundBootstrapNode(pool, node, design, budget);
+  EXPECT_LT(site.added_error.GetTotal(), std::exp2(-23.5));
+  constexpr double kAddedStddev = 1e-6;
+  EXPECT_LE(
+      plan::ComputeSafeOutputCount(pool.GetRingDegree(), kAddedStddev,
+                                   std::sqrt(site.added_variance / 2)),
+      std::pow(kAddedStddev / ckks::BoundBootstrapError(pool, design).sparse_secret_stddev, 2));
 }
 
 TEST(BootstrapInsertion, EveryChunkReservesKnownAnswers) {

@@ -51,6 +51,11 @@ def measure_example(cluster, name, record_counts, repeat_count):
     example = runpy.run_path(str(EXAMPLE_DIRECTORY / f"{name}.py"))
     circuit, samples = example["circuit"], np.asarray(example["records"])
     outputs = np.reshape(np.asarray(example["expected"]), (len(samples), -1))
+    measure_circuit(cluster, circuit, samples, outputs, record_counts, repeat_count)
+
+
+def measure_circuit(cluster, circuit, samples, outputs, record_counts, repeat_count):
+    name = circuit.name
     nodes = list_node_directories(cluster)
     client = cluster.create_tenant(name)
     client.register_circuit(circuit)

@@ -1,5 +1,11 @@
 """Default boosting models on a cluster, and what is particular to each library."""
 
+import io
+import os
+import subprocess
+import sys
+from pathlib import Path
+
 import lightgbm
 import numpy as np
 import pandas as pd
@@ -46,6 +52,25 @@ def test_default_model_runs_on_one_record_and_on_a_batch(client, model):
     client.generate_keys()
     assert_encrypted_probabilities(client, model, circuit, RECORDS[:1])
     assert_encrypted_probabilities(client, model, circuit, RECORDS)
+
+
+def test_subscriber_scores_a_csv_file_with_private_trees(cluster, client):
+    model = lightgbm.LGBMClassifier(n_estimators=10, **LIGHTGBM).fit(RECORDS, LABELS)
+    circuit = keylease.convert_sklearn(model, "private-trees", samples=RECORDS)
+    publication = keylease.Catalog(cluster.directory).publish(circuit)
+    assert any("thresholds of each split" in sentence for sentence in publication.disclosures)
+    client.subscribe_circuit(circuit.name)
+    client.generate_keys()
+    program = Path(sys.executable).with_name("keylease")
+    for records in (RECORDS[:1], RECORDS):
+        output = subprocess.check_output(
+            [program, "run", circuit.name, "--input", "-", "--output", "-"],
+            input=records.to_csv(index=False),
+            text=True,
+            env=os.environ | {"KEYLEASE_HOME": str(client.home)},
+        )
+        actual = pd.read_csv(io.StringIO(output))["probability"]
+        np.testing.assert_allclose(actual, model.predict_proba(records)[:, 1], 0, 0.001)
 
 
 def test_calibrated_folds_are_averaged_under_encryption(client):

@@ -16,7 +16,7 @@ def test_default_ensemble_of_ten_features_converts():
     records, targets = load_diabetes(return_X_y=True)
     model = AdaBoostRegressor(n_estimators=50 if HAS_TRIGGER else 5, random_state=0)
     model.fit(records, targets)
-    with detect_symptom(keylease.InvalidCircuitError, message="more than 1024 leaves"):
+    with detect_symptom(keylease.InvalidCircuitError, message="more than 16384 leaves"):
         circuit = keylease.convert_sklearn(model, "model", max_error=0.1)
     np.testing.assert_allclose(
         circuit.evaluate(records)["prediction"][:, 0], model.predict(records)

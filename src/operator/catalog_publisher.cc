@@ -2,12 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/identifiers.h"
 #include "client/circuit_service.h"
 #include "compiler/compiler.h"
 #include "deployment/authority/withdrawals.h"
 #include "deployment/fenced_change.h"
 #include "plan/plan.h"
+#include "plan/ports.h"
 #include "plan/private_weights.h"
 #include "tenancy/tenant_id.h"
 
@@ -19,7 +22,7 @@ using Calls = client::GatewayPool::Calls;
 std::vector<std::string> ListDisclosures(const v1::Plan& interface) {
   int column_count = 0;
   for (const v1::PlanInput& input : interface.inputs()) column_count += input.minimum_size();
-  return {
+  std::vector<std::string> disclosures = {
       fmt::format(
           "The layout of the inputs: the names, ranges and preprocessing of their {} columns, and "
           "their scale, which depends on the weights' magnitude.",
@@ -41,6 +44,12 @@ std::vector<std::string> ListDisclosures(const v1::Plan& interface) {
           "The result of every record that the subscriber submits. One crafted batch reveals a "
           "linear or "
           "logistic model, and enough batches approximate any other.")};
+  if (std::ranges::any_of(interface.inputs(), plan::HasComparisons)) {
+    disclosures.emplace_back(
+        "The feature and thresholds of each split of its trees, and the trees' approximate size "
+        "and depth, but not their structure or leaves.");
+  }
+  return disclosures;
 }
 
 template <typename Request, typename Response>

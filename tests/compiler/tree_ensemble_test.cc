@@ -100,9 +100,15 @@ class TreeLayoutTest : public testing::TestWithParam<TreeLayout> {
 };
 
 TEST_P(TreeLayoutTest, IsWithinItsBoundAtEveryDepth) {
-  for (const size_t depth : {1, 2, 3, 4, 7, 8, 16}) {
+  for (const size_t depth : {1, 2, 3, 4, 7, 8, 15, 16, 31}) {
     SCOPED_TRACE(depth);
-    Run(MakeTreeCircuit({.tree_count = 2, .depth = depth, .split_count = 2 * depth}, depth));
+    const TreeShape shape{
+        .tree_count = 2, .depth = depth, .split_count = 2 * depth, .feature_count = depth};
+    Json document = MakeTreeCircuit(shape, depth);
+    // Shallower trees take lower levels.
+    document["nodes"][0]["trees"].push_back(
+        MakeTreeNode({.depth = (depth + 1) / 2, .feature_count = depth}, depth)["trees"][0]);
+    Run(document);
   }
 }
 
@@ -188,6 +194,21 @@ TEST(TreeEnsemble, SpreadsAGridOverSeveralCiphertexts) {
   EXPECT_LT(plan.ByteSizeLong(), 4'000'000);
 }
 
+TEST(TreeEnsemble, CountsOnlyTheTightestTurnsOfAPathInAGrid) {
+  // Each split narrows the same feature from below.
+  Json document = MakeTreeCircuit({.tree_count = 1, .feature_count = 1, .max_rank = 40}, 1);
+  Json& tree = document["nodes"][0]["trees"][0] = {{"leaves", {40}}};
+  for (int index = 0; index < 40; ++index) {
+    tree["features"].push_back(0);
+    tree["thresholds"].push_back(index);
+    tree["left"].push_back(-2 - index);
+    tree["right"].push_back(index < 39 ? index + 1 : -1);
+    tree["leaves"].push_back(index);
+  }
+  const v1::Plan plan = RunTrees(Parse(document), {.tree_layout = TreeLayout::kGrid}, 200);
+  EXPECT_LE(plan.inputs(0).limb_count(), 5);
+}
+
 TEST(TreeEnsemble, ChoosesTheLayoutByBatchSize) {
   const Circuit circuit = Parse(MakeTreeCircuit(
       {.tree_count = 100, .depth = 6, .split_count = 50, .feature_count = 30, .max_rank = 60}, 8));
@@ -196,6 +217,9 @@ TEST(TreeEnsemble, ChoosesTheLayoutByBatchSize) {
   };
   EXPECT_EQ(compile(1).records_per_chunk(), 1);
   EXPECT_GE(compile(8192).records_per_chunk(), 4095);
+  EXPECT_EQ(Compile(circuit, GetChoice(), {.record_count = 8192, .max_task_bytes = 400'000'000})
+                ->records_per_chunk(),
+            1);
   const v1::Plan unbounded = compile(100'000);
   EXPECT_TRUE(unbounded.reserves_known_answer());
   EXPECT_EQ(unbounded.format_version(), 5);

@@ -13,8 +13,8 @@ from keylease._conversion.trees import Tree, make_threshold_split
 from keylease._numbers import Floats
 from keylease.errors import InvalidCircuitError
 
-# Larger trees exceed the limits of the compiler, as do some from about 700 leaves.
-_MAX_LEAF_COUNT = 1024
+# A larger tree takes minutes per batch, and its refusal more than a few seconds.
+_MAX_LEAF_COUNT = 16384
 _MAX_DEPTH = 64
 # Exceeds the relative rounding error of a sum of weights, in any order.
 _WEIGHT_TOLERANCE = 1e-9

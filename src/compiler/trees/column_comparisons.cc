@@ -18,7 +18,7 @@ constexpr uint64_t kInputCopyCount = 3;
 
 ColumnComparisons::ColumnComparisons(const Forest& forest, const TreeChain& chain,
                                      const ColumnOptions& options, size_t level, double scale,
-                                     std::vector<uint32_t> uses, TreeProgram& program)
+                                     std::vector<ComparisonUse> uses, TreeProgram& program)
     : forest_(forest),
       chain_(chain),
       options_(options),
@@ -28,18 +28,14 @@ ColumnComparisons::ColumnComparisons(const Forest& forest, const TreeChain& chai
       groups_(GroupFeatures(forest, options.digit_count, options.lane_count)),
       lanes_(forest.features.size()),
       uses_(std::move(uses)),
-      next_uses_(uses_.size()) {
+      is_kept_(uses_.size()) {
   // A product of two steps then has the next scale exactly, and their errors hardly count.
   for (size_t tier = scales_.size() - 1; tier-- > 0;) {
     scales_[tier] = std::sqrt(scales_[tier + 1] * chain.GetDivisor(GetLevel(tier)));
   }
   AddInputs();
   AddSharedSteps();
-  std::vector<size_t> first_uses(forest.comparisons.size(), uses_.size());
-  for (size_t index = uses_.size(); index-- > 0;) {
-    next_uses_[index] = std::exchange(first_uses[uses_[index]], index);
-  }
-  max_cache_size_ = SelectCacheSize();
+  ScheduleReuse();
 }
 
 void ColumnComparisons::AddInputs() {
@@ -129,15 +125,13 @@ TermSum ColumnComparisons::GetStep(uint32_t feature_index, size_t tier, size_t b
   if (tier == 0) {
     return TermSum::FromValue(GetBit(first_input + group->CountBits(begin) + rank - 1, lane_index));
   }
-  if (tier + 1 == scales_.size() && !shared_ranks_.contains({feature_index, rank})) {
-    return TermSum::FromValue(AddStep(feature_index, tier, begin, rank));
-  }
   const auto [step, is_new] = steps_.try_emplace({feature_index, tier, begin, rank});
-  if (is_new) step->second = AddStep(feature_index, tier, begin, rank);
+  if (is_new) step->second = AddStep(feature_index, tier, begin, rank, GetLevel(tier));
   return TermSum::FromValue(step->second);
 }
 
-ValueId ColumnComparisons::AddStep(uint32_t feature_index, size_t tier, size_t begin, size_t rank) {
+ValueId ColumnComparisons::AddStep(uint32_t feature_index, size_t tier, size_t begin, size_t rank,
+                                   size_t level) {
   const size_t middle = begin + (size_t{1} << (tier - 1));
   const size_t low_count = lanes_[feature_index].group->CountRanks(middle, 2 * middle - begin);
   TermSum sum = GetStep(feature_index, tier - 1, begin, rank / low_count);
@@ -149,31 +143,54 @@ ValueId ColumnComparisons::AddStep(uint32_t feature_index, size_t tier, size_t b
     equal.AddMultiple(greater, -1);
     sum = TermSum::FromValue(low);
     if (!equal.terms.empty()) {
-      sum.terms[0].right = program_.ResolveSum(equal, GetLevel(tier - 1), scales_[tier - 1], 1);
+      sum.terms[0].right = program_.ResolveSum(equal, level + 1, scales_[tier - 1], 1);
     }
     sum.AddMultiple(greater, 1);
   }
-  return program_.SetMagnitude(
-      program_.AddDividedSum(sum, GetLevel(tier - 1), GetLevel(tier), scales_[tier]), 1);
+  return program_.SetMagnitude(program_.AddDividedSum(sum, level + 1, level, scales_[tier]), 1);
 }
 
-ValueId ColumnComparisons::AddComparison(const ForestComparison& comparison) {
+ValueId ColumnComparisons::AddComparison(const ForestComparison& comparison, size_t level) {
+  const uint32_t feature_index = comparison.feature_index;
+  const size_t tier = scales_.size() - 1;
   TermSum sum;
   for (const size_t rank : comparison.ranks) {
-    sum.AddMultiple(GetStep(comparison.feature_index, scales_.size() - 1, 0, rank),
+    const bool is_kept = tier == 0 || shared_ranks_.contains({feature_index, rank});
+    sum.AddMultiple(is_kept ? GetStep(feature_index, tier, 0, rank)
+                            : TermSum::FromValue(AddStep(feature_index, tier, 0, rank, level)),
                     sum.terms.size() % 2 == 0 ? 1 : -1);
   }
-  return program_.ResolveSum(sum, level_, scales_.back(), 1);
+  return program_.ResolveSum(sum, level, scales_.back(), 1);
 }
 
-// Evicts the comparison whose next use is latest, which is optimal.
+// Evicts the comparison whose next use is latest, which is optimal. A value that is kept is
+// computed on the highest level of its uses.
+void ColumnComparisons::ScheduleReuse() {
+  std::vector<size_t> next_uses(uses_.size());
+  std::vector<size_t> first_uses(forest_.comparisons.size(), uses_.size());
+  for (size_t index = uses_.size(); index-- > 0;) {
+    next_uses[index] = std::exchange(first_uses[uses_[index].comparison_index], index);
+  }
+  const size_t max_size = SelectCacheSize();
+  // From the next use of a value in memory to its last one.
+  std::map<size_t, size_t> cache;
+  for (size_t index = 0; index < uses_.size(); ++index) {
+    if (const auto hit = cache.extract(index)) is_kept_[hit.mapped()] = true;
+    if (next_uses[index] < uses_.size()) cache.emplace(next_uses[index], index);
+    if (cache.size() > max_size) cache.erase(std::prev(cache.end()));
+  }
+  for (size_t index = uses_.size(); index-- > 0;) {
+    if (!is_kept_[index]) continue;
+    uses_[index].level = std::max(uses_[index].level, uses_[next_uses[index]].level);
+  }
+}
+
 ValueId ColumnComparisons::GetNext() {
-  const auto cached = cache_.extract(use_index_);
+  const auto [comparison_index, level] = uses_[use_index_];
+  const auto kept = kept_values_.extract(comparison_index);
   const ValueId value =
-      cached ? cached.mapped() : AddComparison(forest_.comparisons[uses_[use_index_]]);
-  if (next_uses_[use_index_] < uses_.size()) cache_.emplace(next_uses_[use_index_], value);
-  if (cache_.size() > max_cache_size_) cache_.erase(std::prev(cache_.end()));
-  ++use_index_;
+      kept ? kept.mapped() : AddComparison(forest_.comparisons[comparison_index], level);
+  if (is_kept_[use_index_++]) kept_values_.emplace(comparison_index, value);
   return value;
 }
 

@@ -12,14 +12,21 @@
 
 namespace keylease::compiler {
 
+// One split that reads a comparison, on `level` or a lower one.
+struct ComparisonUse {
+  uint32_t comparison_index = 0;
+  uint32_t level = 0;
+};
+
 class ColumnComparisons {
  public:
-  // Adds the inputs and the steps of their digits to `program`. `uses` are the comparison indices
-  // in the order in which GetNext returns them.
+  // Adds the inputs and the steps of their digits to `program`. `uses` are in the order in which
+  // GetNext returns them, and none is above `level`.
   ColumnComparisons(const Forest& forest, const TreeChain& chain, const ColumnOptions& options,
-                    size_t level, double scale, std::vector<uint32_t> uses, TreeProgram& program);
+                    size_t level, double scale, std::vector<ComparisonUse> uses,
+                    TreeProgram& program);
 
-  // Returns 1 for the records that go right and 0 for the others, on `level` at `scale`.
+  // Returns 1 for the records that go right and 0 for the others, at `scale`.
   ValueId GetNext();
 
  private:
@@ -38,9 +45,10 @@ class ColumnComparisons {
   ValueId GetBit(ValueId input, size_t lane_index);
   // Whether 2^tier digits from `begin` on form a number of at least `rank`.
   TermSum GetStep(uint32_t feature_index, size_t tier, size_t begin, size_t rank);
-  ValueId AddStep(uint32_t feature_index, size_t tier, size_t begin, size_t rank);
-  ValueId AddComparison(const ForestComparison& comparison);
+  ValueId AddStep(uint32_t feature_index, size_t tier, size_t begin, size_t rank, size_t level);
+  ValueId AddComparison(const ForestComparison& comparison, size_t level);
   size_t SelectCacheSize() const;
+  void ScheduleReuse();
 
   const Forest& forest_;
   const TreeChain& chain_;
@@ -59,13 +67,12 @@ class ColumnComparisons {
   // By feature and rank: the whole steps that several comparisons read.
   std::set<std::pair<uint32_t, size_t>> shared_ranks_;
 
-  const std::vector<uint32_t> uses_;
-  // Per use, the index of the next use of its comparison, or the count of uses.
-  std::vector<size_t> next_uses_;
+  std::vector<ComparisonUse> uses_;
+  // Per use, whether its value stays in memory for the next use of the comparison.
+  std::vector<bool> is_kept_;
   size_t use_index_ = 0;
-  // The comparisons that stay in memory, by the index of their next use.
-  std::map<size_t, ValueId> cache_;
-  size_t max_cache_size_ = 0;
+  // By comparison.
+  std::map<uint32_t, ValueId> kept_values_;
 };
 
 }  // namespace keylease::compiler

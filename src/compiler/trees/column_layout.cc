@@ -21,9 +21,20 @@ constexpr double kRoundingsPerSplit = 3;
 constexpr double kSplitsPerSubtree = 6;
 
 // Level L has indicators of paths with 2^L splits, below which are subtrees of one level less.
-size_t GetComparisonLevel(const Forest& forest) {
-  const size_t height = forest.GetMaxHeight();
+size_t GetComparisonLevel(size_t height) {
   return height <= 2 ? height - 1 : std::max<size_t>(2, std::bit_width(height) - 1);
+}
+
+// Whether a split after `turn_count` turns is the root of a subtree that is evaluated by itself.
+// The indicators of the turns have `level_count` levels.
+bool StartsSubtree(const ForestNode& split, size_t turn_count, size_t level_count) {
+  return turn_count > 0 &&
+         (split.height <= kMaxHornerHeight || turn_count == size_t{1} << level_count);
+}
+
+// The primes that the division of such a subtree removes.
+size_t CountSubtreeLevels(const ForestNode& root) {
+  return root.height > 1 && root.height <= kMaxHornerHeight ? 2 : 1;
 }
 
 // The scale of the integer leaves of a subtree of kMaxHornerHeight, which takes only two primes.
@@ -47,7 +58,7 @@ double SelectScale(const Forest& forest, const TreeChain& chain) {
     total.split_count += tree.nodes.size() / 2.0;
     total.rounded_tree_count += tree.nodes.front().height > kMaxHornerHeight;
   }
-  const size_t level = GetComparisonLevel(forest);
+  const size_t level = GetComparisonLevel(forest.GetMaxHeight());
   const double rounding = NoiseModel(chain.parameters).GetRoundingNoise().bound;
   const auto estimate_error = [&](double scale) {
     double max_error = 0;
@@ -71,13 +82,26 @@ double SelectScale(const Forest& forest, const TreeChain& chain) {
   return best;
 }
 
-std::vector<uint32_t> ListComparisonUses(const Forest& forest) {
-  std::vector<uint32_t> uses;
-  for (const ForestTree& tree : forest.trees) {
-    for (const ForestNode& node : tree.nodes) {
-      if (!node.IsLeaf()) uses.push_back(node.comparison_index);
-    }
+// Follows ColumnEmitter::AddPathTerms for a sum on `sum_level`.
+void AddComparisonUses(const ForestTree& tree, size_t index, size_t turn_count, size_t sum_level,
+                       std::vector<ComparisonUse>& uses) {
+  const ForestNode& node = tree.nodes[index];
+  if (node.IsLeaf()) return;
+  const size_t tree_level = GetComparisonLevel(tree.nodes.front().height);
+  const bool is_low = index > 0 && node.height <= kMaxHornerHeight;
+  if (StartsSubtree(node, turn_count, tree_level - sum_level)) {
+    sum_level += CountSubtreeLevels(node);
+    turn_count = 0;
   }
+  uses.push_back({node.comparison_index, static_cast<uint32_t>(is_low ? sum_level : tree_level)});
+  for (const size_t child : {index + 1, size_t{node.right_index}}) {
+    AddComparisonUses(tree, child, is_low ? 0 : turn_count + 1, sum_level, uses);
+  }
+}
+
+std::vector<ComparisonUse> ListComparisonUses(const Forest& forest) {
+  std::vector<ComparisonUse> uses;
+  for (const ForestTree& tree : forest.trees) AddComparisonUses(tree, 0, 0, 0, uses);
   return uses;
 }
 
@@ -89,9 +113,9 @@ class ColumnEmitter {
       : forest_(forest),
         chain_(chain),
         program_(program),
-        level_(GetComparisonLevel(forest)),
         scale_(SelectScale(forest, chain)),
-        comparisons_(forest, chain, options, level_, scale_, ListComparisonUses(forest), program) {}
+        comparisons_(forest, chain, options, GetComparisonLevel(forest.GetMaxHeight()), scale_,
+                     ListComparisonUses(forest), program) {}
 
   void Run() && {
     std::vector<Accumulator> sums(forest_.outputs.size());
@@ -101,6 +125,7 @@ class ColumnEmitter {
     }
     for (const ForestTree& tree : forest_.trees) {
       tree_ = tree;
+      level_ = GetComparisonLevel(tree.nodes.front().height);
       // A record reaches one leaf, so this error counts once per tree and not once per split.
       if (tree.nodes.front().height > kMaxHornerHeight) {
         leaf_errors[tree.output_index] +=
@@ -199,11 +224,10 @@ class ColumnEmitter {
   // The leaf that a record would reach from a split, on `level` at `scale`.
   ValueId EvaluateSubtree(size_t index, size_t level, double scale) {
     const ForestNode& node = tree_.nodes[index];
-    const bool is_low = node.height <= kMaxHornerHeight;
-    Accumulator sum{level + (is_low && node.height > 1 ? 2 : 1)};
+    Accumulator sum{level + CountSubtreeLevels(node)};
     sum.scale = scale * ckks::GetScaleFactor(chain_.parameters, chain_.levels[level],
                                              chain_.levels[sum.level]);
-    if (is_low) {
+    if (node.height <= kMaxHornerHeight) {
       AddTerms(EvaluateHorner(index, sum.level, sum.scale), sum);
     } else {
       std::vector<Turn> path;
@@ -228,8 +252,7 @@ class ColumnEmitter {
       terms.AddMultiple(GetIndicator(path, 0, path.size()), node.range.minimum);
       return AddTerms(std::move(terms), sum);
     }
-    const size_t max_turn_count = size_t{1} << (level_ - sum.level);
-    if (!path.empty() && (node.height <= kMaxHornerHeight || path.size() == max_turn_count)) {
+    if (StartsSubtree(node, path.size(), level_ - sum.level)) {
       const ValueId leaf = EvaluateSubtree(index, sum.level, sum.scale / scale_);
       return AddTerms({{{1, leaf, ResolveIndicator(path, 0, path.size())}}}, sum);
     }
@@ -244,17 +267,17 @@ class ColumnEmitter {
   const TreeChain& chain_;
   TreeProgram& program_;
   // Of the comparisons. The indicators have their scale too.
-  const size_t level_;
   const double scale_;
   ColumnComparisons comparisons_;
-  // The current tree, with rounded leaves.
+  // The current tree, with rounded leaves, and the level of the comparisons on its paths.
   ForestTree tree_;
+  size_t level_ = 0;
 };
 
 }  // namespace
 
 size_t CountColumnLevels(const Forest& forest, size_t digit_count) {
-  return GetComparisonLevel(forest) + std::countr_zero(digit_count);
+  return GetComparisonLevel(forest.GetMaxHeight()) + std::countr_zero(digit_count);
 }
 
 size_t CountColumnInputs(const Forest& forest, size_t digit_count, size_t lane_count) {

@@ -12,18 +12,15 @@
 namespace keylease::compiler {
 namespace {
 
-constexpr size_t kMaxHeight = 31;
+constexpr size_t kMaxTurnCount = 31;
+// Above the counts, one for each matrix.
+constexpr size_t kMatrixLevelCount = 2;
 // Of a rotation's noise to that of a rounding. It admits special primes as wide as a digit.
 constexpr double kRotationNoiseRatio = 12;
 // The same for the sum over the lanes, relative to the last division.
 constexpr double kSumNoiseRatio = 0.2;
 // Covers the floating-point error of a magnitude.
 constexpr double kMagnitudeMargin = 1 + 0x1p-40;
-
-// The polynomial has the degree 2^depth - 1.
-size_t GetPolynomialDepth(const Forest& forest) {
-  return std::max<size_t>(2, std::bit_width(forest.GetMaxHeight()));
-}
 
 // One factor of the polynomial, or a product of several.
 struct Factor {
@@ -54,7 +51,7 @@ class GridEmitter {
         chain_(chain),
         grid_(grid),
         program_(program),
-        count_level_(GetPolynomialDepth(forest) - 1),
+        count_level_(chain.levels.size() - 1 - kMatrixLevelCount),
         center_(size_t{1} << count_level_),
         capacity_(chain.parameters.GetSlotCount() / grid.lane_count) {}
 
@@ -172,7 +169,7 @@ class GridEmitter {
     const ValueId counts =
         program_.SetMagnitude(MultiplyMatrix({&routed, 1}, block.counting, column_count,
                                              grid_.row_count, count_level_ + 1, scale),
-                              forest_.GetMaxHeight());
+                              grid_.max_turn_count);
     std::vector<double> offsets = block.offsets;
     for (double& offset : offsets) offset -= center_;
     return program_.SetMagnitude(program_.AddSum(TermSum::FromValue(counts), count_level_,
@@ -192,7 +189,7 @@ class GridEmitter {
   // By count.
   template <typename Function>
   std::vector<double> Tabulate(const Function& function) const {
-    std::vector<double> values(forest_.GetMaxHeight() + 1);
+    std::vector<double> values(grid_.max_turn_count + 1);
     for (size_t count = 0; count < values.size(); ++count) {
       values[count] = function(static_cast<double>(count) - center_);
     }
@@ -276,12 +273,15 @@ class GridEmitter {
 
 }  // namespace
 
-bool CanUseGrid(const Forest& forest) {
-  return forest.GetMaxHeight() <= kMaxHeight &&
-         forest.features.front().source.node_index == forest.features.back().source.node_index;
+std::optional<size_t> CountGridLevels(const Forest& forest) {
+  const size_t turn_count = CountMaxTurns(forest);
+  if (turn_count > kMaxTurnCount ||
+      forest.features.front().source.node_index != forest.features.back().source.node_index) {
+    return std::nullopt;
+  }
+  // The last product of the polynomial is on level 0.
+  return std::max<size_t>(2, std::bit_width(turn_count)) - 1 + kMatrixLevelCount;
 }
-
-size_t CountGridLevels(const Forest& forest) { return GetPolynomialDepth(forest) + 1; }
 
 absl::StatusOr<TreeStages> PlanGrid(const Circuit& circuit, const Forest& forest,
                                     const TreeChain& chain, const Grid& grid, WorkBudget& budget) {

@@ -5,17 +5,18 @@
 // every other count to 0. See journal/decisions/tree-ensembles.md.
 #pragma once
 
+#include <optional>
+
 #include "compiler/trees/grid_placement.h"
 #include "compiler/trees/tree_program.h"
 
 namespace keylease::compiler {
 
-// Whether the trees read one input, and their polynomial has a degree of at most 31.
-bool CanUseGrid(const Forest& forest);
-// The level of the inputs.
-size_t CountGridLevels(const Forest& forest);
+// The level of the inputs. No value unless the trees read one input, and their polynomial has a
+// degree of at most 31.
+std::optional<size_t> CountGridLevels(const Forest& forest);
 
-// `chain` has the levels up to CountGridLevels. `circuit` has the trees of `forest`.
+// `chain` has exactly the levels up to CountGridLevels. `circuit` has the trees of `forest`.
 absl::StatusOr<TreeStages> PlanGrid(const Circuit& circuit, const Forest& forest,
                                     const TreeChain& chain, const Grid& grid, WorkBudget& budget);
 

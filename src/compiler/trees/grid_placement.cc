@@ -1,7 +1,9 @@
 #include "compiler/trees/grid_placement.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <functional>
 #include <map>
 #include <numeric>
 #include <random>
@@ -23,8 +25,41 @@ constexpr size_t kInputCost = 30;
 constexpr uint64_t kWorkPerLeaf = 1000;
 constexpr uint32_t kNone = UINT32_MAX;
 
-// The turns of a path: the index of a comparison, and whether the path goes right there.
-using Path = std::vector<std::pair<uint32_t, bool>>;
+// The index of a comparison, and whether a path goes right there.
+using Turn = std::pair<uint32_t, bool>;
+using Path = std::vector<Turn>;
+
+// Whether every record that takes `turn` also takes `other`.
+bool ImpliesTurn(const Forest& forest, const Turn& turn, const Turn& other) {
+  const ForestComparison& first = forest.comparisons[turn.first];
+  const ForestComparison& second = forest.comparisons[other.first];
+  if (first.feature_index != second.feature_index) return false;
+  const auto goes_right = [](const ForestComparison& comparison, uint32_t rank) {
+    return (std::ranges::upper_bound(comparison.ranks, rank) - comparison.ranks.begin()) % 2 == 1;
+  };
+  const auto holds = [&](uint32_t rank) {
+    return goes_right(first, rank) != turn.second || goes_right(second, rank) == other.second;
+  };
+  // Both directions are constant between these ranks.
+  return holds(0) && std::ranges::all_of(first.ranks, holds) &&
+         std::ranges::all_of(second.ranks, holds);
+}
+
+// Calls visit(path, value) for each leaf of the subtree until it returns false. `path` leads to the
+// subtree.
+template <typename Visitor>
+bool VisitLeaves(const Forest& forest, const ForestTree& tree, size_t index, const Path& path,
+                 const Visitor& visit) {
+  const ForestNode& node = tree.nodes[index];
+  if (node.IsLeaf()) return visit(path, node.range.minimum);
+  return std::ranges::all_of(std::array{false, true}, [&](bool is_right) {
+    const Turn turn{node.comparison_index, is_right};
+    Path extended = path;
+    std::erase_if(extended, [&](const Turn& other) { return ImpliesTurn(forest, turn, other); });
+    extended.push_back(turn);
+    return VisitLeaves(forest, tree, is_right ? node.right_index : index + 1, extended, visit);
+  });
+}
 
 std::vector<uint32_t> ShuffleCopies(size_t comparison_count, size_t size) {
   // std::shuffle may differ between libraries, and a plan may not.
@@ -48,8 +83,10 @@ class LeafPlacer {
       : forest_(forest), positions_(forest.comparisons.size()) {
     // A block takes input_count * column_count + row_count plaintext products.
     const size_t row_count = size_t{1} << std::bit_width(input_count * lane_count) / 2;
-    grid_ = {lane_count, std::clamp(row_count, kMinRowCount, lane_count / 2),
-             ShuffleCopies(forest.comparisons.size(), input_count * lane_count)};
+    grid_ = {
+        .lane_count = lane_count,
+        .row_count = std::clamp(row_count, kMinRowCount, lane_count / 2),
+        .comparison_indices = ShuffleCopies(forest.comparisons.size(), input_count * lane_count)};
     for (uint32_t position = 0; position < grid_.comparison_indices.size(); ++position) {
       std::vector<uint32_t>& positions = positions_[grid_.comparison_indices[position]];
       if (positions.size() < kMaxUsedCopyCount) positions.push_back(position);
@@ -60,8 +97,10 @@ class LeafPlacer {
     for (uint32_t output_index = 0; output_index < forest_.outputs.size(); ++output_index) {
       StartBlock(output_index);
       for (const ForestTree& tree : forest_.trees) {
-        Path path;
-        if (tree.output_index == output_index && !PlaceSubtree(tree, 0, path)) return std::nullopt;
+        if (tree.output_index == output_index &&
+            !VisitLeaves(forest_, tree, 0, {}, std::bind_front(&LeafPlacer::PlaceLeaf, this))) {
+          return std::nullopt;
+        }
       }
       CompleteColumn();
     }
@@ -107,6 +146,7 @@ class LeafPlacer {
       if (!AssignRow(comparison, is_visited)) return false;
     }
     column_leaves_.emplace_back(path, value);
+    grid_.max_turn_count = std::max(grid_.max_turn_count, path.size());
     return true;
   }
 
@@ -129,20 +169,11 @@ class LeafPlacer {
     column_leaves_.clear();
   }
 
-  bool PlaceSubtree(const ForestTree& tree, size_t index, Path& path) {
-    const ForestNode& node = tree.nodes[index];
-    if (node.IsLeaf()) {
-      if (node.range.minimum == 0 || TryAddLeaf(path, node.range.minimum)) return true;
-      CompleteColumn();
-      if (++column_ == grid_.GetColumnCount()) StartBlock(tree.output_index);
-      return TryAddLeaf(path, node.range.minimum);
-    }
-    path.emplace_back(node.comparison_index, false);
-    if (!PlaceSubtree(tree, index + 1, path)) return false;
-    path.back().second = true;
-    if (!PlaceSubtree(tree, node.right_index, path)) return false;
-    path.pop_back();
-    return true;
+  bool PlaceLeaf(const Path& path, double value) {
+    if (value == 0 || TryAddLeaf(path, value)) return true;
+    CompleteColumn();
+    if (++column_ == grid_.GetColumnCount()) StartBlock(grid_.blocks.back().output_index);
+    return TryAddLeaf(path, value);
   }
 
   const Forest& forest_;
@@ -162,6 +193,17 @@ size_t EstimateCost(const Grid& grid) {
 }
 
 }  // namespace
+
+size_t CountMaxTurns(const Forest& forest) {
+  size_t count = 0;
+  for (const ForestTree& tree : forest.trees) {
+    VisitLeaves(forest, tree, 0, {}, [&](const Path& path, double /*value*/) {
+      count = std::max(count, path.size());
+      return true;
+    });
+  }
+  return count;
+}
 
 std::optional<Grid> PlaceLeaves(const Forest& forest, size_t max_lane_count, WorkBudget& budget) {
   const auto place = [&](size_t lane_count, size_t input_count) {

@@ -32,11 +32,16 @@ struct Grid {
 
   size_t lane_count = 0;
   size_t row_count = 0;
+  // No count of a block exceeds it.
+  size_t max_turn_count = 0;
   // By lane of all inputs.
   std::vector<uint32_t> comparison_indices;
   // In order of outputs, each of which has at least one.
   std::vector<GridBlock> blocks;
 };
+
+// The most turns that the grid counts for one leaf. It omits those that a later turn implies.
+size_t CountMaxTurns(const Forest& forest);
 
 // Takes the fewest lanes that hold each output in one block, or else `max_lane_count`. No value if
 // it finds no placement.

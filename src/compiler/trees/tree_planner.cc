@@ -90,6 +90,13 @@ std::optional<TreeChain> SelectChain(const ckks::Parameters& ring,
   return chain;
 }
 
+bool HasRequiredKeys(const v1::Plan& plan, const CompileOptions& options) {
+  return !options.available_keys ||
+         std::ranges::all_of(plan::GetRequiredKeys(plan), [&](const v1::KeySlice& key) {
+           return plan::ContainsKey(*options.available_keys, key);
+         });
+}
+
 bool IsWithin(const InheritedError& error, const InheritedError& limit) {
   return error.variance <= limit.variance &&
          std::ranges::equal(error.error.parts, limit.error.parts, std::less_equal());
@@ -118,7 +125,11 @@ TreePlanner::TreePlanner(const Circuit& circuit, const CompileOptions& options, 
       options_(options),
       budget_(budget),
       compile_downstream_(std::move(compile_downstream)),
-      downstream_(DownstreamCircuit::Create(circuit)) {}
+      downstream_(DownstreamCircuit::Create(circuit)) {
+  if (downstream_.ok() && !downstream_->GetForest().outputs.empty() && !circuit.IsPerBatch()) {
+    grid_level_count_ = CountGridLevels(downstream_->GetForest());
+  }
+}
 
 void TreePlanner::AddColumnCandidates(const ckks::Parameters& ring, uint64_t batch_class,
                                       std::vector<Candidate>& candidates) const {
@@ -167,7 +178,7 @@ void TreePlanner::AddColumnCandidates(const ckks::Parameters& ring, uint64_t bat
 void TreePlanner::AddGridCandidates(const ckks::Parameters& ring, uint64_t batch_class,
                                     std::vector<Candidate>& candidates) const {
   const Forest& forest = downstream_->GetForest();
-  if (!ring.IsCatalogPool() || circuit_.IsPerBatch() || !CanUseGrid(forest)) return;
+  if (!ring.IsCatalogPool() || !grid_level_count_) return;
   const double output_count = forest.outputs.size();
   const double leaf_lane_count =
       (forest.CountSplits() + forest.trees.size()) / kGridFill / output_count;
@@ -179,7 +190,7 @@ void TreePlanner::AddGridCandidates(const ckks::Parameters& ring, uint64_t batch
       output_count * std::ceil(leaf_lane_count / lane_count) *
       (kPassesPerBlock + kPassesPerDiagonal * 2 * std::sqrt(input_count * lane_count));
   for (size_t base_count = 1; base_count <= kMaxBasePrimeCount; ++base_count) {
-    const size_t limb_count = 1 + base_count + CountGridLevels(forest);
+    const size_t limb_count = 1 + base_count + *grid_level_count_;
     const double input_bytes = (1 + circuit_.allows_public_key) * input_count * limb_count *
                                kLimbBytesPerCoefficient * ring.GetRingDegree();
     candidates.push_back(
@@ -218,7 +229,7 @@ const absl::StatusOr<TreeStages>& TreePlanner::PlanStages(const Candidate& candi
   const Forest& forest = downstream_->GetForest();
   const size_t level_count = candidate.columns
                                  ? CountColumnLevels(forest, candidate.columns->digit_count)
-                                 : CountGridLevels(forest);
+                                 : *grid_level_count_;
   const std::optional<TreeChain> chain =
       SelectChain(ring, targets, candidate.base_prime_count, level_count);
   if (!chain) {
@@ -274,8 +285,11 @@ absl::StatusOr<v1::Plan> TreePlanner::PlanBatch(const ckks::ParameterChoice& cho
   std::map<const ckks::Parameters*, absl::StatusOr<v1::Plan>> exact_plans;
   // Whether columns, or the grid, were too imprecise with all base primes.
   std::set<bool> imprecise_layouts;
+  // Columns that no worker has the memory for. A grid with its keys is preferred, however slow.
+  std::optional<v1::Plan> oversized;
   for (const Candidate& candidate : ListCandidates(choice, batch_class)) {
     if (imprecise_layouts.contains(candidate.columns.has_value())) continue;
+    if (oversized && candidate.columns) continue;
     const auto [exact, is_new] = exact_plans.try_emplace(candidate.ring);
     if (is_new) {
       exact->second =
@@ -285,8 +299,19 @@ absl::StatusOr<v1::Plan> TreePlanner::PlanBatch(const ckks::ParameterChoice& cho
     absl::StatusOr<v1::Plan> plan =
         exact->second.ok() ? PlanCandidate(candidate, *exact->second, batch_class, is_imprecise)
                            : exact->second.status();
-    if (plan.ok()) return plan;
-    if (budget_.IsExhausted()) return failure_rank > 0 ? failure : budget_.Check();
+    if (plan.ok() && (plan::GetUncutWorkspaceBytes(*plan, 1) <= options_.max_task_bytes ||
+                      (!candidate.columns && !oversized))) {
+      if (!oversized || HasRequiredKeys(*plan, options_)) return plan;
+    }
+    if (plan.ok()) {
+      if (oversized) break;
+      oversized = *std::move(plan);
+      continue;
+    }
+    if (budget_.IsExhausted()) {
+      if (failure_rank == 0) failure = budget_.Check();
+      break;
+    }
     const int rank = HasErrorCode(plan.status(), ErrorCode::kMissingKey) ? 2 : is_imprecise;
     if (rank >= failure_rank) failure = plan.status();
     failure_rank = std::max(failure_rank, rank);
@@ -295,6 +320,7 @@ absl::StatusOr<v1::Plan> TreePlanner::PlanBatch(const ckks::ParameterChoice& cho
       imprecise_layouts.insert(candidate.columns.has_value());
     }
   }
+  if (oversized) return *std::move(oversized);
   return failure;
 }
 

@@ -56,6 +56,8 @@ class TreePlanner {
   WorkBudget& budget_;
   const DownstreamCompiler compile_downstream_;
   const absl::StatusOr<DownstreamCircuit> downstream_;
+  // From CountGridLevels.
+  std::optional<size_t> grid_level_count_;
   // By slot count.
   std::map<size_t, std::optional<Grid>> grids_;
   // By parameter digest, layout, base prime count and targets.

@@ -106,6 +106,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 
 - [store-layout](decisions/store-layout.md): where content lies on disk
 - [store-catch-up](decisions/store-catch-up.md): returning with an old or empty disk
+- [assigned-disk-identity](decisions/assigned-disk-identity.md): only `init` and `restore` issue a disk's identity
 - [store-damage](decisions/store-damage.md): corrupt, full and unresponsive disks
 - [store-runtime](decisions/store-runtime.md): the store as coroutines
 - [tombstone-merging](decisions/tombstone-merging.md): the space of deleted jobs
@@ -147,7 +148,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [LOSS-1: a backup after a loss of the stores erased the good one](bugs/backup/backup-after-store-loss.md)
 - [LOSS-2: after an older backup was restored, the next backup erased a newer one](bugs/backup/backup-after-older-restore.md)
 - [LOSS-3: a rebuilt cluster replaced the old cluster's backup](bugs/backup/backup-of-rebuilt-cluster.md)
-- [LOSS-4: one store disk of another history deleted results on all three stores](bugs/store/store-disk-of-another-history.md)
+- [LOSS-4: one store disk of another history deleted results on all three stores](bugs/store/store-disk-of-another-history.md) (superseded)
 - [LOSS-5: a metadata recovery stopped the audit archive, and a restart hid archived events](bugs/metadata/audit-events-after-metadata-recovery.md)
 - [A late batch was accepted after its identifiers had been deleted (LOSS-6)](bugs/records/late-batch-loses-labels.md)
 - [A refused request overwrote the identifiers of its key's accepted job (LOSS-7)](bugs/records/keyed-labels-overwritten.md)
@@ -281,7 +282,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A cut between two shards' leaders leaves a moving tenant without service](bugs/coordinator/cut-between-shards-freezes-tenant.md)
 - [A damaged index let a backup replace anything](bugs/backup/damaged-backup-index.md)
 - [A delayed attempt of a change undid a later one](bugs/coordinator/delayed-circuit-change.md)
-- [A deleted tenant's data stayed in set-aside directories, index files and workers' memory](bugs/coordinator/deleted-tenant-remains.md) (**partly open**)
+- [A deleted tenant's data stayed in set-aside directories, index files and workers' memory](bugs/coordinator/deleted-tenant-remains.md)
 - [A failing etcd and one old metadata disk lost confirmed writes](bugs/metadata/suspect-metadata-log-omitted.md)
 - [A first record without numbers was dropped](bugs/records/first-text-record-dropped.md)
 - [A forked child of a C++ program hung in the destructor of its `Client`](bugs/client/forked-child-hangs-in-destructor.md)
@@ -340,7 +341,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [After a restore of the cluster, a second host could import a retired SEAL secret](bugs/backup/restore-forgets-seal-fingerprints.md)
 - [After a restore, a batch whose job had finished during the backup failed for good](bugs/backup/resubmission-after-restore.md)
 - [After a spare had replaced metadata-0, `cluster init` could not create a new metadata cluster](bugs/metadata/bootstrap-after-metadata-replacement.md)
-- [After two lost store disks, a backup erased the only copy of a result](bugs/backup/backup-after-two-lost-disks.md)
+- [After two lost store disks, a backup erased the only copy of a result](bugs/backup/backup-after-two-lost-disks.md) (superseded)
 - [After two store replacements, no backup could be restored](bugs/backup/restore-after-store-replacements.md)
 - [An empty CSV cell was scored as a model's category `" "`](bugs/records/empty-cell-read-as-blank-category.md)
 - [An operator's failed command undid a later one](bugs/authority/abandoned-operator-command.md)
@@ -374,13 +375,13 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A backup fails if full stores have refused more than 32 MiB](bugs/backup/backup-of-many-refused-objects.md) (**open**)
 - [A metadata recovery took a refused job record for archived](bugs/coordinator/refused-record-counts-as-archived.md)
 - [A refused write on a stopped store blocked listings, backups and the spare](bugs/store/refused-write-and-stopped-store.md) (**partly open**)
-- [A store served before it had recorded the end of its refill](bugs/store/refill-recorded-late.md)
+- [A store served before it had recorded the end of its refill](bugs/store/refill-recorded-late.md) (superseded)
 - [A hung compiler process blocked its plan](bugs/gateway/hung-compiler-process.md)
 - [After a loss of metadata, deleted jobs held the result quota](bugs/metadata/result-quota-after-metadata-loss.md)
 - [A restore charged a tenant for a job that was deleted during the backup](bugs/backup/restore-charges-deleted-job.md)
 - [A tenant that a restore had lost got the default audit retention](bugs/authority/recreated-tenant-reverts-retention.md)
 - [After a refused key upload, a backup did not restore to disks of the same sizes](bugs/backup/refused-keys-block-restore.md)
-- [A second disk was lost during a catch-up, and a backup then erased the only copy of results](bugs/store/second-disk-lost-during-catch-up.md)
+- [A second disk was lost during a catch-up, and a backup then erased the only copy of results](bugs/store/second-disk-lost-during-catch-up.md) (superseded)
 - [Undoing a restore reinstated a lifted retention period](bugs/backup/undone-restore-reverts-retention.md)
 - [A tenant that a restore had lost gave a withdrawn target a key to its new secret](bugs/authority/recreated-tenant-forgets-withdrawal.md)
 - [The memory of `keylease run` grew with the row count (CLI-14)](bugs/records/run-memory-grows.md)
@@ -401,7 +402,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A gateway kept the open calls of a certificate that only an epoch revoked](bugs/authority/epoch-leaves-calls-open.md)
 - [A backup from an old cluster directory omitted the nodes' revocations](bugs/backup/backup-omits-node-revocations.md)
 - [`revoke-node` failed for a node whose identity had been moved to its host](bugs/authority/revoke-node-without-identity.md)
-- [An old cluster directory made a store group refuse its own disks](bugs/authority/old-directory-locks-out-store-group.md)
+- [An old cluster directory made a store group refuse its own disks](bugs/authority/old-directory-locks-out-store-group.md) (superseded)
 - [`tenant list` showed the certificates of a lost authority as valid](bugs/authority/lost-authority-certificates-listed.md)
 - [A read-only authority directory blocked tenant certificates](bugs/authority/read-only-authority.md)
 - [With an old cluster directory, `tenant create` gave a new home an existing tenant](bugs/authority/old-directory-creates-existing-tenant.md)
@@ -439,10 +440,10 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 ### Suspicions that were examined
 
 - [A repeated write counted the one copy of its refused predecessor](bugs/store/refused-write-counted-as-stored.md)
-- [An upgrade after a power loss set a promoted spare's data aside](bugs/store/upgrade-after-lost-cursors.md) (**partly open**)
+- [An upgrade after a power loss set a promoted spare's data aside](bugs/store/upgrade-after-lost-cursors.md) (superseded)
 - [A failed recovery from set-aside data was not retried](bugs/store/set-aside-recovery-not-retried.md)
 - [A flipped index bit at the upgrade set a store's data aside](bugs/store/corrupt-index-at-upgrade.md)
-- [Empty stores began a new history before the spare with the data had started](bugs/store/late-spare-is-set-aside.md)
+- [Empty stores began a new history before the spare with the data had started](bugs/store/late-spare-is-set-aside.md) (superseded)
 - [An archived job gave NOT_FOUND after only some disks were reverted](bugs/coordinator/listed-job-not-found.md)
 - [After a restore, running clients and saved batches got `PLAN_MISMATCH`](bugs/backup/restore-loses-plans.md)
 - [A restore reinstated a retention period that an earlier release had lifted](bugs/backup/restore-reverts-retention-after-upgrade.md)
@@ -450,7 +451,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [More than 4,096 waiting jobs delayed a client's other calls](bugs/gateway/waiting-calls-block-stream.md)
 - [Tasks that failed in a store outage bypass placement](bugs/worker/retries-bypass-placement.md) (**open**)
 - [An idle tenant waits behind backlogs of very short jobs](bugs/worker/short-jobs-evade-fair-queueing.md) (**open**)
-- [Undoing a restore keeps the data of a later store group](bugs/backup/undone-restore-keeps-later-group.md) (**open**)
+- [W9: undoing a restore kept the data of a later store group](bugs/backup/undone-restore-keeps-later-group.md)
 - [`count_records` of a batch statistic was 1](bugs/compiler/count-of-statistic.md)
 - [The header `0` of one unnamed column was scored as a patient](bugs/records/single-column-header-scored.md)
 - [`--on-invalid skip` omitted every value with a thousands separator](bugs/records/grouped-number-skipped.md)

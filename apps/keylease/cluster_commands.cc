@@ -9,7 +9,6 @@
 #include "deployment/authority/credential_changes.h"
 #include "deployment/authority/directory_ledger.h"
 #include "deployment/authority/node_certificates.h"
-#include "deployment/backup/group_histories.h"
 #include "deployment/directory_lock.h"
 #include "deployment/topology/local_cluster.h"
 #include "deployment/topology/topology.h"
@@ -133,7 +132,6 @@ CommandResult RunConfigure(const ClusterOptions& options) {
                       ClusterDirectory::Configure(options.directory, topology));
   KL_RETURN_IF_ERROR(deployment::WriteNodeRevocationLists(directory));
   if (directory.IsInitialized()) KL_RETURN_IF_ERROR(SynchronizeLedger(directory).status());
-  KL_RETURN_IF_ERROR(deployment::ReconcileGroupIdentifiers(directory));
   CommandOutput output = DescribeCluster(directory, "Cluster is configured");
   output.text +=
       "Copy each nodes/NAME to /etc/keylease/NAME on its host, start its systemd unit, and run "

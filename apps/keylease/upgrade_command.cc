@@ -15,6 +15,7 @@ namespace {
 struct UpgradeCommandOptions {
   std::string directory;
   uint32_t timeout_s = deployment::UpgradeOptions().timeout.count();
+  std::vector<std::string> claimed_directories;
 };
 
 CommandResult RunUpgrade(const UpgradeCommandOptions& options) {
@@ -24,7 +25,7 @@ CommandResult RunUpgrade(const UpgradeCommandOptions& options) {
                                                        deployment::LockMode::kExclusive, timeout));
   KL_ASSIGN_OR_RETURN(const auto cluster, deployment::ClusterClient::Open(options.directory));
   KL_ASSIGN_OR_RETURN(const uint32_t previous_version,
-                      deployment::UpgradeCluster(*cluster, {.timeout = timeout}));
+                      deployment::UpgradeCluster(*cluster, {timeout, options.claimed_directories}));
   const uint32_t version = GetSupportedVersions().newest_version;
   return CommandOutput{
       {{"cluster_version", version}, {"previous_cluster_version", previous_version}},
@@ -40,6 +41,9 @@ void RegisterUpgradeCommand(CommandRegistry& registry) {
       "cluster", "upgrade", "Finalize an upgrade, after which no earlier release can run",
       RunUpgrade);
   AddDirectoryArgument(app, options.directory);
+  app.add_option("--claim", options.claimed_directories,
+                 "A directory STORE/set-aside/NNNNNN that holds data of this cluster")
+      ->allow_extra_args(false);
   app.add_option("--timeout", options.timeout_s, "Seconds to wait")->capture_default_str();
 }
 

@@ -60,14 +60,9 @@ void MergeHistory(const v1::History& source, v1::History& destination) {
   std::set<uint64_t> ids(source.ids().begin(), source.ids().end());
   ids.insert(destination.ids().begin(), destination.ids().end());
   destination.mutable_ids()->Assign(ids.begin(), ids.end());
-  std::set<std::string> digests(source.index_digests().begin(), source.index_digests().end());
-  digests.insert(destination.index_digests().begin(), destination.index_digests().end());
-  destination.mutable_index_digests()->Assign(digests.begin(), digests.end());
   destination.set_cluster_id(std::max(source.cluster_id(), destination.cluster_id()));
   destination.set_creation_unix_ms(
       std::max(source.creation_unix_ms(), destination.creation_unix_ms()));
-  destination.set_majority_loss_count(
-      std::max(source.majority_loss_count(), destination.majority_loss_count()));
 }
 
 absl::StatusOr<std::optional<v1::History>> FindMajorityHistory(
@@ -83,17 +78,21 @@ absl::StatusOr<std::optional<v1::History>> FindMajorityHistory(
   return majority;
 }
 
-absl::Status MakeHistoryConflictError(const std::map<std::string, v1::History>& histories_by_node) {
+std::string DescribeHistories(const std::map<std::string, v1::History>& histories_by_node) {
   std::vector<std::string> descriptions;
   for (const HistoryGroup& group : GroupByHistory(histories_by_node)) {
     descriptions.push_back(
         fmt::format("{}: {}", fmt::join(group.node_names, ", "), DescribeHistory(group.history)));
   }
+  return fmt::format("{}", fmt::join(descriptions, "; "));
+}
+
+absl::Status MakeHistoryConflictError(const std::map<std::string, v1::History>& histories_by_node) {
   return MakeError(
       ErrorCode::kFailedPrecondition,
       fmt::format("several disks are empty, of another cluster or from before a restore ({}); stop "
                   "each node whose data is not current, and move its data directory away",
-                  fmt::join(descriptions, "; ")));
+                  DescribeHistories(histories_by_node)));
 }
 
 absl::Status MakeOtherClusterError(const std::map<std::string, v1::History>& histories_by_node,

@@ -1,4 +1,5 @@
-// Which history the disks of a store group, or of the metadata nodes, belong to.
+// The majority rule for disks whose current history is recorded nowhere else: those of the metadata
+// nodes, and those of the stores until `cluster init` has recorded their identity.
 #pragma once
 
 #include <map>
@@ -26,6 +27,9 @@ void MergeHistory(const v1::History& source, v1::History& destination);
 // disks must be wrong: two other nodes agree too, or one has a later history of the same cluster.
 absl::StatusOr<std::optional<v1::History>> FindMajorityHistory(
     const std::map<std::string, v1::History>& histories_by_node);
+
+// Names the cluster and the creation time of each history, and its nodes.
+std::string DescribeHistories(const std::map<std::string, v1::History>& histories_by_node);
 
 // Returns FAILED_PRECONDITION with the history of each node, and the remedy.
 absl::Status MakeHistoryConflictError(const std::map<std::string, v1::History>& histories_by_node);

@@ -52,10 +52,18 @@ absl::Status ShardRegistry::AddStoreGroup(const v1::StoreGroup& group) {
                      fmt::format("store group {} has the addresses {}, which cannot change",
                                  group.index(), fmt::join(known->addresses(), ", ")));
   }
-  if (known == groups.end()) {
-    KL_RETURN_IF_ERROR(CheckCompared());
-    *groups.Add() = group;
+  const uint64_t restore_epoch = GetRestoreEpoch();
+  if (restore_epoch != 0 && group.restore_epoch() != 0 && group.restore_epoch() != restore_epoch) {
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     fmt::format("the disks of store group {} have restore_epoch {:016x}, but the "
+                                 "metadata has {:016x}",
+                                 group.index(), group.restore_epoch(), restore_epoch));
   }
+  if (known == groups.end() || (restore_epoch == 0 && group.restore_epoch() != 0)) {
+    KL_RETURN_IF_ERROR(CheckCompared());
+  }
+  if (known == groups.end()) *groups.Add() = group;
+  SetRestoreEpoch(restore_epoch != 0 ? restore_epoch : group.restore_epoch());
   CommitShard();
   return absl::OkStatus();
 }
@@ -63,10 +71,23 @@ absl::Status ShardRegistry::AddStoreGroup(const v1::StoreGroup& group) {
 bool ShardRegistry::AdoptStoreGroup(const v1::StoreGroup& group) {
   auto& groups = *shard_.mutable_store_groups();
   const auto known = std::ranges::find(groups, group.index(), &v1::StoreGroup::index);
-  if (known != groups.end() && known->epoch() >= group.epoch()) return false;
-  (known != groups.end() ? *known : *groups.Add()) = group;
+  const uint64_t restore_epoch = GetRestoreEpoch();
+  const bool is_later = known == groups.end() || known->epoch() < group.epoch();
+  if (!is_later && (restore_epoch != 0 || group.restore_epoch() == 0)) return false;
+  if (is_later) (known != groups.end() ? *known : *groups.Add()) = group;
+  SetRestoreEpoch(restore_epoch != 0 ? restore_epoch : group.restore_epoch());
   CommitShard();
   return true;
+}
+
+uint64_t ShardRegistry::GetRestoreEpoch() const {
+  return shard_.store_groups().empty() ? 0 : shard_.store_groups(0).restore_epoch();
+}
+
+void ShardRegistry::SetRestoreEpoch(uint64_t restore_epoch) {
+  for (v1::StoreGroup& group : *shard_.mutable_store_groups()) {
+    group.set_restore_epoch(restore_epoch);
+  }
 }
 
 absl::Status ShardRegistry::SetWorkerDraining(const v1::SetWorkerDrainingRequest& request) {

@@ -20,9 +20,10 @@ class ShardRegistry final : public MetadataLink {
                 std::string shard_name, v1::ShardRecord shard);
 
   const v1::ShardRecord& GetShard() const { return shard_; }
-  // Succeeds without change if the group exists with the same addresses.
+  // Succeeds if the group exists with the same addresses. This and AdoptStoreGroup give all groups
+  // the first restore epoch that they see.
   absl::Status AddStoreGroup(const v1::StoreGroup& group);
-  // Adds the group, or replaces a membership of an earlier epoch. Returns whether it did either.
+  // Adds the group, or replaces a membership of an earlier epoch. Returns whether anything changed.
   bool AdoptStoreGroup(const v1::StoreGroup& group);
   absl::Status SetWorkerDraining(const v1::SetWorkerDrainingRequest& request);
 
@@ -39,6 +40,8 @@ class ShardRegistry final : public MetadataLink {
   Task<void> WaitUntilShardCopied(uint64_t revision) override;
 
  private:
+  uint64_t GetRestoreEpoch() const;
+  void SetRestoreEpoch(uint64_t restore_epoch);
   void CommitShard();
   void CommitShardIfDue();
   Task<void> CompareWithStores();

@@ -10,6 +10,7 @@
 #include "absl/algorithm/container.h"
 #include "base/identifiers.h"
 #include "deployment/authority/tenant_facts.h"
+#include "deployment/disk_identities.h"
 #include "deployment/fenced_change.h"
 #include "deployment/metadata_history.h"
 #include "deployment/topology/node_restart.h"
@@ -174,10 +175,23 @@ std::vector<NodeReport> ClusterClient::GetNodeReports(
 
 absl::Status ClusterClient::WaitUntilServing(const std::vector<v1::NodeDescription>& nodes,
                                              std::chrono::seconds timeout) const {
+  return WaitForNodes(nodes, timeout, /*requires_serving=*/true);
+}
+
+absl::Status ClusterClient::WaitUntilResponding(const std::vector<v1::NodeDescription>& nodes,
+                                                std::chrono::seconds timeout) const {
+  return WaitForNodes(nodes, timeout, /*requires_serving=*/false);
+}
+
+absl::Status ClusterClient::WaitForNodes(const std::vector<v1::NodeDescription>& nodes,
+                                         std::chrono::seconds timeout,
+                                         bool requires_serving) const {
   std::vector<v1::NodeDescription> waiting_nodes = nodes;
   return RetryUntilTimeout(timeout, [&] {
     std::vector<NodeReport> reports = GetNodeReports(waiting_nodes);
-    std::erase_if(reports, [](const auto& report) { return report.status.serving(); });
+    std::erase_if(reports, [&](const NodeReport& report) {
+      return requires_serving ? report.status.serving() : !report.status.name().empty();
+    });
     waiting_nodes.clear();
     for (const NodeReport& report : reports) {
       const std::string& name = report.description.name();
@@ -253,13 +267,57 @@ absl::Status ClusterClient::CheckMetadataIsEmpty(std::chrono::seconds timeout) c
 }
 
 absl::Status ClusterClient::Initialize(std::chrono::seconds timeout) const {
-  if (!directory_.IsInitialized()) KL_RETURN_IF_ERROR(CreateMetadataCluster(timeout));
+  if (!directory_.IsInitialized()) {
+    // The first leader needs the stores.
+    KL_RETURN_IF_ERROR(AssignDiskIdentities(*this, GetConfiguredStoreGroups(),
+                                            /*includes_new_groups=*/false, timeout)
+                           .status());
+    KL_RETURN_IF_ERROR(CreateMetadataCluster(timeout));
+  }
+  KL_RETURN_IF_ERROR(ReconcileDiskIdentities(timeout));
   KL_RETURN_IF_ERROR(WaitUntilServing(directory_.GetNodes(), timeout));
   KL_RETURN_IF_ERROR(SaveMetadataHistory(timeout));
   KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, GetShard());
   KL_RETURN_IF_ERROR(RegisterStoreGroups(shard.record()));
   KL_RETURN_IF_ERROR(UndrainRemovedWorkers(shard.record()));
   return ApplyLedger(*this);
+}
+
+absl::Status ClusterClient::ReconcileDiskIdentities(std::chrono::seconds timeout) const {
+  const auto explain_failure = [&](const absl::Status& status) {
+    // The nodes' states name the cause.
+    const absl::Status node_status = WaitUntilServing(directory_.GetNodes(), {});
+    return IsRetryable(status) && !node_status.ok() ? node_status : status;
+  };
+  KL_RETURN_IF_ERROR(WaitUntilResponding(directory_.GetNodes(), timeout));
+  KL_RETURN_IF_ERROR(WaitUntilServing(directory_.GetNodes(Role::kMetadata), timeout));
+  absl::StatusOr<v1::GetShardResponse> response;
+  absl::Status status =
+      RetryUntilTimeout(timeout, [&] { return (response = GetShard()).status(); });
+  if (!status.ok()) return explain_failure(status);
+  const auto list_groups = [](const v1::ShardRecord& shard) {
+    return std::vector(shard.store_groups().begin(), shard.store_groups().end());
+  };
+  std::vector<v1::StoreGroup> groups = list_groups(response->record());
+  KL_ASSIGN_OR_RETURN(const uint64_t restore_epoch,
+                      AssignDiskIdentities(*this, groups, /*includes_new_groups=*/false, timeout));
+  if (restore_epoch != 0 && groups.front().restore_epoch() == 0) {
+    v1::StoreGroup first_group = groups.front();
+    first_group.set_restore_epoch(restore_epoch);
+    // The response follows the comparison of etcd with the stores, so it lacks no registered group.
+    status = RetryUntilTimeout(timeout, [&]() -> absl::Status {
+      KL_ASSIGN_OR_RETURN(const v1::ShardRecord shard,
+                          CallCoordinator(&v1::Operator::Stub::AddStoreGroup, first_group));
+      groups = list_groups(shard);
+      return absl::OkStatus();
+    });
+    if (!status.ok()) return explain_failure(status);
+  }
+  if (groups.size() < GetConfiguredStoreGroups().size()) {
+    KL_RETURN_IF_ERROR(CheckRestoreEpochRecorded(groups.front()));
+    return AssignDiskIdentities(*this, groups, /*includes_new_groups=*/true, timeout).status();
+  }
+  return absl::OkStatus();
 }
 
 absl::Status ClusterClient::UndrainRemovedWorkers(const v1::ShardRecord& shard) const {

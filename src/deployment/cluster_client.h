@@ -45,15 +45,20 @@ class ClusterClient {
   std::vector<NodeReport> GetNodeReports() const { return GetNodeReports(directory_.GetNodes()); }
   std::vector<NodeReport> GetNodeReports(const std::vector<v1::NodeDescription>& nodes) const;
 
-  // Creates the metadata cluster if that has not happened yet, waits until every node serves,
-  // and registers the topology's new store groups. Fails at once if a local node exits.
+  // Gives the stores' disks their identity and creates the metadata cluster if that has not
+  // happened yet, waits until every node serves, and registers the topology's new store groups.
+  // Fails at once if a local node exits.
   absl::Status Initialize(std::chrono::seconds timeout) const;
-  // The first step of Initialize. Members that have a log ignore it.
+  // A step of Initialize. Members that have a log ignore it.
   absl::Status CreateMetadataCluster(std::chrono::seconds timeout) const;
+  // Another. Gives every disk the restore epoch that etcd has, after recording one if it has none.
+  absl::Status ReconcileDiskIdentities(std::chrono::seconds timeout) const;
   // Fails with FAILED_PRECONDITION if a metadata node has a log.
   absl::Status CheckMetadataIsEmpty(std::chrono::seconds timeout) const;
   absl::Status WaitUntilServing(const std::vector<v1::NodeDescription>& nodes,
                                 std::chrono::seconds timeout) const;
+  absl::Status WaitUntilResponding(const std::vector<v1::NodeDescription>& nodes,
+                                   std::chrono::seconds timeout) const;
 
   absl::StatusOr<v1::GetShardResponse> GetShard() const;
   // GetShard, once the stores hold all present metadata but the open jobs. See GetShardRequest for
@@ -97,6 +102,8 @@ class ClusterClient {
   absl::StatusOr<v1::MemberState> ReadMemberState(const v1::NodeDescription& node) const;
   // For the override, which must not choose a log of another history.
   absl::Status SaveMetadataHistory(std::chrono::seconds timeout) const;
+  absl::Status WaitForNodes(const std::vector<v1::NodeDescription>& nodes,
+                            std::chrono::seconds timeout, bool requires_serving) const;
   absl::Status RegisterStoreGroups(const v1::ShardRecord& shard) const;
   // Otherwise a later worker of the same name would get no task.
   absl::Status UndrainRemovedWorkers(const v1::ShardRecord& shard) const;

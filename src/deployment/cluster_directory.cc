@@ -31,9 +31,9 @@ constexpr char kAwaitingStartFile[] = "restore-awaiting-start";
 // Exists while the topology's last store groups are not registered, and holds the first one's
 // index.
 constexpr char kUnregisteredGroupFile[] = "first-unregistered-store-group";
-// In a directory without a cluster identifier: the index of the first store group that was added
-// after the upgrade.
-constexpr char kIdentifiedGroupFile[] = "first-identified-store-group";
+// Exists from the start of a restore until it has created the metadata, and holds its restore
+// epoch.
+constexpr char kRestoreEpochFile[] = "restore-epoch";
 
 bool FileExists(const std::filesystem::path& path) {
   std::error_code ignored;
@@ -69,20 +69,6 @@ uint32_t CountRegisteredStoreGroups(const ClusterDirectory& directory) {
   const std::string text = ReadFile(directory.GetPath() / kUnregisteredGroupFile).value_or("");
   uint32_t count = 0;
   return absl::SimpleAtoi(text, &count) ? count : CountStoreGroups(directory);
-}
-
-// A store group that is added after an upgrade has no disk of an earlier release, so an identifier
-// lets it refuse a leftover one. It is derived, so that every copy of the directory has the same.
-std::string GetNodeClusterId(const ClusterDirectory& directory, const v1::NodeDescription& node) {
-  uint32_t first_group = 0;
-  if (!directory.GetClusterId().empty() || node.role() != GetRoleName(Role::kStore) ||
-      !absl::SimpleAtoi(ReadFile(directory.GetPath() / kIdentifiedGroupFile).value_or(""),
-                        &first_group) ||
-      node.store_group() < first_group) {
-    return directory.GetClusterId();
-  }
-  const std::string digest = ComputeDigest(directory.GetNodes(Role::kMetadata).front().address());
-  return EncodeHex(digest.substr(0, kClusterIdBytes));
 }
 
 // Returns the nodes of `role`, kMetadata or kStore, that may hold data.
@@ -210,11 +196,6 @@ absl::StatusOr<ClusterDirectory> ClusterDirectory::Configure(const std::filesyst
     KL_RETURN_IF_ERROR(WriteIfChanged(path / kUnregisteredGroupFile,
                                       fmt::format("{}\n", CountRegisteredStoreGroups(previous))));
   }
-  if (directory.cluster_id_.empty() && CountStoreGroups(directory) > CountStoreGroups(previous) &&
-      !FileExists(path / kIdentifiedGroupFile)) {
-    KL_RETURN_IF_ERROR(WriteFileAtomically(path / kIdentifiedGroupFile,
-                                           fmt::format("{}\n", CountStoreGroups(previous))));
-  }
   for (size_t index = 0; index < directory.nodes_.size(); ++index) {
     KL_RETURN_IF_ERROR(directory.WriteNodeFiles(index, previous.topology_));
   }
@@ -229,17 +210,10 @@ absl::StatusOr<ClusterDirectory> ClusterDirectory::Configure(const std::filesyst
   return directory;
 }
 
-std::vector<v1::NodeDescription> ClusterDirectory::ListStoresWithDerivedId() const {
-  std::vector<v1::NodeDescription> nodes = GetNodes(Role::kStore);
-  std::erase_if(nodes,
-                [&](const auto& node) { return GetNodeClusterId(*this, node) == cluster_id_; });
-  return nodes;
-}
-
-absl::Status ClusterDirectory::RemoveDerivedId(uint32_t last_group) const {
-  KL_RETURN_IF_ERROR(
-      WriteFileAtomically(path_ / kIdentifiedGroupFile, fmt::format("{}\n", last_group + 1)));
-  return Configure(path_, topology_).status();
+std::string ClusterDirectory::GetDiskClusterId() const {
+  if (!cluster_id_.empty()) return cluster_id_;
+  const std::string digest = ComputeDigest(GetNodes(Role::kMetadata).front().address());
+  return EncodeHex(digest.substr(0, kClusterIdBytes));
 }
 
 absl::Status ClusterDirectory::CreateAuthority() const {
@@ -270,7 +244,7 @@ absl::Status ClusterDirectory::WriteNodeFiles(size_t node_index,
 
   v1::NodeConfig config;
   config.set_format_version(kNodeConfigVersion);
-  config.set_cluster_id(GetNodeClusterId(*this, nodes_[node_index]));
+  config.set_cluster_id(cluster_id_);
   *config.mutable_node() = nodes_[node_index];
   config.set_listen_address(GetListenAddress(entry));
   // Relative paths let the directory be moved or copied to its host.
@@ -345,6 +319,18 @@ bool ClusterDirectory::IsInitialized() const { return FileExists(path_ / kInitia
 absl::Status ClusterDirectory::MarkInitialized() const {
   return WriteFileAtomically(path_ / kInitializedFile,
                              "While this file exists, no new metadata cluster is created.\n");
+}
+
+uint64_t ClusterDirectory::ReadPendingRestoreEpoch() const {
+  uint64_t restore_epoch = 0;
+  return absl::SimpleAtoi(ReadFile(path_ / kRestoreEpochFile).value_or(""), &restore_epoch)
+             ? restore_epoch
+             : 0;
+}
+
+absl::Status ClusterDirectory::WritePendingRestoreEpoch(uint64_t restore_epoch) const {
+  if (restore_epoch == 0) return RemoveDurably(path_ / kRestoreEpochFile);
+  return WriteFileAtomically(path_ / kRestoreEpochFile, fmt::format("{}\n", restore_epoch));
 }
 
 absl::Status ClusterDirectory::MarkRestoreStarted(const std::string& backup_id) const {

@@ -41,10 +41,9 @@ class ClusterDirectory {
   const std::vector<v1::NodeDescription>& GetNodes() const { return nodes_; }
   // Random, and the same after a restore. Empty if an earlier release created the directory.
   const std::string& GetClusterId() const { return cluster_id_; }
-  // Without that identifier, the stores of the groups that this copy has added get a derived one.
-  std::vector<v1::NodeDescription> ListStoresWithDerivedId() const;
-  // Removes it from the configurations of the store groups up to `last_group`.
-  absl::Status RemoveDerivedId(uint32_t last_group) const;
+  // The identifier on the stores' disks: that one, or else one that every copy of the directory
+  // derives.
+  std::string GetDiskClusterId() const;
 
   // Whether `cluster up` created the cluster, so that all its nodes run on this machine.
   bool IsLocal() const { return topology_.data_root().empty(); }
@@ -63,6 +62,9 @@ class ClusterDirectory {
   // Whether the metadata cluster has been created. It is created only once.
   bool IsInitialized() const;
   absl::Status MarkInitialized() const;
+  // The restore epoch of a restore that has not created the metadata yet, or 0.
+  uint64_t ReadPendingRestoreEpoch() const;
+  absl::Status WritePendingRestoreEpoch(uint64_t restore_epoch) const;
   // A restore is unfinished from its first write until it has reapplied every removal. Meanwhile
   // the cluster must not serve tenants. `backup_id` identifies the backup.
   absl::Status MarkRestoreStarted(const std::string& backup_id) const;

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/cluster_version.h"
+#include "deployment/disk_identities.h"
 #include "deployment/shard_inputs.h"
 #include "keylease/v1/metadata.grpc.pb.h"
 #include "net/frames/connection.h"
@@ -33,11 +34,33 @@ absl::Status CheckNodesServe(const ClusterClient& cluster, const UpgradeOptions&
   return cluster.WaitUntilServing(cluster.GetDirectory().GetNodes(), options.timeout);
 }
 
+absl::Status StampDisks(const ClusterClient& cluster, const UpgradeOptions& options) {
+  KL_RETURN_IF_ERROR(cluster.ReconcileDiskIdentities(options.timeout));
+  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, cluster.GetShard());
+  return CheckRestoreEpochRecorded(shard.record().store_groups(0));
+}
+
+absl::Status IdentifySetAsideData(const ClusterClient& cluster, const UpgradeOptions& options) {
+  KL_ASSIGN_OR_RETURN(
+      const std::vector<std::string> names,
+      ClaimSetAsideDirectories(cluster, options.claimed_directories, options.timeout));
+  if (names.empty()) return absl::OkStatus();
+  return MakeError(
+      ErrorCode::kFailedPrecondition,
+      fmt::format("nothing shows which cluster these directories of an earlier release are of: {}. "
+                  "Repeat this command with `--claim NAME` for each that is of this cluster, so "
+                  "that deleted tenants are erased from it, and remove the others from their "
+                  "stores' data directories",
+                  fmt::join(names, ", ")));
+}
+
 // Every upgrade runs all steps in this order, because a restore can return data of any version. A
 // step must be idempotent, and must leave data that the previous release reads.
 constexpr UpgradeStep kUpgradeSteps[] = {
+    {"give the stores' disks their identity", StampDisks},
     {"upgrade before every node serves", CheckNodesServe},
     {"delete the inputs that release 0.3 stored", DeleteShardInputs},
+    {"finish the upgrade", IdentifySetAsideData},
 };
 
 // The nodes learn `known_version`, which must be committed or 0.

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "deployment/cluster_client.h"
 #include "keylease/v1/hello.pb.h"
@@ -13,6 +14,8 @@ namespace keylease::deployment {
 struct UpgradeOptions {
   // For each wait: until the nodes serve, and within a step.
   std::chrono::seconds timeout{60};
+  // See ClaimSetAsideDirectories.
+  std::vector<std::string> claimed_directories;
 };
 
 struct ClusterVersions {

@@ -111,7 +111,6 @@ TEST_F(CommandTest, AnOldDirectoryGivesNoIdentifierToAStoreGroupOfAnEarlierRelea
       deployment::ApplyLocalOptions(old_topology, {.store_group_count = 2}).value();
   test::ThrowIfError(deployment::ClusterDirectory::Configure(GetPath("c"), topology).status());
   std::filesystem::remove(GetPath("c/cluster-id"));
-  // Only group 2 follows the upgrade.
   const auto cluster =
       deployment::LocalCluster::Start(
           GetPath("c"), {.store_group_count = 3},
@@ -129,7 +128,7 @@ TEST_F(CommandTest, AnOldDirectoryGivesNoIdentifierToAStoreGroupOfAnEarlierRelea
   for (const v1::NodeDescription& node : cluster->GetDirectory().GetNodes(Role::kStore)) {
     v1::NodeConfig config;
     test::ThrowIfError(ReadProtoJson(GetPath("old/nodes") / node.name() / "config.json", config));
-    EXPECT_EQ(config.cluster_id().empty(), node.store_group() < 2) << node.name();
+    EXPECT_EQ(config.cluster_id(), "") << node.name();
   }
 }
 

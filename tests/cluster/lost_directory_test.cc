@@ -22,7 +22,7 @@ TEST_F(LostDirectoryTest, TheDisksServeUnderTheIdentifierThatTheNodesName) {
   ThrowIfError(deployment::ClusterDirectory::Configure(path, topology).status());
   fs::rename(disks_path, path / "data");
 
-  const auto nodes =
+  auto nodes =
       deployment::LocalCluster::Open(path, cluster_.GetProcesses().GetLaunchOptions()).value();
   for (const Role role : {Role::kStore, Role::kMetadata}) {
     ThrowIfError(nodes->StartNodes(ListNodeNames(cluster_, role)));
@@ -39,6 +39,7 @@ TEST_F(LostDirectoryTest, TheDisksServeUnderTheIdentifierThatTheNodesName) {
   ThrowIfError(nodes->KillAllNodes());
   ThrowIfError(WriteFileAtomically(path / "cluster-id", cluster_id + "\n"));
   ThrowIfError(deployment::ClusterDirectory::Configure(path, topology).status());
+  nodes = deployment::LocalCluster::Open(path, cluster_.GetProcesses().GetLaunchOptions()).value();
   ThrowIfError(nodes->StartAllNodes());
   for (const v1::NodeDescription& node : nodes->GetDirectory().GetNodes()) {
     EXPECT_FALSE(fs::exists(path / "data" / node.name() / kSetAsideDirectory)) << node.name();

@@ -1,9 +1,6 @@
 // What a restore keeps although it has followed the backup.
-#include <gtest/gtest-spi.h>
-
 #include <thread>
 
-#include "absl/cleanup/cleanup.h"
 #include "client/audit_reader.h"
 #include "tests/cluster/backup_fixture.h"
 
@@ -93,40 +90,6 @@ TEST_F(StateAfterBackupTest, AChangeDuringTheBackupIsRestoredWithItsAuditEvent) 
       list_events(), [&](const auto& entry) { return entry.event.sequence() <= last_sequence; });
   EXPECT_GE(event_count, initial_event_count + change_count);
   EXPECT_EQ(BackUpTo(backup_), absl::OkStatus());
-}
-
-TEST_F(StateAfterBackupTest, KnownIssueUndoingARestoreDiscardsTheJobsOfALaterStoreGroup) {
-  ThrowIfError(BackUpTo(backup_));
-  ThrowIfError(cluster_.GetProcesses().KillAllNodes());
-  const auto directory = cluster_.GetDirectory().GetPath();
-  const auto earlier_directory = cluster_.GetScratchDirectory() / "earlier-data";
-  std::filesystem::rename(directory / "data", earlier_directory);
-  ThrowIfError(RestoreFrom(backup_));
-  const auto processes = deployment::LocalCluster::Start(directory, {.store_group_count = 2},
-                                                         cluster_.GetProcesses().GetLaunchOptions())
-                             .value();
-  const absl::Cleanup kill_nodes = [&] { processes->KillAllNodes().IgnoreError(); };
-  // The home group of this name is 1.
-  TestTenant tenant(cluster_, "b");
-  RunJob(tenant);
-  ThrowIfError(cluster_.GetClient().FlushToStores().status());
-  ThrowIfError(processes->KillAllNodes());
-  for (const auto& entry : std::filesystem::directory_iterator(earlier_directory)) {
-    std::filesystem::remove_all(directory / "data" / entry.path().filename());
-    std::filesystem::rename(entry, directory / "data" / entry.path().filename());
-  }
-  ThrowIfError(processes->StartAllNodes());
-  v1::CreateTenantRequest request;
-  request.set_name("b");
-  ThrowIfError(processes->GetClient().CreateTenant(request).status());
-  absl::StatusOr<v1::ListJobsResponse> response;
-  ASSERT_TRUE(WaitUntil([&] {
-    response = tenant.GetClient().GetGatewayPool().Call(&client::GatewayPool::Calls::ListJobs,
-                                                        v1::ListJobsRequest());
-    return response.ok();
-  })) << response.status();
-  const int job_count = response->jobs_size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(job_count, 0), "job_count");
 }
 
 }  // namespace

@@ -119,6 +119,52 @@ class OldDiskTest(unittest.TestCase):
                 assert time.monotonic() < deadline, "set-aside/ keeps data of the deleted tenants"
                 time.sleep(0.2)
 
+    def test_an_upgrade_waits_until_unidentified_set_aside_data_is_claimed_or_removed(self):
+        with extract_archive(ARCHIVE_DIRECTORY / "2e55e21.tar.xz") as commands:
+            data_directory = commands.directory / "cluster/data"
+            old_directory = data_directory.rename(commands.directory / "old")
+            (commands.directory / "cluster/initialized").unlink()
+            commands.run("cluster", "up", "cluster")
+            commands.run("cluster", "down", "cluster")
+            # The new cluster shares no object with these disks.
+            names = ["store-0/set-aside/000000", "store-1/set-aside/000000"]
+            for name in names:
+                (data_directory / name).parent.mkdir()
+                (old_directory / name.split("/")[0]).rename(data_directory / name)
+            commands.run("cluster", "up", "cluster")
+
+            def upgrade(*options):
+                report = commands.run(
+                    "cluster", "upgrade", "cluster", *options, expect_success=False
+                )
+                return report["error"]["code"], report["error"]["message"]
+
+            assert ", ".join(names) in upgrade()[1]
+            assert upgrade("--claim=store-0/000000")[0] == "INVALID_ARGUMENT"
+            assert upgrade("--claim=store-2/set-aside/000000")[0] == "NOT_FOUND"
+            code, message = upgrade("--claim", names[0])
+            assert (code, [name in message for name in names]) == (
+                "FAILED_PRECONDITION",
+                [False, True],
+            )
+            shutil.rmtree(data_directory / names[1])
+            commands.run("cluster", "upgrade", "cluster", "--claim", names[0])
+
+    def test_a_restore_can_be_undone_after_a_store_group_was_added(self):
+        with extract_archive(ARCHIVE_DIRECTORY / "2e55e21.tar.xz") as commands:
+            data_directory = commands.directory / "cluster/data"
+            old_directory = data_directory.rename(commands.directory / "old")
+            commands.run("cluster", "restore", "cluster", "--input=backup")
+            commands.run("cluster", "up", "cluster", "--store-groups=2")
+            commands.run("cluster", "down", "cluster")
+            for path in old_directory.iterdir():
+                shutil.rmtree(data_directory / path.name, ignore_errors=True)
+                path.rename(data_directory / path.name)
+            commands.run("cluster", "up", "cluster")
+            assert list_set_aside_nodes(commands) == ["store-3", "store-4", "store-5"]
+            commands.run("cluster", "upgrade", "cluster")
+            check_stored_results(commands)
+
     def test_an_upgrade_sets_aside_a_metadata_disk_from_before_a_restore(self):
         with extract_archive(ARCHIVE_DIRECTORY / "2e55e21.tar.xz") as commands:
             data_directory = commands.directory / "cluster/data"

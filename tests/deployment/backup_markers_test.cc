@@ -17,6 +17,7 @@ class MarkerWriteTest : public testing::Test {
   void SetUp() override {
     index_.set_marker_id("0123");
     client_->SetGroups({group_.GetDescription()});
+    group_.StartCoordinator();
     StartStores();
   }
 

@@ -188,7 +188,7 @@ TEST_F(ClusterDirectoryTest, RemovesAStoreGroupUntilItIsRegistered) {
   }
 }
 
-TEST_F(ClusterDirectoryTest, AnUpgradedClusterGivesAnIdentifierOnlyToAddedStoreGroups) {
+TEST_F(ClusterDirectoryTest, AnUpgradedClusterDerivesTheIdentifierOfItsDisks) {
   const auto read_cluster_id = [&](const std::string& name) {
     v1::NodeConfig config;
     EXPECT_EQ(ReadProtoJson(path_ / "nodes" / name / "config.json", config), absl::OkStatus());
@@ -201,13 +201,16 @@ TEST_F(ClusterDirectoryTest, AnUpgradedClusterGivesAnIdentifierOnlyToAddedStoreG
   ASSERT_EQ(Configure(), absl::OkStatus());
   EXPECT_EQ(read_cluster_id(store_name), cluster_id);
 
+  const auto read_disk_id = [&] { return ClusterDirectory::Open(path_)->GetDiskClusterId(); };
+  EXPECT_EQ(read_disk_id(), cluster_id);
+
   std::filesystem::remove(path_ / "cluster-id");
+  const std::string derived_id = read_disk_id();
+  EXPECT_NE(derived_id, "");
   AddStoreGroup();
   ASSERT_EQ(Configure(), absl::OkStatus());
-  const std::string added_id = read_cluster_id(store_name + "-added");
-  EXPECT_NE(added_id, "");
-  ASSERT_EQ(Configure(), absl::OkStatus());
-  EXPECT_EQ(read_cluster_id(store_name + "-added"), added_id);
+  EXPECT_EQ(read_disk_id(), derived_id);
+  EXPECT_EQ(read_cluster_id(store_name + "-added"), "");
   EXPECT_EQ(read_cluster_id(store_name), "");
 }
 

@@ -1,8 +1,29 @@
 #include "tests/simulation/fault_injector.h"
 
+#include <gtest/gtest.h>
+
+#include "store/disk/local_store.h"
+
 namespace keylease::simulation {
+namespace {
 
 using std::chrono::milliseconds;
+
+// Returns a disk from the other side of a restore, on which every name is deleted.
+std::shared_ptr<store::SimulatedDisk> CreateForeignDisk(uint64_t restore_epoch) {
+  auto disk = std::make_shared<store::SimulatedDisk>(restore_epoch);
+  const auto store =
+      store::LocalStore::Open({disk, "/data"}, /*group=*/0, /*incarnation=*/restore_epoch).value();
+  v1::DiskIdentity identity;
+  identity.set_cluster_id("derived");
+  identity.set_restore_epoch(restore_epoch);
+  EXPECT_EQ(store->RecordIdentity(identity), absl::OkStatus());
+  std::array<store::Change, 1> changes = {store::MakeRange("a", "z")};
+  EXPECT_EQ(store->Commit(changes).front(), absl::OkStatus());
+  return disk;
+}
+
+}  // namespace
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster)
     : cluster_(cluster),
@@ -41,6 +62,7 @@ void FaultInjector::InjectFault() {
       [&] { cluster_.GetEtcd().DamageMember(Draw(metadata::kMemberCount)); },
       [&] { simulator_.FailNextAccept(name); },
       [&] { stores.GetDisk(bad_slot_).FlipRandomBit(".segment"); },
+      [&] { RestartStoreOnDisk(CreateForeignDisk(stores.GetDescription().restore_epoch() + 1)); },
       [&] { RestartStoreOnDisk(Draw(2) == 0 ? nullptr : old_disk_->Clone()); }};
   faults[Draw(std::size(faults))]();
 }

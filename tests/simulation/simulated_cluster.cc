@@ -23,9 +23,18 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const Options& options)
   AddNodes(Role::kGateway, 2);
   AddNodes(Role::kWorker, 3);
   for (const v1::NodeDescription& node : nodes_) StartNode(node);
+  initialization_.Spawn(RecordRestoreEpoch());
+}
+
+Task<void> SimulatedCluster::RecordRestoreEpoch() {
+  while (
+      !(co_await CallOperator(&coordinator::Term::AddStoreGroup, stores_.GetDescription())).ok()) {
+    co_await client_runtime_.Sleep(std::chrono::milliseconds(100));
+  }
 }
 
 SimulatedCluster::~SimulatedCluster() {
+  initialization_.CancelTasks();
   for (const v1::NodeDescription& node : nodes_) CrashNode(node, Simulator::Crash::kPowerLoss);
 }
 

@@ -119,6 +119,8 @@ class SimulatedCluster {
     result = co_await std::move(handler);
   }
 
+  // The last step of `cluster init`.
+  Task<void> RecordRestoreEpoch();
   Duration DrawCallTimeout();
   void AddNodes(Role role, uint32_t count);
   v1::NodeConfig MakeConfig(const v1::NodeDescription& node) const;
@@ -141,6 +143,7 @@ class SimulatedCluster {
   std::map<std::string, const HostedNode*> workers_;
   // Of the workers that have crashed.
   uint64_t peak_key_bytes_ = 0;
+  TaskGroup initialization_;
 };
 
 }  // namespace keylease::simulation

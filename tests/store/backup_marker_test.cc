@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::chrono::seconds kSettlingTime{30};
 
-std::string GetMarkerName() { return std::string(kBackupMarkerRoot) + "0"; }
+std::string GetMarkerName() { return std::string(kBackupMarkerRoot) + "z"; }
 
 class BackupMarkerTest : public testing::Test {
  protected:
@@ -28,6 +28,7 @@ class BackupMarkerTest : public testing::Test {
   // Expects that slot 2 has neither the object nor the marker.
   void ExpectLossOfBoth() {
     for (const size_t slot : {0, 1}) group_.ReplaceDisk(slot);
+    group_.StartCoordinator();
     ASSERT_TRUE(group_.RunUntilServing());
     simulator_.RunFor(kSettlingTime);
     for (const std::string& name : {std::string("object"), GetMarkerName()}) {

@@ -260,17 +260,17 @@ TEST_F(FullDiskPurgeTest, SeveralTenantsLeaveALargeIndexWhoseDiskStaysFull) {
 }
 
 TEST_F(FullDiskPurgeTest, ADeletedTenantLeavesASetAsideIndex) {
-  v1::History history;
-  history.set_cluster_id("cluster");
-  history.add_ids(1);
+  v1::DiskIdentity identity;
+  identity.set_cluster_id("cluster");
+  identity.set_restore_epoch(1);
   OpenStore(1);
-  ASSERT_EQ(store_->RecordHistory(history), absl::OkStatus());
+  ASSERT_EQ(store_->RecordIdentity(identity), absl::OkStatus());
   const std::string content = WriteSmallObjects("north", 500);
   ASSERT_EQ(store_->MaintainDisk({}).status(), absl::OkStatus());
   ASSERT_EQ(store_->GetDirectory().StartSettingDataAside(), absl::OkStatus());
   OpenStore(2);
-  history.set_ids(0, 2);
-  ASSERT_EQ(store_->RecordHistory(history), absl::OkStatus());
+  identity.set_restore_epoch(2);
+  ASSERT_EQ(store_->RecordIdentity(identity), absl::OkStatus());
   MaintainAndFillDisk();
   ASSERT_TRUE(IsOnDisk(content));
   DeleteAndPurgeTenant("north");

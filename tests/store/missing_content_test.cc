@@ -43,14 +43,6 @@ class MissingContentTest : public testing::Test {
     const auto objects = simulator_.RunTask(client_->List(0, {.include_content = true}));
     return objects.ok() ? std::optional(objects->size()) : std::nullopt;
   }
-  uint32_t ReadMajorityLossCount(size_t slot) {
-    ReplicaChannel channel(runtime_, group_.GetDescription(), slot);
-    v1::StoreRequest request;
-    request.set_describe_disk(true);
-    const Reply reply = simulator_.RunTask(channel.Call(request));
-    EXPECT_EQ(reply.status, absl::OkStatus());
-    return reply.response.disk().history().majority_loss_count();
-  }
 
   simulation::Simulator simulator_{1};
   SimulatedGroup group_{simulator_, 0, {.check_access = AllowAllAccess}, /*spare_count=*/1};
@@ -230,53 +222,6 @@ TEST_F(MissingContentTest, AnObjectExistsWhileItsOnlyCopyIsUnreachable) {
   simulator_.RunFor(kSettlingTime);
   EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->Stat(0, "large"))), "OK");
   EXPECT_TRUE(group_.GetStatus(1).lacks_objects());
-}
-
-TEST_F(MissingContentTest, ALossDuringAnotherDisksCatchUpIsAMajorityLoss) {
-  const uint32_t initial_count = ReadMajorityLossCount(2);
-  group_.CrashStore(2);
-  ASSERT_EQ(PutObject("large", Buffer(std::string(1'000'000, 'c'))), "OK");
-  simulator_.RunFor(kSettlingTime);
-  group_.ReplaceDisk(0);
-  for (const size_t slot : {0, 2}) {
-    simulator_.SetLink(group_.GetName(1), group_.GetName(slot), {.bytes_per_second = 20'000});
-    group_.StartStore(slot);
-  }
-  simulator_.RunFor(seconds(5));
-  // The next process of that disk must know that the catch-up is unfinished.
-  group_.CrashStore(0);
-  ReplaceDisk(1);
-  ASSERT_EQ(GetOutcome(simulator_.RunTask(client_->Stat(0, "large"))), "NOT_FOUND");
-  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
-    EXPECT_EQ(ReadMajorityLossCount(slot), initial_count + 1) << "slot " << slot;
-  }
-}
-
-TEST_F(MissingContentTest, ALossIsNoMajorityLossOnceTheLastReplacementServes) {
-  const uint32_t initial_count = ReadMajorityLossCount(2);
-  ASSERT_EQ(PutObject("large", large_content_), "OK");
-  group_.ReplaceDisk(0);
-  ASSERT_TRUE(group_.RunUntilServing());
-  group_.CrashStore(0);
-  ReplaceDisk(1);
-  EXPECT_EQ(ReadMajorityLossCount(2), initial_count);
-}
-
-TEST_F(MissingContentTest, ALossIsAMajorityLossUntilTheLastReplacementHasAllContent) {
-  const uint32_t initial_count = ReadMajorityLossCount(2);
-  group_.GetDisk(2).SetFreeBytes(0);
-  ASSERT_EQ(PutObject("large", large_content_), "OK");
-  for (const size_t slot : {0, 1, 3, 0}) ReplaceDisk(slot);
-  EXPECT_EQ(ReadMajorityLossCount(0), initial_count);
-
-  group_.ReplaceDisk(0);
-  group_.GetDisk(0).SetFreeBytes(0);
-  ASSERT_TRUE(group_.RunUntilServing());
-  ReplaceDisk(kSpare);
-  ReplaceDisk(1);
-  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
-    EXPECT_EQ(ReadMajorityLossCount(slot), initial_count + 1) << "slot " << slot;
-  }
 }
 
 }  // namespace

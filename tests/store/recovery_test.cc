@@ -316,8 +316,15 @@ TEST_F(RecoveryTest, IndexThatLacksFilesIsRebuilt) {
 
 TEST_F(RecoveryTest, DirectoryThatIsEmptiedWhileRunningIsRebuilt) {
   group_.PutEverywhere("result", content_);
+  const uint64_t incarnation = group_.GetIncarnation(0);
   fs::rename(group_.GetDataDirectory(0), saved_disk_.GetPath());
-  EXPECT_TRUE(WaitForCopy(0, "result"));
+  // Until the store is reopened, it reads the content from the files that it has open.
+  ASSERT_TRUE(WaitUntil([&] { return group_.GetIncarnation(0) != incarnation; }));
+  // A write of the previous incarnation may leave a file without an identity, which is set aside.
+  EXPECT_TRUE(WaitUntil([&] {
+    group_.PollAsCoordinator(0);
+    return group_.ReplicaHas(0, "result", content_);
+  }));
 }
 
 TEST_F(RecoveryTest, RefusesADirectoryOfAnotherVersionOrGroup) {

@@ -1,6 +1,5 @@
 // What a store's files still hold of a deleted tenant.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/digest.h"
 #include "base/file_io.h"
@@ -72,6 +71,15 @@ class TenantErasureTest : public testing::Test {
     return set_aside / name;
   }
 
+  // The same, as a release that recorded no identity leaves it.
+  fs::path SetLegacyDiskAside(const std::string& name) {
+    fs::path path = SetDiskAside(name);
+    v1::DiskIdentity identity;
+    identity.add_legacy_ids(GenerateNonzeroNumber());
+    EXPECT_EQ(DataDirectory(CreatePosixDisk(), path).WriteDiskIdentity(identity), absl::OkStatus());
+    return path;
+  }
+
   TestGroup group_{kFastBackgroundRepair};
 };
 
@@ -105,7 +113,7 @@ TEST_F(TenantErasureTest, OnlyATenantOfTheSameClusterLeavesSetAsideData) {
   const fs::path other_path = SetDiskAside("000000");
   StartCluster("");
   const Contents of_unknown_cluster = StoreObjects("north");
-  const fs::path unknown_path = SetDiskAside("000001");
+  const fs::path unknown_path = SetLegacyDiskAside("000001");
   StartCluster("cluster");
   const Contents deleted = StoreObjects("north");
   const Contents kept = StoreObjects("south");
@@ -139,13 +147,13 @@ TEST_F(TenantErasureTest, ASharedObjectIdentifiesAClusterWithoutAnIdentifier) {
   StartCluster("");
   store_records("of another cluster");
   const Contents of_other_cluster = StoreObjects("north");
-  const fs::path other_path = SetDiskAside("000000");
+  const fs::path other_path = SetLegacyDiskAside("000000");
   StartCluster("");
   store_records("restored");
   const Contents of_north = StoreObjects("north");
   const Contents of_south = StoreObjects("south");
   const Contents of_west = StoreObjects("west");
-  const fs::path own_path = SetDiskAside("000001");
+  const fs::path own_path = SetLegacyDiskAside("000001");
 
   StartCluster("");
   store_records("restored");
@@ -158,21 +166,34 @@ TEST_F(TenantErasureTest, ASharedObjectIdentifiesAClusterWithoutAnIdentifier) {
   DeletePrefix(GetTenantPrefix("west"));
   ASSERT_TRUE(WaitUntil(
       [&] { return CountInFiles(own_path, of_north) + CountInFiles(own_path, of_west) == 0; }));
+  EXPECT_THAT(group_.ClaimDirectory(0), testing::ElementsAre("000000"));
   StopCluster();
   EXPECT_EQ(CountInFiles(other_path, of_other_cluster), 2);
 }
 
-TEST_F(TenantErasureTest, KnownIssueATenantLeavesSetAsideDataThatNothingIdentifies) {
+TEST_F(TenantErasureTest, ATenantLeavesSetAsideDataThatNothingIdentifiesOnceItIsClaimed) {
   StartCluster("");
   const Contents set_aside = StoreObjects("north");
-  const fs::path set_aside_path = SetDiskAside("000000");
+  const fs::path set_aside_path = SetLegacyDiskAside("000000");
   StartCluster("");
   const Contents current = StoreObjects("north");
   DeletePrefix(GetTenantPrefix("north"));
   ASSERT_TRUE(WaitUntil([&] { return CountInFiles(group_.GetDataDirectory(0), current) == 0; }));
-  StopCluster();
-  const ptrdiff_t remaining_count = CountInFiles(set_aside_path, set_aside);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(remaining_count, 0), "remaining_count");
+  EXPECT_THAT(group_.ClaimDirectory(0), testing::ElementsAre("000000"));
+  ASSERT_EQ(CountInFiles(set_aside_path, set_aside), 2);
+  EXPECT_THAT(group_.ClaimDirectory(0, "000000"), testing::IsEmpty());
+  EXPECT_TRUE(WaitUntil([&] { return CountInFiles(set_aside_path, set_aside) == 0; }));
+  EXPECT_THAT(group_.ClaimDirectory(0, "000000"), testing::IsEmpty());
+}
+
+TEST_F(TenantErasureTest, AStampedDiskOfAClusterWithoutAnIdentifierNeedsNoClaim) {
+  StartCluster("");
+  const Contents set_aside = StoreObjects("north");
+  const fs::path set_aside_path = SetDiskAside("000000");
+  StartCluster("");
+  EXPECT_THAT(group_.ClaimDirectory(0), testing::IsEmpty());
+  DeletePrefix(GetTenantPrefix("north"));
+  EXPECT_TRUE(WaitUntil([&] { return CountInFiles(set_aside_path, set_aside) == 0; }));
 }
 
 }  // namespace

@@ -1,10 +1,23 @@
 #include "tests/store_fakes/simulated_group.h"
 
 #include <fmt/format.h>
+#include <gtest/gtest.h>
 
+#include "store/client/identity_assignment.h"
 #include "store/client/spare_manager.h"
+#include "store/disk/data_directory.h"
 
 namespace keylease::store {
+namespace {
+
+v1::DiskIdentity MakeIdentity(const std::string& cluster_id, uint64_t restore_epoch) {
+  v1::DiskIdentity identity;
+  identity.set_cluster_id(cluster_id.empty() ? "derived" : cluster_id);
+  identity.set_restore_epoch(restore_epoch);
+  return identity;
+}
+
+}  // namespace
 
 SimulatedGroup::SimulatedGroup(simulation::Simulator& simulator, uint32_t index,
                                const StoreOptions& options, size_t spare_count)
@@ -20,8 +33,13 @@ SimulatedGroup::SimulatedGroup(simulation::Simulator& simulator, uint32_t index,
     stores_[slot].config.set_data_directory("/data");
     stores_[slot].disk = std::make_shared<SimulatedDisk>(simulator.DrawInteger(UINT64_MAX));
     for (Store& store : stores_) *store.config.add_peers() = node;
+    const DataDirectory directory(stores_[slot].disk, "/data");
+    EXPECT_EQ(directory.GetDisk().CreateDirectories("/data"), absl::OkStatus());
+    EXPECT_EQ(directory.WriteDiskIdentity(MakeIdentity("", /*restore_epoch=*/1)), absl::OkStatus());
   }
-  membership_ = description_ = GetStoreGroups(stores_.front().config).front();
+  description_ = GetStoreGroups(stores_.front().config).front();
+  description_.set_restore_epoch(1);
+  membership_ = description_;
   for (size_t slot = 0; slot < stores_.size(); ++slot) StartStore(slot);
 }
 
@@ -48,6 +66,31 @@ void SimulatedGroup::ReplaceDisk(size_t slot, std::shared_ptr<SimulatedDisk> dis
       disk ? std::move(disk) : std::make_shared<SimulatedDisk>(simulator_.DrawInteger(UINT64_MAX));
 }
 
+absl::Status SimulatedGroup::Initialize(uint64_t restore_epoch, bool is_registered) {
+  for (size_t slot = 0; slot < stores_.size(); ++slot) StartStore(slot);
+  if (operator_runtime_ == nullptr) {
+    operator_runtime_ = &simulator_.AddNode("operator-of-" + GetName(0), Role::kOperator);
+  }
+  const v1::NodeConfig& config = stores_.front().config;
+  AssignmentOptions options{
+      .stores = GetPeers(config, Role::kStore),
+      .registered_groups = {membership_},
+      .configured_cluster_id = config.cluster_id(),
+      .new_identity = MakeIdentity(config.cluster_id(), 2 + simulator_.DrawInteger(INT64_MAX)),
+      .timeout = std::chrono::seconds(60)};
+  options.new_identity.set_issue_unix_ms(operator_runtime_->GetUnixMilliseconds());
+  options.registered_groups.front().set_restore_epoch(restore_epoch);
+  if (!is_registered) {
+    options.registered_groups.clear();
+    options.new_identity.set_restore_epoch(restore_epoch);
+  }
+  KL_ASSIGN_OR_RETURN(restore_epoch,
+                      simulator_.RunTask(AssignIdentities(*operator_runtime_, std::move(options))));
+  description_.set_restore_epoch(restore_epoch);
+  membership_.set_restore_epoch(restore_epoch);
+  return absl::OkStatus();
+}
+
 void SimulatedGroup::StartSpareManager(Duration timeout) {
   if (simulator_.IsRunning(GetManagerName())) return;
   simulator_.StartNode(GetManagerName(), Role::kCoordinator, [this, timeout](Runtime& runtime) {
@@ -72,6 +115,7 @@ Task<void> SimulatedGroup::RunSpareManager(Runtime& runtime, Duration timeout) {
 
 Task<absl::Status> SimulatedGroup::CommitMembership(Runtime& runtime, v1::StoreGroup membership) {
   co_await runtime.Sleep(simulator_.DrawDelay(std::chrono::milliseconds(10)));
+  membership.set_restore_epoch(membership_.restore_epoch());
   membership_ = std::move(membership);
   co_return absl::OkStatus();
 }

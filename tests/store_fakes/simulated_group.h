@@ -17,14 +17,15 @@ class SimulatedGroup {
  public:
   using Crash = simulation::Simulator::Crash;
 
-  // Starts the stores, which are named store-3i to store-3i+2 in group i. The spares follow them:
-  // `slot` below is a store's index, whichever slot it holds at present.
+  // Starts the stores on disks that `cluster init` has given an identity. They are named store-3i
+  // to store-3i+2 in group i. The spares follow them: `slot` below is a store's index, whichever
+  // slot it holds at present.
   SimulatedGroup(simulation::Simulator& simulator, uint32_t index, const StoreOptions& options = {},
                  size_t spare_count = 0);
   ~SimulatedGroup();
 
   size_t GetStoreCount() const { return stores_.size(); }
-  // As in the topology.
+  // As in the topology, with the restore epoch that etcd would have.
   const v1::StoreGroup& GetDescription() const { return description_; }
   const v1::NodeDescription& GetNode(size_t slot) const { return stores_[slot].config.node(); }
   const std::string& GetName(size_t slot) const { return GetNode(slot).name(); }
@@ -38,8 +39,14 @@ class SimulatedGroup {
   // Crashes the store. A null `disk` is an empty one.
   void ReplaceDisk(size_t slot, std::shared_ptr<SimulatedDisk> disk = nullptr);
 
+  // Starts the crashed stores, and does what `cluster init` does while etcd has `restore_epoch`, or
+  // none if that is 0. Without `is_registered`, etcd lacks this group.
+  absl::Status Initialize(uint64_t restore_epoch, bool is_registered = true);
+
   // Runs a SpareManager on a node of its own, in place of a coordinator.
   void StartSpareManager(Duration timeout);
+  // The same with a timeout that never expires.
+  void StartCoordinator() { StartSpareManager(std::chrono::days(1000)); }
   void StopSpareManager();
   // What that manager has committed.
   v1::StoreGroup& GetMembership() { return membership_; }
@@ -65,6 +72,7 @@ class SimulatedGroup {
   const StoreOptions options_;
   v1::StoreGroup description_;
   v1::StoreGroup membership_;
+  Runtime* operator_runtime_ = nullptr;
   uint64_t term_ = 0;
   std::deque<Store> stores_;
 };

@@ -4,7 +4,9 @@
 
 #include <fstream>
 
+#include "base/digest.h"
 #include "runtime/blocking.h"
+#include "store/client/identity_assignment.h"
 
 namespace keylease::store {
 namespace {
@@ -57,6 +59,8 @@ TestGroup::TestGroup(const StoreOptions& options, std::filesystem::path root) : 
     for (v1::NodeConfig& config : configs_) *config.add_peers() = node;
   }
   runtime_ = AsioRuntime::Create({TlsCredentials::Load(configs_[0].tls()).value()});
+  operator_runtime_ = AsioRuntime::Create(
+      {TlsCredentials::Load(authority_.IssueFiles(Role::kOperator, "operator")).value()});
   client_ = CreateClient(std::chrono::seconds(60));
 }
 
@@ -65,10 +69,63 @@ void TestGroup::StartAllNodes() {
     if (nodes_[slot]) continue;
     ASSERT_EQ(StartNode(slot), absl::OkStatus());
   }
+  ASSERT_EQ(AssignMissingIdentities(), absl::OkStatus());
   for (size_t slot = 0; slot < kReplicaCount; ++slot) {
     ASSERT_TRUE(test::WaitUntil([&] { return GetStatus(slot).serving(); }))
         << GetStatus(slot).detail();
   }
+}
+
+absl::Status TestGroup::AssignMissingIdentities() {
+  const std::string& cluster_id = configs_[0].cluster_id();
+  AssignmentOptions options{.stores = GetPeers(configs_[0], Role::kStore),
+                            .registered_groups = GetStoreGroups(configs_[0]),
+                            .configured_cluster_id = cluster_id,
+                            .timeout = std::chrono::seconds(60)};
+  Runtime& runtime = *operator_runtime_;
+  absl::StatusOr<ClusterDisks> disks;
+  if (!test::WaitUntil(
+          [&] { return (disks = RunOnLoop(runtime, FetchDisks(runtime, options.stores))).ok(); })) {
+    return disks.status();
+  }
+  std::multiset<uint64_t> epochs;
+  for (const auto& [name, state] : disks->begin()->second) {
+    if (state.has_identity()) epochs.insert(state.identity().restore_epoch());
+  }
+  if (epochs.size() >= 2 && *epochs.begin() != 0 && *epochs.begin() == *epochs.rbegin()) {
+    return absl::OkStatus();
+  }
+  options.new_identity.set_cluster_id(cluster_id.empty() ? "derived" : cluster_id);
+  options.new_identity.set_restore_epoch(GenerateNonzeroNumber());
+  KL_ASSIGN_OR_RETURN(restore_epoch_,
+                      RunOnLoop(runtime, AssignIdentities(runtime, std::move(options))));
+  return absl::OkStatus();
+}
+
+void TestGroup::PollAsCoordinator(size_t slot) {
+  if (!coordinator_runtime_) {
+    coordinator_runtime_ = AsioRuntime::Create(
+        {TlsCredentials::Load(authority_.IssueFiles(Role::kCoordinator, "coordinator")).value()});
+  }
+  v1::StoreRequest request;
+  request.set_restore_epoch(restore_epoch_);
+  RunOnLoop(*coordinator_runtime_,
+            CallOnNewChannel(*coordinator_runtime_, GetStoreGroups(configs_[0]).front(), slot,
+                             std::move(request), {}));
+}
+
+std::vector<std::string> TestGroup::ClaimDirectory(size_t slot, const std::string& claimed_name) {
+  v1::StoreRequest request;
+  request.set_list_unidentified_directories(true);
+  if (!claimed_name.empty()) request.set_claim_directory(claimed_name);
+  absl::StatusOr<v1::DiskState> disk;
+  EXPECT_TRUE(test::WaitUntil([&] {
+    disk =
+        RunOnLoop(*operator_runtime_, CallDisk(*operator_runtime_, configs_[slot].node(), request));
+    return disk.ok();
+  })) << disk.status();
+  const auto& names = disk.value().unidentified_directories();
+  return {names.begin(), names.end()};
 }
 
 absl::Status TestGroup::StartNode(size_t slot) {

@@ -60,7 +60,8 @@ class TestGroup {
   // Creates no node. `root` is the parent of the data directories; empty means a temporary one.
   explicit TestGroup(const StoreOptions& options, std::filesystem::path root = {});
 
-  // Starts the nodes that are stopped and waits until all serve.
+  // Starts the nodes that are stopped and waits until all serve. Unless their disks have one
+  // identity, it first does what `cluster init` does without metadata.
   void StartAllNodes();
   absl::Status StartNode(size_t slot);
   void StopNode(size_t slot);
@@ -74,6 +75,11 @@ class TestGroup {
   std::unique_ptr<BlockingStore> CreateClient(std::chrono::milliseconds timeout,
                                               Role role = Role::kGateway) const;
 
+  // Tells the store the restore epoch that StartAllNodes has assigned.
+  void PollAsCoordinator(size_t slot);
+  // Returns the unidentified set-aside directories, after claiming any `claimed_name`.
+  std::vector<std::string> ClaimDirectory(size_t slot, const std::string& claimed_name = {});
+
   // These bypass the quorum. The default of `digest` is that of `content`.
   absl::Status PutAtReplica(size_t slot, const std::string& name, const std::string& content,
                             const std::string& digest = {});
@@ -86,6 +92,7 @@ class TestGroup {
   v1::ObjectReference PutEverywhere(const std::string& name, const std::string& content);
 
  private:
+  absl::Status AssignMissingIdentities();
   Reply CallReplica(size_t slot, v1::StoreRequest request, const std::string& payload);
 
   const StoreOptions options_;
@@ -94,7 +101,10 @@ class TestGroup {
   std::array<v1::NodeConfig, kReplicaCount> configs_;
   std::array<std::unique_ptr<Node>, kReplicaCount> nodes_;
   std::unique_ptr<AsioRuntime> runtime_;
+  std::unique_ptr<AsioRuntime> operator_runtime_;
+  std::unique_ptr<AsioRuntime> coordinator_runtime_;
   std::unique_ptr<BlockingStore> client_;
+  uint64_t restore_epoch_ = 0;
 };
 
 }  // namespace keylease::store

@@ -1,5 +1,7 @@
 # An old cluster directory made a store group refuse its own disks
 
+**Superseded** by [assigned disk identities](../../decisions/assigned-disk-identity.md).
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** Release 2e55e21 added a store group after the directory's backup. After the upgrade, `cluster configure` ran with that

@@ -1,5 +1,7 @@
 # After two lost store disks, a backup erased the only copy of a result
 
+**Superseded** by [assigned disk identities](../../decisions/assigned-disk-identity.md).
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** One store was down while a job ran and was backed up. The other two then lost their disks. The next

@@ -51,8 +51,8 @@ has used, and reads a shared plan again after the deletion of one of its users.
 identifier, `TenantErasureTest.ASharedObjectIdentifies...`, `DiskHistoryTest.ARestoreRecordIdentifies...` and
 `test_disks_of_an_earlier_release_are_set_aside_after_a_restore`.
 
-**Open.** Such a directory with neither proof looks exactly like one of another cluster, and stays:
-`TenantErasureTest.KnownIssueATenantLeavesSetAsideDataThatNothingIdentifies`.
+**Closed later.** Such a directory with neither proof looks exactly like one of another cluster, so the operator now
+[claims or removes it](../../decisions/assigned-disk-identity.md).
 
 On a full disk, small objects stay in the write-ahead log and the tables, although no request can read them, until the compaction fits:
 `FullDiskTest.KnownIssueADeletedTenantsSmallObjectsLeaveAFullIndex`. Only a flush removes that log. It gives up the

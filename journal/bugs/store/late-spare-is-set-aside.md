@@ -1,5 +1,7 @@
 # Empty stores began a new history before the spare with the data had started
 
+**Superseded** by [assigned disk identities](../../decisions/assigned-disk-identity.md).
+
 **Found by** reading, and then shown on simulated stores.
 
 **How it showed.** A spare had replaced a store, and the two other disks were then lost. The three stores of the topology started

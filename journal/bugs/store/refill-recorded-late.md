@@ -1,5 +1,7 @@
 # A store served before it had recorded the end of its refill
 
+**Superseded** by [assigned disk identities](../../decisions/assigned-disk-identity.md).
+
 **Found by** reading, and reproduced in the simulator.
 
 **How it showed.** A store with a new disk reported that it served, and crashed within 0.5 s. Another store's disk was then replaced,

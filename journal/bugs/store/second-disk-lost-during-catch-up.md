@@ -1,5 +1,7 @@
 # A second disk was lost during a catch-up, and a backup then erased the only copy of results
 
+**Superseded** by [assigned disk identities](../../decisions/assigned-disk-identity.md).
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** One store was down while 30 jobs ran and were backed up. The other two lost their disks, the second during

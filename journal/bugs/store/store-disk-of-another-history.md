@@ -1,5 +1,7 @@
 # LOSS-4: one store disk of another history deleted results on all three stores
 
+**Superseded** by [assigned disk identities](../../decisions/assigned-disk-identity.md).
+
 **Found by** an independent test of the stores.
 
 **How it showed.** One store started with a disk from before a restore, or from another cluster that had deleted a tenant

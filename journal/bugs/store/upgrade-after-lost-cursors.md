@@ -1,5 +1,7 @@
 # An upgrade after a power loss set a promoted spare's data aside
 
+**Superseded** by [assigned disk identities](../../decisions/assigned-disk-identity.md), which also end the open case.
+
 **Found by** a run of `DiskHistoryTest.AReplacedStoreErasesItsObjectsOnceItIsTheSpare` with 40 other seeds, of which 5 failed.
 That was in the simulator, on disks of this release without their history files.
 

@@ -21,7 +21,6 @@
 #include "deployment/backup/backup_order.h"
 #include "deployment/backup/backup_replacement.h"
 #include "deployment/backup/generation_evidence.h"
-#include "deployment/backup/group_histories.h"
 #include "deployment/backup/restore_stores.h"
 #include "deployment/store_connection.h"
 #include "runtime/blocking.h"
@@ -307,20 +306,6 @@ absl::Status CheckSameLocations(const v1::GetShardResponse& first,
   return absl::OkStatus();
 }
 
-// Otherwise `index` would ascribe the tombstones of a new history to the earlier one.
-absl::Status CheckSameHistories(const ClusterDirectory& cluster, const v1::BackupIndex& index,
-                                const v1::ShardRecord& last_shard) {
-  KL_ASSIGN_OR_RETURN(const GroupHistories histories,
-                      ReadGroupHistories(cluster, {last_shard.store_groups().begin(),
-                                                   last_shard.store_groups().end()}));
-  for (const v1::StoreGroup& group : index.groups()) {
-    if (HasSameHistory(group.index(), index.group_histories(), histories)) continue;
-    return MakeError(ErrorCode::kUnavailable,
-                     fmt::format("store group {} lost its disks during the backup", group.index()));
-  }
-  return absl::OkStatus();
-}
-
 // Refuses before anything is copied. CheckNothingIsLost handles a missing or corrupt index.
 absl::Status CheckReplaceable(const BackupDirectory& directory, const ClusterDirectory& cluster,
                               const v1::BackupIndex& index) {
@@ -468,9 +453,6 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
   KL_ASSIGN_OR_RETURN(const auto connection,
                       StoreConnection::Open(cluster.GetDirectory().GetOperatorTlsFiles(),
                                             {index.groups().begin(), index.groups().end()}));
-  KL_ASSIGN_OR_RETURN(
-      *index.mutable_group_histories(),
-      ReadGroupHistories(cluster.GetDirectory(), {index.groups().begin(), index.groups().end()}));
   Runtime& runtime = connection->GetRuntime();
   BackupWriter writer(*connection, directory);
   KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRefusedObjects(shard, IsJobRecord)));
@@ -488,7 +470,6 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
   KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges({audit_log}, IsDefinition)));
   KL_ASSIGN_OR_RETURN(const v1::GetShardResponse last_shard, cluster.GetShard());
   KL_RETURN_IF_ERROR(CheckSameLocations(first_shard, last_shard));
-  KL_RETURN_IF_ERROR(CheckSameHistories(cluster.GetDirectory(), index, last_shard.record()));
 
   index.MergeFrom(writer.GetIndex());
   KL_RETURN_IF_ERROR(AddMarkersToIndex(*connection, index));

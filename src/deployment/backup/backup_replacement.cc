@@ -8,7 +8,6 @@
 #include "base/status.h"
 #include "deployment/backup/backup_markers.h"
 #include "deployment/backup/backup_order.h"
-#include "deployment/backup/group_histories.h"
 #include "deployment/backup/restore_stores.h"
 #include "keylease/v1/audit.pb.h"
 #include "store/client/object_kind.h"
@@ -48,7 +47,7 @@ absl::StatusOr<bool> CheckIsAncestor(const ClusterDirectory& cluster,
   return false;
 }
 
-// Old disks have the group's history, but not the marker.
+// Empty or old disks lack the marker, and so does the restore of a backup of such disks.
 bool HasLostMarker(const BackupContents& previous, const BackupContents& next, uint32_t group) {
   return !previous.GetIndex().marker_id().empty() &&
          !HasMarker(next.GetIndex(), group, previous.GetIndex());
@@ -57,22 +56,9 @@ bool HasLostMarker(const BackupContents& previous, const BackupContents& next, u
 // Returns the groups whose data has passed from `previous` to `next` on disks or through restores.
 // In any other, a tombstone may cover a lost name, because unused names are deleted in ranges.
 std::set<uint32_t> ListIntactGroups(const BackupContents& previous, const BackupContents& next) {
-  std::map<uint64_t, const v1::RestoreRecord*> restores_by_time;
-  for (const auto& [name, restore] : next.GetRestores()) {
-    if (!previous.GetRestores().contains(name))
-      restores_by_time[restore.start_unix_ms()] = &restore;
-  }
   std::set<uint32_t> groups;
   for (const v1::StoreGroup& group : previous.GetIndex().groups()) {
-    const GroupHistories* histories = &previous.GetIndex().group_histories();
-    bool is_intact = !HasLostMarker(previous, next, group.index());
-    for (const auto& [start_unix_ms, restore] : restores_by_time) {
-      is_intact &= HasSameHistory(group.index(), *histories, restore->backup_group_histories());
-      histories = &restore->group_histories();
-    }
-    if (is_intact && HasSameHistory(group.index(), *histories, next.GetIndex().group_histories())) {
-      groups.insert(group.index());
-    }
+    if (!HasLostMarker(previous, next, group.index())) groups.insert(group.index());
   }
   return groups;
 }

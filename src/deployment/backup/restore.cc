@@ -11,6 +11,7 @@
 #include "deployment/backup/backup.h"
 #include "deployment/backup/generation_evidence.h"
 #include "deployment/backup/restore_stores.h"
+#include "deployment/disk_identities.h"
 #include "deployment/store_connection.h"
 #include "deployment/topology/local_cluster.h"
 #include "ledger/ledger.h"
@@ -132,16 +133,24 @@ absl::Status RestoreRunningNodes(const ClusterClient& cluster, const BackupConte
   const ClusterDirectory& directory = cluster.GetDirectory();
   absl::Status emptiness = cluster.CheckMetadataIsEmpty(timeout);
   if (!HasErrorCode(emptiness, ErrorCode::kFailedPrecondition)) KL_RETURN_IF_ERROR(emptiness);
+  uint64_t restore_epoch = 0;
+  if (emptiness.ok()) {
+    KL_ASSIGN_OR_RETURN(restore_epoch, AssignRestoreIdentity(cluster, timeout));
+  } else {
+    KL_ASSIGN_OR_RETURN(const bool has_identities, HasDiskIdentities(cluster, timeout));
+    if (!has_identities) return emptiness;
+  }
   KL_RETURN_IF_ERROR(cluster.WaitUntilServing(directory.GetNodes(Role::kStore), timeout));
   std::optional<v1::RestoreRecord> restore;
   if (emptiness.ok()) {
-    KL_ASSIGN_OR_RETURN(restore, RefillStores(cluster, backup, timeout));
+    KL_ASSIGN_OR_RETURN(restore, RefillStores(cluster, backup, restore_epoch, timeout));
   } else {
     // An earlier attempt has created the metadata only if it had refilled the stores.
     KL_ASSIGN_OR_RETURN(restore, FindRestoreRecord(cluster, backup.GetIndex()));
   }
   if (!restore) return emptiness;
   KL_RETURN_IF_ERROR(cluster.CreateMetadataCluster(timeout));
+  KL_RETURN_IF_ERROR(directory.WritePendingRestoreEpoch(0));
   KL_RETURN_IF_ERROR(WaitForLeaders(cluster, timeout));
   KL_ASSIGN_OR_RETURN(const bool is_in_progress, IsRestoreInProgress(cluster, backup, *restore));
   if (!is_in_progress) {

@@ -15,7 +15,6 @@
 #include "deployment/authority/tenant_facts.h"
 #include "deployment/backup/backup_markers.h"
 #include "deployment/backup/generation_evidence.h"
-#include "deployment/backup/group_histories.h"
 #include "deployment/store_connection.h"
 #include "runtime/blocking.h"
 #include "runtime/combinators.h"
@@ -358,18 +357,14 @@ absl::StatusOr<std::optional<v1::RestoreRecord>> FindRestoreRecord(const Cluster
 }
 
 absl::StatusOr<v1::RestoreRecord> RefillStores(const ClusterClient& cluster,
-                                               const BackupContents& backup,
+                                               const BackupContents& backup, uint64_t restore_epoch,
                                                std::chrono::seconds timeout) {
   KL_ASSIGN_OR_RETURN(const auto interrupted, FindRestoreRecord(cluster, backup.GetIndex()));
   KL_ASSIGN_OR_RETURN(const GenerationEvidence evidence,
                       WaitForEvidence(cluster.GetDirectory(), timeout));
   v1::RestoreRecord restore = interrupted.value_or(MakeRestoreRecord(backup, evidence));
-  const std::vector<v1::StoreGroup> groups = cluster.GetConfiguredStoreGroups();
-  if (!interrupted) {
-    *restore.mutable_backup_group_histories() = backup.GetIndex().group_histories();
-    KL_ASSIGN_OR_RETURN(*restore.mutable_group_histories(),
-                        ReadGroupHistories(cluster.GetDirectory(), groups));
-  }
+  std::vector<v1::StoreGroup> groups = cluster.GetConfiguredStoreGroups();
+  for (v1::StoreGroup& group : groups) group.set_restore_epoch(restore_epoch);
   KL_ASSIGN_OR_RETURN(const ChangedObjects changed_objects,
                       MakeChangedObjects(cluster.GetDirectory(), backup, groups, restore));
 

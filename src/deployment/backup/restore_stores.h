@@ -20,7 +20,7 @@ absl::StatusOr<std::optional<v1::RestoreRecord>> FindRestoreRecord(const Cluster
 // record is written with `is_restoring`, any `min_generation` and the size of its restored jobs, so
 // no coordinator ever has it without them. `timeout` limits the wait for the coordinators' logs.
 absl::StatusOr<v1::RestoreRecord> RefillStores(const ClusterClient& cluster,
-                                               const BackupContents& backup,
+                                               const BackupContents& backup, uint64_t restore_epoch,
                                                std::chrono::seconds timeout);
 
 }  // namespace keylease::deployment

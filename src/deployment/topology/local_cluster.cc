@@ -13,7 +13,6 @@
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "deployment/authority/credential_changes.h"
-#include "deployment/backup/group_histories.h"
 #include "deployment/directory_lock.h"
 #include "deployment/topology/node_restart.h"
 #include "deployment/topology/pid_file.h"
@@ -92,8 +91,7 @@ absl::Status ConfigureLocally(const std::filesystem::path& path,
     // Local nodes read their lists from nodes/, so their status adds nothing.
     KL_RETURN_IF_ERROR(CollectRevocations(directory, /*nodes=*/{}).status());
   }
-  KL_ASSIGN_OR_RETURN(const auto configured, ClusterDirectory::Configure(path, topology));
-  return ReconcileGroupIdentifiers(configured);
+  return ClusterDirectory::Configure(path, topology).status();
 }
 
 // An added spare replaces nothing until these nodes have it in their configuration.

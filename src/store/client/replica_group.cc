@@ -47,23 +47,27 @@ ReplicaGroup::ReplicaGroup(Runtime& runtime, const v1::StoreGroup& description)
   }
 }
 
-void ReplicaGroup::UpdateDescription(const v1::StoreGroup& description) {
-  if (!IsValidGroup(description) ||
-      std::pair(description.epoch(), description.node_names_size()) <=
-          std::pair(description_.epoch(), description_.node_names_size())) {
-    return;
-  }
+void ReplicaGroup::UpdateDescription(v1::StoreGroup description) {
+  const uint64_t known_epoch = description_.restore_epoch();
+  if (description.restore_epoch() == 0) description.set_restore_epoch(known_epoch);
+  description_.set_restore_epoch(description.restore_epoch());
+  // The memberships of the other side of a restore have unrelated epochs.
+  const bool is_later = (known_epoch != 0 && description.restore_epoch() != known_epoch) ||
+                        std::pair(description.epoch(), description.node_names_size()) >
+                            std::pair(description_.epoch(), description_.node_names_size());
+  if (!IsValidGroup(description) || !is_later) return;
   for (int slot = 0; slot < description.node_names_size(); ++slot) {
     if (FindHeldSlot(description_, description.node_names(slot)) == slot) continue;
     replicas_[slot] = {std::make_shared<ReplicaChannel>(runtime_, description, slot)};
   }
-  description_ = description;
+  description_ = std::move(description);
 }
 
 void ReplicaGroup::Send(size_t slot, v1::StoreRequest& request, Buffer payload,
                         ReplyHandler handle_reply, TaskGroup* owner) {
   const std::shared_ptr<ReplicaChannel> channel = replicas_[slot].channel;
   request.set_epoch(description_.epoch());
+  request.set_restore_epoch(description_.restore_epoch());
   TaskGroup& calls = owner != nullptr ? *owner : calls_;
   calls.Spawn(ForwardResult(channel->Call(request, std::move(payload)),
                             [this, channel, handle_reply = std::move(handle_reply)](Reply reply) {
@@ -73,7 +77,12 @@ void ReplicaGroup::Send(size_t slot, v1::StoreRequest& request, Buffer payload,
 }
 
 void ReplicaGroup::RecordReply(const ReplicaChannel& channel, const Reply& reply) {
-  if (reply.response.has_membership()) UpdateDescription(reply.response.membership());
+  if (reply.response.has_membership()) {
+    v1::StoreGroup membership = reply.response.membership();
+    // Only etcd tells which disks are current.
+    membership.clear_restore_epoch();
+    UpdateDescription(std::move(membership));
+  }
   ReplicaState& replica = replicas_[reply.slot];
   if (replica.channel.get() != &channel) return;
   replica.is_unavailable = !reply.response.is_serving();

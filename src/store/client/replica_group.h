@@ -33,9 +33,9 @@ class ReplicaGroup {
   Runtime& GetRuntime() const { return runtime_; }
   const v1::StoreGroup& GetDescription() const { return description_; }
   ReplicaChannel& GetChannel(size_t slot) { return *replicas_[slot].channel; }
-  // Has no effect unless `description` has a later epoch, or adds the nodes' names. Replies pass
-  // their memberships here too.
-  void UpdateDescription(const v1::StoreGroup& description);
+  // Has no effect unless `description` has a later epoch or another restore epoch, or adds the
+  // nodes' names. Replies pass their memberships here too.
+  void UpdateDescription(v1::StoreGroup description);
 
   // The request continues until its reply or the destruction of `owner`, which is the group if it
   // is null. `handle_reply` may run before this returns.

@@ -30,11 +30,18 @@ std::optional<Duration> GetUnreachableTime(
 
 SpareManager::SpareManager(Runtime& runtime, Options options)
     : runtime_(runtime), options_(std::move(options)) {
-  std::set<uint32_t> indexes;
   for (const v1::NodeDescription& store : options_.stores) {
-    if (store.is_spare()) indexes.insert(store.store_group());
+    if (store.is_spare()) AddGroup(store.store_group());
   }
-  for (const uint32_t index : indexes) tasks_.Spawn(ManageGroup(index));
+  tasks_.Spawn(RunPeriodically(runtime, kPollInterval, [this] {
+    for (const v1::StoreGroup& group : options_.get_groups()) {
+      if (group.restore_epoch() != 0) AddGroup(group.index());
+    }
+  }));
+}
+
+void SpareManager::AddGroup(uint32_t index) {
+  if (managed_indexes_.insert(index).second) tasks_.Spawn(ManageGroup(index));
 }
 
 Task<void> SpareManager::ManageGroup(uint32_t index) {
@@ -74,7 +81,9 @@ Task<SpareManager::Responses> SpareManager::PollStores(v1::StoreGroup group) {
   }
   v1::StoreRequest request;
   request.set_epoch(group.epoch());
+  request.set_restore_epoch(group.restore_epoch());
   *request.mutable_membership() = group;
+  request.mutable_membership()->clear_restore_epoch();
   std::vector<Task<Reply>> calls;
   for (const auto& [name, address] : addresses_by_name) {
     ReplicaChannel& channel =

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "keylease/v1/node.pb.h"
@@ -14,7 +15,8 @@ namespace keylease::store {
 // 1. a candidate for a slot that both other holders have been unable to reach for the timeout;
 // 2. the candidate as holder, once it has copied from both of them; or no candidate, if the holder
 //    responds again or the candidate fails.
-// tests/models/spare_store.pml checks the protocol. Not thread-safe.
+// tests/models/spare_store.pml checks the protocol. The polls also tell every store the restore
+// epoch that etcd has, so they cover the groups without spares. Not thread-safe.
 class SpareManager {
  public:
   struct Options {
@@ -36,6 +38,7 @@ class SpareManager {
   // By node name. A store that did not respond at the present epoch or a later one is absent.
   using Responses = std::map<std::string, v1::StoreResponse>;
 
+  void AddGroup(uint32_t index);
   Task<void> ManageGroup(uint32_t index);
   Task<Responses> PollStores(v1::StoreGroup group);
   // These two return the next membership without its epoch, or nothing.
@@ -46,6 +49,7 @@ class SpareManager {
 
   Runtime& runtime_;
   const Options options_;
+  std::set<uint32_t> managed_indexes_;
   // By node name.
   std::map<std::string, ReplicaChannel> channels_;
   TaskGroup tasks_;

@@ -20,10 +20,10 @@ namespace {
 constexpr char kIdentityFile[] = "replica.json";
 // The SHA-256 of a serialized StoreGroup, followed by it.
 constexpr char kMembershipFile[] = "membership";
-// Each has kHistoryCopiesPerFile times the SHA-256 of a serialized History, followed by it. A store
-// that loses every copy must set its data aside.
-constexpr std::array kHistoryFiles = {"history", "history-copy"};
-constexpr size_t kHistoryCopiesPerFile = 3;
+// Each has several copies of the SHA-256 of a serialized DiskIdentity, followed by it. A store that
+// loses every copy must set its data aside.
+constexpr std::array kDiskIdentityFiles = {"history", "history-copy"};
+constexpr size_t kDiskIdentityCopiesPerFile = 3;
 // Exists while the data is being moved into it.
 constexpr char kIncompleteSetAsideDirectory[] = "set-aside.incomplete";
 constexpr char kProbeFile[] = "probe";
@@ -146,25 +146,26 @@ absl::Status DataDirectory::RemoveMembership() const {
   return disk_->SyncDirectory(path_);
 }
 
-absl::StatusOr<std::optional<v1::History>> DataDirectory::ReadHistory() const {
-  for (const char* name : kHistoryFiles) {
+absl::StatusOr<std::optional<v1::DiskIdentity>> DataDirectory::ReadDiskIdentity() const {
+  for (const char* name : kDiskIdentityFiles) {
     if (!Exists(path_ / name)) continue;
     KL_ASSIGN_OR_RETURN(const std::string content, ReadSmallFile(name));
-    const size_t size = content.size() / kHistoryCopiesPerFile;
-    for (size_t index = 0; index < kHistoryCopiesPerFile; ++index) {
-      if (auto history = ParseWithDigest<v1::History>(content.substr(index * size, size))) {
-        return history;
+    const size_t size = content.size() / kDiskIdentityCopiesPerFile;
+    for (size_t index = 0; index < kDiskIdentityCopiesPerFile; ++index) {
+      if (auto identity = ParseWithDigest<v1::DiskIdentity>(content.substr(index * size, size))) {
+        identity->DiscardUnknownFields();
+        return identity;
       }
     }
   }
   return std::nullopt;
 }
 
-absl::Status DataDirectory::WriteHistory(const v1::History& history) const {
+absl::Status DataDirectory::WriteDiskIdentity(const v1::DiskIdentity& identity) const {
   std::string content;
-  for (size_t count = 0; count < kHistoryCopiesPerFile; ++count)
-    content += EncodeWithDigest(history);
-  for (const char* name : kHistoryFiles) {
+  for (size_t count = 0; count < kDiskIdentityCopiesPerFile; ++count)
+    content += EncodeWithDigest(identity);
+  for (const char* name : kDiskIdentityFiles) {
     if (ReadSmallFile(name).value_or("") == content) continue;
     KL_RETURN_IF_ERROR(ReplaceSmallFile(name, content));
   }
@@ -175,8 +176,8 @@ bool DataDirectory::IsOfOtherGroupAndCluster(uint32_t group, const std::string& 
   const auto identity =
       ParseIdentity(ReadSmallFile(kIdentityFile).value_or(""), FormatIdentity(group));
   if (cluster_id.empty() || !identity || identity->group() == group) return false;
-  const auto history = ReadHistory();
-  return history.ok() && history->value_or(v1::History()).cluster_id() != cluster_id;
+  const auto stored = ReadDiskIdentity();
+  return stored.ok() && stored->value_or(v1::DiskIdentity()).cluster_id() != cluster_id;
 }
 
 absl::Status DataDirectory::StartSettingDataAside() const {
@@ -189,7 +190,7 @@ absl::StatusOr<bool> DataDirectory::FinishSettingDataAside() const {
   for (const Path& source :
        {GetIndexPath(), GetPurgeReservePath(GetIndexPath()), GetSalvagePath(), GetSegmentPath(),
         GetQuarantinePath(), path_ / kDamagedDirectory, path_ / kMembershipFile,
-        path_ / kIdentityFile, path_ / kHistoryFiles[0], path_ / kHistoryFiles[1]}) {
+        path_ / kIdentityFile, path_ / kDiskIdentityFiles[0], path_ / kDiskIdentityFiles[1]}) {
     if (!Exists(source)) continue;
     KL_RETURN_IF_ERROR(disk_->Rename(source, incomplete_path / source.filename()));
   }

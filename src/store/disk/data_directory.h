@@ -4,8 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "keylease/v1/common.pb.h"
-#include "keylease/v1/history.pb.h"
+#include "keylease/v1/store.pb.h"
 #include "store/client/object_kind.h"
 #include "store/disk/disk.h"
 
@@ -26,6 +25,7 @@ class DataDirectory {
   DataDirectory(std::shared_ptr<Disk> disk, Path path)
       : disk_(std::move(disk)), path_(std::move(path)) {}
 
+  std::string GetName() const { return path_.filename(); }
   Disk& GetDisk() const { return *disk_; }
   DiskSpace GetSpace() const { return disk_->GetSpace(path_); }
   Path GetIndexPath() const { return path_ / "index"; }
@@ -46,19 +46,19 @@ class DataDirectory {
   absl::Status RemoveMembership() const;
 
   // Returns nothing if no copy is intact, as on an empty disk or one of an earlier release.
-  absl::StatusOr<std::optional<v1::History>> ReadHistory() const;
+  absl::StatusOr<std::optional<v1::DiskIdentity>> ReadDiskIdentity() const;
   // Rewrites the copies that differ.
-  absl::Status WriteHistory(const v1::History& history) const;
+  absl::Status WriteDiskIdentity(const v1::DiskIdentity& identity) const;
   // False if `cluster_id` is empty, or the directory is new or cannot be read.
   bool IsOfOtherGroupAndCluster(uint32_t group, const std::string& cluster_id) const;
 
-  // Durably decides that the data is of another history. It may be called while the store is open.
+  // Durably decides that the data is of another identity. It may be called while the store is open.
   absl::Status StartSettingDataAside() const;
   // If that is decided, moves the data to a new directory in kSetAsideDirectory, and returns true.
   absl::StatusOr<bool> FinishSettingDataAside() const;
   bool HasSetAsideData() const;
   absl::StatusOr<std::vector<DataDirectory>> ListSetAsideDirectories() const;
-  // Removes the index and the content, but not the history or the membership.
+  // Removes the index and the content, but not the identity or the membership.
   absl::Status EraseObjects() const;
 
   // Moves the index, or an empty directory if it is missing, to the damaged indexes.

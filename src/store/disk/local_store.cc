@@ -4,8 +4,9 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "base/digest.h"
-#include "base/history.h"
 #include "base/logging.h"
+#include "store/client/disk_identity.h"
+#include "store/disk/legacy_identity.h"
 #include "store/disk/set_aside_erasure.h"
 #include "tenancy/object_names.h"
 
@@ -21,8 +22,6 @@ constexpr uint64_t kEntryOverhead = 4096;
 constexpr uint64_t kMinUsefulWritableBytes = uint64_t{1} << 20;
 constexpr uint64_t kMaintenanceCountPerProbe = 4;
 constexpr size_t kSalvagedRowsPerCommit = 4096;
-// Of a store's own log, in a derived history.
-constexpr size_t kMaxHistoryIncarnationCount = 16;
 
 // A deletion of a tenant, a generation or a circuit waits for such a copy, which replaces an
 // earlier one. So it may use the reserve, like a tombstone.
@@ -81,22 +80,6 @@ absl::Status SalvageIndex(const DataDirectory& directory, uint64_t incarnation) 
   return disk.Rename(directory.GetSalvagePath(), directory.GetIndexPath());
 }
 
-// Gives a disk of an earlier release its history from the intact tables of its corrupt index,
-// because a salvaged index has no incarnations.
-absl::Status SalvageHistory(const DataDirectory& directory) {
-  if (const auto stored = directory.ReadHistory(); !stored.ok() || stored->has_value()) {
-    return absl::OkStatus();
-  }
-  const auto ids = ObjectIndex::SalvageIncarnations(directory.GetDisk(), directory.GetIndexPath(),
-                                                    kMaxHistoryIncarnationCount);
-  // The caller retries with the startup reserve.
-  if (HasErrorCode(ids.status(), ErrorCode::kDiskFull)) return ids.status();
-  if (!ids.ok() || ids->empty()) return absl::OkStatus();
-  v1::History history;
-  history.mutable_ids()->Add(ids->begin(), ids->end());
-  return directory.WriteHistory(history);
-}
-
 absl::StatusOr<std::unique_ptr<LocalStore>> OpenFiles(const DataDirectory& directory,
                                                       uint64_t incarnation) {
   Disk& disk = directory.GetDisk();
@@ -115,22 +98,6 @@ absl::StatusOr<std::unique_ptr<LocalStore>> OpenFiles(const DataDirectory& direc
                       SegmentFiles::Open(disk, directory.GetSegmentPath(), *index, incarnation));
   return std::make_unique<LocalStore>(directory, std::move(index), std::move(segments),
                                       index_files.empty() || !damaged_indexes.empty());
-}
-
-// Equal on replicas with the same names, digests and tombstones, even if one lacks content.
-absl::StatusOr<std::string> ComputeIndexDigest(const ObjectIndex& index) {
-  std::string digest;
-  for (v1::NameRange range = MakeRange("", GetPrefixEnd("")); range.begin() < range.end();) {
-    KL_ASSIGN_OR_RETURN(const IndexPage index_page, index.Scan(range, kMaxListLimit));
-    v1::StorePage page;
-    for (const auto& [name, entry] : index_page.objects) {
-      *page.add_objects() = DescribeObject(name, entry);
-    }
-    page.mutable_tombstones()->Add(index_page.tombstones.begin(), index_page.tombstones.end());
-    digest = ComputeDigest(digest.append(page.SerializeAsString()));
-    range.set_begin(index_page.end);
-  }
-  return digest;
 }
 
 absl::Status ApplyChange(const Change& change, IndexBatch& batch) {
@@ -158,7 +125,7 @@ absl::StatusOr<std::unique_ptr<LocalStore>> LocalStore::Open(const DataDirectory
                                                              bool is_index_corrupt) {
   const auto open_files = [&]() -> absl::StatusOr<std::unique_ptr<LocalStore>> {
     KL_ASSIGN_OR_RETURN(std::unique_ptr<LocalStore> store, OpenFiles(directory, incarnation));
-    KL_RETURN_IF_ERROR(store->LoadHistory());
+    KL_RETURN_IF_ERROR(store->LoadIdentity());
     return store;
   };
   const auto open_directory = [&]() -> absl::StatusOr<std::unique_ptr<LocalStore>> {
@@ -170,7 +137,7 @@ absl::StatusOr<std::unique_ptr<LocalStore>> LocalStore::Open(const DataDirectory
       if (!HasErrorCode(store.status(), ErrorCode::kDataLoss)) return store;
       LogEvent(LogLevel::kError, "store_index_corrupt", {{"error", store.status()}});
     }
-    KL_RETURN_IF_ERROR(SalvageHistory(directory));
+    KL_RETURN_IF_ERROR(SalvageLegacyIdentity(directory));
     KL_RETURN_IF_ERROR(directory.SetIndexAside());
     is_index_corrupt = false;
     return open_files();
@@ -197,53 +164,46 @@ absl::StatusOr<bool> LocalStore::HasData() const {
   return !is_index_empty || !segment_files.empty();
 }
 
-absl::Status LocalStore::LoadHistory() {
-  KL_ASSIGN_OR_RETURN(std::optional<v1::History> history, directory_.ReadHistory());
+absl::Status LocalStore::LoadIdentity() {
+  KL_ASSIGN_OR_RETURN(std::optional<v1::DiskIdentity> identity, directory_.ReadDiskIdentity());
   KL_ASSIGN_OR_RETURN(const bool has_data, HasData());
   KL_ASSIGN_OR_RETURN(const std::vector<uint64_t> peer_ids, index_->ListPeerIncarnations());
   KL_ASSIGN_OR_RETURN(const auto membership, directory_.ReadMembership());
-  state_at_open_.set_is_used(has_data || !peer_ids.empty() || (history && membership));
-  if (history) {
-    if (has_data && peer_ids.empty() && history->creation_unix_ms() == 0) {
-      KL_ASSIGN_OR_RETURN(*state_at_open_.mutable_index_digest(), ComputeIndexDigest(*index_));
-    }
-    const absl::MutexLock lock(&history_mutex_);
-    history_ = history;
-  } else if (state_at_open_.is_used()) {
-    // Incarnations are random, and each store has a cursor in the logs of its peers.
-    KL_ASSIGN_OR_RETURN(const std::vector<uint64_t> own_ids,
-                        index_->ListLoggedIncarnations(kMaxHistoryIncarnationCount));
-    history.emplace().mutable_ids()->Add(own_ids.begin(), own_ids.end());
-    history->mutable_ids()->Add(peer_ids.begin(), peer_ids.end());
-    // The history is recorded even if the scan fails, because a salvaged index has no incarnations.
-    const absl::StatusOr<std::string> index_digest = ComputeIndexDigest(*index_);
-    if (index_digest.ok()) history->add_index_digests(*index_digest);
-    KL_RETURN_IF_ERROR(RecordHistory(*history));
-    KL_RETURN_IF_ERROR(index_digest.status());
-    if (peer_ids.empty()) state_at_open_.set_index_digest(*index_digest);
-  } else {
-    // That of a spare of an earlier release, which may be of any history.
-    return directory_.RemoveMembership();
+  state_at_open_.set_is_used(has_data || !peer_ids.empty() || (identity && membership));
+  if (!identity) {
+    // A membership is that of a spare of an earlier release, which may be of any cluster.
+    if (!state_at_open_.is_used()) return directory_.RemoveMembership();
+    KL_ASSIGN_OR_RETURN(identity, RecordLegacyIdentity(directory_, *index_));
   }
-  *state_at_open_.mutable_history() = *std::move(history);
+  if (has_data && peer_ids.empty() && IsDerivedIdentity(*identity)) {
+    KL_ASSIGN_OR_RETURN(*state_at_open_.mutable_index_digest(), ComputeIndexDigest(*index_));
+  }
+  *state_at_open_.mutable_identity() = *identity;
+  const absl::MutexLock lock(&identity_mutex_);
+  identity_ = std::move(identity);
   return absl::OkStatus();
 }
 
-absl::Status LocalStore::RecordHistory(const v1::History& history) {
-  const absl::MutexLock lock(&history_mutex_);
-  KL_RETURN_IF_ERROR(directory_.WriteHistory(history));
-  history_ = history;
+absl::Status LocalStore::RecordIdentity(const v1::DiskIdentity& identity) {
+  const absl::MutexLock lock(&identity_mutex_);
+  KL_RETURN_IF_ERROR(directory_.WriteDiskIdentity(identity));
+  identity_ = identity;
   return absl::OkStatus();
 }
 
-absl::Status LocalStore::RepairHistory() {
-  const absl::MutexLock lock(&history_mutex_);
-  if (!history_) return absl::OkStatus();
-  KL_ASSIGN_OR_RETURN(const std::optional<v1::History> stored, directory_.ReadHistory());
-  if (stored && !IsSameHistory(*stored, *history_)) {
+v1::DiskIdentity LocalStore::GetIdentity() const {
+  const absl::MutexLock lock(&identity_mutex_);
+  return identity_.value_or(v1::DiskIdentity());
+}
+
+absl::Status LocalStore::RepairIdentity() {
+  const absl::MutexLock lock(&identity_mutex_);
+  if (!identity_) return absl::OkStatus();
+  KL_ASSIGN_OR_RETURN(const std::optional<v1::DiskIdentity> stored, directory_.ReadDiskIdentity());
+  if (stored && !IsSameIdentity(*stored, *identity_)) {
     return MakeError(ErrorCode::kIoError, "the data directory was replaced while open");
   }
-  const absl::Status status = directory_.WriteHistory(*history_);
+  const absl::Status status = directory_.WriteDiskIdentity(*identity_);
   return HasErrorCode(status, ErrorCode::kDiskFull) ? absl::OkStatus() : status;
 }
 
@@ -351,12 +311,7 @@ void LocalStore::EvictFromPageCache(const v1::ObjectEntry& entry) const {
 }
 
 absl::Status LocalStore::PurgeSetAsideData(const std::vector<std::string>& deleted_tenants) {
-  std::string cluster_id;
-  {
-    const absl::MutexLock lock(&history_mutex_);
-    if (history_) cluster_id = history_->cluster_id();
-  }
-  return EraseTenantsFromSetAsideData(directory_, cluster_id, deleted_tenants,
+  return EraseTenantsFromSetAsideData(directory_, GetIdentity(), deleted_tenants,
                                       index_->GetLogHead().incarnation());
 }
 
@@ -388,7 +343,7 @@ absl::StatusOr<DiskReport> LocalStore::MaintainDisk(const GroupState& group) {
   KL_RETURN_IF_ERROR(index_->CheckFiles());
   if (maintenance_count_++ % kMaintenanceCountPerProbe == 0) {
     KL_RETURN_IF_ERROR(directory_.Probe());
-    KL_RETURN_IF_ERROR(RepairHistory());
+    KL_RETURN_IF_ERROR(RepairIdentity());
   }
   // Content that the index does not refer to may be the last copy of an object until the peers
   // have been copied, and also afterwards if one of them has lost data too.

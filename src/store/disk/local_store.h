@@ -99,8 +99,10 @@ class LocalStore {
   absl::StatusOr<bool> HasData() const;
   // Without a membership.
   const v1::DiskState& GetDiskStateAtOpen() const { return state_at_open_; }
-  // Stores `history` durably. MaintainDisk repairs its files from then on.
-  absl::Status RecordHistory(const v1::History& history);
+  // Stores `identity` durably. MaintainDisk repairs its files from then on.
+  absl::Status RecordIdentity(const v1::DiskIdentity& identity);
+  // Empty on a disk without one.
+  v1::DiskIdentity GetIdentity() const;
 
   const DataDirectory& GetDirectory() const { return directory_; }
   const ObjectIndex& GetIndex() const { return *index_; }
@@ -108,9 +110,9 @@ class LocalStore {
   bool HasLostData() const { return has_lost_data_; }
 
  private:
-  // Sets `state_at_open_`. It gives a used disk without a history one that its peers share.
-  absl::Status LoadHistory();
-  absl::Status RepairHistory();
+  // Sets `state_at_open_`. It gives a used disk of an earlier release a legacy identity.
+  absl::Status LoadIdentity();
+  absl::Status RepairIdentity();
   // On a nearly full disk, claims the space that deletions and the next start need.
   void ClaimFreeSpace();
   absl::Status ReserveSpace(DiskSpace& space, const v1::StoredObject& object);
@@ -127,9 +129,9 @@ class LocalStore {
   std::atomic<bool> has_unreported_tenant_deletion_ = true;
   v1::DiskState state_at_open_;
 
-  // Held while the history's files are written.
-  absl::Mutex history_mutex_;
-  std::optional<v1::History> history_ ABSL_GUARDED_BY(history_mutex_);
+  // Held while the identity's files are written.
+  mutable absl::Mutex identity_mutex_;
+  std::optional<v1::DiskIdentity> identity_ ABSL_GUARDED_BY(identity_mutex_);
 
   // Only for MaintainDisk.
   uint64_t maintenance_count_ = 0;

@@ -1,9 +1,11 @@
 #include "store/disk/set_aside_erasure.h"
 
-#include "base/history.h"
+#include <algorithm>
+
 #include "store/client/object_kind.h"
 #include "store/client/protocol.h"
 #include "store/disk/index_batch.h"
+#include "store/disk/legacy_identity.h"
 #include "store/disk/segment_files.h"
 #include "tenancy/object_names.h"
 
@@ -28,14 +30,14 @@ absl::Status ErasePrefix(ObjectIndex& index, const SegmentFiles& segments,
   return batch.Commit();
 }
 
-bool IsRelatedHistory(const v1::History& set_aside, const v1::History& current) {
-  v1::History related;
-  *related.mutable_ids() = set_aside.related_ids();
-  return IsSameHistory(related, current);
+bool IsOfSameCluster(const v1::DiskIdentity& set_aside, const v1::DiskIdentity& current) {
+  if (!set_aside.cluster_id().empty()) return set_aside.cluster_id() == current.cluster_id();
+  const auto& related_ids = set_aside.related_legacy_ids();
+  return std::ranges::find_first_of(related_ids, current.legacy_ids()) != related_ids.end();
 }
 
 // Returns the prefix of the tenant's objects of the kind of `name`, or nothing if that kind is not
-// in UnidentifiedData::sample_objects.
+// sampled.
 std::optional<std::string> GetSamplePrefix(const std::string& name) {
   const size_t tenant_end = name.find('/', name.find('/') + 1);
   if (name.starts_with(kAuditRoot)) return name.substr(0, tenant_end + 1);
@@ -44,7 +46,7 @@ std::optional<std::string> GetSamplePrefix(const std::string& name) {
   return name.substr(0, name.find('/', tenant_end + 1) + 1);
 }
 
-absl::Status SampleObjects(const DataDirectory& directory, uint64_t incarnation,
+absl::Status AppendSamples(const DataDirectory& directory, uint64_t incarnation,
                            std::vector<v1::StoredObject>& objects) {
   Disk& disk = directory.GetDisk();
   KL_ASSIGN_OR_RETURN(const auto index_files, disk.ListDirectory(directory.GetIndexPath()));
@@ -67,12 +69,10 @@ absl::Status SampleObjects(const DataDirectory& directory, uint64_t incarnation,
 }
 
 // Unlike a LocalStore, this repairs nothing and leaves all other objects as they are.
-absl::Status EraseTenants(const DataDirectory& directory, const std::string& cluster_id,
-                          const v1::History& current_history,
+absl::Status EraseTenants(const DataDirectory& directory, const v1::DiskIdentity& current_identity,
                           const std::vector<std::string>& tenants, uint64_t incarnation) {
-  KL_ASSIGN_OR_RETURN(const std::optional<v1::History> history, directory.ReadHistory());
-  if (!history || history->cluster_id() != cluster_id) return absl::OkStatus();
-  if (cluster_id.empty() && !IsRelatedHistory(*history, current_history)) return absl::OkStatus();
+  KL_ASSIGN_OR_RETURN(const std::optional<v1::DiskIdentity> identity, directory.ReadDiskIdentity());
+  if (!identity || !IsOfSameCluster(*identity, current_identity)) return absl::OkStatus();
   Disk& disk = directory.GetDisk();
   KL_ASSIGN_OR_RETURN(const auto index_files, disk.ListDirectory(directory.GetIndexPath()));
   if (index_files.empty()) return absl::OkStatus();
@@ -101,38 +101,43 @@ absl::Status EraseTenants(const DataDirectory& directory, const std::string& clu
 
 }  // namespace
 
-absl::StatusOr<std::vector<UnidentifiedData>> ListUnidentifiedData(const DataDirectory& directory,
-                                                                   const v1::History& history,
-                                                                   uint64_t incarnation) {
+absl::StatusOr<std::vector<DataDirectory>> ListUnidentifiedDirectories(
+    const DataDirectory& directory, const v1::DiskIdentity& identity) {
   KL_ASSIGN_OR_RETURN(const auto set_aside_directories, directory.ListSetAsideDirectories());
-  std::vector<UnidentifiedData> unidentified_data;
+  std::vector<DataDirectory> directories;
   for (const DataDirectory& set_aside : set_aside_directories) {
-    const std::optional<v1::History> other = set_aside.ReadHistory().value_or(std::nullopt);
-    if (!other || !other->cluster_id().empty() || IsRelatedHistory(*other, history)) continue;
-    UnidentifiedData data{set_aside, *other};
-    // A corrupt index gives fewer samples.
-    SampleObjects(set_aside, incarnation, data.sample_objects).IgnoreError();
-    unidentified_data.push_back(std::move(data));
+    const v1::DiskIdentity other =
+        set_aside.ReadDiskIdentity().value_or(std::nullopt).value_or(v1::DiskIdentity());
+    if (other.cluster_id().empty() && !IsOfSameCluster(other, identity)) {
+      directories.push_back(set_aside);
+    }
   }
-  return unidentified_data;
+  return directories;
 }
 
-absl::Status RecordRelatedHistory(const UnidentifiedData& data, const v1::History& history) {
-  v1::History updated_history = data.history;
-  *updated_history.mutable_related_ids() = history.ids();
-  return data.directory.WriteHistory(updated_history);
+std::vector<v1::StoredObject> SampleObjects(const DataDirectory& set_aside, uint64_t incarnation) {
+  std::vector<v1::StoredObject> objects;
+  AppendSamples(set_aside, incarnation, objects).IgnoreError();
+  return objects;
+}
+
+absl::Status ClaimDirectory(const DataDirectory& set_aside, const std::string& cluster_id) {
+  // The directory must still match its group if the operator puts it back.
+  KL_RETURN_IF_ERROR(SalvageLegacyIdentity(set_aside));
+  KL_ASSIGN_OR_RETURN(const std::optional<v1::DiskIdentity> stored, set_aside.ReadDiskIdentity());
+  v1::DiskIdentity identity = stored.value_or(v1::DiskIdentity());
+  identity.set_cluster_id(cluster_id);
+  return set_aside.WriteDiskIdentity(identity);
 }
 
 absl::Status EraseTenantsFromSetAsideData(const DataDirectory& directory,
-                                          const std::string& cluster_id,
+                                          const v1::DiskIdentity& identity,
                                           const std::vector<std::string>& tenants,
                                           uint64_t incarnation) {
-  KL_ASSIGN_OR_RETURN(const std::optional<v1::History> history, directory.ReadHistory());
   KL_ASSIGN_OR_RETURN(const auto set_aside_directories, directory.ListSetAsideDirectories());
   absl::Status status;
   for (const DataDirectory& set_aside : set_aside_directories) {
-    status.Update(
-        EraseTenants(set_aside, cluster_id, history.value_or(v1::History()), tenants, incarnation));
+    status.Update(EraseTenants(set_aside, identity, tenants, incarnation));
   }
   return status;
 }

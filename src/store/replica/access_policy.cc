@@ -30,7 +30,8 @@ struct Permissions {
   bool may_delete = false;
   bool may_read_log = false;
   bool may_send_membership = false;
-  bool may_read_history = false;
+  bool may_read_identity = false;
+  bool may_assign_identity = false;
   bool may_write_backup_markers = false;
 };
 
@@ -58,11 +59,12 @@ Permissions GetPermissions(Role role, bool is_forwarded) {
               .writable = is_forwarded ? MakeKindSet(kInput) : 0,
               .may_read_log = true,
               .may_send_membership = true,
-              .may_read_history = true};
+              .may_read_identity = true};
     case Role::kOperator:
       return {.readable = kAllKinds,
               .listable = kAllKinds,
-              .may_read_history = true,
+              .may_read_identity = true,
+              .may_assign_identity = true,
               .may_write_backup_markers = true};
     case Role::kRestore:
       return {.listable = kAllKinds, .writable = kAllKinds, .may_delete = true};
@@ -121,7 +123,11 @@ absl::Status CheckAccess(const Identity& caller, const v1::StoreRequest& request
     case v1::StoreRequest::kReadLog:
       return require(permissions.may_read_log, "read", "the change log");
     case v1::StoreRequest::kDescribeDisk:
-      return require(permissions.may_read_history, "read", "the history");
+      return require(permissions.may_read_identity, "read", "the identity");
+    case v1::StoreRequest::kAssignIdentity:
+    case v1::StoreRequest::kListUnidentifiedDirectories:
+    case v1::StoreRequest::kClaimDirectory:
+      return require(permissions.may_assign_identity, "assign", "an identity");
     case v1::StoreRequest::kEcho:
       return require(caller.role == Role::kCoordinator, "request", "an echo");
     case v1::StoreRequest::OPERATION_NOT_SET:

@@ -10,7 +10,7 @@ namespace keylease::store {
 
 Task<absl::StatusOr<v1::StoreResponse>> Peer::Call(v1::StoreRequest request) {
   request.set_epoch(epoch_);
-  *request.mutable_history() = history_;
+  *request.mutable_identity() = identity_;
   Reply reply = co_await channel_.Call(request);
   KL_CO_RETURN_IF_ERROR(reply.status);
   co_return std::move(reply.response);
@@ -50,7 +50,7 @@ Task<absl::StatusOr<Buffer>> Peer::FetchContent(v1::StoredObject object) {
   request.mutable_read()->set_digest(object.digest());
   request.mutable_read()->set_length(object.size());
   request.set_epoch(epoch_);
-  *request.mutable_history() = history_;
+  *request.mutable_identity() = identity_;
   const Reply reply = co_await channel_.Call(request);
   KL_CO_RETURN_IF_ERROR(reply.status);
   const std::string digest = co_await ProcessBytes(

@@ -8,14 +8,14 @@
 
 namespace keylease::store {
 
-// The methods return what the peer has, whether or not it has caught up. They fail if its history
-// is not `history`. Not thread-safe.
+// The methods return what the peer has, whether or not it has caught up. They fail if its identity
+// is not `identity`. Not thread-safe.
 class Peer {
  public:
-  Peer(Runtime& runtime, const v1::StoreGroup& group, size_t slot, v1::History history)
+  Peer(Runtime& runtime, const v1::StoreGroup& group, size_t slot, v1::DiskIdentity identity)
       : runtime_(runtime),
         epoch_(group.epoch()),
-        history_(std::move(history)),
+        identity_(std::move(identity)),
         channel_(runtime, group, slot) {}
 
   Task<absl::StatusOr<v1::StoreResponse>> Call(v1::StoreRequest request);
@@ -32,7 +32,7 @@ class Peer {
  private:
   Runtime& runtime_;
   const uint64_t epoch_;
-  const v1::History history_;
+  const v1::DiskIdentity identity_;
   ReplicaChannel channel_;
 };
 

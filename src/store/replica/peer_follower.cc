@@ -133,8 +133,6 @@ Task<absl::Status> PeerFollower::RunRound() {
 }
 
 Task<absl::Status> PeerFollower::DeleteUnusedMarkerNames() {
-  // A group of new disks has another history, and in any other an old disk deletes the names.
-  if (!context_.store.GetDiskStateAtOpen().is_used()) co_return absl::OkStatus();
   // If this clock is ahead, a marker from during the catch-up precedes `start_unix_ms_`.
   std::set<std::string> peer_names;
   v1::StoreRequest request;

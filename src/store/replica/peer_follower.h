@@ -18,7 +18,7 @@ struct Assignment {
   bool is_candidate = false;
   // Whether its catch-up in an earlier epoch still counts.
   bool starts_caught_up = false;
-  v1::History history;
+  v1::DiskIdentity identity;
 };
 
 // It reads the peer's change log from a cursor that is stored with the local data, so an old disk

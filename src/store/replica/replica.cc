@@ -4,6 +4,7 @@
 
 #include "base/digest.h"
 #include "base/history.h"
+#include "base/identifiers.h"
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "net/hosted_node.h"
@@ -11,6 +12,7 @@
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
 #include "store/client/membership.h"
+#include "store/disk/set_aside_erasure.h"
 #include "store/replica/set_aside_identification.h"
 #include "store/replica/set_aside_recovery.h"
 
@@ -85,6 +87,26 @@ void OmitMissingContent(const v1::ScanRequest& request, const std::set<std::stri
   objects.erase(std::remove_if(objects.begin(), objects.end(), is_omitted), objects.end());
 }
 
+bool IsDiskOperation(const v1::StoreRequest& request) {
+  return request.has_describe_disk() || request.has_assign_identity() ||
+         request.has_list_unidentified_directories() || request.has_claim_directory();
+}
+
+absl::Status CheckSetAsideDirectoryExists(const DataDirectory& directory, const std::string& name) {
+  KL_ASSIGN_OR_RETURN(const auto directories, directory.ListSetAsideDirectories());
+  if (std::ranges::count(directories, name, &DataDirectory::GetName) > 0) return absl::OkStatus();
+  return MakeError(ErrorCode::kNotFound,
+                   fmt::format("`{}` has no directory {}", kSetAsideDirectory, QuoteText(name)));
+}
+
+// For a request that has not reached a slot.
+v1::StoreResponse MakeResponse(const absl::Status& status) {
+  v1::StoreResponse response;
+  response.mutable_incarnations()->Resize(kReplicaCount, 0);
+  if (!status.ok()) *response.mutable_error() = ToErrorProto(status);
+  return response;
+}
+
 // Returns the notice about the directories that only an operator removes, if there is one.
 const char* DescribeKeptData(const DiskReport& report) {
   if (report.has_quarantine) {
@@ -101,20 +123,17 @@ Replica::Replica(Runtime& runtime, const v1::NodeConfig& config, v1::StoreGroup 
                  const StoreOptions& options)
     : runtime_(runtime),
       node_name_(config.node().name()),
-      configured_groups_(GetStoreGroups(config)),
       options_(options),
       store_(runtime, std::move(store)),
       membership_(std::move(membership)),
       membership_lock_(runtime, 1),
-      history_monitor_(runtime, store_,
-                       {.config = config,
-                        .topology = std::move(topology),
-                        .get_membership = std::bind_front(&Replica::GetMembership, this),
-                        .is_replicating = std::bind_front(&Replica::IsReplicating, this),
-                        .was_caught_up = [this] { return was_caught_up_; },
-                        .has_all_content = std::bind_front(&Replica::HasAllContent, this),
-                        .handle_confirmation = std::bind_front(&Replica::StartReplication, this)}) {
-}
+      identity_monitor_(
+          runtime, store_,
+          {.config = config,
+           .topology = std::move(topology),
+           .get_membership = std::bind_front(&Replica::GetMembership, this),
+           .is_replicating = std::bind_front(&Replica::IsReplicating, this),
+           .handle_confirmation = std::bind_front(&Replica::StartReplication, this)}) {}
 
 Task<absl::Status> Replica::AdoptMembership(v1::StoreGroup membership) {
   if (membership.epoch() <= membership_.epoch()) co_return absl::OkStatus();
@@ -140,7 +159,7 @@ void Replica::StartReplication() {
   const std::optional<size_t> held_slot = FindHeldSlot(membership_, node_name_);
   Assignment assignment{membership_, held_slot.value_or(membership_.candidate().slot()),
                         IsCandidate(membership_, node_name_)};
-  assignment.history = history_monitor_.GetHistory();
+  assignment.identity = identity_monitor_.GetIdentity();
   if (held_slot && IsCaughtUp()) {
     const Assignment& previous = replication_->GetAssignment();
     assignment.starts_caught_up = !previous.is_candidate && previous.slot == *held_slot;
@@ -156,11 +175,15 @@ Task<net::Message> Replica::HandleRequest(Role caller, v1::StoreRequest request,
   static prometheus::Counter& request_count =
       GetCounter("store_requests_total", "Requests of clients and peers");
   request_count.Increment();
-  absl::Status status = CheckHistory(request);
-  if (!status.ok() || request.has_describe_disk()) {
-    co_return co_await HandleWithoutHistory(std::move(request), std::move(status));
+  if (IsDiskOperation(request)) {
+    absl::StatusOr<v1::DiskState> disk = co_await RunDiskOperation(std::move(request));
+    v1::StoreResponse response = MakeResponse(disk.status());
+    if (disk.ok()) *response.mutable_disk() = *std::move(disk);
+    co_return net::Message{response.SerializeAsString()};
   }
-  history_monitor_.RaiseMajorityLossCount(request.history().majority_loss_count());
+  if (caller == Role::kCoordinator) identity_monitor_.ExpectRestoreEpoch(request.restore_epoch());
+  absl::Status status = CheckIdentity(request);
+  if (!status.ok()) co_return co_await HandleWithoutIdentity(std::move(request), std::move(status));
   if (request.has_membership()) status = co_await AdoptMembership(request.membership());
   const bool is_poll = caller == Role::kCoordinator && request.has_membership() &&
                        request.operation_case() == v1::StoreRequest::OPERATION_NOT_SET;
@@ -183,38 +206,72 @@ Task<net::Message> Replica::HandleRequest(Role caller, v1::StoreRequest request,
   co_return message;
 }
 
-absl::Status Replica::CheckHistory(const v1::StoreRequest& request) const {
-  if (const absl::Status& status = history_monitor_.GetStatus(); !status.ok()) {
+absl::Status Replica::CheckIdentity(const v1::StoreRequest& request) const {
+  if (const absl::Status& status = identity_monitor_.GetStatus(); !status.ok()) {
     return MakeError(ErrorCode::kUnavailable, std::string(status.message()));
   }
-  if (!request.has_history() || IsSameHistory(request.history(), history_monitor_.GetHistory())) {
+  const v1::DiskIdentity& identity = identity_monitor_.GetIdentity();
+  if ((!request.has_identity() || IsSameIdentity(request.identity(), identity)) &&
+      (request.restore_epoch() == 0 || request.restore_epoch() == identity.restore_epoch())) {
     return absl::OkStatus();
   }
-  return MakeError(ErrorCode::kUnavailable,
-                   fmt::format("the disk of {} has another history", node_name_));
+  return MakeError(
+      ErrorCode::kUnavailable,
+      fmt::format("the disk of {} is of another cluster, or from the other side of a restore",
+                  node_name_));
 }
 
-Task<net::Message> Replica::HandleWithoutHistory(v1::StoreRequest request, absl::Status status) {
-  v1::StoreResponse response;
-  response.mutable_incarnations()->Resize(kReplicaCount, 0);
-  net::Message message;
-  if (request.has_describe_disk()) {
-    *response.mutable_disk() = history_monitor_.DescribeDisk();
-    if (request.include_deleted_tenants() && status.ok()) {
-      response.mutable_disk()->mutable_deleted_tenants()->Add(deleted_tenants_.begin(),
-                                                              deleted_tenants_.end());
-    }
-    status = absl::OkStatus();
-  } else if (request.has_read() && !request.has_history()) {
-    // Content with the requested digest is right in any history, but a tombstone is not.
+Task<net::Message> Replica::HandleWithoutIdentity(v1::StoreRequest request, absl::Status status) {
+  if (request.has_read() && !request.has_identity()) {
+    // Content with the requested digest is right on any disk, but a tombstone is not.
     if (absl::StatusOr<net::Message> content = co_await store_.Read(request.read()); content.ok()) {
-      message = *std::move(content);
-      status = absl::OkStatus();
+      content->header = MakeResponse(absl::OkStatus()).SerializeAsString();
+      co_return *std::move(content);
     }
   }
-  if (!status.ok()) *response.mutable_error() = ToErrorProto(status);
-  message.header = response.SerializeAsString();
-  co_return message;
+  co_return net::Message{MakeResponse(status).SerializeAsString()};
+}
+
+Task<absl::StatusOr<v1::DiskState>> Replica::RunDiskOperation(v1::StoreRequest request) {
+  std::vector<DataDirectory> directories;
+  if (request.has_assign_identity()) {
+    KL_CO_RETURN_IF_ERROR(co_await identity_monitor_.Assign(request.assign_identity()));
+  } else if (!request.has_describe_disk()) {
+    KL_CO_ASSIGN_OR_RETURN(directories, co_await ListUnidentifiedData());
+  }
+  if (request.has_claim_directory()) {
+    KL_CO_RETURN_IF_ERROR(
+        co_await store_.Call([name = request.claim_directory()](LocalStore& store) {
+          return CheckSetAsideDirectoryExists(store.GetDirectory(), name);
+        }));
+  }
+  v1::DiskState disk = identity_monitor_.DescribeDisk();
+  for (const DataDirectory& directory : directories) {
+    if (directory.GetName() != request.claim_directory()) {
+      disk.add_unidentified_directories(directory.GetName());
+      continue;
+    }
+    const auto claim = [directory, id = disk.identity().cluster_id()](LocalStore& /*store*/) {
+      return ClaimDirectory(directory, id);
+    };
+    KL_CO_RETURN_IF_ERROR(co_await store_.Call(claim));
+    has_new_claim_ = true;
+  }
+  if (request.include_deleted_tenants() && identity_monitor_.GetStatus().ok()) {
+    disk.mutable_deleted_tenants()->Add(deleted_tenants_.begin(), deleted_tenants_.end());
+  }
+  co_return disk;
+}
+
+Task<absl::StatusOr<std::vector<DataDirectory>>> Replica::ListUnidentifiedData() {
+  const auto list_directories = [](LocalStore& store) {
+    return ListUnidentifiedDirectories(store.GetDirectory(), store.GetIdentity());
+  };
+  const bool has_tried_identification = has_tried_identification_;
+  KL_CO_ASSIGN_OR_RETURN(auto directories, co_await store_.Call(list_directories));
+  if (directories.empty() || has_tried_identification) co_return directories;
+  co_return MakeError(ErrorCode::kUnavailable,
+                      fmt::format("`{}` is not compared with the group yet", kSetAsideDirectory));
 }
 
 absl::Status Replica::CheckSlot(uint32_t slot) const {
@@ -329,8 +386,7 @@ Task<absl::Status> Replica::RunUntilFailure() {
   static prometheus::Gauge& writable_bytes =
       GetGauge("store_writable_bytes", "Free disk space that inputs, keys and results may use");
   while (true) {
-    if (history_monitor_.HasOtherHistory()) co_return history_monitor_.GetStatus();
-    was_caught_up_ |= IsCaughtUp();
+    if (identity_monitor_.MustSetDataAside()) co_return identity_monitor_.GetStatus();
     if (CountsTowardQuorum() && !store_.GetCatchUpPosition()) {
       store_.GetCatchUpPosition() = store_.GetIndex().GetLogHead();
     }
@@ -352,13 +408,17 @@ Task<absl::Status> Replica::RunUntilFailure() {
       unpurged_tenants_ = deleted_tenants_ = disk_report_->deleted_tenants;
       needs_identification_ = true;
     } else if (!replication_ && disk_report_->has_set_aside_data) {
-      const std::vector<std::string> tenants = history_monitor_.ListDeletedTenants();
+      const std::vector<std::string> tenants = identity_monitor_.ListDeletedTenants();
       if (!tenants.empty() && tenants != deleted_tenants_) {
         unpurged_tenants_ = deleted_tenants_ = tenants;
         needs_identification_ = true;
       }
     }
-    if (!disk_report_->has_set_aside_data || !history_monitor_.GetHistory().cluster_id().empty()) {
+    if (!is_purging_ && std::exchange(has_new_claim_, false)) unpurged_tenants_ = deleted_tenants_;
+    // Only an upgrade sets aside a disk that may be of the group itself.
+    if (!disk_report_->has_set_aside_data ||
+        (identity_monitor_.GetStatus().ok() &&
+         identity_monitor_.GetIdentity().legacy_ids().empty())) {
       store_.GetRecoverableContent() = {.is_complete = true};
       recovery_error_ = absl::OkStatus();
       next_recovery_time_ = TimePoint::max();
@@ -366,12 +426,12 @@ Task<absl::Status> Replica::RunUntilFailure() {
     if (IsRecoveryDue() && !std::exchange(is_purging_, true)) {
       purge_task_.Spawn(RecoverContent());
     }
-    if ((needs_identification_ || !unpurged_tenants_.empty()) &&
-        history_monitor_.GetStatus().ok() && !std::exchange(is_purging_, true)) {
+    if ((IsIdentificationDue() || !unpurged_tenants_.empty()) &&
+        identity_monitor_.GetStatus().ok() && !std::exchange(is_purging_, true)) {
       purge_task_.Spawn(PurgeTenants());
     }
     // A store without a slot follows no deletions. The holders have all that it has.
-    if (history_monitor_.GetStatus().ok() && HasLostSlot(membership_, node_name_) &&
+    if (identity_monitor_.GetStatus().ok() && HasLostSlot(membership_, node_name_) &&
         !disk_report_->has_quarantine) {
       KL_CO_ASSIGN_OR_RETURN(has_obsolete_objects_, co_await store_.Call([](LocalStore& store) {
         return store.HasData();
@@ -386,7 +446,7 @@ Task<absl::Status> Replica::RunUntilFailure() {
 
 Task<void> Replica::PurgeTenants() {
   for (Backoff backoff(runtime_, kPurgeBackoff);
-       needs_identification_ || !unpurged_tenants_.empty();) {
+       IsIdentificationDue() || !unpurged_tenants_.empty();) {
     // RunUntilFailure starts this again after the recovery.
     if (IsRecoveryDue()) break;
     const std::vector<std::string> tenants = unpurged_tenants_;
@@ -427,15 +487,13 @@ Task<void> Replica::RecoverContent() {
 }
 
 Task<absl::Status> Replica::RunIdentification() {
-  const v1::History& history = history_monitor_.GetHistory();
-  if (!std::exchange(needs_identification_, false) || !history.cluster_id().empty() ||
-      !disk_report_ || !disk_report_->has_set_aside_data) {
-    co_return absl::OkStatus();
-  }
-  std::vector<v1::StoreGroup> groups = configured_groups_;
-  groups.push_back(membership_);
-  const absl::Status status = co_await IdentifySetAsideData(runtime_, store_, history,
-                                                            std::move(groups), membership_.index());
+  if (!IsIdentificationDue()) co_return absl::OkStatus();
+  needs_identification_ = false;
+  const absl::Status status =
+      co_await IdentifySetAsideData(runtime_, store_, identity_monitor_.GetIdentity(), membership_);
+  has_tried_identification_ = true;
+  // Tenants may have been deleted before the stamp.
+  has_new_claim_ |= status.ok() && disk_report_->has_set_aside_data;
   if (!status.ok()) needs_identification_ = true;
   co_return status;
 }
@@ -445,9 +503,9 @@ void Replica::FillStatus(v1::NodeStatus& status) const {
     ReportProblem(status, fmt::format("the disk has not completed a write for {:.0f} s",
                                       ToSeconds(store_.GetOldestWriteAge())));
   }
-  if (const absl::Status& history = history_monitor_.GetStatus(); !history.ok()) {
+  if (const absl::Status& problem = identity_monitor_.GetProblem(); !problem.ok()) {
     status.set_is_spare(!FindHeldSlot(membership_, node_name_));
-    return ReportProblem(status, std::string(history.message()));
+    return ReportProblem(status, std::string(problem.message()));
   }
   if (!replication_) {
     status.set_is_spare(true);
@@ -470,11 +528,6 @@ void Replica::FillStatus(v1::NodeStatus& status) const {
     ReportProblem(status, fmt::format("catching up with slot {}{}{}", follower.GetPeerSlot(),
                                       progress.last_error.ok() ? "" : ": ",
                                       std::string(progress.last_error.message())));
-  }
-  // After a crash, the loss of another disk would still count as a majority loss.
-  if (HasAllContent() && !assignment.is_candidate && history_monitor_.GetHistory().is_refilling() &&
-      !(disk_report_ && disk_report_->is_full)) {
-    ReportProblem(status, "recording the end of the catch-up");
   }
   status.set_lacks_objects(replication_->GetRepairer().LacksObjects());
   if (!status.serving() || !disk_report_) return;

@@ -6,15 +6,15 @@
 
 #include "keylease/v1/node.pb.h"
 #include "net/identity.h"
-#include "store/replica/history_monitor.h"
+#include "store/replica/identity_monitor.h"
 #include "store/replica/replication.h"
 
 namespace keylease::store {
 
 // A replica cannot know whether its disk is old, and a write may be on either peer, so it serves
 // only after it has caught up with both. Until then it applies writes and responds to requests, but
-// marks its responses so that they count toward no quorum. Before that, a peer must confirm the
-// history of its disk. Until then it only returns content by its digest. Not thread-safe.
+// marks its responses so that they count toward no quorum. Before that, the identity of its
+// disk must be confirmed. Until then it only returns content by its digest. Not thread-safe.
 class Replica {
  public:
   // `membership` is the one on the disk, or else `topology`.
@@ -36,12 +36,16 @@ class Replica {
   // Has no effect unless `membership` is later than the present one.
   Task<absl::Status> AdoptMembership(v1::StoreGroup membership);
   void StartReplication();
-  // Runs until `unpurged_tenants_` is empty and `needs_identification_` is false.
+  // Runs until `unpurged_tenants_` is empty and no identification is due.
   Task<void> PurgeTenants();
   // Calls RecoverSetAsideContent, and sets `next_recovery_time_`.
   Task<void> RecoverContent();
   bool IsRecoveryDue() const { return IsCaughtUp() && runtime_.GetTime() >= next_recovery_time_; }
-  // Calls IdentifySetAsideData if `needs_identification_`.
+  // A disk that is not stamped yet has no cluster identifier to give to set-aside data.
+  bool IsIdentificationDue() const {
+    return needs_identification_ && identity_monitor_.GetIdentity().restore_epoch() != 0;
+  }
+  // Calls IdentifySetAsideData if that is due.
   Task<absl::Status> RunIdentification();
   bool IsCaughtUp() const { return replication_ && replication_->IsCaughtUp(); }
   bool HasAllContent() const { return IsCaughtUp() && !replication_->GetRepairer().LacksObjects(); }
@@ -49,9 +53,12 @@ class Replica {
   bool IsReplicating() const;
   bool CountsTowardQuorum() const;
   bool IsDiskStalled() const;
-  absl::Status CheckHistory(const v1::StoreRequest& request) const;
-  // Responds to a request that failed CheckHistory with `status`, or that describes the disk.
-  Task<net::Message> HandleWithoutHistory(v1::StoreRequest request, absl::Status status);
+  absl::Status CheckIdentity(const v1::StoreRequest& request) const;
+  // Responds to a request that failed CheckIdentity with `status`.
+  Task<net::Message> HandleWithoutIdentity(v1::StoreRequest request, absl::Status status);
+  // For the operations that depend neither on the slot nor on the identity.
+  Task<absl::StatusOr<v1::DiskState>> RunDiskOperation(v1::StoreRequest request);
+  Task<absl::StatusOr<std::vector<DataDirectory>>> ListUnidentifiedData();
   absl::Status CheckSlot(uint32_t slot) const;
   // Returns the response's payload.
   Task<absl::StatusOr<net::Message>> RunOperation(v1::StoreRequest request, Buffer payload,
@@ -68,26 +75,27 @@ class Replica {
 
   Runtime& runtime_;
   const std::string node_name_;
-  const std::vector<v1::StoreGroup> configured_groups_;
   const StoreOptions options_;
   AsyncStore store_;
   // Absent before the first maintenance.
   std::optional<DiskReport> disk_report_;
   v1::StoreGroup membership_;
   Semaphore membership_lock_;
-  bool was_caught_up_ = false;
   bool has_obsolete_objects_ = false;
-  // Null on a spare, and until the history is confirmed.
+  // Null on a spare, and until the identity is confirmed.
   std::unique_ptr<Replication> replication_;
   // By slot, created at first use. Calls in flight keep those of an earlier membership.
   std::array<std::shared_ptr<ReplicaChannel>, kReplicaCount> forwarding_channels_;
-  HistoryMonitor history_monitor_;
+  IdentityMonitor identity_monitor_;
   // From the tombstones, or on a spare with set-aside data from the other stores.
   std::vector<std::string> deleted_tenants_;
   std::vector<std::string> unpurged_tenants_;
   // True at the start, while the group may still have the objects that it shares with set-aside
   // data, and after each deletion of a tenant, because a restore may have followed the start.
   bool needs_identification_ = true;
+  bool has_tried_identification_ = false;
+  // The deleted tenants must be erased from a directory that was claimed.
+  bool has_new_claim_ = false;
   // TimePoint::max() once the set-aside data has nothing more to supply.
   TimePoint next_recovery_time_ = TimePoint::min();
   // The consecutive calls of RecoverSetAsideContent that need a retry.

@@ -14,9 +14,9 @@ class Replication {
   Replication(Runtime& runtime, AsyncStore& store, const Assignment& assignment,
               const StoreOptions& options)
       : peers_{Peer(runtime, assignment.group, (assignment.slot + 1) % kReplicaCount,
-                    assignment.history),
+                    assignment.identity),
                Peer(runtime, assignment.group, (assignment.slot + 2) % kReplicaCount,
-                    assignment.history)},
+                    assignment.identity)},
         repairer_(runtime, store, peers_, options, assignment.is_candidate),
         context_{runtime, store, repairer_, assignment, options},
         followers_{PeerFollower(context_, peers_[0]), PeerFollower(context_, peers_[1])} {}

@@ -1,11 +1,7 @@
 #include "store/replica/set_aside_identification.h"
 
-#include "base/format_version.h"
-#include "base/history.h"
-#include "keylease/v1/backup.pb.h"
 #include "store/client/quorum_store.h"
 #include "store/disk/set_aside_erasure.h"
-#include "tenancy/object_names.h"
 
 namespace keylease::store {
 namespace {
@@ -23,46 +19,29 @@ Task<absl::StatusOr<bool>> HasAnyObject(ObjectStore& stores, uint32_t group,
   co_return false;
 }
 
-// Whether a restore has read a backup of `history`, or has filled its disks.
-Task<absl::StatusOr<bool>> IsRestoredHistory(ObjectStore& stores, const v1::History& history) {
-  KL_CO_ASSIGN_OR_RETURN(const std::vector<Object> objects,
-                         co_await stores.List(/*group=*/0, {.prefix = std::string(kRestoreRoot)}));
-  const auto is_same = [&](const v1::GroupHistory& group) {
-    return IsSameHistory(group.history(), history);
-  };
-  for (const Object& object : objects) {
-    KL_CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await stores.Get(object.reference));
-    KL_CO_ASSIGN_OR_RETURN(const auto record,
-                           ParseVersioned<v1::RestoreRecord, kRestoreRecordVersion>(
-                               "restore record", bytes.GetView()));
-    if (std::ranges::any_of(record.backup_group_histories(), is_same) ||
-        std::ranges::any_of(record.group_histories(), is_same)) {
-      co_return true;
-    }
-  }
-  co_return false;
-}
-
 }  // namespace
 
-Task<absl::Status> IdentifySetAsideData(Runtime& runtime, AsyncStore& store, v1::History history,
-                                        std::vector<v1::StoreGroup> groups, uint32_t group_index) {
-  const auto list_data = [history](LocalStore& local) {
-    return ListUnidentifiedData(local.GetDirectory(), history,
-                                local.GetIndex().GetLogHead().incarnation());
+Task<absl::Status> IdentifySetAsideData(Runtime& runtime, AsyncStore& store,
+                                        v1::DiskIdentity identity, v1::StoreGroup group) {
+  const auto list_directories = [identity](LocalStore& local) {
+    return ListUnidentifiedDirectories(local.GetDirectory(), identity);
   };
-  KL_CO_ASSIGN_OR_RETURN(const auto unidentified_data, co_await store.Call(list_data));
+  KL_CO_ASSIGN_OR_RETURN(const auto directories, co_await store.Call(list_directories));
   const std::unique_ptr<ObjectStore> stores = CreateQuorumStore(runtime);
-  stores->SetGroups(groups);
-  for (const UnidentifiedData& data : unidentified_data) {
-    KL_CO_ASSIGN_OR_RETURN(bool is_related,
-                           co_await HasAnyObject(*stores, group_index, data.sample_objects));
-    if (!is_related) {
-      KL_CO_ASSIGN_OR_RETURN(is_related, co_await IsRestoredHistory(*stores, data.history));
-    }
+  group.set_restore_epoch(identity.restore_epoch());
+  stores->SetGroups({group});
+  for (const DataDirectory& directory : directories) {
+    const auto sample_objects = [directory](LocalStore& local) {
+      return SampleObjects(directory, local.GetIndex().GetLogHead().incarnation());
+    };
+    const std::vector<v1::StoredObject> objects = co_await store.Call(sample_objects);
+    KL_CO_ASSIGN_OR_RETURN(const bool is_related,
+                           co_await HasAnyObject(*stores, group.index(), objects));
     if (!is_related) continue;
-    KL_CO_RETURN_IF_ERROR(co_await store.Call(
-        [data, history](LocalStore& /*local*/) { return RecordRelatedHistory(data, history); }));
+    const auto claim = [directory, cluster_id = identity.cluster_id()](LocalStore& /*local*/) {
+      return ClaimDirectory(directory, cluster_id);
+    };
+    KL_CO_RETURN_IF_ERROR(co_await store.Call(claim));
   }
   co_return absl::OkStatus();
 }

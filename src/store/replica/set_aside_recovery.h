@@ -6,7 +6,7 @@
 namespace keylease::store {
 
 // Fills each entry without content from a set-aside object with its name and digest. It adds no
-// name and no tombstone, so the data may be of any history. A failure in one directory does not
+// name and no tombstone, so the data may have any identity. A failure in one directory does not
 // stop the rest. It must not overlap a purge of set-aside data.
 //
 // Sets `objects_by_name` of the store's RecoverableContent. Fails if a retry may find further

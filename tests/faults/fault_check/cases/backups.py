@@ -33,13 +33,19 @@ def restore_backup(testbed: Testbed) -> None:
     if not administration.backup_directory.exists():
         return
     gateways = cluster.select_nodes("gateway")
+    old_store = testbed.generator.choice(STORES)
     with cluster.kill_nodes(gateways):
         with cluster.kill_nodes([name for name in cluster.node_names if name not in gateways]):
             cluster.log.append_event("empty_cluster")
+            cluster.disks[old_store].save_snapshot()
             for disk in cluster.disks.values():
                 disk.delete_files()
         cluster.run_operator_command("restore", "--input", administration.backup_directory)
     cluster.run_operator_command("init")
+    # Its tombstones and later jobs must reach neither its peers nor a tenant.
+    with cluster.kill_nodes([old_store]):
+        cluster.disks[old_store].restore_snapshot()
+    cluster.wait_until_serving()
     administration.repeat_removal_checks(is_restored=True)
     administration.record_audit_log("audit_log")
     testbed.load.audit_restored_jobs()

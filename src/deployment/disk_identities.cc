@@ -1,0 +1,152 @@
+#include "deployment/disk_identities.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "absl/strings/str_split.h"
+#include "base/digest.h"
+#include "base/history.h"
+#include "base/identifiers.h"
+#include "base/status.h"
+#include "deployment/store_connection.h"
+#include "runtime/blocking.h"
+#include "store/client/identity_assignment.h"
+
+namespace keylease::deployment {
+namespace {
+
+constexpr std::chrono::milliseconds kRetryInterval{50};
+
+// Runs the task that `make_task(runtime)` returns, as the operator, once `stores` respond. Repeats
+// it while its error is retryable.
+template <typename Value, typename MakeTask>
+absl::StatusOr<Value> RunAsOperator(const ClusterClient& cluster,
+                                    const std::vector<v1::NodeDescription>& stores,
+                                    std::chrono::seconds timeout, MakeTask make_task) {
+  KL_RETURN_IF_ERROR(cluster.WaitUntilResponding(stores, timeout));
+  KL_ASSIGN_OR_RETURN(const auto connection,
+                      StoreConnection::Open(cluster.GetDirectory().GetOperatorTlsFiles(), {}));
+  Runtime& runtime = connection->GetRuntime();
+  for (const auto deadline = std::chrono::steady_clock::now() + timeout;;) {
+    absl::StatusOr<Value> value = RunOnLoop(runtime, make_task(runtime));
+    if (!IsRetryable(value.status()) || std::chrono::steady_clock::now() >= deadline) return value;
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+absl::StatusOr<store::ClusterDisks> FetchAllDisks(const ClusterClient& cluster,
+                                                  std::chrono::seconds timeout) {
+  const std::vector<v1::NodeDescription> stores = cluster.GetDirectory().GetNodes(Role::kStore);
+  return RunAsOperator<store::ClusterDisks>(cluster, stores, timeout, [&](Runtime& runtime) {
+    return store::FetchDisks(runtime, stores);
+  });
+}
+
+absl::StatusOr<v1::DiskState> CallDisk(const ClusterClient& cluster,
+                                       const v1::NodeDescription& node,
+                                       const v1::StoreRequest& request,
+                                       std::chrono::seconds timeout) {
+  return RunAsOperator<v1::DiskState>(cluster, {node}, timeout, [&](Runtime& runtime) {
+    return store::CallDisk(runtime, node, request);
+  });
+}
+
+absl::Status ClaimDirectory(const ClusterClient& cluster, const std::string& name,
+                            std::chrono::seconds timeout) {
+  const std::vector<std::string> parts = absl::StrSplit(name, '/', absl::SkipEmpty());
+  const auto node = cluster.GetDirectory().FindNode(parts.empty() ? "" : parts.front());
+  if (parts.size() != 3 || parts[1] != kSetAsideDirectory || !node.ok() ||
+      node->role() != GetRoleName(Role::kStore)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("{} does not have the form STORE/{}/NNNNNN", QuoteText(name),
+                                 kSetAsideDirectory));
+  }
+  v1::StoreRequest request;
+  request.set_claim_directory(parts[2]);
+  return CallDisk(cluster, *node, request, timeout).status();
+}
+
+}  // namespace
+
+absl::StatusOr<uint64_t> AssignDiskIdentities(const ClusterClient& cluster,
+                                              const std::vector<v1::StoreGroup>& registered_groups,
+                                              bool includes_new_groups,
+                                              std::chrono::seconds timeout) {
+  const ClusterDirectory& directory = cluster.GetDirectory();
+  store::AssignmentOptions options{.stores = directory.GetNodes(Role::kStore),
+                                   .registered_groups = registered_groups,
+                                   .configured_cluster_id = directory.GetClusterId(),
+                                   .timeout = timeout};
+  std::erase_if(options.stores, [&](const v1::NodeDescription& node) {
+    return !includes_new_groups && node.store_group() >= registered_groups.size();
+  });
+  options.new_identity.set_cluster_id(directory.GetDiskClusterId());
+  options.new_identity.set_restore_epoch(GenerateNonzeroNumber());
+  options.new_identity.set_issue_unix_ms(GetUnixMilliseconds());
+  return RunAsOperator<uint64_t>(cluster, options.stores, timeout, [&](Runtime& runtime) {
+    return store::AssignIdentities(runtime, options);
+  });
+}
+
+absl::Status CheckRestoreEpochRecorded(const v1::StoreGroup& group) {
+  if (group.restore_epoch() != 0) return absl::OkStatus();
+  return MakeError(ErrorCode::kDiskFull,
+                   "a store's disk of an earlier release has no space for its identity; free some");
+}
+
+absl::StatusOr<uint64_t> AssignRestoreIdentity(const ClusterClient& cluster,
+                                               std::chrono::seconds timeout) {
+  const ClusterDirectory& directory = cluster.GetDirectory();
+  KL_ASSIGN_OR_RETURN(const store::ClusterDisks disks, FetchAllDisks(cluster, timeout));
+  uint64_t restore_epoch = directory.ReadPendingRestoreEpoch();
+  const auto has_epoch = [&](const auto& entry) {
+    return !store::CollectIdentity(entry.second, restore_epoch).cluster_id().empty();
+  };
+  if (restore_epoch == 0 || std::ranges::none_of(disks, has_epoch)) {
+    restore_epoch = GenerateNonzeroNumber();
+  }
+  std::vector<v1::StoreGroup> groups = cluster.GetConfiguredStoreGroups();
+  for (v1::StoreGroup& group : groups) {
+    group.set_restore_epoch(restore_epoch);
+    const store::DiskStates& states = disks.at(group.index());
+    const auto others =
+        store::ListOtherHolders(states, store::CollectIdentity(states, restore_epoch), group);
+    if (others.size() <= 1) continue;
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     fmt::format("store group {} is not empty ({}). Move the stores' data "
+                                 "directories away first",
+                                 group.index(), DescribeHistories(others)));
+  }
+  KL_RETURN_IF_ERROR(directory.WritePendingRestoreEpoch(restore_epoch));
+  return AssignDiskIdentities(cluster, groups, /*includes_new_groups=*/false, timeout);
+}
+
+absl::StatusOr<bool> HasDiskIdentities(const ClusterClient& cluster, std::chrono::seconds timeout) {
+  KL_ASSIGN_OR_RETURN(const store::ClusterDisks disks, FetchAllDisks(cluster, timeout));
+  return std::ranges::all_of(disks, [](const auto& group) {
+    return std::ranges::any_of(group.second,
+                               [](const auto& entry) { return entry.second.has_identity(); });
+  });
+}
+
+absl::StatusOr<std::vector<std::string>> ClaimSetAsideDirectories(
+    const ClusterClient& cluster, const std::vector<std::string>& claimed_names,
+    std::chrono::seconds timeout) {
+  for (const std::string& name : claimed_names) {
+    KL_RETURN_IF_ERROR(ClaimDirectory(cluster, name, timeout));
+  }
+  v1::StoreRequest request;
+  request.set_list_unidentified_directories(true);
+  std::vector<std::string> names;
+  for (const v1::NodeDescription& node : cluster.GetDirectory().GetNodes(Role::kStore)) {
+    KL_ASSIGN_OR_RETURN(const v1::DiskState disk, CallDisk(cluster, node, request, timeout));
+    for (const std::string& name : disk.unidentified_directories()) {
+      names.push_back(fmt::format("{}/{}/{}", node.name(), kSetAsideDirectory, name));
+    }
+  }
+  return names;
+}
+
+}  // namespace keylease::deployment

@@ -124,6 +124,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 
 ## Checks and reviews
 
+- [ci-time](decisions/ci-time.md): parallel phases, shared caches and one limit on jobs
 The reviews were done by models.
 
 - [fault-check](decisions/fault-check.md): testing the promises under injected faults

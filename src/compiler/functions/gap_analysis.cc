@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kMaxListSize = size_t{1} << 20;
 // A larger lattice may have many points that the scalar cannot take.
 constexpr double kMaxPreferredStepCount = 4096;
+constexpr double kSufficientGapShare = 0.499;
 constexpr int kMaxRecursionDepth = 64;
 constexpr uint64_t kWorkPerValue = 100;
 constexpr double kRelativeRoundingError = 0x1p-51;
@@ -252,10 +253,17 @@ std::optional<double> FindRoundingGap(const FusedCircuit& fused, ScalarId id, do
   double gap = resolution * (0.5 - (multiples + Interval::FromPoint(-first)).GetMagnitude());
   const Lattice offsets{-(last + 0.5) * resolution, resolution, last - first + 1,
                         kRelativeRoundingError * (std::abs(last) + 1) * resolution};
-  const std::optional<Neighbors> neighbors = FindNeighbors(fused, id, offsets, 0);
-  if (neighbors && !neighbors->tie_magnitude) {
-    gap = std::max(gap, std::min(-neighbors->below, neighbors->above) - neighbors->deviation);
+  const auto widen_gap = [&gap](const Neighbors& neighbors) {
+    if (neighbors.tie_magnitude) return;
+    gap = std::max(gap, std::min(-neighbors.below, neighbors.above) - neighbors.deviation);
+  };
+  const std::optional<Lattice>& lattice = fused.graph.GetScalars()[id].values.lattice;
+  if (const auto sums = lattice ? AddLattices(*lattice, offsets) : std::nullopt) {
+    widen_gap(FindLatticeNeighbors(*sums, 0));
   }
+  // No gap exceeds half of the resolution, so a sum of multiples needs no enumeration.
+  if (gap >= kSufficientGapShare * resolution) return gap;
+  if (const auto neighbors = FindNeighbors(fused, id, offsets, 0)) widen_gap(*neighbors);
   return gap > 0 ? std::optional(gap) : std::nullopt;
 }
 

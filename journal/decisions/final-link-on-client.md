@@ -41,3 +41,27 @@ Death within 30 days on flchain: 9 features, `max_error` 0.01, one worker. Times
 | Sum of the probabilities, expected 49.94 | 54.57 | 49.95 |
 
 The sum on the server was 46.2 before results were clamped at 0. This gain changes the work, so the benchmark's circuits keep their sigmoids on the workers.
+
+## Isotonic calibration
+
+An isotonic function of flchain's scores has ramps between adjacent patients, so no polynomial follows it. The operation `interpolate` is one more step of a link, with its
+steepest slope as L. The workers' dot product then needs more bits, and 2 MB of keys instead of 49 kB. The largest error on 256 patients was 4.6e-5 at `max_error` 0.01, because L is pessimistic nearly everywhere.
+On the workers it becomes one `relu` per knot, which suits a few gentle ramps.
+
+`CalibratedClassifierCV` averages its folds by default. Each further term of such a sum becomes a further output of the plan, with `is_link_operand`, which the client adds and then removes.
+Scaling each of n terms by n L keeps one `max_error` for all outputs. Three or more classes would also need a normalization, and are refused.
+
+## A subgroup's mean
+
+The mean creatinine of patients over 65 is a sum over `maximum(count, 10)`, with up to 10,000 records.
+
+| Where | Calculated need at `max_error` 0.01 | Verdict |
+|---|---|---|
+| Workers | The verifier takes the sum, up to 200,000, as independent of the count. So 1/count needs an error of 5e-8, the count 5e-6, and each record's comparison 5e-10. That is about the bound of one rescale at a scale of 2^50 | Refused |
+| Workers, knowing that sum <= 20 count | Both the approximation and the noise analysis would need relative errors, and the inverse a degree in the thousands | Not built |
+| Client, with an approximate count | The same 5e-6 for the count | Not built |
+| Client, with the count rounded exactly | 0.5 for the count, and 0.1 for the sum | Chosen: 205 MB of keys, an error of 3.8e-5, and one job of 10.9 s on a busy machine |
+
+A circuit that does not ask for the link should run as written. This one would not run at all, so the division moves as a last resort, like the clamp of a rounded output.
+It shows the sum and the count to the holder of the secret, who could decrypt the records themselves. With `publish` or private weights that argument fails, and the circuit stays refused.
+The cost is one failed search before each compilation; `link="client"` skips it.

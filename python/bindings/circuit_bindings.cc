@@ -31,6 +31,9 @@ std::vector<ValueLayout> DescribeValues(
     const BoundPlan& owner, const google::protobuf::RepeatedPtrField<PlanValue>& values) {
   std::vector<ValueLayout> layouts;
   for (const PlanValue& value : values) {
+    if constexpr (std::is_same_v<PlanValue, v1::PlanOutput>) {
+      if (value.is_link_operand()) break;
+    }
     layouts.push_back({value.name(),
                        value.length(),
                        value.is_complex(),

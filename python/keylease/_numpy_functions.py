@@ -113,6 +113,14 @@ def _diff(a: Value, n: int = 1, axis: int = -1) -> Value:
     return a.convolve([(-1) ** (n - k) * math.comb(n, k) for k in range(n + 1)])
 
 
+def _interp(x: Value, xp: Any, fp: Any) -> Value:
+    knots, values = (
+        np.atleast_1d(convert_constant(points, name).align()).tolist()
+        for points, name in ((xp, "xp"), (fp, "fp"))
+    )
+    return map_elements("interpolate", x, knots=knots, values=values)
+
+
 def _cumsum(a: Value, axis: int | None = None) -> Value:
     _check_axis(axis)
     return Value(replace(map_elements("cumulative_sum", a).node, is_scalar=False))
@@ -201,6 +209,7 @@ ARRAY_FUNCTIONS |= {
     np.digitize: _digitize,
     np.dot: _dispatch("__matmul__", "__rmatmul__"),
     np.hstack: concatenate,
+    np.interp: _interp,
     np.max: lambda a: _reduce(_maximum, a),
     np.mean: Value.mean,
     np.min: lambda a: _reduce(_minimum, a),

@@ -23,6 +23,7 @@ from keylease._conversion.model_input import ModelInput
 from keylease._conversion.native_boosters import adapt_booster
 from keylease._conversion.samples import arrange_samples, make_records, make_similar_records
 from keylease._conversion.sklearn_models import Method, convert_model, get_class_name, get_delegate
+from keylease._conversion.statsmodels_results import StatsmodelsEstimator, is_statsmodels_object
 from keylease._conversion.step_input import StepInput
 from keylease._numbers import Floats, is_instance_of
 from keylease._records import Records, check_positional_labels
@@ -70,6 +71,8 @@ def convert_sklearn(
             decryption, which is faster, and shows the scores to the holder of the secret.
     """
     model = adapt_booster(model)
+    if is_statsmodels_object(model):
+        model = StatsmodelsEstimator(model, logits=logits)
     column_count, names = _describe_columns(model)
     is_positional = names is None
     if names is None and (names := find_sample_names(samples, column_count)):
@@ -245,8 +248,13 @@ def _describe_columns(model: Any) -> tuple[int, Sequence[str] | None]:
     for _, step in getattr(model, "steps", ()):
         if step is not None and step != "passthrough":
             return _describe_columns(step)
+    if not get_class_name(model):
+        raise InvalidCircuitError(
+            f"cannot convert {type(model).__name__} of module {type(model).__module__}, which is "
+            "no estimator that docs/models.md lists, or is not fitted"
+        )
     raise InvalidCircuitError(
-        f"the {type(model).__name__} is not fitted, or is no estimator; call its fit method first"
+        f"the {type(model).__name__} is not fitted; call its fit method first"
     )
 
 

@@ -259,7 +259,7 @@ def test_logits_of_a_network_precede_its_softmax():
         (make_pipeline(PCA(), tree.DecisionTreeRegressor()), "DecisionTreeRegressor after a step"),
         (svm.SVC(), "kernel='rbf'"),
         (ensemble.AdaBoostRegressor(Ridge()), "AdaBoostRegressor of Ridge"),
-        (CalibratedClassifierCV(method="isotonic", cv=2), "isotonic"),
+        (CalibratedClassifierCV(method="temperature", cv=2), "temperature"),
     ],
 )
 def test_unsupported_step_is_refused_by_name(model, message):

@@ -499,6 +499,23 @@ std::optional<CircuitCompiler::Attempt> CircuitCompiler::CompileWithClientClamps
   return plan;
 }
 
+// The secret's holder then decrypts the dividend and the count. It could decrypt their records too,
+// so they tell it nothing new unless the weights are private.
+std::optional<CircuitCompiler::Attempt> CircuitCompiler::CompileWithClientDivision(
+    uint64_t record_count) {
+  if (!division_compiler_) {
+    if (!circuit_.IsPerBatch() || !HasFinalDivision(circuit_) || options_.has_private_weights ||
+        circuit_.max_published_outputs > 0) {
+      return std::nullopt;
+    }
+    Circuit circuit = circuit_;
+    circuit.has_client_division = true;
+    division_compiler_ = std::make_unique<CircuitCompiler>(circuit, choice_, options_);
+  }
+  if (division_compiler_->circuit_.outputs.size() == circuit_.outputs.size()) return std::nullopt;
+  return division_compiler_->CompilePlan(record_count);
+}
+
 // An interruption exhausts the budgets, which may give a refusal or a worse plan.
 absl::StatusOr<v1::Plan> CircuitCompiler::CompilePlan(uint64_t record_count) {
   KL_RETURN_IF_ERROR(options_.CheckInterruption());
@@ -517,8 +534,9 @@ CircuitCompiler::Attempt CircuitCompiler::FindPlan(uint64_t record_count) {
     if (auto free_plan = FindCoveredFreePlan(batch_class)) plan = *std::move(free_plan);
   }
   if (HasErrorCode(plan.status(), ErrorCode::kInvalidCircuit)) {
-    // The client then decrypts the unclamped value, so only bootstraps come later.
+    // The client then decrypts more than the result, so only bootstraps come later.
     if (auto clamped = CompileWithClientClamps(record_count)) return *std::move(clamped);
+    if (auto divided = CompileWithClientDivision(record_count)) return *std::move(divided);
     if (!choice_.GetFixed() && (depends_on_parameters_ || HasFunctions(circuit_))) {
       plan = CompileWithBootstraps(batch_class, plan.status());
     }

@@ -35,6 +35,8 @@ class CircuitCompiler {
   std::optional<v1::Plan> FindCoveredFreePlan(uint64_t batch_class);
   // The plan whose client applies the clamps of rounded outputs. No value if there are none.
   std::optional<Attempt> CompileWithClientClamps(uint64_t record_count);
+  // The plan whose client does the last division of a statistic. No value if there is none.
+  std::optional<Attempt> CompileWithClientDivision(uint64_t record_count);
   bool UsesBootstraps(const ckks::ParameterChoice& choice) const;
   bool HasOnlyChainKeys() const;
   // With any keys, or with only the available ones.
@@ -99,6 +101,8 @@ class CircuitCompiler {
   // From RemoveOutputClamps, once they are needed.
   std::optional<UnclampedCircuit> unclamped_;
   std::unique_ptr<CircuitCompiler> unclamped_compiler_;
+  // Of the same circuit with `has_client_division`, once it is needed.
+  std::unique_ptr<CircuitCompiler> division_compiler_;
   // By parameter digest, and by whether the batch size is known.
   std::map<std::pair<std::string, bool>, Attempt> segment_attempts_;
   // Whether the circuit is from SplitIntoColumns or SplitIntoSegments.

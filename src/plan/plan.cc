@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 #include <utility>
 
 #include "base/digest.h"
@@ -61,13 +62,23 @@ bool HasValidClamp(const v1::PlanOutput& output) {
          (output.clamp_minimum().empty() || output.clamp_minimum_size() == output.minimum_size());
 }
 
-bool HasValidLink(const v1::PlanOutput& output) {
+bool HasValidLink(const v1::Plan& plan, const v1::PlanOutput& output) {
   const v1::OutputLink& link = output.link();
-  const auto is_known = [](const v1::OutputLink::Step& step) {
-    return v1::OutputLink::Function_IsValid(step.function());
+  const auto is_valid_step = [](const v1::OutputLink::Step& step) {
+    return v1::OutputLink::Function_IsValid(step.function()) &&
+           step.knots_size() == step.values_size() &&
+           step.knots().empty() != (step.function() == v1::OutputLink::FUNCTION_INTERPOLATE);
   };
-  return !output.has_link() || (link.scale() > 0 && link.minimum() <= link.maximum() &&
-                                std::ranges::all_of(link.steps(), is_known));
+  const auto is_valid_operand = [&](uint32_t index) {
+    return std::cmp_less(index, plan.outputs_size()) && plan.outputs(index).is_link_operand() &&
+           (plan.outputs(index).minimum_size() == output.minimum_size() ||
+            plan.outputs(index).minimum_size() == 1);
+  };
+  return !output.has_link() ||
+         (link.scale() > 0 && link.minimum() <= link.maximum() &&
+          std::ranges::all_of(link.steps(), is_valid_step) &&
+          std::ranges::all_of(link.addend_outputs(), is_valid_operand) &&
+          (!link.has_divisor_output() || is_valid_operand(link.divisor_output())));
 }
 
 // Whether the client can preprocess a record within the plan's arrays.
@@ -77,6 +88,7 @@ bool HasValidPreprocessing(const v1::PlanInput& input) {
     if (std::cmp_greater_equal(element.column_index(), columns.size())) return false;
     const int category_count = columns[element.column_index()].categories_size();
     const auto is_category = [&](double value) { return value >= 0 && value < category_count; };
+    if (element.has_spline()) return !element.spline().knots().empty();
     const auto& values = element.encoding().values();
     return values.size() == element.encoding().codes_size() &&
            (category_count == 0 || std::ranges::all_of(values, is_category));
@@ -130,7 +142,8 @@ bool HasValidLayout(const v1::Plan& plan) {
          std::ranges::all_of(plan.inputs(), HasValidPreprocessing) &&
          std::ranges::all_of(plan.outputs(), HasValidColumns<v1::PlanOutput>) &&
          std::ranges::all_of(plan.outputs(), HasValidClamp) &&
-         std::ranges::all_of(plan.outputs(), HasValidLink) &&
+         std::ranges::all_of(plan.outputs(), std::bind_front(HasValidLink, std::cref(plan))) &&
+         std::ranges::is_sorted(plan.outputs(), {}, &v1::PlanOutput::is_link_operand) &&
          std::ranges::all_of(ListBlocks(plan.inputs()), is_valid_input) &&
          std::ranges::all_of(ListBlocks(plan.outputs()), is_valid_output);
 }
@@ -225,11 +238,14 @@ uint64_t GetBatchClass(uint64_t record_count) {
 
 uint32_t GetOldestFormatVersion(const v1::Plan& plan) {
   if (plan.extra_known_answer_count() > 0) return 5;
-  const auto has_constraint = [](const v1::PlanInput& input) {
-    return !input.shape().empty() || std::ranges::any_of(input.preprocessing().columns(),
-                                                         &v1::Preprocessing::Column::has_minimum);
+  const auto needs_version_5 = [](const v1::PlanInput& input) {
+    return !input.shape().empty() ||
+           std::ranges::any_of(input.preprocessing().elements(),
+                               &v1::Preprocessing::Element::has_spline) ||
+           std::ranges::any_of(input.preprocessing().columns(),
+                               &v1::Preprocessing::Column::has_minimum);
   };
-  if (std::ranges::any_of(plan.inputs(), has_constraint) ||
+  if (std::ranges::any_of(plan.inputs(), needs_version_5) ||
       std::ranges::any_of(plan.outputs(), &v1::PlanOutput::has_link)) {
     return 5;
   }

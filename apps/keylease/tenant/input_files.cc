@@ -159,7 +159,7 @@ std::vector<double> FindMaxMagnitudes(const v1::PlanInput& input) {
     double magnitude = std::max(-input.minimum(index), input.maximum(index));
     if (input.has_preprocessing()) {
       const v1::Preprocessing::Element& element = input.preprocessing().elements(index);
-      if (element.has_ranking() || element.has_encoding()) continue;
+      if (element.step_case() != v1::Preprocessing::Element::STEP_NOT_SET) continue;
       column_index = element.column_index();
       magnitude = std::max(magnitude, std::abs(element.missing_marker()));
       for (const v1::Preprocessing::Interval& interval : element.intervals()) {

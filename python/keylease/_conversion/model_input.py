@@ -13,6 +13,9 @@ from keylease._numbers import Floats, describe_common_dtype, get_numpy_dtype
 from keylease.inputs import estimate_ranges
 
 _CHECK_RECORD_COUNT = 128
+_NEGLIGIBLE_COEFFICIENT = 1e-100
+# Covers the rounding errors of a spline's values, and of the positions of its extremes.
+_SPLINE_RANGE_PADDING = 1e-6
 
 
 @dataclass(frozen=True)
@@ -30,9 +33,28 @@ class Element:
     codes: tuple[float, ...] | None = None
     unknown: float | None = None
     thresholds: tuple[float, ...] | None = None
+    knots: tuple[float, ...] | None = None
+    polynomials: tuple[tuple[float, ...], ...] | None = None
 
     def is_continuous(self) -> bool:
         return self.categories is None and self.thresholds is None
+
+    def list_extremes(self, minimum: float, maximum: float) -> list[float]:
+        """Return the limits of a continuous element's values on this range of its column."""
+        if self.knots is None or self.polynomials is None:
+            return [minimum, maximum]
+        values: list[float] = []
+        ends = np.clip([minimum, *self.knots, maximum], minimum, maximum)
+        for index, coefficients in enumerate(self.polynomials):
+            polynomial = np.polynomial.Polynomial(coefficients)
+            origin = self.knots[max(index - 1, 0)]
+            lower, upper = ends[index] - origin, ends[index + 1] - origin
+            if lower < upper or (index > 0 and origin == maximum):
+                roots = polynomial.trim(_NEGLIGIBLE_COEFFICIENT).deriv().roots().real
+                offsets = [*np.linspace(lower, upper, 9), *np.clip(roots, lower, upper)]
+                values += polynomial(np.array(offsets)).tolist()
+        padding = _SPLINE_RANGE_PADDING * max(1, *map(abs, values))
+        return [min(values) - padding, max(values) + padding]
 
     def has_texts(self) -> bool:
         return any(isinstance(category, str) for category in (self.categories or ())[:1])
@@ -59,7 +81,7 @@ class ModelInput:
         rounded_columns: Those of float32 that the model would scale or match otherwise in float64.
         float32_columns: Those that reach a step which was fitted on float32.
         text_columns: Those that the model declares as texts.
-        integer_ranges: By column, the range of the integer type that the model declares.
+        integer_columns: Those that the model declares as integers.
         dtypes: Those of the columns in the samples.
         container_names: Likewise, by `get_container_name`.
     """
@@ -75,7 +97,7 @@ class ModelInput:
         self.rounded_columns: set[int] = set()
         self.float32_columns: set[int] = set()
         self.text_columns: set[int] = set()
-        self.integer_ranges: dict[int, tuple[float, float]] = {}
+        self.integer_columns: set[int] = set()
         self.dtypes: Sequence[Any] = [np.float64] * columns.count
         self.container_names = [""] * columns.count
         self._dtype_groups: set[frozenset[int]] = set()
@@ -83,7 +105,8 @@ class ModelInput:
         self._domain_limits: dict[int, float] = {}
         # By column: the minimum, a typical value and the maximum.
         self._ranges: dict[int, tuple[float, float, float]] = {}
-        # By column: the numbers that the caller and the model allow.
+        # By column: the numbers that the model allows, and those that the circuit allows.
+        self._domains: dict[int, tuple[float, float]] = {}
         self._valid_ranges: dict[int, tuple[float, float]] = {}
 
     def add_element(self, element: Element) -> int:
@@ -116,6 +139,10 @@ class ModelInput:
         """Keep a range from samples above `limit`, where the domain of a function ends."""
         self._domain_limits[column] = max(limit, self._domain_limits.get(column, limit))
 
+    def restrict_column(self, column: int, minimum: float, maximum: float) -> None:
+        """Make the numbers outside this range invalid, because the model cannot take them."""
+        self._domains[column] = _intersect_ranges(self._domains.get(column), (minimum, maximum))
+
     def declare(self) -> tuple[dict[str, object], dict[int, int]]:
         """Return the input's JSON fields, and the final index of each element."""
         keys = sorted(self._elements, key=lambda element: element.column)
@@ -124,7 +151,11 @@ class ModelInput:
         self._find_ranges([element for element in elements if element.is_continuous()])
         values = [
             element.list_constants()
-            + (list(self._ranges[element.column]) if element.is_continuous() else [])
+            + (
+                element.list_extremes(*self._ranges[element.column][::2])
+                if element.is_continuous()
+                else []
+            )
             for element in elements
         ]
         fields: dict[str, object] = {
@@ -201,14 +232,20 @@ class ModelInput:
         }
         indexes = [index for index in self._list_undropped_columns() if index not in text_columns]
         self._valid_ranges = self.columns.find_given_ranges(indexes)
-        for column, (lower, upper) in self.integer_ranges.items():
-            minimum, maximum = self._valid_ranges.get(column, (lower, upper))
-            self._valid_ranges[column] = (max(minimum, lower), min(maximum, upper))
+        spline_ranges = [
+            (element.column, self._ranges[element.column][::2])
+            for element in elements
+            if element.knots is not None
+        ]
+        for column, limits in (*self._domains.items(), *spline_ranges):
+            self._valid_ranges[column] = _intersect_ranges(self._valid_ranges.get(column), limits)
         # An imputed value widens the range of an element, and a rank or a code has another.
         enforced_ranges = {
             (element.column, (min(numbers), max(numbers)))
             for element, numbers in zip(elements, values, strict=True)
-            if element.is_continuous() and element.column not in self.integer_ranges
+            if element.is_continuous()
+            and element.knots is None
+            and element.column not in self.integer_columns
         }
         constraints = []
         for column, limits in sorted(self._valid_ranges.items()):
@@ -221,7 +258,7 @@ class ModelInput:
                 if math.isfinite(limit)
             }
             constraints.append(
-                fields | ({"integer": True} if column in self.integer_ranges else {})
+                fields | ({"integer": True} if column in self.integer_columns else {})
             )
         return constraints
 
@@ -299,7 +336,8 @@ class ModelInput:
         if column in self.boolean_columns:
             choices = [bool(cell) if cell in (0, 1) else cell for cell in choices]
         if not choices and column in self._ranges:
-            minimum, center, maximum = self._ranges[column]
+            limits = self._valid_ranges.get(column, (-math.inf, math.inf))
+            minimum, center, maximum = np.clip(self._ranges[column], *limits)
             numbers = center + radii * (generator.uniform(minimum, maximum, len(radii)) - center)
             return list(numbers.tolist())
         if not choices:
@@ -351,3 +389,9 @@ class ModelInput:
             indexes, lower.tolist(), centers.tolist(), upper.tolist(), strict=True
         ):
             self._ranges[column] = (numbers[0], numbers[1], numbers[2])
+
+
+def _intersect_ranges(
+    first: tuple[float, float] | None, second: tuple[float, float]
+) -> tuple[float, float]:
+    return second if first is None else (max(first[0], second[0]), min(first[1], second[1]))

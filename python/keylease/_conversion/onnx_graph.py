@@ -245,7 +245,9 @@ def _declare_type(
         builder.input.text_columns.update(columns)
     elif dtype.kind in "biu":
         limits = (0, 1) if dtype.kind == "b" else (np.iinfo(dtype).min, np.iinfo(dtype).max)
-        builder.input.integer_ranges |= dict.fromkeys(columns, (float(limits[0]), float(limits[1])))
+        builder.input.integer_columns.update(columns)
+        for column in columns:
+            builder.input.restrict_column(column, *map(float, limits))
 
 
 def _get_input_dtype(item: Any) -> np.dtype[Any]:

@@ -24,6 +24,7 @@ from keylease._conversion.sklearn_trees import (
     sum_gradient_boosting,
     sum_histogram_boosting,
 )
+from keylease._conversion.statsmodels_results import StatsmodelsEstimator
 from keylease._conversion.step_input import StepInput
 from keylease.errors import InvalidCircuitError
 from keylease.functions import exp, relu, sigmoid, tanh
@@ -66,6 +67,8 @@ def convert_model(
         return inputs.features
     if model == "drop":
         return []
+    if isinstance(model, StatsmodelsEstimator):
+        return model.convert_features(builder, inputs.features)
     name = get_class_name(model)
     if name in _WRAPPERS | TRANSFORMERS | _COMPOSITES | _PREDICTORS:
         check_options(model)
@@ -191,11 +194,13 @@ def _convert_voting(
 def _convert_calibration(
     builder: CircuitBuilder, model: Any, inputs: StepInput, _method: Method
 ) -> Features:
-    if model.method != "sigmoid":
+    if model.method != "sigmoid" and (model.method != "isotonic" or len(model.classes_) > 2):
         raise InvalidCircuitError(
-            f'cannot convert CalibratedClassifierCV with method="{model.method}"; use "sigmoid"'
+            f"cannot convert CalibratedClassifierCV of {len(model.classes_)} classes with method="
+            f'"{model.method}"; use "sigmoid"'
         )
     logits: list[Feature] = []
+    binary_members: list[Features] = []
     for member in model.calibrated_classifiers_:
         if len(member.estimator.classes_) != len(model.classes_):
             raise InvalidCircuitError(
@@ -204,14 +209,30 @@ def _convert_calibration(
         has_decision = hasattr(member.estimator, "decision_function")
         method: Method = "decision_function" if has_decision else "predict_proba"
         scores = convert_model(builder, member.estimator, inputs, method)
+        if len(model.classes_) == 2:
+            # With one node for each fold, the client can apply the sum of their links.
+            probability = _calibrate_score(builder, member.calibrators[0], scores[-1])
+            binary_members.append(builder.add_complement(probability))
+            continue
         for score, calibrator in zip(
             scores[-len(member.calibrators) :], member.calibrators, strict=True
         ):
             logits.append(builder.combine([score], [-calibrator.a_], -calibrator.b_))
+    if binary_members:
+        return _average(builder, binary_members)
     probabilities = builder.apply(sigmoid, logits)
     width = len(logits) // len(model.calibrated_classifiers_)
     members = [probabilities[start : start + width] for start in range(0, len(logits), width)]
     return _average(builder, [_normalize_one_versus_rest(builder, member) for member in members])
+
+
+def _calibrate_score(builder: CircuitBuilder, calibrator: Any, score: Feature) -> Feature:
+    if hasattr(calibrator, "a_"):
+        return builder.apply(sigmoid, [builder.combine([score], [-calibrator.a_], -calibrator.b_)])[
+            0
+        ]
+    points = calibrator.X_thresholds_, calibrator.y_thresholds_
+    return builder.apply(lambda scores: np.interp(scores, *points), [score])[0]
 
 
 def _normalize_one_versus_rest(builder: CircuitBuilder, probabilities: Features) -> Features:

@@ -12,17 +12,18 @@ _OPTION_NAMES = """
     bootstrap break_ties cache_size categorical_features categories ccp_alpha check_inverse
     class_weight coef0 compute_score copy copy_X covariance_estimator criterion cv
     decision_function_shape degree direction drop dtype dual early_stopping encoded_missing_value
-    ensemble eps epsilon error_score estimator estimators eta0 factor feature_name_combiner
-    feature_names_out feature_range fill_value fit_baseline_model fit_intercept fit_path
-    flatten_transform force_int_remainder_cols func gamma gcv_mode handle_unknown hidden_layer_sizes
-    importance_getter include_bias init interaction_cst interaction_only intercept_scaling
-    inv_kw_args inverse_func iterated_power jitter k keep_empty_features kernel l1_ratio l1_ratios
-    l2_regularization lambda_1 lambda_2 lambda_init learning_rate learning_rate_init link loss
-    max_bins max_categories max_depth max_features max_fun max_iter max_leaf_nodes max_n_alphas
-    max_resources max_samples max_subpopulation memory method min_features_to_select min_frequency
-    min_impurity_decrease min_resources min_samples_leaf min_samples_split min_weight_fraction_leaf
-    missing_values mode momentum monotonic_cst multi_class n_alphas n_candidates n_components
-    n_estimators n_features_to_select n_iter n_iter_no_change n_jobs n_nonzero_coefs n_oversamples
+    ensemble eps epsilon error_score estimator estimators eta0 extrapolation factor
+    feature_name_combiner feature_names_out feature_range fill_value fit_baseline_model
+    fit_intercept fit_path flatten_transform force_int_remainder_cols func gamma gcv_mode
+    handle_unknown hidden_layer_sizes importance_getter include_bias init interaction_cst
+    interaction_only intercept_scaling inv_kw_args inverse_func iterated_power jitter k
+    keep_empty_features kernel knots l1_ratio l1_ratios l2_regularization lambda_1 lambda_2
+    lambda_init learning_rate learning_rate_init link loss max_bins max_categories max_depth
+    max_features max_fun max_iter max_leaf_nodes max_n_alphas max_resources max_samples
+    max_subpopulation memory method min_features_to_select min_frequency min_impurity_decrease
+    min_resources min_samples_leaf min_samples_split min_weight_fraction_leaf missing_values mode
+    momentum monotonic_cst multi_class n_alphas n_candidates n_components n_estimators
+    n_features_to_select n_iter n_iter_no_change n_jobs n_knots n_nonzero_coefs n_oversamples
     n_subsamples nesterovs_momentum noise_variance norm_order normalize nu oob_score order param
     param_distributions param_grid penalty penalty_factor percentile pos_label positive power
     power_iteration_normalizer power_t pre_dispatch precompute prefit priors probability quantile

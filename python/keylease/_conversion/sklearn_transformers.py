@@ -29,6 +29,7 @@ from keylease._conversion.features import (
     is_nan,
     is_number,
 )
+from keylease._conversion.splines import convert_spline_transformer
 from keylease._conversion.step_input import StepInput
 from keylease._numbers import Floats
 from keylease.errors import InvalidCircuitError
@@ -290,6 +291,7 @@ TRANSFORMERS: dict[str, Transformer] = {
         builder, model, inputs, shift=model.center_, divisor=model.scale_
     ),
     "SimpleImputer": _impute,
+    "SplineTransformer": convert_spline_transformer,
     "StandardScaler": lambda builder, model, inputs: _scale(
         builder,
         model,

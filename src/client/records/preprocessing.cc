@@ -24,6 +24,18 @@ bool IsNullCell(double value) {
   return std::bit_cast<uint64_t>(value) == std::bit_cast<uint64_t>(kNullCell);
 }
 
+double EvaluateSpline(const v1::Preprocessing::Spline& spline, double value) {
+  const auto& knots = spline.knots();
+  const auto piece_index = static_cast<int>(std::ranges::upper_bound(knots, value) - knots.begin());
+  const double offset = value - knots[std::max(piece_index - 1, 0)];
+  const int term_count = spline.coefficients_size() / (knots.size() + 1);
+  double sum = 0;
+  for (int degree = term_count; degree-- > 0;) {
+    sum = sum * offset + spline.coefficients(piece_index * term_count + degree);
+  }
+  return sum;
+}
+
 // Returns NaN for an invalid value.
 double ComputeElement(const Element& element, double value) {
   if (IsNullCell(value) && element.rejects_null()) return NAN;
@@ -39,6 +51,7 @@ double ComputeElement(const Element& element, double value) {
     const auto& thresholds = element.ranking().thresholds();
     return std::ranges::lower_bound(thresholds, value) - thresholds.begin();
   }
+  if (element.has_spline()) return EvaluateSpline(element.spline(), value);
   if (!element.has_encoding()) return value;
   const v1::Preprocessing::Encoding& encoding = element.encoding();
   const auto found = std::ranges::lower_bound(encoding.values(), value);
@@ -162,6 +175,7 @@ absl::Status MakeValueError(const v1::PlanInput& input, int index, double value)
                      fmt::format("the value is not a category of input {}, which has {}", name,
                                  FormatCategories(input, element)));
   }
+  if (element.has_spline() && !std::isinf(value)) value = ComputeElement(element, value);
   if (value >= input.minimum(index) && value <= input.maximum(index)) {
     return MakeError(ErrorCode::kInvalidInput,
                      fmt::format("{} is not a multiple of the resolution {} of input {}; round the "

@@ -153,19 +153,6 @@ absl::Status DecryptChunk(const BoundPlan& bound, const ChunkTask& task, ResultR
   return absl::OkStatus();
 }
 
-void FinishRows(const v1::Plan& plan, ResultRows& rows) {
-  size_t first_column_index = 0;
-  for (const v1::PlanOutput& output : plan.outputs()) {
-    const OutputFinisher finisher(output);
-    for (size_t row = 0; row < rows.row_count; ++row) {
-      finisher.FinishRecord(
-          std::span(rows.values)
-              .subspan(row * rows.column_count + first_column_index, output.minimum_size()));
-    }
-    first_column_index += output.minimum_size();
-  }
-}
-
 absl::StatusOr<v1::JobPart> ParseResultPart(const BoundPlan& bound, const v1::JobHeader& header,
                                             uint32_t part_index, std::string_view payload) {
   if (header.plan_digest() != bound.digest) {
@@ -189,7 +176,9 @@ absl::StatusOr<v1::JobPart> ParseResultPart(const BoundPlan& bound, const v1::Jo
 
 size_t GetResultColumnCount(const v1::Plan& plan) {
   size_t column_count = 0;
-  for (const v1::PlanOutput& output : plan.outputs()) column_count += output.minimum_size();
+  for (const v1::PlanOutput& output : plan.outputs()) {
+    if (!output.is_link_operand()) column_count += output.minimum_size();
+  }
   return column_count;
 }
 
@@ -200,8 +189,9 @@ absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const Result
   const uint64_t rows_per_chunk = plan.plan->records_per_chunk();
   const uint64_t rows_per_part = rows_per_chunk * plan.plan->chunks_per_part();
   const uint64_t total_row_count = plan.plan->is_per_batch() ? 1 : header.record_count();
-  ResultRows rows{.first_row_index = part_index * rows_per_part,
-                  .column_count = GetResultColumnCount(*plan.plan)};
+  ResultRows rows{.first_row_index = part_index * rows_per_part};
+  for (const v1::PlanOutput& output : plan.plan->outputs())
+    rows.column_count += output.minimum_size();
   rows.row_count = std::min(rows_per_part, total_row_count - rows.first_row_index);
   const int chunk_count = (rows.row_count + rows_per_chunk - 1) / rows_per_chunk;
   const uint64_t summed_count =

@@ -21,11 +21,11 @@ struct ResultKeys {
   std::map<std::string, absl::StatusOr<std::shared_ptr<const SecretKey>>> targets;
 };
 
-// The numbers in one row of a result: those of all outputs.
+// The numbers in one row of a result: those of all outputs of the circuit.
 size_t GetResultColumnCount(const v1::Plan& plan);
 
 // Decrypts one serialized result part of the job `header`, adds each output's noise and applies
-// its OutputFinisher. The same part always gives the same rows.
+// FinishRows. The same part always gives the same rows.
 // `thread_count` is zero for one thread per available CPU.
 //
 // Each output needs only its own secret. One whose secret `keys` lacks is NaN, and is listed in

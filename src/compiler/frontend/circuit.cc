@@ -24,6 +24,9 @@ constexpr size_t kMaxConcatenatedElementCount = size_t{1} << 24;
 // Of an input's resolution. Doubles could not tell larger multiples within kResolutionTolerance.
 constexpr double kMaxMultiple = 1e9;
 constexpr size_t kMaxAxisCount = 8;
+// Of all interpolate nodes together. On the workers, each knot takes kNodesPerKnot nodes.
+constexpr size_t kMaxKnotCount = 4096;
+constexpr size_t kNodesPerKnot = 4;
 
 absl::StatusOr<Operation> ParseOperation(const std::string& name) {
   std::vector<std::string_view> names;
@@ -218,6 +221,23 @@ absl::Status ParseCoefficients(FieldReader& fields, CircuitNode& node) {
                           node.domain_maximum);
 }
 
+absl::Status ParseInterpolation(FieldReader& fields, CircuitNode& node) {
+  KL_ASSIGN_OR_RETURN(node.knots, fields.GetNumbers("knots", kMaxKnotCount));
+  KL_ASSIGN_OR_RETURN(node.coefficients, fields.GetNumbers("values", kMaxKnotCount));
+  if (node.is_complex) return MakeCircuitError("its argument is complex");
+  if (node.knots.size() != node.coefficients.size()) {
+    return MakeCircuitError(R"(it has {} "knots", but {} "values")", node.knots.size(),
+                            node.coefficients.size());
+  }
+  for (size_t index = 1; index < node.knots.size(); ++index) {
+    const double width = node.knots[index] - node.knots[index - 1];
+    const double height = std::abs(node.coefficients[index] - node.coefficients[index - 1]);
+    if (width > 0 && height <= kMaxNumber * width) continue;
+    return MakeCircuitError("entry {} of \"knots\" must be above the one before it", index);
+  }
+  return absl::OkStatus();
+}
+
 absl::Status ParseRounding(FieldReader& fields, CircuitNode& node) {
   KL_ASSIGN_OR_RETURN(const double resolution, fields.GetNumber("resolution", 1));
   node.resolution.assign(node.length, resolution);
@@ -263,6 +283,8 @@ absl::Status ParseOperationFields(FieldReader& fields, CircuitNode& node) {
       KL_ASSIGN_OR_RETURN(node.exponent, GetRequiredNumber(fields, "exponent"));
       break;
     }
+    case Operation::kInterpolate:
+      return ParseInterpolation(fields, node);
     case Operation::kRound:
       return ParseRounding(fields, node);
     case Operation::kSwitchKey: {
@@ -334,6 +356,7 @@ class CircuitParser {
   absl::Status ParseLink(FieldReader& fields) {
     KL_ASSIGN_OR_RETURN(const std::string link, fields.GetText("link"));
     circuit_.has_client_link = link == "client" && circuit_.max_published_outputs == 0;
+    circuit_.has_client_division = circuit_.has_client_link;
     if (link == "client" || link == "server") return absl::OkStatus();
     return MakeCircuitError(R"("link" is {}, but must be "client" or "server")", QuoteText(link));
   }
@@ -406,7 +429,12 @@ class CircuitParser {
           "their count or depth",
           split_count_, kMaxSplitCount);
     }
-    element_count_ += node.length;
+    knot_count_ += node.knots.size();
+    if (knot_count_ > kMaxKnotCount) {
+      return MakeCircuitError("the nodes up to here have {} knots, but the limit is {}",
+                              knot_count_, kMaxKnotCount);
+    }
+    element_count_ += node.length * (1 + kNodesPerKnot * node.knots.size());
     weight_count_ += node.entries.size();
     if (node.operation == Operation::kConvolve) weight_count_ += node.coefficients.size();
     if (element_count_ <= kMaxElementCount && weight_count_ <= kMaxWeightCount) {
@@ -520,6 +548,7 @@ class CircuitParser {
   Circuit circuit_;
   std::map<std::string, size_t> indices_;
   size_t element_count_ = 0;
+  size_t knot_count_ = 0;
   size_t concatenated_element_count_ = 0;
   size_t weight_count_ = 0;
   size_t split_count_ = 0;

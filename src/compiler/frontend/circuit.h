@@ -83,8 +83,9 @@ struct CircuitNode {
 
   // `constant` or `bias`, with one entry per element.
   std::vector<double> constants;
-  // `kernel` or `coefficients`.
+  // `kernel`, `coefficients` or `values`.
   std::vector<double> coefficients;
+  std::vector<double> knots;
   // `min` and `max` of a Chebyshev series.
   double domain_minimum = 0;
   double domain_maximum = 0;
@@ -137,6 +138,8 @@ struct Circuit {
   bool allows_public_key = false;
   // Whether it has `"link": "client"`, and no `publish`.
   bool has_client_link = false;
+  // Whether the client may do an output's last division, by a count. `link` implies it.
+  bool has_client_division = false;
   // Not part of the JSON. The ports of its plans then have no weight, and the same two known
   // answers.
   bool has_private_weights = false;

@@ -30,6 +30,7 @@ constexpr OperationTraits kOperations[] = {
      [](Real x, Real y) -> Real { return x - y > GetTieTolerance(x, y); }},
     {kGreaterEqual, "greater_equal", kBinary, false,
      [](Real x, Real y) -> Real { return x - y >= -GetTieTolerance(x, y); }},
+    {kInterpolate, "interpolate", kUnary, false},
     {kInverse, "inverse", kUnary, false, [](Real x, Real) { return 1 / x; }},
     {kLog, "log", kUnary, false, [](Real x, Real) { return std::log(x); }},
     {kMaximum, "maximum", kBinary, false, [](Real x, Real y) { return std::max(x, y); }},
@@ -69,6 +70,14 @@ std::span<const OperationTraits> ListOperations() {
 
 const OperationTraits& GetTraits(Operation operation) {
   return kOperations[static_cast<size_t>(operation)];
+}
+
+double Interpolate(std::span<const double> knots, std::span<const double> values, double argument) {
+  const size_t next = std::ranges::upper_bound(knots, argument) - knots.begin();
+  if (next == 0) return values.front();
+  if (next == knots.size()) return std::isnan(argument) ? argument : values.back();
+  return std::lerp(values[next - 1], values[next],
+                   (argument - knots[next - 1]) / (knots[next] - knots[next - 1]));
 }
 
 double GetTieTolerance(double first, double second) {

@@ -21,6 +21,7 @@ enum class Operation {
   kExp,
   kGreater,
   kGreaterEqual,
+  kInterpolate,
   kInverse,
   kLog,
   kMaximum,
@@ -83,6 +84,10 @@ inline bool IsAnalytic(Operation operation) {
   return operation == Operation::kSigmoid || operation == Operation::kTanh ||
          operation == Operation::kExp;
 }
+
+// The function that is linear between the points (knots[i], values[i]), and constant beyond them.
+// `knots` are in ascending order, and not empty.
+double Interpolate(std::span<const double> knots, std::span<const double> values, double argument);
 
 // A comparison takes operands for equal if they differ by at most this. That makes 3 * 0.1 equal
 // to 0.3, as it is in decimal arithmetic.

@@ -21,6 +21,7 @@ using Element = v1::Preprocessing::Element;
 constexpr size_t kMaxColumnCount = size_t{1} << 20;
 // Of one element's categories or thresholds.
 constexpr size_t kMaxEntryCount = 65536;
+constexpr size_t kMaxSplineDegree = 7;
 
 class PreprocessingParser {
  public:
@@ -145,9 +146,11 @@ class PreprocessingParser {
       return MakeCircuitError("\"rejects_float32\" and \"requires_float32\" exclude each other");
     }
     element.set_requires_float32(requires_float32);
-    if (fields.HasField("categories") && fields.HasField("thresholds")) {
-      return MakeCircuitError("\"categories\" and \"thresholds\" exclude each other");
+    if (fields.HasField("categories") + fields.HasField("thresholds") + fields.HasField("knots") >
+        1) {
+      return MakeCircuitError(R"("knots", "categories" and "thresholds" exclude each other)");
     }
+    if (fields.HasField("knots")) KL_RETURN_IF_ERROR(ParseSpline(fields, element));
     if (fields.HasField("categories")) KL_RETURN_IF_ERROR(ParseEncoding(fields, element));
     if (fields.HasField("thresholds")) KL_RETURN_IF_ERROR(ParseRanking(fields, element));
     if (!codes_by_text_.contains(GetElementIndex()) && fields.HasField("missing_marker")) {
@@ -229,6 +232,28 @@ class PreprocessingParser {
     }
     KL_RETURN_IF_ERROR(CheckRange("the least rank", 0));
     return CheckRange("the greatest rank", thresholds.size());
+  }
+
+  static absl::Status ParseSpline(FieldReader& fields, Element& element) {
+    KL_ASSIGN_OR_RETURN(const std::vector<double> knots,
+                        fields.GetNumbers("knots", kMaxEntryCount));
+    if (std::ranges::adjacent_find(knots, std::greater_equal()) != knots.end()) {
+      return MakeCircuitError("\"knots\" must be in strictly ascending order");
+    }
+    v1::Preprocessing::Spline& spline = *element.mutable_spline();
+    spline.mutable_knots()->Add(knots.begin(), knots.end());
+    KL_ASSIGN_OR_RETURN(const Json* polynomials,
+                        fields.GetArray("polynomials", knots.size() + 1, knots.size() + 1));
+    for (const Json& polynomial : *polynomials) {
+      KL_ASSIGN_OR_RETURN(
+          const std::vector<double> coefficients,
+          ReadNumbers(polynomial, "an entry of \"polynomials\"", kMaxSplineDegree + 1));
+      if (coefficients.size() != polynomials->front().size()) {
+        return MakeCircuitError("the entries of \"polynomials\" must have one length");
+      }
+      spline.mutable_coefficients()->Add(coefficients.begin(), coefficients.end());
+    }
+    return absl::OkStatus();
   }
 
   // A column's categories are the union over the elements that read it.

@@ -74,6 +74,8 @@ Number EvaluateElement(const CircuitNode& node, const Vector& left, const Vector
       return sum;
     case Operation::kChebyshev:
       return EvaluateChebyshev(node, left[index]);
+    case Operation::kInterpolate:
+      return Interpolate(node.knots, node.coefficients, static_cast<double>(left[index].real()));
     case Operation::kCountRecords:
       return 1;
     case Operation::kConjugate:

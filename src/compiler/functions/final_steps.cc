@@ -2,12 +2,15 @@
 
 #include <algorithm>
 #include <cmath>
-#include <functional>
+#include <span>
+#include <string>
 #include <utility>
 
 #include "compiler/frontend/reference.h"
 #include "compiler/functions/expansion.h"
 #include "compiler/functions/fusion.h"
+#include "compiler/functions/interpolation.h"
+#include "compiler/functions/link_steps.h"
 #include "plan/plan.h"
 
 namespace keylease::compiler {
@@ -17,111 +20,18 @@ using Link = v1::OutputLink;
 
 // The range analysis may take this fraction of a compilation's work.
 constexpr uint64_t kRangeWorkDivisor = 4;
-constexpr int kMaxLinkStepCount = 8;
-// The slope is bounded on each of this many parts of the argument's range.
-constexpr int kSubintervalCount = 256;
+// Bounds the time of those that links need.
+constexpr int kMaxRangeAnalysisCount = 16;
+constexpr size_t kMaxTermCount = 32;
 // Keeps the scale of a link that is nearly constant within the range of other constants.
 constexpr double kMinLinkScale = 0x1p-20;
-// Of one step in doubles.
-constexpr double kRelativeStepError = 0x1p-50;
-// Of `max_error`. The added noise leaves more than this for floating-point errors.
-constexpr double kMaxLinkErrorShare = 0x1p-24;
+// Of `max_error`.
+constexpr double kMaxClientErrorShare = 0.01;
+// Of a divisor, relative to its least value.
+constexpr double kMaxIntegerDistance = 0x1p-20;
+constexpr Interval kAllNumbers = {-kMaxNumber, kMaxNumber};
 // An older client would ignore a declared range, which may change the result.
 constexpr uint32_t kDeclaredRangePlanVersion = 5;
-
-// No value unless `node` is the same function of each element of one real operand.
-std::optional<Link::Step> DescribeStep(const CircuitNode& node) {
-  const auto& constants = node.constants;
-  if (node.operands.size() != 1 || node.is_complex ||
-      std::ranges::adjacent_find(constants, std::not_equal_to()) != constants.end()) {
-    return std::nullopt;
-  }
-  Link::Step step;
-  switch (node.operation) {
-    case Operation::kSigmoid:
-      step.set_function(Link::FUNCTION_SIGMOID);
-      return step;
-    case Operation::kTanh:
-      step.set_function(Link::FUNCTION_TANH);
-      return step;
-    case Operation::kExp:
-      step.set_function(Link::FUNCTION_EXP);
-      return step;
-    case Operation::kAdd:
-    case Operation::kSubtract:
-      step.set_factor(1);
-      step.set_offset(node.operation == Operation::kAdd ? constants[0] : -constants[0]);
-      return step;
-    case Operation::kMultiply:
-    case Operation::kDivide:
-      step.set_factor(node.operation == Operation::kMultiply ? constants[0] : 1 / constants[0]);
-      return step;
-    default:
-      return std::nullopt;
-  }
-}
-
-Operation GetOperation(const Link::Step& step) {
-  switch (step.function()) {
-    case Link::FUNCTION_SIGMOID:
-      return Operation::kSigmoid;
-    case Link::FUNCTION_TANH:
-      return Operation::kTanh;
-    case Link::FUNCTION_EXP:
-      return Operation::kExp;
-    default:
-      return Operation::kAffine;
-  }
-}
-
-struct LinkCandidate {
-  // Has only its steps.
-  Link link;
-  size_t argument_index = 0;
-};
-
-// The longest chain of steps that starts with a function and ends in the node. It may be empty.
-LinkCandidate FindLinkSteps(const Circuit& circuit, size_t node_index) {
-  LinkCandidate candidate{.argument_index = node_index};
-  std::vector<Link::Step> reversed_steps;
-  while (std::ssize(reversed_steps) < kMaxLinkStepCount) {
-    const std::optional<Link::Step> step = DescribeStep(circuit.nodes[node_index]);
-    if (!step) break;
-    reversed_steps.push_back(*step);
-    node_index = circuit.nodes[node_index].operands[0];
-    if (step->function() == Link::FUNCTION_AFFINE) continue;
-    candidate.link.mutable_steps()->Assign(reversed_steps.rbegin(), reversed_steps.rend());
-    candidate.argument_index = node_index;
-  }
-  return candidate;
-}
-
-// Sets the link's scale and limits. Returns false if its slope is unbounded on `range`, or if
-// doubles cannot evaluate it precisely enough.
-bool BoundLink(const Interval& range, double max_error, Link& link) {
-  double max_slope = kMinLinkScale;
-  for (int index = 0; index < kSubintervalCount; ++index) {
-    Interval values{std::lerp(range.minimum, range.maximum, 1.0 * index / kSubintervalCount),
-                    std::lerp(range.minimum, range.maximum, (index + 1.0) / kSubintervalCount)};
-    double slope = 1;
-    double error = 0;
-    for (const Link::Step& step : link.steps()) {
-      const ExpressionStep expression{.operation = GetOperation(step),
-                                      .factor = Interval::FromPoint(step.factor()),
-                                      .addend = Interval::FromPoint(step.offset())};
-      const Enclosure enclosure = UnivariateFunction({{}, expression}).Enclose(values);
-      values = enclosure.value;
-      slope *= enclosure.slope.GetMagnitude() * (1 + kRelativeStepError);
-      error = error * enclosure.slope.GetMagnitude() + kRelativeStepError * values.GetMagnitude();
-    }
-    if (!(slope <= kMaxNumber && error <= kMaxLinkErrorShare * max_error)) return false;
-    max_slope = std::max(max_slope, slope);
-  }
-  link.set_scale(max_slope);
-  link.set_minimum(range.minimum);
-  link.set_maximum(range.maximum);
-  return true;
-}
 
 // Keeps every input.
 Circuit RemoveUnusedNodes(Circuit circuit) {
@@ -138,17 +48,114 @@ Circuit RemoveUnusedNodes(Circuit circuit) {
   return circuit;
 }
 
+// The values of all elements of the node. All numbers if the analysis fails.
+ValueSet ProveNodeValues(Circuit circuit, size_t node_index, const CompileOptions& options) {
+  circuit.outputs = {node_index};
+  WorkBudget budget(options.max_work_units / kRangeWorkDivisor);
+  budget.SetInterruptionCheck(options.interruption_check);
+  FusedCircuit fused(FusionScope::kAll, budget);
+  if (!FuseFunctions(ExpandInterpolations(std::move(circuit)), fused).ok()) return {kAllNumbers};
+  return fused.graph.JoinValues(fused.circuit.outputs[0]);
+}
+
 // The hull of the node's elements, or all numbers if that cannot be proved.
 Interval ProveNodeRange(Circuit circuit, size_t node_index, const CompileOptions& options) {
   circuit.outputs = {node_index};
-  const auto ranges = ProveOutputRanges(circuit, options);
-  if (ranges.empty()) return {-kMaxNumber, kMaxNumber};
+  const auto ranges = ProveOutputRanges(ExpandInterpolations(std::move(circuit)), options);
+  if (ranges.empty()) return kAllNumbers;
   Interval hull = ranges[0][0];
   for (const Interval& range : ranges[0]) hull = hull.Join(range);
   return hull;
 }
 
+// The range of an operation on any operand, for a circuit that is too large to analyse.
+Interval GetCodomain(Operation operation) {
+  using enum Operation;
+  if (operation == kSigmoid || operation == kGreater || operation == kGreaterEqual) return {0, 1};
+  if (operation == kTanh) return {-1, 1};
+  const bool is_nonnegative =
+      operation == kAbs || operation == kExp || operation == kRelu || operation == kSqrt;
+  return {is_nonnegative ? 0 : -INFINITY, INFINITY};
+}
+
+// The terms of the sum that the node is. A node that is no sum is its only term.
+std::vector<size_t> ListTerms(const Circuit& circuit, size_t node_index) {
+  std::vector<size_t> terms = {node_index};
+  for (size_t index = 0; index < terms.size() && terms.size() < kMaxTermCount;) {
+    const CircuitNode& node = circuit.nodes[terms[index]];
+    if (node.operation == Operation::kAdd && node.operands.size() == 2) {
+      terms[index] = node.operands[0];
+      terms.push_back(node.operands[1]);
+    } else {
+      ++index;
+    }
+  }
+  return terms;
+}
+
+// An element-wise operation of one node, which is to be an output.
+CircuitNode MakeOutputNode(const Circuit& circuit, std::string name, Operation operation,
+                           size_t operand) {
+  return {.name = std::move(name),
+          .operation = operation,
+          .operands = {operand},
+          .length = circuit.nodes[operand].length,
+          .is_per_batch = circuit.nodes[operand].is_per_batch};
+}
+
+CircuitNode MakeScaledNode(const Circuit& circuit, size_t output_index, size_t operand,
+                           double scale) {
+  CircuitNode node = MakeOutputNode(circuit, circuit.nodes[circuit.outputs[output_index]].name,
+                                    Operation::kMultiply, operand);
+  node.constants.assign(node.length, scale);
+  return node;
+}
+
+// Another output may still read the original node.
+void ReplaceOutput(Circuit& circuit, size_t output_index, CircuitNode node) {
+  circuit.outputs[output_index] = circuit.nodes.size();
+  circuit.nodes.push_back(std::move(node));
+}
+
+Link MakeLink(Link steps, double scale, const Interval& range) {
+  steps.set_scale(scale);
+  steps.set_minimum(range.minimum);
+  steps.set_maximum(range.maximum);
+  return steps;
+}
+
+bool IsDivision(const CircuitNode& node) {
+  return node.operation == Operation::kDivide && node.operands.size() == 2 && !node.is_complex;
+}
+
+// Whether each element of the node is the only element of its operand.
+bool IsBroadcast(const Circuit& circuit, const CircuitNode& node) {
+  return node.operation == Operation::kAffine && circuit.nodes[node.operands[0]].length == 1 &&
+         node.entries.size() == node.length &&
+         std::ranges::all_of(node.entries,
+                             [](const MatrixEntry& entry) { return entry.value == 1; }) &&
+         std::ranges::all_of(node.constants, [](double bias) { return bias == 0; });
+}
+
+// Bounds the distance of each value from an integer.
+double BoundIntegerDistance(const Lattice& lattice) {
+  return lattice.deviation + std::abs(std::remainder(lattice.first, 1)) +
+         std::abs(std::remainder(lattice.step, 1)) * lattice.step_count;
+}
+
+// Counts a floating-point error of the client toward `max_error`, unless it is too large for that.
+bool ChargeError(Circuit& circuit, double error) {
+  if (!(error <= kMaxClientErrorShare * (circuit.max_error - circuit.source_error))) return false;
+  circuit.source_error += error;
+  return true;
+}
+
 }  // namespace
+
+bool HasFinalDivision(const Circuit& circuit) {
+  return std::ranges::any_of(circuit.outputs,
+                             [&](size_t index) { return IsDivision(circuit.nodes[index]); });
+}
 
 std::vector<std::vector<Interval>> ProveOutputRanges(const Circuit& circuit,
                                                      const CompileOptions& options) {
@@ -167,27 +174,93 @@ std::vector<std::vector<Interval>> ProveOutputRanges(const Circuit& circuit,
 }
 
 Circuit FinalSteps::RemoveFrom(Circuit circuit) {
+  const size_t output_count = circuit.outputs.size();
   declared_ranges_ = std::exchange(circuit.output_ranges, {});
-  links_.resize(circuit.outputs.size());
-  if (!std::exchange(circuit.has_client_link, false)) return circuit;
-  for (size_t index = 0; index < links_.size(); ++index) {
-    auto [link, argument_index] = FindLinkSteps(circuit, circuit.outputs[index]);
-    if (link.steps().empty()) continue;
-    // Only the slope of an exponential depends on the range.
-    if (!BoundLink({-kMaxNumber, kMaxNumber}, circuit.max_error, link) &&
-        !BoundLink(ProveNodeRange(circuit, argument_index, options_), circuit.max_error, link)) {
-      continue;
-    }
-    // Another output may read the original node.
-    CircuitNode scaled = circuit.nodes[circuit.outputs[index]];
-    scaled.operation = Operation::kMultiply;
-    scaled.operands = {argument_index};
-    scaled.constants.assign(scaled.length, link.scale());
-    circuit.outputs[index] = circuit.nodes.size();
-    circuit.nodes.push_back(std::move(scaled));
-    links_[index] = std::move(link);
+  declared_ranges_.resize(output_count, {-INFINITY, INFINITY});
+  links_.resize(output_count);
+  const bool has_client_link = std::exchange(circuit.has_client_link, false);
+  const bool has_client_division = std::exchange(circuit.has_client_division, false);
+  for (size_t index = 0; index < output_count; ++index) {
+    if (has_client_link) RemoveLinks(circuit, index);
+    if (has_client_division) RemoveDivision(circuit, index);
   }
-  return RemoveUnusedNodes(std::move(circuit));
+  if (has_client_link || has_client_division) circuit = RemoveUnusedNodes(std::move(circuit));
+  return ExpandInterpolations(std::move(circuit));
+}
+
+size_t FinalSteps::AddOperandOutput(Circuit& circuit, CircuitNode node) {
+  node.name += fmt::format(" (operand {})", circuit.outputs.size());
+  const auto has_name = [&](size_t index) { return circuit.nodes[index].name == node.name; };
+  while (std::ranges::any_of(circuit.outputs, has_name)) node.name += "'";
+  circuit.outputs.push_back(circuit.nodes.size());
+  circuit.nodes.push_back(std::move(node));
+  links_.emplace_back();
+  return circuit.outputs.size() - 1;
+}
+
+// Each of n terms is scaled by n times its slope, and so adds an nth of the error.
+void FinalSteps::RemoveLinks(Circuit& circuit, size_t output_index) {
+  const std::vector<size_t> terms = ListTerms(circuit, circuit.outputs[output_index]);
+  if (circuit.outputs.size() + terms.size() > kMaxNodeCount) return;
+  std::vector<LinkChain> chains;
+  double error = 0;
+  for (const size_t term : terms) {
+    auto& [link, argument_index] = chains.emplace_back(FindLinkChain(circuit, term));
+    if (link.steps().empty()) return;
+    // Only the slope of an exponential requires a range.
+    Interval range = kAllNumbers;
+    std::optional<LinkBounds> bounds = BoundLinkSteps(link, range);
+    if (!bounds && range_analysis_count_++ < kMaxRangeAnalysisCount) {
+      range = ProveNodeRange(circuit, argument_index, options_);
+      bounds = BoundLinkSteps(link, range);
+    }
+    if (!bounds) return;
+    error += bounds->error * terms.size();
+    link = MakeLink(link, std::max(bounds->slope * terms.size(), kMinLinkScale), range);
+  }
+  if (!ChargeError(circuit, error)) return;
+  auto& [first_link, first_argument] = chains.front();
+  for (const auto& [link, argument] : std::span(chains).subspan(1)) {
+    first_link.add_addend_outputs(
+        AddOperandOutput(circuit, MakeScaledNode(circuit, output_index, argument, link.scale())));
+    links_.back() = link;
+  }
+  ReplaceOutput(circuit, output_index,
+                MakeScaledNode(circuit, output_index, first_argument, first_link.scale()));
+  links_[output_index] = first_link;
+}
+
+// The divisor must be an integer, which rounding makes exact. An approximate one would need an
+// error below `max_error` times its least value over the greatest quotient.
+void FinalSteps::RemoveDivision(Circuit& circuit, size_t output_index) {
+  const CircuitNode quotient = circuit.nodes[circuit.outputs[output_index]];
+  if (!IsDivision(quotient) || range_analysis_count_++ >= kMaxRangeAnalysisCount) return;
+  size_t count_index = quotient.operands[1];
+  if (IsBroadcast(circuit, circuit.nodes[count_index])) {
+    count_index = circuit.nodes[count_index].operands[0];
+  }
+  double min_divisor = 0;
+  if (const CircuitNode& node = circuit.nodes[count_index];
+      node.operation == Operation::kMaximum && !node.constants.empty() &&
+      std::ranges::min(node.constants) == std::ranges::max(node.constants)) {
+    min_divisor = node.constants[0];
+    count_index = node.operands[0];
+  }
+  const ValueSet counts = ProveNodeValues(circuit, count_index, options_);
+  const double distance = counts.lattice ? BoundIntegerDistance(*counts.lattice) : INFINITY;
+  min_divisor = std::max(min_divisor, std::round(counts.range.minimum));
+  if (!(min_divisor > 0 && distance < kMaxIntegerDistance * min_divisor)) return;
+  const double max_quotient =
+      ProveNodeRange(circuit, quotient.operands[0], options_).GetMagnitude() / min_divisor;
+  if (!ChargeError(circuit, 2 * max_quotient * distance / min_divisor)) return;
+  Link link = MakeLink({}, 1 / min_divisor, kAllNumbers);
+  CircuitNode count = MakeOutputNode(circuit, quotient.name, Operation::kRound, count_index);
+  count.resolution.assign(count.length, 1);
+  link.set_divisor_output(AddOperandOutput(circuit, std::move(count)));
+  link.set_min_divisor(min_divisor);
+  ReplaceOutput(circuit, output_index,
+                MakeScaledNode(circuit, output_index, quotient.operands[0], link.scale()));
+  links_[output_index] = std::move(link);
 }
 
 std::vector<Interval> FinalSteps::FindLimits(const Circuit& circuit, const v1::Plan& plan,
@@ -197,9 +270,10 @@ std::vector<Interval> FinalSteps::FindLimits(const Circuit& circuit, const v1::P
   // The plan's intervals exceed the exact ones by the error of the approximations.
   if (!output.has_link() && !output.applies_softmax() && HasFunctions(circuit)) {
     if (!proved_ranges_) proved_ranges_ = ProveOutputRanges(circuit, options_);
-    if (!proved_ranges_->empty()) limits = (*proved_ranges_)[output_index];
+    const Operation operation = circuit.nodes[circuit.outputs[output_index]].operation;
+    limits = proved_ranges_->empty() ? std::vector(limits.size(), GetCodomain(operation))
+                                     : (*proved_ranges_)[output_index];
   }
-  if (declared_ranges_.empty()) return limits;
   const auto [minimum, maximum] = declared_ranges_[output_index];
   for (Interval& interval : limits) {
     interval = {std::clamp(interval.minimum, minimum, maximum),
@@ -210,10 +284,13 @@ std::vector<Interval> FinalSteps::FindLimits(const Circuit& circuit, const v1::P
 
 void FinalSteps::AddToPlan(const Circuit& circuit, v1::Plan& plan) {
   const auto is_bounded = [](const Interval& range) { return std::isfinite(range.minimum); };
-  for (int index = 0; index < plan.outputs_size(); ++index) {
+  // The compiler of a rewritten circuit may have added operands of its own.
+  for (int index = 0; index < std::ssize(links_); ++index) {
     v1::PlanOutput& output = *plan.mutable_outputs(index);
     if (const std::optional<Link>& link = links_[index]) *output.mutable_link() = *link;
-    if (output.is_complex() || output.exact_resolution() > 0) continue;
+    output.set_is_link_operand(index >= std::ssize(declared_ranges_));
+    if (output.is_link_operand()) output.clear_columns();
+    if (output.is_link_operand() || output.is_complex() || output.exact_resolution() > 0) continue;
     // The compiler of a rewritten circuit may have added a proved range.
     output.clear_clamp_minimum();
     output.clear_clamp_maximum();
@@ -227,16 +304,6 @@ void FinalSteps::AddToPlan(const Circuit& circuit, v1::Plan& plan) {
   plan.set_format_version(std::max(
       {plan.format_version(), plan::GetOldestFormatVersion(plan),
        std::ranges::any_of(declared_ranges_, is_bounded) ? kDeclaredRangePlanVersion : 0}));
-}
-
-double ApplyLink(const v1::OutputLink& link, double column) {
-  double value = std::clamp(column / link.scale(), link.minimum(), link.maximum());
-  for (const Link::Step& step : link.steps()) {
-    value = step.function() == Link::FUNCTION_AFFINE
-                ? step.factor() * value + step.offset()
-                : static_cast<double>(GetTraits(GetOperation(step)).evaluate(value, 0));
-  }
-  return value;
 }
 
 }  // namespace keylease::compiler

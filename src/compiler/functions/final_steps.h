@@ -16,32 +16,40 @@ namespace keylease::compiler {
 std::vector<std::vector<Interval>> ProveOutputRanges(const Circuit& circuit,
                                                      const CompileOptions& options);
 
+// Whether an output is a quotient that `has_client_division` may leave to the client.
+bool HasFinalDivision(const Circuit& circuit);
+
 // Divides a circuit between the workers and the client. Not thread-safe.
 class FinalSteps {
  public:
   explicit FinalSteps(CompileOptions options) : options_(std::move(options)) {}
 
   // Returns what the workers compute. A link's output becomes the link's argument times a bound of
-  // its slope, so it may have the error that the result may have. `circuit` is as FuseFunctions
-  // requires. Call it once.
+  // its slope, so it may have the error that the result may have. Further terms and divisors become
+  // further outputs. `circuit` is as FuseFunctions requires, but may have interpolate. Call it
+  // once.
   Circuit RemoveFrom(Circuit circuit);
 
   // `plan` was compiled from `circuit`, which RemoveFrom has returned.
   void AddToPlan(const Circuit& circuit, v1::Plan& plan);
 
  private:
+  // These two change nothing unless the client can apply the end of that output.
+  void RemoveLinks(Circuit& circuit, size_t output_index);
+  void RemoveDivision(Circuit& circuit, size_t output_index);
+  // Appends an output that only a link reads, and returns its index.
+  size_t AddOperandOutput(Circuit& circuit, CircuitNode node);
   // The output's range per column, as far as it is tighter than what `plan` states.
   std::vector<Interval> FindLimits(const Circuit& circuit, const v1::Plan& plan, int output_index);
 
   const CompileOptions options_;
-  // Per output.
+  // Per output, operands of links included.
   std::vector<std::optional<v1::OutputLink>> links_;
+  // Per output of the original circuit.
   std::vector<Interval> declared_ranges_;
+  int range_analysis_count_ = 0;
   // From ProveOutputRanges, once it is needed.
   std::optional<std::vector<std::vector<Interval>>> proved_ranges_;
 };
-
-// Turns a decrypted column of an output with `link` into its result.
-double ApplyLink(const v1::OutputLink& link, double column);
 
 }  // namespace keylease::compiler

@@ -1,0 +1,77 @@
+// The division of a circuit between the workers and the client.
+#include "compiler/functions/final_steps.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <random>
+
+#include "compiler/frontend/reference.h"
+#include "compiler/functions/link_steps.h"
+
+namespace keylease::compiler {
+namespace {
+
+constexpr double kMaxError = 0.001;
+constexpr double kMaxInput = 8;
+
+// `steps` are the fields of nodes that each read the one before.
+Circuit MakeChain(const std::vector<std::string>& steps, std::string_view link) {
+  std::vector<std::string> nodes;
+  nodes.reserve(steps.size());
+  for (const std::string& step : steps) {
+    nodes.push_back(fmt::format(R"({{"name": "n{}", "inputs": ["n{}"], {}}})", nodes.size() + 1,
+                                nodes.size(), step));
+  }
+  return ParseCircuit(fmt::format(R"({{"name": "c", "link": "{0}", "max_error": {1},
+      "inputs": [{{"name": "n0", "length": 1, "min": -{2}, "max": {2}}}],
+      "nodes": [{3}], "outputs": ["n{4}"]}})",
+                                  link, kMaxError, kMaxInput, fmt::join(nodes, ","), nodes.size()))
+      .value();
+}
+
+TEST(FinalStepsTest, ALinkDoesNotEnlargeAnError) {
+  const std::vector<std::vector<std::string>> chains = {
+      {R"("op": "sigmoid")"},
+      {R"("op": "tanh")", R"("op": "multiply", "constant": -30)"},
+      {R"("op": "exp")", R"("op": "subtract", "constant": 1)"},
+      {R"("op": "exp")", R"("op": "divide", "constant": -9)", R"("op": "exp")"},
+      {R"("op": "sigmoid")",
+       R"("op": "interpolate", "knots": [0.1, 0.5, 0.501], "values": [1, 0, 2])"}};
+  std::mt19937_64 random(1);
+  for (const std::vector<std::string>& steps : chains) {
+    SCOPED_TRACE(steps.back());
+    const Circuit circuit = MakeChain(steps, "client");
+    const Circuit on_workers = FinalSteps({}).RemoveFrom(circuit);
+    const v1::Plan plan = Compile(circuit, ckks::ParameterChoice()).value();
+    ASSERT_TRUE(plan.outputs(0).has_link());
+    Records inputs = {-kMaxInput, 0, 0.002, kMaxInput};
+    while (inputs.size() < 1000) {
+      inputs.push_back(std::uniform_real_distribution(-kMaxInput, kMaxInput)(random));
+    }
+    const Records expected = EvaluateCircuit(circuit, {inputs}).value()[0];
+    const Records columns = EvaluateCircuit(on_workers, {inputs}).value()[0];
+    const double column_error = kMaxError - on_workers.source_error;
+    for (size_t index = 0; index < inputs.size(); ++index) {
+      for (const double error : {-column_error, column_error}) {
+        ASSERT_NEAR(ApplyLinkSteps(plan.outputs(0).link(), columns[index] + error), expected[index],
+                    kMaxError * (1 + 1e-6));
+      }
+    }
+  }
+}
+
+TEST(FinalStepsTest, ASigmoidHasItsRangeWithoutAnAnalysis) {
+  const Circuit circuit = MakeChain({R"("op": "sigmoid")"}, "server");
+  v1::Plan plan = Compile(circuit, ckks::ParameterChoice()).value();
+  EXPECT_NEAR(plan.outputs(0).clamp_minimum(0), 1 / (1 + std::exp(kMaxInput)), 1e-12);
+  FinalSteps steps({.max_work_units = 0});
+  steps.AddToPlan(steps.RemoveFrom(circuit), plan);
+  EXPECT_THAT(plan.outputs(0).clamp_minimum(), testing::ElementsAre(0));
+  EXPECT_THAT(plan.outputs(0).clamp_maximum(), testing::ElementsAre(1));
+}
+
+}  // namespace
+}  // namespace keylease::compiler

@@ -170,7 +170,7 @@ bool BoundKey::IsIntact() const { return AreIntact(segments_) && AreIntact(expan
 
 std::array<const uint8_t*, 2> BoundKey::GetLimbs(const KeyEntry& entry) const {
   const auto [segment_number, entry_index] = layout_.Locate(entry);
-  const auto& uniform_segments = expansions_.empty() ? segments_ : expansions_;
+  const auto& uniform_segments = expansions_.size() < segments_.size() ? segments_ : expansions_;
   return {segments_[segment_number - 1]->halves[2 * entry_index].GetData<uint8_t>(),
           uniform_segments[segment_number - 1]->halves[2 * entry_index + 1].GetData<uint8_t>()};
 }
@@ -343,9 +343,9 @@ absl::StatusOr<BoundKey> ResidentKey::BindExpanded(const v1::GenerationIdentity&
       expansions_.push_back(std::move(expansion));
     }
   }
-  if (expansions_.size() < slice.limb_count()) return key;
-  key.storage_ = KeyStorage::kPacked;
-  key.expansions_.assign(expansions_.begin(), expansions_.begin() + slice.limb_count());
+  const size_t expansion_count = std::min<size_t>(expansions_.size(), slice.limb_count());
+  key.expansions_.assign(expansions_.begin(), expansions_.begin() + expansion_count);
+  if (expansion_count == slice.limb_count()) key.storage_ = KeyStorage::kPacked;
   return key;
 }
 

@@ -57,7 +57,7 @@ class BoundKey {
  public:
   // The slice that was requested, not the depth of the key.
   const v1::KeySlice& GetSlice() const { return slice_; }
-  // As ResidentKey::IsIntact, for the memory that the evaluator reads through this key.
+  // As ResidentKey::IsIntact, for what the evaluator reads through this key or a prefix of it.
   bool IsIntact() const;
 
   // The rest is for src/ckks.
@@ -79,7 +79,7 @@ class BoundKey {
   std::shared_ptr<const v1::KeyHeader> header_;
   KeyStorage storage_ = kDefaultKeyStorage;
   std::vector<std::shared_ptr<const KeySegment>> segments_;
-  // Empty, or the uniform halves that `segments_` omit.
+  // The uniform halves that a prefix of `segments_` omits. They are read only if all are there.
   std::vector<std::shared_ptr<const KeySegment>> expansions_;
 };
 

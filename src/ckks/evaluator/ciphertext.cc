@@ -8,6 +8,7 @@
 #include "ckks/errors.h"
 #include "ckks/evaluator/encoder.h"
 #include "ckks/kernels/limb_kernels.h"
+#include "ckks/ring/observer.h"
 
 namespace keylease::ckks {
 namespace {
@@ -133,6 +134,30 @@ std::vector<StoredLimb> ListStoredLimbs(const Parameters& parameters,
   return limbs;
 }
 
+void SerializeLimb(const Context& context, const Polynomial& polynomial, const StoredLimb& stored,
+                   uint8_t* bytes) {
+  const LimbKernels& kernels = context.GetKernels(stored.prime_index);
+  const std::span<const uint64_t> limb = polynomial.GetLimb(stored.prime_index);
+  const Trace& trace = polynomial.GetTrace();
+  if (!stored.codec) {
+    kernels.Pack(limb.data(), limb.size(), bytes);
+    if (trace.observer == nullptr) return;
+    // A flipped bit above a residue's width reaches its neighbor's bytes, but no product.
+    const Block residues(limb.size_bytes());
+    kernels.Unpack(bytes, limb.size(), residues.GetData());
+    trace.observer->ObserveOutputLimb(trace, stored.prime_index, LimbForm::kNtt,
+                                      residues.GetData());
+    return;
+  }
+  const Block coefficients(limb.size_bytes());
+  kernels.InverseNtt(limb.data(), coefficients.GetData<int64_t>());
+  if (trace.observer != nullptr) {
+    trace.observer->ObserveOutputLimb(trace, stored.prime_index, LimbForm::kCoefficients,
+                                      coefficients.GetData());
+  }
+  stored.codec->Encode({coefficients.GetData<int64_t>(), limb.size()}, bytes);
+}
+
 std::string Serialize(const Context& context, std::span<const Polynomial> polynomials,
                       std::string_view seed, double scale, Tag tag,
                       const std::optional<Compaction>& compaction) {
@@ -146,16 +171,40 @@ std::string Serialize(const Context& context, std::span<const Polynomial> polyno
   std::string bytes = SerializeHeader(parameters, shape, scale, tag).append(seed);
   bytes.resize(stored_limbs.back().end);
   for (const StoredLimb& stored : stored_limbs) {
-    const LimbKernels& kernels = context.GetKernels(stored.prime_index);
-    const auto limb = polynomials[stored.polynomial_index].GetLimb(stored.prime_index);
-    auto* const packed = reinterpret_cast<uint8_t*>(&bytes[stored.begin]);
-    if (stored.codec) {
-      stored.codec->Encode(kernels, limb, packed);
-    } else {
-      kernels.Pack(limb.data(), limb.size(), packed);
-    }
+    SerializeLimb(context, polynomials[stored.polynomial_index], stored,
+                  reinterpret_cast<uint8_t*>(&bytes[stored.begin]));
   }
   return bytes;
+}
+
+absl::StatusOr<Ciphertext> Parse(const Context& context, std::string_view bytes,
+                                 bool keeps_wire_form) {
+  const Parameters& parameters = context.GetParameters();
+  KL_ASSIGN_OR_RETURN(const CiphertextHeader header, ParseCiphertextHeader(parameters, bytes));
+  const CiphertextShape& shape = header.shape;
+  Ciphertext ciphertext{{}, header.scale, header.tag};
+  for (const StoredLimb& stored : ListStoredLimbs(parameters, shape)) {
+    if (stored.polynomial_index == ciphertext.polynomials.size()) {
+      ciphertext.polynomials.emplace_back(context.GetRingDegree(), shape.basis);
+    }
+    const LimbKernels& kernels = context.GetKernels(stored.prime_index);
+    const std::span<uint64_t> limb = ciphertext.polynomials.back().GetLimb(stored.prime_index);
+    const auto* const packed = reinterpret_cast<const uint8_t*>(&bytes[stored.begin]);
+    if (!(stored.codec ? stored.codec->Decode(packed, limb)
+                       : kernels.Unpack(packed, limb.size(), limb.data()))) {
+      return MakeArgumentError(
+          "the ciphertext has a residue that is not below its prime, or padding that is not zero");
+    }
+    if (!stored.codec || keeps_wire_form) continue;
+    kernels.ForwardNtt(reinterpret_cast<const int64_t*>(limb.data()),
+                       kernels.GetModulus().GetValue(), limb.size(), Reduction::kCanonical,
+                       limb.data());
+  }
+  if (shape.is_seeded) {
+    const std::string_view seed = bytes.substr(GetSeedOffset(parameters, shape), kSeedSize);
+    ciphertext.polynomials.push_back(ExpandSeed(context, seed, 0, shape.basis));
+  }
+  return ciphertext;
 }
 
 }  // namespace
@@ -251,28 +300,17 @@ absl::StatusOr<CiphertextHeader> ParseCiphertextHeader(const Parameters& paramet
 }
 
 absl::StatusOr<Ciphertext> ParseCiphertext(const Context& context, std::string_view bytes) {
-  const Parameters& parameters = context.GetParameters();
-  KL_ASSIGN_OR_RETURN(const CiphertextHeader header, ParseCiphertextHeader(parameters, bytes));
-  const CiphertextShape& shape = header.shape;
-  Ciphertext ciphertext{{}, header.scale, header.tag};
-  for (const StoredLimb& stored : ListStoredLimbs(parameters, shape)) {
-    if (stored.polynomial_index == ciphertext.polynomials.size()) {
-      ciphertext.polynomials.emplace_back(context.GetRingDegree(), shape.basis);
-    }
-    const LimbKernels& kernels = context.GetKernels(stored.prime_index);
-    const std::span<uint64_t> limb = ciphertext.polynomials.back().GetLimb(stored.prime_index);
-    const auto* const packed = reinterpret_cast<const uint8_t*>(&bytes[stored.begin]);
-    if (!(stored.codec ? stored.codec->Decode(kernels, packed, limb)
-                       : kernels.Unpack(packed, limb.size(), limb.data()))) {
-      return MakeArgumentError(
-          "the ciphertext has a residue that is not below its prime, or padding that is not zero");
-    }
-  }
-  if (shape.is_seeded) {
-    const std::string_view seed = bytes.substr(GetSeedOffset(parameters, shape), kSeedSize);
-    ciphertext.polynomials.push_back(ExpandSeed(context, seed, 0, shape.basis));
-  }
-  return ciphertext;
+  return Parse(context, bytes, /*keeps_wire_form=*/false);
+}
+
+LimbForm GetWireForm(const CiphertextShape& shape, size_t polynomial_index) {
+  const bool is_stored = polynomial_index == 0 || !shape.is_seeded;
+  return is_stored && shape.compaction ? LimbForm::kCoefficients : LimbForm::kNtt;
+}
+
+absl::StatusOr<Ciphertext> ParseCiphertextInWireForm(const Context& context,
+                                                     std::string_view bytes) {
+  return Parse(context, bytes, /*keeps_wire_form=*/true);
 }
 
 }  // namespace keylease::ckks

@@ -76,4 +76,10 @@ absl::StatusOr<CiphertextHeader> ParseCiphertextHeader(const Parameters& paramet
 // the secret: check the header's selection against the plan, and release no other coefficient.
 absl::StatusOr<Ciphertext> ParseCiphertext(const Context& context, std::string_view bytes);
 
+// The form in which the limbs of one polynomial of `shape` travel.
+LimbForm GetWireForm(const CiphertextShape& shape, size_t polynomial_index);
+// As ParseCiphertext, but each polynomial stays in its GetWireForm, with canonical residues.
+absl::StatusOr<Ciphertext> ParseCiphertextInWireForm(const Context& context,
+                                                     std::string_view bytes);
+
 }  // namespace keylease::ckks

@@ -6,7 +6,7 @@
 #include <cstring>
 
 #include "ckks/errors.h"
-#include "ckks/kernels/limb_kernels.h"
+#include "ckks/ring/modulus.h"
 
 namespace keylease::ckks {
 namespace {
@@ -120,18 +120,14 @@ CompactLimbCodec::CompactLimbCodec(uint64_t prime, const CoefficientSelection& s
       is_exact_(IsExact(prime, bit_count)),
       is_folded_(is_folded) {}
 
-void CompactLimbCodec::Encode(const LimbKernels& kernels, std::span<const uint64_t> limb,
-                              uint8_t* bytes) const {
-  const Block scratch(limb.size_bytes());
-  auto* const coefficients = scratch.GetData<int64_t>();
-  kernels.InverseNtt(limb.data(), coefficients);
+void CompactLimbCodec::Encode(std::span<int64_t> coefficients, uint8_t* bytes) const {
   // Copies, which the written bytes cannot alias.
   const uint64_t prime = prime_;
   const uint32_t bit_count = bit_count_;
   const uint64_t mask = (uint64_t{1} << bit_count) - 1;
   const uint64_t ratio = is_exact_ ? 0 : (Uint128{1} << (64 + bit_count)) / prime;
-  for (size_t index = 1; is_folded_ && index < limb.size() / 2; ++index) {
-    coefficients[index] -= coefficients[limb.size() - index];
+  for (size_t index = 1; is_folded_ && index < coefficients.size() / 2; ++index) {
+    coefficients[index] -= coefficients[coefficients.size() - index];
   }
   BitWriter writer(bytes);
   ForEachSelected(selection_, [&](size_t index) {
@@ -142,8 +138,7 @@ void CompactLimbCodec::Encode(const LimbKernels& kernels, std::span<const uint64
   writer.Flush();
 }
 
-bool CompactLimbCodec::Decode(const LimbKernels& kernels, const uint8_t* bytes,
-                              std::span<uint64_t> limb) const {
+bool CompactLimbCodec::Decode(const uint8_t* bytes, std::span<uint64_t> limb) const {
   if (selection_.GetCount() < limb.size()) std::fill(limb.begin(), limb.end(), 0);
   const uint64_t prime = prime_;
   const uint32_t bit_count = bit_count_;
@@ -156,10 +151,7 @@ bool CompactLimbCodec::Decode(const LimbKernels& kernels, const uint8_t* bytes,
     limb[index] = is_exact ? value : static_cast<uint64_t>((product + (1ULL << 63)) >> 64);
     maximum = std::max(maximum, limb[index]);
   });
-  if (maximum >= prime || reader.Read(7) != 0) return false;
-  kernels.ForwardNtt(reinterpret_cast<const int64_t*>(limb.data()), prime, limb.size(),
-                     Reduction::kCanonical, limb.data());
-  return true;
+  return maximum < prime && reader.Read(7) == 0;
 }
 
 }  // namespace keylease::ckks

@@ -52,10 +52,11 @@ class CompactLimbCodec {
 
   size_t GetByteCount() const { return (selection_.GetCount() * bit_count_ + 7) / 8; }
 
-  // `limb` is in NTT form.
-  void Encode(const LimbKernels& kernels, std::span<const uint64_t> limb, uint8_t* bytes) const;
-  // Returns false if a residue is not below the prime, or the padding is not zero.
-  bool Decode(const LimbKernels& kernels, const uint8_t* bytes, std::span<uint64_t> limb) const;
+  // `coefficients` are centered. A folding changes them.
+  void Encode(std::span<int64_t> coefficients, uint8_t* bytes) const;
+  // Writes canonical coefficients. Returns false if one is not below the prime, or the padding is
+  // not zero.
+  bool Decode(const uint8_t* bytes, std::span<uint64_t> limb) const;
 
  private:
   uint64_t prime_;

@@ -1,6 +1,7 @@
 #include "ckks/evaluator/decomposition.h"
 
 #include "ckks/ring/division.h"
+#include "ckks/ring/observer.h"
 
 namespace keylease::ckks {
 
@@ -48,14 +49,19 @@ Decomposition::Decomposition(const Context& context, const ParallelFor& parallel
     DivideAndRound(context, parallel_for, {&polynomial, 1}, basis.data, {&adjusted_, 1});
   }
   // The key multiplies by the gadget primes, and the result must be multiplied by P.
-  for (const size_t index : is_multiplied ? basis.data : PrimeSet()) {
+  const auto get_factor = [&](size_t index) {
     const Parameters& parameters = context.GetParameters();
-    const LimbKernels& kernels = context.GetKernels(index);
-    const uint64_t factor = kernels.GetModulus().Multiply(
-        parameters.ReduceProduct(basis.special, index),
-        kernels.GetModulus().Invert(parameters.ReduceProduct(split.gadget_primes, index)));
-    kernels.Scale((is_divided ? adjusted_ : polynomial).GetLimb(index).data(), factor, 0, degree,
-                  adjusted_.GetLimb(index).data());
+    const Modulus& modulus = context.GetKernels(index).GetModulus();
+    return modulus.Multiply(parameters.ReduceProduct(basis.special, index),
+                            modulus.Invert(parameters.ReduceProduct(split.gadget_primes, index)));
+  };
+  if (is_multiplied) {
+    const Polynomial& source = is_divided ? adjusted_ : polynomial;
+    for (const size_t index : basis.data) {
+      context.GetKernels(index).Scale(source.GetLimb(index).data(), get_factor(index), 0, degree,
+                                      adjusted_.GetLimb(index).data());
+    }
+    adjusted_.SetTrace(TraceSum(basis.data, {{&source.GetTrace(), get_factor}}));
   }
   std::vector<RemainderRequest> requests;
   requests.reserve(split.digits.size());

@@ -46,12 +46,11 @@ class Decomposition {
   const uint64_t* GetLimb(size_t prime_index) const {
     return GetDecomposed().GetLimb(prime_index).data();
   }
-
- private:
   const Polynomial& GetDecomposed() const {
     return adjusted_.GetPrimes().IsEmpty() ? *polynomial_ : adjusted_;
   }
 
+ private:
   const Polynomial* polynomial_;
   const DigitSplit* split_;
   // The polynomial after its division or multiplication, or empty if it needs neither.

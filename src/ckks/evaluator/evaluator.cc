@@ -9,6 +9,7 @@
 #include "ckks/evaluator/limb_operations.h"
 #include "ckks/evaluator/operand_checks.h"
 #include "ckks/ring/division.h"
+#include "ckks/ring/observer.h"
 #include "ckks/ring/remainder.h"
 
 namespace keylease::ckks {
@@ -31,16 +32,25 @@ void RunPass(const Context& context, const ParallelFor& parallel_for, PrimeSet p
 void AddLifted(const Context& context, const ParallelFor& parallel_for, const Polynomial* left,
                const Polynomial* right, double integer, Polynomial& output) {
   const size_t degree = context.GetRingDegree();
+  const auto get_lift_factor = [&](const Polynomial* operand, size_t index) -> uint64_t {
+    if (operand == nullptr) return 0;
+    return GetLiftFactor(context, operand->GetBasis(), output.GetBasis(), index);
+  };
+  const auto get_left_factor = [&](size_t index) { return get_lift_factor(left, index); };
+  const auto get_right_factor = [&](size_t index) {
+    const Modulus& modulus = context.GetKernels(index).GetModulus();
+    return modulus.Multiply(get_lift_factor(right, index), modulus.ReduceDouble(integer));
+  };
+  const auto get_trace = [](const Polynomial* operand) {
+    return operand != nullptr ? &operand->GetTrace() : nullptr;
+  };
+  output.SetTrace(TraceSum(output.GetPrimes(), {{get_trace(left), get_left_factor},
+                                                {get_trace(right), get_right_factor}}));
   RunPass(context, parallel_for, output.GetPrimes(), [&](size_t index) {
     const LimbKernels& kernels = context.GetKernels(index);
-    const auto get_factor = [&](const Polynomial* operand) -> uint64_t {
-      if (operand == nullptr) return 0;
-      return GetLiftFactor(context, operand->GetBasis(), output.GetBasis(), index);
-    };
-    const uint64_t left_factor = get_factor(left);
     const Modulus& modulus = kernels.GetModulus();
-    const uint64_t right_factor =
-        modulus.Multiply(get_factor(right), modulus.ReduceDouble(integer));
+    const uint64_t left_factor = get_left_factor(index);
+    const uint64_t right_factor = get_right_factor(index);
     uint64_t* limb = output.GetLimb(index).data();
     if (left_factor == 0 && right_factor == 0) {
       std::fill_n(limb, degree, 0);
@@ -96,6 +106,17 @@ absl::Status AddCiphertext(const Context& context, const ParallelFor& parallel_f
   return absl::OkStatus();
 }
 
+// Returns the trace of the product's first result, and gives each of `results` its own.
+Trace TraceProduct(std::span<const Polynomial> left, std::span<const Polynomial> right,
+                   std::span<Polynomial> results) {
+  Observer* observer = left.front().GetTrace().observer;
+  if (observer == nullptr && !right.empty()) observer = right.front().GetTrace().observer;
+  if (observer == nullptr) return {};
+  uint32_t node = observer->BeginProduct(left, right, results.front().GetPrimes());
+  for (Polynomial& result : results) result.SetTrace({observer, node++});
+  return results.front().GetTrace();
+}
+
 absl::StatusOr<double> RoundScalar(double value, double scale) {
   KL_RETURN_IF_ERROR(ValidateScale(scale));
   const double integer = std::round(value * scale);
@@ -133,25 +154,30 @@ absl::Status Evaluator::AddPlaintextInPlace(Ciphertext& target, const Plaintext&
   const Basis& basis = target.GetBasis();
   KL_RETURN_IF_ERROR(CheckPlaintext(*context_, plaintext, basis.data));
   KL_RETURN_IF_ERROR(CheckEqualScales(target.scale, plaintext.scale));
+  const auto get_factor = [&](size_t index) { return GetLiftFactor(*context_, {}, basis, index); };
+  Polynomial& c0 = target.polynomials[0];
   for (const size_t index : basis.data) {
     context_->GetKernels(index).AddScaledFactor(GetPlaintextFactor(*context_, plaintext, index),
-                                                GetLiftFactor(*context_, {}, basis, index),
-                                                target.polynomials[0].GetLimb(index).data());
+                                                get_factor(index), c0.GetLimb(index).data());
   }
+  c0.SetTrace(TraceSum(c0.GetPrimes(), {{&c0.GetTrace()}, {nullptr, get_factor, &plaintext}}));
   return absl::OkStatus();
 }
 
 absl::Status Evaluator::AddScalarInPlace(Ciphertext& target, double value) const {
   KL_RETURN_IF_ERROR(CheckCiphertext(*context_, target));
   KL_ASSIGN_OR_RETURN(const double integer, RoundScalar(value, target.scale));
+  const auto get_addend = [&](size_t index) {
+    const Modulus& modulus = context_->GetKernels(index).GetModulus();
+    return modulus.Multiply(modulus.ReduceDouble(integer),
+                            GetLiftFactor(*context_, {}, target.GetBasis(), index));
+  };
+  Polynomial& c0 = target.polynomials[0];
   for (const size_t index : target.GetBasis().data) {
-    const LimbKernels& kernels = context_->GetKernels(index);
-    const Modulus& modulus = kernels.GetModulus();
-    const uint64_t addend = modulus.Multiply(
-        modulus.ReduceDouble(integer), GetLiftFactor(*context_, {}, target.GetBasis(), index));
-    const std::span<uint64_t> limb = target.polynomials[0].GetLimb(index);
-    kernels.Scale(limb.data(), 1, addend, limb.size(), limb.data());
+    const std::span<uint64_t> limb = c0.GetLimb(index);
+    context_->GetKernels(index).Scale(limb.data(), 1, get_addend(index), limb.size(), limb.data());
   }
+  c0.SetTrace(TraceSum(c0.GetPrimes(), {{&c0.GetTrace()}, {nullptr, get_addend}}));
   return absl::OkStatus();
 }
 
@@ -159,14 +185,19 @@ absl::Status Evaluator::MultiplyScalarInPlace(Ciphertext& target, double value,
                                               double scale) const {
   KL_RETURN_IF_ERROR(CheckCiphertext(*context_, target));
   KL_ASSIGN_OR_RETURN(const double integer, RoundScalar(value, scale));
+  const auto get_factor = [&](size_t index) {
+    return context_->GetKernels(index).GetModulus().ReduceDouble(integer);
+  };
   RunPass(*context_, parallel_for_, target.GetBasis().GetPrimes(), [&](size_t index) {
-    const LimbKernels& kernels = context_->GetKernels(index);
-    const uint64_t factor = kernels.GetModulus().ReduceDouble(integer);
+    const uint64_t factor = get_factor(index);
     for (Polynomial& polynomial : target.polynomials) {
       const std::span<uint64_t> limb = polynomial.GetLimb(index);
-      kernels.Scale(limb.data(), factor, 0, limb.size(), limb.data());
+      context_->GetKernels(index).Scale(limb.data(), factor, 0, limb.size(), limb.data());
     }
   });
+  for (Polynomial& polynomial : target.polynomials) {
+    polynomial.SetTrace(TraceSum(polynomial.GetPrimes(), {{&polynomial.GetTrace(), get_factor}}));
+  }
   target.scale *= scale;
   return absl::OkStatus();
 }
@@ -177,7 +208,43 @@ absl::StatusOr<Ciphertext> Evaluator::MultiplyPlaintext(const Ciphertext& cipher
   return SumProducts(products);
 }
 
+absl::StatusOr<Ciphertext> Evaluator::MultiplyMask(const Ciphertext& ciphertext,
+                                                   const Plaintext& mask) const {
+  if (mask.polynomial.GetLimbSize() != context_->GetRingDegree()) {
+    return MakeArgumentError("a mask cannot be a compact plaintext");
+  }
+  const PlaintextProduct products[] = {{&ciphertext, &mask}};
+  KL_ASSIGN_OR_RETURN(Ciphertext result, ComputeProductSum(products));
+  for (size_t power = 0; power < result.polynomials.size(); ++power) {
+    const Polynomial& operand = ciphertext.polynomials[power];
+    Polynomial& output = result.polynomials[power];
+    const Trace trace = TraceProduct({&operand, 1}, {}, {&output, 1});
+    for (const size_t index : trace.observer != nullptr ? output.GetPrimes() : PrimeSet()) {
+      trace.observer->ObserveProductLimb(trace.node, index,
+                                         {{operand.FindLimb(index)},
+                                          1,
+                                          {mask.polynomial.FindLimb(index)},
+                                          {output.GetLimb(index).data()}});
+    }
+  }
+  return result;
+}
+
 absl::StatusOr<Ciphertext> Evaluator::SumProducts(
+    std::span<const PlaintextProduct> products) const {
+  KL_ASSIGN_OR_RETURN(Ciphertext result, ComputeProductSum(products));
+  std::vector<SumTerm> terms;
+  for (size_t power = 0; power < result.polynomials.size(); ++power) {
+    terms.clear();
+    for (const auto& [ciphertext, plaintext] : products) {
+      terms.push_back({&ciphertext->polynomials[power].GetTrace(), kGetUnitFactor, plaintext});
+    }
+    result.polynomials[power].SetTrace(TraceSum(result.GetBasis().GetPrimes(), terms));
+  }
+  return result;
+}
+
+absl::StatusOr<Ciphertext> Evaluator::ComputeProductSum(
     std::span<const PlaintextProduct> products) const {
   if (products.empty()) return MakeArgumentError("a sum of products needs at least one product");
   const Ciphertext& first = *products[0].ciphertext;
@@ -230,6 +297,7 @@ absl::StatusOr<Ciphertext> Evaluator::Multiply(const Ciphertext& left,
   const size_t left_count = left.polynomials.size();
   Ciphertext result =
       AllocateCiphertext(*context_, basis, left_count + 1, left.scale * right.scale);
+  const Trace trace = TraceProduct(left.polynomials, right.polynomials, result.polynomials);
   ForEachPrime(parallel_for_, basis.data, [&](size_t index) {
     TensorProduct product{.left_count = left_count};
     for (size_t power = 0; power <= left_count; ++power) {
@@ -238,6 +306,7 @@ absl::StatusOr<Ciphertext> Evaluator::Multiply(const Ciphertext& left,
       product.outputs[power] = result.polynomials[power].GetLimb(index).data();
     }
     context_->GetKernels(index).MultiplyTensor(product, context_->GetRingDegree());
+    if (trace.observer != nullptr) trace.observer->ObserveProductLimb(trace.node, index, product);
   });
   return result;
 }
@@ -299,6 +368,13 @@ absl::StatusOr<Ciphertext> Evaluator::RaiseModulus(const Ciphertext& input, Prim
   const std::vector<Remainder> remainders = ComputeRemainders(*context_, parallel_for_, requests);
   const size_t degree = context_->GetRingDegree();
   Ciphertext result = AllocateCiphertext(*context_, {primes}, 2, input.scale);
+  const auto is_source = [&](size_t index) -> uint64_t { return source.Contains(index) ? 1 : 0; };
+  const auto is_target = [&](size_t index) { return 1 - is_source(index); };
+  for (size_t index = 0; index < 2; ++index) {
+    result.polynomials[index].SetTrace(
+        TraceSum(primes, {{&input.polynomials[index].GetTrace(), is_source},
+                          {&remainders[index].GetTrace(), is_target}}));
+  }
   ForEachPrime(parallel_for_, primes, [&](size_t prime_index) {
     for (size_t index = 0; index < 2; ++index) {
       uint64_t* const limb = result.polynomials[index].GetLimb(prime_index).data();

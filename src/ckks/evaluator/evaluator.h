@@ -59,6 +59,8 @@ struct PlaintextProduct {
 // mismatch of basis or scale is INVALID_ARGUMENT, a key of another role, parameter set or shape is
 // KEY_MISMATCH, and a key that lacks a data prime of its input is MISSING_KEY. A failed call leaves
 // its target unchanged.
+//
+// Every method maintains the polynomials' traces. See ckks/ring/observer.h.
 class Evaluator {
  public:
   // With `parallel_for`, each key switch, division and sum of products spreads its limbs over
@@ -84,6 +86,10 @@ class Evaluator {
   // The plaintext must cover the ciphertext's primes. The scales multiply.
   absl::StatusOr<Ciphertext> MultiplyPlaintext(const Ciphertext& ciphertext,
                                                const Plaintext& plaintext) const;
+  // The same for a plaintext that is not compact and differs between runs of one plan. An Observer
+  // can verify the product, but only the caller can verify `mask`.
+  absl::StatusOr<Ciphertext> MultiplyMask(const Ciphertext& ciphertext,
+                                          const Plaintext& mask) const;
   // The sum of several such products, with one modular reduction. The ciphertexts must have the
   // same special primes and polynomial count, and the products one scale.
   absl::StatusOr<Ciphertext> SumProducts(std::span<const PlaintextProduct> products) const;
@@ -136,6 +142,9 @@ class Evaluator {
       DigitWidth digit_width = DigitWidth::kOnePrime) const;
 
  private:
+  // SumProducts, whose result has no trace.
+  absl::StatusOr<Ciphertext> ComputeProductSum(std::span<const PlaintextProduct> products) const;
+
   std::shared_ptr<const Context> context_;
   ParallelFor parallel_for_;
 };

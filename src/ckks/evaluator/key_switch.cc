@@ -13,6 +13,7 @@
 #include "ckks/kernels/prefetch_list.h"
 #include "ckks/keys/seed_expander.h"
 #include "ckks/ring/automorphism.h"
+#include "ckks/ring/observer.h"
 
 namespace keylease::ckks {
 namespace {
@@ -356,6 +357,20 @@ class LimbSwitcher {
   size_t transform_count_ = 0;
 };
 
+void TraceSwitch(const SwitchTask& task, const Decomposition& decomposition) {
+  Observer* const observer = task.switched->GetTrace().observer;
+  if (observer == nullptr) return;
+  Trace result{observer, observer->ObserveSwitch(task, decomposition)};
+  for (Ciphertext& sum : task.sums) {
+    for (Polynomial& polynomial : sum.polynomials) {
+      polynomial.SetTrace(
+          task.accumulates ? TraceSum(polynomial.GetPrimes(), {{&polynomial.GetTrace()}, {&result}})
+                           : result);
+      ++result.node;
+    }
+  }
+}
+
 }  // namespace
 
 SwitchSchedule::SwitchSchedule(std::span<const RotationTerm> terms, size_t ring_degree) {
@@ -372,7 +387,7 @@ void RunSwitchTasks(const Context& context, const ParallelFor& parallel_for,
   std::vector<Decomposition> decompositions;
   decompositions.reserve(tasks.size());
   for (const SwitchTask& task : tasks) {
-    decompositions.emplace_back(context, parallel_for, *task.switched, split);
+    TraceSwitch(task, decompositions.emplace_back(context, parallel_for, *task.switched, split));
   }
   ForEachPrime(parallel_for, split.basis.GetPrimes(), [&](size_t prime_index) {
     for (size_t index = 0; index < tasks.size(); ++index) {

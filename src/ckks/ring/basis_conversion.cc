@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "ckks/kernels/limb_kernels.h"
+#include "ckks/ring/observer.h"
 
 namespace keylease::ckks {
 namespace {
@@ -20,7 +21,9 @@ constexpr size_t kTaskSize = 4096;
 
 class BasisConverter {
  public:
-  BasisConverter(const Context& context, const Polynomial& coefficients, Polynomial& output) {
+  BasisConverter(const Context& context, const Polynomial& coefficients, Polynomial& output,
+                 const Trace& trace)
+      : trace_(trace) {
     const Parameters& parameters = context.GetParameters();
     const PrimeSet divisor = coefficients.GetPrimes();
     for (const size_t index : divisor) {
@@ -31,6 +34,9 @@ class BasisConverter {
            modulus.Invert(parameters.ReduceProduct(divisor - PrimeSet{index}, index)),
            modulus.GetBitCount() > kMaxVectorPrimeBits});
       row_count_ += sources_.back().is_split ? 2 : 1;
+      const double reciprocal = 1 / static_cast<double>(modulus.GetValue());
+      fraction_factors_.push_back(reciprocal);
+      if (sources_.back().is_split) fraction_factors_.push_back(reciprocal * (1 << kSplitBit));
     }
     for (const size_t index : output.GetPrimes()) {
       Target& target = targets_.emplace_back(
@@ -48,8 +54,17 @@ class BasisConverter {
 
   void ConvertRange(size_t begin, size_t end) const {
     const Block rows(row_count_ * kRowSize * sizeof(uint64_t));
+    std::vector<const int64_t*> observed_rows(trace_.observer != nullptr ? row_count_ : 0);
+    for (size_t index = 0; index < observed_rows.size(); ++index) {
+      observed_rows[index] = rows.GetData<int64_t>() + index * kRowSize;
+    }
     for (size_t offset = begin; offset < end; offset += kRowSize) {
       FillRows(offset, rows.GetData());
+      if (trace_.observer != nullptr) {
+        trace_.observer->ObserveFractions(
+            trace_.node, *sources_.front().kernels,
+            {observed_rows.data(), fraction_factors_.data(), row_count_, kRowSize}, offset);
+      }
       for (const Target& target : targets_) {
         target.kernels->SumRows(rows.GetData(), target.factors.data(), row_count_,
                                 target.limb + offset);
@@ -86,18 +101,21 @@ class BasisConverter {
     for (size_t index = 0; index < kRowSize; ++index) rows[index] >>= kFractionBits;
   }
 
+  const Trace trace_;
   std::vector<Source> sources_;
   std::vector<Target> targets_;
   size_t row_count_ = 1;
+  // By row, what it adds to the integer over D.
+  std::vector<double> fraction_factors_ = {-1};
 };
 
 }  // namespace
 
 Polynomial ConvertBasis(const Context& context, const ParallelFor& parallel_for,
-                        const Polynomial& coefficients, PrimeSet targets) {
+                        const Polynomial& coefficients, PrimeSet targets, const Trace& trace) {
   const size_t degree = context.GetRingDegree();
   Polynomial output(degree, {targets});
-  const BasisConverter converter(context, coefficients, output);
+  const BasisConverter converter(context, coefficients, output, trace);
   const size_t task_size = parallel_for ? std::min(degree, kTaskSize) : degree;
   RunLoop(parallel_for, degree / task_size, [&](size_t index) {
     converter.ConvertRange(index * task_size, (index + 1) * task_size);

@@ -8,8 +8,8 @@ namespace keylease::ckks {
 
 // `coefficients` holds centered coefficients, as InverseNtt writes them, modulo primes with the
 // product D. Returns the canonical coefficients modulo `targets` of one integer polynomial with
-// those residues. Its magnitude is at most D (1/2 + 2^-19).
+// those residues. Its magnitude is at most D (1/2 + 2^-19). It is the remainder `trace`.
 Polynomial ConvertBasis(const Context& context, const ParallelFor& parallel_for,
-                        const Polynomial& coefficients, PrimeSet targets);
+                        const Polynomial& coefficients, PrimeSet targets, const Trace& trace = {});
 
 }  // namespace keylease::ckks

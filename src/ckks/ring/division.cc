@@ -1,5 +1,6 @@
 #include "ckks/ring/division.h"
 
+#include "ckks/ring/observer.h"
 #include "ckks/ring/remainder.h"
 
 namespace keylease::ckks {
@@ -32,11 +33,22 @@ void DivideAndRound(const Context& context, const ParallelFor& parallel_for,
   std::vector<RemainderRequest> requests;
   for (const Polynomial& input : inputs) requests.push_back({&input, divisor, kept});
   const std::vector<Remainder> remainders = ComputeRemainders(context, parallel_for, requests);
+  const auto get_inverse = [&](size_t prime_index) {
+    return context.GetKernels(prime_index)
+        .GetModulus()
+        .Invert(context.GetParameters().ReduceProduct(divisor, prime_index));
+  };
+  const auto get_negated_inverse = [&](size_t prime_index) {
+    return context.GetKernels(prime_index).GetModulus().Negate(get_inverse(prime_index));
+  };
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    outputs[index].SetTrace(TraceSum(kept, {{&inputs[index].GetTrace(), get_inverse},
+                                            {&remainders[index].GetTrace(), get_negated_inverse}}));
+  }
   // All polynomials use one prime's twiddle factors in a row, while those are cached.
   ForEachPrime(parallel_for, kept, [&](size_t prime_index) {
     const LimbKernels& kernels = context.GetKernels(prime_index);
-    const uint64_t inverse =
-        kernels.GetModulus().Invert(context.GetParameters().ReduceProduct(divisor, prime_index));
+    const uint64_t inverse = get_inverse(prime_index);
     const Block scratch(context.GetRingDegree() * sizeof(uint64_t));
     for (size_t index = 0; index < inputs.size(); ++index) {
       DivideLimb(kernels, inputs[index].GetLimb(prime_index),

@@ -45,6 +45,7 @@ Polynomial::Polynomial(size_t limb_size, const Basis& basis, BlockUse use)
 
 Polynomial Polynomial::Clone(const Basis& basis, BlockUse use) const {
   Polynomial copy(limb_size_, basis, use);
+  copy.trace_ = trace_;
   for (const size_t index : basis.GetPrimes()) {
     std::copy_n(GetData(index), limb_size_, copy.GetData(index));
   }

@@ -17,6 +17,18 @@ namespace keylease::ckks {
 
 inline constexpr size_t kSeedSize = 32;
 
+// How a limb represents its polynomial.
+enum class LimbForm { kNtt, kCoefficients };
+
+class Observer;
+
+// Identifies a polynomial's value to an observer, which must outlive the polynomial's last use. See
+// observer.h. Clones and truncations share it. The functions of this file do not maintain it.
+struct Trace {
+  Observer* observer = nullptr;
+  uint32_t node = 0;
+};
+
 // One limb per prime of its basis, each holding N residues in [0, prime) in SEAL's NTT order.
 // Move-only.
 class Polynomial {
@@ -48,6 +60,9 @@ class Polynomial {
 
   Checksum ComputeChecksum() const;
 
+  const Trace& GetTrace() const { return trace_; }
+  void SetTrace(const Trace& trace) { trace_ = trace; }
+
   // Frees the limbs outside `basis`, which this must cover.
   void Truncate(const Basis& basis);
 
@@ -59,6 +74,7 @@ class Polynomial {
   size_t limb_size_ = 0;
   Basis basis_;
   BlockUse use_ = BlockUse::kGeneral;
+  Trace trace_;
 };
 
 // The polynomial with these N coefficients, each of magnitude at most `magnitude` < 2^62.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ckks/ring/basis_conversion.h"
+#include "ckks/ring/observer.h"
 
 namespace keylease::ckks {
 namespace {
@@ -16,23 +17,42 @@ int64_t* GetSignedLimb(Polynomial& polynomial, size_t prime_index) {
 }  // namespace
 
 Remainder::Remainder(const Context& context, const ParallelFor& parallel_for,
-                     const RemainderRequest& request)
+                     const RemainderRequest& request, const Trace& trace)
     : context_(&context),
       divisor_(request.divisor),
+      trace_(trace),
       coefficients_(context.GetRingDegree(), {divisor_}) {
   ForEachPrime(parallel_for, divisor_, [&](size_t index) {
     context.GetKernels(index).InverseNtt(request.polynomial->GetLimb(index).data(),
                                          GetSignedLimb(coefficients_, index));
   });
   if (!IsMixedRadix(divisor_)) {
-    coefficients_ = ConvertBasis(context, parallel_for, coefficients_, request.targets);
-  } else if (divisor_.GetCount() == 2) {
+    coefficients_ = ConvertBasis(context, parallel_for, coefficients_, request.targets, trace);
+    return;
+  }
+  if (divisor_.GetCount() == 2) {
     const uint64_t low_prime = context.GetParameters().GetPrime(divisor_.GetFirst());
     const LimbKernels& kernels = context.GetKernels(divisor_.GetLast());
     int64_t* const high = GetSignedLimb(coefficients_, divisor_.GetLast());
     kernels.ScaleDifference(high, GetSignedLimb(coefficients_, divisor_.GetFirst()), low_prime / 2,
                             kernels.GetModulus().Invert(low_prime), high);
   }
+  if (trace.observer != nullptr) ReportMixedRadixFractions();
+}
+
+void Remainder::ReportMixedRadixFractions() const {
+  const Parameters& parameters = context_->GetParameters();
+  const size_t first = divisor_.GetFirst();
+  const size_t last = divisor_.GetLast();
+  const Coefficients digits = GetCoefficients(first);
+  const auto high_prime = static_cast<double>(first == last ? 1 : parameters.GetPrime(last));
+  const int64_t* const rows[] = {digits.low, digits.high};
+  const double factors[] = {1 / (high_prime * static_cast<double>(digits.high_factor)),
+                            1 / high_prime};
+  const size_t widest = parameters.GetPrime(first) > parameters.GetPrime(last) ? first : last;
+  trace_.observer->ObserveFractions(trace_.node, context_->GetKernels(widest),
+                                    {rows, factors, divisor_.GetCount(), context_->GetRingDegree()},
+                                    0);
 }
 
 Coefficients Remainder::GetCoefficients(size_t prime_index) const {
@@ -54,10 +74,17 @@ std::vector<Remainder> ComputeRemainders(const Context& context, const ParallelF
   const bool are_small = std::all_of(requests.begin(), requests.end(), [](const auto& request) {
     return IsMixedRadix(request.divisor);
   });
+  std::vector<Trace> traces;
+  for (const auto& [polynomial, divisor, targets] : requests) {
+    Trace& trace = traces.emplace_back(polynomial->GetTrace());
+    if (trace.observer != nullptr)
+      trace.node = trace.observer->BeginRemainder(trace, divisor, targets);
+  }
   const ParallelFor sequential;
   std::vector<Remainder> remainders(requests.size());
   RunLoop(are_small ? parallel_for : sequential, requests.size(), [&](size_t index) {
-    remainders[index] = Remainder(context, are_small ? sequential : parallel_for, requests[index]);
+    remainders[index] =
+        Remainder(context, are_small ? sequential : parallel_for, requests[index], traces[index]);
   });
   return remainders;
 }

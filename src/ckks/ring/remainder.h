@@ -26,15 +26,20 @@ struct RemainderRequest {
 class Remainder {
  public:
   Remainder() = default;
+  // `trace` is from Observer::BeginRemainder.
   Remainder(const Context& context, const ParallelFor& parallel_for,
-            const RemainderRequest& request);
+            const RemainderRequest& request, const Trace& trace = {});
 
   // The input of a forward NTT modulo one of the target primes.
   Coefficients GetCoefficients(size_t prime_index) const;
+  const Trace& GetTrace() const { return trace_; }
 
  private:
+  void ReportMixedRadixFractions() const;
+
   const Context* context_ = nullptr;
   PrimeSet divisor_;
+  Trace trace_;
   // Not in NTT form. Either the centered digits by prime of the divisor, with the first least
   // significant, or the residues by target prime.
   Polynomial coefficients_;

@@ -1,0 +1,203 @@
+// The kernels of a linear check, written once over an `Arithmetic` type (see generic_kernels.h).
+#pragma once
+
+#include "ckks/kernels/generic_ntt.h"
+#include "ckks/kernels/limb_kernels.h"
+
+namespace keylease::ckks {
+
+template <typename Arithmetic>
+class GenericCheck {
+ public:
+  GenericCheck(const Arithmetic& arithmetic, uint64_t prime, size_t ring_degree)
+      : arithmetic_(arithmetic), prime_(prime), ring_degree_(ring_degree) {}
+
+  [[gnu::flatten]] uint64_t ComputeDotProduct(const uint64_t* weights,
+                                              const uint64_t* residues) const {
+    const Arithmetic arithmetic = arithmetic_;
+    Accumulator sums[kVectorCount] = {};
+    RunSummingLoop<kVectorCount>(arithmetic, sums, [&](size_t index) {
+      Unroll<kVectorCount>([&](auto part) {
+        const size_t offset = index + part * kLaneCount;
+        if (part * kLaneCount % kLineWordCount == 0)
+          PrefetchLine(weights + offset + kPrefetchDistance);
+        arithmetic.AddProduct(Arithmetic::Load(weights + offset),
+                              Arithmetic::Load(residues + offset), sums[part]);
+      });
+    });
+    Vector sum = Arithmetic::Broadcast(0);
+    Unroll<kVectorCount>(
+        [&](auto part) { sum = arithmetic.Add(sum, arithmetic.Reduce(sums[part])); });
+    return SumLanes(sum);
+  }
+
+  ProductSums ReadProduct(const ProductReading& reading) const {
+    if (reading.right_count == 1) return ReadProductOf<1, 1, false>(reading);
+    if (reading.product.left_count == 3) return ReadProductOf<3, 2, false>(reading);
+    return reading.is_square ? ReadProductOf<2, 2, true>(reading)
+                             : ReadProductOf<2, 2, false>(reading);
+  }
+
+  [[gnu::flatten]] static double SumFractions(const Fractions fractions, const double* weights,
+                                              double max_magnitude) {
+    Doubles sums[kVectorCount] = {};
+    Doubles max_squares[kVectorCount] = {};
+    ForEachFraction(fractions, [&](size_t part, size_t offset, Doubles values) {
+      if (part * kLaneCount % kLineWordCount == 0)
+        PrefetchLine(weights + offset + kPrefetchDistance);
+      sums[part] += values * LoadLanes<Doubles>(weights + offset);
+      const Doubles squares = values * values;
+      max_squares[part] = squares > max_squares[part] ? squares : max_squares[part];
+    });
+    for (size_t part = 1; part < kVectorCount; ++part) {
+      sums[0] += sums[part];
+      max_squares[0] = max_squares[part] > max_squares[0] ? max_squares[part] : max_squares[0];
+    }
+    double sum = 0;
+    bool is_in_range = true;
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      sum += sums[0][lane];
+      is_in_range &= max_squares[0][lane] <= max_magnitude * max_magnitude;
+    }
+    return is_in_range ? sum : __builtin_nan("");
+  }
+
+  [[gnu::flatten]] static void StoreFractions(const Fractions fractions, double* output) {
+    ForEachFraction(fractions, [&](size_t /*part*/, size_t offset, Doubles values) {
+      __builtin_memcpy(output + offset, &values, sizeof(values));
+    });
+  }
+
+ private:
+  using Vector = typename Arithmetic::Vector;
+  using Accumulator = typename Arithmetic::Accumulator;
+
+  static constexpr size_t kLaneCount = Arithmetic::kLaneCount;
+  // Independent sums, which hide the latency of an accumulator.
+  static constexpr size_t kVectorCount = 4;
+  static constexpr size_t kLineWordCount = kCacheLineBytes / sizeof(uint64_t);
+  // In words. The weights come from memory, and everything else from a cache.
+  static constexpr size_t kPrefetchDistance = 256;
+
+  using Doubles [[gnu::vector_size(kLaneCount * sizeof(double))]] = double;
+  using Words [[gnu::vector_size(kLaneCount * sizeof(uint64_t))]] = uint64_t;
+
+  template <typename Lanes>
+  static Lanes LoadLanes(const void* source) {
+    Lanes lanes;
+    __builtin_memcpy(&lanes, source, sizeof(lanes));
+    return lanes;
+  }
+
+  static Doubles LoadAsDoubles(const int64_t* source) {
+    if constexpr (kLaneCount == 1) return Doubles{static_cast<double>(*source)};
+    // Its sum with an integer of magnitude up to 2^51 holds that integer in the mantissa.
+    constexpr double kOffset = 0x1.8p52;
+    const Words sums = LoadLanes<Words>(source) + __builtin_bit_cast(uint64_t, kOffset);
+    return __builtin_bit_cast(Doubles, sums) - kOffset;
+  }
+
+  // Calls visit(part, offset, values) for each vector of the fractions.
+  template <typename Visit>
+  static void ForEachFraction(const Fractions& fractions, const Visit& visit) {
+    for (size_t index = 0; index < fractions.count; index += kVectorCount * kLaneCount) {
+      Doubles values[kVectorCount];
+      const auto load_terms = [&](size_t row, size_t part) {
+        return LoadAsDoubles(fractions.rows[row] + index + part * kLaneCount) *
+               fractions.factors[row];
+      };
+      Unroll<kVectorCount>([&](auto part) { values[part] = load_terms(0, part); });
+      for (size_t row = 1; row < fractions.row_count; ++row) {
+        Unroll<kVectorCount>([&](auto part) { values[part] += load_terms(row, part); });
+      }
+      Unroll<kVectorCount>(
+          [&](auto part) { visit(part, index + part * kLaneCount, values[part]); });
+    }
+  }
+
+  // A residue that enters two sums must be read once, or a flip between the reads would escape.
+  static Vector LoadOnce(const uint64_t* source) {
+    Vector residues = Arithmetic::Load(source);
+    if constexpr (kLaneCount == 1) {  // NOLINT(bugprone-branch-clone)
+      asm("" : "+r"(residues));
+    } else {
+      asm("" : "+v"(residues));
+    }
+    return residues;
+  }
+
+  // Calls add_products(index) for every `StepVectorCount`-th vector of a limb. Each call may add
+  // one product to each of `sums`.
+  template <size_t StepVectorCount, size_t SumCount, typename AddProducts>
+  void RunSummingLoop(const Arithmetic& arithmetic, Accumulator (&sums)[SumCount],
+                      const AddProducts& add_products) const {
+    constexpr size_t kStep = StepVectorCount * kLaneCount;
+    const size_t count = ring_degree_;
+    for (size_t index = 0; index < count;) {
+      const size_t fold_index = index + Arithmetic::kMaxSumLength * kStep;
+      for (const size_t end = fold_index < count ? fold_index : count; index < end;
+           index += kStep) {
+        add_products(index);
+      }
+      Unroll<SumCount>([&](auto position) { arithmetic.Fold(sums[position]); });
+    }
+  }
+
+  uint64_t SumLanes(Vector residues) const {
+    uint64_t lanes[kLaneCount];
+    Arithmetic::Store(residues, lanes);
+    uint64_t sum = 0;
+    for (const uint64_t lane : lanes) sum += lane;
+    return sum % prime_;
+  }
+
+  template <size_t LeftCount, size_t RightCount, bool IsSquare>
+  [[gnu::flatten, gnu::noinline]] ProductSums ReadProductOf(const ProductReading reading) const {
+    constexpr size_t kOutputCount = LeftCount + RightCount - 1;
+    constexpr size_t kOperandCount = LeftCount + (IsSquare || RightCount == 1 ? 0 : RightCount);
+    const Arithmetic arithmetic = arithmetic_;
+    const TensorProduct& product = reading.product;
+    // Of the operands, the outputs, and the product of the operands' sums.
+    Accumulator sums[kOperandCount + kOutputCount + 1] = {};
+    Vector output_total = Arithmetic::Broadcast(0);
+    RunSummingLoop<1>(arithmetic, sums, [&](size_t index) {
+      PrefetchLine(reading.operand_weights + index + kPrefetchDistance);
+      const Vector weights = Arithmetic::Load(reading.operand_weights + index);
+      Vector totals[2];
+      Unroll<IsSquare ? LeftCount : LeftCount + RightCount>([&](auto position) {
+        constexpr size_t kSide = position < LeftCount ? 0 : 1;
+        constexpr size_t kPower = position - kSide * LeftCount;
+        const Vector residues =
+            LoadOnce((kSide == 0 ? product.left : product.right)[kPower] + index);
+        if constexpr (position < kOperandCount)
+          arithmetic.AddProduct(weights, residues, sums[position]);
+        totals[kSide] = kPower == 0 ? residues : arithmetic.Add(totals[kSide], residues);
+      });
+      arithmetic.AddProduct(totals[0], totals[IsSquare ? 0 : 1],
+                            sums[kOperandCount + kOutputCount]);
+      Unroll<kOutputCount>([&](auto power) {
+        PrefetchLine(reading.output_weights[power] + index + kPrefetchDistance);
+        const Vector residues = LoadOnce(product.outputs[power] + index);
+        arithmetic.AddProduct(Arithmetic::Load(reading.output_weights[power] + index), residues,
+                              sums[kOperandCount + power]);
+        totals[0] = power == 0 ? residues : arithmetic.Add(totals[0], residues);
+      });
+      output_total = arithmetic.Add(output_total, totals[0]);
+    });
+    const auto get_sum = [&](size_t position) {
+      return SumLanes(arithmetic.Reduce(sums[position]));
+    };
+    ProductSums result{.is_consistent =
+                           get_sum(kOperandCount + kOutputCount) == SumLanes(output_total)};
+    Unroll<kOperandCount>([&](auto position) { result.operands[position] = get_sum(position); });
+    Unroll<kOutputCount>(
+        [&](auto power) { result.outputs[power] = get_sum(kOperandCount + power); });
+    return result;
+  }
+
+  const Arithmetic arithmetic_;
+  const uint64_t prime_;
+  const size_t ring_degree_;
+};
+
+}  // namespace keylease::ckks

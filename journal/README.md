@@ -69,6 +69,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [automatic-key-storage](decisions/automatic-key-storage.md): seeded keys with cached expansions
 - [key-disk-cache](decisions/key-disk-cache.md): copies of keys on a worker's disk
 - [worker-corruption](decisions/worker-corruption.md): detecting bit flips in caches
+- [linear-check](decisions/linear-check.md): one checked run instead of two
 
 ## Runtime and gateway
 
@@ -193,6 +194,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [W4: an array with its channels last was flattened](bugs/records/channels-last-flattened.md)
 - [W5: codes and other spellings were scored as unknown categories](bugs/records/codes-scored-as-unknown.md)
 - [W7: probabilities were negative](bugs/compiler/negative-probabilities.md)
+- [Two flips that the second run missed](bugs/worker/flips-that-two-runs-missed.md)
 - [Faults in the compiler and the encoder (W8)](bugs/worker/compiler-and-encoder-faults.md)
 - [`bench replay` called right results wrong (W10)](bugs/testing/replay-skips-preprocessing.md)
 

@@ -34,6 +34,7 @@ TaskTotals SumTasks(const v1::JobRecord& job) {
     totals.queue_s += task.queue_us() * 1e-6;
     totals.fetch_s += task.fetch_us() * 1e-6;
     totals.compute_s += task.compute_us() * 1e-6;
+    if (task.ran_once()) totals.single_run_compute_s += task.compute_us() * 1e-6;
     totals.store_s += task.store_us() * 1e-6;
   }
   return totals;

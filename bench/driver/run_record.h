@@ -36,6 +36,8 @@ struct TaskTotals {
   float gateway_queue_s = 0;
   float admission_s = 0;
   float input_store_s = 0;
+  // The part of `compute_s` in tasks that ran once.
+  float single_run_compute_s = 0;
 };
 
 // What a verified job carried. The byte counts are those of its parts, without their framing.

@@ -70,6 +70,17 @@ Json DescribeTaskMeans(const Jobs& verified) {
           {"store_s", compute_mean(&TaskTotals::store_s)}};
 }
 
+// The share of the arithmetic that ran only once. Half of any other task's time counts.
+double ComputeLinearCheckFraction(const Jobs& verified) {
+  double total_s = 0;
+  double single_run_s = 0;
+  for (const JobSample* job : verified) {
+    total_s += job->tasks.compute_s;
+    single_run_s += job->tasks.single_run_compute_s;
+  }
+  return single_run_s > 0 ? 2 * single_run_s / (total_s + single_run_s) : 0;
+}
+
 Json DescribeSizeMeans(const Jobs& verified) {
   const auto compute_mean = [&](auto field) {
     return Sum(CollectValues(verified, [&](const JobSample& job) { return job.sizes.*field; })) /
@@ -91,6 +102,7 @@ Json DescribeCircuits(const Jobs& jobs, const RunRecord& record) {
     circuits[name] = {{"job_count", selected.size()},
                       {"p50_s", ComputeLatency(selected, 0.5)},
                       {"p99_s", ComputeLatency(selected, 0.99)},
+                      {"linear_check_fraction", ComputeLinearCheckFraction(verified)},
                       {"mean", DescribeTaskMeans(verified)}};
     circuits[name].update(DescribeSizeMeans(verified));
   }
@@ -216,6 +228,7 @@ Json BuildRunReport(const RunRecord& record, const LatencyTarget& target) {
        ComputePercentile(
            CollectValues(all, [](const JobSample& job) { return job.submit_s - job.arrival_s; }),
            0.99)}};
+  report["linear_check_fraction"] = ComputeLinearCheckFraction(measured_verified);
   report.update(DescribeSizeMeans(measured_verified));
   AddResourceUse(record, verified, target, report);
   report["errors"] = Json::object();

@@ -55,6 +55,7 @@ class Execution {
         record_count_(chunk.record_count),
         job_record_count_(std::max<uint64_t>(chunk.job_record_count, chunk.record_count)),
         mask_encoding_path_(chunk.mask_encoding_path),
+        second_counts_(chunk.second_counts),
         resources_(resources),
         remaining_uses_(plan.values_size()) {}
 
@@ -348,25 +349,45 @@ class Execution {
     return SumAutomorphisms(evaluator_, products, instruction.operands_size(), key);
   }
 
-  absl::StatusOr<Plaintext> EncodeMask(const Instruction::MaskRecords& mask,
-                                       PrimeSet primes) const {
+  absl::StatusOr<Plaintext> EncodeMask(const Instruction::MaskRecords& mask, PrimeSet primes,
+                                       RecordCounts counts, ckks::EncodingPath path) const {
     const ckks::Context& context = evaluator_.GetContext();
     const size_t capacity = GetRecordCapacity(plan_);
     std::vector<std::complex<double>> slots(context.GetParameters().GetSlotCount());
-    const double weight = mask.divides_by_record_count() ? 1.0 / job_record_count_ : 1;
+    const double weight = mask.divides_by_record_count() ? 1.0 / counts.job : 1;
     for (size_t first = 0; first < slots.size(); first += capacity) {
-      std::fill_n(slots.begin() + first, record_count_, weight);
-      if (mask.keeps_known_answer()) slots[first + record_count_] = {0, 1};
+      std::fill_n(slots.begin() + first, counts.chunk, weight);
+      if (mask.keeps_known_answer()) slots[first + counts.chunk] = {0, 1};
     }
-    return ckks::Encode(context, slots,
-                        {.scale = mask.scale(), .basis = {primes}, .path = mask_encoding_path_});
+    return ckks::Encode(context, slots, {.scale = mask.scale(), .basis = {primes}, .path = path});
+  }
+
+  // Call it after the last use of `used`. It compares the plaintexts themselves, because a product
+  // with a sparse operand can hide a wrong mask from a linear check.
+  absl::Status VerifyMask(const Instruction::MaskRecords& mask, const Plaintext& used) const {
+    const PrimeSet primes = used.polynomial.GetPrimes();
+    const ckks::EncodingPath path = mask_encoding_path_ == ckks::EncodingPath::kDirect
+                                        ? ckks::EncodingPath::kNegated
+                                        : ckks::EncodingPath::kDirect;
+    if (second_counts_->chunk == record_count_) {
+      KL_ASSIGN_OR_RETURN(const Plaintext expected,
+                          EncodeMask(mask, primes, *second_counts_, path));
+      if (used.polynomial.ComputeChecksum() == expected.checksum) return absl::OkStatus();
+    }
+    return MakeError(ErrorCode::kDataLoss, "two encodings of a record mask differ");
   }
 
   absl::StatusOr<Ciphertext> MaskRecords(const Instruction& instruction, PrimeSet primes) const {
-    KL_ASSIGN_OR_RETURN(const Plaintext plaintext, EncodeMask(instruction.mask_records(), primes));
+    const Instruction::MaskRecords& mask = instruction.mask_records();
+    KL_ASSIGN_OR_RETURN(
+        const Plaintext plaintext,
+        EncodeMask(mask, primes, {record_count_, job_record_count_}, mask_encoding_path_));
     Ciphertext storage;
-    return evaluator_.MultiplyPlaintext(ViewValue(instruction.operands(0), primes, storage),
-                                        plaintext);
+    KL_ASSIGN_OR_RETURN(
+        Ciphertext product,
+        evaluator_.MultiplyMask(ViewValue(instruction.operands(0), primes, storage), plaintext));
+    if (second_counts_) KL_RETURN_IF_ERROR(VerifyMask(mask, plaintext));
+    return product;
   }
 
   absl::Status AddRotationTerm(const Instruction::SumRotations& sums,
@@ -459,6 +480,7 @@ class Execution {
   uint32_t record_count_;
   uint64_t job_record_count_;
   ckks::EncodingPath mask_encoding_path_;
+  std::optional<RecordCounts> second_counts_;
   ExecutionResources& resources_;
   std::vector<uint32_t> remaining_uses_;
   ValueMap values_;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -51,12 +52,21 @@ absl::StatusOr<ValueMap> ExecuteStages(const ckks::Evaluator& evaluator, const v
                                        std::span<const uint32_t> stages, const ValueMap& inputs,
                                        uint32_t chunk_record_count, ExecutionResources& resources);
 
+// What a chunk's masks depend on.
+struct RecordCounts {
+  uint32_t chunk = 0;
+  uint64_t job = 0;
+};
+
 struct ChunkInputs {
   const ValueMap* values = nullptr;
   uint32_t record_count = 0;
   // Of the whole job, by which a mean divides. Zero if the chunk is the whole job.
   uint64_t job_record_count = 0;
   ckks::EncodingPath mask_encoding_path = ckks::EncodingPath::kDirect;
+  // For a chunk that runs only once: the two counts, from another copy. Each mask is then also
+  // encoded from these, on the other path, and a difference is DATA_LOSS.
+  std::optional<RecordCounts> second_counts;
 };
 
 // ExecuteStages for one or more chunks, with identical results. The chunks advance together, so

@@ -13,7 +13,7 @@ namespace keylease::plan {
 // A payload briefly exists twice: while it is parsed or assembled, or read from a second replica.
 inline constexpr uint64_t kTransferCopyCount = 2;
 
-// How often a worker computes each task, in order to detect memory errors.
+// How often a worker computes a task without a linear check, in order to detect memory errors.
 inline constexpr int kTaskRunCount = 2;
 
 // An input or a result up to this size may travel through the coordinator as well as the stores.

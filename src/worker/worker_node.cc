@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 #include <malloc.h>
 
+#include <cmath>
+#include <optional>
+
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "ckks/ring/memory_pool.h"
@@ -43,18 +46,17 @@ class WorkerNode final : public HostedNode {
  public:
   WorkerNode(Runtime& runtime, const v1::NodeConfig& config, const WorkerOptions& options,
              std::unique_ptr<store::ObjectStore> stores,
-             std::unique_ptr<KeyDiskCache> key_disk_cache, std::unique_ptr<Listener> listener)
+             std::unique_ptr<KeyDiskCache> key_disk_cache, std::unique_ptr<FaultMonitor> faults,
+             std::unique_ptr<Listener> listener)
       : HostedNode(config.node()),
         runtime_(runtime),
         description_(config.node()),
         options_(options),
         stores_(std::move(stores)),
         key_disk_cache_(std::move(key_disk_cache)),
+        faults_(std::move(faults)),
         caches_(environment_, std::filesystem::path(config.data_directory()) / "spilled-values"),
-        link_(runtime, GetCoordinatorEndpoints(config, config.node().cell()),
-              {.on_attach = std::bind_front(&WorkerNode::SendHello, this),
-               .on_message = std::bind_front(&WorkerNode::HandleMessage, this),
-               .on_detach = std::bind_front(&WorkerNode::HandleDetach, this)}),
+        coordinators_(GetCoordinatorEndpoints(config, config.node().cell())),
         server_(runtime, std::move(listener),
                 {.allowed_roles = {Role::kWorker},
                  .handle_request =
@@ -62,9 +64,11 @@ class WorkerNode final : public HostedNode {
                        return peer_service_.HandleRequest(std::move(request));
                      },
                  .get_status = [this] { return GetStatus(); }}) {
+    CreateLink();
     caches_.values.SetLossHandler(
         [this](uint64_t task_id) { reports_.GetReport().add_lost_task_ids(task_id); });
     background_tasks_.Spawn(SendReports());
+    background_tasks_.Spawn(SuspendAfterFaults());
     UpdateMetrics();
     background_tasks_.Spawn(
         RunPeriodically(runtime, kMetricsInterval, [this] { UpdateMetrics(); }));
@@ -73,8 +77,17 @@ class WorkerNode final : public HostedNode {
   }
 
   void FillStatus(v1::NodeStatus& status) const override {
-    if (!link_.IsAttached()) ReportProblem(status, "not attached to a coordinator");
-    if (!link_.GetRefusal().ok()) ReportProblem(status, std::string(link_.GetRefusal().message()));
+    if (!link_) {
+      const double remaining_s = std::ceil(ToSeconds(suspension_end_time_ - runtime_.GetTime()));
+      ReportProblem(status,
+                    fmt::format("takes no work for {} s, because {} tasks have had hardware "
+                                "faults; check the machine's memory and processors",
+                                remaining_s, faults_->GetFaultCount()));
+    } else if (!link_->IsAttached()) {
+      ReportProblem(status, "not attached to a coordinator");
+      if (!link_->GetRefusal().ok())
+        ReportProblem(status, std::string(link_->GetRefusal().message()));
+    }
     const std::vector<uint32_t> groups = store_monitor_.ListUnreachableGroups(kStoreFailureTimeout);
     if (!groups.empty() && groups.size() == stores_->GetGroupIndexes().size()) {
       ReportProblem(status, "the worker reaches no quorum of any store group");
@@ -96,7 +109,7 @@ class WorkerNode final : public HostedNode {
 
   // Tells the scheduler that the tasks which end now have not crashed the worker.
   Task<void> PrepareToStop() override {
-    if (!link_.IsAttached()) co_return;
+    if (!link_ || !link_->IsAttached()) co_return;
     tasks_.CancelAllTasks();
     reports_.GetReport().set_is_stopping(true);
     co_await WhenAny(runtime_, stop_acknowledged_.Wait(),
@@ -104,11 +117,32 @@ class WorkerNode final : public HostedNode {
   }
 
  private:
+  void CreateLink() {
+    link_.emplace(runtime_, coordinators_,
+                  Link::Handlers{.on_attach = std::bind_front(&WorkerNode::SendHello, this),
+                                 .on_message = std::bind_front(&WorkerNode::HandleMessage, this),
+                                 .on_detach = std::bind_front(&WorkerNode::HandleDetach, this)});
+  }
+
+  Task<void> SuspendAfterFaults() {
+    while (true) {
+      const Duration duration = co_await faults_->WaitForSuspension();
+      LogEvent(LogLevel::kError, "worker_suspended",
+               {{"fault_count", faults_->GetFaultCount()}, {"duration_s", ToSeconds(duration)}});
+      co_await PrepareToStop();
+      link_.reset();
+      HandleDetach();
+      suspension_end_time_ = runtime_.GetTime() + duration;
+      co_await runtime_.Sleep(duration);
+      CreateLink();
+    }
+  }
+
   void SendHello() {
     reports_.TakeReport();
     reported_reachability_.Clear();
     ReportStoreReachability();
-    v1::WorkerHello& hello = *link_.GetOutbox()->mutable_hello();
+    v1::WorkerHello& hello = *link_->GetOutbox()->mutable_hello();
     hello.set_name(description_.name());
     hello.set_address(description_.address());
     hello.set_incarnation(incarnation_);
@@ -168,14 +202,14 @@ class WorkerNode final : public HostedNode {
       caches_.keys.RaiseMinimumGeneration(minimum.tenant(), minimum.generation());
       const bool is_tenant_deleted = minimum.generation() == UINT64_MAX;
       if (is_tenant_deleted) {
-        caches_.workspace.DropConstants(caches_.catalog.DropTenant(minimum.tenant()));
+        caches_.workspace.DropEntries(caches_.catalog.DropTenant(minimum.tenant()));
       }
     }
     tasks_.FailRetiredTasks();
     prefetcher_.EndRetiredPrefetches();
     caches_.keys.DropRetiredKeys();
     SendReport();
-    link_.GetOutbox()->mutable_applied_minimum_generations()->MergeFrom(
+    link_->GetOutbox()->mutable_applied_minimum_generations()->MergeFrom(
         message.minimum_generations());
   }
 
@@ -189,7 +223,7 @@ class WorkerNode final : public HostedNode {
   // Without a coordinator the report is dropped, because the next hello describes the caches.
   void SendReport() {
     v1::WorkerReport report = reports_.TakeReport();
-    v1::WorkerToCoordinator* outbox = link_.GetOutbox();
+    v1::WorkerToCoordinator* outbox = link_ ? link_->GetOutbox() : nullptr;
     if (outbox == nullptr) return;
     *report.add_usage() = GetUsage();
     if (outbox->has_report()) {
@@ -220,6 +254,8 @@ class WorkerNode final : public HostedNode {
     set_memory("workspace_budget", options_.workspace_budget_bytes);
     set_memory("workspace", usage.workspace_bytes());
     set_memory("catalog", usage.catalog_bytes());
+    GetGauge("worker_probation", "Whether every task runs twice after a hardware fault")
+        .Set(faults_->IsOnProbation() ? 1 : 0);
     const auto set_traffic = [](const char* source, uint64_t total_bytes) {
       prometheus::Counter& counter =
           GetCounter("worker_fetched_key_bytes_total", "Key bytes received", {{"source", source}});
@@ -230,6 +266,8 @@ class WorkerNode final : public HostedNode {
     set_traffic("disk", usage.total_disk_key_bytes());
   }
 
+  using Link = net::CoordinatorLink<v1::CoordinatorToWorker, v1::WorkerToCoordinator>;
+
   Runtime& runtime_;
   const v1::NodeDescription description_;
   const WorkerOptions options_;
@@ -239,14 +277,18 @@ class WorkerNode final : public HostedNode {
   v1::StoreReachability reported_reachability_;
   PeerClient peers_{runtime_};
   const std::unique_ptr<KeyDiskCache> key_disk_cache_;
+  const std::unique_ptr<FaultMonitor> faults_;
   ReportBuffer reports_{runtime_};
   const Environment environment_{runtime_, options_, *stores_, peers_, *key_disk_cache_, reports_};
   Caches caches_;
-  TaskRunner tasks_{environment_, caches_, description_.name()};
+  TaskRunner tasks_{environment_, caches_, *faults_, description_.name()};
   Prefetcher prefetcher_{environment_, caches_};
   PeerService peer_service_{environment_, caches_.keys, caches_.values};
   Condition stop_acknowledged_{runtime_};
-  net::CoordinatorLink<v1::CoordinatorToWorker, v1::WorkerToCoordinator> link_;
+  const std::vector<Endpoint> coordinators_;
+  // Empty while the worker is suspended.
+  std::optional<Link> link_;
+  TimePoint suspension_end_time_;
   net::Server server_;
   TaskGroup background_tasks_;
 };
@@ -275,8 +317,12 @@ Task<absl::StatusOr<std::unique_ptr<HostedNode>>> CreateWorker(
       runtime, std::filesystem::path(config.data_directory()) / "cached-keys",
       options.disk_cache_bytes);
   co_await key_disk_cache->Open();
+  auto faults = std::make_unique<FaultMonitor>(
+      runtime, std::filesystem::path(config.data_directory()) / "probation");
+  co_await faults->Load();
   co_return std::make_unique<WorkerNode>(runtime, config, options, std::move(stores),
-                                         std::move(key_disk_cache), std::move(listener));
+                                         std::move(key_disk_cache), std::move(faults),
+                                         std::move(listener));
 }
 
 }  // namespace keylease::worker

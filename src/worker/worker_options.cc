@@ -39,12 +39,17 @@ absl::Status ApplyTuning(const std::string& name, const std::string& value,
       options.max_shared_chunk_count > 0) {
     return absl::OkStatus();
   }
+  if (name == "worker.linear_checks" && (value == "on" || value == "off")) {
+    options.uses_linear_checks = value == "on";
+    return absl::OkStatus();
+  }
   // A cluster's configuration files may still name this retired switch.
   if (name == "worker.batch_scheduling") return absl::OkStatus();
   return MakeError(
       ErrorCode::kInvalidArgument,
       fmt::format("invalid tuning entry {}={}; workers accept worker.key_storage=NAME, "
-                  "worker.disk_cache=SIZE, worker.min_parallel_ring_degree=INTEGER and "
+                  "worker.disk_cache=SIZE, worker.linear_checks=on|off, "
+                  "worker.min_parallel_ring_degree=INTEGER and "
                   "worker.max_shared_chunks=INTEGER",
                   name, value));
 }

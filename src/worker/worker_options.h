@@ -49,6 +49,10 @@ struct WorkerOptions {
   // "worker.max_shared_chunks": the most chunks, of one task or several, that share one pass over
   // their keys. More than two gained nothing; see journal/decisions/worker-execution.md.
   uint32_t max_shared_chunk_count = 2;
+  // "worker.linear_checks". Without them every task runs twice. That detects a single flipped bit
+  // with certainty instead of missing one in 2^23, but takes twice the time and misses a defective
+  // core. Turn them off only to compare; see journal/decisions/linear-check.md.
+  bool uses_linear_checks = true;
 };
 
 }  // namespace keylease::worker

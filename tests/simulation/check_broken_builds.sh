@@ -7,7 +7,7 @@ source_directory=$(realpath "$(dirname "$0")/../..")
 work_directory=$(realpath -m "${1:?usage: check_broken_builds.sh WORK_DIRECTORY [PATCH_PATTERN]}")
 histories='simulation *KeepsEveryPromise/0'
 
-# Each line has a patch of tests/simulation or tests/faults, a test program and a filter.
+# Each line has a patch of tests/simulation, tests/faults or tests/worker, a test program and a filter.
 list_checks() {
   cat <<END
 move-without-a-freeze $histories
@@ -23,6 +23,9 @@ g7-worker-never-verifies-plans worker CorruptionTest.*
 g8-published-outputs-are-not-reserved coordinator AdmissionTest.*
 g8-result-bytes-are-not-committed $histories
 g8-takeover-forgets-input-bytes coordinator TenantMoveTest.*
+p1-check-omits-the-mask-comparison worker *CheckedTaskCorruptionTest.DetectsAFlipInAMask*
+p1-check-omits-the-product-relation worker *LinearCheckTest.*
+p1-check-trusts-the-keys-of-its-build worker CorruptionTest.*
 p1-gateway-skips-upload-token-signatures $histories
 p1-store-client-skips-digests simulation CorruptPayloadTest.*
 p1-worker-never-scrubs-keys worker CorruptionTest.*

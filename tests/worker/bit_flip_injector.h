@@ -29,6 +29,11 @@ class BitFlipInjector {
   ~BitFlipInjector();
 
   size_t GetEventCount() const { return event_count_; }
+  // Replaces the constructor's `event_index`, so that a flip can hit the blocks of earlier tasks.
+  void ScheduleFlip(size_t event_index, uint64_t seed) {
+    event_index_ = event_index;
+    generator_.seed(seed);
+  }
 
   // The rest is for the redirected calls. CountEvent returns whether to flip a bit now.
   bool CountEvent(InjectionPoint point);
@@ -38,7 +43,7 @@ class BitFlipInjector {
 
  private:
   const InjectionPoint point_;
-  const size_t event_index_;
+  size_t event_index_;
   size_t event_count_ = 0;
   std::mt19937_64 generator_;
   std::vector<std::span<uint64_t>> blocks_;

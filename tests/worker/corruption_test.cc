@@ -10,6 +10,7 @@
 #include "ckks/keys/key_format.h"
 #include "plan/executor.h"
 #include "tests/worker/test_worker.h"
+#include "worker/memory/check_cache.h"
 
 namespace keylease::test {
 namespace {
@@ -163,6 +164,46 @@ TEST_F(CorruptionTest, AChangedKeyIsDroppedAfterItsNextUse) {
     // The scheduler repeats a failed task within milliseconds.
     EXPECT_GT(RunJob(worker, tenant_, mode).store_key_bytes(), 0);
   }
+}
+
+// A check that was built from a changed key would accept that key's results.
+TEST_F(CorruptionTest, AChangedKeyFailsOneTaskBeforeOrAfterTheCheckIsBuilt) {
+  for (const uint32_t job_count :
+       {worker::CheckCache::kMinUseCount - 1, worker::CheckCache::kMinUseCount}) {
+    TestWorker& worker = StartWorker();
+    for (uint32_t count = 0; count < job_count; ++count) RunJob(worker, tenant_);
+    FlipKeyBit();
+    ExpectOneFailureAndRepair(worker, tenant_.CreateJob(kFullRecordCount));
+    RunJob(worker, tenant_);
+  }
+}
+
+TEST_F(CorruptionTest, AChangedPlanOrTableFailsOneCheckedTask) {
+  const auto context = ckks::Context::FromProto(tenant_.GetPlan().parameters()).value();
+  const auto flip_table_bit = [](const ckks::Block* table) {
+    table->GetData<uint8_t>()[5 * sizeof(double) + 6] ^= 1;
+  };
+  const TestTenant mean_tenant(stores_, "south", MakeMeanCircuit());
+  const std::pair<const TestTenant&, std::function<void()>> cases[] = {
+      {tenant_, [&] { FlipWeightBit(); }},
+      {tenant_, [&] { flip_table_bit(context->GetKernels(0).ListBlocks()[0]); }},
+      {mean_tenant, [&] { flip_table_bit(context->GetSlotTransform().ListBlocks()[0]); }}};
+  for (const auto& [tenant, flip_bit] : cases) {
+    TestWorker& worker = StartWorker();
+    for (uint32_t count = 0; count < worker::CheckCache::kMinUseCount; ++count)
+      RunJob(worker, tenant);
+    const TestJob job = tenant.CreateJob(kRecordCount);
+    flip_bit();
+    const v1::TaskResult result = worker.RunTask(tenant.CreateTask(job));
+    EXPECT_TRUE(result.trace().ran_once());
+    ExpectFailure(result, ErrorCode::kDataLoss);
+    RunJob(worker, tenant);
+  }
+}
+
+TEST_F(CorruptionTest, AResultThatChangesAfterItsDigestIsNotReported) {
+  stores_.CorruptNextWrite();
+  ExpectOneFailureAndRepair(StartWorker(), tenant_.CreateJob(kRecordCount));
 }
 
 TEST_F(CorruptionTest, AChangedKeySeedFailsOneTask) {

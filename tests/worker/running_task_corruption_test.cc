@@ -3,6 +3,7 @@
 
 #include "tests/worker/bit_flip_injector.h"
 #include "tests/worker/test_worker.h"
+#include "worker/memory/check_cache.h"
 
 namespace keylease::test {
 namespace {
@@ -33,21 +34,30 @@ class RunningTaskCorruptionTest : public WorkerTest,
                               size_t max_trial_count, const std::vector<int>& end_stages = {-1}) {
     const TestJob job = tenant.CreateJob(kRecordCount);
     v1::TaskResult expected;
+    size_t first_event_index = 0;
     size_t event_count = 0;
     {
       const BitFlipInjector counter(point, SIZE_MAX);
-      expected = RunTasks(StartWorker(), tenant, job, end_stages);
-      event_count = counter.GetEventCount();
+      TestWorker& worker = StartWorker();
+      for (size_t count = 0; count < earlier_job_count_; ++count)
+        RunTasks(worker, tenant, job, end_stages);
+      first_event_index = counter.GetEventCount();
+      expected = RunTasks(worker, tenant, job, end_stages);
+      event_count = counter.GetEventCount() - first_event_index;
+      EXPECT_EQ(expected.trace().ran_once(),
+                earlier_job_count_ >= worker::CheckCache::kMinUseCount);
     }
     tenant.ExpectCorrect(job, {expected});
     const size_t trial_count = std::min(event_count, max_trial_count);
     size_t detected_count = 0;
     for (size_t trial = 0; trial < trial_count; ++trial) {
-      const size_t event_index = trial * event_count / trial_count;
+      const size_t event_index = first_event_index + trial * event_count / trial_count;
       SCOPED_TRACE(testing::Message() << "event " << event_index << " of " << event_count);
       workers_.clear();
       TestWorker& worker = StartWorker();
       const BitFlipInjector injector(point, event_index);
+      for (size_t count = 0; count < earlier_job_count_; ++count)
+        RunTasks(worker, tenant, job, end_stages);
       size_t failure_count = 0;
       for (int attempt = 0; attempt < 2; ++attempt) {
         const v1::TaskResult result = RunTasks(worker, tenant, job, end_stages);
@@ -63,6 +73,9 @@ class RunningTaskCorruptionTest : public WorkerTest,
     }
     EXPECT_GT(detected_count, 0);
   }
+
+  // The undisturbed runs of the job on each worker before its flip.
+  size_t earlier_job_count_ = 0;
 };
 
 TEST_P(RunningTaskCorruptionTest, DetectsAFlipInASerializedResult) {
@@ -103,6 +116,39 @@ TEST_P(RunningTaskCorruptionTest, DetectsAFlipInTheRecordCount) {
     ExpectFailure(worker.RunTask(task), code);
   }
 }
+
+// The flips also hit the cached keys, constants and weights of the check.
+class CheckedTaskCorruptionTest : public RunningTaskCorruptionTest {
+ protected:
+  CheckedTaskCorruptionTest() { earlier_job_count_ = worker::CheckCache::kMinUseCount; }
+};
+
+TEST_P(CheckedTaskCorruptionTest, DetectsAFlipInASerializedResult) {
+  ExpectFlipsAreDetected(TestTenant(stores_, "south", MakeMeanCircuit()),
+                         InjectionPoint::kSerialization, 8);
+}
+
+TEST_P(CheckedTaskCorruptionTest, DetectsAFlipInAnyLiveBlock) {
+  ExpectFlipsAreDetected(tenant_, InjectionPoint::kBlockAllocation, 60);
+}
+
+TEST_P(CheckedTaskCorruptionTest, DetectsAFlipInATaskThatKeepsOrReadsValues) {
+  ExpectFlipsAreDetected(tenant_, InjectionPoint::kBlockAllocation, 40,
+                         {tenant_.GetPlan().stages_size() / 2, -1});
+}
+
+TEST_P(CheckedTaskCorruptionTest, DetectsAFlipInAMask) {
+  ExpectFlipsAreDetected(TestTenant(stores_, "south", MakeMeanCircuit()), InjectionPoint::kChecksum,
+                         60);
+}
+
+TEST_P(CheckedTaskCorruptionTest, DetectsAFlipWhileTheCheckIsBuilt) {
+  earlier_job_count_ = worker::CheckCache::kMinUseCount - 1;
+  ExpectFlipsAreDetected(tenant_, InjectionPoint::kBlockAllocation, 100);
+}
+
+INSTANTIATE_TEST_SUITE_P(LeaseModes, CheckedTaskCorruptionTest,
+                         testing::Values(v1::LEASE_MODE_SLICES));
 
 INSTANTIATE_TEST_SUITE_P(LeaseModes, RunningTaskCorruptionTest,
                          testing::Values(v1::LEASE_MODE_SLICES, v1::LEASE_MODE_STREAMED));

@@ -21,6 +21,13 @@ class TestStore::Client final : public store::InMemoryObjectStore {
     co_return co_await InMemoryObjectStore::ReadBytes(reference, offset, length, verify);
   }
 
+  Task<absl::Status> WriteObject(v1::ObjectReference reference, Buffer content) override {
+    if (std::exchange(owner_.corrupts_next_write_, false)) {
+      const_cast<char&>(content.GetView().back()) ^= 1;
+    }
+    return InMemoryObjectStore::WriteObject(std::move(reference), std::move(content));
+  }
+
  private:
   TestStore& owner_;
 };

@@ -23,6 +23,9 @@ class TestStore {
   void ResumeReads() { paused_name_.clear(); }
   bool HasPausedRead() const { return paused_read_count_ > 0; }
 
+  // Flips a bit in the writer's own buffer, before the next write reads it.
+  void CorruptNextWrite() { corrupts_next_write_ = true; }
+
   // The result must not outlive this store.
   std::unique_ptr<store::ObjectStore> CreateClient(Runtime& runtime);
 
@@ -33,6 +36,7 @@ class TestStore {
       std::make_shared<store::InMemoryObjectStore::State>();
   std::string paused_name_;
   size_t paused_read_count_ = 0;
+  bool corrupts_next_write_ = false;
 };
 
 }  // namespace keylease::test

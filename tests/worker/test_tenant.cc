@@ -117,27 +117,47 @@ TestTenant::TestTenant(TestStore& stores, const std::string& name, const std::st
       circuit_(compiler::ParseCircuit(circuit_json).value()),
       secret_(std::make_shared<client::SecretKey>(ckks::Context::Get(options.parameters))) {
   v1::Plan plan =
-      compiler::Compile(circuit_, GetParameters(), {.key_form = compiler::KeyForm::kChain}).value();
-  plan.set_chunks_per_part(kChunksPerPart);
+      compiler::Compile(*circuit_, GetParameters(), {.key_form = compiler::KeyForm::kChain})
+          .value();
   plan.set_max_records(std::min<uint64_t>(plan.max_records(), 1000));
   if (options.padding_bytes > 0) {
     plan.add_constants()->mutable_values()->Resize(options.padding_bytes / sizeof(double),
                                                    generation);
   }
+  StorePlanAndKeys(std::move(plan), name, generation, options.has_whole_keys);
+}
+
+TestTenant::TestTenant(TestStore& stores, const std::string& name, v1::Plan plan)
+    : stores_(stores),
+      secret_(std::make_shared<client::SecretKey>(
+          ckks::Context::FromProto(plan.parameters()).value())) {
+  for (v1::PlanInput& input : *plan.mutable_inputs()) {
+    input.clear_preprocessing();
+    input.clear_resolution();
+  }
+  StorePlanAndKeys(std::move(plan), name, 1, /*has_whole_keys=*/false);
+}
+
+void TestTenant::StorePlanAndKeys(v1::Plan plan, const std::string& name, uint64_t generation,
+                                  bool has_whole_keys) {
+  plan.set_chunks_per_part(kChunksPerPart);
   const std::string plan_bytes = plan.SerializeAsString();
   plan_ = client::BoundPlan::Parse(plan_bytes, secret_->MakeIdentity(name, generation)).value();
-  plan_reference_ = stores.Put(plan_bytes);
+  plan_reference_ = stores_.Put(plan_bytes);
 
   manifest_.set_format_version(kManifestVersion);
   *manifest_.mutable_identity() = plan_.identity;
   *manifest_.mutable_parameters() = plan.parameters();
-  for (const v1::KeySlice& slice : plan::GetRequiredKeys(plan))
-    AddKey(slice, options.has_whole_keys);
+  SetManifest(manifest_);
+  for (const v1::KeySlice& slice : plan::GetRequiredKeys(plan)) AddKey(slice, has_whole_keys);
 }
 
 void TestTenant::AddKey(v1::KeySlice slice, bool is_whole) {
   if (is_whole) slice.set_limb_count(GetParameters().GetMaxLimbCount());
-  ckks::SerializedKey key = client::GenerateKey(*secret_, plan_.identity, slice).value();
+  const client::SecretKey target(secret_->GetContext());
+  ckks::SerializedKey key = client::GenerateKey(*secret_, plan_.identity, slice,
+                                                slice.target().empty() ? nullptr : &target)
+                                .value();
   *key.entry.mutable_object() = stores_.Put(key.bytes);
   v1::Manifest manifest = manifest_;
   *manifest.add_keys() = key.entry;
@@ -182,12 +202,20 @@ uint64_t TestTenant::GetWireSliceBytes() const {
 }
 
 TestJob TestTenant::CreateJob(size_t record_count) const {
-  const std::vector<double> records = DrawNumbers(record_count * kVectorLength, 1, GetNextId());
-  const auto batch = client::EncryptBatch(plan_, secret_,
-                                          {{"x", client::MakeMatrixSource(records, kVectorLength)}},
-                                          {.thread_count = 1})
-                         .value();
-  TestJob job{batch->GetHeader(), {}, compiler::EvaluateCircuit(circuit_, {records}).value()[0]};
+  std::vector<std::vector<double>> inputs(GetPlan().inputs_size());
+  client::InputSources sources;
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    const v1::PlanInput& input = GetPlan().inputs(index);
+    std::vector<double>& records = inputs[index];
+    if (circuit_) records = DrawNumbers(record_count * kVectorLength, 1, GetNextId());
+    while (records.size() < record_count * input.minimum_size()) {
+      records.insert(records.end(), input.minimum().begin(), input.minimum().end());
+    }
+    sources[input.name()] = client::MakeMatrixSource(records, input.minimum_size());
+  }
+  const auto batch = client::EncryptBatch(plan_, secret_, sources, {.thread_count = 1}).value();
+  TestJob job{batch->GetHeader()};
+  if (circuit_) job.expected = compiler::EvaluateCircuit(*circuit_, inputs).value()[0];
   const client::MemoryBatch loaded = client::MemoryBatch::Load(*batch).value();
   for (const std::string& part : loaded.GetParts()) job.inputs.push_back(stores_.Put(part));
   return job;

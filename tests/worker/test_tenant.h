@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -45,6 +46,8 @@ class TestTenant {
  public:
   TestTenant(TestStore& stores, const std::string& name, const std::string& circuit_json,
              uint64_t generation = 1, const TenantOptions& options = {});
+  // For any plan. Its jobs have random residues but equal records, and no `expected` result.
+  TestTenant(TestStore& stores, const std::string& name, v1::Plan plan);
 
   const v1::Plan& GetPlan() const { return *plan_.plan; }
   const v1::Manifest& GetManifest() const { return manifest_; }
@@ -74,11 +77,13 @@ class TestTenant {
   void ExpectCorrect(const TestJob& job, const std::vector<v1::TaskResult>& results) const;
 
  private:
+  void StorePlanAndKeys(v1::Plan plan, const std::string& name, uint64_t generation,
+                        bool has_whole_keys);
   void AddKey(v1::KeySlice slice, bool is_whole = true);
   const ckks::Parameters& GetParameters() const { return secret_->GetContext()->GetParameters(); }
 
   TestStore& stores_;
-  const compiler::Circuit circuit_;
+  const std::optional<compiler::Circuit> circuit_;
   const std::shared_ptr<const client::SecretKey> secret_;
   client::BoundPlan plan_;
   v1::ObjectReference plan_reference_;

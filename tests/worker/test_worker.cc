@@ -30,6 +30,7 @@ TestWorker::TestWorker(simulation::Simulator& simulator, TestStore& stores, cons
   auto& tuning = *config.mutable_settings()->mutable_tuning();
   tuning["worker.min_parallel_ring_degree"] = "256";
   tuning["worker.key_storage"] = budgets.key_storage;
+  tuning["worker.linear_checks"] = budgets.uses_linear_checks ? "on" : "off";
   tuning["worker.max_shared_chunks"] = "4";
   tuning["worker.disk_cache"] = std::to_string(budgets.disk_cache_bytes);
   config.set_data_directory(budgets.data_directory.empty() ? directory_.GetPath()
@@ -56,8 +57,8 @@ void TestWorker::HandleMessage(const v1::WorkerToCoordinator& message) {
   }
 }
 
-void TestWorker::WaitUntil(const std::function<bool()>& condition) {
-  if (!simulator_.RunUntil(condition, std::chrono::minutes(1))) {
+void TestWorker::WaitUntil(const std::function<bool()>& condition, Duration timeout) {
+  if (!simulator_.RunUntil(condition, timeout)) {
     throw std::runtime_error("the worker did not respond within the timeout");
   }
 }
@@ -104,10 +105,14 @@ void TestWorker::ApplyMinimumGeneration(const std::string& tenant, uint64_t gene
 }
 
 v1::WorkerHello TestWorker::Reattach() {
-  hello_.reset();
   stream_->Close(MakeError(ErrorCode::kCancelled, "the test has closed the stream"));
-  WaitUntil([this] { return hello_.has_value(); });
+  WaitForHello();
   return *hello_;
+}
+
+void TestWorker::WaitForHello(Duration timeout) {
+  hello_.reset();
+  WaitUntil([this] { return hello_.has_value(); }, timeout);
 }
 
 v1::TaskTrace WorkerTest::RunJob(TestWorker& worker, const TestTenant& tenant, v1::LeaseMode mode) {

@@ -23,6 +23,7 @@ struct Budgets {
   uint64_t disk_cache_bytes = 0;
   // Empty for a new one.
   std::filesystem::path data_directory;
+  bool uses_linear_checks = true;
 };
 
 // Waits run the simulation, and throw std::runtime_error on timeout.
@@ -49,6 +50,9 @@ class TestWorker {
   // Ends the stream and returns the hello of the next one.
   v1::WorkerHello Reattach();
 
+  // Waits for the worker's next stream, for up to `timeout`.
+  void WaitForHello(Duration timeout = std::chrono::minutes(1));
+
   // The merge of all reports so far.
   const v1::WorkerReport& GetReport() const { return report_; }
   v1::WorkerUsage GetUsage() const { return *report_.usage().rbegin(); }
@@ -58,7 +62,8 @@ class TestWorker {
 
   Task<void> ServeStream(net::Connection connection);
   void HandleMessage(const v1::WorkerToCoordinator& message);
-  void WaitUntil(const std::function<bool()>& condition);
+  void WaitUntil(const std::function<bool()>& condition,
+                 Duration timeout = std::chrono::minutes(1));
 
   simulation::Simulator& simulator_;
   const TemporaryDirectory directory_{};

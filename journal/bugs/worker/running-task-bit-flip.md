@@ -1,5 +1,7 @@
 # A flipped bit in a running task (WRONG-25)
 
+For plans in frequent use, the [linear check](../../decisions/linear-check.md) supersedes the second run.
+
 ## How it showed
 
 An independent test of the known limits stopped a worker after it had encoded a result, and flipped one bit. The mean of

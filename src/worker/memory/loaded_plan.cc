@@ -3,16 +3,25 @@
 #include <fmt/format.h>
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 
+#include <algorithm>
+#include <bit>
+
 #include "absl/hash/hash.h"
 #include "base/digest.h"
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "base/status.h"
+#include "plan/check/recorder.h"
 #include "plan/executor.h"
 #include "plan/plan.h"
 
 namespace keylease::worker {
 namespace {
+
+// A check misses a fault with a probability of one over the prime. Every built-in set has this
+// many.
+constexpr int kMinCheckedPrimeBits = 23;
+constexpr char kCorruptionPayloadUrl[] = "keylease/worker-corruption";
 
 // Covers every field, and needs no memory in proportion to the message. The result differs between
 // processes.
@@ -71,7 +80,13 @@ LoadedPlan::LoadedPlan(v1::Plan message, std::string digest, ckks::Parameters pa
   for (const v1::PlanValue& value : message_.values()) {
     is_batch_value_.push_back(value.is_summed_over_batch());
   }
+  allows_linear_check_ =
+      std::bit_width(std::ranges::min(parameters_.GetPrimes())) >= kMinCheckedPrimeBits;
   for (const v1::Stage& stage : message_.stages()) {
+    for (const v1::Instruction& instruction : stage.instructions()) {
+      allows_linear_check_ = allows_linear_check_ && plan::HasTranspose(instruction);
+      has_mask_ = has_mask_ || instruction.has_mask_records();
+    }
     Hasher hasher;
     for (const uint32_t index : stage.constants())
       hasher.Update(message_.constants(index).digest());
@@ -109,8 +124,14 @@ absl::Status MakeCorruptionError(std::string_view subject) {
              {{"subject", std::string(subject)}})
       .Increment();
   LogEvent(LogLevel::kError, "memory_corruption", {{"subject", subject}});
-  return MakeError(ErrorCode::kDataLoss,
-                   fmt::format("a memory error has changed the worker's {}", subject));
+  absl::Status status = MakeError(
+      ErrorCode::kDataLoss, fmt::format("a memory error has changed the worker's {}", subject));
+  status.SetPayload(kCorruptionPayloadUrl, absl::Cord());
+  return status;
+}
+
+bool IsCorruptionError(const absl::Status& status) {
+  return status.GetPayload(kCorruptionPayloadUrl).has_value();
 }
 
 }  // namespace keylease::worker

@@ -35,6 +35,9 @@ class LoadedPlan {
   }
   // Whether there is one ciphertext for the job instead of one per chunk.
   bool IsBatchValue(uint32_t value_index) const { return is_batch_value_[value_index]; }
+  // Whether every instruction has a transpose, and every prime is wide enough for a linear check.
+  bool AllowsLinearCheck() const { return allows_linear_check_; }
+  bool HasMask() const { return has_mask_; }
 
   // Reads the whole plan.
   bool IsIntact() const;
@@ -51,6 +54,8 @@ class LoadedPlan {
   const ckks::Parameters parameters_;
   std::vector<std::string> constant_set_digests_;
   std::vector<bool> is_batch_value_;
+  bool allows_linear_check_ = true;
+  bool has_mask_ = false;
   // By constant digest.
   std::map<std::string, size_t> constant_checksums_;
 };
@@ -60,5 +65,7 @@ inline constexpr std::chrono::seconds kScrubInterval{45};
 
 // The error of a task that has found `subject` changed in memory.
 absl::Status MakeCorruptionError(std::string_view subject);
+// Whether `status` is from there. A lost input or a tenant's bad request is DATA_LOSS too.
+bool IsCorruptionError(const absl::Status& status);
 
 }  // namespace keylease::worker

@@ -84,14 +84,8 @@ bool Workspace::CanReserve(const LoadedPlan& plan, std::span<const uint32_t> sta
 std::shared_ptr<WorkspaceLease> Workspace::Reserve(const LoadedPlan& plan,
                                                    std::span<const uint32_t> stages,
                                                    uint64_t scratch_bytes) {
-  const TimePoint now = environment_.runtime.GetTime();
-  const LeaseCache::Reservation reservation =
-      lease_cache_
-          .Reserve(ConstantRequests(plan, stages).GetRequests(), scratch_bytes,
-                   LeaseCache::Purpose::kUse, now)
-          .value();
-  for (const LeaseCache::Eviction& eviction : reservation.evictions) entries_.erase(eviction.id);
-  auto lease = std::make_unique<WorkspaceLease>(WorkspaceLease{reservation.lease_id});
+  std::shared_ptr<WorkspaceLease> lease =
+      IssueLease(ConstantRequests(plan, stages).GetRequests(), scratch_bytes);
   for (const uint32_t index : stages) {
     const v1::Stage& stage = plan.GetMessage().stages(index);
     if (stage.constant_bytes() == 0) continue;
@@ -99,18 +93,60 @@ std::shared_ptr<WorkspaceLease> Workspace::Reserve(const LoadedPlan& plan,
     if (!constants) constants = std::make_shared<ConstantSet>(plan.GetMessage(), stage);
     lease->constants[index] = {constants, constants->GetCorruptionCount()};
   }
-  return issuer_.IssueLease(std::move(lease), [this](const WorkspaceLease& released) {
-    lease_cache_.Release(released.id);
-    DropConstants({});
-    queue_.ScheduleRetry();
-  });
+  return lease;
 }
 
-void Workspace::DropConstants(std::set<std::string> digests) {
-  obsolete_digests_.merge(digests);
-  std::erase_if(obsolete_digests_, [this](const std::string& digest) {
-    if (lease_cache_.Trim(digest, 0) > 0) return false;
-    entries_.erase(digest);
+Lease Workspace::TryReserveScratch(uint64_t scratch_bytes) {
+  return lease_cache_.CanReserve({}, scratch_bytes) ? IssueLease({}, scratch_bytes) : nullptr;
+}
+
+void Workspace::AddCheck(const std::string& id, SharedCheck check) {
+  const uint64_t byte_count = check->GetByteCount();
+  const LeaseCache::Request requests[] = {{id, {&byte_count, 1}}};
+  if (!lease_cache_.CanReserve(requests, 0)) return;
+  const Lease lease = IssueLease(requests, 0);
+  checks_[id] = {std::move(check), byte_count};
+}
+
+SharedCheck Workspace::TryLeaseCheck(const std::string& id, uint64_t scratch_bytes,
+                                     const WorkspaceDemand& later_demand) {
+  const auto [check, byte_count] = checks_.at(id);
+  const LeaseCache::Request request{id, {&byte_count, 1}};
+  const ConstantRequests constants(later_demand.plan, later_demand.stages);
+  std::vector requests(constants.GetRequests().begin(), constants.GetRequests().end());
+  requests.push_back(request);
+  if (!lease_cache_.CanReserve(requests, scratch_bytes + later_demand.scratch_bytes))
+    return nullptr;
+  const std::shared_ptr<WorkspaceLease> lease = IssueLease({&request, 1}, scratch_bytes);
+  lease->check = check;
+  return {lease, check.get()};
+}
+
+std::shared_ptr<WorkspaceLease> Workspace::IssueLease(std::span<const LeaseCache::Request> requests,
+                                                      uint64_t scratch_bytes) {
+  const LeaseCache::Reservation reservation =
+      lease_cache_
+          .Reserve(requests, scratch_bytes, LeaseCache::Purpose::kUse,
+                   environment_.runtime.GetTime())
+          .value();
+  for (const LeaseCache::Eviction& eviction : reservation.evictions) {
+    entries_.erase(eviction.id);
+    checks_.erase(eviction.id);
+  }
+  return issuer_.IssueLease(std::make_unique<WorkspaceLease>(WorkspaceLease{reservation.lease_id}),
+                            [this](const WorkspaceLease& released) {
+                              lease_cache_.Release(released.id);
+                              DropEntries({});
+                              queue_.ScheduleRetry();
+                            });
+}
+
+void Workspace::DropEntries(std::set<std::string> ids) {
+  obsolete_ids_.merge(ids);
+  std::erase_if(obsolete_ids_, [this](const std::string& id) {
+    if (lease_cache_.Trim(id, 0) > 0) return false;
+    entries_.erase(id);
+    checks_.erase(id);
     return true;
   });
 }

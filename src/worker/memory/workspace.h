@@ -1,4 +1,4 @@
-// The memory of tasks other than keys: scratch space and the cache of encoded constants.
+// The memory of tasks other than keys: scratch space, and the cached constants and linear checks.
 #pragma once
 
 #include <atomic>
@@ -11,6 +11,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/node_hash_map.h"
 #include "absl/synchronization/mutex.h"
+#include "plan/check/linear_check.h"
 #include "worker/memory/catalog.h"
 #include "worker/memory/lease_cache.h"
 
@@ -49,9 +50,19 @@ struct LeasedConstants {
 // By stage index. Stages without constants are absent.
 using ConstantSets = absl::flat_hash_map<uint32_t, LeasedConstants>;
 
+using SharedCheck = std::shared_ptr<const plan::LinearCheck>;
+
 struct WorkspaceLease {
   LeaseCache::LeaseId id = 0;
   ConstantSets constants;
+  SharedCheck check;
+};
+
+// The arguments of a call of Workspace::Reserve.
+struct WorkspaceDemand {
+  const LoadedPlan& plan;
+  std::span<const uint32_t> stages;
+  uint64_t scratch_bytes;
 };
 
 class Workspace {
@@ -66,19 +77,36 @@ class Workspace {
   std::shared_ptr<WorkspaceLease> Reserve(const LoadedPlan& plan, std::span<const uint32_t> stages,
                                           uint64_t scratch_bytes);
 
-  // Frees the constant sets with these digests, each as soon as it is not leased.
-  void DropConstants(std::set<std::string> digests);
+  // Returns null if it does not fit now.
+  Lease TryReserveScratch(uint64_t scratch_bytes);
+
+  // Caches `check` under a new `id`, if it fits now.
+  void AddCheck(const std::string& id, SharedCheck check);
+  bool HasCheck(const std::string& id) const { return checks_.contains(id); }
+  // Returns a Lease on a cached check and on `scratch_bytes`, or null unless `later_demand` then
+  // still fits.
+  SharedCheck TryLeaseCheck(const std::string& id, uint64_t scratch_bytes,
+                            const WorkspaceDemand& later_demand);
+
+  // Frees the constant sets and checks with these digests or ids, each as soon as it is not leased.
+  void DropEntries(std::set<std::string> ids);
 
   void FillUsage(v1::WorkerUsage& usage) const;
 
  private:
+  // Requires that the reservation fits.
+  std::shared_ptr<WorkspaceLease> IssueLease(std::span<const LeaseCache::Request> requests,
+                                             uint64_t scratch_bytes);
+
   const Environment& environment_;
   LeaseQueue& queue_;
   LeaseCache lease_cache_;
   // By LoadedPlan::GetConstantSetDigest.
   absl::flat_hash_map<std::string, std::shared_ptr<ConstantSet>> entries_;
-  // Those of DropConstants that are still leased.
-  std::set<std::string> obsolete_digests_;
+  // With their sizes.
+  absl::flat_hash_map<std::string, std::pair<SharedCheck, uint64_t>> checks_;
+  // Those of DropEntries that are still leased.
+  std::set<std::string> obsolete_ids_;
   LeaseIssuer issuer_;
 };
 

@@ -2,62 +2,14 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
 #include <map>
 #include <memory>
 #include <vector>
 
 #include "absl/synchronization/mutex.h"
-#include "worker/tasks/task_execution.h"
+#include "worker/tasks/computation.h"
 
 namespace keylease::worker {
-
-// The part of a task that pool threads use, with the leases for its memory. Its last reference must
-// end on the loop. It belongs to the queue during ComputeQueue::Run, and otherwise to its task.
-struct Computation {
-  bool IsComputed() const { return status.ok() && next_step_index == schedule.steps.size(); }
-  bool CanContinue() const {
-    return status.ok() && !is_cancelled && next_step_index < step_keys.size();
-  }
-  // Requires IsComputed. The inputs must then be fetched again.
-  void StartSecondRun() {
-    is_second_run = true;
-    next_step_index = 0;
-    step_keys.clear();
-    inputs = {.constants = &scratch_lease->constants};
-  }
-
-  std::shared_ptr<const v1::Task> request;
-  Program program;
-  TaskSchedule schedule;
-
-  // Declared before the memory that they cover, so that they end after it is freed.
-  std::shared_ptr<WorkspaceLease> scratch_lease;
-  Lease output_lease;
-  // Of TaskSchedule::borrowed_bytes.
-  Lease borrowed_lease;
-  // One for all steps. A streamed task has one for each step from the next one on, and the loop may
-  // append to them at any time.
-  std::deque<std::shared_ptr<KeyLease>> key_leases;
-
-  // The keys of the steps that can run.
-  std::vector<ResidentKeys> step_keys;
-  TaskInputs inputs;
-  // The input part, from the first run's fetch to the second's. See TaskSchedule::retains_input.
-  Buffer retained_input;
-  bool is_second_run = false;
-  std::unique_ptr<TaskExecution> execution;
-  // Of the context, before the first run's first step.
-  uint64_t table_repair_count = 0;
-  size_t next_step_index = 0;
-  absl::Status status;
-  // Whether one of `step_keys` has failed its verification, which overrides `status`.
-  bool has_corrupt_key = false;
-  TaskOutputs outputs;
-  // A shared step counts in proportion to the task's chunks.
-  Duration compute_time{};
-  std::atomic<bool> is_cancelled = false;
-};
 
 // Before each step, a thread selects the computation of the lowest rank. Waiting computations that
 // are at an equal step of the same plan and keyset join it and share its pass over the keys, which
@@ -93,7 +45,6 @@ class ComputeQueue : public std::enable_shared_from_this<ComputeQueue> {
   // Returns the entries that can continue, and pauses the others.
   std::vector<Entry> RunGroup(std::vector<Entry> group);
   void RunStep(const std::vector<Entry>& group);
-  absl::StatusOr<std::vector<plan::ChunkInputs>> PrepareStep(Computation& computation);
   // A ckks::ParallelFor on the calling thread and on the threads that are idle now.
   void RunInParallel(size_t count, const std::function<void(size_t)>& body)
       ABSL_LOCKS_EXCLUDED(mutex_);

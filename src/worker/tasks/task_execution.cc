@@ -3,116 +3,66 @@
 #include <fmt/format.h>
 
 #include "base/digest.h"
-#include "base/format_version.h"
 #include "plan/plan.h"
-#include "plan/ports.h"
 
 namespace keylease::worker {
 namespace {
 
-// Returns an empty slice if the plan has no key for `target`.
-v1::KeySlice FindSwitchSlice(const v1::Plan& plan, const std::string& target) {
-  for (const v1::Stage& stage : plan.stages()) {
-    for (const v1::KeySlice& slice : stage.keys()) {
-      if (slice.role() == v1::KEY_ROLE_SWITCH && slice.target() == target) return slice;
-    }
-  }
-  return {};
-}
-
-// Masks and means use the header's count, which has no digest on its way to the worker.
-absl::Status CheckRecordCount(const v1::JobHeader& header, const v1::JobPart& part) {
-  for (const v1::EncryptedValue& value : part.values()) {
-    if (value.record_count() == 0 || value.record_count() == header.record_count()) continue;
-    return MakeError(ErrorCode::kDataLoss,
-                     fmt::format("the job has record_count {}, but its input was encrypted for {}",
-                                 header.record_count(), value.record_count()));
-  }
-  return absl::OkStatus();
-}
-
-SerializedValue SerializeWithDigest(const google::protobuf::MessageLite& message) {
-  Buffer bytes = Buffer::Allocate(message.ByteSizeLong());
-  message.SerializeWithCachedSizesToArray(
-      reinterpret_cast<uint8_t*>(bytes.GetMutableSpan().data()));
-  return {bytes, ComputeDigest(bytes.GetView())};
-}
+constexpr plan::RecordCounts kBatchCounts = {1, 1};
 
 }  // namespace
 
 TaskExecution::TaskExecution(const v1::Task& task, const Program& program,
-                             const TaskSchedule& schedule, const std::atomic<bool>& is_cancelled,
-                             ckks::ParallelFor parallel_for, ckks::EncodingPath encoding_path)
+                             const TaskSchedule& schedule, RunOptions options)
     : task_(task),
       program_(program),
       plan_(program.plan->GetMessage()),
       schedule_(schedule),
-      is_cancelled_(is_cancelled),
-      evaluator_(program.context, std::move(parallel_for)),
-      encoding_path_(encoding_path),
+      options_(std::move(options)),
+      evaluator_(program.context, options_.parallel_for),
+      tracer_(options_.recorder),
       chunk_values_(schedule.chunk_count) {}
 
-absl::Status TaskExecution::SetInputs(TaskInputs inputs) {
-  inputs_ = std::move(inputs);
-  for (const auto& [index, value] : inputs_.intermediates.chunk_values) {
-    serialized_values_[index] = {&value};
+absl::Status TaskExecution::SetInputs(TaskInputs inputs, Intermediates second_intermediates) {
+  if (options_.check != nullptr) {
+    KL_RETURN_IF_ERROR(StartVerification({inputs.part, std::move(second_intermediates)}));
   }
-  if (task_.has_input()) {
-    KL_ASSIGN_OR_RETURN(input_part_, ParseVersioned<v1::JobPart, kJobPartVersion>(
-                                         "input part", std::exchange(inputs_.part, {}).GetView()));
-    KL_RETURN_IF_ERROR(plan::ValidateJobPart(evaluator_.GetContext().GetParameters(), plan_,
-                                             task_.header(), input_part_));
-    KL_RETURN_IF_ERROR(CheckRecordCount(task_.header(), input_part_));
-    if (input_part_.part_index() != task_.part_index()) {
-      return MakeError(ErrorCode::kInvalidInput,
-                       fmt::format("the input of part {} has part_index {}", task_.part_index(),
-                                   input_part_.part_index()));
-    }
-    for (const v1::PlanInput& input : plan_.inputs()) {
-      for (const v1::EncryptedValue& value : input_part_.values()) {
-        if (value.name() != input.name()) continue;
-        const std::vector<const v1::PlanInput*> blocks = plan::ListBlocks(input);
-        for (size_t index = 0; index < blocks.size(); ++index) {
-          serialized_values_[blocks[index]->value_index()] = {&value, index, blocks.size()};
-        }
-      }
+  KL_RETURN_IF_ERROR(inputs_.Parse(task_, *program_.plan, std::move(inputs)));
+  if (tracer_ != nullptr) {
+    for (auto& [index, value] : inputs_.GetBatchValues()) {
+      tracer_->TraceInput(plan::kBatchIndex, index, {}, value);
     }
   }
-  return CreateOutputs();
+  return writer_.CreateMessages();
 }
 
-absl::Status TaskExecution::CreateOutputs() {
-  kept_values_.reserve(task_.kept_values_size());
-  for (const uint32_t index : task_.kept_values()) {
-    v1::KeptValue& kept = kept_values_.emplace_back();
-    kept.mutable_source()->set_task_id(task_.task_id());
-    kept.mutable_source()->set_value_index(index);
-    kept.set_job_id(task_.header().job_id());
-    kept.set_part_index(task_.part_index());
-    InitializeValue(*kept.mutable_value());
-    exports_.emplace(index, kept.mutable_value());
+// The parser compares the header's record count with the input's, so the counts are copied first.
+absl::Status TaskExecution::StartVerification(TaskInputs inputs) {
+  verification_ = std::make_unique<Verification>(*this);
+  plan::CheckedRun& run = verification_->run;
+  tracer_ = &run;
+  for (uint32_t index = 0; index < schedule_.chunk_count; ++index) {
+    verification_->counts.push_back(GetRecordCounts(index));
   }
-  if (task_.result_name().empty()) return absl::OkStatus();
-  result_.set_format_version(kJobPartVersion);
-  result_.set_part_index(plan_.is_per_batch() ? 0 : task_.part_index());
-  result_.set_job_id(task_.header().job_id());
-  for (const v1::PlanOutput& output : plan_.outputs()) {
-    v1::EncryptedValue& value = *result_.add_values();
-    value.set_name(output.name());
-    InitializeValue(value);
-
-    if (output.switch_target().empty()) continue;
-    KL_ASSIGN_OR_RETURN(const KeyRequirement key,
-                        program_.keyset->FindKey(FindSwitchSlice(plan_, output.switch_target())));
-    value.set_target_secret_key_id(key.key->entry.target_secret_key_id());
+  const Buffer part = inputs.part;
+  ParsedInputs parsed;
+  const absl::Status status = parsed.Parse(task_, *program_.plan, std::move(inputs));
+  // A bit that has flipped since the fetch would be in both copies.
+  if (task_.has_input() && ComputeDigest(part.GetView()) != task_.input().digest()) {
+    return MakeCorruptionError("input");
   }
-  return absl::OkStatus();
-}
-
-void TaskExecution::InitializeValue(v1::EncryptedValue& value) const {
-  *value.mutable_identity() = task_.header().identity();
-  value.set_plan_digest(task_.header().plan_digest());
-  value.set_record_count(task_.header().record_count());
+  KL_RETURN_IF_ERROR(status);
+  for (const plan::InputCheck& input : options_.check->sections[plan::kChunkSection].inputs) {
+    for (uint32_t index = 0; index < schedule_.chunk_count; ++index) {
+      const std::string* const bytes = parsed.FindCiphertext(input.value_index, index);
+      if (bytes != nullptr) KL_RETURN_IF_ERROR(run.AddChunkInput(index, input, *bytes));
+    }
+  }
+  for (const plan::InputCheck& input : options_.check->sections[plan::kBatchSection].inputs) {
+    auto entry = parsed.GetBatchValues().extract(input.value_index);
+    if (!entry.empty()) run.AddBatchInput(input, std::move(entry.mapped()));
+  }
+  return verification_->writer.CreateMessages();
 }
 
 uint32_t TaskExecution::GetStepChunkCount() const {
@@ -121,24 +71,32 @@ uint32_t TaskExecution::GetStepChunkCount() const {
              : std::min(schedule_.shared_chunk_count, schedule_.chunk_count - chunk_index_);
 }
 
-uint32_t TaskExecution::GetChunkRecordCount(uint32_t chunk_index) const {
+plan::RecordCounts TaskExecution::GetRecordCounts(size_t chunk_index) const {
+  if (chunk_index == plan::kBatchIndex) return kBatchCounts;
   const uint64_t part_start = uint64_t{task_.part_index()} * plan_.chunks_per_part();
-  return plan::GetChunkRecordCount(plan_, task_.header().record_count(), part_start + chunk_index);
+  const uint64_t record_count = task_.header().record_count();
+  return {plan::GetChunkRecordCount(plan_, record_count, part_start + chunk_index), record_count};
+}
+
+plan::ChunkInputs TaskExecution::DescribeChunk(size_t chunk_index,
+                                               const plan::ValueMap& values) const {
+  const plan::RecordCounts counts = GetRecordCounts(chunk_index);
+  plan::ChunkInputs chunk{&values, counts.chunk, counts.job, options_.encoding_path};
+  if (verification_) {
+    chunk.second_counts =
+        chunk_index == plan::kBatchIndex ? kBatchCounts : verification_->counts[chunk_index];
+  }
+  return chunk;
 }
 
 absl::StatusOr<std::vector<plan::ChunkInputs>> TaskExecution::PrepareStep() {
   const Step& step = schedule_.steps[step_index_];
-  std::vector<plan::ChunkInputs> chunks(GetStepChunkCount());
-  if (step.is_per_batch) {
-    chunks.front() = {&inputs_.intermediates.batch_values, 1, 0, encoding_path_};
-    return chunks;
-  }
-
-  for (uint32_t offset = 0; offset < chunks.size(); ++offset) {
-    const uint32_t index = chunk_index_ + offset;
+  if (step.is_per_batch)
+    return std::vector{DescribeChunk(plan::kBatchIndex, inputs_.GetBatchValues())};
+  std::vector<plan::ChunkInputs> chunks;
+  for (uint32_t index = chunk_index_; chunks.size() < GetStepChunkCount(); ++index) {
     KL_RETURN_IF_ERROR(ParseStepInputs(step, index));
-    chunks[offset] = {&chunk_values_[index], GetChunkRecordCount(index),
-                      task_.header().record_count(), encoding_path_};
+    chunks.push_back(DescribeChunk(index, chunk_values_[index]));
   }
   return chunks;
 }
@@ -156,15 +114,17 @@ absl::Status TaskExecution::FinishStep(std::span<plan::ValueMap> results) {
   for (size_t offset = 0; offset < results.size(); ++offset) {
     plan::ValueMap& yielded = results[offset];
     if (!step.is_per_batch) {
+      for (auto& [index, value] : yielded) {
+        if (tracer_ != nullptr && plan_.values(index).is_summed_over_batch())
+          tracer_->TraceAddend(value);
+      }
       KL_RETURN_IF_ERROR(plan::AccumulateBatchValues(evaluator_, plan_, yielded, part_sums_));
     }
-    ExportValues(yielded);
-    if (std::cmp_equal(step.stages.back() + 1, plan_.stages_size())) {
-      KL_RETURN_IF_ERROR(ExportResults(
-          yielded, step.is_per_batch ? 1 : GetChunkRecordCount(chunk_index_ + offset)));
-    }
-    plan::ValueMap& values = step.is_per_batch ? inputs_.intermediates.batch_values
-                                               : chunk_values_[chunk_index_ + offset];
+    const size_t chunk_index = step.is_per_batch ? plan::kBatchIndex : chunk_index_ + offset;
+    const bool has_results = std::cmp_equal(step.stages.back() + 1, plan_.stages_size());
+    KL_RETURN_IF_ERROR(ExportValues(chunk_index, yielded, has_results));
+    plan::ValueMap& values =
+        step.is_per_batch ? inputs_.GetBatchValues() : chunk_values_[chunk_index];
     values.merge(yielded);
     for (const uint32_t index : step.dead_values) values.erase(index);
   }
@@ -172,38 +132,37 @@ absl::Status TaskExecution::FinishStep(std::span<plan::ValueMap> results) {
 }
 
 absl::Status TaskExecution::ParseStepInputs(const Step& step, uint32_t chunk_index) {
+  const ckks::Context& context = evaluator_.GetContext();
   plan::ValueMap& values = chunk_values_[chunk_index];
   for (const uint32_t stage : step.stages) {
     for (const uint32_t index : plan_.stages(stage).input_values()) {
-      const auto serialized = serialized_values_.find(index);
-      if (serialized == serialized_values_.end() || values.contains(index)) continue;
-      const auto [value, block_index, block_count] = serialized->second;
-      KL_ASSIGN_OR_RETURN(
-          values[index],
-          ckks::ParseCiphertext(evaluator_.GetContext(),
-                                value->ciphertexts(chunk_index * block_count + block_index)));
+      const std::string* const bytes = inputs_.FindCiphertext(index, chunk_index);
+      if (bytes == nullptr || values.contains(index)) continue;
+      KL_ASSIGN_OR_RETURN(values[index], ckks::ParseCiphertext(context, *bytes));
+      if (tracer_ == nullptr) continue;
+      KL_ASSIGN_OR_RETURN(const auto header,
+                          ckks::ParseCiphertextHeader(context.GetParameters(), *bytes));
+      tracer_->TraceInput(chunk_index, index, header.shape, values[index]);
     }
   }
   return absl::OkStatus();
 }
 
-void TaskExecution::ExportValues(const plan::ValueMap& values) {
-  for (const auto& [index, ciphertext] : values) {
-    for (auto [target, end] = exports_.equal_range(index); target != end; ++target) {
-      target->second->add_ciphertexts(
-          ckks::SerializeCiphertext(evaluator_.GetContext(), ciphertext));
-    }
-  }
-}
-
-absl::Status TaskExecution::ExportResults(const plan::ValueMap& values, uint32_t record_count) {
-  for (int index = 0; index < result_.values_size(); ++index) {
-    for (const v1::PlanOutput* block : plan::ListBlocks(plan_.outputs(index))) {
-      KL_ASSIGN_OR_RETURN(*result_.mutable_values(index)->add_ciphertexts(),
-                          plan::SerializeResult(evaluator_, plan_, *block, record_count,
-                                                values.at(block->value_index())));
-    }
-  }
+absl::Status TaskExecution::ExportValues(size_t chunk_index, const plan::ValueMap& values,
+                                         bool has_results) {
+  const plan::ChunkInputs chunk = DescribeChunk(chunk_index, values);
+  const auto export_values = [&](OutputWriter& writer, uint32_t record_count) {
+    writer.AddKeptValues(values);
+    return has_results ? writer.AddResults(values, record_count) : absl::OkStatus();
+  };
+  if (!verification_) return export_values(writer_, chunk.record_count);
+  // The identity reads the later serialization, so it also shows a flip between the two.
+  verification_->run.SetObservesOutputs(false);
+  KL_RETURN_IF_ERROR(export_values(verification_->writer, chunk.second_counts->chunk));
+  verification_->run.SetObservesOutputs(true);
+  KL_RETURN_IF_ERROR(export_values(writer_, chunk.record_count));
+  for (const auto& [index, value] : values)
+    verification_->run.CheckHeader(chunk_index, index, value);
   return absl::OkStatus();
 }
 
@@ -216,9 +175,8 @@ absl::Status TaskExecution::Advance() {
   const bool is_last_step = step_index_ + 1 == schedule_.chunk_step_count;
   if (is_last_chunk && is_last_step) {
     ++step_index_;
-    ExportValues(part_sums_);
-    return plan::AccumulateBatchValues(evaluator_, plan_, part_sums_,
-                                       inputs_.intermediates.batch_values);
+    KL_RETURN_IF_ERROR(ExportValues(plan::kBatchIndex, part_sums_, /*has_results=*/false));
+    return plan::AccumulateBatchValues(evaluator_, plan_, part_sums_, inputs_.GetBatchValues());
   }
   if (schedule_.is_streamed) {
     if (++chunk_index_ == schedule_.steps[step_index_].end_chunk) {
@@ -231,24 +189,12 @@ absl::Status TaskExecution::Advance() {
   return absl::OkStatus();
 }
 
-absl::Status TaskExecution::VerifyOperands() const {
-  if (!program_.plan->IsIntact()) return MakeCorruptionError("plan");
-  for (const auto& [stage, constants] : *inputs_.constants) {
-    constants.set->DropCorruptPlaintexts();
-    if (constants.set->GetCorruptionCount() != constants.corruption_count) {
-      return MakeCorruptionError("constant");
-    }
-  }
-  return absl::OkStatus();
-}
-
-TaskOutputs TaskExecution::TakeOutputs() {
-  TaskOutputs outputs;
-  if (!task_.result_name().empty()) outputs.result = SerializeWithDigest(result_);
-  for (v1::KeptValue& kept : kept_values_) {
-    outputs.kept_values[kept.source().value_index()] = SerializeWithDigest(kept);
-    kept = {};
-  }
+std::optional<TaskOutputs> TaskExecution::TakeOutputs() {
+  if (!verification_) return writer_.TakeOutputs();
+  const std::vector<std::string> expected_digests =
+      verification_->writer.TakeOutputs().ListDigests();
+  TaskOutputs outputs = writer_.TakeOutputs();
+  if (outputs.ListDigests() != expected_digests) return std::nullopt;
   return outputs;
 }
 
@@ -271,17 +217,19 @@ absl::StatusOr<ckks::BoundKey> TaskExecution::GetKey(const v1::KeySlice& slice) 
 
 absl::StatusOr<SharedPlaintext> TaskExecution::GetConstant(const v1::PlanConstant& constant) {
   for (const uint32_t stage : schedule_.steps[step_index_].stages) {
-    const auto cached = inputs_.constants->find(stage);
-    if (cached == inputs_.constants->end()) continue;
+    const auto cached = options_.constants->find(stage);
+    if (cached == options_.constants->end()) continue;
     KL_ASSIGN_OR_RETURN(SharedPlaintext plaintext,
                         cached->second.set->GetOrEncode(program_, constant));
-    if (plaintext) return plaintext;
+    if (!plaintext) continue;
+    if (options_.recorder != nullptr) options_.recorder->AddConstant(plaintext);
+    return plaintext;
   }
-  return program_.plan->EncodeConstant(*program_.context, constant, encoding_path_);
+  return program_.plan->EncodeConstant(*program_.context, constant, options_.encoding_path);
 }
 
 absl::Status TaskExecution::CheckCancellation() {
-  return is_cancelled_ && !is_step_shared_
+  return *options_.is_cancelled && !is_step_shared_
              ? MakeError(ErrorCode::kCancelled, "the task was cancelled")
              : absl::OkStatus();
 }

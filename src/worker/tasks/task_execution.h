@@ -1,43 +1,42 @@
-// The computation of one task, step by step.
+// One run of a task, step by step.
 #pragma once
 
 #include <atomic>
-#include <map>
 #include <memory>
-#include <string>
+#include <optional>
 #include <vector>
 
+#include "plan/check/checked_run.h"
+#include "plan/check/recorder.h"
 #include "worker/keys/key_cache.h"
 #include "worker/memory/workspace.h"
-#include "worker/tasks/intermediate_reader.h"
+#include "worker/tasks/output_writer.h"
+#include "worker/tasks/task_inputs.h"
 #include "worker/tasks/task_schedule.h"
 
 namespace keylease::worker {
 
-struct TaskInputs {
-  // The serialized v1::JobPart. Empty if the task reads no circuit input.
-  Buffer part;
-  Intermediates intermediates;
-  // Belongs to a lease that outlives the execution.
+// The pointers must outlive the run.
+struct RunOptions {
   const ConstantSets* constants = nullptr;
-};
-
-struct TaskOutputs {
-  // The serialized v1::JobPart. Empty unless the task has the plan's last stage.
-  SerializedValue result;
-  KeptValues kept_values;
+  const std::atomic<bool>* is_cancelled = nullptr;
+  ckks::ParallelFor parallel_for;
+  // For masks, and for the constants that are not cached.
+  ckks::EncodingPath encoding_path = ckks::EncodingPath::kDirect;
+  // At most one of these is set. A run with a recorder shares no step.
+  plan::Recorder* recorder = nullptr;
+  const plan::LinearCheck* check = nullptr;
 };
 
 // Performs no I/O and never blocks. Not thread-safe. The references must outlive it.
 class TaskExecution : private plan::ExecutionResources {
  public:
-  // `encoding_path` is for masks and for the constants that are not cached.
   TaskExecution(const v1::Task& task, const Program& program, const TaskSchedule& schedule,
-                const std::atomic<bool>& is_cancelled, ckks::ParallelFor parallel_for,
-                ckks::EncodingPath encoding_path);
+                RunOptions options);
 
-  // Validates the input part against the plan and the job's header.
-  absl::Status SetInputs(TaskInputs inputs);
+  // Validates the input part against the plan and the job's header. A run with a check also takes
+  // the intermediate values from a second read.
+  absl::Status SetInputs(TaskInputs inputs, Intermediates second_intermediates);
 
   // The step that runs next. A step recurs for each chunk.
   size_t GetStepIndex() const { return step_index_; }
@@ -51,47 +50,50 @@ class TaskExecution : private plan::ExecutionResources {
   // Takes the results for this task's chunks.
   absl::Status FinishStep(std::span<plan::ValueMap> results);
 
-  // Returns DATA_LOSS if the plan or the cached constants have changed in memory, in which case the
-  // outputs are wrong. Call it after the last step.
-  absl::Status VerifyOperands() const;
-
-  // Requires that all steps have run.
-  TaskOutputs TakeOutputs();
+  // These two require that all steps have run. The second returns nothing if the two serializations
+  // of a run with a check differ.
+  bool HasFailedCheck() const { return verification_ && !verification_->run.HasPassed(); }
+  std::optional<TaskOutputs> TakeOutputs();
 
  private:
-  // One of the `block_count` ciphertexts that `value` has per chunk.
-  struct SerializedValue {
-    const v1::EncryptedValue* value = nullptr;
-    size_t block_index = 0;
-    size_t block_count = 1;
+  // What a run with a check has a second time.
+  struct Verification {
+    explicit Verification(const TaskExecution& owner)
+        : run(*owner.program_.context, owner.plan_, *owner.options_.check,
+              owner.schedule_.chunk_count),
+          writer(owner.task_, owner.program_, owner.evaluator_) {}
+
+    plan::CheckedRun run;
+    OutputWriter writer;
+    // By chunk.
+    std::vector<plan::RecordCounts> counts;
   };
 
   absl::StatusOr<ckks::BoundKey> GetKey(const v1::KeySlice& slice) override;
   absl::StatusOr<SharedPlaintext> GetConstant(const v1::PlanConstant& constant) override;
   absl::Status CheckCancellation() override;
 
-  absl::Status CreateOutputs();
-  void InitializeValue(v1::EncryptedValue& value) const;
+  absl::Status StartVerification(TaskInputs inputs);
   absl::Status ParseStepInputs(const Step& step, uint32_t chunk_index);
-  void ExportValues(const plan::ValueMap& values);
-  absl::Status ExportResults(const plan::ValueMap& values, uint32_t record_count);
+  // `chunk_index` may be plan::kBatchIndex in these three.
+  plan::ChunkInputs DescribeChunk(size_t chunk_index, const plan::ValueMap& values) const;
+  absl::Status ExportValues(size_t chunk_index, const plan::ValueMap& values, bool has_results);
+  plan::RecordCounts GetRecordCounts(size_t chunk_index) const;
   uint32_t GetStepChunkCount() const;
-  uint32_t GetChunkRecordCount(uint32_t chunk_index) const;
   absl::Status Advance();
 
   const v1::Task& task_;
   const Program& program_;
   const v1::Plan& plan_;
   const TaskSchedule& schedule_;
-  const std::atomic<bool>& is_cancelled_;
+  const RunOptions options_;
   const ckks::Evaluator evaluator_;
-  const ckks::EncodingPath encoding_path_;
+  std::unique_ptr<Verification> verification_;
+  // The recorder, the checked run or null.
+  plan::RunTracer* tracer_;
 
-  TaskInputs inputs_;
-  v1::JobPart input_part_;
-  // By value index, the values that are parsed chunk by chunk.
-  std::map<uint32_t, SerializedValue> serialized_values_;
-
+  ParsedInputs inputs_;
+  OutputWriter writer_{task_, program_, evaluator_};
   size_t step_index_ = 0;
   uint32_t chunk_index_ = 0;
   const ResidentKeys* step_keys_ = nullptr;
@@ -99,11 +101,6 @@ class TaskExecution : private plan::ExecutionResources {
   std::vector<plan::ValueMap> chunk_values_;
   // The sums over this part's chunks.
   plan::ValueMap part_sums_;
-
-  v1::JobPart result_;
-  std::vector<v1::KeptValue> kept_values_;
-  // By value index, the messages in the two members above that get its ciphertexts.
-  std::multimap<uint32_t, v1::EncryptedValue*> exports_;
 };
 
 }  // namespace keylease::worker

@@ -5,21 +5,14 @@
 #include "runtime/combinators.h"
 
 namespace keylease::worker {
-namespace {
-
-std::vector<std::string> ListDigests(const TaskOutputs& outputs) {
-  std::vector<std::string> digests = {outputs.result.digest};
-  for (const auto& [index, value] : outputs.kept_values) digests.push_back(value.digest);
-  return digests;
-}
-
-}  // namespace
 
 using Phase = TaskTracer::Phase;
 
-TaskRunner::TaskRunner(const Environment& environment, Caches& caches, std::string own_name)
+TaskRunner::TaskRunner(const Environment& environment, Caches& caches, FaultMonitor& faults,
+                       std::string own_name)
     : environment_(environment),
       caches_(caches),
+      faults_(faults),
       intermediate_reader_(environment, caches.values, std::move(own_name)),
       compute_queue_(std::make_shared<ComputeQueue>(environment.runtime, environment.options)),
       tasks_(environment.runtime) {}
@@ -32,7 +25,10 @@ void TaskRunner::StartTask(v1::Task request) {
 Task<void> TaskRunner::RunAndReport(Request request) {
   TaskTracer tracer(environment_.runtime);
   v1::TaskResult result;
+  const uint64_t fault_count = faults_.GetFaultCount();
   const absl::Status status = co_await RunTask(request, tracer, result);
+  if (status.ok()) faults_.RecordSuccess();
+  if (IsCorruptionError(status)) faults_.RecordFault(fault_count);
   // A changed bit in the cached plan or manifest can cause any error but a transient one.
   if (!status.ok() && !IsRetryable(status)) {
     caches_.catalog.InvalidateObjects(request->manifest(), request->plan());
@@ -58,7 +54,7 @@ Task<absl::Status> TaskRunner::RunTask(Request request, TaskTracer& tracer,
   co_await caches_.queue.WaitForGrant(
       {request->rank(), [&] { return TryReserveMemory(*computation, tracer); }});
   tracer.EnterPhase(Phase::kFetch);
-  KL_CO_RETURN_IF_ERROR(co_await ComputeTwice(computation, tracer, result));
+  KL_CO_RETURN_IF_ERROR(co_await ComputeWithProtection(computation, tracer, result));
 
   Lease output_lease = std::move(computation->output_lease);
   TaskOutputs outputs = std::move(computation->outputs);
@@ -76,6 +72,11 @@ Task<absl::Status> TaskRunner::RunTask(Request request, TaskTracer& tracer,
   KL_CO_ASSIGN_OR_RETURN(v1::ObjectReference stored,
                          co_await environment_.stores.PutInAnyGroup(request->result_name(), content,
                                                                     outputs.result.digest));
+  // The stores trust the digest, so a bit that has flipped since would be in every replica.
+  const std::string digest =
+      co_await ProcessBytes(environment_.runtime, content.GetSize(),
+                            [content] { return ComputeDigest(content.GetView()); });
+  if (digest != outputs.result.digest) co_return MakeCorruptionError("result");
   *result.mutable_result() = std::move(stored);
   if (!request->input_content().empty() && content.GetSize() <= plan::kMaxInlinePayloadBytes) {
     result.set_result_content(std::string(content.GetView()));
@@ -100,9 +101,13 @@ bool TaskRunner::TryReserveMemory(Computation& computation, TaskTracer& tracer) 
   if (!TryLeaseKeys(computation, keys, tracer)) return false;
   schedule.is_lease_expanded =
       !schedule.is_streamed && caches_.keys.TryExpandLease(*computation.key_leases.front());
+  if (!schedule.check_id.empty()) {
+    computation.check = caches_.checks.TryLease(
+        schedule.check_id, schedule.check_scratch_bytes,
+        {plan, schedule.cached_constant_stages, schedule.scratch_bytes + schedule.output_bytes});
+  }
   computation.scratch_lease =
       caches_.workspace.Reserve(plan, schedule.cached_constant_stages, schedule.scratch_bytes);
-  computation.inputs.constants = &computation.scratch_lease->constants;
   computation.output_lease = caches_.workspace.Reserve(plan, {}, schedule.output_bytes);
   if (schedule.has_oversized_outputs) {
     computation.output_lease = std::make_shared<std::pair<Lease, Lease>>(
@@ -149,25 +154,67 @@ Task<absl::Status> TaskRunner::FetchInputs(ComputationPointer computation, v1::T
   } else if (request.has_input()) {
     KL_CO_ASSIGN_OR_RETURN(computation->inputs.part,
                            co_await environment_.stores.Get(request.input()));
-    if (computation->schedule.retains_input && !computation->is_second_run) {
+    if (computation->schedule.retains_input && computation->runs_twice &&
+        !computation->is_second_run) {
       computation->retained_input = computation->inputs.part;
     }
   }
   if (request.intermediates().empty() && !computation->schedule.steps.back().is_per_batch) {
     co_return absl::OkStatus();
   }
+  if (computation->IsRunChecked()) {
+    KL_CO_RETURN_IF_ERROR(co_await intermediate_reader_.Read(
+        computation, request, computation->program, computation->second_intermediates, result));
+  }
   co_return co_await intermediate_reader_.Read(computation, request, computation->program,
                                                computation->inputs.intermediates, result);
+}
+
+Task<absl::Status> TaskRunner::ComputeWithProtection(ComputationPointer computation,
+                                                     TaskTracer& tracer, v1::TaskResult& result) {
+  const std::string& check_id = computation->schedule.check_id;
+  if (!check_id.empty() && !computation->check) {
+    computation->build =
+        caches_.checks.RecordUncheckedUse(check_id, computation->request->header().identity());
+  }
+  if (computation->build) {
+    computation->recorder = std::make_unique<plan::Recorder>(*computation->program.context,
+                                                             computation->build->max_check_bytes);
+  }
+  computation->runs_twice = !computation->check || faults_.IsOnProbation();
+  if (!computation->runs_twice) tracer.RecordSingleRun();
+  const absl::Status status =
+      co_await (computation->runs_twice ? ComputeTwice(computation, tracer, result)
+                                        : Compute(computation, tracer, result));
+  // The mismatch may be in the check itself.
+  if (IsCorruptionError(status) && computation->check) caches_.checks.Discard(check_id);
+  if (status.ok() && computation->build && computation->check) {
+    caches_.checks.AddCheck(*computation->build, computation->check);
+  }
+  co_return status;
+}
+
+void TaskRunner::MaybeStartBuild(Computation& computation) {
+  if (!computation.recorder) return;
+  std::optional<plan::Tape> tape = std::exchange(computation.recorder, nullptr)->TakeTape();
+  if (!tape) return caches_.checks.RecordUncheckable(*computation.build);
+  const ckks::Context& context = *computation.program.context;
+  const uint64_t byte_count =
+      plan::GetBuildBytes(context, *tape) + computation.schedule.check_scratch_bytes;
+  if (!caches_.checks.TryReserveBuild(*computation.build, byte_count)) return;
+  computation.builder = std::make_unique<plan::CheckBuilder>(context, *std::move(tape),
+                                                             environment_.runtime.GenerateRandom());
 }
 
 Task<absl::Status> TaskRunner::ComputeTwice(ComputationPointer computation, TaskTracer& tracer,
                                             v1::TaskResult& result) {
   KL_CO_RETURN_IF_ERROR(co_await Compute(computation, tracer, result));
   const std::vector<std::string> expected_digests =
-      ListDigests(std::exchange(computation->outputs, {}));
+      std::exchange(computation->outputs, {}).ListDigests();
   computation->StartSecondRun();
+  MaybeStartBuild(*computation);
   KL_CO_RETURN_IF_ERROR(co_await Compute(computation, tracer, result));
-  if (ListDigests(computation->outputs) == expected_digests) co_return absl::OkStatus();
+  if (computation->outputs.ListDigests() == expected_digests) co_return absl::OkStatus();
   co_return MakeCorruptionError("computation");
 }
 
@@ -225,9 +272,11 @@ void TaskRunner::CancelAllTasks() {
 }
 
 void TaskRunner::FailRetiredTasks() {
-  caches_.values.DropIf([this](const v1::GenerationIdentity& identity) {
+  const auto is_retired = [this](const v1::GenerationIdentity& identity) {
     return !caches_.keys.CheckGeneration(identity).ok();
-  });
+  };
+  caches_.values.DropIf(is_retired);
+  caches_.checks.DropIf(is_retired);
   for (const auto& [task_id, identity] : tasks_.ListOperations()) {
     const absl::Status status = caches_.keys.CheckGeneration(identity);
     if (status.ok()) continue;

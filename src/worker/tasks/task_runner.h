@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "worker/tasks/compute_queue.h"
+#include "worker/tasks/fault_monitor.h"
 #include "worker/tasks/operation_table.h"
 #include "worker/tasks/task_tracer.h"
 
@@ -15,6 +16,7 @@ struct Caches {
       : queue(environment.runtime),
         keys(environment, queue),
         workspace(environment, queue),
+        checks(environment, workspace),
         catalog(environment, std::bind_front(&KeyCache::DropKeysOfRing, &keys)),
         values(environment.runtime, std::move(spill_directory)) {}
 
@@ -22,29 +24,28 @@ struct Caches {
   LeaseQueue queue;
   KeyCache keys;
   Workspace workspace;
+  CheckCache checks;
   Catalog catalog;
   ValueStore values;
 };
 
-// A task loads its program, reserves its memory, fetches, computes and stores its result.
-//
-// A flipped bit in a task's memory can change its outputs by a plausible amount. So each task
-// computes twice, from inputs that are verified each time, and both runs must give the same bytes.
-// What the runs share has a checksum, which is verified after the second.
+// A task loads its program, reserves its memory, fetches, computes and stores its result. See
+// Computation for its protection against hardware faults.
 //
 // There is no deadlock: a task reserves its keys and workspace together, and whatever holds them
 // finishes without reserving more. The exception is a streamed task, which holds workspace while it
 // waits for the keys of its next step. It holds no keys that it cannot use, and may take one step's
-// keys ahead of a task that is blocked.
+// keys ahead of a task that is blocked. No task waits for the memory of a linear check.
 class TaskRunner {
  public:
-  TaskRunner(const Environment& environment, Caches& caches, std::string own_name);
+  TaskRunner(const Environment& environment, Caches& caches, FaultMonitor& faults,
+             std::string own_name);
 
   void StartTask(v1::Task request);
   // Cancelled tasks report nothing, and their kept values are dropped.
   void CancelTask(uint64_t task_id);
   void CancelAllTasks();
-  // Fails the tasks of retired generations and drops their kept values.
+  // Fails the tasks of retired generations and drops their kept values and checks.
   void FailRetiredTasks();
 
  private:
@@ -58,6 +59,9 @@ class TaskRunner {
                     TaskTracer& tracer);
   Task<void> LeaseLaterSteps(Computation& computation, TaskTracer& tracer, Condition& leased);
   Task<absl::Status> FetchInputs(ComputationPointer computation, v1::TaskResult& result);
+  Task<absl::Status> ComputeWithProtection(ComputationPointer computation, TaskTracer& tracer,
+                                           v1::TaskResult& result);
+  void MaybeStartBuild(Computation& computation);
   Task<absl::Status> ComputeTwice(ComputationPointer computation, TaskTracer& tracer,
                                   v1::TaskResult& result);
   Task<absl::Status> Compute(ComputationPointer computation, TaskTracer& tracer,
@@ -66,6 +70,7 @@ class TaskRunner {
 
   const Environment& environment_;
   Caches& caches_;
+  FaultMonitor& faults_;
   IntermediateReader intermediate_reader_;
   const std::shared_ptr<ComputeQueue> compute_queue_;
   OperationTable tasks_;

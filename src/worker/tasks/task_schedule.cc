@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/byte_size.h"
+#include "base/digest.h"
 #include "ckks/evaluator/operation_figures.h"
 #include "plan/basis.h"
 #include "plan/plan.h"
@@ -131,7 +133,33 @@ class ScheduleBuilder {
     if (schedule_.chunk_count > 0) {
       schedule_.is_streamed ? RepeatStepsPerPass(spare_bytes) : ShareSteps(spare_bytes);
     }
+    // A build reads every key and constant again.
+    if (options_.uses_linear_checks && program_.plan->AllowsLinearCheck() &&
+        !schedule_.is_streamed && !schedule_.cached_constant_stages.empty()) {
+      DescribeCheck();
+    }
     return std::move(schedule_);
+  }
+
+  void DescribeCheck() {
+    std::set<uint32_t> read_values;
+    for (const v1::IntermediateSource& source : task_.intermediates()) {
+      read_values.insert(source.values().begin(), source.values().end());
+    }
+    std::string description =
+        fmt::format("{} read {} keep {}", program_.plan->GetDigest(), fmt::join(read_values, ","),
+                    fmt::join(task_.kept_values(), ","));
+    for (const Step& step : schedule_.steps) {
+      fmt::format_to(std::back_inserter(description), " step {}", fmt::join(step.stages, ","));
+    }
+    for (const KeyRequirement& key : schedule_.keys) description += key.GetDigest();
+    schedule_.check_id = ComputeDigest(description);
+
+    // The second copy of one input, or of a mask, and the limbs of one output.
+    uint64_t value_bytes = 0;
+    for (const v1::PlanValue& value : plan_.values())
+      value_bytes = std::max(value_bytes, value.memory_bytes());
+    schedule_.check_scratch_bytes = memory_.value_bytes + memory_.output_bytes + 2 * value_bytes;
   }
 
   // Most of the spare memory is left to other tasks and to constants.
@@ -227,6 +255,8 @@ class ScheduleBuilder {
     live_bytes_ = MarkDeadValues();
     step_bytes_ = 0;
     uint64_t cached_bytes = 0;
+    // Stages with equal constants, such as those of two bootstraps, share one set.
+    std::set<std::string_view> cached_sets;
     schedule_.cached_constant_stages.clear();
     for (const Step& step : schedule_.steps) {
       uint64_t step_bytes = plan::GetStepBytes(plan_, step.stages) + CountHelperBytes(step);
@@ -234,7 +264,9 @@ class ScheduleBuilder {
         const v1::Stage& stage = plan_.stages(index);
         if (strategy == Strategy::kCacheConstants) {
           schedule_.cached_constant_stages.push_back(index);
-          cached_bytes += stage.constant_bytes();
+          if (cached_sets.insert(program_.plan->GetConstantSetDigest(index)).second) {
+            cached_bytes += stage.constant_bytes();
+          }
         } else {
           step_bytes += stage.constant_bytes();
         }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "worker/memory/catalog.h"
@@ -60,6 +61,11 @@ struct TaskSchedule {
   uint64_t borrowed_bytes = 0;
   // Whether the outputs alone exceed the workspace, and so hold `borrowed_bytes` as well.
   bool has_oversized_outputs = false;
+
+  // Equal for the tasks that one linear check serves. Empty if the task cannot have one.
+  std::string check_id;
+  // What a run with a check needs beyond `scratch_bytes` and the check itself.
+  uint64_t check_scratch_bytes = 0;
 };
 
 // Validates `task` against its plan. Returns the fastest schedule that fits the budgets, or

@@ -24,6 +24,8 @@ prometheus::Histogram& GetPhaseHistogram(const std::string& phase) {
 struct TaskMetrics {
   prometheus::Counter& succeeded = GetTaskCounter("succeeded");
   prometheus::Counter& failed = GetTaskCounter("failed");
+  prometheus::Counter& single_runs =
+      GetCounter("worker_single_run_tasks_total", "Tasks that ran once, under a linear check");
   prometheus::Histogram& queue = GetPhaseHistogram("queue");
   prometheus::Histogram& fetch = GetPhaseHistogram("fetch");
   prometheus::Histogram& compute = GetPhaseHistogram("compute");
@@ -70,6 +72,7 @@ v1::TaskTrace TaskTracer::Finish(const v1::Task& task, const absl::Status& statu
   trace_.set_compute_us(ObserveDuration(compute_time_, metrics.compute));
   trace_.set_store_us(ObserveDuration(store_time, metrics.store));
   (status.ok() ? metrics.succeeded : metrics.failed).Increment();
+  if (trace_.ran_once()) metrics.single_runs.Increment();
   if (!status.ok()) *trace_.mutable_error() = ToErrorProto(status);
   LogEvent(status.ok() ? LogLevel::kDebug : LogLevel::kWarning,
            status.ok() ? "task_succeeded" : "task_failed",

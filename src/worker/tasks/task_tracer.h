@@ -19,6 +19,7 @@ class TaskTracer {
 
   void EnterPhase(Phase phase);
   void RecordSchedule(const LoadedPlan& plan, const TaskSchedule& schedule);
+  void RecordSingleRun() { trace_.set_ran_once(true); }
   void RecordComputeTime(Duration total_time) { compute_time_ = total_time; }
   // For KeyCache::StartLoad.
   const std::shared_ptr<KeyFetches>& GetKeyFetches() const { return key_fetches_; }

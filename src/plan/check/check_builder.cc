@@ -1,0 +1,298 @@
+#include "plan/check/check_builder.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "ckks/evaluator/limb_operations.h"
+#include "ckks/keys/seed_expander.h"
+
+namespace keylease::plan {
+namespace {
+
+using ckks::Block;
+using ckks::LimbForm;
+using ckks::PrimeSet;
+
+// The residues of operands that one call of Advance covers, before its last operation.
+constexpr size_t kResiduesPerAdvance = size_t{1} << 22;
+// What any transpose may allocate besides limbs in proportion to its primes or rotations.
+constexpr size_t kScratchLimbCount = 8;
+
+// The limbs that the transpose of `operation` allocates for itself, and those that stay in the
+// check.
+std::pair<size_t, size_t> CountOwnLimbs(const Tape& tape, const Tape::Operation& operation) {
+  const size_t prime_count =
+      operation.result_count == 0 ? 0 : tape.node_primes[operation.first_result].GetCount();
+  if (const auto* remainder = std::get_if<Tape::Remainder>(&operation.details)) {
+    return {2 * prime_count + remainder->divisor.GetCount(), 1};
+  }
+  // The indices of four rotations take one limb.
+  if (const auto* details = std::get_if<Tape::Switch>(&operation.details)) {
+    return {details->rotations.size() / 4, 0};
+  }
+  const bool keeps_weights = !std::holds_alternative<Tape::Sum>(operation.details);
+  return {0, keeps_weights ? operation.result_count * prime_count : 0};
+}
+
+// sum += weights * one half of one digit of a key. `scratch` holds one limb.
+void AddKeyProduct(const ckks::Context& context, const ckks::BoundKey& key, ckks::KeyEntry entry,
+                   size_t half, const uint64_t* weights, const Block& scratch, uint64_t* sum) {
+  const size_t degree = context.GetRingDegree();
+  const auto [digit_index, prime_index] = entry;
+  const ckks::LimbKernels& kernels = context.GetKernels(prime_index);
+  const uint8_t* limb = key.GetLimbs(entry)[half];
+  if (key.GetStorage() == ckks::KeyStorage::kWords) {
+    const ckks::ProductTerm term{{reinterpret_cast<const uint64_t*>(limb)}, {weights}};
+    uint64_t* const outputs[] = {sum};
+    ckks::SumManyProducts(kernels, {&term, 1}, outputs, /*accumulates=*/true, 0, degree / 2);
+    return;
+  }
+  if (limb == nullptr) {
+    ckks::SeedExpander(context, key.GetHeader().seed())
+        .ExpandLimb(digit_index, prime_index, scratch.GetData<uint8_t>());
+    limb = scratch.GetData<uint8_t>();
+  }
+  kernels.AddPackedProduct(sum, weights, limb, degree, sum);
+}
+
+}  // namespace
+
+uint64_t GetBuildBytes(const ckks::Context& context, const Tape& tape) {
+  std::vector<bool> has_weights(tape.node_primes.size());
+  PrimeSet table_primes;
+  size_t limb_count = 0;
+  size_t peak_count = 0;
+  for (auto operation = tape.operations.rbegin(); operation != tape.operations.rend();
+       ++operation) {
+    for (const Tape::Node node : operation->operands) {
+      if (node == Tape::kNoNode || has_weights[node]) continue;
+      has_weights[node] = true;
+      limb_count += tape.node_primes[node].GetCount();
+      table_primes = table_primes | tape.node_primes[node];
+    }
+    const auto [scratch_count, kept_count] = CountOwnLimbs(tape, *operation);
+    limb_count += kept_count;
+    peak_count = std::max(peak_count, limb_count + scratch_count);
+    for (size_t index = 0; index < operation->result_count; ++index) {
+      const Tape::Node node = operation->first_result + index;
+      if (has_weights[node]) limb_count -= tape.node_primes[node].GetCount();
+    }
+  }
+  return (1 + table_primes.GetCount() + peak_count + kScratchLimbCount) * context.GetRingDegree() *
+         sizeof(uint64_t);
+}
+
+CheckBuilder::CheckBuilder(const ckks::Context& context, Tape tape, uint64_t seed)
+    : context_(context),
+      degree_(context.GetRingDegree()),
+      tape_(std::move(tape)),
+      random_(seed),
+      check_(
+          std::make_unique<LinearCheck>(LinearCheck{AllocateLimb(), std::move(tape_.sections)})) {
+  std::generate_n(check_->table.GetData(), degree_,
+                  [this] { return random_() >> (64 - ckks::kMaxUnreducedWeightBits); });
+}
+
+std::unique_ptr<LinearCheck> CheckBuilder::Advance() {
+  for (size_t residue_count = 0; !tape_.operations.empty(); tape_.operations.pop_back()) {
+    if (residue_count >= kResiduesPerAdvance) return nullptr;
+    const Tape::Operation& operation = tape_.operations.back();
+    Results results;
+    for (size_t index = 0; index < operation.result_count; ++index) {
+      auto entry = weights_by_node_.extract(operation.first_result + index);
+      results.push_back(entry.empty() ? Weights(context_) : std::move(entry.mapped()));
+    }
+    std::visit([&](const auto& details) { Transpose(operation, details, results); },
+               operation.details);
+    for (const Tape::Node node : operation.operands) {
+      if (node != Tape::kNoNode) residue_count += tape_.node_primes[node].GetCount() * degree_;
+    }
+  }
+  return std::move(check_);
+}
+
+void CheckBuilder::Transpose(const Tape::Operation& operation, const Tape::Input& input,
+                             Results& results) {
+  InputCheck& check = check_->sections[operation.section].inputs[input.index];
+  for (size_t index = 0; index < results.size(); ++index) {
+    for (const size_t prime_index : check.basis.GetPrimes()) {
+      Block limb = results[index].TakeLimb(prime_index);
+      if (limb.GetData() != nullptr && check.forms[index] == LimbForm::kCoefficients) {
+        ConvertWeights(context_, prime_index, LimbForm::kCoefficients, limb.GetData());
+      }
+      check.limbs.push_back(CompressWeights(std::move(limb), prime_index));
+    }
+  }
+}
+
+void CheckBuilder::Transpose(const Tape::Operation& operation, const Tape::Sum& sum,
+                             Results& results) {
+  const PrimeSet primes = tape_.node_primes[operation.first_result];
+  for (const size_t prime_index : primes) {
+    const uint64_t* const weights = results.front().FindLimb(prime_index);
+    for (size_t index = 0; weights != nullptr && index < sum.terms.size(); ++index) {
+      const auto& [factors, plaintext] = sum.terms[index];
+      const uint64_t factor = factors[primes.GetPosition(prime_index)];
+      if (factor == 0) continue;
+      Weights product(context_);
+      if (plaintext != nullptr) {
+        product.AddProduct(prime_index, weights,
+                           ckks::GetPlaintextFactor(context_, *plaintext, prime_index));
+      }
+      const uint64_t* const limb = plaintext != nullptr ? product.FindLimb(prime_index) : weights;
+      if (const Tape::Node node = operation.operands[index]; node != Tape::kNoNode) {
+        GetWeights(node).AddMultiple(prime_index, limb, factor);
+        continue;
+      }
+      const ckks::Modulus& modulus = context_.GetKernels(prime_index).GetModulus();
+      const uint64_t total =
+          std::accumulate(limb, limb + degree_, ckks::Uint128{0}) % modulus.GetValue();
+      check_->sections[operation.section].offset +=
+          GetPhase(modulus.Multiply(total, factor), modulus.GetValue());
+    }
+  }
+}
+
+void CheckBuilder::Transpose(const Tape::Operation& operation, const Tape::Remainder& remainder,
+                             Results& results) {
+  if (results.front().IsZero()) return;
+  check_->sections[operation.section].remainder_weights[remainder.index] = TransposeRemainder(
+      context_, std::move(results.front()), tape_.node_primes[operation.first_result],
+      remainder.divisor, GetWeights(operation.operands.front()));
+}
+
+void CheckBuilder::Transpose(const Tape::Operation& operation, const Tape::Switch& details,
+                             Results& results) {
+  std::vector<std::vector<uint16_t>> indices;
+  indices.reserve(details.rotations.size());
+  for (const Tape::Switch::Rotation& rotation : details.rotations) {
+    indices.push_back(ComputeTransposedIndices(
+        degree_, rotation.key != nullptr ? rotation.key->GetSlice().galois_element() : 0));
+  }
+  // The digits' weights for one prime stay in the cache while all keys pass.
+  for (const size_t prime_index : details.split.basis.GetPrimes()) {
+    for (size_t index = 0; index < indices.size(); ++index) {
+      TransposeRotation(operation, details.rotations[index], indices[index], prime_index, results);
+    }
+  }
+}
+
+void CheckBuilder::TransposeRotation(const Tape::Operation& operation,
+                                     const Tape::Switch::Rotation& rotation,
+                                     const std::vector<uint16_t>& indices, size_t prime_index,
+                                     const Results& results) {
+  const auto& details = std::get<Tape::Switch>(operation.details);
+  const Block scratch = AllocateLimb();
+  const auto add_permuted = [&](size_t operand_index, const uint64_t* limb, uint64_t factor) {
+    const Tape::Node node = operation.operands[operand_index];
+    if (node == Tape::kNoNode || factor == 0) return;
+    context_.GetKernels(prime_index).Permute(limb, indices.data(), degree_, scratch.GetData());
+    GetWeights(node).AddMultiple(prime_index, scratch.GetData(), factor);
+  };
+  // Of the rotated ciphertext.
+  std::array<Weights, 2> halves = {Weights(context_), Weights(context_)};
+  for (size_t half = 0; half < 2; ++half) {
+    for (const auto [sum_index, plaintext] : rotation.uses) {
+      const uint64_t* const weights = results[2 * sum_index + half].FindLimb(prime_index);
+      if (weights == nullptr) continue;
+      if (plaintext == nullptr) {
+        halves[half].AddMultiple(prime_index, weights);
+      } else {
+        halves[half].AddProduct(prime_index, weights,
+                                ckks::GetPlaintextFactor(context_, *plaintext, prime_index));
+      }
+    }
+    if (halves[half].IsZero()) continue;
+    const bool is_unswitched = half == 1 && rotation.key == nullptr;
+    add_permuted(
+        is_unswitched ? Tape::Switch::kSwitched : Tape::Switch::kFirstAddend + half,
+        halves[half].FindLimb(prime_index),
+        ckks::GetLiftFactor(context_, details.input_basis, details.split.basis, prime_index));
+  }
+  if (rotation.key == nullptr || (halves[0].IsZero() && halves[1].IsZero())) return;
+  const Block sum = AllocateLimb();
+  for (size_t index = 0; index < details.split.digits.size(); ++index) {
+    const ckks::DigitSplit::Digit& digit = details.split.digits[index];
+    std::fill_n(sum.GetData(), degree_, 0);
+    for (const size_t key_digit_index : digit.key_digit_indices) {
+      for (size_t half = 0; half < 2; ++half) {
+        if (halves[half].IsZero()) continue;
+        AddKeyProduct(context_, *rotation.key, {key_digit_index, prime_index}, half,
+                      halves[half].FindLimb(prime_index), scratch, sum.GetData());
+      }
+    }
+    const bool is_own_digit = digit.primes.Contains(prime_index);
+    add_permuted(is_own_digit ? Tape::Switch::kDecomposed : Tape::Switch::kFirstDigit + index,
+                 sum.GetData(), 1);
+  }
+}
+
+// The operands get new random weights, and the results keep those of the later operations.
+void CheckBuilder::Transpose(const Tape::Operation& operation, const Tape::Product& product,
+                             Results& results) {
+  ProductCheck& check = check_->sections[operation.section].products[product.index];
+  check.limbs.reserve(check.primes.GetCount());
+  for (const size_t prime_index : check.primes) {
+    ProductCheck::Limb& limb = check.limbs.emplace_back();
+    for (size_t index = 0; index < results.size(); ++index) {
+      limb.results[index] = CompressWeights(results[index].TakeLimb(prime_index), prime_index);
+    }
+    for (size_t index = 0; index < operation.operands.size(); ++index) {
+      limb.operand_scalars[index] =
+          AddRandomWeights(operation.operands[index], prime_index, LimbForm::kNtt);
+    }
+  }
+}
+
+void CheckBuilder::Transpose(const Tape::Operation& operation, const Tape::OutputLimb& output,
+                             Results& /*results*/) {
+  check_->sections[operation.section].output_scalars[output.index] =
+      AddRandomWeights(operation.operands.front(), output.prime_index, output.form);
+}
+
+Weights& CheckBuilder::GetWeights(Tape::Node node) {
+  return weights_by_node_.try_emplace(node, context_).first->second;
+}
+
+uint64_t CheckBuilder::AddRandomWeights(Tape::Node node, size_t prime_index, LimbForm form) {
+  const uint64_t scalar = 1 + random_() % (context_.GetParameters().GetPrime(prime_index) - 1);
+  const uint64_t* weights = GetReducedTable(prime_index);
+  Block converted;
+  if (form == LimbForm::kCoefficients) {
+    converted = AllocateLimb();
+    std::copy_n(weights, degree_, converted.GetData());
+    ConvertWeights(context_, prime_index, LimbForm::kNtt, converted.GetData());
+    weights = converted.GetData();
+  }
+  GetWeights(node).AddMultiple(prime_index, weights, scalar);
+  return scalar;
+}
+
+const uint64_t* CheckBuilder::GetReducedTable(size_t prime_index) {
+  const auto [entry, is_new] = reduced_tables_.try_emplace(prime_index, degree_ * sizeof(uint64_t));
+  if (is_new) {
+    context_.GetKernels(prime_index)
+        .ReduceSigned(check_->table.GetData<int64_t>(), nullptr, 0,
+                      uint64_t{1} << ckks::kMaxUnreducedWeightBits, degree_,
+                      entry->second.GetData());
+  }
+  return entry->second.GetData();
+}
+
+LimbWeights CheckBuilder::CompressWeights(Block limb, size_t prime_index) {
+  const uint64_t* const weights = limb.GetData();
+  if (weights == nullptr) return {};
+  const ckks::LimbKernels& kernels = context_.GetKernels(prime_index);
+  const ckks::Modulus& modulus = kernels.GetModulus();
+  const uint64_t* const table = GetReducedTable(prime_index);
+  const uint64_t scalar =
+      table[0] == 0 ? 0 : modulus.Multiply(weights[0], modulus.Invert(table[0]));
+  if (modulus.Multiply(scalar, table[1]) == weights[1]) {
+    const Block multiple = AllocateLimb();
+    kernels.Scale(table, scalar, 0, degree_, multiple.GetData());
+    if (std::equal(weights, weights + degree_, multiple.GetData())) return {Block(), scalar};
+  }
+  return {std::move(limb), 1};
+}
+
+}  // namespace keylease::plan

@@ -1,0 +1,239 @@
+#include "plan/check/checked_run.h"
+
+#include <algorithm>
+#include <atomic>
+#include <cmath>
+#include <numeric>
+
+#include "base/status.h"
+#include "plan/position_tag.h"
+
+namespace keylease::plan {
+namespace {
+
+using ckks::LimbForm;
+using ckks::PrimeSet;
+
+// The bound of ConvertBasis on r / D, with twice its margin. Any other integer with the remainder's
+// residues exceeds it, except near a tie, where either is a correct rounding.
+constexpr double kMaxFraction = 0.5 + 0x1p-18;
+
+// Converts a limb with canonical residues to the other form.
+void ConvertLimb(const ckks::LimbKernels& kernels, LimbForm target_form, std::span<uint64_t> limb) {
+  auto* const coefficients = reinterpret_cast<int64_t*>(limb.data());
+  const uint64_t prime = kernels.GetModulus().GetValue();
+  if (target_form == LimbForm::kNtt) {
+    kernels.ForwardNtt(coefficients, prime, limb.size(), ckks::Reduction::kCanonical, limb.data());
+    return;
+  }
+  kernels.InverseNtt(limb.data(), coefficients);
+  kernels.ReduceSigned(coefficients, nullptr, 0, prime / 2, limb.size(), limb.data());
+}
+
+}  // namespace
+
+// Sums the terms of one run of a section. A trace's node is an index into the section's lists.
+class CheckedRun::SectionRun final : public ckks::Observer {
+ public:
+  SectionRun(const CheckedRun& owner, const LinearCheck& check, SectionIndex index)
+      : owner_(owner),
+        context_(owner.context_),
+        table_(check.table.GetData()),
+        section_(check.sections[index]),
+        sum_(section_.offset) {}
+
+  void AddInputLimb(const LimbWeights& weights, size_t prime_index, const uint64_t* limb) {
+    if (weights.scalar == 0) return;
+    sum_ += GetTerm(context_.GetKernels(prime_index).ComputeDotProduct(GetWeights(weights), limb),
+                    weights.scalar, prime_index);
+  }
+
+  uint32_t BeginRemainder(const ckks::Trace& /*operand*/, PrimeSet /*divisor*/,
+                          PrimeSet /*targets*/) override {
+    return remainder_count_++;
+  }
+
+  void ObserveFractions(uint32_t remainder, const ckks::LimbKernels& kernels,
+                        const ckks::Fractions& fractions, size_t offset) override {
+    if (remainder >= section_.remainder_weights.size()) return;
+    const double* const weights = section_.remainder_weights[remainder].GetData<double>();
+    if (weights == nullptr) return;
+    const double term = kernels.SumFractions(fractions, weights + offset, kMaxFraction);
+    if (!(std::abs(term) <= static_cast<double>(fractions.count))) {
+      has_violation_ = true;
+      return;
+    }
+    const double fraction = term - static_cast<double>(static_cast<int64_t>(term));
+    sum_ += static_cast<Phase>(static_cast<int64_t>(fraction * 0x1p62)) << 2;
+  }
+
+  uint32_t BeginProduct(std::span<const ckks::Polynomial> left,
+                        std::span<const ckks::Polynomial> right, PrimeSet primes) override {
+    const uint32_t index = product_count_++;
+    const bool is_expected =
+        index < section_.products.size() && section_.products[index].primes == primes &&
+        section_.products[index].left_count == left.size() &&
+        section_.products[index].right_count == std::max<size_t>(right.size(), 1);
+    if (!is_expected) has_violation_ = true;
+    return index;
+  }
+
+  void ObserveProductLimb(uint32_t product, size_t prime_index,
+                          const ckks::TensorProduct& limbs) override {
+    if (has_violation_) return;
+    const ProductCheck& check = section_.products[product];
+    const ProductCheck::Limb& limb = check.limbs[check.primes.GetPosition(prime_index)];
+    ckks::ProductReading reading{limbs, check.right_count, check.is_square, table_};
+    for (size_t index = 0; index < limb.results.size(); ++index) {
+      reading.output_weights[index] = GetWeights(limb.results[index]);
+    }
+    const ckks::ProductSums sums = context_.GetKernels(prime_index).ReadProduct(reading);
+    if (!sums.is_consistent) has_violation_ = true;
+    Phase term = 0;
+    for (size_t index = 0; index < limb.results.size(); ++index) {
+      term += GetTerm(sums.outputs[index], limb.results[index].scalar, prime_index);
+    }
+    for (size_t index = 0; index < limb.operand_scalars.size(); ++index) {
+      term -= GetTerm(sums.operands[index], limb.operand_scalars[index], prime_index);
+    }
+    sum_ += term;
+  }
+
+  void ObserveOutputLimb(const ckks::Trace& /*operand*/, size_t prime_index, LimbForm form,
+                         const uint64_t* limb) override {
+    if (!owner_.observes_outputs_) return;
+    const size_t index = output_limb_count_++;
+    if (index >= section_.output_scalars.size()) return;
+    const ckks::LimbKernels& kernels = context_.GetKernels(prime_index);
+    ckks::Block residues;
+    if (form == LimbForm::kCoefficients) {
+      const size_t degree = context_.GetRingDegree();
+      residues = ckks::Block(degree * sizeof(uint64_t));
+      kernels.ReduceSigned(reinterpret_cast<const int64_t*>(limb), nullptr, 0,
+                           kernels.GetModulus().GetValue() / 2, degree, residues.GetData());
+      limb = residues.GetData();
+    }
+    sum_ -= GetTerm(kernels.ComputeDotProduct(table_, limb), section_.output_scalars[index],
+                    prime_index);
+  }
+
+  // Whether the run has taken exactly the section's steps, and each has passed its own test.
+  bool IsValid() const {
+    return !has_violation_ && remainder_count_ == section_.remainder_weights.size() &&
+           product_count_ == section_.products.size() &&
+           output_limb_count_ == section_.output_scalars.size();
+  }
+  Phase GetSum() const { return sum_; }
+
+ private:
+  const uint64_t* GetWeights(const LimbWeights& limb) const {
+    return limb.weights.GetData() != nullptr ? limb.weights.GetData() : table_;
+  }
+
+  Phase GetTerm(uint64_t dot_product, uint64_t scalar, size_t prime_index) const {
+    if (scalar == 0) return 0;
+    const ckks::Modulus& modulus = context_.GetKernels(prime_index).GetModulus();
+    return GetPhase(modulus.Multiply(dot_product, scalar), modulus.GetValue());
+  }
+
+  const CheckedRun& owner_;
+  const ckks::Context& context_;
+  const uint64_t* const table_;
+  const CheckSection& section_;
+  std::atomic<Phase> sum_;
+  std::atomic<bool> has_violation_ = false;
+  uint32_t remainder_count_ = 0;
+  uint32_t product_count_ = 0;
+  size_t output_limb_count_ = 0;
+};
+
+CheckedRun::CheckedRun(const ckks::Context& context, const v1::Plan& plan, const LinearCheck& check,
+                       size_t chunk_count)
+    : context_(context), plan_(plan), chunk_tags_(chunk_count) {
+  for (size_t index = 0; index <= chunk_count; ++index) {
+    runs_.push_back(std::make_unique<SectionRun>(
+        *this, check, index < chunk_count ? kChunkSection : kBatchSection));
+  }
+}
+
+CheckedRun::~CheckedRun() = default;
+
+absl::Status CheckedRun::AddChunkInput(size_t chunk_index, const InputCheck& input,
+                                       std::string_view bytes) {
+  KL_ASSIGN_OR_RETURN(const ckks::CiphertextHeader header,
+                      ckks::ParseCiphertextHeader(context_.GetParameters(), bytes));
+  // Weights on the coefficients also cover the NTT of the run's own parser.
+  KL_ASSIGN_OR_RETURN(ckks::Ciphertext value, ckks::ParseCiphertextInWireForm(context_, bytes));
+  const ckks::Tag tag = value.tag.Shift(-int64_t{GetTagOffset(plan_, input.value_index)});
+  if (tag.IsPresent()) chunk_tags_[chunk_index] = tag;
+  AddInput(chunk_index, input, header.shape, std::move(value));
+  return absl::OkStatus();
+}
+
+void CheckedRun::AddBatchInput(const InputCheck& input, ckks::Ciphertext value) {
+  batch_tags_.push_back(value.tag.Shift(-int64_t{GetTagOffset(plan_, input.value_index)}));
+  AddInput(kBatchIndex, input, {}, std::move(value));
+}
+
+void CheckedRun::AddInput(size_t chunk_index, const InputCheck& input,
+                          const ckks::CiphertextShape& wire_shape, ckks::Ciphertext value) {
+  if (value.GetBasis() != input.basis || value.polynomials.size() != input.forms.size()) {
+    has_violation_ = true;
+    return;
+  }
+  auto weights = input.limbs.begin();
+  for (size_t index = 0; index < input.forms.size(); ++index) {
+    for (const size_t prime_index : input.basis.GetPrimes()) {
+      const std::span<uint64_t> limb = value.polynomials[index].GetLimb(prime_index);
+      // The jobs of one plan may come from clients that serialize differently.
+      if (ckks::GetWireForm(wire_shape, index) != input.forms[index]) {
+        ConvertLimb(context_.GetKernels(prime_index), input.forms[index], limb);
+      }
+      GetRun(chunk_index).AddInputLimb(*weights++, prime_index, limb.data());
+    }
+  }
+}
+
+void CheckedRun::TraceInput(size_t chunk_index, uint32_t /*value_index*/,
+                            const ckks::CiphertextShape& /*wire_shape*/, ckks::Ciphertext& value) {
+  for (ckks::Polynomial& polynomial : value.polynomials)
+    polynomial.SetTrace({&GetRun(chunk_index)});
+}
+
+void CheckedRun::TraceAddend(ckks::Ciphertext& value) { TraceInput(kBatchIndex, 0, {}, value); }
+
+void CheckedRun::CheckHeader(size_t chunk_index, uint32_t value_index,
+                             const ckks::Ciphertext& value) {
+  has_violation_ |= value.scale != plan_.values(value_index).scale();
+  const ckks::Tag tag = value.tag.Shift(-int64_t{GetTagOffset(plan_, value_index)});
+  if (chunk_index != kBatchIndex) {
+    has_violation_ |= tag.IsPresent() && tag.value != chunk_tags_[chunk_index].value;
+    return;
+  }
+  // A value of the batch comes from this task's chunks, from an input, or from their sum.
+  const ckks::Tag own_tag =
+      chunk_tags_.empty()
+          ? ckks::Tag()
+          : std::accumulate(chunk_tags_.begin() + 1, chunk_tags_.end(), chunk_tags_.front());
+  const auto is_source = [&](ckks::Tag input_tag) {
+    return tag.value == input_tag.value || tag.value == (input_tag + own_tag).value;
+  };
+  has_violation_ |=
+      tag.IsPresent() && tag.value != own_tag.value && std::ranges::none_of(batch_tags_, is_source);
+}
+
+double CheckedRun::GetResidual() const {
+  Phase sum = 0;
+  bool is_valid = !has_violation_;
+  for (const std::unique_ptr<SectionRun>& run : runs_) {
+    sum += run->GetSum();
+    is_valid = is_valid && run->IsValid();
+  }
+  return is_valid ? static_cast<double>(std::min(sum, -sum)) * 0x1p-64 : 1;
+}
+
+CheckedRun::SectionRun& CheckedRun::GetRun(size_t chunk_index) {
+  return chunk_index == kBatchIndex ? *runs_.back() : *runs_[chunk_index];
+}
+
+}  // namespace keylease::plan

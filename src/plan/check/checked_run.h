@@ -1,0 +1,65 @@
+// Evaluates a linear check during one run of a task.
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/status.h"
+#include "ckks/ring/observer.h"
+#include "keylease/v1/plan.pb.h"
+#include "plan/check/linear_check.h"
+
+namespace keylease::plan {
+
+// The largest distance of the identity from an integer that rounding errors may explain. They reach
+// about 2^-42 in one chunk, and grow with the square root of the count of remainders.
+inline constexpr double kCheckTolerance = 0x1p-31;
+
+// The identity covers every residue from the inputs' bytes to the outputs' limbs. The caller covers
+// the rest: it adds the inputs from another copy than the run reads, gives the executor
+// `second_counts`, serializes each output twice, and afterwards verifies the plan, and the tables
+// if there is a mask. Not thread-safe.
+class CheckedRun final : public RunTracer {
+ public:
+  // The references must outlive it.
+  CheckedRun(const ckks::Context& context, const v1::Plan& plan, const LinearCheck& check,
+             size_t chunk_count);
+  ~CheckedRun() override;
+
+  // Before the run, each input that the check lists is added once for each run of its section.
+  // Fails as ParseCiphertext does.
+  absl::Status AddChunkInput(size_t chunk_index, const InputCheck& input, std::string_view bytes);
+  void AddBatchInput(const InputCheck& input, ckks::Ciphertext value);
+
+  void TraceInput(size_t chunk_index, uint32_t value_index, const ckks::CiphertextShape& wire_shape,
+                  ckks::Ciphertext& value) override;
+  void TraceAddend(ckks::Ciphertext& value) override;
+  // While it is false, serializations are not part of the identity.
+  void SetObservesOutputs(bool observes_outputs) { observes_outputs_ = observes_outputs; }
+  // Checks the scale and tag of a value that has been serialized.
+  void CheckHeader(size_t chunk_index, uint32_t value_index, const ckks::Ciphertext& value);
+
+  // The distance of the identity from an integer, or 1 after any other violation.
+  double GetResidual() const;
+  bool HasPassed() const { return GetResidual() <= kCheckTolerance; }
+
+ private:
+  class SectionRun;
+
+  SectionRun& GetRun(size_t chunk_index);
+  void AddInput(size_t chunk_index, const InputCheck& input,
+                const ckks::CiphertextShape& wire_shape, ckks::Ciphertext value);
+
+  const ckks::Context& context_;
+  const v1::Plan& plan_;
+  // One for each chunk, and then the batch's.
+  std::vector<std::unique_ptr<SectionRun>> runs_;
+  // Less their values' offsets: the tag of each chunk, and those of the batch's inputs.
+  std::vector<ckks::Tag> chunk_tags_;
+  std::vector<ckks::Tag> batch_tags_;
+  bool has_violation_ = false;
+  bool observes_outputs_ = true;
+};
+
+}  // namespace keylease::plan

@@ -1,0 +1,104 @@
+// A random linear identity that every correct run of a task satisfies.
+//
+// A task is linear except at its remainders, tensor products and masks. Give each limb x of a
+// polynomial a vector of weights w, and let F be the sum over the primes q of <w, x> / q modulo 1.
+// Pulling random weights of the outputs back through the transposed linear steps gives
+//
+//   F(outputs) = F(inputs) + offset + the sum over remainders r modulo D of <f, r / D>
+//                + the sum over products of F(results) - F(operands),
+//
+// with real weights f. An error in any value shifts one side by F(error), which is a uniform
+// multiple of 1 / q. Each product also satisfies a relation of its own, and each r / D has a
+// magnitude of at most about 1/2. See journal/decisions/linear-check.md.
+//
+// A Recorder follows one real run, a CheckBuilder transposes what it has recorded, and a
+// CheckedRun evaluates the identity during a later run.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <limits>
+#include <vector>
+
+#include "ckks/evaluator/ciphertext.h"
+
+namespace keylease::plan {
+
+// A real number modulo 1, in units of 2^-64.
+using Phase = uint64_t;
+
+Phase GetPhase(uint64_t residue, uint64_t prime);
+
+// `scalar` times the `weights`, or times LinearCheck::table if there are none.
+struct LimbWeights {
+  ckks::Block weights;
+  uint64_t scalar = 0;
+};
+
+struct ProductCheck {
+  struct Limb {
+    // Of LinearCheck::table, as in ckks::ProductSums.
+    std::array<uint64_t, 5> operand_scalars{};
+    std::array<LimbWeights, 4> results;
+  };
+
+  ckks::PrimeSet primes;
+  // As in ckks::ProductReading.
+  size_t left_count = 0;
+  size_t right_count = 0;
+  bool is_square = false;
+  std::vector<Limb> limbs;
+};
+
+struct InputCheck {
+  uint32_t value_index = 0;
+  ckks::Basis basis;
+  // By polynomial, the form to which the weights apply.
+  std::vector<ckks::LimbForm> forms;
+  // By polynomial, then by prime.
+  std::vector<LimbWeights> limbs;
+};
+
+// The terms of a sequence of steps that may run several times. The lists are in order of execution.
+struct CheckSection {
+  std::vector<InputCheck> inputs;
+  // N doubles each, or none for a remainder without effect.
+  std::vector<ckks::Block> remainder_weights;
+  std::vector<ProductCheck> products;
+  // Of LinearCheck::table, for each serialized limb.
+  std::vector<uint64_t> output_scalars;
+  // The contribution of added scalars and plaintexts.
+  Phase offset = 0;
+};
+
+// The chunk section runs once for each chunk. The batch section runs once, and also takes the sums
+// of the chunks' values.
+enum SectionIndex : size_t { kChunkSection, kBatchSection, kSectionCount };
+
+// Stands for the batch section where a chunk's index is expected.
+inline constexpr size_t kBatchIndex = std::numeric_limits<size_t>::max();
+
+// Depends on the plan, the keys and the task's steps, but on no input, record count or secret.
+struct LinearCheck {
+  // Of the weights. The rest is below 1% of that on a secure ring.
+  uint64_t GetByteCount() const;
+
+  // N random integers of ckks::kMaxUnreducedWeightBits, which all primes share.
+  ckks::Block table;
+  std::array<CheckSection, kSectionCount> sections;
+};
+
+// Marks the values of one run of a task, so that the evaluator reports what it computes from them.
+// It must outlive their last use.
+class RunTracer {
+ public:
+  virtual ~RunTracer() = default;
+
+  // `value` has been parsed from bytes of `wire_shape`. `chunk_index` may be kBatchIndex.
+  virtual void TraceInput(size_t chunk_index, uint32_t value_index,
+                          const ckks::CiphertextShape& wire_shape, ckks::Ciphertext& value) = 0;
+  // `value` leaves its chunk, to be added to a sum over the batch.
+  virtual void TraceAddend(ckks::Ciphertext& value) = 0;
+};
+
+}  // namespace keylease::plan

@@ -1,0 +1,57 @@
+// Records what the evaluator computes during a real run of a task.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "ckks/ring/observer.h"
+#include "keylease/v1/plan.pb.h"
+#include "plan/check/tape.h"
+
+namespace keylease::plan {
+
+// Whether `instruction` changes residues only through ckks::Evaluator, with the keys and constants
+// of ExecutionResources, and in steps that depend only on the plan.
+bool HasTranspose(const v1::Instruction& instruction);
+
+// Follows the first chunk and the batch. Every other chunk takes the same steps. Not thread-safe.
+class Recorder final : public RunTracer {
+ public:
+  // The tape itself takes at most this fraction of `max_check_bytes`.
+  static constexpr uint64_t kCheckBytesPerTapeByte = 8;
+
+  // It stops recording once the check could exceed `max_check_bytes`.
+  Recorder(const ckks::Context& context, uint64_t max_check_bytes);
+  ~Recorder() override;
+
+  void TraceInput(size_t chunk_index, uint32_t value_index, const ckks::CiphertextShape& wire_shape,
+                  ckks::Ciphertext& value) override;
+  void TraceAddend(ckks::Ciphertext& value) override;
+  // Declares `plaintext` a constant of the plan, before its use.
+  void AddConstant(std::shared_ptr<const ckks::Plaintext> plaintext);
+
+  // Returns nothing if the check would be too large, or a step has read a polynomial without a
+  // trace or a plaintext that is no constant.
+  std::optional<Tape> TakeTape();
+
+ private:
+  class SectionObserver;
+
+  Tape::Node GetNode(const ckks::Trace& trace);
+  const ckks::Plaintext* GetConstant(const ckks::Plaintext* plaintext);
+  const ckks::BoundKey* CopyKey(const ckks::BoundKey* key);
+  // Returns its first result. `weight_limb_count` bounds what it adds to the check, and
+  // `detail_bytes` what its details have on the heap.
+  Tape::Node AddOperation(Tape::Operation operation, ckks::PrimeSet result_primes,
+                          size_t weight_limb_count, size_t detail_bytes);
+
+  const uint64_t limb_bytes_;
+  const uint64_t max_check_bytes_;
+  std::array<std::unique_ptr<SectionObserver>, kSectionCount> observers_;
+  Tape tape_;
+  uint64_t check_bytes_;
+  uint64_t tape_bytes_ = 0;
+  bool has_failed_ = false;
+};
+
+}  // namespace keylease::plan

@@ -1,0 +1,143 @@
+#include "plan/check/transposes.h"
+
+#include <algorithm>
+
+#include "ckks/evaluator/limb_operations.h"
+#include "ckks/ring/automorphism.h"
+#include "ckks/ring/observer.h"
+#include "ckks/ring/remainder.h"
+
+namespace keylease::plan {
+namespace {
+
+// Applies X -> 1 / X to coefficients.
+template <typename Coefficient>
+void InvertVariable(std::span<Coefficient> coefficients) {
+  std::reverse(coefficients.begin() + 1, coefficients.end());
+  for (Coefficient& coefficient : coefficients.subspan(1)) coefficient = -coefficient;
+}
+
+class FractionWriter final : public ckks::Observer {
+ public:
+  explicit FractionWriter(double* output) : output_(output) {}
+
+  void ObserveFractions(uint32_t /*remainder*/, const ckks::LimbKernels& kernels,
+                        const ckks::Fractions& fractions, size_t offset) override {
+    kernels.StoreFractions(fractions, output_ + offset);
+  }
+
+ private:
+  double* const output_;
+};
+
+void TransformRemainder(const ckks::LimbKernels& kernels, const ckks::Coefficients& coefficients,
+                        std::span<uint64_t> limb) {
+  ckks::PrefetchQueue no_prefetch;
+  kernels.BeginForwardNtt(coefficients, limb.size(), limb.data(), no_prefetch);
+  const size_t tile_size = ckks::GetTileSize(limb.size());
+  for (size_t tile = 0; tile < limb.size() / tile_size; ++tile) {
+    kernels.FinishForwardNtt(limb.data(), limb.size(), tile, ckks::Reduction::kCanonical,
+                             &limb[tile * tile_size], no_prefetch);
+  }
+}
+
+}  // namespace
+
+const uint64_t* Weights::FindLimb(size_t prime_index) const {
+  const auto found = limbs_.find(prime_index);
+  return found != limbs_.end() ? found->second.GetData() : nullptr;
+}
+
+ckks::Block Weights::TakeLimb(size_t prime_index) {
+  auto entry = limbs_.extract(prime_index);
+  return entry.empty() ? ckks::Block() : std::move(entry.mapped());
+}
+
+void Weights::AddMultiple(size_t prime_index, const uint64_t* limb, uint64_t scalar) {
+  if (scalar == 0) return;
+  const size_t degree = context_->GetRingDegree();
+  const ckks::LimbKernels& kernels = context_->GetKernels(prime_index);
+  const auto [entry, is_new] = limbs_.try_emplace(prime_index, degree * sizeof(uint64_t));
+  uint64_t* const sum = entry->second.GetData();
+  if (is_new) return kernels.Scale(limb, scalar, 0, degree, sum);
+  if (scalar == 1) return kernels.Add(sum, limb, degree, sum);
+  kernels.Combine(sum, 1, limb, scalar, degree, sum);
+}
+
+void Weights::AddProduct(size_t prime_index, const uint64_t* limb, const ckks::Factor& factor) {
+  const size_t degree = context_->GetRingDegree();
+  const auto [entry, is_new] = limbs_.try_emplace(prime_index, degree * sizeof(uint64_t));
+  const ckks::ProductTerm term{factor, {limb}};
+  uint64_t* const outputs[] = {entry->second.GetData()};
+  ckks::SumManyProducts(context_->GetKernels(prime_index), {&term, 1}, outputs, !is_new, 0,
+                        degree / 2);
+}
+
+std::vector<uint16_t> ComputeTransposedIndices(size_t ring_degree, uint32_t galois_element) {
+  const uint32_t element = std::max(galois_element, 1U);
+  // Newton's iteration doubles the correct bits of the inverse, from three.
+  uint32_t inverse = element;
+  for (int step = 0; step < 3; ++step) inverse *= 2 - element * inverse;
+  return ckks::ComputeSourceIndices(ring_degree, inverse % (2 * ring_degree));
+}
+
+void ConvertWeights(const ckks::Context& context, size_t prime_index, ckks::LimbForm target_form,
+                    uint64_t* weights) {
+  const size_t degree = context.GetRingDegree();
+  const ckks::LimbKernels& kernels = context.GetKernels(prime_index);
+  const ckks::Modulus& modulus = kernels.GetModulus();
+  const std::span coefficients(reinterpret_cast<int64_t*>(weights), degree);
+  if (target_form == ckks::LimbForm::kNtt) {
+    InvertVariable(coefficients);
+    kernels.ForwardNtt(coefficients.data(), modulus.GetValue(), degree, ckks::Reduction::kCanonical,
+                       weights);
+    kernels.Scale(weights, modulus.Invert(degree), 0, degree, weights);
+    return;
+  }
+  kernels.InverseNtt(weights, coefficients.data());
+  InvertVariable(coefficients);
+  kernels.ReduceSigned(coefficients.data(), nullptr, 0, modulus.GetValue() / 2, degree, weights);
+  kernels.Scale(weights, degree, 0, degree, weights);
+}
+
+// The coefficients of r have real weights G, which are fractions over the product T of `targets`.
+// G D is an integer V plus a centered fraction f, so <G, r> = <V, r> / D + <f, r / D>. The first
+// term depends only on r modulo D. Both V and f come from the remainder of G D T modulo T.
+ckks::Block TransposeRemainder(const ckks::Context& context, Weights weights,
+                               ckks::PrimeSet targets, ckks::PrimeSet divisor,
+                               Weights& source_weights) {
+  const size_t degree = context.GetRingDegree();
+  // N D T over the prime, modulo it.
+  const auto get_cofactor = [&](size_t prime_index) {
+    const ckks::PrimeSet others = (targets | divisor) - ckks::PrimeSet{prime_index};
+    return context.GetKernels(prime_index)
+        .GetModulus()
+        .Multiply(degree, context.GetParameters().ReduceProduct(others, prime_index));
+  };
+  ckks::Polynomial numerators(degree, {targets});
+  for (const size_t prime_index : targets) {
+    const std::span<uint64_t> limb = numerators.GetLimb(prime_index);
+    const ckks::Block source = weights.TakeLimb(prime_index);
+    if (source.GetData() == nullptr) {
+      std::ranges::fill(limb, 0);
+    } else {
+      context.GetKernels(prime_index)
+          .Scale(source.GetData(), get_cofactor(prime_index), 0, degree, limb.data());
+    }
+  }
+  ckks::Block fractions(degree * sizeof(double));
+  FractionWriter writer(fractions.GetData<double>());
+  const ckks::Remainder remainder(context, {}, {&numerators, targets, divisor}, {&writer});
+  InvertVariable(std::span(fractions.GetData<double>(), degree));
+  const std::span<uint64_t> limb = numerators.GetLimb(targets.GetFirst());
+  for (const size_t prime_index : divisor) {
+    const ckks::LimbKernels& kernels = context.GetKernels(prime_index);
+    TransformRemainder(kernels, remainder.GetCoefficients(prime_index), limb);
+    const ckks::Modulus& modulus = kernels.GetModulus();
+    source_weights.AddMultiple(prime_index, limb.data(),
+                               modulus.Negate(modulus.Invert(get_cofactor(prime_index))));
+  }
+  return fractions;
+}
+
+}  // namespace keylease::plan

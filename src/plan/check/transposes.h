@@ -1,0 +1,49 @@
+// The transposes of the ring's own maps, on weights as in linear_check.h.
+//
+// They rest on <w, NTT(x)> = N <R(InverseNtt(w)), x>, where R maps X to 1 / X.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "ckks/kernels/limb_kernels.h"
+#include "ckks/ring/polynomial.h"
+
+namespace keylease::plan {
+
+// The weights of one polynomial in NTT form. A limb that nothing was added to is zero.
+class Weights {
+ public:
+  explicit Weights(const ckks::Context& context) : context_(&context) {}
+
+  bool IsZero() const { return limbs_.empty(); }
+  // Null if the limb is zero.
+  const uint64_t* FindLimb(size_t prime_index) const;
+  // Empty if the limb is zero, which it is afterwards.
+  ckks::Block TakeLimb(size_t prime_index);
+
+  // `limb` is canonical.
+  void AddMultiple(size_t prime_index, const uint64_t* limb, uint64_t scalar = 1);
+  void AddProduct(size_t prime_index, const uint64_t* limb, const ckks::Factor& factor);
+
+ private:
+  const ckks::Context* context_;
+  std::map<size_t, ckks::Block> limbs_;
+};
+
+// The indices with which LimbKernels::Permute transposes an automorphism. Zero is the identity.
+std::vector<uint16_t> ComputeTransposedIndices(size_t ring_degree, uint32_t galois_element);
+
+// Converts canonical weights of a limb's NTT form into those of its coefficients, and back.
+void ConvertWeights(const ckks::Context& context, size_t prime_index, ckks::LimbForm target_form,
+                    uint64_t* weights);
+
+// `weights` apply to the remainder r of a polynomial modulo the product D of `divisor`. Adds to
+// that polynomial's `source_weights`, and returns the real weights of r / D that remain.
+ckks::Block TransposeRemainder(const ckks::Context& context, Weights weights,
+                               ckks::PrimeSet targets, ckks::PrimeSet divisor,
+                               Weights& source_weights);
+
+}  // namespace keylease::plan

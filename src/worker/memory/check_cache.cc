@@ -1,0 +1,128 @@
+#include "worker/memory/check_cache.h"
+
+#include <algorithm>
+
+#include "base/metrics.h"
+#include "plan/check/recorder.h"
+
+namespace keylease::worker {
+namespace {
+
+// One check takes at most the tasks' workspace over this.
+constexpr uint64_t kWorkspaceDivisor = 3;
+// Bounds the memory of the use counts, at a few megabytes.
+constexpr size_t kMaxEntryCount = 16'384;
+constexpr uint32_t kMaxRequiredUseCount = 1024;
+constexpr std::chrono::seconds kCleanupInterval{10};
+
+void CountBuild(const char* outcome) {
+  GetCounter("worker_check_builds_total", "Attempts to build a linear check",
+             {{"outcome", outcome}})
+      .Increment();
+}
+
+}  // namespace
+
+SharedCheck CheckCache::TryLease(const std::string& check_id, uint64_t scratch_bytes,
+                                 const WorkspaceDemand& later_demand) {
+  Entry* const entry = FindEntry(check_id);
+  if (entry == nullptr || entry->workspace_id.empty()) return nullptr;
+  if (!workspace_.HasCheck(entry->workspace_id)) {
+    entry->workspace_id.clear();
+    if (entry->use_count < kMinUseCount) {
+      PostponeBuild(*entry);
+    } else {
+      *entry = {.identity = entry->identity, .last_use_time = entry->last_use_time};
+    }
+    return nullptr;
+  }
+  entry->use_count = std::min(entry->use_count + 1, kMaxRequiredUseCount);
+  entry->last_use_time = environment_.runtime.GetTime();
+  return workspace_.TryLeaseCheck(entry->workspace_id, scratch_bytes, later_demand);
+}
+
+std::shared_ptr<CheckBuild> CheckCache::RecordUncheckedUse(const std::string& check_id,
+                                                           const v1::GenerationIdentity& identity) {
+  const TimePoint now = environment_.runtime.GetTime();
+  if (now >= next_cleanup_time_) {
+    next_cleanup_time_ = now + kCleanupInterval;
+    std::erase_if(entries_, [&](const auto& item) {
+      const Entry& entry = item.second;
+      return now - entry.last_use_time > kUseTimeout && !entry.is_building &&
+             !workspace_.HasCheck(entry.workspace_id);
+    });
+  }
+  if (entries_.size() >= kMaxEntryCount && !entries_.contains(check_id)) return nullptr;
+  Entry& entry = entries_.try_emplace(check_id, Entry{identity}).first->second;
+  entry.last_use_time = now;
+  if (!entry.workspace_id.empty() || entry.is_building) return nullptr;
+  entry.use_count = std::min(entry.use_count + 1, kMaxRequiredUseCount);
+  if (entry.use_count < entry.required_use_count) return nullptr;
+
+  auto build = std::make_unique<CheckBuild>(
+      CheckBuild{check_id, environment_.options.task_workspace_bytes / kWorkspaceDivisor});
+  build->tape_lease =
+      workspace_.TryReserveScratch(build->max_check_bytes / plan::Recorder::kCheckBytesPerTapeByte);
+  if (!build->tape_lease) return nullptr;
+  entry.is_building = true;
+  return issuer_.IssueLease(std::move(build), [this](const CheckBuild& ended) {
+    if (Entry* const built = FindEntry(ended.check_id)) built->is_building = false;
+  });
+}
+
+bool CheckCache::TryReserveBuild(CheckBuild& build, uint64_t byte_count) {
+  build.build_lease = workspace_.TryReserveScratch(byte_count);
+  if (build.build_lease) return true;
+  CountBuild("no_memory");
+  if (Entry* const entry = FindEntry(build.check_id)) PostponeBuild(*entry);
+  return false;
+}
+
+void CheckCache::RecordUncheckable(const CheckBuild& build) {
+  CountBuild("too_large");
+  if (Entry* const entry = FindEntry(build.check_id)) entry->required_use_count = UINT32_MAX;
+}
+
+void CheckCache::AddCheck(CheckBuild& build, SharedCheck check) {
+  build.build_lease = nullptr;
+  Entry* const entry = FindEntry(build.check_id);
+  if (entry == nullptr) return;
+  CountBuild("built");
+  DropCheck(*entry);
+  // A discarded check may still be leased.
+  entry->workspace_id = "check-" + std::to_string(++added_check_count_);
+  entry->use_count = 0;
+  workspace_.AddCheck(entry->workspace_id, std::move(check));
+}
+
+void CheckCache::Discard(const std::string& check_id) {
+  Entry* const entry = FindEntry(check_id);
+  if (entry == nullptr || entry->workspace_id.empty()) return;
+  DropCheck(*entry);
+  entry->use_count = entry->required_use_count;
+}
+
+void CheckCache::DropIf(const std::function<bool(const v1::GenerationIdentity&)>& predicate) {
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    const auto item = next++;
+    if (!predicate(item->second.identity)) continue;
+    DropCheck(item->second);
+    entries_.erase(item);
+  }
+}
+
+CheckCache::Entry* CheckCache::FindEntry(const std::string& check_id) {
+  const auto found = entries_.find(check_id);
+  return found != entries_.end() ? &found->second : nullptr;
+}
+
+void CheckCache::DropCheck(Entry& entry) {
+  if (!entry.workspace_id.empty()) workspace_.DropEntries({std::exchange(entry.workspace_id, {})});
+}
+
+void CheckCache::PostponeBuild(Entry& entry) {
+  entry.use_count = 0;
+  entry.required_use_count = std::min(entry.required_use_count, kMaxRequiredUseCount / 2) * 2;
+}
+
+}  // namespace keylease::worker

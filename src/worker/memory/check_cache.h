@@ -1,0 +1,79 @@
+// Decides which tasks get a linear check, and keeps the checks in the workspace.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "worker/memory/workspace.h"
+
+namespace keylease::worker {
+
+// One task's right to build a check. It is a Lease.
+struct CheckBuild {
+  std::string check_id;
+  // A check above this size is not built.
+  uint64_t max_check_bytes = 0;
+  Lease tape_lease;
+  Lease build_lease;
+};
+
+// A build costs about two runs, and each later task saves more than one. Checks take workspace
+// only, so none evicts a key. See journal/decisions/linear-check.md.
+class CheckCache {
+ public:
+  // A check is built at this use. The count doubles when a check does not fit, or is evicted before
+  // it has been used as often.
+  static constexpr uint32_t kMinUseCount = 3;
+  // After this long without a use, earlier uses no longer count.
+  static constexpr std::chrono::minutes kUseTimeout{10};
+
+  CheckCache(const Environment& environment, Workspace& workspace)
+      : environment_(environment), workspace_(workspace) {}
+
+  // As Workspace::TryLeaseCheck, and null if there is no such check.
+  SharedCheck TryLease(const std::string& check_id, uint64_t scratch_bytes,
+                       const WorkspaceDemand& later_demand);
+  // Counts a task that has got no check. Returns null unless it should build one.
+  std::shared_ptr<CheckBuild> RecordUncheckedUse(const std::string& check_id,
+                                                 const v1::GenerationIdentity& identity);
+
+  // After the recording: whether `byte_count` could be added to the build's memory.
+  bool TryReserveBuild(CheckBuild& build, uint64_t byte_count);
+  // After the recording: the task has no check within `max_check_bytes`.
+  void RecordUncheckable(const CheckBuild& build);
+  // Moves `check` from the build's memory into the cache.
+  void AddCheck(CheckBuild& build, SharedCheck check);
+
+  // For a check that may be corrupt. The next task builds it again.
+  void Discard(const std::string& check_id);
+  // A check derives from a tenant's keys and weights, so it ends with their generation.
+  void DropIf(const std::function<bool(const v1::GenerationIdentity&)>& predicate);
+
+ private:
+  struct Entry {
+    v1::GenerationIdentity identity;
+    // Of the check in the workspace, which may have evicted it. Empty if there is none.
+    std::string workspace_id;
+    // Since the last build or eviction.
+    uint32_t use_count = 0;
+    uint32_t required_use_count = kMinUseCount;
+    TimePoint last_use_time;
+    bool is_building = false;
+  };
+
+  // Null if the entry was dropped.
+  Entry* FindEntry(const std::string& check_id);
+  void DropCheck(Entry& entry);
+  static void PostponeBuild(Entry& entry);
+
+  const Environment& environment_;
+  Workspace& workspace_;
+  std::map<std::string, Entry> entries_;
+  TimePoint next_cleanup_time_;
+  uint64_t added_check_count_ = 0;
+  LeaseIssuer issuer_;
+};
+
+}  // namespace keylease::worker

@@ -1,0 +1,148 @@
+#include "worker/tasks/computation.h"
+
+#include <algorithm>
+#include <map>
+
+namespace keylease::worker {
+namespace {
+
+// Reads each leased slice of `step_keys` once.
+bool AreKeysIntact(const Computation& computation) {
+  const TaskSchedule& schedule = computation.schedule;
+  // By key digest, the deepest requirement.
+  std::map<std::string_view, std::pair<const ckks::ResidentKey*, const KeyRequirement*>> keys;
+  for (size_t step = 0; step < computation.step_keys.size(); ++step) {
+    for (size_t index = 0; index < computation.step_keys[step].size(); ++index) {
+      const KeyRequirement& requirement = schedule.steps[step].keys[index];
+      auto& [key, deepest] = keys[requirement.GetDigest()];
+      key = computation.step_keys[step][index].get();
+      if (!deepest || deepest->limb_count < requirement.limb_count) deepest = &requirement;
+    }
+  }
+  return std::ranges::all_of(keys, [&](const auto& entry) {
+    const auto& [key, requirement] = entry.second;
+    v1::KeySlice slice = requirement->key->entry.slice();
+    slice.set_limb_count(requirement->limb_count);
+    const v1::GenerationIdentity& identity = computation.request->header().identity();
+    const absl::StatusOr<ckks::BoundKey> bound =
+        schedule.is_lease_expanded ? key->BindExpanded(identity, entry.first, slice)
+                                   : key->Bind(identity, entry.first, slice);
+    return bound.ok() && bound->IsIntact();
+  });
+}
+
+// Drops the cached constants that have changed in memory.
+bool AreConstantsIntact(const Computation& computation) {
+  bool are_intact = true;
+  for (const auto& [stage, constants] : computation.scratch_lease->constants) {
+    constants.set->DropCorruptPlaintexts();
+    are_intact = are_intact && constants.set->GetCorruptionCount() == constants.corruption_count;
+  }
+  return are_intact;
+}
+
+// Repairs the tables that have changed in memory.
+bool AreTablesIntact(const Computation& computation) {
+  return computation.program.context->VerifyTables(computation.schedule.primes) ==
+         computation.table_repair_count;
+}
+
+// Takes the outputs of a run whose steps have all succeeded.
+absl::Status FinishRun(Computation& computation) {
+  const std::unique_ptr<TaskExecution> execution = std::move(computation.execution);
+  const bool has_failed_check = execution->HasFailedCheck();
+  const LoadedPlan& plan = *computation.program.plan;
+  if (computation.is_second_run || !computation.runs_twice) {
+    const bool verifies_all = computation.is_second_run || has_failed_check;
+    if (!plan.IsIntact()) return MakeCorruptionError("plan");
+    if (verifies_all && !AreConstantsIntact(computation)) return MakeCorruptionError("constant");
+    // Both encodings of a mask read the same tables.
+    if ((verifies_all || plan.HasMask()) && !AreTablesIntact(computation)) {
+      return MakeCorruptionError("table");
+    }
+  }
+  if (has_failed_check) return MakeCorruptionError("computation");
+  std::optional<TaskOutputs> outputs = execution->TakeOutputs();
+  if (!outputs) return MakeCorruptionError("computation");
+  computation.outputs = *std::move(outputs);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+// Both must hold the same expansions and constants, because each verifies only its own. Constants
+// that are not cached must take each run's own encoding path.
+bool Computation::CanShareStep(const Computation& other) const {
+  const bool caches_constants = !schedule.cached_constant_stages.empty();
+  return program.plan == other.program.plan && program.keyset == other.program.keyset &&
+         schedule.is_lease_expanded == other.schedule.is_lease_expanded &&
+         caches_constants == !other.schedule.cached_constant_stages.empty() &&
+         (caches_constants || is_second_run == other.is_second_run) && !recorder && !builder &&
+         !other.recorder && !other.builder && CanContinue() && other.CanContinue() &&
+         schedule.steps[next_step_index].stages ==
+             other.schedule.steps[other.next_step_index].stages;
+}
+
+void Computation::StartSecondRun() {
+  is_second_run = true;
+  next_step_index = 0;
+  step_keys.clear();
+  inputs = {};
+}
+
+void Computation::AdvanceBuild() {
+  check = builder->Advance();
+  if (check) builder = nullptr;
+}
+
+absl::StatusOr<std::vector<plan::ChunkInputs>> Computation::PrepareStep(
+    const ckks::ParallelFor& parallel_for) {
+  if (!execution) {
+    if (!is_second_run) table_repair_count = program.context->GetRepairCount();
+    execution = std::make_unique<TaskExecution>(
+        *request, program, schedule,
+        RunOptions{.constants = &scratch_lease->constants,
+                   .is_cancelled = &is_cancelled,
+                   .parallel_for = schedule.thread_count > 1 ? parallel_for : nullptr,
+                   .encoding_path =
+                       is_second_run ? ckks::EncodingPath::kNegated : ckks::EncodingPath::kDirect,
+                   .recorder = recorder.get(),
+                   .check = IsRunChecked() ? check.get() : nullptr});
+    KL_RETURN_IF_ERROR(
+        execution->SetInputs(std::exchange(inputs, {}), std::exchange(second_intermediates, {})));
+  }
+  return execution->PrepareStep();
+}
+
+void Computation::FinishStep(const absl::Status& step_status, std::span<plan::ValueMap> results) {
+  status = step_status.ok() ? execution->FinishStep(results) : step_status;
+  // No input can cause this code in a step.
+  if (HasErrorCode(status, ErrorCode::kDataLoss) && !IsCorruptionError(status)) {
+    status = MakeCorruptionError("encoding");
+  }
+  const bool is_step_finished = next_step_index != execution->GetStepIndex();
+  next_step_index = execution->GetStepIndex();
+  const bool is_last_key_use = IsComputed() || (schedule.is_streamed && is_step_finished);
+  if (IsComputed()) status = FinishRun(*this);
+  if ((is_second_run && is_last_key_use) || IsCorruptionError(status)) {
+    has_corrupt_key = !AreKeysIntact(*this);
+  }
+}
+
+void Computation::DiagnoseFailure() {
+  if (status.ok()) return;
+  if (IsCorruptionError(status)) {
+    // A corrupt table can fail a run before that has verified it.
+    AreTablesIntact(*this);
+    return;
+  }
+  if (HasErrorCode(status, ErrorCode::kDataLoss)) return;
+  if (!program.plan->IsIntact()) {
+    status = MakeCorruptionError("plan");
+  } else if (is_second_run && !is_cancelled && !has_corrupt_key) {
+    // The first run did not have this error.
+    status = MakeCorruptionError("computation");
+  }
+}
+
+}  // namespace keylease::worker

@@ -1,0 +1,101 @@
+#include "worker/tasks/output_writer.h"
+
+#include "base/digest.h"
+#include "base/format_version.h"
+#include "plan/ports.h"
+
+namespace keylease::worker {
+namespace {
+
+// Returns an empty slice if the plan has no key for `target`.
+v1::KeySlice FindSwitchSlice(const v1::Plan& plan, const std::string& target) {
+  for (const v1::Stage& stage : plan.stages()) {
+    for (const v1::KeySlice& slice : stage.keys()) {
+      if (slice.role() == v1::KEY_ROLE_SWITCH && slice.target() == target) return slice;
+    }
+  }
+  return {};
+}
+
+SerializedValue SerializeWithDigest(const google::protobuf::MessageLite& message) {
+  Buffer bytes = Buffer::Allocate(message.ByteSizeLong());
+  message.SerializeWithCachedSizesToArray(
+      reinterpret_cast<uint8_t*>(bytes.GetMutableSpan().data()));
+  return {bytes, ComputeDigest(bytes.GetView())};
+}
+
+}  // namespace
+
+std::vector<std::string> TaskOutputs::ListDigests() const {
+  std::vector<std::string> digests = {result.digest};
+  for (const auto& [index, value] : kept_values) digests.push_back(value.digest);
+  return digests;
+}
+
+absl::Status OutputWriter::CreateMessages() {
+  const v1::Plan& plan = program_.plan->GetMessage();
+  kept_values_.reserve(task_.kept_values_size());
+  for (const uint32_t index : task_.kept_values()) {
+    v1::KeptValue& kept = kept_values_.emplace_back();
+    kept.mutable_source()->set_task_id(task_.task_id());
+    kept.mutable_source()->set_value_index(index);
+    kept.set_job_id(task_.header().job_id());
+    kept.set_part_index(task_.part_index());
+    InitializeValue(*kept.mutable_value());
+    exports_.emplace(index, kept.mutable_value());
+  }
+  if (task_.result_name().empty()) return absl::OkStatus();
+  result_.set_format_version(kJobPartVersion);
+  result_.set_part_index(plan.is_per_batch() ? 0 : task_.part_index());
+  result_.set_job_id(task_.header().job_id());
+  for (const v1::PlanOutput& output : plan.outputs()) {
+    v1::EncryptedValue& value = *result_.add_values();
+    value.set_name(output.name());
+    InitializeValue(value);
+
+    if (output.switch_target().empty()) continue;
+    KL_ASSIGN_OR_RETURN(const plan::KeyRequirement key,
+                        program_.keyset->FindKey(FindSwitchSlice(plan, output.switch_target())));
+    value.set_target_secret_key_id(key.key->entry.target_secret_key_id());
+  }
+  return absl::OkStatus();
+}
+
+void OutputWriter::InitializeValue(v1::EncryptedValue& value) const {
+  *value.mutable_identity() = task_.header().identity();
+  value.set_plan_digest(task_.header().plan_digest());
+  value.set_record_count(task_.header().record_count());
+}
+
+void OutputWriter::AddKeptValues(const plan::ValueMap& values) {
+  for (const auto& [index, ciphertext] : values) {
+    for (auto [target, end] = exports_.equal_range(index); target != end; ++target) {
+      target->second->add_ciphertexts(
+          ckks::SerializeCiphertext(evaluator_.GetContext(), ciphertext));
+    }
+  }
+}
+
+absl::Status OutputWriter::AddResults(const plan::ValueMap& values, uint32_t record_count) {
+  const v1::Plan& plan = program_.plan->GetMessage();
+  for (int index = 0; index < result_.values_size(); ++index) {
+    for (const v1::PlanOutput* block : plan::ListBlocks(plan.outputs(index))) {
+      KL_ASSIGN_OR_RETURN(*result_.mutable_values(index)->add_ciphertexts(),
+                          plan::SerializeResult(evaluator_, plan, *block, record_count,
+                                                values.at(block->value_index())));
+    }
+  }
+  return absl::OkStatus();
+}
+
+TaskOutputs OutputWriter::TakeOutputs() {
+  TaskOutputs outputs;
+  if (!task_.result_name().empty()) outputs.result = SerializeWithDigest(result_);
+  for (v1::KeptValue& kept : kept_values_) {
+    outputs.kept_values[kept.source().value_index()] = SerializeWithDigest(kept);
+    kept = {};
+  }
+  return outputs;
+}
+
+}  // namespace keylease::worker

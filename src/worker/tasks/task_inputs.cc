@@ -1,0 +1,57 @@
+#include "worker/tasks/task_inputs.h"
+
+#include <fmt/format.h>
+
+#include "base/format_version.h"
+#include "plan/plan.h"
+#include "plan/ports.h"
+
+namespace keylease::worker {
+namespace {
+
+// Masks and means use the header's count, which has no digest on its way to the worker.
+absl::Status CheckRecordCount(const v1::JobHeader& header, const v1::JobPart& part) {
+  for (const v1::EncryptedValue& value : part.values()) {
+    if (value.record_count() == 0 || value.record_count() == header.record_count()) continue;
+    return MakeError(ErrorCode::kDataLoss,
+                     fmt::format("the job has record_count {}, but its input was encrypted for {}",
+                                 header.record_count(), value.record_count()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status ParsedInputs::Parse(const v1::Task& task, const LoadedPlan& plan, TaskInputs inputs) {
+  intermediates_ = std::move(inputs.intermediates);
+  for (const auto& [index, value] : intermediates_.chunk_values) blocks_[index] = {&value};
+  if (!task.has_input()) return absl::OkStatus();
+  KL_ASSIGN_OR_RETURN(
+      part_, ParseVersioned<v1::JobPart, kJobPartVersion>("input part", inputs.part.GetView()));
+  KL_RETURN_IF_ERROR(
+      plan::ValidateJobPart(plan.GetParameters(), plan.GetMessage(), task.header(), part_));
+  KL_RETURN_IF_ERROR(CheckRecordCount(task.header(), part_));
+  if (part_.part_index() != task.part_index()) {
+    return MakeError(ErrorCode::kInvalidInput, fmt::format("the input of part {} has part_index {}",
+                                                           task.part_index(), part_.part_index()));
+  }
+  for (const v1::PlanInput& input : plan.GetMessage().inputs()) {
+    for (const v1::EncryptedValue& value : part_.values()) {
+      if (value.name() != input.name()) continue;
+      const std::vector<const v1::PlanInput*> blocks = plan::ListBlocks(input);
+      for (size_t index = 0; index < blocks.size(); ++index) {
+        blocks_[blocks[index]->value_index()] = {&value, index, blocks.size()};
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+const std::string* ParsedInputs::FindCiphertext(uint32_t value_index, uint32_t chunk_index) const {
+  const auto found = blocks_.find(value_index);
+  if (found == blocks_.end()) return nullptr;
+  const auto [value, block_index, block_count] = found->second;
+  return &value->ciphertexts(chunk_index * block_count + block_index);
+}
+
+}  // namespace keylease::worker

@@ -100,6 +100,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [operator-trial](decisions/operator-trial.md): what a new operator found by following the manual
 - [metadata-restore](decisions/metadata-restore.md): recovery from old metadata
 - [audit-log](decisions/audit-log.md): events and usage that a crash cannot lose
+- [ledger](decisions/ledger.md): random identifiers, listed certificates, and the facts that outlast a restore
 - [tenant-deletion](decisions/tenant-deletion.md): roles, and deleting tenants, circuits and targets
 - [model-catalog](decisions/model-catalog.md): running a model without receiving its weights
 
@@ -203,7 +204,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A second host gave a withdrawn target a switch key from the new secret (SEC-1)](bugs/client/withdrawn-target-returns.md)
 - [SEC-2: a restore made a retired secret current again](bugs/backup/retired-generation-after-restore.md)
 - [SEC-3: a gateway served revoked certificates during an unfinished restore](bugs/backup/gateway-during-restore.md)
-- [SEC-4: after a restore, `tenant delete` reported success without deleting](bugs/backup/delete-tenant-after-restore.md) (**partly open**)
+- [SEC-4: after a restore, `tenant delete` reported success without deleting](bugs/backup/delete-tenant-after-restore.md)
 - [A restored home reported encrypted secrets while one was in the clear (SEC-5)](bugs/client/restore-leaves-plain-secret.md)
 - [SEC-6: a store that returned as the spare kept a deleted tenant's data](bugs/store/spare-keeps-deleted-data.md)
 - [SEC-7: a revoked certificate opened streams, and a waiting call got its result](bugs/authority/revoked-certificate-on-open-calls.md)
@@ -465,7 +466,9 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [Calls that waited for a gateway's loop escaped its memory limit](bugs/gateway/calls-wait-for-gateway-loop.md) (**partly open**)
 - [A metadata node cannot restart while its peers are cut off from each other](bugs/metadata/restart-beside-cut-metadata-link.md) (**open**)
 - [An unfinished `run_many` keeps Python from exiting](bugs/client/unfinished-run-many-blocks-exit.md) (**open**)
-- [Restoring a newer backup joins a lost tenant and a later one of its name](bugs/backup/newer-backup-joins-two-tenants.md) (**open**)
+- [Restoring a newer backup joins a lost tenant and a later one of its name](bugs/backup/newer-backup-joins-two-tenants.md)
+- [L1: after a total loss, two hospitals with one name reached each other's jobs](bugs/authority/lost-tenant-reaches-successor.md)
+- [L2: a revoked certificate was trusted again](bugs/authority/revoked-certificate-revived.md)
 - [Leads on backups and restores](bugs/backup/leads.md)
 - [Leads on the examples and on tracing](bugs/examples/leads.md)
 - [Leads on records that were not bugs](bugs/records/leads.md)

@@ -11,6 +11,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdarg>
 #include <cstdint>
 #include <cstdlib>
@@ -68,7 +69,9 @@ int pthread_cond_timedwait(pthread_cond_t* condition, pthread_mutex_t* mutex,
 }
 
 long syscall(long number, ...) noexcept {
-  static const auto original = FindOriginal<long(long, ...)>("syscall");
+  // A thread that waits for a static's initialization calls this function, and would recurse.
+  static constinit std::atomic<long (*)(long, ...)> original = nullptr;
+  if (original == nullptr) original = FindOriginal<long(long, ...)>("syscall");
   std::array<intptr_t, 6> arguments{};
   va_list list;
   va_start(list, number);
@@ -79,7 +82,7 @@ long syscall(long number, ...) noexcept {
     real_deadline = RemoveSkew(*reinterpret_cast<const timespec*>(arguments[3]));
     arguments[3] = reinterpret_cast<intptr_t>(&real_deadline);
   }
-  return original(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4],
+  return original.load()(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4],
                   arguments[5]);
 }
 

@@ -285,6 +285,10 @@ CommandResult DescribeNodes(const ClusterClient& cluster) {
     if (const auto hello = versions.hellos.find(report.description.name());
         hello != versions.hellos.end()) {
       nodes.back()["newest_cluster_version"] = hello->second.newest_version();
+      if (hello->second.newest_version() < versions.cluster_version) {
+        warnings += fmt::format("{} is refused, because its release lacks cluster version {}.\n",
+                                hello->first, versions.cluster_version);
+      }
     }
     rows.push_back({report.description.name(), std::string(GetNodeStateName(report.state)),
                     report.status.pid() == 0 ? "-" : std::to_string(report.status.pid()),

@@ -40,8 +40,45 @@ None of these was measured; they differ in what they can guarantee.
 The first takeover of a new cluster usually precedes the first roster, so a leader cannot read the version there. `cluster up` and
 `cluster init` therefore end with one hello to every node.
 
+## Rolling upgrades
+
+The test needs a release that does not exist yet. `next_release/` has two files that replace their namesakes at link time: one raises the
+version, and the other adds a format of the leader record that this release would misread. That costs two links. Patching and building a
+second tree would take minutes, and a switch in the product would be test code on its path.
+
+`RollingUpgradeFailsNoJob` moves 14 nodes forward, back and forward under load, finalizes, and then starts an old node of each role and
+finally all of them. It takes 75 s. With the new format written too early, it fails when the first metadata node has gone back.
+
+With the same programs on 13 hosts in network namespaces, at 2,000 jobs a minute, three passes over all nodes took 47 to 53 s:
+
+| Run | Jobs | Failed or lost | Longest gap | p99 |
+|---|---|---|---|---|
+| 1 | 1,582 | 0 | 0.5 s | 0.31 s |
+| 2 | 1,725 | 0 | 0.4 s | 0.25 s |
+| 3 | 1,702 | 0 | 0.4 s | 0.27 s |
+
+That load is far below 80% of the highest rate, at which a rolling upgrade has not been measured.
+
+A node does not learn a version that its program lacks. It could then report the reason itself, but one wrong number would spread to
+every node and into the leader records.
+
+## What moved
+
+| Branch | Now |
+|---|---|
+| Inputs of release 0.3, in four classes of the coordinator | A step of `cluster upgrade`. It waits until no job is open, which also replaces the refusal to move such a tenant |
+| The comparison of etcd logs without a history, retired tuning names, old label files | `src/migration/` |
+| Writing manifests as version 1 | Deleted; it served only old clients |
+| Leader records without checksums | Stays. The first takeover converts them, and needs two equal copies to do so |
+
+Label files are not converted. A home may be read-only, and marking an old batch as partial would keep its labels after a deletion.
+
 ## Archives
 
 `tests/compatibility` got three archives before any format changed: a cluster of b65e0cf8, one that it restored, and one of 2e55e21
 that it upgraded. The same tests pass with the programs of b65e0cf8, so they check that release's behavior and not a new one.
 Jobs time out after at most 24 hours, so the test of open jobs sets the nodes' clocks back to the archive's time.
+
+That test's commands crashed about once in 300 under load. The cause was the library that shifts the clock: its `syscall` initialized a
+static variable, and a second thread that waits for such an initialization calls `syscall`, until its stack overflows. Two racing threads
+did not reproduce it in 200 runs, because the first must lose its core. With a sleep in the initialization, they did.

@@ -27,7 +27,7 @@ inline constexpr uint32_t kJobPartVersion = 1;
 inline constexpr uint32_t kSealFingerprintVersion = 1;
 inline constexpr uint32_t kRestoreRecordVersion = 1;
 
-// Records in etcd. The leader record has its version in src/metadata/stored_shard.cc.
+// Records in etcd. The leader record has its version in src/metadata/leader_record.cc.
 inline constexpr uint32_t kJobRecordVersion = 1;
 // Version 2 added deleted tenants, whose certificates an older reader would accept. Version 3
 // added the list of certificates, for the same reason.

@@ -9,7 +9,6 @@
 
 #include "absl/algorithm/container.h"
 #include "base/digest.h"
-#include "base/format_version.h"
 #include "base/status.h"
 #include "net/grpc/rpc.h"
 #include "tenancy/object_names.h"
@@ -17,20 +16,11 @@
 namespace keylease::metadata {
 namespace {
 
-// Version 2 added the log segments, and version 3 the checksums. Version 4 added the cluster
-// version, which an older coordinator would not obey.
-constexpr uint32_t kLeaderRecordVersion = 4;
-constexpr uint32_t kFirstVersionWithChecksum = 3;
 // etcd limits a page by records only, and a page above kMaxMessageBytes cannot be received. The
 // smallest page fits even with records of the largest size.
 constexpr int64_t kMinPageRecordCount = kMaxMessageBytes / kMaxCommitBytes / 2;
 constexpr int64_t kMaxPageRecordCount = 8192;
 constexpr size_t kTypicalPageBytes = size_t{4} << 20;
-
-// The checksum is the last field, and covers the bytes before its value.
-uint64_t ComputeLeaderChecksum(std::string_view bytes) {
-  return ComputeKeyChecksum(kLeaderKey, bytes.substr(0, bytes.size() - sizeof(uint64_t)));
-}
 
 }  // namespace
 
@@ -45,28 +35,6 @@ uint64_t ComputeKeyChecksum(std::string_view key, std::string_view value) {
   uint64_t checksum = 0;
   std::memcpy(&checksum, hasher.Finish().data(), sizeof(checksum));
   return le64toh(checksum);
-}
-
-std::string EncodeLeaderRecord(v1::LeaderRecord record) {
-  record.set_format_version(kLeaderRecordVersion);
-  record.set_checksum(0);
-  record.set_checksum(ComputeLeaderChecksum(record.SerializeAsString()));
-  return record.SerializeAsString();
-}
-
-absl::StatusOr<v1::LeaderRecord> ParseLeaderRecord(std::string_view bytes) {
-  v1::LeaderRecord record;
-  if (bytes.empty()) return record;
-  const bool is_parsed = record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
-  const bool is_intact = record.has_checksum()
-                             ? record.checksum() == ComputeLeaderChecksum(bytes)
-                             : record.format_version() < kFirstVersionWithChecksum;
-  if (!is_parsed || !is_intact) {
-    return MakeError(ErrorCode::kDataLoss, "the leader record does not match its checksum");
-  }
-  KL_RETURN_IF_ERROR(
-      CheckFormatVersion("leader record", record.format_version(), kLeaderRecordVersion));
-  return record;
 }
 
 bool IsWrittenBefore(const v1::LeaderRecord& left, const v1::LeaderRecord& right) {

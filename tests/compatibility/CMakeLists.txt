@@ -22,3 +22,23 @@ add_archive_test(OldDiskIsSetAside 2e55e21 released_data_test.OldDiskTest)
 foreach(archive b65e0cf8 b65e0cf8-restored)
   add_archive_test(RecordedChangesHold ${archive} lifecycle_test)
 endforeach()
+
+# The programs of an imagined next release. Each file of next_release/ replaces the libraries' file
+# of that name, because the linker takes no member of an archive whose symbols it already has.
+add_library(keylease_next_release OBJECT next_release/leader_record.cc
+  next_release/supported_versions.cc)
+keylease_set_target_options(keylease_next_release)
+target_link_libraries(keylease_next_release PRIVATE keylease_metadata)
+foreach(program keylease keyleased)
+  add_executable(next_${program} $<TARGET_OBJECTS:${program}>)
+  target_link_libraries(next_${program} PRIVATE keylease_next_release
+    $<TARGET_PROPERTY:${program},LINK_LIBRARIES>)
+  add_dependencies(next_${program} ${program})
+  set_target_properties(next_${program} PROPERTIES OUTPUT_NAME ${program} LINKER_LANGUAGE CXX
+    RUNTIME_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/next-release)
+endforeach()
+add_test(NAME compatibility.RollingUpgradeFailsNoJob
+  COMMAND Python3::Interpreter -B -m unittest rolling_upgrade_test
+  WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+set_tests_properties(compatibility.RollingUpgradeFailsNoJob PROPERTIES TIMEOUT 600 PROCESSORS 2
+  COST 100 ENVIRONMENT KEYLEASE_PROGRAM_DIRECTORY=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

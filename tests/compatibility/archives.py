@@ -44,9 +44,11 @@ def read_jobs_by_tenant(commands):
 
 
 def check_result(commands, tenant, circuit, *arguments):
-    report = commands.run(*arguments, "--output=result.csv", "--home", tenant)
+    """Runs a command that writes a result, and returns its report."""
+    name = f"{tenant}-result.csv"
+    report = commands.run(*arguments, "--output", name, "--home", tenant)
     assert report["error_bound"] <= 0.01
-    with (commands.directory / "result.csv").open() as file:
+    with (commands.directory / name).open() as file:
         rows = list(csv.reader(file))[1:]
     if circuit != "total":
         identifiers = [row.pop(0) for row in rows]
@@ -54,6 +56,7 @@ def check_result(commands, tenant, circuit, *arguments):
     for row, expected_row in zip(rows, CIRCUITS[circuit][1], strict=True):
         for value, expected in zip(row, expected_row, strict=True):
             assert abs(float(value) - expected) <= report["error_bound"], (circuit, row)
+    return report
 
 
 def check_stored_results(commands):

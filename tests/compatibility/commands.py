@@ -71,6 +71,11 @@ def list_input_options(circuit):
     return ["--input", "records.csv", *([] if circuit == "total" else ["--id-column", "id"])]
 
 
+def write_records(directory):
+    rows = [["id", *COLUMNS], *([id, *x] for id, x in zip(IDENTIFIERS, RECORDS, strict=True))]
+    (directory / "records.csv").write_text("".join(",".join(map(str, row)) + "\n" for row in rows))
+
+
 class Commands:
     """Runs `keylease` in the directory of an archive."""
 

@@ -17,14 +17,12 @@ from pathlib import Path
 import lifecycle_fixture
 from commands import (
     CERTIFICATE_DAYS,
-    COLUMNS,
-    IDENTIFIERS,
-    RECORDS,
     TENANTS,
     Commands,
     create_tenant,
     describe_circuit,
     list_input_options,
+    write_records,
 )
 
 
@@ -54,8 +52,7 @@ def populate_tenant(commands, tenant):
 
 def create_cluster(commands, is_restored=False):
     directory = commands.directory
-    rows = [["id", *COLUMNS], *([id, *x] for id, x in zip(IDENTIFIERS, RECORDS, strict=True))]
-    (directory / "records.csv").write_text("".join(",".join(map(str, row)) + "\n" for row in rows))
+    write_records(directory)
     options = "--workers=1 --worker-threads=2 --key-budget=256MB --allow-insecure-parameters"
     commands.run("cluster", "up", "cluster", "--shards=2", *options.split())
     commands.run("cluster", "renew-certificates", "cluster", "--days", CERTIFICATE_DAYS)

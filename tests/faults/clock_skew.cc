@@ -82,8 +82,8 @@ long syscall(long number, ...) noexcept {
     real_deadline = RemoveSkew(*reinterpret_cast<const timespec*>(arguments[3]));
     arguments[3] = reinterpret_cast<intptr_t>(&real_deadline);
   }
-  return original.load()(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4],
-                  arguments[5]);
+  return original.load()(number, arguments[0], arguments[1], arguments[2], arguments[3],
+                         arguments[4], arguments[5]);
 }
 
 }  // extern "C"

@@ -27,6 +27,10 @@ A lookup of 0.9 s or more is logged as `name_lookup_slow`.
 - Setting `RES_OPTIONS` in the client library: it would change the lookups of the program that embeds it. A library client's new connection
   takes the system's 5 s, which is within its probes' 10 s.
 
+With the finder's workload, jobs now resume 7.2 and 7.3 s after the leader's loss, and none fails. The nodes' logs show the failover
+within about 2 s; the rest is probably the Python client's lookup for a new connection. A restarted gateway, store or worker serves after
+1.2 to 1.8 s, and a metadata node after 9.3 s.
+
 **A wrong test.** The first test without any name server passed before the fix. It found the leader by `keylease_node_leader 1`, which also
 starts that metric's help text, so it killed the standby. Corrected, it failed with the cache too: the standby had polled only one etcd
 member, and a takeover reads two.

@@ -3,9 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
+#include <atomic>
 
 #include "base/cluster_version.h"
+#include "base/logging.h"
 #include "net/frames/connection.h"
 
 namespace keylease::net {
@@ -14,12 +15,22 @@ namespace {
 // A server reads the hello before it checks the client's role.
 constexpr uint32_t kMaxHelloSize = 1024;
 
-absl::Status MakeVersionError(std::string_view program, uint32_t newest_version,
-                              uint32_t required_version) {
-  return MakeError(ErrorCode::kUnavailable,
-                   fmt::format("{} supports at most cluster version {}, but needs {}; install a "
-                               "later release there",
-                               program, newest_version, required_version));
+// Refused peers connect again several times a second.
+constexpr std::chrono::seconds kRefusalLogInterval{10};
+
+absl::Status ReportVersionError(TimePoint now, std::string_view program, uint32_t newest_version,
+                                uint32_t required_version) {
+  static std::atomic<TimePoint> next_log_time = TimePoint::min();
+  absl::Status error =
+      MakeError(ErrorCode::kUnavailable,
+                fmt::format("{} supports at most cluster version {}, but needs {}; install a "
+                            "later release there",
+                            program, newest_version, required_version));
+  if (now >= next_log_time.load()) {
+    next_log_time = now + kRefusalLogInterval;
+    LogEvent(LogLevel::kWarning, "release_refused", {{"error", error}});
+  }
+  return error;
 }
 
 class HelloExpectingStream final : public Stream {
@@ -78,11 +89,12 @@ absl::Status AcceptHello(Runtime& runtime, const Identity& peer, const v1::Hello
       std::max({own.min_peer_version, hello.min_peer_version(), runtime.GetClusterVersion(),
                 hello.cluster_version()});
   if (own.newest_version < required_version) {
-    return MakeVersionError("this program", own.newest_version, required_version);
+    return ReportVersionError(runtime.GetTime(), "this program", own.newest_version,
+                              required_version);
   }
   if (hello.newest_version() < required_version) {
-    return MakeVersionError("the program of " + peer.name, hello.newest_version(),
-                            required_version);
+    return ReportVersionError(runtime.GetTime(), "the program of " + peer.name,
+                              hello.newest_version(), required_version);
   }
   if (peer.role != Role::kTenant) runtime.RaiseClusterVersion(hello.cluster_version());
   return absl::OkStatus();

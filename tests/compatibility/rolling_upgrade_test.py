@@ -1,0 +1,152 @@
+"""Moves a loaded cluster node by node to the release of next_release/, back, and forward again."""
+
+import contextlib
+import os
+import tempfile
+import threading
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from archives import check_result
+from commands import Commands, list_input_options, write_records
+from lifecycle_fixture import CIRCUIT, create_tenant_with_keys
+
+# One for each shard.
+TENANTS = ["north", "south"]
+TIMEOUT_S = 60
+# By node, what its log says if it is too old for its cluster.
+REFUSAL_MESSAGES = {
+    "coordinator-0": "leader record has format version 5",
+    "gateway-0": "this program supports at most cluster version",
+    "metadata-0": "this program supports at most 2",
+    "store-0": "this program supports at most cluster version",
+    "worker-0": "this program supports at most cluster version",
+}
+
+
+def wait_until(predicate):
+    deadline = time.monotonic() + TIMEOUT_S
+    while not predicate():
+        assert time.monotonic() < deadline, "the condition does not hold within the timeout"
+        time.sleep(0.05)
+
+
+class Load:
+    """Runs one job of each tenant at a time, and checks its values. A failed job fails the test."""
+
+    def __init__(self, commands, pool):
+        self.commands = commands
+        self.is_stopped = threading.Event()
+        self.job_ids = {tenant: [] for tenant in TENANTS}
+        self.runs = [pool.submit(self.run_jobs, tenant) for tenant in TENANTS]
+
+    def run_jobs(self, tenant):
+        arguments = ["run", CIRCUIT, *list_input_options(CIRCUIT)]
+        while not self.is_stopped.wait(0.1):
+            report = check_result(self.commands, tenant, CIRCUIT, *arguments)
+            self.job_ids[tenant].append(report["job_id"])
+
+    def wait_for_jobs(self):
+        counts = {tenant: len(job_ids) for tenant, job_ids in self.job_ids.items()}
+
+        def has_progress():
+            for run in self.runs:
+                assert not run.done(), run.exception()
+            return all(len(self.job_ids[tenant]) > count for tenant, count in counts.items())
+
+        wait_until(has_progress)
+
+
+@contextlib.contextmanager
+def run_load(commands):
+    with ThreadPoolExecutor() as pool:
+        load = Load(commands, pool)
+        try:
+            yield load
+        finally:
+            load.is_stopped.set()
+    for run in load.runs:
+        run.result()
+
+
+def restart_node(release, name):
+    release.run("cluster", "down", "cluster", name)
+    release.run("cluster", "up", "cluster")
+
+
+def read_status(release):
+    """Returns the cluster version, and the nodes by name."""
+    status = release.run("cluster", "status", "cluster")
+    return status["cluster_version"], {node["name"]: node for node in status["nodes"]}
+
+
+def read_versions(release):
+    cluster_version, nodes = read_status(release)
+    return cluster_version, {node["newest_cluster_version"] for node in nodes.values()}
+
+
+class RollingUpgradeTest(unittest.TestCase):
+    def setUp(self):
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        program_directory = Path(os.environ["KEYLEASE_PROGRAM_DIRECTORY"])
+        self.old = Commands(program_directory, directory)
+        self.new = Commands(program_directory / "next-release", directory)
+        write_records(directory)
+        options = "--workers=2 --worker-threads=1 --key-budget=64MB --allow-insecure-parameters"
+        self.old.run("cluster", "up", "cluster", "--shards=2", *options.split())
+        self.addCleanup(self.old.run, "cluster", "down", "cluster")
+        for index, tenant in enumerate(TENANTS):
+            create_tenant_with_keys(self.old, tenant)
+            self.old.run("tenant", "move", tenant, "--cluster=cluster", f"--shard={index}")
+
+    def check_old_node_is_refused(self, name, message):
+        self.new.run("cluster", "down", "cluster", name)
+        self.old.run("cluster", "start", "cluster", name)
+        log_path = self.old.directory / "cluster/logs" / f"{name}.log"
+        wait_until(lambda: message in log_path.read_text())
+        assert read_status(self.new)[1][name]["state"] == "recovering"
+
+    def test_no_job_fails_and_only_the_final_upgrade_ends_the_old_release(self):
+        version, nodes = read_status(self.old)
+        names = list(nodes)
+
+        def restart_nodes(release, names):
+            for name in names:
+                restart_node(release, name)
+                load.wait_for_jobs()
+
+        with run_load(self.old) as load:
+            restart_nodes(self.new, names[:-1])
+            error = self.new.run("cluster", "upgrade", "cluster", expect_success=False)["error"]
+            assert error["code"] == "FAILED_PRECONDITION"
+            assert error["message"].endswith(f"first: {names[-1]}")
+            restart_nodes(self.new, names[-1:])
+            assert read_versions(self.old) == (version, {version + 1})
+
+            # In this order, each pair of roles also meets with its releases exchanged.
+            restart_nodes(self.old, names)
+            assert read_versions(self.old) == (version, {version})
+
+            restart_nodes(self.new, reversed(names))
+            report = self.new.run("cluster", "upgrade", "cluster")
+            assert report == {"cluster_version": version + 1, "previous_cluster_version": version}
+            for name, message in REFUSAL_MESSAGES.items():
+                self.check_old_node_is_refused(name, message)
+                load.wait_for_jobs()
+                restart_nodes(self.new, [name])
+
+        # The old release must leave the data intact even if every node has it.
+        self.new.run("cluster", "down", "cluster")
+        self.old.run("cluster", "start", "cluster", *names)
+        wait_until(lambda: "format version 5" in read_status(self.new)[1]["metadata-0"]["detail"])
+        self.new.run("cluster", "down", "cluster")
+        self.new.run("cluster", "up", "cluster")
+        assert read_versions(self.new) == (version + 1, {version + 1})
+        for tenant, job_ids in load.job_ids.items():
+            jobs = self.new.run("job", "list", "--home", tenant)["jobs"]
+            assert [job["job_id"] for job in jobs] == job_ids
+            assert {job["state"] for job in jobs} == {"succeeded"}
+            for job_id in job_ids[:: len(job_ids) // 10]:
+                check_result(self.new, tenant, CIRCUIT, "job", "result", job_id)

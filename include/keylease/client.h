@@ -28,6 +28,9 @@ inline namespace api {
 struct ClientOptions {
   // For key generation, encryption and decryption. Zero means one per available CPU.
   std::size_t thread_count = 0;
+  // Refuses a table with a row that is labelled as a total or a mean. For a statistic of the batch,
+  // a row with the sums or means of other rows is refused too. If false, every row is a record.
+  bool may_have_summary_rows = true;
 };
 
 // These cover the whole call, retries included.

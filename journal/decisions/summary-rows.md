@@ -28,11 +28,14 @@ So no other circuit runs those two classes, but their code stays: each of their 
 
 `HeadingRowCheck` stays for every circuit that imputes. It looks only at rows without any value, and pandas' index-name row, which it refuses, would shift every result.
 
-## Python
+## Python and C++
 
-It had no check at all, so `frame.loc["Total"] = frame.sum()` doubled a sum. The same two C++ functions now test a table's index and its first column, if that is no input.
-`test_summary_rows.py` fails without that. Values are not examined: the check reads the digits of a cell's text, which a frame has lost, and a program's array
-that adds up by chance would need a new option on five methods.
+They had no check at all, so `frame.loc["Total"] = frame.sum()` doubled a sum. A first fix tested only labels, in Python, on the belief that the check of values needs a
+cell's text. It does not: it finds the digits from the number. An unlabelled subtotal then still entered a statistic that the command line refused.
+
+Both checks now are in `src/client/records`, behind `SummaryLayout`, and `CheckProgramSummaries` gives them a program's table. An array that adds up by chance needs a way
+out. That is one option of the client, `may_have_summary_rows`, instead of one on each of six methods. Python passes only the first eight columns that no input reads, because
+each cell of those becomes a string. `test_summary_rows.py` and `test_clients_agree_on_the_summary_rows_of_a_statistic` failed before.
 
 **Cost.** `Ward A Total` and an unlabelled total now get a score of their own. The five kinds of file above still need `--no-summary-rows` for a statistic.
 

@@ -2,9 +2,7 @@
 #include <fmt/format.h>
 
 #include "client/records/batch.h"
-#include "client/records/cell_text.h"
 #include "client/records/column_matching.h"
-#include "client/records/summary_labels.h"
 #include "python/bindings/callbacks.h"
 
 namespace keylease::python {
@@ -82,17 +80,6 @@ void CreateRowLabels(RowLabels* self, std::vector<LabelColumn> columns,
   new (self) RowLabels(std::move(labels));
 }
 
-// Returns the index of the first of `cells` that refuses its table, if any.
-std::optional<size_t> FindSummaryLabel(const nb::list& cells, bool is_per_batch) {
-  for (size_t index = 0; index < cells.size(); ++index) {
-    std::string_view text;
-    if (!nb::try_cast(cells[index], text)) continue;
-    text = client::TrimCell(text);
-    if (client::IsSummaryWord(text) || (is_per_batch && client::IsSummaryLabel(text))) return index;
-  }
-  return std::nullopt;
-}
-
 void BindLabels(nb::module_& module) {
   nb::class_<LabelColumn>(module, "LabelColumn")
       .def_static("from_texts", MakeTextColumn)
@@ -112,7 +99,6 @@ void BindLabels(nb::module_& module) {
   module.def("count_matching_columns", [](const Texts& names, const Texts& labels) {
     return client::CountMatchingColumns(names, labels);
   });
-  module.def("find_summary_label", FindSummaryLabel);
   module.def("check_column_order",
              [](const Texts& labels) { Unwrap(client::CheckColumnOrder(labels)); });
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <nanobind/stl/pair.h>
+#include <nanobind/stl/tuple.h>
 
 #include <functional>
 #include <map>
@@ -13,6 +14,7 @@
 #include "client/records/cell_conversion.h"
 #include "client/records/column_matching.h"
 #include "client/records/preprocessing.h"
+#include "client/records/program_summaries.h"
 #include "client/records/unknown_categories.h"
 
 namespace keylease::python {
@@ -119,6 +121,35 @@ client::UnknownCategoryCounts CountUnknownCategories(const ValueLayout& layout,
   return counts;
 }
 
+// Each of `columns` has its cells, the layout that reads it or None, and that layout's index of it.
+// The cells are the layout's matrix if it reads numbers there, and else a list of texts.
+void CheckSummaries(
+    const std::vector<std::tuple<nb::object, std::optional<ValueLayout>, size_t>>& columns,
+    size_t index_level_count, size_t row_count, bool is_per_batch) {
+  std::vector<client::ProgramColumn> converted;
+  for (const auto& [cells, layout, column_index] : columns) {
+    client::ProgramColumn& column = converted.emplace_back();
+    column.is_row_index = converted.size() <= index_level_count;
+    if (nb::len(cells) != row_count) throw nb::value_error("the row count differs");
+    if (InputMatrix matrix; nb::try_cast(cells, matrix, /*convert=*/false)) {
+      if (column_index >= matrix.shape(1)) throw nb::index_error();
+      column.numbers = matrix.data() + column_index;
+      column.stride = matrix.shape(1);
+      continue;
+    }
+    for (const nb::handle cell : cells) {
+      // A text with a surrogate has no UTF-8.
+      std::string_view text = "\uFFFD";
+      nb::try_cast(cell, text);
+      column.texts.emplace_back(text);
+    }
+    if (layout) column.input = &GetInput(*layout);
+    column.input_column_index = column_index;
+  }
+  const ScopedGilRelease release;
+  Unwrap(client::CheckProgramSummaries(converted, row_count, is_per_batch));
+}
+
 std::vector<size_t> GetShape(const ValueLayout& layout) {
   const auto& shape = GetInput(layout).shape();
   return {shape.begin(), shape.end()};
@@ -154,6 +185,7 @@ void BindValueLayout(nb::module_& module) {
       .def("find_invalid_rows", FindInvalidRows, ReleaseGil());
   module.attr("AMBIGUOUS_CELL") = client::kAmbiguousCell;
   module.attr("NULL_CELL") = client::kNullCell;
+  module.def("check_summaries", CheckSummaries);
   module.def("check_same_row_count", CheckSameRowCount);
   module.attr("MISSING_INTEGERS") =
       std::vector(client::kMissingIntegers.begin(), client::kMissingIntegers.end());

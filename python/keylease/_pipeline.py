@@ -50,6 +50,7 @@ class Pipeline(Generic[_Pending]):
         max_in_flight: int,
         on_invalid: OnInvalid,
         keys: BatchKeys,
+        may_have_summary_rows: bool,
     ) -> None:
         if max_in_flight < 1:
             raise InvalidArgumentError(f"max_in_flight is {max_in_flight}, expected at least 1")
@@ -59,6 +60,7 @@ class Pipeline(Generic[_Pending]):
         self._max_in_flight = max_in_flight
         self._on_invalid = on_invalid
         self._keys = keys
+        self._may_have_summary_rows = may_have_summary_rows
         self._batch_count = 0
         self._window: deque[tuple[_Pending, int]] = deque()
         self._byte_count = 0
@@ -99,7 +101,7 @@ class Pipeline(Generic[_Pending]):
             self._layouts,
             self._on_invalid,
             requires_valid_record=plan.is_per_batch,
-            job_plan=plan,
+            summary_plan=plan if self._may_have_summary_rows else None,
         )
         return plan, copy.deepcopy(records), key
 

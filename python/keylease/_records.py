@@ -28,7 +28,7 @@ from keylease._numbers import (
     is_plain_array,
     list_cells,
 )
-from keylease._summary_rows import check_summary_labels
+from keylease._summary_rows import TableReading, check_summary_rows
 from keylease._tables import (
     RowIndex,
     Table,
@@ -87,12 +87,12 @@ def convert_inputs(
     on_invalid: OnInvalid = "refuse",
     *,
     requires_valid_record: bool = True,
-    job_plan: _core.Plan | None = None,
+    summary_plan: _core.Plan | None = None,
 ) -> ConvertedInputs:
     """Match `inputs` to the circuit's: by label where both have labels, and else by position.
 
-    With `requires_valid_record`, skipping every record is an error. With the `job_plan` of a new
-    job, so is a row that is labelled as a summary.
+    With `requires_valid_record`, skipping every record is an error. With `summary_plan`, so is a
+    row that may be a summary in a job of that plan.
     """
     if on_invalid not in ("refuse", "skip"):
         raise InvalidArgumentError(f"on_invalid is {on_invalid!r}, expected 'refuse' or 'skip'")
@@ -100,11 +100,14 @@ def convert_inputs(
     matrices = {}
     row_indexes = []
     positional_labels = {}
+    # By the identity of the records, which several inputs may share.
+    readings: dict[int, list[TableReading]] = {}
     for layout, records in _assign_records(inputs, layouts):
         description = f"input {layout.name!r}"
         table = _open_records(records, layout, description)
         if table is None:
-            _check_precision(records, None, range(_count_columns(layout)), layout)
+            indexes = list(range(_count_columns(layout)))
+            _check_precision(records, None, indexes, layout)
             numbers = _read_array(records, layout, on_invalid, description)
         elif layout.columns:
             indexes = match_columns(layout.columns, table.column_labels, description, all_columns)
@@ -115,15 +118,15 @@ def convert_inputs(
             indexes = list(range(len(table.column_labels)))
             numbers = _read_table(table, indexes, layout, on_invalid)
             _check_precision(records, table, indexes, layout)
-        if table is not None and job_plan is not None:
-            input_columns = all_columns if layout.columns else []
-            check_summary_labels(
-                table, input_columns, description, is_per_batch=job_plan.is_per_batch
-            )
         matrices[layout.name] = _shape_matrix(numbers, layout, description)
         _check_float32_values(matrices[layout.name], layout)
+        reading = TableReading(layout, matrices[layout.name], table, indexes)
+        readings.setdefault(id(records), []).append(reading)
         row_indexes.append(None if table is None else table.row_index)
     check_positional_labels(positional_labels)
+    if summary_plan is not None:
+        for group in readings.values():
+            check_summary_rows(group, is_per_batch=summary_plan.is_per_batch)
     converted = ConvertedInputs(matrices, get_common_index(row_indexes))
     if on_invalid == "skip":
         converted = _skip_invalid_rows(

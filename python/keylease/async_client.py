@@ -19,7 +19,7 @@ from keylease._async_call import AsyncCall, open_call
 from keylease._core import Plan
 from keylease._deadline import Deadline
 from keylease._pipeline import BatchKeys, Pipeline, iterate_until_error, unwrap_batch
-from keylease._records import ConvertedInputs, Inputs, OnInvalid, convert_inputs
+from keylease._records import ConvertedInputs, Inputs, OnInvalid
 from keylease.batch import EncryptedBatch
 from keylease.circuit import Circuit
 from keylease.client import Client, ProgressCallback
@@ -68,6 +68,15 @@ class AsyncClient:
     @seal_secret.setter
     def seal_secret(self, seal_secret: SealSecrets | None) -> None:
         self._blocking.seal_secret = seal_secret
+
+    @property
+    def may_have_summary_rows(self) -> bool:
+        """As `Client.may_have_summary_rows`. It can be assigned."""
+        return self._blocking.may_have_summary_rows
+
+    @may_have_summary_rows.setter
+    def may_have_summary_rows(self, may_have_summary_rows: bool) -> None:
+        self._blocking.may_have_summary_rows = may_have_summary_rows
 
     @property
     def progress(self) -> ProgressCallback | None:
@@ -121,12 +130,8 @@ class AsyncClient:
 
         def convert_records() -> tuple[Plan, ConvertedInputs]:
             plan = self._blocking._get_request_plan(circuit, idempotency_key)
-            return plan, convert_inputs(
-                inputs,
-                plan.inputs,
-                on_invalid,
-                requires_valid_record=plan.is_per_batch,
-                job_plan=plan,
+            return plan, self._blocking._convert_inputs(
+                inputs, plan, on_invalid, requires_valid_record=plan.is_per_batch
             )
 
         async with open_call(self._executor, timeout) as call:
@@ -151,7 +156,7 @@ class AsyncClient:
             return client._connection.track_plan(client._get_request_plan(circuit, key))
 
         pipeline = Pipeline[asyncio.Task[Result]](
-            get_plan, max_in_flight, on_invalid, idempotency_key
+            get_plan, max_in_flight, on_invalid, idempotency_key, self.may_have_summary_rows
         )
         if idempotency_key is None:
             async with open_call(self._executor, timeout) as call:

@@ -54,6 +54,7 @@ class Client:
         unavailable_timeout: float = 30,
         overloaded_timeout: float = 300,
         thread_count: int = 0,
+        may_have_summary_rows: bool = True,
     ) -> None:
         """Open a tenant's home directory. The connection is made at first use.
 
@@ -65,6 +66,8 @@ class Client:
             unavailable_timeout: Seconds for which a request is repeated while no gateway serves it.
             overloaded_timeout: Seconds for which a request is repeated under backpressure.
             thread_count: For key generation, encryption and decryption. Zero means one per CPU.
+            may_have_summary_rows: Refuses a table with a row that may be a total or a mean. If
+                false, every row is a record. The attribute of this name can be assigned later.
         """
         home = home or os.environ.get("KEYLEASE_HOME")
         if not home:
@@ -72,6 +75,7 @@ class Client:
         self.home = Path(home)
         self.seal_secret = seal_secret
         self.progress = progress
+        self.may_have_summary_rows = may_have_summary_rows
         self._thread_count = thread_count
         self._seal_lock = threading.Lock()
         self._open_connection: _core.Client | None = _core.Client.open(
@@ -276,12 +280,8 @@ class Client:
         with limit_time(timeout):
             callbacks = self._make_callbacks()
             plan = self._get_request_plan(circuit, idempotency_key)
-            records = convert_inputs(
-                inputs,
-                plan.inputs,
-                on_invalid,
-                requires_valid_record=plan.is_per_batch,
-                job_plan=plan,
+            records = self._convert_inputs(
+                inputs, plan, on_invalid, requires_valid_record=plan.is_per_batch
             )
             if not records.needs_job:
                 return create_skipped_result(plan, records)
@@ -311,7 +311,9 @@ class Client:
             with deadline.enforce():
                 return self._connection.track_plan(self._get_request_plan(circuit, key))
 
-        pipeline = Pipeline[Future[Result]](get_plan, max_in_flight, on_invalid, idempotency_key)
+        pipeline = Pipeline[Future[Result]](
+            get_plan, max_in_flight, on_invalid, idempotency_key, self.may_have_summary_rows
+        )
         if idempotency_key is None:
             pipeline.load_plan(None)
         is_stopped = threading.Event()
@@ -390,7 +392,7 @@ class Client:
         """Encrypt and submit, and return once the job is accepted."""
         with limit_time(timeout):
             plan = self._get_request_plan(circuit, idempotency_key)
-            records = convert_inputs(inputs, plan.inputs, on_invalid, job_plan=plan)
+            records = self._convert_inputs(inputs, plan, on_invalid)
             submission = self._create_submission(plan, records, idempotency_key)
             status = submission.submit(self._make_callbacks())
             return Job(self, status.job_id, records.get_summary())
@@ -407,7 +409,7 @@ class Client:
         """Encrypt some or all inputs of a job. `EncryptedBatch.merge` joins partial batches."""
         with limit_time(timeout):
             plan = self.get_plan(circuit)
-            records = convert_inputs(inputs, plan.inputs, on_invalid, job_plan=plan)
+            records = self._convert_inputs(inputs, plan, on_invalid)
             batch = self._create_submission(
                 plan, records, idempotency_key, allow_missing_inputs=True
             ).encrypt(self._make_callbacks())
@@ -473,6 +475,22 @@ class Client:
             return self._connection.get_plan(circuit, idempotency_key)
         return self._connection.get_version_plan(
             circuit._parsed, circuit.json_text, idempotency_key
+        )
+
+    def _convert_inputs(
+        self,
+        inputs: Inputs,
+        plan: Plan,
+        on_invalid: OnInvalid,
+        *,
+        requires_valid_record: bool = True,
+    ) -> ConvertedInputs:
+        return convert_inputs(
+            inputs,
+            plan.inputs,
+            on_invalid,
+            requires_valid_record=requires_valid_record,
+            summary_plan=plan if self.may_have_summary_rows else None,
         )
 
     def _create_submission(

@@ -241,3 +241,35 @@ def test_clients_agree_on_generated_tables(client, table_runner, seed):
             np.testing.assert_allclose(
                 result["rows"], case.expected, rtol=0, atol=MAX_ERROR, err_msg=context
             )
+
+
+def test_clients_agree_on_the_summary_rows_of_a_statistic(client, table_runner):
+    inputs = [{"name": "x", "length": 2, "min": 0, "max": 900, "columns": ["dose", "weight"]}]
+    nodes = [{"name": "y", "op": "sum_records", "inputs": ["x"]}]
+    fields = {"inputs": inputs, "nodes": nodes, "outputs": ["y"], "max_records": 20}
+    client.register_circuit(keylease.Circuit(json.dumps(CIRCUIT | fields)))
+    client.generate_keys("model-512")
+    north = [["North", 12.5, 71.3], ["North", 31, 80.9], ["North", 7.25, 55.2]]
+    south = [["South", 20, 93.1], ["South", 4.5, 62.7], ["South", 16, 77.7]]
+    north_sums, south_sums = ["North", 50.75, 207.4], ["South", 40.5, 233.5]
+    tables = [
+        [*north, *south],
+        [*north, north_sums, *south, south_sums],
+        [north_sums, *north, south_sums, *south],
+        [*north, *south, ["South", 91.25, 440.9]],
+        [*north, *south, ["South", 15.2083, 73.4833]],
+        [*north, *south, [None, 91.25, 440.9]],
+        [*north, ["North Total", 1, 2], *south],
+    ]
+    cases = [SimpleNamespace(labels=["ward", "dose", "weight"], rows=rows) for rows in tables]
+    generator = random.Random(1)
+    for case, cpp_result in zip(cases, run_cpp(table_runner, client, cases), strict=True):
+        for result in (
+            run_command_line(client, case, generator),
+            run_python(client, case, generator),
+            cpp_result,
+        ):
+            if case is cases[0]:
+                np.testing.assert_allclose(result["rows"], [[91.25, 440.9]], atol=MAX_ERROR)
+            else:
+                assert result == {"error": "INVALID_INPUT"}, case

@@ -1,5 +1,6 @@
-"""The labels that refuse a CSV file also refuse a table."""
+"""The summary rows that refuse a CSV file also refuse a table."""
 
+import numpy as np
 import pandas as pd
 import pytest
 
@@ -34,3 +35,21 @@ def test_a_summary_word_refuses_every_table_and_a_phrase_only_a_statistic(client
     # A single row summarizes no other.
     mean_patient = make_tables("mean")[2].tail(1)
     assert client.run("double", mean_patient)["y"] == pytest.approx(86, abs=0.1)
+
+
+def test_an_unlabelled_total_enters_no_statistic_unless_the_client_allows_it(client):
+    for circuit in (DOUBLE, TOTAL):
+        client.register_circuit(circuit)
+    client.generate_keys()
+    doses = [12.5, 31, 20, 7.25, 70.75]
+    for table in (doses, np.array(doses), pd.Series(doses), {"dose": doses, "note": list("abcde")}):
+        assert len(client.run("double", table).values) == 5
+        for call in (client.run, client.submit, client.encrypt):
+            with pytest.raises(
+                keylease.InvalidInputError, match="row index 4 has the sums of rows"
+            ):
+                call("total", table)
+    client.may_have_summary_rows = False
+    for table, expected in ((doses, 141.5), (make_tables("Total")[2], 86)):
+        for result in (client.run("total", table), *client.run_many("total", [table])):
+            assert result["y"] == pytest.approx(expected, abs=0.1)

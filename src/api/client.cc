@@ -57,13 +57,14 @@ Result MakeResult(const v1::JobRecord& job, const v1::Plan& plan, std::span<cons
 
 template <typename Tables>
 Result RunTables(client::Client& connection, const std::string& circuit_name, const Tables& tables,
-                 const RunOptions& options) {
+                 const RunOptions& options, bool may_have_summary_rows) {
   const auto context = EnterCallContext(options);
   client::JobRequest request{
       .plan = Unwrap(client::GetRequestPlan(connection, circuit_name, options.idempotency_key)),
       .idempotency_key = options.idempotency_key};
   const v1::Plan& plan = *request.plan.plan;
   const client::InputMatrices matrices = Unwrap(client::ConvertTables(plan, tables));
+  if (may_have_summary_rows) ThrowIfError(client::CheckSummaries(plan, tables, matrices));
   for (const v1::PlanInput& input : plan.inputs()) {
     request.sources[input.name()] = client::MakeInputSource(
         plan, input.name(), matrices.at(input.name()), client::GetRecordColumnCount(input));
@@ -93,7 +94,8 @@ Result ScoreRecord(client::Scorer& scorer, const Values& record, const CallOptio
 }  // namespace
 
 struct Client::State {
-  explicit State(std::unique_ptr<client::Client> opened) : connection(std::move(opened)) {}
+  State(std::unique_ptr<client::Client> opened, const ClientOptions& options)
+      : connection(std::move(opened)), may_have_summary_rows(options.may_have_summary_rows) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   // A forked child leaks `connection`, whose destructor would wait for the parent's threads.
@@ -102,6 +104,7 @@ struct Client::State {
   }
 
   std::unique_ptr<client::Client> connection;
+  const bool may_have_summary_rows;
 };
 
 struct Scorer::State {
@@ -122,7 +125,8 @@ Result Scorer::Score(const InputTables& tables, const CallOptions& options) cons
 
 Client::Client(const std::filesystem::path& home_directory, const ClientOptions& options)
     : state_(std::make_shared<State>(
-          Unwrap(client::Client::Open(home_directory, {.thread_count = options.thread_count})))) {}
+          Unwrap(client::Client::Open(home_directory, {.thread_count = options.thread_count})),
+          options)) {}
 
 std::string Client::RegisterCircuit(std::string_view circuit_json,
                                     const CallOptions& options) const {
@@ -146,12 +150,14 @@ void Client::ExtendKeys(const CallOptions& options) const {
 
 Result Client::Run(const std::string& circuit_name, const Table& table,
                    const RunOptions& options) const {
-  return RunTables(*state_->connection, circuit_name, table, options);
+  return RunTables(*state_->connection, circuit_name, table, options,
+                   state_->may_have_summary_rows);
 }
 
 Result Client::Run(const std::string& circuit_name, const InputTables& tables,
                    const RunOptions& options) const {
-  return RunTables(*state_->connection, circuit_name, tables, options);
+  return RunTables(*state_->connection, circuit_name, tables, options,
+                   state_->may_have_summary_rows);
 }
 
 void Client::DeleteJobs(const std::vector<std::string>& job_ids, const CallOptions& options) const {

@@ -13,6 +13,7 @@
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "client/records/cell_text.h"
+#include "client/records/summary_labels.h"
 
 namespace keylease::cli {
 namespace {
@@ -40,7 +41,7 @@ bool IsCodeForm(const std::string& form) {
 
 // As GetLabelForm, but "O'Brien" and "Lloyd-Jones" are one word.
 std::string GetWordForm(std::string_view label) {
-  std::string form = GetLabelForm(label);
+  std::string form = client::GetLabelForm(label);
   while (form.find("a'a") != std::string::npos || form.find("a-a") != std::string::npos) {
     absl::StrReplaceAll({{"a'a", "a"}, {"a-a", "a"}}, &form);
   }

@@ -53,14 +53,4 @@ bool MayEncloseRecord(const std::string& cell, char delimiter, size_t cell_count
   return std::any_of(pieces.begin(), pieces.end(), IsDataCell);
 }
 
-std::string GetLabelForm(std::string_view label) {
-  std::string form;
-  for (const char character : label) {
-    const bool is_letter = absl::ascii_isalpha(character) || !absl::ascii_isascii(character);
-    const char kind = absl::ascii_isdigit(character) ? '0' : is_letter ? 'a' : character;
-    if (!form.ends_with(kind)) form += kind;
-  }
-  return form;
-}
-
 }  // namespace keylease::cli

@@ -22,7 +22,4 @@ bool MayBeRecord(std::string_view text, const TableShape& table);
 // two rows, such as a ditto mark, makes such a cell of the text between them.
 bool MayEncloseRecord(const std::string& cell, char delimiter, size_t cell_count);
 
-// The kinds of character in `label`, in order and without repetitions: "a0" for "P0017".
-std::string GetLabelForm(std::string_view label);
-
 }  // namespace keylease::cli

@@ -86,6 +86,25 @@ std::string_view GetSkipReason(QueryLine line) {
   return line == QueryLine::kFooter ? "footer" : "rule";
 }
 
+// `layout` must outlive the result.
+client::SummaryLayout MakeSummaryLayout(const TableLayout& layout) {
+  client::SummaryLayout result{
+      .number_indexes = layout.number_indexes,
+      .text_indexes = layout.GetTextIndexes(),
+      .id_index = layout.id_index,
+      .is_category = std::bind_front(&TableLayout::IsCategory, &layout),
+      .parse_number = std::bind_front(&TableLayout::ParseCell, &layout),
+      .is_data_cell = IsDataCell,
+      .describe_row = [](uint64_t number) { return fmt::format("row {}", number); },
+      .option = "pass --no-summary-rows"};
+  for (const auto& column : layout.text_columns) result.input_text_indexes.insert(column.first);
+  for (size_t index = 0; index < layout.header.size(); ++index) {
+    if (layout.IsRowIndex(index)) result.row_indexes.insert(index);
+  }
+  if (layout.id_index) result.label_indexes = {*layout.id_index};
+  return result;
+}
+
 }  // namespace
 
 void SkippedRows::Add(Row row) {
@@ -114,6 +133,7 @@ TableReader::TableReader(std::string path, CsvFile file, TableLayout layout,
                          const CsvDialect& dialect)
     : path_(std::move(path)),
       layout_(std::move(layout)),
+      summary_layout_(MakeSummaryLayout(layout_)),
       keeps_trailing_empty_records_(dialect.keeps_trailing_empty_records),
       requires_utf8_(dialect.requires_utf8),
       may_have_summary_rows_(dialect.may_have_summary_rows),
@@ -121,7 +141,7 @@ TableReader::TableReader(std::string path, CsvFile file, TableLayout layout,
       file_(std::move(file)),
       rows_(file_, layout_.delimiter) {
   if (!dialect.decimal_separator) decimal_separator_check_.emplace(layout_);
-  if (may_have_summary_rows_ && layout_.is_per_batch) summary_row_check_.emplace(layout_);
+  if (may_have_summary_rows_ && layout_.is_per_batch) summary_row_check_.emplace(summary_layout_);
   if (may_have_summary_rows_ && layout_.imputes_missing_values) {
     heading_row_check_.emplace(layout_);
   }
@@ -210,8 +230,14 @@ absl::Status TableReader::CheckRow(const CsvRow& row) {
   if (heading_row_check_) {
     KL_RETURN_IF_ERROR(heading_row_check_->AddRecord(row, row.number == 1 && starts_with_record_));
   }
-  if (may_have_summary_rows_) KL_RETURN_IF_ERROR(CheckSummaryWords(row, layout_));
-  return summary_row_check_ ? summary_row_check_->AddRecord(row) : absl::OkStatus();
+  const client::TableRow cells{row.number, row.cells};
+  if (may_have_summary_rows_) KL_RETURN_IF_ERROR(client::CheckSummaryWords(cells, summary_layout_));
+  if (!summary_row_check_) return absl::OkStatus();
+  numbers_.clear();
+  for (const size_t index : layout_.number_indexes) {
+    numbers_.push_back(layout_.ParseCell(row.cells[index]).value_or(NAN));
+  }
+  return summary_row_check_->AddRecord(cells, numbers_);
 }
 
 absl::Status TableReader::Finish(const SkippedRows& trailing_rows) {

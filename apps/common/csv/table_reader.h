@@ -11,9 +11,9 @@
 #include "apps/common/csv/heading_row_check.h"
 #include "apps/common/csv/query_output.h"
 #include "apps/common/csv/row_reader.h"
-#include "apps/common/csv/summary_row_check.h"
 #include "apps/common/csv/table_checks.h"
 #include "apps/common/csv/table_layout.h"
+#include "client/records/summary_row_check.h"
 
 namespace keylease::cli {
 
@@ -94,6 +94,7 @@ class TableReader {
 
   const std::string path_;
   const TableLayout layout_;
+  const client::SummaryLayout summary_layout_;
   const bool keeps_trailing_empty_records_;
   const bool requires_utf8_;
   const bool may_have_summary_rows_;
@@ -102,7 +103,9 @@ class TableReader {
   CsvFile file_;
   CsvRowReader rows_;
   std::optional<DecimalSeparatorCheck> decimal_separator_check_;
-  std::optional<SummaryRowCheck> summary_row_check_;
+  std::optional<client::SummaryRowCheck> summary_row_check_;
+  // The current row's numbers, for that check.
+  std::vector<double> numbers_;
   std::optional<HeadingRowCheck> heading_row_check_;
   SkippedRows skipped_rows_;
   // The number of the plain rule below the header, if it may also be a record. Otherwise 0.

@@ -54,4 +54,14 @@ bool IsSummaryLabel(std::string_view cell) {
          (words.size() == 1 && Contains(kAmbiguousSingleWords, words[0]));
 }
 
+std::string GetLabelForm(std::string_view label) {
+  std::string form;
+  for (const char character : label) {
+    const bool is_letter = absl::ascii_isalpha(character) || !absl::ascii_isascii(character);
+    const char kind = absl::ascii_isdigit(character) ? '0' : is_letter ? 'a' : character;
+    if (!form.ends_with(kind)) form += kind;
+  }
+  return form;
+}
+
 }  // namespace keylease::client

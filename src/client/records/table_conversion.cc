@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <numeric>
 #include <optional>
@@ -13,6 +14,7 @@
 #include "client/records/cell_conversion.h"
 #include "client/records/column_matching.h"
 #include "client/records/preprocessing.h"
+#include "client/records/program_summaries.h"
 
 namespace keylease::client {
 namespace {
@@ -92,7 +94,60 @@ absl::Status AddMatrix(const v1::Plan& plan, const v1::PlanInput& input, const T
   return absl::OkStatus();
 }
 
+std::vector<std::string> ListTexts(const Table& table, size_t cell_index) {
+  std::vector<std::string> texts;
+  texts.reserve(table.rows.size());
+  for (const std::vector<Cell>& row : table.rows) {
+    if (const double* number = std::get_if<double>(&row[cell_index])) {
+      texts.push_back(std::isnan(*number) ? "" : fmt::to_string(*number));
+    } else {
+      texts.push_back(std::get<std::string>(row[cell_index]));
+    }
+  }
+  return texts;
+}
+
+// All of `inputs` read `table`.
+absl::Status CheckTableSummaries(const v1::Plan& plan, std::span<const v1::PlanInput* const> inputs,
+                                 const Table& table, const InputMatrices& matrices) {
+  if (table.rows.empty()) return absl::OkStatus();
+  std::vector<ProgramColumn> columns(table.rows.front().size());
+  for (const v1::PlanInput* input : inputs) {
+    KL_ASSIGN_OR_RETURN(const std::vector<size_t> indexes, FindColumns(plan, *input, table));
+    const std::vector<bool> is_used = FindUsedColumns(*input);
+    for (size_t index = 0; index < indexes.size(); ++index) {
+      if (HasTextCategories(*input, index)) {
+        columns[indexes[index]] = {.input = input, .input_column_index = index};
+      } else if (is_used[index]) {
+        columns[indexes[index]] = {matrices.at(input->name()).data() + index, indexes.size()};
+      }
+    }
+  }
+  if (!plan.is_per_batch()) columns.resize(columns.front().numbers == nullptr ? 1 : 0);
+  for (size_t index = 0; index < columns.size(); ++index) {
+    if (columns[index].numbers == nullptr) columns[index].texts = ListTexts(table, index);
+  }
+  return CheckProgramSummaries(columns, table.rows.size(), plan.is_per_batch());
+}
+
 }  // namespace
+
+absl::Status CheckSummaries(const v1::Plan& plan, const InputTables& tables,
+                            const InputMatrices& matrices) {
+  for (const v1::PlanInput& input : plan.inputs()) {
+    KL_RETURN_IF_ERROR(
+        AddContext(CheckTableSummaries(plan, std::array{&input}, tables.at(input.name()), matrices),
+                   "input " + QuoteText(input.name())));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckSummaries(const v1::Plan& plan, const Table& table,
+                            const InputMatrices& matrices) {
+  std::vector<const v1::PlanInput*> inputs;
+  for (const v1::PlanInput& input : plan.inputs()) inputs.push_back(&input);
+  return CheckTableSummaries(plan, inputs, table, matrices);
+}
 
 absl::StatusOr<InputMatrices> ConvertTables(const v1::Plan& plan, const InputTables& tables) {
   InputMatrices matrices;

@@ -20,7 +20,13 @@ absl::StatusOr<InputMatrices> ConvertTables(const v1::Plan& plan, const InputTab
 // The same, with one table for all inputs.
 absl::StatusOr<InputMatrices> ConvertTables(const v1::Plan& plan, const Table& table);
 
-// The same for exactly one record.
+// Fails with INVALID_INPUT if a row of a table may be a summary. `matrices` are from ConvertTables.
+absl::Status CheckSummaries(const v1::Plan& plan, const InputTables& tables,
+                            const InputMatrices& matrices);
+absl::Status CheckSummaries(const v1::Plan& plan, const Table& table,
+                            const InputMatrices& matrices);
+
+// As ConvertTables, for exactly one record.
 absl::StatusOr<InputMatrices> ConvertRecord(const v1::Plan& plan, const InputTables& tables);
 absl::StatusOr<InputMatrices> ConvertRecord(const v1::Plan& plan, const api::Record& record);
 

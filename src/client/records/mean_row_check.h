@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-namespace keylease::cli {
+namespace keylease::client {
 
 // The means of some rows, per column of numbers. In `values`, NaN is a cell without a number. The
 // first `column_count` values are those that the circuit reads. Any others only identify records.
@@ -84,4 +84,4 @@ class MeanRowCheck {
   double group_log_odds_ = 0;
 };
 
-}  // namespace keylease::cli
+}  // namespace keylease::client

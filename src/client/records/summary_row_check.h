@@ -1,24 +1,62 @@
-// Refuses a table with rows of totals, subtotals or averages, which would count as patients.
+// Refuses a table with rows of totals, subtotals or averages, which would count as patients. The
+// command line, the C++ library and Python all use it.
 #pragma once
 
 #include <array>
 #include <bitset>
 #include <cmath>
 #include <cstdint>
+#include <functional>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
+#include <string_view>
 #include <unordered_set>
 #include <vector>
 
-#include "apps/common/csv/mean_row_check.h"
-#include "apps/common/csv/table_layout.h"
+#include "absl/status/status.h"
+#include "client/records/mean_row_check.h"
 
-namespace keylease::cli {
+namespace keylease::client {
 
-// Fails with INVALID_INPUT if the identifier of `row`, its row index or its first other cell that
+// The columns of a file or of a program's table, by the index of their cell in a row.
+struct SummaryLayout {
+  // Those that the circuit reads as numbers, and all others.
+  std::vector<size_t> number_indexes;
+  std::vector<size_t> text_indexes;
+  // The text columns of the circuit's inputs.
+  std::set<size_t> input_text_indexes;
+  // Those that number or label the rows, as the index of a data frame does.
+  std::set<size_t> row_indexes;
+  std::optional<size_t> id_index;
+  // Each labels its row as the first cell does.
+  std::vector<size_t> label_indexes;
+
+  // Whether a cell is a declared category of its column.
+  std::function<bool(size_t index, std::string_view cell)> is_category;
+  std::function<std::optional<double>(std::string_view cell)> parse_number;
+  // Whether a cell is a measurement, valid or not.
+  std::function<bool(std::string_view cell)> is_data_cell;
+
+  // For messages: what locates the row with a number, and the option that accepts the table.
+  std::function<std::string(uint64_t row_number)> describe_row;
+  std::string option;
+};
+
+struct TableRow {
+  // Positive.
+  uint64_t number = 0;
+  // Trimmed. Of a number beyond the first kMaxGroupColumnCount cells, only emptiness matters.
+  std::span<const std::string> cells;
+};
+
+// A group of rows is a run of equal cells, such as a ward's name, in one of the first columns.
+inline constexpr size_t kMaxGroupColumnCount = 4;
+
+// Fails with INVALID_INPUT if a label of `row`, its row index or its first other cell that
 // is not empty is a summary word, such as "Total", and no declared category.
-absl::Status CheckSummaryWords(const CsvRow& row, const TableLayout& layout);
+absl::Status CheckSummaryWords(const TableRow& row, const SummaryLayout& layout);
 
 // The statistics of some rows, per column of numbers. In `values`, NaN is a cell without a number.
 class RowGroup {
@@ -72,15 +110,13 @@ class RowGroup {
 class SummaryRowCheck {
  public:
   // `layout` must outlive the check.
-  explicit SummaryRowCheck(const TableLayout& layout);
+  explicit SummaryRowCheck(const SummaryLayout& layout);
 
-  // These fail with INVALID_INPUT.
-  absl::Status AddRecord(const CsvRow& row);
+  // These fail with INVALID_INPUT. `values` has one per entry of `number_indexes`, or NaN.
+  absl::Status AddRecord(const TableRow& row, std::span<const double> values);
   absl::Status Finish() const;
 
  private:
-  // A group of rows is a run of equal cells, such as a ward's name, in one of the first columns.
-  static constexpr size_t kMaxGroupColumnCount = 4;
   using GroupColumns = std::bitset<kMaxGroupColumnCount>;
 
   // Marks the rows whose cell at `index` differs from the first record's in one property. It is
@@ -151,20 +187,19 @@ class SummaryRowCheck {
     std::vector<double> expected_sums;
   };
 
-  void ParseValues(const CsvRow& row);
-  void CreateMarkers(const CsvRow& first_record);
-  void UpdateGroups(const CsvRow& row);
-  void UpdateIdentifiers(const CsvRow& row);
-  void UpdateLeadingLabels(const CsvRow& row);
+  void CreateMarkers(const TableRow& first_record);
+  void UpdateGroups(const TableRow& row);
+  void UpdateIdentifiers(const TableRow& row);
+  void UpdateLeadingLabels(const TableRow& row);
   // Returns whether a marker marks `row`.
-  bool MarkRow(const CsvRow& row);
+  bool MarkRow(const TableRow& row);
   // Fails if `row` is marked and has the exact sums of several rows above it.
-  absl::Status CheckMarkedSums(const CsvRow& row) const;
-  void UpdateMarkers(const CsvRow& row, bool is_marked);
+  absl::Status CheckMarkedSums(const TableRow& row) const;
+  void UpdateMarkers(const TableRow& row, bool is_marked);
   void UpdatePartitions(uint64_t row_number);
-  void UpdateMeans(const CsvRow& row);
+  void UpdateMeans(const TableRow& row);
 
-  const TableLayout& layout_;
+  const SummaryLayout& layout_;
   uint64_t record_count_ = 0;
   // Of the current row.
   std::vector<double> values_;
@@ -196,4 +231,4 @@ class SummaryRowCheck {
   std::vector<double> extended_values_;
 };
 
-}  // namespace keylease::cli
+}  // namespace keylease::client

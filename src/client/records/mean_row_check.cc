@@ -1,9 +1,9 @@
-#include "apps/common/csv/mean_row_check.h"
+#include "client/records/mean_row_check.h"
 
 #include <algorithm>
 #include <cmath>
 
-namespace keylease::cli {
+namespace keylease::client {
 namespace {
 
 constexpr size_t kMaxSampleSize = 64;
@@ -189,4 +189,4 @@ MeanRowCheck::Finding MeanRowCheck::Finish() const {
   return {};
 }
 
-}  // namespace keylease::cli
+}  // namespace keylease::client

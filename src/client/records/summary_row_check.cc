@@ -1,4 +1,4 @@
-#include "apps/common/csv/summary_row_check.h"
+#include "client/records/summary_row_check.h"
 
 #include <fmt/format.h>
 
@@ -6,16 +6,12 @@
 #include <utility>
 
 #include "absl/strings/ascii.h"
-#include "apps/common/csv/number_format.h"
-#include "apps/common/csv/row_kinds.h"
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "client/records/summary_labels.h"
 
-namespace keylease::cli {
+namespace keylease::client {
 namespace {
-
-using client::IsSummaryLabel;
 
 // Relative tolerances: of a displayed aggregate, and of floating-point addition.
 constexpr double kRoundedTolerance = 0.005;
@@ -40,19 +36,20 @@ bool IsNear(double value, double expected, double tolerance) {
   return std::abs(value - expected) <= tolerance * std::abs(expected);
 }
 
-absl::Status MakeSummaryError(uint64_t row_number, std::string_view evidence) {
+absl::Status MakeSummaryError(const SummaryLayout& layout, uint64_t row_number,
+                              std::string_view evidence) {
   return MakeError(ErrorCode::kInvalidInput,
-                   fmt::format("row {} has {}, so it may be a summary or a record; remove the "
-                               "summary, or pass --no-summary-rows",
-                               row_number, evidence));
+                   fmt::format("{} has {}, so it may be a summary or a record; remove the summary, "
+                               "or {}",
+                               layout.describe_row(row_number), evidence, layout.option));
 }
 
-absl::Status MakeLabelError(const CsvRow& row, size_t index) {
+absl::Status MakeLabelError(const SummaryLayout& layout, const TableRow& row, size_t index) {
   const std::string& label = row.cells[index];
-  if (!label.empty()) return MakeSummaryError(row.number, "the label " + QuoteText(label));
-  return MakeSummaryError(row.number, index == 0
-                                          ? "an empty first cell"
-                                          : fmt::format("an empty cell in column {}", index + 1));
+  if (!label.empty()) return MakeSummaryError(layout, row.number, "the label " + QuoteText(label));
+  return MakeSummaryError(
+      layout, row.number,
+      index == 0 ? "an empty first cell" : fmt::format("an empty cell in column {}", index + 1));
 }
 
 bool IsGrandTotal(const RowGroup& other_rows, std::span<const double> values) {
@@ -62,18 +59,19 @@ bool IsGrandTotal(const RowGroup& other_rows, std::span<const double> values) {
 
 }  // namespace
 
-absl::Status CheckSummaryWords(const CsvRow& row, const TableLayout& layout) {
+absl::Status CheckSummaryWords(const TableRow& row, const SummaryLayout& layout) {
   const auto check_cell = [&](size_t index) {
     const std::string& cell = row.cells[index];
-    return client::IsSummaryWord(cell) && !layout.IsCategory(index, cell)
-               ? MakeLabelError(row, index)
+    return IsSummaryWord(cell) && !layout.is_category(index, cell)
+               ? MakeLabelError(layout, row, index)
                : absl::OkStatus();
   };
   for (size_t index = 0; index < row.cells.size(); ++index) {
     KL_RETURN_IF_ERROR(check_cell(index));
-    if (!row.cells[index].empty() && !layout.IsRowIndex(index)) break;
+    if (!row.cells[index].empty() && !layout.row_indexes.contains(index)) break;
   }
-  return layout.id_index ? check_cell(*layout.id_index) : absl::OkStatus();
+  for (const size_t index : layout.label_indexes) KL_RETURN_IF_ERROR(check_cell(index));
+  return absl::OkStatus();
 }
 
 uint64_t RowGroup::Column::CountAddends(double value) const {
@@ -171,7 +169,7 @@ bool RowGroup::HasExactSum(std::span<const double> values) const {
   return false;
 }
 
-SummaryRowCheck::SummaryRowCheck(const TableLayout& layout)
+SummaryRowCheck::SummaryRowCheck(const SummaryLayout& layout)
     : layout_(layout),
       values_(layout.number_indexes.size()),
       recent_records_(values_.size()),
@@ -181,16 +179,18 @@ SummaryRowCheck::SummaryRowCheck(const TableLayout& layout)
       all_rows_(values_.size()),
       mean_row_check_(values_.size()) {}
 
-absl::Status SummaryRowCheck::AddRecord(const CsvRow& row) {
+absl::Status SummaryRowCheck::AddRecord(const TableRow& row, std::span<const double> values) {
   const size_t leading_index =
       std::ranges::find_if_not(row.cells, &std::string::empty) - row.cells.begin();
   if (leading_index == row.cells.size()) return absl::OkStatus();
-  for (const size_t index : {leading_index, layout_.id_index.value_or(leading_index)}) {
-    if (IsSummaryLabel(row.cells[index]) && !layout_.IsCategory(index, row.cells[index])) {
-      return MakeLabelError(row, index);
-    }
-  }
-  ParseValues(row);
+  const auto check_label = [&](size_t index) {
+    return IsSummaryLabel(row.cells[index]) && !layout_.is_category(index, row.cells[index])
+               ? MakeLabelError(layout_, row, index)
+               : absl::OkStatus();
+  };
+  KL_RETURN_IF_ERROR(check_label(leading_index));
+  for (const size_t index : layout_.label_indexes) KL_RETURN_IF_ERROR(check_label(index));
+  std::ranges::copy(values, values_.begin());
   if (++record_count_ == 1) CreateMarkers(row);
   UpdateGroups(row);
   UpdateIdentifiers(row);
@@ -203,33 +203,28 @@ absl::Status SummaryRowCheck::AddRecord(const CsvRow& row) {
   return absl::OkStatus();
 }
 
-void SummaryRowCheck::ParseValues(const CsvRow& row) {
-  for (size_t column = 0; column < values_.size(); ++column) {
-    values_[column] = layout_.ParseCell(row.cells[layout_.number_indexes[column]]).value_or(NAN);
-  }
-}
-
-void SummaryRowCheck::CreateMarkers(const CsvRow& first_record) {
-  for (const size_t index : layout_.GetTextIndexes()) {
+void SummaryRowCheck::CreateMarkers(const TableRow& first_record) {
+  for (const size_t index : layout_.text_indexes) {
     const std::string& cell = first_record.cells[index];
     // Those to the left of the label.
     const GroupColumns group_columns((1U << std::min(index, kMaxGroupColumnCount)) - 1);
     if (!IsSummaryLabel(cell)) {
       markers_.push_back(
           {.index = index, .kind = Marker::Kind::kSummaryLabel, .group_columns = group_columns});
-    } else if (!layout_.IsCategory(index, cell)) {
-      leading_labels_.push_back({index, MakeLabelError(first_record, index), group_columns});
+    } else if (!layout_.is_category(index, cell)) {
+      leading_labels_.push_back(
+          {index, MakeLabelError(layout_, first_record, index), group_columns});
     }
     if (cell.empty()) continue;
     // A column that starts with 0 or 1 may number the rows, summaries included.
     if (unread_number_indexes_.size() < kMaxUnreadColumnCount && cell != "0" && cell != "1" &&
-        !layout_.IsRowIndex(index) && !layout_.text_columns.contains(index) &&
-        layout_.ParseCell(cell)) {
+        !layout_.row_indexes.contains(index) && !layout_.input_text_indexes.contains(index) &&
+        layout_.parse_number(cell)) {
       unread_number_indexes_.push_back(index);
     }
     const std::string form = GetLabelForm(cell);
     markers_.push_back({index, Marker::Kind::kEmptyCell});
-    markers_.push_back({index, Marker::Kind::kLabelForm, form, IsDataCell(cell)});
+    markers_.push_back({index, Marker::Kind::kLabelForm, form, layout_.is_data_cell(cell)});
     if (form.find('0') != std::string::npos &&
         (index == layout_.id_index || form.starts_with('a')) && !IsSummaryLabel(cell)) {
       identifier_columns_.push_back({index, form});
@@ -237,14 +232,14 @@ void SummaryRowCheck::CreateMarkers(const CsvRow& first_record) {
   }
 }
 
-void SummaryRowCheck::UpdateGroups(const CsvRow& row) {
+void SummaryRowCheck::UpdateGroups(const TableRow& row) {
   for (size_t index = 0; index < std::min(row.cells.size(), kMaxGroupColumnCount); ++index) {
     continued_columns_[index] = record_count_ > 1 && row.cells[index] == previous_cells_[index];
     previous_cells_[index] = row.cells[index];
   }
 }
 
-void SummaryRowCheck::UpdateIdentifiers(const CsvRow& row) {
+void SummaryRowCheck::UpdateIdentifiers(const TableRow& row) {
   has_identifier_ = false;
   // Updates `column`, and returns whether it repeats a cell.
   const auto update_column = [&](IdentifierColumn& column) {
@@ -261,7 +256,7 @@ void SummaryRowCheck::UpdateIdentifiers(const CsvRow& row) {
   }
 }
 
-void SummaryRowCheck::UpdateLeadingLabels(const CsvRow& row) {
+void SummaryRowCheck::UpdateLeadingLabels(const TableRow& row) {
   // Updates `label`, and returns whether its column has ordinary values such as ratings.
   const auto update_label = [&](LeadingLabel& label) {
     const std::string& cell = row.cells[label.index];
@@ -284,7 +279,7 @@ void SummaryRowCheck::UpdateLeadingLabels(const CsvRow& row) {
   }
 }
 
-bool SummaryRowCheck::MarkRow(const CsvRow& row) {
+bool SummaryRowCheck::MarkRow(const TableRow& row) {
   bool is_marked = false;
   for (Marker& marker : markers_) {
     const std::string& cell = row.cells[marker.index];
@@ -298,29 +293,30 @@ bool SummaryRowCheck::MarkRow(const CsvRow& row) {
       case Marker::Kind::kLabelForm:
         // A column of measurements has several forms, such as "27" and "27.5". A missing value
         // such as "NULL" marks a row as an empty cell does.
-        marker.is_set = GetLabelForm(cell) != marker.first_form &&
-                        !(marker.is_first_cell_data &&
-                          std::ranges::any_of(cell, absl::ascii_isdigit) && IsDataCell(cell));
+        marker.is_set =
+            GetLabelForm(cell) != marker.first_form &&
+            !(marker.is_first_cell_data && std::ranges::any_of(cell, absl::ascii_isdigit) &&
+              layout_.is_data_cell(cell));
         break;
     }
-    marker.is_set = marker.is_set && !layout_.IsCategory(marker.index, cell);
+    marker.is_set = marker.is_set && !layout_.is_category(marker.index, cell);
     is_marked = is_marked || marker.is_set;
   }
   return is_marked;
 }
 
-absl::Status SummaryRowCheck::CheckMarkedSums(const CsvRow& row) const {
+absl::Status SummaryRowCheck::CheckMarkedSums(const TableRow& row) const {
   const uint64_t addend_count =
       std::max(recent_records_.CountAddends(values_), all_records_.CountAddends(values_));
   for (const Marker& marker : markers_) {
     if (marker.is_set && addend_count >= (marker.kind == Marker::Kind::kSummaryLabel ? 2 : 3)) {
-      return MakeLabelError(row, marker.index);
+      return MakeLabelError(layout_, row, marker.index);
     }
   }
   return absl::OkStatus();
 }
 
-void SummaryRowCheck::UpdateMarkers(const CsvRow& row, bool is_marked) {
+void SummaryRowCheck::UpdateMarkers(const TableRow& row, bool is_marked) {
   bool is_aggregate = false;
   bool is_distinct = false;
   double match_probability = 1;
@@ -351,14 +347,14 @@ void SummaryRowCheck::UpdateMarkers(const CsvRow& row, bool is_marked) {
     }
     marker.match_probability *= match_probability;
     if (is_distinct && marker.aggregate_error.ok()) {
-      marker.aggregate_error = MakeLabelError(row, marker.index);
+      marker.aggregate_error = MakeLabelError(layout_, row, marker.index);
     }
     const bool is_explicit = marker.kind == Marker::Kind::kSummaryLabel ||
                              (marker.kind == Marker::Kind::kEmptyCell && marker.index == 0 &&
-                              !layout_.text_columns.contains(0));
+                              !layout_.input_text_indexes.contains(0));
     if (is_explicit && record_count_ > 2 && (!marker.has_earlier_rows || ends_groups) &&
         marker.footer_error.ok()) {
-      marker.footer_error = MakeLabelError(row, marker.index);
+      marker.footer_error = MakeLabelError(layout_, row, marker.index);
     }
     // Statistics such as a median or a count follow an aggregate, or the last record.
     if (std::exchange(marker.is_in_summary, true) || is_aggregate) return false;
@@ -418,10 +414,10 @@ void SummaryRowCheck::UpdatePartitions(uint64_t row_number) {
   }
 }
 
-void SummaryRowCheck::UpdateMeans(const CsvRow& row) {
+void SummaryRowCheck::UpdateMeans(const TableRow& row) {
   extended_values_ = values_;
   for (const size_t index : unread_number_indexes_) {
-    extended_values_.push_back(layout_.ParseCell(row.cells[index]).value_or(NAN));
+    extended_values_.push_back(layout_.parse_number(row.cells[index]).value_or(NAN));
   }
   mean_row_check_.AddRow(row.number, extended_values_, has_identifier_);
 }
@@ -445,15 +441,17 @@ absl::Status SummaryRowCheck::Finish() const {
   };
   for (const Partitions& partitions : partitions_) {
     if (is_complete(partitions.sums_below) || grand_total_row_) {
-      return MakeSummaryError(grand_total_row_.value_or(partitions.sums_below.first_sum_row),
+      return MakeSummaryError(layout_,
+                              grand_total_row_.value_or(partitions.sums_below.first_sum_row),
                               "the sums of rows above it");
     }
     if (is_complete(partitions.sums_above) || IsGrandTotal(later_rows_, first_values_)) {
-      return MakeSummaryError(partitions.sums_above.first_sum_row, "the sums of rows below it");
+      return MakeSummaryError(layout_, partitions.sums_above.first_sum_row,
+                              "the sums of rows below it");
     }
   }
   const auto [row_number, evidence] = mean_row_check_.Finish();
-  return row_number == 0 ? absl::OkStatus() : MakeSummaryError(row_number, evidence);
+  return row_number == 0 ? absl::OkStatus() : MakeSummaryError(layout_, row_number, evidence);
 }
 
-}  // namespace keylease::cli
+}  // namespace keylease::client

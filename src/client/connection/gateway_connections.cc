@@ -6,6 +6,7 @@
 
 #include "base/status.h"
 #include "net/grpc/channel_sockets.h"
+#include "runtime/asio/socket.h"
 
 namespace keylease::client {
 namespace {
@@ -46,12 +47,16 @@ constexpr Duration kSaturatedUnreachableTimeout = 30s;
 constexpr Duration kLinkDelayLifetime = 5min;
 // A connection counts as dropped after this time without a TCP acknowledgment.
 constexpr auto kAcknowledgmentTimeout = 30s;
+// After this time, an idle connection to a last known address is replaced.
+constexpr Duration kFallbackLifetime = 10s;
 
 // Keeps a channel's sockets with its stub, which passes from a probe to a connection.
 struct StubDeleter {
   void operator()(v1::Gateway::Stub* stub) const { delete stub; }
 
   std::shared_ptr<ChannelSockets> sockets;
+  // Finite for a channel that does not follow its host name.
+  GatewayConnections::Clock::time_point expiry_time;
 };
 
 const std::shared_ptr<ChannelSockets>& GetSockets(const GatewayStub& stub) {
@@ -62,20 +67,33 @@ const std::shared_ptr<ChannelSockets>& GetSockets(const GatewayStub& stub) {
 
 GatewayConnections::GatewayConnections(TlsContext tls, std::vector<GatewayRoute> routes)
     : routes_(std::move(routes)),
+      addresses_(LookUpAddresses),
       tls_(std::move(tls)),
       preferred_index_(std::random_device()() % routes_.size()) {
   for (const GatewayRoute& route : routes_) {
     const StubFactory create_stub = [this, &route] {
       mutex_.AssertHeld();
       const auto sockets = std::make_shared<ChannelSockets>();
-      const auto channel = tls_.CreateChannel({route.address, Role::kGateway, ""},
-                                              {kTenantKeepaliveTimeout, route.proxy, sockets});
-      return GatewayStub(v1::Gateway::NewStub(channel).release(), StubDeleter{sockets});
+      const std::optional<std::string> fallback = addresses_.FindFallbackTarget(route.address);
+      StartLookups();
+      const auto channel =
+          tls_.CreateChannel({fallback.value_or(route.address), Role::kGateway, ""},
+                             {kTenantKeepaliveTimeout, route.proxy, sockets});
+      const auto expiry_time =
+          fallback ? Clock::now() + kFallbackLifetime : Clock::time_point::max();
+      return GatewayStub(v1::Gateway::NewStub(channel).release(),
+                         StubDeleter{sockets, expiry_time});
     };
     Gateway& gateway = gateways_.emplace_back(create_stub, GatewayProbe(create_stub));
     while (gateway.connections.size() < kConnectionsPerGateway) {
       gateway.connections.push_back(std::make_shared<Connection>());
     }
+  }
+}
+
+void GatewayConnections::StartLookups() {
+  for (const GatewayRoute& route : routes_) {
+    if (route.proxy.empty()) addresses_.StartLookup(route.address);
   }
 }
 
@@ -105,11 +123,14 @@ absl::StatusOr<GatewayConnections::Attempt> GatewayConnections::BeginAttempt(siz
   if (is_shut_down_) return MakeError(ErrorCode::kCancelled, "the client is closed");
   const size_t gateway_index = preferred_index_ = ChooseGateway();
   Gateway& gateway = gateways_[gateway_index];
-  const std::shared_ptr<Connection>& connection = *std::ranges::min_element(
+  std::shared_ptr<Connection>& connection = *std::ranges::min_element(
       gateway.connections, {},
       [](const auto& candidate) { return candidate->request_bytes / kBytesPerConnection; });
   if (connection->contexts.empty()) {
     const Clock::time_point now = Clock::now();
+    if (connection->stub && now > std::get_deleter<StubDeleter>(connection->stub)->expiry_time) {
+      RetireConnection(connection);
+    }
     if (!connection->stub) {
       connection->stub = gateway.create_stub();
     } else if (!connection->ping && now - connection->progress_time > kIdleTimeBeforePing) {

@@ -12,6 +12,7 @@
 #include "absl/status/statusor.h"
 #include "absl/synchronization/mutex.h"
 #include "base/event_loop.h"
+#include "client/connection/gateway_addresses.h"
 #include "client/connection/gateway_probe.h"
 #include "client/connection/job_stream.h"
 #include "net/grpc/rpc.h"
@@ -135,6 +136,7 @@ class GatewayConnections {
 
   std::shared_ptr<JobStream> GetStream(Connection& connection)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void StartLookups();
   size_t ChooseGateway() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ScheduleCheck() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void CheckGateways();
@@ -152,6 +154,7 @@ class GatewayConnections {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const std::vector<GatewayRoute> routes_;
+  GatewayAddresses addresses_;
 
   mutable absl::Mutex mutex_;
   TlsContext tls_ ABSL_GUARDED_BY(mutex_);

@@ -77,15 +77,25 @@ bool HasNumericHost(const std::string& address) {
   return ResolveAddress(address, AI_NUMERICHOST).ok();
 }
 
-absl::StatusOr<std::string> LookUpAddress(const std::string& address) {
+absl::StatusOr<std::vector<std::string>> LookUpAddresses(const std::string& address) {
   KL_ASSIGN_OR_RETURN(const AddressList list, ResolveAddress(address));
-  const addrinfo* const chosen = ChooseAddress(list);
-  std::array<char, NI_MAXHOST> host{};
-  getnameinfo(chosen->ai_addr, chosen->ai_addrlen, host.data(), host.size(), nullptr, 0,
-              NI_NUMERICHOST);
+  const int family = ChooseAddress(list)->ai_family;
   const std::string port_suffix = address.substr(address.rfind(':'));
-  return chosen->ai_family == AF_INET ? host.data() + port_suffix
-                                      : fmt::format("[{}]{}", host.data(), port_suffix);
+  std::vector<std::string> addresses;
+  for (const addrinfo* entry = list.get(); entry != nullptr; entry = entry->ai_next) {
+    if (entry->ai_family != family) continue;
+    std::array<char, NI_MAXHOST> host{};
+    getnameinfo(entry->ai_addr, entry->ai_addrlen, host.data(), host.size(), nullptr, 0,
+                NI_NUMERICHOST);
+    addresses.push_back(family == AF_INET ? host.data() + port_suffix
+                                          : fmt::format("[{}]{}", host.data(), port_suffix));
+  }
+  return addresses;
+}
+
+absl::StatusOr<std::string> LookUpAddress(const std::string& address) {
+  KL_ASSIGN_OR_RETURN(const std::vector<std::string> addresses, LookUpAddresses(address));
+  return addresses.front();
 }
 
 absl::StatusOr<FileDescriptor> StartConnecting(const std::string& address) {

@@ -3,6 +3,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "base/file_descriptor.h"
@@ -17,7 +18,10 @@ absl::StatusOr<FileDescriptor> ListenOnAddress(const std::string& address);
 // Whether the host of `address` is an IP address, which resolves without blocking.
 bool HasNumericHost(const std::string& address);
 
-// Returns `address` with an IP address as its host. It may block.
+// Returns `address` once for each of its host's IP addresses of one family, with that as its host.
+// The list is not empty. It may block.
+absl::StatusOr<std::vector<std::string>> LookUpAddresses(const std::string& address);
+// Returns the first of them.
 absl::StatusOr<std::string> LookUpAddress(const std::string& address);
 
 // Resolves `address`, which may block, and starts to connect.

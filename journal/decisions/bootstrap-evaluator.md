@@ -103,3 +103,32 @@ client, the gateway and the workers all call it. A chain key cannot have either 
 
 The secret comes from the seed under a label of its own. Each index is chosen by a scan of all coefficients without a
 branch, so nothing depends on its position.
+
+## Roofline and tuning
+
+A bootstrap has 4,419 NTTs and reads 3.0 GB of keys and constants once. On the Xeon those floors are 0.76 s and 0.28 s,
+against 2.3 s. The profile had forward NTTs at 31%, key products at 25%, basis conversion at 13%, inverse NTTs at 9%,
+plaintext products at 7%, and sums and tensor products at 11%. A limb is 512 KB, so every phase reads its input from
+beyond the L2 cache. A giant step moves about 535 MB (calculated), which at one core's 10 GB/s is most of its time.
+
+Ratios of thread time are medians of 9 to 41 interleaved runs on a heavily loaded machine, with their ranges.
+
+| Change | Ratio | Kept |
+|---|---|---|
+| **Unrolled key products that stream their keys for 3 and 4 digits**, as for 1 and 2 | 0.966 (0.88 to 0.99). At N = 8192 0.91, at 32768 0.96, with seeded keys at 16384 0.96, and with AVX2 0.95 | Yes |
+| The same unrolling, with each key tile prefetched whole as before | 1.00 (0.89 to 1.06) | No |
+| Streaming 1 KB ahead instead of 2 | The same within the noise | No |
+| Adding a sum's addend within the key switch, instead of in a pass of its own | 0.986 (0.91 to 1.03) | No |
+| That, and multiplying shared rotations by their plaintexts per group of tiles, while they are cached | 0.982 (0.90 to 1.01), and 1.002 in a second series | No |
+| Non-temporal stores in the basis conversion | 0.96 (0.91 to 1.08), and no gain beside the streaming | No |
+
+The fused sums were a wrong guess. The separate additions were 4.3% of the profile and disappeared from it, but the key
+products and NTTs, which then prefetch the addends, grew by most of that. The patch is in
+[prototypes/bootstrap-evaluator](../prototypes/bootstrap-evaluator/fused_sums.patch).
+
+Not tried: one pass for all terms of a polynomial's node, which is at most 4%; dividing and decomposing in one trip through
+the coefficients, about 10% of a giant step's bytes (calculated); and the cosine in the conjugate-invariant ring, which
+would halve its NTTs.
+
+Sums and scalar products ran on one thread, so they now use a worker's threads for polynomials of 4 MB or more. That was not
+timed by itself.

@@ -210,9 +210,11 @@ TEST_P(KernelsTest, KeyProductOfLazyDigitsMatchesDefinition) {
   kernels_->Pack(key.data(), degree_, packed_key.data());
   const std::vector<uint16_t> sources = ComputeSourceIndices(degree_, 27);
   PrefetchQueue no_prefetch;
-  for (const bool is_packed : {false, true}) {
+  const std::pair<bool, size_t> cases[] = {
+      {false, kMaxTermCount}, {true, kMaxTermCount}, {true, 1}, {true, 2}, {true, 3}, {true, 4}};
+  for (const auto [is_packed, term_count] : cases) {
     const auto* half = is_packed ? packed_key.data() : reinterpret_cast<const uint8_t*>(key.data());
-    const std::vector<DigitTerm> terms(kMaxTermCount, {lazy_digit.data(), {half, half}});
+    const std::vector<DigitTerm> terms(term_count, {lazy_digit.data(), {half, half}});
     Residues outputs[2] = {Residues(degree_), Residues(degree_)};
     KeyProduct product{.terms = terms.data(),
                        .term_count = terms.size(),
@@ -223,7 +225,7 @@ TEST_P(KernelsTest, KeyProductOfLazyDigitsMatchesDefinition) {
                        .outputs = {outputs[0].data(), outputs[1].data()}};
     kernels_->MultiplyKey(product, degree_, no_prefetch);
     const auto get_sum = [&](size_t index) {
-      return __int128{digit[sources[index]]} * key[index] * kMaxTermCount;
+      return __int128{digit[sources[index]]} * key[index] * std::ssize(terms);
     };
     EXPECT_EQ(outputs[0],
               Tabulate([&](size_t index) { return get_sum(index) - addend[sources[index]]; }));

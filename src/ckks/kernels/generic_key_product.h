@@ -48,8 +48,8 @@ struct KeyProductCall {
   int bit_count;
 };
 
-// A `TermCount` of zero stands for any count. The others keep every pointer in a register, and have
-// short sums. Each step works on two vectors, to hide the latency of the accumulators.
+// A `TermCount` of zero stands for any count. The others are unrolled, and stream their keys.
+// Each step works on two vectors, to hide the latency of the accumulators.
 template <typename Arithmetic, bool IsKeyPacked, bool HasWeights, size_t TermCount>
 [[gnu::flatten, gnu::noinline]] void RunKeyProductLoop(const Arithmetic arithmetic,
                                                        const typename Arithmetic::Unpacker unpacker,
@@ -61,7 +61,8 @@ template <typename Arithmetic, bool IsKeyPacked, bool HasWeights, size_t TermCou
   constexpr size_t kLaneCount = Arithmetic::kLaneCount;
   constexpr size_t kStep = 2 * kLaneCount;
   constexpr size_t kKeyPrefetchBytes = TermCount > 0 ? kKeyStreamBytes : 256;
-  constexpr bool kIsShort = TermCount > 0;
+  // A digit is lazy, so its product counts as four.
+  constexpr bool kIsShort = TermCount > 0 && TermCount < 4;
 
   const KeyProduct& product = call.product;
   DigitTerm short_terms[TermCount + 1] = {};
@@ -115,8 +116,13 @@ template <typename Arithmetic, bool IsKeyPacked, bool HasWeights, size_t TermCou
                               sums[part][half]);
       });
     });
-    if constexpr (kIsShort) {
-      Unroll<TermCount>([&](auto term_index) { add_term(short_terms[term_index]); });
+    if constexpr (TermCount > 0) {
+      Unroll<TermCount>([&](auto term_index) {
+        if constexpr (term_index == Arithmetic::kMaxSumLength) {
+          for_each_sum([&](size_t part, size_t half) { arithmetic.Fold(sums[part][half]); });
+        }
+        add_term(short_terms[term_index]);
+      });
     } else {
       ForEachTerm(arithmetic, product.term_count, sums, [&](size_t term_index) {
         queue.Advance(term_burst_count);
@@ -156,8 +162,10 @@ void RunKeyProduct(const Arithmetic& arithmetic, const typename Arithmetic::Unpa
   };
   if (!product.is_key_packed) return run.template operator()<false, 0>();
   if (product.term_count == 1) return run.template operator()<true, 1>();
-  static_assert(kMaxStreamedTermCount == 2);
   if (product.term_count == 2) return run.template operator()<true, 2>();
+  if (product.term_count == 3) return run.template operator()<true, 3>();
+  static_assert(kMaxStreamedTermCount == 4);
+  if (product.term_count == 4) return run.template operator()<true, 4>();
   run.template operator()<true, 0>();
 }
 

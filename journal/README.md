@@ -97,6 +97,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [simulated-histories](decisions/simulated-histories.md): what the fault histories cover, and the broken builds that they catch
 - [metadata-checksums](decisions/metadata-checksums.md): detecting a corrupt etcd database
 - [backup](decisions/backup.md): backup and restore, the dashboard and installation
+- [backup-snapshots](decisions/backup-snapshots.md): a backup only adds a snapshot, and expiry is a separate command
 - [operator-trial](decisions/operator-trial.md): what a new operator found by following the manual
 - [metadata-restore](decisions/metadata-restore.md): recovery from old metadata
 - [audit-log](decisions/audit-log.md): events and usage that a crash cannot lose
@@ -148,8 +149,8 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 
 ### Lost data
 
-- [LOSS-1: a backup after a loss of the stores erased the good one](bugs/backup/backup-after-store-loss.md)
-- [LOSS-2: after an older backup was restored, the next backup erased a newer one](bugs/backup/backup-after-older-restore.md)
+- [LOSS-1: a backup after a loss of the stores erased the good one](bugs/backup/backup-after-store-loss.md) (superseded)
+- [LOSS-2: after an older backup was restored, the next backup erased a newer one](bugs/backup/backup-after-older-restore.md) (superseded)
 - [LOSS-3: a rebuilt cluster replaced the old cluster's backup](bugs/backup/backup-of-rebuilt-cluster.md)
 - [LOSS-4: one store disk of another history deleted results on all three stores](bugs/store/store-disk-of-another-history.md) (superseded)
 - [LOSS-5: a metadata recovery stopped the audit archive, and a restart hid archived events](bugs/metadata/audit-events-after-metadata-recovery.md)
@@ -284,7 +285,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A converted model refused a CSV file in decomposed Unicode](bugs/records/decomposed-file-refused.md)
 - [A correct SEAL key was refused as another secret's](bugs/client/seal-correct-key-refused.md)
 - [A cut between two shards' leaders leaves a moving tenant without service](bugs/coordinator/cut-between-shards-freezes-tenant.md)
-- [A damaged index let a backup replace anything](bugs/backup/damaged-backup-index.md)
+- [A damaged index let a backup replace anything](bugs/backup/damaged-backup-index.md) (superseded)
 - [A delayed attempt of a change undid a later one](bugs/coordinator/delayed-circuit-change.md)
 - [A deleted tenant's data stayed in set-aside directories, index files and workers' memory](bugs/coordinator/deleted-tenant-remains.md)
 - [A failing etcd and one old metadata disk lost confirmed writes](bugs/metadata/suspect-metadata-log-omitted.md)
@@ -371,7 +372,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A stopping coordinator used a destroyed I/O loop](bugs/gateway/stream-outlives-io-loop.md)
 - [The ciphertext parser accepted a folded selection beyond the first half](bugs/compiler/folded-ciphertext-selection.md)
 - [The fault check aborted when a compiler process ended during the search for secrets](bugs/testing/secret-search-of-ended-process.md)
-- [After one lost and one old disk, a backup erased the only copy of results](bugs/backup/backup-after-lost-and-old-disk.md)
+- [After one lost and one old disk, a backup erased the only copy of results](bugs/backup/backup-after-lost-and-old-disk.md) (superseded)
 - [The backup of a full store group did not restore to disks of the same size](bugs/backup/restore-of-full-group.md)
 - [A repeated restore, and a metadata recovery, confirmed results that one store had](bugs/backup/restore-on-one-store.md)
 - [A refused write and one lost disk made every backup fail](bugs/backup/refused-write-blocks-backup.md)
@@ -410,7 +411,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [`tenant list` showed the certificates of a lost authority as valid](bugs/authority/lost-authority-certificates-listed.md)
 - [A read-only authority directory blocked tenant certificates](bugs/authority/read-only-authority.md)
 - [With an old cluster directory, `tenant create` gave a new home an existing tenant](bugs/authority/old-directory-creates-existing-tenant.md)
-- [With a wrong clock, a backup after a restore erased a newer backup](bugs/backup/backup-order-from-clock.md)
+- [With a wrong clock, a backup after a restore erased a newer backup](bugs/backup/backup-order-from-clock.md) (superseded)
 - [A home deleted the row labels of a job that another host had merged or submitted](bugs/records/merged-batch-loses-labels.md)
 - [A job with skipped rows and no identifiers was refused with its own input in the other client](bugs/records/skipped-rows-across-clients.md)
 - [Saved labels of durations, periods and Arrow timestamps, or with a missing label, were not restored](bugs/client/time-labels-not-restored.md)
@@ -430,7 +431,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [After a renewal, `revoke-node` missed an earlier release's certificate that only its host had](bugs/authority/renewal-hides-unknown-serial.md)
 - [`rotate-authority` never left `trusting` if a node's identity was only on its host](bugs/authority/rotation-stuck-without-identities.md)
 - [With one full and one stopped store, a read blocked backups](bugs/backup/full-and-stopped-store-block-backup.md)
-- [After a restore, an earlier release's older backup could not be replaced](bugs/backup/older-backup-refused-after-restore.md) (**partly open**)
+- [After a restore, an earlier release's older backup could not be replaced](bugs/backup/older-backup-refused-after-restore.md) (superseded)
 - [A keyed `run_many` whose first batch was skipped does not find the jobs of a deleted circuit](bugs/records/skipped-first-batch-blocks-resume.md) (**partly open**)
 - [X26: an upload on a slow link is cancelled although it makes progress](bugs/client/slow-link-upload-times-out.md)
 - [`#NA`, `-nan` and other missing values were unknown categories](bugs/records/further-missing-spellings.md)

@@ -1,4 +1,4 @@
-// `keylease cluster backup`, `verify-backup` and `restore`.
+// `keylease cluster backup`, `verify-backup`, `expire-backup` and `restore`.
 
 #include <fmt/format.h>
 
@@ -21,6 +21,8 @@ using deployment::ClusterClient;
 struct BackupOptions {
   std::string directory;
   std::string backup_directory;
+  std::string snapshot_id;
+  uint32_t kept_count = 0;
   bool accept_data_loss = false;
 };
 
@@ -29,9 +31,12 @@ CommandOutput DescribeBackup(const v1::BackupIndex& index, std::string_view acti
       "%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMillis(static_cast<int64_t>(index.start_unix_ms())),
       absl::UTCTimeZone());
   return {
-      {{"time", time}, {"object_count", index.object_count()}, {"byte_count", index.byte_count()}},
-      fmt::format("{} the state of {}: {} objects, {}\n", action, time, index.object_count(),
-                  FormatByteSize(index.byte_count()))};
+      {{"snapshot_id", index.snapshot_id()},
+       {"time", time},
+       {"object_count", index.object_count()},
+       {"byte_count", index.byte_count()}},
+      fmt::format("{} snapshot {}, the state of {}: {} objects, {}\n", action, index.snapshot_id(),
+                  time, index.object_count(), FormatByteSize(index.byte_count()))};
 }
 
 CommandResult RunBackup(const BackupOptions& options) {
@@ -43,9 +48,7 @@ CommandResult RunBackup(const BackupOptions& options) {
   for (const auto& path : deployment::ListPreservedBackups(options.backup_directory)) {
     paths.push_back(path.string());
     output.text += fmt::format(
-        "An earlier backup is preserved in {}: the cluster lacks some of its objects, and cannot "
-        "prove that it has deleted them. Remove it if the cluster has lost no data since that "
-        "backup, or once nobody needs that data.\n",
+        "An earlier release has preserved a backup in {}. Remove it once nobody needs its data.\n",
         path.string());
   }
   output.json["preserved_backups"] = paths;
@@ -54,8 +57,23 @@ CommandResult RunBackup(const BackupOptions& options) {
 
 CommandResult RunVerifyBackup(const BackupOptions& options) {
   KL_ASSIGN_OR_RETURN(const v1::BackupIndex index,
-                      deployment::VerifyBackup(options.backup_directory));
+                      deployment::VerifyBackup(options.backup_directory, options.snapshot_id));
   return DescribeBackup(index, "Verified");
+}
+
+CommandResult RunExpireBackup(const BackupOptions& options) {
+  KL_ASSIGN_OR_RETURN(const deployment::BackupExpiry expiry,
+                      deployment::ExpireBackup(options.backup_directory, options.kept_count));
+  return CommandOutput{
+      {{"removed_snapshot_ids", expiry.removed_ids}, {"kept_snapshot_ids", expiry.kept_ids}},
+      fmt::format("Removed {} of {} snapshots; the oldest is now {}\n", expiry.removed_ids.size(),
+                  expiry.removed_ids.size() + expiry.kept_ids.size(), expiry.kept_ids.front())};
+}
+
+void AddSnapshotOption(CLI::App& app, BackupOptions& options) {
+  app.add_option("--snapshot", options.snapshot_id,
+                 "A name in the backup's snapshots/; the newest by default")
+      ->check(CLI::NonNegativeNumber);
 }
 
 CommandResult RunRestore(const BackupOptions& options) {
@@ -65,7 +83,8 @@ CommandResult RunRestore(const BackupOptions& options) {
       const v1::BackupIndex index,
       deployment::RestoreCluster(*cluster, options.backup_directory, {},
                                  options.accept_data_loss ? deployment::MissingObjects::kAccept
-                                                          : deployment::MissingObjects::kRefuse));
+                                                          : deployment::MissingObjects::kRefuse,
+                                 options.snapshot_id));
   CommandOutput output = DescribeBackup(index, "Restored");
   output.text += cluster->GetDirectory().IsLocal()
                      ? "The cluster is serving.\n"
@@ -95,12 +114,20 @@ void RegisterBackupCommands(CommandRegistry& registry) {
   AddDirectoryArgument(backup.app, backup.options.directory);
   backup.app
       .add_option("--output", backup.options.backup_directory,
-                  "An empty directory, or an earlier backup to bring up to date")
+                  "An empty directory, or a backup that gets another snapshot")
       ->required();
 
   const auto verify = registry.AddCommand(
       "cluster", "verify-backup", "Check that a backup is intact and complete", RunVerifyBackup);
   verify.app.add_option("BACKUP", verify.options.backup_directory, "The backup's directory")
+      ->required();
+  AddSnapshotOption(verify.app, verify.options);
+
+  const auto expire = registry.AddCommand("cluster", "expire-backup",
+                                          "Remove a backup's older snapshots", RunExpireBackup);
+  expire.app.add_option("BACKUP", expire.options.backup_directory, "The backup's directory")
+      ->required();
+  expire.app.add_option("--keep", expire.options.kept_count, "How many snapshots to keep")
       ->required();
 
   const auto restore = registry.AddCommand(
@@ -108,6 +135,7 @@ void RegisterBackupCommands(CommandRegistry& registry) {
   AddDirectoryArgument(restore.app, restore.options.directory);
   restore.app.add_option("--input", restore.options.backup_directory, "The backup's directory")
       ->required();
+  AddSnapshotOption(restore.app, restore.options);
   restore.app.add_flag("--accept-data-loss", restore.options.accept_data_loss,
                        "Restore a backup of an earlier release that lacks objects");
 }

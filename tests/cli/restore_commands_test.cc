@@ -1,7 +1,6 @@
 // The operator's changes that a restore applies again.
 #include "build_paths.h"
 #include "deployment/backup/backup.h"
-#include "deployment/backup/backup_contents.h"
 #include "tenancy/object_names.h"
 #include "tests/cli/command_runner.h"
 #include "tests/support/test_cluster.h"
@@ -152,38 +151,36 @@ TEST_F(RestoreCommandsTest, AWrongClockDoesNotReorderBackups) {
   create_backup("older", 7200);
   create_backup("restored", 3600);
   create_backup("newer", 0);
-  ASSERT_EQ(RunShell("cp -a newer newer-copy"), 0);
   test::ThrowIfError(cluster.GetProcesses().KillAllNodes());
   std::filesystem::remove_all(GetPath("c/data"));
   RunJson("cluster restore c --input restored");
-  // The expiry deletes a range of names, which covers the blocks that only "newer" has.
-  RunJson("tenant update north --cluster c --audit-retention 1");
-  const auto newer_directory =
-      deployment::BackupDirectory::OpenForReading(GetPath("newer-copy")).value();
-  const auto newer =
-      deployment::BackupContents::Load(newer_directory, newer_directory.ReadIndex().value())
-          .value();
-  ASSERT_TRUE(test::WaitUntil([&] {
-    std::filesystem::remove_all(GetPath("probe"));
-    RunJson("cluster backup c --output probe");
-    const auto directory = deployment::BackupDirectory::OpenForReading(GetPath("probe")).value();
-    const auto probe =
-        deployment::BackupContents::Load(directory, directory.ReadIndex().value()).value();
-    bool is_covered = true;
-    test::ThrowIfError(newer.VisitObjects([&](uint32_t group, const v1::StoredObject& object) {
-      if (object.name().starts_with(kAuditRoot))
-        is_covered &= probe.IsDeleted(group, object.name());
-      return absl::OkStatus();
-    }));
-    return is_covered;
-  }));
-
   ExpectFailure("cluster backup c --output newer", "FAILED_PRECONDITION", "is newer");
   RunJson("cluster backup c --output older");
-  // As in an old copy of the cluster directory.
-  std::filesystem::remove(GetPath("c/backup-order"));
-  ExpectFailure("cluster backup c --output newer", "FAILED_PRECONDITION");
   RunJson("cluster backup c --output restored");
+}
+
+TEST_F(RestoreCommandsTest, SnapshotsAreAddedSelectedAndExpired) {
+  const test::TestCluster cluster({.worker_count = 1});
+  std::filesystem::create_directory_symlink(cluster.GetDirectory().GetPath(), GetPath("c"));
+  cluster.CreateTenant("north");
+  for (const int quota : {1, 2, 3}) {
+    RunJson(fmt::format("tenant update north --cluster c --quota {}", quota));
+    EXPECT_EQ(RunJson("cluster backup c --output b")["snapshot_id"], fmt::format("00000{}", quota));
+  }
+  EXPECT_EQ(RunJson("cluster verify-backup b")["snapshot_id"], "000003");
+  EXPECT_EQ(RunJson("cluster verify-backup b --snapshot 1")["snapshot_id"], "000001");
+  ExpectFailure("cluster expire-backup b --keep 0", "INVALID_ARGUMENT");
+  ExpectFailure("cluster expire-backup c --keep 1", "DATA_LOSS");
+  EXPECT_EQ(RunJson("cluster expire-backup b --keep 9")["removed_snapshot_ids"].size(), 0);
+  EXPECT_EQ(RunJson("cluster expire-backup b --keep 2")["removed_snapshot_ids"],
+            nlohmann::json::array({"000001"}));
+  ExpectFailure("cluster verify-backup b --snapshot 000001", "NOT_FOUND", "oldest is 000002");
+
+  test::ThrowIfError(cluster.GetProcesses().KillAllNodes());
+  std::filesystem::remove_all(GetPath("c/data"));
+  EXPECT_EQ(RunJson("cluster restore c --input b --snapshot 000002")["snapshot_id"], "000002");
+  EXPECT_EQ(cluster.GetClient().GetShard().value().tenants(0).settings().open_job_quota(), 2);
+  ExpectFailure("cluster backup c --output b", "FAILED_PRECONDITION", "is newer");
 }
 
 }  // namespace

@@ -81,8 +81,36 @@ class BackupFixture : public testing::Test {
       digest = ComputeDigest(page.SerializeAsString());
       ThrowIfError(directory.WriteContent(digest, page.SerializeAsString()));
     }
-    const std::string bytes = index.SerializeAsString();
-    ThrowIfError(WriteFileAtomically(other_backup_ / "index", bytes + ComputeDigest(bytes)));
+    ThrowIfError(directory.AddSnapshot(index).status());
+  }
+
+  static void AddSnapshot(const std::filesystem::path& path, const v1::BackupIndex& index) {
+    ThrowIfError(deployment::BackupDirectory::OpenForWriting(path)->AddSnapshot(index).status());
+  }
+
+  // Expects that the next backup to `backup_` succeeds and keeps every present file, and
+  // that the snapshot before it still restores `batch`.
+  void ExpectEarlierSnapshotRestores(const TestBatch& batch) {
+    const std::string snapshot_id = deployment::VerifyBackup(backup_).value().snapshot_id();
+    const std::set<std::filesystem::path> files = ListBackupFiles();
+    ASSERT_EQ(BackUpTo(backup_), absl::OkStatus());
+    EXPECT_TRUE(std::ranges::includes(ListBackupFiles(), files));
+    LoseAllDisks();
+    ASSERT_EQ(deployment::RestoreCluster(cluster_.GetClient(), backup_,
+                                         cluster_.GetProcesses().GetLaunchOptions(),
+                                         deployment::MissingObjects::kRefuse, snapshot_id)
+                  .status(),
+              absl::OkStatus());
+    EXPECT_EQ(tenant_.VerifyResult(batch), absl::OkStatus());
+  }
+
+  void ExpectRefusedBackup(std::string_view reason,
+                           ErrorCode code = ErrorCode::kFailedPrecondition) const {
+    const std::set<std::filesystem::path> files = ListBackupFiles();
+    const absl::Status status = BackUpTo(backup_);
+    EXPECT_THAT(status, HasCode(code));
+    EXPECT_THAT(status.message(), testing::HasSubstr(reason));
+    EXPECT_EQ(ListBackupFiles(), files);
   }
 
   TestCluster cluster_;

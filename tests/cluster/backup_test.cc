@@ -233,7 +233,7 @@ TEST_F(BackupTest, TheResultQuotaOmitsAJobThatIsDeletedInOneHomeGroup) {
       }
       digest = write_content(page.SerializeAsString());
     }
-    ThrowIfError(directory.Commit(index, directory.ListContent().value()));
+    ThrowIfError(directory.AddSnapshot(index).status());
   }
   LoseAllDisks();
   ThrowIfError(Restore());
@@ -276,6 +276,7 @@ TEST_F(BackupTest, DamageIsDetectedAndTheNextBackupRepairsIt) {
   }
   for (const fs::path& file : ListBackupFiles()) fs::resize_file(file, 1);
   ASSERT_EQ(BackUp(), absl::OkStatus());
+  ThrowIfError(deployment::ExpireBackup(backup_, 1).status());
   for (const fs::path& file : ListBackupFiles()) EXPECT_GT(fs::file_size(file), 1) << file;
   LoseAllDisks();
   ASSERT_EQ(Restore(), absl::OkStatus());

@@ -229,8 +229,7 @@ TEST_F(RestoreTest, TheUsageCountsOnlyTheRestoredJobs) {
   v1::BackupIndex index =
       deployment::BackupDirectory::OpenForReading(other_backup_).value().ReadIndex().value();
   *index.mutable_usage_snapshots() = first_index.usage_snapshots();
-  const std::string bytes = index.SerializeAsString();
-  ThrowIfError(WriteFileAtomically(other_backup_ / "index", bytes + ComputeDigest(bytes)));
+  AddSnapshot(other_backup_, index);
   LoseAllDisks();
   ThrowIfError(RestoreFrom(other_backup_));
   EXPECT_EQ(get_usage(), expected_usage);
@@ -250,8 +249,7 @@ TEST_F(RestoreTest, TheUsageCountsAJobThatWasDeletedDuringTheBackup) {
   // The content of a backup during which two jobs have finished and three were deleted.
   v1::BackupIndex index = deployment::BackUpCluster(cluster_.GetClient(), backup_).value();
   *index.mutable_usage_snapshots() = first_index.usage_snapshots();
-  const std::string bytes = index.SerializeAsString();
-  ThrowIfError(WriteFileAtomically(backup_ / "index", bytes + ComputeDigest(bytes)));
+  AddSnapshot(backup_, index);
   LoseAllDisks();
   ThrowIfError(RestoreFrom(backup_));
   EXPECT_EQ(get_usage(), expected_usage);

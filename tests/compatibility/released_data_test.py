@@ -200,6 +200,9 @@ class ReleasedBackupTest(unittest.TestCase):
         with extract_archive(get_selected_archive()) as commands:
             commands.run("cluster", "up", "cluster")
             commands.run("cluster", "backup", "cluster", "--output=backup")
+            commands.run("cluster", "verify-backup", "backup", "--snapshot=000000")
+            expiry = commands.run("cluster", "expire-backup", "backup", "--keep=1")
+            assert expiry["removed_snapshot_ids"] == ["000000"]
             commands.run("cluster", "verify-backup", "backup")
             for tenant in TENANTS:
                 commands.run("keys", "backup", f"--output={tenant}-key-backup", "--home", tenant)

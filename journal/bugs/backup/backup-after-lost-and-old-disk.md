@@ -1,5 +1,7 @@
 # After one lost and one old disk, a backup erased the only copy of results
 
+**Superseded** by [snapshots](../../decisions/backup-snapshots.md).
+
 **Found by** an independent test of the operator's tools, as a lead, and then shown on the real programs.
 
 **How it showed.** One store was down while 30 jobs ran and were backed up. A second lost its disk, and the third returned to a

@@ -1,5 +1,7 @@
 # LOSS-2: after an older backup was restored, the next backup erased a newer one
 
+**Superseded** by [snapshots](../../decisions/backup-snapshots.md).
+
 **Found by** an independent test of recovery.
 
 **How it showed.** The weekly backup was restored. The nightly backup then dropped the only copy of 5 of 5 results.

@@ -1,5 +1,7 @@
 # LOSS-1: a backup after a loss of the stores erased the good one
 
+**Superseded** by [snapshots](../../decisions/backup-snapshots.md).
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** A group lost its three disks while the metadata survived. The next backup replaced 73 objects with 2,

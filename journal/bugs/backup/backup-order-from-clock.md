@@ -1,5 +1,7 @@
 # With a wrong clock, a backup after a restore erased a newer backup
 
+**Superseded** by [snapshots](../../decisions/backup-snapshots.md).
+
 **Found by** an independent test of the operator's tools, from reading the code.
 
 **How it showed.** A backup was taken with the operator's clock an hour ahead, a job ran, and a second backup went to

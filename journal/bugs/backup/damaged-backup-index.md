@@ -1,5 +1,7 @@
 # A damaged index let a backup replace anything
 
+**Superseded** by [snapshots](../../decisions/backup-snapshots.md).
+
 **Found by** reading, in an independent test of recovery.
 
 **How it showed.** With one byte added to the index, or without the index, a rebuilt cluster replaced the backup.

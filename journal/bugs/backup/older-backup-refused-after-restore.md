@@ -1,5 +1,7 @@
 # After a restore, an earlier release's older backup could not be replaced
 
+**Superseded** by [snapshots](../../decisions/backup-snapshots.md), which also end the open case.
+
 **Found by** an independent test of recovery.
 
 **How it showed.** The backup was refused for an audit block whose events the cluster had.

@@ -17,11 +17,9 @@
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "deployment/authority/credential_changes.h"
-#include "deployment/backup/backup_markers.h"
-#include "deployment/backup/backup_order.h"
-#include "deployment/backup/backup_replacement.h"
+#include "deployment/backup/backup_contents.h"
+#include "deployment/backup/backup_lineage.h"
 #include "deployment/backup/generation_evidence.h"
-#include "deployment/backup/restore_stores.h"
 #include "deployment/store_connection.h"
 #include "runtime/blocking.h"
 #include "runtime/combinators.h"
@@ -36,6 +34,8 @@ using store::ObjectKind;
 constexpr int kMaxAttemptCount = 20;
 // Exceeds every name, because names are UTF-8.
 constexpr char kNameLimit[] = "\xff";
+// Release 0.4.0 left an object here for each backup.
+constexpr char kLegacyMarkerRoot[] = "~backups/";
 // In the cluster directory.
 constexpr char kMissingObjectFile[] = "missing-objects.txt";
 
@@ -69,7 +69,6 @@ struct Pass {
   bool (*is_selected)(ObjectKind kind);
   // Has the page digests and the counts.
   v1::BackupIndex index;
-  absl::flat_hash_set<std::string> used_digests;
   // The sum of the tombstones' hashes, which changes with the deletion of any definition.
   size_t tombstone_hash = 0;
 };
@@ -125,7 +124,6 @@ class BackupWriter {
       object.reference.set_size(refused.content().size());
       object.reference.set_digest(ComputeDigest(refused.content()));
       if (refused.content().size() > store::kMaxListedContentSize) {
-        pass.used_digests.insert(object.reference.digest());
         KL_CO_RETURN_IF_ERROR(co_await WriteContent(object.reference.digest(),
                                                     Buffer(std::string(refused.content()))));
       } else {
@@ -145,7 +143,6 @@ class BackupWriter {
 
   // Has the fields of the index that depend on the objects.
   const v1::BackupIndex& GetIndex() const { return total_.index; }
-  const absl::flat_hash_set<std::string>& GetUsedDigests() const { return total_.used_digests; }
 
  private:
   void AddPass(const Pass& pass) {
@@ -153,7 +150,6 @@ class BackupWriter {
     index.mutable_page_digests()->MergeFrom(pass.index.page_digests());
     index.set_object_count(index.object_count() + pass.index.object_count());
     index.set_byte_count(index.byte_count() + pass.index.byte_count());
-    total_.used_digests.insert(pass.used_digests.begin(), pass.used_digests.end());
   }
 
   Task<absl::StatusOr<Pass>> RunPass(NameRanges ranges, bool (*is_selected)(ObjectKind)) {
@@ -212,7 +208,6 @@ class BackupWriter {
     Buffer bytes(page.SerializeAsString());
     std::string digest = ComputeDigest(bytes.GetView());
     pass.index.add_page_digests(digest);
-    pass.used_digests.insert(digest);
     return WriteContent(std::move(digest), std::move(bytes));
   }
 
@@ -228,14 +223,13 @@ class BackupWriter {
       // A record or an audit block is replaced by a greater name, which the page may lack.
       if (is_deleted && pass.is_selected == IsDefinition)
         next_name = std::min(next_name, reference.name());
-      // The page needs this tombstone as proof of the deletion.
+      // A restore must know that the object was deleted.
       if (is_deleted && pass.is_selected != IsDefinition) {
         v1::NameRange& tombstone = *page.add_tombstones();
         tombstone.set_begin(reference.name());
         tombstone.set_end(store::GetNameSuccessor(reference.name()));
       }
       if (!status.ok()) co_return is_deleted ? absl::OkStatus() : status;
-      pass.used_digests.insert(reference.digest());
     }
     AddObject(std::move(object), page, pass);
     co_return absl::OkStatus();
@@ -304,16 +298,6 @@ absl::Status CheckSameLocations(const v1::GetShardResponse& first,
         fmt::format("tenant {} moved between shards during the backup", tenant.name()));
   }
   return absl::OkStatus();
-}
-
-// Refuses before anything is copied. CheckNothingIsLost handles a missing or corrupt index.
-absl::Status CheckReplaceable(const BackupDirectory& directory, const ClusterDirectory& cluster,
-                              const v1::BackupIndex& index) {
-  const absl::StatusOr<v1::BackupIndex> previous = directory.ReadIndex();
-  if (HasErrorCode(previous.status(), ErrorCode::kDataLoss)) return absl::OkStatus();
-  KL_RETURN_IF_ERROR(previous.status());
-  KL_RETURN_IF_ERROR(CheckSameStores(cluster, *previous));
-  return CheckSameCluster(*previous, index);
 }
 
 absl::Status CheckIsComplete(const BackupContents& backup, const ClusterDirectory& cluster) {
@@ -413,7 +397,6 @@ absl::Status CheckSameStores(const ClusterDirectory& directory, const v1::Backup
 absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
                                               const std::filesystem::path& output_directory) {
   KL_RETURN_IF_ERROR(cluster.GetDirectory().CheckNoUnfinishedRestore());
-  const std::string predecessor_id = ReadLatestBackupId(cluster.GetDirectory());
   v1::BackupIndex index;
   index.set_format_version(kBackupVersion);
   index.set_start_unix_ms(absl::ToUnixMillis(absl::Now()));
@@ -429,6 +412,9 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
   KL_RETURN_IF_ERROR(CheckNoTenantIsRestoring(shard));
   AddUsageSnapshots(first_shard, shard, index);
   *index.mutable_groups() = shard.record().store_groups();
+  index.mutable_position()->set_restore_epoch(index.groups(0).restore_epoch());
+  index.mutable_position()->set_term_epoch(shard.epoch());
+  index.mutable_position()->set_shard_time_ms(shard.record().shard_time_ms());
   for (const v1::TenantRecord& tenant : shard.inactive_tenants())
     index.add_tenant_ids(tenant.name());
   NameRanges jobs;
@@ -441,14 +427,14 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
   const NameRange records = GetPrefixRange(std::string(kRecordCopyRoot));
   const NameRange audit_log = GetPrefixRange(std::string(kAuditRoot));
   NameRanges others = {records, audit_log, GetPrefixRange(std::string(kInputRoot)),
-                       GetPrefixRange(std::string(store::kBackupMarkerRoot))};
+                       GetPrefixRange(kLegacyMarkerRoot)};
   others.insert(others.end(), jobs.begin(), jobs.end());
   others.insert(others.end(), results.begin(), results.end());
 
   KL_ASSIGN_OR_RETURN(const auto directory, BackupDirectory::OpenForWriting(output_directory));
-  const std::string context = "cannot replace " + QuoteText(output_directory.string());
   KL_RETURN_IF_ERROR(
-      AddContext(CheckReplaceable(directory, cluster.GetDirectory(), index), context));
+      AddContext(CheckDescendsFromSnapshots(cluster, directory, index),
+                 "cannot add a snapshot to " + QuoteText(output_directory.string())));
   KL_ASSIGN_OR_RETURN(const auto previous_digests, directory.ListContent());
   KL_ASSIGN_OR_RETURN(const auto connection,
                       StoreConnection::Open(cluster.GetDirectory().GetOperatorTlsFiles(),
@@ -472,29 +458,15 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
   KL_RETURN_IF_ERROR(CheckSameLocations(first_shard, last_shard));
 
   index.MergeFrom(writer.GetIndex());
-  KL_RETURN_IF_ERROR(AddMarkersToIndex(*connection, index));
   KL_ASSIGN_OR_RETURN(const auto backup, BackupContents::Load(directory, index));
-  const absl::StatusOr<BackupReplacement> replacement =
-      CheckNothingIsLost(cluster.GetDirectory(), directory, backup, writer.GetUsedDigests());
-  absl::Status status = AddContext(replacement.status(), context);
-  if (status.ok()) status = CheckTenantsWereReported(backup, last_shard);
+  absl::Status status = CheckTenantsWereReported(backup, last_shard);
   if (status.ok()) status = CheckIsComplete(backup, cluster.GetDirectory());
-  if (status.ok()) {
-    status = WriteMarkers(*connection, {index.groups().begin(), index.groups().end()}, backup,
-                          MarkerSelection::kOwn);
-  }
-  if (status.ok() && !replacement->preserved_digests.empty()) {
-    status = AddContext(directory.PreserveBackup(replacement->preserved_digests),
-                        "cannot preserve the previous backup");
-  }
   if (!status.ok()) {
     // Otherwise each refused backup would enlarge the directory.
     directory.RemoveContentExcept(previous_digests).IgnoreError();
     return status;
   }
-  // A full or read-only cluster directory must not prevent a backup.
-  RecordBackup(cluster.GetDirectory(), GetBackupId(index), predecessor_id).IgnoreError();
-  KL_RETURN_IF_ERROR(directory.Commit(index, writer.GetUsedDigests()));
+  KL_ASSIGN_OR_RETURN(*index.mutable_snapshot_id(), directory.AddSnapshot(index));
   return index;
 }
 

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
+#include <vector>
 
 #include "deployment/cluster_client.h"
 #include "deployment/topology/node_launcher.h"
@@ -20,17 +22,29 @@ std::string FindMissedSuccessor(const store::ScanResult& scan);
 // address.
 absl::Status CheckSameStores(const ClusterDirectory& directory, const v1::BackupIndex& index);
 
-// Copies a running cluster to `output_directory`, and replaces the backup that is there. Objects
-// that it already has are not transferred again. Fails with FAILED_PRECONDITION if that would drop
-// an object that the cluster has not deleted, and with DATA_LOSS if the stores lack an object that
-// a record refers to. The previous backup is then unchanged. If a loss can be neither proven nor
-// ruled out, it succeeds and preserves the previous backup (see ListPreservedBackups).
+// Adds a snapshot of a running cluster to `output_directory`, and removes nothing. Objects that it
+// already has are not transferred again. Fails with FAILED_PRECONDITION if the cluster does not
+// descend from the newest snapshot there, and with DATA_LOSS if the stores lack an object that a
+// record refers to.
 absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
                                               const std::filesystem::path& output_directory);
 
-// Fails with DATA_LOSS if a file of the backup is missing or corrupt, or if the backup lacks an
-// object that one of its records refers to.
-absl::StatusOr<v1::BackupIndex> VerifyBackup(const std::filesystem::path& backup_directory);
+struct BackupExpiry {
+  // Oldest first.
+  std::vector<std::string> removed_ids;
+  std::vector<std::string> kept_ids;
+};
+
+// Removes all but the newest `kept_count` snapshots, and then the content that no snapshot has.
+// Fails with DATA_LOSS, and removes nothing, if a file of the newest snapshot or a page of another
+// kept one is missing or corrupt. It may be repeated after an interruption.
+absl::StatusOr<BackupExpiry> ExpireBackup(const std::filesystem::path& backup_directory,
+                                          size_t kept_count);
+
+// Fails with DATA_LOSS if a file of the snapshot is missing or corrupt, or if it lacks an object
+// that one of its records refers to. Here and below, an empty `snapshot_id` selects the newest.
+absl::StatusOr<v1::BackupIndex> VerifyBackup(const std::filesystem::path& backup_directory,
+                                             const std::string& snapshot_id = {});
 
 // Earlier releases saved a backup even if it lacked objects that its records refer to.
 enum class MissingObjects { kRefuse, kAccept };
@@ -39,6 +53,7 @@ enum class MissingObjects { kRefuse, kAccept };
 // cluster must be stopped, and serves afterwards. Any other must run all nodes but its gateways.
 absl::StatusOr<v1::BackupIndex> RestoreCluster(
     const ClusterClient& cluster, const std::filesystem::path& input_directory,
-    const LaunchOptions& launch, MissingObjects missing_objects = MissingObjects::kRefuse);
+    const LaunchOptions& launch, MissingObjects missing_objects = MissingObjects::kRefuse,
+    const std::string& snapshot_id = {});
 
 }  // namespace keylease::deployment

@@ -6,9 +6,11 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <optional>
 #include <set>
 
 #include "absl/strings/escaping.h"
+#include "absl/strings/numbers.h"
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
@@ -18,12 +20,18 @@
 namespace keylease::deployment {
 namespace {
 
-constexpr char kIndexFile[] = "index";
+constexpr char kSnapshotDirectory[] = "snapshots";
 constexpr char kContentDirectory[] = "content";
-constexpr char kNewFile[] = ".new";
+constexpr char kLegacyIndexFile[] = "index";
+constexpr char kLegacySnapshotId[] = "000000";
 constexpr char kPreservedPrefix[] = "preserved-";
-constexpr char kStagingDirectory[] = ".preserving";
-constexpr size_t kPreservedIdBytes = 8;
+
+std::string FormatSnapshotId(uint32_t number) { return fmt::format("{:06}", number); }
+
+std::optional<uint32_t> ParseSnapshotId(std::string_view text) {
+  uint32_t number = 0;
+  return absl::SimpleAtoi(std::string(text), &number) ? std::optional(number) : std::nullopt;
+}
 
 absl::Status MakeDamageError(const std::filesystem::path& path, std::string_view problem) {
   return MakeError(ErrorCode::kDataLoss,
@@ -39,18 +47,8 @@ absl::StatusOr<std::string> ReadBackupFile(const std::filesystem::path& path) {
 bool IsBackupEntry(const std::filesystem::directory_entry& entry) {
   const std::string name = entry.path().filename();
   // A file system's root has lost+found, and AtomicFile may leave a hidden file.
-  return name == kIndexFile || name == kContentDirectory || name == "lost+found" ||
-         name.starts_with('.') || name.starts_with(kPreservedPrefix);
-}
-
-// Does nothing if `source` is missing or `target` exists.
-absl::Status LinkOrCopyFile(const std::filesystem::path& source,
-                            const std::filesystem::path& target) {
-  if (link(source.c_str(), target.c_str()) == 0 || errno == EEXIST) return absl::OkStatus();
-  const absl::StatusOr<std::string> bytes = ReadFile(source);
-  if (HasErrorCode(bytes.status(), ErrorCode::kNotFound)) return absl::OkStatus();
-  KL_RETURN_IF_ERROR(bytes.status());
-  return WriteFileAtomically(target, *bytes, kPrivateFileMode);
+  return name == kSnapshotDirectory || name == kContentDirectory || name == kLegacyIndexFile ||
+         name == "lost+found" || name.starts_with('.') || name.starts_with(kPreservedPrefix);
 }
 
 }  // namespace
@@ -60,8 +58,9 @@ absl::StatusOr<BackupDirectory> BackupDirectory::Lock(const std::filesystem::pat
   FileDescriptor lock(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!lock.IsOpen()) return MakeFileError("open", path, errno);
   if (flock(lock.Get(), operation | LOCK_NB) != 0) {
-    return MakeError(ErrorCode::kUnavailable,
-                     fmt::format("another backup or restore uses {}", QuoteText(path.string())));
+    return MakeError(
+        ErrorCode::kUnavailable,
+        fmt::format("another backup, restore or expiry uses {}", QuoteText(path.string())));
   }
   return BackupDirectory(path, std::move(lock));
 }
@@ -76,20 +75,12 @@ absl::StatusOr<BackupDirectory> BackupDirectory::OpenForWriting(const std::files
                                  "directory",
                                  QuoteText(path.string())));
   }
-  std::filesystem::remove_all(path / kStagingDirectory, error);
-  if (error) return MakeFileError("remove", path / kStagingDirectory, error.value());
   KL_RETURN_IF_ERROR(CreateDirectories(path / kContentDirectory, S_IRWXU));
-  if (!std::filesystem::exists(path / kIndexFile, error) &&
-      std::filesystem::is_empty(path / kContentDirectory, error)) {
-    KL_RETURN_IF_ERROR(WriteFileAtomically(path / kNewFile, "", kPrivateFileMode));
-  }
   return directory;
 }
 
-bool BackupDirectory::IsNew() const {
-  std::error_code error;
-  return std::filesystem::exists(path_ / kNewFile, error) &&
-         !std::filesystem::exists(path_ / kIndexFile, error) && !error;
+absl::StatusOr<BackupDirectory> BackupDirectory::OpenForExpiry(const std::filesystem::path& path) {
+  return Lock(path, LOCK_EX);
 }
 
 absl::StatusOr<BackupDirectory> BackupDirectory::OpenForReading(const std::filesystem::path& path) {
@@ -101,11 +92,53 @@ std::filesystem::path BackupDirectory::GetContentPath(std::string_view digest) c
   return path_ / kContentDirectory / name.substr(0, 2) / name;
 }
 
-absl::StatusOr<v1::BackupIndex> BackupDirectory::ReadIndex() const {
-  KL_ASSIGN_OR_RETURN(const std::string file, ReadBackupFile(path_ / kIndexFile));
-  const std::string_view index(file.data(), file.size() - std::min(file.size(), kDigestSize));
-  if (!file.ends_with(ComputeDigest(index))) return MakeDamageError(path_ / kIndexFile, "corrupt");
-  return ParseVersioned<v1::BackupIndex, kBackupVersion>("the backup", index);
+std::filesystem::path BackupDirectory::GetSnapshotPath(const std::string& snapshot_id) const {
+  std::error_code ignored;
+  if (snapshot_id == kLegacySnapshotId && exists(path_ / kLegacyIndexFile, ignored)) {
+    return path_ / kLegacyIndexFile;
+  }
+  return path_ / kSnapshotDirectory / snapshot_id;
+}
+
+absl::StatusOr<std::vector<std::string>> BackupDirectory::ListSnapshots() const {
+  std::set<uint32_t> numbers;
+  std::error_code error;
+  if (exists(path_ / kLegacyIndexFile, error)) numbers.insert(0);
+  if (error) return MakeFileError("find", path_ / kLegacyIndexFile, error.value());
+  for (std::filesystem::directory_iterator entry(path_ / kSnapshotDirectory, error), end;
+       !error && entry != end; entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    const std::optional<uint32_t> number = ParseSnapshotId(name);
+    if (number && FormatSnapshotId(*number) == name) numbers.insert(*number);
+  }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    return MakeFileError("list", path_ / kSnapshotDirectory, error.value());
+  }
+  std::vector<std::string> ids;
+  std::ranges::transform(numbers, std::back_inserter(ids), FormatSnapshotId);
+  return ids;
+}
+
+absl::StatusOr<v1::BackupIndex> BackupDirectory::ReadIndex(const std::string& snapshot_id) const {
+  KL_ASSIGN_OR_RETURN(const std::vector<std::string> ids, ListSnapshots());
+  if (ids.empty()) return MakeDamageError(path_ / kSnapshotDirectory, "missing or empty");
+  const auto id = snapshot_id.empty()
+                      ? ids.end() - 1
+                      : std::ranges::find(ids, ParseSnapshotId(snapshot_id), ParseSnapshotId);
+  if (id == ids.end()) {
+    return MakeError(
+        ErrorCode::kNotFound,
+        fmt::format("{} has no snapshot {}; its oldest is {}, and its newest {}",
+                    QuoteText(path_.string()), QuoteText(snapshot_id), ids.front(), ids.back()));
+  }
+  const std::filesystem::path path = GetSnapshotPath(*id);
+  KL_ASSIGN_OR_RETURN(const std::string file, ReadBackupFile(path));
+  const std::string_view bytes(file.data(), file.size() - std::min(file.size(), kDigestSize));
+  if (!file.ends_with(ComputeDigest(bytes))) return MakeDamageError(path, "corrupt");
+  KL_ASSIGN_OR_RETURN(auto index,
+                      ParseVersioned<v1::BackupIndex, kBackupVersion>("the backup", bytes));
+  index.set_snapshot_id(*id);
+  return index;
 }
 
 absl::StatusOr<v1::BackupPage> BackupDirectory::ReadPage(std::string_view digest) const {
@@ -129,40 +162,30 @@ absl::Status BackupDirectory::WriteContent(std::string_view digest,
   return WriteFileAtomically(path, content, kPrivateFileMode);
 }
 
-absl::Status BackupDirectory::Commit(const v1::BackupIndex& index,
-                                     const absl::flat_hash_set<std::string>& used_digests) const {
+absl::StatusOr<std::string> BackupDirectory::AddSnapshot(v1::BackupIndex index) const {
+  KL_ASSIGN_OR_RETURN(const std::vector<std::string> ids, ListSnapshots());
+  std::string id =
+      FormatSnapshotId(1 + (ids.empty() ? 0 : ParseSnapshotId(ids.back()).value_or(0)));
+  // An earlier release, which would remove the other snapshots' content, refuses this entry.
+  KL_RETURN_IF_ERROR(CreateDirectories(path_ / kSnapshotDirectory, S_IRWXU));
+  std::error_code error;
+  std::filesystem::rename(path_ / kLegacyIndexFile, path_ / kSnapshotDirectory / kLegacySnapshotId,
+                          error);
+  if (error && error != std::errc::no_such_file_or_directory) {
+    return MakeFileError("rename", path_ / kLegacyIndexFile, error.value());
+  }
+  index.clear_snapshot_id();
   const std::string bytes = index.SerializeAsString();
   KL_RETURN_IF_ERROR(
-      WriteFileAtomically(path_ / kIndexFile, bytes + ComputeDigest(bytes), kPrivateFileMode));
-  std::error_code error;
-  std::filesystem::remove(path_ / kNewFile, error);
-  if (error) return MakeFileError("remove", path_ / kNewFile, error.value());
-  return RemoveContentExcept(used_digests);
+      WriteFileAtomically(GetSnapshotPath(id), bytes + ComputeDigest(bytes), kPrivateFileMode));
+  KL_RETURN_IF_ERROR(SyncDirectory(path_));
+  return id;
 }
 
-absl::Status BackupDirectory::PreserveBackup(
-    const absl::flat_hash_set<std::string>& digests) const {
-  KL_ASSIGN_OR_RETURN(const std::string index, ReadFile(path_ / kIndexFile));
-  const std::filesystem::path destination =
-      path_ / (kPreservedPrefix + EncodeHex(ComputeDigest(index).substr(0, kPreservedIdBytes)));
-  std::error_code error;
-  // It exists if a backup was interrupted between this call and Commit.
-  const std::filesystem::path target =
-      std::filesystem::exists(destination, error) ? destination : path_ / kStagingDirectory;
-  KL_RETURN_IF_ERROR(CreateDirectories(target / kContentDirectory, S_IRWXU));
-  std::set<std::filesystem::path> parents;
-  for (const std::string& digest : digests) {
-    const std::filesystem::path source = GetContentPath(digest);
-    const std::filesystem::path parent =
-        target / kContentDirectory / source.parent_path().filename();
-    if (parents.insert(parent).second) KL_RETURN_IF_ERROR(CreateDirectories(parent, S_IRWXU));
-    KL_RETURN_IF_ERROR(LinkOrCopyFile(source, parent / source.filename()));
-  }
-  for (const std::filesystem::path& parent : parents) KL_RETURN_IF_ERROR(SyncDirectory(parent));
-  KL_RETURN_IF_ERROR(WriteFileAtomically(target / kIndexFile, index, kPrivateFileMode));
-  std::filesystem::rename(target, destination, error);
-  if (error) return MakeFileError("rename", target, error.value());
-  return SyncDirectory(path_);
+absl::Status BackupDirectory::RemoveSnapshot(const std::string& snapshot_id) const {
+  const std::filesystem::path path = GetSnapshotPath(snapshot_id);
+  if (unlink(path.c_str()) != 0) return MakeFileError("remove", path, errno);
+  return SyncDirectory(path.parent_path());
 }
 
 absl::StatusOr<absl::flat_hash_set<std::string>> BackupDirectory::ListContent() const {

@@ -14,25 +14,27 @@
 namespace keylease::deployment {
 
 // Layout:
-//   index              a BackupIndex, followed by its SHA-256
-//   content/AB/AB...   pages and large objects, each named by its SHA-256
-//   .new               an empty file that exists until the first index does
-//   preserved-ID/      an earlier backup with this layout, which only the operator removes
-//   .preserving/       such a backup until it is complete
+//   snapshots/NNNNNN   a BackupIndex, followed by its SHA-256. The greatest number is the newest
+//   content/AB/AB...   the snapshots' pages and large objects, each named by its SHA-256
+//   index              snapshot 000000 of a backup that an earlier release wrote, until one is
+//   added preserved-ID/      a further backup that such a release kept, which only the operator
+//   removes
 //
-// A new backup adds content and then replaces the index, so an interrupted one leaves the previous
-// backup intact. The directory is locked while this object exists. Thread-safe; all methods block.
+// A backup adds content and then a snapshot, and only an expiry removes either. The directory is
+// locked while this object exists. Thread-safe; all methods block.
 class BackupDirectory {
  public:
   // `path` must be absent, empty or a backup directory.
   static absl::StatusOr<BackupDirectory> OpenForWriting(const std::filesystem::path& path);
   static absl::StatusOr<BackupDirectory> OpenForReading(const std::filesystem::path& path);
+  static absl::StatusOr<BackupDirectory> OpenForExpiry(const std::filesystem::path& path);
 
-  // Whether the directory has never had an index, as opposed to having lost it.
-  bool IsNew() const;
+  // Oldest first.
+  absl::StatusOr<std::vector<std::string>> ListSnapshots() const;
 
-  // These three fail with DATA_LOSS for a missing or corrupt file.
-  absl::StatusOr<v1::BackupIndex> ReadIndex() const;
+  // These three fail with DATA_LOSS for a missing or corrupt file. An empty `snapshot_id` selects
+  // the newest, and an unknown one gives NOT_FOUND.
+  absl::StatusOr<v1::BackupIndex> ReadIndex(const std::string& snapshot_id = {}) const;
   absl::StatusOr<v1::BackupPage> ReadPage(std::string_view digest) const;
   absl::StatusOr<std::string> ReadContent(std::string_view digest) const;
 
@@ -41,24 +43,22 @@ class BackupDirectory {
 
   absl::Status RemoveContentExcept(const absl::flat_hash_set<std::string>& kept_digests) const;
   absl::Status WriteContent(std::string_view digest, std::string_view content) const;
-  // Replaces the index, and removes the content whose digest is not in `used_digests`.
-  absl::Status Commit(const v1::BackupIndex& index,
-                      const absl::flat_hash_set<std::string>& used_digests) const;
-  // Makes the current index and the content in `digests` a backup of their own, in a subdirectory.
-  // It uses hard links where the file system has them, omits missing files, and may be repeated.
-  absl::Status PreserveBackup(const absl::flat_hash_set<std::string>& digests) const;
+  // Stores `index` as the newest snapshot, and returns its identifier.
+  absl::StatusOr<std::string> AddSnapshot(v1::BackupIndex index) const;
+  absl::Status RemoveSnapshot(const std::string& snapshot_id) const;
 
  private:
   BackupDirectory(std::filesystem::path path, FileDescriptor lock)
       : path_(std::move(path)), lock_(std::move(lock)) {}
   static absl::StatusOr<BackupDirectory> Lock(const std::filesystem::path& path, int operation);
   std::filesystem::path GetContentPath(std::string_view digest) const;
+  std::filesystem::path GetSnapshotPath(const std::string& snapshot_id) const;
 
   std::filesystem::path path_;
   FileDescriptor lock_;
 };
 
-// Returns the subdirectories of `backup_directory` that PreserveBackup has completed, sorted.
+// Returns the subdirectories of `backup_directory` that an earlier release has preserved, sorted.
 std::vector<std::filesystem::path> ListPreservedBackups(
     const std::filesystem::path& backup_directory);
 

@@ -25,8 +25,13 @@ absl::Status MakeRefusal(std::string_view reason) {
 }
 
 absl::StatusOr<BackupContents> LoadVerifiedBackup(const BackupDirectory& directory,
+                                                  const std::string& snapshot_id,
                                                   MissingObjects missing_objects) {
-  KL_ASSIGN_OR_RETURN(v1::BackupIndex index, directory.ReadIndex());
+  KL_ASSIGN_OR_RETURN(v1::BackupIndex index, directory.ReadIndex(snapshot_id));
+  // The cluster directory may be lost with the revocations and deletions that followed the snapshot.
+  if (const auto newest = directory.ReadIndex(); newest.ok() && newest->has_ledger()) {
+    ledger::MergeLedger(newest->ledger(), *index.mutable_ledger());
+  }
   KL_ASSIGN_OR_RETURN(BackupContents backup, BackupContents::Load(directory, std::move(index)));
   KL_RETURN_IF_ERROR(backup.VisitPages([&](const v1::BackupPage& page) {
     for (const v1::StoredObject& object : page.objects()) {
@@ -207,19 +212,23 @@ absl::Status StartLocalNodes(const LocalCluster& cluster, const v1::BackupIndex&
 
 }  // namespace
 
-absl::StatusOr<v1::BackupIndex> VerifyBackup(const std::filesystem::path& backup_directory) {
+absl::StatusOr<v1::BackupIndex> VerifyBackup(const std::filesystem::path& backup_directory,
+                                             const std::string& snapshot_id) {
   KL_ASSIGN_OR_RETURN(const auto directory, BackupDirectory::OpenForReading(backup_directory));
-  KL_ASSIGN_OR_RETURN(const auto backup, LoadVerifiedBackup(directory, MissingObjects::kRefuse));
+  KL_ASSIGN_OR_RETURN(const auto backup,
+                      LoadVerifiedBackup(directory, snapshot_id, MissingObjects::kRefuse));
   return backup.GetIndex();
 }
 
 absl::StatusOr<v1::BackupIndex> RestoreCluster(const ClusterClient& cluster,
                                                const std::filesystem::path& input_directory,
                                                const LaunchOptions& launch,
-                                               MissingObjects missing_objects) {
+                                               MissingObjects missing_objects,
+                                               const std::string& snapshot_id) {
   KL_RETURN_IF_ERROR(CheckStopped(cluster));
   KL_ASSIGN_OR_RETURN(const auto directory, BackupDirectory::OpenForReading(input_directory));
-  KL_ASSIGN_OR_RETURN(const auto backup, LoadVerifiedBackup(directory, missing_objects));
+  KL_ASSIGN_OR_RETURN(const auto backup,
+                      LoadVerifiedBackup(directory, snapshot_id, missing_objects));
   const v1::BackupIndex& index = backup.GetIndex();
   KL_RETURN_IF_ERROR(CheckSameStores(cluster.GetDirectory(), index));
   KL_RETURN_IF_ERROR(RestoreNodeRevocations(cluster.GetDirectory(), index));

@@ -13,7 +13,6 @@
 #include "base/status.h"
 #include "deployment/authority/directory_ledger.h"
 #include "deployment/authority/tenant_facts.h"
-#include "deployment/backup/backup_markers.h"
 #include "deployment/backup/generation_evidence.h"
 #include "deployment/store_connection.h"
 #include "runtime/blocking.h"
@@ -59,6 +58,7 @@ v1::RestoreRecord MakeRestoreRecord(const BackupContents& backup, GenerationEvid
   record.set_format_version(kRestoreRecordVersion);
   record.set_backup_id(GetBackupId(backup.GetIndex()));
   record.set_backup_start_unix_ms(backup.GetIndex().start_unix_ms());
+  *record.mutable_backup_position() = backup.GetIndex().position();
   record.set_start_unix_ms(GetUnixMilliseconds());
   for (const auto& [name, restore] : backup.GetRestores()) {
     record.set_start_unix_ms(std::max(record.start_unix_ms(), restore.start_unix_ms() + 1));
@@ -217,8 +217,7 @@ absl::Status CheckNoOtherData(const StoreConnection& connection, uint32_t group,
         RunOnLoop(connection.GetRuntime(),
                   connection.GetStores().Scan(group, begin, end, store::kMaxListLimit)));
     for (const auto& [reference, content] : page.objects) {
-      // An interrupted WriteMarkers or RestoreFingerprints may have written it.
-      if (store::IsBackupMarker(reference.name())) continue;
+      // An interrupted RestoreFingerprints may have written it.
       const std::string tenant_id(GetTenantOfObject(reference.name()));
       if (reference.name().starts_with(GetFingerprintPrefix(tenant_id))) continue;
       const auto changed = changed_objects.find(reference.name());
@@ -228,8 +227,6 @@ absl::Status CheckNoOtherData(const StoreConnection& connection, uint32_t group,
       if (!is_expected) return MakeNotEmptyError(group, QuoteText(reference.name()));
     }
     for (const auto& [deleted_begin, deleted_end] : page.tombstones) {
-      // A restarted store deletes the unused names of markers.
-      if (store::IsBackupMarker(deleted_begin)) continue;
       if (backup.IsRangeDeleted(group, deleted_begin, deleted_end)) continue;
       return MakeNotEmptyError(group, "the tombstone of " + QuoteText(deleted_begin));
     }
@@ -333,12 +330,11 @@ std::string GetBackupId(const v1::BackupIndex& index) {
   return EncodeHex(ComputeDigest(SerializeDeterministically(index)));
 }
 
-absl::StatusOr<std::optional<v1::RestoreRecord>> FindRestoreRecord(const ClusterClient& cluster,
-                                                                   const v1::BackupIndex& index) {
+absl::StatusOr<std::map<std::string, v1::RestoreRecord>> ListRestoreRecords(
+    const ClusterClient& cluster, const std::vector<v1::StoreGroup>& groups) {
   KL_ASSIGN_OR_RETURN(const auto connection,
-                      StoreConnection::Open(cluster.GetDirectory().GetOperatorTlsFiles(),
-                                            cluster.GetConfiguredStoreGroups()));
-  const std::string backup_id = GetBackupId(index);
+                      StoreConnection::Open(cluster.GetDirectory().GetOperatorTlsFiles(), groups));
+  std::map<std::string, v1::RestoreRecord> records;
   for (store::ListRequest request{.prefix = std::string(kRestoreRoot)};;) {
     KL_ASSIGN_OR_RETURN(const std::vector<store::Object> objects,
                         RunOnLoop(connection->GetRuntime(),
@@ -349,11 +345,22 @@ absl::StatusOr<std::optional<v1::RestoreRecord>> FindRestoreRecord(const Cluster
           RunOnLoop(connection->GetRuntime(), connection->GetStores().Get(object.reference)));
       KL_ASSIGN_OR_RETURN(auto record, ParseVersioned<v1::RestoreRecord, kRestoreRecordVersion>(
                                            "restore record", bytes.GetView()));
-      if (record.backup_id() == backup_id) return record;
+      records[object.reference.name()] = std::move(record);
     }
-    if (objects.size() < request.limit) return std::nullopt;
+    if (objects.size() < request.limit) return records;
     request.start_after = objects.back().reference.name();
   }
+}
+
+absl::StatusOr<std::optional<v1::RestoreRecord>> FindRestoreRecord(const ClusterClient& cluster,
+                                                                   const v1::BackupIndex& index) {
+  KL_ASSIGN_OR_RETURN(const auto records,
+                      ListRestoreRecords(cluster, cluster.GetConfiguredStoreGroups()));
+  const std::string backup_id = GetBackupId(index);
+  for (const auto& [name, record] : records) {
+    if (record.backup_id() == backup_id) return record;
+  }
+  return std::nullopt;
 }
 
 absl::StatusOr<v1::RestoreRecord> RefillStores(const ClusterClient& cluster,
@@ -391,7 +398,6 @@ absl::StatusOr<v1::RestoreRecord> RefillStores(const ClusterClient& cluster,
   }
   KL_RETURN_IF_ERROR(
       RestoreFingerprints(cluster.GetDirectory(), *connection, backup, restore, evidence, groups));
-  KL_RETURN_IF_ERROR(WriteMarkers(*connection, groups, backup, MarkerSelection::kOwnAndEarlier));
   return restore;
 }
 

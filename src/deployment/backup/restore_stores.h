@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -11,6 +12,10 @@
 namespace keylease::deployment {
 
 std::string GetBackupId(const v1::BackupIndex& index);
+
+// Returns the restores that the data in `groups` has been through, by object name and so in order.
+absl::StatusOr<std::map<std::string, v1::RestoreRecord>> ListRestoreRecords(
+    const ClusterClient& cluster, const std::vector<v1::StoreGroup>& groups);
 
 // Returns the record that a restore of this backup has written to the stores, if there is one.
 absl::StatusOr<std::optional<v1::RestoreRecord>> FindRestoreRecord(const ClusterClient& cluster,

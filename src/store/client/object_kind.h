@@ -28,11 +28,4 @@ inline bool IsPayload(ObjectKind kind) {
 // Whether such objects may be in any group. All others have groups in which readers look.
 inline bool IsRelocatable(ObjectKind kind) { return IsPayload(kind) || kind == ObjectKind::kKey; }
 
-// Starts the name of each backup's marker (deployment/backup/backup_markers.h). It follows all
-// other names, so a repair reaches the markers last.
-inline constexpr std::string_view kBackupMarkerRoot = "~backups/";
-
-// A store may have a marker only together with the objects that its source had before it.
-inline bool IsBackupMarker(std::string_view name) { return name.starts_with(kBackupMarkerRoot); }
-
 }  // namespace keylease::store

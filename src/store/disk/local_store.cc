@@ -55,8 +55,6 @@ absl::Status SalvageIndex(const DataDirectory& directory, uint64_t incarnation) 
     std::optional<IndexBatch> batch(std::in_place, *index);
     size_t row_count = 0;
     const auto add_row = [&](Table table, std::string_view key, std::string_view value) {
-      // The rows that preceded a marker may be lost.
-      if (table == Table::kObjects && IsBackupMarker(key)) return absl::OkStatus();
       // A failure of the new index also fails its commit.
       if (table == Table::kTombstones) {
         batch->DeleteRange(MakeRange(std::string(value), std::string(key))).IgnoreError();
@@ -244,9 +242,6 @@ void LocalStore::AppendContents(std::span<Change> changes, std::vector<absl::Sta
   for (size_t index = 0; index < changes.size(); ++index) {
     const auto* write = std::get_if<ObjectWrite>(&changes[index]);
     if (write == nullptr || !write->content || write->location.segment) continue;
-    // A full disk must not prevent a backup. CheckFreeSpace still refuses the copy of a peer's
-    // marker.
-    if (IsBackupMarker(write->object.name()) && write->object.size() <= kMaxInlineSize) continue;
     if (!space) space = directory_.GetSpace();
     if (BypassesFreeSpace(*space, write->object)) continue;
     statuses[index] = ReserveSpace(*space, write->object);

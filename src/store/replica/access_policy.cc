@@ -32,7 +32,6 @@ struct Permissions {
   bool may_send_membership = false;
   bool may_read_identity = false;
   bool may_assign_identity = false;
-  bool may_write_backup_markers = false;
 };
 
 Permissions GetPermissions(Role role, bool is_forwarded) {
@@ -64,8 +63,7 @@ Permissions GetPermissions(Role role, bool is_forwarded) {
       return {.readable = kAllKinds,
               .listable = kAllKinds,
               .may_read_identity = true,
-              .may_assign_identity = true,
-              .may_write_backup_markers = true};
+              .may_assign_identity = true};
     case Role::kRestore:
       return {.listable = kAllKinds, .writable = kAllKinds, .may_delete = true};
     default:
@@ -103,7 +101,6 @@ absl::Status CheckAccess(const Identity& caller, const v1::StoreRequest& request
   switch (request.operation_case()) {
     case v1::StoreRequest::kWrite:
       for (const v1::StoreChange& change : request.write().changes()) {
-        if (permissions.may_write_backup_markers && IsBackupMarker(change.put().name())) continue;
         KL_RETURN_IF_ERROR(
             change.has_put()
                 ? require_kind(permissions.writable, "write", change.put().name())

@@ -4,8 +4,6 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
-#include "store/client/object_kind.h"
-#include "store/replica/marker_invalidation.h"
 #include "tenancy/object_names.h"
 
 namespace keylease::store {
@@ -19,7 +17,6 @@ constexpr uint64_t kMinCopyCostBytes = uint64_t{32} << 10;
 struct PageDifference {
   std::vector<Change> tombstones;
   std::vector<v1::StoredObject> objects;
-  std::vector<v1::StoredObject> backup_markers;
   // These have other content here.
   std::vector<std::string> conflicting_names;
 };
@@ -38,8 +35,7 @@ absl::StatusOr<PageDifference> ComparePage(const ObjectIndex& index, const v1::S
     if (local.entry && local.entry->digest() != object.digest()) {
       difference.conflicting_names.push_back(object.name());
     } else if (!local.entry && !local.is_deleted) {
-      (IsBackupMarker(object.name()) ? difference.backup_markers : difference.objects)
-          .push_back(object);
+      difference.objects.push_back(object);
     }
   }
   return difference;
@@ -104,10 +100,7 @@ Task<absl::Status> PeerFollower::RunRound() {
   }
   if (!context_.IsCaughtUp() && were_both_copied && copy_attempt == context_.copy_attempt) {
     KL_CO_RETURN_IF_ERROR(CheckPeerEpoch(response));
-    if (!context_.confirmed_slots.empty() && !context_.confirmed_slots.contains(GetPeerSlot())) {
-      KL_CO_RETURN_IF_ERROR(co_await DeleteUnusedMarkerNames());
-    }
-    if (copy_attempt == context_.copy_attempt) context_.confirmed_slots.insert(GetPeerSlot());
+    context_.confirmed_slots.insert(GetPeerSlot());
   }
   // A promotion waits for this, because a write may be only on one survivor and the lost store.
   if (progress_.is_caught_up && group.has_candidate() && !progress_.has_copied_in_epoch &&
@@ -130,21 +123,6 @@ Task<absl::Status> PeerFollower::RunRound() {
   progress_.is_caught_up = true;
   context_.copied_slots.insert(GetPeerSlot());
   co_return absl::OkStatus();
-}
-
-Task<absl::Status> PeerFollower::DeleteUnusedMarkerNames() {
-  // If this clock is ahead, a marker from during the catch-up precedes `start_unix_ms_`.
-  std::set<std::string> peer_names;
-  v1::StoreRequest request;
-  request.mutable_scan()->set_limit(kMaxListLimit);
-  v1::NameRange& range = *request.mutable_scan()->mutable_range();
-  range = MakeRange(std::string(kBackupMarkerRoot), GetPrefixEnd(""));
-  while (range.begin() < range.end()) {
-    KL_CO_ASSIGN_OR_RETURN(const v1::StorePage page, co_await RequestPage(request));
-    for (const v1::StoredObject& marker : page.objects()) peer_names.insert(marker.name());
-    range.set_begin(page.end());
-  }
-  co_return co_await InvalidateLostMarkers(context_.store, start_unix_ms_, std::move(peer_names));
 }
 
 absl::Status PeerFollower::CheckPeerEpoch(const v1::StoreResponse& response) const {
@@ -214,30 +192,17 @@ Task<absl::Status> PeerFollower::CompareAllNames(v1::LogPosition head) {
   v1::StoreRequest request;
   request.mutable_scan()->set_limit(kMaxListLimit);
   v1::NameRange& range = *request.mutable_scan()->mutable_range();
-  // Markers are read first and applied last, because a later one may follow an object that the scan
-  // has missed.
-  if (!comparison_) {
-    std::vector<v1::StorePage> marker_pages;
-    range = MakeRange(std::string(kBackupMarkerRoot), GetPrefixEnd(""));
-    while (range.begin() < range.end()) {
-      KL_CO_ASSIGN_OR_RETURN(v1::StorePage page, co_await RequestPage(request));
-      range.set_begin(page.end());
-      marker_pages.push_back(std::move(page));
-    }
-    comparison_ = NameComparison{.head = std::move(head), .marker_pages = std::move(marker_pages)};
-  }
+  if (!comparison_) comparison_ = NameComparison{.head = std::move(head)};
+  const std::string end = GetPrefixEnd("");
   NameComparison& comparison = *comparison_;
-  while (comparison.next_name < kBackupMarkerRoot) {
+  while (comparison.next_name < end) {
     if (!comparison.page) {
-      range = MakeRange(comparison.next_name, std::string(kBackupMarkerRoot));
+      range = MakeRange(comparison.next_name, end);
       KL_CO_ASSIGN_OR_RETURN(comparison.page, co_await RequestPage(request));
     }
     KL_CO_RETURN_IF_ERROR(co_await ApplyPage(*comparison.page));
     comparison.next_name = comparison.page->end();
     comparison.page.reset();
-  }
-  for (const v1::StorePage& page : comparison.marker_pages) {
-    KL_CO_RETURN_IF_ERROR(co_await ApplyPage(page));
   }
   KL_CO_RETURN_IF_ERROR(co_await SaveCursor(comparison.head));
   comparison_.reset();
@@ -267,7 +232,6 @@ Task<absl::Status> PeerFollower::ApplyPage(v1::StorePage page) {
   for (const std::string& name : difference.conflicting_names)
     context_.repairer.RequestRepair(name);
   KL_CO_RETURN_IF_ERROR(co_await CopyObjects(std::move(difference.objects)));
-  KL_CO_RETURN_IF_ERROR(co_await CopyObjects(std::move(difference.backup_markers)));
   ClearCatchUpError();
   co_return absl::OkStatus();
 }

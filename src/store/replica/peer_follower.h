@@ -86,7 +86,6 @@ class PeerFollower {
   struct NameComparison {
     // The peer's log head before the first page was read.
     v1::LogPosition head;
-    std::vector<v1::StorePage> marker_pages;
     // All smaller names have been applied.
     std::string next_name;
     // The page at `next_name`, once it is read. Reading it again would add later writes.
@@ -95,8 +94,6 @@ class PeerFollower {
 
   Task<void> RunRounds();
   Task<absl::Status> RunRound();
-  // The last step of a catch-up. See marker_invalidation.h.
-  Task<absl::Status> DeleteUnusedMarkerNames();
   absl::Status CheckPeerEpoch(const v1::StoreResponse& response) const;
   // Fails unless a catch-up may end at the log head of `response`.
   absl::Status CheckCatchUpSource(const v1::StoreResponse& response, bool were_both_current);
@@ -114,7 +111,6 @@ class PeerFollower {
 
   Context& context_;
   Peer& peer_;
-  const uint64_t start_unix_ms_ = context_.runtime.GetUnixMilliseconds();
   Progress progress_;
   bool is_peer_current_ = false;
   // These three are valid only for `progress_.peer_incarnation`.

@@ -3,6 +3,7 @@
 
 #include "deployment/authority/tenant_removal.h"
 #include "deployment/authority/tenants.h"
+#include "deployment/disk_identities.h"
 #include "tests/cluster/backup_fixture.h"
 
 namespace keylease::test {
@@ -331,6 +332,9 @@ TEST_F(RestoreTest, StoresWithOtherTombstonesAreRefused) {
   ThrowIfError(BackUpTo(backup_));
   LoseAllDisks();
   ThrowIfError(cluster_.GetProcesses().StartNodes(ListNodeNames(cluster_, Role::kStore)));
+  ThrowIfError(
+      deployment::AssignRestoreIdentity(cluster_.GetClient(), deployment::kDefaultStartTimeout)
+          .status());
   ThrowIfError(cluster_.GetClient().WaitUntilServing(cluster_.GetDirectory().GetNodes(Role::kStore),
                                                      deployment::kDefaultStartTimeout));
   v1::TlsFiles files;

@@ -76,6 +76,10 @@ KL_DECLARE_WRAPPER(
     SerializeCiphertext,
     "_ZN8keylease4ckks19SerializeCiphertextB5cxx11ERKNS0_7ContextERKNS0_10CiphertextE", std::string,
     const ckks::Context&, const ckks::Ciphertext&);
+KL_DECLARE_WRAPPER(ParseCiphertext,
+                   "_ZN8keylease4ckks15ParseCiphertextERKNS0_7ContextESt17basic_"
+                   "string_viewIcSt11char_traitsIcEE",
+                   absl::StatusOr<ckks::Ciphertext>, const ckks::Context&, std::string_view);
 KL_DECLARE_WRAPPER(ParsePlan,
                    "_ZN8keylease4plan9ParsePlanESt17basic_string_viewIcSt11char_traitsIcEE",
                    absl::StatusOr<v1::Plan>, std::string_view);
@@ -133,6 +137,12 @@ std::string WrapSerializeCiphertext(const ckks::Context& context, const ckks::Ci
   std::string bytes = RealSerializeCiphertext(context, value);
   if (IsFlipDue(InjectionPoint::kSerialization)) bytes[bytes.size() / 2] ^= 1;
   return bytes;
+}
+
+absl::StatusOr<ckks::Ciphertext> WrapParseCiphertext(const ckks::Context& context,
+                                                     std::string_view bytes) {
+  if (IsFlipDue(InjectionPoint::kInputParsing)) const_cast<char&>(bytes.front()) ^= 1;
+  return RealParseCiphertext(context, bytes);
 }
 
 absl::StatusOr<v1::Plan> WrapParsePlan(std::string_view bytes) {

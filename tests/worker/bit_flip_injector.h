@@ -16,6 +16,8 @@ enum class InjectionPoint {
   kChecksum,
   // In a ciphertext that was just serialized, before it gets its checksum.
   kSerialization,
+  // In the header of an input, just before the task parses it.
+  kInputParsing,
   // In a weight of a plan, just after it is parsed.
   kPlanParsing,
 };

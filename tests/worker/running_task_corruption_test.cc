@@ -137,6 +137,13 @@ TEST_P(CheckedTaskCorruptionTest, DetectsAFlipInATaskThatKeepsOrReadsValues) {
                          {tenant_.GetPlan().stages_size() / 2, -1});
 }
 
+TEST_P(CheckedTaskCorruptionTest, TellsAFlipInAnInputFromABadInput) {
+  for (const uint32_t job_count : {0U, worker::CheckCache::kMinUseCount}) {
+    earlier_job_count_ = job_count;
+    ExpectFlipsAreDetected(tenant_, InjectionPoint::kInputParsing, 4);
+  }
+}
+
 TEST_P(CheckedTaskCorruptionTest, DetectsAFlipInAMask) {
   ExpectFlipsAreDetected(TestTenant(stores_, "south", MakeMeanCircuit()), InjectionPoint::kChecksum,
                          60);

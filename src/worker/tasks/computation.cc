@@ -90,6 +90,21 @@ void Computation::StartSecondRun() {
   inputs = {};
 }
 
+// A streamed task has given up the keys of its earlier steps.
+bool Computation::HasUnconfirmedError() const {
+  return !status.ok() && !HasErrorCode(status, ErrorCode::kDataLoss) && !is_second_run &&
+         !is_cancelled && !schedule.is_streamed;
+}
+
+void Computation::RestartRun() {
+  execution = nullptr;
+  recorder = nullptr;
+  runs_twice = true;
+  status = absl::OkStatus();
+  next_step_index = 0;
+  step_keys.clear();
+}
+
 void Computation::AdvanceBuild() {
   check = builder->Advance();
   if (check) builder = nullptr;

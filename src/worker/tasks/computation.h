@@ -33,6 +33,10 @@ struct Computation {
   bool IsRunChecked() const { return (check || builder) && (is_second_run || !runs_twice); }
   // Requires IsComputed. The inputs must then be fetched again.
   void StartSecondRun();
+  // Whether a step has failed with an error that would fail the job, in the task's only run so far.
+  bool HasUnconfirmedError() const;
+  // Requires that. Prepares a first run without a check.
+  void RestartRun();
 
   // The methods below are for the queue. AdvanceBuild requires a `builder`, and ends it eventually.
   void AdvanceBuild();

@@ -183,9 +183,15 @@ Task<absl::Status> TaskRunner::ComputeWithProtection(ComputationPointer computat
   }
   computation->runs_twice = !computation->check || faults_.IsOnProbation();
   if (!computation->runs_twice) tracer.RecordSingleRun();
-  const absl::Status status =
+  absl::Status status =
       co_await (computation->runs_twice ? ComputeTwice(computation, tracer, result)
                                         : Compute(computation, tracer, result));
+  // A flipped bit can look like a bad input, but only a bad input fails again.
+  if (computation->HasUnconfirmedError()) {
+    computation->RestartRun();
+    status = co_await Compute(computation, tracer, result);
+    if (status.ok()) status = MakeCorruptionError("computation");
+  }
   // The mismatch may be in the check itself.
   if (IsCorruptionError(status) && computation->check) caches_.checks.Discard(check_id);
   if (status.ok() && computation->build && computation->check) {

@@ -36,7 +36,11 @@ constexpr int kMaxOomScoreAdjustment = 1000;
 constexpr std::chrono::seconds kRetryHint{5};
 constexpr std::chrono::milliseconds kPollInterval{20};
 // A sanitizer's shadow memory alone exceeds any limit.
-constexpr bool kIsSanitized = __has_feature(address_sanitizer) || __has_feature(thread_sanitizer);
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+constexpr bool kIsSanitized = true;
+#else
+constexpr bool kIsSanitized = false;
+#endif
 
 absl::Status MakeStartError(int error_number) {
   return MakeError(ErrorCode::kOverloaded,

@@ -69,6 +69,7 @@ TEST(CompilerProcessTest, IsKilledOnlyIfItUsesNoCpuTime) {
 }
 
 TEST(CompilerProcessTest, EndsAtItsMemoryLimit) {
+  // NOLINTNEXTLINE(misc-redundant-expression): without a sanitizer, both expand to 0.
   if (__has_feature(address_sanitizer) || __has_feature(thread_sanitizer)) {
     GTEST_SKIP() << "a sanitized process has no memory limit";
   }

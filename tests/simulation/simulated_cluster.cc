@@ -41,7 +41,7 @@ SimulatedCluster::~SimulatedCluster() {
 void SimulatedCluster::StartNode(const v1::NodeDescription& node) {
   if (simulator_.IsRunning(node.name())) return;
   const Role role = ParseRole(node.role()).value();
-  if (role == Role::kStore) return stores_.StartStore(&node - nodes_.data());
+  if (role == Role::kStore) return stores_.StartStore(std::distance(std::as_const(nodes_).data(), &node));
   const auto run = role == Role::kGateway       ? &SimulatedCluster::RunGateway
                    : role == Role::kCoordinator ? &SimulatedCluster::RunCoordinator
                                                 : &SimulatedCluster::RunWorker;
@@ -50,7 +50,7 @@ void SimulatedCluster::StartNode(const v1::NodeDescription& node) {
 
 void SimulatedCluster::CrashNode(const v1::NodeDescription& node, Simulator::Crash crash) {
   if (node.role() == GetRoleName(Role::kStore))
-    return stores_.CrashStore(&node - nodes_.data(), crash);
+    return stores_.CrashStore(std::distance(std::as_const(nodes_).data(), &node), crash);
   peak_key_bytes_ = GetPeakKeyBytes();
   simulator_.CrashNode(node.name(), crash);
 }

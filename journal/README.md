@@ -85,6 +85,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 ## Coordinator and metadata
 
 - [single-writer](decisions/single-writer.md): one ordered stream of writes per cell
+- [cluster-version](decisions/cluster-version.md): one version for rolling upgrades and migrations
 - [metadata-session](decisions/metadata-session.md): election without leases or watches
 - [metadata-log](decisions/metadata-log.md): one log segment per etcd transaction
 - [leader-handover](decisions/leader-handover.md): replacing a leader that is cut off
@@ -275,6 +276,10 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 
 ### Found later
 
+- [O1: with one of two name servers down, a failover never completed](bugs/deployment/name-server-down.md)
+- [O2: a replaced host that returned evicted its replacement repeatedly](bugs/metadata/replaced-host-returns.md)
+- [O5: waiting metadata nodes advised the override that loses data](bugs/metadata/status-advises-override.md)
+- [At the start of an overload, each tenant could reserve the whole share](bugs/coordinator/reservations-exceed-shares.md)
 - [A SEAL rotation could be neither repeated nor completed with its secret](bugs/client/seal-rotation-not-repeatable.md)
 - [A backup silently lacked the results of a shard that the leader did not know](bugs/backup/backup-omits-unknown-shard.md)
 - [A backup verified without the keys of a prepared generation](bugs/backup/backup-without-prepared-keys.md)

@@ -43,6 +43,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [installed-cpp-interface](decisions/installed-cpp-interface.md): the C++ headers and library that are installed
 - [model-conversion](decisions/model-conversion.md): preprocessing, exact trees, and the cost of clinical models
 - [final-link-on-client](decisions/final-link-on-client.md): the client applies a model's last sigmoid, within the same bound
+- [splines-and-statsmodels](decisions/splines-and-statsmodels.md): spline bases on the client, and formulas
 - [scorer](decisions/scorer.md): shared jobs for single records
 - [client-throughput](decisions/client-throughput.md): 64 callers and a million patients
 - [job-stream](decisions/job-stream.md): many jobs over one stream
@@ -287,6 +288,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A circuit file with CRLF or a byte order mark was another version in Python](bugs/compiler/circuit-file-line-endings.md)
 - [A circuit publishes more than `max_published_outputs`](bugs/coordinator/published-outputs-per-ring.md)
 - [A clamp at a halfway limit was rounded without a proof](bugs/compiler/clamp-at-halfway-limit.md)
+- [A rounded sum of 40 tables of counts exceeded the work limit](bugs/compiler/rounded-sum-exceeds-work-limit.md)
 - [A converted model refused a CSV file in decomposed Unicode](bugs/records/decomposed-file-refused.md)
 - [A correct SEAL key was refused as another secret's](bugs/client/seal-correct-key-refused.md)
 - [A cut between two shards' leaders leaves a moving tenant without service](bugs/coordinator/cut-between-shards-freezes-tenant.md)

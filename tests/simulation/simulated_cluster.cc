@@ -41,7 +41,8 @@ SimulatedCluster::~SimulatedCluster() {
 void SimulatedCluster::StartNode(const v1::NodeDescription& node) {
   if (simulator_.IsRunning(node.name())) return;
   const Role role = ParseRole(node.role()).value();
-  if (role == Role::kStore) return stores_.StartStore(std::distance(std::as_const(nodes_).data(), &node));
+  if (role == Role::kStore)
+    return stores_.StartStore(std::distance(std::as_const(nodes_).data(), &node));
   const auto run = role == Role::kGateway       ? &SimulatedCluster::RunGateway
                    : role == Role::kCoordinator ? &SimulatedCluster::RunCoordinator
                                                 : &SimulatedCluster::RunWorker;

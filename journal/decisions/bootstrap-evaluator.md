@@ -126,6 +126,18 @@ The fused sums were a wrong guess. The separate additions were 4.3% of the profi
 products and NTTs, which then prefetch the addends, grew by most of that. The patch is in
 [prototypes/bootstrap-evaluator](../prototypes/bootstrap-evaluator/fused_sums.patch).
 
+Against the prototype on its own kernels, in three alternating runs each on the loaded Xeon:
+
+| CPU seconds | Prototype | Product | Ratios |
+|---|---|---|---|
+| Precise, to the sine | 2.16, 2.41, 2.25 | 1.92, 2.34, 2.21 | 0.89, 0.97, 0.98 |
+| The same for two ciphertexts | 3.08, 3.22, 3.17 | 2.85, 3.05, 3.18 | 0.93, 0.95, 1.00 |
+| With a cubic arcsine | 2.08, 2.38, 2.18, for 523 usable bits at a precision of 19.8 | 2.00, 2.51, 2.29, for 500 at 24.0 | 0.96, 1.05, 1.05 |
+
+**The target is missed.** The prototype was 8.3 times as fast as OpenFHE, so 10 times needs a ratio of 0.83 in the last row.
+The product has 8% fewer key bytes and 4 more bits there, at about the same time. Single runs took 1.6 s to 8 primes, 4.1 s
+with AVX2 and 10.6 s with the portable kernels.
+
 Not tried: one pass for all terms of a polynomial's node, which is at most 4%; dividing and decomposing in one trip through
 the coefficients, about 10% of a giant step's bytes (calculated); and the cosine in the conjugate-invariant ring, which
 would halve its NTTs.

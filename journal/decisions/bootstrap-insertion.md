@@ -59,7 +59,14 @@ Networks on the breast cancer data with 32 units per layer, at `max_error` 0.01 
 | 8 `tanh` layers, `alpha=1` | 4 bootstraps | 1.7 GB | 1.0 s |
 | 3 ReLU layers, `alpha=1` | Refused; 0.05 would fit without bootstraps | | 4.6 s |
 
-The first ran on a local cluster with a largest error of 0.0008 in 569 records. In the tests, 90 of 600 random circuits
+The first ran on a local cluster with a largest error of 0.0008 in 569 records. A job of three parts on two workers gave
+right results after one worker was killed. Each part is one ciphertext, and is what a failure repeats.
+
+A worker with 4 threads and 4 GB of workspace took 25 to 27 core-seconds per job, for two runs. One with 32 threads and 2 GB
+took 44 to 50. Its profile had three times the additions and a third of the key products' share, so it probably split the
+hoisted operations to fit its threads' scratch space; a worker tries that before it tries fewer threads.
+
+In the tests, 90 of 600 random circuits
 took a bootstrap after nearly every rescale, and none left its bound.
 
 ## What failed: ReLU networks

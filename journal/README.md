@@ -384,7 +384,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A repeated restore, and a metadata recovery, confirmed results that one store had](bugs/backup/restore-on-one-store.md)
 - [A refused write and one lost disk made every backup fail](bugs/backup/refused-write-blocks-backup.md)
 - [On full stores, one read or deletion made every backup fail](bugs/backup/full-stores-block-backup.md)
-- [A backup fails if full stores have refused more than 32 MiB](bugs/backup/backup-of-many-refused-objects.md) (**open**)
+- [A backup failed if full stores had refused more than 32 MiB](bugs/backup/backup-of-many-refused-objects.md)
 - [A metadata recovery took a refused job record for archived](bugs/coordinator/refused-record-counts-as-archived.md)
 - [A refused write on a stopped store blocked listings, backups and the spare](bugs/store/refused-write-and-stopped-store.md) (**partly open**)
 - [A store served before it had recorded the end of its refill](bugs/store/refill-recorded-late.md) (superseded)

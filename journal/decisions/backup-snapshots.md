@@ -40,7 +40,6 @@ A restore of an older snapshot also merges the ledger of the newest, so later re
   succeeds, and only the earlier snapshots have those jobs. That exceeds the assumption of one bad disk per group.
 - A return of all disks to an old copy is noticed only until the shard time has caught up.
 - An expiry reads the whole newest snapshot first, so that it never keeps only a damaged one.
-- The coordinators still return at most [32 MiB of refused records](../bugs/backup/backup-of-many-refused-objects.md) to a backup.
 
 **Tests.** `BackupSnapshotTest` and `BackupAfterOldDiskTest` have the scenarios of the proofs. Where those expected a refusal after lost disks, they
 now restore the result from the earlier snapshot. The tests of the markers went with them.

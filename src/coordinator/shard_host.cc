@@ -252,8 +252,8 @@ Task<absl::StatusOr<v1::ListTenantIdsResponse>> ShardHost::ListTenantIds(std::st
 
 Task<v1::GetShardResponse> ShardHost::DescribeTenants(const v1::GetShardRequest& request) {
   const Semaphore::Permit lock = co_await LockShared();
-  std::vector<v1::RefusedObject> refused_objects;
-  if (request.flush()) refused_objects = co_await shard_->Flush(request);
+  RefusedPage refused_page("");
+  if (request.flush()) refused_page = co_await shard_->Flush(request);
   v1::GetShardResponse frozen;
   std::set<std::string> next_shards;
   for (const auto& [name, tenant] : departed_tenants_) {
@@ -263,7 +263,7 @@ Task<v1::GetShardResponse> ShardHost::DescribeTenants(const v1::GetShardRequest&
   frozen.mutable_referenced_shards()->Add(next_shards.begin(), next_shards.end());
   v1::GetShardResponse response = co_await shard_->DescribeTenants();
   response.MergeFrom(frozen);
-  for (auto& object : refused_objects) *response.add_refused_objects() = std::move(object);
+  std::move(refused_page).MoveTo(response);
   for (const v1::TenantRecord& tenant : response.tenants()) {
     (*response.mutable_tenant_shards())[tenant.name()] = GetShardName();
   }

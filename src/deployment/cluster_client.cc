@@ -13,6 +13,7 @@
 #include "deployment/disk_identities.h"
 #include "deployment/fenced_change.h"
 #include "deployment/metadata_history.h"
+#include "deployment/refused_pages.h"
 #include "deployment/topology/node_restart.h"
 #include "deployment/topology/pid_file.h"
 #include "keylease/v1/metadata.grpc.pb.h"
@@ -399,15 +400,19 @@ absl::StatusOr<v1::GetShardResponse> ClusterClient::FlushToStores(
   request.set_flush(true);
   request.set_returns_refused_objects(returns_refused_objects);
   request.set_flush_id(GenerateNonzeroNumber());
-  absl::StatusOr<v1::GetShardResponse> response;
-  const absl::Status status = RetryUntilTimeout(kFlushTimeout, [&] {
-    response = CallCoordinator(&v1::Operator::Stub::GetShard, request);
-    return response.status();
-  });
-  if (!IsRetryable(status)) return response;
-  return AddContext(status, fmt::format("the coordinators have not written their records to the "
-                                        "stores within {} s; check `keylease cluster status`",
-                                        kFlushTimeout.count()));
+  const auto read_page =
+      [&](const v1::GetShardRequest& page_request) -> absl::StatusOr<v1::GetShardResponse> {
+    absl::StatusOr<v1::GetShardResponse> response;
+    const absl::Status status = RetryUntilTimeout(kFlushTimeout, [&] {
+      response = CallCoordinator(&v1::Operator::Stub::GetShard, page_request);
+      return response.status();
+    });
+    if (!IsRetryable(status)) return response;
+    return AddContext(status, fmt::format("the coordinators have not written their records to the "
+                                          "stores within {} s; check `keylease cluster status`",
+                                          kFlushTimeout.count()));
+  };
+  return ReadRefusedPages(std::move(request), read_page);
 }
 
 absl::StatusOr<v1::TenantRecord> ClusterClient::CreateTenant(

@@ -1,6 +1,5 @@
 // The flush that a backup requests, beside slow stores and under load.
-#include <gtest/gtest-spi.h>
-
+#include "deployment/refused_pages.h"
 #include "net/node.h"
 #include "tenancy/object_names.h"
 #include "tests/coordinator/simulated_shard.h"
@@ -42,39 +41,88 @@ TEST(FlushTest, OutlastsTheTimeoutOfItsCall) {
   }
 }
 
-Task<void> FreeSpaceAfterDelay(SimulatedShard& shard, Runtime& runtime, Duration delay) {
-  co_await runtime.Sleep(delay);
-  shard.store_state->groups[0].is_reserve_exhausted = false;
-}
-
-// Returns how long a backup's flush takes if the stores refuse `mebibyte_count` MiB of job records
-// for 10 s.
-double MeasureFlushSeconds(int mebibyte_count) {
-  SimulatedShard shard;
-  Runtime& runtime = shard.simulator.AddNode("operator", Role::kOperator);
+// Fills the stores, and returns the names of the records of `job_count` jobs with 256 KiB each.
+std::multiset<std::string> RunJobsOnFullStores(SimulatedShard& shard, int job_count) {
   shard.store_state->groups[0].is_reserve_exhausted = true;
-  for (int index = 0; index < 4 * mebibyte_count; ++index) {
+  std::multiset<std::string> names;
+  for (int index = 0; index < job_count; ++index) {
     v1::JobHeader header = shard.MakeHeader();
     // A gateway refuses this size. One such record replaces hundreds of ordinary ones.
     header.set_label_commitment(std::string(size_t{256} << 10, 'c'));
     EXPECT_EQ(shard.RunJob(header), absl::OkStatus());
+    names.insert(GetJobRecordPrefix(kTenant) + header.job_id());
   }
-  TaskGroup tasks;
-  tasks.Spawn(FreeSpaceAfterDelay(shard, runtime, seconds(10)));
-  const TimePoint start_time = runtime.GetTime();
+  return names;
+}
+
+v1::GetShardRequest MakeBackupFlush() {
   v1::GetShardRequest request;
   request.set_flush(true);
   request.set_flush_id(1);
   request.set_returns_refused_objects(true);
-  EXPECT_EQ(shard.CallOperator(&Term::GetShard, request).status(), absl::OkStatus());
-  return ToSeconds(runtime.GetTime() - start_time);
+  return request;
+}
+
+std::multiset<std::string> ListRecordNames(const v1::GetShardResponse& response) {
+  std::multiset<std::string> names;
+  for (const v1::RefusedObject& object : response.refused_objects()) {
+    if (!object.name().starts_with(kAuditRoot)) names.insert(object.name());
+  }
+  return names;
 }
 
 // See journal/bugs/backup/backup-of-many-refused-objects.md. The flush must not wait for space.
-TEST(FlushTest, KnownIssueAFlushReturnsMoreThan32MiBOfRefusedObjects) {
-  EXPECT_LT(MeasureFlushSeconds(1), 10);
-  const double duration_s = MeasureFlushSeconds(33);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration_s, 10), "duration_s");
+TEST(FlushTest, ReturnsMoreThan32MiBOfRefusedObjects) {
+  for (const uint32_t shard_count : {1, 2}) {
+    SimulatedShard shard(1, shard_count);
+    const std::multiset<std::string> names = RunJobsOnFullStores(shard, 4 * 33);
+    int page_count = 0;
+    const auto response =
+        deployment::ReadRefusedPages(MakeBackupFlush(), [&](const v1::GetShardRequest& request) {
+          ++page_count;
+          return shard.CallOperator(&Term::GetShard, request);
+        });
+    ASSERT_EQ(response.status(), absl::OkStatus());
+    EXPECT_EQ(page_count, 3);
+    EXPECT_EQ(ListRecordNames(*response), names);
+    EXPECT_GT(response->refused_objects_size(), names.size());
+  }
+}
+
+TEST(FlushTest, ARecordThatNoPageHasIsInTheStores) {
+  SimulatedShard shard;
+  const std::multiset<std::string> names = RunJobsOnFullStores(shard, 4 * 20);
+  const auto response =
+      deployment::ReadRefusedPages(MakeBackupFlush(), [&](const v1::GetShardRequest& request) {
+        if (!request.refused_start_after().empty()) {
+          shard.store_state->groups[0].is_reserve_exhausted = false;
+          shard.simulator.RunFor(seconds(10));
+        }
+        return shard.CallOperator(&Term::GetShard, request);
+      });
+  const std::multiset<std::string> returned_names = ListRecordNames(response.value());
+  EXPECT_LT(returned_names.size(), names.size());
+  for (const std::string& name : names) {
+    EXPECT_TRUE(returned_names.contains(name) || shard.CountObjects(name) == 1) << name;
+  }
+}
+
+TEST(FlushTest, ThePagesOfTwoShardsGiveEachObjectOnce) {
+  const std::vector<std::vector<std::string>> names_by_shard = {{"a", "b", "c", "g", "h"},
+                                                                {"d", "e", "f"}};
+  const auto response = deployment::ReadRefusedPages({}, [&](const v1::GetShardRequest& request) {
+    v1::GetShardResponse page;
+    for (const std::vector<std::string>& names : names_by_shard) {
+      auto name = std::ranges::upper_bound(names, request.refused_start_after());
+      for (int count = 0; count < 2 && name != names.end(); ++count) {
+        page.add_refused_objects()->set_name(*name++);
+      }
+      if (name != names.end()) page.add_refused_page_ends(*std::prev(name));
+    }
+    return absl::StatusOr<v1::GetShardResponse>(page);
+  });
+  EXPECT_EQ(ListRecordNames(response.value()),
+            (std::multiset<std::string>{"a", "b", "c", "d", "e", "f", "g", "h"}));
 }
 
 }  // namespace

@@ -85,16 +85,15 @@ Task<void> Archiver::Flush(RefusalPolicy policy) {
   }
 }
 
-std::vector<v1::RefusedObject> Archiver::ListRefusedRecords() const {
-  std::vector<v1::RefusedObject> records;
-  for (const auto& [name, job] : refused_jobs_) {
+void Archiver::AddRefusedRecords(RefusedPage& page) const {
+  for (auto entry = refused_jobs_.upper_bound(page.GetStartAfter()); entry != refused_jobs_.end();
+       ++entry) {
+    const auto& [name, job] = *entry;
     if (job->deleted()) continue;
-    v1::RefusedObject& record = records.emplace_back();
-    record.set_group(registry_.GetTenants().at(GetTenantName(*job)).home_group());
-    record.set_name(name);
-    record.set_content(SerializeArchivedJob(*job));
+    if (!page.ReserveObject()) return;
+    page.AddObject(registry_.GetTenants().at(GetTenantName(*job)).home_group(), name,
+                   SerializeArchivedJob(*job));
   }
-  return records;
 }
 
 Task<void> Archiver::RunQueue(Queue& queue) {

@@ -8,6 +8,7 @@
 #include "coordinator/shard/home_group_writer.h"
 #include "coordinator/shard/input_tracker.h"
 #include "coordinator/shard/job_table.h"
+#include "coordinator/shard/refused_page.h"
 #include "coordinator/shard/registry.h"
 #include "runtime/synchronization.h"
 
@@ -30,8 +31,8 @@ class Archiver {
 
   // Finishes once every job that has an outcome now is archived.
   Task<void> Flush(RefusalPolicy policy);
-  // Returns the records that a flush may skip.
-  std::vector<v1::RefusedObject> ListRefusedRecords() const;
+  // Adds the records that a flush may skip.
+  void AddRefusedRecords(RefusedPage& page) const;
 
   // Finishes after the next batch of archivals.
   Task<void> WaitForProgress() { return progressed_.Wait(); }

@@ -177,23 +177,35 @@ Task<void> AuditArchive::Flush(RefusalPolicy policy) {
   }
 }
 
-Task<absl::StatusOr<std::vector<v1::RefusedObject>>> AuditArchive::MakeRefusedBlocks() {
-  std::vector<v1::RefusedObject> blocks;
+Task<absl::Status> AuditArchive::AddRefusedBlocks(RefusedPage& page) {
+  struct RefusedBlock {
+    uint32_t group = 0;
+    std::vector<const AuditRecord*> events;
+  };
+  std::map<std::string, RefusedBlock> blocks_by_name;
   for (const auto& [name, tenant] : registry_.GetTenants()) {
-    const uint64_t last_sequence = GetTenant(name).refused_sequence;
-    std::string content;
-    for (const AuditRecord& event : registry_.GetAuditEvents().GetEvents(name)) {
-      if (event.sequence > last_sequence) break;
-      content += event.content;
+    const std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetEvents(name);
+    const auto end = std::ranges::upper_bound(events, GetTenant(name).refused_sequence, {},
+                                              &AuditRecord::sequence);
+    for (auto event = events.begin(); event != end;) {
+      RefusedBlock block{tenant.home_group()};
+      for (size_t size = 0; event != end && size < RefusedPage::kMaxBytes / 2; ++event) {
+        block.events.push_back(&*event);
+        size += event->content.size();
+      }
+      // The first sequence 0 gives it a name that StoreEvents never writes.
+      std::string block_name = FormatBlockName(name, block.events.back()->sequence, 0,
+                                               GetTenantTimeMs(context_, tenant));
+      if (block_name > page.GetStartAfter()) blocks_by_name[block_name] = std::move(block);
     }
-    if (content.empty()) continue;
-    v1::RefusedObject& block = blocks.emplace_back();
-    block.set_group(tenant.home_group());
-    // The first sequence 0 gives it a name that StoreEvents never writes.
-    block.set_name(FormatBlockName(name, last_sequence, 0, GetTenantTimeMs(context_, tenant)));
-    block.set_content(std::move(content));
   }
-  for (v1::RefusedObject& block : blocks) {
+  for (const auto& [name, block] : blocks_by_name) {
+    if (!page.ReserveObject()) break;
+    std::string content;
+    for (const AuditRecord* event : block.events) content += event->content;
+    page.AddObject(block.group, name, std::move(content));
+  }
+  for (v1::RefusedObject& block : page.GetObjects()) {
     KL_CO_ASSIGN_OR_RETURN(*block.mutable_content(),
                            co_await ProcessBytes(context_.runtime, block.content().size(),
                                                  [content = block.content()] {
@@ -201,7 +213,7 @@ Task<absl::StatusOr<std::vector<v1::RefusedObject>>> AuditArchive::MakeRefusedBl
                                                                                   content);
                                                  }));
   }
-  co_return blocks;
+  co_return absl::OkStatus();
 }
 
 Task<absl::Status> AuditArchive::StoreEvents(v1::TenantRecord& tenant) {

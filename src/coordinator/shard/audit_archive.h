@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "coordinator/shard/home_group_writer.h"
+#include "coordinator/shard/refused_page.h"
 #include "coordinator/shard/registry.h"
 #include "runtime/synchronization.h"
 
@@ -28,9 +29,9 @@ class AuditArchive {
 
   // Finishes once every event that exists now is in the stores.
   Task<void> Flush(RefusalPolicy policy);
-  // Returns one block for each tenant with events that a flush may skip. They may not be durable
-  // yet.
-  Task<absl::StatusOr<std::vector<v1::RefusedObject>>> MakeRefusedBlocks();
+  // Adds blocks with the events that a flush may skip to `page`, which must be empty. They may not
+  // be durable yet.
+  Task<absl::Status> AddRefusedBlocks(RefusedPage& page);
 
  private:
   struct Block {

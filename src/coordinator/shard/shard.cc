@@ -14,8 +14,6 @@ using std::chrono::milliseconds;
 
 // How long a finished flush waits for a repetition of its call.
 constexpr std::chrono::minutes kFlushRetention{1};
-// The response must fit in one message between shards.
-constexpr size_t kMaxRefusedBytes = net::kMaxHeaderSize / 2;
 
 // With `circuit_name`, the response has no other circuit. A tenant may have 1,024, whose copy would
 // dominate the cost of a request for one.
@@ -105,20 +103,19 @@ uint64_t Shard::CountRecentBytes(const std::string& tenant) {
   return byte_count;
 }
 
-Task<std::vector<v1::RefusedObject>> Shard::Flush(v1::GetShardRequest request) {
+Task<RefusedPage> Shard::Flush(v1::GetShardRequest request) {
   const auto policy =
       request.returns_refused_objects() ? RefusalPolicy::kSkip : RefusalPolicy::kWait;
   co_await WaitForFlush(request.flush_id(), policy);
-  if (policy == RefusalPolicy::kWait) co_return std::vector<v1::RefusedObject>();
-  auto objects = co_await audit_archive_.MakeRefusedBlocks();
-  if (objects.ok()) {
-    std::ranges::move(archiver_.ListRefusedRecords(), std::back_inserter(*objects));
-    size_t byte_count = 0;
-    for (const v1::RefusedObject& object : *objects) byte_count += object.ByteSizeLong();
-    if (byte_count <= kMaxRefusedBytes) co_return *std::move(objects);
+  RefusedPage page(request.refused_start_after());
+  if (policy == RefusalPolicy::kWait) co_return page;
+  // The blocks' names precede the records'.
+  if ((co_await audit_archive_.AddRefusedBlocks(page)).ok()) {
+    archiver_.AddRefusedRecords(page);
+    co_return page;
   }
   co_await WaitUntilStored(RefusalPolicy::kWait);
-  co_return std::vector<v1::RefusedObject>();
+  co_return RefusedPage("");
 }
 
 Task<void> Shard::WaitForFlush(uint64_t flush_id, RefusalPolicy policy) {

@@ -52,7 +52,7 @@ class Shard {
   // Finishes once the stores hold every job that has an outcome now, and all else but open jobs.
   // A call with the nonzero `flush_id` of an earlier one waits only for what that one has started.
   // Returns the `refused_objects` of the response.
-  Task<std::vector<v1::RefusedObject>> Flush(v1::GetShardRequest request);
+  Task<RefusedPage> Flush(v1::GetShardRequest request);
 
  private:
   using Result = absl::StatusOr<v1::TenantResponse>;

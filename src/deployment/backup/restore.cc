@@ -28,7 +28,8 @@ absl::StatusOr<BackupContents> LoadVerifiedBackup(const BackupDirectory& directo
                                                   const std::string& snapshot_id,
                                                   MissingObjects missing_objects) {
   KL_ASSIGN_OR_RETURN(v1::BackupIndex index, directory.ReadIndex(snapshot_id));
-  // The cluster directory may be lost with the revocations and deletions that followed the snapshot.
+  // The cluster directory may be lost with the revocations and deletions that followed the
+  // snapshot.
   if (const auto newest = directory.ReadIndex(); newest.ok() && newest->has_ledger()) {
     ledger::MergeLedger(newest->ledger(), *index.mutable_ledger());
   }

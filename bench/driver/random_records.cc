@@ -35,6 +35,23 @@ double DrawNearThreshold(const v1::Preprocessing::Ranking& ranking, std::mt19937
   return std::nextafter(threshold, std::numeric_limits<double>::infinity());
 }
 
+// A number that the element converts, before the constraint of its column.
+double DrawNumber(const v1::PlanInput& input, int element_index, std::mt19937_64& random) {
+  const v1::Preprocessing::Element& element = input.preprocessing().elements(element_index);
+  if (!element.ranking().thresholds().empty()) return DrawNearThreshold(element.ranking(), random);
+  if (const auto& knots = element.spline().knots(); !knots.empty()) {
+    return std::uniform_real_distribution(knots[0], knots[knots.size() - 1])(random);
+  }
+  return DrawInRange(input, element_index, random);
+}
+
+double ApplyConstraint(const v1::Preprocessing::Column& column, double value) {
+  if (!column.has_minimum()) return value;
+  return column.is_integer()
+             ? std::max(std::ceil(column.minimum()), std::floor(std::min(value, column.maximum())))
+             : std::clamp(value, column.minimum(), column.maximum());
+}
+
 // A value for the column that the element reads. The column's other elements may refuse it.
 double DrawCell(const v1::PlanInput& input, int element_index, std::mt19937_64& random) {
   if (!input.has_preprocessing()) return DrawInRange(input, element_index, random);
@@ -47,8 +64,8 @@ double DrawCell(const v1::PlanInput& input, int element_index, std::mt19937_64& 
   if (const auto& values = element.encoding().values(); !values.empty()) {
     return values[DrawIndex(values.size(), random)];
   }
-  if (!element.ranking().thresholds().empty()) return DrawNearThreshold(element.ranking(), random);
-  return DrawInRange(input, element_index, random);
+  return ApplyConstraint(input.preprocessing().columns(static_cast<int>(element.column_index())),
+                         DrawNumber(input, element_index, random));
 }
 
 }  // namespace

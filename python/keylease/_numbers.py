@@ -29,7 +29,8 @@ _COMPLEX_TYPES = (complex, np.complexfloating)
 # Subclasses may add a meaning, such as a unit or field names, so these are compared exactly.
 _ARRAY_TYPES = (np.ndarray, np.ma.MaskedArray, np.matrix, np.memmap)
 SEQUENCE_TYPES = (list, tuple, range, deque, array.array)
-_MAX_NESTING_DEPTH = 3
+# Ends the recursion for a list that contains itself. A batch of volumes has 5 axes.
+_MAX_NESTING_DEPTH = 8
 
 
 def is_instance_of(candidate: object, module_name: str, *class_names: str) -> bool:

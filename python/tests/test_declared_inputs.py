@@ -168,6 +168,15 @@ def test_an_input_without_a_shape_takes_only_flat_records():
         keylease.Circuit(json.dumps(document))
 
 
+def test_nested_lists_may_have_a_shape_of_three_axes():
+    records = np.arange(48.0).reshape(2, 2, 3, 4)
+    x = keylease.Input("x", shape=(2, 3, 4), minimum=0, maximum=50)
+    circuit = keylease.Circuit.from_outputs("c", x)
+    assert circuit.evaluate(records.tolist())["output"].tolist() == records.reshape(2, 24).tolist()
+    with pytest.raises(keylease.InvalidInputError, match="has shape"):
+        circuit.evaluate(records.transpose(0, 2, 3, 1).tolist())
+
+
 def test_an_integer_input_takes_only_the_values_of_its_type():
     samples = np.array([[0, 0], [255, 255]], np.uint8)
     circuit = keylease.convert_onnx(make_onnx_model([2], TensorProto.UINT8), "m", samples=samples)

@@ -21,7 +21,7 @@ def mark_known_issue(journal_name: str, *, strict: bool) -> pytest.MarkDecorator
 
 
 @contextlib.contextmanager
-def detect_symptom(*error_types: type[Exception], message: str = "") -> Iterator[None]:
+def detect_symptom(*error_types: type[BaseException], message: str = "") -> Iterator[None]:
     """Convert an error of `error_types` that contains `message` to `KnownIssueError`."""
     try:
         yield

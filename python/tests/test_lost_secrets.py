@@ -65,6 +65,17 @@ def test_each_secret_alone_reads_its_output_and_verifies_the_labels(client, outp
             assert list(result.to_frame().index) == ["p1", "p2", "p3"]
 
 
+def test_the_operands_of_a_link_are_no_unreadable_outputs(client):
+    client.add_target("first")
+    outputs = {"first": OUTPUTS["first"], "own": keylease.sigmoid(X) + keylease.sigmoid(2 * X)}
+    client.register_circuit(keylease.Circuit.from_outputs("risk", outputs, link="client"))
+    client.generate_keys("model-256")
+    expected = client.run("risk", PATIENTS.dropna())
+    next(client.home.glob("secrets/generation-*.key")).unlink()
+    with keylease.Client(client.home) as reader:
+        check_outputs(reader.get_job(expected.job_id).get_result(), expected, {"own"})
+
+
 def test_other_outputs_stay_readable_after_the_deletion_of_a_corrupt_target(client):
     expected = run_job(client, ["first", "own"], PATIENTS.dropna())
     client.delete_circuit("risk")

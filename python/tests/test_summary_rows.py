@@ -53,3 +53,51 @@ def test_an_unlabelled_total_enters_no_statistic_unless_the_client_allows_it(cli
     for table, expected in ((doses, 141.5), (make_tables("Total")[2], 86)):
         for result in (client.run("total", table), *client.run_many("total", [table])):
             assert result["y"] == pytest.approx(expected, abs=0.1)
+
+
+def make_cohort():
+    generator = np.random.default_rng(0)
+    return pd.DataFrame(
+        {
+            "ward": np.repeat(["North", "South", "East"], 5),
+            "dose": generator.uniform(5, 99, 15).round(1),
+            "cost": generator.uniform(50, 900, 15).round(2),
+        }
+    )
+
+
+def register_cohort_sum(client):
+    x = keylease.Input("x", columns=["dose", "cost"], minimum=0, maximum=20000)
+    client.register_circuit(
+        keylease.Circuit.from_outputs("sum", x.sum_records(), max_records=32, max_error=0.1)
+    )
+    client.generate_keys()
+
+
+def test_subtotals_in_any_order_enter_no_statistic(client):
+    register_cohort_sum(client)
+    cohort = make_cohort()
+    subtotals = cohort.groupby("ward", sort=False).sum().reset_index()
+    total = cohort.assign(ward="Trust").groupby("ward").sum().reset_index()
+    for parts in (
+        [cohort, subtotals],
+        [subtotals, cohort],
+        [cohort[:10], subtotals[1:2], cohort[10:]],
+        [cohort[:7], total, cohort[7:]],
+    ):
+        table = pd.concat(parts, ignore_index=True)
+        numbers = table[["dose", "cost"]].to_numpy()
+        for records in (table, table.sample(frac=1, random_state=1), numbers, np.float32(numbers)):
+            with pytest.raises(keylease.InvalidInputError, match="may be a summary"):
+                client.encrypt("sum", records)
+    expected = cohort[["dose", "cost"]].sum()
+    np.testing.assert_allclose(client.run("sum", cohort).values[0], expected, rtol=0, atol=0.1)
+
+
+def test_records_that_add_up_by_chance_enter_a_statistic(client):
+    register_cohort_sum(client)
+    assert client.run("sum", np.zeros((5, 2))).values[0, 0] == pytest.approx(0, abs=0.1)
+    # Row index 3 has the sums of the rows above it, and so of its ward.
+    doses = np.array([25, 25, 50, 100, 12.5, 33.3, 75])
+    table = {"ward": list("AAAABBB"), "dose": doses, "cost": 2 * doses}
+    assert client.run("sum", table).values[0, 0] == pytest.approx(doses.sum(), abs=0.1)

@@ -110,6 +110,13 @@ TEST_F(CommandTest, BenchReplayVerifiesCircuitsWithPreprocessingOrResolution) {
           "preprocessing": [{"column": "age", "thresholds": [40, 65, 80]},
                             {"column": "weight", "thresholds": [1, 1.5, 2], "missing": 1}])"},
       {"stepped", R"("length": 2, "min": [0.3, -5], "max": [2.2, 5], "resolution": [0.5, 1])"},
+      {"spline", R"("length": 1, "min": 0, "max": 3, "columns": ["age"], "preprocessing": [
+          {"column": "age", "knots": [18, 94], "polynomials": [[9, 0], [0, 0.02], [9, 0]]}])"},
+      {"constrained", R"("length": 2, "min": 0, "max": 2, "columns": ["age", "dose"],
+          "preprocessing": [{"column": "age", "thresholds": [40.5, 65.5]},
+                            {"column": "dose", "thresholds": [1, 2]}],
+          "column_constraints": [{"column": "age", "min": 0, "max": 120, "integer": true},
+                                 {"column": "dose", "min": 5, "max": 9}])"},
       {"encoded", R"("length": 4, "min": 0, "max": [1, 1, 9, 4], "columns": ["id", "sex", "dose"],
           "preprocessing": [{"column": "sex", "categories": ["F", "M"], "codes": [1, 0]},
                             {"column": "sex", "categories": ["F", "M"], "codes": [0, 1]},

@@ -63,6 +63,13 @@ TEST(QueryOutputTest, SkipsTheRulesAndFootersOfEachClient) {
            // Oracle and Db2
            "SQL> select sex from t;\n\nSEX\n------\nF\nX\n\n2 rows selected.\n\nSQL> spool off\n",
            "\nSEX\n---\nF  \nX  \n\n  2 record(s) selected.\n\n",
+           "SEX\nF\nX\n\nPL/SQL procedure successfully completed.\n",
+           "SEX\nF\nX\n\n2行が選択されました。\n",
+           // The count follows a word.
+           "sex\nF\nX\nCOPY 2\n",
+           "sex\nF\nX\nTotal rows: 2 of 2\n",
+           "sex\nF\nX\nFetched 2 row(s) in 0.11s\n",
+           "sex\nF\nX\n(затронуто строк: 2)\n",
            // Saved again by a spreadsheet.
            "sex,age\n---,---\nF,61\nX,48\n,\n(2 rows affected),\n",
        }) {

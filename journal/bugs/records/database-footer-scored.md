@@ -42,3 +42,9 @@ The samples of mysql, sqlcmd, Oracle and Db2 in the test are from memory.
 is an invalid record. Oracle's header on each page is still refused as a second header.
 
 **Tests.** The first four of `tests/cli/query_output_test.cc`, and `TextColumnTest.ADatabaseClientsRuleAndFooterAreNoUnknownCategories`, fail without the fix.
+
+## Further footers
+
+A tester tried 29 more exports, from memory. Ten lines were still scored as an extra last patient, mostly because their count follows a word: `COPY 2`,
+`Total rows: 2`, `Fetched 2 row(s)`, and psql's and sqlcmd's in Russian. Nine are now footers, and `SkipsTheRulesAndFootersOfEachClient` fails without that.
+A bare `2 rows` stays a possible category. The list is finite: another client's footer is scored, and appears in `unknown_category_counts`.

@@ -25,3 +25,9 @@ A column without preprocessing or resolution takes the same random numbers as be
 
 `CommandTest.BenchReplayVerifiesCircuitsWithPreprocessingOrResolution` replays a ranking, a resolution, and a one-hot encoding beside an unused column and a
 column with two ranges. With the programs of b65e0cf8, the first was reported wrong and the others aborted.
+
+## Splines and constraints
+
+A tester found that the driver still aborted on a model with `bs(age, df=5)`. It drew the age from the range of a basis function, 0 to 1. So a later
+rule did need a line in the driver. It aborted as well if no threshold of a column met its constraint, as 40.5 does not for integers. It now draws a spline's
+column between its knots, and moves every number into its column's constraint. The test has both cases, which fail without that.

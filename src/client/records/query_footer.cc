@@ -16,7 +16,13 @@ constexpr std::string_view kStatusPrefixes[] = {
     "Time: ", "Elapsed: ", "Run Time: ", "Completion time: ", "Time taken: ",
     // mysql, Oracle, Sybase, unixODBC, Teradata and Spark.
     "Empty set", "no rows selected", "SQL> ", "(return status = ", "SQLRowCount returns ",
-    "*** Query completed", "*** Total elapsed time", "only showing top "};
+    "*** Query completed", "*** Total elapsed time", "only showing top ",
+    // Oracle, mysql and pgAdmin.
+    "PL/SQL procedure ", "Query OK", "Query complete ", "Successfully run. "};
+
+// Each precedes a row count: psql's command tags, pgAdmin, Impala, and psql and sqlcmd in Russian.
+constexpr std::string_view kCountPrefixes[] = {
+    "SELECT ", "COPY ", "Total rows: ", "Rows: ", "Fetched ", "(строк: ", "(затронуто строк: "};
 
 // In the languages of psql, sqlcmd and Oracle.
 constexpr std::string_view kRowWords[] = {
@@ -34,12 +40,22 @@ bool IsRowCount(std::string_view line) {
   return words.size() >= (has_bracket ? 2 : 3) && std::ranges::count(kRowWords, words[1]) > 0;
 }
 
+bool HasPrefixedCount(std::string_view line) {
+  return std::ranges::any_of(kCountPrefixes, [line](std::string_view prefix) {
+    return line.size() > prefix.size() && line.starts_with(prefix) &&
+           absl::ascii_isdigit(line[prefix.size()]);
+  });
+}
+
 }  // namespace
 
 bool IsQueryFooter(std::string_view line) {
   const auto is_prefix = [line](std::string_view prefix) { return line.starts_with(prefix); };
+  // Oracle in Japanese, which has no spaces.
+  if (line.ends_with("行が選択されました。")) return true;
   return line.find(' ') != std::string_view::npos &&
-         (IsRowCount(line) || std::ranges::any_of(kStatusPrefixes, is_prefix));
+         (IsRowCount(line) || HasPrefixedCount(line) ||
+          std::ranges::any_of(kStatusPrefixes, is_prefix));
 }
 
 }  // namespace keylease::client

@@ -207,7 +207,9 @@ absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const Result
                         FindValue(part, output, header, chunk_count * blocks.size()));
     const absl::StatusOr<const SlotCipher*> cipher = SelectCipher(keys, output, *value);
     if (!cipher.ok()) {
-      rows.unreadable_outputs[output.name()] = std::string(cipher.status().message());
+      if (!output.is_link_operand()) {
+        rows.unreadable_outputs[output.name()] = std::string(cipher.status().message());
+      }
       first_key_error.Update(AddContext(cipher.status(), "output " + QuoteText(output.name())));
       block_index += blocks.size();
       first_column_index += output.minimum_size();

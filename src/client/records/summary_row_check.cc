@@ -177,6 +177,7 @@ SummaryRowCheck::SummaryRowCheck(const SummaryLayout& layout)
       partitions_{Partitions(values_.size(), false), Partitions(values_.size(), true)},
       later_rows_(values_.size()),
       all_rows_(values_.size()),
+      subtotal_check_(layout.text_indexes),
       mean_row_check_(values_.size()) {}
 
 absl::Status SummaryRowCheck::AddRecord(const TableRow& row, std::span<const double> values) {
@@ -199,6 +200,7 @@ absl::Status SummaryRowCheck::AddRecord(const TableRow& row, std::span<const dou
   if (is_marked) KL_RETURN_IF_ERROR(CheckMarkedSums(row));
   UpdateMarkers(row, is_marked);
   UpdatePartitions(row.number);
+  subtotal_check_.AddRow(row.number, row.cells, values_);
   UpdateMeans(row);
   return absl::OkStatus();
 }
@@ -449,6 +451,9 @@ absl::Status SummaryRowCheck::Finish() const {
       return MakeSummaryError(layout_, partitions.sums_above.first_sum_row,
                               "the sums of rows below it");
     }
+  }
+  if (const auto row_number = subtotal_check_.FindSubtotal()) {
+    return MakeSummaryError(layout_, *row_number, "the sums of other rows");
   }
   const auto [row_number, evidence] = mean_row_check_.Finish();
   return row_number == 0 ? absl::OkStatus() : MakeSummaryError(layout_, row_number, evidence);

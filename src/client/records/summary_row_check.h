@@ -17,6 +17,7 @@
 
 #include "absl/status/status.h"
 #include "client/records/mean_row_check.h"
+#include "client/records/subtotal_check.h"
 
 namespace keylease::client {
 
@@ -106,7 +107,7 @@ class RowGroup {
 // - it is marked (see Marker), and it is among the last rows or aggregates the rows above it;
 // - it starts each group of rows with a summary label (see LeadingLabel);
 // - whatever its labels, the whole table consists of groups of rows and their exact sums;
-// - whatever its labels, MeanRowCheck finds it.
+// - whatever its labels, SubtotalCheck or MeanRowCheck finds it.
 class SummaryRowCheck {
  public:
   // `layout` must outlive the check.
@@ -223,6 +224,8 @@ class SummaryRowCheck {
   RowGroup all_rows_;
   // The current row, if it is a grand total.
   std::optional<uint64_t> grand_total_row_;
+
+  SubtotalCheck subtotal_check_;
 
   MeanRowCheck mean_row_check_;
   // The first columns of numbers that the circuit does not read.

@@ -1,0 +1,174 @@
+#include "client/records/subtotal_check.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace keylease::client {
+namespace {
+
+// These limit the memory.
+constexpr size_t kMaxStoredRowCount = 1024;
+constexpr size_t kMaxGroupCount = 4096;
+constexpr size_t kMaxKeyBytes = 128;
+constexpr size_t kMaxMatchCount = 4096;
+
+constexpr uint64_t kMinAddendCount = 3;
+// Relative to a sum. It covers float32.
+constexpr double kTolerance = 3e-7;
+// Finer digits may be errors of float32, so they are no evidence.
+constexpr double kMinUnit = 0.001;
+// Multiples of kMinUnit up to this fit int64_t.
+constexpr double kMaxMagnitude = 1e15;
+// Matches that chance explains with at most this probability refuse a table.
+constexpr double kMaxChanceProbability = 0.002;
+// A skewed distribution's greatest density is about twice its probability of a collision, and twice
+// that leaves a margin.
+constexpr double kCollisionFactor = 4;
+
+}  // namespace
+
+void SubtotalCheck::Group::Add(const Row& row) {
+  if (++row_count == 1 || row.size > largest_row.size) largest_row = row;
+  sums.size += row.size;
+  for (size_t index = 0; index < kMaxColumnCount; ++index) {
+    if (row.values[index] == 0) continue;
+    sums.values[index] += row.values[index];
+    const double magnitude = std::min(std::abs(row.values[index]), kMaxMagnitude);
+    divisors[index] = std::gcd(divisors[index], std::llround(magnitude / kMinUnit));
+  }
+}
+
+void SubtotalCheck::Evidence::Compare(const Group& group, const Row& summary,
+                                      uint64_t summary_row_count) {
+  if (group.row_count < summary_row_count + kMinAddendCount) return;
+  const uint64_t addend_count = group.row_count - summary_row_count;
+  // A smaller summary had no chance to match.
+  if (3 * summary.size < group.sums.size) return;
+  ++comparison_count;
+  const double spread =
+      selects_addends ? 1
+                      : static_cast<double>(addend_count) / static_cast<double>(summary_row_count);
+  double probability = 1 / spread;
+  for (size_t index = 0; index < kMaxColumnCount; ++index) {
+    const double sum = std::abs(summary.values[index]);
+    const double tolerance = kTolerance * sum;
+    if (std::abs(group.sums.values[index] - 2 * summary.values[index]) > tolerance) return;
+    // The difference could have been any multiple of the values' unit.
+    const double unit =
+        std::max(kMinUnit * static_cast<double>(group.divisors[index]), 2 * tolerance);
+    const double mean = sum / static_cast<double>(addend_count);
+    if (group.divisors[index] != 0 && unit < mean) probability *= unit / mean;
+  }
+  if (matches.size() < kMaxMatchCount) matches.push_back({probability, spread, summary.number});
+}
+
+std::optional<uint64_t> SubtotalCheck::Evidence::FindSignificantRow(
+    double collision_probability) const {
+  std::vector<Match> sorted_matches = matches;
+  // Values such as hours / 24, and columns that depend on each other, match more often than their
+  // digits suggest. They also repeat more often.
+  for (Match& match : sorted_matches) {
+    match.probability =
+        std::max(match.probability, kCollisionFactor * collision_probability / match.spread);
+  }
+  std::ranges::stable_sort(sorted_matches, {}, &Match::probability);
+  // Of n comparisons, k match with a probability of at most C(n, k) p^k.
+  double log_combination_count = 0;
+  for (size_t index = 0; index < sorted_matches.size(); ++index) {
+    const auto match_count = static_cast<double>(index + 1);
+    log_combination_count += std::log(static_cast<double>(comparison_count - index) / match_count);
+    const double probability = sorted_matches[index].probability;
+    if (log_combination_count + match_count * std::log(probability) <=
+        std::log(kMaxChanceProbability)) {
+      return sorted_matches[0].row_number;
+    }
+  }
+  return std::nullopt;
+}
+
+SubtotalCheck::SubtotalCheck(std::span<const size_t> key_indexes) {
+  adjacent_evidence_.selects_addends = true;
+  for (const size_t index : key_indexes.first(std::min(key_indexes.size(), kMaxKeyColumnCount))) {
+    key_columns_.push_back({.index = index});
+  }
+}
+
+void SubtotalCheck::AddRow(uint64_t row_number, std::span<const std::string> cells,
+                           std::span<const double> values) {
+  Row row{.number = row_number};
+  for (size_t index = 0; index < std::min(values.size(), kMaxColumnCount); ++index) {
+    row.values[index] = std::isfinite(values[index]) ? values[index] : 0;
+    row.size += row.values[index];
+  }
+  // Such a row changes no sum, and is no evidence.
+  if (std::ranges::all_of(row.values, [](double value) { return value == 0; })) return;
+  table_.Add(row);
+  for (auto& [index, groups_by_cell] : key_columns_) {
+    const std::string key = cells[index].substr(0, kMaxKeyBytes);
+    if (groups_by_cell.size() < kMaxGroupCount || groups_by_cell.contains(key)) {
+      groups_by_cell[key].Add(row);
+    }
+  }
+  CompareWithPreviousRows(row);
+  if (first_rows_.size() < kMaxStoredRowCount) first_rows_.push_back(row);
+  if (last_rows_.size() == kMaxStoredRowCount) last_rows_.pop_back();
+  last_rows_.push_front(row);
+}
+
+void SubtotalCheck::CompareWithPreviousRows(const Row& row) {
+  size_t addend_count = 0;
+  for (double size = 0; size < row.size * (1 - kTolerance); ++addend_count) {
+    if (addend_count == last_rows_.size() || last_rows_[addend_count].size <= 0) return;
+    size += last_rows_[addend_count].size;
+  }
+  if (addend_count < kMinAddendCount) return;
+  Group group;
+  group.Add(row);
+  for (size_t index = 0; index < addend_count; ++index) group.Add(last_rows_[index]);
+  adjacent_evidence_.Compare(group, row);
+}
+
+template <typename Rows>
+void SubtotalCheck::CompareBlock(const Rows& rows, Evidence& evidence) const {
+  Group block;
+  for (const Row& row : rows) {
+    block.Add(row);
+    if (2 * block.sums.size < table_.sums.size * (1 - kTolerance)) continue;
+    block.sums.number = block.largest_row.number;
+    // Each subtotal has at least two addends on average.
+    if (3 * block.row_count <= table_.row_count) {
+      evidence.Compare(table_, block.sums, block.row_count);
+    }
+    return;
+  }
+}
+
+double SubtotalCheck::EstimateCollisionProbability() const {
+  std::map<std::array<double, kMaxColumnCount>, uint64_t> counts_by_values;
+  uint64_t pair_count = 0;
+  for (const Row& row : last_rows_) pair_count += counts_by_values[row.values]++;
+  const auto row_count = static_cast<double>(last_rows_.size());
+  return pair_count == 0 ? 0 : 2 * static_cast<double>(pair_count) / (row_count * (row_count - 1));
+}
+
+std::optional<uint64_t> SubtotalCheck::FindSubtotal() const {
+  std::vector<Evidence> evidence_by_kind = {adjacent_evidence_};
+  evidence_by_kind.emplace_back().Compare(table_, table_.largest_row);
+  CompareBlock(first_rows_, evidence_by_kind.emplace_back());
+  CompareBlock(last_rows_, evidence_by_kind.emplace_back());
+  for (const KeyColumn& column : key_columns_) {
+    Evidence& evidence = evidence_by_kind.emplace_back();
+    for (const auto& [cell, group] : column.groups_by_cell) {
+      evidence.Compare(group, group.largest_row);
+    }
+  }
+  const double collision_probability = EstimateCollisionProbability();
+  for (const Evidence& evidence : evidence_by_kind) {
+    if (const auto row_number = evidence.FindSignificantRow(collision_probability))
+      return row_number;
+  }
+  return std::nullopt;
+}
+
+}  // namespace keylease::client

@@ -46,6 +46,7 @@ second half.
 
 **etcd reads only serial numbers.** It accepts a coordinator's or metadata node's certificate that no copy of the ledger has, also after `revoke-node`. The derived
 blocks covered that case, so it is a loss. It needs a certificate that was issued while no coordinator ran or that a total loss has erased, and `rotate-authority` ends it.
+(For a certificate of b65e0cf8 an old directory sufficed, so [its blocks are still revoked](../bugs/authority/revocation-omits-derived-serials.md).)
 These were considered and not built:
 
 | Option | Why not |

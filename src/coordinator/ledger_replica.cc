@@ -22,7 +22,7 @@ std::filesystem::path GetLogPath(const v1::NodeConfig& config) {
   const std::filesystem::path directory = config.generation_log_directory().empty()
                                               ? config.data_directory()
                                               : config.generation_log_directory();
-  return directory / "ledger";
+  return directory / ledger::kLedgerFileName;
 }
 
 absl::StatusOr<v1::Ledger> ReadEntries(const std::filesystem::path& path) {

@@ -254,7 +254,7 @@ absl::Status ClusterDirectory::WriteNodeFiles(size_t node_index,
   // The log must outlast the removal of data/ before a restore.
   if (IsLocal() && *ParseRole(entry.role()) == Role::kCoordinator) {
     config.set_generation_log_directory(
-        (path_ / "generation-logs" / entry.name()).lexically_relative(node_directory));
+        GetGenerationLogDirectory(entry.name()).lexically_relative(node_directory));
   }
   *config.mutable_tls() = MakeNodeTlsFiles("");
   *config.mutable_settings() = topology_.settings();
@@ -298,6 +298,11 @@ std::filesystem::path ClusterDirectory::GetDataDirectory(const std::string& node
 
 std::filesystem::path ClusterDirectory::GetLogPath(const std::string& node_name) const {
   return path_ / "logs" / (node_name + ".log");
+}
+
+std::filesystem::path ClusterDirectory::GetGenerationLogDirectory(
+    const std::string& node_name) const {
+  return path_ / "generation-logs" / node_name;
 }
 
 std::filesystem::path ClusterDirectory::GetPidPath(const std::string& node_name) const {

@@ -54,6 +54,7 @@ class ClusterDirectory {
   std::filesystem::path GetDataDirectory(const std::string& node_name) const;
   std::filesystem::path GetLogPath(const std::string& node_name) const;
   std::filesystem::path GetPidPath(const std::string& node_name) const;
+  std::filesystem::path GetGenerationLogDirectory(const std::string& node_name) const;
   std::filesystem::path GetTenantDirectory(const std::string& tenant_id) const;
   Authority GetAuthority() const;
   v1::TlsFiles GetOperatorTlsFiles() const { return GetAuthority().GetOperatorTlsFiles(); }

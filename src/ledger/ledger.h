@@ -13,6 +13,9 @@
 
 namespace keylease::ledger {
 
+// In the cluster directory, and beside each generation log.
+inline constexpr char kLedgerFileName[] = "ledger";
+
 // Each returns whether `target` has changed. `cluster_id` is neither compared nor copied.
 bool MergeLedger(const v1::Ledger& source, v1::Ledger& target);
 bool MergeTenantFacts(const v1::Ledger::Tenant& source, v1::Ledger::Tenant& target);

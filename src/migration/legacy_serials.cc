@@ -61,4 +61,23 @@ bool MayBeIssuedBy(std::string_view serial, std::string_view authority_serial) {
          GetIssueUnixMilliseconds(serial) >= GetIssueUnixMilliseconds(authority_serial);
 }
 
+std::vector<std::string> ListDerivedNodeSerials(std::string_view authority_serial,
+                                                std::string_view node_name,
+                                                const std::set<uint64_t>& revoked_serials) {
+  std::vector<std::string> serials;
+  if (!IsLegacySerial(authority_serial)) return serials;
+  // An interrupted revocation has used the block that follows the first unrevoked one.
+  for (int block_index = 0, unrevoked_block_count = 0; unrevoked_block_count < 2; ++block_index) {
+    const std::string digest =
+        ComputeDigest(fmt::format("{}/{}/{}", authority_serial, node_name, block_index));
+    const size_t previous_count = serials.size();
+    for (const char digit : std::string_view("0123456789abcdef")) {
+      std::string serial = fmt::format("2{}{}", EncodeHex(digest.substr(0, 7)), digit);
+      if (!revoked_serials.contains(ParseSerial(serial))) serials.push_back(std::move(serial));
+    }
+    if (serials.size() > previous_count) ++unrevoked_block_count;
+  }
+  return serials;
+}
+
 }  // namespace keylease::migration

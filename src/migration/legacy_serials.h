@@ -6,8 +6,11 @@
 
 #include <google/protobuf/repeated_ptr_field.h>
 
+#include <cstdint>
+#include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace keylease::migration {
 
@@ -20,5 +23,11 @@ bool IsLegacySerialRevoked(std::string_view serial,
 
 // False if the legacy `serial` is older than the authority whose own is `authority_serial`.
 bool MayBeIssuedBy(std::string_view serial, std::string_view authority_serial);
+
+// Release 0.4.0 derived a node's serial numbers in blocks of 16, and began the next block at each
+// revocation. Returns those that it may have issued and that `revoked_serials` lacks.
+std::vector<std::string> ListDerivedNodeSerials(std::string_view authority_serial,
+                                                std::string_view node_name,
+                                                const std::set<uint64_t>& revoked_serials);
 
 }  // namespace keylease::migration

@@ -1,4 +1,6 @@
 // The revocation of nodes, with old copies of the cluster directory and after total losses.
+#include <gtest/gtest-spi.h>
+
 #include "deployment/authority/node_certificates.h"
 #include "net/frames/channel.h"
 #include "net/node.h"
@@ -186,6 +188,38 @@ TEST_F(NodeRevocationTest, ARevocationThatATotalLossForgetsRevivesNoCertificate)
   EXPECT_FALSE(IsAcceptedByStore("recorded.pem"));
   EXPECT_FALSE(IsAcceptedByStore("unrecorded.pem"));
   RunJson("job list --home north");
+}
+
+TEST_F(NodeRevocationTest, AnOldLocalDirectoryStartsNoNodeWithARevokedCertificate) {
+  RunJson("cluster backup c --output backup");
+  ASSERT_EQ(RunShell("mkdir old && cp -a c/authority c/ledger c/nodes old"), 0);
+  const uint64_t revoked_serial = ReadNodeSerial("gateway-0");
+  test::ThrowIfError(cluster_.GetProcesses().KillAllNodes());
+  RunJson("cluster revoke-node c gateway-0");
+  RunJson("cluster up c");
+  // The home has the revocation list.
+  RunJson("tenant create north --cluster c --home north");
+  for (const bool is_restore : {false, true}) {
+    test::ThrowIfError(cluster_.GetProcesses().KillAllNodes());
+    ASSERT_EQ(RunShell("rm -r c/authority c/ledger c/nodes && cp -a old/* c/"), 0);
+    if (is_restore) std::filesystem::remove_all(GetPath("c/data"));
+    RunJson(is_restore ? "cluster restore c --input backup" : "cluster up c");
+    ASSERT_FALSE(IsRevokedIn("north/tls", ReadNodeSerial("gateway-0"))) << is_restore;
+    ExpectAcceptedByStore("c/nodes/gateway-0/identity.pem");
+    EXPECT_FALSE(IsAcceptedByStore("old/nodes/gateway-0/identity.pem")) << is_restore;
+    EXPECT_TRUE(IsRevokedIn("c/nodes/metadata-0", revoked_serial)) << is_restore;
+  }
+}
+
+// etcd reads only the serial numbers of the list.
+TEST_F(NodeRevocationTest, KnownIssueEtcdRefusesARevokedNodesUnlistedCertificate) {
+  CopyAsRemoteDirectory("lost");
+  test::ThrowIfError(cluster_.GetProcesses().KillAllNodes());
+  RunJson("cluster renew-certificates lost");
+  RunJson("cluster revoke-node c coordinator-0");
+  const bool is_refused =
+      IsRevokedIn("c/nodes/metadata-0", ReadNodeSerial("coordinator-0", "lost"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
 }
 
 TEST_F(NodeRevocationTest, ARevocationCoversAnEarlierOfflineRenewalByAnotherCopy) {

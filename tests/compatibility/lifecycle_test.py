@@ -10,6 +10,7 @@ from lifecycle_fixture import (
     ACCEPTED_HOMES,
     CIRCUIT,
     REFUSED_HOMES,
+    REVOKED_NODE,
     generate_keys,
     list_job_options,
     read_reports,
@@ -65,14 +66,29 @@ def check_deleted_jobs(commands, job_ids):
         assert get_error_code(commands, "submit", f"east-{name}.batch", "--home=east") == "DELETED"
 
 
-def check_revoked_node(commands):
-    def run_openssl(*arguments):
-        command = ["openssl", *arguments, "-noout"]
-        return subprocess.check_output(command, cwd=commands.directory, text=True)
+def run_openssl(commands, *arguments):
+    command = ["openssl", *arguments, "-noout"]
+    return subprocess.check_output(command, cwd=commands.directory, text=True)
 
-    serial = run_openssl("x509", "-in", "revoked-node-identity.pem", "-serial").split("=")[1]
+
+def read_serial(commands, path):
+    return run_openssl(commands, "x509", "-in", path, "-serial").split("=")[1].strip()
+
+
+def check_revoked_serials(commands, serials):
     for path in (commands.directory / "cluster/nodes").iterdir():
-        assert serial in run_openssl("crl", "-in", path / "revoked.pem", "-text"), path.name
+        text = run_openssl(commands, "crl", "-in", path / "revoked.pem", "-text")
+        assert [serial for serial in serials if f"{serial}\n" not in text] == [], path.name
+
+
+def check_revoked_node(commands):
+    check_revoked_serials(commands, [read_serial(commands, "revoked-node-identity.pem")])
+
+
+def list_later_serials(commands, node_name):
+    """Returns those that the release's renewals would use, which differ in the last digit."""
+    serial = read_serial(commands, f"cluster/nodes/{node_name}/identity.pem")
+    return [serial[:-1] + digit for digit in "0123456789ABCDEF"]
 
 
 def set_clock(commands, unix_s):
@@ -125,6 +141,13 @@ class LifecycleTest(unittest.TestCase):
                 commands.run("tenant", "create", "late", "--cluster=cluster", "--home=late-again")
                 assert list_job_states(commands, "late") == {}
             check_revoked_node(commands)
+
+    def test_a_revocation_names_the_renewals_that_the_directory_lacks(self):
+        with extract_archive(get_selected_archive()) as commands:
+            for node_name in ("coordinator-0", REVOKED_NODE):
+                serials = list_later_serials(commands, node_name)
+                commands.run("cluster", "revoke-node", "cluster", node_name)
+                check_revoked_serials(commands, serials)
 
     def test_a_restore_returns_the_changes_before_the_backup(self):
         with extract_archive(get_selected_archive()) as commands:

@@ -243,6 +243,20 @@ absl::StatusOr<bool> CollectRevocations(const ClusterDirectory& directory,
   return !reports.empty();
 }
 
+absl::Status UpdateLocalNodeFiles(const ClusterDirectory& directory) {
+  v1::NodeCertificates nodes;
+  for (const v1::NodeDescription& node : directory.GetNodes(Role::kCoordinator)) {
+    // As in ExchangeLedger, a missing or unreadable copy is no error.
+    const auto copy = ledger::ReadLedgerFile(directory.GetGenerationLogDirectory(node.name()) /
+                                             ledger::kLedgerFileName);
+    if (copy.ok()) ledger::MergeNodeCertificates(SelectNodeCertificates(directory, *copy), nodes);
+  }
+  KL_RETURN_IF_ERROR(AddToLedger(directory, MakeNodeLedger(directory, std::move(nodes))).status());
+  // Local nodes read their lists from nodes/, so their status adds nothing.
+  KL_RETURN_IF_ERROR(CollectRevocations(directory, /*nodes=*/{}).status());
+  return WriteNodeRevocationLists(directory);
+}
+
 absl::StatusOr<v1::Ledger> FetchLatestLedger(const ClusterDirectory& directory) {
   return MergeAllCopies(directory,
                         FetchCredentialReports(directory, directory.GetNodes(Role::kCoordinator)));
@@ -317,6 +331,7 @@ absl::StatusOr<RevocationReport> RevokeNode(const std::filesystem::path& cluster
   const absl::StatusOr<v1::NodeDescription> node = directory.FindNode(node_name);
   if (!nodes.nodes().contains(node_name)) KL_RETURN_IF_ERROR(node.status());
   v1::NodeCertificates revocation;
+  RevokeDerivedSerials(directory, nodes, node_name, revocation);
   v1::CertificateSet& set = (*revocation.mutable_nodes())[node_name];
   set.add_revoked_serials(ledger::GenerateBulkRevocation());
   if (node.ok()) {

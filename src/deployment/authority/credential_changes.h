@@ -26,6 +26,10 @@ namespace keylease::deployment {
 absl::StatusOr<bool> CollectRevocations(const ClusterDirectory& directory,
                                         const std::vector<v1::NodeDescription>& nodes);
 
+// Writes the revocations that a local cluster's coordinators have saved to nodes/, and replaces the
+// revoked certificates there. It needs no running node.
+absl::Status UpdateLocalNodeFiles(const ClusterDirectory& directory);
+
 // Returns the union of the ledgers and revocation lists of `directory` and of the coordinators.
 // Unlike CollectRevocations, it neither writes to `directory` nor needs the authority's key.
 absl::StatusOr<v1::Ledger> FetchLatestLedger(const ClusterDirectory& directory);
@@ -59,7 +63,8 @@ struct RevocationReport {
 };
 
 // Revokes every certificate that the node has had, listed or not. If it is still in the topology,
-// its directory gets a new one. etcd and the tenants refuse only the `revoked_serials`.
+// its directory gets a new one. etcd and the tenants refuse only the `revoked_serials`, and
+// those of RevokeDerivedSerials.
 absl::StatusOr<RevocationReport> RevokeNode(const std::filesystem::path& cluster_path,
                                             const std::string& node_name,
                                             const LaunchOptions& launch = {});

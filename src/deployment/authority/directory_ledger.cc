@@ -17,7 +17,6 @@
 namespace keylease::deployment {
 namespace {
 
-constexpr char kLedgerFile[] = "ledger";
 constexpr char kLockFile[] = "ledger.lock";
 constexpr std::chrono::seconds kCallTimeout{3};
 
@@ -33,7 +32,8 @@ void RemoveAmbiguousTenants(v1::Ledger& copy) {
 }  // namespace
 
 absl::StatusOr<v1::Ledger> ReadLedger(const ClusterDirectory& directory) {
-  absl::StatusOr<v1::Ledger> stored = ledger::ReadLedgerFile(directory.GetPath() / kLedgerFile);
+  absl::StatusOr<v1::Ledger> stored =
+      ledger::ReadLedgerFile(directory.GetPath() / ledger::kLedgerFileName);
   if (HasErrorCode(stored.status(), ErrorCode::kNotFound)) {
     return migration::ConvertClusterDirectory(directory.GetPath(),
                                               directory.GetAuthority().GetFirstSerial());
@@ -47,7 +47,7 @@ absl::StatusOr<v1::Ledger> ReadLedger(const ClusterDirectory& directory) {
 
 absl::StatusOr<v1::Ledger> AddToLedger(const ClusterDirectory& directory,
                                        const v1::Ledger& source) {
-  const std::filesystem::path path = directory.GetPath() / kLedgerFile;
+  const std::filesystem::path path = directory.GetPath() / ledger::kLedgerFileName;
   KL_ASSIGN_OR_RETURN(const FileDescriptor lock, LockFile(directory.GetPath() / kLockFile));
   KL_ASSIGN_OR_RETURN(v1::Ledger merged, ReadLedger(directory));
   std::error_code ignored;

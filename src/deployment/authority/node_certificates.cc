@@ -1,5 +1,6 @@
 #include "deployment/authority/node_certificates.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "absl/strings/str_split.h"
@@ -8,6 +9,7 @@
 #include "deployment/authority/directory_ledger.h"
 #include "ledger/certificate_set.h"
 #include "ledger/ledger.h"
+#include "migration/legacy_serials.h"
 
 namespace keylease::deployment {
 
@@ -104,12 +106,31 @@ absl::Status WriteNodeRevocationLists(const ClusterDirectory& directory) {
   return absl::OkStatus();
 }
 
+void RevokeDerivedSerials(const ClusterDirectory& directory, const v1::NodeCertificates& nodes,
+                          const std::string& node_name, v1::NodeCertificates& revocation) {
+  // The node's first bulk revocation has added them.
+  if (const auto set = nodes.nodes().find(node_name);
+      set != nodes.nodes().end() &&
+      std::ranges::any_of(set->second.revoked_serials(), IsBulkRevocation)) {
+    return;
+  }
+  const std::set<uint64_t> entries = ListRevocationEntries(nodes);
+  for (const CertificateInfo& authority : directory.GetAuthority().ListTrusted()) {
+    for (const std::string& serial :
+         migration::ListDerivedNodeSerials(authority.serial, node_name, entries)) {
+      // Most were never issued, so they are not reported as the node's.
+      (*revocation.mutable_nodes())[""].add_revoked_serials(serial);
+    }
+  }
+}
+
 absl::Status ReplaceAllNodeCertificates(const ClusterDirectory& directory) {
   KL_ASSIGN_OR_RETURN(const v1::NodeCertificates nodes, AddNodeCertificates(directory, {}));
   const std::string entry = ledger::GenerateBulkRevocation();
   v1::NodeCertificates revocation;
   for (const auto& [name, set] : nodes.nodes()) {
     (*revocation.mutable_nodes())[name].add_revoked_serials(entry);
+    if (!name.empty()) RevokeDerivedSerials(directory, nodes, name, revocation);
   }
   KL_RETURN_IF_ERROR(AddNodeCertificates(directory, revocation).status());
   return WriteNodeRevocationLists(directory);

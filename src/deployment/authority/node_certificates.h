@@ -53,6 +53,11 @@ class NodeAcceptance {
 // it refuses.
 absl::Status WriteNodeRevocationLists(const ClusterDirectory& directory);
 
+// Adds to `revocation` the serial numbers that an earlier release may have given `node_name`, since
+// etcd and the tenants apply no bulk revocation. `nodes` precedes that bulk revocation.
+void RevokeDerivedSerials(const ClusterDirectory& directory, const v1::NodeCertificates& nodes,
+                          const std::string& node_name, v1::NodeCertificates& revocation);
+
 // Revokes every certificate of every node, listed or not, and writes new ones to nodes/.
 absl::Status ReplaceAllNodeCertificates(const ClusterDirectory& directory);
 

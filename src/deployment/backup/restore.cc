@@ -5,6 +5,7 @@
 #include "absl/algorithm/container.h"
 #include "base/format_version.h"
 #include "base/status.h"
+#include "deployment/authority/credential_changes.h"
 #include "deployment/authority/directory_ledger.h"
 #include "deployment/authority/node_certificates.h"
 #include "deployment/authority/tenant_facts.h"
@@ -200,6 +201,7 @@ std::vector<std::string> GetNamesWithoutGateways(const ClusterDirectory& directo
 // copy of the ledger may lack a revocation, so the nodes first get new certificates.
 absl::Status StartLocalNodes(const LocalCluster& cluster, const v1::BackupIndex& index) {
   const ClusterDirectory& directory = cluster.GetDirectory();
+  KL_RETURN_IF_ERROR(UpdateLocalNodeFiles(directory));
   KL_RETURN_IF_ERROR(cluster.StartNodes(GetNamesWithoutGateways(directory)));
   const absl::StatusOr<GenerationEvidence> evidence = ReadGenerationEvidence(directory);
   if (evidence.ok() && std::ranges::equal(evidence->log_ids, index.generation_log_ids())) {

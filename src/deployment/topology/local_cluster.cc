@@ -87,10 +87,7 @@ absl::Status ConfigureLocally(const std::filesystem::path& path,
   KL_ASSIGN_OR_RETURN(const v1::Topology topology,
                       ApplyLocalOptions(directory.GetTopology(), options));
   KL_RETURN_IF_ERROR(CheckRunningNodesUnchanged(directory, topology));
-  if (topology.nodes_size() > directory.GetTopology().nodes_size()) {
-    // Local nodes read their lists from nodes/, so their status adds nothing.
-    KL_RETURN_IF_ERROR(CollectRevocations(directory, /*nodes=*/{}).status());
-  }
+  KL_RETURN_IF_ERROR(UpdateLocalNodeFiles(directory));
   return ClusterDirectory::Configure(path, topology).status();
 }
 

@@ -85,7 +85,7 @@ once, was not tried.
 
 ## Size classes
 
-A tenant's jobs of up to 1, 8, 64 and 512 core-seconds, and its larger ones, queue separately.
+A tenant's jobs of up to 1, 8, 64 and 512 core-seconds, and its larger ones, queue separately. [O4](../bugs/worker/small-job-behind-own-backlog.md) added two smaller classes.
 
 ## Copies under load
 

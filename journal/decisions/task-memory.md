@@ -39,7 +39,7 @@ All parts of a job are ranked when it starts, so a tenant's next job ranked behi
 The first attempt ranked a job as if its tenant had no larger ones. In the simulator, that advanced virtual time by the
 overtaking work but not the ranks of the huge job, which from then on preceded new work by that amount: a one-record
 job took 1.28 s instead of 0.1. Each size class of a tenant is now a flow of its own. A tenant with a backlog in k
-classes gets k shares, at most 5; dividing its weight would need ranks that change after they are sent to workers.
+classes gets k shares, at most 5 ([now 7](../bugs/worker/small-job-behind-own-backlog.md)); dividing its weight would need ranks that change after they are sent to workers.
 
 ## Tests
 

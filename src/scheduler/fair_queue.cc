@@ -22,11 +22,16 @@ constexpr double kMinRetrySeconds = 0.1;
 constexpr double kMaxRetrySeconds = 5;
 // The backlog per unit of weight, in seconds of the whole pool, that does not lower priority.
 constexpr double kBurstAllowanceSeconds = 0.1;
+// The same limit in parts per thread. Round trips, and not arithmetic, limit the rate of very short
+// parts, so 0.1 s of their arithmetic can take seconds.
+constexpr double kBurstAllowancePartCount = 6;
+// Above this, parts queue so that one transfer of keys serves many, and their count is no backlog.
+constexpr double kScarceKeysReceivingFraction = 0.05;
 // A task yields to shorter ones that arrive within this multiple of its compute time.
 constexpr double kWorkStretch = 2;
 constexpr double kMinWeight = 1e-3;
 // The most work of a job in the first size class, and the factor from one class to the next.
-constexpr double kFirstSizeClassSeconds = 1;
+constexpr double kFirstSizeClassSeconds = 1.0 / 64;
 constexpr double kSizeClassFactor = 8;
 
 }  // namespace
@@ -119,8 +124,16 @@ void FairQueue::CloseJob(Flow& flow) {
   --open_job_count_;
 }
 
+double FairQueue::GetBurstAllowance(const Flow& flow) const {
+  if (flow.open_ranks.empty() || receiving_fraction_ > kScarceKeysReceivingFraction) {
+    return kBurstAllowanceSeconds;
+  }
+  return std::min(kBurstAllowanceSeconds,
+                  kBurstAllowancePartCount * flow.open_work_s / flow.open_ranks.size());
+}
+
 uint64_t FairQueue::AddWork(Flow& flow, double work_s, uint32_t thread_count) {
-  const double backlog_s = flow.open_work_s / flow.weight / thread_count - kBurstAllowanceSeconds;
+  const double backlog_s = flow.open_work_s / flow.weight / thread_count - GetBurstAllowance(flow);
   double rank_s = virtual_time_s_;
   if (tuning_.fair_queueing && backlog_s > 0) {
     if (backlogged_flows_.insert(&flow).second) flow.virtual_time_s = virtual_time_s_;
@@ -151,7 +164,7 @@ void FairQueue::RemoveWork(Flow& flow, uint64_t rank, double work_s, bool was_se
       earliest_s = std::min(earliest_s, *other->open_ranks.begin() / 1e9);
   }
   virtual_time_s_ = std::max(virtual_time_s_, earliest_s - kBurstAllowanceSeconds);
-  if (flow.open_work_s / flow.weight / pool_size <= kBurstAllowanceSeconds) {
+  if (flow.open_work_s / flow.weight / pool_size <= GetBurstAllowance(flow)) {
     backlogged_flows_.erase(&flow);
   }
 }

@@ -33,14 +33,16 @@ class FairQueue {
     absl::btree_multiset<uint64_t> open_ranks;
   };
 
-  // By size class: jobs of up to 1, 8, 64 and 512 core-seconds, and larger ones.
-  using TenantFlows = std::array<Flow, 5>;
+  // By size class: jobs of up to 1/64, 1/8, 1, 8, 64 and 512 core-seconds, and larger ones.
+  using TenantFlows = std::array<Flow, 7>;
 
   explicit FairQueue(const Tuning& tuning) : tuning_(tuning) {}
 
   void SetTenant(const std::string& tenant, const TenantOptions& options);
   // See Scheduler::SetOverloaded.
   void SetOverloaded(bool is_overloaded);
+  // See Pool::GetReceivingFraction.
+  void SetReceivingFraction(double fraction) { receiving_fraction_ = fraction; }
 
   // The flow of the job `header`. It lives as long as the queue.
   Flow& GetFlow(const v1::JobHeader& header, const v1::Plan& plan);
@@ -63,7 +65,11 @@ class FairQueue {
   const absl::node_hash_map<std::string, TenantFlows>& GetTenants() const { return tenants_; }
 
  private:
+  // The open work of `flow` that is not a backlog, in seconds of the pool per unit of weight.
+  double GetBurstAllowance(const Flow& flow) const;
+
   const Tuning& tuning_;
+  double receiving_fraction_ = 0;
   bool is_overloaded_ = false;
   uint64_t reserved_job_count_ = 0;
   absl::node_hash_map<std::string, TenantFlows> tenants_;

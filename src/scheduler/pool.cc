@@ -1,6 +1,7 @@
 #include "scheduler/pool.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include "absl/container/flat_hash_set.h"
@@ -206,6 +207,10 @@ void Pool::MeasureTransfers(double elapsed_s, TimePoint now) {
     if (GetMissingBytes(*load.worker, *load.working_set) > 0) receivers.insert(load.worker);
   }
   costs_.RecordTransferTime(elapsed_s * receivers.size(), now);
+  constexpr double kDecaySeconds = 2;
+  receiving_fraction_ *=
+      std::exp(-ToSeconds(now - std::exchange(measurement_time_, now)) / kDecaySeconds);
+  receiving_fraction_ += elapsed_s / kDecaySeconds * receivers.size() / workers_.size();
 }
 
 void Pool::BeginLoad(uint64_t operation_id, Worker& worker, WorkingSet& working_set,

@@ -89,8 +89,10 @@ class Pool {
   static uint64_t GetMissingBytes(const Worker& worker, const WorkingSet& working_set);
   double GetFetchSeconds(uint64_t key_bytes) const { return costs_.GetFetchSeconds(key_bytes); }
   CostEstimator& GetCosts() { return costs_; }
-  // Adds the `elapsed_s` before `now` to the estimate of transfer time.
+  // Adds the `elapsed_s` before `now` to the estimate of transfer time. Requires a worker.
   void MeasureTransfers(double elapsed_s, TimePoint now);
+  // The mean fraction of the workers that have received keys over the last few seconds.
+  double GetReceivingFraction() const { return receiving_fraction_; }
 
   // Returns an identifier for a task or a prefetch.
   uint64_t AllocateOperationId() { return next_operation_id_++; }
@@ -133,6 +135,8 @@ class Pool {
 
   const Tuning& tuning_;
   CostEstimator costs_;
+  double receiving_fraction_ = 0;
+  TimePoint measurement_time_;
   absl::flat_hash_map<std::string, std::unique_ptr<Worker>> workers_by_name_;
   std::vector<Worker*> workers_;
   absl::node_hash_map<std::string, Key> keys_;

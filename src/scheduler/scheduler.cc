@@ -200,6 +200,7 @@ class ShardScheduler final : public Scheduler {
       if (is_tick) {
         const double elapsed_s = ToSeconds(std::min<Duration>(now - tick_time_, 2 * kTickInterval));
         pool_.MeasureTransfers(elapsed_s, now);
+        fair_queue_.SetReceivingFraction(pool_.GetReceivingFraction());
         policy_->Rebalance(elapsed_s, now);
         tick_time_ = now;
       }

@@ -1,6 +1,5 @@
 // Placement, task contents and admission.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "tenancy/object_names.h"
 #include "tests/scheduler/scheduler_fixture.h"
@@ -291,7 +290,7 @@ TEST_F(SchedulerTest, DescribesThePool) {
   EXPECT_EQ(snapshot.workers(1).tenants(0).key_bytes(), GetWholeKeyBytes(3));
 }
 
-TEST_F(SchedulerTest, KnownIssueAnIdleTenantOvertakesABacklogOfVeryShortJobs) {
+TEST_F(SchedulerTest, AnIdleTenantOvertakesABacklogOfVeryShortJobs) {
   // Counts the tasks that precede the job of an idle tenant, after 12 tenants have queued 480.
   const auto count_preceding_tasks = [&](double cost_s) {
     CreateScheduler({});
@@ -309,8 +308,8 @@ TEST_F(SchedulerTest, KnownIssueAnIdleTenantOvertakesABacklogOfVeryShortJobs) {
     return std::ranges::find(completions_, "idle", &JobCompletion::tenant) - completions_.begin();
   };
   EXPECT_LT(count_preceding_tasks(0.02), 100);
-  const auto preceding_count = count_preceding_tasks(0.002);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(preceding_count, 100), "preceding_count");
+  EXPECT_LT(count_preceding_tasks(0.002), 100);
+  EXPECT_LT(count_preceding_tasks(0.0002), 100);
 }
 
 }  // namespace

@@ -169,6 +169,17 @@ TEST(SimulationTest, SmallerJobsOvertakeTheirTenantsHugeJob) {
   EXPECT_LT(result.latencies_s[3], 0.5);
 }
 
+TEST(SimulationTest, ASmallJobOvertakesItsTenantsBacklogOfLargerOnes) {
+  for (const uint32_t record_count : {10, 80, 400, 3000}) {
+    Events events(80'000 / std::max(record_count, 40U), {.record_count = record_count});
+    events.push_back({.time_s = 2, .record_count = 1});
+    const SimulationResult result =
+        Simulate(MakeTenants(1, {{.cost_s = 0.002}}), events, MakeOptions(4, 100)).value();
+    EXPECT_GT(GetMaxLatency(result), 5) << record_count;
+    EXPECT_LT(result.latencies_s.back(), 0.5) << record_count;
+  }
+}
+
 TEST(SimulationTest, AnotherTenantGetsCopiesWhileABacklogOccupiesEveryWorker) {
   const auto tenants = MakeTenants(2, {{.key_count = 4, .cost_s = 0.02}});
   constexpr size_t kBacklogJobCount = 4000;

@@ -25,4 +25,19 @@ In four other overloaded runs, the second attempt moved 4 to 43% more key bytes 
 
 **Rejected** without a prototype: a minimum cost per task, which would give a tenant with short jobs less than its share.
 
-**Test.** `SchedulerTest.KnownIssueAnIdleTenantOvertakesABacklogOfVeryShortJobs` expects the failure.
+**A third attempt** repeated the first, with six parts per thread, and failed in the same way: p99 was 1.26 to 1.73 s at 40,000 with three seeds.
+
+**Fix.** Every attempt failed only where keys are scarce. There a queue is no backlog: it lets one transfer serve many tasks. So the limit of six parts
+applies only while the workers have spent at most 5% of the last few seconds receiving keys.
+
+| Jobs a minute, seed | Figure | Unchanged | With the fix |
+|---|---|---|---|
+| 40,000, 1 and 2 | p99 | 0.27 and 0.29 s | The same |
+| 70,000, 1 | Key bytes per job; median latency | 340 kB; 0.56 s | 328 kB; 0.51 s |
+| 70,000, 2 | The same | 362 kB; 0.64 s | The same |
+
+Two signals were rejected without a prototype. Any transfer in progress would include each new copy, and any eviction is normal for a full cache.
+
+**Still open** above that 5%. The fix has run only in the scheduler's tests and the simulator.
+
+**Test.** `SchedulerTest.AnIdleTenantOvertakesABacklogOfVeryShortJobs`, for jobs of 20, 2 and 0.2 ms.

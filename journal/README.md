@@ -445,6 +445,8 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [`AsyncClient.run_many` ignored its timeout while its source waited](bugs/client/run-many-waits-for-source.md)
 - [`cluster configure` accepted IPv6 addresses, on which no node starts](bugs/deployment/ipv6-topology.md)
 - [`keys backup` and `keys verify` passed on a host that lacked the current secret](bugs/client/backup-lacks-current-secret.md)
+- [Subtotals entered a cohort's sum unless each stood beside its group](bugs/records/subtotals-in-any-order.md)
+- [Nested lists of three axes were refused, and a link's operand was reported as an output](bugs/records/nested-lists-and-link-operands.md)
 - [W6: a database client's rule or footer was scored as a patient](bugs/records/database-footer-scored.md)
 - [L3: one lost or corrupt target file made a job's other outputs unreadable](bugs/client/lost-target-hides-other-outputs.md)
 - [O3: during an outage, concurrent calls ignored the retry timeout](bugs/client/outage-ignores-retry-timeout.md)

@@ -480,6 +480,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [Restoring a newer backup joins a lost tenant and a later one of its name](bugs/backup/newer-backup-joins-two-tenants.md)
 - [L1: after a total loss, two hospitals with one name reached each other's jobs](bugs/authority/lost-tenant-reaches-successor.md)
 - [L2: a revoked certificate was trusted again](bugs/authority/revoked-certificate-revived.md)
+- [A long vector that is corrupted during encryption can give a plausible sum](bugs/client/corrupt-input-of-long-vector.md) (**open**)
 - [Leads on backups and restores](bugs/backup/leads.md)
 - [Leads on the examples and on tracing](bugs/examples/leads.md)
 - [Leads on records that were not bugs](bugs/records/leads.md)

@@ -150,7 +150,7 @@ Task<void> ShardRegistry::CompareWithStores() {
   for (Backoff backoff(runtime_, {});; co_await backoff.Wait()) {
     const absl::StatusOr<v1::ShardRecord> backup = co_await ReadShardBackup(stores_, shard_name_);
     if (!backup.ok()) continue;
-    if (!IsLaterShard(*backup, shard_)) break;
+    if (!IsLaterShard(*backup, shard_) && !PrecedesRestoreEpoch(*backup, shard_)) break;
     // The next takeover reconciles the records.
     session_.Close(MakeError(ErrorCode::kUnavailable, "etcd is older than the stores"));
     co_await WaitUntilCancelled();

@@ -165,6 +165,28 @@ class OldDiskTest(unittest.TestCase):
             commands.run("cluster", "upgrade", "cluster")
             check_stored_results(commands)
 
+    def test_metadata_from_before_the_upgrade_is_refused_beside_restored_stores(self):
+        with extract_archive(ARCHIVE_DIRECTORY / "2e55e21.tar.xz") as commands:
+            data_directory = commands.directory / "cluster/data"
+            old_directory = data_directory.rename(commands.directory / "old")
+            commands.run("cluster", "restore", "cluster", "--input=backup")
+            commands.run("cluster", "down", "cluster")
+            for path in old_directory.glob("metadata-*"):
+                shutil.rmtree(data_directory / path.name)
+                path.rename(data_directory / path.name)
+            commands.run("cluster", "up", "cluster", "--timeout=1", expect_success=False)
+            deadline = time.monotonic() + 60
+            while "from before an upgrade" not in str(commands.run("cluster", "status", "cluster")):
+                assert time.monotonic() < deadline, "no coordinator refuses the metadata"
+                time.sleep(0.2)
+
+            commands.run("cluster", "down", "cluster")
+            for path in data_directory.glob("metadata-*"):
+                shutil.rmtree(path)
+            (commands.directory / "cluster/initialized").unlink()
+            commands.run("cluster", "up", "cluster")
+            check_stored_results(commands)
+
     def test_an_upgrade_sets_aside_a_metadata_disk_from_before_a_restore(self):
         with extract_archive(ARCHIVE_DIRECTORY / "2e55e21.tar.xz") as commands:
             data_directory = commands.directory / "cluster/data"

@@ -287,7 +287,8 @@ Task<absl::StatusOr<PartitionedRecords>> TakeOverShard(Runtime& runtime,
   KL_CO_ASSIGN_OR_RETURN(v1::ShardRecord shard, ParseShardRecord(snapshot));
   const bool is_recovered = shard.recovery_marker() != session.GetRecoveryMarker();
   // An empty etcd may be a replacement for a lost one.
-  const bool needs_backup = is_recovered || shard.store_groups().empty();
+  const bool is_new = shard.store_groups().empty();
+  const bool needs_backup = is_recovered || is_new;
   CompleteStoreGroups(config, shard);
   stores.SetGroups({shard.store_groups().begin(), shard.store_groups().end()});
 
@@ -297,6 +298,13 @@ Task<absl::StatusOr<PartitionedRecords>> TakeOverShard(Runtime& runtime,
   if (needs_backup)
     KL_CO_RETURN_IF_ERROR(AddContext(read.status(), "cannot read the record backup"));
   const v1::ShardRecord backup = read.value_or(v1::ShardRecord());
+  if (!is_new && PrecedesRestoreEpoch(backup, shard)) {
+    co_return MakeError(
+        ErrorCode::kFailedPrecondition,
+        "the metadata is from before an upgrade that the stores have had; put back the data "
+        "directories that belong together. To keep the stores' data, move those of the metadata "
+        "nodes away, remove the file `initialized` and run `keylease cluster init`");
+  }
   if (backup.epoch() >= session.GetEpoch()) {
     min_epoch = backup.epoch() + kEpochAllowance;
     co_return MakeError(ErrorCode::kUnavailable,

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/digest.h"
 #include "base/history.h"
 #include "net/node.h"
 #include "runtime/combinators.h"
@@ -38,28 +39,40 @@ absl::StatusOr<DiscoveredIdentity> FindRecordedIdentity(const DiskStates& states
   return DiscoveredIdentity{std::move(identity)};
 }
 
+// The stamp depends on every group of an earlier release, so it tells whether a group without one
+// was part of an interrupted upgrade, or is from the other side of a restore.
+uint64_t DeriveStampEpoch(const GroupIdentities& groups) {
+  std::string text;
+  for (const auto& [index, group] : groups) {
+    if (!group.identity || group.identity->legacy_ids().empty()) continue;
+    text += fmt::format("{}:{} ", index, std::ranges::min(group.identity->legacy_ids()));
+  }
+  uint64_t restore_epoch = 0;
+  for (const char byte : ComputeDigest(text).substr(0, sizeof(restore_epoch))) {
+    restore_epoch = restore_epoch << 8 | static_cast<uint8_t>(byte);
+  }
+  return restore_epoch | 1;
+}
+
 // Returns the identity without the legacy identifiers, which differ between the groups.
 absl::StatusOr<v1::DiskIdentity> ChooseClusterIdentity(const GroupIdentities& groups,
-                                                       v1::DiskIdentity new_identity) {
-  std::optional<v1::DiskIdentity> issued;
+                                                       v1::DiskIdentity identity) {
   std::map<std::string, v1::History> histories;
   std::set<uint64_t> restore_epochs;
-  bool has_stamped_group = false;
+  const uint64_t stamp_epoch = DeriveStampEpoch(groups);
   for (const auto& [index, group] : groups) {
     if (!group.identity) continue;
-    const v1::DiskIdentity& identity = *group.identity;
-    histories[fmt::format("store group {}", index)] = ConvertToHistory(identity);
+    histories[fmt::format("store group {}", index)] = ConvertToHistory(*group.identity);
+    if (group.identity->restore_epoch() != 0) {
+      identity = *group.identity;
+    } else {
+      identity.set_restore_epoch(stamp_epoch);
+    }
     restore_epochs.insert(identity.restore_epoch());
-    if (identity.restore_epoch() == 0) continue;
-    issued = identity;
-    has_stamped_group |= !identity.legacy_ids().empty();
   }
-  // An upgrade may have stamped only some groups.
-  if (has_stamped_group) restore_epochs.erase(0);
   if (restore_epochs.size() > 1) return MakeHistoryConflictError(histories);
-  if (!issued) return new_identity;
-  issued->clear_legacy_ids();
-  return *std::move(issued);
+  identity.clear_legacy_ids();
+  return identity;
 }
 
 absl::StatusOr<AssignmentPlan> PlanAssignments(const ClusterDisks& disks,

@@ -54,6 +54,11 @@ epochs still differ.
 - The first plan let a restore take the identity of any disks that it found, to resume after an interruption. A restore that is refused
   for one leftover group would then have given that old epoch to the empty groups, and its repetition would have kept it.
   `UndoneRestoreTest.ARefusedRestoreDoesNotSpreadTheIdentityOfLeftoverDisks` covers that.
+- The first version let an etcd without an epoch adopt any stamped stores, and took any group without a stamp for part of an interrupted upgrade.
+  A tester who had written none of it got W9 again both ways, with disks of 0.4.0. A leader now refuses such an etcd if the stores' copy of its record has
+  an epoch. The stamp's epoch is now a digest of every group's identifiers, so it shows which groups were upgraded together. That alone only made
+  `cluster up` fail, while the running nodes still listed jobs without results. So a disk also notes that etcd has its epoch, and then refuses nodes that name none,
+  except for a standby's probe and for the leader of an empty etcd at group 0.
 - A stamp that failed on a full disk was first kept in memory only. With three such disks and a restart, etcd's epoch would have matched none.
 - `RecoveryTest.DirectoryThatIsEmptiedWhileRunningIsRebuilt` hung in 2 of its first 5 runs. The closing store had left a segment in the new
   directory, which therefore looked like a used disk of another identity. Peers used to overrule that; now a coordinator does, and the test has one.
@@ -61,7 +66,8 @@ epochs still differ.
 
 ## Limits
 
-- Three metadata disks from before the upgrade record no epoch, so they are not refused beside stores that a later restore has filled.
+- Disks from both sides of a restore, of which none has had the upgrade, are not told apart. Their identifiers say nothing about other groups.
+- Three metadata disks from before the upgrade are refused beside upgraded stores even without a restore. A new `init` adopts the stores' records.
 - Three disks from before the stamp do not match an etcd from after it.
 - Until the stamp, an old disk of another cluster is not set aside; its group waits for `init` or `cluster upgrade`.
 

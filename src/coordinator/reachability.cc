@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/combinators.h"
+#include "store/client/disk_identity.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -12,8 +13,6 @@ using std::chrono::seconds;
 
 constexpr Duration kProbeInterval = milliseconds(500);
 constexpr Duration kProbeTimeout = milliseconds(2500);
-// No object has this name.
-constexpr char kProbeName[] = "records/probe";
 // Exceeds the interval at which a detached peer tries each coordinator.
 constexpr Duration kConnectionLifetime = milliseconds(2500);
 // Exceeds the time in which a peer that has just started finds the leader, and in which the leader
@@ -91,7 +90,7 @@ std::vector<uint32_t> StoreProbe::ListUnreachableGroups() const {
 
 Task<void> StoreProbe::ProbeGroup(uint32_t index) {
   const auto response =
-      co_await WithTimeout(runtime_, kProbeTimeout, stores_->Stat(index, kProbeName));
+      co_await WithTimeout(runtime_, kProbeTimeout, stores_->Stat(index, store::kProbeName));
   if (!IsRetryable(response.status())) groups_.at(index) = {runtime_.GetTime(), true};
 }
 

@@ -302,7 +302,8 @@ absl::Status ClusterClient::ReconcileDiskIdentities(std::chrono::seconds timeout
   std::vector<v1::StoreGroup> groups = list_groups(response->record());
   KL_ASSIGN_OR_RETURN(const uint64_t restore_epoch,
                       AssignDiskIdentities(*this, groups, /*includes_new_groups=*/false, timeout));
-  if (restore_epoch != 0 && groups.front().restore_epoch() == 0) {
+  const bool was_recorded = groups.front().restore_epoch() != 0;
+  if (restore_epoch != 0 && !was_recorded) {
     v1::StoreGroup first_group = groups.front();
     first_group.set_restore_epoch(restore_epoch);
     // The response follows the comparison of etcd with the stores, so it lacks no registered group.
@@ -316,9 +317,11 @@ absl::Status ClusterClient::ReconcileDiskIdentities(std::chrono::seconds timeout
   }
   if (groups.size() < GetConfiguredStoreGroups().size()) {
     KL_RETURN_IF_ERROR(CheckRestoreEpochRecorded(groups.front()));
-    return AssignDiskIdentities(*this, groups, /*includes_new_groups=*/true, timeout).status();
+  } else if (was_recorded || restore_epoch == 0) {
+    return absl::OkStatus();
   }
-  return absl::OkStatus();
+  // This also tells the disks that their epoch is recorded.
+  return AssignDiskIdentities(*this, groups, /*includes_new_groups=*/true, timeout).status();
 }
 
 absl::Status ClusterClient::UndrainRemovedWorkers(const v1::ShardRecord& shard) const {

@@ -1,6 +1,7 @@
 // The stamp of an upgrade across two store groups of an earlier release.
 #include "store/client/identity_assignment.h"
 
+#include "store/client/quorum_store.h"
 #include "store/disk/data_directory.h"
 #include "tests/store_fakes/simulated_group.h"
 #include "tests/store_fakes/test_group.h"
@@ -22,13 +23,13 @@ class IdentityAssignmentTest : public testing::Test {
     ASSERT_TRUE(group.RunUntilServing());
   }
 
-  absl::StatusOr<uint64_t> Upgrade() {
+  absl::StatusOr<uint64_t> Upgrade(uint64_t recorded_epoch = 0) {
     AssignmentOptions options{.timeout = std::chrono::seconds(60)};
     options.new_identity.set_cluster_id("cluster");
     options.new_identity.set_restore_epoch(++issued_count_);
     for (const SimulatedGroup* group : {&first_, &second_}) {
       options.registered_groups.push_back(group->GetDescription());
-      options.registered_groups.back().clear_restore_epoch();
+      options.registered_groups.back().set_restore_epoch(recorded_epoch);
       for (size_t slot = 0; slot < kReplicaCount; ++slot) {
         options.stores.push_back(group->GetNode(slot));
       }
@@ -53,6 +54,27 @@ TEST_F(IdentityAssignmentTest, AGroupWithoutTheStampJoinsOnlyTheUpgradeThatItWas
   // From before a restore that preceded the upgrade.
   StartOnLegacyDisks(first_, 20);
   EXPECT_EQ(GetOutcome(Upgrade()), "FAILED_PRECONDITION");
+}
+
+TEST_F(IdentityAssignmentTest, ARecordedStampRefusesANodeWithMetadataFromBeforeTheUpgrade) {
+  StartOnLegacyDisks(first_, 10);
+  StartOnLegacyDisks(second_, 11);
+  v1::StoreGroup group = second_.GetDescription();
+  group.clear_restore_epoch();
+  const auto client = CreateQuorumStore(simulator_.AddNode("coordinator", Role::kCoordinator));
+  const auto list_objects = [&] {
+    client->SetGroups({group});
+    return GetOutcome(simulator_.RunTask(client->List(1, {})));
+  };
+  const uint64_t restore_epoch = Upgrade().value();
+  EXPECT_EQ(list_objects(), "OK");
+  ASSERT_EQ(Upgrade(restore_epoch).status(), absl::OkStatus());
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) second_.CrashStore(slot);
+  ASSERT_TRUE(second_.RunUntilServing());
+  EXPECT_EQ(list_objects(), "UNAVAILABLE");
+  EXPECT_EQ(GetOutcome(simulator_.RunTask(client->Stat(1, kProbeName))), "NOT_FOUND");
+  group.set_restore_epoch(restore_epoch);
+  EXPECT_EQ(list_objects(), "OK");
 }
 
 }  // namespace

@@ -19,7 +19,9 @@ added group keeps data of this epoch, and sets any other aside.
 - one whole group from the other side of a restore;
 - all stores, or all metadata disks, from the other side;
 - groups from both sides under a new `init`;
-- two empty disks beside one from before a restore, which they copied.
+- two empty disks beside one from before a restore, which they copied;
+- metadata, with or without some groups, from before an upgrade beside stores that have had it.
 
-**Tests.** `UndoneRestoreTest`, of which `TheJobsOfALaterStoreGroupAreSetAside` replaces the expected failure, and
+**Tests.** `UndoneRestoreTest`, of which `TheJobsOfALaterStoreGroupAreSetAside` replaces the expected failure. Its first four tests fail without the fix, that one with a
+job that reappears. See also `IdentityAssignmentTest`, and
 `test_a_restore_can_be_undone_after_a_store_group_was_added` for disks of 2e55e21.

@@ -29,8 +29,8 @@ inline bool IsLaterShard(const v1::ShardRecord& copy, const v1::ShardRecord& sha
          std::pair(shard.epoch(), shard.shard_time_ms());
 }
 
-// Whether `shard`, which is from etcd, precedes the upgrade that recorded the restore epoch of `copy`.
-// A restore may then lie between them, and nothing shows whether it does.
+// Whether `shard`, which is from etcd, precedes the upgrade that recorded the restore epoch of
+// `copy`. A restore may then lie between them, and nothing shows whether it does.
 inline bool PrecedesRestoreEpoch(const v1::ShardRecord& copy, const v1::ShardRecord& shard) {
   return !shard.store_groups().empty() && shard.store_groups(0).restore_epoch() == 0 &&
          !copy.store_groups().empty() && copy.store_groups(0).restore_epoch() != 0;

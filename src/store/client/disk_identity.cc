@@ -31,6 +31,7 @@ bool IsSameIdentity(const v1::DiskIdentity& left, const v1::DiskIdentity& right)
 
 void MergeIdentity(const v1::DiskIdentity& source, v1::DiskIdentity& destination) {
   AddMissingValues(source.legacy_ids(), *destination.mutable_legacy_ids());
+  if (source.is_recorded()) destination.set_is_recorded(true);
   if (destination.restore_epoch() != 0) return;
   if (source.restore_epoch() != 0) {
     destination.set_cluster_id(source.cluster_id());

@@ -15,6 +15,9 @@
 
 namespace keylease::store {
 
+// No object has this name. A standby, which does not know the restore epoch, may look it up.
+inline constexpr char kProbeName[] = "records/probe";
+
 // By node name, for the stores of one group.
 using DiskStates = std::map<std::string, v1::DiskState>;
 

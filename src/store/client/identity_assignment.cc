@@ -79,12 +79,14 @@ absl::StatusOr<AssignmentPlan> PlanAssignments(const ClusterDisks& disks,
                                                const AssignmentOptions& options) {
   GroupIdentities groups;
   v1::DiskIdentity new_identity = options.new_identity;
+  bool is_recorded = false;
   for (const v1::StoreGroup& group : options.registered_groups) {
     const auto states = disks.find(group.index());
     if (states == disks.end()) continue;
-    if (group.restore_epoch() != 0) new_identity.set_restore_epoch(group.restore_epoch());
+    is_recorded = group.restore_epoch() != 0;
+    if (is_recorded) new_identity.set_restore_epoch(group.restore_epoch());
     KL_ASSIGN_OR_RETURN(groups[group.index()],
-                        group.restore_epoch() != 0
+                        is_recorded
                             ? FindRecordedIdentity(states->second, group)
                             : DiscoverIdentity(states->second, options.configured_cluster_id));
   }
@@ -95,6 +97,7 @@ absl::StatusOr<AssignmentPlan> PlanAssignments(const ClusterDisks& disks,
     const DiscoveredIdentity& group = groups[index];
     v1::DiskIdentity identity = group.identity.value_or(v1::DiskIdentity());
     MergeIdentity(cluster_identity, identity);
+    if (is_recorded) identity.set_is_recorded(true);
     for (const auto& [name, state] : states) {
       const Phase phase = group.joined_names.contains(name)            ? kJoinedDisks
                           : IsSameIdentity(state.identity(), identity) ? kMatchingDisks

@@ -92,6 +92,14 @@ bool IsDiskOperation(const v1::StoreRequest& request) {
          request.has_list_unidentified_directories() || request.has_claim_directory();
 }
 
+// Whether `request` neither reads nor changes any data.
+bool IsRightOnAnyDisk(const v1::StoreRequest& request) {
+  const v1::NameRange& range = request.scan().range();
+  return !request.has_membership() &&
+         (request.operation_case() == v1::StoreRequest::OPERATION_NOT_SET || request.has_repair() ||
+          (range.begin() == kProbeName && range.end() == GetNameSuccessor(kProbeName)));
+}
+
 absl::Status CheckSetAsideDirectoryExists(const DataDirectory& directory, const std::string& name) {
   KL_ASSIGN_OR_RETURN(const auto directories, directory.ListSetAsideDirectories());
   if (std::ranges::count(directories, name, &DataDirectory::GetName) > 0) return absl::OkStatus();
@@ -182,7 +190,7 @@ Task<net::Message> Replica::HandleRequest(Role caller, v1::StoreRequest request,
     co_return net::Message{response.SerializeAsString()};
   }
   if (caller == Role::kCoordinator) identity_monitor_.ExpectRestoreEpoch(request.restore_epoch());
-  absl::Status status = CheckIdentity(request);
+  absl::Status status = CheckIdentity(caller, request);
   if (!status.ok()) co_return co_await HandleWithoutIdentity(std::move(request), std::move(status));
   if (request.has_membership()) status = co_await AdoptMembership(request.membership());
   const bool is_poll = caller == Role::kCoordinator && request.has_membership() &&
@@ -206,13 +214,18 @@ Task<net::Message> Replica::HandleRequest(Role caller, v1::StoreRequest request,
   co_return message;
 }
 
-absl::Status Replica::CheckIdentity(const v1::StoreRequest& request) const {
+absl::Status Replica::CheckIdentity(Role caller, const v1::StoreRequest& request) const {
   if (const absl::Status& status = identity_monitor_.GetStatus(); !status.ok()) {
     return MakeError(ErrorCode::kUnavailable, std::string(status.message()));
   }
   const v1::DiskIdentity& identity = identity_monitor_.GetIdentity();
+  // The leader of an empty etcd learns the epoch from the records in group 0.
+  const bool needs_epoch =
+      identity.is_recorded() && (caller == Role::kGateway || caller == Role::kWorker ||
+                                 (caller == Role::kCoordinator && membership_.index() != 0));
   if ((!request.has_identity() || IsSameIdentity(request.identity(), identity)) &&
-      (request.restore_epoch() == 0 || request.restore_epoch() == identity.restore_epoch())) {
+      (request.restore_epoch() == identity.restore_epoch() ||
+       (request.restore_epoch() == 0 && (!needs_epoch || IsRightOnAnyDisk(request))))) {
     return absl::OkStatus();
   }
   return MakeError(

@@ -53,7 +53,7 @@ class Replica {
   bool IsReplicating() const;
   bool CountsTowardQuorum() const;
   bool IsDiskStalled() const;
-  absl::Status CheckIdentity(const v1::StoreRequest& request) const;
+  absl::Status CheckIdentity(Role caller, const v1::StoreRequest& request) const;
   // Responds to a request that failed CheckIdentity with `status`.
   Task<net::Message> HandleWithoutIdentity(v1::StoreRequest request, absl::Status status);
   // For the operations that depend neither on the slot nor on the identity.

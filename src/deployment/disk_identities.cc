@@ -96,6 +96,20 @@ absl::Status CheckRestoreEpochRecorded(const v1::StoreGroup& group) {
                    "a store's disk of an earlier release has no space for its identity; free some");
 }
 
+absl::Status CheckNoDiskIsRecorded(const ClusterClient& cluster) {
+  v1::StoreRequest request;
+  request.set_describe_disk(true);
+  for (const v1::NodeDescription& node : cluster.GetDirectory().GetNodes(Role::kStore)) {
+    const absl::StatusOr<v1::DiskState> disk = CallDisk(cluster, node, request, /*timeout=*/{});
+    if (!disk.ok() || !disk->identity().is_recorded()) continue;
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     fmt::format("the metadata is from before an upgrade that the disk of {} has "
+                                 "had; run `keylease cluster init`",
+                                 node.name()));
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<uint64_t> AssignRestoreIdentity(const ClusterClient& cluster,
                                                std::chrono::seconds timeout) {
   const ClusterDirectory& directory = cluster.GetDirectory();

@@ -21,6 +21,10 @@ absl::StatusOr<uint64_t> AssignDiskIdentities(const ClusterClient& cluster,
 // epoch.
 absl::Status CheckRestoreEpochRecorded(const v1::StoreGroup& group);
 
+// For metadata without a restore epoch. Fails with FAILED_PRECONDITION if a store that responds has
+// belonged to metadata with one.
+absl::Status CheckNoDiskIsRecorded(const ClusterClient& cluster);
+
 // Gives empty stores a new restore epoch, or keeps that of an interrupted restore, and returns it.
 // Fails with FAILED_PRECONDITION if a group has other data on several disks.
 absl::StatusOr<uint64_t> AssignRestoreIdentity(const ClusterClient& cluster,

@@ -165,6 +165,25 @@ class OldDiskTest(unittest.TestCase):
             commands.run("cluster", "upgrade", "cluster")
             check_stored_results(commands)
 
+    def test_no_backup_mixes_a_group_from_after_the_upgrade_with_metadata_from_before(self):
+        with extract_archive(ARCHIVE_DIRECTORY / "2e55e21.tar.xz") as commands:
+            data_directory = commands.directory / "cluster/data"
+            old_directory = shutil.copytree(data_directory, commands.directory / "old")
+            commands.run("cluster", "up", "cluster", "--store-groups=2")
+            commands.run("cluster", "down", "cluster")
+            for path in old_directory.iterdir():
+                shutil.rmtree(data_directory / path.name)
+                path.rename(data_directory / path.name)
+            # Unlike `up`, this stamps nothing.
+            names = [path.name for path in (commands.directory / "cluster/nodes").iterdir()]
+            commands.run("cluster", "start", "cluster", *names)
+            backup = ["cluster", "backup", "cluster", "--output=mixed"]
+            refusal = commands.run(*backup, expect_success=False)
+            assert "from before an upgrade" in refusal["error"]["message"], refusal
+            commands.run("cluster", "up", "cluster")
+            commands.run(*backup)
+            assert not list_set_aside_nodes(commands, role="store")
+
     def test_metadata_from_before_the_upgrade_is_refused_beside_restored_stores(self):
         with extract_archive(ARCHIVE_DIRECTORY / "2e55e21.tar.xz") as commands:
             data_directory = commands.directory / "cluster/data"

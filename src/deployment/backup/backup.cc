@@ -20,6 +20,7 @@
 #include "deployment/backup/backup_contents.h"
 #include "deployment/backup/backup_lineage.h"
 #include "deployment/backup/generation_evidence.h"
+#include "deployment/disk_identities.h"
 #include "deployment/store_connection.h"
 #include "runtime/blocking.h"
 #include "runtime/combinators.h"
@@ -413,6 +414,7 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
   AddUsageSnapshots(first_shard, shard, index);
   *index.mutable_groups() = shard.record().store_groups();
   index.mutable_position()->set_restore_epoch(index.groups(0).restore_epoch());
+  if (index.position().restore_epoch() == 0) KL_RETURN_IF_ERROR(CheckNoDiskIsRecorded(cluster));
   index.mutable_position()->set_term_epoch(shard.epoch());
   index.mutable_position()->set_shard_time_ms(shard.record().shard_time_ms());
   for (const v1::TenantRecord& tenant : shard.inactive_tenants())

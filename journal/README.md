@@ -480,6 +480,8 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [Restoring a newer backup joins a lost tenant and a later one of its name](bugs/backup/newer-backup-joins-two-tenants.md)
 - [L1: after a total loss, two hospitals with one name reached each other's jobs](bugs/authority/lost-tenant-reaches-successor.md)
 - [L2: a revoked certificate was trusted again](bugs/authority/revoked-certificate-revived.md)
+- [L2: an old local directory started nodes with revoked certificates](bugs/authority/old-local-directory-runs-revoked-node.md)
+- [L2: after the upgrade, etcd accepted a revoked coordinator's renewed certificate](bugs/authority/revocation-omits-derived-serials.md) (**partly open**)
 - [A long vector that is corrupted during encryption can give a plausible sum](bugs/client/corrupt-input-of-long-vector.md) (**open**)
 - [Leads on backups and restores](bugs/backup/leads.md)
 - [Leads on the examples and on tracing](bugs/examples/leads.md)

@@ -14,6 +14,8 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [compact-ciphertexts](decisions/compact-ciphertexts.md): sending only selected coefficients
 - [resident-key-storage](decisions/resident-key-storage.md): the forms of a key in memory
 - [engine-comparison](decisions/engine-comparison.md): timings against SEAL and OpenFHE
+- [bootstrap-evaluator](decisions/bootstrap-evaluator.md): the bootstrap's algorithm, keys and speed
+- [bootstrap-error-bound](decisions/bootstrap-error-bound.md): certifying a bootstrap's error
 
 ## Compiler
 
@@ -25,6 +27,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [position-tags](decisions/position-tags.md): detecting a misplaced ciphertext that has no known answer
 - [functions](decisions/functions.md): logarithms, kinks, exact thresholds, and what needs bootstrapping
 - [tree-ensembles](decisions/tree-ensembles.md): default boosting and forests, in columns and in a grid
+- [bootstrap-insertion](decisions/bootstrap-insertion.md): where bootstraps go, and why ReLU networks are still refused
 - [decrypted-values](decisions/decrypted-values.md): noise on results, and the verifier
 
 ## Client

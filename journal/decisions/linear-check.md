@@ -99,3 +99,27 @@ A suspension is timed, and doubles, instead of lasting until an operator acts. I
 - 2,600 random plans, cut into random tasks, with every key storage, primes of 23 to 60 bits and up to two parts: no false alarm. Of 5,200 flips, 2,143 were detected, and the rest changed no byte. The same holds for 14 plans that earlier releases stored.
 - Three broken builds fail their tests: without the product's relation, without the comparison of masks, and without the verification of keys after a build.
 - They found [two flips that two runs had missed](../bugs/worker/flips-that-two-runs-missed.md).
+
+## Fault injection
+
+`inject_faults --flips 1400 --defects 200 --seed 2` on the benchmark's three smaller circuits and a mean, and a tenth of that on the deep network. A fifth of the trials hit the
+task that builds the check. In 230 further trials the timer came too late to flip anything.
+
+| Site | Identical bytes | `DATA_LOSS` | Another error | Crash or hang | Wrong or unreadable |
+|---|---|---|---|---|---|
+| Cached limb | 425 | 374 | 0 | 0 | 0 |
+| Defective multiplier | 236 | 584 | 0 | 0 | 0 |
+| General register | 426 | 80 | 3 | 291 | 0 |
+| Heap byte | 653 | 105 | 3 | 28 | 0 |
+| Heap object | 381 | 132 | 14 | 273 | 0 |
+| Stack | 648 | 42 | 2 | 106 | 0 |
+| Task limb | 361 | 358 | 0 | 0 | 0 |
+| Vector register | 634 | 171 | 0 | 0 | 0 |
+
+The 22 other errors looked like bad inputs, so they would have failed their jobs. An error must therefore recur in a second run now. With that, 5,497 further flips gave
+1,388 times `DATA_LOSS`, 0 other errors and 0 wrong or unreadable results.
+
+## Where a loaded worker's time goes
+
+One worker of four cores on a shared Xeon served 1,500 `secure` jobs a minute for two tenants, all under checks, at 31.9 core-ms per job in one run. In its profile, key products took 30%, NTTs 29%, basis
+conversions 8% and the check's own kernels about 6%. No checksum, page fault or allocator function reached 0.4%. So on that machine neither new pages nor checksums cost much.

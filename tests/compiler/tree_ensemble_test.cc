@@ -128,6 +128,14 @@ TEST_P(TreeLayoutTest, MeetsTheBoundForLargeLeaves) {
   Run(MakeTreeCircuit({.depth = 5, .split_count = 12, .max_leaf = 300}, 3));
 }
 
+TEST_P(TreeLayoutTest, LeavesRoomForTheNoiseOfPublishedResults) {
+  for (const size_t depth : {1, 5}) {
+    Json document = MakeTreeCircuit({.depth = depth}, 3);
+    document.update({{"publish", true}, {"max_published_outputs", 1000}, {"max_error", 0.01}});
+    EXPECT_EQ(Run(document).max_published_outputs(), 1000);
+  }
+}
+
 TEST_P(TreeLayoutTest, PassesItsErrorToLaterNodes) {
   Json document = MakeTreeCircuit({.output_count = 2}, 4);
   AppendOutput({{"op", "affine"}, {"weights", {{0.5, -0.25}}}}, {"trees"}, document);
@@ -274,7 +282,7 @@ TEST(TreeEnsemble, CompilesForEveryBatchSizeWithItsSelectedKeys) {
 
 TEST(TreeEnsemble, RefusesAnUnreachableErrorWithOneThatFits) {
   Json document = MakeTreeCircuit({.max_leaf = 1e6}, 12);
-  document["max_error"] = 1e-6;
+  document["max_error"] = 1e-9;
   ExpectError(Compile(Parse(document), GetChoice()).status(), ErrorCode::kInvalidCircuit,
               {"cannot meet max_error", "would fit"});
 }

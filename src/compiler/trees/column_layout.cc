@@ -14,8 +14,8 @@ namespace {
 
 // A subtree up to this height takes no relinearization before its root.
 constexpr size_t kMaxHornerHeight = 3;
-// The scale of the comparisons is a prime over a power of two up to this.
-constexpr int kMaxScaleShift = 24;
+// The scale of the comparisons is a divisor over a power of two up to this.
+constexpr int kMaxScaleShift = 60;
 // About how many roundings at that scale reach the result per split, times its range of leaves.
 constexpr double kRoundingsPerSplit = 3;
 constexpr double kSplitsPerSubtree = 6;
@@ -73,10 +73,10 @@ double SelectScale(const Forest& forest, const TreeChain& chain) {
     }
     return max_error;
   };
-  const double prime = level == 0 ? 0x1p50 : chain.GetDivisor(level);
-  double best = prime;
+  const double divisor = level == 0 ? ckks::GetScaleFactor(chain.parameters, {}, chain.base) : chain.GetDivisor(level);
+  double best = divisor;
   for (int shift = 1; shift <= kMaxScaleShift; ++shift) {
-    const double scale = std::ldexp(prime, -shift);
+    const double scale = std::ldexp(divisor, -shift);
     if (estimate_error(scale) < estimate_error(best)) best = scale;
   }
   return best;

@@ -1,6 +1,7 @@
 #include "compiler/trees/tree_planner.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <set>
@@ -19,7 +20,8 @@ namespace {
 
 using ckks::PrimeSet;
 
-constexpr size_t kMaxBasePrimeCount = 2;
+// In order of precision. The last allows scales above a prime, which `publish` needs.
+constexpr std::array<DivisorWidths, 3> kDivisorWidths = {{{1, 1}, {2, 1}, {2, 2}}};
 // The errors of the trees and the targets of the downstream plan depend on each other a little.
 constexpr size_t kMaxIterationCount = 4;
 constexpr double kErrorMargin = 1.05;
@@ -51,6 +53,11 @@ double EstimateMicroseconds(const ckks::Parameters& ring, double pass_count, dou
                         kInputByteWeight * kPayloadByteMicroseconds * input_bytes);
 }
 
+// Of the inputs, if the targets have one prime.
+size_t CountLimbs(const DivisorWidths& widths, size_t level_count) {
+  return 1 + widths.base_prime_count + widths.level_prime_count * level_count;
+}
+
 uint64_t CountChunks(uint64_t batch_class, size_t capacity) {
   // Most batches of the smallest class have one record.
   constexpr uint64_t kSmallBatchRecordCount = 4;
@@ -62,30 +69,31 @@ uint64_t CountChunks(uint64_t batch_class, size_t capacity) {
 
 // Levels take the widest primes of a pool, and the base the next. A fixed set has its own order.
 std::optional<TreeChain> SelectChain(const ckks::Parameters& ring,
-                                     std::span<const TreeTarget> targets, size_t base_prime_count,
-                                     size_t level_count) {
+                                     std::span<const TreeTarget> targets, const DivisorWidths& widths, size_t level_count) {
+  const size_t base_prime_count = widths.base_prime_count;
+  const size_t upper_prime_count = widths.level_prime_count * level_count;
   PrimeSet primes;
   for (const TreeTarget& target : targets) primes = primes | target.primes;
   std::vector<size_t> free;
   for (const size_t index : ring.GetPool() - primes) free.push_back(index);
   // A key switch needs a special prime.
-  if (free.size() <= base_prime_count + level_count) return std::nullopt;
+  if (free.size() <= base_prime_count + upper_prime_count) return std::nullopt;
   if (ring.IsCatalogPool()) {
     const auto get_bit_count = [&](size_t index) { return std::bit_width(ring.GetPrime(index)); };
     std::ranges::stable_sort(free, std::greater(), get_bit_count);
-    if (level_count > 0 && get_bit_count(free[level_count - 1]) < get_bit_count(0)) {
+    if (level_count > 0 && get_bit_count(free[upper_prime_count - 1]) < get_bit_count(0)) {
       return std::nullopt;
     }
-    std::rotate(free.begin(), free.begin() + level_count,
-                free.begin() + level_count + base_prime_count);
+    std::rotate(free.begin(), free.begin() + upper_prime_count, free.begin() + upper_prime_count + base_prime_count);
   }
   TreeChain chain{ring, targets};
   for (size_t index = 0; index < base_prime_count; ++index) {
     chain.base = chain.base | PrimeSet{free[index]};
   }
   chain.levels = {primes | chain.base};
-  for (size_t index = 0; index < level_count; ++index) {
-    chain.levels.push_back(chain.levels.back() | PrimeSet{free[base_prime_count + index]});
+  for (size_t index = 0; index < upper_prime_count; ++index) {
+    if (index % widths.level_prime_count == 0) chain.levels.push_back(chain.levels.back());
+    chain.levels.back() = chain.levels.back() | PrimeSet{free[base_prime_count + index]};
   }
   return chain;
 }
@@ -137,8 +145,8 @@ void TreePlanner::AddColumnCandidates(const ckks::Parameters& ring, uint64_t bat
   // A sum over the batch would add the lanes.
   const size_t max_lane_count = circuit_.IsPerBatch() ? 1 : std::bit_ceil(forest.features.size());
   for (const size_t digit_count : {1, 2, 4}) {
-    for (size_t base_count = 1; base_count <= kMaxBasePrimeCount; ++base_count) {
-      const size_t limb_count = 1 + base_count + CountColumnLevels(forest, digit_count);
+    for (const DivisorWidths& widths : kDivisorWidths) {
+      const size_t limb_count = CountLimbs(widths, CountColumnLevels(forest, digit_count));
       ColumnOptions columns{
           .digit_count = digit_count,
           .max_task_bytes = std::min(options_.max_task_bytes, kMaxColumnTaskBytes)};
@@ -160,14 +168,14 @@ void TreePlanner::AddColumnCandidates(const ckks::Parameters& ring, uint64_t bat
       }
       if (get_bytes() > kMaxChunkBytes) continue;
       // Each doubling of the digits adds a limb to the comparisons, but none to the splits.
-      const size_t split_limb_count = limb_count - std::countr_zero(digit_count);
+      const size_t split_limb_count = CountLimbs(widths, CountColumnLevels(forest, 1));
       const bool unpacks_inputs = columns.folds_inputs || columns.lane_count > 1;
       const double pass_count = kPassesPerSplit * forest.CountSplits() * Square(split_limb_count) +
                                 (digit_count > 1) * kPassesPerStep * forest.comparisons.size() *
                                     Square(split_limb_count + 1) +
                                 unpacks_inputs * kPassesPerInput * bit_count * Square(limb_count);
       candidates.push_back(
-          {&ring, columns, base_count,
+          {&ring, columns, widths,
            EstimateMicroseconds(
                ring, pass_count, get_bytes(),
                CountChunks(batch_class, ring.GetSlotCount() / columns.lane_count))});
@@ -189,12 +197,12 @@ void TreePlanner::AddGridCandidates(const ckks::Parameters& ring, uint64_t batch
   const double pass_count =
       output_count * std::ceil(leaf_lane_count / lane_count) *
       (kPassesPerBlock + kPassesPerDiagonal * 2 * std::sqrt(input_count * lane_count));
-  for (size_t base_count = 1; base_count <= kMaxBasePrimeCount; ++base_count) {
-    const size_t limb_count = 1 + base_count + *grid_level_count_;
+  for (const DivisorWidths& widths : kDivisorWidths) {
+    const size_t limb_count = CountLimbs(widths, *grid_level_count_);
     const double input_bytes = (1 + circuit_.allows_public_key) * input_count * limb_count *
                                kLimbBytesPerCoefficient * ring.GetRingDegree();
     candidates.push_back(
-        {&ring, std::nullopt, base_count,
+        {&ring, std::nullopt, widths,
          EstimateMicroseconds(ring, pass_count * Square(limb_count), input_bytes,
                               CountChunks(batch_class, ring.GetSlotCount() / lane_count))});
   }
@@ -222,7 +230,7 @@ const absl::StatusOr<TreeStages>& TreePlanner::PlanStages(const Candidate& candi
                                                           const std::vector<TreeTarget>& targets) {
   const ckks::Parameters& ring = *candidate.ring;
   const auto [entry, is_new] = stages_.try_emplace(
-      {ring.GetDigest(), candidate.columns, candidate.base_prime_count, targets});
+      {ring.GetDigest(), candidate.columns, candidate.widths, targets});
   absl::StatusOr<TreeStages>& stages = entry->second;
   // The budget of an earlier batch size may have ended the attempt.
   if (!is_new && !HasErrorCode(stages.status(), ErrorCode::kCancelled)) return stages;
@@ -231,7 +239,7 @@ const absl::StatusOr<TreeStages>& TreePlanner::PlanStages(const Candidate& candi
                                  ? CountColumnLevels(forest, candidate.columns->digit_count)
                                  : *grid_level_count_;
   const std::optional<TreeChain> chain =
-      SelectChain(ring, targets, candidate.base_prime_count, level_count);
+      SelectChain(ring, targets, candidate.widths, level_count);
   if (!chain) {
     return stages = MakeCircuitError(
                "the trees of node {} have a depth of {}, for which parameter set {} has too few "
@@ -283,7 +291,7 @@ absl::StatusOr<v1::Plan> TreePlanner::PlanBatch(const ckks::ParameterChoice& cho
   // Of failures, a missing key is the most useful, and then one of precision.
   int failure_rank = 0;
   std::map<const ckks::Parameters*, absl::StatusOr<v1::Plan>> exact_plans;
-  // Whether columns, or the grid, were too imprecise with all base primes.
+  // Whether columns, or the grid, were too imprecise with the widest divisors.
   std::set<bool> imprecise_layouts;
   // Columns that no worker has the memory for. A grid with its keys is preferred, however slow.
   std::optional<v1::Plan> oversized;
@@ -315,7 +323,7 @@ absl::StatusOr<v1::Plan> TreePlanner::PlanBatch(const ckks::ParameterChoice& cho
     const int rank = HasErrorCode(plan.status(), ErrorCode::kMissingKey) ? 2 : is_imprecise;
     if (rank >= failure_rank) failure = plan.status();
     failure_rank = std::max(failure_rank, rank);
-    if (is_imprecise && candidate.base_prime_count == kMaxBasePrimeCount &&
+    if (is_imprecise && candidate.widths == kDivisorWidths.back() &&
         candidate.ring->GetRingDegree() >= ckks::kMaxRingDegree / 2) {
       imprecise_layouts.insert(candidate.columns.has_value());
     }

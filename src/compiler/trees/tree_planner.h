@@ -15,6 +15,15 @@
 
 namespace keylease::compiler {
 
+// The primes that each division of the trees removes. More of them add precision.
+struct DivisorWidths {
+  // Of the last division, and of each one before it.
+  size_t base_prime_count = 1;
+  size_t level_prime_count = 1;
+
+  auto operator<=>(const DivisorWidths&) const = default;
+};
+
 // Keeps the stages that it has made, so that another batch size costs little. Not thread-safe.
 class TreePlanner {
  public:
@@ -34,8 +43,7 @@ class TreePlanner {
     const ckks::Parameters* ring = nullptr;
     // No value for the grid.
     std::optional<ColumnOptions> columns;
-    // The primes that the last division of the trees removes. A second one adds precision.
-    size_t base_prime_count = 1;
+    DivisorWidths widths;
     double estimated_us = 0;
   };
 
@@ -60,8 +68,8 @@ class TreePlanner {
   std::optional<size_t> grid_level_count_;
   // By slot count.
   std::map<size_t, std::optional<Grid>> grids_;
-  // By parameter digest, layout, base prime count and targets.
-  std::map<std::tuple<std::string, std::optional<ColumnOptions>, size_t, std::vector<TreeTarget>>,
+  // By parameter digest, layout, widths and targets.
+  std::map<std::tuple<std::string, std::optional<ColumnOptions>, DivisorWidths, std::vector<TreeTarget>>,
            absl::StatusOr<TreeStages>>
       stages_;
 };

@@ -36,7 +36,7 @@ struct TreeChain {
 
   const ckks::Parameters& parameters;
   std::span<const TreeTarget> targets;
-  // Level 0 has the primes of all targets and `base`. Each further level adds one prime.
+  // Level 0 has the primes of all targets and `base`. Each further level adds one or two.
   ckks::PrimeSet base;
   std::vector<ckks::PrimeSet> levels;
 };

@@ -49,7 +49,7 @@ here. Two choices keep it that close:
 | Leaves are rounded once, and the change counts per tree | Counted per split by the verifier, it would be 25 times as large |
 
 The grid's deviation was first bounded at 3.2e-5 for 500 trees, which refused it. The error network had exceeded its size limit and stopped telling
-positions apart. With 16 times that limit the bound is 6.8e-8, for 0.3 s of compilation (M).
+positions apart. With 16 times that limit the bound is 6.8e-8, and the whole compilation takes 0.7 s (M).
 
 ### The rest of the circuit
 
@@ -69,10 +69,48 @@ of them that one result reads.
 | Change | Reason or gain |
 |---|---|
 | Folded inputs instead of two bits per complex slot | The same bytes without a new client encoding. Separating a pair multiplies by X^(N/2), which is i only in even slots. It costs 122 more conjugations, about 3% (C) |
-| Features share a ciphertext by lanes, and rotations unpack them | The prototype unpacked by automorphisms, which takes one more prime. Here the other lanes hold valid codes of other features, so they compute bounded values. 256 records upload 11 MB instead of 73 |
+| Features share a ciphertext by lanes, and rotations unpack them | The prototype unpacked by automorphisms, which takes one more prime. Here the other lanes hold valid codes of other features, so they compute bounded values. 256 records upload 12 MB instead of 73 |
 | A column of the grid takes leaves until the matching fails, in one layer | 194 plaintexts instead of 386 for XGBoost |
 | Sparse constants in the plan | The grid's plan has 0.9 MB instead of 13 (C) |
 | Uploaded bytes count four times what the servers spend on them | With the servers' cost alone, 256 records took one digit and 84 MB, to save 2 estimated core-s |
+
+## Later changes, each by itself
+
+| Change | Gain |
+|---|---|
+| A comparison is computed on the level of its split, instead of that of the deepest tree | LightGBM's 8,192 records: 53.2 to 41.6 core-s (M). The default forest: 753 to 597 estimated core-s. XGBoost: none |
+| The grid omits a turn that a later turn on the same feature implies | LightGBM's one record stays at N = 16384: 0.43 to 0.17 core-s (M). The forest's depth of 34 fits the grid: 760 to 2.1 estimated core-s for one record |
+| Two primes per level, as a last resort | A tester found every circuit with `publish` refused: flooding took noise of 0.59, because no scale could exceed one prime |
+
+## Measurements (M)
+
+`bench/measure_trees.py --records 1 8192 --repeats 1`, and `measure_compiler circuit` on its circuits for one run of the arithmetic. Medians and ranges
+of three runs on 32 otherwise idle AMD EPYC vCPUs **without AVX-512 IFMA**, at the default `max_error`. The cluster ran each task twice.
+
+| | Target | XGBoost | LightGBM |
+|---|---|---|---|
+| Conversion and two compilations, s | 10 | 0.65 (0.59 to 0.72) | 0.83 (0.68 to 1.40) |
+| One record, one run, core-s | 0.2 | 0.12 (0.11 to 0.14) | 0.17 (0.16 to 0.22) |
+| One record, all servers | | 0.37 (0.33 to 0.41) | 0.63 (0.54 to 0.67) |
+| 8,192 records, one run, records per core-s | 700 | **409** (399 to 442) | **197** (177 to 201) |
+| 8,192 records, all servers | | 149 (134 to 156) | 52 (50 to 57) |
+| Uploaded keys, MB | | 76 | 149 |
+
+**The target for large batches is missed there.** On a busy machine with IFMA, single runs gave 640 and 700 records per core-second for XGBoost, and 720
+for a LightGBM of depth at most 15. The benchmark's LightGBM has a deeper tree, which takes N = 32768, so 8,192 records leave half of its slots empty.
+About 22% of the columns' time is additions and copies, and the rest is tensor products, key switches and divisions.
+
+On the 7,874 patients of flchain, one job of 256 records took 12 s with default XGBoost, 70 s with default CatBoost and 1,881 s with a default forest of
+125,776 splits, on a busy machine and with two runs per task. The forest converted in 5 s, and its key selection took about 50 s and 3 GB in the client.
+
+## Not solved
+
+- **A chunk must fit one message.** With 100 features and 500 trees, 4 or 8 features share a ciphertext, so 8,192 records take an estimated 175 core-s
+  instead of about 35. A chunk that spans parts would remove that.
+- **A batch of a few hundred records** costs as much as a full chunk of columns.
+- **The default `AdaBoostRegressor`** on ten features: its median needs more than 60,000 leaves from 20 trees on. Comparing the sum of real weights under
+  encryption has no provable gap. The limit rose from 1,024 to 16,384 leaves.
+- A chunk of the grid that holds one record has no known answer, like any full chunk.
 
 ## Options that the prototypes rejected
 
@@ -88,7 +126,7 @@ For XGBoost and 8,192 records, against 15.7 core-s and 9.3 kB per record on a sh
 | One matrix for one record | 4,096 plaintexts (C) against 386 (M) |
 
 A third layout, the **sequence**, gave each lane consecutive leaves, one per ciphertext, and took 7.4 core-s for 100 records where columns took
-18.3 (M). It had no derived bound, needs 108 MB of keys of its own, and is no faster than the present grid on 100 records. It is not built.
+18.3 (M). It had no derived bound, needs 108 MB of keys of its own, and is about as fast as the present grid on 100 records. It is not built.
 
 ## Peers (P)
 

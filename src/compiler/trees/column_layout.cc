@@ -73,7 +73,8 @@ double SelectScale(const Forest& forest, const TreeChain& chain) {
     }
     return max_error;
   };
-  const double divisor = level == 0 ? ckks::GetScaleFactor(chain.parameters, {}, chain.base) : chain.GetDivisor(level);
+  const double divisor =
+      level == 0 ? ckks::GetScaleFactor(chain.parameters, {}, chain.base) : chain.GetDivisor(level);
   double best = divisor;
   for (int shift = 1; shift <= kMaxScaleShift; ++shift) {
     const double scale = std::ldexp(divisor, -shift);

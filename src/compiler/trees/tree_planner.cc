@@ -69,7 +69,8 @@ uint64_t CountChunks(uint64_t batch_class, size_t capacity) {
 
 // Levels take the widest primes of a pool, and the base the next. A fixed set has its own order.
 std::optional<TreeChain> SelectChain(const ckks::Parameters& ring,
-                                     std::span<const TreeTarget> targets, const DivisorWidths& widths, size_t level_count) {
+                                     std::span<const TreeTarget> targets,
+                                     const DivisorWidths& widths, size_t level_count) {
   const size_t base_prime_count = widths.base_prime_count;
   const size_t upper_prime_count = widths.level_prime_count * level_count;
   PrimeSet primes;
@@ -84,7 +85,8 @@ std::optional<TreeChain> SelectChain(const ckks::Parameters& ring,
     if (level_count > 0 && get_bit_count(free[upper_prime_count - 1]) < get_bit_count(0)) {
       return std::nullopt;
     }
-    std::rotate(free.begin(), free.begin() + upper_prime_count, free.begin() + upper_prime_count + base_prime_count);
+    std::rotate(free.begin(), free.begin() + upper_prime_count,
+                free.begin() + upper_prime_count + base_prime_count);
   }
   TreeChain chain{ring, targets};
   for (size_t index = 0; index < base_prime_count; ++index) {
@@ -229,8 +231,8 @@ std::vector<TreePlanner::Candidate> TreePlanner::ListCandidates(const ckks::Para
 const absl::StatusOr<TreeStages>& TreePlanner::PlanStages(const Candidate& candidate,
                                                           const std::vector<TreeTarget>& targets) {
   const ckks::Parameters& ring = *candidate.ring;
-  const auto [entry, is_new] = stages_.try_emplace(
-      {ring.GetDigest(), candidate.columns, candidate.widths, targets});
+  const auto [entry, is_new] =
+      stages_.try_emplace({ring.GetDigest(), candidate.columns, candidate.widths, targets});
   absl::StatusOr<TreeStages>& stages = entry->second;
   // The budget of an earlier batch size may have ended the attempt.
   if (!is_new && !HasErrorCode(stages.status(), ErrorCode::kCancelled)) return stages;
@@ -238,8 +240,7 @@ const absl::StatusOr<TreeStages>& TreePlanner::PlanStages(const Candidate& candi
   const size_t level_count = candidate.columns
                                  ? CountColumnLevels(forest, candidate.columns->digit_count)
                                  : *grid_level_count_;
-  const std::optional<TreeChain> chain =
-      SelectChain(ring, targets, candidate.widths, level_count);
+  const std::optional<TreeChain> chain = SelectChain(ring, targets, candidate.widths, level_count);
   if (!chain) {
     return stages = MakeCircuitError(
                "the trees of node {} have a depth of {}, for which parameter set {} has too few "

@@ -69,8 +69,9 @@ class TreePlanner {
   // By slot count.
   std::map<size_t, std::optional<Grid>> grids_;
   // By parameter digest, layout, widths and targets.
-  std::map<std::tuple<std::string, std::optional<ColumnOptions>, DivisorWidths, std::vector<TreeTarget>>,
-           absl::StatusOr<TreeStages>>
+  std::map<
+      std::tuple<std::string, std::optional<ColumnOptions>, DivisorWidths, std::vector<TreeTarget>>,
+      absl::StatusOr<TreeStages>>
       stages_;
 };
 

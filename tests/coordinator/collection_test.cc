@@ -90,12 +90,11 @@ TEST_F(CollectionTest, TombstonesFollowTheKeptJobsAndNotTheDeletedOnes) {
   EXPECT_THAT(shard_.Submit(unsubmitted), HasCode(ErrorCode::kDeleted));
   EXPECT_EQ(shard_.CountObjects(GetTenantResultPrefix(kTenant)), kept_jobs.size());
 
-  // What remains is a barrier and one range per prefix and group, and the last job's result in each
-  // group.
+  // What remains is a barrier and one range per prefix and group, and the last job's result.
   for (const v1::JobHeader& header : kept_jobs) Delete(header);
   shard_.WaitUntilArchived();
   const size_t group_count = shard_.store_state->groups.size();
-  EXPECT_EQ(CountJobTombstones(), 2 * (1 + group_count) + group_count);
+  EXPECT_EQ(CountJobTombstones(), 2 * (1 + group_count) + 1);
 }
 
 TEST_F(CollectionTest, MergingWaitsForAJobThatIsNotArchived) {

@@ -87,6 +87,18 @@ TEST_P(OverflowGroupTest, JobsAreArchivedListedAndDeletedInEveryHomeGroup) {
 }
 
 TEST_P(OverflowGroupTest, ADeletionRemovesAResultFromAGroupThatRefusedIt) {
+  shard_.refuses_next_result = true;
+  const v1::JobHeader header = shard_.MakeHeader();
+  const std::string prefix = GetResultPrefix(kTenant, header.job_id());
+  ASSERT_EQ(shard_.RunJob(header), absl::OkStatus());
+  ASSERT_EQ(shard_.CountObjects(prefix), 2);
+  ASSERT_EQ(shard_.simulator.RunTask(shard_.DeleteJob(header)), absl::OkStatus());
+  shard_.WaitUntilArchived();
+  EXPECT_EQ(shard_.CountObjects(prefix), 0);
+}
+
+// The workers of earlier releases did not rename a result that a group had refused.
+TEST_P(OverflowGroupTest, ADeletionRemovesAnEarlierTermsResultFromAGroupThatRefusedIt) {
   SetFull(1, true);
   const v1::JobHeader header = RunAndArchiveJob();
   const v1::ObjectReference result =
@@ -95,6 +107,7 @@ TEST_P(OverflowGroupTest, ADeletionRemovesAResultFromAGroupThatRefusedIt) {
   // As if the third replica had kept it.
   groups.at(1 - result.group()).objects[result.name()] =
       groups.at(result.group()).objects.at(result.name());
+  shard_.RestartCoordinators();
   ASSERT_EQ(shard_.simulator.RunTask(shard_.DeleteJob(header)), absl::OkStatus());
   shard_.WaitUntilArchived();
   for (const auto& [index, group] : groups) {

@@ -8,6 +8,7 @@
 #include "compiler/compiler.h"
 #include "compiler/frontend/circuit.h"
 #include "net/node.h"
+#include "store/client/object_kind.h"
 #include "tenancy/object_names.h"
 
 namespace keylease::coordinator {
@@ -54,7 +55,12 @@ class SimulatedShard::StoreClient final : public store::InMemoryObjectStore {
   }
 
   Task<absl::Status> WriteObject(v1::ObjectReference reference, Buffer content) override {
-    return RunIfReachable(InMemoryObjectStore::WriteObject(reference, content));
+    const bool is_refused = store::GetObjectKind(reference.name()) == store::ObjectKind::kResult &&
+                            std::exchange(shard_.refuses_next_result, false);
+    KL_CO_RETURN_IF_ERROR(
+        co_await RunIfReachable(InMemoryObjectStore::WriteObject(reference, content)));
+    co_return is_refused ? MakeError(ErrorCode::kDiskFull, "two replicas are full")
+                         : absl::OkStatus();
   }
   Task<absl::StatusOr<store::ScanResult>> ScanNames(uint32_t group, ScanOptions options) override {
     if (options.begin.find("/jobs/") != std::string::npos) ++shard_.archive_read_count;
@@ -64,6 +70,7 @@ class SimulatedShard::StoreClient final : public store::InMemoryObjectStore {
     return RunIfReachable(InMemoryObjectStore::ScanNames(group, options));
   }
   Task<absl::Status> DeleteNames(uint32_t group, std::string begin, std::string end) override {
+    if (begin.find("/results/") != std::string::npos) ++shard_.result_deletion_count;
     return RunIfReachable(InMemoryObjectStore::DeleteNames(group, begin, end));
   }
 
@@ -77,7 +84,7 @@ class SimulatedShard::Worker {
   Worker(SimulatedShard& shard, std::string name, Runtime& runtime)
       : shard_(shard),
         name_(std::move(name)),
-        stores_(runtime, shard.store_state),
+        stores_(shard, name_, runtime),
         link_(runtime, GetCoordinatorEndpoints(shard.config, "main"),
               {[this] { SendHello(); }, std::bind_front(&Worker::HandleMessage, this),
                [this] { tasks_.CancelTasks(); }}) {}
@@ -124,7 +131,7 @@ class SimulatedShard::Worker {
 
   SimulatedShard& shard_;
   const std::string name_;
-  store::InMemoryObjectStore stores_;
+  StoreClient stores_;
   net::CoordinatorLink<v1::CoordinatorToWorker, v1::WorkerToCoordinator> link_;
   TaskGroup tasks_;
 };

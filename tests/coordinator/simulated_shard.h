@@ -114,6 +114,10 @@ class SimulatedShard {
   std::set<std::string> unreplicated_names;
   // The coordinators' quorum reads of archived jobs.
   size_t archive_read_count = 0;
+  // Their deletions of results.
+  size_t result_deletion_count = 0;
+  // If set, the group of a worker's next result refuses it as full, but one replica keeps it.
+  bool refuses_next_result = false;
   // If set, workers report this name instead of their result's.
   std::string reported_result_name;
   std::vector<v1::StoreGroup> gateway_store_groups;

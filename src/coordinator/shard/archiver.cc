@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "runtime/combinators.h"
+#include "store/client/redirected_name.h"
 #include "tenancy/object_names.h"
 
 namespace keylease::coordinator {
@@ -13,8 +14,12 @@ namespace {
 constexpr std::chrono::milliseconds kBatchInterval{50};
 // Also exceeds the interval of InputTracker, whose one range deletion covers many jobs' inputs.
 constexpr std::chrono::seconds kArchivalDelay{4};
+// Under overload, deletions arrive late, and each one that finds its job archived adds to the load.
+// Results that are kept do not wait this long, because their records would become etcd keys.
+constexpr std::chrono::seconds kPostponedArchivalDelay{15};
 constexpr size_t kMaxBatchJobCount = 1024;
 constexpr size_t kMaxConcurrentBatchCount = 4;
+constexpr TimePoint kFlushedDueTime = TimePoint::min();
 
 std::string GetRecordName(const v1::JobRecord& job) {
   return GetJobRecordPrefix(GetTenantName(job)) + job.header().job_id();
@@ -46,6 +51,7 @@ Archiver::Archiver(const ShardContext& context, const Registry& registry, JobTab
       table_(table),
       inputs_(inputs),
       writer_(writer),
+      start_unix_ms_(context.runtime.GetUnixMilliseconds()),
       progressed_(context.runtime) {}
 
 Archiver::Queue& Archiver::GetQueue(const v1::JobRecord& job) {
@@ -61,9 +67,42 @@ void Archiver::ArchiveAfterDelay(JobPointer job) {
   queue.delayed_jobs.push_back({context_.runtime.GetTime() + kArchivalDelay, std::move(job)});
 }
 
-void Archiver::ArchiveSoon(JobPointer job) {
+void Archiver::HandleDeletion(JobPointer job, bool was_archived, bool is_by_client) {
+  const std::chrono::milliseconds age(context_.runtime.GetUnixMilliseconds() -
+                                      job->finished_unix_ms());
+  if (is_by_client && age >= kArchivalDelay && age < kPostponedArchivalDelay) {
+    late_deletion_times_[GetTenantName(*job)] = context_.runtime.GetTime();
+  }
   Queue& queue = GetQueue(*job);
-  queue.due_jobs.push_back(std::move(job));
+  if (was_archived || queue.undeleted_jobs.erase(job.get()) > 0) {
+    queue.due_jobs.push_back(std::move(job));
+  }
+}
+
+bool Archiver::ExpectsLateDeletion(const v1::JobRecord& job) const {
+  const auto entry = late_deletion_times_.find(GetTenantName(job));
+  return !job.deleted() && entry != late_deletion_times_.end() &&
+         context_.runtime.GetTime() < entry->second + kPostponedArchivalDelay;
+}
+
+void Archiver::CollectDueJobs(Queue& queue) {
+  const TimePoint now = context_.runtime.GetTime();
+  for (auto& jobs = queue.delayed_jobs; !jobs.empty() && jobs.front().due_time <= now;
+       jobs.pop_front()) {
+    auto& [due_time, job] = jobs.front();
+    if (due_time == kFlushedDueTime || !ExpectsLateDeletion(*job)) {
+      queue.due_jobs.push_back(std::move(job));
+      continue;
+    }
+    queue.undeleted_jobs.insert(job.get());
+    queue.postponed_jobs.push_back(
+        {due_time + kPostponedArchivalDelay - kArchivalDelay, std::move(job)});
+  }
+  for (auto& jobs = queue.postponed_jobs; !jobs.empty() && jobs.front().due_time <= now;
+       jobs.pop_front()) {
+    JobPointer& job = jobs.front().job;
+    if (queue.undeleted_jobs.erase(job.get()) > 0) queue.due_jobs.push_back(std::move(job));
+  }
 }
 
 Task<void> Archiver::Flush(RefusalPolicy policy) {
@@ -75,7 +114,8 @@ Task<void> Archiver::Flush(RefusalPolicy policy) {
   }
   while (!jobs.empty()) {
     for (auto& [home_group, queue] : queues_) {
-      for (QueuedJob& delayed : queue.delayed_jobs) delayed.due_time = {};
+      for (QueuedJob& delayed : queue.delayed_jobs) delayed.due_time = kFlushedDueTime;
+      for (QueuedJob& postponed : queue.postponed_jobs) postponed.due_time = kFlushedDueTime;
     }
     co_await WaitForProgress();
     std::erase_if(jobs, [&](const JobPointer& job) {
@@ -100,14 +140,12 @@ Task<void> Archiver::RunQueue(Queue& queue) {
   Semaphore batch_permits(context_.runtime, kMaxConcurrentBatchCount);
   co_await context_.session.WaitUntilCompared();
   while (true) {
-    while (queue.delayed_jobs.empty() && queue.due_jobs.empty()) co_await queue.pushed.Wait();
+    while (queue.delayed_jobs.empty() && queue.postponed_jobs.empty() && queue.due_jobs.empty()) {
+      co_await queue.pushed.Wait();
+    }
     if (queue.due_jobs.size() < kMaxBatchJobCount) co_await context_.runtime.Sleep(kBatchInterval);
     Semaphore::Permit permit = co_await batch_permits.Acquire();
-    const TimePoint now = context_.runtime.GetTime();
-    for (auto& jobs = queue.delayed_jobs; !jobs.empty() && jobs.front().due_time <= now;
-         jobs.pop_front()) {
-      queue.due_jobs.push_back(std::move(jobs.front().job));
-    }
+    CollectDueJobs(queue);
     std::vector<JobPointer> batch;
     for (; !queue.due_jobs.empty() && batch.size() < kMaxBatchJobCount;
          queue.due_jobs.pop_front()) {
@@ -182,8 +220,13 @@ Task<absl::Status> Archiver::WriteArchive(v1::JobRecord job) {
     delete_objects(job.results());
     // One replica of a full group may have kept a result that then went to another group. Without a
     // quorum, that copy stays until the tombstones are merged, so that the archival does not wait.
-    for (const uint32_t group : context_.stores.GetGroupIndexes()) {
-      for (const v1::ObjectReference& result : job.results()) {
+    for (const v1::ObjectReference& result : job.results()) {
+      // Workers before release 0.5.0 did not rename such a result.
+      const bool may_be_of_earlier_release = job.finished_unix_ms() < start_unix_ms_;
+      if (!may_be_of_earlier_release && !result.name().ends_with(store::kRedirectedNameSuffix)) {
+        continue;
+      }
+      for (const uint32_t group : context_.stores.GetGroupIndexes()) {
         if (group == result.group() || !context_.stores.GetGroupHealth(group).has_quorum) continue;
         tasks.push_back(context_.stores.Delete(group, result.name()));
       }

@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "absl/container/flat_hash_set.h"
 #include "coordinator/shard/home_group_writer.h"
 #include "coordinator/shard/input_tracker.h"
 #include "coordinator/shard/job_table.h"
@@ -24,10 +25,11 @@ class Archiver {
   Archiver(const ShardContext& context, const Registry& registry, JobTable& table,
            InputTracker& inputs, HomeGroupWriter& writer);
 
-  // For a recent job that has an outcome. Call either once each time that a job becomes such a job.
-  // The delay lets most clients fetch and delete the result first, which saves writing the record.
+  // For a recent job that has got its outcome. The delay lets most clients fetch and delete the
+  // result first, which saves writing the record and reading it back.
   void ArchiveAfterDelay(JobPointer job);
-  void ArchiveSoon(JobPointer job);
+  // For a job that has just been marked as deleted, which has made it recent if it `was_archived`.
+  void HandleDeletion(JobPointer job, bool was_archived, bool is_by_client);
 
   // Finishes once every job that has an outcome now is archived.
   Task<void> Flush(RefusalPolicy policy);
@@ -45,12 +47,18 @@ class Archiver {
   struct Queue {
     explicit Queue(Executor& executor) : pushed(executor) {}
     std::deque<QueuedJob> delayed_jobs;
+    // The undeleted jobs of the tenants in `late_deletion_times_`, after their first delay.
+    std::deque<QueuedJob> postponed_jobs;
+    // Those of `postponed_jobs` that no deletion has made due since.
+    absl::flat_hash_set<const v1::JobRecord*> undeleted_jobs;
     std::deque<JobPointer> due_jobs;
     Condition pushed;
   };
 
   // Each home group has a queue of its own, so that one without a quorum delays no other.
   Queue& GetQueue(const v1::JobRecord& job);
+  bool ExpectsLateDeletion(const v1::JobRecord& job) const;
+  void CollectDueJobs(Queue& queue);
   Task<void> RunQueue(Queue& queue);
   Task<void> ArchiveBatch(std::vector<JobPointer> jobs, Semaphore::Permit permit);
   // `job` must be durable in etcd.
@@ -62,7 +70,10 @@ class Archiver {
   JobTable& table_;
   InputTracker& inputs_;
   HomeGroupWriter& writer_;
+  const uint64_t start_unix_ms_;
   std::map<uint32_t, Queue> queues_;
+  // By tenant: when a client last deleted a job after the first delay, but within the second.
+  std::map<std::string, TimePoint> late_deletion_times_;
   // By the name of its record, each recent job whose archival full stores have refused.
   std::map<std::string, JobPointer> refused_jobs_;
   Condition progressed_;

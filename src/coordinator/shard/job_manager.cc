@@ -304,7 +304,7 @@ Task<void> JobManager::DeleteJob(JobPointer job, std::string certificate) {
   job->mutable_header()->clear_plan_digest();
   job->mutable_header()->mutable_identity()->clear_parameters_digest();
   parts_.table.Save(job, &tenant, {AddJobEvent(v1::AUDIT_ACTION_DELETE_JOB, certificate, *job)});
-  if (was_archived) parts_.archiver.ArchiveSoon(job);
+  parts_.archiver.HandleDeletion(job, was_archived, certificate != kServiceCertificate);
 }
 
 void JobManager::UpdateResultBytes(const v1::JobRecord& job, uint64_t previous_bytes,

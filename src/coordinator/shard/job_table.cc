@@ -5,6 +5,7 @@
 #include "absl/cleanup/cleanup.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
+#include "base/metrics.h"
 #include "runtime/combinators.h"
 #include "tenancy/object_names.h"
 
@@ -19,6 +20,12 @@ using JobPage = std::map<std::string, v1::JobRecord>;
 
 absl::StatusOr<v1::JobRecord> ParseJobRecord(std::string_view bytes) {
   return ParseVersioned<v1::JobRecord, kJobRecordVersion>("job record", bytes);
+}
+
+// Neither kind of identifier raises `greatest_archived_id`, so no bound of a later term covers it.
+bool IsKeyedOrInFutureRange(const v1::WatermarkRecord& record, const std::string& job_id) {
+  return IsKeyedJobId(job_id) ||
+         (record.least_future_id() <= job_id && job_id <= record.greatest_future_id());
 }
 
 v1::JobRecord SummarizeJob(v1::JobRecord job) {
@@ -58,6 +65,7 @@ absl::Status MakeDeletedError(const std::string& job_id) {
 
 JobTable::JobTable(const ShardContext& context, ShardRecords& records) : context_(context) {
   for (auto& [name, job_id] : records.greatest_archived_ids) {
+    archived_ids_.RaiseBound(name, job_id);
     tenants_[name].greatest_archived_id = std::move(job_id);
   }
   for (auto& [name, record] : records.watermarks) tenants_[name].watermark = std::move(record);
@@ -87,15 +95,13 @@ absl::Status JobTable::CheckRecentJobLimit(const std::string& tenant) {
                    std::chrono::seconds(1));
 }
 
-bool JobTable::MayBeArchived(const Tenant& tenant, const std::string& job_id) const {
-  return IsKeyedJobId(job_id) || job_id <= tenant.greatest_archived_id ||
-         (tenant.watermark.least_future_id() <= job_id &&
-          job_id <= tenant.watermark.greatest_future_id());
-}
-
 bool JobTable::NeedsLookup(const v1::TenantRecord& tenant, const std::string& job_id) {
   Tenant& entry = tenants_[tenant.name()];
-  if (MayBeArchived(entry, job_id)) return true;
+  if (IsKeyedOrInFutureRange(entry.watermark, job_id)) return true;
+  if (job_id <= entry.greatest_archived_id &&
+      (job_id < entry.watermark.watermark() || archived_ids_.MayContain(tenant.name(), job_id))) {
+    return true;
+  }
   if (entry.scan_state == ScanState::kComplete) {
     if (entry.unrecorded_end.empty()) return false;
     const std::string name = GetJobRecordPrefix(tenant.name()) + job_id;
@@ -115,6 +121,8 @@ Task<void> JobTable::ScanArchive(std::string tenant_name, store::GroupList group
     }
     tenant.unrecorded_end = std::max(tenant.unrecorded_end, end);
   };
+  // The scan starts above this identifier, so it misses a lost job below it.
+  archived_ids_.RaiseBound(tenant_name, tenant.greatest_archived_id);
   const std::string prefix = GetJobRecordPrefix(tenant_name);
   const std::string greatest_id =
       std::max(tenant.greatest_archived_id, tenant.watermark.greatest_future_id());
@@ -150,6 +158,8 @@ Task<absl::StatusOr<JobPointer>> JobTable::Find(const v1::TenantRecord& tenant,
       co_return recent->second;
     }
     if (!NeedsLookup(tenant, job_id)) break;
+    static auto& read_count = GetCounter("archive_reads_total", "Quorum reads of one archived job");
+    read_count.Increment();
     const auto lookup = entry.lookups.emplace(job_id, Lookup());
     const absl::Cleanup end_lookup = [&] { entry.lookups.erase(lookup); };
     const absl::StatusOr<store::Object> object = co_await store::GetByNameInGroups(
@@ -182,12 +192,19 @@ void JobTable::Save(const JobPointer& job, v1::TenantRecord* tenant,
 
 void JobTable::RecordArchivedId(const std::string& tenant_name, const std::string& job_id) {
   Tenant& tenant = tenants_[tenant_name];
-  if (MayBeArchived(tenant, job_id)) return;
+  if (IsKeyedOrInFutureRange(tenant.watermark, job_id)) return;
+  if (job_id <= tenant.greatest_archived_id) return archived_ids_.AddId(tenant_name, job_id);
   if (GetJobCreationTime(job_id) <= context_.runtime.GetUnixMilliseconds()) {
+    archived_ids_.AddId(tenant_name, job_id);
     tenant.greatest_archived_id = job_id;
     return context_.session.Commit({PutGreatestArchivedId(tenant_name, job_id)});
   }
-  // As the greatest, this identifier would send every admission to the stores until its time.
+  // AddFutureId replaces a range that `greatest_archived_id` has passed.
+  if (tenant.watermark.greatest_future_id() <= tenant.greatest_archived_id) {
+    archived_ids_.RaiseBound(tenant_name, tenant.watermark.greatest_future_id());
+  }
+  // As the greatest, this identifier would send a later term's admissions to the stores until its
+  // time.
   AddFutureId(job_id, tenant.greatest_archived_id, tenant.watermark);
   SaveWatermark(tenant_name);
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/container/btree_map.h"
+#include "coordinator/shard/archived_id_filter.h"
 #include "coordinator/shard/records.h"
 #include "coordinator/shard/shard_context.h"
 #include "keylease/v1/coordinator.pb.h"
@@ -85,15 +86,18 @@ class JobTable {
   };
 
   void AddRecentJob(JobPointer job);
-  bool MayBeArchived(const Tenant& tenant, const std::string& job_id) const;
   bool NeedsLookup(const v1::TenantRecord& tenant, const std::string& job_id);
-  // Reads the ranges of the archive for which MayBeArchived is false. They are normally empty.
+  // Reads the ranges of the archive above `greatest_archived_id` and outside the future range.
+  // They are normally empty.
   Task<void> ScanArchive(std::string tenant_name, store::GroupList groups);
   void RecordArchivedId(const std::string& tenant_name, const std::string& job_id);
 
   const ShardContext& context_;
   // By name, so that a listing's cost is independent of other tenants' jobs.
   std::map<std::string, Tenant> tenants_;
+  // Contains every archived identifier up to its tenant's `greatest_archived_id`, except within the
+  // future range or the unrecorded range. A retry or an older batch is below that identifier.
+  ArchivedIdFilter archived_ids_;
   size_t recent_job_count_ = 0;
   TaskGroup tasks_;
 };

@@ -113,6 +113,7 @@ Task<absl::StatusOr<v1::ObjectReference>> ObjectStore::PutInGroups(std::vector<u
   reference.set_size(content.GetSize());
   reference.set_digest(std::move(digest));
   const bool is_payload = IsPayload(GetObjectKind(reference.name()));
+  const bool is_result = GetObjectKind(reference.name()) == ObjectKind::kResult;
   const auto is_healthy = [&](uint32_t group) {
     const GroupHealth health = GetGroupHealth(group);
     const auto avoidance = slowness_end_times_.find(group);
@@ -155,6 +156,9 @@ Task<absl::StatusOr<v1::ObjectReference>> ObjectStore::PutInGroups(std::vector<u
       is_redirected = true;
     } else if (!HasErrorCode(status, ErrorCode::kDiskFull)) {
       break;
+    } else if (is_result && !reference.name().ends_with(kRedirectedNameSuffix)) {
+      // One replica may have kept the result. The suffix tells its owner to delete in all groups.
+      reference.mutable_name()->append(kRedirectedNameSuffix);
     }
   }
   // The slow group is not full, and the caller's next attempt stays there.

@@ -7,6 +7,7 @@ namespace keylease::store {
 
 // ObjectStore::PutInAnyGroup appends this each time that it abandons a write. That write may still
 // finish, so the owner of such an object must also delete the shorter names, in all groups.
+// A result also gets it once a full group has refused it, because one replica may have kept it.
 inline constexpr std::string_view kRedirectedNameSuffix = "-redirected";
 
 }  // namespace keylease::store

@@ -1,0 +1,106 @@
+# The job path: archive reads, and the flat shard
+
+The first step below is built. The flat shard is designed and profiled, but **not built**.
+
+## Problem
+
+Outside its arithmetic, a job took 23 messages, four durable steps in series, 12.6 etcd mutations, 11 store changes (20 with four store groups) and 640
+allocations on the coordinator's loop. A job of the scenario `tiny` cost 2.0 to 2.6 core-ms, and one shard stopped at 90,000 jobs a minute. Overload made each
+job dearer, which lengthened the backlog:
+
+- A retried identifier fell below `greatest_archived_id`, so its admission made a quorum read, even before a refusal.
+- A deletion more than 4 s after the outcome found its job archived, read it back, and archived it again.
+
+Separately, each result was deleted in every store group, so adding groups did not reduce a store's deletions.
+
+## Step 1: fewer archive reads and deletions
+
+A prototype on b65e0cf8 confined the loop to 16% of a core and offered 90,000 jobs a minute for 45 s. Its last 24 s gave:
+
+| Prototype | Completed a minute | Loop µs per job | Archive reads per job |
+|---|---|---|---|
+| Unchanged, from 26,000 at first | 20,200; 22,400 | 410 to 510 | 0.8 to 1.5 |
+| Identifier filter, deletion in one group | 26,000 | 360 to 380 | 0.6 to 1.0 |
+| Also archival after 15 s | 35,700; 28,200 | 255 to 360 | 0 |
+
+With four groups and no payloads, deleting in one group cut the stores from 316 to 147 µs per job.
+
+### What differs from the prototype
+
+| Question | Rejected | Built |
+|---|---|---|
+| Keyed and future-dated identifiers | A filter and a bound for all. These never raise the bound, so after a takeover a repeated request would run again, even if deleted | Always looked up |
+| A full filter | Clearing it, which sends every retry to the stores at once | Two sets of 900,000 hashes. Dropping the older raises each tenant's bound to its greatest identifier there |
+| The delay | 15 s for all, with a log retention of 18 s. A takeover would read three times as much log, and 1,000,000 jobs a minute would reach the limit of recent jobs | 4 s. For 15 s after a late deletion, the tenant's undeleted jobs wait 15 s |
+| Copies in other groups | A new field in the worker's report and the job's record | A result that a full group has refused gets the suffix of a redirected write. A job that finished before the shard started is deleted in all groups, since an earlier release may have run it |
+
+The design had two further gaps. `AddFutureId` replaces a range that has passed, and an earlier term's identifiers in it are above the inherited bound. The
+scan for jobs that etcd has lost starts at `greatest_archived_id`, which may have risen since the takeover. Both now raise the bound. A tenant's move restarts
+the shard from its records, which sets the bound as a takeover does.
+
+`ArchiveReadTest` has these cases, except the scan's. Removing the lookup of keyed or of future identifiers, the inherited bound, the bound of a replaced range,
+the suffix or the postponement each failed a test.
+
+### Measurements
+
+These are from one machine of 32 cores at a load average of 45 to 120, so they are weak. No result was wrong. "Before" is 152d99de. They cover the whole step: its three parts were measured
+separately only in the prototype.
+
+`keylease bench run --scenario tiny --store-groups 4 --rate 60000 --warmup 6 --duration 10 --no-pinning`, alternately, with seeds 1 to 3. Only the deletions differ here. The
+gateways' code is unchanged, so their cost shows the machine's noise.
+
+| Core-µs per job | Before | After |
+|---|---|---|
+| Stores | 1,700; 1,600; 1,600 | 1,500; 1,200; 1,600 |
+| Coordinators | 434; 385; 398 | 376; 332; 419 |
+| Gateways | 584; 470; 461 | 525; 412; 551 |
+| Stores over gateways | 2.9; 3.4; 3.5 | 2.9; 2.9; 2.9 |
+
+For overload, `tiny` offered 60,000 a minute for 40 s to four workers and one group. Signals paused each coordinator so that it got 10% of a core for the first 31 s. The two builds ran simultaneously.
+
+| | Before | After |
+|---|---|---|
+| Jobs verified, of 40,000 | 24,091; 25,980; 24,388 | 25,649; 25,992; 26,580 |
+| Coordinators, core-µs per job | 334; 319; 297 | 264; 270; 268 |
+| Stores, core-µs per job | 694; 739; 706 | 559; 584; 612 |
+
+So an overloaded job costs the coordinator 10 to 21% less, and the stores 13 to 21% less. The gain in completed jobs, 0 to 9%, is far below the prototype's 1.3 to 1.8 times.
+The run was shorter and included 9 s without the limit, and the cause of the difference was not determined.
+
+## Step 2: the flat shard
+
+The design: a job is one record of about 200 bytes in an array, with indexes for tenants, plans and certificates. A gateway sends one frame per flush, the shard needs no
+coroutine per job, and a commit is one mutation that also is its jobs' audit events and usage. Together with direct payloads, a prototype's loop fell from 300 to about 50 µs
+per job at 120,000 a minute, and to 9 to 13 µs at 1,000,000, plus 19 for the scheduler. Its whole `tiny` job cost 1.12 to 1.31 core-ms at 180,000 with flat records alone, and
+0.63 to 0.66 with direct payloads, provisional jobs and packs.
+
+| Rejected with that prototype | Reason |
+|---|---|
+| A replicated log instead of etcd | etcd takes 0.35 cores at 50 commits a second, which is 22 µs per job at 1,000,000 |
+| Worker leases, sampling, or a partitioned scheduler | They save 19 µs, and give up global fair shares |
+| Several shards per process | One loop suffices |
+| One `fdatasync` per store commit | At most 1 ms when idle, and no clear gain in CPU time |
+
+### Profile
+
+After step 1, `tiny` at 100,000 a minute cost the coordinators 305 µs per job, the gateways 457, the workers 536, the stores 676 and etcd 188, in one run. Before it,
+`coordinator_benchmark 1 3000 200 8` saturated the loop at 341,000 a minute, at 161 µs each. The leader's 2,954 samples with call graphs divide as follows.
+
+| Part, with its callees | Share |
+|---|---|
+| TLS and sockets, which carry 8 kB of inline payloads per job | 12% |
+| `AdmitJob`, of which `GetNoiseCharges` is 1.5 | 10.5% |
+| Parsing and serializing messages | 7% |
+| `ShardSession::WriteBatch`, of which `CommitLog` is 4.6 | 6.5% |
+| `CompleteJob`; `AcceptJob`; `DeleteJob` | 4.6; 4.2; 3.3% |
+| The coroutines that schedule, announce and await a job | 5% |
+| The scheduler | 4.5% |
+| `ArchiveBatch` | 4.2% |
+| The three routing layers themselves | About 2% |
+
+By library, jemalloc takes 12%, `memmove` 6%, `memcmp` 5% and protobuf's runtime 7%.
+
+**Wrong guess.** That the flat shard could land in pieces, largest first. No piece exceeds about a tenth of the loop. One usage record and one audit record per tenant and commit
+would remove up to 8 of the 12.6 mutations, but only an estimated 5% of the time, since a transaction already is one etcd segment. The gain needs the protobuf records and string keys to leave
+every stage, and so the scheduler's interface and the gateway's messages to change with them. Direct payloads and provisional jobs change the same interfaces, and merge
+admission, acceptance and outcome, so the flat shard should be built together with them.

@@ -12,6 +12,7 @@ list_checks() {
   cat <<END
 move-without-a-freeze $histories
 input-range-per-shard $histories
+any-restore-epoch-matches $histories
 spare-store-without-a-copy store FaultHistoryTest.*Membership
 spare-metadata-without-a-vacancy simulation RosterHistoryTest.*
 g3-checkpoint-keeps-removed-records $histories

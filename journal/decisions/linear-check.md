@@ -119,7 +119,27 @@ task that builds the check. In 230 further trials the timer came too late to fli
 The 22 other errors looked like bad inputs, so they would have failed their jobs. An error must therefore recur in a second run now. With that, 5,497 further flips gave
 1,388 times `DATA_LOSS`, 0 other errors and 0 wrong or unreadable results.
 
+## The gain in a cluster
+
+`bench run --scenario secure --rate 12000 --warmup 12 --duration 20 --seed 7`, on 32 AMD EPYC vCPUs without AVX-512. No job was wrong, failed or refused.
+
+| Median and range of three alternating runs | Verified jobs a minute | Worker core-ms per job | All servers | p50 | p99 |
+|---|---|---|---|---|---|
+| Two runs of every task (ee4a5542) | 4,470 (4,130 to 4,690) | 170 (156 to 173) | 206 (191 to 209) | 19 s (19 to 23) | 35 s (33 to 41) |
+| Linear checks (33524aaf) | 9,760 (9,570 to 10,370) | 80 (77 to 84) | 101 (97 to 106) | 0.43 s (0.35 to 0.44) | 9.8 s (9.2 to 12.9) |
+
+The check alone takes a worker's time per job to 0.47 of what it was. `linear_check_fraction` was 0.95 to 0.98, so some builds fall into the measured period. The rate overloads two runs, and is about the
+limit with checks: one of the three runs missed the p99 limit of 10 s. The highest rates were not searched, and `crowded`, `scarce` and `long-tail` were not measured.
+
 ## Where a loaded worker's time goes
 
 One worker of four cores on a shared Xeon served 1,500 `secure` jobs a minute for two tenants, all under checks, at 31.9 core-ms per job in one run. In its profile, key products took 30%, NTTs 29%, basis
 conversions 8% and the check's own kernels about 6%. No checksum, page fault or allocator function reached 0.4%. So on that machine neither new pages nor checksums cost much.
+
+The question was why a loaded worker had taken 60 to 73 core-ms for arithmetic of 26. The guesses were new pages, caches, shared cores and checksums. On the EPYC machine above, the likely answer is none of
+them, but the instruction set: it has 512 KiB of L2 per core and no AVX-512, so it runs the AVX2 kernels. That showed only when a probe for shared cores died of an illegal instruction.
+
+- A risk score took 48 ms on an almost idle cluster with one tenant, and 51 to 56 ms at full load with ten. On the Xeon with AVX-512 it took 27.
+- At full load, the arithmetic kernels took 85% of the workers' samples, the operating system 2.5%, the check's products 2.4%, and checksums 0.5%.
+
+Shared cores and memory bandwidth remain unmeasured. The deep network took 420 to 460 ms at full load against 149 for the one idle tenant, but each tenant has its own shapes, so that is no like comparison.

@@ -487,6 +487,8 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [L2: an old local directory started nodes with revoked certificates](bugs/authority/old-local-directory-runs-revoked-node.md)
 - [L2: after the upgrade, etcd accepted a revoked coordinator's renewed certificate](bugs/authority/revocation-omits-derived-serials.md) (**partly open**)
 - [A long vector that is corrupted during encryption can give a plausible sum](bugs/client/corrupt-input-of-long-vector.md) (**open**)
+- [An expiry removed intact snapshots and kept a damaged one](bugs/backup/expiry-keeps-damaged-snapshot.md)
+- [After two lost store disks, an expiry removes the only copy of a result](bugs/backup/expiry-after-two-lost-disks.md) (**open**)
 - [Leads on backups and restores](bugs/backup/leads.md)
 - [Leads on the examples and on tracing](bugs/examples/leads.md)
 - [Leads on records that were not bugs](bugs/records/leads.md)

@@ -62,6 +62,12 @@ Networks on the breast cancer data with 32 units per layer, at `max_error` 0.01 
 The first ran on a local cluster with a largest error of 0.0008 in 569 records. A job of three parts on two workers gave
 right results after one worker was killed. Each part is one ciphertext, and is what a failure repeats.
 
+These circuits declare the data's minimum and maximum as their ranges. An independent tester converted the first network with
+`convert_sklearn(samples=)`, which widens each end by a quarter of the range, and it was refused with each of five seeds: the noise of the
+fifth layer may leave its polynomial's domain. For seed 0, `max_error` 0.05 did not help, and exchanging only the ranges exchanged the outcomes.
+So five layers with default training are at the limit, and need `minimum=` and `maximum=`. The tester saw the refusal only at submission, because
+a tenant without keys can register it, and `generate_keys()` only lists it in `skipped_circuit_errors`. `keys generate` prints the refusal.
+
 A worker with 4 threads and 4 GB of workspace took 25 to 27 core-seconds per job, for two runs. One with 32 threads and 2 GB
 took 44 to 50. Its profile had three times the additions and a third of the key products' share, so it probably split the
 hoisted operations to fit its threads' scratch space; a worker tries that before it tries fewer threads.

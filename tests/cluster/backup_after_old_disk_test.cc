@@ -1,5 +1,6 @@
 // A backup that follows the return of a store group to old disks.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "absl/time/clock.h"
 #include "tenancy/object_names.h"
@@ -96,6 +97,22 @@ TEST_F(BackupAfterOldDiskTest, AResultSurvivesTwoLostDisks) {
   ReplaceDisks({}, {"store-1", "store-2"});
   MergeTombstones();
   ExpectEarlierSnapshotRestores(batch);
+}
+
+TEST_F(BackupAfterOldDiskTest, KnownIssueAnExpiryKeepsTheOnlyCopyOfALostResult) {
+  TakeSnapshots({"store-1"});
+  StopNodes({"store-0"});
+  const TestBatch batch = RunJob(tenant_);
+  ThrowIfError(BackUpTo(backup_));
+  ReplaceDisks({"store-1"}, {"store-2"});
+  // A refusal of either would keep the result.
+  BackUpTo(backup_).IgnoreError();
+  deployment::ExpireBackup(backup_, 1).IgnoreError();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(deployment::VerifyBackup(backup_, "000001").ok()),
+                          "VerifyBackup");
+  LoseAllDisks();
+  ThrowIfError(RestoreFrom(backup_));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tenant_.VerifyResult(batch), absl::OkStatus()), "NOT_FOUND");
 }
 
 TEST_F(BackupAfterOldDiskTest, ACopyOfAllDisksFromBeforeTheBackupIsRefused) {

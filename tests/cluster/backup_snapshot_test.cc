@@ -169,6 +169,30 @@ TEST_F(BackupSnapshotTest, AnExpiryRemovesNothingWhileAKeptSnapshotIsDamaged) {
   EXPECT_EQ(VerifyBackup(backup_).status(), absl::OkStatus());
 }
 
+TEST_F(BackupSnapshotTest, AnExpiryRemovesNothingWhileAnOlderKeptSnapshotIsDamaged) {
+  ThrowIfError(BackUpTo(backup_));
+  const std::set<fs::path> first_files = ListBackupFiles();
+  const TestBatch batch = RunJob(tenant_, 1000);
+  ThrowIfError(BackUpTo(backup_));
+  const std::set<fs::path> second_files = ListBackupFiles();
+  // The newest snapshot lacks the result's file.
+  ThrowIfError(tenant_.GetJobs().Delete({batch.GetJobId()}));
+  ThrowIfError(BackUpTo(backup_));
+  const std::set<fs::path> files = ListBackupFiles();
+  for (const fs::path& file : second_files) {
+    if (first_files.contains(file)) continue;
+    const std::string content = ReadFile(file).value();
+    std::ofstream(file) << content << '!';
+    if (!VerifyBackup(backup_, "000002").ok()) {
+      EXPECT_THAT(deployment::ExpireBackup(backup_, 2).status(), HasCode(ErrorCode::kDataLoss));
+    }
+    std::ofstream(file) << content;
+  }
+  EXPECT_EQ(ListBackupFiles(), files);
+  EXPECT_EQ(deployment::ExpireBackup(backup_, 2).value().removed_ids,
+            std::vector<std::string>{"000001"});
+}
+
 TEST_F(BackupSnapshotTest, ALossOfTheStoresKeepsTheBackup) {
   const TestBatch batch = RunJob(tenant_);
   ThrowIfError(BackUpTo(backup_));

@@ -23,6 +23,11 @@ def list_set_aside_nodes(commands, role=""):
     return sorted(path.parent.name for path in paths)
 
 
+def list_set_aside_store_data(commands):
+    """Unlike the list of nodes, this changes when a store sets data aside a second time."""
+    return sorted(commands.directory.glob("cluster/data/store*/set-aside/*"))
+
+
 def has_content(path):
     with contextlib.suppress(FileNotFoundError):
         return bool(path.read_bytes().strip(b"\0"))
@@ -51,11 +56,11 @@ class ReleasedDataTest(unittest.TestCase):
 
     def test_results_batches_and_keys_of_every_release_work(self):
         with extract_archive(get_selected_archive()) as commands:
-            set_aside_nodes = list_set_aside_nodes(commands, role="store")
+            set_aside_paths = list_set_aside_store_data(commands)
             commands.run("cluster", "up", "cluster")
             for tenant, jobs in read_jobs_by_tenant(commands).items():
                 self.check_tenant(commands, tenant, jobs)
-            assert list_set_aside_nodes(commands, role="store") == set_aside_nodes
+            assert list_set_aside_store_data(commands) == set_aside_paths
 
     def test_an_upgrade_needs_every_node_and_lasts(self):
         with extract_archive(get_selected_archive()) as commands:
@@ -82,7 +87,7 @@ class ReleasedDataTest(unittest.TestCase):
 
     def test_an_index_that_does_not_open_at_the_upgrade_is_repaired_in_place(self):
         with extract_archive(get_selected_archive()) as commands:
-            set_aside_nodes = list_set_aside_nodes(commands, role="store")
+            set_aside_paths = list_set_aside_store_data(commands)
             index_directory = commands.directory / "cluster/data/store-0/index"
             (index_directory / "CURRENT").unlink()
             # A disk with the same index as its peers would need no history.
@@ -90,7 +95,7 @@ class ReleasedDataTest(unittest.TestCase):
                 os.truncate(log_path, log_path.stat().st_size // 2)
             commands.run("cluster", "up", "cluster")
             check_stored_results(commands)
-            assert list_set_aside_nodes(commands, role="store") == set_aside_nodes
+            assert list_set_aside_store_data(commands) == set_aside_paths
 
 
 class OldDiskTest(unittest.TestCase):

@@ -36,8 +36,8 @@ struct BackupExpiry {
 };
 
 // Removes all but the newest `kept_count` snapshots, and then the content that no snapshot has.
-// Fails with DATA_LOSS, and removes nothing, if a file of the newest snapshot or a page of another
-// kept one is missing or corrupt. It may be repeated after an interruption.
+// Fails with DATA_LOSS, and removes nothing, if a file of a kept snapshot is missing or corrupt. It
+// may be repeated after an interruption.
 absl::StatusOr<BackupExpiry> ExpireBackup(const std::filesystem::path& backup_directory,
                                           size_t kept_count);
 

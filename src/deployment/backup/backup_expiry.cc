@@ -9,9 +9,9 @@ namespace {
 
 using Digests = absl::flat_hash_set<std::string>;
 
-// Adds the digests of the snapshot's files. With `verifies_objects`, it also reads all of them.
+// Adds the digests of the snapshot's files, and verifies each file that `digests` lacked.
 absl::Status AddFileDigests(const BackupDirectory& directory, const std::string& snapshot_id,
-                            bool verifies_objects, Digests& digests) {
+                            Digests& digests) {
   KL_ASSIGN_OR_RETURN(const v1::BackupIndex index, directory.ReadIndex(snapshot_id));
   for (const std::string& page_digest : index.page_digests()) {
     digests.insert(page_digest);
@@ -19,9 +19,7 @@ absl::Status AddFileDigests(const BackupDirectory& directory, const std::string&
     for (const v1::StoredObject& object : page.objects()) {
       const bool has_new_file =
           object.size() != object.content().size() && digests.insert(object.digest()).second;
-      if (has_new_file && verifies_objects) {
-        KL_RETURN_IF_ERROR(directory.ReadContent(object.digest()).status());
-      }
+      if (has_new_file) KL_RETURN_IF_ERROR(directory.ReadContent(object.digest()).status());
     }
   }
   return absl::OkStatus();
@@ -43,7 +41,7 @@ absl::StatusOr<BackupExpiry> ExpireBackup(const std::filesystem::path& backup_di
   Digests digests;
   for (auto id = expiry.kept_ids.rbegin(); id != expiry.kept_ids.rend(); ++id) {
     KL_RETURN_IF_ERROR(AddContext(
-        AddFileDigests(directory, *id, /*verifies_objects=*/*id == ids.back(), digests),
+        AddFileDigests(directory, *id, digests),
         fmt::format("nothing was removed, because snapshot {} would be kept and is damaged; take a "
                     "new backup and keep fewer, or remove that file",
                     *id)));

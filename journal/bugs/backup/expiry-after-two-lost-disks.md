@@ -1,0 +1,19 @@
+# After two lost store disks, an expiry removes the only copy of a result
+
+**Open.** **Found by** an independent test of the snapshots, on a local cluster.
+
+**How it shows.** A job ran while `store-0` was stopped, and a snapshot saved its result. `store-1` then returned to an old disk, and `store-2`
+lost its disk. The cluster started, and the job was `NOT_FOUND`. The next backup and `expire-backup --keep 1` both succeeded without a warning,
+and the restored cluster lacked the result. Before the expiry, a restore without `--snapshot` would take the same incomplete snapshot.
+
+**Cause.** The job's record is lost with its result, so nothing refers to a missing object. b65e0cf8 refused that backup.
+[Snapshots](../../decisions/backup-snapshots.md) removed its proofs of deletion, and [assigned identities](../../decisions/assigned-disk-identity.md)
+removed the stores' count of majority losses. The loss exceeds the assumption of one bad disk per group, but that is when a backup is needed.
+
+| Option | Objection |
+|---|---|
+| Refuse an expiry that drops a job record which the newest snapshot neither has nor covers with a tombstone | Not built. Merged tombstones also cover lost names, so it works only until the next merge. A refused write could block every expiry, so it needs an override |
+| Count majority losses again, record the count in each snapshot, and never expire the last snapshot before an increase | Not built. It changes the stores' protocol, and misses a return of the whole group to old disks |
+
+**Test.** `BackupAfterOldDiskTest.KnownIssueAnExpiryKeepsTheOnlyCopyOfALostResult`. The removed tests of the count also had a second loss during
+the first disk's catch-up. No backup test has that timing.

@@ -230,6 +230,15 @@ absl::StatusOr<BoundPlan> Client::GetCurrentPlan(const BoundPlan& plan,
     }
   }
   const v1::GetPlanRequest request = MakeVersionRequest(plan);
+  {
+    // `plan` may have been requested by name alone. If it is still current, the gateway only
+    // confirms its digest, which needs no store.
+    const std::string cache_key = request.SerializeAsString();
+    const std::lock_guard lock(mutex_);
+    if (!plan_digests_by_request_.contains(cache_key)) {
+      InsertBounded(plan_digests_by_request_, cache_key, plan.digest, kMaxCachedPlanCount);
+    }
+  }
   KL_ASSIGN_OR_RETURN(BoundPlan current_plan, FetchCircuitPlan(request));
   KL_RETURN_IF_ERROR(CheckCircuitDigest(request, current_plan.plan->circuit_digest()));
   return current_plan;

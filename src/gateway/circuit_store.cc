@@ -74,6 +74,9 @@ Task<absl::StatusOr<CompilationCache::Pointer>> WaitForOutcome(Backend& backend,
 Task<absl::StatusOr<CompilationCache::Entry>> RunCompilation(Backend& backend, Compilation input) {
   static auto& compilation_count = GetCounter("gateway_compilations_total", "Started compilations");
   const std::string& tenant = input.tenant.name();
+  // Storing the plan needs a quorum. Without this check, each attempt of a client would first wait
+  // for the stores' timeout, although another gateway may have the plan in its cache.
+  if (input.stores_plan) KL_CO_RETURN_IF_ERROR(backend.CheckStores());
   // It is held until the plan is stored.
   KL_CO_ASSIGN_OR_RETURN(const auto reservation,
                          co_await ReserveCompilation(backend, tenant, input.source.size()));

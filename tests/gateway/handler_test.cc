@@ -186,6 +186,31 @@ TEST_F(HandlerTest, CallsThatAreShorterThanACompilationGetItsOutcome) {
   EXPECT_EQ(GetCompilationCount() - initial_compilation_count_, 1);
 }
 
+TEST_F(HandlerTest, RequestsForAPlanDoNotWaitForStoresThatAreKnownToBeDown) {
+  std::vector<Task<absl::Status>> calls = RequestPlans(1, 3);
+  // The elapsed time is simulated.
+  const auto expect_error_during_outage = [&](Task<absl::Status> call, ErrorCode expected_code) {
+    // Like a call without a quorum, each operation fails after its timeout.
+    stores_->failure = MakeError(ErrorCode::kUnavailable, "no quorum");
+    stores_->latency = seconds(10);
+    simulator_.RunFor(seconds(6));
+    const TimePoint start_time = runtime_.GetTime();
+    const absl::Status status = simulator_.RunTask(std::move(call));
+    EXPECT_TRUE(HasErrorCode(status, expected_code)) << status;
+    EXPECT_LT(ToSeconds(runtime_.GetTime() - start_time), 1);
+  };
+  expect_error_during_outage(std::move(calls[0]), ErrorCode::kUnavailable);
+
+  stores_->failure = absl::OkStatus();
+  stores_->latency = std::chrono::milliseconds(1);
+  simulator_.RunFor(seconds(11));
+  // The manifest has no keys, so this is the compiler's outcome.
+  EXPECT_TRUE(HasErrorCode(simulator_.RunTask(std::move(calls[1])), ErrorCode::kMissingKey));
+
+  // A cached outcome needs no store.
+  expect_error_during_outage(std::move(calls[2]), ErrorCode::kMissingKey);
+}
+
 // A compiler program whose first run gives another response than the later ones.
 class FaultyCompiler {
  protected:

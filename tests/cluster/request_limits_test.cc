@@ -62,6 +62,8 @@ TEST_F(RequestLimitsTest, APartWithExcessFieldsIsRefusedBeforeItIsParsed) {
 }
 
 TEST_F(RequestLimitsTest, AbandonedKeyUploadsDoNotGrowTheTenantRecordWithoutLimit) {
+  // The open uploads, and the abandoned ones whose keys await their deletion.
+  constexpr int kMaxRecordedUploadCount = 8 + 16;
   ASSERT_EQ(cluster_.GetProcesses().KillNodes(ListNodeNames(cluster_, Role::kStore)),
             absl::OkStatus());
   v1::UploadKeyRequest request;
@@ -69,16 +71,27 @@ TEST_F(RequestLimitsTest, AbandonedKeyUploadsDoNotGrowTheTenantRecordWithoutLimi
   *request.mutable_identity() = batch_.ciphertexts.GetHeader().identity();
   request.mutable_identity()->set_generation(2);
   // Each call records its upload, and then fails because it has no key.
-  absl::Status status;
-  for (int count = 0; count < 100 && !HasErrorCode(status, ErrorCode::kOverloaded); ++count) {
+  const auto abandon_upload = [&] {
     request.mutable_identity()->set_secret_key_id(GenerateRandomBytes(16));
     grpc::ClientContext context;
     v1::ManifestEntry entry;
     const auto writer = gateway_->UploadKey(&context, &entry);
     writer->WriteLast(request, {});
-    status = FromGrpcStatus(writer->Finish());
-  }
-  EXPECT_THAT(status, HasCode(ErrorCode::kOverloaded));
+    return FromGrpcStatus(writer->Finish());
+  };
+  const auto count_recorded_uploads = [this] {
+    const v1::TenantRecord tenant = cluster_.GetClient().GetShard().value().tenants(0);
+    return tenant.uploads_size() + tenant.collectable_secret_key_ids_size();
+  };
+  absl::Status status;
+  for (int count = 0; count < 100 && !IsRetryable(status); ++count) status = abandon_upload();
+  // A gateway that has noticed the loss of the stores reports an overload as that outage.
+  const auto is_refusal =
+      testing::AnyOf(HasCode(ErrorCode::kOverloaded), HasCode(ErrorCode::kUnavailable));
+  ASSERT_THAT(status, is_refusal);
+  EXPECT_EQ(count_recorded_uploads(), kMaxRecordedUploadCount);
+  EXPECT_THAT(abandon_upload(), is_refusal);
+  EXPECT_EQ(count_recorded_uploads(), kMaxRecordedUploadCount);
 }
 
 TEST_F(RequestLimitsTest, PendingListingsAreChargedToTheTenant) {

@@ -64,10 +64,19 @@ CommandResult RunVerifyBackup(const BackupOptions& options) {
 CommandResult RunExpireBackup(const BackupOptions& options) {
   KL_ASSIGN_OR_RETURN(const deployment::BackupExpiry expiry,
                       deployment::ExpireBackup(options.backup_directory, options.kept_count));
-  return CommandOutput{
-      {{"removed_snapshot_ids", expiry.removed_ids}, {"kept_snapshot_ids", expiry.kept_ids}},
+  std::string text =
       fmt::format("Removed {} of {} snapshots; the oldest is now {}\n", expiry.removed_ids.size(),
-                  expiry.removed_ids.size() + expiry.kept_ids.size(), expiry.kept_ids.front())};
+                  expiry.removed_ids.size() + expiry.kept_ids.size(), expiry.kept_ids.front());
+  for (const std::string& id : expiry.irreplaceable_ids) {
+    text += fmt::format(
+        "Kept {0}: no later snapshot has all its jobs or their deletions. If the next backup does "
+        "not change that, the cluster has lost them; restore it with --snapshot {0}\n",
+        id);
+  }
+  return CommandOutput{{{"removed_snapshot_ids", expiry.removed_ids},
+                        {"kept_snapshot_ids", expiry.kept_ids},
+                        {"irreplaceable_snapshot_ids", expiry.irreplaceable_ids}},
+                       text};
 }
 
 void AddSnapshotOption(CLI::App& app, BackupOptions& options) {

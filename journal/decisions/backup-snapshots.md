@@ -38,7 +38,7 @@ A restore of an older snapshot also merges the ledger of the newest, so later re
 - Deleted data stays until its snapshots expire, and a schedule without `expire-backup` fills its disk.
 - A group that loses two disks, or returns to old ones alone, can lose jobs that nothing else refers to. The next backup used to be refused. It now
   succeeds, and only the earlier snapshots have those jobs. That exceeds the assumption of one bad disk per group,
-  and [an expiry then removes them](../bugs/backup/expiry-after-two-lost-disks.md).
+  and [an expiry removed them at first](../bugs/backup/expiry-after-two-lost-disks.md).
 - A return of all disks to an old copy is noticed only until the shard time has caught up.
 - An expiry first reads every file that it keeps. It [used to read only the newest snapshot's](../bugs/backup/expiry-keeps-damaged-snapshot.md).
 

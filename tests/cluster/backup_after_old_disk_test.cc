@@ -1,6 +1,5 @@
 // A backup that follows the return of a store group to old disks.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "absl/time/clock.h"
 #include "tenancy/object_names.h"
@@ -99,20 +98,22 @@ TEST_F(BackupAfterOldDiskTest, AResultSurvivesTwoLostDisks) {
   ExpectEarlierSnapshotRestores(batch);
 }
 
-TEST_F(BackupAfterOldDiskTest, KnownIssueAnExpiryKeepsTheOnlyCopyOfALostResult) {
+TEST_F(BackupAfterOldDiskTest, AnExpiryKeepsTheOnlyCopyOfALostResult) {
   TakeSnapshots({"store-1"});
   StopNodes({"store-0"});
   const TestBatch batch = RunJob(tenant_);
   ThrowIfError(BackUpTo(backup_));
   ReplaceDisks({"store-1"}, {"store-2"});
-  // A refusal of either would keep the result.
-  BackUpTo(backup_).IgnoreError();
-  deployment::ExpireBackup(backup_, 1).IgnoreError();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(deployment::VerifyBackup(backup_, "000001").ok()),
-                          "VerifyBackup");
+  ThrowIfError(BackUpTo(backup_));
+  EXPECT_THAT(deployment::ExpireBackup(backup_, 1).value().irreplaceable_ids,
+              testing::ElementsAre("000001"));
+  EXPECT_EQ(deployment::VerifyBackup(backup_, "000001").status(), absl::OkStatus());
   LoseAllDisks();
-  ThrowIfError(RestoreFrom(backup_));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tenant_.VerifyResult(batch), absl::OkStatus()), "NOT_FOUND");
+  ThrowIfError(deployment::RestoreCluster(cluster_.GetClient(), backup_,
+                                          cluster_.GetProcesses().GetLaunchOptions(),
+                                          deployment::MissingObjects::kRefuse, "000001")
+                   .status());
+  EXPECT_EQ(tenant_.VerifyResult(batch), absl::OkStatus());
 }
 
 TEST_F(BackupAfterOldDiskTest, ACopyOfAllDisksFromBeforeTheBackupIsRefused) {

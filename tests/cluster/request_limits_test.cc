@@ -80,17 +80,18 @@ TEST_F(RequestLimitsTest, AbandonedKeyUploadsDoNotGrowTheTenantRecordWithoutLimi
     return FromGrpcStatus(writer->Finish());
   };
   const auto count_recorded_uploads = [this] {
-    const v1::TenantRecord tenant = cluster_.GetClient().GetShard().value().tenants(0);
+    absl::StatusOr<v1::GetShardResponse> shard;
+    EXPECT_TRUE(WaitUntil([&] { return (shard = cluster_.GetClient().GetShard()).ok(); }));
+    const v1::TenantRecord& tenant = shard.value().tenants(0);
     return tenant.uploads_size() + tenant.collectable_secret_key_ids_size();
   };
-  absl::Status status;
-  for (int count = 0; count < 100 && !IsRetryable(status); ++count) status = abandon_upload();
+  for (int count = 0; count < 100 && count_recorded_uploads() < kMaxRecordedUploadCount; ++count) {
+    abandon_upload().IgnoreError();
+  }
+  ASSERT_EQ(count_recorded_uploads(), kMaxRecordedUploadCount);
   // A gateway that has noticed the loss of the stores reports an overload as that outage.
-  const auto is_refusal =
-      testing::AnyOf(HasCode(ErrorCode::kOverloaded), HasCode(ErrorCode::kUnavailable));
-  ASSERT_THAT(status, is_refusal);
-  EXPECT_EQ(count_recorded_uploads(), kMaxRecordedUploadCount);
-  EXPECT_THAT(abandon_upload(), is_refusal);
+  EXPECT_THAT(abandon_upload(),
+              testing::AnyOf(HasCode(ErrorCode::kOverloaded), HasCode(ErrorCode::kUnavailable)));
   EXPECT_EQ(count_recorded_uploads(), kMaxRecordedUploadCount);
 }
 

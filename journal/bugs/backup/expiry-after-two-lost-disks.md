@@ -1,6 +1,6 @@
 # After two lost store disks, an expiry removes the only copy of a result
 
-**Open.** **Found by** an independent test of the snapshots, on a local cluster.
+**Found by** an independent test of the snapshots, on a local cluster.
 
 **How it shows.** A job ran while `store-0` was stopped, and a snapshot saved its result. `store-1` then returned to an old disk, and `store-2`
 lost its disk. The cluster started, and the job was `NOT_FOUND`. The next backup and `expire-backup --keep 1` both succeeded without a warning,
@@ -15,5 +15,12 @@ removed the stores' count of majority losses. The loss exceeds the assumption of
 | Refuse an expiry that drops a job record which the newest snapshot neither has nor covers with a tombstone | Not built. Merged tombstones also cover lost names, so it works only until the next merge. A refused write could block every expiry, so it needs an override |
 | Count majority losses again, record the count in each snapshot, and never expire the last snapshot before an increase | Not built. It changes the stores' protocol, and misses a return of the whole group to old disks |
 
-**Test.** `BackupAfterOldDiskTest.KnownIssueAnExpiryKeepsTheOnlyCopyOfALostResult`. The removed tests of the count also had a second loss during
+**Fix.** The audit log already records each deletion, those by retention too. An expiry goes from the newest snapshot to the oldest, and
+keeps each that has a job of which no kept snapshot has the record or the deletion's event. It keeps that snapshot instead of refusing:
+a job that is deleted during a backup has its event only in the next, so with `--keep 1` and a retention period every expiry would be refused.
+
+**Limits.** It compares jobs, not keys or circuits. A restore still takes the newest snapshot by default. If the audit retention may have
+removed the event, a tombstone counts, with the objection above. The expiry now also reads the snapshots that it removes; that was not timed.
+
+**Test.** `BackupAfterOldDiskTest.AnExpiryKeepsTheOnlyCopyOfALostResult`, whose scenario lost the result in 13 of 13 runs before the fix. The removed tests of the count also had a second loss during
 the first disk's catch-up. No backup test has that timing.

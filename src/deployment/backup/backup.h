@@ -33,11 +33,13 @@ struct BackupExpiry {
   // Oldest first.
   std::vector<std::string> removed_ids;
   std::vector<std::string> kept_ids;
+  // Those of `kept_ids` that are kept because they have the only copy of an undeleted job.
+  std::vector<std::string> irreplaceable_ids;
 };
 
-// Removes all but the newest `kept_count` snapshots, and then the content that no snapshot has.
-// Fails with DATA_LOSS, and removes nothing, if a file of a kept snapshot is missing or corrupt. It
-// may be repeated after an interruption.
+// Removes all but the newest `kept_count` snapshots and the irreplaceable ones, and then the
+// content that no snapshot has. Fails with DATA_LOSS, and removes nothing, if a file of a kept
+// snapshot is missing or corrupt. It may be repeated after an interruption.
 absl::StatusOr<BackupExpiry> ExpireBackup(const std::filesystem::path& backup_directory,
                                           size_t kept_count);
 

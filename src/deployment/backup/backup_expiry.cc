@@ -3,6 +3,7 @@
 #include "base/status.h"
 #include "deployment/backup/backup.h"
 #include "deployment/backup/backup_directory.h"
+#include "deployment/backup/lost_job_finder.h"
 
 namespace keylease::deployment {
 namespace {
@@ -37,11 +38,29 @@ absl::StatusOr<BackupExpiry> ExpireBackup(const std::filesystem::path& backup_di
   KL_RETURN_IF_ERROR(directory.ReadIndex().status());
   KL_ASSIGN_OR_RETURN(const std::vector<std::string> ids, directory.ListSnapshots());
   const auto first_kept = ids.end() - static_cast<ptrdiff_t>(std::min(kept_count, ids.size()));
-  BackupExpiry expiry{{ids.begin(), first_kept}, {first_kept, ids.end()}};
+  BackupExpiry expiry;
   Digests digests;
-  for (auto id = expiry.kept_ids.rbegin(); id != expiry.kept_ids.rend(); ++id) {
+  LostJobFinder finder(directory);
+  const auto keep_snapshot = [&](const std::string& id) {
+    KL_RETURN_IF_ERROR(AddFileDigests(directory, id, digests));
+    return finder.AddKeptSnapshot(id);
+  };
+  for (auto id = ids.rbegin(); id != ids.rend(); ++id) {
+    if (id.base() <= first_kept) {
+      const absl::StatusOr<bool> has_lost_job = finder.HasLostJob(*id);
+      // A snapshot without its index or a page cannot be restored.
+      if (!HasErrorCode(has_lost_job.status(), ErrorCode::kDataLoss)) {
+        KL_RETURN_IF_ERROR(has_lost_job.status());
+      }
+      if (!has_lost_job.value_or(false)) {
+        expiry.removed_ids.insert(expiry.removed_ids.begin(), *id);
+        continue;
+      }
+      expiry.irreplaceable_ids.insert(expiry.irreplaceable_ids.begin(), *id);
+    }
+    expiry.kept_ids.insert(expiry.kept_ids.begin(), *id);
     KL_RETURN_IF_ERROR(AddContext(
-        AddFileDigests(directory, *id, digests),
+        keep_snapshot(*id),
         fmt::format("nothing was removed, because snapshot {} would be kept and is damaged; take a "
                     "new backup and keep fewer, or remove that file",
                     *id)));

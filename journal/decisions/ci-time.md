@@ -25,6 +25,25 @@ No test was dropped or shortened. Each half of the fault run has its own eight r
 has more of both than before. Of the 19 checks that clang-tidy 22 adds to the enabled groups, six are off: in the first third
 of the sources they only reported intended code, such as `popen` of the user's passphrase command and fixed seeds.
 
+## Result
+
+One clean run at bbc284da, with empty caches and a few other processes on the machine, took **12 minutes 57 s**. It had 2,100 C++ tests
+and 1,295 Python tests, against 1,913 and 1,104 before. The first column is the review's, partly estimated.
+
+| Phase | b65e0cf8, in series | bbc284da |
+|---|---|---|
+| The build, now with the wheel and its environment | 4.6 minutes | 260 s, before all others |
+| CTest | 22 minutes, with the next two rows | 493 s |
+| pytest | | 342 s |
+| The Cox models, and the installation from git | | 362 s |
+| The thread sanitizer | 2.5 minutes for its build | 473 s |
+| The C++ linters | 9 minutes | 517 s |
+| The Python linters | | 62 s |
+
+The later phases are long because they share the cores, and the linters and the sanitizer's build have the lowest priority. The two halves
+of the fault run are CTest's critical path. `make check` took 89 s after an edit of one source of the gateway: 422 tests and four files
+for clang-tidy. A machine with two cores runs the phases in turn; no whole run was made on one.
+
 ## Options for the compiler
 
 Seconds for one file, with about 25 compilers side by side:

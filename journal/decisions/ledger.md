@@ -89,3 +89,9 @@ bounds and epochs, because converting a bound into serial numbers would let an o
 - 33 more bytes in each object name and job record, about 30 in the tenant's record for each valid certificate, and 17 in a node's certificate for each `revoke-node`.
 - Each command that changes a tenant exchanges the whole ledger with the coordinators.
 - The certificate of an interrupted command stays listed until it is revoked.
+
+## The cost of many certificates
+
+Each `tenant issue-certificate` reads, exchanges and rewrites the whole ledger, so its time grows with the number of certificates. Issuing
+8,191 from six threads and revoking them took 300 s on a busy machine, and exceeded 600 s at a load average of 100. The ledger
+then had about 200 kB. b65e0cf8 was not timed. Exchanging only the additions would remove the growth.

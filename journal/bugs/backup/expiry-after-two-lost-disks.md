@@ -24,3 +24,6 @@ removed the event, a tombstone counts, with the objection above. The expiry now 
 
 **Test.** `BackupAfterOldDiskTest.AnExpiryKeepsTheOnlyCopyOfALostResult`, whose scenario lost the result in 13 of 13 runs before the fix. The removed tests of the count also had a second loss during
 the first disk's catch-up. No backup test has that timing.
+
+An independent tester confirmed both directions on a cluster, and found one false alarm: if a short `--audit-retention` removes a deletion's
+event and is then lifted, that job's snapshot is kept and named until the operator removes its file.

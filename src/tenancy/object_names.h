@@ -38,6 +38,10 @@ std::string GetTenantInputPrefix(std::string_view tenant);
 std::string GetInputPrefix(std::string_view tenant, std::string_view admission_number,
                            std::string_view job_id);
 
+// Names an input that only its gateway holds. No object has such a name.
+inline constexpr std::string_view kHeldInputRoot = "held/";
+inline bool IsHeldInput(std::string_view name) { return name.starts_with(kHeldInputRoot); }
+
 // Followed by the job identifier and a slash.
 std::string GetTenantResultPrefix(std::string_view tenant);
 // Followed by a suffix that is unique to the part and the attempt.

@@ -89,8 +89,9 @@ absl::StatusOr<std::optional<v1::CertificateSet>> ComputeCertificates(
 bool IsAllowedForSubmit(v1::TenantRequest::OperationCase operation) {
   using Request = v1::TenantRequest;
   constexpr std::array kOperations = {
-      Request::kReadTenant, Request::kAdmitJob,  Request::kAcceptJob, Request::kReadJob,
-      Request::kCancelJob,  Request::kDeleteJob, Request::kListJobs,  Request::kEndAdmission};
+      Request::kReadTenant, Request::kAdmitJob,     Request::kAcceptJob,
+      Request::kReadJob,    Request::kCancelJob,    Request::kDeleteJob,
+      Request::kListJobs,   Request::kEndAdmission, Request::kPromoteJob};
   return std::ranges::find(kOperations, operation) != kOperations.end();
 }
 

@@ -258,6 +258,7 @@ Task<Shard::Result> Shard::RunOperation(v1::TenantRequest& request) {
       co_return co_await ReturnWhenDurable(co_await DeleteJob(tenant, request));
     case v1::TenantRequest::kListJobs:
       co_return co_await ReturnWhenDurable(co_await table_.List(tenant, request.list_jobs()));
+    case v1::TenantRequest::kPromoteJob:
     case v1::TenantRequest::OPERATION_NOT_SET:
       break;
   }

@@ -67,6 +67,16 @@ std::vector<std::string> GetStopTokens(const MemberStates& members) {
   return tokens;
 }
 
+// A member without a running etcd cannot read the database, so it reports the leader's finding.
+absl::Status MakeLeaderWaitingStatus(const MemberStates& members) {
+  std::string message = "waiting for a leader with an intact database";
+  for (const v1::MemberState& member : members) {
+    if (!member.is_leader() || member.check_error().empty()) continue;
+    message += fmt::format("; {} reports: {}", member.name(), member.check_error());
+  }
+  return MakeWaitingStatus(message);
+}
+
 // Returns what would make etcd exit whatever its data is. etcd must not be running.
 absl::Status CheckResources(const v1::NodeConfig& config) {
   std::error_code error;
@@ -388,7 +398,7 @@ Task<absl::Status> Supervisor::FollowPlan(const v1::RestartPlan& plan) {
 
 Task<absl::Status> Supervisor::Rejoin(const MemberStates& peer_states, std::string replaced_name) {
   const std::vector<EtcdClient*> leaders = peers_.SelectMembers(peer_states, IsIntactLeader);
-  if (leaders.empty()) co_return MakeWaitingStatus("waiting for a leader with an intact database");
+  if (leaders.empty()) co_return MakeLeaderWaitingStatus(peer_states);
   EtcdClient& leader = *leaders.front();
   WithdrawLog();
   KL_CO_RETURN_IF_ERROR(
@@ -536,6 +546,7 @@ Task<absl::Status> Supervisor::HandleQuorum(std::string stored_roster) {
   if (!status.errors().empty()) KL_CO_RETURN_IF_ERROR(co_await ClearAlarms(local_etcd_));
   co_await run_->check.MaybeRun();
   state_.set_integrity(run_->check.GetIntegrity());
+  state_.set_check_error(std::string(run_->check.GetStatus().message()));
   if (state_.integrity() == v1::MemberState::DAMAGED) co_return co_await HandleDamage();
   KL_CO_RETURN_IF_ERROR(run_->check.GetStatus());
   stall_count_ = 0;
@@ -686,6 +697,7 @@ Task<void> Supervisor::StopEtcd(std::string_view reason) {
   state_.set_running(false);
   state_.clear_plan();
   state_.clear_integrity();
+  state_.clear_check_error();
   state_.clear_is_leader();
 }
 

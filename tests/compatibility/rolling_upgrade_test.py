@@ -136,11 +136,18 @@ class RollingUpgradeTest(unittest.TestCase):
                 self.check_old_node_is_refused(name, message)
                 load.wait_for_jobs()
                 restart_nodes(self.new, [name])
+            # Its log is then the shortest, so it will wait for the others and start no etcd.
+            self.new.run("cluster", "down", "cluster", "metadata-0")
+            load.wait_for_jobs()
+            load.wait_for_jobs()
 
         # The old release must leave the data intact even if every node has it.
         self.new.run("cluster", "down", "cluster")
         self.old.run("cluster", "start", "cluster", *names)
-        wait_until(lambda: "format version 5" in read_status(self.new)[1]["metadata-0"]["detail"])
+        for name in ["metadata-0", "metadata-1", "metadata-2"]:
+            wait_until(
+                lambda name=name: "format version 5" in read_status(self.new)[1][name]["detail"]
+            )
         self.new.run("cluster", "down", "cluster")
         self.new.run("cluster", "up", "cluster")
         assert read_versions(self.new) == (version + 1, {version + 1})

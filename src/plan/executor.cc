@@ -132,7 +132,7 @@ class Execution {
       }
     }
     for (const v1::PlanOutput* block : ListBlocks(plan_.outputs())) {
-      ++remaining_uses_[block->value_index()];
+      ++remaining_uses_[block->has_split() ? block->split().source_value() : block->value_index()];
     }
     return instructions;
   }

@@ -84,12 +84,23 @@ absl::Status DeriveOutputNoise(double max_error, v1::PlanOutput& output) {
   return absl::OkStatus();
 }
 
-void AddSpending(const v1::Plan& plan, const v1::PlanOutput& output, uint64_t row_count,
+// A job is charged alike whether or not it is merged.
+double GetLeastSafeOutputCount(const v1::Plan& plan, int output_index) {
+  double count = GetSafeOutputCount(plan, plan.outputs(output_index));
+  for (const v1::Plan& merged_plan : plan.merged_plans()) {
+    count = std::min(count, GetLeastSafeOutputCount(merged_plan, output_index));
+  }
+  return count;
+}
+
+void AddSpending(const v1::Plan& plan, int output_index, uint64_t row_count,
                  NoiseSpending& spending) {
+  const v1::PlanOutput& output = plan.outputs(output_index);
   if (output.exact_resolution() > 0) return;
   const uint64_t output_count = row_count * output.minimum_size();
   spending.output_count += output_count;
-  spending.budget_fraction += output_count / std::max(1.0, GetSafeOutputCount(plan, output));
+  spending.budget_fraction +=
+      output_count / std::max(1.0, GetLeastSafeOutputCount(plan, output_index));
   if (plan.max_published_outputs() == 0) return;
   spending.published_fraction =
       static_cast<double>(spending.output_count) / plan.max_published_outputs();
@@ -121,8 +132,8 @@ double GetSafeOutputCount(const v1::Plan& plan, const v1::PlanOutput& output) {
 
 double GetSafeOutputCount(const v1::Plan& plan) {
   double count = kMaxSafeOutputCount;
-  for (const v1::PlanOutput& output : plan.outputs()) {
-    count = std::min(count, GetSafeOutputCount(plan, output));
+  for (int index = 0; index < plan.outputs_size(); ++index) {
+    count = std::min(count, GetLeastSafeOutputCount(plan, index));
   }
   return count;
 }
@@ -141,6 +152,9 @@ absl::Status DeriveAddedNoise(double max_error, v1::Plan& plan) {
     }
     KL_RETURN_IF_ERROR(DeriveOutputNoise(max_error, output));
   }
+  for (v1::Plan& merged_plan : *plan.mutable_merged_plans()) {
+    KL_RETURN_IF_ERROR(DeriveAddedNoise(max_error, merged_plan));
+  }
   plan.set_error_bound(max_error);
   return absl::OkStatus();
 }
@@ -148,14 +162,15 @@ absl::Status DeriveAddedNoise(double max_error, v1::Plan& plan) {
 std::vector<NoiseSpending> GetNoiseSpending(const v1::Plan& plan, uint64_t record_count) {
   const uint64_t row_count = plan.is_per_batch() ? 1 : record_count;
   std::vector<NoiseSpending> spendings(1);
-  for (const v1::PlanOutput& output : plan.outputs()) {
-    AddSpending(plan, output, row_count, spendings.front());
+  for (int index = 0; index < plan.outputs_size(); ++index) {
+    const v1::PlanOutput& output = plan.outputs(index);
+    AddSpending(plan, index, row_count, spendings.front());
     if (output.switch_target().empty()) continue;
     auto target = std::find_if(spendings.begin(), spendings.end(), [&](const auto& spending) {
       return spending.switch_target == output.switch_target();
     });
     if (target == spendings.end()) target = spendings.insert(target, {output.switch_target()});
-    AddSpending(plan, output, row_count, *target);
+    AddSpending(plan, index, row_count, *target);
   }
   return spendings;
 }

@@ -32,7 +32,7 @@ AddedNoise SelectAddedNoise(double max_error, double unrounded_error_bound);
 double ComputeSafeOutputCount(uint32_t ring_degree, double added_noise_stddev,
                               double decryption_noise_stddev);
 double GetSafeOutputCount(const v1::Plan& plan, const v1::PlanOutput& output);
-// The least over the outputs.
+// The least over the outputs, those of merged plans included.
 double GetSafeOutputCount(const v1::Plan& plan);
 
 // The least ratio of the added deviation to the worst-case noise that gives 30 bits of statistical

@@ -12,6 +12,7 @@
 #include "base/identifiers.h"
 #include "ckks/evaluator/ciphertext.h"
 #include "ckks/keys/resident_key.h"
+#include "plan/merge/merged_plan.h"
 #include "plan/noise_budget.h"
 #include "plan/ports.h"
 #include "plan/position_tag.h"
@@ -119,14 +120,7 @@ bool HasValidBlock(const v1::Plan& plan, const Port& block, uint64_t max_length,
          period * capacity <= degree / 2 / repetition_count;
 }
 
-// Whether packing and unpacking stay within the slots or coefficients, and the plan's arrays.
-bool HasValidLayout(const v1::Plan& plan) {
-  const auto is_valid_input = [&](const v1::PlanInput* block) {
-    const uint64_t period = block->period();
-    return HasValidBlock(plan, *block, period * (block->has_paired_elements() ? 2 : 1), period) &&
-           !block->known_answer().empty() &&
-           std::cmp_equal(block->packing_factors_size(), block->length());
-  };
+bool HasValidOutputs(const v1::Plan& plan) {
   const auto is_valid_output = [&](const v1::PlanOutput* block) {
     const uint64_t lane_period =
         block->lane_weights().empty() ? block->length() : block->lane_period();
@@ -135,17 +129,28 @@ bool HasValidLayout(const v1::Plan& plan) {
            block->known_answer().empty() == (plan.is_per_batch() && !plan.reserves_known_answer());
   };
   return plan.records_per_chunk() > 0 && GetRecordCapacity(plan) >= plan.records_per_chunk() &&
-         plan.chunks_per_part() > 0 && !plan.stages().empty() && !plan.inputs().empty() &&
-         !plan.outputs().empty() &&
-         std::ranges::none_of(plan.inputs(), &v1::PlanInput::comparisons_size) &&
-         std::ranges::all_of(plan.inputs(), HasValidColumns<v1::PlanInput>) &&
-         std::ranges::all_of(plan.inputs(), HasValidPreprocessing) &&
+         plan.chunks_per_part() > 0 && !plan.stages().empty() && !plan.outputs().empty() &&
          std::ranges::all_of(plan.outputs(), HasValidColumns<v1::PlanOutput>) &&
          std::ranges::all_of(plan.outputs(), HasValidClamp) &&
          std::ranges::all_of(plan.outputs(), std::bind_front(HasValidLink, std::cref(plan))) &&
          std::ranges::is_sorted(plan.outputs(), {}, &v1::PlanOutput::is_link_operand) &&
-         std::ranges::all_of(ListBlocks(plan.inputs()), is_valid_input) &&
          std::ranges::all_of(ListBlocks(plan.outputs()), is_valid_output);
+}
+
+// Whether packing and unpacking stay within the slots or coefficients, and the plan's arrays.
+bool HasValidLayout(const v1::Plan& plan) {
+  const auto is_valid_input = [&](const v1::PlanInput* block) {
+    const uint64_t period = block->period();
+    return HasValidBlock(plan, *block, period * (block->has_paired_elements() ? 2 : 1), period) &&
+           !block->known_answer().empty() &&
+           std::cmp_equal(block->packing_factors_size(), block->length());
+  };
+  return HasValidOutputs(plan) && !plan.inputs().empty() &&
+         std::ranges::none_of(plan.inputs(), &v1::PlanInput::comparisons_size) &&
+         std::ranges::all_of(plan.inputs(), HasValidColumns<v1::PlanInput>) &&
+         std::ranges::all_of(plan.inputs(), HasValidPreprocessing) &&
+         std::ranges::all_of(ListBlocks(plan.inputs()), is_valid_input) &&
+         std::ranges::all_of(plan.merged_plans(), HasValidOutputs) && HasValidMerging(plan);
 }
 
 bool HasMean(const v1::Plan& plan) {
@@ -174,7 +179,8 @@ absl::Status CheckValueOrigin(const v1::JobHeader& header, const v1::EncryptedVa
 }
 
 absl::Status CheckCiphertext(const ckks::Parameters& parameters,
-                             const ckks::CiphertextHeader& expected, std::string_view bytes) {
+                             const ckks::CiphertextHeader& expected, bool requires_tag,
+                             std::string_view bytes) {
   KL_ASSIGN_OR_RETURN(const auto header, ckks::ParseCiphertextHeader(parameters, bytes));
   if (header.shape.basis != expected.shape.basis || header.scale != expected.scale ||
       header.shape.polynomial_count != 2) {
@@ -185,7 +191,7 @@ absl::Status CheckCiphertext(const ckks::Parameters& parameters,
                     header.shape.polynomial_count, header.shape.basis.data.GetCount(), header.scale,
                     expected.shape.basis.data.GetCount(), expected.scale));
   }
-  if (header.tag.Contradicts(expected.tag)) {
+  if (header.tag.Contradicts(expected.tag) || (requires_tag && !header.tag.IsPresent())) {
     return MakeError(ErrorCode::kInvalidInput,
                      "a ciphertext was encrypted for another position in the batch");
   }
@@ -197,7 +203,8 @@ absl::Status CheckCiphertext(const ckks::Parameters& parameters,
 
 absl::Status CheckCiphertexts(const ckks::Parameters& parameters, const v1::Plan& plan,
                               const v1::PlanInput& input, const v1::EncryptedValue& value,
-                              uint64_t record_count, uint32_t part_index) {
+                              const v1::JobHeader& header, uint32_t part_index) {
+  const uint64_t record_count = header.record_count();
   const std::vector<const v1::PlanInput*> blocks = ListBlocks(input);
   const size_t count = GetPartChunkCount(plan, record_count, part_index) * blocks.size();
   if (std::cmp_not_equal(value.ciphertexts_size(), count)) {
@@ -211,8 +218,9 @@ absl::Status CheckCiphertexts(const ckks::Parameters& parameters, const v1::Plan
     const v1::PlanInput& block = *blocks[index % blocks.size()];
     ckks::CiphertextHeader expected =
         GetWireHeader(plan, block, GetChunkRecordCount(plan, record_count, chunk_index));
-    expected.tag = GetBlockTag(block, chunk_index);
-    KL_RETURN_IF_ERROR(CheckCiphertext(parameters, expected, value.ciphertexts(index)));
+    expected.tag = GetJobTag(plan, GetRecordRange(plan, header), block, chunk_index);
+    KL_RETURN_IF_ERROR(
+        CheckCiphertext(parameters, expected, plan.has_record_ranges(), value.ciphertexts(index)));
   }
   return absl::OkStatus();
 }
@@ -237,6 +245,7 @@ uint64_t GetBatchClass(uint64_t record_count) {
 }
 
 uint32_t GetOldestFormatVersion(const v1::Plan& plan) {
+  if (plan.has_record_ranges() || !plan.merged_plans().empty()) return 6;
   if (plan.extra_known_answer_count() > 0) return 5;
   const auto needs_version_5 = [](const v1::PlanInput& input) {
     return !input.shape().empty() ||
@@ -303,6 +312,9 @@ std::vector<v1::KeySlice> GetRequiredKeys(const v1::Plan& plan) {
   std::vector<v1::KeySlice> keys;
   for (const v1::Stage& stage : plan.stages()) {
     for (const v1::KeySlice& slice : stage.keys()) MergeKey(slice, keys);
+  }
+  for (const v1::Plan& merged_plan : plan.merged_plans()) {
+    MergeKeys(GetRequiredKeys(merged_plan), keys);
   }
   return keys;
 }
@@ -410,6 +422,7 @@ absl::Status ValidateJobPart(const ckks::Parameters& parameters, const v1::Plan&
                              const v1::JobHeader& header, const v1::JobPart& part) {
   KL_RETURN_IF_ERROR(CheckFormatVersion("job part", part.format_version(), kJobPartVersion));
   KL_RETURN_IF_ERROR(ValidateRecordCount(plan, header.record_count()));
+  KL_RETURN_IF_ERROR(ValidateRecordOffset(plan, header));
   const uint32_t part_count = GetPartCount(plan, header.record_count());
   if (part.part_index() >= part_count || part.values_size() != plan.inputs_size()) {
     return MakeError(
@@ -425,8 +438,7 @@ absl::Status ValidateJobPart(const ckks::Parameters& parameters, const v1::Plan&
                               ? MakeError(ErrorCode::kInvalidInput, "it is missing from the job")
                               : CheckValueOrigin(header, *value);
     if (status.ok()) {
-      status = CheckCiphertexts(parameters, plan, input, *value, header.record_count(),
-                                part.part_index());
+      status = CheckCiphertexts(parameters, plan, input, *value, header, part.part_index());
     }
     if (!status.ok()) return AddContext(status, "input " + QuoteText(input.name()));
   }

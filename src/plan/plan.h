@@ -51,7 +51,8 @@ double GetCostMicroseconds(const v1::Plan& plan);
 // On one chunk.
 size_t CountBootstraps(const v1::Plan& plan);
 
-// One slice per key, on the most limbs that any stage reads, in order of first use.
+// One slice per key, on the most limbs that any stage reads, in order of first use. Those that only
+// merged plans read come last.
 std::vector<v1::KeySlice> GetRequiredKeys(const v1::Plan& plan);
 std::vector<v1::KeySlice> GetManifestKeys(const v1::Manifest& manifest);
 
@@ -85,7 +86,7 @@ uint32_t GetChunkRecordCount(const v1::Plan& plan, uint64_t record_count, uint64
 // Checks one input part of the job `header`, whose plan is `plan`. Reads no residue.
 //   MIXED_GENERATIONS: a value was encrypted under another key than the header names.
 //   PLAN_MISMATCH: a value was encrypted for another plan, limb count or scale.
-//   INVALID_INPUT: a missing, repeated or unknown input, or a wrong count or part index.
+//   INVALID_INPUT: a missing, repeated or unknown input, or a wrong count, offset or part index.
 absl::Status ValidateJobPart(const ckks::Parameters& parameters, const v1::Plan& plan,
                              const v1::JobHeader& header, const v1::JobPart& part);
 

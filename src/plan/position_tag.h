@@ -12,6 +12,7 @@
 
 #include "ckks/evaluator/tag.h"
 #include "keylease/v1/plan.pb.h"
+#include "plan/merge/record_range.h"
 
 namespace keylease::plan {
 
@@ -27,10 +28,38 @@ inline uint32_t GetTagOffset(const v1::Plan& plan, uint32_t value_index) {
   return plan.values(value_index).is_summed_over_batch() ? 0 : value_index;
 }
 
+inline ckks::Tag AddRangeToTag(ckks::Tag tag, RecordRange range) {
+  // The tags' modulus is prime, so a change of only the offset or the width changes the tag.
+  constexpr int64_t kOffsetStride = 25'031;
+  constexpr int64_t kWidthStride = 15'467;
+  return tag.Shift(range.offset * kOffsetStride + range.width * kWidthStride);
+}
+
 // The tag of an input or output block that is computed from `chunk_count` chunks.
 template <typename Port>
 ckks::Tag GetBlockTag(const Port& block, uint64_t first_chunk_index, uint64_t chunk_count = 1) {
   return GetChunkTag(first_chunk_index, chunk_count).Shift(block.value_index());
+}
+
+// The same for a job with the record range `range`, in its inputs and in a result that was not
+// merged.
+template <typename Port>
+ckks::Tag GetJobTag(const v1::Plan& plan, RecordRange range, const Port& block,
+                    uint64_t first_chunk_index, uint64_t chunk_count = 1) {
+  const ckks::Tag tag = GetBlockTag(block, first_chunk_index, chunk_count);
+  return plan.has_record_ranges() ? AddRangeToTag(tag, range) : tag;
+}
+
+// The tag of an output block of a merged plan, for the member with the result range `range`. The
+// padding of any other range would look like a result.
+inline ckks::Tag GetSplitTag(const v1::PlanOutput& block, std::string_view job_id,
+                             uint32_t merged_plan_index, RecordRange range) {
+  constexpr int64_t kRadix = 257;
+  int64_t hash = merged_plan_index + 1;
+  for (const char character : job_id) {
+    hash = (hash * kRadix + static_cast<uint8_t>(character)) % ckks::Tag::kModulus;
+  }
+  return AddRangeToTag(GetBlockTag(block, 0), range).Shift(hash);
 }
 
 // The tag of a serialized result, which also covers its bytes after the tag itself. A flipped bit

@@ -40,6 +40,7 @@ bool HasPrivateWeights(std::string_view plan_bytes) {
 v1::Plan ExtractInterface(const v1::Plan& plan) {
   google::protobuf::FieldMask mask;
   for (const char* path : {"parameters", "inputs", "outputs"}) mask.add_paths(path);
+  if (plan.has_record_ranges()) mask.add_paths("record_ranges");
   if (plan.has_coefficient_layout()) mask.add_paths("coefficient_layout.record_stride");
   for (int index = 0; index < v1::Plan::descriptor()->field_count(); ++index) {
     const FieldDescriptor& field = *v1::Plan::descriptor()->field(index);
@@ -54,6 +55,13 @@ v1::Plan ExtractInterface(const v1::Plan& plan) {
   v1::Stage& stage = *interface.add_stages();
   stage.set_name(plan.circuit_name());
   for (const v1::KeySlice& slice : GetRequiredKeys(plan)) *stage.add_keys() = slice;
+  for (const v1::Plan& merged_plan : plan.merged_plans()) {
+    *interface.add_merged_plans() = ExtractInterface(merged_plan);
+  }
+  for (const v1::Merging::Position& position : plan.merging().positions()) {
+    interface.mutable_merging()->set_max_member_count(plan.merging().max_member_count());
+    interface.mutable_merging()->add_positions()->set_offset(position.offset());
+  }
   return interface;
 }
 

@@ -50,6 +50,11 @@ uint64_t SumMemoryBytes(const v1::Plan& plan, const Indexes& values) {
 
 }  // namespace
 
+uint64_t GetMaxInputPartBytes(const v1::Plan& plan, uint32_t chunk_count) {
+  return kUnseededSizeFactor * chunk_count * GetChunkBytes(plan, plan.inputs()) +
+         kValueHeaderBytes * ListBlocks(plan.inputs()).size();
+}
+
 TaskMemory GetTaskMemory(const v1::Plan& plan, absl::Span<const uint32_t> stages,
                          uint32_t chunk_count) {
   const std::vector<ValueUse> uses = FindValueUses(plan, stages);
@@ -75,12 +80,7 @@ TaskMemory GetTaskMemory(const v1::Plan& plan, absl::Span<const uint32_t> stages
     copy_bytes = std::max(copy_bytes, get_serialized_bytes(value));
   }
   memory.value_bytes += copy_bytes;
-  if (reads_input_part) {
-    for (const v1::PlanInput* block : ListBlocks(plan.inputs())) {
-      memory.input_part_bytes +=
-          kUnseededSizeFactor * get_serialized_bytes(block->value_index()) + kValueHeaderBytes;
-    }
-  }
+  if (reads_input_part) memory.input_part_bytes = GetMaxInputPartBytes(plan, chunk_count);
   if (stages.back() + 1 == static_cast<uint32_t>(plan.stages_size())) {
     for (const v1::PlanOutput* block : ListBlocks(plan.outputs())) {
       memory.output_bytes += kTransferCopyCount * get_serialized_bytes(block->value_index());

@@ -51,6 +51,9 @@ struct TaskMemory {
   uint64_t min_step_bytes = 0;
 };
 
+// See TaskMemory::input_part_bytes.
+uint64_t GetMaxInputPartBytes(const v1::Plan& plan, uint32_t chunk_count);
+
 // `stages` is ascending and not empty.
 TaskMemory GetTaskMemory(const v1::Plan& plan, absl::Span<const uint32_t> stages,
                          uint32_t chunk_count);

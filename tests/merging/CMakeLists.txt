@@ -1,0 +1,1 @@
+keylease_add_test(merging keylease_compiler_support)

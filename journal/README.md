@@ -468,8 +468,8 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A restore reinstated a retention period that an earlier release had lifted](bugs/backup/restore-reverts-retention-after-upgrade.md)
 - [A restore had changes without their audit events](bugs/backup/backup-omits-audit-events.md)
 - [More than 4,096 waiting jobs delayed a client's other calls](bugs/gateway/waiting-calls-block-stream.md)
-- [Tasks that failed in a store outage bypass placement](bugs/worker/retries-bypass-placement.md) (**open**)
-- [An idle tenant waits behind backlogs of very short jobs](bugs/worker/short-jobs-evade-fair-queueing.md) (**partly open**)
+- [Tasks that failed in a store outage bypass placement](bugs/worker/retries-bypass-placement.md)
+- [An idle tenant waits behind backlogs of very short jobs](bugs/worker/short-jobs-evade-fair-queueing.md)
 - [O4: a small job waited for its tenant's backlog](bugs/worker/small-job-behind-own-backlog.md)
 - [W9: undoing a restore kept the data of a later store group](bugs/backup/undone-restore-keeps-later-group.md)
 - [`count_records` of a batch statistic was 1](bugs/compiler/count-of-statistic.md)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/status.h"
 
@@ -48,7 +49,8 @@ ErrorClass ClassifyError(const absl::Status& status) {
 }  // namespace
 
 absl::StatusOr<Duration> FailureHistory::RecordError(const absl::Status& error, bool lost_inputs,
-                                                     uint64_t worker_id) {
+                                                     uint64_t worker_id, uint64_t recovery_count) {
+  min_recovery_count_ = std::exchange(has_recovered_, false) ? UINT64_MAX : recovery_count + 1;
   if (HasErrorCode(error, ErrorCode::kDiskFull)) {
     if (++disk_full_error_count_ == kMaxDiskFullErrorCount) {
       return AddContext(error, "cannot store the result");
@@ -95,7 +97,12 @@ bool FailureHistory::IsSuspect() const { return crash_count_ >= kSuspectCrashCou
 
 bool FailureHistory::NeedsIsolation() const {
   return IsSuspect() || possibly_worker_local_error_count_ > 0 ||
-         transient_error_count_ >= kMinIsolationErrorCount;
+         (transient_error_count_ >= kMinIsolationErrorCount && !has_recovered_);
+}
+
+void FailureHistory::MaybeEndIsolation(uint64_t recovery_count) {
+  has_recovered_ =
+      transient_error_count_ >= kMinIsolationErrorCount && recovery_count >= min_recovery_count_;
 }
 
 uint32_t FailureHistory::CountErrors(uint64_t worker_id) const {

@@ -16,8 +16,9 @@ class FailureHistory {
   // A task failed on the worker `worker_id`. Returns the delay before the next attempt. Errors of
   // the infrastructure are retried until the job's timeout, errors that may come from one worker or
   // from full stores a few times, and errors in the job's data never.
+  // `recovery_count` is as in MaybeEndIsolation.
   absl::StatusOr<Duration> RecordError(const absl::Status& error, bool lost_inputs,
-                                       uint64_t worker_id);
+                                       uint64_t worker_id, uint64_t recovery_count);
   // The worker `worker_name` was lost while it computed the part.
   absl::Status RecordCrash(const std::string& worker_name);
   // That worker has returned without a restart.
@@ -34,6 +35,11 @@ class FailureHistory {
   bool IsSuspect() const;
   // Whether the next attempt should avoid the worker that placement prefers.
   bool NeedsIsolation() const;
+  bool HasTransientErrors() const { return transient_error_count_ > 0; }
+  // `recovery_count` counts the successes of all parts with transient errors. One since this part's
+  // last error suggests that the cause was an outage which has ended, so its next attempt is placed
+  // normally. If that fails too, the one after it is isolated, whatever the count.
+  void MaybeEndIsolation(uint64_t recovery_count);
   uint32_t CountErrors(uint64_t worker_id) const;
 
  private:
@@ -45,6 +51,9 @@ class FailureHistory {
   uint32_t transient_error_count_ = 0;
   uint32_t possibly_worker_local_error_count_ = 0;
   uint32_t disk_full_error_count_ = 0;
+  // The least recovery count that ends the isolation for transient errors.
+  uint64_t min_recovery_count_ = UINT64_MAX;
+  bool has_recovered_ = false;
   // By worker id.
   std::map<uint64_t, uint32_t> error_counts_;
 };

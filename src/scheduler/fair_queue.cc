@@ -132,6 +132,16 @@ double FairQueue::GetBurstAllowance(const Flow& flow) const {
                   kBurstAllowancePartCount * flow.open_work_s / flow.open_ranks.size());
 }
 
+bool FairQueue::IsLight(const Flow& flow) const {
+  return flow.open_ranks.size() <= kBurstAllowancePartCount && !backlogged_flows_.contains(&flow);
+}
+
+bool FairQueue::HasShortPartBacklog(const Flow& flow, uint32_t thread_count) {
+  const double part_count = flow.open_ranks.size();
+  return part_count > kBurstAllowancePartCount * thread_count &&
+         kBurstAllowancePartCount * flow.open_work_s < kBurstAllowanceSeconds * part_count;
+}
+
 uint64_t FairQueue::AddWork(Flow& flow, double work_s, uint32_t thread_count) {
   const double backlog_s = flow.open_work_s / flow.weight / thread_count - GetBurstAllowance(flow);
   double rank_s = virtual_time_s_;

@@ -62,6 +62,12 @@ class FairQueue {
   // `was_served` is false for work that was cancelled.
   void RemoveWork(Flow& flow, uint64_t rank, double work_s, bool was_served, uint32_t thread_count);
 
+  // Whether `flow` has only a few open parts, whose work is within its allowance.
+  bool IsLight(const Flow& flow) const;
+  // Whether `flow` has more parts per thread than an ordinary burst, and they are so short that
+  // the allowance covers that many.
+  static bool HasShortPartBacklog(const Flow& flow, uint32_t thread_count);
+
   const absl::node_hash_map<std::string, TenantFlows>& GetTenants() const { return tenants_; }
 
  private:

@@ -32,6 +32,10 @@ struct Part {
   std::vector<GroupRun> runs;
   uint32_t chunk_count = 1;
   uint64_t rank = 0;
+  // Whether `rank` has been lowered, because it has waited long although its flow has no backlog.
+  bool is_promoted = false;
+  // What FairQueue::AddWork has returned.
+  uint64_t fair_rank = 0;
   // Set while it is charged to the FairQueue.
   std::optional<double> open_work_s;
   // Whether all its groups are done.

@@ -117,6 +117,7 @@ void JobRunner::Dispatch(ReadyTask ready, Worker& worker, TimePoint now) {
              .part_index = ready.part_index,
              .groups = ExtendGroups(job, ready, worker),
              .worker = &worker,
+             .rank = part.rank,
              .dispatch_time = now,
              .is_load = Pool::GetMissingBytes(worker, working_set) > 0};
   for (const uint32_t group : attempt.groups) {
@@ -167,6 +168,19 @@ std::set<uint64_t> JobRunner::ListWorkersWithSuspects() const {
     }
   }
   return worker_ids;
+}
+
+void JobRunner::Promote(ReadyTask ready, uint64_t rank) {
+  Job& job = jobs_.at(ready.job_number);
+  Part& part = job.parts[ready.part_index];
+  for (uint32_t group = part.first_group; group < part.end_group; ++group) {
+    if (part.runs[group].state != GroupRun::State::kQueued) continue;
+    Unqueue(job, MakeReadyTask(job, ready.part_index, group));
+    part.runs[group].state = GroupRun::State::kWaiting;
+  }
+  part.rank = rank;
+  part.is_promoted = true;
+  QueueReadyGroups(job, ready.part_index);
 }
 
 void JobRunner::SuspendTask(ReadyTask ready) {
@@ -277,6 +291,11 @@ void JobRunner::MaybeExchangeWorkers(uint64_t task_id) {
 
 TimePoint JobRunner::ResumeDelayedParts(TimePoint now) {
   now_ = now;
+  if (std::exchange(applied_recovery_count_, recovery_count_) != recovery_count_) {
+    for (const ReadyTask& ready : std::exchange(isolated_tasks_, {})) {
+      Enqueue(jobs_.at(ready.job_number), ready);
+    }
+  }
   for (const auto& [delay, part_id] : std::exchange(new_delays_, {})) {
     delayed_parts_.emplace(now + delay, part_id);
   }
@@ -312,7 +331,8 @@ void JobRunner::AddPart(Job& job, uint32_t first_group, uint32_t end_group, uint
     working_set.demand.AddTask(work_s, now);
     *part.open_work_s += work_s;
   }
-  part.rank = fair_queue_.AddWork(*job.flow, *part.open_work_s, pool_.GetThreadCount());
+  part.fair_rank = fair_queue_.AddWork(*job.flow, *part.open_work_s, pool_.GetThreadCount());
+  part.rank = part.fair_rank;
 }
 
 void JobRunner::QueueReadyGroups(Job& job, uint32_t part_index) {
@@ -327,7 +347,8 @@ void JobRunner::QueueReadyGroups(Job& job, uint32_t part_index) {
   }
 }
 
-void JobRunner::Enqueue(const Job& job, const ReadyTask& ready) {
+void JobRunner::Enqueue(Job& job, const ReadyTask& ready) {
+  job.parts[ready.part_index].failures.MaybeEndIsolation(recovery_count_);
   if (job.parts[ready.part_index].failures.NeedsIsolation() ||
       job.value_losses.HasAvoidedWorkers()) {
     isolated_tasks_.insert(ready);
@@ -351,7 +372,7 @@ void JobRunner::EndCompute(uint64_t task_id, Attempt& attempt) {
     pool_.EndLoad(task_id);
   } else {
     worker.running_s = --worker.running_task_count == 0 ? 0 : worker.running_s - attempt.compute_s;
-    worker.running_tasks.erase({attempt.job->parts[attempt.part_index].rank, task_id});
+    worker.running_tasks.erase({attempt.rank, task_id});
   }
   worker.open_s = --worker.open_task_count == 0 ? 0 : worker.open_s - attempt.compute_s;
   pool_.NotifyWorkerFreed(worker);
@@ -378,6 +399,7 @@ void JobRunner::HandleSuccess(uint64_t task_id, const v1::TaskResult& result) {
   const uint32_t part_index = attempt.part_index;
   Part& part = job.parts[part_index];
   if (attempt.writes_result) {
+    recovery_count_ += part.failures.HasTransientErrors() ? 1 : 0;
     job.completion.results[job.HasBatchPart() ? 0 : part_index] = result.result();
     job.completion.result_content = result.result_content();
     EraseAttempt(task_id, /*is_finished=*/true);
@@ -407,9 +429,9 @@ void JobRunner::HandleFailure(uint64_t task_id, const v1::TaskResult& result) {
   job.completion.has_losing_attempts |= attempt.writes_result;
   EraseAttempt(task_id, /*is_finished=*/true);
   if (attempt.is_superseded) return;
-  const absl::StatusOr<Duration> delay =
-      part.failures.RecordError(FromErrorProto(result.trace().error()),
-                                !result.missing_task_ids().empty(), attempt.worker->id);
+  const absl::StatusOr<Duration> delay = part.failures.RecordError(
+      FromErrorProto(result.trace().error()), !result.missing_task_ids().empty(),
+      attempt.worker->id, recovery_count_);
   if (!delay.ok()) return CompleteJob(job, delay.status());
   ++retried_task_count_;
   // A per-batch task also reads the values of other parts.
@@ -489,7 +511,7 @@ void JobRunner::FinishPart(Job& job, Part& part) {
 
 void JobRunner::ReturnWork(const Job& job, Part& part, bool was_served) {
   if (const auto work_s = std::exchange(part.open_work_s, std::nullopt)) {
-    fair_queue_.RemoveWork(*job.flow, part.rank, *work_s, was_served, pool_.GetThreadCount());
+    fair_queue_.RemoveWork(*job.flow, part.fair_rank, *work_s, was_served, pool_.GetThreadCount());
   }
 }
 

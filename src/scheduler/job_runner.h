@@ -23,6 +23,7 @@ struct Attempt {
   uint32_t part_index = 0;
   std::vector<uint32_t> groups;
   Worker* worker = nullptr;
+  uint64_t rank = 0;
   State state = State::kComputing;
   TimePoint dispatch_time;
   TimePoint compute_end_time;
@@ -62,6 +63,9 @@ class JobRunner {
   // The workers that run a part which is suspected of crashing workers.
   std::set<uint64_t> ListWorkersWithSuspects() const;
 
+  // Lowers the rank of the part of `ready` to `rank`.
+  void Promote(ReadyTask ready, uint64_t rank);
+
   // Takes a task that fits no active worker out of its queue, so that it does not block the others.
   void SuspendTask(ReadyTask ready);
   const std::set<ReadyTask>& GetSuspendedTasks() const { return suspended_tasks_; }
@@ -82,7 +86,8 @@ class JobRunner {
   // ValueLosses::TryExchangeWorkers permits it.
   void MaybeExchangeWorkers(uint64_t task_id);
 
-  // Queues the parts whose retry delay is over, and returns the time of the next one.
+  // Queues the parts whose retry delay is over, and those whose isolation has ended. Returns the
+  // time at which the next delay ends.
   TimePoint ResumeDelayedParts(TimePoint now);
 
   // By task id.
@@ -101,7 +106,7 @@ class JobRunner {
   void AddPart(Job& job, uint32_t first_group, uint32_t end_group, uint32_t chunk_count,
                TimePoint now);
   void QueueReadyGroups(Job& job, uint32_t part_index);
-  void Enqueue(const Job& job, const ReadyTask& ready);
+  void Enqueue(Job& job, const ReadyTask& ready);
   void Unqueue(const Job& job, const ReadyTask& ready);
   void EndCompute(uint64_t task_id, Attempt& attempt);
   // Tells the worker to drop the task, unless it has nothing of it.
@@ -129,6 +134,9 @@ class JobRunner {
   std::map<uint64_t, Attempt> attempts_;
   std::set<ReadyTask> isolated_tasks_;
   std::set<ReadyTask> suspended_tasks_;
+  // See FailureHistory::MaybeEndIsolation. `isolated_tasks_` reflects the second.
+  uint64_t recovery_count_ = 0;
+  uint64_t applied_recovery_count_ = 0;
   // Of the last ResumeDelayedParts. Under load it is a close bound on the time of an event.
   TimePoint now_;
   // Events carry no time, so a delay starts at the next ResumeDelayedParts.

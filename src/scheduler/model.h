@@ -53,6 +53,8 @@ struct ReadyTask {
   TimePoint job_start_time;
   // The least workspace in which it runs.
   uint64_t workspace_bytes = 0;
+  // See Part::is_promoted.
+  bool is_promoted = false;
 };
 
 // The key slices that one stage group leases under one manifest, and the tasks that wait for them.
@@ -168,6 +170,8 @@ struct Worker {
   bool is_stalled = false;
   // Whether its latest task ended with an error.
   bool has_failed_task = false;
+  // When it was last given an isolated task whose keys it lacked.
+  TimePoint isolated_load_time;
 
   absl::flat_hash_map<Key*, ResidentKey> keys;
   // The keys in its disk cache when it attached.

@@ -28,6 +28,9 @@ constexpr std::chrono::minutes kPlanLifetime(10);
 // How long a job waits for the return of a worker that is large enough for it.
 constexpr std::chrono::minutes kLargeWorkerTimeout(2);
 constexpr milliseconds kBudgetCheckInterval(1000);
+constexpr milliseconds kFailedWorkerLoadInterval(1000);
+// See PromoteLateTasks.
+constexpr milliseconds kPromotionDelay(300);
 constexpr milliseconds kAttachPause(100);
 constexpr milliseconds kMaxAttachPeriod(1000);
 
@@ -271,6 +274,7 @@ class ShardScheduler final : public Scheduler {
   void RunPeriodicChecks(TimePoint now) {
     if (now >= stall_check_time_ + kStallCheckInterval) {
       stall_check_time_ = now;
+      PromoteLateTasks(now);
       for (const uint64_t task_id : stall_detector_.FindLateTasks(runner_.GetAttempts(), now)) {
         if (LacksSubstitute(task_id)) {
           runner_.MaybeExchangeWorkers(task_id);
@@ -287,6 +291,35 @@ class ShardScheduler final : public Scheduler {
       plan_expiry_time_ = now + kPlanLifetime;
       plans_.RemovePlansUnusedSince(now - kPlanLifetime);
     }
+  }
+
+  // Ranks count only arithmetic, and serve each flow's first work in order of arrival. So while
+  // transfers and round trips limit the pool, that work can take seconds. A task of a light flow
+  // that has waited behind such a backlog overtakes it. The new rank is that of the
+  // first other task, so none starves.
+  void PromoteLateTasks(TimePoint now) {
+    if (!tuning_.fair_queueing) return;
+    uint64_t first_rank = UINT64_MAX;
+    TimePoint backlog_start_time = TimePoint::max();
+    for (const auto& [id, working_set] : pool_.GetBacklog()) {
+      const ReadyTask& first = *working_set->queue.begin();
+      if (!first.is_promoted) first_rank = std::min(first_rank, first.rank);
+      if (fair_queue_.HasShortPartBacklog(*runner_.FindJob(first.job_number)->flow,
+                                          pool_.GetThreadCount())) {
+        backlog_start_time = std::min(backlog_start_time, first.job_start_time);
+      }
+    }
+    if (backlog_start_time == TimePoint::max() || first_rank == UINT64_MAX) return;
+    std::vector<ReadyTask> late_tasks;
+    for (const auto& [id, working_set] : pool_.GetBacklog()) {
+      const ReadyTask& first = *working_set->queue.begin();
+      if (!first.is_promoted && first.job_start_time >= backlog_start_time &&
+          first.job_start_time + kPromotionDelay < now &&
+          fair_queue_.IsLight(*runner_.FindJob(first.job_number)->flow)) {
+        late_tasks.push_back(first);
+      }
+    }
+    for (const ReadyTask& ready : late_tasks) runner_.Promote(ready, first_rank);
   }
 
   const WorkingSet& GetWorkingSet(const ReadyTask& ready) {
@@ -356,6 +389,13 @@ class ShardScheduler final : public Scheduler {
     return workers;
   }
 
+  // During an outage every part becomes isolated, and moving its keys would not help it. So a
+  // worker loads keys for one isolated task at a time, and rarely while its tasks fail.
+  static bool CanLoadForIsolatedTask(const Worker& worker, TimePoint now) {
+    return worker.load_count == 0 && (!worker.has_failed_task ||
+                                      now >= worker.isolated_load_time + kFailedWorkerLoadInterval);
+  }
+
   void DispatchIsolatedTasks(TimePoint now) {
     if (runner_.GetIsolatedTasks().empty()) return;
     std::set<uint64_t> excluded_ids = runner_.ListWorkersWithSuspects();
@@ -376,8 +416,14 @@ class ShardScheduler final : public Scheduler {
                           worker.GetBacklogSeconds() +
                               pool_.GetFetchSeconds(Pool::GetMissingBytes(worker, working_set)));
       };
+      const auto needs_load = [&](const Worker& worker) {
+        return !is_limited && Pool::GetMissingBytes(worker, working_set) > 0;
+      };
       Worker* best_worker = nullptr;
       for (Worker* worker : ListCandidates(job, ready)) {
+        if (needs_load(*worker) && !CanLoadForIsolatedTask(*worker, now)) {
+          excluded_ids.insert(worker->id);
+        }
         if (excluded_ids.contains(worker->id)) continue;
         if (is_limited && task_counts->second[worker->id] > worker->thread_count) continue;
         if (best_worker == nullptr || get_cost(*worker) < get_cost(*best_worker)) {
@@ -389,6 +435,7 @@ class ShardScheduler final : public Scheduler {
         continue;
       }
       excluded_ids.insert(best_worker->id);
+      if (needs_load(*best_worker)) best_worker->isolated_load_time = now;
       runner_.Dispatch(ready, *best_worker, now);
     }
   }

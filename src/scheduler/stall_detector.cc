@@ -128,7 +128,9 @@ void StallDetector::TryStall(Worker& worker, TimePoint now) {
   const size_t max_count = std::max<size_t>(1, workers.size() / kWorkersPerStalledWorker);
   if (worker.is_stalled || stalled_worker_count_ >= max_count) return;
   const bool has_substitute = std::any_of(workers.begin(), workers.end(), [&](const Worker* other) {
-    return other != &worker && other->IsAvailable();
+    // Errors that all workers have are an outage, and not the fault of one.
+    return other != &worker && other->IsAvailable() &&
+           !(worker.has_failed_task && other->has_failed_task);
   });
   if (!has_substitute) return;
   pool_.SetStalled(worker, true);

@@ -1,5 +1,4 @@
 // Workers that stay attached, or return, although they cannot do their part of a job.
-#include <gtest/gtest-spi.h>
 
 #include <functional>
 #include <list>
@@ -308,7 +307,7 @@ TEST_F(PartialFailureTest, ATenantWithoutJobsIsAdmittedBesideTheBacklogOfOthers)
   }
 }
 
-TEST_F(PartialFailureTest, KnownIssueTasksReturnToTheHolderOfTheirKeysAfterAnOutage) {
+TEST_F(PartialFailureTest, TasksReturnToTheHolderOfTheirKeysAfterAnOutage) {
   // Fails every task for `outage_s`, and counts the later tasks of the worker without keys.
   const auto count_misplaced_tasks = [&](int outage_s) {
     CreateScheduler({.tuning = {{"replication", "off"}}});
@@ -328,7 +327,41 @@ TEST_F(PartialFailureTest, KnownIssueTasksReturnToTheHolderOfTheirKeysAfterAnOut
   };
   EXPECT_EQ(count_misplaced_tasks(0), 0);
   const int misplaced_count = count_misplaced_tasks(30);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(misplaced_count, 10), "misplaced_count");
+  EXPECT_LE(misplaced_count, 10);
+}
+
+TEST_F(PartialFailureTest, AnOutageOfAnyLengthStartsFewKeyTransfers) {
+  for (const int outage_s : {1, 2, 5, 10}) {
+    CreateScheduler({.tuning = {{"replication", "off"}, {"hedging", "off"}}});
+    AttachWorker("holder", 100, single_, 0, 1);
+    for (const char* name : {"a", "b", "c"}) AttachWorker(name);
+    for (int index = 0; index < 2000; ++index) AddJob(single_, std::to_string(index));
+    int load_count = 0;
+    for (int step = 0; step < 100 * (outage_s + 15); ++step) {
+      for (const SentTask& sent : AdvanceBy(0.01)) {
+        step < 100 * outage_s ? ReportError(sent, ErrorCode::kUnavailable) : ReportSuccess(sent);
+        load_count += sent.worker == "holder" ? 0 : 1;
+      }
+    }
+    EXPECT_THAT(std::exchange(completions_, {}), SizeIs(2000));
+    // Each worker without the keys is tried once a second. One may also replace the stalled holder.
+    EXPECT_LE(load_count, 3 * (outage_s + 2) + 10) << outage_s;
+  }
+}
+
+TEST_F(PartialFailureTest, TasksLeaveAHolderOnWhichOnlyTheyFail) {
+  CreateScheduler({.tuning = {{"replication", "off"}}});
+  AttachWorker("holder", 100, single_, 0, 1);
+  AttachWorker("other");
+  for (int index = 0; index < 200; ++index) AddJob(single_, std::to_string(index));
+  for (int step = 0; step < 1000; ++step) {
+    for (const SentTask& sent : AdvanceBy(0.01)) {
+      sent.worker == "holder" && std::stoi(sent.task.header().job_id()) % 4 == 0
+          ? ReportError(sent, ErrorCode::kUnavailable)
+          : ReportSuccess(sent);
+    }
+  }
+  EXPECT_THAT(completions_, SizeIs(200));
 }
 
 }  // namespace

@@ -180,6 +180,25 @@ TEST(SimulationTest, ASmallJobOvertakesItsTenantsBacklogOfLargerOnes) {
   }
 }
 
+TEST(SimulationTest, AnIdleTenantOvertakesBacklogsOfShortJobsWhileKeysAreScarce) {
+  for (const double cost_s : {0.0005, 0.002, 0.005}) {
+    // Twelve tenants queue 3,000 jobs, on workers that hold the keys of four or eight.
+    for (const double budget_key_count : {5, 9}) {
+      Events events;
+      for (uint32_t index = 0; index < 3000; ++index) {
+        events.push_back({.time_s = index / 1500.0, .tenant_index = index % 12});
+      }
+      events.push_back({.time_s = 2, .tenant_index = 12});
+      SimulationOptions options = MakeOptions(4, budget_key_count);
+      options.costs.task_overhead_s = 0.006;
+      const SimulationResult result =
+          Simulate(MakeTenants(13, {{.key_count = 4, .cost_s = cost_s}}), events, options).value();
+      EXPECT_GT(GetMaxLatency(result), 3) << cost_s << " " << budget_key_count;
+      EXPECT_LT(result.latencies_s.back(), 1) << cost_s << " " << budget_key_count;
+    }
+  }
+}
+
 TEST(SimulationTest, AnotherTenantGetsCopiesWhileABacklogOccupiesEveryWorker) {
   const auto tenants = MakeTenants(2, {{.key_count = 4, .cost_s = 0.02}});
   constexpr size_t kBacklogJobCount = 4000;

@@ -38,6 +38,27 @@ applies only while the workers have spent at most 5% of the last few seconds rec
 
 Two signals were rejected without a prototype. Any transfer in progress would include each new copy, and any eviction is normal for a full cache.
 
-**Still open** above that 5%. The fix has run only in the scheduler's tests and the simulator.
+## While keys are scarce
 
-**Test.** `SchedulerTest.AnIdleTenantOvertakesABacklogOfVeryShortJobs`, for jobs of 20, 2 and 0.2 ms.
+Above that 5% the bug remained. In the simulator, twelve tenants queue 3,000 jobs of 0.5 to 5 ms, with 6 ms of overhead each, on four threads that hold four or eight
+tenants' keys. All earlier attempts lowered the backlogs' priority, which also ends the turns that misses take. This one raises the priority of the one late task instead:
+it takes the rank of the first queued task, and its miss no longer yields to resident work.
+
+| A flow of up to six parts is promoted | The idle tenant's latency, in six settings |
+|---|---|
+| Never | 2.7 to 21.8 s |
+| After 0.5 s, or for a miss after its 20 transfer times | 1.5 to 2.6 s: contention inflates the estimate of a transfer |
+| **After 0.3 s behind an older flow with over six short parts per thread** | 0.47 to 0.69 s |
+
+Parts are short below 17 ms. Rank zero was rejected without a prototype, because enough light flows would starve the others.
+
+| `starved`, as above; seeds 1 and 2 | Figure | Before | With promotion |
+|---|---|---|---|
+| 40,000 | p99 | 0.27 and 0.29 s | 0.28 and 0.29 s |
+| 70,000 | Key bytes per job | 328 and 291 kB | 328 and 337 kB |
+| | Time spent computing | 85 and 88% | 86 and 84% |
+
+Both fixes have run only in the scheduler's tests and the simulator.
+
+**Tests.** `SchedulerTest.AnIdleTenantOvertakesABacklogOfVeryShortJobs`, for jobs of 20, 2 and 0.2 ms, and
+`SimulationTest.AnIdleTenantOvertakesBacklogsOfShortJobsWhileKeysAreScarce`.

@@ -50,7 +50,7 @@ bool DefersMiss(const Worker& worker, const ReadyTask& miss, Duration delay) {
     const Copy& copy = entry.second;
     const WorkingSet& other = *copy.working_set;
     if (copy.load_count > 0 && other.lease_mode != v1::LEASE_MODE_STREAMED) return true;
-    if (!copy.IsComplete() || other.queue.empty()) return false;
+    if (!copy.IsComplete() || other.queue.empty() || miss.is_promoted) return false;
     const ReadyTask& first = *other.queue.begin();
     return first.job_start_time < miss.job_start_time + delay &&
            first.rank <= miss.rank + kMinPreemptedRankGap;

@@ -490,7 +490,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A long vector that is corrupted during encryption can give a plausible sum](bugs/client/corrupt-input-of-long-vector.md) (**open**)
 - [An expiry removed intact snapshots and kept a damaged one](bugs/backup/expiry-keeps-damaged-snapshot.md)
 - [After two lost store disks, an expiry removes the only copy of a result](bugs/backup/expiry-after-two-lost-disks.md)
-- [The restore of a full group to disks of the same size sometimes lacks space](bugs/backup/restore-of-full-group-lacks-space.md) (**open**)
+- [The restore of a full group to disks of the same size sometimes lacks space](bugs/backup/restore-of-full-group-lacks-space.md)
 - [Leads on backups and restores](bugs/backup/leads.md)
 - [Leads on the examples and on tracing](bugs/examples/leads.md)
 - [Leads on records that were not bugs](bugs/records/leads.md)

@@ -116,6 +116,33 @@ TEST_F(FullDiskTest, CopiesOfRecordsMayUseTheReserve) {
   EXPECT_EQ(GetOutcome(commit(prefix + "medium", 50'000)), "OK");
 }
 
+TEST(RepeatedWriteTest, ARepeatedWriteTakesNoSpaceUnlessItRepairsTheContent) {
+  const test::TemporaryDirectory disk;
+  const DataDirectory directory(CreatePosixDisk(), disk.GetPath());
+  const auto store = LocalStore::Open(directory, 0, 1).value();
+  const std::string content = GenerateRandomBytes(10 * kBlockSize);
+  ObjectWrite write{.content = Buffer(content)};
+  write.object.set_name("object");
+  write.object.set_size(content.size());
+  write.object.set_digest(ComputeDigest(content));
+  const auto commit_twice = [&] {
+    std::vector<Change> changes(2, write);
+    EXPECT_THAT(store->Commit(changes), testing::Each(absl::OkStatus()));
+    EXPECT_EQ(
+        store->VerifyContent(store->GetIndex().FindEntry("object")->value_or(v1::ObjectEntry())),
+        absl::OkStatus());
+  };
+  commit_twice();
+  commit_twice();
+  const std::filesystem::path segment =
+      *std::filesystem::directory_iterator(directory.GetSegmentPath());
+  EXPECT_EQ(file_size(segment), content.size());
+
+  std::fstream(segment) << "corrupt bytes";
+  commit_twice();
+  EXPECT_EQ(file_size(segment), 2 * content.size());
+}
+
 TEST_F(FullDiskTest, StoreDeletesAndRestartsWhileAnotherProgramTakesEveryFreedByte) {
   const DataDirectory directory(CreatePosixDisk(), disk_.GetPath());
   int deletion_count = 0;

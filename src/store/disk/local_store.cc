@@ -214,10 +214,12 @@ absl::StatusOr<AppendedContent> LocalStore::WriteDedicatedSegment(const ObjectWr
 
 std::vector<absl::Status> LocalStore::Commit(std::span<Change> changes) {
   std::vector<absl::Status> statuses(changes.size());
+  const std::map<size_t, size_t> first_indexes = RemoveRepeatedContents(changes);
   AppendContents(changes, statuses);
   IndexBatch batch(*index_);
   std::vector<Extent> unused_extents;
   for (size_t index = 0; index < changes.size(); ++index) {
+    if (first_indexes.contains(index)) statuses[index] = statuses[first_indexes.at(index)];
     if (statuses[index].ok()) statuses[index] = ApplyChange(changes[index], batch);
     const auto* write = std::get_if<ObjectWrite>(&changes[index]);
     if (!statuses[index].ok() && write != nullptr && write->location.segment) {
@@ -233,6 +235,28 @@ std::vector<absl::Status> LocalStore::Commit(std::span<Change> changes) {
     std::ranges::fill(statuses, status);
   }
   return statuses;
+}
+
+std::map<size_t, size_t> LocalStore::RemoveRepeatedContents(std::span<Change> changes) const {
+  std::map<size_t, size_t> first_indexes;
+  std::map<std::pair<std::string_view, std::string_view>, size_t> indexes_by_object;
+  for (size_t index = 0; index < changes.size(); ++index) {
+    auto* write = std::get_if<ObjectWrite>(&changes[index]);
+    if (write == nullptr || !write->content || write->object.size() <= kMaxInlineSize ||
+        write->policy != ConflictPolicy::kKeepExisting) {
+      continue;
+    }
+    const auto [first, is_first] =
+        indexes_by_object.try_emplace({write->object.name(), write->object.digest()}, index);
+    if (!is_first) first_indexes[index] = first->second;
+    if (!is_first || HasIntactContent(write->object)) write->content.reset();
+  }
+  return first_indexes;
+}
+
+bool LocalStore::HasIntactContent(const v1::StoredObject& object) const {
+  const auto entry = index_->FindEntry(object.name()).value_or(std::nullopt);
+  return entry && entry->digest() == object.digest() && VerifyContent(*entry).ok();
 }
 
 void LocalStore::AppendContents(std::span<Change> changes, std::vector<absl::Status>& statuses) {

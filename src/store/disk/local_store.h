@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <set>
 #include <span>
@@ -116,6 +117,10 @@ class LocalStore {
   // On a nearly full disk, claims the space that deletions and the next start need.
   void ClaimFreeSpace();
   absl::Status ReserveSpace(DiskSpace& space, const v1::StoredObject& object);
+  // A client repeats a write that is slow, and a second copy would occupy space for about a second.
+  // Returns, for each write that repeats an earlier one of `changes`, the index of that one.
+  std::map<size_t, size_t> RemoveRepeatedContents(std::span<Change> changes) const;
+  bool HasIntactContent(const v1::StoredObject& object) const;
   // Sets the `location` of the writes that need one, or their status.
   void AppendContents(std::span<Change> changes, std::vector<absl::Status>& statuses);
 

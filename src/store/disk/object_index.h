@@ -66,6 +66,7 @@ class ObjectIndex {
                                                                    size_t log_limit);
 
   absl::StatusOr<NameState> FindName(std::string_view name) const;
+  absl::StatusOr<std::optional<v1::ObjectEntry>> FindEntry(std::string_view name) const;
   absl::StatusOr<bool> IsRangeDeleted(const v1::NameRange& range) const;
   // An object that is deleted during the call may be returned together with its tombstone.
   absl::StatusOr<IndexPage> Scan(const v1::NameRange& range, size_t object_limit) const;
@@ -115,7 +116,6 @@ class ObjectIndex {
 
   static std::string EncodeNumber(uint64_t number);
   static uint64_t DecodeNumber(std::string_view bytes, size_t index = 0);
-  absl::StatusOr<std::optional<v1::ObjectEntry>> FindEntry(std::string_view name) const;
   // `tombstones` iterates over Table::kTombstones.
   absl::StatusOr<bool> IsCovered(TableIterator& tombstones, const v1::NameRange& range) const;
   // Returns `status`.

@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "deployment/backup/backup.h"
 #include "deployment/backup/backup_directory.h"
+#include "deployment/backup/snapshot_losses.h"
 #include "deployment/directory_lock.h"
 #include "tenancy/generation_identity.h"
 #include "tenancy/tenant_id.h"
@@ -30,13 +31,22 @@ CommandOutput DescribeBackup(const v1::BackupIndex& index, std::string_view acti
   const std::string time = absl::FormatTime(
       "%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMillis(static_cast<int64_t>(index.start_unix_ms())),
       absl::UTCTimeZone());
-  return {
+  CommandOutput output = {
       {{"snapshot_id", index.snapshot_id()},
        {"time", time},
        {"object_count", index.object_count()},
        {"byte_count", index.byte_count()}},
       fmt::format("{} snapshot {}, the state of {}: {} objects, {}\n", action, index.snapshot_id(),
                   time, index.object_count(), FormatByteSize(index.byte_count()))};
+  output.json["losses"] = decltype(output.json)::array();
+  for (const v1::SnapshotLoss& loss : index.losses()) {
+    output.json["losses"].push_back(
+        {{"snapshot_id", loss.snapshot_id()}, {"summary", loss.summary()}});
+  }
+  if (!index.losses().empty()) {
+    output.text += fmt::format("Warning: {}.\n", deployment::DescribeLosses(index));
+  }
+  return output;
 }
 
 CommandResult RunBackup(const BackupOptions& options) {
@@ -69,8 +79,8 @@ CommandResult RunExpireBackup(const BackupOptions& options) {
                   expiry.removed_ids.size() + expiry.kept_ids.size(), expiry.kept_ids.front());
   for (const std::string& id : expiry.irreplaceable_ids) {
     text += fmt::format(
-        "Kept {0}: no later snapshot has all its jobs or their deletions. If the next backup does "
-        "not change that, the cluster has lost them; restore it with --snapshot {0}\n",
+        "Kept {0}: it has data that the cluster has lost. Restore it with --snapshot {0}, or "
+        "accept the loss by removing snapshots/{0}\n",
         id);
   }
   return CommandOutput{{{"removed_snapshot_ids", expiry.removed_ids},
@@ -146,7 +156,7 @@ void RegisterBackupCommands(CommandRegistry& registry) {
       ->required();
   AddSnapshotOption(restore.app, restore.options);
   restore.app.add_flag("--accept-data-loss", restore.options.accept_data_loss,
-                       "Restore a backup of an earlier release that lacks objects");
+                       "Restore a snapshot that lacks objects");
 }
 
 }  // namespace keylease::cli

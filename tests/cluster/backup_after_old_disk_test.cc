@@ -1,7 +1,10 @@
 // A backup that follows the return of a store group to old disks.
 #include <fmt/format.h>
 
+#include <future>
+
 #include "absl/time/clock.h"
+#include "deployment/backup/snapshot_losses.h"
 #include "tenancy/object_names.h"
 #include "tests/cluster/backup_fixture.h"
 #include "tests/support/blocking_store.h"
@@ -10,6 +13,9 @@ namespace keylease::test {
 namespace {
 
 namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
 using NodeNames = std::vector<std::string>;
 
 class BackupAfterOldDiskTest : public BackupFixture {
@@ -67,10 +73,19 @@ class BackupAfterOldDiskTest : public BackupFixture {
          {GetJobRecordPrefix("north"), GetTenantResultPrefix("north")}) {
       ThrowIfError(stores->DeleteRange(0, prefix, GetPrefixEnd(prefix)));
     }
+    ExpireAuditEvents();
+  }
+
+  void ExpireAuditEvents() const {
     // A block's name starts with the time of its last event.
     const std::string prefix = GetAuditPrefix("north");
-    ThrowIfError(stores->DeleteRange(
+    ThrowIfError(ConnectToStores()->DeleteRange(
         0, prefix, fmt::format("{}{:016x}", prefix, absl::ToUnixMicros(absl::Now()))));
+  }
+
+  std::string BackUpAndDescribeLosses() const {
+    const auto index = deployment::BackUpCluster(cluster_.GetClient(), backup_).value();
+    return index.losses().empty() ? "" : deployment::DescribeLosses(index);
   }
 
   const NodeNames store_names_ = ListNodeNames(cluster_, Role::kStore);
@@ -104,16 +119,78 @@ TEST_F(BackupAfterOldDiskTest, AnExpiryKeepsTheOnlyCopyOfALostResult) {
   const TestBatch batch = RunJob(tenant_);
   ThrowIfError(BackUpTo(backup_));
   ReplaceDisks({"store-1"}, {"store-2"});
-  ThrowIfError(BackUpTo(backup_));
-  EXPECT_THAT(deployment::ExpireBackup(backup_, 1).value().irreplaceable_ids,
-              testing::ElementsAre("000001"));
+  EXPECT_THAT(BackUpAndDescribeLosses(), HasSubstr(batch.GetJobId()));
+  // The loss stays known after its evidence has gone.
+  MergeTombstones();
+  EXPECT_THAT(BackUpAndDescribeLosses(), HasSubstr(batch.GetJobId()));
+  EXPECT_THAT(deployment::ExpireBackup(backup_, 1).value().kept_ids,
+              ElementsAre("000001", "000003"));
   EXPECT_EQ(deployment::VerifyBackup(backup_, "000001").status(), absl::OkStatus());
   LoseAllDisks();
+  const absl::Status refusal = RestoreFrom(backup_);
+  EXPECT_THAT(refusal, HasCode(ErrorCode::kDataLoss));
+  EXPECT_THAT(refusal.message(), HasSubstr(batch.GetJobId()));
   ThrowIfError(deployment::RestoreCluster(cluster_.GetClient(), backup_,
                                           cluster_.GetProcesses().GetLaunchOptions(),
                                           deployment::MissingObjects::kRefuse, "000001")
                    .status());
   EXPECT_EQ(tenant_.VerifyResult(batch), absl::OkStatus());
+}
+
+TEST_F(BackupAfterOldDiskTest, EachKindOfLostObjectIsReportedUntilItsSnapshotIsRemoved) {
+  ThrowIfError(BackUpTo(backup_));
+  const auto later = deployment::BackUpCluster(cluster_.GetClient(), backup_).value();
+  EXPECT_THAT(later.losses(), IsEmpty());
+  for (const auto& [name_part, description] : {std::pair("/jobs/", "job "),
+                                               {"/keys/", "/keys/"},
+                                               {"/manifests/", "/manifests/"},
+                                               {"/circuits/", "/circuits/"},
+                                               {"audit/north/", "audit events of tenant north"}}) {
+    CopyBackupWithout(name_part);
+    const auto directory = deployment::BackupDirectory::OpenForWriting(other_backup_).value();
+    v1::BackupIndex index = directory.ReadIndex().value();
+    ThrowIfError(directory.RemoveSnapshot(index.snapshot_id()));
+    const auto losses = deployment::FindLosses(
+                            directory, deployment::BackupContents::Load(directory, index).value())
+                            .value();
+    ASSERT_EQ(losses.size(), 1) << name_part;
+    EXPECT_EQ(losses[0].snapshot_id(), "000002");
+    EXPECT_THAT(losses[0].summary(), HasSubstr(description));
+  }
+
+  v1::BackupIndex index = later;
+  index.add_losses()->set_snapshot_id("000001");
+  AddSnapshot(backup_, index);
+  EXPECT_THAT(deployment::VerifyBackup(backup_).status(), HasCode(ErrorCode::kDataLoss));
+  EXPECT_EQ(deployment::VerifyBackup(backup_, "000003").value().losses_size(), 1);
+  fs::remove(backup_ / "snapshots" / "000001");
+  EXPECT_EQ(deployment::VerifyBackup(backup_).status(), absl::OkStatus());
+}
+
+TEST_F(BackupAfterOldDiskTest, ADeletionWhoseEventHasExpiredIsNoLoss) {
+  const TestBatch batch = RunJob(tenant_);
+  ThrowIfError(BackUpTo(backup_));
+  ThrowIfError(tenant_.GetJobs().Delete({batch.GetJobId()}));
+  ThrowIfError(cluster_.GetClient().FlushToStores().status());
+  // What a short audit retention leaves after it has been lifted.
+  ExpireAuditEvents();
+  EXPECT_EQ(BackUpAndDescribeLosses(), "");
+  EXPECT_THAT(deployment::ExpireBackup(backup_, 1).value().kept_ids, ElementsAre("000002"));
+}
+
+TEST_F(BackupAfterOldDiskTest, DeletionsDuringBackupsAreNoLoss) {
+  std::vector<std::string> job_ids(40);
+  for (std::string& job_id : job_ids) job_id = RunJob(tenant_).GetJobId();
+  ThrowIfError(BackUpTo(backup_));
+  std::future<void> deletions = std::async(std::launch::async, [&] {
+    for (const std::string& job_id : job_ids) ThrowIfError(tenant_.GetJobs().Delete({job_id}));
+    ThrowIfError(tenant_.GenerateKeys());
+  });
+  while (deletions.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+    EXPECT_EQ(BackUpAndDescribeLosses(), "");
+  }
+  deletions.get();
+  EXPECT_EQ(BackUpAndDescribeLosses(), "");
 }
 
 TEST_F(BackupAfterOldDiskTest, ACopyOfAllDisksFromBeforeTheBackupIsRefused) {

@@ -20,6 +20,7 @@
 #include "deployment/backup/backup_contents.h"
 #include "deployment/backup/backup_lineage.h"
 #include "deployment/backup/generation_evidence.h"
+#include "deployment/backup/snapshot_losses.h"
 #include "deployment/disk_identities.h"
 #include "deployment/store_connection.h"
 #include "runtime/blocking.h"
@@ -468,6 +469,8 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
     directory.RemoveContentExcept(previous_digests).IgnoreError();
     return status;
   }
+  KL_ASSIGN_OR_RETURN(const auto losses, FindLosses(directory, backup));
+  index.mutable_losses()->Add(losses.begin(), losses.end());
   KL_ASSIGN_OR_RETURN(*index.mutable_snapshot_id(), directory.AddSnapshot(index));
   return index;
 }

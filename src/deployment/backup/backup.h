@@ -25,7 +25,7 @@ absl::Status CheckSameStores(const ClusterDirectory& directory, const v1::Backup
 // Adds a snapshot of a running cluster to `output_directory`, and removes nothing. Objects that it
 // already has are not transferred again. Fails with FAILED_PRECONDITION if the cluster does not
 // descend from the newest snapshot there, and with DATA_LOSS if the stores lack an object that a
-// record refers to.
+// record refers to. The result's `losses` name what else the stores have lost.
 absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
                                               const std::filesystem::path& output_directory);
 
@@ -33,7 +33,7 @@ struct BackupExpiry {
   // Oldest first.
   std::vector<std::string> removed_ids;
   std::vector<std::string> kept_ids;
-  // Those of `kept_ids` that are kept because they have the only copy of an undeleted job.
+  // Those of `kept_ids` that are kept because the `losses` of the newest snapshot name them.
   std::vector<std::string> irreplaceable_ids;
 };
 
@@ -44,11 +44,13 @@ absl::StatusOr<BackupExpiry> ExpireBackup(const std::filesystem::path& backup_di
                                           size_t kept_count);
 
 // Fails with DATA_LOSS if a file of the snapshot is missing or corrupt, or if it lacks an object
-// that one of its records refers to. Here and below, an empty `snapshot_id` selects the newest.
+// that one of its records refers to. Here and below, an empty `snapshot_id` selects the newest,
+// and fails with DATA_LOSS if that has `losses`.
 absl::StatusOr<v1::BackupIndex> VerifyBackup(const std::filesystem::path& backup_directory,
                                              const std::string& snapshot_id = {});
 
-// Earlier releases saved a backup even if it lacked objects that its records refer to.
+// Earlier releases saved a backup even if it lacked objects that its records refer to. kAccept also
+// accepts the `losses` of the newest snapshot.
 enum class MissingObjects { kRefuse, kAccept };
 
 // Refuses a cluster that has data of its own, and may be repeated after an interruption. A local

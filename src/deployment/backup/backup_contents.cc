@@ -67,6 +67,8 @@ std::string GetTenantOfObject(std::string_view name) {
   return name.starts_with(GetTenantPrefix(tenant_id)) ? tenant_id : "";
 }
 
+std::string GetTenantOfAuditBlock(std::string_view name) { return GetNameComponent(name, 1); }
+
 std::string SummarizeDescriptions(const std::vector<std::string>& descriptions) {
   constexpr size_t kMaxListedCount = 3;
   const size_t listed_count = std::min(descriptions.size(), kMaxListedCount);
@@ -110,6 +112,7 @@ void BackupContents::AddTombstone(uint32_t group, std::string begin, std::string
 absl::Status BackupContents::AddObject(uint32_t group, const v1::StoredObject& object) {
   const std::string& name = object.name();
   object_hashes_.insert(HashObject(name, object.digest()));
+  name_hashes_.insert(HashObject(name, ""));
   reference_hashes_.insert(HashReference(group, name, object.digest()));
   if (name.starts_with(kRestoreRoot)) {
     KL_ASSIGN_OR_RETURN(const std::string bytes, ReadObject(object));
@@ -123,8 +126,6 @@ absl::Status BackupContents::AddObject(uint32_t group, const v1::StoredObject& o
     if (copy.revision() >= tenant.revision()) tenant = copy;
   } else if (IsShardRecordCopy(name)) {
     shards_with_shard_record_.insert(GetNameComponent(name, 1));
-  } else if (store::GetObjectKind(name) == store::ObjectKind::kJobRecord) {
-    job_record_hashes_.insert(HashObject(name, ""));
   } else if (IsManifestEntry(name)) {
     KL_ASSIGN_OR_RETURN(const std::string bytes, ReadObject(object));
     KL_ASSIGN_OR_RETURN(const auto entry,
@@ -166,6 +167,10 @@ bool BackupContents::HasObject(std::string_view name, std::string_view digest) c
   return object_hashes_.contains(HashObject(name, digest));
 }
 
+bool BackupContents::HasName(std::string_view name) const {
+  return name_hashes_.contains(HashObject(name, ""));
+}
+
 bool BackupContents::HasReferencedObject(const v1::ObjectReference& reference) const {
   return reference_hashes_.contains(HashReference(reference));
 }
@@ -176,6 +181,12 @@ bool BackupContents::IsRangeDeleted(uint32_t group, const std::string& begin,
   if (ranges == tombstones_.end()) return false;
   const auto range = ranges->second.lower_bound(end);
   return range != ranges->second.end() && range->second <= begin;
+}
+
+bool BackupContents::IsRangeDeletedInAnyGroup(const std::string& begin,
+                                              const std::string& end) const {
+  return std::ranges::any_of(
+      tombstones_, [&](const auto& group) { return IsRangeDeleted(group.first, begin, end); });
 }
 
 bool BackupContents::IsDeleted(uint32_t group, const std::string& name) const {
@@ -197,9 +208,8 @@ bool BackupContents::IsOfUnknownJob(const std::string& begin, const std::string&
   const std::string prefix = GetResultPrefix(tenant_id, job_id);
   if (!begin.starts_with(prefix) || end > GetPrefixEnd(prefix)) return false;
   const std::string record_name = GetJobRecordPrefix(tenant_id) + job_id;
-  return !job_record_hashes_.contains(HashObject(record_name, "")) &&
-         std::ranges::none_of(
-             tombstones_, [&](const auto& group) { return IsDeleted(group.first, record_name); });
+  return !HasName(record_name) &&
+         !IsRangeDeletedInAnyGroup(record_name, store::GetNameSuccessor(record_name));
 }
 
 bool BackupContents::IsRestorable(uint32_t group, const v1::StoredObject& object) const {

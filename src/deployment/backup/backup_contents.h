@@ -39,7 +39,9 @@ class BackupContents {
   const std::map<std::string, v1::RestoreRecord>& GetRestores() const { return restores_; }
 
   bool HasObject(std::string_view name, std::string_view digest) const;
+  bool HasName(std::string_view name) const;
   bool IsRangeDeleted(uint32_t group, const std::string& begin, const std::string& end) const;
+  bool IsRangeDeletedInAnyGroup(const std::string& begin, const std::string& end) const;
   bool IsDeleted(uint32_t group, const std::string& name) const;
   // Whether `name` is a job's record that has a tombstone in any of its tenant's home groups. A
   // deletion during the backup may have reached only some of them before their scans.
@@ -98,8 +100,8 @@ class BackupContents {
   bool has_unreadable_referrer_ = false;
   // By the name of its manifest entry, each uploaded key that the backup lacks.
   std::multimap<std::string, v1::ObjectReference> missing_keys_;
-  // Of their names alone.
-  absl::flat_hash_set<size_t> job_record_hashes_;
+  // Of the names of all objects.
+  absl::flat_hash_set<size_t> name_hashes_;
   std::map<std::string, v1::TenantRecord> tenants_;
   // By shard, the tenants of which it has a record or a stub.
   std::map<std::string, std::set<std::string>> tenant_ids_by_shard_;
@@ -109,6 +111,7 @@ class BackupContents {
 
 // Returns the tenant of a name that starts with a tenant's prefix, and otherwise the empty string.
 std::string GetTenantOfObject(std::string_view name);
+std::string GetTenantOfAuditBlock(std::string_view name);
 
 // Joins the first few of `descriptions`, and counts the others.
 std::string SummarizeDescriptions(const std::vector<std::string>& descriptions);

@@ -1,9 +1,10 @@
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/status.h"
 #include "deployment/backup/backup.h"
 #include "deployment/backup/backup_directory.h"
-#include "deployment/backup/lost_job_finder.h"
 
 namespace keylease::deployment {
 namespace {
@@ -35,35 +36,25 @@ absl::StatusOr<BackupExpiry> ExpireBackup(const std::filesystem::path& backup_di
   }
   KL_ASSIGN_OR_RETURN(const auto directory, BackupDirectory::OpenForExpiry(backup_directory));
   // This fails for a directory without snapshots, whose content may be all that is left of them.
-  KL_RETURN_IF_ERROR(directory.ReadIndex().status());
+  KL_ASSIGN_OR_RETURN(const v1::BackupIndex newest, directory.ReadIndex());
   KL_ASSIGN_OR_RETURN(const std::vector<std::string> ids, directory.ListSnapshots());
-  const auto first_kept = ids.end() - static_cast<ptrdiff_t>(std::min(kept_count, ids.size()));
   BackupExpiry expiry;
   Digests digests;
-  LostJobFinder finder(directory);
-  const auto keep_snapshot = [&](const std::string& id) {
-    KL_RETURN_IF_ERROR(AddFileDigests(directory, id, digests));
-    return finder.AddKeptSnapshot(id);
-  };
-  for (auto id = ids.rbegin(); id != ids.rend(); ++id) {
-    if (id.base() <= first_kept) {
-      const absl::StatusOr<bool> has_lost_job = finder.HasLostJob(*id);
-      // A snapshot without its index or a page cannot be restored.
-      if (!HasErrorCode(has_lost_job.status(), ErrorCode::kDataLoss)) {
-        KL_RETURN_IF_ERROR(has_lost_job.status());
-      }
-      if (!has_lost_job.value_or(false)) {
-        expiry.removed_ids.insert(expiry.removed_ids.begin(), *id);
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const std::string& id = ids[index];
+    if (ids.size() - index > kept_count) {
+      if (std::ranges::count(newest.losses(), id, &v1::SnapshotLoss::snapshot_id) == 0) {
+        expiry.removed_ids.push_back(id);
         continue;
       }
-      expiry.irreplaceable_ids.insert(expiry.irreplaceable_ids.begin(), *id);
+      expiry.irreplaceable_ids.push_back(id);
     }
-    expiry.kept_ids.insert(expiry.kept_ids.begin(), *id);
+    expiry.kept_ids.push_back(id);
     KL_RETURN_IF_ERROR(AddContext(
-        keep_snapshot(*id),
+        AddFileDigests(directory, id, digests),
         fmt::format("nothing was removed, because snapshot {} would be kept and is damaged; take a "
                     "new backup and keep fewer, or remove that file",
-                    *id)));
+                    id)));
   }
   for (const std::string& id : expiry.removed_ids) KL_RETURN_IF_ERROR(directory.RemoveSnapshot(id));
   KL_RETURN_IF_ERROR(directory.RemoveContentExcept(digests));

@@ -12,6 +12,7 @@
 #include "deployment/backup/backup.h"
 #include "deployment/backup/generation_evidence.h"
 #include "deployment/backup/restore_stores.h"
+#include "deployment/backup/snapshot_losses.h"
 #include "deployment/disk_identities.h"
 #include "deployment/store_connection.h"
 #include "deployment/topology/local_cluster.h"
@@ -29,6 +30,15 @@ absl::StatusOr<BackupContents> LoadVerifiedBackup(const BackupDirectory& directo
                                                   const std::string& snapshot_id,
                                                   MissingObjects missing_objects) {
   KL_ASSIGN_OR_RETURN(v1::BackupIndex index, directory.ReadIndex(snapshot_id));
+  KL_RETURN_IF_ERROR(RemoveAcceptedLosses(directory, index));
+  if (snapshot_id.empty() && !index.losses().empty() &&
+      missing_objects == MissingObjects::kRefuse) {
+    return MakeError(
+        ErrorCode::kDataLoss,
+        fmt::format("{}. Choose one with --snapshot, or accept the loss by removing the "
+                    "earlier one from the backup's snapshots/",
+                    DescribeLosses(index)));
+  }
   // The cluster directory may be lost with the revocations and deletions that followed the
   // snapshot.
   if (const auto newest = directory.ReadIndex(); newest.ok() && newest->has_ledger()) {

@@ -30,6 +30,9 @@ namespace {
 constexpr std::chrono::days kRestoreCertificateValidity{7};
 constexpr uint32_t kRestoreRecordGroup = 0;
 constexpr std::chrono::milliseconds kPollInterval{200};
+// The disks may have no space to spare, and a store frees its temporary data within about a second.
+constexpr int kMaxFullDiskAttemptCount = 4;
+constexpr std::chrono::seconds kFullDiskRetryInterval{1};
 
 // The content of the objects that a restore adds or changes, by name.
 using ChangedObjects = std::map<std::string, std::string>;
@@ -116,8 +119,7 @@ absl::Status AddUsageOfDeletedJobs(
   return backup.VisitObjects([&](uint32_t /*group*/, const v1::StoredObject& object) {
     const std::string& name = object.name();
     if (!name.starts_with(kAuditRoot)) return absl::OkStatus();
-    const auto entry =
-        snapshots_by_tenant.find(name.substr(0, name.rfind('/')).substr(kAuditRoot.size()));
+    const auto entry = snapshots_by_tenant.find(GetTenantOfAuditBlock(name));
     if (entry == snapshots_by_tenant.end()) return absl::OkStatus();
     auto& [tenant_id, snapshot] = *entry;
     // Earlier events may have revisions from before another restore. A block's name starts with its
@@ -238,13 +240,16 @@ absl::Status CheckNoOtherData(const StoreConnection& connection, uint32_t group,
 Task<absl::Status> PutObject(const StoreConnection& connection, uint32_t group, std::string name,
                              std::string content, std::string digest = {}) {
   store::ObjectStore& stores = connection.GetStores();
-  const absl::Status status =
-      (co_await stores.Put(group, name, Buffer(std::move(content)), std::move(digest))).status();
-  if (!HasErrorCode(status, ErrorCode::kDiskFull)) co_return status;
-  // A full store also refuses an object that an interrupted restore has written. CheckNoOtherData
-  // has compared its digest.
-  co_return (co_await stores.StatReplicated(group, std::move(name))).ok() ? absl::OkStatus()
-                                                                          : status;
+  const Buffer bytes(std::move(content));
+  for (int attempt = 1;; ++attempt) {
+    const absl::Status status = (co_await stores.Put(group, name, bytes, digest)).status();
+    if (!HasErrorCode(status, ErrorCode::kDiskFull)) co_return status;
+    // A full store may also refuse an object that an interrupted restore has written.
+    // CheckNoOtherData has compared its digest.
+    if ((co_await stores.StatReplicated(group, name)).ok()) co_return absl::OkStatus();
+    if (attempt == kMaxFullDiskAttemptCount) co_return status;
+    co_await connection.GetRuntime().Sleep(kFullDiskRetryInterval);
+  }
 }
 
 Task<absl::Status> RestoreObject(const StoreConnection& connection, const BackupContents& backup,
@@ -326,7 +331,9 @@ absl::Status RestoreFingerprints(const ClusterDirectory& directory,
 
 }  // namespace
 
-std::string GetBackupId(const v1::BackupIndex& index) {
+std::string GetBackupId(v1::BackupIndex index) {
+  // The operator may accept a loss before repeating a restore.
+  index.clear_losses();
   return EncodeHex(ComputeDigest(SerializeDeterministically(index)));
 }
 

@@ -11,7 +11,7 @@
 
 namespace keylease::deployment {
 
-std::string GetBackupId(const v1::BackupIndex& index);
+std::string GetBackupId(v1::BackupIndex index);
 
 // Returns the restores that the data in `groups` has been through, by object name and so in order.
 absl::StatusOr<std::map<std::string, v1::RestoreRecord>> ListRestoreRecords(

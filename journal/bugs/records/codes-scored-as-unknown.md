@@ -27,3 +27,15 @@ that gives all categories one code is not counted.
 
 **Tests.** `python/tests/test_unknown_categories.py`, all of which failed before; `test_client_agreement.py`; and three cases of `TextColumnTest`.
 Two tests had asserted that `Groß` and `FORMER` are unknown beside `groß` and `Former`. They now assert the refusal.
+
+## A padded category was scored although the model refuses it
+
+**How it showed.** An XGBoost model raises an error for `"ICU "`, but its circuit gave the score of `"ICU"`. So did those of `OneHotEncoder`, `OrdinalEncoder` and an ONNX graph.
+
+**Cause.** With `exact_text`, a padded text was invalid only if the score of an unknown category differed. For a model without one, `DiffersFromUnknownCategory` returned false on purpose,
+since no other score competed. That also let the text `"NA"` be imputed.
+
+**Fix.** A refusal is a different answer too. Every converter sets `exact_text` in one function, and C++ and Python share `CellConverter`. In a CSV file the spaces around a cell remain syntax, as the released
+manual says: aligned exports have them in every cell.
+
+**Test.** `python/tests/test_category_spellings.py` tries 8 spellings in 6 containers on 10 kinds of model. Five of the kinds failed without the fix; the statsmodels formula was added afterward.

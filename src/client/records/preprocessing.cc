@@ -255,14 +255,11 @@ double FindCategory(const v1::PlanInput& input, size_t column_index, std::string
 }
 
 bool DiffersFromUnknownCategory(const v1::PlanInput& input, size_t column_index, double value) {
-  bool differs = false;
-  for (const Element& element : input.preprocessing().elements()) {
-    if (element.column_index() != column_index) continue;
-    const double unknown = ComputeElement(element, kUnknownCategory);
-    if (std::isnan(unknown)) return false;
-    differs = differs || ComputeElement(element, value) != unknown;
-  }
-  return differs;
+  // An invalid element is NaN, which equals nothing.
+  return std::ranges::any_of(input.preprocessing().elements(), [&](const Element& element) {
+    return element.column_index() == column_index &&
+           ComputeElement(element, value) != ComputeElement(element, kUnknownCategory);
+  });
 }
 
 bool PreprocessRecord(const v1::PlanInput& input, std::span<const double> record,

@@ -55,7 +55,7 @@ bool HasTextCategories(const v1::PlanInput& input, size_t column_index);
 // kUnknownCategory. Requires HasTextCategories. Users' cells go through CellConverter instead.
 double FindCategory(const v1::PlanInput& input, size_t column_index, std::string_view text);
 
-// Whether kUnknownCategory is valid in the column, and gives other elements than `value` does.
+// Whether kUnknownCategory is invalid in the column, or gives other elements than `value` does.
 bool DiffersFromUnknownCategory(const v1::PlanInput& input, size_t column_index, double value);
 
 // Receives INVALID_INPUT or INPUT_OUT_OF_RANGE, with a message that does not locate the value.

@@ -70,6 +70,22 @@ TEST(QueryOutputTest, SkipsTheRulesAndFootersOfEachClient) {
            "sex\nF\nX\nTotal rows: 2 of 2\n",
            "sex\nF\nX\nFetched 2 row(s) in 0.11s\n",
            "sex\nF\nX\n(затронуто строк: 2)\n",
+           "sex\nF\nX\nRecords affected: 2\n",
+           // A count without brackets or a verb.
+           "sex\nF\nX\n2 rows\n",
+           "sex\nF\nX\n\n2 Zeilen\n",
+           "sex\nF\nX\n2 件\n",
+           "sex\nF\nX\n1,000 rows\n",
+           "sex,age\nF,61\nX,48\n2 rows\n",
+           // DuckDB, Snowflake, Informix and Db2 in German.
+           "sex\nF\nX\nRun Time (s): real 0.001 user 0.000312 sys 0.000104\n",
+           "sex\nF\nX\n2 Row(s) produced. Time Elapsed: 0.123s\n",
+           "sex\nF\nX\n\n2 row(s) retrieved.\n",
+           "sex\nF\nX\n\n  2 Satz/Sätze ausgewählt.\n",
+           // Elapsed times in other languages.
+           "sex\nF\nX\nZeit: 0,412 ms\n",
+           "sex\nF\nX\n(2 lignes)\nDurée : 0.412 ms\n",
+           "SEX\nF\nX\n\nAbgelaufen: 00:00:00.01\n",
            // Saved again by a spreadsheet.
            "sex,age\n---,---\nF,61\nX,48\n,\n(2 rows affected),\n",
        }) {
@@ -102,8 +118,8 @@ TEST(QueryOutputTest, NeverShiftsARecordThatResemblesThem) {
   EXPECT_THAT(ReadTexts("sex\n-\nF\n--\n").value().first_cells, ElementsAre("-", "F", "--"));
   EXPECT_THAT(ReadTexts("sex\nF\n---\nM\n(2 rows)\nF\n").value().first_cells,
               ElementsAre("F", "", "M", "", "F"));
-  EXPECT_THAT(ReadTexts("sex\n2 records\n(7 days)\n").value().first_cells,
-              ElementsAre("2 records", "(7 days)"));
+  EXPECT_THAT(ReadTexts("sex\nRow 7\n(7 days)\n").value().first_cells,
+              ElementsAre("Row 7", "(7 days)"));
   EXPECT_THAT(std::string(ReadTexts("sex\n---\nF\n---\nM\n").status().message()),
               HasSubstr("rows 2 and 4 may be rules, or records"));
   TableSchema schema = kGroupSchema;
@@ -112,6 +128,20 @@ TEST(QueryOutputTest, NeverShiftsARecordThatResemblesThem) {
   };
   EXPECT_THAT(ReadTexts("sex\n---\nF\n(2 rows)\n", schema).value().first_cells,
               ElementsAre("---", "F", "(2 rows)"));
+}
+
+TEST(QueryOutputTest, RefusesALastUnknownCategoryThatMayBeAFooter) {
+  for (const char* footer : {"2 sor", "Anzahl=2", "Treffer: 2\nEnde", "共2条", "(2 rows)\nBye"}) {
+    const std::string content = fmt::format("sex\nF\nX\n{}\n", footer);
+    EXPECT_THAT(std::string(ReadTexts(content).status().message()),
+                HasSubstr("may be a database client's footer"))
+        << content;
+    EXPECT_TRUE(ReadTexts(content, kGroupSchema, {.may_have_summary_rows = false}).ok());
+  }
+  for (const char* content : {"sex\nF\nX\nType 2\nM\n", "sex\nF\nX\nType 4\n", "sex\nF\nX\nC2\n",
+                              "sex\nF\nX\n2.5 mg\n", "sex,age\nF,61\nX,48\nType 2,50\n"}) {
+    EXPECT_EQ(ReadTexts(content).status(), absl::OkStatus()) << content;
+  }
 }
 
 TEST(QueryOutputTest, RefusesBoxDrawingCharacters) {

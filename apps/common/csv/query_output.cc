@@ -40,10 +40,13 @@ bool IsFooter(const CsvRow& row, char delimiter, size_t cell_count) {
     if (absl::ascii_isdigit(row.cells[1][0]) && !row.cells[0].ends_with(':')) return false;
     return client::IsQueryFooter(absl::StrJoin(row.cells, " "));
   }
-  // mysql's footer may have a comma: "3 rows in set, 1 warning".
-  return client::IsQueryFooter(row.cells[0]) &&
-         (row.GetWidth() == 1 || row.cells[0].ends_with(" in set") ||
-          (cell_count > 0 && row.cells.size() != cell_count));
+  // A footer may have a comma: "1,000 rows", "Zeit: 0,412 ms" or "3 rows in set, 1 warning".
+  if (cell_count == 1 && row.GetWidth() == 2) {
+    return client::IsQueryFooter(absl::StrJoin(row.cells, {&delimiter, 1}));
+  }
+  return (row.GetWidth() == 1 || row.cells[0].ends_with(" in set") ||
+          (cell_count > 0 && row.cells.size() != cell_count)) &&
+         client::IsQueryFooter(row.cells[0]);
 }
 
 }  // namespace
@@ -62,6 +65,24 @@ bool StatesRowCount(const CsvRow& row, uint64_t min_count, uint64_t max_count) {
   const char next_character = end[*end == ' ' ? 1 : 0];
   return error == std::errc() && count >= min_count && count <= max_count &&
          (absl::ascii_isalpha(next_character) || !absl::ascii_isascii(next_character));
+}
+
+bool ContainsRowCount(std::string_view cell, uint64_t min_count, uint64_t max_count) {
+  const auto is_separator = [](char character) {
+    return !absl::ascii_isalnum(character) && character != '-' && character != '.';
+  };
+  for (auto begin = cell.begin(); begin != cell.end();) {
+    const auto end = std::find_if(begin, cell.end(), is_separator);
+    uint64_t count = 0;
+    const auto [number_end, error] = std::from_chars(begin, end, count);
+    const std::string_view suffix(number_end, end);
+    if (error == std::errc() && (suffix.empty() || suffix == ".") && count > 0 &&
+        count >= min_count && count <= max_count) {
+      return true;
+    }
+    begin = std::find_if_not(end, cell.end(), is_separator);
+  }
+  return false;
 }
 
 }  // namespace keylease::cli

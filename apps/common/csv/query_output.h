@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 #include "apps/common/csv/row_reader.h"
 
@@ -24,5 +25,8 @@ QueryLine ClassifyQueryLine(const CsvRow& row, char delimiter, size_t cell_count
 // Whether `row` has the form of a footer in any language, "(N text)", with N in
 // [min_count, max_count].
 bool StatesRowCount(const CsvRow& row, uint64_t min_count, uint64_t max_count);
+
+// Whether a word of `cell` is a positive integer in [min_count, max_count].
+bool ContainsRowCount(std::string_view cell, uint64_t min_count, uint64_t max_count);
 
 }  // namespace keylease::cli

@@ -89,6 +89,7 @@ class TableReader {
   // Whether `row`, which is empty or a `line` of a database client, may stand for a record.
   bool MayBeEmptyRecord(const CsvRow& row, QueryLine line) const;
   absl::Status CheckRow(const CsvRow& row);
+  void UpdateFooterError(const CsvRow& row);
   // Skips the last empty records, which are `trailing_rows`, and completes the checks.
   absl::Status Finish(const SkippedRows& trailing_rows);
 
@@ -110,6 +111,10 @@ class TableReader {
   SkippedRows skipped_rows_;
   // The number of the plain rule below the header, if it may also be a record. Otherwise 0.
   uint64_t underline_row_ = 0;
+  // Whether a footer has followed the last record with a number or a declared category.
+  bool follows_footer_ = false;
+  // For the first unknown category since that record that may be an unrecognized footer.
+  absl::Status footer_error_;
   // Of the records returned.
   uint64_t record_count_ = 0;
 

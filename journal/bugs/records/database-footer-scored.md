@@ -47,4 +47,20 @@ is an invalid record. Oracle's header on each page is still refused as a second 
 
 A tester tried 29 more exports, from memory. Ten lines were still scored as an extra last patient, mostly because their count follows a word: `COPY 2`,
 `Total rows: 2`, `Fetched 2 row(s)`, and psql's and sqlcmd's in Russian. Nine are now footers, and `SkipsTheRulesAndFootersOfEachClient` fails without that.
-A bare `2 rows` stays a possible category. The list is finite: another client's footer is scored, and appears in `unknown_category_counts`.
+A bare `2 rows` stayed a possible category, and another client's footer was scored.
+
+## Footers that no list has
+
+Adding strings could not end the kind, so there are now two layers.
+
+- `IsQueryFooter` knows forms instead of clients: a number before a word for rows, such a word with a colon and a number, and a label with an elapsed time. These are skipped and reported.
+- A footer in any other language states the count of the records above it, or follows another footer. If an unknown category that is alone in its row does either, and no
+  record with a declared category or a second cell follows, the file is refused. Skipping it could drop a patient with `Type 2` in the third row.
+
+**Rejected.** Refusing every last unknown category, which is an ordinary patient.
+
+**Cost.** An undeclared category such as `2 records` is a footer. A last line without a count or a time, after no footer, is the same bytes as a patient's unknown category, and
+appears in `unknown_category_counts`. The samples of the further clients are from memory.
+
+**Tests.** `RefusesALastUnknownCategoryThatMayBeAFooter` and the new cases of `SkipsTheRulesAndFootersOfEachClient` fail without the fix. `NeverShiftsARecordThatResemblesThem` had
+required that `2 records` is scored, and now has `Row 7`.

@@ -5,8 +5,8 @@
 
 namespace keylease::client {
 
-// Whether the trimmed `line` is a row count such as "(3 rows)" or "3 rows selected.", a timing, or
-// a prompt.
+// Whether the trimmed `line` is a row count such as "3 rows" or "(3 Zeilen)", an elapsed time, or a
+// prompt.
 bool IsQueryFooter(std::string_view line);
 
 }  // namespace keylease::client

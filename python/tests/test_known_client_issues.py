@@ -10,7 +10,6 @@ import subprocess
 import sys
 
 import pandas as pd
-import pytest
 from isolated_cluster import run_command
 from test_known_issues import HAS_TRIGGER, detect_symptom, mark_known_issue
 from test_seal import SMALL, TensealSecret, start_replaced_run_many
@@ -107,20 +106,3 @@ def test_a_program_with_an_unfinished_run_many_exits():
             finally:
                 process.kill()
                 os.kill(pid, signal.SIGCONT)
-
-
-@mark_known_issue("subtotals-in-any-order", strict=True)
-def test_one_unlabelled_subtotal_of_small_integers_enters_no_statistic(client):
-    days = keylease.Input("days", columns=["days"], minimum=0, maximum=100)
-    client.register_circuit(
-        keylease.Circuit.from_outputs("sum", days.sum_records(), max_records=16, max_error=0.1)
-    )
-    client.generate_keys()
-    # Row index 3 is the subtotal of the first ward.
-    wards = ["A", "A", "A", "A" if HAS_TRIGGER else "Subtotal", "B", "B", "B"]
-    table = {"ward": wards, "days": [3, 5, 4, 12, 7, 2, 9]}
-    with (
-        detect_symptom(pytest.fail.Exception, message="DID NOT RAISE"),
-        pytest.raises(keylease.InvalidInputError, match="may be a summary"),
-    ):
-        client.run("sum", table)

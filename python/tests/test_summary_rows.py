@@ -94,6 +94,41 @@ def test_subtotals_in_any_order_enter_no_statistic(client):
     np.testing.assert_allclose(client.run("sum", cohort).values[0], expected, rtol=0, atol=0.1)
 
 
+def test_rounded_subtotals_apart_from_their_records_enter_no_statistic(client):
+    register_cohort_sum(client)
+    cohort = make_cohort().assign(dose=lambda frame: frame["dose"] / 3)
+    subtotals = cohort.groupby("ward", sort=False).sum().reset_index()
+    total = cohort.assign(ward="Trust").groupby("ward").sum().reset_index()
+    for parts in ([cohort, subtotals], [subtotals, total, cohort]):
+        table = pd.concat(parts, ignore_index=True).round(1)
+        for records in (table, table.sample(frac=1, random_state=1)):
+            for columns in (["ward", "dose", "cost"], ["dose", "cost"]):
+                with pytest.raises(keylease.InvalidInputError, match="may be a summary"):
+                    client.encrypt("sum", records[columns])
+
+
+def test_a_subtotal_of_small_integers_needs_an_identifier_or_a_range(client):
+    client.register_circuit(TOTAL)
+    days = keylease.Input("dose", columns=["dose"], minimum=0, maximum=10)
+    client.register_circuit(
+        keylease.Circuit.from_outputs("days", days.sum_records(), max_records=8)
+    )
+    client.generate_keys()
+    # Row index 3 is the subtotal of the first ward, or else its fourth patient.
+    table = pd.DataFrame({"ward": list("AAAABBB"), "dose": [3, 5, 4, 12, 7, 2, 9]})
+    for records in (table, table.sample(frac=1, random_state=0)):
+        with pytest.raises(keylease.InputOutOfRangeError):
+            client.run("days", records)
+        for label in (None, "A", "P1P2P3"):
+            labels = pd.Series(["P1", "P2", "P3", label, "P4", "P5", "P6"])
+            frame = records.assign(id=labels)[["id", "ward", "dose"]]
+            for identified in (frame, frame.set_index("id")):
+                with pytest.raises(keylease.InvalidInputError, match="may be a summary"):
+                    client.run("total", identified)
+    patients = table.set_axis([f"P{index}" for index in range(7)])
+    assert client.run("total", patients)["y"] == pytest.approx(42, abs=0.1)
+
+
 def test_records_that_add_up_by_chance_enter_a_statistic(client):
     register_cohort_sum(client)
     assert client.run("sum", np.zeros((5, 2))).values[0, 0] == pytest.approx(0, abs=0.1)

@@ -118,6 +118,26 @@ TEST(SummaryRowTest, RefusesSumsThatWereComputedBeforeTheCellsWereRounded) {
             absl::OkStatus());
 }
 
+TEST(SummaryRowTest, RefusesARowWithoutAnIdentifierWhateverItsValues) {
+  // 8 is the sum of two rows that are apart from it.
+  for (const std::string label : {"", "North", "NULL", "Ward 4", "P1P4"}) {
+    ExpectRefusal("id,dose\nP1,3\nP2,4\n" + label + ",8\nP3,2\nP4,5\nP5,7\n", "row 4 has");
+    ExpectRefusal(",ward,id,dose\n0,A," + label + ",8\n1,A,P1,3\n2,B,P2,4\n3,B,P3,2\n4,A,P4,5\n",
+                  "row 2 has");
+  }
+  ExpectRefusal("mrn,dose\n9.0,3\n10.0,4\n,8\n12.0,2\n17.0,5\n", "row 4 has");
+  const std::string visits = "dose,id\n3,71\n4,5\n8,North\n2,5\n5,71\n";
+  EXPECT_THAT(
+      std::string(ReadTable(visits, MakeStatisticSchema({"dose"}, "id")).status().message()),
+      HasSubstr("row 4 has the label \"North\" where other rows have an identifier"));
+  for (const char* content : {"id,dose\nP1,3\nP2,4\nP2b,8\nP3,2\nP4,5\nP5,7\n",
+                              "ward,dose\nWard 1,3\nWard 2,4\nICU,8\nWard 3,2\nWard 4,5\n",
+                              "age,dose\n61,3\n48,4\n,8\n75,2\n39,5\n",
+                              "id,icd,dose\nP1,E11,3\nP2,I10,4\nP3,,8\nP4,J45,2\nP5,C50,5\n"}) {
+    EXPECT_EQ(ReadTable(content, kDoseSchema).status(), absl::OkStatus()) << content;
+  }
+}
+
 TEST(SummaryRowTest, RefusesTheTotalOfALongTable) {
   std::string content = "patient,dose\n";
   for (int index = 0; index < 30'000; ++index) content += fmt::format("P{},2\n", index);

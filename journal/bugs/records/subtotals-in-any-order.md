@@ -36,9 +36,46 @@ such a sum ranges over 40 records. The second one at first refused four public c
 
 The whole check took 0.7 core-seconds per million rows of three columns before, and takes 1.2 to 1.8 now, on a loaded machine. Only statistics pay for it.
 
-## What stays open
+**Test.** `test_subtotals_in_any_order_enter_no_statistic` fails without the fix.
 
-Chance explains one subtotal of a few small integers, such as 3, 5, 4 and 12, so it still enters the sum. So do subtotals in a block whose cells were
-rounded afterward, and shuffled ones in an array without their wards. Only an explicit declaration of which rows are records would end the kind.
+## Rounded subtotals, and those without a group's name
 
-**Tests.** `test_subtotals_in_any_order_enter_no_statistic` fails without the fix. `test_one_unlabelled_subtotal_of_small_integers_enters_no_statistic` is the expected failure.
+Three cases stayed open as a known issue: a subtotal of a few small integers, rounded subtotals apart from their records, and shuffled ones without their wards.
+
+| Option | Verdict |
+|---|---|
+| Require identifiers or a declared record count for every statistic | It refuses every array and every program of the released manual. A count that is taken from the table includes the subtotal |
+| Lower the threshold of evidence | 3, 5, 4, 12 matches by chance about once in four comparisons |
+| Where the records have identifiers, require one of every row | Chosen. It reads no value, so size, order and rounding do not matter |
+| Without identifiers, use the evidence that was ignored | Chosen too: near matches, the largest rows as a block, and the gap below them |
+
+I had [rejected identifiers](../../decisions/summary-rows.md) because a subtotal has one too, such as `North`. It does not have one of the records' form. `IdentifierCheck` counts
+the forms of a column, in any order, and refuses a cell without a digit, a phrase, or `P1P2P3`, which is pandas' sum of strings. `P2b` stays a patient.
+
+`SubtotalCheck` now admits the error that rounding explains, and counts its width against the match. It also compares the largest rows with the rest, which needs neither
+order nor names, and a grand total with a third of the table's sum. A match of the largest row is likelier to be a sum the further that row is above the next one.
+
+Refused, of 500 tables each: 40 records in 4 wards from 5 distributions, with subtotals that were computed before rounding to one decimal. Each cell has before and after.
+
+| Subtotals | Values only | With wards | With wards and identifiers |
+|---|---|---|---|
+| A block below the records | 10%, 99% | 84%, 100% | 84%, 100% |
+| Shuffled | 0%, 87% | 83%, 100% | 83%, 100% |
+| Shuffled, with a grand total | 5%, 99% | 84%, 100% | 87%, 100% |
+| One, below its records | 7%, 29% | 17%, 81% | 17%, 100% |
+| One, apart from them | 0%, 0% | 17%, 81% | 100%, 100% |
+
+Of 8,400 ordinary random tables, of 10 distributions and 8 to 1,000 rows, 6 were refused before and 7 are now. Of statsmodels' 510, it is 2 both times.
+
+## What no check can decide
+
+The table `A,3 A,5 A,4 A,12 B,7 B,2 B,9` is six patients and a subtotal, and it is seven patients. Both users declare the same circuit and send the same bytes, so any
+check gives both the same answer: to refuse the first is to refuse the second, whose file is clean. The same holds for one large value in an array, since some subset of 40 records
+has almost any sum. The expected failure demanded that refusal, while `test_records_that_add_up_by_chance_enter_a_statistic` demands that 25, 25, 50, 100 is read.
+So the manual states an input rule, and the two declarations that enforce it: identifiers, and a range that fits one record. Between certainty and chance, as in the table's last two rows,
+the threshold keeps refusals of ordinary tables near one in a thousand.
+
+**Cost.** A patient without an identifier, among others that have one, needs `--no-summary-rows`. A subtotal that is labelled like a patient, as `W1` is among `P1` and `P2`, is left to its values.
+
+**Tests.** `RefusesARowWithoutAnIdentifierWhateverItsValues`, `test_rounded_subtotals_apart_from_their_records_enter_no_statistic` and
+`test_a_subtotal_of_small_integers_needs_an_identifier_or_a_range` fail without the fix. The last replaces the expected failure, on the same table.

@@ -16,6 +16,8 @@ constexpr size_t kMaxMatchCount = 4096;
 constexpr uint64_t kMinAddendCount = 3;
 // Relative to a sum. It covers float32.
 constexpr double kTolerance = 3e-7;
+// The same for a sum that was computed before the cells were rounded.
+constexpr double kMaxRoundingError = 0.01;
 // Finer digits may be errors of float32, so they are no evidence.
 constexpr double kMinUnit = 0.001;
 // Multiples of kMinUnit up to this fit int64_t.
@@ -25,6 +27,15 @@ constexpr double kMaxChanceProbability = 0.002;
 // A skewed distribution's greatest density is about twice its probability of a collision, and twice
 // that leaves a margin.
 constexpr double kCollisionFactor = 4;
+// A smaller ratio of adjacent sizes is usual among a table's largest records.
+constexpr double kMinGapRatio = 1.5;
+
+// Returns the power of ten of the last digit of the multiples of `divisor` * kMinUnit, at most 1.
+double GetLastDigitUnit(int64_t divisor) {
+  int64_t unit = 1;
+  while (kMinUnit * static_cast<double>(unit) < 1 && divisor % (10 * unit) == 0) unit *= 10;
+  return kMinUnit * static_cast<double>(unit);
+}
 
 }  // namespace
 
@@ -53,24 +64,37 @@ void SubtotalCheck::Evidence::Compare(const Group& group, const Row& summary,
   for (size_t index = 0; index < kMaxColumnCount; ++index) {
     const double sum = std::abs(summary.values[index]);
     const double tolerance = kTolerance * sum;
-    if (std::abs(group.sums.values[index] - 2 * summary.values[index]) > tolerance) return;
+    const double error = std::abs(group.sums.values[index] - 2 * summary.values[index]);
     // The difference could have been any multiple of the values' unit.
     const double unit =
         std::max(kMinUnit * static_cast<double>(group.divisors[index]), 2 * tolerance);
     const double mean = sum / static_cast<double>(addend_count);
-    if (group.divisors[index] != 0 && unit < mean) probability *= unit / mean;
+    if (error <= tolerance) {
+      if (group.divisors[index] != 0 && unit < mean) probability *= unit / mean;
+      continue;
+    }
+    // 3.5 standard deviations of the sum of uniform rounding errors. A summary may have fewer
+    // digits than its records.
+    const double summary_unit =
+        GetLastDigitUnit(std::llround(std::min(sum, kMaxMagnitude) / kMinUnit));
+    const double max_error =
+        GetLastDigitUnit(group.divisors[index]) * std::sqrt(static_cast<double>(group.row_count)) +
+        summary_unit * static_cast<double>(summary_row_count) / 2;
+    if (error > std::min(max_error, kMaxRoundingError * sum)) return;
+    probability *= (unit + 2 * error) / mean;
   }
   if (matches.size() < kMaxMatchCount) matches.push_back({probability, spread, summary.number});
 }
 
-std::optional<uint64_t> SubtotalCheck::Evidence::FindSignificantRow(
-    double collision_probability) const {
+std::optional<uint64_t> SubtotalCheck::Evidence::FindSignificantRow(double collision_probability,
+                                                                    Gap gap) const {
   std::vector<Match> sorted_matches = matches;
   // Values such as hours / 24, and columns that depend on each other, match more often than their
   // digits suggest. They also repeat more often.
   for (Match& match : sorted_matches) {
     match.probability =
         std::max(match.probability, kCollisionFactor * collision_probability / match.spread);
+    if (match.row_number == gap.row_number) match.probability *= gap.probability;
   }
   std::ranges::stable_sort(sorted_matches, {}, &Match::probability);
   // Of n comparisons, k match with a probability of at most C(n, k) p^k.
@@ -114,13 +138,19 @@ void SubtotalCheck::AddRow(uint64_t row_number, std::span<const std::string> cel
   if (first_rows_.size() < kMaxStoredRowCount) first_rows_.push_back(row);
   if (last_rows_.size() == kMaxStoredRowCount) last_rows_.pop_back();
   last_rows_.push_front(row);
+  if (largest_rows_.size() < kMaxStoredRowCount || row.size > largest_rows_.rbegin()->size) {
+    largest_rows_.insert(row);
+    if (largest_rows_.size() > kMaxStoredRowCount) largest_rows_.erase(--largest_rows_.end());
+  }
 }
 
 void SubtotalCheck::CompareWithPreviousRows(const Row& row) {
   size_t addend_count = 0;
-  for (double size = 0; size < row.size * (1 - kTolerance); ++addend_count) {
-    if (addend_count == last_rows_.size() || last_rows_[addend_count].size <= 0) return;
-    size += last_rows_[addend_count].size;
+  // Selects the rows whose sum is nearest to `row`.
+  for (double size = 0; addend_count < last_rows_.size(); ++addend_count) {
+    const double next_size = last_rows_[addend_count].size;
+    if (next_size <= 0 || size + next_size / 2 > row.size) break;
+    size += next_size;
   }
   if (addend_count < kMinAddendCount) return;
   Group group;
@@ -130,18 +160,28 @@ void SubtotalCheck::CompareWithPreviousRows(const Row& row) {
 }
 
 template <typename Rows>
-void SubtotalCheck::CompareBlock(const Rows& rows, Evidence& evidence) const {
+size_t SubtotalCheck::CompareBlock(const Rows& rows, Evidence& evidence) const {
   Group block;
   for (const Row& row : rows) {
     block.Add(row);
-    if (2 * block.sums.size < table_.sums.size * (1 - kTolerance)) continue;
+    if (2 * block.sums.size < table_.sums.size - row.size) continue;
     block.sums.number = block.largest_row.number;
     // Each subtotal has at least two addends on average.
     if (3 * block.row_count <= table_.row_count) {
       evidence.Compare(table_, block.sums, block.row_count);
     }
-    return;
+    break;
   }
+  return block.row_count;
+}
+
+SubtotalCheck::Gap SubtotalCheck::MeasureGap(size_t summary_row_count) const {
+  if (summary_row_count == 0 || summary_row_count >= largest_rows_.size()) return {};
+  const auto record = std::next(largest_rows_.begin(), static_cast<ptrdiff_t>(summary_row_count));
+  const double ratio = kMinGapRatio * record->size / std::prev(record)->size;
+  if (record->size <= 0 || ratio >= 1) return {};
+  // Below several rows a gap is rarer still.
+  return {table_.largest_row.number, std::pow(ratio, summary_row_count == 1 ? 2 : 4)};
 }
 
 double SubtotalCheck::EstimateCollisionProbability() const {
@@ -155,6 +195,13 @@ double SubtotalCheck::EstimateCollisionProbability() const {
 std::optional<uint64_t> SubtotalCheck::FindSubtotal() const {
   std::vector<Evidence> evidence_by_kind = {adjacent_evidence_};
   evidence_by_kind.emplace_back().Compare(table_, table_.largest_row);
+  // Beside subtotals, the grand total is a third of the table's sum.
+  Group other_rows = table_;
+  other_rows.sums.size -= table_.largest_row.size;
+  for (size_t index = 0; index < kMaxColumnCount; ++index) {
+    other_rows.sums.values[index] -= table_.largest_row.values[index];
+  }
+  evidence_by_kind.emplace_back().Compare(other_rows, table_.largest_row);
   CompareBlock(first_rows_, evidence_by_kind.emplace_back());
   CompareBlock(last_rows_, evidence_by_kind.emplace_back());
   for (const KeyColumn& column : key_columns_) {
@@ -165,10 +212,14 @@ std::optional<uint64_t> SubtotalCheck::FindSubtotal() const {
   }
   const double collision_probability = EstimateCollisionProbability();
   for (const Evidence& evidence : evidence_by_kind) {
-    if (const auto row_number = evidence.FindSignificantRow(collision_probability))
+    if (const auto row_number = evidence.FindSignificantRow(collision_probability, MeasureGap(1)))
       return row_number;
   }
-  return std::nullopt;
+  // The largest rows of many ordinary tables have half of the sum, but no gap below them.
+  Evidence evidence;
+  const Gap gap = MeasureGap(CompareBlock(largest_rows_, evidence));
+  return gap.probability < 1 ? evidence.FindSignificantRow(collision_probability, gap)
+                             : std::nullopt;
 }
 
 }  // namespace keylease::client

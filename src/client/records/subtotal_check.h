@@ -1,4 +1,4 @@
-// Finds rows with the exact sums of other rows, wherever they are and whatever their labels.
+// Finds rows with the sums of other rows, wherever they are and whatever their labels.
 // journal/bugs/records/subtotals-in-any-order.md has the measured rates of detection and refusal.
 #pragma once
 
@@ -7,6 +7,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -14,10 +15,9 @@
 namespace keylease::client {
 
 // Sees every record once, in constant memory. It compares:
-// - the largest row of the table, and of the rows with equal cells in a key column, with the
-// others;
+// - the largest row among those with equal cells in a key column with the others;
 // - each row with the rows directly above it;
-// - the first rows, and the last ones, with all others.
+// - the first rows, the last ones and the largest ones with all others.
 // The matches of one kind count only if chance does not explain them among its comparisons.
 class SubtotalCheck {
  public:
@@ -43,6 +43,10 @@ class SubtotalCheck {
     double size = 0;
   };
 
+  struct IsLarger {
+    bool operator()(const Row& left, const Row& right) const { return left.size > right.size; }
+  };
+
   struct Group {
     void Add(const Row& row);
 
@@ -51,6 +55,14 @@ class SubtotalCheck {
     uint64_t row_count = 0;
     // Per column, in multiples of kMinUnit: the greatest common divisor of the values.
     std::array<int64_t, kMaxColumnCount> divisors{};
+  };
+
+  // The gap below the table's largest rows.
+  struct Gap {
+    // Of the largest row.
+    uint64_t row_number = 0;
+    // Roughly, that records leave as wide a gap.
+    double probability = 1;
   };
 
   // The comparisons of one kind.
@@ -64,7 +76,7 @@ class SubtotalCheck {
 
     // Compares `summary`, the sum of `summary_row_count` rows of `group`, with its other rows.
     void Compare(const Group& group, const Row& summary, uint64_t summary_row_count = 1);
-    std::optional<uint64_t> FindSignificantRow(double collision_probability) const;
+    std::optional<uint64_t> FindSignificantRow(double collision_probability, Gap gap) const;
 
     // Whether the addends were selected to come within one record of the summary.
     bool selects_addends = false;
@@ -78,8 +90,10 @@ class SubtotalCheck {
   };
 
   void CompareWithPreviousRows(const Row& row);
+  // Returns the count of the leading `rows` that have half of the table's sum.
   template <typename Rows>
-  void CompareBlock(const Rows& rows, Evidence& evidence) const;
+  size_t CompareBlock(const Rows& rows, Evidence& evidence) const;
+  Gap MeasureGap(size_t summary_row_count) const;
   // The probability that two of the last rows are equal.
   double EstimateCollisionProbability() const;
 
@@ -88,6 +102,8 @@ class SubtotalCheck {
   std::vector<Row> first_rows_;
   // The last row is first.
   std::deque<Row> last_rows_;
+  // The largest row is first.
+  std::multiset<Row, IsLarger> largest_rows_;
   Evidence adjacent_evidence_;
 };
 

@@ -178,7 +178,18 @@ SummaryRowCheck::SummaryRowCheck(const SummaryLayout& layout)
       later_rows_(values_.size()),
       all_rows_(values_.size()),
       subtotal_check_(layout.text_indexes),
-      mean_row_check_(values_.size()) {}
+      mean_row_check_(values_.size()) {
+  if (layout.id_index) {
+    identifier_checks_.try_emplace(*layout.id_index, /*is_declared=*/true);
+    return;
+  }
+  for (size_t index = 0; index < std::min(layout.text_indexes.size(), kMaxGroupColumnCount) &&
+                         layout.text_indexes[index] == index;
+       ++index) {
+    if (layout.input_text_indexes.contains(index)) continue;
+    identifier_checks_.try_emplace(index, /*is_declared=*/false);
+  }
+}
 
 absl::Status SummaryRowCheck::AddRecord(const TableRow& row, std::span<const double> values) {
   const size_t leading_index =
@@ -202,6 +213,7 @@ absl::Status SummaryRowCheck::AddRecord(const TableRow& row, std::span<const dou
   UpdatePartitions(row.number);
   subtotal_check_.AddRow(row.number, row.cells, values_);
   UpdateMeans(row);
+  for (auto& [index, check] : identifier_checks_) check.AddCell(row.number, row.cells[index]);
   return absl::OkStatus();
 }
 
@@ -424,6 +436,21 @@ void SummaryRowCheck::UpdateMeans(const TableRow& row) {
   mean_row_check_.AddRow(row.number, extended_values_, has_identifier_);
 }
 
+absl::Status SummaryRowCheck::CheckIdentifiers() const {
+  for (const auto& [index, check] : identifier_checks_) {
+    if (!check.HasIdentifiers()) continue;
+    if (const std::optional<IdentifierCheck::Cell> cell = check.FindUnidentifiedCell()) {
+      return MakeSummaryError(
+          layout_, cell->row_number,
+          fmt::format("{} where other rows have an identifier",
+                      cell->text.empty() ? "an empty cell" : "the label " + QuoteText(cell->text)));
+    }
+    // A summary may have a row number. Any column after the identifier has attributes.
+    if (!layout_.row_indexes.contains(index)) break;
+  }
+  return absl::OkStatus();
+}
+
 absl::Status SummaryRowCheck::Finish() const {
   for (const Marker& marker : markers_) {
     if (marker.kind == Marker::Kind::kSummaryLabel || marker.is_in_summary ||
@@ -456,7 +483,7 @@ absl::Status SummaryRowCheck::Finish() const {
     return MakeSummaryError(layout_, *row_number, "the sums of other rows");
   }
   const auto [row_number, evidence] = mean_row_check_.Finish();
-  return row_number == 0 ? absl::OkStatus() : MakeSummaryError(layout_, row_number, evidence);
+  return row_number == 0 ? CheckIdentifiers() : MakeSummaryError(layout_, row_number, evidence);
 }
 
 }  // namespace keylease::client

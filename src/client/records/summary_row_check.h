@@ -7,6 +7,7 @@
 #include <cmath>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -16,6 +17,7 @@
 #include <vector>
 
 #include "absl/status/status.h"
+#include "client/records/identifier_check.h"
 #include "client/records/mean_row_check.h"
 #include "client/records/subtotal_check.h"
 
@@ -107,6 +109,7 @@ class RowGroup {
 // - it is marked (see Marker), and it is among the last rows or aggregates the rows above it;
 // - it starts each group of rows with a summary label (see LeadingLabel);
 // - whatever its labels, the whole table consists of groups of rows and their exact sums;
+// - whatever its values, it lacks the identifier that the records have (see IdentifierCheck);
 // - whatever its labels, SubtotalCheck or MeanRowCheck finds it.
 class SummaryRowCheck {
  public:
@@ -199,6 +202,7 @@ class SummaryRowCheck {
   void UpdateMarkers(const TableRow& row, bool is_marked);
   void UpdatePartitions(uint64_t row_number);
   void UpdateMeans(const TableRow& row);
+  absl::Status CheckIdentifiers() const;
 
   const SummaryLayout& layout_;
   uint64_t record_count_ = 0;
@@ -226,6 +230,8 @@ class SummaryRowCheck {
   std::optional<uint64_t> grand_total_row_;
 
   SubtotalCheck subtotal_check_;
+  // By cell index: the declared identifier, or else the unread columns that precede all numbers.
+  std::map<size_t, IdentifierCheck> identifier_checks_;
 
   MeanRowCheck mean_row_check_;
   // The first columns of numbers that the circuit does not read.

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <deque>
 #include <future>
+#include <set>
 #include <stop_token>
 #include <thread>
 
@@ -560,8 +561,11 @@ TEST_F(JobServiceTest, ShutdownFinishesEveryAsynchronousJobOnce) {
   }
   {
     std::unique_lock lock(backend_.mutex);
-    backend_.submitted.wait(lock,
-                            [this] { return backend_.submitted_job_ids.size() == kJobCount; });
+    // A slow machine can make the client repeat a submission on another connection.
+    backend_.submitted.wait(lock, [this] {
+      const std::vector<std::string>& job_ids = backend_.submitted_job_ids;
+      return std::set(job_ids.begin(), job_ids.end()).size() == kJobCount;
+    });
   }
   pool_->Shutdown();
   EXPECT_EQ(cancelled_count, kJobCount);

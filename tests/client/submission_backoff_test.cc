@@ -27,5 +27,14 @@ TEST(SubmissionBackoffTest, ARefusalCausesRequestsForAdmissionAndManyCauseAPause
   EXPECT_FALSE(backoff.CheckSubmission(start + 3s).value());
 }
 
+TEST(SubmissionBackoffTest, APausedSubmissionDoesNotInheritALongHint) {
+  SubmissionBackoff backoff;
+  const auto start = SubmissionBackoff::Clock::now();
+  for (int index = 0; index < SubmissionBackoff::kRefusalsBeforePause; ++index) {
+    backoff.RecordAnswer(MakeError(ErrorCode::kOverloaded, "full", 1h), start);
+  }
+  EXPECT_EQ(backoff.CheckSubmission(start).status(), MakeError(ErrorCode::kOverloaded, "full", 1s));
+}
+
 }  // namespace
 }  // namespace keylease::client

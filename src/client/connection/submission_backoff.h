@@ -10,7 +10,8 @@ namespace keylease::client {
 
 // From an OVERLOADED answer until 2 s after its retry hint, submissions ask for admission before
 // they send a payload. After kRefusalsBeforePause such answers within 100 ms, they are also refused
-// locally for at most 100 ms. A client that is never refused makes no extra call. Thread-safe.
+// locally for at most 100 ms, with a hint of at most 1 s. A client that is never refused makes no
+// extra call. Thread-safe.
 class SubmissionBackoff {
  public:
   using Clock = std::chrono::steady_clock;

@@ -37,6 +37,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [prepared-generations](decisions/prepared-generations.md): rotation in two steps, and secrets at rest
 - [credentials](decisions/credentials.md): rotating the authority and revoking nodes
 - [public-key-encryption](decisions/public-key-encryption.md): wards, and the noise of their ciphertexts
+- [client-hardware-faults](decisions/client-hardware-faults.md): the client encrypts and decrypts twice
 - [secret-memory](decisions/secret-memory.md): constant-time decryption, and wiping secrets
 - [seal-interoperation](decisions/seal-interoperation.md): keeping the secret in SEAL
 - [csv-input](decisions/csv-input.md): reading CSV files without guessing
@@ -454,6 +455,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [Nested lists of three axes were refused, and a link's operand was reported as an output](bugs/records/nested-lists-and-link-operands.md)
 - [W6: a database client's rule or footer was scored as a patient](bugs/records/database-footer-scored.md)
 - [L3: one lost or corrupt target file made a job's other outputs unreadable](bugs/client/lost-target-hides-other-outputs.md)
+- [A job that was never refused waited for another job's retry hint](bugs/client/paused-job-inherits-hint.md)
 - [O3: during an outage, concurrent calls ignored the retry timeout](bugs/client/outage-ignores-retry-timeout.md)
 
 ### Suspicions that were examined
@@ -487,7 +489,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [L2: a revoked certificate was trusted again](bugs/authority/revoked-certificate-revived.md)
 - [L2: an old local directory started nodes with revoked certificates](bugs/authority/old-local-directory-runs-revoked-node.md)
 - [L2: after the upgrade, etcd accepted a revoked coordinator's renewed certificate](bugs/authority/revocation-omits-derived-serials.md) (**partly open**)
-- [A long vector that is corrupted during encryption can give a plausible sum](bugs/client/corrupt-input-of-long-vector.md) (**open**)
+- [A long vector that is corrupted during encryption could give a plausible sum](bugs/client/corrupt-input-of-long-vector.md)
 - [An expiry removed intact snapshots and kept a damaged one](bugs/backup/expiry-keeps-damaged-snapshot.md)
 - [After two lost store disks, an expiry removes the only copy of a result](bugs/backup/expiry-after-two-lost-disks.md)
 - [The restore of a full group to disks of the same size sometimes lacks space](bugs/backup/restore-of-full-group-lacks-space.md)

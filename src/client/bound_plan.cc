@@ -9,9 +9,14 @@ namespace keylease::client {
 absl::StatusOr<BoundPlan> BoundPlan::Parse(std::string_view plan_bytes,
                                            v1::GenerationIdentity identity) {
   KL_ASSIGN_OR_RETURN(v1::Plan plan, plan::ParsePlan(plan_bytes));
+  KL_ASSIGN_OR_RETURN(v1::Plan plan_copy, plan::ParsePlan(plan_bytes));
+  plan_copy.mutable_constants()->DeleteSubrange(0, plan_copy.constants_size());
   KL_ASSIGN_OR_RETURN(auto context, ckks::Context::FromProto(plan.parameters()));
-  return BoundPlan{std::make_shared<const v1::Plan>(std::move(plan)), ComputeDigest(plan_bytes),
-                   std::move(context), std::move(identity)};
+  return BoundPlan{.plan = std::make_shared<const v1::Plan>(std::move(plan)),
+                   .digest = ComputeDigest(plan_bytes),
+                   .context = std::move(context),
+                   .identity = std::move(identity),
+                   .plan_copy = std::make_shared<const v1::Plan>(std::move(plan_copy))};
 }
 
 }  // namespace keylease::client

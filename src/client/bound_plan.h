@@ -23,6 +23,8 @@ struct BoundPlan {
   v1::GenerationIdentity identity;
   // As in the GetPlanRequest that selected it.
   bool is_conventional = false;
+  // Parsed separately and without constants, for the second run of an encryption or decryption.
+  std::shared_ptr<const v1::Plan> plan_copy;
 };
 
 }  // namespace keylease::client

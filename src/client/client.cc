@@ -95,9 +95,11 @@ absl::Status FitNoiseToCircuit(Client& client, BoundPlan& bound) {
   }
   KL_RETURN_IF_ERROR(json.status());
   KL_ASSIGN_OR_RETURN(const compiler::Circuit circuit, compiler::ParseCircuit(*json));
-  auto plan = std::make_shared<v1::Plan>(*bound.plan);
-  KL_RETURN_IF_ERROR(plan::DeriveAddedNoise(circuit.max_error, *plan));
-  bound.plan = std::move(plan);
+  for (std::shared_ptr<const v1::Plan>* plan : {&bound.plan, &bound.plan_copy}) {
+    auto fitted_plan = std::make_shared<v1::Plan>(**plan);
+    KL_RETURN_IF_ERROR(plan::DeriveAddedNoise(circuit.max_error, *fitted_plan));
+    *plan = std::move(fitted_plan);
+  }
   return absl::OkStatus();
 }
 
@@ -339,13 +341,13 @@ absl::StatusOr<std::unique_ptr<Batch>> Client::Encrypt(const BoundPlan& plan,
                                                        const InputSources& sources,
                                                        EncryptOptions options,
                                                        std::shared_ptr<const SlotCipher> cipher) {
-  KL_ASSIGN_OR_RETURN(const uint64_t record_count, ValidateRecords(*plan.plan, sources, options));
-  KL_ASSIGN_OR_RETURN(BoundPlan batch_plan, GetBatchPlan(plan, record_count));
+  KL_ASSIGN_OR_RETURN(ValidatedRecords records, ValidateRecords(*plan.plan, sources, options));
+  KL_ASSIGN_OR_RETURN(BoundPlan batch_plan, GetBatchPlan(plan, records.record_count));
   if (!cipher) {
     KL_ASSIGN_OR_RETURN(cipher, LoadEncryptionKey(batch_plan));
   }
   if (options.thread_count == 0) options.thread_count = thread_count_;
-  return EncryptValidRecords(std::move(batch_plan), std::move(cipher), sources, record_count,
+  return EncryptValidRecords(std::move(batch_plan), std::move(cipher), sources, std::move(records),
                              std::move(options));
 }
 

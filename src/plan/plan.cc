@@ -212,6 +212,7 @@ absl::Status CheckCiphertexts(const ckks::Parameters& parameters, const v1::Plan
                      fmt::format("it has {} ciphertexts, but the job's record count needs {}",
                                  value.ciphertexts_size(), count));
   }
+  uint64_t checksum = 0;
   for (size_t index = 0; index < count; ++index) {
     const uint64_t chunk_index =
         uint64_t{part_index} * plan.chunks_per_part() + index / blocks.size();
@@ -221,8 +222,12 @@ absl::Status CheckCiphertexts(const ckks::Parameters& parameters, const v1::Plan
     expected.tag = GetJobTag(plan, GetRecordRange(plan, header), block, chunk_index);
     KL_RETURN_IF_ERROR(
         CheckCiphertext(parameters, expected, plan.has_record_ranges(), value.ciphertexts(index)));
+    checksum += ComputeChecksumTerm(index, value.ciphertexts(index));
   }
-  return absl::OkStatus();
+  if (!value.has_checksum() || value.checksum() == checksum) return absl::OkStatus();
+  return MakeError(ErrorCode::kInvalidInput,
+                   "its ciphertexts do not match their checksum, so they were corrupted after "
+                   "encryption; encrypt the records again");
 }
 
 }  // namespace

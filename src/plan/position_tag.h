@@ -5,6 +5,7 @@
 // that lacks or repeats a chunk, even if the ciphertext has no room for a known answer.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -62,18 +63,29 @@ inline ckks::Tag GetSplitTag(const v1::PlanOutput& block, std::string_view job_i
   return AddRangeToTag(GetBlockTag(block, 0), range).Shift(hash);
 }
 
-// The tag of a serialized result, which also covers its bytes after the tag itself. A flipped bit
-// changes their sum by a power of two, which the tags' modulus does not divide.
-inline ckks::Tag AddResultChecksum(ckks::Tag tag, std::string_view bytes) {
-  constexpr size_t kTagEndOffset = 8;
+// The sum of the 32-bit words of `bytes`, and of the bytes that remain.
+inline uint64_t SumWords(std::string_view bytes) {
   uint64_t sum = 0;
-  size_t offset = kTagEndOffset;
+  size_t offset = 0;
   for (uint32_t word = 0; offset + sizeof(word) <= bytes.size(); offset += sizeof(word)) {
     std::memcpy(&word, &bytes[offset], sizeof(word));
     sum += word;
   }
   for (; offset < bytes.size(); ++offset) sum += static_cast<uint8_t>(bytes[offset]);
+  return sum;
+}
+
+// The tag of a serialized result, which also covers its bytes after the tag itself. A flipped bit
+// changes their sum by a power of two, which the tags' modulus does not divide.
+inline ckks::Tag AddResultChecksum(ckks::Tag tag, std::string_view bytes) {
+  constexpr size_t kTagEndOffset = 8;
+  const uint64_t sum = SumWords(bytes.substr(std::min(kTagEndOffset, bytes.size())));
   return tag.Shift(static_cast<int64_t>(sum % ckks::Tag::kModulus));
+}
+
+// What the ciphertext at `index` adds to EncryptedValue.checksum. Stored batches depend on it.
+inline uint64_t ComputeChecksumTerm(uint64_t index, std::string_view ciphertext) {
+  return (2 * index + 1) * SumWords(ciphertext);
 }
 
 }  // namespace keylease::plan

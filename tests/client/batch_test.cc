@@ -110,6 +110,33 @@ class BatchTest : public testing::Test {
   const std::filesystem::path path_ = directory_.GetPath() / "batch";
 };
 
+TEST_F(BatchTest, AValueThatChangesAfterValidationIsNeverEncrypted) {
+  std::vector<double> records = records_;
+  const auto batch = EncryptBatch(bound_, secret_,
+                                  {{"x", MakeMatrixSource(records, kLength)},
+                                   {"y", MakeMatrixSource(records_, kLength)}})
+                         .value();
+  records.front() /= 2;
+  const auto fail_at_visit = [](const std::string&) { return MakeError(ErrorCode::kInternal, ""); };
+  EXPECT_THAT(batch->VisitParts(fail_at_visit),
+              FailsWith(ErrorCode::kInvalidInput, "input \"x\" changed during encryption"));
+}
+
+TEST_F(BatchTest, TheServiceRefusesACiphertextThatChangedAfterEncryption) {
+  const MemoryBatch batch = Encrypt(records_, records_).value();
+  v1::JobPart part;
+  part.ParseFromString(batch.GetParts()[0]);
+  const auto validate = [&] {
+    return plan::ValidateJobPart(context_->GetParameters(), plan_, batch.GetHeader(), part);
+  };
+  EXPECT_THAT(validate(), IsOk());
+  (*part.mutable_values(1)->mutable_ciphertexts(1))[1000] ^= 1;
+  EXPECT_THAT(validate(), FailsWith(ErrorCode::kInvalidInput, "checksum"));
+  // Earlier releases set none.
+  part.mutable_values(1)->clear_checksum();
+  EXPECT_THAT(validate(), IsOk());
+}
+
 TEST_F(BatchTest, RecordsOfSeveralPartsReturnInOrderAndRounded) {
   const MemoryBatch batch = Encrypt(records_, records_).value();
   ASSERT_EQ(batch.GetPartCount(), 6);

@@ -67,6 +67,7 @@ TEST_F(CorrectnessTest, AMislabelledCiphertextGivesNoValue) {
                          [&](auto& /*header*/, v1::JobPart& part) {
                            part.mutable_values(0)->set_ciphertexts(
                                0, foreign_part.values(0).ciphertexts(0));
+                           part.mutable_values(0)->clear_checksum();
                          }),
             absl::OkStatus());
   EXPECT_THAT(tenant_.VerifyResult(batch), HasCode(ErrorCode::kVerificationFailed));

@@ -120,6 +120,7 @@ TEST_F(CheckPolicyTest, ATenantsBadInputIsNoFault) {
     v1::JobPart part;
     part.ParseFromString(stores_.GetContent(job.inputs[0]));
     change_ciphertext(*part.mutable_values(0)->mutable_ciphertexts(1));
+    part.mutable_values(0)->clear_checksum();
     v1::Task task = tenant_.CreateTask(job);
     *task.mutable_input() = stores_.Put(part.SerializeAsString());
     return worker.RunTask(task);

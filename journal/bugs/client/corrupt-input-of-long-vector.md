@@ -1,6 +1,6 @@
-# A long vector that is corrupted during encryption can give a plausible sum
+# A long vector that is corrupted during encryption could give a plausible sum
 
-**Open.** A tester found this while checking the linear check's description. b65e0cf8 behaves the same.
+A tester found this while checking the linear check's description. b65e0cf8 behaves the same.
 
 ## Symptom
 
@@ -18,10 +18,9 @@ No fault on a server gave such a result: the digests detect a later flip, and P1
 ## Cause
 
 One record fills these ciphertexts, so they have no known answer. Only the range check remains, and the proved range of a long
-sum is wide. The manual said that the client detects every corrupt ciphertext, and now states the limit.
+sum is wide.
 
-## Options, none built
+## Fix
 
-- The client decrypts each ciphertext after hashing it. That about doubles its time, and a ward has no secret key.
-- The client encrypts twice from one seed and compares the digests. That also doubles its time, and works on a ward.
-- Every layout reserves a known answer. A record that fills a ciphertext then needs two, on the workers too.
+[The client computes twice](../../decisions/client-hardware-faults.md), and sends a checksum of each input that the service verifies.
+That entry has the options, the cost and the test.

@@ -7,6 +7,7 @@
 #include "ckks/evaluator/encoder.h"
 #include "ckks/evaluator/public_key_format.h"
 #include "ckks/ring/division.h"
+#include "client/hardware_fault.h"
 
 namespace keylease::client {
 namespace {
@@ -26,27 +27,38 @@ absl::Status MakeDecryptionError() {
 }  // namespace
 
 absl::StatusOr<std::string> GeneratePublicKey(const SecretKey& secret) {
-  return secret.EncryptCoefficients({}, {secret.GetContext()->GetParameters().GetPool(), 1});
+  const ckks::Context& context = *secret.GetContext();
+  const uint64_t repair_count = context.GetRepairCount();
+  EncryptionOptions options{context.GetParameters().GetPool(), 1};
+  options.run.randomness = std::make_shared<EncryptionRandomness>();
+  KL_ASSIGN_OR_RETURN(std::string key, secret.EncryptCoefficients({}, options));
+  options.run.is_second = true;
+  KL_ASSIGN_OR_RETURN(const std::string second_key, secret.EncryptCoefficients({}, options));
+  KL_RETURN_IF_ERROR(CheckTablesAndKey(context, repair_count, secret, options.primes));
+  if (key != second_key) return MakeHardwareFaultError("two generations of a public key differ");
+  return key;
 }
 
 absl::StatusOr<std::shared_ptr<const PublicKeyCipher>> PublicKeyCipher::Create(
     std::shared_ptr<const ckks::Context> context, std::string_view public_key) {
   KL_ASSIGN_OR_RETURN(ckks::Ciphertext key, ckks::ParseCiphertext(*context, public_key));
+  KL_ASSIGN_OR_RETURN(ckks::Ciphertext key_copy, ckks::ParseCiphertext(*context, public_key));
   return std::shared_ptr<const PublicKeyCipher>(
-      new PublicKeyCipher(std::move(context), std::move(key)));
+      new PublicKeyCipher(std::move(context), std::move(key), std::move(key_copy)));
 }
 
 // For the key (b, a), this is (b u + e0, a u + e1) with a ternary u, divided by a further prime.
-ckks::Ciphertext PublicKeyCipher::EncryptZero(ckks::PrimeSet primes) const {
+ckks::Ciphertext PublicKeyCipher::EncryptZero(ckks::PrimeSet primes, const SecretSeed& seed) const {
   const std::optional<size_t> divisor =
       ckks::SelectEncryptionDivisor(context_->GetParameters(), primes);
   const ckks::PrimeSet all_primes = divisor ? primes | ckks::PrimeSet{*divisor} : primes;
   const size_t degree = context_->GetRingDegree();
-  const ckks::Polynomial mask = TransformSample(
-      *context_, DeriveTernarySecret(SecretSeed::Generate(), "", degree), all_primes);
+  const ckks::Polynomial mask =
+      TransformSample(*context_, DeriveTernarySecret(seed, "", degree), all_primes);
   ckks::Ciphertext zero;
   for (const ckks::Polynomial& key_polynomial : key_.polynomials) {
-    zero.polynomials.push_back(TransformSample(*context_, SampleErrors(degree), all_primes));
+    const SecretCoefficients errors = DeriveErrors(seed, zero.polynomials.size(), degree);
+    zero.polynomials.push_back(TransformSample(*context_, errors, all_primes));
     ckks::AddProduct(*context_, key_polynomial, mask, zero.polynomials.back());
   }
   if (!divisor) return zero;
@@ -61,9 +73,12 @@ absl::StatusOr<std::string> PublicKeyCipher::EncryptEncoded(const EncryptionOpti
   KL_RETURN_IF_ERROR(ckks::ValidateCiphertextShape(
       context_->GetParameters(), {.basis = {options.primes}, .compaction = options.compaction}));
   KL_ASSIGN_OR_RETURN(const ckks::Plaintext plaintext,
-                      encode({.scale = options.scale, .basis = {options.primes}}));
+                      encode({.scale = options.scale,
+                              .basis = {options.primes},
+                              .path = options.run.GetEncodingPath()}));
   const ckks::StackWiper stack_wiper;
-  ckks::Ciphertext ciphertext = EncryptZero(options.primes);
+  ckks::Ciphertext ciphertext =
+      EncryptZero(options.primes, options.run.GetRandomness()->secret_seed);
   ciphertext.scale = options.scale;
   ckks::AddPolynomial(*context_, plaintext.polynomial, ciphertext.polynomials.front());
   return options.compaction
@@ -92,6 +107,18 @@ absl::StatusOr<Slots> PublicKeyCipher::Decrypt(const ckks::Ciphertext& /*ciphert
 absl::StatusOr<std::vector<double>> PublicKeyCipher::DecryptCoefficients(
     const ckks::Ciphertext& /*ciphertext*/) const {
   return MakeDecryptionError();
+}
+
+bool PublicKeyCipher::IsIntact(ckks::PrimeSet primes) const {
+  for (size_t index = 0; index < key_.polynomials.size(); ++index) {
+    for (const size_t prime_index : primes& key_.GetBasis().data) {
+      if (!std::ranges::equal(key_.polynomials[index].GetLimb(prime_index),
+                              key_copy_.polynomials[index].GetLimb(prime_index))) {
+        return false;
+      }
+    }
+  }
+  return true;
 }
 
 }  // namespace keylease::client

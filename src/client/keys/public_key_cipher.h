@@ -28,13 +28,15 @@ class PublicKeyCipher final : public SlotCipher {
   absl::StatusOr<Slots> Decrypt(const ckks::Ciphertext& ciphertext) const override;
   absl::StatusOr<std::vector<double>> DecryptCoefficients(
       const ckks::Ciphertext& ciphertext) const override;
+  bool IsIntact(ckks::PrimeSet primes) const override;
   std::span<const std::byte> GetNoiseKey() const override { return {}; }
 
  private:
-  PublicKeyCipher(std::shared_ptr<const ckks::Context> context, ckks::Ciphertext key)
-      : context_(std::move(context)), key_(std::move(key)) {}
+  PublicKeyCipher(std::shared_ptr<const ckks::Context> context, ckks::Ciphertext key,
+                  ckks::Ciphertext key_copy)
+      : context_(std::move(context)), key_(std::move(key)), key_copy_(std::move(key_copy)) {}
 
-  ckks::Ciphertext EncryptZero(ckks::PrimeSet primes) const;
+  ckks::Ciphertext EncryptZero(ckks::PrimeSet primes, const SecretSeed& seed) const;
   // `encode` takes ckks::EncodingOptions and returns the plaintext.
   template <typename Encode>
   absl::StatusOr<std::string> EncryptEncoded(const EncryptionOptions& options,
@@ -42,6 +44,8 @@ class PublicKeyCipher final : public SlotCipher {
 
   const std::shared_ptr<const ckks::Context> context_;
   const ckks::Ciphertext key_;
+  // Parsed separately, for IsIntact.
+  const ckks::Ciphertext key_copy_;
 };
 
 }  // namespace keylease::client

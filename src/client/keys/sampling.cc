@@ -14,6 +14,7 @@ namespace keylease::client {
 namespace {
 
 constexpr std::string_view kSecretLabel = "keylease ternary secret v1";
+constexpr std::string_view kErrorLabel = "keylease encryption error v1";
 constexpr std::string_view kSparseSecretLabel = "keylease sparse secret v1";
 
 unsigned char* GetBytes(const ckks::SecretArray<uint64_t>& words) {
@@ -30,6 +31,15 @@ uint64_t CountBits(uint64_t word) {
   return (word + (word >> 32)) & 0xff;
 }
 
+SecretCoefficients ConvertToErrors(const ckks::SecretArray<uint64_t>& words) {
+  constexpr uint64_t kMask = (uint64_t{1} << (2 * kMaxErrorMagnitude)) - 1;
+  SecretCoefficients errors(words.size());
+  std::transform(words.begin(), words.end(), errors.begin(), [](uint64_t word) {
+    return static_cast<int8_t>(CountBits(word & kMask) - kMaxErrorMagnitude);
+  });
+  return errors;
+}
+
 }  // namespace
 
 SecretCoefficients SampleErrors(size_t coefficient_count) {
@@ -37,12 +47,16 @@ SecretCoefficients SampleErrors(size_t coefficient_count) {
   if (RAND_priv_bytes(GetBytes(words), coefficient_count * sizeof(uint64_t)) != 1) {
     throw std::runtime_error("OpenSSL cannot generate random bytes");
   }
-  constexpr uint64_t kMask = (uint64_t{1} << (2 * kMaxErrorMagnitude)) - 1;
-  SecretCoefficients errors(coefficient_count);
-  std::transform(words.begin(), words.end(), errors.begin(), [](uint64_t word) {
-    return static_cast<int8_t>(CountBits(word & kMask) - kMaxErrorMagnitude);
-  });
-  return errors;
+  return ConvertToErrors(words);
+}
+
+SecretCoefficients DeriveErrors(const SecretSeed& seed, size_t polynomial_index,
+                                size_t coefficient_count) {
+  const ckks::SecretArray<uint64_t> words(coefficient_count);
+  PseudorandomStream(std::as_bytes(std::span(seed.bytes)),
+                     std::string(kErrorLabel).append(std::to_string(polynomial_index)))
+      .FillWords({words.begin(), words.end()});
+  return ConvertToErrors(words);
 }
 
 SecretCoefficients DeriveTernarySecret(const SecretSeed& seed, std::string_view parameters_digest,

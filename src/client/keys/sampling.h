@@ -16,6 +16,9 @@ using SecretCoefficients = ckks::SecretArray<int8_t>;
 
 // Centered binomial errors from OpenSSL's private generator, which reseeds after a fork.
 SecretCoefficients SampleErrors(size_t coefficient_count);
+// The same distribution, determined by `seed` and independent for each `polynomial_index`.
+SecretCoefficients DeriveErrors(const SecretSeed& seed, size_t polynomial_index,
+                                size_t coefficient_count);
 
 // Uniform values in {-1, 0, 1}, determined by `seed` and independent for each `parameters_digest`.
 SecretCoefficients DeriveTernarySecret(const SecretSeed& seed, std::string_view parameters_digest,

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "base/identifiers.h"
 #include "base/status.h"
 #include "ckks/evaluator/encoder.h"
 #include "client/keys/limb_encryptor.h"
@@ -29,10 +28,18 @@ SecretKey::SecretKey(std::shared_ptr<const ckks::Context> context, const SecretS
       secret_key_id_(seed.secret_key_id),
       coefficients_(DeriveTernarySecret(seed, context_->GetParameters().GetDigest(),
                                         context_->GetRingDegree())),
+      coefficients_copy_(DeriveTernarySecret(seed, context_->GetParameters().GetDigest(),
+                                             context_->GetRingDegree())),
       sparse_secret_words_(DeriveSparseSecretWords(seed, context_->GetParameters().GetDigest())) {
   const ckks::StackWiper stack_wiper;
-  polynomial_ = SubstitutePower(ckks::kIdentityGaloisElement, context_->GetParameters().GetPool());
-  negated_polynomial_ = polynomial_.Clone();
+  const ckks::Parameters& parameters = context_->GetParameters();
+  while (true) {
+    const uint64_t repair_count = context_->GetRepairCount();
+    polynomial_ = SubstitutePower(ckks::kIdentityGaloisElement, parameters.GetPool());
+    negated_polynomial_ = TransformSubstituted(*context_, coefficients_copy_,
+                                               ckks::kIdentityGaloisElement, parameters.GetPool());
+    if (context_->VerifyTables(parameters.GetPool()) == repair_count) break;
+  }
   ckks::NegatePolynomial(*context_, negated_polynomial_);
 }
 
@@ -64,11 +71,14 @@ absl::StatusOr<std::string> SecretKey::EncryptEncoded(const EncryptionOptions& o
       context_->GetParameters(),
       {.basis = {options.primes}, .is_seeded = true, .compaction = options.compaction}));
   const ckks::StackWiper stack_wiper;
-  const SecretCoefficients errors = SampleErrors(context_->GetRingDegree());
-  KL_ASSIGN_OR_RETURN(
-      ckks::Plaintext plaintext,
-      encode({.scale = options.scale, .basis = {options.primes}, .errors = errors}));
-  const std::string seed = GenerateRandomBytes(ckks::kSeedSize);
+  const std::shared_ptr<EncryptionRandomness> randomness = options.run.GetRandomness();
+  const SecretCoefficients errors =
+      DeriveErrors(randomness->secret_seed, 0, context_->GetRingDegree());
+  KL_ASSIGN_OR_RETURN(ckks::Plaintext plaintext, encode({.scale = options.scale,
+                                                         .basis = {options.primes},
+                                                         .errors = errors,
+                                                         .path = options.run.GetEncodingPath()}));
+  const std::string& seed = randomness->public_seed;
   LimbEncryptor encryptor(*context_, negated_polynomial_, seed);
   ckks::Polynomial& c0 = plaintext.polynomial;
   for (const size_t prime_index : options.primes) {
@@ -114,6 +124,24 @@ absl::StatusOr<std::vector<double>> SecretKey::DecryptCoefficients(
     ckks::AddPolynomial(*context_, polynomials[index], message);
   }
   return ckks::DecodeCoefficients(*context_, message, ciphertext.scale);
+}
+
+bool SecretKey::IsIntact(ckks::PrimeSet primes) const {
+  uint64_t nonzero_bits = 0;
+  for (size_t index = 0; index < coefficients_.size(); ++index) {
+    nonzero_bits |= static_cast<uint8_t>(coefficients_[index] ^ coefficients_copy_[index]);
+  }
+  for (const size_t prime_index : primes& polynomial_.GetPrimes()) {
+    const uint64_t prime = context_->GetParameters().GetPrime(prime_index);
+    const std::span<const uint64_t> limb = polynomial_.GetLimb(prime_index);
+    const std::span<const uint64_t> negated_limb = negated_polynomial_.GetLimb(prime_index);
+    for (size_t index = 0; index < limb.size(); ++index) {
+      // The sum is 0 or the prime. No branch depends on which.
+      const uint64_t difference = limb[index] + negated_limb[index] - prime;
+      nonzero_bits |= difference + (prime & -(difference >> 63));
+    }
+  }
+  return nonzero_bits == 0;
 }
 
 }  // namespace keylease::client

@@ -39,6 +39,7 @@ class SecretKey final : public SlotCipher {
   absl::StatusOr<Slots> Decrypt(const ckks::Ciphertext& ciphertext) const override;
   absl::StatusOr<std::vector<double>> DecryptCoefficients(
       const ckks::Ciphertext& ciphertext) const override;
+  bool IsIntact(ckks::PrimeSet primes) const override;
   std::span<const std::byte> GetNoiseKey() const override {
     return std::as_bytes(std::span(coefficients_.begin(), coefficients_.end()));
   }
@@ -52,6 +53,8 @@ class SecretKey final : public SlotCipher {
   std::shared_ptr<const ckks::Context> context_;
   std::string secret_key_id_;
   SecretCoefficients coefficients_;
+  // Derived separately, for `negated_polynomial_` and IsIntact.
+  SecretCoefficients coefficients_copy_;
   ckks::SecretArray<uint64_t> sparse_secret_words_;
   ckks::Polynomial polynomial_;
   ckks::Polynomial negated_polynomial_;

@@ -7,11 +7,15 @@
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "ckks/evaluator/public_key_format.h"
+#include "client/hardware_fault.h"
 #include "client/parallel.h"
 #include "client/records/chunk_encryption.h"
 #include "client/records/preprocessing.h"
+#include "plan/basis.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
+#include "plan/position_tag.h"
 
 namespace keylease::client {
 namespace {
@@ -20,6 +24,8 @@ namespace {
 constexpr uint32_t kMaxConcurrentParts = 4;
 
 struct Input {
+  // In the plan's inputs.
+  int index;
   const v1::PlanInput* description;
   std::shared_ptr<RecordSource> source;
 
@@ -27,12 +33,18 @@ struct Input {
   std::string Describe() const { return "input " + QuoteText(description->name()); }
 };
 
-// One ciphertext to be made.
+// One ciphertext to be made. Both runs read it, so it names its records only by indexes, which the
+// ciphertext's tag also depends on.
 struct ChunkTask {
-  const v1::PlanInput* block;
+  // Among the batch's inputs.
+  size_t input_index;
+  size_t block_index;
   uint64_t chunk_index;
-  std::vector<double> records;
-  std::string* ciphertext;
+  v1::EncryptedValue* value;
+  // In `value`.
+  int ciphertext_index;
+  // Its term of the value's checksum, from the second run.
+  uint64_t checksum = 0;
 };
 
 absl::StatusOr<std::vector<Input>> MatchInputs(const v1::Plan& plan, const InputSources& sources,
@@ -43,7 +55,8 @@ absl::StatusOr<std::vector<Input>> MatchInputs(const v1::Plan& plan, const Input
     expected_names.push_back(QuoteText(input.name()));
     const auto source = sources.find(input.name());
     if (source == sources.end()) continue;
-    inputs.push_back({&input, MakePreprocessedSource(input, source->second)});
+    inputs.push_back({static_cast<int>(expected_names.size()) - 1, &input,
+                      MakePreprocessedSource(input, source->second)});
   }
   if (inputs.size() == sources.size() && !inputs.empty() &&
       (allow_missing_inputs || inputs.size() == expected_names.size())) {
@@ -57,30 +70,19 @@ absl::StatusOr<std::vector<Input>> MatchInputs(const v1::Plan& plan, const Input
                   fmt::join(expected_names, ", "), fmt::join(given_names, ", ")));
 }
 
-absl::StatusOr<uint64_t> CountValidRecords(const Input& input) {
-  KL_RETURN_IF_ERROR(AddContext(input.source->Rewind(input.GetColumnCount()), input.Describe()));
-  std::vector<double> values(input.GetColumnCount());
-  for (uint64_t record_count = 0;; ++record_count) {
-    KL_ASSIGN_OR_RETURN(const bool has_record, input.source->ReadRecord(values));
-    if (!has_record) return record_count;
+// The primes whose tables and key limbs an encryption for `bound` reads.
+ckks::PrimeSet ListEncryptionPrimes(const BoundPlan& bound) {
+  ckks::PrimeSet all_primes;
+  for (const v1::PlanInput* block : plan::ListBlocks(bound.plan->inputs())) {
+    const ckks::PrimeSet primes = plan::GetPrimes(*bound.plan, *block);
+    all_primes = all_primes | primes;
+    if (!bound.plan->allows_public_key()) continue;
+    if (const auto divisor =
+            ckks::SelectEncryptionDivisor(bound.context->GetParameters(), primes)) {
+      all_primes = all_primes | ckks::PrimeSet{*divisor};
+    }
   }
-}
-
-absl::Status MakeChangedError(const Input& input) {
-  return MakeError(
-      ErrorCode::kInvalidInput,
-      fmt::format("the record count of {} changed during encryption; try again", input.Describe()));
-}
-
-absl::StatusOr<std::vector<double>> ReadRecords(const Input& input, size_t record_count) {
-  const size_t column_count = input.GetColumnCount();
-  std::vector<double> records(record_count * column_count);
-  for (size_t offset = 0; offset < records.size(); offset += column_count) {
-    KL_ASSIGN_OR_RETURN(const bool has_record,
-                        input.source->ReadRecord({records.data() + offset, column_count}));
-    if (!has_record) return MakeChangedError(input);
-  }
-  return records;
+  return all_primes;
 }
 
 v1::JobHeader MakeJobHeader(const BoundPlan& plan, uint64_t record_count,
@@ -97,11 +99,12 @@ v1::JobHeader MakeJobHeader(const BoundPlan& plan, uint64_t record_count,
 class StreamingBatch final : public Batch {
  public:
   StreamingBatch(BoundPlan plan, std::shared_ptr<const SlotCipher> cipher,
-                 std::vector<Input> inputs, uint64_t record_count, EncryptOptions options)
-      : Batch(MakeJobHeader(plan, record_count, options)),
+                 std::vector<Input> inputs, ValidatedRecords records, EncryptOptions options)
+      : Batch(MakeJobHeader(plan, records.record_count, options)),
         bound_(std::move(plan)),
         cipher_(std::move(cipher)),
         inputs_(std::move(inputs)),
+        records_(std::move(records)),
         options_(std::move(options)) {}
 
   uint32_t GetPartCount() const override {
@@ -114,54 +117,60 @@ class StreamingBatch final : public Batch {
 
   absl::Status VisitMissingParts(const std::set<uint32_t>& stored_indexes,
                                  const PartVisitor& visitor) const override {
+    std::vector<RecordWindow> windows;
     for (const Input& input : inputs_) {
       KL_RETURN_IF_ERROR(input.source->Rewind(input.GetColumnCount()));
+      windows.emplace_back(*input.source, input.GetColumnCount(),
+                           records_.checksums.at(input.description->name()), input.Describe());
     }
     const uint64_t records_per_part =
         uint64_t{bound_.plan->chunks_per_part()} * bound_.plan->records_per_chunk();
     for (uint32_t begin = 0; begin < GetPartCount(); begin += kMaxConcurrentParts) {
       const uint32_t end = std::min(GetPartCount(), begin + kMaxConcurrentParts);
+      const uint64_t end_record_index = std::min(records_.record_count, end * records_per_part);
+      for (RecordWindow& window : windows) {
+        KL_RETURN_IF_ERROR(window.Advance(begin * records_per_part, end_record_index));
+      }
       KL_ASSIGN_OR_RETURN(const std::vector<v1::JobPart> parts,
-                          EncryptParts(begin, end, stored_indexes));
+                          EncryptParts(begin, end, stored_indexes, windows));
       for (const v1::JobPart& part : parts) KL_RETURN_IF_ERROR(visitor(part.SerializeAsString()));
       KL_RETURN_IF_ERROR(ReportProgress(
-          options_.progress,
-          {Phase::kEncrypting, std::min(GetHeader().record_count(), end * records_per_part),
-           GetHeader().record_count()}));
+          options_.progress, {Phase::kEncrypting, end_record_index, records_.record_count}));
     }
     return absl::OkStatus();
   }
 
  private:
-  // A stored part is left empty.
+  // A stored part is left empty. `windows` has one entry per input.
   absl::StatusOr<std::vector<v1::JobPart>> EncryptParts(
-      uint32_t begin, uint32_t end, const std::set<uint32_t>& stored_indexes) const {
+      uint32_t begin, uint32_t end, const std::set<uint32_t>& stored_indexes,
+      const std::vector<RecordWindow>& windows) const {
     std::vector<v1::JobPart> parts(end - begin);
     std::vector<ChunkTask> tasks;
     for (uint32_t part_index = begin; part_index < end; ++part_index) {
+      if (stored_indexes.contains(part_index)) continue;
       v1::JobPart& part = parts[part_index - begin];
       part.set_format_version(kJobPartVersion);
       part.set_part_index(part_index);
-      const size_t task_count = tasks.size();
-      for (const Input& input : inputs_) KL_RETURN_IF_ERROR(AddValue(input, part, tasks));
-      if (stored_indexes.contains(part_index)) {
-        tasks.resize(task_count);
-        part.Clear();
-      }
+      for (size_t index = 0; index < inputs_.size(); ++index) AddValue(index, part, tasks);
     }
-    if (end == GetPartCount()) {
-      for (const Input& input : inputs_) {
-        if (ReadRecords(input, 1).ok()) return MakeChangedError(input);
-      }
+    const uint64_t repair_count = bound_.context->GetRepairCount();
+    const absl::Status status =
+        RunInParallel(tasks.size(), options_.thread_count,
+                      [&](size_t index) { return EncryptChunk(tasks[index], windows); });
+    KL_RETURN_IF_ERROR(
+        CheckTablesAndKey(*bound_.context, repair_count, *cipher_, ListEncryptionPrimes(bound_)));
+    KL_RETURN_IF_ERROR(status);
+    for (const RecordWindow& window : windows) KL_RETURN_IF_ERROR(window.Verify());
+    for (const ChunkTask& task : tasks) {
+      task.value->set_checksum(task.value->checksum() + task.checksum);
     }
-    KL_RETURN_IF_ERROR(RunInParallel(tasks.size(), options_.thread_count,
-                                     [&](size_t index) { return EncryptChunk(tasks[index]); }));
     return parts;
   }
 
-  // Reads the part's records of `input`, and adds a task for each of its ciphertexts.
-  absl::Status AddValue(const Input& input, v1::JobPart& part,
-                        std::vector<ChunkTask>& tasks) const {
+  // Adds a task for each of the part's ciphertexts of an input.
+  void AddValue(size_t input_index, v1::JobPart& part, std::vector<ChunkTask>& tasks) const {
+    const Input& input = inputs_[input_index];
     const v1::Plan& plan = *bound_.plan;
     v1::EncryptedValue& value = *part.add_values();
     value.set_name(input.description->name());
@@ -171,57 +180,84 @@ class StreamingBatch final : public Batch {
     const uint64_t begin = uint64_t{part.part_index()} * plan.chunks_per_part();
     const uint64_t end =
         begin + plan::GetPartChunkCount(plan, GetHeader().record_count(), part.part_index());
+    const size_t block_count = plan::ListBlocks(*input.description).size();
     for (uint64_t chunk_index = begin; chunk_index < end; ++chunk_index) {
-      KL_ASSIGN_OR_RETURN(const std::vector<double> records,
-                          ReadRecords(input, plan::GetChunkRecordCount(
-                                                 plan, GetHeader().record_count(), chunk_index)));
-      for (const v1::PlanInput* block : plan::ListBlocks(*input.description)) {
-        tasks.push_back({block, chunk_index,
-                         plan::SelectBlockColumns(*input.description, *block, records),
-                         value.add_ciphertexts()});
+      for (size_t block_index = 0; block_index < block_count; ++block_index) {
+        tasks.push_back({input_index, block_index, chunk_index, &value, value.ciphertexts_size()});
+        value.add_ciphertexts();
       }
     }
-    return absl::OkStatus();
   }
 
-  absl::Status EncryptChunk(const ChunkTask& task) const {
-    KL_ASSIGN_OR_RETURN(*task.ciphertext, EncryptBlock(*cipher_, *bound_.plan, *task.block,
-                                                       task.chunk_index, task.records));
-    return absl::OkStatus();
+  absl::StatusOr<std::string> EncryptOnce(const ChunkTask& task,
+                                          const std::vector<RecordWindow>& windows,
+                                          const EncryptionRun& run) const {
+    const v1::Plan& plan = run.is_second ? *bound_.plan_copy : *bound_.plan;
+    const v1::PlanInput& input = plan.inputs(inputs_.at(task.input_index).index);
+    const v1::PlanInput& block = input.blocks().empty() ? input : input.blocks(task.block_index);
+    const std::span<const double> records =
+        windows.at(task.input_index)
+            .GetRecords(task.chunk_index * plan.records_per_chunk(),
+                        plan::GetChunkRecordCount(plan, records_.record_count, task.chunk_index));
+    return EncryptBlock(*cipher_, plan, block, task.chunk_index,
+                        plan::SelectBlockColumns(input, block, records), run);
+  }
+
+  absl::Status EncryptChunk(ChunkTask& task, const std::vector<RecordWindow>& windows) const {
+    EncryptionRun run{std::make_shared<EncryptionRandomness>()};
+    std::string& ciphertext = *task.value->mutable_ciphertexts(task.ciphertext_index);
+    KL_ASSIGN_OR_RETURN(ciphertext, EncryptOnce(task, windows, run));
+    run.is_second = true;
+    const absl::StatusOr<std::string> second_ciphertext = EncryptOnce(task, windows, run);
+    // The negated encoding reports a mismatch of its own as DATA_LOSS.
+    if (!HasErrorCode(second_ciphertext.status(), ErrorCode::kDataLoss)) {
+      KL_RETURN_IF_ERROR(second_ciphertext.status());
+      // Taken before the comparison, so that the ciphertext is never unprotected.
+      task.checksum = plan::ComputeChecksumTerm(task.ciphertext_index, *second_ciphertext);
+      if (ciphertext == *second_ciphertext) return absl::OkStatus();
+    }
+    return MakeHardwareFaultError("two encryptions of the same records differ");
   }
 
   const BoundPlan bound_;
   const std::shared_ptr<const SlotCipher> cipher_;
   const std::vector<Input> inputs_;
+  const ValidatedRecords records_;
   const EncryptOptions options_;
 };
 
 }  // namespace
 
-absl::StatusOr<uint64_t> ValidateRecords(const v1::Plan& plan, const InputSources& sources,
-                                         const EncryptOptions& options) {
+absl::StatusOr<ValidatedRecords> ValidateRecords(const v1::Plan& plan, const InputSources& sources,
+                                                 const EncryptOptions& options) {
   KL_ASSIGN_OR_RETURN(const std::vector<Input> inputs,
                       MatchInputs(plan, sources, options.allow_missing_inputs));
+  ValidatedRecords records;
   std::vector<InputRowCount> row_counts;
   for (const Input& input : inputs) {
-    KL_ASSIGN_OR_RETURN(const uint64_t record_count, CountValidRecords(input));
-    row_counts.push_back({input.Describe(), record_count});
+    KL_RETURN_IF_ERROR(AddContext(input.source->Rewind(input.GetColumnCount()), input.Describe()));
+    RecordChecksums& checksums = records.checksums[input.description->name()];
+    KL_ASSIGN_OR_RETURN(checksums, ComputeRecordChecksums(*input.source, input.GetColumnCount()));
+    row_counts.push_back({input.Describe(), checksums.record_count});
   }
   KL_RETURN_IF_ERROR(CheckSameRowCount(row_counts));
-  return row_counts.front().row_count;
+  records.record_count = row_counts.front().row_count;
+  return records;
 }
 
 absl::StatusOr<std::unique_ptr<Batch>> EncryptValidRecords(BoundPlan plan,
                                                            std::shared_ptr<const SlotCipher> cipher,
                                                            const InputSources& sources,
-                                                           uint64_t record_count,
+                                                           ValidatedRecords records,
                                                            EncryptOptions options) {
+  // The first pass has preprocessed the records with another copy of the plan.
   KL_ASSIGN_OR_RETURN(std::vector<Input> inputs,
-                      MatchInputs(*plan.plan, sources, options.allow_missing_inputs));
-  KL_RETURN_IF_ERROR(plan::ValidateRecordCount(*plan.plan, record_count));
+                      MatchInputs(*plan.plan_copy, sources, options.allow_missing_inputs));
+  KL_RETURN_IF_ERROR(plan::ValidateRecordCount(*plan.plan, records.record_count));
   const bool is_partial = std::cmp_less(inputs.size(), plan.plan->inputs_size());
-  auto batch = std::make_unique<StreamingBatch>(
-      std::move(plan), std::move(cipher), std::move(inputs), record_count, std::move(options));
+  auto batch =
+      std::make_unique<StreamingBatch>(std::move(plan), std::move(cipher), std::move(inputs),
+                                       std::move(records), std::move(options));
   batch->SetPartial(is_partial);
   return batch;
 }
@@ -230,8 +266,8 @@ absl::StatusOr<std::unique_ptr<Batch>> EncryptBatch(BoundPlan plan,
                                                     std::shared_ptr<const SlotCipher> cipher,
                                                     const InputSources& sources,
                                                     EncryptOptions options) {
-  KL_ASSIGN_OR_RETURN(const uint64_t record_count, ValidateRecords(*plan.plan, sources, options));
-  return EncryptValidRecords(std::move(plan), std::move(cipher), sources, record_count,
+  KL_ASSIGN_OR_RETURN(ValidatedRecords records, ValidateRecords(*plan.plan, sources, options));
+  return EncryptValidRecords(std::move(plan), std::move(cipher), sources, std::move(records),
                              std::move(options));
 }
 

@@ -92,10 +92,11 @@ absl::StatusOr<Slots> DecryptCoefficients(const SlotCipher& cipher, const v1::Pl
 absl::StatusOr<std::string> EncryptRecords(const SlotCipher& cipher, const v1::Plan& plan,
                                            const v1::PlanInput& block,
                                            std::span<const double> records,
-                                           uint64_t first_record_index) {
+                                           uint64_t first_record_index, const EncryptionRun& run) {
   const ckks::CiphertextHeader header =
       plan::GetWireHeader(plan, block, records.size() / block.minimum_size());
-  const EncryptionOptions options{header.shape.basis.data, header.scale, header.shape.compaction};
+  const EncryptionOptions options{header.shape.basis.data, header.scale, header.shape.compaction,
+                                  run};
   if (plan.has_coefficient_layout()) {
     KL_ASSIGN_OR_RETURN(const std::vector<double> coefficients,
                         compiler::PackCoefficients(plan, block, records, first_record_index));
@@ -110,10 +111,11 @@ absl::StatusOr<std::string> EncryptRecords(const SlotCipher& cipher, const v1::P
 
 absl::StatusOr<std::string> EncryptBlock(const SlotCipher& cipher, const v1::Plan& plan,
                                          const v1::PlanInput& block, uint64_t chunk_index,
-                                         std::span<const double> records) {
+                                         std::span<const double> records,
+                                         const EncryptionRun& run) {
   KL_ASSIGN_OR_RETURN(
       std::string ciphertext,
-      EncryptRecords(cipher, plan, block, records, chunk_index * plan.records_per_chunk()));
+      EncryptRecords(cipher, plan, block, records, chunk_index * plan.records_per_chunk(), run));
   ckks::SetTag(plan::GetBlockTag(block, chunk_index), ciphertext);
   return ciphertext;
 }

@@ -22,7 +22,8 @@ struct ChunkRange {
 // `records` have the columns of `block`. Returns INPUT_OUT_OF_RANGE as compiler::PackInput does.
 absl::StatusOr<std::string> EncryptBlock(const SlotCipher& cipher, const v1::Plan& plan,
                                          const v1::PlanInput& block, uint64_t chunk_index,
-                                         std::span<const double> records);
+                                         std::span<const double> records,
+                                         const EncryptionRun& run = {});
 
 // Returns `block.length()` elements per record, with their noise: first those of the chunk's
 // records, then those of each index that holds the known answer. Coefficients that did not travel

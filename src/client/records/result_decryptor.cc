@@ -4,16 +4,19 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 #include <utility>
 
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "client/hardware_fault.h"
 #include "client/parallel.h"
 #include "client/records/chunk_encryption.h"
 #include "client/records/output_finisher.h"
 #include "client/records/output_noise.h"
 #include "compiler/passes/packing.h"
+#include "plan/basis.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
 #include "tenancy/generation_identity.h"
@@ -123,8 +126,8 @@ absl::Status CheckKnownAnswer(const ChunkTask& task, std::span<const double> col
   return absl::OkStatus();
 }
 
-absl::Status DecryptChunk(const BoundPlan& bound, const ChunkTask& task, ResultRows& rows) {
-  const v1::Plan& plan = *bound.plan;
+absl::Status DecryptChunk(const BoundPlan& bound, const v1::Plan& plan, const ChunkTask& task,
+                          ResultRows& rows) {
   const v1::PlanOutput& output = *task.block;
   absl::StatusOr<Slots> records =
       DecryptBlock(*task.cipher, *bound.context, plan, output, task.chunk, task.ciphertext);
@@ -172,36 +175,36 @@ absl::StatusOr<v1::JobPart> ParseResultPart(const BoundPlan& bound, const v1::Jo
   return part;
 }
 
-}  // namespace
-
-size_t GetResultColumnCount(const v1::Plan& plan) {
-  size_t column_count = 0;
-  for (const v1::PlanOutput& output : plan.outputs()) {
-    if (!output.is_link_operand()) column_count += output.minimum_size();
-  }
-  return column_count;
+// Compares bits, because unreadable outputs are NaN.
+bool AreIdentical(const ResultRows& left, const ResultRows& right) {
+  return left.first_row_index == right.first_row_index && left.row_count == right.row_count &&
+         left.column_count == right.column_count && left.values.size() == right.values.size() &&
+         std::memcmp(left.values.data(), right.values.data(),
+                     left.values.size() * sizeof(double)) == 0;
 }
 
-absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const ResultKeys& keys,
-                                             const v1::JobHeader& header, uint32_t part_index,
-                                             std::string_view payload, size_t thread_count) {
-  KL_ASSIGN_OR_RETURN(const v1::JobPart part, ParseResultPart(plan, header, part_index, payload));
-  const uint64_t rows_per_chunk = plan.plan->records_per_chunk();
-  const uint64_t rows_per_part = rows_per_chunk * plan.plan->chunks_per_part();
-  const uint64_t total_row_count = plan.plan->is_per_batch() ? 1 : header.record_count();
+// `plan` is one of the copies in `bound`. Adds the primes that it reads of each key to
+// `used_primes`.
+absl::StatusOr<ResultRows> DecryptOnce(const BoundPlan& bound, const v1::Plan& plan,
+                                       const ResultKeys& keys, const v1::JobHeader& header,
+                                       const v1::JobPart& part, size_t thread_count,
+                                       std::map<const SlotCipher*, ckks::PrimeSet>& used_primes) {
+  const uint32_t part_index = part.part_index();
+  const uint64_t rows_per_chunk = plan.records_per_chunk();
+  const uint64_t rows_per_part = rows_per_chunk * plan.chunks_per_part();
+  const uint64_t total_row_count = plan.is_per_batch() ? 1 : header.record_count();
   ResultRows rows{.first_row_index = part_index * rows_per_part};
-  for (const v1::PlanOutput& output : plan.plan->outputs())
-    rows.column_count += output.minimum_size();
+  for (const v1::PlanOutput& output : plan.outputs()) rows.column_count += output.minimum_size();
   rows.row_count = std::min(rows_per_part, total_row_count - rows.first_row_index);
   const int chunk_count = (rows.row_count + rows_per_chunk - 1) / rows_per_chunk;
   const uint64_t summed_count =
-      plan.plan->is_per_batch() ? plan::GetChunkCount(*plan.plan, header.record_count()) : 1;
+      plan.is_per_batch() ? plan::GetChunkCount(plan, header.record_count()) : 1;
 
   std::vector<ChunkTask> tasks;
   absl::Status first_key_error;
   size_t first_column_index = 0;
   uint32_t block_index = 0;
-  for (const v1::PlanOutput& output : plan.plan->outputs()) {
+  for (const v1::PlanOutput& output : plan.outputs()) {
     const std::vector<const v1::PlanOutput*> blocks = plan::ListBlocks(output);
     KL_ASSIGN_OR_RETURN(const auto* value,
                         FindValue(part, output, header, chunk_count * blocks.size()));
@@ -216,6 +219,7 @@ absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const Result
       continue;
     }
     for (size_t index = 0; index < blocks.size(); ++index, ++block_index) {
+      used_primes[*cipher] = used_primes[*cipher] | plan::GetPrimes(plan, *blocks[index]);
       for (int chunk_index = 0; chunk_index < chunk_count; ++chunk_index) {
         const size_t row_index = chunk_index * rows_per_chunk;
         const ChunkRange chunk{
@@ -232,9 +236,40 @@ absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const Result
   if (tasks.empty()) KL_RETURN_IF_ERROR(first_key_error);
   rows.values.resize(rows.row_count * rows.column_count, NAN);
   KL_RETURN_IF_ERROR(RunInParallel(tasks.size(), thread_count, [&](size_t index) {
-    return DecryptChunk(plan, tasks[index], rows);
+    return DecryptChunk(bound, plan, tasks[index], rows);
   }));
-  FinishRows(*plan.plan, rows);
+  FinishRows(plan, rows);
+  return rows;
+}
+
+}  // namespace
+
+size_t GetResultColumnCount(const v1::Plan& plan) {
+  size_t column_count = 0;
+  for (const v1::PlanOutput& output : plan.outputs()) {
+    if (!output.is_link_operand()) column_count += output.minimum_size();
+  }
+  return column_count;
+}
+
+absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const ResultKeys& keys,
+                                             const v1::JobHeader& header, uint32_t part_index,
+                                             std::string_view payload, size_t thread_count) {
+  KL_ASSIGN_OR_RETURN(const v1::JobPart part, ParseResultPart(plan, header, part_index, payload));
+  const uint64_t repair_count = plan.context->GetRepairCount();
+  std::map<const SlotCipher*, ckks::PrimeSet> used_primes;
+  absl::StatusOr<ResultRows> rows =
+      DecryptOnce(plan, *plan.plan, keys, header, part, thread_count, used_primes);
+  const absl::StatusOr<ResultRows> second_rows =
+      rows.ok() ? DecryptOnce(plan, *plan.plan_copy, keys, header, part, thread_count, used_primes)
+                : rows.status();
+  for (const auto& [cipher, primes] : used_primes) {
+    KL_RETURN_IF_ERROR(CheckTablesAndKey(*plan.context, repair_count, *cipher, primes));
+  }
+  KL_RETURN_IF_ERROR(second_rows.status());
+  if (!AreIdentical(*rows, *second_rows)) {
+    return MakeHardwareFaultError("two decryptions of the same result differ");
+  }
   return rows;
 }
 

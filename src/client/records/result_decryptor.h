@@ -33,8 +33,8 @@ size_t GetResultColumnCount(const v1::Plan& plan);
 //
 // Returns VERIFICATION_FAILED, and no value, unless the part names this job, part index, plan and
 // generation; each ciphertext has the planned shape; each value lies in its output's interval; the
-// imaginary parts of real outputs vanish; and each chunk has its own checksum, or its
-// known answer where it has room.
+// imaginary parts of real outputs vanish; each chunk has its own checksum, or its known answer
+// where it has room; and two decryptions give the same rows.
 absl::StatusOr<ResultRows> DecryptResultPart(const BoundPlan& plan, const ResultKeys& keys,
                                              const v1::JobHeader& header, uint32_t part_index,
                                              std::string_view payload, size_t thread_count = 0);

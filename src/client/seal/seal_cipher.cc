@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "ckks/evaluator/evaluator.h"
+#include "client/hardware_fault.h"
 #include "client/keys/sampling.h"
 #include "client/seal/seal_format.h"
 
@@ -19,6 +20,8 @@ constexpr double kMaxKeyCheckError = 0.01;
 constexpr double kMaxKeySwitchNoiseRatio = 8;
 // Of the noise of symmetric encryption. Public-key encryption has several times as much.
 constexpr double kMaxFreshNoiseRatio = 1.4;
+// The same for one slot. Symmetric encryption exceeds it with a probability of e^-64.
+constexpr double kMaxFreshSlotNoiseRatio = 8;
 constexpr double kMaxTestScaleBits = 50;
 // SEAL's encoder may refuse a coefficient above a quarter of the modulus. Plans use up to half.
 constexpr double kSealEncoderMarginBits = 2.01;
@@ -53,6 +56,11 @@ double ComputeRootMeanSquareError(const Slots& actual, const Slots& expected) {
     sum += std::norm(actual[index] - expected[index]);
   }
   return std::sqrt(sum / expected.size());
+}
+
+// The root mean square of the noise of symmetric encryption in a slot.
+double EstimateFreshNoise(const ckks::Context& context, double scale) {
+  return std::sqrt(context.GetRingDegree() * kMaxErrorMagnitude / 2.0) / scale;
 }
 
 // The root mean square of the noise that a chain key on `limb_count` limbs adds to a slot, at
@@ -99,12 +107,13 @@ absl::StatusOr<std::string> SealCipher::EncryptSlots(std::span<const std::comple
   // An encryption of zeros plus a plaintext is an encryption of that plaintext, with equal noise.
   const bool can_seal_encode = CanSealEncode(context_->GetParameters(), all_slots, options);
   if (!can_seal_encode) std::ranges::fill(all_slots, 0);
-  KL_ASSIGN_OR_RETURN(ckks::Ciphertext ciphertext,
-                      EncryptInSeal(all_slots, options.primes, options.scale));
+  KL_ASSIGN_OR_RETURN(ckks::Ciphertext ciphertext, EncryptInSeal(all_slots, options));
   if (!can_seal_encode) {
-    KL_ASSIGN_OR_RETURN(
-        const ckks::Plaintext plaintext,
-        ckks::Encode(*context_, slots, {.scale = options.scale, .basis = {options.primes}}));
+    KL_ASSIGN_OR_RETURN(const ckks::Plaintext plaintext,
+                        ckks::Encode(*context_, slots,
+                                     {.scale = options.scale,
+                                      .basis = {options.primes},
+                                      .path = options.run.GetEncodingPath()}));
     KL_RETURN_IF_ERROR(ckks::Evaluator(context_).AddPlaintextInPlace(ciphertext, plaintext));
   }
   if (!options.compaction) return ckks::SerializeCiphertext(*context_, ciphertext);
@@ -171,9 +180,10 @@ absl::Status SealCipher::CheckKey(const v1::GenerationIdentity& identity,
                       resident_key->Bind(identity, key.entry.key_digest(), slice));
   Slots slots = MakeTestSlots(parameters.GetSlotCount());
   const int factor_count = slice.role() == v1::KEY_ROLE_RELINEARIZATION ? 2 : 1;
-  KL_ASSIGN_OR_RETURN(const ckks::Ciphertext input,
-                      EncryptInSeal(slots, ckks::PrimeSet::MakePrefix(slice.limb_count()),
-                                    ChooseTestScale(parameters, slice.limb_count(), factor_count)));
+  KL_ASSIGN_OR_RETURN(
+      const ckks::Ciphertext input,
+      EncryptInSeal(slots, {ckks::PrimeSet::MakePrefix(slice.limb_count()),
+                            ChooseTestScale(parameters, slice.limb_count(), factor_count)}));
   const ckks::Evaluator evaluator(context_);
   KL_ASSIGN_OR_RETURN(ckks::Ciphertext output, ApplyKey(evaluator, bound_key, input, slots));
   evaluator.ModDownInPlace(output);
@@ -189,13 +199,16 @@ absl::Status SealCipher::CheckKey(const v1::GenerationIdentity& identity,
 }
 
 absl::StatusOr<ckks::Ciphertext> SealCipher::EncryptInSeal(const Slots& slots,
-                                                           ckks::PrimeSet primes,
-                                                           double scale) const {
-  const size_t limb_count = primes.GetLast() + 1;
+                                                           const EncryptionOptions& options) const {
+  const size_t limb_count = options.primes.GetLast() + 1;
+  const double scale = options.scale;
   KL_RETURN_IF_ERROR(context_->GetParameters().ValidateLimbCount(limb_count));
-  std::unique_lock lock(callback_mutex_);
-  KL_ASSIGN_OR_RETURN(const std::string bytes, callbacks_.encrypt(slots, limb_count, scale));
-  lock.unlock();
+  const std::shared_ptr<EncryptionRandomness> randomness = options.run.GetRandomness();
+  std::string& bytes = randomness->seal_ciphertext;
+  if (!options.run.is_second) {
+    const std::lock_guard lock(callback_mutex_);
+    KL_ASSIGN_OR_RETURN(bytes, callbacks_.encrypt(slots, limb_count, scale));
+  }
   KL_ASSIGN_OR_RETURN(ckks::Ciphertext ciphertext,
                       ImportSealCiphertext(context_->GetParameters(), bytes));
   minor_version_ = GetSealMinorVersion(bytes);
@@ -206,10 +219,30 @@ absl::StatusOr<ckks::Ciphertext> SealCipher::EncryptInSeal(const Slots& slots,
                     "scale is {}",
                     ciphertext.GetLimbCount(), ciphertext.scale, limb_count, scale));
   }
+  if (options.run.is_second) {
+    KL_RETURN_IF_ERROR(
+        CheckFreshCiphertext(ciphertext.Clone(ckks::PrimeSet::MakePrefix(limb_count)), slots));
+  }
   for (ckks::Polynomial& polynomial : ciphertext.polynomials) {
-    polynomial.Truncate({primes});
+    polynomial.Truncate({options.primes});
   }
   return ciphertext;
+}
+
+absl::Status SealCipher::CheckFreshCiphertext(const ckks::Ciphertext& ciphertext,
+                                              const Slots& slots) const {
+  KL_ASSIGN_OR_RETURN(const Slots actual, Decrypt(ciphertext));
+  double max_norm = 0;
+  for (const std::complex<double> slot : slots) max_norm = std::max(max_norm, std::norm(slot));
+  // SEAL's encoder and decoder each get twice the floating-point error of ours.
+  const double tolerance =
+      kMaxFreshSlotNoiseRatio * EstimateFreshNoise(*context_, ciphertext.scale) +
+      4 * ckks::kEncoderRelativeError * std::sqrt(max_norm);
+  const auto is_near = [tolerance](std::complex<double> left, std::complex<double> right) {
+    return std::norm(left - right) <= tolerance * tolerance;
+  };
+  if (std::ranges::equal(actual, slots, is_near)) return absl::OkStatus();
+  return MakeHardwareFaultError("a ciphertext of the SEAL encryptor decrypts to other values");
 }
 
 absl::Status SealCipher::CheckTestCiphertext(std::string_view serialized,
@@ -217,8 +250,7 @@ absl::Status SealCipher::CheckTestCiphertext(std::string_view serialized,
   KL_ASSIGN_OR_RETURN(const ckks::Ciphertext ciphertext,
                       ckks::ParseCiphertext(*context_, serialized));
   KL_ASSIGN_OR_RETURN(const Slots actual, Decrypt(ciphertext));
-  const double expected_noise =
-      std::sqrt(context_->GetRingDegree() * kMaxErrorMagnitude / 2.0) / ciphertext.scale;
+  const double expected_noise = EstimateFreshNoise(*context_, ciphertext.scale);
   const double noise = ComputeRootMeanSquareError(actual, MakeTestSlots(actual.size()));
   return noise <= kMaxFreshNoiseRatio * expected_noise
              ? absl::OkStatus()

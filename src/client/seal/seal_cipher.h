@@ -40,6 +40,8 @@ class SealCipher final : public SlotCipher {
   absl::StatusOr<Slots> Decrypt(const ckks::Ciphertext& ciphertext) const override;
   absl::StatusOr<std::vector<double>> DecryptCoefficients(
       const ckks::Ciphertext& ciphertext) const override;
+  // The key is in SEAL. The second run of an encryption checks it, by decrypting the first.
+  bool IsIntact(ckks::PrimeSet /*primes*/) const override { return true; }
   std::span<const std::byte> GetNoiseKey() const override {
     return std::as_bytes(std::span(noise_seed_.bytes));
   }
@@ -56,8 +58,10 @@ class SealCipher final : public SlotCipher {
                         const ckks::SerializedKey& key) const;
 
  private:
-  absl::StatusOr<ckks::Ciphertext> EncryptInSeal(const Slots& slots, ckks::PrimeSet primes,
-                                                 double scale) const;
+  // Ignores the compaction.
+  absl::StatusOr<ckks::Ciphertext> EncryptInSeal(const Slots& slots,
+                                                 const EncryptionOptions& options) const;
+  absl::Status CheckFreshCiphertext(const ckks::Ciphertext& ciphertext, const Slots& slots) const;
   absl::Status CheckTestCiphertext(std::string_view serialized, std::string_view problem) const;
 
   const std::shared_ptr<const ckks::Context> context_;

@@ -248,6 +248,8 @@ void RecordedTenant::MixGenerations(const Submission& old_submission, Submission
   for (std::string& ciphertext : *value.mutable_ciphertexts()) {
     ciphertext = old_value.ciphertexts(0);
   }
+  // The generation alone must cause the refusal.
+  value.clear_checksum();
   submission.batch = client::MemoryBatch(submission.job->header, {part.SerializeAsString()});
   submission.job->is_mixed = true;
 }

@@ -66,7 +66,7 @@ epochs still differ.
 
 ## Limits
 
-- Disks from both sides of a restore, of which none has had the upgrade, are not told apart. Their identifiers say nothing about other groups.
+- Disks from both sides of a restore, of which none has had the upgrade, are [told apart only by their content](../bugs/backup/upgrade-stamps-mixed-disks.md). Their identifiers say nothing about other groups.
 - Three metadata disks from before the upgrade are refused beside upgraded stores even without a restore. A new `init` adopts the stores' records.
 - Three disks from before the stamp do not match an etcd from after it.
 - Until the stamp, an old disk of another cluster is not set aside; its group waits for `init` or `cluster upgrade`.

@@ -269,10 +269,14 @@ absl::Status ClusterClient::CheckMetadataIsEmpty(std::chrono::seconds timeout) c
 
 absl::Status ClusterClient::Initialize(std::chrono::seconds timeout) const {
   if (!directory_.IsInitialized()) {
-    // The first leader needs the stores.
-    KL_RETURN_IF_ERROR(AssignDiskIdentities(*this, GetConfiguredStoreGroups(),
-                                            /*includes_new_groups=*/false, timeout)
-                           .status());
+    // The first leader needs the stores. Disks of an earlier release are checked before their
+    // stamp.
+    KL_ASSIGN_OR_RETURN(const bool is_legacy, ServesFromLegacyDisks(*this, timeout));
+    if (!is_legacy) {
+      KL_RETURN_IF_ERROR(AssignDiskIdentities(*this, GetConfiguredStoreGroups(),
+                                              /*includes_new_groups=*/false, timeout)
+                             .status());
+    }
     KL_RETURN_IF_ERROR(CreateMetadataCluster(timeout));
   }
   KL_RETURN_IF_ERROR(ReconcileDiskIdentities(timeout));
@@ -300,9 +304,14 @@ absl::Status ClusterClient::ReconcileDiskIdentities(std::chrono::seconds timeout
     return std::vector(shard.store_groups().begin(), shard.store_groups().end());
   };
   std::vector<v1::StoreGroup> groups = list_groups(response->record());
+  const bool was_recorded = groups.front().restore_epoch() != 0;
+  if (!was_recorded) {
+    status = RetryUntilTimeout(
+        timeout, [&] { return CheckLegacyDisksBelongTogether(*this, groups, timeout); });
+    if (!status.ok()) return explain_failure(status);
+  }
   KL_ASSIGN_OR_RETURN(const uint64_t restore_epoch,
                       AssignDiskIdentities(*this, groups, /*includes_new_groups=*/false, timeout));
-  const bool was_recorded = groups.front().restore_epoch() != 0;
   if (restore_epoch != 0 && !was_recorded) {
     v1::StoreGroup first_group = groups.front();
     first_group.set_restore_epoch(restore_epoch);

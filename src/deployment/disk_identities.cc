@@ -10,7 +10,9 @@
 #include "base/history.h"
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "deployment/backup/backup.h"
 #include "deployment/store_connection.h"
+#include "migration/restored_histories.h"
 #include "runtime/blocking.h"
 #include "store/client/identity_assignment.h"
 
@@ -68,6 +70,23 @@ absl::Status ClaimDirectory(const ClusterClient& cluster, const std::string& nam
   return CallDisk(cluster, *node, request, timeout).status();
 }
 
+bool HasStampedDisk(const store::DiskStates& states) {
+  return std::ranges::any_of(
+      states, [](const auto& entry) { return entry.second.identity().restore_epoch() != 0; });
+}
+
+// Returns the history with which the group serves before its stamp, if it has one.
+std::optional<v1::History> FindLegacyHistory(const store::DiskStates& states) {
+  if (HasStampedDisk(states)) return std::nullopt;
+  std::map<std::string, v1::History> histories;
+  for (const auto& [name, state] : states) {
+    if (state.is_used() && store::HasSlot(name, state)) {
+      histories[name] = store::ConvertToHistory(state.identity());
+    }
+  }
+  return FindMajorityHistory(histories).value_or(std::nullopt);
+}
+
 }  // namespace
 
 absl::StatusOr<uint64_t> AssignDiskIdentities(const ClusterClient& cluster,
@@ -88,6 +107,55 @@ absl::StatusOr<uint64_t> AssignDiskIdentities(const ClusterClient& cluster,
   return RunAsOperator<uint64_t>(cluster, options.stores, timeout, [&](Runtime& runtime) {
     return store::AssignIdentities(runtime, options);
   });
+}
+
+absl::StatusOr<bool> ServesFromLegacyDisks(const ClusterClient& cluster,
+                                           std::chrono::seconds timeout) {
+  KL_ASSIGN_OR_RETURN(store::ClusterDisks disks, FetchAllDisks(cluster, timeout));
+  const std::optional<v1::History> history = FindLegacyHistory(disks[0]);
+  const std::string& cluster_id = cluster.GetDirectory().GetClusterId();
+  return history && (cluster_id.empty() || history->cluster_id() == cluster_id) &&
+         std::ranges::none_of(disks,
+                              [](const auto& group) { return HasStampedDisk(group.second); });
+}
+
+absl::Status CheckLegacyDisksBelongTogether(const ClusterClient& cluster,
+                                            const std::vector<v1::StoreGroup>& registered_groups,
+                                            std::chrono::seconds timeout) {
+  KL_ASSIGN_OR_RETURN(store::ClusterDisks disks, FetchAllDisks(cluster, timeout));
+  std::map<uint32_t, v1::History> histories;
+  for (const v1::StoreGroup& group : registered_groups) {
+    const std::optional<v1::History> history = FindLegacyHistory(disks[group.index()]);
+    // Either an interrupted stamp has passed this check, or the group serves only after the stamp.
+    if (!history) return absl::OkStatus();
+    histories[group.index()] = *history;
+  }
+  KL_ASSIGN_OR_RETURN(const StoreInventory inventory, TakeStoreInventory(cluster));
+  if (!inventory.restores.empty()) {
+    for (const auto& [index, restored] :
+         migration::ReadRestoredHistories(inventory.restores.rbegin()->second)) {
+      const auto history = histories.find(index);
+      // Later disks have replaced lost ones.
+      if (history == histories.end() || IsSameHistory(history->second, restored) ||
+          history->second.creation_unix_ms() > restored.creation_unix_ms()) {
+        continue;
+      }
+      return MakeError(ErrorCode::kFailedPrecondition,
+                       fmt::format("the disks were not upgraded, because a restore lies between "
+                                   "those of store groups 0 and {}; stop the cluster, and put back "
+                                   "the data directories that belong together",
+                                   index));
+    }
+  }
+  if (inventory.missing_summary.empty()) return absl::OkStatus();
+  return MakeError(
+      ErrorCode::kFailedPrecondition,
+      fmt::format(
+          "the disks were not upgraded, because the stores lack {}. If a restore lies "
+          "between some of the stores' and metadata nodes' disks, stop the cluster, and put "
+          "back the data directories that belong together. Otherwise restore a backup, or "
+          "delete or replace what refers to those objects, and repeat this command",
+          inventory.missing_summary));
 }
 
 absl::Status CheckRestoreEpochRecorded(const v1::StoreGroup& group) {

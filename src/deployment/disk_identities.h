@@ -17,6 +17,17 @@ absl::StatusOr<uint64_t> AssignDiskIdentities(const ClusterClient& cluster,
                                               bool includes_new_groups,
                                               std::chrono::seconds timeout);
 
+// Whether store group 0 serves from disks of an earlier release, and no disk has a restore epoch.
+absl::StatusOr<bool> ServesFromLegacyDisks(const ClusterClient& cluster,
+                                           std::chrono::seconds timeout);
+
+// Precedes the first stamp of `registered_groups`, after which no other disk of an earlier release
+// can take the position of one. Fails with FAILED_PRECONDITION if the last restore has replaced a
+// group's disks, or if a record refers to an object that the stores lack.
+absl::Status CheckLegacyDisksBelongTogether(const ClusterClient& cluster,
+                                            const std::vector<v1::StoreGroup>& registered_groups,
+                                            std::chrono::seconds timeout);
+
 // Fails with DISK_FULL unless `group`, as etcd has it after ReconcileDiskIdentities, has a restore
 // epoch.
 absl::Status CheckRestoreEpochRecorded(const v1::StoreGroup& group);

@@ -4,6 +4,7 @@ Run it with that release's programs. The archives' certificates and secrets prot
 
     python3 fixture.py create PROGRAM_DIRECTORY RELEASE.tar.xz
     python3 fixture.py create-restored PROGRAM_DIRECTORY RELEASE-restored.tar.xz
+    python3 fixture.py create-undone PROGRAM_DIRECTORY RELEASE-undone.tar.xz
     python3 fixture.py upgrade PROGRAM_DIRECTORY EARLIER-to-RELEASE.tar.xz EARLIER.tar.xz
 """
 
@@ -15,6 +16,7 @@ import tempfile
 from pathlib import Path
 
 import lifecycle_fixture
+import undone_restore_fixture
 from commands import (
     CERTIFICATE_DAYS,
     TENANTS,
@@ -88,6 +90,7 @@ def write_archive(action, program_directory, archive_path, *arguments):
     populate_directory = {
         "create": create_cluster,
         "create-restored": lambda commands: create_cluster(commands, is_restored=True),
+        "create-undone": undone_restore_fixture.create_cluster,
         "upgrade": upgrade_cluster,
     }[action]
     with tempfile.TemporaryDirectory() as directory:

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "absl/algorithm/container.h"
+#include "absl/cleanup/cleanup.h"
 #include "absl/hash/hash.h"
 #include "absl/time/clock.h"
 #include "base/digest.h"
@@ -38,8 +39,9 @@ constexpr int kMaxAttemptCount = 20;
 constexpr char kNameLimit[] = "\xff";
 // Release 0.4.0 left an object here for each backup.
 constexpr char kLegacyMarkerRoot[] = "~backups/";
-// In the cluster directory.
+// These two are in the cluster directory.
 constexpr char kMissingObjectFile[] = "missing-objects.txt";
+constexpr char kInventoryDirectory[] = "inventory";
 
 // The names in [first, second).
 using NameRange = std::pair<std::string, std::string>;
@@ -75,10 +77,21 @@ struct Pass {
   size_t tombstone_hash = 0;
 };
 
+// BackupContents reads only objects of these kinds.
+bool IsRecord(ObjectKind kind) {
+  return IsJobRecord(kind) || kind == ObjectKind::kManifest || kind == ObjectKind::kOther;
+}
+bool IsAnything(ObjectKind /*kind*/) { return true; }
+
 class BackupWriter {
  public:
-  BackupWriter(const StoreConnection& connection, const BackupDirectory& directory)
-      : runtime_(connection.GetRuntime()), stores_(connection.GetStores()), directory_(directory) {}
+  // An object for which `needs_content` is false is only listed.
+  BackupWriter(const StoreConnection& connection, const BackupDirectory& directory,
+               bool (*needs_content)(ObjectKind))
+      : runtime_(connection.GetRuntime()),
+        stores_(connection.GetStores()),
+        directory_(directory),
+        needs_content_(needs_content) {}
 
   Task<absl::Status> AddRanges(NameRanges ranges, bool (*is_selected)(ObjectKind)) {
     KL_CO_ASSIGN_OR_RETURN(Pass pass, co_await RunPass(std::move(ranges), is_selected));
@@ -216,7 +229,8 @@ class BackupWriter {
   Task<absl::Status> CopyObject(store::Object object, v1::BackupPage& page, Pass& pass,
                                 std::string& next_name) {
     const v1::ObjectReference& reference = object.reference;
-    if (reference.size() > store::kMaxListedContentSize) {
+    if (reference.size() > store::kMaxListedContentSize &&
+        needs_content_(store::GetObjectKind(reference.name()))) {
       const absl::StatusOr<bool> is_copied = co_await CopyContent(reference);
       // ListMissingObjects reports it if a record refers to it.
       if (is_copied.ok() && !*is_copied) co_return absl::OkStatus();
@@ -277,6 +291,7 @@ class BackupWriter {
   Runtime& runtime_;
   store::ObjectStore& stores_;
   const BackupDirectory& directory_;
+  bool (*const needs_content_)(ObjectKind);
   absl::flat_hash_set<std::string> verified_digests_;
   absl::flat_hash_set<std::string> refused_names_;
   Pass total_{};
@@ -302,20 +317,27 @@ absl::Status CheckSameLocations(const v1::GetShardResponse& first,
   return absl::OkStatus();
 }
 
-absl::Status CheckIsComplete(const BackupContents& backup, const ClusterDirectory& cluster) {
+// Returns a summary of the objects that `backup` lacks, or the empty string, and writes the list.
+absl::StatusOr<std::string> ReportMissingObjects(const BackupContents& backup,
+                                                 const ClusterDirectory& cluster) {
   KL_ASSIGN_OR_RETURN(const std::vector<std::string> missing, backup.ListMissingObjects());
   const std::filesystem::path path = cluster.GetPath() / kMissingObjectFile;
   if (missing.empty()) {
     std::error_code ignored;
     std::filesystem::remove(path, ignored);
-    return absl::OkStatus();
+    return "";
   }
   KL_RETURN_IF_ERROR(WriteFileAtomically(path, fmt::format("{}\n", fmt::join(missing, "\n"))));
-  return MakeError(
-      ErrorCode::kDataLoss,
-      fmt::format("no backup was saved, because the stores have lost {}; {} lists all. Restore an "
-                  "earlier backup, or delete or replace what refers to them",
-                  SummarizeDescriptions(missing), QuoteText(path.string())));
+  return fmt::format("{}; {} lists all", SummarizeDescriptions(missing), QuoteText(path.string()));
+}
+
+absl::Status CheckIsComplete(const BackupContents& backup, const ClusterDirectory& cluster) {
+  KL_ASSIGN_OR_RETURN(const std::string summary, ReportMissingObjects(backup, cluster));
+  if (summary.empty()) return absl::OkStatus();
+  return MakeError(ErrorCode::kDataLoss,
+                   fmt::format("no backup was saved, because the stores have lost {}. Restore an "
+                               "earlier backup, or delete or replace what refers to them",
+                               summary));
 }
 
 // Only the jobs of the reported tenants have been copied.
@@ -353,6 +375,54 @@ absl::Status CheckNoTenantIsRestoring(const v1::GetShardResponse& shard) {
   }
   return MakeError(ErrorCode::kFailedPrecondition,
                    "the cluster has an unfinished restore; repeat `keylease cluster restore`");
+}
+
+void AddTenantIds(const v1::GetShardResponse& shard, v1::BackupIndex& index) {
+  for (const auto* tenants : {&shard.inactive_tenants(), &shard.tenants()}) {
+    for (const v1::TenantRecord& tenant : *tenants) index.add_tenant_ids(tenant.name());
+  }
+}
+
+// Copies the groups of `index`, to which it adds the pages. `shard` is the response to a flush.
+// Returns the state after the copy.
+absl::StatusOr<v1::GetShardResponse> CopyStores(const ClusterClient& cluster,
+                                                const v1::GetShardResponse& shard,
+                                                bool (*needs_content)(ObjectKind),
+                                                const BackupDirectory& directory,
+                                                v1::BackupIndex& index) {
+  NameRanges jobs;
+  NameRanges results;
+  for (const v1::TenantRecord& tenant : shard.tenants()) {
+    jobs.push_back(GetPrefixRange(GetJobRecordPrefix(tenant.name())));
+    results.push_back(GetPrefixRange(GetTenantResultPrefix(tenant.name())));
+  }
+  const NameRange records = GetPrefixRange(std::string(kRecordCopyRoot));
+  const NameRange audit_log = GetPrefixRange(std::string(kAuditRoot));
+  NameRanges others = {records, audit_log, GetPrefixRange(std::string(kInputRoot)),
+                       GetPrefixRange(kLegacyMarkerRoot)};
+  others.insert(others.end(), jobs.begin(), jobs.end());
+  others.insert(others.end(), results.begin(), results.end());
+
+  KL_ASSIGN_OR_RETURN(const auto connection,
+                      StoreConnection::Open(cluster.GetDirectory().GetOperatorTlsFiles(),
+                                            {index.groups().begin(), index.groups().end()}));
+  Runtime& runtime = connection->GetRuntime();
+  BackupWriter writer(*connection, directory, needs_content);
+  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRefusedObjects(shard, IsJobRecord)));
+  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges(jobs, IsJobRecord)));
+  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges(results, IsResult)));
+  // A job whose result was deleted after its record had been copied must be restored as deleted.
+  KL_RETURN_IF_ERROR(cluster.FlushToStores(/*returns_refused_objects=*/true).status());
+  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges(jobs, IsNothing)));
+  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddDefinitions(records, GetComplement(others))));
+  // A record reaches the stores before the audit event of its change. A restore also needs the
+  // event of each job's tombstone, for the job's usage.
+  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse audit_shard,
+                      cluster.FlushToStores(/*returns_refused_objects=*/true));
+  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRefusedObjects(audit_shard, IsDefinition)));
+  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges({audit_log}, IsDefinition)));
+  index.MergeFrom(writer.GetIndex());
+  return cluster.GetShard();
 }
 
 }  // namespace
@@ -418,49 +488,16 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
   if (index.position().restore_epoch() == 0) KL_RETURN_IF_ERROR(CheckNoDiskIsRecorded(cluster));
   index.mutable_position()->set_term_epoch(shard.epoch());
   index.mutable_position()->set_shard_time_ms(shard.record().shard_time_ms());
-  for (const v1::TenantRecord& tenant : shard.inactive_tenants())
-    index.add_tenant_ids(tenant.name());
-  NameRanges jobs;
-  NameRanges results;
-  for (const v1::TenantRecord& tenant : shard.tenants()) {
-    index.add_tenant_ids(tenant.name());
-    jobs.push_back(GetPrefixRange(GetJobRecordPrefix(tenant.name())));
-    results.push_back(GetPrefixRange(GetTenantResultPrefix(tenant.name())));
-  }
-  const NameRange records = GetPrefixRange(std::string(kRecordCopyRoot));
-  const NameRange audit_log = GetPrefixRange(std::string(kAuditRoot));
-  NameRanges others = {records, audit_log, GetPrefixRange(std::string(kInputRoot)),
-                       GetPrefixRange(kLegacyMarkerRoot)};
-  others.insert(others.end(), jobs.begin(), jobs.end());
-  others.insert(others.end(), results.begin(), results.end());
+  AddTenantIds(shard, index);
 
   KL_ASSIGN_OR_RETURN(const auto directory, BackupDirectory::OpenForWriting(output_directory));
   KL_RETURN_IF_ERROR(
       AddContext(CheckDescendsFromSnapshots(cluster, directory, index),
                  "cannot add a snapshot to " + QuoteText(output_directory.string())));
   KL_ASSIGN_OR_RETURN(const auto previous_digests, directory.ListContent());
-  KL_ASSIGN_OR_RETURN(const auto connection,
-                      StoreConnection::Open(cluster.GetDirectory().GetOperatorTlsFiles(),
-                                            {index.groups().begin(), index.groups().end()}));
-  Runtime& runtime = connection->GetRuntime();
-  BackupWriter writer(*connection, directory);
-  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRefusedObjects(shard, IsJobRecord)));
-  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges(jobs, IsJobRecord)));
-  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges(results, IsResult)));
-  // A job whose result was deleted after its record had been copied must be restored as deleted.
-  KL_RETURN_IF_ERROR(cluster.FlushToStores(/*returns_refused_objects=*/true).status());
-  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges(jobs, IsNothing)));
-  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddDefinitions(records, GetComplement(others))));
-  // A record reaches the stores before the audit event of its change. A restore also needs the
-  // event of each job's tombstone, for the job's usage.
-  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse audit_shard,
-                      cluster.FlushToStores(/*returns_refused_objects=*/true));
-  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRefusedObjects(audit_shard, IsDefinition)));
-  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges({audit_log}, IsDefinition)));
-  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse last_shard, cluster.GetShard());
+  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse last_shard,
+                      CopyStores(cluster, shard, IsAnything, directory, index));
   KL_RETURN_IF_ERROR(CheckSameLocations(first_shard, last_shard));
-
-  index.MergeFrom(writer.GetIndex());
   KL_ASSIGN_OR_RETURN(const auto backup, BackupContents::Load(directory, index));
   absl::Status status = CheckTenantsWereReported(backup, last_shard);
   if (status.ok()) status = CheckIsComplete(backup, cluster.GetDirectory());
@@ -473,6 +510,28 @@ absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
   index.mutable_losses()->Add(losses.begin(), losses.end());
   KL_ASSIGN_OR_RETURN(*index.mutable_snapshot_id(), directory.AddSnapshot(index));
   return index;
+}
+
+absl::StatusOr<StoreInventory> TakeStoreInventory(const ClusterClient& cluster) {
+  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard,
+                      cluster.FlushToStores(/*returns_refused_objects=*/true));
+  v1::BackupIndex index;
+  *index.mutable_groups() = shard.record().store_groups();
+  AddTenantIds(shard, index);
+  const std::filesystem::path path = cluster.GetDirectory().GetPath() / kInventoryDirectory;
+  KL_ASSIGN_OR_RETURN(const auto directory, BackupDirectory::OpenForWriting(path));
+  const absl::Cleanup remove_directory = [&] {
+    std::error_code ignored;
+    std::filesystem::remove_all(path, ignored);
+  };
+  KL_ASSIGN_OR_RETURN(const v1::GetShardResponse last_shard,
+                      CopyStores(cluster, shard, IsRecord, directory, index));
+  KL_RETURN_IF_ERROR(CheckSameLocations(shard, last_shard));
+  KL_ASSIGN_OR_RETURN(const auto contents, BackupContents::Load(directory, std::move(index)));
+  StoreInventory inventory{.restores = contents.GetRestores()};
+  KL_ASSIGN_OR_RETURN(inventory.missing_summary,
+                      ReportMissingObjects(contents, cluster.GetDirectory()));
+  return inventory;
 }
 
 }  // namespace keylease::deployment

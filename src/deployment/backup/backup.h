@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,16 @@ absl::Status CheckSameStores(const ClusterDirectory& directory, const v1::Backup
 // record refers to. The result's `losses` name what else the stores have lost.
 absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
                                               const std::filesystem::path& output_directory);
+
+struct StoreInventory {
+  // Describes the objects that a record refers to and the stores lack. Empty if there are none.
+  std::string missing_summary;
+  // As in BackupContents.
+  std::map<std::string, v1::RestoreRecord> restores;
+};
+
+// Scans a running cluster as a backup does, but reads only the records, and keeps no copy.
+absl::StatusOr<StoreInventory> TakeStoreInventory(const ClusterClient& cluster);
 
 struct BackupExpiry {
   // Oldest first.

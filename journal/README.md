@@ -474,6 +474,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [An idle tenant waits behind backlogs of very short jobs](bugs/worker/short-jobs-evade-fair-queueing.md)
 - [O4: a small job waited for its tenant's backlog](bugs/worker/small-job-behind-own-backlog.md)
 - [W9: undoing a restore kept the data of a later store group](bugs/backup/undone-restore-keeps-later-group.md)
+- [W9: the upgrade stamped disks from both sides of a restore](bugs/backup/upgrade-stamps-mixed-disks.md)
 - [`count_records` of a batch statistic was 1](bugs/compiler/count-of-statistic.md)
 - [The header `0` of one unnamed column was scored as a patient](bugs/records/single-column-header-scored.md)
 - [`--on-invalid skip` omitted every value with a thousands separator](bugs/records/grouped-number-skipped.md)
@@ -490,6 +491,9 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [L2: an old local directory started nodes with revoked certificates](bugs/authority/old-local-directory-runs-revoked-node.md)
 - [L2: after the upgrade, etcd accepted a revoked coordinator's renewed certificate](bugs/authority/revocation-omits-derived-serials.md) (**partly open**)
 - [A long vector that is corrupted during encryption could give a plausible sum](bugs/client/corrupt-input-of-long-vector.md)
+- [L2: after the upgrade, etcd accepted a revoked coordinator's renewed certificate](bugs/authority/revocation-omits-derived-serials.md)
+- [L2: etcd and the homes accepted a revoked node's unlisted certificate](bugs/authority/etcd-accepts-unlisted-certificate.md)
+- [A long vector that is corrupted during encryption can give a plausible sum](bugs/client/corrupt-input-of-long-vector.md) (**open**)
 - [An expiry removed intact snapshots and kept a damaged one](bugs/backup/expiry-keeps-damaged-snapshot.md)
 - [After two lost store disks, an expiry removes the only copy of a result](bugs/backup/expiry-after-two-lost-disks.md)
 - [The restore of a full group to disks of the same size sometimes lacks space](bugs/backup/restore-of-full-group-lacks-space.md)

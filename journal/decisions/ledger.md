@@ -41,6 +41,8 @@ A revocation removes the listing, so checking a certificate is one binary search
 | Derived blocks | Serial numbers recur, and a renewal after a total loss uses revoked ones |
 | **The signed revocation list carries the listing, and a certificate names the bulk revocations that it follows** | Chosen. A node accepts a certificate that is listed or follows all of them. Only `revoke-node` changes the list, as before |
 
+The rest of this section is **superseded**: [etcd and the homes now apply bulk revocations too](../bugs/authority/etcd-accepts-unlisted-certificate.md).
+
 Homes apply only the revoked serial numbers. A home can have a revocation that the cluster has lost, which no later certificate follows. Enforcing it would repeat L2's
 second half.
 

@@ -375,10 +375,12 @@ absl::Status ClusterDirectory::MarkStoreGroupsRegistered() const {
 }
 
 absl::StatusOr<v1::ListedCertificate> ClusterDirectory::RenewNodeCertificate(
-    const std::string& node_name, std::chrono::days validity) const {
+    const std::string& node_name, std::chrono::days validity,
+    std::set<uint64_t> pending_revocation_ids) const {
   const auto node = std::ranges::find(topology_.nodes(), node_name, &v1::TopologyNode::name);
   if (node == topology_.nodes().end()) return FindNode(node_name).status();
   CertificateRequest request{*ParseRole(node->role()), node_name, {}, validity};
+  request.own_revocation_ids = std::move(pending_revocation_ids);
   // etcd members verify each other's hosts, and other gRPC clients verify a gateway's.
   if (request.role == Role::kMetadata || request.role == Role::kGateway) {
     request.hosts = {node->host()};

@@ -86,8 +86,10 @@ class ClusterDirectory {
 
   // Replaces the certificates of the operator and of every node.
   absl::Status RenewCertificates(std::chrono::days validity) const;
-  absl::StatusOr<v1::ListedCertificate> RenewNodeCertificate(const std::string& node_name,
-                                                             std::chrono::days validity) const;
+  // The certificate also follows `pending_revocation_ids`, which the ledger lacks so far.
+  absl::StatusOr<v1::ListedCertificate> RenewNodeCertificate(
+      const std::string& node_name, std::chrono::days validity,
+      std::set<uint64_t> pending_revocation_ids = {}) const;
 
  private:
   static absl::StatusOr<ClusterDirectory> Create(const std::filesystem::path& path,

@@ -7,6 +7,7 @@
 #include "absl/algorithm/container.h"
 #include "absl/container/flat_hash_set.h"
 #include "migration/legacy_serials.h"
+#include "net/node_revocations.h"
 #include "net/pki.h"
 
 namespace keylease::ledger {
@@ -28,9 +29,7 @@ auto FindLowerBound(uint64_t serial, const ListedCertificates& listed) {
 
 }  // namespace
 
-std::string GenerateBulkRevocation() {
-  return std::string(kBulkRevocationPrefix) + GenerateSerial();
-}
+std::string GenerateBulkRevocation() { return FormatBulkRevocation(ParseSerial(GenerateSerial())); }
 
 bool IsListed(uint64_t serial, const ListedCertificates& listed) {
   const auto found = FindLowerBound(serial, listed);

@@ -22,6 +22,7 @@
 #include "net/credential_monitor.h"
 #include "net/identity.h"
 #include "net/node.h"
+#include "net/node_revocations.h"
 #include "runtime/asio/name_resolver.h"
 
 namespace keylease::metadata {
@@ -84,8 +85,8 @@ std::vector<std::string> MakeArguments(const v1::NodeConfig& config, EtcdStartMo
     arguments.push_back(fmt::format("{}client-cert-auth", prefix));
     arguments.push_back(fmt::format("{}cert-file={}", prefix, config.tls().identity()));
     arguments.push_back(fmt::format("{}key-file={}", prefix, config.tls().identity()));
-    arguments.push_back(
-        fmt::format("{}trusted-ca-file={}", prefix, config.tls().authority_certificate()));
+    // See OpenAuthorities.
+    arguments.push_back(fmt::format("{}trusted-ca-file=/proc/self/fd/{}", prefix, STDIN_FILENO));
   }
   const std::filesystem::path list_path = GetRevocationListPath(config.tls());
   if (std::error_code ignored; std::filesystem::exists(list_path, ignored)) {
@@ -93,6 +94,18 @@ std::vector<std::string> MakeArguments(const v1::NodeConfig& config, EtcdStartMo
     arguments.push_back("--peer-crl-file=" + list_path.string());
   }
   return arguments;
+}
+
+// Returns a file in memory, which becomes etcd's standard input, so a full disk prevents no start.
+absl::StatusOr<FileDescriptor> OpenAuthorities(const v1::TlsFiles& files) {
+  constexpr char kFileName[] = "etcd-authorities";
+  KL_ASSIGN_OR_RETURN(const std::string authorities, ReadFile(files.authority_certificate()));
+  KL_ASSIGN_OR_RETURN(const v1::NodeCertificates nodes, ReadNodeCertificates(files));
+  KL_ASSIGN_OR_RETURN(const std::string pem, MakeEtcdAuthorities(authorities, nodes));
+  FileDescriptor file(memfd_create(kFileName, MFD_CLOEXEC));
+  if (!file.IsOpen()) return MakeFileError("create", kFileName, errno);
+  KL_RETURN_IF_ERROR(WriteBytes(file.Get(), pem, kFileName));
+  return file;
 }
 
 // Nothing is inherited, because etcd reads settings and proxies from its environment.
@@ -115,9 +128,10 @@ std::vector<std::string> MakeEnvironment() {
   _exit(EXIT_FAILURE);
 }
 
-// The child's standard output is `output_descriptor`.
+// The two descriptors become the child's standard input and output.
 absl::StatusOr<pid_t> StartChild(const std::filesystem::path& program,
-                                 std::vector<std::string> arguments, int output_descriptor) {
+                                 std::vector<std::string> arguments, int input_descriptor,
+                                 int output_descriptor) {
   arguments.insert(arguments.begin(), program);
   const std::vector<char*> argument_pointers = MakeArgumentPointers(arguments);
   std::vector<std::string> environment = MakeEnvironment();
@@ -126,6 +140,7 @@ absl::StatusOr<pid_t> StartChild(const std::filesystem::path& program,
   const pid_t pid = fork();
   if (pid < 0) return MakeFileError("start", program, errno);
   if (pid > 0) return pid;
+  dup2(input_descriptor, STDIN_FILENO);
   dup2(output_descriptor, STDOUT_FILENO);
   ExecuteChild(parent_pid, argument_pointers.data(), environment_pointers.data());
 }
@@ -133,7 +148,8 @@ absl::StatusOr<pid_t> StartChild(const std::filesystem::path& program,
 absl::StatusOr<std::string> ReadVersionOutput(const std::filesystem::path& program) {
   const FileDescriptor output(memfd_create("etcd-version", MFD_CLOEXEC));
   if (output.Get() < 0) return MakeFileError("start", program, errno);
-  KL_ASSIGN_OR_RETURN(const pid_t pid, StartChild(program, {"--version"}, output.Get()));
+  KL_ASSIGN_OR_RETURN(const pid_t pid,
+                      StartChild(program, {"--version"}, STDIN_FILENO, output.Get()));
   waitpid(pid, nullptr, 0);
   std::string text(256, '\0');
   text.resize(std::max<ssize_t>(pread(output.Get(), text.data(), text.size(), 0), 0));
@@ -176,9 +192,10 @@ absl::StatusOr<std::filesystem::path> EtcdProcess::FindProgram() {
 absl::StatusOr<std::unique_ptr<EtcdProcess>> EtcdProcess::Start(
     const std::filesystem::path& program, const v1::NodeConfig& config, EtcdStartMode mode,
     const std::vector<v1::NodeDescription>& members, const std::string& cluster_token) {
-  KL_ASSIGN_OR_RETURN(
-      const pid_t pid,
-      StartChild(program, MakeArguments(config, mode, members, cluster_token), STDOUT_FILENO));
+  KL_ASSIGN_OR_RETURN(const FileDescriptor authorities, OpenAuthorities(config.tls()));
+  KL_ASSIGN_OR_RETURN(const pid_t pid,
+                      StartChild(program, MakeArguments(config, mode, members, cluster_token),
+                                 authorities.Get(), STDOUT_FILENO));
   return std::make_unique<EtcdProcess>(pid);
 }
 

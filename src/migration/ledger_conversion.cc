@@ -12,6 +12,7 @@
 #include "base/status.h"
 #include "keylease/v1/tenant.pb.h"
 #include "migration/legacy_serials.h"
+#include "migration/unknown_node_serial.h"
 #include "net/pki.h"
 #include "tenancy/tenant_id.h"
 
@@ -140,7 +141,12 @@ absl::Status ConvertNodes(const fs::path& cluster_path, v1::NodeCertificates& no
       certificates_by_serial[ParseSerial(certificate.serial)] = MakeListedCertificate(certificate);
     }
   }
-  for (const auto& [name, certificates_by_serial] : certificates_by_node) {
+  for (auto& [name, certificates_by_serial] : certificates_by_node) {
+    v1::CertificateSet recorded;
+    SetListed(certificates_by_serial, recorded);
+    if (MayLackCertificate(cluster_path, name, recorded)) {
+      certificates_by_serial[kUnknownSerialMarker].set_serial(kUnknownSerialMarker);
+    }
     SetListed(certificates_by_serial, (*nodes.mutable_nodes())[name]);
   }
   return absl::OkStatus();

@@ -17,6 +17,7 @@
 #include "base/identifiers.h"
 #include "base/metrics.h"
 #include "base/status.h"
+#include "net/node_revocations.h"
 #include "net/pki.h"
 #include "tenancy/tenant_id.h"
 
@@ -52,20 +53,37 @@ void SetAppliedStatus(const v1::CredentialStatus& status) {
   applied.status = status;
 }
 
+void AddRevocationEntries(const v1::NodeCertificates& nodes) {
+  const std::set<uint64_t> entries = ListRevocationEntries(nodes);
+  AddRevokedSerials(std::vector(entries.begin(), entries.end()));
+}
+
+absl::Status MakeRevokedNodeError(const Identity& identity) {
+  return MakeError(ErrorCode::kPermissionDenied,
+                   fmt::format("certificate {} of {} {} is revoked", identity.serial,
+                               GetRoleName(identity.role), identity.name));
+}
+
 }  // namespace
 
 std::filesystem::path GetRevocationListPath(const v1::TlsFiles& files) {
   return std::filesystem::path(files.authority_certificate()).replace_filename("revoked.pem");
 }
 
-absl::Status LoadRevocationList(const v1::TlsFiles& files) {
+absl::StatusOr<v1::NodeCertificates> ReadNodeCertificates(const v1::TlsFiles& files) {
   const std::filesystem::path path = GetRevocationListPath(files);
   const absl::StatusOr<std::string> pem = ReadFile(path);
-  if (HasErrorCode(pem.status(), ErrorCode::kNotFound)) return absl::OkStatus();
+  if (HasErrorCode(pem.status(), ErrorCode::kNotFound)) return v1::NodeCertificates();
   KL_RETURN_IF_ERROR(pem.status());
-  const absl::StatusOr<std::vector<uint64_t>> serials = ParseRevocationList(*pem);
-  if (serials.ok()) AddRevokedSerials(*serials);
-  return AddContext(serials.status(), QuoteText(path.string()));
+  absl::StatusOr<v1::NodeCertificates> nodes = ParseNodeCertificates(*pem);
+  if (nodes.ok()) return nodes;
+  return AddContext(nodes.status(), QuoteText(path.string()));
+}
+
+absl::Status LoadRevocationList(const v1::TlsFiles& files) {
+  KL_ASSIGN_OR_RETURN(const v1::NodeCertificates nodes, ReadNodeCertificates(files));
+  AddRevocationEntries(nodes);
+  return absl::OkStatus();
 }
 
 NodeListing MakeNodeListing(const v1::NodeCertificates& nodes) {
@@ -87,9 +105,17 @@ absl::Status CheckNodeIsNotRevoked(const Identity& identity,
       (!IsServerRole(identity.role) || IsAcceptedByNodeListing(serial, revocation_ids))) {
     return absl::OkStatus();
   }
-  return MakeError(ErrorCode::kPermissionDenied,
-                   fmt::format("certificate {} of {} {} is revoked", identity.serial,
-                               GetRoleName(identity.role), identity.name));
+  return MakeRevokedNodeError(identity);
+}
+
+absl::Status CheckServerIsNotRevoked(const v1::TlsFiles& files, const Identity& identity,
+                                     std::span<const uint64_t> revocation_ids) {
+  KL_ASSIGN_OR_RETURN(const v1::NodeCertificates nodes, ReadNodeCertificates(files));
+  AddRevocationEntries(nodes);
+  if (PrecedesRevocation(nodes, identity.name, revocation_ids)) {
+    return MakeRevokedNodeError(identity);
+  }
+  return CheckNodeIsNotRevoked(identity, revocation_ids);
 }
 
 v1::CredentialStatus ReadCredentialStatus(const v1::TlsFiles& files) {

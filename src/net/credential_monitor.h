@@ -8,7 +8,7 @@
 #include <span>
 #include <string>
 
-#include "absl/status/status.h"
+#include "absl/status/statusor.h"
 #include "keylease/v1/ledger.pb.h"
 #include "keylease/v1/node.pb.h"
 #include "net/identity.h"
@@ -20,11 +20,16 @@ namespace keylease {
 std::filesystem::path GetRevocationListPath(const v1::TlsFiles& files);
 // Adds its entries to the process's revoked serial numbers.
 absl::Status LoadRevocationList(const v1::TlsFiles& files);
+// Returns what ParseNodeCertificates does for that list, or no nodes if it is missing.
+absl::StatusOr<v1::NodeCertificates> ReadNodeCertificates(const v1::TlsFiles& files);
 NodeListing MakeNodeListing(const v1::NodeCertificates& nodes);
 // Fails with PERMISSION_DENIED if a loaded list revokes the certificate of `identity`, or the
 // process's NodeListing does not accept it. `revocation_ids` are those of the certificate.
 absl::Status CheckNodeIsNotRevoked(const Identity& identity,
                                    std::span<const uint64_t> revocation_ids);
+// The same for a server, by the list in `files`. It also works without a CredentialMonitor.
+absl::Status CheckServerIsNotRevoked(const v1::TlsFiles& files, const Identity& identity,
+                                     std::span<const uint64_t> revocation_ids);
 
 // The fields of an unreadable file are empty.
 v1::CredentialStatus ReadCredentialStatus(const v1::TlsFiles& files);

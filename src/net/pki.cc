@@ -16,6 +16,7 @@
 #include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "net/node_revocations.h"
 #include "runtime/asio/tls_session.h"
 #include "runtime/revoked_certificates.h"
 #include "tenancy/tenant_id.h"
@@ -127,6 +128,23 @@ absl::StatusOr<PrivateKey> ReadRequestedKey(const std::string& pem) {
                   EVP_PKEY_get0_type_name(key.get()), bit_count, kMinRsaKeyBits, kMaxRsaKeyBits));
 }
 
+absl::Status ExtendAndSign(X509* certificate, const Extensions& extensions, X509* issuer,
+                           EVP_PKEY* issuer_key) {
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
+  for (const auto& [identifier, value] : extensions) {
+    const Handle<X509_EXTENSION, X509_EXTENSION_free> extension(
+        X509V3_EXT_conf_nid(nullptr, &context, identifier, value.c_str()));
+    if (!extension || X509_add_ext(certificate, extension.get(), -1) != 1) {
+      return MakeOpenSslError("add the certificate extension " + QuoteText(value));
+    }
+  }
+  if (X509_sign(certificate, issuer_key, EVP_sha256()) == 0) {
+    return MakeOpenSslError("sign a certificate");
+  }
+  return absl::OkStatus();
+}
+
 // Certifies `requested_key`, or else a new key. The certificate is self-signed if `issuer` is null.
 absl::StatusOr<Credential> SignCertificate(const std::string& common_name,
                                            const std::string& serial, std::chrono::seconds validity,
@@ -150,18 +168,7 @@ absl::StatusOr<Credential> SignCertificate(const std::string& common_name,
                              0);
   X509_set_issuer_name(certificate.get(), X509_get_subject_name(issuer));
 
-  X509V3_CTX context{};
-  X509V3_set_ctx(&context, issuer, certificate.get(), nullptr, nullptr, 0);
-  for (const auto& [identifier, value] : extensions) {
-    const Handle<X509_EXTENSION, X509_EXTENSION_free> extension(
-        X509V3_EXT_conf_nid(nullptr, &context, identifier, value.c_str()));
-    if (!extension || X509_add_ext(certificate.get(), extension.get(), -1) != 1) {
-      return MakeOpenSslError("add the certificate extension " + QuoteText(value));
-    }
-  }
-  if (X509_sign(certificate.get(), issuer_key, EVP_sha256()) == 0) {
-    return MakeOpenSslError("sign a certificate");
-  }
+  KL_RETURN_IF_ERROR(ExtendAndSign(certificate.get(), extensions, issuer, issuer_key));
   return Credential{is_new_key ? FormatPrivateKey(key.get()) : "",
                     FormatCertificate(certificate.get()), serial};
 }
@@ -211,6 +218,16 @@ absl::StatusOr<Credential> CreateAuthority() {
                          nullptr, nullptr);
 }
 
+absl::StatusOr<std::string> ConstrainAuthority(const std::string& certificate_pem,
+                                               const std::string& name_constraints) {
+  const auto certificate = ReadPem<Certificate, PEM_read_bio_X509>(certificate_pem);
+  const PrivateKey key(EVP_EC_gen("P-256"));
+  if (!certificate || !key) return MakeOpenSslError("copy the certificate authority");
+  KL_RETURN_IF_ERROR(ExtendAndSign(certificate.get(), {{NID_name_constraints, name_constraints}},
+                                   certificate.get(), key.get()));
+  return FormatCertificate(certificate.get());
+}
+
 absl::StatusOr<Credential> IssueCertificate(const std::string& authority_pem,
                                             const CertificateRequest& request) {
   KL_RETURN_IF_ERROR(request.role == Role::kTenant
@@ -228,8 +245,9 @@ absl::StatusOr<Credential> IssueCertificate(const std::string& authority_pem,
       GetRoleHostName(request.role));
   if (!request.revocation_ids.empty())
     names += ",URI:" + FormatRevocationIds(request.revocation_ids);
-  if (request.role == Role::kCoordinator || request.role == Role::kMetadata) {
-    names += fmt::format(",DNS:{}", kEtcdClientHostName);
+  if (IsEtcdClientRole(request.role)) {
+    names += fmt::format(",DNS:{},email:node@etcd{}", kEtcdClientHostName,
+                         FormatRevocationDomain(request.name, request.own_revocation_ids));
   }
   for (const std::string& host : request.hosts) {
     KL_ASSIGN_OR_RETURN(const std::string name, FormatHostName(host));

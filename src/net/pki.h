@@ -43,6 +43,8 @@ struct CertificateRequest {
   std::string serial;
   // For a node: those of the bulk revocations so far. See NodeListing.
   std::vector<uint64_t> revocation_ids;
+  // Those of them that are of this node. See net/node_revocations.h.
+  std::set<uint64_t> own_revocation_ids;
 };
 
 // Holds a certificate from a signing request, in the directory of the identity file.
@@ -66,6 +68,10 @@ v1::ListedCertificate MakeListedCertificate(const CertificateInfo& certificate);
 
 std::string GenerateSerial();
 absl::StatusOr<Credential> CreateAuthority();
+// Returns a copy of an authority's certificate with `name_constraints`, in OpenSSL's syntax. It
+// serves only as a trust anchor, because a temporary key signs it.
+absl::StatusOr<std::string> ConstrainAuthority(const std::string& certificate_pem,
+                                               const std::string& name_constraints);
 
 // `authority_pem` is the authority's GetIdentityPem(). Tenant and operator certificates cannot
 // authenticate a server.

@@ -1,13 +1,16 @@
 // The revocation of nodes, with old copies of the cluster directory and after total losses.
-#include <gtest/gtest-spi.h>
-
 #include "deployment/authority/node_certificates.h"
+#include "keylease/v1/gateway.grpc.pb.h"
+#include "metadata/etcd_client.h"
 #include "net/frames/channel.h"
+#include "net/grpc/unary_call.h"
 #include "net/node.h"
+#include "net/node_revocations.h"
 #include "runtime/asio/asio_runtime.h"
 #include "runtime/blocking.h"
 #include "runtime/combinators.h"
 #include "tests/cli/authority_fixture.h"
+#include "tests/support/test_authority.h"
 #include "tests/support/wait_until.h"
 
 namespace keylease::cli {
@@ -25,6 +28,11 @@ v1::NodeCertificates MakeRevocations(const std::vector<std::string>& serials) {
 Task<bool> CallStore(Runtime& runtime, Endpoint endpoint) {
   net::Channel store(runtime, std::move(endpoint));
   co_return (co_await WithTimeout(runtime, std::chrono::seconds(2), store.Call({}))).ok();
+}
+
+Task<bool> CallEtcd(Runtime& runtime, const TlsContext& tls, v1::NodeDescription node) {
+  metadata::EtcdClient etcd(runtime, tls, node);
+  co_return (co_await etcd.GetStatus()).ok();
 }
 
 class NodeRevocationTest : public AuthorityFixture {
@@ -78,6 +86,38 @@ class NodeRevocationTest : public AuthorityFixture {
 
   void ExpectAcceptedByStore(const std::string& identity_name) const {
     EXPECT_TRUE(test::WaitUntil([&] { return IsAcceptedByStore(identity_name); })) << identity_name;
+  }
+
+  // Whether the etcd of metadata-1 serves a client with the certificate in `identity_name`.
+  bool IsAcceptedByEtcd(const std::string& identity_name) const {
+    v1::TlsFiles files = cluster_.GetDirectory().GetOperatorTlsFiles();
+    files.set_identity(GetPath(identity_name));
+    const TlsContext tls = TlsContext::Load(files).value();
+    const auto runtime = AsioRuntime::Create({tls.GetFrameCredentials()});
+    return RunOnLoop(*runtime,
+                     CallEtcd(*runtime, tls, *cluster_.GetDirectory().FindNode("metadata-1")));
+  }
+
+  void ExpectAcceptedByEtcd(const std::string& identity_name) const {
+    EXPECT_TRUE(test::WaitUntil([&] { return IsAcceptedByEtcd(identity_name); })) << identity_name;
+  }
+
+  // Whether `home` completes a call to a server with the gateway's certificate in `identity_name`.
+  bool IsAcceptedByHome(const std::string& home, const std::string& identity_name) const {
+    v1::TlsFiles files = cluster_.GetDirectory().GetOperatorTlsFiles();
+    files.set_identity(GetPath(identity_name));
+    const std::string address = test::PickLoopbackAddress();
+    v1::Gateway::Service service;
+    const auto server = TlsContext::Load(files).value().StartServer(address, {&service}).value();
+    files.set_authority_certificate(GetPath(home + "/tls/authority.pem"));
+    files.set_identity(GetPath(home + "/tls/identity.pem"));
+    const auto channel =
+        TlsContext::Load(files).value().CreateChannel({address, Role::kGateway, ""});
+    const absl::Status status = CallUnary(*v1::Gateway::NewStub(channel), &v1::Gateway::Stub::Ping,
+                                          {}, std::chrono::seconds(60))
+                                    .status();
+    StopServer(*server);
+    return absl::IsUnimplemented(status);
   }
 };
 
@@ -211,15 +251,49 @@ TEST_F(NodeRevocationTest, AnOldLocalDirectoryStartsNoNodeWithARevokedCertificat
   }
 }
 
-// etcd reads only the serial numbers of the list.
-TEST_F(NodeRevocationTest, KnownIssueEtcdRefusesARevokedNodesUnlistedCertificate) {
-  CopyAsRemoteDirectory("lost");
-  test::ThrowIfError(cluster_.GetProcesses().KillAllNodes());
-  RunJson("cluster renew-certificates lost");
+TEST_F(NodeRevocationTest, EtcdRefusesARevokedNodesUnlistedCertificates) {
+  for (const std::string name : {"coordinator-0", "metadata-0"}) {
+    // The second copy follows the node's first revocation.
+    for (const std::string& copy : {name + "-first", name + "-second"}) {
+      CopyAsRemoteDirectory(copy);
+      test::ThrowIfError(cluster_.GetProcesses().KillAllNodes());
+      RunJson("cluster renew-certificates " + copy);
+      RunJson("cluster up c");
+      const std::string unlisted = fmt::format("{}/nodes/{}/identity.pem", copy, name);
+      ExpectAcceptedByEtcd(unlisted);
+      EXPECT_TRUE(RunJson("cluster revoke-node c " + name)["pending_nodes"].empty());
+      ASSERT_FALSE(IsRevokedIn("c/nodes/metadata-1", ReadNodeSerial(name, copy)));
+      ExpectAcceptedByEtcd(fmt::format("c/nodes/{}/identity.pem", name));
+      ExpectAcceptedByEtcd("c/nodes/metadata-2/identity.pem");
+      EXPECT_FALSE(IsAcceptedByEtcd(unlisted)) << copy;
+    }
+  }
+}
+
+TEST_F(NodeRevocationTest, EtcdAcceptsLaterCertificatesWithoutARestart) {
   RunJson("cluster revoke-node c coordinator-0");
-  const bool is_refused =
-      IsRevokedIn("c/nodes/metadata-0", ReadNodeSerial("coordinator-0", "lost"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+  CopyAsRemoteDirectory("remote");
+  RunJson("cluster renew-certificates remote");
+  ExpectAcceptedByEtcd("remote/nodes/coordinator-0/identity.pem");
+  RunJson("cluster revoke-node remote coordinator-0");
+  ExpectAcceptedByEtcd("remote/nodes/coordinator-0/identity.pem");
+}
+
+TEST_F(NodeRevocationTest, ACertificateThatFollowsALostRevocationIsRefused) {
+  RunJson("tenant create north --cluster c --home north");
+  RunJson("cluster backup c --output backup");
+  BackUpDirectory();
+  RunJson("cluster revoke-node c coordinator-0");
+  RunJson("cluster revoke-node c gateway-0");
+  ASSERT_EQ(RunShell("cp -a c/nodes lost"), 0);
+  SimulateTotalLoss();
+  RunJson("cluster restore c --input backup");
+  ExpectAcceptedByEtcd("c/nodes/coordinator-0/identity.pem");
+  EXPECT_FALSE(IsAcceptedByEtcd("lost/coordinator-0/identity.pem"));
+  EXPECT_TRUE(IsAcceptedByHome("north", "lost/gateway-0/identity.pem"));
+  ASSERT_EQ(RunShell("cp c/authority/revoked.pem north/tls/"), 0);
+  EXPECT_FALSE(IsAcceptedByHome("north", "lost/gateway-0/identity.pem"));
+  EXPECT_TRUE(IsAcceptedByHome("north", "c/nodes/gateway-0/identity.pem"));
 }
 
 TEST_F(NodeRevocationTest, ARevocationCoversAnEarlierOfflineRenewalByAnotherCopy) {
@@ -234,6 +308,9 @@ TEST_F(NodeRevocationTest, ARevocationCoversAnEarlierOfflineRenewalByAnotherCopy
   ASSERT_EQ(ReadText("c/nodes/store-0/revoked.pem"), list);
   ExpectAcceptedByStore("c/nodes/gateway-0/identity.pem");
   EXPECT_FALSE(IsAcceptedByStore("old/nodes/gateway-0/identity.pem"));
+  RunJson("tenant create north --cluster c --home north");
+  EXPECT_TRUE(IsAcceptedByHome("north", "c/nodes/gateway-0/identity.pem"));
+  EXPECT_FALSE(IsAcceptedByHome("north", "old/nodes/gateway-0/identity.pem"));
   // The copy does not make the cluster list it, but replaces it.
   const uint64_t serial = ReadNodeSerial("gateway-0", "old");
   RunJson("cluster configure old --topology old/topology.json");
@@ -288,6 +365,9 @@ TEST_F(NodeRevocationTest, NoLaterCommandHidesAnUnlistedCertificateFromARevocati
     RunJson("cluster revoke-node remote worker-0");
     EXPECT_FALSE(IsAcceptedIn("remote/nodes/store-0", "c/nodes/worker-0/identity.pem")) << step;
     EXPECT_TRUE(IsAcceptedIn("remote/nodes/store-0", "c/nodes/worker-1/identity.pem")) << step;
+    EXPECT_TRUE(PrecedesRevocation(
+        ParseNodeCertificates(ReadText("remote/authority/revoked.pem")).value(), "worker-0", {}))
+        << step;
   }
 }
 

@@ -1,6 +1,7 @@
 """Starts this build on the data that each released version wrote."""
 
 import contextlib
+import json
 import os
 import shutil
 import subprocess
@@ -14,6 +15,7 @@ from archives import (
     extract_archive,
     get_selected_archive,
     read_jobs_by_tenant,
+    read_json,
 )
 from commands import TENANTS, list_input_options
 
@@ -223,6 +225,48 @@ class OldDiskTest(unittest.TestCase):
             commands.run("cluster", "up", "cluster")
             check_stored_results(commands)
             assert list_set_aside_nodes(commands) == ["metadata-2"]
+
+
+def copy_as_remote_directory(commands):
+    """Creates `remote` for several hosts, whose commands need no node, and returns its topology."""
+    ignored = shutil.ignore_patterns("data", "initialized")
+    shutil.copytree(commands.directory / "cluster", commands.directory / "remote", ignore=ignored)
+    topology = read_json(commands, "cluster/topology.json")
+    topology["data_root"] = str(commands.directory / "data")
+    (commands.directory / "remote/topology.json").write_text(json.dumps(topology))
+    return topology
+
+
+class OldCertificateTest(unittest.TestCase):
+    def test_no_later_command_hides_an_unknown_serial_from_a_revocation(self):
+        for step in ("none", "renewal", "replacement", "removal"):
+            with self.subTest(step), extract_archive(get_selected_archive()) as commands:
+                topology = copy_as_remote_directory(commands)
+                (commands.directory / "remote/nodes/coordinator-1/identity.pem").unlink()
+                if step == "renewal":
+                    commands.run("cluster", "renew-certificates", "remote")
+                if step == "removal":
+                    topology["nodes"] = [
+                        node for node in topology["nodes"] if node["name"] != "coordinator-1"
+                    ]
+                if step in ("replacement", "removal"):
+                    (commands.directory / "topology.json").write_text(json.dumps(topology))
+                    commands.run("cluster", "configure", "remote", "--topology=topology.json")
+                revoke = ["cluster", "revoke-node", "remote"]
+                for _ in range(2):
+                    error = commands.run(*revoke, "coordinator-1", expect_success=False)["error"]
+                    assert error["code"] == "FAILED_PRECONDITION", error
+                    assert "lacks its certificate" in error["message"], error
+                    commands.run(*revoke, "coordinator-0")
+
+    def test_a_revocation_is_complete_once_the_unknown_certificate_is_back(self):
+        with extract_archive(get_selected_archive()) as commands:
+            path = commands.directory / "cluster/nodes/coordinator-1/identity.pem"
+            moved_path = path.rename(commands.directory / "identity.pem")
+            revoke = ["cluster", "revoke-node", "cluster", "coordinator-1"]
+            commands.run(*revoke, expect_success=False)
+            moved_path.replace(path)
+            assert all(len(serial) == 16 for serial in commands.run(*revoke)["revoked_serials"])
 
 
 class ReleasedBackupTest(unittest.TestCase):

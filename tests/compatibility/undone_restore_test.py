@@ -24,7 +24,8 @@ def list_job_ids(commands, home):
 def check_refusal(commands, expected_text):
     for arguments in (UP, ["cluster", "upgrade", "cluster"]):
         error = commands.run(*arguments, expect_success=False)["error"]
-        assert error["code"] == "FAILED_PRECONDITION" and expected_text in error["message"], error
+        assert error["code"] == "FAILED_PRECONDITION", error
+        assert expected_text in error["message"], error
 
 
 def check_upgrade(commands):

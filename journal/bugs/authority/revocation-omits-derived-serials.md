@@ -11,13 +11,6 @@ But the coordinators of b65e0cf8 recorded no node certificate, so one old direct
 **Fix.** A node's first bulk revocation also names the serial numbers that b65e0cf8 may have derived for it: its first two unrevoked blocks, 32 entries for each
 authority of that release. They can no longer recur, since that release issues nothing after the upgrade.
 
-**What remains** is a known issue: a random serial number that no copy of the ledger has. docs/guarantees.md promises nothing about it, but the manual of b65e0cf8 covered it.
-These would end it, and were not built:
+**What remained** was a random serial number that no copy of the ledger has. [Name constraints](etcd-accepts-unlisted-certificate.md) ended that.
 
-| Option | Why not |
-|---|---|
-| Derive the serial numbers again | They [recur](renewal-issues-revoked-serial.md) after a total loss |
-| An intermediate authority for each node, which only `revoke-node` replaces. It works if etcd compares every certificate of the presented chain with the list | It changes every node's chain, and how an old directory obtains that authority's key |
-
-**Tests.** `LifecycleTest.test_a_revocation_names_the_renewals_that_the_directory_lacks` on the archives of b65e0cf8, and the expected failure
-`NodeRevocationTest.KnownIssueEtcdRefusesARevokedNodesUnlistedCertificate`.
+**Test.** `LifecycleTest.test_a_revocation_names_the_renewals_that_the_directory_lacks` on the archives of b65e0cf8.

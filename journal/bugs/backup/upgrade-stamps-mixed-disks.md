@@ -3,7 +3,7 @@
 **Found by** a tester of [the first fix](undone-restore-keeps-later-group.md). It was a stated limit of [the disks' identity](../../decisions/assigned-disk-identity.md#limits).
 
 **How it showed.** b65e0cf8 wrote a cluster with two store groups before and after a restore, and then undid that restore with a third group left in place. With that state, or with group 1 from the other side, the
-upgrade succeeded and listed jobs whose results were missing. The stamp also made the mixture permanent, because the right disks no longer matched it.
+upgrade succeeded and listed jobs whose results could not be read: 12 of 12, and 4 of 12. The stamp also made the mixture permanent, because the right disks no longer matched it.
 
 **Cause.** The identifiers of b65e0cf8 say nothing about other groups, so the stamp accepted any combination.
 

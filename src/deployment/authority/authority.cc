@@ -137,10 +137,7 @@ bool Authority::IsIssuedByNewest(const v1::ListedCertificate& certificate) const
 }
 
 absl::StatusOr<v1::NodeCertificates> Authority::ReadRevocationList() const {
-  const fs::path path = GetRevocationListPath(GetOperatorTlsFiles());
-  if (!FileExists(path)) return v1::NodeCertificates();
-  KL_ASSIGN_OR_RETURN(const std::string pem, ReadFile(path));
-  return ParseNodeCertificates(pem);
+  return ReadNodeCertificates(GetOperatorTlsFiles());
 }
 
 absl::Status Authority::ExtendRevocationList(v1::NodeCertificates nodes) const {

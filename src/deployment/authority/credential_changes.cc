@@ -20,9 +20,11 @@
 #include "deployment/topology/node_restart.h"
 #include "ledger/certificate_set.h"
 #include "ledger/ledger.h"
+#include "migration/unknown_node_serial.h"
 #include "net/credential_monitor.h"
 #include "net/frames/connection.h"
 #include "net/node.h"
+#include "net/node_revocations.h"
 #include "runtime/asio/asio_runtime.h"
 #include "runtime/blocking.h"
 #include "tenancy/tenant_id.h"
@@ -189,16 +191,30 @@ absl::Status MergeNodeRevocations(const ClusterDirectory& directory,
   v1::NodeCertificates nodes = SelectNodeCertificates(directory, merged);
   const NodeAcceptance acceptance(nodes);
   const auto list_if_valid = [&](const std::string& name, const v1::CredentialStatus& credentials) {
-    if (credentials.serial().empty() || !acceptance.Accepts(credentials)) return;
-    v1::ListedCertificate certificate;
-    certificate.set_serial(ParseSerial(credentials.serial()));
-    ledger::ListCertificate(certificate, (*nodes.mutable_nodes())[name]);
+    if (credentials.serial().empty()) return;
+    v1::CertificateSet& set = (*nodes.mutable_nodes())[name];
+    const auto list_serial = [&](uint64_t serial) {
+      v1::ListedCertificate certificate;
+      certificate.set_serial(serial);
+      ledger::ListCertificate(certificate, set);
+    };
+    const bool is_valid = acceptance.Accepts(credentials);
+    if (is_valid) list_serial(ParseSerial(credentials.serial()));
+    if (migration::HasUnknownSerial(set) &&
+        migration::IsUntimedRandomSerial(credentials.serial())) {
+      if (!is_valid && !acceptance.Knows(credentials))
+        set.add_revoked_serials(credentials.serial());
+      list_serial(migration::kFoundSerialMarker);
+    }
   };
   for (const v1::NodeDescription& node : directory.GetNodes()) {
     list_if_valid(node.name(), ReadCredentialStatus(directory.GetNodeTlsFiles(node.name())));
   }
   for (const NodeReport& report : reports) {
-    if (acceptance.Knows(report.status.credentials())) continue;
+    const auto set = nodes.nodes().find(report.description.name());
+    const bool has_unknown_serial =
+        set != nodes.nodes().end() && migration::HasUnknownSerial(set->second);
+    if (!has_unknown_serial && acceptance.Knows(report.status.credentials())) continue;
     const auto presented = FetchPresentedCredentials(directory, report.description);
     if (presented.ok()) list_if_valid(report.description.name(), *presented);
   }
@@ -232,6 +248,23 @@ Names ListDisagreeingNodes(const ClusterDirectory& directory,
     }
   }
   return names;
+}
+
+absl::Status CheckSerialsAreKnown(const ClusterDirectory& directory, const std::string& node_name,
+                                  const v1::CertificateSet& set) {
+  if (!migration::HasUnknownSerial(set) ||
+      std::ranges::none_of(directory.GetAuthority().ListTrusted(), migration::IsUntimedRandomSerial,
+                           &CertificateInfo::serial)) {
+    return absl::OkStatus();
+  }
+  return MakeError(
+      ErrorCode::kFailedPrecondition,
+      fmt::format(
+          "the revocation is incomplete for etcd: {0} may have a serial number of a release "
+          "before 0.4.0, and the cluster directory lacks its certificate; restore that "
+          "certificate as nodes/{0}/identity.pem and repeat this command, or run `keylease "
+          "cluster rotate-authority`",
+          node_name));
 }
 
 }  // namespace
@@ -333,11 +366,14 @@ absl::StatusOr<RevocationReport> RevokeNode(const std::filesystem::path& cluster
   v1::NodeCertificates revocation;
   RevokeDerivedSerials(directory, nodes, node_name, revocation);
   v1::CertificateSet& set = (*revocation.mutable_nodes())[node_name];
-  set.add_revoked_serials(ledger::GenerateBulkRevocation());
+  const uint64_t revocation_id =
+      GenerateRevocationId(GetUnixMilliseconds(), MakeNodeListing(nodes).revocation_ids);
+  set.add_revoked_serials(FormatBulkRevocation(revocation_id));
   if (node.ok()) {
     // It is the only certificate of the node that survives.
-    KL_ASSIGN_OR_RETURN(*set.add_certificates(),
-                        directory.RenewNodeCertificate(node_name, kDefaultCertificateValidity));
+    KL_ASSIGN_OR_RETURN(
+        *set.add_certificates(),
+        directory.RenewNodeCertificate(node_name, kDefaultCertificateValidity, {revocation_id}));
     // A local node then stays connected. One that fails to do so must not prevent its revocation.
     if (directory.IsLocal()) ApplyNodeFiles(cluster_path, launch).IgnoreError();
   }
@@ -348,9 +384,14 @@ absl::StatusOr<RevocationReport> RevokeNode(const std::filesystem::path& cluster
   KL_RETURN_IF_ERROR(WriteNodeRevocationLists(directory));
   RevocationReport report;
   for (const std::string& entry : nodes.nodes().at(node_name).revoked_serials()) {
-    if (!IsBulkRevocation(entry)) report.revoked_serials.push_back(entry);
+    if (IsBulkRevocation(entry) || migration::IsSerialMarker(entry)) continue;
+    report.revoked_serials.push_back(entry);
   }
   KL_ASSIGN_OR_RETURN(report.pending_nodes, ApplyNodeFiles(cluster_path, launch));
+  // The role of a removed node is unknown.
+  if (!node.ok() || IsEtcdClientRole(*ParseRole(node->role()))) {
+    KL_RETURN_IF_ERROR(CheckSerialsAreKnown(directory, node_name, nodes.nodes().at(node_name)));
+  }
   return report;
 }
 

@@ -63,8 +63,8 @@ struct RevocationReport {
 };
 
 // Revokes every certificate that the node has had, listed or not. If it is still in the topology,
-// its directory gets a new one. etcd and the tenants refuse only the `revoked_serials`, and
-// those of RevokeDerivedSerials.
+// its directory gets a new one. Afterwards it fails with FAILED_PRECONDITION if etcd may still
+// accept one (migration/unknown_node_serial.h).
 absl::StatusOr<RevocationReport> RevokeNode(const std::filesystem::path& cluster_path,
                                             const std::string& node_name,
                                             const LaunchOptions& launch = {});

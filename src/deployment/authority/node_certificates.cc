@@ -5,11 +5,13 @@
 
 #include "absl/strings/str_split.h"
 #include "base/file_io.h"
+#include "base/identifiers.h"
 #include "base/status.h"
 #include "deployment/authority/directory_ledger.h"
 #include "ledger/certificate_set.h"
 #include "ledger/ledger.h"
 #include "migration/legacy_serials.h"
+#include "net/node_revocations.h"
 
 namespace keylease::deployment {
 
@@ -59,7 +61,9 @@ absl::StatusOr<v1::ListedCertificate> IssueNodeCertificate(const ClusterDirector
                                                            CertificateRequest request) {
   const Authority authority = directory.GetAuthority();
   KL_ASSIGN_OR_RETURN(v1::NodeCertificates nodes, AddNodeCertificates(directory, {}));
-  const std::set<uint64_t> revocation_ids = MakeNodeListing(nodes).revocation_ids;
+  std::set<uint64_t> revocation_ids = MakeNodeListing(nodes).revocation_ids;
+  request.own_revocation_ids.merge(ListRevocationIds(nodes, request.name));
+  revocation_ids.insert(request.own_revocation_ids.begin(), request.own_revocation_ids.end());
   request.revocation_ids.assign(revocation_ids.begin(), revocation_ids.end());
   KL_ASSIGN_OR_RETURN(const Credential credential, authority.SignCertificate(request));
   v1::ListedCertificate listed =
@@ -109,11 +113,7 @@ absl::Status WriteNodeRevocationLists(const ClusterDirectory& directory) {
 void RevokeDerivedSerials(const ClusterDirectory& directory, const v1::NodeCertificates& nodes,
                           const std::string& node_name, v1::NodeCertificates& revocation) {
   // The node's first bulk revocation has added them.
-  if (const auto set = nodes.nodes().find(node_name);
-      set != nodes.nodes().end() &&
-      std::ranges::any_of(set->second.revoked_serials(), IsBulkRevocation)) {
-    return;
-  }
+  if (!ListRevocationIds(nodes, node_name).empty()) return;
   const std::set<uint64_t> entries = ListRevocationEntries(nodes);
   for (const CertificateInfo& authority : directory.GetAuthority().ListTrusted()) {
     for (const std::string& serial :
@@ -126,7 +126,8 @@ void RevokeDerivedSerials(const ClusterDirectory& directory, const v1::NodeCerti
 
 absl::Status ReplaceAllNodeCertificates(const ClusterDirectory& directory) {
   KL_ASSIGN_OR_RETURN(const v1::NodeCertificates nodes, AddNodeCertificates(directory, {}));
-  const std::string entry = ledger::GenerateBulkRevocation();
+  const std::string entry = FormatBulkRevocation(
+      GenerateRevocationId(GetUnixMilliseconds(), MakeNodeListing(nodes).revocation_ids));
   v1::NodeCertificates revocation;
   for (const auto& [name, set] : nodes.nodes()) {
     (*revocation.mutable_nodes())[name].add_revoked_serials(entry);

@@ -54,7 +54,7 @@ class NodeAcceptance {
 absl::Status WriteNodeRevocationLists(const ClusterDirectory& directory);
 
 // Adds to `revocation` the serial numbers that an earlier release may have given `node_name`, since
-// etcd and the tenants apply no bulk revocation. `nodes` precedes that bulk revocation.
+// etcd applies no bulk revocation to them. `nodes` precedes that bulk revocation.
 void RevokeDerivedSerials(const ClusterDirectory& directory, const v1::NodeCertificates& nodes,
                           const std::string& node_name, v1::NodeCertificates& revocation);
 

@@ -57,9 +57,7 @@ class ServerVerifier final : public grpc::experimental::ExternalCertificateVerif
   absl::Status CheckServer(std::string_view identity_uri,
                            std::span<const uint64_t> revocation_ids) const {
     KL_RETURN_IF_ERROR(CheckServerIdentity(expected_, identity_uri));
-    // A tenant's process has no CredentialMonitor.
-    KL_RETURN_IF_ERROR(LoadRevocationList(files_));
-    return CheckNodeIsNotRevoked(*ParseIdentityUri(identity_uri), revocation_ids);
+    return CheckServerIsNotRevoked(files_, *ParseIdentityUri(identity_uri), revocation_ids);
   }
 
   const Endpoint expected_;

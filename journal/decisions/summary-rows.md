@@ -44,3 +44,14 @@ the one with a `Total` row.
 
 **Tests.** `SummaryRowTest.ValuesAndPhrasesRefuseOnlyTheInputOfAStatistic` and `TextColumnTest.ASubtotalGetsItsOwnOutputRowButEntersNoSum` fail without the change.
 The earlier cases of `summary_row_test.cc` now read the input of a statistic, and expect what they did.
+
+## Which guesses can be deleted
+
+None, without letting a summary into a sum. After [the check of identifiers](../bugs/records/subtotals-in-any-order.md) I expected it and `SubtotalCheck` to cover the older rules,
+and switched off 13 parts of `SummaryRowCheck`, one at a time. For 11, a test's summary was then read as a record. For the other two, the sums of a marked row and a grand total in the
+first row, I wrote a table that only they refuse, and added it to the tests. The old rules cover tables of a few rows, where chance explains any match and no column proves to have identifiers.
+
+`HeadingRowCheck` also guesses, for circuits with one output per record too. A statistic that imputes needs it, so limiting it to those would delete no code, and would score headings that the released manual promises to refuse.
+
+Variants of the two example files, 65 and 41, and 41 of a statistic's input, were read correctly or refused. One had the wrong cause: a row of units was called a row without an identifier, which
+`--on-invalid skip` cannot pass. Such a row is an invalid record again, and `ARowOfUnitsIsAnInvalidRecordInsteadOfASummary` fails without that.

@@ -53,6 +53,7 @@ def run_command(client, *arguments):
         "icu",
         "\uff29\uff23\uff35",
         "I.C.U",
+        "ICU.",
         "\u00e9ast",
         "---",
         "?",

@@ -73,6 +73,9 @@ TEST(SummaryRowTest, RefusesSubtotalsInAnyLanguage) {
   ExpectRefusal("patient,dose\nP1,12\nP2,30\n\u5E73\u5747,21\nP3,17\nP4,45\n\u5E73\u5747,31\n",
                 "row 4 has");
   // The second subtotal is outdated.
+  ExpectRefusal(
+      "name,dose\nAnn,12\nBo,31\nCy,24\n,67\nDi,9\nEd,4\nFay,5\n,80\nGus,7\nHal,3\n,1\nIda,2\n",
+      "row 5 has");
   ExpectRefusal("patient,dose\nP1,12\nP2,31\nP3,24\nNorth,67\nP4,9\nSouth,80\nP5,7\n", "row 5 has");
 }
 
@@ -93,6 +96,7 @@ TEST(SummaryRowTest, RefusesUnmarkedSums) {
   ExpectRefusal("name,dose\nNord,43\nAnn,12\nBo,31\nSud,62\nCy,17\nDi,45\n",
                 "row 2 has the sums of rows below");
   ExpectRefusal("name,dose\nNord,43\nAnn,12\nBo,31\nSud,62\nCy,17\nDi,45\nAlle,105\n", "row 8 has");
+  ExpectRefusal("dose\n105\n43\n12\n31\n62\n17\n45\n", "row 2 has the sums");
   ExpectRefusal("dose\n60\n50\n40\n30\n180\n", "row 6 has the sums");
   ExpectRefusal("dose\n180\n60\n50\n40\n30\n", "row 2 has the sums");
 }
@@ -136,6 +140,17 @@ TEST(SummaryRowTest, RefusesARowWithoutAnIdentifierWhateverItsValues) {
                               "id,icd,dose\nP1,E11,3\nP2,I10,4\nP3,,8\nP4,J45,2\nP5,C50,5\n"}) {
     EXPECT_EQ(ReadTable(content, kDoseSchema).status(), absl::OkStatus()) << content;
   }
+}
+
+TEST(SummaryRowTest, ARowOfUnitsIsAnInvalidRecordInsteadOfASummary) {
+  EXPECT_THAT(
+      std::string(
+          ReadTable("id,dose\n,mg\nP1,3\nP2,4\nP3,2\nP4,5\n", kDoseSchema).status().message()),
+      HasSubstr("is not a number"));
+  const auto reader = OpenTable("id,dose\n,mg\nP1,3\nP2,4\nP3,2\nP4,5\n", kDoseSchema, {}).value();
+  for (int index = 0; index < 5; ++index)
+    EXPECT_EQ(reader->ReadRecord(), absl::StatusOr<bool>(true));
+  EXPECT_EQ(reader->ReadRecord(), absl::StatusOr<bool>(false));
 }
 
 TEST(SummaryRowTest, RefusesTheTotalOfALongTable) {

@@ -39,3 +39,6 @@ since no other score competed. That also let the text `"NA"` be imputed.
 manual says: aligned exports have them in every cell.
 
 **Test.** `python/tests/test_category_spellings.py` tries 8 spellings in 6 containers on 10 kinds of model. Five of the kinds failed without the fix; the statsmodels formula was added afterward.
+
+Of 42 variants of a file of categories, as people type them, one was misread: `ICU.` was an unknown category. The spelling key now drops a final period, and that case of
+`test_a_code_a_symbol_or_another_spelling_is_no_unknown_category` fails without it.

@@ -57,7 +57,9 @@ std::optional<double> ParseGroupedInteger(std::string_view decimal) {
 // The spellings of one category have equal keys. `folded` is from FoldSpelling. A number keeps its
 // point, because "1.5" and "15" differ.
 std::string MakeSpellingKey(const std::string& folded) {
-  return ParseFiniteDecimal(NormalizeDecimal(folded)) ? folded : RemoveInnerSeparators(folded);
+  if (ParseFiniteDecimal(NormalizeDecimal(folded))) return folded;
+  // A final period ends a sentence or an abbreviation.
+  return RemoveInnerSeparators(folded.substr(0, folded.find_last_not_of('.') + 1));
 }
 
 bool IsExactText(const v1::Preprocessing::Column& column, std::string_view text) {

@@ -213,6 +213,11 @@ absl::Status SummaryRowCheck::AddRecord(const TableRow& row, std::span<const dou
   UpdatePartitions(row.number);
   subtotal_check_.AddRow(row.number, row.cells, values_);
   UpdateMeans(row);
+  // A row without a number, such as one of units, is invalid or is left to the check of headings.
+  if (!values.empty() &&
+      std::ranges::all_of(values, [](double value) { return std::isnan(value); })) {
+    return absl::OkStatus();
+  }
   for (auto& [index, check] : identifier_checks_) check.AddCell(row.number, row.cells[index]);
   return absl::OkStatus();
 }

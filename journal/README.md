@@ -84,6 +84,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [input-forwarding](decisions/input-forwarding.md): sending an input once, through a store
 - [small-job-latency](decisions/small-job-latency.md): where a small job's time goes
 - [noisy-tenant](decisions/noisy-tenant.md): fair shares when the stores saturate first
+- [submission-windows](decisions/submission-windows.md): congestion windows instead of repeated refusals
 - [gateway-queue](decisions/gateway-queue.md): the weighted queue that replaced that design
 - [tenant-limits](decisions/tenant-limits.md): quotas on memory, calls and storage
 
@@ -233,7 +234,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [HANG-8: subscribing to a newer catalog version stopped running scorers](bugs/client/scorer-after-subscription.md)
 - [A task exceeded the default workspace budget (HANG-9)](bugs/worker/default-workspace-budget.md)
 - [HANG-10: seed 337097 did not finish a tenant's deletion](bugs/testing/simulated-operator-misses-leader.md)
-- [HANG-11: an overloaded coordinator loses over half of its throughput](bugs/coordinator/overload-lowers-throughput.md) (**partly open**)
+- [HANG-11: an overloaded coordinator loses over half of its throughput](bugs/coordinator/overload-lowers-throughput.md)
 - [HANG-12: a leader on a slow link is never replaced](bugs/coordinator/slow-leader-stays.md)
 - [After a repaired cut, a leader on a slow link stayed for 10 minutes](bugs/coordinator/slow-leader-after-repaired-cut.md)
 - [After a cut between two workers, a job stayed on a slow one beside an idle one](bugs/worker/slow-worker-after-repaired-cut.md)
@@ -482,7 +483,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [An object that was deleted during its read was reported as corrupt](bugs/store/deletion-during-read.md)
 - [A backup during `tenant move` reported the tenant as lost](bugs/coordinator/moving-tenant-reported-lost.md)
 - [An ONNX `LabelEncoder` with the key NaN differed from ONNX Runtime](bugs/models/onnx-nan-key.md)
-- [Calls that waited for a gateway's loop escaped its memory limit](bugs/gateway/calls-wait-for-gateway-loop.md) (**partly open**)
+- [Calls that waited for a gateway's loop escaped its memory limit](bugs/gateway/calls-wait-for-gateway-loop.md)
 - [A metadata node cannot restart while its peers are cut off from each other](bugs/metadata/restart-beside-cut-metadata-link.md) (**open**)
 - [An unfinished `run_many` keeps Python from exiting](bugs/client/unfinished-run-many-blocks-exit.md) (**open**)
 - [Restoring a newer backup joins a lost tenant and a later one of its name](bugs/backup/newer-backup-joins-two-tenants.md)

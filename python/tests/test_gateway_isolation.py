@@ -15,7 +15,6 @@ from pathlib import Path
 import pytest
 from isolated_cluster import Cluster, run_in_namespaces
 from raw_connection import RawConnection, encode_message_prefix, get_gateway_address
-from test_known_issues import HAS_TRIGGER, detect_symptom, mark_known_issue
 
 import keylease
 
@@ -109,7 +108,6 @@ def test_connection_that_reads_no_response_is_closed() -> None:
         start_calls()
 
 
-@mark_known_issue("calls-wait-for-gateway-loop", strict=False)
 @run_in_namespaces
 def test_the_end_of_many_calls_fails_no_call_of_another_tenant() -> None:
     _, gateway_pid = start_cluster()
@@ -125,7 +123,7 @@ def test_the_end_of_many_calls_fails_no_call_of_another_tenant() -> None:
 
     def start_and_abandon_calls() -> None:
         with contextlib.closing(RawConnection(CLINIC)) as sender, contextlib.suppress(OSError):
-            for _ in range(30_000 if HAS_TRIGGER else 1000):
+            for _ in range(30_000):
                 sender.start_call("SubmitJob")
             time.sleep(3)
 
@@ -136,15 +134,13 @@ def test_the_end_of_many_calls_fails_no_call_of_another_tenant() -> None:
             remaining_call_count -= all(sender.done() for sender in senders)
             stream_id = connection.start_call("ListJobs")
             connection.send_data(stream_id, encode_message_prefix(0))
-            with detect_symptom(AssertionError):
-                assert connection.wait_for_response(stream_id)
+            assert connection.wait_for_response(stream_id)
             time.sleep(0.2)
     for future in senders:
         future.result()
     # Only a call that is open at that time fails.
     [log_path] = Cluster.directory.glob("logs/gateway-0*")
-    with detect_symptom(AssertionError):
-        assert "coordinator_link_closed" not in log_path.read_text()
+    assert "coordinator_link_closed" not in log_path.read_text()
 
 
 def read_memory_bytes(pid: int, field_name: str) -> int:
@@ -161,7 +157,6 @@ def test_waiting_submissions_of_one_tenant_do_not_exclude_another() -> None:
 
     def start_calls() -> None:
         with contextlib.closing(RawConnection(CLINIC)) as connection, contextlib.suppress(OSError):
-            # More than may wait in the gateway's submission queue.
             for _ in range(40_000):
                 connection.start_call("SubmitJob")
 

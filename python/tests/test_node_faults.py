@@ -14,7 +14,6 @@ import pytest
 from isolated_cluster import (
     PROGRAM_DIRECTORY,
     Cluster,
-    KnownIssueError,
     run_command,
     run_in_namespaces,
 )
@@ -342,11 +341,6 @@ def run_benchmark(cluster: Cluster, jobs_per_minute: int) -> Iterator[None]:
     assert report.get("wrong_count") == 0, report
 
 
-@pytest.mark.xfail(
-    raises=KnownIssueError,
-    strict=False,
-    reason="journal/bugs/coordinator/overload-lowers-throughput.md",
-)
 @run_in_namespaces
 def test_overloaded_coordinator_keeps_its_throughput() -> None:
     cluster = Cluster()
@@ -370,8 +364,7 @@ def test_overloaded_coordinator_keeps_its_throughput() -> None:
     normal_rate = measure_throughput(8_000)
     overloaded_rate = measure_throughput(40_000)
     print(f"{overloaded_rate:.0f} jobs per CPU second under overload, {normal_rate:.0f} without")
-    if overloaded_rate < 0.6 * normal_rate:
-        raise KnownIssueError(f"the rate fell from {normal_rate:.0f} to {overloaded_rate:.0f}")
+    assert overloaded_rate >= 0.6 * normal_rate
 
 
 @run_in_namespaces

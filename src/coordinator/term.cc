@@ -21,8 +21,6 @@ using TenantResult = absl::StatusOr<v1::TenantRecord>;
 constexpr std::chrono::seconds kTargetProbeTimeout{2};
 // A disk that hangs for this long counts as failed.
 constexpr std::chrono::seconds kGenerationLogTimeout{10};
-// Bounds the rate at which a gateway passes on requests that are refused.
-constexpr uint32_t kRefusalLifetimeMs = 250;
 // A shard's standby that can lead has by then replaced a leader that lacks the scheduler.
 constexpr std::chrono::seconds kShardHandoverTimeout{8};
 
@@ -250,10 +248,6 @@ Task<void> Term::ServeRequest(Gateways::Peer& gateway, v1::TenantRequest request
   // The input and the result then travel only through the stores.
   if (response.has_admission() && link_probe_.IsCongested()) {
     response.mutable_admission()->clear_max_inline_bytes();
-  }
-  if (loop_monitor_.IsOverloaded() &&
-      HasErrorCode(FromErrorProto(response.error()), ErrorCode::kOverloaded)) {
-    response.set_refusal_lifetime_ms(kRefusalLifetimeMs);
   }
   *gateway.stream.GetOutbox().add_responses() = std::move(response);
 }

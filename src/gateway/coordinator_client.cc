@@ -82,10 +82,7 @@ Task<void> CoordinatorClient::WaitUntilAttached(const std::string& tenant) {
 }
 
 Task<CoordinatorClient::Result> CoordinatorClient::Call(v1::TenantRequest request) {
-  // A request with a payload may belong to an admitted job, so only the coordinator refuses it.
-  KL_CO_ASSIGN_OR_RETURN(v1::TenantResponse response,
-                         co_await (request.starts_upload() ? StartUpload(std::move(request))
-                                                           : SendRequest(std::move(request))));
+  KL_CO_ASSIGN_OR_RETURN(v1::TenantResponse response, co_await SendRequest(std::move(request)));
   KL_CO_RETURN_IF_ERROR(FromErrorProto(response.error()));
   co_return response;
 }
@@ -103,14 +100,6 @@ void CoordinatorClient::ReportStoreState(bool lacks_stores) {
     shard.reported_lacks_stores = lacks_stores;
     shard.link.GetOutbox()->set_lacks_stores(lacks_stores);
   }
-}
-
-Task<CoordinatorClient::Result> CoordinatorClient::StartUpload(v1::TenantRequest request) {
-  const AdmissionThrottle::Key key = AdmissionThrottle::GetKey(request);
-  KL_CO_ASSIGN_OR_RETURN(const auto permit, co_await throttle_.WaitForPermit(runtime_, key));
-  Result response = co_await SendRequest(std::move(request));
-  if (response.ok()) throttle_.RecordResponse(key, *response, runtime_.GetTime());
-  co_return response;
 }
 
 Task<CoordinatorClient::Result> CoordinatorClient::SendRequest(v1::TenantRequest request) {

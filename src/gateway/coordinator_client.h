@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
-#include "gateway/limits/admission_throttle.h"
 #include "keylease/v1/coordinator.pb.h"
 #include "keylease/v1/node.pb.h"
 #include "net/frames/coordinator_link.h"
@@ -39,7 +38,7 @@ class CoordinatorClient {
   // During a failover, waits a few seconds for the next coordinator. Fails with UNAVAILABLE.
   Task<absl::Status> WaitForCoordinator(const std::string& tenant);
   // Starts with WaitForCoordinator. After UNAVAILABLE or a cancellation the request may or may not
-  // have taken effect. A request with `starts_upload` passes an AdmissionThrottle.
+  // have taken effect.
   Task<absl::StatusOr<v1::TenantResponse>> Call(v1::TenantRequest request);
   // Sends `request` if the coordinator is attached, and ignores the response.
   void PostRequest(v1::TenantRequest request);
@@ -62,9 +61,8 @@ class CoordinatorClient {
     uint32_t move_count = 0;
   };
 
-  // These two leave the coordinator's error in the response.
+  // Leaves the coordinator's error in the response.
   Task<Result> SendRequest(v1::TenantRequest request);
-  Task<Result> StartUpload(v1::TenantRequest request);
   const Route& GetRoute(const std::string& tenant) const;
   // Returns false, without a change, if a later move is known.
   bool SetRoute(const std::string& tenant, Route route);
@@ -80,7 +78,6 @@ class CoordinatorClient {
   Route default_route_;
   // By tenant.
   absl::flat_hash_map<std::string, Route> routes_;
-  AdmissionThrottle throttle_;
   // A coordinator has attached, or a route has changed.
   Condition changed_{runtime_};
   // By name.

@@ -120,7 +120,6 @@ Task<absl::StatusOr<Admission>> RequestAdmissionOnce(Call& call, const v1::JobHe
                                                      size_t payload_bytes, bool starts_upload) {
   static prometheus::Histogram& queue_seconds = GetPhaseHistogram("queue");
   static prometheus::Histogram& admission_seconds = GetPhaseHistogram("admission");
-  KL_CO_RETURN_IF_ERROR(ValidateHeader(call, header));
   PhaseTimer timer(call.backend.GetRuntime());
   Admission admission;
   if (payload_bytes > 0) {
@@ -285,15 +284,8 @@ Buffer TakePayload(Request& request) {
   return Buffer(std::move(*request.mutable_payload()));
 }
 
-}  // namespace
-
-absl::Status CheckInputCapacity(Call& call) {
-  KL_RETURN_IF_ERROR(call.backend.CheckStores());
-  return call.backend.GetLimits().CheckInputDelay(call.caller.name, kMaxInputDelay);
-}
-
-Task<absl::StatusOr<v1::UploadJobPartResponse>> UploadJobPart(Call& call,
-                                                              v1::UploadJobPartRequest request) {
+Task<absl::StatusOr<v1::UploadJobPartResponse>> AdmitAndStorePart(
+    Call& call, v1::UploadJobPartRequest& request) {
   if (request.payload().empty()) {
     // The lower limit leaves room for the payloads that follow the granted requests.
     KL_CO_RETURN_IF_ERROR(
@@ -317,7 +309,7 @@ Task<absl::StatusOr<v1::UploadJobPartResponse>> UploadJobPart(Call& call,
   co_return response;
 }
 
-Task<absl::StatusOr<v1::JobResponse>> SubmitJob(Call& call, v1::SubmitJobRequest request) {
+Task<absl::StatusOr<v1::JobResponse>> AdmitAndRunJob(Call& call, v1::SubmitJobRequest& request) {
   const v1::JobHeader& header = request.header();
   KL_CO_ASSIGN_OR_RETURN(
       Admission admission,
@@ -351,6 +343,40 @@ Task<absl::StatusOr<v1::JobResponse>> SubmitJob(Call& call, v1::SubmitJobRequest
   }
   admission = {};
   co_return co_await RequestJob(call, std::move(acceptance), request.include_result());
+}
+
+// Starts `submission` once its window has a free slot.
+template <typename Response>
+Task<absl::StatusOr<Response>> RunInWindow(Call& call, const v1::JobHeader& header,
+                                           Task<absl::StatusOr<Response>> submission) {
+  KL_CO_ASSIGN_OR_RETURN(
+      SubmissionLimiter::Permit permit,
+      co_await call.backend.GetLimits().GetSubmissions().AcquirePermit(GetSubmissionFlow(header)));
+  absl::StatusOr<Response> response = co_await std::move(submission);
+  permit.RecordStatus(response.status());
+  co_return response;
+}
+
+}  // namespace
+
+absl::Status CheckInputCapacity(Call& call) {
+  KL_RETURN_IF_ERROR(call.backend.CheckStores());
+  return call.backend.GetLimits().CheckInputDelay(call.caller.name, kMaxInputDelay);
+}
+
+Task<absl::StatusOr<v1::UploadJobPartResponse>> UploadJobPart(Call& call,
+                                                              v1::UploadJobPartRequest request) {
+  KL_CO_RETURN_IF_ERROR(ValidateHeader(call, request.header()));
+  // The request for admission has no payload, and precedes the job's parts.
+  if (!request.payload().empty()) co_return co_await AdmitAndStorePart(call, request);
+  co_return co_await RunInWindow(call, request.header(), AdmitAndStorePart(call, request));
+}
+
+Task<absl::StatusOr<v1::JobResponse>> SubmitJob(Call& call, v1::SubmitJobRequest request) {
+  KL_CO_RETURN_IF_ERROR(ValidateHeader(call, request.header()));
+  // A job with uploaded parts has been admitted.
+  if (!request.upload_tokens().empty()) co_return co_await AdmitAndRunJob(call, request);
+  co_return co_await RunInWindow(call, request.header(), AdmitAndRunJob(call, request));
 }
 
 }  // namespace keylease::gateway

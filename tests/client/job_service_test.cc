@@ -32,8 +32,6 @@ struct Backend {
   // Each submission takes the next status, if there is one.
   std::deque<absl::Status> submission_errors;
   // The same for each request for admission alone.
-  std::deque<absl::Status> admission_errors;
-  size_t admission_request_count = 0;
   std::vector<std::string> submitted_job_ids;
   std::vector<std::string> uploaded_payloads;
   // The gateway that gets the next submission stops answering.
@@ -80,10 +78,7 @@ class ScriptedGateway final : public v1::Gateway::Service {
   grpc::Status UploadJobPart(grpc::ServerContext* context, const v1::UploadJobPartRequest* request,
                              v1::UploadJobPartResponse* response) override {
     const auto lock = Enter(*context);
-    if (request->payload().empty()) {
-      ++backend_.admission_request_count;
-      return ToGrpcStatus(TakeNextStatus(backend_.admission_errors));
-    }
+    if (request->payload().empty()) return grpc::Status::OK;
     backend_.uploaded_payloads.push_back(request->payload());
     response->mutable_upload_token()->set_name(request->payload());
     return grpc::Status::OK;
@@ -233,26 +228,28 @@ TEST_F(JobServiceTest, SavingLabelsDoesNotWaitForTheService) {
   EXPECT_THAT(GetCallContext().Check(), IsOk());
 }
 
-TEST_F(JobServiceTest, AsksForAdmissionBeforeThePayloadOnlyAfterARefusal) {
+TEST_F(JobServiceTest, ASubmissionWithoutRetriesReachesTheServiceAfterARefusal) {
   JobService& jobs = Connect({.overloaded_timeout = 0ms});
-  EXPECT_THAT(jobs.Submit(batch_), IsOk());
-  const absl::Status refusal = MakeError(ErrorCode::kOverloaded, "full", 10min);
-  LockBackend()->submission_errors = {refusal};
+  LockBackend()->submission_errors = {MakeError(ErrorCode::kOverloaded, "full", 10min)};
   EXPECT_THAT(jobs.Submit(batch_), FailsWith(ErrorCode::kOverloaded, "full"));
-  EXPECT_EQ(LockBackend()->admission_request_count, 0);
-
-  LockBackend()->admission_errors = {refusal, refusal};
-  EXPECT_THAT(jobs.Submit(batch_), FailsWith(ErrorCode::kOverloaded, "full"));
-  EXPECT_THAT(RunAsync(jobs, batch_), FailsWith(ErrorCode::kOverloaded, "full"));
   EXPECT_THAT(RunAsync(jobs, batch_), IsOk());
-  EXPECT_EQ(LockBackend()->admission_request_count, 3);
-  EXPECT_EQ(LockBackend()->submitted_job_ids.size(), 3);
 }
 
-TEST_F(JobServiceTest, AnAdmittedJobDoesNotAskForAdmissionAgain) {
-  LockBackend()->submission_errors.assign(3, MakeError(ErrorCode::kOverloaded, "call rate", 5ms));
-  EXPECT_THAT(Connect().Submit(batch_), IsOk());
-  EXPECT_LE(LockBackend()->admission_request_count, 1);
+TEST_F(JobServiceTest, ABacklogWaitsInTheClientWhileTheServiceRefuses) {
+  constexpr size_t kJobCount = 200;
+  const absl::Status refusal = MakeError(ErrorCode::kOverloaded, "full", 1s);
+  LockBackend()->submission_errors.assign(2 * kJobCount, refusal);
+  JobService& jobs = Connect({.overloaded_timeout = 0ms});
+  EXPECT_THAT(jobs.Submit(batch_), FailsWith(ErrorCode::kOverloaded, "full"));
+  std::atomic<size_t> refused_count = 0;
+  for (size_t index = 0; index < kJobCount; ++index) {
+    jobs.SubmitAndWaitAsync(batch_, [&](const absl::StatusOr<JobResult>& result) {
+      refused_count += HasErrorCode(result.status(), ErrorCode::kOverloaded);
+    });
+  }
+  EXPECT_TRUE(test::WaitUntil([&] { return refused_count == kJobCount; }));
+  EXPECT_LT(LockBackend()->submitted_job_ids.size(), kJobCount / 2);
+  pool_->Shutdown();
 }
 
 TEST_F(JobServiceTest, DoesNotRepeatAFinalRefusal) {

@@ -1,6 +1,4 @@
 // A leader whose loop cannot keep up refuses the tenants that have a backlog, and only those.
-#include "base/metrics.h"
-#include "runtime/combinators.h"
 #include "tests/coordinator/simulated_shard.h"
 
 namespace keylease::coordinator {
@@ -31,10 +29,9 @@ class OverloadTest : public testing::Test {
     }
   }
 
-  absl::Status RequestAdmission(const std::string& tenant, bool starts_upload = true) {
-    v1::TenantRequest request =
-        SimulatedShard::MakeAdmission(shard_.MakeHeader(tenant), starts_upload ? 0 : 1);
-    request.set_starts_upload(starts_upload);
+  absl::Status RequestAdmission(const std::string& tenant) {
+    v1::TenantRequest request = SimulatedShard::MakeAdmission(shard_.MakeHeader(tenant), 0);
+    request.set_starts_upload(true);
     return shard_.simulator.RunTask(shard_.Send(tenant, request)).status();
   }
 
@@ -63,35 +60,6 @@ TEST_F(OverloadTest, AdmissionsCountBeforeTheirJobsAreAcceptedButNotForLong) {
 TEST_F(OverloadTest, OnePauseIsNoOverload) {
   PauseLeader(seconds(1), 1);
   EXPECT_EQ(RequestAdmission(kTenant), absl::OkStatus());
-}
-
-TEST_F(OverloadTest, TheGatewayRepeatsARefusalExceptForAPayload) {
-  PauseLeader(milliseconds(100), 30);
-  for (int count = 0; count < 5; ++count) {
-    ASSERT_THAT(RequestAdmission(kTenant), HasCode(ErrorCode::kOverloaded));
-  }
-  const Duration refusal_time = shard_.simulator.GetElapsedTime();
-  EXPECT_THAT(RequestAdmission(kTenant), HasCode(ErrorCode::kOverloaded));
-  EXPECT_EQ(shard_.simulator.GetElapsedTime(), refusal_time);
-  EXPECT_THAT(RequestAdmission(kTenant, /*starts_upload=*/false), HasCode(ErrorCode::kOverloaded));
-  EXPECT_GT(shard_.simulator.GetElapsedTime(), refusal_time);
-}
-
-TEST_F(OverloadTest, MostOfABurstBeforeTheFirstRefusalDoesNotReachTheLeader) {
-  const auto& refused_count = GetCounter("jobs_refused_total", "Refusals for lack of capacity");
-  const double initial_count = refused_count.Value();
-  PauseLeader(milliseconds(100), 30);
-  std::vector<Task<SimulatedShard::Response>> calls;
-  for (int count = 0; count < 1000; ++count) {
-    v1::TenantRequest request = SimulatedShard::MakeAdmission(shard_.MakeHeader(), 0);
-    request.set_starts_upload(true);
-    calls.push_back(shard_.Send(kTenant, request));
-  }
-  Runtime& runtime = shard_.simulator.AddNode("client", Role::kTenant);
-  for (const auto& response : shard_.simulator.RunTask(WhenAll(runtime, std::move(calls)))) {
-    ASSERT_THAT(response.status(), HasCode(ErrorCode::kOverloaded));
-  }
-  EXPECT_LE(refused_count.Value() - initial_count, 50);
 }
 
 }  // namespace

@@ -1,10 +1,9 @@
 // A shard keeps its throughput when it is offered several times its capacity. The loops have
 // simulated costs, so the result does not depend on the machine's load.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
-#include "client/connection/submission_backoff.h"
-#include "gateway/limits/submission_queue.h"
+#include "gateway/limits/fair_executor.h"
+#include "gateway/limits/submission_limiter.h"
 #include "tests/coordinator/simulated_shard.h"
 
 namespace keylease::coordinator {
@@ -22,6 +21,8 @@ struct Costs {
   simulation::LoopCosts coordinator;
   // Of each call that the gateway starts.
   Duration gateway_call;
+  // False for clients that use gRPC directly, or that each have too few jobs to fill a window.
+  bool has_client_windows = true;
 };
 
 // One coordinator, one gateway and one worker of two threads. The clients follow the rules of
@@ -44,6 +45,9 @@ class LoadGenerator {
   // Returns the jobs per minute that succeed during `duration`. Call it once.
   int64_t MeasureThroughput(int64_t offered_jobs_per_minute,
                             Duration duration = kMeasuredDuration) {
+    tasks_.Spawn(RunPeriodically(client_runtime_, ClientWindows::kPollInterval, [this] {
+      ApplyDecisions(client_windows_.Poll(client_runtime_.GetTime()));
+    }));
     tasks_.Spawn(OfferJobs(Duration(seconds(60)) / offered_jobs_per_minute));
     shard_.simulator.RunFor(kWarmUpDuration);
     success_count_ = 0;
@@ -52,6 +56,8 @@ class LoadGenerator {
   }
 
  private:
+  using ClientWindows = SubmissionWindows<Promise<>>;
+
   static std::string FormatTenantName(size_t index) { return fmt::format("tenant-{}", index); }
 
   Duration DrawDuration(Duration limit) {
@@ -67,19 +73,11 @@ class LoadGenerator {
 
   Task<void> RunJob(size_t tenant_index) {
     const v1::JobHeader header = shard_.MakeHeader(FormatTenantName(tenant_index));
-    client::SubmissionBackoff& backoff = backoffs_[tenant_index];
     const TimePoint start_time = client_runtime_.GetTime();
-    for (bool is_admitted = false;;) {
-      const absl::StatusOr<bool> requests_admission =
-          is_admitted ? false : backoff.CheckSubmission(client_runtime_.GetTime());
-      absl::Status status = requests_admission.status();
-      if (status.ok()) {
-        status = co_await CallGateway(header, *requests_admission);
-        backoff.RecordAnswer(status, client_runtime_.GetTime());
-      }
-      if (status.ok() && !*requests_admission) break;
-      is_admitted |= status.ok();
-      if (status.ok()) continue;
+    while (true) {
+      const absl::Status status = co_await (
+          costs_.has_client_windows ? CallInWindow(header, start_time) : CallGateway(header));
+      if (status.ok()) break;
       EXPECT_TRUE(IsRetryable(status)) << status;
       const Duration delay = std::max<Duration>(
           GetRetryAfter(status),
@@ -89,15 +87,37 @@ class LoadGenerator {
     ++success_count_;
   }
 
-  Task<absl::Status> CallGateway(const v1::JobHeader& header, bool requests_admission) {
-    const std::string& tenant = header.identity().tenant();
-    co_await Yield(gateway_runtime_);
-    co_await submissions_.WaitToStart({tenant, requests_admission ? "UploadJobPart" : "SubmitJob"});
+  static void ApplyDecisions(const ClientWindows::Decisions& decisions) {
+    for (const auto& [promise, status] : decisions) promise.SetValue();
+  }
+
+  Task<absl::Status> CallInWindow(const v1::JobHeader& header, TimePoint start_time) {
+    const SubmissionFlow flow = GetSubmissionFlow(header);
+    if (const TimePoint now = client_runtime_.GetTime(); !client_windows_.TryBeginCall(flow, now)) {
+      Future<> begun(client_runtime_);
+      KL_CO_RETURN_IF_ERROR(
+          client_windows_.AddWaiter(flow, begun.GetPromise(), now, start_time + seconds(300)));
+      co_await begun;
+    }
+    const absl::Status status = co_await CallGateway(header);
+    ApplyDecisions(client_windows_.EndCall(flow, status, client_runtime_.GetTime()));
+    co_return status;
+  }
+
+  Task<absl::Status> CallGateway(const v1::JobHeader& header) {
+    co_await Yield(executor_.GetQueue(header.identity().tenant(),
+                                      gateway::FairExecutor::QueueType::kSubmissions));
     shard_.simulator.ChargeLoop(kGateway, costs_.gateway_call);
-    v1::TenantRequest request = SimulatedShard::MakeAdmission(header, requests_admission ? 0 : 1);
-    request.set_starts_upload(requests_admission);
+    KL_CO_ASSIGN_OR_RETURN(auto permit, co_await limiter_.AcquirePermit(GetSubmissionFlow(header)));
+    const absl::Status status = co_await SubmitJob(header);
+    permit.RecordStatus(status);
+    co_return status;
+  }
+
+  Task<absl::Status> SubmitJob(const v1::JobHeader& header) {
+    const std::string& tenant = header.identity().tenant();
+    v1::TenantRequest request = SimulatedShard::MakeAdmission(header, 1);
     KL_CO_ASSIGN_OR_RETURN(v1::TenantResponse response, co_await shard_.Send(tenant, request));
-    if (requests_admission) co_return absl::OkStatus();
     if (!response.has_job()) {
       v1::TenantRequest::AcceptJob& job = *request.mutable_accept_job();
       *job.mutable_header() = header;
@@ -117,8 +137,9 @@ class LoadGenerator {
   Runtime& client_runtime_ = shard_.simulator.AddNode("client", Role::kTenant);
   Runtime& gateway_runtime_ = shard_.simulator.AddNode(kGateway, Role::kGateway);
   store::InMemoryObjectStore stores_{gateway_runtime_, shard_.store_state};
-  gateway::SubmissionQueue submissions_{gateway_runtime_};
-  std::array<client::SubmissionBackoff, kTenantCount> backoffs_;
+  gateway::FairExecutor executor_{gateway_runtime_};
+  gateway::SubmissionLimiter limiter_{gateway_runtime_};
+  ClientWindows client_windows_;
   int64_t success_count_ = 0;
   TaskGroup tasks_;
 };
@@ -129,13 +150,15 @@ constexpr simulation::LoopCosts kCoordinatorCosts[] = {{microseconds(1000), micr
                                                        {microseconds(50), microseconds(3)}};
 constexpr int64_t kNormalJobsPerMinute = 8000;
 
-// The parameters are an index of kCoordinatorCosts and Costs::gateway_call in microseconds.
-class OverloadThroughputTest : public testing::TestWithParam<std::tuple<int, int>> {};
+// The parameters are an index of kCoordinatorCosts, Costs::gateway_call in microseconds, and
+// Costs::has_client_windows.
+class OverloadThroughputTest : public testing::TestWithParam<std::tuple<int, int, bool>> {};
 
 TEST_P(OverloadThroughputTest, FiveAndTenTimesTheCapacityKeepTheThroughput) {
   constexpr uint64_t kSeed = 1;
-  const auto [cost_index, gateway_call_us] = GetParam();
-  const Costs costs{kCoordinatorCosts[cost_index], microseconds(gateway_call_us)};
+  const auto [cost_index, gateway_call_us, has_client_windows] = GetParam();
+  const Costs costs{kCoordinatorCosts[cost_index], microseconds(gateway_call_us),
+                    has_client_windows};
   const int64_t normal_rate = LoadGenerator(kSeed, costs).MeasureThroughput(kNormalJobsPerMinute);
   ASSERT_GE(normal_rate, kNormalJobsPerMinute * 3 / 4);
   // At factor 10, the jobs that arrive before the overload is detected alone take about 20 s.
@@ -143,19 +166,16 @@ TEST_P(OverloadThroughputTest, FiveAndTenTimesTheCapacityKeepTheThroughput) {
        {std::pair(5, kMeasuredDuration), std::pair(10, 3 * kMeasuredDuration)}) {
     const int64_t rate =
         LoadGenerator(kSeed, costs).MeasureThroughput(factor * kNormalJobsPerMinute, duration);
-    // A known issue: the new jobs alone exceed the rate at which the gateway can start calls.
-    if (factor * kNormalJobsPerMinute * costs.gateway_call > seconds(60)) {
-      EXPECT_NONFATAL_FAILURE(EXPECT_GE(rate, normal_rate * 4 / 5), "normal_rate");
-    } else {
-      EXPECT_GE(rate, normal_rate * 4 / 5) << "at factor " << factor;
-    }
+    EXPECT_GE(rate, normal_rate * 4 / 5) << "at factor " << factor;
+    fmt::print("{} jobs a minute at factor {}, and {} at 1\n", rate, factor, normal_rate);
     EXPECT_LE(rate, kNormalJobsPerMinute * 5 / 4) << "kCoordinatorCosts give too high a capacity";
   }
 }
 
 // A call takes 200 us on a core of its own, and six times as long beside five busy processes.
 INSTANTIATE_TEST_SUITE_P(Costs, OverloadThroughputTest,
-                         testing::Combine(testing::Range(0, 3), testing::Values(200, 1200)));
+                         testing::Combine(testing::Range(0, 3), testing::Values(200, 1200),
+                                          testing::Bool()));
 
 }  // namespace
 }  // namespace keylease::coordinator

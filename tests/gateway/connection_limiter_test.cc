@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include "base/file_descriptor.h"
+#include "net/grpc/rpc.h"
 #include "tests/simulation/simulator/simulator.h"
 
 namespace keylease::gateway {
@@ -21,18 +22,15 @@ TEST(ConnectionLimiterTest, CountsTheCallsThatWaitForTheLoop) {
   ASSERT_EQ(getsockname(listener.Get(), generic_address, &address_size), 0);
   ASSERT_EQ(connect(client.Get(), generic_address, address_size), 0);
   const FileDescriptor server(accept(listener.Get(), nullptr, nullptr));
-  const std::string peer_uri =
-      "ipv4:" + SocketObserver::Create(server.Get()).value().GetPeerAddress();
+  const std::string peer_address = SocketObserver::Create(server.Get()).value().GetPeerAddress();
 
   simulation::Simulator simulator(1);
   ConnectionLimiter limiter(simulator.AddNode("gateway", Role::kGateway),
                             std::chrono::seconds(600));
   ASSERT_TRUE(limiter.AdmitConnection(server.Get()));
-  // The limit of 1 GiB holds 65,536 calls.
   for (const auto& [added_call_count, is_open] :
-       {std::pair(60'000, true), std::pair(10'000, false)}) {
-    for (int index = 0; index < added_call_count; ++index) limiter.AnnounceCall(peer_uri);
-    const ConnectionLimiter::OpenCall call = limiter.BeginCall(peer_uri, "north");
+       {std::pair(2 * kMaxConcurrentCallCount, true), std::pair(1, false)}) {
+    for (int index = 0; index < added_call_count; ++index) limiter.AnnounceCall(peer_address);
     simulator.RunFor(std::chrono::seconds(1));
     EXPECT_EQ(send(server.Get(), "x", 1, MSG_NOSIGNAL) == 1, is_open);
   }

@@ -1,6 +1,6 @@
 # HANG-11: an overloaded coordinator loses over half of its throughput
 
-**It is [partly open](#what-remains).**
+**[Windows](../../decisions/submission-windows.md) have replaced the gateway's and the client's fixes below, and have ended [what remained](#what-remains).**
 
 **Found by** a [benchmark on separate machines](../../decisions/review-streams-and-shards.md#the-saturated-coordinator).
 

@@ -22,6 +22,6 @@ up to five busy processes, the peak was 1,337 to 1,540 MiB, and the other tenant
 
 **Tests.** `ConnectionLimiterTest`, `CallStarterTest`, and the unchanged live test.
 
-**Open.** An independent test of the fix opened 120,000 `SubmitJob` calls on four connections and closed them, on a busy machine. The gateway still lost its
-coordinator, and another tenant's call failed after 19 s. By reading, the calls' cancellations are not paced. No fix was tried, and
-`test_the_end_of_many_calls_fails_no_call_of_another_tenant` expects the failure.
+**A second case.** An independent test of the fix opened 120,000 `SubmitJob` calls on four connections and closed them, on a busy machine. The gateway still lost its
+coordinator, and another tenant's call failed after 19 s. By reading, the calls' cancellations are not paced. [`FairExecutor` and a limit on a connection's calls](../../decisions/submission-windows.md) replaced `CallStarter`, and
+`test_the_end_of_many_calls_fails_no_call_of_another_tenant` passes.

@@ -18,6 +18,8 @@ using Duration = GatewayConnections::Clock::duration;
 // the previous ones each have this many more bytes outstanding.
 constexpr size_t kBytesPerConnection = 2 << 20;
 constexpr size_t kConnectionsPerGateway = 4;
+// The same for calls. At the gateway's limit, they would delay the connection's pings.
+constexpr size_t kUnaryCallsPerConnection = kMaxConcurrentCallCount / 4;
 // What an outstanding call adds to the load of its gateway, besides its request.
 constexpr size_t kLoadBytesPerCall = 64 << 10;
 // A stream takes new calls for this long, so that its connection can end once it is idle or old.
@@ -123,9 +125,11 @@ absl::StatusOr<GatewayConnections::Attempt> GatewayConnections::BeginAttempt(siz
   if (is_shut_down_) return MakeError(ErrorCode::kCancelled, "the client is closed");
   const size_t gateway_index = preferred_index_ = ChooseGateway();
   Gateway& gateway = gateways_[gateway_index];
-  std::shared_ptr<Connection>& connection = *std::ranges::min_element(
-      gateway.connections, {},
-      [](const auto& candidate) { return candidate->request_bytes / kBytesPerConnection; });
+  std::shared_ptr<Connection>& connection =
+      *std::ranges::min_element(gateway.connections, {}, [](const auto& candidate) {
+        return std::pair(candidate->unary_call_count / kUnaryCallsPerConnection,
+                         candidate->request_bytes / kBytesPerConnection);
+      });
   if (connection->contexts.empty()) {
     const Clock::time_point now = Clock::now();
     if (connection->stub && now > std::get_deleter<StubDeleter>(connection->stub)->expiry_time) {
@@ -140,6 +144,7 @@ absl::StatusOr<GatewayConnections::Attempt> GatewayConnections::BeginAttempt(siz
     connection->progress_time = now;
   }
   connection->request_bytes += request_bytes;
+  connection->unary_call_count += is_streamed ? 0 : 1;
   ++attempt_count_;
   ScheduleCheck();
   const std::shared_ptr<JobStream> stream = is_streamed ? GetStream(*connection) : nullptr;
@@ -179,6 +184,7 @@ bool GatewayConnections::EndAttempt(Attempt attempt, bool has_failed) {
   Connection& connection = *ended.connection;
   connection.contexts.erase(ended.registration);
   connection.request_bytes -= ended.request_bytes;
+  connection.unary_call_count -= ended.stream ? 0 : 1;
   --attempt_count_;
   if (!has_failed) {
     connection.progress_time = Clock::now();

@@ -102,6 +102,7 @@ class GatewayConnections {
     // Of the attempts in progress.
     Contexts contexts;
     size_t request_bytes = 0;
+    size_t unary_call_count = 0;
     // The last response or progress, or the start of an attempt on the idle connection.
     Clock::time_point progress_time;
     std::unique_ptr<Ping> ping;

@@ -32,6 +32,9 @@ constexpr auto kMaxOverloadBackoff = 3333ms;
 // How often a call that waits for its next attempt looks at its stop token.
 constexpr auto kStopCheckInterval = 100ms;
 constexpr auto kExpiryCheckInterval = 1s;
+// Even with an `overloaded_timeout` of zero, a window's first waiter reaches the service.
+constexpr auto kMinWindowWait = CongestionWindow::kMaxGrowthDelay + 100ms;
+constexpr std::chrono::years kMaxWindowWait{1};
 
 // OpenSSL's text is the only sign of this failure that gRPC passes on.
 absl::Status ExplainUntrustedGateway(const absl::Status& status) {
@@ -46,16 +49,6 @@ absl::Status ExplainUntrustedGateway(const absl::Status& status) {
 double DrawFraction() {
   thread_local std::minstd_rand generator{std::random_device()()};
   return std::uniform_real_distribution<double>()(generator);
-}
-
-void SendAdmissionRequest(GatewayPool::Stub& stub, grpc::ClientContext& context,
-                          const v1::JobHeader& header, std::function<void(grpc::Status)> done) {
-  auto messages =
-      std::make_shared<std::pair<v1::UploadJobPartRequest, v1::UploadJobPartResponse>>();
-  *messages->first.mutable_header() = header;
-  stub.async()->UploadJobPart(
-      &context, &messages->first, &messages->second,
-      [messages, done = std::move(done)](const grpc::Status& status) { done(status); });
 }
 
 // Rounded up, so that a call which ends at its timeout finds its deadline passed.
@@ -105,6 +98,7 @@ void GatewayPool::Shutdown() {
     const std::lock_guard lock(mutex_);
     is_shut_down_ = true;
     delayed_requests.swap(delayed_requests_);
+    std::ranges::move(windows_.TakeWaiters(), std::back_inserter(delayed_requests));
     changed_.notify_all();
   }
   connections_.Shutdown();
@@ -185,55 +179,94 @@ bool GatewayPool::ReloadCertificate(const RetryState& retry) {
 }
 
 void GatewayPool::StartAttempt(const std::shared_ptr<AsyncRequest>& request) {
-  if (request->job_header == nullptr || request->is_admitted) {
-    return SendAttempt(request, /*requests_admission=*/false);
+  if (request->job_header == nullptr) return SendAttempt(request);
+  const SubmissionFlow flow = GetSubmissionFlow(*request->job_header);
+  const Clock::time_point now = Clock::now();
+  std::unique_lock lock(mutex_);
+  const bool has_begun = windows_.TryBeginCall(flow, now);
+  ScheduleWindowPoll();
+  if (has_begun || is_shut_down_) {
+    lock.unlock();
+    return has_begun ? SendAttempt(request) : FinishRequest(*request, MakeShutdownError());
   }
-  const absl::StatusOr<bool> needs_admission = backoff_.CheckSubmission();
-  if (needs_admission.ok()) return SendAttempt(request, *needs_admission);
-  ApplyRetryDecision(request, DecideRetry(needs_admission.status(), request->retry));
+  RetryState& retry = request->retry;
+  if (!retry.overloaded_since) retry.overloaded_since = now;
+  // In floating point, because a timeout may exceed the range of the clock.
+  const std::chrono::duration<double> wait_duration = std::clamp<std::chrono::duration<double>>(
+      std::chrono::duration<double>(retry_options_.overloaded_timeout) -
+          (now - *retry.overloaded_since),
+      kMinWindowWait, kMaxWindowWait);
+  const Clock::time_point expiry_time = std::min(
+      retry.context.deadline, now + std::chrono::duration_cast<Clock::duration>(wait_duration));
+  windows_.AddWaiter(flow, request, now, expiry_time).IgnoreError();
 }
 
-void GatewayPool::SendAttempt(const std::shared_ptr<AsyncRequest>& request,
-                              bool requests_admission) {
+void GatewayPool::EndSubmission(const AsyncRequest& request, const absl::Status& status) {
+  if (request.job_header == nullptr) return;
+  const SubmissionFlow flow = GetSubmissionFlow(*request.job_header);
+  std::unique_lock lock(mutex_);
+  Windows::Decisions decisions = windows_.EndCall(flow, status, Clock::now());
+  lock.unlock();
+  ApplyWindowDecisions(std::move(decisions));
+}
+
+void GatewayPool::ApplyWindowDecisions(Windows::Decisions decisions) {
+  for (auto& [request, status] : decisions) {
+    if (status.ok()) {
+      attempt_loop_.Post([this, request = std::move(request)] { SendAttempt(request); });
+      continue;
+    }
+    const absl::Status expiry = request->retry.context.Check();
+    FinishRequest(*request, expiry.ok() ? DescribeTimeout(status) : expiry);
+  }
+}
+
+void GatewayPool::ScheduleWindowPoll() {
+  if (!windows_.HasFlows() || std::exchange(is_window_poll_scheduled_, true)) return;
+  attempt_loop_.PostAfter(Windows::kPollInterval, [this] {
+    std::unique_lock lock(mutex_);
+    Windows::Decisions decisions = windows_.Poll(Clock::now());
+    is_window_poll_scheduled_ = false;
+    ScheduleWindowPoll();
+    lock.unlock();
+    ApplyWindowDecisions(std::move(decisions));
+  });
+}
+
+void GatewayPool::SendAttempt(const std::shared_ptr<AsyncRequest>& request) {
   struct RunningAttempt {
     Attempt attempt;
     std::optional<std::stop_callback<std::function<void()>>> on_stop;
   };
   const absl::StatusOr<Attempt> attempt =
-      BeginAttempt(requests_admission ? 0 : request->request_bytes,
-                   request->is_streamed && !requests_admission, request->retry);
-  if (!attempt.ok()) return FinishRequest(*request, attempt.status());
+      BeginAttempt(request->request_bytes, request->is_streamed, request->retry);
+  if (!attempt.ok()) {
+    EndSubmission(*request, attempt.status());
+    return FinishRequest(*request, attempt.status());
+  }
   const auto running = std::make_shared<RunningAttempt>();
   running->attempt = *attempt;
-  auto on_finished = [this, request, requests_admission, running](const absl::Status& status) {
-    if (request->job_header != nullptr) backoff_.RecordAnswer(status);
+  auto on_finished = [this, request, running](const absl::Status& status) {
     const RetryDecision decision = EndAttempt(std::move(running->attempt), status, request->retry);
-    if (!requests_admission || !status.ok()) return ApplyRetryDecision(request, decision);
-    request->is_admitted = true;
-    ScheduleAttempt(request, {});
+    EndSubmission(*request, status);
+    ApplyRetryDecision(request, decision);
   };
   const std::stop_token stop_token = request->retry.context.stop_token;
   running->on_stop.emplace(
-      stop_token, attempt->stream
-                      ? SendStreamed(*request, *attempt->stream, std::move(on_finished))
-                      : SendUnary(*request, *attempt, requests_admission, std::move(on_finished)));
+      stop_token, attempt->stream ? SendStreamed(*request, *attempt->stream, std::move(on_finished))
+                                  : SendUnary(*request, *attempt, std::move(on_finished)));
 }
 
 std::function<void()> GatewayPool::SendUnary(const AsyncRequest& request, const Attempt& attempt,
-                                             bool requests_admission,
                                              JobStream::Callback on_finished) {
   const std::chrono::milliseconds timeout =
       GatewayConnections::kAttemptTimeout +
       std::chrono::milliseconds(attempt.request_bytes / kMinRequestBytesPerMillisecond);
   SetTimeout(*attempt.context, std::min(timeout, GetRemainingTime(request.retry.context.deadline)));
-  AttemptCallback done = [on_finished = std::move(on_finished)](const grpc::Status& status) {
-    on_finished(FromGrpcStatus(status));
-  };
-  if (requests_admission) {
-    SendAdmissionRequest(*attempt.stub, *attempt.context, *request.job_header, std::move(done));
-  } else {
-    request.start_attempt(*attempt.stub, *attempt.context, std::move(done));
-  }
+  request.start_attempt(*attempt.stub, *attempt.context,
+                        [on_finished = std::move(on_finished)](const grpc::Status& status) {
+                          on_finished(FromGrpcStatus(status));
+                        });
   return MakeCanceller(attempt.context);
 }
 
@@ -324,6 +357,15 @@ GatewayPool::RetryDecision GatewayPool::EndAttempt(Attempt attempt, absl::Status
   return DecideRetry(status, retry);
 }
 
+absl::Status GatewayPool::DescribeTimeout(const absl::Status& status) const {
+  const bool is_overloaded = HasErrorCode(status, ErrorCode::kOverloaded);
+  const std::chrono::duration<double> timeout =
+      is_overloaded ? retry_options_.overloaded_timeout : retry_options_.unavailable_timeout;
+  return AddContext(ExplainUntrustedGateway(status),
+                    fmt::format("the service was {} for {:g} s",
+                                is_overloaded ? "overloaded" : "unavailable", timeout.count()));
+}
+
 GatewayPool::RetryDecision GatewayPool::DecideRetry(const absl::Status& status,
                                                     RetryState& retry) const {
   if (!IsRetryable(status)) return {status};
@@ -339,12 +381,7 @@ GatewayPool::RetryDecision GatewayPool::DecideRetry(const absl::Status& status,
   const auto timeout =
       is_overloaded ? retry_options_.overloaded_timeout : retry_options_.unavailable_timeout;
   if (!since) since = now;
-  if (now - *since >= timeout) {
-    return {AddContext(
-        ExplainUntrustedGateway(status),
-        fmt::format("the service was {} for {:g} s", is_overloaded ? "overloaded" : "unavailable",
-                    std::chrono::duration<double>(timeout).count()))};
-  }
+  if (now - *since >= timeout) return {DescribeTimeout(status)};
   const auto backoff = std::min(kMaxBackoff, kInitialBackoff * (1 << retry.failure_count));
   if (backoff < kMaxBackoff) ++retry.failure_count;
   const auto hint = GetRetryAfter(status);

@@ -18,9 +18,9 @@
 #include "client/connection/deadline.h"
 #include "client/connection/fork_guard.h"
 #include "client/connection/gateway_connections.h"
-#include "client/connection/submission_backoff.h"
 #include "keylease/v1/gateway.grpc.pb.h"
 #include "net/grpc/rpc.h"
+#include "tenancy/submission_windows.h"
 
 namespace keylease::client {
 
@@ -36,8 +36,8 @@ struct RetryOptions {
 // GatewayConnections chooses the gateway of each attempt. A request ends with the CallContext of
 // the thread that made it.
 //
-// SubmitJob normally sends its payload with the header, and backs off after a refusal as
-// SubmissionBackoff says. Thread-safe.
+// A submission with a payload waits here while its CongestionWindow is full, which counts toward
+// `overloaded_timeout`. Thread-safe.
 class GatewayPool {
  public:
   using Stub = v1::Gateway::Stub;
@@ -143,10 +143,10 @@ class GatewayPool {
     google::protobuf::Message* response_message;
     const v1::JobHeader* job_header;
     bool is_streamed = false;
-    // Stays set: under a low call rate quota, asking again would use every permitted call.
-    bool is_admitted = false;
     RetryState retry;
   };
+
+  using Windows = SubmissionWindows<std::shared_ptr<AsyncRequest>>;
 
   static const v1::JobHeader* FindPayloadHeader(const google::protobuf::Message& /*request*/) {
     return nullptr;
@@ -183,10 +183,14 @@ class GatewayPool {
   // Returns whether the certificate is now another than that of the last attempt of `retry`.
   bool ReloadCertificate(const RetryState& retry);
   void StartAttempt(const std::shared_ptr<AsyncRequest>& request);
-  void SendAttempt(const std::shared_ptr<AsyncRequest>& request, bool requests_admission);
+  void SendAttempt(const std::shared_ptr<AsyncRequest>& request);
+  void EndSubmission(const AsyncRequest& request, const absl::Status& status);
+  void ApplyWindowDecisions(Windows::Decisions decisions);
+  // Requires `mutex_`.
+  void ScheduleWindowPoll();
   // These two return a function that ends the attempt early.
   static std::function<void()> SendUnary(const AsyncRequest& request, const Attempt& attempt,
-                                         bool requests_admission, JobStream::Callback on_finished);
+                                         JobStream::Callback on_finished);
   std::function<void()> SendStreamed(const AsyncRequest& request, JobStream& stream,
                                      JobStream::Callback on_finished);
   void ApplyRetryDecision(const std::shared_ptr<AsyncRequest>& request,
@@ -197,11 +201,11 @@ class GatewayPool {
   void ScheduleExpiryCheck(const std::shared_ptr<AsyncRequest>& request);
   void FinishRequest(const AsyncRequest& request, const absl::Status& status);
   RetryDecision EndAttempt(Attempt attempt, absl::Status status, RetryState& retry);
+  absl::Status DescribeTimeout(const absl::Status& status) const;
   RetryDecision DecideRetry(const absl::Status& status, RetryState& retry) const;
 
   const v1::TlsFiles tls_files_;
   const RetryOptions retry_options_;
-  SubmissionBackoff backoff_;
   GatewayConnections connections_;
 
   // Guards the members below.
@@ -211,6 +215,8 @@ class GatewayPool {
   std::atomic<size_t> open_request_count_ = 0;
   // Requests that wait for their next attempt.
   std::list<std::shared_ptr<AsyncRequest>> delayed_requests_;
+  Windows windows_;
+  bool is_window_poll_scheduled_ = false;
   uint64_t overloaded_count_ = 0;
   // Of the file from which the connections have their certificate.
   std::string identity_digest_;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/metrics.h"
+#include "net/grpc/rpc.h"
 #include "runtime/combinators.h"
 
 namespace keylease::gateway {
@@ -17,6 +18,9 @@ constexpr size_t kMaxConnectionCount = 8192;
 // connections themselves, and for what arrives between two samples.
 constexpr int64_t kMaxBufferedBytes = int64_t{1} << 30;
 constexpr int64_t kBufferedBytesPerCall = 16 << 10;
+// gRPC enforces its limit only once the client has acknowledged it, and not on the cancelled calls
+// that the loop has yet to end.
+constexpr int64_t kMaxOpenCallCount = 2 * int64_t{kMaxConcurrentCallCount};
 // TLS and HTTP/2 add less than this fraction to a large message.
 constexpr int64_t kFramingDivisor = 256;
 constexpr std::chrono::milliseconds kSampleInterval{50};
@@ -107,25 +111,26 @@ bool ConnectionLimiter::AdmitConnection(int socket) {
   return true;
 }
 
-void ConnectionLimiter::AnnounceCall(const std::string& peer_uri) {
+void ConnectionLimiter::AnnounceCall(const std::string& peer_address) {
   const absl::MutexLock lock(&mutex_);
-  ++announced_call_counts_[peer_uri];
+  ++announced_call_counts_[peer_address];
 }
 
-int64_t ConnectionLimiter::RemoveAnnouncedCall(const std::string& peer_uri) {
+int64_t ConnectionLimiter::CountWaitingCalls(const std::string& peer_address) {
   const absl::MutexLock lock(&mutex_);
-  const int64_t count = --announced_call_counts_.at(peer_uri);
-  if (count == 0) announced_call_counts_.erase(peer_uri);
-  return count;
+  const auto entry = announced_call_counts_.find(peer_address);
+  return entry == announced_call_counts_.end() ? 0 : entry->second;
 }
 
-ConnectionLimiter::OpenCall ConnectionLimiter::BeginCall(const std::string& peer_uri,
+ConnectionLimiter::OpenCall ConnectionLimiter::BeginCall(const std::string& peer_address,
                                                          const std::string& tenant) {
-  const int64_t waiting_call_count = RemoveAnnouncedCall(peer_uri);
-  const auto known = connections_by_peer_.find(ConvertGrpcPeerAddress(peer_uri));
+  {
+    const absl::MutexLock lock(&mutex_);
+    if (--announced_call_counts_.at(peer_address) == 0) announced_call_counts_.erase(peer_address);
+  }
+  const auto known = connections_by_peer_.find(peer_address);
   if (known == connections_by_peer_.end()) return OpenCall(nullptr);
   Connection& connection = *known->second;
-  connection.waiting_call_count = waiting_call_count;
   if (!tenant.empty()) {
     RemoveFromTenant(connection);
     connection.tenant = tenant;
@@ -162,17 +167,22 @@ bool ConnectionLimiter::SampleConnection(Connection& connection) const {
 void ConnectionLimiter::CheckConnections() {
   const TimePoint idle_sample_time = runtime_.GetTime() - kIdleSampleInterval;
   std::vector<Connection*> closed_connections;
+  std::vector<Connection*> excessive_connections;
   int64_t buffered_bytes = 0;
   for (const auto& [peer, connection] : connections_by_peer_) {
     const bool needs_sample = !connection->calls.empty() || connection->has_call_since_sample ||
                               connection->sample_time <= idle_sample_time;
-    if (!needs_sample || SampleConnection(*connection)) {
+    connection->waiting_call_count = CountWaitingCalls(peer);
+    if (std::ssize(connection->calls) + connection->waiting_call_count > kMaxOpenCallCount) {
+      excessive_connections.push_back(connection.get());
+    } else if (!needs_sample || SampleConnection(*connection)) {
       buffered_bytes += connection->GetBufferedBytes();
     } else {
       closed_connections.push_back(connection.get());
     }
   }
   for (Connection* connection : closed_connections) RemoveConnection(*connection);
+  for (Connection* connection : excessive_connections) CloseConnection(*connection, "calls");
   if (buffered_bytes > kMaxBufferedBytes) ReleaseBuffers(buffered_bytes - kMaxBufferedBytes);
 }
 

@@ -16,7 +16,8 @@ namespace keylease::gateway {
 // gRPC has no limit per tenant, and shows neither a connection before its first call nor a message
 // before it is complete. So this compares the kernel's byte counts of each socket with the messages
 // that its calls have read. At either limit, the tenant that holds the most loses a connection.
-// Connections without a call so far count as one tenant. Only AnnounceCall is thread-safe.
+// So does a client that ignores kMaxConcurrentCallCount. Connections without a call so far count as
+// one tenant. Only AnnounceCall is thread-safe.
 class ConnectionLimiter {
   struct Connection;
   struct CallEntry {
@@ -55,11 +56,11 @@ class ConnectionLimiter {
 
   // Returns whether `socket` may be passed to gRPC.
   bool AdmitConnection(int socket);
-  // Counts a call that waits for the loop, until its BeginCall. `peer_uri` is from
-  // grpc::ServerContext::peer.
-  void AnnounceCall(const std::string& peer_uri) ABSL_LOCKS_EXCLUDED(mutex_);
+  // Counts a call that waits for the loop, until its BeginCall. `peer_address` is from
+  // ConvertGrpcPeerAddress.
+  void AnnounceCall(const std::string& peer_address) ABSL_LOCKS_EXCLUDED(mutex_);
   // Follows AnnounceCall. `tenant` is empty if the call is not authorized.
-  OpenCall BeginCall(const std::string& peer_uri, const std::string& tenant);
+  OpenCall BeginCall(const std::string& peer_address, const std::string& tenant);
 
   // The limit for connections that are too new for AdmitConnection.
   static size_t GetMaxHandshakeCount();
@@ -79,7 +80,7 @@ class ConnectionLimiter {
     Connections::iterator tenant_entry;
     // In the order of their start.
     std::list<CallEntry> calls;
-    // The announced calls that had not begun at the last BeginCall.
+    // The announced calls that had not begun at the last sample.
     int64_t waiting_call_count = 0;
     bool has_call_since_sample = false;
     SocketObserver::Traffic traffic;
@@ -94,8 +95,7 @@ class ConnectionLimiter {
     Duration progress_credit{};
   };
 
-  // Returns how many announced calls of `peer_uri` remain.
-  int64_t RemoveAnnouncedCall(const std::string& peer_uri) ABSL_LOCKS_EXCLUDED(mutex_);
+  int64_t CountWaitingCalls(const std::string& peer_address) ABSL_LOCKS_EXCLUDED(mutex_);
   // Returns false if gRPC has closed the socket.
   bool SampleConnection(Connection& connection) const;
   void CheckConnections();
@@ -110,7 +110,7 @@ class ConnectionLimiter {
   std::map<std::string, Connections> connections_by_tenant_;
   absl::flat_hash_map<std::string, std::shared_ptr<Connection>> connections_by_peer_;
   absl::Mutex mutex_;
-  // By peer URI. No count is zero.
+  // By peer address. No count is zero.
   absl::flat_hash_map<std::string, int64_t> announced_call_counts_ ABSL_GUARDED_BY(mutex_);
   TaskGroup tasks_;
 };

@@ -11,13 +11,12 @@
 #include "gateway/catalog_handlers.h"
 #include "gateway/circuit_handlers.h"
 #include "gateway/grpc/authorization.h"
-#include "gateway/grpc/call_starter.h"
 #include "gateway/grpc/job_stream.h"
 #include "gateway/grpc/raw_call.h"
 #include "gateway/grpc/request_parser.h"
 #include "gateway/job_handlers.h"
 #include "gateway/key_handlers.h"
-#include "gateway/limits/submission_queue.h"
+#include "gateway/limits/fair_executor.h"
 #include "gateway/seal_fingerprints.h"
 #include "gateway/submission_handlers.h"
 #include "gateway/wire_format.h"
@@ -112,16 +111,18 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
     AddTenantMethod("DeleteJobs", DeleteJobs, kJobCallBytes);
     AddTenantMethod("ListJobs", ListJobs, kJobCallBytes);
     AddRawMethod("StreamJobs", std::bind_front(ServeJobStream, std::cref(streamed_methods_),
-                                               std::ref(submissions_)));
+                                               std::ref(executor_)));
   }
 
   // gRPC could refuse an unknown method itself, but ConnectionLimiter must count the call, which
   // holds memory until the client takes the response.
   RawReactor* CreateReactor(grpc::GenericCallbackServerContext* context) override {
-    return StartCall({.allows_submit = true, .allows_operator = true}, unknown_method_, context);
+    return StartCall({.allows_submit = true, .allows_operator = true}, QueueType::kOtherCalls,
+                     unknown_method_, context);
   }
 
  private:
+  using QueueType = FairExecutor::QueueType;
   using Method = std::function<Task<SerializedResponse>(RawCall&, Call&)>;
   // Runs before the request is received. An error ends the call. Only submissions have one.
   using HeaderCheck = absl::Status (*)(Call&);
@@ -166,12 +167,9 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
   }
 
   template <typename Request, typename Response, typename... Reader>
-  Task<SerializedResponse> RunHandler(Handler<Request, Response, Reader...> handle,
-                                      uint64_t call_bytes, HeaderCheck check, RawCall& raw_call,
-                                      Call& call) {
-    if (check != nullptr) {
-      co_await submissions_.WaitToStart({call.caller.name, Request::descriptor()->name()});
-    }
+  static Task<SerializedResponse> RunHandler(Handler<Request, Response, Reader...> handle,
+                                             uint64_t call_bytes, HeaderCheck check,
+                                             RawCall& raw_call, Call& call) {
     KL_CO_RETURN_IF_ERROR(AdmitCall(call, call_bytes, check));
     uint64_t request_bytes = 0;
     const auto read_request = [&] { return ReadRequest<Request>(raw_call, call, request_bytes); };
@@ -187,8 +185,9 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
   void AddTenantMethod(const char* name,
                        Task<absl::StatusOr<Response>> (*handle)(Call&, Request, Reader...),
                        uint64_t call_bytes, HeaderCheck check = nullptr) {
-    AddRawMethod(name, std::bind_front(&GatewayService::RunHandler<Request, Response, Reader...>,
-                                       this, handle, call_bytes, check));
+    AddRawMethod(
+        name, std::bind_front(RunHandler<Request, Response, Reader...>, handle, call_bytes, check),
+        check != nullptr ? QueueType::kSubmissions : QueueType::kOtherCalls);
     if constexpr (sizeof...(Reader) == 0) {
       streamed_methods_[Request::descriptor()] = std::bind_front(
           RunStreamedHandler<Request, Response>, handle, GetMethodAccess(name), call_bytes, check);
@@ -227,9 +226,9 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
   }
 
   Task<void> ServeCall(const Method& method, std::shared_ptr<RawCall> raw_call,
-                       absl::StatusOr<Identity> caller, std::string peer_uri) {
+                       absl::StatusOr<Identity> caller, std::string peer_address) {
     ConnectionLimiter::OpenCall open_call =
-        connections_.BeginCall(peer_uri, caller.ok() ? caller->name : "");
+        connections_.BeginCall(peer_address, caller.ok() ? caller->name : "");
     raw_call->SetOpenCall(open_call);
     absl::Status status = caller.status();
     if (status.ok()) status = co_await RunAuthorizedMethod(method, *raw_call, *std::move(caller));
@@ -239,27 +238,35 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
   }
 
   // Does what generated code does for a raw bidirectional callback method.
-  void AddRawMethod(const char* name, Method method) {
+  void AddRawMethod(const char* name, Method method,
+                    QueueType queue_type = QueueType::kOtherCalls) {
     const auto& [path, stored_method] =
         methods_.emplace_back(std::string("/keylease.v1.Gateway/") + name, std::move(method));
     AddMethod(new grpc::internal::RpcServiceMethod(
         path.c_str(), grpc::internal::RpcMethod::BIDI_STREAMING, nullptr));
     MarkMethodRawCallback(
         static_cast<int>(methods_.size()) - 1,
-        new grpc::internal::CallbackBidiHandler<grpc::ByteBuffer, grpc::ByteBuffer>(std::bind_front(
-            &GatewayService::StartCall, this, GetMethodAccess(name), std::cref(stored_method))));
+        new grpc::internal::CallbackBidiHandler<grpc::ByteBuffer, grpc::ByteBuffer>(
+            std::bind_front(&GatewayService::StartCall, this, GetMethodAccess(name), queue_type,
+                            std::cref(stored_method))));
   }
 
   // Runs on a thread of gRPC.
-  RawReactor* StartCall(MethodAccess access, const Method& method,
+  RawReactor* StartCall(MethodAccess access, QueueType queue_type, const Method& method,
                         grpc::CallbackServerContext* context) {
-    Runtime& runtime = backend_.GetRuntime();
-    const std::shared_ptr<RawCall> raw_call = RawCall::Create(runtime, *context, transfer_timeout_);
     absl::StatusOr<Identity> caller = Authorize(*context, {Role::kTenant, Role::kOperator});
+    const std::string tenant = caller.ok() ? caller->name : "";
     if (caller.ok()) caller = CheckAccess(access, *std::move(caller));
-    std::string peer_uri = context->peer();
-    connections_.AnnounceCall(peer_uri);
-    calls_.AddCall(ServeCall(method, raw_call, std::move(caller), std::move(peer_uri)));
+    const std::shared_ptr<RawCall> raw_call =
+        RawCall::Create(backend_.GetRuntime(), executor_.GetQueue(tenant, QueueType::kTransfers),
+                        *context, transfer_timeout_);
+    std::string peer_address = ConvertGrpcPeerAddress(context->peer());
+    connections_.AnnounceCall(peer_address);
+    executor_.GetQueue(tenant, queue_type)
+        .Post([this, call = ServeCall(method, raw_call, std::move(caller),
+                                      std::move(peer_address))]() mutable {
+          calls_.Spawn(std::move(call));
+        });
     return raw_call.get();
   }
 
@@ -271,8 +278,8 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
   std::list<std::pair<std::string, Method>> methods_;
   // StreamedRequest names those that a client can use.
   StreamedMethods streamed_methods_;
-  SubmissionQueue submissions_{backend_.GetRuntime()};
-  CallStarter calls_{backend_.GetRuntime()};
+  FairExecutor executor_{backend_.GetRuntime()};
+  TaskGroup calls_;
 };
 
 }  // namespace

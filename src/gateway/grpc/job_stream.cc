@@ -26,8 +26,6 @@ constexpr std::chrono::minutes kStreamLifetime{10};
 constexpr size_t kMaxUnsentBytes = 8 << 20;
 // A message takes no further response once it has this size.
 constexpr size_t kTargetMessageBytes = 1 << 20;
-// This many streamed refusals cost the loop about as much as one unary call.
-constexpr size_t kFailedCallsPerTurn = 32;
 
 // A serialized element of StreamJobsResponse.responses.
 struct UnsentResponse {
@@ -59,23 +57,22 @@ UnsentResponse FrameResponse(uint64_t call_id, int field_number,
   return unsent;
 }
 
-// A message is small, and each of its requests is charged before the loop does anything else.
-absl::StatusOr<v1::StreamJobsRequest> ParseRequests(grpc::ByteBuffer& buffer) {
+// Returns an upper bound of the parsed message's memory.
+absl::StatusOr<uint64_t> GetMessageSize(grpc::ByteBuffer& buffer) {
   if (buffer.Length() > kMaxStreamMessageBytes) {
     return MakeError(ErrorCode::kLimitExceeded,
                      fmt::format("a StreamJobsRequest has {} bytes, above the limit of {}",
                                  buffer.Length(), kMaxStreamMessageBytes));
   }
-  KL_RETURN_IF_ERROR(GetParsedSize(*v1::StreamJobsRequest::descriptor(), buffer).status());
-  return ParseRequest<v1::StreamJobsRequest>(buffer);
+  return GetParsedSize(*v1::StreamJobsRequest::descriptor(), buffer);
 }
 
 class JobStream {
  public:
-  JobStream(const StreamedMethods& methods, SubmissionQueue& submissions, RawCall& raw_call,
+  JobStream(const StreamedMethods& methods, Executor& call_queue, RawCall& raw_call,
             Call& stream_call)
       : methods_(methods),
-        submissions_(submissions),
+        call_queue_(call_queue),
         raw_call_(raw_call),
         stream_call_(stream_call),
         response_added_(stream_call.backend.GetRuntime()),
@@ -86,14 +83,10 @@ class JobStream {
       while (open_calls_.size() >= kMaxOpenCallCount || unsent_bytes_ >= kMaxUnsentBytes) {
         co_await response_written_.Wait();
       }
-      if (failed_call_count_ > 0) co_await WaitForTurns();
       KL_CO_ASSIGN_OR_RETURN(const auto buffer, co_await raw_call_.ReadMessage());
       if (buffer == nullptr) break;
       KL_CO_RETURN_IF_ERROR(CheckAuthorization(raw_call_, stream_call_));
-      KL_CO_ASSIGN_OR_RETURN(v1::StreamJobsRequest message, ParseRequests(*buffer));
-      for (v1::StreamedRequest& request : *message.mutable_requests()) {
-        KL_CO_RETURN_IF_ERROR(StartCall(std::move(request)));
-      }
+      KL_CO_RETURN_IF_ERROR(co_await StartCalls(*buffer));
     }
     while (!open_calls_.empty() || unsent_bytes_ > 0) co_await response_written_.Wait();
     co_return absl::OkStatus();
@@ -121,15 +114,21 @@ class JobStream {
   }
 
  private:
-  // Waiting before each call instead would hold requests that no memory quota counts.
-  Task<void> WaitForTurns() {
-    std::vector<Task<void>> turns;
-    for (size_t count = 0; count < failed_call_count_; count += kFailedCallsPerTurn) {
-      turns.push_back(submissions_.WaitToStart(
-          {stream_call_.caller.name, v1::StreamJobsRequest::descriptor()->name()}));
+  Task<absl::Status> StartCalls(grpc::ByteBuffer& buffer) {
+    KL_CO_ASSIGN_OR_RETURN(const uint64_t byte_count, GetMessageSize(buffer));
+    // Without the quota to hold the message, its calls start at once, and most are refused.
+    const absl::StatusOr<MemoryQuota::Charge> charge =
+        stream_call_.backend.GetLimits().ChargeBytes(stream_call_.caller.name, byte_count);
+    KL_CO_ASSIGN_OR_RETURN(auto message, ParseRequest<v1::StreamJobsRequest>(buffer));
+    for (v1::StreamedRequest& request : *message.mutable_requests()) {
+      KL_CO_RETURN_IF_ERROR(StartCall(std::move(request)));
+      if (charge.ok()) co_await Yield(call_queue_);
     }
-    failed_call_count_ = 0;
-    co_await WhenAll(stream_call_.backend.GetRuntime(), std::move(turns));
+    // Otherwise the stream waits for the same number of turns here.
+    const int turn_count = charge.ok() ? 0 : message.requests_size();
+    message = {};
+    for (int index = 0; index < turn_count; ++index) co_await Yield(call_queue_);
+    co_return absl::OkStatus();
   }
 
   absl::Status StartCall(v1::StreamedRequest request) {
@@ -152,7 +151,6 @@ class JobStream {
     Call call(stream_call_.backend, stream_call_.caller);
     google::protobuf::Message& message = *FindOneofMessage(request);
     auto result = co_await methods_.at(message.GetDescriptor())(call, message);
-    if (!result.ok()) ++failed_call_count_;
     UnsentResponse& response = unsent_responses_.emplace_back(
         FrameResponse(request.call_id(), request.method_case(), std::move(result)));
     response.charges = call.GetCharges();
@@ -163,11 +161,9 @@ class JobStream {
   }
 
   const StreamedMethods& methods_;
-  SubmissionQueue& submissions_;
+  Executor& call_queue_;
   RawCall& raw_call_;
   Call& stream_call_;
-  // Since the last WaitForTurns.
-  size_t failed_call_count_ = 0;
   std::deque<UnsentResponse> unsent_responses_;
   // Of those, and of the message that is being written.
   size_t unsent_bytes_ = 0;
@@ -180,13 +176,15 @@ class JobStream {
 }  // namespace
 
 Task<absl::StatusOr<grpc::ByteBuffer>> ServeJobStream(const StreamedMethods& methods,
-                                                      SubmissionQueue& submissions,
-                                                      RawCall& raw_call, Call& stream_call) {
+                                                      FairExecutor& executor, RawCall& raw_call,
+                                                      Call& stream_call) {
   // OVERLOADED would tell the client that none of the stream's calls had an effect, which holds
   // only here.
   KL_CO_RETURN_IF_ERROR(stream_call.ChargeBytes(kStreamBytes));
   raw_call.LimitTimeoutExtension(stream_call.backend.GetRuntime().GetTime() + kStreamLifetime);
-  JobStream stream(methods, submissions, raw_call, stream_call);
+  JobStream stream(
+      methods, executor.GetQueue(stream_call.caller.name, FairExecutor::QueueType::kStreamedCalls),
+      raw_call, stream_call);
   KL_CO_RETURN_IF_ERROR(co_await WhenAny(stream_call.backend.GetRuntime(), stream.WriteResponses(),
                                          stream.ReadRequests()));
   const grpc::Slice no_bytes;

@@ -6,7 +6,7 @@
 
 #include "gateway/call.h"
 #include "gateway/grpc/raw_call.h"
-#include "gateway/limits/submission_queue.h"
+#include "gateway/limits/fair_executor.h"
 
 namespace keylease::gateway {
 
@@ -18,10 +18,10 @@ using StreamedMethod = std::function<Task<absl::StatusOr<grpc::ByteBuffer>>(
 using StreamedMethods = std::map<const google::protobuf::Descriptor*, StreamedMethod>;
 
 // Serves the stream's calls concurrently, until the client has closed its side and all responses
-// are written. Returns the stream's last message, which is empty. Failed calls take turns in
-// `submissions` before the next message is read.
+// are written. Returns the stream's last message, which is empty. Each call starts in its
+// tenant's turn in `executor`, and the next message is read only after the last of them.
 Task<absl::StatusOr<grpc::ByteBuffer>> ServeJobStream(const StreamedMethods& methods,
-                                                      SubmissionQueue& submissions,
-                                                      RawCall& raw_call, Call& stream_call);
+                                                      FairExecutor& executor, RawCall& raw_call,
+                                                      Call& stream_call);
 
 }  // namespace keylease::gateway

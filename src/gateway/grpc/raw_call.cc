@@ -14,22 +14,25 @@ absl::Status MakeCancellationError() {
 
 }  // namespace
 
-std::shared_ptr<RawCall> RawCall::Create(Runtime& runtime, grpc::CallbackServerContext& context,
+std::shared_ptr<RawCall> RawCall::Create(Runtime& runtime, Executor& events,
+                                         grpc::CallbackServerContext& context,
                                          Duration transfer_timeout) {
-  auto call = std::make_shared<RawCall>(runtime, context, transfer_timeout);
+  auto call = std::make_shared<RawCall>(runtime, events, context, transfer_timeout);
   call->self_ = call;
   return call;
 }
 
-RawCall::RawCall(Runtime& runtime, grpc::CallbackServerContext& context, Duration transfer_timeout)
+RawCall::RawCall(Runtime& runtime, Executor& events, grpc::CallbackServerContext& context,
+                 Duration transfer_timeout)
     : runtime_(runtime),
+      events_(events),
       remaining_transfer_time_(transfer_timeout),
-      cancelled_(runtime),
-      released_(runtime),
+      cancelled_(events),
+      released_(events),
       context_(&context) {}
 
 Task<absl::StatusOr<std::shared_ptr<grpc::ByteBuffer>>> RawCall::ReadMessage() {
-  Future<absl::StatusOr<bool>> has_message(runtime_);
+  Future<absl::StatusOr<bool>> has_message(events_);
   read_finished_ = has_message.GetPromise();
   StartRead(&request_);
   KL_CO_ASSIGN_OR_RETURN(const bool is_read, co_await WaitForClient(std::move(has_message)));
@@ -41,7 +44,7 @@ Task<absl::StatusOr<std::shared_ptr<grpc::ByteBuffer>>> RawCall::ReadMessage() {
 }
 
 Task<absl::Status> RawCall::WriteMessage(grpc::ByteBuffer message) {
-  Future<absl::StatusOr<bool>> written(runtime_);
+  Future<absl::StatusOr<bool>> written(events_);
   write_finished_ = written.GetPromise();
   response_.Swap(&message);
   open_call_->RecordResponse(response_.Length());

@@ -21,10 +21,13 @@ using RawReactor = grpc::ServerBidiReactor<grpc::ByteBuffer, grpc::ByteBuffer>;
 class RawCall final : public RawReactor, public std::enable_shared_from_this<RawCall> {
  public:
   // The call is cancelled once it has waited `transfer_timeout` in total for its client to send
-  // requests and to read the response, unless OpenCall::GetTimeoutExtension allows more.
-  static std::shared_ptr<RawCall> Create(Runtime& runtime, grpc::CallbackServerContext& context,
+  // requests and to read the response, unless OpenCall::GetTimeoutExtension allows more. gRPC's
+  // notifications reach the loop through `events`.
+  static std::shared_ptr<RawCall> Create(Runtime& runtime, Executor& events,
+                                         grpc::CallbackServerContext& context,
                                          Duration transfer_timeout);
-  RawCall(Runtime& runtime, grpc::CallbackServerContext& context, Duration transfer_timeout);
+  RawCall(Runtime& runtime, Executor& events, grpc::CallbackServerContext& context,
+          Duration transfer_timeout);
 
   // Must precede the methods below, and `open_call` must outlive their tasks.
   void SetOpenCall(ConnectionLimiter::OpenCall& open_call) { open_call_ = &open_call; }
@@ -56,6 +59,7 @@ class RawCall final : public RawReactor, public std::enable_shared_from_this<Raw
   void OnDone() override ABSL_LOCKS_EXCLUDED(mutex_);
 
   Runtime& runtime_;
+  Executor& events_;
   // Negative during an extension.
   Duration remaining_transfer_time_;
   TimePoint extension_end_time_ = TimePoint::max();

@@ -8,6 +8,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "gateway/limits/memory_quota.h"
 #include "gateway/limits/rate_limiter.h"
+#include "gateway/limits/submission_limiter.h"
 #include "gateway/limits/weighted_queue.h"
 #include "keylease/v1/coordinator.pb.h"
 #include "net/identity.h"
@@ -50,6 +51,8 @@ class TenantLimits {
     return memory_quota_.ChargeBytes(tenant, byte_count);
   }
 
+  SubmissionLimiter& GetSubmissions() { return submissions_; }
+
   // These wait for the tenant's turn, or fail with OVERLOADED. Inputs and results share one queue.
   Task<absl::StatusOr<WeightedQueue::Permit>> WaitToStoreInput(const std::string& tenant,
                                                                uint64_t byte_count);
@@ -85,6 +88,7 @@ class TenantLimits {
   Condition revocations_changed_{runtime_};
   RateLimiter rate_limiter_;
   MemoryQuota memory_quota_;
+  SubmissionLimiter submissions_{runtime_};
   WeightedQueue transfers_;
   WeightedQueue compilations_;
   WeightedQueue large_compilations_;

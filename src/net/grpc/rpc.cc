@@ -249,6 +249,7 @@ absl::StatusOr<std::unique_ptr<grpc::Server>> TlsContext::StartServer(
                              static_cast<int>(options.keepalive_timeout.count()));
   builder.AddChannelArgument(GRPC_ARG_MAX_CONNECTION_AGE_MS, kMaxConnectionAgeMs);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
+  builder.AddChannelArgument(GRPC_ARG_MAX_CONCURRENT_STREAMS, kMaxConcurrentCallCount);
   for (grpc::Service* service : services) {
     builder.RegisterService(service);
     // Such a service also gets the calls of unknown methods.

@@ -21,6 +21,10 @@ class TlsCredentials;
 // The largest gRPC message on any link.
 inline constexpr int kMaxMessageBytes = 128 << 20;
 
+// Per connection, in HTTP/2's setting for concurrent streams. A client's further calls wait in its
+// own gRPC library.
+inline constexpr int kMaxConcurrentCallCount = 2048;
+
 // A connection is closed if a keepalive ping gets no acknowledgment for this long. A tenant's link
 // needs more: on a slow uplink the acknowledgment is queued behind an upload.
 inline constexpr std::chrono::milliseconds kDefaultKeepaliveTimeout{10'000};

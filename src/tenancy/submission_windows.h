@@ -1,0 +1,107 @@
+// The congestion windows of a client or gateway, with the submissions that wait for them.
+#pragma once
+
+#include <bit>
+#include <map>
+#include <string>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "keylease/v1/job.pb.h"
+#include "tenancy/congestion_window.h"
+
+namespace keylease {
+
+// Jobs of similar cost share a window, so that a small job does not wait behind large ones: the
+// tenant, the plan's digest and the order of magnitude of the record count.
+using SubmissionFlow = std::tuple<std::string, std::string, int>;
+
+inline SubmissionFlow GetSubmissionFlow(const v1::JobHeader& header) {
+  return {header.identity().tenant(), header.plan_digest(),
+          (std::bit_width(header.record_count()) + 2) / 4};
+}
+
+// Has no I/O. While HasFlows, call Poll every kPollInterval. Not thread-safe.
+template <typename Waiter>
+class SubmissionWindows {
+ public:
+  using TimePoint = CongestionWindow::TimePoint;
+  // A waiter that has left its queue. With OK its call has begun, and otherwise it has expired.
+  using Decisions = std::vector<std::pair<Waiter, absl::Status>>;
+
+  static constexpr std::chrono::milliseconds kPollInterval{50};
+
+  bool HasFlows() const { return !flows_.empty(); }
+
+  // Begins a call, unless the window is full or has waiters.
+  bool TryBeginCall(const SubmissionFlow& key, TimePoint now) {
+    Flow& flow = flows_[key];
+    if (!flow.waiters.empty() || flow.window.IsFull(now)) return false;
+    flow.window.BeginCall(now);
+    return true;
+  }
+
+  // May follow a failed TryBeginCall. Fails with OVERLOADED if `max_waiter_count` are waiting.
+  // Waiters begin in the order of `expiry_time`.
+  absl::Status AddWaiter(const SubmissionFlow& key, Waiter waiter, TimePoint now,
+                         TimePoint expiry_time, size_t max_waiter_count = SIZE_MAX) {
+    Flow& flow = flows_.at(key);
+    if (flow.waiters.size() >= max_waiter_count) return flow.window.GetRefusal(now);
+    flow.waiters.emplace_hint(flow.waiters.end(), expiry_time, std::move(waiter));
+    return absl::OkStatus();
+  }
+
+  Decisions EndCall(const SubmissionFlow& key, const absl::Status& status, TimePoint now) {
+    const auto entry = flows_.find(key);
+    entry->second.window.EndCall(status, now);
+    Decisions decisions;
+    UpdateFlow(entry, now, decisions);
+    return decisions;
+  }
+
+  Decisions Poll(TimePoint now) {
+    Decisions decisions;
+    for (auto entry = flows_.begin(); entry != flows_.end();) UpdateFlow(entry++, now, decisions);
+    return decisions;
+  }
+
+  // Removes all waiters.
+  std::vector<Waiter> TakeWaiters() {
+    std::vector<Waiter> waiters;
+    for (auto& [key, flow] : flows_) {
+      for (auto& [time, waiter] : flow.waiters) waiters.push_back(std::move(waiter));
+      flow.waiters.clear();
+    }
+    return waiters;
+  }
+
+ private:
+  struct Flow {
+    CongestionWindow window;
+    // By expiry time.
+    std::multimap<TimePoint, Waiter> waiters;
+  };
+  using Flows = std::map<SubmissionFlow, Flow>;
+
+  // May erase `entry`.
+  void UpdateFlow(Flows::iterator entry, TimePoint now, Decisions& decisions) {
+    auto& [window, waiters] = entry->second;
+    for (; !waiters.empty(); waiters.erase(waiters.begin())) {
+      auto& [expiry_time, waiter] = *waiters.begin();
+      if (!window.IsFull(now)) {
+        window.BeginCall(now);
+        decisions.emplace_back(std::move(waiter), absl::OkStatus());
+      } else if (expiry_time <= now) {
+        decisions.emplace_back(std::move(waiter), window.GetRefusal(now));
+      } else {
+        return;
+      }
+    }
+    if (window.IsIdle(now)) flows_.erase(entry);
+  }
+
+  Flows flows_;
+};
+
+}  // namespace keylease

@@ -75,6 +75,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [key-disk-cache](decisions/key-disk-cache.md): copies of keys on a worker's disk
 - [worker-corruption](decisions/worker-corruption.md): detecting bit flips in caches
 - [linear-check](decisions/linear-check.md): one checked run instead of two
+- [merging](decisions/merging.md): jobs that share ciphertexts
 
 ## Runtime and gateway
 

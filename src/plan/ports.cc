@@ -1,5 +1,6 @@
 #include "plan/ports.h"
 
+#include "base/format_version.h"
 #include "base/status.h"
 #include "plan/basis.h"
 #include "plan/plan.h"
@@ -85,6 +86,27 @@ uint64_t GetInputBytes(const ckks::Parameters& parameters, const v1::Plan& plan,
 uint64_t GetResultBytes(const ckks::Parameters& parameters, const v1::Plan& plan,
                         uint64_t record_count) {
   return SumBlockBytes(parameters, plan, plan.outputs(), plan.is_per_batch() ? 1 : record_count);
+}
+
+v1::EncryptedValue CreateEncryptedValue(const v1::JobHeader& header) {
+  v1::EncryptedValue value;
+  *value.mutable_identity() = header.identity();
+  value.set_plan_digest(header.plan_digest());
+  value.set_record_count(header.record_count());
+  return value;
+}
+
+v1::JobPart CreateResultPart(const v1::Plan& plan, const v1::JobHeader& header,
+                             uint32_t part_index) {
+  v1::JobPart part;
+  part.set_format_version(kJobPartVersion);
+  part.set_part_index(plan.is_per_batch() ? 0 : part_index);
+  part.set_job_id(header.job_id());
+  for (const v1::PlanOutput& output : plan.outputs()) {
+    v1::EncryptedValue& value = *part.add_values() = CreateEncryptedValue(header);
+    value.set_name(output.name());
+  }
+  return part;
 }
 
 absl::StatusOr<std::string> SerializeResult(const ckks::Evaluator& evaluator, const v1::Plan& plan,

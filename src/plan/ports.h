@@ -12,6 +12,7 @@
 
 #include "absl/status/statusor.h"
 #include "ckks/evaluator/evaluator.h"
+#include "keylease/v1/job.pb.h"
 #include "keylease/v1/plan.pb.h"
 
 namespace keylease::plan {
@@ -93,6 +94,12 @@ uint64_t GetInputBytes(const ckks::Parameters& parameters, const v1::Plan& plan,
                        uint64_t record_count);
 uint64_t GetResultBytes(const ckks::Parameters& parameters, const v1::Plan& plan,
                         uint64_t record_count);
+
+// A value of the job `header`, without a name or ciphertexts.
+v1::EncryptedValue CreateEncryptedValue(const v1::JobHeader& header);
+// Has such a value for each output of `plan`.
+v1::JobPart CreateResultPart(const v1::Plan& plan, const v1::JobHeader& header,
+                             uint32_t part_index);
 
 // Serializes the value of an output block for a chunk of `record_count` records.
 absl::StatusOr<std::string> SerializeResult(const ckks::Evaluator& evaluator, const v1::Plan& plan,

@@ -84,7 +84,7 @@ class LinearCheckTest : public testing::TestWithParam<ckks::InstructionSet> {
     const std::string bytes =
         compacts_input_ ? ckks::SerializeCompactCiphertext(*context_, input, {{.end = 4096}})
                         : ckks::SerializeCiphertext(*context_, input);
-    EXPECT_EQ(run.AddChunkInput(0, check->sections[kChunkSection].inputs.at(0), bytes),
+    EXPECT_EQ(run.AddChunkInput(0, check->sections[kChunkSection].inputs.at(0).value_index, bytes),
               absl::OkStatus());
     run.TraceInput(0, 0, {}, input);
     faults.target = input.polynomials[0].GetTrace().observer;

@@ -39,8 +39,12 @@ class CheckedRun::SectionRun final : public ckks::Observer {
       : owner_(owner),
         context_(owner.context_),
         table_(check.table.GetData()),
+        index_(index),
         section_(check.sections[index]),
         sum_(section_.offset) {}
+
+  bool IsSplit() const { return index_ == kSplitSection; }
+  const std::vector<InputCheck>& GetInputs() const { return section_.inputs; }
 
   void AddInputLimb(const LimbWeights& weights, size_t prime_index, const uint64_t* limb) {
     if (weights.scalar == 0) return;
@@ -139,6 +143,7 @@ class CheckedRun::SectionRun final : public ckks::Observer {
   const CheckedRun& owner_;
   const ckks::Context& context_;
   const uint64_t* const table_;
+  const SectionIndex index_;
   const CheckSection& section_;
   std::atomic<Phase> sum_;
   std::atomic<bool> has_violation_ = false;
@@ -149,38 +154,52 @@ class CheckedRun::SectionRun final : public ckks::Observer {
 
 CheckedRun::CheckedRun(const ckks::Context& context, const v1::Plan& plan, const LinearCheck& check,
                        size_t chunk_count)
-    : context_(context), plan_(plan), chunk_tags_(chunk_count) {
-  for (size_t index = 0; index <= chunk_count; ++index) {
-    runs_.push_back(std::make_unique<SectionRun>(
-        *this, check, index < chunk_count ? kChunkSection : kBatchSection));
-  }
+    : context_(context),
+      plan_(plan),
+      check_(check),
+      batch_run_(std::make_unique<SectionRun>(*this, check, kBatchSection)) {
+  for (size_t index = 0; index < chunk_count; ++index) BeginSection(kChunkSection);
 }
 
 CheckedRun::~CheckedRun() = default;
 
-absl::Status CheckedRun::AddChunkInput(size_t chunk_index, const InputCheck& input,
+size_t CheckedRun::BeginSection(SectionIndex section) {
+  const bool is_known = section < check_.sections.size();
+  has_violation_ |= !is_known;
+  runs_.push_back(std::make_unique<SectionRun>(*this, check_, is_known ? section : kChunkSection));
+  chunk_tags_.emplace_back();
+  return runs_.size() - 1;
+}
+
+absl::Status CheckedRun::AddChunkInput(size_t chunk_index, uint32_t value_index,
                                        std::string_view bytes) {
   KL_ASSIGN_OR_RETURN(const ckks::CiphertextHeader header,
                       ckks::ParseCiphertextHeader(context_.GetParameters(), bytes));
   // Weights on the coefficients also cover the NTT of the run's own parser.
   KL_ASSIGN_OR_RETURN(ckks::Ciphertext value, ckks::ParseCiphertextInWireForm(context_, bytes));
-  const ckks::Tag tag = value.tag.Shift(-int64_t{GetTagOffset(plan_, input.value_index)});
+  const ckks::Tag tag = value.tag.Shift(-int64_t{GetTagOffset(plan_, value_index)});
   if (tag.IsPresent()) chunk_tags_[chunk_index] = tag;
-  AddInput(chunk_index, input, header.shape, std::move(value));
+  AddInput(chunk_index, value_index, header.shape, std::move(value));
   return absl::OkStatus();
 }
 
-void CheckedRun::AddBatchInput(const InputCheck& input, ckks::Ciphertext value) {
-  batch_tags_.push_back(value.tag.Shift(-int64_t{GetTagOffset(plan_, input.value_index)}));
-  AddInput(kBatchIndex, input, {}, std::move(value));
+void CheckedRun::AddValueInput(size_t chunk_index, uint32_t value_index, ckks::Ciphertext value) {
+  if (chunk_index == kBatchIndex) {
+    batch_tags_.push_back(value.tag.Shift(-int64_t{GetTagOffset(plan_, value_index)}));
+  }
+  AddInput(chunk_index, value_index, {}, std::move(value));
 }
 
-void CheckedRun::AddInput(size_t chunk_index, const InputCheck& input,
+void CheckedRun::AddInput(size_t chunk_index, uint32_t value_index,
                           const ckks::CiphertextShape& wire_shape, ckks::Ciphertext value) {
-  if (value.GetBasis() != input.basis || value.polynomials.size() != input.forms.size()) {
+  const std::vector<InputCheck>& inputs = GetRun(chunk_index).GetInputs();
+  const auto found = std::ranges::find(inputs, value_index, &InputCheck::value_index);
+  if (found == inputs.end() || value.GetBasis() != found->basis ||
+      value.polynomials.size() != found->forms.size()) {
     has_violation_ = true;
     return;
   }
+  const InputCheck& input = *found;
   auto weights = input.limbs.begin();
   for (size_t index = 0; index < input.forms.size(); ++index) {
     for (const size_t prime_index : input.basis.GetPrimes()) {
@@ -200,7 +219,9 @@ void CheckedRun::TraceInput(size_t chunk_index, uint32_t /*value_index*/,
     polynomial.SetTrace({&GetRun(chunk_index)});
 }
 
-void CheckedRun::TraceAddend(ckks::Ciphertext& value) { TraceInput(kBatchIndex, 0, {}, value); }
+void CheckedRun::TraceTransfer(size_t chunk_index, ckks::Ciphertext& value) {
+  TraceInput(chunk_index, 0, {}, value);
+}
 
 void CheckedRun::CheckHeader(size_t chunk_index, uint32_t value_index,
                              const ckks::Ciphertext& value) {
@@ -223,17 +244,24 @@ void CheckedRun::CheckHeader(size_t chunk_index, uint32_t value_index,
 }
 
 double CheckedRun::GetResidual() const {
-  Phase sum = 0;
-  bool is_valid = !has_violation_;
+  Phase shared_sum = batch_run_->GetSum();
+  std::vector<Phase> split_sums;
+  bool is_valid = !has_violation_ && batch_run_->IsValid();
   for (const std::unique_ptr<SectionRun>& run : runs_) {
-    sum += run->GetSum();
+    (run->IsSplit() ? split_sums.emplace_back() : shared_sum) += run->GetSum();
     is_valid = is_valid && run->IsValid();
   }
-  return is_valid ? static_cast<double>(std::min(sum, -sum)) * 0x1p-64 : 1;
+  if (split_sums.empty()) split_sums.push_back(0);
+  Phase distance = 0;
+  for (const Phase split_sum : split_sums) {
+    const Phase sum = shared_sum + split_sum;
+    distance = std::max(distance, std::min(sum, -sum));
+  }
+  return is_valid ? static_cast<double>(distance) * 0x1p-64 : 1;
 }
 
 CheckedRun::SectionRun& CheckedRun::GetRun(size_t chunk_index) {
-  return chunk_index == kBatchIndex ? *runs_.back() : *runs_[chunk_index];
+  return chunk_index == kBatchIndex ? *batch_run_ : *runs_[chunk_index];
 }
 
 }  // namespace keylease::plan

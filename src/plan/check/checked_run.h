@@ -27,20 +27,22 @@ class CheckedRun final : public RunTracer {
              size_t chunk_count);
   ~CheckedRun() override;
 
-  // Before the run, each input that the check lists is added once for each run of its section.
-  // Fails as ParseCiphertext does.
-  absl::Status AddChunkInput(size_t chunk_index, const InputCheck& input, std::string_view bytes);
-  void AddBatchInput(const InputCheck& input, ckks::Ciphertext value);
+  // Each input that the check lists is added once for each run of its section, before the run reads
+  // it. Fails as ParseCiphertext does.
+  absl::Status AddChunkInput(size_t chunk_index, uint32_t value_index, std::string_view bytes);
+  // For a value that has not been parsed. `chunk_index` may be kBatchIndex.
+  void AddValueInput(size_t chunk_index, uint32_t value_index, ckks::Ciphertext value);
 
+  size_t BeginSection(SectionIndex section) override;
   void TraceInput(size_t chunk_index, uint32_t value_index, const ckks::CiphertextShape& wire_shape,
                   ckks::Ciphertext& value) override;
-  void TraceAddend(ckks::Ciphertext& value) override;
+  void TraceTransfer(size_t chunk_index, ckks::Ciphertext& value) override;
   // While it is false, serializations are not part of the identity.
   void SetObservesOutputs(bool observes_outputs) { observes_outputs_ = observes_outputs; }
   // Checks the scale and tag of a value that has been serialized.
   void CheckHeader(size_t chunk_index, uint32_t value_index, const ckks::Ciphertext& value);
 
-  // The distance of the identity from an integer, or 1 after any other violation.
+  // The largest distance of an identity from an integer, or 1 after any other violation.
   double GetResidual() const;
   bool HasPassed() const { return GetResidual() <= kCheckTolerance; }
 
@@ -48,12 +50,14 @@ class CheckedRun final : public RunTracer {
   class SectionRun;
 
   SectionRun& GetRun(size_t chunk_index);
-  void AddInput(size_t chunk_index, const InputCheck& input,
-                const ckks::CiphertextShape& wire_shape, ckks::Ciphertext value);
+  void AddInput(size_t chunk_index, uint32_t value_index, const ckks::CiphertextShape& wire_shape,
+                ckks::Ciphertext value);
 
   const ckks::Context& context_;
   const v1::Plan& plan_;
-  // One for each chunk, and then the batch's.
+  const LinearCheck& check_;
+  std::unique_ptr<SectionRun> batch_run_;
+  // By chunk index.
   std::vector<std::unique_ptr<SectionRun>> runs_;
   // Less their values' offsets: the tag of each chunk, and those of the batch's inputs.
   std::vector<ckks::Tag> chunk_tags_;

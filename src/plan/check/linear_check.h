@@ -73,7 +73,16 @@ struct CheckSection {
 
 // The chunk section runs once for each chunk. The batch section runs once, and also takes the sums
 // of the chunks' values.
-enum SectionIndex : size_t { kChunkSection, kBatchSection, kSectionCount };
+//
+// A merged task has no chunk section. Each member takes that of its position instead, which is
+// kFirstPositionSection plus the position's index. The split section then runs once for each
+// member, on the same values of the batch section, so each of its runs closes an identity by
+// itself.
+using SectionIndex = size_t;
+inline constexpr SectionIndex kChunkSection = 0;
+inline constexpr SectionIndex kBatchSection = 1;
+inline constexpr SectionIndex kSplitSection = 2;
+inline constexpr SectionIndex kFirstPositionSection = 3;
 
 // Stands for the batch section where a chunk's index is expected.
 inline constexpr size_t kBatchIndex = std::numeric_limits<size_t>::max();
@@ -85,7 +94,7 @@ struct LinearCheck {
 
   // N random integers of ckks::kMaxUnreducedWeightBits, which all primes share.
   ckks::Block table;
-  std::array<CheckSection, kSectionCount> sections;
+  std::vector<CheckSection> sections;
 };
 
 // Marks the values of one run of a task, so that the evaluator reports what it computes from them.
@@ -94,11 +103,13 @@ class RunTracer {
  public:
   virtual ~RunTracer() = default;
 
+  // Starts a run of a section of a merged task. Returns its `chunk_index`.
+  virtual size_t BeginSection(SectionIndex section) = 0;
   // `value` has been parsed from bytes of `wire_shape`. `chunk_index` may be kBatchIndex.
   virtual void TraceInput(size_t chunk_index, uint32_t value_index,
                           const ckks::CiphertextShape& wire_shape, ckks::Ciphertext& value) = 0;
-  // `value` leaves its chunk, to be added to a sum over the batch.
-  virtual void TraceAddend(ckks::Ciphertext& value) = 0;
+  // `value` leaves the run that has computed it: for a sum over the batch, or for a split.
+  virtual void TraceTransfer(size_t chunk_index, ckks::Ciphertext& value) = 0;
 };
 
 }  // namespace keylease::plan

@@ -10,6 +10,7 @@ using ckks::Trace;
 
 // Of another chunk than the first, whose weights are those of the first.
 constexpr Tape::Node kRepeatedNode = Tape::kNoNode - 1;
+constexpr size_t kRepeatedChunkIndex = kBatchIndex - 1;
 // These exceed the memory of an entry of Tape::keys, and of Tape::plaintexts.
 constexpr size_t kKeyEntryBytes = 2048;
 constexpr size_t kPlaintextEntryBytes = 96;
@@ -35,6 +36,8 @@ bool HasTranspose(const v1::Instruction& instruction) {
 class Recorder::SectionObserver final : public ckks::Observer {
  public:
   SectionObserver(Recorder& recorder, SectionIndex index) : recorder_(recorder), index_(index) {}
+
+  SectionIndex GetIndex() const { return index_; }
 
   uint32_t ObserveSum(PrimeSet primes, std::span<const ckks::SumTerm> terms) override {
     if (recorder_.has_failed_) return 0;
@@ -128,16 +131,32 @@ class Recorder::SectionObserver final : public ckks::Observer {
 Recorder::Recorder(const ckks::Context& context, uint64_t max_check_bytes)
     : limb_bytes_(context.GetRingDegree() * sizeof(uint64_t)),
       max_check_bytes_(max_check_bytes),
-      observers_{std::make_unique<SectionObserver>(*this, kChunkSection),
-                 std::make_unique<SectionObserver>(*this, kBatchSection)},
-      check_bytes_(limb_bytes_) {}
+      batch_observer_(std::make_unique<SectionObserver>(*this, kBatchSection)),
+      check_bytes_(limb_bytes_) {
+  observers_.push_back(std::make_unique<SectionObserver>(*this, kChunkSection));
+  tape_.sections.resize(kBatchSection + 1);
+}
 
 Recorder::~Recorder() = default;
 
+size_t Recorder::BeginSection(SectionIndex section) {
+  const auto is_section = [&](const auto& observer) { return observer->GetIndex() == section; };
+  if (has_failed_ || std::ranges::any_of(observers_, is_section)) return kRepeatedChunkIndex;
+  tape_.sections.resize(std::max(tape_.sections.size(), section + 1));
+  observers_.push_back(std::make_unique<SectionObserver>(*this, section));
+  return observers_.size() - 1;
+}
+
+Recorder::SectionObserver* Recorder::FindObserver(size_t chunk_index) const {
+  if (chunk_index == kBatchIndex) return batch_observer_.get();
+  return chunk_index < observers_.size() ? observers_[chunk_index].get() : nullptr;
+}
+
 void Recorder::TraceInput(size_t chunk_index, uint32_t value_index,
                           const ckks::CiphertextShape& wire_shape, ckks::Ciphertext& value) {
-  if (has_failed_ || (chunk_index != 0 && chunk_index != kBatchIndex)) return;
-  const SectionIndex section = chunk_index == 0 ? kChunkSection : kBatchSection;
+  SectionObserver* const observer = FindObserver(chunk_index);
+  if (has_failed_ || observer == nullptr) return;
+  const SectionIndex section = observer->GetIndex();
   std::vector<InputCheck>& inputs = tape_.sections[section].inputs;
   const Tape::Input details{inputs.size()};
   InputCheck& input = inputs.emplace_back(InputCheck{value_index, value.GetBasis()});
@@ -149,15 +168,15 @@ void Recorder::TraceInput(size_t chunk_index, uint32_t value_index,
   Tape::Node node = AddOperation({section, {}, 0, count, details}, primes,
                                  count * primes.GetCount(), sizeof(InputCheck));
   for (ckks::Polynomial& polynomial : value.polynomials) {
-    polynomial.SetTrace({observers_[section].get(), node++});
+    polynomial.SetTrace({observer, node++});
   }
 }
 
-void Recorder::TraceAddend(ckks::Ciphertext& value) {
+void Recorder::TraceTransfer(size_t chunk_index, ckks::Ciphertext& value) {
   for (ckks::Polynomial& polynomial : value.polynomials) {
     const Trace& trace = polynomial.GetTrace();
     polynomial.SetTrace(
-        {observers_[kBatchSection].get(), trace.observer != nullptr ? trace.node : kRepeatedNode});
+        {FindObserver(chunk_index), trace.observer != nullptr ? trace.node : kRepeatedNode});
   }
 }
 

@@ -14,7 +14,7 @@ namespace keylease::plan {
 // of ExecutionResources, and in steps that depend only on the plan.
 bool HasTranspose(const v1::Instruction& instruction);
 
-// Follows the first chunk and the batch. Every other chunk takes the same steps. Not thread-safe.
+// Follows the first run of each section. Every other run takes the same steps. Not thread-safe.
 class Recorder final : public RunTracer {
  public:
   // The tape itself takes at most this fraction of `max_check_bytes`.
@@ -24,9 +24,10 @@ class Recorder final : public RunTracer {
   Recorder(const ckks::Context& context, uint64_t max_check_bytes);
   ~Recorder() override;
 
+  size_t BeginSection(SectionIndex section) override;
   void TraceInput(size_t chunk_index, uint32_t value_index, const ckks::CiphertextShape& wire_shape,
                   ckks::Ciphertext& value) override;
-  void TraceAddend(ckks::Ciphertext& value) override;
+  void TraceTransfer(size_t chunk_index, ckks::Ciphertext& value) override;
   // Declares `plaintext` a constant of the plan, before its use.
   void AddConstant(std::shared_ptr<const ckks::Plaintext> plaintext);
 
@@ -37,6 +38,8 @@ class Recorder final : public RunTracer {
  private:
   class SectionObserver;
 
+  // Null for a run that it does not follow.
+  SectionObserver* FindObserver(size_t chunk_index) const;
   Tape::Node GetNode(const ckks::Trace& trace);
   const ckks::Plaintext* GetConstant(const ckks::Plaintext* plaintext);
   const ckks::BoundKey* CopyKey(const ckks::BoundKey* key);
@@ -47,7 +50,9 @@ class Recorder final : public RunTracer {
 
   const uint64_t limb_bytes_;
   const uint64_t max_check_bytes_;
-  std::array<std::unique_ptr<SectionObserver>, kSectionCount> observers_;
+  std::unique_ptr<SectionObserver> batch_observer_;
+  // By chunk index, for the first runs only.
+  std::vector<std::unique_ptr<SectionObserver>> observers_;
   Tape tape_;
   uint64_t check_bytes_;
   uint64_t tape_bytes_ = 0;

@@ -1,7 +1,6 @@
 // The steps of one run of a task, in the terms of ckks::Observer.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <limits>
 #include <map>
@@ -72,7 +71,7 @@ struct Tape {
   std::vector<Operation> operations;
   std::vector<ckks::PrimeSet> node_primes;
   // With every list at its final size, but without weights.
-  std::array<CheckSection, kSectionCount> sections;
+  std::vector<CheckSection> sections;
 
   // What the operations point to. A key's entry is its header and limb count.
   std::map<std::pair<const void*, uint32_t>, ckks::BoundKey> keys;

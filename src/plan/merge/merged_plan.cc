@@ -13,8 +13,8 @@ namespace {
 
 // The source, its product with the mask, both masks and paddings, and the serializer's copy.
 constexpr uint64_t kSplitCopyCount = 6;
-// Two parses each of the current member's part, and of the part that fills vacant positions.
-constexpr uint64_t kParsedPartCount = 4;
+// A checked run parses a member's part twice.
+constexpr uint64_t kParsedPartCount = 2;
 
 bool AddsConstant(const v1::Instruction& instruction) {
   return instruction.combine().scalar() != 0 || instruction.combine().has_constant();
@@ -54,6 +54,7 @@ bool IsValidMergedPlan(const v1::Plan& plan, const v1::Plan& merged_plan) {
   const auto& positions = merged_plan.merging().positions();
   return capacity >= 2 && !merged_plan.is_per_batch() && !merged_plan.has_coefficient_layout() &&
          merged_plan.merged_plans().empty() &&
+         std::ranges::is_sorted(merged_plan.stages(), {}, &v1::Stage::is_per_batch) &&
          merged_plan.parameters().ring_degree() == plan.parameters().ring_degree() &&
          std::ranges::equal(plan.outputs(), merged_plan.outputs(), HaveEqualColumns) &&
          std::ranges::all_of(ListBlocks(merged_plan.outputs()), has_split) && !positions.empty() &&

@@ -86,9 +86,7 @@ Task<absl::StatusOr<Program>> Catalog::LeaseProgram(const v1::GenerationIdentity
                                                  [&] { return LoadPlan(environment_, plan); }));
   if (TenantDigests& digests = digests_by_tenant_[identity.tenant()];
       digests.loaded_plans.insert(plan.digest()).second) {
-    for (int stage = 0; stage < loaded.value->GetMessage().stages_size(); ++stage) {
-      digests.constant_sets.insert(loaded.value->GetConstantSetDigest(stage));
-    }
+    loaded.value->CollectConstantSetDigests(digests.constant_sets);
   }
   const ckks::Parameters& parameters = loaded.value->GetParameters();
   KL_CO_RETURN_IF_ERROR(keyset.value->CheckParameters(parameters));

@@ -16,6 +16,8 @@ namespace keylease::worker {
 
 // Destroy it on the loop, because it holds leases.
 struct Program {
+  bool IsPlanIntact() const { return plan->IsIntact() && (!input_plan || input_plan->IsIntact()); }
+
   std::shared_ptr<const plan::Keyset> keyset;
   std::shared_ptr<const LoadedPlan> plan;
   // Of the plan's ring.
@@ -23,6 +25,8 @@ struct Program {
   // By how much the three exceed their budgets. A task charges that to the workspace.
   uint64_t excess_bytes = 0;
   std::array<Lease, 3> leases;
+  // Set if `plan` is a merged plan: the plan of the jobs, which describes their inputs.
+  std::shared_ptr<const LoadedPlan> input_plan;
 };
 
 // Reads each object once, verified by its digest, and keeps the most recently used ones. Every task

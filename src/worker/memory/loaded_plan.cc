@@ -51,29 +51,55 @@ size_t ComputeChecksum(const v1::Plan& plan, const v1::PlanConstant& constant) {
                       absl::MakeConstSpan(weights.data(), weights.size()));
 }
 
-absl::StatusOr<size_t> ComputePlanChecksum(std::string_view bytes) {
-  KL_ASSIGN_OR_RETURN(const v1::Plan message, plan::ParsePlan(bytes));
-  return ComputeChecksum(message);
+// Of each merged plan, and then of the rest.
+absl::StatusOr<std::vector<size_t>> ComputePlanChecksums(std::string_view bytes) {
+  KL_ASSIGN_OR_RETURN(v1::Plan message, plan::ParsePlan(bytes));
+  std::vector<size_t> checksums;
+  for (const v1::Plan& merged : message.merged_plans())
+    checksums.push_back(ComputeChecksum(merged));
+  message.clear_merged_plans();
+  checksums.push_back(ComputeChecksum(message));
+  return checksums;
+}
+
+std::vector<std::unique_ptr<const LoadedPlan>> TakeMergedPlans(v1::Plan& message,
+                                                               const std::string& digest,
+                                                               const ckks::Parameters& parameters) {
+  std::vector<std::unique_ptr<const LoadedPlan>> plans;
+  for (v1::Plan& merged : *message.mutable_merged_plans()) {
+    plans.push_back(std::make_unique<const LoadedPlan>(
+        std::move(merged), ComputeDigest(fmt::format("{} merged {}", digest, plans.size())),
+        parameters));
+  }
+  message.clear_merged_plans();
+  return plans;
 }
 
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<const LoadedPlan>> LoadedPlan::Parse(std::string_view bytes) {
   // A bit that flips before the checksums are taken shows only against a second parse.
-  KL_ASSIGN_OR_RETURN(const size_t expected_checksum, ComputePlanChecksum(bytes));
+  KL_ASSIGN_OR_RETURN(const std::vector<size_t> checksums, ComputePlanChecksums(bytes));
   KL_ASSIGN_OR_RETURN(v1::Plan message, plan::ParsePlan(bytes));
   KL_ASSIGN_OR_RETURN(auto parameters, ckks::Parameters::FromProto(message.parameters()));
   auto loaded = std::make_shared<const LoadedPlan>(std::move(message), ComputeDigest(bytes),
                                                    std::move(parameters));
-  if (loaded->checksum_ == expected_checksum && loaded->IsIntact()) return loaded;
-  return MakeCorruptionError("plan");
+  if (checksums.size() != loaded->merged_plans_.size() + 1) return MakeCorruptionError("plan");
+  for (size_t index = 0; index < checksums.size(); ++index) {
+    const LoadedPlan& plan = index + 1 < checksums.size() ? *loaded->merged_plans_[index] : *loaded;
+    if (plan.checksum_ != checksums[index] || !plan.IsIntact()) return MakeCorruptionError("plan");
+  }
+  return loaded;
 }
 
 LoadedPlan::LoadedPlan(v1::Plan message, std::string digest, ckks::Parameters parameters)
-    : message_(std::move(message)),
+    : merge_rules_(message),
+      merged_plans_(TakeMergedPlans(message, digest, parameters)),
+      message_(std::move(message)),
       checksum_(ComputeChecksum(message_)),
       digest_(std::move(digest)),
-      parameters_(std::move(parameters)) {
+      parameters_(std::move(parameters)),
+      has_mask_(message_.has_merging()) {
   for (const v1::PlanConstant& constant : message_.constants()) {
     constant_checksums_[constant.digest()] = ComputeChecksum(message_, constant);
   }
@@ -99,8 +125,16 @@ LoadedPlan::LoadedPlan(v1::Plan message, std::string digest, ckks::Parameters pa
 uint64_t LoadedPlan::GetMemoryBytes() const {
   // A digest on the heap, and the container's node for it.
   constexpr uint64_t kDigestEntryBytes = 128;
-  return message_.SpaceUsedLong() +
-         kDigestEntryBytes * (constant_checksums_.size() + constant_set_digests_.size());
+  uint64_t byte_count =
+      message_.SpaceUsedLong() +
+      kDigestEntryBytes * (constant_checksums_.size() + constant_set_digests_.size());
+  for (const auto& merged_plan : merged_plans_) byte_count += merged_plan->GetMemoryBytes();
+  return byte_count;
+}
+
+void LoadedPlan::CollectConstantSetDigests(std::set<std::string>& digests) const {
+  digests.insert(constant_set_digests_.begin(), constant_set_digests_.end());
+  for (const auto& merged_plan : merged_plans_) merged_plan->CollectConstantSetDigests(digests);
 }
 
 bool LoadedPlan::IsIntact() const { return ComputeChecksum(message_) == checksum_; }

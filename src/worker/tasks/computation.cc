@@ -1,7 +1,11 @@
 #include "worker/tasks/computation.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
+
+#include "worker/tasks/task_execution.h"
 
 namespace keylease::worker {
 namespace {
@@ -49,12 +53,12 @@ bool AreTablesIntact(const Computation& computation) {
 
 // Takes the outputs of a run whose steps have all succeeded.
 absl::Status FinishRun(Computation& computation) {
-  const std::unique_ptr<TaskExecution> execution = std::move(computation.execution);
+  const std::unique_ptr<Execution> execution = std::move(computation.execution);
   const bool has_failed_check = execution->HasFailedCheck();
   const LoadedPlan& plan = *computation.program.plan;
   if (computation.is_second_run || !computation.runs_twice) {
     const bool verifies_all = computation.is_second_run || has_failed_check;
-    if (!plan.IsIntact()) return MakeCorruptionError("plan");
+    if (!computation.program.IsPlanIntact()) return MakeCorruptionError("plan");
     if (verifies_all && !AreConstantsIntact(computation)) return MakeCorruptionError("constant");
     // Both encodings of a mask read the same tables.
     if ((verifies_all || plan.HasMask()) && !AreTablesIntact(computation)) {
@@ -79,6 +83,7 @@ bool Computation::CanShareStep(const Computation& other) const {
          caches_constants == !other.schedule.cached_constant_stages.empty() &&
          (caches_constants || is_second_run == other.is_second_run) && !recorder && !builder &&
          !other.recorder && !other.builder && CanContinue() && other.CanContinue() &&
+         schedule.steps[next_step_index].kind == Step::Kind::kStages &&
          schedule.steps[next_step_index].stages ==
              other.schedule.steps[other.next_step_index].stages;
 }
@@ -112,20 +117,27 @@ void Computation::AdvanceBuild() {
 
 absl::StatusOr<std::vector<plan::ChunkInputs>> Computation::PrepareStep(
     const ckks::ParallelFor& parallel_for) {
-  if (!execution) {
-    if (!is_second_run) table_repair_count = program.context->GetRepairCount();
-    execution = std::make_unique<TaskExecution>(
-        *request, program, schedule,
-        RunOptions{.constants = &scratch_lease->constants,
-                   .is_cancelled = &is_cancelled,
-                   .parallel_for = schedule.thread_count > 1 ? parallel_for : nullptr,
-                   .encoding_path =
-                       is_second_run ? ckks::EncodingPath::kNegated : ckks::EncodingPath::kDirect,
-                   .recorder = recorder.get(),
-                   .check = IsRunChecked() ? check.get() : nullptr});
-    KL_RETURN_IF_ERROR(
-        execution->SetInputs(std::exchange(inputs, {}), std::exchange(second_intermediates, {})));
+  if (execution) return execution->PrepareStep();
+  if (!is_second_run) table_repair_count = program.context->GetRepairCount();
+  RunOptions options{
+      .constants = &scratch_lease->constants,
+      .is_cancelled = &is_cancelled,
+      .parallel_for = schedule.thread_count > 1 ? parallel_for : nullptr,
+      .encoding_path = is_second_run ? ckks::EncodingPath::kNegated : ckks::EncodingPath::kDirect,
+      .recorder = recorder.get(),
+      .check = IsRunChecked() ? check.get() : nullptr};
+  if (!members.empty()) {
+    const size_t table_index = is_second_run ? 1 : 0;
+    execution = std::make_unique<MergedExecution>(
+        *request, program, schedule, std::move(options),
+        MergedInputs{members, member_tables[table_index], member_tables[1 - table_index]});
+    return execution->PrepareStep();
   }
+  auto task_execution =
+      std::make_unique<TaskExecution>(*request, program, schedule, std::move(options));
+  KL_RETURN_IF_ERROR(task_execution->SetInputs(std::exchange(inputs, {}),
+                                               std::exchange(second_intermediates, {})));
+  execution = std::move(task_execution);
   return execution->PrepareStep();
 }
 
@@ -152,12 +164,39 @@ void Computation::DiagnoseFailure() {
     return;
   }
   if (HasErrorCode(status, ErrorCode::kDataLoss)) return;
-  if (!program.plan->IsIntact()) {
+  if (!program.IsPlanIntact()) {
     status = MakeCorruptionError("plan");
   } else if (is_second_run && !is_cancelled && !has_corrupt_key) {
     // The first run did not have this error.
     status = MakeCorruptionError("computation");
   }
+}
+
+absl::Status PrepareMergedComputation(Computation& computation, const plan::MergeLayout& layout,
+                                      const WorkerOptions& options, std::string_view random_seed) {
+  Program& program = computation.program;
+  const LoadedPlan* const merged_plan = program.plan->FindMergedPlan(layout.merged_plan_index);
+  if (merged_plan == nullptr || layout.position_indexes.size() != computation.members.size()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("merged plan {} with {} positions does not suit {} members",
+                                 layout.merged_plan_index, layout.position_indexes.size(),
+                                 computation.members.size()));
+  }
+  for (plan::MemberTable& table : computation.member_tables) {
+    table = {layout.merged_plan_index};
+    for (size_t index = 0; index < computation.members.size(); ++index) {
+      const v1::Task& member = *computation.members[index].request;
+      table.members.push_back({member.header(), member.input().digest(),
+                               layout.position_indexes[index],
+                               fmt::format("{} {}", random_seed, index)});
+    }
+  }
+  program.input_plan = program.plan;
+  program.plan = {program.input_plan, merged_plan};
+  KL_ASSIGN_OR_RETURN(
+      computation.schedule,
+      ScheduleMergedTask(*computation.request, program, computation.members.size(), options));
+  return absl::OkStatus();
 }
 
 }  // namespace keylease::worker

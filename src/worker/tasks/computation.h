@@ -1,6 +1,7 @@
 // The runs of one task, and their protection against hardware faults.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <deque>
 #include <memory>
@@ -8,7 +9,8 @@
 
 #include "plan/check/check_builder.h"
 #include "worker/memory/check_cache.h"
-#include "worker/tasks/task_execution.h"
+#include "worker/tasks/merged_execution.h"
+#include "worker/tasks/task_inputs.h"
 
 namespace keylease::worker {
 
@@ -46,7 +48,11 @@ struct Computation {
   // Decides whether an error is the job's, and repairs what has caused any other.
   void DiagnoseFailure();
 
+  // In a merged task, that of the first member.
   std::shared_ptr<const v1::Task> request;
+  // Empty unless the task is merged. They replace `inputs`, and stay for both runs.
+  std::vector<MergedMember> members;
+  std::array<plan::MemberTable, 2> member_tables;
   Program program;
   TaskSchedule schedule;
 
@@ -75,7 +81,7 @@ struct Computation {
   Intermediates second_intermediates;
   // The input part, from the first run's fetch to the second's. See TaskSchedule::retains_input.
   Buffer retained_input;
-  std::unique_ptr<TaskExecution> execution;
+  std::unique_ptr<Execution> execution;
   // Of the context, before the first run's first step.
   uint64_t table_repair_count = 0;
   size_t next_step_index = 0;
@@ -87,5 +93,11 @@ struct Computation {
   Duration compute_time{};
   std::atomic<bool> is_cancelled = false;
 };
+
+// Replaces ScheduleTask for a computation that has its `request`, `members` and `program`. The
+// members' inputs may come later. `random_seed` must be secret, and new for each call. Returns
+// EXCEEDS_BUDGET unless the merged task fits the budgets whole.
+absl::Status PrepareMergedComputation(Computation& computation, const plan::MergeLayout& layout,
+                                      const WorkerOptions& options, std::string_view random_seed);
 
 }  // namespace keylease::worker

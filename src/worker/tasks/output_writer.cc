@@ -1,7 +1,6 @@
 #include "worker/tasks/output_writer.h"
 
 #include "base/digest.h"
-#include "base/format_version.h"
 #include "plan/ports.h"
 
 namespace keylease::worker {
@@ -17,6 +16,8 @@ v1::KeySlice FindSwitchSlice(const v1::Plan& plan, const std::string& target) {
   return {};
 }
 
+}  // namespace
+
 SerializedValue SerializeWithDigest(const google::protobuf::MessageLite& message) {
   Buffer bytes = Buffer::Allocate(message.ByteSizeLong());
   message.SerializeWithCachedSizesToArray(
@@ -24,16 +25,26 @@ SerializedValue SerializeWithDigest(const google::protobuf::MessageLite& message
   return {bytes, ComputeDigest(bytes.GetView())};
 }
 
-}  // namespace
+absl::Status SetTargetKeyIds(const Program& program, v1::JobPart& result) {
+  const v1::Plan& plan = program.plan->GetMessage();
+  for (int index = 0; index < plan.outputs_size(); ++index) {
+    const std::string& target = plan.outputs(index).switch_target();
+    if (target.empty()) continue;
+    KL_ASSIGN_OR_RETURN(const plan::KeyRequirement key,
+                        program.keyset->FindKey(FindSwitchSlice(plan, target)));
+    result.mutable_values(index)->set_target_secret_key_id(key.key->entry.target_secret_key_id());
+  }
+  return absl::OkStatus();
+}
 
 std::vector<std::string> TaskOutputs::ListDigests() const {
   std::vector<std::string> digests = {result.digest};
   for (const auto& [index, value] : kept_values) digests.push_back(value.digest);
+  for (const auto& value : member_results) digests.push_back(value.ok() ? value->digest : "");
   return digests;
 }
 
 absl::Status OutputWriter::CreateMessages() {
-  const v1::Plan& plan = program_.plan->GetMessage();
   kept_values_.reserve(task_.kept_values_size());
   for (const uint32_t index : task_.kept_values()) {
     v1::KeptValue& kept = kept_values_.emplace_back();
@@ -41,30 +52,12 @@ absl::Status OutputWriter::CreateMessages() {
     kept.mutable_source()->set_value_index(index);
     kept.set_job_id(task_.header().job_id());
     kept.set_part_index(task_.part_index());
-    InitializeValue(*kept.mutable_value());
+    *kept.mutable_value() = plan::CreateEncryptedValue(task_.header());
     exports_.emplace(index, kept.mutable_value());
   }
   if (task_.result_name().empty()) return absl::OkStatus();
-  result_.set_format_version(kJobPartVersion);
-  result_.set_part_index(plan.is_per_batch() ? 0 : task_.part_index());
-  result_.set_job_id(task_.header().job_id());
-  for (const v1::PlanOutput& output : plan.outputs()) {
-    v1::EncryptedValue& value = *result_.add_values();
-    value.set_name(output.name());
-    InitializeValue(value);
-
-    if (output.switch_target().empty()) continue;
-    KL_ASSIGN_OR_RETURN(const plan::KeyRequirement key,
-                        program_.keyset->FindKey(FindSwitchSlice(plan, output.switch_target())));
-    value.set_target_secret_key_id(key.key->entry.target_secret_key_id());
-  }
-  return absl::OkStatus();
-}
-
-void OutputWriter::InitializeValue(v1::EncryptedValue& value) const {
-  *value.mutable_identity() = task_.header().identity();
-  value.set_plan_digest(task_.header().plan_digest());
-  value.set_record_count(task_.header().record_count());
+  result_ = plan::CreateResultPart(program_.plan->GetMessage(), task_.header(), task_.part_index());
+  return SetTargetKeyIds(program_, result_);
 }
 
 void OutputWriter::AddKeptValues(const plan::ValueMap& values) {

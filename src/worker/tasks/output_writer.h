@@ -17,7 +17,13 @@ struct TaskOutputs {
   // The serialized v1::JobPart. Empty unless the task has the plan's last stage.
   SerializedValue result;
   KeptValues kept_values;
+  // Replaces both in a merged task. A member with an error has had no effect on the others.
+  std::vector<absl::StatusOr<SerializedValue>> member_results;
 };
+
+SerializedValue SerializeWithDigest(const google::protobuf::MessageLite& message);
+// For a part from plan::CreateResultPart.
+absl::Status SetTargetKeyIds(const Program& program, v1::JobPart& result);
 
 // Not thread-safe. The references must outlive it.
 class OutputWriter {
@@ -36,8 +42,6 @@ class OutputWriter {
   TaskOutputs TakeOutputs();
 
  private:
-  void InitializeValue(v1::EncryptedValue& value) const;
-
   const v1::Task& task_;
   const Program& program_;
   const ckks::Evaluator& evaluator_;

@@ -1,7 +1,5 @@
 #include "worker/tasks/task_execution.h"
 
-#include <fmt/format.h>
-
 #include "base/digest.h"
 #include "plan/plan.h"
 
@@ -14,12 +12,7 @@ constexpr plan::RecordCounts kBatchCounts = {1, 1};
 
 TaskExecution::TaskExecution(const v1::Task& task, const Program& program,
                              const TaskSchedule& schedule, RunOptions options)
-    : task_(task),
-      program_(program),
-      plan_(program.plan->GetMessage()),
-      schedule_(schedule),
-      options_(std::move(options)),
-      evaluator_(program.context, options_.parallel_for),
+    : Execution(task, program, schedule, std::move(options)),
       tracer_(options_.recorder),
       chunk_values_(schedule.chunk_count) {}
 
@@ -55,12 +48,13 @@ absl::Status TaskExecution::StartVerification(TaskInputs inputs) {
   for (const plan::InputCheck& input : options_.check->sections[plan::kChunkSection].inputs) {
     for (uint32_t index = 0; index < schedule_.chunk_count; ++index) {
       const std::string* const bytes = parsed.FindCiphertext(input.value_index, index);
-      if (bytes != nullptr) KL_RETURN_IF_ERROR(run.AddChunkInput(index, input, *bytes));
+      if (bytes != nullptr) KL_RETURN_IF_ERROR(run.AddChunkInput(index, input.value_index, *bytes));
     }
   }
   for (const plan::InputCheck& input : options_.check->sections[plan::kBatchSection].inputs) {
     auto entry = parsed.GetBatchValues().extract(input.value_index);
-    if (!entry.empty()) run.AddBatchInput(input, std::move(entry.mapped()));
+    if (!entry.empty())
+      run.AddValueInput(plan::kBatchIndex, input.value_index, std::move(entry.mapped()));
   }
   return verification_->writer.CreateMessages();
 }
@@ -101,14 +95,6 @@ absl::StatusOr<std::vector<plan::ChunkInputs>> TaskExecution::PrepareStep() {
   return chunks;
 }
 
-absl::StatusOr<std::vector<plan::ValueMap>> TaskExecution::ExecuteStep(
-    const ResidentKeys& keys, std::span<const plan::ChunkInputs> chunks) {
-  step_keys_ = &keys;
-  is_step_shared_ = chunks.size() > GetStepChunkCount();
-  return plan::ExecuteStagesOnChunks(evaluator_, plan_, schedule_.steps[step_index_].stages, chunks,
-                                     *this);
-}
-
 absl::Status TaskExecution::FinishStep(std::span<plan::ValueMap> results) {
   const Step& step = schedule_.steps[step_index_];
   for (size_t offset = 0; offset < results.size(); ++offset) {
@@ -116,7 +102,7 @@ absl::Status TaskExecution::FinishStep(std::span<plan::ValueMap> results) {
     if (!step.is_per_batch) {
       for (auto& [index, value] : yielded) {
         if (tracer_ != nullptr && plan_.values(index).is_summed_over_batch())
-          tracer_->TraceAddend(value);
+          tracer_->TraceTransfer(plan::kBatchIndex, value);
       }
       KL_RETURN_IF_ERROR(plan::AccumulateBatchValues(evaluator_, plan_, yielded, part_sums_));
     }
@@ -196,42 +182,6 @@ std::optional<TaskOutputs> TaskExecution::TakeOutputs() {
   TaskOutputs outputs = writer_.TakeOutputs();
   if (outputs.ListDigests() != expected_digests) return std::nullopt;
   return outputs;
-}
-
-absl::StatusOr<ckks::BoundKey> TaskExecution::GetKey(const v1::KeySlice& slice) {
-  const std::vector<KeyRequirement>& leased = schedule_.steps[step_index_].keys;
-  for (size_t index = 0; index < leased.size(); ++index) {
-    if (ckks::IsSameKey(leased[index].key->entry.slice(), slice) &&
-        slice.limb_count() <= leased[index].limb_count) {
-      const ckks::ResidentKey& key = *(*step_keys_)[index];
-      const v1::GenerationIdentity& identity = task_.header().identity();
-      const std::string& digest = leased[index].GetDigest();
-      return schedule_.is_lease_expanded ? key.BindExpanded(identity, digest, slice)
-                                         : key.Bind(identity, digest, slice);
-    }
-  }
-  return MakeError(ErrorCode::kMissingKey,
-                   fmt::format("the plan reads the {}, which is not among its stage's keys",
-                               ckks::DescribeKeySlice(slice)));
-}
-
-absl::StatusOr<SharedPlaintext> TaskExecution::GetConstant(const v1::PlanConstant& constant) {
-  for (const uint32_t stage : schedule_.steps[step_index_].stages) {
-    const auto cached = options_.constants->find(stage);
-    if (cached == options_.constants->end()) continue;
-    KL_ASSIGN_OR_RETURN(SharedPlaintext plaintext,
-                        cached->second.set->GetOrEncode(program_, constant));
-    if (!plaintext) continue;
-    if (options_.recorder != nullptr) options_.recorder->AddConstant(plaintext);
-    return plaintext;
-  }
-  return program_.plan->EncodeConstant(*program_.context, constant, options_.encoding_path);
-}
-
-absl::Status TaskExecution::CheckCancellation() {
-  return *options_.is_cancelled && !is_step_shared_
-             ? MakeError(ErrorCode::kCancelled, "the task was cancelled")
-             : absl::OkStatus();
 }
 
 }  // namespace keylease::worker

@@ -71,17 +71,42 @@ class ScheduleBuilder {
     }
     memory_ = plan::GetTaskMemory(plan_, task_.stages(), schedule_.chunk_count);
     memory_.input_part_bytes = task_.input().size();
+    return TryStrategies() ? std::move(schedule_) : BuildOversized();
+  }
+
+  absl::StatusOr<TaskSchedule> BuildMerged(size_t member_count) {
+    KL_RETURN_IF_ERROR(SelectKeys(options_.key_budget_bytes));
+    schedule_.primes = FindPrimes();
+    memory_ =
+        plan::GetMergedTaskMemory(program_.input_plan->GetMessage(), plan_).GetTotal(member_count);
+    if (schedule_.is_streamed || !TryStrategies()) {
+      return MakeError(ErrorCode::kExceedsBudget,
+                       fmt::format("a merged task of {} jobs exceeds the worker's budgets for keys "
+                                   "or workspace",
+                                   member_count));
+    }
+    std::vector<Step>& steps = schedule_.steps;
+    if (steps.front().is_per_batch) steps.emplace(steps.begin());
+    steps.front().kind = Step::Kind::kMerge;
+    steps.push_back({.kind = Step::Kind::kSplit});
+    return std::move(schedule_);
+  }
+
+ private:
+  // Finishes the schedule with the fastest strategy that fits the workspace, if any does.
+  bool TryStrategies() {
     schedule_.output_bytes = memory_.output_bytes;
     const uint64_t budget = options_.task_workspace_bytes;
     for (const Strategy strategy : {Strategy::kCacheConstants, Strategy::kEncodePerOperation,
                                     Strategy::kSplitHoistedOperations, Strategy::kUseOneThread}) {
       const uint64_t needed_bytes = ApplyStrategy(strategy);
-      if (needed_bytes <= budget) return FinishSchedule(budget - needed_bytes);
+      if (needed_bytes > budget) continue;
+      FinishSchedule(budget - needed_bytes);
+      return true;
     }
-    return BuildOversized();
+    return false;
   }
 
- private:
   // For a task that exceeds the workspace under every strategy. Requires that the leanest one was
   // applied last.
   absl::StatusOr<TaskSchedule> BuildOversized() {
@@ -116,12 +141,13 @@ class ScheduleBuilder {
     schedule_.has_oversized_outputs = schedule_.output_bytes > budget;
     schedule_.output_bytes = std::min(schedule_.output_bytes, budget);
     schedule_.scratch_bytes = budget - schedule_.output_bytes;
-    return FinishSchedule(0);
+    FinishSchedule(0);
+    return std::move(schedule_);
   }
 
   // Uses `spare_bytes` for an oversized program, to retain the input, and to run more chunks
   // together.
-  TaskSchedule FinishSchedule(uint64_t spare_bytes) {
+  void FinishSchedule(uint64_t spare_bytes) {
     const uint64_t program_bytes = std::min(program_.excess_bytes, spare_bytes);
     schedule_.scratch_bytes += program_bytes;
     spare_bytes -= program_bytes;
@@ -138,7 +164,6 @@ class ScheduleBuilder {
         !schedule_.is_streamed && !schedule_.cached_constant_stages.empty()) {
       DescribeCheck();
     }
-    return std::move(schedule_);
   }
 
   void DescribeCheck() {
@@ -159,7 +184,11 @@ class ScheduleBuilder {
     uint64_t value_bytes = 0;
     for (const v1::PlanValue& value : plan_.values())
       value_bytes = std::max(value_bytes, value.memory_bytes());
-    schedule_.check_scratch_bytes = memory_.value_bytes + memory_.output_bytes + 2 * value_bytes;
+    schedule_.check_scratch_bytes = 2 * value_bytes;
+    // GetMergedTaskMemory includes the other copies, which exist for one member at a time.
+    if (!plan_.has_merging()) {
+      schedule_.check_scratch_bytes += memory_.value_bytes + memory_.output_bytes;
+    }
   }
 
   // Most of the spare memory is left to other tasks and to constants.
@@ -314,6 +343,7 @@ class ScheduleBuilder {
 
   bool CanJoinStep(const Step& step, int position, Strategy strategy) const {
     const v1::Stage& stage = plan_.stages(task_.stages(position));
+    if (plan_.has_merging() && !stage.is_per_batch()) return true;
     if (strategy >= Strategy::kSplitHoistedOperations ||
         step.is_per_batch != stage.is_per_batch() ||
         step.stages.back() + 1 != task_.stages(position)) {
@@ -374,6 +404,17 @@ absl::StatusOr<TaskSchedule> ScheduleTask(const v1::Task& task, const Program& p
                                           const WorkerOptions& options) {
   KL_RETURN_IF_ERROR(ValidateTask(task, *program.plan));
   return ScheduleBuilder(task, program, options).Build();
+}
+
+absl::StatusOr<TaskSchedule> ScheduleMergedTask(const v1::Task& task, const Program& program,
+                                                size_t member_count, const WorkerOptions& options) {
+  KL_RETURN_IF_ERROR(ValidateTask(task, *program.input_plan));
+  v1::Task merged_task;
+  merged_task.set_lease_mode(task.lease_mode());
+  for (int index = 0; index < program.plan->GetMessage().stages_size(); ++index) {
+    merged_task.add_stages(index);
+  }
+  return ScheduleBuilder(merged_task, program, options).BuildMerged(member_count);
 }
 
 }  // namespace keylease::worker

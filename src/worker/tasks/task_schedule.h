@@ -13,6 +13,11 @@ using plan::KeyRequirement;
 
 // Stages that run in one call of the executor. A task can be preempted between steps only.
 struct Step {
+  // A merged task begins with a step that has the stages of all positions, and ends with one that
+  // has no stage. Both recur for each member.
+  enum class Kind { kStages, kMerge, kSplit };
+
+  Kind kind = Kind::kStages;
   std::vector<uint32_t> stages;
   bool is_per_batch = false;
   // Estimated, for one chunk.
@@ -72,5 +77,10 @@ struct TaskSchedule {
 // EXCEEDS_BUDGET if a stage by itself does not fit.
 absl::StatusOr<TaskSchedule> ScheduleTask(const v1::Task& task, const Program& program,
                                           const WorkerOptions& options);
+
+// For a `program` with a merged plan, and the task of the first member. The schedule is neither
+// streamed nor oversized.
+absl::StatusOr<TaskSchedule> ScheduleMergedTask(const v1::Task& task, const Program& program,
+                                                size_t member_count, const WorkerOptions& options);
 
 }  // namespace keylease::worker

@@ -1,0 +1,69 @@
+# Jobs that share ciphertexts
+
+## The problem
+
+With [one checked run](linear-check.md), `secure` reached 1.7 times the rate of b65e0cf8, and the target was 6. The kernels are near their roofline, but most slots are empty.
+These figures are from prototypes on b65e0cf8, with one run per task, on one thread of a shared Xeon.
+
+| Circuit | Core-ms | Share of `secure` | Use of the slots |
+|---|---|---|---|
+| Risk score | 19 | 33% | The sigmoid has 165 records in 8,192 slots |
+| Matrix product | 4.4 | 4% | 1 of 63 to 256 of 499 records |
+| Deep network | 160 | 62% | Half of the records, and no imaginary parts |
+
+One record of a clinical model costs as much as 500: 490 core-ms for Framingham, 980 for ASCVD, 1,850 for MELD, 310 for the forest and 3,400 for the ReLU network.
+
+## Ways to merge
+
+| Way | Gain in the prototypes | Cost |
+|---|---|---|
+| **Addition.** Clients encrypt their records less the known answer, at an offset of their own | 7 for 8 clinical jobs of one record, and 22 to 46 for 64 | No key and no level. Offsets pack large jobs poorly, and collide if a batch is submitted again |
+| **Rotation.** The worker moves each input to a multiple of 8 | Deep network: 1.7 for two jobs of 31 records, 4.6 for eight of 7 | Seven keys, and 6% of a lone run per job |
+| **During dot products.** The weights also select each job's slots | Risk score: 1.9, 2.8, 3.7 and 4.1 for 4, 8, 16 and 32 jobs | One key switch per job, and 10 more bits in the weights |
+| Two jobs in one slot's real and imaginary parts | 1.6, calculated | One job's magnitude amplifies the other's noise. Rejected |
+| Monomial shifts | | They mix the jobs' slots, and unmixing costs a level. Rejected |
+| Padding without a mask | | It hides other jobs by only 4.6 bits. Rejected |
+
+No timer delays a job. In a simulation of `full-size`, waits of 50 ms to 5 s lowered the core-ms per job only while cores were idle: at the highest rate they changed 9.6 to between 9.6 and 8.8.
+
+## One representation
+
+| Option | Outcome |
+|---|---|
+| The worker rewrites the plan for each set of members | The verifier would never see the program that runs |
+| Instructions for merging and splitting in the job's own plan | A lone risk score keeps its lanes and a merged one does not, so one list of outputs cannot describe both. Every reader of stages would need cases |
+| A plan for each count of members, with fixed steps | One check each, but two deep networks would pay for seven rotations |
+| **Nested plans, with stages for each position** | Chosen |
+
+A merged plan has the shape of a statistic over a batch whose chunks are jobs: stages that run for each member, sums, and stages that run once. So the executor gained one line, and the
+caches of keys and constants, the stages' memory figures and the client's description of outputs serve unchanged. The three ways differ only in data. Addition has one position without stages. Rotation has a stage for each
+position. Dot products give each position a value of its own, and fill vacant ones with a copy of the first member, because zeros may be out of range.
+
+The split is code, not instructions, because its mask depends on the job and its padding on the attempt. The client divides by the rounded mask, which it derives with the encoder's own
+transform. Counting that rounding in the bound instead would cost 2^-13.8 of the output's magnitude at a capacity of 2,048. A platform whose `cosl` differed in the last bit could round one coefficient the other
+way, which changes a result by 2^-20 of its magnitude; that case is not tested.
+
+A task's members are ordinary tasks, and no message carries a position. The scheduler and the worker call the same `MergeGroup`, so a member that is late or invalid costs nothing but its own run.
+
+## What the review of the prototype found
+
+| Finding | Design |
+|---|---|
+| 237 of 5,000 flips in the padding's FFT passed the client's checks, at up to 536 times the bound | The padding is expanded and encoded twice, once negated. The run adds one copy, and the identity takes the other as an input. Two runs share the attempt's seed |
+| With a position that changed between merge and split, a full risk score accepted its neighbor's scores: an error of 0.99 against a bound of 0.00083 | The table of members exists twice. The check takes its sections, masks and tags from the second, and the tables are compared last. An input's tag binds its offset and width, and the worker verifies that ranges are disjoint |
+| A client that writes into another job's indices changed that result in 120 of 120 trials | Only jobs of one certificate merge |
+| The steps vary with the members, so checks would multiply | One check for each merged plan, with sections |
+| A resubmission without merging would reveal a failed check | `merge_jobs` is a standing setting, and nothing is rerun because of what a client has decrypted |
+
+Zeros decrypt to the first known answer. A range therefore holds the second, or a member that was lost would get plausible rows.
+
+## The check of a merged task
+
+The check has a section for each position, one for the shared stages and one for the split. The members' sections get the weights of their sum, as the chunks of a batch do, so any set of members adds up. Each
+split begins with a product, whose operand has random weights that the shared section has pulled back once. So each split closes an identity by itself: members, plus shared stages, plus that split.
+No weights are stored between the sections.
+
+A check is recorded from one real run, which need not have every position. That run also passes zeros through the vacant positions. They add exactly nothing, so the second run must still give the same bytes.
+This is why a position's stages may add no constant.
+
+Running the merges and splits twice would have been simpler. It would double each job's key switch, which is the largest cost of a merged risk score, and miss a defective core there.

@@ -11,7 +11,6 @@
 #include "bench/simulation/scenario_simulator.h"
 #include "bench/workload/scenario.h"
 #include "client/parallel.h"
-#include "plan/task_memory.h"
 
 namespace keylease::cli {
 namespace {
@@ -75,12 +74,13 @@ std::string FormatReportTable(const std::vector<Json>& reports) {
     return fmt::format("{:.0f}%", 100 * fraction);
   };
   std::vector<TableRow> rows = {{"POLICY", "SEED", "WORKERS", "JOBS/MIN", "MEETS LIMIT", "P50",
-                                 "P99", "KEY BYTES/JOB", "COMPUTING", "MOVING KEYS"}};
+                                 "P99", "JOBS/TASK", "KEY BYTES/JOB", "COMPUTING", "MOVING KEYS"}};
   for (const Json& report : reports) {
     rows.push_back({report["policy"], report["seed"].dump(), report["worker_count"].dump(),
                     fmt::format("{:.0f}", report["offered_jobs_per_minute"].get<double>()),
                     report["meets_limit"].get<bool>() ? "yes" : "no",
                     format_latency(report["p50_s"]), format_latency(report["p99_s"]),
+                    fmt::format("{:.1f}", report["jobs_per_task"].get<double>()),
                     FormatByteSize(report["key_bytes_per_job"].get<double>()),
                     format_percentage(report["compute_utilization"]),
                     format_percentage(report["transfer_utilization"])});
@@ -109,14 +109,9 @@ CommandResult EstimateCapacity(const SimulationOptions& options) {
       std::max(scenario.duration_s(), 60 * kMinCapacityJobCount / scenario.jobs_per_minute()));
   scenario.set_warmup_s(std::max(scenario.warmup_s(), scenario.duration_s() / 4));
   KL_ASSIGN_OR_RETURN(const auto simulator, CreateSimulator(scenario, options));
-  // The model's costs are those of one run of a task.
-  scheduler::CostModel costs = options.costs;
-  costs.compute_factor *= plan::kTaskRunCount;
-  costs.ciphertext_s_per_wire_byte *= plan::kTaskRunCount;
-  costs.encode_s_per_byte *= plan::kTaskRunCount;
-  KL_ASSIGN_OR_RETURN(
-      Json report, simulator.FindMinWorkerCount({options.policies.front(), scenario.worker_count(),
-                                                 scenario.jobs_per_minute(), options.seed, costs}));
+  KL_ASSIGN_OR_RETURN(Json report, simulator.FindMinWorkerCount(
+                                       {options.policies.front(), scenario.worker_count(),
+                                        scenario.jobs_per_minute(), options.seed, options.costs}));
   const uint32_t worker_count = report["worker_count"];
   const auto recommended_count =
       worker_count + static_cast<uint32_t>(std::ceil(kCapacityMargin * worker_count));
@@ -153,7 +148,7 @@ void AddSimulationOptions(CLI::App& app, SimulationOptions& options,
   app.add_option("--rate", options.jobs_per_minute, "Jobs per minute, each of one ciphertext")
       ->check(CLI::Range(1.0, 1e7).description(""));
   app.add_option("--compute-factor", options.costs.compute_factor,
-                 "A core's compute time over the plans' estimates")
+                 "A core's time for an unprotected run over the plans' estimates")
       ->capture_default_str()
       ->check(CLI::Range(0.01, 100.0).description(""));
   app.add_option_function<double>(

@@ -38,6 +38,8 @@ struct TaskTotals {
   float input_store_s = 0;
   // The part of `compute_s` in tasks that ran once.
   float single_run_compute_s = 0;
+  // 1/n if it was one of n merged jobs, and otherwise 1.
+  float task_share = 1;
 };
 
 // What a verified job carried. The byte counts are those of its parts, without their framing.

@@ -81,6 +81,13 @@ double ComputeLinearCheckFraction(const Jobs& verified) {
   return single_run_s > 0 ? 2 * single_run_s / (total_s + single_run_s) : 0;
 }
 
+// A job of several tasks counts as one.
+double ComputeJobsPerTask(const Jobs& verified) {
+  const double task_count =
+      Sum(CollectValues(verified, [](const JobSample& job) { return job.tasks.task_share; }));
+  return task_count > 0 ? verified.size() / task_count : 0;
+}
+
 Json DescribeSizeMeans(const Jobs& verified) {
   const auto compute_mean = [&](auto field) {
     return Sum(CollectValues(verified, [&](const JobSample& job) { return job.sizes.*field; })) /
@@ -103,6 +110,7 @@ Json DescribeCircuits(const Jobs& jobs, const RunRecord& record) {
                       {"p50_s", ComputeLatency(selected, 0.5)},
                       {"p99_s", ComputeLatency(selected, 0.99)},
                       {"linear_check_fraction", ComputeLinearCheckFraction(verified)},
+                      {"jobs_per_task", ComputeJobsPerTask(verified)},
                       {"mean", DescribeTaskMeans(verified)}};
     circuits[name].update(DescribeSizeMeans(verified));
   }
@@ -228,6 +236,7 @@ Json BuildRunReport(const RunRecord& record, const LatencyTarget& target) {
        ComputePercentile(
            CollectValues(all, [](const JobSample& job) { return job.submit_s - job.arrival_s; }),
            0.99)}};
+  report["jobs_per_task"] = ComputeJobsPerTask(measured_verified);
   report["linear_check_fraction"] = ComputeLinearCheckFraction(measured_verified);
   report.update(DescribeSizeMeans(measured_verified));
   AddResourceUse(record, verified, target, report);

@@ -22,7 +22,8 @@ auto TieMembers(Shard& shard) { return std::tie(shard.index, shard.count); }
 auto TieMembers(TaskTotals& totals) {
   return std::tie(totals.task_count, totals.service_s, totals.dispatch_s, totals.queue_s,
                   totals.fetch_s, totals.compute_s, totals.store_s, totals.gateway_queue_s,
-                  totals.admission_s, totals.input_store_s, totals.single_run_compute_s);
+                  totals.admission_s, totals.input_store_s, totals.single_run_compute_s,
+                  totals.task_share);
 }
 auto TieMembers(JobSizes& sizes) {
   return std::tie(sizes.record_count, sizes.input_byte_count, sizes.result_byte_count);

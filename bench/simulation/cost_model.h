@@ -13,8 +13,13 @@ struct CostModel {
     write_delay_s += 3 * round_trip_s;
     job_delay_s += 12 * round_trip_s;
   }
-  // Measured compute time over the plans' estimate.
+  // Measured compute time of an unprotected run over the plans' estimate.
   double compute_factor = 1.5;
+  // In unprotected runs: two runs, one under a linear check, and the build of that check. See
+  // journal/decisions/linear-check.md.
+  double two_run_factor = 2.3;
+  double checked_run_factor = 1.1;
+  double check_build_factor = 2;
   // Core time on a worker.
   double task_overhead_s = 500e-6;
   double ciphertext_s_per_wire_byte = 3e-9;

@@ -59,6 +59,15 @@ absl::StatusOr<scheduler::SimulatedTenant> CompileTenant(const ckks::ParameterCh
   return tenant;
 }
 
+// As in the benchmark's report, but with the warm-up.
+double ComputeJobsPerTask(const scheduler::SimulationResult& result) {
+  const double job_count = std::ranges::count_if(result.latencies_s, [](double latency_s) {
+    return latency_s > 0 && std::isfinite(latency_s);
+  });
+  return job_count / std::max(1.0, job_count - result.pool.merged_job_count() +
+                                       result.pool.merged_task_count());
+}
+
 }  // namespace
 
 absl::StatusOr<ScenarioSimulator> ScenarioSimulator::Create(
@@ -214,6 +223,7 @@ absl::StatusOr<Json> ScenarioSimulator::Run(const SimulationPoint& point, bool s
               {"intermediate_bytes_per_job", result.intermediate_bytes / job_count},
               {"tasks_per_job",
                1.0 * result.pool.dispatched_task_count() / std::max<size_t>(1, events.size())},
+              {"jobs_per_task", ComputeJobsPerTask(result)},
               {"hedged_task_count", result.pool.hedged_task_count()},
               {"compute_utilization", result.compute_core_s / core_s},
               {"transfer_utilization", result.transfer_core_s / core_s}};

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "absl/strings/str_cat.h"
 #include "base/status.h"
 #include "plan/plan.h"
+#include "worker/memory/check_cache.h"
 
 namespace keylease::scheduler {
 namespace {
@@ -17,7 +19,7 @@ constexpr double kReplicaCount = 3;
 constexpr double kPeerTimeoutSeconds = 5;
 
 double GetChunkCount(const v1::Task& task, const v1::Plan& plan) {
-  return plan.stages(task.stages(0)).is_per_batch()
+  return task.has_batch() || plan.stages(task.stages(0)).is_per_batch()
              ? 1
              : plan::GetPartChunkCount(plan, task.header().record_count(), task.part_index());
 }
@@ -47,17 +49,22 @@ v1::WorkerHello SimulatedWorker::Attach() {
 
 void SimulatedWorker::HandleCommand(const v1::WorkerCommand& command) {
   for (const std::string& digest : command.demoted_key_digests()) key_cache_.Demote(digest);
+  std::map<uint64_t, std::vector<v1::Task>> batches;
   for (const v1::Task& task : command.tasks()) {
+    if (task.has_batch()) {
+      batches[task.batch().task_id()].push_back(task);
+      continue;
+    }
     const OperationPointer operation = AddOperation(task);
+    operation->cost_factor =
+        GetChunkCount(task, *operation->program->plan) * UseProtection(*operation);
     ChooseKeys(*operation);
     waiting_.emplace(std::pair(task.rank(), task.task_id()), operation);
   }
+  for (auto& [id, members] : batches) AddBatch(std::move(members));
   AdmitOperations();
   for (const v1::Prefetch& prefetch : command.prefetches()) AddPrefetch(prefetch);
-  for (const uint64_t id : command.cancelled_task_ids()) {
-    EndOperation(id);
-    kept_values_.erase(id);
-  }
+  for (const uint64_t id : command.cancelled_task_ids()) CancelTask(id);
   for (const uint64_t id : command.released_task_ids()) kept_values_.erase(id);
   AdmitOperations();
 }
@@ -89,6 +96,55 @@ SimulatedWorker::OperationPointer SimulatedWorker::AddOperation(v1::Task task) {
   return operations_[id] = std::make_shared<Operation>(Operation{std::move(task), &program});
 }
 
+void SimulatedWorker::AddBatch(std::vector<v1::Task> members) {
+  const OperationPointer operation = AddOperation(members.front());
+  v1::Task& task = operation->task;
+  const uint32_t index = task.batch().merged_plan_index();
+  plan::MergeGroup group(operation->program->merge_rules.value(),
+                         {.merged_plan_mask = uint64_t{1} << index});
+  uint64_t input_bytes = 0;
+  for (const v1::Task& member : members) {
+    group.TryAdd(member.header());
+    input_bytes += member.input().size();
+    batch_ids_[member.task_id()] = task.task_id();
+  }
+  operation->program = &operation->program->merged_programs[index];
+  operation->members = std::move(members);
+  task.mutable_input()->set_size(input_bytes);
+  task.set_lease_mode(v1::LEASE_MODE_SLICES);
+  task.clear_stages();
+  double stage_cost_us = 0;
+  for (const v1::Stage& stage : operation->program->plan->stages()) {
+    task.add_stages(task.stages_size());
+    stage_cost_us += stage.cost_us();
+  }
+  operation->cost_factor =
+      group.SelectLayout().value().cost_us / stage_cost_us * UseProtection(*operation);
+  ChooseKeys(*operation);
+  waiting_.emplace(std::pair(task.rank(), task.task_id()), operation);
+}
+
+void SimulatedWorker::CancelTask(uint64_t task_id) {
+  kept_values_.erase(task_id);
+  const auto batch_id = batch_ids_.extract(task_id);
+  if (batch_id.empty()) return EndOperation(task_id);
+  std::vector<v1::Task>& members = operations_.at(batch_id.mapped())->members;
+  std::erase_if(members, [&](const v1::Task& member) { return member.task_id() == task_id; });
+  if (members.empty()) EndOperation(batch_id.mapped());
+}
+
+double SimulatedWorker::UseProtection(const Operation& operation) {
+  const CostModel& costs = environment_.costs;
+  const v1::Task& task = operation.task;
+  if (task.lease_mode() == v1::LEASE_MODE_STREAMED) return costs.two_run_factor;
+  const uint32_t use_count =
+      ++check_use_counts_[absl::StrCat(operation.program->id, task.manifest().digest(), "/",
+                                       task.stages(0), "/", task.stages_size())];
+  if (use_count > worker::CheckCache::kMinUseCount) return costs.checked_run_factor;
+  return costs.two_run_factor +
+         (use_count == worker::CheckCache::kMinUseCount ? costs.check_build_factor : 0);
+}
+
 void SimulatedWorker::AddPrefetch(const v1::Prefetch& prefetch) {
   v1::Task task;
   task.set_task_id(prefetch.prefetch_id());
@@ -102,6 +158,12 @@ void SimulatedWorker::AddPrefetch(const v1::Prefetch& prefetch) {
   operation->is_prefetch = true;
   operation->has_inputs = true;
   ChooseKeys(*operation);
+  // The keys of a merged plan come without stages.
+  for (const v1::KeySlice& slice : prefetch.keys()) {
+    if (!prefetch.stages().empty()) break;
+    const plan::KeyRequirement key = operation->program->keyset->FindKey(slice).value();
+    operation->keys[key.GetDigest()] = key;
+  }
   if (waiting_.empty() && TryLease(operation)) return;
   GetReport().add_finished_prefetch_ids(prefetch.prefetch_id());
   EndOperation(prefetch.prefetch_id());
@@ -170,7 +232,7 @@ void SimulatedWorker::StartTransfers(const Operation& operation) {
       if (operation.keys.contains(key.GetDigest())) StartTransfer(operation, key.GetDigest());
     }
   }
-  if (operation.task.lease_mode() != v1::LEASE_MODE_WHOLE_KEYSET) return;
+  if (operation.task.lease_mode() != v1::LEASE_MODE_WHOLE_KEYSET && !operation.is_prefetch) return;
   for (const auto& [digest, key] : operation.keys) StartTransfer(operation, digest);
 }
 
@@ -288,7 +350,8 @@ void SimulatedWorker::ReadInputs(const OperationPointer& operation) {
       return AdmitOperations();
     }
     cpu_.AddWork(SimulatedCpu::kCompute, operation->task.rank(),
-                 costs.task_overhead_s + read_bytes * costs.ciphertext_s_per_wire_byte,
+                 costs.task_overhead_s * std::max<size_t>(1, operation->members.size()) +
+                     read_bytes * costs.ciphertext_s_per_wire_byte,
                  [this, operation] {
                    operation->has_inputs = true;
                    Continue(operation);
@@ -319,12 +382,13 @@ void SimulatedWorker::Continue(const OperationPointer& operation) {
     return;
   }
   const v1::Task& task = operation->task;
+  if (task.stages().empty()) return FinishCompute(operation);
   const v1::Plan& plan = *operation->program->plan;
   const uint32_t stage = task.stages(operation->next_stage);
   double duration_s = EncodeConstants(*operation, stage);
   if (!operation->is_prefetch) {
     duration_s += plan.stages(stage).cost_us() / 1e6 * environment_.costs.compute_factor *
-                  speed_.slowdown * GetChunkCount(task, plan);
+                  speed_.slowdown * operation->cost_factor;
   }
   operation->compute_s += duration_s;
   operation->is_computing = true;
@@ -344,8 +408,7 @@ void SimulatedWorker::Continue(const OperationPointer& operation) {
 double SimulatedWorker::EncodeConstants(const Operation& operation, uint32_t stage_index) {
   const uint64_t bytes = operation.program->plan->stages(stage_index).constant_bytes();
   if (bytes == 0) return 0;
-  const std::string& plan_digest = operation.task.plan().digest();
-  const std::string id = std::to_string(stage_index) + "/" + plan_digest;
+  const std::string id = std::to_string(stage_index) + "/" + operation.program->id;
   const LeaseCache::Request request{id, {&bytes, 1}};
   const bool is_cached = constant_cache_.GetDepth(id) > 0;
   if (const auto reservation = constant_cache_.Reserve({&request, 1}, 0, LeaseCache::Purpose::kUse,
@@ -370,22 +433,33 @@ void SimulatedWorker::FinishCompute(const OperationPointer& operation) {
   } else if (task.result_name().empty()) {
     kept_values_[task.task_id()].insert(task.kept_values().begin(), task.kept_values().end());
     *GetReport().add_results() = result;
-  } else {
-    result.mutable_result()->set_name(task.result_name());
-    const v1::Plan& plan = *operation->program->plan;
-    uint64_t chunk_bytes = 0;
-    for (const v1::PlanOutput& output : plan.outputs()) {
-      chunk_bytes += plan.values(output.value_index()).wire_bytes();
-    }
-    result.mutable_result()->set_size(chunk_bytes * GetChunkCount(task, plan));
-    const double store_s =
-        environment_.costs.write_delay_s + UseLink(kReplicaCount * result.result().size());
-    result.mutable_trace()->set_store_us(store_s * 1e6);
-    GetReport().add_computed_task_ids(task.task_id());
-    environment_.events.AddAfter(store_s, [this, result] { *GetReport().add_results() = result; });
+  } else if (operation->members.empty()) {
+    StoreResult(task, *operation->program->plan, result);
+  }
+  const size_t member_count = operation->members.size();
+  for (const v1::Task& member : operation->members) {
+    result.mutable_trace()->set_merged_job_count(member_count);
+    result.mutable_trace()->set_compute_us(operation->compute_s * 1e6 / member_count);
+    StoreResult(member, *operation->program->plan, result);
   }
   EndOperation(task.task_id());
   AdmitOperations();
+}
+
+void SimulatedWorker::StoreResult(const v1::Task& task, const v1::Plan& plan,
+                                  v1::TaskResult result) {
+  result.set_task_id(task.task_id());
+  result.mutable_result()->set_name(task.result_name());
+  uint64_t chunk_bytes = 0;
+  for (const v1::PlanOutput& output : plan.outputs()) {
+    chunk_bytes += plan.values(output.value_index()).wire_bytes();
+  }
+  result.mutable_result()->set_size(chunk_bytes * GetChunkCount(task, plan));
+  const double store_s =
+      environment_.costs.write_delay_s + UseLink(kReplicaCount * result.result().size());
+  result.mutable_trace()->set_store_us(store_s * 1e6);
+  GetReport().add_computed_task_ids(task.task_id());
+  environment_.events.AddAfter(store_s, [this, result] { *GetReport().add_results() = result; });
 }
 
 void SimulatedWorker::ReleaseLease(Operation& operation) {
@@ -396,6 +470,7 @@ void SimulatedWorker::EndOperation(uint64_t id) {
   const auto operation = operations_.extract(id);
   if (operation.empty()) return;
   ReleaseLease(*operation.mapped());
+  for (const v1::Task& member : operation.mapped()->members) batch_ids_.erase(member.task_id());
   waiting_.erase({operation.mapped()->task.rank(), id});
   waiting_.erase({0, id});
 }

@@ -14,6 +14,7 @@
 #include "bench/simulation/cost_model.h"
 #include "bench/simulation/simulated_cpu.h"
 #include "keylease/v1/worker.pb.h"
+#include "plan/merge/merge_group.h"
 #include "scheduler/stage_groups.h"
 #include "worker/memory/lease_cache.h"
 
@@ -26,8 +27,13 @@ class SimulatedWorker;
 // A plan under one manifest, prepared once for all workers.
 struct SimulatedProgram {
   std::shared_ptr<const v1::Plan> plan;
+  std::shared_ptr<const plan::Keyset> keyset;
   StageKeys stage_keys;
   std::vector<plan::KeyRequirement> manifest_keys;
+  // Distinguishes a merged plan's constants and checks from those of its outer plan.
+  std::string id;
+  std::optional<plan::MergeRules> merge_rules;
+  std::vector<SimulatedProgram> merged_programs;
 };
 
 // What the workers of one simulation share.
@@ -86,6 +92,10 @@ class SimulatedWorker {
     v1::Task task;
     const SimulatedProgram* program = nullptr;
     bool is_prefetch = false;
+    // Of a batch, whose `task` is the first with the stages of the merged plan.
+    std::vector<v1::Task> members;
+    // The time of its stages over their estimates for one chunk, before CostModel::compute_factor.
+    double cost_factor = 1;
     // What the current lease covers, by digest.
     std::map<std::string, plan::KeyRequirement> keys;
     std::optional<LeaseCache::LeaseId> lease;
@@ -102,6 +112,10 @@ class SimulatedWorker {
   using OperationPointer = std::shared_ptr<Operation>;
 
   OperationPointer AddOperation(v1::Task task);
+  void AddBatch(std::vector<v1::Task> members);
+  void CancelTask(uint64_t task_id);
+  // Counts a use of the task's linear check, and returns its time in unprotected runs.
+  double UseProtection(const Operation& operation);
   void AddPrefetch(const v1::Prefetch& prefetch);
   void ChooseKeys(Operation& operation) const;
   void AdmitOperations();
@@ -120,6 +134,7 @@ class SimulatedWorker {
   void Continue(const OperationPointer& operation);
   double EncodeConstants(const Operation& operation, uint32_t stage_index);
   void FinishCompute(const OperationPointer& operation);
+  void StoreResult(const v1::Task& task, const v1::Plan& plan, v1::TaskResult result);
   void ReleaseLease(Operation& operation);
   void EndOperation(uint64_t id);
   bool IsOpen(const Operation& operation) const;
@@ -135,6 +150,10 @@ class SimulatedWorker {
   absl::node_hash_map<std::string, KeyState> keys_;
   // By id.
   std::map<uint64_t, OperationPointer> operations_;
+  // By the task id of each member, its batch's.
+  absl::flat_hash_map<uint64_t, uint64_t> batch_ids_;
+  // By plan, manifest and stages. A check is never evicted.
+  absl::flat_hash_map<std::string, uint32_t> check_use_counts_;
   // Operations without a lease, by rank and id.
   std::map<std::pair<uint64_t, uint64_t>, OperationPointer> waiting_;
   std::map<uint64_t, std::set<uint32_t>> kept_values_;

@@ -29,14 +29,27 @@ v1::ObjectReference MakeReference(const std::string& digest) {
   return reference;
 }
 
-absl::StatusOr<SimulatedProgram> MakeProgram(std::shared_ptr<const v1::Plan> plan,
+absl::StatusOr<SimulatedProgram> MakeProgram(std::shared_ptr<const v1::Plan> plan, std::string id,
                                              const v1::Manifest& manifest,
                                              ckks::KeyStorage storage) {
-  KL_ASSIGN_OR_RETURN(const auto keyset, plan::Keyset::Create(manifest, storage));
-  KL_ASSIGN_OR_RETURN(StageKeys stage_keys, FindPlanKeys(*plan, keyset));
+  KL_ASSIGN_OR_RETURN(auto created_keyset, plan::Keyset::Create(manifest, storage));
+  const auto keyset = std::make_shared<const plan::Keyset>(std::move(created_keyset));
+  KL_ASSIGN_OR_RETURN(StageKeys stage_keys, FindPlanKeys(*plan, *keyset));
   KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(plan->parameters()));
-  return SimulatedProgram{std::move(plan), std::move(stage_keys),
-                          keyset.ListKeys(parameters.GetDigest())};
+  SimulatedProgram program{plan,
+                           keyset,
+                           std::move(stage_keys),
+                           keyset->ListKeys(parameters.GetDigest()),
+                           std::move(id),
+                           plan::MergeRules(*plan)};
+  for (const v1::Plan& merged_plan : plan->merged_plans()) {
+    KL_ASSIGN_OR_RETURN(StageKeys merged_keys, FindPlanKeys(merged_plan, *keyset));
+    program.merged_programs.push_back(
+        {.plan = {plan, &merged_plan},
+         .stage_keys = std::move(merged_keys),
+         .id = fmt::format("{}/m{}", program.id, program.merged_programs.size())});
+  }
+  return program;
 }
 
 class Simulation {
@@ -206,7 +219,8 @@ class Simulation {
     for (size_t index = 0; index < tenant.plans.size(); ++index) {
       KL_ASSIGN_OR_RETURN(
           environment_.programs[GetPlanDigest(tenant, index) + generation.reference.digest()],
-          MakeProgram(tenant.plans[index], *generation.manifest, tuning_.key_storage));
+          MakeProgram(tenant.plans[index], GetPlanDigest(tenant, index), *generation.manifest,
+                      tuning_.key_storage));
     }
     scheduler_.PrefetchGeneration(generation.manifest, generation.reference);
     if (number > 1)
@@ -248,6 +262,8 @@ class Simulation {
     record->mutable_header()->set_job_id(std::to_string(index));
     *record->mutable_header()->mutable_identity() = generation.manifest->identity();
     record->mutable_header()->set_record_count(event.record_count);
+    record->mutable_header()->set_record_offset(event.record_offset);
+    record->mutable_header()->set_merge_key("client");
     *record->mutable_plan() = MakeReference(GetPlanDigest(tenant, event.plan_index));
     *record->mutable_manifest() = generation.reference;
     record->mutable_header()->set_plan_digest(record->plan().digest());

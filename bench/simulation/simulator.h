@@ -38,6 +38,7 @@ struct SimulatedEvent {
   uint32_t tenant_index = 0;
   uint32_t plan_index = 0;
   uint64_t record_count = 1;
+  uint32_t record_offset = 0;
 };
 
 struct SimulationOptions {

@@ -31,6 +31,9 @@ struct ClientOptions {
   // Refuses a table with a row that is labelled as a total or a mean. For a statistic of the batch,
   // a row with the sums or means of other rows is refused too. If false, every row is a record.
   bool may_have_summary_rows = true;
+  // False keeps this client's jobs out of shared ciphertexts. If unset, `merge_jobs` in the home's
+  // client.json decides, whose default is true.
+  std::optional<bool> merge_jobs = std::nullopt;
 };
 
 // These cover the whole call, retries included.

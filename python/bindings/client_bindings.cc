@@ -15,9 +15,10 @@ using std::chrono::milliseconds;
 
 std::shared_ptr<Client> OpenClient(const std::filesystem::path& home,
                                    milliseconds unavailable_timeout,
-                                   milliseconds overloaded_timeout, size_t thread_count) {
-  const std::shared_ptr<Client> client = LeakInForkedChild(
-      Unwrap(Client::Open(home, {{unavailable_timeout, overloaded_timeout}, thread_count})));
+                                   milliseconds overloaded_timeout, size_t thread_count,
+                                   std::optional<bool> merge_jobs) {
+  const std::shared_ptr<Client> client = LeakInForkedChild(Unwrap(
+      Client::Open(home, {{unavailable_timeout, overloaded_timeout}, thread_count, merge_jobs})));
   // The destructor waits for background calls, which must not stall other Python threads.
   return {client.get(), [client](Client*) {
             if (client::IsNetworkInherited() || PyGILState_Check() == 0) return;
@@ -92,7 +93,9 @@ void BindClient(nb::module_& module) {
   using Text = const std::string&;
   nb::class_<Client> client_class(module, "Client");
   BindKeys(module, client_class);
-  client_class.def_static("open", OpenClient, ReleaseGil())
+  client_class
+      .def_static("open", OpenClient, nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg().none(),
+                  ReleaseGil())
       .def("close", &Client::Close, ReleaseGil())
       .def(
           "register_circuit",

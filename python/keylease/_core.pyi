@@ -286,6 +286,7 @@ class Client:
         unavailable_timeout: timedelta,
         overloaded_timeout: timedelta,
         thread_count: int,
+        merge_jobs: bool | None,
         /,
     ) -> Client: ...
     def close(self) -> None: ...

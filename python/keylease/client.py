@@ -55,6 +55,7 @@ class Client:
         overloaded_timeout: float = 300,
         thread_count: int = 0,
         may_have_summary_rows: bool = True,
+        merge_jobs: bool | None = None,
     ) -> None:
         """Open a tenant's home directory. The connection is made at first use.
 
@@ -68,7 +69,13 @@ class Client:
             thread_count: For key generation, encryption and decryption. Zero means one per CPU.
             may_have_summary_rows: Refuses a table with a row that may be a total or a mean. If
                 false, every row is a record. The attribute of this name can be assigned later.
+            merge_jobs: False keeps this client's jobs out of shared ciphertexts. The default is
+                `merge_jobs` in the home's client.json, or else true.
         """
+        if merge_jobs is not None and not isinstance(merge_jobs, bool):
+            raise InvalidArgumentError(
+                f"merge_jobs must be True, False or None, not {merge_jobs!r}"
+            )
         home = home or os.environ.get("KEYLEASE_HOME")
         if not home:
             raise InvalidArgumentError("pass a tenant's home directory, or set KEYLEASE_HOME")
@@ -83,6 +90,7 @@ class Client:
             convert_timeout(unavailable_timeout),
             convert_timeout(overloaded_timeout),
             thread_count,
+            merge_jobs,
         )
 
     def close(self) -> None:

@@ -125,7 +125,8 @@ Result Scorer::Score(const InputTables& tables, const CallOptions& options) cons
 
 Client::Client(const std::filesystem::path& home_directory, const ClientOptions& options)
     : state_(std::make_shared<State>(
-          Unwrap(client::Client::Open(home_directory, {.thread_count = options.thread_count})),
+          Unwrap(client::Client::Open(home_directory, {.thread_count = options.thread_count,
+                                                       .merge_jobs = options.merge_jobs})),
           options)) {}
 
 std::string Client::RegisterCircuit(std::string_view circuit_json,

@@ -119,19 +119,21 @@ absl::StatusOr<std::unique_ptr<Client>> Client::Open(const std::filesystem::path
   }
   KL_ASSIGN_OR_RETURN(auto gateways,
                       GatewayPool::Create(config.tls(), std::move(routes), options.retry));
+  const bool merges_jobs =
+      options.merge_jobs.value_or(!config.has_merge_jobs() || config.merge_jobs());
   return std::unique_ptr<Client>(
-      new Client(absolute_home, std::move(gateways), options.thread_count));
+      new Client(absolute_home, std::move(gateways), options.thread_count, merges_jobs));
 }
 
 Client::Client(const std::filesystem::path& home_directory, std::unique_ptr<GatewayPool> gateways,
-               size_t thread_count)
+               size_t thread_count, bool merges_jobs)
     : home_directory_(home_directory),
       thread_count_(thread_count),
       keyring_(home_directory),
       label_store_(home_directory),
       gateways_(std::move(gateways)),
       keys_(*gateways_, keyring_, thread_count),
-      jobs_(*gateways_, &label_store_, &keyring_.GetHistory()),
+      jobs_(*gateways_, &label_store_, &keyring_.GetHistory(), merges_jobs),
       labels_(home_directory, keyring_, label_store_, jobs_, [this](const v1::JobHeader& header) {
         const absl::StatusOr<BoundPlan> plan = GetJobPlan(header);
         return plan.ok() && plan->plan->allows_public_key();

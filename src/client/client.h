@@ -16,6 +16,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -32,6 +33,8 @@ struct ClientOptions {
   RetryOptions retry;
   // For key generation, encryption and decryption. Zero means one per available CPU.
   size_t thread_count = 0;
+  // Whether jobs may share ciphertexts. It overrides `merge_jobs` in client.json.
+  std::optional<bool> merge_jobs;
 };
 
 // One version of a circuit: its JSON, with the name in it and its SHA-256.
@@ -113,7 +116,7 @@ class Client {
 
  private:
   Client(const std::filesystem::path& home_directory, std::unique_ptr<GatewayPool> gateways,
-         size_t thread_count);
+         size_t thread_count, bool merges_jobs);
 
   absl::StatusOr<BoundPlan> FetchCircuitPlan(v1::GetPlanRequest request);
   absl::StatusOr<BoundPlan> FetchPlan(const v1::GetPlanRequest& request,

@@ -67,6 +67,15 @@ struct ValidatedPart {
   std::string digest;
 };
 
+// A client that writes outside its job's range changes the results of the other members of its
+// batch. So it cannot choose the key that decides who they are.
+v1::JobHeader MakeAdmissionHeader(const Call& call, v1::JobHeader header) {
+  constexpr size_t kMergeKeySize = 15;
+  header.set_merge_key(
+      header.allows_merging() ? ComputeDigest(call.caller.serial).substr(0, kMergeKeySize) : "");
+  return header;
+}
+
 absl::Status ValidateHeader(const Call& call, const v1::JobHeader& header) {
   KL_RETURN_IF_ERROR(ValidateJobId(header.job_id()));
   KL_RETURN_IF_ERROR(call.ValidateIdentity(header.identity()));
@@ -131,7 +140,7 @@ Task<absl::StatusOr<Admission>> RequestAdmissionOnce(Call& call, const v1::JobHe
     admission.trace.set_queue_us(timer.EndPhase(queue_seconds));
   }
   v1::TenantRequest request;
-  *request.mutable_admit_job() = header;
+  *request.mutable_admit_job() = MakeAdmissionHeader(call, header);
   request.set_payload_bytes(payload_bytes);
   request.set_starts_upload(starts_upload);
   KL_CO_ASSIGN_OR_RETURN(v1::TenantResponse reply,

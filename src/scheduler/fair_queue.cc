@@ -142,23 +142,38 @@ bool FairQueue::HasShortPartBacklog(const Flow& flow, uint32_t thread_count) {
          kBurstAllowancePartCount * flow.open_work_s < kBurstAllowanceSeconds * part_count;
 }
 
-uint64_t FairQueue::AddWork(Flow& flow, double work_s, uint32_t thread_count) {
+FairQueue::Charge FairQueue::AddWork(Flow& flow, double work_s, uint32_t thread_count) {
   const double backlog_s = flow.open_work_s / flow.weight / thread_count - GetBurstAllowance(flow);
   double rank_s = virtual_time_s_;
   if (tuning_.fair_queueing && backlog_s > 0) {
     if (backlogged_flows_.insert(&flow).second) flow.virtual_time_s = virtual_time_s_;
     rank_s = std::max(rank_s, flow.virtual_time_s + backlog_s);
   }
-  if (tuning_.short_tasks_first) rank_s += kWorkStretch * work_s / active_weight_;
+  const double delay_s = tuning_.short_tasks_first ? kWorkStretch * work_s / active_weight_ : 0;
   flow.open_work_s += work_s;
   open_work_s_ += work_s;
-  return *flow.open_ranks.insert(static_cast<uint64_t>(rank_s * 1e9));
+  return {work_s, *flow.open_ranks.insert(static_cast<uint64_t>((rank_s + delay_s) * 1e9)),
+          static_cast<uint64_t>((virtual_time_s_ + delay_s) * 1e9), flow.refunded_s};
 }
 
-void FairQueue::RemoveWork(Flow& flow, uint64_t rank, double work_s, bool was_served,
+void FairQueue::CorrectWork(Flow& flow, Charge& charge, double work_s, uint32_t thread_count) {
+  const double refund_s = std::exchange(charge.work_s, work_s) - work_s;
+  flow.open_work_s -= refund_s;
+  open_work_s_ -= refund_s;
+  flow.refunded_s += refund_s / flow.weight / std::max(1U, thread_count);
+}
+
+uint64_t FairQueue::GetCorrectedRank(const Flow& flow, const Charge& charge) {
+  const auto refund =
+      static_cast<uint64_t>(std::max(0.0, flow.refunded_s - charge.refunded_s) * 1e9);
+  return charge.rank - std::min(refund, charge.rank - charge.min_rank);
+}
+
+void FairQueue::RemoveWork(Flow& flow, const Charge& charge, bool was_served,
                            uint32_t thread_count) {
   const double pool_size = std::max(1U, thread_count);
-  flow.open_ranks.erase(flow.open_ranks.find(rank));
+  const double work_s = charge.work_s;
+  flow.open_ranks.erase(flow.open_ranks.find(charge.rank));
   flow.open_work_s -= work_s;
   open_work_s_ -= work_s;
   if (was_served) {

@@ -30,7 +30,19 @@ class FairQueue {
     double open_work_s = 0;
     // While it has a backlog: the virtual time at which its oldest open work starts.
     double virtual_time_s = 0;
+    // The total by which CorrectWork has shortened its open work, in virtual time.
+    double refunded_s = 0;
     absl::btree_multiset<uint64_t> open_ranks;
+  };
+
+  // The open work of one part.
+  struct Charge {
+    double work_s = 0;
+    // Its start in virtual time, in nanoseconds, and what that would be without its flow's backlog.
+    uint64_t rank = 0;
+    uint64_t min_rank = 0;
+    // Flow::refunded_s when it was added.
+    double refunded_s = 0;
   };
 
   // By size class: jobs of up to 1/64, 1/8, 1, 8, 64 and 512 core-seconds, and larger ones.
@@ -54,13 +66,18 @@ class FairQueue {
   void OpenJob(Flow& flow);
   void CloseJob(Flow& flow);
 
-  // Adds work and returns its rank: its start in virtual time, in nanoseconds. Virtual time
+  // Virtual time
   // advances with all finished work, so later arrivals come to rank behind any task and none
   // starves. Open work within a small allowance is not a backlog, so that ordinary bursts are
   // served in order of arrival, which gives the lowest tail latency.
-  uint64_t AddWork(Flow& flow, double work_s, uint32_t thread_count);
+  Charge AddWork(Flow& flow, double work_s, uint32_t thread_count);
+  // What a merged job costs is known only when its batch forms, and may be a fortieth of the
+  // charge.
+  void CorrectWork(Flow& flow, Charge& charge, double work_s, uint32_t thread_count);
+  // The rank that `charge` would have had with the corrections since. It is at most `charge.rank`.
+  static uint64_t GetCorrectedRank(const Flow& flow, const Charge& charge);
   // `was_served` is false for work that was cancelled.
-  void RemoveWork(Flow& flow, uint64_t rank, double work_s, bool was_served, uint32_t thread_count);
+  void RemoveWork(Flow& flow, const Charge& charge, bool was_served, uint32_t thread_count);
 
   // Whether `flow` has only a few open parts, whose work is within its allowance.
   bool IsLight(const Flow& flow) const;

@@ -75,6 +75,7 @@ std::deque<GenerationPrefetchQueue::PendingCopy> GenerationPrefetchQueue::ListCo
                          current->chunk_count},
                         now);
     if (!next.ok() || (*next)->groups.size() != current->groups.size()) continue;
+    (*next)->merged_cost_fraction = current->merged_cost_fraction;
     for (size_t index = 0; index < current->groups.size(); ++index) {
       const WorkingSet& current_set = *current->working_sets[index];
       WorkingSet& next_set = *(*next)->working_sets[index];

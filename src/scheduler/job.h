@@ -34,10 +34,8 @@ struct Part {
   uint64_t rank = 0;
   // Whether `rank` has been lowered, because it has waited long although its flow has no backlog.
   bool is_promoted = false;
-  // What FairQueue::AddWork has returned.
-  uint64_t fair_rank = 0;
-  // Set while it is charged to the FairQueue.
-  std::optional<double> open_work_s;
+  // Set until it has finished once.
+  std::optional<FairQueue::Charge> charge;
   // Whether all its groups are done.
   bool is_finished = false;
   // Set while it waits for a retry.
@@ -65,6 +63,8 @@ struct Job {
   uint32_t finished_part_count = 0;
   TimePoint start_time;
   bool is_running = false;
+  // Whether its client and its plan allow it to share ciphertexts.
+  bool is_mergeable = false;
   ValueLosses value_losses;
   JobCompletion completion;
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/status.h"
 #include "plan/plan.h"
@@ -70,7 +71,10 @@ void JobRunner::StartJob(Job& job, BoundPlan& plan, TimePoint now) {
   const uint32_t chunk_group_count =
       std::count_if(plan.groups.begin(), plan.groups.end(),
                     [](const StageGroup& group) { return !group.is_per_batch; });
-  const uint64_t record_count = job.record->header().record_count();
+  const v1::JobHeader& header = job.record->header();
+  const uint64_t record_count = header.record_count();
+  job.is_mergeable =
+      plan.merge_rules && !header.merge_key().empty() && plan.merge_rules->CanMerge(header);
   for (uint32_t index = 0; index < job.GetInputPartCount(); ++index) {
     AddPart(job, 0, chunk_group_count, plan::GetPartChunkCount(*plan.source, record_count, index),
             now);
@@ -108,43 +112,91 @@ void JobRunner::CompleteJob(Job& job, absl::Status status) {
 
 void JobRunner::Dispatch(ReadyTask ready, Worker& worker, TimePoint now) {
   Job& job = jobs_.at(ready.job_number);
-  Part& part = job.parts[ready.part_index];
+  const Part& part = job.parts[ready.part_index];
   WorkingSet& working_set = *job.plan->working_sets[ready.group_index];
   Unqueue(job, ready);
   const uint64_t task_id = pool_.AllocateOperationId();
-  Attempt& attempt = attempts_.emplace_hint(attempts_.end(), task_id, Attempt())->second;
-  attempt = {.job = &job,
-             .part_index = ready.part_index,
-             .groups = ExtendGroups(job, ready, worker),
-             .worker = &worker,
-             .rank = part.rank,
-             .dispatch_time = now,
-             .is_load = Pool::GetMissingBytes(worker, working_set) > 0};
+  Attempt attempt{.job = &job,
+                  .part_index = ready.part_index,
+                  .groups = ExtendGroups(job, ready, worker),
+                  .worker = &worker,
+                  .operation_id = task_id,
+                  .rank = part.rank,
+                  .dispatch_time = now,
+                  .is_load = Pool::GetMissingBytes(worker, working_set) > 0};
   for (const uint32_t group : attempt.groups) {
-    part.runs[group] = {GroupRun::State::kRunning, task_id};
     attempt.compute_s +=
         job.plan->working_sets[group]->chunk_s * part.chunk_count * worker.slowdown;
   }
+  v1::Task& task = SendTask(task_id, std::move(attempt));
+  BeginCompute(attempts_.rbegin()->second, working_set, task);
+  if (!job.is_mergeable) return;
+  CorrectCharge(job, job.plan->GetLoneSeconds());
+  QueueReadyGroups(job, ready.part_index);
+  CorrectFirstRank(working_set);
+}
+
+void JobRunner::DispatchBatch(const Batch& batch, Worker& worker, TimePoint now) {
+  const BoundPlan& plan = *batch.members.front()->plan;
+  WorkingSet* const merged_set = plan.merged_plans[batch.merged_plan_index].working_set.get();
+  WorkingSet& working_set = merged_set != nullptr ? *merged_set : *plan.working_sets.front();
+  Attempt attempt{.groups = std::vector<uint32_t>(plan.groups.size()),
+                  .worker = &worker,
+                  .member_count = static_cast<uint32_t>(batch.members.size()),
+                  .merged_plan_index = batch.merged_plan_index,
+                  .planned_s = batch.planned_s,
+                  .rank = batch.members.front()->parts[0].rank,
+                  .compute_s = batch.compute_s * worker.slowdown,
+                  .dispatch_time = now,
+                  .is_load = Pool::GetMissingBytes(worker, working_set) > 0};
+  std::iota(attempt.groups.begin(), attempt.groups.end(), 0);
+  for (Job* job : batch.members) {
+    Unqueue(*job, MakeReadyTask(*job, 0, 0));
+    CorrectCharge(*job, batch.compute_s / attempt.member_count);
+    const uint64_t task_id = pool_.AllocateOperationId();
+    if (attempt.job == nullptr) attempt.operation_id = task_id;
+    attempt.job = job;
+    v1::Task& task = SendTask(task_id, attempt);
+    task.mutable_batch()->set_task_id(attempt.operation_id);
+    task.mutable_batch()->set_merged_plan_index(batch.merged_plan_index);
+    if (task_id == attempt.operation_id) BeginCompute(attempt, working_set, task);
+  }
+  computing_member_counts_[attempt.operation_id] = attempt.member_count;
+  ++merged_task_count_;
+  merged_job_count_ += attempt.member_count;
+  CorrectFirstRank(*plan.working_sets.front());
+}
+
+v1::Task& JobRunner::SendTask(uint64_t task_id, Attempt attempt) {
+  Job& job = *attempt.job;
+  Part& part = job.parts[attempt.part_index];
+  for (const uint32_t group : attempt.groups)
+    part.runs[group] = {GroupRun::State::kRunning, task_id};
   part.task_ids.push_back(task_id);
   job.is_running = true;
-
-  v1::Task& task = *pool_.GetCommand(worker).add_tasks();
+  v1::Task& task = *pool_.GetCommand(*attempt.worker).add_tasks();
   task.set_task_id(task_id);
   DescribeTask(
-      job, ready.part_index, attempt.groups, epoch_,
+      job, attempt.part_index, attempt.groups, epoch_,
       [this](uint64_t id) -> const v1::Peer& { return attempts_.at(id).worker->peer; }, task);
   if (task.has_input()) task.set_input_content(std::exchange(job.input_content, {}));
   attempt.writes_result = !task.result_name().empty();
+  ++attempt.worker->attempt_count;
+  attempts_.emplace_hint(attempts_.end(), task_id, std::move(attempt));
+  return task;
+}
+
+void JobRunner::BeginCompute(const Attempt& attempt, WorkingSet& working_set, v1::Task& task) {
+  Worker& worker = *attempt.worker;
   if (attempt.is_load) {
-    pool_.BeginLoad(task_id, worker, working_set, *task.mutable_key_sources());
+    pool_.BeginLoad(attempt.operation_id, worker, working_set, *task.mutable_key_sources());
   } else {
     ++worker.running_task_count;
     worker.running_s += attempt.compute_s;
-    worker.running_tasks[{part.rank, task_id}] = {&working_set, attempt.compute_s};
+    worker.running_tasks[{attempt.rank, attempt.operation_id}] = {&working_set, attempt.compute_s};
   }
   ++worker.open_task_count;
   worker.open_s += attempt.compute_s;
-  ++worker.attempt_count;
   ++dispatched_task_count_;
 }
 
@@ -172,15 +224,35 @@ std::set<uint64_t> JobRunner::ListWorkersWithSuspects() const {
 
 void JobRunner::Promote(ReadyTask ready, uint64_t rank) {
   Job& job = jobs_.at(ready.job_number);
-  Part& part = job.parts[ready.part_index];
+  job.parts[ready.part_index].is_promoted = true;
+  SetRank(job, ready.part_index, rank);
+}
+
+void JobRunner::CorrectFirstRank(const WorkingSet& working_set) {
+  if (working_set.queue.empty()) return;
+  const ReadyTask& first = *working_set.queue.begin();
+  Job& job = jobs_.at(first.job_number);
+  const Part& part = job.parts[first.part_index];
+  if (!part.charge) return;
+  const uint64_t rank = FairQueue::GetCorrectedRank(*job.flow, *part.charge);
+  if (rank < part.rank) SetRank(job, first.part_index, rank);
+}
+
+void JobRunner::SetRank(Job& job, uint32_t part_index, uint64_t rank) {
+  Part& part = job.parts[part_index];
   for (uint32_t group = part.first_group; group < part.end_group; ++group) {
     if (part.runs[group].state != GroupRun::State::kQueued) continue;
-    Unqueue(job, MakeReadyTask(job, ready.part_index, group));
+    Unqueue(job, MakeReadyTask(job, part_index, group));
     part.runs[group].state = GroupRun::State::kWaiting;
   }
   part.rank = rank;
-  part.is_promoted = true;
-  QueueReadyGroups(job, ready.part_index);
+  QueueReadyGroups(job, part_index);
+}
+
+void JobRunner::CorrectCharge(Job& job, double work_s) {
+  if (auto& charge = job.parts.front().charge) {
+    fair_queue_.CorrectWork(*job.flow, *charge, work_s, pool_.GetThreadCount());
+  }
 }
 
 void JobRunner::SuspendTask(ReadyTask ready) {
@@ -197,7 +269,7 @@ void JobRunner::RequeueSuspendedTasks() {
 void JobRunner::HandleComputed(const Worker& worker, uint64_t task_id) {
   const auto found = attempts_.find(task_id);
   if (found != attempts_.end() && found->second.worker == &worker) {
-    EndCompute(task_id, found->second);
+    EndCompute(found->second);
   }
 }
 
@@ -207,7 +279,7 @@ void JobRunner::HandleResult(Worker& worker, const v1::TaskResult& result) {
       found->second.state == Attempt::State::kKeepingValues) {
     return;
   }
-  EndCompute(result.task_id(), found->second);
+  EndCompute(found->second);
   RecordTrace(found->second, result.trace());
   worker.has_failed_task =
       !result.trace().error().code().empty() && result.missing_task_ids().empty();
@@ -312,6 +384,8 @@ TimePoint JobRunner::ResumeDelayedParts(TimePoint now) {
 void JobRunner::AddCounters(v1::PoolSnapshot& snapshot) const {
   snapshot.set_dispatched_task_count(dispatched_task_count_);
   snapshot.set_retried_task_count(retried_task_count_);
+  snapshot.set_merged_task_count(merged_task_count_);
+  snapshot.set_merged_job_count(merged_job_count_);
   snapshot.set_hedged_task_count(hedged_task_count_);
 }
 
@@ -321,18 +395,24 @@ void JobRunner::AddPart(Job& job, uint32_t first_group, uint32_t end_group, uint
                                            .end_group = end_group,
                                            .runs = std::vector<GroupRun>(end_group),
                                            .chunk_count = chunk_count});
-  part.open_work_s = 0;
+  double part_s = 0;
   for (uint32_t group = first_group; group < end_group; ++group) {
     WorkingSet& working_set = *job.plan->working_sets[group];
     if (working_set.sample_count == 0) {
       working_set.chunk_s = job.plan->groups[group].chunk_s * pool_.GetCosts().GetComputeFactor();
     }
-    const double work_s = working_set.chunk_s * chunk_count;
+    const double work_s =
+        working_set.chunk_s * chunk_count * (job.is_mergeable ? job.plan->merged_cost_fraction : 1);
     working_set.demand.AddTask(work_s, now);
-    *part.open_work_s += work_s;
+    part_s += work_s;
   }
-  part.fair_rank = fair_queue_.AddWork(*job.flow, *part.open_work_s, pool_.GetThreadCount());
-  part.rank = part.fair_rank;
+  part.charge = fair_queue_.AddWork(*job.flow, part_s, pool_.GetThreadCount());
+  part.rank = part.charge->rank;
+  // It must not overtake the jobs whose ranks have not been corrected yet.
+  const auto& queue = job.plan->working_sets.front()->queue;
+  if (job.is_mergeable && !queue.empty() && queue.rbegin()->is_mergeable) {
+    part.rank = std::max(part.rank, queue.rbegin()->rank);
+  }
 }
 
 void JobRunner::QueueReadyGroups(Job& job, uint32_t part_index) {
@@ -344,6 +424,8 @@ void JobRunner::QueueReadyGroups(Job& job, uint32_t part_index) {
     }
     part.runs[group].state = GroupRun::State::kQueued;
     Enqueue(job, MakeReadyTask(job, part_index, group));
+    // Its other groups would run in the same batch.
+    if (job.is_mergeable && group == 0) return;
   }
 }
 
@@ -363,16 +445,20 @@ void JobRunner::Unqueue(const Job& job, const ReadyTask& ready) {
   }
 }
 
-void JobRunner::EndCompute(uint64_t task_id, Attempt& attempt) {
+void JobRunner::EndCompute(Attempt& attempt) {
   if (attempt.state != Attempt::State::kComputing) return;
   attempt.state = Attempt::State::kStoring;
   attempt.compute_end_time = now_;
+  if (attempt.member_count > 0) {
+    if (--computing_member_counts_.at(attempt.operation_id) > 0) return;
+    computing_member_counts_.erase(attempt.operation_id);
+  }
   Worker& worker = *attempt.worker;
   if (attempt.is_load) {
-    pool_.EndLoad(task_id);
+    pool_.EndLoad(attempt.operation_id);
   } else {
     worker.running_s = --worker.running_task_count == 0 ? 0 : worker.running_s - attempt.compute_s;
-    worker.running_tasks.erase({attempt.rank, task_id});
+    worker.running_tasks.erase({attempt.rank, attempt.operation_id});
   }
   worker.open_s = --worker.open_task_count == 0 ? 0 : worker.open_s - attempt.compute_s;
   pool_.NotifyWorkerFreed(worker);
@@ -387,7 +473,7 @@ void JobRunner::EraseAttempt(uint64_t task_id, bool is_finished) {
     pool_.GetCommand(*attempt.worker).add_cancelled_task_ids(task_id);
     attempt.job->completion.has_losing_attempts |= attempt.writes_result;
   }
-  EndCompute(task_id, attempt);
+  EndCompute(attempt);
   std::erase(attempt.job->parts[attempt.part_index].task_ids, task_id);
   --attempt.worker->attempt_count;
   attempts_.erase(found);
@@ -510,8 +596,8 @@ void JobRunner::FinishPart(Job& job, Part& part) {
 }
 
 void JobRunner::ReturnWork(const Job& job, Part& part, bool was_served) {
-  if (const auto work_s = std::exchange(part.open_work_s, std::nullopt)) {
-    fair_queue_.RemoveWork(*job.flow, part.fair_rank, *work_s, was_served, pool_.GetThreadCount());
+  if (const auto charge = std::exchange(part.charge, std::nullopt)) {
+    fair_queue_.RemoveWork(*job.flow, *charge, was_served, pool_.GetThreadCount());
   }
 }
 

@@ -15,7 +15,17 @@
 
 namespace keylease::scheduler {
 
-// A task that has been sent to a worker.
+// Queued jobs of one BoundPlan that are to share ciphertexts.
+struct Batch {
+  // In the order of their ranks.
+  std::vector<Job*> members;
+  uint32_t merged_plan_index = 0;
+  // The plan's estimate of the compute time, and the corrected one.
+  double planned_s = 0;
+  double compute_s = 0;
+};
+
+// A task that has been sent to a worker. Each member of a batch is one.
 struct Attempt {
   enum class State { kComputing, kStoring, kKeepingValues };
 
@@ -23,11 +33,18 @@ struct Attempt {
   uint32_t part_index = 0;
   std::vector<uint32_t> groups;
   Worker* worker = nullptr;
+  // Under which its worker's load counts it: its task id, or that of its batch's first member.
+  uint64_t operation_id = 0;
+  // Of its batch. The count is zero if it has none.
+  uint32_t member_count = 0;
+  uint32_t merged_plan_index = 0;
+  double planned_s = 0;
+  // These two are equal for all members of a batch.
   uint64_t rank = 0;
+  double compute_s = 0;
   State state = State::kComputing;
   TimePoint dispatch_time;
   TimePoint compute_end_time;
-  double compute_s = 0;
   // Whether the worker lacked keys, so that it counts as a load and not as a running task.
   bool is_load = false;
   bool writes_result = false;
@@ -55,6 +72,7 @@ class JobRunner {
 
   // `ready` must be in a working set's queue or among the isolated tasks.
   void Dispatch(ReadyTask ready, Worker& worker, TimePoint now);
+  void DispatchBatch(const Batch& batch, Worker& worker, TimePoint now);
   // Ready tasks that have failed repeatedly. They bypass the policy, so that they get another
   // worker and do not take other such tasks down with them.
   const std::set<ReadyTask>& GetIsolatedTasks() const { return isolated_tasks_; }
@@ -65,6 +83,9 @@ class JobRunner {
 
   // Lowers the rank of the part of `ready` to `rank`.
   void Promote(ReadyTask ready, uint64_t rank);
+  // Applies FairQueue::GetCorrectedRank to the first task in the queue. The others need no new rank
+  // until they are first.
+  void CorrectFirstRank(const WorkingSet& working_set);
 
   // Takes a task that fits no active worker out of its queue, so that it does not block the others.
   void SuspendTask(ReadyTask ready);
@@ -105,10 +126,17 @@ class JobRunner {
 
   void AddPart(Job& job, uint32_t first_group, uint32_t end_group, uint32_t chunk_count,
                TimePoint now);
+  void SetRank(Job& job, uint32_t part_index, uint64_t rank);
+  // `job` must be mergeable.
+  void CorrectCharge(Job& job, double work_s);
   void QueueReadyGroups(Job& job, uint32_t part_index);
   void Enqueue(Job& job, const ReadyTask& ready);
   void Unqueue(const Job& job, const ReadyTask& ready);
-  void EndCompute(uint64_t task_id, Attempt& attempt);
+  // Records `attempt`, and adds its task to its worker's command.
+  v1::Task& SendTask(uint64_t task_id, Attempt attempt);
+  // Counts a task or a batch in its worker's load.
+  void BeginCompute(const Attempt& attempt, WorkingSet& working_set, v1::Task& task);
+  void EndCompute(Attempt& attempt);
   // Tells the worker to drop the task, unless it has nothing of it.
   void EraseAttempt(uint64_t task_id, bool is_finished);
   void HandleSuccess(uint64_t task_id, const v1::TaskResult& result);
@@ -132,6 +160,8 @@ class JobRunner {
   absl::flat_hash_map<std::pair<std::string, std::string>, Job*> jobs_by_id_;
   uint64_t next_job_number_ = 1;
   std::map<uint64_t, Attempt> attempts_;
+  // By Attempt::operation_id, the members of each batch that have not finished computing.
+  absl::flat_hash_map<uint64_t, uint32_t> computing_member_counts_;
   std::set<ReadyTask> isolated_tasks_;
   std::set<ReadyTask> suspended_tasks_;
   // See FailureHistory::MaybeEndIsolation. `isolated_tasks_` reflects the second.
@@ -148,6 +178,8 @@ class JobRunner {
   uint64_t dispatched_task_count_ = 0;
   uint64_t retried_task_count_ = 0;
   uint64_t hedged_task_count_ = 0;
+  uint64_t merged_task_count_ = 0;
+  uint64_t merged_job_count_ = 0;
 };
 
 }  // namespace keylease::scheduler

@@ -4,7 +4,9 @@
 #include <compare>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "absl/container/btree_map.h"
@@ -12,6 +14,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "keylease/v1/worker.pb.h"
+#include "plan/merge/merge_group.h"
 #include "scheduler/cost_estimator.h"
 #include "scheduler/demand_estimate.h"
 #include "scheduler/stage_groups.h"
@@ -43,8 +46,10 @@ struct KeyNeed {
 
 // One group of one part of a job, whose inputs are ready. The lowest rank goes first.
 struct ReadyTask {
-  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 flags the implicit comparison with 0.
-  auto operator<=>(const ReadyTask&) const = default;
+  std::strong_ordering operator<=>(const ReadyTask& other) const {
+    return std::tie(rank, job_number, part_index, group_index) <=>
+           std::tie(other.rank, other.job_number, other.part_index, other.group_index);
+  }
 
   uint64_t rank = 0;
   uint64_t job_number = 0;
@@ -55,6 +60,8 @@ struct ReadyTask {
   uint64_t workspace_bytes = 0;
   // See Part::is_promoted.
   bool is_promoted = false;
+  // Whether its whole job may run now, in a batch.
+  bool is_mergeable = false;
 };
 
 // The key slices that one stage group leases under one manifest, and the tasks that wait for them.
@@ -68,6 +75,9 @@ struct WorkingSet {
   uint64_t id = 0;
   BoundPlan* plan = nullptr;
   uint32_t group_index = 0;
+  // Whether it has the keys of a merged plan. It then has no group and no queue, and its demand and
+  // waste are the core time that merging saves.
+  bool is_merged = false;
   v1::LeaseMode lease_mode = v1::LEASE_MODE_SLICES;
   std::vector<KeyNeed> needs;
   uint64_t key_bytes = 0;
@@ -96,8 +106,24 @@ struct WorkingSet {
   std::vector<Worker*> partial_holders;
 };
 
+// One of Plan.merged_plans.
+struct MergedPlan {
+  // Null if the plan's first group leases all its keys.
+  std::unique_ptr<WorkingSet> working_set;
+  // Measured over estimated compute time, in a moving average.
+  double compute_factor = 1;
+  uint32_t sample_count = 0;
+};
+
 // A plan together with the manifest whose keys it uses.
 struct BoundPlan {
+  // The compute time of a job of one chunk that runs alone.
+  double GetLoneSeconds() const {
+    double total_s = 0;
+    for (const auto& working_set : working_sets) total_s += working_set->chunk_s;
+    return total_s;
+  }
+
   v1::GenerationIdentity identity;
   v1::ObjectReference plan_reference;
   v1::ObjectReference manifest_reference;
@@ -108,6 +134,11 @@ struct BoundPlan {
   std::vector<StageGroup> groups;
   // One per group.
   std::vector<std::unique_ptr<WorkingSet>> working_sets;
+  // Set if its jobs may merge.
+  std::optional<plan::MergeRules> merge_rules;
+  std::vector<MergedPlan> merged_plans;
+  // What a mergeable job has lately cost, relative to one that runs alone.
+  double merged_cost_fraction = 1;
   uint32_t open_job_count = 0;
   TimePoint last_use_time;
 };
@@ -144,8 +175,8 @@ struct Worker {
     return found == keys.end() ? 0 : found->second.limb_count;
   }
   // Estimated time until a new task would start.
-  double GetBacklogSeconds() const { return (open_s + loading_s) / thread_count; }
-  double GetComputeBacklogSeconds() const { return open_s / thread_count; }
+  double GetBacklogSeconds() const { return (open_s + held_s + loading_s) / thread_count; }
+  double GetComputeBacklogSeconds() const { return (open_s + held_s) / thread_count; }
 
   // Increases with the time of attachment.
   uint64_t id = 0;
@@ -194,7 +225,10 @@ struct Worker {
   // Tasks that have not finished computing, with or without their keys, and their compute time.
   uint32_t open_task_count = 0;
   double open_s = 0;
-  // The same, plus the tasks that store a result or keep values.
+  // Without late binding: its part of the queues that wait for their batches to form.
+  double held_s = 0;
+  // Open tasks, and those that store a result or keep values. Only here do a batch's members count
+  // separately.
   uint32_t attempt_count = 0;
 
   // Its compute time over the plans' estimates, and that factor relative to the pool's. Every time

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 
 #include "absl/strings/str_cat.h"
 #include "base/status.h"
@@ -29,6 +30,26 @@ std::vector<plan::KeyRequirement> ListLeasedKeys(const StageGroup& group,
     for (plan::KeyRequirement& key : keys) key = key.GetWholeKey();
   }
   return keys;
+}
+
+// By merged plan.
+absl::StatusOr<StageKeys> FindMergedKeys(const v1::Plan& plan, const plan::Keyset& keyset) {
+  StageKeys keys;
+  for (const v1::Plan& merged_plan : plan.merged_plans()) {
+    keys.emplace_back();
+    for (const v1::KeySlice& slice : plan::GetRequiredKeys(merged_plan)) {
+      KL_ASSIGN_OR_RETURN(const plan::KeyRequirement key, keyset.FindKey(slice));
+      plan::MergeRequirement(key, keys.back());
+    }
+  }
+  return keys;
+}
+
+bool LeasesKey(const WorkingSet& working_set, const plan::KeyRequirement& key) {
+  return working_set.lease_mode != v1::LEASE_MODE_STREAMED &&
+         std::ranges::any_of(working_set.needs, [&](const KeyNeed& need) {
+           return need.key->digest == key.GetDigest() && need.slice.limb_count >= key.limb_count;
+         });
 }
 
 }  // namespace
@@ -89,6 +110,10 @@ absl::StatusOr<BoundPlan*> PlanRegistry::CutPlan(const PlanBinding& binding, uin
       return &plan;
     }
   }
+  StageKeys merged_keys;
+  if (tuning_.merging) {
+    KL_ASSIGN_OR_RETURN(merged_keys, FindMergedKeys(source, keyset));
+  }
   BoundPlan& plan =
       cuts.plans.emplace_back(BoundPlan{.identity = binding.manifest.identity(),
                                         .plan_reference = binding.plan_reference,
@@ -98,6 +123,8 @@ absl::StatusOr<BoundPlan*> PlanRegistry::CutPlan(const PlanBinding& binding, uin
                                         .key_budget_bytes = budgets.key_bytes,
                                         .groups = std::move(groups)});
   while (plan.working_sets.size() < plan.groups.size()) AddWorkingSet(plan, ring_keys, keys);
+  if (!merged_keys.empty()) plan.merge_rules.emplace(source);
+  for (const auto& requirements : merged_keys) AddMergedPlan(plan, requirements);
   return &plan;
 }
 
@@ -114,6 +141,9 @@ void PlanRegistry::RemovePlansIf(Predicate predicate) {
   const auto remove_plan = [&](const BoundPlan& plan) {
     if (plan.open_job_count > 0 || !predicate(plan)) return false;
     for (const auto& working_set : plan.working_sets) pool_.RemoveWorkingSet(*working_set);
+    for (const MergedPlan& merged : plan.merged_plans) {
+      if (merged.working_set) pool_.RemoveWorkingSet(*merged.working_set);
+    }
     return true;
   };
   for (auto& [tenant, tenant_plans] : plans_) {
@@ -160,6 +190,20 @@ void PlanRegistry::AddWorkingSet(BoundPlan& plan,
                                      ? working_set.stage_key_bytes
                                      : working_set.key_bytes;
   pool_.AddWorkingSet(working_set);
+}
+
+void PlanRegistry::AddMergedPlan(BoundPlan& plan, const std::vector<plan::KeyRequirement>& keys) {
+  MergedPlan& merged = plan.merged_plans.emplace_back();
+  if (std::ranges::all_of(keys, std::bind_front(LeasesKey, std::cref(*plan.working_sets[0]))))
+    return;
+  const uint64_t key_bytes = plan::SumResidentBytes(keys);
+  merged.working_set = std::make_unique<WorkingSet>(WorkingSet{
+      .plan = &plan, .is_merged = true, .key_bytes = key_bytes, .min_budget_bytes = key_bytes});
+  for (const plan::KeyRequirement& key : keys) {
+    merged.working_set->needs.push_back(
+        {&pool_.InternKey(key.GetDigest(), plan.identity.tenant()), key});
+  }
+  pool_.AddWorkingSet(*merged.working_set);
 }
 
 }  // namespace keylease::scheduler

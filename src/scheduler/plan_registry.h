@@ -60,6 +60,7 @@ class PlanRegistry {
                                      PlanCuts& cuts);
   void AddWorkingSet(BoundPlan& plan, const std::vector<plan::KeyRequirement>& ring_keys,
                      const StageKeys& stage_keys);
+  void AddMergedPlan(BoundPlan& plan, const std::vector<plan::KeyRequirement>& keys);
   template <typename Predicate>
   void RemovePlansIf(Predicate predicate);
 

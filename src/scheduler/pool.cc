@@ -274,8 +274,10 @@ void Pool::StartPrefetch(Worker& worker, WorkingSet& working_set, uint64_t rank)
   *prefetch.mutable_manifest() = plan.manifest_reference;
   for (const KeyNeed& need : working_set.needs) *prefetch.add_keys() = need.slice.GetSlice();
   *prefetch.mutable_plan() = plan.plan_reference;
-  const std::vector<uint32_t>& stages = plan.groups[working_set.group_index].stages;
-  prefetch.mutable_stages()->Add(stages.begin(), stages.end());
+  if (!working_set.is_merged) {
+    const std::vector<uint32_t>& stages = plan.groups[working_set.group_index].stages;
+    prefetch.mutable_stages()->Add(stages.begin(), stages.end());
+  }
   BeginLoad(prefetch.prefetch_id(), worker, working_set, *prefetch.mutable_key_sources());
   ++prefetch_count_;
 }

@@ -89,6 +89,7 @@ class Pool {
   static uint64_t GetMissingBytes(const Worker& worker, const WorkingSet& working_set);
   double GetFetchSeconds(uint64_t key_bytes) const { return costs_.GetFetchSeconds(key_bytes); }
   CostEstimator& GetCosts() { return costs_; }
+  const CostEstimator& GetCosts() const { return costs_; }
   // Adds the `elapsed_s` before `now` to the estimate of transfer time. Requires a worker.
   void MeasureTransfers(double elapsed_s, TimePoint now);
   // The mean fraction of the workers that have received keys over the last few seconds.

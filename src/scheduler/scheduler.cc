@@ -10,6 +10,7 @@
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "plan/plan.h"
+#include "scheduler/batch_former.h"
 #include "scheduler/generation_prefetch_queue.h"
 #include "scheduler/job_runner.h"
 #include "scheduler/plan_registry.h"
@@ -195,6 +196,7 @@ class ShardScheduler final : public Scheduler {
       const bool is_tick = now >= tick_time_ + kTickInterval;
       if (is_tick) {
         RunPeriodicChecks(now);
+        batch_former_.UpdateHeldWork();
         policy_->BeginTick(now);
       }
       StartNewWork(now);
@@ -274,6 +276,10 @@ class ShardScheduler final : public Scheduler {
   void RunPeriodicChecks(TimePoint now) {
     if (now >= stall_check_time_ + kStallCheckInterval) {
       stall_check_time_ = now;
+      for (const auto& [id, working_set] :
+           absl::btree_map<uint64_t, WorkingSet*>(pool_.GetBacklog())) {
+        runner_.CorrectFirstRank(*working_set);
+      }
       PromoteLateTasks(now);
       for (const uint64_t task_id : stall_detector_.FindLateTasks(runner_.GetAttempts(), now)) {
         if (LacksSubstitute(task_id)) {
@@ -465,8 +471,13 @@ class ShardScheduler final : public Scheduler {
       heads.pop();
       if (!MaybeSuspendTask(ready)) {
         Worker* worker = policy_->ChooseWorker(*working_set, now);
-        if (worker == nullptr) continue;
-        runner_.Dispatch(ready, *worker, now);
+        if (worker == nullptr ||
+            (ready.is_mergeable && batch_former_.MustHoldTask(*working_set, *worker))) {
+          continue;
+        }
+        const std::optional<Batch> batch =
+            ready.is_mergeable ? batch_former_.FormBatch(*working_set, *worker, now) : std::nullopt;
+        batch ? runner_.DispatchBatch(*batch, *worker, now) : runner_.Dispatch(ready, *worker, now);
       }
       if (!working_set->queue.empty()) heads.emplace(*working_set->queue.begin(), working_set);
     }
@@ -480,6 +491,7 @@ class ShardScheduler final : public Scheduler {
   JobRunner runner_;
   StallDetector stall_detector_;
   const std::unique_ptr<Policy> policy_;
+  BatchFormer batch_former_{pool_, runner_, tuning_};
   GenerationPrefetchQueue prefetch_queue_{pool_, plans_, *policy_};
 
   // Jobs that wait for the next Advance, by number. They may have been closed.

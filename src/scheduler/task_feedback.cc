@@ -20,40 +20,70 @@ void RecordTransferDelay(const Attempt& attempt, const v1::TaskResult& result) {
   const StageGroup& group = job.plan->groups[attempt.groups.front()];
   if (!group.inputs.empty() || group.is_per_batch) return;
   const double byte_count =
-      job.record->inputs(attempt.part_index).size() + kResultCopyCount * result.result().size();
+      std::max(1U, attempt.member_count) *
+      (job.record->inputs(attempt.part_index).size() + kResultCopyCount * result.result().size());
   const double delay_s = (result.trace().fetch_us() + result.trace().store_us()) / 1e6 -
                          byte_count / kMinLinkBytesPerSecond;
   double& mean_s = attempt.worker->transfer_delay_s;
   mean_s += kTransferDelaySampleWeight * (std::max(delay_s, 0.0) - mean_s);
 }
 
-}  // namespace
+// The limits keep one preempted or mismeasured task from distorting the estimate.
+double LimitMeasurement(double measured_s, double estimated_s) {
+  return std::clamp(measured_s, 0.1 * estimated_s, 8 * estimated_s);
+}
 
-void UpdateEstimates(const Attempt& attempt, const v1::TaskResult& result, CostEstimator& costs) {
-  // A load shares its core with transfers, and encodes constants.
-  if (attempt.is_load || attempt.compute_s <= 0) return;
-  const Job& job = *attempt.job;
-  const v1::TaskTrace& trace = result.trace();
-  Worker& worker = *attempt.worker;
-  RecordTransferDelay(attempt, result);
-  const double measured_s = trace.compute_us() / 1e6;
+// An estimate of a plan, and the limited measurement.
+struct ComputeSample {
+  double planned_s = 0;
+  double measured_s = 0;
+};
+
+ComputeSample UpdateGroupEstimates(const Attempt& attempt, double measured_s) {
+  const BoundPlan& plan = *attempt.job->plan;
+  const uint32_t chunk_count = attempt.job->parts[attempt.part_index].chunk_count;
   double planned_s = 0;
   double estimated_s = 0;
   for (const uint32_t group : attempt.groups) {
-    planned_s += job.plan->groups[group].chunk_s * job.parts[attempt.part_index].chunk_count;
-    estimated_s +=
-        job.plan->working_sets[group]->chunk_s * job.parts[attempt.part_index].chunk_count;
+    planned_s += plan.groups[group].chunk_s * chunk_count;
+    estimated_s += plan.working_sets[group]->chunk_s * chunk_count * attempt.worker->slowdown;
   }
-  estimated_s *= worker.slowdown;
-  // The limits keep one preempted or mismeasured task from distorting the estimate.
-  const double ratio = std::clamp(measured_s / estimated_s, 0.1, 8.0);
+  measured_s = LimitMeasurement(measured_s, estimated_s);
   for (const uint32_t group : attempt.groups) {
-    WorkingSet& working_set = *job.plan->working_sets[group];
+    WorkingSet& working_set = *plan.working_sets[group];
     working_set.sample_count = std::min(working_set.sample_count + 1, kMaxSampleCount);
-    working_set.chunk_s *= 1 + (ratio - 1) / working_set.sample_count;
+    working_set.chunk_s *= 1 + (measured_s / estimated_s - 1) / working_set.sample_count;
   }
-  costs.RecordCompute(planned_s, ratio * estimated_s);
-  worker.compute_factor.RecordTask(planned_s, ratio * estimated_s);
+  return {planned_s, measured_s};
+}
+
+ComputeSample UpdateBatchEstimate(const Attempt& attempt, double measured_s) {
+  MergedPlan& merged = attempt.job->plan->merged_plans[attempt.merged_plan_index];
+  measured_s = LimitMeasurement(measured_s, attempt.compute_s);
+  merged.sample_count = std::min(merged.sample_count + 1, kMaxSampleCount);
+  merged.compute_factor +=
+      (measured_s / attempt.worker->slowdown / attempt.planned_s - merged.compute_factor) /
+      merged.sample_count;
+  return {attempt.planned_s, measured_s};
+}
+
+}  // namespace
+
+void UpdateEstimates(const Attempt& attempt, const v1::TaskResult& result, CostEstimator& costs) {
+  const v1::TaskTrace& trace = result.trace();
+  // A load shares its core with transfers, and encodes constants. A batch counts once, and only if
+  // it has run as it was sent.
+  if (attempt.is_load || attempt.compute_s <= 0 || result.task_id() != attempt.operation_id ||
+      trace.merged_job_count() != attempt.member_count) {
+    return;
+  }
+  Worker& worker = *attempt.worker;
+  RecordTransferDelay(attempt, result);
+  const double measured_s = trace.compute_us() / 1e6 * std::max(1U, attempt.member_count);
+  const ComputeSample sample = attempt.member_count > 0 ? UpdateBatchEstimate(attempt, measured_s)
+                                                        : UpdateGroupEstimates(attempt, measured_s);
+  costs.RecordCompute(sample.planned_s, sample.measured_s);
+  worker.compute_factor.RecordTask(sample.planned_s, sample.measured_s);
   worker.slowdown = std::clamp(worker.compute_factor.GetFactor() / costs.GetComputeFactor(),
                                kMinSlowdown, kMaxSlowdown);
   // The remainder also has the time of other tasks in the same batch. A command and a report

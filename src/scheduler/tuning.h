@@ -39,6 +39,8 @@ struct Tuning {
   // Waiting tasks of one working set go to a worker together. They share passes over the keys, and
   // in an overloaded pool each copy serves more tasks before it is evicted.
   bool batching = true;
+  // Queued jobs share ciphertexts where their plans allow it.
+  bool merging = true;
   // A worker loads keys for one miss at a time, and first serves the queues of its resident keys.
   bool miss_batching = true;
   // A tenant's backlog delays only its own tasks.
@@ -92,7 +94,7 @@ struct Tuning {
 };
 
 // An empty `policy` means "schedule". The other policies are baselines, which know nothing of
-// schedules, but share the key storage, fair queueing, hedging and peer transfers.
+// schedules, but share the key storage, merging, fair queueing, hedging and peer transfers.
 Tuning GetDefaultTuning(std::string_view policy);
 
 // Returns INVALID_ARGUMENT for an unknown name or an invalid value. Names that start with

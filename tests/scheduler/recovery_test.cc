@@ -169,10 +169,11 @@ TEST_F(RecoveryTest, TheFirstResultOfAHedgedTaskWins) {
 TEST_F(RecoveryTest, ATaskThatIsFarSlowerThanItsEstimateStillFinishes) {
   const SimulatedTenant tenant = MakeTestTenant(
       "batch", {MakeTestPlan({{.cost_s = 0.01}, {.cost_s = 0, .is_per_batch = true}})});
-  const SimulationOptions options{.worker_count = 2,
-                                  .key_budget_bytes = GetWholeKeyBytes(10),
-                                  .costs = {.compute_factor = 1000},
-                                  .drain_s = 600};
+  const SimulationOptions options{
+      .worker_count = 2,
+      .key_budget_bytes = GetWholeKeyBytes(10),
+      .costs = {.compute_factor = 1000, .two_run_factor = 1, .check_build_factor = 0},
+      .drain_s = 600};
   EXPECT_LT(Simulate({tenant}, {SimulatedEvent()}, options).value().latencies_s[0], 60);
 }
 

@@ -53,6 +53,9 @@ SimulationOptions MakeOptions(uint32_t worker_count, double budget_key_count,
           .worker_count = worker_count,
           .key_budget_bytes = GetWholeKeyBytes(budget_key_count),
           .costs = {.compute_factor = 1,
+                    .two_run_factor = 1,
+                    .checked_run_factor = 1,
+                    .check_build_factor = 0,
                     .key_receive_s_per_resident_byte = 2e-9,
                     .key_send_s_per_resident_byte = 1e-9}};
 }
@@ -265,6 +268,62 @@ TEST(SimulationTest, EveryPolicyAdaptsItsStorageToTheBudget) {
   }
 }
 
+std::vector<SimulatedTenant> MakeMergingTenants(size_t count, const TestStage& stage,
+                                                const TestMerging& merging) {
+  std::vector<SimulatedTenant> tenants = MakeTenants(count, {stage});
+  const auto plan = MakeMergeablePlan({stage}, {merging});
+  for (SimulatedTenant& tenant : tenants) tenant = MakeTestTenant(tenant.name, {plan});
+  return tenants;
+}
+
+TEST(SimulationTest, EveryPolicyServesSixTimesTheJobsByMerging) {
+  const auto tenants = MakeMergingTenants(6, {.key_count = 2, .cost_s = 0.1},
+                                          {.max_member_count = 32, .extra_key_count = 2});
+  // Alone, the jobs would need 24 cores.
+  const Events events = MakeZipfJobs(6, 240, 20);
+  for (const std::string& policy : ListPolicyNames()) {
+    const SimulationResult result =
+        Simulate(tenants, events, MakeOptions(4, 100, {.policy = policy})).value();
+    // The first jobs were charged as lone ones, which must not delay them for long.
+    EXPECT_LT(GetMaxLatency(result), policy == "schedule" ? 1.5 : 4) << policy;
+    EXPECT_LT(GetMaxLatency(result, events.size() / 2), 1) << policy;
+    EXPECT_EQ(result.remaining_operation_count, 0) << policy;
+  }
+}
+
+TEST(SimulationTest, MergingDelaysNoJobOnAnIdlePool) {
+  const auto tenants = MakeMergingTenants(3, {.cost_s = 0.1}, {.extra_key_count = 2});
+  const auto simulate = [&](const SchedulerOptions& scheduler) {
+    return Simulate(tenants, MakeZipfJobs(3, 5, 20), MakeOptions(4, 100, scheduler)).value();
+  };
+  EXPECT_EQ(simulate({}).latencies_s, simulate(WithTuning("merging", "off")).latencies_s);
+}
+
+TEST(SimulationTest, ABacklogOfMergedJobsDelaysOnlyItsTenant) {
+  const auto tenants = MakeMergingTenants(2, {.cost_s = 0.05}, {.max_member_count = 16});
+  Events events;
+  for (int index = 0; index < 20'000; ++index) events.push_back({.time_s = index / 1000.0});
+  for (int index = 0; index < 100; ++index) {
+    InsertEvent({.time_s = 5 + index / 10.0, .tenant_index = 1}, events);
+  }
+  const SimulationResult result = Simulate(tenants, events, MakeOptions(2, 100)).value();
+  EXPECT_GT(GetMaxLatency(result), 5);
+  for (size_t index = 0; index < events.size(); ++index) {
+    if (events[index].tenant_index == 1) ASSERT_LT(result.latencies_s[index], 0.5) << index;
+  }
+}
+
+TEST(SimulationTest, DeclinesMergesWhoseKeysWouldCauseMoreMissesThanTheySave) {
+  // The tenants' own keys just fit, and a merged plan's would displace four tenants.
+  const auto tenants =
+      MakeMergingTenants(16, {.key_count = 2, .cost_s = 0.01},
+                         {.max_member_count = 2, .extra_key_count = 8, .cost_factor = 1.9});
+  const auto simulate = [&](const SchedulerOptions& scheduler) {
+    return Simulate(tenants, MakeZipfJobs(16, 320, 30), MakeOptions(4, 11, scheduler)).value();
+  };
+  EXPECT_LT(GetKeyBytes(simulate({})), 1.2 * GetKeyBytes(simulate(WithTuning("merging", "off"))));
+}
+
 TEST(SimulationTest, AShortJobOvertakesALongOne) {
   std::vector<SimulatedTenant> tenants = MakeTenants(2, {{.key_count = 0}});
   tenants[0].plans = {MakeTestPlan(std::vector<TestStage>(100, {.key_count = 0, .cost_s = 0.01}))};
@@ -336,7 +395,14 @@ RC_GTEST_PROP(SimulationTest, EveryJobSucceedsDespiteFaultsAndNothingLeaks, ()) 
   for (const std::string name : {"a", "b", "c"}) {
     tenants.push_back(MakeTestTenant(name, {MakeTestPlan(GenerateStages())}));
   }
-  Events events = MakeZipfJobs(tenants.size(), 40, 1);
+  for (const std::string name : {"d", "e"}) {
+    std::vector<TestStage> stages = GenerateStages();
+    for (TestStage& stage : stages) stage.is_per_batch = false;
+    const std::vector<TestMerging> mergings = {
+        {.max_member_count = 4}, {.extra_key_count = static_cast<uint32_t>(GenerateBelow(4))}};
+    tenants.insert(tenants.begin(), MakeTestTenant(name, {MakeMergeablePlan(stages, mergings)}));
+  }
+  Events events = MakeZipfJobs(tenants.size(), 120, 1);
   for (SimulatedEvent& event : events) event.record_count = GenerateBelow(3) + 1;
   for (const Kind kind : {Kind::kKillWorker, Kind::kPauseWorker, Kind::kSlowWorkerLink,
                           Kind::kSlowWorkerCores, Kind::kNewGeneration}) {

@@ -45,6 +45,31 @@ std::shared_ptr<const v1::Plan> MakeTestPlan(const std::vector<TestStage>& stage
   return plan;
 }
 
+std::shared_ptr<const v1::Plan> MakeMergeablePlan(const std::vector<TestStage>& stages,
+                                                  const std::vector<TestMerging>& mergings) {
+  auto plan = std::make_shared<v1::Plan>(*MakeTestPlan(stages));
+  plan->set_records_per_chunk(mergings.back().max_member_count);
+  plan->mutable_record_ranges()->set_alignment(1);
+  TestStage total{.key_count = 0, .cost_s = 0, .is_per_batch = true};
+  for (const TestStage& stage : stages) {
+    total.key_count += stage.key_count;
+    total.cost_s += stage.cost_s;
+  }
+  for (const TestMerging& merging : mergings) {
+    TestStage shared = total;
+    shared.key_count += merging.extra_key_count;
+    shared.cost_s *= merging.cost_factor;
+    v1::Plan& merged_plan = *plan->add_merged_plans() = *MakeTestPlan({shared});
+    merged_plan.set_is_per_batch(false);
+    merged_plan.set_records_per_chunk(merging.max_member_count);
+    merged_plan.mutable_merging()->set_max_member_count(merging.max_member_count);
+    for (uint32_t offset = 0; offset < merging.max_member_count; ++offset) {
+      merged_plan.mutable_merging()->add_positions()->set_offset(offset);
+    }
+  }
+  return plan;
+}
+
 SimulatedTenant MakeTestTenant(const std::string& name,
                                std::vector<std::shared_ptr<const v1::Plan>> plans) {
   SimulatedTenant tenant{.name = name, .plans = std::move(plans)};

@@ -65,8 +65,9 @@ v1::GetResultPartRequest MakePartRequest(const v1::JobRecord& job, size_t part_i
   return request;
 }
 
-absl::Status AddOnlyPart(const Batch& batch, v1::SubmitJobRequest& request) {
+absl::Status AddOnlyPart(const Batch& batch, bool allows_merging, v1::SubmitJobRequest& request) {
   *request.mutable_header() = batch.GetHeader();
+  request.mutable_header()->set_allows_merging(allows_merging);
   return batch.VisitParts([&request](std::string payload) {
     request.set_payload(std::move(payload));
     return absl::OkStatus();
@@ -156,7 +157,8 @@ void JobService::StartJob(const Batch& batch, const ProgressCallback& progress,
     return poll(SendBatch(batch, MakeWaitingRequest<v1::SubmitJobRequest>(0ms), progress));
   }
   auto request = MakeWaitingRequest<v1::SubmitJobRequest>(kPollInterval);
-  if (absl::Status status = AddOnlyPart(batch, request); !status.ok()) return poll(status);
+  if (absl::Status status = AddOnlyPart(batch, merges_jobs_, request); !status.ok())
+    return poll(status);
   CheckGeneration(batch.GetHeader(), [this, request = std::move(request), poll,
                                       context = GetCallContext()](absl::Status status) mutable {
     const ScopedCallContext scope(context);
@@ -419,7 +421,7 @@ absl::StatusOr<v1::JobResponse> JobService::SendBatch(const Batch& batch,
                   [check](absl::Status status) { check->set_value(std::move(status)); });
   KL_RETURN_IF_ERROR(check->get_future().get());
   if (batch.GetPartCount() == 1) {
-    KL_RETURN_IF_ERROR(AddOnlyPart(batch, request));
+    KL_RETURN_IF_ERROR(AddOnlyPart(batch, merges_jobs_, request));
     return NameJobInError(batch.GetHeader().job_id(),
                           gateways_.Call(&Calls::SubmitJob, std::move(request)));
   }

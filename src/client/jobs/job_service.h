@@ -62,8 +62,8 @@ class JobService {
   // Removes from `labels`, which may be null, the labels of the jobs that it finds deleted.
   // With `history`, it submits nothing to a service that has returned to an older generation.
   explicit JobService(GatewayPool& gateways, const LabelStore* labels = nullptr,
-                      const GenerationHistory* history = nullptr)
-      : gateways_(gateways), labels_(labels), history_(history) {}
+                      const GenerationHistory* history = nullptr, bool merges_jobs = true)
+      : gateways_(gateways), labels_(labels), history_(history), merges_jobs_(merges_jobs) {}
 
   // Returns once the job is accepted, or the existing job if its identifier is known. Holds a few
   // parts in memory at a time, and skips those that an interrupted upload has stored.
@@ -135,6 +135,7 @@ class JobService {
   GatewayPool& gateways_;
   const LabelStore* const labels_;
   const GenerationHistory* const history_;
+  const bool merges_jobs_;
   std::mutex mutex_;
   // The calls of CallInBackground in progress. Guarded by mutex_.
   size_t background_call_count_ = 0;

@@ -49,6 +49,12 @@ bool IsSameEncryption(const v1::JobHeader& known, const v1::JobHeader& submitted
          known.label_commitment() == submitted.label_commitment();
 }
 
+// Whether the input of `submitted` can run under the header `known`.
+bool CanShareAdmission(const v1::JobHeader& known, const v1::JobHeader& submitted) {
+  return IsSameEncryption(known, submitted) && known.record_offset() == submitted.record_offset() &&
+         known.merge_key() == submitted.merge_key();
+}
+
 // A request with an idempotency key stays the same when it is encrypted under other keys.
 absl::Status CheckSameJob(const v1::JobHeader& known, const v1::JobHeader& submitted) {
   if (known.request_hmac() != submitted.request_hmac()) {
@@ -251,7 +257,7 @@ absl::StatusOr<v1::TenantResponse> AdmissionControl::RenewAdmission(
     return status;
   }
   KL_RETURN_IF_ERROR(CheckSameJob(admission.job->header(), header));
-  if (!IsSameEncryption(admission.job->header(), header)) {
+  if (!CanShareAdmission(admission.job->header(), header)) {
     EndAdmission(tenant.name(), entry);
     return MakeError(ErrorCode::kUnavailable,
                      fmt::format("job {} was encrypted again, so its earlier admission has ended",

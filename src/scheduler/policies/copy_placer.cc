@@ -1,9 +1,11 @@
 #include "scheduler/policies/copy_placer.h"
 
 #include <algorithm>
+#include <cmath>
 #include <span>
 
 #include "absl/container/flat_hash_set.h"
+#include "scheduler/policies/late_binding.h"
 
 namespace keylease::scheduler {
 namespace {
@@ -18,6 +20,9 @@ constexpr double kDiskReadCostFactor = 0.25;
 // Workers whose evictions are evaluated for one placement.
 constexpr size_t kMaxCandidateCount = 24;
 constexpr auto kForecastLifetime = std::chrono::milliseconds(200);
+// Waste decays over many transfer times, or it could never pay for a slow transfer.
+constexpr double kMinWasteDecaySeconds = 2;
+constexpr double kWasteDecayTransferCount = 30;
 
 // Whether the keys fit beside those that transfers and earlier tasks need on `worker`. Without this
 // test a task that cannot lease blocks those behind it, and an overloaded pool evicts each copy
@@ -78,6 +83,15 @@ Placement CopyPlacer::ChooseLoader(const WorkingSet& working_set, TimePoint now)
 
 double CopyPlacer::GetLossRate(const Worker& worker, const WorkingSet& working_set, TimePoint now) {
   return GetForecast(worker, now).GetLossRate(Pool::GetMissingBytes(worker, working_set));
+}
+
+void CopyPlacer::AddWaste(WorkingSet& working_set, double wasted_s, TimePoint now) const {
+  const double decay_s =
+      std::max(kMinWasteDecaySeconds,
+               kWasteDecayTransferCount * pool_.GetFetchSeconds(working_set.key_bytes));
+  working_set.wasted_s *= std::exp(-ToSeconds(now - working_set.waste_time) / decay_s);
+  working_set.wasted_s += wasted_s;
+  working_set.waste_time = now;
 }
 
 void CopyPlacer::DemoteVictims(const Worker& worker, const WorkingSet& working_set, TimePoint now) {

@@ -11,10 +11,6 @@
 
 namespace keylease::scheduler {
 
-// A task is sent past running ones whose rank is greater by this much: those of a tenant with a
-// backlog. Smaller differences are between ordinary tasks, where overtaking lengthens the tail.
-inline constexpr uint64_t kMinPreemptedRankGap = 50'000'000;
-
 struct Placement {
   // Null if no worker qualifies.
   Worker* worker = nullptr;
@@ -31,6 +27,9 @@ class CopyPlacer {
 
   // Returns the core-seconds per second that the evictions for a copy on `worker` would cost.
   double GetLossRate(const Worker& worker, const WorkingSet& working_set, TimePoint now);
+
+  // Adds to WorkingSet::wasted_s, which decays.
+  void AddWaste(WorkingSet& working_set, double wasted_s, TimePoint now) const;
 
   // Tells `worker` which keys to evict for `working_set`.
   void DemoteVictims(const Worker& worker, const WorkingSet& working_set, TimePoint now);

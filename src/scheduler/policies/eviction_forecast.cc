@@ -30,6 +30,10 @@ double GetCopyValue(const Pool& pool, const Worker& worker, const Copy& copy, Ti
   const bool is_usable = copy.IsComplete() || copy.load_count > 0;
   const size_t other_count =
       working_set.holders.size() + working_set.loaders.size() - (is_usable ? 1 : 0);
+  if (working_set.is_merged) {
+    if (copy.load_count > 0) return kAwaitedUseRate * fetch_s;
+    return is_usable ? working_set.demand.GetWorkRate(now) / (other_count + 1) : 0;
+  }
   const bool is_awaited =
       copy.load_count > 0 || (other_count == 0 && working_set.plan->open_job_count > 0);
   const double awaited_value = is_awaited ? kAwaitedUseRate * fetch_s : 0;
@@ -52,7 +56,7 @@ EvictionForecast::EvictionForecast(const Pool& pool, const Worker& worker, TimeP
     const WorkingSet& working_set = *copy.working_set;
     entries_.push_back(
         {&working_set, GetCopyValue(pool, worker, copy, now) / working_set.key_bytes});
-    if (copy.IsComplete() || copy.load_count > 0) {
+    if (!working_set.is_merged && (copy.IsComplete() || copy.load_count > 0)) {
       utilization_ += working_set.demand.GetWorkRate(now) / worker.thread_count /
                       (working_set.holders.size() + working_set.loaders.size());
     }

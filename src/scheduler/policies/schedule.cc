@@ -2,17 +2,15 @@
 // move if no worker holds them, or if waiting for the holders has wasted more core time than
 // another copy costs. Every cost is in core-seconds.
 #include <algorithm>
-#include <cmath>
 #include <random>
 
 #include "scheduler/policies/copy_placer.h"
+#include "scheduler/policies/late_binding.h"
 #include "scheduler/policies/policy.h"
 
 namespace keylease::scheduler {
 namespace {
 
-constexpr uint32_t kMinTasksPerThread = 2;
-constexpr uint32_t kMaxTasksPerThread = 32;
 constexpr uint32_t kMaxBatchTaskCount = 4;
 // The best of this many holders is nearly as good as the best of a thousand, whose examination
 // would be the largest cost of a task.
@@ -22,9 +20,6 @@ constexpr double kHandoverFraction = 0.25;
 // A queue that is this far behind the rest of the pool counts as waste even if no worker is idle.
 constexpr double kMaxLagSeconds = 0.25;
 constexpr size_t kMaxNewCopiesPerTick = 8;
-// Waste decays over many transfer times, or it could never pay for a slow transfer.
-constexpr double kMinWasteDecaySeconds = 2;
-constexpr double kWasteDecayTransferCount = 30;
 
 class SchedulePolicy final : public Policy {
  public:
@@ -33,7 +28,8 @@ class SchedulePolicy final : public Policy {
 
   Worker* ChooseWorker(WorkingSet& working_set, TimePoint now) override {
     Worker* worker = ChooseHolder(working_set);
-    if (tuning_.batching) worker = ExtendBatch(working_set, worker, now);
+    if (tuning_.batching && !working_set.queue.begin()->is_mergeable)
+      worker = ExtendBatch(working_set, worker, now);
     if (worker == nullptr && CountCopies(working_set) == 0) {
       worker = ChooseFirstLoader(working_set, now);
     } else if (worker == nullptr && !tuning_.late_binding) {
@@ -77,7 +73,7 @@ class SchedulePolicy final : public Policy {
           std::min(CountUnservedTasks(*working_set),
                    std::max(available_thread_count, IsLagging(first) ? 1.0 : 0.0));
       if (wasted_thread_count <= 0) continue;
-      AddWaste(*working_set, wasted_thread_count * elapsed_s, now);
+      placer_.AddWaste(*working_set, wasted_thread_count * elapsed_s, now);
       for (size_t count = 0; count < kMaxNewCopiesPerTick && TryReplicate(*working_set, now);) {
         ++count;
       }
@@ -85,11 +81,6 @@ class SchedulePolicy final : public Policy {
   }
 
  private:
-  struct PrecedingWork {
-    uint32_t task_count = 0;
-    double compute_s = 0;
-  };
-
   struct Batch {
     // Valid only while it is among the holders.
     Worker* worker = nullptr;
@@ -148,24 +139,6 @@ class SchedulePolicy final : public Policy {
            (is_streamed ? 0 : count_available(working_set.loaders));
   }
 
-  // A worker runs the lowest rank first and switches between stages, so only these delay a task.
-  static PrecedingWork GetPrecedingWork(const Worker& worker, uint64_t rank) {
-    PrecedingWork work;
-    for (const auto& [position, task] : worker.running_tasks) {
-      if (position.first > rank + kMinPreemptedRankGap) break;
-      ++work.task_count;
-      work.compute_s += task.compute_s;
-    }
-    return work;
-  }
-
-  bool NeedsWork(const Worker& worker, const PrecedingWork& work) const {
-    if (!tuning_.late_binding) return HasQueueSpace(worker);
-    if (worker.running_task_count >= kMaxTasksPerThread * worker.thread_count) return false;
-    return work.task_count < kMinTasksPerThread * worker.thread_count ||
-           work.compute_s < pool_.GetCosts().GetLookaheadSeconds() * worker.thread_count;
-  }
-
   Worker* ChooseHolder(const WorkingSet& working_set) {
     const std::vector<std::unique_ptr<WorkingSet>>& sets = working_set.plan->working_sets;
     const WorkingSet* next_set = working_set.group_index + 1 < sets.size()
@@ -180,7 +153,8 @@ class SchedulePolicy final : public Policy {
       if (++index == holders.size()) index = 0;
       if (!pool_.CanRun(*worker, working_set)) continue;
       const PrecedingWork work = GetPrecedingWork(*worker, working_set.queue.begin()->rank);
-      if (!NeedsWork(*worker, work)) continue;
+      if (!(tuning_.late_binding ? NeedsWork(pool_, *worker, work) : HasQueueSpace(*worker)))
+        continue;
       double cost_s =
           work.task_count < worker->thread_count ? 0 : work.compute_s / worker->thread_count;
       cost_s += worker->slowdown * working_set.chunk_s;
@@ -227,15 +201,6 @@ class SchedulePolicy final : public Policy {
       task_count -= tasks_per_thread * loader->thread_count;
     }
     return task_count;
-  }
-
-  void AddWaste(WorkingSet& working_set, double wasted_s, TimePoint now) const {
-    const double decay_s =
-        std::max(kMinWasteDecaySeconds,
-                 kWasteDecayTransferCount * pool_.GetFetchSeconds(working_set.key_bytes));
-    working_set.wasted_s *= std::exp(-ToSeconds(now - working_set.waste_time) / decay_s);
-    working_set.wasted_s += wasted_s;
-    working_set.waste_time = now;
   }
 
   // The rent-or-buy rule: pays for a copy with the waste that its absence has caused.

@@ -66,17 +66,22 @@ Task<absl::Status> TaskRunner::RunTask(Request request, TaskTracer& tracer,
     caches_.queue.ScheduleRetry();
     co_return absl::OkStatus();
   }
+  co_return co_await StoreResult(request, std::move(outputs.result), tracer, result);
+}
+
+Task<absl::Status> TaskRunner::StoreResult(Request request, SerializedValue value,
+                                           TaskTracer& tracer, v1::TaskResult& result) {
   environment_.reports.GetReport().add_computed_task_ids(request->task_id());
   tracer.EnterPhase(Phase::kStore);
-  const Buffer& content = outputs.result.bytes;
-  KL_CO_ASSIGN_OR_RETURN(v1::ObjectReference stored,
-                         co_await environment_.stores.PutInAnyGroup(request->result_name(), content,
-                                                                    outputs.result.digest));
+  const Buffer& content = value.bytes;
+  KL_CO_ASSIGN_OR_RETURN(
+      v1::ObjectReference stored,
+      co_await environment_.stores.PutInAnyGroup(request->result_name(), content, value.digest));
   // The stores trust the digest, so a bit that has flipped since would be in every replica.
   const std::string digest =
       co_await ProcessBytes(environment_.runtime, content.GetSize(),
                             [content] { return ComputeDigest(content.GetView()); });
-  if (digest != outputs.result.digest) co_return MakeCorruptionError("result");
+  if (digest != value.digest) co_return MakeCorruptionError("result");
   *result.mutable_result() = std::move(stored);
   if (!request->input_content().empty() && content.GetSize() <= plan::kMaxInlinePayloadBytes) {
     result.set_result_content(std::string(content.GetView()));
@@ -140,20 +145,24 @@ Task<void> TaskRunner::LeaseLaterSteps(Computation& computation, TaskTracer& tra
   }
 }
 
+Task<absl::StatusOr<Buffer>> TaskRunner::FetchInputPart(Request request) {
+  const std::string& content = request->input_content();
+  if (!content.empty() && ComputeDigest(content) == request->input().digest()) {
+    co_return Buffer(request, content);
+  }
+  co_return co_await environment_.stores.Get(request->input());
+}
+
 Task<absl::Status> TaskRunner::FetchInputs(ComputationPointer computation, v1::TaskResult& result) {
   const v1::Task& request = *computation->request;
-  const std::string& content = request.input_content();
-  if (!content.empty() && ComputeDigest(content) == request.input().digest()) {
-    computation->inputs.part = Buffer(computation->request, content);
-  } else if (!computation->retained_input.IsEmpty()) {
+  if (!computation->retained_input.IsEmpty()) {
     computation->inputs.part = std::exchange(computation->retained_input, {});
     const std::string digest = co_await ProcessBytes(
         environment_.runtime, computation->inputs.part.GetSize(),
         [computation] { return ComputeDigest(computation->inputs.part.GetView()); });
     if (digest != request.input().digest()) co_return MakeCorruptionError("input");
   } else if (request.has_input()) {
-    KL_CO_ASSIGN_OR_RETURN(computation->inputs.part,
-                           co_await environment_.stores.Get(request.input()));
+    KL_CO_ASSIGN_OR_RETURN(computation->inputs.part, co_await FetchInputPart(computation->request));
     if (computation->schedule.retains_input && computation->runs_twice &&
         !computation->is_second_run) {
       computation->retained_input = computation->inputs.part;

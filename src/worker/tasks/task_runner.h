@@ -54,10 +54,14 @@ class TaskRunner {
 
   Task<void> RunAndReport(Request request);
   Task<absl::Status> RunTask(Request request, TaskTracer& tracer, v1::TaskResult& result);
+  Task<absl::Status> StoreResult(Request request, SerializedValue value, TaskTracer& tracer,
+                                 v1::TaskResult& result);
   bool TryReserveMemory(Computation& computation, TaskTracer& tracer);
   bool TryLeaseKeys(Computation& computation, const std::vector<KeyRequirement>& keys,
                     TaskTracer& tracer);
   Task<void> LeaseLaterSteps(Computation& computation, TaskTracer& tracer, Condition& leased);
+  // Returns bytes that have the digest of `request->input()`.
+  Task<absl::StatusOr<Buffer>> FetchInputPart(Request request);
   Task<absl::Status> FetchInputs(ComputationPointer computation, v1::TaskResult& result);
   Task<absl::Status> ComputeWithProtection(ComputationPointer computation, TaskTracer& tracer,
                                            v1::TaskResult& result);

@@ -1,0 +1,142 @@
+#include "scheduler/batch_former.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "scheduler/policies/late_binding.h"
+
+namespace keylease::scheduler {
+namespace {
+
+// Bounds the time per batch if most queued jobs are too wide or of another client.
+constexpr size_t kMaxExaminedJobCount = 256;
+// Leaves room for another batch, and for the cached constants and checks.
+constexpr double kMaxWorkspaceFraction = 0.5;
+// The weight of one job in BoundPlan::merged_cost_fraction.
+constexpr double kJobSampleWeight = 1.0 / 32;
+constexpr size_t kMaxMergedPlanCount = 64;
+
+double GetJobSeconds(const BoundPlan& plan, const std::optional<Batch>& batch) {
+  return batch ? batch->compute_s / batch->members.size() : plan.GetLoneSeconds();
+}
+
+}  // namespace
+
+std::optional<Batch> BatchFormer::FormBatch(const WorkingSet& working_set, Worker& worker,
+                                            TimePoint now) {
+  BoundPlan& plan = *working_set.plan;
+  uint64_t fitting_mask = 0;
+  uint64_t resident_mask = 0;
+  for (size_t index = 0; index < std::min(plan.merged_plans.size(), kMaxMergedPlanCount); ++index) {
+    const WorkingSet* const keys = plan.merged_plans[index].working_set.get();
+    if ((keys ? keys : &working_set)->key_bytes > worker.budgets.key_bytes) continue;
+    fitting_mask |= uint64_t{1} << index;
+    if (!keys || Pool::GetMissingBytes(worker, *keys) == 0) resident_mask |= uint64_t{1} << index;
+  }
+  std::optional<Batch> batch = PackJobs(working_set, worker, fitting_mask);
+  WorkingSet* const best_set =
+      batch ? plan.merged_plans[batch->merged_plan_index].working_set.get() : nullptr;
+  const double least_job_s = GetJobSeconds(plan, batch);
+  const bool lacks_keys = batch && (resident_mask >> batch->merged_plan_index & 1) == 0;
+  if (lacks_keys) batch = PackJobs(working_set, worker, resident_mask);
+
+  const double job_count = batch ? batch->members.size() : 1;
+  const double job_s = GetJobSeconds(plan, batch);
+  const double lone_s = plan.GetLoneSeconds();
+  if (batch) {
+    if (const auto& used_set = plan.merged_plans[batch->merged_plan_index].working_set) {
+      used_set->demand.AddTask(job_count * std::max(0.0, lone_s - job_s), now);
+    }
+  }
+  if (lacks_keys && job_s > least_job_s) {
+    best_set->demand.AddTask(job_count * (job_s - least_job_s), now);
+    placer_.AddWaste(*best_set, job_count * (job_s - least_job_s), now);
+    MaybeLoadKeys(*best_set, worker, job_s - least_job_s, now);
+  }
+  if (lone_s > 0) {
+    plan.merged_cost_fraction += (1 - std::pow(1 - kJobSampleWeight, job_count)) *
+                                 (std::min(1.0, job_s / lone_s) - plan.merged_cost_fraction);
+  }
+  return batch;
+}
+
+std::optional<Batch> BatchFormer::PackJobs(const WorkingSet& working_set, const Worker& worker,
+                                           uint64_t merged_plan_mask) {
+  if (working_set.queue.size() < 2 || merged_plan_mask == 0) return std::nullopt;
+  const BoundPlan& plan = *working_set.plan;
+  plan::MergeGroup group(*plan.merge_rules,
+                         {.max_workspace_bytes = static_cast<uint64_t>(
+                              kMaxWorkspaceFraction * worker.budgets.task_workspace_bytes),
+                          .merged_plan_mask = merged_plan_mask});
+  Batch batch;
+  for (const ReadyTask& ready : working_set.queue | std::views::take(kMaxExaminedJobCount)) {
+    if (!ready.is_mergeable) continue;
+    Job* const job = runner_.FindJob(ready.job_number);
+    const v1::JobHeader& header = job->record->header();
+    if (batch.members.empty()) {
+      if (!group.TryAdd(header)) return std::nullopt;
+    } else if (header.merge_key() != batch.members.front()->record->header().merge_key() ||
+               !group.TryAdd(header)) {
+      continue;
+    }
+    batch.members.push_back(job);
+    if (group.IsFull()) break;
+  }
+  const std::optional<plan::MergeLayout> layout = group.SelectLayout();
+  if (!layout) return std::nullopt;
+  batch.members.resize(layout->position_indexes.size());
+  batch.merged_plan_index = layout->merged_plan_index;
+  batch.planned_s = layout->cost_us / 1e6;
+  const MergedPlan& merged = plan.merged_plans[batch.merged_plan_index];
+  const double lone_factor = plan.groups[0].chunk_s > 0
+                                 ? working_set.chunk_s / plan.groups[0].chunk_s
+                                 : pool_.GetCosts().GetComputeFactor();
+  batch.compute_s =
+      batch.planned_s * (merged.sample_count > 0 ? merged.compute_factor : lone_factor);
+  return batch;
+}
+
+void BatchFormer::MaybeLoadKeys(WorkingSet& merged_set, Worker& worker, double job_saving_s,
+                                TimePoint now) {
+  if (worker.load_count > 1 || std::ranges::count(merged_set.loaders, &worker) > 0) return;
+  const BoundPlan& plan = *merged_set.plan;
+  const WorkingSet& lone_set = *plan.working_sets.front();
+  const double fetch_s = pool_.GetFetchSeconds(Pool::GetMissingBytes(worker, merged_set));
+  // The queued jobs that will still wait when the keys arrive, for each worker that can take them.
+  const double waiting_job_count =
+      1.0 * lone_set.queue.size() / (merged_set.holders.size() + merged_set.loaders.size() + 1) -
+      worker.thread_count * fetch_s / plan.GetLoneSeconds();
+  const double budget_s = merged_set.wasted_s + job_saving_s * std::max(0.0, waiting_job_count);
+  if (budget_s < fetch_s) return;
+  const double cost_s =
+      fetch_s + tuning_.eviction_horizon_s * placer_.GetLossRate(worker, merged_set, now);
+  if (budget_s < cost_s) return;
+  merged_set.wasted_s = std::max(0.0, merged_set.wasted_s - cost_s);
+  placer_.DemoteVictims(worker, merged_set, now);
+  pool_.StartPrefetch(worker, merged_set, lone_set.queue.begin()->rank);
+}
+
+bool BatchFormer::MustHoldTask(const WorkingSet& working_set, const Worker& worker) const {
+  return !tuning_.late_binding &&
+         (std::ranges::count(working_set.loaders, &worker) > 0 ||
+          !NeedsWork(pool_, worker, GetPrecedingWork(worker, working_set.queue.begin()->rank)));
+}
+
+void BatchFormer::UpdateHeldWork() {
+  if (tuning_.late_binding) return;
+  for (Worker* worker : pool_.GetWorkers()) worker->held_s = 0;
+  for (const auto& [id, working_set] : pool_.GetBacklog()) {
+    if (!working_set->queue.begin()->is_mergeable) continue;
+    const BoundPlan& plan = *working_set->plan;
+    const double work_s =
+        working_set->queue.size() * plan.GetLoneSeconds() * plan.merged_cost_fraction;
+    for (const auto* workers : {&working_set->holders, &working_set->loaders}) {
+      for (Worker* worker : *workers) {
+        worker->held_s += work_s / (working_set->holders.size() + working_set->loaders.size());
+      }
+    }
+  }
+}
+
+}  // namespace keylease::scheduler

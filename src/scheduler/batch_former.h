@@ -1,0 +1,43 @@
+// Chooses the queued jobs that share a task's ciphertexts. See
+// journal/decisions/batch-placement.md.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "scheduler/job_runner.h"
+#include "scheduler/policies/copy_placer.h"
+
+namespace keylease::scheduler {
+
+// A batch forms when its first job is dispatched, so no job waits for another. It uses only a
+// merged plan whose keys its worker has. Those keys are loaded once the lack of them has wasted
+// more core time than their transfer and its evictions cost.
+class BatchFormer {
+ public:
+  BatchFormer(Pool& pool, JobRunner& runner, const Tuning& tuning)
+      : pool_(pool), runner_(runner), tuning_(tuning), placer_(pool, tuning) {}
+
+  // Returns the batch in which `worker` is to run the first task of `working_set`, which must be
+  // mergeable, or nothing if that task runs alone.
+  std::optional<Batch> FormBatch(const WorkingSet& working_set, Worker& worker, TimePoint now);
+
+  // A policy without late binding would leave no queue from which to form a batch. So a mergeable
+  // task waits in the scheduler while this holds for the worker that the policy has chosen...
+  bool MustHoldTask(const WorkingSet& working_set, const Worker& worker) const;
+  // ...and such queues count toward the backlogs of the workers with their keys.
+  void UpdateHeldWork();
+
+ private:
+  std::optional<Batch> PackJobs(const WorkingSet& working_set, const Worker& worker,
+                                uint64_t merged_plan_mask);
+  // `job_saving_s` is what the merged plan of `merged_set` would save for each job.
+  void MaybeLoadKeys(WorkingSet& merged_set, Worker& worker, double job_saving_s, TimePoint now);
+
+  Pool& pool_;
+  JobRunner& runner_;
+  const Tuning& tuning_;
+  CopyPlacer placer_;
+};
+
+}  // namespace keylease::scheduler

@@ -96,4 +96,19 @@ bounds and epochs, because converting a bound into serial numbers would let an o
 
 Each `tenant issue-certificate` reads, exchanges and rewrites the whole ledger, so its time grows with the number of certificates. Issuing
 8,191 from six threads and revoking them took 300 s on a busy machine, and exceeded 600 s at a load average of 100. The ledger
-then had about 200 kB. b65e0cf8 was not timed. Exchanging only the additions would remove the growth.
+then had about 200 kB. b65e0cf8 was not timed.
+
+The guess that the ledger caused most of that time was wrong. With one certificate, a command already takes about 170 ms of processor time, and 80 ms in the coordinators and gateways.
+The largest entry of its profile at 8,192 certificates was the merge, which built a tree and formatted each serial number. It is now one pass over the two sorted lists.
+
+| Milliseconds of processor time for one command, three runs | Command | Coordinators and gateways |
+|---|---|---|
+| 1 certificate, before | 162, 169, 186 | 70, 80, 88 |
+| 1 certificate, after | 152, 161, 185 | 72, 74, 83 |
+| 8,192, before | 198, 195, 269 | 121, 119, 168 |
+| 8,192, after | 177, 174, 227 | 103, 102, 135 |
+
+Each figure is the mean of 20 commands on a busy machine, with both versions running at once. Running them in turn gave the new one 30% more at one certificate in five of five pairs, which that method did not show, and which is unexplained.
+
+**The growth remains linear**, at 10 to 25% of the command's time at 8,192. The command exchanges the whole ledger three times, and the tenant's record in etcd, its copy in the stores and each gateway's
+update hold every certificate. A constant cost needs all of those to carry only additions, and was not built.

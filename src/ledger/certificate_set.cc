@@ -1,7 +1,6 @@
 #include "ledger/certificate_set.h"
 
 #include <algorithm>
-#include <map>
 #include <vector>
 
 #include "absl/algorithm/container.h"
@@ -62,29 +61,46 @@ bool MergeCertificates(const ListedCertificates& source_listed,
     if (!IsBulkRevocation(entry)) revoke(entry);
   }
 
+  // Both listings are sorted, so one pass finds the certificates that only one of them has.
   bool is_listing_changed = false;
-  std::map<uint64_t, v1::ListedCertificate> merged;
-  for (const v1::ListedCertificate& certificate : target_listed) {
-    merged.emplace(certificate.serial(), certificate);
-    if (is_target_behind && !IsListed(certificate.serial(), source_listed)) {
-      revoke(FormatSerial(certificate.serial()));
-    }
-  }
+  std::vector<const v1::ListedCertificate*> additions;
+  auto target = target_listed.begin();
+  const auto skip_target = [&] {
+    if (is_target_behind) revoke(FormatSerial(target->serial()));
+    ++target;
+  };
   for (const v1::ListedCertificate& certificate : source_listed) {
-    const auto [entry, is_new] = merged.try_emplace(certificate.serial(), certificate);
-    if (is_new && is_source_behind) revoke(FormatSerial(certificate.serial()));
-    if (revoked.contains(FormatSerial(certificate.serial()))) continue;
-    const bool adds_details = entry->second.authority_id() == 0 && certificate.authority_id() != 0;
-    if (adds_details) entry->second = certificate;
-    is_listing_changed |= is_new || adds_details;
+    while (target != target_listed.end() && target->serial() < certificate.serial()) skip_target();
+    if (target == target_listed.end() || target->serial() != certificate.serial()) {
+      const std::string serial = FormatSerial(certificate.serial());
+      if (is_source_behind) revoke(serial);
+      if (!revoked.contains(serial)) additions.push_back(&certificate);
+      continue;
+    }
+    if (target->authority_id() == 0 && certificate.authority_id() != 0) {
+      *target = certificate;
+      is_listing_changed = true;
+    }
+    ++target;
   }
+  while (target != target_listed.end()) skip_target();
   for (const std::string& entry : source_revoked) revoke(entry);
 
-  if (!is_listing_changed && target_revoked.size() == previous_revoked_count) return false;
-  target_listed.Clear();
-  for (auto& [serial, certificate] : merged) {
-    if (!revoked.contains(FormatSerial(serial))) *target_listed.Add() = std::move(certificate);
+  const int previous_listed_count = target_listed.size();
+  for (const v1::ListedCertificate* certificate : additions) *target_listed.Add() = *certificate;
+  std::inplace_merge(
+      target_listed.pointer_begin(), target_listed.pointer_begin() + previous_listed_count,
+      target_listed.pointer_end(),
+      [](const auto* left, const auto* right) { return left->serial() < right->serial(); });
+  if (target_revoked.size() == previous_revoked_count) {
+    return is_listing_changed || !additions.empty();
   }
+  const auto removed = std::stable_partition(
+      target_listed.pointer_begin(), target_listed.pointer_end(), [&](const auto* certificate) {
+        return !revoked.contains(FormatSerial(certificate->serial()));
+      });
+  target_listed.erase(target_listed.begin() + (removed - target_listed.pointer_begin()),
+                      target_listed.end());
   return true;
 }
 

@@ -318,7 +318,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A restore waited for a gateway that it had not started](bugs/backup/restore-waits-for-gateway.md)
 - [A result that a filling group refused outlived its job, and made backups fail](bugs/coordinator/refused-result-remains.md)
 - [A result that was read by job identifier dropped its skipped rows](bugs/records/reread-result-drops-skipped-rows.md)
-- [A scorer of a replaced circuit stopped at the next key rotation](bugs/client/scorer-stops-after-rotation.md) (**partly open**)
+- [A scorer of a replaced circuit stopped at the next key rotation](bugs/client/scorer-stops-after-rotation.md)
 - [A scorer refused a new SEAL secret for a second after its import](bugs/client/scorer-refuses-new-seal-secret.md)
 - [Assigning `AsyncClient.seal_secret` had no effect](bugs/client/async-client-ignores-attributes.md)
 - [A very long timeout failed at once](bugs/client/long-timeout-overflows.md)
@@ -326,7 +326,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A keyed submission of an existing job saved no row labels](bugs/records/existing-job-lacks-labels.md)
 - [Ctrl-C did not end a Python call that waited for the service](bugs/client/interrupt-ignored-during-retries.md)
 - [`Client.run_many` never called `progress`](bugs/client/run-many-omits-progress.md)
-- [`run_many` of a replaced circuit stopped at the next key rotation](bugs/client/run-many-stops-after-rotation.md) (**partly open**)
+- [`run_many` of a replaced circuit stopped at the next key rotation](bugs/client/run-many-stops-after-rotation.md)
 - [`--input` refused a path that contains `=`](bugs/records/input-path-with-equals-sign.md)
 - [After `keys delete-target`, a job's other outputs could not be read](bugs/client/deleted-target-hides-other-outputs.md) (superseded)
 - [Python's `register_circuit` did not report that the name kept its previous version](bugs/client/registration-hides-pending-version.md)
@@ -447,7 +447,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [`rotate-authority` never left `trusting` if a node's identity was only on its host](bugs/authority/rotation-stuck-without-identities.md)
 - [With one full and one stopped store, a read blocked backups](bugs/backup/full-and-stopped-store-block-backup.md)
 - [After a restore, an earlier release's older backup could not be replaced](bugs/backup/older-backup-refused-after-restore.md) (superseded)
-- [A keyed `run_many` whose first batch was skipped does not find the jobs of a deleted circuit](bugs/records/skipped-first-batch-blocks-resume.md) (**partly open**)
+- [A keyed `run_many` whose first batch was skipped does not find the jobs of a deleted circuit](bugs/records/skipped-first-batch-blocks-resume.md)
 - [X26: an upload on a slow link is cancelled although it makes progress](bugs/client/slow-link-upload-times-out.md)
 - [`#NA`, `-nan` and other missing values were unknown categories](bugs/records/further-missing-spellings.md)
 - [`AsyncClient.run_many` ignored its timeout while its source waited](bugs/client/run-many-waits-for-source.md)
@@ -486,7 +486,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [An ONNX `LabelEncoder` with the key NaN differed from ONNX Runtime](bugs/models/onnx-nan-key.md)
 - [Calls that waited for a gateway's loop escaped its memory limit](bugs/gateway/calls-wait-for-gateway-loop.md)
 - [A metadata node cannot restart while its peers are cut off from each other](bugs/metadata/restart-beside-cut-metadata-link.md) (**open**)
-- [An unfinished `run_many` keeps Python from exiting](bugs/client/unfinished-run-many-blocks-exit.md) (**open**)
+- [An unfinished `run_many` keeps Python from exiting](bugs/client/unfinished-run-many-blocks-exit.md)
 - [Restoring a newer backup joins a lost tenant and a later one of its name](bugs/backup/newer-backup-joins-two-tenants.md)
 - [L1: after a total loss, two hospitals with one name reached each other's jobs](bugs/authority/lost-tenant-reaches-successor.md)
 - [L2: a revoked certificate was trusted again](bugs/authority/revoked-certificate-revived.md)

@@ -117,12 +117,16 @@ void BindClient(nb::module_& module) {
                 self, client::CircuitVersion{circuit.name, circuit.digest, json}, idempotency_key));
           },
           nb::arg(), nb::arg(), nb::arg().none(), ReleaseGil())
-      // SEAL imports cover the version of the returned copy while that exists.
+      .def(
+          "list_keyed_job_plans",
+          [](Client& self, Text name) { return Unwrap(client::ListKeyedJobPlans(self, name)); },
+          ReleaseGil())
+      // Key rotations cover the version of the returned copy while that exists.
       .def(
           "track_plan",
           [](Client& self, const client::BoundPlan& plan) {
             auto copy = std::make_shared<client::BoundPlan>(plan);
-            self.AddScorerPlan(copy);
+            self.GetLeaseRenewer().AddPlan(copy);
             return copy;
           },
           ReleaseGil())

@@ -2,6 +2,7 @@
 
 import asyncio
 import copy
+import functools
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
@@ -10,7 +11,13 @@ from typing import Any, Generic, TypeAlias, TypeVar
 
 from keylease._core import Plan, ValueLayout
 from keylease._records import ConvertedInputs, Inputs, OnInvalid, convert_inputs
-from keylease.errors import DeletedError, InvalidArgumentError, MissingKeyError, NotFoundError
+from keylease.errors import (
+    DeletedError,
+    InvalidArgumentError,
+    InvalidInputError,
+    MissingKeyError,
+    NotFoundError,
+)
 
 # A text, to which each batch appends "/" and its index, or a function of the batch.
 BatchKeys: TypeAlias = str | Callable[[Any], str] | None
@@ -18,8 +25,6 @@ BatchKeys: TypeAlias = str | Callable[[Any], str] | None
 # Records are kept until their result is read, because a new generation needs them again.
 _MAX_WINDOW_BYTES = 128 << 20
 _MIN_WINDOW_SIZE = 2
-# Bounds the calls that precede the error for an unknown circuit.
-_MAX_LEADING_SKIPPED_BATCHES = 16
 
 _Pending = TypeVar("_Pending", bound=Future[Any] | asyncio.Task[Any])
 
@@ -47,6 +52,7 @@ class Pipeline(Generic[_Pending]):
     def __init__(
         self,
         get_plan: Callable[[str | None], Plan],
+        list_job_plans: Callable[[], list[Plan]],
         max_in_flight: int,
         on_invalid: OnInvalid,
         keys: BatchKeys,
@@ -55,6 +61,7 @@ class Pipeline(Generic[_Pending]):
         if max_in_flight < 1:
             raise InvalidArgumentError(f"max_in_flight is {max_in_flight}, expected at least 1")
         self._get_plan = get_plan
+        self._list_job_plans = functools.cache(list_job_plans)
         self._plan: Plan | None = None
         self._layouts: list[ValueLayout] = []
         self._max_in_flight = max_in_flight
@@ -69,24 +76,11 @@ class Pipeline(Generic[_Pending]):
         return len(self._window)
 
     def load_plan(self, idempotency_key: str | None) -> Plan:
-        """Return the plan of all batches. Only the first call's `idempotency_key` matters."""
+        """Return the plan of all batches. If the circuit no longer runs, the key's job has it."""
         if self._plan is None:
-            self._plan = self._find_plan(idempotency_key)
+            self._plan = self._get_plan(idempotency_key)
             self._layouts = self._plan.inputs
         return self._plan
-
-    def _find_plan(self, first_key: str | None) -> Plan:
-        """A circuit that no longer runs has its plan in a job, which a skipped batch lacks."""
-        try:
-            return self._get_plan(first_key)
-        except DeletedError:
-            raise
-        except (NotFoundError, MissingKeyError):
-            if self._on_invalid == "skip" and isinstance(self._keys, str):
-                for index in range(1, _MAX_LEADING_SKIPPED_BATCHES + 1):
-                    with suppress(NotFoundError, MissingKeyError):
-                        return self._get_plan(f"{self._keys}/{index}")
-            raise
 
     def prepare_batch(self, inputs: Inputs) -> tuple[Plan, ConvertedInputs, str | None]:
         """Return the plan, a copy of the batch, whose arrays may be reused, and its key."""
@@ -95,15 +89,31 @@ class Pipeline(Generic[_Pending]):
             key = (
                 self._keys(inputs) if callable(self._keys) else f"{self._keys}/{self._batch_count}"
             )
-        plan = self.load_plan(key)
+        try:
+            plan = self.load_plan(key)
+        except (NotFoundError, MissingKeyError) as error:
+            if key is None or self._on_invalid != "skip" or isinstance(error, DeletedError):
+                raise
+            # A batch without a valid record has no job, but the circuit's other jobs have plans.
+            for job_plan in self._list_job_plans():
+                with suppress(InvalidInputError):
+                    records = self._convert_batch(inputs, job_plan, job_plan.inputs)
+                    if not records.needs_job:
+                        return job_plan, records, key
+            raise
+        return plan, self._convert_batch(inputs, plan, self._layouts), key
+
+    def _convert_batch(
+        self, inputs: Inputs, plan: Plan, layouts: list[ValueLayout]
+    ) -> ConvertedInputs:
         records = convert_inputs(
             inputs,
-            self._layouts,
+            layouts,
             self._on_invalid,
             requires_valid_record=plan.is_per_batch,
             summary_plan=plan if self._may_have_summary_rows else None,
         )
-        return plan, copy.deepcopy(records), key
+        return copy.deepcopy(records)
 
     def append(self, pending: _Pending, records: ConvertedInputs) -> None:
         byte_count = sum(matrix.nbytes for matrix in records.matrices.values())

@@ -156,7 +156,12 @@ class AsyncClient:
             return client._connection.track_plan(client._get_request_plan(circuit, key))
 
         pipeline = Pipeline[asyncio.Task[Result]](
-            get_plan, max_in_flight, on_invalid, idempotency_key, self.may_have_summary_rows
+            get_plan,
+            lambda: self._blocking._list_keyed_job_plans(circuit),
+            max_in_flight,
+            on_invalid,
+            idempotency_key,
+            self.may_have_summary_rows,
         )
         if idempotency_key is None:
             async with open_call(self._executor, timeout) as call:

@@ -4,13 +4,15 @@ import functools
 import os
 import threading
 import warnings
+import weakref
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from pathlib import Path
 from typing import Self, TypeAlias
 
 from keylease import _core
 from keylease._core import CatalogModel, JobStatus, KeyReport, KeyStatus, Parameters, Plan
+from keylease._daemon_pool import DaemonPool
 from keylease._deadline import Deadline, convert_timeout, limit_time
 from keylease._pipeline import BatchKeys, Pipeline, iterate_until_error, unwrap_batch
 from keylease._records import ConvertedInputs, Inputs, InputSummary, OnInvalid, convert_inputs
@@ -319,8 +321,17 @@ class Client:
             with deadline.enforce():
                 return self._connection.track_plan(self._get_request_plan(circuit, key))
 
+        def list_job_plans() -> list[Plan]:
+            with deadline.enforce():
+                return self._list_keyed_job_plans(circuit)
+
         pipeline = Pipeline[Future[Result]](
-            get_plan, max_in_flight, on_invalid, idempotency_key, self.may_have_summary_rows
+            get_plan,
+            list_job_plans,
+            max_in_flight,
+            on_invalid,
+            idempotency_key,
+            self.may_have_summary_rows,
         )
         if idempotency_key is None:
             pipeline.load_plan(None)
@@ -350,7 +361,18 @@ class Client:
 
         # Separate pools, so that threads that wait for results never delay encryption.
         thread_count = self._thread_count or len(os.sched_getaffinity(0))
-        starters, finishers = (ThreadPoolExecutor(thread_count) for _ in range(2))
+        starters, finishers = DaemonPool(thread_count), DaemonPool(thread_count)
+
+        def stop_threads() -> None:
+            is_stopped.set()
+            # In a forked child, the stop callbacks would use the parent's connections.
+            if not _core.is_network_inherited():
+                stop_source.request_stop()
+            starters.shutdown()
+            finishers.shutdown()
+
+        # It also runs at the program's exit, if the iteration is unfinished then.
+        finalizer = weakref.finalize(pipeline, stop_threads)
         try:
             for inputs in iterate_until_error(batches):
                 try:
@@ -373,12 +395,7 @@ class Client:
             while pipeline:
                 yield pipeline.pop_oldest().result()
         finally:
-            is_stopped.set()
-            # In a forked child, the stop callbacks would use the parent's connections.
-            if not _core.is_network_inherited():
-                stop_source.request_stop()
-            starters.shutdown(cancel_futures=True)
-            finishers.shutdown(cancel_futures=True)
+            finalizer()
 
     def create_scorer(self, circuit: Circuit | str, *, timeout: float | None = None) -> Scorer:
         """Return a scorer, which combines concurrent calls of one record each into shared jobs.
@@ -484,6 +501,10 @@ class Client:
         return self._connection.get_version_plan(
             circuit._parsed, circuit.json_text, idempotency_key
         )
+
+    def _list_keyed_job_plans(self, circuit: Circuit | str) -> list[Plan]:
+        name = circuit if isinstance(circuit, str) else circuit.name
+        return self._connection.list_keyed_job_plans(name)
 
     def _convert_inputs(
         self,

@@ -257,7 +257,8 @@ def test_very_long_timeout_does_not_overflow(client, timeout):
         assert len(other_client.list_jobs()) == 1
 
 
-def test_run_many_of_a_replaced_version_survives_a_rotation(client):
+@pytest.mark.parametrize("is_immediate", [False, True])
+def test_run_many_of_a_replaced_version_survives_a_rotation(client, is_immediate):
     x = keylease.Input("x", length=1, minimum=0, maximum=1)
     first_version = keylease.Circuit.from_outputs("risk", {"y": keylease.sigmoid(x)})
     client.register_circuit(first_version)
@@ -266,7 +267,7 @@ def test_run_many_of_a_replaced_version_survives_a_rotation(client):
     def generate_batches():
         yield [[0.5]]
         client.register_circuit(keylease.Circuit.from_outputs("risk", {"y": x + 1}))
-        assert client.generate_keys().key_count == 0
+        assert (client.generate_keys(immediate=is_immediate).key_count == 0) == is_immediate
         yield [[0.5]]
 
     results = list(client.run_many("risk", generate_batches(), max_in_flight=1))
@@ -292,7 +293,7 @@ def test_run_many_survives_a_rotation_while_it_adds_keys(client):
     def generate_batches(pool):
         yield records
         client.register_circuit(keylease.Circuit.from_outputs("risk", {"y": x + 1}))
-        client.generate_keys()
+        client.generate_keys(immediate=True)
         client.generate_keys(prepare=True)
         activation = pool.submit(activate_during_key_generation)
         yield records

@@ -120,9 +120,10 @@ def test_idempotency_key_distinguishes_none_if_the_circuit_does(client):
         client.submit("impute", [None], idempotency_key="night")
 
 
-def test_run_many_with_skipped_first_batches_finds_the_jobs_of_a_deleted_circuit(client):
+@pytest.mark.parametrize("used_key", ["used", str])
+def test_run_many_with_skipped_first_batches_finds_the_jobs_of_a_deleted_circuit(client, used_key):
     def list_job_ids(key):
-        batches = [[[9]], [[9]], [[0.5]]]
+        batches = [[[9]]] * 20 + [[[0.5]]]
         with keylease.Client(client.home) as new_client:
             results = new_client.run_many("risk", batches, on_invalid="skip", idempotency_key=key)
             return [result.job_id for result in results]
@@ -130,8 +131,8 @@ def test_run_many_with_skipped_first_batches_finds_the_jobs_of_a_deleted_circuit
     x = keylease.Input("x", length=1, minimum=0, maximum=1)
     client.register_circuit(keylease.Circuit.from_outputs("risk", 2 * x))
     client.generate_keys()
-    job_ids = list_job_ids("used")
+    job_ids = list_job_ids(used_key)
     client.delete_circuit("risk")
-    assert list_job_ids("used") == job_ids
+    assert list_job_ids(used_key) == job_ids
     with pytest.raises(keylease.NotFoundError, match="risk"):
         list_job_ids("unused")

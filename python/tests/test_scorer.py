@@ -59,7 +59,8 @@ def test_scorer_of_a_replaced_version_survives_a_rotation(cluster, client, is_mo
     scorer = client.create_scorer(name)
     # This version needs none of the first one's keys.
     register_version(X + 1)
-    assert client.generate_keys(immediate=is_immediate).key_count == 0
+    # An immediate rotation ignores the lease, so the scorer adds the keys itself.
+    assert (client.generate_keys(immediate=is_immediate).key_count == 0) == is_immediate
     expected = first_version.evaluate([0.5, 0.5])["y"]
     with ThreadPoolExecutor(4) as pool:
         for result in pool.map(scorer.score, [[0.5, 0.5]] * 4):
@@ -75,7 +76,7 @@ def test_scorer_adds_its_keys_although_each_call_times_out(client):
     client.generate_keys()
     scorer = client.create_scorer("score")
     client.register_circuit(Circuit.from_outputs("score", value + 1))
-    assert client.generate_keys().key_count == 0
+    assert client.generate_keys(immediate=True).key_count == 0
     deadline = time.monotonic() + 180
     while True:
         with contextlib.suppress(keylease.MissingKeyError):

@@ -282,23 +282,6 @@ absl::Status Client::AddMissingKeys(const BoundPlan& plan) {
   return addition.get();
 }
 
-void Client::AddScorerPlan(std::weak_ptr<const BoundPlan> plan) {
-  const std::lock_guard lock(mutex_);
-  std::erase_if(scorer_plans_, [](const auto& other) { return other.expired(); });
-  scorer_plans_.push_back(std::move(plan));
-}
-
-std::vector<BoundPlan> Client::ListScorerPlans() {
-  std::vector<BoundPlan> plans;
-  std::set<std::string> circuit_digests;
-  const std::lock_guard lock(mutex_);
-  for (const std::weak_ptr<const BoundPlan>& entry : scorer_plans_) {
-    const std::shared_ptr<const BoundPlan> plan = entry.lock();
-    if (plan && circuit_digests.insert(plan->plan->circuit_digest()).second) plans.push_back(*plan);
-  }
-  return plans;
-}
-
 absl::StatusOr<BoundPlan> Client::GetBatchPlan(const BoundPlan& plan, uint64_t record_count) {
   if (!plan.plan->depends_on_batch_class()) return plan;
   const uint64_t batch_class = plan::GetBatchClass(record_count);

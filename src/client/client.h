@@ -23,6 +23,7 @@
 
 #include "client/jobs/job_service.h"
 #include "client/keys/key_service.h"
+#include "client/keys/lease_renewer.h"
 #include "client/records/batch_encryptor.h"
 #include "client/records/label_service.h"
 #include "client/records/result_decryptor.h"
@@ -59,6 +60,7 @@ class Client {
   const KeyService& GetKeyService() const { return keys_; }
   JobService& GetJobService() { return jobs_; }
   LabelService& GetLabelService() { return labels_; }
+  LeaseRenewer& GetLeaseRenewer() { return leases_; }
   GatewayPool& GetGatewayPool() { return *gateways_; }
   const std::filesystem::path& GetHomeDirectory() const { return home_directory_; }
 
@@ -84,10 +86,6 @@ class Client {
   // Adds the keys that the version of `plan` lacks. That takes a thread of its own, which goes on
   // after the caller's timeout until Close, so a later call waits for the same attempt.
   absl::Status AddMissingKeys(const BoundPlan& plan);
-  // ListScorerPlans returns the plan until `plan` expires.
-  void AddScorerPlan(std::weak_ptr<const BoundPlan> plan);
-  // One plan of each circuit version for which this client has a scorer or a series of jobs.
-  std::vector<BoundPlan> ListScorerPlans();
   // The plan of the same circuit version and generation for a batch of `record_count` records.
   // Makes no call if that plan was used recently.
   absl::StatusOr<BoundPlan> GetBatchPlan(const BoundPlan& plan, uint64_t record_count);
@@ -135,6 +133,7 @@ class Client {
   const KeyService keys_;
   JobService jobs_;
   LabelService labels_;
+  LeaseRenewer leases_{*gateways_};
 
   // Guards the caches below.
   std::mutex mutex_;
@@ -149,7 +148,6 @@ class Client {
   std::map<std::tuple<std::string, uint64_t, uint64_t>, std::string> batch_plan_digests_;
   // By serialized identity and ring digest.
   std::map<std::string, std::shared_ptr<const SecretKey>> secret_keys_;
-  std::vector<std::weak_ptr<const BoundPlan>> scorer_plans_;
 
   std::mutex key_addition_mutex_;
   // By circuit digest, until a caller has taken the outcome.

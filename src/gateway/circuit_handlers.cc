@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "base/digest.h"
 #include "base/identifiers.h"
@@ -19,6 +20,19 @@
 
 namespace keylease::gateway {
 namespace {
+
+// Bounds what the coordinator keeps of `renewal`.
+v1::LeaseRenewal KeepValidLeases(v1::LeaseRenewal renewal) {
+  constexpr int kMaxLeaseCount = 32;
+  renewal.DiscardUnknownFields();
+  for (const v1::CircuitLease& lease : std::exchange(*renewal.mutable_leases(), {})) {
+    if (renewal.leases_size() < kMaxLeaseCount && lease.circuit_digest().size() == kDigestSize &&
+        ValidateName("circuit name", lease.circuit_name()).ok()) {
+      *renewal.add_leases() = lease;
+    }
+  }
+  return renewal;
+}
 
 absl::StatusOr<v1::ObjectReference> FindCircuit(const v1::TenantRecord& tenant,
                                                 const std::string& name) {
@@ -208,10 +222,18 @@ Task<absl::Status> CheckCircuits(Backend& backend, const v1::TenantRecord& tenan
   co_return absl::OkStatus();
 }
 
-Task<absl::StatusOr<v1::GetTenantResponse>> GetTenant(Call& call,
-                                                      v1::GetTenantRequest /*request*/) {
-  KL_CO_ASSIGN_OR_RETURN(const v1::TenantRecord tenant, co_await call.ReadTenant());
+Task<absl::StatusOr<v1::GetTenantResponse>> GetTenant(Call& call, v1::GetTenantRequest request) {
+  v1::TenantRequest read;
+  v1::TenantRequest::ReadTenant& operation = *read.mutable_read_tenant();
+  if (request.has_lease_renewal()) {
+    *operation.mutable_lease_renewal() =
+        KeepValidLeases(std::move(*request.mutable_lease_renewal()));
+  }
+  KL_CO_ASSIGN_OR_RETURN(const v1::TenantResponse reply,
+                         co_await call.CallCoordinator(std::move(read)));
+  const v1::TenantRecord& tenant = reply.tenant();
   v1::GetTenantResponse response;
+  *response.mutable_replaced_leases() = reply.replaced_leases();
   response.set_tenant(tenant.name());
   response.set_circuit_revision(tenant.circuit_revision());
   response.set_generation_acknowledged(!tenant.has_retiring());

@@ -9,9 +9,11 @@ The test's hint is an hour. If the refusals arrived before the last job had been
 
 **Wrong guess.** Three recent changes of the retry timeout and of name lookups were suspected. None touched this code.
 
-**Fix.** A local refusal has a hint of at most 1 s, which is the service's usual one. So ordinary overloads behave as before.
+**Fix.** A local refusal has a hint of at most 1 s, which is the service's usual one. So ordinary overloads behave as before. None of 400 runs then hung.
 
 **Rejected.** A hint of the pause's 100 ms would wake the held jobs ten times as often under overload.
 
 **Tests.** `SubmissionBackoffTest.APausedSubmissionDoesNotInheritALongHint`. The shutdown test now counts distinct jobs, because a repeated submission could
 also have carried its count past 40.
+
+Congestion windows have since replaced `SubmissionBackoff` and its test. With them, too, none of 400 runs hung.

@@ -1,6 +1,6 @@
 # `run_many` of a replaced circuit stopped at the next key rotation
 
-**Found by** an independent test of the clients (promise KEY-2). **It is still open for hosts that cannot add keys.**
+**Found by** an independent test of the clients (promise KEY-2).
 
 **How it showed.** During `run_many`, a new version was registered and the keys were rotated. The next batch got `MISSING_KEY`, and
 the advised `keys extend` did not help.
@@ -21,6 +21,4 @@ reasons in that entry, and the error says to repeat the call.
 **Secrets in SEAL.** `list_seal_steps` and `import_seal_keys` now cover the version of their client's running `run_many`, as that of a scorer, at
 the same cost. `test_run_many_of_a_replaced_version_survives_an_import` and its asynchronous form in `test_seal.py` fail without that.
 
-**Open.** With the role `submit`, or after another client's SEAL import, [every fix breaks another promise](scorer-stops-after-rotation.md#why-the-rest-stays-open):
-the next batch needs keys of the new secret (KEY-2), this client cannot make them (G5, KEY-15), and the rotating one uploads only those of registered
-circuits (KEY-1). None was built. Both tests of `test_known_client_issues.py` expect the failure.
+**Hosts that cannot add keys.** The call [leases its version](scorer-stops-after-rotation.md#leases), as a scorer does.

@@ -1,7 +1,5 @@
 # A scorer of a replaced circuit stopped at the next key rotation
 
-**It is still open for hosts that cannot add keys:** those with the role `submit`, and SEAL clients that did not make the import.
-
 **Found by** an independent test of the clients (its find 7; promises PY-14, KEY-2 and CPP-1).
 
 **How it showed.** A new version was registered under the scorer's circuit name, and the keys were rotated. If the old
@@ -21,7 +19,7 @@ recently used versions would miss an idle scorer.
 **Cost.** The first call after such a rotation waits for the keys, which count toward the key quota.
 
 **Tests.** `test_scorer_of_a_replaced_version_survives_a_rotation` and the next test of `test_scorer.py` fail without the
-fix. `test_scorer_with_the_submit_role_survives_a_rotation` is expected to fail.
+fix.
 
 ## Calls with a timeout
 
@@ -65,7 +63,6 @@ that is deleted, does not compile, or whose keys it is not given, so that the ro
 **Cost.** One key selection per version with a scorer, in both calls. The keys count toward the key quota.
 
 **Tests.** `test_scorer_of_a_replaced_version_survives_an_import` and the next test of `test_seal.py` fail without the fix.
-`test_scorer_survives_the_seal_import_of_another_client` is expected to fail: that case still needs the extension.
 
 ## A scorer's SEAL keys exceeded the key quota
 
@@ -84,10 +81,10 @@ quota of that generation's extensions. A scorer whose keys do not fit gets `MISS
 
 **Test.** `test_scorer_does_not_block_an_import_through_the_key_quota` in `test_seal.py` fails without the fix.
 
-## Why the rest stays open
+## Hosts that cannot add keys
 
 For a scorer on a `submit` host to go on (PY-14), some host must upload keys that no registered circuit needs. Each candidate
-breaks another promise, so none was built.
+breaks another promise, so at first none was built.
 
 | Who uploads | What it breaks |
 |---|---|
@@ -99,3 +96,27 @@ breaks another promise, so none was built.
 | Nobody: the scorer takes the new version | PY-14: it would return the scores of another model |
 
 A SEAL client has only `encrypt` and `decrypt`. To make keys by itself it would need the secret, against KEY-15.
+
+## Leases
+
+The third candidate was then built, with limits that answer its objections. A client names its versions in `GetTenant` when it creates a scorer, and every 10 s.
+The coordinator keeps each for a minute, in memory. A rotation adds the keys of the leased versions that are no longer registered, with or without SEAL. That
+replaces the client's own list of scorers for SEAL.
+
+| Objection | Limit |
+|---|---|
+| A `submit` certificate chooses keys | Only those of versions that an administrator has stored, never a switch key, and none in an immediate rotation. Deleting the circuit ends its leases |
+| It could exhaust the key quota | The required keys are uploaded first, and are committed alone if the others exceed a limit |
+| It could delay a rotation | At most eight versions are listed |
+| Keys would never shrink | A lease expires |
+
+**Failed attempt.** One lease per version could not be released, so a SEAL client was asked for the keys of a scorer that it had just deleted. Each renewal now
+replaces all leases of its client, up to 32 for each of a tenant's 256 clients.
+
+**Rejected.** Leases in the tenant's record would survive a failover, but cost a commit per renewal and a stored format.
+
+**Remaining.** A rotation that selects its keys within 10 s after a failover or a tenant's move can miss a lease. Clients then behave as before.
+
+**Cost.** One call per scorer or `run_many`, and one per 10 s and client while any exists.
+
+**Tests.** The four of `test_circuit_leases.py` were expected failures. `CircuitLeasesTest` covers expiry and the limits.

@@ -6,6 +6,8 @@
 
 **Cause.** Python joins the threads of `concurrent.futures` before it finalizes the generator, whose `finally` would stop them.
 
-**Open.** No fix was tried. Python has no public hook before that join, so the iterator would need its own daemon threads. `close()` on the iterator avoids it.
+**Fix.** The iterator has its own daemon threads. `weakref.finalize` stops and joins them, at the iteration's end or at the program's exit.
 
-**Test.** `test_a_program_with_an_unfinished_run_many_exits` expects the failure.
+**Rejected.** Daemon threads alone would be ended inside C++ code while the interpreter finalizes. `threading._register_atexit` is private.
+
+**Test.** `test_a_program_with_an_unfinished_run_many_exits` was an expected failure.

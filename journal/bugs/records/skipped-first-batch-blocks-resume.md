@@ -6,11 +6,14 @@
 
 **Cause.** The plan was taken from the first batch's job, which does not exist.
 
-**Fix.** With `on_invalid="skip"` and a text as the key, the jobs of the next 16 batches are tried too.
+**First fix.** With a text as the key, the jobs of the next 16 batches were tried too. That helped neither a key function nor a longer run of skipped batches.
 
-**Cost.** Such a call makes 16 more lookups before it reports an unknown circuit or a missing key.
+**Fix.** If a batch has no job and the circuit cannot run, the plans of the circuit's other keyed jobs are tried, newest first. If one skips every record, the batch
+gets its rows of NaN. The first batch with a job still sets the plan of the others.
 
-**Test.** `test_run_many_with_skipped_first_batches_finds_the_jobs_of_a_deleted_circuit` fails without the fix.
+**Rejected.** Reading ahead: for a misspelled circuit, it would consume the caller's iterator and delay the error.
 
-**Open.** A key function needs the later batches. Reading ahead was rejected: for a misspelled circuit, it would consume the caller's iterator
-and delay the error. `test_run_many_with_a_key_function_and_a_skipped_first_batch_finds_its_jobs` expects that failure.
+**Cost.** With `on_invalid="skip"`, a keyed call lists the tenant's keyed jobs before it reports an unknown circuit or a missing key. If several versions have such
+jobs, the leading rows of NaN can have the columns of a newer one.
+
+**Test.** `test_run_many_with_skipped_first_batches_finds_the_jobs_of_a_deleted_circuit`, with 20 skipped batches and both kinds of key.

@@ -293,6 +293,7 @@ absl::StatusOr<std::vector<v1::JobRecord>> JobService::FetchJobList(const JobFil
     previous_id = FormatJobIdPrefix(filter.since_unix_ms - 1);
     previous_id.resize(kJobIdSize, 'f');
   }
+  if (filter.is_keyed) request.set_start_after_job_id(std::string(kLastUnkeyedJobId));
   do {
     KL_ASSIGN_OR_RETURN(const v1::ListJobsResponse page, gateways_.Call(&Calls::ListJobs, request));
     for (const v1::JobRecord& job : page.jobs()) {

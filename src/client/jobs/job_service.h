@@ -42,6 +42,8 @@ struct JobFilter {
   std::string state_name;
   // Ends the list after this many jobs.
   size_t max_count = 0;
+  // Selects only jobs with an idempotency key. The service skips the others without reading them.
+  bool is_keyed = false;
 
   bool operator==(const JobFilter&) const = default;
 };

@@ -101,7 +101,8 @@ absl::StatusOr<std::shared_ptr<Scorer>> Scorer::Create(Client& client, BoundPlan
                                  QuoteText(plan.plan->circuit_name())));
   }
   std::shared_ptr<Scorer> scorer(new Scorer(client, std::move(plan)));
-  client.AddScorerPlan(std::shared_ptr<const BoundPlan>(scorer, &scorer->initial_plan_));
+  client.GetLeaseRenewer().AddPlan(
+      std::shared_ptr<const BoundPlan>(scorer, &scorer->initial_plan_));
   return scorer;
 }
 

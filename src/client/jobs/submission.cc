@@ -1,6 +1,7 @@
 #include "client/jobs/submission.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/status.h"
@@ -59,6 +60,28 @@ absl::StatusOr<std::vector<std::string>> ListLabelTargets(Client& client, const 
 }
 
 }  // namespace
+
+absl::StatusOr<std::vector<BoundPlan>> ListKeyedJobPlans(Client& client,
+                                                         const std::string& circuit_name) {
+  KL_ASSIGN_OR_RETURN(
+      std::vector<v1::JobRecord> jobs,
+      client.GetJobService().List({.circuit_name = circuit_name, .is_keyed = true}));
+  std::ranges::reverse(jobs);
+  std::vector<BoundPlan> plans;
+  std::set<std::string> plan_digests;
+  std::set<std::string> circuit_digests;
+  for (const v1::JobRecord& job : jobs) {
+    if (!plan_digests.insert(job.header().plan_digest()).second) continue;
+    absl::StatusOr<BoundPlan> plan = client.GetJobPlan(job.header());
+    // The job may have been deleted since the listing, and its plan with it.
+    if (IsCircuitUnusable(plan.status()) || HasErrorCode(plan.status(), ErrorCode::kDeleted))
+      continue;
+    KL_RETURN_IF_ERROR(plan.status());
+    if (circuit_digests.insert(plan->plan->circuit_digest()).second)
+      plans.push_back(*std::move(plan));
+  }
+  return plans;
+}
 
 absl::StatusOr<BoundPlan> GetRequestPlan(Client& client, const std::string& circuit_name,
                                          const std::optional<std::string>& idempotency_key) {

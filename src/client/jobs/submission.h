@@ -30,6 +30,11 @@ struct JobRequest {
   uint32_t job_timeout_s = 0;
 };
 
+// Returns one plan per version of the circuit that has a job with an idempotency key, newest first.
+// The circuit may be deleted.
+absl::StatusOr<std::vector<BoundPlan>> ListKeyedJobPlans(Client& client,
+                                                         const std::string& circuit_name);
+
 // Returns the plan for a JobRequest, as Client::GetPlan does. If the circuit can run no new job but
 // `idempotency_key` has a job of it, returns the plan of that job, so that the request finds it.
 absl::StatusOr<BoundPlan> GetRequestPlan(Client& client, const std::string& circuit_name,

@@ -168,20 +168,37 @@ absl::StatusOr<KeySelection> KeyService::SelectKeys(
   return selection;
 }
 
+absl::StatusOr<std::vector<std::vector<v1::KeySlice>>> KeyService::SelectLeasedKeys(
+    const ckks::ParameterChoice& parameters, std::span<const v1::KeySlice> existing_keys) const {
+  KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, GetTenant());
+  std::vector<std::vector<v1::KeySlice>> leased_slices;
+  for (const v1::CircuitLease& lease : tenant.replaced_leases()) {
+    auto slices = SelectVersionKeys(lease, parameters, existing_keys);
+    if (IsRetryable(slices.status()) || HasErrorCode(slices.status(), ErrorCode::kCancelled)) {
+      return slices.status();
+    }
+    // The version may have been replaced to end the sharing with its target.
+    if (slices.ok() && std::ranges::count(*slices, v1::KEY_ROLE_SWITCH, &v1::KeySlice::role) == 0) {
+      leased_slices.push_back(*std::move(slices));
+    }
+  }
+  return leased_slices;
+}
+
 absl::StatusOr<std::vector<v1::KeySlice>> KeyService::SelectVersionKeys(
-    const v1::Plan& plan, const ckks::ParameterChoice& parameters,
+    const v1::CircuitLease& version, const ckks::ParameterChoice& parameters,
     std::span<const v1::KeySlice> existing_keys) const {
-  if (plan.has_private_weights()) {
+  if (version.has_private_weights()) {
     v1::SelectModelKeysRequest request;
-    request.set_circuit_name(plan.circuit_name());
-    request.set_circuit_digest(plan.circuit_digest());
+    request.set_circuit_name(version.circuit_name());
+    request.set_circuit_digest(version.circuit_digest());
     KeySelection selection;
     KL_RETURN_IF_ERROR(AddModelKeys(gateways_, parameters, existing_keys, selection, request));
     return selection.slices;
   }
   v1::GetCircuitRequest request;
-  request.set_circuit_name(plan.circuit_name());
-  request.set_circuit_digest(plan.circuit_digest());
+  request.set_circuit_name(version.circuit_name());
+  request.set_circuit_digest(version.circuit_digest());
   KL_ASSIGN_OR_RETURN(const auto response, gateways_.Call(&Calls::GetCircuit, request));
   std::vector<compiler::Circuit> circuits;
   KL_ASSIGN_OR_RETURN(circuits.emplace_back(), compiler::ParseCircuit(response.circuit_json()));

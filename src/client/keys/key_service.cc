@@ -12,6 +12,7 @@
 #include "client/connection/upload_window.h"
 #include "client/keys/home_seed.h"
 #include "client/keys/key_generator.h"
+#include "client/keys/lease_renewer.h"
 #include "client/parallel.h"
 #include "client/seal/fingerprint_file.h"
 #include "net/identity.h"
@@ -159,15 +160,42 @@ absl::StatusOr<KeyReport> KeyService::InstallGeneration(
                       options.slices ? KeySelection{RemoveCoveredSlices(*options.slices, {})}
                                      : SelectKeys(parameters, stored_slices));
   plan::MergeKeys(stored_slices, selection.slices);
+  std::vector<v1::KeySlice> slices = selection.slices;
+  // Nothing may delay the replacement of a compromised secret.
+  if (!options.slices && !options.immediate) {
+    KL_ASSIGN_OR_RETURN(const auto leased_slices, SelectLeasedKeys(parameters, slices));
+    for (const auto& version_slices : leased_slices) plan::MergeKeys(version_slices, slices);
+  }
   KL_ASSIGN_OR_RETURN(const KeyFactory make_key,
-                      MakeKeyFactory(identity, parameters, seed, selection.slices));
+                      MakeKeyFactory(identity, parameters, seed, slices));
   KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, GetTenant());
   KL_RETURN_IF_ERROR(public_keys_.UploadKeys(
       identity, parameters, tenant.manifest(),
       {.is_required = selection.needs_public_keys, .allow_new_signing_key = options.immediate}));
-  KL_ASSIGN_OR_RETURN(KeyReport report,
-                      Install(identity, parameters, selection.slices, make_key, options));
+  KL_ASSIGN_OR_RETURN(KeyReport report, InstallWithinLimits(identity, parameters, selection.slices,
+                                                            slices, make_key, options));
   report.skipped_circuit_errors = selection.skipped_circuit_errors;
+  return report;
+}
+
+absl::StatusOr<KeyReport> KeyService::InstallWithinLimits(
+    const v1::GenerationIdentity& identity, const ckks::ParameterChoice& parameters,
+    const std::vector<v1::KeySlice>& required_slices, const std::vector<v1::KeySlice>& slices,
+    const KeyFactory& make_key, const KeyOptions& options) const {
+  const auto install_keys = [&](const std::vector<v1::KeySlice>& keys, bool upload_only = false) {
+    return Install(identity, parameters, keys, make_key, options, upload_only);
+  };
+  if (RemoveCoveredSlices(slices, required_slices).empty()) return install_keys(slices);
+  // Uploaded keys count toward the quota, so the required ones go first.
+  KL_ASSIGN_OR_RETURN(const KeyReport upload, install_keys(required_slices, /*upload_only=*/true));
+  absl::StatusOr<KeyReport> report = install_keys(slices);
+  if (HasErrorCode(report.status(), ErrorCode::kLimitExceeded)) {
+    report = install_keys(required_slices);
+  }
+  if (report.ok()) {
+    report->uploaded_key_count += upload.uploaded_key_count;
+    report->uploaded_byte_count += upload.uploaded_byte_count;
+  }
   return report;
 }
 
@@ -218,8 +246,9 @@ absl::Status KeyService::ExtendForVersion(const v1::Plan& plan) const {
     KL_RETURN_IF_ERROR(keyring_.LoadGeneration(manifest.identity()).status());
     KL_ASSIGN_OR_RETURN(const auto parameters,
                         ckks::ParameterChoice::FromProto(manifest.parameters()));
-    KL_ASSIGN_OR_RETURN(std::vector<v1::KeySlice> slices,
-                        SelectVersionKeys(plan, parameters, plan::GetManifestKeys(manifest)));
+    KL_ASSIGN_OR_RETURN(
+        std::vector<v1::KeySlice> slices,
+        SelectVersionKeys(MakeCircuitLease(plan), parameters, plan::GetManifestKeys(manifest)));
     for (const v1::KeySlice& slice : slices) {
       if (slice.role() != v1::KEY_ROLE_SWITCH) continue;
       return MakeError(ErrorCode::kMissingKey, "only a registered version gets a key to target " +

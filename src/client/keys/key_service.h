@@ -126,10 +126,10 @@ class KeyService {
   // parameters, or if a first generation would serve none.
   absl::StatusOr<KeySelection> SelectKeys(const ckks::ParameterChoice& parameters,
                                           std::span<const v1::KeySlice> existing_keys = {}) const;
-  // The keys that the circuit version of `plan` needs besides `existing_keys`.
-  absl::StatusOr<std::vector<v1::KeySlice>> SelectVersionKeys(
-      const v1::Plan& plan, const ckks::ParameterChoice& parameters,
-      std::span<const v1::KeySlice> existing_keys) const;
+  // For each replaced version that a running client has leased, the keys that it needs besides
+  // `existing_keys`. Omits a version that is withdrawn, does not compile, or needs a switch key.
+  absl::StatusOr<std::vector<std::vector<v1::KeySlice>>> SelectLeasedKeys(
+      const ckks::ParameterChoice& parameters, std::span<const v1::KeySlice> existing_keys) const;
 
   // The steps of Generate and Extend, for keys from another source. The identity lacks its
   // `secret_key_id`. Install extends the generation of `identity` if that is the current one. With
@@ -141,6 +141,13 @@ class KeyService {
                                     const std::vector<v1::KeySlice>& slices,
                                     const KeyFactory& make_key, const KeyOptions& options,
                                     bool upload_only = false) const;
+  // Installs `slices`, or only `required_slices` if the others exceed a limit of the tenant.
+  absl::StatusOr<KeyReport> InstallWithinLimits(const v1::GenerationIdentity& identity,
+                                                const ckks::ParameterChoice& parameters,
+                                                const std::vector<v1::KeySlice>& required_slices,
+                                                const std::vector<v1::KeySlice>& slices,
+                                                const KeyFactory& make_key,
+                                                const KeyOptions& options) const;
   // Omits a prepared generation that is not newer than one this host has seen, as after a restore.
   absl::StatusOr<v1::GetTenantResponse> GetTenant() const;
   // Returns the generations, committed or not, whose fingerprint in the service has `predicate`.
@@ -150,6 +157,10 @@ class KeyService {
   const Keyring& GetKeyring() const { return keyring_; }
 
  private:
+  // The keys that `version` needs besides `existing_keys`.
+  absl::StatusOr<std::vector<v1::KeySlice>> SelectVersionKeys(
+      const v1::CircuitLease& version, const ckks::ParameterChoice& parameters,
+      std::span<const v1::KeySlice> existing_keys) const;
   // Installs `stored_slices`, and the keys that `options` or the circuits need besides.
   absl::StatusOr<KeyReport> InstallGeneration(
       const v1::GenerationIdentity& identity, const ckks::ParameterChoice& parameters,

@@ -216,47 +216,10 @@ absl::StatusOr<SealKeySelection> SelectSealKeys(Client& client, const ckks::Para
   SealKeySelection seal_selection{
       .required_slices = std::move(selection.slices),
       .skipped_circuit_errors = std::move(selection.skipped_circuit_errors)};
-  for (const BoundPlan& plan : client.ListScorerPlans()) {
-    auto slices = client.GetKeyService().SelectVersionKeys(*plan.plan, parameters, available_keys);
-    if (IsRetryable(slices.status()) || HasErrorCode(slices.status(), ErrorCode::kCancelled)) {
-      return slices.status();
-    }
-    // The version may be deleted or withdrawn, or not compile under `parameters`.
-    if (slices.ok() && std::ranges::count(*slices, v1::KEY_ROLE_SWITCH, &v1::KeySlice::role) == 0) {
-      seal_selection.scorer_slices.push_back(*std::move(slices));
-    }
-  }
+  KL_RETURN_IF_ERROR(client.GetLeaseRenewer().RenewLeases());
+  KL_ASSIGN_OR_RETURN(seal_selection.scorer_slices,
+                      client.GetKeyService().SelectLeasedKeys(parameters, available_keys));
   return seal_selection;
-}
-
-// Installs `slices`, or only the required ones if the scorers' keys exceed a limit of the tenant.
-absl::StatusOr<KeyReport> InstallSealKeys(const KeyService& service,
-                                          const v1::GenerationIdentity& identity,
-                                          const ckks::Parameters& parameters,
-                                          const SealKeySelection& selection,
-                                          const std::vector<v1::KeySlice>& slices,
-                                          const KeyFactory& get_key,
-                                          const SealImportOptions& options) {
-  const auto install_keys = [&](const std::vector<v1::KeySlice>& keys, bool upload_only = false) {
-    return service.Install(identity, parameters, keys, get_key, options.key_options, upload_only);
-  };
-  // An extension that only scorers need reports the limit.
-  if (std::ranges::all_of(selection.scorer_slices, std::ranges::empty) ||
-      (options.extend && selection.required_slices.empty())) {
-    return install_keys(slices);
-  }
-  // Uploaded keys count toward the quota, so the required ones go first.
-  KL_ASSIGN_OR_RETURN(const KeyReport upload,
-                      install_keys(selection.required_slices, /*upload_only=*/true));
-  absl::StatusOr<KeyReport> report = install_keys(slices);
-  if (HasErrorCode(report.status(), ErrorCode::kLimitExceeded)) {
-    report = install_keys(selection.required_slices);
-  }
-  if (report.ok()) {
-    report->uploaded_key_count += upload.uploaded_key_count;
-    report->uploaded_byte_count += upload.uploaded_byte_count;
-  }
-  return report;
 }
 
 }  // namespace
@@ -315,8 +278,11 @@ absl::StatusOr<KeyReport> ImportSealGeneration(Client& client, const ckks::Param
     if (!slice.has_shape() && slice.limb_count() == key->entry.slice().limb_count()) return *key;
     return ckks::SumChainKey(context, identity, *key, slice);
   };
-  absl::StatusOr<KeyReport> report = InstallSealKeys(client.GetKeyService(), identity, parameters,
-                                                     selection, slices, get_key, options);
+  // An extension that only scorers need reports a limit that it exceeds.
+  const bool has_required_slices = !options.extend || !selection.required_slices.empty();
+  absl::StatusOr<KeyReport> report = client.GetKeyService().InstallWithinLimits(
+      identity, parameters, has_required_slices ? selection.required_slices : slices, slices,
+      get_key, options.key_options);
   // The service has refused the commit for lack of a circuit's keys, so the secret is still unused.
   if (!options.extend && !options.key_options.prepare &&
       HasErrorCode(report.status(), ErrorCode::kMissingKey)) {

@@ -191,8 +191,18 @@ Task<Shard::Result> Shard::RunOperation(v1::TenantRequest& request) {
       std::optional<std::string> circuit_name;
       if (request.read_tenant().has_circuit_name())
         circuit_name = request.read_tenant().circuit_name();
-      co_return co_await ReturnWhenDurable(
-          DescribeTenant(tenant, circuit_name, request.read_tenant().request_id()));
+      v1::TenantResponse response =
+          DescribeTenant(tenant, circuit_name, request.read_tenant().request_id());
+      if (!circuit_name) {
+        const TimePoint now = context_.runtime.GetTime();
+        if (request.read_tenant().has_lease_renewal()) {
+          circuit_leases_.Renew(tenant, request.read_tenant().lease_renewal(), now);
+        }
+        for (v1::CircuitLease& lease : circuit_leases_.ListReplaced(tenant, now)) {
+          *response.add_replaced_leases() = std::move(lease);
+        }
+      }
+      co_return co_await ReturnWhenDurable(std::move(response));
     }
     case v1::TenantRequest::kPutCircuit:
       KL_CO_RETURN_IF_ERROR(circuits_.PutCircuit(tenant, request));

@@ -3,6 +3,7 @@
 
 #include "coordinator/shard/admission_control.h"
 #include "coordinator/shard/audit_archive.h"
+#include "coordinator/shard/circuit_leases.h"
 #include "coordinator/shard/circuit_registry.h"
 #include "coordinator/shard/generation_manager.h"
 #include "coordinator/shard/job_manager.h"
@@ -78,6 +79,7 @@ class Shard {
   JobManager jobs_{parts_};
   AdmissionControl admissions_{parts_, jobs_};
   GenerationManager generations_;
+  CircuitLeases circuit_leases_;
   RetentionSweeper retention_{parts_, jobs_};
   TombstoneMerger tombstone_merger_{context_, registry_, table_};
   KeyCollector key_collector_{context_, registry_, backup_};

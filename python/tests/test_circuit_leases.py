@@ -1,0 +1,67 @@
+"""A rotation on any host includes the keys of the replaced versions that clients still run."""
+
+import shutil
+
+from isolated_cluster import run_command
+from test_seal import (
+    SMALL,
+    TensealSecret,
+    assert_scores_within_bound,
+    create_replaced_scorer,
+    start_replaced_run_many,
+)
+
+import keylease
+
+
+def test_scorer_with_the_submit_role_survives_a_rotation(cluster, client, tmp_path):
+    x = keylease.Input("x", length=1, minimum=0, maximum=1)
+    client.register_circuit(keylease.Circuit.from_outputs("risk", {"y": keylease.sigmoid(x)}))
+    client.generate_keys()
+    second_home = shutil.copytree(client.home, tmp_path / "second")
+    options = ["--cluster", cluster.directory, "--home", second_home, "--role", "submit"]
+    run_command("tenant", "issue-certificate", client.home.name, *options)
+    with keylease.Client(second_home) as second_client:
+        scorer = second_client.create_scorer("risk")
+        # This version lacks a key that the first one needs.
+        client.register_circuit(keylease.Circuit.from_outputs("risk", {"y": x + 1}))
+        client.generate_keys()
+        shutil.copytree(client.home / "secrets", second_home / "secrets", dirs_exist_ok=True)
+        assert scorer.score([0.5]).generation == 2
+
+
+def test_scorer_survives_the_seal_import_of_another_client(client, tmp_path):
+    scorer = create_replaced_scorer(client, tmp_path)
+    secret = client.seal_secret = TensealSecret(SMALL, tmp_path)
+    with keylease.Client(client.home, seal_secret=secret) as other_client:
+        other_client.import_seal_keys(
+            SMALL, secret.create_keys(other_client.list_seal_steps(SMALL))
+        )
+    assert_scores_within_bound(scorer, generation=2)
+
+
+def test_run_many_with_the_submit_role_survives_a_rotation(cluster, client, tmp_path):
+    x = keylease.Input("x", length=1, minimum=0, maximum=1)
+    client.register_circuit(keylease.Circuit.from_outputs("risk", {"y": keylease.sigmoid(x)}))
+    client.generate_keys()
+    second_home = shutil.copytree(client.home, tmp_path / "second")
+    options = ["--cluster", cluster.directory, "--home", second_home, "--role", "submit"]
+    run_command("tenant", "issue-certificate", client.home.name, *options)
+    with keylease.Client(second_home) as second_client:
+        results = second_client.run_many("risk", [[[0.5]]] * 2, max_in_flight=1)
+        next(results)
+        # This version lacks a key that the first one needs.
+        client.register_circuit(keylease.Circuit.from_outputs("risk", {"y": x + 1}))
+        client.generate_keys()
+        shutil.copytree(client.home / "secrets", second_home / "secrets", dirs_exist_ok=True)
+        assert [result.generation for result in results] == [2]
+
+
+def test_run_many_survives_the_seal_import_of_another_client(client, tmp_path):
+    results = start_replaced_run_many(client, tmp_path)
+    secret = client.seal_secret = TensealSecret(SMALL, tmp_path)
+    with keylease.Client(client.home, seal_secret=secret) as other_client:
+        other_client.import_seal_keys(
+            SMALL, secret.create_keys(other_client.list_seal_steps(SMALL))
+        )
+    assert [result.generation for result in results] == [2]

@@ -107,6 +107,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [metadata-checksums](decisions/metadata-checksums.md): detecting a corrupt etcd database
 - [backup](decisions/backup.md): backup and restore, the dashboard and installation
 - [backup-snapshots](decisions/backup-snapshots.md): a backup only adds a snapshot, and expiry is a separate command
+- [repeated-backups](decisions/repeated-backups.md): range digests instead of log cursors, and batches for restores and refills
 - [operator-trial](decisions/operator-trial.md): what a new operator found by following the manual
 - [metadata-restore](decisions/metadata-restore.md): recovery from old metadata
 - [audit-log](decisions/audit-log.md): events and usage that a crash cannot lose

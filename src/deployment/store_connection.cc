@@ -27,7 +27,7 @@ StoreConnection::StoreConnection(std::shared_ptr<TlsCredentials> credentials,
     : runtime_(AsioRuntime::Create(
           {.credentials = std::move(credentials), .disk_thread_count = kDiskThreadCount})) {
   CallOnLoop(*runtime_, [&] {
-    stores_ = store::CreateQuorumStore(*runtime_);
+    stores_ = store::CreateQuorumStore(*runtime_, {.is_bulk = true});
     stores_->SetGroups(groups);
   });
 }

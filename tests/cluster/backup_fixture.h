@@ -62,6 +62,8 @@ class BackupFixture : public testing::Test {
   std::set<std::filesystem::path> ListBackupFiles() const {
     std::set<std::filesystem::path> files;
     for (const auto& entry : std::filesystem::recursive_directory_iterator(backup_)) {
+      // The mark that a failed verification leaves is of no snapshot.
+      if (entry.path().filename() == ".damaged") continue;
       if (entry.is_regular_file()) files.insert(entry.path());
     }
     return files;

@@ -24,6 +24,7 @@ constexpr char kSnapshotDirectory[] = "snapshots";
 constexpr char kContentDirectory[] = "content";
 constexpr char kLegacyIndexFile[] = "index";
 constexpr char kLegacySnapshotId[] = "000000";
+constexpr char kDamageMarkFile[] = ".damaged";
 constexpr char kPreservedPrefix[] = "preserved-";
 
 std::string FormatSnapshotId(uint32_t number) { return fmt::format("{:06}", number); }
@@ -205,12 +206,34 @@ absl::Status BackupDirectory::RemoveContentExcept(
     const absl::flat_hash_set<std::string>& kept_digests) const {
   KL_ASSIGN_OR_RETURN(const auto digests, ListContent());
   for (const std::string& digest : digests) {
-    if (!kept_digests.contains(digest) && unlink(GetContentPath(digest).c_str()) != 0) {
-      return MakeFileError("remove", GetContentPath(digest), errno);
-    }
+    if (!kept_digests.contains(digest)) KL_RETURN_IF_ERROR(RemoveContent(digest));
   }
   return absl::OkStatus();
 }
+
+bool BackupDirectory::HasContent(std::string_view digest) const {
+  return access(GetContentPath(digest).c_str(), F_OK) == 0 || errno != ENOENT;
+}
+
+absl::Status BackupDirectory::RemoveContent(std::string_view digest) const {
+  const std::filesystem::path path = GetContentPath(digest);
+  return unlink(path.c_str()) == 0 ? absl::OkStatus() : MakeFileError("remove", path, errno);
+}
+
+absl::Status BackupDirectory::MarkIfDamaged(absl::Status status) const {
+  std::error_code ignored;
+  if (HasErrorCode(status, ErrorCode::kDataLoss) && exists(path_ / kSnapshotDirectory, ignored)) {
+    WriteFileAtomically(path_ / kDamageMarkFile, "", kPrivateFileMode).IgnoreError();
+  }
+  return status;
+}
+
+bool BackupDirectory::IsMarkedDamaged() const {
+  std::error_code ignored;
+  return exists(path_ / kDamageMarkFile, ignored);
+}
+
+void BackupDirectory::RemoveDamageMark() const { unlink((path_ / kDamageMarkFile).c_str()); }
 
 std::vector<std::filesystem::path> ListPreservedBackups(
     const std::filesystem::path& backup_directory) {

@@ -16,9 +16,9 @@ namespace keylease::deployment {
 // Layout:
 //   snapshots/NNNNNN   a BackupIndex, followed by its SHA-256. The greatest number is the newest
 //   content/AB/AB...   the snapshots' pages and large objects, each named by its SHA-256
-//   index              snapshot 000000 of a backup that an earlier release wrote, until one is
-//   added preserved-ID/      a further backup that such a release kept, which only the operator
-//   removes
+//   index              snapshot 000000 of a backup that an earlier release wrote, until the next
+//   preserved-ID/      a further backup that such a release kept, which only the operator removes
+//   .damaged           see MarkIfDamaged
 //
 // A backup adds content and then a snapshot, and only an expiry removes either. The directory is
 // locked while this object exists. Thread-safe; all methods block.
@@ -38,19 +38,26 @@ class BackupDirectory {
   absl::StatusOr<v1::BackupPage> ReadPage(std::string_view digest) const;
   absl::StatusOr<std::string> ReadContent(std::string_view digest) const;
 
-  // Returns the digests that name the content files.
-  absl::StatusOr<absl::flat_hash_set<std::string>> ListContent() const;
-
+  bool HasContent(std::string_view digest) const;
+  absl::Status RemoveContent(std::string_view digest) const;
   absl::Status RemoveContentExcept(const absl::flat_hash_set<std::string>& kept_digests) const;
   absl::Status WriteContent(std::string_view digest, std::string_view content) const;
   // Stores `index` as the newest snapshot, and returns its identifier.
   absl::StatusOr<std::string> AddSnapshot(v1::BackupIndex index) const;
   absl::Status RemoveSnapshot(const std::string& snapshot_id) const;
 
+  // A marked directory's next backup verifies and repairs every file. Returns `status`, and sets
+  // the mark if that is DATA_LOSS and the directory is writable.
+  absl::Status MarkIfDamaged(absl::Status status) const;
+  bool IsMarkedDamaged() const;
+  void RemoveDamageMark() const;
+
  private:
   BackupDirectory(std::filesystem::path path, FileDescriptor lock)
       : path_(std::move(path)), lock_(std::move(lock)) {}
   static absl::StatusOr<BackupDirectory> Lock(const std::filesystem::path& path, int operation);
+  // Returns the digests that name the content files.
+  absl::StatusOr<absl::flat_hash_set<std::string>> ListContent() const;
   std::filesystem::path GetContentPath(std::string_view digest) const;
   std::filesystem::path GetSnapshotPath(const std::string& snapshot_id) const;
 

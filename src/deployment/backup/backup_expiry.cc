@@ -51,7 +51,7 @@ absl::StatusOr<BackupExpiry> ExpireBackup(const std::filesystem::path& backup_di
     }
     expiry.kept_ids.push_back(id);
     KL_RETURN_IF_ERROR(AddContext(
-        AddFileDigests(directory, id, digests),
+        directory.MarkIfDamaged(AddFileDigests(directory, id, digests)),
         fmt::format("nothing was removed, because snapshot {} would be kept and is damaged; take a "
                     "new backup and keep fewer, or remove that file",
                     id)));

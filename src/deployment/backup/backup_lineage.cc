@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "deployment/backup/backup.h"
 #include "deployment/backup/backup_contents.h"
+#include "deployment/backup/job_ranges.h"
 #include "deployment/backup/restore_stores.h"
 
 namespace keylease::deployment {
@@ -85,8 +86,8 @@ absl::Status CheckDescendsFromSnapshots(const ClusterClient& cluster,
     KL_RETURN_IF_ERROR(index.status());
     KL_RETURN_IF_ERROR(CheckSameStores(cluster.GetDirectory(), *index));
     KL_RETURN_IF_ERROR(CheckSameCluster(*index, next));
-    const absl::StatusOr<BackupContents> previous =
-        BackupContents::Load(directory, *std::move(index));
+    const absl::StatusOr<BackupContents> previous = BackupContents::Load(
+        directory, OmitPages(*index, {index->job_ranges().begin(), index->job_ranges().end()}));
     if (HasErrorCode(previous.status(), ErrorCode::kDataLoss)) continue;
     KL_RETURN_IF_ERROR(previous.status());
     KL_ASSIGN_OR_RETURN(const auto restores,

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <atomic>
+#include <future>
 #include <set>
 
 #include "absl/algorithm/container.h"
@@ -26,6 +28,25 @@ absl::Status MakeRefusal(std::string_view reason) {
   return MakeError(ErrorCode::kFailedPrecondition, reason);
 }
 
+absl::Status VerifyFiles(const BackupContents& backup) {
+  constexpr int kThreadCount = 8;
+  std::atomic<int> next_page_index = 0;
+  const auto verify_pages = [&]() -> absl::Status {
+    for (int index = 0; (index = next_page_index++) < backup.GetIndex().page_digests_size();) {
+      KL_ASSIGN_OR_RETURN(const v1::BackupPage page, backup.ReadPage(index));
+      for (const v1::StoredObject& object : page.objects()) {
+        KL_RETURN_IF_ERROR(backup.ReadObject(object).status());
+      }
+    }
+    return absl::OkStatus();
+  };
+  std::vector<std::future<absl::Status>> threads(kThreadCount);
+  for (auto& thread : threads) thread = std::async(std::launch::async, verify_pages);
+  absl::Status status;
+  for (auto& thread : threads) status.Update(thread.get());
+  return status;
+}
+
 absl::StatusOr<BackupContents> LoadVerifiedBackup(const BackupDirectory& directory,
                                                   const std::string& snapshot_id,
                                                   MissingObjects missing_objects) {
@@ -44,14 +65,9 @@ absl::StatusOr<BackupContents> LoadVerifiedBackup(const BackupDirectory& directo
   if (const auto newest = directory.ReadIndex(); newest.ok() && newest->has_ledger()) {
     ledger::MergeLedger(newest->ledger(), *index.mutable_ledger());
   }
-  KL_ASSIGN_OR_RETURN(BackupContents backup, BackupContents::Load(directory, std::move(index)));
-  KL_RETURN_IF_ERROR(backup.VisitPages([&](const v1::BackupPage& page) {
-    for (const v1::StoredObject& object : page.objects()) {
-      KL_RETURN_IF_ERROR(backup.ReadObject(object).status());
-    }
-    return absl::OkStatus();
-  }));
-  KL_ASSIGN_OR_RETURN(const std::vector<std::string> missing, backup.ListMissingObjects());
+  absl::StatusOr<BackupContents> backup = BackupContents::Load(directory, std::move(index));
+  KL_RETURN_IF_ERROR(directory.MarkIfDamaged(backup.ok() ? VerifyFiles(*backup) : backup.status()));
+  KL_ASSIGN_OR_RETURN(const std::vector<std::string> missing, backup->ListMissingObjects());
   if (missing.empty() || missing_objects == MissingObjects::kAccept) return backup;
   return MakeError(ErrorCode::kDataLoss,
                    fmt::format("the backup lacks {}; `keylease cluster restore --accept-data-loss` "

@@ -28,6 +28,7 @@ namespace {
 
 // Covers the restore of a large cluster over a slow link.
 constexpr std::chrono::days kRestoreCertificateValidity{7};
+constexpr size_t kMaxConcurrentPageCount = 4;
 constexpr uint32_t kRestoreRecordGroup = 0;
 constexpr std::chrono::milliseconds kPollInterval{200};
 // The disks may have no space to spare, and a store frees its temporary data within about a second.
@@ -254,12 +255,14 @@ Task<absl::Status> PutObject(const StoreConnection& connection, uint32_t group, 
 
 Task<absl::Status> RestoreObject(const StoreConnection& connection, const BackupContents& backup,
                                  uint32_t group, v1::StoredObject object) {
-  KL_CO_ASSIGN_OR_RETURN(std::string content, co_await RunOnPool(connection.GetRuntime(),
-                                                                 Pool::kDisk, [&backup, object] {
-                                                                   return backup.ReadObject(object);
-                                                                 }));
-  co_return co_await PutObject(connection, group, object.name(), std::move(content),
-                               object.digest());
+  if (object.size() != object.content().size()) {
+    KL_CO_ASSIGN_OR_RETURN(
+        *object.mutable_content(),
+        co_await RunOnPool(connection.GetRuntime(), Pool::kDisk,
+                           [&backup, object] { return backup.ReadObject(object); }));
+  }
+  co_return co_await PutObject(connection, group, object.name(),
+                               std::move(*object.mutable_content()), object.digest());
 }
 
 // Keys and results may not use the disk space that is reserved for other objects, so they come
@@ -274,23 +277,29 @@ RestorePass GetRestorePass(const v1::StoredObject& object) {
 
 Task<absl::Status> RestorePage(const StoreConnection& connection, const BackupContents& backup,
                                const ChangedObjects& changed_objects, RestorePass pass,
-                               v1::BackupPage page) {
+                               int page_index) {
+  KL_CO_ASSIGN_OR_RETURN(
+      v1::BackupPage page,
+      co_await RunOnPool(connection.GetRuntime(), Pool::kDisk,
+                         [&backup, page_index] { return backup.ReadPage(page_index); }));
   std::vector<Task<absl::Status>> writes;
   uint64_t max_size = 0;
   for (const v1::NameRange& range : page.tombstones()) {
     if (pass != RestorePass::kOtherObjects || !backup.IsRestorable(range)) continue;
     writes.push_back(connection.GetStores().DeleteRange(page.group(), range.begin(), range.end()));
   }
-  for (const v1::StoredObject& object : page.objects()) {
+  for (v1::StoredObject& object : *page.mutable_objects()) {
     if (GetRestorePass(object) != pass || !backup.IsRestorable(page.group(), object)) continue;
     max_size = std::max(max_size, object.size());
     const auto changed = changed_objects.find(object.name());
     writes.push_back(changed != changed_objects.end()
                          ? PutObject(connection, page.group(), object.name(), changed->second)
-                         : RestoreObject(connection, backup, page.group(), object));
+                         : RestoreObject(connection, backup, page.group(), std::move(object)));
   }
-  co_return co_await WhenAllSucceed(connection.GetRuntime(), std::move(writes),
-                                    GetTransferConcurrency(max_size));
+  const size_t concurrency = max_size <= store::kMaxListedContentSize
+                                 ? store::kMaxListLimit
+                                 : GetTransferConcurrency(max_size * kMaxConcurrentPageCount);
+  co_return co_await WhenAllSucceed(connection.GetRuntime(), std::move(writes), concurrency);
 }
 
 // Adds the fingerprints of the SEAL secrets that were imported after the backup.
@@ -398,10 +407,13 @@ absl::StatusOr<v1::RestoreRecord> RefillStores(const ClusterClient& cluster,
       RunOnLoop(runtime, PutObject(*connection, kRestoreRecordGroup, GetRestoreRecordName(restore),
                                    SerializeDeterministically(restore))));
   for (const RestorePass pass : {RestorePass::kRelocatableObjects, RestorePass::kOtherObjects}) {
-    KL_RETURN_IF_ERROR(backup.VisitPages([&](v1::BackupPage page) {
-      return RunOnLoop(runtime,
-                       RestorePage(*connection, backup, changed_objects, pass, std::move(page)));
-    }));
+    std::vector<Task<absl::Status>> pages;
+    pages.reserve(backup.GetIndex().page_digests_size());
+    for (int index = 0; index < backup.GetIndex().page_digests_size(); ++index) {
+      pages.push_back(RestorePage(*connection, backup, changed_objects, pass, index));
+    }
+    KL_RETURN_IF_ERROR(
+        RunOnLoop(runtime, WhenAllSucceed(runtime, std::move(pages), kMaxConcurrentPageCount)));
   }
   KL_RETURN_IF_ERROR(
       RestoreFingerprints(cluster.GetDirectory(), *connection, backup, restore, evidence, groups));

@@ -240,6 +240,14 @@ Task<absl::StatusOr<ScanResult>> ObjectStore::Scan(uint32_t group, std::string b
   co_return co_await ScanNames(group, {std::move(begin), std::move(end), limit, include_content});
 }
 
+Task<absl::StatusOr<std::string>> ObjectStore::GetRangeDigest(uint32_t group, std::string begin,
+                                                              std::string end) {
+  const ScanOptions options{
+      .begin = std::move(begin), .end = std::move(end), .is_digest_only = true};
+  KL_CO_ASSIGN_OR_RETURN(const ScanResult result, co_await ScanNames(group, options));
+  co_return result.range_digest;
+}
+
 Task<absl::Status> ObjectStore::DeleteRange(uint32_t group, std::string begin, std::string end) {
   KL_CO_RETURN_IF_ERROR(ValidateRange(begin, end));
   co_return co_await DeleteNames(group, std::move(begin), std::move(end));

@@ -44,6 +44,8 @@ struct ScanResult {
   std::string end;
   // The deleted ranges [first, second) that overlap the scanned names.
   std::set<std::pair<std::string, std::string>> tombstones;
+  // Only for GetRangeDigest.
+  std::string range_digest;
 };
 
 // Returns whether the bytes of a range are correct. It may be called once per replica, one call at
@@ -118,6 +120,10 @@ class ObjectStore {
   // where a replica has more than `limit` objects or a few thousand tombstones.
   Task<absl::StatusOr<ScanResult>> Scan(uint32_t group, std::string begin, std::string end,
                                         size_t limit, bool include_content = false);
+  // Returns ComputeRangeDigest of [begin, end) if two replicas agree on it, and otherwise, or for
+  // more than about 100,000 objects, the empty string.
+  Task<absl::StatusOr<std::string>> GetRangeDigest(uint32_t group, std::string begin,
+                                                   std::string end);
 
   // Permanently deletes the names in [begin, end) and refuses later writes to them. Idempotent.
   // Adjacent and overlapping ranges are coalesced, and replace the tombstones inside them.
@@ -136,6 +142,7 @@ class ObjectStore {
     bool requires_two_copies = false;
     // A replica that has a name without its content counts as lacking the object.
     bool omit_missing_content = false;
+    bool is_digest_only = false;
   };
 
   explicit ObjectStore(Runtime& runtime) : runtime_(runtime) {}

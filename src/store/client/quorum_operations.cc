@@ -49,6 +49,14 @@ class PageMerger {
     pages_[slot] = std::move(page);
     if (std::ranges::count(pages_, false, &std::optional<v1::StorePage>::has_value) > 1) return {};
     ScanResult result{.end = request_.range().end()};
+    if (request_.is_digest_only()) {
+      const std::string& digest = pages_[slot]->range_digest();
+      const auto has_digest = [&](const auto& other) {
+        return other && other->range_digest() == digest;
+      };
+      if (std::ranges::count_if(pages_, has_digest) > 1) result.range_digest = digest;
+      return result;
+    }
     for (const auto& [name, versions] : CollectVersions(result)) {
       if (ResolveName(versions, result.objects)) continue;
       // The third replica usually decides, so a repair is requested only once that has failed.

@@ -95,6 +95,7 @@ class QuorumStore final : public ObjectStore {
     scan.set_limit(options.limit);
     scan.set_include_content(options.include_content);
     scan.set_omit_missing_content(options.omit_missing_content);
+    scan.set_is_digest_only(options.is_digest_only);
     co_return co_await ScanQuorum(*group, std::move(request), options_.timeout,
                                   options.requires_two_copies ? kQuorumSize : 1);
   }
@@ -108,7 +109,8 @@ class QuorumStore final : public ObjectStore {
 
   Task<absl::Status> WriteChange(uint32_t index, v1::StoreChange change, Buffer content) {
     KL_CO_ASSIGN_OR_RETURN(ReplicaGroup* const group, FindGroup(index));
-    if (options_.is_background && content.GetSize() <= kMaxBatchedContentSize) {
+    if ((options_.is_background || options_.is_bulk) &&
+        content.GetSize() <= kMaxBatchedContentSize) {
       Future<absl::Status> outcome(GetRuntime());
       AddToBatch(*group, std::move(change), content, outcome.GetPromise());
       co_return co_await outcome;
@@ -145,7 +147,7 @@ class QuorumStore final : public ObjectStore {
     QuorumCall::Request request{.header = std::move(batch.header),
                                 .payload = Buffer(std::move(batch.contents)),
                                 .is_broadcast = true,
-                                .is_background = true};
+                                .is_background = options_.is_background};
     const auto statuses = co_await WriteToQuorum(group, std::move(request), options_.timeout);
     for (size_t index = 0; index < statuses.size(); ++index) {
       batch.outcomes[index].SetValue(statuses[index]);

@@ -21,6 +21,9 @@ struct QuorumOptions {
   // instead, and an input crosses two links in series. Turn it on where the gateways' links are the
   // limit; see journal/decisions/input-forwarding.md.
   size_t min_forwarded_size = SIZE_MAX;
+  // For a client with thousands of concurrent writes. They share requests as with `is_background`,
+  // but do not wait for another client's commit.
+  bool is_bulk = false;
 };
 
 // The client knows no group until SetGroups.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/digest.h"
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "tenancy/object_names.h"
@@ -12,6 +13,30 @@ namespace {
 constexpr std::chrono::milliseconds kCatchUpInterval{25};
 constexpr uint64_t kMaxCopyBytes = uint64_t{32} << 20;
 constexpr uint64_t kMinCopyCostBytes = uint64_t{32} << 10;
+// A batch of small objects is copied with one scan and one commit.
+constexpr size_t kMinBatchObjectCount = 16;
+constexpr uint64_t kMaxBatchBytes = uint64_t{1} << 20;
+constexpr size_t kMaxConcurrentBatchCount = 8;
+
+prometheus::Counter& GetCopiedBytesCounter() {
+  static prometheus::Counter& counter =
+      GetCounter("store_copied_bytes_total", "Content bytes fetched by catch-up and anti-entropy");
+  return counter;
+}
+
+// Returns the writes of the objects of `page` whose content is there and intact.
+std::vector<Change> MakeVerifiedWrites(v1::StorePage& page) {
+  std::vector<Change> writes;
+  for (v1::StoredObject& object : *page.mutable_objects()) {
+    if (object.content().size() != object.size() ||
+        ComputeDigest(object.content()) != object.digest()) {
+      continue;
+    }
+    Buffer content(std::exchange(*object.mutable_content(), {}));
+    writes.emplace_back(ObjectWrite{std::move(object), std::move(content)});
+  }
+  return writes;
+}
 
 // What a page has and the local index lacks.
 struct PageDifference {
@@ -219,6 +244,8 @@ Task<absl::StatusOr<v1::StorePage>> PeerFollower::RequestPage(v1::StoreRequest r
 
 Task<absl::Status> PeerFollower::ApplyPage(v1::StorePage page) {
   const Semaphore::Permit lock = co_await context_.copy_lock.Acquire();
+  // A scan's page has consecutive names, unlike a page of the log.
+  const size_t consecutive_count = page.end().empty() ? 0 : page.objects_size();
   const auto compare = [page = std::make_shared<v1::StorePage>(std::move(page))](
                            LocalStore& store) { return ComparePage(store.GetIndex(), *page); };
   KL_CO_ASSIGN_OR_RETURN(PageDifference difference, co_await context_.store.Call(compare));
@@ -229,11 +256,70 @@ Task<absl::Status> PeerFollower::ApplyPage(v1::StorePage page) {
     }
     KL_CO_ASSIGN_OR_RETURN(difference, co_await context_.store.Call(compare));
   }
+  if (consecutive_count > 0 && 2 * difference.objects.size() >= consecutive_count) {
+    co_await CopyInBatches(difference.objects);
+  }
   for (const std::string& name : difference.conflicting_names)
     context_.repairer.RequestRepair(name);
   KL_CO_RETURN_IF_ERROR(co_await CopyObjects(std::move(difference.objects)));
   ClearCatchUpError();
   co_return absl::OkStatus();
+}
+
+Task<void> PeerFollower::CopyInBatches(std::vector<v1::StoredObject>& objects) {
+  std::vector<std::set<std::string>> batches(1);
+  uint64_t batch_bytes = 0;
+  for (const v1::StoredObject& object : objects) {
+    if (object.size() > kMaxListedContentSize || object.lacks_content()) continue;
+    if (batch_bytes >= kMaxBatchBytes) {
+      batches.emplace_back();
+      batch_bytes = 0;
+    }
+    batches.back().insert(object.name());
+    batch_bytes += object.size();
+  }
+  std::set<std::string> copied_names;
+  Semaphore slots(context_.runtime, kMaxConcurrentBatchCount);
+  std::vector<Task<void>> copies;
+  for (std::set<std::string>& names : batches) {
+    if (names.size() < kMinBatchObjectCount) continue;
+    copies.push_back(CopyBatch(std::move(names), slots, copied_names));
+  }
+  if (!copies.empty()) co_await WhenAll(context_.runtime, std::move(copies));
+  std::erase_if(objects, [&](const v1::StoredObject& object) {
+    return copied_names.contains(object.name());
+  });
+}
+
+Task<void> PeerFollower::CopyBatch(std::set<std::string> names, Semaphore& slots,
+                                   std::set<std::string>& copied_names) {
+  const Semaphore::Permit permit = co_await slots.Acquire();
+  v1::StoreRequest request;
+  *request.mutable_scan()->mutable_range() =
+      MakeRange(*names.begin(), GetNameSuccessor(*names.rbegin()));
+  request.mutable_scan()->set_limit(kMaxListLimit);
+  request.mutable_scan()->set_include_content(true);
+  absl::StatusOr<v1::StorePage> response = co_await RequestPage(std::move(request));
+  if (!response.ok()) co_return;
+  const auto page = std::make_shared<v1::StorePage>();
+  for (v1::StoredObject& object : *response->mutable_objects()) {
+    if (names.contains(object.name())) *page->add_objects() = std::move(object);
+  }
+  std::vector<Change> writes = co_await ProcessBytes(context_.runtime, kMaxBatchBytes,
+                                                     [page] { return MakeVerifiedWrites(*page); });
+  if (writes.empty()) co_return;
+  ClearCatchUpError();
+  std::vector<std::string> written_names;
+  for (const Change& write : writes) {
+    const v1::StoredObject& object = std::get<ObjectWrite>(write).object;
+    written_names.push_back(object.name());
+    GetCopiedBytesCounter().Increment(static_cast<double>(object.size()));
+  }
+  const std::vector<absl::Status> statuses =
+      co_await context_.store.Commit(std::move(writes), Urgency::kUrgent);
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    if (statuses[index].ok()) copied_names.insert(std::move(written_names[index]));
+  }
 }
 
 Task<absl::Status> PeerFollower::CopyObjects(std::vector<v1::StoredObject> objects) {
@@ -255,8 +341,6 @@ Task<void> PeerFollower::CopyInWindow(v1::StoredObject object, CopyWindow& windo
 }
 
 Task<absl::Status> PeerFollower::CopyObject(v1::StoredObject object) {
-  static prometheus::Counter& copied_bytes =
-      GetCounter("store_copied_bytes_total", "Content bytes fetched by catch-up and anti-entropy");
   AsyncStore& store = context_.store;
   absl::Status status =
       co_await store.Call([object](LocalStore& local) { return local.CheckFreeSpace(object); });
@@ -270,7 +354,7 @@ Task<absl::Status> PeerFollower::CopyObject(v1::StoredObject object) {
     }
     if (status.ok()) {
       ClearCatchUpError();
-      copied_bytes.Increment(static_cast<double>(object.size()));
+      GetCopiedBytesCounter().Increment(static_cast<double>(object.size()));
       status = co_await store.Commit(ObjectWrite{object, *std::move(content)}, Urgency::kUrgent);
     }
   }

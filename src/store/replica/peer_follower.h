@@ -103,6 +103,11 @@ class PeerFollower {
   Task<absl::Status> CompareAllNames(v1::LogPosition head);
   Task<absl::StatusOr<v1::StorePage>> RequestPage(v1::StoreRequest request);
   Task<absl::Status> ApplyPage(v1::StorePage page);
+  // Removes from `objects`, which are in order, the small ones that it has copied. CopyObjects
+  // handles the others, and so every failure.
+  Task<void> CopyInBatches(std::vector<v1::StoredObject>& objects);
+  Task<void> CopyBatch(std::set<std::string> names, Semaphore& slots,
+                       std::set<std::string>& copied_names);
   Task<absl::Status> CopyObjects(std::vector<v1::StoredObject> objects);
   Task<void> CopyInWindow(v1::StoredObject object, CopyWindow& window);
   Task<absl::Status> CopyObject(v1::StoredObject object);

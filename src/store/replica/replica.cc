@@ -12,6 +12,7 @@
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
 #include "store/client/membership.h"
+#include "store/client/range_digest.h"
 #include "store/disk/set_aside_erasure.h"
 #include "store/replica/set_aside_identification.h"
 #include "store/replica/set_aside_recovery.h"
@@ -53,9 +54,30 @@ absl::Status ValidateWrite(const v1::WriteRequest& request, size_t payload_size)
                                change_count, kMaxChangeCount, content_size, payload_size));
 }
 
+absl::StatusOr<v1::StorePage> HashRange(const ObjectIndex& index, const v1::NameRange& range) {
+  constexpr int kMaxPageCount = 100;
+  v1::StorePage response;
+  RangeListing listing;
+  v1::NameRange rest = range;
+  for (int page_count = 0; rest.begin() < rest.end(); ++page_count) {
+    if (page_count == kMaxPageCount) return response;
+    KL_ASSIGN_OR_RETURN(IndexPage page, index.Scan(rest, kMaxListLimit));
+    for (auto& [name, entry] : page.objects) {
+      listing.objects.emplace_back(std::move(name), std::move(*entry.mutable_digest()));
+    }
+    for (const v1::NameRange& tombstone : page.tombstones) {
+      listing.tombstones.emplace_back(tombstone.begin(), tombstone.end());
+    }
+    rest.set_begin(page.end);
+  }
+  response.set_range_digest(ComputeRangeDigest(range.begin(), range.end(), std::move(listing)));
+  return response;
+}
+
 absl::StatusOr<v1::StorePage> ScanObjects(LocalStore& store, const v1::ScanRequest& request,
                                           const std::optional<v1::LogPosition>& catch_up_position) {
   KL_RETURN_IF_ERROR(ValidateListLimit(request.limit()));
+  if (request.is_digest_only()) return HashRange(store.GetIndex(), request.range());
   KL_ASSIGN_OR_RETURN(IndexPage index_page,
                       store.GetIndex().Scan(request.range(), request.limit()));
   v1::StorePage page;

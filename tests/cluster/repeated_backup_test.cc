@@ -1,0 +1,141 @@
+// Backups that share the unchanged ranges of jobs with the previous snapshot.
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "base/format_version.h"
+#include "deployment/backup/backup_contents.h"
+#include "deployment/store_connection.h"
+#include "runtime/blocking.h"
+#include "runtime/combinators.h"
+#include "tenancy/object_names.h"
+#include "tests/cluster/backup_fixture.h"
+
+namespace keylease::test {
+namespace {
+
+namespace fs = std::filesystem;
+using Names = std::set<std::string>;
+
+constexpr int kOldJobCount = 2500;
+
+std::string GetOldRecordName(int index) {
+  return fmt::format("{}{:032x}", GetJobRecordPrefix("north"), 2 * index + 1);
+}
+
+Task<absl::Status> PutFailedJob(store::ObjectStore& stores, std::string name) {
+  v1::JobRecord job;
+  job.set_format_version(kJobRecordVersion);
+  job.set_state(v1::JOB_STATE_FAILED);
+  co_return (co_await stores.Put(0, std::move(name), Buffer(job.SerializeAsString()))).status();
+}
+
+class RepeatedBackupTest : public BackupFixture {
+ protected:
+  RepeatedBackupTest() {
+    v1::TlsFiles tls = cluster_.GetDirectory().GetOperatorTlsFiles();
+    tls.set_identity(cluster_.GetScratchDirectory() / "restore.pem");
+    cluster_.GetDirectory()
+        .IssueIdentity({Role::kRestore, "restore", {}, std::chrono::hours(1)}, tls)
+        .value();
+    connection_ =
+        deployment::StoreConnection::Open(tls, cluster_.GetClient().GetConfiguredStoreGroups())
+            .value();
+    std::vector<Task<absl::Status>> writes;
+    writes.reserve(kOldJobCount);
+    for (int index = 0; index < kOldJobCount; ++index) {
+      writes.push_back(PutFailedJob(connection_->GetStores(), GetOldRecordName(index)));
+    }
+    RunTask(WhenAllSucceed(connection_->GetRuntime(), std::move(writes), 256));
+  }
+
+  void RunTask(Task<absl::Status> task) const {
+    ThrowIfError(RunOnLoop(connection_->GetRuntime(), std::move(task)));
+  }
+
+  v1::BackupIndex AddBackup() const {
+    return deployment::BackUpCluster(cluster_.GetClient(), backup_).value();
+  }
+
+  fs::path GetPagePath(const v1::JobRange& range) const {
+    const std::string name = EncodeHex(range.page_digests(0));
+    return backup_ / "content" / name.substr(0, 2) / name;
+  }
+
+  // The records and results of the newest snapshot.
+  static Names ListJobObjects(const fs::path& path) {
+    const v1::BackupIndex index = deployment::VerifyBackup(path).value();
+    const auto directory = deployment::BackupDirectory::OpenForReading(path).value();
+    Names names;
+    ThrowIfError(deployment::BackupContents::Load(directory, index)
+                     ->VisitObjects([&](uint32_t /*group*/, const v1::StoredObject& object) {
+                       if (object.name().starts_with(GetJobRecordPrefix("north")) ||
+                           object.name().starts_with(GetTenantResultPrefix("north"))) {
+                         EXPECT_TRUE(names.insert(object.name()).second) << object.name();
+                       }
+                       return absl::OkStatus();
+                     }));
+    return names;
+  }
+
+  const TestBatch batch_ = RunJob(tenant_);
+  std::unique_ptr<deployment::StoreConnection> connection_;
+};
+
+TEST_F(RepeatedBackupTest, UnchangedRangesAreNotReadUntilAVerificationFindsDamage) {
+  const v1::BackupIndex first = AddBackup();
+  ASSERT_EQ(first.job_ranges_size(), 3);
+  std::ofstream(GetPagePath(first.job_ranges(0))) << "corrupt";
+  const TestBatch later_batch = RunJob(tenant_);
+  AddBackup();
+  EXPECT_THAT(deployment::VerifyBackup(backup_).status(), HasCode(ErrorCode::kDataLoss));
+  const v1::BackupIndex repaired = AddBackup();
+  EXPECT_EQ(ListJobObjects(backup_).size(), kOldJobCount + 4);
+
+  // A missing page needs no verification.
+  fs::remove(GetPagePath(repaired.job_ranges(1)));
+  AddBackup();
+  AddBackup();
+  ThrowIfError(deployment::ExpireBackup(backup_, 1).status());
+  LoseAllDisks();
+  ThrowIfError(RestoreFrom(backup_));
+  EXPECT_EQ(tenant_.VerifyResult(batch_), absl::OkStatus());
+  EXPECT_EQ(tenant_.VerifyResult(later_batch), absl::OkStatus());
+}
+
+TEST_F(RepeatedBackupTest, EachSnapshotEqualsOneOfAnEmptyDirectory) {
+  const auto expect_equal_snapshots = [&] {
+    EXPECT_THAT(AddBackup().losses(), testing::IsEmpty());
+    fs::remove_all(other_backup_);
+    ThrowIfError(BackUpTo(other_backup_));
+    EXPECT_EQ(ListJobObjects(backup_), ListJobObjects(other_backup_));
+  };
+  AddBackup();
+  expect_equal_snapshots();
+  // A job may be archived long after later ones.
+  RunTask(PutFailedJob(connection_->GetStores(),
+                       fmt::format("{}{:032x}", GetJobRecordPrefix("north"), 3000)));
+  expect_equal_snapshots();
+  ThrowIfError(tenant_.GetJobs().Delete({batch_.GetJobId()}));
+  expect_equal_snapshots();
+  EXPECT_EQ(ListJobObjects(backup_).size(), kOldJobCount + 1);
+}
+
+TEST_F(RepeatedBackupTest, ALossInAnOldRangeIsReported) {
+  AddBackup();
+  RunTask(connection_->GetStores().Delete(0, GetOldRecordName(1500)));
+  const v1::BackupIndex index = AddBackup();
+  ASSERT_EQ(index.losses_size(), 1);
+  EXPECT_EQ(index.losses(0).summary(), fmt::format("job {:032x} of tenant north", 3001));
+}
+
+TEST_F(RepeatedBackupTest, EveryRangeIsReadIfAPlanIsGoneThatItsJobsMayNeed) {
+  std::ofstream(GetPagePath(AddBackup().job_ranges(0))) << "corrupt";
+  const std::string prefix = GetTenantPrefix("north") + "plans/";
+  RunTask(connection_->GetStores().DeleteRange(0, prefix, GetPrefixEnd(prefix)));
+  AddBackup();
+  EXPECT_EQ(deployment::VerifyBackup(backup_).status(), absl::OkStatus());
+}
+
+}  // namespace
+}  // namespace keylease::test

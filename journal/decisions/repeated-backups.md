@@ -49,5 +49,8 @@ Results of one record have about 4 KB, so both were limited by one request, seve
 
 From 12,000 to 120,000 results under load, a repeated backup went from 1.9 to 3.4 s, a store's restart from 1.5 to 0.9 s, and a full restart from 3.4 to 2.9 s.
 
-**Not reached.** A restore and a refill move 40 to 60 MB/s, a twentieth of the disk's rate. The restore still parses the pages eight times. A listing by
+On an idle cluster with 120,000 results, the first backup took 10.3 s and three repeated ones 0.87, 0.88 and 1.21 s, with at most 0.3 s of the command's CPU time.
+
+**Not reached.** A repeated backup is not constant: the stores' digests and the audit log, which is always copied, still grow with the jobs.
+A restore and a refill move 40 to 60 MB/s, a twentieth of the disk's rate. The restore still parses the pages eight times. A listing by
 state grows with the results (0.8 to 7.5 s), because the client filters; it needs an index in the shard. A million results were not tried.

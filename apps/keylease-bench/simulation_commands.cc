@@ -36,6 +36,7 @@ struct SimulationOptions {
   double p99_limit_s = 0;
   double jobs_per_minute = 0;
 
+  uint32_t record_count = 0;
   bool find_max_rate = false;
   uint32_t repetition_count = 1;
   uint64_t seed = 1;
@@ -63,7 +64,7 @@ absl::StatusOr<bench::ScenarioSimulator> CreateSimulator(const v1::Scenario& sce
     if (!circuit.ok()) return AddContext(circuit.status(), path);
     circuits.push_back(*std::move(circuit));
   }
-  return bench::ScenarioSimulator::Create(scenario, circuits, options.policies, options.seed);
+  return bench::ScenarioSimulator::Create(scenario, circuits, options.policies, options.seed, options.record_count);
 }
 
 std::string FormatReportTable(const std::vector<Json>& reports) {
@@ -138,6 +139,10 @@ void AddSimulationOptions(CLI::App& app, SimulationOptions& options,
   app.add_option("--circuit", options.circuit_paths,
                  "Every tenant runs these in equal shares; default: the scenario's mix")
       ->type_name("FILE");
+  app.add_option("--records", options.record_count,
+                 "Records in each job of --circuit; default: a full ciphertext")
+      ->check(CLI::PositiveNumber)
+      ->needs("--circuit");
   AddParametersOption(app, options.parameters);
   app.add_option("--tenants", options.tenant_count, "Tenants")->check(CLI::PositiveNumber);
   app.add_option("--worker-cores", options.worker_core_count, "Cores per worker")
@@ -145,7 +150,7 @@ void AddSimulationOptions(CLI::App& app, SimulationOptions& options,
   AddByteSizeOption(app, "--key-budget", options.key_budget_bytes, "Key memory per worker");
   app.add_option("--p99-limit", options.p99_limit_s, "The latency limit in seconds")
       ->check(CLI::PositiveNumber);
-  app.add_option("--rate", options.jobs_per_minute, "Jobs per minute, each of one ciphertext")
+  app.add_option("--rate", options.jobs_per_minute, "Jobs per minute")
       ->check(CLI::Range(1.0, 1e7).description(""));
   app.add_option("--compute-factor", options.costs.compute_factor,
                  "A core's time for an unprotected run over the plans' estimates")

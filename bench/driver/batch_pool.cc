@@ -69,17 +69,21 @@ uint32_t GetFullRecordCount(const compiler::Circuit& circuit, size_t slot_count)
   return std::max<size_t>(1, slot_count / std::bit_ceil(length));
 }
 
+std::vector<uint32_t> DrawRecordCounts(uint32_t full_count, std::mt19937_64& random) {
+  std::uniform_int_distribution<uint32_t> draw_count(1, full_count);
+  return {1, draw_count(random), draw_count(random), full_count};
+}
+
 absl::StatusOr<BatchPool> BatchPool::Create(client::Client& client,
                                             const compiler::Circuit& circuit,
                                             const client::BoundPlan& plan,
                                             const std::set<uint32_t>& record_counts,
                                             uint32_t full_count, uint64_t seed) {
   std::mt19937_64 random(seed);
-  std::uniform_int_distribution<uint32_t> draw_count(1, full_count);
   BatchPool pool;
   for (const uint32_t record_count : record_counts) {
     std::vector<uint32_t> counts = {record_count};
-    if (record_count == 0) counts = {1, draw_count(random), draw_count(random), full_count};
+    if (record_count == 0) counts = DrawRecordCounts(full_count, random);
     Batches& batches = pool.batches_by_record_count_[record_count];
     for (const uint32_t count : counts) {
       KL_ASSIGN_OR_RETURN(PooledBatch batch, MakeBatch(client, circuit, plan, count, random));

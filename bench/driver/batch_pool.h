@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <random>
 #include <set>
 #include <vector>
 
@@ -23,6 +24,9 @@ struct PooledBatch {
 // longest value is padded to a power of two. It does not follow a plan's packing, because a smaller
 // ring would then do less work per job.
 uint32_t GetFullRecordCount(const compiler::Circuit& circuit, size_t slot_count);
+
+// The record counts of a tenant's batches for one circuit.
+std::vector<uint32_t> DrawRecordCounts(uint32_t full_count, std::mt19937_64& random);
 
 // Immutable.
 class BatchPool {

@@ -3,13 +3,16 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <random>
 
 #include "base/status.h"
+#include "bench/driver/batch_pool.h"
 #include "bench/driver/keyset.h"
 #include "bench/driver/rate_search.h"
 #include "ckks/keys/key_format.h"
 #include "ckks/keys/resident_key.h"
 #include "client/parallel.h"
+#include "plan/merge/record_range.h"
 #include "plan/plan.h"
 
 namespace keylease::bench {
@@ -40,23 +43,60 @@ absl::StatusOr<std::vector<Circuits>> ParseTenantCircuits(const v1::Scenario& sc
   return circuits;
 }
 
-absl::StatusOr<scheduler::SimulatedTenant> CompileTenant(const ckks::ParameterChoice& parameters,
-                                                         const Circuits& circuits,
-                                                         compiler::Objective objective) {
-  scheduler::SimulatedTenant tenant;
+// Returns the index of the plan in `tenant.plans`, to which it is added if it is new.
+absl::StatusOr<uint32_t> AddPlan(const compiler::Circuit& circuit,
+                                 const ckks::ParameterChoice& parameters,
+                                 const compiler::CompileOptions& options,
+                                 scheduler::SimulatedTenant& tenant) {
+  KL_ASSIGN_OR_RETURN(v1::Plan plan, compiler::Compile(circuit, parameters, options));
+  // The simulator reads sizes and costs only.
+  plan.clear_constants();
+  for (v1::Plan& merged_plan : *plan.mutable_merged_plans()) merged_plan.clear_constants();
+  const auto found = std::ranges::find(tenant.plans, plan.SerializeAsString(),
+                                       [](const auto& other) { return other->SerializeAsString(); });
+  const uint32_t index = found - tenant.plans.begin();
+  if (found == tenant.plans.end()) tenant.plans.push_back(std::make_shared<v1::Plan>(std::move(plan)));
+  return index;
+}
+
+// `record_count` is as in ScenarioSimulator::Create. Without it, the counts are those of BatchPool.
+absl::Status CompileTenant(const ckks::ParameterChoice& parameters, const Circuits& circuits,
+                           compiler::Objective objective, std::optional<uint32_t> record_count,
+                           std::mt19937_64 random, scheduler::SimulatedTenant& tenant,
+                           std::vector<std::vector<JobKind>>& job_kinds) {
   KL_ASSIGN_OR_RETURN(tenant.keys, objective == compiler::Objective::kConventional
                                        ? SelectConventionalKeyset(parameters, circuits)
                                        : compiler::SelectKeys(circuits, parameters));
   for (const compiler::Circuit& circuit : circuits) {
-    KL_ASSIGN_OR_RETURN(v1::Plan plan, compiler::Compile(circuit, parameters,
-                                                         {.available_keys = tenant.keys,
-                                                          .objective = objective,
-                                                          .record_count = 1}));
-    // The simulator reads sizes and costs only.
-    plan.clear_constants();
-    tenant.plans.push_back(std::make_shared<v1::Plan>(std::move(plan)));
+    const uint32_t full_count =
+        GetFullRecordCount(circuit, GetReferenceParameters(parameters).GetSlotCount());
+    std::vector<JobKind>& kinds = job_kinds.emplace_back();
+    for (const uint32_t count :
+         record_count ? std::vector{*record_count} : DrawRecordCounts(full_count, random)) {
+      if (!kinds.empty() && !tenant.plans[kinds[0].plan_index]->depends_on_batch_class()) {
+        kinds.push_back({kinds[0].plan_index, count});
+        continue;
+      }
+      KL_ASSIGN_OR_RETURN(const uint32_t plan_index,
+                          AddPlan(circuit, parameters,
+                                  {.available_keys = tenant.keys,
+                                   .objective = objective,
+                                   .record_count = std::max(1U, count)},
+                                  tenant));
+      const v1::Plan& plan = *tenant.plans[plan_index];
+      kinds.push_back({plan_index, count > 0 ? count : plan.records_per_chunk()});
+      KL_RETURN_IF_ERROR(plan::ValidateRecordCount(plan, kinds.back().record_count));
+    }
   }
-  return tenant;
+  return absl::OkStatus();
+}
+
+// A client gives its jobs consecutive ranges, if the plan allows that.
+uint32_t TakeRecordOffset(const v1::Plan& plan, uint64_t record_count, uint32_t& next_offset) {
+  if (!plan.record_ranges().has_client_offsets()) return 0;
+  const uint32_t width = plan::GetRangeWidth(plan, record_count);
+  if (next_offset + width > plan::GetRecordCapacity(plan)) next_offset = 0;
+  return std::exchange(next_offset, next_offset + width);
 }
 
 // As in the benchmark's report, but with the warm-up.
@@ -72,7 +112,7 @@ double ComputeJobsPerTask(const scheduler::SimulationResult& result) {
 
 absl::StatusOr<ScenarioSimulator> ScenarioSimulator::Create(
     const v1::Scenario& scenario, const Circuits& circuits,
-    const std::vector<std::string>& policies, uint64_t seed) {
+    const std::vector<std::string>& policies, uint64_t seed, uint32_t record_count) {
   KL_ASSIGN_OR_RETURN(const auto parameters,
                       ckks::ParameterChoice::FromName(scenario.parameters()));
   std::vector<Circuits> tenant_circuits(scenario.tenant_count(), circuits);
@@ -89,14 +129,16 @@ absl::StatusOr<ScenarioSimulator> ScenarioSimulator::Create(
                              ckks::GetResidentKeyBytes(reference, reference.GetMaxLimbCount());
   for (const std::string& policy : policies) {
     const compiler::Objective objective = GetObjective(policy);
-    std::vector<scheduler::SimulatedTenant>& tenants = simulator.tenants_[objective];
+    auto& [tenants, job_kinds] = simulator.compiled_tenants_[objective];
     if (!tenants.empty()) continue;
     tenants.resize(tenant_circuits.size());
-    KL_RETURN_IF_ERROR(client::RunInParallel(tenants.size(), 0, [&](size_t index) -> absl::Status {
-      KL_ASSIGN_OR_RETURN(tenants[index],
-                          CompileTenant(parameters, tenant_circuits[index], objective));
+    job_kinds.resize(tenants.size());
+    const auto own_count = circuits.empty() ? std::nullopt : std::optional(record_count);
+    KL_RETURN_IF_ERROR(client::RunInParallel(tenants.size(), 0, [&](size_t index) {
       tenants[index].name = fmt::format("tenant-{}", index);
-      return absl::OkStatus();
+      return CompileTenant(parameters, tenant_circuits[index], objective, own_count,
+                           std::mt19937_64(seed * tenants.size() + index), tenants[index],
+                           job_kinds[index]);
     }));
   }
   return simulator;
@@ -154,21 +196,30 @@ absl::StatusOr<std::vector<SimulatedEvent>> ScenarioSimulator::GenerateEvents(
   scenario.set_jobs_per_minute(point.jobs_per_minute);
   KL_ASSIGN_OR_RETURN(const std::vector<Event> events, bench::GenerateEvents(scenario, point.seed));
   std::vector<SimulatedEvent> simulated;
+  const CompiledTenants& compiled = compiled_tenants_.at(GetObjective(point.policy));
+  std::mt19937_64 random(point.seed);
+  std::map<const v1::Plan*, uint32_t> next_offsets;
+  const auto add_job = [&](const Event& event, const std::vector<JobKind>& kinds) {
+    const JobKind& kind = kinds[random() % kinds.size()];
+    const v1::Plan& plan = *compiled.tenants[event.tenant_index].plans[kind.plan_index];
+    simulated.push_back({event.time_s, SimulatedEvent::Kind::kJob, event.tenant_index,
+                         kind.plan_index, kind.record_count,
+                         TakeRecordOffset(plan, kind.record_count, next_offsets[&plan])});
+  };
   for (const Event& event : events) {
-    SimulatedEvent added{event.time_s, SimulatedEvent::Kind::kJob, event.tenant_index,
-                         event.circuit_index};
-    if (own_circuit_count_ > 0) added.plan_index = simulated.size() % own_circuit_count_;
-    if (event.kind == EventKind::kRotateKeys) {
+    const auto& kinds = compiled.job_kinds[event.tenant_index];
+    if (event.kind == EventKind::kJob) {
+      add_job(event, kinds[own_circuit_count_ > 0 ? simulated.size() % own_circuit_count_
+                                                  : event.circuit_index]);
+    } else if (event.kind == EventKind::kRotateKeys) {
       // As in the driver, the jobs in flight run the last circuit, which is the slowest.
-      added.plan_index = tenants_.begin()->second[event.tenant_index].plans.size() - 1;
-      simulated.insert(simulated.end(), event.in_flight_job_count, added);
-      added.kind = SimulatedEvent::Kind::kNewGeneration;
-    } else if (event.kind != EventKind::kJob) {
-      if (event.role != Role::kWorker) continue;
-      added.kind = event.kind == EventKind::kKill ? SimulatedEvent::Kind::kKillWorker
-                                                  : SimulatedEvent::Kind::kPauseWorker;
+      for (uint32_t count = 0; count < event.in_flight_job_count; ++count) add_job(event, kinds.back());
+      simulated.push_back({event.time_s, SimulatedEvent::Kind::kNewGeneration, event.tenant_index});
+    } else if (event.role == Role::kWorker) {
+      simulated.push_back({event.time_s, event.kind == EventKind::kKill
+                                             ? SimulatedEvent::Kind::kKillWorker
+                                             : SimulatedEvent::Kind::kPauseWorker});
     }
-    simulated.push_back(added);
   }
   return simulated;
 }
@@ -195,7 +246,7 @@ absl::StatusOr<Json> ScenarioSimulator::Run(const SimulationPoint& point, bool s
   }
   KL_ASSIGN_OR_RETURN(
       const scheduler::SimulationResult result,
-      scheduler::Simulate(tenants_.at(GetObjective(point.policy)), events, options));
+      scheduler::Simulate(compiled_tenants_.at(GetObjective(point.policy)).tenants, events, options));
   std::vector<double> latencies_s;
   for (size_t index = 0; index < events.size(); ++index) {
     if (events[index].kind == SimulatedEvent::Kind::kJob &&

@@ -22,15 +22,28 @@ struct SimulationPoint {
   scheduler::CostModel costs;
 };
 
+// The jobs that a tenant submits for one circuit are equally often of each kind.
+struct JobKind {
+  uint32_t plan_index = 0;
+  uint64_t record_count = 0;
+};
+
+struct CompiledTenants {
+  std::vector<scheduler::SimulatedTenant> tenants;
+  // By tenant, then by circuit.
+  std::vector<std::vector<std::vector<JobKind>>> job_kinds;
+};
+
 // Thread-safe. Of the scenario's faults, only those of workers are simulated.
 class ScenarioSimulator {
  public:
   // Compiles the plans that `policies` need. If `circuits` is not empty, every tenant runs them in
-  // equal shares instead of the scenario's mix.
+  // equal shares instead of the scenario's mix. Each job then has `record_count` records, or fills
+  // one ciphertext if that is zero.
   static absl::StatusOr<ScenarioSimulator> Create(const v1::Scenario& scenario,
                                                   const std::vector<compiler::Circuit>& circuits,
                                                   const std::vector<std::string>& policies,
-                                                  uint64_t seed);
+                                                  uint64_t seed, uint32_t record_count = 0);
 
   // The report has `meets_limit`, `p50_s`, `p99_s`, `key_bytes_per_job` and utilizations.
   absl::StatusOr<Json> Run(const SimulationPoint& point) const;
@@ -48,7 +61,7 @@ class ScenarioSimulator {
   absl::StatusOr<Json> Run(const SimulationPoint& point, bool stops_early) const;
 
   v1::Scenario scenario_;
-  std::map<compiler::Objective, std::vector<scheduler::SimulatedTenant>> tenants_;
+  std::map<compiler::Objective, CompiledTenants> compiled_tenants_;
   size_t own_circuit_count_ = 0;
   uint64_t key_budget_bytes_ = 0;
   uint64_t whole_keyset_bytes_ = 0;

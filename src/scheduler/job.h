@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "absl/container/inlined_vector.h"
 #include "scheduler/failure_history.h"
 #include "scheduler/fair_queue.h"
 #include "scheduler/model.h"
@@ -13,6 +14,10 @@
 #include "scheduler/value_losses.h"
 
 namespace keylease::scheduler {
+
+// Most jobs have one part, one group and one task, for which these allocate nothing.
+using GroupIndexes = absl::InlinedVector<uint32_t, 4>;
+using TaskIds = absl::InlinedVector<uint64_t, 2>;
 
 // One stage group of one part.
 struct GroupRun {
@@ -29,7 +34,7 @@ struct Part {
   uint32_t first_group = 0;
   uint32_t end_group = 0;
   // Indexed by group.
-  std::vector<GroupRun> runs;
+  absl::InlinedVector<GroupRun, 1> runs;
   uint32_t chunk_count = 1;
   uint64_t rank = 0;
   // Whether `rank` has been lowered, because it has waited long although its flow has no backlog.
@@ -41,7 +46,7 @@ struct Part {
   // Set while it waits for a retry.
   bool is_delayed = false;
   // Its tasks that run, store a result or keep values.
-  std::vector<uint64_t> task_ids;
+  TaskIds task_ids;
   FailureHistory failures;
 };
 
@@ -59,7 +64,7 @@ struct Job {
   // Null until a worker is attached and the scheduler has advanced.
   BoundPlan* plan = nullptr;
   FairQueue::Flow* flow = nullptr;
-  std::vector<Part> parts;
+  absl::InlinedVector<Part, 1> parts;
   uint32_t finished_part_count = 0;
   TimePoint start_time;
   bool is_running = false;

@@ -43,11 +43,11 @@ JobRunner::JobRunner(Pool& pool, FairQueue& fair_queue, uint64_t epoch)
 
 Job* JobRunner::OpenJob(std::shared_ptr<const v1::JobRecord> record, const v1::Plan& plan) {
   const v1::JobHeader& header = record->header();
-  Job*& job = jobs_by_id_[{header.identity().tenant(), header.job_id()}];
-  if (job != nullptr) return nullptr;
-  job = &jobs_[next_job_number_];
+  if (FindJob(header.identity().tenant(), header.job_id()) != nullptr) return nullptr;
+  Job* const job = &jobs_[next_job_number_];
   job->number = next_job_number_++;
   job->completion = {.tenant = header.identity().tenant(), .job_id = header.job_id()};
+  jobs_by_id_[{job->completion.tenant, job->completion.job_id}] = job;
   job->record = std::move(record);
   job->flow = &fair_queue_.GetFlow(header, plan);
   fair_queue_.OpenJob(*job->flow);
@@ -55,7 +55,7 @@ Job* JobRunner::OpenJob(std::shared_ptr<const v1::JobRecord> record, const v1::P
 }
 
 Job* JobRunner::FindJob(const std::string& tenant, const std::string& job_id) const {
-  const auto found = jobs_by_id_.find(std::pair(tenant, job_id));
+  const auto found = jobs_by_id_.find({tenant, job_id});
   return found == jobs_by_id_.end() ? nullptr : found->second;
 }
 
@@ -93,8 +93,8 @@ JobCompletion JobRunner::CloseJob(Job& job) {
   }
   if (job.plan != nullptr) --job.plan->open_job_count;
   fair_queue_.CloseJob(*job.flow);
+  jobs_by_id_.erase({job.completion.tenant, job.completion.job_id});
   JobCompletion completion = std::move(job.completion);
-  jobs_by_id_.erase(std::pair(completion.tenant, completion.job_id));
   const bool has_all_results = !job.parts.empty() && job.finished_part_count == job.parts.size();
   if (!has_all_results) {
     for (const v1::ObjectReference& result : std::exchange(completion.results, {})) {
@@ -140,7 +140,7 @@ void JobRunner::DispatchBatch(const Batch& batch, Worker& worker, TimePoint now)
   const BoundPlan& plan = *batch.members.front()->plan;
   WorkingSet* const merged_set = plan.merged_plans[batch.merged_plan_index].working_set.get();
   WorkingSet& working_set = merged_set != nullptr ? *merged_set : *plan.working_sets.front();
-  Attempt attempt{.groups = std::vector<uint32_t>(plan.groups.size()),
+  Attempt attempt{.groups = GroupIndexes(plan.groups.size()),
                   .worker = &worker,
                   .member_count = static_cast<uint32_t>(batch.members.size()),
                   .merged_plan_index = batch.merged_plan_index,
@@ -393,7 +393,7 @@ void JobRunner::AddPart(Job& job, uint32_t first_group, uint32_t end_group, uint
                         TimePoint now) {
   Part& part = job.parts.emplace_back(Part{.first_group = first_group,
                                            .end_group = end_group,
-                                           .runs = std::vector<GroupRun>(end_group),
+                                           .runs = decltype(Part::runs)(end_group),
                                            .chunk_count = chunk_count});
   double part_s = 0;
   for (uint32_t group = first_group; group < end_group; ++group) {
@@ -474,7 +474,8 @@ void JobRunner::EraseAttempt(uint64_t task_id, bool is_finished) {
     attempt.job->completion.has_losing_attempts |= attempt.writes_result;
   }
   EndCompute(attempt);
-  std::erase(attempt.job->parts[attempt.part_index].task_ids, task_id);
+  TaskIds& task_ids = attempt.job->parts[attempt.part_index].task_ids;
+  task_ids.erase(std::ranges::find(task_ids, task_id));
   --attempt.worker->attempt_count;
   attempts_.erase(found);
 }
@@ -581,7 +582,7 @@ void JobRunner::ReleaseConsumedValues(Job& job, Part& part) {
       }
     }
   }
-  for (const uint64_t task_id : std::vector(part.task_ids)) {
+  for (const uint64_t task_id : TaskIds(part.task_ids)) {
     if (attempts_.at(task_id).state == Attempt::State::kKeepingValues &&
         !needed_ids.contains(task_id)) {
       EraseAttempt(task_id, /*is_finished=*/true);
@@ -603,7 +604,7 @@ void JobRunner::ReturnWork(const Job& job, Part& part, bool was_served) {
 
 void JobRunner::StopPart(Job& job, uint32_t part_index, bool keeps_result_writer) {
   Part& part = job.parts[part_index];
-  for (const uint64_t task_id : std::vector(part.task_ids)) {
+  for (const uint64_t task_id : TaskIds(part.task_ids)) {
     Attempt& attempt = attempts_.at(task_id);
     // Only the first superseded task stays, since it has had the most time.
     if (keeps_result_writer && attempt.writes_result) {

@@ -31,7 +31,7 @@ struct Attempt {
 
   Job* job = nullptr;
   uint32_t part_index = 0;
-  std::vector<uint32_t> groups;
+  GroupIndexes groups;
   Worker* worker = nullptr;
   // Under which its worker's load counts it: its task id, or that of its batch's first member.
   uint64_t operation_id = 0;
@@ -157,7 +157,8 @@ class JobRunner {
   FairQueue& fair_queue_;
   const uint64_t epoch_;
   absl::node_hash_map<uint64_t, Job> jobs_;
-  absl::flat_hash_map<std::pair<std::string, std::string>, Job*> jobs_by_id_;
+  // The keys are the tenant and the job id in Job::completion.
+  absl::flat_hash_map<std::pair<std::string_view, std::string_view>, Job*> jobs_by_id_;
   uint64_t next_job_number_ = 1;
   std::map<uint64_t, Attempt> attempts_;
   // By Attempt::operation_id, the members of each batch that have not finished computing.

@@ -61,14 +61,14 @@ absl::StatusOr<TaskNeeds> PlanRegistry::GetJobNeeds(const v1::JobHeader& header,
                                                     const v1::Plan& plan,
                                                     const v1::Manifest& manifest) {
   const v1::GenerationIdentity& identity = header.identity();
-  const std::string name =
-      absl::StrCat(identity.tenant(), "/", identity.secret_key_id(), header.plan_digest());
-  auto cached = needs_.find(name);
+  lookup_key_.clear();
+  absl::StrAppend(&lookup_key_, identity.tenant(), "/", identity.secret_key_id(), header.plan_digest());
+  auto cached = needs_.find(lookup_key_);
   if (cached == needs_.end()) {
     KL_ASSIGN_OR_RETURN(const auto keyset, plan::Keyset::Create(manifest, tuning_.key_storage));
     KL_ASSIGN_OR_RETURN(const StageKeys keys, FindPlanKeys(plan, keyset));
     if (needs_.size() >= kMaxCachedNeedsCount) needs_.clear();
-    cached = needs_.emplace(name, CachedNeeds{GetLargestStageKeyBytes(keys)}).first;
+    cached = needs_.emplace(lookup_key_, CachedNeeds{GetLargestStageKeyBytes(keys)}).first;
   }
   const uint32_t chunk_count = plan::GetPartChunkCount(plan, header.record_count(), 0);
   uint64_t& workspace_bytes = cached->second.workspace_bytes_by_chunk_count[chunk_count];
@@ -77,8 +77,8 @@ absl::StatusOr<TaskNeeds> PlanRegistry::GetJobNeeds(const v1::JobHeader& header,
 }
 
 absl::StatusOr<BoundPlan*> PlanRegistry::BindPlan(const PlanBinding& binding, TimePoint now) {
-  PlanCuts& cuts = plans_[binding.manifest.identity().tenant()]
-                         [binding.plan_reference.digest() + binding.manifest_reference.digest()];
+  lookup_key_.assign(binding.plan_reference.digest()).append(binding.manifest_reference.digest());
+  PlanCuts& cuts = plans_[binding.manifest.identity().tenant()][lookup_key_];
   if (cuts.budgets_version != pool_.GetBudgetsVersion()) {
     cuts.budgets_version = pool_.GetBudgetsVersion();
     cuts.plans_by_chunk_count.clear();

@@ -71,6 +71,8 @@ class PlanRegistry {
   std::map<std::string, std::map<std::string, PlanCuts>> plans_;
   // By tenant, secret key identifier and plan digest.
   absl::flat_hash_map<std::string, CachedNeeds> needs_;
+  // Reused, so that a lookup allocates nothing.
+  std::string lookup_key_;
 };
 
 }  // namespace keylease::scheduler

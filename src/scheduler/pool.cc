@@ -83,7 +83,9 @@ void Pool::RemoveWorker(Worker& worker) {
   const auto keys = worker.keys;
   for (const auto& entry : keys) SetResidentKey(worker, *entry.first, {});
   changes_.workers.erase(worker.id);
-  commands_.erase(worker.id);
+  if (const auto command = command_indexes_.extract(worker.id)) {
+    commands_[command.mapped()].worker.clear();
+  }
   std::erase(workers_, &worker);
   workers_by_name_.erase(workers_by_name_.find(worker.name));
   ++membership_version_;
@@ -283,16 +285,19 @@ void Pool::StartPrefetch(Worker& worker, WorkingSet& working_set, uint64_t rank)
 }
 
 v1::WorkerCommand& Pool::GetCommand(const Worker& worker) {
-  const auto [position, is_new] = commands_.try_emplace(worker.id);
-  if (is_new) position->second.worker = worker.name;
-  return position->second.command;
+  const auto [position, is_new] = command_indexes_.try_emplace(worker.id, commands_.size());
+  if (is_new) commands_.push_back({worker.name});
+  return commands_[position->second].command;
 }
 
 std::vector<AddressedCommand> Pool::TakeCommands() {
   std::vector<AddressedCommand> commands;
   commands.reserve(commands_.size());
-  for (auto& entry : commands_) commands.push_back(std::move(entry.second));
+  for (AddressedCommand& command : commands_) {
+    if (!command.worker.empty()) commands.push_back(std::move(command));
+  }
   commands_.clear();
+  command_indexes_.clear();
   return commands;
 }
 

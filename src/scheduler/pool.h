@@ -111,6 +111,7 @@ class Pool {
   void NotifyWorkerFreed(Worker& worker) { changes_.workers[worker.id] = &worker; }
   PoolChanges TakeChanges() { return std::exchange(changes_, {}); }
 
+  // The reference is valid until the next call.
   v1::WorkerCommand& GetCommand(const Worker& worker);
   std::vector<AddressedCommand> TakeCommands();
 
@@ -147,8 +148,10 @@ class Pool {
   absl::btree_map<uint64_t, Load> loads_;
   uint32_t store_load_count_ = 0;
   PoolChanges changes_;
-  // By worker id.
-  std::map<uint64_t, AddressedCommand> commands_;
+  // That of a removed worker has no name.
+  std::vector<AddressedCommand> commands_;
+  // Into `commands_`, by worker id.
+  absl::flat_hash_map<uint64_t, size_t> command_indexes_;
   uint32_t thread_count_ = 0;
   std::vector<WorkerBudgets> attached_budgets_;
   // Equal to `attached_budgets_` while no worker is active.

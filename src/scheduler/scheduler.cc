@@ -149,7 +149,7 @@ class ShardScheduler final : public Scheduler {
     Job* job = runner_.OpenJob(submission.record, *submission.plan);
     if (job == nullptr) return;
     job->input_content = std::move(submission.input_content);
-    new_jobs_.emplace(job->number, std::move(submission));
+    new_jobs_.emplace_back(job->number, std::move(submission));
   }
 
   std::optional<JobCompletion> RemoveJob(const std::string& tenant,
@@ -355,7 +355,7 @@ class ShardScheduler final : public Scheduler {
 
   void StartNewWork(TimePoint now) {
     prefetch_queue_.StartPrefetches(now);
-    for (const auto& [job_number, submission] : std::exchange(new_jobs_, {})) {
+    for (const auto& [job_number, submission] : new_jobs_) {
       if (runner_.FindJob(job_number) == nullptr) continue;
       Job& job = *runner_.FindJob(job_number);
       const absl::StatusOr<BoundPlan*> plan = plans_.BindPlan(
@@ -368,6 +368,7 @@ class ShardScheduler final : public Scheduler {
       }
       runner_.StartJob(job, **plan, now);
     }
+    new_jobs_.clear();
   }
 
   // Returns the workers that can run the task, without those that its job avoids while another
@@ -494,8 +495,8 @@ class ShardScheduler final : public Scheduler {
   BatchFormer batch_former_{pool_, runner_, tuning_};
   GenerationPrefetchQueue prefetch_queue_{pool_, plans_, *policy_};
 
-  // Jobs that wait for the next Advance, by number. They may have been closed.
-  std::map<uint64_t, JobSubmission> new_jobs_;
+  // Jobs that wait for the next Advance, with their numbers. They may have been closed.
+  std::vector<std::pair<uint64_t, JobSubmission>> new_jobs_;
 
   // By name, the workers that may still return.
   std::map<std::string, DepartedWorker> departed_workers_;

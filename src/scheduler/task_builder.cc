@@ -13,11 +13,11 @@
 namespace keylease::scheduler {
 namespace {
 
-bool ContainsGroup(const std::vector<uint32_t>& groups, uint32_t group_index) {
+bool ContainsGroup(const GroupIndexes& groups, uint32_t group_index) {
   return std::find(groups.begin(), groups.end(), group_index) != groups.end();
 }
 
-uint64_t GetWorkspaceBytes(const BoundPlan& plan, const std::vector<uint32_t>& groups,
+uint64_t GetWorkspaceBytes(const BoundPlan& plan, const GroupIndexes& groups,
                            uint32_t chunk_count) {
   std::vector<uint32_t> stages;
   for (const uint32_t index : groups) {
@@ -26,7 +26,7 @@ uint64_t GetWorkspaceBytes(const BoundPlan& plan, const std::vector<uint32_t>& g
   return plan::GetTaskMemory(*plan.source, stages, chunk_count).GetMinBytes();
 }
 
-void AddIntermediates(const Job& job, const Part& part, const std::vector<uint32_t>& groups,
+void AddIntermediates(const Job& job, const Part& part, const GroupIndexes& groups,
                       const TaskLocator& locate_task, v1::Task& task) {
   std::map<uint64_t, std::set<uint32_t>> values_by_task;
   for (const uint32_t group_index : groups) {
@@ -49,7 +49,7 @@ void AddIntermediates(const Job& job, const Part& part, const std::vector<uint32
   }
 }
 
-void AddKeptValues(const BoundPlan& plan, const std::vector<uint32_t>& groups, v1::Task& task) {
+void AddKeptValues(const BoundPlan& plan, const GroupIndexes& groups, v1::Task& task) {
   std::set<uint32_t> values;
   for (uint32_t consumer = groups.front() + 1; consumer < plan.groups.size(); ++consumer) {
     if (ContainsGroup(groups, consumer)) continue;
@@ -63,7 +63,7 @@ void AddKeptValues(const BoundPlan& plan, const std::vector<uint32_t>& groups, v
 }  // namespace
 
 bool AreInputsReady(const Job& job, const Part& part, uint32_t group_index,
-                    const std::vector<uint32_t>& planned_groups) {
+                    const GroupIndexes& planned_groups) {
   const StageGroup& group = job.plan->groups[group_index];
   if (group.is_per_batch && job.finished_part_count < job.GetInputPartCount()) return false;
   return std::all_of(group.inputs.begin(), group.inputs.end(), [&](const GroupInput& input) {
@@ -86,9 +86,9 @@ ReadyTask MakeReadyTask(const Job& job, uint32_t part_index, uint32_t group_inde
           part.is_promoted, job.is_mergeable && group_index == 0 && part.failures.AllowsMerging()};
 }
 
-std::vector<uint32_t> ExtendGroups(const Job& job, const ReadyTask& ready, const Worker& worker) {
+GroupIndexes ExtendGroups(const Job& job, const ReadyTask& ready, const Worker& worker) {
   const Part& part = job.parts[ready.part_index];
-  std::vector<uint32_t> groups = {ready.group_index};
+  GroupIndexes groups = {ready.group_index};
   uint64_t key_bytes = job.plan->working_sets[ready.group_index]->key_bytes;
   for (uint32_t index = ready.group_index + 1; index < part.end_group; ++index) {
     const WorkingSet& working_set = *job.plan->working_sets[index];
@@ -108,7 +108,7 @@ std::vector<uint32_t> ExtendGroups(const Job& job, const ReadyTask& ready, const
   return groups;
 }
 
-void DescribeTask(const Job& job, uint32_t part_index, const std::vector<uint32_t>& groups,
+void DescribeTask(const Job& job, uint32_t part_index, const GroupIndexes& groups,
                   uint64_t epoch, const TaskLocator& locate_task, v1::Task& task) {
   const BoundPlan& plan = *job.plan;
   const Part& part = job.parts[part_index];

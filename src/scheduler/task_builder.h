@@ -12,20 +12,20 @@ namespace keylease::scheduler {
 
 // Whether every value that the group consumes exists, or is produced by one of `planned_groups`.
 bool AreInputsReady(const Job& job, const Part& part, uint32_t group_index,
-                    const std::vector<uint32_t>& planned_groups = {});
+                    const GroupIndexes& planned_groups = {});
 
 ReadyTask MakeReadyTask(const Job& job, uint32_t part_index, uint32_t group_index);
 
 // Returns the ready group, followed by the later groups that it makes ready and whose keys `worker`
 // holds too, as far as its workspace allows. Running those in one task saves a round trip and a
 // ciphertext transfer each.
-std::vector<uint32_t> ExtendGroups(const Job& job, const ReadyTask& ready, const Worker& worker);
+GroupIndexes ExtendGroups(const Job& job, const ReadyTask& ready, const Worker& worker);
 
 // Returns the worker that keeps the values of a task.
 using TaskLocator = std::function<const v1::Peer&(uint64_t task_id)>;
 
 // Fills in what follows from the job and from `task.task_id()`. `groups` is from ExtendGroups.
-void DescribeTask(const Job& job, uint32_t part_index, const std::vector<uint32_t>& groups,
+void DescribeTask(const Job& job, uint32_t part_index, const GroupIndexes& groups,
                   uint64_t epoch, const TaskLocator& locate_task, v1::Task& task);
 
 }  // namespace keylease::scheduler

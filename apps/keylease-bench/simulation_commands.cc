@@ -64,7 +64,8 @@ absl::StatusOr<bench::ScenarioSimulator> CreateSimulator(const v1::Scenario& sce
     if (!circuit.ok()) return AddContext(circuit.status(), path);
     circuits.push_back(*std::move(circuit));
   }
-  return bench::ScenarioSimulator::Create(scenario, circuits, options.policies, options.seed, options.record_count);
+  return bench::ScenarioSimulator::Create(scenario, circuits, options.policies, options.seed,
+                                          options.record_count);
 }
 
 std::string FormatReportTable(const std::vector<Json>& reports) {

@@ -52,10 +52,12 @@ absl::StatusOr<uint32_t> AddPlan(const compiler::Circuit& circuit,
   // The simulator reads sizes and costs only.
   plan.clear_constants();
   for (v1::Plan& merged_plan : *plan.mutable_merged_plans()) merged_plan.clear_constants();
-  const auto found = std::ranges::find(tenant.plans, plan.SerializeAsString(),
-                                       [](const auto& other) { return other->SerializeAsString(); });
+  const auto found =
+      std::ranges::find(tenant.plans, plan.SerializeAsString(),
+                        [](const auto& other) { return other->SerializeAsString(); });
   const uint32_t index = found - tenant.plans.begin();
-  if (found == tenant.plans.end()) tenant.plans.push_back(std::make_shared<v1::Plan>(std::move(plan)));
+  if (found == tenant.plans.end())
+    tenant.plans.push_back(std::make_shared<v1::Plan>(std::move(plan)));
   return index;
 }
 
@@ -77,12 +79,11 @@ absl::Status CompileTenant(const ckks::ParameterChoice& parameters, const Circui
         kinds.push_back({kinds[0].plan_index, count});
         continue;
       }
-      KL_ASSIGN_OR_RETURN(const uint32_t plan_index,
-                          AddPlan(circuit, parameters,
-                                  {.available_keys = tenant.keys,
-                                   .objective = objective,
-                                   .record_count = std::max(1U, count)},
-                                  tenant));
+      KL_ASSIGN_OR_RETURN(const uint32_t plan_index, AddPlan(circuit, parameters,
+                                                             {.available_keys = tenant.keys,
+                                                              .objective = objective,
+                                                              .record_count = std::max(1U, count)},
+                                                             tenant));
       const v1::Plan& plan = *tenant.plans[plan_index];
       kinds.push_back({plan_index, count > 0 ? count : plan.records_per_chunk()});
       KL_RETURN_IF_ERROR(plan::ValidateRecordCount(plan, kinds.back().record_count));
@@ -213,7 +214,8 @@ absl::StatusOr<std::vector<SimulatedEvent>> ScenarioSimulator::GenerateEvents(
                                                   : event.circuit_index]);
     } else if (event.kind == EventKind::kRotateKeys) {
       // As in the driver, the jobs in flight run the last circuit, which is the slowest.
-      for (uint32_t count = 0; count < event.in_flight_job_count; ++count) add_job(event, kinds.back());
+      for (uint32_t count = 0; count < event.in_flight_job_count; ++count)
+        add_job(event, kinds.back());
       simulated.push_back({event.time_s, SimulatedEvent::Kind::kNewGeneration, event.tenant_index});
     } else if (event.role == Role::kWorker) {
       simulated.push_back({event.time_s, event.kind == EventKind::kKill
@@ -244,9 +246,9 @@ absl::StatusOr<Json> ScenarioSimulator::Run(const SimulationPoint& point, bool s
   if (stops_early && target.first_tenant_index == 0) {
     options.max_late_job_count = kTailFraction * events.size();
   }
-  KL_ASSIGN_OR_RETURN(
-      const scheduler::SimulationResult result,
-      scheduler::Simulate(compiled_tenants_.at(GetObjective(point.policy)).tenants, events, options));
+  KL_ASSIGN_OR_RETURN(const scheduler::SimulationResult result,
+                      scheduler::Simulate(compiled_tenants_.at(GetObjective(point.policy)).tenants,
+                                          events, options));
   std::vector<double> latencies_s;
   for (size_t index = 0; index < events.size(); ++index) {
     if (events[index].kind == SimulatedEvent::Kind::kJob &&

@@ -62,7 +62,8 @@ absl::StatusOr<TaskNeeds> PlanRegistry::GetJobNeeds(const v1::JobHeader& header,
                                                     const v1::Manifest& manifest) {
   const v1::GenerationIdentity& identity = header.identity();
   lookup_key_.clear();
-  absl::StrAppend(&lookup_key_, identity.tenant(), "/", identity.secret_key_id(), header.plan_digest());
+  absl::StrAppend(&lookup_key_, identity.tenant(), "/", identity.secret_key_id(),
+                  header.plan_digest());
   auto cached = needs_.find(lookup_key_);
   if (cached == needs_.end()) {
     KL_ASSIGN_OR_RETURN(const auto keyset, plan::Keyset::Create(manifest, tuning_.key_storage));

@@ -108,8 +108,8 @@ GroupIndexes ExtendGroups(const Job& job, const ReadyTask& ready, const Worker& 
   return groups;
 }
 
-void DescribeTask(const Job& job, uint32_t part_index, const GroupIndexes& groups,
-                  uint64_t epoch, const TaskLocator& locate_task, v1::Task& task) {
+void DescribeTask(const Job& job, uint32_t part_index, const GroupIndexes& groups, uint64_t epoch,
+                  const TaskLocator& locate_task, v1::Task& task) {
   const BoundPlan& plan = *job.plan;
   const Part& part = job.parts[part_index];
   const uint32_t input_index = part_index < job.GetInputPartCount() ? part_index : 0;

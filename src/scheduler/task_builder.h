@@ -25,7 +25,7 @@ GroupIndexes ExtendGroups(const Job& job, const ReadyTask& ready, const Worker& 
 using TaskLocator = std::function<const v1::Peer&(uint64_t task_id)>;
 
 // Fills in what follows from the job and from `task.task_id()`. `groups` is from ExtendGroups.
-void DescribeTask(const Job& job, uint32_t part_index, const GroupIndexes& groups,
-                  uint64_t epoch, const TaskLocator& locate_task, v1::Task& task);
+void DescribeTask(const Job& job, uint32_t part_index, const GroupIndexes& groups, uint64_t epoch,
+                  const TaskLocator& locate_task, v1::Task& task);
 
 }  // namespace keylease::scheduler

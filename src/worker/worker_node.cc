@@ -188,7 +188,7 @@ class WorkerNode final : public HostedNode {
     if (!message.has_command()) return;
     v1::WorkerCommand& command = *message.mutable_command();
     for (const std::string& digest : command.demoted_key_digests()) caches_.keys.Demote(digest);
-    for (v1::Task& task : *command.mutable_tasks()) tasks_.StartTask(std::move(task));
+    tasks_.StartTasks(*command.mutable_tasks());
     for (v1::Prefetch& prefetch : *command.mutable_prefetches()) {
       prefetcher_.StartPrefetch(std::move(prefetch));
     }

@@ -51,6 +51,8 @@ class TestTenant {
 
   const v1::Plan& GetPlan() const { return *plan_.plan; }
   const v1::Manifest& GetManifest() const { return manifest_; }
+  const client::BoundPlan& GetBoundPlan() const { return plan_; }
+  const client::SecretKey& GetSecret() const { return *secret_; }
   // The resident size of the plan's slices, of the largest of them, and of the whole keys, all
   // without their uniform halves.
   uint64_t GetSliceBytes() const;

@@ -27,6 +27,8 @@ class OperationTable {
     }));
   }
 
+  bool HasOperation(uint64_t id) const { return entries_.contains(id); }
+
   // These must not be called by an operation.
   void CancelOperation(uint64_t id) { entries_.extract(id); }
   void CancelAllOperations() { std::exchange(entries_, {}); }

@@ -1,6 +1,7 @@
 #include "worker/tasks/task_runner.h"
 
 #include "base/digest.h"
+#include "base/logging.h"
 #include "plan/task_memory.h"
 #include "runtime/combinators.h"
 
@@ -17,29 +18,118 @@ TaskRunner::TaskRunner(const Environment& environment, Caches& caches, FaultMoni
       compute_queue_(std::make_shared<ComputeQueue>(environment.runtime, environment.options)),
       tasks_(environment.runtime) {}
 
-void TaskRunner::StartTask(v1::Task request) {
-  const Request owned = std::make_shared<v1::Task>(std::move(request));
-  tasks_.StartOperation(owned->task_id(), owned->header().identity(), RunAndReport(owned));
+void TaskRunner::StartTasks(google::protobuf::RepeatedPtrField<v1::Task>& requests) {
+  BatchPointer batch;
+  for (v1::Task& task : requests) {
+    const Request request = std::make_shared<v1::Task>(std::move(task));
+    if (batch && !batch->Accepts(*request)) StartBatch(std::exchange(batch, nullptr));
+    if (!batch && request->has_batch()) batch = std::make_shared<TaskBatch>(environment_.runtime);
+    if (batch && batch->Accepts(*request)) {
+      batch->requests.push_back(request);
+    } else {
+      StartTask(request, nullptr);
+    }
+  }
+  if (batch) StartBatch(batch);
 }
 
-Task<void> TaskRunner::RunAndReport(Request request) {
+void TaskRunner::StartTask(const Request& request, BatchPointer batch) {
+  tasks_.StartOperation(request->task_id(), request->header().identity(),
+                        RunAndReport(request, std::move(batch)));
+}
+
+void TaskRunner::StartBatch(const BatchPointer& batch) {
+  const bool is_merged = batch->requests.size() > 1;
+  for (const Request& request : batch->requests) StartTask(request, is_merged ? batch : nullptr);
+  if (is_merged) batch->computation.Spawn(RunBatch(*batch));
+}
+
+Task<void> TaskRunner::RunAndReport(Request request, BatchPointer batch) {
   TaskTracer tracer(environment_.runtime);
   v1::TaskResult result;
-  const uint64_t fault_count = faults_.GetFaultCount();
-  const absl::Status status = co_await RunTask(request, tracer, result);
-  if (status.ok()) faults_.RecordSuccess();
-  if (IsCorruptionError(status)) faults_.RecordFault(fault_count);
-  // A changed bit in the cached plan or manifest can cause any error but a transient one.
-  if (!status.ok() && !IsRetryable(status)) {
-    caches_.catalog.InvalidateObjects(request->manifest(), request->plan());
+  absl::Status status;
+  while (batch && !batch->is_finished) co_await batch->finished.Wait();
+  if (batch && batch->results.contains(request->task_id())) {
+    tracer.RecordBatch(batch->tracer, batch->results.size(),
+                       batch->results.begin()->first == request->task_id());
+    const Lease output_lease = batch->output_lease;
+    SerializedValue value = std::move(batch->results.at(request->task_id()));
+    batch = nullptr;
+    const uint64_t fault_count = faults_.GetFaultCount();
+    status = co_await StoreResult(request, std::move(value), tracer, result);
+    if (!status.ok()) RecordOutcome(*request, status, fault_count);
+  } else {
+    // A task that waits for memory must hold none.
+    batch = nullptr;
+    const uint64_t fault_count = faults_.GetFaultCount();
+    status = co_await RunTask(request, tracer, result);
+    RecordOutcome(*request, status, fault_count);
   }
   result.set_task_id(request->task_id());
   *result.mutable_trace() = tracer.Finish(*request, status);
   *environment_.reports.GetReport().add_results() = std::move(result);
 }
 
-Task<absl::Status> TaskRunner::RunTask(Request request, TaskTracer& tracer,
-                                       v1::TaskResult& result) {
+void TaskRunner::RecordOutcome(const v1::Task& request, const absl::Status& status,
+                               uint64_t fault_count) {
+  if (status.ok()) faults_.RecordSuccess();
+  if (IsCorruptionError(status)) faults_.RecordFault(fault_count);
+  // A changed bit in the cached plan or manifest can cause any error but a transient one.
+  if (!status.ok() && !IsRetryable(status)) {
+    caches_.catalog.InvalidateObjects(request.manifest(), request.plan());
+  }
+}
+
+Task<void> TaskRunner::RunBatch(TaskBatch& batch) {
+  const uint64_t fault_count = faults_.GetFaultCount();
+  const absl::Status status = co_await ComputeBatch(batch);
+  const v1::Task& first = *batch.requests.front();
+  RecordOutcome(first, status, fault_count);
+  if (!status.ok()) {
+    LogEvent(LogLevel::kWarning, "batch_failed",
+             {{"tenant", first.header().identity().tenant()},
+              {"job_count", batch.requests.size()},
+              {"error", status}});
+  }
+  batch.tracer.EnterPhase(Phase::kStore);
+  batch.is_finished = true;
+  batch.finished.NotifyAll();
+}
+
+Task<absl::Status> TaskRunner::ComputeBatch(TaskBatch& batch) {
+  constexpr size_t kSeedSize = 32;
+  KL_CO_ASSIGN_OR_RETURN(const ComputationPointer computation,
+                         co_await CreateComputation(batch.requests.front()));
+  const std::optional<plan::MergeLayout> layout =
+      batch.SelectLayout(computation->program.plan->GetMergeRules());
+  if (!layout) co_return MakeError(ErrorCode::kInvalidArgument, "the batch's jobs do not merge");
+  batch.requests.resize(layout->position_indexes.size());
+  for (const Request& request : batch.requests) computation->members.push_back({request});
+  KL_CO_RETURN_IF_ERROR(
+      PrepareMergedComputation(*computation, *layout, environment_.options,
+                               environment_.runtime.GenerateRandomBytes(kSeedSize)));
+  co_await ReserveMemory(*computation, batch.tracer);
+  std::vector<Buffer> inputs =
+      co_await batch.FetchInputs(std::bind_front(&TaskRunner::FetchInputPart, this));
+  if (std::ranges::all_of(inputs, &Buffer::IsEmpty)) {
+    co_return MakeError(ErrorCode::kUnavailable, "no input of the batch could be fetched");
+  }
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    computation->members[index].input = std::move(inputs[index]);
+  }
+  v1::TaskResult unused_result;
+  KL_CO_RETURN_IF_ERROR(co_await ComputeWithProtection(computation, batch.tracer, unused_result));
+  batch.output_lease = std::move(computation->output_lease);
+  for (size_t index = 0; index < batch.requests.size(); ++index) {
+    absl::StatusOr<SerializedValue>& value = computation->outputs.member_results[index];
+    const uint64_t task_id = batch.requests[index]->task_id();
+    if (value.ok() && tasks_.HasOperation(task_id)) batch.results[task_id] = *std::move(value);
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::StatusOr<TaskRunner::ComputationPointer>> TaskRunner::CreateComputation(
+    Request request) {
   const v1::GenerationIdentity& identity = request->header().identity();
   KL_CO_RETURN_IF_ERROR(caches_.keys.CheckGeneration(identity));
   auto computation = std::make_shared<Computation>();
@@ -47,21 +137,31 @@ Task<absl::Status> TaskRunner::RunTask(Request request, TaskTracer& tracer,
   KL_CO_ASSIGN_OR_RETURN(computation->program,
                          co_await caches_.catalog.LeaseProgram(identity, request->manifest(),
                                                                request->plan(), request->rank()));
-  KL_CO_ASSIGN_OR_RETURN(computation->schedule,
-                         ScheduleTask(*request, computation->program, environment_.options));
-  tracer.RecordSchedule(*computation->program.plan, computation->schedule);
+  co_return computation;
+}
+
+Task<void> TaskRunner::ReserveMemory(Computation& computation, TaskTracer& tracer) {
+  tracer.RecordSchedule(*computation.program.plan, computation.schedule);
   tracer.EnterPhase(Phase::kQueue);
   co_await caches_.queue.WaitForGrant(
-      {request->rank(), [&] { return TryReserveMemory(*computation, tracer); }});
+      {computation.request->rank(), [&] { return TryReserveMemory(computation, tracer); }});
   tracer.EnterPhase(Phase::kFetch);
+}
+
+Task<absl::Status> TaskRunner::RunTask(Request request, TaskTracer& tracer,
+                                       v1::TaskResult& result) {
+  KL_CO_ASSIGN_OR_RETURN(ComputationPointer computation, co_await CreateComputation(request));
+  KL_CO_ASSIGN_OR_RETURN(computation->schedule,
+                         ScheduleTask(*request, computation->program, environment_.options));
+  co_await ReserveMemory(*computation, tracer);
   KL_CO_RETURN_IF_ERROR(co_await ComputeWithProtection(computation, tracer, result));
 
   Lease output_lease = std::move(computation->output_lease);
   TaskOutputs outputs = std::move(computation->outputs);
   computation = nullptr;
   if (request->result_name().empty()) {
-    caches_.values.Keep(request->task_id(), identity, std::move(outputs.kept_values),
-                        std::move(output_lease));
+    caches_.values.Keep(request->task_id(), request->header().identity(),
+                        std::move(outputs.kept_values), std::move(output_lease));
     // A waiting task may need these values to be spilled.
     caches_.queue.ScheduleRetry();
     co_return absl::OkStatus();
@@ -240,7 +340,8 @@ Task<absl::Status> TaskRunner::Compute(ComputationPointer computation, TaskTrace
   Condition leased(environment_.runtime);
   TaskGroup leasing;
   if (schedule.is_streamed) leasing.Spawn(LeaseLaterSteps(*computation, tracer, leased));
-  KL_CO_RETURN_IF_ERROR(co_await FetchInputs(computation, result));
+  if (computation->members.empty())
+    KL_CO_RETURN_IF_ERROR(co_await FetchInputs(computation, result));
   if (!schedule.is_streamed && computation->request->lease_mode() == v1::LEASE_MODE_WHOLE_KEYSET) {
     KL_CO_RETURN_IF_ERROR(co_await caches_.keys.WaitForKeys(*leases.front(), schedule.keys));
   }

@@ -6,7 +6,7 @@
 #include "worker/tasks/compute_queue.h"
 #include "worker/tasks/fault_monitor.h"
 #include "worker/tasks/operation_table.h"
-#include "worker/tasks/task_tracer.h"
+#include "worker/tasks/task_batch.h"
 
 namespace keylease::worker {
 
@@ -32,6 +32,9 @@ struct Caches {
 // A task loads its program, reserves its memory, fetches, computes and stores its result. See
 // Computation for its protection against hardware faults.
 //
+// The members of a batch do that together, except that each stores its own result. One that gets no
+// result from the batch starts again alone.
+//
 // There is no deadlock: a task reserves its keys and workspace together, and whatever holds them
 // finishes without reserving more. The exception is a streamed task, which holds workspace while it
 // waits for the keys of its next step. It holds no keys that it cannot use, and may take one step's
@@ -41,7 +44,8 @@ class TaskRunner {
   TaskRunner(const Environment& environment, Caches& caches, FaultMonitor& faults,
              std::string own_name);
 
-  void StartTask(v1::Task request);
+  // Takes the contents of `requests`.
+  void StartTasks(google::protobuf::RepeatedPtrField<v1::Task>& requests);
   // Cancelled tasks report nothing, and their kept values are dropped.
   void CancelTask(uint64_t task_id);
   void CancelAllTasks();
@@ -51,8 +55,18 @@ class TaskRunner {
  private:
   using Request = std::shared_ptr<const v1::Task>;
   using ComputationPointer = std::shared_ptr<Computation>;
+  using BatchPointer = std::shared_ptr<TaskBatch>;
 
-  Task<void> RunAndReport(Request request);
+  // `batch` may be null.
+  void StartTask(const Request& request, BatchPointer batch);
+  void StartBatch(const BatchPointer& batch);
+  Task<void> RunAndReport(Request request, BatchPointer batch);
+  Task<void> RunBatch(TaskBatch& batch);
+  Task<absl::Status> ComputeBatch(TaskBatch& batch);
+  // Informs the fault monitor, whose count was `fault_count` before the run.
+  void RecordOutcome(const v1::Task& request, const absl::Status& status, uint64_t fault_count);
+  Task<absl::StatusOr<ComputationPointer>> CreateComputation(Request request);
+  Task<void> ReserveMemory(Computation& computation, TaskTracer& tracer);
   Task<absl::Status> RunTask(Request request, TaskTracer& tracer, v1::TaskResult& result);
   Task<absl::Status> StoreResult(Request request, SerializedValue value, TaskTracer& tracer,
                                  v1::TaskResult& result);

@@ -11,6 +11,7 @@ namespace {
 
 // The trace is stored with the job's record, so its size is bounded.
 constexpr size_t kMaxTracedKeyCount = 16;
+constexpr double kJobSampleWeight = 1.0 / 256;
 
 prometheus::Counter& GetTaskCounter(const std::string& outcome) {
   return GetCounter("worker_tasks_total", "Finished tasks", {{"outcome", outcome}});
@@ -26,6 +27,8 @@ struct TaskMetrics {
   prometheus::Counter& failed = GetTaskCounter("failed");
   prometheus::Counter& single_runs =
       GetCounter("worker_single_run_tasks_total", "Tasks that ran once, under a linear check");
+  prometheus::Gauge& jobs_per_task =
+      GetGauge("worker_jobs_per_task", "Mean count of merged jobs, over the last few hundred jobs");
   prometheus::Histogram& queue = GetPhaseHistogram("queue");
   prometheus::Histogram& fetch = GetPhaseHistogram("fetch");
   prometheus::Histogram& compute = GetPhaseHistogram("compute");
@@ -57,6 +60,22 @@ void TaskTracer::RecordSchedule(const LoadedPlan& plan, const TaskSchedule& sche
   }
 }
 
+void TaskTracer::RecordBatch(const TaskTracer& batch, uint32_t member_count, bool is_first) {
+  static auto& batch_count = GetCounter("worker_merged_tasks_total", "Batches of merged jobs");
+  static auto& job_count = GetCounter("worker_merged_jobs_total", "Jobs in those batches");
+  phase_ = batch.phase_;
+  phase_start_ = batch.phase_start_;
+  durations_ = batch.durations_;
+  compute_time_ = batch.compute_time_ / member_count;
+  durations_[static_cast<size_t>(Phase::kQueue)] -= batch.compute_time_ - compute_time_;
+  trace_ = batch.trace_;
+  trace_.set_merged_job_count(member_count);
+  job_count.Increment();
+  if (!is_first) return;
+  batch_count.Increment();
+  *key_fetches_ = *batch.key_fetches_;
+}
+
 v1::TaskTrace TaskTracer::Finish(const v1::Task& task, const absl::Status& status) {
   static const TaskMetrics metrics;
   EnterPhase(phase_);
@@ -73,6 +92,11 @@ v1::TaskTrace TaskTracer::Finish(const v1::Task& task, const absl::Status& statu
   trace_.set_store_us(ObserveDuration(store_time, metrics.store));
   (status.ok() ? metrics.succeeded : metrics.failed).Increment();
   if (trace_.ran_once()) metrics.single_runs.Increment();
+  if (status.ok() && !task.result_name().empty()) {
+    const double task_share = 1 / std::max(1.0, metrics.jobs_per_task.Value());
+    const double sample = 1.0 / std::max(1U, trace_.merged_job_count());
+    metrics.jobs_per_task.Set(1 / (task_share + kJobSampleWeight * (sample - task_share)));
+  }
   if (!status.ok()) *trace_.mutable_error() = ToErrorProto(status);
   LogEvent(status.ok() ? LogLevel::kDebug : LogLevel::kWarning,
            status.ok() ? "task_succeeded" : "task_failed",

@@ -21,6 +21,9 @@ class TaskTracer {
   void RecordSchedule(const LoadedPlan& plan, const TaskSchedule& schedule);
   void RecordSingleRun() { trace_.set_ran_once(true); }
   void RecordComputeTime(Duration total_time) { compute_time_ = total_time; }
+  // The task is one of the `member_count` that have got a result from the batch which `batch` has
+  // traced. It takes an equal part of the compute time, and the first takes the received keys.
+  void RecordBatch(const TaskTracer& batch, uint32_t member_count, bool is_first);
   // For KeyCache::StartLoad.
   const std::shared_ptr<KeyFetches>& GetKeyFetches() const { return key_fetches_; }
 

@@ -1,0 +1,180 @@
+// How a worker runs the members of a batch.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "plan/merge/record_range.h"
+#include "tests/compiler_support/merged_samples.h"
+#include "tests/worker/test_worker.h"
+
+namespace keylease::test {
+namespace {
+
+using compiler::test::MergeKind;
+using ::testing::ElementsAre;
+
+class BatchTest : public WorkerTest, public testing::WithParamInterface<MergeKind> {
+ protected:
+  // Replaces `jobs_` and `tasks_` by a batch of four.
+  void CreateBatch() {
+    jobs_.clear();
+    tasks_.clear();
+    const v1::Plan& plan = squares_.GetPlan();
+    uint32_t offset = 0;
+    for (const uint32_t record_count : {1, 3, 2, 1}) {
+      v1::JobHeader header;
+      header.set_job_id(fmt::format("{:032x}", ++job_count_));
+      *header.mutable_identity() = squares_.GetBoundPlan().identity;
+      header.set_plan_digest(squares_.GetBoundPlan().digest);
+      header.set_record_count(record_count);
+      header.set_merge_key("client");
+      if (plan.record_ranges().has_client_offsets()) header.set_record_offset(offset);
+      offset += plan::GetRangeWidth(plan, record_count);
+      const auto& job = jobs_.emplace_back(
+          compiler::test::EncryptSquareJob(plan, squares_.GetSecret(), header, job_count_));
+      v1::Task& task = tasks_.emplace_back(
+          squares_.CreateTask({job.header, {stores_.Put(job.part.SerializeAsString())}}));
+      task.mutable_batch()->set_task_id(tasks_.front().task_id());
+      task.mutable_batch()->set_merged_plan_index(plan.merged_plans_size() - 1);
+    }
+  }
+
+  void StartBatch() {
+    for (const v1::Task& task : tasks_) worker_.StartTask(task);
+  }
+
+  // Expects a success, which is correct if it was merged. Returns its `merged_job_count`.
+  uint32_t WaitForMember(size_t index) {
+    const v1::TaskResult result = worker_.WaitForResult(tasks_[index]);
+    EXPECT_FALSE(result.trace().has_error()) << result.DebugString();
+    EXPECT_EQ(result.result().name(), tasks_[index].result_name());
+    if (result.trace().merged_job_count() == 0) return 0;
+    v1::JobPart part;
+    EXPECT_TRUE(part.ParseFromString(stores_.GetContent(result.result())));
+    EXPECT_LT(compiler::test::MeasureSquareError(squares_.GetPlan(), squares_.GetSecret(),
+                                                 jobs_[index], part)
+                  .value(),
+              1e-6);
+    return result.trace().merged_job_count();
+  }
+
+  std::vector<uint32_t> WaitForMembers(const std::vector<size_t>& indexes = {0, 1, 2, 3}) {
+    std::vector<uint32_t> counts;
+    counts.reserve(indexes.size());
+    for (const size_t index : indexes) counts.push_back(WaitForMember(index));
+    return counts;
+  }
+
+  bool HasResult(const v1::Task& task) const {
+    return std::ranges::count(worker_.GetReport().results(), task.task_id(),
+                              &v1::TaskResult::task_id) > 0;
+  }
+
+  TestTenant squares_{stores_, "south", compiler::test::MakeSquarePlan(GetParam())};
+  TestWorker& worker_ = StartWorker();
+  std::vector<compiler::test::SquareJob> jobs_;
+  std::vector<v1::Task> tasks_;
+  uint64_t job_count_ = 0;
+};
+
+TEST_P(BatchTest, EachMemberGetsItsOwnResultAndAnEqualPartOfTheTime) {
+  for (int round = 0; round < 5; ++round) {
+    CreateBatch();
+    StartBatch();
+    EXPECT_THAT(WaitForMembers(), ElementsAre(4, 4, 4, 4));
+    const v1::TaskTrace first = worker_.WaitForResult(tasks_[0]).trace();
+    const v1::TaskTrace last = worker_.WaitForResult(tasks_[3]).trace();
+    EXPECT_EQ(first.compute_us(), last.compute_us());
+    EXPECT_EQ(first.store_key_bytes() > 0, round == 0);
+    EXPECT_EQ(last.store_key_bytes(), 0);
+    EXPECT_EQ(last.ran_once(), round >= 3);
+  }
+  EXPECT_EQ(worker_.GetReport().computed_task_ids_size(), 20);
+}
+
+TEST_P(BatchTest, AMissingCorruptOrInvalidInputFailsOnlyItsJob) {
+  for (size_t bad_index = 0; bad_index < 3; ++bad_index) {
+    CreateBatch();
+    v1::Task& bad = tasks_[bad_index];
+    if (bad_index == 0) bad.mutable_input()->set_name("missing");
+    if (bad_index == 1) stores_.GetContent(bad.input())[100] ^= 1;
+    if (bad_index == 2) *bad.mutable_input() = stores_.Put("no part");
+    StartBatch();
+    for (size_t index = 0; index < tasks_.size(); ++index) {
+      if (index != bad_index) EXPECT_EQ(WaitForMember(index), 3) << bad_index;
+    }
+    const v1::TaskResult result = worker_.WaitForResult(bad);
+    EXPECT_TRUE(result.trace().has_error()) << bad_index;
+    EXPECT_FALSE(stores_.HasObject(bad.result_name()));
+  }
+}
+
+TEST_P(BatchTest, ALateInputDelaysOnlyItsJob) {
+  CreateBatch();
+  stores_.PauseReads(tasks_[0].input());
+  const auto start_time = simulator_.GetElapsedTime();
+  StartBatch();
+  EXPECT_THAT(WaitForMembers({1, 2, 3}), ElementsAre(3, 3, 3));
+  EXPECT_LT(simulator_.GetElapsedTime() - start_time, std::chrono::seconds(1));
+  stores_.ResumeReads();
+  EXPECT_EQ(WaitForMember(0), 0);
+}
+
+TEST_P(BatchTest, CancellingTheFirstMemberSparesTheOthers) {
+  CreateBatch();
+  stores_.PauseReads(squares_.GetManifest().keys(0).object());
+  StartBatch();
+  ASSERT_TRUE(WaitForPausedRead());
+  worker_.CancelTask(tasks_[0]);
+  stores_.ResumeReads();
+  EXPECT_THAT(WaitForMembers({1, 2, 3}), ElementsAre(3, 3, 3));
+  EXPECT_FALSE(HasResult(tasks_[0]));
+  EXPECT_FALSE(stores_.HasObject(tasks_[0].result_name()));
+}
+
+TEST_P(BatchTest, CancellingAllMembersReleasesTheirLease) {
+  CreateBatch();
+  stores_.PauseReads(squares_.GetManifest().keys(0).object());
+  StartBatch();
+  ASSERT_TRUE(WaitForPausedRead());
+  for (const v1::Task& task : tasks_) worker_.CancelTask(task);
+  stores_.ResumeReads();
+  RunJob(worker_, tenant_);
+  EXPECT_TRUE(std::ranges::none_of(tasks_, [&](const v1::Task& task) { return HasResult(task); }));
+  EXPECT_EQ(worker_.GetUsage().leased_key_bytes(), 0);
+}
+
+TEST_P(BatchTest, ARetiredGenerationFailsEveryMember) {
+  CreateBatch();
+  stores_.PauseReads(squares_.GetManifest().keys(0).object());
+  StartBatch();
+  ASSERT_TRUE(WaitForPausedRead());
+  worker_.ApplyMinimumGeneration("south", 2);
+  for (const v1::Task& task : tasks_) {
+    ExpectFailure(worker_.WaitForResult(task), ErrorCode::kStaleGeneration);
+  }
+}
+
+TEST_P(BatchTest, JobsOfDifferentClientsNeverShareACiphertext) {
+  CreateBatch();
+  for (const size_t index : {2, 3}) tasks_[index].mutable_header()->set_merge_key("other");
+  StartBatch();
+  for (const uint32_t count : WaitForMembers()) EXPECT_LE(count, 2);
+  CreateBatch();
+  for (v1::Task& task : tasks_) task.mutable_header()->clear_merge_key();
+  StartBatch();
+  EXPECT_THAT(WaitForMembers(), ElementsAre(0, 0, 0, 0));
+}
+
+TEST_P(BatchTest, MembersRunAloneIfTheirMergedPlanDoesNotExist) {
+  CreateBatch();
+  for (v1::Task& task : tasks_) task.mutable_batch()->set_merged_plan_index(70);
+  StartBatch();
+  EXPECT_THAT(WaitForMembers(), ElementsAre(0, 0, 0, 0));
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, BatchTest,
+                         testing::Values(MergeKind::kAddition, MergeKind::kRotation,
+                                         MergeKind::kWeights));
+
+}  // namespace
+}  // namespace keylease::test

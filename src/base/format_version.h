@@ -36,6 +36,7 @@ inline constexpr uint32_t kTenantRecordVersion = 3;
 inline constexpr uint32_t kShardRecordVersion = 1;
 inline constexpr uint32_t kWatermarkRecordVersion = 1;
 inline constexpr uint32_t kLogSegmentVersion = 1;
+inline constexpr uint32_t kJobBatchVersion = 1;
 inline constexpr uint32_t kRosterVersion = 1;
 // In the stores too.
 inline constexpr uint32_t kAuditBlockVersion = 1;

@@ -4,6 +4,7 @@
 #include <openssl/rand.h>
 
 #include <algorithm>
+#include <charconv>
 #include <chrono>
 #include <cstring>
 #include <stdexcept>
@@ -52,8 +53,11 @@ absl::Status ValidateJobId(std::string_view job_id) {
       fmt::format("job identifier {} is not 32 lower-case hexadecimal digits", QuoteText(job_id)));
 }
 
-uint64_t GetJobCreationTime(const std::string& job_id) {
-  return std::stoull(job_id.substr(0, 12), nullptr, 16);
+uint64_t GetJobCreationTime(std::string_view job_id) {
+  const std::string_view digits = job_id.substr(0, 12);
+  uint64_t unix_ms = 0;
+  std::from_chars(digits.begin(), digits.end(), unix_ms, 16);
+  return unix_ms;
 }
 
 absl::Status ValidateName(std::string_view kind, std::string_view name) {

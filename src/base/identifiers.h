@@ -31,7 +31,7 @@ inline constexpr std::string_view kKeyedJobIdPrefix = "ffffffff";
 inline bool IsKeyedJobId(std::string_view job_id) { return job_id.starts_with(kKeyedJobIdPrefix); }
 
 // In Unix milliseconds. Requires a valid identifier.
-uint64_t GetJobCreationTime(const std::string& job_id);
+uint64_t GetJobCreationTime(std::string_view job_id);
 
 // Checks a tenant, node or secret name: 1 to 63 ASCII letters, digits, '.', '_' or '-', starting
 // with a letter or digit. Such a name is safe in a path, an object name and a metric label.

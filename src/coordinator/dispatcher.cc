@@ -5,6 +5,7 @@
 #include "base/metrics.h"
 #include "net/frames/hello.h"
 #include "runtime/combinators.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -66,7 +67,7 @@ Task<void> Dispatcher::AttachIfAddressReaches(net::Connection connection) {
   const auto worker = workers_.find(name);
   // The other process has not sent its address yet. This one connects again.
   if (worker == workers_.end()) co_return;
-  const Endpoint endpoint{worker->second.address, Role::kWorker, name};
+  const Endpoint endpoint{worker->second.peer.address(), Role::kWorker, name};
   const absl::StatusOr<v1::Hello> hello =
       co_await WithTimeout(runtime_, kAddressProbeTimeout, net::FetchHello(runtime_, endpoint));
   if ((hello.ok() && hello->instance_id() == connection.peer_instance_id) ||
@@ -138,6 +139,7 @@ Task<void> Dispatcher::RunScheduler() {
     for (scheduler::AddressedCommand& command : output.commands) {
       const auto worker = workers_.find(command.worker);
       if (worker == workers_.end()) continue;
+      DeliverPlacements(command.command, worker->second.peer);
       v1::CoordinatorToWorker& outbox = worker->second.link->stream.GetOutbox();
       if (outbox.has_command()) {
         outbox.mutable_command()->MergeFrom(command.command);
@@ -177,7 +179,9 @@ void Dispatcher::HandleMessage(Links::Peer& link, v1::WorkerToCoordinator& messa
     if (worker.link != nullptr && worker.link != &link) {
       worker.link->stream.Close(MakeError(ErrorCode::kCancelled, "the worker has attached again"));
     }
-    worker = {&link, {}, message.hello().address()};
+    worker = {&link};
+    worker.peer.set_name(name);
+    worker.peer.set_address(message.hello().address());
     // The certificate names the worker.
     message.mutable_hello()->set_name(name);
     scheduler_->AttachWorker(message.hello());
@@ -252,8 +256,21 @@ void Dispatcher::SetMinimumGeneration(const std::string& tenant, uint64_t genera
   for (auto& [name, worker] : workers_) worker.unconfirmed_tenants.insert(tenant);
 }
 
+void Dispatcher::DeliverPlacements(const v1::WorkerCommand& command, const v1::Peer& worker) {
+  for (const v1::Task& task : command.tasks()) {
+    if (!IsHeldInput(task.input().name())) continue;
+    const auto entry = job_owners_.find(GetJobKey(task.header()));
+    if (entry == job_owners_.end()) continue;
+    for (const LocalSchedulerLink* owner : entry->second) {
+      if (owner->handle_placement_) owner->handle_placement_(task, worker);
+    }
+  }
+}
+
 void Dispatcher::DeliverCompletion(scheduler::JobCompletion completion) {
-  const auto entry = job_owners_.extract({completion.tenant, completion.job_id});
+  const JobKey key(completion.tenant, completion.job_id);
+  if (!discarded_completions_.extract(key).empty()) return;
+  const auto entry = job_owners_.extract(key);
   if (entry.empty()) return;
   const auto& owners = entry.mapped();
   for (size_t index = 1; index < owners.size(); ++index)
@@ -278,13 +295,21 @@ void LocalSchedulerLink::SetTenantWeight(const std::string& tenant, double weigh
 Task<absl::Status> LocalSchedulerLink::CheckAdmission(
     const v1::JobHeader& header, const std::shared_ptr<const v1::Plan>& plan,
     const std::shared_ptr<const v1::Manifest>& manifest) {
+  for (;; co_await dispatcher_.runtime_.Sleep(std::chrono::milliseconds(20))) {
+    if (auto status = TryCheckAdmission(header, plan, manifest)) co_return *std::move(status);
+  }
+}
+
+std::optional<absl::Status> LocalSchedulerLink::TryCheckAdmission(
+    const v1::JobHeader& header, const std::shared_ptr<const v1::Plan>& plan,
+    const std::shared_ptr<const v1::Manifest>& manifest) {
   // The workers attach to a new leader one by one, and a larger one may be among the last.
   constexpr std::chrono::seconds kAttachDuration{10};
   // Without any worker, the scheduler would also admit a job that fits none.
   constexpr std::chrono::seconds kFirstAttachmentTimeout{2};
-  while (dispatcher_.worker_budgets_.empty() &&
-         dispatcher_.runtime_.GetTime() < dispatcher_.start_time_ + kFirstAttachmentTimeout) {
-    co_await dispatcher_.runtime_.Sleep(std::chrono::milliseconds(20));
+  if (dispatcher_.worker_budgets_.empty() &&
+      dispatcher_.runtime_.GetTime() < dispatcher_.start_time_ + kFirstAttachmentTimeout) {
+    return std::nullopt;
   }
   absl::Status status = scheduler_.CheckAdmission(header, *plan, *manifest);
   if (HasErrorCode(status, ErrorCode::kExceedsBudget) ||
@@ -299,16 +324,16 @@ Task<absl::Status> LocalSchedulerLink::CheckAdmission(
         now < dispatcher_.budget_refusal_start_time_ + kBudgetRefusalLifetime / 2 &&
         (now < dispatcher_.detached_worker_expiry_time_ ||
          dispatcher_.HasLargerUnusableWorker(/*is_attached=*/false))) {
-      co_return MakeError(ErrorCode::kUnavailable,
-                          "the job fits no attached worker, but may fit a detached one");
+      return MakeError(ErrorCode::kUnavailable,
+                       "the job fits no attached worker, but may fit a detached one");
     }
   }
   if (HasErrorCode(status, ErrorCode::kExceedsBudget) &&
       dispatcher_.runtime_.GetTime() < dispatcher_.start_time_ + kAttachDuration) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "the job fits none of the workers that have attached so far");
+    return MakeError(ErrorCode::kUnavailable,
+                     "the job fits none of the workers that have attached so far");
   }
-  co_return status;
+  return status;
 }
 
 void LocalSchedulerLink::AddJob(scheduler::JobSubmission submission) {
@@ -326,7 +351,9 @@ std::optional<scheduler::JobCompletion> LocalSchedulerLink::DisownJob(const JobK
   if (!owners.empty()) return std::nullopt;
   dispatcher_.job_owners_.erase(entry);
   dispatcher_.RequestAdvance();
-  return scheduler_.RemoveJob(key.first, key.second);
+  std::optional<scheduler::JobCompletion> removed = scheduler_.RemoveJob(key.first, key.second);
+  if (!removed) dispatcher_.discarded_completions_.insert(key);
+  return removed;
 }
 
 Task<std::optional<scheduler::JobCompletion>> LocalSchedulerLink::RemoveJob(

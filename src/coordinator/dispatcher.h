@@ -64,7 +64,7 @@ class Dispatcher {
     Links::Peer* link;
     // Those whose minimum generation it has not confirmed.
     std::set<std::string> unconfirmed_tenants;
-    std::string address;
+    v1::Peer peer;
   };
 
   Task<void> AttachIfAddressReaches(net::Connection connection);
@@ -79,6 +79,7 @@ class Dispatcher {
   bool HasLargerUnusableWorker(bool is_attached) const;
   void ApplyDraining(const std::string& worker_name);
   void SetMinimumGeneration(const std::string& tenant, uint64_t generation);
+  void DeliverPlacements(const v1::WorkerCommand& command, const v1::Peer& worker);
   void DeliverCompletion(scheduler::JobCompletion completion);
   void RequestAdvance();
   Task<void> RunScheduler();
@@ -106,6 +107,9 @@ class Dispatcher {
   // A job has two owners while its tenant moves, or while a deposed leader is still attached. Each
   // gets the completion, and the scheduler drops the job when the last has removed it.
   absl::flat_hash_map<JobKey, absl::InlinedVector<LocalSchedulerLink*, 1>> job_owners_;
+  // The jobs that were removed between their completion and its delivery. A job that is added again
+  // must not get it, because the results of a provisional run that has been stopped are deleted.
+  std::multiset<JobKey> discarded_completions_;
   // The calls that have changed the scheduler since its last Advance.
   size_t event_count_ = 0;
   Condition has_events_{runtime_};
@@ -123,6 +127,13 @@ class LocalSchedulerLink final : public SchedulerLink {
 
   void Reset(CompletionHandler handle_completion) override;
   void SetTenantWeight(const std::string& tenant, double weight) override;
+  bool ReportsPlacements() const override { return true; }
+  void WatchPlacements(const PlacementHandler& handle_placement) override {
+    handle_placement_ = handle_placement;
+  }
+  std::optional<absl::Status> TryCheckAdmission(
+      const v1::JobHeader& header, const std::shared_ptr<const v1::Plan>& plan,
+      const std::shared_ptr<const v1::Manifest>& manifest) override;
   Task<absl::Status> CheckAdmission(const v1::JobHeader& header,
                                     const std::shared_ptr<const v1::Plan>& plan,
                                     const std::shared_ptr<const v1::Manifest>& manifest) override;
@@ -143,6 +154,7 @@ class LocalSchedulerLink final : public SchedulerLink {
   Dispatcher& dispatcher_;
   scheduler::Scheduler& scheduler_ = *dispatcher_.scheduler_;
   CompletionHandler handle_completion_;
+  PlacementHandler handle_placement_;
 };
 
 }  // namespace keylease::coordinator

@@ -26,6 +26,10 @@ scheduler::JobCompletion ParseCompletion(v1::JobCompletion& message) {
   return completion;
 }
 
+int GetSizeClass(const v1::Plan& plan, const v1::JobHeader& header) {
+  return std::bit_width(plan::GetChunkCount(plan, header.record_count()));
+}
+
 }  // namespace
 
 RemoteSchedulerLink::RemoteSchedulerLink(Runtime& runtime, std::vector<Endpoint> coordinators)
@@ -157,24 +161,29 @@ void RemoteSchedulerLink::SetTenantWeight(const std::string& tenant, double weig
   if (link_.IsAttached()) SendWeight(tenant, weight);
 }
 
+std::optional<absl::Status> RemoteSchedulerLink::TryCheckAdmission(
+    const v1::JobHeader& header, const std::shared_ptr<const v1::Plan>& plan,
+    const std::shared_ptr<const v1::Manifest>& manifest) {
+  if (!IsResponsive()) return absl::OkStatus();
+  const AdmissionDecision& decision =
+      SendDefinition(plan, manifest).decisions[GetSizeClass(*plan, header)];
+  if (runtime_.GetTime() >= decision.expiry_time) return std::nullopt;
+  return decision.status;
+}
+
 Task<absl::Status> RemoteSchedulerLink::CheckAdmission(
     const v1::JobHeader& header, const std::shared_ptr<const v1::Plan>& plan,
     const std::shared_ptr<const v1::Manifest>& manifest) {
-  if (!IsResponsive()) co_return absl::OkStatus();
-  const int size_class = std::bit_width(plan::GetChunkCount(*plan, header.record_count()));
-  Definition& definition = SendDefinition(plan, manifest);
-  const AdmissionDecision& decision = definition.decisions[size_class];
-  if (runtime_.GetTime() < decision.expiry_time) co_return decision.status;
-
+  if (auto status = TryCheckAdmission(header, plan, manifest)) co_return *std::move(status);
   v1::SchedulerCall call;
-  call.set_definition_id(definition.id);
+  call.set_definition_id(SendDefinition(plan, manifest).id);
   *call.mutable_check_admission() = header;
   const Response response = co_await CallScheduler(std::move(call));
   if (!response || !link_.IsAttached()) co_return absl::OkStatus();
   absl::Status status = FromErrorProto(response->error());
   // Any other error may be specific to this record count.
   if (status.ok() || HasErrorCode(status, ErrorCode::kOverloaded)) {
-    SendDefinition(plan, manifest).decisions[size_class] = {
+    SendDefinition(plan, manifest).decisions[GetSizeClass(*plan, header)] = {
         status, runtime_.GetTime() + kAdmissionDecisionLifetime};
   }
   co_return status;

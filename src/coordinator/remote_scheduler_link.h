@@ -39,6 +39,9 @@ class RemoteSchedulerLink final : public SchedulerLink {
 
   void Reset(CompletionHandler handle_completion) override;
   void SetTenantWeight(const std::string& tenant, double weight) override;
+  std::optional<absl::Status> TryCheckAdmission(
+      const v1::JobHeader& header, const std::shared_ptr<const v1::Plan>& plan,
+      const std::shared_ptr<const v1::Manifest>& manifest) override;
   Task<absl::Status> CheckAdmission(const v1::JobHeader& header,
                                     const std::shared_ptr<const v1::Plan>& plan,
                                     const std::shared_ptr<const v1::Manifest>& manifest) override;

@@ -14,6 +14,9 @@ namespace keylease::coordinator {
 
 using CompletionHandler = std::function<void(scheduler::JobCompletion)>;
 
+// Gets each task that reads a held input, before the task is sent.
+using PlacementHandler = std::function<void(const v1::Task& task, const v1::Peer& worker)>;
+
 // The tenant and the job identifier.
 using JobKey = std::pair<std::string, std::string>;
 
@@ -29,8 +32,9 @@ struct JobProgress {
 
 // A shard owns its tenants' durable records, and the scheduler owns the workers. The link carries
 // no durable state: the scheduler's view costs time if it is stale, and never a right answer. Only
-// durable acceptances and generations are sent. Calls take effect in order, and whatever has a
-// response is a task, so the two ends need not share a process. Not thread-safe.
+// provisional jobs, durable acceptances and durable generations are sent. Calls take effect in
+// order, and whatever has a response is a task, so the two ends need not share a process. Not
+// thread-safe.
 class SchedulerLink {
  public:
   virtual ~SchedulerLink() = default;
@@ -40,6 +44,16 @@ class SchedulerLink {
   virtual void Reset(CompletionHandler handle_completion) = 0;
   virtual void SetTenantWeight(const std::string& tenant, double weight) = 0;
 
+  // Whether a job's input may be held. Such a link shares the job's record with the scheduler, and
+  // RemoveJob does not suspend.
+  virtual bool ReportsPlacements() const { return false; }
+  // `handle_placement` may be null if no job with a held input follows.
+  virtual void WatchPlacements(const PlacementHandler& /*handle_placement*/) {}
+
+  // As CheckAdmission. Returns nothing if that would have to wait.
+  virtual std::optional<absl::Status> TryCheckAdmission(
+      const v1::JobHeader& header, const std::shared_ptr<const v1::Plan>& plan,
+      const std::shared_ptr<const v1::Manifest>& manifest) = 0;
   // These four are the methods of scheduler::Scheduler.
   virtual Task<absl::Status> CheckAdmission(
       const v1::JobHeader& header, const std::shared_ptr<const v1::Plan>& plan,

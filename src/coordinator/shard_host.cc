@@ -59,8 +59,9 @@ ShardHost::ShardHost(Dependencies dependencies, PartitionedRecords records)
 }
 
 void ShardHost::StartShard(ShardRecords records) {
-  dependencies_.scheduler.Reset(
-      [this](scheduler::JobCompletion completion) { shard_->CompleteJob(std::move(completion)); });
+  dependencies_.scheduler.Reset([this](scheduler::JobCompletion completion) {
+    shard_->GetJobs().CompleteJob(std::move(completion));
+  });
   for (auto& [name, tenant] : records.tenants) {
     *tenant.mutable_settings() = AddDefaults(tenant.settings());
     dependencies_.publish_tenant(tenant);
@@ -69,7 +70,7 @@ void ShardHost::StartShard(ShardRecords records) {
       ShardContext{runtime_, dependencies_.registry, dependencies_.stores, dependencies_.scheduler,
                    GetShardName(), admission_counters_, dependencies_.ledger},
       dependencies_.config.settings(), std::move(records));
-  shard_->GetAdmissions().RestoreState(std::exchange(saved_admissions_, {}));
+  shard_->GetJobs().RestoreAdmissions(std::exchange(saved_admissions_, {}));
   ReapplyLedger();
   progressed_.NotifyAll();
 }
@@ -81,7 +82,9 @@ void ShardHost::ReapplyLedger() {
 void ShardHost::StopShard() {
   dependencies_.cancel_requests();
   dependencies_.scheduler.Reset(nullptr);
-  saved_admissions_ = shard_->GetAdmissions().TakeState();
+  // An export and the next shard read only the records' own keys.
+  shard_->Checkpoint(BatchLog::Scope::kAllBatches);
+  saved_admissions_ = shard_->GetJobs().TakeAdmissions();
   shard_.reset();
 }
 
@@ -117,16 +120,12 @@ Task<absl::StatusOr<v1::TenantRecord>> ShardHost::ReadStub(const std::string& te
   co_return stub;
 }
 
-Task<v1::TenantResponse> ShardHost::HandleRequest(v1::TenantRequest& request) {
+Task<std::optional<v1::TenantResponse>> ShardHost::FindRoute(const std::string& tenant) {
   absl::Status status;
-  if (!shard_ || IsFrozen(request.tenant())) status = co_await WaitUntilSettled(request.tenant());
-  if (status.ok() && !departed_tenants_.contains(request.tenant())) {
-    co_return co_await shard_->HandleRequest(request);
-  }
-  const absl::StatusOr<v1::TenantRecord> stub =
-      status.ok() ? co_await ReadStub(request.tenant()) : status;
+  if (!shard_ || IsFrozen(tenant)) status = co_await WaitUntilSettled(tenant);
+  if (IsServing(tenant)) co_return std::nullopt;
+  const absl::StatusOr<v1::TenantRecord> stub = status.ok() ? co_await ReadStub(tenant) : status;
   v1::TenantResponse response;
-  response.set_id(request.id());
   if (stub.ok()) {
     *response.mutable_redirect() = stub->location();
   } else {

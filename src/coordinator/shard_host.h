@@ -36,7 +36,7 @@ class ShardHost {
     store::ObjectStore& stores;
     SchedulerLink& scheduler;
     ShardClient& other_shards;
-    // Must cancel every call of HandleRequest.
+    // Must cancel every call of FindRoute and Shard::HandleRequest.
     std::function<void()> cancel_requests;
     // Gets each owned tenant's durable record when a Shard starts, and after an operator's change.
     std::function<void(const v1::TenantRecord&)> publish_tenant;
@@ -46,8 +46,15 @@ class ShardHost {
   ShardHost(Dependencies dependencies, PartitionedRecords records);
   ~ShardHost() { dependencies_.scheduler.Reset(nullptr); }
 
-  // As Shard::HandleRequest. A request for a tenant that has left gets a redirect.
-  Task<v1::TenantResponse> HandleRequest(v1::TenantRequest& request);
+  // Null while a move restarts the shard.
+  Shard* GetShard() { return shard_ ? &*shard_ : nullptr; }
+  // Whether GetShard serves the tenant's requests now.
+  bool IsServing(const std::string& tenant) const {
+    return shard_ && !departed_tenants_.contains(tenant);
+  }
+  // Waits briefly for a move to end. Returns nothing if IsServing then holds, and otherwise the
+  // response to the tenant's request: a redirect or an error.
+  Task<std::optional<v1::TenantResponse>> FindRoute(const std::string& tenant);
 
   // These are the operator's calls of Term. Each is forwarded if the tenant has left. Do not cancel
   // them before the term ends.
@@ -104,7 +111,7 @@ class ShardHost {
   std::map<std::string, absl::Status> export_failures_;
   std::map<std::string, uint64_t> admission_counters_;
   // Of the previous Shard, while there is none.
-  AdmissionControl::State saved_admissions_;
+  JobMachine::SavedAdmissions saved_admissions_;
   Semaphore lock_{runtime_, UINT32_MAX};
   // The Shard has started, or a frozen tenant has been released.
   Condition progressed_{runtime_};

@@ -32,7 +32,12 @@ class ShardRegistry final : public MetadataLink {
     session_.Commit(std::move(mutations));
     has_later_commit_ = true;
   }
+  void OpenCommit(metadata::CommitSealer seal) override {
+    session_.OpenCommit(std::move(seal));
+    has_later_commit_ = true;
+  }
   Task<void> WaitUntilDurable() override { return session_.WaitUntilDurable(); }
+  bool IsLinkCongested() const override { return session_.IsLinkCongested(); }
   uint64_t GetShardTimeMs() const override;
   Task<void> WaitUntilCompared() override;
   absl::Status CheckCompared() const override;

@@ -105,9 +105,7 @@ Term::Term(const Dependencies& dependencies, PartitionedRecords records)
                 records.owned.shard),
       gateways_(runtime_, {.on_attach = std::bind_front(&Term::SendInitialState, this),
                            .on_message = std::bind_front(&Term::HandleMessage, this),
-                           .on_detach = [this](Gateways::Peer& gateway) {
-                             gateways_without_stores_.erase(&gateway);
-                           }}) {
+                           .on_detach = std::bind_front(&Term::HandleDetach, this)}) {
   if (remote_scheduler_ != nullptr) {
     remote_scheduler_->WatchStoreGroups(std::bind_front(&Term::AdoptStoreGroups, this));
     remote_scheduler_->SetLeader(true);
@@ -213,6 +211,8 @@ std::vector<v1::StoreGroup> Term::GetStoreGroups() const {
 }
 
 void Term::SendInitialState(Gateways::Peer& gateway) {
+  gateway_links_[&gateway] = std::make_shared<GatewayLink>(
+      [&gateway]() -> v1::CoordinatorToGateway& { return gateway.stream.GetOutbox(); });
   v1::CoordinatorToGateway& message = gateway.stream.GetOutbox();
   message.set_epoch(registry_.GetEpoch());
   *message.mutable_store_groups() = durable_record_.store_groups();
@@ -229,27 +229,38 @@ void Term::HandleMessage(Gateways::Peer& gateway, v1::GatewayToCoordinator& mess
   } else if (message.has_lacks_stores()) {
     gateways_without_stores_.erase(&gateway);
   }
+  const std::shared_ptr<const GatewayLink>& link = gateway_links_.at(&gateway);
   for (v1::TenantRequest& request : *message.mutable_requests()) {
-    gateway.tasks.Spawn(ServeRequest(gateway, std::move(request)));
+    Reply reply(link, request.id());
+    if (JobMachine::IsJobRequest(request) && host_->IsServing(request.tenant())) {
+      host_->GetShard()->GetJobs().HandleRequest(request, std::move(reply));
+    } else {
+      gateway.tasks.Spawn(ServeRequest(std::move(request), std::move(reply)));
+    }
   }
 }
 
-Task<void> Term::ServeRequest(Gateways::Peer& gateway, v1::TenantRequest request) {
-  absl::Cleanup report_cancellation = [&gateway, id = request.id()] {
-    v1::TenantResponse& response = *gateway.stream.GetOutbox().add_responses();
-    response.set_id(id);
-    *response.mutable_error() = ToErrorProto(
-        MakeError(ErrorCode::kUnavailable, "the tenant's shard is reloading its records"));
-  };
-  v1::TenantResponse response =
-      co_await (request.has_commit_manifest() && generation_log_ ? HandleManifestCommit(request)
-                                                                 : host_->HandleRequest(request));
-  std::move(report_cancellation).Cancel();
-  // The input and the result then travel only through the stores.
-  if (response.has_admission() && link_probe_.IsCongested()) {
-    response.mutable_admission()->clear_max_inline_bytes();
+void Term::HandleDetach(Gateways::Peer& gateway) {
+  gateways_without_stores_.erase(&gateway);
+  gateway_links_.erase(&gateway);
+  if (Shard* const shard = host_->GetShard()) shard->GetJobs().EndDetachedRuns();
+}
+
+Task<void> Term::ServeRequest(v1::TenantRequest request, Reply reply) {
+  if (request.has_commit_manifest() && generation_log_) {
+    reply.SendResponse(co_await HandleManifestCommit(request));
+  } else if (!JobMachine::IsJobRequest(request)) {
+    reply.SendResponse(co_await CallShard(request));
+  } else if (auto response = co_await host_->FindRoute(request.tenant())) {
+    reply.SendResponse(*std::move(response));
+  } else {
+    host_->GetShard()->GetJobs().HandleRequest(request, std::move(reply));
   }
-  *gateway.stream.GetOutbox().add_responses() = std::move(response);
+}
+
+Task<v1::TenantResponse> Term::CallShard(v1::TenantRequest& request) {
+  if (auto response = co_await host_->FindRoute(request.tenant())) co_return *std::move(response);
+  co_return co_await host_->GetShard()->HandleRequest(request);
 }
 
 Task<v1::TenantResponse> Term::HandleManifestCommit(v1::TenantRequest& request) {
@@ -268,7 +279,6 @@ Task<v1::TenantResponse> Term::HandleManifestCommit(v1::TenantRequest& request) 
           }));
   if (status.ok()) co_return co_await CommitAndLogKeys(request);
   v1::TenantResponse response;
-  response.set_id(request.id());
   *response.mutable_error() = ToErrorProto(handle_generation_log_failure_(status));
   co_return response;
 }
@@ -277,7 +287,7 @@ Task<v1::TenantResponse> Term::CommitAndLogKeys(v1::TenantRequest& request) {
   const std::string tenant = request.tenant();
   const uint64_t generation = request.commit_manifest().generation().identity().generation();
   const v1::KeyRestrictions restrictions = request.commit_manifest().key_restrictions();
-  v1::TenantResponse response = co_await host_->HandleRequest(request);
+  v1::TenantResponse response = co_await CallShard(request);
   if (!response.has_error() && !response.has_redirect()) {
     co_await ledger_->RecordCommit(tenant, generation, restrictions);
   }

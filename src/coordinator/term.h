@@ -103,7 +103,10 @@ class Term {
 
   void SendInitialState(Gateways::Peer& gateway);
   void HandleMessage(Gateways::Peer& gateway, v1::GatewayToCoordinator& message);
-  Task<void> ServeRequest(Gateways::Peer& gateway, v1::TenantRequest request);
+  void HandleDetach(Gateways::Peer& gateway);
+  // For every request but those that the shard's JobManager can take at once.
+  Task<void> ServeRequest(v1::TenantRequest request, Reply reply);
+  Task<v1::TenantResponse> CallShard(v1::TenantRequest& request);
   Task<void> WatchLedger();
   // Handles a request that may commit a generation, once the generation log has it.
   Task<v1::TenantResponse> HandleManifestCommit(v1::TenantRequest& request);
@@ -135,6 +138,8 @@ class Term {
                               if (main_) main_->dispatcher.SetOverloaded(is_overloaded);
                             }};
   Gateways gateways_;
+  // Destroyed before the links, and before every Reply.
+  std::map<const Gateways::Peer*, std::shared_ptr<const GatewayLink>> gateway_links_;
   TaskGroup tasks_;
 };
 

@@ -19,6 +19,16 @@ absl::Status MakeDetachedError() {
   return MakeError(ErrorCode::kUnavailable, "the gateway has no active coordinator");
 }
 
+absl::Status ParseJob(v1::TenantResponse& response) {
+  if (response.serialized_job().empty()) return absl::OkStatus();
+  if (!response.mutable_job()->ParseFromString(response.serialized_job())) {
+    return MakeError(ErrorCode::kUnavailable, "the coordinator sent a malformed job record");
+  }
+  response.clear_serialized_job();
+  response.mutable_job()->clear_inputs();
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 CoordinatorClient::ShardLink::ShardLink(CoordinatorClient& client,
@@ -140,7 +150,8 @@ void CoordinatorClient::HandleMessage(ShardLink& shard, v1::CoordinatorToGateway
   for (v1::TenantResponse& response : *message.mutable_responses()) {
     const auto call = shard.pending_calls.find(response.id());
     if (call == shard.pending_calls.end()) continue;
-    call->second.SetValue(Result(std::move(response)));
+    const absl::Status status = ParseJob(response);
+    call->second.SetValue(status.ok() ? Result(std::move(response)) : Result(status));
   }
 }
 

@@ -101,14 +101,20 @@ Task<absl::StatusOr<v1::DeleteJobsResponse>> DeleteJobs(Call& call, v1::DeleteJo
                                     request.job_ids_size(), kMaxDeletionCount));
   }
   for (const std::string& job_id : request.job_ids()) KL_CO_RETURN_IF_ERROR(ValidateJobId(job_id));
-  // Each deletion is a request to the coordinator, and the call has paid for one.
+  // Each deletion may be a request to the coordinator, and the call has paid for one.
   if (request.job_ids_size() > 1) {
     call.backend.GetLimits().AddCalls(call.caller.name, request.job_ids_size() - 1);
   }
   KL_CO_RETURN_IF_ERROR(call.ChargeBytes(kDeletionBytes * request.job_ids_size()));
+  if (request.job_ids().empty()) co_return v1::DeleteJobsResponse();
+  v1::TenantRequest deletion;
+  deletion.mutable_delete_recent_jobs()->mutable_job_ids()->Swap(request.mutable_job_ids());
+  KL_CO_ASSIGN_OR_RETURN(const v1::TenantResponse reply,
+                         co_await call.CallCoordinator(std::move(deletion)));
   std::vector<Task<absl::Status>> deletions;
-  deletions.reserve(request.job_ids_size());
-  for (const std::string& job_id : request.job_ids()) deletions.push_back(DeleteJob(call, job_id));
+  for (const std::string& job_id : reply.remaining_job_ids()) {
+    deletions.push_back(DeleteJob(call, job_id));
+  }
   for (const absl::Status& status :
        co_await WhenAll(call.backend.GetRuntime(), std::move(deletions))) {
     KL_CO_RETURN_IF_ERROR(status);

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 namespace keylease::metadata {
 
@@ -23,6 +25,14 @@ struct Mutation {
   std::string key;
   std::optional<std::string> value;  // Empty for a delete.
 };
+
+// The content of a commit that was opened before it was known.
+struct SealedCommit {
+  std::vector<Mutation> mutations;
+  // The responses that wait for it, besides the callers of WaitUntilDurable.
+  size_t waiter_count = 0;
+};
+using CommitSealer = std::function<SealedCommit()>;
 
 // Every record of a shard, by key relative to the shard's prefix.
 using Snapshot = std::map<std::string, std::string>;

@@ -71,6 +71,13 @@ Task<Snapshot> ShardSession::ReadSnapshot() {
 }
 
 void ShardSession::Commit(std::vector<Mutation> mutations) {
+  QueueEntry* const open_entry = std::exchange(open_entry_, nullptr);
+  if (open_entry != nullptr) {
+    SealedCommit sealed = std::exchange(seal_, nullptr)();
+    open_entry->other_waiter_count = sealed.waiter_count;
+    std::ranges::move(mutations, std::back_inserter(sealed.mutations));
+    mutations = std::move(sealed.mutations);
+  }
   size_t byte_count = 0;
   for (const Mutation& mutation : mutations) {
     byte_count += mutation.key.size() + (mutation.value ? mutation.value->size() : 0);
@@ -81,7 +88,15 @@ void ShardSession::Commit(std::vector<Mutation> mutations) {
         fmt::format("a commit of {} mutations and {} bytes exceeds the limits of {} and {}",
                     mutations.size(), byte_count, kMaxCommitMutationCount, kMaxCommitBytes)));
   }
-  if (close_reason_.ok()) queue_.push_back({std::move(mutations), byte_count});
+  if (!close_reason_.ok()) return;
+  QueueEntry& entry = open_entry != nullptr ? *open_entry : queue_.emplace_back();
+  entry.mutations = std::move(mutations);
+  entry.byte_count = byte_count;
+}
+
+void ShardSession::OpenCommit(CommitSealer seal) {
+  open_entry_ = &queue_.emplace_back();
+  seal_ = std::move(seal);
 }
 
 Task<void> ShardSession::WaitUntilDurable() {
@@ -109,10 +124,11 @@ Task<void> ShardSession::RunWriter() {
     if (queued_waiter_count_ == 0 && queue_.size() < kBatchMutationCount && close_reason_.ok()) {
       co_await WhenAny(runtime_, batch_due_.Wait(), runtime_.Sleep(options_.heartbeat_interval));
     }
+    if (open_entry_ != nullptr) Commit({});
     if (!close_reason_.ok()) break;
     Batch batch = TakeBatch();
     const TimePoint next_batch_time =
-        runtime_.GetTime() + UpdateBatchInterval(batch.waiters.size());
+        runtime_.GetTime() + UpdateBatchInterval(batch.waiters.size() + batch.other_waiter_count);
     status = co_await WriteBatch(std::move(batch.mutations));
     if (!status.ok()) break;
     for (const Promise<>& waiter : batch.waiters) waiter.SetValue();
@@ -144,6 +160,7 @@ ShardSession::Batch ShardSession::TakeBatch() {
                          byte_count > max_byte_count;
     if (is_full && !batch.mutations.empty() && !entry.waiter) break;
     std::ranges::move(entry.mutations, std::back_inserter(batch.mutations));
+    batch.other_waiter_count += entry.other_waiter_count;
     if (entry.waiter) batch.waiters.push_back(*std::move(entry.waiter));
   }
   queued_waiter_count_ -= batch.waiters.size();

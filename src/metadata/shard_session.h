@@ -53,6 +53,10 @@ class ShardSession {
   // The next session's snapshot holds a prefix of the commits that includes every durable one.
   void Commit(std::vector<Mutation> mutations);
 
+  // Queues a commit whose content can still grow. `seal` is called once to get it: when a
+  // transaction starts, or by the next Commit, whose mutations then join it. At most one is open.
+  void OpenCommit(CommitSealer seal);
+
   // Finishes once the earlier commits are durable and this session has been the leader at some time
   // after the call. Callers continue in call order. It never finishes if the session ends first, so
   // the session's owner cancels the callers after WaitUntilEnded.
@@ -63,6 +67,7 @@ class ShardSession {
 
   // On a congested link, transactions are small, so that each finishes before a standby takes over.
   void SetLinkCongested(bool is_congested) { storage_.SetLinkCongested(is_congested); }
+  bool IsLinkCongested() const { return storage_.IsLinkCongested(); }
 
   // Ends the session after the transaction in flight, and resigns, so that a standby takes over at
   // once. `reason` is not OK.
@@ -77,10 +82,13 @@ class ShardSession {
     std::vector<Mutation> mutations;
     size_t byte_count = 0;
     std::optional<Promise<>> waiter;
+    // SealedCommit::waiter_count.
+    size_t other_waiter_count = 0;
   };
   struct Batch {
     std::vector<Mutation> mutations;
     std::vector<Promise<>> waiters;
+    size_t other_waiter_count = 0;
   };
 
   Task<void> RunWriter();
@@ -99,6 +107,9 @@ class ShardSession {
   Snapshot snapshot_;
 
   std::deque<QueueEntry> queue_;
+  // Both are set while a commit is open.
+  QueueEntry* open_entry_ = nullptr;
+  CommitSealer seal_;
   size_t queued_waiter_count_ = 0;
   size_t last_waiter_count_ = 0;
   absl::Status close_reason_;

@@ -128,9 +128,12 @@ void DescribeTask(const Job& job, uint32_t part_index, const GroupIndexes& group
   AddIntermediates(job, part, groups, locate_task, task);
   AddKeptValues(plan, groups, task);
   if (groups.back() + 1 == plan.groups.size()) {
-    task.set_result_name(fmt::format("{}{}-{}-{}",
-                                     GetResultPrefix(job.GetTenant(), task.header().job_id()),
-                                     input_index, epoch, task.task_id()));
+    const std::string& job_id = task.header().job_id();
+    const std::string prefix =
+        IsHeldInput(input.name())
+            ? GetHeldResultPrefix(job.GetTenant(), job_id, job.record->admission_number())
+            : GetResultPrefix(job.GetTenant(), job_id) + std::to_string(input_index);
+    task.set_result_name(fmt::format("{}-{}-{}", prefix, epoch, task.task_id()));
   }
 }
 

@@ -6,6 +6,12 @@
 #include "tenancy/tenant_id.h"
 
 namespace keylease {
+namespace {
+
+// Starts with the part index, as every result's last component does.
+constexpr std::string_view kHeldResultTag = "0-p";
+
+}  // namespace
 
 std::string GetCircuitName(std::string_view tenant, std::string_view digest,
                            uint64_t deletion_count) {
@@ -49,12 +55,30 @@ std::string GetInputPrefix(std::string_view tenant, std::string_view admission_n
   return fmt::format("{}{}/{}/", GetTenantInputPrefix(tenant), admission_number, job_id);
 }
 
+std::string GetHeldInputName(std::string_view tenant, std::string_view admission_number) {
+  return fmt::format("{}{}/{}", kHeldInputRoot, tenant, admission_number);
+}
+
 std::string GetTenantResultPrefix(std::string_view tenant) {
   return fmt::format("tenants/{}/results/", tenant);
 }
 
 std::string GetResultPrefix(std::string_view tenant, std::string_view job_id) {
-  return fmt::format("{}{}/", GetTenantResultPrefix(tenant), job_id);
+  return fmt::format("tenants/{}/results/{}/", tenant, job_id);
+}
+
+std::string GetHeldResultPrefix(std::string_view tenant, std::string_view job_id,
+                                std::string_view admission_number) {
+  return fmt::format("{}{}{}", GetResultPrefix(tenant, job_id), kHeldResultTag, admission_number);
+}
+
+bool IsHeldResult(std::string_view name) {
+  return name.substr(name.rfind('/') + 1).starts_with(kHeldResultTag);
+}
+
+bool IsResultOfOtherAdmission(std::string_view name, std::string_view admission_number) {
+  return IsHeldResult(name) &&
+         !name.substr(name.rfind('/') + 1 + kHeldResultTag.size()).starts_with(admission_number);
 }
 
 std::string GetJobRecordPrefix(std::string_view tenant) {

@@ -41,11 +41,19 @@ std::string GetInputPrefix(std::string_view tenant, std::string_view admission_n
 // Names an input that only its gateway holds. No object has such a name.
 inline constexpr std::string_view kHeldInputRoot = "held/";
 inline bool IsHeldInput(std::string_view name) { return name.starts_with(kHeldInputRoot); }
+std::string GetHeldInputName(std::string_view tenant, std::string_view admission_number);
 
 // Followed by the job identifier and a slash.
 std::string GetTenantResultPrefix(std::string_view tenant);
 // Followed by a suffix that is unique to the part and the attempt.
 std::string GetResultPrefix(std::string_view tenant, std::string_view job_id);
+// Starts the names of the results that are computed from the held input of one admission.
+std::string GetHeldResultPrefix(std::string_view tenant, std::string_view job_id,
+                                std::string_view admission_number);
+// Whether the result `name` has such a prefix.
+bool IsHeldResult(std::string_view name);
+// The same, but not with `admission_number`.
+bool IsResultOfOtherAdmission(std::string_view name, std::string_view admission_number);
 
 // Followed by the job identifier.
 std::string GetJobRecordPrefix(std::string_view tenant);

@@ -19,7 +19,13 @@ constexpr int kFaultCount = 15;
 
 class FaultHistory {
  public:
-  explicit FaultHistory(uint64_t seed) : shard_count_(1 + seed % 3), shard_(seed, shard_count_) {}
+  // With `holds_inputs`, most jobs are provisional, and long enough for a fault to interrupt them.
+  explicit FaultHistory(uint64_t seed, bool holds_inputs = false)
+      : shard_count_(1 + seed % (holds_inputs ? 2 : 3)),
+        holds_inputs_(holds_inputs),
+        shard_(seed, shard_count_) {
+    if (holds_inputs) shard_.task_step_duration = milliseconds(100);
+  }
 
   // Returns the digest of the simulator's trace.
   uint64_t Run() {
@@ -90,7 +96,10 @@ class FaultHistory {
     while (!is_stopping_) {
       co_await runtime_.Sleep(milliseconds(Draw(300)));
       const v1::JobHeader header = shard_.MakeHeader(DrawTenant());
-      const absl::Status submission = (co_await shard_.SubmitJob(header)).status();
+      const bool is_waiting = holds_inputs_ && Draw(4) != 0;
+      const absl::Status submission =
+          (co_await (is_waiting ? shard_.SubmitAndWait(header) : shard_.SubmitJob(header)))
+              .status();
       if (!submission.ok()) {
         // The generation was replaced, or the submission window ended, during a fault.
         EXPECT_THAT(submission,
@@ -148,17 +157,21 @@ class FaultHistory {
     EXPECT_FALSE(outcomes_.empty());
     EXPECT_EQ(shard_.GetShard().recent_job_count(), 0);
     size_t result_count = 0;
+    size_t used_job_count = 0;
     for (const char* tenant : kTenants) {
       result_bytes -= shard_.ReadTenant(tenant).result_bytes();
+      used_job_count += shard_.ReadTenant(tenant).usage().job_count();
       result_count += shard_.CountObjects(GetTenantResultPrefix(tenant));
       EXPECT_EQ(shard_.CountObjects(GetTenantInputPrefix(tenant)), 0);
       EXPECT_EQ(shard_.CountObjects(std::string("tenants/") + tenant + "/generations/"), 1);
     }
     EXPECT_EQ(result_bytes, 0);
+    EXPECT_EQ(used_job_count, outcomes_.size() + deleted_jobs_.size());
     EXPECT_EQ(result_count, outcomes_.size());
   }
 
   const uint32_t shard_count_;
+  const bool holds_inputs_;
   SimulatedShard shard_;
   Runtime& runtime_ = shard_.simulator.AddNode("client", Role::kTenant);
   // By job identifier, of the jobs that were not deleted.
@@ -168,17 +181,26 @@ class FaultHistory {
   TaskGroup clients_;
 };
 
-TEST(FaultHistoryTest, EveryAcceptedJobKeepsItsOutcomeAndNoGarbageRemains) {
+void RunHistories(bool holds_inputs) {
   const char* const count_text = std::getenv("KEYLEASE_HISTORY_COUNT");
   const uint64_t history_count = count_text != nullptr ? std::stoull(count_text) : 30;
-  for (uint64_t seed = 1; seed <= history_count && !HasFailure(); ++seed) {
+  for (uint64_t seed = 1; seed <= history_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
-    FaultHistory(seed).Run();
+    FaultHistory(seed, holds_inputs).Run();
   }
+}
+
+TEST(FaultHistoryTest, EveryAcceptedJobKeepsItsOutcomeAndNoGarbageRemains) {
+  RunHistories(/*holds_inputs=*/false);
+}
+
+TEST(FaultHistoryTest, EveryProvisionalJobHasOneOutcomeAndNoGarbageRemains) {
+  RunHistories(/*holds_inputs=*/true);
 }
 
 TEST(FaultHistoryTest, ASeedReplaysItsHistory) {
   EXPECT_EQ(FaultHistory(7).Run(), FaultHistory(7).Run());
+  EXPECT_EQ(FaultHistory(8, true).Run(), FaultHistory(8, true).Run());
 }
 
 }  // namespace

@@ -145,9 +145,10 @@ class LoadGenerator {
 };
 
 // Each gives a capacity of about kNormalJobsPerMinute.
-constexpr simulation::LoopCosts kCoordinatorCosts[] = {{microseconds(1000), microseconds(0)},
-                                                       {microseconds(400), microseconds(2)},
-                                                       {microseconds(50), microseconds(3)}};
+constexpr simulation::LoopCosts kCoordinatorCosts[] = {
+    {microseconds(2200), std::chrono::nanoseconds(1500)},
+    {microseconds(1500), microseconds(2)},
+    {microseconds(50), microseconds(3)}};
 constexpr int64_t kNormalJobsPerMinute = 8000;
 
 // The parameters are an index of kCoordinatorCosts, Costs::gateway_call in microseconds, and

@@ -114,11 +114,29 @@ class SimulatedShard::Worker {
     for (const v1::Task& task : message.command().tasks()) tasks_.Spawn(RunTask(task));
   }
 
+  Task<absl::Status> ReadInput(const v1::ObjectReference& input) {
+    bool is_intact = !shard_.damages_held_inputs;
+    if (!IsHeldInput(input.name())) is_intact = (co_await stores_.Get(input)).ok();
+    for (int count = 0;
+         IsHeldInput(input.name()) && !shard_.placed_input_names.contains(input.name()); ++count) {
+      if (count == 1000) co_return MakeError(ErrorCode::kUnavailable, "no gateway sent the input");
+      co_await stores_.GetRuntime().Sleep(milliseconds(2));
+    }
+    co_return is_intact ? absl::OkStatus() : MakeError(ErrorCode::kInvalidInput, "no input");
+  }
+
+  Task<absl::StatusOr<v1::ObjectReference>> ComputeResult(const v1::Task& task) {
+    KL_CO_RETURN_IF_ERROR(co_await ReadInput(task.input()));
+    const Duration step_duration = shard_.task_step_duration;
+    if (step_duration != Duration()) co_await stores_.GetRuntime().Sleep(step_duration);
+    auto object =
+        co_await stores_.PutInAnyGroup(task.result_name(), Buffer(task.header().job_id()));
+    if (step_duration != Duration()) co_await stores_.GetRuntime().Sleep(step_duration);
+    co_return object;
+  }
+
   Task<void> RunTask(v1::Task task) {
-    absl::StatusOr<v1::ObjectReference> object =
-        (co_await stores_.Get(task.input())).status().ok()
-            ? co_await stores_.PutInAnyGroup(task.result_name(), Buffer(task.header().job_id()))
-            : absl::StatusOr<v1::ObjectReference>(MakeError(ErrorCode::kInvalidInput, "no input"));
+    absl::StatusOr<v1::ObjectReference> object = co_await ComputeResult(task);
     v1::TaskResult& result = *link_.GetOutbox()->mutable_report()->add_results();
     result.set_task_id(task.task_id());
     if (!object.ok()) {
@@ -142,10 +160,7 @@ SimulatedShard::SimulatedShard(uint64_t seed, uint32_t shard_count) : simulator(
             GetShardName(index / 2));
   }
   for (const char* name : {"store-0", "store-1", "store-2"}) AddPeer(config, name, Role::kStore);
-  gateway_.emplace(runtime_, config, [this](const v1::CoordinatorToGateway& message) {
-    if (message.store_groups().empty()) return;
-    gateway_store_groups.assign(message.store_groups().begin(), message.store_groups().end());
-  });
+  RestartGateway();
   for (const std::string& name : ListCoordinators()) StartNode(name);
   StartWorkers();
   AddTenant(kTenant);
@@ -154,6 +169,17 @@ SimulatedShard::SimulatedShard(uint64_t seed, uint32_t shard_count) : simulator(
 SimulatedShard::~SimulatedShard() {
   StopWorkers();
   for (const std::string& name : ListCoordinators()) simulator.CrashNode(name);
+}
+
+void SimulatedShard::RestartGateway() {
+  placed_input_names.clear();
+  gateway_.emplace(runtime_, config, [this](const v1::CoordinatorToGateway& message) {
+    for (const v1::Placement& placement : message.placements()) {
+      placed_input_names.insert(placement.input_name());
+    }
+    if (message.store_groups().empty()) return;
+    gateway_store_groups.assign(message.store_groups().begin(), message.store_groups().end());
+  });
 }
 
 Task<void> SimulatedShard::RunCoordinator(std::string name, Runtime& runtime) {
@@ -352,16 +378,45 @@ Task<absl::StatusOr<v1::JobRecord>> SimulatedShard::SubmitJob(v1::JobHeader head
         const v1::TenantResponse admitted,
         co_await SendUntilAvailable(tenant, MakeAdmission(header, std::size(kInput) - 1)));
     if (admitted.has_job()) co_return admitted.job();
-    const auto input = co_await stores_.PutInAnyGroup(
-        fmt::format("{}0-{:x}", admitted.admission().input_prefix(), runtime_.GenerateRandom()),
-        Buffer(kInput));
-    if (!input.ok()) continue;
-    v1::TenantRequest request;
-    *request.mutable_accept_job()->mutable_header() = header;
-    *request.mutable_accept_job()->add_inputs() = *input;
-    const Response accepted = co_await Send(tenant, request);
+    const Response accepted = co_await StoreAndAccept(header, admitted.admission());
     if (accepted.ok()) co_return accepted->job();
     if (!HasErrorCode(accepted.status(), ErrorCode::kUnavailable)) co_return accepted.status();
+  }
+}
+
+Task<SimulatedShard::Response> SimulatedShard::StoreAndAccept(v1::JobHeader header,
+                                                              v1::Admission admission,
+                                                              uint32_t wait_ms) {
+  const auto input = co_await stores_.PutInAnyGroup(
+      fmt::format("{}0-{:x}", admission.input_prefix(), runtime_.GenerateRandom()), Buffer(kInput));
+  if (!input.ok()) co_return MakeError(ErrorCode::kUnavailable, input.status().ToString());
+  v1::TenantRequest request;
+  *request.mutable_accept_job()->mutable_header() = header;
+  *request.mutable_accept_job()->add_inputs() = *input;
+  request.mutable_accept_job()->set_wait_ms(wait_ms);
+  if (wait_ms > 0) request.set_result_part_index(0);
+  co_return co_await Send(header.identity().tenant(), request);
+}
+
+v1::TenantRequest SimulatedShard::MakeHeldSubmission(const v1::JobHeader& header,
+                                                     uint32_t wait_ms) {
+  v1::TenantRequest request = MakeAdmission(header, std::size(kInput) - 1);
+  request.mutable_held_input()->set_digest(ComputeDigest(kInput));
+  request.mutable_held_input()->set_wait_ms(wait_ms);
+  request.set_result_part_index(0);
+  return request;
+}
+
+Task<absl::StatusOr<v1::JobRecord>> SimulatedShard::SubmitAndWait(v1::JobHeader header) {
+  while (true) {
+    Response response =
+        co_await SendUntilAvailable(header.identity().tenant(), MakeHeldSubmission(header));
+    if (response.ok() && response->has_admission()) {
+      response = co_await StoreAndAccept(header, response->admission(), /*wait_ms=*/30'000);
+    }
+    if (HasErrorCode(response.status(), ErrorCode::kUnavailable)) continue;
+    KL_CO_RETURN_IF_ERROR(response.status());
+    if (response->job().state() > v1::JOB_STATE_RUNNING) co_return response->job();
   }
 }
 

@@ -84,6 +84,17 @@ class SimulatedShard {
   static v1::TenantRequest MakeAdmission(const v1::JobHeader& header, uint64_t payload_bytes);
   // Submits a job of one part, and returns it as accepted. Repeats after UNAVAILABLE.
   Task<absl::StatusOr<v1::JobRecord>> SubmitJob(v1::JobHeader header);
+  // Stores an input under `admission`, and sends the acceptance once.
+  Task<Response> StoreAndAccept(v1::JobHeader header, v1::Admission admission,
+                                uint32_t wait_ms = 0);
+  // The request of a gateway that holds the job's input, and sends its result.
+  static v1::TenantRequest MakeHeldSubmission(const v1::JobHeader& header,
+                                              uint32_t wait_ms = 30'000);
+  // Sends that request, promotes the job on request, and returns it with its outcome. Repeats after
+  // UNAVAILABLE.
+  Task<absl::StatusOr<v1::JobRecord>> SubmitAndWait(v1::JobHeader header);
+  // Drops the gateway's links and its held inputs. It must have no call in progress.
+  void RestartGateway();
   Task<absl::StatusOr<v1::JobRecord>> WaitForOutcome(v1::JobHeader header);
   Task<absl::Status> DeleteJob(v1::JobHeader header);
   absl::Status Submit(const v1::JobHeader& header) {
@@ -121,6 +132,12 @@ class SimulatedShard {
   // If set, workers report this name instead of their result's.
   std::string reported_result_name;
   std::vector<v1::StoreGroup> gateway_store_groups;
+  // A worker waits this long before it stores a result, and again before it reports that.
+  Duration task_step_duration{};
+  // The held inputs that the gateway has sent to a worker.
+  std::set<std::string> placed_input_names;
+  // If set, workers find every held input damaged.
+  bool damages_held_inputs = false;
 
  private:
   class StoreClient;

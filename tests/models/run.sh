@@ -30,6 +30,7 @@ run_check() {
 export -f run_check
 
 list_quick_checks() {
+  echo provisional_job holds MAX_ADMISSIONS=2 MAX_TAKEOVERS=1
   echo tenant_move holds LEADER_COUNT=2 MAX_TAKEOVERS=1
   echo spare_store holds MAX_EPOCH=2 MAX_RESTARTS=0
   echo spare_member holds MAX_RENAMES=1 BAD_DISK_NODES=3 REPLACED_NODES=4
@@ -48,6 +49,13 @@ list_mistakes_checks() {
     {DROP_RETIRING,NO_GENERATION_RECHECK}:P4 NO_STUB:ONE_OWNER \
     0:{NO_STALE_TASK,NO_SUCCESS_AFTER_MOVES}; do
     echo "$move" LEADER_COUNT=2 MAX_TAKEOVERS=1 MISTAKE="${pair%:*}" PROPERTY="${pair#*:}"
+  done
+  for pair in {NO_LOOKUP,RESPONSE_BEFORE_COMMIT}:ONE_OUTCOME NO_LOOKUP:USAGE \
+    {NO_SECOND_ADMISSION,RUN_SURVIVES_RETIREMENT}:P4 NO_SECOND_ADMISSION:QUOTA \
+    {ACCEPTANCE_WITHOUT_INPUT,RELEASE_BEFORE_COMMIT}:NO_JOB_LOST \
+    {COMPLETION_OF_OTHER_ADMISSION,SWEEP_OF_ADMITTED_RUN,SWEEP_WITHOUT_CONFIRMATION}:P2 \
+    STOP_DELETES_ALL_RESULTS:P2 0:{NO_PROVISIONAL_COMMIT,NO_COMMIT_DURING_PROMOTION}; do
+    echo provisional_job violated MISTAKE="${pair%:*}" PROPERTY="${pair#*:}"
   done
   # The protocol in which the older mistakes are planted must hold without them.
   echo spare_store holds MAX_EPOCH=2 MAX_RESTARTS=0 MISTAKE=-1
@@ -69,6 +77,7 @@ list_mistakes_checks() {
 }
 
 list_full_checks() {
+  echo provisional_job holds MAX_ADMISSIONS=2 MAX_TAKEOVERS=2
   echo tenant_move holds LEADER_COUNT=2 MAX_TAKEOVERS=2
   echo tenant_move holds MAX_TAKEOVERS=1
   echo tenant_move holds LEADER_COUNT=2 JOB_COUNT=2 MAX_MOVES=1 MAX_TAKEOVERS=1

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/logging.h"
-#include "runtime/combinators.h"
 #include "store/client/redirected_name.h"
 #include "tenancy/object_names.h"
 
@@ -21,8 +20,8 @@ constexpr size_t kMaxBatchJobCount = 1024;
 constexpr size_t kMaxConcurrentBatchCount = 4;
 constexpr TimePoint kFlushedDueTime = TimePoint::min();
 
-std::string GetRecordName(const v1::JobRecord& job) {
-  return GetJobRecordPrefix(GetTenantName(job)) + job.header().job_id();
+std::string GetRecordName(const Job& job) {
+  return GetJobRecordPrefix(job.tenant->GetName()).append(job.id.GetView());
 }
 
 Task<absl::Status> PutRecord(HomeGroupWriter& writer, std::string tenant, std::string name,
@@ -54,34 +53,34 @@ Archiver::Archiver(const ShardContext& context, const Registry& registry, JobTab
       start_unix_ms_(context.runtime.GetUnixMilliseconds()),
       progressed_(context.runtime) {}
 
-Archiver::Queue& Archiver::GetQueue(const v1::JobRecord& job) {
-  const uint32_t home_group = registry_.GetTenants().at(GetTenantName(job)).home_group();
-  const auto [queue, is_new] = queues_.try_emplace(home_group, context_.runtime);
+Archiver::Queue& Archiver::GetQueue(const Job& job) {
+  const auto [queue, is_new] =
+      queues_.try_emplace(job.tenant->record->home_group(), context_.runtime);
   if (is_new) tasks_.Spawn(RunQueue(queue->second));
   queue->second.pushed.NotifyAll();
   return queue->second;
 }
 
-void Archiver::ArchiveAfterDelay(JobPointer job) {
-  Queue& queue = GetQueue(*job);
-  queue.delayed_jobs.push_back({context_.runtime.GetTime() + kArchivalDelay, std::move(job)});
+void Archiver::ArchiveAfterDelay(Job& job) {
+  GetQueue(job).delayed_jobs.push_back(
+      {context_.runtime.GetTime() + kArchivalDelay, JobHandle(job)});
 }
 
-void Archiver::HandleDeletion(JobPointer job, bool was_archived, bool is_by_client) {
+void Archiver::HandleDeletion(Job& job, bool was_archived, bool is_by_client) {
   const std::chrono::milliseconds age(context_.runtime.GetUnixMilliseconds() -
-                                      job->finished_unix_ms());
+                                      job.finished_unix_ms);
   if (is_by_client && age >= kArchivalDelay && age < kPostponedArchivalDelay) {
-    late_deletion_times_[GetTenantName(*job)] = context_.runtime.GetTime();
+    late_deletion_times_[job.tenant->GetName()] = context_.runtime.GetTime();
   }
-  Queue& queue = GetQueue(*job);
-  if (was_archived || queue.undeleted_jobs.erase(job.get()) > 0) {
-    queue.due_jobs.push_back(std::move(job));
+  if (was_archived || std::exchange(job.is_postponed, false)) {
+    GetQueue(job).due_jobs.push_back(&job);
   }
 }
 
-bool Archiver::ExpectsLateDeletion(const v1::JobRecord& job) const {
-  const auto entry = late_deletion_times_.find(GetTenantName(job));
-  return !job.deleted() && entry != late_deletion_times_.end() &&
+bool Archiver::ExpectsLateDeletion(const Job& job) const {
+  if (job.is_deleted) return false;
+  const auto entry = late_deletion_times_.find(job.tenant->GetName());
+  return entry != late_deletion_times_.end() &&
          context_.runtime.GetTime() < entry->second + kPostponedArchivalDelay;
 }
 
@@ -89,27 +88,27 @@ void Archiver::CollectDueJobs(Queue& queue) {
   const TimePoint now = context_.runtime.GetTime();
   for (auto& jobs = queue.delayed_jobs; !jobs.empty() && jobs.front().due_time <= now;
        jobs.pop_front()) {
-    auto& [due_time, job] = jobs.front();
-    if (due_time == kFlushedDueTime || !ExpectsLateDeletion(*job)) {
-      queue.due_jobs.push_back(std::move(job));
+    const auto& [due_time, handle] = jobs.front();
+    Job& job = *handle.Get();
+    if (due_time == kFlushedDueTime || !ExpectsLateDeletion(job)) {
+      queue.due_jobs.push_back(&job);
       continue;
     }
-    queue.undeleted_jobs.insert(job.get());
-    queue.postponed_jobs.push_back(
-        {due_time + kPostponedArchivalDelay - kArchivalDelay, std::move(job)});
+    job.is_postponed = true;
+    queue.postponed_jobs.push_back({due_time + kPostponedArchivalDelay - kArchivalDelay, handle});
   }
   for (auto& jobs = queue.postponed_jobs; !jobs.empty() && jobs.front().due_time <= now;
        jobs.pop_front()) {
-    JobPointer& job = jobs.front().job;
-    if (queue.undeleted_jobs.erase(job.get()) > 0) queue.due_jobs.push_back(std::move(job));
+    Job* const job = jobs.front().job.Get();
+    if (job != nullptr && std::exchange(job->is_postponed, false)) queue.due_jobs.push_back(job);
   }
 }
 
 Task<void> Archiver::Flush(RefusalPolicy policy) {
-  std::vector<JobPointer> jobs;
+  std::vector<JobHandle> jobs;
   for (const auto& [name, tenant] : registry_.GetTenants()) {
-    for (const auto& [job_id, job] : table_.GetRecentJobs(name)) {
-      if (HasOutcome(*job)) jobs.push_back(job);
+    for (const auto& [job_id, job] : table_.GetTenant(name).recent_jobs) {
+      if (job->phase == Job::Phase::kFinished) jobs.emplace_back(*job);
     }
   }
   while (!jobs.empty()) {
@@ -118,9 +117,10 @@ Task<void> Archiver::Flush(RefusalPolicy policy) {
       for (QueuedJob& postponed : queue.postponed_jobs) postponed.due_time = kFlushedDueTime;
     }
     co_await WaitForProgress();
-    std::erase_if(jobs, [&](const JobPointer& job) {
-      return !table_.IsRecent(*job) || (policy == RefusalPolicy::kSkip && !job->deleted() &&
-                                        refused_jobs_.contains(GetRecordName(*job)));
+    std::erase_if(jobs, [&](const JobHandle& handle) {
+      const Job* const job = handle.Get();
+      return job == nullptr || (policy == RefusalPolicy::kSkip && !job->is_deleted &&
+                                refused_jobs_.contains(GetRecordName(*job)));
     });
   }
 }
@@ -129,10 +129,10 @@ void Archiver::AddRefusedRecords(RefusedPage& page) const {
   for (auto entry = refused_jobs_.upper_bound(page.GetStartAfter()); entry != refused_jobs_.end();
        ++entry) {
     const auto& [name, job] = *entry;
-    if (job->deleted()) continue;
+    if (job->is_deleted) continue;
     if (!page.ReserveObject()) return;
-    page.AddObject(registry_.GetTenants().at(GetTenantName(*job)).home_group(), name,
-                   SerializeArchivedJob(*job));
+    page.AddObject(job->tenant->record->home_group(), name,
+                   SerializeArchivedJob(ParseJobRecord(job->record).value()));
   }
 }
 
@@ -146,99 +146,106 @@ Task<void> Archiver::RunQueue(Queue& queue) {
     if (queue.due_jobs.size() < kMaxBatchJobCount) co_await context_.runtime.Sleep(kBatchInterval);
     Semaphore::Permit permit = co_await batch_permits.Acquire();
     CollectDueJobs(queue);
-    std::vector<JobPointer> batch;
+    std::vector<Job*> batch;
     for (; !queue.due_jobs.empty() && batch.size() < kMaxBatchJobCount;
          queue.due_jobs.pop_front()) {
-      batch.push_back(std::move(queue.due_jobs.front()));
+      batch.push_back(queue.due_jobs.front());
     }
     if (!batch.empty()) tasks_.Spawn(ArchiveBatch(std::move(batch), std::move(permit)));
   }
 }
 
-Task<void> Archiver::ArchiveBatch(std::vector<JobPointer> jobs, Semaphore::Permit /*permit*/) {
-  std::vector<bool> were_deleted;
-  std::vector<Task<absl::Status>> writes;
-  for (const JobPointer& job : jobs) {
-    v1::JobRecord snapshot = *job;
-    if (inputs_.AreInputsDeleted(*job)) snapshot.clear_inputs();
-    if (job->deleted() &&
-        !table_.CheckWatermark(GetTenantName(*job), job->header().job_id()).ok()) {
-      // Deletes the job's whole result prefix in every group, which joins the adjacent tombstones.
-      snapshot.clear_results();
-      snapshot.set_has_losing_attempts(true);
-    }
-    were_deleted.push_back(job->deleted());
-    writes.push_back(WriteArchive(std::move(snapshot)));
-  }
+Task<void> Archiver::ArchiveBatch(std::vector<Job*> jobs, Semaphore::Permit /*permit*/) {
+  // What decides a job's changes, and can change while they are made.
+  const auto get_state = [](const Job* job) {
+    return std::pair(job->is_deleted, job->tenant->record->overflow_groups_size());
+  };
+  std::vector<std::pair<bool, int>> states;
+  std::ranges::transform(jobs, std::back_inserter(states), get_state);
   co_await context_.session.WaitUntilDurable();
-  const std::vector<absl::Status> statuses = co_await WhenAll(context_.runtime, std::move(writes));
-  absl::Status first_error;
+  StoreChanges changes(context_);
   for (size_t index = 0; index < jobs.size(); ++index) {
-    first_error.Update(statuses[index]);
-    if (statuses[index].ok() && jobs[index]->deleted() == were_deleted[index]) {
-      if (!refused_jobs_.empty()) refused_jobs_.erase(GetRecordName(*jobs[index]));
-      table_.RemoveArchived(*jobs[index]);
-    } else {
-      if (writer_.IsRefusal(GetTenantName(*jobs[index]), statuses[index])) {
-        refused_jobs_[GetRecordName(*jobs[index])] = jobs[index];
-      }
-      ArchiveAfterDelay(jobs[index]);
-    }
+    changes.StartJob();
+    if (get_state(jobs[index]) == states[index]) AddChanges(*jobs[index], changes);
   }
+  const std::vector<absl::Status> statuses = co_await changes.Apply();
+  absl::Status first_error;
+  std::vector<Job*> archived_jobs;
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    Job& job = *jobs[index];
+    first_error.Update(statuses[index]);
+    if (statuses[index].ok() && get_state(&job) == states[index]) {
+      if (!refused_jobs_.empty()) refused_jobs_.erase(GetRecordName(job));
+      archived_jobs.push_back(&job);
+      continue;
+    }
+    if (writer_.IsRefusal(job.tenant->GetName(), statuses[index])) {
+      refused_jobs_[GetRecordName(job)] = &job;
+    }
+    ArchiveAfterDelay(job);
+  }
+  table_.RemoveArchivedJobs(archived_jobs);
   if (!first_error.ok()) {
     LogEvent(LogLevel::kWarning, "archival_postponed", {{"error", first_error}});
   }
   progressed_.NotifyAll();
 }
 
-// Deleting the ranges around the results also refuses the attempts that are still running.
-void Archiver::AddLosingAttemptDeletions(const v1::JobRecord& job,
-                                         std::vector<Task<absl::Status>>& tasks) {
-  std::vector<std::string> kept_names;
-  for (const v1::ObjectReference& result : job.results()) kept_names.push_back(result.name());
-  std::sort(kept_names.begin(), kept_names.end());
-  const std::string prefix = GetResultPrefix(GetTenantName(job), job.header().job_id());
-  std::string begin = prefix;
-  for (const std::string& name : kept_names) {
-    tasks.push_back(DeleteRangeInAllGroups(context_, begin, name));
-    begin = store::GetNameSuccessor(name);
+void Archiver::AddChanges(const Job& job, StoreChanges& changes) {
+  v1::JobRecord& record = record_;
+  if (!record.ParseFromString(job.record)) {
+    return changes.SetError(MakeError(ErrorCode::kDataLoss, "a job record in memory is malformed"));
   }
-  tasks.push_back(DeleteRangeInAllGroups(context_, begin, GetPrefixEnd(prefix)));
+  if (!record.inputs().empty() && !inputs_.AreInputsDeleted(record)) {
+    for (const v1::ObjectReference& input : record.inputs()) {
+      changes.DeleteName(input.group(), input.name());
+    }
+  }
+  if (job.is_deleted && !JobTable::CheckWatermark(*job.tenant, job.id).ok()) {
+    // Deletes the job's whole result prefix in every group, which joins the adjacent tombstones.
+    record.clear_results();
+    record.set_has_losing_attempts(true);
+  }
+  AddResultDeletions(record, changes);
+  std::string name = GetRecordName(job);
+  if (!job.is_deleted) {
+    return changes.AddWrite(PutRecord(writer_, job.tenant->GetName(), std::move(name),
+                                      Buffer(SerializeArchivedJob(std::move(record)))));
+  }
+  // The tombstone keeps the identifier in use.
+  const v1::TenantRecord& tenant = *job.tenant->record;
+  for (const uint32_t group : tenant.overflow_groups()) changes.DeleteName(group, name);
+  changes.DeleteName(tenant.home_group(), std::move(name));
 }
 
-Task<absl::Status> Archiver::WriteArchive(v1::JobRecord job) {
-  std::vector<Task<absl::Status>> tasks;
-  const auto delete_objects = [&](const auto& references) {
-    for (const v1::ObjectReference& reference : references) {
-      tasks.push_back(context_.stores.Delete(reference.group(), reference.name()));
+void Archiver::AddResultDeletions(const v1::JobRecord& record, StoreChanges& changes) {
+  // Deleting the ranges around the results also refuses the attempts that are still running.
+  if (record.has_losing_attempts()) {
+    std::vector<std::string> kept_names;
+    for (const v1::ObjectReference& result : record.results()) kept_names.push_back(result.name());
+    std::ranges::sort(kept_names);
+    const std::string prefix = GetResultPrefix(GetTenantName(record), record.header().job_id());
+    std::string begin = prefix;
+    for (const std::string& name : kept_names) {
+      changes.DeleteInAllGroups({std::exchange(begin, store::GetNameSuccessor(name)), name});
     }
-  };
-  delete_objects(job.inputs());
-  if (job.has_losing_attempts()) AddLosingAttemptDeletions(job, tasks);
-  std::string name = GetRecordName(job);
-  if (job.deleted()) {
-    delete_objects(job.results());
+    changes.DeleteInAllGroups({begin, GetPrefixEnd(prefix)});
+  }
+  if (!record.deleted()) return;
+  // Workers before release 0.5.0 did not rename a result that a full group had refused.
+  const bool may_be_of_earlier_release = record.finished_unix_ms() < start_unix_ms_;
+  for (const v1::ObjectReference& result : record.results()) {
+    changes.DeleteName(result.group(), result.name());
+    if (!may_be_of_earlier_release && !result.name().ends_with(store::kRedirectedNameSuffix)) {
+      continue;
+    }
     // One replica of a full group may have kept a result that then went to another group. Without a
     // quorum, that copy stays until the tombstones are merged, so that the archival does not wait.
-    for (const v1::ObjectReference& result : job.results()) {
-      // Workers before release 0.5.0 did not rename such a result.
-      const bool may_be_of_earlier_release = job.finished_unix_ms() < start_unix_ms_;
-      if (!may_be_of_earlier_release && !result.name().ends_with(store::kRedirectedNameSuffix)) {
-        continue;
-      }
-      for (const uint32_t group : context_.stores.GetGroupIndexes()) {
-        if (group == result.group() || !context_.stores.GetGroupHealth(group).has_quorum) continue;
-        tasks.push_back(context_.stores.Delete(group, result.name()));
-      }
+    for (const uint32_t group : context_.stores.GetGroupIndexes()) {
+      if (group == result.group() || !context_.stores.GetGroupHealth(group).has_quorum) continue;
+      changes.DeleteName(group, result.name());
     }
-    // The tombstone keeps the identifier in use.
-    tasks.push_back(
-        DeleteInHomeGroups(context_, registry_.GetTenants().at(GetTenantName(job)), name));
-  } else {
-    tasks.push_back(
-        PutRecord(writer_, GetTenantName(job), std::move(name), Buffer(SerializeArchivedJob(job))));
   }
-  co_return co_await WhenAllSucceed(context_.runtime, std::move(tasks));
 }
 
 }  // namespace keylease::coordinator

@@ -5,12 +5,12 @@
 #include <map>
 #include <vector>
 
-#include "absl/container/flat_hash_set.h"
 #include "coordinator/shard/home_group_writer.h"
 #include "coordinator/shard/input_tracker.h"
 #include "coordinator/shard/job_table.h"
 #include "coordinator/shard/refused_page.h"
 #include "coordinator/shard/registry.h"
+#include "coordinator/shard/store_changes.h"
 #include "runtime/synchronization.h"
 
 namespace keylease::coordinator {
@@ -27,9 +27,9 @@ class Archiver {
 
   // For a recent job that has got its outcome. The delay lets most clients fetch and delete the
   // result first, which saves writing the record and reading it back.
-  void ArchiveAfterDelay(JobPointer job);
+  void ArchiveAfterDelay(Job& job);
   // For a job that has just been marked as deleted, which has made it recent if it `was_archived`.
-  void HandleDeletion(JobPointer job, bool was_archived, bool is_by_client);
+  void HandleDeletion(Job& job, bool was_archived, bool is_by_client);
 
   // Finishes once every job that has an outcome now is archived.
   Task<void> Flush(RefusalPolicy policy);
@@ -42,28 +42,27 @@ class Archiver {
  private:
   struct QueuedJob {
     TimePoint due_time;
-    JobPointer job;
+    JobHandle job;
   };
   struct Queue {
     explicit Queue(Executor& executor) : pushed(executor) {}
     std::deque<QueuedJob> delayed_jobs;
-    // The undeleted jobs of the tenants in `late_deletion_times_`, after their first delay.
+    // The undeleted jobs of the tenants in `late_deletion_times_`, after their first delay. A
+    // deletion clears Job::is_postponed, and leaves the entry.
     std::deque<QueuedJob> postponed_jobs;
-    // Those of `postponed_jobs` that no deletion has made due since.
-    absl::flat_hash_set<const v1::JobRecord*> undeleted_jobs;
-    std::deque<JobPointer> due_jobs;
+    std::deque<Job*> due_jobs;
     Condition pushed;
   };
 
   // Each home group has a queue of its own, so that one without a quorum delays no other.
-  Queue& GetQueue(const v1::JobRecord& job);
-  bool ExpectsLateDeletion(const v1::JobRecord& job) const;
+  Queue& GetQueue(const Job& job);
+  bool ExpectsLateDeletion(const Job& job) const;
   void CollectDueJobs(Queue& queue);
   Task<void> RunQueue(Queue& queue);
-  Task<void> ArchiveBatch(std::vector<JobPointer> jobs, Semaphore::Permit permit);
-  // `job` must be durable in etcd.
-  Task<absl::Status> WriteArchive(v1::JobRecord job);
-  void AddLosingAttemptDeletions(const v1::JobRecord& job, std::vector<Task<absl::Status>>& tasks);
+  Task<void> ArchiveBatch(std::vector<Job*> jobs, Semaphore::Permit permit);
+  // The present record of `job` must be durable in etcd.
+  void AddChanges(const Job& job, StoreChanges& changes);
+  void AddResultDeletions(const v1::JobRecord& record, StoreChanges& changes);
 
   const ShardContext& context_;
   const Registry& registry_;
@@ -75,7 +74,9 @@ class Archiver {
   // By tenant: when a client last deleted a job after the first delay, but within the second.
   std::map<std::string, TimePoint> late_deletion_times_;
   // By the name of its record, each recent job whose archival full stores have refused.
-  std::map<std::string, JobPointer> refused_jobs_;
+  std::map<std::string, const Job*> refused_jobs_;
+  // Reused for each job, with its buffers.
+  v1::JobRecord record_;
   Condition progressed_;
   TaskGroup tasks_;
 };

@@ -14,14 +14,13 @@ namespace keylease::coordinator {
 namespace {
 
 constexpr std::chrono::milliseconds kCheckInterval{200};
-// A record that is deleted within 6 s stays in the commit log, and never becomes an etcd key.
+// A record that is deleted within the lifetime of its batch never gets a key of its own.
 constexpr std::chrono::milliseconds kFlushInterval{2000};
 constexpr std::chrono::seconds kSweepInterval{10};
 // A block with as many events, or as old, is not replaced any more.
 constexpr size_t kFullBlockEventCount = 512;
 constexpr uint64_t kFullBlockAgeUs = uint64_t{3600} * 1'000'000;
 constexpr size_t kMaxBlockBytes = size_t{1} << 30;
-constexpr size_t kMaxDeletionsPerCommit = 512;
 constexpr size_t kPageBlockCount = 16;
 constexpr size_t kPageEventCount = 10'000;
 constexpr size_t kSweepBlockCount = 100;
@@ -113,8 +112,8 @@ Task<absl::StatusOr<uint64_t>> ReadLastArchivedSequence(store::ObjectStore& stor
 AuditArchive::AuditArchive(const ShardContext& context, Registry& registry, HomeGroupWriter& writer)
     : context_(context), registry_(registry), writer_(writer), progressed_(context.runtime) {
   for (const auto& [name, tenant] : registry_.GetTenants()) {
-    const std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetEvents(name);
-    if (!events.empty()) GetTenant(name).recovered_sequence = events.back().sequence;
+    const std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetRecords(name);
+    if (!events.empty()) GetTenant(name).recovered_sequence = events.back().last_sequence;
   }
   tasks_.Spawn(RunPeriodically(context_.runtime, kCheckInterval, [this] { StartDueWork(); }));
 }
@@ -131,7 +130,7 @@ void AuditArchive::StartDueWork() {
     const uint64_t retention_ms = tenant.settings().audit_retention_s() * 1000;
     const bool is_sweep_due = retention_ms != 0 && now >= state.next_sweep_time &&
                               retention_ms <= GetTenantTimeMs(context_, tenant);
-    if (!is_sweep_due && registry_.GetAuditEvents().GetEvents(name).empty()) continue;
+    if (!is_sweep_due && registry_.GetAuditEvents().GetRecords(name).empty()) continue;
     // The jitter spreads the tenants' deletions over the transactions.
     state.next_flush_time =
         now + kFlushInterval - kCheckInterval * (context_.runtime.GenerateRandom() % 4);
@@ -146,9 +145,9 @@ Task<void> AuditArchive::RunWork(v1::TenantRecord& tenant, bool deletes_expired_
   Tenant& state = GetTenant(tenant.name());
   const Semaphore::Permit permit = co_await state.store_access.Acquire();
   absl::Status status = co_await StoreEvents(tenant);
-  const std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetEvents(tenant.name());
+  const std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetRecords(tenant.name());
   if (writer_.IsRefusal(tenant.name(), status) && !events.empty()) {
-    state.refused_sequence = events.back().sequence;
+    state.refused_sequence = events.back().last_sequence;
   }
   if (deletes_expired_blocks) status.Update(co_await DeleteExpiredBlocks(tenant));
   if (!status.ok()) {
@@ -162,15 +161,15 @@ Task<void> AuditArchive::RunWork(v1::TenantRecord& tenant, bool deletes_expired_
 Task<void> AuditArchive::Flush(RefusalPolicy policy) {
   std::map<std::string, uint64_t> last_sequences;
   for (const auto& [name, tenant] : registry_.GetTenants()) {
-    const std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetEvents(name);
+    const std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetRecords(name);
     if (events.empty()) continue;
-    last_sequences[name] = events.back().sequence;
+    last_sequences[name] = events.back().last_sequence;
     GetTenant(name).next_flush_time = {};
   }
   StartDueWork();
   for (const auto& [name, sequence] : last_sequences) {
-    const std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetEvents(name);
-    while (!events.empty() && events.front().sequence <= sequence) {
+    const std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetRecords(name);
+    while (!events.empty() && events.front().last_sequence <= sequence) {
       if (policy == RefusalPolicy::kSkip && GetTenant(name).refused_sequence >= sequence) break;
       co_await progressed_.Wait();
     }
@@ -184,9 +183,9 @@ Task<absl::Status> AuditArchive::AddRefusedBlocks(RefusedPage& page) {
   };
   std::map<std::string, RefusedBlock> blocks_by_name;
   for (const auto& [name, tenant] : registry_.GetTenants()) {
-    const std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetEvents(name);
+    const std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetRecords(name);
     const auto end = std::ranges::upper_bound(events, GetTenant(name).refused_sequence, {},
-                                              &AuditRecord::sequence);
+                                              &AuditRecord::last_sequence);
     for (auto event = events.begin(); event != end;) {
       RefusedBlock block{tenant.home_group()};
       for (size_t size = 0; event != end && size < RefusedPage::kMaxBytes / 2; ++event) {
@@ -194,7 +193,7 @@ Task<absl::Status> AuditArchive::AddRefusedBlocks(RefusedPage& page) {
         size += event->content.size();
       }
       // The first sequence 0 gives it a name that StoreEvents never writes.
-      std::string block_name = FormatBlockName(name, block.events.back()->sequence, 0,
+      std::string block_name = FormatBlockName(name, block.events.back()->last_sequence, 0,
                                                GetTenantTimeMs(context_, tenant));
       if (block_name > page.GetStartAfter()) blocks_by_name[block_name] = std::move(block);
     }
@@ -217,19 +216,23 @@ Task<absl::Status> AuditArchive::AddRefusedBlocks(RefusedPage& page) {
 }
 
 Task<absl::Status> AuditArchive::StoreEvents(v1::TenantRecord& tenant) {
-  const std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetEvents(tenant.name());
+  const std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetRecords(tenant.name());
   if (events.empty()) co_return absl::OkStatus();
   Tenant& state = GetTenant(tenant.name());
   // Recovered events get a block of their own: after a loss of metadata, the stores may have events
   // between them and this term's.
-  const bool is_recovered = events.front().sequence <= state.recovered_sequence;
-  const uint64_t last_sequence = is_recovered ? state.recovered_sequence : events.back().sequence;
-  const size_t event_count =
-      std::ranges::upper_bound(events, last_sequence, {}, &AuditRecord::sequence) - events.begin();
-  Block block = {.first_sequence = events.front().sequence};
+  const bool is_recovered = events.front().last_sequence <= state.recovered_sequence;
+  const uint64_t last_sequence =
+      is_recovered ? state.recovered_sequence : events.back().last_sequence;
+  const size_t record_count =
+      std::ranges::upper_bound(events, last_sequence, {}, &AuditRecord::last_sequence) -
+      events.begin();
+  Block block = {.first_sequence = events.front().first_sequence};
   if (state.open_block.first_sequence + kFullBlockAgeUs > last_sequence) block = state.open_block;
-  for (size_t index = 0; index < event_count; ++index) block.content += events[index].content;
-  block.event_count += event_count;
+  for (size_t index = 0; index < record_count; ++index) {
+    block.content += events[index].content;
+    block.event_count += events[index].event_count;
+  }
   const std::string name = FormatBlockName(tenant.name(), last_sequence, block.first_sequence,
                                            GetTenantTimeMs(context_, tenant));
 
@@ -245,7 +248,7 @@ Task<absl::Status> AuditArchive::StoreEvents(v1::TenantRecord& tenant) {
   // After a loss of metadata, a later term may already have stored the recovered events, and then
   // replaced their block by a longer one or deleted it after its retention.
   if (!is_recovered || !HasErrorCode(status, ErrorCode::kDeleted)) KL_CO_RETURN_IF_ERROR(status);
-  RemoveStoredEvents(tenant, event_count);
+  RemoveStoredEvents(tenant, record_count);
 
   // A backup scans the groups at different times, so it could miss both a block and a replacement
   // in another group. The version in the previous group therefore stays.
@@ -260,18 +263,14 @@ Task<absl::Status> AuditArchive::StoreEvents(v1::TenantRecord& tenant) {
   co_return co_await context_.stores.DeleteRange(group, first_name, name);
 }
 
-void AuditArchive::RemoveStoredEvents(v1::TenantRecord& tenant, size_t event_count) {
-  std::deque<AuditRecord>& events = registry_.GetAuditEvents().GetEvents(tenant.name());
-  tenant.set_archived_audit_sequence(
-      std::max(tenant.archived_audit_sequence(), events[event_count - 1].sequence));
-  tenant.set_revision(tenant.revision() + 1);
-  std::vector<metadata::Mutation> mutations = {PutTenantUsage(tenant)};
-  for (; event_count > 0; --event_count) {
-    mutations.push_back(DeleteAuditRecord(tenant.name(), events.front()));
-    events.pop_front();
-    if (event_count == 1 || mutations.size() == kMaxDeletionsPerCommit) {
-      context_.session.Commit(std::exchange(mutations, {}));
-    }
+void AuditArchive::RemoveStoredEvents(v1::TenantRecord& tenant, size_t record_count) {
+  RecentAuditEvents& events = registry_.GetAuditEvents();
+  const uint64_t last_sequence = events.GetRecords(tenant.name())[record_count - 1].last_sequence;
+  tenant.set_archived_audit_sequence(std::max(tenant.archived_audit_sequence(), last_sequence));
+  registry_.SaveUsage(tenant);
+  for (; record_count > 0; --record_count) {
+    events.RemoveOldestRecord(tenant.name());
+    registry_.GetBatchLog().EndChange();
   }
 }
 
@@ -323,9 +322,9 @@ Task<absl::StatusOr<v1::TenantResponse>> AuditArchive::ListEvents(const v1::Tena
                            }));
     page.AddBlock(std::move(block));
   }
-  for (const AuditRecord& event : registry_.GetAuditEvents().GetEvents(tenant.name())) {
-    if (event.sequence <= start_after_sequence) continue;
-    if (!page.CanAdd(event.sequence)) break;
+  for (const AuditRecord& event : registry_.GetAuditEvents().GetRecords(tenant.name())) {
+    if (event.last_sequence <= start_after_sequence) continue;
+    if (!page.CanAdd(event.first_sequence)) break;
     KL_CO_ASSIGN_OR_RETURN(v1::AuditBlock block, ParseBlock(event.content));
     page.AddBlock(std::move(block));
   }

@@ -62,7 +62,7 @@ class AuditArchive {
   void StartDueWork();
   Task<void> RunWork(v1::TenantRecord& tenant, bool deletes_expired_blocks);
   Task<absl::Status> StoreEvents(v1::TenantRecord& tenant);
-  void RemoveStoredEvents(v1::TenantRecord& tenant, size_t event_count);
+  void RemoveStoredEvents(v1::TenantRecord& tenant, size_t record_count);
   Task<absl::Status> DeleteExpiredBlocks(const v1::TenantRecord& tenant);
 
   const ShardContext& context_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/format_version.h"
+#include "coordinator/shard/wire_fields.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -31,22 +32,72 @@ v1::AuditEvent MakeCircuitEvent(v1::AuditAction action, std::string_view certifi
   return event;
 }
 
-metadata::Mutation RecentAuditEvents::AddEvent(const v1::TenantRecord& tenant,
-                                               v1::AuditEvent event) {
-  std::deque<AuditRecord>& events = events_[tenant.name()];
-  const uint64_t previous_sequence =
-      std::max(tenant.archived_audit_sequence(), events.empty() ? 0 : events.back().sequence);
+RecentAuditEvents::RecentAuditEvents(Runtime& runtime, BatchLog& log, ShardRecords& records)
+    : runtime_(runtime), log_(log) {
+  for (auto& [name, events] : records.audit_events) {
+    Tenant& tenant = tenants_[name];
+    tenant.records = std::move(events);
+    for (const AuditRecord& record : tenant.records) {
+      tenant.last_sequence = record.last_sequence;
+      tenant.event_count += record.event_count;
+    }
+  }
+}
+
+void RecentAuditEvents::AddEvent(const v1::TenantRecord& tenant_record, v1::AuditEvent& event) {
+  auto& entry = *tenants_.try_emplace(tenant_record.name()).first;
+  Tenant& tenant = entry.second;
   event.set_unix_ms(runtime_.GetUnixMilliseconds());
-  const uint64_t sequence = std::max(previous_sequence + 1, event.unix_ms() * 1000);
-  event.set_sequence(sequence);
-  v1::AuditBlock block;
-  block.set_format_version(kAuditBlockVersion);
-  *block.add_events() = std::move(event);
-  return PutAuditRecord(tenant.name(), events.emplace_back(sequence, block.SerializeAsString()));
+  tenant.last_sequence = std::max({tenant_record.archived_audit_sequence() + 1,
+                                   tenant.last_sequence + 1, event.unix_ms() * 1000});
+  event.set_sequence(tenant.last_sequence);
+  ++tenant.event_count;
+  AuditRecord& record = tenant.new_record;
+  if (record.event_count++ == 0) {
+    log_.JoinBatch();
+    changed_tenants_.push_back(&entry);
+    record.first_sequence = event.sequence();
+    v1::AuditBlock version;
+    version.set_format_version(kAuditBlockVersion);
+    version.SerializeToString(&record.content);
+  }
+  record.last_sequence = event.sequence();
+  const size_t previous_size = record.content.size();
+  AppendMessageField(v1::AuditBlock::kEventsFieldNumber, event, record.content);
+  log_.ReserveBytes(record.content.size() - previous_size);
+}
+
+void RecentAuditEvents::SaveNewEvents() {
+  for (auto* entry : changed_tenants_) {
+    auto& [name, tenant] = *entry;
+    // The copy has no spare capacity, and the original keeps its buffer.
+    AuditRecord& record = tenant.records.emplace_back(tenant.new_record);
+    tenant.new_record.event_count = 0;
+    log_.Put(MakeAuditKey(name, FormatAuditName(record)), record.content, record.position);
+  }
+  changed_tenants_.clear();
+}
+
+void RecentAuditEvents::RemoveOldestRecord(const std::string& tenant_name) {
+  Tenant& tenant = tenants_[tenant_name];
+  const AuditRecord& record = tenant.records.front();
+  log_.Delete(MakeAuditKey(tenant_name, FormatAuditName(record)), record.position);
+  tenant.event_count -= record.event_count;
+  tenant.records.pop_front();
+}
+
+void RecentAuditEvents::CopyExpiringRecords(const std::string& tenant) {
+  std::deque<AuditRecord>& records = tenants_[tenant].records;
+  auto record = std::ranges::partition_point(
+      records, [](const AuditRecord& entry) { return entry.position.has_own_key; });
+  for (; record != records.end() && log_.IsExpiring(record->position); ++record) {
+    log_.CopyRecord(MakeAuditKey(tenant, FormatAuditName(*record)), record->content,
+                    record->position);
+  }
 }
 
 absl::Status RecentAuditEvents::CheckCapacity(const std::string& tenant) {
-  if (events_[tenant].size() < kMaxRecentEventCount) return absl::OkStatus();
+  if (tenants_[tenant].event_count < kMaxRecentEventCount) return absl::OkStatus();
   return MakeError(ErrorCode::kUnavailable,
                    fmt::format("the audit log of tenant {} has {} events that the stores have not "
                                "taken; only deletions are served until they do",

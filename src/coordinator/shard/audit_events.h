@@ -2,13 +2,13 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
-#include "coordinator/shard/records.h"
+#include "absl/container/node_hash_map.h"
+#include "coordinator/shard/batch_log.h"
 #include "keylease/v1/audit.pb.h"
-#include "runtime/runtime.h"
 
 namespace keylease::coordinator {
 
@@ -21,27 +21,46 @@ v1::AuditEvent MakeEvent(v1::AuditAction action, std::string_view certificate, s
 v1::AuditEvent MakeCircuitEvent(v1::AuditAction action, std::string_view certificate,
                                 const std::string& name, const std::string& digest);
 
-// An event is one etcd record in the commit of the change that it describes, or in the commit that
-// a read waits for. So a crash loses it only together with that change, and before any response.
+// An event is in the commit of the change that it describes, or in the commit that a read waits
+// for. So a crash loses it only together with that change, and before any response. A tenant's
+// events of one batch are one record.
 class RecentAuditEvents {
  public:
   // Moves the events out of `records`.
-  RecentAuditEvents(Runtime& runtime, ShardRecords& records)
-      : runtime_(runtime), events_(std::move(records.audit_events)) {}
+  RecentAuditEvents(Runtime& runtime, BatchLog& log, ShardRecords& records);
 
-  // Gives `event` its sequence and time. The caller commits the result before it suspends.
-  [[nodiscard]] metadata::Mutation AddEvent(const v1::TenantRecord& tenant, v1::AuditEvent event);
+  // Gives `event` its sequence and time, and adds it to the open batch.
+  void AddEvent(const v1::TenantRecord& tenant_record, v1::AuditEvent& event);
+  // Call it before each seal.
+  void SaveNewEvents();
 
-  // In order of sequence. The reference stays valid.
-  std::deque<AuditRecord>& GetEvents(const std::string& tenant) { return events_[tenant]; }
+  // Those of sealed batches, in order of sequence. The reference stays valid.
+  const std::deque<AuditRecord>& GetRecords(const std::string& tenant) {
+    return tenants_[tenant].records;
+  }
+  void RemoveOldestRecord(const std::string& tenant_name);
+  // For BatchLog::Checkpoint.
+  void CopyExpiringRecords(const std::string& tenant);
 
   // Bounds etcd's size while the tenant's home group takes no writes. Fails with UNAVAILABLE.
   absl::Status CheckCapacity(const std::string& tenant);
 
  private:
+  struct Tenant {
+    std::deque<AuditRecord> records;
+    // Its events in the open batch.
+    AuditRecord new_record;
+    // These two include `new_record`.
+    uint64_t last_sequence = 0;
+    size_t event_count = 0;
+  };
+
   Runtime& runtime_;
-  // By tenant.
-  std::map<std::string, std::deque<AuditRecord>> events_;
+  BatchLog& log_;
+  // By name.
+  absl::node_hash_map<std::string, Tenant> tenants_;
+  // Those with events in the open batch.
+  std::vector<std::pair<const std::string, Tenant>*> changed_tenants_;
 };
 
 }  // namespace keylease::coordinator

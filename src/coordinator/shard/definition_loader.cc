@@ -33,6 +33,16 @@ absl::StatusOr<v1::Plan> ParseMessage(std::string_view bytes) {
 
 }  // namespace
 
+std::shared_ptr<const NoiseCharges> JobDefinition::GetNoiseCharges(uint64_t record_count) const {
+  constexpr size_t kMaxCachedCount = 32;
+  if (const auto cached = noise_charges.find(record_count); cached != noise_charges.end()) {
+    return cached->second;
+  }
+  if (noise_charges.size() == kMaxCachedCount) noise_charges.clear();
+  return noise_charges[record_count] = std::make_shared<NoiseCharges>(
+             coordinator::GetNoiseCharges(*plan.message, *manifest.message, record_count));
+}
+
 DefinitionLoader::DefinitionLoader(const ShardContext& context)
     : context_(context),
       read_permits_(context.runtime, kMaxConcurrentReadCount),
@@ -94,7 +104,10 @@ Task<absl::StatusOr<DefinitionLoader::DefinitionCache::Entry>> DefinitionLoader:
   KL_CO_RETURN_IF_ERROR(plan::CheckKeysCoverPlan(*(*plan)->message, *manifest.message));
   // The entry keeps both messages after their own caches have evicted them.
   co_return DefinitionCache::Entry{
-      std::make_shared<JobDefinition>(**plan, manifest),
+      std::make_shared<JobDefinition>(
+          **plan, manifest,
+          std::make_shared<CircuitVersion>((*plan)->message->circuit_name(),
+                                           (*plan)->message->circuit_digest())),
       (*plan)->message->SpaceUsedLong() + manifest.message->SpaceUsedLong()};
 }
 

@@ -5,6 +5,8 @@
 #include <memory>
 #include <string>
 
+#include "absl/container/flat_hash_map.h"
+#include "coordinator/shard/noise_usage.h"
 #include "coordinator/shard/shard_context.h"
 #include "keylease/v1/keys.pb.h"
 #include "keylease/v1/plan.pb.h"
@@ -19,10 +21,21 @@ struct StoredMessage {
   std::shared_ptr<const Message> message;
 };
 
+struct CircuitVersion {
+  std::string name;
+  std::string digest;
+};
+
 struct JobDefinition {
+  std::shared_ptr<const NoiseCharges> GetNoiseCharges(uint64_t record_count) const;
+
   // Without the instructions and the values of constants, which only workers need.
   StoredMessage<v1::Plan> plan;
   StoredMessage<v1::Manifest> manifest;
+  // Its jobs share it, and keep it after the plan has been evicted.
+  std::shared_ptr<const CircuitVersion> circuit;
+  // A cache, by record count.
+  mutable absl::flat_hash_map<uint64_t, std::shared_ptr<const NoiseCharges>> noise_charges;
 };
 using JobDefinitionPointer = std::shared_ptr<const JobDefinition>;
 
@@ -32,6 +45,11 @@ class DefinitionLoader {
  public:
   explicit DefinitionLoader(const ShardContext& context);
 
+  // Returns null unless the definition is in the cache.
+  JobDefinitionPointer FindDefinition(const std::string& plan_digest,
+                                      const std::string& manifest_digest) {
+    return definitions_.Find(lookup_key_.assign(plan_digest).append(manifest_digest));
+  }
   // Searches `plan_groups` instead of the plan's group. Fails with PLAN_MISMATCH if there is no
   // such plan, and if the manifest's keys do not cover it.
   Task<absl::StatusOr<JobDefinitionPointer>> LoadDefinition(std::string tenant,
@@ -62,7 +80,9 @@ class DefinitionLoader {
   std::map<std::string, Semaphore> tenant_read_permits_;
   Cache<v1::Plan> plans_;
   Cache<v1::Manifest> manifests_;
+  // By the digests of the plan and the manifest.
   DefinitionCache definitions_;
+  std::string lookup_key_;
 };
 
 }  // namespace keylease::coordinator

@@ -22,8 +22,15 @@ prometheus::Counter* GetStateCounter(const char* state) {
 
 void OutcomeReporter::AddOutcome(const v1::JobRecord& job) {
   const auto duration_ms = static_cast<int64_t>(job.finished_unix_ms() - job.accepted_unix_ms());
-  outcomes_.push_back({job.header().identity().tenant(), job.header().job_id(), job.state(),
-                       static_cast<double>(duration_ms) / 1000, job.error()});
+  unconfirmed_outcomes_.push_back(
+      {GetTenantName(job), JobId(job.header().job_id()), job.state(), duration_ms, job.error()});
+  responses_.RunWhenDurable([this] { ConfirmOldestOutcome(); });
+}
+
+void OutcomeReporter::ConfirmOldestOutcome() {
+  const int64_t duration_ms = unconfirmed_outcomes_.front().duration_ms;
+  outcomes_.push_back(std::move(unconfirmed_outcomes_.front()));
+  unconfirmed_outcomes_.pop_front();
   if (outcomes_.size() == 1) tasks_.Spawn(FlushAfterDelay());
   const double doubling_count = std::log2(std::max<int64_t>(duration_ms, 1));
   ++job_counts_by_bucket_[static_cast<int>(std::ceil(doubling_count * kBucketsPerDoubling))];
@@ -52,12 +59,13 @@ void OutcomeReporter::ReportOutcomes(const std::vector<Outcome>& outcomes) {
       GetDurationHistogram("job_duration_seconds", "Time from acceptance to outcome");
   for (const Outcome& outcome : outcomes) {
     kCounters.at(outcome.state)->Increment();
-    durations.Observe(outcome.duration_s);
+    const double duration_s = static_cast<double>(outcome.duration_ms) / 1000;
+    durations.Observe(duration_s);
     LogEvent(outcome.state == v1::JOB_STATE_FAILED ? LogLevel::kWarning : LogLevel::kInfo,
              "job_finished",
              {{"tenant", outcome.tenant},
-              {"job_id", outcome.job_id},
-              {"duration_s", outcome.duration_s},
+              {"job_id", outcome.job_id.GetView()},
+              {"duration_s", duration_s},
               {"code", outcome.error.code()},
               {"error", outcome.error.message()}});
   }

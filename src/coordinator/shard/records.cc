@@ -1,6 +1,7 @@
 #include "coordinator/shard/records.h"
 
-#include "absl/strings/str_cat.h"
+#include <fmt/format.h>
+
 #include "base/deterministic_serialization.h"
 #include "base/format_version.h"
 #include "tenancy/object_names.h"
@@ -21,11 +22,18 @@ constexpr char kJobPrefix[] = "jobs/";
 constexpr char kAuditPrefix[] = "audit/";
 
 std::string FormatJobKey(const v1::JobRecord& job) {
-  return absl::StrCat(kJobPrefix, GetTenantName(job), "/", job.header().job_id());
+  return MakeJobKey(GetTenantName(job), job.header().job_id()).Format();
 }
 
-std::string FormatAuditKey(const std::string& tenant, const AuditRecord& record) {
-  return absl::StrCat(kAuditPrefix, tenant, "/", absl::Hex(record.sequence, absl::kZeroPad16));
+absl::StatusOr<AuditRecord> ParseAuditRecord(const std::string& content) {
+  KL_ASSIGN_OR_RETURN(const auto block,
+                      ParseVersioned<v1::AuditBlock, kAuditBlockVersion>("audit record", content));
+  if (block.events().empty()) return MakeError(ErrorCode::kDataLoss, "audit record has no event");
+  return AuditRecord{.first_sequence = block.events(0).sequence(),
+                     .last_sequence = block.events().rbegin()->sequence(),
+                     .event_count = static_cast<size_t>(block.events_size()),
+                     .content = content,
+                     .position = {.has_own_key = true}};
 }
 
 void CopyUsage(const v1::TenantRecord& source, v1::TenantRecord& target) {
@@ -56,12 +64,10 @@ absl::Status AddRecord(const std::string& key, const std::string& value, ShardRe
   } else if (key.starts_with(kRecountPrefix)) {
     records.pending_recounts.insert(name);
   } else if (key.starts_with(kAuditPrefix)) {
-    const size_t separator_index = name.find('/');
-    records.audit_events[name.substr(0, separator_index)].push_back(
-        {std::strtoull(&name[separator_index + 1], nullptr, 16), value});
+    KL_ASSIGN_OR_RETURN(records.audit_events[name.substr(0, name.find('/'))].emplace_back(),
+                        ParseAuditRecord(value));
   } else if (key.starts_with(kJobPrefix)) {
-    KL_ASSIGN_OR_RETURN(records.jobs.emplace_back(),
-                        ParseVersioned<v1::JobRecord, kJobRecordVersion>("job record", value));
+    KL_ASSIGN_OR_RETURN(records.jobs.emplace_back(), ParseJobRecord(value));
   }
   return absl::OkStatus();
 }
@@ -75,6 +81,10 @@ std::string_view GetTenantOfKey(std::string_view key) {
 }
 
 }  // namespace
+
+absl::StatusOr<v1::JobRecord> ParseJobRecord(std::string_view bytes) {
+  return ParseVersioned<v1::JobRecord, kJobRecordVersion>("job record", bytes);
+}
 
 absl::StatusOr<v1::ShardRecord> ParseShardRecord(const metadata::Snapshot& snapshot) {
   const auto [begin, end] = snapshot.equal_range(kShardKey);
@@ -130,19 +140,45 @@ void AddFutureId(const std::string& job_id, const std::string& greatest_archived
   if (job_id > record.greatest_future_id()) record.set_greatest_future_id(job_id);
 }
 
+void RecordKey::AppendTo(std::string& text) const {
+  text.append(prefix).append(tenant);
+  if (!name.empty()) text.append(1, '/').append(name);
+}
+
+std::string RecordKey::Format() const {
+  std::string text;
+  text.reserve(GetSize());
+  AppendTo(text);
+  return text;
+}
+
+RecordKey MakeJobKey(std::string_view tenant, std::string_view job_id) {
+  return {kJobPrefix, tenant, job_id};
+}
+
+RecordKey MakeAuditKey(std::string_view tenant, std::string_view name) {
+  return {kAuditPrefix, tenant, name};
+}
+
+std::string FormatAuditName(const AuditRecord& record) {
+  return fmt::format("{:016x}", record.last_sequence);
+}
+
+RecordKey MakeUsageKey(std::string_view tenant) { return {kUsagePrefix, tenant}; }
+
+std::string SerializeUsage(const v1::TenantRecord& tenant) {
+  v1::TenantRecord usage;
+  usage.set_format_version(kTenantRecordVersion);
+  CopyUsage(tenant, usage);
+  return usage.SerializeAsString();
+}
+
 Mutation PutShard(const v1::ShardRecord& shard) {
   return Mutation::Put(kShardKey, shard.SerializeAsString());
 }
 
 Mutation PutTenant(const v1::TenantRecord& tenant) {
   return Mutation::Put(kTenantPrefix + tenant.name(), SerializeDeterministically(tenant));
-}
-
-Mutation PutTenantUsage(const v1::TenantRecord& tenant) {
-  v1::TenantRecord usage;
-  usage.set_format_version(kTenantRecordVersion);
-  CopyUsage(tenant, usage);
-  return Mutation::Put(kUsagePrefix + tenant.name(), usage.SerializeAsString());
 }
 
 Mutation PutWatermark(const std::string& tenant, v1::WatermarkRecord record) {
@@ -166,7 +202,8 @@ std::vector<Mutation> FinishRecount(uint64_t byte_count, v1::TenantRecord& tenan
   if (byte_count == tenant.result_bytes()) return {DeletePendingRecount(tenant.name())};
   tenant.set_result_bytes(byte_count);
   tenant.set_revision(tenant.revision() + 1);
-  return {PutTenantUsage(tenant), DeletePendingRecount(tenant.name())};
+  return {Mutation::Put(MakeUsageKey(tenant.name()).Format(), SerializeUsage(tenant)),
+          DeletePendingRecount(tenant.name())};
 }
 
 Mutation PutJob(const v1::JobRecord& job) {
@@ -174,13 +211,5 @@ Mutation PutJob(const v1::JobRecord& job) {
 }
 
 Mutation DeleteJobRecord(const v1::JobRecord& job) { return Mutation::Delete(FormatJobKey(job)); }
-
-Mutation PutAuditRecord(const std::string& tenant, const AuditRecord& record) {
-  return Mutation::Put(FormatAuditKey(tenant, record), record.content);
-}
-
-Mutation DeleteAuditRecord(const std::string& tenant, const AuditRecord& record) {
-  return Mutation::Delete(FormatAuditKey(tenant, record));
-}
 
 }  // namespace keylease::coordinator

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "absl/status/statusor.h"
@@ -14,10 +15,34 @@
 
 namespace keylease::coordinator {
 
+// The key PREFIX TENANT[/NAME].
+struct RecordKey {
+  size_t GetSize() const {
+    return prefix.size() + tenant.size() + (name.empty() ? 0 : 1 + name.size());
+  }
+  void AppendTo(std::string& text) const;
+  std::string Format() const;
+
+  std::string_view prefix;
+  std::string_view tenant;
+  std::string_view name;
+};
+
+// Where etcd has a record that BatchLog writes.
+struct LogPosition {
+  // The oldest batch on which its value depends, or 0.
+  uint64_t batch_index = 0;
+  bool has_own_key = false;
+};
+
+// Consecutive events of one tenant.
 struct AuditRecord {
-  uint64_t sequence;
-  // A serialized v1::AuditBlock of one event.
+  uint64_t first_sequence = 0;
+  uint64_t last_sequence = 0;
+  size_t event_count = 0;
+  // A serialized v1::AuditBlock.
   std::string content;
+  LogPosition position;
 };
 
 // Everything that a term recovers.
@@ -37,6 +62,8 @@ struct ShardRecords {
   std::map<std::string, std::deque<AuditRecord>> audit_events;
 };
 
+absl::StatusOr<v1::JobRecord> ParseJobRecord(std::string_view bytes);
+// `snapshot` must have no batch; see ExpandBatches.
 absl::StatusOr<ShardRecords> ParseShardRecords(const metadata::Snapshot& snapshot);
 // Returns an empty record if the snapshot has none.
 absl::StatusOr<v1::ShardRecord> ParseShardRecord(const metadata::Snapshot& snapshot);
@@ -57,20 +84,25 @@ metadata::Snapshot SelectTenantRecords(metadata::Snapshot snapshot, const std::s
 void AddFutureId(const std::string& job_id, const std::string& greatest_archived_id,
                  v1::WatermarkRecord& record);
 
+RecordKey MakeJobKey(std::string_view tenant, std::string_view job_id);
+// `name` comes from FormatAuditName.
+RecordKey MakeAuditKey(std::string_view tenant, std::string_view name);
+std::string FormatAuditName(const AuditRecord& record);
+RecordKey MakeUsageKey(std::string_view tenant);
+// Only the fields that jobs change. They override those of the last PutTenant.
+std::string SerializeUsage(const v1::TenantRecord& tenant);
+
 // Each returns the mutation that stores its argument.
 metadata::Mutation PutShard(const v1::ShardRecord& shard);
 metadata::Mutation PutTenant(const v1::TenantRecord& tenant);
-// Stores only the fields that jobs change. They override those of the last PutTenant.
-metadata::Mutation PutTenantUsage(const v1::TenantRecord& tenant);
 metadata::Mutation PutWatermark(const std::string& tenant, v1::WatermarkRecord record);
 metadata::Mutation PutGreatestArchivedId(const std::string& tenant, const std::string& job_id);
 metadata::Mutation PutPendingRecount(const std::string& tenant);
 metadata::Mutation DeletePendingRecount(const std::string& tenant);
+
+// These three are for a takeover. Later, the shard's BatchLog writes such records.
 metadata::Mutation PutJob(const v1::JobRecord& job);
 metadata::Mutation DeleteJobRecord(const v1::JobRecord& job);
-metadata::Mutation PutAuditRecord(const std::string& tenant, const AuditRecord& record);
-metadata::Mutation DeleteAuditRecord(const std::string& tenant, const AuditRecord& record);
-
 // Sets `result_bytes` to `byte_count`, and returns the mutations that end the tenant's recount.
 std::vector<metadata::Mutation> FinishRecount(uint64_t byte_count, v1::TenantRecord& tenant);
 

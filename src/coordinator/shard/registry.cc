@@ -89,9 +89,9 @@ absl::StatusOr<std::optional<v1::CertificateSet>> ComputeCertificates(
 bool IsAllowedForSubmit(v1::TenantRequest::OperationCase operation) {
   using Request = v1::TenantRequest;
   constexpr std::array kOperations = {
-      Request::kReadTenant, Request::kAdmitJob,     Request::kAcceptJob,
-      Request::kReadJob,    Request::kCancelJob,    Request::kDeleteJob,
-      Request::kListJobs,   Request::kEndAdmission, Request::kPromoteJob};
+      Request::kReadTenant, Request::kAdmitJob,        Request::kAcceptJob, Request::kReadJob,
+      Request::kCancelJob,  Request::kDeleteJob,       Request::kListJobs,  Request::kEndAdmission,
+      Request::kPromoteJob, Request::kDeleteRecentJobs};
   return std::ranges::find(kOperations, operation) != kOperations.end();
 }
 
@@ -137,7 +137,7 @@ bool HasDefaultStorageQuotas(const v1::TenantRecord& tenant) {
 Registry::Registry(const ShardContext& context, ShardRecords& records)
     : context_(context),
       tenants_(std::move(records.tenants)),
-      audit_events_(context.runtime, records),
+      audit_events_(context.runtime, log_, records),
       changed_(context.runtime) {}
 
 absl::StatusOr<v1::TenantRecord*> Registry::FindTenant(const std::string& name) {
@@ -158,15 +158,18 @@ absl::StatusOr<v1::TenantRecord*> Registry::AuthorizeTenant(const v1::TenantRequ
                      "finished `keylease cluster restore`");
   }
   if (request.is_operator()) return tenant;
-  if (tenant->state() != v1::TENANT_STATE_ACTIVE) {
-    return MakeDeletedTenantError(tenant->name(), request.certificate_serial());
-  }
-  KL_RETURN_IF_ERROR(
-      ledger::CheckTenantCertificate(request.tenant(), request.certificate_serial(), *tenant));
+  KL_RETURN_IF_ERROR(CheckCertificate(*tenant, request.certificate_serial()));
   if (request.is_submit_only() && !IsAllowedForSubmit(request.operation_case())) {
     return MakeSubmitRoleError(request.tenant(), request.certificate_serial());
   }
   return tenant;
+}
+
+absl::Status Registry::CheckCertificate(const v1::TenantRecord& tenant, std::string_view serial) {
+  if (tenant.state() != v1::TENANT_STATE_ACTIVE) {
+    return MakeDeletedTenantError(tenant.name(), serial);
+  }
+  return ledger::CheckTenantCertificate(tenant.name(), serial, tenant);
 }
 
 absl::StatusOr<v1::TenantRecord*> Registry::CreateTenant(const v1::CreateTenantRequest& request) {
@@ -308,11 +311,37 @@ void Registry::CommitTenant(v1::TenantRecord& tenant, std::vector<v1::AuditEvent
   tenant.set_revision(tenant.revision() + 1);
   if (context_.session.CheckCompared().ok()) tenant.set_compared_revision(tenant.revision());
   MarkChanged(tenant.name());
-  std::vector<metadata::Mutation> mutations = {PutTenant(tenant)};
-  for (v1::AuditEvent& event : events) {
-    mutations.push_back(audit_events_.AddEvent(tenant, std::move(event)));
+  for (v1::AuditEvent& event : events) audit_events_.AddEvent(tenant, event);
+  context_.session.Commit({PutTenant(tenant)});
+}
+
+void Registry::SaveUsage(v1::TenantRecord& tenant) {
+  tenant.set_revision(tenant.revision() + 1);
+  if (std::exchange(usage_records_[&tenant].is_in_open_batch, true)) return;
+  log_.JoinBatch();
+  // A tenant's record has up to 1,024 secrets.
+  constexpr size_t kSecretUsageBytes = 100;
+  log_.ReserveBytes(kSecretUsageBytes * (1 + tenant.secret_usage_size()));
+  tenants_with_new_usage_.push_back(&tenant);
+}
+
+void Registry::AddLastChanges() {
+  for (const v1::TenantRecord* tenant : tenants_with_new_usage_) {
+    UsageRecord& usage = usage_records_[tenant];
+    usage.is_in_open_batch = false;
+    log_.Put(MakeUsageKey(tenant->name()), SerializeUsage(*tenant), usage.position);
   }
-  context_.session.Commit(std::move(mutations));
+  tenants_with_new_usage_.clear();
+  audit_events_.SaveNewEvents();
+}
+
+void Registry::CopyExpiringRecords() {
+  for (const auto& [name, tenant] : tenants_) {
+    audit_events_.CopyExpiringRecords(name);
+    LogPosition& position = usage_records_[&tenant].position;
+    if (!log_.IsExpiring(position)) continue;
+    log_.CopyRecord(MakeUsageKey(name), SerializeUsage(tenant), position);
+  }
 }
 
 void Registry::MarkChanged(const std::string& tenant) {

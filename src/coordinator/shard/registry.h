@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "coordinator/shard/audit_events.h"
 #include "coordinator/shard/records.h"
 #include "coordinator/shard/shard_context.h"
@@ -25,6 +26,7 @@ class Registry {
  public:
   // Moves the tenants out of `records`. They must be durable, and have complete settings.
   Registry(const ShardContext& context, ShardRecords& records);
+  ~Registry() { log_.SealBatch(); }
 
   // These three concern the changes other than the usage of jobs.
   void MarkChanged(const std::string& tenant);
@@ -36,6 +38,8 @@ class Registry {
   absl::StatusOr<v1::TenantRecord*> FindTenant(const std::string& name);
   // Also refuses a deleted tenant, an invalid certificate and an operation beyond its role.
   absl::StatusOr<v1::TenantRecord*> AuthorizeTenant(const v1::TenantRequest& request);
+  // The part of AuthorizeTenant that can change while a tenant's request waits.
+  static absl::Status CheckCertificate(const v1::TenantRecord& tenant, std::string_view serial);
   absl::StatusOr<v1::TenantRecord*> CreateTenant(const v1::CreateTenantRequest& request);
   absl::StatusOr<v1::TenantRecord*> UpdateTenant(const v1::UpdateTenantRequest& request);
   // Raises the periods of each record that has been rolled back to the acknowledged ones.
@@ -43,9 +47,22 @@ class Registry {
   // `events` describe the change, and are part of its commit.
   void CommitTenant(v1::TenantRecord& tenant, std::vector<v1::AuditEvent> events = {});
 
+  // Increments the tenant's revision, and adds the fields that jobs change to the open batch, as
+  // they are at its seal.
+  void SaveUsage(v1::TenantRecord& tenant);
+  // For BatchLog::Checkpoint: the usage and the audit events.
+  void CopyExpiringRecords();
+
   RecentAuditEvents& GetAuditEvents() { return audit_events_; }
+  BatchLog& GetBatchLog() { return log_; }
 
  private:
+  struct UsageRecord {
+    LogPosition position;
+    bool is_in_open_batch = false;
+  };
+
+  void AddLastChanges();
   void DeleteTenant(v1::TenantRecord& tenant);
   // `set` is the result of `request`. The caller commits it, with the `events` that remain.
   void ReplaceCertificates(v1::TenantRecord& tenant, v1::CertificateSet set,
@@ -55,6 +72,9 @@ class Registry {
 
   const ShardContext& context_;
   std::map<std::string, v1::TenantRecord> tenants_;
+  absl::flat_hash_map<const v1::TenantRecord*, UsageRecord> usage_records_;
+  std::vector<const v1::TenantRecord*> tenants_with_new_usage_;
+  BatchLog log_{context_.runtime, context_.session, [this] { AddLastChanges(); }};
   RecentAuditEvents audit_events_;
   std::set<std::string> changed_tenants_;
   Condition changed_;

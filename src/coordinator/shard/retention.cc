@@ -26,7 +26,7 @@ void RetentionSweeper::StartSweeps() {
 Task<void> RetentionSweeper::SweepTenant(const v1::TenantRecord& tenant) {
   co_await parts_.context.session.WaitUntilCompared();
   for (std::string start_after_job_id; tenant.settings().retention_s() != 0;) {
-    const auto page = co_await parts_.table.ListArchived(tenant, start_after_job_id);
+    const auto page = co_await parts_.archive.ListArchived(tenant, start_after_job_id);
     if (!page.ok() || page->empty()) break;
     co_await DeleteExpiredJobs(tenant, *page);
     // A job finishes after the time in its identifier, unless its client's clock was ahead. So the
@@ -60,10 +60,10 @@ Task<void> RetentionSweeper::DeleteExpiredJobs(const v1::TenantRecord& tenant,
 
 Task<void> RetentionSweeper::DeleteJob(const v1::TenantRecord& tenant, const std::string& job_id) {
   // The tenant may have deleted the job since the listing, which has released its bytes.
-  const absl::StatusOr<JobPointer> job = co_await parts_.table.Find(tenant, job_id);
-  if (!job.ok()) co_return;
-  co_await jobs_.DeleteJob(*job, kServiceCertificate);
-  while (parts_.table.IsRecent(**job)) co_await parts_.archiver.WaitForProgress();
+  const JobLookup job = co_await parts_.archive.Find(parts_.table.GetTenant(tenant.name()), job_id);
+  if (job.value_or(nullptr) == nullptr || (*job)->phase != Job::Phase::kFinished) co_return;
+  const JobHandle deleted(jobs_.DeleteFinishedJob(**job, kServiceCertificate));
+  while (deleted.Get() != nullptr) co_await parts_.archiver.WaitForProgress();
 }
 
 }  // namespace keylease::coordinator

@@ -10,8 +10,7 @@
 namespace keylease::coordinator {
 namespace {
 
-using std::chrono::milliseconds;
-
+constexpr std::chrono::milliseconds kCheckpointInterval{400};
 // How long a finished flush waits for a repetition of its call.
 constexpr std::chrono::minutes kFlushRetention{1};
 
@@ -45,11 +44,6 @@ v1::TenantResponse DescribeTenant(v1::TenantRecord& tenant,
   return response;
 }
 
-std::optional<ResultReader> GetResultReader(const v1::TenantRequest& request) {
-  if (!request.has_result_part_index()) return std::nullopt;
-  return ResultReader{request.certificate_serial(), request.result_part_index()};
-}
-
 bool ChangesDefinitions(const v1::TenantRequest& request) {
   return request.has_put_circuit() || request.has_delete_circuit() || request.has_publish_model() ||
          request.has_withdraw_model() || request.has_begin_key_upload() ||
@@ -61,9 +55,18 @@ bool ChangesDefinitions(const v1::TenantRequest& request) {
 Shard::Shard(ShardContext context, const v1::ClusterSettings& settings, ShardRecords records)
     : context_(std::move(context)),
       registry_(context_, records),
-      table_(context_, records),
+      table_(context_, registry_, records),
       generations_(parts_, jobs_, std::chrono::seconds(settings.drain_timeout_s())) {
   for (const std::string& tenant : records.pending_recounts) jobs_.StartRecount(tenant);
+  tasks_.Spawn(RunPeriodically(context_.runtime, kCheckpointInterval,
+                               [this] { Checkpoint(BatchLog::Scope::kDueBatches); }));
+}
+
+void Shard::Checkpoint(BatchLog::Scope scope) {
+  registry_.GetBatchLog().Checkpoint(scope, [this] {
+    table_.CopyExpiringRecords();
+    registry_.CopyExpiringRecords();
+  });
 }
 
 Task<absl::StatusOr<v1::TenantRecord>> Shard::CopyDurableTenant(
@@ -96,8 +99,10 @@ Task<absl::StatusOr<v1::TenantRecord>> Shard::UpdateTenant(const v1::UpdateTenan
 
 uint64_t Shard::CountRecentBytes(const std::string& tenant) {
   uint64_t byte_count = 0;
-  for (const auto& [job_id, job] : table_.GetRecentJobs(tenant)) byte_count += job->ByteSizeLong();
-  for (const AuditRecord& event : registry_.GetAuditEvents().GetEvents(tenant)) {
+  for (const auto& [job_id, job] : table_.GetTenant(tenant).recent_jobs) {
+    byte_count += job->record.size();
+  }
+  for (const AuditRecord& event : registry_.GetAuditEvents().GetRecords(tenant)) {
     byte_count += event.content.size();
   }
   return byte_count;
@@ -121,7 +126,7 @@ Task<RefusedPage> Shard::Flush(v1::GetShardRequest request) {
 Task<void> Shard::WaitForFlush(uint64_t flush_id, RefusalPolicy policy) {
   if (flush_id == 0) co_return co_await WaitUntilStored(policy);
   if (is_flush_running_.try_emplace(flush_id, true).second) {
-    flushes_.Spawn(RunFlush(flush_id, policy));
+    tasks_.Spawn(RunFlush(flush_id, policy));
   }
   while (is_flush_running_.contains(flush_id) && is_flush_running_.at(flush_id)) {
     co_await flush_finished_.Wait();
@@ -168,7 +173,6 @@ Task<v1::TenantResponse> Shard::HandleRequest(v1::TenantRequest& request) {
     v1::Error error = ToErrorProto(result.status());
     *result.emplace().mutable_error() = std::move(error);
   }
-  result->set_id(request.id());
   co_return *std::move(result);
 }
 
@@ -182,8 +186,7 @@ Task<Shard::Result> Shard::RunOperation(v1::TenantRequest& request) {
   KL_CO_ASSIGN_OR_RETURN(v1::TenantRecord* const authorized, registry_.AuthorizeTenant(request));
   v1::TenantRecord& tenant = *authorized;
   if (ChangesDefinitions(request)) KL_CO_RETURN_IF_ERROR(context_.session.CheckCompared());
-  // Deletions may be what frees the space that the audit log needs.
-  if (!request.has_delete_job() && !request.has_list_audit_events()) {
+  if (!request.has_list_audit_events()) {
     KL_CO_RETURN_IF_ERROR(registry_.GetAuditEvents().CheckCapacity(tenant.name()));
   }
   switch (request.operation_case()) {
@@ -237,51 +240,12 @@ Task<Shard::Result> Shard::RunOperation(v1::TenantRequest& request) {
           (co_await home_group_writer_.AddOverflowGroup(tenant, request.add_overflow_group()))
               .status());
       co_return co_await ReturnWhenDurable(DescribeTenant(tenant, ""));
-    case v1::TenantRequest::kAdmitJob:
-      co_return co_await admissions_.AdmitJob(tenant, request);
-    case v1::TenantRequest::kEndAdmission:
-      admissions_.CancelAdmission(tenant.name(), request.end_admission());
-      co_return v1::TenantResponse();
-    case v1::TenantRequest::kAcceptJob: {
-      KL_CO_ASSIGN_OR_RETURN(JobPointer job,
-                             admissions_.AcceptJob(tenant, *request.mutable_accept_job(),
-                                                   request.certificate_serial()));
-      co_return co_await jobs_.WaitForJob(
-          std::move(job), milliseconds(request.accept_job().wait_ms()), GetResultReader(request));
-    }
-    case v1::TenantRequest::kReadJob: {
-      KL_CO_ASSIGN_OR_RETURN(JobPointer job,
-                             co_await table_.Find(tenant, request.read_job().job_id()));
-      co_return co_await jobs_.WaitForJob(
-          std::move(job), milliseconds(request.read_job().wait_ms()), GetResultReader(request));
-    }
-    case v1::TenantRequest::kCancelJob: {
-      const absl::StatusOr<JobPointer> found = co_await table_.Find(tenant, request.cancel_job());
-      if (HasErrorCode(found.status(), ErrorCode::kNotFound)) {
-        admissions_.AbandonSubmission(tenant.name(), request.cancel_job());
-      }
-      KL_CO_ASSIGN_OR_RETURN(JobPointer job, found);
-      co_await jobs_.CancelJob(job, request.certificate_serial());
-      co_return co_await jobs_.WaitForJob(std::move(job), {});
-    }
-    case v1::TenantRequest::kDeleteJob:
-      co_return co_await ReturnWhenDurable(co_await DeleteJob(tenant, request));
     case v1::TenantRequest::kListJobs:
-      co_return co_await ReturnWhenDurable(co_await table_.List(tenant, request.list_jobs()));
-    case v1::TenantRequest::kPromoteJob:
-    case v1::TenantRequest::OPERATION_NOT_SET:
+      co_return co_await ReturnWhenDurable(co_await archive_.List(tenant, request.list_jobs()));
+    default:
       break;
   }
   co_return MakeError(ErrorCode::kInvalidArgument, "this coordinator does not know the operation");
-}
-
-Task<Shard::Result> Shard::DeleteJob(const v1::TenantRecord& tenant,
-                                     const v1::TenantRequest& request) {
-  KL_CO_ASSIGN_OR_RETURN(JobPointer job, co_await table_.Find(tenant, request.delete_job()));
-  // The deletion of an archived job makes it recent again.
-  if (!table_.IsRecent(*job)) KL_CO_RETURN_IF_ERROR(table_.CheckRecentJobLimit(tenant.name()));
-  co_await jobs_.DeleteJob(std::move(job), request.certificate_serial());
-  co_return v1::TenantResponse();
 }
 
 }  // namespace keylease::coordinator

@@ -1,7 +1,6 @@
 // Owns the durable records of a set of tenants during one term, and serves their requests.
 #pragma once
 
-#include "coordinator/shard/admission_control.h"
 #include "coordinator/shard/audit_archive.h"
 #include "coordinator/shard/circuit_leases.h"
 #include "coordinator/shard/circuit_registry.h"
@@ -9,6 +8,7 @@
 #include "coordinator/shard/job_manager.h"
 #include "coordinator/shard/key_collector.h"
 #include "coordinator/shard/retention.h"
+#include "coordinator/shard/run_sweeper.h"
 #include "coordinator/shard/tenant_eraser.h"
 #include "coordinator/shard/tombstone_merger.h"
 #include "keylease/v1/node.pb.h"
@@ -21,12 +21,13 @@ class Shard {
   // `records` must be durable.
   Shard(ShardContext context, const v1::ClusterSettings& settings, ShardRecords records);
 
-  // May move from `request`. A cancellation leaves the request applied either wholly or not at all.
+  // For the requests that JobManager does not take. May move from `request`. A cancellation leaves
+  // the request applied either wholly or not at all.
   Task<v1::TenantResponse> HandleRequest(v1::TenantRequest& request);
 
-  void CompleteJob(scheduler::JobCompletion completion) {
-    jobs_.CompleteJob(std::move(completion));
-  }
+  JobManager& GetJobs() { return jobs_; }
+  // Gives the records that depend on the batches of `scope` keys of their own.
+  void Checkpoint(BatchLog::Scope scope);
   void ReapplyLedger(const v1::Ledger& keys) {
     generations_.ReapplyLedger(keys);
     registry_.ReapplyAcknowledgedRetention();
@@ -38,7 +39,6 @@ class Shard {
   const std::map<std::string, v1::TenantRecord>& GetTenants() const {
     return registry_.GetTenants();
   }
-  AdmissionControl& GetAdmissions() { return admissions_; }
   // The size of the tenant's job records and audit events that have not been archived.
   uint64_t CountRecentBytes(const std::string& tenant);
 
@@ -62,7 +62,6 @@ class Shard {
   Task<void> WaitForFlush(uint64_t flush_id, RefusalPolicy policy);
   Task<void> RunFlush(uint64_t flush_id, RefusalPolicy policy);
   Task<Result> RunOperation(v1::TenantRequest& request);
-  Task<Result> DeleteJob(const v1::TenantRecord& tenant, const v1::TenantRequest& request);
   Task<Result> ReturnWhenDurable(Result result);
   Task<absl::StatusOr<v1::TenantRecord>> CopyDurableTenant(
       absl::StatusOr<v1::TenantRecord*> tenant);
@@ -72,16 +71,20 @@ class Shard {
   RecordBackup backup_{context_, registry_};
   HomeGroupWriter home_group_writer_{context_, registry_, backup_};
   DefinitionLoader definitions_{context_};
+  CircuitVersions versions_{context_.stores};
   JobTable table_;
+  JobArchive archive_{context_, table_};
   InputTracker inputs_{context_, registry_};
   Archiver archiver_{context_, registry_, table_, inputs_, home_group_writer_};
-  const ShardParts parts_{context_, registry_, backup_, definitions_, table_, inputs_, archiver_};
+  ResponseQueue responses_{context_, registry_.GetBatchLog()};
+  const ShardParts parts_{context_, registry_, backup_, definitions_, versions_,
+                          table_,   archive_,  inputs_, archiver_,    responses_};
   JobManager jobs_{parts_};
-  AdmissionControl admissions_{parts_, jobs_};
   GenerationManager generations_;
   CircuitLeases circuit_leases_;
   RetentionSweeper retention_{parts_, jobs_};
   TombstoneMerger tombstone_merger_{context_, registry_, table_};
+  RunSweeper run_sweeper_{context_, registry_, table_, archive_};
   KeyCollector key_collector_{context_, registry_, backup_};
   CircuitRegistry circuits_{context_, registry_, backup_};
   AuditArchive audit_archive_{context_, registry_, home_group_writer_};
@@ -89,7 +92,7 @@ class Shard {
   // By `flush_id`, whether a recent flush is still running.
   std::map<uint64_t, bool> is_flush_running_;
   Condition flush_finished_{context_.runtime};
-  TaskGroup flushes_;
+  TaskGroup tasks_;
 };
 
 }  // namespace keylease::coordinator

@@ -11,6 +11,7 @@
 #include "base/logging.h"
 #include "coordinator/shard/archiver.h"
 #include "coordinator/shard/audit_archive.h"
+#include "coordinator/shard/batch_log.h"
 #include "coordinator/shard/record_backup.h"
 #include "coordinator/shard/tenant_merge.h"
 #include "net/node.h"
@@ -172,6 +173,8 @@ class Reconciliation {
       KL_CO_ASSIGN_OR_RETURN(const auto objects,
                              co_await ListAll(stores_, {group}, {.prefix = prefix}));
       for (const store::Object& object : objects) {
+        // A deposed leader may still delete the result of a provisional run that it has stopped.
+        if (IsResultOfOtherAdmission(object.reference.name(), job.admission_number())) continue;
         const uint64_t part_index = std::strtoull(&object.reference.name()[prefix.size()], {}, 10);
         results_by_part[part_index].push_back(object.reference);
       }
@@ -237,8 +240,7 @@ Task<absl::Status> RecountResultBytes(metadata::ShardSession& session, store::Ob
     for (const store::Object& object : page) {
       request.start_after = object.reference.name();
       if (counted_names.contains(object.reference.name())) continue;
-      KL_CO_ASSIGN_OR_RETURN(const auto job, ParseVersioned<v1::JobRecord, kJobRecordVersion>(
-                                                 "job record", object.content));
+      KL_CO_ASSIGN_OR_RETURN(const auto job, ParseJobRecord(object.content));
       byte_count += GetStoredBytes(job);
     }
     has_next_page = page.size() == request.limit;
@@ -269,6 +271,17 @@ Task<absl::Status> RecountTenants(Runtime& runtime, metadata::ShardSession& sess
   co_return co_await WhenAllSucceed(runtime, std::move(recounts), kMaxConcurrentRecountCount);
 }
 
+// Gives every record a key of its own, and returns the records.
+Task<absl::StatusOr<metadata::Snapshot>> CheckpointBatches(Runtime& runtime,
+                                                           metadata::ShardSession& session) {
+  const auto snapshot = std::make_shared<metadata::Snapshot>(session.TakeSnapshot());
+  KL_CO_ASSIGN_OR_RETURN(
+      std::vector<metadata::Mutation> mutations,
+      co_await RunOnPool(runtime, Pool::kHashing, [snapshot] { return ExpandBatches(*snapshot); }));
+  for (metadata::Mutation& mutation : mutations) session.Commit({std::move(mutation)});
+  co_return std::move(*snapshot);
+}
+
 }  // namespace
 
 Task<absl::StatusOr<PartitionedRecords>> PartitionOnPool(Runtime& runtime,
@@ -283,7 +296,7 @@ Task<absl::StatusOr<PartitionedRecords>> TakeOverShard(Runtime& runtime,
                                                        metadata::ShardSession& session,
                                                        store::ObjectStore& stores,
                                                        uint64_t& min_epoch) {
-  metadata::Snapshot snapshot = session.TakeSnapshot();
+  KL_CO_ASSIGN_OR_RETURN(metadata::Snapshot snapshot, co_await CheckpointBatches(runtime, session));
   KL_CO_ASSIGN_OR_RETURN(v1::ShardRecord shard, ParseShardRecord(snapshot));
   const bool is_recovered = shard.recovery_marker() != session.GetRecoveryMarker();
   // An empty etcd may be a replacement for a lost one.

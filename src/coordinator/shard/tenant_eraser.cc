@@ -65,11 +65,7 @@ Task<void> TenantEraser::EraseTenant(v1::TenantRecord& tenant) {
 
 // No job is accepted and no generation is committed after the deletion.
 Task<void> TenantEraser::EndJobs(const v1::TenantRecord& tenant) {
-  std::vector<Task<void>> cancellations;
-  for (const auto& [job_id, job] : parts_.table.GetRecentJobs(tenant.name())) {
-    cancellations.push_back(jobs_.CancelJob(job, kServiceCertificate));
-  }
-  co_await WhenAll(parts_.context.runtime, std::move(cancellations));
+  co_await jobs_.CancelAllJobs(tenant.name());
   // The end of a drain sets a lower minimum generation.
   for (Backoff backoff(parts_.context.runtime, {}); tenant.has_retiring();) co_await backoff.Wait();
 }

@@ -40,12 +40,12 @@ Task<void> TombstoneMerger::RunPasses() {
     co_await context_.runtime.Sleep(kPassInterval);
     for (const auto& [name, tenant] : registry_.GetTenants()) {
       const uint64_t window_ms = tenant.settings().submission_window_s() * 1000;
-      v1::WatermarkRecord& record = table_.GetWatermark(name);
+      v1::WatermarkRecord& record = table_.GetTenant(name).watermark;
       if (window_ms != 0) {
         const uint64_t shard_time_ms = GetTenantTimeMs(context_, tenant);
         const bool has_new_offset = ObserveClock(window_ms, shard_time_ms, record);
         if (RaiseWatermark(window_ms, shard_time_ms, record) || has_new_offset)
-          table_.SaveWatermark(name);
+          table_.SaveWatermark(table_.GetTenant(name));
       }
       if (GetMergedEnd(record) >= record.watermark()) continue;
       co_await context_.session.WaitUntilDurable();
@@ -93,12 +93,14 @@ bool TombstoneMerger::RaiseWatermark(uint64_t window_ms, uint64_t shard_time_ms,
 
 // Requires that the tenant's watermark is durable.
 Task<absl::Status> TombstoneMerger::MergeTombstones(const v1::TenantRecord& tenant) {
-  v1::WatermarkRecord& record = table_.GetWatermark(tenant.name());
+  TenantJobs& jobs = table_.GetTenant(tenant.name());
+  v1::WatermarkRecord& record = jobs.watermark;
   // Every job between the merged identifiers and this one is in the archive.
   std::string limit = record.watermark();
-  const JobTable::RecentJobs& recent_jobs = table_.GetRecentJobs(tenant.name());
+  const JobIndex& recent_jobs = jobs.recent_jobs;
   const auto first_unmerged = recent_jobs.lower_bound(record.merged_end());
-  if (first_unmerged != recent_jobs.end()) limit = std::min(limit, first_unmerged->first);
+  if (first_unmerged != recent_jobs.end())
+    limit = std::min(limit, std::string(first_unmerged->first));
 
   const std::string prefix = GetJobRecordPrefix(tenant.name());
   for (std::string begin = GetMergedEnd(record); begin < limit; begin = record.merged_end()) {
@@ -110,7 +112,7 @@ Task<absl::Status> TombstoneMerger::MergeTombstones(const v1::TenantRecord& tena
     const std::string end = page.end.substr(prefix.size(), kJobIdSize);
     KL_CO_RETURN_IF_ERROR(co_await DeleteUnusedNames(tenant, begin, end, page.objects));
     record.set_merged_end(end);
-    table_.SaveWatermark(tenant.name());
+    table_.SaveWatermark(jobs);
   }
   co_return absl::OkStatus();
 }

@@ -253,11 +253,47 @@ Task<absl::Status> ObjectStore::DeleteRange(uint32_t group, std::string begin, s
   co_return co_await DeleteNames(group, std::move(begin), std::move(end));
 }
 
+Task<std::vector<absl::Status>> ObjectStore::DeleteRanges(uint32_t group,
+                                                          std::vector<NameRange> ranges) {
+  std::vector<absl::Status> statuses;
+  std::vector<std::vector<NameRange>> requests;
+  for (NameRange& range : ranges) {
+    if (!statuses.emplace_back(ValidateRange(range.first, range.second)).ok()) continue;
+    if (requests.empty() || requests.back().size() == kMaxChangeCount) requests.emplace_back();
+    requests.back().push_back(std::move(range));
+  }
+  std::vector<Task<std::vector<absl::Status>>> calls;
+  calls.reserve(requests.size());
+  for (auto& request : requests) calls.push_back(DeleteNameRanges(group, std::move(request)));
+  auto next_status = statuses.begin();
+  for (std::vector<absl::Status>& outcomes : co_await WhenAll(runtime_, std::move(calls))) {
+    for (absl::Status& outcome : outcomes) {
+      while (!next_status->ok()) ++next_status;
+      *next_status++ = std::move(outcome);
+    }
+  }
+  co_return statuses;
+}
+
+Task<std::vector<absl::Status>> ObjectStore::DeleteNameRanges(uint32_t group,
+                                                              std::vector<NameRange> ranges) {
+  std::vector<Task<absl::Status>> deletions;
+  deletions.reserve(ranges.size());
+  for (auto& [begin, end] : ranges) {
+    deletions.push_back(DeleteNames(group, std::move(begin), std::move(end)));
+  }
+  return WhenAll(runtime_, std::move(deletions));
+}
+
 Task<absl::Status> ObjectStore::Delete(uint32_t group, std::string name) {
   std::string end = GetNameSuccessor(name);
   return DeleteRange(group, std::move(name), std::move(end));
 }
 
-std::string GetNameSuccessor(std::string_view name) { return std::string(name) + '\0'; }
+std::string GetNameSuccessor(std::string_view name) {
+  std::string successor(name.size() + 1, '\0');
+  name.copy(successor.data(), name.size());
+  return successor;
+}
 
 }  // namespace keylease::store

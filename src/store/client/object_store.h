@@ -48,6 +48,9 @@ struct ScanResult {
   std::string range_digest;
 };
 
+// The names [first, second).
+using NameRange = std::pair<std::string, std::string>;
+
 // Returns whether the bytes of a range are correct. It may be called once per replica, one call at
 // a time. It may run on a pool, even after a cancellation, so it must own what it uses.
 using RangeVerifier = std::function<bool(std::string_view bytes)>;
@@ -128,6 +131,8 @@ class ObjectStore {
   // Permanently deletes the names in [begin, end) and refuses later writes to them. Idempotent.
   // Adjacent and overlapping ranges are coalesced, and replace the tombstones inside them.
   Task<absl::Status> DeleteRange(uint32_t group, std::string begin, std::string end);
+  // DeleteRange for each of `ranges`, in few requests. Returns their outcomes in the same order.
+  Task<std::vector<absl::Status>> DeleteRanges(uint32_t group, std::vector<NameRange> ranges);
   // Permanently deletes `name`, whether or not it was written. Idempotent.
   Task<absl::Status> Delete(uint32_t group, std::string name);
 
@@ -153,6 +158,9 @@ class ObjectStore {
                                                  uint64_t length, RangeVerifier verify) = 0;
   virtual Task<absl::StatusOr<ScanResult>> ScanNames(uint32_t group, ScanOptions options) = 0;
   virtual Task<absl::Status> DeleteNames(uint32_t group, std::string begin, std::string end) = 0;
+  // For at most kMaxChangeCount ranges. By default, it calls DeleteNames for each.
+  virtual Task<std::vector<absl::Status>> DeleteNameRanges(uint32_t group,
+                                                           std::vector<NameRange> ranges);
 
  private:
   // Returns the groups in the order in which to try them for an object of `size` bytes.

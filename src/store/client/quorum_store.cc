@@ -68,6 +68,18 @@ class QuorumStore final : public ObjectStore {
     return WriteChange(group, std::move(change), {});
   }
 
+  Task<std::vector<absl::Status>> DeleteNameRanges(uint32_t index,
+                                                   std::vector<NameRange> ranges) override {
+    const absl::StatusOr<ReplicaGroup*> group = FindGroup(index);
+    if (!group.ok()) co_return std::vector(ranges.size(), group.status());
+    QuorumCall::Request request{.is_broadcast = true, .is_background = options_.is_background};
+    for (auto& [begin, end] : ranges) {
+      *request.header.mutable_write()->add_changes()->mutable_delete_range() =
+          MakeRange(std::move(begin), std::move(end));
+    }
+    co_return co_await WriteToQuorum(**group, std::move(request), options_.timeout);
+  }
+
   Task<absl::StatusOr<Buffer>> ReadBytes(v1::ObjectReference reference, uint64_t offset,
                                          uint64_t length, RangeVerifier verify) override {
     KL_CO_ASSIGN_OR_RETURN(ReplicaGroup* const group, FindGroup(reference.group()));

@@ -1,8 +1,9 @@
 // Measures the highest job rate of live coordinators, with live etcd and stores. The gateways and
-// workers are replaced by links that move no payload. Each job is admitted, accepted, awaited and
-// deleted.
+// workers are replaced by links that move no payload. Each job is submitted with a held input,
+// awaited and deleted. With HOLDS_INPUTS 0, it is admitted and accepted first.
 //
-// Usage: coordinator_benchmark [SHARD_COUNT [CONCURRENT_JOBS [WORKER_COUNT [SECONDS]]]]
+// Usage: coordinator_benchmark [SHARD_COUNT [CONCURRENT_JOBS [WORKER_COUNT [SECONDS
+//        [HOLDS_INPUTS]]]]]
 
 #include <fmt/format.h>
 
@@ -86,8 +87,10 @@ class Worker {
 class Gateway {
  public:
   Gateway(Runtime& runtime, const v1::NodeConfig& config, const std::vector<v1::JobHeader>& headers,
-          size_t client_count)
-      : runtime_(runtime), client_(runtime, config, [](const auto& /*update*/) {}) {
+          size_t client_count, bool holds_inputs)
+      : runtime_(runtime),
+        holds_inputs_(holds_inputs),
+        client_(runtime, config, [](const auto& /*update*/) {}) {
     for (size_t index = 0; index < client_count; ++index) {
       tasks_.Spawn(RunClient(headers[index % headers.size()]));
     }
@@ -109,12 +112,20 @@ class Gateway {
     request.set_tenant(header.identity().tenant());
     request.set_payload_bytes(4000);
     *request.mutable_admit_job() = header;
-    KL_CO_ASSIGN_OR_RETURN(const v1::TenantResponse admitted, co_await client_.Call(request));
-    *request.mutable_accept_job()->mutable_header() = header;
-    *request.mutable_accept_job()->add_inputs() =
-        MakeReference(admitted.admission().input_prefix() + "0-0");
-    request.mutable_accept_job()->set_wait_ms(30'000);
-    KL_CO_ASSIGN_OR_RETURN(const v1::TenantResponse outcome, co_await client_.Call(request));
+    request.set_result_part_index(0);
+    if (holds_inputs_) {
+      request.mutable_held_input()->set_digest(header.plan_digest());
+      request.mutable_held_input()->set_wait_ms(30'000);
+    }
+    KL_CO_ASSIGN_OR_RETURN(v1::TenantResponse outcome, co_await client_.Call(request));
+    request.clear_held_input();
+    if (outcome.has_admission()) {
+      *request.mutable_accept_job()->mutable_header() = header;
+      *request.mutable_accept_job()->add_inputs() =
+          MakeReference(outcome.admission().input_prefix() + "0-0");
+      request.mutable_accept_job()->set_wait_ms(30'000);
+      KL_CO_ASSIGN_OR_RETURN(outcome, co_await client_.Call(request));
+    }
     if (outcome.job().state() == v1::JOB_STATE_SUCCEEDED) {
       latencies_s_.push_back(ToSeconds(runtime_.GetTime() - start_time));
     }
@@ -123,6 +134,7 @@ class Gateway {
   }
 
   Runtime& runtime_;
+  const bool holds_inputs_;
   gateway::CoordinatorClient client_;
   std::vector<double> latencies_s_;
   TaskGroup tasks_;
@@ -145,7 +157,7 @@ struct Peer {
 };
 
 void RunBenchmark(uint32_t shard_count, size_t concurrent_job_count, size_t worker_count,
-                  std::chrono::seconds duration) {
+                  std::chrono::seconds duration, bool holds_inputs) {
   deployment::LocalClusterOptions options;
   options.shard_count = shard_count;
   const TestCluster cluster(options);
@@ -168,7 +180,7 @@ void RunBenchmark(uint32_t shard_count, size_t concurrent_job_count, size_t work
   std::list<Peer<Gateway>> gateways;
   for (size_t index = 0; index < kGatewayCount; ++index) {
     gateways.emplace_back(cluster, Identity{Role::kGateway, fmt::format("g{}", index)}, config,
-                          headers, concurrent_job_count / kGatewayCount);
+                          headers, concurrent_job_count / kGatewayCount, holds_inputs);
   }
   const auto take_latencies = [&] {
     std::vector<double> latencies_s;
@@ -204,5 +216,5 @@ int main(int argument_count, char** arguments) {
     return index < argument_count ? std::stoul(arguments[index]) : default_value;
   };
   keylease::test::RunBenchmark(get_argument(1, 1), get_argument(2, 3000), get_argument(3, 1000),
-                               std::chrono::seconds(get_argument(4, 10)));
+                               std::chrono::seconds(get_argument(4, 10)), get_argument(5, 1) != 0);
 }

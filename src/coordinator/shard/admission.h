@@ -1,0 +1,65 @@
+// The rules by which a job is admitted. None of these functions changes anything.
+#pragma once
+
+#include "coordinator/shard/circuit_versions.h"
+#include "coordinator/shard/input_tracker.h"
+#include "coordinator/shard/job_table.h"
+
+namespace keylease::coordinator {
+
+// Fails with STALE_GENERATION unless `header` has the tenant's current generation.
+absl::Status CheckGeneration(const v1::TenantRecord& tenant, const v1::JobHeader& header);
+
+// Whether the input of `submitted` can run under the header `known`.
+bool CanShareAdmission(const v1::JobHeader& known, const v1::JobHeader& submitted);
+// Fails with ALREADY_EXISTS if the identifier of `submitted` belongs to another batch. A request
+// with an idempotency key stays the same when it is encrypted under other keys.
+absl::Status CheckSameJob(const v1::JobHeader& known, const v1::JobHeader& submitted);
+
+// Fails with LIMIT_EXCEEDED if inputs of `byte_count` bytes can never fit the input quota.
+absl::Status CheckJobSize(const v1::TenantRecord& tenant, const v1::JobHeader& header,
+                          uint64_t byte_count);
+// Returns InputReservation::job_bytes. That is zero for a job of one part, whose request states its
+// size.
+absl::StatusOr<uint64_t> ComputeReservation(const v1::TenantRecord& tenant,
+                                            const v1::JobHeader& header, const v1::Plan& plan);
+
+// A job that is not accepted yet.
+struct Applicant {
+  const TenantJobs& tenant;
+  const v1::JobHeader& header;
+  const CircuitVersion& circuit;
+  const NoiseCharges& noise_charges;
+  std::string_view certificate;
+  // What it adds to the tenant's unfinished jobs and input bytes. Zero once it is admitted.
+  size_t added_job_count = 0;
+  uint64_t added_bytes = 0;
+};
+
+class AdmissionRules {
+ public:
+  AdmissionRules(const ShardContext& context, Registry& registry, const JobTable& table,
+                 InputTracker& inputs, const CircuitVersions& versions)
+      : stores_(context.stores),
+        registry_(registry),
+        table_(table),
+        inputs_(inputs),
+        versions_(versions) {}
+
+  // Every condition of an admission. The commit of a provisional job checks it again.
+  absl::Status CheckAdmission(const Applicant& job) const;
+  // All but the quotas, which a job whose inputs are stored has passed.
+  absl::Status CheckAcceptance(const Applicant& job) const;
+  absl::Status CheckQuotas(const Applicant& job) const;
+  // Whether the tenant may be charged `added_bytes` more.
+  absl::Status CheckInputQuota(const v1::TenantRecord& tenant, uint64_t added_bytes) const;
+
+ private:
+  store::ObjectStore& stores_;
+  Registry& registry_;
+  const JobTable& table_;
+  InputTracker& inputs_;
+  const CircuitVersions& versions_;
+};
+
+}  // namespace keylease::coordinator

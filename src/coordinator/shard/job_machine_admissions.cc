@@ -1,0 +1,375 @@
+// The admission and the acceptance of jobs.
+#include <fmt/format.h>
+
+#include "base/format_version.h"
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "coordinator/shard/job_machine.h"
+#include "net/node.h"
+#include "plan/plan.h"
+#include "plan/task_memory.h"
+#include "tenancy/object_names.h"
+
+namespace keylease::coordinator {
+namespace {
+
+constexpr std::chrono::minutes kAdmissionLifetime{5};
+// Renewals end, because a held admission number delays the deletion of its tenant's inputs by
+// range.
+constexpr std::chrono::hours kMaxAdmissionLifetime{24};
+// Exceeds a client's longest delay between two attempts.
+constexpr std::chrono::seconds kFailedUploadLifetime{10};
+constexpr std::chrono::seconds kAbandonmentDuration{3};
+constexpr std::chrono::milliseconds kDeletionRetryHint{100};
+constexpr uint32_t kDefaultTimeoutSeconds = 3600;
+// Beyond this, payloads would take the time and memory of the scheduler's loop. Only the main
+// shard's own jobs show how busy that is.
+constexpr size_t kMaxOpenJobCountForInlining = 256;
+
+// Moves from `header`.
+std::shared_ptr<v1::JobRecord> MakeJobRecord(v1::JobHeader& header,
+                                             const JobDefinition& definition) {
+  auto record = std::make_shared<v1::JobRecord>();
+  record->set_format_version(kJobRecordVersion);
+  record->mutable_header()->Swap(&header);
+  record->set_circuit_name(definition.circuit->name);
+  record->set_circuit_digest(definition.circuit->digest);
+  record->set_state(v1::JOB_STATE_QUEUED);
+  *record->mutable_plan() = definition.plan.reference;
+  *record->mutable_manifest() = definition.manifest.reference;
+  return record;
+}
+
+std::string GetJobInputPrefix(const Job& job) {
+  return GetInputPrefix(job.tenant->GetName(), job.open->record->admission_number(), job.id);
+}
+
+uint64_t GetCharge(const InputReservation& reservation) {
+  return std::max(reservation.reserved_bytes, reservation.uploaded_bytes);
+}
+
+absl::Status MakeEndedError(std::string_view job_id) {
+  return MakeError(ErrorCode::kUnavailable,
+                   fmt::format("the admission of job {} has ended", job_id));
+}
+
+}  // namespace
+
+Job* JobMachine::FindAdmittedJob(const TenantJobs& tenant, std::string_view job_id) {
+  const auto entry = tenant.admitted_jobs.find(job_id);
+  return entry == tenant.admitted_jobs.end() ? nullptr : entry->second;
+}
+
+Applicant JobMachine::DescribeApplicant(const Job& job) {
+  const OpenJob& open = *job.open;
+  return {*job.tenant, open.record->header(), *job.circuit, *open.noise_charges, open.certificate};
+}
+
+JobMachine::SavedAdmissions JobMachine::TakeAdmissions() {
+  SavedAdmissions saved{.cancellation_end_times = std::move(cancellation_end_times_)};
+  for (const auto& [name, tenant] : parts_.registry.GetTenants()) {
+    for (const auto& [job_id, job] : parts_.table.GetTenant(name).admitted_jobs) {
+      if (!IsProvisional(*job)) saved.jobs.emplace_back(std::move(job->open), job->circuit);
+    }
+  }
+  return saved;
+}
+
+void JobMachine::RestoreAdmissions(SavedAdmissions saved) {
+  cancellation_end_times_ = std::move(saved.cancellation_end_times);
+  for (auto& [open, circuit] : saved.jobs) {
+    const std::string& tenant = GetTenantName(*open->record);
+    if (!parts_.registry.GetTenants().contains(tenant)) continue;
+    parts_.inputs.HoldJob(*open->record);
+    parts_.inputs.SetCharge(tenant, open->record->admission_number(), GetCharge(open->reservation));
+    parts_.table.AddAdmittedJob(parts_.table.GetTenant(tenant), std::move(open),
+                                std::move(circuit));
+  }
+}
+
+JobMachine::Result JobMachine::AdmitJob(TenantJobs& tenant, v1::TenantRequest& request,
+                                        Reply& reply, Facts& facts) {
+  const v1::JobHeader& header = request.admit_job();
+  KL_RETURN_IF_ERROR(ValidateJobId(header.job_id()));
+  Job* const admitted = FindAdmittedJob(tenant, header.job_id());
+  if (admitted != nullptr &&
+      parts_.versions
+          .CheckVersion(*tenant.record, admitted->circuit->name, admitted->circuit->digest)
+          .ok()) {
+    return RenewAdmission(*admitted, request, reply);
+  }
+  // The errors of these steps matter only for a new job.
+  const absl::Status generation = CheckGeneration(*tenant.record, header);
+  if (generation.ok()) {
+    if (const Need need = FindDefinition(tenant, header, facts); need != Need::kNothing) {
+      return need;
+    }
+  }
+  // The lookup comes last, because its result is exact only until the next suspension.
+  std::optional<JobLookup> lookup = FindJob(tenant, header.job_id(), facts);
+  if (!lookup) return Need::kLookup;
+  KL_ASSIGN_OR_RETURN(Job* const known, *std::move(lookup));
+  if (known != nullptr) {
+    return ReturnKnownJob(*known, header, request.held_input().wait_ms(), request, reply);
+  }
+  KL_RETURN_IF_ERROR(generation);
+  const absl::Status& definition = facts.definition->status();
+  if (admitted != nullptr && definition.ok()) return RenewAdmission(*admitted, request, reply);
+  if (admitted != nullptr && !IsRetryable(definition)) EndAdmission(*admitted);
+  KL_RETURN_IF_ERROR(definition);
+  return GrantAdmission(tenant, request, reply, facts);
+}
+
+JobMachine::Need JobMachine::FindDefinition(const TenantJobs& tenant, const v1::JobHeader& header,
+                                            Facts& facts) {
+  if (!facts.definition) {
+    JobDefinitionPointer cached = parts_.definitions.FindDefinition(
+        header.plan_digest(), tenant.record->current().manifest().digest());
+    if (cached == nullptr ||
+        !parts_.versions
+             .CheckVersion(*tenant.record, cached->circuit->name, cached->circuit->digest)
+             .ok()) {
+      return Need::kDefinition;
+    }
+    facts.definition = std::move(cached);
+  }
+  if (!facts.definition->ok() || facts.pool_capacity) return Need::kNothing;
+  const JobDefinition& definition = ***facts.definition;
+  if (absl::Status status =
+          plan::ValidateRecordCount(*definition.plan.message, header.record_count());
+      !status.ok()) {
+    facts.definition = std::move(status);
+    return Need::kNothing;
+  }
+  facts.pool_capacity = context_.scheduler.TryCheckAdmission(header, definition.plan.message,
+                                                             definition.manifest.message);
+  return facts.pool_capacity ? Need::kNothing : Need::kPoolCapacity;
+}
+
+JobMachine::Result JobMachine::ReturnKnownJob(Job& job, const v1::JobHeader& header,
+                                              uint32_t wait_ms, v1::TenantRequest& request,
+                                              Reply& reply) {
+  if (job.is_deleted) return MakeDeletedError(job.id);
+  KL_ASSIGN_OR_RETURN(const v1::JobRecord record, ParseJobRecord(job.record));
+  KL_RETURN_IF_ERROR(CheckSameJob(record.header(), header));
+  AddReader(job, MakeReader(request, reply, wait_ms));
+  return Need::kNothing;
+}
+
+JobMachine::Result JobMachine::GrantAdmission(TenantJobs& tenant, v1::TenantRequest& request,
+                                              Reply& reply, const Facts& facts) {
+  static auto& refused_count = GetCounter("jobs_refused_total", "Refusals for lack of capacity");
+  const v1::JobHeader& header = request.admit_job();
+  const JobDefinition& definition = ***facts.definition;
+  const TimePoint now = context_.runtime.GetTime();
+  if (!cancellation_end_times_.empty()) {
+    const auto cancellation = cancellation_end_times_.find({tenant.GetName(), header.job_id()});
+    if (cancellation != cancellation_end_times_.end() && now < cancellation->second) {
+      return MakeError(
+          ErrorCode::kUnavailable,
+          fmt::format("a submission of job {} has just been cancelled", header.job_id()));
+    }
+  }
+  InputReservation reservation{.uploaded_bytes = request.payload_bytes(),
+                               .expiry = now + kAdmissionLifetime,
+                               .last_expiry = now + kMaxAdmissionLifetime};
+  KL_ASSIGN_OR_RETURN(reservation.job_bytes,
+                      ComputeReservation(*tenant.record, header, *definition.plan.message));
+  reservation.reserved_bytes = reservation.job_bytes;
+  auto noise_charges = definition.GetNoiseCharges(header.record_count());
+  const Applicant applicant{tenant,
+                            header,
+                            *definition.circuit,
+                            *noise_charges,
+                            request.certificate_serial(),
+                            /*added_job_count=*/1,
+                            GetCharge(reservation)};
+  absl::Status status = rules_.CheckAdmission(applicant);
+  if (!status.ok()) {
+    KL_RETURN_IF_ERROR(rules_.CheckAcceptance(applicant));
+    tenant.needs_quota = true;
+  }
+  status.Update(*facts.pool_capacity);
+  if (!status.ok()) {
+    refused_count.Increment();
+    return status;
+  }
+
+  auto open = std::make_unique<OpenJob>(MakeJobRecord(*request.mutable_admit_job(), definition),
+                                        std::move(noise_charges), reservation);
+  v1::JobRecord& record = *open->record;
+  record.set_admission_number(parts_.inputs.IssueAdmissionNumber(tenant.GetName()));
+  parts_.inputs.SetCharge(tenant.GetName(), record.admission_number(), GetCharge(reservation));
+  record.set_has_losing_attempts(GetJobCreationTime(record.header().job_id()) <
+                                 tenant.orphan_end_ms);
+  Job& job = parts_.table.AddAdmittedJob(tenant, std::move(open), definition.circuit);
+  if (CanRunProvisionally(job, request)) {
+    StartRun(job, request, reply, definition);
+  } else {
+    SendAdmission(job, std::move(reply), /*is_new=*/true);
+  }
+  return Need::kNothing;
+}
+
+JobMachine::Result JobMachine::RenewAdmission(Job& job, const v1::TenantRequest& request,
+                                              Reply& reply) {
+  const v1::TenantRecord& tenant = *job.tenant->record;
+  const v1::JobHeader& admitted_header = job.open->record->header();
+  const v1::JobHeader& header = request.admit_job();
+  if (absl::Status status = CheckGeneration(tenant, header); !status.ok()) {
+    if (!CheckGeneration(tenant, admitted_header).ok()) EndAdmission(job);
+    return status;
+  }
+  KL_RETURN_IF_ERROR(CheckSameJob(admitted_header, header));
+  if (!CanShareAdmission(admitted_header, header)) {
+    EndAdmission(job);
+    return MakeError(ErrorCode::kUnavailable,
+                     fmt::format("job {} was encrypted again, so its earlier admission has ended",
+                                 header.job_id()));
+  }
+  KL_RETURN_IF_ERROR(CheckJobSize(tenant, header, request.payload_bytes()));
+  InputReservation renewed = job.open->reservation;
+  const uint64_t old_charge = GetCharge(renewed);
+  // A client that starts again will upload every part once more.
+  if (request.starts_upload()) renewed.reserved_bytes = renewed.uploaded_bytes + renewed.job_bytes;
+  renewed.uploaded_bytes += request.payload_bytes();
+  const uint64_t charge = GetCharge(renewed);
+  if (charge > old_charge && !rules_.CheckInputQuota(tenant, charge - old_charge).ok()) {
+    // Waiting would hold the quota that other jobs need to finish.
+    EndAdmission(job);
+    return MakeError(ErrorCode::kOverloaded,
+                     fmt::format("the repeated uploads of job {} exceed the tenant's input quota, "
+                                 "so its earlier uploads are being deleted",
+                                 header.job_id()),
+                     kDeletionRetryHint);
+  }
+  renewed.conditional_expiry = TimePoint::max();
+  renewed.expiry = std::min(context_.runtime.GetTime() + kAdmissionLifetime, renewed.last_expiry);
+  job.open->reservation = renewed;
+  parts_.inputs.SetCharge(tenant.name(), job.open->record->admission_number(), charge);
+  SendAdmission(job, std::move(reply), /*is_new=*/false);
+  return Need::kNothing;
+}
+
+void JobMachine::SendAdmission(const Job& job, Reply reply, bool is_new) const {
+  v1::TenantResponse* const response = reply.AddResponse();
+  if (response == nullptr) return;
+  v1::Admission& admission = *response->mutable_admission();
+  if (context_.shard_name == kMainShard && open_job_count_ < kMaxOpenJobCountForInlining &&
+      !context_.session.IsLinkCongested() && !job.open->run) {
+    admission.set_max_inline_bytes(plan::kMaxInlinePayloadBytes);
+  }
+  admission.set_input_prefix(GetJobInputPrefix(job));
+  *admission.mutable_plan() = job.open->record->plan();
+  admission.set_is_new(is_new);
+}
+
+JobMachine::Result JobMachine::AcceptJob(TenantJobs& tenant, v1::TenantRequest& request,
+                                         Reply& reply) {
+  v1::TenantRequest::AcceptJob& acceptance = *request.mutable_accept_job();
+  const std::string& job_id = acceptance.header().job_id();
+  // Another submission or a provisional run has used the admission.
+  if (const auto known = tenant.recent_jobs.find(job_id); known != tenant.recent_jobs.end()) {
+    return ReturnKnownJob(*known->second, acceptance.header(), acceptance.wait_ms(), request,
+                          reply);
+  }
+  Job* const job = FindAdmittedJob(tenant, job_id);
+  const std::string prefix = job == nullptr ? "" : GetJobInputPrefix(*job);
+  const auto has_prefix = [&](const auto& input) { return input.name().starts_with(prefix); };
+  if (job == nullptr || !std::ranges::all_of(acceptance.inputs(), has_prefix)) {
+    return MakeEndedError(job_id);
+  }
+  OpenJob& open = *job->open;
+  Applicant applicant = DescribeApplicant(*job);
+  applicant.certificate = request.certificate_serial();
+  if (absl::Status status = rules_.CheckAcceptance(applicant); !status.ok()) {
+    if (!IsRetryable(status)) EndAdmission(*job);
+    return status;
+  }
+
+  open.certificate = request.certificate_serial();
+  open.record->mutable_inputs()->Swap(acceptance.mutable_inputs());
+  open.record->mutable_gateway()->Swap(acceptance.mutable_gateway());
+  open.input_content = std::move(*acceptance.mutable_input_content());
+  if (HasPublishedOutputs(*open.noise_charges)) {
+    ReservePublishedOutputs(*open.noise_charges, *tenant.record);
+    parts_.registry.SaveUsage(*tenant.record);
+  }
+  MarkAccepted(*job);
+  if (open.run) open.run->state = ProvisionalRun::State::kAccepted;
+  parts_.table.SaveOpenJob(*job);
+  UpdateTimer(*job);
+  ScheduleWhenDurable(*job);
+  AddReader(*job, MakeReader(request, reply, acceptance.wait_ms()));
+  return Need::kNothing;
+}
+
+void JobMachine::MarkAccepted(Job& job) {
+  static auto& accepted_count = GetCounter("jobs_accepted_total", "Accepted jobs");
+  accepted_count.Increment();
+  OpenJob& open = *job.open;
+  v1::JobRecord& record = *open.record;
+  LogEvent(LogLevel::kDebug, "job_accepted",
+           {{"tenant", job.tenant->GetName()}, {"job_id", record.header().job_id()}});
+  // A provisional job's timeout and traces count from the start of its run.
+  record.set_accepted_unix_ms(open.run ? open.run->start_unix_ms
+                                       : context_.runtime.GetUnixMilliseconds());
+  const uint64_t timeout_s =
+      record.header().timeout_s() != 0 ? record.header().timeout_s() : kDefaultTimeoutSeconds;
+  record.set_deadline_unix_ms(record.accepted_unix_ms() + timeout_s * 1000);
+  if (open.reservation.reserved_bytes > open.reservation.uploaded_bytes) {
+    parts_.inputs.SetCharge(job.tenant->GetName(), record.admission_number(),
+                            open.reservation.uploaded_bytes);
+  }
+  parts_.table.MarkAccepted(job);
+  OpenAcceptedJob(job);
+  AddJobEvent(v1::AUDIT_ACTION_SUBMIT_JOB, open.certificate, job);
+  if (std::exchange(open.is_awaited, false)) NotifyProgress();
+}
+
+void JobMachine::CancelAdmission(TenantJobs& tenant,
+                                 const v1::TenantRequest::EndAdmission& request) {
+  Job* const job = FindAdmittedJob(tenant, request.job_id());
+  if (job == nullptr || GetJobInputPrefix(*job) != request.input_prefix()) return;
+  if (!request.is_conditional()) return EndAdmission(*job);
+  job->open->reservation.conditional_expiry = context_.runtime.GetTime() + kFailedUploadLifetime;
+}
+
+void JobMachine::AbandonSubmission(TenantJobs& tenant, const std::string& job_id) {
+  if (Job* const job = FindAdmittedJob(tenant, job_id)) EndAdmission(*job);
+  cancellation_end_times_[{tenant.GetName(), job_id}] =
+      context_.runtime.GetTime() + kAbandonmentDuration;
+}
+
+void JobMachine::EndAdmission(Job& job, absl::Status error) {
+  OpenJob& open = *job.open;
+  for (JobReader& reader : std::exchange(open.readers, {})) {
+    parts_.responses.SendError(std::move(reader.reply),
+                               error.ok() ? MakeEndedError(job.id) : error);
+  }
+  if (open.run) StopRun(job);
+  const std::string& admission_number = open.record->admission_number();
+  parts_.inputs.SetCharge(job.tenant->GetName(), admission_number, open.reservation.uploaded_bytes);
+  parts_.inputs.ReleaseAdmission(job.tenant->GetName(), admission_number);
+  parts_.table.RemoveAdmittedJob(job);
+}
+
+void JobMachine::ExpireAdmissions() {
+  const TimePoint now = context_.runtime.GetTime();
+  std::erase_if(cancellation_end_times_, [now](const auto& entry) { return entry.second <= now; });
+  for (const auto& [name, record] : parts_.registry.GetTenants()) {
+    TenantJobs& tenant = parts_.table.GetTenant(name);
+    const bool needs_quota = std::exchange(tenant.needs_quota, false);
+    std::vector<Job*> expired_jobs;
+    for (const auto& [job_id, job] : tenant.admitted_jobs) {
+      const InputReservation& reservation = job->open->reservation;
+      if (reservation.expiry <= now || (needs_quota && reservation.conditional_expiry <= now) ||
+          !CheckGeneration(record, job->open->record->header()).ok()) {
+        expired_jobs.push_back(job);
+      }
+    }
+    for (Job* const job : expired_jobs) EndAdmission(*job);
+  }
+}
+
+}  // namespace keylease::coordinator

@@ -1,0 +1,346 @@
+// Jobs that run from their gateway's memory, and are accepted and finished by one commit.
+#include "base/identifiers.h"
+#include "tenancy/object_names.h"
+#include "tests/coordinator/simulated_shard.h"
+
+namespace keylease::coordinator {
+namespace {
+
+using simulation::Simulator;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Response = SimulatedShard::Response;
+
+constexpr milliseconds kStepDuration{100};
+
+class ProvisionalJobTest : public testing::Test {
+ protected:
+  explicit ProvisionalJobTest(uint64_t seed = 1, uint32_t shard_count = 1)
+      : shard_(seed, shard_count) {
+    shard_.MoveTenant(kTenant, 0);
+    // Loads the definition, and scans the archive.
+    const v1::JobHeader header = shard_.MakeHeader();
+    shard_.simulator.RunTask(shard_.SubmitAndWait(header)).value();
+    EXPECT_EQ(shard_.simulator.RunTask(shard_.DeleteJob(header)), absl::OkStatus());
+    shard_.task_step_duration = kStepDuration;
+    header_ = shard_.MakeHeader();
+  }
+
+  void StartRequest(const v1::TenantRequest& request) {
+    response_.reset();
+    calls_.Spawn(ForwardResult(shard_.Send(kTenant, request),
+                               [this](Response response) { response_ = std::move(response); }));
+  }
+  // Returns once the worker has stored the result, and before it reports that.
+  void StartRun() {
+    StartRequest(SimulatedShard::MakeHeldSubmission(header_));
+    ASSERT_TRUE(shard_.simulator.RunUntil([this] { return CountResults() == 1; }));
+    ASSERT_FALSE(response_.has_value());
+  }
+  Response WaitForResponse() {
+    EXPECT_TRUE(shard_.simulator.RunUntil([this] { return response_.has_value(); }));
+    return response_.value_or(MakeError(ErrorCode::kInternal, "no response"));
+  }
+
+  size_t CountResults() { return shard_.CountObjects(GetResultPrefix(kTenant, header_.job_id())); }
+  absl::Status ReadJob() {
+    v1::TenantRequest request;
+    request.mutable_read_job()->set_job_id(header_.job_id());
+    return shard_.Call(kTenant, request).status();
+  }
+  std::vector<v1::AuditAction> ListActions() {
+    v1::TenantRequest request;
+    request.set_list_audit_events(0);
+    request.set_is_operator(true);
+    const v1::TenantResponse response = shard_.Call(kTenant, request).value();
+    std::vector<v1::AuditAction> actions;
+    for (const v1::AuditEvent& event : response.audit_page().events()) {
+      if (event.target() == header_.job_id()) actions.push_back(event.action());
+    }
+    return actions;
+  }
+
+  void ExpectNoTrace() {
+    shard_.simulator.RunFor(seconds(30));
+    EXPECT_EQ(CountResults(), 0);
+    EXPECT_THAT(ListActions(), IsEmpty());
+  }
+  // Submits the job again, as its client would.
+  void ExpectOneOutcome() {
+    const v1::JobRecord job = shard_.simulator.RunTask(shard_.SubmitAndWait(header_)).value();
+    ASSERT_EQ(job.state(), v1::JOB_STATE_SUCCEEDED);
+    if (response_ && response_->ok() && (*response_)->job().results_size() > 0) {
+      EXPECT_EQ(job.results(0).name(), (*response_)->job().results(0).name());
+    }
+    shard_.simulator.RunFor(seconds(40));
+    EXPECT_EQ(shard_.CheckOutcome(header_), absl::OkStatus());
+    EXPECT_EQ(CountResults(), 1);
+    EXPECT_EQ(shard_.CountObjects(GetTenantInputPrefix(kTenant)), 0);
+    EXPECT_EQ(std::ranges::count(ListActions(), v1::AUDIT_ACTION_SUBMIT_JOB), 1);
+    EXPECT_EQ(shard_.ReadTenant().usage().job_count(), 2);
+  }
+
+  SimulatedShard shard_;
+  v1::JobHeader header_;
+  std::optional<Response> response_;
+  TaskGroup calls_;
+};
+
+TEST_F(ProvisionalJobTest, OneCommitAcceptsAndFinishesTheJobWithoutAStoredInput) {
+  StartRun();
+  EXPECT_EQ(shard_.GetShard().open_job_count(), 0);
+  EXPECT_THAT(ListActions(), IsEmpty());
+  EXPECT_EQ(shard_.CountObjects(GetTenantInputPrefix(kTenant)), 0);
+  const v1::JobRecord job = WaitForResponse().value().job();
+  EXPECT_EQ(job.state(), v1::JOB_STATE_SUCCEEDED);
+  EXPECT_EQ(job.input_bytes(), 5);
+  shard_.RestartCoordinators();
+  EXPECT_THAT(ListActions(),
+              ElementsAre(v1::AUDIT_ACTION_SUBMIT_JOB, v1::AUDIT_ACTION_READ_RESULT));
+  ExpectOneOutcome();
+}
+
+TEST_F(ProvisionalJobTest, NoOutcomeIsReturnedWithoutAQuorumOfTheMetadata) {
+  StartRun();
+  shard_.etcd.SetQuorum(false);
+  shard_.simulator.RunFor(seconds(2));
+  EXPECT_FALSE(response_.has_value());
+  shard_.etcd.SetQuorum(true);
+  ExpectOneOutcome();
+}
+
+TEST_F(ProvisionalJobTest, TheEndOfTheWaitPromotesTheJobAndItsRunContinues) {
+  StartRequest(SimulatedShard::MakeHeldSubmission(header_, /*wait_ms=*/20));
+  const v1::Admission admission = WaitForResponse().value().admission();
+  ASSERT_FALSE(admission.input_prefix().empty());
+  const uint64_t task_count = shard_.GetShard().pool().dispatched_task_count();
+  EXPECT_EQ(shard_.simulator.RunTask(shard_.StoreAndAccept(header_, admission))->job().state(),
+            v1::JOB_STATE_RUNNING);
+  ExpectOneOutcome();
+  EXPECT_EQ(shard_.GetShard().pool().dispatched_task_count(), task_count);
+}
+
+TEST_F(ProvisionalJobTest, APromotedJobSurvivesTheLossOfItsGatewayWorkersAndLeader) {
+  shard_.StopWorkers();
+  StartRequest(SimulatedShard::MakeHeldSubmission(header_));
+  const v1::Admission admission = WaitForResponse().value().admission();
+  ASSERT_TRUE(shard_.simulator.RunTask(shard_.StoreAndAccept(header_, admission)).ok());
+  // The tenant's next job is not held for seconds again.
+  const auto start_time = shard_.simulator.GetElapsedTime();
+  EXPECT_TRUE(shard_.Call(kTenant, SimulatedShard::MakeHeldSubmission(shard_.MakeHeader()))
+                  ->has_admission());
+  EXPECT_LT(shard_.simulator.GetElapsedTime() - start_time, seconds(1));
+  shard_.simulator.RunFor(seconds(60));
+  shard_.RestartGateway();
+  shard_.RestartCoordinators();
+  shard_.StartWorkers();
+  EXPECT_EQ(shard_.CheckOutcome(header_), absl::OkStatus());
+}
+
+TEST_F(ProvisionalJobTest, AGatewayThatLosesTheCommitGetsTheCommittedResult) {
+  StartRun();
+  const v1::Admission admission =
+      shard_.Call(kTenant, SimulatedShard::MakeHeldSubmission(header_)).value().admission();
+  const v1::JobRecord committed = WaitForResponse().value().job();
+  v1::TenantRequest acceptance;
+  *acceptance.mutable_accept_job()->mutable_header() = header_;
+  acceptance.mutable_accept_job()->add_inputs()->set_name(admission.input_prefix() + "0-0");
+  acceptance.set_result_part_index(0);
+  const Response late = shard_.simulator.RunTask(shard_.Send(kTenant, acceptance));
+  ASSERT_EQ(late.status(), absl::OkStatus());
+  EXPECT_EQ(late->job().results(0).name(), committed.results(0).name());
+  EXPECT_THAT(ListActions(), ElementsAre(v1::AUDIT_ACTION_SUBMIT_JOB, v1::AUDIT_ACTION_READ_RESULT,
+                                         v1::AUDIT_ACTION_READ_RESULT));
+  ExpectOneOutcome();
+}
+
+TEST_F(ProvisionalJobTest, ADuplicateThatIsAcceptedFirstSharesTheRun) {
+  StartRun();
+  EXPECT_EQ(shard_.Submit(header_), absl::OkStatus());
+  EXPECT_EQ(WaitForResponse().value().job().state(), v1::JOB_STATE_SUCCEEDED);
+  ExpectOneOutcome();
+}
+
+TEST_F(ProvisionalJobTest, ACallThatNamesTheJobPromotesIt) {
+  shard_.task_step_duration = seconds(1);
+  calls_.Spawn(IgnoreResult(shard_.SubmitAndWait(header_)));
+  shard_.simulator.RunFor(milliseconds(50));
+  v1::TenantRequest cancellation;
+  cancellation.set_cancel_job(header_.job_id());
+  EXPECT_EQ(shard_.Call(kTenant, cancellation).value().job().state(), v1::JOB_STATE_CANCELLED);
+  shard_.simulator.RunFor(seconds(30));
+  EXPECT_EQ(CountResults(), 0);
+  EXPECT_THAT(ListActions(), ElementsAre(v1::AUDIT_ACTION_SUBMIT_JOB, v1::AUDIT_ACTION_CANCEL_JOB));
+}
+
+TEST_F(ProvisionalJobTest, ADamagedHeldInputIsReplacedByTheStoredOne) {
+  shard_.damages_held_inputs = true;
+  ExpectOneOutcome();
+}
+
+TEST_F(ProvisionalJobTest, ADamagedHeldInputDoesNotFailAnAcceptedJob) {
+  shard_.damages_held_inputs = true;
+  const std::string leader = shard_.WaitForLeader();
+  for (const std::string& worker : kWorkers) {
+    shard_.simulator.SetLink(worker, leader, {.extra_latency = milliseconds(200)});
+  }
+  StartRequest(SimulatedShard::MakeHeldSubmission(header_, /*wait_ms=*/20));
+  ASSERT_TRUE(
+      shard_.simulator.RunTask(shard_.StoreAndAccept(header_, WaitForResponse()->admission()))
+          .ok());
+  ExpectOneOutcome();
+}
+
+TEST_F(ProvisionalJobTest, JobsThatNeedADurableAcceptanceDoNotRunBeforeIt) {
+  v1::JobHeader keyed = header_;
+  keyed.mutable_job_id()->replace(0, kKeyedJobIdPrefix.size(), kKeyedJobIdPrefix);
+  v1::JobHeader large = shard_.MakeHeader();
+  large.set_record_count(1'000'000);
+  const size_t placement_count = shard_.placed_input_names.size();
+  for (const v1::TenantRequest& request :
+       {SimulatedShard::MakeHeldSubmission(keyed), SimulatedShard::MakeHeldSubmission(large),
+        SimulatedShard::MakeHeldSubmission(shard_.MakeHeader(kTenant, std::chrono::hours(1))),
+        SimulatedShard::MakeHeldSubmission(shard_.MakeHeader(kTenant, -std::chrono::hours(1))),
+        SimulatedShard::MakeHeldSubmission(header_, /*wait_ms=*/0)}) {
+    EXPECT_TRUE(shard_.Call(kTenant, request).value().has_admission()) << request.DebugString();
+  }
+  shard_.simulator.RunFor(seconds(1));
+  EXPECT_EQ(shard_.placed_input_names.size(), placement_count);
+}
+
+TEST_F(ProvisionalJobTest, TheCommitRefusesAJobOfARetiredGeneration) {
+  // An accepted job keeps the old generation draining while the provisional one finishes.
+  shard_.task_step_duration = seconds(20);
+  ASSERT_EQ(shard_.Submit(shard_.MakeHeader()), absl::OkStatus());
+  shard_.simulator.RunFor(milliseconds(100));
+  shard_.task_step_duration = seconds(1);
+  StartRun();
+  calls_.Spawn(IgnoreResult(shard_.CommitGeneration(shard_.MakeNextIdentity())));
+  EXPECT_THAT(WaitForResponse().status(), HasCode(ErrorCode::kStaleGeneration));
+  ExpectNoTrace();
+}
+
+TEST_F(ProvisionalJobTest, ARegenerationEndsTheRun) {
+  StartRun();
+  shard_.RegenerateKeys();
+  EXPECT_THAT(WaitForResponse().status(), HasCode(ErrorCode::kStaleGeneration));
+  ExpectNoTrace();
+}
+
+TEST_F(ProvisionalJobTest, TheCommitRefusesAJobAboveTheResultQuota) {
+  shard_.task_step_duration = {};
+  ASSERT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
+  shard_.task_step_duration = kStepDuration;
+  StartRun();
+  v1::TenantSettings settings;
+  settings.set_result_quota_bytes(1000);
+  shard_.UpdateSettings(settings);
+  EXPECT_THAT(WaitForResponse().status(), HasCode(ErrorCode::kLimitExceeded));
+  ExpectNoTrace();
+  EXPECT_THAT(ReadJob(), HasCode(ErrorCode::kNotFound));
+}
+
+TEST_F(ProvisionalJobTest, ATenantsDeletionEndsTheRun) {
+  StartRun();
+  v1::UpdateTenantRequest deletion;
+  deletion.set_name(kTenant);
+  deletion.set_delete_tenant(true);
+  ASSERT_TRUE(shard_.CallOperator(&Term::UpdateTenant, deletion).ok());
+  EXPECT_FALSE(WaitForResponse().ok());
+  ExpectNoTrace();
+}
+
+TEST_F(ProvisionalJobTest, TheResultOfALostGatewaysJobIsDeleted) {
+  StartRun();
+  calls_.CancelTasks();
+  shard_.RestartGateway();
+  ExpectNoTrace();
+  EXPECT_THAT(ReadJob(), HasCode(ErrorCode::kNotFound));
+}
+
+TEST_F(ProvisionalJobTest, TheNextLeaderDeletesOnlyTheResultThatWasNeverCommitted) {
+  const v1::JobHeader archived = shard_.MakeHeader();
+  shard_.simulator.RunTask(shard_.SubmitAndWait(archived)).value();
+  StartRun();
+  shard_.RestartCoordinators();
+  shard_.simulator.RunFor(seconds(8));
+  shard_.RestartCoordinators();
+  ExpectNoTrace();
+  EXPECT_EQ(shard_.CheckOutcome(archived), absl::OkStatus());
+}
+
+class ProvisionalMoveTest : public ProvisionalJobTest {
+ protected:
+  ProvisionalMoveTest() : ProvisionalJobTest(/*seed=*/1, /*shard_count=*/2) {}
+};
+
+TEST_F(ProvisionalMoveTest, AMoveEndsTheRunAndTheNextShardRunsTheJobOnce) {
+  StartRun();
+  shard_.MoveTenant(kTenant, 1);
+  EXPECT_THAT(WaitForResponse().status(), HasCode(ErrorCode::kUnavailable));
+  ExpectOneOutcome();
+}
+
+// Kills a node after each number of the simulator's events, until the job finishes before that.
+class InterruptedJob : public ProvisionalJobTest {
+ public:
+  enum class Victim : uint8_t { kGateway, kLeader, kWorkers };
+
+  // Returns false if the submission has finished first.
+  bool RunAndKill(Victim victim, bool is_promoted, uint64_t event_count) {
+    shard_.task_step_duration = milliseconds(is_promoted ? 5 : 1);
+    const std::string leader = shard_.WaitForLeader();
+    calls_.Spawn(Submit(is_promoted ? 1 : 30'000));
+    const uint64_t end = shard_.simulator.GetEventCount() + event_count;
+    shard_.simulator.RunUntil([&] { return shard_.simulator.GetEventCount() >= end; });
+    const bool is_interrupted = !response_.has_value();
+    if (victim == Victim::kGateway) {
+      calls_.CancelTasks();
+      shard_.RestartGateway();
+    } else if (victim == Victim::kLeader) {
+      shard_.simulator.CrashNode(leader, Simulator::Crash::kProcess);
+      shard_.StartNode(leader);
+    } else {
+      shard_.StopWorkers();
+      shard_.StartWorkers();
+    }
+    ExpectOneOutcome();
+    return is_interrupted;
+  }
+
+ private:
+  void TestBody() override {}
+
+  Task<void> Submit(uint32_t wait_ms) {
+    Response response =
+        co_await shard_.Send(kTenant, SimulatedShard::MakeHeldSubmission(header_, wait_ms));
+    if (response.ok() && response->has_admission()) {
+      response = co_await shard_.StoreAndAccept(header_, response->admission(), 30'000);
+    }
+    response_ = std::move(response);
+  }
+};
+
+using Interruption = std::tuple<InterruptedJob::Victim, bool>;
+class InterruptedJobTest : public testing::TestWithParam<Interruption> {};
+
+TEST_P(InterruptedJobTest, HasOneOutcomeWheneverANodeIsKilled) {
+  const auto [victim, is_promoted] = GetParam();
+  uint64_t event_count = 0;
+  for (bool is_interrupted = true; is_interrupted && !HasFailure(); ++event_count) {
+    SCOPED_TRACE(testing::Message() << "after " << event_count << " events");
+    is_interrupted = InterruptedJob().RunAndKill(victim, is_promoted, event_count);
+  }
+  EXPECT_GT(event_count, 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(Victims, InterruptedJobTest,
+                         testing::Combine(testing::Values(InterruptedJob::Victim::kGateway,
+                                                          InterruptedJob::Victim::kLeader,
+                                                          InterruptedJob::Victim::kWorkers),
+                                          testing::Bool()));
+
+}  // namespace
+}  // namespace keylease::coordinator

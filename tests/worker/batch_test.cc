@@ -4,7 +4,9 @@
 
 #include "plan/merge/record_range.h"
 #include "tests/compiler_support/merged_samples.h"
+#include "tests/worker/bit_flip_injector.h"
 #include "tests/worker/test_worker.h"
+#include "worker/memory/check_cache.h"
 
 namespace keylease::test {
 namespace {
@@ -26,16 +28,14 @@ class BatchTest : public WorkerTest, public testing::WithParamInterface<MergeKin
       *header.mutable_identity() = squares_.GetBoundPlan().identity;
       header.set_plan_digest(squares_.GetBoundPlan().digest);
       header.set_record_count(record_count);
-      header.set_merge_key("client");
       if (plan.record_ranges().has_client_offsets()) header.set_record_offset(offset);
       offset += plan::GetRangeWidth(plan, record_count);
       const auto& job = jobs_.emplace_back(
           compiler::test::EncryptSquareJob(plan, squares_.GetSecret(), header, job_count_));
-      v1::Task& task = tasks_.emplace_back(
+      tasks_.push_back(
           squares_.CreateTask({job.header, {stores_.Put(job.part.SerializeAsString())}}));
-      task.mutable_batch()->set_task_id(tasks_.front().task_id());
-      task.mutable_batch()->set_merged_plan_index(plan.merged_plans_size() - 1);
     }
+    FormBatch(tasks_, plan.merged_plans_size() - 1);
   }
 
   void StartBatch() {
@@ -47,14 +47,17 @@ class BatchTest : public WorkerTest, public testing::WithParamInterface<MergeKin
     const v1::TaskResult result = worker_.WaitForResult(tasks_[index]);
     EXPECT_FALSE(result.trace().has_error()) << result.DebugString();
     EXPECT_EQ(result.result().name(), tasks_[index].result_name());
-    if (result.trace().merged_job_count() == 0) return 0;
+    if (result.trace().merged_job_count() > 0) ExpectCorrectMergedResult(index, result);
+    return result.trace().merged_job_count();
+  }
+
+  void ExpectCorrectMergedResult(size_t index, const v1::TaskResult& result) {
     v1::JobPart part;
     EXPECT_TRUE(part.ParseFromString(stores_.GetContent(result.result())));
     EXPECT_LT(compiler::test::MeasureSquareError(squares_.GetPlan(), squares_.GetSecret(),
                                                  jobs_[index], part)
                   .value(),
               1e-6);
-    return result.trace().merged_job_count();
   }
 
   std::vector<uint32_t> WaitForMembers(const std::vector<size_t>& indexes = {0, 1, 2, 3}) {
@@ -172,9 +175,114 @@ TEST_P(BatchTest, MembersRunAloneIfTheirMergedPlanDoesNotExist) {
   EXPECT_THAT(WaitForMembers(), ElementsAre(0, 0, 0, 0));
 }
 
-INSTANTIATE_TEST_SUITE_P(Kinds, BatchTest,
-                         testing::Values(MergeKind::kAddition, MergeKind::kRotation,
-                                         MergeKind::kWeights));
+// A hardware fault in a merged task never reaches a stored result (P1).
+class BatchCorruptionTest : public BatchTest {
+ protected:
+  BatchCorruptionTest() {
+    CreateBatch();
+    for (const v1::Task& task : tasks_) {
+      lone_digests_.push_back(worker_.RunTask(CopyTask(task)).result().digest());
+    }
+  }
+
+  v1::Task CopyTask(const v1::Task& task) const {
+    return squares_.CreateTask({task.header(), {task.input()}});
+  }
+
+  std::vector<v1::TaskResult> RunBatch(TestWorker& worker) {
+    for (v1::Task& task : tasks_) task = CopyTask(task);
+    FormBatch(tasks_, squares_.GetPlan().merged_plans_size() - 1);
+    for (const v1::Task& task : tasks_) worker.StartTask(task);
+    std::vector<v1::TaskResult> results;
+    results.reserve(tasks_.size());
+    for (const v1::Task& task : tasks_) results.push_back(worker.WaitForResult(task));
+    return results;
+  }
+
+  // Returns whether any member has left the batch. It decrypts, so no fault may be active.
+  bool ExpectNoWrongResult(const std::vector<v1::TaskResult>& results) {
+    for (size_t index = 0; index < results.size(); ++index) {
+      const v1::TaskResult& result = results[index];
+      if (result.trace().has_error()) {
+        ExpectFailure(result, ErrorCode::kDataLoss);
+      } else if (result.trace().merged_job_count() == 0) {
+        EXPECT_EQ(result.result().digest(), lone_digests_[index]);
+      } else {
+        ExpectCorrectMergedResult(index, result);
+      }
+    }
+    return results.front().trace().merged_job_count() != results.size();
+  }
+
+  TestWorker& StartWorkerWithHistory(size_t batch_count) {
+    workers_.resize(1);
+    TestWorker& worker = StartWorker();
+    for (size_t count = 0; count < batch_count; ++count) RunBatch(worker);
+    return worker;
+  }
+
+  // At evenly spaced events of a task that runs twice, one that builds the check, and one that runs
+  // once. Returns the least fraction of the flips that were detected.
+  double InjectFlips(InjectionPoint point, size_t max_trial_count) {
+    constexpr size_t kBuildIndex = worker::CheckCache::kMinUseCount - 1;
+    double least_fraction = 1;
+    for (const size_t batch_count : {kBuildIndex - 1, kBuildIndex, kBuildIndex + 1}) {
+      const auto run_trial = [&](size_t event_offset) {
+        std::optional<BitFlipInjector> injector(std::in_place, point, SIZE_MAX);
+        TestWorker& worker = StartWorkerWithHistory(batch_count);
+        const size_t first_index = injector->GetEventCount();
+        injector->ScheduleFlip(first_index + event_offset, event_offset);
+        const std::vector<v1::TaskResult> results = RunBatch(worker);
+        const size_t event_count = injector->GetEventCount() - first_index;
+        injector.reset();
+        const bool is_detected = ExpectNoWrongResult(results);
+        // A fault may stay in a cache.
+        return std::pair(ExpectNoWrongResult(RunBatch(worker)) || is_detected, event_count);
+      };
+      const size_t event_count = run_trial(SIZE_MAX / 2).second;
+      const size_t trial_count = std::min(event_count, max_trial_count);
+      double detected_count = 0;
+      for (size_t trial = 0; trial < trial_count; ++trial) {
+        SCOPED_TRACE(testing::Message() << "trial " << trial << " after " << batch_count);
+        detected_count += run_trial(trial * event_count / trial_count).first ? 1 : 0;
+      }
+      least_fraction = std::min(least_fraction, detected_count / std::max<size_t>(trial_count, 1));
+    }
+    return least_fraction;
+  }
+
+  std::vector<std::string> lone_digests_;
+};
+
+TEST_P(BatchCorruptionTest, DetectsAFlipInAnyLiveBlock) {
+  EXPECT_GT(InjectFlips(InjectionPoint::kBlockAllocation, 40), 0);
+}
+
+TEST_P(BatchCorruptionTest, DetectsEveryFlipInTheFftOfAMaskOrPadding) {
+  EXPECT_EQ(InjectFlips(InjectionPoint::kEncoderFft, 24), 1);
+}
+
+TEST_P(BatchCorruptionTest, DetectsAFlipInAnEncodedMaskOrPadding) {
+  EXPECT_GT(InjectFlips(InjectionPoint::kChecksum, 30), 0);
+}
+
+TEST_P(BatchCorruptionTest, DetectsEveryFlipInAnInput) {
+  EXPECT_EQ(InjectFlips(InjectionPoint::kInputParsing, 8), 1);
+}
+
+TEST_P(BatchCorruptionTest, DetectsADefectThatRepeatsInEveryEncoding) {
+  for (const uint32_t batch_count : {1U, worker::CheckCache::kMinUseCount}) {
+    TestWorker& worker = StartWorkerWithHistory(batch_count);
+    std::optional<RepeatingDefect> defect(DefectSite::kEncoderFft);
+    const std::vector<v1::TaskResult> results = RunBatch(worker);
+    defect.reset();
+    EXPECT_TRUE(ExpectNoWrongResult(results));
+  }
+}
+
+constexpr std::array kKinds = {MergeKind::kAddition, MergeKind::kRotation, MergeKind::kWeights};
+INSTANTIATE_TEST_SUITE_P(Kinds, BatchTest, testing::ValuesIn(kKinds));
+INSTANTIATE_TEST_SUITE_P(Kinds, BatchCorruptionTest, testing::ValuesIn(kKinds));
 
 }  // namespace
 }  // namespace keylease::test

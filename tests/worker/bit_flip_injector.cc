@@ -22,6 +22,10 @@ std::span<uint64_t> GetWords(const ckks::Block& block) {
 
 // Changes a nonzero coefficient by up to 6%, whatever its sign.
 std::vector<double> ApplyFftDefect(std::vector<double> coefficients) {
+  if (IsFlipDue(InjectionPoint::kEncoderFft)) {
+    coefficients[1] =
+        std::bit_cast<double>(std::bit_cast<uint64_t>(coefficients[1]) ^ uint64_t{1} << 48);
+  }
   if (defect_site != DefectSite::kEncoderFft) return coefficients;
   for (double& coefficient : std::span(coefficients).first(4)) {
     coefficient = std::bit_cast<double>(std::bit_cast<uint64_t>(coefficient) | uint64_t{1} << 48);

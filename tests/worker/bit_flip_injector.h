@@ -20,6 +20,8 @@ enum class InjectionPoint {
   kInputParsing,
   // In a weight of a plan, just after it is parsed.
   kPlanParsing,
+  // In a coefficient that the encoder's FFT has just computed.
+  kEncoderFft,
 };
 
 // Acts on the thread that has created it, until it is destroyed. The linker redirects calls to it;

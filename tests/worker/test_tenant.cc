@@ -287,6 +287,14 @@ void TestTenant::ExpectCorrect(const TestJob& job,
               testing::Pointwise(testing::DoubleNear(GetPlan().error_bound()), job.expected));
 }
 
+void FormBatch(std::span<v1::Task> tasks, uint32_t merged_plan_index) {
+  for (v1::Task& task : tasks) {
+    task.mutable_header()->set_merge_key("client");
+    task.mutable_batch()->set_task_id(tasks.front().task_id());
+    task.mutable_batch()->set_merged_plan_index(merged_plan_index);
+  }
+}
+
 void AddSource(const v1::Task& producer, const v1::Peer& peer, v1::Task& consumer) {
   v1::IntermediateSource& source = *consumer.add_intermediates();
   source.set_task_id(producer.task_id());

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -92,6 +93,9 @@ class TestTenant {
   v1::Manifest manifest_;
   v1::ObjectReference manifest_reference_;
 };
+
+// Makes `tasks` the members of one batch, if they are started together.
+void FormBatch(std::span<v1::Task> tasks, uint32_t merged_plan_index);
 
 // Makes `consumer` read the values that `producer` has kept at `peer`.
 void AddSource(const v1::Task& producer, const v1::Peer& peer, v1::Task& consumer);

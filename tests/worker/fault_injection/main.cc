@@ -6,10 +6,14 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <climits>
 #include <random>
+#include <set>
 
 #include "base/digest.h"
+#include "base/file_io.h"
 #include "compiler/compiler.h"
+#include "plan/merge/merge_group.h"
 #include "tests/compiler_support/sample_circuits.h"
 #include "tests/worker/fault_injection/defective_kernels.h"
 #include "tests/worker/fault_injection/timed_flip.h"
@@ -35,6 +39,8 @@ constexpr int kSkipExitCode = 77;
 
 struct Options {
   std::vector<std::string> circuit_names;
+  std::vector<std::string> circuit_files;
+  bool merges_jobs = false;
   size_t flip_count = 700;
   size_t defect_count = 100;
   size_t process_count = 4;
@@ -44,38 +50,124 @@ struct Options {
 // By the fault's site.
 using Counts = std::map<std::string, std::array<size_t, kOutcomeCount>>;
 
+// Each merged task has this many jobs, which leaves positions vacant.
+constexpr size_t kMemberCount = 3;
+constexpr uint64_t kMemberRecordCount = 12;
+
+// Returns what `compute` returns in a child process, which has the random numbers and page faults
+// of a trial.
+std::string RunInChild(const std::function<std::string()>& compute) {
+  std::array<int, 2> descriptors{};
+  if (pipe(descriptors.data()) != 0) throw std::runtime_error("pipe has failed");
+  if (fork() == 0) {
+    const std::string bytes = compute();
+    _exit(write(descriptors[1], bytes.data(), bytes.size()) > 0 ? 0 : 1);
+  }
+  close(descriptors[1]);
+  std::string bytes(PIPE_BUF, 0);
+  const ssize_t size = read(descriptors[0], bytes.data(), bytes.size());
+  close(descriptors[0]);
+  wait(nullptr);
+  if (size <= 0) throw std::runtime_error("a task without a fault has crashed");
+  return bytes.substr(0, size);
+}
+
 class Campaign {
  public:
   Campaign(const Options& options, const v1::Plan& plan, Counts& counts)
-      : options_(options),
-        counts_(counts),
-        random_(options.seed),
-        tenant_(stores_, "north", plan),
-        job_(tenant_.CreateJob(
-            std::min<uint64_t>(plan.max_records(), (plan.records_per_chunk() + 1) / 2))) {}
+      : options_(options), counts_(counts), random_(options.seed), tenant_(stores_, "north", plan) {
+    if (options.merges_jobs) {
+      CreateMembers();
+    } else {
+      jobs_ = {tenant_.CreateJob(
+          std::min<uint64_t>(plan.max_records(), (plan.records_per_chunk() + 1) / 2))};
+    }
+  }
 
   // A fifth of the trials hit the task that builds the check, and the others a task that runs once.
   void Run() {
-    for (uint32_t count = 1; count < worker::CheckCache::kMinUseCount; ++count) {
-      expected_digest_ = RunTask().result().digest();
-    }
+    for (uint32_t count = 1; count < worker::CheckCache::kMinUseCount; ++count) RunTasks();
     RunTrials(options_.flip_count / 5, options_.defect_count / 5);
-    RunTask();
-    if (!RunTask().trace().ran_once()) throw std::runtime_error("the plan has got no check");
+    RunTasks();
+    const v1::TaskTrace trace = RunTasks().front().trace();
+    if (!trace.ran_once() || trace.merged_job_count() != (merged_plan_index_ ? jobs_.size() : 0)) {
+      throw std::runtime_error("the plan has got no check, or its jobs were not merged");
+    }
     RunTrials(options_.flip_count - options_.flip_count / 5,
               options_.defect_count - options_.defect_count / 5);
   }
 
  private:
-  v1::TaskResult RunTask() { return worker_.RunTask(tenant_.CreateTask(job_)); }
+  // A client may choose an offset that overlaps an earlier job's.
+  void CreateMembers() {
+    const plan::MergeRules rules(tenant_.GetPlan());
+    plan::MergeGroup group(rules);
+    for (int attempt = 0; attempt < 20 && jobs_.size() < kMemberCount; ++attempt) {
+      TestJob job = tenant_.CreateJob(kMemberRecordCount);
+      if (group.TryAdd(job.header)) jobs_.push_back(std::move(job));
+    }
+    const plan::MergeLayout layout = group.SelectLayout().value();
+    jobs_.resize(layout.position_indexes.size());
+    merged_plan_index_ = layout.merged_plan_index;
+  }
 
-  Outcome ClassifyTask() {
-    const v1::TaskResult result = RunTask();
+  std::vector<v1::TaskResult> RunTasks(bool forms_batch = true) {
+    std::vector<v1::Task> tasks;
+    tasks.reserve(jobs_.size());
+    for (const TestJob& job : jobs_) tasks.push_back(tenant_.CreateTask(job));
+    if (merged_plan_index_ && forms_batch) FormBatch(tasks, *merged_plan_index_);
+    for (const v1::Task& task : tasks) worker_.StartTask(task);
+    std::vector<v1::TaskResult> results;
+    results.reserve(tasks.size());
+    for (const v1::Task& task : tasks) results.push_back(worker_.WaitForResult(task));
+    return results;
+  }
+
+  // A worker runs a member alone if it has left its batch, or the batch has failed. So a job may
+  // have that result, or that of a batch which lacks any one member, in each of a trial's two
+  // tasks.
+  void ComputeExpectedDigests() {
+    expected_digests_.assign(jobs_.size(), {});
+    const auto add_digests = [&](const std::function<std::vector<v1::TaskResult>()>& run_tasks) {
+      const std::string digests = RunInChild([&] {
+        std::string bytes;
+        for (const v1::TaskResult& result : run_tasks()) {
+          bytes += result.has_result() ? result.result().digest() : std::string(kDigestSize, 0);
+        }
+        return bytes;
+      });
+      for (size_t index = 0; index < jobs_.size(); ++index) {
+        expected_digests_[index].insert(digests.substr(index * kDigestSize, kDigestSize));
+      }
+    };
+    add_digests([&] { return RunTasks(/*forms_batch=*/false); });
+    for (size_t index = 0; merged_plan_index_ && index < 2 * (jobs_.size() + 1); ++index) {
+      add_digests([&] {
+        if (index % 2 == 1) RunTasks();
+        if (index / 2 < jobs_.size()) jobs_[index / 2].inputs.front() = invalid_input_;
+        return RunTasks();
+      });
+    }
+  }
+
+  Outcome ClassifyResult(size_t job_index, const v1::TaskResult& result) {
     if (result.trace().has_error())
       return result.trace().error().code() == "DATA_LOSS" ? kDetected : kOtherError;
     const std::string digest = ComputeDigest(stores_.GetContent(result.result()));
     if (digest != result.result().digest()) return kUnreadable;
-    return digest == expected_digest_ ? kHarmless : kWrong;
+    if (!expected_digests_[job_index].contains(digest)) return kWrong;
+    const bool has_left = merged_plan_index_ && result.trace().merged_job_count() < jobs_.size();
+    return has_left ? kDetected : kHarmless;
+  }
+
+  // Returns the worst outcome of any job.
+  Outcome ClassifyTask() {
+    const std::vector<v1::TaskResult> results = RunTasks();
+    Outcome outcome = kHarmless;
+    for (size_t index = 0; index < results.size(); ++index) {
+      outcome = std::max(outcome, ClassifyResult(index, results[index]));
+    }
+    return outcome;
   }
 
   // A fault may stay in a cache, so a second task follows.
@@ -85,7 +177,12 @@ class Campaign {
   }
 
   void RunTrials(size_t flip_count, size_t defect_count) {
-    const std::chrono::nanoseconds compute_time = MeasureComputeTime();
+    ComputeExpectedDigests();
+    const std::chrono::nanoseconds compute_time(std::stoll(RunInChild([&] {
+      ScheduleFlip(FlipSite::kStack, std::chrono::hours(1), 0);
+      RunTasks();
+      return std::to_string(GetComputeTime().count());
+    })));
     timeout_s_ = std::chrono::ceil<std::chrono::seconds>(20 * compute_time).count() + 2;
     for (size_t trial = 0; trial < flip_count; ++trial) {
       const size_t site = trial % kFlipSiteNames.size();
@@ -107,25 +204,6 @@ class Campaign {
       });
     }
     while (!sites_by_process_.empty()) FinishTrial();
-  }
-
-  // In a child, which has the page faults of a trial.
-  std::chrono::nanoseconds MeasureComputeTime() {
-    std::array<int, 2> descriptors{};
-    if (pipe(descriptors.data()) != 0) throw std::runtime_error("pipe has failed");
-    std::chrono::nanoseconds duration{};
-    if (fork() == 0) {
-      ScheduleFlip(FlipSite::kStack, std::chrono::hours(1), 0);
-      RunTask();
-      duration = GetComputeTime();
-      _exit(write(descriptors[1], &duration, sizeof(duration)) > 0 ? 0 : 1);
-    }
-    close(descriptors[1]);
-    const bool has_duration = read(descriptors[0], &duration, sizeof(duration)) > 0;
-    close(descriptors[0]);
-    wait(nullptr);
-    if (!has_duration) throw std::runtime_error("a task without a fault has crashed");
-    return duration;
   }
 
   void StartTrial(std::string site, const std::function<Outcome()>& run_trial) {
@@ -157,9 +235,13 @@ class Campaign {
   TestStore stores_;
   simulation::Simulator simulator_{1};
   const TestTenant tenant_;
-  const TestJob job_;
+  const v1::ObjectReference invalid_input_ = stores_.Put("invalid");
+  std::vector<TestJob> jobs_;
+  // Set if the jobs are merged.
+  std::optional<uint32_t> merged_plan_index_;
   TestWorker worker_{simulator_, stores_, "worker", {.key_bytes = uint64_t{8} << 30}};
-  std::string expected_digest_;
+  // By job.
+  std::vector<std::set<std::string>> expected_digests_;
   unsigned timeout_s_ = 0;
   std::map<pid_t, std::string> sites_by_process_;
 };
@@ -174,6 +256,10 @@ int RunCampaigns(Options options) {
   setrlimit(RLIMIT_CORE, &no_core_dumps);
   std::vector<compiler::Circuit> circuits = compiler::test::GenerateBenchmarkCircuits(options.seed);
   circuits.push_back(compiler::ParseCircuit(MakeMeanCircuit()).value());
+  if (!options.circuit_files.empty()) circuits.clear();
+  for (const std::string& path : options.circuit_files) {
+    circuits.push_back(compiler::ParseCircuit(ReadFile(path).value()).value());
+  }
   fmt::print(
       "| Circuit | Site | Harmless | Detected | Other error | Crash | Unreadable | Wrong | Not "
       "injected |\n");
@@ -183,9 +269,13 @@ int RunCampaigns(Options options) {
     if (!options.circuit_names.empty() &&
         std::ranges::count(options.circuit_names, circuit.name) == 0)
       continue;
+    const v1::Plan plan =
+        compiler::Compile(circuit, ckks::ParameterChoice(),
+                          {.record_count = options.merges_jobs ? kMemberRecordCount : 0})
+            .value();
+    if (options.merges_jobs && plan.merged_plans().empty()) continue;
     Counts counts;
-    Campaign(options, compiler::Compile(circuit, ckks::ParameterChoice(), {}).value(), counts)
-        .Run();
+    Campaign(options, plan, counts).Run();
     for (const auto& [site, outcomes] : counts) {
       fmt::print("| {} | {} | {} |\n", circuit.name, site, fmt::join(outcomes, " | "));
       detected_count += outcomes[kDetected];
@@ -207,6 +297,10 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   program
       .add_option("--circuits", options.circuit_names, "By default the benchmark's four, and mean")
       ->delimiter(',');
+  program.add_option("--circuit-files", options.circuit_files, "Instead of those")
+      ->check(CLI::ExistingFile);
+  program.add_flag("--merge", options.merges_jobs,
+                   "Hit merged tasks, and omit the circuits that have none");
   program.add_option("--flips", options.flip_count, "Per circuit")->capture_default_str();
   program.add_option("--defects", options.defect_count, "Per circuit")->capture_default_str();
   program.add_option("--processes", options.process_count, "Concurrent trials")

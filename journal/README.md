@@ -86,6 +86,8 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [small-job-latency](decisions/small-job-latency.md): where a small job's time goes
 - [noisy-tenant](decisions/noisy-tenant.md): fair shares when the stores saturate first
 - [submission-windows](decisions/submission-windows.md): congestion windows instead of repeated refusals
+- [held-inputs](decisions/held-inputs.md): a waiting job runs from its gateway's memory
+- [gateway-loop](decisions/gateway-loop.md): one loop, with the per-byte work on other cores
 - [gateway-queue](decisions/gateway-queue.md): the weighted queue that replaced that design
 - [tenant-limits](decisions/tenant-limits.md): quotas on memory, calls and storage
 

@@ -5,6 +5,7 @@
 #include "base/format_version.h"
 #include "net/node.h"
 #include "plan/plan.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::gateway {
 namespace {
@@ -63,6 +64,11 @@ Task<absl::StatusOr<std::shared_ptr<const LoadedPlan>>> Backend::LoadPlan(
   co_return loaded;
 }
 
+std::shared_ptr<const LoadedPlan> Backend::FindPlan(const std::string& tenant,
+                                                    const std::string& digest) {
+  return plans_.Find(GetPlanName(tenant, digest));
+}
+
 Task<absl::StatusOr<std::shared_ptr<const v1::Manifest>>> Backend::LoadManifest(
     v1::ObjectReference reference) {
   std::string name = reference.name();
@@ -77,6 +83,8 @@ void Backend::HandleUpdate(const v1::CoordinatorToGateway& message) {
   }
   reported_workspace_bytes_ = std::max(reported_workspace_bytes_, message.max_workspace_bytes());
   limits_.Update(message);
+  for (const v1::Placement& placement : message.placements())
+    held_inputs_.HandlePlacement(placement);
 }
 
 Task<absl::Status> Backend::CheckCertificateAtCoordinator(Identity caller) {

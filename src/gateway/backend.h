@@ -6,6 +6,7 @@
 #include "ckks/ring/parameters.h"
 #include "gateway/catalog.h"
 #include "gateway/coordinator_client.h"
+#include "gateway/held_inputs.h"
 #include "gateway/limits/tenant_limits.h"
 #include "keylease/v1/keys.pb.h"
 #include "keylease/v1/node.pb.h"
@@ -48,6 +49,7 @@ class Backend {
   CoordinatorClient& GetCoordinator() { return coordinator_; }
   bool HasCoordinator() const { return coordinator_.IsAttached(); }
   Catalog& GetCatalog() { return catalog_; }
+  HeldInputs& GetHeldInputs() { return held_inputs_; }
   TenantLimits& GetLimits() { return limits_; }
   const std::string& GetCompilerProgram() const { return compiler_program_; }
   CompilationCache& GetCompilations() { return compilations_; }
@@ -68,6 +70,8 @@ class Backend {
   // For a new job, so it refuses a withdrawn model. `tenant` is charged for the memory of a load.
   Task<absl::StatusOr<std::shared_ptr<const LoadedPlan>>> LoadPlan(std::string tenant,
                                                                    v1::ObjectReference reference);
+  // Returns null unless LoadPlan has cached the plan. Does not refuse a withdrawn model.
+  std::shared_ptr<const LoadedPlan> FindPlan(const std::string& tenant, const std::string& digest);
   // A manifest that a newer generation has just replaced gives UNAVAILABLE.
   Task<absl::StatusOr<std::shared_ptr<const v1::Manifest>>> LoadManifest(
       v1::ObjectReference reference);
@@ -96,6 +100,7 @@ class Backend {
   KeyAllowanceCache key_allowances_;
   CoordinatorClient coordinator_;
   Catalog catalog_{runtime_, coordinator_};
+  HeldInputs held_inputs_{runtime_, coordinator_, limits_};
   TaskGroup background_tasks_;
 };
 

@@ -54,14 +54,24 @@ Task<absl::StatusOr<v1::JobResponse>> RequestJob(Call& call, v1::TenantRequest r
   if (include_result) request.set_result_part_index(0);
   KL_CO_ASSIGN_OR_RETURN(v1::TenantResponse reply,
                          co_await call.CallCoordinator(std::move(request)));
+  co_return co_await MakeJobResponse(call, std::move(reply), include_result);
+}
+
+Task<absl::StatusOr<v1::JobResponse>> MakeJobResponse(Call& call, v1::TenantResponse reply,
+                                                      bool include_result,
+                                                      HeldInputs::Entry* held_input) {
   v1::JobResponse response;
-  response.mutable_job()->Swap(reply.mutable_job());
+  response.set_allocated_job(reply.release_job());
   if (!include_result || response.job().state() != v1::JOB_STATE_SUCCEEDED) co_return response;
-  const std::string& content = reply.result_content();
-  if (!content.empty() && ComputeDigest(content) == response.job().results(0).digest()) {
-    KL_CO_RETURN_IF_ERROR(call.ChargeBytes(content.size()));
-    call.attachment = {v1::JobResponse::kResultFieldNumber,
-                       Buffer(std::move(*reply.mutable_result_content()))};
+  Buffer content;
+  if (held_input != nullptr) {
+    content = co_await held_input->TakeResult(response.job().results(0));
+  } else if (!reply.result_content().empty() &&
+             ComputeDigest(reply.result_content()) == response.job().results(0).digest()) {
+    content = Buffer(std::move(*reply.mutable_result_content()));
+  }
+  if (!content.IsEmpty() && call.ChargeBytes(content.GetSize()).ok()) {
+    call.attachment = {v1::JobResponse::kResultFieldNumber, std::move(content)};
   } else {
     KL_CO_RETURN_IF_ERROR(
         co_await AttachResultPart(call, response.job(), 0, v1::JobResponse::kResultFieldNumber));

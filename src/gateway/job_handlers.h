@@ -15,6 +15,10 @@ inline constexpr uint32_t kMaxWaitMs = 30'000;
 // result part of a job that has succeeded becomes the call's attachment.
 Task<absl::StatusOr<v1::JobResponse>> RequestJob(Call& call, v1::TenantRequest request,
                                                  bool include_result);
+// The second step of RequestJob. The result comes from `held_input` if a worker has sent it there.
+Task<absl::StatusOr<v1::JobResponse>> MakeJobResponse(Call& call, v1::TenantResponse reply,
+                                                      bool include_result,
+                                                      HeldInputs::Entry* held_input = nullptr);
 v1::TenantRequest MakeReadJobRequest(const std::string& job_id, uint32_t wait_ms);
 
 Task<absl::StatusOr<v1::JobResponse>> GetJob(Call& call, v1::GetJobRequest request);

@@ -11,6 +11,7 @@
 #include <set>
 #include <vector>
 
+#include "base/crc32c.h"
 #include "base/file_io.h"
 #include "base/status.h"
 #include "etcd/wal.pb.h"
@@ -24,23 +25,6 @@ constexpr size_t kHeaderBytes = 8;
 constexpr int kSizeBits = 56;
 // Every file has its Metadata record within this many bytes.
 constexpr size_t kFileHeadBytes = 4096;
-
-constexpr std::array<uint32_t, 256> kCrc32cTable = [] {
-  std::array<uint32_t, 256> table{};
-  for (uint32_t index = 0; index < table.size(); ++index) {
-    uint32_t value = index;
-    for (int bit = 0; bit < 8; ++bit) value = (value >> 1) ^ ((value & 1) * 0x82F63B78);
-    table[index] = value;
-  }
-  return table;
-}();
-
-uint32_t ExtendChecksum(uint32_t checksum, std::string_view bytes) {
-  checksum = ~checksum;
-  for (const uint8_t byte : bytes)
-    checksum = (checksum >> 8) ^ kCrc32cTable[(checksum ^ byte) & 255];
-  return ~checksum;
-}
 
 size_t GetPaddingBytes(size_t record_bytes) { return -record_bytes % kHeaderBytes; }
 
@@ -108,7 +92,7 @@ bool ApplyEntry(const std::string& bytes, LogContent& log) {
 // Returns false if the record is damaged.
 bool ApplyRecord(const etcdwal::Record& record, LogContent& log) {
   const bool is_first_checksum = record.type() == etcdwal::Record::CHECKSUM && log.checksum == 0;
-  if (!is_first_checksum && ExtendChecksum(log.checksum, record.data()) != record.checksum()) {
+  if (!is_first_checksum && ExtendCrc32c(log.checksum, record.data()) != record.checksum()) {
     return false;
   }
   log.checksum = record.checksum();
@@ -209,7 +193,7 @@ absl::StatusOr<std::set<uint64_t>> ReadSnapshotVoters(const std::filesystem::pat
   etcdwal::SnapshotFile file;
   etcdwal::Snapshot snapshot;
   if (!bytes.ok() || !file.ParseFromString(*bytes) ||
-      ExtendChecksum(0, file.snapshot()) != file.checksum() ||
+      ExtendCrc32c(0, file.snapshot()) != file.checksum() ||
       !snapshot.ParseFromString(file.snapshot())) {
     return MakeError(ErrorCode::kDataLoss, fmt::format("{} is missing or damaged", path.string()));
   }
@@ -247,7 +231,7 @@ void AppendRecord(etcdwal::Record::Type type, const std::string& bytes, LogConte
   etcdwal::Record record;
   record.set_type(type);
   record.set_data(bytes);
-  log.checksum = ExtendChecksum(log.checksum, bytes);
+  log.checksum = ExtendCrc32c(log.checksum, bytes);
   record.set_checksum(log.checksum);
   log.last_file_frames += EncodeFrame(record);
 }

@@ -5,6 +5,7 @@
 #include "runtime/synchronization.h"
 #include "store/client/object_store.h"
 #include "worker/keys/key_disk_cache.h"
+#include "worker/payload_exchange.h"
 #include "worker/peer_client.h"
 #include "worker/worker_options.h"
 
@@ -40,6 +41,7 @@ struct Environment {
   const WorkerOptions& options;
   store::ObjectStore& stores;
   PeerClient& peers;
+  PayloadExchange& payloads;
   KeyDiskCache& key_disk_cache;
   ReportBuffer& reports;
 };

@@ -28,6 +28,8 @@ constexpr std::chrono::seconds kStoreProbeInterval{1};
 // scheduler does not prefer the workers that notice the outage last.
 constexpr std::chrono::seconds kStoreFailureTimeout{3};
 constexpr std::chrono::milliseconds kStoreReportInterval{250};
+// Beside the budgets, for the inputs that gateways send ahead of their computation.
+constexpr uint64_t kHeldInputBytesPerThread = uint64_t{32} << 20;
 // With the loop, these are the four threads beside the compute threads.
 constexpr size_t kHashingThreadCount = 2;
 constexpr size_t kDiskThreadCount = 1;
@@ -58,10 +60,12 @@ class WorkerNode final : public HostedNode {
         caches_(environment_, std::filesystem::path(config.data_directory()) / "spilled-values"),
         coordinators_(GetCoordinatorEndpoints(config, config.node().cell())),
         server_(runtime, std::move(listener),
-                {.allowed_roles = {Role::kWorker},
+                {.allowed_roles = {Role::kWorker, Role::kGateway},
                  .handle_request =
-                     [this](const Identity& /*peer*/, net::Message request) {
-                       return peer_service_.HandleRequest(std::move(request));
+                     [this](const Identity& peer, net::Message request) {
+                       return peer.role == Role::kGateway
+                                  ? payloads_.HandleRequest(std::move(request))
+                                  : peer_service_.HandleRequest(std::move(request));
                      },
                  .get_status = [this] { return GetStatus(); }}) {
     CreateLink();
@@ -279,7 +283,9 @@ class WorkerNode final : public HostedNode {
   const std::unique_ptr<KeyDiskCache> key_disk_cache_;
   const std::unique_ptr<FaultMonitor> faults_;
   ReportBuffer reports_{runtime_};
-  const Environment environment_{runtime_, options_, *stores_, peers_, *key_disk_cache_, reports_};
+  PayloadExchange payloads_{runtime_, kHeldInputBytesPerThread* options_.thread_count};
+  const Environment environment_{runtime_,  options_,         *stores_, peers_,
+                                 payloads_, *key_disk_cache_, reports_};
   Caches caches_;
   TaskRunner tasks_{environment_, caches_, *faults_, description_.name()};
   Prefetcher prefetcher_{environment_, caches_};

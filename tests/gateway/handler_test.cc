@@ -13,10 +13,12 @@
 #include "gateway/circuit_store.h"
 #include "gateway/compilation.h"
 #include "gateway/key_handlers.h"
+#include "gateway/provisional_job.h"
 #include "gateway/submission_handlers.h"
 #include "net/frames/server.h"
 #include "net/node.h"
 #include "tenancy/generation_identity.h"
+#include "tenancy/input_digest.h"
 #include "tenancy/object_names.h"
 #include "tests/simulation/simulator/simulator.h"
 #include "tests/store_fakes/in_memory_object_store.h"
@@ -315,6 +317,21 @@ TEST_F(HandlerTest, AResumedUploadGetsNoTokenForAPartThatTwoStoresRefused) {
   ASSERT_EQ(response.status(), absl::OkStatus());
   EXPECT_TRUE(response->stored_parts().contains(0));
   EXPECT_FALSE(response->stored_parts().contains(1));
+}
+
+TEST_F(HandlerTest, APromotionStoresNoInputThatHasChangedInMemory) {
+  admission_.mutable_plan()->set_name("plan");
+  admission_.set_input_prefix("inputs/");
+  v1::SubmitJobRequest request;
+  request.mutable_header()->set_job_id(std::string(kJobIdSize, '0'));
+  const std::string checksum = ComputeHeldInputChecksum(request.header().job_id(), "payload");
+  for (const auto& [payload, stored_count] : {std::pair("qayload", 0), std::pair("payload", 1)}) {
+    const absl::Status status = simulator_.RunTask(
+        RunCall(RunProvisionalJob, request, HeldPart{Buffer(payload), checksum}));
+    EXPECT_EQ(HasErrorCode(status, ErrorCode::kUnavailable), stored_count == 0) << status;
+    EXPECT_THAT(simulator_.RunTask(backend_.GetStores().List(0, {.prefix = "inputs/"})).value(),
+                testing::SizeIs(stored_count));
+  }
 }
 
 TEST_F(HandlerTest, RefusesInputsWhileNoStoreGroupIsReachable) {

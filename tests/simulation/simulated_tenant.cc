@@ -47,6 +47,13 @@ const std::vector<v1::KeySlice>& GetKeySlices() {
 
 bool IsOutcome(v1::JobState state) { return state > v1::JOB_STATE_RUNNING; }
 
+Task<absl::StatusOr<v1::JobResponse>> SubmitAndDisconnect(gateway::Call& call,
+                                                          v1::SubmitJobRequest request) {
+  co_await IgnoreResult(WithTimeout(call.backend.GetRuntime(), milliseconds(1),
+                                    gateway::SubmitJob(call, std::move(request))));
+  co_return v1::JobResponse();
+}
+
 Task<absl::StatusOr<std::optional<v1::UploadKeyRequest>>> EndKeyStream() { co_return std::nullopt; }
 
 }  // namespace
@@ -199,13 +206,46 @@ std::string SimulatedTenant::EncryptPart(Job& job) {
   return client::MemoryBatch::Load(*batch).value().GetParts().at(0);
 }
 
-// Sends the part with the submission, or uploads it first as the client does for a large job.
-Task<SimulatedTenant::JobResult> SimulatedTenant::SendJob(Job& job) {
+v1::SubmitJobRequest SimulatedTenant::MakeSubmission(Job& job) {
   v1::SubmitJobRequest request;
   request.set_payload(EncryptPart(job));
   *request.mutable_header() = job.header;
-  request.set_wait_ms(Draw(2) * 2000);
   request.set_include_result(true);
+  return request;
+}
+
+Task<void> SimulatedTenant::SubmitAfterDelay(Job& job, uint32_t wait_ms, Duration delay) {
+  if (delay > Duration::zero()) co_await runtime_.Sleep(delay);
+  v1::SubmitJobRequest request = MakeSubmission(job);
+  request.set_wait_ms(wait_ms);
+  CheckResponse(job, {}, co_await Call(gateway::SubmitJob, request));
+}
+
+Task<void> SimulatedTenant::SubmitWaitingJob(uint32_t wait_ms, size_t submission_count) {
+  Job& job = CreateJob();
+  std::vector<Task<void>> submissions;
+  submissions.reserve(submission_count);
+  for (size_t index = 0; index < submission_count; ++index) {
+    submissions.push_back(
+        SubmitAfterDelay(job, wait_ms, std::chrono::microseconds(index * Draw(8000))));
+  }
+  co_await WhenAll(runtime_, std::move(submissions));
+}
+
+Task<void> SimulatedTenant::AbandonWaitingJob(uint32_t wait_ms) {
+  Job& job = CreateJob();
+  v1::SubmitJobRequest request = MakeSubmission(job);
+  request.set_wait_ms(wait_ms);
+  co_await IgnoreResult(Call(SubmitAndDisconnect, request));
+  co_await runtime_.Sleep(std::chrono::seconds(20));
+  co_await ReadJob(job, 0);
+}
+
+// Sends the part with the submission, or uploads it first as the client does for a large job.
+Task<SimulatedTenant::JobResult> SimulatedTenant::SendJob(Job& job) {
+  v1::SubmitJobRequest request = MakeSubmission(job);
+  // The shortest wait promotes a provisional job while it runs.
+  request.set_wait_ms(std::array<uint32_t, 4>{0, 2, 2000, 2000}[Draw(4)]);
   if (Draw(3) != 0) co_return co_await Call(gateway::SubmitJob, request);
   v1::UploadJobPartRequest upload;
   *upload.mutable_header() = job.header;

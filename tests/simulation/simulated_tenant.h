@@ -53,6 +53,11 @@ class SimulatedTenant {
   Task<void> RunJobs(const bool& is_stopping);
   Task<void> RegenerateKeys(const bool& is_stopping);
   Task<void> MoveBetweenShards(uint32_t shard_count, const bool& is_stopping);
+  // Sends one job with its payload, and returns once it is accepted. Further submissions, each
+  // encrypted anew, start within a few milliseconds.
+  Task<void> SubmitWaitingJob(uint32_t wait_ms, size_t submission_count = 1);
+  // Disconnects soon after the submission, and expects to find the job later.
+  Task<void> AbandonWaitingJob(uint32_t wait_ms);
   // Reads every job and the listing, and tries to read the jobs as `other_tenant`.
   Task<void> CheckAllJobs(std::string other_tenant);
   // Compares the tenant's stored usage with its jobs. Call it after CheckAllJobs.
@@ -105,6 +110,8 @@ class SimulatedTenant {
   Job& CreateJob();
   // Encrypts the job's records anew each time.
   std::string EncryptPart(Job& job);
+  v1::SubmitJobRequest MakeSubmission(Job& job);
+  Task<void> SubmitAfterDelay(Job& job, uint32_t wait_ms, Duration delay);
   Task<JobResult> SendJob(Job& job);
   // Sends a part of the previous generation, or an upload token that was altered.
   Task<void> SendInvalidJob();

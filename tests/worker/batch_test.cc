@@ -2,7 +2,9 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "net/frames/channel.h"
 #include "plan/merge/record_range.h"
+#include "tenancy/input_digest.h"
 #include "tests/compiler_support/merged_samples.h"
 #include "tests/worker/bit_flip_injector.h"
 #include "tests/worker/test_worker.h"
@@ -92,6 +94,38 @@ TEST_P(BatchTest, EachMemberGetsItsOwnResultAndAnEqualPartOfTheTime) {
     EXPECT_EQ(last.ran_once(), round >= 3);
   }
   EXPECT_EQ(worker_.GetReport().computed_task_ids_size(), 20);
+}
+
+TEST_P(BatchTest, MembersWhoseInputsAreOnSeveralGatewaysMerge) {
+  const Endpoint endpoint{worker_.GetPeer().address(), Role::kWorker, worker_.GetPeer().name()};
+  std::array<net::Channel, 2> gateways = {
+      net::Channel(simulator_.AddNode("gateway-0", Role::kGateway), endpoint),
+      net::Channel(simulator_.AddNode("gateway-1", Role::kGateway), endpoint)};
+  // The later rounds run under the linear check.
+  for (int round = 0; round < 5; ++round) {
+    CreateBatch();
+    std::vector<std::string> results(tasks_.size());
+    TaskGroup exchanges;
+    for (size_t index = 0; index < tasks_.size(); ++index) {
+      v1::ObjectReference& input = *tasks_[index].mutable_input();
+      const std::string content = stores_.GetContent(input);
+      input.set_name("held/" + tasks_[index].header().job_id());
+      input.set_digest(ComputeHeldInputChecksum(tasks_[index].header().job_id(), content));
+      v1::Placement placement;
+      placement.set_input_name(input.name());
+      exchanges.Spawn(
+          ForwardResult(gateways[index % 2].Call({placement.SerializeAsString(), Buffer(content)}),
+                        [&, index](const auto& response) {
+                          results[index] = response.value().payload.GetView();
+                        }));
+    }
+    StartBatch();
+    EXPECT_THAT(WaitForMembers(), ElementsAre(4, 4, 4, 4));
+    ASSERT_TRUE(simulator_.RunUntil([&] { return exchanges.GetTaskCount() == 0; }));
+    for (size_t index = 0; index < tasks_.size(); ++index) {
+      EXPECT_EQ(results[index], stores_.GetContent(worker_.WaitForResult(tasks_[index]).result()));
+    }
+  }
 }
 
 TEST_P(BatchTest, AMissingCorruptOrInvalidInputFailsOnlyItsJob) {

@@ -15,6 +15,7 @@
 #include "plan/ports.h"
 #include "plan/position_tag.h"
 #include "tenancy/generation_identity.h"
+#include "tenancy/input_digest.h"
 
 namespace keylease::plan {
 namespace {
@@ -109,7 +110,7 @@ absl::StatusOr<MergedRun::ParsedInput> MergedRun::ParseInput(size_t member_index
                       ReadCiphertexts(options_.table->members[member_index].header, input));
   // A bit that has flipped since the fetch would be in both copies.
   const Member& second = options_.second_table->members[member_index];
-  if (ComputeDigest(input) != second.input_digest) {
+  if (!MatchesInputDigest(second.header.job_id(), second.input_digest, input)) {
     return MakeError(ErrorCode::kDataLoss, "the job's input does not have its digest");
   }
   if (options_.checked_run != nullptr) {

@@ -41,7 +41,7 @@ absl::Status TaskExecution::StartVerification(TaskInputs inputs) {
   ParsedInputs parsed;
   const absl::Status status = parsed.Parse(task_, *program_.plan, std::move(inputs));
   // A bit that has flipped since the fetch would be in both copies.
-  if (task_.has_input() && ComputeDigest(part.GetView()) != task_.input().digest()) {
+  if (task_.has_input() && !MatchesInputDigest(task_, part.GetView())) {
     return MakeCorruptionError("input");
   }
   KL_RETURN_IF_ERROR(status);

@@ -5,6 +5,7 @@
 #include "base/format_version.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
+#include "tenancy/input_digest.h"
 
 namespace keylease::worker {
 namespace {
@@ -21,6 +22,10 @@ absl::Status CheckRecordCount(const v1::JobHeader& header, const v1::JobPart& pa
 }
 
 }  // namespace
+
+bool MatchesInputDigest(const v1::Task& task, std::string_view bytes) {
+  return keylease::MatchesInputDigest(task.header().job_id(), task.input().digest(), bytes);
+}
 
 absl::Status ParsedInputs::Parse(const v1::Task& task, const LoadedPlan& plan, TaskInputs inputs) {
   intermediates_ = std::move(inputs.intermediates);

@@ -14,6 +14,9 @@ struct TaskInputs {
   Intermediates intermediates;
 };
 
+// Whether `bytes` have the SHA-256 of `task.input()`, or its checksum if that is a held input.
+bool MatchesInputDigest(const v1::Task& task, std::string_view bytes);
+
 // Not copyable, because it points into itself.
 class ParsedInputs {
  public:

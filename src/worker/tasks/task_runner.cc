@@ -4,6 +4,7 @@
 #include "base/logging.h"
 #include "plan/task_memory.h"
 #include "runtime/combinators.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::worker {
 
@@ -45,6 +46,7 @@ void TaskRunner::StartBatch(const BatchPointer& batch) {
 }
 
 Task<void> TaskRunner::RunAndReport(Request request, BatchPointer batch) {
+  const PayloadExchange::Registration registration(environment_.payloads, *request);
   TaskTracer tracer(environment_.runtime);
   v1::TaskResult result;
   absl::Status status;
@@ -174,6 +176,7 @@ Task<absl::Status> TaskRunner::StoreResult(Request request, SerializedValue valu
   environment_.reports.GetReport().add_computed_task_ids(request->task_id());
   tracer.EnterPhase(Phase::kStore);
   const Buffer& content = value.bytes;
+  environment_.payloads.SendResult(*request, content);
   KL_CO_ASSIGN_OR_RETURN(
       v1::ObjectReference stored,
       co_await environment_.stores.PutInAnyGroup(request->result_name(), content, value.digest));
@@ -246,6 +249,8 @@ Task<void> TaskRunner::LeaseLaterSteps(Computation& computation, TaskTracer& tra
 }
 
 Task<absl::StatusOr<Buffer>> TaskRunner::FetchInputPart(Request request) {
+  if (IsHeldInput(request->input().name()))
+    co_return co_await environment_.payloads.ReadInput(*request);
   const std::string& content = request->input_content();
   if (!content.empty() && ComputeDigest(content) == request->input().digest()) {
     co_return Buffer(request, content);
@@ -257,10 +262,11 @@ Task<absl::Status> TaskRunner::FetchInputs(ComputationPointer computation, v1::T
   const v1::Task& request = *computation->request;
   if (!computation->retained_input.IsEmpty()) {
     computation->inputs.part = std::exchange(computation->retained_input, {});
-    const std::string digest = co_await ProcessBytes(
-        environment_.runtime, computation->inputs.part.GetSize(),
-        [computation] { return ComputeDigest(computation->inputs.part.GetView()); });
-    if (digest != request.input().digest()) co_return MakeCorruptionError("input");
+    const bool is_intact = co_await ProcessBytes(
+        environment_.runtime, computation->inputs.part.GetSize(), [computation] {
+          return MatchesInputDigest(*computation->request, computation->inputs.part.GetView());
+        });
+    if (!is_intact) co_return MakeCorruptionError("input");
   } else if (request.has_input()) {
     KL_CO_ASSIGN_OR_RETURN(computation->inputs.part, co_await FetchInputPart(computation->request));
     if (computation->schedule.retains_input && computation->runs_twice &&

@@ -12,6 +12,11 @@ void MaybeRestartWithJemalloc(char** arguments) {
   const std::string library = KEYLEASE_JEMALLOC_PATH;
   const char* const variable = std::getenv("LD_PRELOAD");
   const std::string preloaded = variable != nullptr ? variable : "";
+  if (const std::string prefix = library + " "; !library.empty() && preloaded.starts_with(prefix)) {
+    // A gateway's compiler processes have a limit on their data, which jemalloc would waste.
+    setenv("LD_PRELOAD", preloaded.substr(prefix.size()).c_str(), 1);
+    return;
+  }
   std::error_code error;
   const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe", error);
   if (error || preloaded.find("jemalloc") != std::string::npos ||

@@ -28,7 +28,9 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber);
   keylease::cli::RequireDecimalNumbers(app);
   CLI11_PARSE(app, argument_count, arguments);
-  if (options.role == "coordinator") keylease::daemon::MaybeRestartWithJemalloc(arguments);
+  if (options.role == "coordinator" || options.role == "gateway") {
+    keylease::daemon::MaybeRestartWithJemalloc(arguments);
+  }
   keylease::ApplyResolverOptions();
 
   const absl::Status status = keylease::daemon::RunNode(options);

@@ -83,10 +83,10 @@ class JobStream {
       while (open_calls_.size() >= kMaxOpenCallCount || unsent_bytes_ >= kMaxUnsentBytes) {
         co_await response_written_.Wait();
       }
-      KL_CO_ASSIGN_OR_RETURN(const auto buffer, co_await raw_call_.ReadMessage());
+      KL_CO_ASSIGN_OR_RETURN(auto buffer, co_await raw_call_.ReadMessage());
       if (buffer == nullptr) break;
       KL_CO_RETURN_IF_ERROR(CheckAuthorization(raw_call_, stream_call_));
-      KL_CO_RETURN_IF_ERROR(co_await StartCalls(*buffer));
+      KL_CO_RETURN_IF_ERROR(co_await StartCalls(std::move(buffer)));
     }
     while (!open_calls_.empty() || unsent_bytes_ > 0) co_await response_written_.Wait();
     co_return absl::OkStatus();
@@ -114,12 +114,17 @@ class JobStream {
   }
 
  private:
-  Task<absl::Status> StartCalls(grpc::ByteBuffer& buffer) {
-    KL_CO_ASSIGN_OR_RETURN(const uint64_t byte_count, GetMessageSize(buffer));
+  Task<absl::Status> StartCalls(std::shared_ptr<grpc::ByteBuffer> buffer) {
+    KL_CO_ASSIGN_OR_RETURN(const uint64_t byte_count, GetMessageSize(*buffer));
     // Without the quota to hold the message, its calls start at once, and most are refused.
     const absl::StatusOr<MemoryQuota::Charge> charge =
         stream_call_.backend.GetLimits().ChargeBytes(stream_call_.caller.name, byte_count);
-    KL_CO_ASSIGN_OR_RETURN(auto message, ParseRequest<v1::StreamJobsRequest>(buffer));
+    const size_t offloaded_bytes = charge.ok() ? buffer->Length() : 0;
+    KL_CO_ASSIGN_OR_RETURN(
+        auto message, co_await ProcessBytes(stream_call_.backend.GetRuntime(), offloaded_bytes,
+                                            [buffer = std::move(buffer), charge] {
+                                              return ParseRequest<v1::StreamJobsRequest>(*buffer);
+                                            }));
     for (v1::StreamedRequest& request : *message.mutable_requests()) {
       KL_CO_RETURN_IF_ERROR(StartCall(std::move(request)));
       if (charge.ok()) co_await Yield(call_queue_);

@@ -94,7 +94,7 @@ class JobTracker {
   // They wait for the jobs of SubmitTogether.
   std::vector<std::jthread> waiters_;
 
-  std::array<EventLoop, 4> verifiers_;
+  std::array<EventLoop, 8> verifiers_;
   std::jthread deleter_;
 };
 

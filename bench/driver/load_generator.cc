@@ -16,6 +16,9 @@ namespace {
 // Arrivals wait for the next multiple of this, so that one wake-up submits several. The wait counts
 // as latency.
 constexpr double kDispatchIntervalSeconds = 0.002;
+// A submission takes its dispatcher about 40 us, so each is busy for a tenth of the time.
+constexpr double kJobsPerDispatcherSecond = 2500;
+constexpr size_t kMaxDispatcherCount = 8;
 constexpr double kSupervisionIntervalSeconds = 0.1;
 constexpr double kFirstSampleLeadSeconds = 5;
 constexpr double kConnectionRefreshSeconds = 20;
@@ -36,14 +39,18 @@ class LoadRun {
     KL_RETURN_IF_ERROR(tracker_.Connect());
     KL_RETURN_IF_ERROR(StartClock());
     monitor_->Start(clock_, options_.target.start_s);
-    std::jthread dispatcher([this] { Dispatch(); });
+    std::vector<std::jthread> dispatchers;
+    dispatchers.reserve(dispatcher_count_);
+    for (size_t index = 0; index < dispatcher_count_; ++index) {
+      dispatchers.emplace_back([this, index] { Dispatch(index); });
+    }
 
     RunRecord record;
     absl::Status status = Supervise(record);
     record.samples = monitor_->Stop(clock_);
     stop_.request_stop();
     tracker_.Abort();
-    dispatcher.join();
+    dispatchers.clear();
     for (auto& action : actions_) {
       const absl::StatusOr<EventRecord> event = action.get();
       if (event.ok()) record.events.push_back(*event);
@@ -117,8 +124,12 @@ class LoadRun {
     }
   }
 
-  void Dispatch() {
+  // The dispatchers divide the jobs by tenant. The first also runs the other events.
+  void Dispatch(size_t dispatcher_index) {
     for (const Event& event : events_) {
+      const size_t owner_index =
+          event.kind == EventKind::kJob ? event.tenant_index % dispatcher_count_ : 0;
+      if (owner_index != dispatcher_index) continue;
       const double time_s =
           std::ceil(event.time_s / kDispatchIntervalSeconds) * kDispatchIntervalSeconds;
       if (!clock_.SleepUntil(time_s, stop_.get_token())) break;
@@ -171,9 +182,12 @@ class LoadRun {
   JobTracker tracker_;
   std::optional<ClusterMonitor> monitor_;
   std::stop_source stop_;
-  // The dispatcher and rotations that may still submit jobs.
-  std::atomic<size_t> active_count_ = 1;
-  // Written by the dispatcher, and read after it has ended.
+  const size_t dispatcher_count_ = std::min(
+      kMaxDispatcherCount,
+      1 + static_cast<size_t>(events_.size() / options_.target.end_s / kJobsPerDispatcherSecond));
+  // The dispatchers and rotations that may still submit jobs.
+  std::atomic<size_t> active_count_ = dispatcher_count_;
+  // Written by the first dispatcher, and read after it has ended.
   std::vector<std::future<absl::StatusOr<EventRecord>>> actions_;
 };
 

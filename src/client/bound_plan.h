@@ -1,6 +1,7 @@
 // A stored plan together with the generation under which it is used.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -11,7 +12,7 @@
 
 namespace keylease::client {
 
-// Immutable and cheap to copy.
+// Thread-safe and cheap to copy.
 struct BoundPlan {
   static absl::StatusOr<BoundPlan> Parse(std::string_view plan_bytes,
                                          v1::GenerationIdentity identity);
@@ -25,6 +26,9 @@ struct BoundPlan {
   bool is_conventional = false;
   // Parsed separately and without constants, for the second run of an encryption or decryption.
   std::shared_ptr<const v1::Plan> plan_copy;
+  // Modulo the plan's capacity, where the range of the next job starts. Copies share it. It starts
+  // at random, so that the jobs of different processes seldom overlap.
+  std::shared_ptr<std::atomic<uint32_t>> next_record_offset;
 };
 
 }  // namespace keylease::client

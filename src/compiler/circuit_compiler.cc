@@ -13,6 +13,7 @@
 #include "compiler/frontend/tree_ensemble.h"
 #include "compiler/functions/expansion.h"
 #include "compiler/functions/softmax.h"
+#include "compiler/merging/input_merging.h"
 #include "compiler/passes/input_repetition.h"
 #include "compiler/passes/key_scheduling.h"
 #include "compiler/passes/lowering.h"
@@ -78,15 +79,44 @@ bool CircuitCompiler::UsesBootstraps(const ckks::ParameterChoice& choice) const 
   return choice.GetFixed() && !is_split_ && ckks::IsBootstrapRing(*choice.GetFixed());
 }
 
+bool CircuitCompiler::NeedsSegments(const ckks::ParameterChoice& choice) const {
+  const ckks::Parameters& ring = choice.GetFixed() ? *choice.GetFixed() : ckks::GetCatalog().back();
+  return !is_split_ && !HasTreeEnsemble(circuit_) && GetMaxLength(circuit_) > ring.GetSlotCount();
+}
+
 bool CircuitCompiler::HasOnlyChainKeys() const {
   return options_.available_keys &&
          std::none_of(options_.available_keys->begin(), options_.available_keys->end(),
                       std::mem_fn(&v1::KeySlice::has_shape));
 }
 
+absl::Status CircuitCompiler::HideWeights(v1::Plan& plan) const {
+  return options_.has_private_weights ? MarkWeightsPrivate(circuit_, plan) : absl::OkStatus();
+}
+
+absl::Status CircuitCompiler::CheckKeysAvailable(const v1::Plan& plan) const {
+  if (!options_.available_keys) return absl::OkStatus();
+  for (const v1::Plan& merged_plan : plan.merged_plans()) {
+    KL_RETURN_IF_ERROR(DescribeMissingKey(merged_plan, *options_.available_keys));
+  }
+  return DescribeMissingKey(plan, *options_.available_keys);
+}
+
+void CircuitCompiler::PrepareRewrite(CircuitCompiler& compiler) const {
+  compiler.options_.available_keys = options_.available_keys;
+  compiler.options_.merge_search = options_.merge_search;
+  compiler.prepared_.budget.Reset();
+}
+
 const CircuitCompiler::Attempt& CircuitCompiler::PlanLayout(const ckks::Parameters& parameters,
-                                                            const Layout& layout,
-                                                            bool is_restricted) {
+                                                            Layout layout, bool is_restricted) {
+  if (options_.merge_search) {
+    static const Attempt& skipped = *new Attempt(MakeCircuitError("no layout suits merging"));
+    if (!IsWorthMerging(parameters, layout)) return skipped;
+    // Each input would need keys of its own, and trees compute theirs.
+    const bool has_one_input = circuit_.input_count == 1 && !circuit_.nodes[0].inherited_error;
+    layout = MakeMergingLayout(layout, has_one_input && options_.merge_search->allows_rotation);
+  }
   const auto [entry, is_new] =
       attempts_.try_emplace({parameters.GetDigest(), layout, is_restricted});
   if (is_new) {
@@ -155,7 +185,8 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForRing(const ckks::Parameters&
   }
   Attempt best;
   TryLayouts(ring, layouts, record_count, best);
-  if (ring.IsCatalogPool() && !is_split_ && (best.ok() || LacksKey(best))) {
+  if (ring.IsCatalogPool() && !is_split_ && !options_.merge_search &&
+      (best.ok() || LacksKey(best))) {
     if (auto plan = CompileRepetitions(ring, layouts.front().record_period, record_count)) {
       KeepBetter(*std::move(plan), record_count, best);
     }
@@ -195,7 +226,10 @@ std::optional<Layout> CircuitCompiler::FoldBestLayout(const ckks::Parameters& po
   std::optional<Layout> best;
   double best_cost = INFINITY;
   for (const Layout& layout : layouts) {
-    const Attempt& plan = PlanLayout(pool, layout, false);
+    // A search for merging selects by the unmerged plans, where it has them.
+    const auto known = attempts_.find({pool.GetDigest(), layout, false});
+    const Attempt& plan =
+        known != attempts_.end() ? known->second : PlanLayout(pool, layout, false);
     if (!plan.ok()) continue;
     if (const double cost = EstimateJobMicroseconds(*plan, record_count); cost < best_cost) {
       best = layout;
@@ -234,9 +268,7 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForBootstrapRing(const ckks::Pa
     if (depth == kMaxSegmentDepth || attempt.ok() || LacksKey(attempt)) plan = std::move(attempt);
     if (plan.ok() || LacksKey(plan) || prepared_.budget.IsExhausted()) break;
   }
-  if (plan.ok() && options_.available_keys) {
-    KL_RETURN_IF_ERROR(DescribeMissingKey(*plan, *options_.available_keys));
-  }
+  if (plan.ok()) KL_RETURN_IF_ERROR(CheckKeysAvailable(*plan));
   if (plan.ok()) KL_RETURN_IF_ERROR(CheckKnownAnswersDiffer(*plan));
   return plan;
 }
@@ -300,8 +332,7 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForChoice(const ckks::Parameter
                                                            uint64_t record_count) {
   if (HasTreeEnsemble(circuit_)) return CompileTrees(choice, record_count);
   const ckks::Parameters* fixed = choice.GetFixed();
-  const size_t slot_count = (fixed ? *fixed : ckks::GetCatalog().back()).GetSlotCount();
-  if (!is_split_ && GetMaxLength(circuit_) > slot_count) {
+  if (NeedsSegments(choice)) {
     return fixed ? CompileSegments(*fixed, record_count) : CompileSegmentsForCatalog(record_count);
   }
   if (NeedsExpansion(circuit_)) return CompileExpansion(choice, record_count);
@@ -312,7 +343,7 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForChoice(const ckks::Parameter
   // The expansion has higher degrees than the lowering's own approximations, and tighter ranges.
   // It may also need other keys, so it is tried after a missing key too.
   if (!(plan.ok() ? HasNestedFunction(circuit_) : HasFunctions(circuit_)) ||
-      prepared_.budget.IsExhausted()) {
+      prepared_.budget.IsExhausted() || (options_.merge_search && !expansion_)) {
     return plan;
   }
   const bool keeps_refusal = depends_on_parameters_;
@@ -331,9 +362,7 @@ CircuitCompiler::Attempt CircuitCompiler::CompileTrees(const ckks::ParameterChoi
                           std::bind_front(&CircuitCompiler::CompileDownstream, this));
   }
   Attempt plan = tree_planner_->PlanBatch(choice, record_count);
-  if (plan.ok() && options_.available_keys) {
-    KL_RETURN_IF_ERROR(DescribeMissingKey(*plan, *options_.available_keys));
-  }
+  if (plan.ok()) KL_RETURN_IF_ERROR(CheckKeysAvailable(*plan));
   return plan;
 }
 
@@ -343,6 +372,8 @@ CircuitCompiler::Attempt CircuitCompiler::CompileDownstream(const Circuit& circu
   CompileOptions options = options_;
   // A chain that follows other keys would change the primes of the trees, and so their keys.
   if (ring.IsCatalogPool()) options.available_keys.reset();
+  // The new compiler has no unmerged attempts to compare with.
+  if (options.merge_search) options.merge_search->tries_new_layouts = true;
   CircuitCompiler compiler(circuit, ring, options);
   compiler.affine_.reset();
   compiler.is_split_ = true;
@@ -366,8 +397,7 @@ CircuitCompiler::Attempt CircuitCompiler::CompileExpansion(const ckks::Parameter
   CircuitCompiler& compiler = ***expansion_;
   compiler.affine_.reset();
   compiler.is_split_ = is_split_;
-  compiler.options_.available_keys = options_.available_keys;
-  compiler.prepared_.budget.Reset();
+  PrepareRewrite(compiler);
   Attempt plan = compiler.CompileForChoice(choice, record_count);
   prepared_.budget.Charge(compiler.prepared_.budget.GetUsedWorkUnits());
   depends_on_parameters_ |= compiler.depends_on_parameters_;
@@ -388,7 +418,7 @@ std::optional<v1::Plan> CircuitCompiler::CompileColumns(uint64_t record_count) {
   if (!columns_) columns_ = MakeRewrite(SplitIntoColumns(circuit_));
   if (!columns_) return std::nullopt;
   columns_->is_split_ = true;
-  columns_->prepared_.budget.Reset();
+  PrepareRewrite(*columns_);
   Attempt plan = columns_->CompileForChoice(choice_, record_count);
   const uint64_t max_task_bytes = std::min(options_.max_task_bytes, plan::kMaxOversizedTaskBytes);
   if (!plan.ok() || plan::GetUncutWorkspaceBytes(*plan, 1) > max_task_bytes) {
@@ -410,7 +440,7 @@ std::optional<v1::Plan> CircuitCompiler::CompileRepetitions(const ckks::Paramete
   if (!rewrite) rewrite = MakeRewrite(RepeatInputs(circuit_, record_period));
   if (!rewrite) return std::nullopt;
   CircuitCompiler& compiler = *rewrite;
-  compiler.prepared_.budget.Reset();
+  PrepareRewrite(compiler);
   Attempt best;
   for (const Layout& layout : ListFittedLayouts(compiler.prepared_, pool, record_count)) {
     if (layout.pairs_elements && layout.record_period == record_period) {
@@ -520,19 +550,28 @@ std::optional<CircuitCompiler::Attempt> CircuitCompiler::CompileWithClientDivisi
 absl::StatusOr<v1::Plan> CircuitCompiler::CompilePlan(uint64_t record_count) {
   KL_RETURN_IF_ERROR(options_.CheckInterruption());
   Attempt plan = FindPlan(record_count);
-  if (plan.ok()) final_steps_.AddToPlan(circuit_, *plan);
+  if (plan.ok()) {
+    final_steps_.AddToPlan(circuit_, *plan);
+    CopyFinalSteps(*plan);
+  }
   KL_RETURN_IF_ERROR(options_.CheckInterruption());
   return plan;
 }
 
 CircuitCompiler::Attempt CircuitCompiler::FindPlan(uint64_t record_count) {
   const uint64_t batch_class = plan::GetBatchClass(record_count);
+  const auto limit_parts = [&](v1::Plan plan) {
+    LimitPartWorkspace(options_.max_task_bytes, plan);
+    return plan;
+  };
+  if (auto merging = FindCoveredMergingPlan(batch_class)) return limit_parts(*std::move(merging));
   Attempt plan = SearchPlans(batch_class);
   // A missing key prolongs the search, which may exhaust its budget before it reaches the plan that
   // the keys were selected for.
   if (options_.available_keys && LacksKey(plan)) {
     if (auto free_plan = FindCoveredFreePlan(batch_class)) plan = *std::move(free_plan);
   }
+  if (auto merging = FindMergingPlan(batch_class, plan)) return limit_parts(*std::move(merging));
   if (HasErrorCode(plan.status(), ErrorCode::kInvalidCircuit)) {
     // The client then decrypts more than the result, so only bootstraps come later.
     if (auto clamped = CompileWithClientClamps(record_count)) return *std::move(clamped);
@@ -543,7 +582,7 @@ CircuitCompiler::Attempt CircuitCompiler::FindPlan(uint64_t record_count) {
   }
   if (plan.ok()) {
     LimitPartWorkspace(options_.max_task_bytes, *plan);
-    if (options_.has_private_weights) KL_RETURN_IF_ERROR(MarkWeightsPrivate(circuit_, *plan));
+    KL_RETURN_IF_ERROR(HideWeights(*plan));
     return plan;
   }
   absl::Status status = plan.status();

@@ -37,11 +37,29 @@ class CircuitCompiler {
   std::optional<Attempt> CompileWithClientClamps(uint64_t record_count);
   // The plan whose client does the last division of a statistic. No value if there is none.
   std::optional<Attempt> CompileWithClientDivision(uint64_t record_count);
+  // These six are in merging/merged_search.cc.
+  bool MayMerge(uint64_t batch_class) const;
+  // The plan with merged plans, unless `unmerged`, from SearchPlans, is preferable.
+  std::optional<v1::Plan> FindMergingPlan(uint64_t batch_class, const Attempt& unmerged);
+  // The one that is chosen without `available_keys`, if those keys cover it.
+  std::optional<v1::Plan> FindCoveredMergingPlan(uint64_t batch_class);
+  // One whose lone job takes at most `max_cost_ratio` times as long as under `unmerged`.
+  std::optional<v1::Plan> FindMergingPlanWithin(uint64_t batch_class, const Attempt& unmerged,
+                                                double max_cost_ratio);
+  Attempt SearchMergingPlans(uint64_t batch_class, const MergeSearch& search);
+  // Whether `merge_search` tries `layout`.
+  bool IsWorthMerging(const ckks::Parameters& parameters, const Layout& layout) const;
+  // Applies `has_private_weights`.
+  absl::Status HideWeights(v1::Plan& plan) const;
+  // Returns MISSING_KEY unless `available_keys` cover `plan` and its merged plans.
+  absl::Status CheckKeysAvailable(const v1::Plan& plan) const;
+  // Passes the current search on to the compiler of a rewritten circuit.
+  void PrepareRewrite(CircuitCompiler& compiler) const;
   bool UsesBootstraps(const ckks::ParameterChoice& choice) const;
+  bool NeedsSegments(const ckks::ParameterChoice& choice) const;
   bool HasOnlyChainKeys() const;
   // With any keys, or with only the available ones.
-  const Attempt& PlanLayout(const ckks::Parameters& parameters, const Layout& layout,
-                            bool is_restricted);
+  const Attempt& PlanLayout(const ckks::Parameters& parameters, Layout layout, bool is_restricted);
   // The free choice if the available keys cover it, and otherwise a plan that they do.
   Attempt PlanWithAvailableKeys(const ckks::Parameters& parameters, const Layout& layout);
   Attempt CompileForFixedSet(const ckks::Parameters& parameters, uint64_t record_count);

@@ -1,6 +1,7 @@
 // Circuit + parameters + available keys -> plan. Deterministic, thread-safe and free of I/O.
 #pragma once
 
+#include <cmath>
 #include <functional>
 #include <optional>
 #include <span>
@@ -52,6 +53,16 @@ enum class TreeLayout {
   kGrid,
 };
 
+// The state of a search for a plan that merges jobs by their inputs.
+struct MergeSearch {
+  uint64_t batch_class = 0;
+  // Only the layouts that have taken at most this time for that class without merging are tried.
+  double max_unmerged_cost_us = INFINITY;
+  // Whether to try those too that the unmerged search has not reached.
+  bool tries_new_layouts = false;
+  bool allows_rotation = true;
+};
+
 // Fails once the caller wants the work to end, and from then on. Null never fails.
 using InterruptionCheck = std::function<absl::Status()>;
 
@@ -87,6 +98,10 @@ struct CompileOptions {
   uint64_t max_task_bytes = UINT64_MAX;
   // Passes Circuit::has_private_weights on to the circuits that the compiler derives from one.
   bool has_private_weights = false;
+  // Whether the plan may have merged plans. See Circuit::merge_jobs.
+  bool merges_jobs = true;
+  // Only the compiler sets this, for the circuits that it derives from one.
+  std::optional<MergeSearch> merge_search;
   // Bounds the compile time to a few seconds; see journal/decisions/review-compiler-and-client.md.
   uint64_t max_work_units = 5'000'000'000;
   // Is called on the compiling thread. Its error is the result.

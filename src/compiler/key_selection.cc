@@ -22,7 +22,10 @@ struct StandalonePlan {
   std::vector<v1::KeySlice> keys;
   // Infinite for an unknown batch size, which current clients do not request: any plan serves it.
   double cost_per_record;
+  bool merges_jobs;
 };
+
+bool MergesJobs(const v1::Plan& plan) { return !plan.merged_plans().empty(); }
 
 double GetCostPerRecord(const v1::Plan& plan) {
   return plan::GetCostMicroseconds(plan) / plan.records_per_chunk();
@@ -33,7 +36,8 @@ bool IsServedWell(const StandalonePlan& standalone, const ckks::Parameters& para
   CompileOptions options = standalone.options;
   options.available_keys = keys;
   const auto plan = Compile(*standalone.circuit, parameters, options);
-  return plan.ok() && GetCostPerRecord(*plan) <= kAcceptableSlowdown * standalone.cost_per_record;
+  return plan.ok() && GetCostPerRecord(*plan) <= kAcceptableSlowdown * standalone.cost_per_record &&
+         (MergesJobs(*plan) || !standalone.merges_jobs);
 }
 
 // Returns `error`, of one batch size, unless the circuit has a plan for an unknown size instead.
@@ -54,7 +58,7 @@ absl::Status AddKeysForFixedSet(std::span<const Circuit> circuits,
   for (const Circuit& circuit : circuits) {
     // The keys depend only on whether the batch size is known.
     for (const uint64_t record_count : {1, 0}) {
-      // Chain keys give both the same program, unless it sums over the batch.
+      // Chain keys serve both, unless the circuit sums over the batch.
       if (record_count == 0 && !options.UsesHybridKeys() && !circuit.IsPerBatch()) continue;
       options.record_count = record_count;
       const absl::StatusOr<v1::Plan> plan = Compile(circuit, parameters, options);
@@ -63,7 +67,8 @@ absl::Status AddKeysForFixedSet(std::span<const Circuit> circuits,
         continue;
       }
       StandalonePlan standalone{&circuit, options, plan::GetRequiredKeys(*plan),
-                                record_count == 0 ? INFINITY : GetCostPerRecord(*plan)};
+                                record_count == 0 ? INFINITY : GetCostPerRecord(*plan),
+                                MergesJobs(*plan)};
       if (keys.empty() || !IsServedWell(standalone, parameters, keys)) {
         unserved.push_back(std::move(standalone));
       }
@@ -110,15 +115,24 @@ absl::Status AddKeysForCatalog(const Circuit& circuit, const ckks::ParameterChoi
   CircuitCompiler restricted_compiler(circuit, choice, std::move(restricted_options));
   const bool has_keys = !keys.empty();
   std::vector<v1::Plan> selected;
+  std::vector<std::pair<uint64_t, absl::StatusOr<v1::Plan>>> free_plans;
   for (const uint64_t record_count : ListBatchClasses()) {
-    absl::StatusOr<v1::Plan> best = free_compiler.CompilePlan(record_count);
+    free_plans.emplace_back(record_count, free_compiler.CompilePlan(record_count));
+  }
+  // The keys of a merging plan also serve an unmerged one, but not the reverse.
+  std::ranges::stable_partition(
+      free_plans, [](const auto& entry) { return entry.second.ok() && MergesJobs(*entry.second); });
+  for (auto& entry : free_plans) {
+    const uint64_t record_count = entry.first;
+    absl::StatusOr<v1::Plan>& best = entry.second;
     if (!best.ok()) {
       KL_RETURN_IF_ERROR(CheckDefaultPlan(circuit, choice, options, best.status()));
       continue;
     }
     const double max_cost = kAcceptableSlowdown * EstimateJobMicroseconds(*best, record_count);
     const auto is_acceptable = [&](const v1::Plan& plan) {
-      return EstimateJobMicroseconds(plan, record_count) <= max_cost;
+      return EstimateJobMicroseconds(plan, record_count) <= max_cost &&
+             (MergesJobs(plan) || !MergesJobs(*best));
     };
     // A sum over the batch has other keys if the batch size is unknown.
     if (circuit.IsPerBatch() && record_count == 0) selected.clear();

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "compiler/passes/graph.h"
+#include "compiler/passes/switch_method.h"
 #include "keylease/v1/plan.pb.h"
 
 namespace keylease::compiler {
@@ -43,6 +44,8 @@ struct Program {
   std::vector<uint32_t> outputs;
   // The size of the largest slice, or of a cubic's two. No instruction reads more.
   uint64_t max_key_bytes = 0;
+  // Set if the layout has several positions: the keys that rotate the input to them.
+  std::optional<SwitchMethod> position_method;
 
   size_t GetFirstOutputInstruction() const { return instructions.size() - outputs.size(); }
 };

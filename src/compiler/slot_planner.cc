@@ -6,6 +6,8 @@
 #include "compiler/analysis/job_cost.h"
 #include "compiler/bootstrap/bootstrap_insertion.h"
 #include "compiler/frontend/json_fields.h"
+#include "compiler/merging/input_merging.h"
+#include "compiler/merging/result_split.h"
 #include "compiler/passes/acceptance.h"
 #include "compiler/passes/chain_fitting.h"
 #include "compiler/passes/known_answers.h"
@@ -46,6 +48,8 @@ struct Candidate {
   Schedule schedule;
   Program program;
   Verification verification;
+  // Empty, or one per output.
+  std::vector<ResultSplit> splits;
 };
 
 absl::StatusOr<Graph> Lower(PreparedCircuit& prepared, const Layout& layout, double share) {
@@ -191,12 +195,22 @@ class SlotPlanner {
       budget_.Charge(kEmissionPassCount * node.EstimatePassWork());
     }
     Program program = EmitProgram(graph, schedule, parameters_);
+    if (graph.position_count > 1) {
+      program.position_method =
+          SelectPositionMethod(parameters_, schedule.scales.GetWorkingPrimes(0),
+                               parameters_.IsCatalogPool() || options_.UsesHybridKeys());
+    }
     KL_ASSIGN_OR_RETURN(Verification verification,
                         VerifyProgram(graph, program, parameters_, budget_));
     for (OutputError& output : verification.outputs) {
       if (output.rounding_gap == 0) output.error.parts[kSourceModel] = circuit_.source_error;
     }
-    return Candidate{std::move(schedule), std::move(program), std::move(verification)};
+    std::vector<ResultSplit> splits;
+    if (graph.splits_results) {
+      splits = SplitOutputs(circuit_, graph, program, parameters_, verification);
+    }
+    return Candidate{std::move(schedule), std::move(program), std::move(verification),
+                     std::move(splits)};
   }
 
   // Returns `candidate` with digits of two primes, unless it would then miss `max_error`.
@@ -236,10 +250,18 @@ class SlotPlanner {
     v1::Plan plan;
 
     *plan.mutable_parameters() = parameters_.ToProto();
-    const std::vector<uint32_t> outputs =
+    if (graph.input_addend_count > 0) {
+      DescribeDraft(parameters_, graph, candidate.program.position_method, plan);
+    }
+    std::vector<uint32_t> outputs =
         CutStages(circuit_, graph, std::move(candidate.program), parameters_, plan);
+    std::vector<v1::OutputSplit> splits;
+    if (graph.splits_results) {
+      splits = AppendScalingStage(parameters_, candidate.splits, outputs, plan);
+    }
     KL_RETURN_IF_ERROR(DescribeSlotInterface(circuit_, prepared_.folded, graph,
-                                             candidate.verification, parameters_, outputs, plan));
+                                             candidate.verification, parameters_, outputs, splits,
+                                             plan));
     return plan;
   }
 

@@ -56,9 +56,11 @@ class ResultDecryptorTest : public testing::Test, private plan::ExecutionResourc
     const uint32_t count = plan::GetChunkRecordCount(plan, header_.record_count(), chunk_index);
     const std::vector records(size_t{count} * input.minimum_size(), value);
     plan::ValueMap inputs;
-    inputs[0] = ckks::ParseCiphertext(
-                    *context_, EncryptBlock(*secret_, plan, input, chunk_index, records).value())
-                    .value();
+    inputs[0] =
+        ckks::ParseCiphertext(*context_, EncryptBlock(*secret_, plan, input, chunk_index, records,
+                                                      {}, plan::GetRecordRange(plan, header_))
+                                             .value())
+            .value();
     if (!has_tags_) inputs[0].tag = {};
     if (flips_input_bit_) inputs[0].polynomials[0].GetLimb(0)[0] ^= 1;
     return RunStages(false, inputs, count);

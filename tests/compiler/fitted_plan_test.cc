@@ -68,7 +68,8 @@ TEST(Auto, ALogitThatIsAlsoAnOutputKeepsItsOwnBound) {
 
 TEST(Auto, ALayerWithACubicTakesTwoLimbs) {
   const Circuit circuit = GenerateBenchmarkCircuits(1).back();
-  const v1::Plan plan = VerifyCircuit(circuit, kAuto, {.record_count = 64}).plan;
+  const v1::Plan plan =
+      VerifyCircuit(circuit, kAuto, {.record_count = 64, .merges_jobs = false}).plan;
   EXPECT_EQ(plan.inputs(0).limb_count(), 11);
   EXPECT_GT(CountRoles(plan, v1::KEY_ROLE_CUBIC_RELINEARIZATION), 0);
   EXPECT_GE(plan::GetSafeOutputCount(plan), plan::kMinSafeOutputCount);

@@ -1,11 +1,13 @@
 #include "tests/compiler_support/local_runner.h"
 
 #include <ctime>
+#include <numeric>
 
+#include "base/digest.h"
+#include "base/format_version.h"
 #include "base/status.h"
 #include "client/keys/key_generator.h"
 #include "client/keys/public_key_cipher.h"
-#include "client/records/chunk_encryption.h"
 #include "compiler/functions/final_steps.h"
 #include "compiler/functions/output_clamp.h"
 #include "compiler/functions/softmax.h"
@@ -114,28 +116,40 @@ absl::StatusOr<std::shared_ptr<const ckks::Plaintext>> LocalRunner::GetConstant(
   return cached;
 }
 
-absl::StatusOr<plan::ValueMap> LocalRunner::EncryptChunk(const std::vector<Records>& inputs,
-                                                         size_t first_record, size_t record_count) {
+absl::StatusOr<std::vector<std::string>> LocalRunner::EncryptBlocks(
+    const v1::Plan& plan, const std::vector<Records>& inputs, size_t first_record,
+    size_t record_count, std::optional<plan::RecordRange> range) {
   std::shared_ptr<const client::SlotCipher> public_key;
-  if (plan_->allows_public_key()) {
+  if (plan.allows_public_key()) {
     KL_ASSIGN_OR_RETURN(const std::string bytes, client::GeneratePublicKey(GetSecret("")));
     KL_ASSIGN_OR_RETURN(public_key, client::PublicKeyCipher::Create(context_, bytes));
   }
   const client::SlotCipher& cipher = public_key ? *public_key : GetSecret("");
-  plan::ValueMap values;
+  std::vector<std::string> ciphertexts;
   for (size_t index = 0; index < inputs.size(); ++index) {
-    const v1::PlanInput& input = plan_->inputs(index);
+    const v1::PlanInput& input = plan.inputs(index);
     const size_t column_count = input.minimum_size();
     const auto records =
         std::span(inputs[index]).subspan(first_record * column_count, record_count * column_count);
     for (const v1::PlanInput* block : plan::ListBlocks(input)) {
       KL_ASSIGN_OR_RETURN(
-          const std::string bytes,
-          client::EncryptBlock(cipher, *plan_, *block, first_record / plan_->records_per_chunk(),
-                               plan::SelectBlockColumns(input, *block, records)));
-      report_.input_bytes += bytes.size();
-      KL_ASSIGN_OR_RETURN(values[block->value_index()], ckks::ParseCiphertext(*context_, bytes));
+          ciphertexts.emplace_back(),
+          client::EncryptBlock(cipher, plan, *block, first_record / plan.records_per_chunk(),
+                               plan::SelectBlockColumns(input, *block, records), {}, range));
+      report_.input_bytes += ciphertexts.back().size();
     }
+  }
+  return ciphertexts;
+}
+
+absl::StatusOr<plan::ValueMap> LocalRunner::EncryptChunk(const std::vector<Records>& inputs,
+                                                         size_t first_record, size_t record_count) {
+  KL_ASSIGN_OR_RETURN(const std::vector<std::string> ciphertexts,
+                      EncryptBlocks(*plan_, inputs, first_record, record_count));
+  plan::ValueMap values;
+  auto bytes = ciphertexts.begin();
+  for (const v1::PlanInput* block : plan::ListBlocks(plan_->inputs())) {
+    KL_ASSIGN_OR_RETURN(values[block->value_index()], ckks::ParseCiphertext(*context_, *bytes++));
   }
   return values;
 }
@@ -212,20 +226,26 @@ absl::Status LocalRunner::CompareBlock(const Chunk& chunk, const v1::PlanOutput&
   }
   KL_ASSIGN_OR_RETURN(const std::string bytes,
                       plan::SerializeResult(evaluator_, *plan_, block, chunk.record_count, result));
+  return CompareResult(*plan_, block,
+                       {chunk.first_record / plan_->records_per_chunk(), chunk.record_count,
+                        plan_->is_per_batch() ? chunk_count_ : 1},
+                       bytes, expected + chunk.first_record * column_count, column_count);
+}
+
+absl::Status LocalRunner::CompareResult(const v1::Plan& plan, const v1::PlanOutput& block,
+                                        const client::ChunkRange& chunk, std::string_view bytes,
+                                        const double* expected, size_t column_count) {
   report_.result_bytes += bytes.size();
-  const uint64_t chunk_index = chunk.first_record / plan_->records_per_chunk();
   KL_ASSIGN_OR_RETURN(
       client::Slots records,
-      client::DecryptBlock(
-          GetSecret(block.switch_target()), *context_, *plan_, block,
-          {chunk_index, chunk.record_count, plan_->is_per_batch() ? chunk_count_ : 1}, bytes));
+      client::DecryptBlock(GetSecret(block.switch_target()), *context_, plan, block, chunk, bytes));
   for (size_t record = 0; record < records.size() / block.length(); ++record) {
     const auto elements = std::span(records).subspan(record * block.length(), block.length());
-    if (plan_->is_per_batch()) SubtractKnownAnswers(block, chunk_count_, elements);
+    if (plan.is_per_batch()) SubtractKnownAnswers(block, chunk_count_, elements);
     CompareRecord(block, elements, record,
                   record < chunk.record_count
-                      ? expected + (chunk.first_record + record) * column_count
-                      : plan::GetKnownAnswer(block, chunk_index).data());
+                      ? expected + record * column_count
+                      : GetChunkKnownAnswer(plan, block, chunk.index).data());
   }
   return absl::OkStatus();
 }
@@ -276,6 +296,109 @@ absl::StatusOr<RunReport> LocalRunner::Run(const Circuit& circuit, const v1::Pla
   for (size_t record = 0; record < sample_counts_.size(); ++record) {
     double& error = report_.rms_errors[record];
     error = std::sqrt(error / std::max<size_t>(1, sample_counts_[record]));
+  }
+  return report_;
+}
+
+absl::StatusOr<std::string> LocalRunner::EncryptMember(const v1::Plan& plan,
+                                                       const v1::JobHeader& header,
+                                                       const std::vector<Records>& inputs) {
+  KL_ASSIGN_OR_RETURN(
+      std::vector<std::string> ciphertexts,
+      EncryptBlocks(plan, inputs, 0, header.record_count(), plan::GetRecordRange(plan, header)));
+  v1::JobPart part;
+  part.set_format_version(kJobPartVersion);
+  auto next = ciphertexts.begin();
+  for (const v1::PlanInput& input : plan.inputs()) {
+    v1::EncryptedValue& value = *part.add_values();
+    value.set_name(input.name());
+    *value.mutable_identity() = header.identity();
+    value.set_record_count(header.record_count());
+    for (size_t count = plan::ListBlocks(input).size(); count > 0; --count) {
+      value.add_ciphertexts(std::move(*next++));
+    }
+  }
+  return part.SerializeAsString();
+}
+
+absl::StatusOr<std::vector<v1::JobPart>> LocalRunner::ExecuteMembers(
+    const v1::Plan& plan, const plan::MemberTable& table, std::span<const std::string> inputs) {
+  const ScopedTimer timer(report_.execution_s, 1);
+  plan::MergedRun run(evaluator_, plan, *plan_, {&table, &table});
+  group_.resize(plan_->stages_size());
+  std::iota(group_.begin(), group_.end(), 0);
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    KL_RETURN_IF_ERROR(run.AddMember(index, inputs[index], *this));
+    KL_RETURN_IF_ERROR(run.GetMemberStatus(index));
+  }
+  KL_ASSIGN_OR_RETURN(const plan::ValueMap sums, run.FinishMembers(*this));
+  std::erase_if(group_, [&](uint32_t stage) { return !plan_->stages(stage).is_per_batch(); });
+  KL_ASSIGN_OR_RETURN(plan::ValueMap values,
+                      plan::ExecuteStages(evaluator_, *plan_, group_, sums, 1, *this));
+  std::vector<v1::JobPart> results;
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    KL_ASSIGN_OR_RETURN(std::vector<v1::JobPart> copies, run.SplitResult(index, values));
+    results.push_back(std::move(copies.front()));
+  }
+  return results;
+}
+
+absl::Status LocalRunner::CompareMember(const v1::Plan& plan, const v1::JobHeader& header,
+                                        const v1::JobPart& result,
+                                        const std::vector<Records>& expected) {
+  const v1::MergedRange& merged_range = result.values(0).merged_range();
+  client::ChunkRange chunk{
+      .record_count = static_cast<uint32_t>(header.record_count()),
+      .member = client::SplitMember{header.job_id(), merged_range.merged_plan_index()}};
+  KL_ASSIGN_OR_RETURN(chunk.range, plan::FindResultRange(plan, header, merged_range));
+  for (size_t index = 0; index < expected.size(); ++index) {
+    const v1::PlanOutput& output = plan_->outputs(index);
+    const double* columns = expected[index].data();
+    auto bytes = result.values(index).ciphertexts().begin();
+    for (const v1::PlanOutput* block : plan::ListBlocks(output)) {
+      KL_RETURN_IF_ERROR(
+          CompareResult(plan, *block, chunk, *bytes++, columns, output.minimum_size()));
+      columns += block->minimum_size();
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<RunReport> LocalRunner::RunMerged(const Circuit& circuit, const v1::Plan& plan,
+                                                 std::span<const std::vector<Records>> jobs,
+                                                 uint32_t merged_plan_index) {
+  plan_ = &plan.merged_plans(merged_plan_index);
+  options_ = {};
+  report_ = {.rms_errors = std::vector<double>(plan::GetRecordCapacity(plan))};
+  sample_counts_.assign(plan::GetRecordCapacity(plan), 0);
+  const auto& positions = plan_->merging().positions();
+  plan::MemberTable table{merged_plan_index};
+  std::vector<std::string> inputs;
+  uint32_t offset = 0;
+  for (const std::vector<Records>& job : jobs) {
+    v1::JobHeader header;
+    header.set_job_id(std::to_string(inputs.size()));
+    *header.mutable_identity() = GetSecret("").MakeIdentity("hospital", 1);
+    header.set_record_count(job[0].size() / circuit.nodes[0].GetColumnCount());
+    const auto position =
+        std::ranges::upper_bound(positions, offset, {}, &v1::Merging::Position::offset) - 1;
+    header.set_record_offset(offset - position->offset());
+    offset += plan::GetRangeWidth(plan, header.record_count());
+    if (offset > plan::GetRecordCapacity(*plan_) ||
+        inputs.size() == plan_->merging().max_member_count()) {
+      break;
+    }
+    KL_ASSIGN_OR_RETURN(inputs.emplace_back(), EncryptMember(plan, header, job));
+    table.members.push_back({header, ComputeDigest(inputs.back()),
+                             static_cast<uint32_t>(position - positions.begin()),
+                             std::to_string(random_())});
+  }
+  report_.job_count = inputs.size();
+  KL_ASSIGN_OR_RETURN(const std::vector<v1::JobPart> results, ExecuteMembers(plan, table, inputs));
+  const Circuit reference = RemoveFinalSteps(circuit, plan);
+  for (size_t index = 0; index < results.size(); ++index) {
+    KL_ASSIGN_OR_RETURN(const auto expected, EvaluateCircuit(reference, jobs[index]));
+    KL_RETURN_IF_ERROR(CompareMember(plan, table.members[index].header, results[index], expected));
   }
   return report_;
 }

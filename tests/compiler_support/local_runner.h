@@ -8,8 +8,10 @@
 #include <vector>
 
 #include "client/keys/secret_key.h"
+#include "client/records/chunk_encryption.h"
 #include "compiler/frontend/reference.h"
 #include "plan/executor.h"
+#include "plan/merge/merged_run.h"
 
 namespace keylease::compiler::test {
 
@@ -36,6 +38,7 @@ struct RunReport {
   // Of the serialized ciphertexts.
   uint64_t input_bytes = 0;
   uint64_t result_bytes = 0;
+  size_t job_count = 1;
 };
 
 // Holds a secret key, and caches the keys and constants that it has made.
@@ -46,6 +49,11 @@ class LocalRunner : private plan::ExecutionResources {
   // Also fails if the execution requests a key or constant that the running stages do not list.
   absl::StatusOr<RunReport> Run(const Circuit& circuit, const v1::Plan& plan,
                                 const std::vector<Records>& inputs, const RunOptions& options = {});
+  // Runs `jobs`, which each have the inputs of one chunk, in one task of a merged plan. It takes
+  // the first of them that fit, at consecutive ranges.
+  absl::StatusOr<RunReport> RunMerged(const Circuit& circuit, const v1::Plan& plan,
+                                      std::span<const std::vector<Records>> jobs,
+                                      uint32_t merged_plan_index = 0);
 
  private:
   struct Chunk {
@@ -60,6 +68,22 @@ class LocalRunner : private plan::ExecutionResources {
   absl::Status CheckCancellation() override { return absl::OkStatus(); }
 
   const client::SecretKey& GetSecret(const std::string& target);
+  // Returns a serialized ciphertext per block. `plan` is the job's.
+  absl::StatusOr<std::vector<std::string>> EncryptBlocks(
+      const v1::Plan& plan, const std::vector<Records>& inputs, size_t first_record,
+      size_t record_count, std::optional<plan::RecordRange> range = {});
+  absl::StatusOr<std::string> EncryptMember(const v1::Plan& plan, const v1::JobHeader& header,
+                                            const std::vector<Records>& inputs);
+  // Returns each member's result.
+  absl::StatusOr<std::vector<v1::JobPart>> ExecuteMembers(const v1::Plan& plan,
+                                                          const plan::MemberTable& table,
+                                                          std::span<const std::string> inputs);
+  absl::Status CompareMember(const v1::Plan& plan, const v1::JobHeader& header,
+                             const v1::JobPart& result, const std::vector<Records>& expected);
+  // `plan` is the job's, and `expected` points to the block's first column of the chunk.
+  absl::Status CompareResult(const v1::Plan& plan, const v1::PlanOutput& block,
+                             const client::ChunkRange& chunk, std::string_view bytes,
+                             const double* expected, size_t column_count);
   absl::StatusOr<plan::ValueMap> EncryptChunk(const std::vector<Records>& inputs,
                                               size_t first_record, size_t record_count);
   absl::Status RunGroup(std::vector<Chunk>& chunks);
@@ -79,7 +103,7 @@ class LocalRunner : private plan::ExecutionResources {
   std::map<std::string, std::shared_ptr<const ckks::Plaintext>> constants_;
   std::mt19937_64 random_;
 
-  // The state of the current Run call.
+  // The state of the current run. In a merged one, this is the merged plan.
   const v1::Plan* plan_ = nullptr;
   RunOptions options_;
   std::vector<uint32_t> group_;

@@ -176,6 +176,48 @@ void TimeCircuit(const std::string& path, const ckks::ParameterChoice& choice,
   if (round_count > 0) PrintComparison({{circuit.name, circuit, *plan, record_count}}, round_count);
 }
 
+double GetProcessorSeconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+// What merging costs a circuit's compilation, keys and lone jobs, and what it gains for up to 64
+// jobs of `record_count`. Times are the least of `round_count` runs.
+void CompareMerging(Circuit circuit, const ckks::ParameterChoice& choice, uint64_t record_count,
+                    size_t round_count) {
+  constexpr size_t kJobCount = 64;
+  std::mt19937_64 random(1);
+  for (const std::optional<bool> merge_jobs : {std::optional(false), circuit.merge_jobs}) {
+    circuit.merge_jobs = merge_jobs;
+    const double start_s = GetProcessorSeconds();
+    const std::vector<v1::KeySlice> keys = SelectKeys({&circuit, 1}, choice).value();
+    const double selection_s = GetProcessorSeconds();
+    const v1::Plan plan =
+        Compile(circuit, choice, {.available_keys = keys, .record_count = record_count}).value();
+    fmt::print(
+        "{}, {} merged plans: keys of {:.0f} MB in {:.2f} s, plan in {:.2f} s, ring {}, {} limbs, "
+        "capacity {}, estimated {:.1f} ms alone\n",
+        circuit.name, plan.merged_plans_size(), plan::GetKeyBytes(choice, keys) / 1e6,
+        selection_s - start_s, GetProcessorSeconds() - selection_s, plan.parameters().ring_degree(),
+        plan.inputs(0).limb_count(), plan::GetRecordCapacity(plan),
+        EstimateJobMicroseconds(plan, record_count) / 1000);
+    if (round_count == 0) continue;
+    LocalRunner runner(GetRing(plan));
+    std::vector<std::vector<Records>> jobs(kJobCount);
+    for (std::vector<Records>& job : jobs) job = DrawInputs(circuit, record_count, random);
+    for (int index = -1; index < plan.merged_plans_size(); ++index) {
+      RunReport best{.execution_s = INFINITY};
+      for (size_t round = 0; round < round_count; ++round) {
+        const RunReport report = (index < 0 ? runner.Run(circuit, plan, jobs[0])
+                                            : runner.RunMerged(circuit, plan, jobs, index))
+                                     .value();
+        if (report.bound_fraction > 1) fmt::print("{} exceeds its bound\n", circuit.name);
+        if (report.execution_s < best.execution_s) best = report;
+      }
+      fmt::print("  {} jobs: {:.1f} core-ms, {:.0f} KB in and {:.0f} KB out per job\n",
+                 best.job_count, 1000 * best.execution_s / best.job_count,
+                 best.input_bytes / 1e3 / best.job_count, best.result_bytes / 1e3 / best.job_count);
+    }
+  }
+}
+
 void CompareVariants(const ckks::Parameters& parameters, size_t round_count) {
   const std::vector<std::pair<std::string, std::optional<TransformVariant>>> variants = {
       {"hoisted", TransformVariant::kHoisted}, {"double-hoisted", TransformVariant::kDoubleHoisted},
@@ -241,7 +283,7 @@ int RunMeasurement(int argument_count, char** arguments) {
   application.add_option("measurement", measurement)
       ->required()
       ->check(CLI::IsMember({"objectives", "key-forms", "forms", "circuit", "batch-sizes",
-                             "variants", "compile-time", "random", "print-circuits"}));
+                             "variants", "compile-time", "merging", "random", "print-circuits"}));
   const CLI::Option* parameters_option = application.add_option(
       "--parameters", parameter_name, "Default: full, or drawn for each random circuit");
   std::string path;
@@ -258,6 +300,16 @@ int RunMeasurement(int argument_count, char** arguments) {
   ckks::SetMaxIdleBytes(size_t{1} << 30);
   if (measurement == "circuit") {
     TimeCircuit(path, ckks::ParameterChoice::FromName(parameter_name).value(), record_count, count);
+    return 0;
+  }
+  if (measurement == "merging") {
+    const std::vector<Circuit> circuits =
+        path.empty() ? GenerateBenchmarkCircuits(seed)
+                     : std::vector{ParseCircuit(ReadFile(path, kMaxCircuitBytes).value()).value()};
+    for (const Circuit& circuit : circuits) {
+      CompareMerging(circuit, ckks::ParameterChoice::FromName(parameter_name).value(),
+                     std::max<uint64_t>(1, record_count), count);
+    }
     return 0;
   }
   if (measurement == "random") {

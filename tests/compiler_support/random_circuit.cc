@@ -395,7 +395,9 @@ absl::Status MakeViolation(std::string_view message) {
 absl::Status CheckSlicesAreNecessary(const Circuit& circuit, const v1::Plan& plan,
                                      LocalRunner& runner, std::mt19937_64& random) {
   const std::vector<Records> inputs = DrawInputs(circuit, 1, random);
-  std::vector<v1::KeySlice> keys = plan::GetRequiredKeys(plan);
+  v1::Plan lone_plan = plan;
+  lone_plan.clear_merged_plans();
+  std::vector<v1::KeySlice> keys = plan::GetRequiredKeys(lone_plan);
   std::ranges::shuffle(keys, random);
   keys.resize(std::min(keys.size(), kMaxRemovedSliceCount));
   for (const v1::KeySlice& key : keys) {
@@ -413,6 +415,9 @@ std::set<std::string> ListFeatures(const v1::Plan& plan) {
     if (is_present) features.insert(name);
   };
   add_feature("a reserved known answer", plan.reserves_known_answer());
+  add_feature(
+      plan.record_ranges().has_client_offsets() ? "merging by addition" : "merging by rotation",
+      plan.has_record_ranges());
   for (const auto* input : plan::ListBlocks(plan.inputs())) {
     add_feature("folded inputs", input->compact_format().is_folded());
     add_feature("segments", !plan.inputs(0).blocks().empty() && plan.records_per_chunk() == 1 &&
@@ -448,6 +453,27 @@ std::set<std::string> ListFeatures(const v1::Plan& plan) {
   return features;
 }
 
+// Half of the tasks have the most members, whose noise the bound is for.
+absl::Status CheckMergedPlans(const Circuit& circuit, const v1::Plan& plan, LocalRunner& runner,
+                              std::mt19937_64& random, RandomCircuitOutcome& outcome) {
+  for (int index = 0; index < plan.merged_plans_size(); ++index) {
+    const uint64_t max_record_count =
+        random() % 2 == 0
+            ? 1
+            : std::min<uint64_t>(plan.max_records(), plan.records_per_chunk() / 2 + 1);
+    std::vector<std::vector<Records>> jobs(plan.merged_plans(index).merging().max_member_count());
+    for (std::vector<Records>& job : jobs) {
+      job = DrawInputs(circuit, 1 + random() % max_record_count, random);
+    }
+    KL_ASSIGN_OR_RETURN(const RunReport report, runner.RunMerged(circuit, plan, jobs, index));
+    outcome.bound_fraction = std::max(outcome.bound_fraction, report.bound_fraction);
+    if (report.bound_fraction <= 1) continue;
+    return MakeViolation(fmt::format("{} merged jobs have the error {}, which is {} of a bound",
+                                     report.job_count, report.error, report.bound_fraction));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status CheckPlan(const Circuit& circuit, const v1::Plan& plan, std::mt19937_64& random,
                        RandomCircuitOutcome& outcome) {
   KL_RETURN_IF_ERROR(plan::ParsePlan(plan.SerializeAsString()).status());
@@ -469,6 +495,7 @@ absl::Status CheckPlan(const Circuit& circuit, const v1::Plan& plan, std::mt1993
   if (plan::GetSafeOutputCount(plan) < plan::kMinSafeOutputCount) {
     return MakeViolation(fmt::format("safe output count {}", plan::GetSafeOutputCount(plan)));
   }
+  KL_RETURN_IF_ERROR(CheckMergedPlans(circuit, plan, runner, random, outcome));
   outcome.features = ListFeatures(plan);
   outcome.removed_slice_count = std::min(plan::GetRequiredKeys(plan).size(), kMaxRemovedSliceCount);
   return CheckSlicesAreNecessary(circuit, plan, runner, random);
@@ -502,7 +529,9 @@ absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(
                                 ? 6
                                 : std::min<size_t>(256, slot_count);
   const std::string json = GenerateRandomCircuit(seed, max_length, kind);
-  KL_ASSIGN_OR_RETURN(const Circuit circuit, ParseCircuit(json));
+  KL_ASSIGN_OR_RETURN(Circuit circuit, ParseCircuit(json));
+  // By default, few circuits of this size merge.
+  if (seed % 3 == 0) circuit.merge_jobs = true;
   if (has_functions) {
     const absl::Status status = CheckExpansion(circuit, 32, random).status();
     if (HasErrorCode(status, ErrorCode::kVerificationFailed)) {

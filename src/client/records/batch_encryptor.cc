@@ -85,13 +85,27 @@ ckks::PrimeSet ListEncryptionPrimes(const BoundPlan& bound) {
   return all_primes;
 }
 
-v1::JobHeader MakeJobHeader(const BoundPlan& plan, uint64_t record_count,
+// Consecutive jobs get consecutive ranges, so that they can merge. A race only repeats a range.
+uint32_t TakeRecordOffset(const BoundPlan& bound, uint64_t record_count) {
+  const v1::RecordRanges& ranges = bound.plan->record_ranges();
+  if (!ranges.has_client_offsets()) return 0;
+  const uint32_t capacity = plan::GetRecordCapacity(*bound.plan);
+  const uint32_t width = plan::GetRangeWidth(*bound.plan, record_count);
+  const uint32_t offset = bound.next_record_offset->fetch_add(width) % capacity;
+  if (offset + width <= capacity) return offset - offset % ranges.alignment();
+  *bound.next_record_offset = width;
+  return 0;
+}
+
+// The batches with the other inputs of a partial one must have its offset.
+v1::JobHeader MakeJobHeader(const BoundPlan& plan, uint64_t record_count, bool is_partial,
                             const EncryptOptions& options) {
   v1::JobHeader header;
   header.set_job_id(GenerateJobId());
   *header.mutable_identity() = plan.identity;
   header.set_plan_digest(plan.digest);
   header.set_record_count(record_count);
+  if (!is_partial) header.set_record_offset(TakeRecordOffset(plan, record_count));
   header.set_timeout_s(options.job_timeout_s);
   return header;
 }
@@ -100,7 +114,8 @@ class StreamingBatch final : public Batch {
  public:
   StreamingBatch(BoundPlan plan, std::shared_ptr<const SlotCipher> cipher,
                  std::vector<Input> inputs, ValidatedRecords records, EncryptOptions options)
-      : Batch(MakeJobHeader(plan, records.record_count, options)),
+      : Batch(MakeJobHeader(plan, records.record_count,
+                            std::cmp_less(inputs.size(), plan.plan->inputs_size()), options)),
         bound_(std::move(plan)),
         cipher_(std::move(cipher)),
         inputs_(std::move(inputs)),
@@ -200,7 +215,8 @@ class StreamingBatch final : public Batch {
             .GetRecords(task.chunk_index * plan.records_per_chunk(),
                         plan::GetChunkRecordCount(plan, records_.record_count, task.chunk_index));
     return EncryptBlock(*cipher_, plan, block, task.chunk_index,
-                        plan::SelectBlockColumns(input, block, records), run);
+                        plan::SelectBlockColumns(input, block, records), run,
+                        plan::GetRecordRange(plan, GetHeader()));
   }
 
   absl::Status EncryptChunk(ChunkTask& task, const std::vector<RecordWindow>& windows) const {

@@ -9,6 +9,7 @@
 #include "ckks/evaluator/encoder.h"
 #include "compiler/coefficients/coefficient_packing.h"
 #include "compiler/passes/packing.h"
+#include "plan/merge/split.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
 #include "plan/position_tag.h"
@@ -92,7 +93,8 @@ absl::StatusOr<Slots> DecryptCoefficients(const SlotCipher& cipher, const v1::Pl
 absl::StatusOr<std::string> EncryptRecords(const SlotCipher& cipher, const v1::Plan& plan,
                                            const v1::PlanInput& block,
                                            std::span<const double> records,
-                                           uint64_t first_record_index, const EncryptionRun& run) {
+                                           uint64_t first_record_index, plan::RecordRange range,
+                                           const EncryptionRun& run) {
   const ckks::CiphertextHeader header =
       plan::GetWireHeader(plan, block, records.size() / block.minimum_size());
   const EncryptionOptions options{header.shape.basis.data, header.scale, header.shape.compaction,
@@ -103,42 +105,63 @@ absl::StatusOr<std::string> EncryptRecords(const SlotCipher& cipher, const v1::P
     return cipher.EncryptCoefficients(coefficients, options);
   }
   KL_ASSIGN_OR_RETURN(const Slots slots,
-                      compiler::PackInput(plan, block, records, first_record_index));
+                      compiler::PackInput(plan, block, records, first_record_index, range));
   return cipher.EncryptSlots(slots, options);
+}
+
+plan::RecordRange ResolveRange(const v1::Plan& plan, std::optional<plan::RecordRange> range) {
+  return range.value_or(plan::RecordRange{0, plan::GetRecordCapacity(plan)});
+}
+
+// Undoes the rounding of the split's mask. The slots outside `range` hold padding.
+void DivideByMask(const ckks::Context& context, const v1::Plan& merged_plan,
+                  const v1::PlanOutput& block, plan::RecordRange range, Slots& slots) {
+  const Slots mask = plan::ComputeRoundedMask(context, merged_plan, block, range);
+  for (size_t first_slot = 0; first_slot < slots.size(); first_slot += mask.size()) {
+    for (size_t index = range.offset; index < range.GetEnd(); ++index) {
+      slots[first_slot + index] /= mask[index];
+    }
+  }
 }
 
 }  // namespace
 
 absl::StatusOr<std::string> EncryptBlock(const SlotCipher& cipher, const v1::Plan& plan,
                                          const v1::PlanInput& block, uint64_t chunk_index,
-                                         std::span<const double> records,
-                                         const EncryptionRun& run) {
-  KL_ASSIGN_OR_RETURN(
-      std::string ciphertext,
-      EncryptRecords(cipher, plan, block, records, chunk_index * plan.records_per_chunk(), run));
-  ckks::SetTag(plan::GetBlockTag(block, chunk_index), ciphertext);
+                                         std::span<const double> records, const EncryptionRun& run,
+                                         std::optional<plan::RecordRange> range) {
+  KL_ASSIGN_OR_RETURN(std::string ciphertext, EncryptRecords(cipher, plan, block, records,
+                                                             chunk_index * plan.records_per_chunk(),
+                                                             ResolveRange(plan, range), run));
+  ckks::SetTag(plan::GetJobTag(plan, ResolveRange(plan, range), block, chunk_index), ciphertext);
   return ciphertext;
 }
 
 absl::StatusOr<Slots> DecryptBlock(const SlotCipher& cipher, const ckks::Context& context,
-                                   const v1::Plan& plan, const v1::PlanOutput& block,
+                                   const v1::Plan& job_plan, const v1::PlanOutput& block,
                                    const ChunkRange& chunk, std::string_view ciphertext) {
+  const std::optional<SplitMember>& member = chunk.member;
+  const v1::Plan& plan = member ? job_plan.merged_plans(member->merged_plan_index) : job_plan;
+  const plan::RecordRange range = ResolveRange(plan, chunk.range);
   ckks::CiphertextHeader expected = plan::GetWireHeader(plan, block, chunk.record_count);
-  expected.tag = plan::AddResultChecksum(plan::GetBlockTag(block, chunk.index, chunk.summed_count),
-                                         ciphertext);
+  expected.tag = plan::AddResultChecksum(
+      member ? plan::GetSplitTag(block, member->job_id, member->merged_plan_index, range)
+             : plan::GetJobTag(plan, range, block, chunk.index, chunk.summed_count),
+      ciphertext);
   KL_ASSIGN_OR_RETURN(const ckks::Ciphertext parsed, ParseResult(context, expected, ciphertext));
   if (plan.has_coefficient_layout()) return DecryptCoefficients(cipher, plan, block, chunk, parsed);
-  KL_ASSIGN_OR_RETURN(const Slots slots, DecryptSlots(cipher, context, parsed,
-                                                      block.compact_format().repetition_count()));
+  KL_ASSIGN_OR_RETURN(Slots slots, DecryptSlots(cipher, context, parsed,
+                                                block.compact_format().repetition_count()));
   if (!FitsModulus(slots, context.GetParameters(), parsed)) {
     return MakeError(ErrorCode::kVerificationFailed,
                      "has slots outside the interval that the circuit can produce");
   }
-  const size_t index_count = plan.is_per_batch() ? 1 : plan::GetRecordCapacity(plan);
+  if (member) DivideByMask(context, plan, block, range, slots);
+  const size_t index_count = plan.is_per_batch() ? 1 : range.width;
   Slots elements;
   elements.reserve(index_count * block.length());
   for (size_t record_index = 0; record_index < index_count; ++record_index) {
-    const Slots record = compiler::UnpackOutput(plan, block, slots, record_index);
+    const Slots record = compiler::UnpackOutput(plan, block, slots, range.offset + record_index);
     elements.insert(elements.end(), record.begin(), record.end());
   }
   return elements;

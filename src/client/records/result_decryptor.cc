@@ -116,8 +116,10 @@ absl::Status CheckRecord(const v1::PlanOutput& output,
   return absl::OkStatus();
 }
 
-absl::Status CheckKnownAnswer(const ChunkTask& task, std::span<const double> columns) {
-  const std::span<const double> expected = plan::GetKnownAnswer(*task.block, task.chunk.index);
+absl::Status CheckKnownAnswer(const v1::Plan& plan, const ChunkTask& task,
+                              std::span<const double> columns) {
+  const std::span<const double> expected =
+      compiler::GetChunkKnownAnswer(plan, *task.block, task.chunk.index);
   for (size_t index = 0; index < expected.size(); ++index) {
     if (std::abs(columns[index] - expected[index]) > task.block->unrounded_error_bound()) {
       return MakeOutputError(*task.block, "is wrong for the known-answer record");
@@ -146,7 +148,7 @@ absl::Status DecryptChunk(const BoundPlan& bound, const v1::Plan& plan, const Ch
       compiler::SubtractKnownAnswers(output, task.chunk.summed_count, elements);
     KL_RETURN_IF_ERROR(CheckRecord(output, elements, columns));
     if (record_index >= task.chunk.record_count) {
-      KL_RETURN_IF_ERROR(CheckKnownAnswer(task, columns));
+      KL_RETURN_IF_ERROR(CheckKnownAnswer(plan, task, columns));
       continue;
     }
     std::transform(columns.begin(), columns.end(), noise.begin() + record_index * columns.size(),
@@ -175,6 +177,23 @@ absl::StatusOr<v1::JobPart> ParseResultPart(const BoundPlan& bound, const v1::Jo
   return part;
 }
 
+// The fields of ChunkRange that all ciphertexts of `part` share. Their tags confirm them.
+absl::StatusOr<ChunkRange> LocateRecords(const v1::Plan& plan, const v1::JobHeader& header,
+                                         const v1::JobPart& part) {
+  absl::StatusOr<plan::RecordRange> range = plan::GetRecordRange(plan, header);
+  ChunkRange chunk{.summed_count =
+                       plan.is_per_batch() ? plan::GetChunkCount(plan, header.record_count()) : 1};
+  if (const absl::Status status = plan::ValidateRecordOffset(plan, header); !status.ok()) {
+    range = status;
+  } else if (!part.values().empty() && part.values(0).has_merged_range()) {
+    range = plan::FindResultRange(plan, header, part.values(0).merged_range());
+    chunk.member = {header.job_id(), part.values(0).merged_range().merged_plan_index()};
+  }
+  if (!range.ok()) return MakeVerificationError(std::string(range.status().message()));
+  chunk.range = *range;
+  return chunk;
+}
+
 // Compares bits, because unreadable outputs are NaN.
 bool AreIdentical(const ResultRows& left, const ResultRows& right) {
   return left.first_row_index == right.first_row_index && left.row_count == right.row_count &&
@@ -197,14 +216,15 @@ absl::StatusOr<ResultRows> DecryptOnce(const BoundPlan& bound, const v1::Plan& p
   for (const v1::PlanOutput& output : plan.outputs()) rows.column_count += output.minimum_size();
   rows.row_count = std::min(rows_per_part, total_row_count - rows.first_row_index);
   const int chunk_count = (rows.row_count + rows_per_chunk - 1) / rows_per_chunk;
-  const uint64_t summed_count =
-      plan.is_per_batch() ? plan::GetChunkCount(plan, header.record_count()) : 1;
+  KL_ASSIGN_OR_RETURN(ChunkRange chunk, LocateRecords(plan, header, part));
+  const v1::Plan& result_plan =
+      chunk.member ? plan.merged_plans(chunk.member->merged_plan_index) : plan;
 
   std::vector<ChunkTask> tasks;
   absl::Status first_key_error;
   size_t first_column_index = 0;
   uint32_t block_index = 0;
-  for (const v1::PlanOutput& output : plan.outputs()) {
+  for (const v1::PlanOutput& output : result_plan.outputs()) {
     const std::vector<const v1::PlanOutput*> blocks = plan::ListBlocks(output);
     KL_ASSIGN_OR_RETURN(const auto* value,
                         FindValue(part, output, header, chunk_count * blocks.size()));
@@ -219,13 +239,11 @@ absl::StatusOr<ResultRows> DecryptOnce(const BoundPlan& bound, const v1::Plan& p
       continue;
     }
     for (size_t index = 0; index < blocks.size(); ++index, ++block_index) {
-      used_primes[*cipher] = used_primes[*cipher] | plan::GetPrimes(plan, *blocks[index]);
+      used_primes[*cipher] = used_primes[*cipher] | plan::GetPrimes(result_plan, *blocks[index]);
       for (int chunk_index = 0; chunk_index < chunk_count; ++chunk_index) {
         const size_t row_index = chunk_index * rows_per_chunk;
-        const ChunkRange chunk{
-            (rows.first_row_index + row_index) / rows_per_chunk,
-            static_cast<uint32_t>(std::min(rows_per_chunk, rows.row_count - row_index)),
-            summed_count};
+        chunk.index = (rows.first_row_index + row_index) / rows_per_chunk;
+        chunk.record_count = std::min(rows_per_chunk, rows.row_count - row_index);
         tasks.push_back({blocks[index], block_index, *cipher,
                          value->ciphertexts(chunk_index * blocks.size() + index), chunk,
                          row_index * rows.column_count + first_column_index});
@@ -238,7 +256,7 @@ absl::StatusOr<ResultRows> DecryptOnce(const BoundPlan& bound, const v1::Plan& p
   KL_RETURN_IF_ERROR(RunInParallel(tasks.size(), thread_count, [&](size_t index) {
     return DecryptChunk(bound, plan, tasks[index], rows);
   }));
-  FinishRows(plan, rows);
+  FinishRows(result_plan, rows);
   return rows;
 }
 

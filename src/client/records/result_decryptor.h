@@ -28,6 +28,8 @@ size_t GetResultColumnCount(const v1::Plan& plan);
 // FinishRows. The same part always gives the same rows.
 // `thread_count` is zero for one thread per available CPU.
 //
+// The part may be split from a merged task. Only the job's record range is then read.
+//
 // Each output needs only its own secret. One whose secret `keys` lacks is NaN, and is listed in
 // ResultRows::unreadable_outputs. If that applies to all, the error of the first is returned.
 //

@@ -115,6 +115,27 @@ class Verifier {
     return magnitudes;
   }
 
+  // Each addend has `noise` in all slots. It encodes differences from the known answer, which have
+  // up to twice the input's magnitude.
+  void AddInputMerging(const Noise& noise, ErrorSite& site) {
+    const double scale = GetScale(node_id_);
+    const double count = graph_.input_addend_count;
+    AddNoise(kEncryption, {(count - 1) * noise.bound, (count - 1) * noise.variance}, scale, site);
+    site.added_error.parts[kConstantEncoding] += model_.GetEncodingBound() / scale;
+    site.added_error.parts[kFloatingPoint] +=
+        2 * (count + 1) * ckks::kEncoderRelativeError * GetNode().magnitude;
+    CheckFitsModulus(2 * scale * GetNode().magnitude, node_id_);
+    if (graph_.position_count == 1) return;
+    const std::optional<SwitchMethod>& method = program_.position_method;
+    if (!method) return MarkUnbounded();
+    const Noise key_noise =
+        model_.GetKeyNoise(method->MakeKey(v1::KEY_ROLE_ROTATION), method->GetShape());
+    for (size_t position = 1; position < graph_.position_count; ++position) {
+      AddNoise(kKeySwitching, key_noise, scale, site);
+    }
+    AddNoise(kKeySwitching, model_.GetRoundingNoise(), scale, site);
+  }
+
   void AddInput() {
     const GraphNode& node = GetNode();
     const double relative_error = ckks::kEncoderRelativeError + graph_.relative_snap_error;
@@ -130,6 +151,7 @@ class Verifier {
               ? model_.GetPublicKeyNoise(model_.GetEncryptionDivisor(GetBasis(node_id_).data))
               : model_.GetEncryptionNoise();
       AddNoise(kEncryption, noise, GetScale(node_id_), site);
+      if (graph_.input_addend_count > 0) AddInputMerging(noise, site);
     }
     values_[node_id_] = {network_.AddSite(std::move(site)), &node};
     CheckFitsModulus(GetScale(node_id_) * GetNoisyMagnitude(node_id_), node_id_);

@@ -333,6 +333,9 @@ class CircuitParser {
     KL_RETURN_IF_ERROR(ParsePublication(fields));
     if (fields.HasField("encryption")) KL_RETURN_IF_ERROR(ParseEncryption(fields));
     if (fields.HasField("link")) KL_RETURN_IF_ERROR(ParseLink(fields));
+    if (fields.HasField("merge_jobs")) {
+      KL_ASSIGN_OR_RETURN(circuit_.merge_jobs, fields.GetBoolean("merge_jobs", false));
+    }
     KL_ASSIGN_OR_RETURN(circuit_.max_error, fields.GetNumber("max_error", kDefaultMaxError));
     if (circuit_.max_error <= 0) {
       return MakeCircuitError("\"max_error\" is {}, but must be positive", circuit_.max_error);

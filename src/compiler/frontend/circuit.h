@@ -140,6 +140,8 @@ struct Circuit {
   bool has_client_link = false;
   // Whether the client may do an output's last division, by a count. `link` implies it.
   bool has_client_division = false;
+  // Without a value, jobs merge only if that slows a lone job by at most a fifth.
+  std::optional<bool> merge_jobs;
   // Not part of the JSON. The ports of its plans then have no weight, and the same two known
   // answers.
   bool has_private_weights = false;

@@ -3,6 +3,8 @@
 #include <bit>
 
 #include "compiler/analysis/chebyshev.h"
+#include "compiler/merging/input_merging.h"
+#include "compiler/merging/result_split.h"
 
 namespace keylease::compiler {
 namespace {
@@ -184,10 +186,12 @@ class ChainFitter {
     scale = std::max(scale, kMinRelativeScale / std::max(node.magnitude, 0x1p-60));
     if (node.kind == NodeKind::kInput) {
       // This assumes that the input leaves a prime to divide by. The verifier does not.
-      const Noise noise = node.inherited_error ? model_.GetRoundingNoise()
-                          : graph_.allows_public_key
-                              ? model_.GetPublicKeyNoise(std::exp2(ckks::kMinPrimeBits))
-                              : model_.GetEncryptionNoise();
+      const Noise encryption = graph_.allows_public_key
+                                   ? model_.GetPublicKeyNoise(std::exp2(ckks::kMinPrimeBits))
+                                   : model_.GetEncryptionNoise();
+      const Noise noise = node.inherited_error
+                              ? model_.GetRoundingNoise()
+                              : EstimateMergedInputNoise(model_, graph_, encryption);
       scale = std::max(scale, limits_[id].rounding.GetMinScale(noise));
       return;
     }
@@ -322,6 +326,11 @@ class ChainFitter {
       largest = std::max(
           largest, targets_.scales[id] *
                        std::max({node.magnitude, GetMaxMagnitude(node.constants), min_magnitude}));
+    }
+    for (const GraphOutput& output : graph_.outputs) {
+      if (structure_[output.node].level != 1) continue;
+      largest = std::max(largest, targets_.scales[output.node] *
+                                      GetSplitMagnitude(graph_, output.node, min_magnitude));
     }
     const double min_bits = std::log2(largest * kModulusMargin * kFillMargin);
     const std::optional<PrimeSet> primes = SelectPrimes(1, min_bits);

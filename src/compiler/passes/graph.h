@@ -172,6 +172,12 @@ struct Layout {
   bool has_fitted_scales = false;
   // Whether results travel in their compact format, which clients of plan version 1 cannot read.
   bool compacts_results = false;
+  // Whether the outputs leave room for the split of a merged plan, whose error they then include.
+  bool splits_results = false;
+  // If positive, each input is a known answer plus the inputs of up to this many jobs.
+  size_t input_addend_count = 0;
+  // Those inputs take this many positions, of which all but the first need a rotation.
+  size_t position_count = 1;
 
   size_t GetRecordsPerChunk() const {
     return record_capacity - reserves_known_answer - extra_known_answer_count;

@@ -197,7 +197,8 @@ class KnownAnswerSearch {
 };
 
 size_t CountKnownAnswers(const v1::Plan& plan, size_t max_evaluation_count) {
-  if (!plan.reserves_known_answer()) return 1;
+  // A job's range differs from the indices around it by its second known answer.
+  if (!plan.reserves_known_answer()) return plan.has_record_ranges() ? 2 : 1;
   if (plan.has_private_weights()) return kPrivateKnownAnswerCount;
   size_t column_count = 0;
   for (const v1::PlanInput& input : plan.inputs()) column_count += input.minimum_size();

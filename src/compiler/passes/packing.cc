@@ -26,6 +26,18 @@ absl::Status CheckRecord(const v1::PlanInput& input, const double* record, uint6
   return absl::OkStatus();
 }
 
+// Adds the record's position p to slots[p * stride].
+void AddRecord(const v1::PlanInput& input, const double* record, size_t stride,
+               std::complex<double>* slots) {
+  for (size_t index = 0; index < input.length(); ++index) {
+    const std::complex<double> element =
+        input.is_complex() ? std::complex(record[2 * index], record[2 * index + 1]) : record[index];
+    slots[index % input.period() * stride] +=
+        (index < input.period() ? element : std::complex(0.0, element.real())) *
+        input.packing_factors(index);
+  }
+}
+
 }  // namespace
 
 absl::Status CheckChunkRecords(const v1::Plan& plan, const v1::PlanInput& input,
@@ -46,28 +58,41 @@ absl::Status CheckChunkRecords(const v1::Plan& plan, const v1::PlanInput& input,
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::vector<std::complex<double>>> PackInput(const v1::Plan& plan,
-                                                            const v1::PlanInput& input,
-                                                            std::span<const double> records,
-                                                            uint64_t first_record_index) {
+std::vector<std::complex<double>> PackRecord(const v1::PlanInput& input,
+                                             std::span<const double> record) {
+  std::vector<std::complex<double>> slots(input.period());
+  AddRecord(input, record.data(), 1, slots.data());
+  return slots;
+}
+
+absl::StatusOr<std::vector<std::complex<double>>> PackInput(
+    const v1::Plan& plan, const v1::PlanInput& input, std::span<const double> records,
+    uint64_t first_record_index, std::optional<plan::RecordRange> range) {
   KL_RETURN_IF_ERROR(CheckChunkRecords(plan, input, records, first_record_index));
   const size_t column_count = input.minimum_size();
   const size_t record_count = records.size() / column_count;
-  const size_t capacity = plan::GetRecordCapacity(plan);
+  const uint32_t capacity = plan::GetRecordCapacity(plan);
+  const auto [offset, width] = range.value_or(plan::RecordRange{0, capacity});
+  if (uint64_t{offset} + width > capacity || width < record_count) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("a range of width {} at offset {} does not hold {} records within "
+                                 "the capacity {}",
+                                 width, offset, record_count, capacity));
+  }
   const std::span<const double> known_answer =
-      plan::GetKnownAnswer(input, first_record_index / plan.records_per_chunk());
+      GetChunkKnownAnswer(plan, input, first_record_index / plan.records_per_chunk());
   std::vector<std::complex<double>> slots(plan.parameters().ring_degree() / 2);
-  for (size_t record_index = 0; record_index < capacity; ++record_index) {
-    const double* record =
-        record_index < record_count ? &records[record_index * column_count] : known_answer.data();
-
-    for (size_t index = 0; index < input.length(); ++index) {
-      const std::complex<double> element =
-          input.is_complex() ? std::complex(record[2 * index], record[2 * index + 1])
-                             : record[index];
-      slots[index % input.period() * capacity + record_index] +=
-          (index < input.period() ? element : std::complex(0.0, element.real())) *
-          input.packing_factors(index);
+  for (size_t index = 0; index < width; ++index) {
+    AddRecord(input, index < record_count ? &records[index * column_count] : known_answer.data(),
+              capacity, &slots[offset + index]);
+  }
+  if (plan.has_record_ranges()) {
+    const auto subtrahends = PackRecord(input, plan::GetKnownAnswer(input, 0));
+    for (size_t position = 0; position < subtrahends.size(); ++position) {
+      for (std::complex<double>& slot :
+           std::span(slots).subspan(position * capacity + offset, width)) {
+        slot -= subtrahends[position];
+      }
     }
   }
   const size_t period_slots = input.period() * capacity;

@@ -197,7 +197,8 @@ absl::Status MarkWeightsPrivate(const Circuit& circuit, v1::Plan& plan) {
 absl::Status DescribeSlotInterface(const Circuit& circuit, const FoldedCircuit& folded,
                                    const Graph& graph, const Verification& verification,
                                    const ckks::Parameters& parameters,
-                                   std::span<const uint32_t> output_values, v1::Plan& plan) {
+                                   std::span<const uint32_t> output_values,
+                                   std::span<const v1::OutputSplit> splits, v1::Plan& plan) {
   plan.set_records_per_chunk(graph.GetRecordsPerChunk());
   plan.set_reserves_known_answer(graph.reserves_known_answer);
   plan.set_extra_known_answer_count(graph.extra_known_answer_count);
@@ -219,6 +220,7 @@ absl::Status DescribeSlotInterface(const Circuit& circuit, const FoldedCircuit& 
     v1::PlanOutput& output = *plan.add_outputs();
     DescribeValue(plan, output_values[index], output);
     DescribeOutputColumns(node, output);
+    if (!splits.empty()) *output.mutable_split() = splits[index];
     size_t period = graph.nodes[id].period;
     if (graph.nodes[id].kind == NodeKind::kLaneSum) {
       period = graph.nodes[graph.nodes[id].GetOperand()].period;

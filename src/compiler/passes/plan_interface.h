@@ -29,9 +29,11 @@ absl::Status CompleteInterface(const Circuit& circuit, const ckks::Parameters& p
 absl::Status MarkWeightsPrivate(const Circuit& circuit, v1::Plan& plan);
 
 // Adds the ports of a slot layout to a plan that has its stages and values, and completes it.
+// `splits` is empty, or has one entry per output.
 absl::Status DescribeSlotInterface(const Circuit& circuit, const FoldedCircuit& folded,
                                    const Graph& graph, const Verification& verification,
                                    const ckks::Parameters& parameters,
-                                   std::span<const uint32_t> output_values, v1::Plan& plan);
+                                   std::span<const uint32_t> output_values,
+                                   std::span<const v1::OutputSplit> splits, v1::Plan& plan);
 
 }  // namespace keylease::compiler

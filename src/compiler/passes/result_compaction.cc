@@ -7,6 +7,8 @@
 
 #include "compiler/passes/acceptance.h"
 #include "plan/basis.h"
+#include "plan/merge/split.h"
+#include "plan/plan.h"
 
 namespace keylease::compiler {
 
@@ -63,6 +65,12 @@ OutputError CompactSlotResult(const Circuit& circuit, const ckks::Parameters& pa
   ResultShape shape{parameters.GetPrime(primes.GetFirst()), degree, block.scale()};
   if (const auto& weights = block.lane_weights(); !weights.empty()) {
     shape.variance_gain = std::inner_product(weights.begin(), weights.end(), weights.begin(), 0.0);
+  }
+  if (block.has_split()) {
+    // The client divides by the rounded mask.
+    const double mask_error =
+        plan::GetMaskErrorBound(plan::GetRecordCapacity(plan), block.split().mask_scale());
+    shape.variance_gain /= std::pow(1 - mask_error, 2);
   }
   // SEAL decodes only at a scale below the modulus, which limits the multiplier.
   if (!parameters.IsCatalogPool()) output.magnitude = std::max(output.magnitude, 1.0);

@@ -2,6 +2,7 @@
 
 #include "compiler/analysis/chebyshev.h"
 #include "compiler/bootstrap/bootstrap_node.h"
+#include "compiler/merging/result_split.h"
 
 namespace keylease::compiler {
 namespace {
@@ -187,6 +188,9 @@ class ScaleAssigner {
     // SEAL encodes and decodes only at a scale below the modulus.
     if (!chain_.IsInCatalog() && (node.kind == NodeKind::kInput || is_output_[id])) {
       magnitude = std::max(magnitude, 1.0);
+    }
+    if (is_output_[id]) {
+      magnitude = std::max(magnitude, GetSplitMagnitude(graph_, id, chain_.IsInCatalog() ? 0 : 1));
     }
     if (node.kind != NodeKind::kTransform && node.kind != NodeKind::kMaskRecords) return magnitude;
     const double operand_scale = scales_[node.GetOperand()].scale;

@@ -12,6 +12,7 @@
 #include "compiler/passes/circuit_builder.h"
 #include "compiler/passes/plan_interface.h"
 #include "compiler/passes/splitting.h"
+#include "compiler/passes/stage_builder.h"
 #include "compiler/slot_planner.h"
 #include "plan/basis.h"
 #include "plan/plan.h"
@@ -19,70 +20,6 @@
 
 namespace keylease::compiler {
 namespace {
-
-// The new indices of the downstream plan's values, constants and stages.
-struct Renumbering {
-  uint32_t GetValue(uint32_t index) const {
-    const auto found = tree_outputs.find(index);
-    return found != tree_outputs.end() ? found->second : value_offset + index;
-  }
-  template <typename Indices>
-  void UpdateValues(Indices& indices) const {
-    for (uint32_t& index : indices) index = GetValue(index);
-  }
-
-  uint32_t value_offset = 0;
-  uint32_t constant_offset = 0;
-  uint32_t stage_offset = 0;
-  std::map<uint32_t, uint32_t> tree_outputs;
-};
-
-void RenumberInstruction(const Renumbering& renumbering, v1::Instruction& instruction) {
-  renumbering.UpdateValues(*instruction.mutable_operands());
-  renumbering.UpdateValues(*instruction.mutable_results());
-  if (instruction.combine().has_constant()) {
-    instruction.mutable_combine()->set_constant(instruction.combine().constant() +
-                                                renumbering.constant_offset);
-  }
-  if (!instruction.has_sum_rotations() || instruction.sum_rotations().is_unweighted()) return;
-  for (auto& term : *instruction.mutable_sum_rotations()->mutable_terms()) {
-    term.set_constant(term.constant() + renumbering.constant_offset);
-  }
-}
-
-void RenumberStage(const Renumbering& renumbering, const v1::Plan& trees, v1::Stage& stage) {
-  renumbering.UpdateValues(*stage.mutable_input_values());
-  renumbering.UpdateValues(*stage.mutable_output_values());
-  std::ranges::sort(*stage.mutable_input_values());
-  for (uint32_t& constant : *stage.mutable_constants()) constant += renumbering.constant_offset;
-  for (v1::Instruction& instruction : *stage.mutable_instructions()) {
-    RenumberInstruction(renumbering, instruction);
-  }
-  // The last stage of the trees yields all their outputs.
-  const bool reads_trees = !stage.input_values().empty() && !trees.stages().empty() &&
-                           stage.input_values(0) < renumbering.value_offset;
-  std::vector<uint32_t> dependencies;
-  if (reads_trees) dependencies.push_back(renumbering.stage_offset - 1);
-  for (const uint32_t index : stage.dependencies()) {
-    dependencies.push_back(index + renumbering.stage_offset);
-  }
-  stage.mutable_dependencies()->Assign(dependencies.begin(), dependencies.end());
-}
-
-template <typename Ports>
-void RenumberPorts(const Renumbering& renumbering, Ports& ports) {
-  for (auto& port : ports) {
-    port.set_value_index(renumbering.GetValue(port.value_index()));
-    RenumberPorts(renumbering, *port.mutable_blocks());
-  }
-}
-
-// Puts the elements of `first` before those of `field`.
-template <typename Field>
-void Prepend(Field first, Field& field) {
-  for (auto& element : field) *first.Add() = std::move(element);
-  field = std::move(first);
-}
 
 size_t CountMaxDependencies(const Circuit& circuit) {
   std::vector<std::set<size_t>> sources(circuit.nodes.size());
@@ -206,12 +143,9 @@ void DownstreamCircuit::JoinInputs(const TreeStages& stages, v1::Plan& plan) con
 absl::StatusOr<v1::Plan> DownstreamCircuit::JoinPlans(const TreeStages& stages, v1::Plan plan,
                                                       uint64_t batch_class) const {
   const v1::Plan& trees = stages.plan;
-  Renumbering renumbering{static_cast<uint32_t>(trees.values_size()),
-                          static_cast<uint32_t>(trees.constants_size()),
-                          static_cast<uint32_t>(trees.stages_size())};
+  std::map<uint32_t, uint32_t> tree_outputs;
   for (size_t index = 0; index < input_indices_.size(); ++index) {
-    renumbering.tree_outputs[plan.inputs(input_indices_[index]).value_index()] =
-        stages.output_values[index];
+    tree_outputs[plan.inputs(input_indices_[index]).value_index()] = stages.output_values[index];
   }
   const uint64_t input_bytes = [&] {
     uint64_t byte_count = 0;
@@ -221,12 +155,7 @@ absl::StatusOr<v1::Plan> DownstreamCircuit::JoinPlans(const TreeStages& stages, 
     return byte_count;
   }();
   plan = JoinBlocks(whole_, std::move(plan));
-  for (v1::Stage& stage : *plan.mutable_stages()) RenumberStage(renumbering, trees, stage);
-  RenumberPorts(renumbering, *plan.mutable_inputs());
-  RenumberPorts(renumbering, *plan.mutable_outputs());
-  Prepend(trees.values(), *plan.mutable_values());
-  Prepend(trees.constants(), *plan.mutable_constants());
-  Prepend(trees.stages(), *plan.mutable_stages());
+  PrependStages(trees, tree_outputs, plan);
   // The other inputs wait for the stages of the trees.
   for (int index = 0; index < trees.stages_size(); ++index) {
     plan.mutable_stages(index)->set_workspace_bytes(trees.stages(index).workspace_bytes() +

@@ -213,6 +213,11 @@ void TreePlanner::AddGridCandidates(const ckks::Parameters& ring, uint64_t batch
 std::vector<TreePlanner::Candidate> TreePlanner::ListCandidates(const ckks::ParameterChoice& choice,
                                                                 uint64_t batch_class) {
   std::vector<Candidate> candidates;
+  if (options_.merge_search && circuit_.merge_jobs != true) {
+    const auto selected = selected_candidates_.find(batch_class);
+    if (selected != selected_candidates_.end()) candidates.push_back(selected->second);
+    return candidates;
+  }
   for (const ckks::Parameters& ring :
        choice.GetFixed() ? std::span(choice.GetFixed(), 1) : ckks::GetCatalog()) {
     if (downstream_->GetForest().outputs.empty()) {
@@ -229,10 +234,14 @@ std::vector<TreePlanner::Candidate> TreePlanner::ListCandidates(const ckks::Para
 }
 
 const absl::StatusOr<TreeStages>& TreePlanner::PlanStages(const Candidate& candidate,
-                                                          const std::vector<TreeTarget>& targets) {
+                                                          const v1::Plan& downstream_plan) {
   const ckks::Parameters& ring = *candidate.ring;
-  const auto [entry, is_new] =
-      stages_.try_emplace({ring.GetDigest(), candidate.columns, candidate.widths, targets});
+  const std::vector<TreeTarget> targets = downstream_->ListTargets(downstream_plan);
+  const size_t addend_count = downstream_plan.merged_plans().empty()
+                                  ? 0
+                                  : downstream_plan.merged_plans(0).merging().max_member_count();
+  const auto [entry, is_new] = stages_.try_emplace(
+      {ring.GetDigest(), candidate.columns, candidate.widths, targets, addend_count});
   absl::StatusOr<TreeStages>& stages = entry->second;
   // The budget of an earlier batch size may have ended the attempt.
   if (!is_new && !HasErrorCode(stages.status(), ErrorCode::kCancelled)) return stages;
@@ -240,13 +249,14 @@ const absl::StatusOr<TreeStages>& TreePlanner::PlanStages(const Candidate& candi
   const size_t level_count = candidate.columns
                                  ? CountColumnLevels(forest, candidate.columns->digit_count)
                                  : *grid_level_count_;
-  const std::optional<TreeChain> chain = SelectChain(ring, targets, candidate.widths, level_count);
+  std::optional<TreeChain> chain = SelectChain(ring, targets, candidate.widths, level_count);
   if (!chain) {
     return stages = MakeCircuitError(
                "the trees of node {} have a depth of {}, for which parameter set {} has too few "
                "primes; lower their depth",
                QuoteText(forest.node_name), forest.GetMaxHeight(), ring.GetName());
   }
+  chain->input_addend_count = addend_count;
   if (candidate.columns) {
     stages = PlanColumns(circuit_, forest, *chain, *candidate.columns, budget_);
   } else {
@@ -267,8 +277,7 @@ absl::StatusOr<v1::Plan> TreePlanner::PlanCandidate(const Candidate& candidate, 
   }
   std::vector<InheritedError> limits;
   for (size_t iteration = 0; iteration < kMaxIterationCount; ++iteration) {
-    const absl::StatusOr<TreeStages>& stages =
-        PlanStages(candidate, downstream_->ListTargets(plan));
+    const absl::StatusOr<TreeStages>& stages = PlanStages(candidate, plan);
     KL_RETURN_IF_ERROR(stages.status());
     if (RaiseLimits(stages->errors, limits)) {
       return downstream_->JoinPlans(*stages, std::move(plan), batch_class);
@@ -310,7 +319,10 @@ absl::StatusOr<v1::Plan> TreePlanner::PlanBatch(const ckks::ParameterChoice& cho
                            : exact->second.status();
     if (plan.ok() && (plan::GetUncutWorkspaceBytes(*plan, 1) <= options_.max_task_bytes ||
                       (!candidate.columns && !oversized))) {
-      if (!oversized || HasRequiredKeys(*plan, options_)) return plan;
+      if (!oversized || HasRequiredKeys(*plan, options_)) {
+        if (!options_.merge_search) selected_candidates_[batch_class] = candidate;
+        return plan;
+      }
     }
     if (plan.ok()) {
       if (oversized) break;

@@ -53,7 +53,7 @@ class TreePlanner {
   void AddGridCandidates(const ckks::Parameters& ring, uint64_t batch_class,
                          std::vector<Candidate>& candidates) const;
   const absl::StatusOr<TreeStages>& PlanStages(const Candidate& candidate,
-                                               const std::vector<TreeTarget>& targets);
+                                               const v1::Plan& downstream_plan);
   // `plan` is that of the downstream circuit for exact outputs of the trees. Sets `is_imprecise` if
   // the stages exist, but their error is too large.
   absl::StatusOr<v1::Plan> PlanCandidate(const Candidate& candidate, v1::Plan plan,
@@ -66,12 +66,14 @@ class TreePlanner {
   const absl::StatusOr<DownstreamCircuit> downstream_;
   // From CountGridLevels.
   std::optional<size_t> grid_level_count_;
+  // By batch class, the candidate of the unmerged plan. A search for merging tries only that.
+  std::map<uint64_t, Candidate> selected_candidates_;
   // By slot count.
   std::map<size_t, std::optional<Grid>> grids_;
-  // By parameter digest, layout, widths and targets.
-  std::map<
-      std::tuple<std::string, std::optional<ColumnOptions>, DivisorWidths, std::vector<TreeTarget>>,
-      absl::StatusOr<TreeStages>>
+  // By parameter digest, layout, widths, targets and TreeChain::input_addend_count.
+  std::map<std::tuple<std::string, std::optional<ColumnOptions>, DivisorWidths,
+                      std::vector<TreeTarget>, size_t>,
+           absl::StatusOr<TreeStages>>
       stages_;
 };
 

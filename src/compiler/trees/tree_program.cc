@@ -42,6 +42,7 @@ TreeProgram::TreeProgram(const TreeChain& chain, size_t lane_count, size_t lane_
     : chain_(chain), parameters_(chain.parameters), lane_count_(lane_count) {
   graph_.record_capacity = lane_slot_count;
   graph_.allows_public_key = allows_public_key;
+  graph_.input_addend_count = chain.input_addend_count;
   graph_.analysis_limit_factor = kAnalysisLimitFactor;
 }
 

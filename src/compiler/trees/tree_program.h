@@ -39,6 +39,8 @@ struct TreeChain {
   // Level 0 has the primes of all targets and `base`. Each further level adds one or two.
   ckks::PrimeSet base;
   std::vector<ckks::PrimeSet> levels;
+  // As in Layout.
+  size_t input_addend_count = 0;
 };
 
 // A sum that no instruction has computed yet. Its terms refer to values instead of graph nodes.

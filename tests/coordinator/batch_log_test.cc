@@ -122,9 +122,9 @@ TEST_P(BatchLogTest, EveryCommitRecoversTheLatestRecords) {
 INSTANTIATE_TEST_SUITE_P(Seeds, BatchLogTest, testing::Range<uint64_t>(1, 5));
 
 TEST(ExpandBatchesTest, RefusesAMalformedOrNewerBatch) {
-  Snapshot malformed = {{"batches/1", "\xff"}};
+  Snapshot malformed = {{"batches/-1", "\xff"}};
   EXPECT_THAT(ExpandBatches(malformed).status(), HasCode(ErrorCode::kInvalidArgument));
-  Snapshot newer = {{"batches/1", "\x08\x7f"}};
+  Snapshot newer = {{"batches/-1", "\x08\x7f"}};
   EXPECT_THAT(ExpandBatches(newer).status(), HasCode(ErrorCode::kFailedPrecondition));
 }
 

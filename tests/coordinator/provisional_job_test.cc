@@ -260,6 +260,38 @@ TEST_F(ProvisionalJobTest, TheResultOfALostGatewaysJobIsDeleted) {
   EXPECT_THAT(ReadJob(), HasCode(ErrorCode::kNotFound));
 }
 
+TEST_F(ProvisionalJobTest, ALaterAdmissionDoesNotGetTheCompletionOfAStoppedRun) {
+  StartRun();
+  v1::TenantRequest ending;
+  ending.mutable_end_admission()->set_job_id(header_.job_id());
+  ending.mutable_end_admission()->set_input_prefix(
+      shard_.Call(kTenant, SimulatedShard::MakeAdmission(header_, 0))->admission().input_prefix());
+  // The leader then reads the worker's report and both requests before its scheduler advances.
+  const std::string leader = shard_.WaitForLeader();
+  shard_.simulator.PauseNode(leader);
+  shard_.simulator.RunFor(kStepDuration + milliseconds(20));
+  calls_.CancelTasks();
+  calls_.Spawn(IgnoreResult(shard_.Send(kTenant, ending)));
+  StartRequest(SimulatedShard::MakeHeldSubmission(header_));
+  shard_.simulator.RunFor(milliseconds(20));
+  shard_.simulator.ResumeNode(leader);
+  EXPECT_EQ(WaitForResponse().value().job().state(), v1::JOB_STATE_SUCCEEDED);
+  ExpectOneOutcome();
+}
+
+TEST_F(ProvisionalJobTest, TheCommitRefusesAJobOfARevokedCertificate) {
+  v1::UpdateTenantRequest update;
+  update.set_name(kTenant);
+  v1::TenantRequest submission = SimulatedShard::MakeHeldSubmission(header_);
+  submission.set_certificate_serial("1");
+  StartRequest(submission);
+  ASSERT_TRUE(shard_.simulator.RunUntil([this] { return CountResults() == 1; }));
+  update.mutable_certificate_set()->add_revoked_serials("1");
+  ASSERT_TRUE(shard_.CallOperator(&Term::UpdateTenant, update).ok());
+  EXPECT_THAT(WaitForResponse().status(), HasCode(ErrorCode::kPermissionDenied));
+  ExpectNoTrace();
+}
+
 TEST_F(ProvisionalJobTest, TheNextLeaderDeletesOnlyTheResultThatWasNeverCommitted) {
   const v1::JobHeader archived = shard_.MakeHeader();
   shard_.simulator.RunTask(shard_.SubmitAndWait(archived)).value();

@@ -13,6 +13,10 @@ list_checks() {
 move-without-a-freeze $histories
 input-range-per-shard $histories
 any-restore-epoch-matches $histories
+batch-checkpoint-omits-jobs coordinator JobBatchTest.*
+provisional-commit-without-admission coordinator ProvisionalJobTest.TheCommitRefuses*
+provisional-orphans-are-not-swept coordinator ProvisionalJobTest.TheNextLeader*
+provisional-stale-completion coordinator ProvisionalJobTest.ALaterAdmission*
 spare-store-without-a-copy store FaultHistoryTest.*Membership
 spare-metadata-without-a-vacancy simulation RosterHistoryTest.*
 g3-checkpoint-keeps-removed-records $histories

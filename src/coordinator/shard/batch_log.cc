@@ -13,7 +13,8 @@ namespace {
 using metadata::Mutation;
 using Change = v1::JobBatch::Change;
 
-constexpr char kBatchPrefix[] = "batches/";
+// No tenant starts with a hyphen, so SelectTenantRecords never selects a batch.
+constexpr char kBatchPrefix[] = "batches/-";
 // Exceeds the delays of the archivals, so that few records are copied. It is below the session's
 // `log_retention`, so that no batch becomes an etcd key.
 constexpr std::chrono::seconds kBatchLifetime{5};

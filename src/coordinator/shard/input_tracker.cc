@@ -1,6 +1,6 @@
 #include "coordinator/shard/input_tracker.h"
 
-#include <fmt/format.h>
+#include <fmt/compile.h>
 
 #include <algorithm>
 
@@ -25,60 +25,77 @@ InputTracker::InputTracker(const ShardContext& context, const Registry& registry
   tasks_.Spawn(RunPeriodically(context.runtime, kDeletionInterval, [this] { StartDeletions(); }));
 }
 
-std::string InputTracker::FormatNextNumber(const std::string& tenant_name) const {
-  std::string number = fmt::format("{:08x}{:012x}", context_.session.GetEpoch(),
-                                   context_.admission_counters[tenant_name]);
+InputTracker::Tenant& InputTracker::GetTenant(const std::string& name) {
+  Tenant& tenant = tenants_[name];
+  if (tenant.counter != nullptr) return tenant;
+  tenant.counter = &context_.admission_counters[name];
   // The epochs of two shards are unrelated. "m" sorts after every hexadecimal digit.
-  const uint32_t move_count = registry_.GetTenants().at(tenant_name).location().move_count();
-  return move_count == 0 ? number : fmt::format("m{:08x}{}", move_count, number);
+  const uint32_t move_count = registry_.GetTenants().at(name).location().move_count();
+  if (move_count != 0) tenant.number_prefix = fmt::format("m{:08x}", move_count);
+  tenant.number_prefix += fmt::format("{:08x}", context_.session.GetEpoch());
+  return tenant;
 }
 
-std::string InputTracker::IssueAdmissionNumber(const std::string& tenant_name) {
-  std::set<std::string>& held_numbers = tenants_[tenant_name].held_numbers;
-  const auto number = held_numbers.insert(held_numbers.end(), FormatNextNumber(tenant_name));
-  ++context_.admission_counters[tenant_name];
-  return *number;
+std::string InputTracker::Tenant::FormatNextNumber() const {
+  return fmt::format(FMT_COMPILE("{}{:012x}"), number_prefix, *counter);
+}
+
+void InputTracker::Tenant::SetCharge(Number& number, uint64_t charged_bytes) {
+  byte_count += charged_bytes - std::exchange(number.charged_bytes, charged_bytes);
+}
+
+std::string InputTracker::IssueAdmissionNumber(const std::string& tenant_name,
+                                               uint64_t byte_count) {
+  Tenant& tenant = GetTenant(tenant_name);
+  const auto entry = tenant.numbers.try_emplace(tenant.numbers.end(), tenant.FormatNextNumber());
+  ++*tenant.counter;
+  tenant.SetCharge(entry->second, byte_count);
+  return entry->first;
 }
 
 void InputTracker::HoldJob(const v1::JobRecord& job) {
-  tenants_[GetTenantName(job)].held_numbers.insert(job.admission_number());
-  SetCharge(GetTenantName(job), job.admission_number(), SumInputBytes(job));
+  Tenant& tenant = GetTenant(GetTenantName(job));
+  Number& number = tenant.numbers[job.admission_number()];
+  tenant.SetCharge(number, SumInputBytes(job));
 }
 
 void InputTracker::SetCharge(const std::string& tenant_name, const std::string& admission_number,
                              uint64_t byte_count) {
-  Tenant& tenant = tenants_[tenant_name];
-  const auto charge = tenant.charges.try_emplace(admission_number).first;
-  tenant.byte_count += byte_count - std::exchange(charge->second, byte_count);
-  if (byte_count == 0) tenant.charges.erase(charge);
+  Tenant& tenant = GetTenant(tenant_name);
+  tenant.SetCharge(tenant.numbers.at(admission_number), byte_count);
 }
 
 void InputTracker::ReleaseJob(const v1::JobRecord& job) {
-  const uint64_t charged_bytes = tenants_[GetTenantName(job)].charges[job.admission_number()];
-  SetCharge(GetTenantName(job), job.admission_number(),
-            charged_bytes - std::min(charged_bytes, SumInputBytes(job)));
-  ReleaseAdmission(GetTenantName(job), job.admission_number());
+  ReleaseNumber(GetTenantName(job), job.admission_number(), SumInputBytes(job));
 }
 
-void InputTracker::ReleaseAdmission(const std::string& tenant_name,
-                                    const std::string& admission_number) {
-  Tenant& tenant = tenants_[tenant_name];
-  tenant.held_numbers.erase(admission_number);
-  // The range deletion may have to wait for a long job with a lower number.
-  if (tenant.charges.contains(admission_number)) {
-    tasks_.Spawn(DeleteUploads(tenant_name, admission_number));
+void InputTracker::ReleaseNumber(const std::string& tenant_name,
+                                 const std::string& admission_number, uint64_t freed_bytes) {
+  Tenant& tenant = GetTenant(tenant_name);
+  const auto entry = tenant.numbers.find(admission_number);
+  if (entry == tenant.numbers.end()) return;
+  Number& number = entry->second;
+  tenant.SetCharge(number, number.charged_bytes - std::min(number.charged_bytes, freed_bytes));
+  if (number.charged_bytes == 0) {
+    tenant.numbers.erase(entry);
+    return;
   }
+  number.is_held = false;
+  // The range deletion may have to wait for a long job with a lower number.
+  tasks_.Spawn(DeleteUploads(tenant_name, admission_number));
 }
 
 bool InputTracker::AreInputsDeleted(const v1::JobRecord& job) {
-  return job.admission_number() < tenants_[GetTenantName(job)].deleted_end;
+  return job.admission_number() < GetTenant(GetTenantName(job)).deleted_end;
 }
 
 void InputTracker::StartDeletions() {
   for (const auto& [name, record] : registry_.GetTenants()) {
-    Tenant& tenant = tenants_[name];
+    Tenant& tenant = GetTenant(name);
+    const auto first_held = std::ranges::find_if(
+        tenant.numbers, [](const auto& entry) { return entry.second.is_held; });
     std::string end =
-        tenant.held_numbers.empty() ? FormatNextNumber(name) : *tenant.held_numbers.begin();
+        first_held == tenant.numbers.end() ? tenant.FormatNextNumber() : first_held->first;
     if (end == tenant.deleted_end || std::exchange(tenant.is_deleting, true)) continue;
     tasks_.Spawn(DeleteReleasedInputs(name, std::move(end)));
   }
@@ -88,7 +105,7 @@ Task<void> InputTracker::DeleteReleasedInputs(std::string tenant_name, std::stri
   co_await context_.session.WaitUntilDurable();
   const std::string prefix = GetTenantInputPrefix(tenant_name);
   const absl::Status status = co_await DeleteRangeInAllGroups(context_, prefix, prefix + end);
-  Tenant& tenant = tenants_[tenant_name];
+  Tenant& tenant = GetTenant(tenant_name);
   tenant.is_deleting = false;
   if (status.ok()) tenant.deleted_end = std::move(end);
 }
@@ -99,7 +116,7 @@ Task<void> InputTracker::DeleteUploads(std::string tenant_name, std::string admi
   while (!(co_await DeletePrefixInAllGroups(context_, prefix)).ok()) {
     co_await context_.runtime.Sleep(kDeletionInterval);
   }
-  SetCharge(tenant_name, admission_number, 0);
+  ReleaseNumber(tenant_name, admission_number, UINT64_MAX);
 }
 
 }  // namespace keylease::coordinator

@@ -1,10 +1,10 @@
 // Issues admission numbers, counts the input bytes under them, and deletes the inputs.
 #pragma once
 
-#include <map>
-#include <set>
 #include <string>
 
+#include "absl/container/btree_map.h"
+#include "absl/container/node_hash_map.h"
 #include "coordinator/shard/registry.h"
 #include "coordinator/shard/shard_context.h"
 
@@ -19,43 +19,58 @@ class InputTracker {
  public:
   InputTracker(const ShardContext& context, const Registry& registry);
 
-  std::string IssueAdmissionNumber(const std::string& tenant);
+  // Holds it, with a charge of `byte_count`.
+  std::string IssueAdmissionNumber(const std::string& tenant, uint64_t byte_count);
   // For an open job of an earlier epoch.
   void HoldJob(const v1::JobRecord& job);
 
   // Sets what a held number counts toward its tenant's input quota.
   void SetCharge(const std::string& tenant, const std::string& admission_number,
                  uint64_t byte_count);
-  uint64_t GetChargedBytes(const std::string& tenant) { return tenants_[tenant].byte_count; }
+  uint64_t GetChargedBytes(const std::string& tenant) { return GetTenant(tenant).byte_count; }
 
   // At the job's outcome. Its own inputs stop counting at once, and repeated uploads once they have
   // been deleted.
   void ReleaseJob(const v1::JobRecord& job);
   // For an admission that ends without a job. Its uploads count until they have been deleted.
-  void ReleaseAdmission(const std::string& tenant, const std::string& admission_number);
+  void ReleaseAdmission(const std::string& tenant, const std::string& admission_number) {
+    ReleaseNumber(tenant, admission_number, /*freed_bytes=*/0);
+  }
 
   // Whether a range deletion has covered the inputs of a job that has an outcome.
   bool AreInputsDeleted(const v1::JobRecord& job);
 
  private:
+  struct Number {
+    uint64_t charged_bytes = 0;
+    // Otherwise its uploads are being deleted.
+    bool is_held = true;
+  };
   struct Tenant {
-    std::set<std::string> held_numbers;
-    // By admission number, and their sum.
-    std::map<std::string, uint64_t> charges;
+    std::string FormatNextNumber() const;
+    void SetCharge(Number& number, uint64_t charged_bytes);
+
+    // What this shard's numbers start with, and its entry of ShardContext::admission_counters.
+    std::string number_prefix;
+    uint64_t* counter = nullptr;
+    absl::btree_map<std::string, Number> numbers;
+    // The sum of their charges.
     uint64_t byte_count = 0;
     // The inputs of all lower admission numbers have been deleted.
     std::string deleted_end;
     bool is_deleting = false;
   };
 
-  std::string FormatNextNumber(const std::string& tenant_name) const;
+  Tenant& GetTenant(const std::string& name);
+  void ReleaseNumber(const std::string& tenant_name, const std::string& admission_number,
+                     uint64_t freed_bytes);
   void StartDeletions();
   Task<void> DeleteReleasedInputs(std::string tenant_name, std::string end);
   Task<void> DeleteUploads(std::string tenant_name, std::string admission_number);
 
   const ShardContext& context_;
   const Registry& registry_;
-  std::map<std::string, Tenant> tenants_;
+  absl::node_hash_map<std::string, Tenant> tenants_;
   TaskGroup tasks_;
 };
 

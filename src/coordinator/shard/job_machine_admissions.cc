@@ -198,8 +198,8 @@ JobMachine::Result JobMachine::GrantAdmission(TenantJobs& tenant, v1::TenantRequ
   auto open = std::make_unique<OpenJob>(MakeJobRecord(*request.mutable_admit_job(), definition),
                                         std::move(noise_charges), reservation);
   v1::JobRecord& record = *open->record;
-  record.set_admission_number(parts_.inputs.IssueAdmissionNumber(tenant.GetName()));
-  parts_.inputs.SetCharge(tenant.GetName(), record.admission_number(), GetCharge(reservation));
+  record.set_admission_number(
+      parts_.inputs.IssueAdmissionNumber(tenant.GetName(), GetCharge(reservation)));
   record.set_has_losing_attempts(GetJobCreationTime(record.header().job_id()) <
                                  tenant.orphan_end_ms);
   Job& job = parts_.table.AddAdmittedJob(tenant, std::move(open), definition.circuit);

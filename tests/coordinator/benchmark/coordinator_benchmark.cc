@@ -3,7 +3,7 @@
 // awaited and deleted. With HOLDS_INPUTS 0, it is admitted and accepted first.
 //
 // Usage: coordinator_benchmark [SHARD_COUNT [CONCURRENT_JOBS [WORKER_COUNT [SECONDS
-//        [HOLDS_INPUTS]]]]]
+//        [HOLDS_INPUTS [THREADS_PER_WORKER]]]]]]
 
 #include <fmt/format.h>
 
@@ -51,8 +51,9 @@ v1::ObjectReference MakeReference(std::string name) {
 
 class Worker {
  public:
-  Worker(Runtime& runtime, const v1::NodeConfig& config)
+  Worker(Runtime& runtime, const v1::NodeConfig& config, uint32_t thread_count)
       : runtime_(runtime),
+        thread_count_(thread_count),
         link_(runtime, GetCoordinatorEndpoints(config, kMainShard),
               {[this] { SendHello(); }, std::bind_front(&Worker::HandleMessage, this), [] {}}) {}
 
@@ -63,7 +64,7 @@ class Worker {
     hello.set_workspace_budget_bytes(1 << 30);
     hello.set_max_task_workspace_bytes(1 << 30);
     hello.set_task_workspace_bytes(1 << 30);
-    hello.set_thread_count(1);
+    hello.set_thread_count(thread_count_);
   }
 
   void HandleMessage(const v1::CoordinatorToWorker& message) {
@@ -80,6 +81,7 @@ class Worker {
   }
 
   Runtime& runtime_;
+  const uint32_t thread_count_;
   net::CoordinatorLink<v1::CoordinatorToWorker, v1::WorkerToCoordinator> link_;
   TaskGroup tasks_;
 };
@@ -157,7 +159,7 @@ struct Peer {
 };
 
 void RunBenchmark(uint32_t shard_count, size_t concurrent_job_count, size_t worker_count,
-                  std::chrono::seconds duration, bool holds_inputs) {
+                  std::chrono::seconds duration, bool holds_inputs, uint32_t worker_thread_count) {
   deployment::LocalClusterOptions options;
   options.shard_count = shard_count;
   const TestCluster cluster(options);
@@ -175,7 +177,8 @@ void RunBenchmark(uint32_t shard_count, size_t concurrent_job_count, size_t work
   }
   std::list<Peer<Worker>> workers;
   for (size_t index = 0; index < worker_count; ++index) {
-    workers.emplace_back(cluster, Identity{Role::kWorker, fmt::format("w{}", index)}, config);
+    workers.emplace_back(cluster, Identity{Role::kWorker, fmt::format("w{}", index)}, config,
+                         worker_thread_count);
   }
   std::list<Peer<Gateway>> gateways;
   for (size_t index = 0; index < kGatewayCount; ++index) {
@@ -216,5 +219,6 @@ int main(int argument_count, char** arguments) {
     return index < argument_count ? std::stoul(arguments[index]) : default_value;
   };
   keylease::test::RunBenchmark(get_argument(1, 1), get_argument(2, 3000), get_argument(3, 1000),
-                               std::chrono::seconds(get_argument(4, 10)), get_argument(5, 1) != 0);
+                               std::chrono::seconds(get_argument(4, 10)), get_argument(5, 1) != 0,
+                               get_argument(6, 1));
 }

@@ -41,6 +41,7 @@ struct Options {
   std::vector<std::string> circuit_names;
   std::vector<std::string> circuit_files;
   bool merges_jobs = false;
+  uint64_t member_record_count = 3;
   size_t flip_count = 700;
   size_t defect_count = 100;
   size_t process_count = 4;
@@ -50,9 +51,8 @@ struct Options {
 // By the fault's site.
 using Counts = std::map<std::string, std::array<size_t, kOutcomeCount>>;
 
-// Each merged task has this many jobs, which leaves positions vacant.
+// A merged task has up to this many jobs, which leaves positions vacant.
 constexpr size_t kMemberCount = 3;
-constexpr uint64_t kMemberRecordCount = 12;
 
 // Returns what `compute` returns in a child process, which has the random numbers and page faults
 // of a trial.
@@ -103,12 +103,13 @@ class Campaign {
     const plan::MergeRules rules(tenant_.GetPlan());
     plan::MergeGroup group(rules);
     for (int attempt = 0; attempt < 20 && jobs_.size() < kMemberCount; ++attempt) {
-      TestJob job = tenant_.CreateJob(kMemberRecordCount);
+      TestJob job = tenant_.CreateJob(options_.member_record_count);
       if (group.TryAdd(job.header)) jobs_.push_back(std::move(job));
     }
-    const plan::MergeLayout layout = group.SelectLayout().value();
-    jobs_.resize(layout.position_indexes.size());
-    merged_plan_index_ = layout.merged_plan_index;
+    const std::optional<plan::MergeLayout> layout = group.SelectLayout();
+    if (!layout) throw std::runtime_error("jobs of this size do not merge; lower --records");
+    jobs_.resize(layout->position_indexes.size());
+    merged_plan_index_ = layout->merged_plan_index;
   }
 
   std::vector<v1::TaskResult> RunTasks(bool forms_batch = true) {
@@ -271,7 +272,7 @@ int RunCampaigns(Options options) {
       continue;
     const v1::Plan plan =
         compiler::Compile(circuit, ckks::ParameterChoice(),
-                          {.record_count = options.merges_jobs ? kMemberRecordCount : 0})
+                          {.record_count = options.merges_jobs ? options.member_record_count : 0})
             .value();
     if (options.merges_jobs && plan.merged_plans().empty()) continue;
     Counts counts;
@@ -301,6 +302,9 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
       ->check(CLI::ExistingFile);
   program.add_flag("--merge", options.merges_jobs,
                    "Hit merged tasks, and omit the circuits that have none");
+  program.add_option("--records", options.member_record_count, "Of each merged job")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
   program.add_option("--flips", options.flip_count, "Per circuit")->capture_default_str();
   program.add_option("--defects", options.defect_count, "Per circuit")->capture_default_str();
   program.add_option("--processes", options.process_count, "Concurrent trials")

@@ -304,13 +304,14 @@ TEST_P(BatchCorruptionTest, DetectsEveryFlipInAnInput) {
   EXPECT_EQ(InjectFlips(InjectionPoint::kInputParsing, 8), 1);
 }
 
-TEST_P(BatchCorruptionTest, DetectsADefectThatRepeatsInEveryEncoding) {
+// The lone plan may have no check, and two runs of it would repeat the defect.
+TEST_P(BatchCorruptionTest, ADefectFailsEveryMemberInsteadOfRunningItAlone) {
   for (const uint32_t batch_count : {1U, worker::CheckCache::kMinUseCount}) {
     TestWorker& worker = StartWorkerWithHistory(batch_count);
     std::optional<RepeatingDefect> defect(DefectSite::kEncoderFft);
     const std::vector<v1::TaskResult> results = RunBatch(worker);
     defect.reset();
-    EXPECT_TRUE(ExpectNoWrongResult(results));
+    for (const v1::TaskResult& result : results) ExpectFailure(result, ErrorCode::kDataLoss);
   }
 }
 

@@ -37,6 +37,9 @@ struct TaskBatch {
   Lease output_lease;
   // By task id. A member without one runs alone.
   std::map<uint64_t, SerializedValue> results;
+  // A hardware fault, with which all members fail instead. Their own plan may have no linear check
+  // on this worker, and two runs would repeat a defect.
+  absl::Status fault;
   bool is_finished = false;
   Condition finished;
   TaskGroup computation;

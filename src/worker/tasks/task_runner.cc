@@ -60,6 +60,8 @@ Task<void> TaskRunner::RunAndReport(Request request, BatchPointer batch) {
     const uint64_t fault_count = faults_.GetFaultCount();
     status = co_await StoreResult(request, std::move(value), tracer, result);
     if (!status.ok()) RecordOutcome(*request, status, fault_count);
+  } else if (batch && !batch->fault.ok()) {
+    status = batch->fault;
   } else {
     // A task that waits for memory must hold none.
     batch = nullptr;
@@ -87,6 +89,7 @@ Task<void> TaskRunner::RunBatch(TaskBatch& batch) {
   const absl::Status status = co_await ComputeBatch(batch);
   const v1::Task& first = *batch.requests.front();
   RecordOutcome(first, status, fault_count);
+  if (IsCorruptionError(status)) batch.fault = status;
   if (!status.ok()) {
     LogEvent(LogLevel::kWarning, "batch_failed",
              {{"tenant", first.header().identity().tenant()},

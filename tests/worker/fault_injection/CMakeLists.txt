@@ -18,5 +18,9 @@ target_link_options(inject_faults PRIVATE
 # The flips depend on timing, so CI runs only the defects.
 add_test(NAME worker.ADefectiveMultiplierNeverChangesACheckedResult
   COMMAND inject_faults --circuits mean --flips 0 --defects 60)
-set_tests_properties(worker.ADefectiveMultiplierNeverChangesACheckedResult PROPERTIES
+add_test(NAME worker.ADefectiveMultiplierNeverChangesAMergedResult
+  COMMAND inject_faults --merge --circuit-files ${CMAKE_CURRENT_SOURCE_DIR}/two_functions.json
+    --flips 0 --defects 30)
+set_tests_properties(worker.ADefectiveMultiplierNeverChangesACheckedResult
+  worker.ADefectiveMultiplierNeverChangesAMergedResult PROPERTIES
   LABELS unit TIMEOUT 600 SKIP_RETURN_CODE 77)

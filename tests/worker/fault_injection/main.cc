@@ -124,7 +124,7 @@ class Campaign {
     return results;
   }
 
-  // A worker runs a member alone if it has left its batch, or the batch has failed. So a job may
+  // A worker runs a member alone if it has left its batch. So a job may
   // have that result, or that of a batch which lacks any one member, in each of a trial's two
   // tasks.
   void ComputeExpectedDigests() {

@@ -133,14 +133,15 @@ void SimulatedWorker::CancelTask(uint64_t task_id) {
   if (members.empty()) EndOperation(batch_id.mapped());
 }
 
-double SimulatedWorker::UseProtection(const Operation& operation) {
+double SimulatedWorker::UseProtection(Operation& operation) {
   const CostModel& costs = environment_.costs;
   const v1::Task& task = operation.task;
   if (task.lease_mode() == v1::LEASE_MODE_STREAMED) return costs.two_run_factor;
   const uint32_t use_count =
       ++check_use_counts_[absl::StrCat(operation.program->id, task.manifest().digest(), "/",
                                        task.stages(0), "/", task.stages_size())];
-  if (use_count > worker::CheckCache::kMinUseCount) return costs.checked_run_factor;
+  operation.runs_once = use_count > worker::CheckCache::kMinUseCount;
+  if (operation.runs_once) return costs.checked_run_factor;
   return costs.two_run_factor +
          (use_count == worker::CheckCache::kMinUseCount ? costs.check_build_factor : 0);
 }
@@ -423,6 +424,7 @@ void SimulatedWorker::FinishCompute(const OperationPointer& operation) {
   v1::TaskResult result;
   result.set_task_id(task.task_id());
   result.mutable_trace()->set_compute_us(operation->compute_s * 1e6);
+  result.mutable_trace()->set_ran_once(operation->runs_once);
   result.mutable_trace()->set_fetch_us(operation->fetch_s * 1e6);
   result.mutable_trace()->set_queue_us(
       std::max(0.0, ToSeconds(environment_.events.GetTime() - operation->ready_time) -

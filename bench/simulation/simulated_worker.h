@@ -99,6 +99,7 @@ class SimulatedWorker {
     // What the current lease covers, by digest.
     std::map<std::string, plan::KeyRequirement> keys;
     std::optional<LeaseCache::LeaseId> lease;
+    bool runs_once = false;
     bool has_all_keys = false;
     bool has_inputs = false;
     bool is_computing = false;
@@ -115,7 +116,7 @@ class SimulatedWorker {
   void AddBatch(std::vector<v1::Task> members);
   void CancelTask(uint64_t task_id);
   // Counts a use of the task's linear check, and returns its time in unprotected runs.
-  double UseProtection(const Operation& operation);
+  double UseProtection(Operation& operation);
   void AddPrefetch(const v1::Prefetch& prefetch);
   void ChooseKeys(Operation& operation) const;
   void AdmitOperations();

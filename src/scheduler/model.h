@@ -71,6 +71,11 @@ struct WorkingSet {
     return {stage_key_bytes, queue.empty() ? 0 : queue.begin()->workspace_bytes};
   }
 
+  // Whether other workers have its linear check, and this one would have to run a task twice.
+  bool LacksCheck(uint64_t worker_id) const {
+    return !checked_worker_ids.empty() && !checked_worker_ids.contains(worker_id);
+  }
+
   // Increases with the time of creation.
   uint64_t id = 0;
   BoundPlan* plan = nullptr;
@@ -96,6 +101,9 @@ struct WorkingSet {
   // Core-seconds that workers without these keys idled while tasks waited for them.
   double wasted_s = 0;
   TimePoint waste_time;
+
+  // The workers whose last task of it ran under a linear check, which outlives the keys.
+  absl::flat_hash_set<uint64_t> checked_worker_ids;
 
   absl::btree_set<ReadyTask> queue;
   // The workers that hold every slice. Not maintained if `needs` is empty.

@@ -71,6 +71,14 @@ ComputeSample UpdateBatchEstimate(const Attempt& attempt, double measured_s) {
 
 void UpdateEstimates(const Attempt& attempt, const v1::TaskResult& result, CostEstimator& costs) {
   const v1::TaskTrace& trace = result.trace();
+  if (attempt.member_count == 0) {
+    auto& worker_ids = attempt.job->plan->working_sets[attempt.groups.front()]->checked_worker_ids;
+    if (trace.ran_once()) {
+      worker_ids.insert(attempt.worker->id);
+    } else {
+      worker_ids.erase(attempt.worker->id);
+    }
+  }
   // A load shares its core with transfers, and encodes constants. A batch counts once, and only if
   // it has run as it was sent.
   if (attempt.is_load || attempt.compute_s <= 0 || result.task_id() != attempt.operation_id ||

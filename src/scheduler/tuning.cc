@@ -57,6 +57,7 @@ std::map<std::string, Setter> MakeSetters(Tuning& tuning) {
       {"prefetch", MakeSetter(tuning.prefetch)},
       {"stage_splitting", MakeSetter(tuning.stage_splitting)},
       {"batching", MakeSetter(tuning.batching)},
+      {"check_cost", MakeSetter(tuning.check_cost)},
       {"merging", MakeSetter(tuning.merging)},
       {"miss_batching", MakeSetter(tuning.miss_batching)},
       {"fair_queueing", MakeSetter(tuning.fair_queueing)},

@@ -39,6 +39,8 @@ struct Tuning {
   // Waiting tasks of one working set go to a worker together. They share passes over the keys, and
   // in an overloaded pool each copy serves more tasks before it is evicted.
   bool batching = true;
+  // Placement counts the time that a worker without a plan's linear check takes to build it.
+  bool check_cost = true;
   // Queued jobs share ciphertexts where their plans allow it.
   bool merging = true;
   // A worker loads keys for one miss at a time, and first serves the queues of its resident keys.

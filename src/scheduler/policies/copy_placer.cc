@@ -17,6 +17,8 @@ constexpr double kFullUtilizationCostFactor = 3;
 constexpr double kBacklogCostFactor = 3;
 // Of reading keys from the worker's disk cache, relative to fetching them.
 constexpr double kDiskReadCostFactor = 0.25;
+// Until a worker has a linear check, it runs three tasks twice and builds it.
+constexpr double kCheckBuildRunCount = 5;
 // Workers whose evictions are evaluated for one placement.
 constexpr size_t kMaxCandidateCount = 24;
 constexpr auto kForecastLifetime = std::chrono::milliseconds(200);
@@ -127,8 +129,10 @@ std::vector<Placement> CopyPlacer::ListCandidates(const WorkingSet& working_set)
         working_set.key_bytes - (has_copy ? copy->second.resident_bytes : 0);
     const bool is_on_disk = !worker.disk_key_digests.empty() && !working_set.needs.empty() &&
                             worker.disk_key_digests.contains(working_set.needs.back().key->digest);
+    const bool lacks_check = tuning_.check_cost && working_set.LacksCheck(worker.id);
     costs.emplace_back(
-        pool_.GetFetchSeconds(missing_bytes) * (is_on_disk ? kDiskReadCostFactor : 1) +
+        (lacks_check ? kCheckBuildRunCount * working_set.chunk_s : 0) +
+            pool_.GetFetchSeconds(missing_bytes) * (is_on_disk ? kDiskReadCostFactor : 1) +
             kBacklogCostFactor * worker.GetBacklogSeconds(),
         position);
   }

@@ -24,6 +24,9 @@ using Circuits = std::vector<compiler::Circuit>;
 constexpr double kRateResolution = 0.03;
 constexpr uint32_t kMaxWorkerCount = 4096;
 constexpr double kTailFraction = 0.01;
+// A tenant's circuits take about 10 core-seconds to compile at `auto`. Further tenants have the
+// sizes and costs of these, with keys and plans of their own.
+constexpr size_t kMaxCompiledTenantCount = 20;
 
 compiler::Objective GetObjective(const std::string& label) {
   return scheduler::UsesWholeKeys(scheduler::ParsePolicyLabel(label).policy)
@@ -116,14 +119,18 @@ absl::StatusOr<ScenarioSimulator> ScenarioSimulator::Create(
     const std::vector<std::string>& policies, uint64_t seed, uint32_t record_count) {
   KL_ASSIGN_OR_RETURN(const auto parameters,
                       ckks::ParameterChoice::FromName(scenario.parameters()));
-  std::vector<Circuits> tenant_circuits(scenario.tenant_count(), circuits);
+  std::vector<Circuits> tenant_circuits = {circuits};
   if (circuits.empty()) {
     KL_ASSIGN_OR_RETURN(tenant_circuits, ParseTenantCircuits(scenario, seed));
+    tenant_circuits.resize(std::min(tenant_circuits.size(), kMaxCompiledTenantCount));
   }
   ScenarioSimulator simulator(scenario);
   simulator.own_circuit_count_ = circuits.size();
   KL_ASSIGN_OR_RETURN(simulator.key_budget_bytes_,
                       ComputeKeyBudget(scenario, parameters, tenant_circuits));
+  if (scenario.has_key_budget_pool_fraction()) {
+    simulator.key_budget_bytes_ *= 1.0 * scenario.tenant_count() / tenant_circuits.size();
+  }
   const ckks::Parameters reference = GetReferenceParameters(parameters);
   simulator.whole_keyset_bytes_ = plan::GetKeyBytes(reference, MakeWholeKeyset(reference, {}));
   simulator.wire_fraction_ = 1.0 * ckks::GetWireKeyBytes(reference, reference.GetMaxLimbCount()) /
@@ -136,11 +143,17 @@ absl::StatusOr<ScenarioSimulator> ScenarioSimulator::Create(
     job_kinds.resize(tenants.size());
     const auto own_count = circuits.empty() ? std::nullopt : std::optional(record_count);
     KL_RETURN_IF_ERROR(client::RunInParallel(tenants.size(), 0, [&](size_t index) {
-      tenants[index].name = fmt::format("tenant-{}", index);
       return CompileTenant(parameters, tenant_circuits[index], objective, own_count,
                            std::mt19937_64(seed * tenants.size() + index), tenants[index],
                            job_kinds[index]);
     }));
+    for (size_t index = 0; index < scenario.tenant_count(); ++index) {
+      if (index >= tenant_circuits.size()) {
+        tenants.push_back(tenants[index % tenant_circuits.size()]);
+        job_kinds.push_back(job_kinds[index % tenant_circuits.size()]);
+      }
+      tenants[index].name = fmt::format("tenant-{}", index);
+    }
   }
   return simulator;
 }

@@ -80,7 +80,15 @@ Placement CopyPlacer::ChooseLoader(const WorkingSet& working_set, TimePoint now)
     }
     if (candidate.cost_s < best.cost_s) best = candidate;
   }
+  // Even two runs of a task add capacity, so the check decides where a copy goes but not when.
+  if (best.worker != nullptr) best.cost_s -= GetCheckSeconds(*best.worker, working_set);
   return best;
+}
+
+double CopyPlacer::GetCheckSeconds(const Worker& worker, const WorkingSet& working_set) const {
+  return tuning_.check_cost && working_set.LacksCheck(worker.id)
+             ? kCheckBuildRunCount * working_set.chunk_s
+             : 0;
 }
 
 double CopyPlacer::GetLossRate(const Worker& worker, const WorkingSet& working_set, TimePoint now) {
@@ -129,9 +137,8 @@ std::vector<Placement> CopyPlacer::ListCandidates(const WorkingSet& working_set)
         working_set.key_bytes - (has_copy ? copy->second.resident_bytes : 0);
     const bool is_on_disk = !worker.disk_key_digests.empty() && !working_set.needs.empty() &&
                             worker.disk_key_digests.contains(working_set.needs.back().key->digest);
-    const bool lacks_check = tuning_.check_cost && working_set.LacksCheck(worker.id);
     costs.emplace_back(
-        (lacks_check ? kCheckBuildRunCount * working_set.chunk_s : 0) +
+        GetCheckSeconds(worker, working_set) +
             pool_.GetFetchSeconds(missing_bytes) * (is_on_disk ? kDiskReadCostFactor : 1) +
             kBacklogCostFactor * worker.GetBacklogSeconds(),
         position);

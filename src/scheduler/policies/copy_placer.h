@@ -41,6 +41,7 @@ class CopyPlacer {
     TimePoint expiry_time;
   };
 
+  double GetCheckSeconds(const Worker& worker, const WorkingSet& working_set) const;
   std::vector<Placement> ListCandidates(const WorkingSet& working_set);
   const EvictionForecast& GetForecast(const Worker& worker, TimePoint now);
 

@@ -15,7 +15,8 @@ constexpr size_t kMaxExaminedJobCount = 256;
 constexpr double kMaxWorkspaceFraction = 0.5;
 // The weight of one job in BoundPlan::merged_cost_fraction.
 constexpr double kJobSampleWeight = 1.0 / 32;
-constexpr size_t kMaxMergedPlanCount = 64;
+// Of a job that yields, together with its compute time.
+constexpr double kMaxYieldingLatencySeconds = 1;
 
 double GetJobSeconds(const BoundPlan& plan, const std::optional<Batch>& batch) {
   return batch ? batch->compute_s / batch->members.size() : plan.GetLoneSeconds();
@@ -28,7 +29,7 @@ std::optional<Batch> BatchFormer::FormBatch(const WorkingSet& working_set, Worke
   BoundPlan& plan = *working_set.plan;
   uint64_t fitting_mask = 0;
   uint64_t resident_mask = 0;
-  for (size_t index = 0; index < std::min(plan.merged_plans.size(), kMaxMergedPlanCount); ++index) {
+  for (size_t index = 0; index < plan.merged_plans.size(); ++index) {
     const WorkingSet* const keys = plan.merged_plans[index].working_set.get();
     if ((keys ? keys : &working_set)->key_bytes > worker.budgets.key_bytes) continue;
     fitting_mask |= uint64_t{1} << index;
@@ -117,10 +118,24 @@ void BatchFormer::MaybeLoadKeys(WorkingSet& merged_set, Worker& worker, double j
   pool_.StartPrefetch(worker, merged_set, lone_set.queue.begin()->rank);
 }
 
+void BatchFormer::UpdateFilling(WorkingSet& working_set, TimePoint now) const {
+  const ReadyTask& first = *working_set.queue.begin();
+  working_set.is_filling = false;
+  if (!first.is_mergeable || first.is_promoted || working_set.batch_share >= kFullBatchShare ||
+      (working_set.holders.empty() && !working_set.needs.empty())) {
+    return;
+  }
+  const double lone_s = working_set.plan->GetLoneSeconds();
+  const double max_age_s =
+      std::min(tuning_.batch_yield_factor * lone_s, kMaxYieldingLatencySeconds - lone_s);
+  working_set.is_filling = ToSeconds(now - first.job_start_time) < max_age_s &&
+                           working_set.demand.GetTaskRate(now) * max_age_s >= 1;
+}
+
 bool BatchFormer::MustHoldTask(const WorkingSet& working_set, const Worker& worker) const {
   return !tuning_.late_binding &&
          (std::ranges::count(working_set.loaders, &worker) > 0 ||
-          !NeedsWork(pool_, worker, GetPrecedingWork(worker, working_set.queue.begin()->rank)));
+          !NeedsWork(pool_, worker, GetPrecedingWork(worker, working_set.GetCompetingRank())));
 }
 
 void BatchFormer::UpdateHeldWork() {

@@ -22,6 +22,12 @@ class BatchFormer {
   // mergeable, or nothing if that task runs alone.
   std::optional<Batch> FormBatch(const WorkingSet& working_set, Worker& worker, TimePoint now);
 
+  // Fair queueing would serve every flow below its share at once, one job per task, while the
+  // others' backlogs grow. So a partial batch that expects more jobs goes after all other work, for
+  // a limited time. It never leaves a core idle. Sets WorkingSet::is_filling; requires a queued
+  // task.
+  void UpdateFilling(WorkingSet& working_set, TimePoint now) const;
+
   // A policy without late binding would leave no queue from which to form a batch. So a mergeable
   // task waits in the scheduler while this holds for the worker that the policy has chosen...
   bool MustHoldTask(const WorkingSet& working_set, const Worker& worker) const;

@@ -70,6 +70,8 @@ struct Job {
   bool is_running = false;
   // Whether its client and its plan allow it to share ciphertexts.
   bool is_mergeable = false;
+  // Then, the part of the largest batch that it fills.
+  uint32_t batch_share = 0;
   ValueLosses value_losses;
   JobCompletion completion;
 };

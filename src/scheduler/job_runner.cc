@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "base/status.h"
@@ -17,6 +18,14 @@ constexpr size_t kMaxTraceCount = 32;
 // Workers that are killed together close their connections one by one. A part must not visit each
 // of them meanwhile. After twice this time, missed heartbeats show that a worker was dead already.
 constexpr std::chrono::milliseconds kRepeatedCrashDelay{800};
+
+uint32_t GetBatchShare(const v1::Plan& plan, uint64_t record_count) {
+  const v1::Plan& largest = *plan.merged_plans().rbegin();
+  const double share =
+      std::max(1.0 * plan::GetRangeWidth(plan, record_count) / plan::GetRecordCapacity(largest),
+               1.0 / std::max(1U, largest.merging().max_member_count()));
+  return std::ceil(share * kFullBatchShare);
+}
 
 // Adds the task's trace to its job and its worker.
 void RecordTrace(const Attempt& attempt, const v1::TaskTrace& reported_trace) {
@@ -75,6 +84,7 @@ void JobRunner::StartJob(Job& job, BoundPlan& plan, TimePoint now) {
   const uint64_t record_count = header.record_count();
   job.is_mergeable =
       plan.merge_rules && !header.merge_key().empty() && plan.merge_rules->CanMerge(header);
+  if (job.is_mergeable) job.batch_share = GetBatchShare(*plan.source, record_count);
   for (uint32_t index = 0; index < job.GetInputPartCount(); ++index) {
     AddPart(job, 0, chunk_group_count, plan::GetPartChunkCount(*plan.source, record_count, index),
             now);
@@ -193,7 +203,9 @@ void JobRunner::BeginCompute(const Attempt& attempt, WorkingSet& working_set, v1
   } else {
     ++worker.running_task_count;
     worker.running_s += attempt.compute_s;
-    worker.running_tasks[{attempt.rank, attempt.operation_id}] = {&working_set, attempt.compute_s};
+    worker.running_tasks[{attempt.rank, attempt.operation_id}] = {
+        &working_set, attempt.compute_s,
+        attempt.job->plan->working_sets[attempt.groups.front()]->is_filling};
   }
   ++worker.open_task_count;
   worker.open_s += attempt.compute_s;

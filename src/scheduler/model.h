@@ -44,6 +44,9 @@ struct KeyNeed {
   plan::KeyRequirement slice;
 };
 
+// A whole batch, in the unit of Job::batch_share.
+inline constexpr uint32_t kFullBatchShare = 1 << 16;
+
 // One group of one part of a job, whose inputs are ready. The lowest rank goes first.
 struct ReadyTask {
   std::strong_ordering operator<=>(const ReadyTask& other) const {
@@ -62,6 +65,8 @@ struct ReadyTask {
   bool is_promoted = false;
   // Whether its whole job may run now, in a batch.
   bool is_mergeable = false;
+  // Job::batch_share if it may.
+  uint32_t batch_share = 0;
 };
 
 // The key slices that one stage group leases under one manifest, and the tasks that wait for them.
@@ -71,6 +76,8 @@ struct WorkingSet {
     return {stage_key_bytes, queue.empty() ? 0 : queue.begin()->workspace_bytes};
   }
 
+  // The rank against which the first task competes for a worker. Requires a task.
+  uint64_t GetCompetingRank() const { return is_filling ? UINT64_MAX / 2 : queue.begin()->rank; }
   // Whether other workers have its linear check, and this one would have to run a task twice.
   bool LacksCheck(uint64_t worker_id) const {
     return !checked_worker_ids.empty() && !checked_worker_ids.contains(worker_id);
@@ -106,6 +113,10 @@ struct WorkingSet {
   absl::flat_hash_set<uint64_t> checked_worker_ids;
 
   absl::btree_set<ReadyTask> queue;
+  // The sum over `queue`.
+  uint64_t batch_share = 0;
+  // Whether the first task yields to all other work while its batch grows. See BatchFormer.
+  bool is_filling = false;
   // The workers that hold every slice. Not maintained if `needs` is empty.
   std::vector<Worker*> holders;
   // The workers that are on their way to being holders.
@@ -171,6 +182,8 @@ struct RunningTask {
   // Of its first group.
   const WorkingSet* working_set = nullptr;
   double compute_s = 0;
+  // Whether it would have yielded to any other task. See WorkingSet::is_filling.
+  bool was_filling = false;
 };
 
 struct Worker {

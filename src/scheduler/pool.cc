@@ -176,13 +176,16 @@ void Pool::RemoveWorkingSet(WorkingSet& working_set) {
 
 void Pool::Enqueue(WorkingSet& working_set, const ReadyTask& task) {
   working_set.queue.insert(task);
+  working_set.batch_share += task.batch_share;
   backlog_[working_set.id] = &working_set;
   if (working_set.needs.empty()) keyless_backlog_[working_set.id] = &working_set;
   changes_.working_sets[working_set.id] = &working_set;
 }
 
 void Pool::Dequeue(WorkingSet& working_set, const ReadyTask& task) {
-  working_set.queue.erase(task);
+  if (const auto queued = working_set.queue.extract(task)) {
+    working_set.batch_share -= queued.value().batch_share;
+  }
   if (!working_set.queue.empty()) return;
   backlog_.erase(working_set.id);
   keyless_backlog_.erase(working_set.id);

@@ -462,13 +462,19 @@ class ShardScheduler final : public Scheduler {
   }
 
   void DispatchTasks(bool is_tick, TimePoint now) {
-    using Head = std::pair<ReadyTask, WorkingSet*>;
+    // Those that fill their batches come last, and the oldest of them first.
+    using Head = std::tuple<TimePoint, ReadyTask, WorkingSet*>;
     std::priority_queue<Head, std::vector<Head>, std::greater<>> heads;
-    for (const auto& [id, working_set] : ListUnblockedSets(is_tick)) {
-      if (!working_set->queue.empty()) heads.emplace(*working_set->queue.begin(), working_set);
-    }
+    const auto add_head = [&](WorkingSet& working_set) {
+      if (working_set.queue.empty()) return;
+      batch_former_.UpdateFilling(working_set, now);
+      const ReadyTask& first = *working_set.queue.begin();
+      heads.emplace(working_set.is_filling ? first.job_start_time : TimePoint::min(), first,
+                    &working_set);
+    };
+    for (const auto& [id, working_set] : ListUnblockedSets(is_tick)) add_head(*working_set);
     while (!heads.empty()) {
-      const auto [ready, working_set] = heads.top();
+      const auto [filling_time, ready, working_set] = heads.top();
       heads.pop();
       if (!MaybeSuspendTask(ready)) {
         Worker* worker = policy_->ChooseWorker(*working_set, now);
@@ -480,7 +486,7 @@ class ShardScheduler final : public Scheduler {
             ready.is_mergeable ? batch_former_.FormBatch(*working_set, *worker, now) : std::nullopt;
         batch ? runner_.DispatchBatch(*batch, *worker, now) : runner_.Dispatch(ready, *worker, now);
       }
-      if (!working_set->queue.empty()) heads.emplace(*working_set->queue.begin(), working_set);
+      add_head(*working_set);
     }
   }
 

@@ -74,6 +74,7 @@ std::map<std::string, Setter> MakeSetters(Tuning& tuning) {
       {"group_budget_fraction", MakeSetter(tuning.group_budget_fraction)},
       {"eviction_horizon_s", MakeSetter(tuning.eviction_horizon_s)},
       {"replication_threshold", MakeSetter(tuning.replication_threshold)},
+      {"batch_yield_factor", MakeSetter(tuning.batch_yield_factor)},
       {"miss_delay_factor", MakeSetter(tuning.miss_delay_factor)},
       {"hedge_delay_s", MakeSetter(tuning.hedge_delay_s)},
       {"max_backlog_s", MakeSetter(tuning.max_backlog_s)},

@@ -39,7 +39,7 @@ struct Tuning {
   // Waiting tasks of one working set go to a worker together. They share passes over the keys, and
   // in an overloaded pool each copy serves more tasks before it is evicted.
   bool batching = true;
-  // Placement counts the time that a worker without a plan's linear check takes to build it.
+  // A copy prefers the workers that have its linear check, by the time that building one takes.
   bool check_cost = true;
   // Queued jobs share ciphertexts where their plans allow it.
   bool merging = true;
@@ -78,6 +78,8 @@ struct Tuning {
   double replication_threshold = 2;
   // With miss batching, a miss yields to resident work for this multiple of its transfer time.
   double miss_delay_factor = 20;
+  // A partial batch yields to other work for at most this multiple of one job's compute time.
+  double batch_yield_factor = 25;
   // The least time without progress after which a worker's tasks are hedged.
   double hedge_delay_s = 0.25;
   // Admission limit on open work, in seconds of the whole pool.

@@ -91,6 +91,7 @@ class HandlerTest : public testing::Test {
     co_await IgnoreResult(stream.Run([&](const v1::GatewayToCoordinator& message) {
       for (const v1::TenantRequest& request : message.requests()) {
         admission_count_ += request.has_admit_job();
+        if (request.has_admit_job()) merge_keys_.push_back(request.admit_job().merge_key());
         if (request.has_admit_job() && !admission_.has_plan()) continue;
         v1::TenantResponse& response = *stream.GetOutbox().add_responses();
         response.set_id(request.id());
@@ -147,6 +148,7 @@ class HandlerTest : public testing::Test {
   v1::TenantRecord tenant_;
   v1::Admission admission_;
   int admission_count_ = 0;
+  std::vector<std::string> merge_keys_;
   const double initial_compilation_count_ = GetCompilationCount();
   const std::shared_ptr<store::InMemoryObjectStore::State> stores_ =
       std::make_shared<store::InMemoryObjectStore::State>();
@@ -354,6 +356,30 @@ TEST_F(HandlerTest, ReportsALinkThatStopsRespondingWithinTwoSeconds) {
         simulator_.RunUntil([&] { return !backend_.CheckLinks("north").ok(); }, seconds(2)));
     simulator_.RepairNetwork();
   }
+}
+
+TEST_F(HandlerTest, OnlyTheCertificateDecidesWhichJobsMayMerge) {
+  admission_.mutable_plan()->set_name("missing");
+  const auto get_merge_key = [&](const std::string& serial, bool allows_merging,
+                                 const std::string& claimed_key) {
+    v1::SubmitJobRequest request;
+    v1::JobHeader& header = *request.mutable_header();
+    header.set_job_id(std::string(kJobIdSize, '0'));
+    *header.mutable_identity() = tenant_.current().identity();
+    header.set_plan_digest(ComputeDigest("plan"));
+    header.set_allows_merging(allows_merging);
+    header.set_merge_key(claimed_key);
+    request.set_payload("payload");
+    Call call(backend_, {Role::kTenant, "north", serial});
+    merge_keys_.clear();
+    simulator_.RunTask(IgnoreResult(SubmitJob(call, request)));
+    return merge_keys_.at(0);
+  };
+  const std::string key = get_merge_key("1", true, "");
+  EXPECT_NE(key, "");
+  EXPECT_EQ(get_merge_key("1", true, "other"), key);
+  EXPECT_NE(get_merge_key("2", true, key), key);
+  EXPECT_EQ(get_merge_key("1", false, key), "");
 }
 
 TEST_F(HandlerTest, KeyUploadsRarelyListTheEarlierKeysAndStopExactlyAtTheQuota) {

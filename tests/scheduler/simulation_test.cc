@@ -291,6 +291,22 @@ TEST(SimulationTest, EveryPolicyServesSixTimesTheJobsByMerging) {
   }
 }
 
+TEST(SimulationTest, FlowsBelowTheirShareMergeWhileAnotherHasABacklog) {
+  std::vector<SimulatedTenant> tenants = MakeMergingTenants(11, {.cost_s = 0.02}, {});
+  tenants[0] = MakeTestTenant("large", {MakeTestPlan({{.cost_s = 0.1}})});
+  // The first tenant needs 2.5 of the 4 cores, and each other one 0.3 if its jobs run alone.
+  Events events;
+  for (uint32_t index = 0; index < 175 * 30; ++index) {
+    events.push_back(
+        {.time_s = index / 175.0, .tenant_index = index % 7 == 0 ? 0 : 1 + index % 10});
+  }
+  const auto simulate = [&](const SchedulerOptions& scheduler) {
+    return Simulate(tenants, events, MakeOptions(4, 100, scheduler)).value();
+  };
+  EXPECT_LT(GetMaxLatency(simulate({})), 1.5);
+  EXPECT_GT(GetMaxLatency(simulate(WithTuning("batch_yield_factor", "0.001"))), 5);
+}
+
 TEST(SimulationTest, MergingDelaysNoJobOnAnIdlePool) {
   const auto tenants = MakeMergingTenants(3, {.cost_s = 0.1}, {.extra_key_count = 2});
   const auto simulate = [&](const SchedulerOptions& scheduler) {
@@ -314,14 +330,18 @@ TEST(SimulationTest, ABacklogOfMergedJobsDelaysOnlyItsTenant) {
 }
 
 TEST(SimulationTest, DeclinesMergesWhoseKeysWouldCauseMoreMissesThanTheySave) {
-  // The tenants' own keys just fit, and a merged plan's would displace four tenants.
-  const auto tenants =
-      MakeMergingTenants(16, {.key_count = 2, .cost_s = 0.01},
-                         {.max_member_count = 2, .extra_key_count = 8, .cost_factor = 1.9});
-  const auto simulate = [&](const SchedulerOptions& scheduler) {
-    return Simulate(tenants, MakeZipfJobs(16, 320, 30), MakeOptions(4, 11, scheduler)).value();
+  const auto tenants = MakeMergingTenants(16, {.key_count = 2, .cost_s = 0.01},
+                                          {.max_member_count = 2, .extra_key_count = 8});
+  const auto simulate = [&](double budget_key_count, const SchedulerOptions& scheduler = {}) {
+    return Simulate(tenants, MakeZipfJobs(16, 360, 30), MakeOptions(4, budget_key_count, scheduler))
+        .value();
   };
-  EXPECT_LT(GetKeyBytes(simulate({})), 1.2 * GetKeyBytes(simulate(WithTuning("merging", "off"))));
+  // The tenants' own keys just fit, and a merged plan's would displace four tenants.
+  const SimulationResult scarce = simulate(11);
+  EXPECT_LT(scarce.pool.merged_job_count(), simulate(100).pool.merged_job_count() / 2);
+  const SimulationResult unmerged = simulate(11, WithTuning("merging", "off"));
+  EXPECT_LT(scarce.compute_core_s + scarce.transfer_core_s,
+            1.02 * (unmerged.compute_core_s + unmerged.transfer_core_s));
 }
 
 TEST(SimulationTest, AShortJobOvertakesALongOne) {

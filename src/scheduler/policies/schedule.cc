@@ -3,6 +3,7 @@
 // another copy costs. Every cost is in core-seconds.
 #include <algorithm>
 #include <random>
+#include <ranges>
 
 #include "scheduler/policies/copy_placer.h"
 #include "scheduler/policies/late_binding.h"
@@ -62,16 +63,23 @@ class SchedulePolicy final : public Policy {
   void Rebalance(double elapsed_s, TimePoint now) override {
     if (!tuning_.replication || pool_.GetBacklog().empty()) return;
     const std::vector<uint64_t> thread_ranks = ListThreadRanks();
+    const double filling_thread_count = CountFillingThreads();
     for (const auto& [id, working_set] : pool_.GetBacklog()) {
       if (working_set->needs.empty() || CountCopies(*working_set) == 0) continue;
       const ReadyTask& first = *working_set->queue.begin();
       // A thread that runs another tenant's backlog is as available as an idle one.
-      const double available_thread_count =
-          thread_ranks.end() - std::upper_bound(thread_ranks.begin(), thread_ranks.end(),
-                                                first.rank + kMinPreemptedRankGap);
+      double available_thread_count =
+          thread_ranks.end() -
+          std::upper_bound(thread_ranks.begin(), thread_ranks.end(),
+                           working_set->GetCompetingRank() + kMinPreemptedRankGap);
+      // So is one whose batch would have grown, had this set's keys been there.
+      if (!working_set->is_filling && ToSeconds(now - first.job_start_time) > kMaxLagSeconds) {
+        available_thread_count = std::max(available_thread_count, filling_thread_count);
+      }
       const double wasted_thread_count =
           std::min(CountUnservedTasks(*working_set),
-                   std::max(available_thread_count, IsLagging(first) ? 1.0 : 0.0));
+                   std::max(available_thread_count,
+                            !working_set->is_filling && IsLagging(first) ? 1.0 : 0.0));
       if (wasted_thread_count <= 0) continue;
       placer_.AddWaste(*working_set, wasted_thread_count * elapsed_s, now);
       for (size_t count = 0; count < kMaxNewCopiesPerTick && TryReplicate(*working_set, now);) {
@@ -122,6 +130,17 @@ class SchedulePolicy final : public Policy {
     return ranks;
   }
 
+  size_t CountFillingThreads() const {
+    size_t thread_count = 0;
+    for (const Worker* worker : pool_.GetWorkers()) {
+      if (!worker->IsAvailable()) continue;
+      thread_count +=
+          std::ranges::count_if(worker->running_tasks | std::views::take(worker->thread_count),
+                                [](const auto& task) { return task.second.was_filling; });
+    }
+    return thread_count;
+  }
+
   // A working set without keys is held everywhere.
   const std::vector<Worker*>& GetHolders(const WorkingSet& working_set) const {
     return working_set.needs.empty() ? pool_.GetWorkers() : working_set.holders;
@@ -152,7 +171,7 @@ class SchedulePolicy final : public Policy {
       Worker* const worker = holders[index];
       if (++index == holders.size()) index = 0;
       if (!pool_.CanRun(*worker, working_set)) continue;
-      const PrecedingWork work = GetPrecedingWork(*worker, working_set.queue.begin()->rank);
+      const PrecedingWork work = GetPrecedingWork(*worker, working_set.GetCompetingRank());
       if (!(tuning_.late_binding ? NeedsWork(pool_, *worker, work) : HasQueueSpace(*worker)))
         continue;
       double cost_s =

@@ -31,8 +31,10 @@ void AddWholeKeys(const ckks::Parameters& parameters, const Keyset& candidates, 
 // Returns the bytes of all slices that the tenant's key-aware plans read, or with
 // `largest_plan_only` those of the plan that reads the most.
 absl::StatusOr<uint64_t> ComputeSliceBytes(const ckks::ParameterChoice& parameters,
-                                           const std::vector<compiler::Circuit>& circuits,
+                                           std::vector<compiler::Circuit> circuits,
                                            bool largest_plan_only) {
+  // Keys that only save time by merging must not enlarge a scenario's budget.
+  for (compiler::Circuit& circuit : circuits) circuit.merge_jobs = false;
   KL_ASSIGN_OR_RETURN(const Keyset slices, compiler::SelectKeys(circuits, parameters));
   if (!largest_plan_only) return plan::GetKeyBytes(parameters, slices);
   uint64_t largest_bytes = 0;

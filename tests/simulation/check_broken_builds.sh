@@ -5,7 +5,7 @@
 set -uo pipefail
 source_directory=$(realpath "$(dirname "$0")/../..")
 work_directory=$(realpath -m "${1:?usage: check_broken_builds.sh WORK_DIRECTORY [PATCH_PATTERN]}")
-histories='simulation *KeepsEveryPromise/0'
+histories='simulation */ClusterHistoryTest.*/0'
 
 # Each line has a patch of tests/simulation, tests/faults or tests/worker, a test program and a filter.
 list_checks() {

@@ -26,6 +26,7 @@ constexpr std::chrono::seconds kRecoveryTimeout{120};
 constexpr uint64_t kTestCount = 10;
 // A sanitizer makes a history about ten times slower.
 constexpr uint64_t kSeedsPerTest = KEYLEASE_HAS_SANITIZER ? 5 : 100;
+constexpr uint64_t kMergingSeedsPerTest = kSeedsPerTest * 2 / 5;
 
 // Makes the tenants' secrets, keys and ciphertexts, which come from OpenSSL, depend on a seed.
 class SeededOpenSsl {
@@ -46,8 +47,10 @@ class SeededOpenSsl {
 
 class ClusterHistory {
  public:
-  explicit ClusterHistory(uint64_t seed)
-      : shard_count_(1 + seed % 3),
+  // With `merges_jobs`, the two lasting tenants also send bursts of jobs that merge.
+  explicit ClusterHistory(uint64_t seed, bool merges_jobs = false)
+      : merges_jobs_(merges_jobs),
+        shard_count_(1 + seed % 3),
         cluster_(seed, {shard_count_, seed % 2, key_budget_bytes_}),
         openssl_(seed) {
     for (SimulatedTenant& tenant : tenants_) tasks_.Spawn(tenant.SetUp());
@@ -89,6 +92,7 @@ class ClusterHistory {
     for (SimulatedTenant& tenant : tenants_) {
       for (int loop = 0; loop < kJobLoopsPerTenant; ++loop)
         tasks_.Spawn(tenant.RunJobs(is_stopping_));
+      if (merges_jobs_) tasks_.Spawn(tenant.RunBursts(is_stopping_));
       tasks_.Spawn(tenant.RegenerateKeys(is_stopping_));
       if (shard_count_ > 1) tasks_.Spawn(tenant.MoveBetweenShards(shard_count_, is_stopping_));
     }
@@ -154,15 +158,16 @@ class ClusterHistory {
     return report_.violations.empty();
   }
 
+  const bool merges_jobs_;
   // A worker cannot hold the keys of both tenants.
-  const uint64_t key_budget_bytes_ = SimulatedTenant::GetKeyBytesOfJob() * 3 / 4;
+  const uint64_t key_budget_bytes_ = SimulatedTenant::GetKeyBytesOfJob(merges_jobs_) * 3 / 4;
   const uint32_t shard_count_;
   SimulatedCluster cluster_;
   const SeededOpenSsl openssl_;
   Simulator& simulator_ = cluster_.GetSimulator();
   HistoryReport report_;
   std::array<SimulatedTenant, 2> tenants_{
-      {{cluster_, "north", report_}, {cluster_, "south", report_}}};
+      {{cluster_, "north", report_, merges_jobs_}, {cluster_, "south", report_, merges_jobs_}}};
   SimulatedAuditor auditor_{cluster_, report_};
   // It is deleted during the faults, and then reports its refused calls as violations.
   HistoryReport departing_report_;
@@ -172,19 +177,25 @@ class ClusterHistory {
   TaskGroup tasks_;
 };
 
-class ClusterHistoryTest : public testing::TestWithParam<uint64_t> {};
-
-TEST_P(ClusterHistoryTest, KeepsEveryPromise) {
-  uint64_t first_seed = GetParam();
-  uint64_t seed_count = kSeedsPerTest;
+// Returns the first seed and the count. The first test takes those of KEYLEASE_SEEDS, and the
+// others then have none. Also applies KEYLEASE_LOG_LEVEL.
+std::pair<uint64_t, uint64_t> SelectSeeds(uint64_t first_seed, uint64_t seed_count) {
   if (const char* seeds = std::getenv("KEYLEASE_SEEDS")) {
-    if (GetParam() != 0) GTEST_SKIP() << "the first test runs KEYLEASE_SEEDS";
+    if (first_seed != 0) return {0, 0};
     char comma = 0;
     std::istringstream(seeds) >> first_seed >> comma >> seed_count;
   }
   if (const char* level = std::getenv("KEYLEASE_LOG_LEVEL")) {
-    ASSERT_EQ(InitializeLogging("simulation", level), absl::OkStatus());
+    EXPECT_EQ(InitializeLogging("simulation", level), absl::OkStatus());
   }
+  return {first_seed, seed_count};
+}
+
+class ClusterHistoryTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(ClusterHistoryTest, KeepsEveryPromise) {
+  const auto [first_seed, seed_count] = SelectSeeds(GetParam(), kSeedsPerTest);
+  if (seed_count == 0) GTEST_SKIP() << "the first test runs KEYLEASE_SEEDS";
   HistoryReport total;
   size_t spare_count = 0;
   uint64_t event_count = 0;
@@ -214,6 +225,28 @@ TEST_P(ClusterHistoryTest, KeepsEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ClusterHistoryTest,
                          testing::Range(uint64_t{0}, kTestCount* kSeedsPerTest, kSeedsPerTest));
 
+class MergingHistoryTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(MergingHistoryTest, KeepsEveryPromise) {
+  const auto [first_seed, seed_count] = SelectSeeds(GetParam(), kMergingSeedsPerTest);
+  if (seed_count == 0) GTEST_SKIP() << "the first test runs KEYLEASE_SEEDS";
+  size_t verified_count = 0;
+  size_t merged_count = 0;
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    const HistoryReport report = ClusterHistory(seed, /*merges_jobs=*/true).GetReport();
+    EXPECT_THAT(report.violations, testing::IsEmpty()) << "seed " << seed;
+    verified_count += report.verified_job_count;
+    merged_count += report.merged_job_count;
+  }
+  fmt::print("{} histories: {} verified jobs, {} of them merged\n", seed_count, verified_count,
+             merged_count);
+  EXPECT_GT(merged_count, verified_count / 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MergingHistoryTest,
+                         testing::Range(uint64_t{0}, 4 * kMergingSeedsPerTest,
+                                        kMergingSeedsPerTest));
+
 // A long search reported this seed (journal/bugs/testing/simulated-operator-misses-leader.md).
 TEST(ReportedSeedTest, KeepsEveryPromise) {
   EXPECT_THAT(ClusterHistory(337097).GetReport().violations, testing::IsEmpty());
@@ -228,7 +261,7 @@ TEST(ClusterReplayTest, AnotherProcessReplaysTheSameHistories) {
   for (uint64_t seed = kSeedCount; seed-- > 0;) digest ^= ClusterHistory(seed).GetTraceDigest();
 
   const std::string command =
-      fmt::format("KEYLEASE_SEEDS=0,{} /proc/{}/exe --gtest_filter='*KeepsEveryPromise/0'",
+      fmt::format("KEYLEASE_SEEDS=0,{} /proc/{}/exe --gtest_filter='*/ClusterHistoryTest.*/0'",
                   kSeedCount, getpid());
   const std::unique_ptr<FILE, int (*)(FILE*)> output(popen(command.c_str(), "r"), pclose);
   std::string text;

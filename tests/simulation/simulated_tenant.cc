@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+#include <numeric>
 #include <set>
 
 #include "base/identifiers.h"
@@ -29,6 +31,8 @@ constexpr char kCircuit[] = R"({
   "nodes": [{"name": "next", "op": "rotate", "inputs": ["x"], "steps": 1},
             {"name": "y", "op": "multiply", "inputs": ["x", "next"]}],
   "outputs": ["y"]})";
+// That alone costs less than a merge, so a merging tenant applies this polynomial to each y[i].
+constexpr std::array kCoefficients = {0.0, 1.0, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1};
 
 constexpr std::chrono::seconds kShortWindow{8};
 constexpr uint64_t kRecordBytes = 1000;
@@ -38,11 +42,38 @@ const ckks::Parameters& GetParameters() {
   return kParameters;
 }
 
-const std::vector<v1::KeySlice>& GetKeySlices() {
+std::string GetCircuitJson(bool merges_jobs) {
+  if (!merges_jobs) return kCircuit;
+  nlohmann::json circuit = nlohmann::json::parse(kCircuit);
+  circuit["merge_jobs"] = true;
+  circuit["nodes"].push_back(
+      {{"name", "z"}, {"op", "polynomial"}, {"inputs", {"y"}}, {"coefficients", kCoefficients}});
+  circuit["outputs"] = {"z"};
+  return circuit.dump();
+}
+
+double EvaluatePolynomial(double value) {
+  return std::accumulate(kCoefficients.rbegin(), kCoefficients.rend(), 0.0,
+                         [&](double sum, double coefficient) { return sum * value + coefficient; });
+}
+
+// Simulated arithmetic takes no time, so the scheduler would never load keys only to merge. Without
+// the keys that rotate a member's input, the compiler merges by addition.
+std::vector<v1::KeySlice> SelectMergingKeys() {
+  v1::Plan plan = compiler::Compile(compiler::ParseCircuit(GetCircuitJson(true)).value(),
+                                    GetParameters(), {.record_count = plan::kSmallestBatchClass})
+                      .value();
+  plan.clear_merged_plans();
+  return plan::GetRequiredKeys(plan);
+}
+
+const std::vector<v1::KeySlice>& GetKeySlices(bool merges_jobs) {
   static const std::vector<v1::KeySlice> kSlices =
       compiler::SelectKeys(std::array{compiler::ParseCircuit(kCircuit).value()}, GetParameters())
           .value();
-  return kSlices;
+  if (!merges_jobs) return kSlices;
+  static const std::vector<v1::KeySlice> kMergingSlices = SelectMergingKeys();
+  return kMergingSlices;
 }
 
 bool IsOutcome(v1::JobState state) { return state > v1::JOB_STATE_RUNNING; }
@@ -58,14 +89,16 @@ Task<absl::StatusOr<std::optional<v1::UploadKeyRequest>>> EndKeyStream() { co_re
 
 }  // namespace
 
-SimulatedTenant::SimulatedTenant(SimulatedCluster& cluster, std::string name, HistoryReport& report)
+SimulatedTenant::SimulatedTenant(SimulatedCluster& cluster, std::string name, HistoryReport& report,
+                                 bool merges_jobs)
     : cluster_(cluster),
       runtime_(cluster.GetClientRuntime()),
       name_(std::move(name)),
-      report_(report) {}
+      report_(report),
+      merges_jobs_(merges_jobs) {}
 
-uint64_t SimulatedTenant::GetKeyBytesOfJob() {
-  return plan::GetKeyBytes(GetParameters(), GetKeySlices());
+uint64_t SimulatedTenant::GetKeyBytesOfJob(bool merges_jobs) {
+  return plan::GetKeyBytes(GetParameters(), GetKeySlices(merges_jobs));
 }
 
 std::vector<JobSummary> SimulatedTenant::SummarizeJobs() const {
@@ -89,7 +122,7 @@ Task<void> SimulatedTenant::SetUp() {
                           return cluster_.CallOperator(&coordinator::Term::CreateTenant, creation);
                         })).status();
   v1::RegisterCircuitRequest registration;
-  registration.set_circuit_json(kCircuit);
+  registration.set_circuit_json(GetCircuitJson(merges_jobs_));
   status.Update((co_await Call(gateway::RegisterCircuit, registration)).status());
   status.Update(co_await CommitGeneration(/*is_immediate=*/false));
   if (!status.ok()) report_.violations.push_back("G7: the set-up failed: " + status.ToString());
@@ -113,6 +146,26 @@ Task<void> SimulatedTenant::RunJobs(const bool& is_stopping) {
     if (action == 2) co_await ReadJob(earlier, 0);
     if (action == 3 && Draw(4) == 0) co_await SendInvalidJob();
   }
+}
+
+Task<void> SimulatedTenant::RunBursts(const bool& is_stopping) {
+  while (!is_stopping) {
+    co_await runtime_.Sleep(milliseconds(Draw(1500)));
+    std::vector<Task<void>> jobs;
+    for (uint64_t count = 3 + Draw(10); count > 0; --count) jobs.push_back(RunBurstJob());
+    co_await WhenAll(runtime_, std::move(jobs));
+  }
+}
+
+Task<void> SimulatedTenant::RunBurstJob() {
+  Job& job = CreateJob();
+  co_await SubmitJob(job);
+  if (job.known.accepted_unix_ms == 0) co_return;
+  const uint64_t action = Draw(12);
+  if (action == 0) co_await CancelJob(job);
+  if (action == 1) co_await DeleteJob(job);
+  if (action == 2) co_await SubmitJob(job);
+  co_await ReadJob(job, 5000);
 }
 
 Task<void> SimulatedTenant::RegenerateKeys(const bool& is_stopping) {
@@ -148,7 +201,7 @@ Task<absl::Status> SimulatedTenant::CommitGeneration(bool is_immediate) {
   *commit.mutable_identity() = secret->MakeIdentity(name_, generations_.size() + 1);
   *commit.mutable_parameters() = GetParameters().ToProto();
   commit.set_immediate(is_immediate);
-  for (const v1::KeySlice& slice : GetKeySlices()) {
+  for (const v1::KeySlice& slice : GetKeySlices(merges_jobs_)) {
     KL_CO_ASSIGN_OR_RETURN(const ckks::SerializedKey key,
                            client::GenerateKey(*secret, commit.identity(), slice));
     v1::UploadKeyRequest upload;
@@ -177,6 +230,7 @@ Task<absl::Status> SimulatedTenant::CommitGeneration(bool is_immediate) {
 
   v1::GetPlanRequest request;
   request.set_circuit_name("product");
+  if (merges_jobs_) request.set_record_count(plan::kSmallestBatchClass);
   KL_CO_ASSIGN_OR_RETURN(const auto response, co_await Call(gateway::GetPlan, request));
   KL_CO_ASSIGN_OR_RETURN(
       client::BoundPlan plan,
@@ -202,7 +256,9 @@ std::string SimulatedTenant::EncryptPart(Job& job) {
     job.header = batch->GetHeader();
     job.header.set_job_id(FormatJobIdPrefix(runtime_.GetUnixMilliseconds()) +
                           EncodeHex(runtime_.GenerateRandomBytes(10)));
+    job.header.set_allows_merging(merges_jobs_);
   }
+  job.header.set_record_offset(batch->GetHeader().record_offset());
   return client::MemoryBatch::Load(*batch).value().GetParts().at(0);
 }
 
@@ -401,7 +457,7 @@ void SimulatedTenant::CheckResponse(Job& job, const Knowledge& before, const Job
   job.known.outcome = record.state();
   job.stored_bytes = kRecordBytes;
   for (const v1::ObjectReference& result : record.results()) job.stored_bytes += result.size();
-  if (!response->attachment.IsEmpty()) CheckResult(job, response->attachment);
+  if (!response->attachment.IsEmpty()) CheckResult(job, record, response->attachment);
 }
 
 // Faults within the assumptions fail a job only by using up its attempts.
@@ -416,25 +472,31 @@ void SimulatedTenant::CheckFailure(const Job& job, const v1::JobRecord& record) 
   ReportViolation("G4", job, "failed with " + error.ToString());
 }
 
-void SimulatedTenant::CheckResult(Job& job, const Buffer& result) {
+void SimulatedTenant::CheckResult(Job& job, const v1::JobRecord& record, const Buffer& result) {
   ++job.read_count;
   const std::string digest = ComputeDigest(result.GetView());
   if (digest == job.result_digest) return;
   if (!job.result_digest.empty()) return ReportViolation("G2", job, "has two results");
   job.result_digest = digest;
-  const auto rows = client::DecryptResultPart(job.generation.plan, {job.generation.secret},
-                                              job.header, 0, result.GetView(), 1);
+  // Each encryption has another offset, and any of them may have been accepted.
+  v1::JobHeader header = job.header;
+  header.set_record_offset(record.header().record_offset());
+  const auto rows = client::DecryptResultPart(job.generation.plan, {job.generation.secret}, header,
+                                              0, result.GetView(), 1);
   if (!rows.ok())
     return ReportViolation("P1", job, "does not decrypt: " + rows.status().ToString());
   for (size_t index = 0; index < job.records.size(); ++index) {
     const size_t next_index = index - index % kRecordLength + (index + 1) % kRecordLength;
-    const double expected = job.records[index] * job.records[next_index];
+    const double product = job.records[index] * job.records[next_index];
+    const double expected = merges_jobs_ ? EvaluatePolynomial(product) : product;
     if (std::abs(rows->values.at(index) - expected) <= job.generation.plan.plan->error_bound())
       continue;
     return ReportViolation("P1", job,
                            fmt::format("gives {} for {}", rows->values[index], expected));
   }
   ++report_.verified_job_count;
+  if (std::ranges::any_of(record.tasks(), &v1::TaskTrace::merged_job_count))
+    ++report_.merged_job_count;
 }
 
 void SimulatedTenant::ReportViolation(std::string_view promise, const Job& job,

@@ -19,6 +19,8 @@ struct HistoryReport {
   // Each starts with the promise that was broken.
   std::vector<std::string> violations;
   size_t verified_job_count = 0;
+  // Those of them that have shared ciphertexts.
+  size_t merged_job_count = 0;
   size_t failed_job_count = 0;
   size_t generation_count = 0;
   size_t move_count = 0;
@@ -38,10 +40,12 @@ struct JobSummary {
 // serving shows as a task that never finishes.
 class SimulatedTenant {
  public:
-  SimulatedTenant(SimulatedCluster& cluster, std::string name, HistoryReport& report);
+  // With `merges_jobs`, its circuit has merged plans and its jobs allow them.
+  SimulatedTenant(SimulatedCluster& cluster, std::string name, HistoryReport& report,
+                  bool merges_jobs = false);
 
   // The key bytes that one of its jobs needs on a worker.
-  static uint64_t GetKeyBytesOfJob();
+  static uint64_t GetKeyBytesOfJob(bool merges_jobs = false);
 
   const std::string& GetName() const { return name_; }
   size_t CountGenerations() const { return generations_.size(); }
@@ -49,8 +53,10 @@ class SimulatedTenant {
 
   // Creates the tenant, its circuit and its first generation.
   Task<void> SetUp();
-  // These three run until `is_stopping`, and finish the step that they are in.
+  // These four run until `is_stopping`, and finish the step that they are in.
   Task<void> RunJobs(const bool& is_stopping);
+  // Submits several jobs at once, and cancels, deletes or repeats some while the others run.
+  Task<void> RunBursts(const bool& is_stopping);
   Task<void> RegenerateKeys(const bool& is_stopping);
   Task<void> MoveBetweenShards(uint32_t shard_count, const bool& is_stopping);
   // Sends one job with its payload, and returns once it is accepted. Further submissions, each
@@ -116,6 +122,7 @@ class SimulatedTenant {
   // Sends a part of the previous generation, or an upload token that was altered.
   Task<void> SendInvalidJob();
   Task<void> SubmitJob(Job& job);
+  Task<void> RunBurstJob();
   Task<void> ReadJob(Job& job, uint32_t wait_ms);
   Task<void> CancelJob(Job& job);
   Task<void> DeleteJob(Job& job);
@@ -124,7 +131,7 @@ class SimulatedTenant {
   // `before` is what was known when the call started.
   void CheckResponse(Job& job, const Knowledge& before, const JobResult& response);
   void CheckFailure(const Job& job, const v1::JobRecord& record);
-  void CheckResult(Job& job, const Buffer& result);
+  void CheckResult(Job& job, const v1::JobRecord& record, const Buffer& result);
   void ReportViolation(std::string_view promise, const Job& job, std::string_view description);
   uint64_t Draw(uint64_t limit) { return cluster_.GetSimulator().DrawInteger(limit); }
 
@@ -132,6 +139,7 @@ class SimulatedTenant {
   Runtime& runtime_;
   const std::string name_;
   HistoryReport& report_;
+  const bool merges_jobs_;
   bool has_short_window_ = false;
   uint32_t move_count_ = 0;
   // References into these stay valid while they grow.

@@ -167,6 +167,13 @@ Circuit GenerateDeepNetwork(Random& random, size_t width) {
   return ChainLayers("deep_network", width, std::move(layers));
 }
 
+Circuit RequestMerging(Circuit circuit) {
+  Json json = Json::parse(circuit.json);
+  json["merge_jobs"] = true;
+  circuit.json = json.dump();
+  return circuit;
+}
+
 Circuit MakeElementProduct() {
   constexpr size_t kLength = 8;
   const auto multiply = [](std::span<const double> record) {

@@ -42,6 +42,8 @@ Circuit GenerateRollingSum(Random& random, size_t length);
 Circuit GenerateDeepNetwork(Random& random, size_t width);
 // The element-wise product of two inputs.
 Circuit MakeElementProduct();
+// The same circuit with `merge_jobs` true.
+Circuit RequestMerging(Circuit circuit);
 // A rolling sum with `publish` and kMaxPublishedOutputs.
 Circuit MakePublishedSum();
 

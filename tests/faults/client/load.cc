@@ -24,6 +24,9 @@ constexpr size_t kAutoTenantCount = 2;
 constexpr size_t kAutoClientThreadCount = 2;
 // Of the full traffic's rate. Each of these jobs has about ten times the bytes of another.
 constexpr double kAutoRateFraction = 1.0 / 30;
+constexpr char kSharingTenantName[] = "sharing";
+constexpr double kBurstsPerSecond = 1;
+constexpr size_t kMaxBurstJobCount = 12;
 constexpr double kLightJobsPerSecond = 24;
 constexpr std::array kSubmissionWindowsSeconds = {20, 3};
 constexpr uint64_t kResultQuotaBytes = 48 << 20;
@@ -87,6 +90,12 @@ Load::Load(LoadOptions options)
     RunRegenerations(stop, std::bind_front(&Load::DrawAutoTenant, this),
                      kAutoRegenerationIntervalSeconds);
   });
+  traffic_threads_.emplace_back([this](const std::stop_token& stop) { RunBurstClient(stop); });
+  traffic_threads_.emplace_back([this](const std::stop_token& stop) {
+    RunRegenerations(
+        stop, [this](Random&) -> RecordedTenant& { return GetTenant(kSharingTenantName); },
+        kAutoRegenerationIntervalSeconds);
+  });
 }
 
 void Load::CreateTenants() {
@@ -141,6 +150,11 @@ void Load::CreateTenants() {
                             GenerateRollingSum(random, 256), MakeElementProduct()}});
   }
   definitions.push_back({"oversized-hybrid", "model-8192", {GenerateDeepNetwork(random, 256)}});
+  definitions.push_back(
+      {kSharingTenantName,
+       "model-2048",
+       {RequestMerging(GenerateRiskScore(random)), RequestMerging(GenerateDeepNetwork(random, 64)),
+        RequestMerging(MakeElementProduct())}});
   for (Definition& definition : std::span(definitions).subspan(first_hybrid_index)) {
     definition.key_form = compiler::KeyForm::kHybrid;
   }
@@ -186,6 +200,25 @@ void Load::RunAutoClient(const std::stop_token& stop) {
     // Each order of magnitude is as likely, so that the batches have different plans.
     const size_t record_count = DrawInteger(random, 1, size_t{1} << DrawInteger(random, 0, 8));
     RunSubmission(tenant, tenant.Encrypt(circuit, random, {.record_count = record_count}), random);
+  }
+}
+
+void Load::RunBurstClient(const std::stop_token& stop) {
+  Random random = MakeRandom();
+  RecordedTenant& tenant = GetTenant(kSharingTenantName);
+  const auto& circuits = tenant.GetCircuits();
+  while (SleepUnlessStopped(DrawDelay(random, 1 / kBurstsPerSecond), stop)) {
+    if (traffic_level_ != TrafficLevel::kFull) continue;
+    const Circuit& circuit = circuits[DrawInteger(random, 0, circuits.size() - 1)];
+    std::vector<Submission> submissions;
+    for (size_t count = DrawInteger(random, 2, kMaxBurstJobCount); count > 0; --count) {
+      submissions.push_back(
+          tenant.Encrypt(circuit, random, {.record_count = DrawInteger(random, 1, 2)}));
+    }
+    VisitIndexes(submissions.size(), [&](size_t index) {
+      Random job_random = MakeRandom();
+      RunSubmission(tenant, submissions[index], job_random);
+    });
   }
 }
 

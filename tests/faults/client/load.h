@@ -29,8 +29,8 @@ struct LoadOptions {
 // neither.
 enum class TrafficLevel { kIdle, kNone, kLight, kFull };
 
-// Thread-safe. The tenants `tenant-N` and `auto-N` carry the background traffic. LightTraffic uses
-// `merging-N`, and only directed steps use the other tenants.
+// Thread-safe. The tenants `tenant-N`, `auto-N` and `sharing` carry the background traffic.
+// LightTraffic uses `merging-N`, and only directed steps use the other tenants.
 class Load {
  public:
   // Creates the tenants and starts the background traffic.
@@ -58,7 +58,7 @@ class Load {
   // Jobs in flight continue.
   void SetTrafficLevel(TrafficLevel level) { traffic_level_ = level; }
   // Counts the light traffic's jobs only while there is no other traffic, and never those of
-  // `auto-N`.
+  // `auto-N` or `sharing`.
   uint64_t GetAcceptedCount() const { return accepted_count_; }
 
   // Stops the traffic, waits until every job is archived, submits the retained batches again, reads
@@ -75,6 +75,8 @@ class Load {
   void RunClient(const std::stop_token& stop);
   void RunLightClient(const std::stop_token& stop);
   void RunAutoClient(const std::stop_token& stop);
+  // Submits several small jobs of one circuit at once, so that they merge.
+  void RunBurstClient(const std::stop_token& stop);
   void RunJob(Random& random);
   // Submits, and at random retries, cancels, reads and deletes. Returns whether the job was
   // accepted.

@@ -108,6 +108,7 @@ absl::StatusOr<v1::JobResponse> WrapRecord(absl::StatusOr<v1::JobRecord> record)
 v1::SubmitJobRequest MakeSubmitRequest(const client::MemoryBatch& batch) {
   v1::SubmitJobRequest request;
   *request.mutable_header() = batch.GetHeader();
+  request.mutable_header()->set_allows_merging(true);
   request.set_payload(batch.GetParts().front());
   return request;
 }
@@ -126,6 +127,7 @@ Json DescribeRecord(const v1::JobRecord& record) {
   uint64_t peer_key_bytes = 0;
   for (const v1::TaskTrace& task : record.tasks()) {
     description["workers"].push_back(task.worker());
+    if (task.merged_job_count() > 0) description["merged_job_count"] = task.merged_job_count();
     peer_key_bytes += task.peer_key_bytes();
   }
   if (peer_key_bytes > 0) description["peer_key_bytes"] = peer_key_bytes;

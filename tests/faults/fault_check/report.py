@@ -43,6 +43,9 @@ def print_coverage(histories: list[History]) -> None:
     lines = {
         "accepted jobs": format_counts(job.outcome_name for job in jobs),
         "jobs of several parts": sum(job.records[0].get("part_count", 1) > 1 for job in jobs),
+        "merged jobs": sum(
+            any("merged_job_count" in record for record in job.records) for job in jobs
+        ),
         "jobs submitted again": sum(len(job.list_calls("submit")) > 1 for job in jobs),
         "deleted jobs": sum(bool(job.list_calls("delete")) for job in jobs),
         "submissions": format_counts(call["code"] for call in submissions),

@@ -20,7 +20,7 @@ LIGHT_PROGRESS_JOB_COUNT = 20
 CHECKPOINT_DURATION_S = 8
 ARCHIVAL_DURATION_S = 5
 PROBE_JOB_COUNT = 12
-BACKGROUND_TENANTS = [f"tenant-{index}" for index in range(8)] + ["auto-0", "auto-1"]
+BACKGROUND_TENANTS = [f"tenant-{index}" for index in range(8)] + ["auto-0", "auto-1", "sharing"]
 
 
 @dataclass(frozen=True)

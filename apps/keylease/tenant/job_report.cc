@@ -76,6 +76,7 @@ Json DescribeTask(const v1::TaskTrace& task, const v1::Plan* plan) {
                {"fetch_s", ToSeconds(task.fetch_us())},
                {"compute_s", ToSeconds(task.compute_us())},
                {"store_s", ToSeconds(task.store_us())},
+               {"merged_job_count", std::max(1U, task.merged_job_count())},
                {"ring_degree", task.ring_degree()},
                {"leased_key_count", task.leased_key_count()},
                {"leased_key_bytes", task.leased_key_bytes()},
@@ -103,7 +104,9 @@ std::string FormatTaskTable(const v1::JobRecord& job, const v1::Plan* plan) {
     row.push_back((has_ring ? fmt::format("{} in ", task.leased_key_count()) : "") +
                   FormatByteSize(task.leased_key_bytes()));
     row.push_back(fmt::format("{}", fmt::join(GetNodeNames(task, plan), ",")));
-    row.push_back(task.error().code());
+    row.push_back(task.merged_job_count() > 1 && !task.has_error()
+                      ? fmt::format("one of {} merged jobs", task.merged_job_count())
+                      : task.error().code());
     rows.push_back(std::move(row));
   }
   return FormatTable(rows);

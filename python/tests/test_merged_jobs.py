@@ -1,0 +1,91 @@
+"""Jobs that share ciphertexts on a live cluster."""
+
+import json
+import shutil
+
+import numpy as np
+import pytest
+from isolated_cluster import run_command
+
+import keylease
+
+JOB_COUNT = 12
+COEFFICIENTS = [0, 1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1]
+CIRCUIT = {
+    "name": "curve",
+    "max_error": 0.001,
+    "merge_jobs": True,
+    "inputs": [{"name": "x", "length": 1, "min": -1, "max": 1}],
+    "nodes": [{"name": "y", "op": "polynomial", "inputs": ["x"], "coefficients": COEFFICIENTS}],
+    "outputs": ["y"],
+}
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with keylease.LocalCluster(worker_count=1, allow_insecure_parameters=True) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture
+def home(client):
+    client.register_circuit(keylease.Circuit(json.dumps(CIRCUIT)))
+    client.generate_keys("model-2048")
+    return client.home
+
+
+def run_queued_jobs(cluster, clients):
+    """Queue JOB_COUNT jobs of each client, check their results, and return their merged counts."""
+    generator = np.random.default_rng(1)
+    run_command("cluster", "drain", cluster.directory, "worker-0")
+    submitted = []
+    for client in clients * JOB_COUNT:
+        records = generator.uniform(-1, 1, (generator.integers(1, 5), 1))
+        submitted.append((client, client.submit("curve", records), records))
+    run_command("cluster", "undrain", cluster.directory, "worker-0")
+    counts = []
+    for client, job, records in submitted:
+        result = job.get_result(timeout=120)
+        expected = np.polynomial.polynomial.polyval(records, COEFFICIENTS)
+        np.testing.assert_allclose(result["y"], expected, atol=result.error_bounds["y"], rtol=0)
+        report = run_command("job", "status", job.job_id, "--home", client.home)
+        counts.append(report["tasks"][-1]["merged_job_count"])
+    return counts
+
+
+def test_queued_jobs_merge_unless_their_client_forbids_it(cluster, home):
+    clients = [keylease.Client(home), keylease.Client(home, merge_jobs=False)]
+    counts = run_queued_jobs(cluster, clients)
+    assert max(counts[0::2]) >= JOB_COUNT / 2
+    assert counts[1::2] == [1] * JOB_COUNT
+
+
+def test_client_json_turns_merging_off_unless_the_option_overrides_it(cluster, home):
+    config = json.loads((home / "client.json").read_text())
+    (home / "client.json").write_text(json.dumps({**config, "merge_jobs": False}))
+    clients = [keylease.Client(home), keylease.Client(home, merge_jobs=True)]
+    counts = run_queued_jobs(cluster, clients)
+    assert counts[0::2] == [1] * JOB_COUNT
+    assert max(counts[1::2]) > 1
+
+
+def test_jobs_of_two_certificates_never_merge(cluster, home, tmp_path):
+    other_home = tmp_path / "other"
+    shutil.copytree(home, other_home)
+    tenant_id = json.loads((home / "client.json").read_text())["tenant"]
+    run_command(
+        "tenant",
+        "issue-certificate",
+        tenant_id,
+        "--cluster",
+        cluster.directory,
+        "--home",
+        other_home,
+    )
+    counts = run_queued_jobs(cluster, [keylease.Client(home), keylease.Client(other_home)])
+    assert 1 < max(counts) <= JOB_COUNT
+
+
+def test_merge_jobs_must_be_a_boolean(client):
+    with pytest.raises(keylease.InvalidArgumentError, match="merge_jobs"):
+        keylease.Client(client.home, merge_jobs="false")

@@ -80,7 +80,7 @@ took a bootstrap after nearly every rescale, and none left its bound.
 A ReLU is z times a composition of about five signs. The verifier passes an error through each sign by its largest
 slope. In a network of four layers those were 82, 25, 13, 21 and a local 0.008, so one layer multiplied the noise by 2^8
 to 2^11, where the function's slope is at most 1.13. After two layers it left the margin of a series. This is not the
-bootstrap's error, but the reason that deep ReLU networks are still refused.
+bootstrap's error, but the reason that deep ReLU networks were refused until they got [a planner of their own](relu-networks.md).
 
 The whole ReLU must become one region. The real part of its argument's error then passes by a certified slope of the
 composition. The imaginary part needs its own account, because it is as large as the sign's gap, and bootstraps within

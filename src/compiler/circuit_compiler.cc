@@ -273,11 +273,39 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForBootstrapRing(const ckks::Pa
   return plan;
 }
 
+NetworkPlanner* CircuitCompiler::GetNetworkPlanner() {
+  if (network_planner_) return network_planner_->get();
+  const ckks::Parameters& ring =
+      choice_.GetFixed() ? *choice_.GetFixed() : ckks::GetBootstrapPool();
+  network_planner_.emplace();
+  if (ckks::IsBootstrapRing(ring) &&
+      CheckAdmitsBootstraps(circuit_, ring, options_, /*is_network=*/true).ok()) {
+    prepared_.budget.Reset();
+    network_planner_ = NetworkPlanner::Create(circuit_, ring, prepared_.budget);
+  }
+  return network_planner_->get();
+}
+
+CircuitCompiler::Attempt CircuitCompiler::CompileNetwork(uint64_t batch_class) {
+  prepared_.budget.Reset();
+  KL_ASSIGN_OR_RETURN(v1::Plan plan, GetNetworkPlanner()->PlanBatch(batch_class));
+  if (options_.has_private_weights) KL_RETURN_IF_ERROR(MarkWeightsPrivate(circuit_, plan));
+  KL_RETURN_IF_ERROR(CheckKnownAnswersDiffer(plan));
+  if (options_.available_keys) {
+    KL_RETURN_IF_ERROR(DescribeMissingKey(plan, *options_.available_keys));
+  }
+  return plan;
+}
+
 CircuitCompiler::Attempt CircuitCompiler::CompileWithBootstraps(uint64_t batch_class,
                                                                 const absl::Status& refusal) {
   const ckks::Parameters& pool = ckks::GetBootstrapPool();
   absl::Status status = CheckAdmitsBootstraps(circuit_, pool, options_);
-  if (status.ok()) {
+  if (GetNetworkPlanner() != nullptr) {
+    Attempt plan = CompileNetwork(batch_class);
+    if (!HasErrorCode(plan.status(), ErrorCode::kInvalidCircuit)) return plan;
+    status = plan.status();
+  } else if (status.ok()) {
     if (!bootstrap_compiler_) {
       bootstrap_compiler_ = std::make_unique<CircuitCompiler>(circuit_, pool, options_);
     }
@@ -560,6 +588,12 @@ absl::StatusOr<v1::Plan> CircuitCompiler::CompilePlan(uint64_t record_count) {
 
 CircuitCompiler::Attempt CircuitCompiler::FindPlan(uint64_t record_count) {
   const uint64_t batch_class = plan::GetBatchClass(record_count);
+  const auto add_name = [&](Attempt attempt) -> Attempt {
+    if (attempt.ok()) return attempt;
+    return AddContext(attempt.status(), "circuit " + QuoteText(circuit_.name));
+  };
+  if (UsesBootstraps(choice_) && GetNetworkPlanner() != nullptr)
+    return add_name(CompileNetwork(batch_class));
   const auto limit_parts = [&](v1::Plan plan) {
     LimitPartWorkspace(options_.max_task_bytes, plan);
     return plan;
@@ -576,6 +610,10 @@ CircuitCompiler::Attempt CircuitCompiler::FindPlan(uint64_t record_count) {
     // The client then decrypts more than the result, so only bootstraps come later.
     if (auto clamped = CompileWithClientClamps(record_count)) return *std::move(clamped);
     if (auto divided = CompileWithClientDivision(record_count)) return *std::move(divided);
+    // The pools without bootstraps may be more precise for one layer, and so have a suggestion too.
+    if (GetNetworkPlanner() != nullptr && GetNetworkPlanner()->GetHiddenLayerCount() > 1) {
+      return add_name(CompileNetwork(batch_class));
+    }
     if (!choice_.GetFixed() && (depends_on_parameters_ || HasFunctions(circuit_))) {
       plan = CompileWithBootstraps(batch_class, plan.status());
     }
@@ -601,7 +639,7 @@ CircuitCompiler::Attempt CircuitCompiler::FindPlan(uint64_t record_count) {
                                 *max_error);
     }
   }
-  return AddContext(status, "circuit " + QuoteText(circuit_.name));
+  return add_name(status);
 }
 
 absl::StatusOr<v1::Plan> Compile(const Circuit& circuit, const ckks::ParameterChoice& choice,

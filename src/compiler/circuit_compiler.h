@@ -10,6 +10,7 @@
 #include "compiler/coefficients/affine_circuit.h"
 #include "compiler/functions/final_steps.h"
 #include "compiler/functions/output_clamp.h"
+#include "compiler/networks/network_planner.h"
 #include "compiler/slot_planner.h"
 #include "compiler/trees/tree_planner.h"
 
@@ -67,6 +68,9 @@ class CircuitCompiler {
   Attempt CompileForCatalog(uint64_t record_count);
   // For a ring with the primes of ckks::GetBootstrapPool.
   Attempt CompileForBootstrapRing(const ckks::Parameters& ring, uint64_t record_count);
+  // Null unless the circuit is a ReLU network that may be bootstrapped under `choice_`.
+  NetworkPlanner* GetNetworkPlanner();
+  Attempt CompileNetwork(uint64_t batch_class);
   // Under `auto`, for a circuit that the catalog refuses with `refusal`.
   Attempt CompileWithBootstraps(uint64_t batch_class, const absl::Status& refusal);
   Attempt CompileForChoice(const ckks::ParameterChoice& choice, uint64_t record_count);
@@ -107,6 +111,7 @@ class CircuitCompiler {
   // Set if the circuit is affine and the parameters are from the catalog.
   std::optional<AffineCircuit> affine_;
   std::optional<TreePlanner> tree_planner_;
+  std::optional<std::unique_ptr<NetworkPlanner>> network_planner_;
   // From ExpandFunctions, once it is needed.
   std::optional<absl::StatusOr<std::unique_ptr<CircuitCompiler>>> expansion_;
   // From SplitIntoColumns, and from RepeatInputs by record period, once they are needed.

@@ -38,8 +38,11 @@ Circuit MakeIteration(size_t step_count, const Json& overrides = {{"max_error", 
 }
 
 TEST(BootstrapInsertion, DeepCircuitsStayWithinTheirBounds) {
-  for (const Circuit& circuit : {MakeIteration(40), MakeNetwork(8, "tanh", 2),
-                                 MakeNetwork(1, "relu", 2, {{"max_error", 0.0001}})}) {
+  // The polynomial keeps it from the planner of ReLU networks.
+  const Circuit kink = MakeChain(
+      4, -1, 1, {MakeDenseNode(4, 4, 2), MakeNode("relu"), MakePolynomial({0, 1, 0x1p-10})},
+      {{"max_error", 0.0001}});
+  for (const Circuit& circuit : {MakeIteration(40), MakeNetwork(8, "tanh", 2), kink}) {
     const VerifiedPlan verified = VerifyCircuit(circuit, GetSmallRing());
     EXPECT_GE(plan::CountBootstraps(verified.plan), 2);
     EXPECT_GE(plan::GetSafeOutputCount(verified.plan), plan::kMinSafeOutputCount);

@@ -12,9 +12,6 @@
 namespace keylease::compiler {
 namespace {
 
-// Each record of a corrupt chunk is garbage of its own, and passes as a known answer with a small
-// probability. All of these must.
-constexpr size_t kKnownAnswerIndexCount = 16;
 // The least distance between two known answers, over their error bound.
 constexpr double kMinKnownAnswerSpread = 4;
 // The last segment may end on fewer primes than a bootstrap reads.
@@ -63,14 +60,15 @@ std::vector<Distances> ComputeDistances(const Graph& graph, const std::vector<bo
 }  // namespace
 
 absl::Status CheckAdmitsBootstraps(const Circuit& circuit, const ckks::Parameters& ring,
-                                   const CompileOptions& options) {
+                                   const CompileOptions& options, bool is_network) {
   // Flooding does not cover the sparse secret, a ward has no public key of the ring, the known
   // answers of private weights may be saturated, and a sum over the batch would hide them. Trees
-  // have a planner of their own.
+  // have a planner of their own. A network bootstraps only factors, so corruption cannot saturate.
   const std::pair<bool, std::string_view> exclusions[] = {
       {circuit.max_published_outputs > 0, "\"publish\""},
       {circuit.allows_public_key, "public-key encryption"},
-      {circuit.has_private_weights || options.has_private_weights, "private weights"},
+      {!is_network && (circuit.has_private_weights || options.has_private_weights),
+       "private weights"},
       {HasTreeEnsemble(circuit), "a tree ensemble"},
       {circuit.IsPerBatch(), "statistics of a batch"},
       {!options.UsesHybridKeys(), "a policy that leases whole keys"}};
@@ -78,7 +76,7 @@ absl::Status CheckAdmitsBootstraps(const Circuit& circuit, const ckks::Parameter
     if (applies) return MakeCircuitError("a bootstrap cannot be combined with {}", feature);
   }
   const size_t max_length = ring.GetSlotCount() / (2 * kKnownAnswerIndexCount);
-  if (GetMaxLength(circuit) <= max_length) return absl::OkStatus();
+  if (is_network || GetMaxLength(circuit) <= max_length) return absl::OkStatus();
   return MakeCircuitError("a value has {} elements, but a bootstrap takes at most {}",
                           GetMaxLength(circuit), max_length);
 }

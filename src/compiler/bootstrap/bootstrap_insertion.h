@@ -7,10 +7,14 @@
 
 namespace keylease::compiler {
 
+// Each record of a corrupt chunk is garbage of its own, and passes as a known answer with a small
+// probability. All of these must.
+inline constexpr size_t kKnownAnswerIndexCount = 16;
+
 // Returns INVALID_CIRCUIT, with the reason, if a plan with a bootstrap could not keep the
-// guarantees for this circuit.
+// guarantees for this circuit. `is_network` says that NetworkPlanner will plan it.
 absl::Status CheckAdmitsBootstraps(const Circuit& circuit, const ckks::Parameters& ring,
-                                   const CompileOptions& options);
+                                   const CompileOptions& options, bool is_network = false);
 
 // `layout` with bootstraps at most `segment_depth` rescales apart, and its known answers. A
 // bootstrap turns corrupt data into plausible values, so every chunk has several.

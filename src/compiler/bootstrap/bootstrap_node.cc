@@ -1,7 +1,5 @@
 #include "compiler/bootstrap/bootstrap_node.h"
 
-#include "ckks/bootstrap/bootstrap_error.h"
-
 namespace keylease::compiler {
 namespace {
 
@@ -36,17 +34,20 @@ double GetMaxBootstrapOperand(const GraphNode& node) {
   return ckks::kMaxBootstrapOperand * (1 - 0x1p-40) * GetUnit(node);
 }
 
+// plan::ComputeSafeOutputCount has the factor N for the main secret's N coefficients, which does
+// not apply to the sparse secret.
+double GetWeightedVariance(const ckks::Parameters& parameters, const ckks::BootstrapError& error) {
+  return error.variance +
+         2 * parameters.GetRingDegree() * error.sparse_secret_stddev * error.sparse_secret_stddev;
+}
+
 ErrorSite BoundBootstrapNode(const ckks::Parameters& parameters, const GraphNode& node,
                              const ckks::BootstrapDesign& design, WorkBudget& budget) {
   budget.Charge(kCertificateWork);
   const ckks::BootstrapError error = ckks::BoundBootstrapError(parameters, design);
   const double unit = GetUnit(node);
-  // plan::ComputeSafeOutputCount has the factor N for the main secret's N coefficients, which does
-  // not apply to the sparse secret.
-  const double sparse_variance =
-      2 * parameters.GetRingDegree() * error.sparse_secret_stddev * error.sparse_secret_stddev;
   ErrorSite site{.added_error = ErrorBound::FromSource(kBootstrapping, unit * error.GetBound()),
-                 .added_variance = unit * unit * (error.variance + sparse_variance)};
+                 .added_variance = unit * unit * GetWeightedVariance(parameters, error)};
   // Both scales are rounded products with the unit.
   site.added_error.parts[kFloatingPoint] = 2 * kUnitRoundoff * GetMaxBootstrapOperand(node);
   return site;

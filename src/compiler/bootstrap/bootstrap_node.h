@@ -2,7 +2,7 @@
 // value is its real operand. See journal/decisions/bootstrap-insertion.md.
 #pragma once
 
-#include "ckks/bootstrap/bootstrap_design.h"
+#include "ckks/bootstrap/bootstrap_error.h"
 #include "compiler/analysis/error_network.h"
 #include "compiler/passes/graph.h"
 
@@ -33,8 +33,10 @@ absl::StatusOr<ckks::BootstrapDesign> DesignBootstrapNode(const ckks::Parameters
 // The largest magnitude of the operand, with its error, for which BoundBootstrapNode holds.
 double GetMaxBootstrapOperand(const GraphNode& node);
 
-// What the node adds to the error of its operand, without edges. The variance includes the sparse
-// secret's share, weighted so that the safe output count holds for that secret too.
+// With the sparse secret's share, weighted so that the safe output count holds for that secret too.
+double GetWeightedVariance(const ckks::Parameters& parameters, const ckks::BootstrapError& error);
+
+// What the node adds to the error of its operand, without edges.
 ErrorSite BoundBootstrapNode(const ckks::Parameters& parameters, const GraphNode& node,
                              const ckks::BootstrapDesign& design, WorkBudget& budget);
 

@@ -118,7 +118,8 @@ class TableSolver {
   std::vector<double> angle_steps_;
 };
 
-// The odd polynomial that is closest to 1 on [gap, 1].
+}  // namespace
+
 ChebyshevSeries FitSignStage(double gap, size_t degree, WorkBudget& budget) {
   std::vector<FitSample> samples = {{std::acos(gap), 1}, {std::acos(-gap), -1}};
   for (size_t index = 0; index <= kSignCellCount; ++index) {
@@ -147,8 +148,6 @@ ChebyshevSeries FitSignStage(double gap, size_t degree, WorkBudget& budget) {
   for (size_t index = 0; index <= degree; index += 2) series[index] = 0;
   return series;
 }
-
-}  // namespace
 
 SeriesComposition ApproximateOnInterval(const UnivariateFunction& function, const Interval& domain,
                                         size_t depth, double negligible_error, WorkBudget& budget) {

@@ -43,6 +43,9 @@ SeriesComposition ApproximateOnLattice(const UnivariateFunction& function, const
                                        const Lattice& lattice, size_t depth,
                                        double negligible_error, WorkBudget& budget);
 
+// The odd polynomial that is closest to 1 on [gap, 1].
+ChebyshevSeries FitSignStage(double gap, size_t degree, WorkBudget& budget);
+
 // Compositions of odd polynomials that approach the sign of u where gap <= |u| <= 1.
 class SignApproximator {
  public:

@@ -211,6 +211,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [W7: probabilities were negative](bugs/compiler/negative-probabilities.md)
 - [Two flips that the second run missed](bugs/worker/flips-that-two-runs-missed.md)
 - [The members of a failed batch ran again on the defective core](bugs/worker/failed-batch-ran-on-defective-core.md)
+- [The relation of a mask repeated the product's own multiplication](bugs/worker/mask-relation-repeated-the-product.md)
 - [Faults in the compiler and the encoder (W8)](bugs/worker/compiler-and-encoder-faults.md)
 - [`bench replay` called right results wrong (W10)](bugs/testing/replay-skips-preprocessing.md)
 

@@ -173,6 +173,8 @@ class GenericCheck {
           arithmetic.AddProduct(weights, residues, sums[position]);
         totals[kSide] = kPower == 0 ? residues : arithmetic.Add(totals[kSide], residues);
       });
+      // With a mask, this would be the product's own multiplication, which a defect would repeat.
+      if constexpr (RightCount == 1) totals[0] = arithmetic.Add(totals[0], totals[0]);
       arithmetic.AddProduct(totals[0], totals[IsSquare ? 0 : 1],
                             sums[kOperandCount + kOutputCount]);
       Unroll<kOutputCount>([&](auto power) {
@@ -184,6 +186,7 @@ class GenericCheck {
       });
       output_total = arithmetic.Add(output_total, totals[0]);
     });
+    if constexpr (RightCount == 1) output_total = arithmetic.Add(output_total, output_total);
     const auto get_sum = [&](size_t position) {
       return SumLanes(arithmetic.Reduce(sums[position]));
     };

@@ -24,3 +24,11 @@ add_test(NAME worker.ADefectiveMultiplierNeverChangesAMergedResult
 set_tests_properties(worker.ADefectiveMultiplierNeverChangesACheckedResult
   worker.ADefectiveMultiplierNeverChangesAMergedResult PROPERTIES
   LABELS unit TIMEOUT 600 SKIP_RETURN_CODE 77)
+
+add_executable(mask_defect_test mask_defect_test.cc defective_kernels.cc)
+keylease_set_target_options(mask_defect_test)
+target_link_libraries(mask_defect_test PRIVATE keylease_ckks GTest::gtest_main)
+set_target_properties(mask_defect_test PROPERTIES
+  RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
+add_test(NAME worker.MaskDefectTest COMMAND mask_defect_test)
+set_tests_properties(worker.MaskDefectTest PROPERTIES LABELS unit TIMEOUT 600)

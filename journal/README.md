@@ -55,6 +55,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [idempotency-keys](decisions/idempotency-keys.md): matching a job to its request, resumed uploads, asyncio
 - [gateway-failover](decisions/gateway-failover.md): detecting a paused gateway
 - [slow-links](decisions/slow-links.md): telling a slow link from a failure
+- [leader-choice](decisions/leader-choice.md): standbys measure what the leader measures, and a pure function compares them
 
 ## Placement
 
@@ -248,12 +249,12 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A leader that was cut off from its only usable worker or gateway stayed](bugs/coordinator/leader-counts-unusable-peers.md)
 - [A standby that could not lead hid a cut between two shards' leaders](bugs/coordinator/standby-hides-cut-between-leaders.md)
 - [A coordinator without workers won election after election beside a slow one](bugs/coordinator/cut-off-coordinator-wins-elections.md)
-- [A job that waited for a large worker made the lead alternate](bugs/coordinator/waiting-job-alternates-leaders.md) (**partly open**)
+- [A job that waited for a large worker made the lead alternate](bugs/coordinator/waiting-job-alternates-leaders.md)
 - [A standby that was too slow to start a term repeated its handover](bugs/coordinator/slow-standby-repeats-handover.md)
 - [One job that fit no worker left the lead on a slow link](bugs/coordinator/oversized-job-leaves-slow-leader.md)
 - [Refusals on `StreamJobs` starved a gateway](bugs/gateway/streamed-refusals-starve-gateway.md)
 - [A spare did not replace a metadata node that only the spare reached](bugs/metadata/spare-ignores-cut-off-member.md)
-- [Gaps in the handover for a large worker](bugs/coordinator/large-worker-handover-gaps.md) (**partly open**)
+- [Gaps in the handover for a large worker](bugs/coordinator/large-worker-handover-gaps.md)
 - [Jobs stayed on an impaired large worker beside idle smaller ones](bugs/worker/impaired-large-worker-keeps-jobs.md)
 - [A write stayed in a slow store group if the other had just been slow](bugs/store/slow-write-not-redirected.md)
 - [An upload on a silently dropped connection blocks for 10 minutes](bugs/client/dropped-connection-blocks-upload.md)
@@ -501,7 +502,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A long vector that is corrupted during encryption could give a plausible sum](bugs/client/corrupt-input-of-long-vector.md)
 - [L2: after the upgrade, etcd accepted a revoked coordinator's renewed certificate](bugs/authority/revocation-omits-derived-serials.md)
 - [L2: etcd and the homes accepted a revoked node's unlisted certificate](bugs/authority/etcd-accepts-unlisted-certificate.md)
-- [A long vector that is corrupted during encryption can give a plausible sum](bugs/client/corrupt-input-of-long-vector.md) (**open**)
+- [A long vector that is corrupted during encryption can give a plausible sum](bugs/client/corrupt-input-of-long-vector.md)
 - [An expiry removed intact snapshots and kept a damaged one](bugs/backup/expiry-keeps-damaged-snapshot.md)
 - [After two lost store disks, an expiry removes the only copy of a result](bugs/backup/expiry-after-two-lost-disks.md)
 - [The restore of a full group to disks of the same size sometimes lacks space](bugs/backup/restore-of-full-group-lacks-space.md)

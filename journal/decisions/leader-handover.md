@@ -1,5 +1,7 @@
 # A leader that cannot do its job
 
+The rules for a handover below were replaced by the [leader choice](leader-choice.md).
+
 ## Problem
 
 The election looked only at etcd. A leader that reached etcd but no gateway, no worker or no store kept the

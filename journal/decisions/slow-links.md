@@ -1,5 +1,7 @@
 # Telling a slow link from a failed gateway
 
+The rules for a handover below were replaced by the [leader choice](leader-choice.md).
+
 ## Problem
 
 `keys generate` of 0.3.0 failed with `UNAVAILABLE` over 3 Mbit/s, from a healthy cluster. Up to 16

@@ -28,7 +28,6 @@ constexpr Duration kHandoverDeferralPeriod = std::chrono::seconds(5);
 // Gateways and workers find a new leader within this time.
 constexpr Duration kAttachPeriod = milliseconds(2500);
 constexpr Duration kReachabilityInterval = milliseconds(200);
-constexpr Duration kDetachedWorkerReportInterval = std::chrono::seconds(1);
 // A standby has then tried every etcd member twice.
 constexpr int kMaxFailedPollCount = 6;
 // Bounds the interruptions of jobs while no coordinator of the shard can write its generation log.
@@ -53,22 +52,20 @@ Coordinator::Coordinator(Runtime& runtime, v1::NodeConfig config,
       runtime_(runtime),
       config_(std::move(config)),
       environment_(std::move(environment)),
-      store_probe_(runtime, environment_.create_store_client(runtime_, /*is_background=*/false)),
-      remote_scheduler_(config_.node().cell() == kMainShard
-                            ? nullptr
-                            : std::make_unique<RemoteSchedulerLink>(
-                                  runtime, GetCoordinatorEndpoints(config_, kMainShard))),
+      monitor_(runtime, config_,
+               environment_.create_store_client(runtime_, /*is_background=*/false),
+               environment_.get_sent_bytes),
+      remote_scheduler_(
+          config_.node().cell() == kMainShard
+              ? nullptr
+              : std::make_unique<RemoteSchedulerLink>(
+                    runtime, GetCoordinatorEndpoints(config_, kMainShard), config_.node().cell())),
       server_(runtime, std::move(listener),
               {.allowed_roles = {Role::kGateway, Role::kWorker, Role::kCoordinator},
                .handle_request = std::bind_front(&Coordinator::ServeShardRequest, this),
                .handle_stream = std::bind_front(&Coordinator::AcceptLink, this),
                .get_status = [this] { return GetStatus(); }}) {
-  store_probe_.AddGroups(GetStoreGroups(config_));
   tasks_.Spawn(RunElections());
-  if (remote_scheduler_) return;
-  for (const Endpoint& endpoint : GetCoordinatorEndpoints(config_, kMainShard)) {
-    if (endpoint.node_name != config_.node().name()) tasks_.Spawn(ReportDetachedWorkers(endpoint));
-  }
 }
 
 std::vector<grpc::Service*> Coordinator::GetGrpcServices() {
@@ -82,11 +79,17 @@ void Coordinator::FillStatus(v1::NodeStatus& status) const {
     if (!failure.ok()) ReportProblem(status, std::string(failure.message()));
   }
   if (!reachability_) return;
-  const v1::Reachability links = term_->GetReachability();
-  if (links.gateway_count() == 0) ReportProblem(status, "no gateway is attached");
-  if (links.lacks_scheduler()) ReportProblem(status, "the main shard's leader is not attached");
-  if (!remote_scheduler_ && links.worker_count() == 0)
+  const std::vector<Identity> peers = term_->ListResponsivePeers();
+  const auto lacks_role = [&](Role role) {
+    return std::ranges::count(peers, role, &Identity::role) == 0;
+  };
+  if (lacks_role(Role::kGateway)) ReportProblem(status, "no gateway is attached");
+  if (remote_scheduler_ && !remote_scheduler_->IsResponsive()) {
+    ReportProblem(status, "the main shard's leader is not attached");
+  }
+  if (!remote_scheduler_ && lacks_role(Role::kWorker)) {
     ReportProblem(status, "no worker is attached");
+  }
   for (const uint32_t group : reachability_->unreachable_store_groups()) {
     ReportProblem(status, fmt::format("store group {} has no reachable quorum", group));
   }
@@ -132,23 +135,34 @@ Task<void> Coordinator::ProbeGenerationLog() {
 }
 
 Task<void> Coordinator::AcceptLink(net::Connection connection) {
-  handover_policy_.RecordContact(connection.peer, runtime_.GetTime());
-  if (term_ != nullptr) {
-    term_->Attach(std::move(connection));
-  } else {
-    handover_policy_.RecordConnection(connection.peer, runtime_.GetTime());
-  }
+  if (term_ != nullptr) term_->Attach(std::move(connection));
   co_return;
 }
 
-Task<net::Message> Coordinator::ServeShardRequest(const Identity& peer, net::Message message) {
+net::Message Coordinator::AnswerHeartbeat(const Identity& peer, net::Message message) {
+  v1::HeartbeatResponse response;
+  if (term_ != nullptr) {
+    response.set_total_loop_lag_us(term_->GetLoopMonitor().GetTotalLag() /
+                                   std::chrono::microseconds(1));
+  }
   if (message.header == net::kEchoHeader) {
-    handover_policy_.RecordContact(peer, runtime_.GetTime());
-    v1::EchoResponse echo;
-    echo.set_total_loop_lag_us(
-        term_ != nullptr ? term_->GetTotalLoopLag() / std::chrono::microseconds(1) : 0);
-    co_return net::Message{.header = echo.SerializeAsString(),
-                           .payload = std::move(message.payload)};
+    return {.header = response.SerializeAsString(), .payload = std::move(message.payload)};
+  }
+  v1::Heartbeat heartbeat;
+  const std::string_view bytes = message.payload.GetView();
+  if (heartbeat.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    response.set_requests_echo(monitor_.GetPeers().RecordHeartbeat(
+        peer, std::move(heartbeat),
+        {.is_leader = term_ != nullptr,
+         .is_congested = link_probe_.IsCongested(),
+         .is_overloaded = term_ != nullptr && term_->GetLoopMonitor().IsOverloaded()}));
+  }
+  return {.header = response.SerializeAsString()};
+}
+
+Task<net::Message> Coordinator::ServeShardRequest(const Identity& peer, net::Message message) {
+  if (message.header == net::kHeartbeatHeader || message.header == net::kEchoHeader) {
+    co_return AnswerHeartbeat(peer, std::move(message));
   }
   v1::ShardRequest request;
   const std::string_view bytes = message.payload.GetView();
@@ -194,18 +208,6 @@ Task<void> Coordinator::AnnounceEpoch() {
   co_await WhenAll(runtime_, std::move(calls));
 }
 
-// A leader has no other evidence of a worker that has not attached in its term.
-Task<void> Coordinator::ReportDetachedWorkers(Endpoint coordinator) {
-  net::Channel channel(runtime_, std::move(coordinator));
-  v1::ShardRequest request;
-  request.set_report_detached_worker(true);
-  while (true) {
-    co_await runtime_.Sleep(kDetachedWorkerReportInterval);
-    if (term_ != nullptr || !handover_policy_.HasDetachedWorker(runtime_.GetTime())) continue;
-    co_await IgnoreResult(channel.Call({.payload = Buffer(request.SerializeAsString())}));
-  }
-}
-
 Task<absl::Status> Coordinator::WaitUntilReplaced() {
   co_await WhenAny(runtime_, IgnoreResult(session_->WaitUntilEnded()), replaced_.Wait());
   co_return absl::OkStatus();
@@ -237,7 +239,6 @@ Task<void> Coordinator::RunElections() {
       session_ = nullptr;
       LogEvent(LogLevel::kWarning, "term_lost", {{"error", reason}});
       if (HasErrorCode(reason, ErrorCode::kCancelled)) {
-        handover_policy_.RecordGivingWay(link_probe_.GetMeasurement(), runtime_.GetTime());
         link_probe_.RequestSample();
         deferral_period = kHandoverDeferralPeriod;
         const TimePoint now = runtime_.GetTime();
@@ -261,17 +262,24 @@ bool Coordinator::ObserveLeader(const absl::StatusOr<v1::LeaderRecord>& leader) 
                       ? absl::OkStatus()
                       : AddContext(leader.status(), "cannot read the leader record in etcd");
   if (!leader.ok()) return false;
+  std::optional<Advantage> advantage;
   if (leader->has_reachability() && leader->node_name() != config_.node().name()) {
     term_failure_ = absl::OkStatus();
+    advantage = FindAdvantage(MeasureReachability(leader->reachability()), leader->reachability());
   }
-  const bool lacks_scheduler = remote_scheduler_ && !remote_scheduler_->IsResponsive();
-  const bool is_impaired = lacks_scheduler || !generation_log_failure_.ok();
-  return handover_policy_.ShouldRequestHandover(
-      *leader,
-      {store_probe_, remote_scheduler_ ? remote_scheduler_->GetAttachmentAge() : std::nullopt,
-       is_impaired ? std::nullopt : link_probe_.GetMeasurement(), config_.node().name(),
-       link_probe_.EstimateNetworkDelay()},
-      runtime_.GetTime());
+  if (!handover_timer_.ShouldRequestHandover(leader->epoch(), advantage, runtime_.GetTime())) {
+    return false;
+  }
+  LogEvent(LogLevel::kInfo, "handover_requested",
+           {{"leader", leader->node_name()}, {"advantage", advantage->name}});
+  return true;
+}
+
+v1::Reachability Coordinator::MeasureReachability(const v1::Reachability& scope) {
+  v1::Reachability reachability = monitor_.Measure(scope, /*is_leader=*/term_ != nullptr);
+  reachability.set_lacks_scheduler(remote_scheduler_ && !remote_scheduler_->IsResponsive());
+  reachability.set_lacks_generation_log(!generation_log_failure_.ok());
+  return reachability;
 }
 
 Task<absl::Status> Coordinator::RunTerm() {
@@ -282,14 +290,12 @@ Task<absl::Status> Coordinator::RunTerm() {
                          co_await TakeOverShard(runtime_, config_, *session_, *stores, min_epoch_));
   Term term(
       {runtime_, config_, *session_, *stores, remote_scheduler_.get(), environment_.generation_log,
-       std::bind_front(&Coordinator::HandleGenerationLogFailure, this), ledger_.get(),
-       environment_.get_sent_bytes, link_probe_},
+       std::bind_front(&Coordinator::HandleGenerationLogFailure, this), ledger_.get(), link_probe_},
       std::move(records));
   term_ = &term;
   term_failure_ = absl::OkStatus();
   leader_gauge.Set(1);
   const absl::Cleanup end_term = [this] {
-    handover_policy_.RecordTermEnd(term_->ListLostWorkers());
     term_ = nullptr;
     reachability_.reset();
     leader_gauge.Set(0);
@@ -302,21 +308,15 @@ Task<absl::Status> Coordinator::RunTerm() {
 Task<absl::Status> Coordinator::PublishReachability() {
   co_await runtime_.Sleep(kAttachPeriod);
   while (true) {
-    v1::Reachability& reachability = reachability_.emplace(term_->GetReachability());
     const std::vector<v1::StoreGroup> groups = term_->GetStoreGroups();
-    store_probe_.AddGroups(groups);
-    for (const v1::StoreGroup& group : groups) {
-      if (store_probe_.IsUnreachable(group.index())) {
-        reachability.add_unreachable_store_groups(group.index());
-      }
-    }
-    if (const std::optional<LinkMeasurement> link = link_probe_.GetMeasurement()) {
-      reachability.set_link_delay_ms(link->network_delay / milliseconds(1));
-      reachability.set_sent_bytes_per_second(link->sent_bytes_per_second);
-    }
+    monitor_.GetStoreProbe().AddGroups(groups);
+    v1::Reachability scope;
+    for (const v1::StoreGroup& group : groups) scope.add_store_groups(group.index());
+    *scope.mutable_draining_workers() = term_->GetDurableRecord().draining_workers();
+    for (const Identity& peer : term_->ListResponsivePeers())
+      monitor_.GetPeers().RecordStream(peer);
     session_->SetLinkCongested(link_probe_.IsCongested());
-    session_->SetReachability(reachability);
-    handover_policy_.RecordOwnReachability(reachability, runtime_.GetTime());
+    session_->SetReachability(reachability_.emplace(MeasureReachability(scope)));
     co_await runtime_.Sleep(kReachabilityInterval);
   }
 }

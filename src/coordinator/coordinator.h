@@ -7,7 +7,8 @@
 #include <memory>
 #include <optional>
 
-#include "coordinator/reachability.h"
+#include "coordinator/leader_choice.h"
+#include "coordinator/reachability_monitor.h"
 #include "coordinator/term.h"
 #include "metadata/campaign.h"
 #include "net/frames/server.h"
@@ -77,9 +78,10 @@ class Coordinator final : public HostedNode {
   bool ObserveLeader(const absl::StatusOr<v1::LeaderRecord>& leader);
   // Finishes only if the term cannot start.
   Task<absl::Status> RunTerm();
+  // See ReachabilityMonitor::Measure.
+  v1::Reachability MeasureReachability(const v1::Reachability& scope);
   Task<absl::Status> PublishReachability();
   Task<void> AnnounceEpoch();
-  Task<void> ReportDetachedWorkers(Endpoint coordinator);
   // Returns OK once the session has ended, or another coordinator has announced a later epoch.
   Task<absl::Status> WaitUntilReplaced();
   // Resigns, unless it has just done so for this reason. Returns the error for the request.
@@ -87,17 +89,18 @@ class Coordinator final : public HostedNode {
   // Clears `generation_log_failure_` once the log is writable.
   Task<void> ProbeGenerationLog();
   Task<void> AcceptLink(net::Connection connection);
+  net::Message AnswerHeartbeat(const Identity& peer, net::Message message);
   Task<net::Message> ServeShardRequest(const Identity& peer, net::Message message);
 
   Runtime& runtime_;
   const v1::NodeConfig config_;
   const CoordinatorEnvironment environment_;
-  StoreProbe store_probe_;
+  ReachabilityMonitor monitor_;
   // Null in the main shard.
   const std::unique_ptr<RemoteSchedulerLink> remote_scheduler_;
   ShardClient relay_client_{runtime_, config_};
-  LinkProbe link_probe_{runtime_, config_, environment_.get_sent_bytes};
-  HandoverPolicy handover_policy_;
+  LinkProbe& link_probe_ = monitor_.GetLinkProbe();
+  HandoverTimer handover_timer_;
   uint64_t min_epoch_ = 1;
   // Null without a generation log.
   const std::unique_ptr<LedgerReplica> ledger_ =

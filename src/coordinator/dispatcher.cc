@@ -15,10 +15,6 @@ namespace {
 constexpr Duration kLoadedAdvanceInterval = std::chrono::milliseconds(1);
 constexpr Duration kLoadWindow = std::chrono::milliseconds(20);
 constexpr size_t kMinLoadedEventCount = 20;
-// Exceeds a client's longest delay between two attempts.
-constexpr Duration kBudgetRefusalLifetime = std::chrono::seconds(10);
-// Exceeds the interval of a standby's reports.
-constexpr Duration kDetachedWorkerLifetime = std::chrono::seconds(5);
 // A worker waits longer than this for its first message.
 constexpr Duration kAddressProbeTimeout = std::chrono::seconds(3);
 
@@ -78,47 +74,6 @@ Task<void> Dispatcher::AttachIfAddressReaches(net::Connection connection) {
   if (!hello.ok()) co_return;
   const absl::Status refusal = net::MakeReplacementError(name, endpoint.address);
   co_await net::RefuseStream(runtime_, std::move(connection), std::string(refusal.message()));
-}
-
-size_t Dispatcher::CountUnusableWorkers() const {
-  return links_.CountResponsivePeers(
-      [this](const Links::Peer& link) { return !scheduler_->IsWorkerUsable(link.GetName()); });
-}
-
-std::set<std::string> Dispatcher::ListLostWorkers() const {
-  const std::set<std::string> responsive_names = ListResponsiveWorkers();
-  std::set<std::string> names;
-  for (const auto& [name, budgets] : worker_budgets_) {
-    if (!responsive_names.contains(name)) names.insert(name);
-  }
-  return names;
-}
-
-void Dispatcher::RecordDetachedWorker() {
-  detached_worker_expiry_time_ = runtime_.GetTime() + kDetachedWorkerLifetime;
-}
-
-bool Dispatcher::LacksLargeWorker() const {
-  return scheduler_->HasSuspendedTasks() || runtime_.GetTime() < budget_refusal_expiry_time_ ||
-         HasLargerUnusableWorker(/*is_attached=*/true);
-}
-
-bool Dispatcher::HasLargerUnusableWorker(bool is_attached) const {
-  std::set<BudgetPair> usable_budgets;
-  std::set<BudgetPair> unusable_budgets;
-  for (const auto& [name, budgets] : worker_budgets_) {
-    if (scheduler_->IsWorkerUsable(name)) {
-      usable_budgets.insert(budgets);
-    } else if (workers_.contains(name) == is_attached &&
-               !absl::c_linear_search(shard_.draining_workers(), name)) {
-      unusable_budgets.insert(budgets);
-    }
-  }
-  return std::ranges::any_of(unusable_budgets, [&](const BudgetPair& unusable) {
-    return std::ranges::none_of(usable_budgets, [&](const BudgetPair& usable) {
-      return usable.first >= unusable.first && usable.second >= unusable.second;
-    });
-  });
 }
 
 void Dispatcher::RequestAdvance() {
@@ -186,19 +141,13 @@ void Dispatcher::HandleMessage(Links::Peer& link, v1::WorkerToCoordinator& messa
     message.mutable_hello()->set_name(name);
     scheduler_->AttachWorker(message.hello());
     UpdateMaxWorkspace(message.hello());
-    worker_budgets_[name] = {message.hello().key_budget_bytes(),
-                             message.hello().workspace_budget_bytes()};
-    // The refused job may fit this worker. If not, its next attempt is refused too.
-    budget_refusal_expiry_time_ = TimePoint::min();
+    has_had_worker_ = true;
     ApplyDraining(name);
     ReportWorkerCount(workers_.size());
     LogEvent(LogLevel::kInfo, "worker_attached", {{"worker", name}});
   }
   const auto worker = workers_.find(name);
   if (worker == workers_.end() || worker->second.link != &link) return;
-  if (message.has_link_report() && handle_link_report_) {
-    handle_link_report_(link.stream.GetPeer(), message.link_report());
-  }
   if (message.has_report()) scheduler_->HandleReport(name, message.report());
   for (const v1::MinimumGeneration& applied : message.applied_minimum_generations()) {
     const auto expected = minimum_generations_.find(applied.tenant());
@@ -303,31 +252,16 @@ Task<absl::Status> LocalSchedulerLink::CheckAdmission(
 std::optional<absl::Status> LocalSchedulerLink::TryCheckAdmission(
     const v1::JobHeader& header, const std::shared_ptr<const v1::Plan>& plan,
     const std::shared_ptr<const v1::Manifest>& manifest) {
-  // The workers attach to a new leader one by one, and a larger one may be among the last.
+  // The workers attach to a new leader one by one, and a larger one may be among the last. A
+  // standby that reaches a larger one also takes over within this time.
   constexpr std::chrono::seconds kAttachDuration{10};
   // Without any worker, the scheduler would also admit a job that fits none.
   constexpr std::chrono::seconds kFirstAttachmentTimeout{2};
-  if (dispatcher_.worker_budgets_.empty() &&
+  if (!dispatcher_.has_had_worker_ &&
       dispatcher_.runtime_.GetTime() < dispatcher_.start_time_ + kFirstAttachmentTimeout) {
     return std::nullopt;
   }
   absl::Status status = scheduler_.CheckAdmission(header, *plan, *manifest);
-  if (HasErrorCode(status, ErrorCode::kExceedsBudget) ||
-      HasErrorCode(status, ErrorCode::kUnavailable)) {
-    const TimePoint now = dispatcher_.runtime_.GetTime();
-    if (std::exchange(dispatcher_.budget_refusal_expiry_time_, now + kBudgetRefusalLifetime) <=
-        now) {
-      dispatcher_.budget_refusal_start_time_ = now;
-    }
-    // A standby that reaches the larger worker takes over within this time.
-    if (HasErrorCode(status, ErrorCode::kExceedsBudget) &&
-        now < dispatcher_.budget_refusal_start_time_ + kBudgetRefusalLifetime / 2 &&
-        (now < dispatcher_.detached_worker_expiry_time_ ||
-         dispatcher_.HasLargerUnusableWorker(/*is_attached=*/false))) {
-      return MakeError(ErrorCode::kUnavailable,
-                       "the job fits no attached worker, but may fit a detached one");
-    }
-  }
   if (HasErrorCode(status, ErrorCode::kExceedsBudget) &&
       dispatcher_.runtime_.GetTime() < dispatcher_.start_time_ + kAttachDuration) {
     return MakeError(ErrorCode::kUnavailable,

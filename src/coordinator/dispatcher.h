@@ -8,7 +8,6 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
-#include "coordinator/link_comparison.h"
 #include "coordinator/peer_set.h"
 #include "coordinator/scheduler_link.h"
 #include "keylease/v1/coordinator.pb.h"
@@ -28,10 +27,9 @@ class Dispatcher {
 
   // A process replaces a responsive one of the same name only if the worker's address reaches it.
   void AttachWorker(net::Connection connection);
-  size_t CountResponsiveWorkers() const { return links_.CountResponsivePeers(); }
-  // See the fields of v1::Reachability for these two.
-  size_t CountUnusableWorkers() const;
-  bool LacksLargeWorker() const;
+  void AppendResponsiveWorkers(std::vector<Identity>& identities) const {
+    links_.AppendResponsivePeers(identities);
+  }
   v1::PoolSnapshot GetSnapshot() const { return scheduler_->GetSnapshot(); }
   void SetOverloaded(bool is_overloaded) { scheduler_->SetOverloaded(is_overloaded); }
   // See CoordinatorToGateway.max_workspace_bytes.
@@ -39,18 +37,6 @@ class Dispatcher {
   // `handler` is called whenever GetMaxWorkspaceBytes has grown.
   void WatchMaxWorkspace(std::function<void()> handler) {
     handle_workspace_growth_ = std::move(handler);
-  }
-  std::set<std::string> ListResponsiveWorkers() const { return links_.ListResponsivePeers(); }
-  // Those that have attached in this term and are not responsive now.
-  std::set<std::string> ListLostWorkers() const;
-  // A standby reaches a worker of unknown size that does not reach this leader.
-  void RecordDetachedWorker();
-  void RequestLinkReports(LinkComparison& comparison, bool has_slow_link) {
-    comparison.RequestReports(Role::kWorker, links_);
-    if (has_slow_link || LacksLargeWorker()) comparison.RequestExtraReport(links_);
-  }
-  void WatchLinkReports(std::function<void(const Identity&, const v1::LinkReport&)> handler) {
-    handle_link_report_ = std::move(handler);
   }
   // Applies the store groups and the draining workers of `shard`, which must be durable.
   void SetShard(const v1::ShardRecord& shard);
@@ -72,11 +58,6 @@ class Dispatcher {
   void HandleMessage(Links::Peer& link, v1::WorkerToCoordinator& message);
   void HandleDetach(Links::Peer& link);
   void UpdateMaxWorkspace(const v1::WorkerHello& hello);
-  // The key budget and the workspace budget, in bytes.
-  using BudgetPair = std::pair<uint64_t, uint64_t>;
-  // Whether a worker that is not drained has budgets that no usable worker matches. Considers
-  // either the attached workers or the detached ones.
-  bool HasLargerUnusableWorker(bool is_attached) const;
   void ApplyDraining(const std::string& worker_name);
   void SetMinimumGeneration(const std::string& tenant, uint64_t generation);
   void DeliverPlacements(const v1::WorkerCommand& command, const v1::Peer& worker);
@@ -90,16 +71,9 @@ class Dispatcher {
   const std::unique_ptr<scheduler::Scheduler> scheduler_;
   v1::ShardRecord shard_;
   uint64_t max_workspace_bytes_ = 0;
-  // Until then, LacksLargeWorker holds because of a refused job.
-  TimePoint budget_refusal_expiry_time_ = TimePoint::min();
-  // Of the present series of such refusals.
-  TimePoint budget_refusal_start_time_;
-  // Of the last RecordDetachedWorker.
-  TimePoint detached_worker_expiry_time_ = TimePoint::min();
-  // Of each worker that has attached in this term, by name.
-  std::map<std::string, BudgetPair> worker_budgets_;
+  // Whether a worker has attached in this term.
+  bool has_had_worker_ = false;
   std::function<void()> handle_workspace_growth_;
-  std::function<void(const Identity&, const v1::LinkReport&)> handle_link_report_;
   // By tenant.
   std::map<std::string, uint64_t> minimum_generations_;
   // Those that have sent their hello, by name.

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <functional>
 #include <list>
-#include <set>
+#include <vector>
 
 #include "base/logging.h"
 #include "net/frames/message_stream.h"
@@ -40,32 +40,18 @@ class PeerSet {
   void Attach(net::Connection connection) { tasks_.Spawn(ServePeer(std::move(connection))); }
 
   std::list<Peer>& GetPeers() { return peers_; }
-  // Excludes the peers that have begun to look for another leader.
-  size_t CountResponsivePeers() const { return peers_.size() - CountLatePeers(kSuspectCount); }
-  size_t CountResponsivePeers(const std::function<bool(const Peer&)>& predicate) const {
-    return std::ranges::count_if(peers_, [&](const Peer& peer) {
-      return peer.stream.GetMissedHeartbeatCount() < kSuspectCount && predicate(peer);
-    });
-  }
-
-  std::set<std::string> ListResponsivePeers() const {
-    std::set<std::string> names;
+  // Omits the peers that have begun to look for another leader.
+  void AppendResponsivePeers(std::vector<Identity>& identities) const {
     for (const Peer& peer : peers_) {
-      if (peer.stream.GetMissedHeartbeatCount() < kSuspectCount) names.insert(peer.GetName());
+      if (IsResponsive(peer)) identities.push_back(peer.stream.GetPeer());
     }
-    return names;
-  }
-  bool IsResponsive(const std::string& name) const {
-    return std::ranges::any_of(peers_, [&](const Peer& peer) {
-      return peer.GetName() == name && peer.stream.GetMissedHeartbeatCount() < kSuspectCount;
-    });
   }
   // Whether another process with the name of the peer of `connection` is responsive.
   bool HasOtherInstance(const net::Connection& connection) const {
-    return CountResponsivePeers([&](const Peer& peer) {
-             return peer.GetName() == connection.peer.name &&
-                    peer.stream.GetPeerInstanceId() != connection.peer_instance_id;
-           }) > 0;
+    return std::ranges::any_of(peers_, [&](const Peer& peer) {
+      return IsResponsive(peer) && peer.GetName() == connection.peer.name &&
+             peer.stream.GetPeerInstanceId() != connection.peer_instance_id;
+    });
   }
 
  private:
@@ -74,6 +60,10 @@ class PeerSet {
   static constexpr int kSuspectCount = 3;
   static constexpr int kFailureCount = 5;
   static constexpr size_t kMaxIndependentFailureCount = 4;
+
+  static bool IsResponsive(const Peer& peer) {
+    return peer.stream.GetMissedHeartbeatCount() < kSuspectCount;
+  }
 
   Task<void> ServePeer(net::Connection connection) {
     const auto peer = peers_.emplace(peers_.end(), runtime_, std::move(connection));

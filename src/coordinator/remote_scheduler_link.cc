@@ -32,12 +32,15 @@ int GetSizeClass(const v1::Plan& plan, const v1::JobHeader& header) {
 
 }  // namespace
 
-RemoteSchedulerLink::RemoteSchedulerLink(Runtime& runtime, std::vector<Endpoint> coordinators)
+RemoteSchedulerLink::RemoteSchedulerLink(Runtime& runtime, std::vector<Endpoint> coordinators,
+                                         std::string shard)
     : runtime_(runtime),
       link_(runtime, std::move(coordinators),
             {.on_attach = [this] { HandleAttach(); },
              .on_message = std::bind_front(&RemoteSchedulerLink::HandleMessage, this),
-             .on_detach = [this] { HandleDetach(); }}) {
+             .on_detach = [this] { HandleDetach(); },
+             .describe_node = [this] { return heartbeat_; }}) {
+  heartbeat_.set_shard(std::move(shard));
   tasks_.Spawn(
       RunPeriodically(runtime, kDefinitionCheckInterval, [this] { RemoveFreedDefinitions(); }));
 }
@@ -47,14 +50,7 @@ void RemoteSchedulerLink::WatchStoreGroups(StoreGroupHandler handler) {
   if (handle_store_groups_) handle_store_groups_(store_groups_);
 }
 
-void RemoteSchedulerLink::SetLeader(bool is_leader) {
-  is_leader_ = is_leader;
-  if (link_.IsAttached()) link_.GetOutbox()->set_is_leader(is_leader);
-}
-
 void RemoteSchedulerLink::HandleAttach() {
-  attachment_time_ = runtime_.GetTime();
-  SetLeader(is_leader_);
   for (const auto& [tenant, weight] : weights_) SendWeight(tenant, weight);
   for (const auto& [tenant, generation] : minimum_generations_)
     SendMinimumGeneration(tenant, generation);

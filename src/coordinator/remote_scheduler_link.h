@@ -23,19 +23,15 @@ class RemoteSchedulerLink final : public SchedulerLink {
  public:
   using StoreGroupHandler = std::function<void(const std::vector<v1::StoreGroup>&)>;
 
-  // `coordinators` are those of the main shard.
-  RemoteSchedulerLink(Runtime& runtime, std::vector<Endpoint> coordinators);
+  // `coordinators` are those of the main shard, and `shard` is this node's.
+  RemoteSchedulerLink(Runtime& runtime, std::vector<Endpoint> coordinators, std::string shard);
 
   bool IsResponsive() const { return link_.IsAttached() && !link_.IsSuspected(); }
-  // Empty unless the link is responsive.
-  std::optional<Duration> GetAttachmentAge() const {
-    return IsResponsive() ? std::optional(runtime_.GetTime() - attachment_time_) : std::nullopt;
-  }
   // Calls `handler`, which may be null, with the main shard's durable store groups: now, and before
   // any completion that names a new one.
   void WatchStoreGroups(StoreGroupHandler handler);
-  // Tells the scheduler whether this coordinator leads its shard.
-  void SetLeader(bool is_leader);
+  // For the heartbeats: whether this coordinator leads its shard.
+  void SetLeader(bool is_leader) { heartbeat_.set_is_leader(is_leader); }
 
   void Reset(CompletionHandler handle_completion) override;
   void SetTenantWeight(const std::string& tenant, double weight) override;
@@ -91,7 +87,7 @@ class RemoteSchedulerLink final : public SchedulerLink {
   void HandleDetach();
 
   Runtime& runtime_;
-  bool is_leader_ = false;
+  v1::Heartbeat heartbeat_;
   CompletionHandler handle_completion_;
   StoreGroupHandler handle_store_groups_;
   std::vector<v1::StoreGroup> store_groups_;
@@ -99,8 +95,7 @@ class RemoteSchedulerLink final : public SchedulerLink {
   // These two are by tenant.
   std::map<std::string, double> weights_;
   std::map<std::string, uint64_t> minimum_generations_;
-  // These three belong to the current attachment.
-  TimePoint attachment_time_;
+  // These two belong to the current attachment.
   std::map<DefinitionKey, Definition> definitions_;
   std::map<uint64_t, Promise<Response>> pending_calls_;
   // For calls and definitions.

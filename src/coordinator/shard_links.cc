@@ -29,17 +29,10 @@ ShardLinks::ShardLinks(Runtime& runtime, Dispatcher& dispatcher, const v1::Shard
                        .on_message =
                            [this](Links::Peer& link, v1::ShardToScheduler& message) {
                              Session& session = sessions_.at(&link);
-                             if (message.has_is_leader()) session.is_leader = message.is_leader();
                              for (auto& call : *message.mutable_calls())
                                HandleCall(link, session, call);
                            },
                        .on_detach = [this](Links::Peer& link) { sessions_.erase(&link); }}) {}
-
-bool ShardLinks::IsResponsiveLeader(const std::string& coordinator) const {
-  return links_.CountResponsivePeers([&](const Links::Peer& link) {
-    return link.GetName() == coordinator && sessions_.at(&link).is_leader;
-  }) > 0;
-}
 
 void ShardLinks::SetShard(const v1::ShardRecord& shard) {
   store_groups_ = shard.store_groups();

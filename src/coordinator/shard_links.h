@@ -21,9 +21,9 @@ class ShardLinks {
   ShardLinks(Runtime& runtime, Dispatcher& dispatcher, const v1::ShardRecord& shard);
 
   void Attach(net::Connection connection) { links_.Attach(std::move(connection)); }
-  bool IsResponsive(const std::string& coordinator) { return links_.IsResponsive(coordinator); }
-  // Also requires that `coordinator` has reported that it leads its shard.
-  bool IsResponsiveLeader(const std::string& coordinator) const;
+  void AppendResponsiveCoordinators(std::vector<Identity>& identities) const {
+    links_.AppendResponsivePeers(identities);
+  }
   // Call it before any worker learns of the shard's store groups.
   void SetShard(const v1::ShardRecord& shard);
 
@@ -39,7 +39,6 @@ class ShardLinks {
 
     LocalSchedulerLink scheduler;
     absl::flat_hash_map<uint64_t, Definition> definitions;
-    bool is_leader = false;
     TaskGroup calls;
   };
 

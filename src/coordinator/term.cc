@@ -21,8 +21,6 @@ using TenantResult = absl::StatusOr<v1::TenantRecord>;
 constexpr std::chrono::seconds kTargetProbeTimeout{2};
 // A disk that hangs for this long counts as failed.
 constexpr std::chrono::seconds kGenerationLogTimeout{10};
-// A shard's standby that can lead has by then replaced a leader that lacks the scheduler.
-constexpr std::chrono::seconds kShardHandoverTimeout{8};
 
 // Sorts the tenants by name. Of one that two shards have reported during a move, keeps the later
 // record.
@@ -86,7 +84,6 @@ Term::MainParts::MainParts(Term& term)
               .commit_group = std::bind_front(&Term::CommitStoreMembership, &term)}) {
   dispatcher.SetShard(term.durable_record_);
   dispatcher.WatchMaxWorkspace(std::bind_front(&Term::PublishMaxWorkspace, &term));
-  dispatcher.WatchLinkReports(std::bind_front(&Term::RecordLinkReport, &term));
 }
 
 Term::Term(const Dependencies& dependencies, PartitionedRecords records)
@@ -100,7 +97,6 @@ Term::Term(const Dependencies& dependencies, PartitionedRecords records)
       link_probe_(dependencies.link_probe),
       upload_token_key_(runtime_.GenerateRandomBytes(kDigestSize)),
       durable_record_(records.owned.shard),
-      link_comparison_(runtime_, config_, dependencies.get_sent_bytes),
       registry_(runtime_, dependencies.session, stores_, config_.node().cell(),
                 records.owned.shard),
       gateways_(runtime_, {.on_attach = std::bind_front(&Term::SendInitialState, this),
@@ -122,8 +118,6 @@ Term::Term(const Dependencies& dependencies, PartitionedRecords records)
           ledger_ != nullptr ? ledger_->GetLedger() : v1::Ledger::default_instance()},
       std::move(records));
   if (ledger_ != nullptr) tasks_.Spawn(WatchLedger());
-  tasks_.Spawn(
-      RunPeriodically(runtime_, LinkComparison::kSampleInterval, [this] { RequestLinkReports(); }));
 }
 
 Task<void> Term::WatchLedger() {
@@ -149,61 +143,14 @@ void Term::Attach(net::Connection connection) {
   main_->shard_links.Attach(std::move(connection));
 }
 
-void Term::RequestLinkReports() {
-  link_comparison_.BeginInterval(link_probe_.IsCongested());
-  link_comparison_.RequestReports(Role::kGateway, gateways_);
-  const bool has_slow_link =
-      link_probe_.GetMeasurement().value_or(LinkMeasurement()).network_delay >= kMinSlowLinkDelay;
-  if (main_) main_->dispatcher.RequestLinkReports(link_comparison_, has_slow_link);
-}
-
-void Term::RecordLinkReport(const Identity& peer, const v1::LinkReport& report) {
-  link_comparison_.RecordReport(peer, report, loop_monitor_.IsOverloaded());
-}
-
-v1::Reachability Term::GetReachability() {
-  v1::Reachability reachability;
-  link_comparison_.FillReachability(reachability);
-  reachability.set_gateway_count(gateways_.CountResponsivePeers());
-  reachability.set_unusable_gateway_count(
-      gateways_.CountResponsivePeers([this](const Gateways::Peer& gateway) {
-        return gateways_without_stores_.contains(&gateway);
-      }));
-  if (!main_) {
-    reachability.set_lacks_scheduler(!remote_scheduler_->IsResponsive());
-    return reachability;
+std::vector<Identity> Term::ListResponsivePeers() const {
+  std::vector<Identity> peers;
+  gateways_.AppendResponsivePeers(peers);
+  if (main_) {
+    main_->dispatcher.AppendResponsiveWorkers(peers);
+    main_->shard_links.AppendResponsiveCoordinators(peers);
   }
-  reachability.set_worker_count(main_->dispatcher.CountResponsiveWorkers());
-  reachability.set_unusable_worker_count(main_->dispatcher.CountUnusableWorkers());
-  reachability.set_lacks_large_worker(main_->dispatcher.LacksLargeWorker());
-  for (const std::string& shard : other_shards_.GetShardNames()) {
-    AddDetachedCoordinators(shard, reachability);
-  }
-  return reachability;
-}
-
-void Term::AddDetachedCoordinators(const std::string& shard, v1::Reachability& reachability) {
-  const TimePoint now = runtime_.GetTime();
-  bool has_link = false;
-  bool has_leader = false;
-  std::vector<std::string> detached_names;
-  for (const Endpoint& coordinator : GetCoordinatorEndpoints(config_, shard)) {
-    const std::string& name = coordinator.node_name;
-    if (main_->shard_links.IsResponsive(name)) {
-      has_link = true;
-      has_leader |= main_->shard_links.IsResponsiveLeader(name);
-      detachment_times_.erase(name);
-    } else {
-      detachment_times_.try_emplace(name, now);
-      detached_names.push_back(name);
-    }
-  }
-  if (has_leader) return;
-  for (const std::string& name : detached_names) {
-    if (!has_link || now - detachment_times_.at(name) >= kShardHandoverTimeout) {
-      reachability.add_detached_coordinators(name);
-    }
-  }
+  return peers;
 }
 
 std::vector<v1::StoreGroup> Term::GetStoreGroups() const {
@@ -223,12 +170,6 @@ void Term::SendInitialState(Gateways::Peer& gateway) {
 }
 
 void Term::HandleMessage(Gateways::Peer& gateway, v1::GatewayToCoordinator& message) {
-  if (message.has_link_report()) RecordLinkReport(gateway.stream.GetPeer(), message.link_report());
-  if (message.lacks_stores()) {
-    gateways_without_stores_.insert(&gateway);
-  } else if (message.has_lacks_stores()) {
-    gateways_without_stores_.erase(&gateway);
-  }
   const std::shared_ptr<const GatewayLink>& link = gateway_links_.at(&gateway);
   for (v1::TenantRequest& request : *message.mutable_requests()) {
     Reply reply(link, request.id());
@@ -241,7 +182,6 @@ void Term::HandleMessage(Gateways::Peer& gateway, v1::GatewayToCoordinator& mess
 }
 
 void Term::HandleDetach(Gateways::Peer& gateway) {
-  gateways_without_stores_.erase(&gateway);
   gateway_links_.erase(&gateway);
   if (Shard* const shard = host_->GetShard()) shard->GetJobs().EndDetachedRuns();
 }
@@ -460,9 +400,6 @@ Task<absl::StatusOr<v1::ShardResponse>> Term::HandleShardRequest(v1::ShardReques
           co_await host_->ImportTenant(std::move(*request.mutable_import_tenant())));
       co_return response;
     }
-    case v1::ShardRequest::kReportDetachedWorker:
-      if (main_) main_->dispatcher.RecordDetachedWorker();
-      co_return response;
     case v1::ShardRequest::kMergeLedger:
     case v1::ShardRequest::kReadLedger:
     case v1::ShardRequest::kAnnounceEpoch:

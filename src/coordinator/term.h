@@ -10,7 +10,6 @@
 #include "coordinator/dispatcher.h"
 #include "coordinator/generation_log.h"
 #include "coordinator/ledger_replica.h"
-#include "coordinator/link_comparison.h"
 #include "coordinator/link_probe.h"
 #include "coordinator/loop_monitor.h"
 #include "coordinator/peer_set.h"
@@ -39,8 +38,6 @@ class Term {
     std::function<absl::Status(absl::Status)> handle_generation_log_failure;
     // Null if and only if `generation_log` is.
     LedgerReplica* ledger;
-    // May be null.
-    std::function<uint64_t()> get_sent_bytes;
     const LinkProbe& link_probe;
   };
 
@@ -50,12 +47,10 @@ class Term {
 
   // `connection` is from a gateway, or for the main shard from a worker or another shard.
   void Attach(net::Connection connection);
-  // Sets all fields but the store groups.
-  v1::Reachability GetReachability();
-  std::set<std::string> ListLostWorkers() const {
-    return main_ ? main_->dispatcher.ListLostWorkers() : std::set<std::string>();
-  }
-  Duration GetTotalLoopLag() const { return loop_monitor_.GetTotalLag(); }
+  // The attached gateways, workers and coordinators whose heartbeats arrive.
+  std::vector<Identity> ListResponsivePeers() const;
+  const LoopMonitor& GetLoopMonitor() const { return loop_monitor_; }
+  const v1::ShardRecord& GetDurableRecord() const { return durable_record_; }
   std::vector<v1::StoreGroup> GetStoreGroups() const;
   absl::Status GetExportFailure() const { return host_->GetExportFailure(); }
 
@@ -97,10 +92,6 @@ class Term {
   // `groups` must be durable in the main shard.
   void AdoptStoreGroups(const std::vector<v1::StoreGroup>& groups);
 
-  void RequestLinkReports();
-  void AddDetachedCoordinators(const std::string& shard, v1::Reachability& reachability);
-  void RecordLinkReport(const Identity& peer, const v1::LinkReport& report);
-
   void SendInitialState(Gateways::Peer& gateway);
   void HandleMessage(Gateways::Peer& gateway, v1::GatewayToCoordinator& message);
   void HandleDetach(Gateways::Peer& gateway);
@@ -113,9 +104,6 @@ class Term {
   Task<v1::TenantResponse> CommitAndLogKeys(v1::TenantRequest& request);
 
   Runtime& runtime_;
-  std::set<const Gateways::Peer*> gateways_without_stores_;
-  // Since when each coordinator of another shard has had no responsive link, by name.
-  std::map<std::string, TimePoint> detachment_times_;
   const v1::NodeConfig& config_;
   store::ObjectStore& stores_;
   RemoteSchedulerLink* const remote_scheduler_;
@@ -129,7 +117,6 @@ class Term {
   // Of the tenants that the shard has owned in this term, by name.
   std::map<std::string, v1::CoordinatorToGateway::Tenant> gateway_settings_;
 
-  LinkComparison link_comparison_;
   ShardRegistry registry_;
   std::optional<MainParts> main_;
   ShardClient other_shards_{runtime_, config_};

@@ -39,9 +39,9 @@ CoordinatorClient::ShardLink::ShardLink(CoordinatorClient& client,
                 std::bind_front(&CoordinatorClient::HandleMessage, &client, std::ref(*this)),
             .on_detach =
                 [this] {
-                  reported_lacks_stores = false;
                   for (const auto& [id, call] : pending_calls) call.SetValue(MakeDetachedError());
-                }}) {}
+                },
+            .describe_node = [&client] { return client.heartbeat_; }}) {}
 
 CoordinatorClient::CoordinatorClient(Runtime& runtime, const v1::NodeConfig& config,
                                      UpdateHandler handle_update)
@@ -102,14 +102,6 @@ void CoordinatorClient::PostRequest(v1::TenantRequest request) {
   if (outbox == nullptr) return;
   request.set_id(next_request_id_++);
   *outbox->add_requests() = std::move(request);
-}
-
-void CoordinatorClient::ReportStoreState(bool lacks_stores) {
-  for (auto& [name, shard] : shards_) {
-    if (!shard.link.IsAttached() || shard.reported_lacks_stores == lacks_stores) continue;
-    shard.reported_lacks_stores = lacks_stores;
-    shard.link.GetOutbox()->set_lacks_stores(lacks_stores);
-  }
 }
 
 Task<CoordinatorClient::Result> CoordinatorClient::SendRequest(v1::TenantRequest request) {

@@ -42,8 +42,8 @@ class CoordinatorClient {
   Task<absl::StatusOr<v1::TenantResponse>> Call(v1::TenantRequest request);
   // Sends `request` if the coordinator is attached, and ignores the response.
   void PostRequest(v1::TenantRequest request);
-  // Sends GatewayToCoordinator.lacks_stores to each attached coordinator that has another value.
-  void ReportStoreState(bool lacks_stores);
+  // Sets Heartbeat.lacks_stores.
+  void ReportStoreState(bool lacks_stores) { heartbeat_.set_lacks_stores(lacks_stores); }
 
  private:
   using Result = absl::StatusOr<v1::TenantResponse>;
@@ -52,7 +52,6 @@ class CoordinatorClient {
     ShardLink(CoordinatorClient& client, std::vector<Endpoint> coordinators);
 
     std::string upload_token_key;
-    bool reported_lacks_stores = false;
     std::map<uint64_t, Promise<Result>> pending_calls;
     net::CoordinatorLink<v1::CoordinatorToGateway, v1::GatewayToCoordinator> link;
   };
@@ -74,6 +73,7 @@ class CoordinatorClient {
 
   Runtime& runtime_;
   const UpdateHandler handle_update_;
+  v1::Heartbeat heartbeat_;
   uint64_t next_request_id_ = 0;
   Route default_route_;
   // By tenant.

@@ -217,13 +217,6 @@ class ShardScheduler final : public Scheduler {
     return {pool_.TakeCommands(), runner_.TakeCompletions(), wake_time};
   }
 
-  bool IsWorkerUsable(const std::string& name) override {
-    const Worker* worker = pool_.FindWorker(name);
-    return worker != nullptr && worker->IsActive() && worker->unreachable_groups.empty();
-  }
-
-  bool HasSuspendedTasks() const override { return !runner_.GetSuspendedTasks().empty(); }
-
   v1::PoolSnapshot GetSnapshot() const override {
     v1::PoolSnapshot snapshot = DescribePool(pool_, fair_queue_);
     snapshot.set_policy(policy_name_);

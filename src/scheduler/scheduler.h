@@ -145,10 +145,6 @@ class Scheduler {
   // `now` never decreases.
   virtual SchedulerOutput Advance(TimePoint now) = 0;
 
-  // Whether the worker is attached, is neither draining nor stopping, and lacks no store group.
-  virtual bool IsWorkerUsable(const std::string& name) = 0;
-  // Whether a task waits because it fits no active worker.
-  virtual bool HasSuspendedTasks() const = 0;
   virtual v1::PoolSnapshot GetSnapshot() const = 0;
 };
 

@@ -122,10 +122,19 @@ class WorkerNode final : public HostedNode {
 
  private:
   void CreateLink() {
-    link_.emplace(runtime_, coordinators_,
-                  Link::Handlers{.on_attach = std::bind_front(&WorkerNode::SendHello, this),
-                                 .on_message = std::bind_front(&WorkerNode::HandleMessage, this),
-                                 .on_detach = std::bind_front(&WorkerNode::HandleDetach, this)});
+    link_.emplace(
+        runtime_, coordinators_,
+        Link::Handlers{.on_attach = std::bind_front(&WorkerNode::SendHello, this),
+                       .on_message = std::bind_front(&WorkerNode::HandleMessage, this),
+                       .on_detach = std::bind_front(&WorkerNode::HandleDetach, this),
+                       .describe_node = std::bind_front(&WorkerNode::MakeHeartbeat, this)});
+  }
+
+  v1::Heartbeat MakeHeartbeat() const {
+    v1::Heartbeat heartbeat;
+    heartbeat.set_lacks_stores(!reported_reachability_.unreachable_groups().empty());
+    heartbeat.set_budget_bytes(options_.key_budget_bytes + options_.workspace_budget_bytes);
+    return heartbeat;
   }
 
   Task<void> SuspendAfterFaults() {

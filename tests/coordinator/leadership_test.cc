@@ -71,16 +71,11 @@ TEST_F(LeadershipTest, ALeaderWithOnlyWorkersWithoutStoresGivesWay) {
   ExpectHandoverWithin(seconds(10));
 }
 
-TEST_F(LeadershipTest, ALeaderWithOnlySmallWorkersGivesWayForALargeJob) {
+TEST_F(LeadershipTest, ALeaderWithOnlySmallWorkersGivesWayBeforeALargeJobArrives) {
   shard_.small_workers = {kWorkers[1], kWorkers[2]};
   RestartWorkers();
   shard_.CutLink(leader_, kWorkers[0]);
-  shard_.simulator.RunFor(seconds(200));
-  ASSERT_EQ(shard_.WaitForLeader(), leader_);
-  const Duration start_time = shard_.simulator.GetElapsedTime();
-  EXPECT_EQ(shard_.Submit(shard_.MakeHeader()), absl::OkStatus());
-  EXPECT_LE(shard_.simulator.GetElapsedTime() - start_time, seconds(10));
-  ExpectHandoverWithin(seconds(10));
+  ExpectHandoverWithin(seconds(4));
 }
 
 TEST_F(LeadershipTest, ALeaderThatNeverReachedTheLargeWorkerGivesWayBeforeItRefusesAJob) {
@@ -89,9 +84,8 @@ TEST_F(LeadershipTest, ALeaderThatNeverReachedTheLargeWorkerGivesWayBeforeItRefu
   shard_.CutLink(standby_, kWorkers[0]);
   shard_.simulator.CrashNode(leader_, simulation::Simulator::Crash::kProcess);
   shard_.simulator.RunFor(seconds(5));
-  shard_.StartNode(leader_);
-  shard_.simulator.RunFor(seconds(20));
   ASSERT_EQ(shard_.WaitForLeader(), standby_);
+  shard_.StartNode(leader_);
   EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
 }
 
@@ -144,7 +138,7 @@ TEST_F(LeadershipTest, AJobThatFitsNoWorkerDoesNotAlternateTheLead) {
     shard_.simulator.RunFor(seconds(5));
     ASSERT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kExceedsBudget));
   }
-  EXPECT_LE(shard_.GetShard().epoch(), epoch + 2);
+  EXPECT_EQ(shard_.GetShard().epoch(), epoch);
 }
 
 TEST_F(LeadershipTest, ALeaderWithOnlyAGatewayWithoutStoresGivesWay) {
@@ -181,13 +175,13 @@ TEST_F(UnusableGatewayTest, TwoGatewaysWithoutStoresDoNotAlternateTheLead) {
   other_gateway_lacks_stores_ = true;
   shard_.CutLink(standby_, kGateway);
   shard_.simulator.RunFor(seconds(300));
-  EXPECT_LE(shard_.GetShard().epoch(), initial_epoch_ + 2);
+  EXPECT_EQ(shard_.GetShard().epoch(), initial_epoch_);
 }
 
-TEST_F(UnusableGatewayTest, AStandbyWithoutWorkersTakesOverOnlyOnceUntilItsRepair) {
+TEST_F(UnusableGatewayTest, AStandbyWithoutWorkersTakesOverOnlyAfterItsRepair) {
   for (const std::string& worker : kWorkers) shard_.CutLink(standby_, worker);
   shard_.simulator.RunFor(seconds(300));
-  ASSERT_LE(shard_.GetShard().epoch(), initial_epoch_ + 2);
+  ASSERT_EQ(shard_.GetShard().epoch(), initial_epoch_);
   shard_.simulator.RepairNetwork();
   shard_.CutLink(leader_, "gateway-1");
   ExpectHandoverWithin(seconds(30));
@@ -204,7 +198,7 @@ TEST_F(UnusableGatewayTest, EachRepeatedCutFromTheUsableGatewayCausesAHandover) 
   }
 }
 
-TEST_F(LeadershipTest, AStandbyWithoutGatewaysTakesOverForALargeWorkerOnlyOnce) {
+TEST_F(LeadershipTest, AStandbyWithoutGatewaysDoesNotTakeOverForALargeWorker) {
   shard_.small_workers = {kWorkers[1], kWorkers[2]};
   RestartWorkers();
   const uint64_t epoch = shard_.GetShard().epoch();
@@ -214,7 +208,7 @@ TEST_F(LeadershipTest, AStandbyWithoutGatewaysTakesOverForALargeWorkerOnlyOnce) 
     shard_.simulator.RunFor(seconds(5));
     ASSERT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kExceedsBudget));
   }
-  EXPECT_EQ(shard_.GetShard().epoch(), epoch + 2);
+  EXPECT_EQ(shard_.GetShard().epoch(), epoch);
 }
 
 TEST_F(LeadershipTest, ARefusalBeforeALargeWorkerAttachesCausesNoHandover) {
@@ -234,10 +228,10 @@ TEST_F(LeadershipTest, ARefusalBeforeALargeWorkerAttachesCausesNoHandover) {
 class RepairedStandbyTest : public LeadershipTest,
                             public testing::WithParamInterface<std::string> {};
 
-TEST_P(RepairedStandbyTest, ItTakesOverForALargeWorkerAgain) {
+TEST_P(RepairedStandbyTest, ItTakesOverOnceForALargeWorker) {
   shard_.small_workers = {kWorkers[1], kWorkers[2]};
   RestartWorkers();
-  // More workers than a leader selects for link reports.
+  // More workers than a coordinator selects for echo requests.
   for (const std::string name : {"worker-3", "worker-4", "worker-5"}) {
     shard_.small_workers.insert(name);
     shard_.StartNode(name);
@@ -255,7 +249,7 @@ TEST_P(RepairedStandbyTest, ItTakesOverForALargeWorkerAgain) {
     shard_.simulator.RunFor(seconds(5));
     shard_.Submit(shard_.MakeHeader()).IgnoreError();
   }
-  ASSERT_EQ(shard_.GetShard().epoch(), epoch + 2);
+  ASSERT_EQ(shard_.GetShard().epoch(), GetParam() == kGateway ? epoch : epoch + 1);
   shard_.simulator.SetLink(standby_, GetParam(), {});
   shard_.simulator.SetLink(GetParam(), standby_, {});
   for (int count = 0; count < 10; ++count) {
@@ -263,7 +257,7 @@ TEST_P(RepairedStandbyTest, ItTakesOverForALargeWorkerAgain) {
     shard_.Submit(shard_.MakeHeader()).IgnoreError();
   }
   EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
-  EXPECT_EQ(shard_.GetShard().epoch(), epoch + 3);
+  EXPECT_EQ(shard_.GetShard().epoch(), epoch + 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Peers, RepairedStandbyTest,
@@ -354,12 +348,12 @@ TEST_F(LeadershipTest, FaultsOfOtherNodesAreReportedAndKeepTheLeader) {
   EXPECT_EQ(shard_.GetShard().epoch(), epoch);
 }
 
-TEST_F(LeadershipTest, TwoImpairedCoordinatorsAlternateSlowly) {
+TEST_F(LeadershipTest, TwoImpairedCoordinatorsDoNotAlternate) {
   const uint64_t epoch = shard_.GetShard().epoch();
   shard_.CutLink(kCoordinators[0], kGateway);
   for (const std::string& worker : kWorkers) shard_.CutLink(kCoordinators[1], worker);
   shard_.simulator.RunFor(seconds(600));
-  EXPECT_LT(shard_.GetShard().epoch(), epoch + 35);
+  EXPECT_LE(shard_.GetShard().epoch(), epoch + 1);
 }
 
 }  // namespace

@@ -87,9 +87,16 @@ class SimulatedShard::Worker {
         stores_(shard, name_, runtime),
         link_(runtime, GetCoordinatorEndpoints(shard.config, "main"),
               {[this] { SendHello(); }, std::bind_front(&Worker::HandleMessage, this),
-               [this] { tasks_.CancelTasks(); }}) {}
+               [this] { tasks_.CancelTasks(); }, [this] { return MakeHeartbeat(); }}) {}
 
  private:
+  v1::Heartbeat MakeHeartbeat() const {
+    v1::Heartbeat heartbeat;
+    heartbeat.set_lacks_stores(shard_.workers_without_stores.contains(name_));
+    heartbeat.set_budget_bytes(uint64_t{shard_.small_workers.contains(name_) ? 1U : 2U} << 30);
+    return heartbeat;
+  }
+
   void SendHello() {
     v1::WorkerHello& hello = *link_.GetOutbox()->mutable_hello();
     hello.set_incarnation(1);

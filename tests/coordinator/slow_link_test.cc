@@ -1,6 +1,4 @@
 // A leader on a slow link gives way, but not one that is only busy.
-#include <gtest/gtest-spi.h>
-
 #include <list>
 
 #include "net/node.h"
@@ -21,7 +19,9 @@ constexpr Duration kPeerHandoverTimeout = seconds(20);
 class SlowLinkTest : public testing::Test {
  protected:
   SlowLinkTest() {
-    const auto echo = std::bind_front(&SlowLinkTest::EchoRequest, this);
+    const auto echo = [](const Identity& /*peer*/, net::Message request) -> Task<net::Message> {
+      co_return request;
+    };
     for (const v1::NodeDescription& store : GetPeers(shard_.config, Role::kStore)) {
       Runtime& runtime = shard_.simulator.AddNode(store.name(), Role::kStore);
       servers_.emplace_back(
@@ -29,11 +29,6 @@ class SlowLinkTest : public testing::Test {
           net::Server::Options{.allowed_roles = {Role::kCoordinator}, .handle_request = echo});
     }
     shard_.simulator.RunFor(seconds(10));
-  }
-
-  Task<net::Message> EchoRequest(const Identity& peer, net::Message request) {
-    if (peer.name == leader_) leader_echo_bytes_ += request.GetPayloadSize();
-    co_return request;
   }
 
   void SetLinks(const std::string& coordinator, const LinkConditions& conditions,
@@ -56,28 +51,27 @@ class SlowLinkTest : public testing::Test {
     EXPECT_EQ(shard_.GetShard().epoch(), epoch);
   }
 
-  void ExpectOneAttemptUntilRepaired(const std::vector<std::string>& cut_peers) {
+  void ExpectNoHandoverUntilRepaired(const std::vector<std::string>& cut_peers) {
     const uint64_t epoch = shard_.GetShard().epoch();
     for (const std::string& peer : cut_peers) shard_.CutLink(standby_, peer);
     SetLinks(leader_, kSlowLink);
     shard_.simulator.RunFor(seconds(300));
-    ASSERT_LE(shard_.GetShard().epoch(), epoch + 2);
+    ASSERT_EQ(shard_.GetShard().epoch(), epoch);
     EXPECT_EQ(shard_.WaitForLeader(), leader_);
     EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
     SetLinks(standby_, {}, cut_peers);
     ASSERT_TRUE(shard_.simulator.RunUntil([&] { return shard_.GetStatus(standby_).leader(); },
-                                          seconds(360)));
+                                          seconds(30)));
     ExpectNoHandover();
   }
 
-  size_t leader_echo_bytes_ = 0;
   SimulatedShard shard_;
   std::list<net::Server> servers_;
   const std::string leader_ = shard_.WaitForLeader();
   const std::string standby_ = kCoordinators[leader_ == kCoordinators[0] ? 1 : 0];
 };
 
-TEST_F(SlowLinkTest, KnownIssueASlowStandbyTakesOverForALargeWorkerOnce) {
+TEST_F(SlowLinkTest, ASlowStandbyTakesOverForALargeWorkerOnce) {
   shard_.small_workers = {kWorkers[1], kWorkers[2]};
   shard_.StopWorkers();
   shard_.StartWorkers();
@@ -89,8 +83,8 @@ TEST_F(SlowLinkTest, KnownIssueASlowStandbyTakesOverForALargeWorkerOnce) {
     shard_.simulator.RunFor(seconds(5));
     shard_.Submit(shard_.MakeHeader()).IgnoreError();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(shard_.GetShard().epoch(), epoch), "epoch");
-  EXPECT_LE(shard_.GetShard().epoch(), epoch + 2);
+  EXPECT_EQ(shard_.GetShard().epoch(), epoch + 1);
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
 }
 
 TEST_F(SlowLinkTest, OversizedJobsCauseNoHandoverToASlowStandbyThatCannotStartATerm) {
@@ -182,7 +176,7 @@ TEST_F(SlowLinkTest, OneOversizedJobDoesNotMoveTheLeadToASlowStandby) {
   EXPECT_EQ(shard_.GetShard().epoch(), epoch);
 }
 
-TEST_F(SlowLinkTest, ASlowStandbyWithLateCommitsTakesOverOnceForAJobThatFitsNoWorker) {
+TEST_F(SlowLinkTest, ASlowStandbyWithLateCommitsDoesNotTakeOverForAJobThatFitsNoWorker) {
   shard_.small_workers = {kWorkers.begin(), kWorkers.end()};
   shard_.StopWorkers();
   shard_.StartWorkers();
@@ -198,22 +192,20 @@ TEST_F(SlowLinkTest, ASlowStandbyWithLateCommitsTakesOverOnceForAJobThatFitsNoWo
     leading_count = shard_.GetStatus(standby_).leader() ? leading_count + 1 : 0;
     shard_.etcd.SetReachable(standby_, leading_count < 28);
   }
-  EXPECT_LE(shard_.GetShard().epoch(), epoch + 2);
+  EXPECT_EQ(shard_.GetShard().epoch(), epoch);
 }
 
 TEST_F(SlowLinkTest, EchoRequestsLeaveMostOfACongestedLinkToJobs) {
   shard_.simulator.CrashNode(standby_);
   const gateway::CoordinatorClient other_gateway(
       shard_.simulator.AddNode("gateway-1", Role::kGateway), shard_.config,
-      [this](const v1::CoordinatorToGateway& message) {
-        // Each of the five peers gets as many requests.
-        if (message.requests_link_report()) leader_echo_bytes_ += 5 * kEchoBytes;
-      });
+      [](const v1::CoordinatorToGateway& /*message*/) {});
   SetLinks(leader_, kCongestedLink);
   shard_.simulator.RunFor(seconds(15));
-  leader_echo_bytes_ = 0;
+  const uint64_t start_bytes = shard_.simulator.GetSentBytes(leader_);
   shard_.simulator.RunFor(seconds(240));
-  EXPECT_LT(leader_echo_bytes_ / 240, kCongestedLink.bytes_per_second / 2);
+  EXPECT_LT((shard_.simulator.GetSentBytes(leader_) - start_bytes) / 240,
+            kCongestedLink.bytes_per_second / 2);
 }
 
 TEST_F(SlowLinkTest, PayloadsAvoidACongestedLinkUntilItsRepair) {
@@ -250,7 +242,7 @@ TEST_F(SlowLinkTest, ALeaderThatGivesWayDoesNotWinTheElectionAgainstASlowStandby
   EXPECT_EQ(shard_.GetShard().epoch(), epoch + 1);
 }
 
-TEST_F(SlowLinkTest, TheRepairOfACutThatBeganDuringAnAttemptPermitsTheNextAttempt) {
+TEST_F(SlowLinkTest, TheLeadFollowsACutThatBeginsAfterAHandoverAndItsRepair) {
   SetLinks(leader_, kSlowLink);
   ASSERT_TRUE(shard_.simulator.RunUntil([&] { return shard_.GetStatus(standby_).leader(); }));
   shard_.simulator.RunFor(milliseconds(500));
@@ -260,7 +252,7 @@ TEST_F(SlowLinkTest, TheRepairOfACutThatBeganDuringAnAttemptPermitsTheNextAttemp
   ExpectHandoverTo(standby_, seconds(40));
 }
 
-TEST_F(SlowLinkTest, KnownIssueAStandbyTakesOverForALargeWorkerAfterTwoRepairedCuts) {
+TEST_F(SlowLinkTest, AStandbyTakesOverForALargeWorkerAfterTwoRepairedCuts) {
   shard_.small_workers = {kWorkers[1], kWorkers[2]};
   shard_.StopWorkers();
   shard_.StartWorkers();
@@ -276,8 +268,7 @@ TEST_F(SlowLinkTest, KnownIssueAStandbyTakesOverForALargeWorkerAfterTwoRepairedC
   ASSERT_EQ(shard_.WaitForLeader(), leader_);
   shard_.CutLink(leader_, kWorkers[0]);
   shard_.simulator.RunFor(seconds(5));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus()),
-                          "larger workers");
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
 }
 
 TEST_F(SlowLinkTest, TheLeadFollowsTheFasterLink) {
@@ -301,26 +292,26 @@ TEST_F(SlowLinkTest, AStandbyWithoutStoresDoesNotTakeOverForItsLink) {
   ExpectNoHandover();
 }
 
-TEST_F(SlowLinkTest, AStandbyWithoutGatewaysTakesOverForItsLinkOnlyOnce) {
-  ExpectOneAttemptUntilRepaired({kGateway});
+TEST_F(SlowLinkTest, AStandbyWithoutGatewaysTakesOverForItsLinkOnlyAfterARepair) {
+  ExpectNoHandoverUntilRepaired({kGateway});
 }
 
-TEST_F(SlowLinkTest, AStandbyWithoutWorkersTakesOverForItsLinkOnlyOnce) {
-  ExpectOneAttemptUntilRepaired(kWorkers);
+TEST_F(SlowLinkTest, AStandbyWithoutWorkersTakesOverForItsLinkOnlyAfterARepair) {
+  ExpectNoHandoverUntilRepaired(kWorkers);
 }
 
-TEST_F(SlowLinkTest, AStandbyWithoutWorkersReturnsTheLeadOverASlowLinkToEtcd) {
+TEST_F(SlowLinkTest, AStandbyWithoutWorkersKeepsALeaderWithASlowLinkToEtcd) {
   const uint64_t epoch = shard_.GetShard().epoch();
   for (const std::string& worker : kWorkers) shard_.CutLink(standby_, worker);
   SetLinks(leader_, kSlowLink);
   shard_.etcd.SetLatency(leader_, milliseconds(150));
   shard_.simulator.RunFor(seconds(300));
-  ASSERT_LE(shard_.GetShard().epoch(), epoch + 3);
+  ASSERT_EQ(shard_.GetShard().epoch(), epoch);
   EXPECT_EQ(shard_.WaitForLeader(), leader_);
   EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
 }
 
-TEST_F(SlowLinkTest, ALateCommitDoesNotRenewTheAttemptOfAStandbyWithoutWorkers) {
+TEST_F(SlowLinkTest, AStandbyWithoutWorkersReturnsTheLeadAfterALateCommit) {
   for (const std::string& worker : kWorkers) shard_.CutLink(standby_, worker);
   SetLinks(leader_, kSlowLink);
   shard_.simulator.RunFor(seconds(60));
@@ -347,13 +338,13 @@ TEST_F(SlowLinkTest, AStandbyThatGaveWayDuringARepairedCutTakesOverForItsLink) {
   ExpectHandoverTo(leader_, kPeerHandoverTimeout);
 }
 
-TEST_F(SlowLinkTest, AStandbyThatGaveWayDuringALastingCutTakesOverForItsLinkOnlyOnce) {
+TEST_F(SlowLinkTest, AStandbyThatGaveWayDuringALastingCutDoesNotTakeOverForItsLink) {
   shard_.CutLink(leader_, kGateway);
   ExpectHandoverTo(standby_);
   const uint64_t epoch = shard_.GetShard().epoch();
   SetLinks(standby_, kSlowLink);
   shard_.simulator.RunFor(seconds(300));
-  EXPECT_LE(shard_.GetShard().epoch(), epoch + 2);
+  EXPECT_EQ(shard_.GetShard().epoch(), epoch);
   EXPECT_EQ(shard_.WaitForLeader(), standby_);
 }
 
@@ -440,70 +431,6 @@ TEST_F(SlowLinkTest, ALeaderWithABusyLoopStays) {
     shard_.simulator.RunFor(std::chrono::microseconds(200));
   }
   EXPECT_EQ(shard_.GetShard().epoch(), epoch);
-}
-
-TEST(HandoverPolicyTest, TrafficThatWouldSaturateTheStandbysLinkKeepsTheLeader) {
-  simulation::Simulator simulator(1);
-  Runtime& runtime = simulator.AddNode("coordinator-1", Role::kCoordinator);
-  const StoreProbe stores(runtime, nullptr);
-  HandoverPolicy policy;
-  v1::LeaderRecord leader;
-  leader.mutable_reachability()->set_link_delay_ms(500);
-  const auto requests_handover = [&](uint64_t leader_rate, Duration round_trip_time) {
-    leader.set_epoch(leader.epoch() + 1);
-    leader.mutable_reachability()->set_sent_bytes_per_second(leader_rate);
-    const LinkMeasurement link{{}, round_trip_time, round_trip_time};
-    bool has_requested = false;
-    for (int count = 0; count < 100; ++count) {
-      simulator.RunFor(milliseconds(100));
-      has_requested |= policy.ShouldRequestHandover(leader, {stores, {}, link}, runtime.GetTime());
-    }
-    return has_requested;
-  };
-  // Both links carry 100 Mbit/s.
-  EXPECT_FALSE(requests_handover(12'000'000, milliseconds(10)));
-  EXPECT_TRUE(requests_handover(250'000, milliseconds(10)));
-  // A rate limit that permits bursts deceives a standby only until it has led.
-  EXPECT_TRUE(requests_handover(12'000'000, milliseconds(1)));
-  policy.RecordGivingWay(
-      LinkMeasurement{.network_delay = milliseconds(500), .sent_bytes_per_second = 12'000'000},
-      runtime.GetTime());
-  EXPECT_FALSE(requests_handover(12'000'000, milliseconds(1)));
-}
-
-TEST(HandoverPolicyTest, TrafficThatWouldSaturateTheStandbysLinkToPeersKeepsTheLeader) {
-  simulation::Simulator simulator(1);
-  const std::string name = "coordinator-1";
-  Runtime& runtime = simulator.AddNode(name, Role::kCoordinator);
-  const StoreProbe stores(runtime, nullptr);
-  HandoverPolicy policy;
-  v1::LeaderRecord leader;
-  v1::Reachability& reachability = *leader.mutable_reachability();
-  reachability.add_faster_standbys()->set_name(name);
-  const auto requests_handover = [&](uint64_t leader_rate, uint64_t round_trip_time_us) {
-    leader.set_epoch(leader.epoch() + 1);
-    reachability.set_peak_sent_bytes_per_second(leader_rate);
-    reachability.mutable_faster_standbys(0)->set_round_trip_time_us(round_trip_time_us);
-    bool has_requested = false;
-    for (int count = 0; count < 100; ++count) {
-      simulator.RunFor(milliseconds(100));
-      has_requested |= policy.ShouldRequestHandover(leader, {stores, {}, LinkMeasurement(), name},
-                                                    runtime.GetTime());
-    }
-    return has_requested;
-  };
-  EXPECT_FALSE(requests_handover(12'000'000, 10'000));
-  EXPECT_TRUE(requests_handover(250'000, 10'000));
-  // A rate limit that permits bursts causes a handover only until this node has led.
-  EXPECT_TRUE(requests_handover(12'000'000, 1000));
-  policy.RecordOwnReachability(reachability, runtime.GetTime());
-  policy.RecordGivingWay(LinkMeasurement(), runtime.GetTime());
-  EXPECT_FALSE(requests_handover(12'000'000, 1000));
-  // A link that is slow without load was not saturated, so its repair counts at once.
-  reachability.add_slower_standbys(name);
-  EXPECT_FALSE(requests_handover(12'000'000, 500'000));
-  reachability.clear_slower_standbys();
-  EXPECT_TRUE(requests_handover(12'000'000, 1000));
 }
 
 }  // namespace

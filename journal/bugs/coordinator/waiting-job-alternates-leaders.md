@@ -1,5 +1,7 @@
 # A job that waited for a large worker made the lead alternate
 
+The rules for a handover below were replaced by the [leader choice](../../decisions/leader-choice.md).
+
 **Found by** an independent test of [the handover for usable peers](leader-counts-unusable-peers.md), which caused it (promises G7 and A3).
 
 **How it showed.** A job waited for a drained large worker, and the leader was cut off from a small one. With the standby at

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/logging.h"
-#include "net/frames/coordinator_probe.h"
+#include "net/frames/heartbeat_sender.h"
 #include "net/frames/message_stream.h"
 #include "runtime/backoff.h"
 
@@ -26,6 +26,8 @@ class CoordinatorLink {
     std::function<void(Incoming&)> on_message;
     // Follows each `on_attach`. What was sent may or may not have arrived.
     std::function<void()> on_detach;
+    // As in HeartbeatSender::Handlers.
+    std::function<v1::Heartbeat()> describe_node;
   };
 
   CoordinatorLink(Runtime& runtime, std::vector<Endpoint> coordinators, Handlers handlers)
@@ -65,6 +67,11 @@ class CoordinatorLink {
     TimePoint next_time = TimePoint::min();
   };
 
+  ActiveIndex GetResponsiveIndex() const {
+    if (!is_attached_ || stream_->GetMissedHeartbeatCount() > 1) return std::nullopt;
+    return current_index_;
+  }
+
   void ResetProbeSchedules() {
     probe_schedules_.assign(coordinators_.size(), {Backoff(runtime_, kProbeBackoff)});
   }
@@ -73,10 +80,9 @@ class CoordinatorLink {
     ResetProbeSchedules();
     Backoff backoff(runtime_, kRoundBackoff);
     for (size_t index = 0;;) {
+      current_index_ = index;
       const ActiveIndex active_index =
           co_await WhenAny(runtime_, RunStream(index), FindActiveCoordinator(index));
-      report_task_.CancelTasks();
-      is_measuring_links_ = false;
       stream_.reset();
       if (std::exchange(is_attached_, false)) {
         backoff.Reset();
@@ -92,17 +98,13 @@ class CoordinatorLink {
     absl::StatusOr<Connection> connection = co_await Connect(runtime_, coordinators_[index]);
     absl::Status status = connection.status();
     if (status.ok()) {
+      heartbeats_.RecordConnection(index);
       stream_.emplace(runtime_, *std::move(connection));
       status = co_await stream_->Run([this](Incoming& message) {
         if (!std::exchange(is_attached_, true)) {
           refusal_ = absl::OkStatus();
           ResetProbeSchedules();
           handlers_.on_attach();
-        }
-        if constexpr (requires { message.requests_link_report(); }) {
-          if (message.requests_link_report() && !std::exchange(is_measuring_links_, true)) {
-            report_task_.Spawn(SendLinkReport());
-          }
         }
         handlers_.on_message(message);
       });
@@ -114,12 +116,6 @@ class CoordinatorLink {
     LogEvent(is_attached_ ? LogLevel::kWarning : LogLevel::kDebug, "coordinator_link_closed",
              {{"coordinator", coordinators_[index].node_name}, {"error", status}});
     co_return std::nullopt;
-  }
-
-  Task<void> SendLinkReport() {
-    v1::LinkReport report = co_await link_probe_.MeasureLinks();
-    *stream_->GetOutbox().mutable_link_report() = std::move(report);
-    is_measuring_links_ = false;
   }
 
   // Finishes only if `current_index` is suspected and another coordinator is active.
@@ -148,6 +144,7 @@ class CoordinatorLink {
   Task<std::optional<bool>> ProbeCoordinator(size_t index) {
     absl::StatusOr<Connection> connection = co_await Connect(runtime_, coordinators_[index]);
     if (!connection.ok()) co_return false;
+    heartbeats_.RecordConnection(index);
     Stream probe(runtime_, *std::move(connection));
     bool has_message = false;
     co_await IgnoreResult(probe.Run([&](Incoming& /*message*/) {
@@ -167,9 +164,10 @@ class CoordinatorLink {
   // Whether the last stream ended with `refusal_`.
   bool was_refused_ = false;
   absl::Status refusal_;
-  CoordinatorProbe link_probe_{runtime_, coordinators_};
-  bool is_measuring_links_ = false;
-  TaskGroup report_task_;
+  // Of the coordinator that is attached or being tried.
+  size_t current_index_ = 0;
+  HeartbeatSender heartbeats_{
+      runtime_, coordinators_, {handlers_.describe_node, [this] { return GetResponsiveIndex(); }}};
   TaskGroup task_;
 };
 

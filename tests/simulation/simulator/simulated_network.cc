@@ -57,6 +57,7 @@ class SimulatedNetwork::Pipe : public std::enable_shared_from_this<Pipe> {
   void SendSegment(std::string segment) {
     unread_bytes_ += segment.size();
     source.ChargeBytes(segment.size());
+    source.sent_bytes += segment.size();
     const LinkConditions link = network_.GetLink(source, destination);
     const Duration now = network_.simulator_.GetElapsedTime();
     send_end_time_ = std::max(send_end_time_, now);

@@ -40,6 +40,7 @@ class SimulatedNode final : public Runtime {
   }
 
   std::optional<LoopCosts> loop_costs;
+  uint64_t sent_bytes = 0;
   std::chrono::milliseconds clock_offset{};
   std::array<Duration, kPoolCount> pool_delays{};
   uint64_t expiry_unix_ms = UINT64_MAX;

@@ -46,6 +46,8 @@ bool Simulator::IsRunning(const std::string& name) const {
 
 void Simulator::CrashNode(const std::string& name, Crash crash) { GetNode(name).Crash(crash); }
 
+uint64_t Simulator::GetSentBytes(const std::string& name) { return GetNode(name).sent_bytes; }
+
 void Simulator::PauseNode(const std::string& name) { GetNode(name).Pause(); }
 
 void Simulator::ResumeNode(const std::string& name) { GetNode(name).Resume(); }

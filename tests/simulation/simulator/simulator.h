@@ -58,6 +58,8 @@ class Simulator {
 
   // Destroys the node's program, and discards its callbacks and its pool work that has not run.
   void CrashNode(const std::string& name, Crash crash = Crash::kPowerLoss);
+  // On all of its connections so far.
+  uint64_t GetSentBytes(const std::string& name);
   // Nothing runs on a paused node, but its connections stay open and its clock advances.
   void PauseNode(const std::string& name);
   void ResumeNode(const std::string& name);

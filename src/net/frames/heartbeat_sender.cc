@@ -1,0 +1,107 @@
+#include "net/frames/heartbeat_sender.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "net/frames/message_stream.h"
+#include "runtime/combinators.h"
+
+namespace keylease::net {
+namespace {
+
+using std::chrono::microseconds;
+
+constexpr microseconds kTickInterval = std::chrono::milliseconds(10);
+// For an unchanged description.
+constexpr Duration kAttachedInterval = 5 * kHeartbeatInterval;
+
+Task<absl::StatusOr<v1::HeartbeatResponse>> CallCoordinator(Channel& channel, Message request,
+                                                            CallOptions options = {}) {
+  KL_CO_ASSIGN_OR_RETURN(const Message message, co_await channel.Call(std::move(request), options));
+  v1::HeartbeatResponse response;
+  if (!response.ParseFromString(message.header)) {
+    co_return MakeError(ErrorCode::kUnavailable, "the heartbeat's response is malformed");
+  }
+  co_return response;
+}
+
+Task<absl::StatusOr<v1::Heartbeat::Echo>> MeasureEcho(Runtime& runtime, Channel& channel) {
+  KL_CO_ASSIGN_OR_RETURN(const v1::HeartbeatResponse before,
+                         co_await CallCoordinator(channel, {.header = kEchoHeader}));
+  const TimePoint start_time = runtime.GetTime();
+  microseconds waiting_time{};
+  TaskGroup ticks;
+  ticks.Spawn(RunPeriodically(runtime, kTickInterval, [&] { waiting_time += kTickInterval; }));
+  const absl::StatusOr<v1::HeartbeatResponse> response = co_await CallCoordinator(
+      channel, {.header = kEchoHeader, .payload = Buffer(std::string(kEchoBytes, '\0'))},
+      {.response_size = kEchoBytes});
+  ticks.CancelTasks();
+  const Duration round_trip_time = runtime.GetTime() - start_time;
+  if (!response.ok()) {
+    // A timeout is a lower bound of the delay. The channel refuses calls shortly after it.
+    if (round_trip_time < Channel::kCallTimeout) co_return response.status();
+    co_await runtime.Sleep(std::chrono::seconds(1));
+  }
+  KL_CO_ASSIGN_OR_RETURN(const v1::HeartbeatResponse after,
+                         co_await CallCoordinator(channel, {.header = kEchoHeader}));
+  const microseconds loop_lag =
+      microseconds(after.total_loop_lag_us()) - microseconds(before.total_loop_lag_us());
+  v1::Heartbeat::Echo echo;
+  echo.set_round_trip_time_us(round_trip_time / microseconds(1));
+  echo.set_network_delay_us(
+      (waiting_time - std::clamp(loop_lag, microseconds(), waiting_time)).count());
+  co_return echo;
+}
+
+}  // namespace
+
+HeartbeatSender::HeartbeatSender(Runtime& runtime, const std::vector<Endpoint>& coordinators,
+                                 Handlers handlers)
+    : runtime_(runtime), handlers_(std::move(handlers)) {
+  if (coordinators.size() < 2) return;
+  for (size_t index = 0; index < coordinators.size(); ++index) {
+    tasks_.Spawn(SendHeartbeats(targets_.emplace_back(runtime, coordinators[index]), index));
+  }
+}
+
+void HeartbeatSender::RecordConnection(size_t index) {
+  if (!targets_.empty()) targets_[index].has_timed_out = false;
+}
+
+Task<void> HeartbeatSender::SendHeartbeats(Target& target, size_t index) {
+  std::string delivered_description;
+  TimePoint delivery_time = TimePoint::min();
+  for (TimePoint due_time = runtime_.GetTime();;) {
+    co_await runtime_.Sleep(std::max(due_time - runtime_.GetTime(), Duration(kTickInterval)));
+    const TimePoint now = runtime_.GetTime();
+    due_time = now + kHeartbeatInterval;
+    const std::optional<size_t> attached_index = handlers_.get_attached_index();
+    if (target.has_timed_out && !attached_index) continue;
+    v1::Heartbeat heartbeat = handlers_.describe_node ? handlers_.describe_node() : v1::Heartbeat();
+    std::string description = heartbeat.SerializeAsString();
+    if (target.unsent_echo) {
+      *heartbeat.mutable_echo() = *std::exchange(target.unsent_echo, std::nullopt);
+    } else if (attached_index == index && description == delivered_description &&
+               now < delivery_time + kAttachedInterval) {
+      continue;
+    }
+    const absl::StatusOr<v1::HeartbeatResponse> response = co_await CallCoordinator(
+        target.channel,
+        {.header = kHeartbeatHeader, .payload = Buffer(heartbeat.SerializeAsString())});
+    target.has_timed_out = !response.ok() && runtime_.GetTime() > due_time;
+    if (!response.ok()) continue;
+    delivered_description = std::move(description);
+    delivery_time = now;
+    if (response->requests_echo() && !std::exchange(target.is_measuring, true)) {
+      tasks_.Spawn(RunEcho(target));
+    }
+  }
+}
+
+Task<void> HeartbeatSender::RunEcho(Target& target) {
+  absl::StatusOr<v1::Heartbeat::Echo> echo = co_await MeasureEcho(runtime_, target.channel);
+  if (echo.ok()) target.unsent_echo = *std::move(echo);
+  target.is_measuring = false;
+}
+
+}  // namespace keylease::net

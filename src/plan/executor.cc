@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "base/status.h"
 #include "ckks/bootstrap/transform_factor.h"
@@ -33,6 +34,22 @@ bool IsContinuation(const Instruction& previous, const Instruction& next) {
          previous.operands(0) == next.operands(0) &&
          std::equal(previous.results().begin(), previous.results().end(),
                     next.operands().begin() + 1, next.operands().end());
+}
+
+// Whether `next` multiplies the operands of `previous` by its constants, cyclically shifted by one.
+bool IsShiftedProduct(const Instruction& previous, const Instruction& next) {
+  const auto is_plain_sum = [](const Instruction& instruction) {
+    return instruction.coefficient_product().constants_size() == instruction.operands_size() &&
+           !instruction.coefficient_product().has_key();
+  };
+  if (!is_plain_sum(previous) || !is_plain_sum(next) ||
+      !std::ranges::equal(previous.operands(), next.operands())) {
+    return false;
+  }
+  const auto& constants = previous.coefficient_product().constants();
+  const auto& shifted = next.coefficient_product().constants();
+  return std::equal(constants.begin() + 1, constants.end(), shifted.begin()) &&
+         constants[0] == *shifted.rbegin();
 }
 
 // The keys and constants of one SumRotations call, which its terms point to.
@@ -67,7 +84,10 @@ class Execution {
     }
     for (size_t begin = 0, end = 0; begin < instructions.size(); begin = end) {
       for (end = begin + 1; end < instructions.size(); ++end) {
-        if (!IsContinuation(*instructions[end - 1], *instructions[end])) break;
+        const Instruction& previous = *instructions[end - 1];
+        const bool shifts_product = std::cmp_less(end - begin, previous.operands_size()) &&
+                                    IsShiftedProduct(previous, *instructions[end]);
+        if (!shifts_product && !IsContinuation(previous, *instructions[end])) break;
       }
       KL_RETURN_IF_ERROR(chunks.front().resources_.CheckCancellation());
       const auto group = std::span(instructions).subspan(begin, end - begin);
@@ -80,7 +100,7 @@ class Execution {
   }
 
  private:
-  // An instruction and its continuations.
+  // An instruction and its continuations or shifted products.
   using Group = std::span<const Instruction* const>;
 
   static absl::Status ExecuteGroup(std::span<Execution> chunks, Group group) {
@@ -88,7 +108,10 @@ class Execution {
     if (instruction.has_sum_rotations()) return SumRotations(chunks, group);
     if (instruction.key_switch().role() == v1::KEY_ROLE_ROTATION)
       return Rotate(chunks, instruction);
-    for (Execution& chunk : chunks) KL_RETURN_IF_ERROR(chunk.Execute(instruction));
+    for (Execution& chunk : chunks) {
+      KL_RETURN_IF_ERROR(instruction.has_coefficient_product() ? chunk.MultiplyCoefficients(group)
+                                                               : chunk.Execute(instruction));
+    }
     return absl::OkStatus();
   }
 
@@ -207,7 +230,6 @@ class Execution {
   absl::StatusOr<Ciphertext> Compute(const Instruction& instruction) {
     const PrimeSet primes = GetResultPrimes(instruction);
     if (instruction.has_combine()) return Combine(instruction, primes);
-    if (instruction.has_coefficient_product()) return MultiplyCoefficients(instruction);
     if (instruction.has_key_switch()) return SwitchKey(instruction, primes);
     if (instruction.has_mask_records()) return MaskRecords(instruction, primes);
     if (instruction.has_raise_modulus()) {
@@ -334,7 +356,8 @@ class Execution {
     }
   }
 
-  absl::StatusOr<Ciphertext> MultiplyCoefficients(const Instruction& instruction) {
+  absl::Status MultiplyCoefficients(Group group) {
+    const Instruction& instruction = *group.front();
     const Instruction::CoefficientProduct& product = instruction.coefficient_product();
     std::vector<std::shared_ptr<const Plaintext>> plaintexts;
     std::vector<ckks::PlaintextProduct> products;
@@ -344,9 +367,18 @@ class Execution {
       const uint32_t operand = instruction.operands(products.size() % instruction.operands_size());
       products.push_back({&GetValue(operand), plaintexts.back().get()});
     }
-    if (!product.has_key()) return evaluator_.SumProducts(products);
-    KL_ASSIGN_OR_RETURN(const ckks::BoundKey key, GetKey(product.key()));
-    return SumAutomorphisms(evaluator_, products, instruction.operands_size(), key);
+    std::vector<Ciphertext> sums;
+    if (product.has_key()) {
+      KL_ASSIGN_OR_RETURN(const ckks::BoundKey key, GetKey(product.key()));
+      KL_ASSIGN_OR_RETURN(sums.emplace_back(),
+                          SumAutomorphisms(evaluator_, products, instruction.operands_size(), key));
+    } else {
+      KL_ASSIGN_OR_RETURN(sums, evaluator_.SumCyclicProducts(products, group.size()));
+    }
+    for (size_t index = 0; index < group.size(); ++index) {
+      StoreValue(group[index]->results(0), std::move(sums[index]));
+    }
+    return absl::OkStatus();
   }
 
   absl::StatusOr<Plaintext> EncodeMask(const Instruction::MaskRecords& mask, PrimeSet primes,

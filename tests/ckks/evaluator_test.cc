@@ -96,6 +96,29 @@ TEST_P(EvaluatorTest, SumsMoreProductsThanOneKernelCallHolds) {
               CombineSlots(x_, y_, [](auto x, auto y) { return x * x * y; }));
 }
 
+TEST_P(EvaluatorTest, SumsCyclicProductsAsSeparateSumsDo) {
+  const Ciphertext inputs[] = {Encrypt(x_), Encrypt(y_), Encrypt(Fill(0.5))};
+  const Plaintext weights[] = {EncodeSlots(y_, over_q_), EncodeSlots(Fill(2), over_q_),
+                               EncodeSlots(x_, over_q_)};
+  const auto list_products = [&](size_t shift) {
+    std::vector<PlaintextProduct> products(3);
+    for (size_t index = 0; index < products.size(); ++index) {
+      products[index] = {&inputs[index], &weights[(index + shift) % products.size()]};
+    }
+    return products;
+  };
+  const Context& context = evaluator_.GetContext();
+  for (const size_t sum_count : {1, 2, 3}) {
+    const auto sums = evaluator_.SumCyclicProducts(list_products(0), sum_count).value();
+    ASSERT_EQ(sums.size(), sum_count);
+    for (size_t shift = 0; shift < sum_count; ++shift) {
+      EXPECT_EQ(SerializeCiphertext(context, sums[shift]),
+                SerializeCiphertext(context, evaluator_.SumProducts(list_products(shift)).value()));
+    }
+  }
+  EXPECT_FALSE(evaluator_.SumCyclicProducts(list_products(0), 4).ok());
+}
+
 TEST_P(EvaluatorTest, MultipliesAndRelinearizesAtEveryLevel) {
   const BoundKey key =
       scheme_.BindKey(scheme_.GenerateKey(MakeSlice(v1::KEY_ROLE_RELINEARIZATION, kLimbCount)));

@@ -196,6 +196,41 @@ TEST_P(KernelsTest, LongestSumOfProductsDoesNotOverflow) {
   }
 }
 
+TEST_P(KernelsTest, CyclicProductMatchesDefinition) {
+  SelectDegree(4 * kCyclicTileSize);
+  for (const auto& [term_count, sum_count] : {std::pair<size_t, size_t>{2, 2}, {7, 4}, {32, 32}}) {
+    std::vector<Residues> limbs(3 * term_count);
+    std::ranges::generate(limbs, [&] { return SampleResidues(); });
+    // The largest sum.
+    for (Residues& limb : limbs) limb.front() = prime_ - 1;
+    std::vector<Factor> factors;
+    std::vector<const uint64_t*> operands;
+    for (size_t term = 0; term < term_count; ++term) {
+      factors.push_back({limbs[2 * term_count + term].data(), term % 3 == 1, term % 3 == 1});
+      operands.insert(operands.end(), {limbs[2 * term].data(), limbs[2 * term + 1].data()});
+    }
+    std::vector<Residues> actual(2 * sum_count, Residues(degree_));
+    std::vector<uint64_t*> outputs(actual.size());
+    std::ranges::transform(actual, outputs.begin(), [](Residues& limb) { return limb.data(); });
+    const Block scratch(GetCyclicScratchBytes(term_count));
+    kernels_->MultiplyCyclically({term_count, sum_count, factors.data(), operands.data(),
+                                  outputs.data(), scratch.GetData()});
+    for (size_t output = 0; output < actual.size(); ++output) {
+      EXPECT_EQ(actual[output], Tabulate([&](size_t index) {
+                  __int128 sum = 0;
+                  for (size_t term = 0; term < factors.size(); ++term) {
+                    const Factor& factor = factors[(output / 2 + term) % factors.size()];
+                    const size_t source =
+                        factor.is_compact ? std::min(index, degree_ - 1 - index) / 2 : index;
+                    sum += Reduce(__int128{factor.residues[source]} *
+                                  operands[2 * term + output % 2][index]);
+                  }
+                  return sum;
+                }));
+    }
+  }
+}
+
 TEST_P(KernelsTest, KeyProductOfLazyDigitsMatchesDefinition) {
   const std::vector<int64_t> coefficients = Sample<int64_t>(-(int64_t{1} << 49), int64_t{1} << 49);
   Residues digit(degree_);

@@ -124,6 +124,48 @@ absl::StatusOr<double> RoundScalar(double value, double scale) {
   return MakeArgumentError("the scalar {} is not finite at scale {}", value, scale);
 }
 
+void TraceProductSum(std::span<const PlaintextProduct> products, Ciphertext& result) {
+  std::vector<SumTerm> terms;
+  for (size_t power = 0; power < result.polynomials.size(); ++power) {
+    terms.clear();
+    for (const auto& [ciphertext, plaintext] : products) {
+      terms.push_back({&ciphertext->polynomials[power].GetTrace(), kGetUnitFactor, plaintext});
+    }
+    result.polynomials[power].SetTrace(TraceSum(result.GetBasis().GetPrimes(), terms));
+  }
+}
+
+std::vector<PlaintextProduct> ShiftPlaintexts(std::span<const PlaintextProduct> products,
+                                              size_t shift) {
+  std::vector<PlaintextProduct> shifted(products.begin(), products.end());
+  for (size_t index = 0; index < products.size(); ++index) {
+    shifted[index].plaintext = products[(index + shift) % products.size()].plaintext;
+  }
+  return shifted;
+}
+
+void MultiplyLimbsCyclically(const Context& context, std::span<const PlaintextProduct> products,
+                             size_t prime_index, std::vector<Ciphertext>& sums) {
+  std::vector<Factor> factors;
+  std::vector<const uint64_t*> operands;
+  for (const auto& [ciphertext, plaintext] : products) {
+    factors.push_back(GetPlaintextFactor(context, *plaintext, prime_index));
+    for (const Polynomial& polynomial : ciphertext->polynomials) {
+      operands.push_back(polynomial.FindLimb(prime_index));
+    }
+  }
+  std::vector<uint64_t*> outputs;
+  for (Ciphertext& sum : sums) {
+    for (Polynomial& polynomial : sum.polynomials) {
+      outputs.push_back(polynomial.GetLimb(prime_index).data());
+    }
+  }
+  const Block scratch(GetCyclicScratchBytes(products.size()));
+  context.GetKernels(prime_index)
+      .MultiplyCyclically({products.size(), sums.size(), factors.data(), operands.data(),
+                           outputs.data(), scratch.GetData()});
+}
+
 }  // namespace
 
 double GetScaleFactor(const Parameters& parameters, PrimeSet data, PrimeSet kept) {
@@ -233,18 +275,36 @@ absl::StatusOr<Ciphertext> Evaluator::MultiplyMask(const Ciphertext& ciphertext,
 absl::StatusOr<Ciphertext> Evaluator::SumProducts(
     std::span<const PlaintextProduct> products) const {
   KL_ASSIGN_OR_RETURN(Ciphertext result, ComputeProductSum(products));
-  std::vector<SumTerm> terms;
-  for (size_t power = 0; power < result.polynomials.size(); ++power) {
-    terms.clear();
-    for (const auto& [ciphertext, plaintext] : products) {
-      terms.push_back({&ciphertext->polynomials[power].GetTrace(), kGetUnitFactor, plaintext});
-    }
-    result.polynomials[power].SetTrace(TraceSum(result.GetBasis().GetPrimes(), terms));
-  }
+  TraceProductSum(products, result);
   return result;
 }
 
-absl::StatusOr<Ciphertext> Evaluator::ComputeProductSum(
+absl::StatusOr<std::vector<Ciphertext>> Evaluator::SumCyclicProducts(
+    std::span<const PlaintextProduct> products, size_t sum_count) const {
+  const size_t term_count = products.size();
+  if (sum_count == 0 || sum_count > term_count) {
+    return MakeArgumentError("sum_count is {}, but must be from 1 to the {} products", sum_count,
+                             term_count);
+  }
+  const bool is_tiled = sum_count % 2 == 0 && term_count <= kMaxCyclicTermCount &&
+                        products[0].ciphertext->polynomials.size() == 2;
+  std::vector<Ciphertext> sums;
+  for (size_t shift = 0; shift < sum_count; ++shift) {
+    const std::vector<PlaintextProduct> shifted = ShiftPlaintexts(products, shift);
+    KL_ASSIGN_OR_RETURN(sums.emplace_back(),
+                        is_tiled ? AllocateProductSum(shifted) : ComputeProductSum(shifted));
+  }
+  if (is_tiled) {
+    ForEachPrime(parallel_for_, sums[0].GetBasis().GetPrimes(),
+                 [&](size_t index) { MultiplyLimbsCyclically(*context_, products, index, sums); });
+  }
+  for (size_t shift = 0; shift < sum_count; ++shift) {
+    TraceProductSum(ShiftPlaintexts(products, shift), sums[shift]);
+  }
+  return sums;
+}
+
+absl::StatusOr<Ciphertext> Evaluator::AllocateProductSum(
     std::span<const PlaintextProduct> products) const {
   if (products.empty()) return MakeArgumentError("a sum of products needs at least one product");
   const Ciphertext& first = *products[0].ciphertext;
@@ -264,8 +324,14 @@ absl::StatusOr<Ciphertext> Evaluator::ComputeProductSum(
   for (const PlaintextProduct& product : products) {
     KL_RETURN_IF_ERROR(CheckPlaintext(*context_, *product.plaintext, basis.GetPrimes()));
   }
-  Ciphertext result = AllocateCiphertext(*context_, basis, polynomial_count, scale);
-  ForEachPrime(parallel_for_, basis.GetPrimes(), [&](size_t index) {
+  return AllocateCiphertext(*context_, basis, polynomial_count, scale);
+}
+
+absl::StatusOr<Ciphertext> Evaluator::ComputeProductSum(
+    std::span<const PlaintextProduct> products) const {
+  KL_ASSIGN_OR_RETURN(Ciphertext result, AllocateProductSum(products));
+  const size_t polynomial_count = result.polynomials.size();
+  ForEachPrime(parallel_for_, result.GetBasis().GetPrimes(), [&](size_t index) {
     std::vector<ProductTerm> terms(products.size());
     // Two polynomials at a time.
     for (size_t lower = 0; lower < polynomial_count; lower += 2) {

@@ -93,6 +93,10 @@ class Evaluator {
   // The sum of several such products, with one modular reduction. The ciphertexts must have the
   // same special primes and polynomial count, and the products one scale.
   absl::StatusOr<Ciphertext> SumProducts(std::span<const PlaintextProduct> products) const;
+  // Sum t, below `sum_count`, is that of ciphertext j times plaintext (t + j) mod their count. Each
+  // operand is read from memory only once.
+  absl::StatusOr<std::vector<Ciphertext>> SumCyclicProducts(
+      std::span<const PlaintextProduct> products, size_t sum_count) const;
 
   // The tensor product of two ciphertexts over Q, on their common primes. It has one polynomial
   // fewer than both together, and at most kMaxPolynomialCount.
@@ -142,6 +146,8 @@ class Evaluator {
       DigitWidth digit_width = DigitWidth::kOnePrime) const;
 
  private:
+  // Checks the operands of SumProducts, and returns its uninitialized result.
+  absl::StatusOr<Ciphertext> AllocateProductSum(std::span<const PlaintextProduct> products) const;
   // SumProducts, whose result has no trace.
   absl::StatusOr<Ciphertext> ComputeProductSum(std::span<const PlaintextProduct> products) const;
 

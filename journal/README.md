@@ -78,6 +78,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [worker-corruption](decisions/worker-corruption.md): detecting bit flips in caches
 - [linear-check](decisions/linear-check.md): one checked run instead of two
 - [merging](decisions/merging.md): jobs that share ciphertexts
+- [merged-dot-products](decisions/merged-dot-products.md): risk scores that merge in their weights
 
 ## Runtime and gateway
 

@@ -13,6 +13,7 @@
 #include "compiler/frontend/tree_ensemble.h"
 #include "compiler/functions/expansion.h"
 #include "compiler/functions/softmax.h"
+#include "compiler/merging/dot_products.h"
 #include "compiler/merging/input_merging.h"
 #include "compiler/passes/input_repetition.h"
 #include "compiler/passes/key_scheduling.h"
@@ -52,6 +53,10 @@ absl::Status DescribeMissingKey(const v1::Plan& plan, std::span<const v1::KeySli
     for (const v1::KeySlice& key : stage.keys()) {
       if (!plan::ContainsKey(keys, key)) return MakeMissingKeyError(stage.name(), key);
     }
+  }
+  for (const v1::Plan& merged_plan : plan.merged_plans()) {
+    // The keys of a draft's positions are checked once it is complete.
+    if (merged_plan.has_parameters()) KL_RETURN_IF_ERROR(DescribeMissingKey(merged_plan, keys));
   }
   return absl::OkStatus();
 }
@@ -110,8 +115,12 @@ void CircuitCompiler::PrepareRewrite(CircuitCompiler& compiler) const {
 
 const CircuitCompiler::Attempt& CircuitCompiler::PlanLayout(const ckks::Parameters& parameters,
                                                             Layout layout, bool is_restricted) {
-  if (options_.merge_search) {
-    static const Attempt& skipped = *new Attempt(MakeCircuitError("no layout suits merging"));
+  static const Attempt& skipped = *new Attempt(MakeCircuitError("no layout suits merging"));
+  if (SearchesDotProducts()) {
+    if (!IsWorthMergingDotProducts(parameters, layout)) return skipped;
+    layout.dot_product_job_count =
+        std::min(options_.merge_search->dot_product_job_count, layout.record_period);
+  } else if (options_.merge_search) {
     if (!IsWorthMerging(parameters, layout)) return skipped;
     // Each input would need keys of its own, and trees compute theirs.
     const bool has_one_input = circuit_.input_count == 1 && !circuit_.nodes[0].inherited_error;
@@ -124,7 +133,9 @@ const CircuitCompiler::Attempt& CircuitCompiler::PlanLayout(const ckks::Paramete
     if (HasOnlyChainKeys() && layout.sum_radix != kHoistedSumRadix)
       options.key_form = KeyForm::kChain;
     if (!is_restricted) options.available_keys.reset();
-    entry->second = PlanSlots(prepared_, parameters, layout, options, depends_on_parameters_);
+    entry->second = SearchesDotProducts()
+                        ? PlanDotProducts(prepared_, parameters, layout, options)
+                        : PlanSlots(prepared_, parameters, layout, options, depends_on_parameters_);
   }
   return entry->second;
 }
@@ -185,7 +196,7 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForRing(const ckks::Parameters&
   }
   Attempt best;
   TryLayouts(ring, layouts, record_count, best);
-  if (ring.IsCatalogPool() && !is_split_ && !options_.merge_search &&
+  if (ring.IsCatalogPool() && !is_split_ && (!options_.merge_search || SearchesDotProducts()) &&
       (best.ok() || LacksKey(best))) {
     if (auto plan = CompileRepetitions(ring, layouts.front().record_period, record_count)) {
       KeepBetter(*std::move(plan), record_count, best);
@@ -463,12 +474,21 @@ std::optional<v1::Plan> CircuitCompiler::CompileRepetitions(const ckks::Paramete
   if (GetPlannedRecordCount(record_count) * record_period * kHoistedSumRadix <=
       pool.GetSlotCount()) {
     record_period *= kHoistedSumRadix;
+  } else if (SearchesDotProducts() && 2 * record_count * record_period <= pool.GetSlotCount()) {
+    // It has the bytes of a folded input, which cannot merge.
+    record_period *= 2;
   }
   std::unique_ptr<CircuitCompiler>& rewrite = repetitions_[record_period];
   if (!rewrite) rewrite = MakeRewrite(RepeatInputs(circuit_, record_period));
   if (!rewrite) return std::nullopt;
   CircuitCompiler& compiler = *rewrite;
   PrepareRewrite(compiler);
+  if (SearchesDotProducts()) {
+    // The masks must repeat as the inputs do.
+    size_t& job_count = compiler.options_.merge_search->dot_product_job_count;
+    job_count = std::min(job_count, GetMinRepetitionPeriod(circuit_, record_period));
+    if (job_count == 1) return std::nullopt;
+  }
   Attempt best;
   for (const Layout& layout : ListFittedLayouts(compiler.prepared_, pool, record_count)) {
     if (layout.pairs_elements && layout.record_period == record_period) {

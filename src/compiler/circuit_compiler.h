@@ -38,7 +38,7 @@ class CircuitCompiler {
   std::optional<Attempt> CompileWithClientClamps(uint64_t record_count);
   // The plan whose client does the last division of a statistic. No value if there is none.
   std::optional<Attempt> CompileWithClientDivision(uint64_t record_count);
-  // These six are in merging/merged_search.cc.
+  // These are in merging/merged_search.cc.
   bool MayMerge(uint64_t batch_class) const;
   // The plan with merged plans, unless `unmerged`, from SearchPlans, is preferable.
   std::optional<v1::Plan> FindMergingPlan(uint64_t batch_class, const Attempt& unmerged);
@@ -50,6 +50,11 @@ class CircuitCompiler {
   Attempt SearchMergingPlans(uint64_t batch_class, const MergeSearch& search);
   // Whether `merge_search` tries `layout`.
   bool IsWorthMerging(const ckks::Parameters& parameters, const Layout& layout) const;
+  // The plan that merges during dot products, if a lone job loses little against `unmerged`.
+  std::optional<v1::Plan> FindDotProductPlan(uint64_t batch_class, const Attempt& unmerged);
+  bool SearchesDotProducts() const;
+  bool IsWorthMergingDotProducts(const ckks::Parameters& parameters, const Layout& layout) const;
+
   // Applies `has_private_weights`.
   absl::Status HideWeights(v1::Plan& plan) const;
   // Returns MISSING_KEY unless `available_keys` cover `plan` and its merged plans.

@@ -53,7 +53,7 @@ enum class TreeLayout {
   kGrid,
 };
 
-// The state of a search for a plan that merges jobs by their inputs.
+// The state of a search for a plan that merges jobs.
 struct MergeSearch {
   uint64_t batch_class = 0;
   // Only the layouts that have taken at most this time for that class without merging are tried.
@@ -61,6 +61,10 @@ struct MergeSearch {
   // Whether to try those too that the unmerged search has not reached.
   bool tries_new_layouts = false;
   bool allows_rotation = true;
+  // If above 1, the search is for a plan that merges up to this many jobs during dot products.
+  size_t dot_product_job_count = 1;
+  // If positive, that search tries no other ring.
+  size_t ring_degree = 0;
 };
 
 // Fails once the caller wants the work to end, and from then on. Null never fails.

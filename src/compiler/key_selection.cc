@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "compiler/circuit_compiler.h"
+#include "compiler/merging/input_merging.h"
 #include "plan/plan.h"
 
 namespace keylease::compiler {
@@ -26,6 +27,12 @@ struct StandalonePlan {
 };
 
 bool MergesJobs(const v1::Plan& plan) { return !plan.merged_plans().empty(); }
+
+// The bytes of its inputs are a larger share of a merged job than of a lone one.
+bool MergesAsCheaply(const v1::Plan& plan, const v1::Plan& best) {
+  return MergesJobs(plan) && EstimateMergedJobMicroseconds(plan) <=
+                                 kAcceptableSlowdown * EstimateMergedJobMicroseconds(best);
+}
 
 double GetCostPerRecord(const v1::Plan& plan) {
   return plan::GetCostMicroseconds(plan) / plan.records_per_chunk();
@@ -132,15 +139,19 @@ absl::Status AddKeysForCatalog(const Circuit& circuit, const ckks::ParameterChoi
     const double max_cost = kAcceptableSlowdown * EstimateJobMicroseconds(*best, record_count);
     const auto is_acceptable = [&](const v1::Plan& plan) {
       return EstimateJobMicroseconds(plan, record_count) <= max_cost &&
-             (MergesJobs(plan) || !MergesJobs(*best));
+             (!MergesJobs(*best) || MergesAsCheaply(plan, *best));
     };
     // A sum over the batch has other keys if the batch size is unknown.
     if (circuit.IsPerBatch() && record_count == 0) selected.clear();
     if (std::any_of(selected.begin(), selected.end(), is_acceptable)) continue;
     absl::StatusOr<v1::Plan> served;
     if (has_keys) served = restricted_compiler.CompilePlan(record_count);
-    selected.push_back(served.ok() && is_acceptable(*served) ? *std::move(served)
-                                                             : *std::move(best));
+    // Keys that were accepted for an unmerged plan may also give one that merges.
+    const bool is_served =
+        served.ok() && (is_acceptable(*served) || (MergesJobs(*served) && !MergesJobs(*best) &&
+                                                   EstimateJobMicroseconds(*served, record_count) <=
+                                                       kMaxLoneCostRatio * max_cost));
+    selected.push_back(is_served ? *std::move(served) : *std::move(best));
     plan::MergeKeys(plan::GetRequiredKeys(selected.back()), keys);
   }
   return absl::OkStatus();

@@ -34,7 +34,7 @@ struct ProgramInstruction {
 };
 
 struct Program {
-  // The first are the circuit's inputs.
+  // The first are the circuit's inputs, each once per job of `dot_product_job_count`.
   std::vector<v1::PlanValue> values;
   // Without digests, and possibly repeated.
   std::vector<v1::PlanConstant> constants;

@@ -6,6 +6,7 @@
 #include "compiler/analysis/job_cost.h"
 #include "compiler/bootstrap/bootstrap_insertion.h"
 #include "compiler/frontend/json_fields.h"
+#include "compiler/merging/dot_product_graph.h"
 #include "compiler/merging/input_merging.h"
 #include "compiler/merging/result_split.h"
 #include "compiler/passes/acceptance.h"
@@ -58,6 +59,9 @@ absl::StatusOr<Graph> Lower(PreparedCircuit& prepared, const Layout& layout, dou
                                                          prepared.circuit.source_error),
                                                 prepared.approximations, prepared.budget));
   if (layout.max_segment_depth > 0) return InsertBootstraps(graph);
+  if (layout.dot_product_job_count > 1 && !CanMergeDotProducts(graph)) {
+    return MakeCircuitError("it is not a function of dot products of its inputs");
+  }
   return graph;
 }
 
@@ -99,7 +103,10 @@ class SlotPlanner {
         }
         KL_ASSIGN_OR_RETURN(std::optional<Candidate> candidate, TryScales(*graph, option));
         KL_RETURN_IF_ERROR(budget_.Check());
-        if (candidate) return BuildPlan(*graph, WidenDigits(*graph, *std::move(candidate)));
+        if (!candidate) continue;
+        candidate = WidenDigits(*graph, *std::move(candidate));
+        return layout.dot_product_job_count > 1 ? BuildMergedPlans(*graph, candidate->schedule)
+                                                : BuildPlan(*graph, *std::move(candidate));
       }
       if (failure_.ok()) break;
     }
@@ -263,6 +270,17 @@ class SlotPlanner {
                                              candidate.verification, parameters_, outputs, splits,
                                              plan));
     return plan;
+  }
+
+  // One schedule serves all job counts, so that their plans have the same keys and input format.
+  absl::StatusOr<v1::Plan> BuildMergedPlans(Graph graph, const Schedule& schedule) const {
+    v1::Plan plans;
+    for (; graph.dot_product_job_count > 1; graph.dot_product_job_count /= 2) {
+      KL_ASSIGN_OR_RETURN(Candidate candidate, EmitAndVerify(graph, schedule));
+      if (FindRejection(circuit_, graph, candidate.verification, parameters_)) continue;
+      KL_ASSIGN_OR_RETURN(*plans.add_merged_plans(), BuildPlan(graph, std::move(candidate)));
+    }
+    return plans;
   }
 
   PreparedCircuit& prepared_;

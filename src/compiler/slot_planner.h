@@ -27,7 +27,8 @@ std::vector<Layout> ListFittedLayouts(PreparedCircuit& prepared, const ckks::Par
 
 // Searches approximations and scales, from the cheapest on, until the verifier accepts a program.
 // With `options.available_keys` it reads no other key. Sets `depends_on_parameters` if a failure is
-// one that other parameters may avoid.
+// one that other parameters may avoid. With a `dot_product_job_count`, the result has only
+// `merged_plans`: the drafts for that count and for smaller powers of two, in descending order.
 absl::StatusOr<v1::Plan> PlanSlots(PreparedCircuit& prepared, const ckks::Parameters& parameters,
                                    const Layout& layout, const CompileOptions& options,
                                    bool& depends_on_parameters);

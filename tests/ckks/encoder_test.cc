@@ -71,6 +71,25 @@ TEST(EncoderTest, CompactPlaintextsActAsTheirRepetition) {
   }
 }
 
+// An input that sends one of its repetitions relies on it.
+TEST(EncoderTest, RepeatedSlotsGiveExactZerosAtAnyScale) {
+  const auto context = Context::FromName("model-8192").value();
+  Slots slots = TestScheme(context).SampleSlots();
+  for (size_t count = 2; count < slots.size(); count *= 2) {
+    for (size_t index = 0; index < slots.size(); ++index) {
+      slots[index] = slots[index % (slots.size() / count)];
+    }
+    for (const EncodingPath path : {EncodingPath::kDirect, EncodingPath::kNegated}) {
+      const EncodingOptions options{.scale = 0x1.3p100, .basis = MakePrefixBasis(3), .path = path};
+      const std::vector<int64_t> coefficients =
+          GetCenteredCoefficients(*context, Encode(*context, slots, options).value().polynomial, 0);
+      for (size_t power = 0; power < coefficients.size(); ++power) {
+        ASSERT_TRUE(power % count == 0 || coefficients[power] == 0) << count << " " << power;
+      }
+    }
+  }
+}
+
 TEST(EncoderTest, RefusesWhatItCannotRepresent) {
   const auto context = Context::FromName("model-256").value();
   const std::vector<double> ones(128, 1);

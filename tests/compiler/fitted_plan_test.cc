@@ -21,7 +21,8 @@ Circuit MakeRiskScore(size_t feature_count, double max_logit) {
 }
 
 TEST(Auto, RiskScoreTakesPairsAndLanesInHalfTheRing) {
-  const v1::Plan plan = VerifyCircuit(MakeRiskScore(60, 16), kAuto, {.record_count = 256}).plan;
+  const v1::Plan plan =
+      VerifyCircuit(MakeRiskScore(60, 16), kAuto, {.record_count = 256, .merges_jobs = false}).plan;
   EXPECT_EQ(plan.parameters().ring_degree(), 16384);
   EXPECT_EQ(plan.records_per_chunk(), 256);
   EXPECT_TRUE(plan.inputs(0).has_paired_elements());

@@ -1,4 +1,6 @@
 // The client's record ranges, and its decryption of merged results.
+#include <numeric>
+
 #include "client/records/batch_encryptor.h"
 #include "client/records/reference_rows.h"
 #include "client/records/result_decryptor.h"
@@ -119,6 +121,34 @@ TEST_F(MergedResultsTest, CopiesOfOneBatchMergeByRotation) {
   for (int count = 0; count < 3; ++count) AddJob(batch.CopyWithNewJobId(), inputs);
   AddJobs({1, 7});
   ExpectCorrectResults();
+}
+
+TEST_F(MergedResultsTest, JobsMergeDuringTheDotProductsOfAPrivateModel) {
+  circuit_ = MakeChain(16, -1, 1, {MakeDenseNode(1, 16, 4), MakeNode("sigmoid")});
+  circuit_.has_private_weights = true;
+  BindPlan(Compile(circuit_, ckks::ParameterChoice(), {.record_count = 1}).value());
+  ASSERT_TRUE(plan_.merged_plans().at(0).merging().fills_vacant_positions());
+  AddJobs({1, 16, plan_.records_per_chunk(), 3, 1, 2, 9});
+  ExpectCorrectResults();
+}
+
+TEST_F(MergedResultsTest, AResultOfMergedDotProductsHasNoValueOfAnotherJob) {
+  CompileCircuit(MakeChain(
+      16, 0, 1, {{{"op", "affine"}, {"weights", {std::vector(16, 0.25)}}}, MakeNode("sigmoid")}));
+  const size_t capacity = plan_.records_per_chunk();
+  // Each result is near the padding's magnitude.
+  const std::vector<Records> inputs = {Records(16 * capacity, 1)};
+  for (int count = 0; count < 16; ++count) AddJob(Encrypt(inputs, {{0}}), inputs);
+  const v1::JobPart result = RunJobs().front();
+  const auto ciphertext =
+      ckks::ParseCiphertext(*secret_->GetContext(), result.values(0).ciphertexts(0));
+  const client::Slots slots = secret_->Decrypt(ciphertext.value()).value();
+  const auto compute_mean = [&](size_t begin, size_t end) {
+    return std::reduce(slots.begin() + begin, slots.begin() + end).real() / (end - begin);
+  };
+  EXPECT_NEAR(compute_mean(0, capacity), expected_rows_[0][0], 0.01);
+  // The mean of 480 paddings has a deviation of 0.03.
+  EXPECT_NEAR(compute_mean(capacity, 16 * capacity), 0, 0.25);
 }
 
 TEST_F(MergedResultsTest, TheClientAppliesItsLink) {

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "compiler/analysis/error_network.h"
+#include "compiler/merging/dot_product_graph.h"
 #include "plan/noise_budget.h"
 
 namespace keylease::compiler {
@@ -105,6 +106,7 @@ std::vector<NodeShares> ListShares(const Graph& graph) {
         node.kind == NodeKind::kTransform || node.kind == NodeKind::kMaskRecords;
     shares[id] = {sets_scale ? std::max(cofactor_counts[id], kMinShare) : 0,
                   node.MaySwitchKeys() ? kMinShare : 0, has_weights ? kWeightShare : 0};
+    if (MasksJobs(graph, node)) shares[id].rounding = kWeightShare;
     for (const Term& term : node.terms) {
       double count = sets_scale ? 0 : cofactor_counts[id];
       if (term.right) count = term.is_cube ? 2 : 1;

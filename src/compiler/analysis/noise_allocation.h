@@ -25,7 +25,7 @@ struct NoiseLimit {
 };
 
 struct NodeLimits {
-  // For an input's encryption, or a rescale.
+  // For an input's encryption, a rescale, or what masked weights leak of other jobs.
   NoiseLimit rounding;
   // For each key switch.
   NoiseLimit key;

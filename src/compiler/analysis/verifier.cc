@@ -2,14 +2,18 @@
 
 #include <bit>
 #include <map>
+#include <set>
 #include <utility>
 
+#include "base/status.h"
 #include "ckks/evaluator/encoder.h"
 #include "compiler/analysis/chebyshev.h"
 #include "compiler/analysis/encoding_error.h"
 #include "compiler/analysis/error_network.h"
 #include "compiler/analysis/noise_model.h"
 #include "compiler/bootstrap/bootstrap_node.h"
+#include "compiler/merging/dot_product_graph.h"
+#include "compiler/merging/job_separation.h"
 #include "compiler/passes/switch_method.h"
 #include "plan/basis.h"
 #include "plan/plan.h"
@@ -40,11 +44,15 @@ class Verifier {
         parameters_(parameters),
         model_(parameters),
         budget_(budget),
-        network_(graph.GetMaxPeriod(), budget, graph.analysis_limit_factor),
+        network_(std::max(graph.GetMaxPeriod(), graph.dot_product_job_count), budget,
+                 graph.analysis_limit_factor),
         values_(program.values.size()) {}
 
   absl::StatusOr<Verification> Run() && {
-    for (node_id_ = 0; node_id_ < graph_.input_count; ++node_id_) AddInput();
+    for (uint32_t value = 0; value < graph_.GetInputValueCount(); ++value) {
+      node_id_ = value / graph_.dot_product_job_count;
+      AddInput(value);
+    }
     for (const ProgramInstruction& instruction : program_.instructions) {
       node_id_ = instruction.node;
       if (!instruction.bootstrap_operand) {
@@ -136,7 +144,7 @@ class Verifier {
     AddNoise(kKeySwitching, model_.GetRoundingNoise(), scale, site);
   }
 
-  void AddInput() {
+  void AddInput(uint32_t value) {
     const GraphNode& node = GetNode();
     const double relative_error = ckks::kEncoderRelativeError + graph_.relative_snap_error;
     ErrorSite site{.added_error =
@@ -144,17 +152,17 @@ class Verifier {
     if (node.inherited_error) {
       site.added_error.AddScaled(node.inherited_error->error, 1);
       site.added_variance = node.inherited_error->variance / graph_.GetAddendCount(node_id_);
-      AddNoise(kRescaling, model_.GetRoundingNoise(), GetScale(node_id_), site);
+      AddNoise(kRescaling, model_.GetRoundingNoise(), GetScale(value), site);
     } else {
       const Noise noise =
           graph_.allows_public_key
-              ? model_.GetPublicKeyNoise(model_.GetEncryptionDivisor(GetBasis(node_id_).data))
+              ? model_.GetPublicKeyNoise(model_.GetEncryptionDivisor(GetBasis(value).data))
               : model_.GetEncryptionNoise();
-      AddNoise(kEncryption, noise, GetScale(node_id_), site);
+      AddNoise(kEncryption, noise, GetScale(value), site);
       if (graph_.input_addend_count > 0) AddInputMerging(noise, site);
     }
-    values_[node_id_] = {network_.AddSite(std::move(site)), &node};
-    CheckFitsModulus(GetScale(node_id_) * GetNoisyMagnitude(node_id_), node_id_);
+    values_[value] = {network_.AddSite(std::move(site)), &node};
+    CheckFitsModulus(GetScale(value) * GetNoisyMagnitude(value), value);
   }
 
   void AddInstruction(const ProgramInstruction& emitted) {
@@ -166,6 +174,8 @@ class Verifier {
         return AddCombination(emitted);
       case v1::Instruction::kSumRotations:
         return AddRotationSums(instruction);
+      case v1::Instruction::kCoefficientProduct:
+        return AddMaskedProducts(instruction);
       case v1::Instruction::kKeySwitch:
         CheckScale(result, GetScale(operand));
         values_[result] =
@@ -310,12 +320,52 @@ class Verifier {
       return;
     }
     const v1::PlanConstant& constant = program_.constants[term.constant()];
+    const double magnitude = AddWeightedTerm(rotated, operand_scale, constant, result, sum);
+    AddPeriodicErrors(BoundEncodingErrors(parameters_, constant, budget_), magnitude,
+                      encoding_errors_.try_emplace(term.sum_index(), 1).first->second);
+  }
+
+  // The rounding of a masked weight reaches the positions of all other jobs. It differs with their
+  // records, so it counts as noise too.
+  void AddMaskedProducts(const v1::Instruction& instruction) {
+    const uint32_t result = instruction.results(0);
+    ErrorSite sum;
+    double max_magnitude = 0;
+    for (int job = 0; job < instruction.operands_size(); ++job) {
+      const uint32_t operand = instruction.operands(job);
+      const uint32_t index = instruction.coefficient_product().constants(job);
+      const v1::PlanConstant& constant = program_.constants[index];
+      const double magnitude =
+          AddWeightedTerm(values_[operand], GetScale(operand), constant, result, sum);
+      max_magnitude = std::max(max_magnitude, magnitude);
+      sum.added_variance += GetLeakVariance(parameters_, magnitude) / std::pow(constant.scale(), 2);
+    }
+    const auto& constants = instruction.coefficient_product().constants();
+    const auto [error, is_new] =
+        masked_weight_errors_.try_emplace({constants.begin(), constants.end()});
+    if (is_new) {
+      std::vector<double> errors(1);
+      for (const uint32_t index : constants) {
+        AddPeriodicErrors(BoundEncodingErrors(parameters_, program_.constants[index], budget_), 1,
+                          errors);
+      }
+      error->second = GetMaxMagnitude(errors);
+    }
+    sum.added_error.parts[kConstantEncoding] += max_magnitude * error->second;
+    values_[result] = {network_.AddSite(std::move(sum))};
+  }
+
+  // Returns the operand's magnitude.
+  double AddWeightedTerm(const ValueState& operand, double operand_scale,
+                         const v1::PlanConstant& constant, uint32_t result, ErrorSite& sum) {
     std::vector<double> gains = ListConstantMagnitudes(constant);
     CheckFitsModulus(constant.scale() * GetMaxMagnitude(gains), result);
-    const double magnitude = AddPlaintextProduct(
-        rotated, std::move(gains), CheckScale(result, operand_scale * constant.scale()), sum);
-    const std::vector<double> errors = BoundEncodingErrors(parameters_, constant, budget_);
-    std::vector<double>& sums = encoding_errors_.try_emplace(term.sum_index(), 1).first->second;
+    return AddPlaintextProduct(operand, std::move(gains),
+                               CheckScale(result, operand_scale * constant.scale()), sum);
+  }
+
+  static void AddPeriodicErrors(const std::vector<double>& errors, double magnitude,
+                                std::vector<double>& sums) {
     while (sums.size() < errors.size())
       sums.push_back(sums[sums.size() - std::bit_floor(sums.size())]);
     for (size_t slot = 0; slot < sums.size(); ++slot) {
@@ -433,8 +483,8 @@ class Verifier {
     const SiteId site = values_[value].site;
     const GraphNode& node = GetNode();
     const std::vector<double>& errors = network_.GetErrors(site);
-    const double total = GetMaxMagnitude(
-        std::span(errors).first(std::min(errors.size(), graph_.outputs[index].length)));
+    const size_t length = graph_.outputs[index].length * graph_.dot_product_job_count;
+    const double total = GetMaxMagnitude(std::span(errors).first(std::min(errors.size(), length)));
     double magnitude = node.magnitude + network_.GetMaxError(site);
     if (node.kind == NodeKind::kLaneSum) {
       magnitude += node.GetLinearGain() * graph_.nodes[node.GetOperand()].magnitude;
@@ -448,8 +498,7 @@ class Verifier {
                                 sources.parts[kRescaling] + sources.parts[kBootstrapping];
     OutputError& output = result_.outputs.emplace_back(
         OutputError{graph_.ideal_errors[node_id_], std::min(total, random_error) + decoding_error,
-                    std::sqrt(network_.ComputeVariance({site, graph_.outputs[index].length}) / 2) +
-                        kUnderflowError});
+                    std::sqrt(network_.ComputeVariance({site, length}) / 2) + kUnderflowError});
     if (std::isfinite(sources.GetTotal())) {
       output.error.AddScaled(sources, total == 0 ? 0 : total / sources.GetTotal());
     } else {
@@ -475,6 +524,8 @@ class Verifier {
   std::map<std::pair<uint32_t, std::string>, ValueState> hoisted_rotations_;
   // Per sum of the current node and slot, the error from the rounding of its weights.
   std::map<uint32_t, std::vector<double>> encoding_errors_;
+  // By the constants of a masked product, the largest sum of their rounding errors in a slot.
+  std::map<std::multiset<uint32_t>, double> masked_weight_errors_;
   // By lane sum, the lanes' largest magnitude with its error.
   std::map<NodeId, double> lane_magnitudes_;
   Verification result_;
@@ -485,6 +536,7 @@ class Verifier {
 
 absl::StatusOr<Verification> VerifyProgram(const Graph& graph, const Program& program,
                                            const ckks::Parameters& parameters, WorkBudget& budget) {
+  KL_RETURN_IF_ERROR(CheckJobSeparation(graph, program, parameters));
   return Verifier(graph, program, parameters, budget).Run();
 }
 

@@ -43,7 +43,8 @@ struct Verification {
   std::optional<NodeId> unbounded_node;
 };
 
-// Returns INTERNAL if an instruction's result does not have the scale that the program states.
+// Returns INTERNAL if an instruction's result does not have the scale that the program states, or
+// if it mixes merged jobs.
 absl::StatusOr<Verification> VerifyProgram(const Graph& graph, const Program& program,
                                            const ckks::Parameters& parameters, WorkBudget& budget);
 

@@ -85,18 +85,7 @@ uint32_t AddRotatedPositions(const ckks::Parameters& parameters, const v1::Plan&
 
 v1::Plan MakeMergedPlan(const ckks::Parameters& parameters, const v1::Plan& draft) {
   const uint32_t capacity = plan::GetRecordCapacity(draft);
-  v1::Plan merged_plan;
-  *merged_plan.mutable_parameters() = draft.parameters();
-  merged_plan.set_records_per_chunk(capacity);
-  merged_plan.set_chunks_per_part(1);
-  merged_plan.set_max_error(draft.max_error());
-  merged_plan.set_error_bound(draft.error_bound());
-  *merged_plan.mutable_outputs() = draft.outputs();
-  *merged_plan.mutable_values() = draft.values();
-  *merged_plan.mutable_constants() = draft.constants();
-  *merged_plan.mutable_stages() = draft.stages();
-  RemoveScalingStage(merged_plan);
-  for (v1::Stage& stage : *merged_plan.mutable_stages()) stage.set_is_per_batch(true);
+  v1::Plan merged_plan = ExtractSharedStages(draft);
 
   v1::Plan prefix;
   std::vector<uint32_t> sums = AddInputValues(parameters, draft, {}, true, prefix);

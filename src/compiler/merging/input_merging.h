@@ -16,6 +16,9 @@
 
 namespace keylease::compiler {
 
+// Of a lone job under a plan with merged plans, to one under a plan without.
+inline constexpr double kMaxLoneCostRatio = 1.2;
+
 // Whether the ciphertexts of `plan` have room for several jobs of `batch_class`.
 bool HasRoomForMerging(const v1::Plan& plan, uint64_t batch_class);
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "compiler/circuit_compiler.h"
+#include "compiler/merging/dot_products.h"
 #include "compiler/merging/input_merging.h"
 #include "plan/plan.h"
 #include "plan/task_memory.h"
@@ -11,8 +12,6 @@
 namespace keylease::compiler {
 namespace {
 
-// Of a lone job, to one under a plan that does not merge.
-constexpr double kMaxLoneCostRatio = 1.2;
 // The same for a batch that cannot merge. Below 1, it rules out the unmerged plan's own layout.
 constexpr double kMaxLargeBatchCostRatio = 0.99;
 // Of a job in the largest merged task, to the same.
@@ -90,11 +89,43 @@ std::optional<v1::Plan> CircuitCompiler::FindMergingPlanWithin(uint64_t batch_cl
   return *std::move(plan);
 }
 
+bool CircuitCompiler::SearchesDotProducts() const {
+  return options_.merge_search && options_.merge_search->dot_product_job_count > 1;
+}
+
+bool CircuitCompiler::IsWorthMergingDotProducts(const ckks::Parameters& parameters,
+                                                const Layout& layout) const {
+  const MergeSearch& search = *options_.merge_search;
+  return !is_split_ && SuitsDotProducts(layout, search.batch_class) &&
+         (search.ring_degree == 0 || search.ring_degree == parameters.GetRingDegree()) &&
+         StartsWithDotProducts(prepared_.folded);
+}
+
+std::optional<v1::Plan> CircuitCompiler::FindDotProductPlan(uint64_t batch_class,
+                                                            const Attempt& unmerged) {
+  if (!unmerged.ok() || !StartsWithDotProducts(prepared_.folded)) return std::nullopt;
+  const bool is_optional = circuit_.merge_jobs != true;
+  options_.merge_search = {.batch_class = batch_class,
+                           .dot_product_job_count = kMaxDotProductJobCount,
+                           .ring_degree = is_optional ? unmerged->parameters().ring_degree() : 0};
+  Attempt plan = SearchPlans(batch_class);
+  options_.merge_search.reset();
+  if (!plan.ok() || !HideWeights(*plan).ok()) return std::nullopt;
+  if (is_optional && EstimateJobMicroseconds(*plan, batch_class) >
+                         kMaxLoneCostRatio * EstimateJobMicroseconds(*unmerged, batch_class)) {
+    return std::nullopt;
+  }
+  CopyKnownAnswers(*plan);
+  return *std::move(plan);
+}
+
 // A tenant whose keys were selected for merging may have no other plan, or only a slow one, also
 // for batches that are too large to merge.
 std::optional<v1::Plan> CircuitCompiler::FindMergingPlan(uint64_t batch_class,
                                                          const Attempt& unmerged) {
   if (!MayMerge(batch_class)) return std::nullopt;
+  // It has smaller inputs than addition, and its jobs need no disjoint offsets.
+  if (auto plan = FindDotProductPlan(batch_class, unmerged)) return plan;
   if (unmerged.ok() && HasRoomForMerging(*unmerged, batch_class)) {
     return FindMergingPlanWithin(batch_class, unmerged,
                                  circuit_.merge_jobs == true ? INFINITY : kMaxLoneCostRatio);
@@ -117,7 +148,8 @@ std::optional<v1::Plan> CircuitCompiler::FindCoveredMergingPlan(uint64_t batch_c
       return plan::ContainsKey(*available_keys, key);
     });
   };
-  if (unmerged.ok() && !HasRoomForMerging(*unmerged, batch_class) && !is_covered(*unmerged)) {
+  if (!plan && unmerged.ok() && !HasRoomForMerging(*unmerged, batch_class) &&
+      !is_covered(*unmerged)) {
     plan = FindMergingPlanWithin(batch_class, unmerged, kMaxLoneCostRatio);
   }
   if (plan && !is_covered(*plan)) plan.reset();

@@ -9,6 +9,7 @@
 #include "compiler/passes/stage_builder.h"
 #include "plan/basis.h"
 #include "plan/merge/split.h"
+#include "plan/plan.h"
 
 namespace keylease::compiler {
 namespace {
@@ -67,7 +68,7 @@ double GetSplitHeadroom(size_t record_capacity) {
 double GetSplitMagnitude(const Graph& graph, NodeId id, double min_magnitude) {
   if (!graph.splits_results) return 0;
   if (graph.nodes[id].kind == NodeKind::kLaneSum) id = graph.nodes[id].GetOperand();
-  return GetSplitHeadroom(graph.record_capacity) *
+  return GetSplitHeadroom(graph.GetResultCapacity()) *
          std::max(graph.nodes[id].magnitude, min_magnitude);
 }
 
@@ -105,7 +106,7 @@ std::vector<ResultSplit> SplitOutputs(const Circuit& circuit, const Graph& graph
     const v1::PlanValue& value = program.values[program.outputs[index]];
     SplitSource source{.primes = plan::GetBasis(parameters, value).data,
                        .scale = value.scale(),
-                       .record_capacity = graph.record_capacity,
+                       .record_capacity = graph.GetResultCapacity(),
                        .error = verification.outputs[index]};
     const GraphNode& node = graph.nodes[graph.outputs[index].node];
     if (node.kind == NodeKind::kLaneSum) {
@@ -135,6 +136,22 @@ std::vector<v1::OutputSplit> AppendScalingStage(const ckks::Parameters& paramete
   }
   std::move(stage).Finish(values);
   return descriptions;
+}
+
+v1::Plan ExtractSharedStages(const v1::Plan& draft) {
+  v1::Plan merged_plan;
+  *merged_plan.mutable_parameters() = draft.parameters();
+  merged_plan.set_records_per_chunk(plan::GetRecordCapacity(draft));
+  merged_plan.set_chunks_per_part(1);
+  merged_plan.set_max_error(draft.max_error());
+  merged_plan.set_error_bound(draft.error_bound());
+  *merged_plan.mutable_outputs() = draft.outputs();
+  *merged_plan.mutable_values() = draft.values();
+  *merged_plan.mutable_constants() = draft.constants();
+  *merged_plan.mutable_stages() = draft.stages();
+  merged_plan.mutable_stages()->RemoveLast();
+  for (v1::Stage& stage : *merged_plan.mutable_stages()) stage.set_is_per_batch(true);
+  return merged_plan;
 }
 
 }  // namespace keylease::compiler

@@ -58,7 +58,8 @@ std::vector<v1::OutputSplit> AppendScalingStage(const ckks::Parameters& paramete
                                                 std::span<const ResultSplit> splits,
                                                 std::vector<uint32_t>& values, v1::Plan& plan);
 
-// Leaves the results of that stage to the splits of a merged plan.
-inline void RemoveScalingStage(v1::Plan& plan) { plan.mutable_stages()->RemoveLast(); }
+// Returns a merged plan without positions, whose shared stages are those of `draft` before that
+// stage. Its splits yield that stage's results.
+v1::Plan ExtractSharedStages(const v1::Plan& draft);
 
 }  // namespace keylease::compiler

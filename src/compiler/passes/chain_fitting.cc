@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "compiler/analysis/chebyshev.h"
+#include "compiler/merging/dot_product_graph.h"
 #include "compiler/merging/input_merging.h"
 #include "compiler/merging/result_split.h"
 
@@ -110,6 +111,8 @@ class ChainFitter {
 
   bool IsFixed(NodeId id) const { return !targets_.is_fixed.empty() && targets_.is_fixed[id]; }
 
+  bool HasGivenFormat(NodeId id) const { return id < graph_.input_formats.size(); }
+
   // Whether the node has its operand's scale, up to its coefficient.
   bool IsAlias(NodeId id) const {
     const GraphNode& node = graph_.nodes[id];
@@ -142,13 +145,17 @@ class ChainFitter {
   // The rounding of the coefficients adds up over the diagonals, at the worst of many slots.
   double GetMinWeightScale(NodeId id) const {
     const GraphNode& node = graph_.nodes[id];
-    const double count = node.diagonals.size();
+    const bool masks_jobs = MasksJobs(graph_, node);
+    const double count = masks_jobs ? graph_.dot_product_job_count : node.diagonals.size();
+    const double magnitude = graph_.nodes[node.GetOperand()].magnitude;
+    const Noise leak{.variance = masks_jobs ? count * GetLeakVariance(parameters_, magnitude) : 0};
     const double error = node.kind == NodeKind::kMaskRecords
                              ? model_.GetEncodingBound()
                              : std::sqrt(parameters_.GetRingDegree() / 12.0) *
                                    (0.8 * count + 3.2 * std::sqrt(count));
-    return std::max(error * graph_.nodes[node.GetOperand()].magnitude / limits_[id].weight_error,
-                    1 / std::max(node.GetLinearGain(), 0x1p-60));
+    return std::max({error * magnitude / limits_[id].weight_error,
+                     masks_jobs ? limits_[id].rounding.GetMinScale(leak) : 0,
+                     1 / std::max(node.GetLinearGain(), 0x1p-60)});
   }
 
   // A product of two fixed scales matches the node's other products only by its multiplier.
@@ -184,6 +191,10 @@ class ChainFitter {
     budget_.Charge(node.EstimatePassWork());
     double& scale = min_scales_[id];
     scale = std::max(scale, kMinRelativeScale / std::max(node.magnitude, 0x1p-60));
+    if (HasGivenFormat(id)) {
+      scale = graph_.input_formats[id].scale;
+      return;
+    }
     if (node.kind == NodeKind::kInput) {
       // This assumes that the input leaves a prime to divide by. The verifier does not.
       const Noise encryption = graph_.allows_public_key
@@ -217,7 +228,8 @@ class ChainFitter {
 
   // Any more than a square requests would double with each further square.
   void RequestScale(NodeId id, double scale) {
-    if (!is_final_[id]) targets_.scales[id] = std::max(targets_.scales[id], scale);
+    if (is_final_[id] || HasGivenFormat(id)) return;
+    targets_.scales[id] = std::max(targets_.scales[id], scale);
   }
 
   // The node's requested scale, times what the rescales between its levels so far divide by.
@@ -300,6 +312,12 @@ class ChainFitter {
     const PrimeSet base = level > 1 && MustContainLowerLevel(level) ? levels_.back() : PrimeSet();
     std::vector<PrimeSet> candidates = ListKeyBases(level);
     if (candidates.empty()) candidates = ListExtensions(parameters_, base);
+    for (NodeId id = 0; HasGivenFormat(id); ++id) {
+      if (structure_[id].level != level) continue;
+      // The first instruction drops the input's other primes.
+      const PrimeSet given = PrimeSet::FromMask(graph_.input_formats[id].primes);
+      for (PrimeSet& primes : candidates) primes = primes & given;
+    }
     budget_.Charge(kWorkPerBasis * (candidates.size() + graph_.nodes.size()));
     std::optional<PrimeSet> best;
     const auto get_rank = [&](PrimeSet primes) {
@@ -389,11 +407,9 @@ size_t CountLimbs(const ScaleAssignment& assignment) {
   return count;
 }
 
-}  // namespace
-
-std::optional<ScaleAssignment> FitScales(const Graph& graph, const ckks::Parameters& parameters,
-                                         std::span<const NodeLimits> limits,
-                                         std::span<const KeyBasis> key_bases, WorkBudget& budget) {
+std::optional<ScaleAssignment> FitChain(const Graph& graph, const ckks::Parameters& parameters,
+                                        std::span<const NodeLimits> limits,
+                                        std::span<const KeyBasis> key_bases, WorkBudget& budget) {
   std::optional<ScaleAssignment> best;
   for (const bool fixes_shared_scales : {false, true}) {
     std::vector<NodeScale> structure(graph.nodes.size());
@@ -416,6 +432,38 @@ std::optional<ScaleAssignment> FitScales(const Graph& graph, const ckks::Paramet
         structure[id] = {.rescale_count = assignment->nodes[id].rescale_count};
       }
     }
+  }
+  return best;
+}
+
+// Replaces the relinearization keys by the subsets of `primes`, which a key on those can switch.
+std::vector<KeyBasis> ListSubsetBases(const ckks::Parameters& parameters,
+                                      std::span<const KeyBasis> key_bases, PrimeSet primes) {
+  std::vector<KeyBasis> bases(key_bases.begin(), key_bases.end());
+  std::erase_if(bases,
+                [](const KeyBasis& key) { return key.role == v1::KEY_ROLE_RELINEARIZATION; });
+  for (const PrimeSet extension : ListExtensions(parameters, {})) {
+    bases.push_back({v1::KEY_ROLE_RELINEARIZATION, extension & primes});
+  }
+  return bases;
+}
+
+}  // namespace
+
+std::optional<ScaleAssignment> FitScales(const Graph& graph, const ckks::Parameters& parameters,
+                                         std::span<const NodeLimits> limits,
+                                         std::span<const KeyBasis> key_bases, WorkBudget& budget) {
+  std::optional<ScaleAssignment> best = FitChain(graph, parameters, limits, key_bases, budget);
+  if (best ||
+      (graph.dot_product_job_count == 1 && graph.input_formats.empty() && !graph.uses_lanes))
+    return best;
+  // Merged plans and their lone plan, which may have lanes, share keys between levels. A level may
+  // then have no key of its own.
+  for (const KeyBasis& key : key_bases) {
+    if (key.role != v1::KEY_ROLE_RELINEARIZATION) continue;
+    std::optional<ScaleAssignment> scales = FitChain(
+        graph, parameters, limits, ListSubsetBases(parameters, key_bases, key.primes), budget);
+    if (scales && (!best || CountLimbs(*scales) < CountLimbs(*best))) best = std::move(scales);
   }
   return best;
 }

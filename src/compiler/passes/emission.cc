@@ -2,9 +2,11 @@
 
 #include <map>
 
+#include "ckks/kernels/limb_kernels.h"
 #include "compiler/analysis/chebyshev.h"
 #include "compiler/bootstrap/bootstrap_emission.h"
 #include "compiler/bootstrap/bootstrap_node.h"
+#include "compiler/merging/dot_product_graph.h"
 #include "plan/basis.h"
 #include "plan/plan.h"
 
@@ -20,6 +22,8 @@ using ckks::PrimeSet;
 constexpr double kMaxTwoPrimeNoiseRatio = 8;
 // Digits of two primes save half of the forward NTTs, but the others read twice the input.
 constexpr double kTwoPrimeSaving = 0.4;
+// Of a product whose operands are in the cache, to a pass over a ciphertext.
+constexpr double kCachedProductCostRatio = 0.25;
 
 struct PendingTerm {
   // Zero for no rotation.
@@ -47,16 +51,21 @@ class Emitter {
       program_.max_key_bytes =
           std::max(program_.max_key_bytes, GetMethod()->GetKeyBytes() * (ReadsCubeKey() ? 2 : 1));
     }
+    const std::vector<std::set<size_t>> job_offsets = ListJobOffsets(graph_);
     for (const bool is_per_batch : {false, true}) {
       is_per_batch_ = is_per_batch;
       for (id_ = 0; id_ < graph_.nodes.size(); ++id_) {
-        if (IsPerBatch() == is_per_batch) CompleteNode(EmitRescales(EmitNode()));
+        if (IsPerBatch() != is_per_batch) continue;
+        for (const size_t job_offset : job_offsets[id_]) {
+          job_offset_ = job_offset;
+          CompleteNode(EmitRescales(EmitNode()));
+        }
       }
     }
     is_per_batch_ = graph_.IsPerBatch();
     for (const GraphOutput& output : graph_.outputs) {
       id_ = output.node;
-      program_.outputs.push_back(EmitModDown(node_values_[id_]));
+      program_.outputs.push_back(EmitModDown(node_values_[id_].at(0)));
     }
     for (size_t index = 0; index < graph_.outputs.size(); ++index) {
       id_ = graph_.outputs[index].node;
@@ -81,6 +90,8 @@ class Emitter {
     return plan::GetBasis(parameters_, program_.values[value]);
   }
 
+  uint32_t GetNodeValue(NodeId id) const { return node_values_[id].at(job_offset_); }
+
   double GetPassCost(const Basis& basis, size_t polynomial_count = 2) const {
     return ckks::EstimatePassMicroseconds(parameters_,
                                           polynomial_count * basis.GetPrimes().GetCount());
@@ -88,11 +99,11 @@ class Emitter {
 
   // The last instruction yields `value`, unless the node is an input.
   void CompleteNode(uint32_t value) {
-    node_values_[id_] = value;
+    node_values_[id_][job_offset_] = value;
     if (GetNode().kind == NodeKind::kInput) return;
     // The polynomial's products would divide it anyway, and that noise belongs to the argument.
     if (GetNode().starts_region && GetNode().kind == NodeKind::kCombine) {
-      node_values_[id_] = EmitModDown(value);
+      node_values_[id_][job_offset_] = EmitModDown(value);
     }
     program_.instructions.back().completes_node = true;
   }
@@ -240,16 +251,20 @@ class Emitter {
   uint32_t EmitNode() {
     const GraphNode& node = GetNode();
     if (node.kind == NodeKind::kInput) {
-      return AddValue({.basis = {GetPrimes()}, .is_seeded = true}, GetScale().scale);
+      const PrimeSet primes = graph_.input_formats.empty()
+                                  ? GetPrimes()
+                                  : PrimeSet::FromMask(graph_.input_formats[id_].primes);
+      return AddValue({.basis = {primes}, .is_seeded = true}, GetScale().scale);
     }
-    uint32_t value = node_values_[node.GetOperand()];
+    if (MasksJobs(graph_, node)) return EmitMaskedProduct();
+    uint32_t value = GetNodeValue(node.GetOperand());
     switch (node.kind) {
       case NodeKind::kCombine:
         return EmitCombine();
       case NodeKind::kTransform:
         return EmitTransform(EmitModDown(value));
       case NodeKind::kRotationSum:
-        return EmitRotationSum(MatchSpecialPrimes(value, GetSwitchedBasis().special));
+        return EmitRotationSum();
       case NodeKind::kRotate:
         for (const ScheduledRotation& rotation : GetRotations().babies) {
           value = EmitRotation(value, rotation.galois_element);
@@ -338,7 +353,7 @@ class Emitter {
   v1::Instruction::Combine MakeTerms(std::vector<uint32_t>& operands) {
     const GraphNode& node = GetNode();
     const auto add_operand = [&](NodeId id) {
-      operands.push_back(node.HasProduct() ? EmitModDown(node_values_[id]) : node_values_[id]);
+      operands.push_back(node.HasProduct() ? EmitModDown(GetNodeValue(id)) : GetNodeValue(id));
       return operands.size() - 1;
     };
     v1::Instruction::Combine combine;
@@ -359,13 +374,49 @@ class Emitter {
     return combine;
   }
 
-  uint32_t EmitRotationSum(uint32_t input) {
-    std::vector<PendingTerm> terms;
-    for (const uint32_t element : ListSumElements(graph_, GetNode(), parameters_)) {
-      terms.push_back({element});
+  // The input of job j gets the weights of the positions p = j + job_offset_, modulo the job count.
+  uint32_t EmitMaskedProduct() {
+    const size_t job_count = graph_.dot_product_job_count;
+    // The instruction drops no primes of its operands.
+    const Basis basis = GetBasis(GetNodeValue(GetNode().GetOperand()));
+    const auto [first_constant, is_new] =
+        first_masked_constants_.try_emplace(id_, program_.constants.size());
+    std::vector<uint32_t> inputs;
+    for (const auto& [job, value] : node_values_[GetNode().GetOperand()]) {
+      inputs.push_back(value);
+      if (!is_new) continue;
+      AddConstant(MaskDiagonal(GetNode().diagonals[0], job_count, job), GetPlaintextScale(), basis);
+    }
+    ProgramInstruction& emitted =
+        AddInstruction(inputs, (1 + kCachedProductCostRatio * job_count) * GetPassCost(basis));
+    emitted.scratch_bytes += ckks::GetCyclicScratchBytes(job_count);
+    for (size_t job = 0; job < job_count; ++job) {
+      emitted.constants.push_back(first_constant->second + (job + job_offset_) % job_count);
+      emitted.instruction.mutable_coefficient_product()->add_constants(emitted.constants.back());
+    }
+    return AddResult(emitted, {basis}, GetScale().unrescaled_scale);
+  }
+
+  // The terms share a decomposition if they read the same job offset of the operand.
+  uint32_t EmitRotationSum() {
+    const GraphNode& node = GetNode();
+    const std::vector<uint32_t> elements = ListSumElements(graph_, node, parameters_);
+    std::map<size_t, std::vector<PendingTerm>> terms_by_offset;
+    for (size_t index = 0; index < elements.size(); ++index) {
+      const Diagonal& diagonal = node.diagonals[index * node.diagonals.size() / elements.size()];
+      terms_by_offset[(job_offset_ + diagonal.offset) % graph_.dot_product_job_count].push_back(
+          {elements[index]});
     }
     GiantSums sums;
-    EmitHoistedTerms(input, terms, sums);
+    for (const auto& [job_offset, terms] : terms_by_offset) {
+      const uint32_t input = MatchSpecialPrimes(node_values_[node.GetOperand()].at(job_offset),
+                                                GetSwitchedBasis().special);
+      if (sums.values.empty() && terms.size() == 1 && terms[0].galois_element == 0) {
+        sums = {{{0, 0}}, {input}};
+      } else {
+        EmitHoistedTerms(input, terms, sums);
+      }
+    }
     return sums.values.front();
   }
 
@@ -487,7 +538,11 @@ class Emitter {
   // The node and the kind of stage for which instructions are being added.
   NodeId id_ = 0;
   bool is_per_batch_ = false;
-  std::vector<uint32_t> node_values_;
+  size_t job_offset_ = 0;
+  // Per node and job offset.
+  std::vector<std::map<size_t, uint32_t>> node_values_;
+  // By node, the first of its consecutive masked weights.
+  std::map<NodeId, uint32_t> first_masked_constants_;
   // From a value over QP to the same over Q.
   std::map<uint32_t, uint32_t> divided_values_;
 };

@@ -150,6 +150,14 @@ struct GraphOutput {
 // journal/decisions/fitted-plans.md.
 inline constexpr size_t kHoistedSumRadix = 4;
 
+// The primes, as a bit mask, and the scale on which an input is encrypted.
+struct InputFormat {
+  uint64_t primes = 0;
+  double scale = 0;
+
+  auto operator<=>(const InputFormat&) const = default;
+};
+
 // How records lie in the slots, and which forms the lowering may use.
 struct Layout {
   // The record indices of one ciphertext, and the slots of each.
@@ -178,7 +186,12 @@ struct Layout {
   size_t input_addend_count = 0;
   // Those inputs take this many positions, of which all but the first need a rotation.
   size_t position_count = 1;
+  // The jobs that share the positions from the dot products on; see merging/dot_product_graph.h.
+  size_t dot_product_job_count = 1;
+  // Empty, or per input the format that another plan has given it.
+  std::vector<InputFormat> input_formats;
 
+  size_t GetResultCapacity() const { return record_capacity * dot_product_job_count; }
   size_t GetRecordsPerChunk() const {
     return record_capacity - reserves_known_answer - extra_known_answer_count;
   }
@@ -210,6 +223,7 @@ struct Graph : Layout {
   // The ranges that AddNode would derive.
   std::vector<Range> DeriveRanges(const GraphNode& node) const;
   size_t GetMaxPeriod() const;
+  size_t GetInputValueCount() const { return input_count * dot_product_job_count; }
   bool IsPerBatch() const { return nodes[outputs.front().node].is_per_batch; }
   // How many of the node's slots, over all chunks and record indices, one output slot adds up.
   // Their noise is uncorrelated, so its variance grows with this count and not with its square.

@@ -2,9 +2,7 @@
 
 #include <algorithm>
 #include <bit>
-#include <cmath>
 
-#include "ckks/evaluator/encoder.h"
 #include "compiler/passes/plan_interface.h"
 #include "plan/plan.h"
 
@@ -64,12 +62,11 @@ void RepeatInput(const CircuitNode& input, size_t input_index, size_t record_per
   }
 }
 
-// Whether the encoder's floating-point error rounds to zero in the coefficients that do not travel.
+// Whether its plaintext is exactly zero in the coefficients that do not travel; see ckks::Encode.
 bool HasRepeatingPlaintext(const v1::PlanConstant& constant, size_t period) {
   const auto repeats = [&](const auto& values) {
     for (int index = 0; index < values.size(); ++index) {
-      const double error = std::abs(values[index]) * constant.scale() * ckks::kEncoderRelativeError;
-      if (values[index] != values[index % period] || !(error < 0.25)) return false;
+      if (values[index] != values[index % period]) return false;
     }
     return true;
   };
@@ -90,6 +87,20 @@ bool IsReadAlike(const v1::Plan& plan, uint32_t value_index, size_t period) {
           instruction.operands_size() > 1 ||
           !std::ranges::all_of(instruction.sum_rotations().terms(), is_repeating_product)) {
         return false;
+      }
+    }
+  }
+  return true;
+}
+
+// The same for the masked weights of a merged plan, which are all that reads its inputs.
+bool IsMergedInputReadAlike(const v1::Plan& merged_plan, size_t input_index, size_t period) {
+  const uint32_t value_index = merged_plan.merging().positions(0).input_values(input_index);
+  for (const v1::Stage& stage : merged_plan.stages()) {
+    for (const v1::Instruction& instruction : stage.instructions()) {
+      if (instruction.operands(0) != value_index) continue;
+      for (const uint32_t constant : instruction.coefficient_product().constants()) {
+        if (!HasRepeatingPlaintext(merged_plan.constants(constant), period)) return false;
       }
     }
   }
@@ -121,15 +132,29 @@ std::optional<Circuit> RepeatInputs(const Circuit& circuit, size_t record_period
   return repeated;
 }
 
+size_t GetMinRepetitionPeriod(const Circuit& circuit, size_t record_period) {
+  size_t period = record_period;
+  for (size_t index = 0; index < circuit.input_count; ++index) {
+    if (!ShouldRepeat(circuit, index, record_period)) continue;
+    period = std::min(period, GetPairPeriod(circuit.nodes[index]));
+  }
+  return period;
+}
+
 std::optional<v1::Plan> OmitRepetitions(const Circuit& circuit, const ckks::Parameters& parameters,
                                         size_t record_period, v1::Plan plan) {
   for (size_t index = 0; index < circuit.input_count; ++index) {
     v1::PlanInput& input = *plan.mutable_inputs(index);
     input.clear_known_answer();
     if (!ShouldRepeat(circuit, index, record_period)) continue;
+    const size_t period = GetPairPeriod(circuit.nodes[index]);
+    const auto is_read_alike = [&](const v1::Plan& merged_plan) {
+      return IsMergedInputReadAlike(merged_plan, index, period);
+    };
     if (!input.has_paired_elements() ||
         record_period * plan::GetRecordCapacity(plan) != parameters.GetSlotCount() ||
-        !IsReadAlike(plan, input.value_index(), GetPairPeriod(circuit.nodes[index]))) {
+        !IsReadAlike(plan, input.value_index(), period) ||
+        !std::ranges::all_of(plan.merged_plans(), is_read_alike)) {
       return std::nullopt;
     }
     ShortenInput(circuit.nodes[index], record_period, input);

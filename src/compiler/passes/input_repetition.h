@@ -20,6 +20,9 @@ namespace keylease::compiler {
 // pairs of elements fill `record_period` slots. No value if no input is repeated.
 std::optional<Circuit> RepeatInputs(const Circuit& circuit, size_t record_period);
 
+// The fewest slots of one repetition of any of those inputs.
+size_t GetMinRepetitionPeriod(const Circuit& circuit, size_t record_period);
+
 // Turns a plan of RepeatInputs(circuit, record_period) into one of `circuit` whose inputs send one
 // repetition. No value unless its instructions treat all repetitions exactly alike.
 std::optional<v1::Plan> OmitRepetitions(const Circuit& circuit, const ckks::Parameters& parameters,

@@ -147,8 +147,10 @@ class KeyScheduler {
   // A matrix product may take giant steps, which suit another shape than its hoisted steps do.
   std::vector<ckks::KeySwitchShape> ListNewShapes(NodeId id) const {
     const GraphNode& node = graph_.nodes[id];
-    std::vector<size_t> key_counts = {node.kind == NodeKind::kRotationSum ? graph_.sum_radix - 1
-                                                                          : 1};
+    // The terms of a sum over merged jobs have different operands.
+    const bool is_hoisted =
+        node.kind == NodeKind::kRotationSum && graph_.dot_product_job_count == 1;
+    std::vector<size_t> key_counts = {is_hoisted ? graph_.sum_radix - 1 : 1};
     if (node.kind == NodeKind::kTransform) {
       key_counts.push_back(std::min(node.diagonals.size(), kMaxHoistedKeyCount));
     }

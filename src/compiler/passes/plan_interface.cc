@@ -199,12 +199,12 @@ absl::Status DescribeSlotInterface(const Circuit& circuit, const FoldedCircuit& 
                                    const ckks::Parameters& parameters,
                                    std::span<const uint32_t> output_values,
                                    std::span<const v1::OutputSplit> splits, v1::Plan& plan) {
-  plan.set_records_per_chunk(graph.GetRecordsPerChunk());
+  plan.set_records_per_chunk(graph.GetRecordsPerChunk() * graph.dot_product_job_count);
   plan.set_reserves_known_answer(graph.reserves_known_answer);
   plan.set_extra_known_answer_count(graph.extra_known_answer_count);
   for (size_t index = 0; index < circuit.input_count; ++index) {
     v1::PlanInput& input = *plan.add_inputs();
-    DescribeValue(plan, index, input);
+    DescribeValue(plan, index * graph.dot_product_job_count, input);
     DescribeInputColumns(circuit.nodes[index], input);
     input.set_period(graph.nodes[index].period);
     input.set_has_paired_elements(graph.nodes[index].has_paired_elements);
@@ -229,7 +229,8 @@ absl::Status DescribeSlotInterface(const Circuit& circuit, const FoldedCircuit& 
         output.add_lane_weights(lane.weights[0]);
     }
     DescribeOutputRanges(graph.nodes[id], graph.ideal_errors[id].GetTotal(), output);
-    const size_t repetition_count = parameters.GetSlotCount() / (period * graph.record_capacity);
+    const size_t repetition_count =
+        parameters.GetSlotCount() / (period * graph.GetResultCapacity());
     const OutputError& error = verification.outputs[index];
     DescribeOutputError(graph.compacts_results ? CompactSlotResult(circuit, parameters, plan, error,
                                                                    repetition_count, output)

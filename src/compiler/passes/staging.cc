@@ -32,6 +32,10 @@ void RenumberConstants(const std::vector<uint32_t>& indices, ProgramInstruction&
   if (instruction.combine().has_constant()) {
     instruction.mutable_combine()->set_constant(indices[instruction.combine().constant()]);
   }
+  if (instruction.has_coefficient_product()) {
+    instruction.mutable_coefficient_product()->mutable_constants()->Assign(
+        emitted.constants.begin(), emitted.constants.end());
+  }
   if (!instruction.has_sum_rotations() || instruction.sum_rotations().is_unweighted()) return;
   for (auto& term : *instruction.mutable_sum_rotations()->mutable_terms()) {
     term.set_constant(indices[term.constant()]);
@@ -130,7 +134,7 @@ class StageWriter {
       }
     }
     for (const uint32_t output : program_.outputs) last_uses_[output] = kNone;
-    for (size_t input = 0; input < circuit.input_count; ++input) {
+    for (size_t input = 0; input < graph.GetInputValueCount(); ++input) {
       live_bytes_ += plan.values(input).memory_bytes();
     }
   }
@@ -214,7 +218,7 @@ class StageWriter {
 
 std::vector<uint32_t> CutStages(const Circuit& circuit, const Graph& graph, Program program,
                                 const ckks::Parameters& parameters, v1::Plan& plan) {
-  MoveOperands(circuit.input_count, parameters, program, plan);
+  MoveOperands(graph.GetInputValueCount(), parameters, program, plan);
   std::vector<uint32_t> outputs = program.outputs;
   StageWriter(circuit, graph, std::move(program), parameters, plan).Run();
   return outputs;

@@ -6,6 +6,15 @@
 #include "compiler/passes/linear_map.h"
 
 namespace keylease::compiler {
+namespace {
+
+GraphNode MakeRotationSum(NodeId operand, size_t term_count, size_t stride) {
+  GraphNode node{.kind = NodeKind::kRotationSum, .terms = {{1, operand}}};
+  for (size_t index = 0; index < term_count; ++index) node.diagonals.push_back({index * stride});
+  return node;
+}
+
+}  // namespace
 
 NodeId SumBuilder::AddRotation(NodeId operand, size_t steps) {
   if (steps == 0) return operand;
@@ -22,7 +31,26 @@ NodeId SumBuilder::AddRotatedSum(NodeId addend, NodeId operand, size_t steps) {
   return AddNode({.terms = {{1, addend}, {1, AddRotation(operand, steps)}}});
 }
 
+// The short steps come first, because those that are multiples of the job count serve all merged
+// jobs at once.
+NodeId SumBuilder::AddAscendingSum(NodeId sum, size_t period, bool adds_conjugate) {
+  const bool owes_rescale = graph_.nodes[sum].defers_rescale;
+  const size_t operand_period = graph_.nodes[sum].period;
+  for (size_t stride = period; stride < operand_period || adds_conjugate;) {
+    const size_t term_count = std::min(graph_.sum_radix, operand_period / stride);
+    GraphNode node = MakeRotationSum(sum, term_count, stride);
+    stride *= term_count;
+    node.adds_conjugate = term_count < graph_.sum_radix && std::exchange(adds_conjugate, false);
+    node.forces_rescale = owes_rescale && stride == operand_period && !adds_conjugate;
+    sum = AddNode(std::move(node));
+  }
+  graph_.nodes[sum].period = period;
+  graph_.nodes[sum].ranges.resize(period);
+  return sum;
+}
+
 NodeId SumBuilder::AddPeriodSum(NodeId sum, size_t period, bool adds_conjugate) {
+  if (graph_.dot_product_job_count > 1) return AddAscendingSum(sum, period, adds_conjugate);
   const bool owes_rescale = graph_.nodes[sum].defers_rescale;
   while (graph_.nodes[sum].period > period || adds_conjugate) {
     const size_t term_count = std::min(graph_.sum_radix, graph_.nodes[sum].period / period);
@@ -30,9 +58,7 @@ NodeId SumBuilder::AddPeriodSum(NodeId sum, size_t period, bool adds_conjugate) 
     if (graph_.sum_radix == 2) {
       sum = AddRotatedSum(sum, sum, stride);
     } else {
-      GraphNode node{.kind = NodeKind::kRotationSum, .terms = {{1, sum}}};
-      for (size_t index = 0; index < term_count; ++index)
-        node.diagonals.push_back({index * stride});
+      GraphNode node = MakeRotationSum(sum, term_count, stride);
       node.adds_conjugate = term_count < graph_.sum_radix && std::exchange(adds_conjugate, false);
       node.forces_rescale = owes_rescale && stride == period && !adds_conjugate;
       sum = AddNode(std::move(node));

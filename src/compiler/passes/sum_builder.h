@@ -36,6 +36,7 @@ class SumBuilder {
 
  private:
   NodeId AddNode(GraphNode node) { return graph_.AddNode(std::move(node), source_); }
+  NodeId AddAscendingSum(NodeId sum, size_t period, bool adds_conjugate);
   NodeId AddRotatedSum(NodeId addend, NodeId operand, size_t steps);
   NodeId AddWindowSum(NodeId block, size_t window);
   NodeId AddRecordSum(NodeId sum, const std::vector<Range>& ranges);

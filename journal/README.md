@@ -104,7 +104,8 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [identifiers-and-collection](decisions/identifiers-and-collection.md): idempotent submission, and deleting unreferenced objects
 - [coordinator-runtime](decisions/coordinator-runtime.md): the coordinator as coroutines
 - [coordinator-scale](decisions/coordinator-scale.md): one coordinator for 1,000 workers
-- [flat-shard](decisions/flat-shard.md): fewer archive reads and deletions per job, and the profile of the coordinator's loop
+- [flat-shard](decisions/flat-shard.md): fewer archive reads, one state machine for a job's life, and one mutation per commit
+- [provisional-jobs](decisions/provisional-jobs.md): one commit accepts and finishes a waiting job, and the results that no record names
 - [coordinator-shards](decisions/coordinator-shards.md): shards with their own leaders, one scheduler, and tenant moves
 - [metadata-restarts](decisions/metadata-restarts.md): restarting etcd members whose disks may be old
 - [spare-metadata](decisions/spare-metadata.md): replacing a lost metadata node without an operator

@@ -1,6 +1,6 @@
 # The job path: archive reads, and the flat shard
 
-The first step below is built. The flat shard is designed and profiled, but **not built**.
+Both steps below are built. [provisional-jobs.md](provisional-jobs.md) has the shard's part of one commit per job, and [held-inputs.md](held-inputs.md) the gateway's.
 
 ## Problem
 
@@ -104,3 +104,77 @@ By library, jemalloc takes 12%, `memmove` 6%, `memcmp` 5% and protobuf's runtime
 would remove up to 8 of the 12.6 mutations, but only an estimated 5% of the time, since a transaction already is one etcd segment. The gain needs the protobuf records and string keys to leave
 every stage, and so the scheduler's interface and the gateway's messages to change with them. Direct payloads and provisional jobs change the same interfaces, and merge
 admission, acceptance and outcome, so the flat shard should be built together with them.
+
+### What was built
+
+The last design before it is in commit 6e40fe88.
+
+| Before | Now |
+|---|---|
+| A task per request through `Term`, `ShardHost` and `Shard`, and three more per job | `Term` passes a job's request to `JobMachine`, which never waits. If a plan, a lookup or the scheduler's decision is missing, the machine names it, and only then does `JobManager` start a task, load it and apply the request again |
+| `Admission`, `OpenJob`, the record's flags and the archiver's sets | One slot per job, from admission to archival. A finished job is its serialized record and six numbers, so a read or a deletion parses nothing |
+| A waiter on the session per response | One per commit. Responses, log lines and dispatches queue behind the open batch |
+| 12.6 mutations per job | One per commit, with records, deletion marks, each tenant's audit events and its usage |
+| A task, a future and a callback per deletion in the stores | One request per group and 1,024 deletions |
+| A request per deleted job | One per call, for the jobs that are in memory |
+
+`Term`, `ShardHost` and `Shard` remain for what is not a job: keys, circuits, listings, moves and operators' calls. `SchedulerLink` remains, because other shards reach the scheduler through it.
+
+**A batch is a log over the old keys.** It holds puts, appends and deletions of the records that earlier releases wrote one by one. So their metadata opens without a migration, and moves and
+the reconciliation after a loss never see a batch: a takeover and a move first give every record its own key. After 5 s a checkpoint does that for the few records that still depend on a batch.
+
+| Question | Rejected | Built |
+|---|---|---|
+| Fewer mutations | Only merging usage and audit events per tenant. It leaves three mutations per job, an estimated 21 allocations and 5 µs | Batches |
+| One batch per tenant | It keeps a move's export simple, but with 400 tenants a commit again has a mutation per job | One per commit |
+| The order among other commits | Flushing at each wait, which splits batches under load | The session reserves the open batch's position. Any other commit seals it and joins it, so a tenant's record never has the usage of a job that etcd lacks |
+| A takeover's batches | Inheriting them, which gives the reconciliation a second format | Rewriting their live records, at most those of the last 5 s |
+| The gateway's frames | A fixed binary entry per job | Protobuf entries as before. A response carries the stored record's bytes |
+
+### Measurements
+
+`keylease bench run --scenario tiny --rate 1200,120000,640000 --warmup 5 --duration 6 --drain-timeout 3 --store-groups 3 --gateways 4 --workers 10 --no-pinning` ran alternately on an otherwise idle
+machine of 32 AMD EPYC vCPUs, for 6e40fe88 and 0652c4be. The second has the flat shard, provisional jobs, held inputs, jemalloc in the gateways and a driver with several threads, so these are their joint gain.
+No result was wrong.
+
+| | Before | After |
+|---|---|---|
+| p50 at 1,200 a minute, ms | 14.5; 15.7; 14.5 | 9.7; 9.5; 8.8 |
+| p50 at 120,000, ms | 69; 72; 70 | 30; 29; 29 |
+| p99 at 120,000, ms | 97; 99; 94 | 48; 44; 43 |
+| Verified at 640,000, of about 119,000 | 70,658; 67,140; 73,938 | 117,616; 119,309; 119,309 |
+| p99 at 640,000 | Infinite | Infinite; 1.01 s; 0.26 s |
+
+The host kept the three later runs waiting for 93, 25 and 4 core-seconds, and the earlier ones for at most 6.
+
+`coordinator_benchmark 1 1500 8 5 HOLDS_INPUTS 64` has stub gateways and workers, and separates the two changes. It ran alternately on a machine with a load average of 50 to 120, and never saturated the loop.
+
+| | Loop µs per job | Jobs a minute |
+|---|---|---|
+| The flat shard, with stored inputs | 66; 52; 70 | 445,000; 561,000; 400,000 |
+| Also provisional | 56; 37; 55 | 550,000; 855,000; 526,000 |
+| The same with 200 and with 1,000 workers of one thread, once each | 106; 101 | 320,000; 386,000 |
+
+**Many workers cost about 50 µs more per job**, because no two tasks share a write or two reports a read. One loop therefore cannot serve `thousand` at 1,000,000 a minute. The prototype avoided that by sending tasks through the
+gateways. Here tasks stay on the scheduler's links, which keeps one route for retries, cancellations and merged tasks. Moving those links' sockets to other threads would remove the cost without a change of protocol.
+
+**The target of 20 allocations is missed.** `coordinator_benchmark` with a counting allocator made 137 per job on the loop, against 640 before. By reading, they divide as follows.
+
+| Where | Allocations |
+|---|---|
+| The scheduler, of which the `Task` message has 35 | 51 |
+| Parsing the request, the worker's report and the deletion | About 25 |
+| The open job's `JobRecord`, which the scheduler shares | About 25 |
+| The archival: parsing the record, and the stores' requests | About 35 |
+
+Protobuf 3.21 frees a submessage when its parent is cleared, and an arena does not hold the bytes of a string, so reusing messages saves few of these. Reaching 20 needs hand-written encodings on the links
+to gateways, workers and stores. The allocator is 12% of the loop, and the loop no longer limits the rate, so that was not built.
+
+**A changed test.** `OverloadThroughputTest` gives the coordinator simulated costs per callback and per byte. With the costs of 1,000 µs and nothing, the shard now completed 35,000 jobs a minute instead of 8,000, because
+a larger batch needs no further callback, so the test no longer overloaded it. The costs were raised until the capacity was 8,000 again. The limits are the same.
+
+### Next: packs and archive blocks
+
+They are not built. The stores now cost the most: 510 µs per `tiny` job on a busy machine, against 140 for the coordinators. A deleted job is three changes on each of three replicas: its result, and the tombstones of that
+result and of its record. Archive blocks alone would remove only the last, and change listings, retention, backups and restores. Packs remove the other two. `StoreChanges` and `JobArchive` are the only classes that write and
+read archived jobs in a running shard.

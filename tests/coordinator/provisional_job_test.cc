@@ -303,6 +303,20 @@ TEST_F(ProvisionalJobTest, TheNextLeaderDeletesOnlyTheResultThatWasNeverCommitte
   EXPECT_EQ(shard_.CheckOutcome(archived), absl::OkStatus());
 }
 
+TEST_F(ProvisionalJobTest, ARecoveryOfTheMetadataAdoptsNoResultOfAnotherAdmission) {
+  StartRun();
+  shard_.StopWorkers();
+  shard_.RestartCoordinators();
+  ASSERT_EQ(shard_.Submit(header_), absl::OkStatus());
+  shard_.etcd.ReplaceRecoveryMarker();
+  shard_.RestartCoordinators();
+  shard_.StartWorkers();
+  const v1::JobRecord job = shard_.simulator.RunTask(shard_.WaitForOutcome(header_)).value();
+  ASSERT_EQ(job.state(), v1::JOB_STATE_SUCCEEDED);
+  EXPECT_FALSE(IsHeldResult(job.results(0).name()));
+  ExpectOneOutcome();
+}
+
 class ProvisionalMoveTest : public ProvisionalJobTest {
  protected:
   ProvisionalMoveTest() : ProvisionalJobTest(/*seed=*/1, /*shard_count=*/2) {}

@@ -10,7 +10,7 @@ RUN_PHASES = scripts/run_phases.sh $(BUILD_DIRECTORY)/logs
 LINT_PHASES = lint-cpp 'scripts/lint_cpp.sh $(BUILD_DIRECTORY)' lint-python scripts/lint_python.sh
 
 .PHONY: all demo test check build-tests python-environment fault-check broken-builds lint sanitize \
-  thread-check package wheel clean
+  study-check thread-check package wheel clean
 
 all:
 	scripts/install_dependencies.sh build
@@ -45,6 +45,12 @@ fault-check: build-tests
 
 broken-builds: build-tests
 	PYTHONPATH=tests/faults python3 -m fault_check break
+
+# See docs/studies.md.
+study-check: export KEYLEASE_STUDY_HOME_COUNT = 40
+study-check: build-tests python-environment
+	$(BUILD_DIRECTORY)/tests/bin/cluster_test --gtest_filter='StudyRecoveryTest.*'
+	scripts/test_python.sh --numprocesses 0 --capture no -k test_study_network
 
 lint: build-tests python-environment
 	$(RUN_PHASES) $(LINT_PHASES)

@@ -39,6 +39,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [credentials](decisions/credentials.md): rotating the authority and revoking nodes
 - [public-key-encryption](decisions/public-key-encryption.md): wards, and the noise of their ciphertexts
 - [client-hardware-faults](decisions/client-hardware-faults.md): the client encrypts and decrypts twice
+- [study-protocol](decisions/study-protocol.md): totals across hospitals, their approvals, and deliveries
 - [secret-memory](decisions/secret-memory.md): constant-time decryption, and wiping secrets
 - [seal-interoperation](decisions/seal-interoperation.md): keeping the secret in SEAL
 - [csv-input](decisions/csv-input.md): reading CSV files without guessing

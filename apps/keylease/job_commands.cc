@@ -1,10 +1,11 @@
-// `keylease job result|status|cancel|delete|list`.
+// `keylease job result|deliver|status|cancel|delete|list`.
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "apps/common/text_format.h"
 #include "apps/keylease/commands.h"
+#include "apps/keylease/study_commands.h"
 #include "apps/keylease/tenant/job_report.h"
 #include "apps/keylease/tenant/result_file.h"
 #include "base/identifiers.h"
@@ -19,6 +20,8 @@ struct JobOptions : SessionOptions {
   // Of --labels.
   InputOptions labels;
   bool omit_labels = false;
+  // Of `job deliver`.
+  std::string recipient_file;
   // Negative for no timeout.
   double timeout_s = -1;
 };
@@ -130,6 +133,9 @@ CommandResult RunResult(const JobOptions& options) {
                       session.client->GetJobService().Wait(options.job_id, wait));
   KL_ASSIGN_OR_RETURN(const client::SharedLabels labels,
                       FindLabels(session, result.job.header(), options));
+  if (!options.recipient_file.empty()) {
+    return DeliverResult(session, result, labels, options.recipient_file, *file);
+  }
   CommandResult output = WriteResultFile(session, result, labels, std::move(file));
   if (output.ok() && labels && labels->unknown_category_counts) {
     ReportUnknownCategories(*labels->unknown_category_counts, *output);
@@ -194,36 +200,46 @@ Command<JobOptions> AddJobCommand(CommandRegistry& registry, const std::string& 
   return command;
 }
 
+void AddResultOptions(const Command<JobOptions>& command, const std::string& output_type) {
+  auto [app, options] = command;
+  app.add_option("--output", options.output,
+                 "The file to write, or - for standard output; nothing is written on failure")
+      ->type_name(output_type)
+      ->required();
+  app.add_option("--timeout", options.timeout_s, "Stop waiting after this long; the job continues")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(0.0, 1e7).description(""));
+  CLI::Option* id_column =
+      app.add_option("--id-column", options.labels.id_column,
+                     "The column of --labels, or else the one that `encrypt` must have saved")
+          ->type_name("NAME");
+  CLI::Option* labels =
+      app.add_option("--labels", options.labels.arguments,
+                     "The job's input file, if this tenant directory lacks its identifiers; "
+                     "repeatable as NAME=IN.csv")
+          ->type_name("IN.csv")
+          ->allow_extra_args(false);
+  AddReadOptions(app, options.labels);
+  app.add_flag("--no-labels", options.omit_labels,
+               "Write only the outputs, without identifiers or the rows of skipped records")
+      ->excludes(id_column, labels);
+}
+
 }  // namespace
 
 void RegisterJobCommands(CommandRegistry& registry) {
   registry.AddGroup("job", "Fetch, inspect and remove jobs");
-  {
-    auto [app, options] =
-        AddJobCommand(registry, "result", "Wait for a job, then fetch and decrypt it", RunResult);
-    app.add_option("--output", options.output,
-                   "The file to write, or - for standard output; nothing is written on failure")
-        ->type_name("OUT.csv")
-        ->required();
-    app.add_option("--timeout", options.timeout_s,
-                   "Stop waiting after this long; the job continues")
-        ->type_name("SECONDS")
-        ->check(CLI::Range(0.0, 1e7).description(""));
-    CLI::Option* id_column =
-        app.add_option("--id-column", options.labels.id_column,
-                       "The column of --labels, or else the one that `encrypt` must have saved")
-            ->type_name("NAME");
-    CLI::Option* labels =
-        app.add_option("--labels", options.labels.arguments,
-                       "The job's input file, if this tenant directory lacks its identifiers; "
-                       "repeatable as NAME=IN.csv")
-            ->type_name("IN.csv")
-            ->allow_extra_args(false);
-    AddReadOptions(app, options.labels);
-    app.add_flag("--no-labels", options.omit_labels,
-                 "Write only the outputs, without identifiers or the rows of skipped records")
-        ->excludes(id_column, labels);
-  }
+  AddResultOptions(
+      AddJobCommand(registry, "result", "Wait for a job, then fetch and decrypt it", RunResult),
+      "OUT.csv");
+  const Command<JobOptions> deliver = AddJobCommand(
+      registry, "deliver",
+      "Sign a published result, and encrypt it to a recipient, without identifiers", RunResult);
+  deliver.app.add_option("--to", deliver.options.recipient_file, "The recipient's member.json")
+      ->type_name("IDENTITY_FILE")
+      ->check(CLI::ExistingPath.description(""))
+      ->required();
+  AddResultOptions(deliver, "FILE");
   AddJobCommand(registry, "status", "Show a job's state, placement, key traffic and times",
                 RunStatus);
   AddJobCommand(registry, "cancel", "Cancel a job that has not finished", RunCancel);

@@ -8,6 +8,7 @@
 #include "apps/common/text_format.h"
 #include "apps/keylease/commands.h"
 #include "apps/keylease/credential_commands.h"
+#include "apps/keylease/study_commands.h"
 #include "apps/keylease/tenant/session.h"
 #include "base/byte_size.h"
 #include "base/identifiers.h"
@@ -31,6 +32,8 @@ struct KeyOptions : SessionOptions {
   bool discard_prepared = false;
   std::string target;
   bool is_confirmed = false;
+  std::string holder_file;
+  uint32_t threshold = 3;
 };
 
 // Parses a list such as "1,-2,8..15".
@@ -105,6 +108,9 @@ CommandResult DescribeUpload(const client::KeyReport& report) {
 }
 
 CommandResult RunGenerate(const KeyOptions& options) {
+  if (!options.holder_file.empty()) {
+    return GenerateHolderKeys(options, options.holder_file, options.threshold);
+  }
   KL_ASSIGN_OR_RETURN(const Session session, Session::Open(options));
   KL_ASSIGN_OR_RETURN(const auto parameters,
                       options.parameters.empty()
@@ -236,6 +242,16 @@ void RegisterKeyCommands(CommandRegistry& registry) {
                  "Upload the generation, but keep the current one until `keys activate`");
     app.add_flag("--discard-prepared", options.discard_prepared,
                  "Discard a prepared generation instead of refusing");
+    CLI::Option* holders =
+        app.add_option("--holders", options.holder_file,
+                       "For a consortium: start a generation of these key holders")
+            ->type_name("HOLDERS.json")
+            ->excludes("--parameters", "--steps", "--immediate", "--leave-seal", "--prepare",
+                       "--discard-prepared");
+    app.add_option("--threshold", options.threshold,
+                   "The holders that together can read every contribution")
+        ->capture_default_str()
+        ->needs(holders);
     AddSessionOptions(app, options);
   }
   {

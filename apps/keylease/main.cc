@@ -2,6 +2,7 @@
 #include "apps/common/process_setup.h"
 #include "apps/keylease/commands.h"
 #include "apps/keylease/credential_commands.h"
+#include "apps/keylease/study_commands.h"
 
 int main(int argument_count, char** arguments) {
   keylease::cli::SetUpProcess();
@@ -10,6 +11,8 @@ int main(int argument_count, char** arguments) {
   keylease::cli::RegisterKeyCommands(registry);
   keylease::cli::RegisterBatchCommands(registry);
   keylease::cli::RegisterJobCommands(registry);
+  keylease::cli::RegisterStudyCommands(registry);
+  keylease::cli::RegisterDeliveryCommands(registry);
   keylease::cli::RegisterClusterCommands(registry);
   keylease::cli::RegisterAuthorityCommands(registry);
   keylease::cli::RegisterCertificateCommands(registry);

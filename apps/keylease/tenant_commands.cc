@@ -12,6 +12,7 @@
 #include "deployment/authority/directory_ledger.h"
 #include "deployment/authority/tenant_facts.h"
 #include "deployment/authority/tenants.h"
+#include "ledger/certificate_set.h"
 #include "tenancy/tenant_id.h"
 
 namespace keylease::cli {
@@ -67,10 +68,9 @@ Json DescribeTenant(const ClusterClient& cluster, const v1::Ledger& ledger,
   for (const auto& certificate : ListValidCertificates(cluster.GetDirectory(), ledger, tenant)) {
     const std::string& serial = serials.emplace_back(FormatSerial(certificate.serial()));
     const bool is_known = certificate.expiry_unix_s() != 0;
-    const TenantRole role = certificate.is_submit_only() ? TenantRole::kSubmit : TenantRole::kAdmin;
     expiries[serial] =
         is_known ? FormatUnixMilliseconds(certificate.expiry_unix_s() * 1000) : "unknown";
-    roles[serial] = is_known ? GetTenantRoleName(role) : "unknown";
+    roles[serial] = is_known ? GetTenantRoleName(ledger::GetTenantRole(certificate)) : "unknown";
   }
   const v1::TenantSettings& settings = tenant.settings();
   return {
@@ -161,10 +161,7 @@ CommandResult RunCreate(const TenantOptions& options) {
 CommandResult RunIssueCertificate(const TenantOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
   KL_ASSIGN_OR_RETURN(const std::string request, ReadSigningRequest(options));
-  std::optional<TenantRole> role;
-  if (!options.role.empty()) {
-    role = options.role == "submit" ? TenantRole::kSubmit : TenantRole::kAdmin;
-  }
+  const std::optional<TenantRole> role = ParseTenantRole(options.role);
   KL_ASSIGN_OR_RETURN(
       const std::string serial,
       IssueTenantCertificate(*cluster, options.name, options.home,
@@ -327,8 +324,8 @@ void RegisterTenantCommands(CommandRegistry& registry) {
   issue.app
       .add_option("--role", issue.options.role,
                   "Default: that of the certificate in --home; submit runs jobs and reads results, "
-                  "and changes no circuit or key")
-      ->check(CLI::IsMember({"admin", "submit"}));
+                  "and changes no circuit or key; member only takes part in studies")
+      ->check(CLI::IsMember({"admin", "submit", "member"}));
 
   const auto revoke =
       AddTenantCommand(registry, "revoke", "Revoke a tenant's certificates", RunRevoke);

@@ -83,6 +83,7 @@ void BindClient(nb::module_& module);
 void BindCluster(nb::module_& module);
 void BindScorer(nb::module_& module);
 void BindSignals(nb::module_& module);
+void BindStudies(nb::module_& module);
 void BindSubmission(nb::module_& module);
 
 }  // namespace keylease::python

@@ -28,12 +28,20 @@ void CreateTenant(const LocalCluster& cluster, const std::string& name,
   Unwrap(deployment::CreateTenant(cluster.GetClient(), name, home));
 }
 
+void IssueMemberCertificate(const LocalCluster& cluster, const std::string& name,
+                            const std::filesystem::path& home) {
+  Unwrap(client::ClaimNetwork());
+  Unwrap(deployment::IssueTenantCertificate(cluster.GetClient(), name, home,
+                                            kDefaultCertificateValidity, TenantRole::kMember));
+}
+
 }  // namespace
 
 void BindCluster(nb::module_& module) {
   nb::class_<LocalCluster>(module, "LocalCluster")
       .def_static("start", StartCluster, ReleaseGil())
       .def("create_tenant", CreateTenant, ReleaseGil())
+      .def("issue_member_certificate", IssueMemberCertificate, ReleaseGil())
       .def("stop", [](const LocalCluster& self) { Unwrap(self.StopAllNodes()); }, ReleaseGil());
 }
 

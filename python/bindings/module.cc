@@ -40,5 +40,6 @@ NB_MODULE(_core, module) {
   keylease::python::BindCluster(module);
   keylease::python::BindScorer(module);
   keylease::python::BindSignals(module);
+  keylease::python::BindStudies(module);
   keylease::python::BindSubmission(module);
 }

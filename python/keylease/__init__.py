@@ -1,6 +1,9 @@
 """Run CKKS circuits on encrypted records in a Keylease cluster."""
 
-from keylease import _numpy_functions  # noqa: F401 (registers the NumPy functions of a Value)
+from keylease import (
+    _numpy_functions,  # noqa: F401 (registers the NumPy functions of a Value)
+    studies,
+)
 from keylease._core import (
     CatalogModel,
     Certificate,
@@ -112,5 +115,6 @@ __all__ = [
     "sigmoid",
     "softmax",
     "sqrt",
+    "studies",
     "tanh",
 ]

@@ -1,6 +1,7 @@
 """A tenant's connection to a cluster."""
 
 import functools
+import logging
 import os
 import threading
 import warnings
@@ -31,6 +32,7 @@ from keylease.job import Job
 from keylease.result import Result, create_skipped_result
 from keylease.scorer import Scorer
 from keylease.seal import LockedSealSecrets, SealSecrets
+from keylease.studies.study import Study
 
 # Takes the phase, such as "encrypting", the completed count and the total count.
 ProgressCallback: TypeAlias = Callable[[str, int, int], object]
@@ -94,12 +96,16 @@ class Client:
             thread_count,
             merge_jobs,
         )
+        self._study_client = _core.StudyClient.open(
+            home, convert_timeout(unavailable_timeout), convert_timeout(overloaded_timeout)
+        )
 
     def close(self) -> None:
         """End the calls in progress with `CancelledError`. Accepted jobs continue."""
         connection, self._open_connection = self._open_connection, None
         if connection is not None and not _core.is_network_inherited():
             connection.close()
+            self._study_client.close()
 
     def __enter__(self) -> Self:
         return self
@@ -464,6 +470,42 @@ class Client:
         """
         with limit_time(timeout):
             self._connection.delete_jobs([job_id for job_id in job_ids if job_id is not None])
+
+    def join_study(
+        self, name: str, *, digest: str, consortium: str = "", timeout: float | None = None
+    ) -> Study:
+        """Consent to the study with this digest, which all members must have compared."""
+        with limit_time(timeout):
+            return Study(self, self._studies.join_study(consortium, name, digest))
+
+    def get_study(self, name: str, *, consortium: str = "", timeout: float | None = None) -> Study:
+        """Return a study. `consortium` is needed if several of this home's have that name."""
+        with limit_time(timeout):
+            return Study(self, self._studies.get_study(consortium, name))
+
+    def sync_studies(
+        self,
+        name: str = "",
+        *,
+        allow_overlap: bool = False,
+        consortium: str = "",
+        timeout: float | None = None,
+    ) -> int:
+        """Take a holder's pending steps, in all studies or one, and return their number.
+
+        A refusal to approve is logged, and is in the study's status. `allow_overlap` approves
+        totals that, with earlier ones, could reveal the total of fewer than `min_members` members.
+        """
+        with limit_time(timeout):
+            step_count, refusals = self._studies.sync(consortium, name, allow_overlap)
+        for study_name, reason in refusals.items():
+            logging.getLogger("keylease").warning("refused study %s: %s", study_name, reason)
+        return step_count
+
+    @property
+    def _studies(self) -> _core.StudyClient:
+        _core.claim_network()
+        return self._study_client
 
     @property
     def _connection(self) -> _core.Client:

@@ -3,12 +3,15 @@
 import os
 import shutil
 import tempfile
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Self
 
 from keylease import _core
 from keylease.client import Client
 from keylease.errors import NotFoundError
+from keylease.home import Home
+from keylease.studies import Consortium
 
 
 class LocalCluster:
@@ -63,6 +66,35 @@ class LocalCluster:
         self._core.create_tenant(name, home)
         self._clients.append(Client(home))
         return self._clients[-1]
+
+    def create_consortium(
+        self,
+        name: str,
+        *,
+        members: Mapping[str, Client],
+        holders: Iterable[str],
+        threshold: int = 3,
+    ) -> Consortium:
+        """Create a consortium of these tenants, with a generation of `holders` that is ready.
+
+        Each member's home gets an identity, and a certificate in `consortia/NAME`. A repetition
+        starts the next generation, which is how a holder is replaced.
+        """
+        if self._core is None:
+            raise RuntimeError("the cluster is stopped")
+        aggregator = self.create_tenant(name)
+        for client in members.values():
+            Home(client.home).initialize_member()
+            self._core.issue_member_certificate(name, client.home / "consortia" / name)
+        consortium = Consortium(
+            aggregator, {site: client.home / "member.json" for site, client in members.items()}
+        )
+        holders = list(holders)
+        consortium.generate_keys(holders, threshold)
+        # They deal their subkeys, and then confirm those of the others.
+        for holder in 2 * holders:
+            members[holder].sync_studies(consortium=name)
+        return consortium
 
     def stop(self) -> None:
         """Close the clients from `create_tenant` and stop the nodes."""

@@ -14,6 +14,10 @@ class Home:
         """Refer to the directory at `path`, which `request_certificate` may create."""
         self.path = Path(path)
 
+    def initialize_member(self, name: str | None = None) -> str:
+        """Create the identity for studies in `member.json`, and return its fingerprint."""
+        return _core.initialize_member(self.path, name or "")
+
     def back_up_secrets(
         self, output_directory: str | os.PathLike[str], *, backup_passphrase: str | None = None
     ) -> int:

@@ -13,8 +13,9 @@ MethodAccess GetMethodAccess(std::string_view method_name) {
   constexpr MethodAccess kTenant{.allows_submit = true};
   constexpr MethodAccess kEveryone{.allows_submit = true, .allows_operator = true};
   constexpr MethodAccess kOperator{.allows_admin = false, .allows_operator = true};
+  constexpr MethodAccess kMember{.allows_member = true};
   static const std::map<std::string_view, MethodAccess> kAccessByMethod = {
-      {"Ping", kEveryone},
+      {"Ping", {.allows_submit = true, .allows_operator = true, .allows_member = true}},
       {"GetTenant", kTenant},
       {"GetCircuit", kTenant},
       {"GetPlan", kTenant},
@@ -31,6 +32,9 @@ MethodAccess GetMethodAccess(std::string_view method_name) {
       {"PublishModel", kOperator},
       {"WithdrawModel", kOperator},
       {"ListAuditEvents", {.allows_operator = true}},
+      {"PutStudyMessage", kMember},
+      {"ListStudyMessages", kMember},
+      {"ReadStudyPayloads", kMember},
   };
   const auto entry = kAccessByMethod.find(method_name);
   return entry == kAccessByMethod.end() ? MethodAccess() : entry->second;
@@ -48,6 +52,9 @@ absl::StatusOr<Identity> CheckAccess(MethodAccess access, Identity caller) {
   }
   if (caller.tenant_role == TenantRole::kSubmit && !access.allows_submit) {
     return MakeSubmitRoleError(caller.name, caller.serial);
+  }
+  if (caller.tenant_role == TenantRole::kMember && !access.allows_member) {
+    return MakeMemberRoleError(caller.name, caller.serial);
   }
   return caller;
 }

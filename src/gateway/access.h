@@ -12,6 +12,7 @@ struct MethodAccess {
   bool allows_admin = true;
   bool allows_submit = false;
   bool allows_operator = false;
+  bool allows_member = false;
 };
 
 // A method that the table in access.cc does not list is only for a tenant's admin certificates.

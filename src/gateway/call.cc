@@ -27,6 +27,7 @@ Task<absl::StatusOr<v1::TenantResponse>> Call::CallCoordinator(v1::TenantRequest
   request.set_is_operator(caller.role == Role::kOperator);
   if (!request.is_operator() || request.tenant().empty()) request.set_tenant(caller.name);
   request.set_is_submit_only(caller.tenant_role == TenantRole::kSubmit);
+  request.set_is_member(caller.tenant_role == TenantRole::kMember);
   request.set_certificate_serial(caller.serial);
   // Parts of a request are stored in etcd, so their size must not be the tenant's choice.
   request.DiscardUnknownFields();

@@ -21,6 +21,11 @@
 
 namespace keylease::ledger {
 
+inline TenantRole GetTenantRole(const v1::ListedCertificate& certificate) {
+  if (certificate.is_member()) return TenantRole::kMember;
+  return certificate.is_submit_only() ? TenantRole::kSubmit : TenantRole::kAdmin;
+}
+
 using ListedCertificates = google::protobuf::RepeatedPtrField<v1::ListedCertificate>;
 using RevokedSerials = google::protobuf::RepeatedPtrField<std::string>;
 

@@ -16,8 +16,13 @@ namespace {
 // Indexed by Role.
 constexpr auto kRoleNames = std::to_array<std::string_view>(
     {"gateway", "coordinator", "worker", "store", "metadata", "operator", "tenant", "restore"});
+// Indexed by TenantRole.
+constexpr auto kTenantRoleNames = std::to_array<std::string_view>({"admin", "submit", "member"});
 constexpr std::string_view kUriPrefix = "keylease://";
-constexpr std::string_view kSubmitSuffix = "/submit";
+
+std::string GetUriSuffix(TenantRole role) {
+  return role == TenantRole::kAdmin ? "" : fmt::format("/{}", GetTenantRoleName(role));
+}
 
 }  // namespace
 
@@ -30,7 +35,13 @@ std::optional<Role> ParseRole(std::string_view name) {
 }
 
 std::string_view GetTenantRoleName(TenantRole role) {
-  return role == TenantRole::kSubmit ? "submit" : "admin";
+  return kTenantRoleNames[static_cast<size_t>(role)];
+}
+
+std::optional<TenantRole> ParseTenantRole(std::string_view name) {
+  const auto* match = std::ranges::find(kTenantRoleNames, name);
+  if (match == kTenantRoleNames.end()) return std::nullopt;
+  return static_cast<TenantRole>(match - kTenantRoleNames.begin());
 }
 
 std::string GetRoleHostName(Role role) {
@@ -39,22 +50,21 @@ std::string GetRoleHostName(Role role) {
 
 std::string FormatIdentityUri(const Identity& identity) {
   return fmt::format("{}{}/{}/{}{}", kUriPrefix, GetRoleName(identity.role), identity.name,
-                     identity.serial,
-                     identity.tenant_role == TenantRole::kSubmit ? kSubmitSuffix : "");
+                     identity.serial, GetUriSuffix(identity.tenant_role));
 }
 
 std::optional<Identity> ParseIdentityUri(std::string_view uri) {
   if (!uri.starts_with(kUriPrefix)) return std::nullopt;
   uri.remove_prefix(kUriPrefix.size());
-  const bool is_submit = uri.ends_with(kSubmitSuffix);
-  if (is_submit) uri.remove_suffix(kSubmitSuffix.size());
+  const TenantRole tenant_role =
+      ParseTenantRole(uri.substr(uri.rfind('/') + 1)).value_or(TenantRole::kAdmin);
+  uri.remove_suffix(std::min(uri.size(), GetUriSuffix(tenant_role).size()));
   const std::vector<std::string> fields =
       absl::StrSplit(absl::string_view(uri.data(), uri.size()), '/');
   if (fields.size() != 3) return std::nullopt;
   const std::optional<Role> role = ParseRole(fields[0]);
   if (!role) return std::nullopt;
-  return Identity{*role, fields[1], fields[2],
-                  is_submit ? TenantRole::kSubmit : TenantRole::kAdmin};
+  return Identity{*role, fields[1], fields[2], tenant_role};
 }
 
 absl::Status CheckServerIdentity(const Endpoint& expected, std::string_view identity_uri) {
@@ -100,6 +110,13 @@ absl::Status MakeSubmitRoleError(std::string_view tenant, std::string_view seria
   return MakeError(ErrorCode::kPermissionDenied,
                    fmt::format("certificate {} of tenant {} has the role submit, which only runs "
                                "stored circuits and reads results; use an admin certificate",
+                               serial, GetNameOfTenant(tenant)));
+}
+
+absl::Status MakeMemberRoleError(std::string_view tenant, std::string_view serial) {
+  return MakeError(ErrorCode::kPermissionDenied,
+                   fmt::format("certificate {} of tenant {} has the role member, which only takes "
+                               "part in studies; use an admin certificate",
                                serial, GetNameOfTenant(tenant)));
 }
 

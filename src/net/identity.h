@@ -35,10 +35,11 @@ std::string GetRoleHostName(Role role);
 inline constexpr char kEtcdClientHostName[] = "etcd-client.keylease.internal";
 
 // What a tenant's certificate permits. kSubmit runs jobs and reads results, and changes no circuit
-// or key.
-enum class TenantRole { kAdmin, kSubmit };
+// or key. kMember only takes part in the studies of a consortium.
+enum class TenantRole { kAdmin, kSubmit, kMember };
 
 std::string_view GetTenantRoleName(TenantRole role);
+std::optional<TenantRole> ParseTenantRole(std::string_view name);
 
 struct Identity {
   Role role;
@@ -65,7 +66,7 @@ struct Endpoint {
 absl::Status CheckServerIdentity(const Endpoint& expected, std::string_view identity_uri);
 
 // A certificate carries its identity as the URI "keylease://ROLE/NAME/SERIAL", followed by
-// "/submit" for TenantRole::kSubmit.
+// "/submit" or "/member" for those tenant roles.
 std::string FormatIdentityUri(const Identity& identity);
 std::optional<Identity> ParseIdentityUri(std::string_view uri);
 
@@ -79,7 +80,8 @@ absl::Status CheckNotExpired(const Identity& identity, uint64_t expiry_unix_ms,
 absl::Status MakeRevokedCertificateError(std::string_view tenant, std::string_view serial);
 absl::Status MakeDeletedTenantError(std::string_view tenant, std::string_view serial);
 
-// The PERMISSION_DENIED error for a call that TenantRole::kSubmit does not permit.
+// The PERMISSION_DENIED errors for a call that TenantRole::kSubmit or kMember does not permit.
 absl::Status MakeSubmitRoleError(std::string_view tenant, std::string_view serial);
+absl::Status MakeMemberRoleError(std::string_view tenant, std::string_view serial);
 
 }  // namespace keylease

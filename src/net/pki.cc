@@ -200,6 +200,7 @@ v1::ListedCertificate MakeListedCertificate(const CertificateInfo& certificate) 
   if (identity && identity->role == Role::kTenant) {
     listed.set_expiry_unix_s(certificate.expiry_unix_s);
     listed.set_is_submit_only(identity->tenant_role == TenantRole::kSubmit);
+    listed.set_is_member(identity->tenant_role == TenantRole::kMember);
   }
   return listed;
 }

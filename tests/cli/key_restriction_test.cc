@@ -1,6 +1,7 @@
 // Withdrawn targets and replaced signing keys stay so on every host, and earlier results keep their
 // row labels.
 #include "build_paths.h"
+#include "client/keys/secret_file.h"
 #include "tests/cli/command_runner.h"
 #include "tests/support/test_cluster.h"
 
@@ -149,29 +150,6 @@ TEST_F(KeyRestrictionTest, AnEarlierWithdrawalByAHostWithoutTheFileAppliesToItsN
   ExpectWithdrawn("partner", "generate");
 }
 
-TEST_F(KeyRestrictionTest, ATargetOfAnotherTenantIsWithdrawnOnlyIfItPrecedesTheRegeneration) {
-  RunJson("keys generate");
-  CopyHome("second");
-  const auto import_target = [&](const fs::path& creator, const std::string& name) {
-    RunJson(fmt::format("keys add-target {} --home '{}'", name, creator.string()));
-    fs::copy(creator / "secrets" / ("target-" + name + ".key"), GetPath("second/secrets"));
-  };
-  const fs::path rotated_home = cluster_.CreateTenant("rotated");
-  for (int count = 0; count < 2; ++count) {
-    RunJson(fmt::format("keys generate --home '{}'", rotated_home.string()));
-  }
-  import_target(rotated_home, "earlier");
-  RunJson("keys generate --immediate");
-  CopyGenerations("second");
-  RegisterSwitchCircuit("earlier");
-  ExpectWithdrawn("earlier", "extend");
-
-  import_target(cluster_.CreateTenant("registry"), "later");
-  RegisterSwitchCircuit("later");
-  RunJson("keys extend --home second");
-  RunJson("run later --input in.csv --output out.csv --home second");
-}
-
 TEST_F(KeyRestrictionTest, TheClockDoesNotDecideWhetherAnOfflineTargetIsWithdrawn) {
   RunJson("keys generate");
   CopyHome("second");
@@ -189,50 +167,36 @@ TEST_F(KeyRestrictionTest, TheClockDoesNotDecideWhetherAnOfflineTargetIsWithdraw
   ExpectShared("later");
 }
 
-TEST_F(KeyRestrictionTest, ATargetOfAnotherTenantCountsFromItsArrivalWhateverTheClock) {
+TEST_F(KeyRestrictionTest, NoKeySwitchesToATargetOfAnotherTenant) {
   RunJson("keys generate");
-  CopyHome("second");
-  CopyHome("third");
   const fs::path partner_home = cluster_.CreateTenant("partner");
-  const auto import_target = [&](const std::string& name, const fs::path& home, int skew_s) {
-    AddTargetWithClockSkew(name, partner_home, skew_s);
-    fs::copy(partner_home / "secrets" / ("target-" + name + ".key"), home / "secrets");
-  };
-  import_target("earlier", GetPath("second"), 3600);
-  import_target("archived", GetPath("third"), 3600);
-  RunJson("keys backup --output old-backup --home third");
-  RunJson("keys generate --immediate");
-  // The certificates are not yet valid under a slow clock.
-  SetOffline(true);
-  import_target("later", home_, -3600);
-  SetOffline(false);
-  RunJson("keys backup --output backup");
-  RunJson("keys restore --input backup --home second");
-  RunJson("keys restore --input old-backup --home second");
-  for (const std::string name : {"earlier", "archived"}) {
-    RegisterSwitchCircuit(name);
-    ExpectWithdrawn(name, "extend");
+  RunJson(fmt::format("keys add-target shared --home '{}'", partner_home.string()));
+  fs::copy(partner_home / "secrets/target-shared.key", home_ / "secrets");
+  RegisterSwitchCircuit("shared");
+  for (const std::string command : {"extend", "generate", "generate --immediate"}) {
+    EXPECT_THAT(RunJson("keys " + command)["skipped_circuit_errors"].dump(),
+                HasSubstr("keylease job deliver"));
+    ExpectFailure("encrypt shared --input in.csv --output batch", "MISSING_KEY");
   }
-  ExpectShared("later");
 }
 
-TEST_F(KeyRestrictionTest, AGenerationThatAnEarlierReleaseRecordedDoesNotMakeATargetNewer) {
+TEST_F(KeyRestrictionTest, AnExistingKeyToAnotherTenantsTargetServesUntilTheNextGeneration) {
+  RunJson("keys add-target shared");
+  RegisterSwitchCircuit("shared");
   RunJson("keys generate");
-  CopyHome("second");
-  const fs::path partner_home = cluster_.CreateTenant("partner");
-  const auto import_target = [&](const std::string& name) {
-    AddTargetWithClockSkew(name, partner_home, 0);
-    fs::copy(partner_home / "secrets" / ("target-" + name + ".key"), GetPath("second/secrets"));
-  };
-  import_target("earlier");
-  RunJson("keys generate --immediate");
-  CopyGenerations("second");
-  ASSERT_TRUE(fs::remove(GetPath("second/generations/acknowledged-1")));
-  WriteText("second/generations/acknowledged-2", "");
-  RegisterSwitchCircuit("earlier");
-  ExpectWithdrawn("earlier", "extend");
-  import_target("later");
-  ExpectShared("later");
+  const std::string job_id = RunJson("run shared --input in.csv --output expected.csv")["job_id"];
+  // The home is now as if an earlier release had made the key from another tenant's file.
+  const fs::path path = home_ / "secrets/target-shared.key";
+  client::SecretFile secret = client::ReadSecretFile(path).value();
+  secret.parameters_digest[sizeof(uint64_t)] ^= 1;
+  test::ThrowIfError(WriteFileAtomically(path, client::SerializeSecretFile(secret)));
+
+  RunJson("run shared --input in.csv --output out.csv");
+  ExpectFailure("keys generate", "MISSING_KEY", "shared");
+  RunJson("circuit delete shared");
+  RunJson("keys generate");
+  RunJson("job result " + job_id + " --output out.csv");
+  EXPECT_EQ(ReadFile(GetPath("out.csv")).value(), ReadFile(GetPath("expected.csv")).value());
 }
 
 TEST_F(KeyRestrictionTest, ASecondHostCannotReinstateAReplacedSigningKey) {

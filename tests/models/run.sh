@@ -34,6 +34,9 @@ list_quick_checks() {
   echo tenant_move holds LEADER_COUNT=2 MAX_TAKEOVERS=1
   echo spare_store holds MAX_EPOCH=2 MAX_RESTARTS=0
   echo spare_member holds MAX_RENAMES=1 BAD_DISK_NODES=3 REPLACED_NODES=4
+  echo study_approvals holds HOLDER_COUNT=7 THRESHOLD=3
+  echo study_approvals holds HOLDER_COUNT=4 THRESHOLD=2
+  echo study_approvals holds HOLDER_COUNT=8 THRESHOLD=4
 }
 
 # A pair is MISTAKE:PROPERTY. With mistake 0, the violation shows that a state is reachable.
@@ -74,9 +77,15 @@ list_mistakes_checks() {
     {RESTART_IGNORES_EVICTED_LOG,RESTART_WITH_ANY_THREE}:NO_WRITE_LOST 0:NO_RESTART_WITH_SPARE; do
     echo spare_member violated MAX_RENAMES=1 MISTAKE="${pair%:*}" PROPERTY="${pair#*:}"
   done
+  for pair in {SMALL_QUORUM,NO_SET_CHECK,SIGN_BEFORE_LOG,NO_LOG_ID}:ONE_SET 0:NOT_ALL_RELEASED \
+    {NO_ORDER_CHECK,PAIRWISE_OVERLAP,COVERED_BY_ANCESTOR,NO_LOG_ID}:NO_SMALL_GROUP; do
+    echo study_approvals violated MISTAKE="${pair%:*}" PROPERTY="${pair#*:}"
+  done
+  echo study_approvals violated HOLDER_COUNT=8 THRESHOLD=4 MISTAKE=INTERSECTION_QUORUM PROPERTY=HONEST_SHARE
 }
 
 list_full_checks() {
+  echo study_approvals holds ENTRY_COUNT=4
   echo provisional_job holds MAX_ADMISSIONS=2 MAX_TAKEOVERS=2
   echo tenant_move holds LEADER_COUNT=2 MAX_TAKEOVERS=2
   echo tenant_move holds MAX_TAKEOVERS=1

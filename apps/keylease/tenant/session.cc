@@ -46,15 +46,19 @@ absl::StatusOr<std::string> GetHomeDirectory(const SessionOptions& options) {
                    "KEYLEASE_HOME");
 }
 
-absl::StatusOr<Session> Session::Open(const SessionOptions& options) {
-  KL_ASSIGN_OR_RETURN(const std::string home, GetHomeDirectory(options));
+client::ClientOptions MakeClientOptions(const SessionOptions& options) {
   client::ClientOptions client_options;
   if (options.retry_timeout_s >= 0) {
     const std::chrono::milliseconds timeout(static_cast<int64_t>(options.retry_timeout_s * 1000));
     client_options.retry = {.unavailable_timeout = timeout, .overloaded_timeout = timeout};
   }
+  return client_options;
+}
+
+absl::StatusOr<Session> Session::Open(const SessionOptions& options) {
+  KL_ASSIGN_OR_RETURN(const std::string home, GetHomeDirectory(options));
   Session session;
-  KL_ASSIGN_OR_RETURN(session.client, client::Client::Open(home, client_options));
+  KL_ASSIGN_OR_RETURN(session.client, client::Client::Open(home, MakeClientOptions(options)));
   DeferInterruption(std::chrono::seconds(3));
   session.progress = [bar = session.bar](const client::Progress& progress) {
     bar->Update(GetPhaseLabel(progress.phase), progress.completed_count, progress.total_count);

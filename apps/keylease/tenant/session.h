@@ -19,6 +19,7 @@ struct SessionOptions {
 void AddSessionOptions(CLI::App& app, SessionOptions& options);
 // That of --home, or else $KEYLEASE_HOME.
 absl::StatusOr<std::string> GetHomeDirectory(const SessionOptions& options);
+client::ClientOptions MakeClientOptions(const SessionOptions& options);
 
 struct Session {
   static absl::StatusOr<Session> Open(const SessionOptions& options);

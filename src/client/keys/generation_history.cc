@@ -8,7 +8,6 @@
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "base/status.h"
-#include "client/keys/secret_directory.h"
 #include "tenancy/generation_identity.h"
 
 namespace keylease::client {
@@ -29,8 +28,6 @@ std::string GetActivatingName(std::string_view secret_key_id) {
 std::string GetAcknowledgedName(uint64_t generation) {
   return fmt::format("{}{}", kAcknowledgedPrefix, generation);
 }
-
-std::string GetArrivalName(std::string_view target) { return fmt::format("arrival-{}", target); }
 
 // Empty if the acknowledgment marker is missing or does not hold an identifier.
 std::string ReadSecretKeyId(const fs::path& directory, uint64_t generation) {
@@ -57,13 +54,6 @@ std::vector<uint64_t> ListAcknowledged(const fs::path& directory) {
 uint64_t ReadNewestGeneration(const fs::path& directory) {
   const std::vector<uint64_t> generations = ListAcknowledged(directory);
   return generations.empty() ? 0 : std::ranges::max(generations);
-}
-
-// Zero if an earlier release may have recorded the newest generation. It writes no identifier, and
-// does not note the targets that were already there.
-uint64_t ReadNewestGenerationWithArrivals(const fs::path& directory) {
-  const uint64_t generation = ReadNewestGeneration(directory);
-  return ReadSecretKeyId(directory, generation).empty() ? 0 : generation;
 }
 
 }  // namespace
@@ -97,14 +87,6 @@ bool GenerationHistory::IsActivating(std::string_view secret_key_id) const {
 absl::Status GenerationHistory::MarkAcknowledged(uint64_t generation,
                                                  std::string_view secret_key_id) const {
   std::error_code ignored;
-  if (generation > ReadNewestGenerationWithArrivals(directory_)) {
-    const fs::path secret_directory = directory_.parent_path() / kSecretDirectoryName;
-    for (const fs::path& path : ListFiles(secret_directory, kTargetPrefix, ".key")) {
-      const std::string target = GetTargetOfFile(path);
-      if (fs::exists(directory_ / GetArrivalName(target), ignored)) continue;
-      KL_RETURN_IF_ERROR(SetTargetArrival(target, GetTargetArrival(target)));
-    }
-  }
   const std::string content =
       secret_key_id.empty() ? ReadSecretKeyId(directory_, generation) : std::string(secret_key_id);
   KL_RETURN_IF_ERROR(CreateMarker(GetAcknowledgedName(generation), content));
@@ -131,24 +113,6 @@ v1::GenerationIdentity GenerationHistory::ReadNewestIdentity() const {
   identity.set_generation(GetNewestAcknowledged());
   identity.set_secret_key_id(ReadSecretKeyId(directory_, identity.generation()));
   return identity;
-}
-
-uint64_t GenerationHistory::GetTargetArrival(std::string_view target) const {
-  // Read first, because another process writes the marker before it records a newer generation.
-  const uint64_t newest_generation = ReadNewestGenerationWithArrivals(directory_);
-  const absl::StatusOr<std::string> content = ReadFile(directory_ / GetArrivalName(target));
-  if (HasErrorCode(content.status(), ErrorCode::kNotFound)) return newest_generation;
-  uint64_t generation = 0;
-  return content.ok() && absl::SimpleAtoi(*content, &generation) ? generation : 0;
-}
-
-absl::Status GenerationHistory::SetTargetArrival(std::string_view target,
-                                                 uint64_t generation) const {
-  return CreateMarker(GetArrivalName(target), std::to_string(generation));
-}
-
-absl::Status GenerationHistory::ClearTargetArrival(std::string_view target) const {
-  return RemoveMarker(GetArrivalName(target));
 }
 
 absl::Status GenerationHistory::RemoveMarker(const std::string& name) const {

@@ -42,13 +42,6 @@ class GenerationHistory {
   // That generation and its secret key identifier, which the markers of earlier releases lack.
   v1::GenerationIdentity ReadNewestIdentity() const;
 
-  // The newest generation that this home had recorded when the file of `target` arrived in its
-  // secrets/. That is noted before a newer one is recorded.
-  uint64_t GetTargetArrival(std::string_view target) const;
-  // For a file that is copied from another home of the tenant.
-  absl::Status SetTargetArrival(std::string_view target, uint64_t generation) const;
-  absl::Status ClearTargetArrival(std::string_view target) const;
-
  private:
   absl::Status RemoveMarker(const std::string& name) const;
   absl::Status CreateMarker(const std::string& name, std::string_view content = {}) const;

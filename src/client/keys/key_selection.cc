@@ -75,7 +75,7 @@ bool IsTargetWithdrawn(const Keyring& keyring, const v1::GetTenantResponse& tena
     const auto has_only_name = [&](const v1::WithdrawnTarget& entry) {
       return entry.name() == name && entry.secret_key_id().empty();
     };
-    return target->PrecedesImmediateCommit(restrictions, tenant.tenant()) ||
+    return target->creation_generation < restrictions.immediate_generation() ||
            (target->creation_generation == 0 &&
             std::ranges::any_of(restrictions.withdrawn_targets(), has_only_name)) ||
            HasWithdrawnTarget(restrictions, target->seed.secret_key_id);
@@ -87,13 +87,22 @@ bool IsTargetWithdrawn(const Keyring& keyring, const v1::GetTenantResponse& tena
                             &v1::KeySlice::target) == 0;
 }
 
-// Removes the circuits that switch to a withdrawn target, and returns the reasons.
+// Removes the circuits that switch to a withdrawn target or to another tenant's, and returns the
+// reasons.
 std::vector<std::string> RemoveWithdrawnCircuits(const Keyring& keyring,
                                                  const v1::GetTenantResponse& tenant,
                                                  std::vector<compiler::Circuit>& circuits) {
   std::vector<std::string> errors;
   std::erase_if(circuits, [&](const compiler::Circuit& circuit) {
     for (const std::string& target : ListTargets(circuit)) {
+      if (keyring.ReadTarget(target).value_or(Target()).IsOfOtherTenant(tenant.tenant())) {
+        errors.push_back(fmt::format(
+            "circuit {}: another tenant has created target {}, and could recover this tenant's "
+            "secret from a key to it; replace switch_key by \"publish\", and send results with "
+            "`keylease job deliver`",
+            QuoteText(circuit.name), QuoteText(target)));
+        return true;
+      }
       if (!IsTargetWithdrawn(keyring, tenant, target)) continue;
       errors.push_back(fmt::format(
           "circuit {}: an immediate regeneration or a deletion has withdrawn target {}, whose "

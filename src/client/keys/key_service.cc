@@ -97,7 +97,9 @@ std::optional<Identity> ReadIdentity(const std::filesystem::path& home_directory
 absl::Status CheckAdminRole(const std::filesystem::path& home_directory) {
   const std::optional<Identity> identity = ReadIdentity(home_directory);
   if (!identity || identity->tenant_role == TenantRole::kAdmin) return absl::OkStatus();
-  return MakeSubmitRoleError(identity->name, identity->serial);
+  return identity->tenant_role == TenantRole::kMember
+             ? MakeMemberRoleError(identity->name, identity->serial)
+             : MakeSubmitRoleError(identity->name, identity->serial);
 }
 
 }  // namespace

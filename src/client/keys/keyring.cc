@@ -86,11 +86,8 @@ std::optional<PendingSecret> FindResumableSecret(const fs::path& directory,
 
 }  // namespace
 
-bool Target::PrecedesImmediateCommit(const v1::KeyRestrictions& restrictions,
-                                     std::string_view tenant) const {
-  const bool is_foreign = tenant_hash != 0 && tenant_hash != HashTenant(tenant);
-  return (is_foreign ? arrival_generation : creation_generation) <
-         restrictions.immediate_generation();
+bool Target::IsOfOtherTenant(std::string_view tenant) const {
+  return tenant_hash != 0 && tenant_hash != HashTenant(tenant);
 }
 
 absl::StatusOr<PendingSecret> Keyring::BeginGeneration(uint64_t generation,
@@ -186,7 +183,6 @@ absl::StatusOr<Target> Keyring::ReadTarget(std::string_view name) const {
   KL_RETURN_IF_ERROR(secret.status());
   const std::string_view fields = secret->parameters_digest;
   return Target{.seed = secret->seed,
-                .arrival_generation = history_.GetTargetArrival(name),
                 .creation_generation = LoadField<uint64_t>(fields),
                 .tenant_hash = LoadField<uint64_t>(fields, sizeof(uint64_t))};
 }
@@ -195,7 +191,6 @@ absl::Status Keyring::RemoveTarget(std::string_view name) const {
   KL_ASSIGN_OR_RETURN(const std::string file_name, GetTargetFileName(name));
   KL_ASSIGN_OR_RETURN(const SecretDirectory directory, SecretDirectory::Lock(home_directory_));
   absl::Status status = directory.RemoveFile(file_name);
-  if (status.ok()) return history_.ClearTargetArrival(name);
   if (!HasErrorCode(status, ErrorCode::kNotFound)) return status;
   return MakeError(
       ErrorCode::kNotFound,

@@ -26,14 +26,10 @@ struct PendingSecret {
 };
 
 struct Target {
-  // Whether it may be older than the last immediate commit of `tenant`. A target that another
-  // tenant has created counts from its arrival.
-  bool PrecedesImmediateCommit(const v1::KeyRestrictions& restrictions,
-                               std::string_view tenant) const;
+  // False for a file that does not name the tenant which created it.
+  bool IsOfOtherTenant(std::string_view tenant) const;
 
   SecretSeed seed;
-  // From GenerationHistory::GetTargetArrival.
-  uint64_t arrival_generation = 0;
   // The following fields are zero in the files of earlier releases.
   // The newest generation that its creator had seen.
   uint64_t creation_generation = 0;

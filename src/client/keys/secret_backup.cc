@@ -301,11 +301,6 @@ class SecretCopier {
   absl::Status CopyFile(const fs::path& name) const {
     const fs::path path = source_.root / name;
     const SecretInventory::File& file = source_.files.at(name);
-    if (const std::string target = GetTargetOfFile(path); !target.empty()) {
-      KL_RETURN_IF_ERROR(
-          GenerationHistory(destination_.root)
-              .SetTargetArrival(target, GenerationHistory(source_.root).GetTargetArrival(target)));
-    }
     // An encrypted secret stays encrypted in a directory that is not protected.
     if (file.IsKey() && (IsDirectoryProtected(directory_.GetPath()) || !IsEncryptedFile(path))) {
       KL_ASSIGN_OR_RETURN(const SecretFile secret, ReadSecretFile(path));

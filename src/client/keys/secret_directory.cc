@@ -16,12 +16,6 @@ namespace keylease::client {
 
 namespace fs = std::filesystem;
 
-std::string GetTargetOfFile(const fs::path& path) {
-  const std::string stem = path.stem();
-  if (path.extension() != ".key" || !stem.starts_with(kTargetPrefix)) return "";
-  return stem.substr(kTargetPrefix.size());
-}
-
 std::string GetLabelKeyName(std::string_view verification_key) {
   return fmt::format("{}{}.key", kLabelKeyPrefix, EncodeHex(verification_key));
 }

@@ -20,8 +20,6 @@ inline constexpr std::string_view kSigningFile = "signing.key";
 inline constexpr std::string_view kLabelKeyPrefix = "label-";
 inline constexpr std::string_view kTargetPrefix = "target-";
 
-// The name of the target whose secret is at `path`, or the empty string for another file.
-std::string GetTargetOfFile(const std::filesystem::path& path);
 std::string GetLabelKeyName(std::string_view verification_key);
 // Of the marker which records that a signing key has been replaced.
 std::string GetRetirementName(std::string_view verification_key);

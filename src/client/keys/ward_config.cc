@@ -1,14 +1,9 @@
 #include "client/keys/ward_config.h"
 
-#include <openssl/err.h>
-#include <openssl/evp.h>
-
 #include <algorithm>
-#include <array>
-#include <memory>
-#include <stdexcept>
 #include <string>
 
+#include "base/curve25519.h"
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
@@ -22,13 +17,8 @@
 namespace keylease::client {
 namespace {
 
-using KeyHandle = std::unique_ptr<EVP_PKEY, void (*)(EVP_PKEY*)>;
-using DigestHandle = std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)>;
-
 constexpr std::string_view kFileName = "ward.json";
 constexpr size_t kKeySize = sizeof(SecretSeed::bytes);
-
-uint8_t* GetBytes(std::string& text) { return reinterpret_cast<uint8_t*>(text.data()); }
 
 ckks::SecretArray<uint64_t> DeriveKeyWords(const SecretSeed& seed, std::string_view purpose) {
   ckks::SecretArray<uint64_t> words(kKeySize / sizeof(uint64_t));
@@ -37,20 +27,9 @@ ckks::SecretArray<uint64_t> DeriveKeyWords(const SecretSeed& seed, std::string_v
   return words;
 }
 
-KeyHandle DeriveSigningKey(const SecretSeed& seed) {
+SigningKey DeriveSigningKey(const SecretSeed& seed) {
   const ckks::SecretArray<uint64_t> words = DeriveKeyWords(seed, "keylease signing key 1");
-  KeyHandle key(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr,
-                                             reinterpret_cast<uint8_t*>(words.data()), kKeySize),
-                EVP_PKEY_free);
-  if (!key) throw std::runtime_error("OpenSSL cannot create an Ed25519 key");
-  return key;
-}
-
-std::string GetVerificationKey(const KeyHandle& signing_key) {
-  std::string bytes(ckks::kVerificationKeySize, 0);
-  size_t size = bytes.size();
-  EVP_PKEY_get_raw_public_key(signing_key.get(), GetBytes(bytes), &size);
-  return bytes;
+  return SigningKey({reinterpret_cast<const char*>(words.data()), kKeySize});
 }
 
 // Protobuf's serialization is not canonical, so the message lists the fields itself.
@@ -71,7 +50,7 @@ std::string MakeSignedMessage(const v1::PublicKey& key) {
 v1::WardConfig DeriveWardConfig(const SecretSeed& signing_seed) {
   v1::WardConfig config;
   config.set_format_version(kWardConfigVersion);
-  config.set_verification_key(GetVerificationKey(DeriveSigningKey(signing_seed)));
+  config.set_verification_key(DeriveSigningKey(signing_seed).GetPublicKey());
   config.set_label_key(DeriveKeyWords(signing_seed, "keylease ward label key 1").data(), kKeySize);
   config.set_label_key_id(signing_seed.secret_key_id);
   return config;
@@ -105,35 +84,13 @@ SecretSeed GetLabelKey(const v1::WardConfig& config) {
 }
 
 void SignPublicKey(const SecretSeed& signing_seed, v1::PublicKey& key) {
-  const KeyHandle signing_key = DeriveSigningKey(signing_seed);
-  const DigestHandle context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
-  std::string message = MakeSignedMessage(key);
-  std::string signature(ckks::kSignatureSize, 0);
-  size_t size = signature.size();
-  if (EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, signing_key.get()) != 1 ||
-      EVP_DigestSign(context.get(), GetBytes(signature), &size, GetBytes(message),
-                     message.size()) != 1) {
-    throw std::runtime_error("OpenSSL cannot sign with Ed25519");
-  }
-  key.set_verification_key(GetVerificationKey(signing_key));
-  key.set_signature(std::move(signature));
+  const SigningKey signing_key = DeriveSigningKey(signing_seed);
+  key.set_verification_key(signing_key.GetPublicKey());
+  key.set_signature(signing_key.SignMessage(MakeSignedMessage(key)));
 }
 
 bool HasValidSignature(const v1::WardConfig& config, const v1::PublicKey& key) {
-  std::string key_bytes = config.verification_key();
-  std::string signature = key.signature();
-  std::string message = MakeSignedMessage(key);
-  const KeyHandle verification_key(
-      EVP_PKEY_new_raw_public_key(EVP_PKEY_ED25519, nullptr, GetBytes(key_bytes), key_bytes.size()),
-      EVP_PKEY_free);
-  const DigestHandle context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
-  const bool is_valid =
-      verification_key &&
-      EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, verification_key.get()) == 1 &&
-      EVP_DigestVerify(context.get(), GetBytes(signature), signature.size(), GetBytes(message),
-                       message.size()) == 1;
-  ERR_clear_error();
-  return is_valid;
+  return VerifySignature(config.verification_key(), MakeSignedMessage(key), key.signature());
 }
 
 }  // namespace keylease::client

@@ -162,6 +162,9 @@ absl::StatusOr<v1::TenantRecord*> Registry::AuthorizeTenant(const v1::TenantRequ
   if (request.is_submit_only() && !IsAllowedForSubmit(request.operation_case())) {
     return MakeSubmitRoleError(request.tenant(), request.certificate_serial());
   }
+  if (request.is_member() && !request.has_read_tenant() && !request.has_record_study_event()) {
+    return MakeMemberRoleError(request.tenant(), request.certificate_serial());
+  }
   return tenant;
 }
 
@@ -268,8 +271,8 @@ void Registry::ReplaceCertificates(v1::TenantRecord& tenant, v1::CertificateSet 
   tenant.mutable_certificates()->Swap(set.mutable_certificates());
   tenant.mutable_revoked_serials()->Swap(set.mutable_revoked_serials());
   if (!is_issued) return;
-  if (issued.is_submit_only()) tenant.set_has_submit_certificate(true);
-  const TenantRole role = issued.is_submit_only() ? TenantRole::kSubmit : TenantRole::kAdmin;
+  const TenantRole role = ledger::GetTenantRole(issued);
+  if (role != TenantRole::kAdmin) tenant.set_has_submit_certificate(true);
   events.push_back(MakeEvent(v1::AUDIT_ACTION_ISSUE_CERTIFICATE, kOperatorCertificate,
                              FormatSerial(issued.serial()),
                              fmt::format("role {}", GetTenantRoleName(role))));

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "coordinator/shard/request_log.h"
+#include "coordinator/shard/study_events.h"
 #include "net/frames/message.h"
 #include "runtime/combinators.h"
 #include "tenancy/circuit_revisions.h"
@@ -240,6 +241,9 @@ Task<Shard::Result> Shard::RunOperation(v1::TenantRequest& request) {
           (co_await home_group_writer_.AddOverflowGroup(tenant, request.add_overflow_group()))
               .status());
       co_return co_await ReturnWhenDurable(DescribeTenant(tenant, ""));
+    case v1::TenantRequest::kRecordStudyEvent:
+      KL_CO_RETURN_IF_ERROR(co_await RecordStudyEvent(context_, registry_, tenant, request));
+      co_return v1::TenantResponse();
     case v1::TenantRequest::kListJobs:
       co_return co_await ReturnWhenDurable(co_await archive_.List(tenant, request.list_jobs()));
     default:

@@ -159,9 +159,11 @@ absl::StatusOr<TenantRole> FindRenewedRole(const v1::Ledger& ledger, const Named
   if (!CollectFacts(ledger, tenant).has_submit_certificate()) return TenantRole::kAdmin;
   return MakeError(
       ErrorCode::kInvalidArgument,
-      fmt::format("tenant {} has had a certificate of the role submit, which this one may renew; "
-                  "run `keylease tenant issue-certificate` with --role submit or --role admin",
-                  GetNameOfTenant(tenant.id)));
+      fmt::format(
+          "tenant {} has had a certificate of the role submit or member, which this one may "
+          "renew; run `keylease tenant issue-certificate` with --role submit or --role admin, "
+          "or with --role member in a consortium",
+          GetNameOfTenant(tenant.id)));
 }
 
 // Writes a new certificate to kStagedIdentityFile. It is not valid until it is listed.

@@ -30,7 +30,7 @@ absl::StatusOr<std::string> CreateTenant(const ClusterClient& cluster, const std
 // Writes a new certificate and the current gateway addresses of an existing tenant to `home`.
 // Secret keys and earlier certificates are unaffected. Returns the serial number. Without a
 // `role`, the certificate has that of the one which it renews. If that is unknown and may be
-// kSubmit, the result is INVALID_ARGUMENT.
+// another than kAdmin, the result is INVALID_ARGUMENT.
 absl::StatusOr<std::string> IssueTenantCertificate(const ClusterClient& cluster,
                                                    const std::string& name,
                                                    const std::filesystem::path& home,

@@ -83,6 +83,7 @@ class SnapshotComparison {
       case ObjectKind::kCircuit:
       case ObjectKind::kManifest:
       case ObjectKind::kKey:
+      case ObjectKind::kStudy:
         if (!later_.IsRangeDeletedInAnyGroup(name, store::GetNameSuccessor(name))) {
           definition_names_.insert(name);
         }

@@ -18,6 +18,7 @@
 #include "gateway/key_handlers.h"
 #include "gateway/limits/fair_executor.h"
 #include "gateway/seal_fingerprints.h"
+#include "gateway/study_handlers.h"
 #include "gateway/submission_handlers.h"
 #include "gateway/wire_format.h"
 #include "net/grpc/rpc.h"
@@ -103,6 +104,10 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
     AddTenantMethod("PutPublicKey", PutPublicKey, kDefinitionCallBytes);
     AddTenantMethod("GetPublicKey", GetPublicKey, kDefinitionCallBytes);
     AddTenantMethod("ListSealFingerprints", ListSealFingerprints, kDefinitionCallBytes);
+    AddTenantMethod("PutStudyMessage", PutStudyMessage, kDefinitionCallBytes);
+    AddTenantMethod("ListStudyMessages", ListStudyMessages, kDefinitionCallBytes);
+    AddTenantMethod("ReadStudyPayloads", ReadStudyPayloads, kDefinitionCallBytes);
+    AddTenantMethod("DeleteStudy", DeleteStudy, kDefinitionCallBytes);
     AddTenantMethod("UploadJobPart", UploadJobPart, kJobCallBytes, CheckInputCapacity);
     AddTenantMethod("SubmitJob", SubmitJob, kJobCallBytes, CheckInputCapacity);
     AddTenantMethod("GetJob", GetJob, kJobCallBytes);

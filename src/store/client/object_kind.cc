@@ -24,6 +24,7 @@ ObjectKind GetObjectKind(std::string_view name) {
   if (directory == "results") return ObjectKind::kResult;
   if (directory == "jobs") return ObjectKind::kJobRecord;
   if (directory == "circuits") return ObjectKind::kCircuit;
+  if (directory == "studies") return ObjectKind::kStudy;
   if (directory == "plans") return ObjectKind::kPlan;
   if (directory != "generations" || TakeDirectory(name).empty()) return ObjectKind::kOther;
   const std::string_view subdirectory = TakeDirectory(name);

@@ -14,6 +14,8 @@ enum class ObjectKind {
   kCircuit,
   kPlan,
   kJobRecord,
+  // A study's message or payload.
+  kStudy,
   kOther,
 };
 

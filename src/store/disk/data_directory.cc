@@ -86,7 +86,7 @@ std::optional<Message> ParseWithDigest(const std::string& content) {
 }  // namespace
 
 uint64_t GetWritableBytes(const DiskSpace& space, ObjectKind kind) {
-  const uint64_t reserved_bytes = IsRelocatable(kind)
+  const uint64_t reserved_bytes = IsRelocatable(kind) || kind == ObjectKind::kStudy
                                       ? std::min(space.capacity_bytes / 8, 1024 * kMebibyte)
                                       : std::min(space.capacity_bytes / 16, 256 * kMebibyte);
   return space.free_bytes - std::min(space.free_bytes, reserved_bytes);

@@ -38,9 +38,9 @@ Permissions GetPermissions(Role role, bool is_forwarded) {
   constexpr KindSet kDefinitions = MakeKindSet(kCircuit, kPlan, kManifest);
   switch (role) {
     case Role::kGateway:
-      return {.readable = kDefinitions | MakeKindSet(kResult),
-              .listable = kDefinitions | MakeKindSet(kInput, kResult, kKey),
-              .writable = kDefinitions | MakeKindSet(kInput, kKey)};
+      return {.readable = kDefinitions | MakeKindSet(kResult, kStudy),
+              .listable = kDefinitions | MakeKindSet(kInput, kResult, kKey, kStudy),
+              .writable = kDefinitions | MakeKindSet(kInput, kKey, kStudy)};
     case Role::kWorker:
       return {.readable = MakeKindSet(kInput, kKey, kPlan, kManifest),
               .listable = MakeKindSet(kPlan, kManifest),

@@ -1,0 +1,105 @@
+# Studies: exact totals from masked contributions
+
+## Problem
+
+Nearly every published use of encrypted computation in hospitals pools several sites, and a Keylease job has one hospital's key. The
+workaround let one party read every table. `switch_key` was no way to share a result either: whoever has a switch key and its target's
+secret can recover the sender's secret.
+
+A hospital can compute on its own records in the clear. Summaries, survival curves, regressions and allele tests therefore need only
+the **sum** of the hospitals' vectors.
+
+## Options
+
+The figures are from prototypes without servers, on one core of a busy machine.
+
+| Option | Result |
+|---|---|
+| Contributions under a collective CKKS public key, as is usual | A member that adds a constant to its c1 and receives the result learned all 16,384 coefficients of the collective secret from one release, despite smudging. That secret decrypts every input |
+| The same, with proofs | Needs lattice proofs of knowledge and range |
+| Shamir sharing, such as 27 of 40 | Shares depend on the set of active parties, so a retry gives a second sample. Lattigo's security notes call every retry insecure |
+| All 40 of 40 | One absence blocks everything, and one dishonest holder can alter a total (below) |
+| Multi-key CKKS | Every contributor must return to decrypt |
+| Masked totals, converted to a threshold CKKS ciphertext | Worked, and would hide the totals too. But a log-rank test took N = 32768, 181 MB of keys and had an error bound of 0.1, and was refused for 1 to 20,000 at risk. Left for later |
+| **Masked totals under replicated subkeys** | Exact. A survival table took 3 ms to contribute and 0.14 s to approve, and a million variants 0.22 s and 5.4 s |
+
+## Protocol
+
+Of k holders with threshold t, each set of k − t + 1 shares a 32-byte **subkey**. Any t holders have all subkeys, and t − 1 lack one.
+3 of 7 has 21. A subkey's first holder derives it and seals it to the others, who check it against its public key, and all k sign
+the generation. A study's definition embeds that generation, so its digest pins every key.
+
+1. A member appends a linear checksum, and adds one AES-CTR stream per subkey. Each stream's key is exported from an HPKE
+   encapsulation to that subkey, bound to study, round, member and subkey. The ephemeral keys are random, so other data never reuses a mask.
+2. The aggregator, or a holder that sees every contribution, closes the round with a contributor set.
+3. A holder checks the signed headers, synchronizes its decision to its log, and signs the set with the digests of its shares.
+4. Given a quorum, any t holders upload the shares. A share is one subkey's sum of masks, encrypted for the recipients. It is a function of
+   the subkey and the set alone, ephemeral keys included, so every retry and every holder gives the same bytes.
+5. A recipient subtracts the shares, and verifies the checksum.
+
+OpenSSL 3.0 has no HPKE. `hpke.cc` composes it from X25519, HKDF and ChaCha20-Poly1305, and matches the RFC's vectors.
+
+## What a review of the prototype found
+
+| Finding | Change |
+|---|---|
+| The first overlap rule compared studies in pairs. A ∪ {v}, B and A ∪ B differ by ten members each, yet T1 + T2 − T3 was exactly v's contribution | Group the members by all sets that contain them. Every linear combination of totals is one of whole groups |
+| Three quorums need not share an honest holder, so nobody saw all three sets | Order the sets (next section) |
+| At 4 of 8, three dishonest holders were a subkey's only approvers, and 8,145 opened as 9,145. The checksum is public and linear | The quorum is max(⌈(k + t)/2⌉, 2t − 1), and k < 2t − 1 is refused. A share needs t matching digests, which also outvotes one holder's faulty core |
+| A holder restored from `keys backup` had its seeds but no approvals, and could approve a second set | The generation names each log by a random identifier, and backups omit the log |
+| One all-zero ephemeral key blocked a closed round for ever | The gateway verifies signature, sender and keys before it stores a message |
+
+## A history that can merge
+
+The review proposed a chain: each set names its predecessor, and a holder approves one set per position. That is consensus without a way out.
+If two studies close together, or a restore loses the last closure, the holders split 4 to 3 at one position, and no later study ever runs.
+
+Instead an entry names any number of parents, and a holder approves one that precedes or follows **every entry that it has approved**. Two
+released entries share an honest approver, so one is the other's ancestor. Digests exclude cycles, so the last has all the others among its
+ancestors, and its approvers have checked them together. After a fork, the next holder writes an entry with both heads as parents. Shares
+depend on the set and not on its position, so approving it again releases nothing new.
+
+Ancestors include entries that never got a quorum, which only makes the rule stricter. Two consequences needed care:
+
+- After one `--allow-overlap`, a small group exists for ever, and every later round and study would be refused. A holder therefore skips the check for members that it
+  has itself approved. Skipping it for the members of any ancestor looks the same, but is wrong, because the operator can invent ancestors.
+- A study with `min_members` 3 could split one with 10. A group must reach the largest minimum of its sets.
+
+`tests/models/study_approvals.pml` lets the operator choose every history of three entries. Honest holders are independent, so it runs them one
+after another, which keeps 3 of 7 at 2.4 million states. It refutes eight planted mistakes, among them the first four findings and the wrong shortcut above.
+It has one generation. Quorums of different generations need not intersect, so the rule then relies on the operator's listing. Closing that gap would
+end the old generation's open studies.
+
+## Servers
+
+The design had the coordinator commit each message's reference. That would have added a table to etcd, with its own archive, move and restore. Messages
+are instead immutable objects in the tenant's home groups, where the first write of a name stays. Backups, moves and the deletion of a tenant then needed
+no new code. The coordinator commits only an audit event, before the write.
+
+A count of stored bytes would need a record too, and a listing per write is linear in all studies. But a definition bounds its study: the paths are
+finite, and payloads have one size. So the quota is checked once, at creation.
+
+Seeds are not stored in `secrets/`. Their ciphertexts under the identity key are on the operator's disks anyway, so a copy would protect nothing, and would
+need a new backup for each generation. Clients poll, at a quarter of the time that they have waited, between 50 ms and 2 s; a long poll would have needed state in the coordinator.
+
+## Numbers
+
+The prototype summed modulo 2^64. With room for 2^24 records, that leaves a resolution of 2^-39 of the range, and a range of 0 to 10^6 around a
+standard deviation of 10 would give a variance of 400 records only to about 10^-5 (calculated). A second word for the fraction would reveal the sum of the members' fractions. Words therefore have 128
+bits, with 80 for the fraction. One word also holds four 32-bit counts, so a variant still takes 16 bytes.
+
+The first version centered each column on the middle of its range. With a range of 0 to 100,000 around values below 23, every feature was nearly −1, and standard
+errors differed from statsmodels' by 4·10^-9 to 3·10^-8. The origin is now the point of the range that is nearest to zero.
+
+A logistic fit takes one round per Newton step. The design had members check coefficients that someone proposes. Each member now derives them from the
+exact totals, so there is nothing to propose.
+
+Records are read through a plan with one input, which the circuit parser builds from the analysis. The CSV reader, Python's tables, categories, missing values and the
+check for rows of totals are therefore those of a job.
+
+## Delivery
+
+`job deliver` decrypts and checks a `publish` result, signs the rows with recipient, job and circuit, and seals them with HPKE. The recipient is inside the signature,
+or it could pass the file on as a delivery to a third party. Row labels stay in the hospital, and a skipped record keeps its empty row, so positions still match.
+
+No key switches to another tenant's target any more. That removed the markers which recorded when such a target had arrived in a home.

@@ -1,0 +1,117 @@
+"""A study, as one of its members or recipients sees it."""
+
+import os
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from keylease import _core
+from keylease._deadline import limit_time
+from keylease._numbers import convert_numbers
+from keylease._records import Inputs, OnInvalid
+from keylease.errors import InvalidArgumentError, InvalidInputError
+
+if TYPE_CHECKING:
+    import pandas as pd
+
+    from keylease.client import Client
+
+
+class StudyResult:
+    """The result of a study. `contributors` names the members whose records it covers."""
+
+    def __init__(self, result: _core.StudyResult) -> None:
+        self._result = result
+        self.contributors = result.contributors
+
+    def to_frame(self) -> "pd.DataFrame":
+        """Return the table that the study's analysis describes."""
+        return _make_frame(*self._result.get_table())
+
+    def to_details_frame(self) -> "pd.DataFrame":
+        """Return the observed and expected counts of a test, or the statistics of a fit."""
+        return _make_frame(*self._result.get_details())
+
+    def save_plot(self, path: str | os.PathLike[str]) -> None:
+        """Write the curves of a `KaplanMeier` study as an SVG image."""
+        Path(path).write_text(self._result.draw_plot(), encoding="utf-8")
+
+
+class Study:
+    """From `Client.join_study` or `Client.get_study`. Every call can be repeated."""
+
+    def __init__(self, client: "Client", study: _core.Study) -> None:
+        self._client = client
+        self._study = study
+        self.name = study.name
+        self.digest = study.digest
+
+    def contribute_records(
+        self, records: Inputs, *, on_invalid: OnInvalid = "refuse", timeout: float | None = None
+    ) -> dict[int, str]:
+        """Upload the masked sums of `records`, which are read as a job's are.
+
+        Returns the reasons for skipped rows, by row index. For a fit, this covers only the current
+        round.
+        """
+        plan, matrix, skipped = self._convert_records(records, on_invalid)
+        with limit_time(timeout):
+            self._study.contribute_records(plan, matrix)
+        return skipped
+
+    def contribute_values(self, values: ArrayLike, *, timeout: float | None = None) -> None:
+        """Upload the masked numbers of a `Totals` study, or the counts of an `AlleleTest`."""
+        numbers = convert_numbers(values, "values")
+        if numbers.dtype.kind == "c" or (
+            numbers.ndim > 1 and numbers.shape[1:] not in ((1,), (4,))
+        ):
+            raise InvalidInputError(
+                f"values has the shape {numbers.shape} and the type {numbers.dtype}, expected a "
+                "real vector, or 4 counts per variant"
+            )
+        with limit_time(timeout):
+            self._study.contribute_values(np.ascontiguousarray(numbers, np.float64).reshape(1, -1))
+
+    def fit_model(
+        self, records: Inputs, *, on_invalid: OnInvalid = "refuse", timeout: float | None = None
+    ) -> StudyResult:
+        """Contribute to every round of a fit, take a holder's steps meanwhile, and return it."""
+        plan, matrix, _ = self._convert_records(records, on_invalid)
+        with limit_time(timeout):
+            return StudyResult(self._study.fit_model(plan, matrix))
+
+    def get_status(self, *, timeout: float | None = None) -> _core.StudyStatus:
+        """Return the study's state, and whom it waits for."""
+        with limit_time(timeout):
+            return self._study.get_status()
+
+    def get_result(self, timeout: float | None = None) -> StudyResult:
+        """Wait for up to `timeout` seconds, and return the verified result."""
+        # A timeout of zero asks for a finished result, whose download then has no limit.
+        with limit_time(timeout or None):
+            return StudyResult(self._study.get_result(timeout != 0))
+
+    def __repr__(self) -> str:
+        return f"<Study {self.name} {self.digest}>"
+
+    def _convert_records(
+        self, records: Inputs, on_invalid: OnInvalid
+    ) -> tuple[_core.Plan, NDArray[np.float64], dict[int, str]]:
+        plan = self._study.get_record_plan()
+        if plan is None:
+            raise InvalidArgumentError(f"study {self.name} takes values, and no records")
+        converted = self._client._convert_inputs(records, plan, on_invalid)
+        if not converted.matrices:
+            raise InvalidInputError("the contribution has no columns")
+        (matrix,) = converted.matrices.values()
+        return plan, matrix, converted.skipped
+
+
+def _make_frame(has_labels: bool, columns: dict[str, Any]) -> "pd.DataFrame":
+    # An optional dependency.
+    import pandas as pd
+
+    frame = pd.DataFrame(columns)
+    return frame.set_index(next(iter(columns))) if has_labels else frame

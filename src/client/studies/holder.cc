@@ -1,0 +1,270 @@
+#include "client/studies/holder.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <atomic>
+
+#include "base/digest.h"
+#include "base/status.h"
+#include "client/parallel.h"
+#include "client/studies/masks.h"
+#include "client/studies/status.h"
+
+namespace keylease::studies {
+namespace {
+
+// Each holds two copies of a payload.
+constexpr size_t kMaxThreadCount = 8;
+
+absl::Status IgnoreConflict(const absl::Status& status) {
+  return HasErrorCode(status, ErrorCode::kAlreadyExists) ? absl::OkStatus() : status;
+}
+
+bool IsApprovalOf(const Message& message, const Study& study) {
+  return message.body.has_approval() && message.body.context_digest() == study.GetDigest();
+}
+
+bool HasMessage(const std::vector<Message>& messages, const Message& message) {
+  return std::ranges::count(messages, message.digest, &Message::digest) > 0;
+}
+
+// Whether the log has another set for this round, or other members for this study.
+bool HasApprovedOtherSet(const ApprovalLog& log, const Study& study, uint32_t round,
+                         const v1::ContributorSet& set) {
+  return std::ranges::any_of(log.GetMessages(), [&](const Message& message) {
+    if (!IsApprovalOf(message, study)) return false;
+    const v1::ContributorSet& approved = message.body.approval().contributors();
+    return message.body.round() == round
+               ? ComputeSetDigest(study, round, approved) != ComputeSetDigest(study, round, set)
+               : ListMemberIndexes(approved) != ListMemberIndexes(set);
+  });
+}
+
+uint32_t CountOwnEntries(const ApprovalLog& log, const Committee& committee,
+                         uint32_t holder_index) {
+  uint32_t count = 0;
+  for (const Message& message : log.GetMessages()) {
+    if (message.body.has_history_entry() && message.body.sender_index() == holder_index &&
+        message.body.context_digest() == committee.GetMessage().digest) {
+      count = std::max(count, message.body.sequence() + 1);
+    }
+  }
+  return count;
+}
+
+// Calls `visit` on several threads, for the holder's subkeys that are not in `skipped_shares`.
+absl::Status VisitShares(const Study& study, const MemberKeys& keys, uint32_t holder_index,
+                         const std::string& set_digest,
+                         const std::vector<const Message*>& contributions,
+                         const std::map<uint32_t, Message>& skipped_shares,
+                         const std::function<absl::Status(ComputedShare)>& visit) {
+  KL_ASSIGN_OR_RETURN(const auto seeds,
+                      OpenSubkeys(study.GetCommittee(), study.GetDeals(), keys, holder_index));
+  return client::RunInParallel(
+      study.GetSubkeyExchangeKeys().size(),
+      std::min(kMaxThreadCount, client::GetAvailableCpuCount()), [&](size_t index) -> absl::Status {
+        if (!seeds.contains(index) || skipped_shares.contains(index)) return absl::OkStatus();
+        KL_ASSIGN_OR_RETURN(ComputedShare share,
+                            ComputeShare(study, index, seeds.at(index), set_digest, contributions));
+        return visit(std::move(share));
+      });
+}
+
+}  // namespace
+
+absl::Status Holder::PutMessage(v1::StudyMessage body, std::string payload) {
+  return board_.PutMessage(Message::Create(std::move(body), &keys_.signing_key),
+                           std::move(payload));
+}
+
+void Holder::AddStep(std::string_view action, const Study& study, const Round& round) {
+  report_.steps.push_back(
+      fmt::format("{} round {} of study {}", action, round.number, study.GetName()));
+}
+
+absl::Status Holder::SyncGeneration(GenerationSetup setup) {
+  const Committee& committee = setup.committee;
+  const std::optional<uint32_t> index = keys_.FindIndex(committee.GetList().holders());
+  if (!index) return absl::OkStatus();
+  if (!setup.deals.contains(*index)) {
+    KL_ASSIGN_OR_RETURN(const ApprovalLog log, ApprovalLog::Open(directory_));
+    KL_ASSIGN_OR_RETURN(Message deal, DealSubkeys(committee, keys_, *index, log.GetId()));
+    KL_RETURN_IF_ERROR(board_.PutMessage(deal, ""));
+    setup.deals.emplace(*index, std::move(deal));
+    report_.steps.push_back(
+        fmt::format("Dealt subkeys of generation {}", committee.GetGeneration()));
+  }
+  const std::vector<Message> deals = setup.GetAllDeals();
+  if (deals.empty() || setup.confirmations.contains(*index)) return absl::OkStatus();
+  KL_RETURN_IF_ERROR(OpenSubkeys(committee, deals, keys_, *index).status());
+  v1::StudyMessage body = StartKeyMessage(committee, *index);
+  body.set_confirmation(ComputeGenerationDigest(committee, deals));
+  KL_RETURN_IF_ERROR(PutMessage(std::move(body)));
+  report_.steps.push_back(fmt::format("Confirmed generation {}", committee.GetGeneration()));
+  return absl::OkStatus();
+}
+
+absl::Status Holder::SyncStudy(const Study& study, const std::vector<Round>& rounds,
+                               bool allows_overlap) {
+  const std::optional<uint32_t> index = keys_.FindIndex(study.GetCommittee().GetList().holders());
+  Round round = rounds.back();
+  if (!index || round.IsReleased()) return absl::OkStatus();
+  size_t loaded_step_count = report_.steps.size();
+  const auto reload_after_steps = [&]() -> absl::Status {
+    if (std::exchange(loaded_step_count, report_.steps.size()) != report_.steps.size()) {
+      KL_ASSIGN_OR_RETURN(round, Round::Load(board_, study, round.number));
+    }
+    return absl::OkStatus();
+  };
+  if (!round.quorum) {
+    KL_ASSIGN_OR_RETURN(ApprovalLog log, ApprovalLog::Open(directory_));
+    KL_RETURN_IF_ERROR(UploadLoggedApprovals(study, round, log));
+    KL_RETURN_IF_ERROR(reload_after_steps());
+    if (!round.contributors && ListMissingMembers(study, rounds.front(), round).empty()) {
+      if (round.number > 1) {
+        const std::vector<uint32_t> members = ListMemberIndexes(*rounds.front().contributors);
+        std::erase_if(round.contributions, [&](const auto& contribution) {
+          return !std::ranges::binary_search(members, contribution.first);
+        });
+      }
+      v1::StudyMessage body = StartRoundMessage(study, round.number, index);
+      *body.mutable_closure() = round.MakeContributorSet();
+      KL_RETURN_IF_ERROR(IgnoreConflict(PutMessage(std::move(body))));
+      AddStep("Closed", study, round);
+      KL_RETURN_IF_ERROR(reload_after_steps());
+    }
+    if (!round.quorum) KL_RETURN_IF_ERROR(ApproveRound(study, round, *index, allows_overlap, log));
+    KL_RETURN_IF_ERROR(reload_after_steps());
+  }
+  return ReleaseShares(study, round, *index);
+}
+
+absl::Status Holder::UploadLoggedApprovals(const Study& study, const Round& round,
+                                           const ApprovalLog& log) {
+  for (const Message& message : log.GetMessages()) {
+    if (!IsApprovalOf(message, study) || message.body.round() != round.number ||
+        HasMessage(round.approvals, message)) {
+      continue;
+    }
+    KL_RETURN_IF_ERROR(board_.PutMessage(message, ""));
+    AddStep("Repeated the approval of", study, round);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Holder::RefuseRound(const Study& study, const Round& round, uint32_t holder_index,
+                                 v1::RefusalReason reason) {
+  report_.refusals[study.GetName()] = DescribeRefusal(reason);
+  if (const auto refusal = round.refusals.find(holder_index);
+      refusal != round.refusals.end() && refusal->second >= reason) {
+    return absl::OkStatus();
+  }
+  v1::StudyMessage body = StartRoundMessage(study, round.number, holder_index);
+  body.set_refusal(reason);
+  return PutMessage(std::move(body));
+}
+
+absl::Status Holder::ApproveRound(const Study& study, const Round& round, uint32_t holder_index,
+                                  bool allows_overlap, ApprovalLog& log) {
+  const auto contributions = round.FindListedContributions();
+  if (!round.contributors || !contributions) return absl::OkStatus();
+  const v1::ContributorSet& set = *round.contributors;
+  if (study.GetDeals()[holder_index].body.deal().log_id() != log.GetId()) {
+    return RefuseRound(study, round, holder_index, v1::REFUSAL_REASON_MISSING_LOG);
+  }
+  if (HasApprovedOtherSet(log, study, round.number, set)) {
+    return RefuseRound(study, round, holder_index, v1::REFUSAL_REASON_OTHER_SET);
+  }
+
+  KL_ASSIGN_OR_RETURN(std::vector<Message> entries, board_.ListMessages(kHistoryRoot));
+  std::set<std::string> listed_entries;
+  for (const Message& message : entries) listed_entries.insert(message.body.history_entry());
+  for (const Message& message : log.GetMessages()) {
+    if (!message.body.has_history_entry() ||
+        listed_entries.contains(message.body.history_entry())) {
+      continue;
+    }
+    KL_RETURN_IF_ERROR(board_.PutMessage(message, ""));
+    entries.push_back(message);
+  }
+  // It has every entry that the log has approved, whatever the board has listed.
+  const History history(entries);
+  const v1::HistoryEntry entry = history.PlaceEntry(MakeHistoryEntry(study, round.number, set));
+  const std::string entry_digest = ComputeDigest(entry.SerializeAsString());
+
+  v1::StudyMessage body = StartRoundMessage(study, round.number, holder_index);
+  for (const Message& message : log.GetMessages()) {
+    if (!message.body.has_approval()) continue;
+    const std::string& approved_digest = message.body.approval().entry_digest();
+    if (approved_digest == entry_digest) return absl::OkStatus();
+    const v1::HistoryEntry* approved = history.FindEntry(approved_digest);
+    if (approved == nullptr) {
+      return MakeError(ErrorCode::kDataLoss,
+                       "the approval log lacks an entry that it has approved");
+    }
+    allows_overlap |= IsCoveredBy(entry, *approved);
+    if (approved->set_digest() == entry.set_digest()) body.set_sequence(body.sequence() + 1);
+  }
+  if (!allows_overlap && !history.FindExposedGroup(entry).empty()) {
+    return RefuseRound(study, round, holder_index, v1::REFUSAL_REASON_OVERLAP);
+  }
+
+  std::vector<std::string> share_digests(study.GetSubkeyExchangeKeys().size());
+  KL_RETURN_IF_ERROR(VisitShares(study, keys_, holder_index, entry.set_digest(), *contributions, {},
+                                 [&](const ComputedShare& computed) {
+                                   share_digests[computed.share.subkey_index()] =
+                                       ComputeShareDigest(computed.share);
+                                   return absl::OkStatus();
+                                 }));
+  *body.mutable_approval()->mutable_contributors() = set;
+  body.mutable_approval()->set_entry_digest(entry_digest);
+  body.mutable_approval()->mutable_share_digests()->Assign(share_digests.begin(),
+                                                           share_digests.end());
+
+  std::vector<Message> decision;
+  for (const std::string& digest : history.ListAncestors(entry)) {
+    decision.push_back(history.GetMessage(digest));
+  }
+  const bool is_new_entry = history.FindEntry(entry_digest) == nullptr;
+  v1::StudyMessage entry_body = StartKeyMessage(study.GetCommittee(), holder_index);
+  entry_body.set_sequence(CountOwnEntries(log, study.GetCommittee(), holder_index));
+  entry_body.set_history_entry(entry.SerializeAsString());
+  const Message entry_message = is_new_entry
+                                    ? Message::Create(std::move(entry_body), &keys_.signing_key)
+                                    : history.GetMessage(entry_digest);
+  const Message approval = Message::Create(std::move(body), &keys_.signing_key);
+  decision.push_back(entry_message);
+  decision.push_back(approval);
+  KL_RETURN_IF_ERROR(log.AddMessages(decision));
+  if (is_new_entry) KL_RETURN_IF_ERROR(board_.PutMessage(entry_message, ""));
+  KL_RETURN_IF_ERROR(board_.PutMessage(approval, ""));
+  AddStep("Approved", study, round);
+  return absl::OkStatus();
+}
+
+absl::Status Holder::ReleaseShares(const Study& study, const Round& round, uint32_t holder_index) {
+  const auto contributions = round.FindListedContributions();
+  if (!round.quorum || !contributions) return absl::OkStatus();
+  std::atomic<bool> has_released = false;
+  const auto release = [&](ComputedShare computed) {
+    const uint32_t subkey_index = computed.share.subkey_index();
+    if (ComputeShareDigest(computed.share) != round.quorum->share_digests[subkey_index]) {
+      return MakeError(
+          ErrorCode::kVerificationFailed,
+          fmt::format("the share of subkey {} in study {} differs from the approved one",
+                      subkey_index, study.GetName()));
+    }
+    v1::StudyMessage body = StartRoundMessage(study, round.number, holder_index);
+    *body.mutable_share() = std::move(computed.share);
+    has_released = true;
+    return IgnoreConflict(PutMessage(std::move(body), std::move(computed.payload)));
+  };
+  KL_RETURN_IF_ERROR(VisitShares(study, keys_, holder_index,
+                                 ComputeSetDigest(study, round.number, round.quorum->contributors),
+                                 *contributions, round.shares, release));
+  if (has_released) AddStep("Released shares of", study, round);
+  return absl::OkStatus();
+}
+
+}  // namespace keylease::studies

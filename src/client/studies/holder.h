@@ -1,0 +1,55 @@
+// A key holder's steps: it deals and confirms subkeys, approves contributor sets, and releases
+// shares. tests/models/study_approvals.pml models the approvals.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "client/studies/approval_log.h"
+#include "client/studies/history.h"
+#include "client/studies/member.h"
+#include "client/studies/round.h"
+
+namespace keylease::studies {
+
+struct SyncReport {
+  // One line for each step that was taken.
+  std::vector<std::string> steps;
+  // By study name, why this holder does not approve it.
+  std::map<std::string, std::string> refusals;
+};
+
+// Each step can be interrupted and repeated. The arguments must outlive it.
+class Holder {
+ public:
+  // `directory` has the approval log.
+  Holder(Board& board, const MemberKeys& keys, const std::filesystem::path& directory,
+         SyncReport& report)
+      : board_(board), keys_(keys), directory_(directory), report_(report) {}
+
+  // These two do nothing unless the keys are those of a holder.
+  absl::Status SyncGeneration(GenerationSetup setup);
+  // `rounds` are from LoadRounds.
+  absl::Status SyncStudy(const Study& study, const std::vector<Round>& rounds, bool allows_overlap);
+
+ private:
+  absl::Status PutMessage(v1::StudyMessage body, std::string payload = "");
+  absl::Status ApproveRound(const Study& study, const Round& round, uint32_t holder_index,
+                            bool allows_overlap, ApprovalLog& log);
+  absl::Status RefuseRound(const Study& study, const Round& round, uint32_t holder_index,
+                           v1::RefusalReason reason);
+  // Uploads the logged approvals that a crash or a restore has kept from the board.
+  absl::Status UploadLoggedApprovals(const Study& study, const Round& round,
+                                     const ApprovalLog& log);
+  absl::Status ReleaseShares(const Study& study, const Round& round, uint32_t holder_index);
+  void AddStep(std::string_view action, const Study& study, const Round& round);
+
+  Board& board_;
+  const MemberKeys& keys_;
+  const std::filesystem::path& directory_;
+  SyncReport& report_;
+};
+
+}  // namespace keylease::studies

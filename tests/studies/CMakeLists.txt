@@ -1,0 +1,1 @@
+keylease_add_test(studies keylease_client keylease_test_support)

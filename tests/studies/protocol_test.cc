@@ -1,0 +1,363 @@
+// The clients' guards, against a board that checks nothing.
+#include <random>
+
+#include "base/file_io.h"
+#include "client/keys/secret_backup.h"
+#include "tests/studies/memory_board.h"
+#include "tests/studies/test_consortium.h"
+
+namespace keylease::studies {
+namespace {
+
+namespace fs = std::filesystem;
+using enum ErrorCode;
+using ::testing::_;
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::Pair;
+using ::testing::SizeIs;
+
+// The first 7 of 9 sites are holders, with threshold 3.
+class ProtocolTest : public ::testing::Test {
+ protected:
+  ProtocolTest() { sites_.GenerateKeys(holders_, 3); }
+
+  void CloseWith(const Study& study, const v1::ContributorSet& set, uint32_t round = 1) {
+    v1::StudyMessage body = StartRoundMessage(study, round, std::nullopt);
+    *body.mutable_closure() = set;
+    board_->ReplaceMessage(Message::Create(body, nullptr));
+  }
+
+  Round LoadRound(const Study& study) { return Round::Load(*board_, study, 1).value(); }
+
+  // Without the aggregator's own check.
+  Study StartClosedStudy(const std::string& name, const Indexes& contributors) {
+    Study study = sites_.StartStudy(name, contributors);
+    CloseWith(study, LoadRound(study).MakeContributorSet());
+    return study;
+  }
+
+  absl::Status SyncSite(size_t site) {
+    SyncReport report;
+    return sites_.OpenSite(site)->Sync("", /*allows_overlap=*/false, report);
+  }
+
+  // The holder signs what `model` has approved, whatever it has approved before.
+  void ForgeApproval(Message model, uint32_t holder) {
+    model.body.set_sender_index(holder);
+    model.body.set_sequence(9);
+    const MemberKeys keys = sites_.LoadKeys(holder);
+    board_->ReplaceMessage(Message::Create(model.body, &keys.signing_key));
+  }
+
+  const Indexes holders_ = MakeRange(0, 7);
+  const Indexes everyone_ = MakeRange(0, 9);
+  const std::shared_ptr<MemoryBoard> board_ = std::make_shared<MemoryBoard>();
+  const TestConsortium sites_{board_, "network", everyone_.size()};
+};
+
+TEST_F(ProtocolTest, AnyFiveHoldersReleaseExactTotalsAndFourDoNot) {
+  const Study study = sites_.StartStudy("sum", everyone_);
+  sites_.SyncSites({0, 2, 4, 6});
+  EXPECT_THAT(board_->sent_shares, IsEmpty());
+  EXPECT_THAT(sites_.OpenSites(study).status(),
+              HasError(kDeadlineExceeded, "1 of its 5 approvals from site1, site3, site5"));
+  sites_.SyncSites({5});
+  EXPECT_EQ(sites_.OpenSite(8)->GetStatus(study)->state, "releasing");
+  // These two have approved nothing.
+  sites_.SyncSites({1, 3});
+  for (const size_t site : everyone_) EXPECT_EQ(sites_.OpenSites(study, site).value(), everyone_);
+}
+
+TEST_F(ProtocolTest, OnlyRecipientsOpenAndOnlyJoinedMembersContribute) {
+  StudyOptions options = sites_.MakeOptions("sum", {0, 1, 2});
+  options.recipients = sites_.ListIdentities({8});
+  const Study study = CreateStudy(*board_, options).value();
+  EXPECT_THAT(sites_.OpenSite(0)->ContributeValues(study, std::vector{1.0, 2.0}),
+              HasError(kFailedPrecondition, "has not joined"));
+  EXPECT_THAT(sites_.OpenSite(0)->JoinStudy("sum", std::string(64, '0')).status(),
+              HasError(kVerificationFailed, "digest"));
+  EXPECT_THAT(sites_.Contribute(study, 7), HasError(kPermissionDenied, "lists no member"));
+  EXPECT_THAT(sites_.Contribute(study, 8), HasError(kPermissionDenied, "no member"));
+  for (const size_t site : {0, 1, 2}) ASSERT_TRUE(sites_.Contribute(study, site).ok());
+  EXPECT_THAT(sites_.OpenSite(0)->ContributeValues(study, std::vector{1.0, 2.0}),
+              HasError(kAlreadyExists, "other records"));
+  sites_.SyncSites(holders_);
+  EXPECT_THAT(sites_.OpenSites(study, 8).value(), ElementsAre(0, 1, 2));
+  EXPECT_THAT(sites_.OpenSites(study, 0).status(), HasError(kPermissionDenied, "no recipient"));
+
+  board_->EraseMessages("sum/");
+  ASSERT_TRUE(CreateStudy(*board_, sites_.MakeOptions("sum", {0, 1, 2})).ok());
+  EXPECT_THAT(sites_.OpenSite(0)->GetStudy("sum").status(),
+              HasError(kVerificationFailed, "not the one that this home has joined"));
+}
+
+TEST_F(ProtocolTest, RefusesTooFewRepeatedAndUnlistedMembers) {
+  const Study study = sites_.StartStudy("sum", {0, 1});
+  EXPECT_THAT(CloseStudy(*board_, study, false), HasError(kFailedPrecondition, "only 2 members"));
+  v1::ContributorSet set = LoadRound(study).MakeContributorSet();
+  CloseWith(study, set);
+  EXPECT_THAT(SyncSite(0), HasError(kFailedPrecondition, "min_members is 3"));
+  *set.add_entries() = set.entries(1);
+  CloseWith(study, set);
+  EXPECT_THAT(SyncSite(0), HasError(kVerificationFailed, "repeated"));
+  set.mutable_entries(2)->set_member_index(9);
+  CloseWith(study, set);
+  EXPECT_THAT(SyncSite(0), HasError(kVerificationFailed, "not listed"));
+
+  const MemberKeys outsider(client::SecretSeed::Generate());
+  const Message forged = MaskContribution(study, 1, outsider, 2, Words(2))->message;
+  board_->ReplaceMessage(forged);
+  set.mutable_entries(2)->set_member_index(2);
+  set.mutable_entries(2)->set_digest(forged.digest);
+  CloseWith(study, set);
+  EXPECT_THAT(SyncSite(0), HasError(kVerificationFailed, "lacks the signature"));
+  EXPECT_THAT(board_->ListMessages(kHistoryRoot).value(), IsEmpty());
+}
+
+TEST_F(ProtocolTest, RefusesAContributionOfAnotherStudyOrRound) {
+  StudyOptions options = sites_.MakeOptions("fit", everyone_);
+  options.analysis_json =
+      R"({"type": "logistic_fit", "features": [{"name": "x", "min": 0, "max": 1}], "outcome": "y"})";
+  const Study fit = CreateStudy(*board_, options).value();
+  const Study other = sites_.StartStudy("other", {});
+  const auto place_in_first_round = [&](const Study& study, uint32_t round) {
+    board_->objects[GetRoundPrefix("fit", 1) + "contribution-000"] =
+        MaskContribution(study, round, sites_.LoadKeys(0), 0, Words(2)).value();
+    return SyncSite(0);
+  };
+  EXPECT_THAT(place_in_first_round(other, 1), HasError(kVerificationFailed, "another study"));
+  EXPECT_THAT(place_in_first_round(fit, 2), HasError(kVerificationFailed, "in round 1"));
+  EXPECT_THAT(place_in_first_round(fit, 26), HasError(kVerificationFailed, "max_rounds"));
+  EXPECT_TRUE(place_in_first_round(fit, 1).ok());
+}
+
+TEST_F(ProtocolTest, ASecondSetOfARoundGetsNoQuorum) {
+  const Study study = sites_.StartStudy("sum", everyone_);
+  sites_.SyncSites(MakeRange(2, 7));
+  ASSERT_TRUE(sites_.OpenSites(study).ok());
+  for (const char* part : {"approval", "share", "contribution-008", kHistoryRoot}) {
+    board_->EraseMessages(part);
+  }
+  CloseWith(study, LoadRound(study).MakeContributorSet());
+  // The two that were absent approve it, and so do two dishonest holders.
+  sites_.SyncSites({0, 1});
+  const Message approval = LoadRound(study).approvals.front();
+  ForgeApproval(approval, 2);
+  ForgeApproval(approval, 3);
+  EXPECT_THAT(LoadRound(study).approver_indexes, SizeIs(4));
+  const auto refusals = sites_.SyncSites({0, 1, 4, 5, 6}, /*allows_overlap=*/true);
+  EXPECT_THAT(refusals, ElementsAre(Pair(4, HasSubstr("other contributions")), _, _));
+  EXPECT_THAT(LoadRound(study).shares, IsEmpty());
+}
+
+TEST_F(ProtocolTest, AHolderFromABackupOfItsKeysApprovesNothingUntilANewGeneration) {
+  const fs::path backup = sites_.GetHome(100);
+  test::ThrowIfError(client::BackUpSecrets(sites_.GetHome(0), backup).status());
+  fs::remove_all(sites_.GetHome(0));
+  test::ThrowIfError(client::RestoreSecrets(sites_.GetHome(0), backup).status());
+  const Study study = sites_.StartStudy("old", everyone_);
+  EXPECT_THAT(sites_.SyncSites(MakeRange(0, 5)), ElementsAre(Pair(0, HasSubstr("approval log"))));
+  EXPECT_THAT(sites_.OpenSite(8)->GetStatus(study)->refusals, ElementsAre(Pair("site0", _)));
+
+  sites_.GenerateKeys(holders_, 3);
+  const Study later = sites_.StartStudy("new", everyone_);
+  sites_.SyncSites(MakeRange(0, 5));
+  EXPECT_EQ(sites_.OpenSites(later).value(), everyone_);
+  // The other holders have finished the open study under its own generation.
+  EXPECT_EQ(sites_.OpenSites(study).value(), everyone_);
+  EXPECT_FALSE(LoadRound(study).approver_indexes.contains(0));
+}
+
+TEST_F(ProtocolTest, ThreeStudiesDoNotIsolateAMember) {
+  // The first two totals less the third would be that of site 8.
+  const Study first = StartClosedStudy("first", {0, 1, 2, 8});
+  const Study second = StartClosedStudy("second", {3, 4, 5});
+  sites_.SyncSites(MakeRange(0, 5));
+  ASSERT_TRUE(sites_.OpenSites(first).ok() && sites_.OpenSites(second).ok());
+  // Another generation keeps the history, and so do the holders when the operator hides it.
+  sites_.GenerateKeys(MakeRange(2, 9), 3);
+  const Study third = sites_.StartStudy("third", MakeRange(0, 6));
+  EXPECT_THAT(CloseStudy(*board_, third, false), HasError(kFailedPrecondition, "only site8;"));
+  ASSERT_TRUE(CloseStudy(*board_, third, true).ok());
+  EXPECT_THAT(sites_.SyncSites(everyone_), SizeIs(7));
+  for (const size_t site : everyone_) {
+    board_->EraseMessages(kHistoryRoot);
+    ASSERT_TRUE(SyncSite(site).ok());
+  }
+  EXPECT_THAT(sites_.OpenSites(third).status(), HasError(kDeadlineExceeded, "--allow-overlap"));
+
+  sites_.SyncSites(everyone_, /*allows_overlap=*/true);
+  EXPECT_EQ(sites_.OpenSites(third).value(), MakeRange(0, 6));
+  // The same members again reveal nothing more, but new ones need consent again.
+  const Study repeated = StartClosedStudy("repeated", MakeRange(0, 6));
+  StartClosedStudy("wider", everyone_);
+  EXPECT_THAT(sites_.SyncSites(everyone_), Contains(Pair(2, HasSubstr("wider"))));
+  EXPECT_TRUE(sites_.OpenSites(repeated).ok());
+}
+
+TEST_F(ProtocolTest, ALowerMinimumDoesNotSplitTheMembersOfAStricterStudy) {
+  StudyOptions options = sites_.MakeOptions("strict", everyone_);
+  options.min_members = 9;
+  const Study strict = CreateStudy(*board_, options).value();
+  for (const size_t site : everyone_) ASSERT_TRUE(sites_.Contribute(strict, site).ok());
+  sites_.SyncSites(holders_);
+  StartClosedStudy("subset", {0, 1, 2});
+  EXPECT_THAT(sites_.SyncSites(holders_), SizeIs(7));
+}
+
+// The operator shows each holder only one study at a time, and a random part of the history.
+TEST_F(ProtocolTest, NoSequenceOfStudiesReleasesTheTotalOfTooFewMembers) {
+  std::mt19937 random(1);
+  const std::vector<Indexes> sets = {
+      {0, 1, 2, 8}, {3, 4, 5}, MakeRange(0, 6), MakeRange(0, 8), everyone_};
+  std::vector<Study> studies;
+  studies.reserve(sets.size());
+  for (const Indexes& set : sets) {
+    studies.push_back(StartClosedStudy(fmt::format("study{}", studies.size()), set));
+  }
+  for (int step = 0; step < 150; ++step) {
+    std::erase_if(board_->objects, [&](const auto& entry) {
+      return entry.first.starts_with(kHistoryRoot) && random() % 4 == 0;
+    });
+    SyncReport report;
+    test::ThrowIfError(sites_.OpenSite(random() % holders_.size())
+                           ->Sync(studies[random() % studies.size()].GetName(), false, report));
+  }
+  sites_.SyncSites(holders_);
+  // By site, the released studies that contain it.
+  std::map<size_t, std::string> memberships;
+  for (size_t index = 0; index < studies.size(); ++index) {
+    if (LoadRound(studies[index]).shares.empty()) continue;
+    for (const size_t site : sets[index]) memberships[site] += std::to_string(index);
+  }
+  std::map<std::string, size_t> group_sizes;
+  for (const auto& [site, membership] : memberships) ++group_sizes[membership];
+  for (const auto& [membership, size] : group_sizes) EXPECT_GE(size, kMinMemberCount) << membership;
+}
+
+TEST_F(ProtocolTest, ConcurrentApprovalsOfTwoStudiesAreMerged) {
+  const Study first = sites_.StartStudy("first", everyone_);
+  const Study second = sites_.StartStudy("second", everyone_);
+  const auto before = board_->objects;
+  SyncReport report;
+  for (const size_t site : {0, 1, 2})
+    ASSERT_TRUE(sites_.OpenSite(site)->Sync("first", false, report).ok());
+  auto first_branch = std::exchange(board_->objects, before);
+  for (const size_t site : {3, 4, 5})
+    ASSERT_TRUE(sites_.OpenSite(site)->Sync("second", false, report).ok());
+  board_->objects.merge(first_branch);
+  sites_.SyncSites(MakeRange(0, 6));
+  EXPECT_TRUE(sites_.OpenSites(first).ok());
+  EXPECT_TRUE(sites_.OpenSites(second).ok());
+}
+
+TEST_F(ProtocolTest, AFlippedBitInAnyMessageOrPayloadGivesNoWrongTotal) {
+  const Study study = sites_.StartStudy("sum", everyone_);
+  sites_.SyncSites(holders_);
+  std::mt19937 random(2);
+  for (auto& [path, object] : board_->objects) {
+    if (!path.starts_with(GetRoundPrefix("sum"))) continue;
+    v1::SignedStudyMessage& stored = object.message.stored;
+    for (std::string* bytes :
+         {stored.mutable_body(), stored.mutable_signature(), &object.payload}) {
+      if (bytes->empty()) continue;
+      char& byte = (*bytes)[random() % bytes->size()];
+      const char original = std::exchange(byte, byte ^ 1 << random() % 8);
+      EXPECT_FALSE(sites_.OpenSites(study).ok()) << path;
+      byte = original;
+    }
+  }
+  EXPECT_EQ(sites_.OpenSites(study).value(), everyone_);
+}
+
+TEST_F(ProtocolTest, TwoDishonestHoldersCannotAlterAShare) {
+  const Study study = sites_.StartStudy("sum", everyone_);
+  sites_.SyncSites(MakeRange(0, 5));
+  // Subkey 0 belongs to the first five holders.
+  MessageWithPayload& share = board_->objects.at(GetRoundPrefix("sum", 1) + "share-00");
+  share.payload[0] ^= 1;
+  v1::StudyMessage body = share.message.body;
+  body.set_sender_index(0);
+  body.mutable_share()->set_payload_digest(ComputeDigest(share.payload));
+  const MemberKeys keys = sites_.LoadKeys(0);
+  share.message = Message::Create(body, &keys.signing_key);
+  for (const uint32_t holder : {0, 1}) {
+    const std::string path = fmt::format("{}approval-{:02}-00", GetRoundPrefix("sum", 1), holder);
+    Message approval = board_->objects.extract(path).mapped().message;
+    approval.body.mutable_approval()->set_share_digests(0, ComputeShareDigest(body.share()));
+    ForgeApproval(approval, holder);
+  }
+  EXPECT_THAT(sites_.OpenSites(study).status(), HasError(kVerificationFailed, "holder site0"));
+}
+
+TEST_F(ProtocolTest, RefusesThresholdsThatCannotKeepThePromises) {
+  const auto start = [&](size_t holder_count, uint32_t threshold) {
+    return StartGeneration(*board_, "network", sites_.ListIdentities(MakeRange(0, holder_count)),
+                           threshold);
+  };
+  EXPECT_THAT(start(5, 5).status(), HasError(kInvalidArgument, "at least 9 holders"));
+  EXPECT_THAT(start(3, 1).status(), HasError(kInvalidArgument, "at least 2"));
+  EXPECT_THAT(start(9, 4).status(), HasError(kLimitExceeded, "84 subkeys"));
+  EXPECT_THAT(StartGeneration(*board_, "network", sites_.ListIdentities({0, 1, 1}), 2).status(),
+              HasError(kInvalidArgument, "repeats"));
+  EXPECT_EQ(start(4, 2)->committee.GetQuorum(), 3);
+  EXPECT_EQ(start(8, 4)->committee.GetQuorum(), 7);
+  EXPECT_THAT(CreateStudy(*board_, sites_.MakeOptions("sum", everyone_)).status(),
+              HasError(kFailedPrecondition, "generation 3 waits"));
+}
+
+TEST_F(ProtocolTest, ACorruptApprovalLogStopsItsHolder) {
+  sites_.StartStudy("sum", everyone_);
+  const fs::path path = sites_.GetHome(0) / "studies/network/approvals";
+  std::string bytes = ReadFile(path).value();
+  bytes[5] ^= 1;
+  test::ThrowIfError(WriteFileAtomically(path, bytes));
+  EXPECT_THAT(SyncSite(0), HasError(kDataLoss, "approval log"));
+}
+
+// Runs a whole study with 2 of 3 holders, as its parties would after each failure.
+absl::StatusOr<Study> RunStudy(const TestConsortium& sites, Board& board) {
+  const Indexes indexes = MakeRange(0, 3);
+  const auto sync_all = [&] {
+    for (size_t step = 0; step < 3 * indexes.size(); ++step) {
+      SyncReport report;
+      KL_RETURN_IF_ERROR(sites.OpenSite(step % indexes.size())->Sync("", false, report));
+    }
+    return absl::OkStatus();
+  };
+  if (GenerationSetup::ListAll(board)->empty()) {
+    KL_RETURN_IF_ERROR(
+        StartGeneration(board, "network", sites.ListIdentities(indexes), 2).status());
+  }
+  KL_RETURN_IF_ERROR(sync_all());
+  KL_ASSIGN_OR_RETURN(Study study, CreateStudy(board, sites.MakeOptions("sum", indexes)));
+  for (const size_t site : indexes) KL_RETURN_IF_ERROR(sites.Contribute(study, site));
+  KL_RETURN_IF_ERROR(sync_all());
+  return study;
+}
+
+// MemoryBoard compares the copies of each share.
+TEST(RepetitionTest, AStudySurvivesACrashAndARestoreAtEveryStep) {
+  for (int step = 0;; ++step) {
+    const auto board = std::make_shared<MemoryBoard>();
+    const TestConsortium sites(board, "network", 3);
+    board->failing_step = step;
+    if (RunStudy(sites, *board).ok()) {
+      EXPECT_GT(step, 30);
+      return;
+    }
+    const auto backup = board->objects;
+    const Study study = RunStudy(sites, *board).value();
+    EXPECT_THAT(sites.OpenSites(study).value(), ElementsAre(0, 1, 2)) << step;
+    board->objects = backup;
+    EXPECT_EQ(RunStudy(sites, *board).value().GetDigest(), study.GetDigest()) << step;
+    EXPECT_THAT(sites.OpenSites(study).value(), ElementsAre(0, 1, 2)) << step;
+    EXPECT_THAT(board->sent_shares, SizeIs(3));
+  }
+}
+
+}  // namespace
+}  // namespace keylease::studies

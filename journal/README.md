@@ -79,6 +79,8 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [worker-corruption](decisions/worker-corruption.md): detecting bit flips in caches
 - [linear-check](decisions/linear-check.md): one checked run instead of two
 - [merging](decisions/merging.md): jobs that share ciphertexts
+- [merging-by-addition-and-rotation](decisions/merging-by-addition-and-rotation.md): which plans merge their inputs, and their bound
+- [sibling-functions](decisions/sibling-functions.md): equal functions in one ciphertext
 - [merged-dot-products](decisions/merged-dot-products.md): risk scores that merge in their weights
 
 ## Runtime and gateway

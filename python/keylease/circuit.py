@@ -83,6 +83,15 @@ class Circuit:
         document = json.loads(self.json_text.encode())
         return type(self)(json.dumps(document | {"encryption": "public_key"}))
 
+    def override_merging(self, merge_jobs: bool) -> Self:
+        """Return a version with the field `merge_jobs`.
+
+        With True, queued jobs share ciphertexts even if a lone job gets slower. With False, they
+        never do.
+        """
+        document = json.loads(self.json_text.encode())
+        return type(self)(json.dumps(document | {"merge_jobs": merge_jobs}))
+
     def compile(self, parameters: str | Parameters = "auto", *, record_count: int = 0) -> Plan:
         """Compile offline, to learn the error bound and the size of the keys.
 

@@ -2,10 +2,12 @@
 
 import json
 import shutil
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from isolated_cluster import run_command
+from test_seal import TensealSecret
 
 import keylease
 
@@ -84,6 +86,38 @@ def test_jobs_of_two_certificates_never_merge(cluster, home, tmp_path):
     )
     counts = run_queued_jobs(cluster, [keylease.Client(home), keylease.Client(other_home)])
     assert 1 < max(counts) <= JOB_COUNT
+
+
+def test_a_wards_saved_batches_merge(cluster, client, tmp_path):
+    circuit = keylease.Circuit(json.dumps(CIRCUIT)).allow_public_key()
+    client.register_circuit(circuit)
+    client.generate_keys("model-2048")
+    client.create_ward(tmp_path / "ward", share_certificate=True)
+    ward = keylease.Client(tmp_path / "ward")
+
+    def submit(name, records):
+        ward.encrypt(name, records).save(tmp_path / "batch")
+        job = ward.submit_batch(keylease.EncryptedBatch.load(tmp_path / "batch"))
+        return client.get_job(job.job_id)
+
+    submitter = SimpleNamespace(home=client.home, submit=submit)
+    assert max(run_queued_jobs(cluster, [submitter])) >= JOB_COUNT / 2
+
+
+def test_jobs_merge_under_a_secret_in_seal(cluster, client, tmp_path):
+    parameters = keylease.Parameters.from_name("medium")
+    client.seal_secret = TensealSecret(parameters, tmp_path)
+    client.register_circuit(keylease.Circuit(json.dumps(CIRCUIT)))
+    keys = client.seal_secret.create_keys(client.list_seal_steps(parameters))
+    client.import_seal_keys(parameters, keys)
+    assert max(run_queued_jobs(cluster, [client])) >= JOB_COUNT / 2
+
+
+def test_override_merging_selects_the_plan(tmp_path):
+    for merge_jobs, expected_count in ((False, 1), (True, 64)):
+        keylease.Circuit(json.dumps(CIRCUIT)).override_merging(merge_jobs).save(tmp_path / "c.json")
+        report = run_command("circuit", "compile", tmp_path / "c.json", "--records", 1)
+        assert report["max_merged_job_count"] == expected_count
 
 
 def test_merge_jobs_must_be_a_boolean(client):

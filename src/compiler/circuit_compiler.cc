@@ -12,6 +12,7 @@
 #include "compiler/frontend/json_fields.h"
 #include "compiler/frontend/tree_ensemble.h"
 #include "compiler/functions/expansion.h"
+#include "compiler/functions/sibling_functions.h"
 #include "compiler/functions/softmax.h"
 #include "compiler/merging/dot_products.h"
 #include "compiler/merging/input_merging.h"
@@ -466,6 +467,13 @@ std::optional<v1::Plan> CircuitCompiler::CompileColumns(uint64_t record_count) {
   return JoinBlocks(circuit_, *std::move(plan));
 }
 
+std::optional<CircuitCompiler::Attempt> CircuitCompiler::CompileSiblings(uint64_t record_count) {
+  if (!siblings_) siblings_ = MakeRewrite(JoinSiblingFunctions(circuit_, options_));
+  if (!*siblings_) return std::nullopt;
+  PrepareRewrite(**siblings_);
+  return (*siblings_)->CompileExpansion(choice_, record_count);
+}
+
 std::optional<v1::Plan> CircuitCompiler::CompileRepetitions(const ckks::Parameters& pool,
                                                             size_t record_period,
                                                             uint64_t record_count) {
@@ -543,6 +551,12 @@ std::optional<double> CircuitCompiler::SuggestMaxError(uint64_t record_count) co
 CircuitCompiler::Attempt CircuitCompiler::SearchPlans(uint64_t batch_class) {
   prepared_.budget.Reset();
   Attempt plan = CompileForChoice(choice_, batch_class);
+  // Joined functions take more depth, so they suit no circuit that is refused without them.
+  if (!choice_.GetFixed() && !HasTreeEnsemble(circuit_) && !NeedsSegments(choice_) &&
+      (plan.ok() || LacksKey(plan) || options_.merge_search)) {
+    std::optional<Attempt> joined = CompileSiblings(batch_class);
+    if (joined && joined->ok()) KeepBetter(*std::move(joined), batch_class, plan);
+  }
   // In columns each element has a function of its own, which may take less depth at any batch size.
   const bool suits_columns = batch_class >= kMinColumnRecordCount &&
                              (plan.ok() ? !plan->has_coefficient_layout() : LacksKey(plan));

@@ -131,6 +131,11 @@ std::string EscapeLabel(std::string_view text) {
   return escaped;
 }
 
+uint32_t GetMaxMergedJobCount(const v1::Plan& plan) {
+  return plan.merged_plans().empty() ? 1
+                                     : plan.merged_plans().rbegin()->merging().max_member_count();
+}
+
 bool HasClientLink(const v1::PlanOutput& output) {
   return output.has_link() || output.applies_softmax();
 }
@@ -150,6 +155,9 @@ std::string FormatPlanText(const ckks::Parameters& parameters, const v1::Plan& p
                       plan::GetSafeOutputCount(plan));
   if (const size_t count = plan::CountBootstraps(plan); count > 0) {
     text += fmt::format("Bootstraps per ciphertext: {}\n", count);
+  }
+  if (!plan.merged_plans().empty()) {
+    text += fmt::format("Up to {} queued jobs share ciphertexts\n", GetMaxMergedJobCount(plan));
   }
   for (const v1::PlanInput& input : plan.inputs()) text += FormatPortText("Input", plan, input);
   for (const v1::PlanOutput& output : plan.outputs()) {
@@ -171,6 +179,7 @@ Json FormatPlanJson(const ckks::Parameters& parameters, const v1::Plan& plan) {
                  {"safe_output_count", static_cast<uint64_t>(plan::GetSafeOutputCount(plan))},
                  {"encoding", plan.has_coefficient_layout() ? "coefficients" : "slots"},
                  {"bootstrap_count", plan::CountBootstraps(plan)},
+                 {"max_merged_job_count", GetMaxMergedJobCount(plan)},
                  {"records_per_chunk", plan.records_per_chunk()},
                  {"max_records", plan.max_records()},
                  {"key_bytes", plan::GetKeyBytes(parameters, keys)},

@@ -101,10 +101,13 @@ struct CircuitNode {
   // `minimum` and `maximum`.
   std::shared_ptr<const TreeEnsemble> trees;
 
-  // The compiler's rewrites set these. All but the first two are for outputs.
+  // The compiler's rewrites set these. All but the first three are for outputs.
   // Of an input that earlier stages compute, and that the client does not send.
   std::optional<InheritedError> inherited_error;
   std::optional<SeriesBounds> series_bounds;
+  // Bounds the distance of a sum's constants, or a product's weights, from the exact ones. Only
+  // FuseFunctions reads it.
+  double constant_error = 0;
   // Bounds the distance from the original circuit's output.
   double approximation_error = 0;
   // Of a rounded output: the error below which rounding to `resolution` is exact.

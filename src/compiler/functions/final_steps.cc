@@ -11,6 +11,7 @@
 #include "compiler/functions/fusion.h"
 #include "compiler/functions/interpolation.h"
 #include "compiler/functions/link_steps.h"
+#include "compiler/passes/circuit_builder.h"
 #include "plan/plan.h"
 
 namespace keylease::compiler {
@@ -34,20 +35,6 @@ constexpr Interval kAllNumbers = {-kMaxNumber, kMaxNumber};
 constexpr uint32_t kDeclaredRangePlanVersion = 5;
 
 // Keeps every input.
-Circuit RemoveUnusedNodes(Circuit circuit) {
-  const std::vector<bool> is_used = ListUsedNodes(circuit);
-  std::vector<size_t> indices;
-  for (CircuitNode& node : std::exchange(circuit.nodes, {})) {
-    const bool is_kept = indices.size() < circuit.input_count || is_used[indices.size()];
-    indices.push_back(circuit.nodes.size());
-    if (!is_kept) continue;
-    for (size_t& operand : node.operands) operand = indices[operand];
-    circuit.nodes.push_back(std::move(node));
-  }
-  for (size_t& output : circuit.outputs) output = indices[output];
-  return circuit;
-}
-
 // The values of all elements of the node. All numbers if the analysis fails.
 ValueSet ProveNodeValues(Circuit circuit, size_t node_index, const CompileOptions& options) {
   circuit.outputs = {node_index};

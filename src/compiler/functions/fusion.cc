@@ -117,7 +117,7 @@ class Fusion {
   }
 
   absl::StatusOr<Combination> ConvertNode(const CircuitNode& node) {
-    if (node.operation == kInput) return CopyNode(node);
+    if (node.operation == kInput || node.constant_error > 0) return CopyNode(node);
     // Only ProveOutputRanges passes trees, and it reads nothing but ranges.
     if (node.trees) return CopyNode(ConvertTreesToInput(node));
     const Combination& first = values_[node.operands[0]];
@@ -158,7 +158,10 @@ class Fusion {
 
   Combination CopyNode(CircuitNode node) {
     for (size_t& operand : node.operands) operand = algebra_.GetNode(values_[operand]);
-    return Combination::FromNode(fused_.AddNode(std::move(node)));
+    const double error = std::exchange(node.constant_error, 0);
+    const ConstantErrors errors = node.operation == kAdd ? ConstantErrors{.constant = error}
+                                                         : ConstantErrors{.weight = error};
+    return Combination::FromNode(fused_.AddNode(std::move(node), errors));
   }
 
   // All selections of one element get the same root, whatever their weights.

@@ -3,8 +3,25 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <utility>
+
+#include "compiler/frontend/reference.h"
 
 namespace keylease::compiler {
+
+Circuit RemoveUnusedNodes(Circuit circuit) {
+  const std::vector<bool> is_used = ListUsedNodes(circuit);
+  std::vector<size_t> indices;
+  for (CircuitNode& node : std::exchange(circuit.nodes, {})) {
+    const bool is_kept = indices.size() < circuit.input_count || is_used[indices.size()];
+    indices.push_back(circuit.nodes.size());
+    if (!is_kept) continue;
+    for (size_t& operand : node.operands) operand = indices[operand];
+    circuit.nodes.push_back(std::move(node));
+  }
+  for (size_t& output : circuit.outputs) output = indices[output];
+  return circuit;
+}
 
 CircuitBuilder::CircuitBuilder(const Circuit& original) : circuit_(original) {
   circuit_.nodes.clear();

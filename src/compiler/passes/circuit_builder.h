@@ -16,6 +16,9 @@ struct Piece {
 // A whole value, in order.
 using Pieces = std::vector<Piece>;
 
+// Keeps the inputs, and the nodes that an output depends on.
+Circuit RemoveUnusedNodes(Circuit circuit);
+
 class CircuitBuilder {
  public:
   // Takes the settings of `original`, without its nodes and outputs.

@@ -1,0 +1,78 @@
+# Compiling plans that merge their inputs
+
+## The problem
+
+[Merged jobs](merging.md) had a format, a worker and a scheduler, but no plan. The deep network is 62% of the arithmetic of `secure` and fills about half of its ciphertext. A clinical score
+evaluates one record in 1,024 or more indices. The prototypes set global options and reused the unmerged result's bit counts, so their bound was an estimate.
+
+Times marked [E] are the compiler's estimates for all servers. Those marked [M] are processor times on a busy machine, from `measure_compiler merging`, for one run without a check.
+
+## One program for both plans
+
+| Option | Outcome |
+|---|---|
+| The unmerged plan for lone jobs, and a second program for merged ones | A lone job costs nothing more. But the mask's bits change every level's primes, so a tenant would hold both sets of keys: 539 MB more for the deep network. Not built |
+| Add one prime to every value of the finished plan | Key shapes and the inputs' scales must change too, which repeats the passes |
+| **Compile one draft, whose bounds hold for the most members** | Chosen. Both plans are that program behind a short prefix, so they share constants and keys |
+
+A lone job ends with a multiplication by the mask's scale and the split's division. It then has the format, the bound and the rounding grid of a split result, and the verifier runs once.
+
+The draft is completed last, after the rewrites into columns and trees and after private weights have replaced the known answers, because the prefix holds the first known answer as a constant.
+
+## The bound
+
+| Source | In the bound |
+|---|---|
+| Encryption | The most members times one encryption, linearly. The encoding's worst case of N/2 is most of it, so a square root for the Gaussian part would gain little |
+| The known answer | One more encoding |
+| Rotation | Seven key switches at a sixteenth of a division's variance each, and one division |
+| The mask | Nothing, because the client divides by the rounded mask. What follows it grows by 1 / (1 − its error) |
+| The split | One division, and the padding's encoding and floating-point error. With lanes, times the sum of their weights |
+| Compaction | Selected anew, for the padded magnitude |
+
+The mask's least scale is 2^15 √(capacity / 6), rounded up to a power of two, so the padding exceeds other jobs' traces by 2^15 in the root mean square: 17 bits for 64 records and 20 for 2,048. The split takes all the modulus that is left.
+
+The first version divided to the first prime of the source. For the ReLU network that was a narrow one, so the result kept two primes and took 823 KB instead of 365. It now divides to the pool's first prime.
+
+## What it costs and gains
+
+Before [sibling functions](sibling-functions.md), for jobs of one record:
+
+| Circuit | Limbs | Lone job [E] | Alone, merged, in core-ms [M] | Jobs | Resident keys, MB | Key selection, s |
+|---|---|---|---|---|---|---|
+| Deep network | 11 to 12 | 1.09 | 156, 31 | 8 | 539 to 755 | 1.9 to 2.7 |
+| Framingham | 12 | 1.03 | 452, 16 | 64 | 170 to 254 | 0.8 to 2.1 |
+| ASCVD | 15 | 1.07 | 1,019, 22 | 64 | 577 to 526 | 2.8 to 3.2 |
+| NEWS2 | 12 | 1.04 | 1,522, 18 | 64 | 171 to 205 | 2.3 to 5.2 |
+| CKD-EPI | 14 to 15 | 1.15 | | 64 | 132 to 163 | 8.3 to 7.2 |
+| ReLU network | 24 to 25 | 1.06 | 2,580, 60 | 64 | 1,418 to 1,611 | 4.7 to 3.8 |
+| Forest | 5 to 6 | 1.30 | | Only on request | | |
+| Boosting of 100 trees | 5 to 6 | 1.24 | | Only on request | | |
+| MELD | No room at N = 32768 | | | Only on request | | |
+
+One plan for a tenant's keys took as long as before, within the noise. On a cluster with one overloaded worker, the deep network had 2.2 jobs per task, with the benchmark's record counts.
+
+The trees miss the limit of 20% because one more limb is much of a short chain. The forest takes 26 core-ms alone, against 310 before the operation `tree_ensemble`, and its bytes leave merging a gain of at most 1.9 [E].
+The program after the trees takes every slot for a record, so it reserves 21 bits where the grid's capacity needs 17. Passing it the true capacity might save the limb; that was not tried.
+
+## Addition or rotation
+
+Offsets that clients select collide when jobs fill much of a ciphertext, and always for copies of one batch. Rotation has neither problem, but costs seven keys and allows only eight jobs. So rotation serves capacities
+up to 128 with one input. Fifteen keys would raise the deep network's mean fill only from 22.3/36 to 22.3/34 [calculated].
+
+A range for addition has one known answer and an alignment of 2. The prototypes had three, but they are equal, and a narrower range collides less between processes.
+
+## The search
+
+| Attempt | Result |
+|---|---|
+| Search everything again with merging | Would double the time. Instead the second search tries only layouts whose unmerged plan was at least as fast as the winner, which is usually one |
+| Skip the other layouts before the folded one is selected | The folded layout is chosen from the unfolded plans, so no large circuit merged. It now reads the unmerged attempts |
+| Merge every class that leaves half a ciphertext | Large batches in columns got merging plans and keys of their own: 1,139 MB for ASCVD instead of 577. Classes above 1,024 no longer merge |
+| Give large batches an unmerged plan over the merging plan's keys | The search over keys that do not fit was slow, and its plan up to 3.1 times as costly [E]. They now take the merging plan if the keys cover it |
+| Look for a covered plan first, without the keys | The differential test found a plan with an unavailable key: the cache of segments did not know which search had filled it. Such circuits now skip this step |
+
+Key selection takes the merging classes first, because their keys serve an unmerged plan but not the reverse. It does not accept an unmerged plan for a class that could merge, so `keys extend` gives an existing tenant these keys.
+
+A merged plan is kept by default only if a job in a full task costs at most two thirds of an unmerged one, bytes included. Otherwise cheap circuits would pay the limb for nothing. The circuits of `tiny`, `scarce`, `thousand` and `long-tail`
+did not merge by their inputs for the one tenant that was tried.

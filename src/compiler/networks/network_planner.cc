@@ -206,6 +206,7 @@ absl::StatusOr<v1::Plan> NetworkPlanner::BuildPlan(const Candidate& candidate) c
   }
   for (const Interval& range : network_.output_ranges) graph.nodes.back().ranges.push_back({range});
   graph.outputs = {{graph.nodes.size() - 1, network_.output_ranges.size()}};
+  graph.input_count = 1;
   graph.ideal_errors.resize(graph.nodes.size());
   FoldedCircuit folded;
   folded.packing_factors = {network_.packing_factors};

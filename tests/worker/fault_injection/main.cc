@@ -60,6 +60,7 @@ std::string RunInChild(const std::function<std::string()>& compute) {
   std::array<int, 2> descriptors{};
   if (pipe(descriptors.data()) != 0) throw std::runtime_error("pipe has failed");
   if (fork() == 0) {
+    close(STDERR_FILENO);
     const std::string bytes = compute();
     _exit(write(descriptors[1], bytes.data(), bytes.size()) > 0 ? 0 : 1);
   }
@@ -124,9 +125,8 @@ class Campaign {
     return results;
   }
 
-  // A worker runs a member alone if it has left its batch. So a job may
-  // have that result, or that of a batch which lacks any one member, in each of a trial's two
-  // tasks.
+  // A worker runs a member alone if it has left its batch. So a job may have that result, or that
+  // of any subset of the members, in each of a trial's two tasks.
   void ComputeExpectedDigests() {
     expected_digests_.assign(jobs_.size(), {});
     const auto add_digests = [&](const std::function<std::vector<v1::TaskResult>()>& run_tasks) {
@@ -142,10 +142,12 @@ class Campaign {
       }
     };
     add_digests([&] { return RunTasks(/*forms_batch=*/false); });
-    for (size_t index = 0; merged_plan_index_ && index < 2 * (jobs_.size() + 1); ++index) {
+    for (size_t index = 0; merged_plan_index_ && index < size_t{2} << jobs_.size(); ++index) {
       add_digests([&] {
         if (index % 2 == 1) RunTasks();
-        if (index / 2 < jobs_.size()) jobs_[index / 2].inputs.front() = invalid_input_;
+        for (size_t job_index = 0; job_index < jobs_.size(); ++job_index) {
+          if ((index / 2 >> job_index & 1) != 0) jobs_[job_index].inputs.front() = invalid_input_;
+        }
         return RunTasks();
       });
     }

@@ -65,7 +65,7 @@ absl::StatusOr<std::vector<absl::StatusOr<v1::JobPart>>> MergedRunner::Run(
   if (!are_copies_equal || (checked_run && !checked_run->HasPassed())) {
     return MakeError(ErrorCode::kDataLoss, "the run has failed its check");
   }
-  KL_RETURN_IF_ERROR(run.VerifyMembers());
+  KL_RETURN_IF_ERROR(run.VerifyMembers(plan_, *merged_plan_));
   return results;
 }
 

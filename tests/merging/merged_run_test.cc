@@ -225,6 +225,18 @@ TEST_P(MergedRunTest, DetectsAFlipInTheSharedOutput) {
                    ErrorCode::kDataLoss));
 }
 
+TEST_P(MergedRunTest, DetectsAChangedReferenceToAPlan) {
+  const v1::Plan other_plan = plan_;
+  const ckks::Evaluator evaluator(secret_.GetContext());
+  const plan::MemberTable table;
+  const v1::Plan& merged_plan = plan_.merged_plans(0);
+  const plan::MergedRun run(evaluator, plan_, merged_plan, {&table, &table});
+  for (const absl::Status& status : {run.VerifyMembers(other_plan, merged_plan),
+                                     run.VerifyMembers(plan_, other_plan.merged_plans(0))}) {
+    EXPECT_THAT(std::string(status.message()), testing::HasSubstr("a plan's address"));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Kinds, MergedRunTest,
                          testing::Values(MergeKind::kAddition, MergeKind::kRotation,
                                          MergeKind::kWeights));

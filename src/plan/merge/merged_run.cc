@@ -310,7 +310,9 @@ absl::StatusOr<std::vector<v1::JobPart>> MergedRun::SplitResult(size_t member_in
   return copies;
 }
 
-absl::Status MergedRun::VerifyMembers() const {
+absl::Status MergedRun::VerifyMembers(const v1::Plan& plan, const v1::Plan& merged_plan) const {
+  if (&plan != &plan_ || &merged_plan != &merged_plan_)
+    return MakeMismatchError("a plan's address");
   const MemberTable& table = *options_.second_table;
   if (table != *options_.table) return MakeMismatchError("the table of members");
   std::vector<uint32_t> expected_counts(input_counts_.size());

@@ -69,7 +69,9 @@ class MergedRun {
   absl::StatusOr<std::vector<v1::JobPart>> SplitResult(size_t member_index, ValueMap& values);
 
   // Returns DATA_LOSS if the tables differ, or the sums did not get exactly the members' inputs.
-  absl::Status VerifyMembers() const;
+  // Both copies of a range read the plans through the same references, so the caller passes those
+  // again.
+  absl::Status VerifyMembers(const v1::Plan& plan, const v1::Plan& merged_plan) const;
 
  private:
   struct ParsedInput {

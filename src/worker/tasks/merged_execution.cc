@@ -83,7 +83,8 @@ std::optional<TaskOutputs> MergedExecution::TakeOutputs() {
   // The first digest is that of TaskOutputs::result.
   expected_digests_.emplace(expected_digests_.begin());
   if (outputs_.member_results.size() != members_.size() ||
-      outputs_.ListDigests() != expected_digests_ || !run_.VerifyMembers().ok()) {
+      outputs_.ListDigests() != expected_digests_ ||
+      !run_.VerifyMembers(program_.input_plan->GetMessage(), plan_).ok()) {
     return std::nullopt;
   }
   return std::move(outputs_);

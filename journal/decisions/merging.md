@@ -67,3 +67,42 @@ A check is recorded from one real run, which need not have every position. That 
 This is why a position's stages may add no constant.
 
 Running the merges and splits twice would have been simpler. It would double each job's key switch, which is the largest cost of a merged risk score, and miss a defective core there.
+
+## Fault injection
+
+`inject_faults --merge --flips 1400 --defects 100 --seed 2`, on three circuits with three members each: one layer of the deep network (rotation), a sigmoid beside a polynomial (addition, two inputs and
+outputs), and a risk score (dot products). A result must have the bytes of the job alone, or of some subset of the members. In 160 further trials the timer came too late.
+
+| Site | Identical bytes | Detected | Crash or hang | Wrong or unreadable |
+|---|---|---|---|---|
+| Cached limb | 155 | 425 | 0 | 0 |
+| Defective multiplier | 17 | 283 | 0 | 0 |
+| General register | 323 | 69 | 188 | 0 |
+| Heap byte | 357 | 156 | 65 | 0 |
+| Heap object | 300 | 101 | 179 | 0 |
+| Stack | 419 | 66 | 95 | 0 |
+| Task limb | 262 | 305 | 0 | 0 |
+| Vector register | 444 | 131 | 0 | 0 |
+
+Earlier campaigns found three faults, none of which the tests at `model-256` had shown.
+
+- [The members of a failed batch ran again on the defective core](../bugs/worker/failed-batch-ran-on-defective-core.md).
+- [The relation of a mask repeated the product's own multiplication](../bugs/worker/mask-relation-repeated-the-product.md).
+- Two of 4,000 flips of heap bytes hit the run's pointer to the job's plan. Both tables then gave the same wrong width, and the client refused the stored results. The first guess was that the paddings' seeds had
+  shifted; printing the flip's offset showed the pointer. The run now compares its references with the caller's at the end. That flip gave 41 wrong results in 44 trials before, and none in 43 after. Neither did 2,770 other flips in that object.
+
+The injector also had a false alarm. It expected at most one member to leave, but a flip in the first range makes all later members leave. In 3,000 flips of heap objects that happened twice, and the remaining result passed the client's checks.
+
+Four broken builds fail their tests: with one encoding of the padding, and without the comparison of masks, of the tables, or of ranges.
+
+## On a cluster
+
+These are single runs on a busy machine, without a baseline, so they show no gain. Every result was verified.
+
+| Load on one worker | Jobs per task | Worker core-ms per job |
+|---|---|---|
+| Risk scores of one tenant, in overload | 31 | 9.8 |
+| Deep networks within the benchmark's mix, two tenants, in overload | 1.8 | |
+
+In the first, the shared stages took 53% of the worker, the splits 21%, and parsing and adding the members 12%. Of the splits, masks took 4.4 points, paddings 3.6 and serialization 4.3. Cached masks would save about 1% of
+`secure`, and were not built. The deep network remains the largest cost: a quarter of its jobs fill a ciphertext, so no packing can give it more than about 1.9.

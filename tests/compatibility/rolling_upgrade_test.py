@@ -28,9 +28,10 @@ REFUSAL_MESSAGES = {
 
 def wait_until(predicate):
     deadline = time.monotonic() + TIMEOUT_S
-    while not predicate():
+    while not (result := predicate()):
         assert time.monotonic() < deadline, "the condition does not hold within the timeout"
         time.sleep(0.05)
+    return result
 
 
 class Load:
@@ -83,8 +84,14 @@ def read_status(release):
 
 
 def read_versions(release):
-    cluster_version, nodes = read_status(release)
-    return cluster_version, {node["newest_cluster_version"] for node in nodes.values()}
+    """Uses the first status to which every node has responded."""
+
+    def read_complete_versions():
+        cluster_version, nodes = read_status(release)
+        versions = {node.get("newest_cluster_version") for node in nodes.values()}
+        return None if None in versions else (cluster_version, versions)
+
+    return wait_until(read_complete_versions)
 
 
 class RollingUpgradeTest(unittest.TestCase):

@@ -28,7 +28,7 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber);
   keylease::cli::RequireDecimalNumbers(app);
   CLI11_PARSE(app, argument_count, arguments);
-  if (options.role == "coordinator" || options.role == "gateway") {
+  if (options.role == "coordinator" || options.role == "gateway" || options.role == "store") {
     keylease::daemon::MaybeRestartWithJemalloc(arguments);
   }
   keylease::ApplyResolverOptions();

@@ -16,6 +16,7 @@
 #include "store/disk/set_aside_erasure.h"
 #include "store/replica/set_aside_identification.h"
 #include "store/replica/set_aside_recovery.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::store {
 namespace {
@@ -379,8 +380,9 @@ Task<absl::Status> Replica::Write(v1::WriteRequest request, Buffer payload, Urge
     v1::StoredObject& object = *change.mutable_put();
     Buffer content = payload.GetSlice(0, object.size());
     payload = payload.GetSlice(object.size());
+    // The gateway of a provisional job has its result from the worker.
     if (HashName(object.name()) % kReplicaCount == replication_->GetAssignment().slot &&
-        IsPayload(GetObjectKind(object.name()))) {
+        IsPayload(GetObjectKind(object.name())) && !IsHeldResult(object.name())) {
       store_.GetPayloadCache().Insert(object, content, runtime_.GetTime());
     }
     const ConflictPolicy policy = store_.GetDanglingNames().contains(object.name())

@@ -30,6 +30,12 @@ one machine gives the same effect to an operator who needs it.
 
 TLS to workers and stores stays on the loop. At 0.46 core-ms per MB, that allows about 2 GB/s, against the 290 MB/s that a gateway's link has carried on separate machines.
 
+## The stores
+
+They were the next largest cost: 380 to 500 core-µs per job for three, of which the committing thread has 54%. Its time goes to RocksDB's skip lists, for the write and the deletion of each result. Packs of
+small results would remove that, and are not built. Stores now also use jemalloc, since glibc's allocator took a fifth of their time, and they no longer cache the results of provisional jobs. These two
+were not measured alone.
+
 ## The benchmark's driver
 
 It takes 260 to 330 core-µs per `tiny` job: about 100 for decrypting twice and verifying, and 42 in the one thread that submitted all jobs. It now has a submitting thread per 2,500 jobs a

@@ -52,6 +52,8 @@ The test's limits, rates and durations are unchanged. Its model of the client an
 
 ## Costs
 
-- A refused submission sends its payload again, instead of asking for admission first. The window bounds how often.
+- A refused submission sends its payload again, instead of asking for admission first. At one refusal per second and flow, 400 flows of 304 kB jobs would waste 120 MB/s. So a client's interval between
+  increments doubles, up to 4 s, while each is refused. With 10 tenants that offered about ten times the capacity of one worker, in one run each on a busy machine, b65e0cf8 had 4.4 refusals per verified
+  job, a fixed interval 0.8, and the doubling one 0.4. The idle tenant's p99 was 2.1, 1.9 and 2.8 s, above the limit of 1 s, and its jobs waited mostly in the scheduler.
 - A window has no limit before its first refusal. In the simulation, the first seconds of a tenfold overload therefore still put 2,400 requests into the shard's queue, and no job finished for 6 s.
-- After a refusal, a submission can wait up to 1 s in its client although capacity has returned.
+- After a refusal, a submission can wait up to 4 s in its client although capacity has returned.

@@ -19,8 +19,11 @@ class CongestionWindow {
 
   // The size without a recent refusal.
   static constexpr size_t kMaxSize = 8192;
-  // This long after a refusal, the size exceeds the count of calls that were then in progress.
-  static constexpr std::chrono::milliseconds kMaxGrowthDelay{1000};
+
+  // At most `max_growth_interval` after a refusal, the size exceeds the count of calls that were
+  // then in progress. The interval doubles up to that while each increment is refused.
+  explicit CongestionWindow(std::chrono::milliseconds max_growth_interval)
+      : max_growth_interval_(max_growth_interval) {}
 
   size_t GetSize(TimePoint now) const;
   bool IsFull(TimePoint now) const { return call_count_ >= GetSize(now); }
@@ -36,7 +39,9 @@ class CongestionWindow {
  private:
   struct Limit {
     absl::Status refusal;
-    // The refusal's retry hint, up to kMaxGrowthDelay.
+    TimePoint refusal_time;
+    std::chrono::milliseconds growth_interval{};
+    // Until a size of zero becomes one.
     std::chrono::milliseconds retry_delay{};
     // As of `change_time`, which is that of the refusal or of the last increment.
     size_t size = 0;
@@ -46,8 +51,13 @@ class CongestionWindow {
     size_t unconfirmed_count = 0;
     // When the window was last full.
     TimePoint full_time;
+    // Without a refusal.
+    bool has_ended_call = false;
   };
 
+  void RecordRefusal(const absl::Status& refusal, TimePoint now);
+
+  const std::chrono::milliseconds max_growth_interval_;
   size_t call_count_ = 0;
   std::optional<Limit> limit_;
 };

@@ -32,11 +32,15 @@ class SubmissionWindows {
 
   static constexpr std::chrono::milliseconds kPollInterval{50};
 
+  // See CongestionWindow.
+  explicit SubmissionWindows(std::chrono::milliseconds max_growth_interval)
+ : max_growth_interval_(max_growth_interval) {}
+
   bool HasFlows() const { return !flows_.empty(); }
 
   // Begins a call, unless the window is full or has waiters.
   bool TryBeginCall(const SubmissionFlow& key, TimePoint now) {
-    Flow& flow = flows_[key];
+    Flow& flow = flows_.try_emplace(key, CongestionWindow(max_growth_interval_)).first->second;
     if (!flow.waiters.empty() || flow.window.IsFull(now)) return false;
     flow.window.BeginCall(now);
     return true;
@@ -101,6 +105,7 @@ class SubmissionWindows {
     if (window.IsIdle(now)) flows_.erase(entry);
   }
 
+  const std::chrono::milliseconds max_growth_interval_;
   Flows flows_;
 };
 

@@ -2,6 +2,7 @@
 // simulated costs, so the result does not depend on the machine's load.
 #include <fmt/format.h>
 
+#include "client/connection/gateway_pool.h"
 #include "gateway/limits/fair_executor.h"
 #include "gateway/limits/submission_limiter.h"
 #include "tests/coordinator/simulated_shard.h"
@@ -139,7 +140,7 @@ class LoadGenerator {
   store::InMemoryObjectStore stores_{gateway_runtime_, shard_.store_state};
   gateway::FairExecutor executor_{gateway_runtime_};
   gateway::SubmissionLimiter limiter_{gateway_runtime_};
-  ClientWindows client_windows_;
+  ClientWindows client_windows_{client::GatewayPool::kMaxWindowGrowthInterval};
   int64_t success_count_ = 0;
   TaskGroup tasks_;
 };

@@ -33,7 +33,7 @@ constexpr auto kMaxOverloadBackoff = 3333ms;
 constexpr auto kStopCheckInterval = 100ms;
 constexpr auto kExpiryCheckInterval = 1s;
 // Even with an `overloaded_timeout` of zero, a window's first waiter reaches the service.
-constexpr auto kMinWindowWait = CongestionWindow::kMaxGrowthDelay + 100ms;
+constexpr auto kMinWindowWait = GatewayPool::kMaxWindowGrowthInterval + 100ms;
 constexpr std::chrono::years kMaxWindowWait{1};
 
 // OpenSSL's text is the only sign of this failure that gRPC passes on.

@@ -106,6 +106,9 @@ class GatewayPool {
   // cancellation, a copy may still be blocked in a write on another thread.
   absl::Status CallBlocking(const StreamingCall& call);
 
+  // Each refusal wastes the transfer of a payload, so they become this rare in a long overload.
+  static constexpr std::chrono::milliseconds kMaxWindowGrowthInterval{4000};
+
   // The number of attempts that the service has answered with OVERLOADED.
   uint64_t GetOverloadedCount() const;
 
@@ -215,7 +218,7 @@ class GatewayPool {
   std::atomic<size_t> open_request_count_ = 0;
   // Requests that wait for their next attempt.
   std::list<std::shared_ptr<AsyncRequest>> delayed_requests_;
-  Windows windows_;
+  Windows windows_{kMaxWindowGrowthInterval};
   bool is_window_poll_scheduled_ = false;
   uint64_t overloaded_count_ = 0;
   // Of the file from which the connections have their certificate.

@@ -23,7 +23,8 @@ struct SubmissionLimiter::State : std::enable_shared_from_this<State> {
   }
 
   Runtime& runtime;
-  Windows windows;
+  // A refusal costs the shard little, and the first waiter must reach it before it expires.
+  Windows windows{std::chrono::milliseconds(kMaxWaitDuration) / 4};
 };
 
 SubmissionLimiter::Permit::~Permit() {

@@ -16,6 +16,7 @@ using Calls = client::GatewayPool::Calls;
 constexpr size_t kMaxOpenBytes = size_t{4} << 30;
 constexpr size_t kConcurrentCallCount = 8;
 // Each tenant's jobs are deleted once in this many intervals, so that deletions form an even load.
+// Each slot has a thread, so that a slow call delays no other tenant's deletions.
 constexpr size_t kDeletionSlotCount = 20;
 constexpr double kDeletionIntervalSeconds = 0.1;
 // Results are verified in groups, because waking a thread costs as much as a decryption.
@@ -76,11 +77,16 @@ JobTracker::JobTracker(const BenchTenants& tenants, const RunClock& clock,
       target_(target),
       submitters_(tenants.size()),
       deletions_by_tenant_(tenants.size()) {
-  deleter_ = std::jthread([this](const std::stop_token& stop) {
-    for (size_t step = 0; RunClock().SleepUntil(kDeletionIntervalSeconds, stop); ++step) {
-      DeleteJobs(step % kDeletionSlotCount, kDeletionSlotCount);
-    }
-  });
+  for (size_t slot_index = 0; slot_index < std::min(kDeletionSlotCount, tenants.size());
+       ++slot_index) {
+    deleters_.emplace_back([this, slot_index](const std::stop_token& stop) {
+      const RunClock clock;
+      for (size_t step = slot_index + 1; clock.SleepUntil(step * kDeletionIntervalSeconds, stop);
+           step += kDeletionSlotCount) {
+        DeleteJobs(slot_index, kDeletionSlotCount);
+      }
+    });
+  }
 }
 
 absl::Status JobTracker::Connect() {
@@ -263,7 +269,7 @@ void JobTracker::Finish(RunRecord& record) {
     job_closed_.wait(lock, [this] { return open_jobs_.empty(); });
   }
   waiters_.clear();
-  deleter_ = {};
+  deleters_.clear();
   DeleteJobs(0, 1);
   for (const auto& submitter : submitters_) {
     record.overloaded_count += submitter->GetGatewayPool().GetOverloadedCount();

@@ -95,7 +95,7 @@ class JobTracker {
   std::vector<std::jthread> waiters_;
 
   std::array<EventLoop, 8> verifiers_;
-  std::jthread deleter_;
+  std::vector<std::jthread> deleters_;
 };
 
 }  // namespace keylease::bench

@@ -50,6 +50,8 @@ without overload. The saturated gateway finished 1,882 jobs instead of 634 to 1,
 
 The test's limits, rates and durations are unchanged. Its model of the client and the gateway now uses the new classes, and it also runs without client windows.
 
+[gateway-loop.md](gateway-loop.md#on-an-idle-machine) has `tiny` at up to four times its capacity.
+
 ## Costs
 
 - A refused submission sends its payload again, instead of asking for admission first. At one refusal per second and flow, 400 flows of 304 kB jobs would waste 120 MB/s. So a client's interval between

@@ -23,7 +23,8 @@ constexpr size_t kIncrementFactor = 4;
 }  // namespace
 
 size_t CongestionWindow::GetSize(TimePoint now) const {
-  if (!limit_ || now - limit_->full_time >= limit_->growth_interval + kLimitLifetime) return kMaxSize;
+  if (!limit_ || now - limit_->full_time >= limit_->growth_interval + kLimitLifetime)
+    return kMaxSize;
   const auto elapsed_time = now - limit_->change_time;
   const size_t interval_count = elapsed_time / limit_->growth_interval;
   const size_t min_size = elapsed_time >= limit_->retry_delay ? 1 : 0;
@@ -67,8 +68,8 @@ void CongestionWindow::RecordRefusal(const absl::Status& refusal, TimePoint now)
     retry_delay = limit_->retry_delay;
     interval = limit_->growth_interval;
   } else if (limit_ && now - limit_->refusal_time < kRefusalSeriesGap + limit_->growth_interval &&
- (call_count_ > 0 || !limit_->has_ended_call)) {
- // Not for calls that end at their acceptance. Their window is zero after every refusal.
+             (call_count_ > 0 || !limit_->has_ended_call)) {
+    // Not for calls that end at their acceptance. Their window is zero after every refusal.
     retry_delay = std::max(retry_delay, 2 * limit_->retry_delay);
     interval = std::max(interval, retry_delay);
   }

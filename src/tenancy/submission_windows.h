@@ -34,7 +34,7 @@ class SubmissionWindows {
 
   // See CongestionWindow.
   explicit SubmissionWindows(std::chrono::milliseconds max_growth_interval)
- : max_growth_interval_(max_growth_interval) {}
+      : max_growth_interval_(max_growth_interval) {}
 
   bool HasFlows() const { return !flows_.empty(); }
 

@@ -158,6 +158,22 @@ The host kept the three later runs waiting for 93, 25 and 4 core-seconds, and th
 **Many workers cost about 50 µs more per job**, because no two tasks share a write or two reports a read. One loop therefore cannot serve `thousand` at 1,000,000 a minute. The prototype avoided that by sending tasks through the
 gateways. Here tasks stay on the scheduler's links, which keeps one route for retries, cancellations and merged tasks. Moving those links' sockets to other threads would remove the cost without a change of protocol.
 
+**With the real programs, the target of 40 µs is missed.** At 600,000 `tiny` jobs a minute the loop was busy for 0.83 of the time, which is 83 µs per job ([gateway-loop.md](gateway-loop.md)). So it still limits the rate.
+Under overload, six profiles agreed within two points: 42% in our own code, where no function exceeds 1%, 14% in the kernel, 11% in jemalloc, 11% in libc, 7% in protobuf, 6% in OpenSSL and 3% in Zstandard.
+
+**Wrong guess:** that small frames explain the difference from the stubs. A token bucket limited every busy link to one message in 2 ms, as in the prototype. It ran alternately with db22e813 at 700,000 a minute, with the options
+above, while the host withheld 140 to 390 core-seconds per run. It was not kept.
+
+| | Without | With |
+|---|---|---|
+| Coordinators, core-µs per job | 125; 111; 124 | 124; 121; 119 |
+| Completed a minute | 404,000; 444,000; 325,000 | 349,000; 318,000; 338,000 |
+
+Some of those profiles had writes and reads of the archive, so the driver's deletions were later than 4 s. A job that is kept still takes a task and an object of its own. That cost was not measured.
+
+**A takeover under load.** In the same six runs, the leader was killed at 480,000 a minute. The next term started after 2.3 to 2.5 s, with the rewriting of the batches. No result was wrong. Three runs finished every job, with p99 of 4.7 to
+8.4 s. The three most disturbed ones still had 14 to 15% of their jobs open 8 s after the end.
+
 **The target of 20 allocations is missed.** `coordinator_benchmark` with a counting allocator made 137 per job on the loop, against 640 before. By reading, they divide as follows.
 
 | Where | Allocations |
@@ -168,7 +184,7 @@ gateways. Here tasks stay on the scheduler's links, which keeps one route for re
 | The archival: parsing the record, and the stores' requests | About 35 |
 
 Protobuf 3.21 frees a submessage when its parent is cleared, and an arena does not hold the bytes of a string, so reusing messages saves few of these. Reaching 20 needs hand-written encodings on the links
-to gateways, workers and stores. The allocator is 12% of the loop, and the loop no longer limits the rate, so that was not built.
+to gateways, workers and stores. The allocator is 12% of the loop and protobuf 7%. That was not built.
 
 **A changed test.** `OverloadThroughputTest` gives the coordinator simulated costs per callback and per byte. With the costs of 1,000 µs and nothing, the shard now completed 35,000 jobs a minute instead of 8,000, because
 a larger batch needs no further callback, so the test no longer overloaded it. The costs were raised until the capacity was 8,000 again. The limits are the same.

@@ -47,7 +47,7 @@ admission can name. A job within the inherited range also deletes its other atte
 
 ## Checks
 
-`tests/models/provisional_job.pml` has one identifier, two admissions, a takeover, a regeneration, a full quota and a deletion, with tasks and deletions that stay deliverable forever. It holds in 6.1 million states, and finds ten
+`tests/models/provisional_job.pml` has one identifier, two admissions, a takeover, a regeneration, a full quota and a deletion, with tasks and deletions that stay deliverable forever. It holds in 6.1 million states, and in 11.7 million with two takeovers, and finds ten
 planted mistakes. **Its first version was vacuous for responses**: an `else` that starts an option belongs to the enclosing choice in Promela, so no response was ever sent. The planted mistake that needs a response showed that.
 
 `ProvisionalJobTest` in `tests/coordinator` has the cases above, except the deposed leader's scan, which the model checks. `InterruptedJobTest` kills the gateway, the leader or all workers after each event of a job, with and without a promotion. `FaultHistoryTest` passed 400 seeds

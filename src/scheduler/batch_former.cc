@@ -132,10 +132,16 @@ void BatchFormer::UpdateFilling(WorkingSet& working_set, TimePoint now) const {
                            working_set.demand.GetTaskRate(now) * max_age_s >= 1;
 }
 
-bool BatchFormer::MustHoldTask(const WorkingSet& working_set, const Worker& worker) const {
-  return !tuning_.late_binding &&
-         (std::ranges::count(working_set.loaders, &worker) > 0 ||
-          !NeedsWork(pool_, worker, GetPrecedingWork(worker, working_set.GetCompetingRank())));
+Worker* BatchFormer::BindLate(const WorkingSet& working_set, Worker& chosen) const {
+  const auto needs_work = [&](const Worker* worker) {
+    return pool_.CanRun(*worker, working_set) &&
+           std::ranges::count(working_set.loaders, worker) == 0 &&
+           NeedsWork(pool_, *worker, working_set,
+                     GetPrecedingWork(*worker, working_set.GetCompetingRank()));
+  };
+  if (tuning_.late_binding || needs_work(&chosen)) return &chosen;
+  const auto holder = std::ranges::find_if(working_set.holders, needs_work);
+  return holder == working_set.holders.end() ? nullptr : *holder;
 }
 
 void BatchFormer::UpdateHeldWork() {

@@ -29,9 +29,10 @@ class BatchFormer {
   void UpdateFilling(WorkingSet& working_set, TimePoint now) const;
 
   // A policy without late binding would leave no queue from which to form a batch. So a mergeable
-  // task waits in the scheduler while this holds for the worker that the policy has chosen...
-  bool MustHoldTask(const WorkingSet& working_set, const Worker& worker) const;
-  // ...and such queues count toward the backlogs of the workers with their keys.
+  // task goes to `chosen` or to a holder of its keys only once that needs work. Returns that
+  // worker, or nullptr.
+  Worker* BindLate(const WorkingSet& working_set, Worker& chosen) const;
+  // The queues that wait for that count toward the backlogs of the workers with their keys.
   void UpdateHeldWork();
 
  private:

@@ -471,10 +471,9 @@ class ShardScheduler final : public Scheduler {
       heads.pop();
       if (!MaybeSuspendTask(ready)) {
         Worker* worker = policy_->ChooseWorker(*working_set, now);
-        if (worker == nullptr ||
-            (ready.is_mergeable && batch_former_.MustHoldTask(*working_set, *worker))) {
-          continue;
-        }
+        if (worker != nullptr && ready.is_mergeable)
+          worker = batch_former_.BindLate(*working_set, *worker);
+        if (worker == nullptr) continue;
         const std::optional<Batch> batch =
             ready.is_mergeable ? batch_former_.FormBatch(*working_set, *worker, now) : std::nullopt;
         batch ? runner_.DispatchBatch(*batch, *worker, now) : runner_.Dispatch(ready, *worker, now);

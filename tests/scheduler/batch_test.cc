@@ -179,15 +179,30 @@ TEST_F(BatchTest, ABatchRunsAllGroupsOfAPlanThatIsCut) {
                                               {.key_count = 4, .cost_s = 0.2, .reads_input = true},
                                               {.key_count = 0, .dependencies = {0, 1}}})});
   AttachWorker("worker", 10, tenant, 0, 8);
-  AddMergeableJobs(tenant, 9);
-  const std::vector<SentTask> tasks = AdvanceBy(0.12);
-  ASSERT_THAT(GroupByBatch(tasks), ElementsAre(SizeIs(8), SizeIs(1)));
-  for (const SentTask& sent : tasks) {
-    EXPECT_THAT(sent.task.stages(), ElementsAre(0, 1, 2));
-    ReportSuccess(sent);
+  for (const int job_count : {8, 1}) {
+    AddMergeableJobs(tenant, job_count);
+    const std::vector<SentTask> tasks = AdvanceBy(0.12);
+    ASSERT_THAT(GroupByBatch(tasks), ElementsAre(SizeIs(job_count)));
+    for (const SentTask& sent : tasks) {
+      EXPECT_THAT(sent.task.stages(), ElementsAre(0, 1, 2));
+      ReportSuccess(sent);
+    }
   }
   AdvanceBy(0.02);
   EXPECT_THAT(completions_, SizeIs(9));
+}
+
+TEST_F(BatchTest, APartialBatchIsNotSentAheadOfALongTask) {
+  const SimulatedTenant tenant = MakeTestTenant("a", {MakeMergeablePlan({{.cost_s = 0.3}})});
+  AttachWorker("worker", 100, tenant, 0, 1);
+  AddMergeableJobs(tenant, 8);
+  const std::vector<SentTask> tasks = AdvanceBy(0.12);
+  for (int index = 0; index < 4; ++index) {
+    AddMergeableJobs(tenant, 1);
+    EXPECT_THAT(AdvanceBy(0.05), IsEmpty());
+  }
+  for (const SentTask& sent : tasks) ReportSuccess(sent);
+  EXPECT_THAT(GroupByBatch(AdvanceBy(0)), ElementsAre(SizeIs(4)));
 }
 
 TEST_F(BatchTest, TheAdmissionLimitCountsWhatMergedJobsCost) {

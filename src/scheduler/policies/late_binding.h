@@ -27,12 +27,21 @@ inline PrecedingWork GetPrecedingWork(const Worker& worker, uint64_t rank) {
   return work;
 }
 
-inline bool NeedsWork(const Pool& pool, const Worker& worker, const PrecedingWork& work) {
+// `work` precedes the first task of `working_set`.
+inline bool NeedsWork(const Pool& pool, const Worker& worker, const WorkingSet& working_set,
+                      const PrecedingWork& work) {
   constexpr uint32_t kMinTasksPerThread = 2;
   constexpr uint32_t kMaxTasksPerThread = 32;
+  constexpr double kLongTaskLookaheadCount = 10;
   if (worker.running_task_count >= kMaxTasksPerThread * worker.thread_count) return false;
+  const double lookahead_s = pool.GetCosts().GetLookaheadSeconds();
+  // A batch that is sent ahead stops growing, and behind a long task that saves little idle time.
+  if (working_set.is_filling &&
+      work.compute_s > kLongTaskLookaheadCount * lookahead_s * work.task_count) {
+    return work.task_count < worker.thread_count;
+  }
   return work.task_count < kMinTasksPerThread * worker.thread_count ||
-         work.compute_s < pool.GetCosts().GetLookaheadSeconds() * worker.thread_count;
+         work.compute_s < lookahead_s * worker.thread_count;
 }
 
 }  // namespace keylease::scheduler

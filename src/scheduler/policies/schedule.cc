@@ -172,7 +172,8 @@ class SchedulePolicy final : public Policy {
       if (++index == holders.size()) index = 0;
       if (!pool_.CanRun(*worker, working_set)) continue;
       const PrecedingWork work = GetPrecedingWork(*worker, working_set.GetCompetingRank());
-      if (!(tuning_.late_binding ? NeedsWork(pool_, *worker, work) : HasQueueSpace(*worker)))
+      if (!(tuning_.late_binding ? NeedsWork(pool_, *worker, working_set, work)
+                                 : HasQueueSpace(*worker)))
         continue;
       double cost_s =
           work.task_count < worker->thread_count ? 0 : work.compute_s / worker->thread_count;

@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kMaxExaminedJobCount = 256;
 // Leaves room for another batch, and for the cached constants and checks.
 constexpr double kMaxWorkspaceFraction = 0.5;
+constexpr double kMaxReceivingFraction = 0.95;
 // The weight of one job in BoundPlan::merged_cost_fraction.
 constexpr double kJobSampleWeight = 1.0 / 32;
 // Of a job that yields, together with its compute time.
@@ -109,9 +110,12 @@ void BatchFormer::MaybeLoadKeys(WorkingSet& merged_set, Worker& worker, double j
       1.0 * lone_set.queue.size() / (merged_set.holders.size() + merged_set.loaders.size() + 1) -
       worker.thread_count * fetch_s / plan.GetLoneSeconds();
   const double budget_s = merged_set.wasted_s + job_saving_s * std::max(0.0, waiting_job_count);
-  if (budget_s < fetch_s) return;
+  // While keys are scarce, a transfer also delays the misses that queue behind it.
+  const double transfer_cost_s =
+      fetch_s / (1 - std::min(pool_.GetReceivingFraction(), kMaxReceivingFraction));
+  if (budget_s < transfer_cost_s) return;
   const double cost_s =
-      fetch_s + tuning_.eviction_horizon_s * placer_.GetLossRate(worker, merged_set, now);
+      transfer_cost_s + tuning_.eviction_horizon_s * placer_.GetLossRate(worker, merged_set, now);
   if (budget_s < cost_s) return;
   merged_set.wasted_s = std::max(0.0, merged_set.wasted_s - cost_s);
   placer_.DemoteVictims(worker, merged_set, now);

@@ -13,7 +13,6 @@ namespace {
 constexpr size_t kMaxExaminedJobCount = 256;
 // Leaves room for another batch, and for the cached constants and checks.
 constexpr double kMaxWorkspaceFraction = 0.5;
-constexpr double kMaxReceivingFraction = 0.95;
 // The weight of one job in BoundPlan::merged_cost_fraction.
 constexpr double kJobSampleWeight = 1.0 / 32;
 // Of a job that yields, together with its compute time.
@@ -101,7 +100,12 @@ std::optional<Batch> BatchFormer::PackJobs(const WorkingSet& working_set, const 
 
 void BatchFormer::MaybeLoadKeys(WorkingSet& merged_set, Worker& worker, double job_saving_s,
                                 TimePoint now) {
-  if (worker.load_count > 1 || std::ranges::count(merged_set.loaders, &worker) > 0) return;
+  // A transfer then also delays the misses behind it, which its cost below omits.
+  if (pool_.AreMissesQueued()) return;
+  const auto is_merged_load = [](const auto& entry) {
+    return entry.second.load_count > 0 && entry.second.working_set->is_merged;
+  };
+  if (worker.load_count > 0 && std::ranges::any_of(worker.copies, is_merged_load)) return;
   const BoundPlan& plan = *merged_set.plan;
   const WorkingSet& lone_set = *plan.working_sets.front();
   const double fetch_s = pool_.GetFetchSeconds(Pool::GetMissingBytes(worker, merged_set));
@@ -110,12 +114,9 @@ void BatchFormer::MaybeLoadKeys(WorkingSet& merged_set, Worker& worker, double j
       1.0 * lone_set.queue.size() / (merged_set.holders.size() + merged_set.loaders.size() + 1) -
       worker.thread_count * fetch_s / plan.GetLoneSeconds();
   const double budget_s = merged_set.wasted_s + job_saving_s * std::max(0.0, waiting_job_count);
-  // While keys are scarce, a transfer also delays the misses that queue behind it.
-  const double transfer_cost_s =
-      fetch_s / (1 - std::min(pool_.GetReceivingFraction(), kMaxReceivingFraction));
-  if (budget_s < transfer_cost_s) return;
+  if (budget_s < fetch_s) return;
   const double cost_s =
-      transfer_cost_s + tuning_.eviction_horizon_s * placer_.GetLossRate(worker, merged_set, now);
+      fetch_s + tuning_.eviction_horizon_s * placer_.GetLossRate(worker, merged_set, now);
   if (budget_s < cost_s) return;
   merged_set.wasted_s = std::max(0.0, merged_set.wasted_s - cost_s);
   placer_.DemoteVictims(worker, merged_set, now);

@@ -94,6 +94,8 @@ class Pool {
   void MeasureTransfers(double elapsed_s, TimePoint now);
   // The mean fraction of the workers that have received keys over the last few seconds.
   double GetReceivingFraction() const { return receiving_fraction_; }
+  // Whether transfers limit the pool, so that tenants take turns to load their keys.
+  bool AreMissesQueued() const { return receiving_fraction_ > 0.25; }
 
   // Returns an identifier for a task or a prefetch.
   uint64_t AllocateOperationId() { return next_operation_id_++; }

@@ -19,6 +19,8 @@ constexpr double kBacklogCostFactor = 3;
 constexpr double kDiskReadCostFactor = 0.25;
 // Until a worker has a linear check, it runs three tasks twice and builds it.
 constexpr double kCheckBuildRunCount = 5;
+// A miss does not wait for the transfer of a working set that is this many times as large.
+constexpr uint64_t kPassedLoadSizeFactor = 4;
 // Workers whose evictions are evaluated for one placement.
 constexpr size_t kMaxCandidateCount = 24;
 constexpr auto kForecastLifetime = std::chrono::milliseconds(200);
@@ -48,15 +50,20 @@ bool HasSpaceFor(const Worker& worker, const WorkingSet& working_set) {
          needed_bytes + working_set.min_budget_bytes <= worker.budgets.key_bytes;
 }
 
-// Whether the task `miss`, whose keys no worker holds, must wait instead of loading them on
-// `worker`. Concurrent transfers only slow each other down, while all of them occupy memory. The
-// miss also yields to the tasks of resident keys that arrived up to `delay` after it, unless they
-// are a tenant's backlog. Meanwhile its queue grows, and one transfer then serves all of it.
-bool DefersMiss(const Worker& worker, const ReadyTask& miss, Duration delay) {
+// Whether the first task of `working_set`, whose keys no worker holds, must wait instead of loading
+// them on `worker`. Concurrent transfers only slow each other down, while all of them occupy
+// memory. The miss also yields to the tasks of resident keys that arrived up to `delay` after it,
+// unless they are a tenant's backlog. Meanwhile its queue grows, and one transfer then serves all
+// of it.
+bool DefersMiss(const Worker& worker, const WorkingSet& working_set, Duration delay) {
+  const ReadyTask& miss = *working_set.queue.begin();
   return std::ranges::any_of(worker.copies, [&](const auto& entry) {
     const Copy& copy = entry.second;
     const WorkingSet& other = *copy.working_set;
-    if (copy.load_count > 0 && other.lease_mode != v1::LEASE_MODE_STREAMED) return true;
+    if (copy.load_count > 0 && other.lease_mode != v1::LEASE_MODE_STREAMED && !other.is_merged &&
+        other.key_bytes < kPassedLoadSizeFactor * working_set.key_bytes) {
+      return true;
+    }
     if (!copy.IsComplete() || other.queue.empty() || miss.is_promoted) return false;
     const ReadyTask& first = *other.queue.begin();
     return first.job_start_time < miss.job_start_time + delay &&
@@ -127,7 +134,7 @@ std::vector<Placement> CopyPlacer::ListCandidates(const WorkingSet& working_set)
     const Worker& worker = *workers[(scan_offset_ + position) % workers.size()];
     if (!pool_.CanRun(worker, working_set) ||
         worker.load_count >= kMaxLoadsPerThread * worker.thread_count ||
-        (is_miss && DefersMiss(worker, *working_set.queue.begin(), delay))) {
+        (is_miss && DefersMiss(worker, working_set, delay))) {
       continue;
     }
     const auto copy = worker.copies.find(working_set.id);

@@ -29,7 +29,9 @@ class SchedulePolicy final : public Policy {
 
   Worker* ChooseWorker(WorkingSet& working_set, TimePoint now) override {
     Worker* worker = ChooseHolder(working_set);
-    if (tuning_.batching && !working_set.queue.begin()->is_mergeable)
+    // Otherwise a mergeable task waits for a larger batch.
+    const bool keeps_keys_in_use = pool_.AreMissesQueued() && !working_set.is_filling;
+    if (tuning_.batching && (!working_set.queue.begin()->is_mergeable || keeps_keys_in_use))
       worker = ExtendBatch(working_set, worker, now);
     if (worker == nullptr && CountCopies(working_set) == 0) {
       worker = ChooseFirstLoader(working_set, now);

@@ -46,14 +46,14 @@ Before [sibling functions](sibling-functions.md), for jobs of one record:
 | NEWS2 | 12 | 1.04 | 1,522, 18 | 64 | 171 to 205 | 2.3 to 5.2 |
 | CKD-EPI | 14 to 15 | 1.15 | | 64 | 132 to 163 | 8.3 to 7.2 |
 | ReLU network | 24 to 25 | 1.06 | 2,580, 60 | 64 | 1,418 to 1,611 | 4.7 to 3.8 |
-| Forest | 5 to 6 | 1.30 | | Only on request | | |
-| Boosting of 100 trees | 5 to 6 | 1.24 | | Only on request | | |
-| MELD | No room at N = 32768 | | | Only on request | | |
+| Forest | 5 | 1.03 | 25, 3.2 | 16 | 65 to 78 | 0.1 to 0.2 |
+| Boosting of 100 trees | 5 | 1.01 | 47, 13 | 4 | 88 to 99 | 0.3 to 0.6 |
+| MELD, only on request | 16 to 21, at N = 65536 | 2.11 | 4,566, 81 | 64 | 491 to 1,000 | 3.9 to 4.4 |
 
 One plan for a tenant's keys took as long as before, within the noise. On a cluster with one overloaded worker, the deep network had 2.2 jobs per task, with the benchmark's record counts.
 
-The trees miss the limit of 20% because one more limb is much of a short chain. The forest takes 26 core-ms alone, against 310 before the operation `tree_ensemble`, and its bytes leave merging a gain of at most 1.9 [E].
-The program after the trees takes every slot for a record, so it reserves 21 bits where the grid's capacity needs 17. Passing it the true capacity might save the limb; that was not tried.
+The trees first missed the limit of 20%, at 1.30 and 1.24, because one more limb is much of a short chain. The program after the trees took every slot for a record, and so reserved 21 bits. A grid's outputs repeat in all
+lanes, so that program now takes the grid's capacity. Its 17 bits fit the last prime, and the result halves, because only one repetition travels. A grid of fewer than 8 records, as large models have, does not merge.
 
 ## Addition or rotation
 

@@ -123,6 +123,10 @@ const CircuitCompiler::Attempt& CircuitCompiler::PlanLayout(const ckks::Paramete
         std::min(options_.merge_search->dot_product_job_count, layout.record_period);
   } else if (options_.merge_search) {
     if (!IsWorthMerging(parameters, layout)) return skipped;
+    if (const size_t record_period = options_.merge_search->record_period; record_period > 0) {
+      layout = ResizeLayout(circuit_, parameters, layout, record_period,
+                            options_.merge_search->batch_class);
+    }
     // Each input would need keys of its own, and trees compute theirs.
     const bool has_one_input = circuit_.input_count == 1 && !circuit_.nodes[0].inherited_error;
     layout = MakeMergingLayout(layout, has_one_input && options_.merge_search->allows_rotation);
@@ -408,12 +412,16 @@ CircuitCompiler::Attempt CircuitCompiler::CompileTrees(const ckks::ParameterChoi
 
 CircuitCompiler::Attempt CircuitCompiler::CompileDownstream(const Circuit& circuit,
                                                             const ckks::Parameters& ring,
-                                                            uint64_t record_count) {
+                                                            uint64_t record_count,
+                                                            size_t record_period) {
   CompileOptions options = options_;
   // A chain that follows other keys would change the primes of the trees, and so their keys.
   if (ring.IsCatalogPool()) options.available_keys.reset();
   // The new compiler has no unmerged attempts to compare with.
-  if (options.merge_search) options.merge_search->tries_new_layouts = true;
+  if (options.merge_search) {
+    options.merge_search->tries_new_layouts = true;
+    options.merge_search->record_period = record_period;
+  }
   CircuitCompiler compiler(circuit, ring, options);
   compiler.affine_.reset();
   compiler.is_split_ = true;

@@ -82,7 +82,7 @@ class CircuitCompiler {
   // For a circuit with a tree_ensemble, and for the rest of such a circuit.
   Attempt CompileTrees(const ckks::ParameterChoice& choice, uint64_t record_count);
   Attempt CompileDownstream(const Circuit& circuit, const ckks::Parameters& ring,
-                            uint64_t record_count);
+                            uint64_t record_count, size_t record_period);
   // Compiles the circuit that ExpandFunctions gives.
   Attempt CompileExpansion(const ckks::ParameterChoice& choice, uint64_t record_count);
   // Replaces `best` by any better plan of `layouts`, or of FoldBestLayout.

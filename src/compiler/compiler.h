@@ -60,6 +60,8 @@ struct MergeSearch {
   double max_unmerged_cost_us = INFINITY;
   // Whether to try those too that the unmerged search has not reached.
   bool tries_new_layouts = false;
+  // If positive, the values repeat after the records that have this many slots each.
+  size_t record_period = 0;
   bool allows_rotation = true;
   // If above 1, the search is for a plan that merges up to this many jobs during dot products.
   size_t dot_product_job_count = 1;

@@ -152,6 +152,19 @@ TEST(InputMerging, HoldsForBothLayoutsOfTrees) {
   }
 }
 
+// Padding that differed between the repetitions would shrink in their mean.
+TEST(InputMerging, AGridsResultHasOneRepetitionOfItsLanes) {
+  Json document = MakeTreeCircuit({.tree_count = 20}, 1);
+  document["max_error"] = 0.01;
+  document["merge_jobs"] = true;
+  const Circuit circuit = ParseCircuit(document.dump()).value();
+  const v1::Plan plan =
+      Compile(circuit, kAuto, {.record_count = 1, .tree_layout = TreeLayout::kGrid}).value();
+  EXPECT_EQ(plan.merged_plans().at(0).outputs(0).blocks(0).compact_format().repetition_count(),
+            plan.parameters().ring_degree() / 2 / plan::GetRecordCapacity(plan));
+  VerifyMerging(circuit, plan);
+}
+
 TEST(InputMerging, SelectedKeysMergeSmallBatchesAndServeLargeOnesAndARetrainedModel) {
   const Circuit circuit = MakeNetwork(8);
   for (const ckks::ParameterChoice& choice : {kAuto, {GetParameters()}}) {

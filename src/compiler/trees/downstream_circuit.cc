@@ -163,7 +163,8 @@ absl::StatusOr<v1::Plan> DownstreamCircuit::JoinPlans(const TreeStages& stages, 
   }
   JoinInputs(stages, plan);
   KL_ASSIGN_OR_RETURN(const auto parameters, ckks::Parameters::FromProto(plan.parameters()));
-  if (!trees.stages().empty() && stages.record_capacity < parameters.GetSlotCount()) {
+  if (!trees.stages().empty() && stages.record_capacity < parameters.GetSlotCount() &&
+      !(plan.has_record_ranges() && plan::GetRecordCapacity(plan) == stages.record_capacity)) {
     // Only a plan that treats every slot alike serves any capacity.
     if (plan.is_per_batch() || plan::GetRecordCapacity(plan) != parameters.GetSlotCount()) {
       return MakeCircuitError("the nodes after {} do not fit the layout of its trees",

@@ -270,6 +270,12 @@ const absl::StatusOr<TreeStages>& TreePlanner::PlanStages(const Candidate& candi
   return stages;
 }
 
+size_t TreePlanner::GetRecordPeriod(const Candidate& candidate) const {
+  const auto grid = grids_.find(candidate.ring->GetSlotCount());
+  const bool has_grid = !candidate.columns && grid != grids_.end() && grid->second;
+  return options_.merge_search && has_grid ? grid->second->lane_count : 0;
+}
+
 absl::StatusOr<v1::Plan> TreePlanner::PlanCandidate(const Candidate& candidate, v1::Plan plan,
                                                     uint64_t batch_class, bool& is_imprecise) {
   if (downstream_->GetForest().outputs.empty()) {
@@ -282,8 +288,8 @@ absl::StatusOr<v1::Plan> TreePlanner::PlanCandidate(const Candidate& candidate, 
     if (RaiseLimits(stages->errors, limits)) {
       return downstream_->JoinPlans(*stages, std::move(plan), batch_class);
     }
-    absl::StatusOr<v1::Plan> next =
-        compile_downstream_(downstream_->MakeCircuit(limits), *candidate.ring, batch_class);
+    absl::StatusOr<v1::Plan> next = compile_downstream_(
+        downstream_->MakeCircuit(limits), *candidate.ring, batch_class, GetRecordPeriod(candidate));
     is_imprecise = !next.ok();
     KL_ASSIGN_OR_RETURN(plan, std::move(next));
   }
@@ -300,7 +306,7 @@ absl::StatusOr<v1::Plan> TreePlanner::PlanBatch(const ckks::ParameterChoice& cho
       QuoteText(downstream_->GetForest().node_name), kMaxChunkBytes);
   // Of failures, a missing key is the most useful, and then one of precision.
   int failure_rank = 0;
-  std::map<const ckks::Parameters*, absl::StatusOr<v1::Plan>> exact_plans;
+  std::map<std::pair<const ckks::Parameters*, size_t>, absl::StatusOr<v1::Plan>> exact_plans;
   // Whether columns, or the grid, were too imprecise with the widest divisors.
   std::set<bool> imprecise_layouts;
   // Columns that no worker has the memory for. A grid with its keys is preferred, however slow.
@@ -308,10 +314,11 @@ absl::StatusOr<v1::Plan> TreePlanner::PlanBatch(const ckks::ParameterChoice& cho
   for (const Candidate& candidate : ListCandidates(choice, batch_class)) {
     if (imprecise_layouts.contains(candidate.columns.has_value())) continue;
     if (oversized && candidate.columns) continue;
-    const auto [exact, is_new] = exact_plans.try_emplace(candidate.ring);
+    const auto [exact, is_new] =
+        exact_plans.try_emplace({candidate.ring, GetRecordPeriod(candidate)});
     if (is_new) {
-      exact->second =
-          compile_downstream_(downstream_->MakeCircuit({}), *candidate.ring, batch_class);
+      exact->second = compile_downstream_(downstream_->MakeCircuit({}), *candidate.ring,
+                                          batch_class, GetRecordPeriod(candidate));
     }
     bool is_imprecise = false;
     absl::StatusOr<v1::Plan> plan =

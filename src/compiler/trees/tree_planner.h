@@ -27,9 +27,10 @@ struct DivisorWidths {
 // Keeps the stages that it has made, so that another batch size costs little. Not thread-safe.
 class TreePlanner {
  public:
-  // Compiles a circuit of DownstreamCircuit::MakeCircuit for one ring and batch class.
-  using DownstreamCompiler =
-      std::function<absl::StatusOr<v1::Plan>(const Circuit&, const ckks::Parameters&, uint64_t)>;
+  // Compiles a circuit of DownstreamCircuit::MakeCircuit for one ring, batch class and
+  // MergeSearch::record_period.
+  using DownstreamCompiler = std::function<absl::StatusOr<v1::Plan>(
+      const Circuit&, const ckks::Parameters&, uint64_t, size_t)>;
 
   // The references must outlive it.
   TreePlanner(const Circuit& circuit, const CompileOptions& options, WorkBudget& budget,
@@ -54,6 +55,9 @@ class TreePlanner {
                          std::vector<Candidate>& candidates) const;
   const absl::StatusOr<TreeStages>& PlanStages(const Candidate& candidate,
                                                const v1::Plan& downstream_plan);
+  // A grid's outputs repeat in all lanes, so their split needs a mask of only its capacity, which
+  // takes fewer bits. Zero for columns, or without a search for merging.
+  size_t GetRecordPeriod(const Candidate& candidate) const;
   // `plan` is that of the downstream circuit for exact outputs of the trees. Sets `is_imprecise` if
   // the stages exist, but their error is too large.
   absl::StatusOr<v1::Plan> PlanCandidate(const Candidate& candidate, v1::Plan plan,

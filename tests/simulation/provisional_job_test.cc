@@ -135,7 +135,7 @@ TEST_F(ProvisionalJobTest, UsageCountsTheJobOfAClientThatDisconnects) {
   CheckHistory();
 }
 
-TEST_F(ProvisionalJobTest, GatewaysThatReachNoWorkerSoonStoreTheirInputs) {
+TEST_F(ProvisionalJobTest, JobsFinishWhileNoGatewayReachesAWorker) {
   for (const v1::NodeDescription* gateway : ListNodes(Role::kGateway)) {
     for (const v1::NodeDescription* worker : ListNodes(Role::kWorker)) {
       simulator_.SetLink(gateway->name(), worker->name(), {.is_blocked = true});

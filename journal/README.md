@@ -180,6 +180,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [LOSS-9: a corrected `tenant create` kept the failed command's settings](bugs/authority/tenant-create-ignores-settings.md)
 - [LOSS-10: `--retention 0100` was octal, and an empty value meant never](bugs/client/octal-options.md)
 - [A target added during a passphrase change stayed under the old passphrase (LOSS-11)](bugs/client/protect-races-with-add-target.md)
+- [Approvals under partial histories revealed one member's contribution](bugs/client/study-overlap-exemption.md)
 - [LOSS-12: the override discarded writes that running nodes held](bugs/metadata/override-omits-running-node.md)
 
 ### Wrong answers

@@ -242,6 +242,7 @@ CommandResult RunList(const StudyOptions& options) {
     output.json["studies"].push_back(status.json);
     output.text += status.text;
   }
+  if (definitions.empty()) output.text += "There is no study.\n";
   return output;
 }
 

@@ -62,11 +62,11 @@ depend on the set and not on its position, so approving it again releases nothin
 Ancestors include entries that never got a quorum, which only makes the rule stricter. Two consequences needed care:
 
 - After one `--allow-overlap`, a small group exists for ever, and every later round and study would be refused. A holder therefore skips the check for members that it
-  has itself approved. Skipping it for the members of any ancestor looks the same, but is wrong, because the operator can invent ancestors.
+  has itself approved, if it has also had all of the new ancestors' sets before ([the first version](../bugs/client/study-overlap-exemption.md) omitted that). Skipping it for the members of any ancestor looks the same, but is wrong, because the operator can invent ancestors.
 - A study with `min_members` 3 could split one with 10. A group must reach the largest minimum of its sets.
 
 `tests/models/study_approvals.pml` lets the operator choose every history of three entries. Honest holders are independent, so it runs them one
-after another, which keeps 3 of 7 at 2.4 million states. It refutes eight planted mistakes, among them the first four findings and the wrong shortcut above.
+after another, which keeps 3 of 7 at 2.4 million states. It refutes nine planted mistakes, among them the first four findings and both wrong shortcuts above.
 It has one generation. Quorums of different generations need not intersect, so the rule then relies on the operator's listing. Closing that gap would
 end the old generation's open studies.
 
@@ -96,6 +96,9 @@ exact totals, so there is nothing to propose.
 
 Records are read through a plan with one input, which the circuit parser builds from the analysis. The CSV reader, Python's tables, categories, missing values and the
 check for rows of totals are therefore those of a job.
+
+With 40 homes on a busy machine, 400,000 patients took 19 s for a survival curve and 40 s for a logistic fit, and a million variants took 20 s. In a profile of the
+curve, two thirds was Python's check for rows of totals, which formats unread columns as text.
 
 ## Delivery
 

@@ -98,6 +98,10 @@ def test_logistic_fit(sites: Sites, survey: pd.DataFrame) -> None:
     for result in sites.fit_model(study, survey, sites.names):
         assert_same_fit(result.to_frame(), model.fit(disp=False, tol=1e-12))
     assert study.get_status().state == "released"
+    # A repetition returns the finished fit.
+    rows = survey[:2].assign(age=[30, 130])
+    repeated = sites.join_study(study, sites.names[0]).fit_model(rows, on_invalid="skip")
+    assert list(repeated.skipped) == [1]
 
 
 def test_a_fit_without_a_solution_says_why(sites: Sites, survey: pd.DataFrame) -> None:

@@ -106,9 +106,8 @@ def test_absent_parties_overlap_and_a_replaced_holder(
     def start_study(names: list[str], *, allow_overlap: bool = False) -> studies.Study:
         study = sites.create_study(studies.Summary({"age": (0, 120)}), MIN_MEMBERS)
         sites.contribute_records(study, ages, names)
-        assert study.get_status().waiting_for == sorted(set(sites.names) - set(names)) or (
-            names == sites.names
-        )
+        if names != sites.names:
+            assert study.get_status().waiting_for == sorted(set(sites.names) - set(names))
         sites.network.close_study(study.name, allow_overlap=allow_overlap)
         return study
 

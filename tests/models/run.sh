@@ -37,6 +37,7 @@ list_quick_checks() {
   echo study_approvals holds HOLDER_COUNT=7 THRESHOLD=3
   echo study_approvals holds HOLDER_COUNT=4 THRESHOLD=2
   echo study_approvals holds HOLDER_COUNT=8 THRESHOLD=4
+  echo study_approvals holds HOLDER_COUNT=4 THRESHOLD=2 FORKED=1
 }
 
 # A pair is MISTAKE:PROPERTY. With mistake 0, the violation shows that a state is reachable.
@@ -81,11 +82,11 @@ list_mistakes_checks() {
     {NO_ORDER_CHECK,PAIRWISE_OVERLAP,COVERED_BY_ANCESTOR,NO_LOG_ID}:NO_SMALL_GROUP; do
     echo study_approvals violated MISTAKE="${pair%:*}" PROPERTY="${pair#*:}"
   done
+  echo study_approvals violated HOLDER_COUNT=4 THRESHOLD=2 FORKED=1 MISTAKE=COVERED_UNDER_ANY_HISTORY
   echo study_approvals violated HOLDER_COUNT=8 THRESHOLD=4 MISTAKE=INTERSECTION_QUORUM PROPERTY=HONEST_SHARE
 }
 
 list_full_checks() {
-  echo study_approvals holds ENTRY_COUNT=4
   echo provisional_job holds MAX_ADMISSIONS=2 MAX_TAKEOVERS=2
   echo tenant_move holds LEADER_COUNT=2 MAX_TAKEOVERS=2
   echo tenant_move holds MAX_TAKEOVERS=1

@@ -16,6 +16,11 @@
 #ifndef THRESHOLD
 #define THRESHOLD 3
 #endif
+/* -DFORKED replaces the free choice of entries by one history of seven, in which three holders can
+ * approve two sets each before they see the others' entries. */
+#ifdef FORKED
+#define ENTRY_COUNT 7
+#endif
 #ifndef ENTRY_COUNT
 #define ENTRY_COUNT 3
 #endif
@@ -31,6 +36,8 @@
 #define COVERED_BY_ANCESTOR 6
 #define SIGN_BEFORE_LOG 7
 #define NO_LOG_ID 8
+/* Skips the overlap check for approved members, whatever the new ancestors are. */
+#define COVERED_UNDER_ANY_HISTORY 9
 #ifndef MISTAKE
 #define MISTAKE 0
 #endif
@@ -81,7 +88,7 @@ byte logged;
 byte sent;
 bool has_original_log = true;
 
-hidden byte i, j, member, group, entries, released;
+hidden byte i, j, member, group, entries, released, accepted, is_accepted, is_exempt;
 hidden byte is_exposed, is_allowed, is_covered;
 
 /* Groups the members by which of `entries` contain them. */
@@ -110,6 +117,8 @@ inline check_entry(entry) {
     is_exposed = is_exposed || (HAS(entries, i) && IS_SINGLETON(members[i] ^ members[entry]))
   }
 #endif
+  accepted = logged;
+  is_exempt = false;
   is_allowed = has_original_log || MISTAKE == NO_LOG_ID;
   for (i : 0 .. ENTRY_COUNT - 1) {
     if
@@ -119,10 +128,20 @@ inline check_entry(entry) {
         (MISTAKE == NO_ORDER_CHECK || HAS(ancestors[entry], i) || HAS(ancestors[i], entry))
     :: else
     fi;
-    is_exposed = is_exposed && !(members[i] == members[entry] &&
+    accepted = accepted | HAS(logged, i) * ancestors[i];
+    is_exempt = is_exempt || (members[i] == members[entry] &&
       (HAS(logged, i) || (MISTAKE == COVERED_BY_ANCESTOR && HAS(ancestors[entry], i))))
   }
-  is_allowed = is_allowed && !is_exposed
+#if MISTAKE != COVERED_UNDER_ANY_HISTORY && MISTAKE != COVERED_BY_ANCESTOR
+  for (i : 0 .. ENTRY_COUNT - 1) {
+    is_accepted = !HAS(ancestors[entry], i);
+    for (j : 0 .. ENTRY_COUNT - 1) {
+      is_accepted = is_accepted || (HAS(accepted, j) && members[j] == members[i])
+    }
+    is_exempt = is_exempt && is_accepted
+  }
+#endif
+  is_allowed = is_allowed && (!is_exposed || is_exempt)
 }
 
 inline finish_holder() {
@@ -152,6 +171,18 @@ init {
   byte entry, other;
   bool is_logged, is_sent;
   atomic {
+#ifdef FORKED
+    members[0] = GROUP_A | GROUP_B | VICTIM;
+    for (entry : 1 .. 6) {
+      round[entry] = 2 - entry % 2;
+      members[entry] = (entry % 2 == 1 -> GROUP_B : GROUP_A)
+    }
+    ancestors[1] = 1;
+    ancestors[2] = 1;
+    ancestors[4] = 8;
+    ancestors[5] = 31;
+    ancestors[6] = 63;
+#else
     for (entry : 0 .. ENTRY_COUNT - 1) {
       if
       :: members[entry] = GROUP_A | VICTIM
@@ -172,6 +203,7 @@ init {
         fi
       }
     }
+#endif
     entry = 0;
     other = 0
   }

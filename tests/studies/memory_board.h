@@ -17,6 +17,11 @@ class MemoryBoard final : public Board {
   absl::Status PutMessage(const Message& message, std::string payload) override {
     const std::lock_guard lock(mutex_);
     KL_RETURN_IF_ERROR(CountStep());
+    if (refuses_unknown_generations && message.body.has_history_entry() &&
+        objects.at(GetHolderListPath(message.body.generation())).message.digest !=
+            message.body.context_digest()) {
+      return MakeError(ErrorCode::kVerificationFailed, "another holder list");
+    }
     if (message.body.has_share()) {
       const std::string bytes = message.body.share().SerializeAsString() + payload;
       const auto& first =
@@ -69,6 +74,8 @@ class MemoryBoard final : public Board {
   // A write has one step before its effect and one after. The step with this index fails.
   int failing_step = -1;
   int step_count = 0;
+  // As a gateway does for a history entry.
+  bool refuses_unknown_generations = false;
 
  private:
   absl::Status CountStep() {

@@ -238,6 +238,41 @@ TEST_F(ProtocolTest, NoSequenceOfStudiesReleasesTheTotalOfTooFewMembers) {
   for (const auto& [membership, size] : group_sizes) EXPECT_GE(size, kMinMemberCount) << membership;
 }
 
+TEST_F(ProtocolTest, AnApprovalUnderAPartialHistoryDoesNotExemptItsSet) {
+  sites_.GenerateKeys(MakeRange(0, 4), 2);
+  const std::vector<Study> studies = {StartClosedStudy("first", {0, 1, 2}),
+                                      StartClosedStudy("second", {3, 4, 5}),
+                                      StartClosedStudy("third", MakeRange(0, 7))};
+  // Any two of them pass. Three holders approve two each, while they see no other approval.
+  const auto before = board_->objects;
+  auto merged = before;
+  for (const size_t site : {0, 1, 2}) {
+    for (const size_t index : {site, (site + 1) % 3}) {
+      SyncReport report;
+      ASSERT_TRUE(sites_.OpenSite(site)->Sync(studies[index].GetName(), false, report).ok());
+      ASSERT_THAT(report.refusals, IsEmpty());
+    }
+    merged.merge(std::exchange(board_->objects, before));
+  }
+  board_->objects = merged;
+  sites_.SyncSites({0, 1, 2});
+  // With any dishonest holder, two further approvals of each would release all three.
+  for (const Study& study : studies) EXPECT_THAT(LoadRound(study).approver_indexes, SizeIs(1));
+}
+
+TEST_F(ProtocolTest, SyncRestoresTheHistoryOfALostStudyAndGeneration) {
+  const auto backup = board_->objects;
+  sites_.GenerateKeys(MakeRange(0, 3), 2);
+  sites_.StartStudy("lost", everyone_);
+  sites_.SyncSites(MakeRange(0, 3));
+  board_->objects = backup;
+  board_->refuses_unknown_generations = true;
+  sites_.GenerateKeys(MakeRange(6, 9), 2);
+  sites_.SyncSites(everyone_);
+  StartClosedStudy("subset", MakeRange(0, 8));
+  EXPECT_THAT(sites_.SyncSites(everyone_), SizeIs(3));
+}
+
 TEST_F(ProtocolTest, ConcurrentApprovalsOfTwoStudiesAreMerged) {
   const Study first = sites_.StartStudy("first", everyone_);
   const Study second = sites_.StartStudy("second", everyone_);
@@ -307,6 +342,19 @@ TEST_F(ProtocolTest, RefusesThresholdsThatCannotKeepThePromises) {
   EXPECT_EQ(start(8, 4)->committee.GetQuorum(), 7);
   EXPECT_THAT(CreateStudy(*board_, sites_.MakeOptions("sum", everyone_)).status(),
               HasError(kFailedPrecondition, "generation 3 waits"));
+}
+
+// Its deal would name the log of this consortium, which lacks the other one's history.
+TEST_F(ProtocolTest, AHolderDealsNoSubkeyOfAnotherConsortium) {
+  ASSERT_TRUE(StartGeneration(*board_, "other", sites_.ListIdentities(holders_), 3).ok());
+  EXPECT_THAT(SyncSite(0), HasError(kVerificationFailed, "another consortium"));
+  EXPECT_THAT(GenerationSetup::ListAll(*board_)->back().deals, IsEmpty());
+}
+
+TEST_F(ProtocolTest, AWaitingRecipientLearnsThatItsStudyIsGone) {
+  const Study study = sites_.StartStudy("sum", {0});
+  board_->EraseMessages("sum/");
+  EXPECT_THAT(sites_.OpenSites(study).status(), HasError(kNotFound, "study sum"));
 }
 
 TEST_F(ProtocolTest, ACorruptApprovalLogStopsItsHolder) {

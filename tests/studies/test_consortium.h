@@ -27,7 +27,7 @@ MATCHER_P2(HasError, code, message_part, "") {
          std::string(arg.message()).find(message_part) != std::string::npos;
 }
 
-// Site i contributes the two values 2^i and -0.5, so a total shows exactly who is in it.
+// Site i contributes the two values 2^(i - 20) and -0.5, so a total shows exactly who is in it.
 class TestConsortium {
  public:
   TestConsortium(std::shared_ptr<Board> board, std::string id, size_t site_count)
@@ -85,8 +85,8 @@ class TestConsortium {
     const auto consortium = OpenSite(site);
     KL_RETURN_IF_ERROR(
         consortium->JoinStudy(study.GetName(), EncodeHex(study.GetDigest())).status());
-    return consortium->ContributeValues(study,
-                                        std::vector{std::ldexp(1.0, static_cast<int>(site)), -0.5});
+    return consortium->ContributeValues(
+        study, std::vector{std::ldexp(1.0, static_cast<int>(site) - 20), -0.5});
   }
 
   // All sites are its members, and `contributors` contribute.
@@ -101,10 +101,11 @@ class TestConsortium {
     KL_ASSIGN_OR_RETURN(const StudyResult result,
                         OpenSite(recipient)->GetResult(study, /*waits=*/false));
     const std::vector<double>& totals = result.table.columns.front().numbers;
+    const double bits = std::ldexp(totals[0], 20);
     Indexes sites = MakeRange(0, identities_.size());
     std::erase_if(sites,
-                  [&](size_t site) { return (static_cast<uint64_t>(totals[0]) >> site & 1) == 0; });
-    EXPECT_EQ(totals[0], std::floor(totals[0]));
+                  [&](size_t site) { return (static_cast<uint64_t>(bits) >> site & 1) == 0; });
+    EXPECT_EQ(bits, std::floor(bits));
     EXPECT_EQ(totals[1], -0.5 * static_cast<double>(sites.size()));
     EXPECT_EQ(result.contributors.size(), sites.size());
     return sites;

@@ -20,10 +20,16 @@ if TYPE_CHECKING:
 
 
 class StudyResult:
-    """The result of a study. `contributors` names the members whose records it covers."""
+    """The result of a study.
 
-    def __init__(self, result: _core.StudyResult) -> None:
+    Attributes:
+        contributors: The members whose records it covers.
+        skipped: From `Study.fit_model`: by row index, why a row of this member was skipped.
+    """
+
+    def __init__(self, result: _core.StudyResult, skipped: dict[int, str] | None = None) -> None:
         self._result = result
+        self.skipped = skipped or {}
         self.contributors = result.contributors
 
     def to_frame(self) -> "pd.DataFrame":
@@ -78,9 +84,9 @@ class Study:
         self, records: Inputs, *, on_invalid: OnInvalid = "refuse", timeout: float | None = None
     ) -> StudyResult:
         """Contribute to every round of a fit, take a holder's steps meanwhile, and return it."""
-        plan, matrix, _ = self._convert_records(records, on_invalid)
+        plan, matrix, skipped = self._convert_records(records, on_invalid)
         with limit_time(timeout):
-            return StudyResult(self._study.fit_model(plan, matrix))
+            return StudyResult(self._study.fit_model(plan, matrix), skipped)
 
     def get_status(self, *, timeout: float | None = None) -> _core.StudyStatus:
         """Return the study's state, and whom it waits for."""

@@ -308,10 +308,17 @@ absl::Status Consortium::Sync(const std::string& study_name, bool allows_overlap
     return absl::OkStatus();
   };
   KL_ASSIGN_OR_RETURN(std::vector<GenerationSetup> setups, GenerationSetup::ListAll(*board_));
-  for (GenerationSetup& setup : setups) {
+  for (const GenerationSetup& setup : setups) {
+    // A deal names this consortium's approval log, which lacks the history of any other.
+    if (setup.committee.GetList().consortium() != id_) {
+      first_error.Update(MakeError(ErrorCode::kVerificationFailed,
+                                   "the service has listed the holders of another consortium"));
+      continue;
+    }
     KL_RETURN_IF_ERROR(
-        record_error(Holder(*board_, keys, directory_, report).SyncGeneration(std::move(setup))));
+        record_error(Holder(*board_, keys, directory_, report).SyncGeneration(setup)));
   }
+  KL_RETURN_IF_ERROR(record_error(Holder(*board_, keys, directory_, report).SyncHistory(setups)));
   KL_ASSIGN_OR_RETURN(std::vector<Message> definitions, board_->ListMessages(kDefinitionRoot));
   std::set<std::string> names;
   for (Message& definition : definitions) {
@@ -365,6 +372,8 @@ absl::StatusOr<StudyResult> Consortium::GetResult(const Study& study, bool waits
       result = {*std::move(progress.result), std::move(status.contributors)};
       return true;
     }
+    // The aggregator may have deleted it.
+    if (progress.rounds.front().IsEmpty()) KL_RETURN_IF_ERROR(GetStudy(study.GetName()).status());
     if (waits) return false;
     return MakeError(
         ErrorCode::kDeadlineExceeded,

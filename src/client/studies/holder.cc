@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <ranges>
 
 #include "base/digest.h"
 #include "base/status.h"
@@ -41,16 +42,37 @@ bool HasApprovedOtherSet(const ApprovalLog& log, const Study& study, uint32_t ro
   });
 }
 
-uint32_t CountOwnEntries(const ApprovalLog& log, const Committee& committee,
-                         uint32_t holder_index) {
-  uint32_t count = 0;
-  for (const Message& message : log.GetMessages()) {
+// Returns the holder's next history message after those among `messages`.
+Message SignEntry(const Committee& committee, const MemberKeys& keys, uint32_t holder_index,
+                  const std::vector<Message>& messages, const std::string& entry_bytes) {
+  v1::StudyMessage body = StartKeyMessage(committee, holder_index);
+  body.set_history_entry(entry_bytes);
+  for (const Message& message : messages) {
     if (message.body.has_history_entry() && message.body.sender_index() == holder_index &&
-        message.body.context_digest() == committee.GetMessage().digest) {
-      count = std::max(count, message.body.sequence() + 1);
+        message.body.context_digest() == body.context_digest()) {
+      body.set_sequence(std::max(body.sequence(), message.body.sequence() + 1));
     }
   }
-  return count;
+  return Message::Create(std::move(body), &keys.signing_key);
+}
+
+// Whether the holder has approved the members of `entry`, and has had every set of its ancestors
+// among the ancestors of an approval. It has then accepted all their combinations before. Its
+// approvals are in one order, so one of them has had all those sets together.
+bool HasAcceptedAllSets(const History& history, const v1::HistoryEntry& entry,
+                        const std::set<std::string>& approved_digests) {
+  const auto is_covered = [&](const v1::HistoryEntry& other, const std::set<std::string>& digests) {
+    return std::ranges::any_of(digests, [&](const std::string& digest) {
+      return IsCoveredBy(other, *history.FindEntry(digest));
+    });
+  };
+  v1::HistoryEntry successor;
+  successor.mutable_parent_digests()->Assign(approved_digests.begin(), approved_digests.end());
+  const std::set<std::string> accepted = history.ListAncestors(successor);
+  return is_covered(entry, approved_digests) &&
+         std::ranges::all_of(history.ListAncestors(entry), [&](const std::string& digest) {
+           return accepted.contains(digest) || is_covered(*history.FindEntry(digest), accepted);
+         });
 }
 
 // Calls `visit` on several threads, for the holder's subkeys that are not in `skipped_shares`.
@@ -153,6 +175,38 @@ absl::Status Holder::UploadLoggedApprovals(const Study& study, const Round& roun
   return absl::OkStatus();
 }
 
+absl::Status Holder::SyncHistory(const std::vector<GenerationSetup>& setups) {
+  for (const GenerationSetup& setup : std::views::reverse(setups)) {
+    const std::optional<uint32_t> index = keys_.FindIndex(setup.committee.GetList().holders());
+    if (!index) continue;
+    KL_ASSIGN_OR_RETURN(const ApprovalLog log, ApprovalLog::Open(directory_));
+    return ExchangeHistory(setup.committee, *index, log).status();
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<Message>> Holder::ExchangeHistory(const Committee& committee,
+                                                             uint32_t holder_index,
+                                                             const ApprovalLog& log) {
+  KL_ASSIGN_OR_RETURN(std::vector<Message> messages, board_.ListMessages(kHistoryRoot));
+  std::set<std::string> listed_entries;
+  for (const Message& message : messages) listed_entries.insert(message.body.history_entry());
+  messages.insert(messages.end(), log.GetMessages().begin(), log.GetMessages().end());
+  for (const Message& message : log.GetMessages()) {
+    const std::string& entry_bytes = message.body.history_entry();
+    if (!message.body.has_history_entry() || !listed_entries.insert(entry_bytes).second) continue;
+    absl::Status status = board_.PutMessage(message, "");
+    if (!status.ok() && !IsRetryable(status)) {
+      // A restore has lost its generation too, or its path has been taken since.
+      messages.push_back(SignEntry(committee, keys_, holder_index, messages, entry_bytes));
+      status = board_.PutMessage(messages.back(), "");
+    }
+    KL_RETURN_IF_ERROR(status);
+    report_.steps.emplace_back("Repeated an entry of the history");
+  }
+  return messages;
+}
+
 absl::Status Holder::RefuseRound(const Study& study, const Round& round, uint32_t holder_index,
                                  v1::RefusalReason reason) {
   report_.refusals[study.GetName()] = DescribeRefusal(reason);
@@ -177,23 +231,15 @@ absl::Status Holder::ApproveRound(const Study& study, const Round& round, uint32
     return RefuseRound(study, round, holder_index, v1::REFUSAL_REASON_OTHER_SET);
   }
 
-  KL_ASSIGN_OR_RETURN(std::vector<Message> entries, board_.ListMessages(kHistoryRoot));
-  std::set<std::string> listed_entries;
-  for (const Message& message : entries) listed_entries.insert(message.body.history_entry());
-  for (const Message& message : log.GetMessages()) {
-    if (!message.body.has_history_entry() ||
-        listed_entries.contains(message.body.history_entry())) {
-      continue;
-    }
-    KL_RETURN_IF_ERROR(board_.PutMessage(message, ""));
-    entries.push_back(message);
-  }
+  KL_ASSIGN_OR_RETURN(const std::vector<Message> entries,
+                      ExchangeHistory(study.GetCommittee(), holder_index, log));
   // It has every entry that the log has approved, whatever the board has listed.
   const History history(entries);
   const v1::HistoryEntry entry = history.PlaceEntry(MakeHistoryEntry(study, round.number, set));
   const std::string entry_digest = ComputeDigest(entry.SerializeAsString());
 
   v1::StudyMessage body = StartRoundMessage(study, round.number, holder_index);
+  std::set<std::string> approved_digests;
   for (const Message& message : log.GetMessages()) {
     if (!message.body.has_approval()) continue;
     const std::string& approved_digest = message.body.approval().entry_digest();
@@ -203,10 +249,11 @@ absl::Status Holder::ApproveRound(const Study& study, const Round& round, uint32
       return MakeError(ErrorCode::kDataLoss,
                        "the approval log lacks an entry that it has approved");
     }
-    allows_overlap |= IsCoveredBy(entry, *approved);
+    approved_digests.insert(approved_digest);
     if (approved->set_digest() == entry.set_digest()) body.set_sequence(body.sequence() + 1);
   }
-  if (!allows_overlap && !history.FindExposedGroup(entry).empty()) {
+  if (!allows_overlap && !history.FindExposedGroup(entry).empty() &&
+      !HasAcceptedAllSets(history, entry, approved_digests)) {
     return RefuseRound(study, round, holder_index, v1::REFUSAL_REASON_OVERLAP);
   }
 
@@ -227,12 +274,9 @@ absl::Status Holder::ApproveRound(const Study& study, const Round& round, uint32
     decision.push_back(history.GetMessage(digest));
   }
   const bool is_new_entry = history.FindEntry(entry_digest) == nullptr;
-  v1::StudyMessage entry_body = StartKeyMessage(study.GetCommittee(), holder_index);
-  entry_body.set_sequence(CountOwnEntries(log, study.GetCommittee(), holder_index));
-  entry_body.set_history_entry(entry.SerializeAsString());
-  const Message entry_message = is_new_entry
-                                    ? Message::Create(std::move(entry_body), &keys_.signing_key)
-                                    : history.GetMessage(entry_digest);
+  const Message entry_message = is_new_entry ? SignEntry(study.GetCommittee(), keys_, holder_index,
+                                                         entries, entry.SerializeAsString())
+                                             : history.GetMessage(entry_digest);
   const Message approval = Message::Create(std::move(body), &keys_.signing_key);
   decision.push_back(entry_message);
   decision.push_back(approval);

@@ -29,8 +29,10 @@ class Holder {
          SyncReport& report)
       : board_(board), keys_(keys), directory_(directory), report_(report) {}
 
-  // These two do nothing unless the keys are those of a holder.
+  // These do nothing unless the keys are those of a holder.
   absl::Status SyncGeneration(GenerationSetup setup);
+  // Uploads the logged history entries that the board has lost, for holders that never had them.
+  absl::Status SyncHistory(const std::vector<GenerationSetup>& setups);
   // `rounds` are from LoadRounds.
   absl::Status SyncStudy(const Study& study, const std::vector<Round>& rounds, bool allows_overlap);
 
@@ -38,6 +40,10 @@ class Holder {
   absl::Status PutMessage(v1::StudyMessage body, std::string payload = "");
   absl::Status ApproveRound(const Study& study, const Round& round, uint32_t holder_index,
                             bool allows_overlap, ApprovalLog& log);
+  // Uploads the entries that only the log has, and returns the messages of both.
+  absl::StatusOr<std::vector<Message>> ExchangeHistory(const Committee& committee,
+                                                       uint32_t holder_index,
+                                                       const ApprovalLog& log);
   absl::Status RefuseRound(const Study& study, const Round& round, uint32_t holder_index,
                            v1::RefusalReason reason);
   // Uploads the logged approvals that a crash or a restore has kept from the board.

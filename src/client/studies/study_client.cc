@@ -41,7 +41,9 @@ absl::StatusOr<StudyClient::Consortia> StudyClient::ListConsortia(
        fs::directory_iterator(home_directory_ / kConsortiumDirectory, ignored)) {
     if (fs::exists(path / "client.json", ignored)) directories.insert(path);
   }
-  if (directories.empty()) directories.insert(home_directory_);
+  if (directories.empty() && fs::exists(home_directory_ / "client.json", ignored)) {
+    directories.insert(home_directory_);
+  }
   const std::lock_guard lock(mutex_);
   if (is_closed_) return MakeError(ErrorCode::kCancelled, "the client is closed");
   Consortia consortia;
@@ -63,10 +65,13 @@ absl::StatusOr<StudyClient::Consortia> StudyClient::ListConsortia(
     consortia.push_back(connections_.at(id).consortium);
   }
   if (!consortia.empty()) return consortia;
-  return MakeError(ErrorCode::kNotFound,
-                   fmt::format("{} has no certificate of consortium {}",
-                               QuoteText((home_directory_ / kConsortiumDirectory).string()),
-                               QuoteText(consortium_name)));
+  return MakeError(
+      ErrorCode::kNotFound,
+      fmt::format("{} has no certificate of {}; the operator issues one with `keylease "
+                  "tenant issue-certificate NAME --role member --home HOME/{}/NAME`",
+                  QuoteText(home_directory_.string()),
+                  consortium_name.empty() ? "a consortium" : QuoteText(consortium_name),
+                  kConsortiumDirectory));
 }
 
 absl::StatusOr<std::shared_ptr<Consortium>> StudyClient::GetConsortium(

@@ -58,14 +58,15 @@ The other way around, a scale that suits lanes may be too small for the series. 
 |---|---|---|---|
 | 28, 1 to 128 | 149 kB, 153 | +1.6% | 4 to 16 |
 | 28, 512 | 585 kB, 620 | +2.4% | 4 to 16 |
-| 48, 1 to 64 | 149 kB, 153 | +1.5% | 4 to 32 |
-| 48, 256 | 585 kB, 614 | +2.8% | 4 to 32 |
+| 48, 1 to 64 | 149 kB, 153 | +1.5% | 4 to 16 |
+| 48, 256 | 585 kB, 614 | +2.8% | 4 to 16 |
 
 - An input that sends one repetition merges as long as k divides that repetition's period: the masks are then in the same subring, and the sum still cancels the omitted coefficients.
   The lone plan's spare bits go to its weights, whose scale reached 2^42, near the limit of 2^43 up to which the encoder's error bound proved those coefficients zero. They are exactly zero at any scale, since the first
   butterflies subtract equal numbers, and a test now says so.
 - A folded input cannot merge, because its conjugation comes first. Its batch class sends one of two repetitions instead, which has the same bytes.
-- A job count is kept if it gains 1.5 by the estimate, since each has its own constants and linear check. That drops 2, except without lanes.
+- A job count is kept if it gains 1.5 by the estimate, since each has its own constants and linear check. That drops 2, except without lanes. It must also gain 1.15 over half the count, which drops 32
+  for the benchmark: it saved 5% of a job, for 100 MB more per plan and worker and twice the workspace per task. See [the victim cache](victim-cache.md).
 
 ### The k x k products
 
@@ -94,6 +95,7 @@ A live cluster with one overloaded worker merged 19 jobs per task on average, wi
 - A retrained model lost its merging. The chain for given keys took only bases that have a key of their own, but here several levels share one key. It now falls back to the subsets of each key's basis.
 - Searching larger rings when a key was missing took 9 s of a key selection's 13. The lone plan is an ordinary one, so without an unmerged plan there is no merging one either.
 - With two dot products at different depths, the input had more primes than one of the products, which that instruction does not drop.
+- The stage builder began to read the graph's input count, which the planner of ReLU networks, written at the same time, left at zero. Their results failed verification until it set that count.
 
 ## Not built
 

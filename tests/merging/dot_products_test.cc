@@ -68,8 +68,15 @@ TEST(DotProductMerging, AFullRiskScoreMergesByDefaultAndKeepsItsLanesAlone) {
 TEST(DotProductMerging, ASmallBatchStillSendsOneRepetition) {
   const Circuit circuit = MakeRiskScore(40);
   const v1::Plan plan = Compile(circuit, kAuto, {.record_count = 1}).value();
-  EXPECT_THAT(ListJobCounts(plan), ElementsAre(4, 8, 16, 32));
+  EXPECT_THAT(ListJobCounts(plan), ElementsAre(4, 8, 16));
   EXPECT_EQ(plan.inputs(0).compact_format().repetition_count(), 4);
+  VerifyMerging(circuit, plan);
+}
+
+TEST(DotProductMerging, ThirtyTwoJobsMergeIfTheFunctionIsExpensive) {
+  const Circuit circuit = MakeRiskScore(40, 150);
+  const v1::Plan plan = Compile(circuit, kAuto, {.record_count = 200}).value();
+  EXPECT_THAT(ListJobCounts(plan), testing::Contains(32));
   VerifyMerging(circuit, plan);
 }
 

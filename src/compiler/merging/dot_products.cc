@@ -14,6 +14,8 @@ namespace {
 
 // A merged plan has its own constants and linear check on each worker, so it must gain this much.
 constexpr double kMinMergingGain = 1.5;
+// The same, over the plan for half as many jobs. It also needs twice the workspace.
+constexpr double kMinDoublingGain = 1.15;
 
 // `draft` has an input value for each input and job, and ends with a stand-in for the split.
 v1::Plan MakeMergedPlan(const v1::Plan& draft, uint32_t job_capacity) {
@@ -79,12 +81,14 @@ absl::StatusOr<v1::Plan> PlanDotProducts(PreparedCircuit& prepared,
     return MakeCircuitError("a lone job needs its inputs at other scales than merged jobs");
   }
 
+  double max_job_cost_us = plan::GetCostMicroseconds(plan) / kMinMergingGain;
   for (const v1::Plan& draft : std::views::reverse(drafts.merged_plans())) {
     v1::Plan merged_plan = MakeMergedPlan(draft, layout.record_capacity);
-    if (kMinMergingGain * plan::GetCostMicroseconds(merged_plan) <=
-        merged_plan.merging().max_member_count() * plan::GetCostMicroseconds(plan)) {
-      *plan.add_merged_plans() = std::move(merged_plan);
-    }
+    const double job_cost_us =
+        plan::GetCostMicroseconds(merged_plan) / merged_plan.merging().max_member_count();
+    if (job_cost_us > max_job_cost_us) continue;
+    max_job_cost_us = job_cost_us / kMinDoublingGain;
+    *plan.add_merged_plans() = std::move(merged_plan);
   }
   if (plan.merged_plans().empty()) return MakeCircuitError("merging its jobs would save no time");
   plan.set_format_version(plan::GetOldestFormatVersion(plan));

@@ -83,6 +83,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [merging-by-addition-and-rotation](decisions/merging-by-addition-and-rotation.md): which plans merge their inputs, and their bound
 - [sibling-functions](decisions/sibling-functions.md): equal functions in one ciphertext
 - [merged-dot-products](decisions/merged-dot-products.md): risk scores that merge in their weights
+- [victim-cache](decisions/victim-cache.md): evicted constants and checks in the unused key budget
 
 ## Runtime and gateway
 

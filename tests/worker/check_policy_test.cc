@@ -1,6 +1,8 @@
 // Which tasks run once, and what a worker does after a fault.
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "ckks/ring/memory_pool.h"
 #include "tests/worker/bit_flip_injector.h"
 #include "tests/worker/test_worker.h"
@@ -68,6 +70,30 @@ TEST_F(CheckPolicyTest, ACheckSurvivesTheEvictionOfItsKeysAndEndsWithItsTenant) 
   EXPECT_TRUE(trace.ran_once());
   worker.ApplyMinimumGeneration("north", UINT64_MAX);
   EXPECT_EQ(worker.GetUsage().workspace_bytes(), 0);
+}
+
+TEST_F(CheckPolicyTest, EvictedChecksStayInTheUnusedKeyBudgetUnlessTheWorkspaceIsExplicit) {
+  constexpr uint64_t kWorkspaceBytes = uint64_t{64} << 20;
+  const TenantOptions options{.parameters = ckks::Parameters::FromName("model-8192").value(),
+                              .has_whole_keys = false};
+  std::deque<TestTenant> tenants;
+  for (int index = 0; index < 12; ++index) {
+    tenants.emplace_back(stores_, "tenant-" + std::to_string(index), MakeNetworkCircuit(), 1,
+                         options);
+  }
+  const size_t initial_bytes = ckks::GetMemoryPoolUsage().allocated_bytes;
+  for (const uint64_t workspace_bytes : {kWorkspaceBytes, uint64_t{0}}) {
+    workers_.clear();
+    TestWorker& worker =
+        StartWorker({.key_bytes = 3 * kWorkspaceBytes, .workspace_bytes = workspace_bytes});
+    for (const TestTenant& tenant : tenants) CountDoubleRuns(worker, tenant);
+    EXPECT_EQ(RunJob(worker, tenants.front()).ran_once(), workspace_bytes == 0);
+    EXPECT_LE(ckks::GetMemoryPoolUsage().allocated_bytes - initial_bytes, 4 * kWorkspaceBytes);
+    for (const TestTenant& tenant : tenants) {
+      worker.ApplyMinimumGeneration(tenant.GetBoundPlan().identity.tenant(), UINT64_MAX);
+    }
+    EXPECT_EQ(ckks::GetMemoryPoolUsage().allocated_bytes, initial_bytes);
+  }
 }
 
 TEST_F(CheckPolicyTest, BuildsAndCheckedRunsAllocateNoMoreThanTheyCharge) {

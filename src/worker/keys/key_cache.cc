@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "ckks/ring/memory_pool.h"
 #include "plan/task_memory.h"
 #include "runtime/combinators.h"
 #include "worker/memory/loaded_plan.h"
@@ -49,8 +48,11 @@ void NotifyHolder(KeyLease& lease, const absl::Status& status) {
 
 }  // namespace
 
-KeyCache::KeyCache(const Environment& environment, LeaseQueue& queue)
-    : environment_(environment), queue_(queue), lease_cache_(environment.options.key_budget_bytes) {
+KeyCache::KeyCache(const Environment& environment, LeaseQueue& queue, VictimCache& victims)
+    : environment_(environment),
+      queue_(queue),
+      victims_(victims),
+      lease_cache_(environment.options.key_budget_bytes) {
   tasks_.Spawn(ScrubKeys());
   tasks_.Spawn(CopyKeysToDisk());
 }
@@ -104,8 +106,7 @@ Lease KeyCache::TryLendMemory(uint64_t byte_count, const std::vector<KeyRequirem
 // return to the operating system when their share of the budget passes to the other.
 void KeyCache::SetLentBytes(uint64_t byte_count) {
   lent_bytes_ = byte_count;
-  const WorkerOptions& options = environment_.options;
-  ckks::SetMaxIdleBytes(options.idle_block_bytes, options.key_budget_bytes - lent_bytes_);
+  ResizeVictimCache();
   malloc_trim(0);
 }
 
@@ -184,6 +185,7 @@ void KeyCache::ApplyEvictions(const std::vector<LeaseCache::Eviction>& evictions
     if (entry.resident) entry.resident->TrimExpansion(eviction.expansion_depth);
     ApplyEviction(eviction.id, eviction.depth);
   }
+  ResizeVictimCache();
 }
 
 void KeyCache::ApplyEviction(const std::string& key_digest, uint32_t limb_count) {

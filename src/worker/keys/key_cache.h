@@ -16,6 +16,7 @@
 #include "worker/memory/lease.h"
 #include "worker/memory/lease_cache.h"
 #include "worker/memory/lease_queue.h"
+#include "worker/memory/victim_cache.h"
 
 namespace keylease::worker {
 
@@ -61,8 +62,8 @@ class KeyCache {
     uint32_t limb_count = 0;
   };
 
-  // `queue` is retried whenever a lease ends.
-  KeyCache(const Environment& environment, LeaseQueue& queue);
+  // `queue` is retried whenever a lease ends. `victims` gets the memory that is not charged.
+  KeyCache(const Environment& environment, LeaseQueue& queue, VictimCache& victims);
 
   // Leases all of `keys`, which must be distinct, and starts to fetch their missing segments.
   // Returns null if they do not fit now. No BoundKey may outlive the lease.
@@ -136,6 +137,7 @@ class KeyCache {
                                     LeaseCache::Purpose purpose);
   void Release(const KeyLease& lease);
   void SetLentBytes(uint64_t byte_count);
+  void ResizeVictimCache() { victims_.SetKeyUsage(lease_cache_.GetChargedBytes(), lent_bytes_); }
   void ApplyEvictions(const std::vector<LeaseCache::Eviction>& evictions);
   void ApplyEviction(const std::string& key_digest, uint32_t limb_count);
   // In ascending order, so that a simulation replays.
@@ -157,6 +159,7 @@ class KeyCache {
 
   const Environment& environment_;
   LeaseQueue& queue_;
+  VictimCache& victims_;
   LeaseCache lease_cache_;
   // By key digest. Iterate with ListDigests where the order has an effect.
   absl::node_hash_map<std::string, Entry> entries_;

@@ -31,7 +31,8 @@ class ConstantRequests {
 
 }  // namespace
 
-ConstantSet::ConstantSet(const v1::Plan& plan, const v1::Stage& stage) {
+ConstantSet::ConstantSet(const v1::Plan& plan, const v1::Stage& stage)
+    : byte_count_(stage.constant_bytes()) {
   for (const uint32_t index : stage.constants()) slots_.try_emplace(plan.constants(index).digest());
 }
 
@@ -71,9 +72,10 @@ void ConstantSet::DropCorruptPlaintexts() {
   }
 }
 
-Workspace::Workspace(const Environment& environment, LeaseQueue& queue)
+Workspace::Workspace(const Environment& environment, LeaseQueue& queue, VictimCache& victims)
     : environment_(environment),
       queue_(queue),
+      victims_(victims),
       lease_cache_(environment.options.task_workspace_bytes) {}
 
 bool Workspace::CanReserve(const LoadedPlan& plan, std::span<const uint32_t> stages,
@@ -84,8 +86,14 @@ bool Workspace::CanReserve(const LoadedPlan& plan, std::span<const uint32_t> sta
 std::shared_ptr<WorkspaceLease> Workspace::Reserve(const LoadedPlan& plan,
                                                    std::span<const uint32_t> stages,
                                                    uint64_t scratch_bytes) {
-  std::shared_ptr<WorkspaceLease> lease =
-      IssueLease(ConstantRequests(plan, stages).GetRequests(), scratch_bytes);
+  const ConstantRequests requests(plan, stages);
+  // Before the evictions, which could displace them.
+  for (const LeaseCache::Request& request : requests.GetRequests()) {
+    const std::string id(request.id);
+    const std::any victim = victims_.Remove(id);
+    if (victim.has_value()) entries_[id] = std::any_cast<std::shared_ptr<ConstantSet>>(victim);
+  }
+  std::shared_ptr<WorkspaceLease> lease = IssueLease(requests.GetRequests(), scratch_bytes);
   for (const uint32_t index : stages) {
     const v1::Stage& stage = plan.GetMessage().stages(index);
     if (stage.constant_bytes() == 0) continue;
@@ -103,20 +111,25 @@ Lease Workspace::TryReserveScratch(uint64_t scratch_bytes) {
 void Workspace::AddCheck(const std::string& id, SharedCheck check) {
   const uint64_t byte_count = check->GetByteCount();
   const LeaseCache::Request requests[] = {{id, {&byte_count, 1}}};
-  if (!lease_cache_.CanReserve(requests, 0)) return;
+  if (!lease_cache_.CanReserve(requests, 0)) {
+    return victims_.Add(id, CachedCheck{std::move(check), byte_count}, byte_count);
+  }
   const Lease lease = IssueLease(requests, 0);
   checks_[id] = {std::move(check), byte_count};
 }
 
 SharedCheck Workspace::TryLeaseCheck(const std::string& id, uint64_t scratch_bytes,
                                      const WorkspaceDemand& later_demand) {
-  const auto [check, byte_count] = checks_.at(id);
+  const std::any* const victim = victims_.Find(id);
+  const auto [check, byte_count] =
+      victim != nullptr ? std::any_cast<CachedCheck>(*victim) : checks_.at(id);
   const LeaseCache::Request request{id, {&byte_count, 1}};
   const ConstantRequests constants(later_demand.plan, later_demand.stages);
   std::vector requests(constants.GetRequests().begin(), constants.GetRequests().end());
   requests.push_back(request);
   if (!lease_cache_.CanReserve(requests, scratch_bytes + later_demand.scratch_bytes))
     return nullptr;
+  if (victims_.Remove(id).has_value()) checks_[id] = {check, byte_count};
   const std::shared_ptr<WorkspaceLease> lease = IssueLease({&request, 1}, scratch_bytes);
   lease->check = check;
   return {lease, check.get()};
@@ -130,8 +143,11 @@ std::shared_ptr<WorkspaceLease> Workspace::IssueLease(std::span<const LeaseCache
                    environment_.runtime.GetTime())
           .value();
   for (const LeaseCache::Eviction& eviction : reservation.evictions) {
-    entries_.erase(eviction.id);
-    checks_.erase(eviction.id);
+    if (const auto constants = entries_.extract(eviction.id)) {
+      victims_.Add(eviction.id, constants.mapped(), constants.mapped()->GetByteCount());
+    } else if (const auto check = checks_.extract(eviction.id)) {
+      victims_.Add(eviction.id, check.mapped(), check.mapped().second);
+    }
   }
   return issuer_.IssueLease(std::make_unique<WorkspaceLease>(WorkspaceLease{reservation.lease_id}),
                             [this](const WorkspaceLease& released) {
@@ -147,6 +163,7 @@ void Workspace::DropEntries(std::set<std::string> ids) {
     if (lease_cache_.Trim(id, 0) > 0) return false;
     entries_.erase(id);
     checks_.erase(id);
+    victims_.Remove(id);
     return true;
   });
 }

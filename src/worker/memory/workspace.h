@@ -14,6 +14,7 @@
 #include "plan/check/linear_check.h"
 #include "worker/memory/catalog.h"
 #include "worker/memory/lease_cache.h"
+#include "worker/memory/victim_cache.h"
 
 namespace keylease::worker {
 
@@ -29,6 +30,8 @@ class ConstantSet {
   // Reads every plaintext. A corrupt one is counted, and is encoded again at its next use.
   void DropCorruptPlaintexts();
   uint64_t GetCorruptionCount() const { return corruption_count_; }
+  // Once all are encoded.
+  uint64_t GetByteCount() const { return byte_count_; }
 
  private:
   struct Slot {
@@ -36,6 +39,7 @@ class ConstantSet {
     SharedPlaintext plaintext ABSL_GUARDED_BY(mutex);
   };
 
+  const uint64_t byte_count_;
   // By constant digest.
   absl::node_hash_map<std::string, Slot> slots_;
   std::atomic<uint64_t> corruption_count_ = 0;
@@ -67,8 +71,9 @@ struct WorkspaceDemand {
 
 class Workspace {
  public:
-  // `queue` is retried whenever a lease ends.
-  Workspace(const Environment& environment, LeaseQueue& queue);
+  // `queue` is retried whenever a lease ends. Evicted constants and checks move to `victims`, and
+  // return with their next lease.
+  Workspace(const Environment& environment, LeaseQueue& queue, VictimCache& victims);
 
   // `stages` are those whose constants the lease is to hold.
   bool CanReserve(const LoadedPlan& plan, std::span<const uint32_t> stages,
@@ -80,9 +85,11 @@ class Workspace {
   // Returns null if it does not fit now.
   Lease TryReserveScratch(uint64_t scratch_bytes);
 
-  // Caches `check` under a new `id`, if it fits now.
+  // Caches `check` under a new `id`, if it fits now in either cache.
   void AddCheck(const std::string& id, SharedCheck check);
-  bool HasCheck(const std::string& id) const { return checks_.contains(id); }
+  bool HasCheck(const std::string& id) const {
+    return checks_.contains(id) || victims_.Find(id) != nullptr;
+  }
   // Returns a Lease on a cached check and on `scratch_bytes`, or null unless `later_demand` then
   // still fits.
   SharedCheck TryLeaseCheck(const std::string& id, uint64_t scratch_bytes,
@@ -94,17 +101,20 @@ class Workspace {
   void FillUsage(v1::WorkerUsage& usage) const;
 
  private:
+  // With its size.
+  using CachedCheck = std::pair<SharedCheck, uint64_t>;
+
   // Requires that the reservation fits.
   std::shared_ptr<WorkspaceLease> IssueLease(std::span<const LeaseCache::Request> requests,
                                              uint64_t scratch_bytes);
 
   const Environment& environment_;
   LeaseQueue& queue_;
+  VictimCache& victims_;
   LeaseCache lease_cache_;
   // By LoadedPlan::GetConstantSetDigest.
   absl::flat_hash_map<std::string, std::shared_ptr<ConstantSet>> entries_;
-  // With their sizes.
-  absl::flat_hash_map<std::string, std::pair<SharedCheck, uint64_t>> checks_;
+  absl::flat_hash_map<std::string, CachedCheck> checks_;
   // Those of DropEntries that are still leased.
   std::set<std::string> obsolete_ids_;
   LeaseIssuer issuer_;

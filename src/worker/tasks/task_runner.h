@@ -14,14 +14,16 @@ namespace keylease::worker {
 struct Caches {
   Caches(const Environment& environment, std::filesystem::path spill_directory)
       : queue(environment.runtime),
-        keys(environment, queue),
-        workspace(environment, queue),
+        victims(environment.options),
+        keys(environment, queue, victims),
+        workspace(environment, queue, victims),
         checks(environment, workspace),
         catalog(environment, std::bind_front(&KeyCache::DropKeysOfRing, &keys)),
         values(environment.runtime, std::move(spill_directory)) {}
 
   // For keys and workspace, which a task reserves together.
   LeaseQueue queue;
+  VictimCache victims;
   KeyCache keys;
   Workspace workspace;
   CheckCache checks;

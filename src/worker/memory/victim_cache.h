@@ -1,0 +1,53 @@
+// Keeps what the workspace has evicted, in the part of the key budget that is not charged. See
+// journal/decisions/victim-cache.md.
+#pragma once
+
+#include <any>
+#include <cstdint>
+#include <list>
+#include <string>
+
+#include "absl/container/flat_hash_map.h"
+#include "worker/worker_options.h"
+
+namespace keylease::worker {
+
+// No entry is leased, so all of its memory is available to keys at once. It stays empty under an
+// explicit workspace budget. Not thread-safe.
+class VictimCache {
+ public:
+  explicit VictimCache(const WorkerOptions& options) : options_(options) {}
+
+  // Call it before the charged bytes are allocated. `lent_bytes` is the part of them that keys do
+  // not use. Frees the oldest entries that no longer fit.
+  void SetKeyUsage(uint64_t charged_bytes, uint64_t lent_bytes);
+
+  // Does nothing if `byte_count` alone does not fit. `id` must be absent.
+  void Add(const std::string& id, std::any value, uint64_t byte_count);
+  // Null if `id` is absent.
+  const std::any* Find(const std::string& id) const;
+  // Returns the removed value, which is empty if `id` was absent.
+  std::any Remove(const std::string& id);
+
+ private:
+  struct Entry {
+    std::string id;
+    std::any value;
+    uint64_t byte_count = 0;
+  };
+
+  uint64_t GetCapacityBytes() const;
+  void EnforceLimits();
+
+  const WorkerOptions& options_;
+  // The oldest is first.
+  std::list<Entry> entries_;
+  absl::flat_hash_map<std::string, std::list<Entry>::iterator> entries_by_id_;
+  uint64_t byte_count_ = 0;
+  uint64_t charged_key_bytes_ = 0;
+  uint64_t lent_bytes_ = 0;
+  // As last passed to the memory pool: the part of the key budget that keys cannot have.
+  uint64_t excluded_bytes_ = 0;
+};
+
+}  // namespace keylease::worker

@@ -95,7 +95,8 @@ A live cluster with one overloaded worker merged 19 jobs per task on average, wi
 - A retrained model lost its merging. The chain for given keys took only bases that have a key of their own, but here several levels share one key. It now falls back to the subsets of each key's basis.
 - Searching larger rings when a key was missing took 9 s of a key selection's 13. The lone plan is an ordinary one, so without an unmerged plan there is no merging one either.
 - With two dot products at different depths, the input had more primes than one of the products, which that instruction does not drop.
-- The stage builder began to read the graph's input count, which the planner of ReLU networks, written at the same time, left at zero. Their results failed verification until it set that count.
+- The stage builder began to read the graph's input count, which the emitters of ReLU networks and of lone bootstraps leave at zero. Their tests had not been run with
+  the change, and failed. It reads the circuit's count again.
 
 ## Not built
 

@@ -159,8 +159,11 @@ TEST(KeysetTest, BudgetFollowsTheScenario) {
 
   const ckks::Parameters model = ckks::Parameters::FromName("model-2048").value();
   const std::vector<compiler::Circuit> circuits = ParseFirstTenant();
+  // The keys of merged plans do not enlarge the budget.
+  std::vector<compiler::Circuit> unmerged = circuits;
+  for (compiler::Circuit& circuit : unmerged) circuit.merge_jobs = false;
   const uint64_t slice_bytes =
-      plan::GetKeyBytes(model, compiler::SelectKeys(circuits, model).value());
+      plan::GetKeyBytes(model, compiler::SelectKeys(unmerged, model).value());
   EXPECT_NEAR(16 * ComputeKeyBudget(LoadScenario("starved").value(), model, {circuits}).value(),
               slice_bytes * 2 / 3.0, slice_bytes * 0.001);
 }

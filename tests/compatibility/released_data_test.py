@@ -266,7 +266,8 @@ class OldCertificateTest(unittest.TestCase):
             revoke = ["cluster", "revoke-node", "cluster", "coordinator-1"]
             commands.run(*revoke, expect_success=False)
             moved_path.replace(path)
-            assert all(len(serial) == 16 for serial in commands.run(*revoke)["revoked_serials"])
+            serials = commands.run(*revoke)["revoked_serials"]
+            assert {len(serial) for serial in serials} == {16}
 
 
 class ReleasedBackupTest(unittest.TestCase):

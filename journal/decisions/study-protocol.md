@@ -89,7 +89,8 @@ standard deviation of 10 would give a variance of 400 records only to about 10^-
 bits, with 80 for the fraction. One word also holds four 32-bit counts, so a variant still takes 16 bytes.
 
 The first version centered each column on the middle of its range. With a range of 0 to 100,000 around values below 23, every feature was nearly −1, and standard
-errors differed from statsmodels' by 4·10^-9 to 3·10^-8. The origin is now the point of the range that is nearest to zero.
+errors differed from statsmodels' by 4·10^-9 to 3·10^-8. The origin is now the point of the range that is nearest to zero. A tester then found that ages in a range
+up to 10^12 gave a variance of 498.84 for 499.26, and 0 with 10^15. A recipient now bounds the rounding error from the totals, and refuses such a result.
 
 A logistic fit takes one round per Newton step. The design had members check coefficients that someone proposes. Each member now derives them from the
 exact totals, so there is nothing to propose.

@@ -114,6 +114,24 @@ def test_a_fit_without_a_solution_says_why(sites: Sites, survey: pd.DataFrame) -
         sites.fit_model(study, frame, sites.names)
 
 
+def test_a_range_that_cannot_resolve_its_values_is_refused(
+    sites: Sites, survey: pd.DataFrame
+) -> None:
+    frame = survey.assign(time=1e9 + survey["age"], year=2020)
+    for analysis in (
+        studies.Summary({"age": (0, 1e15)}),
+        studies.Summary({"time": (0, 2e9)}),
+        studies.LinearFit({"age": (0, 1e12)}, {"educ": (0, 30)}),
+        studies.LinearFit({"age": (0, 120)}, {"educ": (0, 1e12)}),
+        studies.LogisticFit({"age": (0, 1e12)}, "has_affair"),
+    ):
+        with pytest.raises(keylease.InvalidInputError, match="narrower range"):
+            sites.run_study(analysis, frame)
+    ranges = {"age": (0, 1e9), "time": (1e9, 2e9), "year": (0, 3000)}
+    variances = sites.run_study(studies.Summary(ranges), frame).to_frame()["variance"]
+    assert_allclose(variances, frame[list(ranges)].var(), rtol=1e-6, atol=1e-9)
+
+
 def test_a_fit_names_the_members_of_its_next_round_and_keeps_their_records(
     sites: Sites, survey: pd.DataFrame
 ) -> None:

@@ -138,6 +138,11 @@ def test_absent_parties_overlap_and_a_replaced_holder(
     sites.sync_holders()
     assert f"refused study {study.name}" in caplog.text
     assert list(study.get_status().refusals) == sites.holders
+    other = start_study(sites.names[1:], allow_overlap=True)
+    with pytest.raises(keylease.InvalidArgumentError, match="name the one"):
+        sites.clients[sites.holders[0]].sync_studies(allow_overlap=True)
+    sites.network.delete_study(other.name)
+    assert sites.clients[sites.holders[0]].sync_studies(allow_overlap=True) == 1
     for name in 2 * sites.holders[:5]:
         sites.clients[name].sync_studies(study.name, allow_overlap=True)
     check_result(study)

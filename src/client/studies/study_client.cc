@@ -1,6 +1,7 @@
 #include "client/studies/study_client.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "base/file_io.h"
 #include "base/identifiers.h"
@@ -122,9 +123,21 @@ absl::Status StudyClient::Sync(const std::string& consortium_name, const std::st
   KL_ASSIGN_OR_RETURN(const Consortia consortia, ListConsortia(consortium_name));
   absl::Status error;
   for (const std::shared_ptr<Consortium>& consortium : consortia) {
-    error.Update(consortium->Sync("", allows_overlap, report));
+    error.Update(consortium->Sync("", /*allows_overlap=*/false, report));
   }
-  return error;
+  if (!allows_overlap || !error.ok()) return error;
+  std::vector<std::string> names;
+  for (const auto& [name, reason] : report.refusals) {
+    if (reason == DescribeRefusal(v1::REFUSAL_REASON_OVERLAP)) names.push_back(name);
+  }
+  if (names.size() > 1) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("the studies {} overlap earlier ones; name the one to allow",
+                                 fmt::join(names, ", ")));
+  }
+  if (names.empty()) return absl::OkStatus();
+  report.refusals.erase(names.front());
+  return Sync(consortium_name, names.front(), allows_overlap, report);
 }
 
 }  // namespace keylease::studies

@@ -10,6 +10,19 @@ using compiler::FieldReader;
 using compiler::Json;
 using compiler::MakeCircuitError;
 
+absl::Status NumberColumn::CheckResolution(Real count, Real squares, Real centered_squares) const {
+  const Real error = std::ldexp(count, -kFractionBits) + std::ldexp(squares, -62);
+  // The second case is a constant column, whose variance has only an absolute error.
+  if (error <= 1e-6L * centered_squares || error * GetScale() * GetScale() <= 1e-9L * count) {
+    return absl::OkStatus();
+  }
+  return MakeError(
+      ErrorCode::kInvalidInput,
+      fmt::format("the values of column {} vary too little to be resolved in its range "
+                  "[{}, {}]; create a study with a narrower range",
+                  QuoteText(name), minimum, maximum));
+}
+
 void CategoryColumn::AddCell(size_t index, std::string_view column_name, ResultTable& table) const {
   const Json& category = categories[index];
   if (std::ranges::all_of(categories, &Json::is_number_unsigned)) {

@@ -17,6 +17,9 @@ struct NumberColumn {
   // The range's middle would cost precision, because a generous range has its data near zero.
   Real GetOrigin() const { return std::clamp(0.0, minimum, maximum); }
   Real GetScale() const { return std::max(maximum - GetOrigin(), GetOrigin() - minimum); }
+  // `squares` is the sum of `count` normalized values' squares, and `centered_squares` is what
+  // remains of it around their mean. Fails with INVALID_INPUT if rounding errors dominate that.
+  absl::Status CheckResolution(Real count, Real squares, Real centered_squares) const;
 
   std::string name;
   double minimum = 0;

@@ -123,6 +123,19 @@ class Regression : public Analysis {
     return table;
   }
 
+  // `sums` must have equal weights for all records.
+  absl::Status CheckResolutions(const NormalEquations& sums, Real count) const {
+    const Matrix& matrix = sums.matrix;
+    for (size_t index = 1; index < size_; ++index) {
+      const Real weight = matrix[0][0] / count;
+      const Real squares = matrix[index][index] / weight;
+      const Real sum = matrix[0][index] / weight;
+      const Real centered_squares = squares - sum * sum / count;
+      KL_RETURN_IF_ERROR(features_[index - 1].CheckResolution(count, squares, centered_squares));
+    }
+    return absl::OkStatus();
+  }
+
   static absl::Status MakeCollinearityError() {
     return MakeError(ErrorCode::kInvalidInput,
                      "the fit has no unique solution: a feature is constant or a combination of "
@@ -150,12 +163,14 @@ class LinearFit final : public Regression {
     const NormalEquations sums = NormalEquations::Decode(size_, totals.front());
     const Real count = sums.matrix[0][0];
     const Real degrees_of_freedom = count - size_;
+    KL_RETURN_IF_ERROR(CheckResolutions(sums, count));
     std::optional<Matrix> covariance = InvertSymmetric(sums.matrix);
     if (!covariance || degrees_of_freedom < 1) return MakeCollinearityError();
     Vector coefficients = MultiplyMatrix(*covariance, sums.right_side);
     const Real residual_squares =
         std::max(sums.extra_sum - ComputeDotProduct(coefficients, sums.right_side), Real{0});
     const Real total_squares = sums.extra_sum - sums.right_side[0] * sums.right_side[0] / count;
+    KL_RETURN_IF_ERROR(outcome_.CheckResolution(count, sums.extra_sum, total_squares));
     const Real scale = outcome_.GetScale();
     const Real variance = scale * scale * residual_squares / degrees_of_freedom;
     for (size_t index = 0; index < size_; ++index) {
@@ -227,6 +242,7 @@ class LogisticFit final : public Regression {
     Estimate estimate{.coefficients = Vector(size_)};
     for (size_t round = 0; round < totals.size(); ++round) {
       const NormalEquations sums = NormalEquations::Decode(size_, totals[round]);
+      if (round == 0) KL_RETURN_IF_ERROR(CheckResolutions(sums, sums.extra_sum));
       std::optional<Matrix> inverse = InvertSymmetric(sums.matrix);
       if (!inverse) return round == 0 ? MakeCollinearityError() : MakeDivergenceError(round + 1);
       const Vector step = MultiplyMatrix(*inverse, sums.right_side);

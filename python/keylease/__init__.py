@@ -48,7 +48,7 @@ from keylease.errors import (
     VerificationFailedError,
 )
 from keylease.estimators import convert_sklearn
-from keylease.functions import exp, log, relu, sigmoid, softmax, sqrt, tanh
+from keylease.functions import erf, exp, log, relu, sigmoid, softmax, sqrt, tanh
 from keylease.home import Home
 from keylease.inputs import Input
 from keylease.job import Job
@@ -109,6 +109,7 @@ __all__ = [
     "__version__",
     "convert_onnx",
     "convert_sklearn",
+    "erf",
     "exp",
     "log",
     "relu",

@@ -13,6 +13,11 @@ def tanh(value: Value) -> Value:
     return map_elements("tanh", value)
 
 
+def erf(value: Value) -> Value:
+    """Return the error function, element-wise."""
+    return map_elements("erf", value)
+
+
 def exp(value: Value) -> Value:
     """Return the exponential, element-wise."""
     return map_elements("exp", value)

@@ -30,7 +30,7 @@ DIRTY_TRAINING, DIRTY_HELD_OUT = (
 )
 
 
-def make_network(*layers, batch_size=None):
+def make_network(*layers, batch_size=None, opset_version=19):
     """Chain layers, each an operator, its constant inputs and its attributes."""
     nodes, constants = [], []
     for index, (operator, arrays, attributes) in enumerate(layers):
@@ -42,7 +42,8 @@ def make_network(*layers, batch_size=None):
     image = helper.make_tensor_value_info("t0", TensorProto.FLOAT, [batch_size, *IMAGES.shape[1:]])
     output = helper.make_tensor_value_info(f"t{len(layers)}", TensorProto.FLOAT, None)
     graph = helper.make_graph(nodes, "network", [image], [output], constants)
-    return helper.make_model(graph, opset_imports=[helper.make_opsetid("", 19)], ir_version=9)
+    opsets = [helper.make_opsetid("", opset_version)]
+    return helper.make_model(graph, opset_imports=opsets, ir_version=9)
 
 
 def draw_weights(*shape):
@@ -103,6 +104,19 @@ def test_network_agrees_with_the_reference_implementation(layers):
     )
 
 
+@pytest.mark.parametrize(
+    ("operator", "attributes"), [("Erf", {}), ("Gelu", {}), ("Gelu", {"approximate": "tanh"})]
+)
+def test_gelu_agrees_with_the_reference_and_compiles(operator, attributes):
+    weights = np.random.default_rng(1).normal(0, 0.3, (72, 4)).astype(np.float32)
+    layers = [("Flatten", [], {}), ("MatMul", [weights], {}), (operator, [], attributes)]
+    model = make_network(*layers, opset_version=20)
+    circuit = keylease.convert_onnx(model, "network", minimum=0, maximum=1, max_error=0.001)
+    (expected,) = ReferenceEvaluator(model).run(None, {"t0": IMAGES})
+    np.testing.assert_allclose(*circuit.evaluate(IMAGES).values(), expected, atol=1e-5)
+    assert circuit.compile().error_bound <= 0.001
+
+
 def test_exported_batch_size_is_ignored_and_logits_precede_the_sigmoid():
     weights = draw_weights(72, 2)
     layers = [("Reshape", [np.array([5, 72])], {}), ("MatMul", [weights], {}), ("Sigmoid", [], {})]
@@ -117,7 +131,8 @@ def test_exported_batch_size_is_ignored_and_logits_precede_the_sigmoid():
 @pytest.mark.parametrize(
     ("model", "message"),
     [
-        (make_network(("Erf", [], {})), "operator Erf"),
+        (make_network(("Sin", [], {})), "operator Sin"),
+        (make_network(("LayerNormalization", [draw_weights(6)], {})), "LayerNormalization"),
         (make_network(("Softmax", [], {"axis": 1})), "Softmax.*all of a record"),
         (make_network(("ReduceSum", [np.array([0])], {})), "records of a batch"),
         (b"PK\x03\x04", "not an ONNX model"),

@@ -69,6 +69,7 @@ TEST(Functions, EachRunsWithinItsBound) {
        {R"({"op": "log"})", R"({"op": "sqrt"})", R"({"op": "inverse"})",
         R"({"op": "power", "exponent": -1.2})", R"({"op": "power", "exponent": 3})",
         R"({"op": "subtract", "constant": 2}, {"op": "abs"})",
+        R"({"op": "subtract", "constant": 2}, {"op": "erf"})",
         R"({"op": "subtract", "constant": 2}, {"op": "relu"})",
         R"({"op": "minimum", "constant": [1, 2, 3]})", R"({"op": "maximum", "constant": 2})",
         R"({"op": "rotate", "steps": 1}, {"op": "divide", "inputs": ["x", "n0"]})",

@@ -21,7 +21,7 @@ from keylease._conversion.features import (
 )
 from keylease._conversion.onnx_types import convert_element_type, describe_type
 from keylease.errors import InvalidCircuitError
-from keylease.functions import exp, log, relu, sigmoid, sqrt, tanh
+from keylease.functions import erf, exp, log, relu, sigmoid, sqrt, tanh
 from keylease.values import Value
 
 # Constants, or features if its dtype is object.
@@ -184,6 +184,15 @@ def _apply_dropout(
 def _apply_leaky_relu(builder: CircuitBuilder, attributes: Attributes, tensor: Tensor) -> Tensor:
     slope = attributes.get("alpha", 0.01)
     return _map_tensors(builder, lambda value: slope * value + (1 - slope) * relu(value), tensor)
+
+
+def _apply_gelu(builder: CircuitBuilder, attributes: Attributes, tensor: Tensor) -> Tensor:
+    def compute_gelu(value: Value) -> Value:
+        if attributes.get("approximate") == "tanh":
+            return value * (1 + tanh(math.sqrt(2 / math.pi) * (value + 0.044715 * value**3))) / 2
+        return value * (1 + erf(value / math.sqrt(2))) / 2
+
+    return _map_tensors(builder, compute_gelu, tensor)
 
 
 def _apply_softmax(builder: CircuitBuilder, attributes: Attributes, tensor: Tensor) -> Tensor:
@@ -353,7 +362,9 @@ OPERATORS: dict[str, Operator] = {
     "Conv": _convolve,
     "Div": _divide,
     "Dropout": _apply_dropout,
+    "Erf": _make_elementwise(erf),
     "Exp": _make_elementwise(exp),
+    "Gelu": _apply_gelu,
     "Gemm": _apply_gemm,
     "GlobalAveragePool": _pool_average,
     "GlobalMaxPool": _pool_maximum,

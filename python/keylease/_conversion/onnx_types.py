@@ -22,6 +22,7 @@ _ATTRIBUTES = {
     "Conv": f"{_WINDOW_ATTRIBUTES} group",
     "Dropout": "ratio seed",
     "FeatureVectorizer": "inputdimensions",
+    "Gelu": "approximate",
     "Gemm": "alpha beta transA transB",
     "Imputer": """imputed_value_floats imputed_value_int64s replaced_value_float
         replaced_value_int64""",

@@ -25,6 +25,7 @@ constexpr OperationTraits kOperations[] = {
     {kCountRecords, "count_records", kBatch, true},
     {kCumulativeSum, "cumulative_sum", kVector, true},
     {kDivide, "divide", kBinary, false, [](Real x, Real y) { return x / y; }},
+    {kErf, "erf", kUnary, false, [](Real x, Real) { return std::erf(x); }},
     {kExp, "exp", kUnary, false, [](Real x, Real) { return std::exp(x); }},
     {kGreater, "greater", kBinary, false,
      [](Real x, Real y) -> Real { return x - y > GetTieTolerance(x, y); }},

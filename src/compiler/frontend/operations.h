@@ -18,6 +18,7 @@ enum class Operation {
   kCountRecords,
   kCumulativeSum,
   kDivide,
+  kErf,
   kExp,
   kGreater,
   kGreaterEqual,

@@ -59,7 +59,7 @@ Interval ProveNodeRange(Circuit circuit, size_t node_index, const CompileOptions
 Interval GetCodomain(Operation operation) {
   using enum Operation;
   if (operation == kSigmoid || operation == kGreater || operation == kGreaterEqual) return {0, 1};
-  if (operation == kTanh) return {-1, 1};
+  if (operation == kTanh || operation == kErf) return {-1, 1};
   const bool is_nonnegative =
       operation == kAbs || operation == kExp || operation == kRelu || operation == kSqrt;
   return {is_nonnegative ? 0 : -INFINITY, INFINITY};

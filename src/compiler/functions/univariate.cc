@@ -1,6 +1,7 @@
 #include "compiler/functions/univariate.h"
 
 #include <algorithm>
+#include <numbers>
 #include <set>
 
 namespace keylease::compiler {
@@ -49,6 +50,12 @@ double ComputeSigmoid(double x) { return 1 / (1 + std::exp(-x)); }
 // The slope is with respect to the argument.
 Enclosure EncloseSmoothStep(const ExpressionStep& step, const Interval& argument) {
   switch (step.operation) {
+    case Operation::kErf: {
+      const Interval decay = ApplyMonotone(RoundOutward(argument.Square()),
+                                           [](double square) { return std::exp(-square); });
+      return {ApplyMonotone(argument, [](double x) { return std::erf(x); }),
+              RoundOutward(decay * (2 * std::numbers::inv_sqrtpi))};
+    }
     case Operation::kExp: {
       const Interval value = ApplyMonotone(argument, [](double x) { return std::exp(x); });
       return {value, value};

@@ -28,7 +28,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [functions](decisions/functions.md): logarithms, kinks, exact thresholds, and what needs bootstrapping
 - [tree-ensembles](decisions/tree-ensembles.md): default boosting and forests, in columns and in a grid
 - [bootstrap-insertion](decisions/bootstrap-insertion.md): where bootstraps go, and why that failed for ReLU networks
-- [relu-networks](decisions/relu-networks.md): bootstrapping only a ReLU's step, its certificate, and gains by affine forms
+- [relu-networks](decisions/relu-networks.md): bootstrapping only a ReLU's step, its certificate, and gains by affine forms and ellipsoids
 - [decrypted-values](decisions/decrypted-values.md): noise on results, and the verifier
 
 ## Client

@@ -13,14 +13,14 @@ needs about 21 bits of each unit's range, of which the identity bootstrap's 23.6
 | Nested regions and an absorbed sine in the general passes | The depth allocation, the lowering, the noise allocation and the verifier would each need the positions and affine gains. Pairs would need a second copy of the graph | Rejected |
 | **A planner of its own**, as for trees | It reuses the bootstrap's polynomial programs, their certificates and their emission | Chosen |
 | Bootstrap z, and undo its sine by an arcsine of degree 23, as in the prototype | 22 levels for the step between two bootstraps. z takes a bootstrap's whole error: 25.0 bits, and a deviation of 27.4 bits with the sparse secret's share, where five layers need about 29 (calculated) | Rejected |
-| **Bootstrap only the step** | 24 levels, and no arcsine. The deviation is 29.5 bits if the first bootstrap reads z itself, 30.9 after a stage of degree 3, and 32.3 after one of degree 15 | Chosen |
+| **Bootstrap only the step** | 24 levels, and no arcsine. With the same sine, the deviation is 29.5 bits if the first bootstrap reads z itself, 30.9 after a stage of degree 3, and 32.3 after one of degree 15 | Chosen |
 | Pairs of records, as in the prototype | Half of the plaintexts. A chunk would have two ciphertexts of different records, which no client can pack | Rejected |
 | **Pairs of units** | A record has 32 positions, and a layer of 64 takes two ciphertexts. No format changes, and a layer of 32 takes one | Chosen |
 | Replicate a narrow layer over the period | Fewer diagonals. Rows would read different copies, with different noise, so the affine forms would lose their cancellation | Rejected |
 
 Keeping z costs the step nothing. If z is on level n, the step has n − 4 levels before its first bootstrap and 16 − n after its last, so k
-bootstraps give 12 k levels at any n. The price is that each layer's matrix runs two levels higher than the next one's. That ends at six layers,
-where the first product needs level 13 and three levels above it. It also means that corruption of z stays huge, and that corruption of a step changes the result
+bootstraps give 12 k levels at any n. The price is that each layer's matrix runs two levels higher than the next one's. That ends at five layers:
+with six, the first product needs level 14, and its last stage three levels above that. We first documented six, before a test tried it. It also means that corruption of z stays huge, and that corruption of a step changes the result
 for any record, so the known answers of private weights need not be steep.
 
 ## The step
@@ -28,6 +28,16 @@ for any record, so the known answers of private weights need not be steep.
 Stages are fitted from the last one backward, each to the narrowest gap at which its least value suits the next. None maps a large argument below 0.1.
 The last is 6 bits flatter than the ReLU is precise. A level gives 0.87 bits in stages of degree 15, and 24 levels give 22.4 to 23.6. The product lies below the ReLU,
 so a constant shift gains one of those bits.
+
+**The sine is a stage too.** A sign needs no monotone function, so the message ratio rose from 1/8 to up to 0.494, where the sine of the largest argument is back at 0.1. Its slope at zero is then 3.0
+instead of 1.11. The message may wrap around the first prime, but a raised coefficient is at most 16.5 for any message, so the cosine's frequency only rises from 16.39 to 16.75. By itself:
+
+| Levels | Precision before | After | Deviation before | After |
+|---|---|---|---|---|
+| 4, then 16 and 15, to 3 | 23.4 | 25.8 | 29.5 | 31.4 |
+| 16, then 15 and 16, to 13 | 24.7 | 26.9 | 34.3 | 34.3 |
+
+That is three levels per ReLU, and it admitted the two flchain networks with gains above 2e5.
 
 The first version fitted each stage on [gap, 1], though its arguments end at 0.98. A last stage of degree 7 needs a gap of 0.978, so no five-layer network compiled.
 
@@ -46,8 +56,26 @@ whose secants have slopes in [0, 1], and nothing in the bound is first order. Ea
 
 Sampling 80,000 arguments reaches at least 85% of the certified interval, and encrypted runs of one ReLU at least 80%.
 
-The gains are affine forms of the gradient, with one unknown per ReLU. [bootstrap-insertion](bootstrap-insertion.md) has what they gain over intervals: 1.6 bits for four layers. The variance uses the same forms with
-the certified slopes. The weights' rounding counts at its worst case.
+The weights' rounding counts at its worst case.
+
+## Gains
+
+The *gain* is the sum over all units of a unit's range times the gradient by it. Affine forms of the gradient, with one unknown per ReLU, came first; [bootstrap-insertion](bootstrap-insertion.md) has their
+1.6 bits over intervals. Three of six further flchain networks were still refused. Half of each gain was the first layer's, whose ranges are exact, so the gradient was the loose part.
+
+| Option, in NumPy | flchain, 5 × 64 | flchain, 64, 32, 16 | Breast cancer, 5 × 64 | Kept |
+|---|---|---|---|---|
+| Affine forms | 2,530,000 | 16,500 | 51,900 | Yes |
+| Also 1,024 splits of the input's box | 1,940,000 | 14,000 | 46,800 | No |
+| Also each box's own stable units | The same | The same | The same | No |
+| Ellipsoids for the ranges, as a ratio in the last layer | 1.00 | 1.00 | 0.71 | No |
+| **Ellipsoids for the gradient** | 989,000 | 11,000 | 12,800 | Yes |
+| Their first layer | 279,000 | 5,700 | 2,400 | |
+| What a search over free slopes attains there | 179,000 | 4,100 | 1,700 | |
+
+A box lets every element of the gradient be at its bound at once. An ellipsoid bounds their norm by spectral norms instead, and the sum over a layer by the Cauchy-Schwarz inequality. That is within 1.6 of
+what any method with free slopes could prove for the first layer. A spectral norm is bounded by the Frobenius norm of the Gram matrix's 16th power, which needs no iteration to converge. The variance takes the same analysis with slopes in [−0.2, 1.2],
+which each certificate must confirm.
 
 ## Levels
 
@@ -56,18 +84,52 @@ of the error were the first version. They gave the four-layer network 8 bootstra
 
 ## Results
 
-`convert_sklearn(samples=)` of a scaler and a network with default training and seed 0. The gain is the sum over all units of their range times their gain. Compilation took 0.7 to 4.3 s on a loaded machine,
-and 6 s for the first row, for which the pools without bootstraps are searched first.
+`convert_sklearn(samples=)` of a scaler and a network with default training, one seed each. Compilation or refusal took 0.5 to 7 s on a loaded machine.
 
 | Data | Hidden layers | `max_error` | Bootstraps | Bits per ReLU | Bound before added noise |
 |---|---|---|---|---|---|
-| Breast cancer | 64, 32 | 0.01 | 2 | 16.4 to 17.5 | 0.0070 |
-| | 3 × 100 | 0.01 | 5 | 18.9 to 20.9 | 0.0053 |
-| | 4 × 64 | 0.01 | 7 | 20.0 to 21.1 | 0.0089 |
-| | 5 × 64 | 0.01 | 10 | 21.4 to 24.7 | 0.0060 |
-| | 5 × 100, a gain of 1.1e5 | 0.01 | 10 | 22.4 to 25.7 | 0.0084 |
-| flchain | 64, 32, 16 | 0.01 | 5 | 20.0 to 21.3 | 0.0089 |
-| | 5 × 64, a gain of 2.6e6 | Refused; 0.1 fits | | | |
-| Wine, 3 classes | 128, 64, 32, 16 | 0.01 | 7 | 17.4 to 20.0 | 0.0071 |
-| Digits, 10 classes | 256, 128, 64 | 0.01 | 5 | 20.0 to 22.3 | 0.0085 |
-| Diabetes, regression | 5 × 64 | 0.5 | 9 | 16.5 to 18.8 | 0.40 |
+| Breast cancer | 64, 32 | 0.01 | 2 | 16.4 to 16.7 | 0.0082 |
+| | 3 × 100 | 0.01 | 4 | 18.1 to 19.3 | 0.0081 |
+| | 4 × 64 | 0.01 | 7 | 19.3 to 20.2 | 0.0074 |
+| | 5 × 64 | 0.01 | 9 | 20.1 to 20.6 | 0.0098 |
+| | 5 × 100 | 0.01 | 9 | 20.3 to 21.7 | 0.0083 |
+| Wine, 3 classes | 128, 64, 32, 16 | 0.01 | 7 | 17.6 to 19.3 | 0.0046 |
+| Digits, 10 classes | 256, 128, 64 | 0.01 | 5 | 20.3 to 22.2 | 0.0075 |
+| Diabetes, regression | 5 × 64 | 0.5 | 8 | 15.3 to 17.9 | 0.35 |
+| flchain | 64, 32, 16 | 0.01 | 5 | 19.3 to 21.2 | 0.0077 |
+| | 3 × 100 | 0.01 | 6 | 23.7 to 24.8 | 0.0065 |
+| | 128, 64, 32, 16 | 0.01 | 7 | 22.8 to 25.0 | 0.0075 |
+| | 5 × 32 | 0.01 | 10 | 22.8 to 24.8 | 0.0062 |
+| | 4 × 64, a gain of 2.2e5 | 0.01 | 8 | 25.8 to 26.9 | 0.0050 |
+| | 64, 64, 32, 32, 16, a gain of 2.7e5 | 0.01 | 13 | 26.0 to 27.2 | 0.0037 |
+| | 4 × 100, a gain of 5.8e5 | Refused; 0.05 fits | | | |
+| | 5 × 64, a gain of 1.0e6 | Refused; 0.05 fits | | | |
+
+flchain has 7,874 records, so training takes 20 times the steps, and its laboratory values have long tails, which widen the ranges. The limit is a gain of about 3e7 times `max_error`. It comes from the rescales' noise at scales
+of 2^50, so it needs wider levels, not deeper polynomials.
+
+## Time and keys
+
+The target for four layers of 64 was 30 records per core-second and run, with 1.2 GB of seeded keys. The prototype had 21 and 1.7 GB, on a Xeon. **Both are missed.** All figures are from an EPYC with a load of
+two to five times its cores, on which a bootstrap of two ciphertexts took 3.5 to 3.7 s.
+
+| Plan | Where | Core-seconds | Records per core-second and run |
+|---|---|---|---|
+| Affine forms, sine of ratio 1/8 | One thread, one run of 2,016 records | 80 | 25 |
+| The same, 1,008 records in chunks of 496 | A worker with 4 threads, two runs | 177 to 196 | 10 to 11 |
+| Ellipsoids, wide sine, 1,008 records in one chunk | The same | 79, 85, 89 | 23 to 25 |
+| The same, 1,024 records | The same | 161 | 13 |
+
+The second row was a mistake: the period was selected for exactly 1,024 records, at which 16 known answers make three small chunks as cheap as two large ones. It now suits the mean over a class. A batch of exactly 1,024 still takes two
+chunks. The load varied too much to say what the third row's other changes gain in time.
+
+The keys have 1.65 GB, of which the bootstrap's are 1.31. Its setting with 1.04 GB takes 18% longer ([bootstrap-evaluator](bootstrap-evaluator.md)), so no setting meets both targets.
+
+These plans still run twice. A [linear check](linear-check.md) stores weights for three polynomials per product, about 14 GB here. Separate identities that all bootstraps, and both ciphertexts of a layer, share would take about
+0.9 GB for the bootstrap and 0.7 GB per layer, against a limit of a third of the workspace. Checking only the bootstraps and running the rest twice would cost about 1.4 runs instead of 2. All of that is calculated, and none of it is built.
+
+## PyTorch
+
+A network of two residual blocks of 32 units on flchain, from PyTorch's default exporter, compiles without bootstraps if it has batch normalization: in 35 limbs with ReLU, and in 22 with GELU. With layer
+normalization it does not. A trial converter gave the variance the range [1e-5, 329], on which the inverse square root erred by 3.75 at degree 8,191. The first block's variance has a positive lower bound by convex duality, but the
+second's affine form has 32 more unknowns, and probably contains zero. There the slope of the normalization is 316. It would need an iterated inverse square root as one region, and the fact that a normalized vector has a fixed norm. The operator stays refused by name.

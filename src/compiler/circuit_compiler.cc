@@ -313,15 +313,21 @@ CircuitCompiler::Attempt CircuitCompiler::CompileNetwork(uint64_t batch_class) {
   return plan;
 }
 
+std::optional<CircuitCompiler::Attempt> CircuitCompiler::TryNetwork(uint64_t batch_class) {
+  if (GetNetworkPlanner() == nullptr) return std::nullopt;
+  Attempt plan = CompileNetwork(batch_class);
+  if (!HasErrorCode(plan.status(), ErrorCode::kInvalidCircuit)) return plan;
+  // The pools without bootstraps may be more precise for one layer, and have their own suggestion.
+  if (GetNetworkPlanner()->GetHiddenLayerCount() > 1) network_refusal_ = plan.status();
+  return std::nullopt;
+}
+
 CircuitCompiler::Attempt CircuitCompiler::CompileWithBootstraps(uint64_t batch_class,
                                                                 const absl::Status& refusal) {
   const ckks::Parameters& pool = ckks::GetBootstrapPool();
+  if (std::optional<Attempt> plan = TryNetwork(batch_class)) return *std::move(plan);
   absl::Status status = CheckAdmitsBootstraps(circuit_, pool, options_);
-  if (GetNetworkPlanner() != nullptr) {
-    Attempt plan = CompileNetwork(batch_class);
-    if (!HasErrorCode(plan.status(), ErrorCode::kInvalidCircuit)) return plan;
-    status = plan.status();
-  } else if (status.ok()) {
+  if (status.ok()) {
     if (!bootstrap_compiler_) {
       bootstrap_compiler_ = std::make_unique<CircuitCompiler>(circuit_, pool, options_);
     }
@@ -630,18 +636,14 @@ absl::StatusOr<v1::Plan> CircuitCompiler::CompilePlan(uint64_t record_count) {
 
 CircuitCompiler::Attempt CircuitCompiler::FindPlan(uint64_t record_count) {
   const uint64_t batch_class = plan::GetBatchClass(record_count);
-  const auto add_name = [&](Attempt attempt) -> Attempt {
-    if (attempt.ok()) return attempt;
-    return AddContext(attempt.status(), "circuit " + QuoteText(circuit_.name));
-  };
-  if (UsesBootstraps(choice_) && GetNetworkPlanner() != nullptr)
-    return add_name(CompileNetwork(batch_class));
   const auto limit_parts = [&](v1::Plan plan) {
     LimitPartWorkspace(options_.max_task_bytes, plan);
     return plan;
   };
   if (auto merging = FindCoveredMergingPlan(batch_class)) return limit_parts(*std::move(merging));
-  Attempt plan = SearchPlans(batch_class);
+  std::optional<Attempt> network = UsesBootstraps(choice_) ? TryNetwork(batch_class) : std::nullopt;
+  if (network && network->ok()) return *std::move(network);
+  Attempt plan = network ? *std::move(network) : SearchPlans(batch_class);
   // A missing key prolongs the search, which may exhaust its budget before it reaches the plan that
   // the keys were selected for.
   if (options_.available_keys && LacksKey(plan)) {
@@ -652,10 +654,6 @@ CircuitCompiler::Attempt CircuitCompiler::FindPlan(uint64_t record_count) {
     // The client then decrypts more than the result, so only bootstraps come later.
     if (auto clamped = CompileWithClientClamps(record_count)) return *std::move(clamped);
     if (auto divided = CompileWithClientDivision(record_count)) return *std::move(divided);
-    // The pools without bootstraps may be more precise for one layer, and so have a suggestion too.
-    if (GetNetworkPlanner() != nullptr && GetNetworkPlanner()->GetHiddenLayerCount() > 1) {
-      return add_name(CompileNetwork(batch_class));
-    }
     if (!choice_.GetFixed() && (depends_on_parameters_ || HasFunctions(circuit_))) {
       plan = CompileWithBootstraps(batch_class, plan.status());
     }
@@ -666,6 +664,10 @@ CircuitCompiler::Attempt CircuitCompiler::FindPlan(uint64_t record_count) {
     return plan;
   }
   absl::Status status = plan.status();
+  const std::string context = "circuit " + QuoteText(circuit_.name);
+  if (HasErrorCode(status, ErrorCode::kInvalidCircuit) && !network_refusal_.ok()) {
+    return AddContext(network_refusal_, context);
+  }
   if (HasErrorCode(status, ErrorCode::kInvalidCircuit) && depends_on_parameters_ &&
       !prepared_.budget.IsExhausted()) {
     // Another parameter set would come with keys of its own.
@@ -681,7 +683,7 @@ CircuitCompiler::Attempt CircuitCompiler::FindPlan(uint64_t record_count) {
                                 *max_error);
     }
   }
-  return add_name(status);
+  return AddContext(status, context);
 }
 
 absl::StatusOr<v1::Plan> Compile(const Circuit& circuit, const ckks::ParameterChoice& choice,

@@ -76,6 +76,8 @@ class CircuitCompiler {
   // Null unless the circuit is a ReLU network that may be bootstrapped under `choice_`.
   NetworkPlanner* GetNetworkPlanner();
   Attempt CompileNetwork(uint64_t batch_class);
+  // No value if there is no such network, or it is refused.
+  std::optional<Attempt> TryNetwork(uint64_t batch_class);
   // Under `auto`, for a circuit that the catalog refuses with `refusal`.
   Attempt CompileWithBootstraps(uint64_t batch_class, const absl::Status& refusal);
   Attempt CompileForChoice(const ckks::ParameterChoice& choice, uint64_t record_count);
@@ -119,6 +121,8 @@ class CircuitCompiler {
   std::optional<AffineCircuit> affine_;
   std::optional<TreePlanner> tree_planner_;
   std::optional<std::unique_ptr<NetworkPlanner>> network_planner_;
+  // It explains more than the refusals of the other planners.
+  absl::Status network_refusal_;
   // From ExpandFunctions, once it is needed.
   std::optional<absl::StatusOr<std::unique_ptr<CircuitCompiler>>> expansion_;
   // From SplitIntoColumns, and from RepeatInputs by record period, once they are needed.

@@ -208,6 +208,18 @@ TEST_F(BootstrapTest, EachStageRunsAloneWithinItsWorkspace) {
   }
 }
 
+// The message of the largest operands then wraps around the first prime.
+TEST_F(BootstrapTest, TheSineMayReturnToZero) {
+  for (const size_t operand_count : {1, 2}) {
+    const BootstrapDesign design = Design({.operand_count = operand_count,
+                                           .message_ratio = ckks::kMaxMessageRatio,
+                                           .amplitude = 0.9});
+    EXPECT_NEAR(design.ComputeResult(0.5), 0.9, 1e-12);
+    EXPECT_EQ(design.GetCosineFrequency(), (ckks::kSparseSecretWeight + 1) / 2.0 + 0.25);
+    EXPECT_LT(ExpectWithinBounds(design).largest, 0x1p-25);
+  }
+}
+
 TEST_F(BootstrapTest, RefusesInvalidOptionsAndPools) {
   const auto expect_refusal = [&](const ckks::Parameters& parameters,
                                   const ckks::BootstrapOptions& options) {
@@ -220,7 +232,9 @@ TEST_F(BootstrapTest, RefusesInvalidOptionsAndPools) {
                                                {1, 17},
                                                {1, 14, 7},
                                                {1, {}, 4},
-                                               {1, {}, 0, 0.25},
+                                               {1, {}, 3, 0.25},
+                                               {1, {}, 0, 0.6},
+                                               {.amplitude = 0},
                                                {1, {}, 0, 0.125, 0}}) {
     expect_refusal(parameters_, options);
   }

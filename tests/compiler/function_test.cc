@@ -143,11 +143,13 @@ TEST(Functions, ACircuitThatIsTooDeepIsRefusedWithTheErrorThatFits) {
   for (int count = 0; count < 4; ++count) {
     layers.insert(layers.end(), {MakeDenseNode(4, 4, 2), MakeNode("abs")});
   }
-  const absl::Status status = Compile(MakeChain(4, -1, 1, layers), {}).status();
+  // With one output, the circuit would be bootstrapped as a ReLU network.
+  Json overrides = {{"outputs", Json::array({"n0", "n7"})}};
+  const absl::Status status = Compile(MakeChain(4, -1, 1, layers, overrides), {}).status();
   ExpectError(status, ErrorCode::kInvalidCircuit, {"too deep", "would fit"});
   const std::string message(status.message());
-  const double max_error = std::stod(message.substr(message.rfind("max_error ") + 10));
-  EXPECT_TRUE(Compile(MakeChain(4, -1, 1, layers, {{"max_error", max_error}}), {}).ok());
+  overrides["max_error"] = std::stod(message.substr(message.rfind("max_error ") + 10));
+  EXPECT_TRUE(Compile(MakeChain(4, -1, 1, layers, overrides), {}).ok());
 }
 
 TEST(Thresholds, AreExactAtEveryPossibleValue) {

@@ -8,6 +8,7 @@
 #include "ckks/ring/catalog.h"
 #include "compiler/frontend/reference.h"
 #include "compiler/networks/level_selection.h"
+#include "compiler/networks/network_gains.h"
 #include "compiler/networks/relu_error.h"
 #include "plan/noise_budget.h"
 #include "tests/compiler/compiler_fixture.h"
@@ -179,62 +180,113 @@ TEST(ReluNetwork, ACertificateFollowsAWrongPolynomial) {
   EXPECT_FALSE(BoundReluError(keys, changed, budget));
 }
 
-// The units' values, with `errors` added to the ReLUs' results, and then the outputs.
-std::vector<double> EvaluateUnits(const ReluNetwork& network, std::span<const double> record,
-                                  std::span<const double> errors, double& max_argument) {
-  std::vector<double> units;
-  for (const double element : record)
-    units.push_back(element * network.packing_factors[units.size()]);
+// The last output. Raises `max_argument` to the magnitude of each unit's argument.
+double EvaluateNetwork(const ReluNetwork& network, std::span<const double> record,
+                       double& max_argument) {
+  std::vector<double> units(record.size());
+  std::ranges::transform(record, network.packing_factors, units.begin(), std::multiplies());
+  double argument = 0;
   for (const NetworkLayer& layer : network.layers) {
     for (const UnitRow& row : layer.rows) {
-      const double argument =
+      argument =
           std::inner_product(row.weights.begin(), row.weights.end(), units.begin(), row.bias);
       max_argument = std::max(max_argument, std::abs(argument));
-      const bool is_output = &layer == &network.layers.back();
-      units.push_back(is_output ? argument : std::max(argument, 0.0) + errors[units.size()]);
+      units.push_back(std::max(argument, 0.0));
     }
   }
-  return units;
+  return network.output_factor * argument;
 }
 
-TEST(ReluNetwork, RangesAndGainsHoldForRandomRecords) {
-  constexpr double kUnitError = 1e-3;
-  for (const Circuit& circuit :
-       {MakePerceptron({2, 3, 3, 3, 2}, {{"max_error", 1}}),
-        MakePerceptron({6, 20, 20, 20, 2}, {{"max_error", 1}}), MakeResidualNetwork(3, 1)}) {
+// Has each kind of kink.
+Circuit MakeKinks() {
+  std::mt19937_64 random(1);
+  return MakeChain(4, -1, 2,
+                   {MakeLayer(4, 4, random),
+                    {{"op", "maximum"}, {"constant", {0, 1, -1, 0.5}}},
+                    MakeLayer(4, 4, random),
+                    MakeNode("minimum", {"n2", "x"}),
+                    MakeLayer(4, 4, random),
+                    MakeNode("abs"),
+                    MakeLayer(2, 4, random)},
+                   {{"max_error", 0.01}});
+}
+
+std::vector<Circuit> ListSampleNetworks() {
+  return {MakePerceptron({2, 3, 3, 3, 2}, {{"max_error", 1}}),
+          MakePerceptron({6, 24, 24, 24, 24, 2}, {{"max_error", 1}}), MakeResidualNetwork(3, 1),
+          MakeKinks()};
+}
+
+TEST(ReluNetwork, OtherKinksStayWithinTheirBounds) {
+  EXPECT_GE(plan::CountBootstraps(VerifyCircuit(MakeKinks(), GetSmallRing()).plan), 2);
+}
+
+TEST(ReluNetwork, HasTheCircuitsFunctionAndRangesThatHold) {
+  for (const Circuit& circuit : ListSampleNetworks()) {
     WorkBudget budget(kUnlimitedWork);
     const ReluNetwork network = ExtractReluNetwork(circuit, budget).value();
-    const std::vector<Interval> slopes(network.GetHiddenLayerCount(), {0, 1});
-    const std::vector<double> gains = BoundUnitGains(network, 1, slopes, budget);
     std::mt19937_64 random(1);
     double max_argument = 0;
-    double max_share = 0;
-    for (int count = 0; count < 300; ++count) {
+    for (int count = 0; count < 1000; ++count) {
       const std::vector<Records> record = DrawInputs(circuit, 1, random);
-      std::vector<double> errors(gains.size());
-      const double output = EvaluateUnits(network, record[0], errors, max_argument).back();
-      EXPECT_NEAR(network.output_factor * output, EvaluateCircuit(circuit, record).value()[0][1],
-                  1e-9);
-      for (size_t unit = network.GetInputLength(); unit < gains.size(); ++unit) {
-        errors[unit] = kUnitError;
-        double ignored = 0;
-        const double change = EvaluateUnits(network, record[0], errors, ignored).back() - output;
-        max_share = std::max(max_share, std::abs(change) / kUnitError / (gains[unit] + 1e-9));
-        errors[unit] = 0;
-      }
+      EXPECT_NEAR(EvaluateNetwork(network, record[0], max_argument),
+                  EvaluateCircuit(circuit, record).value()[0][1], 1e-9);
     }
     EXPECT_LE(max_argument, kMaxUnitMagnitude);
     EXPECT_GE(max_argument, 0.7);
-    EXPECT_NEAR(max_share, 1, 1e-3);
   }
 }
 
-// Intervals would give the first unit a gain of 2.
-TEST(ReluNetwork, GainsKeepTheCancellationInSums) {
-  const ReluNetwork network{
-      {1}, {{0, 1, {{{1}}}}, {0, 2, {{{0, 1}}, {{0, 1}}}}, {0, 4, {{{0, 0, 1, -1}}}}}};
-  WorkBudget budget(kUnlimitedWork);
-  EXPECT_NEAR(BoundUnitGains(network, 0, std::vector<Interval>(2, {0, 1}), budget)[1], 1, 1e-9);
+// Of the gradient of the first output by one hidden layer, with a slope per unit.
+LayerGain ComputeGain(const ReluNetwork& network, size_t layer_index,
+                      std::span<const double> slopes) {
+  std::vector<double> gradient = network.layers.back().rows[0].weights;
+  for (size_t index = network.GetHiddenLayerCount(); --index > layer_index;) {
+    const NetworkLayer& layer = network.layers[index];
+    for (size_t row = 0; row < layer.GetWidth(); ++row) {
+      const size_t unit = layer.first_unit + row;
+      AddScaledVector(slopes[unit] * gradient[unit], layer.rows[row].weights, gradient);
+    }
+  }
+  const NetworkLayer& layer = network.layers[layer_index];
+  const std::span part = std::span(gradient).subspan(layer.first_unit, layer.GetWidth());
+  return {SumMagnitudes(part),
+          std::sqrt(std::inner_product(part.begin(), part.end(), part.begin(), 0.0))};
+}
+
+// Each norm is convex in each slope, so a search changes one slope at a time to its other limit.
+TEST(ReluNetwork, GainsBoundTheWorstSlopesThatASearchFinds) {
+  for (const Circuit& circuit : ListSampleNetworks()) {
+    WorkBudget budget(kUnlimitedWork);
+    const ReluNetwork network = ExtractReluNetwork(circuit, budget).value();
+    for (const Interval& limits : {Interval{0, 1}, Interval{-0.2, 1.2}}) {
+      const std::vector<LayerGain> gains = BoundNetworkGains(network, limits, budget)[0];
+      for (size_t index = 0; index < gains.size(); ++index) {
+        for (const auto norm : {&LayerGain::magnitude_sum, &LayerGain::euclidean_norm}) {
+          std::vector<double> slopes(network.layers.back().first_unit, limits.maximum);
+          double largest = ComputeGain(network, index, slopes).*norm;
+          for (size_t step = 0; step < 6 * slopes.size(); ++step) {
+            double& slope = slopes[step % slopes.size()];
+            slope = 1 - slope;
+            const double gain = ComputeGain(network, index, slopes).*norm;
+            if (gain < largest) slope = 1 - slope;
+            largest = std::max(largest, gain);
+          }
+          EXPECT_LE(largest, gains[index].*norm);
+          // With the affine form alone, the first of four layers of 24 exceeds this.
+          if (norm == &LayerGain::magnitude_sum) EXPECT_GE(3.5 * largest, gains[index].*norm);
+        }
+      }
+    }
+  }
+}
+
+TEST(ReluNetwork, FiveLayersFitAndSixAreRefused) {
+  std::vector<size_t> widths(kMaxHiddenLayerCount + 2, 8);
+  EXPECT_EQ(Compile(MakePerceptron(widths, {{"max_error", 0.1}}), {}).status(), absl::OkStatus());
+  widths.push_back(8);
+  ExpectError(Compile(MakePerceptron(widths, {{"max_error", 0.1}}), {}).status(),
+              ErrorCode::kInvalidCircuit, {"6 layers", "at most 5"});
 }
 
 TEST(ReluNetwork, AutoBootstrapsFourLayersInPairs) {

@@ -58,13 +58,14 @@ size_t GetSinePrimeCount(const BootstrapSettings& settings, const BootstrapOptio
 
 absl::Status ValidateOptions(const BootstrapSettings& settings, const BootstrapOptions& options) {
   const size_t degree = options.arcsine_degree;
+  const double max_ratio = degree > 0 ? kDefaultMessageRatio : kMaxMessageRatio;
   if (degree > kMaxArcsineDegree || (degree > 0 && degree % 2 == 0) ||
-      !(options.message_ratio > 0 && options.message_ratio <= kMaxMessageRatio)) {
+      !(options.message_ratio > 0 && options.message_ratio <= max_ratio)) {
     return MakeArgumentError(
         "a bootstrap has arcsine_degree {} and message_ratio {}, but needs 0 or an odd degree up "
         "to "
         "{}, and a positive ratio up to {}",
-        degree, options.message_ratio, kMaxArcsineDegree, kMaxMessageRatio);
+        degree, options.message_ratio, kMaxArcsineDegree, max_ratio);
   }
   const size_t max_count = settings.max_output_prime_count - std::bit_width(degree);
   const size_t prime_count = options.output_prime_count.value_or(max_count);
@@ -73,6 +74,9 @@ absl::Status ValidateOptions(const BootstrapSettings& settings, const BootstrapO
     return MakeArgumentError(
         "a bootstrap has operand_count {} and output_prime_count {}, but needs 1 or 2 and 2 to {}",
         options.operand_count, prime_count, max_count);
+  }
+  if (!(options.amplitude >= 0.5 && options.amplitude <= 1)) {
+    return MakeArgumentError("a bootstrap has amplitude {}, but needs 0.5 to 1", options.amplitude);
   }
   KL_RETURN_IF_ERROR(ValidateScale(options.input_scale));
   return ValidateScale(options.output_scale);
@@ -145,14 +149,14 @@ class Designer {
     }
     // The first factor, whose plaintexts are the smallest, absorbs the options.
     const BootstrapOptions& options = design_.options;
-    const double fraction = options.message_ratio / kMaxMessageRatio;
+    const double fraction = options.message_ratio / kDefaultMessageRatio;
     const std::span factors = settings_.forward_factors;
     std::vector<LinearStage>& stages = design_.forward_stages;
     AddStages(factors.first(1), std::span(levels).first(2),
               options.input_scale * options.operand_count, settings_.first_factor_scale * fraction,
               stages);
     AddStages(factors.subspan(1), std::span(levels).subspan(1), settings_.first_factor_scale,
-              kMaxMessageRatio * parameters_.GetPrime(0), stages);
+              kDefaultMessageRatio * parameters_.GetPrime(0), stages);
     for (LinearStage& stage : std::span(stages).subspan(1)) {
       stage.input_scale *= fraction;
       stage.output_scale *= fraction;
@@ -189,7 +193,7 @@ class Designer {
     const std::span levels = std::span(levels_).first(settings_.inverse_factors.size() + 1);
     std::vector<LinearStage>& stages = design_.inverse_stages;
     AddStages(settings_.inverse_factors, levels, settings_.raised_factor_scale,
-              settings_.argument_scale / (2 * kCosineFrequency), stages);
+              settings_.argument_scale / (2 * design_.GetCosineFrequency()), stages);
     for (LinearStage& stage : stages) {
       stage.data = stage.data - omitted_primes_;
       stage.kept = stage.kept - omitted_primes_;
@@ -266,7 +270,9 @@ class Designer {
     const ReductionSettings& reduction = settings_.reduction;
     const bool has_arcsine = options.arcsine_degree > 0;
     design_.max_sine =
-        std::sin(kFullTurn * options.message_ratio * (has_arcsine ? kMaxBootstrapOperand : 1));
+        has_arcsine
+            ? std::sin(kFullTurn * options.message_ratio * kMaxBootstrapOperand)
+            : std::sin(kFullTurn * std::min(options.message_ratio, 0.25)) / options.amplitude;
     // The margin keeps the arcsine's argument within [-1, 1] despite that rounding.
     if (has_arcsine) design_.max_sine *= 1 + 0x1p-40;
     std::vector<PrimeSet> levels;
@@ -281,7 +287,8 @@ class Designer {
     const size_t multiple = size_t{1} << reduction.double_angle_count;
     const std::vector<double> series = ComputeChebyshevSeries(
         [&](long double square) {
-          return std::cos(kFullTurn * kCosineFrequency / multiple * std::sqrt((square + 1) / 2));
+          return std::cos(kFullTurn * design_.GetCosineFrequency() / multiple *
+                          std::sqrt((square + 1) / 2));
         },
         reduction.degree);
     builder.AddChebyshev(builder.AddSeries(builder.AddChebyshev(0, 2), series, level, scale),
@@ -346,9 +353,15 @@ size_t LinearStage::GetDiagonalCount() const {
   return count;
 }
 
+// Whatever the message, a raised coefficient is at most half a unit above the largest integer part.
+double BootstrapDesign::GetCosineFrequency() const {
+  const bool is_small = options.message_ratio <= kDefaultMessageRatio;
+  return kMaxIntegerPart + (is_small ? kDefaultMessageRatio * kMaxBootstrapOperand : 0.5) + 0.25;
+}
+
 double BootstrapDesign::GetArgumentSumScale() const {
   const LinearStage& stage = inverse_stages.back();
-  return stage.input_scale * stage.plaintext_scale * 2 * kCosineFrequency;
+  return stage.input_scale * stage.plaintext_scale * 2 * GetCosineFrequency();
 }
 
 const KeySwitchShape& BootstrapDesign::GetRelinearizationShape(PrimeSet data) const {

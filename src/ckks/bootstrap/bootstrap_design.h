@@ -1,7 +1,7 @@
 // A bootstrap as data: its primes, scales, diagonals and key shapes. The compiler turns it into
 // plan instructions. See docs/compiler.md.
 //
-// For a slot whose real part is z, the result is sin(2 pi r z) / sin(2 pi r), with r the message
+// For a slot whose real part is z, the result is a multiple of sin(2 pi r z), with r the message
 // ratio, and the function that follows absorbs the arcsine. With `arcsine_degree` it is z.
 #pragma once
 
@@ -18,10 +18,10 @@ namespace keylease::ckks {
 // The error bound holds for operands whose real and imaginary parts, errors included, are at most
 // this. The excess over 1 leaves room for those errors.
 inline constexpr double kMaxBootstrapOperand = 1.125;
-inline constexpr double kMaxMessageRatio = 0.125;
-// Bounds the sum of the integer part, the message, and the shift from sine to cosine.
-inline constexpr double kCosineFrequency =
-    kMaxIntegerPart + kMaxMessageRatio * kMaxBootstrapOperand + 0.25;
+// Above this ratio there is no arcsine, and the inverse factors have other constants.
+inline constexpr double kDefaultMessageRatio = 0.125;
+// The sine then returns to zero at an operand of 1. It still has the operand's sign.
+inline constexpr double kMaxMessageRatio = 0.5;
 
 // Sum `giant_index` has the product of a diagonal and a rotation of the link's input.
 struct DiagonalTerm {
@@ -59,7 +59,8 @@ struct LinearStage {
   uint32_t giant_element = 0;
 };
 
-// All options have the same keys, and the same constants but for the first factor's.
+// All options have the same keys. Those with the same cosine have the same constants but for the
+// first factor's.
 struct BootstrapOptions {
   // With 2, two ciphertexts share the transforms as the parts of a complex one.
   size_t operand_count = 1;
@@ -71,10 +72,12 @@ struct BootstrapOptions {
   size_t arcsine_degree = 0;
   // The message for a slot of 1, over the first prime. Halving it doubles the noise, and divides
   // the arcsine's error by about 2^(degree + 1).
-  double message_ratio = kMaxMessageRatio;
+  double message_ratio = kDefaultMessageRatio;
   // The error bound rises if these are far from their defaults.
   double input_scale = 0x1p50;
   double output_scale = 0x1p50;
+  // Without an arcsine, the largest result for an operand in [-1, 1].
+  double amplitude = 1;
 };
 
 struct BootstrapDesign {
@@ -82,10 +85,12 @@ struct BootstrapDesign {
   PrimeSet GetOutputPrimes() const { return (arcsine ? *arcsine : cosine).levels.back(); }
   double GetInputScale() const { return options.input_scale; }
   double GetOutputScale() const { return (arcsine ? *arcsine : cosine).nodes.back().scale; }
+  // Bounds the sum of the integer part, the message, and the shift from sine to cosine.
+  double GetCosineFrequency() const;
   // The scale of the last stage's sum, read as the cosine's argument.
   double GetArgumentSumScale() const;
   // What that sum needs added, so that the cosine gives a sine.
-  static double GetArgumentOffset() { return -0.25 / kCosineFrequency; }
+  double GetArgumentOffset() const { return -0.25 / GetCosineFrequency(); }
   // The smallest for a product on the primes `data`.
   const KeySwitchShape& GetRelinearizationShape(PrimeSet data) const;
 
@@ -100,7 +105,7 @@ struct BootstrapDesign {
   // A switch to the sparse secret and RaiseModulus precede these. The sum of the last is added to
   // its conjugate, with its giant shape, before its division.
   std::vector<LinearStage> inverse_stages;
-  // cos(2 pi kCosineFrequency u) / max_sine.
+  // cos(2 pi GetCosineFrequency() u) / max_sine.
   PolynomialProgram cosine;
   double max_sine = 1;
   // asin(max_sine * u) / (2 pi message_ratio).

@@ -57,7 +57,7 @@ class ErrorAnalysis {
     AddInverseTransform();
     constexpr long double kFullTurn = 2 * std::numbers::pi_v<long double>;
     // The argument is a real or an imaginary part of a coefficient, over the frequency.
-    const double gain = (1 + kPerturbationMargin) / kCosineFrequency;
+    const double gain = (1 + kPerturbationMargin) / design_.GetCosineFrequency();
     SlotError noise{gain * noise_.bound,
                     gain * gain * (noise_.variance + integer_part_stddev_ * integer_part_stddev_)};
     const LinearStage& last = design_.inverse_stages.back();
@@ -71,8 +71,9 @@ class ErrorAnalysis {
         .variance = noise.variance,
         .sparse_secret_stddev =
             gain * (integer_part_stddev_ / std::numbers::sqrt2 + integer_part_bias_)};
-    error = PassThrough(design_.cosine,
-                        MakeCosine(1.0L / design_.max_sine, kFullTurn * kCosineFrequency), error);
+    error = PassThrough(
+        design_.cosine,
+        MakeCosine(1.0L / design_.max_sine, kFullTurn * design_.GetCosineFrequency()), error);
     // The cosine's own error differs between the integer parts, and the arcsine's does not.
     error.sparse_secret_stddev += error.approximation_bound;
     if (design_.arcsine) {
@@ -222,10 +223,11 @@ class ErrorAnalysis {
       source_count_ += 8;
     }
     // The offset is rounded to the scale of the sum.
-    const double stated_scale = design_.cosine.nodes.front().scale / (2 * kCosineFrequency);
+    const double stated_scale =
+        design_.cosine.nodes.front().scale / (2 * design_.GetCosineFrequency());
     integer_part_bias_ =
-        kCosineFrequency * (GetScaleMismatch(design_.inverse_stages, stated_scale) +
-                            1 / design_.GetArgumentSumScale());
+        design_.GetCosineFrequency() * (GetScaleMismatch(design_.inverse_stages, stated_scale) +
+                                        1 / design_.GetArgumentSumScale());
     constant_bound_ += integer_part_bias_;
   }
 

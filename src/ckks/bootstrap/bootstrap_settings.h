@@ -50,7 +50,7 @@ struct BootstrapSettings {
 
   // The keys serve a sine on any prefix of the pool with at most this many primes.
   size_t max_output_prime_count = 0;
-  // Of the slots that leave the first forward factor at the largest message ratio, of those that
+  // Of the slots that leave the first forward factor at the default message ratio, of those that
   // leave the raised factor, of the cosine's argument, and of the arcsine's.
   double first_factor_scale = 0;
   double raised_factor_scale = 0;

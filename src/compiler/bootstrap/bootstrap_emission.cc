@@ -33,9 +33,8 @@ class BootstrapEmitter {
     }
     std::vector<uint32_t> results = EmitUnpacking(value);
     for (uint32_t& result : results) {
-      result =
-          writer_.EmitSum({{result, 1}}, writer_.GetBasis(result), design_.GetArgumentSumScale(),
-                          ckks::BootstrapDesign::GetArgumentOffset());
+      result = writer_.EmitSum({{result, 1}}, writer_.GetBasis(result),
+                               design_.GetArgumentSumScale(), design_.GetArgumentOffset());
       result =
           writer_.EmitDivision(result, design_.cosine.levels[0], design_.cosine.nodes[0].scale);
     }

@@ -86,6 +86,12 @@ inline bool IsAnalytic(Operation operation) {
          operation == Operation::kExp;
 }
 
+// These are linear on each side of one point.
+inline bool IsKink(Operation operation) {
+  return operation == Operation::kAbs || operation == Operation::kRelu ||
+         operation == Operation::kMinimum || operation == Operation::kMaximum;
+}
+
 // The function that is linear between the points (knots[i], values[i]), and constant beyond them.
 // `knots` are in ascending order, and not empty.
 double Interpolate(std::span<const double> knots, std::span<const double> values, double argument);

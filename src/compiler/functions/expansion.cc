@@ -146,12 +146,6 @@ class SiteExpander {
   Circuit result_;
 };
 
-bool HasKink(const CircuitNode& node) {
-  using enum Operation;
-  return node.operation == kAbs || node.operation == kRelu || node.operation == kMinimum ||
-         node.operation == kMaximum;
-}
-
 }  // namespace
 
 bool HasFunctions(const Circuit& circuit) {
@@ -193,7 +187,7 @@ absl::StatusOr<Circuit> ExpandFunctions(const Circuit& circuit, WorkBudget& budg
         status.ok() ? AllocateDepths(fused, approximator, max_limb_count) : status;
     if (allocation.ok()) return SiteExpander(fused, *allocation).Run();
     failure.Update(allocation.status());
-    if (!status.ok() || std::ranges::none_of(circuit.nodes, HasKink)) break;
+    if (!status.ok() || std::ranges::none_of(circuit.nodes, IsKink, &CircuitNode::operation)) break;
   }
   return failure;
 }

@@ -12,6 +12,9 @@ namespace keylease::compiler {
 // divides by this many primes, and every other layer by one.
 inline constexpr size_t kInputRescaleCount = 2;
 
+// The first product of one more layer would leave too few levels below those of a bootstrap.
+inline constexpr size_t kMaxHiddenLayerCount = 5;
+
 struct LayerDemand {
   // The factor by which an error of all its ReLUs reaches an output.
   double gain = 0;
@@ -19,8 +22,8 @@ struct LayerDemand {
 };
 
 // Per hidden layer, the levels with the least estimated time among those with their estimated
-// error, which is about `error`. The last argument is on at least `min_level`. Empty if the
-// arguments of that many layers do not fit below the levels of a bootstrap.
+// error, which is about `error`. The last argument is on at least `min_level`. Empty if there are
+// none.
 std::vector<ReluLevels> SelectReluLevels(std::span<const LayerDemand> demands, double error,
                                          size_t min_level);
 

@@ -11,11 +11,11 @@
 #include "compiler/analysis/job_cost.h"
 #include "compiler/bootstrap/bootstrap_insertion.h"
 #include "compiler/networks/network_emission.h"
-#include "compiler/networks/network_verifier.h"
 #include "compiler/passes/acceptance.h"
 #include "compiler/passes/plan_interface.h"
 #include "compiler/passes/staging.h"
 #include "plan/noise_budget.h"
+#include "plan/plan.h"
 
 namespace keylease::compiler {
 namespace {
@@ -25,7 +25,8 @@ constexpr std::array kApproximationShares = {2.0, 1.4, 1.0,  0.8,  0.6,  0.45, 0
                                              0.2, 0.1, 0.03, 1e-3, 1e-5, 1e-8};
 // On a higher level, more polynomials precede the last ReLU's first bootstrap, and divide its
 // noise.
-constexpr std::array<size_t, 2> kMinArgumentLevels = {kSineInputLevel, kSineInputLevel + 2};
+constexpr std::array kMinArgumentLevels = {kSineInputLevel, kSineInputLevel + 2,
+                                           kSineInputLevel + 4};
 // Levels whose estimate exceeds `max_error` by this factor are not worth their certificates.
 constexpr double kEstimateTolerance = 1.15;
 // Of 1, 2 and 5 times the powers of ten.
@@ -48,32 +49,27 @@ std::unique_ptr<NetworkPlanner> NetworkPlanner::Create(const Circuit& circuit,
                                                        WorkBudget& budget) {
   std::optional<ReluNetwork> network = ExtractReluNetwork(circuit, budget);
   if (!network) return nullptr;
-  auto planner = std::make_unique<NetworkPlanner>(circuit, *std::move(network), ring, budget);
+  std::optional<NetworkAnalysis> analysis = NetworkAnalysis::Create(*std::move(network), budget);
+  if (!analysis) return nullptr;
+  auto planner = std::make_unique<NetworkPlanner>(circuit, *std::move(analysis), ring, budget);
   if (planner->GetMinPeriod() > planner->GetMaxPeriod()) return nullptr;
-  // The arguments of too many layers would not fit below a bootstrap's levels.
-  if (SelectReluLevels(planner->ListDemands(planner->GetMaxPeriod()), INFINITY, 0).empty())
-    return nullptr;
   return planner;
 }
 
-NetworkPlanner::NetworkPlanner(const Circuit& circuit, ReluNetwork network, ckks::Parameters ring,
-                               WorkBudget& budget)
+NetworkPlanner::NetworkPlanner(const Circuit& circuit, NetworkAnalysis analysis,
+                               ckks::Parameters ring, WorkBudget& budget)
     : circuit_(circuit),
-      network_(std::move(network)),
+      analysis_(std::move(analysis)),
+      network_(analysis_.network),
       ring_(std::move(ring)),
       budget_(budget),
       keys_(ring_),
       designer_(ring_, budget),
       layer_gains_(network_.GetHiddenLayerCount()) {
-  const std::vector<Interval> slopes(layer_gains_.size(), {0, 1});
-  for (size_t output = 0; output < network_.layers.back().GetWidth() && !budget.IsExhausted();
-       ++output) {
-    const std::vector<double> gains = BoundUnitGains(network_, output, slopes, budget);
-    for (size_t index = 0; index < layer_gains_.size(); ++index) {
-      const NetworkLayer& layer = network_.layers[index];
-      const double gain =
-          SumMagnitudes(std::span(gains).subspan(layer.first_unit, layer.GetWidth()));
-      layer_gains_[index] = std::max(layer_gains_[index], network_.output_factor * gain);
+  for (const std::vector<LayerGain>& gains : analysis_.exact_gains) {
+    for (size_t index = 0; index < gains.size(); ++index) {
+      layer_gains_[index] =
+          std::max(layer_gains_[index], network_.output_factor * gains[index].magnitude_sum);
     }
   }
 }
@@ -96,7 +92,13 @@ size_t NetworkPlanner::SelectPeriod(uint64_t batch_class) const {
     for (size_t index = 0; index < levels.size(); ++index) {
       cost += EstimateReluCost(levels[index], demands[index].ciphertext_count);
     }
-    const uint64_t chunk_count = (GetPlannedRecordCount(batch_class) + capacity - 1) / capacity;
+    // The known answers take a class's largest batch to one more chunk, so all of its sizes count.
+    const uint64_t max_count =
+        std::min(GetPlannedRecordCount(batch_class), 2 * plan::kLargestBatchClass);
+    uint64_t chunk_count = 0;
+    for (uint64_t count = max_count / 2 + 1; count <= max_count; ++count) {
+      chunk_count += (count + capacity - 1) / capacity;
+    }
     return cost * chunk_count;
   };
   const size_t whole =
@@ -142,7 +144,7 @@ std::optional<NetworkPlanner::Candidate> NetworkPlanner::TryLevels(
   }
   NetworkDesign design = DesignNetwork(ring_, network_, period, relus);
   const std::optional<OutputError> error =
-      VerifyNetwork(circuit_, network_, design, keys_, budget_);
+      VerifyNetwork(circuit_, analysis_, design, keys_, budget_);
   if (!error) return std::nullopt;
   return Candidate{std::move(design), *error};
 }
@@ -220,6 +222,12 @@ absl::StatusOr<v1::Plan> NetworkPlanner::BuildPlan(const Candidate& candidate) c
 }
 
 absl::StatusOr<v1::Plan> NetworkPlanner::PlanBatch(uint64_t batch_class) {
+  if (GetHiddenLayerCount() > kMaxHiddenLayerCount) {
+    return MakeCircuitError(
+        "it has {} layers of ReLUs or other kinks, but at most {} can be bootstrapped together; "
+        "train it with fewer layers",
+        GetHiddenLayerCount(), kMaxHiddenLayerCount);
+  }
   const size_t period = SelectPeriod(batch_class);
   if (const auto found = plans_.find(period); found != plans_.end()) return found->second;
   double needed_max_error = INFINITY;

@@ -4,8 +4,7 @@
 #include <map>
 #include <memory>
 
-#include "compiler/analysis/verifier.h"
-#include "compiler/networks/network_design.h"
+#include "compiler/networks/network_verifier.h"
 
 namespace keylease::compiler {
 
@@ -17,7 +16,7 @@ class NetworkPlanner {
   static std::unique_ptr<NetworkPlanner> Create(const Circuit& circuit,
                                                 const ckks::Parameters& ring, WorkBudget& budget);
 
-  NetworkPlanner(const Circuit& circuit, ReluNetwork network, ckks::Parameters ring,
+  NetworkPlanner(const Circuit& circuit, NetworkAnalysis analysis, ckks::Parameters ring,
                  WorkBudget& budget);
 
   size_t GetHiddenLayerCount() const { return layer_gains_.size(); }
@@ -45,7 +44,8 @@ class NetworkPlanner {
   absl::StatusOr<v1::Plan> BuildPlan(const Candidate& candidate) const;
 
   const Circuit& circuit_;
-  const ReluNetwork network_;
+  const NetworkAnalysis analysis_;
+  const ReluNetwork& network_;
   const ckks::Parameters ring_;
   WorkBudget& budget_;
   const NetworkKeyShapes keys_;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <map>
 
 #include "ckks/evaluator/encoder.h"
 
@@ -15,20 +16,22 @@ namespace {
 
 // Covers the rounding of the scales, relative to the sum of a row's magnitudes.
 constexpr double kRelativeScaleError = 0x1p-48;
+constexpr Interval kPolynomialSlopes = {-0.2, 1.2};
 
 // What a layer adds to the real part of one row, besides the errors of the ReLUs before it.
 struct RowError {
   ErrorBound bound;
-  // Without the noise of the operands, which the rows share.
+  // Equal for all rows. It leaves out the noise of the operands, which they share.
   double variance = 0;
 };
 
 class NetworkVerifier {
  public:
-  NetworkVerifier(const Circuit& circuit, const ReluNetwork& network, const NetworkDesign& design,
-                  const NetworkKeyShapes& keys, WorkBudget& budget)
+  NetworkVerifier(const Circuit& circuit, const NetworkAnalysis& analysis,
+                  const NetworkDesign& design, const NetworkKeyShapes& keys, WorkBudget& budget)
       : circuit_(circuit),
-        network_(network),
+        analysis_(analysis),
+        network_(analysis.network),
         design_(design),
         keys_(keys),
         model_(keys.GetParameters()),
@@ -97,7 +100,8 @@ class NetworkVerifier {
     parts[kConstantEncoding] = model_.GetEncodingBound() / entry.result_scale;
     parts[kFloatingPoint] = 2 * ckks::kEncoderRelativeError * max_bias;
     // The conjugate has removed the imaginary part of all that precedes it.
-    is_bounded_ &= !entry.relu || shared.bound.GetTotal() <= kMaxImaginaryPart;
+    is_bounded_ &= !entry.relu || (shared.bound.GetTotal() <= kMaxImaginaryPart &&
+                                   kPolynomialSlopes.Contains(entry.relu->error.slopes));
     std::vector<double> operand_bounds;
     for (const UnitBlock& block : entry.operands) {
       const double weight_scale = entry.sum_scale / block.scale;
@@ -142,56 +146,48 @@ class NetworkVerifier {
   }
 
   ErrorBound BoundError(size_t output_index) const {
-    const std::vector<Interval> slopes(network_.GetHiddenLayerCount(), {0, 1});
-    const std::vector<double> gains = BoundUnitGains(network_, output_index, slopes, budget_);
     ErrorBound bound = row_errors_.back()[output_index].bound;
-    for (size_t index = 0; index < slopes.size(); ++index) {
+    for (size_t index = 0; index < network_.GetHiddenLayerCount(); ++index) {
       const auto& [design, error] = *design_.layers[index].relu;
-      ErrorBound relu_bound = ErrorBound::FromSource(kApproximation, error.approximation_bound);
-      relu_bound.parts[design.segments.size() > 1 ? kBootstrapping : kRescaling] =
+      ErrorBound unit_bound = std::ranges::max(row_errors_[index], {}, [](const RowError& row) {
+                                return row.bound.GetTotal();
+                              }).bound;
+      unit_bound.parts[kApproximation] = error.approximation_bound;
+      unit_bound.parts[design.segments.size() > 1 ? kBootstrapping : kRescaling] +=
           error.offsets.GetRadius() - error.approximation_bound;
-      const NetworkLayer& layer = network_.layers[index];
-      for (size_t row = 0; row < layer.GetWidth(); ++row) {
-        bound.AddScaled(relu_bound, gains[layer.first_unit + row]);
-        bound.AddScaled(row_errors_[index][row].bound, gains[layer.first_unit + row]);
-      }
+      bound.AddScaled(unit_bound, analysis_.exact_gains[output_index][index].magnitude_sum);
     }
     return bound;
   }
 
   double BoundVariance(size_t output_index) const {
-    std::vector<Interval> slopes;
-    for (const LayerDesign& layer : design_.layers) {
-      if (layer.relu) slopes.push_back(layer.relu->error.slopes);
-    }
-    const std::vector<double> gains = BoundUnitGains(network_, output_index, slopes, budget_);
-    // Per unit. The rows that read it may meet the same noise or that of different rotations.
-    std::vector<double> operand_stddevs(gains.size());
+    // By first unit. The rows that read a block may meet the same noise or that of different
+    // rotations, so this takes the magnitudes of their weights, by their Frobenius norm.
+    std::map<size_t, double> block_stddevs;
     double variance = 0;
     for (size_t index = 0; index < network_.layers.size(); ++index) {
-      const NetworkLayer& layer = network_.layers[index];
       const LayerDesign& entry = design_.layers[index];
-      std::vector<double> row_gains(layer.GetWidth());
-      if (!entry.relu) row_gains[output_index] = 1;
-      for (size_t row = 0; row < layer.GetWidth(); ++row) {
-        if (entry.relu) {
-          const double gain = gains[layer.first_unit + row];
-          variance += gain * gain * entry.relu->error.variance;
-          row_gains[row] = gain * slopes[index].GetMagnitude();
-        }
-        variance += row_gains[row] * row_gains[row] * row_errors_[index][row].variance;
+      std::span<const UnitRow> rows = network_.layers[index].rows;
+      double gain = 1;
+      if (entry.relu) {
+        gain = analysis_.polynomial_gains[output_index][index].euclidean_norm;
+        variance += gain * gain * entry.relu->error.variance;
+        gain *= kPolynomialSlopes.GetMagnitude();
+      } else {
+        rows = rows.subspan(output_index, 1);
       }
+      variance += gain * gain * row_errors_[index].front().variance;
       for (const UnitBlock& block : entry.operands) {
-        const double stddev = std::sqrt(GetOperandNoise(entry, block).variance);
-        for (size_t row = 0; row < layer.GetWidth(); ++row) {
-          for (size_t unit = block.first_unit; unit < block.first_unit + block.unit_count; ++unit) {
-            operand_stddevs[unit] +=
-                stddev * row_gains[row] * std::abs(layer.rows[row].weights[unit]);
-          }
+        budget_.Charge(rows.size() * block.unit_count);
+        double square_sum = 0;
+        for (const UnitRow& row : rows) {
+          for (const double weight : GetWeights(row, block)) square_sum += weight * weight;
         }
+        block_stddevs[block.first_unit] +=
+            gain * std::sqrt(square_sum * GetOperandNoise(entry, block).variance);
       }
     }
-    for (const double stddev : operand_stddevs) variance += stddev * stddev;
+    for (const auto& [first_unit, stddev] : block_stddevs) variance += stddev * stddev;
     return variance;
   }
 
@@ -207,6 +203,7 @@ class NetworkVerifier {
   }
 
   const Circuit& circuit_;
+  const NetworkAnalysis& analysis_;
   const ReluNetwork& network_;
   const NetworkDesign& design_;
   const NetworkKeyShapes& keys_;
@@ -219,10 +216,19 @@ class NetworkVerifier {
 
 }  // namespace
 
-std::optional<OutputError> VerifyNetwork(const Circuit& circuit, const ReluNetwork& network,
+std::optional<NetworkAnalysis> NetworkAnalysis::Create(ReluNetwork network, WorkBudget& budget) {
+  NetworkAnalysis analysis{
+      .exact_gains = BoundNetworkGains(network, {0, 1}, budget),
+      .polynomial_gains = BoundNetworkGains(network, kPolynomialSlopes, budget)};
+  if (budget.IsExhausted()) return std::nullopt;
+  analysis.network = std::move(network);
+  return analysis;
+}
+
+std::optional<OutputError> VerifyNetwork(const Circuit& circuit, const NetworkAnalysis& analysis,
                                          const NetworkDesign& design, const NetworkKeyShapes& keys,
                                          WorkBudget& budget) {
-  return NetworkVerifier(circuit, network, design, keys, budget).Run();
+  return NetworkVerifier(circuit, analysis, design, keys, budget).Run();
 }
 
 }  // namespace keylease::compiler

@@ -4,11 +4,24 @@
 
 #include "compiler/analysis/verifier.h"
 #include "compiler/networks/network_design.h"
+#include "compiler/networks/network_gains.h"
 
 namespace keylease::compiler {
 
-// No value if a plaintext may overflow its modulus, or an argument leave the domain of its ReLU.
-std::optional<OutputError> VerifyNetwork(const Circuit& circuit, const ReluNetwork& network,
+// What the verifier needs of a network, whatever its design.
+struct NetworkAnalysis {
+  // No value if `budget` is exhausted.
+  static std::optional<NetworkAnalysis> Create(ReluNetwork network, WorkBudget& budget);
+
+  ReluNetwork network;
+  // For the slopes of the exact ReLU, and for those of its polynomials.
+  NetworkGains exact_gains;
+  NetworkGains polynomial_gains;
+};
+
+// No value if a plaintext may overflow its modulus, an argument may leave the domain of its ReLU,
+// or a ReLU is too steep.
+std::optional<OutputError> VerifyNetwork(const Circuit& circuit, const NetworkAnalysis& analysis,
                                          const NetworkDesign& design, const NetworkKeyShapes& keys,
                                          WorkBudget& budget);
 

@@ -16,12 +16,12 @@ using ckks::PrimeSet;
 
 constexpr double kStepScale = 0x1p50;
 constexpr double kMaxSignValue = kMaxReluArgument;
-constexpr double kSineAngle = 2 * std::numbers::pi * ckks::kMaxMessageRatio;
 // A stage maps no argument beyond its gap below this. Closer to zero, a large argument would meet
 // the steep parts of all later stages, and its noise with it.
 constexpr double kMinRatio = 0.1;
 // At each end of a stage's arguments. It covers the certificate's cells and the noise.
 constexpr double kArgumentMargin = 0x1p-11;
+constexpr double kArgumentRadius = kMaxSignValue + kArgumentMargin;
 // The last stage is this much flatter than the ReLU is precise, so that the slopes of the earlier
 // stages do not reach the result. Rounding errors allow no less than the minimum.
 constexpr double kRippleMarginBits = 6;
@@ -33,7 +33,8 @@ constexpr int kMaxGapIndex = 130;
 constexpr size_t kRatioSampleCount = 512;
 // By depth, log2 of the slope at zero of a stage for kMinRatio.
 constexpr std::array kStageBits = {0.0, 0.0, 1.3, 2.45, 3.5, 4.5};
-constexpr double kBaseBits = 2.4;
+constexpr double kSineBits = 1.55;
+constexpr double kBaseBits = 2.1;
 
 // Ascending. Degree 15 has the fewest products per bit.
 std::vector<size_t> ListStageDepths(size_t level_count) {
@@ -79,7 +80,7 @@ ckks::PolynomialProgram BuildProgram(const ckks::Parameters& parameters,
 }  // namespace
 
 double EstimateReluBits(const ReluLevels& levels) {
-  double bits = kBaseBits;
+  double bits = kBaseBits + kSineBits * (levels.segment_levels.size() - 1);
   for (size_t index = 0; index < levels.segment_levels.size(); ++index) {
     for (const size_t depth : ListStageDepths(levels, index)) bits += kStageBits[depth];
   }
@@ -119,21 +120,20 @@ absl::StatusOr<ReluDesign> ReluDesigner::Design(const ReluLevels& levels) {
     for (const size_t depth : ListStageDepths(levels, index) | std::views::reverse) {
       const double ratio = next_gap ? *next_gap / kMaxSignValue : 1 - ripple;
       const SignStage& stage = FindStage(depth, std::max(ratio, kMinRatio));
-      const bool follows_sine = index > 0 && level + depth == levels.segment_levels[index];
-      const double radius = kArgumentMargin + (follows_sine ? std::sin(kSineAngle * kMaxSignValue) /
-                                                                  std::sin(kSineAngle)
-                                                            : kMaxSignValue);
-      const ChebyshevSeries series =
-          ScaleSeries(stage.series, radius, next_gap ? kMaxSignValue : 1 / (1 + stage.ratio));
+      const ChebyshevSeries series = ScaleSeries(stage.series, kArgumentRadius,
+                                                 next_gap ? kMaxSignValue : 1 / (1 + stage.ratio));
       ChebyshevSeries shifted = series;
       if (!next_gap) shifted[0] = 0.5;
       segment.stages.insert(segment.stages.begin(),
                             {series, BuildProgram(parameters_, shifted, level, depth,
                                                   next_gap ? kArgumentScale : kStepScale)});
       level += depth;
-      next_gap = stage.gap * radius + kArgumentMargin;
+      next_gap = stage.gap * kArgumentRadius + kArgumentMargin;
     }
     if (index == 0) break;
+    // The sine is a stage too. It has the same value at both ends of its arguments.
+    const double end_angle = std::asin(std::max(next_gap.value() / kMaxSignValue, kMinRatio));
+    const double frequency = (std::numbers::pi - end_angle) / kArgumentRadius;
     for (const size_t operand_count : {1, 2}) {
       KL_ASSIGN_OR_RETURN(
           segment.bootstraps.emplace_back(),
@@ -141,10 +141,12 @@ absl::StatusOr<ReluDesign> ReluDesigner::Design(const ReluLevels& levels) {
                                 ckks::GetDefaultBootstrapSettings(parameters_.GetRingDegree()),
                                 {.operand_count = operand_count,
                                  .output_prime_count = levels.segment_levels[index],
+                                 .message_ratio = frequency / (2 * std::numbers::pi),
                                  .input_scale = kArgumentScale,
-                                 .output_scale = kArgumentScale}));
+                                 .output_scale = kArgumentScale,
+                                 .amplitude = kMaxSignValue}));
     }
-    next_gap = std::asin(next_gap.value() * std::sin(kSineAngle)) / kSineAngle;
+    next_gap = end_angle / frequency + kArgumentMargin;
   }
   design.product_scale = kArgumentScale * kStepScale;
   design.result_scale = design.product_scale / parameters_.GetPrime(levels.product_level - 1);

@@ -161,7 +161,7 @@ Link MakePolynomialLink(const ChebyshevSeries& series, const ckks::SlotError& no
   return link;
 }
 
-// A bootstrap discards an imaginary part of up to 1. Its sine is increasing and concave on [0, 1].
+// A bootstrap discards an imaginary part of up to 1.
 Link MakeBootstrapLink(const ckks::Parameters& parameters,
                        std::span<const ckks::BootstrapDesign> designs,
                        const ImaginaryBounds& imaginary_bounds) {
@@ -172,16 +172,16 @@ Link MakeBootstrapLink(const ckks::Parameters& parameters,
                   std::max(link.noise.variance, GetWeightedVariance(parameters, error))};
   }
   const ckks::BootstrapDesign& design = designs.front();
-  const auto get_slope = [&](double argument) {
-    return design.GetMaxSlope() *
-           std::cos(2 * std::numbers::pi * design.options.message_ratio * argument);
-  };
+  const double frequency = 2 * std::numbers::pi * design.options.message_ratio;
   for (size_t index = 0; index < GetCellCount(); ++index) {
     if (imaginary_bounds[index] == 0) continue;
-    const auto [minimum, maximum] = GetCell(index);
-    link.images[index] = {
-        Interval{design.ComputeResult(minimum), design.ComputeResult(maximum)}.Widen(kSeriesError),
-        Interval{get_slope(maximum), get_slope(minimum)}.Widen(kSeriesError)};
+    const double center = GetCell(index).GetCenter();
+    const double radius = GetCell(index).GetRadius();
+    const Interval slopes = Interval::FromPoint(design.GetMaxSlope() * std::cos(frequency * center))
+                                .Widen(design.GetMaxSlope() * frequency * radius + kSeriesError);
+    link.images[index] = {Interval::FromPoint(design.ComputeResult(center))
+                              .Widen(slopes.GetMagnitude() * radius + kSeriesError),
+                          slopes};
   }
   return link;
 }

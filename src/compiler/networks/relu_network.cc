@@ -10,24 +10,16 @@
 namespace keylease::compiler {
 namespace {
 
-// Bounds the rounding of a sum of up to 2^12 products, relative to the sum of their magnitudes.
-constexpr double kSumError = 0x1p-40;
 constexpr size_t kMaxUnitCount = 4096;
 // Keeps the factor of a nearly constant unit finite.
 constexpr double kMinMagnitude = 0x1p-100;
 
-void AddMultiple(double factor, std::span<const double> addend, std::vector<double>& sum) {
-  if (factor == 0) return;
-  sum.resize(std::max(sum.size(), addend.size()));
-  for (size_t index = 0; index < addend.size(); ++index) sum[index] += factor * addend[index];
-}
-
 void AddMultiple(double factor, const UnitRow& addend, UnitRow& sum) {
-  AddMultiple(factor, addend.weights, sum.weights);
+  AddScaledVector(factor, addend.weights, sum.weights);
   sum.bias += factor * addend.bias;
   sum.rounding_error +=
-      std::abs(factor) * (addend.rounding_error * (1 + kSumError) +
-                          kSumError * (addend.SumWeightMagnitudes() + std::abs(addend.bias)));
+      std::abs(factor) * (addend.rounding_error * (1 + kUnitSumError) +
+                          kUnitSumError * (addend.SumWeightMagnitudes() + std::abs(addend.bias)));
 }
 
 UnitRow MakeUnitMultiple(size_t unit, double factor) {
@@ -76,8 +68,8 @@ class NetworkExtractor {
       return true;
     }
     const std::vector<UnitRow>& operand = values_[node.operands[0]];
-    if (node.operation == Operation::kRelu) {
-      AddHiddenLayer(index, operand, rows);
+    if (IsKink(node.operation)) {
+      AddKink(index, rows);
       return true;
     }
     if (node.operands.size() == 2) {
@@ -101,9 +93,35 @@ class NetworkExtractor {
     return true;
   }
 
+  // max(x, y) = y + relu(x - y), and min(x, y) = x - relu(x - y). For abs, y is -x.
+  void AddKink(size_t index, std::vector<UnitRow>& rows) {
+    const CircuitNode& node = circuit_.nodes[index];
+    const std::vector<UnitRow>& left = values_[node.operands[0]];
+    if (node.operation == Operation::kRelu) return AddHiddenLayer(index, left, rows);
+    std::vector<UnitRow> right(node.length);
+    std::vector<UnitRow> differences(node.length);
+    for (size_t element = 0; element < node.length; ++element) {
+      if (node.operation == Operation::kAbs) {
+        AddMultiple(-1, left[element], right[element]);
+      } else {
+        right[element] = node.operands.size() == 2 ? values_[node.operands[1]][element]
+                                                   : UnitRow{.bias = node.constants[element]};
+      }
+      AddMultiple(1, left[element], differences[element]);
+      AddMultiple(-1, right[element], differences[element]);
+    }
+    std::vector<UnitRow> relus(node.length);
+    AddHiddenLayer(index, differences, relus);
+    const bool is_minimum = node.operation == Operation::kMinimum;
+    for (size_t element = 0; element < node.length; ++element) {
+      AddMultiple(1, is_minimum ? left[element] : right[element], rows[element]);
+      AddMultiple(is_minimum ? -1 : 1, relus[element], rows[element]);
+    }
+  }
+
   void AddUnit(UnitForm form, double radius) {
     form.coefficients.resize(forms_.size());
-    form.coefficients.push_back(radius + kSumError);
+    form.coefficients.push_back(radius + kUnitSumError);
     forms_.push_back(std::move(form));
   }
 
@@ -128,12 +146,12 @@ class NetworkExtractor {
       if (weight == 0) continue;
       const UnitForm& operand = forms_[unit];
       form.center += weight * operand.center;
-      AddMultiple(weight, operand.coefficients, form.coefficients);
+      AddScaledVector(weight, operand.coefficients, form.coefficients);
       form.range = form.range + operand.range * weight;
       magnitude_sum +=
           std::abs(weight) * (1 + std::abs(operand.center) + SumMagnitudes(operand.coefficients));
     }
-    const double remainder = row.rounding_error + 2 * kSumError * magnitude_sum;
+    const double remainder = row.rounding_error + 2 * kUnitSumError * magnitude_sum;
     form.range =
         form.range
             .Intersect(Interval::FromPoint(form.center).Widen(SumMagnitudes(form.coefficients)))
@@ -143,7 +161,7 @@ class NetworkExtractor {
   }
 
   static double SelectFactor(const Interval& range) {
-    return std::max(range.GetMagnitude(), kMinMagnitude) / kMaxUnitMagnitude * (1 + kSumError);
+    return std::max(range.GetMagnitude(), kMinMagnitude) / kMaxUnitMagnitude * (1 + kUnitSumError);
   }
 
   static void AppendRow(const UnitRow& row, double factor, NetworkLayer& layer) {
@@ -168,7 +186,7 @@ class NetworkExtractor {
       UnitForm form{(slope * argument.center + offset) / factor,
                     {},
                     Interval{std::max(minimum, 0.0), maximum} * (1 / factor)};
-      AddMultiple(slope / factor, argument.coefficients, form.coefficients);
+      AddScaledVector(slope / factor, argument.coefficients, form.coefficients);
       AddUnit(std::move(form), (offset + 2 * remainder) / factor);
     }
     if (!layer.rows.empty()) network_.layers.push_back(std::move(layer));
@@ -196,6 +214,12 @@ class NetworkExtractor {
 
 }  // namespace
 
+void AddScaledVector(double factor, std::span<const double> addend, std::vector<double>& sum) {
+  if (factor == 0) return;
+  sum.resize(std::max(sum.size(), addend.size()));
+  for (size_t index = 0; index < addend.size(); ++index) sum[index] += factor * addend[index];
+}
+
 double UnitRow::SumWeightMagnitudes() const { return SumMagnitudes(weights); }
 
 size_t ReluNetwork::GetMaxWidth() const {
@@ -204,45 +228,10 @@ size_t ReluNetwork::GetMaxWidth() const {
 
 std::optional<ReluNetwork> ExtractReluNetwork(const Circuit& circuit, WorkBudget& budget) {
   if (circuit.input_count != 1 || circuit.outputs.size() != 1 ||
-      std::ranges::count(circuit.nodes, Operation::kRelu, &CircuitNode::operation) == 0) {
+      std::ranges::none_of(circuit.nodes, IsKink, &CircuitNode::operation)) {
     return std::nullopt;
   }
   return NetworkExtractor(circuit, budget).Run();
-}
-
-// The gradient by the units is an affine form: the first row of `form`, plus each other times an
-// unknown in [-1, 1]. A slope times a gradient g is the slopes' center times g, plus a new unknown
-// times their radius times the bound of g. Unlike intervals, that keeps the cancellation in sums.
-std::vector<double> BoundUnitGains(const ReluNetwork& network, size_t output_index,
-                                   std::span<const Interval> slopes, WorkBudget& budget) {
-  std::vector<std::vector<double>> form = {network.layers.back().rows[output_index].weights};
-  std::vector<double> gains(form.front().size());
-  // The same bound by intervals, to which the rounding errors are relative.
-  std::vector<double> magnitudes;
-  for (const double weight : form.front()) magnitudes.push_back(std::abs(weight));
-  for (size_t index = network.GetHiddenLayerCount(); index-- > 0;) {
-    const NetworkLayer& layer = network.layers[index];
-    const size_t unknown_count = form.size();
-    for (size_t unit = layer.first_unit; unit < layer.first_unit + layer.GetWidth(); ++unit) {
-      gains[unit] = 2 * network.layers.size() * kSumError * magnitudes[unit];
-      for (size_t unknown = 0; unknown < unknown_count; ++unknown) {
-        gains[unit] += std::abs(form[unknown][unit]);
-      }
-      if (index == 0) continue;
-      const std::vector<double>& weights = layer.rows[unit - layer.first_unit].weights;
-      budget.Charge(unknown_count * weights.size() / 4);
-      for (size_t unknown = 0; unknown < unknown_count; ++unknown) {
-        AddMultiple(slopes[index].GetCenter() * form[unknown][unit], weights, form[unknown]);
-      }
-      AddMultiple(slopes[index].GetRadius() * gains[unit], weights,
-                  form.emplace_back(weights.size()));
-      for (size_t column = 0; column < weights.size(); ++column) {
-        magnitudes[column] +=
-            slopes[index].GetMagnitude() * magnitudes[unit] * std::abs(weights[column]);
-      }
-    }
-  }
-  return gains;
 }
 
 }  // namespace keylease::compiler

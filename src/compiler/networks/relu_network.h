@@ -1,5 +1,5 @@
-// A circuit of affine operations and ReLUs as layers of normalized units, with proved ranges and
-// gains. See journal/decisions/relu-networks.md.
+// A circuit of affine operations and kinks as layers of normalized ReLUs, with proved ranges.
+// See journal/decisions/relu-networks.md.
 #pragma once
 
 #include <optional>
@@ -14,6 +14,12 @@ namespace keylease::compiler {
 // Bounds the exact argument of every unit.
 inline constexpr double kMaxUnitMagnitude = 0.97;
 inline constexpr size_t kMaxLayerWidth = 512;
+
+// Bounds the rounding of a sum of up to 2^12 products, relative to the sum of their magnitudes.
+inline constexpr double kUnitSumError = 0x1p-40;
+
+// `sum` grows to the length of `addend`, unless `factor` is zero.
+void AddScaledVector(double factor, std::span<const double> addend, std::vector<double>& sum);
 
 // An affine function of the units before it. Units are numbered through the input and all layers.
 struct UnitRow {
@@ -52,14 +58,8 @@ struct ReluNetwork {
   std::vector<Interval> output_ranges;
 };
 
-// No value unless the circuit has one real input, one output per record, at least one ReLU, no
+// No value unless the circuit has one real input, one output per record, at least one kink, no
 // other function, and no value longer than kMaxLayerWidth, or if `budget` is exhausted.
 std::optional<ReluNetwork> ExtractReluNetwork(const Circuit& circuit, WorkBudget& budget);
-
-// Per hidden unit, bounds the factor by which an error in its ReLU's result reaches one row of the
-// last layer, for any slopes of the ReLUs within `slopes`, which has an entry per hidden layer. The
-// entries of the input's units are zero.
-std::vector<double> BoundUnitGains(const ReluNetwork& network, size_t output_index,
-                                   std::span<const Interval> slopes, WorkBudget& budget);
 
 }  // namespace keylease::compiler

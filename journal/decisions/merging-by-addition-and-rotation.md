@@ -55,10 +55,23 @@ One plan for a tenant's keys took as long as before, within the noise. On a clus
 The trees first missed the limit of 20%, at 1.30 and 1.24, because one more limb is much of a short chain. The program after the trees took every slot for a record, and so reserved 21 bits. A grid's outputs repeat in all
 lanes, so that program now takes the grid's capacity. Its 17 bits fit the last prime, and the result halves, because only one repetition travels. A grid of fewer than 8 records, as large models have, does not merge.
 
+## On a cluster
+
+One worker with 8 threads, on a machine with a load of 40 to 160, with all protection on. A lone job of b65e0cf8, a lone job of this version and a queue of 64 jobs of one record ran in turn, three times. These include
+[sibling functions](sibling-functions.md). The queue is that of `bench/measure_models.py --queued 64`, after its linear check was built. Figures are the worker's core-ms per job, as the median and the range.
+
+| | b65e0cf8, alone | Alone | 64 queued | All servers, 64 queued |
+|---|---|---|---|---|
+| Framingham | 890 (780 to 1,320) | 290 (200 to 340) | 16 (12 to 17) | 55 (44 to 65) |
+| ASCVD | 3,370 (2,670 to 3,690) | 810 (790 to 850) | 21 (18 to 30) | 59 (57 to 82) |
+
+The worker meets the target of a twentieth for both. Two thirds of what remains is spent by the other roles, which store each queued input three times, so Framingham may miss it over all servers. The forest and the ReLU
+network were not compared with b65e0cf8 on a cluster, and no run was on a quiet machine. The worker's profile is flat: no function has over 10%.
+
 ## Addition or rotation
 
 Offsets that clients select collide when jobs fill much of a ciphertext, and always for copies of one batch. Rotation has neither problem, but costs seven keys and allows only eight jobs. So rotation serves capacities
-up to 128 with one input. Fifteen keys would raise the deep network's mean fill only from 22.3/36 to 22.3/34 [calculated].
+up to 128 with one input. Fifteen keys would lower the mean width of the deep network's jobs only from 36 to 34 indices [calculated].
 
 A range for addition has one known answer and an alignment of 2. The prototypes had three, but they are equal, and a narrower range collides less between processes.
 

@@ -244,6 +244,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [HANG-2: adding a store group only postponed the outage of a full one](bugs/store/full-home-group.md)
 - [HANG-3: `tenant delete` freed nothing on full stores](bugs/store/full-stores-block-tenant-deletion.md)
 - [HANG-4: the generated keys did not run a registered circuit](bugs/client/generated-keys-miss-a-batch-class.md)
+- [The keys of a catalog model left a registered circuit without a plan](bugs/client/model-keys-displace-a-plan.md)
 - [HANG-5: a worker that could not keep or pass on values stalled a job](bugs/worker/lost-values-stall-job.md)
 - [HANG-6: a pause of all workers failed a job as if four had crashed](bugs/worker/paused-workers-fail-jobs.md)
 - [HANG-7: `keys generate` replaced a working subscription by a withdrawn version](bugs/coordinator/withdrawn-version-activated.md)

@@ -1,6 +1,7 @@
 """Models of the catalog run without their weights."""
 
 import asyncio
+import json
 
 import numpy as np
 import pytest
@@ -80,3 +81,38 @@ def test_subscription_warns_that_the_name_keeps_its_previous_version(cluster, cl
     client.extend_keys()
     second_model = client.subscribe_circuit("retrained")
     assert client.get_plan("retrained").circuit_digest == second_model.circuit_digest
+
+
+def make_layer(name, seed, draw_offset, shape, *, target=None, **fields):
+    """Return a merging sigmoid layer whose weights follow `draw_offset` draws from `seed`."""
+    generator = np.random.default_rng(seed)
+    generator.random(draw_offset)
+    row_count, length = shape
+    weights = generator.uniform(-3 / length, 3 / length, shape).tolist()
+    bias = generator.uniform(-0.3, 0.3, row_count).tolist()
+    nodes = [
+        {"name": "z", "op": "affine", "inputs": ["x"], "weights": weights, "bias": bias},
+        {"name": "y", "op": "sigmoid", "inputs": ["z"]},
+    ]
+    if target:
+        nodes.append({"name": "shared", "op": "switch_key", "inputs": ["y"], "target": target})
+    inputs = [{"name": "x", "length": length, "min": -1, "max": 1}]
+    fields |= {"name": name, "inputs": inputs, "nodes": nodes, "outputs": [nodes[-1]["name"]]}
+    return Circuit(json.dumps({"merge_jobs": True, **fields}))
+
+
+def test_the_keys_of_a_model_leave_a_plan_for_the_tenants_own_circuits(cluster, client):
+    # "wide" adapts to the keys of the others, and those of the model mislead that search.
+    wide = make_layer("wide", 602, 27, (32, 32))
+    client.add_target("research")
+    client.register_circuit(wide)
+    client.register_circuit(make_layer("risk", 602, 0, (1, 16)))
+    client.register_circuit(make_layer("ward_risk", 602, 1083, (1, 16), encryption="public_key"))
+    client.register_circuit(make_layer("switch_risk", 602, 1110, (1, 8), target="research"))
+    keylease.Catalog(cluster.directory).publish(make_layer("layer", 0, 1146, (16, 32)))
+    client.subscribe_circuit("layer")
+    assert client.generate_keys().skipped_circuit_errors == []
+    records = np.random.default_rng(1).uniform(-1, 1, (3, 32))
+    result = client.run("wide", records)
+    expected = wide.evaluate(records)["y"]
+    np.testing.assert_allclose(result["y"], expected, rtol=0, atol=result.error_bound)

@@ -129,4 +129,11 @@ absl::StatusOr<std::vector<v1::KeySlice>> SelectKeys(
     std::span<const v1::KeySlice> existing_keys = {}, Objective objective = Objective::kKeyAware,
     KeyForm key_form = KeyForm::kHybrid, const InterruptionCheck& interruption_check = {});
 
+// The search for a plan depends on the available keys, so further keys can leave a circuit without
+// one. Returns the slices that `circuits` need in addition to `existing_keys`, however slow their
+// plans are with those.
+absl::StatusOr<std::vector<v1::KeySlice>> SelectMissingKeys(
+    std::span<const Circuit> circuits, const ckks::ParameterChoice& choice,
+    std::span<const v1::KeySlice> existing_keys, const InterruptionCheck& interruption_check = {});
+
 }  // namespace keylease::compiler

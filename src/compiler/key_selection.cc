@@ -179,6 +179,24 @@ bool AddKeysForUnservedClass(const Circuit& circuit, const ckks::ParameterChoice
   return false;
 }
 
+// Adds to `keys` until they serve every class of every circuit, and returns those that
+// `existing_keys` lack.
+absl::StatusOr<std::vector<v1::KeySlice>> CompleteKeys(std::span<const Circuit> circuits,
+                                                       const ckks::ParameterChoice& choice,
+                                                       const CompileOptions& options,
+                                                       std::span<const v1::KeySlice> existing_keys,
+                                                       std::vector<v1::KeySlice> keys) {
+  for (bool has_added_keys = true; std::exchange(has_added_keys, false);) {
+    for (const Circuit& circuit : circuits) {
+      has_added_keys |= AddKeysForUnservedClass(circuit, choice, options, keys);
+      KL_RETURN_IF_ERROR(options.CheckInterruption());
+    }
+  }
+  std::erase_if(keys,
+                [&](const v1::KeySlice& key) { return plan::ContainsKey(existing_keys, key); });
+  return keys;
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<v1::KeySlice>> SelectKeys(std::span<const Circuit> circuits,
@@ -196,16 +214,16 @@ absl::StatusOr<std::vector<v1::KeySlice>> SelectKeys(std::span<const Circuit> ci
       KL_RETURN_IF_ERROR(AddKeysForCatalog(circuit, choice, options, keys));
     }
   }
-  // The last pass checks every class of every circuit against the final keys.
-  for (bool has_added_keys = true; std::exchange(has_added_keys, false);) {
-    for (const Circuit& circuit : circuits) {
-      has_added_keys |= AddKeysForUnservedClass(circuit, choice, options, keys);
-      KL_RETURN_IF_ERROR(options.CheckInterruption());
-    }
-  }
-  std::erase_if(keys,
-                [&](const v1::KeySlice& key) { return plan::ContainsKey(existing_keys, key); });
-  return keys;
+  return CompleteKeys(circuits, choice, options, existing_keys, std::move(keys));
+}
+
+absl::StatusOr<std::vector<v1::KeySlice>> SelectMissingKeys(
+    std::span<const Circuit> circuits, const ckks::ParameterChoice& choice,
+    std::span<const v1::KeySlice> existing_keys, const InterruptionCheck& interruption_check) {
+  const CompileOptions options{.objective = Objective::kKeyAware,
+                               .interruption_check = interruption_check};
+  return CompleteKeys(circuits, choice, options, existing_keys,
+                      {existing_keys.begin(), existing_keys.end()});
 }
 
 }  // namespace keylease::compiler

@@ -146,6 +146,32 @@ absl::Status AddModelKeys(GatewayPool& gateways, const ckks::ParameterChoice& pa
   return absl::OkStatus();
 }
 
+// A model's keys can leave `circuits` or another model without a plan, and the reverse. So both are
+// checked until the keys stop growing.
+absl::Status AddSubscriptionKeys(GatewayPool& gateways, const v1::GetTenantResponse& tenant,
+                                 std::span<const compiler::Circuit> circuits,
+                                 const ckks::ParameterChoice& parameters,
+                                 std::span<const v1::KeySlice> existing_keys,
+                                 KeySelection& selection) {
+  const bool has_one_model =
+      tenant.subscription_names_size() + tenant.pending_subscription_names_size() == 1;
+  const size_t error_count = selection.skipped_circuit_errors.size();
+  while (true) {
+    const std::vector<v1::KeySlice> checked_slices = selection.slices;
+    selection.skipped_circuit_errors.resize(error_count);
+    KL_RETURN_IF_ERROR(AddModelKeys(gateways, parameters, existing_keys, selection));
+    const auto is_checked = [&](const auto& key) { return plan::ContainsKey(checked_slices, key); };
+    if (std::ranges::all_of(selection.slices, is_checked)) return absl::OkStatus();
+    std::vector<v1::KeySlice> keys(existing_keys.begin(), existing_keys.end());
+    plan::MergeKeys(selection.slices, keys);
+    KL_ASSIGN_OR_RETURN(const auto missing_slices,
+                        compiler::SelectMissingKeys(circuits, parameters, keys,
+                                                    [&] { return CheckInterruption(gateways); }));
+    if (missing_slices.empty() && has_one_model) return absl::OkStatus();
+    plan::MergeKeys(missing_slices, selection.slices);
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<KeySelection> KeyService::SelectKeys(
@@ -172,7 +198,8 @@ absl::StatusOr<KeySelection> KeyService::SelectKeys(
   selection.needs_public_keys =
       std::ranges::any_of(circuits, &compiler::Circuit::allows_public_key);
   if (HasSubscriptions(tenant)) {
-    KL_RETURN_IF_ERROR(AddModelKeys(gateways_, parameters, existing_keys, selection));
+    KL_RETURN_IF_ERROR(
+        AddSubscriptionKeys(gateways_, tenant, circuits, parameters, existing_keys, selection));
   }
   return selection;
 }

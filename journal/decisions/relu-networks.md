@@ -110,7 +110,7 @@ of 2^50, so it needs wider levels, not deeper polynomials.
 
 ## Time and keys
 
-The target for four layers of 64 was 30 records per core-second and run, with 1.2 GB of seeded keys. The prototype had 21 and 1.7 GB, on a Xeon. **Both are missed.** All figures are from an EPYC with a load of
+The target for four layers of 64 was 30 records per core-second and run, with 1.2 GB of seeded keys. The prototype had 21 and 1.7 GB, on a Xeon. **Both are missed.** All rows but the last are from an EPYC with a load of
 two to five times its cores, on which a bootstrap of two ciphertexts took 3.5 to 3.7 s.
 
 | Plan | Where | Core-seconds | Records per core-second and run |
@@ -119,6 +119,7 @@ two to five times its cores, on which a bootstrap of two ciphertexts took 3.5 to
 | The same, 1,008 records in chunks of 496 | A worker with 4 threads, two runs | 177 to 196 | 10 to 11 |
 | Ellipsoids, wide sine, 1,008 records in one chunk | The same | 79, 85, 89 | 23 to 25 |
 | The same, 1,024 records | The same | 161 | 13 |
+| 1,008 records again, at a load below the core count, in 37 to 55 s | The same | 88, 89, 100 | 20 to 23 |
 
 The second row was a mistake: the period was selected for exactly 1,024 records, at which 16 known answers make three small chunks as cheap as two large ones. It now suits the mean over a class. A batch of exactly 1,024 still takes two
 chunks. The load varied too much to say what the third row's other changes gain in time.

@@ -47,7 +47,8 @@ The verifier has two new rules: the masked product, and `CheckJobSeparation`, wh
 
 A rounded mask is not exactly zero, so other jobs' records reach a result. The prototype measured 3e-7 at the usual scale, above the noise of 5e-8, and raised the scale by a fixed
 10 bits. Here the leak is a noise source of variance N/12 per masked weight, with a share of the noise budget. It is therefore within the stated `decryption_noise_stddev` for any circuit, and
-the chain pays only what it needs: the weights' scale rises from 2^28 to 2^34. Its worst case is in the bound.
+the chain pays only what it needs: the weights' scale rises from 2^28 to 2^34. Its worst case is in the bound. The test of this under encryption also passes with that
+variance set to zero, so it confirms the stated deviation but does not show that the term is needed.
 
 ### One input format
 

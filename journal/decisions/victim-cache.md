@@ -28,3 +28,17 @@ A tenant has three classes of risk scores, so it takes about 1 GB. Queued tasks 
 An evicted constant set or check moves to the victim cache, and back into the workspace with its next lease. So no entry is ever leased there. The key cache shrinks it, oldest first, before it allocates. Keys, expansions
 and the scheduler's view of them are unchanged, and with a full key budget the cache is empty. A tenant's deletion drops its entries in both places. As for borrowing, an explicit workspace budget turns it off.
 Its bytes appear in no metric.
+
+## Results
+
+`bench run --scenario secure --rate 54000 --warmup 20 --duration 12 --drain-timeout 12 --seed 7` ran three times each, alternately, on 32 AMD EPYC vCPUs that ran nothing else. Both changes were measured together, as
+fcbed7ee against 97f81ea2. The host delayed the vCPUs in the first two pairs.
+
+| | Before | After |
+|---|---|---|
+| `linear_check_fraction` | 0.30, 0.40, 0.45 | 0.88, 0.85, 0.83 |
+| Worker core-ms per job | 71.7, 47.8, 42.5 | 48.9, 44.8, 36.0 |
+| Jobs verified before the run was ended | 11,076, 12,123, 16,522 | 14,021, 13,832, 18,993 |
+
+Each pair improved, but the ranges of the last two rows overlap. The rate overloaded both builds by far, and no result was wrong. Even so, a task had only 4 to 7 risk scores of a possible 16, and 1.8 deep networks of
+a possible 8 or fewer, so the size of the batches is the next thing to examine.

@@ -133,8 +133,9 @@ TEST_F(MergedResultsTest, JobsMergeDuringTheDotProductsOfAPrivateModel) {
 }
 
 TEST_F(MergedResultsTest, AResultOfMergedDotProductsHasNoValueOfAnotherJob) {
+  // A plan for 16 jobs exists only if the sigmoid is expensive.
   CompileCircuit(MakeChain(
-      16, 0, 1, {{{"op", "affine"}, {"weights", {std::vector(16, 0.25)}}}, MakeNode("sigmoid")}));
+      16, 0, 1, {{{"op", "affine"}, {"weights", {std::vector(16, 4.0)}}}, MakeNode("sigmoid")}));
   const size_t capacity = plan_.records_per_chunk();
   // Each result is near the padding's magnitude.
   const std::vector<Records> inputs = {Records(16 * capacity, 1)};

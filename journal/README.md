@@ -454,6 +454,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [Column names ignored the case of ASCII letters only](bugs/records/column-case-outside-ascii.md)
 - [A restore that was interrupted while etcd was created could not be repeated](bugs/metadata/interrupted-bootstrap.md)
 - [A waiting metadata node did not say that its release is too old](bugs/metadata/waiting-member-hides-format-error.md)
+- [A job waited twice for an input that its gateway could not send](bugs/gateway/held-input-awaited-twice.md)
 - [The check for expired row labels delayed a job by up to 17 round trips](bugs/records/label-expiry-delays-jobs.md)
 - [A padded `TRUE`, and a numeric note below Booleans, were scored as unknown categories](bugs/models/boolean-categories.md)
 - [A compacted index file kept a deleted tenant's small objects](bugs/store/compacted-file-keeps-deleted-tenant.md)

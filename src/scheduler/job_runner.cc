@@ -10,6 +10,7 @@
 #include "plan/plan.h"
 #include "scheduler/task_builder.h"
 #include "scheduler/task_feedback.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::scheduler {
 namespace {
@@ -528,9 +529,15 @@ void JobRunner::HandleFailure(uint64_t task_id, const v1::TaskResult& result) {
   job.completion.has_losing_attempts |= attempt.writes_result;
   EraseAttempt(task_id, /*is_finished=*/true);
   if (attempt.is_superseded) return;
+  const absl::Status error = FromErrorProto(result.trace().error());
+  // Another attempt would wait for the same gateway. The shard runs the job from a stored input.
+  const auto& inputs = job.record->inputs();
+  if (HasErrorCode(error, ErrorCode::kUnavailable) && !inputs.empty() &&
+      IsHeldInput(inputs[0].name())) {
+    return CompleteJob(job, error);
+  }
   const absl::StatusOr<Duration> delay = part.failures.RecordError(
-      FromErrorProto(result.trace().error()), !result.missing_task_ids().empty(),
-      attempt.worker->id, recovery_count_);
+      error, !result.missing_task_ids().empty(), attempt.worker->id, recovery_count_);
   if (!delay.ok()) return CompleteJob(job, delay.status());
   ++retried_task_count_;
   // A per-batch task also reads the values of other parts.

@@ -106,3 +106,18 @@ These are single runs on a busy machine, without a baseline, so they show no gai
 
 In the first, the shared stages took 53% of the worker, the splits 21%, and parsing and adding the members 12%. Of the splits, masks took 4.4 points, paddings 3.6 and serialization 4.3. Cached masks would save about 1% of
 `secure`, and were not built. The deep network remains the largest cost: a quarter of its jobs fill a ciphertext, so no packing can give it more than about 1.9.
+
+## The highest rate
+
+Three alternating searches of `secure` on 32 AMD EPYC vCPUs without AVX-512 IFMA, with probes of 20 s and steps of 12%. No result was wrong.
+
+| | Highest rate | Worker core-ms per job | `jobs_per_task` | `linear_check_fraction` |
+|---|---|---|---|---|
+| b65e0cf8 | 7,840; 7,840; 7,840 | 114; 121; 124 | | |
+| e03765df | 22,400; 22,400; 20,000 | 43; 42; 48 | 1.69; 1.70; 1.66 | 0.94; 0.97; 0.88 |
+
+That is 2.9 times, and the step size allows 2.6 to 3.2. **The target is 6.** With the linear check alone, earlier searches on the same kind of machine had given 12,960 (12,000 to 16,326) at d29f18c3,
+against 7,558 (5,144 to 8,163), or 1.7 times. The rest comes from all three kinds of merging, the victim cache and the new job path together; their shares were not measured.
+
+The failing probes at 25,088 and 28,099 still had a p50 of 0.38 to 0.43 s, so they failed on the tail. Which jobs were late was not recorded. The other roles took 1.1 to 4.0 core-ms per job each. Batches
+stay small: even at 54,000 offered, a task held 4 to 7 risk scores or 1.8 deep networks. The real ring and weighted keys are not built.

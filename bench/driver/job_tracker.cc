@@ -38,6 +38,7 @@ TaskTotals SumTasks(const v1::JobRecord& job) {
     if (task.ran_once()) totals.single_run_compute_s += task.compute_us() * 1e-6;
     if (task.merged_job_count() > 0) totals.task_share = 1.0F / task.merged_job_count();
     totals.store_s += task.store_us() * 1e-6;
+    totals.last_worker = task.worker();
   }
   return totals;
 }

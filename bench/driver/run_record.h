@@ -40,6 +40,7 @@ struct TaskTotals {
   float single_run_compute_s = 0;
   // 1/n if it was one of n merged jobs, and otherwise 1.
   float task_share = 1;
+  std::string last_worker;
 };
 
 // What a verified job carried. The byte counts are those of its parts, without their framing.

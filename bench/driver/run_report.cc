@@ -4,6 +4,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "bench/driver/time_breakdown.h"
+
 namespace keylease::bench {
 namespace {
 
@@ -245,6 +247,7 @@ Json BuildRunReport(const RunRecord& record, const LatencyTarget& target) {
     report["errors"][code] = {{"count", summary.count}, {"first_message", summary.first_message}};
   }
   report["circuits"] = DescribeCircuits(measured, record);
+  report.update(BuildTimeBreakdown(SelectOutcome(measured, JobOutcome::kVerified), record, target));
   report["events"] = DescribeEvents(record.events, measured);
   report["time_series"] = DescribeTimeSeries(record.samples, all);
   return report;

@@ -15,7 +15,7 @@ namespace keylease::bench {
 namespace {
 
 // Each version appends members to some types. Those that a record lacks keep their defaults.
-constexpr uint32_t kRecordFormatVersion = 4;
+constexpr uint32_t kRecordFormatVersion = 5;
 
 // Each type is stored as an array of its members, because a record has up to millions of jobs.
 auto TieMembers(Shard& shard) { return std::tie(shard.index, shard.count); }
@@ -23,7 +23,7 @@ auto TieMembers(TaskTotals& totals) {
   return std::tie(totals.task_count, totals.service_s, totals.dispatch_s, totals.queue_s,
                   totals.fetch_s, totals.compute_s, totals.store_s, totals.gateway_queue_s,
                   totals.admission_s, totals.input_store_s, totals.single_run_compute_s,
-                  totals.task_share);
+                  totals.task_share, totals.last_worker);
 }
 auto TieMembers(JobSizes& sizes) {
   return std::tie(sizes.record_count, sizes.input_byte_count, sizes.result_byte_count);

@@ -52,6 +52,29 @@ TEST(RunReportTest, RefusedAndFailedJobsHaveInfiniteLatency) {
   EXPECT_EQ(report["failed_count"], 1);
 }
 
+TEST(RunReportTest, AttributesTheSlowestJobsToTheirPhaseAndWorker) {
+  RunRecord record = MakeSteadyRecord();
+  for (JobSample& job : record.jobs) {
+    job.tasks = {.compute_s = 0.02, .task_share = 0.25, .last_worker = "fast"};
+  }
+  for (int i = 694; i < 700; ++i) {
+    record.jobs[i].finish_s += 5;
+    record.jobs[i].tasks.fetch_s = 5;
+    record.jobs[i].tasks.last_worker = "slow";
+  }
+  const Json report = BuildRunReport(record, kTarget);
+  EXPECT_NEAR(report["phases"]["compute"]["typical_s"], 0.08, 1e-6);
+  EXPECT_NEAR(report["phases"]["other"]["typical_s"], 0.02, 1e-6);
+  EXPECT_NEAR(report["phases"]["fetch"]["typical_s"], 0, 1e-6);
+  EXPECT_NEAR(report["phases"]["fetch"]["mean_s"], 0.05, 1e-6);
+  EXPECT_NEAR(report["phases"]["fetch"]["slowest_s"], 5, 1e-6);
+  EXPECT_EQ(report["slowest_jobs"]["by_worker"],
+            Json({{"slow", {{"fraction", 1.0}, {"fraction_of_all", 0.01}}}}));
+  EXPECT_NEAR(report["workers"]["last_result_s"]["p50"], 59.4, 1e-6);
+  EXPECT_NEAR(report["workers"]["last_result_s"]["max"], 65, 1e-6);
+  EXPECT_NEAR(report["workers"]["computing_thread_count"]["max"], 594 * 0.02 / 60, 1e-6);
+}
+
 TEST(RunReportTest, OneWrongResultFailsTheRun) {
   RunRecord record = MakeSteadyRecord();
   record.jobs[0].outcome = JobOutcome::kWrong;

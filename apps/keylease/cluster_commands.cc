@@ -29,6 +29,7 @@ struct UpOptions {
   uint32_t worker_count = 0;
   uint32_t gateway_count = 0;
   uint32_t store_group_count = 0;
+  uint32_t metadata_count = 0;
   uint32_t shard_count = 0;
   uint32_t worker_thread_count = 0;
   uint64_t key_budget_bytes = 0;
@@ -85,6 +86,7 @@ CommandResult RunUp(const UpOptions& options) {
       .worker_count = GetIfNonzero(options.worker_count),
       .gateway_count = GetIfNonzero(options.gateway_count),
       .store_group_count = GetIfNonzero(options.store_group_count),
+      .metadata_count = GetIfNonzero(options.metadata_count),
       .shard_count = GetIfNonzero(options.shard_count),
       .has_spare_stores = options.has_spare_stores,
       .has_spare_metadata = options.has_spare_metadata,
@@ -253,6 +255,9 @@ void RegisterUpCommand(CommandRegistry& registry) {
       ->check(count_range);
   app.add_option("--store-groups", options.store_group_count,
                  "Number of groups of three stores (default 1)")
+      ->check(count_range);
+  app.add_option("--metadata-nodes", options.metadata_count,
+                 "Number of metadata nodes of a new cluster: 3 (default) or 5")
       ->check(count_range);
   app.add_option("--shards", options.shard_count,
                  "Number of shards, each with two coordinators (default 1)")

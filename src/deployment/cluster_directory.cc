@@ -95,6 +95,16 @@ absl::Status CheckDurableNodesKept(const ClusterDirectory& before, const Cluster
                        fmt::format("{} holds records, so it must keep a coordinator", node.cell()));
     }
   }
+  const auto count_members = [](const ClusterDirectory& directory) {
+    return std::ranges::count(directory.GetNodes(Role::kMetadata), false,
+                              &v1::NodeDescription::is_spare);
+  };
+  if (count_members(before) != count_members(after)) {
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     fmt::format("the number of metadata nodes cannot change from {} to {}; "
+                                 "restore a backup into a new cluster",
+                                 count_members(before), count_members(after)));
+  }
   for (const Role role : {Role::kMetadata, Role::kStore}) {
     const std::vector<v1::NodeDescription> old_nodes = GetDurableNodes(before, role);
     std::vector<v1::NodeDescription> new_nodes = after.GetNodes(role);

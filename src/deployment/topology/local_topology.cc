@@ -202,7 +202,7 @@ absl::StatusOr<v1::Topology> ApplyLocalOptions(v1::Topology topology,
   PortAllocator ports(topology);
   std::optional<uint64_t> store_count;
   if (options.store_group_count) store_count = uint64_t{kReplicaCount} * *options.store_group_count;
-  KL_RETURN_IF_ERROR(ResizeRole(Role::kMetadata, {}, kReplicaCount, ports, topology));
+  KL_RETURN_IF_ERROR(ResizeRole(Role::kMetadata, options.metadata_count, 3, ports, topology));
   if (options.has_spare_metadata) KL_RETURN_IF_ERROR(AddSpareMetadata(ports, topology));
   KL_RETURN_IF_ERROR(ResizeRole(Role::kStore, store_count, kReplicaCount, ports, topology));
   KL_RETURN_IF_ERROR(UpdateSpareStores(options.has_spare_stores, ports, topology));

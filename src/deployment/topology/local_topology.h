@@ -17,6 +17,8 @@ struct LocalClusterOptions {
   std::optional<uint32_t> gateway_count;      // The default is 2.
   std::optional<uint32_t> coordinator_count;  // The default is 2.
   std::optional<uint32_t> store_group_count;  // The default is 1. It can only grow.
+  // 3, the default, or 5. It cannot change.
+  std::optional<uint32_t> metadata_count;
   // The default is 1. It can only grow. Shard s above 0 has shard-s-coordinator-0 and -1.
   std::optional<uint32_t> shard_count;
   // Adds spare-store-g to each group g that has no spare.

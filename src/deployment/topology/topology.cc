@@ -175,9 +175,9 @@ absl::Status CheckNodeCounts(const v1::Topology& topology) {
       return MakeTopologyError(fmt::format("the cluster needs at least one {}", GetRoleName(role)));
     }
   }
-  if (counts[Role::kMetadata] != kReplicaCount) {
-    return MakeTopologyError(fmt::format("the cluster has {} metadata nodes, but needs {}",
-                                         counts[Role::kMetadata], kReplicaCount));
+  if (counts[Role::kMetadata] != 3 && counts[Role::kMetadata] != 5) {
+    return MakeTopologyError(fmt::format("the cluster has {} metadata nodes, but needs 3 or 5",
+                                         counts[Role::kMetadata]));
   }
   for (uint32_t shard = 0; shard < shards.size(); ++shard) {
     if (!shards.contains(shard))

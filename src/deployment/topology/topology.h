@@ -14,7 +14,7 @@
 
 namespace keylease::deployment {
 
-// The number of metadata nodes, and of stores in a group.
+// The number of stores in a group.
 inline constexpr uint32_t kReplicaCount = 3;
 inline constexpr uint32_t kMaxNodeCount = 4000;
 inline constexpr size_t kMaxTopologyBytes = size_t{4} << 20;

@@ -76,6 +76,15 @@ std::string FormatReport(const Json& report) {
                            100 * report["peak_key_budget_fraction"].get<double>())},
       {"CPU per job", FormatByRole(report["core_seconds_per_job_by_role"], FormatDuration)},
       {"Sent per job", FormatByRole(report["sent_bytes_per_job_by_role"], FormatByteSize)}};
+  if (report.contains("worst_tenant_p99_s")) {
+    rows.push_back({"Worst tenant", "p99 " + FormatLatency(report["worst_tenant_p99_s"])});
+  }
+  if (report.contains("bulk_job_count")) {
+    rows.push_back({"Bulk jobs", fmt::format("the slowest of {} took {}; the limit is {}",
+                                             report["bulk_job_count"].dump(),
+                                             FormatLatency(report["max_bulk_latency_s"]),
+                                             FormatLatency(report["bulk_limit_s"]))});
+  }
   for (const Json& event : report["events"]) {
     rows.push_back(
         {event["event"],

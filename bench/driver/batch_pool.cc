@@ -78,12 +78,14 @@ absl::StatusOr<BatchPool> BatchPool::Create(client::Client& client,
                                             const compiler::Circuit& circuit,
                                             const client::BoundPlan& plan,
                                             const std::set<uint32_t>& record_counts,
+                                            const std::vector<uint32_t>& mix_record_counts,
                                             uint32_t full_count, uint64_t seed) {
   std::mt19937_64 random(seed);
   BatchPool pool;
   for (const uint32_t record_count : record_counts) {
     std::vector<uint32_t> counts = {record_count};
-    if (record_count == 0) counts = DrawRecordCounts(full_count, random);
+    if (record_count == 0) counts = mix_record_counts;
+    if (counts.empty()) counts = DrawRecordCounts(full_count, random);
     Batches& batches = pool.batches_by_record_count_[record_count];
     for (const uint32_t count : counts) {
       KL_ASSIGN_OR_RETURN(PooledBatch batch, MakeBatch(client, circuit, plan, count, random));

@@ -31,11 +31,13 @@ std::vector<uint32_t> DrawRecordCounts(uint32_t full_count, std::mt19937_64& ran
 // Immutable.
 class BatchPool {
  public:
-  // Makes one batch for each of `record_counts`. A count of zero makes several, of one record to
-  // `full_count`, and fails unless their expected outputs vary by 100 times the error bound.
+  // Makes one batch for each of `record_counts`. A count of zero makes those of
+  // `mix_record_counts`, or else several of one record to `full_count`, and fails unless their
+  // expected outputs vary by 100 times the error bound.
   static absl::StatusOr<BatchPool> Create(client::Client& client, const compiler::Circuit& circuit,
                                           const client::BoundPlan& plan,
                                           const std::set<uint32_t>& record_counts,
+                                          const std::vector<uint32_t>& mix_record_counts,
                                           uint32_t full_count, uint64_t seed);
 
   // `record_count` must have been given to Create. `selector` is any number.

@@ -62,6 +62,9 @@ absl::StatusOr<std::unique_ptr<BenchTenant>> BenchTenant::Create(const BenchClus
 }
 
 std::shared_ptr<const PooledBatch> BenchTenant::GetBatch(const Event& job, size_t selector) const {
+  if (!spec_.workload->circuits[job.circuit_index].mix_record_counts.empty()) {
+    selector = job.sequence_number;
+  }
   const std::lock_guard lock(mutex_);
   return pools_[job.circuit_index].GetBatch(job.record_count, selector);
 }
@@ -113,6 +116,7 @@ absl::Status BenchTenant::EncryptBatches() {
         pools.emplace_back(),
         BatchPool::Create(
             *client_, circuit, plan, spec_.record_counts[index],
+            spec_.workload->circuits[index].mix_record_counts,
             GetFullRecordCount(circuit, GetReferenceParameters(spec_.parameters).GetSlotCount()),
             spec_.seed + index));
   }

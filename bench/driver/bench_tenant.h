@@ -48,7 +48,6 @@ class BenchTenant {
 
   const std::string& GetId() const { return id_; }
   client::Client& GetClient() const { return *client_; }
-  size_t GetCircuitCount() const { return spec_.circuits->size(); }
 
   // Returns a batch of the newest generation whose batches are encrypted.
   std::shared_ptr<const PooledBatch> GetBatch(const Event& job, size_t selector) const;

@@ -159,8 +159,11 @@ JobTracker::JobHandle JobTracker::AddOpenJob(const Event& event,
   const std::lock_guard lock(mutex_);
   open_bytes_ += byte_count;
   return open_jobs_.insert(open_jobs_.end(), {.event = event,
-                                              .sample = {event.tenant_index, event.circuit_index,
-                                                         event.time_s, clock_.GetSeconds()},
+                                              .sample = {.tenant_index = event.tenant_index,
+                                                         .circuit_index = event.circuit_index,
+                                                         .arrival_s = event.time_s,
+                                                         .submit_s = clock_.GetSeconds(),
+                                                         .is_bulk = event.is_bulk},
                                               .batch = std::move(batch),
                                               .charged_bytes = byte_count});
 }
@@ -231,7 +234,7 @@ void JobTracker::CloseJob(JobHandle job, JobOutcome outcome, const absl::Status&
   sample.outcome = outcome;
   const std::lock_guard lock(mutex_);
   if (target_.Covers(sample.arrival_s, sample.tenant_index) &&
-      sample.GetLatency() > target_.p99_limit_s) {
+      sample.GetLatency() > target_.GetLimit(sample.is_bulk)) {
     ++late_closed_count_;
   }
   closed_jobs_.push_back(sample);
@@ -255,7 +258,8 @@ size_t JobTracker::CountLateJobs() const {
   const std::lock_guard lock(mutex_);
   return late_closed_count_ +
          std::count_if(open_jobs_.begin(), open_jobs_.end(), [&](const OpenJob& job) {
-           return job.event.time_s < std::min(now_s, job.sample.finish_s) - target_.p99_limit_s &&
+           return job.event.time_s <
+                      std::min(now_s, job.sample.finish_s) - target_.GetLimit(job.event.is_bulk) &&
                   target_.Covers(job.event.time_s, job.event.tenant_index);
          });
 }

@@ -48,6 +48,37 @@ absl::StatusOr<uint64_t> ComputeSliceBytes(const ckks::ParameterChoice& paramete
   return largest_bytes;
 }
 
+// The seeded size of the keys that the tenant's jobs read if they do not merge.
+absl::StatusOr<uint64_t> ComputeDemandBytes(const ckks::ParameterChoice& parameters,
+                                            const std::vector<compiler::Circuit>& circuits,
+                                            const WorkloadTenant& tenant) {
+  KL_ASSIGN_OR_RETURN(const Keyset slices, compiler::SelectKeys(circuits, parameters));
+  Keyset read_keys;
+  for (size_t index = 0; index < circuits.size(); ++index) {
+    const WorkloadCircuit& circuit = tenant.circuits[index];
+    std::set<uint64_t> batch_classes;
+    for (const uint32_t count : circuit.mix_record_counts) {
+      batch_classes.insert(plan::GetBatchClass(count));
+    }
+    for (const uint32_t count : circuit.event_record_counts) {
+      if (count > 0) batch_classes.insert(plan::GetBatchClass(count));
+    }
+    for (const uint64_t batch_class : batch_classes) {
+      KL_ASSIGN_OR_RETURN(v1::Plan plan, compiler::Compile(circuits[index], parameters,
+                                                           {.available_keys = slices,
+                                                            .record_count = batch_class}));
+      plan.clear_merged_plans();
+      plan::MergeKeys(plan::GetRequiredKeys(plan), read_keys);
+    }
+  }
+  uint64_t byte_count = 0;
+  for (const v1::KeySlice& key : read_keys) {
+    KL_ASSIGN_OR_RETURN(const ckks::Parameters ring, parameters.GetKeyRing(key));
+    byte_count += ckks::GetResidentKeyBytes(ring, key, ckks::KeyStorage::kSeeded);
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 ckks::Parameters GetReferenceParameters(const ckks::ParameterChoice& parameters) {
@@ -94,7 +125,8 @@ absl::StatusOr<Keyset> SelectConventionalKeyset(const ckks::ParameterChoice& cho
 
 absl::StatusOr<uint64_t> ComputeKeyBudget(
     const v1::Scenario& scenario, const ckks::ParameterChoice& parameters,
-    const std::vector<std::vector<compiler::Circuit>>& circuits) {
+    const std::vector<std::vector<compiler::Circuit>>& circuits,
+    std::span<const WorkloadTenant> tenants) {
   if (scenario.has_key_budget_bytes()) return scenario.key_budget_bytes();
   if (scenario.has_key_budget_whole_keys()) {
     const ckks::Parameters reference = GetReferenceParameters(parameters);
@@ -104,15 +136,20 @@ absl::StatusOr<uint64_t> ComputeKeyBudget(
   }
   std::vector<uint64_t> bytes(circuits.size());
   KL_RETURN_IF_ERROR(client::RunInParallel(circuits.size(), 0, [&](size_t tenant) -> absl::Status {
-    KL_ASSIGN_OR_RETURN(bytes[tenant], ComputeSliceBytes(parameters, circuits[tenant],
-                                                         scenario.has_key_budget_job_fraction()));
+    KL_ASSIGN_OR_RETURN(bytes[tenant],
+                        scenario.has_key_demand_factor() && !tenants.empty()
+                            ? ComputeDemandBytes(parameters, circuits[tenant], tenants[tenant])
+                            : ComputeSliceBytes(parameters, circuits[tenant],
+                                                scenario.has_key_budget_job_fraction()));
     return absl::OkStatus();
   }));
   if (scenario.has_key_budget_job_fraction()) {
     return scenario.key_budget_job_fraction() * *std::min_element(bytes.begin(), bytes.end());
   }
-  return scenario.key_budget_pool_fraction() * std::reduce(bytes.begin(), bytes.end()) /
-         scenario.worker_count();
+  const double pool_fraction = scenario.has_key_demand_factor()
+                                   ? 1 / scenario.key_demand_factor()
+                                   : scenario.key_budget_pool_fraction();
+  return pool_fraction * std::reduce(bytes.begin(), bytes.end()) / scenario.worker_count();
 }
 
 }  // namespace keylease::bench

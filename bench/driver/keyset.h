@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "bench/workload/workload.h"
 #include "compiler/compiler.h"
 #include "keylease/v1/scenario.pb.h"
 
@@ -26,9 +27,11 @@ Keyset MakeWholeKeyset(const ckks::Parameters& parameters, const Keyset& slices)
 absl::StatusOr<Keyset> SelectConventionalKeyset(const ckks::ParameterChoice& choice,
                                                 std::span<const compiler::Circuit> circuits);
 
-// Resolves the scenario's `budget` to bytes per worker. `circuits` has one entry per tenant.
+// Resolves the scenario's `budget` to bytes per worker. `circuits` has one entry per tenant. Only
+// `key_demand_factor` needs `tenants`, from which those were parsed.
 absl::StatusOr<uint64_t> ComputeKeyBudget(
     const v1::Scenario& scenario, const ckks::ParameterChoice& parameters,
-    const std::vector<std::vector<compiler::Circuit>>& circuits);
+    const std::vector<std::vector<compiler::Circuit>>& circuits,
+    std::span<const WorkloadTenant> tenants = {});
 
 }  // namespace keylease::bench

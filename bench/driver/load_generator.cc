@@ -97,7 +97,8 @@ class LoadRun {
     const size_t measured_count = std::count_if(
         events_.begin(), events_.end(),
         [&](const Event& event) { return target.Covers(event.time_s, event.tenant_index); });
-    const double stall_timeout_s = std::max(kMinStallTimeoutSeconds, 10 * target.p99_limit_s);
+    const double stall_timeout_s =
+        std::max({kMinStallTimeoutSeconds, 10 * target.p99_limit_s, 2 * target.bulk_limit_s});
     size_t closed_count = 0;
     double last_activity_s = 0;
     while (active_count_ > 0 || tracker_.CountOpenJobs() > 0) {
@@ -159,11 +160,10 @@ class LoadRun {
     return record;
   }
 
-  // Uses the tenant's last circuit, which is the slowest, and returns once the jobs are accepted.
+  // Returns once the jobs are accepted.
   absl::Status SubmitInFlightJobs(const Event& rotation, EventRecord& record) {
     const BenchTenant& tenant = *tenants_[rotation.tenant_index];
-    const Event job{.tenant_index = rotation.tenant_index,
-                    .circuit_index = static_cast<uint32_t>(tenant.GetCircuitCount() - 1)};
+    const Event job{.tenant_index = rotation.tenant_index, .circuit_index = rotation.circuit_index};
     KL_ASSIGN_OR_RETURN(record.time_s, tracker_.SubmitTogether(job, rotation.in_flight_job_count));
     // The driver's own count would include the results that are still on the link.
     const v1::GetShardResponse shard =

@@ -63,6 +63,8 @@ struct JobSample {
   float bound_fraction = 0;
   TaskTotals tasks;
   JobSizes sizes;
+  // As in Event.
+  bool is_bulk = false;
 
   double GetLatency() const {
     return outcome == JobOutcome::kVerified ? finish_s - arrival_s : kInfinity;
@@ -121,7 +123,11 @@ struct LatencyTarget {
   double p99_limit_s = kInfinity;
   // Tenants with lower indexes are noisy, and exempt from the limit.
   uint32_t first_tenant_index = 0;
+  bool has_limit_per_tenant = false;
+  // Each bulk job must meet this instead.
+  double bulk_limit_s = 0;
 
+  double GetLimit(bool is_bulk) const { return is_bulk ? bulk_limit_s : p99_limit_s; }
   bool Covers(double arrival_s, uint32_t tenant_index) const {
     return arrival_s >= start_s && tenant_index >= first_tenant_index;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <numeric>
 
 #include "bench/driver/time_breakdown.h"
@@ -103,7 +104,8 @@ Json DescribeSizeMeans(const Jobs& verified) {
 Json DescribeCircuits(const Jobs& jobs, const RunRecord& record) {
   std::map<std::string, Jobs> jobs_by_circuit;
   for (const JobSample* job : jobs) {
-    jobs_by_circuit[record.circuit_names[job->tenant_index][job->circuit_index]].push_back(job);
+    const std::string& name = record.circuit_names[job->tenant_index][job->circuit_index];
+    jobs_by_circuit[job->is_bulk ? name + " (bulk)" : name].push_back(job);
   }
   Json circuits = Json::object();
   for (const auto& [name, selected] : jobs_by_circuit) {
@@ -117,6 +119,43 @@ Json DescribeCircuits(const Jobs& jobs, const RunRecord& record) {
     circuits[name].update(DescribeSizeMeans(verified));
   }
   return circuits;
+}
+
+// By index, for the tenants that have jobs.
+Json DescribeTenants(const Jobs& jobs) {
+  std::map<uint32_t, Jobs> jobs_by_tenant;
+  for (const JobSample* job : jobs) jobs_by_tenant[job->tenant_index].push_back(job);
+  Json tenants = Json::array();
+  for (const auto& [index, selected] : jobs_by_tenant) {
+    tenants.push_back({{"index", index},
+                       {"job_count", selected.size()},
+                       {"p50_s", ComputeLatency(selected, 0.5)},
+                       {"p99_s", ComputeLatency(selected, 0.99)}});
+  }
+  return tenants;
+}
+
+// Adds the figures of the further limits that `target` has, and returns whether those are met.
+bool AddFurtherLimits(const Jobs& measured, const Jobs& bulk_jobs, const LatencyTarget& target,
+                      Json& report) {
+  bool are_met = true;
+  if (target.has_limit_per_tenant) {
+    const Json tenants = DescribeTenants(measured);
+    double worst_p99_s = 0;
+    for (const Json& tenant : tenants) {
+      worst_p99_s = std::max(worst_p99_s, tenant["p99_s"].get<double>());
+    }
+    report.update({{"worst_tenant_p99_s", worst_p99_s}, {"tenants", tenants}});
+    are_met = worst_p99_s <= target.p99_limit_s;
+  }
+  if (target.bulk_limit_s > 0) {
+    const double max_latency_s = ComputeLatency(bulk_jobs, 1);
+    report.update({{"bulk_job_count", bulk_jobs.size()},
+                   {"max_bulk_latency_s", max_latency_s},
+                   {"bulk_limit_s", target.bulk_limit_s}});
+    are_met &= max_latency_s <= target.bulk_limit_s;
+  }
+  return are_met;
 }
 
 // Divides what the cluster did after the warm-up by the jobs that finished in the same period.
@@ -209,11 +248,13 @@ Json BuildRunReport(const RunRecord& record, const LatencyTarget& target) {
   Jobs all;
   for (const JobSample& job : record.jobs) all.push_back(&job);
   const Jobs verified = SelectOutcome(all, JobOutcome::kVerified);
-  const Jobs measured = SelectJobs(
+  const Jobs covered = SelectJobs(
       all, [&](const JobSample& job) { return target.Covers(job.arrival_s, job.tenant_index); });
-  const Jobs measured_verified = SelectArrivals(verified, target.start_s, kInfinity);
-  const double end_s =
-      std::max(target.end_s, ComputePercentile(CollectValues(verified, &JobSample::finish_s), 1));
+  const Jobs measured = SelectJobs(covered, std::not_fn(&JobSample::is_bulk));
+  const Jobs verified_mix = SelectJobs(verified, std::not_fn(&JobSample::is_bulk));
+  const Jobs measured_verified = SelectArrivals(verified_mix, target.start_s, kInfinity);
+  const double end_s = std::max(
+      target.end_s, ComputePercentile(CollectValues(verified_mix, &JobSample::finish_s), 1));
   const size_t wrong_count = SelectOutcome(all, JobOutcome::kWrong).size();
   const double p99_s = ComputeLatency(measured, 0.99);
 
@@ -238,6 +279,10 @@ Json BuildRunReport(const RunRecord& record, const LatencyTarget& target) {
        ComputePercentile(
            CollectValues(all, [](const JobSample& job) { return job.submit_s - job.arrival_s; }),
            0.99)}};
+  if (!AddFurtherLimits(measured, SelectJobs(covered, std::mem_fn(&JobSample::is_bulk)), target,
+                        report)) {
+    report["meets_limit"] = false;
+  }
   report["jobs_per_task"] = ComputeJobsPerTask(measured_verified);
   report["linear_check_fraction"] = ComputeLinearCheckFraction(measured_verified);
   report.update(DescribeSizeMeans(measured_verified));
@@ -246,10 +291,11 @@ Json BuildRunReport(const RunRecord& record, const LatencyTarget& target) {
   for (const auto& [code, summary] : record.errors_by_code) {
     report["errors"][code] = {{"count", summary.count}, {"first_message", summary.first_message}};
   }
-  report["circuits"] = DescribeCircuits(measured, record);
+  report["circuits"] = DescribeCircuits(covered, record);
   report.update(BuildTimeBreakdown(SelectOutcome(measured, JobOutcome::kVerified), record, target));
   report["events"] = DescribeEvents(record.events, measured);
-  report["time_series"] = DescribeTimeSeries(record.samples, all);
+  report["time_series"] =
+      DescribeTimeSeries(record.samples, SelectJobs(all, std::not_fn(&JobSample::is_bulk)));
   return report;
 }
 

@@ -30,7 +30,8 @@ auto TieMembers(JobSizes& sizes) {
 }
 auto TieMembers(JobSample& job) {
   return std::tie(job.tenant_index, job.circuit_index, job.arrival_s, job.submit_s, job.finish_s,
-                  job.outcome, job.resubmission_count, job.bound_fraction, job.tasks, job.sizes);
+                  job.outcome, job.resubmission_count, job.bound_fraction, job.tasks, job.sizes,
+                  job.is_bulk);
 }
 auto TieMembers(ClusterSample& sample) {
   return std::tie(sample.time_s, sample.fetched_key_bytes, sample.cpu_seconds_by_role,
@@ -43,7 +44,8 @@ auto TieMembers(EventRecord& event) {
 }
 auto TieMembers(ErrorSummary& summary) { return std::tie(summary.count, summary.first_message); }
 auto TieMembers(LatencyTarget& target) {
-  return std::tie(target.start_s, target.end_s, target.p99_limit_s, target.first_tenant_index);
+  return std::tie(target.start_s, target.end_s, target.p99_limit_s, target.first_tenant_index,
+                  target.has_limit_per_tenant, target.bulk_limit_s);
 }
 auto TieMembers(RunRecord& record) {
   return std::tie(record.circuit_names, record.jobs, record.samples, record.events,

@@ -64,16 +64,21 @@ absl::StatusOr<std::unique_ptr<Testbed>> Testbed::Create(const v1::Scenario& sce
   }
   testbed->workload_ = std::move(tenants);
   KL_ASSIGN_OR_RETURN(testbed->circuits_, ParseCircuits(testbed->workload_));
-  for (const std::vector<compiler::Circuit>& circuits : testbed->circuits_) {
-    testbed->record_counts_.emplace_back(
-        circuits.size(), trace.empty() ? std::set<uint32_t>{0} : std::set<uint32_t>{});
+  for (const WorkloadTenant& tenant : testbed->workload_) {
+    std::vector<std::set<uint32_t>>& counts = testbed->record_counts_.emplace_back();
+    for (const WorkloadCircuit& circuit : tenant.circuits) {
+      counts.push_back(trace.empty() ? circuit.event_record_counts : std::set<uint32_t>{});
+    }
   }
   for (const Event& event : trace) {
     if (event.kind != EventKind::kJob) continue;
     testbed->record_counts_[event.tenant_index][event.circuit_index].insert(event.record_count);
   }
-  KL_ASSIGN_OR_RETURN(testbed->key_budget_bytes_,
-                      ComputeKeyBudget(scenario, parameters, testbed->circuits_));
+  if (options.cluster.running_directory.empty()) {
+    KL_ASSIGN_OR_RETURN(
+        testbed->key_budget_bytes_,
+        ComputeKeyBudget(scenario, parameters, testbed->circuits_, testbed->workload_));
+  }
   KL_ASSIGN_OR_RETURN(testbed->cluster_, BenchCluster::Create(scenario, options.cluster));
   return testbed;
 }

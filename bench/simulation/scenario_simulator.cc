@@ -34,10 +34,9 @@ compiler::Objective GetObjective(const std::string& label) {
              : compiler::Objective::kKeyAware;
 }
 
-absl::StatusOr<std::vector<Circuits>> ParseTenantCircuits(const v1::Scenario& scenario,
-                                                          uint64_t seed) {
+absl::StatusOr<std::vector<Circuits>> ParseTenantCircuits(std::span<const WorkloadTenant> tenants) {
   std::vector<Circuits> circuits;
-  for (const WorkloadTenant& tenant : GenerateTenants(scenario, seed)) {
+  for (const WorkloadTenant& tenant : tenants) {
     circuits.emplace_back();
     for (const WorkloadCircuit& circuit : tenant.circuits) {
       KL_ASSIGN_OR_RETURN(circuits.back().emplace_back(), compiler::ParseCircuit(circuit.json));
@@ -64,10 +63,26 @@ absl::StatusOr<uint32_t> AddPlan(const compiler::Circuit& circuit,
   return index;
 }
 
-// `record_count` is as in ScenarioSimulator::Create. Without it, the counts are those of BatchPool.
+// The counts of BatchPool, with those of bulk jobs last.
+std::vector<uint32_t> ListRecordCounts(const WorkloadCircuit& circuit, uint32_t full_count,
+                                       std::mt19937_64& random) {
+  std::vector<uint32_t> counts;
+  for (const uint32_t count : circuit.event_record_counts) {
+    if (count > 0) {
+      counts.push_back(count);
+    } else {
+      counts = circuit.mix_record_counts.empty() ? DrawRecordCounts(full_count, random)
+                                                 : circuit.mix_record_counts;
+    }
+  }
+  return counts;
+}
+
+// Without `workload`, `record_count` is as in ScenarioSimulator::Create.
 absl::Status CompileTenant(const ckks::ParameterChoice& parameters, const Circuits& circuits,
-                           compiler::Objective objective, std::optional<uint32_t> record_count,
-                           std::mt19937_64 random, scheduler::SimulatedTenant& tenant,
+                           compiler::Objective objective, const WorkloadTenant* workload,
+                           uint32_t record_count, std::mt19937_64 random,
+                           scheduler::SimulatedTenant& tenant,
                            std::vector<std::vector<JobKind>>& job_kinds) {
   KL_ASSIGN_OR_RETURN(tenant.keys, objective == compiler::Objective::kConventional
                                        ? SelectConventionalKeyset(parameters, circuits)
@@ -75,11 +90,18 @@ absl::Status CompileTenant(const ckks::ParameterChoice& parameters, const Circui
   for (const compiler::Circuit& circuit : circuits) {
     const uint32_t full_count =
         GetFullRecordCount(circuit, GetReferenceParameters(parameters).GetSlotCount());
+    const std::vector<uint32_t> counts =
+        workload != nullptr
+            ? ListRecordCounts(workload->circuits[job_kinds.size()], full_count, random)
+            : std::vector{record_count};
     std::vector<JobKind>& kinds = job_kinds.emplace_back();
-    for (const uint32_t count :
-         record_count ? std::vector{*record_count} : DrawRecordCounts(full_count, random)) {
-      if (!kinds.empty() && !tenant.plans[kinds[0].plan_index]->depends_on_batch_class()) {
-        kinds.push_back({kinds[0].plan_index, count});
+    for (const uint32_t count : counts) {
+      const auto earlier = std::ranges::find_if(kinds, [&](const JobKind& kind) {
+        return !tenant.plans[kind.plan_index]->depends_on_batch_class() ||
+               plan::GetBatchClass(kind.record_count) == plan::GetBatchClass(count);
+      });
+      if (earlier != kinds.end()) {
+        kinds.push_back({earlier->plan_index, count});
         continue;
       }
       KL_ASSIGN_OR_RETURN(const uint32_t plan_index, AddPlan(circuit, parameters,
@@ -120,15 +142,17 @@ absl::StatusOr<ScenarioSimulator> ScenarioSimulator::Create(
   KL_ASSIGN_OR_RETURN(const auto parameters,
                       ckks::ParameterChoice::FromName(scenario.parameters()));
   std::vector<Circuits> tenant_circuits = {circuits};
+  std::vector<WorkloadTenant> workload;
   if (circuits.empty()) {
-    KL_ASSIGN_OR_RETURN(tenant_circuits, ParseTenantCircuits(scenario, seed));
-    tenant_circuits.resize(std::min(tenant_circuits.size(), kMaxCompiledTenantCount));
+    workload = GenerateTenants(scenario, seed);
+    workload.resize(std::min(workload.size(), kMaxCompiledTenantCount));
+    KL_ASSIGN_OR_RETURN(tenant_circuits, ParseTenantCircuits(workload));
   }
   ScenarioSimulator simulator(scenario);
   simulator.own_circuit_count_ = circuits.size();
   KL_ASSIGN_OR_RETURN(simulator.key_budget_bytes_,
-                      ComputeKeyBudget(scenario, parameters, tenant_circuits));
-  if (scenario.has_key_budget_pool_fraction()) {
+                      ComputeKeyBudget(scenario, parameters, tenant_circuits, workload));
+  if (scenario.has_key_budget_pool_fraction() || scenario.has_key_demand_factor()) {
     simulator.key_budget_bytes_ *= 1.0 * scenario.tenant_count() / tenant_circuits.size();
   }
   const ckks::Parameters reference = GetReferenceParameters(parameters);
@@ -141,9 +165,9 @@ absl::StatusOr<ScenarioSimulator> ScenarioSimulator::Create(
     if (!tenants.empty()) continue;
     tenants.resize(tenant_circuits.size());
     job_kinds.resize(tenants.size());
-    const auto own_count = circuits.empty() ? std::nullopt : std::optional(record_count);
     KL_RETURN_IF_ERROR(client::RunInParallel(tenants.size(), 0, [&](size_t index) {
-      return CompileTenant(parameters, tenant_circuits[index], objective, own_count,
+      return CompileTenant(parameters, tenant_circuits[index], objective,
+                           workload.empty() ? nullptr : &workload[index], record_count,
                            std::mt19937_64(seed * tenants.size() + index), tenants[index],
                            job_kinds[index]);
     }));
@@ -214,11 +238,18 @@ absl::StatusOr<std::vector<SimulatedEvent>> ScenarioSimulator::GenerateEvents(
   std::mt19937_64 random(point.seed);
   std::map<const v1::Plan*, uint32_t> next_offsets;
   const auto add_job = [&](const Event& event, const std::vector<JobKind>& kinds) {
-    const JobKind& kind = kinds[random() % kinds.size()];
+    const size_t index = scenario.max_record_count() > 0 && own_circuit_count_ == 0
+                             ? event.sequence_number % kMixBatchCount
+                             : random() % kinds.size();
+    const JobKind& kind =
+        event.is_bulk && own_circuit_count_ == 0
+            ? *std::ranges::find(kinds, event.record_count, &JobKind::record_count)
+            : kinds[index];
     const v1::Plan& plan = *compiled.tenants[event.tenant_index].plans[kind.plan_index];
     simulated.push_back({event.time_s, SimulatedEvent::Kind::kJob, event.tenant_index,
                          kind.plan_index, kind.record_count,
-                         TakeRecordOffset(plan, kind.record_count, next_offsets[&plan])});
+                         TakeRecordOffset(plan, kind.record_count, next_offsets[&plan]),
+                         event.is_bulk});
   };
   for (const Event& event : events) {
     const auto& kinds = compiled.job_kinds[event.tenant_index];
@@ -226,9 +257,8 @@ absl::StatusOr<std::vector<SimulatedEvent>> ScenarioSimulator::GenerateEvents(
       add_job(event, kinds[own_circuit_count_ > 0 ? simulated.size() % own_circuit_count_
                                                   : event.circuit_index]);
     } else if (event.kind == EventKind::kRotateKeys) {
-      // As in the driver, the jobs in flight run the last circuit, which is the slowest.
       for (uint32_t count = 0; count < event.in_flight_job_count; ++count)
-        add_job(event, kinds.back());
+        add_job(event, own_circuit_count_ > 0 ? kinds.back() : kinds[event.circuit_index]);
       simulated.push_back({event.time_s, SimulatedEvent::Kind::kNewGeneration, event.tenant_index});
     } else if (event.role == Role::kWorker) {
       simulated.push_back({event.time_s, event.kind == EventKind::kKill
@@ -263,11 +293,25 @@ absl::StatusOr<Json> ScenarioSimulator::Run(const SimulationPoint& point, bool s
                       scheduler::Simulate(compiled_tenants_.at(GetObjective(point.policy)).tenants,
                                           events, options));
   std::vector<double> latencies_s;
+  std::vector<std::vector<double>> latencies_by_tenant(scenario_.tenant_count());
+  double max_bulk_latency_s = 0;
   for (size_t index = 0; index < events.size(); ++index) {
-    if (events[index].kind == SimulatedEvent::Kind::kJob &&
-        target.Covers(events[index].time_s, events[index].tenant_index)) {
-      latencies_s.push_back(result.latencies_s[index]);
+    const SimulatedEvent& event = events[index];
+    if (event.kind != SimulatedEvent::Kind::kJob ||
+        !target.Covers(event.time_s, event.tenant_index)) {
+      continue;
     }
+    if (event.is_bulk) {
+      max_bulk_latency_s = std::max(max_bulk_latency_s, result.latencies_s[index]);
+    } else {
+      latencies_s.push_back(result.latencies_s[index]);
+      latencies_by_tenant[event.tenant_index].push_back(result.latencies_s[index]);
+    }
+  }
+  double worst_tenant_p99_s = 0;
+  for (const std::vector<double>& latencies : latencies_by_tenant) {
+    worst_tenant_p99_s =
+        std::max(worst_tenant_p99_s, ComputePercentile(latencies, 1 - kTailFraction));
   }
   const double job_count = std::max<size_t>(1, latencies_s.size());
   const double core_s = scenario_.duration_s() * point.worker_count * options.thread_count;
@@ -278,9 +322,13 @@ absl::StatusOr<Json> ScenarioSimulator::Run(const SimulationPoint& point, bool s
               {"key_budget_bytes", options.key_budget_bytes},
               {"offered_jobs_per_minute", point.jobs_per_minute},
               {"p99_limit_s", scenario_.p99_limit_s()},
-              {"meets_limit", p99_s <= scenario_.p99_limit_s()},
+              {"meets_limit", (scenario_.has_limit_per_tenant() ? worst_tenant_p99_s : p99_s) <=
+                                      scenario_.p99_limit_s() &&
+                                  max_bulk_latency_s <= scenario_.bulk_limit_s()},
               {"p50_s", ComputePercentile(latencies_s, 0.5)},
               {"p99_s", p99_s},
+              {"worst_tenant_p99_s", worst_tenant_p99_s},
+              {"max_bulk_latency_s", max_bulk_latency_s},
               {"refused_count", result.refused_job_count},
               {"failed_count", result.failed_job_count},
               {"key_bytes_per_job",

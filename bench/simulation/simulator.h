@@ -39,6 +39,8 @@ struct SimulatedEvent {
   uint32_t plan_index = 0;
   uint64_t record_count = 1;
   uint32_t record_offset = 0;
+  // Whether the job has the latency limit of bulk traffic.
+  bool is_bulk = false;
 };
 
 struct SimulationOptions {

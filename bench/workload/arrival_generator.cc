@@ -68,16 +68,35 @@ std::vector<double> GetRankRates(const v1::Scenario& scenario) {
 }
 
 absl::StatusOr<std::vector<Event>> ConvertScenarioEvents(const v1::Scenario& scenario,
+                                                         uint32_t mix_circuit_count,
                                                          uint64_t seed) {
   std::vector<Event> events;
   for (const v1::ScenarioEvent& source : scenario.events()) {
     KL_ASSIGN_OR_RETURN(Event event, ParseEventName(source.event()));
     event.time_s = scenario.warmup_s() + source.time_s();
     event.tenant_index = TenantRanking(scenario, seed).GetTenant(0, event.time_s);
+    // The last circuit is the slowest.
+    event.circuit_index = mix_circuit_count - 1;
     event.in_flight_job_count = source.in_flight_job_count();
     if (source.time_s() < scenario.duration_s()) events.push_back(event);
   }
   return events;
+}
+
+// Each kind's first job comes after a quarter of its interval.
+void AddBulkJobs(const v1::Scenario& scenario, std::vector<Event>& events) {
+  const double end_s = scenario.warmup_s() + scenario.duration_s();
+  for (const v1::BulkTraffic& traffic : scenario.bulk_traffic()) {
+    const double interval_s = 60 * traffic.period_job_count() / scenario.jobs_per_minute();
+    const uint32_t owner_count = (scenario.tenant_count() - 1) / traffic.tenant_stride() + 1;
+    for (uint32_t index = 0; (index + 0.25) * interval_s < end_s; ++index) {
+      events.push_back({.time_s = (index + 0.25) * interval_s,
+                        .tenant_index = index % owner_count * traffic.tenant_stride(),
+                        .circuit_index = GetBulkCircuitIndex(scenario.mix(), traffic),
+                        .record_count = traffic.record_count(),
+                        .is_bulk = true});
+    }
+  }
 }
 
 }  // namespace
@@ -106,7 +125,8 @@ absl::StatusOr<std::vector<Event>> GenerateEvents(const v1::Scenario& scenario, 
   std::exponential_distribution draw_job_gap(1 / scenario.mean_burst_gap_s());
   std::bernoulli_distribution draw_burst_end(1 / scenario.mean_burst_job_count());
 
-  KL_ASSIGN_OR_RETURN(std::vector<Event> events, ConvertScenarioEvents(scenario, seed));
+  KL_ASSIGN_OR_RETURN(std::vector<Event> events,
+                      ConvertScenarioEvents(scenario, shares.size(), seed));
   for (uint32_t i = 0; i < scenario.initial_job_count() * scenario.tenant_count(); ++i) {
     events.push_back(
         {.tenant_index = i % scenario.tenant_count(), .circuit_index = draw_circuit(random)});
@@ -133,7 +153,13 @@ absl::StatusOr<std::vector<Event>> GenerateEvents(const v1::Scenario& scenario, 
     add_bursts(scenario.warmup_s(), scenario.warmup_s() + overload_s, extra_factor,
                rates.size() - 1);
   }
+  AddBulkJobs(scenario, events);
   SortEvents(events);
+  std::vector<uint32_t> job_counts(scenario.tenant_count() * shares.size());
+  for (Event& event : events) {
+    if (event.kind != EventKind::kJob || event.is_bulk) continue;
+    event.sequence_number = job_counts[event.tenant_index * shares.size() + event.circuit_index]++;
+  }
   return events;
 }
 

@@ -7,6 +7,7 @@
 #include <numeric>
 #include <random>
 
+#include "bench/workload/converted_models.h"
 #include "bench/workload/workload.h"
 
 namespace keylease::bench {
@@ -103,18 +104,60 @@ WorkloadCircuit GenerateDeepNetwork(Random& random) {
   return MakeSequentialCircuit("deep_network", kWidth, nodes);
 }
 
+// A cycle in which the larger batches have one count from each equal part of their range.
+std::vector<uint32_t> DrawMixRecordCounts(const v1::Scenario& scenario, Random& random) {
+  if (scenario.max_record_count() == 0) return {};
+  const size_t larger_count = std::lround(kMixBatchCount * (1 - scenario.single_record_share()));
+  std::vector<uint32_t> counts(kMixBatchCount, 1);
+  for (size_t index = 0; index < larger_count; ++index) {
+    const double quantile = (index + std::uniform_real_distribution()(random)) / larger_count;
+    counts[index] = 2 + static_cast<uint32_t>(quantile * (scenario.max_record_count() - 1));
+  }
+  std::shuffle(counts.begin(), counts.end(), random);
+  return counts;
+}
+
+// `mix_index` is as in GetCircuitShares.
+WorkloadCircuit GenerateMixCircuit(size_t mix_index, size_t tenant_index, Random& random) {
+  constexpr std::array kGenerators = {GenerateRiskScore, GenerateMatrixProduct, GenerateRollingSum,
+                                      GenerateDeepNetwork};
+  if (mix_index < kGenerators.size()) return kGenerators[mix_index](random);
+  switch (mix_index - kGenerators.size()) {
+    case 0:
+      return MakePrivateModel("logistic", random);
+    case 1:
+      return GetConvertedModel("framingham");
+    case 2:
+      return GetConvertedModel("news2");
+    case 3:
+      return GetConvertedModel("ckd_epi");
+    default:
+      return MakePrivateModel(tenant_index % 2 == 0 ? "xgboost" : "lightgbm", random);
+  }
+}
+
 }  // namespace
 
 std::vector<WorkloadTenant> GenerateTenants(const v1::Scenario& scenario, uint64_t seed) {
-  constexpr std::array kGenerators = {GenerateRiskScore, GenerateMatrixProduct, GenerateRollingSum,
-                                      GenerateDeepNetwork};
   const std::array shares = GetCircuitShares(scenario.mix());
   Random random(seed);
   std::vector<WorkloadTenant> tenants(scenario.tenant_count());
   for (size_t index = 0; index < tenants.size(); ++index) {
     tenants[index].name = fmt::format("tenant-{}", index);
+    std::vector<WorkloadCircuit>& circuits = tenants[index].circuits;
     for (size_t i = 0; i < shares.size(); ++i) {
-      if (shares[i] > 0) tenants[index].circuits.push_back(kGenerators[i](random));
+      if (shares[i] == 0) continue;
+      circuits.push_back(GenerateMixCircuit(i, index, random));
+      circuits.back().mix_record_counts = DrawMixRecordCounts(scenario, random);
+    }
+    for (const v1::BulkTraffic& traffic : scenario.bulk_traffic()) {
+      if (index % traffic.tenant_stride() != 0) continue;
+      const size_t circuit_index = GetBulkCircuitIndex(scenario.mix(), traffic);
+      if (circuit_index == circuits.size()) {
+        circuits.push_back(MakePrivateModel("relu_network", random));
+        circuits.back().event_record_counts.clear();
+      }
+      circuits[circuit_index].event_record_counts.insert(traffic.record_count());
     }
   }
   return tenants;

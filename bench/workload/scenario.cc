@@ -72,7 +72,8 @@ absl::Status ValidateScenario(const v1::Scenario& scenario) {
   // At most one of these is set.
   check_range("key_budget_*",
               scenario.key_budget_bytes() + scenario.key_budget_whole_keys() +
-                  scenario.key_budget_pool_fraction() + scenario.key_budget_job_fraction(),
+                  scenario.key_budget_pool_fraction() + scenario.key_budget_job_fraction() +
+                  scenario.key_demand_factor(),
               0.001, 1e13);
   double share_sum = 0;
   for (const double share : GetCircuitShares(scenario.mix())) {
@@ -80,6 +81,26 @@ absl::Status ValidateScenario(const v1::Scenario& scenario) {
     share_sum += share;
   }
   check_range("mix, in total,", share_sum, 0.001, 1e7);
+  check_range("single_record_share", scenario.single_record_share(), 0, 1);
+  if (scenario.has_key_demand_factor() || !scenario.bulk_traffic().empty() ||
+      scenario.max_record_count() > 0) {
+    check_range("max_record_count", scenario.max_record_count(), 2, 1e6);
+  }
+  for (const v1::BulkTraffic& traffic : scenario.bulk_traffic()) {
+    check_range("bulk_limit_s", scenario.bulk_limit_s(), 0.001, 3600);
+    check_range("bulk_traffic.record_count", traffic.record_count(), 1, 1e6);
+    check_range("bulk_traffic.period_job_count", traffic.period_job_count(), 10, 1e9);
+    check_range("bulk_traffic.tenant_stride", traffic.tenant_stride(), 1, 10000);
+    if (traffic.circuit() == "boosting") {
+      check_range("mix.boosting", scenario.mix().boosting(), 1e-6, 1e6);
+    } else if (traffic.circuit() != "relu_network") {
+      status.Update(MakeError(
+          ErrorCode::kInvalidArgument,
+          fmt::format("scenario field bulk_traffic.circuit is {}, but must be boosting or "
+                      "relu_network",
+                      QuoteText(traffic.circuit()))));
+    }
+  }
   for (const v1::ScenarioEvent& event : scenario.events()) {
     check_range("events.time_s", event.time_s(), 0, kDaySeconds);
     check_range("events.in_flight_job_count", event.in_flight_job_count(), 0, 10000);
@@ -98,10 +119,19 @@ std::vector<std::string> ListScenarioNames() {
 
 absl::StatusOr<v1::Scenario> LoadScenario(const std::string& name_or_path,
                                           const v1::Scenario& overrides) {
-  KL_ASSIGN_OR_RETURN(v1::Scenario scenario, ReadScenario("scarce"));
   KL_ASSIGN_OR_RETURN(const v1::Scenario selected, ReadScenario(name_or_path));
+  if (!selected.base().empty() && !GetBuiltInScenarios().contains(selected.base())) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     fmt::format("scenario field base is {}, but must be one of: {}",
+                                 QuoteText(selected.base()), fmt::join(ListScenarioNames(), ", ")));
+  }
+  KL_ASSIGN_OR_RETURN(v1::Scenario scenario, selected.base().empty()
+                                                 ? ReadScenario("scarce")
+                                                 : LoadScenario(selected.base()));
   scenario.clear_description();
   if (selected.has_mix()) scenario.clear_mix();
+  if (!selected.events().empty()) scenario.clear_events();
+  if (!selected.bulk_traffic().empty()) scenario.clear_bulk_traffic();
   scenario.MergeFrom(selected);
   scenario.MergeFrom(overrides);
   KL_RETURN_IF_ERROR(ValidateScenario(scenario));

@@ -45,8 +45,16 @@ uint32_t CountNoisyTenants(const v1::Scenario& scenario) {
   return scenario.noisy_tenant_factor() > 1 ? scenario.noisy_tenant_count() : 0;
 }
 
-std::array<double, 4> GetCircuitShares(const v1::CircuitMix& mix) {
-  return {mix.risk_score(), mix.matrix_product(), mix.rolling_sum(), mix.deep_network()};
+std::array<double, kMixCircuitCount> GetCircuitShares(const v1::CircuitMix& mix) {
+  return {mix.risk_score(),   mix.matrix_product(), mix.rolling_sum(),
+          mix.deep_network(), mix.logistic(),       mix.framingham(),
+          mix.news2(),        mix.ckd_epi(),        mix.boosting()};
+}
+
+uint32_t GetBulkCircuitIndex(const v1::CircuitMix& mix, const v1::BulkTraffic& traffic) {
+  const uint32_t mix_circuit_count =
+      std::ranges::count_if(GetCircuitShares(mix), [](double share) { return share > 0; });
+  return traffic.circuit() == "boosting" ? mix_circuit_count - 1 : mix_circuit_count;
 }
 
 }  // namespace keylease::bench

@@ -75,6 +75,37 @@ TEST(RunReportTest, AttributesTheSlowestJobsToTheirPhaseAndWorker) {
   EXPECT_NEAR(report["workers"]["computing_thread_count"]["max"], 594 * 0.02 / 60, 1e-6);
 }
 
+TEST(RunReportTest, ALimitPerTenantFailsOnOneLightTenant) {
+  RunRecord record = MakeSteadyRecord();
+  record.circuit_names.push_back({"circuit"});
+  record.jobs[300].tenant_index = 1;
+  record.jobs[300].finish_s += 5;
+  LatencyTarget target = kTarget;
+  EXPECT_EQ(BuildRunReport(record, target)["meets_limit"], true);
+  target.has_limit_per_tenant = true;
+  const Json report = BuildRunReport(record, target);
+  EXPECT_NEAR(report["worst_tenant_p99_s"], 5.1, 1e-6);
+  EXPECT_NEAR(report["tenants"][0]["p99_s"], 0.1, 1e-6);
+  EXPECT_EQ(report["meets_limit"], false);
+}
+
+TEST(RunReportTest, BulkJobsHaveOnlyTheirOwnLimit) {
+  RunRecord record = MakeSteadyRecord();
+  for (int i = 600; i < 620; ++i) {
+    record.jobs[i].is_bulk = true;
+    record.jobs[i].finish_s = record.jobs[i].arrival_s + 100;
+  }
+  LatencyTarget target = kTarget;
+  target.bulk_limit_s = 120;
+  const Json report = BuildRunReport(record, target);
+  EXPECT_NEAR(report["p99_s"], 0.1, 1e-6);
+  EXPECT_NEAR(report["jobs_per_minute"], 580, 1e-6);
+  EXPECT_EQ(report["circuits"]["circuit (bulk)"]["job_count"], 20);
+  EXPECT_EQ(report["meets_limit"], true);
+  record.jobs[600].finish_s += 21;
+  EXPECT_EQ(BuildRunReport(record, target)["meets_limit"], false);
+}
+
 TEST(RunReportTest, OneWrongResultFailsTheRun) {
   RunRecord record = MakeSteadyRecord();
   record.jobs[0].outcome = JobOutcome::kWrong;

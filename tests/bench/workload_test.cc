@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <map>
+#include <numeric>
 #include <set>
 
 #include "base/file_io.h"
@@ -64,6 +66,11 @@ TEST(ScenarioTest, FileInheritsFromScarceAndIsValidated) {
   for (const auto& [json, expected_message] :
        {std::pair(R"({"format_version": 2})", "version 2"),
         std::pair(R"({"format_version": 1, "tenant_count": 0})", "tenant_count is 0"),
+        std::pair(R"({"format_version": 1, "base": "s.json"})", "base is \"s.json\""),
+        std::pair(R"({"format_version": 1, "base": "national", "bulk_traffic": [{}]})",
+                  "bulk_traffic.record_count is 0"),
+        std::pair(R"({"format_version": 1, "base": "national", "mix": {"news2": 1}})",
+                  "mix.boosting is 0"),
         std::pair(R"({"format_version": 1, "tenants": 1})", "tenants"),
         std::pair(R"({"format_version": 1, "events": [{"event": "x"}]})", "event \"x\"")}) {
     EXPECT_THAT(std::string(load(json).status().message()), HasSubstr(expected_message));
@@ -106,6 +113,78 @@ TEST(WorkloadTest, TenantsHaveTheirOwnCircuits) {
     }
   }
   EXPECT_EQ(offsets.size(), 61);
+}
+
+TEST(WorkloadTest, NationalHasItsSharesRecordCountsAndBulkJobs) {
+  v1::Scenario scenario = LoadScenario("national").value();
+  scenario.set_warmup_s(0);
+  scenario.set_duration_s(1200);
+  const std::vector<WorkloadTenant> tenants = GenerateTenants(scenario, 1);
+  // By circuit name, per minute.
+  std::map<std::string, double> rates;
+  std::map<std::pair<std::string, uint32_t>, int> bulk_counts;
+  std::set<uint32_t> network_tenants;
+  std::vector<uint32_t> record_counts;
+  const std::vector<Event> events = GenerateEvents(scenario, 1).value();
+  for (const Event& event : events) {
+    const WorkloadCircuit& circuit = tenants[event.tenant_index].circuits.at(event.circuit_index);
+    ASSERT_TRUE(circuit.event_record_counts.contains(event.record_count));
+    if (event.is_bulk) {
+      ++bulk_counts[{circuit.name, event.record_count}];
+      if (circuit.name == "relu_network") network_tenants.insert(event.tenant_index);
+    } else {
+      rates[circuit.name] += 1.0 / 20;
+      record_counts.push_back(circuit.mix_record_counts.at(event.sequence_number % kMixBatchCount));
+    }
+  }
+  EXPECT_NEAR(rates["logistic"], 2500, 100);
+  EXPECT_NEAR(rates["framingham"] + rates["news2"] + rates["ckd_epi"], 1250, 50);
+  EXPECT_NEAR(rates["xgboost"] + rates["lightgbm"], 1250, 50);
+  EXPECT_THAT(bulk_counts, testing::ElementsAre(std::pair(std::pair("lightgbm", 8192), 10),
+                                                std::pair(std::pair("relu_network", 1024), 40),
+                                                std::pair(std::pair("xgboost", 8192), 10)));
+  EXPECT_EQ(network_tenants.size(), 4);
+  const double job_count = record_counts.size();
+  EXPECT_NEAR(std::ranges::count(record_counts, 1) / job_count, 0.8, 0.005);
+  EXPECT_NEAR(std::reduce(record_counts.begin(), record_counts.end()) / job_count, 4, 0.2);
+  EXPECT_EQ(std::ranges::max(record_counts), 30);
+}
+
+TEST(WorkloadTest, NationalTenantsShareOnlyThePublishedScores) {
+  std::map<std::string, std::set<std::string>> texts_by_name;
+  for (const WorkloadTenant& tenant : GenerateTenants(LoadScenario("national").value(), 1)) {
+    for (const WorkloadCircuit& circuit : tenant.circuits) {
+      EXPECT_TRUE(compiler::ParseCircuit(circuit.json).ok()) << circuit.name;
+      texts_by_name[circuit.name].insert(circuit.json);
+    }
+  }
+  std::map<std::string, size_t> counts;
+  for (const auto& [name, texts] : texts_by_name) counts[name] = texts.size();
+  const std::map<std::string, size_t> expected_counts = {
+      {"logistic", 16}, {"xgboost", 8}, {"lightgbm", 8},    {"framingham", 1},
+      {"news2", 1},     {"ckd_epi", 1}, {"relu_network", 4}};
+  EXPECT_EQ(counts, expected_counts);
+}
+
+TEST(KeysetTest, DemandCountsTheSeededKeysOfTheUnmergedPlansThatJobsRun) {
+  v1::Scenario scenario = LoadScenario("national").value();
+  scenario.set_tenant_count(1);
+  scenario.clear_bulk_traffic();
+  scenario.clear_mix();
+  scenario.mutable_mix()->set_risk_score(1);
+  scenario.set_max_record_count(16);
+  const std::vector<WorkloadTenant> tenants = GenerateTenants(scenario, 1);
+  const std::vector circuits = {compiler::ParseCircuit(tenants[0].circuits[0].json).value()};
+  const ckks::Parameters model = ckks::Parameters::FromName("model-2048").value();
+  v1::Plan plan =
+      compiler::Compile(
+          circuits[0], model,
+          {.available_keys = compiler::SelectKeys(circuits, model).value(), .record_count = 1})
+          .value();
+  plan.clear_merged_plans();
+  const double seeded_bytes = plan::GetKeyBytes(model, plan::GetRequiredKeys(plan)) / 2.0;
+  EXPECT_NEAR(1.5 * 4 * ComputeKeyBudget(scenario, model, {circuits}, tenants).value(),
+              seeded_bytes, 0.02 * seeded_bytes);
 }
 
 TEST(KeysetTest, ConventionalKeysetHas61WholeKeysThatServeEveryCircuit) {

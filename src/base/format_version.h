@@ -20,8 +20,8 @@ inline constexpr uint32_t kManifestVersion = 2;
 // Version 2 added the catalog and compact results, and version 3 the steps that a client applies to
 // inputs and outputs. Version 4 added the intervals and null cells of an input's preprocessing, and
 // the clamp of a rounded output. Version 5 added an input's shape and column constraints, and an
-// output's link and declared range. Version 6 added record ranges and merged plans. A plan is
-// written in the oldest version that describes it.
+// output's link and declared range. Version 6 added record ranges, merged plans and the real ring.
+// A plan is written in the oldest version that describes it.
 inline constexpr uint32_t kPlanVersion = 6;
 
 inline constexpr uint32_t kJobPartVersion = 1;

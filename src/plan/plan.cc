@@ -111,13 +111,14 @@ bool HasValidBlock(const v1::Plan& plan, const Port& block, uint64_t max_length,
   if (plan.has_coefficient_layout()) {
     const uint64_t stride = plan.coefficient_layout().record_stride();
     return block.length() <= stride && stride * capacity <= degree &&
-           plan.reserves_known_answer() && block.has_compact_format() &&
-           block.offsets_size() == block.minimum_size() && !block.is_complex();
+           !plan.parameters().is_real_ring() && plan.reserves_known_answer() &&
+           block.has_compact_format() && block.offsets_size() == block.minimum_size() &&
+           !block.is_complex();
   }
   const uint64_t repetition_count = std::max(1U, block.compact_format().repetition_count());
   return std::has_single_bit(capacity) && std::has_single_bit(repetition_count) &&
          repetition_count <= degree / 4 && block.length() <= max_length &&
-         period * capacity <= degree / 2 / repetition_count;
+         period * capacity <= ckks::GetSlotCount(plan.parameters()) / repetition_count;
 }
 
 bool HasValidOutputs(const v1::Plan& plan) {
@@ -250,7 +251,8 @@ uint64_t GetBatchClass(uint64_t record_count) {
 }
 
 uint32_t GetOldestFormatVersion(const v1::Plan& plan) {
-  if (plan.has_record_ranges() || !plan.merged_plans().empty()) return 6;
+  if (plan.has_record_ranges() || !plan.merged_plans().empty() || plan.parameters().is_real_ring())
+    return 6;
   if (plan.extra_known_answer_count() > 0) return 5;
   const auto needs_version_5 = [](const v1::PlanInput& input) {
     return !input.shape().empty() ||

@@ -16,11 +16,11 @@ class KernelsTest : public testing::TestWithParam<std::tuple<InstructionSet, int
  protected:
   void SetUp() override { SelectDegree(512); }
 
-  void SelectDegree(size_t degree) {
+  void SelectDegree(size_t degree, RingType ring_type = RingType::kCyclotomic) {
     const auto [instruction_set, bit_count] = GetParam();
     degree_ = degree;
-    context_ = std::make_unique<Context>(Parameters::FromBitSizes(degree, {bit_count, 40}).value(),
-                                         instruction_set);
+    context_ = std::make_unique<Context>(
+        Parameters::FromBitSizes(degree, {bit_count, 40}, ring_type).value(), instruction_set);
     kernels_ = &context_->GetKernels(0);
     prime_ = kernels_->GetModulus().GetValue();
   }
@@ -57,13 +57,21 @@ class KernelsTest : public testing::TestWithParam<std::tuple<InstructionSet, int
     kernels_->ForwardNtt(coefficients.data(), magnitude, degree_, Reduction::kCanonical,
                          values.data());
     const Modulus& modulus = kernels_->GetModulus();
-    const uint64_t root = modulus.FindSmallestRoot(2 * degree_);
-    for (const size_t index : {size_t{0}, degree_ - 1, random_() % degree_}) {
-      const uint64_t point =
-          modulus.Exponentiate(root, 2 * ReverseBits(index, std::countr_zero(degree_)) + 1);
-      uint64_t expected = 0;
+    const size_t root_order = context_->GetParameters().GetRootOrder();
+    const uint64_t root = modulus.FindSmallestRoot(root_order);
+    const auto evaluate = [&](uint64_t point) {
+      uint64_t value = 0;
       for (size_t power = degree_; power-- > 0;) {
-        expected = Reduce(static_cast<__int128>(expected) * point + coefficients[power]);
+        value = Reduce(static_cast<__int128>(value) * point + coefficients[power]);
+      }
+      return static_cast<__int128>(value);
+    };
+    for (const size_t index : {size_t{0}, degree_ - 1, random_() % degree_}) {
+      const uint64_t point = modulus.Exponentiate(
+          root, root_order / degree_ * ReverseBits(index, std::countr_zero(degree_)) + 1);
+      uint64_t expected = evaluate(point);
+      if (context_->GetParameters().IsRealRing()) {
+        expected = Reduce(expected + evaluate(modulus.Invert(point)) - coefficients[0]);
       }
       ASSERT_EQ(values[index], expected);
     }
@@ -112,9 +120,26 @@ TEST_P(KernelsTest, NttEvaluatesAtSealsRootsAndInverts) {
   }
 }
 
+TEST_P(KernelsTest, NttOfTheRealRingEvaluatesAtItsRootsAndInverts) {
+  // Few primes of 20 bits are 1 modulo 4N.
+  const size_t max_degree = std::get<1>(GetParam()) == 20 ? 8192 : kMaxRealRingDegree;
+  for (size_t degree = kMinRingDegree; degree <= max_degree; degree *= 2) {
+    SelectDegree(degree, RingType::kReal);
+    const auto prime = static_cast<int64_t>(prime_);
+    for (const int64_t magnitude :
+         {prime / 2, 2 * prime - 1, int64_t{3} << 48, int64_t{1} << 50, (int64_t{1} << 62) - 1}) {
+      SCOPED_TRACE(testing::Message() << "degree " << degree << ", magnitude " << magnitude);
+      CheckTransforms(Sample(-magnitude, magnitude), magnitude);
+    }
+  }
+}
+
 TEST_P(KernelsTest, NttOfASumOrOfBytesEqualsThatOfTheReducedCoefficients) {
-  for (const size_t degree : {kMinRingDegree, kMaxRingDegree}) {
-    SelectDegree(degree);
+  for (const auto& [degree, ring_type] : {std::pair(kMinRingDegree, RingType::kCyclotomic),
+                                          {kMaxRingDegree, RingType::kCyclotomic},
+                                          {kMinRingDegree, RingType::kReal},
+                                          {kMaxRealRingDegree, RingType::kReal}}) {
+    SelectDegree(degree, ring_type);
     Residues limb(degree_);
     PrefetchQueue no_prefetch;
     const auto prime = static_cast<int64_t>(prime_);
@@ -243,7 +268,7 @@ TEST_P(KernelsTest, KeyProductOfLazyDigitsMatchesDefinition) {
   const Residues addend = SampleResidues();
   std::vector<uint8_t> packed_key(kernels_->GetPackedBytes(degree_) + 64);
   kernels_->Pack(key.data(), degree_, packed_key.data());
-  const std::vector<uint16_t> sources = ComputeSourceIndices(degree_, 27);
+  const std::vector<uint16_t> sources = ComputeSourceIndices(context_->GetParameters(), 27);
   PrefetchQueue no_prefetch;
   const std::pair<bool, size_t> cases[] = {
       {false, kMaxTermCount}, {true, kMaxTermCount}, {true, 1}, {true, 2}, {true, 3}, {true, 4}};

@@ -91,6 +91,9 @@ absl::Status ValidateCompaction(const Parameters& parameters, PrimeSet primes,
         "ring_degree {}",
         period, run_length, end, degree);
   }
+  if (compaction.is_folded && parameters.IsRealRing()) {
+    return MakeArgumentError("a ciphertext of the real ring cannot be folded");
+  }
   if (compaction.is_folded && end > degree / 2) {
     return MakeArgumentError("a folded ciphertext has end {}, which exceeds half of ring_degree {}",
                              end, degree);

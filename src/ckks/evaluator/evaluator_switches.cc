@@ -99,7 +99,7 @@ absl::StatusOr<std::vector<double>> GetSumScales(const Context& context,
 
 SwitchSchedule ScheduleOneKey(const Context& context, const BoundKey* key) {
   const RotationTerm term{.key = key};
-  return {{&term, 1}, context.GetRingDegree()};
+  return {{&term, 1}, context.GetParameters()};
 }
 
 struct KeyWithRole {
@@ -202,7 +202,7 @@ absl::StatusOr<std::vector<std::vector<Ciphertext>>> Evaluator::SumRotationsOfBa
   KL_ASSIGN_OR_RETURN(const std::vector<double> scales,
                       GetSumScales(*context_, terms, split.basis.GetPrimes()));
 
-  const SwitchSchedule schedule(terms, context_->GetRingDegree());
+  const SwitchSchedule schedule(terms, context_->GetParameters());
   std::vector<std::vector<Ciphertext>> results(inputs.size());
   std::vector<SwitchTask> tasks;
   for (size_t index = 0; index < inputs.size(); ++index) {

@@ -23,11 +23,12 @@ using Rotation = SwitchSchedule::Rotation;
 // With one key, the digits that are transformed before they are multiplied.
 constexpr size_t kMaxGroupSize = 8;
 
-Rotation MakeRotation(const BoundKey* key, size_t degree) {
+Rotation MakeRotation(const BoundKey* key, const Parameters& parameters) {
+  const size_t degree = parameters.GetRingDegree();
   const uint32_t element =
       std::max(key == nullptr ? 0 : key->GetSlice().galois_element(), kIdentityGaloisElement);
   const size_t tile_size = GetTileSize(degree);
-  Rotation rotation{key, ComputeSourceIndices(degree, element),
+  Rotation rotation{key, ComputeSourceIndices(parameters, element),
                     std::vector<size_t>(degree / tile_size)};
   for (size_t tile = 0; tile < rotation.target_tiles.size(); ++tile) {
     rotation.target_tiles[rotation.source_indices[tile * tile_size] / tile_size] = tile;
@@ -373,11 +374,11 @@ void TraceSwitch(const SwitchTask& task, const Decomposition& decomposition) {
 
 }  // namespace
 
-SwitchSchedule::SwitchSchedule(std::span<const RotationTerm> terms, size_t ring_degree) {
+SwitchSchedule::SwitchSchedule(std::span<const RotationTerm> terms, const Parameters& parameters) {
   for (const RotationTerm& term : terms) {
     size_t index = 0;
     while (index < rotations_.size() && rotations_[index].key != term.key) ++index;
-    if (index == rotations_.size()) rotations_.push_back(MakeRotation(term.key, ring_degree));
+    if (index == rotations_.size()) rotations_.push_back(MakeRotation(term.key, parameters));
     rotations_[index].uses.push_back({term.sum_index, term.plaintext});
   }
 }

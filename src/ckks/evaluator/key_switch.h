@@ -28,7 +28,7 @@ class SwitchSchedule {
     std::vector<Use> uses;
   };
 
-  SwitchSchedule(std::span<const RotationTerm> terms, size_t ring_degree);
+  SwitchSchedule(std::span<const RotationTerm> terms, const Parameters& parameters);
 
   std::span<const Rotation> GetRotations() const { return rotations_; }
 

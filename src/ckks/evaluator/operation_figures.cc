@@ -10,6 +10,8 @@ namespace {
 
 // Nanoseconds per residue. See journal/decisions/hybrid-keys.md for the fit.
 constexpr double kNttStageNanoseconds = 0.095;
+// What the mirrored pass of the real ring costs, in stages.
+constexpr double kMirrorStageCount = 1.5;
 constexpr double kConversionTermNanoseconds = 0.06;
 constexpr double kKeyBitNanoseconds = 0.007;
 constexpr double kPassNanoseconds = 0.3;
@@ -23,7 +25,9 @@ double EstimateRemainderMicroseconds(const Parameters& parameters, PrimeSet divi
                                      PrimeSet targets) {
   const double source_count = divisor.GetCount();
   const double target_count = targets.GetCount();
-  const double ntt_nanoseconds = kNttStageNanoseconds * std::log2(parameters.GetRingDegree());
+  const double ntt_nanoseconds =
+      kNttStageNanoseconds *
+      (std::log2(parameters.GetRingDegree()) + (parameters.IsRealRing() ? kMirrorStageCount : 0));
   const double terms_per_target =
       source_count <= kMaxMixedRadixPrimeCount ? 2 * (source_count - 1) : source_count + 5;
   return ConvertToMicroseconds(
@@ -102,11 +106,11 @@ double GetKeyNoiseVariance(const Parameters& parameters, const KeySwitchShape& s
     const double error_count = parameters.IsCatalogPool() ? 1 : digit.GetCount();
     ratio_sum += error_count * std::exp2(2 * (parameters.GetModulusBits(digit) - special_bits));
   }
-  return kErrorVariance * parameters.GetRingDegree() / 12 * ratio_sum;
+  return kErrorVariance * parameters.GetExpansionFactor() / 12 * ratio_sum;
 }
 
 double GetRoundingVariance(const Parameters& parameters) {
-  return (1 + 2.0 * parameters.GetRingDegree() / 3) / 12;
+  return (1 + 2.0 * parameters.GetExpansionFactor() / 3) / 12;
 }
 
 double EstimateKeySwitchMicroseconds(const Parameters& parameters, const KeySwitchShape& shape,

@@ -47,15 +47,29 @@ inline void RunButterflies(double* __restrict real, double* __restrict imaginary
   }
 }
 
+// Wipes `coefficients`, and returns those of the same element in the cyclotomic ring.
+std::vector<double> ExpandRealCoefficients(std::vector<double> coefficients) {
+  std::vector<double> expanded(2 * coefficients.size());
+  expanded[0] = coefficients[0];
+  for (size_t index = 1; index < coefficients.size(); ++index) {
+    expanded[index] = coefficients[index];
+    expanded[expanded.size() - index] = -coefficients[index];
+  }
+  explicit_bzero(coefficients.data(), coefficients.size() * sizeof(double));
+  return expanded;
+}
+
 }  // namespace
 
-SlotTransform::SlotTransform(size_t ring_degree)
-    : root_real_parts_(ring_degree / 2 * sizeof(double)),
-      root_imaginary_parts_(ring_degree / 2 * sizeof(double)) {
-  for (size_t index = 0; index < ring_degree / 2; ++index) {
+SlotTransform::SlotTransform(size_t ring_degree, RingType ring_type)
+    : ring_type_(ring_type),
+      root_real_parts_(GetRootOrder(ring_degree, ring_type) / 4 * sizeof(double)),
+      root_imaginary_parts_(GetRootOrder(ring_degree, ring_type) / 4 * sizeof(double)) {
+  const size_t degree = GetRootOrder(ring_degree, ring_type) / 2;
+  for (size_t index = 0; index < degree / 2; ++index) {
     const size_t node = index + std::bit_floor(index);
-    const long double angle = std::numbers::pi_v<long double> *
-                              ReverseBits(node, std::countr_zero(ring_degree)) / ring_degree;
+    const long double angle =
+        std::numbers::pi_v<long double> * ReverseBits(node, std::countr_zero(degree)) / degree;
     root_real_parts_.GetData<double>()[index] = std::cos(angle);
     root_imaginary_parts_.GetData<double>()[index] = std::sin(angle);
   }
@@ -97,6 +111,13 @@ std::vector<double> SlotTransform::ComputeCoefficients(std::span<const Value> va
   for (size_t block_count = slot_count / 2; block_count > 0; block_count /= 2) {
     RunStage<false>(data, block_count);
   }
+  if (ring_type_ == RingType::kReal) {
+    // The mean of the two copies of a coefficient keeps only the real part of each slot's error.
+    for (size_t index = 1; index < slot_count; ++index) {
+      data[index] = (data[index] - data[2 * slot_count - index]) / 2;
+    }
+    data.resize(slot_count);
+  }
   return data;
 }
 
@@ -107,13 +128,16 @@ template std::vector<double> SlotTransform::ComputeCoefficients(
 
 std::vector<std::complex<double>> SlotTransform::ComputeSlots(
     std::vector<double> coefficients) const {
+  const bool is_real = ring_type_ == RingType::kReal;
+  if (is_real) coefficients = ExpandRealCoefficients(std::move(coefficients));
   const size_t slot_count = coefficients.size() / 2;
   for (size_t block_count = 1; block_count < slot_count; block_count *= 2) {
     RunStage<true>(coefficients, block_count);
   }
   std::vector<std::complex<double>> slots(slot_count);
   ForEachSlot(slot_count, slot_count, [&](size_t slot_index, size_t fft_index, double sign) {
-    slots[slot_index] = {coefficients[fft_index], coefficients[slot_count + fft_index] * sign};
+    slots[slot_index] = {coefficients[fft_index],
+                         is_real ? 0 : coefficients[slot_count + fft_index] * sign};
   });
   explicit_bzero(coefficients.data(), coefficients.size() * sizeof(double));
   return slots;

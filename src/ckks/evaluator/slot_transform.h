@@ -7,17 +7,20 @@
 #include <vector>
 
 #include "ckks/ring/memory_pool.h"
+#include "ckks/ring/ring_type.h"
 
 namespace keylease::ckks {
 
 // A real polynomial m of degree below 2p is folded to z_k = m_k + i m_(k+p), which has the same
-// values at the p roots of X^p - i. One complex FFT of size p then serves. Thread-safe.
+// values at the p roots of X^p - i. One complex FFT of size p then serves. The real ring is
+// the part of the cyclotomic ring of degree 2N that has real slots. Thread-safe.
 class SlotTransform {
  public:
-  explicit SlotTransform(size_t ring_degree);
+  SlotTransform(size_t ring_degree, RingType ring_type);
 
   // The 2 * slot_count coefficients whose first slots are `scale` * `values`, and the rest zero.
-  // `slot_count` is a power of two from 2 to half the ring degree.
+  // `slot_count` is a power of two from 2 to the ring's. The real ring has half as many
+  // coefficients, and ignores imaginary parts.
   template <typename Value>
   std::vector<double> ComputeCoefficients(std::span<const Value> values, size_t slot_count,
                                           double scale) const;
@@ -33,6 +36,7 @@ class SlotTransform {
   template <bool IsForward>
   void RunStage(std::vector<double>& data, size_t block_count) const;
 
+  RingType ring_type_;
   // The factors of the NTT's binary tree, below the node of X^(N/2) - i.
   Block root_real_parts_;
   Block root_imaginary_parts_;

@@ -258,8 +258,8 @@ class FmaArithmetic {
 
 }  // namespace
 
-const LimbKernels* CreateAvx2Kernels(uint64_t prime, size_t ring_degree) {
-  return CreateVectorKernels<FmaArithmetic>(prime, ring_degree);
+const LimbKernels* CreateAvx2Kernels(uint64_t prime, size_t ring_degree, RingType ring_type) {
+  return CreateVectorKernels<FmaArithmetic>(prime, ring_degree, ring_type);
 }
 
 }  // namespace keylease::ckks

@@ -135,8 +135,8 @@ class PortableArithmetic {
 
 }  // namespace
 
-const LimbKernels* CreatePortableKernels(uint64_t prime, size_t ring_degree) {
-  return new GenericKernels<PortableArithmetic>(prime, ring_degree);
+const LimbKernels* CreatePortableKernels(uint64_t prime, size_t ring_degree, RingType ring_type) {
+  return new GenericKernels<PortableArithmetic>(prime, ring_degree, ring_type);
 }
 
 }  // namespace keylease::ckks

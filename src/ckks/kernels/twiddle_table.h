@@ -7,6 +7,7 @@
 
 #include "ckks/ring/memory_pool.h"
 #include "ckks/ring/modulus.h"
+#include "ckks/ring/ring_type.h"
 
 namespace keylease::ckks {
 
@@ -35,7 +36,7 @@ struct LeafTwist {
 };
 
 // Node m of the NTT's binary tree, whose root is node 1, has the factor values[m]. In the inverse
-// table, values[0] is 1 / N and values[1] includes it.
+// table, values[0] is 1 / N, or 1 / 2N in the real ring, and values[1] includes it.
 struct Twiddles {
   const uint64_t* values = nullptr;
   const uint64_t* quotients = nullptr;
@@ -45,15 +46,18 @@ struct Twiddles {
   const uint64_t* lane_quotients = nullptr;
   // By the node of the leaf.
   const LeafTwist* leaf_twists = nullptr;
+  // Only in the real ring: the value and the quotient of the mirrored pass's factor. That is -I in
+  // the forward table and I in the inverse one, for I = root^N.
+  const uint64_t* mirror_factor = nullptr;
 };
 
 enum class Direction { kForward, kInverse };
 
 class TwiddleTable {
  public:
-  // `root` is a primitive root of unity of order 2N.
-  TwiddleTable(const Modulus& modulus, size_t ring_degree, uint64_t root, Direction direction,
-               const TwiddleFormat& format);
+  // `root` is a primitive root of unity of the ring's root order.
+  TwiddleTable(const Modulus& modulus, size_t ring_degree, RingType ring_type, uint64_t root,
+               Direction direction, const TwiddleFormat& format);
 
   const Twiddles& GetTwiddles() const { return twiddles_; }
   // All of the table's memory. Some blocks may be empty.
@@ -64,6 +68,7 @@ class TwiddleTable {
   Block quotients_;
   Block lane_factors_;
   Block leaf_twists_;
+  Block mirror_factor_;
   Twiddles twiddles_;
 };
 

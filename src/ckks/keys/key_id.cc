@@ -53,6 +53,9 @@ absl::Status ValidateShape(const Parameters& parameters, const v1::KeySlice& sli
 
 bool HasValidElement(const Parameters& parameters, const v1::KeySlice& slice) {
   const uint32_t element = slice.galois_element();
+  if (parameters.IsRealRing() && element != 0 && !parameters.GetRotationSteps(element).ok()) {
+    return false;
+  }
   switch (slice.role()) {
     case v1::KEY_ROLE_SWITCH:
     case v1::KEY_ROLE_RELINEARIZATION:

@@ -36,6 +36,12 @@ std::span<const BuiltInSet> GetBuiltInSets() {
                         MakeChain("full", 32768, 16, 50, 45), MakePool(4096, 1, {45}),
                         MakePool(8192, 3, {34, 30}),          MakePool(16384, 6, {23, 30, 36, 41}),
                         MakePool(32768, 16, {27, 29}),        MakePool(65536, 33, {27, 29, 40})};
+    for (BuiltInSet set : std::vector(*sets)) {
+      if (!set.is_catalog_pool || set.ring_degree > kMaxRealRingDegree) continue;
+      set.name = fmt::format("real-{}", set.ring_degree);
+      set.ring_type = RingType::kReal;
+      sets->push_back(std::move(set));
+    }
     // Pairs of the narrow primes are the divisors of GetDefaultBootstrapSettings above 50 bits.
     sets->push_back(MakePool(65536, 30, {31, 31, 30, 30, 28, 29, 29, 29}));
     sets->back().name = kBootstrapPoolName;
@@ -47,15 +53,21 @@ std::span<const BuiltInSet> GetBuiltInSets() {
   return built_in_sets;
 }
 
-std::span<const Parameters> GetCatalog() {
-  static const auto& catalog = *[] {
+std::span<const Parameters> GetCatalog(RingType ring_type) {
+  const auto list_pools = [ring_type] {
     auto* pools = new std::vector<Parameters>;
     for (const BuiltInSet& set : GetBuiltInSets()) {
-      if (!set.is_catalog_pool || set.name == kBootstrapPoolName) continue;
+      if (!set.is_catalog_pool || set.ring_type != ring_type || set.name == kBootstrapPoolName)
+        continue;
       pools->push_back(Parameters::FromName(set.name).value());
     }
     return pools;
-  }();
+  };
+  if (ring_type == RingType::kReal) {
+    static const auto& real_catalog = *list_pools();
+    return real_catalog;
+  }
+  static const auto& catalog = *list_pools();
   return catalog;
 }
 

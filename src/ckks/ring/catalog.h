@@ -12,7 +12,7 @@ namespace keylease::ckks {
 
 // The pools from which `auto` selects one per plan, by ascending ring degree. Each is within the
 // 2024 security guidelines for 128 bits as a whole, so any subset of its primes is too.
-std::span<const Parameters> GetCatalog();
+std::span<const Parameters> GetCatalog(RingType ring_type = RingType::kCyclotomic);
 
 // The pool for plans with a bootstrap. It has the catalog's security, and `auto` has keys in it,
 // but no plan without a bootstrap selects it.
@@ -24,6 +24,7 @@ struct BuiltInSet {
   size_t ring_degree;
   std::vector<int> bit_sizes;
   bool is_catalog_pool = false;
+  RingType ring_type = RingType::kCyclotomic;
 };
 
 std::span<const BuiltInSet> GetBuiltInSets();

@@ -35,16 +35,19 @@ std::shared_ptr<SharedContext> FindOrAddSharedContext(const Parameters& paramete
 }
 
 const LimbKernels* CreateKernels([[maybe_unused]] InstructionSet instruction_set, uint64_t prime,
-                                 size_t ring_degree) {
+                                 const Parameters& parameters) {
+  const size_t ring_degree = parameters.GetRingDegree();
+  const RingType ring_type = parameters.GetRingType();
 #ifdef __x86_64__
   if (prime >> kMaxVectorPrimeBits == 0) {
-    if (instruction_set == InstructionSet::kAvx2) return CreateAvx2Kernels(prime, ring_degree);
+    if (instruction_set == InstructionSet::kAvx2)
+      return CreateAvx2Kernels(prime, ring_degree, ring_type);
     if (instruction_set == InstructionSet::kAvx512Ifma) {
-      return CreateAvx512Kernels(prime, ring_degree);
+      return CreateAvx512Kernels(prime, ring_degree, ring_type);
     }
   }
 #endif
-  return CreatePortableKernels(prime, ring_degree);
+  return CreatePortableKernels(prime, ring_degree, ring_type);
 }
 
 Checksum ComputeChecksum(const std::vector<const Block*>& blocks) {
@@ -97,7 +100,8 @@ InstructionSet GetDefaultInstructionSet() {
 
 size_t GetContextBytes(const Parameters& parameters) {
   const size_t degree = parameters.GetRingDegree();
-  return parameters.GetPrimes().size() * GetTwiddleBytes(degree) + degree * sizeof(double);
+  return parameters.GetPrimes().size() * GetTwiddleBytes(degree) +
+         2 * parameters.GetSlotCount() * sizeof(double);
 }
 
 size_t GetLiveContextBytes() { return live_context_bytes; }
@@ -122,10 +126,10 @@ absl::StatusOr<std::shared_ptr<const Context>> Context::FromProto(const v1::Para
 Context::Context(Parameters parameters, InstructionSet instruction_set)
     : parameters_(std::move(parameters)),
       instruction_set_(instruction_set),
-      slot_transform_(std::make_unique<SlotTransform>(GetRingDegree())) {
+      slot_transform_(std::make_unique<SlotTransform>(GetRingDegree(), parameters_.GetRingType())) {
   CheckPrecondition(IsSupported(instruction_set), "the processor supports the instruction set");
   for (const uint64_t prime : parameters_.GetPrimes()) {
-    kernels_.emplace_back(CreateKernels(instruction_set, prime, GetRingDegree()));
+    kernels_.emplace_back(CreateKernels(instruction_set, prime, parameters_));
     kernel_checksums_.push_back(ComputeChecksum(kernels_.back()->ListBlocks()));
   }
   slot_transform_checksum_ = ComputeChecksum(slot_transform_->ListBlocks());
@@ -144,12 +148,12 @@ uint64_t Context::VerifyTables(PrimeSet primes) const {
     ++repair_count_;
   };
   if (ComputeChecksum(slot_transform_->ListBlocks()) != slot_transform_checksum_) {
-    repair(SlotTransform(GetRingDegree()), *slot_transform_);
+    repair(SlotTransform(GetRingDegree(), parameters_.GetRingType()), *slot_transform_);
   }
   for (const size_t index : primes) {
     if (ComputeChecksum(kernels_[index]->ListBlocks()) == kernel_checksums_[index]) continue;
     const std::unique_ptr<const LimbKernels> rebuilt(
-        CreateKernels(instruction_set_, parameters_.GetPrime(index), GetRingDegree()));
+        CreateKernels(instruction_set_, parameters_.GetPrime(index), parameters_));
     repair(*rebuilt, *kernels_[index]);
   }
   return repair_count_;

@@ -5,11 +5,22 @@
 #include "ckks/ring/catalog.h"
 
 namespace keylease::ckks {
+namespace {
+
+absl::StatusOr<ParameterChoice> MakeFixedChoice(Parameters parameters) {
+  if (!parameters.IsRealRing()) return ParameterChoice(std::move(parameters));
+  return MakeArgumentError(
+      "parameter set {} has the real ring, which cannot run every circuit; use auto, which selects "
+      "that ring where it is faster",
+      parameters.GetName());
+}
+
+}  // namespace
 
 absl::StatusOr<ParameterChoice> ParameterChoice::FromName(std::string_view name) {
   if (name == ParameterChoice().GetName()) return ParameterChoice();
   KL_ASSIGN_OR_RETURN(Parameters parameters, Parameters::FromName(name));
-  return ParameterChoice(std::move(parameters));
+  return MakeFixedChoice(std::move(parameters));
 }
 
 absl::StatusOr<ParameterChoice> ParameterChoice::FromProto(const v1::ParameterSet& proto) {
@@ -18,7 +29,7 @@ absl::StatusOr<ParameterChoice> ParameterChoice::FromProto(const v1::ParameterSe
     return ParameterChoice();
   }
   KL_ASSIGN_OR_RETURN(Parameters parameters, Parameters::FromProto(proto));
-  return ParameterChoice(std::move(parameters));
+  return MakeFixedChoice(std::move(parameters));
 }
 
 v1::ParameterSet ParameterChoice::ToProto() const {
@@ -40,8 +51,10 @@ const std::string& ParameterChoice::GetDigest() const {
 }
 
 absl::StatusOr<Parameters> ParameterChoice::FindRing(std::string_view parameters_digest) const {
-  for (const Parameters& ring : fixed_ ? std::span(&*fixed_, 1) : GetCatalog()) {
-    if (ring.GetDigest() == parameters_digest) return ring;
+  for (const RingType ring_type : {RingType::kCyclotomic, RingType::kReal}) {
+    for (const Parameters& ring : fixed_ ? std::span(&*fixed_, 1) : GetCatalog(ring_type)) {
+      if (ring.GetDigest() == parameters_digest) return ring;
+    }
   }
   if (!fixed_ && GetBootstrapPool().GetDigest() == parameters_digest) return GetBootstrapPool();
   return FormatError(ErrorCode::kKeyMismatch, "parameters {} have no ring with digest {}",

@@ -18,7 +18,7 @@ class ParameterChoice {
   // NOLINTNEXTLINE(google-explicit-constructor): a set is the choice of itself.
   ParameterChoice(Parameters fixed) : fixed_(std::move(fixed)) {}
 
-  // "auto", or a name that Parameters::FromName accepts.
+  // "auto", or the name of a cyclotomic set that Parameters::FromName accepts.
   static absl::StatusOr<ParameterChoice> FromName(std::string_view name);
   // `auto` is stored as that name with no other field.
   static absl::StatusOr<ParameterChoice> FromProto(const v1::ParameterSet& proto);

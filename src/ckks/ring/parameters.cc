@@ -17,11 +17,12 @@ namespace {
 
 constexpr uint64_t kGaloisGenerator = 3;
 
-absl::Status ValidateShape(size_t ring_degree, size_t prime_count) {
+absl::Status ValidateShape(size_t ring_degree, RingType ring_type, size_t prime_count) {
+  const size_t max_degree = ring_type == RingType::kReal ? kMaxRealRingDegree : kMaxRingDegree;
   if (!std::has_single_bit(ring_degree) || ring_degree < kMinRingDegree ||
-      ring_degree > kMaxRingDegree) {
+      ring_degree > max_degree) {
     return MakeArgumentError("ring_degree {} is not a power of two from {} to {}", ring_degree,
-                             kMinRingDegree, kMaxRingDegree);
+                             kMinRingDegree, max_degree);
   }
   if (prime_count < 2 || prime_count > kMaxLimbCount + 1) {
     return MakeArgumentError(
@@ -37,12 +38,12 @@ absl::Status ValidateBitCount(int bit_count) {
                            kMinPrimeBits, kMaxPrimeBits);
 }
 
-absl::Status ValidatePrimes(size_t ring_degree, const std::vector<uint64_t>& primes) {
+absl::Status ValidatePrimes(size_t root_order, const std::vector<uint64_t>& primes) {
   for (const uint64_t prime : primes) {
     KL_RETURN_IF_ERROR(ValidateBitCount(std::bit_width(prime)));
-    if (prime % (2 * ring_degree) != 1 || !Modulus(prime).IsPrime()) {
-      return MakeArgumentError("{} is not a prime congruent to 1 modulo {}, twice ring_degree",
-                               prime, 2 * ring_degree);
+    if (prime % root_order != 1 || !Modulus(prime).IsPrime()) {
+      return MakeArgumentError("{} is not a prime congruent to 1 modulo {}, the ring's root order",
+                               prime, root_order);
     }
     if (std::count(primes.begin(), primes.end(), prime) > 1) {
       return MakeArgumentError("prime {} occurs more than once in the parameters", prime);
@@ -52,7 +53,7 @@ absl::Status ValidatePrimes(size_t ring_degree, const std::vector<uint64_t>& pri
 }
 
 // Of the primes with one bit size, the last in the list is the largest.
-absl::StatusOr<std::vector<uint64_t>> SelectPrimes(size_t ring_degree,
+absl::StatusOr<std::vector<uint64_t>> SelectPrimes(size_t ring_degree, RingType ring_type,
                                                    const std::vector<int>& bit_sizes) {
   std::vector<uint64_t> primes(bit_sizes.size());
   std::map<int, uint64_t> candidates;
@@ -61,7 +62,7 @@ absl::StatusOr<std::vector<uint64_t>> SelectPrimes(size_t ring_degree,
     KL_RETURN_IF_ERROR(ValidateBitCount(bit_count));
     uint64_t& candidate = candidates.emplace(bit_count, (1ULL << bit_count) + 1).first->second;
     do {
-      candidate -= 2 * ring_degree;
+      candidate -= GetRootOrder(ring_degree, ring_type);
       if (candidate >> (bit_count - 1) == 0) {
         return MakeArgumentError("ring_degree {} has too few primes of {} bits", ring_degree,
                                  bit_count);
@@ -78,14 +79,15 @@ const std::vector<uint64_t>& GetBuiltInPrimes(const BuiltInSet& set) {
   static auto& primes_by_set = *new std::map<const BuiltInSet*, std::vector<uint64_t>>;
   const std::lock_guard lock(mutex);
   std::vector<uint64_t>& primes = primes_by_set[&set];
-  if (primes.empty()) primes = SelectPrimes(set.ring_degree, set.bit_sizes).value();
+  if (primes.empty()) primes = SelectPrimes(set.ring_degree, set.ring_type, set.bit_sizes).value();
   return primes;
 }
 
-const BuiltInSet* FindBuiltInSet(size_t ring_degree, const std::vector<uint64_t>& primes) {
+const BuiltInSet* FindBuiltInSet(size_t ring_degree, RingType ring_type,
+                                 const std::vector<uint64_t>& primes) {
   for (const BuiltInSet& set : GetBuiltInSets()) {
-    if (set.ring_degree == ring_degree && set.bit_sizes.size() == primes.size() &&
-        GetBuiltInPrimes(set) == primes) {
+    if (set.ring_degree == ring_degree && set.ring_type == ring_type &&
+        set.bit_sizes.size() == primes.size() && GetBuiltInPrimes(set) == primes) {
       return &set;
     }
   }
@@ -94,19 +96,20 @@ const BuiltInSet* FindBuiltInSet(size_t ring_degree, const std::vector<uint64_t>
 
 }  // namespace
 
-Parameters::Parameters(size_t ring_degree, std::vector<uint64_t> primes)
+Parameters::Parameters(size_t ring_degree, RingType ring_type, std::vector<uint64_t> primes)
     : ring_degree_(ring_degree),
+      ring_type_(ring_type),
       primes_(primes),
-      built_in_set_(FindBuiltInSet(ring_degree, primes)) {
+      built_in_set_(FindBuiltInSet(ring_degree, ring_type, primes)) {
   static_assert(std::endian::native == std::endian::little, "all formats are little-endian");
-  primes.insert(primes.begin(), ring_degree);
+  primes.insert(primes.begin(), ring_degree | uint64_t{IsRealRing()} << 32);
   digest_ = ComputeDigest(
       {reinterpret_cast<const char*>(primes.data()), primes.size() * sizeof(uint64_t)});
 }
 
 absl::StatusOr<Parameters> Parameters::FromName(std::string_view name) {
   for (const BuiltInSet& set : GetBuiltInSets()) {
-    if (set.name == name) return Parameters(set.ring_degree, GetBuiltInPrimes(set));
+    if (set.name == name) return Parameters(set.ring_degree, set.ring_type, GetBuiltInPrimes(set));
   }
   return MakeArgumentError(
       "unknown parameter set {}; use auto, small, medium, full, or model-N with N a power of two "
@@ -116,27 +119,31 @@ absl::StatusOr<Parameters> Parameters::FromName(std::string_view name) {
 }
 
 absl::StatusOr<Parameters> Parameters::FromProto(const v1::ParameterSet& proto) {
-  KL_RETURN_IF_ERROR(ValidateShape(proto.ring_degree(), proto.data_primes_size() + 1));
+  const RingType ring_type = ckks::GetRingType(proto);
+  KL_RETURN_IF_ERROR(ValidateShape(proto.ring_degree(), ring_type, proto.data_primes_size() + 1));
   std::vector<uint64_t> primes(proto.data_primes().begin(), proto.data_primes().end());
   primes.push_back(proto.special_prime());
   // The primality tests would otherwise cost more than a small job.
-  if (FindBuiltInSet(proto.ring_degree(), primes) == nullptr) {
-    KL_RETURN_IF_ERROR(ValidatePrimes(proto.ring_degree(), primes));
+  if (FindBuiltInSet(proto.ring_degree(), ring_type, primes) == nullptr) {
+    KL_RETURN_IF_ERROR(ValidatePrimes(ckks::GetRootOrder(proto.ring_degree(), ring_type), primes));
   }
-  return Parameters(proto.ring_degree(), std::move(primes));
+  return Parameters(proto.ring_degree(), ring_type, std::move(primes));
 }
 
 absl::StatusOr<Parameters> Parameters::FromBitSizes(size_t ring_degree,
-                                                    const std::vector<int>& bit_sizes) {
-  KL_RETURN_IF_ERROR(ValidateShape(ring_degree, bit_sizes.size()));
-  KL_ASSIGN_OR_RETURN(std::vector<uint64_t> primes, SelectPrimes(ring_degree, bit_sizes));
-  return Parameters(ring_degree, std::move(primes));
+                                                    const std::vector<int>& bit_sizes,
+                                                    RingType ring_type) {
+  KL_RETURN_IF_ERROR(ValidateShape(ring_degree, ring_type, bit_sizes.size()));
+  KL_ASSIGN_OR_RETURN(std::vector<uint64_t> primes,
+                      SelectPrimes(ring_degree, ring_type, bit_sizes));
+  return Parameters(ring_degree, ring_type, std::move(primes));
 }
 
 v1::ParameterSet Parameters::ToProto() const {
   v1::ParameterSet proto;
   proto.set_name(GetName());
   proto.set_ring_degree(ring_degree_);
+  proto.set_is_real_ring(IsRealRing());
   proto.mutable_data_primes()->Add(primes_.begin(), primes_.end() - 1);
   proto.set_special_prime(GetSpecialPrime());
   return proto;
@@ -195,7 +202,7 @@ absl::Status Parameters::ValidateLimbCount(size_t limb_count) const {
 uint32_t Parameters::GetGaloisElement(int64_t steps) const {
   // The slot count divides 2^64, so the unsigned remainder is also right for negative steps.
   const uint64_t exponent = static_cast<uint64_t>(steps) % GetSlotCount();
-  return Modulus(2 * ring_degree_).Exponentiate(kGaloisGenerator, exponent);
+  return Modulus(GetRootOrder()).Exponentiate(kGaloisGenerator, exponent);
 }
 
 absl::StatusOr<int64_t> Parameters::GetRotationSteps(uint32_t galois_element) const {

@@ -10,12 +10,15 @@
 
 #include "absl/status/statusor.h"
 #include "ckks/ring/basis.h"
+#include "ckks/ring/ring_type.h"
 #include "keylease/v1/keys.pb.h"
 
 namespace keylease::ckks {
 
 inline constexpr size_t kMinRingDegree = 256;
 inline constexpr size_t kMaxRingDegree = 65536;
+// The mirrored pass of its NTT counts as one more stage in the kernels' magnitude bounds.
+inline constexpr size_t kMaxRealRingDegree = kMaxRingDegree / 2;
 inline constexpr size_t kMaxModelRingDegree = 8192;
 inline constexpr size_t kMaxLimbCount = 60;
 inline constexpr int kMinPrimeBits = 20;
@@ -23,7 +26,7 @@ inline constexpr int kMaxPrimeBits = 60;
 
 struct BuiltInSet;
 
-// A validated ring degree N and pool of primes. Immutable.
+// A validated ring of degree N and pool of primes. Immutable.
 //
 // A value may be on any primes of the pool. Chain keys, and SEAL, read the pool as a chain: the
 // last prime is the special prime, and a value on `limb_count` limbs has the first `limb_count`.
@@ -32,12 +35,13 @@ class Parameters {
   // `name` is "small", "medium", "full", "model-N" with N a power of two from 256 to 8192, or the
   // name of a pool of the catalog.
   static absl::StatusOr<Parameters> FromName(std::string_view name);
-  // Requires distinct primes of 20 to 60 bits, each 1 modulo 2N. The name comes from the values,
-  // not from `proto`: a built-in name if they are that set's, and "custom" otherwise.
+  // Requires distinct primes of 20 to 60 bits, each 1 modulo GetRootOrder. The name comes from the
+  // values, not from `proto`: a built-in name if they are that set's, and "custom" otherwise.
   static absl::StatusOr<Parameters> FromProto(const v1::ParameterSet& proto);
   // Selects the primes that SEAL's CoeffModulus::Create selects. The last is the special prime.
   static absl::StatusOr<Parameters> FromBitSizes(size_t ring_degree,
-                                                 const std::vector<int>& bit_sizes);
+                                                 const std::vector<int>& bit_sizes,
+                                                 RingType ring_type = RingType::kCyclotomic);
 
   v1::ParameterSet ToProto() const;
 
@@ -46,7 +50,13 @@ class Parameters {
   bool IsBuiltIn() const { return built_in_set_ != nullptr; }
   bool IsCatalogPool() const;
   size_t GetRingDegree() const { return ring_degree_; }
-  size_t GetSlotCount() const { return ring_degree_ / 2; }
+  RingType GetRingType() const { return ring_type_; }
+  bool IsRealRing() const { return ring_type_ == RingType::kReal; }
+  size_t GetRootOrder() const { return ckks::GetRootOrder(ring_degree_, ring_type_); }
+  size_t GetSlotCount() const { return GetRootOrder() / 4; }
+  // The powers of X that the coefficients cover: N or 2N. A slot, or a coefficient of a product, is
+  // a sum of this many terms.
+  size_t GetExpansionFactor() const { return GetRootOrder() / 2; }
 
   const std::vector<uint64_t>& GetPrimes() const { return primes_; }
   uint64_t GetPrime(size_t prime_index) const { return primes_[prime_index]; }
@@ -75,7 +85,7 @@ class Parameters {
   // Returns INVALID_ARGUMENT unless 1 <= limb_count <= GetMaxLimbCount().
   absl::Status ValidateLimbCount(size_t limb_count) const;
 
-  // SHA-256 of the ring degree and the primes.
+  // SHA-256 of the ring degree, the ring type and the primes.
   const std::string& GetDigest() const { return digest_; }
 
   // Whether the whole pool is within the limit of the 2018 HomomorphicEncryption.org standard for a
@@ -88,19 +98,28 @@ class Parameters {
   uint32_t GetGaloisElement(int64_t steps) const;
   // The steps in [0, slot count) of a rotation's Galois element; an error for any other value.
   absl::StatusOr<int64_t> GetRotationSteps(uint32_t galois_element) const;
-  uint32_t GetConjugationElement() const { return 2 * ring_degree_ - 1; }
+  // The real ring has no key for it.
+  uint32_t GetConjugationElement() const { return GetRootOrder() - 1; }
 
   bool operator==(const Parameters& other) const { return digest_ == other.digest_; }
 
  private:
-  Parameters(size_t ring_degree, std::vector<uint64_t> primes);
+  Parameters(size_t ring_degree, RingType ring_type, std::vector<uint64_t> primes);
 
   size_t ring_degree_;
+  RingType ring_type_;
   std::vector<uint64_t> primes_;
   // Null for a custom set.
   const BuiltInSet* built_in_set_;
   std::string digest_;
 };
+
+inline RingType GetRingType(const v1::ParameterSet& proto) {
+  return proto.is_real_ring() ? RingType::kReal : RingType::kCyclotomic;
+}
+inline size_t GetSlotCount(const v1::ParameterSet& proto) {
+  return GetRootOrder(proto.ring_degree(), GetRingType(proto)) / 4;
+}
 
 // The Galois element of a rotation by zero steps, which needs no key.
 inline constexpr uint32_t kIdentityGaloisElement = 1;

@@ -131,7 +131,8 @@ void AddProduct(const Context& context, const Polynomial& left, const Polynomial
 Polynomial ApplyAutomorphism(const Context& context, const Polynomial& polynomial,
                              uint32_t galois_element) {
   const size_t degree = polynomial.GetLimbSize();
-  const std::vector<uint16_t> source_indices = ComputeSourceIndices(degree, galois_element);
+  const std::vector<uint16_t> source_indices =
+      ComputeSourceIndices(context.GetParameters(), galois_element);
   Polynomial result(degree, polynomial.GetBasis(), polynomial.GetUse());
   ForEachLimb(context, result, [&](const LimbKernels& kernels, size_t index, uint64_t* limb) {
     kernels.Permute(polynomial.GetLimb(index).data(), source_indices.data(), degree, limb);

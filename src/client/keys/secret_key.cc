@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "ckks/evaluator/encoder.h"
+#include "ckks/ring/automorphism.h"
 #include "client/keys/limb_encryptor.h"
 
 namespace keylease::client {
@@ -15,8 +16,9 @@ ckks::Polynomial TransformSubstituted(const ckks::Context& context,
   const size_t degree = context.GetRingDegree();
   const ckks::SecretArray<int64_t> result(degree);
   for (size_t index = 0; index < degree; ++index) {
-    const size_t exponent = index * galois_element;
-    result[exponent & (degree - 1)] = coefficients[index] * ((exponent & degree) == 0 ? 1 : -1);
+    const auto [target, sign] =
+        ckks::MapCoefficient(context.GetParameters(), galois_element, index);
+    result[target] = int64_t{coefficients[index]} * sign;
   }
   return ckks::TransformCoefficients(context, result, 1, {primes}, ckks::BlockUse::kSecret);
 }

@@ -81,7 +81,7 @@ absl::StatusOr<std::vector<std::complex<double>>> PackInput(
   }
   const std::span<const double> known_answer =
       GetChunkKnownAnswer(plan, input, first_record_index / plan.records_per_chunk());
-  std::vector<std::complex<double>> slots(plan.parameters().ring_degree() / 2);
+  std::vector<std::complex<double>> slots(ckks::GetSlotCount(plan.parameters()));
   for (size_t index = 0; index < width; ++index) {
     AddRecord(input, index < record_count ? &records[index * column_count] : known_answer.data(),
               capacity, &slots[offset + index]);

@@ -167,7 +167,8 @@ void CheckBuilder::Transpose(const Tape::Operation& operation, const Tape::Switc
   indices.reserve(details.rotations.size());
   for (const Tape::Switch::Rotation& rotation : details.rotations) {
     indices.push_back(ComputeTransposedIndices(
-        degree_, rotation.key != nullptr ? rotation.key->GetSlice().galois_element() : 0));
+        context_.GetParameters(),
+        rotation.key != nullptr ? rotation.key->GetSlice().galois_element() : 0));
   }
   // The digits' weights for one prime stay in the cache while all keys pass.
   for (const size_t prime_index : details.split.basis.GetPrimes()) {

@@ -10,9 +10,13 @@
 namespace keylease::plan {
 namespace {
 
-// Applies X -> 1 / X to coefficients.
+// Applies R to coefficients.
 template <typename Coefficient>
-void InvertVariable(std::span<Coefficient> coefficients) {
+void ApplyDualMap(const ckks::Parameters& parameters, std::span<Coefficient> coefficients) {
+  if (parameters.IsRealRing()) {
+    for (Coefficient& coefficient : coefficients.subspan(1)) coefficient *= 2;
+    return;
+  }
   std::reverse(coefficients.begin() + 1, coefficients.end());
   for (Coefficient& coefficient : coefficients.subspan(1)) coefficient = -coefficient;
 }
@@ -73,30 +77,37 @@ void Weights::AddProduct(size_t prime_index, const uint64_t* limb, const ckks::F
                         degree / 2);
 }
 
-std::vector<uint16_t> ComputeTransposedIndices(size_t ring_degree, uint32_t galois_element) {
+std::vector<uint16_t> ComputeTransposedIndices(const ckks::Parameters& parameters,
+                                               uint32_t galois_element) {
   const uint32_t element = std::max(galois_element, 1U);
   // Newton's iteration doubles the correct bits of the inverse, from three.
   uint32_t inverse = element;
   for (int step = 0; step < 3; ++step) inverse *= 2 - element * inverse;
-  return ckks::ComputeSourceIndices(ring_degree, inverse % (2 * ring_degree));
+  return ckks::ComputeSourceIndices(parameters, inverse % parameters.GetRootOrder());
 }
 
 void ConvertWeights(const ckks::Context& context, size_t prime_index, ckks::LimbForm target_form,
                     uint64_t* weights) {
+  const ckks::Parameters& parameters = context.GetParameters();
   const size_t degree = context.GetRingDegree();
   const ckks::LimbKernels& kernels = context.GetKernels(prime_index);
   const ckks::Modulus& modulus = kernels.GetModulus();
   const std::span coefficients(reinterpret_cast<int64_t*>(weights), degree);
   if (target_form == ckks::LimbForm::kNtt) {
-    InvertVariable(coefficients);
+    // The inverse of R is R itself, or in the real ring half of what doubles the first coefficient.
+    if (parameters.IsRealRing()) {
+      weights[0] = modulus.Multiply(weights[0], 2);
+    } else {
+      ApplyDualMap(parameters, coefficients);
+    }
     kernels.ForwardNtt(coefficients.data(), modulus.GetValue(), degree, ckks::Reduction::kCanonical,
                        weights);
-    kernels.Scale(weights, modulus.Invert(degree), 0, degree, weights);
+    kernels.Scale(weights, modulus.Invert(parameters.GetExpansionFactor()), 0, degree, weights);
     return;
   }
   kernels.InverseNtt(weights, coefficients.data());
-  InvertVariable(coefficients);
-  kernels.ReduceSigned(coefficients.data(), nullptr, 0, modulus.GetValue() / 2, degree, weights);
+  ApplyDualMap(parameters, coefficients);
+  kernels.ReduceSigned(coefficients.data(), nullptr, 0, modulus.GetValue(), degree, weights);
   kernels.Scale(weights, degree, 0, degree, weights);
 }
 
@@ -128,7 +139,7 @@ ckks::Block TransposeRemainder(const ckks::Context& context, Weights weights,
   ckks::Block fractions(degree * sizeof(double));
   FractionWriter writer(fractions.GetData<double>());
   const ckks::Remainder remainder(context, {}, {&numerators, targets, divisor}, {&writer});
-  InvertVariable(std::span(fractions.GetData<double>(), degree));
+  ApplyDualMap(context.GetParameters(), std::span(fractions.GetData<double>(), degree));
   const std::span<uint64_t> limb = numerators.GetLimb(targets.GetFirst());
   for (const size_t prime_index : divisor) {
     const ckks::LimbKernels& kernels = context.GetKernels(prime_index);

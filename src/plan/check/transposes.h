@@ -1,6 +1,7 @@
 // The transposes of the ring's own maps, on weights as in linear_check.h.
 //
-// They rest on <w, NTT(x)> = N <R(InverseNtt(w)), x>, where R maps X to 1 / X.
+// They rest on <w, NTT(x)> = N <R(InverseNtt(w)), x>, where R maps X to 1 / X. In the real ring,
+// R doubles every coefficient but the first.
 #pragma once
 
 #include <cstdint>
@@ -34,7 +35,8 @@ class Weights {
 };
 
 // The indices with which LimbKernels::Permute transposes an automorphism. Zero is the identity.
-std::vector<uint16_t> ComputeTransposedIndices(size_t ring_degree, uint32_t galois_element);
+std::vector<uint16_t> ComputeTransposedIndices(const ckks::Parameters& parameters,
+                                               uint32_t galois_element);
 
 // Converts canonical weights of a limb's NTT form into those of its coefficients, and back.
 void ConvertWeights(const ckks::Context& context, size_t prime_index, ckks::LimbForm target_form,

@@ -56,6 +56,7 @@ bool IsValidMergedPlan(const v1::Plan& plan, const v1::Plan& merged_plan) {
          merged_plan.merged_plans().empty() &&
          std::ranges::is_sorted(merged_plan.stages(), {}, &v1::Stage::is_per_batch) &&
          merged_plan.parameters().ring_degree() == plan.parameters().ring_degree() &&
+         merged_plan.parameters().is_real_ring() == plan.parameters().is_real_ring() &&
          std::ranges::equal(plan.outputs(), merged_plan.outputs(), HaveEqualColumns) &&
          std::ranges::all_of(ListBlocks(merged_plan.outputs()), has_split) && !positions.empty() &&
          std::ranges::all_of(positions, [&](const v1::Merging::Position& position) {

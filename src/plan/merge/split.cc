@@ -91,10 +91,11 @@ absl::StatusOr<ckks::Plaintext> EncodePadding(const ckks::Context& context,
   const std::vector<int64_t> words =
       GenerateWords(context, fmt::format("{} {}", seed, block.value_index()), 2 * padding.size());
   const double unit = block.split().padding_magnitude() * 0x1p-63;
+  const double imaginary_unit = context.GetParameters().IsRealRing() ? 0 : unit;
   const size_t index_mask = GetRecordCapacity(merged_plan) - 1;
   for (size_t slot = 0; slot < padding.size(); ++slot) {
     if (range.Contains(slot & index_mask)) continue;
-    padding[slot] = {unit * words[2 * slot], unit * words[2 * slot + 1]};
+    padding[slot] = {unit * words[2 * slot], imaginary_unit * words[2 * slot + 1]};
   }
   return EncodeWholeLimbs(context, padding,
                           {.scale = merged_plan.values(block.value_index()).scale(),

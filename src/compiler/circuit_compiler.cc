@@ -129,7 +129,8 @@ const CircuitCompiler::Attempt& CircuitCompiler::PlanLayout(const ckks::Paramete
     }
     // Each input would need keys of its own, and trees compute theirs.
     const bool has_one_input = circuit_.input_count == 1 && !circuit_.nodes[0].inherited_error;
-    layout = MakeMergingLayout(layout, has_one_input && options_.merge_search->allows_rotation);
+    layout = MakeMergingLayout(parameters, layout,
+                               has_one_input && options_.merge_search->allows_rotation);
   }
   const auto [entry, is_new] =
       attempts_.try_emplace({parameters.GetDigest(), layout, is_restricted});
@@ -185,7 +186,7 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForFixedSet(const ckks::Paramet
 
 CircuitCompiler::Attempt CircuitCompiler::CompileForRing(const ckks::Parameters& ring,
                                                          uint64_t record_count) {
-  if (affine_ && ring.IsCatalogPool()) {
+  if (affine_ && ring.IsCatalogPool() && !ring.IsRealRing()) {
     // Slots would take more limbs, more keys and twice the coefficients.
     CompileOptions options = options_;
     options.record_count = record_count;
@@ -201,8 +202,8 @@ CircuitCompiler::Attempt CircuitCompiler::CompileForRing(const ckks::Parameters&
   }
   Attempt best;
   TryLayouts(ring, layouts, record_count, best);
-  if (ring.IsCatalogPool() && !is_split_ && (!options_.merge_search || SearchesDotProducts()) &&
-      (best.ok() || LacksKey(best))) {
+  if (ring.IsCatalogPool() && !ring.IsRealRing() && !is_split_ &&
+      (!options_.merge_search || SearchesDotProducts()) && (best.ok() || LacksKey(best))) {
     if (auto plan = CompileRepetitions(ring, layouts.front().record_period, record_count)) {
       KeepBetter(*std::move(plan), record_count, best);
     }
@@ -238,7 +239,7 @@ void CircuitCompiler::TryLayouts(const ckks::Parameters& ring, const std::vector
 std::optional<Layout> CircuitCompiler::FoldBestLayout(const ckks::Parameters& pool,
                                                       const std::vector<Layout>& layouts,
                                                       uint64_t record_count) {
-  if (!pool.IsCatalogPool()) return std::nullopt;
+  if (!pool.IsCatalogPool() || pool.IsRealRing()) return std::nullopt;
   std::optional<Layout> best;
   double best_cost = INFINITY;
   for (const Layout& layout : layouts) {
@@ -640,6 +641,8 @@ CircuitCompiler::Attempt CircuitCompiler::FindPlan(uint64_t record_count) {
     LimitPartWorkspace(options_.max_task_bytes, plan);
     return plan;
   };
+  if (HasRealRing() && !SuitsRealRing()) return MakeCircuitError("it needs the cyclotomic ring");
+  if (auto real = FindFasterRealRingPlan(batch_class)) return *std::move(real);
   if (auto merging = FindCoveredMergingPlan(batch_class)) return limit_parts(*std::move(merging));
   std::optional<Attempt> network = UsesBootstraps(choice_) ? TryNetwork(batch_class) : std::nullopt;
   if (network && network->ok()) return *std::move(network);
@@ -650,7 +653,12 @@ CircuitCompiler::Attempt CircuitCompiler::FindPlan(uint64_t record_count) {
     if (auto free_plan = FindCoveredFreePlan(batch_class)) plan = *std::move(free_plan);
   }
   if (auto merging = FindMergingPlan(batch_class, plan)) return limit_parts(*std::move(merging));
+  if (LacksKey(plan)) {
+    if (auto real = FindAnyRealRingPlan(batch_class)) return *std::move(real);
+  }
   if (HasErrorCode(plan.status(), ErrorCode::kInvalidCircuit)) {
+    // The caller has the cyclotomic ring's plan.
+    if (HasRealRing()) return plan;
     // The client then decrypts more than the result, so only bootstraps come later.
     if (auto clamped = CompileWithClientClamps(record_count)) return *std::move(clamped);
     if (auto divided = CompileWithClientDivision(record_count)) return *std::move(divided);

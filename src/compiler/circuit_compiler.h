@@ -54,6 +54,15 @@ class CircuitCompiler {
   std::optional<v1::Plan> FindDotProductPlan(uint64_t batch_class, const Attempt& unmerged);
   bool SearchesDotProducts() const;
   bool IsWorthMergingDotProducts(const ckks::Parameters& parameters, const Layout& layout) const;
+  // These are in real_ring_search.cc.
+  bool HasRealRing() const { return choice_.GetFixed() && choice_.GetFixed()->IsRealRing(); }
+  bool SuitsRealRing() const;
+  bool MayUseRealRing() const;
+  // No value if the real ring has no plan with the available keys, or its plan gains nothing.
+  std::optional<v1::Plan> FindFasterRealRingPlan(uint64_t batch_class);
+  // For a tenant that lacks the keys of the cyclotomic ring's plan.
+  std::optional<v1::Plan> FindAnyRealRingPlan(uint64_t batch_class);
+  std::optional<v1::Plan> FindRealRingPlan(const ckks::Parameters& pool, uint64_t batch_class);
 
   // Applies `has_private_weights`.
   absl::Status HideWeights(v1::Plan& plan) const;
@@ -134,6 +143,8 @@ class CircuitCompiler {
   std::unique_ptr<CircuitCompiler> free_compiler_;
   // Of the same circuit in the bootstrap pool, once it is needed.
   std::unique_ptr<CircuitCompiler> bootstrap_compiler_;
+  // Of the same circuit in the real pools, by ring degree, once they are needed.
+  std::map<size_t, std::unique_ptr<CircuitCompiler>> real_ring_compilers_;
   // From RemoveOutputClamps, once they are needed.
   std::optional<UnclampedCircuit> unclamped_;
   std::unique_ptr<CircuitCompiler> unclamped_compiler_;

@@ -106,6 +106,9 @@ struct CompileOptions {
   bool has_private_weights = false;
   // Whether the plan may have merged plans. See Circuit::merge_jobs.
   bool merges_jobs = true;
+  // Whether `auto` may select the real ring. Clear it only to measure or test the cyclotomic plan;
+  // see journal/decisions/real-ring.md.
+  bool allows_real_ring = true;
   // Only the compiler sets this, for the circuits that it derives from one.
   std::optional<MergeSearch> merge_search;
   // Bounds the compile time to a few seconds; see journal/decisions/review-compiler-and-client.md.

@@ -332,6 +332,8 @@ Layout ResizeLayout(const Circuit& circuit, const ckks::Parameters& parameters, 
       circuit.IsPerBatch()
           ? capacity >= kMinReservingCapacity && record_count > 0 && CanSumKnownAnswers(circuit)
           : ReservesKnownAnswer(capacity, record_count);
+  // The client has no imaginary part to check there, so every ciphertext gets a known answer.
+  if (parameters.IsRealRing()) layout.reserves_known_answer = capacity > 1;
   return layout;
 }
 
@@ -359,7 +361,8 @@ std::vector<Layout> ListFittedLayouts(PreparedCircuit& prepared, const ckks::Par
     for (const bool pairs_elements : {true, false}) {
       const size_t period = FindLongestValue(prepared.folded, pairs_elements).first;
       const size_t record_period = std::max(period, uses_lanes ? lane_period : 0);
-      if ((uses_lanes && lane_period == 0) || (pairs_elements && record_period >= plain_period) ||
+      if ((uses_lanes && lane_period == 0) || (pairs_elements && parameters.IsRealRing()) ||
+          (pairs_elements && record_period >= plain_period) ||
           record_period > parameters.GetSlotCount()) {
         continue;
       }

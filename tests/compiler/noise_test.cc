@@ -60,6 +60,22 @@ TEST(Noise, StatedDeviationOfAFittedPlanBoundsTheMeasuredOne) {
   }
 }
 
+// One rotation has mostly the noise of a key switch and of the result's compaction.
+TEST(Noise, StatedDeviationInTheRealRingBoundsTheMeasuredOne) {
+  const Json cubic = MakePolynomial({0, 1.5, 0, -0.5});
+  const std::vector<std::pair<Circuit, double>> cases = {
+      {MakeChain(4, -1, 1, {MakeRotation(1)}), 0.7},
+      {MakeChain(4, -1, 1, {MakeDenseNode(4, 4, 1), cubic, MakeDenseNode(4, 4, 1), cubic}), 0.3}};
+  for (const auto& [circuit, min_ratio] : cases) {
+    const v1::Plan plan = Compile(circuit, GetParameters("real-16384")).value();
+    const Records zeros(plan.records_per_chunk() * circuit.nodes[0].length);
+    const double ratio =
+        MeasureNoiseStddev(circuit, plan, {zeros}) / plan.outputs(0).decryption_noise_stddev();
+    EXPECT_THAT(ratio, testing::AllOf(testing::Gt(min_ratio), testing::Lt(1.1)));
+    EXPECT_GE(plan::GetSafeOutputCount(plan), plan::kMinSafeOutputCount);
+  }
+}
+
 TEST(Noise, DeviationOfABatchSumGrowsWithTheRootOfItsSize) {
   const Circuit circuit = MakeChain(64, -1, 1, {MakeNode("sum_records")}, {{"max_records", 160}});
   const v1::Plan plan = Compile(circuit, GetParameters("model-2048")).value();

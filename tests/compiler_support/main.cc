@@ -195,7 +195,7 @@ void CompareMerging(Circuit circuit, const ckks::ParameterChoice& choice, uint64
         "{}, {} merged plans: keys of {:.0f} MB in {:.2f} s, plan in {:.2f} s, ring {}, {} limbs, "
         "capacity {}, estimated {:.1f} ms alone\n",
         circuit.name, plan.merged_plans_size(), plan::GetKeyBytes(choice, keys) / 1e6,
-        selection_s - start_s, GetProcessorSeconds() - selection_s, plan.parameters().ring_degree(),
+        selection_s - start_s, GetProcessorSeconds() - selection_s, plan.parameters().name(),
         plan.inputs(0).limb_count(), plan::GetRecordCapacity(plan),
         EstimateJobMicroseconds(plan, record_count) / 1000);
     if (round_count == 0) continue;
@@ -314,7 +314,9 @@ int RunMeasurement(int argument_count, char** arguments) {
   }
   if (measurement == "random") {
     std::optional<ckks::ParameterChoice> choice;
-    if (*parameters_option) choice = ckks::ParameterChoice::FromName(parameter_name).value();
+    if (*parameters_option)
+      choice = parameter_name == "auto" ? ckks::ParameterChoice()
+                                        : ckks::Parameters::FromName(parameter_name).value();
     return CheckRandomCircuits(seed, count, choice, has_functions) ? 0 : 1;
   }
   const ckks::Parameters parameters = ckks::Parameters::FromName(parameter_name).value();

@@ -42,15 +42,19 @@ RunReport VerifyMerging(const Circuit& circuit, const v1::Plan& compiled_plan) {
   return report;
 }
 
-TEST(InputMerging, TheDeepNetworkHasOnePlanThatRotatesEightJobs) {
+TEST(InputMerging, TheDeepNetworkHasOnePlanThatRotatesSixteenJobs) {
   const Circuit circuit = GenerateBenchmarkCircuits(1).back();
   const v1::Plan plan = Compile(circuit, kAuto, {.record_count = 1}).value();
+  EXPECT_EQ(plan.parameters().name(), "real-32768");
   ASSERT_TRUE(MergesJobs(plan));
   EXPECT_FALSE(plan.record_ranges().has_client_offsets());
-  EXPECT_EQ(VerifyMerging(circuit, plan).job_count, 8);
+  EXPECT_EQ(VerifyMerging(circuit, plan).job_count, 16);
   const v1::Plan unmerged =
       Compile(circuit, kAuto, {.record_count = 1, .merges_jobs = false}).value();
-  EXPECT_LE(EstimateJobMicroseconds(plan, 1), 1.2 * EstimateJobMicroseconds(unmerged, 1));
+  EXPECT_FALSE(unmerged.parameters().is_real_ring());
+  constexpr double kGigabitByteMicroseconds = 0.008;
+  EXPECT_LE(EstimateJobMicroseconds(plan, 1, kGigabitByteMicroseconds),
+            1.2 * EstimateJobMicroseconds(unmerged, 1, kGigabitByteMicroseconds));
   EXPECT_EQ(Compile(circuit, kAuto, {.record_count = 64}).value().SerializeAsString(),
             plan.SerializeAsString());
 }

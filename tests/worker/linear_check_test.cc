@@ -43,14 +43,18 @@ class FaultyObserver final : public ckks::Observer {
   uint64_t product_error = 0;
 };
 
-class LinearCheckTest : public testing::TestWithParam<ckks::InstructionSet> {
+class LinearCheckTest
+    : public testing::TestWithParam<std::tuple<ckks::InstructionSet, ckks::RingType>> {
  protected:
   using Operation = std::function<Ciphertext(Ciphertext)>;
 
   void SetUp() override {
-    if (!ckks::IsSupported(GetParam())) GTEST_SKIP() << "the processor lacks the instruction set";
+    const auto [instruction_set, ring_type] = GetParam();
+    if (!ckks::IsSupported(instruction_set))
+      GTEST_SKIP() << "the processor lacks the instruction set";
     context_ = std::make_shared<ckks::Context>(
-        ckks::Parameters::FromBitSizes(4096, {50, 23, 45, 60, 46, 55, 40}).value(), GetParam());
+        ckks::Parameters::FromBitSizes(4096, {50, 23, 45, 60, 46, 55, 40}, ring_type).value(),
+        instruction_set);
     evaluator_.emplace(context_);
     plan_.add_values();
   }
@@ -177,8 +181,10 @@ TEST_P(LinearCheckTest, NothingIsRecordedOfAnUnknownOperandOrBeyondTheLimit) {
   EXPECT_FALSE(HasTranspose(v1::Instruction()));
 }
 
-INSTANTIATE_TEST_SUITE_P(InstructionSets, LinearCheckTest,
-                         testing::ValuesIn(ckks::kInstructionSets));
+INSTANTIATE_TEST_SUITE_P(InstructionSetsAndRings, LinearCheckTest,
+                         testing::Combine(testing::ValuesIn(ckks::kInstructionSets),
+                                          testing::Values(ckks::RingType::kCyclotomic,
+                                                          ckks::RingType::kReal)));
 
 }  // namespace
 }  // namespace keylease::plan

@@ -15,7 +15,7 @@ double GetCompactionVariance(uint64_t prime, uint32_t bit_count) {
 OutputError AddCompactionError(OutputError output, const ResultShape& shape,
                                const v1::CompactFormat& format) {
   const double scale = shape.scale * std::max<uint64_t>(1, format.multiplier());
-  const double degree = shape.ring_degree;
+  const double degree = shape.parameters.GetExpansionFactor();
   // Each nonzero coefficient of the secret selects one error of c1.
   const double coefficient_variance =
       (GetCompactionVariance(shape.prime, format.c0_bit_count()) +
@@ -25,10 +25,11 @@ OutputError AddCompactionError(OutputError output, const ResultShape& shape,
   double bound = kCoefficientTailFactor * std::sqrt(variance);
   if (!shape.is_in_coefficients) {
     // A slot sums the coefficients that travel, and its real part has half of their variance.
-    const double slot_variance =
-        shape.variance_gain * variance * degree / std::max(1U, format.repetition_count());
+    const NoiseModel model(shape.parameters);
+    const double slot_variance = model.GetSlotVariance(shape.variance_gain * variance) /
+                                 std::max(1U, format.repetition_count());
     variance = slot_variance / 2;
-    bound = kProductTailFactor * std::sqrt(slot_variance);
+    bound = model.MakeProductNoise(slot_variance).bound;
   }
   const bool fits = 2 * scale * (output.magnitude + bound) < static_cast<double>(shape.prime);
   output.error.parts[kCompaction] += fits ? bound : INFINITY;

@@ -8,7 +8,7 @@ namespace keylease::compiler {
 // A result on one prime, before it is serialized.
 struct ResultShape {
   uint64_t prime = 0;
-  size_t ring_degree = 0;
+  const ckks::Parameters& parameters;
   double scale = 0;
   bool is_in_coefficients = false;
   // The sum of the squared weights with which the client adds slots.

@@ -36,12 +36,13 @@ std::vector<double> BoundEncodingErrors(const ckks::Parameters& parameters,
   const std::shared_ptr<const ckks::Context> context = ckks::Context::Get(parameters);
   std::vector<double> residuals =
       ckks::ConvertSlotsToCoefficients(*context, plan::ExpandConstant(constant, slot_count));
-  // The encoder may round a coefficient near a half the other way, which moves each slot by 1.
+  // The encoder may round a coefficient near a half the other way, which moves each slot by this.
+  const double step = parameters.IsRealRing() ? 2 : 1;
   const double uncertainty = 2 * ckks::kEncoderRelativeError * scaled_magnitude;
   double margin = 0x1p-20;
   for (double& residual : residuals) {
     residual = std::round(residual * constant.scale()) - residual * constant.scale();
-    margin += std::abs(residual) >= 0.5 - uncertainty;
+    if (std::abs(residual) >= 0.5 - uncertainty) margin += step;
   }
   std::vector<double> errors;
   errors.reserve(slot_count);

@@ -17,6 +17,7 @@ constexpr uint64_t GetPlannedRecordCount(uint64_t record_count) {
 }
 
 // The time that all servers spend on such a batch under `plan`.
-double EstimateJobMicroseconds(const v1::Plan& plan, uint64_t record_count);
+double EstimateJobMicroseconds(const v1::Plan& plan, uint64_t record_count,
+                               double byte_microseconds = kPayloadByteMicroseconds);
 
 }  // namespace keylease::compiler

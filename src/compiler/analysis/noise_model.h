@@ -1,4 +1,4 @@
-// What each operation adds to one complex slot, before the division by the scale. See
+// What each operation adds to one slot, before the division by the scale. See
 // docs/compiler.md.
 #pragma once
 
@@ -18,6 +18,10 @@ inline constexpr double kProductTailFactor = 32;
 // One complex Gaussian has that probability at 7.9 deviations. The rest covers the 1.4 times
 // larger noise that a SEAL encryptor may have.
 inline constexpr double kGaussianTailFactor = 11.1;
+// The same two for the real Gaussians of the real ring, in deviations of the slot. Chernoff's bound
+// for a sum of products is 2 sqrt(e t) exp(-t); see journal/decisions/real-ring.md.
+inline constexpr double kRealProductTailFactor = 65;
+inline constexpr double kRealGaussianTailFactor = 11.2;
 // The noise of one coefficient is a sum of many sub-Gaussian terms, and has that probability
 // at 11.2 deviations. The rest covers a secret or a key error whose norm is above its mean.
 inline constexpr double kCoefficientTailFactor = 13;
@@ -27,30 +31,37 @@ inline constexpr double kErrorStddev = 3.3;
 struct Noise {
   // Of the magnitude.
   double bound = 0;
-  // Of the complex value. Each of its two parts has half of it.
+  // Twice that of the real part. In the cyclotomic ring, that is the complex value's.
   double variance = 0;
 };
 
 class NoiseModel {
  public:
   explicit NoiseModel(const ckks::Parameters& parameters)
-      : parameters_(parameters), degree_(static_cast<double>(parameters.GetRingDegree())) {}
+      : parameters_(parameters), degree_(static_cast<double>(parameters.GetExpansionFactor())) {}
+
+  // Noise::variance, if the coefficients are uncorrelated and have `coefficient_variance`.
+  double GetSlotVariance(double coefficient_variance) const {
+    return (parameters_.IsRealRing() ? 2 : 1) * degree_ * coefficient_variance;
+  }
 
   // The worst case, because the coefficients of a small or regular vector do not round at random.
   double GetEncodingBound() const { return degree_ / 2; }
 
   // Symmetric encryption, with the encoding of the input.
   Noise GetEncryptionNoise() const {
-    const double variance = degree_ * kErrorStddev * kErrorStddev;
-    return {kGaussianTailFactor * std::sqrt(variance) + GetEncodingBound(),
-            variance + degree_ / 12};
+    const double variance = GetSlotVariance(kErrorStddev * kErrorStddev);
+    const double bound = parameters_.IsRealRing()
+                             ? kRealGaussianTailFactor * std::sqrt(variance / 2)
+                             : kGaussianTailFactor * std::sqrt(variance);
+    return {bound + GetEncodingBound(), variance + GetSlotVariance(1) / 12};
   }
 
   // Encryption with a public key, with the encoding of the input. `divisor` is the prime of
   // ckks::SelectEncryptionDivisor, or 1.
   Noise GetPublicKeyNoise(double divisor) const {
-    const Noise noise = MakeProductNoise(degree_ * GetPublicKeyVariance(divisor));
-    return {noise.bound + GetEncodingBound(), noise.variance + degree_ / 12};
+    const Noise noise = MakeProductNoise(GetSlotVariance(GetPublicKeyVariance(divisor)));
+    return {noise.bound + GetEncodingBound(), noise.variance + GetSlotVariance(1) / 12};
   }
 
   // Of one coefficient, without the encoding: (e u + e0 + e1 s) / divisor for ternary u and s, and
@@ -75,7 +86,9 @@ class NoiseModel {
   }
 
   // A division of a ciphertext, such as a rescale.
-  Noise GetRoundingNoise() const { return MakeProductNoise(degree_ * (1 + 2 * degree_ / 3) / 12); }
+  Noise GetRoundingNoise() const {
+    return MakeProductNoise(GetSlotVariance(1 + 2 * degree_ / 3) / 12);
+  }
 
   // The key's errors times the digits of `shape`, without the later division by P. Outside the
   // catalog, a digit's key may be the sum of those of its primes, with as many errors.
@@ -92,21 +105,25 @@ class NoiseModel {
       variance += (parameters_.IsCatalogPool() ? 1 : error_count) *
                   std::pow(degree_ * kErrorStddev * ratio, 2) / 12;
     }
-    return MakeProductNoise(variance);
+    return MakeProductNoise(variance * (GetSlotVariance(1) / degree_));
   }
 
-  // The secret's magnitude in a slot is at most N. The noise may itself be a multiple of the
-  // secret, whose fourth moment is twice its squared variance.
+  // The secret's magnitude in a slot is at most `degree_`. The noise may itself be a multiple of
+  // the secret, whose fourth moment is twice its squared variance, or three times if it is real.
   Noise MultiplyBySecret(const Noise& noise) const {
-    return {degree_ * noise.bound, 2 * (2 * degree_ / 3) * noise.variance};
+    return {degree_ * noise.bound,
+            (parameters_.IsRealRing() ? 3 : 2) * (2 * degree_ / 3) * noise.variance};
   }
 
-  static Noise MakeProductNoise(double variance) {
+  Noise MakeProductNoise(double variance) const {
+    if (parameters_.IsRealRing())
+      return {kRealProductTailFactor * std::sqrt(variance / 2), variance};
     return {kProductTailFactor * std::sqrt(variance), variance};
   }
 
  private:
   const ckks::Parameters& parameters_;
+  // N, or 2N in the real ring, whose elements are those of the cyclotomic ring of that degree.
   const double degree_;
 };
 

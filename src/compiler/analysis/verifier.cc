@@ -245,7 +245,7 @@ class Verifier {
     if (galois_element == 0 || GetNode().crosses_records) return 0;
     const auto [entry, is_new] = shifts_.try_emplace(galois_element);
     for (const size_t element :
-         {size_t{galois_element}, 2 * parameters_.GetRingDegree() - galois_element}) {
+         {size_t{galois_element}, parameters_.GetRootOrder() - galois_element}) {
       if (!is_new) break;
       entry->second += parameters_.GetRotationSteps(element).value_or(0) / graph_.record_capacity;
     }
@@ -532,10 +532,26 @@ class Verifier {
   absl::Status status_;
 };
 
+// The real ring would drop an imaginary part, and has no conjugation.
+absl::Status CheckFitsRing(const Graph& graph, const ckks::Parameters& parameters) {
+  const auto is_complex = [](const GraphNode& node) {
+    return node.kind == NodeKind::kConjugate || node.adds_conjugate || node.is_folded ||
+           std::ranges::any_of(
+               node.ranges, [](const Range& range) { return range.imaginary.GetMagnitude() != 0; });
+  };
+  if (!parameters.IsRealRing() || std::ranges::none_of(graph.nodes, is_complex)) {
+    return absl::OkStatus();
+  }
+  return MakeError(ErrorCode::kInvalidCircuit,
+                   fmt::format("it has complex values, but parameter set {} has real slots",
+                               parameters.GetName()));
+}
+
 }  // namespace
 
 absl::StatusOr<Verification> VerifyProgram(const Graph& graph, const Program& program,
                                            const ckks::Parameters& parameters, WorkBudget& budget) {
+  KL_RETURN_IF_ERROR(CheckFitsRing(graph, parameters));
   KL_RETURN_IF_ERROR(CheckJobSeparation(graph, program, parameters));
   return Verifier(graph, program, parameters, budget).Run();
 }

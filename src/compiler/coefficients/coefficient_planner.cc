@@ -80,7 +80,7 @@ class CoefficientPlanner {
     for (size_t index = 0; index < errors.size(); ++index) {
       v1::PlanOutput& output = *plan.mutable_outputs(index);
       const v1::PlanOutput& first = output.blocks(0);
-      const ResultShape shape{prime_, parameters_.GetRingDegree(), first.scale(), true};
+      const ResultShape shape{prime_, parameters_, first.scale(), true};
       const std::optional<v1::CompactFormat> format = SelectResultFormat(
           circuit_, errors[index], shape,
           (chunk_record_count + 1 + blocking_.guard_record_count) * first.length());

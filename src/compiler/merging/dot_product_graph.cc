@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "compiler/analysis/noise_model.h"
+
 namespace keylease::compiler {
 namespace {
 
@@ -72,7 +74,7 @@ Diagonal MaskDiagonal(const Diagonal& diagonal, size_t job_count, size_t residue
 
 // The rounding of each of the N coefficients has the variance 1/12.
 double GetLeakVariance(const ckks::Parameters& parameters, double magnitude) {
-  return magnitude * magnitude * parameters.GetRingDegree() / 12;
+  return NoiseModel(parameters).GetSlotVariance(magnitude * magnitude) / 12;
 }
 
 }  // namespace keylease::compiler

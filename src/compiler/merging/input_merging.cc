@@ -26,11 +26,8 @@ constexpr size_t kMinRangeWidth = 2;
 constexpr size_t kMinRecordCapacity = 8;
 // Larger batches take layouts of their own, for which merging would need further keys.
 constexpr size_t kMaxBatchClass = 1024;
-// Each but the first takes a key on all primes of the input.
+// Each but the first takes a key on all primes of the input. The real ring has twice as many.
 constexpr size_t kPositionCount = 8;
-// Up to this capacity a job fills much of a ciphertext, so the ranges that clients select would
-// mostly overlap.
-constexpr size_t kMaxRotationCapacity = 128;
 // Of a position's key switch, to that of the one division after their sum.
 constexpr double kPositionVarianceRatio = 1.0 / 16;
 
@@ -125,11 +122,12 @@ bool HasRoomForMerging(const v1::Plan& plan, uint64_t batch_class) {
          (capacity <= kMaxRotationCapacity ? capacity : std::min(capacity / 2, kMaxBatchClass));
 }
 
-Layout MakeMergingLayout(Layout layout, bool allows_rotation) {
+Layout MakeMergingLayout(const ckks::Parameters& parameters, Layout layout, bool allows_rotation) {
   layout.splits_results = true;
   if (allows_rotation && layout.record_capacity <= kMaxRotationCapacity) {
     layout.position_count =
-        std::clamp<size_t>(layout.record_capacity / kMinRangeWidth, 1, kPositionCount);
+        std::clamp<size_t>(layout.record_capacity / kMinRangeWidth, 1,
+                           parameters.IsRealRing() ? 2 * kPositionCount : kPositionCount);
   }
   layout.input_addend_count =
       layout.position_count > 1

@@ -18,13 +18,16 @@ namespace keylease::compiler {
 
 // Of a lone job under a plan with merged plans, to one under a plan without.
 inline constexpr double kMaxLoneCostRatio = 1.2;
+// Up to this capacity a job fills much of a ciphertext, so the ranges that clients select would
+// mostly overlap.
+inline constexpr size_t kMaxRotationCapacity = 128;
 
 // Whether the ciphertexts of `plan` have room for several jobs of `batch_class`.
 bool HasRoomForMerging(const v1::Plan& plan, uint64_t batch_class);
 
 // Returns `layout` with the fields that make its plan a draft. Without `allows_rotation` it merges
 // by addition.
-Layout MakeMergingLayout(Layout layout, bool allows_rotation);
+Layout MakeMergingLayout(const ckks::Parameters& parameters, Layout layout, bool allows_rotation);
 
 // The keys that rotate an input on `primes` to its position. No value if the parameters have none.
 std::optional<SwitchMethod> SelectPositionMethod(const ckks::Parameters& parameters,

@@ -72,8 +72,7 @@ class JobTracer {
     size_t steps = 0;
     if (galois_element != 0) {
       steps = parameters_.GetRotationSteps(galois_element).value_or(0) +
-              parameters_.GetRotationSteps(2 * parameters_.GetRingDegree() - galois_element)
-                  .value_or(0);
+              parameters_.GetRotationSteps(parameters_.GetRootOrder() - galois_element).value_or(0);
     }
     for (const size_t offset : offsets_[operand]) {
       result.insert((offset - steps / graph_.record_capacity) % job_count_);

@@ -50,7 +50,7 @@ OutputError BoundSplitError(const ckks::Parameters& parameters, const SplitSourc
   output.error.parts[kConstantEncoding] += bound_gain * encoding_bound;
   output.error.parts[kFloatingPoint] += bound_gain * floating_point_bound;
   output.noise_bound += bound_gain * (division_bound + encoding_bound + floating_point_bound);
-  const double variance = (division.variance + parameters.GetRingDegree() / 12.0) / 2;
+  const double variance = (division.variance + model.GetSlotVariance(1) / 12) / 2;
   output.noise_stddev =
       std::hypot(output.noise_stddev, bound_gain * std::sqrt(variance) / split.scale);
   if (!(std::log2(2 * split.scale * output.magnitude) < parameters.GetModulusBits(split.primes))) {

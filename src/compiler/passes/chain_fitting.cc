@@ -151,7 +151,7 @@ class ChainFitter {
     const Noise leak{.variance = masks_jobs ? count * GetLeakVariance(parameters_, magnitude) : 0};
     const double error = node.kind == NodeKind::kMaskRecords
                              ? model_.GetEncodingBound()
-                             : std::sqrt(parameters_.GetRingDegree() / 12.0) *
+                             : std::sqrt(parameters_.GetExpansionFactor() / 12.0) *
                                    (0.8 * count + 3.2 * std::sqrt(count));
     return std::max({error * magnitude / limits_[id].weight_error,
                      masks_jobs ? limits_[id].rounding.GetMinScale(leak) : 0,

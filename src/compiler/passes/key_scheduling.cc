@@ -111,12 +111,12 @@ class KeyScheduler {
     const double scale = node.kind == NodeKind::kTransform
                              ? scales_.nodes[node.GetOperand()].scale / node.GetLinearGain()
                              : scales_.nodes[id].unrescaled_scale;
-    const Noise unit = NoiseModel::MakeProductNoise(1);
+    const Noise unit = model_.MakeProductNoise(1);
     double variance = std::pow(scale / limits_[id].key.GetMinScale(unit), 2);
     if (node.kind == NodeKind::kRotationSum) variance /= std::pow(node.GetLinearGain(), 2);
     // The first of two relinearizations has its noise multiplied by the secret.
     if (node.HasCube() && !parameters_.IsCatalogPool())
-      variance /= std::pow(parameters_.GetRingDegree(), 2);
+      variance /= std::pow(parameters_.GetExpansionFactor(), 2);
     // Less noise than that of the division by P would gain nothing.
     return std::max(variance, model_.GetRoundingNoise().variance / 4);
   }
@@ -136,7 +136,7 @@ class KeyScheduler {
     }
     budget_.Charge(kWorkPerShape * data.GetCount());
     std::optional<ckks::KeySwitchShape> shape = ckks::SelectKeySwitchShape(
-        parameters_, data, kept, variance / parameters_.GetRingDegree(), key_count);
+        parameters_, data, kept, variance / model_.GetSlotVariance(1), key_count);
     if (shape || data == parameters_.GetPool()) return shape;
     // The least noise that the pool allows.
     shape = {{}, parameters_.GetPool() - data};
@@ -334,7 +334,7 @@ std::vector<uint32_t> ListSumElements(const Graph& graph, const GraphNode& node,
   for (const Diagonal& diagonal : node.diagonals) {
     const uint32_t element = parameters.GetGaloisElement(diagonal.offset * graph.record_capacity);
     elements.push_back(element == ckks::kIdentityGaloisElement ? 0 : element);
-    if (node.adds_conjugate) elements.push_back(2 * parameters.GetRingDegree() - element);
+    if (node.adds_conjugate) elements.push_back(parameters.GetRootOrder() - element);
   }
   return elements;
 }

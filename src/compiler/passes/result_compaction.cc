@@ -24,7 +24,8 @@ std::optional<v1::CompactFormat> SelectResultFormat(const Circuit& circuit,
   const auto is_sufficient = [&](uint32_t c0_bit_count, uint32_t c1_bit_count) {
     format.set_c0_bit_count(c0_bit_count);
     format.set_c1_bit_count(c1_bit_count);
-    return IsAcceptable(circuit, AddCompactionError(output, shape, format), shape.ring_degree);
+    return IsAcceptable(circuit, AddCompactionError(output, shape, format),
+                        shape.parameters.GetRingDegree());
   };
   const uint32_t exact_bit_count = std::bit_width(shape.prime);
   std::optional<v1::CompactFormat> best;
@@ -36,7 +37,8 @@ std::optional<v1::CompactFormat> SelectResultFormat(const Circuit& circuit,
       ++c0_bit_count;
       continue;
     }
-    const size_t size = c0_bit_count * c0_coefficient_count + c1_bit_count * shape.ring_degree;
+    const size_t size =
+        c0_bit_count * c0_coefficient_count + c1_bit_count * shape.parameters.GetRingDegree();
     if (size < best_size) {
       best = format;
       best_size = size;
@@ -62,7 +64,7 @@ OutputError CompactSlotResult(const Circuit& circuit, const ckks::Parameters& pa
       *block.mutable_compact_format() = repeated;
     return output;
   }
-  ResultShape shape{parameters.GetPrime(primes.GetFirst()), degree, block.scale()};
+  ResultShape shape{parameters.GetPrime(primes.GetFirst()), parameters, block.scale()};
   if (const auto& weights = block.lane_weights(); !weights.empty()) {
     shape.variance_gain = std::inner_product(weights.begin(), weights.end(), weights.begin(), 0.0);
   }

@@ -12,6 +12,7 @@
 #include "deployment/directory_lock.h"
 #include "deployment/topology/local_cluster.h"
 #include "deployment/topology/topology.h"
+#include "deployment/topology/zones.h"
 #include "deployment/upgrade.h"
 
 namespace keylease::cli {
@@ -81,6 +82,37 @@ CommandOutput DescribeNode(const std::string& name, std::string_view summary) {
   return {{{"node", name}}, fmt::format("{} {}\n", name, summary)};
 }
 
+// `noun` is "zone" or "host".
+void AddSurvivedLosses(const std::string& noun, const deployment::OutageCauses& causes,
+                       CommandOutput& output) {
+  if (causes.empty()) return;
+  Json outages = Json::object();
+  std::string lines;
+  for (const auto& [name, parts] : causes) {
+    if (parts.empty()) continue;
+    outages[name] = parts;
+    lines += fmt::format("  {} has {}\n", name, fmt::join(parts, ", and "));
+  }
+  output.json[noun + "_outages"] = outages;
+  output.json["survives_" + noun + "_loss"] = outages.empty();
+  output.text +=
+      outages.empty()
+          ? fmt::format("It survives the loss of any one {}.\n", noun)
+          : fmt::format("It survives the loss of {} of its {} {}s, but not of these:\n{}",
+                        causes.size() - outages.size(), causes.size(), noun, lines);
+}
+
+void AddStoreGroups(const ClusterDirectory& directory, CommandOutput& output) {
+  std::map<uint32_t, std::vector<std::string>> names_by_group;
+  for (const v1::NodeDescription& store : directory.GetNodes(Role::kStore)) {
+    names_by_group[store.store_group()].push_back(store.name());
+  }
+  for (const auto& [group, names] : names_by_group) {
+    output.json["store_groups"][std::to_string(group)] = names;
+    output.text += fmt::format("Store group {}: {}\n", group, fmt::join(names, ", "));
+  }
+}
+
 CommandResult RunUp(const UpOptions& options) {
   deployment::LocalClusterOptions cluster_options{
       .worker_count = GetIfNonzero(options.worker_count),
@@ -135,6 +167,9 @@ CommandResult RunConfigure(const ClusterOptions& options) {
   KL_RETURN_IF_ERROR(deployment::WriteNodeRevocationLists(directory));
   if (directory.IsInitialized()) KL_RETURN_IF_ERROR(SynchronizeLedger(directory).status());
   CommandOutput output = DescribeCluster(directory, "Cluster is configured");
+  AddSurvivedLosses("host", deployment::FindHostOutages(directory.GetTopology()), output);
+  AddSurvivedLosses("zone", deployment::FindZoneOutages(directory.GetTopology()), output);
+  AddStoreGroups(directory, output);
   output.text +=
       "Copy each nodes/NAME to /etc/keylease/NAME on its host, start its systemd unit, and run "
       "`keylease cluster init`.\n";

@@ -14,6 +14,7 @@
 #include "deployment/authority/node_certificates.h"
 #include "deployment/topology/systemd_unit.h"
 #include "deployment/topology/topology.h"
+#include "deployment/topology/zones.h"
 #include "plan/task_memory.h"
 
 namespace keylease::deployment {
@@ -173,7 +174,22 @@ absl::StatusOr<ClusterDirectory> ClusterDirectory::Open(const std::filesystem::p
 }
 
 absl::StatusOr<ClusterDirectory> ClusterDirectory::Configure(const std::filesystem::path& path,
-                                                             const v1::Topology& topology) {
+                                                             v1::Topology topology) {
+  ClusterDirectory previous;
+  if (Exists(path)) {
+    KL_ASSIGN_OR_RETURN(previous, Open(path));
+  }
+  const bool is_initialized = Exists(path) && previous.IsInitialized();
+  std::set<std::string> durable_names;
+  std::map<std::string, uint32_t> durable_groups;
+  for (const Role role : {Role::kMetadata, Role::kStore}) {
+    if (!is_initialized) break;
+    for (const v1::NodeDescription& node : GetDurableNodes(previous, role)) {
+      durable_names.insert(node.name());
+      durable_groups[node.name()] = node.store_group();
+    }
+  }
+  topology = AssignStoreGroups(std::move(topology), durable_groups);
   KL_ASSIGN_OR_RETURN(ClusterDirectory directory, Create(path, topology));
   const std::string topology_json = FormatProtoJson(topology);
   if (topology_json.size() > kMaxTopologyBytes) {
@@ -181,19 +197,9 @@ absl::StatusOr<ClusterDirectory> ClusterDirectory::Configure(const std::filesyst
                      fmt::format("the topology has {} bytes when it is indented; the limit is {}",
                                  topology_json.size(), kMaxTopologyBytes));
   }
-  ClusterDirectory previous;
-  std::set<std::string> durable_names;
-  if (Exists(path)) {
-    KL_ASSIGN_OR_RETURN(previous, Open(path));
-  }
-  const bool is_initialized = Exists(path) && previous.IsInitialized();
-  if (is_initialized) {
-    KL_RETURN_IF_ERROR(CheckDurableNodesKept(previous, directory));
-    for (const Role role : {Role::kMetadata, Role::kStore}) {
-      for (const auto& node : GetDurableNodes(previous, role)) durable_names.insert(node.name());
-    }
-  }
+  if (is_initialized) KL_RETURN_IF_ERROR(CheckDurableNodesKept(previous, directory));
   KL_RETURN_IF_ERROR(CheckReplicaHosts(topology, durable_names));
+  KL_RETURN_IF_ERROR(CheckZoneSpread(topology, durable_names));
   if (!Exists(path)) {
     KL_RETURN_IF_ERROR(directory.CreateAuthority());
     // An existing directory never gets one, because its older copies would then get another.

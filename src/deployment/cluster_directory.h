@@ -34,7 +34,7 @@ class ClusterDirectory {
   // Creates or updates the directory. Existing certificates are kept unless a node's role or host
   // has changed. A new directory must be empty or absent.
   static absl::StatusOr<ClusterDirectory> Configure(const std::filesystem::path& path,
-                                                    const v1::Topology& topology);
+                                                    v1::Topology topology);
 
   const std::filesystem::path& GetPath() const { return path_; }
   const v1::Topology& GetTopology() const { return topology_; }

@@ -19,6 +19,7 @@
 #include "migration/log_comparison.h"
 #include "net/hosted_node.h"
 #include "net/node.h"
+#include "net/zone_spread.h"
 #include "runtime/asio/socket.h"
 
 namespace keylease::metadata {
@@ -285,6 +286,9 @@ Task<absl::Status> Supervisor::SuperviseSpare(const MemberStates& peer_states) {
     co_return absl::OkStatus();
   }
   const std::string& lost_name = survivors[0].unresponsive_names(0);
+  if (!KeepsZoneSpread(nodes_, peers_.GetNames().names(), lost_name, config_.node())) {
+    co_return absl::OkStatus();
+  }
   co_return AddContext(co_await Rejoin(survivors, lost_name),
                        "cannot replace " + lost_name + " yet");
 }

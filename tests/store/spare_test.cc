@@ -54,6 +54,20 @@ class SpareTest : public testing::Test {
       CreateQuorumStore(simulator_.AddNode("client", Role::kGateway));
 };
 
+TEST_F(SpareTest, SpareReplacesOnlyTheStoreOfItsOwnZone) {
+  group_.StopSpareManager();
+  for (v1::NodeDescription& store : *group_.GetConfig(0).mutable_peers()) {
+    store.set_zone(store.is_spare() ? group_.GetName(1) : store.name());
+  }
+  group_.StartSpareManager(kTimeout);
+  group_.CrashStore(2);
+  simulator_.RunFor(2 * kTimeout);
+  EXPECT_EQ(group_.GetMembership().epoch(), 0);
+  ASSERT_TRUE(group_.RunUntilServing());
+  ReplaceStore(1);
+  EXPECT_THAT(group_.GetMembership().node_names(), ElementsAre("store-0", "spare-0-0", "store-2"));
+}
+
 TEST_F(SpareTest, SpareTakesALostSlotSoThatALaterRestartIsNoOutage) {
   group_.CrashStore(2);
   simulator_.RunFor(kTimeout - seconds(5));

@@ -35,16 +35,6 @@ bool IsIpAddress(const std::string& host) {
          inet_pton(AF_INET6, host.c_str(), &address) == 1;
 }
 
-// Returns equal strings for the spellings of one host name or IP address.
-std::string NormalizeHost(const std::string& host) {
-  in6_addr address{};
-  if (inet_pton(AF_INET6, host.c_str(), &address) == 1 ||
-      inet_pton(AF_INET6, ("::ffff:" + host).c_str(), &address) == 1) {
-    return {reinterpret_cast<const char*>(&address), sizeof(address)};
-  }
-  return absl::AsciiStrToLower(absl::StripSuffix(host, "."));
-}
-
 // The roles have ten ports each, from 7400.
 uint32_t GetFirstPort(const v1::TopologyNode& node) {
   if (node.port() != 0) return node.port();
@@ -90,6 +80,15 @@ absl::Status CheckPlacement(const v1::TopologyNode& node, Role role) {
   return absl::OkStatus();
 }
 
+absl::Status CheckZoneName(const std::string& zone) {
+  static const std::regex kZoneName("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+  if (std::regex_match(zone, kZoneName)) return absl::OkStatus();
+  return MakeTopologyError(
+      fmt::format("zone {} must have 1 to 63 letters, digits, '.', '_' and '-', and start with a "
+                  "letter or digit",
+                  QuoteText(zone)));
+}
+
 absl::Status DescribeResources(const v1::WorkerResources& resources, v1::NodeDescription& node) {
   if (resources.key_budget().empty()) {
     return MakeTopologyError("key_budget is missing; set it in worker_defaults or resources");
@@ -118,6 +117,7 @@ absl::StatusOr<v1::NodeDescription> DescribeNode(const v1::Topology& topology,
         "role {} is not gateway, coordinator, worker, store or metadata", QuoteText(entry.role())));
   }
   KL_RETURN_IF_ERROR(CheckPlacement(entry, role));
+  if (!entry.zone().empty()) KL_RETURN_IF_ERROR(CheckZoneName(entry.zone()));
   v1::NodeDescription node;
   node.set_name(entry.name());
   node.set_role(entry.role());
@@ -126,6 +126,7 @@ absl::StatusOr<v1::NodeDescription> DescribeNode(const v1::Topology& topology,
   node.set_metrics_address(FormatAddress(entry.host(), port + 1));
   node.set_store_group(entry.store_group());
   node.set_is_spare(entry.spare());
+  node.set_zone(entry.zone());
   *node.mutable_cpus() = entry.cpus();
   if (role == Role::kCoordinator || role == Role::kWorker)
     node.set_cell(GetShardName(entry.shard()));
@@ -213,6 +214,15 @@ absl::StatusOr<v1::Topology> ReadTopology(const std::filesystem::path& path) {
 }
 
 uint32_t GetPortCount(Role role) { return role == Role::kMetadata ? 4 : 2; }
+
+std::string NormalizeHost(const std::string& host) {
+  in6_addr address{};
+  if (inet_pton(AF_INET6, host.c_str(), &address) == 1 ||
+      inet_pton(AF_INET6, ("::ffff:" + host).c_str(), &address) == 1) {
+    return {reinterpret_cast<const char*>(&address), sizeof(address)};
+  }
+  return absl::AsciiStrToLower(absl::StripSuffix(host, "."));
+}
 
 std::string FormatAddress(const std::string& host, uint32_t port) {
   const bool is_ipv6 = host.find(':') != std::string::npos;

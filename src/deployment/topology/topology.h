@@ -25,6 +25,9 @@ absl::StatusOr<v1::Topology> ReadTopology(const std::filesystem::path& path);
 // The number of consecutive ports that a node of `role` uses.
 uint32_t GetPortCount(Role role);
 
+// Returns equal strings for the spellings of one host name or IP address.
+std::string NormalizeHost(const std::string& host);
+
 // Returns "host:port", with brackets around an IPv6 address.
 std::string FormatAddress(const std::string& host, uint32_t port);
 

@@ -1,6 +1,7 @@
 #include "store/client/spare_manager.h"
 
 #include "base/logging.h"
+#include "net/zone_spread.h"
 #include "runtime/combinators.h"
 #include "store/client/membership.h"
 
@@ -107,22 +108,24 @@ Task<SpareManager::Responses> SpareManager::PollStores(v1::StoreGroup group) {
 
 std::optional<v1::StoreGroup> SpareManager::ChooseCandidate(v1::StoreGroup group,
                                                             const Responses& responses) const {
-  const v1::NodeDescription* spare = nullptr;
-  uint64_t greatest_writable_bytes = 0;
-  for (const v1::NodeDescription& store : options_.stores) {
-    const auto response = responses.find(store.name());
-    if (response != responses.end() && !FindHeldSlot(group, store.name()) &&
-        response->second.writable_bytes() > greatest_writable_bytes) {
-      spare = &store;
-      greatest_writable_bytes = response->second.writable_bytes();
-    }
-  }
-  for (int slot = 0; spare != nullptr && slot < group.node_names_size(); ++slot) {
+  for (int slot = 0; slot < group.node_names_size(); ++slot) {
     const auto is_lost_for = [&](size_t distance) {
       return GetUnreachableTime(group, responses, (slot + distance) % kReplicaCount, slot) >=
              options_.timeout;
     };
     if (!is_lost_for(1) || !is_lost_for(2)) continue;
+    const v1::NodeDescription* spare = nullptr;
+    uint64_t greatest_writable_bytes = 0;
+    for (const v1::NodeDescription& store : options_.stores) {
+      const auto response = responses.find(store.name());
+      if (response != responses.end() && !FindHeldSlot(group, store.name()) &&
+          response->second.writable_bytes() > greatest_writable_bytes &&
+          KeepsZoneSpread(options_.stores, group.node_names(), group.node_names(slot), store)) {
+        spare = &store;
+        greatest_writable_bytes = response->second.writable_bytes();
+      }
+    }
+    if (spare == nullptr) continue;
     group.mutable_candidate()->set_node_name(spare->name());
     group.mutable_candidate()->set_address(spare->address());
     group.mutable_candidate()->set_slot(slot);

@@ -4,7 +4,6 @@
 // KEYLEASE_LOG_LEVEL=info shows the nodes' logs.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <openssl/rand.h>
 
 #include <cstdio>
 #include <optional>
@@ -28,31 +27,13 @@ constexpr uint64_t kTestCount = 10;
 constexpr uint64_t kSeedsPerTest = KEYLEASE_HAS_SANITIZER ? 5 : 100;
 constexpr uint64_t kMergingSeedsPerTest = kSeedsPerTest * 2 / 5;
 
-// Makes the tenants' secrets, keys and ciphertexts, which come from OpenSSL, depend on a seed.
-class SeededOpenSsl {
- public:
-  explicit SeededOpenSsl(uint64_t seed) {
-    static const RAND_METHOD kMethod{.bytes = [](unsigned char* bytes, int count) {
-      std::generate_n(bytes, count, std::ref(random));
-      return 1;
-    }};
-    random.seed(seed);
-    RAND_set_rand_method(&kMethod);
-  }
-  ~SeededOpenSsl() { RAND_set_rand_method(RAND_OpenSSL()); }
-
- private:
-  static inline std::mt19937_64 random;
-};
-
 class ClusterHistory {
  public:
   // With `merges_jobs`, the two lasting tenants also send bursts of jobs that merge.
   explicit ClusterHistory(uint64_t seed, bool merges_jobs = false)
       : merges_jobs_(merges_jobs),
         shard_count_(1 + seed % 3),
-        cluster_(seed, {shard_count_, seed % 2, key_budget_bytes_}),
-        openssl_(seed) {
+        cluster_(seed, {shard_count_, seed % 2, key_budget_bytes_}) {
     for (SimulatedTenant& tenant : tenants_) tasks_.Spawn(tenant.SetUp());
     if (simulator_.DrawInteger(4) == 0) {
       tasks_.Spawn(departing_tenant_.emplace(cluster_, "west", departing_report_).SetUp());
@@ -163,7 +144,6 @@ class ClusterHistory {
   const uint64_t key_budget_bytes_ = SimulatedTenant::GetKeyBytesOfJob(merges_jobs_) * 3 / 4;
   const uint32_t shard_count_;
   SimulatedCluster cluster_;
-  const SeededOpenSsl openssl_;
   Simulator& simulator_ = cluster_.GetSimulator();
   HistoryReport report_;
   std::array<SimulatedTenant, 2> tenants_{
@@ -252,6 +232,19 @@ TEST(ReportedSeedTest, KeepsEveryPromise) {
   EXPECT_THAT(ClusterHistory(337097).GetReport().violations, testing::IsEmpty());
 }
 
+// Runs this program's tests that match `filter`. `environment` has the shell's assignments.
+std::string RunTestsInAnotherProcess(std::string_view environment, std::string_view filter) {
+  const std::string command = fmt::format(
+      "unset GTEST_TOTAL_SHARDS GTEST_SHARD_INDEX; {} /proc/{}/exe --gtest_print_time=0 "
+      "--gtest_filter='{}'",
+      environment, getpid(), filter);
+  const std::unique_ptr<FILE, int (*)(FILE*)> output(popen(command.c_str(), "r"), pclose);
+  std::string text;
+  for (int character = 0; (character = std::fgetc(output.get())) != EOF;)
+    text += static_cast<char>(character);
+  return text;
+}
+
 // Addresses and the order of hash tables differ between processes.
 TEST(ClusterReplayTest, AnotherProcessReplaysTheSameHistories) {
   constexpr uint64_t kSeedCount = 20;
@@ -260,14 +253,21 @@ TEST(ClusterReplayTest, AnotherProcessReplaysTheSameHistories) {
   // one.
   for (uint64_t seed = kSeedCount; seed-- > 0;) digest ^= ClusterHistory(seed).GetTraceDigest();
 
-  const std::string command =
-      fmt::format("KEYLEASE_SEEDS=0,{} /proc/{}/exe --gtest_filter='*/ClusterHistoryTest.*/0'",
-                  kSeedCount, getpid());
-  const std::unique_ptr<FILE, int (*)(FILE*)> output(popen(command.c_str(), "r"), pclose);
-  std::string text;
-  for (int character = 0; (character = std::fgetc(output.get())) != EOF;)
-    text += static_cast<char>(character);
-  EXPECT_THAT(text, testing::HasSubstr(fmt::format("digest {:x}\n", digest)));
+  EXPECT_THAT(RunTestsInAnotherProcess(fmt::format("KEYLEASE_SEEDS=0,{}", kSeedCount),
+                                       "*/ClusterHistoryTest.*/0"),
+              testing::HasSubstr(fmt::format("digest {:x}\n", digest)));
+}
+
+TEST(ClusterReplayTest, TwoProcessesRunDirectedTestsAndMergingHistoriesAlike) {
+  const auto run_tests = [] {
+    return RunTestsInAnotherProcess(
+        "KEYLEASE_PRINT_TRACE_DIGESTS=1 KEYLEASE_SEEDS=0,4",
+        "*/MergingHistoryTest.*/0:ProvisionalJobTest.JobsFinishWhileNoGatewayReachesAWorker");
+  };
+  const std::string output = run_tests();
+  EXPECT_THAT(output, testing::HasSubstr("trace digest"));
+  EXPECT_THAT(output, testing::HasSubstr("PASSED  ] 2 tests"));
+  EXPECT_EQ(run_tests(), output);
 }
 
 }  // namespace

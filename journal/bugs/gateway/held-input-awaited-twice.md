@@ -13,6 +13,4 @@ The second attempt did not notice the promotion, and waited another 2 s.
 
 The scheduler ends such a run at its first `UNAVAILABLE`. The shard already repeats a failed run from the stored input. The unchanged test then passed 40 of 40 runs.
 
-## Open
-
-The test has a fixed seed, yet its outcome varied between processes. The source of that difference was not found. Keys and their digests are random in each process, which is one suspect.
+The test has a fixed seed, yet its outcome varied between processes. That was [a bug of the simulator](../testing/unseeded-keys-in-directed-simulations.md).

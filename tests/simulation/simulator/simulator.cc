@@ -1,5 +1,9 @@
 #include "tests/simulation/simulator/simulator.h"
 
+#include <fmt/format.h>
+
+#include <cstdlib>
+
 #include "tests/simulation/simulator/simulated_network.h"
 
 namespace keylease::simulation {
@@ -14,9 +18,12 @@ Task<void> RunHostedNode(Runtime& runtime, NodeFactory create_node) {
 }  // namespace
 
 Simulator::Simulator(uint64_t seed)
-    : random_(seed), network_(std::make_unique<SimulatedNetwork>(*this)) {}
+    : openssl_(seed), random_(seed), network_(std::make_unique<SimulatedNetwork>(*this)) {}
 
 Simulator::~Simulator() {
+  if (std::getenv("KEYLEASE_PRINT_TRACE_DIGESTS") != nullptr) {
+    fmt::print("trace digest {:x} after {} events\n", trace_digest_, event_count_);
+  }
   for (const auto& [name, node] : nodes_) node->Crash(Crash::kPowerLoss);
   // Destroying an event may schedule another.
   while (!events_.empty()) events_.extract(events_.begin());

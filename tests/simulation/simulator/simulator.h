@@ -1,5 +1,6 @@
 // Runs the code of several nodes in one thread, on a simulated clock, network and thread pools. A
 // run depends only on its seed and on the sequence of calls, so a failure replays from its seed.
+// While a simulator exists, that also holds for OpenSSL's random bytes, and so for all keys.
 #pragma once
 
 #include <functional>
@@ -10,6 +11,7 @@
 #include "net/hosted_node.h"
 #include "net/identity.h"
 #include "runtime/combinators.h"
+#include "tests/simulation/simulator/seeded_openssl.h"
 
 namespace keylease::simulation {
 
@@ -109,7 +111,7 @@ class Simulator {
 
   uint64_t GetEventCount() const { return event_count_; }
   // Covers the time and order of all events and the size of all traffic. Two runs of one seed must
-  // have the same digest.
+  // have the same digest. The destructor prints it if KEYLEASE_PRINT_TRACE_DIGESTS is set.
   uint64_t GetTraceDigest() const { return trace_digest_; }
   void AddToTraceDigest(uint64_t value) { trace_digest_ = (trace_digest_ ^ value) * 0x100000001b3; }
 
@@ -124,6 +126,7 @@ class Simulator {
   EventKey ScheduleEvent(Duration delay, Callback callback);
   SimulatedNode& GetNode(const std::string& name) const { return *nodes_.at(name); }
 
+  SeededOpenSsl openssl_;
   std::mt19937_64 random_;
   Duration time_{};
   uint64_t next_sequence_number_ = 0;

@@ -120,6 +120,8 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [metadata-checksums](decisions/metadata-checksums.md): detecting a corrupt etcd database
 - [backup](decisions/backup.md): backup and restore, the dashboard and installation
 - [backup-snapshots](decisions/backup-snapshots.md): a backup only adds a snapshot, and expiry is a separate command
+- [state-index](decisions/state-index.md): a listing by state that does not read the successful jobs
+- [stored-compilations](decisions/stored-compilations.md): a plan is compiled once for all gateways and generations
 - [repeated-backups](decisions/repeated-backups.md): range digests instead of log cursors, and batches for restores and refills
 - [operator-trial](decisions/operator-trial.md): what a new operator found by following the manual
 - [metadata-restore](decisions/metadata-restore.md): recovery from old metadata
@@ -456,6 +458,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [Column names ignored the case of ASCII letters only](bugs/records/column-case-outside-ascii.md)
 - [A restore that was interrupted while etcd was created could not be repeated](bugs/metadata/interrupted-bootstrap.md)
 - [A waiting metadata node did not say that its release is too old](bugs/metadata/waiting-member-hides-format-error.md)
+- [Directed simulations used random keys, and did not replay](bugs/testing/unseeded-keys-in-directed-simulations.md)
 - [A job waited twice for an input that its gateway could not send](bugs/gateway/held-input-awaited-twice.md)
 - [The check for expired row labels delayed a job by up to 17 round trips](bugs/records/label-expiry-delays-jobs.md)
 - [A padded `TRUE`, and a numeric note below Booleans, were scored as unknown categories](bugs/models/boolean-categories.md)

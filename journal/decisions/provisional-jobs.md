@@ -20,7 +20,20 @@ answers the request with that admission, and the gateway continues on the ordina
 | A regeneration | Letting runs finish under the retiring generation. P4 would hold, but the commit would differ from the admission | They get `STALE_GENERATION`, like a batch that arrives a moment later |
 | When to promote | After 1 s. Merging needs queues of about that length, so promotions would peak at saturation | After 3 s. The tenant's jobs are then stored at once for 5 s |
 | Idempotency keys | Running them. Other records may follow under a key that was never accepted, and they need a read of the archive anyway | They take the ordinary path |
-| Other shards | Placements, changes of an input and removals over the scheduler's link, each with a race of its own | Only the shard that shares the scheduler's process runs jobs provisionally |
+
+## Other shards
+
+At first only the shard in the scheduler's process ran jobs provisionally, because it shares a job's record with the scheduler and removes a job without a delay. The link of the other shards now carries placements, and has
+one rule for each of the three races.
+
+| Race | Rejected | Built |
+|---|---|---|
+| A completion is in transit while the shard stops the run and adds the identifier again | A number per submission, which costs the scheduler's loop a table entry per job | A completion carries the count of calls that the scheduler had received. One from before the job's own call is dropped |
+| The job is accepted while it is queued | Leaving the held input in the scheduler. At saturation each promoted job would wait 2 s for it, and then queue again | One more call replaces the input. A placement that crosses that call still reaches the gateway |
+| A deposed leader and its successor add the same identifier | Sharing the completion, as for stored jobs. Its result is named by one admission, so the other shard would fail an accepted job with `INTERNAL` | A run from a held input has one owner. It yields to any other submission with `UNAVAILABLE`, which makes its shard store the input |
+
+**Inline payloads are gone.** An input or a result of up to 32 KiB could travel through shard 0 beside its copy in the stores, which saved two reads and up to 5% of a role's time
+([small-job-latency.md](small-job-latency.md)). Only jobs with an idempotency key and promoted ones still used that path. Commit 60e79a19 has it.
 
 ## Results that no record names
 
@@ -50,5 +63,5 @@ admission can name. A job within the inherited range also deletes its other atte
 `tests/models/provisional_job.pml` has one identifier, two admissions, a takeover, a regeneration, a full quota and a deletion, with tasks and deletions that stay deliverable forever. It holds in 6.1 million states, and in 11.7 million with two takeovers, and finds ten
 planted mistakes. **Its first version was vacuous for responses**: an `else` that starts an option belongs to the enclosing choice in Promela, so no response was ever sent. The planted mistake that needs a response showed that.
 
-`ProvisionalJobTest` in `tests/coordinator` has the cases above, except the deposed leader's scan, which the model checks. `InterruptedJobTest` kills the gateway, the leader or all workers after each event of a job, with and without a promotion. `FaultHistoryTest` passed 400 seeds
+`ProvisionalJobTest` in `tests/coordinator` has the cases above, in shard 0 and in another, except the deposed leader's scan, which the model checks. `InterruptedJobTest` kills the gateway, the leader or all workers after each event of a job, with and without a promotion. `FaultHistoryTest` passed 400 seeds
 with provisional jobs, and requires that usage counts each job once and that no result or input remains. Four patches in `tests/simulation/patches` remove the second admission, the scan, the dropped completion and the checkpoint's copies.

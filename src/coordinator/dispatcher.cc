@@ -25,6 +25,14 @@ void AddMinimumGeneration(const std::string& tenant, uint64_t generation,
   minimum_generation.set_generation(generation);
 }
 
+// Ends a run from a held input. Its shard runs the job again once the input is stored.
+scheduler::JobCompletion MakeConflictCompletion(const JobKey& key) {
+  return {.tenant = key.first,
+          .job_id = key.second,
+          .status = MakeError(ErrorCode::kUnavailable, "another coordinator has added the job"),
+          .has_losing_attempts = true};
+}
+
 void ReportWorkerCount(size_t worker_count) {
   static auto& gauge = GetGauge("attached_workers", "Workers attached to this coordinator");
   gauge.Set(static_cast<double>(worker_count));
@@ -210,9 +218,10 @@ void Dispatcher::DeliverPlacements(const v1::WorkerCommand& command, const v1::P
     if (!IsHeldInput(task.input().name())) continue;
     const auto entry = job_owners_.find(GetJobKey(task.header()));
     if (entry == job_owners_.end()) continue;
-    for (const LocalSchedulerLink* owner : entry->second) {
-      if (owner->handle_placement_) owner->handle_placement_(task, worker);
-    }
+    const PlacementHandler& handle_placement = entry->second.links.front()->handle_placement_;
+    if (!handle_placement) continue;
+    handle_placement({entry->first.first, entry->first.second, task.input().name(), worker.name(),
+                      worker.address()});
   }
 }
 
@@ -221,7 +230,7 @@ void Dispatcher::DeliverCompletion(scheduler::JobCompletion completion) {
   if (!discarded_completions_.extract(key).empty()) return;
   const auto entry = job_owners_.extract(key);
   if (entry.empty()) return;
-  const auto& owners = entry.mapped();
+  const auto& owners = entry.mapped().links;
   for (size_t index = 1; index < owners.size(); ++index)
     owners[index]->handle_completion_(completion);
   owners.front()->handle_completion_(std::move(completion));
@@ -230,7 +239,7 @@ void Dispatcher::DeliverCompletion(scheduler::JobCompletion completion) {
 void LocalSchedulerLink::Reset(CompletionHandler handle_completion) {
   std::set<JobKey> keys;
   for (const auto& [key, owners] : dispatcher_.job_owners_) {
-    if (absl::c_linear_search(owners, this)) keys.insert(key);
+    if (absl::c_linear_search(owners.links, this)) keys.insert(key);
   }
   for (const JobKey& key : keys) DisownJob(key);
   handle_completion_ = std::move(handle_completion);
@@ -271,16 +280,39 @@ std::optional<absl::Status> LocalSchedulerLink::TryCheckAdmission(
 }
 
 void LocalSchedulerLink::AddJob(scheduler::JobSubmission submission) {
-  auto& owners = dispatcher_.job_owners_[GetJobKey(submission.record->header())];
-  if (!absl::c_linear_search(owners, this)) owners.push_back(this);
+  const v1::JobRecord& record = *submission.record;
+  const bool is_held = !record.inputs().empty() && IsHeldInput(record.inputs(0).name());
+  auto [entry, is_new] = dispatcher_.job_owners_.try_emplace(GetJobKey(record.header()));
+  if (absl::c_linear_search(entry->second.links, this)) return;
+  if (entry->second.held_record != nullptr) {
+    const JobKey key = entry->first;
+    LocalSchedulerLink& previous_owner = *entry->second.links.front();
+    previous_owner.DisownJob(key);
+    previous_owner.handle_completion_(MakeConflictCompletion(key));
+    return AddJob(std::move(submission));
+  }
+  if (is_held && !is_new) return handle_completion_(MakeConflictCompletion(entry->first));
+  entry->second.links.push_back(this);
+  // No record is created constant.
+  if (is_held)
+    entry->second.held_record = std::const_pointer_cast<v1::JobRecord>(submission.record);
   scheduler_.AddJob(std::move(submission));
   dispatcher_.RequestAdvance();
+}
+
+void LocalSchedulerLink::ReplaceHeldInput(const v1::JobRecord& record) {
+  const auto entry = dispatcher_.job_owners_.find(GetJobKey(record.header()));
+  if (entry == dispatcher_.job_owners_.end()) return;
+  const auto& [links, held_record] = entry->second;
+  if (held_record != nullptr && links.front() == this) {
+    *held_record->mutable_inputs() = record.inputs();
+  }
 }
 
 std::optional<scheduler::JobCompletion> LocalSchedulerLink::DisownJob(const JobKey& key) {
   const auto entry = dispatcher_.job_owners_.find(key);
   if (entry == dispatcher_.job_owners_.end()) return std::nullopt;
-  auto& owners = entry->second;
+  auto& owners = entry->second.links;
   owners.erase(std::remove(owners.begin(), owners.end(), this), owners.end());
   if (!owners.empty()) return std::nullopt;
   dispatcher_.job_owners_.erase(entry);

@@ -53,6 +53,15 @@ class Dispatcher {
     v1::Peer peer;
   };
 
+  // A job has two owners while its tenant moves, or while a deposed leader is still attached. Each
+  // gets the completion, and the scheduler drops the job when the last has removed it.
+  struct JobOwners {
+    absl::InlinedVector<LocalSchedulerLink*, 1> links;
+    // Set if the job was added with a held input. Its result then belongs to one admission, so it
+    // has one owner.
+    std::shared_ptr<v1::JobRecord> held_record;
+  };
+
   Task<void> AttachIfAddressReaches(net::Connection connection);
   void SendInitialState(Links::Peer& link);
   void HandleMessage(Links::Peer& link, v1::WorkerToCoordinator& message);
@@ -78,9 +87,7 @@ class Dispatcher {
   std::map<std::string, uint64_t> minimum_generations_;
   // Those that have sent their hello, by name.
   absl::flat_hash_map<std::string, Worker> workers_;
-  // A job has two owners while its tenant moves, or while a deposed leader is still attached. Each
-  // gets the completion, and the scheduler drops the job when the last has removed it.
-  absl::flat_hash_map<JobKey, absl::InlinedVector<LocalSchedulerLink*, 1>> job_owners_;
+  absl::flat_hash_map<JobKey, JobOwners> job_owners_;
   // The jobs that were removed between their completion and its delivery. A job that is added again
   // must not get it, because the results of a provisional run that has been stopped are deleted.
   std::multiset<JobKey> discarded_completions_;
@@ -101,10 +108,11 @@ class LocalSchedulerLink final : public SchedulerLink {
 
   void Reset(CompletionHandler handle_completion) override;
   void SetTenantWeight(const std::string& tenant, double weight) override;
-  bool ReportsPlacements() const override { return true; }
-  void WatchPlacements(const PlacementHandler& handle_placement) override {
-    handle_placement_ = handle_placement;
+  bool IsResponsive() const override { return true; }
+  void WatchPlacements(PlacementHandler handle_placement) override {
+    handle_placement_ = std::move(handle_placement);
   }
+  void ReplaceHeldInput(const v1::JobRecord& record) override;
   std::optional<absl::Status> TryCheckAdmission(
       const v1::JobHeader& header, const std::shared_ptr<const v1::Plan>& plan,
       const std::shared_ptr<const v1::Manifest>& manifest) override;

@@ -63,11 +63,18 @@ void RemoteSchedulerLink::HandleMessage(v1::SchedulerToShard& message) {
     store_groups_.assign(message.store_groups().begin(), message.store_groups().end());
     if (handle_store_groups_) handle_store_groups_(store_groups_);
   }
+  for (const v1::TaskPlacement& placement : message.placements()) {
+    if (!handle_placement_) break;
+    handle_placement_({placement.tenant(), placement.job_id(), placement.input_name(),
+                       placement.worker_name(), placement.worker_address()});
+  }
   for (v1::JobCompletion& received : *message.mutable_completions()) {
     scheduler::JobCompletion completion = ParseCompletion(received);
-    const auto job = open_jobs_.extract({completion.tenant, completion.job_id});
-    if (job.empty()) continue;
-    completion.has_losing_attempts |= job.mapped().send_count > 1;
+    const auto job = open_jobs_.find({completion.tenant, completion.job_id});
+    if (job == open_jobs_.end() || received.received_call_count() < job->second.call_number)
+      continue;
+    completion.has_losing_attempts |= job->second.send_count > 1;
+    open_jobs_.erase(job);
     handle_completion_(std::move(completion));
   }
   for (v1::SchedulerResponse& response : *message.mutable_responses()) {
@@ -77,8 +84,14 @@ void RemoteSchedulerLink::HandleMessage(v1::SchedulerToShard& message) {
 }
 
 void RemoteSchedulerLink::HandleDetach() {
+  sent_call_count_ = 0;
   definitions_.clear();
   for (const auto& [id, call] : std::exchange(pending_calls_, {})) call.SetValue(std::nullopt);
+}
+
+v1::SchedulerCall& RemoteSchedulerLink::AddCall() {
+  ++sent_call_count_;
+  return *link_.GetOutbox()->add_calls();
 }
 
 Task<RemoteSchedulerLink::Response> RemoteSchedulerLink::CallScheduler(v1::SchedulerCall call) {
@@ -122,6 +135,7 @@ void RemoteSchedulerLink::SendJob(OpenJob& job) {
   ++job.send_count;
   const uint64_t definition_id = SendDefinition(job.submission.plan, job.submission.manifest).id;
   v1::SchedulerCall& call = AddCall();
+  job.call_number = sent_call_count_;
   call.set_definition_id(definition_id);
   // Every other field would cost the scheduler's loop an allocation.
   const v1::JobRecord& source = *job.submission.record;
@@ -130,6 +144,16 @@ void RemoteSchedulerLink::SendJob(OpenJob& job) {
   *record.mutable_plan() = source.plan();
   *record.mutable_manifest() = source.manifest();
   *record.mutable_inputs() = source.inputs();
+  // It is part of the name of a held input's result.
+  record.set_admission_number(source.admission_number());
+}
+
+void RemoteSchedulerLink::ReplaceHeldInput(const v1::JobRecord& record) {
+  // The next attachment sends the whole record, which the shard shares.
+  if (!link_.IsAttached()) return;
+  v1::JobRecord& update = *AddCall().mutable_replace_held_input();
+  *update.mutable_header() = record.header();
+  *update.mutable_inputs() = record.inputs();
 }
 
 void RemoteSchedulerLink::SendWeight(const std::string& tenant, double weight) {

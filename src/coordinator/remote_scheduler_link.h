@@ -26,7 +26,6 @@ class RemoteSchedulerLink final : public SchedulerLink {
   // `coordinators` are those of the main shard, and `shard` is this node's.
   RemoteSchedulerLink(Runtime& runtime, std::vector<Endpoint> coordinators, std::string shard);
 
-  bool IsResponsive() const { return link_.IsAttached() && !link_.IsSuspected(); }
   // Calls `handler`, which may be null, with the main shard's durable store groups: now, and before
   // any completion that names a new one.
   void WatchStoreGroups(StoreGroupHandler handler);
@@ -35,6 +34,11 @@ class RemoteSchedulerLink final : public SchedulerLink {
 
   void Reset(CompletionHandler handle_completion) override;
   void SetTenantWeight(const std::string& tenant, double weight) override;
+  bool IsResponsive() const override { return link_.IsAttached() && !link_.IsSuspected(); }
+  void WatchPlacements(PlacementHandler handle_placement) override {
+    handle_placement_ = std::move(handle_placement);
+  }
+  void ReplaceHeldInput(const v1::JobRecord& record) override;
   std::optional<absl::Status> TryCheckAdmission(
       const v1::JobHeader& header, const std::shared_ptr<const v1::Plan>& plan,
       const std::shared_ptr<const v1::Manifest>& manifest) override;
@@ -57,6 +61,8 @@ class RemoteSchedulerLink final : public SchedulerLink {
     scheduler::JobSubmission submission;
     // Each attachment may have started an attempt that has stored a result.
     int send_count = 0;
+    // `sent_call_count_` after the call that has added it.
+    uint64_t call_number = 0;
   };
   struct AdmissionDecision {
     absl::Status status;
@@ -73,7 +79,7 @@ class RemoteSchedulerLink final : public SchedulerLink {
   using DefinitionKey = std::pair<const v1::Plan*, const v1::Manifest*>;
 
   // These five require an attachment.
-  v1::SchedulerCall& AddCall() { return *link_.GetOutbox()->add_calls(); }
+  v1::SchedulerCall& AddCall();
   Definition& SendDefinition(const std::shared_ptr<const v1::Plan>& plan,
                              const std::shared_ptr<const v1::Manifest>& manifest);
   void SendJob(OpenJob& job);
@@ -89,13 +95,15 @@ class RemoteSchedulerLink final : public SchedulerLink {
   Runtime& runtime_;
   v1::Heartbeat heartbeat_;
   CompletionHandler handle_completion_;
+  PlacementHandler handle_placement_;
   StoreGroupHandler handle_store_groups_;
   std::vector<v1::StoreGroup> store_groups_;
   std::map<JobKey, OpenJob> open_jobs_;
   // These two are by tenant.
   std::map<std::string, double> weights_;
   std::map<std::string, uint64_t> minimum_generations_;
-  // These two belong to the current attachment.
+  // These three belong to the current attachment.
+  uint64_t sent_call_count_ = 0;
   std::map<DefinitionKey, Definition> definitions_;
   std::map<uint64_t, Promise<Response>> pending_calls_;
   // For calls and definitions.

@@ -14,8 +14,16 @@ namespace keylease::coordinator {
 
 using CompletionHandler = std::function<void(scheduler::JobCompletion)>;
 
-// Gets each task that reads a held input, before the task is sent.
-using PlacementHandler = std::function<void(const v1::Task& task, const v1::Peer& worker)>;
+// The worker of a task that reads a held input.
+struct TaskPlacement {
+  const std::string& tenant;
+  const std::string& job_id;
+  const std::string& input_name;
+  const std::string& worker_name;
+  const std::string& worker_address;
+};
+
+using PlacementHandler = std::function<void(const TaskPlacement&)>;
 
 // The tenant and the job identifier.
 using JobKey = std::pair<std::string, std::string>;
@@ -44,17 +52,20 @@ class SchedulerLink {
   virtual void Reset(CompletionHandler handle_completion) = 0;
   virtual void SetTenantWeight(const std::string& tenant, double weight) = 0;
 
-  // Whether a job's input may be held. Such a link shares the job's record with the scheduler, and
-  // RemoveJob does not suspend.
-  virtual bool ReportsPlacements() const { return false; }
+  // Whether a job that is added now is likely to reach the scheduler.
+  virtual bool IsResponsive() const = 0;
   // `handle_placement` may be null if no job with a held input follows.
-  virtual void WatchPlacements(const PlacementHandler& /*handle_placement*/) {}
+  virtual void WatchPlacements(PlacementHandler handle_placement) = 0;
+  // `record` was added with a held input, and now has the stored one, which later tasks read.
+  virtual void ReplaceHeldInput(const v1::JobRecord& record) = 0;
 
   // As CheckAdmission. Returns nothing if that would have to wait.
   virtual std::optional<absl::Status> TryCheckAdmission(
       const v1::JobHeader& header, const std::shared_ptr<const v1::Plan>& plan,
       const std::shared_ptr<const v1::Manifest>& manifest) = 0;
-  // These four are the methods of scheduler::Scheduler.
+  // These four are the methods of scheduler::Scheduler. A job with a held input may complete with
+  // UNAVAILABLE during AddJob. RemoveJob takes effect before it suspends, and no completion of the
+  // removed job follows, even if the identifier is added again.
   virtual Task<absl::Status> CheckAdmission(
       const v1::JobHeader& header, const std::shared_ptr<const v1::Plan>& plan,
       const std::shared_ptr<const v1::Manifest>& manifest) = 0;

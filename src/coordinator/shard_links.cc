@@ -15,9 +15,17 @@ void FormatCompletion(scheduler::JobCompletion completion, v1::JobCompletion& me
   message.set_compute_us(completion.compute_us);
 }
 
+void FormatPlacement(const TaskPlacement& placement, v1::TaskPlacement& message) {
+  message.set_tenant(placement.tenant);
+  message.set_job_id(placement.job_id);
+  message.set_input_name(placement.input_name);
+  message.set_worker_name(placement.worker_name);
+  message.set_worker_address(placement.worker_address);
+}
+
 template <typename Message>
 std::shared_ptr<const Message> MoveToShared(Message* message) {
-  return std::make_shared<const Message>(std::move(*message));
+  return std::make_shared<Message>(std::move(*message));
 }
 
 }  // namespace
@@ -42,17 +50,24 @@ void ShardLinks::SetShard(const v1::ShardRecord& shard) {
 }
 
 void ShardLinks::StartSession(Links::Peer& link) {
-  ResetJobs(link, sessions_.try_emplace(&link, dispatcher_).first->second);
+  Session& session = sessions_.try_emplace(&link, dispatcher_).first->second;
+  ResetJobs(link, session);
+  session.scheduler.WatchPlacements([&link](const TaskPlacement& placement) {
+    FormatPlacement(placement, *link.stream.GetOutbox().add_placements());
+  });
   *link.stream.GetOutbox().mutable_store_groups() = store_groups_;
 }
 
 void ShardLinks::ResetJobs(Links::Peer& link, Session& session) {
-  session.scheduler.Reset([&link](scheduler::JobCompletion completion) {
-    FormatCompletion(std::move(completion), *link.stream.GetOutbox().add_completions());
+  session.scheduler.Reset([&link, &session](scheduler::JobCompletion completion) {
+    v1::JobCompletion& message = *link.stream.GetOutbox().add_completions();
+    FormatCompletion(std::move(completion), message);
+    message.set_received_call_count(session.received_call_count);
   });
 }
 
 void ShardLinks::HandleCall(Links::Peer& link, Session& session, v1::SchedulerCall& call) {
+  ++session.received_call_count;
   if ((call.has_add_job() || call.has_check_admission()) &&
       !session.definitions.contains(call.definition_id())) {
     return link.stream.Close(MakeError(ErrorCode::kInternal, "a call names an unknown definition"));
@@ -71,6 +86,8 @@ void ShardLinks::HandleCall(Links::Peer& link, Session& session, v1::SchedulerCa
       return session.scheduler.AddJob(
           {MoveToShared(call.mutable_add_job()), definition.plan, definition.manifest});
     }
+    case v1::SchedulerCall::kReplaceHeldInput:
+      return session.scheduler.ReplaceHeldInput(call.replace_held_input());
     case v1::SchedulerCall::kRemoveAllJobs:
       return ResetJobs(link, session);
     case v1::SchedulerCall::kSetMinimumGeneration:

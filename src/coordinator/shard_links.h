@@ -39,6 +39,7 @@ class ShardLinks {
 
     LocalSchedulerLink scheduler;
     absl::flat_hash_map<uint64_t, Definition> definitions;
+    uint64_t received_call_count = 0;
     TaskGroup calls;
   };
 

@@ -57,7 +57,6 @@ Task<absl::StatusOr<Admission>> RequestAdmissionOnce(Call& call, const v1::JobHe
                          co_await call.CallCoordinator(std::move(request)));
   if (reply.has_job()) co_return Admission{.known_job = std::move(*reply.mutable_job())};
   admission.input_prefix = reply.admission().input_prefix();
-  admission.max_inline_bytes = reply.admission().max_inline_bytes();
   admission.is_new = reply.admission().is_new();
   auto loaded = co_await call.backend.LoadPlan(call.caller.name, reply.admission().plan());
   if (!loaded.ok()) co_return co_await RefuseAdmittedJob(call, header, admission, loaded.status());

@@ -14,7 +14,6 @@ struct Admission {
   // Set if the job's identifier is known. The other members are then empty.
   std::optional<v1::JobRecord> known_job;
   std::string input_prefix;
-  size_t max_inline_bytes = 0;
   // No earlier request has stored a part under it.
   bool is_new = false;
   std::shared_ptr<const LoadedPlan> loaded;

@@ -75,6 +75,7 @@ class Backend {
   // A manifest that a newer generation has just replaced gives UNAVAILABLE.
   Task<absl::StatusOr<std::shared_ptr<const v1::Manifest>>> LoadManifest(
       v1::ObjectReference reference);
+  bool IsManifestCached(const std::string& name) { return manifests_.Find(name) != nullptr; }
 
  private:
   using PlanCache = LruCache<std::string, LoadedPlan>;

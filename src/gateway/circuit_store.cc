@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "absl/algorithm/container.h"
 #include "base/byte_size.h"
+#include "base/deterministic_serialization.h"
 #include "base/digest.h"
 #include "base/logging.h"
 #include "base/machine.h"
@@ -29,17 +31,18 @@ constexpr uint64_t kLargeCompilationMemoryBytes = uint64_t{4} << 30;
 // Makes the circuit quota bound the number of objects too, and so the time to list them.
 constexpr uint64_t kMinChargedObjectBytes = 1'000'000;
 constexpr size_t kCacheEntryBytes = 1024;
+// A name that only a full or an unreachable store has would delay the lookup of a stored plan.
+constexpr std::chrono::seconds kLookupTimeout{2};
 constexpr std::chrono::minutes kAbandonedCompilationTimeout{10};
 
 struct Compilation {
   // Without its list of circuits.
   v1::TenantRecord tenant;
-  v1::ObjectReference source;
-  v1::ObjectReference manifest;
-  PlanVariant variant;
-  bool stores_plan;
-  // GetOutcome sets it.
-  uint64_t workspace_bytes = 0;
+  // Without the circuit's text.
+  v1::CompilationRequest request;
+  // Of this release and `request`, which has nothing that is specific to a generation of keys.
+  std::string request_digest;
+  bool stores_plan = false;
 };
 
 using CompilerResponse = absl::StatusOr<v1::CompilationResponse>;
@@ -70,33 +73,49 @@ CompilerResponse SelectAgreedResponse(std::vector<CompilerResponse> responses) {
 
 Task<absl::StatusOr<CompilationCache::Pointer>> WaitForOutcome(Backend& backend, Compilation input);
 
+// Returns the plan that any gateway has compiled for the same request, or NOT_FOUND.
+Task<absl::StatusOr<v1::ObjectReference>> FindStoredPlan(Backend& backend,
+                                                         const Compilation& input) {
+  const std::string& tenant = input.tenant.name();
+  const store::GroupList groups = store::GetHomeGroups(input.tenant);
+  KL_CO_ASSIGN_OR_RETURN(
+      const store::Object record,
+      co_await store::GetByNameInGroups(backend.GetStores(), groups,
+                                        GetCompilationName(tenant, input.request_digest)));
+  co_return co_await store::StatInGroups(backend.GetStores(), groups,
+                                         GetPlanName(tenant, record.content));
+}
+
+CompilationCache::Entry MakeCacheEntry(absl::StatusOr<v1::ObjectReference> outcome) {
+  const size_t byte_count = kCacheEntryBytes + outcome.status().message().size();
+  return {std::make_shared<const decltype(outcome)>(std::move(outcome)), byte_count};
+}
+
 // An error is transient. The compiler's refusal is an outcome, which is cached.
 Task<absl::StatusOr<CompilationCache::Entry>> RunCompilation(Backend& backend, Compilation input) {
   static auto& compilation_count = GetCounter("gateway_compilations_total", "Started compilations");
   const std::string& tenant = input.tenant.name();
   // Storing the plan needs a quorum. Without this check, each attempt of a client would first wait
   // for the stores' timeout, although another gateway may have the plan in its cache.
-  if (input.stores_plan) KL_CO_RETURN_IF_ERROR(backend.CheckStores());
+  if (input.stores_plan) {
+    KL_CO_RETURN_IF_ERROR(backend.CheckStores());
+    absl::StatusOr<v1::ObjectReference> plan =
+        co_await WithTimeout(backend.GetRuntime(), kLookupTimeout, FindStoredPlan(backend, input));
+    if (plan.ok()) co_return MakeCacheEntry(std::move(plan));
+  }
+  const v1::ObjectReference& source = input.request.source();
   // It is held until the plan is stored.
   KL_CO_ASSIGN_OR_RETURN(const auto reservation,
-                         co_await ReserveCompilation(backend, tenant, input.source.size()));
-  KL_CO_ASSIGN_OR_RETURN(const auto manifest, co_await backend.LoadManifest(input.manifest));
-  KL_CO_ASSIGN_OR_RETURN(const Buffer json, co_await backend.GetStores().Get(input.source));
+                         co_await ReserveCompilation(backend, tenant, source.size()));
+  KL_CO_ASSIGN_OR_RETURN(const Buffer json, co_await backend.GetStores().Get(source));
   // The compiler runs to its end even if all calls are cancelled. This waiter then lets the outcome
   // reach the cache, so that calls with a shorter timeout do not start again each time.
   backend.GetBackgroundTasks().Spawn(
       IgnoreResult(WhenAny(backend.GetRuntime(), IgnoreResult(WaitForOutcome(backend, input)),
                            backend.GetRuntime().Sleep(kAbandonedCompilationTimeout))));
   compilation_count.Increment();
-  v1::CompilationRequest request;
-  *request.mutable_source() = input.source;
+  v1::CompilationRequest request = input.request;
   request.mutable_circuit_json()->assign(json.GetView());
-  *request.mutable_parameters() = manifest->parameters();
-  for (v1::KeySlice& key : plan::GetManifestKeys(*manifest)) *request.add_keys() = std::move(key);
-  v1::CompilationRequest::PlanOptions& options = *request.mutable_plan();
-  options.set_conventional(input.variant.objective == compiler::Objective::kConventional);
-  options.set_batch_class(input.variant.batch_class);
-  options.set_workspace_bytes(input.workspace_bytes);
   const CompilerRuns runs = input.stores_plan ? CompilerRuns::kTwoThatAgree : CompilerRuns::kOne;
   KL_CO_ASSIGN_OR_RETURN(
       v1::CompilationResponse response,
@@ -118,27 +137,21 @@ Task<absl::StatusOr<CompilationCache::Entry>> RunCompilation(Backend& backend, C
       if (outcome->digest() != digest) {
         co_return MakeCompilationFaultError("a plan has changed while it was stored");
       }
+      // Without this record, other gateways only compile the plan again.
+      co_await IgnoreResult(PutTenantObject(
+          backend, input.tenant, GetCompilationName(tenant, input.request_digest), Buffer(digest)));
     }
   }
-  const size_t byte_count = kCacheEntryBytes + outcome.status().message().size();
-  co_return CompilationCache::Entry{std::make_shared<const decltype(outcome)>(std::move(outcome)),
-                                    byte_count};
+  co_return MakeCacheEntry(std::move(outcome));
 }
 
 Task<absl::StatusOr<CompilationCache::Pointer>> WaitForOutcome(Backend& backend,
                                                                Compilation input) {
   std::string key =
-      fmt::format("{} {} {} {} {} {}", input.source.name(), input.manifest.name(),
-                  static_cast<int>(input.variant.objective), input.variant.batch_class,
-                  input.stores_plan, input.workspace_bytes);
+      fmt::format("{} {} {}", input.tenant.name(), input.stores_plan, input.request_digest);
   return backend.GetCompilations().GetOrLoad(std::move(key), [&backend, input = std::move(input)] {
     return RunCompilation(backend, input);
   });
-}
-
-Task<absl::StatusOr<CompilationCache::Pointer>> GetOutcome(Backend& backend, Compilation input) {
-  input.workspace_bytes = backend.GetMaxWorkspaceBytes();
-  return WaitForOutcome(backend, std::move(input));
 }
 
 v1::TenantRecord CopyStorageSettings(const v1::TenantRecord& tenant) {
@@ -148,6 +161,33 @@ v1::TenantRecord CopyStorageSettings(const v1::TenantRecord& tenant) {
   *copy.mutable_overflow_groups() = tenant.overflow_groups();
   *copy.mutable_settings() = tenant.settings();
   return copy;
+}
+
+Task<absl::StatusOr<CompilationCache::Pointer>> GetOutcome(
+    Backend& backend, const v1::TenantRecord& tenant, const v1::ObjectReference& source,
+    const v1::ObjectReference& manifest_reference, PlanVariant variant, bool stores_plan) {
+  // As in RunCompilation.
+  if (stores_plan && !backend.IsManifestCached(manifest_reference.name())) {
+    KL_CO_RETURN_IF_ERROR(backend.CheckStores());
+  }
+  KL_CO_ASSIGN_OR_RETURN(const auto manifest, co_await backend.LoadManifest(manifest_reference));
+  Compilation input{.tenant = CopyStorageSettings(tenant), .stores_plan = stores_plan};
+  v1::CompilationRequest& request = input.request;
+  *request.mutable_source() = source;
+  *request.mutable_parameters() = manifest->parameters();
+  // The order of a manifest's keys differs between generations.
+  std::map<std::string, v1::KeySlice> keys;
+  for (v1::KeySlice& key : plan::GetManifestKeys(*manifest)) {
+    std::string bytes = key.SerializeAsString();
+    keys.emplace(std::move(bytes), std::move(key));
+  }
+  for (auto& [bytes, key] : keys) *request.add_keys() = std::move(key);
+  v1::CompilationRequest::PlanOptions& options = *request.mutable_plan();
+  options.set_conventional(variant.objective == compiler::Objective::kConventional);
+  options.set_batch_class(variant.batch_class);
+  options.set_workspace_bytes(backend.GetMaxWorkspaceBytes());
+  input.request_digest = ComputeDigest(KEYLEASE_VERSION "/" + SerializeDeterministically(request));
+  co_return co_await WaitForOutcome(backend, std::move(input));
 }
 
 }  // namespace
@@ -263,9 +303,8 @@ Task<absl::StatusOr<v1::ObjectReference>> GetOrCompilePlan(Backend& backend,
                                                            const v1::ObjectReference& source,
                                                            PlanVariant variant) {
   KL_CO_ASSIGN_OR_RETURN(const auto outcome,
-                         co_await GetOutcome(backend, {CopyStorageSettings(tenant), source,
-                                                       tenant.current().manifest(), variant,
-                                                       /*stores_plan=*/true}));
+                         co_await GetOutcome(backend, tenant, source, tenant.current().manifest(),
+                                             variant, /*stores_plan=*/true));
   co_return *outcome;
 }
 
@@ -284,8 +323,7 @@ Task<absl::StatusOr<bool>> RecompilePlan(Backend& backend, const v1::TenantRecor
       const PlanVariant variant{objective, batch_class};
       for (const v1::ObjectReference& source : sources) {
         const auto outcome = co_await GetOutcome(
-            backend, {CopyStorageSettings(tenant), source, tenant.current().manifest(), variant,
-                      /*stores_plan=*/false});
+            backend, tenant, source, tenant.current().manifest(), variant, /*stores_plan=*/false);
         if (IsRetryable(outcome.status())) co_return outcome.status();
         if (!outcome.ok() || !(*outcome)->ok() || (**outcome)->digest() != header.plan_digest()) {
           continue;
@@ -307,8 +345,7 @@ Task<absl::StatusOr<bool>> CanRun(Backend& backend, const v1::TenantRecord& tena
   if (is_withdrawn) co_return false;
   KL_CO_ASSIGN_OR_RETURN(
       const auto outcome,
-      co_await GetOutcome(backend, {CopyStorageSettings(tenant), source, manifest, PlanVariant(),
-                                    /*stores_plan=*/false}));
+      co_await GetOutcome(backend, tenant, source, manifest, PlanVariant(), /*stores_plan=*/false));
   co_return outcome->ok();
 }
 

@@ -61,7 +61,8 @@ Task<absl::StatusOr<v1::ObjectReference>> PutWithinQuota(Backend& backend,
                                                          std::string name, Buffer content);
 
 // Returns the stored plan of the circuit `source` for the tenant's current keys. All calls that
-// wait for it share its compilation, and the gateway remembers a refusal too.
+// wait for it share its compilation, and the gateway remembers a refusal too. Other gateways, and
+// later generations with the same set of keys, find the plan without a compilation.
 Task<absl::StatusOr<v1::ObjectReference>> GetOrCompilePlan(Backend& backend,
                                                            const v1::TenantRecord& tenant,
                                                            const v1::ObjectReference& source,

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/digest.h"
 #include "base/identifiers.h"
 
 namespace keylease::gateway {
@@ -64,12 +63,7 @@ Task<absl::StatusOr<v1::JobResponse>> MakeJobResponse(Call& call, v1::TenantResp
   response.set_allocated_job(reply.release_job());
   if (!include_result || response.job().state() != v1::JOB_STATE_SUCCEEDED) co_return response;
   Buffer content;
-  if (held_input != nullptr) {
-    content = co_await held_input->TakeResult(response.job().results(0));
-  } else if (!reply.result_content().empty() &&
-             ComputeDigest(reply.result_content()) == response.job().results(0).digest()) {
-    content = Buffer(std::move(*reply.mutable_result_content()));
-  }
+  if (held_input != nullptr) content = co_await held_input->TakeResult(response.job().results(0));
   if (!content.IsEmpty() && call.ChargeBytes(content.GetSize()).ok()) {
     call.attachment = {v1::JobResponse::kResultFieldNumber, std::move(content)};
   } else {
@@ -136,9 +130,15 @@ Task<absl::StatusOr<v1::ListJobsResponse>> ListJobs(Call& call, v1::ListJobsRequ
   if (!request.start_after_job_id().empty()) {
     KL_CO_RETURN_IF_ERROR(ValidateJobId(request.start_after_job_id()));
   }
+  if (!v1::JobState_IsValid(request.state())) {
+    co_return MakeError(
+        ErrorCode::kInvalidArgument,
+        fmt::format("state {} is not a JobState", static_cast<int>(request.state())));
+  }
   KL_CO_RETURN_IF_ERROR(call.ChargeBytes(kListingBytes));
   v1::TenantRequest listing;
   listing.set_list_jobs(request.start_after_job_id());
+  listing.set_listed_state(request.state());
   KL_CO_ASSIGN_OR_RETURN(v1::TenantResponse reply,
                          co_await call.CallCoordinator(std::move(listing)));
   v1::ListJobsResponse response;

@@ -184,8 +184,6 @@ Task<absl::StatusOr<v1::JobResponse>> AdmitAndRunJob(Call& call, v1::SubmitJobRe
   job.mutable_inputs()->Swap(request.mutable_upload_tokens());
   for (v1::ObjectReference& input : *job.mutable_inputs()) input.clear_signature();
   if (!request.payload().empty()) {
-    if (request.payload().size() <= admission.max_inline_bytes)
-      job.set_input_content(request.payload());
     KL_CO_ASSIGN_OR_RETURN(*job.add_inputs(),
                            co_await StorePart(call, std::move(admission), header,
                                               TakePayload(request), job.mutable_gateway()));

@@ -16,9 +16,6 @@ inline constexpr uint64_t kTransferCopyCount = 2;
 // How often a worker computes a task without a linear check, in order to detect memory errors.
 inline constexpr int kTaskRunCount = 2;
 
-// An input or a result up to this size may travel through the coordinator as well as the stores.
-inline constexpr size_t kMaxInlinePayloadBytes = size_t{32} << 10;
-
 // What one task may use of a worker's minimum workspace of 64 MiB.
 inline constexpr size_t kMinTaskWorkspaceBytes = size_t{48} << 20;
 

@@ -59,8 +59,6 @@ struct Job {
   // Increases with the time of submission.
   uint64_t number = 0;
   std::shared_ptr<const v1::JobRecord> record;
-  // JobSubmission::input_content, until a task takes it.
-  std::string input_content;
   // Null until a worker is attached and the scheduler has advanced.
   BoundPlan* plan = nullptr;
   FairQueue::Flow* flow = nullptr;

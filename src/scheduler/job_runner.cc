@@ -190,7 +190,6 @@ v1::Task& JobRunner::SendTask(uint64_t task_id, Attempt attempt) {
   DescribeTask(
       job, attempt.part_index, attempt.groups, epoch_,
       [this](uint64_t id) -> const v1::Peer& { return attempts_.at(id).worker->peer; }, task);
-  if (task.has_input()) task.set_input_content(std::exchange(job.input_content, {}));
   attempt.writes_result = !task.result_name().empty();
   ++attempt.worker->attempt_count;
   attempts_.emplace_hint(attempts_.end(), task_id, std::move(attempt));
@@ -501,7 +500,6 @@ void JobRunner::HandleSuccess(uint64_t task_id, const v1::TaskResult& result) {
   if (attempt.writes_result) {
     recovery_count_ += part.failures.HasTransientErrors() ? 1 : 0;
     job.completion.results[job.HasBatchPart() ? 0 : part_index] = result.result();
-    job.completion.result_content = result.result_content();
     EraseAttempt(task_id, /*is_finished=*/true);
     StopPart(job, part_index, /*keeps_result_writer=*/false);
     FinishPart(job, part);

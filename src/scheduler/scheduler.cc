@@ -148,7 +148,6 @@ class ShardScheduler final : public Scheduler {
   void AddJob(JobSubmission submission) override {
     Job* job = runner_.OpenJob(submission.record, *submission.plan);
     if (job == nullptr) return;
-    job->input_content = std::move(submission.input_content);
     new_jobs_.emplace_back(job->number, std::move(submission));
   }
 

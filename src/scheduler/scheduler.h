@@ -50,8 +50,6 @@ struct JobSubmission {
   std::shared_ptr<const v1::JobRecord> record;
   std::shared_ptr<const v1::Plan> plan;
   std::shared_ptr<const v1::Manifest> manifest;
-  // Empty, or a copy of the job's only input for its first task.
-  std::string input_content;
 };
 
 // The scheduler has forgotten the job by the time it returns this.
@@ -65,8 +63,6 @@ struct JobCompletion {
   std::vector<v1::TaskTrace> traces;
   // Whether a task may have written an object that is not in `results`.
   bool has_losing_attempts = false;
-  // Empty, or what the worker has sent as a copy of the only result.
-  std::string result_content;
   // The sum over all tasks that have reported, also those beyond `traces`.
   uint64_t compute_us = 0;
 };

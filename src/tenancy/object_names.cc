@@ -40,6 +40,10 @@ std::string GetFingerprintPrefix(std::string_view tenant) {
   return GetTenantPrefix(tenant) + "generations/seal/fingerprints/";
 }
 
+std::string GetCompilationName(std::string_view tenant, std::string_view request_digest) {
+  return GetTenantPrefix(tenant) + "generations/any/compilations/" + EncodeHex(request_digest);
+}
+
 std::string GetManifestName(std::string_view tenant, std::string_view secret_key_id,
                             std::string_view digest) {
   return GetGenerationPrefix(tenant, secret_key_id) + "manifests/" + EncodeHex(digest);
@@ -83,6 +87,10 @@ bool IsResultOfOtherAdmission(std::string_view name, std::string_view admission_
 
 std::string GetJobRecordPrefix(std::string_view tenant) {
   return fmt::format("tenants/{}/jobs/", tenant);
+}
+
+std::string GetStateIndexPrefix(std::string_view tenant) {
+  return fmt::format("tenants/{}/states/", tenant);
 }
 
 std::string GetTenantPrefix(std::string_view tenant) { return fmt::format("tenants/{}/", tenant); }

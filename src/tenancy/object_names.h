@@ -24,6 +24,9 @@ std::string GetManifestName(std::string_view tenant, std::string_view secret_key
 // Followed by the secret key identifier in hexadecimal. No generation has this directory, and the
 // stores treat its objects as manifests.
 std::string GetFingerprintPrefix(std::string_view tenant);
+// Its content is the digest of the plan that a CompilationRequest has given. The stores treat it as
+// a manifest too.
+std::string GetCompilationName(std::string_view tenant, std::string_view request_digest);
 
 // Start the names of the copies of metadata records, and of the audit log's blocks.
 inline constexpr std::string_view kRecordCopyRoot = "records/";
@@ -57,6 +60,8 @@ bool IsResultOfOtherAdmission(std::string_view name, std::string_view admission_
 
 // Followed by the job identifier.
 std::string GetJobRecordPrefix(std::string_view tenant);
+// Covers the index of the tenant's archived jobs by state, which is derived from their records.
+std::string GetStateIndexPrefix(std::string_view tenant);
 
 // Covers every object of the tenant except its inputs and its audit log.
 std::string GetTenantPrefix(std::string_view tenant);

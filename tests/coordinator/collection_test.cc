@@ -29,20 +29,7 @@ class CollectionTest : public testing::Test {
     EXPECT_EQ(shard_.simulator.RunTask(shard_.DeleteJob(header)), absl::OkStatus());
   }
 
-  // Counts as a store does, which joins the ranges that overlap or adjoin.
-  size_t CountJobTombstones() const {
-    size_t tombstone_count = 0;
-    for (const auto& [index, group] : shard_.store_state->groups) {
-      std::string covered_end;
-      for (const auto& [begin, end] :
-           std::set(group.deleted_ranges.begin(), group.deleted_ranges.end())) {
-        if (!begin.starts_with("tenants/")) continue;
-        if (begin > covered_end) ++tombstone_count;
-        covered_end = std::max(covered_end, end);
-      }
-    }
-    return tombstone_count;
-  }
+  size_t CountJobTombstones() const { return shard_.CountTombstones("tenants/"); }
 
   // Writes finished jobs of long ago to the archive.
   void FillArchive(size_t job_count, Duration clock_offset) {
@@ -91,10 +78,11 @@ TEST_F(CollectionTest, TombstonesFollowTheKeptJobsAndNotTheDeletedOnes) {
   EXPECT_EQ(shard_.CountObjects(GetTenantResultPrefix(kTenant)), kept_jobs.size());
 
   // What remains is a barrier and one range per prefix and group, and the last job's result.
+  // The state index has one range for each of its two states.
   for (const v1::JobHeader& header : kept_jobs) Delete(header);
   shard_.WaitUntilArchived();
   const size_t group_count = shard_.store_state->groups.size();
-  EXPECT_EQ(CountJobTombstones(), 2 * (1 + group_count) + 1);
+  EXPECT_EQ(CountJobTombstones(), 2 * (1 + group_count) + 1 + 2);
 }
 
 TEST_F(CollectionTest, MergingWaitsForAJobThatIsNotArchived) {

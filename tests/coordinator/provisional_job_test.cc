@@ -15,11 +15,12 @@ using Response = SimulatedShard::Response;
 
 constexpr milliseconds kStepDuration{100};
 
-class ProvisionalJobTest : public testing::Test {
+class ProvisionalJobFixture : public testing::Test {
  protected:
-  explicit ProvisionalJobTest(uint64_t seed = 1, uint32_t shard_count = 1)
-      : shard_(seed, shard_count) {
-    shard_.MoveTenant(kTenant, 0);
+  // The tenant is in the shard with `shard_index`. Only shard 0 shares the scheduler's process.
+  ProvisionalJobFixture(uint32_t shard_index, uint32_t shard_count)
+      : shard_(/*seed=*/1, shard_count) {
+    shard_.MoveTenant(kTenant, shard_index);
     // Loads the definition, and scans the archive.
     const v1::JobHeader header = shard_.MakeHeader();
     shard_.simulator.RunTask(shard_.SubmitAndWait(header)).value();
@@ -88,7 +89,15 @@ class ProvisionalJobTest : public testing::Test {
   TaskGroup calls_;
 };
 
-TEST_F(ProvisionalJobTest, OneCommitAcceptsAndFinishesTheJobWithoutAStoredInput) {
+class ProvisionalJobTest : public ProvisionalJobFixture,
+                           public testing::WithParamInterface<uint32_t> {
+ protected:
+  ProvisionalJobTest() : ProvisionalJobFixture(GetParam(), GetParam() + 1) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(ShardIndexes, ProvisionalJobTest, testing::Values(0, 1));
+
+TEST_P(ProvisionalJobTest, OneCommitAcceptsAndFinishesTheJobWithoutAStoredInput) {
   StartRun();
   EXPECT_EQ(shard_.GetShard().open_job_count(), 0);
   EXPECT_THAT(ListActions(), IsEmpty());
@@ -102,7 +111,7 @@ TEST_F(ProvisionalJobTest, OneCommitAcceptsAndFinishesTheJobWithoutAStoredInput)
   ExpectOneOutcome();
 }
 
-TEST_F(ProvisionalJobTest, NoOutcomeIsReturnedWithoutAQuorumOfTheMetadata) {
+TEST_P(ProvisionalJobTest, NoOutcomeIsReturnedWithoutAQuorumOfTheMetadata) {
   StartRun();
   shard_.etcd.SetQuorum(false);
   shard_.simulator.RunFor(seconds(2));
@@ -111,7 +120,7 @@ TEST_F(ProvisionalJobTest, NoOutcomeIsReturnedWithoutAQuorumOfTheMetadata) {
   ExpectOneOutcome();
 }
 
-TEST_F(ProvisionalJobTest, TheEndOfTheWaitPromotesTheJobAndItsRunContinues) {
+TEST_P(ProvisionalJobTest, TheEndOfTheWaitPromotesTheJobAndItsRunContinues) {
   StartRequest(SimulatedShard::MakeHeldSubmission(header_, /*wait_ms=*/20));
   const v1::Admission admission = WaitForResponse().value().admission();
   ASSERT_FALSE(admission.input_prefix().empty());
@@ -122,7 +131,7 @@ TEST_F(ProvisionalJobTest, TheEndOfTheWaitPromotesTheJobAndItsRunContinues) {
   EXPECT_EQ(shard_.GetShard().pool().dispatched_task_count(), task_count);
 }
 
-TEST_F(ProvisionalJobTest, APromotedJobSurvivesTheLossOfItsGatewayWorkersAndLeader) {
+TEST_P(ProvisionalJobTest, APromotedJobSurvivesTheLossOfItsGatewayWorkersAndLeader) {
   shard_.StopWorkers();
   StartRequest(SimulatedShard::MakeHeldSubmission(header_));
   const v1::Admission admission = WaitForResponse().value().admission();
@@ -139,7 +148,7 @@ TEST_F(ProvisionalJobTest, APromotedJobSurvivesTheLossOfItsGatewayWorkersAndLead
   EXPECT_EQ(shard_.CheckOutcome(header_), absl::OkStatus());
 }
 
-TEST_F(ProvisionalJobTest, AGatewayThatLosesTheCommitGetsTheCommittedResult) {
+TEST_P(ProvisionalJobTest, AGatewayThatLosesTheCommitGetsTheCommittedResult) {
   StartRun();
   const v1::Admission admission =
       shard_.Call(kTenant, SimulatedShard::MakeHeldSubmission(header_)).value().admission();
@@ -156,14 +165,14 @@ TEST_F(ProvisionalJobTest, AGatewayThatLosesTheCommitGetsTheCommittedResult) {
   ExpectOneOutcome();
 }
 
-TEST_F(ProvisionalJobTest, ADuplicateThatIsAcceptedFirstSharesTheRun) {
+TEST_P(ProvisionalJobTest, ADuplicateThatIsAcceptedFirstSharesTheRun) {
   StartRun();
   EXPECT_EQ(shard_.Submit(header_), absl::OkStatus());
   EXPECT_EQ(WaitForResponse().value().job().state(), v1::JOB_STATE_SUCCEEDED);
   ExpectOneOutcome();
 }
 
-TEST_F(ProvisionalJobTest, ACallThatNamesTheJobPromotesIt) {
+TEST_P(ProvisionalJobTest, ACallThatNamesTheJobPromotesIt) {
   shard_.task_step_duration = seconds(1);
   calls_.Spawn(IgnoreResult(shard_.SubmitAndWait(header_)));
   shard_.simulator.RunFor(milliseconds(50));
@@ -175,12 +184,12 @@ TEST_F(ProvisionalJobTest, ACallThatNamesTheJobPromotesIt) {
   EXPECT_THAT(ListActions(), ElementsAre(v1::AUDIT_ACTION_SUBMIT_JOB, v1::AUDIT_ACTION_CANCEL_JOB));
 }
 
-TEST_F(ProvisionalJobTest, ADamagedHeldInputIsReplacedByTheStoredOne) {
+TEST_P(ProvisionalJobTest, ADamagedHeldInputIsReplacedByTheStoredOne) {
   shard_.damages_held_inputs = true;
   ExpectOneOutcome();
 }
 
-TEST_F(ProvisionalJobTest, ADamagedHeldInputDoesNotFailAnAcceptedJob) {
+TEST_P(ProvisionalJobTest, ADamagedHeldInputDoesNotFailAnAcceptedJob) {
   shard_.damages_held_inputs = true;
   const std::string leader = shard_.WaitForLeader();
   for (const std::string& worker : kWorkers) {
@@ -193,7 +202,7 @@ TEST_F(ProvisionalJobTest, ADamagedHeldInputDoesNotFailAnAcceptedJob) {
   ExpectOneOutcome();
 }
 
-TEST_F(ProvisionalJobTest, JobsThatNeedADurableAcceptanceDoNotRunBeforeIt) {
+TEST_P(ProvisionalJobTest, JobsThatNeedADurableAcceptanceDoNotRunBeforeIt) {
   v1::JobHeader keyed = header_;
   keyed.mutable_job_id()->replace(0, kKeyedJobIdPrefix.size(), kKeyedJobIdPrefix);
   v1::JobHeader large = shard_.MakeHeader();
@@ -210,7 +219,7 @@ TEST_F(ProvisionalJobTest, JobsThatNeedADurableAcceptanceDoNotRunBeforeIt) {
   EXPECT_EQ(shard_.placed_input_names.size(), placement_count);
 }
 
-TEST_F(ProvisionalJobTest, TheCommitRefusesAJobOfARetiredGeneration) {
+TEST_P(ProvisionalJobTest, TheCommitRefusesAJobOfARetiredGeneration) {
   // An accepted job keeps the old generation draining while the provisional one finishes.
   shard_.task_step_duration = seconds(20);
   ASSERT_EQ(shard_.Submit(shard_.MakeHeader()), absl::OkStatus());
@@ -222,14 +231,14 @@ TEST_F(ProvisionalJobTest, TheCommitRefusesAJobOfARetiredGeneration) {
   ExpectNoTrace();
 }
 
-TEST_F(ProvisionalJobTest, ARegenerationEndsTheRun) {
+TEST_P(ProvisionalJobTest, ARegenerationEndsTheRun) {
   StartRun();
   shard_.RegenerateKeys();
   EXPECT_THAT(WaitForResponse().status(), HasCode(ErrorCode::kStaleGeneration));
   ExpectNoTrace();
 }
 
-TEST_F(ProvisionalJobTest, TheCommitRefusesAJobAboveTheResultQuota) {
+TEST_P(ProvisionalJobTest, TheCommitRefusesAJobAboveTheResultQuota) {
   shard_.task_step_duration = {};
   ASSERT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
   shard_.task_step_duration = kStepDuration;
@@ -242,7 +251,7 @@ TEST_F(ProvisionalJobTest, TheCommitRefusesAJobAboveTheResultQuota) {
   EXPECT_THAT(ReadJob(), HasCode(ErrorCode::kNotFound));
 }
 
-TEST_F(ProvisionalJobTest, ATenantsDeletionEndsTheRun) {
+TEST_P(ProvisionalJobTest, ATenantsDeletionEndsTheRun) {
   StartRun();
   v1::UpdateTenantRequest deletion;
   deletion.set_name(kTenant);
@@ -252,7 +261,7 @@ TEST_F(ProvisionalJobTest, ATenantsDeletionEndsTheRun) {
   ExpectNoTrace();
 }
 
-TEST_F(ProvisionalJobTest, TheResultOfALostGatewaysJobIsDeleted) {
+TEST_P(ProvisionalJobTest, TheResultOfALostGatewaysJobIsDeleted) {
   StartRun();
   calls_.CancelTasks();
   shard_.RestartGateway();
@@ -260,7 +269,7 @@ TEST_F(ProvisionalJobTest, TheResultOfALostGatewaysJobIsDeleted) {
   EXPECT_THAT(ReadJob(), HasCode(ErrorCode::kNotFound));
 }
 
-TEST_F(ProvisionalJobTest, ALaterAdmissionDoesNotGetTheCompletionOfAStoppedRun) {
+TEST_P(ProvisionalJobTest, ALaterAdmissionDoesNotGetTheCompletionOfAStoppedRun) {
   StartRun();
   v1::TenantRequest ending;
   ending.mutable_end_admission()->set_job_id(header_.job_id());
@@ -279,7 +288,7 @@ TEST_F(ProvisionalJobTest, ALaterAdmissionDoesNotGetTheCompletionOfAStoppedRun) 
   ExpectOneOutcome();
 }
 
-TEST_F(ProvisionalJobTest, TheCommitRefusesAJobOfARevokedCertificate) {
+TEST_P(ProvisionalJobTest, TheCommitRefusesAJobOfARevokedCertificate) {
   v1::UpdateTenantRequest update;
   update.set_name(kTenant);
   v1::TenantRequest submission = SimulatedShard::MakeHeldSubmission(header_);
@@ -292,7 +301,7 @@ TEST_F(ProvisionalJobTest, TheCommitRefusesAJobOfARevokedCertificate) {
   ExpectNoTrace();
 }
 
-TEST_F(ProvisionalJobTest, TheNextLeaderDeletesOnlyTheResultThatWasNeverCommitted) {
+TEST_P(ProvisionalJobTest, TheNextLeaderDeletesOnlyTheResultThatWasNeverCommitted) {
   const v1::JobHeader archived = shard_.MakeHeader();
   shard_.simulator.RunTask(shard_.SubmitAndWait(archived)).value();
   StartRun();
@@ -303,7 +312,7 @@ TEST_F(ProvisionalJobTest, TheNextLeaderDeletesOnlyTheResultThatWasNeverCommitte
   EXPECT_EQ(shard_.CheckOutcome(archived), absl::OkStatus());
 }
 
-TEST_F(ProvisionalJobTest, ARecoveryOfTheMetadataAdoptsNoResultOfAnotherAdmission) {
+TEST_P(ProvisionalJobTest, ARecoveryOfTheMetadataAdoptsNoResultOfAnotherAdmission) {
   StartRun();
   shard_.StopWorkers();
   shard_.RestartCoordinators();
@@ -317,9 +326,9 @@ TEST_F(ProvisionalJobTest, ARecoveryOfTheMetadataAdoptsNoResultOfAnotherAdmissio
   ExpectOneOutcome();
 }
 
-class ProvisionalMoveTest : public ProvisionalJobTest {
+class ProvisionalMoveTest : public ProvisionalJobFixture {
  protected:
-  ProvisionalMoveTest() : ProvisionalJobTest(/*seed=*/1, /*shard_count=*/2) {}
+  ProvisionalMoveTest() : ProvisionalJobFixture(/*shard_index=*/0, /*shard_count=*/2) {}
 };
 
 TEST_F(ProvisionalMoveTest, AMoveEndsTheRunAndTheNextShardRunsTheJobOnce) {
@@ -329,15 +338,63 @@ TEST_F(ProvisionalMoveTest, AMoveEndsTheRunAndTheNextShardRunsTheJobOnce) {
   ExpectOneOutcome();
 }
 
+class RemoteProvisionalJobTest : public ProvisionalJobFixture {
+ protected:
+  RemoteProvisionalJobTest() : ProvisionalJobFixture(/*shard_index=*/1, /*shard_count=*/2) {}
+
+  const std::string scheduler_ = shard_.WaitForLeader(0);
+  const std::string leader_ = shard_.WaitForLeader(1);
+};
+
+TEST_F(RemoteProvisionalJobTest, ACompletionInTransitDoesNotEndALaterSubmission) {
+  StartRun();
+  shard_.simulator.SetLink(scheduler_, leader_, {.extra_latency = milliseconds(400)});
+  shard_.simulator.RunFor(kStepDuration * 3 / 2);
+  // The loss of the gateway stops the run, and the job is then added with a stored input.
+  calls_.CancelTasks();
+  shard_.RestartGateway();
+  ASSERT_EQ(shard_.Submit(header_), absl::OkStatus());
+  ExpectOneOutcome();
+}
+
+TEST_F(RemoteProvisionalJobTest, AStoredJobReplacesTheRunOfADeposedLeader) {
+  shard_.task_step_duration = seconds(2);
+  StartRun();
+  // The deposed leader stays attached to the scheduler.
+  shard_.CutLink(leader_, kGateway);
+  calls_.CancelTasks();
+  shard_.simulator.PauseNode(leader_);
+  shard_.task_step_duration = kStepDuration;
+  ASSERT_EQ(shard_.Submit(header_), absl::OkStatus());
+  shard_.simulator.ResumeNode(leader_);
+  shard_.simulator.RepairNetwork();
+  ExpectOneOutcome();
+}
+
+TEST_F(RemoteProvisionalJobTest, ATaskThatFollowsThePromotionReadsTheStoredInput) {
+  shard_.StopWorkers();
+  StartRequest(SimulatedShard::MakeHeldSubmission(header_, /*wait_ms=*/100));
+  const v1::Admission admission = WaitForResponse().value().admission();
+  ASSERT_TRUE(shard_.simulator.RunTask(shard_.StoreAndAccept(header_, admission)).ok());
+  shard_.simulator.RunFor(milliseconds(100));
+  shard_.StartWorkers();
+  const v1::JobRecord job = shard_.simulator.RunTask(shard_.WaitForOutcome(header_)).value();
+  ASSERT_EQ(job.state(), v1::JOB_STATE_SUCCEEDED);
+  EXPECT_FALSE(IsHeldResult(job.results(0).name()));
+}
+
 // Kills a node after each number of the simulator's events, until the job finishes before that.
-class InterruptedJob : public ProvisionalJobTest {
+class InterruptedJob : public ProvisionalJobFixture {
  public:
-  enum class Victim : uint8_t { kGateway, kLeader, kWorkers };
+  enum class Victim : uint8_t { kGateway, kLeader, kScheduler, kWorkers };
+
+  explicit InterruptedJob(uint32_t shard_index)
+      : ProvisionalJobFixture(shard_index, shard_index + 1), shard_index_(shard_index) {}
 
   // Returns false if the submission has finished first.
   bool RunAndKill(Victim victim, bool is_promoted, uint64_t event_count) {
     shard_.task_step_duration = milliseconds(is_promoted ? 5 : 1);
-    const std::string leader = shard_.WaitForLeader();
+    const std::string leader = shard_.WaitForLeader(victim == Victim::kLeader ? shard_index_ : 0);
     calls_.Spawn(Submit(is_promoted ? 1 : 30'000));
     const uint64_t end = shard_.simulator.GetEventCount() + event_count;
     shard_.simulator.RunUntil([&] { return shard_.simulator.GetEventCount() >= end; });
@@ -345,7 +402,7 @@ class InterruptedJob : public ProvisionalJobTest {
     if (victim == Victim::kGateway) {
       calls_.CancelTasks();
       shard_.RestartGateway();
-    } else if (victim == Victim::kLeader) {
+    } else if (victim != Victim::kWorkers) {
       shard_.simulator.CrashNode(leader, Simulator::Crash::kProcess);
       shard_.StartNode(leader);
     } else {
@@ -367,17 +424,20 @@ class InterruptedJob : public ProvisionalJobTest {
     }
     response_ = std::move(response);
   }
+
+  const uint32_t shard_index_;
 };
 
-using Interruption = std::tuple<InterruptedJob::Victim, bool>;
+// The victim, whether the job is promoted, and the index of its shard.
+using Interruption = std::tuple<InterruptedJob::Victim, bool, uint32_t>;
 class InterruptedJobTest : public testing::TestWithParam<Interruption> {};
 
 TEST_P(InterruptedJobTest, HasOneOutcomeWheneverANodeIsKilled) {
-  const auto [victim, is_promoted] = GetParam();
+  const auto [victim, is_promoted, shard_index] = GetParam();
   uint64_t event_count = 0;
   for (bool is_interrupted = true; is_interrupted && !HasFailure(); ++event_count) {
     SCOPED_TRACE(testing::Message() << "after " << event_count << " events");
-    is_interrupted = InterruptedJob().RunAndKill(victim, is_promoted, event_count);
+    is_interrupted = InterruptedJob(shard_index).RunAndKill(victim, is_promoted, event_count);
   }
   EXPECT_GT(event_count, 20);
 }
@@ -386,7 +446,10 @@ INSTANTIATE_TEST_SUITE_P(Victims, InterruptedJobTest,
                          testing::Combine(testing::Values(InterruptedJob::Victim::kGateway,
                                                           InterruptedJob::Victim::kLeader,
                                                           InterruptedJob::Victim::kWorkers),
-                                          testing::Bool()));
+                                          testing::Bool(), testing::Values(0, 1)));
+INSTANTIATE_TEST_SUITE_P(Scheduler, InterruptedJobTest,
+                         testing::Combine(testing::Values(InterruptedJob::Victim::kScheduler),
+                                          testing::Bool(), testing::Values(1)));
 
 }  // namespace
 }  // namespace keylease::coordinator

@@ -467,6 +467,20 @@ void SimulatedShard::WaitUntilArchived() {
   }
 }
 
+size_t SimulatedShard::CountTombstones(const std::string& prefix) const {
+  size_t tombstone_count = 0;
+  for (const auto& [index, group] : store_state->groups) {
+    std::string covered_end;
+    for (const auto& [begin, end] :
+         std::set(group.deleted_ranges.begin(), group.deleted_ranges.end())) {
+      if (!begin.starts_with(prefix)) continue;
+      if (begin > covered_end) ++tombstone_count;
+      covered_end = std::max(covered_end, end);
+    }
+  }
+  return tombstone_count;
+}
+
 size_t SimulatedShard::CountObjects(const std::string& prefix) const {
   size_t object_count = 0;
   for (const auto& [index, group] : store_state->groups) {

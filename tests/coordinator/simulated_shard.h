@@ -106,6 +106,8 @@ class SimulatedShard {
   void WaitUntilArchived();
 
   size_t CountObjects(const std::string& prefix) const;
+  // Counts as a store does, which joins the ranges that overlap or adjoin.
+  size_t CountTombstones(const std::string& prefix) const;
 
   simulation::Simulator simulator;
   simulation::EtcdModel etcd{simulator};

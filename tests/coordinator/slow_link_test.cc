@@ -208,22 +208,6 @@ TEST_F(SlowLinkTest, EchoRequestsLeaveMostOfACongestedLinkToJobs) {
             kCongestedLink.bytes_per_second / 2);
 }
 
-TEST_F(SlowLinkTest, PayloadsAvoidACongestedLinkUntilItsRepair) {
-  const auto fetch_max_inline_bytes = [this] {
-    const v1::TenantRequest request = SimulatedShard::MakeAdmission(shard_.MakeHeader(), 1);
-    return shard_.Call(kTenant, request).value().admission().max_inline_bytes();
-  };
-  shard_.simulator.CrashNode(standby_);
-  SetLinks(leader_, kCongestedLink);
-  for (int count = 0; count < 20; ++count) {
-    shard_.simulator.RunFor(seconds(15));
-    ASSERT_EQ(fetch_max_inline_bytes(), 0);
-  }
-  shard_.simulator.RepairNetwork();
-  shard_.simulator.RunFor(seconds(12));
-  EXPECT_GT(fetch_max_inline_bytes(), 0);
-}
-
 TEST_F(SlowLinkTest, CommitsThatExceedEachAttemptsTimeoutKeepTheTerm) {
   const uint64_t epoch = shard_.GetShard().epoch();
   shard_.simulator.CrashNode(standby_);

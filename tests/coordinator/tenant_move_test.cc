@@ -221,18 +221,6 @@ TEST_F(TenantMoveTest, AShardAcceptsJobsWhileTheMainShardIsDown) {
   EXPECT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
 }
 
-TEST_F(TenantMoveTest, OnlyTheMainShardLetsPayloadsTravelWithTasks) {
-  const auto get_max_inline_bytes = [&] {
-    return shard_.Call(kTenant, SimulatedShard::MakeAdmission(shard_.MakeHeader(), 1))
-        .value()
-        .admission()
-        .max_inline_bytes();
-  };
-  EXPECT_EQ(get_max_inline_bytes(), 0);
-  shard_.MoveTenant(kTenant, 0);
-  EXPECT_GT(get_max_inline_bytes(), 0);
-}
-
 TEST_F(TenantMoveTest, TheTenantHasOneOwnerAfterALossOfMetadata) {
   const v1::JobHeader header = shard_.MakeHeader();
   ASSERT_EQ(shard_.RunJob(header), absl::OkStatus());

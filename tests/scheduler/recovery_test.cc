@@ -36,17 +36,6 @@ TEST_F(RecoveryTest, RunsTheTaskOfALostWorkerElsewhere) {
   EXPECT_TRUE(completions_[0].has_losing_attempts);
 }
 
-TEST_F(RecoveryTest, OnlyTheFirstAttemptCarriesAnInlineInput) {
-  AttachWorker("a");
-  JobSubmission submission = MakeSubmission(small_, "job");
-  submission.input_content = "input";
-  scheduler_->AddJob(submission);
-  const SentTask first = TakeOnlyTask();
-  EXPECT_EQ(first.task.input_content(), "input");
-  ReportError(first, ErrorCode::kUnavailable);
-  EXPECT_THAT(TakeOnlyTask().task.input_content(), IsEmpty());
-}
-
 TEST_F(RecoveryTest, RecomputesALostIntermediate) {
   const SimulatedTenant tenant =
       MakeTestTenant("batch", {MakeTestPlan({{}, {.is_per_batch = true}})});

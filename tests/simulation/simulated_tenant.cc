@@ -390,7 +390,10 @@ Task<void> SimulatedTenant::CheckAllJobs(std::string other_tenant) {
       co_await ReadJob(job, 5000);
     } while (!IsOutcome(job.known.outcome) && !job.known.is_deleted && report_.violations.empty());
   }
-  co_await CheckListing();
+  for (const v1::JobState state :
+       {v1::JOB_STATE_UNSPECIFIED, v1::JOB_STATE_FAILED, v1::JOB_STATE_CANCELLED}) {
+    co_await CheckListing(state);
+  }
   if (jobs_.empty()) co_return;
   const Job& job = jobs_[Draw(jobs_.size())];
   v1::GetJobRequest request;
@@ -415,9 +418,10 @@ void SimulatedTenant::CheckRecord(const v1::GetShardResponse& shard) const {
                                            record->result_bytes(), expected_bytes));
 }
 
-Task<void> SimulatedTenant::CheckListing() {
+Task<void> SimulatedTenant::CheckListing(v1::JobState state) {
   std::set<std::string> listed_ids;
   v1::ListJobsRequest request;
+  request.set_state(state);
   do {
     const auto page = co_await Call(gateway::ListJobs, request);
     if (!page.ok()) co_return report_.violations.push_back("G3: " + page.status().ToString());
@@ -425,7 +429,8 @@ Task<void> SimulatedTenant::CheckListing() {
     request.set_start_after_job_id(page->message.next_start_after_job_id());
   } while (!request.start_after_job_id().empty());
   for (const Job& job : jobs_) {
-    const bool exists = job.known.accepted_unix_ms != 0 && !job.known.is_deleted;
+    const bool exists = job.known.accepted_unix_ms != 0 && !job.known.is_deleted &&
+                        (state == v1::JOB_STATE_UNSPECIFIED || state == job.known.outcome);
     if (listed_ids.contains(job.header.job_id()) == exists) continue;
     ReportViolation("G3", job, exists ? "is not listed" : "is listed, but was refused or deleted");
   }

@@ -68,6 +68,8 @@ class SimulatedTenant {
   Task<void> CheckAllJobs(std::string other_tenant);
   // Compares the tenant's stored usage with its jobs. Call it after CheckAllJobs.
   void CheckRecord(const v1::GetShardResponse& shard) const;
+  // Uploads new keys, and fetches their plan.
+  Task<absl::Status> CommitGeneration(bool is_immediate);
 
  private:
   struct Generation {
@@ -112,7 +114,6 @@ class SimulatedTenant {
     return RetryUntil(runtime_, TimePoint::max(), {}, std::move(start_attempt));
   }
 
-  Task<absl::Status> CommitGeneration(bool is_immediate);
   Job& CreateJob();
   // Encrypts the job's records anew each time.
   std::string EncryptPart(Job& job);
@@ -126,7 +127,7 @@ class SimulatedTenant {
   Task<void> ReadJob(Job& job, uint32_t wait_ms);
   Task<void> CancelJob(Job& job);
   Task<void> DeleteJob(Job& job);
-  Task<void> CheckListing();
+  Task<void> CheckListing(v1::JobState state);
 
   // `before` is what was known when the call started.
   void CheckResponse(Job& job, const Knowledge& before, const JobResult& response);

@@ -254,19 +254,6 @@ TEST_F(TaskTest, DetachEndsTasksAndKeepsTheCache) {
   EXPECT_FALSE(stores_.HasObject(blocked.result_name()));
 }
 
-TEST_F(TaskTest, UsesAnInlineInputOnlyIfItHasTheDigest) {
-  TestWorker& worker = StartWorker();
-  const TestJob job = tenant_.CreateJob(1);
-  for (const bool is_intact : {false, true}) {
-    v1::Task task = tenant_.CreateTask(job);
-    task.set_input_content(stores_.GetContent(task.input()));
-    (is_intact ? stores_.GetContent(task.input()) : *task.mutable_input_content()).back() ^= 1;
-    const v1::TaskResult result = worker.RunTask(task);
-    tenant_.ExpectCorrect(job, {result});
-    EXPECT_EQ(result.result_content(), stores_.GetContent(result.result()));
-  }
-}
-
 TEST_F(TaskTest, StoresItsResultInAGroupThatHasRoom) {
   stores_.GetState().groups[0].writable_bytes = 0;
   TestWorker& worker = StartWorker();

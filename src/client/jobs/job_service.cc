@@ -288,6 +288,10 @@ absl::StatusOr<std::vector<v1::JobRecord>> JobService::FetchJobList(const JobFil
   std::vector<v1::JobRecord> jobs;
   const size_t max_count = filter.max_count == 0 ? SIZE_MAX : filter.max_count;
   v1::ListJobsRequest request;
+  if (v1::JobState state{};
+      v1::JobState_Parse("JOB_STATE_" + absl::AsciiStrToUpper(filter.state_name), &state)) {
+    request.set_state(state);
+  }
   if (filter.since_unix_ms > 0) {
     std::string& previous_id = *request.mutable_start_after_job_id();
     previous_id = FormatJobIdPrefix(filter.since_unix_ms - 1);

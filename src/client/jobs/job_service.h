@@ -38,7 +38,7 @@ struct JobFilter {
   // The earliest time of encryption. The service skips older jobs without reading them.
   uint64_t since_unix_ms = 0;
   std::string circuit_name;
-  // As from GetJobStateName.
+  // As from GetJobStateName. The service finds unsuccessful jobs without reading the others.
   std::string state_name;
   // Ends the list after this many jobs.
   size_t max_count = 0;

@@ -44,12 +44,13 @@ std::string SerializeArchivedJob(v1::JobRecord job) {
 }
 
 Archiver::Archiver(const ShardContext& context, const Registry& registry, JobTable& table,
-                   InputTracker& inputs, HomeGroupWriter& writer)
+                   InputTracker& inputs, HomeGroupWriter& writer, StateIndex& states)
     : context_(context),
       registry_(registry),
       table_(table),
       inputs_(inputs),
       writer_(writer),
+      states_(states),
       start_unix_ms_(context.runtime.GetUnixMilliseconds()),
       progressed_(context.runtime) {}
 
@@ -207,15 +208,32 @@ void Archiver::AddChanges(const Job& job, StoreChanges& changes) {
     record.set_has_losing_attempts(true);
   }
   AddResultDeletions(record, changes);
+  const bool is_indexed = StateIndex::HasEntries(job.state);
   std::string name = GetRecordName(job);
   if (!job.is_deleted) {
-    return changes.AddWrite(PutRecord(writer_, job.tenant->GetName(), std::move(name),
-                                      Buffer(SerializeArchivedJob(std::move(record)))));
+    Buffer content(SerializeArchivedJob(std::move(record)));
+    return changes.AddWrite(is_indexed ? PutIndexedRecord(job, std::move(content))
+                                       : PutRecord(writer_, job.tenant->GetName(), std::move(name),
+                                                   std::move(content)));
   }
+  if (is_indexed) return changes.AddWrite(DeleteIndexedRecord(job));
   // The tombstone keeps the identifier in use.
   const v1::TenantRecord& tenant = *job.tenant->record;
   for (const uint32_t group : tenant.overflow_groups()) changes.DeleteName(group, name);
   changes.DeleteName(tenant.home_group(), std::move(name));
+}
+
+Task<absl::Status> Archiver::PutIndexedRecord(const Job& job, Buffer content) {
+  KL_CO_RETURN_IF_ERROR(
+      co_await states_.AddEntry(*job.tenant->record, job.state, std::string(job.id)));
+  co_return co_await PutRecord(writer_, job.tenant->GetName(), GetRecordName(job),
+                               std::move(content));
+}
+
+Task<absl::Status> Archiver::DeleteIndexedRecord(const Job& job) {
+  const std::string name = GetRecordName(job);
+  KL_CO_RETURN_IF_ERROR(co_await DeleteInHomeGroups(context_, *job.tenant->record, name));
+  co_return co_await states_.DeleteEntry(*job.tenant->record, job.state, std::string(job.id));
 }
 
 void Archiver::AddResultDeletions(const v1::JobRecord& record, StoreChanges& changes) {

@@ -10,6 +10,7 @@
 #include "coordinator/shard/job_table.h"
 #include "coordinator/shard/refused_page.h"
 #include "coordinator/shard/registry.h"
+#include "coordinator/shard/state_index.h"
 #include "coordinator/shard/store_changes.h"
 #include "runtime/synchronization.h"
 
@@ -23,7 +24,7 @@ std::string SerializeArchivedJob(v1::JobRecord job);
 class Archiver {
  public:
   Archiver(const ShardContext& context, const Registry& registry, JobTable& table,
-           InputTracker& inputs, HomeGroupWriter& writer);
+           InputTracker& inputs, HomeGroupWriter& writer, StateIndex& states);
 
   // For a recent job that has got its outcome. The delay lets most clients fetch and delete the
   // result first, which saves writing the record and reading it back.
@@ -63,12 +64,16 @@ class Archiver {
   // The present record of `job` must be durable in etcd.
   void AddChanges(const Job& job, StoreChanges& changes);
   void AddResultDeletions(const v1::JobRecord& record, StoreChanges& changes);
+  // For a job with an entry in the StateIndex. They apply the two changes in order.
+  Task<absl::Status> PutIndexedRecord(const Job& job, Buffer content);
+  Task<absl::Status> DeleteIndexedRecord(const Job& job);
 
   const ShardContext& context_;
   const Registry& registry_;
   JobTable& table_;
   InputTracker& inputs_;
   HomeGroupWriter& writer_;
+  StateIndex& states_;
   const uint64_t start_unix_ms_;
   std::map<uint32_t, Queue> queues_;
   // By tenant: when a client last deleted a job after the first delay, but within the second.

@@ -92,8 +92,6 @@ struct OpenJob {
   InputReservation reservation;
   std::optional<ProvisionalRun> run;
   absl::InlinedVector<JobReader, 1> readers;
-  // Empty, or a copy of the only input, until the scheduler takes it.
-  std::string input_content;
   // Of the provisional run or the acceptance.
   std::string certificate;
   // Set once a cancellation has started.
@@ -130,7 +128,8 @@ struct Job {
   std::string record;
   LogPosition position;
 
-  // What a read or a deletion needs of a finished job's record.
+  // What a read, a listing or a deletion needs of a finished job's record.
+  v1::JobState state = v1::JOB_STATE_QUEUED;
   uint32_t result_count = 0;
   uint64_t stored_bytes = 0;
   uint64_t finished_unix_ms = 0;

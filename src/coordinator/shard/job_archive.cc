@@ -11,9 +11,7 @@ namespace {
 using ScanState = TenantJobs::ScanState;
 
 constexpr size_t kListPageSize = 500;
-
-// By job identifier.
-using JobPage = std::map<std::string, v1::JobRecord>;
+constexpr size_t kMaxConcurrentReadCount = 32;
 
 v1::JobRecord SummarizeJob(v1::JobRecord job) {
   job.clear_plan();
@@ -22,24 +20,6 @@ v1::JobRecord SummarizeJob(v1::JobRecord job) {
   job.clear_results();
   job.clear_tasks();
   return job;
-}
-
-// A recent record takes precedence over an archived one, which it may have marked as deleted.
-v1::TenantResponse MergePages(JobPage page, std::vector<v1::JobRecord> archived_jobs) {
-  for (v1::JobRecord& job : archived_jobs) {
-    const std::string job_id = job.header().job_id();
-    page.try_emplace(job_id, SummarizeJob(std::move(job)));
-  }
-  v1::TenantResponse response;
-  size_t visited_count = 0;
-  for (auto& [job_id, job] : page) {
-    if (!job.deleted()) *response.add_jobs() = std::move(job);
-    if (++visited_count == kListPageSize) {
-      response.set_next_start_after_job_id(job_id);
-      break;
-    }
-  }
-  return response;
 }
 
 }  // namespace
@@ -104,19 +84,69 @@ Task<JobLookup> JobArchive::Find(TenantJobs& tenant, const std::string& job_id) 
   }
 }
 
-Task<absl::StatusOr<v1::TenantResponse>> JobArchive::List(const v1::TenantRecord& tenant,
-                                                          std::string start_after_job_id) {
-  // Memory is read first: a job that leaves it afterwards is already in the archive.
+absl::StatusOr<JobArchive::JobPage> JobArchive::ReadRecentPage(
+    const v1::TenantRecord& tenant, const std::string& start_after_job_id, v1::JobState state) {
+  const v1::JobState stored_state = state == v1::JOB_STATE_RUNNING ? v1::JOB_STATE_QUEUED : state;
   const JobIndex& jobs = table_.GetTenant(tenant.name()).recent_jobs;
   JobPage page;
   for (auto job = jobs.upper_bound(start_after_job_id);
-       job != jobs.end() && page.size() < kListPageSize; ++job) {
-    KL_CO_ASSIGN_OR_RETURN(v1::JobRecord record, ParseJobRecord(job->second->record));
-    page.emplace(job->first, SummarizeJob(std::move(record)));
+       job != jobs.end() && page.last_job_id.empty(); ++job) {
+    if (state != v1::JOB_STATE_UNSPECIFIED && job->second->state != stored_state) continue;
+    KL_ASSIGN_OR_RETURN(v1::JobRecord record, ParseJobRecord(job->second->record));
+    page.jobs.emplace(job->first, SummarizeJob(std::move(record)));
+    if (page.jobs.size() == kListPageSize) page.last_job_id = job->first.GetView();
   }
-  KL_CO_ASSIGN_OR_RETURN(auto archived_jobs, co_await ListArchived(tenant, start_after_job_id));
+  return page;
+}
+
+Task<absl::Status> JobArchive::AddArchivedJob(const v1::TenantRecord& tenant, std::string job_id,
+                                              JobPage& page) {
+  const absl::StatusOr<store::Object> object = co_await store::GetByNameInGroups(
+      context_.stores, store::GetHomeGroups(tenant), GetJobRecordPrefix(tenant.name()) + job_id);
+  if (HasErrorCode(object.status(), ErrorCode::kDeleted) ||
+      HasErrorCode(object.status(), ErrorCode::kNotFound)) {
+    co_return absl::OkStatus();
+  }
+  KL_CO_RETURN_IF_ERROR(object.status());
+  KL_CO_ASSIGN_OR_RETURN(v1::JobRecord record, ParseJobRecord(object->content));
+  page.jobs.emplace(std::move(job_id), SummarizeJob(std::move(record)));
+  co_return absl::OkStatus();
+}
+
+Task<absl::StatusOr<JobArchive::JobPage>> JobArchive::ReadArchivedPage(
+    const v1::TenantRecord& tenant, std::string start_after_job_id, v1::JobState state) {
+  JobPage page;
+  if (state == v1::JOB_STATE_QUEUED || state == v1::JOB_STATE_RUNNING) co_return page;
+  if (!StateIndex::HasEntries(state) ||
+      !table_.GetTenant(tenant.name()).watermark.has_state_index()) {
+    KL_CO_ASSIGN_OR_RETURN(auto jobs, co_await ListArchived(tenant, start_after_job_id));
+    if (jobs.size() == kListPageSize) page.last_job_id = jobs.back().header().job_id();
+    for (v1::JobRecord& job : jobs) {
+      const std::string job_id = job.header().job_id();
+      page.jobs.emplace(job_id, SummarizeJob(std::move(job)));
+    }
+    co_return page;
+  }
+  KL_CO_ASSIGN_OR_RETURN(const auto job_ids, co_await states_.ListJobIds(
+                                                 tenant, state, start_after_job_id, kListPageSize));
+  if (job_ids.size() == kListPageSize) page.last_job_id = job_ids.back();
+  std::vector<Task<absl::Status>> reads;
+  reads.reserve(job_ids.size());
+  for (const std::string& job_id : job_ids) reads.push_back(AddArchivedJob(tenant, job_id, page));
+  KL_CO_RETURN_IF_ERROR(
+      co_await WhenAllSucceed(context_.runtime, std::move(reads), kMaxConcurrentReadCount));
+  co_return page;
+}
+
+Task<absl::StatusOr<v1::TenantResponse>> JobArchive::List(const v1::TenantRecord& tenant,
+                                                          std::string start_after_job_id,
+                                                          v1::JobState state) {
+  // Memory is read first: a job that leaves it afterwards is already in the archive.
+  KL_CO_ASSIGN_OR_RETURN(JobPage page, ReadRecentPage(tenant, start_after_job_id, state));
+  KL_CO_ASSIGN_OR_RETURN(JobPage archived,
+                         co_await ReadArchivedPage(tenant, start_after_job_id, state));
   std::vector<Task<void>> state_updates;
-  for (auto& [job_id, job] : page) {
+  for (auto& [job_id, job] : page.jobs) {
     if (job.state() != v1::JOB_STATE_QUEUED) continue;
     state_updates.push_back(ForwardResult(context_.scheduler.GetJobProgress(job.header()),
                                           [&job](const JobProgress& progress) {
@@ -125,7 +155,23 @@ Task<absl::StatusOr<v1::TenantResponse>> JobArchive::List(const v1::TenantRecord
                                           }));
   }
   co_await WhenAll(context_.runtime, std::move(state_updates));
-  co_return MergePages(std::move(page), std::move(archived_jobs));
+
+  // A recent record takes precedence over an archived one, which it may have marked as deleted.
+  page.jobs.merge(archived.jobs);
+  std::string& last_job_id = page.last_job_id;
+  if (last_job_id.empty() ||
+      (!archived.last_job_id.empty() && archived.last_job_id < last_job_id)) {
+    last_job_id = archived.last_job_id;
+  }
+  v1::TenantResponse response;
+  for (auto& [job_id, job] : page.jobs) {
+    if (!last_job_id.empty() && job_id > last_job_id) break;
+    if (job.deleted() || (state != v1::JOB_STATE_UNSPECIFIED && job.state() != state)) continue;
+    *response.add_jobs() = std::move(job);
+    if (response.jobs_size() == kListPageSize) last_job_id = job_id;
+  }
+  response.set_next_start_after_job_id(last_job_id);
+  co_return response;
 }
 
 Task<absl::StatusOr<std::vector<v1::JobRecord>>> JobArchive::ListArchived(

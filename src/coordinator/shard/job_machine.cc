@@ -220,8 +220,7 @@ void JobMachine::AddReader(Job& job, JobReader reader) {
   AnswerReader(job, std::move(reader));
 }
 
-void JobMachine::AnswerReader(Job& job, JobReader reader, const JobProgress& progress,
-                              std::string result_content) {
+void JobMachine::AnswerReader(Job& job, JobReader reader, const JobProgress& progress) {
   if (!reader.reply.IsOpen()) return;
   // A reader whose certificate was refused during its wait gets no result, and so no audit event.
   absl::Status status = Registry::CheckCertificate(*job.tenant->record, reader.certificate);
@@ -238,8 +237,7 @@ void JobMachine::AnswerReader(Job& job, JobReader reader, const JobProgress& pro
     AddJobEvent(v1::AUDIT_ACTION_READ_RESULT, reader.certificate, job,
                 job.result_count == 1 ? "" : fmt::format("part {}", *reader.result_part_index));
   }
-  parts_.responses.SendWhenDurable(std::move(reader.reply), std::move(record),
-                                   std::move(result_content));
+  parts_.responses.SendWhenDurable(std::move(reader.reply), std::move(record));
 }
 
 void JobMachine::AddJobEvent(v1::AuditAction action, const std::string& certificate, const Job& job,
@@ -327,8 +325,7 @@ void JobMachine::SubmitJob(Job& job, const JobDefinition& definition) {
   OpenJob& open = *job.open;
   if (open.is_scheduled || open.is_failing || (job.phase == Phase::kAdmitted && !open.run)) return;
   open.is_scheduled = true;
-  context_.scheduler.AddJob({open.record, definition.plan.message, definition.manifest.message,
-                             std::move(open.input_content)});
+  context_.scheduler.AddJob({open.record, definition.plan.message, definition.manifest.message});
 }
 
 void JobMachine::FailJob(Job& job, absl::Status error) {
@@ -375,15 +372,8 @@ size_t JobMachine::CountOpenJobs(const std::string& tenant, uint64_t generation)
 }
 
 void JobMachine::CompleteJob(scheduler::JobCompletion completion) {
-  TenantJobs& tenant = parts_.table.GetTenant(completion.tenant);
-  Job* job = FindAdmittedJob(tenant, completion.job_id);
-  if (job == nullptr) {
-    const auto recent = tenant.recent_jobs.find(completion.job_id);
-    if (recent == tenant.recent_jobs.end() || recent->second->phase == Phase::kFinished) return;
-    job = recent->second;
-  } else if (!IsProvisional(*job)) {
-    return;
-  }
+  Job* const job = FindUnfinishedJob(parts_.table.GetTenant(completion.tenant), completion.job_id);
+  if (job == nullptr) return;
   job->open->is_scheduled = false;
   RejectForeignResults(*job->open->record, completion);
   if (!job->open->run || CompleteRun(*job, completion)) FinishJob(*job, std::move(completion));
@@ -428,7 +418,7 @@ void JobMachine::FinishJob(Job& job, scheduler::JobCompletion completion) {
   reporter_.AddOutcome(record);
   // The readers' events become durable together with the outcome.
   for (JobReader& reader : open->readers) {
-    AnswerReader(job, std::move(reader), {}, std::exchange(completion.result_content, {}));
+    AnswerReader(job, std::move(reader));
     log_.EndChange();
   }
   parts_.archiver.ArchiveAfterDelay(job);

@@ -121,14 +121,13 @@ class JobMachine {
   // Returns the time of the next timer.
   TimePoint FireTimers();
   void ExpireAdmissions();
-  void HandlePlacement(const v1::Task& task, const v1::Peer& worker);
+  void HandlePlacement(const TaskPlacement& task);
   // Has no effect if the scheduler has the job or must not get it.
   void SubmitJob(Job& job, const JobDefinition& definition);
   void FailJob(Job& job, absl::Status error);
   // Cancels the tenant's accepted jobs, and ends its provisional ones.
   void CancelJobs(TenantJobs& tenant);
-  void AnswerReader(Job& job, JobReader reader, const JobProgress& progress = {},
-                    std::string result_content = {});
+  void AnswerReader(Job& job, JobReader reader, const JobProgress& progress = {});
 
   const ShardParts parts_;
   const ShardContext& context_;
@@ -168,7 +167,7 @@ class JobMachine {
   Result GrantAdmission(TenantJobs& tenant, v1::TenantRequest& request, Reply& reply,
                         const Facts& facts);
   Result RenewAdmission(Job& job, const v1::TenantRequest& request, Reply& reply);
-  void SendAdmission(const Job& job, Reply reply, bool is_new) const;
+  static void SendAdmission(const Job& job, Reply reply, bool is_new);
   Result AcceptJob(TenantJobs& tenant, v1::TenantRequest& request, Reply& reply);
   // Makes an admitted job an accepted one in memory and in the audit log.
   void MarkAccepted(Job& job);
@@ -180,6 +179,8 @@ class JobMachine {
   // A provisional job's request gets `error`, or else UNAVAILABLE.
   void EndAdmission(Job& job, absl::Status error = {});
   static Job* FindAdmittedJob(const TenantJobs& tenant, std::string_view job_id);
+  // Returns null unless the job is provisional, or accepted and without an outcome.
+  static Job* FindUnfinishedJob(const TenantJobs& tenant, std::string_view job_id);
   static Applicant DescribeApplicant(const Job& job);
 
   // job_machine_runs.cc

@@ -5,9 +5,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "coordinator/shard/job_machine.h"
-#include "net/node.h"
 #include "plan/plan.h"
-#include "plan/task_memory.h"
 #include "tenancy/object_names.h"
 
 namespace keylease::coordinator {
@@ -22,9 +20,6 @@ constexpr std::chrono::seconds kFailedUploadLifetime{10};
 constexpr std::chrono::seconds kAbandonmentDuration{3};
 constexpr std::chrono::milliseconds kDeletionRetryHint{100};
 constexpr uint32_t kDefaultTimeoutSeconds = 3600;
-// Beyond this, payloads would take the time and memory of the scheduler's loop. Only the main
-// shard's own jobs show how busy that is.
-constexpr size_t kMaxOpenJobCountForInlining = 256;
 
 // Moves from `header`.
 std::shared_ptr<v1::JobRecord> MakeJobRecord(v1::JobHeader& header,
@@ -58,6 +53,13 @@ absl::Status MakeEndedError(std::string_view job_id) {
 Job* JobMachine::FindAdmittedJob(const TenantJobs& tenant, std::string_view job_id) {
   const auto entry = tenant.admitted_jobs.find(job_id);
   return entry == tenant.admitted_jobs.end() ? nullptr : entry->second;
+}
+
+Job* JobMachine::FindUnfinishedJob(const TenantJobs& tenant, std::string_view job_id) {
+  if (Job* const job = FindAdmittedJob(tenant, job_id)) return IsProvisional(*job) ? job : nullptr;
+  const auto recent = tenant.recent_jobs.find(job_id);
+  const bool is_open = recent != tenant.recent_jobs.end() && recent->second->open != nullptr;
+  return is_open ? recent->second : nullptr;
 }
 
 Applicant JobMachine::DescribeApplicant(const Job& job) {
@@ -251,14 +253,10 @@ JobMachine::Result JobMachine::RenewAdmission(Job& job, const v1::TenantRequest&
   return Need::kNothing;
 }
 
-void JobMachine::SendAdmission(const Job& job, Reply reply, bool is_new) const {
+void JobMachine::SendAdmission(const Job& job, Reply reply, bool is_new) {
   v1::TenantResponse* const response = reply.AddResponse();
   if (response == nullptr) return;
   v1::Admission& admission = *response->mutable_admission();
-  if (context_.shard_name == kMainShard && open_job_count_ < kMaxOpenJobCountForInlining &&
-      !context_.session.IsLinkCongested() && !job.open->run) {
-    admission.set_max_inline_bytes(plan::kMaxInlinePayloadBytes);
-  }
   admission.set_input_prefix(GetJobInputPrefix(job));
   *admission.mutable_plan() = job.open->record->plan();
   admission.set_is_new(is_new);
@@ -290,13 +288,15 @@ JobMachine::Result JobMachine::AcceptJob(TenantJobs& tenant, v1::TenantRequest& 
   open.certificate = request.certificate_serial();
   open.record->mutable_inputs()->Swap(acceptance.mutable_inputs());
   open.record->mutable_gateway()->Swap(acceptance.mutable_gateway());
-  open.input_content = std::move(*acceptance.mutable_input_content());
   if (HasPublishedOutputs(*open.noise_charges)) {
     ReservePublishedOutputs(*open.noise_charges, *tenant.record);
     parts_.registry.SaveUsage(*tenant.record);
   }
   MarkAccepted(*job);
-  if (open.run) open.run->state = ProvisionalRun::State::kAccepted;
+  if (open.run) {
+    open.run->state = ProvisionalRun::State::kAccepted;
+    context_.scheduler.ReplaceHeldInput(*open.record);
+  }
   parts_.table.SaveOpenJob(*job);
   UpdateTimer(*job);
   ScheduleWhenDurable(*job);

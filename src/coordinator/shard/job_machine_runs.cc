@@ -40,7 +40,7 @@ bool JobMachine::CanRunProvisionally(const Job& job, const v1::TenantRequest& re
                          creation_ms <= now_ms + kMaxClockLeadMs;
   // Published outputs are reserved durably before they exist.
   return request.held_input().wait_ms() > 0 && has_one_part && is_recent &&
-         context_.scheduler.ReportsPlacements() && !HasPublishedOutputs(*job.open->noise_charges) &&
+         context_.scheduler.IsResponsive() && !HasPublishedOutputs(*job.open->noise_charges) &&
          context_.runtime.GetTime() >= job.tenant->slow_end_time;
 }
 
@@ -85,18 +85,22 @@ void JobMachine::StartRun(Job& job, v1::TenantRequest& request, Reply& reply,
                                                   : ScheduleWhenDurable(job);
 }
 
-void JobMachine::HandlePlacement(const v1::Task& task, const v1::Peer& worker) {
-  const TenantJobs& tenant = parts_.table.GetTenant(task.header().identity().tenant());
-  // After the acceptance, tasks read the stored input.
-  const Job* const job = FindAdmittedJob(tenant, task.header().job_id());
-  if (job == nullptr || !IsProvisional(*job)) return;
+void JobMachine::HandlePlacement(const TaskPlacement& task) {
+  // A scheduler in another process may report a task after its tenant has left, or its run has
+  // ended.
+  if (!parts_.registry.GetTenants().contains(task.tenant)) return;
+  const Job* const job = FindUnfinishedJob(parts_.table.GetTenant(task.tenant), task.job_id);
+  if (job == nullptr || !job->open->run ||
+      !task.input_name.ends_with(job->open->record->admission_number())) {
+    return;
+  }
   const std::shared_ptr<const GatewayLink> link = job->open->run->link.lock();
   if (link == nullptr) return;
   v1::Placement& placement = *(*link)().add_placements();
   placement.set_ticket(job->open->run->ticket);
-  placement.set_input_name(task.input().name());
-  placement.set_worker_name(worker.name());
-  placement.set_worker_address(worker.address());
+  placement.set_input_name(task.input_name);
+  placement.set_worker_name(task.worker_name);
+  placement.set_worker_address(task.worker_address);
 }
 
 void JobMachine::PromoteJob(Job& job) {
@@ -118,7 +122,6 @@ void JobMachine::StopRun(Job& job) {
   DiscardRun(*open.record);
   open.run.reset();
   open.is_scheduled = false;
-  open.input_content.clear();
   // In case the shard ends before the run's results are deleted.
   open.record->set_has_losing_attempts(true);
   job.tenant->orphan_end_ms = std::max(job.tenant->orphan_end_ms, GetJobCreationTime(job.id) + 1);

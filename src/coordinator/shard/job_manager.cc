@@ -115,7 +115,6 @@ Task<void> JobManager::RemoveAndFail(JobHandle handle, absl::Status error) {
 }
 
 void JobManager::DiscardRun(const v1::JobRecord& record) {
-  // A link that reports placements is local, so this does not suspend.
   tasks_.Spawn(IgnoreResult(context_.scheduler.RemoveJob(record.header())));
   tasks_.Spawn(DeleteResults(GetHeldResultPrefix(GetTenantName(record), record.header().job_id(),
                                                  record.admission_number())));

@@ -25,6 +25,7 @@ RecordKey GetRecordKey(const Job& job) { return MakeJobKey(job.tenant->GetName()
 void CopyOutcome(const v1::JobRecord& record, Job& job) {
   job.phase = Job::Phase::kFinished;
   job.is_deleted = record.deleted();
+  job.state = record.state();
   job.result_count = record.state() == v1::JOB_STATE_SUCCEEDED ? record.results_size() : 0;
   job.stored_bytes = GetStoredBytes(record);
   job.finished_unix_ms = record.finished_unix_ms();

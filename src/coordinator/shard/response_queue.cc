@@ -39,10 +39,8 @@ ResponseQueue::Batch& ResponseQueue::JoinBatch() {
   return batches_.back();
 }
 
-void ResponseQueue::SendWhenDurable(Reply reply, std::string serialized_job,
-                                    std::string result_content) {
-  JoinBatch().responses.push_back(
-      {std::move(reply), {}, std::move(serialized_job), std::move(result_content)});
+void ResponseQueue::SendWhenDurable(Reply reply, std::string serialized_job) {
+  JoinBatch().responses.push_back({std::move(reply), {}, std::move(serialized_job)});
 }
 
 void ResponseQueue::SendError(Reply reply, absl::Status error) {
@@ -60,12 +58,11 @@ Task<void> ResponseQueue::ReleaseOldestBatch() {
   Batch batch = std::move(batches_.front());
   batches_.pop_front();
   for (Callback& callback : batch.callbacks) callback();
-  for (auto& [reply, error, serialized_job, result_content] : batch.responses) {
+  for (auto& [reply, error, serialized_job] : batch.responses) {
     if (!error.ok()) reply.SendError(error);
     v1::TenantResponse* const response = reply.AddResponse();
     if (response == nullptr) continue;
     if (!serialized_job.empty()) response->set_serialized_job(std::move(serialized_job));
-    if (!result_content.empty()) response->set_result_content(std::move(result_content));
   }
 }
 

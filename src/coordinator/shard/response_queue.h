@@ -48,9 +48,8 @@ class ResponseQueue {
  public:
   ResponseQueue(const ShardContext& context, BatchLog& log) : context_(context), log_(log) {}
 
-  // The arguments are the fields of the response. Both may be empty.
-  void SendWhenDurable(Reply reply, std::string serialized_job = {},
-                       std::string result_content = {});
+  // `serialized_job` is the response's only field, and may be empty.
+  void SendWhenDurable(Reply reply, std::string serialized_job = {});
   // A retryable error promises nothing, so it does not wait.
   void SendError(Reply reply, absl::Status error);
   // Callbacks run in order, before the responses of their batch.
@@ -61,7 +60,6 @@ class ResponseQueue {
     Reply reply;
     absl::Status error;
     std::string serialized_job;
-    std::string result_content;
   };
   struct Batch {
     uint64_t index = 0;

@@ -245,7 +245,8 @@ Task<Shard::Result> Shard::RunOperation(v1::TenantRequest& request) {
       KL_CO_RETURN_IF_ERROR(co_await RecordStudyEvent(context_, registry_, tenant, request));
       co_return v1::TenantResponse();
     case v1::TenantRequest::kListJobs:
-      co_return co_await ReturnWhenDurable(co_await archive_.List(tenant, request.list_jobs()));
+      co_return co_await ReturnWhenDurable(
+          co_await archive_.List(tenant, request.list_jobs(), request.listed_state()));
     default:
       break;
   }

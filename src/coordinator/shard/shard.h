@@ -73,9 +73,10 @@ class Shard {
   DefinitionLoader definitions_{context_};
   CircuitVersions versions_{context_.stores};
   JobTable table_;
-  JobArchive archive_{context_, table_};
+  StateIndex states_{context_, registry_, table_, home_group_writer_};
+  JobArchive archive_{context_, table_, states_};
   InputTracker inputs_{context_, registry_};
-  Archiver archiver_{context_, registry_, table_, inputs_, home_group_writer_};
+  Archiver archiver_{context_, registry_, table_, inputs_, home_group_writer_, states_};
   ResponseQueue responses_{context_, registry_.GetBatchLog()};
   const ShardParts parts_{context_, registry_, backup_, definitions_, versions_,
                           table_,   archive_,  inputs_, archiver_,    responses_};
@@ -83,7 +84,7 @@ class Shard {
   GenerationManager generations_;
   CircuitLeases circuit_leases_;
   RetentionSweeper retention_{parts_, jobs_};
-  TombstoneMerger tombstone_merger_{context_, registry_, table_};
+  TombstoneMerger tombstone_merger_{context_, registry_, table_, states_};
   RunSweeper run_sweeper_{context_, registry_, table_, archive_};
   KeyCollector key_collector_{context_, registry_, backup_};
   CircuitRegistry circuits_{context_, registry_, backup_};

@@ -30,8 +30,9 @@ std::string GetMergedEnd(const v1::WatermarkRecord& record) {
 
 }  // namespace
 
-TombstoneMerger::TombstoneMerger(const ShardContext& context, Registry& registry, JobTable& table)
-    : context_(context), registry_(registry), table_(table) {
+TombstoneMerger::TombstoneMerger(const ShardContext& context, Registry& registry, JobTable& table,
+                                 StateIndex& states)
+    : context_(context), registry_(registry), table_(table), states_(states) {
   tasks_.Spawn(RunPasses());
 }
 
@@ -111,6 +112,7 @@ Task<absl::Status> TombstoneMerger::MergeTombstones(const v1::TenantRecord& tena
     // A longer bound could fall between a job's record and its results.
     const std::string end = page.end.substr(prefix.size(), kJobIdSize);
     KL_CO_RETURN_IF_ERROR(co_await DeleteUnusedNames(tenant, begin, end, page.objects));
+    KL_CO_RETURN_IF_ERROR(co_await states_.MergeTombstones(jobs, begin, end));
     record.set_merged_end(end);
     table_.SaveWatermark(jobs);
   }

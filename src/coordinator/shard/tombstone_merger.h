@@ -6,6 +6,7 @@
 
 #include "coordinator/shard/job_table.h"
 #include "coordinator/shard/registry.h"
+#include "coordinator/shard/state_index.h"
 
 namespace keylease::coordinator {
 
@@ -19,7 +20,8 @@ namespace keylease::coordinator {
 // watermark is safe.
 class TombstoneMerger {
  public:
-  TombstoneMerger(const ShardContext& context, Registry& registry, JobTable& table);
+  TombstoneMerger(const ShardContext& context, Registry& registry, JobTable& table,
+                  StateIndex& states);
 
  private:
   // A pass visits one tenant at a time, which limits the load on the stores.
@@ -37,6 +39,7 @@ class TombstoneMerger {
   const ShardContext& context_;
   Registry& registry_;
   JobTable& table_;
+  StateIndex& states_;
   TaskGroup tasks_;
 };
 

@@ -158,6 +158,8 @@ absl::StatusOr<v1::GetShardResponse> CopyStores(const ClusterClient& cluster,
   for (const v1::TenantRecord& tenant : shard.tenants()) {
     others.push_back(GetPrefixRange(GetJobRecordPrefix(tenant.name())));
     others.push_back(GetPrefixRange(GetTenantResultPrefix(tenant.name())));
+    // The shard builds it again after a restore.
+    others.push_back(GetPrefixRange(GetStateIndexPrefix(tenant.name())));
   }
 
   KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRefusedObjects(shard, IsJobRecord)));

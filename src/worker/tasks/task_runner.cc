@@ -2,7 +2,6 @@
 
 #include "base/digest.h"
 #include "base/logging.h"
-#include "plan/task_memory.h"
 #include "runtime/combinators.h"
 #include "tenancy/object_names.h"
 
@@ -189,9 +188,6 @@ Task<absl::Status> TaskRunner::StoreResult(Request request, SerializedValue valu
                             [content] { return ComputeDigest(content.GetView()); });
   if (digest != value.digest) co_return MakeCorruptionError("result");
   *result.mutable_result() = std::move(stored);
-  if (!request->input_content().empty() && content.GetSize() <= plan::kMaxInlinePayloadBytes) {
-    result.set_result_content(std::string(content.GetView()));
-  }
   co_return absl::OkStatus();
 }
 
@@ -254,10 +250,6 @@ Task<void> TaskRunner::LeaseLaterSteps(Computation& computation, TaskTracer& tra
 Task<absl::StatusOr<Buffer>> TaskRunner::FetchInputPart(Request request) {
   if (IsHeldInput(request->input().name()))
     co_return co_await environment_.payloads.ReadInput(*request);
-  const std::string& content = request->input_content();
-  if (!content.empty() && ComputeDigest(content) == request->input().digest()) {
-    co_return Buffer(request, content);
-  }
   co_return co_await environment_.stores.Get(request->input());
 }
 

@@ -26,6 +26,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [long-vectors](decisions/long-vectors.md): vectors beyond one ciphertext, and statistics of a batch
 - [position-tags](decisions/position-tags.md): detecting a misplaced ciphertext that has no known answer
 - [functions](decisions/functions.md): logarithms, kinks, exact thresholds, and what needs bootstrapping
+- [series-in-lanes](decisions/series-in-lanes.md): NEWS2 and CKD-EPI in the slots that a small batch leaves idle
 - [tree-ensembles](decisions/tree-ensembles.md): default boosting and forests, in columns and in a grid
 - [bootstrap-insertion](decisions/bootstrap-insertion.md): where bootstraps go, and why that failed for ReLU networks
 - [relu-networks](decisions/relu-networks.md): bootstrapping only a ReLU's step, its certificate, and gains by affine forms and ellipsoids

@@ -12,6 +12,7 @@
 #include "compiler/frontend/json_fields.h"
 #include "compiler/frontend/tree_ensemble.h"
 #include "compiler/functions/expansion.h"
+#include "compiler/functions/series_lanes.h"
 #include "compiler/functions/sibling_functions.h"
 #include "compiler/functions/softmax.h"
 #include "compiler/merging/dot_products.h"
@@ -30,6 +31,8 @@ namespace {
 
 // A smaller batch would leave most slots of the column layout empty.
 constexpr uint64_t kMinColumnRecordCount = 2048;
+// A larger batch would take more ciphertexts with lanes than their series save.
+constexpr uint64_t kMaxSeriesLaneRecordCount = 256;
 constexpr int kSuggestedDecadeCount = 5;
 // The slots per element that windows overlap, up to a limit, below which a ring is not tried.
 constexpr size_t kSlotsPerOverlap = 4;
@@ -489,6 +492,20 @@ std::optional<CircuitCompiler::Attempt> CircuitCompiler::CompileSiblings(uint64_
   return (*siblings_)->CompileExpansion(choice_, record_count);
 }
 
+std::optional<CircuitCompiler::Attempt> CircuitCompiler::CompileSeriesLanes(uint64_t record_count) {
+  if (record_count == 0 || record_count > kMaxSeriesLaneRecordCount || !expansion_ ||
+      !expansion_->ok()) {
+    return std::nullopt;
+  }
+  if (!series_lanes_) series_lanes_ = MakeRewrite(SpreadSeriesOverLanes((**expansion_)->circuit_));
+  if (!*series_lanes_) return std::nullopt;
+  CircuitCompiler& compiler = **series_lanes_;
+  PrepareRewrite(compiler);
+  // Seven keys on all limbs would outweigh those of the series.
+  if (options_.merge_search) compiler.options_.merge_search->allows_rotation = false;
+  return compiler.CompileForChoice(choice_, record_count);
+}
+
 std::optional<v1::Plan> CircuitCompiler::CompileRepetitions(const ckks::Parameters& pool,
                                                             size_t record_period,
                                                             uint64_t record_count) {
@@ -571,6 +588,8 @@ CircuitCompiler::Attempt CircuitCompiler::SearchPlans(uint64_t batch_class) {
       (plan.ok() || LacksKey(plan) || options_.merge_search)) {
     std::optional<Attempt> joined = CompileSiblings(batch_class);
     if (joined && joined->ok()) KeepBetter(*std::move(joined), batch_class, plan);
+    std::optional<Attempt> spread = CompileSeriesLanes(batch_class);
+    if (spread && spread->ok()) KeepBetter(*std::move(spread), batch_class, plan);
   }
   // In columns each element has a function of its own, which may take less depth at any batch size.
   const bool suits_columns = batch_class >= kMinColumnRecordCount &&

@@ -110,6 +110,8 @@ class CircuitCompiler {
   std::optional<v1::Plan> CompileColumns(uint64_t record_count);
   // The plan that evaluates sibling functions in one ciphertext, if the circuit has any.
   std::optional<Attempt> CompileSiblings(uint64_t record_count);
+  // The plan that evaluates the expansion's series in lanes, if they and the batch suit that.
+  std::optional<Attempt> CompileSeriesLanes(uint64_t record_count);
   // The plan whose inputs send one of their repetitions, if the circuit has one. The other layouts
   // give a record `record_period` slots.
   std::optional<v1::Plan> CompileRepetitions(const ckks::Parameters& pool, size_t record_period,
@@ -139,6 +141,8 @@ class CircuitCompiler {
   std::map<size_t, std::unique_ptr<CircuitCompiler>> repetitions_;
   // From JoinSiblingFunctions, once it is needed. Null if that has no result.
   std::optional<std::unique_ptr<CircuitCompiler>> siblings_;
+  // The same for SpreadSeriesOverLanes.
+  std::optional<std::unique_ptr<CircuitCompiler>> series_lanes_;
   // Of the same circuit without `available_keys`, once it is needed.
   std::unique_ptr<CircuitCompiler> free_compiler_;
   // Of the same circuit in the bootstrap pool, once it is needed.

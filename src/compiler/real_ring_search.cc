@@ -69,6 +69,8 @@ std::optional<v1::Plan> CircuitCompiler::FindFasterRealRingPlan(uint64_t batch_c
   const Attempt cyclotomic = SearchPlans(batch_class);
   options_.available_keys = std::move(available_keys);
   if (!cyclotomic.ok() || !NeedsMoreSlots(*cyclotomic)) return std::nullopt;
+  // Its slots hold lanes instead of records, which no fixed pool has.
+  if (series_lanes_ && *series_lanes_) return std::nullopt;
   const std::span<const ckks::Parameters> pools = ckks::GetCatalog(ckks::RingType::kReal);
   const auto pool = std::ranges::find(pools, cyclotomic->parameters().ring_degree(),
                                       &ckks::Parameters::GetRingDegree);

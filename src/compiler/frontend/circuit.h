@@ -56,6 +56,8 @@ struct SeriesBounds {
   bool may_overstep = false;
   // Whether `slope` holds only for the values that the elements can take, and so not for padding.
   bool is_slope_local = false;
+  // Bounds the distance between the result and the series that the expansion has selected.
+  double value_error = 0;
 };
 
 struct TreeEnsemble;

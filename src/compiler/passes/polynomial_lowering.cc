@@ -385,7 +385,8 @@ NodeId LowerSeries(const CircuitNode& node, FunctionCall call, ApproximationCach
     result.ranges.push_back({entry->second});
   }
   // Covers that evaluation, and the division of the series by the basis polynomials.
-  result.added_error.parts[kFloatingPoint] = 0x1p-50 * (bounds.slope + 16 * magnitude);
+  result.added_error.parts[kFloatingPoint] =
+      bounds.value_error + 0x1p-50 * (bounds.slope + 16 * magnitude);
   return AddPolynomial(polynomial, call, lanes, basis, std::move(result), graph);
 }
 

@@ -10,7 +10,7 @@ RUN_PHASES = scripts/run_phases.sh $(BUILD_DIRECTORY)/logs
 LINT_PHASES = lint-cpp 'scripts/lint_cpp.sh $(BUILD_DIRECTORY)' lint-python scripts/lint_python.sh
 
 .PHONY: all demo test check build-tests python-environment fault-check broken-builds lint sanitize \
-  study-check thread-check package wheel clean
+  model-check study-check thread-check package wheel clean
 
 all:
 	scripts/install_dependencies.sh build
@@ -51,6 +51,10 @@ study-check: export KEYLEASE_STUDY_HOME_COUNT = 40
 study-check: build-tests python-environment
 	$(BUILD_DIRECTORY)/tests/bin/cluster_test --gtest_filter='StudyRecoveryTest.*'
 	scripts/test_python.sh --numprocesses 0 --capture no -k test_study_network
+
+# With the examples that bootstrap.
+model-check: build-tests python-environment
+	KEYLEASE_RUN_LARGE_MODELS=1 scripts/test_python.sh -k test_model_runs_within_its_bound
 
 lint: build-tests python-environment
 	$(RUN_PHASES) $(LINT_PHASES)

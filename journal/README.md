@@ -30,6 +30,8 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [tree-ensembles](decisions/tree-ensembles.md): default boosting and forests, in columns and in a grid
 - [bootstrap-insertion](decisions/bootstrap-insertion.md): where bootstraps go, and why that failed for ReLU networks
 - [relu-networks](decisions/relu-networks.md): bootstrapping only a ReLU's step, its certificate, and gains by affine forms and ellipsoids
+- [convolutions-and-normalization](decisions/convolutions-and-normalization.md): layouts of wide layers, deeper networks, GELU and layer normalization
+- [network-bound](decisions/network-bound.md): each step of a network's bound, for a reviewer
 - [decrypted-values](decisions/decrypted-values.md): noise on results, and the verifier
 
 ## Client

@@ -19,8 +19,8 @@ needs about 21 bits of each unit's range, of which the identity bootstrap's 23.6
 | Replicate a narrow layer over the period | Fewer diagonals. Rows would read different copies, with different noise, so the affine forms would lose their cancellation | Rejected |
 
 Keeping z costs the step nothing. If z is on level n, the step has n − 4 levels before its first bootstrap and 16 − n after its last, so k
-bootstraps give 12 k levels at any n. The price is that each layer's matrix runs two levels higher than the next one's. That ends at five layers:
-with six, the first product needs level 14, and its last stage three levels above that. We first documented six, before a test tried it. It also means that corruption of z stays huge, and that corruption of a step changes the result
+bootstraps give 12 k levels at any n. The price is that each layer's matrix runs two levels higher than the next one's. That ends at five layers, after which
+[the units are bootstrapped](convolutions-and-normalization.md#depth): with six, the first product needs level 14, and its last stage three levels above that. We first documented six, before a test tried it. It also means that corruption of z stays huge, and that corruption of a step changes the result
 for any record, so the known answers of private weights need not be steep.
 
 ## The step
@@ -133,4 +133,4 @@ These plans still run twice. A [linear check](linear-check.md) stores weights fo
 
 A network of two residual blocks of 32 units on flchain, from PyTorch's default exporter, compiles without bootstraps if it has batch normalization: in 35 limbs with ReLU, and in 22 with GELU. With layer
 normalization it does not. A trial converter gave the variance the range [1e-5, 329], on which the inverse square root erred by 3.75 at degree 8,191. The first block's variance has a positive lower bound by convex duality, but the
-second's affine form has 32 more unknowns, and probably contains zero. There the slope of the normalization is 316. It would need an iterated inverse square root as one region, and the fact that a normalized vector has a fixed norm. The operator stays refused by name.
+second's affine form has 32 more unknowns, and probably contains zero. There the slope of the normalization is 316. It needed an iterated inverse square root as one region, and the fact that a normalized vector has a fixed norm: see [convolutions-and-normalization](convolutions-and-normalization.md). [network-bound](network-bound.md) lists every step of the bound.

@@ -1,3 +1,4 @@
+import os
 import re
 import runpy
 import subprocess
@@ -9,7 +10,7 @@ import pytest
 ROOT = Path(__file__).parents[2]
 MODEL_DIRECTORY = ROOT / "examples/models"
 MODEL_NAMES = sorted(
-    {path.stem for path in MODEL_DIRECTORY.glob("*.py")} - {"harness", "train_digits"}
+    {path.stem for path in MODEL_DIRECTORY.glob("*.py")} - {"harness", "train_digits", "train_ecg"}
 )
 
 
@@ -17,6 +18,12 @@ MODEL_NAMES = sorted(
 def test_model_runs_within_its_bound(name, monkeypatch):
     monkeypatch.syspath_prepend(MODEL_DIRECTORY)
     example = runpy.run_path(str(MODEL_DIRECTORY / f"{name}.py"))
+    if name == "ecg_network" and not os.environ.get("KEYLEASE_RUN_LARGE_MODELS"):
+        # Its job takes minutes, so only `make model-check` runs it.
+        (actual,) = example["circuit"].evaluate(example["records"]).values()
+        assert actual == pytest.approx(example["expected"], abs=1e-5)
+        assert example["circuit"].compile().error_bound <= 0.01
+        return
     run_on_local_cluster = example["run_on_local_cluster"]
     result = run_on_local_cluster(example["circuit"], example["records"], example["expected"])
     if name in ("meld", "news2"):

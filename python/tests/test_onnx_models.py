@@ -1,6 +1,7 @@
 """Converted ONNX models against the libraries that exported them. No cluster runs."""
 
 import importlib
+import json
 
 import numpy as np
 import onnxmltools
@@ -117,6 +118,49 @@ def test_gelu_agrees_with_the_reference_and_compiles(operator, attributes):
     assert circuit.compile().error_bound <= 0.001
 
 
+def convert_and_compare(model):
+    circuit = keylease.convert_onnx(model, "network", minimum=0, maximum=1, max_error=0.01)
+    (expected,) = ReferenceEvaluator(model).run(None, {"t0": IMAGES})
+    np.testing.assert_allclose(*circuit.evaluate(IMAGES).values(), expected, atol=1e-5)
+    return circuit
+
+
+def test_layer_normalization_agrees_with_the_reference_and_compiles():
+    generator = np.random.default_rng(1)
+    shapes = [(72, 8), 8, 8, (8, 8), 8, (8, 2)]
+    weights = [generator.normal(0, 0.3, shape).astype(np.float32) for shape in shapes]
+    model = make_network(
+        ("Flatten", [], {}),
+        ("MatMul", weights[:1], {}),
+        ("LayerNormalization", weights[1:3], {"epsilon": 1e-3}),
+        ("Gelu", [], {}),
+        ("MatMul", weights[3:4], {}),
+        ("LayerNormalization", weights[4:5], {"axis": 1, "epsilon": 1e-3}),
+        ("MatMul", weights[5:], {}),
+        opset_version=20,
+    )
+    assert "bootstrap-65536" in str(convert_and_compare(model).compile())
+
+
+def test_max_pooling_precedes_its_relu_and_two_blocks_compile():
+    generator = np.random.default_rng(1)
+    shapes = [(4, 2, 3, 3), (8, 4, 3, 3), (8, 2)]
+    weights = [generator.normal(0, 0.2, shape).astype(np.float32) for shape in shapes]
+    layers = []
+    for kernels in weights[:2]:
+        layers += [
+            ("Conv", [kernels], {"pads": [1, 1, 1, 1]}),
+            ("Relu", [], {}),
+            ("MaxPool", [], {"kernel_shape": [2, 2], "strides": [2, 2]}),
+        ]
+    model = make_network(*layers, ("Flatten", [], {}), ("MatMul", weights[2:], {}))
+    circuit = convert_and_compare(model)
+    operations = [node["op"] for node in json.loads(circuit.json_text)["nodes"]]
+    kinks = [operation for operation in operations if operation in ("maximum", "relu")]
+    assert kinks == ["maximum", "maximum", "relu"] * 2
+    assert "bootstrap-65536" in str(circuit.compile())
+
+
 def test_exported_batch_size_is_ignored_and_logits_precede_the_sigmoid():
     weights = draw_weights(72, 2)
     layers = [("Reshape", [np.array([5, 72])], {}), ("MatMul", [weights], {}), ("Sigmoid", [], {})]
@@ -132,7 +176,7 @@ def test_exported_batch_size_is_ignored_and_logits_precede_the_sigmoid():
     ("model", "message"),
     [
         (make_network(("Sin", [], {})), "operator Sin"),
-        (make_network(("LayerNormalization", [draw_weights(6)], {})), "LayerNormalization"),
+        (make_network(("LayerNormalization", [draw_weights(6)], {})), "all of a record"),
         (make_network(("Softmax", [], {"axis": 1})), "Softmax.*all of a record"),
         (make_network(("ReduceSum", [np.array([0])], {})), "records of a batch"),
         (b"PK\x03\x04", "not an ONNX model"),

@@ -1,37 +1,16 @@
 // ReLU networks with bootstraps. They run under encryption at a small ring degree.
 
-#include "compiler/networks/relu_network.h"
-
 #include <regex>
 
-#include "ckks/bootstrap/bootstrap_settings.h"
 #include "ckks/ring/catalog.h"
 #include "compiler/frontend/reference.h"
-#include "compiler/networks/level_selection.h"
-#include "compiler/networks/network_gains.h"
+#include "compiler/networks/network_planner.h"
 #include "compiler/networks/relu_error.h"
 #include "plan/noise_budget.h"
-#include "tests/compiler/compiler_fixture.h"
+#include "tests/compiler/network_fixture.h"
 
 namespace keylease::compiler::test {
 namespace {
-
-constexpr uint64_t kUnlimitedWork = UINT64_MAX;
-
-// A record has at most 16 positions in it.
-ckks::Parameters GetSmallRing() { return ckks::MakeBootstrapRing(1024).value(); }
-
-// With about the weights of a trained layer.
-Json MakeLayer(size_t row_count, size_t column_count, std::mt19937_64& random) {
-  std::normal_distribution<double> normal(0, std::sqrt(2.0 / column_count));
-  std::vector<std::vector<double>> rows(row_count, std::vector<double>(column_count));
-  std::vector<double> bias;
-  for (std::vector<double>& row : rows) {
-    for (double& weight : row) weight = normal(random);
-    bias.push_back(normal(random));
-  }
-  return {{"op", "affine"}, {"weights", rows}, {"bias", bias}};
-}
 
 // `widths` starts with the input's and ends with the output's.
 Circuit MakePerceptron(const std::vector<size_t>& widths, const Json& overrides,
@@ -129,7 +108,7 @@ TEST(ReluNetwork, TheDeviationBoundsThatBetweenEncryptions) {
 }
 
 // The step without noise, as in the design.
-double EvaluateStep(const ReluDesign& design, double argument) {
+double EvaluateStep(const GateDesign& design, double argument) {
   for (const StepSegment& segment : design.segments) {
     if (!segment.bootstraps.empty()) argument = segment.bootstraps[0].ComputeResult(argument);
     for (const StepStage& stage : segment.stages) argument = EvaluateSeries(stage.series, argument);
@@ -142,21 +121,21 @@ TEST(ReluNetwork, CertificatesEncloseTheirPolynomials) {
   const NetworkKeyShapes keys(pool);
   WorkBudget budget(kUnlimitedWork);
   ReluDesigner designer(pool, budget);
-  for (const ReluLevels& levels : std::vector<ReluLevels>{{{16}, 3},
+  for (const GateLevels& levels : std::vector<GateLevels>{{{16}, 3},
                                                           {{4, 16}, 3},
                                                           {{22, 16}, 13},
                                                           {{5, 9, 14}, 5},
                                                           {{11, 16, 16}, 11},
                                                           {{10, 16, 6, 15}, 10}}) {
-    const ReluDesign design = designer.Design(levels).value();
-    const ReluError error = BoundReluError(keys, design, budget).value();
+    const GateDesign design = designer.Design(levels).value();
+    const ActivationError error = BoundReluError(keys, design, budget).value();
     EXPECT_NEAR(-std::log2(error.approximation_bound), EstimateReluBits(levels), 0.6);
     EXPECT_TRUE((Interval{-0.25, 1.25}.Contains(error.slopes))) << error.slopes.maximum;
     Interval offsets;
     for (int index = 0; index <= 20000; ++index) {
       for (const double magnitude : {index / 20000.0, std::exp2(-index / 600.0)}) {
         for (const double argument :
-             {kMaxReluArgument * magnitude, -kMaxReluArgument * magnitude}) {
+             {kMaxGateArgument * magnitude, -kMaxGateArgument * magnitude}) {
           offsets = offsets.Join(Interval::FromPoint(argument * EvaluateStep(design, argument) -
                                                      std::max(argument, 0.0)));
         }
@@ -171,8 +150,8 @@ TEST(ReluNetwork, ACertificateFollowsAWrongPolynomial) {
   const ckks::Parameters ring = GetSmallRing();
   const NetworkKeyShapes keys(ring);
   WorkBudget budget(kUnlimitedWork);
-  const ReluDesign design = ReluDesigner(ring, budget).Design({{8, 16}, 3}).value();
-  ReluDesign changed = design;
+  const GateDesign design = ReluDesigner(ring, budget).Design({{8, 16}, 3}).value();
+  GateDesign changed = design;
   changed.segments.back().stages.back().program.nodes.back().constant += 1e-3;
   EXPECT_GE(BoundReluError(keys, changed, budget).value().offsets.GetRadius(), 0.9e-3);
   changed = design;
@@ -181,15 +160,15 @@ TEST(ReluNetwork, ACertificateFollowsAWrongPolynomial) {
 }
 
 // The last output. Raises `max_argument` to the magnitude of each unit's argument.
-double EvaluateNetwork(const ReluNetwork& network, std::span<const double> record,
+double EvaluateNetwork(const NeuralNetwork& network, std::span<const double> record,
                        double& max_argument) {
   std::vector<double> units(record.size());
   std::ranges::transform(record, network.packing_factors, units.begin(), std::multiplies());
   double argument = 0;
   for (const NetworkLayer& layer : network.layers) {
     for (const UnitRow& row : layer.rows) {
-      argument =
-          std::inner_product(row.weights.begin(), row.weights.end(), units.begin(), row.bias);
+      argument = row.bias;
+      for (const auto [unit, weight] : row.weights) argument += weight * units[unit];
       max_argument = std::max(max_argument, std::abs(argument));
       units.push_back(std::max(argument, 0.0));
     }
@@ -224,7 +203,7 @@ TEST(ReluNetwork, OtherKinksStayWithinTheirBounds) {
 TEST(ReluNetwork, HasTheCircuitsFunctionAndRangesThatHold) {
   for (const Circuit& circuit : ListSampleNetworks()) {
     WorkBudget budget(kUnlimitedWork);
-    const ReluNetwork network = ExtractReluNetwork(circuit, budget).value();
+    const NeuralNetwork network = ExtractNetwork(circuit, budget).value();
     std::mt19937_64 random(1);
     double max_argument = 0;
     for (int count = 0; count < 1000; ++count) {
@@ -238,14 +217,18 @@ TEST(ReluNetwork, HasTheCircuitsFunctionAndRangesThatHold) {
 }
 
 // Of the gradient of the first output by one hidden layer, with a slope per unit.
-LayerGain ComputeGain(const ReluNetwork& network, size_t layer_index,
+LayerGain ComputeGain(const NeuralNetwork& network, size_t layer_index,
                       std::span<const double> slopes) {
-  std::vector<double> gradient = network.layers.back().rows[0].weights;
+  std::vector<double> gradient(network.layers.back().first_unit);
+  const auto add_row = [&](double factor, const UnitRow& row) {
+    for (const auto [unit, weight] : row.weights) gradient[unit] += factor * weight;
+  };
+  add_row(1, network.layers.back().rows[0]);
   for (size_t index = network.GetHiddenLayerCount(); --index > layer_index;) {
     const NetworkLayer& layer = network.layers[index];
     for (size_t row = 0; row < layer.GetWidth(); ++row) {
       const size_t unit = layer.first_unit + row;
-      AddScaledVector(slopes[unit] * gradient[unit], layer.rows[row].weights, gradient);
+      add_row(slopes[unit] * gradient[unit], layer.rows[row]);
     }
   }
   const NetworkLayer& layer = network.layers[layer_index];
@@ -258,9 +241,10 @@ LayerGain ComputeGain(const ReluNetwork& network, size_t layer_index,
 TEST(ReluNetwork, GainsBoundTheWorstSlopesThatASearchFinds) {
   for (const Circuit& circuit : ListSampleNetworks()) {
     WorkBudget budget(kUnlimitedWork);
-    const ReluNetwork network = ExtractReluNetwork(circuit, budget).value();
+    const NeuralNetwork network = ExtractNetwork(circuit, budget).value();
     for (const Interval& limits : {Interval{0, 1}, Interval{-0.2, 1.2}}) {
-      const std::vector<LayerGain> gains = BoundNetworkGains(network, limits, budget)[0];
+      const std::vector<LayerGain> gains =
+          BoundNetworkGains(network, std::vector(network.layers.size(), limits), budget)[0];
       for (size_t index = 0; index < gains.size(); ++index) {
         for (const auto norm : {&LayerGain::magnitude_sum, &LayerGain::euclidean_norm}) {
           std::vector<double> slopes(network.layers.back().first_unit, limits.maximum);
@@ -281,12 +265,32 @@ TEST(ReluNetwork, GainsBoundTheWorstSlopesThatASearchFinds) {
   }
 }
 
-TEST(ReluNetwork, FiveLayersFitAndSixAreRefused) {
-  std::vector<size_t> widths(kMaxHiddenLayerCount + 2, 8);
-  EXPECT_EQ(Compile(MakePerceptron(widths, {{"max_error", 0.1}}), {}).status(), absl::OkStatus());
-  widths.push_back(8);
-  ExpectError(Compile(MakePerceptron(widths, {{"max_error", 0.1}}), {}).status(),
-              ErrorCode::kInvalidCircuit, {"6 layers", "at most 5"});
+// Beyond five layers, the units themselves are bootstrapped: here also those of earlier layers, and
+// pairs of them.
+TEST(ReluNetwork, DeepNetworksStayWithinTheirBounds) {
+  VerifyCircuit(MakePerceptron({3, 20, 20, 20, 20, 20, 20, 20, 2}, {{"max_error", 0.5}}),
+                GetSmallRing());
+  VerifyCircuit(MakeResidualNetwork(7, 0.5), GetSmallRing());
+}
+
+TEST(ReluNetwork, TooManyLayersAreRefused) {
+  const Circuit circuit = MakeChain(
+      2, -1, 1, std::vector(kMaxHiddenLayerCount + 1, MakeNode("abs")), {{"max_error", 1e-9}});
+  ExpectError(Compile(circuit, GetSmallRing()).status(), ErrorCode::kInvalidCircuit,
+              {"17 layers", "at most 16"});
+}
+
+TEST(ReluNetwork, AnOutputMayReadAnInputThatIsFarFromZero) {
+  const Json center = {{"op", "add"}, {"constant", -2000}};
+  const VerifiedPlan verified = VerifyCircuit(MakeChain(2, 1995, 2003,
+                                                        {center,
+                                                         MakeNode("abs"),
+                                                         {{"op", "add"}, {"constant", -1}},
+                                                         MakeNode("abs"),
+                                                         MakeNode("add", {"n0", "n3"})},
+                                                        {{"max_error", 1e-3}}),
+                                              GetSmallRing());
+  EXPECT_EQ(verified.plan.extra_known_answer_count(), 15);
 }
 
 TEST(ReluNetwork, AutoBootstrapsFourLayersInPairs) {

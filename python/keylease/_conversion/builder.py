@@ -40,6 +40,7 @@ class CircuitBuilder:
         self._tree_features: list[list[int]] = []
         self._combinations: dict[ColumnFeature, Combination] = {}
         self._values: dict[tuple[Feature, ...], Value] = {}
+        self._relu_arguments: dict[Node, Features] = {}
 
     def list_columns(self) -> list[ColumnFeature]:
         return list(map(ColumnFeature, range(self.input.columns.count)))
@@ -87,7 +88,21 @@ class CircuitBuilder:
     def apply(self, function: Callable[..., Value], *operands: Features) -> list[Combination]:
         """Return the elements of `function`'s result, which is computed under encryption."""
         node = function(*map(self.encrypt, operands)).node
+        if node.operation == "relu" and node.operands[0] is self.encrypt(operands[0]).node:
+            self._relu_arguments[node] = operands[0]
         return [Combination({(node, index): 1}) for index in range(node.length)]
+
+    def find_relu_arguments(self, features: Features) -> list[Feature] | None:
+        """Return the features whose ReLUs `features` are, if all are."""
+        arguments = []
+        for feature in features:
+            if not isinstance(feature, Combination) or len(feature.weights) != 1 or feature.bias:
+                return None
+            (((node, index), weight),) = feature.weights.items()
+            if weight != 1 or node not in self._relu_arguments:
+                return None
+            arguments.append(self._relu_arguments[node][index])
+        return arguments
 
     def apply_softmax(self, logits: Features) -> list[Combination]:
         if len(logits) != 2:

@@ -262,6 +262,30 @@ def _normalize_batch(
     )
 
 
+def _normalize_layer(
+    builder: CircuitBuilder,
+    attributes: Attributes,
+    tensor: Tensor,
+    factor: Tensor,
+    offset: Tensor | None = None,
+) -> Tensor:
+    axis = attributes.get("axis", -1) % tensor.ndim
+    if axis == 0 or math.prod(tensor.shape[axis:]) != tensor.size:
+        raise InvalidCircuitError("it must cover all of a record's elements")
+    epsilon = attributes.get("epsilon", 1e-5)
+    features = list_features(tensor)
+    mean = builder.combine(features, [1 / tensor.size] * tensor.size)
+    centered = [builder.combine([feature, mean], [1, -1]) for feature in features]
+    # The compiler recognizes this form.
+    normalized = builder.apply(lambda x: x / sqrt((x * x).mean() + epsilon), centered)
+    return apply_scalings(
+        builder,
+        make_tensor(normalized, tensor.shape),
+        factor=get_constant(factor, "the scale").astype(float),
+        offset=0 if offset is None else get_constant(offset, "the bias").astype(float),
+    )
+
+
 def _list_windows(tensor: Tensor, attributes: Attributes, kernel_shape: Sequence[int]) -> Tensor:
     """Return flat indexes into `tensor`, by channel, output position and kernel element.
 
@@ -323,6 +347,10 @@ def _pool_average(builder: CircuitBuilder, attributes: Attributes, tensor: Tenso
 
 def _pool_maximum(builder: CircuitBuilder, attributes: Attributes, tensor: Tensor) -> Tensor:
     windows = _list_windows(tensor, attributes, attributes.get("kernel_shape", tensor.shape[2:]))
+    # The ReLU of a maximum takes fewer kinks than the maximum of ReLUs.
+    if arguments := builder.find_relu_arguments(list_features(tensor)):
+        pooled = _pool_maximum(builder, attributes, make_tensor(arguments, tensor.shape))
+        return _map_tensors(builder, relu, pooled)
     # Padding repeats an element of its window.
     candidates = tensor.ravel()[np.where(windows >= 0, windows, windows.max(-1, keepdims=True))]
     while (count := candidates.shape[-1]) > 1:
@@ -368,6 +396,7 @@ OPERATORS: dict[str, Operator] = {
     "Gemm": _apply_gemm,
     "GlobalAveragePool": _pool_average,
     "GlobalMaxPool": _pool_maximum,
+    "LayerNormalization": _normalize_layer,
     "LeakyRelu": _apply_leaky_relu,
     "Log": _make_elementwise(log),
     "MatMul": _multiply_matrices,

@@ -28,6 +28,7 @@ _ATTRIBUTES = {
         replaced_value_int64""",
     "LabelEncoder": """default_float default_int64 default_string default_tensor keys_floats
         keys_int64s keys_strings keys_tensor values_floats values_int64s values_tensor""",
+    "LayerNormalization": "axis epsilon stash_type",
     "LeakyRelu": "alpha",
     "LinearClassifier": """classlabels_ints classlabels_strings coefficients intercepts multi_class
         post_transform""",

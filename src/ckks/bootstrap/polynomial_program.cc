@@ -83,6 +83,8 @@ size_t PolynomialBuilder::AddSeries(size_t base, std::vector<double> series, siz
   for (size_t order = 1; order < series.size(); ++order) {
     if (series[order] != 0) AddMultiple(series[order], AddChebyshev(base, order), node);
   }
+  // A constant still needs a ciphertext.
+  if (node.terms.empty()) AddMultiple(0, base, node);
   return AddNode(std::move(node));
 }
 

@@ -63,7 +63,8 @@ absl::Status CheckAdmitsBootstraps(const Circuit& circuit, const ckks::Parameter
                                    const CompileOptions& options, bool is_network) {
   // Flooding does not cover the sparse secret, a ward has no public key of the ring, the known
   // answers of private weights may be saturated, and a sum over the batch would hide them. Trees
-  // have a planner of their own. A network bootstraps only factors, so corruption cannot saturate.
+  // have a planner of their own. A network's activations have no upper limit, so they do not
+  // saturate.
   const std::pair<bool, std::string_view> exclusions[] = {
       {circuit.max_published_outputs > 0, "\"publish\""},
       {circuit.allows_public_key, "public-key encryption"},

@@ -1,33 +1,36 @@
-// Selects the levels and the bootstraps of all ReLUs of a network together.
+// Selects the levels and the bootstraps of all activations of a network together.
 #pragma once
 
 #include <span>
 #include <vector>
 
-#include "compiler/networks/relu_design.h"
+#include "compiler/networks/gate.h"
 
 namespace keylease::compiler {
 
-// An input's range may be narrow and far from zero, so its weights may be large. The first layer
-// divides by this many primes, and every other layer by one.
-inline constexpr size_t kInputRescaleCount = 2;
-
-// The first product of one more layer would leave too few levels below those of a bootstrap.
-inline constexpr size_t kMaxHiddenLayerCount = 5;
-
 struct LayerDemand {
-  // The factor by which an error of all its ReLUs reaches an output.
+  std::span<const ActivationOption> options;
+  // The factor by which the error of an option reaches an output.
   double gain = 0;
+  // Likewise, for an error of each of its units.
+  double unit_gain = 0;
   size_t ciphertext_count = 1;
+  // Of the matrix before the activation, per level.
+  double matrix_cost = 0;
 };
 
-// Per hidden layer, the levels with the least estimated time among those with their estimated
-// error, which is about `error`. The last argument is on at least `min_level`. Empty if there are
-// none.
-std::vector<ReluLevels> SelectReluLevels(std::span<const LayerDemand> demands, double error,
-                                         size_t min_level);
+struct LevelSelection {
+  // Per hidden layer.
+  std::vector<const ActivationOption*> options;
+  // Estimates.
+  double cost = 0;
+  double error = 0;
+};
 
-// Relative to that of one level of a polynomial on one prime.
-double EstimateReluCost(const ReluLevels& levels, size_t ciphertext_count);
+// The options with the least estimated time among those with their estimated error, which is about
+// `error`. The last argument is on at least `min_level`. Where a result is too low for the next
+// layer, its units are bootstrapped.
+std::optional<LevelSelection> SelectLevels(std::span<const LayerDemand> demands, double error,
+                                           size_t min_level);
 
 }  // namespace keylease::compiler

@@ -1,57 +1,95 @@
 #include "compiler/networks/network_design.h"
 
 #include <algorithm>
-#include <bit>
 
 namespace keylease::compiler {
 namespace {
 
 using ckks::PrimeSet;
 
-// So a giant step is an eighth of the slots at any period, and all periods share its key.
-constexpr size_t kGiantCount = 8;
 // With kInputRescaleCount, the weights have as many bits.
 constexpr double kInputScale = 0x1p75;
 constexpr double kOutputScale = 0x1p46;
+// At that scale, a larger bias would not fit the last prime.
+constexpr double kMaxOutputBias = 3;
+// Degree 7 would leave one more level, which holds no further layer, and have twice the deviation.
+constexpr size_t kRefreshArcsineDegree = 15;
+constexpr double kRefreshMessageRatio = 0.1;
 
-bool ReadsBlock(const NetworkLayer& layer, const UnitBlock& block) {
-  return std::ranges::any_of(layer.rows, [&](const UnitRow& row) {
-    return GetMaxMagnitude(std::span(row.weights).subspan(block.first_unit, block.unit_count)) > 0;
-  });
+// Null if it has no design.
+std::shared_ptr<const Refresh> DesignRefresh(const ckks::Parameters& parameters, double scale,
+                                             WorkBudget& budget) {
+  budget.Charge(2 * kCertificateWork);
+  auto designs = DesignBootstraps(parameters, {.output_prime_count = kRefreshLevel,
+                                               .arcsine_degree = kRefreshArcsineDegree,
+                                               .message_ratio = kRefreshMessageRatio,
+                                               .input_scale = scale,
+                                               .output_scale = kArgumentScale});
+  if (!designs.ok()) return nullptr;
+  const ckks::SlotError noise = BoundBootstrapNoise(parameters, *designs);
+  return std::make_shared<Refresh>(Refresh{*std::move(designs), noise});
+}
+
+double SelectOutputScale(const NetworkLayer& layer) {
+  double max_bias = kMaxOutputBias;
+  for (const UnitRow& row : layer.rows) max_bias = std::max(max_bias, std::abs(row.bias));
+  return kOutputScale * kMaxOutputBias / max_bias;
+}
+
+LayerDesign DesignLevels(const ckks::Parameters& parameters, const CertifiedActivation* activation,
+                         size_t rescale_count, double result_scale) {
+  LayerDesign layer{.activation = activation};
+  layer.result_level = activation ? activation->gates.front().levels.GetArgumentLevel() : 1;
+  layer.level = layer.result_level + rescale_count;
+  layer.result_scale = result_scale;
+  layer.sum_scale = layer.result_scale / 2 *
+                    ckks::GetScaleFactor(parameters, PrimeSet::MakePrefix(layer.result_level),
+                                         PrimeSet::MakePrefix(layer.level));
+  return layer;
 }
 
 }  // namespace
 
-size_t NetworkDesign::GetBabyCount() const { return std::max<size_t>(period / kGiantCount, 1); }
-
-NetworkDesign DesignNetwork(const ckks::Parameters& parameters, const ReluNetwork& network,
-                            size_t period, std::span<const CertifiedRelu* const> relus) {
-  const size_t input_length = network.GetInputLength();
-  NetworkDesign design{period,
-                       relus.front()->design.levels.GetArgumentLevel() + kInputRescaleCount,
-                       {0, input_length, std::bit_ceil(input_length), kInputScale}};
-  design.reduced_input = design.input;
-  design.reduced_input.scale *= kInputMultiplier / parameters.GetPrime(design.input_level - 1);
-  std::vector<UnitBlock> blocks = {design.input};
-  for (size_t index = 0; index < network.layers.size(); ++index) {
-    const NetworkLayer& layer = network.layers[index];
-    LayerDesign& entry = design.layers.emplace_back();
-    entry.relu = index < relus.size() ? relus[index] : nullptr;
-    entry.result_level = entry.relu ? entry.relu->design.levels.GetArgumentLevel() : 1;
-    entry.level = index == 0 ? design.input_level : entry.result_level + 1;
-    entry.result_scale = entry.relu ? kArgumentScale : kOutputScale;
-    entry.sum_scale = entry.result_scale / 2 *
-                      ckks::GetScaleFactor(parameters, PrimeSet::MakePrefix(entry.result_level),
-                                           PrimeSet::MakePrefix(entry.level));
-    for (const UnitBlock& block : blocks) {
-      if (ReadsBlock(layer, block)) entry.operands.push_back(block);
+std::optional<NetworkDesign> DesignNetwork(const ckks::Parameters& parameters,
+                                           const NeuralNetwork& network,
+                                           const NetworkLayout& layout,
+                                           std::span<const CertifiedActivation* const> activations,
+                                           WorkBudget& budget) {
+  NetworkDesign design{&layout, 0, kInputScale};
+  // By block after the input, the index of its layer.
+  std::vector<size_t> sources;
+  for (size_t index = 0; index < layout.matrices.size(); ++index) {
+    const bool is_hidden = index < activations.size();
+    const LayerDesign& layer = design.layers.emplace_back(DesignLevels(
+        parameters, is_hidden ? activations[index] : nullptr, index == 0 ? kInputRescaleCount : 1,
+        is_hidden ? kArgumentScale : SelectOutputScale(network.layers.back())));
+    if (layout.matrices[index].diagonal_counts.contains(0)) {
+      design.input_level = std::max(design.input_level, layer.level + (index > 0));
     }
-    // A constant layer still needs a ciphertext.
-    if (entry.operands.empty()) entry.operands = {blocks.back()};
-    blocks.front() = design.reduced_input;
-    for (size_t offset = 0; entry.relu && offset < layer.GetWidth(); offset += period) {
-      blocks.push_back({layer.first_unit + offset, std::min(period, layer.GetWidth() - offset),
-                        period, entry.relu->design.result_scale, entry.relu});
+    sources.insert(sources.end(), layout.matrices[index].block_count, index);
+  }
+  std::vector<std::shared_ptr<const Refresh>> refreshes(activations.size());
+  for (size_t index = 0; index < design.layers.size(); ++index) {
+    LayerDesign& layer = design.layers[index];
+    for (const auto& [block_index, count] : layout.matrices[index].diagonal_counts) {
+      UnitBlock& block = layer.operands[block_index];
+      if (block_index == 0) {
+        block.scale = kInputScale;
+        if (index > 0)
+          block.scale *= kInputMultiplier / parameters.GetPrime(design.input_level - 1);
+        continue;
+      }
+      const size_t source = sources[block_index - 1];
+      const GateDesign& gate = activations[source]->gates.back();
+      block = {gate.result_scale, activations[source]};
+      if (gate.levels.product_level > layer.level) continue;
+      if (gate.levels.product_level <= kSineInputLevel || layer.level > kRefreshLevel) {
+        return std::nullopt;
+      }
+      if (!refreshes[source]) refreshes[source] = DesignRefresh(parameters, block.scale, budget);
+      if (!refreshes[source]) return std::nullopt;
+      block.refresh = refreshes[source];
+      block.scale = block.refresh->bootstraps.front().GetOutputScale();
     }
   }
   return design;

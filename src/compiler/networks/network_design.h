@@ -1,37 +1,38 @@
-// A ReLU network as data: how its units lie in ciphertexts, and each layer's levels and scales.
+// A network as data: each layer's levels and scales.
 //
-// A record has `period` positions in each ciphertext, and a wider layer takes several ciphertexts,
-// which are bootstrapped in pairs. Each matrix is a sum of diagonals, by baby and giant steps. Its
-// sum is added to its conjugate, so that no imaginary part passes from one layer to the next.
+// The blocks of a layer are bootstrapped in pairs. Each matrix's sum is added to its conjugate, so
+// that no imaginary part passes from one layer to the next.
 #pragma once
 
+#include <map>
+#include <memory>
 #include <span>
 #include <vector>
 
-#include "compiler/networks/level_selection.h"
-#include "compiler/networks/relu_error.h"
-#include "compiler/networks/relu_network.h"
+#include "compiler/networks/gate.h"
+#include "compiler/networks/network_layout.h"
 
 namespace keylease::compiler {
 
 inline constexpr double kInputMultiplier = 0x1p25;
 
-struct CertifiedRelu {
-  ReluDesign design;
-  ReluError error;
+// What the bootstrap of a block gives.
+inline constexpr size_t kRefreshLevel = 12;
+
+// Bootstraps of the blocks of one layer, for a later layer that is on a higher level.
+struct Refresh {
+  // For one block and for two.
+  std::vector<ckks::BootstrapDesign> bootstraps;
+  ckks::SlotError noise;
 };
 
-inline size_t CountBlocks(size_t width, size_t period) { return (width + period - 1) / period; }
-
-// Up to `period` consecutive units in one ciphertext.
+// A block as one layer reads it. After the first layer, the input is multiplied by
+// kInputMultiplier and rescaled.
 struct UnitBlock {
-  size_t first_unit = 0;
-  size_t unit_count = 0;
-  // The units repeat with this period. Only that of the input may be below the network's.
-  size_t period = 0;
   double scale = 0;
   // Null for the input.
-  const CertifiedRelu* relu = nullptr;
+  const CertifiedActivation* activation = nullptr;
+  std::shared_ptr<const Refresh> refresh;
 };
 
 struct LayerDesign {
@@ -41,26 +42,25 @@ struct LayerDesign {
   // Of those products. The conjugate doubles it.
   double sum_scale = 0;
   double result_scale = 0;
-  // What the products read: the blocks for which some row has a weight.
-  std::vector<UnitBlock> operands;
+  // By index, the blocks that the products read.
+  std::map<size_t, UnitBlock> operands;
   // Null in the last layer.
-  const CertifiedRelu* relu = nullptr;
+  const CertifiedActivation* activation = nullptr;
 };
 
 struct NetworkDesign {
-  // A giant step is this many positions. A baby step takes one rotation per set bit.
-  size_t GetBabyCount() const;
-
-  size_t period = 0;
+  const NetworkLayout* layout = nullptr;
   size_t input_level = 0;
-  UnitBlock input;
-  // What the layers after the first read: the input times kInputMultiplier, rescaled.
-  UnitBlock reduced_input;
+  double input_scale = 0;
   std::vector<LayerDesign> layers;
 };
 
-// `relus` has one entry per hidden layer, with levels from SelectReluLevels.
-NetworkDesign DesignNetwork(const ckks::Parameters& parameters, const ReluNetwork& network,
-                            size_t period, std::span<const CertifiedRelu* const> relus);
+// `activations` has one entry per hidden layer, with levels from SelectLevels. They and `layout`
+// must outlive the result. No value if a block is too low for a bootstrap that it needs.
+std::optional<NetworkDesign> DesignNetwork(const ckks::Parameters& parameters,
+                                           const NeuralNetwork& network,
+                                           const NetworkLayout& layout,
+                                           std::span<const CertifiedActivation* const> activations,
+                                           WorkBudget& budget);
 
 }  // namespace keylease::compiler

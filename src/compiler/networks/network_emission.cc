@@ -1,11 +1,11 @@
 #include "compiler/networks/network_emission.h"
 
 #include <algorithm>
-#include <bit>
 #include <map>
+#include <ranges>
 
 #include "compiler/bootstrap/bootstrap_emission.h"
-#include "compiler/bootstrap/instruction_writer.h"
+#include "compiler/networks/activation_emission.h"
 #include "plan/basis.h"
 
 namespace keylease::compiler {
@@ -13,56 +13,56 @@ namespace {
 
 using ckks::PrimeSet;
 
-// The sums of one ciphertext of a layer in progress, one per giant step that has a diagonal.
-struct GiantSums {
-  std::map<size_t, size_t> indices;
-  std::vector<uint32_t> values;
+// By block.
+struct BlockValues {
+  std::vector<uint32_t> results;
+  // As the later layers read them. For the input, that is after its rescale.
+  std::map<size_t, uint32_t> refreshed;
 };
+
+// A block that a layer reads, and a baby step.
+using BabyStep = std::pair<size_t, size_t>;
+// The diagonals of one result, by baby step and giant step. The giant step will rotate each back.
+using Diagonals = std::map<BabyStep, std::map<size_t, std::vector<double>>>;
 
 class LayerEmitter {
  public:
-  // `block_values` has the value of each earlier block, by its first unit.
-  LayerEmitter(const ReluNetwork& network, const NetworkDesign& design, size_t index,
-               const NetworkKeyShapes& keys, std::map<size_t, uint32_t>& block_values,
-               Program& program)
+  LayerEmitter(const NeuralNetwork& network, const NetworkDesign& design, size_t index,
+               const NetworkKeyShapes& keys, BlockValues& blocks, Program& program)
       : design_(design),
+        layout_(*design.layout),
         layer_(network.layers[index]),
+        matrix_(layout_.matrices[index]),
         entry_(design.layers[index]),
         node_(index + 1),
         keys_(keys),
         parameters_(keys.GetParameters()),
-        method_(keys.GetRotationMethod(entry_.level)),
         primes_(PrimeSet::MakePrefix(entry_.level)),
-        block_values_(block_values),
+        blocks_(blocks),
         program_(program),
-        writer_(parameters_, node_, program) {}
+        writer_(parameters_, node_, program),
+        rotator_(keys, layout_.period, entry_.level, writer_) {}
 
-  // Returns the layer's ciphertexts.
-  std::vector<uint32_t> Run() && {
-    std::vector<GiantSums> sums(CountBlocks(layer_.GetWidth(), design_.period));
-    for (const UnitBlock& block : entry_.operands) EmitBabySteps(block, sums);
+  // Appends the layer's blocks.
+  void Run() && {
+    EmitOperands();
     std::vector<uint32_t> values;
-    values.reserve(sums.size());
-    for (size_t index = 0; index < sums.size(); ++index) {
-      values.push_back(EmitBias(index, EmitGiantSteps(sums[index])));
+    for (size_t block = matrix_.first_block; values.size() < matrix_.block_count; ++block) {
+      values.push_back(EmitBias(block, EmitGiantSteps(EmitProducts(MakeDiagonals(block)))));
     }
-    for (size_t index = 0; entry_.relu && index < values.size(); index += 2) {
-      EmitRelus(std::span(values).subspan(index, std::min<size_t>(values.size() - index, 2)));
+    for (size_t index = 0; entry_.activation && index < values.size(); index += 2) {
+      EmitActivation(*entry_.activation, keys_, layout_.period, node_,
+                     std::span(values).subspan(index, std::min<size_t>(values.size() - index, 2)),
+                     program_);
     }
-    return values;
+    blocks_.results.insert(blocks_.results.end(), values.begin(), values.end());
   }
 
  private:
-  size_t GetRecordCapacity() const { return parameters_.GetSlotCount() / design_.period; }
-
-  uint32_t GetRotationElement(size_t position_count) const {
-    return parameters_.GetGaloisElement(position_count * GetRecordCapacity());
-  }
-
   uint32_t AddConstant(std::span<const double> values, double scale, PrimeSet primes) {
     v1::PlanConstant& constant = program_.constants.emplace_back();
     constant.mutable_values()->Add(values.begin(), values.end());
-    constant.set_repeat_count(GetRecordCapacity());
+    constant.set_repeat_count(parameters_.GetSlotCount() / layout_.period);
     constant.set_scale(scale);
     plan::SetBasis(parameters_, {primes}, constant);
     constant.set_memory_bytes(
@@ -70,152 +70,149 @@ class LayerEmitter {
     return program_.constants.size() - 1;
   }
 
-  uint32_t EmitOperand(const UnitBlock& block) {
-    uint32_t& value = block_values_.at(block.first_unit);
-    if (writer_.GetScale(value) != block.scale) {
-      value = writer_.EmitSum({{value, kInputMultiplier}}, writer_.GetBasis(value),
-                              design_.input.scale * kInputMultiplier);
-      value =
-          writer_.EmitDivision(value, PrimeSet::MakePrefix(design_.input_level - 1), block.scale);
+  void EmitOperands() {
+    for (const auto& [index, block] : entry_.operands) {
+      const bool is_refreshed = index == 0 ? node_ > 1 : block.refresh != nullptr;
+      if (is_refreshed && !blocks_.refreshed.contains(index)) EmitRefresh(index, block);
+      rotations_[{index, 0}] = is_refreshed ? blocks_.refreshed.at(index) : blocks_.results[index];
     }
-    return value;
   }
 
-  // The giant step will rotate it back.
-  std::vector<double> MakeDiagonal(const UnitBlock& block, size_t target_index, size_t baby_step,
-                                   size_t giant_step) const {
-    std::vector<double> weights(design_.period);
-    for (size_t position = 0; position < design_.period; ++position) {
-      const size_t row = target_index * design_.period + position;
-      const size_t column = (position + baby_step + giant_step) % block.period;
-      if (row >= layer_.GetWidth() || column >= block.unit_count) continue;
-      weights[(position + giant_step) % design_.period] =
-          layer_.rows[row].weights[block.first_unit + column];
-    }
-    return weights;
-  }
-
-  void EmitBabySteps(const UnitBlock& block, std::vector<GiantSums>& targets) {
-    std::vector<uint32_t> rotations = {EmitOperand(block)};
-    for (size_t step = 0; step < std::min(design_.GetBabyCount(), block.period); ++step) {
-      if (step > 0) {
-        const size_t bit = size_t{1} << std::countr_zero(step);
-        const HoistedOperation rotation{
-            rotations[step - bit], {}, {{GetRotationElement(bit)}}, {block.scale}};
-        rotations.push_back(writer_.EmitDivision(writer_.EmitHoisted(method_, rotation).front(),
-                                                 primes_, block.scale));
+  // Takes the next block along, if the same bootstrap serves it.
+  void EmitRefresh(size_t index, const UnitBlock& block) {
+    std::vector<uint32_t> values = {blocks_.results[index]};
+    if (index == 0) {
+      const uint32_t multiple =
+          writer_.EmitSum({{values[0], kInputMultiplier}}, writer_.GetBasis(values[0]),
+                          design_.input_scale * kInputMultiplier);
+      values = {writer_.EmitDivision(multiple, PrimeSet::MakePrefix(design_.input_level - 1),
+                                     block.scale)};
+    } else {
+      const auto next = entry_.operands.find(index + 1);
+      if (next != entry_.operands.end() && next->second.refresh == block.refresh &&
+          !blocks_.refreshed.contains(index + 1)) {
+        values.push_back(blocks_.results[index + 1]);
       }
-      for (size_t index = 0; index < targets.size(); ++index) {
-        EmitProducts(block, rotations.back(), step, index, targets[index]);
-      }
+      values = EmitBootstrap(parameters_, block.refresh->bootstraps[values.size() - 1], values,
+                             node_, program_);
     }
+    for (const uint32_t value : values) blocks_.refreshed[index++] = value;
   }
 
-  void EmitProducts(const UnitBlock& block, uint32_t rotation, size_t baby_step,
-                    size_t target_index, GiantSums& sums) {
-    HoistedOperation operation{rotation, sums.values};
-    for (size_t step = 0; step < block.period; step += design_.GetBabyCount()) {
-      const std::vector<double> weights = MakeDiagonal(block, target_index, baby_step, step);
-      // Every ciphertext has the sum without a giant step.
-      if (GetMaxMagnitude(weights) == 0 && !sums.indices.empty()) continue;
-      operation.terms.push_back({0,
-                                 sums.indices.try_emplace(step, sums.indices.size()).first->second,
-                                 AddConstant(weights, entry_.sum_scale / block.scale, primes_)});
+  uint32_t EmitBabyStep(size_t block, size_t step) {
+    if (const auto found = rotations_.find({block, step}); found != rotations_.end()) {
+      return found->second;
     }
-    if (operation.terms.empty()) return;
-    operation.scales.assign(sums.indices.size(), entry_.sum_scale);
-    sums.values = writer_.EmitPlaintextProducts(primes_, operation);
+    const size_t bit = step & -step;
+    const uint32_t rotation = rotator_.EmitRotation(EmitBabyStep(block, step - bit), bit);
+    return rotations_[{block, step}] =
+               writer_.EmitDivision(rotation, primes_, writer_.GetScale(rotation));
+  }
+
+  Diagonals MakeDiagonals(size_t block) const {
+    Diagonals diagonals;
+    for (size_t row = 0; row < layer_.GetWidth(); ++row) {
+      if (layout_.slots[layer_.first_unit + row].block != block) continue;
+      for (const auto [unit, weight] : layer_.rows[row].weights) {
+        const auto [offset, position] =
+            layout_.LocateWeight(matrix_, layer_.first_unit + row, unit);
+        const size_t baby_step = offset % matrix_.baby_count;
+        const size_t giant_step = offset - baby_step;
+        std::vector<double>& weights =
+            diagonals[{layout_.slots[unit].block, baby_step}][giant_step];
+        weights.resize(layout_.period);
+        weights[(position + giant_step) % layout_.period] = weight;
+      }
+    }
+    // Constant rows still need a ciphertext.
+    if (diagonals.empty()) diagonals[{entry_.operands.begin()->first, 0}][0].resize(layout_.period);
+    return diagonals;
+  }
+
+  // Returns the sums by giant step.
+  std::map<size_t, uint32_t> EmitProducts(const Diagonals& diagonals) {
+    std::map<size_t, uint32_t> sums;
+    for (const auto& [baby_step, giant_diagonals] : diagonals) {
+      const auto [block, step] = baby_step;
+      HoistedOperation operation{EmitBabyStep(block, step)};
+      // The sums that have begun come first.
+      std::vector<size_t> giant_steps;
+      for (const auto& [giant_step, weights] : giant_diagonals) giant_steps.push_back(giant_step);
+      std::ranges::stable_partition(giant_steps,
+                                    [&](size_t giant) { return sums.contains(giant); });
+      const double scale = entry_.sum_scale / entry_.operands.at(block).scale;
+      for (const size_t giant_step : giant_steps) {
+        if (sums.contains(giant_step)) operation.addends.push_back(sums.at(giant_step));
+        operation.terms.push_back({0, operation.terms.size(),
+                                   AddConstant(giant_diagonals.at(giant_step), scale, primes_)});
+      }
+      operation.scales.assign(giant_steps.size(), entry_.sum_scale);
+      const std::vector<uint32_t> results = writer_.EmitPlaintextProducts(primes_, operation);
+      for (size_t index = 0; index < results.size(); ++index) {
+        sums[giant_steps[index]] = results[index];
+      }
+    }
+    return sums;
   }
 
   // By Horner's rule. Returns the real part of the sum, divided.
-  uint32_t EmitGiantSteps(const GiantSums& sums) {
-    auto [step, last_index] = std::pair<size_t, size_t>(*sums.indices.rbegin());
-    uint32_t sum = sums.values[last_index];
-    while (step > 0) {
-      step -= design_.GetBabyCount();
-      HoistedOperation rotation{
-          sum, {}, {{GetRotationElement(design_.GetBabyCount())}}, {entry_.sum_scale}};
-      if (sums.indices.contains(step)) rotation.addends = {sums.values[sums.indices.at(step)]};
-      sum = writer_.EmitHoisted(method_, rotation).front();
+  uint32_t EmitGiantSteps(const std::map<size_t, uint32_t>& sums) {
+    auto [last_step, sum] = std::pair<size_t, uint32_t>(*sums.rbegin());
+    for (const auto& [step, addend] : sums | std::views::reverse | std::views::drop(1)) {
+      sum = rotator_.EmitRotation(sum, std::exchange(last_step, step) - step, addend);
     }
-    const HoistedOperation real_part{
-        sum, {}, {{0}, {parameters_.GetConjugationElement()}}, {2 * entry_.sum_scale}};
-    return writer_.EmitDivision(writer_.EmitHoisted(method_, real_part).front(),
-                                PrimeSet::MakePrefix(entry_.result_level), entry_.result_scale);
+    if (last_step > 0) sum = rotator_.EmitRotation(sum, last_step);
+    return writer_.EmitDivision(
+        rotator_.EmitRealSum(sum, matrix_.result_period, 2 * entry_.sum_scale),
+        PrimeSet::MakePrefix(entry_.result_level), entry_.result_scale);
   }
 
-  uint32_t EmitBias(size_t target_index, uint32_t value) {
-    std::vector<double> bias(design_.period);
-    for (size_t position = 0; position < bias.size(); ++position) {
-      const size_t row = target_index * design_.period + position;
-      if (row < layer_.GetWidth()) bias[position] = layer_.rows[row].bias;
+  uint32_t EmitBias(size_t block, uint32_t value) {
+    std::vector<double> bias(layout_.period);
+    for (size_t row = 0; row < layer_.GetWidth(); ++row) {
+      const UnitSlot& slot = layout_.slots[layer_.first_unit + row];
+      for (size_t position = slot.position; slot.block == block && position < bias.size();
+           position += matrix_.result_period) {
+        bias[position] = layer_.rows[row].bias;
+      }
     }
     const ckks::Basis basis = writer_.GetBasis(value);
     return writer_.EmitSum({{value}}, basis, entry_.result_scale, 0,
                            AddConstant(bias, entry_.result_scale, basis.data));
   }
 
-  // Replaces one or two arguments by their ReLUs.
-  void EmitRelus(std::span<uint32_t> arguments) {
-    const auto& [design, error] = *entry_.relu;
-    const ShapeSelector select_shape = [&](PrimeSet primes) -> const ckks::KeySwitchShape& {
-      return keys_.GetRelinearizationShape(primes.GetCount());
-    };
-    std::vector<uint32_t> steps(arguments.begin(), arguments.end());
-    for (const StepSegment& segment : design.segments) {
-      if (!segment.bootstraps.empty()) {
-        steps = EmitBootstrap(parameters_, segment.bootstraps[steps.size() - 1], steps, node_,
-                              program_);
-      }
-      for (const StepStage& stage : segment.stages) {
-        for (uint32_t& step : steps)
-          step = writer_.EmitPolynomial(stage.program, step, select_shape);
-      }
-    }
-    const PrimeSet primes = PrimeSet::MakePrefix(design.levels.product_level);
-    for (size_t index = 0; index < arguments.size(); ++index) {
-      // The product lies below the ReLU, so a shift halves its largest error.
-      uint32_t value = writer_.EmitSum({{steps[index], 1, arguments[index]}}, {primes},
-                                       design.product_scale, -error.offsets.GetCenter());
-      value = writer_.EmitKeySwitch(value, v1::KEY_ROLE_RELINEARIZATION, select_shape(primes));
-      arguments[index] = writer_.EmitDivision(value, PrimeSet::MakePrefix(primes.GetCount() - 1),
-                                              design.result_scale);
-    }
-  }
-
   const NetworkDesign& design_;
+  const NetworkLayout& layout_;
   const NetworkLayer& layer_;
+  const MatrixLayout& matrix_;
   const LayerDesign& entry_;
   const NodeId node_;
   const NetworkKeyShapes& keys_;
   const ckks::Parameters& parameters_;
-  const SwitchMethod method_;
   const PrimeSet primes_;
-  std::map<size_t, uint32_t>& block_values_;
+  BlockValues& blocks_;
   Program& program_;
   InstructionWriter writer_;
+  PositionRotator rotator_;
+  std::map<BabyStep, uint32_t> rotations_;
 };
 
 }  // namespace
 
-Program EmitNetwork(const ReluNetwork& network, const NetworkDesign& design,
+Program EmitNetwork(const NeuralNetwork& network, const NetworkDesign& design,
                     const NetworkKeyShapes& keys) {
   Program program;
   program.values.push_back(
       plan::MakeValue(keys.GetParameters(),
                       {.basis = {PrimeSet::MakePrefix(design.input_level)}, .is_seeded = true},
-                      design.input.scale));
-  std::map<size_t, uint32_t> block_values = {{0, 0}};
+                      design.input_scale));
+  BlockValues blocks{.results = {0}};
   for (size_t index = 0; index < network.layers.size(); ++index) {
-    program.outputs = LayerEmitter(network, design, index, keys, block_values, program).Run();
-    for (size_t block = 0; block < program.outputs.size(); ++block) {
-      block_values[network.layers[index].first_unit + block * design.period] =
-          program.outputs[block];
-    }
+    LayerEmitter(network, design, index, keys, blocks, program).Run();
   }
   // The bias is in normalized units, so only a copy takes those of the circuit.
   InstructionWriter writer(keys.GetParameters(), network.layers.size(), program);
-  const uint32_t output = program.outputs.front();
+  const uint32_t output = blocks.results.back();
   program.outputs = {writer.EmitSum({{output}}, writer.GetBasis(output),
                                     writer.GetScale(output) / network.output_factor)};
   return program;

@@ -8,7 +8,7 @@ namespace keylease::compiler {
 
 // The first value is the input, and the instructions of layer i have the node i + 1. The scales of
 // the input and the output are in the units of the packed elements and of the circuit.
-Program EmitNetwork(const ReluNetwork& network, const NetworkDesign& design,
+Program EmitNetwork(const NeuralNetwork& network, const NetworkDesign& design,
                     const NetworkKeyShapes& keys);
 
 }  // namespace keylease::compiler

@@ -2,7 +2,8 @@
 // times g, plus their radius times a vector whose elements are at most those of g. Two enclosures
 // keep the first term exact, and so the cancellation in sums. An affine form takes the second as a
 // box, which suits narrow layers. The other takes it as an ellipsoid, and so keeps the fact that
-// the elements of g cannot all be at their bounds at once.
+// the elements of g cannot all be at their bounds at once. For a normalization, only the norm of
+// that vector is at most that of g.
 
 #include "compiler/networks/network_gains.h"
 
@@ -23,6 +24,7 @@ constexpr int kSquaringCount = 4;
 constexpr double kNormMargin = 1 + 0x1p-16;
 // Of a unit's bound, relative to the largest of its layer.
 constexpr double kMinRelativeGain = 0x1p-40;
+// Of dense matrices. A sparse product takes a whole unit.
 constexpr uint64_t kProductsPerWorkUnit = 4;
 // Beyond this many products, a network has only the affine form.
 constexpr double kMaxEllipsoidProductCount = 3e9;
@@ -35,7 +37,12 @@ double ComputeNorm(std::span<const double> values) {
 Matrix ComputeGramMatrix(const Matrix& matrix) {
   Matrix gram(matrix.front().size(), std::vector<double>(matrix.front().size()));
   for (size_t column = 0; column < gram.size(); ++column) {
-    for (const std::vector<double>& row : matrix) AddScaledVector(row[column], row, gram[column]);
+    for (const std::vector<double>& row : matrix) {
+      const double factor = row[column];
+      if (factor == 0) continue;
+      for (size_t index = 0; index < row.size(); ++index)
+        gram[column][index] += factor * row[index];
+    }
   }
   return gram;
 }
@@ -58,26 +65,32 @@ double BoundSpectralNorm(Matrix matrix, WorkBudget& budget) {
   }
 }
 
+// The entries of `row` for the units of `layer`, divided by `axes`.
+std::vector<double> DividePart(SparseView row, const NetworkLayer& layer,
+                               std::span<const double> axes) {
+  std::vector<double> part(axes.size());
+  for (const auto [unit, value] : SelectEntries(row, layer.first_unit)) {
+    part[unit - layer.first_unit] = value / axes[unit - layer.first_unit];
+  }
+  return part;
+}
+
+// No vector has entries for the input, or for a layer that it has passed.
 class GradientAnalysis {
  public:
-  GradientAnalysis(const UnitRow& output, const Interval& slopes, bool has_ellipsoids,
+  GradientAnalysis(const NeuralNetwork& network, const UnitRow& output, bool has_ellipsoids,
                    WorkBudget& budget)
-      : slopes_(slopes),
+      : input_length_(network.GetInputLength()),
         has_ellipsoids_(has_ellipsoids),
         budget_(budget),
-        center_(output.weights),
-        magnitudes_(output.weights) {
-    for (double& magnitude : magnitudes_) magnitude = std::abs(magnitude);
+        center_(GetHiddenWeights(output).begin(), GetHiddenWeights(output).end()),
+        magnitudes_(network.layers.back().first_unit) {
+    for (const auto [unit, weight] : center_) magnitudes_[unit] = std::abs(weight);
   }
 
   // The layers come in descending order.
-  LayerGain AddLayer(const NetworkLayer& layer, bool is_first) {
-    std::vector<double> bounds;
-    double rounding_error = 0;
-    for (size_t unit = layer.first_unit; unit < layer.first_unit + layer.GetWidth(); ++unit) {
-      bounds.push_back(BoundUnit(unit));
-      rounding_error += GetRoundingError(unit);
-    }
+  LayerGain AddLayer(const NetworkLayer& layer, const Interval& slopes) {
+    std::vector<double> bounds = BoundUnits(layer);
     LayerGain gain{kNormMargin * SumMagnitudes(bounds), kNormMargin * ComputeNorm(bounds)};
     // The ellipsoid has these axes times `radius`. They minimize the bound on the sum.
     std::vector<double> axes;
@@ -85,96 +98,135 @@ class GradientAnalysis {
     axes.reserve(bounds.size());
     for (const double bound : bounds) axes.push_back(std::sqrt(std::max(bound, min_bound)));
     double radius = kNormMargin * ComputeNorm(axes);
+    const std::vector<double> ones(axes.size(), 1);
     if (has_ellipsoids_) {
       radius = std::min(radius, BoundRadius(layer, axes));
+      const double rounding_error = GetRoundoff() * SumMagnitudes(GetMagnitudes(layer));
       gain = {std::min(gain.magnitude_sum, radius * ComputeNorm(axes) + rounding_error),
-              std::min(gain.euclidean_norm, BoundRadius(layer, std::vector(axes.size(), 1.0)))};
+              std::min(gain.euclidean_norm, BoundRadius(layer, ones))};
     }
-    if (!is_first) PassThroughWeights(layer, bounds, axes, radius);
+    if (layer.activation == Activation::kNormalization) {
+      axes = ones;
+      radius = gain.euclidean_norm;
+      bounds.assign(bounds.size(), radius);
+    }
+    if (layer.first_unit > input_length_) PassThroughWeights(layer, slopes, bounds, axes, radius);
     return gain;
   }
 
  private:
-  double GetRoundingError(size_t unit) const {
-    return 2 * (ellipsoids_.size() + 1) * kUnitSumError * magnitudes_[unit];
+  SparseView GetHiddenWeights(const UnitRow& row) const {
+    return SelectEntries(row.weights, input_length_);
   }
 
-  double BoundUnit(size_t unit) const {
-    double box_radius = 0;
-    for (const std::vector<double>& row : box_) box_radius += std::abs(row[unit]);
-    double ellipsoid_radius = has_ellipsoids_ ? 0 : INFINITY;
-    for (const Matrix& ellipsoid : ellipsoids_) {
-      double square_sum = 0;
-      for (const std::vector<double>& row : ellipsoid) square_sum += row[unit] * row[unit];
-      ellipsoid_radius += std::sqrt(square_sum);
+  std::span<const double> GetMagnitudes(const NetworkLayer& layer) const {
+    return std::span(magnitudes_).subspan(layer.first_unit, layer.GetWidth());
+  }
+
+  // Relative to `magnitudes_`.
+  double GetRoundoff() const { return 2 * (ellipsoids_.size() + 1) * kUnitSumError; }
+
+  // Per unit of `layer`, the sum of `transform` of the entries of `rows`.
+  static std::vector<double> SumColumns(std::span<const SparseVector> rows,
+                                        const NetworkLayer& layer, auto transform) {
+    std::vector<double> sums(layer.GetWidth());
+    for (const SparseVector& row : rows) {
+      for (const auto [unit, value] : SelectEntries(row, layer.first_unit)) {
+        sums[unit - layer.first_unit] += transform(value);
+      }
     }
-    return std::abs(center_[unit]) + std::min(box_radius, ellipsoid_radius) +
-           GetRoundingError(unit);
+    return sums;
+  }
+
+  std::vector<double> BoundUnits(const NetworkLayer& layer) const {
+    const auto get_magnitude = [](double value) { return std::abs(value); };
+    std::vector<double> bounds = SumColumns({&center_, 1}, layer, get_magnitude);
+    const std::vector<double> box_radii = SumColumns(box_, layer, get_magnitude);
+    std::vector<double> ellipsoid_radii(bounds.size(), has_ellipsoids_ ? 0 : INFINITY);
+    for (const std::vector<SparseVector>& ellipsoid : ellipsoids_) {
+      const std::vector<double> square_sums =
+          SumColumns(ellipsoid, layer, [](double value) { return value * value; });
+      for (size_t index = 0; index < bounds.size(); ++index) {
+        ellipsoid_radii[index] += std::sqrt(square_sums[index]);
+      }
+    }
+    for (size_t index = 0; index < bounds.size(); ++index) {
+      bounds[index] += std::min(box_radii[index], ellipsoid_radii[index]) +
+                       GetRoundoff() * GetMagnitudes(layer)[index];
+    }
+    return bounds;
   }
 
   // Of the layer's part of the gradient, divided by `axes`.
   double BoundRadius(const NetworkLayer& layer, std::span<const double> axes) const {
-    const auto divide_part = [&](const std::vector<double>& row) {
-      std::vector<double> part(axes.size());
-      for (size_t index = 0; index < axes.size(); ++index) {
-        part[index] = row[layer.first_unit + index] / axes[index];
-      }
-      return part;
-    };
-    double radius = kNormMargin * ComputeNorm(divide_part(center_));
-    for (const Matrix& ellipsoid : ellipsoids_) {
-      Matrix parts(ellipsoid.size());
-      std::ranges::transform(ellipsoid, parts.begin(), divide_part);
+    double radius = kNormMargin * ComputeNorm(DividePart(center_, layer, axes));
+    for (const std::vector<SparseVector>& ellipsoid : ellipsoids_) {
+      Matrix parts;
+      for (const SparseVector& row : ellipsoid) parts.push_back(DividePart(row, layer, axes));
       radius += BoundSpectralNorm(std::move(parts), budget_);
     }
-    return radius +
-           2 * (ellipsoids_.size() + 1) * kUnitSumError * ComputeNorm(divide_part(magnitudes_));
+    std::vector<double> magnitudes(axes.size());
+    std::ranges::transform(GetMagnitudes(layer), axes, magnitudes.begin(), std::divides());
+    return radius + GetRoundoff() * ComputeNorm(magnitudes);
   }
 
-  void PassThroughWeights(const NetworkLayer& layer, std::span<const double> bounds,
-                          std::span<const double> axes, double radius) {
-    const auto add_centers = [&](std::vector<double>& row) {
-      budget_.Charge(layer.GetWidth() * layer.first_unit / kProductsPerWorkUnit);
-      for (size_t index = 0; index < layer.GetWidth(); ++index) {
-        AddScaledVector(slopes_.GetCenter() * row[layer.first_unit + index],
-                        layer.rows[index].weights, row);
+  void AddWeights(double factor, const UnitRow& row) {
+    const SparseView weights = GetHiddenWeights(row);
+    budget_.Charge(weights.size() + 1);
+    accumulator_.AddMultiple(factor, weights);
+  }
+
+  SparseVector ScaleWeights(double factor, const UnitRow& row) {
+    AddWeights(factor, row);
+    return accumulator_.TakeSum();
+  }
+
+  void PassThroughWeights(const NetworkLayer& layer, const Interval& slopes,
+                          std::span<const double> bounds, std::span<const double> axes,
+                          double radius) {
+    const auto add_centers = [&](SparseVector& row) {
+      const SparseView part = SelectEntries(row, layer.first_unit);
+      if (part.empty() || budget_.IsExhausted()) return;
+      budget_.Charge(row.size());
+      accumulator_.AddMultiple(1, SelectEntries(row, 0, layer.first_unit));
+      for (const auto [unit, value] : part) {
+        AddWeights(slopes.GetCenter() * value, layer.rows[unit - layer.first_unit]);
       }
+      row = accumulator_.TakeSum();
     };
     add_centers(center_);
     std::ranges::for_each(box_, add_centers);
-    for (Matrix& ellipsoid : ellipsoids_) std::ranges::for_each(ellipsoid, add_centers);
-    Matrix& ellipsoid = ellipsoids_.emplace_back();
+    for (auto& ellipsoid : ellipsoids_) std::ranges::for_each(ellipsoid, add_centers);
+    std::vector<SparseVector>& ellipsoid = ellipsoids_.emplace_back();
     for (size_t index = 0; index < layer.GetWidth(); ++index) {
-      const std::vector<double>& weights = layer.rows[index].weights;
-      AddScaledVector(slopes_.GetRadius() * bounds[index], weights,
-                      box_.emplace_back(weights.size()));
+      const UnitRow& row = layer.rows[index];
+      box_.push_back(ScaleWeights(slopes.GetRadius() * bounds[index], row));
       if (has_ellipsoids_) {
-        AddScaledVector(slopes_.GetRadius() * radius * axes[index], weights,
-                        ellipsoid.emplace_back(weights.size()));
+        ellipsoid.push_back(ScaleWeights(slopes.GetRadius() * radius * axes[index], row));
       }
-      const double magnitude =
-          std::max(magnitudes_[layer.first_unit + index], radius * axes[index]);
-      for (size_t unit = 0; unit < weights.size(); ++unit) {
-        magnitudes_[unit] += slopes_.GetMagnitude() * magnitude * std::abs(weights[unit]);
+      const double magnitude = std::max(GetMagnitudes(layer)[index], radius * axes[index]);
+      for (const auto [unit, weight] : GetHiddenWeights(row)) {
+        magnitudes_[unit] += slopes.GetMagnitude() * magnitude * std::abs(weight);
       }
     }
   }
 
-  const Interval slopes_;
+  const size_t input_length_;
   const bool has_ellipsoids_;
   WorkBudget& budget_;
+  SparseAccumulator accumulator_;
   // The gradient is the center plus each row of `box_` times a number in [-1, 1]. It is also the
   // center plus, for each ellipsoid, a combination of its rows with weights of norm at most 1.
-  std::vector<double> center_;
-  Matrix box_;
-  std::vector<Matrix> ellipsoids_;
-  // Bounds by intervals, to which the rounding errors are relative.
+  SparseVector center_;
+  std::vector<SparseVector> box_;
+  std::vector<std::vector<SparseVector>> ellipsoids_;
+  // By unit. Bounds by intervals, to which the rounding errors are relative.
   std::vector<double> magnitudes_;
 };
 
 }  // namespace
 
-NetworkGains BoundNetworkGains(const ReluNetwork& network, const Interval& slopes,
+NetworkGains BoundNetworkGains(const NeuralNetwork& network, std::span<const Interval> slopes,
                                WorkBudget& budget) {
   const std::vector<UnitRow>& outputs = network.layers.back().rows;
   const size_t layer_count = network.GetHiddenLayerCount();
@@ -185,10 +237,10 @@ NetworkGains BoundNetworkGains(const ReluNetwork& network, const Interval& slope
   }
   NetworkGains gains(outputs.size(), std::vector<LayerGain>(layer_count));
   for (size_t output = 0; output < outputs.size(); ++output) {
-    GradientAnalysis analysis(outputs[output], slopes, product_count <= kMaxEllipsoidProductCount,
+    GradientAnalysis analysis(network, outputs[output], product_count <= kMaxEllipsoidProductCount,
                               budget);
     for (size_t index = layer_count; index-- > 0 && !budget.IsExhausted();) {
-      gains[output][index] = analysis.AddLayer(network.layers[index], index == 0);
+      gains[output][index] = analysis.AddLayer(network.layers[index], slopes[index]);
     }
   }
   return gains;

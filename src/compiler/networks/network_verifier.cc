@@ -1,6 +1,6 @@
-// Each decrypted unit is the exact ReLU of its decrypted argument plus a certified error. So errors
-// pass through the exact network, whose secants have slopes in [0, 1], and no term is first order.
-// Only the variance passes through the slopes of the polynomials, as in the other verifiers.
+// Each decrypted unit is the exact activation of its decrypted argument plus a certified error. So
+// errors pass through the exact network, whose secants have bounded slopes, and no term is first
+// order. Only the variance passes through the slopes of the polynomials, as in the other verifiers.
 
 #include "compiler/networks/network_verifier.h"
 
@@ -10,6 +10,7 @@
 #include <map>
 
 #include "ckks/evaluator/encoder.h"
+#include "compiler/networks/gelu_gate.h"
 
 namespace keylease::compiler {
 namespace {
@@ -17,8 +18,39 @@ namespace {
 // Covers the rounding of the scales, relative to the sum of a row's magnitudes.
 constexpr double kRelativeScaleError = 0x1p-48;
 constexpr Interval kPolynomialSlopes = {-0.2, 1.2};
+// The error of a normalization's arguments may take this share of their least norm, and raise their
+// greatest by this much.
+constexpr double kNormErrorShare = 0.1;
+constexpr double kMaxNormError = 0.01;
 
-// What a layer adds to the real part of one row, besides the errors of the ReLUs before it.
+bool IsNormalization(const NetworkLayer& layer) {
+  return layer.activation == Activation::kNormalization;
+}
+
+// The exact and the decrypted arguments of a normalization lie in one half-space, and so does the
+// segment between them. What its polynomials change in the Jacobian counts as their ripple.
+Interval GetSlopes(const NetworkLayer& layer, bool is_exact) {
+  if (IsNormalization(layer)) return {0, 1 / GetArgumentNorms(layer).minimum};
+  if (!is_exact) return kPolynomialSlopes;
+  return layer.activation == Activation::kGelu ? kGeluSlopes : Interval{0, 1};
+}
+
+// The magnitudes of the weights with which some rows read one block.
+struct BlockWeights {
+  // Bounds the spectral norm by the Frobenius norm, or by Schur's test, which suits a convolution.
+  double BoundNorm() const {
+    return std::sqrt(std::min(square_sum, max_row_sum * GetMaxMagnitude(column_sums)));
+  }
+
+  double maximum = 0;
+  double square_sum = 0;
+  double max_row_sum = 0;
+  // By row, and by position.
+  std::vector<double> row_sums;
+  std::vector<double> column_sums;
+};
+
+// What a layer adds to the real part of one row, besides the errors of the activations before it.
 struct RowError {
   ErrorBound bound;
   // Equal for all rows. It leaves out the noise of the operands, which they share.
@@ -33,6 +65,7 @@ class NetworkVerifier {
         analysis_(analysis),
         network_(analysis.network),
         design_(design),
+        layout_(*design.layout),
         keys_(keys),
         model_(keys.GetParameters()),
         budget_(budget) {}
@@ -63,30 +96,54 @@ class NetworkVerifier {
     sum.variance += count * noise.variance / scale / scale;
   }
 
-  // Of any rotation of `block` that a baby step of the layer gives, without the error of its ReLU.
-  Noise GetOperandNoise(const LayerDesign& layer, const UnitBlock& block) const {
+  // Of any rotation of `block` that a baby step of the layer gives, without the error of its
+  // activation.
+  Noise GetOperandNoise(size_t layer_index, const UnitBlock& block) const {
     Noise noise;
-    if (!block.relu) {
-      AddNoise(model_.GetEncryptionNoise(), 1, design_.input.scale, noise);
-      AddNoise(model_.GetRoundingNoise(), &layer != &design_.layers.front(), block.scale, noise);
+    if (!block.activation) {
+      AddNoise(model_.GetEncryptionNoise(), 1, design_.input_scale, noise);
+      AddNoise(model_.GetRoundingNoise(), layer_index > 0, block.scale, noise);
       noise.bound += ckks::kEncoderRelativeError + circuit_.relative_snap_error;
     }
-    const int rotation_count = std::countr_zero(design_.GetBabyCount());
+    if (block.refresh) noise = {block.refresh->noise.bound, block.refresh->noise.variance};
+    const int rotation_count = std::countr_zero(layout_.matrices[layer_index].baby_count);
     AddNoise(model_.GetRoundingNoise(), rotation_count, block.scale, noise);
-    AddNoise(keys_.GetRotationNoise(layer.level), rotation_count, block.scale, noise);
+    AddNoise(keys_.GetRotationNoise(design_.layers[layer_index].level), rotation_count, block.scale,
+             noise);
     return noise;
   }
 
-  static std::span<const double> GetWeights(const UnitRow& row, const UnitBlock& block) {
-    return std::span(row.weights).subspan(block.first_unit, block.unit_count);
+  // By operand of the layer.
+  std::map<size_t, BlockWeights> SumWeights(size_t layer_index,
+                                            std::span<const UnitRow> rows) const {
+    std::map<size_t, BlockWeights> blocks;
+    for (const auto& [index, block] : design_.layers[layer_index].operands) {
+      blocks[index] = {.row_sums = std::vector<double>(rows.size()),
+                       .column_sums = std::vector<double>(layout_.period)};
+    }
+    for (size_t row = 0; row < rows.size(); ++row) {
+      budget_.Charge(8 * rows[row].weights.size());
+      for (const auto [unit, weight] : rows[row].weights) {
+        BlockWeights& block = blocks.at(layout_.slots[unit].block);
+        block.maximum = std::max(block.maximum, std::abs(weight));
+        block.square_sum += weight * weight;
+        block.column_sums[layout_.slots[unit].position] += std::abs(weight);
+        block.row_sums[row] += std::abs(weight);
+        block.max_row_sum = std::max(block.max_row_sum, block.row_sums[row]);
+      }
+    }
+    return blocks;
   }
 
   void AddLayer(size_t index) {
     const NetworkLayer& layer = network_.layers[index];
     const LayerDesign& entry = design_.layers[index];
-    budget_.Charge(4 * layer.GetWidth() * layer.first_unit);
-    // The giant steps and the conjugation each divide one polynomial, and switch its key.
-    const size_t switch_count = design_.period / design_.GetBabyCount();
+    const MatrixLayout& matrix = layout_.matrices[index];
+    // A row is the sum of this many positions.
+    const size_t term_count = layout_.period / matrix.result_period;
+    // Each giant step, each rotation for that sum and the conjugation divides one polynomial, and
+    // switches its key.
+    const size_t switch_count = 2 * layout_.period;
     Noise noise;
     AddNoise(model_.GetRoundingNoise(), switch_count, entry.sum_scale, noise);
     AddNoise(keys_.GetRotationNoise(entry.level), switch_count, entry.sum_scale, noise);
@@ -100,46 +157,74 @@ class NetworkVerifier {
     parts[kConstantEncoding] = model_.GetEncodingBound() / entry.result_scale;
     parts[kFloatingPoint] = 2 * ckks::kEncoderRelativeError * max_bias;
     // The conjugate has removed the imaginary part of all that precedes it.
-    is_bounded_ &= !entry.relu || (shared.bound.GetTotal() <= kMaxImaginaryPart &&
-                                   kPolynomialSlopes.Contains(entry.relu->error.slopes));
-    std::vector<double> operand_bounds;
-    for (const UnitBlock& block : entry.operands) {
+    is_bounded_ &=
+        !entry.activation || (shared.bound.GetTotal() <= kMaxImaginaryPart &&
+                              kPolynomialSlopes.Contains(entry.activation->error.slopes));
+    std::vector<RowError> errors(layer.GetWidth());
+    for (const auto& [block_index, weights] : SumWeights(index, layer.rows)) {
+      const UnitBlock& block = entry.operands.at(block_index);
       const double weight_scale = entry.sum_scale / block.scale;
-      double max_weight = 0;
-      for (const UnitRow& row : layer.rows) {
-        max_weight = std::max(max_weight, GetMaxMagnitude(GetWeights(row, block)));
-      }
-      is_bounded_ &= FitsModulus(weight_scale * max_weight, entry.level);
-      operand_bounds.push_back(GetOperandNoise(entry, block).bound);
+      const double magnitude = block.activation ? block.activation->error.magnitude : 1;
+      is_bounded_ &= FitsModulus(weight_scale * weights.maximum, entry.level) &&
+                     (!block.refresh || magnitude <= ckks::kMaxBootstrapOperand);
+      const double noise_bound = GetOperandNoise(index, block).bound;
       const double magnitude_sum =
-          block.period * ((block.relu ? block.relu->error.magnitude : 1) + operand_bounds.back());
+          term_count * matrix.diagonal_counts.at(block_index) * (magnitude + noise_bound);
       parts[kConstantEncoding] += magnitude_sum * model_.GetEncodingBound() / weight_scale;
-      parts[kFloatingPoint] += magnitude_sum * 2 * ckks::kEncoderRelativeError * max_weight;
-    }
-    std::vector<RowError>& errors = row_errors_.emplace_back();
-    for (const UnitRow& row : layer.rows) {
-      ErrorBound& bound = errors.emplace_back(shared).bound;
-      bound.parts[kFloatingPoint] +=
-          row.rounding_error + kRelativeScaleError * (row.SumWeightMagnitudes() + max_bias);
-      for (size_t operand = 0; operand < entry.operands.size(); ++operand) {
-        bound.parts[kKeySwitching] +=
-            operand_bounds[operand] * SumMagnitudes(GetWeights(row, entry.operands[operand]));
+      parts[kFloatingPoint] += magnitude_sum * 2 * ckks::kEncoderRelativeError * weights.maximum;
+      for (size_t row = 0; row < errors.size(); ++row) {
+        auto& row_parts = errors[row].bound.parts;
+        row_parts[block.refresh ? kBootstrapping : kKeySwitching] +=
+            noise_bound * weights.row_sums[row];
+        row_parts[kFloatingPoint] += kRelativeScaleError * weights.row_sums[row];
       }
     }
+    for (size_t row = 0; row < errors.size(); ++row) {
+      errors[row].variance = shared.variance;
+      errors[row].bound.AddScaled(shared.bound, 1);
+      errors[row].bound.parts[kFloatingPoint] +=
+          layer.rows[row].rounding_error + kRelativeScaleError * max_bias;
+    }
+    row_errors_.push_back(std::move(errors));
   }
 
-  // Intervals suffice for this margin.
+  ErrorBound GetMaxRowError(size_t layer_index) const {
+    return std::ranges::max(row_errors_[layer_index], {},
+                            [](const RowError& row) { return row.bound.GetTotal(); })
+        .bound;
+  }
+
+  double GetActivationBound(size_t layer_index) const {
+    return design_.layers[layer_index].activation->error.offsets.GetRadius();
+  }
+
+  // Intervals suffice for this margin. The ranges after a normalization hold for the exact
+  // normalization of its decrypted arguments, so no earlier error passes through it here.
   bool AreArgumentsInRange() const {
     std::vector<double> unit_errors(network_.GetInputLength());
     for (size_t index = 0; index < network_.GetHiddenLayerCount(); ++index) {
-      const std::vector<UnitRow>& rows = network_.layers[index].rows;
-      for (size_t row = 0; row < rows.size(); ++row) {
+      const NetworkLayer& layer = network_.layers[index];
+      double max_error = 0;
+      for (size_t row = 0; row < layer.GetWidth(); ++row) {
         double error = row_errors_[index][row].bound.GetTotal();
-        for (size_t unit = 0; unit < rows[row].weights.size(); ++unit) {
-          error += std::abs(rows[row].weights[unit]) * unit_errors[unit];
+        const SparseVector& weights = layer.rows[row].weights;
+        for (const auto [unit, weight] : weights) error += std::abs(weight) * unit_errors[unit];
+        for (size_t source = 0; source < index; ++source) {
+          if (!IsNormalization(network_.layers[source])) continue;
+          error +=
+              GetActivationBound(source) *
+              std::sqrt(SumEntrySquares(SelectEntries(weights, network_.layers[source].first_unit,
+                                                      network_.layers[source + 1].first_unit)));
         }
-        if (!(kMaxUnitMagnitude + error <= kMaxReluArgument)) return false;
-        unit_errors.push_back(error + design_.layers[index].relu->error.offsets.GetRadius());
+        if (!(kMaxUnitMagnitude + error <= kMaxGateArgument)) return false;
+        max_error = std::max(max_error, error);
+        unit_errors.push_back(IsNormalization(layer) ? 0
+                                                     : GetSlopes(layer, true).maximum * error +
+                                                           GetActivationBound(index));
+      }
+      if (IsNormalization(layer) && std::sqrt(layout_.period) * max_error >
+                                        std::min(kNormErrorShare * layer.min_norm, kMaxNormError)) {
+        return false;
       }
     }
     return true;
@@ -148,52 +233,65 @@ class NetworkVerifier {
   ErrorBound BoundError(size_t output_index) const {
     ErrorBound bound = row_errors_.back()[output_index].bound;
     for (size_t index = 0; index < network_.GetHiddenLayerCount(); ++index) {
-      const auto& [design, error] = *design_.layers[index].relu;
-      ErrorBound unit_bound = std::ranges::max(row_errors_[index], {}, [](const RowError& row) {
-                                return row.bound.GetTotal();
-                              }).bound;
-      unit_bound.parts[kApproximation] = error.approximation_bound;
-      unit_bound.parts[design.segments.size() > 1 ? kBootstrapping : kRescaling] +=
+      const NetworkLayer& layer = network_.layers[index];
+      const CertifiedActivation& activation = *design_.layers[index].activation;
+      const ActivationError& error = activation.error;
+      const LayerGain& gain = analysis_.exact_gains[output_index][index];
+      ErrorBound unit_bound = ErrorBound::FromSource(kApproximation, error.approximation_bound);
+      unit_bound.parts[activation.CountBootstraps() > 0 ? kBootstrapping : kRescaling] =
           error.offsets.GetRadius() - error.approximation_bound;
-      bound.AddScaled(unit_bound, analysis_.exact_gains[output_index][index].magnitude_sum);
+      // The padding of a normalization counts toward its norm.
+      const double row_gain = IsNormalization(layer) ? std::sqrt(layout_.period) : 1;
+      unit_bound.AddScaled(GetMaxRowError(index), row_gain * GetSlopes(layer, true).maximum);
+      bound.AddScaled(unit_bound,
+                      IsNormalization(layer) ? gain.euclidean_norm : gain.magnitude_sum);
     }
     return bound;
   }
 
-  double BoundVariance(size_t output_index) const {
-    // By first unit. The rows that read a block may meet the same noise or that of different
-    // rotations, so this takes the magnitudes of their weights, by their Frobenius norm.
+  double BoundStddev(size_t output_index) const {
+    // The rows that read a block may meet the same noise or that of different rotations, so this
+    // takes the magnitudes of their weights.
     std::map<size_t, double> block_stddevs;
     double variance = 0;
+    double ripple = 0;
+    bool follows_bootstrap = false;
     for (size_t index = 0; index < network_.layers.size(); ++index) {
       const LayerDesign& entry = design_.layers[index];
       std::span<const UnitRow> rows = network_.layers[index].rows;
+      for (const auto& [_, block] : entry.operands) follows_bootstrap |= block.refresh != nullptr;
       double gain = 1;
-      if (entry.relu) {
+      if (entry.activation) {
         gain = analysis_.polynomial_gains[output_index][index].euclidean_norm;
-        variance += gain * gain * entry.relu->error.variance;
-        gain *= kPolynomialSlopes.GetMagnitude();
+        const auto& [gates, error] = *entry.activation;
+        variance += gain * gain * error.variance;
+        // A ripple depends on the norm that its last gate reads. After a bootstrap, all of it is
+        // weighted as the sparse secret's share.
+        for (const GateDesign& gate : gates) {
+          if (&gate == &gates.back()) {
+            const double weight = follows_bootstrap ? keys_.GetParameters().GetRingDegree() + 1 : 1;
+            ripple += gain * error.ripple * std::sqrt(weight);
+          }
+          follows_bootstrap |= gate.segments.size() > 1;
+        }
+        gain *= GetSlopes(network_.layers[index], false).GetMagnitude();
       } else {
         rows = rows.subspan(output_index, 1);
       }
       variance += gain * gain * row_errors_[index].front().variance;
-      for (const UnitBlock& block : entry.operands) {
-        budget_.Charge(rows.size() * block.unit_count);
-        double square_sum = 0;
-        for (const UnitRow& row : rows) {
-          for (const double weight : GetWeights(row, block)) square_sum += weight * weight;
-        }
-        block_stddevs[block.first_unit] +=
-            gain * std::sqrt(square_sum * GetOperandNoise(entry, block).variance);
+      for (const auto& [block, weights] : SumWeights(index, rows)) {
+        block_stddevs[block] +=
+            gain * weights.BoundNorm() *
+            std::sqrt(GetOperandNoise(index, entry.operands.at(block)).variance);
       }
     }
-    for (const auto& [first_unit, stddev] : block_stddevs) variance += stddev * stddev;
-    return variance;
+    for (const auto& [block, stddev] : block_stddevs) variance += stddev * stddev;
+    return std::sqrt(variance / 2) + ripple;
   }
 
   OutputError BoundOutput(size_t output_index) const {
     const double factor = network_.output_factor;
-    OutputError output{.noise_stddev = factor * std::sqrt(BoundVariance(output_index) / 2)};
+    OutputError output{.noise_stddev = factor * BoundStddev(output_index)};
     output.error.AddScaled(BoundError(output_index), factor);
     output.noise_bound = output.error.GetTotal();
     output.magnitude = factor * kMaxUnitMagnitude + output.noise_bound;
@@ -204,8 +302,9 @@ class NetworkVerifier {
 
   const Circuit& circuit_;
   const NetworkAnalysis& analysis_;
-  const ReluNetwork& network_;
+  const NeuralNetwork& network_;
   const NetworkDesign& design_;
+  const NetworkLayout& layout_;
   const NetworkKeyShapes& keys_;
   const NoiseModel model_;
   WorkBudget& budget_;
@@ -216,10 +315,19 @@ class NetworkVerifier {
 
 }  // namespace
 
-std::optional<NetworkAnalysis> NetworkAnalysis::Create(ReluNetwork network, WorkBudget& budget) {
-  NetworkAnalysis analysis{
-      .exact_gains = BoundNetworkGains(network, {0, 1}, budget),
-      .polynomial_gains = BoundNetworkGains(network, kPolynomialSlopes, budget)};
+Interval GetArgumentNorms(const NetworkLayer& layer) {
+  return {(1 - kNormErrorShare) * layer.min_norm, kMaxUnitNorm + kMaxNormError};
+}
+
+std::optional<NetworkAnalysis> NetworkAnalysis::Create(NeuralNetwork network, WorkBudget& budget) {
+  const auto bound_gains = [&](bool is_exact) {
+    std::vector<Interval> slopes;
+    slopes.reserve(network.layers.size());
+    for (const NetworkLayer& layer : network.layers) slopes.push_back(GetSlopes(layer, is_exact));
+    return BoundNetworkGains(network, slopes, budget);
+  };
+  NetworkAnalysis analysis{.exact_gains = bound_gains(true),
+                           .polynomial_gains = bound_gains(false)};
   if (budget.IsExhausted()) return std::nullopt;
   analysis.network = std::move(network);
   return analysis;

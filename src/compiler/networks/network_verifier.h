@@ -8,19 +8,22 @@
 
 namespace keylease::compiler {
 
+// Contains the Euclidean norm of a normalization's decrypted arguments, as the verifier checks.
+Interval GetArgumentNorms(const NetworkLayer& layer);
+
 // What the verifier needs of a network, whatever its design.
 struct NetworkAnalysis {
   // No value if `budget` is exhausted.
-  static std::optional<NetworkAnalysis> Create(ReluNetwork network, WorkBudget& budget);
+  static std::optional<NetworkAnalysis> Create(NeuralNetwork network, WorkBudget& budget);
 
-  ReluNetwork network;
-  // For the slopes of the exact ReLU, and for those of its polynomials.
+  NeuralNetwork network;
+  // For the slopes of the exact activations, and for those of their polynomials.
   NetworkGains exact_gains;
   NetworkGains polynomial_gains;
 };
 
-// No value if a plaintext may overflow its modulus, an argument may leave the domain of its ReLU,
-// or a ReLU is too steep.
+// No value if a plaintext may overflow its modulus, an argument may leave the domain of its
+// activation, or an activation is too steep.
 std::optional<OutputError> VerifyNetwork(const Circuit& circuit, const NetworkAnalysis& analysis,
                                          const NetworkDesign& design, const NetworkKeyShapes& keys,
                                          WorkBudget& budget);

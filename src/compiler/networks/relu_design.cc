@@ -12,10 +12,7 @@
 namespace keylease::compiler {
 namespace {
 
-using ckks::PrimeSet;
-
-constexpr double kStepScale = 0x1p50;
-constexpr double kMaxSignValue = kMaxReluArgument;
+constexpr double kMaxSignValue = kMaxGateArgument;
 // A stage maps no argument beyond its gap below this. Closer to zero, a large argument would meet
 // the steep parts of all later stages, and its noise with it.
 constexpr double kMinRatio = 0.1;
@@ -35,6 +32,12 @@ constexpr size_t kRatioSampleCount = 512;
 constexpr std::array kStageBits = {0.0, 0.0, 1.3, 2.45, 3.5, 4.5};
 constexpr double kSineBits = 1.55;
 constexpr double kBaseBits = 2.1;
+// A last stage of degree 3 would not be flat enough.
+constexpr size_t kMinLastSegmentDepth = 3;
+constexpr size_t kMaxBootstrapCount = 3;
+// With fewer, errors would leave the next ReLU's margin. More would be below the noise.
+constexpr double kMinReluBits = 10;
+constexpr double kMaxReluBits = 28;
 
 // Ascending. Degree 15 has the fewest products per bit.
 std::vector<size_t> ListStageDepths(size_t level_count) {
@@ -47,7 +50,7 @@ std::vector<size_t> ListStageDepths(size_t level_count) {
   return depths;
 }
 
-std::vector<size_t> ListStageDepths(const ReluLevels& levels, size_t segment_index) {
+std::vector<size_t> ListStageDepths(const GateLevels& levels, size_t segment_index) {
   return ListStageDepths(levels.segment_levels[segment_index] - levels.GetEndLevel(segment_index));
 }
 
@@ -64,27 +67,52 @@ ChebyshevSeries ScaleSeries(const ChebyshevSeries& series, double radius, double
   return scaled;
 }
 
-ckks::PolynomialProgram BuildProgram(const ckks::Parameters& parameters,
-                                     const ChebyshevSeries& series, size_t result_level,
-                                     size_t depth, double scale) {
-  std::vector<PrimeSet> levels;
-  for (size_t level = result_level + depth; level >= result_level; --level) {
-    levels.push_back(PrimeSet::MakePrefix(level));
+// Appends `levels`, and each way to append segments to it.
+void AddOptions(GateLevels& levels, std::vector<ActivationOption>& options) {
+  std::vector<size_t>& starts = levels.segment_levels;
+  const double bits =
+      starts.back() >= levels.product_level + kMinLastSegmentDepth ? EstimateReluBits(levels) : 0;
+  if (bits >= kMinReluBits) {
+    ActivationOption& option =
+        options.emplace_back(ActivationOption{{levels}, std::exp2(-std::min(bits, kMaxReluBits))});
+    for (size_t index = 0; index < starts.size(); ++index) {
+      const size_t end = levels.GetEndLevel(index);
+      option.ciphertext_cost += (starts[index] - end) * (starts[index] + end + 1) / 2.0;
+      if (index > 0) AddBootstrapCost(starts[index], option);
+    }
   }
-  ckks::PolynomialBuilder builder(parameters, std::move(levels), kArgumentScale,
-                                  /*baby_count=*/depth < 4 ? 2 : 4);
-  builder.AddSeries(0, series, depth, scale);
-  return std::move(builder).Finish();
+  if (starts.size() > kMaxBootstrapCount) return;
+  // Only the last two bootstraps may give fewer levels than they can.
+  if (starts.size() > 2 && starts[starts.size() - 2] < kMaxSineLevel) return;
+  for (size_t level = kSineInputLevel + 2; level <= kMaxSineLevel; ++level) {
+    starts.push_back(level);
+    AddOptions(levels, options);
+    starts.pop_back();
+  }
 }
 
 }  // namespace
 
-double EstimateReluBits(const ReluLevels& levels) {
+double EstimateReluBits(const GateLevels& levels) {
   double bits = kBaseBits + kSineBits * (levels.segment_levels.size() - 1);
   for (size_t index = 0; index < levels.segment_levels.size(); ++index) {
     for (const size_t depth : ListStageDepths(levels, index)) bits += kStageBits[depth];
   }
   return bits;
+}
+
+const std::vector<ActivationOption>& GetReluOptions() {
+  static const std::vector<ActivationOption> kOptions = [] {
+    std::vector<ActivationOption> options;
+    for (size_t level = kSineInputLevel; level <= kMaxArgumentLevel; ++level) {
+      for (size_t product_level = kMinProductLevel; product_level <= level; ++product_level) {
+        GateLevels levels{{level}, product_level};
+        AddOptions(levels, options);
+      }
+    }
+    return SelectEfficientOptions(std::move(options));
+  }();
+  return kOptions;
 }
 
 const ReluDesigner::SignStage& ReluDesigner::FindStage(size_t depth, double min_ratio) {
@@ -109,8 +137,8 @@ const ReluDesigner::SignStage& ReluDesigner::FindStage(size_t depth, double min_
 }
 
 // From the last stage backward, each stage brings its gap to where the next one is accurate.
-absl::StatusOr<ReluDesign> ReluDesigner::Design(const ReluLevels& levels) {
-  ReluDesign design{levels, std::vector<StepSegment>(levels.segment_levels.size())};
+absl::StatusOr<GateDesign> ReluDesigner::Design(const GateLevels& levels) {
+  GateDesign design{levels, std::vector<StepSegment>(levels.segment_levels.size())};
   const double ripple =
       std::max(std::exp2(-EstimateReluBits(levels) - kRippleMarginBits), kMinRipple);
   std::optional<double> next_gap;
@@ -125,8 +153,8 @@ absl::StatusOr<ReluDesign> ReluDesigner::Design(const ReluLevels& levels) {
       ChebyshevSeries shifted = series;
       if (!next_gap) shifted[0] = 0.5;
       segment.stages.insert(segment.stages.begin(),
-                            {series, BuildProgram(parameters_, shifted, level, depth,
-                                                  next_gap ? kArgumentScale : kStepScale)});
+                            {series, BuildStageProgram(parameters_, shifted, level, depth,
+                                                       next_gap ? kArgumentScale : kFactorScale)});
       level += depth;
       next_gap = stage.gap * kArgumentRadius + kArgumentMargin;
     }
@@ -134,21 +162,12 @@ absl::StatusOr<ReluDesign> ReluDesigner::Design(const ReluLevels& levels) {
     // The sine is a stage too. It has the same value at both ends of its arguments.
     const double end_angle = std::asin(std::max(next_gap.value() / kMaxSignValue, kMinRatio));
     const double frequency = (std::numbers::pi - end_angle) / kArgumentRadius;
-    for (const size_t operand_count : {1, 2}) {
-      KL_ASSIGN_OR_RETURN(
-          segment.bootstraps.emplace_back(),
-          ckks::DesignBootstrap(parameters_,
-                                ckks::GetDefaultBootstrapSettings(parameters_.GetRingDegree()),
-                                {.operand_count = operand_count,
-                                 .output_prime_count = levels.segment_levels[index],
-                                 .message_ratio = frequency / (2 * std::numbers::pi),
-                                 .input_scale = kArgumentScale,
-                                 .output_scale = kArgumentScale,
-                                 .amplitude = kMaxSignValue}));
-    }
+    KL_ASSIGN_OR_RETURN(segment.bootstraps,
+                        DesignSines(parameters_, levels.segment_levels[index],
+                                    frequency / (2 * std::numbers::pi), kMaxSignValue));
     next_gap = end_angle / frequency + kArgumentMargin;
   }
-  design.product_scale = kArgumentScale * kStepScale;
+  design.product_scale = kArgumentScale * kFactorScale;
   design.result_scale = design.product_scale / parameters_.GetPrime(levels.product_level - 1);
   return design;
 }

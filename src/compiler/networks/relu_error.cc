@@ -12,9 +12,6 @@
 #include <numbers>
 #include <ranges>
 
-#include "ckks/bootstrap/polynomial_error.h"
-#include "compiler/bootstrap/bootstrap_node.h"
-
 namespace keylease::compiler {
 namespace {
 
@@ -28,7 +25,6 @@ constexpr double kMaxCellWidth = 0x1p-12;
 constexpr double kSeriesError = 0x1p-42;
 // Covers the floating-point error of sums and products of bounds.
 constexpr double kBoundMargin = 1 + 0x1p-30;
-constexpr uint64_t kCertificateWork = 8'000'000;
 
 const std::vector<double>& GetCellBoundaries() {
   static const std::vector<double> kBoundaries = [] {
@@ -96,22 +92,11 @@ std::optional<ImaginaryBounds> BoundImaginaryParts(const Link& link) {
 // the ellipse of parameter rho, and each term of that bound is a product of at most three such.
 ckks::SlotError BoundNodeNoise(const NetworkKeyShapes& keys, const StepStage& stage,
                                double constant, const ImaginaryBounds& imaginary_bounds) {
-  const ckks::Parameters& parameters = keys.GetParameters();
-  const ckks::PolynomialProgram& program = stage.program;
-  const Noise rounding = NoiseModel(parameters).GetRoundingNoise();
-  std::vector<ckks::SlotError> errors(1);
-  for (const ckks::PolynomialNode& node : std::span(program.nodes).subspan(1)) {
-    const Noise key = node.HasProduct()
-                          ? keys.GetRelinearizationNoise(program.levels[node.level - 1].GetCount())
-                          : Noise();
-    errors.push_back(
-        {rounding.bound / node.scale + key.bound / node.sum_scale,
-         rounding.variance / std::pow(node.scale, 2) + key.variance / std::pow(node.sum_scale, 2)});
-  }
   const ckks::TargetFunction target{
       [&](long double argument) { return constant + EvaluateSeries(stage.series, argument); },
       kSeriesError * SumMagnitudes(stage.series), [](size_t) { return 0; }};
-  const ckks::PolynomialError error = BoundPolynomialError(parameters, program, target, errors);
+  const ckks::PolynomialError error = BoundPolynomialError(
+      keys.GetParameters(), stage.program, target, ListNodeNoise(keys, stage.program));
   double axis = 1;
   for (size_t index = 0; index < GetCellCount(); ++index) {
     const std::complex<double> corner{GetCell(index).maximum, imaginary_bounds[index]};
@@ -165,12 +150,8 @@ Link MakePolynomialLink(const ChebyshevSeries& series, const ckks::SlotError& no
 Link MakeBootstrapLink(const ckks::Parameters& parameters,
                        std::span<const ckks::BootstrapDesign> designs,
                        const ImaginaryBounds& imaginary_bounds) {
-  Link link{std::vector<std::optional<CellImage>>(GetCellCount())};
-  for (const ckks::BootstrapDesign& design : designs) {
-    const ckks::BootstrapError error = ckks::BoundBootstrapError(parameters, design);
-    link.noise = {std::max(link.noise.bound, error.GetBound()),
-                  std::max(link.noise.variance, GetWeightedVariance(parameters, error))};
-  }
+  Link link{std::vector<std::optional<CellImage>>(GetCellCount()),
+            BoundBootstrapNoise(parameters, designs)};
   const ckks::BootstrapDesign& design = designs.front();
   const double frequency = 2 * std::numbers::pi * design.options.message_ratio;
   for (size_t index = 0; index < GetCellCount(); ++index) {
@@ -274,10 +255,10 @@ struct Chain {
   }
 };
 
-std::optional<Chain> MakeChain(const NetworkKeyShapes& keys, const ReluDesign& design,
+std::optional<Chain> MakeChain(const NetworkKeyShapes& keys, const GateDesign& design,
                                WorkBudget& budget) {
   Chain chain{.imaginary_bounds =
-                  ImaginaryBounds(FindCell(kMaxReluArgument) + 1, kMaxImaginaryPart)};
+                  ImaginaryBounds(FindCell(kMaxGateArgument) + 1, kMaxImaginaryPart)};
   ImaginaryBounds& bounds = chain.imaginary_bounds;
   bounds.resize(GetCellCount());
   for (const StepSegment& segment : design.segments) {
@@ -302,17 +283,17 @@ std::optional<Chain> MakeChain(const NetworkKeyShapes& keys, const ReluDesign& d
 
 // With t the step less 1 / 2, the result at x >= 0 is x (1 / 2 + t), and that at -x is
 // -x (1 / 2 - t). Both differ from the ReLU by x (t - 1 / 2).
-std::optional<ReluError> BoundReluError(const NetworkKeyShapes& keys, const ReluDesign& design,
-                                        WorkBudget& budget) {
+std::optional<ActivationError> BoundReluError(const NetworkKeyShapes& keys,
+                                              const GateDesign& design, WorkBudget& budget) {
   const std::optional<Chain> chain = MakeChain(keys, design, budget);
   if (!chain) return std::nullopt;
   const std::vector<CellResult> results = ComposeLinks(chain->links);
-  ReluError error;
+  ActivationError error;
   Interval exact_offsets;
   double slope_radius = 0;
   double step_magnitude = 0;
   const Interval negative_half = Interval::FromPoint(-0.5);
-  for (size_t index = 0; index <= FindCell(kMaxReluArgument); ++index) {
+  for (size_t index = 0; index <= FindCell(kMaxGateArgument); ++index) {
     const CellResult& result = results[index];
     if (!result.is_bounded) return std::nullopt;
     const Interval cell = GetCell(index);
@@ -322,20 +303,16 @@ std::optional<ReluError> BoundReluError(const NetworkKeyShapes& keys, const Relu
     error.variance = std::max(error.variance, cell.maximum * cell.maximum * result.variance);
     step_magnitude = std::max(step_magnitude, 0.5 + result.values.GetMagnitude());
   }
-  const Noise rounding = NoiseModel(keys.GetParameters()).GetRoundingNoise();
-  const Noise key = keys.GetRelinearizationNoise(design.levels.product_level);
+  const ckks::SlotError product = GetProductNoise(keys, design);
   const double imaginary_bound = GetMaxMagnitude(chain->imaginary_bounds);
   // The last term covers the rounding of the scales, of the shift, and of this function.
-  const double product_error = rounding.bound / design.result_scale +
-                               key.bound / design.product_scale +
-                               kMaxImaginaryPart * imaginary_bound + kSeriesError;
+  const double product_error = product.bound + kMaxImaginaryPart * imaginary_bound + kSeriesError;
   error.offsets = error.offsets.Widen(product_error);
   error.approximation_bound = std::min(exact_offsets.GetRadius(), error.offsets.GetRadius());
-  error.magnitude = (kMaxReluArgument + kMaxImaginaryPart) * (step_magnitude + imaginary_bound) +
+  error.magnitude = (kMaxGateArgument + kMaxImaginaryPart) * (step_magnitude + imaginary_bound) +
                     product_error + error.offsets.GetMagnitude();
   error.slopes = Interval::FromPoint(0.5).Widen(slope_radius);
-  error.variance += rounding.variance / std::pow(design.result_scale, 2) +
-                    key.variance / std::pow(design.product_scale, 2);
+  error.variance += product.variance;
   if (!std::isfinite(error.magnitude + error.variance + slope_radius)) return std::nullopt;
   return error;
 }

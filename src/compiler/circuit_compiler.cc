@@ -132,8 +132,8 @@ const CircuitCompiler::Attempt& CircuitCompiler::PlanLayout(const ckks::Paramete
     }
     // Each input would need keys of its own, and trees compute theirs.
     const bool has_one_input = circuit_.input_count == 1 && !circuit_.nodes[0].inherited_error;
-    layout = MakeMergingLayout(parameters, layout,
-                               has_one_input && options_.merge_search->allows_rotation);
+    layout = MakeMergingLayout(
+        layout, has_one_input ? options_.merge_search->placement : InputPlacement::kClientOffset);
   }
   const auto [entry, is_new] =
       attempts_.try_emplace({parameters.GetDigest(), layout, is_restricted});
@@ -502,7 +502,9 @@ std::optional<CircuitCompiler::Attempt> CircuitCompiler::CompileSeriesLanes(uint
   CircuitCompiler& compiler = **series_lanes_;
   PrepareRewrite(compiler);
   // Seven keys on all limbs would outweigh those of the series.
-  if (options_.merge_search) compiler.options_.merge_search->allows_rotation = false;
+  if (options_.merge_search && options_.merge_search->placement == InputPlacement::kRotation) {
+    compiler.options_.merge_search->placement = InputPlacement::kClientOffset;
+  }
   return compiler.CompileForChoice(choice_, record_count);
 }
 

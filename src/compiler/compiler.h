@@ -53,6 +53,16 @@ enum class TreeLayout {
   kGrid,
 };
 
+// How the inputs of jobs that each fill much of a ciphertext reach disjoint record indices.
+enum class InputPlacement {
+  // An input repeats its range and has one more prime, and a mask selects one repetition.
+  kSelection,
+  // One key switch per job, and one key per position. For parameters without a spare prime.
+  kRotation,
+  // The client selects an offset, which may overlap another job's.
+  kClientOffset,
+};
+
 // The state of a search for a plan that merges jobs.
 struct MergeSearch {
   uint64_t batch_class = 0;
@@ -62,7 +72,7 @@ struct MergeSearch {
   bool tries_new_layouts = false;
   // If positive, the values repeat after the records that have this many slots each.
   size_t record_period = 0;
-  bool allows_rotation = true;
+  InputPlacement placement = InputPlacement::kSelection;
   // If above 1, the search is for a plan that merges up to this many jobs during dot products.
   size_t dot_product_job_count = 1;
   // If positive, that search tries no other ring.

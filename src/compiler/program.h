@@ -46,6 +46,8 @@ struct Program {
   uint64_t max_key_bytes = 0;
   // Set if the layout has several positions: the keys that rotate the input to them.
   std::optional<SwitchMethod> position_method;
+  // Set if the layout selects ranges, and the parameters have a prime for that.
+  std::optional<size_t> mask_prime_index;
 
   size_t GetFirstOutputInstruction() const { return instructions.size() - outputs.size(); }
 };

@@ -30,7 +30,7 @@ bool HasKeysOf(const ckks::Parameters& pool, const std::vector<v1::KeySlice>& ke
 // Whether jobs fill much of the ciphertexts of `plan`, whose imaginary parts are unused.
 bool NeedsMoreSlots(const v1::Plan& plan) {
   const size_t capacity = plan::GetRecordCapacity(plan);
-  return capacity <= kMaxRotationCapacity / 2 &&
+  return capacity <= kMaxPlacementCapacity / 2 &&
          HasRoomForMerging(plan, plan::kSmallestBatchClass) &&
          std::ranges::none_of(plan::ListBlocks(plan.inputs()), &v1::PlanInput::has_paired_elements);
 }

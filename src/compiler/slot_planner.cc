@@ -207,6 +207,9 @@ class SlotPlanner {
           SelectPositionMethod(parameters_, schedule.scales.GetWorkingPrimes(0),
                                parameters_.IsCatalogPool() || options_.UsesHybridKeys());
     }
+    if (graph.selects_ranges) {
+      program.mask_prime_index = SelectMaskPrime(parameters_, schedule.scales.GetWorkingPrimes(0));
+    }
     KL_ASSIGN_OR_RETURN(Verification verification,
                         VerifyProgram(graph, program, parameters_, budget_));
     for (OutputError& output : verification.outputs) {
@@ -258,7 +261,7 @@ class SlotPlanner {
 
     *plan.mutable_parameters() = parameters_.ToProto();
     if (graph.input_addend_count > 0) {
-      DescribeDraft(parameters_, graph, candidate.program.position_method, plan);
+      DescribeDraft(parameters_, graph, candidate.program, plan);
     }
     std::vector<uint32_t> outputs =
         CutStages(circuit_, graph, std::move(candidate.program), parameters_, plan);

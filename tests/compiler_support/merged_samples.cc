@@ -72,6 +72,21 @@ class PlanBuilder {
                     AddValue(3, kScale));
   }
 
+  // The mask's scale is the fourth prime.
+  uint32_t AddMaskedSum() {
+    const uint32_t value = AddValue(4, kScale * parameters_.GetPrime(3));
+    plan_.mutable_values(value)->set_is_summed_over_batch(true);
+    return value;
+  }
+
+  uint32_t AddRescale(uint32_t operand) {
+    v1::Instruction instruction;
+    instruction.mutable_rescale();
+    const size_t limb_count = plan_.values(operand).limb_count() - 1;
+    const double scale = plan_.values(operand).scale() / parameters_.GetPrime(limb_count);
+    return AddStage(instruction, {operand}, AddValue(limb_count, scale));
+  }
+
   uint32_t AddKnownAnswer(uint32_t operand) {
     v1::Instruction instruction;
     instruction.mutable_combine()->add_terms()->set_multiplier(1);
@@ -159,14 +174,6 @@ class PlanBuilder {
     port.set_scale(plan_.values(value).scale());
   }
 
-  uint32_t AddRescale(uint32_t operand) {
-    v1::Instruction instruction;
-    instruction.mutable_rescale();
-    const size_t limb_count = plan_.values(operand).limb_count() - 1;
-    const double scale = plan_.values(operand).scale() / parameters_.GetPrime(limb_count);
-    return AddStage(instruction, {operand}, AddValue(limb_count, scale));
-  }
-
   uint32_t AddConstant(const std::vector<double>& values, uint32_t repeat_count, double scale,
                        size_t limb_count) {
     v1::PlanConstant& constant = *plan_.add_constants();
@@ -218,6 +225,15 @@ v1::Plan MakeRangePlan(MergeKind kind) {
   PlanBuilder builder(kRangeCapacity);
   v1::Plan& plan = builder.GetPlan();
   plan.mutable_merging()->set_max_member_count(8);
+  if (kind == MergeKind::kSelection) {
+    const uint32_t sum = builder.AddMaskedSum();
+    for (uint32_t offset = 0; offset < kRangeCapacity; offset += kRotationStep)
+      AddPosition(offset, sum, plan);
+    builder.StartSharedStages();
+    builder.AddCompactSplitOutput(
+        builder.AddSquare(builder.AddKnownAnswer(builder.AddRescale(sum))));
+    return plan;
+  }
   uint32_t sum = builder.AddSummedValue(3);
   AddPosition(0, sum, plan);
   if (kind == MergeKind::kAddition) {
@@ -265,11 +281,13 @@ v1::Plan MakeSquarePlan(MergeKind kind) {
     builder.AddOutput(builder.AddSquare(builder.AddInput(4)));
     for (const uint32_t count : {2, 4}) *plan.add_merged_plans() = MakeWeightsPlan(count);
   } else {
-    builder.AddOutput(builder.AddSquare(builder.AddKnownAnswer(builder.AddInput(3))));
+    builder.AddOutput(builder.AddSquare(
+        builder.AddKnownAnswer(builder.AddInput(kind == MergeKind::kSelection ? 4 : 3))));
     v1::RecordRanges& ranges = *plan.mutable_record_ranges();
     ranges.set_alignment(kind == MergeKind::kAddition ? 4 : kRotationStep);
     ranges.set_known_answer_count(1);
     ranges.set_has_client_offsets(kind == MergeKind::kAddition);
+    if (kind == MergeKind::kSelection) ranges.set_mask_scale(plan.parameters().data_primes(3));
     *plan.add_merged_plans() = MakeRangePlan(kind);
   }
   plan.set_format_version(plan::GetOldestFormatVersion(plan));
@@ -286,7 +304,8 @@ SquareJob EncryptSquareJob(const v1::Plan& plan, const client::SecretKey& secret
   const plan::RecordRange range = plan::GetRecordRange(plan, header);
   client::Slots slots(plan.parameters().ring_degree() / 2);
   for (size_t slot = 0; slot < slots.size(); ++slot) {
-    const size_t index = slot % plan::GetRecordCapacity(plan);
+    size_t index = slot % plan::GetRecordCapacity(plan);
+    if (plan::RepeatsRanges(plan)) index %= range.width;
     if (!range.Contains(index)) continue;
     slots[slot] = GetRangeValue(plan, job.records, index - range.offset) -
                   (plan.has_record_ranges() ? kKnownAnswers[0] : 0);
@@ -334,9 +353,11 @@ absl::StatusOr<double> MeasureSquareError(const v1::Plan& plan, const client::Se
   KL_ASSIGN_OR_RETURN(const client::Slots slots,
                       DecryptSquareSlots(plan, secret, job.header, result));
   double error = 0;
-  for (size_t index = 0; index < plan::GetRangeWidth(plan, job.records.size()); ++index) {
+  const plan::RecordRange range{result.values(0).merged_range().offset(),
+                                plan::GetRangeWidth(plan, job.records.size())};
+  for (size_t index = 0; index < range.width; ++index) {
     const double value = GetRangeValue(plan, job.records, index);
-    const size_t slot = result.values(0).merged_range().offset() + index;
+    const size_t slot = plan::GetEntryIndex(plan, range, index);
     error = std::max(error, std::abs(slots[slot] - value * value));
   }
   return error;

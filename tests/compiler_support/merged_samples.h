@@ -14,6 +14,8 @@ enum class MergeKind {
   kAddition,
   // Capacity 64, and positions at the multiples of 8.
   kRotation,
+  // The same, with repeated ranges and masks instead of keys.
+  kSelection,
   // Capacity 32, and merged plans of 2 and 4 positions, which masked weights select.
   kWeights,
 };

@@ -415,9 +415,10 @@ std::set<std::string> ListFeatures(const v1::Plan& plan) {
     if (is_present) features.insert(name);
   };
   add_feature("a reserved known answer", plan.reserves_known_answer());
-  add_feature(
-      plan.record_ranges().has_client_offsets() ? "merging by addition" : "merging by rotation",
-      plan.has_record_ranges());
+  add_feature(plan.record_ranges().has_client_offsets() ? "merging by addition"
+              : plan::RepeatsRanges(plan)               ? "merging by selection"
+                                                        : "merging by rotation",
+              plan.has_record_ranges());
   for (const auto* input : plan::ListBlocks(plan.inputs())) {
     add_feature("folded inputs", input->compact_format().is_folded());
     add_feature("segments", !plan.inputs(0).blocks().empty() && plan.records_per_chunk() == 1 &&

@@ -66,6 +66,7 @@ TEST_F(MergedFormatTest, AResultRangeMustComeFromAPosition) {
 TEST_F(MergedFormatTest, RefusesInconsistentMergedPlans) {
   const std::vector<void (*)(v1::Plan&)> changes = {
       [](v1::Plan& plan) { plan.mutable_record_ranges()->set_alignment(0); },
+      [](v1::Plan& plan) { plan.mutable_record_ranges()->set_mask_scale(0x1p40); },
       [](v1::Plan& plan) { plan.set_max_published_outputs(1); },
       [](v1::Plan& plan) { plan.mutable_merged_plans(0)->mutable_outputs(0)->clear_split(); },
       [](v1::Plan& plan) { plan.mutable_merged_plans(0)->mutable_outputs(0)->set_name("z"); },
@@ -94,7 +95,7 @@ TEST_F(MergedFormatTest, KeysAndNoiseBudgetsCoverTheMergedPlans) {
 }
 
 TEST_F(MergedFormatTest, AnInterfaceHasThePositionsButNoWeights) {
-  for (const MergeKind kind : {MergeKind::kRotation, MergeKind::kWeights}) {
+  for (const MergeKind kind : {MergeKind::kRotation, MergeKind::kSelection, MergeKind::kWeights}) {
     v1::Plan plan = MakeSquarePlan(kind);
     plan.set_has_private_weights(true);
     const v1::Plan interface = ParsePlan(ExtractInterface(plan).SerializeAsString()).value();

@@ -42,13 +42,14 @@ RunReport VerifyMerging(const Circuit& circuit, const v1::Plan& compiled_plan) {
   return report;
 }
 
-TEST(InputMerging, TheDeepNetworkHasOnePlanThatRotatesSixteenJobs) {
+TEST(InputMerging, TheDeepNetworkHasOnePlanThatSelectsSixtyFourJobs) {
   const Circuit circuit = GenerateBenchmarkCircuits(1).back();
   const v1::Plan plan = Compile(circuit, kAuto, {.record_count = 1}).value();
   EXPECT_EQ(plan.parameters().name(), "real-32768");
   ASSERT_TRUE(MergesJobs(plan));
   EXPECT_FALSE(plan.record_ranges().has_client_offsets());
-  EXPECT_EQ(VerifyMerging(circuit, plan).job_count, 16);
+  EXPECT_EQ(VerifyMerging(circuit, plan).job_count, 64);
+  EXPECT_TRUE(plan::RepeatsRanges(plan));
   const v1::Plan unmerged =
       Compile(circuit, kAuto, {.record_count = 1, .merges_jobs = false}).value();
   EXPECT_FALSE(unmerged.parameters().is_real_ring());
@@ -195,12 +196,33 @@ TEST(InputMerging, KeysOfAnUnmergedPlanKeepItUntilTheyAreExtended) {
   EXPECT_TRUE(MergesJobs(compile()));
 }
 
-TEST(InputMerging, ARequestFallsBackToAdditionWithoutTheKeysOfThePositions) {
+// A window that starts inside a repetition holds the job's records in another order.
+TEST(InputMerging, SelectionTakesNoKeyAndKeepsTheOrderOfRecordsAtEveryOffset) {
+  for (const ckks::Parameters& ring :
+       {GetParameters("model-2048"), GetParameters("pool-16384"), GetParameters("real-16384")}) {
+    const Circuit circuit = MakeSquare(ring.GetSlotCount() / 32);
+    const v1::Plan plan = Compile(circuit, ring, {.record_count = 1}).value();
+    ASSERT_TRUE(plan::RepeatsRanges(plan)) << ring.GetName();
+    for (const v1::KeySlice& key : plan::GetRequiredKeys(plan))
+      EXPECT_NE(key.role(), v1::KEY_ROLE_ROTATION);
+    std::mt19937_64 random(1);
+    std::vector<std::vector<Records>> jobs;
+    for (const size_t record_count : {1, 5, 2, 9, 6})
+      jobs.push_back(DrawInputs(circuit, record_count, random));
+    const RunReport report = LocalRunner(ring).RunMerged(circuit, plan, jobs).value();
+    EXPECT_EQ(report.job_count, jobs.size());
+    EXPECT_LE(report.bound_fraction, 1);
+  }
+}
+
+TEST(InputMerging, WithoutASparePrimeJobsRotateAndWithoutThoseKeysARequestFallsBackToAddition) {
   const Circuit circuit = MakeSquare(4);
-  const std::vector keys = {
-      plan::MakeKeySlice(v1::KEY_ROLE_RELINEARIZATION, 0, GetParameters().GetMaxLimbCount())};
-  const v1::Plan plan =
-      Compile(circuit, GetParameters(), {.available_keys = keys, .record_count = 1}).value();
+  const ckks::Parameters ring = ckks::Parameters::FromBitSizes(512, {50, 45, 30, 50}).value();
+  const v1::Plan rotating = Compile(circuit, ring, {.record_count = 1}).value();
+  EXPECT_FALSE(rotating.merged_plans().at(0).merging().positions(1).stages().empty());
+  EXPECT_EQ(VerifyMerging(circuit, rotating).job_count, 8);
+  const std::vector keys = {plan::MakeKeySlice(v1::KEY_ROLE_RELINEARIZATION, 0, 3)};
+  const v1::Plan plan = Compile(circuit, ring, {.available_keys = keys, .record_count = 1}).value();
   EXPECT_TRUE(plan.record_ranges().has_client_offsets());
   VerifyMerging(circuit, plan);
 }

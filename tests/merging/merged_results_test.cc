@@ -28,13 +28,13 @@ class MergedResultsTest : public testing::Test {
             .value();
   }
 
-  void CompileCircuit(Circuit circuit) {
+  void CompileCircuit(Circuit circuit, std::string_view ring_name = "model-1024") {
     circuit_ = std::move(circuit);
     circuit_.merge_jobs = true;
-    BindPlan(Compile(circuit_, GetParameters("model-1024"), {.record_count = 1}).value());
+    BindPlan(Compile(circuit_, GetParameters(ring_name), {.record_count = 1}).value());
   }
 
-  // A vector of 8 leaves a capacity that merges by rotation.
+  // A vector of 8 leaves a capacity that merges by selection.
   void CompileSigmoid(size_t length, const Json& overrides = Json::object()) {
     CompileCircuit(MakeChain(
         length, -1, 1,
@@ -95,6 +95,24 @@ class MergedResultsTest : public testing::Test {
     }
   }
 
+  void CompileForRealRing() {
+    CompileCircuit(
+        MakeChain(128, -1, 1, {MakeDenseNode(128, 128, 1), MakePolynomial({0, 1.5, 0, -0.5})}),
+        "real-16384");
+  }
+
+  // Adds `coefficients` to the message of a job's input, which stays well-formed.
+  void CorruptInput(size_t job_index, std::span<const double> coefficients) {
+    const ckks::Context& context = *secret_->GetContext();
+    v1::EncryptedValue& value = *parts_[job_index].mutable_values(0);
+    ckks::Ciphertext input = ckks::ParseCiphertext(context, value.ciphertexts(0)).value();
+    const ckks::Plaintext error =
+        ckks::EncodeCoefficients(context, coefficients, {input.scale, input.GetBasis()}).value();
+    ckks::AddPolynomial(context, error.polynomial, input.polynomials[0]);
+    value.clear_checksum();
+    value.set_ciphertexts(0, ckks::SerializeCiphertext(context, input));
+  }
+
   Circuit circuit_;
   v1::Plan plan_;
   std::shared_ptr<const client::SecretKey> secret_;
@@ -114,8 +132,9 @@ TEST_F(MergedResultsTest, ConsecutiveJobsOfAClientMergeByAddition) {
   ExpectCorrectResults();
 }
 
-TEST_F(MergedResultsTest, CopiesOfOneBatchMergeByRotation) {
+TEST_F(MergedResultsTest, CopiesOfOneBatchMergeBySelection) {
   CompileSigmoid(8);
+  ASSERT_TRUE(plan::RepeatsRanges(plan_));
   const std::vector<Records> inputs = DrawInputs(circuit_, 9, random_);
   const MemoryBatch batch = Encrypt(inputs, {{0}});
   for (int count = 0; count < 3; ++count) AddJob(batch.CopyWithNewJobId(), inputs);
@@ -184,7 +203,8 @@ TEST_F(MergedResultsTest, InputsThatAreEncryptedSeparatelyShareTheirRange) {
 
 TEST_F(MergedResultsTest, AllKindsOfSamplePlansDecrypt) {
   circuit_ = MakeChain(1, -1, 1, {MakePolynomial({0, 0, 1})});
-  for (const MergeKind kind : {MergeKind::kAddition, MergeKind::kRotation, MergeKind::kWeights}) {
+  for (const MergeKind kind :
+       {MergeKind::kAddition, MergeKind::kRotation, MergeKind::kSelection, MergeKind::kWeights}) {
     BindPlan(MakeSquarePlan(kind));
     headers_.clear();
     parts_.clear();
@@ -226,6 +246,47 @@ TEST_F(MergedResultsTest, AMemberWhoseInputIsMissingFromTheSumIsRefused) {
   const std::vector<v1::JobPart> results = RunJobs();
   ExpectError(Decrypt(0, results[0]).status(), ErrorCode::kVerificationFailed, {"known-answer"});
   EXPECT_TRUE(Decrypt(1, results[1]).ok());
+}
+
+TEST_F(MergedResultsTest, JobsOfTheRealRingMergeUnderTheLinearCheck) {
+  CompileForRealRing();
+  AddJobs({64, 1, 30, 5, 20});
+  ExpectCorrectResults();
+}
+
+// In the cyclotomic ring the imaginary parts would show such an error. The values stay in range.
+TEST_F(MergedResultsTest, InTheRealRingTheKnownAnswerShowsAWrongCoefficient) {
+  CompileForRealRing();
+  AddJobs({64, 3});
+  const std::vector<v1::JobPart> parts = parts_;
+  for (const size_t index : {0, 1, 128, 8192, 16383}) {
+    parts_ = parts;
+    std::vector<double> coefficients(index + 1);
+    coefficients.back() = plan_.max_error();
+    CorruptInput(0, coefficients);
+    const std::vector<v1::JobPart> results = RunJobs();
+    ExpectError(Decrypt(0, results[0]).status(), ErrorCode::kVerificationFailed, {"known-answer"});
+    EXPECT_THAT(Decrypt(1, results[1]).value().values,
+                testing::Pointwise(testing::DoubleNear(plan_.max_error()), expected_rows_[1]));
+  }
+}
+
+TEST_F(MergedResultsTest, InTheRealRingValuesOutOfRangeNeverMakeAnotherMemberSilentlyWrong) {
+  CompileForRealRing();
+  AddJobs({64, 3});
+  const std::vector<v1::JobPart> parts = parts_;
+  size_t refused_count = 0;
+  for (int exponent = 0; exponent < 48; exponent += exponent < 8 ? 1 : 8) {
+    parts_ = parts;
+    CorruptInput(1, {{std::exp2(exponent)}});
+    const absl::StatusOr<client::ResultRows> rows = Decrypt(0, RunJobs()[0]);
+    refused_count += !rows.ok();
+    if (!rows.ok()) continue;
+    EXPECT_THAT(rows->values,
+                testing::Pointwise(testing::DoubleNear(plan_.max_error()), expected_rows_[0]))
+        << exponent;
+  }
+  EXPECT_THAT(refused_count, testing::AllOf(testing::Gt(0), testing::Lt(13)));
 }
 
 }  // namespace

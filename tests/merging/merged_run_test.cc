@@ -239,7 +239,7 @@ TEST_P(MergedRunTest, DetectsAChangedReferenceToAPlan) {
 
 INSTANTIATE_TEST_SUITE_P(Kinds, MergedRunTest,
                          testing::Values(MergeKind::kAddition, MergeKind::kRotation,
-                                         MergeKind::kWeights));
+                                         MergeKind::kSelection, MergeKind::kWeights));
 
 }  // namespace
 }  // namespace keylease::compiler::test

@@ -315,7 +315,8 @@ TEST_P(BatchCorruptionTest, ADefectFailsEveryMemberInsteadOfRunningItAlone) {
   }
 }
 
-constexpr std::array kKinds = {MergeKind::kAddition, MergeKind::kRotation, MergeKind::kWeights};
+constexpr std::array kKinds = {MergeKind::kAddition, MergeKind::kRotation, MergeKind::kSelection,
+                               MergeKind::kWeights};
 INSTANTIATE_TEST_SUITE_P(Kinds, BatchTest, testing::ValuesIn(kKinds));
 INSTANTIATE_TEST_SUITE_P(Kinds, BatchCorruptionTest, testing::ValuesIn(kKinds));
 

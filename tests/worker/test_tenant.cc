@@ -142,12 +142,17 @@ void TestTenant::StorePlanAndKeys(v1::Plan plan, const std::string& name, uint64
                                   bool has_whole_keys) {
   plan.set_chunks_per_part(kChunksPerPart);
   const std::string plan_bytes = plan.SerializeAsString();
-  plan_ = client::BoundPlan::Parse(plan_bytes, secret_->MakeIdentity(name, generation)).value();
+  // Only `auto` has the real ring.
+  const ckks::ParameterChoice choice =
+      GetParameters().IsRealRing() ? ckks::ParameterChoice() : GetParameters();
+  v1::GenerationIdentity identity = secret_->MakeIdentity(name, generation);
+  identity.set_parameters_digest(choice.GetDigest());
+  plan_ = client::BoundPlan::Parse(plan_bytes, identity).value();
   plan_reference_ = stores_.Put(plan_bytes);
 
   manifest_.set_format_version(kManifestVersion);
   *manifest_.mutable_identity() = plan_.identity;
-  *manifest_.mutable_parameters() = plan.parameters();
+  *manifest_.mutable_parameters() = choice.ToProto();
   SetManifest(manifest_);
   for (const v1::KeySlice& slice : plan::GetRequiredKeys(plan)) AddKey(slice, has_whole_keys);
 }

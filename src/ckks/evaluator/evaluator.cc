@@ -252,9 +252,6 @@ absl::StatusOr<Ciphertext> Evaluator::MultiplyPlaintext(const Ciphertext& cipher
 
 absl::StatusOr<Ciphertext> Evaluator::MultiplyMask(const Ciphertext& ciphertext,
                                                    const Plaintext& mask) const {
-  if (mask.polynomial.GetLimbSize() != context_->GetRingDegree()) {
-    return MakeArgumentError("a mask cannot be a compact plaintext");
-  }
   const PlaintextProduct products[] = {{&ciphertext, &mask}};
   KL_ASSIGN_OR_RETURN(Ciphertext result, ComputeProductSum(products));
   for (size_t power = 0; power < result.polynomials.size(); ++power) {
@@ -265,8 +262,9 @@ absl::StatusOr<Ciphertext> Evaluator::MultiplyMask(const Ciphertext& ciphertext,
       trace.observer->ObserveProductLimb(trace.node, index,
                                          {{operand.FindLimb(index)},
                                           1,
-                                          {mask.polynomial.FindLimb(index)},
-                                          {output.GetLimb(index).data()}});
+                                          {},
+                                          {output.GetLimb(index).data()},
+                                          GetPlaintextFactor(*context_, mask, index)});
     }
   }
   return result;

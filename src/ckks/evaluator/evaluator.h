@@ -86,7 +86,7 @@ class Evaluator {
   // The plaintext must cover the ciphertext's primes. The scales multiply.
   absl::StatusOr<Ciphertext> MultiplyPlaintext(const Ciphertext& ciphertext,
                                                const Plaintext& plaintext) const;
-  // The same for a plaintext that is not compact and differs between runs of one plan. An Observer
+  // The same for a plaintext that differs between runs of one plan. An Observer
   // can verify the product, but only the caller can verify `mask`.
   absl::StatusOr<Ciphertext> MultiplyMask(const Ciphertext& ciphertext,
                                           const Plaintext& mask) const;

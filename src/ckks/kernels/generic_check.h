@@ -1,6 +1,7 @@
 // The kernels of a linear check, written once over an `Arithmetic` type (see generic_kernels.h).
 #pragma once
 
+#include "ckks/kernels/generic_key_product.h"
 #include "ckks/kernels/generic_ntt.h"
 #include "ckks/kernels/limb_kernels.h"
 
@@ -168,7 +169,9 @@ class GenericCheck {
         constexpr size_t kSide = position < LeftCount ? 0 : 1;
         constexpr size_t kPower = position - kSide * LeftCount;
         const Vector residues =
-            LoadOnce((kSide == 0 ? product.left : product.right)[kPower] + index);
+            kSide == 1 && RightCount == 1
+                ? LoadFactor<Arithmetic>(product.mask, ring_degree_, index)
+                : LoadOnce((kSide == 0 ? product.left : product.right)[kPower] + index);
         if constexpr (position < kOperandCount)
           arithmetic.AddProduct(weights, residues, sums[position]);
         totals[kSide] = kPower == 0 ? residues : arithmetic.Add(totals[kSide], residues);

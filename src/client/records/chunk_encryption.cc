@@ -161,7 +161,8 @@ absl::StatusOr<Slots> DecryptBlock(const SlotCipher& cipher, const ckks::Context
   Slots elements;
   elements.reserve(index_count * block.length());
   for (size_t record_index = 0; record_index < index_count; ++record_index) {
-    const Slots record = compiler::UnpackOutput(plan, block, slots, range.offset + record_index);
+    const Slots record = compiler::UnpackOutput(plan, block, slots,
+                                                plan::GetEntryIndex(job_plan, range, record_index));
     elements.insert(elements.end(), record.begin(), record.end());
   }
   return elements;

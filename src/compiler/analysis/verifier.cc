@@ -16,6 +16,7 @@
 #include "compiler/merging/job_separation.h"
 #include "compiler/passes/switch_method.h"
 #include "plan/basis.h"
+#include "plan/merge/split.h"
 #include "plan/plan.h"
 
 namespace keylease::compiler {
@@ -123,11 +124,27 @@ class Verifier {
     return magnitudes;
   }
 
-  // Each addend has `noise` in all slots. It encodes differences from the known answer, which have
-  // up to twice the input's magnitude.
+  // Each member's mask is within its error of 1 in the member's range, and of 0 elsewhere. What it
+  // leaves of other members differs with their records, so it counts as noise too.
+  void AddRangeSelection(const Noise& noise, ErrorSite& site) {
+    if (!program_.mask_prime_index) return MarkUnbounded();
+    const double scale = GetScale(node_id_);
+    const double mask_scale = parameters_.GetPrime(*program_.mask_prime_index);
+    const double magnitude =
+        2 * (GetNode().magnitude * (1 + 2 * ckks::kEncoderRelativeError)) + noise.bound / scale;
+    const double leak = graph_.input_addend_count * magnitude *
+                        plan::GetMaskErrorBound(graph_.record_capacity, mask_scale);
+    site.added_error.parts[kConstantEncoding] += leak;
+    site.added_variance += 2 * leak * leak;
+    AddNoise(kRescaling, model_.GetRoundingNoise(), scale, site);
+  }
+
+  // Without a mask, each addend has `noise` in all slots. It encodes differences from the known
+  // answer, which have up to twice the input's magnitude.
   void AddInputMerging(const Noise& noise, ErrorSite& site) {
     const double scale = GetScale(node_id_);
-    const double count = graph_.input_addend_count;
+    if (graph_.selects_ranges) AddRangeSelection(noise, site);
+    const double count = graph_.selects_ranges ? 1 : graph_.input_addend_count;
     AddNoise(kEncryption, {(count - 1) * noise.bound, (count - 1) * noise.variance}, scale, site);
     site.added_error.parts[kConstantEncoding] += model_.GetEncodingBound() / scale;
     site.added_error.parts[kFloatingPoint] +=
@@ -154,10 +171,11 @@ class Verifier {
       site.added_variance = node.inherited_error->variance / graph_.GetAddendCount(node_id_);
       AddNoise(kRescaling, model_.GetRoundingNoise(), GetScale(value), site);
     } else {
-      const Noise noise =
-          graph_.allows_public_key
-              ? model_.GetPublicKeyNoise(model_.GetEncryptionDivisor(GetBasis(value).data))
-              : model_.GetEncryptionNoise();
+      ckks::PrimeSet primes = GetBasis(value).data;
+      if (program_.mask_prime_index) primes = primes | ckks::PrimeSet{*program_.mask_prime_index};
+      const Noise noise = graph_.allows_public_key
+                              ? model_.GetPublicKeyNoise(model_.GetEncryptionDivisor(primes))
+                              : model_.GetEncryptionNoise();
       AddNoise(kEncryption, noise, GetScale(value), site);
       if (graph_.input_addend_count > 0) AddInputMerging(noise, site);
     }

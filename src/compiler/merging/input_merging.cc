@@ -9,6 +9,7 @@
 #include "compiler/merging/result_split.h"
 #include "compiler/passes/emission.h"
 #include "compiler/passes/packing.h"
+#include "compiler/passes/plan_interface.h"
 #include "compiler/passes/stage_builder.h"
 #include "plan/basis.h"
 #include "plan/merge/merge_group.h"
@@ -26,12 +27,22 @@ constexpr size_t kMinRangeWidth = 2;
 constexpr size_t kMinRecordCapacity = 8;
 // Larger batches take layouts of their own, for which merging would need further keys.
 constexpr size_t kMaxBatchClass = 1024;
-// Each but the first takes a key on all primes of the input. The real ring has twice as many.
+// Each but the first takes a key on all primes of the input.
 constexpr size_t kPositionCount = 8;
 // Of a position's key switch, to that of the one division after their sum.
 constexpr double kPositionVarianceRatio = 1.0 / 16;
+// What a mask of this scale leaves of another job's input is below the noise of a division.
+constexpr double kMinMaskBits = 38;
 
-// Adds a value with the data primes and the scale of each input block to `prefix`.
+// Of each input block, as the client encrypts it.
+ckks::PrimeSet GetWirePrimes(const ckks::Parameters& parameters, const v1::Plan& draft,
+                             const v1::PlanInput& block) {
+  const ckks::PrimeSet primes = plan::GetPrimes(draft, block);
+  if (!plan::RepeatsRanges(draft)) return primes;
+  return primes | ckks::PrimeSet{SelectMaskPrime(parameters, primes).value()};
+}
+
+// Adds a value with the primes and the scale of each input block to `prefix`.
 std::vector<uint32_t> AddInputValues(const ckks::Parameters& parameters, const v1::Plan& draft,
                                      ckks::PrimeSet special_primes, bool is_summed,
                                      v1::Plan& prefix) {
@@ -39,8 +50,11 @@ std::vector<uint32_t> AddInputValues(const ckks::Parameters& parameters, const v
   for (const v1::PlanInput* block : plan::ListBlocks(draft.inputs())) {
     values.push_back(prefix.values_size());
     v1::PlanValue& value = *prefix.add_values();
-    value = plan::MakeValue(parameters, {{plan::GetPrimes(draft, *block), special_primes}},
-                            block->scale());
+    // A mask precedes the sum.
+    const double mask_scale = is_summed ? std::max(1.0, draft.record_ranges().mask_scale()) : 1;
+    value =
+        plan::MakeValue(parameters, {{GetWirePrimes(parameters, draft, *block), special_primes}},
+                        block->scale() * mask_scale);
     value.set_is_summed_over_batch(is_summed);
   }
   return values;
@@ -53,7 +67,8 @@ std::map<uint32_t, uint32_t> AddKnownAnswers(const v1::Plan& draft, std::vector<
   std::map<uint32_t, uint32_t> results;
   auto value = values.begin();
   for (const v1::PlanInput* block : plan::ListBlocks(draft.inputs())) {
-    *value = stage.AddConstant(*value, PackRecord(*block, plan::GetKnownAnswer(*block, 0)),
+    *value = stage.AddConstant(*value, plan::GetPrimes(draft, *block),
+                               PackRecord(*block, plan::GetKnownAnswer(*block, 0)),
                                plan::GetRecordCapacity(draft));
     results[block->value_index()] = *value++;
   }
@@ -92,12 +107,16 @@ v1::Plan MakeMergedPlan(const ckks::Parameters& parameters, const v1::Plan& draf
                                         capacity / draft.record_ranges().alignment()));
   merging.add_positions()->mutable_input_values()->Assign(sums.begin(), sums.end());
   StageBuilder stage(parameters, draft.inputs(0).name(), prefix);
-  if (!draft.record_ranges().has_client_offsets()) {
-    const uint32_t rotated = AddRotatedPositions(parameters, draft, prefix, merged_plan);
-    const v1::PlanInput& block = *plan::ListBlocks(draft.inputs()).front();
-    sums[0] = stage.AddDivision(stage.AddSum(rotated, sums[0]), plan::GetPrimes(draft, block),
-                                block.scale());
+  if (plan::RepeatsRanges(draft)) {
+    for (uint32_t offset = kMinRangeWidth; offset < capacity; offset += kMinRangeWidth) {
+      v1::Merging::Position& position = *merging.add_positions() = merging.positions(0);
+      position.set_offset(offset);
+    }
+  } else if (!draft.record_ranges().has_client_offsets()) {
+    sums[0] = stage.AddSum(AddRotatedPositions(parameters, draft, prefix, merged_plan), sums[0]);
   }
+  const v1::PlanInput& block = *plan::ListBlocks(draft.inputs()).front();
+  sums[0] = stage.AddDivision(sums[0], plan::GetPrimes(draft, block), block.scale());
   const auto inputs = AddKnownAnswers(draft, std::move(sums), true, std::move(stage));
   PrependStages(prefix, inputs, merged_plan);
   return merged_plan;
@@ -119,21 +138,29 @@ bool HasRoomForMerging(const v1::Plan& plan, uint64_t batch_class) {
   // A job that fills most of a small ciphertext leaves room for one of a smaller class, which has
   // the same plan.
   return batch_class <=
-         (capacity <= kMaxRotationCapacity ? capacity : std::min(capacity / 2, kMaxBatchClass));
+         (capacity <= kMaxPlacementCapacity ? capacity : std::min(capacity / 2, kMaxBatchClass));
 }
 
-Layout MakeMergingLayout(const ckks::Parameters& parameters, Layout layout, bool allows_rotation) {
+Layout MakeMergingLayout(Layout layout, InputPlacement placement) {
+  if (layout.record_capacity > kMaxPlacementCapacity) placement = InputPlacement::kClientOffset;
+  const bool rotates = placement == InputPlacement::kRotation;
   layout.splits_results = true;
-  if (allows_rotation && layout.record_capacity <= kMaxRotationCapacity) {
-    layout.position_count =
-        std::clamp<size_t>(layout.record_capacity / kMinRangeWidth, 1,
-                           parameters.IsRealRing() ? 2 * kPositionCount : kPositionCount);
-  }
-  layout.input_addend_count =
-      layout.position_count > 1
-          ? layout.position_count
-          : std::clamp<size_t>(layout.record_capacity / kMinRangeWidth, 1, kMaxMemberCount);
+  layout.selects_ranges = placement == InputPlacement::kSelection;
+  layout.input_addend_count = std::clamp<size_t>(layout.record_capacity / kMinRangeWidth, 1,
+                                                 rotates ? kPositionCount : kMaxMemberCount);
+  if (rotates) layout.position_count = layout.input_addend_count;
   return layout;
+}
+
+// The wide primes of a pool come first, and SEAL encrypts only on a prefix of a chain.
+std::optional<size_t> SelectMaskPrime(const ckks::Parameters& parameters, ckks::PrimeSet primes) {
+  const ckks::PrimeSet spare =
+      (parameters.IsCatalogPool() ? parameters.GetPool()
+                                  : parameters.GetChainBasis(parameters.GetMaxLimbCount()).data) -
+      primes;
+  if (spare.IsEmpty() || parameters.GetModulusBits(ckks::PrimeSet{spare.GetFirst()}) < kMinMaskBits)
+    return std::nullopt;
+  return spare.GetFirst();
 }
 
 std::optional<SwitchMethod> SelectPositionMethod(const ckks::Parameters& parameters,
@@ -148,21 +175,28 @@ std::optional<SwitchMethod> SelectPositionMethod(const ckks::Parameters& paramet
 
 Noise EstimateMergedInputNoise(const NoiseModel& model, const Layout& layout, Noise noise) {
   if (layout.input_addend_count == 0) return noise;
+  const Noise rounding = model.GetRoundingNoise();
+  if (layout.selects_ranges) {
+    return {noise.bound + model.GetEncodingBound() + rounding.bound,
+            noise.variance + rounding.variance};
+  }
   noise = {layout.input_addend_count * noise.bound + model.GetEncodingBound(),
            layout.input_addend_count * noise.variance};
   if (layout.position_count == 1) return noise;
-  const Noise rounding = model.GetRoundingNoise();
   const double switch_count = layout.position_count - 1;
   return {noise.bound + (1 + switch_count * std::sqrt(kPositionVarianceRatio)) * rounding.bound,
           noise.variance + (1 + switch_count * kPositionVarianceRatio) * rounding.variance};
 }
 
 // The draft's merged plan has only its member count, and a stage with the keys of its positions.
-void DescribeDraft(const ckks::Parameters& parameters, const Layout& layout,
-                   const std::optional<SwitchMethod>& position_method, v1::Plan& plan) {
+void DescribeDraft(const ckks::Parameters& parameters, const Layout& layout, const Program& program,
+                   v1::Plan& plan) {
+  const std::optional<SwitchMethod>& position_method = program.position_method;
   v1::RecordRanges& ranges = *plan.mutable_record_ranges();
   ranges.set_known_answer_count(1);
-  ranges.set_has_client_offsets(!position_method);
+  ranges.set_has_client_offsets(!position_method && !layout.selects_ranges);
+  if (program.mask_prime_index)
+    ranges.set_mask_scale(parameters.GetPrime(*program.mask_prime_index));
   ranges.set_alignment(position_method ? layout.record_capacity / layout.position_count
                                        : kMinRangeWidth);
   v1::Plan& merged_plan = *plan.add_merged_plans();
@@ -180,7 +214,8 @@ absl::StatusOr<v1::Plan> CompleteDraft(v1::Plan draft) {
   std::vector<uint32_t> values;
   for (const v1::PlanInput* block : plan::ListBlocks(draft.inputs())) {
     values.push_back(prefix.values_size());
-    *prefix.add_values() = draft.values(block->value_index());
+    *prefix.add_values() =
+        plan::MakeValue(parameters, {{GetWirePrimes(parameters, draft, *block)}}, block->scale());
   }
   const auto inputs = AddKnownAnswers(draft, values, false,
                                       StageBuilder(parameters, draft.inputs(0).name(), prefix));
@@ -193,10 +228,11 @@ absl::StatusOr<v1::Plan> CompleteDraft(v1::Plan draft) {
   ClearSplits(*draft.mutable_outputs());
   auto value = values.begin();
   for (v1::PlanInput& input : *draft.mutable_inputs()) {
-    input.set_value_index(*value);
+    DescribeValue(draft, *value, input);
     if (input.blocks().empty()) ++value;
-    for (v1::PlanInput& block : *input.mutable_blocks()) block.set_value_index(*value++);
+    for (v1::PlanInput& block : *input.mutable_blocks()) DescribeValue(draft, *value++, block);
   }
+  KL_RETURN_IF_ERROR(SetPortBytes(parameters, draft));
   return draft;
 }
 

@@ -1,5 +1,5 @@
-// Merges jobs before a plan's first stage, by adding their inputs, with or without a rotation. See
-// journal/decisions/merging-by-addition-and-rotation.md.
+// Merges jobs before a plan's first stage, by adding their inputs, after a mask, a rotation or
+// neither. See journal/decisions/merging-by-addition-and-rotation.md.
 //
 // The passes compile a draft: one program whose bounds hold for the sum of the most members, and
 // whose outputs have splits. The plan for a lone job and the merged plan both derive from it, and
@@ -10,8 +10,10 @@
 
 #include "absl/status/statusor.h"
 #include "compiler/analysis/noise_model.h"
+#include "compiler/compiler.h"
 #include "compiler/passes/graph.h"
 #include "compiler/passes/switch_method.h"
+#include "compiler/program.h"
 #include "keylease/v1/plan.pb.h"
 
 namespace keylease::compiler {
@@ -20,14 +22,17 @@ namespace keylease::compiler {
 inline constexpr double kMaxLoneCostRatio = 1.2;
 // Up to this capacity a job fills much of a ciphertext, so the ranges that clients select would
 // mostly overlap.
-inline constexpr size_t kMaxRotationCapacity = 128;
+inline constexpr size_t kMaxPlacementCapacity = 128;
 
 // Whether the ciphertexts of `plan` have room for several jobs of `batch_class`.
 bool HasRoomForMerging(const v1::Plan& plan, uint64_t batch_class);
 
-// Returns `layout` with the fields that make its plan a draft. Without `allows_rotation` it merges
-// by addition.
-Layout MakeMergingLayout(const ckks::Parameters& parameters, Layout layout, bool allows_rotation);
+// Returns `layout` with the fields that make its plan a draft. A capacity above
+// kMaxPlacementCapacity takes client offsets.
+Layout MakeMergingLayout(Layout layout, InputPlacement placement);
+
+// The further prime of an input on `primes`, which is the scale of the masks that select its range.
+std::optional<size_t> SelectMaskPrime(const ckks::Parameters& parameters, ckks::PrimeSet primes);
 
 // The keys that rotate an input on `primes` to its position. No value if the parameters have none.
 std::optional<SwitchMethod> SelectPositionMethod(const ckks::Parameters& parameters,
@@ -37,9 +42,9 @@ std::optional<SwitchMethod> SelectPositionMethod(const ckks::Parameters& paramet
 // positions add all that SelectPositionMethod allows. The verifier does not.
 Noise EstimateMergedInputNoise(const NoiseModel& model, const Layout& layout, Noise noise);
 
-// Marks `plan` as a draft. `position_method` has a value if `layout` has several positions.
-void DescribeDraft(const ckks::Parameters& parameters, const Layout& layout,
-                   const std::optional<SwitchMethod>& position_method, v1::Plan& plan);
+// Marks `plan` as a draft.
+void DescribeDraft(const ckks::Parameters& parameters, const Layout& layout, const Program& program,
+                   v1::Plan& plan);
 
 // Turns a draft with its final known answers into a plan with one merged plan. Returns
 // INVALID_CIRCUIT if the known answers need more constants than one stage may have.

@@ -75,8 +75,13 @@ std::optional<v1::Plan> CircuitCompiler::FindMergingPlanWithin(uint64_t batch_cl
     }
   }
   Attempt plan = SearchMergingPlans(batch_class, search);
+  if (HasErrorCode(plan.status(), ErrorCode::kInvalidCircuit) &&
+      (!unmerged.ok() || plan::GetRecordCapacity(*unmerged) <= kMaxPlacementCapacity)) {
+    search.placement = InputPlacement::kRotation;
+    plan = SearchMergingPlans(batch_class, search);
+  }
   if (is_requested && HasErrorCode(plan.status(), ErrorCode::kMissingKey)) {
-    search.allows_rotation = false;
+    search.placement = InputPlacement::kClientOffset;
     plan = SearchMergingPlans(batch_class, search);
   }
   if (!plan.ok() || EstimateJobMicroseconds(*plan, batch_class) > max_cost_us ||

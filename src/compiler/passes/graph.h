@@ -186,6 +186,8 @@ struct Layout {
   size_t input_addend_count = 0;
   // Those inputs take this many positions, of which all but the first need a rotation.
   size_t position_count = 1;
+  // Whether a mask instead selects the range of each of those inputs, which repeats it.
+  bool selects_ranges = false;
   // The jobs that share the positions from the dot products on; see merging/dot_product_graph.h.
   size_t dot_product_job_count = 1;
   // Empty, or per input the format that another plan has given it.

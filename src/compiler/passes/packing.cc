@@ -93,6 +93,9 @@ absl::StatusOr<std::vector<std::complex<double>>> PackInput(
            std::span(slots).subspan(position * capacity + offset, width)) {
         slot -= subtrahends[position];
       }
+      for (size_t index = width; plan::RepeatsRanges(plan) && index < capacity; ++index) {
+        slots[position * capacity + index] = slots[position * capacity + index - width];
+      }
     }
   }
   const size_t period_slots = input.period() * capacity;

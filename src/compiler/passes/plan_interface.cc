@@ -25,13 +25,6 @@ void DescribeShape(const CircuitNode& node, Port& port) {
   port.set_is_complex(node.is_complex);
 }
 
-template <typename Port>
-void DescribeValue(const v1::Plan& plan, uint32_t value_index, Port& port) {
-  port.set_value_index(value_index);
-  port.set_limb_count(plan.values(value_index).limb_count());
-  port.set_scale(plan.values(value_index).scale());
-}
-
 void DescribeOutputRanges(const GraphNode& node, double margin, v1::PlanOutput& output) {
   const auto add_range = [&](const Interval& interval) {
     output.add_minimum(interval.minimum - margin);
@@ -85,15 +78,9 @@ void SetWireBytes(const ckks::Parameters& parameters, const Ports& ports, v1::Pl
   }
 }
 
-absl::Status SetBatchLimits(const Circuit& circuit, v1::Plan& plan) {
+void SetBatchLimits(const Circuit& circuit, v1::Plan& plan) {
   const uint64_t input_bytes = plan::GetChunkBytes(plan, plan.inputs());
   const uint64_t output_bytes = plan::GetChunkBytes(plan, plan.outputs());
-  if (std::max(input_bytes, output_bytes) > kMaxChunkBytes) {
-    return MakeCircuitError(
-        "one ciphertext per input takes {} and one per output {}, but the limit is {}; merge "
-        "inputs or outputs into longer vectors",
-        FormatByteSize(input_bytes), FormatByteSize(output_bytes), FormatByteSize(kMaxChunkBytes));
-  }
   // A result part may be twice as large, because results are not seeded.
   const uint64_t chunk_bytes = std::max(input_bytes, plan.is_per_batch() ? 0 : output_bytes / 2);
   plan.set_chunks_per_part(std::max<uint64_t>(1, kTargetPartBytes / chunk_bytes));
@@ -103,7 +90,6 @@ absl::Status SetBatchLimits(const Circuit& circuit, v1::Plan& plan) {
       plan.has_coefficient_layout() &&
       plan::GetUncutWorkspaceBytes(plan, 1) <= plan::kMinTaskWorkspaceBytes;
   LimitPartWorkspace(can_fit_minimum ? plan::kMinTaskWorkspaceBytes : UINT64_MAX, plan);
-  return absl::OkStatus();
 }
 
 absl::Status ReplaceKnownAnswers(const Circuit& circuit, v1::Plan& plan) {
@@ -123,6 +109,18 @@ absl::Status ReplaceKnownAnswers(const Circuit& circuit, v1::Plan& plan) {
 }
 
 }  // namespace
+
+absl::Status SetPortBytes(const ckks::Parameters& parameters, v1::Plan& plan) {
+  SetWireBytes(parameters, plan.inputs(), plan);
+  SetWireBytes(parameters, plan.outputs(), plan);
+  const uint64_t input_bytes = plan::GetChunkBytes(plan, plan.inputs());
+  const uint64_t output_bytes = plan::GetChunkBytes(plan, plan.outputs());
+  if (std::max(input_bytes, output_bytes) <= kMaxChunkBytes) return absl::OkStatus();
+  return MakeCircuitError(
+      "one ciphertext per input takes {} and one per output {}, but the limit is {}; merge "
+      "inputs or outputs into longer vectors",
+      FormatByteSize(input_bytes), FormatByteSize(output_bytes), FormatByteSize(kMaxChunkBytes));
+}
 
 void LimitPartWorkspace(uint64_t max_task_bytes, v1::Plan& plan) {
   // `max_task_bytes` is an estimate, so a worker may still hold the smallest task.
@@ -179,10 +177,9 @@ absl::Status CompleteInterface(const Circuit& circuit, const ckks::Parameters& p
   plan.set_allows_public_key(circuit.allows_public_key);
   plan.set_is_per_batch(circuit.IsPerBatch());
   plan.set_depends_on_batch_class(true);
-  SetWireBytes(parameters, plan.inputs(), plan);
-  SetWireBytes(parameters, plan.outputs(), plan);
   KL_RETURN_IF_ERROR(plan::DeriveAddedNoise(circuit.max_error, plan));
-  KL_RETURN_IF_ERROR(SetBatchLimits(circuit, plan));
+  KL_RETURN_IF_ERROR(SetPortBytes(parameters, plan));
+  SetBatchLimits(circuit, plan);
   KL_RETURN_IF_ERROR(ReplaceKnownAnswers(circuit, plan));
   plan.set_format_version(plan::GetOldestFormatVersion(plan));
   return absl::OkStatus();

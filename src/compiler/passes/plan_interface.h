@@ -36,4 +36,14 @@ absl::Status DescribeSlotInterface(const Circuit& circuit, const FoldedCircuit& 
                                    std::span<const uint32_t> output_values,
                                    std::span<const v1::OutputSplit> splits, v1::Plan& plan);
 
+template <typename Port>
+void DescribeValue(const v1::Plan& plan, uint32_t value_index, Port& port) {
+  port.set_value_index(value_index);
+  port.set_limb_count(plan.values(value_index).limb_count());
+  port.set_scale(plan.values(value_index).scale());
+}
+
+// Sets the wire bytes of the ports' values. Returns INVALID_CIRCUIT above kMaxChunkBytes.
+absl::Status SetPortBytes(const ckks::Parameters& parameters, v1::Plan& plan);
+
 }  // namespace keylease::compiler

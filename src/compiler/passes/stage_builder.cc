@@ -110,8 +110,8 @@ v1::Instruction& StageBuilder::AddInstruction(std::span<const uint32_t> operands
 
 // The result is the plan's last value.
 v1::Instruction::Combine& StageBuilder::AddCombination(std::span<const uint32_t> operands,
+                                                       const ckks::Basis& basis,
                                                        double multiplier) {
-  const ckks::Basis basis = GetBasis(operands[0]);
   const uint32_t result = AddValue(basis, plan_.values(operands[0]).scale() * multiplier);
   const double cost_us = ckks::EstimatePassMicroseconds(
       parameters_, 2 * operands.size() * basis.GetPrimes().GetCount());
@@ -125,12 +125,12 @@ v1::Instruction::Combine& StageBuilder::AddCombination(std::span<const uint32_t>
 }
 
 uint32_t StageBuilder::RaiseScale(uint32_t value, double factor) {
-  AddCombination({&value, 1}, factor);
+  AddCombination({&value, 1}, GetBasis(value), factor);
   return plan_.values_size() - 1;
 }
 
 uint32_t StageBuilder::AddSum(uint32_t left, uint32_t right) {
-  AddCombination(std::array{left, right}, 1);
+  AddCombination(std::array{left, right}, GetBasis(left), 1);
   return plan_.values_size() - 1;
 }
 
@@ -149,9 +149,10 @@ uint32_t StageBuilder::AddDivision(uint32_t value, ckks::PrimeSet primes, double
   return result;
 }
 
-uint32_t StageBuilder::AddConstant(uint32_t value, std::span<const std::complex<double>> elements,
+uint32_t StageBuilder::AddConstant(uint32_t value, ckks::PrimeSet primes,
+                                   std::span<const std::complex<double>> elements,
                                    uint32_t repeat_count) {
-  v1::Instruction::Combine& combine = AddCombination({&value, 1}, 1);
+  v1::Instruction::Combine& combine = AddCombination({&value, 1}, {primes}, 1);
   const bool is_real = std::ranges::all_of(elements, [](auto slot) { return slot.imag() == 0; });
   if (is_real && std::ranges::all_of(elements, [&](auto slot) { return slot == elements[0]; })) {
     combine.set_scalar(elements[0].real());
@@ -165,7 +166,7 @@ uint32_t StageBuilder::AddConstant(uint32_t value, std::span<const std::complex<
   }
   constant.set_repeat_count(repeat_count);
   constant.set_scale(plan_.values(value).scale());
-  const ckks::Basis basis{GetBasis(value).data};
+  const ckks::Basis basis{primes};
   plan::SetBasis(parameters_, basis, constant);
   constant.set_memory_bytes(
       is_real ? ckks::GetPlaintextBytes(parameters_, elements.size() * repeat_count, basis)

@@ -24,9 +24,10 @@ class StageBuilder {
   uint32_t AddDivision(uint32_t value, ckks::PrimeSet primes, double scale);
   // `right` has the data primes of `left`, and no other special primes.
   uint32_t AddSum(uint32_t left, uint32_t right);
-  // Adds `elements[(s / repeat_count) mod elements.size()]` to each slot s.
-  uint32_t AddConstant(uint32_t value, std::span<const std::complex<double>> elements,
-                       uint32_t repeat_count);
+  // Adds `elements[(s / repeat_count) mod elements.size()]` to each slot s, and keeps only
+  // `primes`.
+  uint32_t AddConstant(uint32_t value, ckks::PrimeSet primes,
+                       std::span<const std::complex<double>> elements, uint32_t repeat_count);
   // `result` is an existing value on the data primes of `value` and the key's special primes.
   void AddRotation(uint32_t value, const v1::KeySlice& key, uint32_t result);
 
@@ -38,7 +39,8 @@ class StageBuilder {
   uint32_t AddValue(const ckks::Basis& basis, double scale);
   v1::Instruction& AddInstruction(std::span<const uint32_t> operands, uint32_t result,
                                   double cost_us, uint64_t scratch_bytes = 0);
-  v1::Instruction::Combine& AddCombination(std::span<const uint32_t> operands, double multiplier);
+  v1::Instruction::Combine& AddCombination(std::span<const uint32_t> operands,
+                                           const ckks::Basis& basis, double multiplier);
 
   const ckks::Parameters& parameters_;
   v1::Plan& plan_;

@@ -31,7 +31,8 @@ MergeRules::MergeRules(const v1::Plan& plan) : lone_cost_us_(GetCostMicroseconds
                    .memory = GetMergedTaskMemory(plan, source),
                    .keys = GetRequiredKeys(source)});
     for (const v1::Merging::Position& position : source.merging().positions()) {
-      double cost_us = 0;
+      // A mask takes about as long as the parser.
+      double cost_us = RepeatsRanges(plan) ? parse_cost_us_ : 0;
       for (const uint32_t stage : position.stages()) cost_us += source.stages(stage).cost_us();
       merged.positions.push_back({position.offset(), cost_us});
     }

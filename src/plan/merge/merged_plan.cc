@@ -5,6 +5,7 @@
 #include <numeric>
 #include <utility>
 
+#include "plan/merge/record_range.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
 
@@ -13,6 +14,8 @@ namespace {
 
 // The source, its product with the mask, both masks and paddings, and the serializer's copy.
 constexpr uint64_t kSplitCopyCount = 6;
+// An input, its product with the mask, and both masks.
+constexpr uint64_t kSelectionCopyCount = 3;
 // A checked run parses a member's part twice.
 constexpr uint64_t kParsedPartCount = 2;
 
@@ -31,6 +34,12 @@ bool IsValidPosition(const v1::Plan& plan, const v1::Plan& merged_plan,
            !merged_plan.stages(index).is_per_batch() &&
            std::ranges::none_of(merged_plan.stages(index).instructions(), AddsConstant);
   };
+  if (RepeatsRanges(plan) &&
+      (!position.stages().empty() ||
+       !std::ranges::equal(position.input_values(),
+                           merged_plan.merging().positions(0).input_values()))) {
+    return false;
+  }
   const bool has_inputs =
       std::cmp_equal(position.input_values_size(), ListBlocks(plan.inputs()).size());
   return position.offset() < GetRecordCapacity(merged_plan) &&
@@ -72,6 +81,7 @@ bool HasValidMerging(const v1::Plan& plan) {
   return !plan.is_per_batch() && !plan.has_coefficient_layout() &&
          plan.max_published_outputs() == 0 && plan.merged_plans_size() <= kMaxMergedPlanCount &&
          (!plan.has_record_ranges() || plan.record_ranges().alignment() > 0) &&
+         !(RepeatsRanges(plan) && plan.record_ranges().has_client_offsets()) &&
          std::ranges::all_of(plan.merged_plans(), [&](const v1::Plan& merged_plan) {
            return IsValidMergedPlan(plan, merged_plan);
          });
@@ -94,7 +104,8 @@ MergedTaskMemory GetMergedTaskMemory(const v1::Plan& plan, const v1::Plan& merge
                  .min_step_bytes = own.min_step_bytes},
       .per_member = {.value_bytes = input_bytes, .output_bytes = own.output_bytes}};
   for (const v1::PlanInput* block : ListBlocks(plan.inputs())) {
-    memory.shared.value_bytes += plan.values(block->value_index()).memory_bytes();
+    memory.shared.value_bytes += (RepeatsRanges(plan) ? kSelectionCopyCount : 1) *
+                                 plan.values(block->value_index()).memory_bytes();
   }
   for (const v1::PlanValue& value : merged_plan.values()) {
     if (value.is_summed_over_batch()) memory.shared.value_bytes += value.memory_bytes();

@@ -105,7 +105,7 @@ absl::StatusOr<std::vector<std::string>> MergedRun::ReadCiphertexts(const v1::Jo
 absl::StatusOr<MergedRun::ParsedInput> MergedRun::ParseInput(size_t member_index,
                                                              std::string_view input,
                                                              uint32_t position_index) const {
-  ParsedInput parsed;
+  ParsedInput parsed{member_index};
   KL_ASSIGN_OR_RETURN(const std::vector<std::string> ciphertexts,
                       ReadCiphertexts(options_.table->members[member_index].header, input));
   // A bit that has flipped since the fetch would be in both copies.
@@ -150,8 +150,10 @@ absl::Status MergedRun::AddInput(ParsedInput input, uint32_t position_index,
                                  uint32_t second_position_index, ExecutionResources& resources) {
   if (second_position_index != position_index) return MakeMismatchError("a member's position");
   ++input_counts_[second_position_index];
-  const size_t chunk_index =
-      tracer_ != nullptr ? tracer_->BeginSection(kFirstPositionSection + second_position_index) : 0;
+  // Positions that differ only in their masks share a section.
+  const SectionIndex section =
+      kFirstPositionSection + (RepeatsRanges(plan_) ? 0 : second_position_index);
+  const size_t chunk_index = tracer_ != nullptr ? tracer_->BeginSection(section) : 0;
   const v1::Merging::Position& position = merged_plan_.merging().positions(second_position_index);
   for (size_t index = 0; index < input.ciphertexts.size(); ++index) {
     KL_RETURN_IF_ERROR(options_.checked_run->AddChunkInput(
@@ -189,6 +191,10 @@ absl::Status MergedRun::RunPosition(uint32_t position_index, size_t chunk_index,
     values.merge(yielded);
   }
   for (auto& [index, value] : values) {
+    if (RepeatsRanges(plan_)) {
+      KL_ASSIGN_OR_RETURN(
+          value, MultiplyByMask(input.member_index, value, plan_.record_ranges().mask_scale()));
+    }
     if (tracer_ != nullptr) tracer_->TraceTransfer(kBatchIndex, value);
   }
   return AccumulateBatchValues(evaluator_, merged_plan_, values, sums_);
@@ -214,7 +220,7 @@ absl::StatusOr<ValueMap> MergedRun::FinishMembers(ExecutionResources& resources)
     if (merged_plan_.merging().fills_vacant_positions()) {
       KL_ASSIGN_OR_RETURN(ParsedInput copy, ParseInput(first_member_index_, first_input_, index));
       KL_RETURN_IF_ERROR(AddInput(std::move(copy), index, index, resources));
-    } else if (options_.recorder != nullptr) {
+    } else if (options_.recorder != nullptr && !RepeatsRanges(plan_)) {
       KL_RETURN_IF_ERROR(RecordVacantPosition(index, resources));
     }
   }
@@ -241,27 +247,36 @@ v1::JobPart MergedRun::CreateResult(const MemberTable& table, size_t member_inde
   return part;
 }
 
+// The check takes the mask as given, so the masks are compared after the product.
+absl::StatusOr<Ciphertext> MergedRun::MultiplyByMask(size_t member_index, const Ciphertext& value,
+                                                     double mask_scale) const {
+  const auto encode_mask = [&](const MemberTable& table, ckks::EncodingPath path) {
+    return EncodeRangeMask(context_, merged_plan_, GetResultRange(table.members[member_index]),
+                           {.scale = mask_scale, .basis = value.GetBasis(), .path = path});
+  };
+  KL_ASSIGN_OR_RETURN(const ckks::Plaintext mask,
+                      encode_mask(*options_.table, options_.encoding_path));
+  KL_ASSIGN_OR_RETURN(Ciphertext product, evaluator_.MultiplyMask(value, mask));
+  if (options_.checked_run == nullptr) return product;
+  KL_ASSIGN_OR_RETURN(const ckks::Plaintext second_mask,
+                      encode_mask(*options_.second_table, GetSecondPath()));
+  if (mask.polynomial.ComputeChecksum() != second_mask.checksum) return MakeMismatchError("a mask");
+  return product;
+}
+
 absl::StatusOr<Ciphertext> MergedRun::SplitBlock(size_t member_index, size_t chunk_index,
                                                  const v1::PlanOutput& block,
                                                  Ciphertext& source) const {
   const Member& member = options_.table->members[member_index];
   if (tracer_ != nullptr) tracer_->TraceTransfer(chunk_index, source);
-  KL_ASSIGN_OR_RETURN(const ckks::Plaintext mask,
-                      EncodeSplitMask(context_, merged_plan_, block, GetResultRange(member),
-                                      options_.encoding_path));
-  KL_ASSIGN_OR_RETURN(Ciphertext result, evaluator_.MultiplyMask(source, mask));
+  KL_ASSIGN_OR_RETURN(Ciphertext result,
+                      MultiplyByMask(member_index, source, block.split().mask_scale()));
   KL_RETURN_IF_ERROR(evaluator_.DivideInPlace(result, GetPrimes(merged_plan_, block)));
   KL_ASSIGN_OR_RETURN(ckks::Plaintext padding,
                       EncodePadding(context_, merged_plan_, block, GetResultRange(member),
                                     member.padding_seed, options_.encoding_path));
   if (options_.checked_run != nullptr) {
     const Member& second = options_.second_table->members[member_index];
-    KL_ASSIGN_OR_RETURN(
-        const ckks::Plaintext second_mask,
-        EncodeSplitMask(context_, merged_plan_, block, GetResultRange(second), GetSecondPath()));
-    if (mask.polynomial.ComputeChecksum() != second_mask.checksum) {
-      return MakeMismatchError("a mask");
-    }
     KL_ASSIGN_OR_RETURN(ckks::Plaintext second_padding,
                         EncodePadding(context_, merged_plan_, block, GetResultRange(second),
                                       second.padding_seed, GetSecondPath()));

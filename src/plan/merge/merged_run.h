@@ -75,6 +75,7 @@ class MergedRun {
 
  private:
   struct ParsedInput {
+    size_t member_index = 0;
     // By the input values of the member's position.
     ValueMap values;
     // By block. A checked run parses them again, from another copy of the part.
@@ -92,6 +93,10 @@ class MergedRun {
   // `second_position_index` selects the section of the check.
   absl::Status AddInput(ParsedInput input, uint32_t position_index, uint32_t second_position_index,
                         ExecutionResources& resources);
+  // Keeps only the member's range.
+  absl::StatusOr<ckks::Ciphertext> MultiplyByMask(size_t member_index,
+                                                  const ckks::Ciphertext& value,
+                                                  double mask_scale) const;
   absl::Status RecordVacantPosition(uint32_t position_index, ExecutionResources& resources);
   absl::Status RunPosition(uint32_t position_index, size_t chunk_index, ParsedInput input,
                            ExecutionResources& resources);

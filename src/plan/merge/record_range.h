@@ -22,6 +22,14 @@ struct RecordRange {
   uint32_t width = 0;
 };
 
+inline bool RepeatsRanges(const v1::Plan& plan) { return plan.record_ranges().mask_scale() > 0; }
+
+// The record index in `range` that holds a job's record or known answer `entry`.
+inline uint32_t GetEntryIndex(const v1::Plan& plan, RecordRange range, uint32_t entry) {
+  if (!RepeatsRanges(plan)) return range.offset + entry;
+  return range.offset + (entry + range.width - range.offset % range.width) % range.width;
+}
+
 // The width of a job's range. It is the capacity if `plan` has no RecordRanges, or the job has
 // several chunks.
 uint32_t GetRangeWidth(const v1::Plan& plan, uint64_t record_count);

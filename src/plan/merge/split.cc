@@ -18,8 +18,8 @@ namespace {
 
 using Slots = std::vector<std::complex<double>>;
 
-Slots MakeMask(const v1::Plan& merged_plan, RecordRange range) {
-  Slots mask(GetRecordCapacity(merged_plan));
+std::vector<double> MakeMask(const v1::Plan& merged_plan, RecordRange range) {
+  std::vector<double> mask(GetRecordCapacity(merged_plan));
   for (size_t index = 0; index < mask.size(); ++index) mask[index] = range.Contains(index) ? 1 : 0;
   return mask;
 }
@@ -63,23 +63,19 @@ std::vector<int64_t> GenerateWords(const ckks::Context& context, std::string_vie
 // It takes the steps of EncodePeriodic, so both round the same numbers.
 Slots ComputeRoundedMask(const ckks::Context& context, const v1::Plan& merged_plan,
                          const v1::PlanOutput& block, RecordRange range) {
-  const Slots mask = MakeMask(merged_plan, range);
+  const std::vector<double> mask = MakeMask(merged_plan, range);
   const double scale = block.split().mask_scale();
   std::vector<double> coefficients =
       context.GetSlotTransform().ComputeCoefficients(std::span(mask), mask.size(), scale);
+  if (!context.GetParameters().IsRealRing()) ckks::EnforceSymmetry(coefficients);
   for (double& coefficient : coefficients) coefficient = std::nearbyint(coefficient) / scale;
   return ckks::ConvertCoefficientsToSlots(context, std::move(coefficients));
 }
 
-absl::StatusOr<ckks::Plaintext> EncodeSplitMask(const ckks::Context& context,
-                                                const v1::Plan& merged_plan,
-                                                const v1::PlanOutput& block, RecordRange range,
-                                                ckks::EncodingPath path) {
-  const v1::PlanValue& source = merged_plan.values(block.split().source_value());
-  return EncodeWholeLimbs(context, MakeMask(merged_plan, range),
-                          {.scale = block.split().mask_scale(),
-                           .basis = GetBasis(context.GetParameters(), source),
-                           .path = path});
+absl::StatusOr<ckks::Plaintext> EncodeRangeMask(const ckks::Context& context,
+                                                const v1::Plan& merged_plan, RecordRange range,
+                                                const ckks::EncodingOptions& options) {
+  return ckks::EncodePeriodic(context, MakeMask(merged_plan, range), options);
 }
 
 absl::StatusOr<ckks::Plaintext> EncodePadding(const ckks::Context& context,

@@ -24,12 +24,13 @@ std::vector<std::complex<double>> ComputeRoundedMask(const ckks::Context& contex
                                                      const v1::PlanOutput& block,
                                                      RecordRange range);
 
-// These two return plaintexts that are not compact.
-absl::StatusOr<ckks::Plaintext> EncodeSplitMask(const ckks::Context& context,
-                                                const v1::Plan& merged_plan,
-                                                const v1::PlanOutput& block, RecordRange range,
-                                                ckks::EncodingPath path);
-// Zero in `range`, and elsewhere a pseudorandom function of `seed` and the block's value index.
+// One in `range`, and zero at the other record indices. The plaintext is compact, and its slots are
+// exactly real, as a folded input requires.
+absl::StatusOr<ckks::Plaintext> EncodeRangeMask(const ckks::Context& context,
+                                                const v1::Plan& merged_plan, RecordRange range,
+                                                const ckks::EncodingOptions& options);
+// Not compact. Zero in `range`, and elsewhere a pseudorandom function of `seed` and the block's
+// value index.
 absl::StatusOr<ckks::Plaintext> EncodePadding(const ckks::Context& context,
                                               const v1::Plan& merged_plan,
                                               const v1::PlanOutput& block, RecordRange range,

@@ -54,7 +54,9 @@ v1::Manifest FetchManifest(const fs::path& home_directory) {
 std::vector<ckks::Parameters> ListRings(const v1::Manifest& manifest) {
   const auto choice = RequireValue(ckks::ParameterChoice::FromProto(manifest.parameters()));
   if (const ckks::Parameters* fixed = choice.GetFixed()) return {*fixed};
-  return {ckks::GetCatalog().begin(), ckks::GetCatalog().end()};
+  std::vector rings(ckks::GetCatalog().begin(), ckks::GetCatalog().end());
+  std::ranges::copy(ckks::GetCatalog(ckks::RingType::kReal), std::back_inserter(rings));
+  return rings;
 }
 
 // Concatenates the low `bit_count` bits of each value, least significant first.

@@ -87,7 +87,10 @@ class Campaign {
 
   // A fifth of the trials hit the task that builds the check, and the others a task that runs once.
   void Run() {
-    for (uint32_t count = 1; count < worker::CheckCache::kMinUseCount; ++count) RunTasks();
+    for (uint32_t count = 1; count < worker::CheckCache::kMinUseCount; ++count) {
+      const v1::TaskTrace trace = RunTasks().front().trace();
+      if (trace.has_error()) throw std::runtime_error(trace.error().message());
+    }
     RunTrials(options_.flip_count / 5, options_.defect_count / 5);
     RunTasks();
     const v1::TaskTrace trace = RunTasks().front().trace();

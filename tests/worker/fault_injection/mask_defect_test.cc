@@ -32,12 +32,16 @@ TEST(MaskDefectTest, ADefectThatHitsOneProductBreaksTheRelation) {
                          (operand[index] ^ mask.polynomial.GetLimb(0)[index]) & kPatternMask,
                          uint64_t{1} << index % 52, 0xff};
     ckks::Ciphertext product = evaluator.MultiplyMask(value, mask).value();
-    const ckks::ProductSums sums = context->GetKernels(0).ReadProduct(
-        {{{operand}, 1, {mask.polynomial.FindLimb(0)}, {product.polynomials[0].GetLimb(0).data()}},
-         1,
-         false,
-         weights.data(),
-         {weights.data()}});
+    const ckks::ProductSums sums =
+        context->GetKernels(0).ReadProduct({{{operand},
+                                             1,
+                                             {},
+                                             {product.polynomials[0].GetLimb(0).data()},
+                                             {mask.polynomial.FindLimb(0)}},
+                                            1,
+                                            false,
+                                            weights.data(),
+                                            {weights.data()}});
     multiplier_defect = {};
     if (product.polynomials[0].ComputeChecksum() == expected) continue;
     ++changed_count;

@@ -117,6 +117,8 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [provisional-jobs](decisions/provisional-jobs.md): one commit accepts and finishes a waiting job, and the results that no record names
 - [coordinator-shards](decisions/coordinator-shards.md): shards with their own leaders, one scheduler, and tenant moves
 - [metadata-restarts](decisions/metadata-restarts.md): restarting etcd members whose disks may be old
+- [decommissioning](decisions/decommissioning.md): removing a store group or a shard under load, and adding a shard without restarts
+- [gateway-discovery](decisions/gateway-discovery.md): how clients learn and remember gateways, and when they must not
 - [zones](decisions/zones.md): placing replicas and spares, and the gap after a zone's loss
 - [spare-metadata](decisions/spare-metadata.md): replacing a lost metadata node without an operator
 - [simulated-histories](decisions/simulated-histories.md): what the fault histories cover, and the broken builds that they catch

@@ -352,6 +352,7 @@ void RegisterClusterCommands(CommandRegistry& registry) {
   RegisterDashboardCommand(registry);
   RegisterBackupCommands(registry);
   RegisterMaintenanceCommands(registry);
+  RegisterDecommissionCommand(registry);
   RegisterUpgradeCommand(registry);
 }
 

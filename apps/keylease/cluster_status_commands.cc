@@ -310,19 +310,21 @@ CommandResult SampleShard(const ClusterClient& cluster, double interval_s) {
   const v1::GetShardResponse& shard = interval.after;
   const double task_rate = interval.GetRate(interval.before.pool().dispatched_task_count(),
                                             shard.pool().dispatched_task_count());
+  const auto store_group_count =
+      std::ranges::count(shard.record().store_groups(), false, &v1::StoreGroup::is_merged);
   CommandOutput output{
       {{"coordinator", shard.coordinator()},
        {"epoch", shard.epoch()},
        {"policy", shard.pool().policy()},
        {"gateway_count", shard.gateway_count()},
-       {"store_group_count", shard.record().store_groups_size()},
+       {"store_group_count", store_group_count},
        {"open_job_count", shard.open_job_count()},
        {"tasks_per_s", task_rate},
        {"retried_task_count", shard.pool().retried_task_count()}},
       fmt::format("{}, epoch {}, policy {}; gateways: {}, store groups: {}, open jobs: {}, "
                   "tasks: {:.0f}/s, retried: {}\n",
                   shard.coordinator(), shard.epoch(), shard.pool().policy(), shard.gateway_count(),
-                  shard.record().store_groups_size(), shard.open_job_count(), task_rate,
+                  store_group_count, shard.open_job_count(), task_rate,
                   shard.pool().retried_task_count())};
   AppendJobs(interval, output);
   AppendWorkers(interval, output);

@@ -18,6 +18,7 @@ void RegisterAuditCommands(CommandRegistry& registry);
 // Called by RegisterClusterCommands.
 void RegisterClusterStatusCommands(CommandRegistry& registry);
 void RegisterBackupCommands(CommandRegistry& registry);
+void RegisterDecommissionCommand(CommandRegistry& registry);
 void RegisterUpgradeCommand(CommandRegistry& registry);
 void RegisterDashboardCommand(CommandRegistry& registry);
 

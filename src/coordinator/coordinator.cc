@@ -308,7 +308,8 @@ Task<absl::Status> Coordinator::RunTerm() {
 Task<absl::Status> Coordinator::PublishReachability() {
   co_await runtime_.Sleep(kAttachPeriod);
   while (true) {
-    const std::vector<v1::StoreGroup> groups = term_->GetStoreGroups();
+    std::vector<v1::StoreGroup> groups = term_->GetStoreGroups();
+    std::erase_if(groups, std::mem_fn(&v1::StoreGroup::is_merged));
     monitor_.GetStoreProbe().AddGroups(groups);
     v1::Reachability scope;
     for (const v1::StoreGroup& group : groups) scope.add_store_groups(group.index());

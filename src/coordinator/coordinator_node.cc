@@ -21,7 +21,9 @@ Task<absl::StatusOr<std::unique_ptr<HostedNode>>> CreateNode(v1::NodeConfig conf
   CoordinatorEnvironment environment;
   KL_CO_ASSIGN_OR_RETURN(environment.etcd_members, metadata::ConnectToEtcd(runtime, config));
   environment.create_store_client = [](Runtime& client_runtime, bool is_background) {
-    return store::CreateQuorumStore(client_runtime, {.is_background = is_background});
+    // The other client only probes each group's own stores.
+    return store::CreateQuorumStore(
+        client_runtime, {.is_background = is_background, .ignores_successors = !is_background});
   };
   environment.generation_log = std::make_shared<GenerationLog>(
       config.generation_log_directory().empty() ? config.data_directory()

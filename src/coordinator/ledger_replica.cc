@@ -55,13 +55,21 @@ Task<v1::ShardResponse> CallCoordinator(Runtime& runtime, net::Channel& channel,
 
 LedgerReplica::LedgerReplica(Runtime& runtime, const v1::NodeConfig& config)
     : runtime_(runtime),
+      node_name_(config.node().name()),
       path_(GetLogPath(config)),
       fetch_deadline_(runtime.GetTime() + kFetchTimeout) {
   ledger_.set_cluster_id(config.cluster_id());
   tasks_.Spawn(LoadAndSaveFile());
-  for (const v1::NodeDescription& node : GetPeers(config, Role::kCoordinator)) {
-    if (node.name() == config.node().name()) continue;
-    tasks_.Spawn(FetchEntries(channels_.emplace_back(runtime, GetEndpoint(node))));
+  AddCoordinators(ListCoordinators(config, {}));
+}
+
+void LedgerReplica::AddCoordinators(const CoordinatorEndpoints& coordinators) {
+  for (const auto& [shard, endpoints] : coordinators) {
+    for (const Endpoint& endpoint : endpoints) {
+      if (endpoint.node_name == node_name_) continue;
+      const auto [channel, is_new] = channels_.try_emplace(endpoint, runtime_, endpoint);
+      if (is_new) tasks_.Spawn(FetchEntries(channel->second));
+    }
   }
 }
 
@@ -108,7 +116,7 @@ Task<void> LedgerReplica::RecordEntry(std::string tenant, v1::Ledger::Tenant ent
   const uint64_t previous_revision = revision_;
   MergeEntries(added);
   if (revision_ != previous_revision) {
-    for (net::Channel& channel : channels_) tasks_.Spawn(SendEntry(channel, request));
+    for (auto& [endpoint, channel] : channels_) tasks_.Spawn(SendEntry(channel, request));
   }
   co_await WaitForPendingWrite();
 }

@@ -2,13 +2,14 @@
 #pragma once
 
 #include <filesystem>
-#include <list>
+#include <map>
 #include <string>
 
 #include "keylease/v1/node.pb.h"
 #include "keylease/v1/shard.pb.h"
 #include "keylease/v1/tenant.pb.h"
 #include "net/frames/channel.h"
+#include "net/node.h"
 #include "runtime/synchronization.h"
 
 namespace keylease::coordinator {
@@ -20,6 +21,9 @@ namespace keylease::coordinator {
 class LedgerReplica {
  public:
   LedgerReplica(Runtime& runtime, const v1::NodeConfig& config);
+
+  // Reads the copies of the coordinators that are new, and sends them later entries.
+  void AddCoordinators(const CoordinatorEndpoints& coordinators);
 
   const v1::Ledger& GetLedger() const { return ledger_; }
   // Finishes once the file has been read, and every coordinator has responded or a few seconds have
@@ -52,10 +56,11 @@ class LedgerReplica {
   Task<void> WaitUntilFetched();
 
   Runtime& runtime_;
+  const std::string node_name_;
   const std::filesystem::path path_;
   const TimePoint fetch_deadline_;
   v1::Ledger ledger_;
-  std::list<net::Channel> channels_;
+  std::map<Endpoint, net::Channel> channels_;
   size_t fetched_count_ = 0;
   bool is_file_loaded_ = false;
   // Counts the changes of `ledger_`, and those that the last write included.

@@ -47,6 +47,21 @@ class OperatorService final : public v1::Operator::CallbackService {
     return Serve(*call, Forward(&Term::AddStoreGroup, *request, *response));
   }
 
+  Reactor* DecommissionStoreGroup(Context* call, const v1::StoreGroup* request,
+                                  v1::ShardRecord* response) override {
+    return Serve(*call, Forward(&Term::DecommissionStoreGroup, *request, *response));
+  }
+
+  Reactor* PublishDirectory(Context* call, const v1::NodeDirectory* request,
+                            v1::ShardRecord* response) override {
+    return Serve(*call, Forward(&Term::PublishDirectory, *request, *response));
+  }
+
+  Reactor* DecommissionShard(Context* call, const v1::DecommissionShardRequest* request,
+                             v1::DecommissionShardResponse* response) override {
+    return Serve(*call, Forward(&Term::DecommissionShard, *request, *response));
+  }
+
   Reactor* SetWorkerDraining(Context* call, const v1::SetWorkerDrainingRequest* request,
                              v1::ShardRecord* response) override {
     return Serve(*call, Forward(&Term::SetWorkerDraining, *request, *response));

@@ -45,9 +45,9 @@ RemoteSchedulerLink::RemoteSchedulerLink(Runtime& runtime, std::vector<Endpoint>
       RunPeriodically(runtime, kDefinitionCheckInterval, [this] { RemoveFreedDefinitions(); }));
 }
 
-void RemoteSchedulerLink::WatchStoreGroups(StoreGroupHandler handler) {
-  handle_store_groups_ = std::move(handler);
-  if (handle_store_groups_) handle_store_groups_(store_groups_);
+void RemoteSchedulerLink::WatchTopology(TopologyHandler handler) {
+  handle_topology_ = std::move(handler);
+  if (handle_topology_) handle_topology_(store_groups_, directory_);
 }
 
 void RemoteSchedulerLink::HandleAttach() {
@@ -61,7 +61,8 @@ void RemoteSchedulerLink::HandleAttach() {
 void RemoteSchedulerLink::HandleMessage(v1::SchedulerToShard& message) {
   if (!message.store_groups().empty()) {
     store_groups_.assign(message.store_groups().begin(), message.store_groups().end());
-    if (handle_store_groups_) handle_store_groups_(store_groups_);
+    directory_ = message.directory();
+    if (handle_topology_) handle_topology_(store_groups_, directory_);
   }
   for (const v1::TaskPlacement& placement : message.placements()) {
     if (!handle_placement_) break;

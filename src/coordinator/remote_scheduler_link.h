@@ -21,14 +21,15 @@ namespace keylease::coordinator {
 // need not search for it.
 class RemoteSchedulerLink final : public SchedulerLink {
  public:
-  using StoreGroupHandler = std::function<void(const std::vector<v1::StoreGroup>&)>;
+  using TopologyHandler =
+      std::function<void(const std::vector<v1::StoreGroup>&, const v1::NodeDirectory&)>;
 
   // `coordinators` are those of the main shard, and `shard` is this node's.
   RemoteSchedulerLink(Runtime& runtime, std::vector<Endpoint> coordinators, std::string shard);
 
-  // Calls `handler`, which may be null, with the main shard's durable store groups: now, and before
-  // any completion that names a new one.
-  void WatchStoreGroups(StoreGroupHandler handler);
+  // Calls `handler`, which may be null, with the main shard's durable store groups and directory:
+  // now, and before any completion that names a new group.
+  void WatchTopology(TopologyHandler handler);
   // For the heartbeats: whether this coordinator leads its shard.
   void SetLeader(bool is_leader) { heartbeat_.set_is_leader(is_leader); }
 
@@ -96,8 +97,9 @@ class RemoteSchedulerLink final : public SchedulerLink {
   v1::Heartbeat heartbeat_;
   CompletionHandler handle_completion_;
   PlacementHandler handle_placement_;
-  StoreGroupHandler handle_store_groups_;
+  TopologyHandler handle_topology_;
   std::vector<v1::StoreGroup> store_groups_;
+  v1::NodeDirectory directory_;
   std::map<JobKey, OpenJob> open_jobs_;
   // These two are by tenant.
   std::map<std::string, double> weights_;

@@ -30,12 +30,20 @@ absl::Status MakeNoLeaderError(const std::string& shard) {
 
 }  // namespace
 
-ShardClient::ShardClient(Runtime& runtime, const v1::NodeConfig& config) : runtime_(runtime) {
-  for (const std::string& shard : ListShardNames(config)) {
-    if (shard != config.node().cell()) shard_names_.push_back(shard);
-    for (const Endpoint& endpoint : GetCoordinatorEndpoints(config, shard)) {
-      if (endpoint.node_name != config.node().name())
-        channels_[shard].emplace_back(runtime, endpoint);
+ShardClient::ShardClient(Runtime& runtime, const v1::NodeConfig& config)
+    : runtime_(runtime), config_(config) {
+  SetDirectory({});
+}
+
+void ShardClient::SetDirectory(const v1::NodeDirectory& directory) {
+  shard_names_.clear();
+  channels_.clear();
+  for (const auto& [shard, endpoints] : ListCoordinators(config_, directory)) {
+    if (shard != config_.node().cell()) shard_names_.push_back(shard);
+    for (const Endpoint& endpoint : endpoints) {
+      if (endpoint.node_name == config_.node().name()) continue;
+      channels_[shard].push_back(
+          &channels_by_endpoint_.try_emplace(endpoint, runtime_, endpoint).first->second);
     }
   }
 }
@@ -65,11 +73,9 @@ Task<v1::ShardResponse> ShardClient::RelayRequest(v1::ShardRequest::Relay relay)
 
 Task<absl::StatusOr<net::Channel*>> ShardClient::FindRelay(std::string shard) {
   if (!channels_.contains(shard)) {
-    co_return MakeError(
-        ErrorCode::kFailedPrecondition,
-        fmt::format("the configuration of a coordinator lacks the shard {}; restart it "
-                    "with a topology that has every shard",
-                    shard));
+    co_return MakeError(ErrorCode::kFailedPrecondition,
+                        fmt::format("{} does not know the shard {}; run `keylease cluster init`",
+                                    config_.node().name(), shard));
   }
   v1::ShardRequest probe;
   probe.set_probe(true);
@@ -91,7 +97,7 @@ Task<absl::StatusOr<net::Channel*>> ShardClient::FindRelay(std::string shard) {
     co_await WhenAny(runtime_, probe_ended.Wait(), runtime_.Sleep(kRelayDelay));
   if (found_relay) co_return *found_relay;
   for (auto& [name, channels] : channels_) {
-    for (net::Channel& channel : channels) start_probe(&channel);
+    for (net::Channel* channel : channels) start_probe(channel);
   }
   while (!found_relay && pending_count > 0) co_await probe_ended.Wait();
   if (!found_relay) co_return MakeNoLeaderError(shard);
@@ -112,11 +118,12 @@ Task<ShardClient::LeaderResponse> ShardClient::SendRequest(std::string shard, ne
 }
 
 Task<ShardClient::LeaderResponse> ShardClient::SendDirectly(std::string shard, Buffer request) {
-  std::list<net::Channel>& channels = channels_.at(shard);
+  if (!channels_.contains(shard)) co_return std::nullopt;
+  const std::vector<net::Channel*> channels = channels_.at(shard);
   AsyncQueue<absl::StatusOr<net::Message>> replies(runtime_);
   TaskGroup calls;
-  for (net::Channel& channel : channels) {
-    calls.Spawn(ForwardResult(channel.Call({.payload = request}),
+  for (net::Channel* channel : channels) {
+    calls.Spawn(ForwardResult(channel->Call({.payload = request}),
                               [&](auto reply) { replies.Push(std::move(reply)); }));
   }
   for (size_t count = 0; count < channels.size(); ++count) {

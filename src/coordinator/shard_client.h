@@ -1,7 +1,6 @@
 // Calls from one shard's leader to another's.
 #pragma once
 
-#include <list>
 #include <map>
 #include <optional>
 #include <string>
@@ -10,6 +9,7 @@
 #include "keylease/v1/node.pb.h"
 #include "keylease/v1/shard.pb.h"
 #include "net/frames/channel.h"
+#include "net/node.h"
 
 namespace keylease::coordinator {
 
@@ -17,9 +17,12 @@ namespace keylease::coordinator {
 // calls. Not thread-safe.
 class ShardClient {
  public:
+  // `config` must outlive the client.
   ShardClient(Runtime& runtime, const v1::NodeConfig& config);
 
-  // All shards but this node's own.
+  // Calls in progress keep their coordinators.
+  void SetDirectory(const v1::NodeDirectory& directory);
+  // All shards but this node's own and the removed ones.
   const std::vector<std::string>& GetShardNames() const { return shard_names_; }
   // Fails with UNAVAILABLE unless a leader of `shard` responds, directly or through a relay.
   Task<absl::Status> ProbeLeader(std::string shard);
@@ -41,9 +44,12 @@ class ShardClient {
   Task<LeaderResponse> SendDirectly(std::string shard, Buffer request);
 
   Runtime& runtime_;
+  const v1::NodeConfig& config_;
   std::vector<std::string> shard_names_;
+  // None is ever removed.
+  std::map<Endpoint, net::Channel> channels_by_endpoint_;
   // To all other coordinators, by shard.
-  std::map<std::string, std::list<net::Channel>> channels_;
+  std::map<std::string, std::vector<net::Channel*>> channels_;
 };
 
 }  // namespace keylease::coordinator

@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "absl/algorithm/container.h"
 #include "base/byte_size.h"
 #include "base/deterministic_serialization.h"
 #include "base/format_version.h"
@@ -102,6 +103,22 @@ bool ShardHost::IsFrozen(const std::string& tenant) const {
   return departed != departed_tenants_.end() && !IsStub(departed->second);
 }
 
+absl::Status ShardHost::CheckTakesTenants(const std::string& shard) const {
+  const v1::NodeDirectory& directory = dependencies_.registry.GetShard().directory();
+  if (!absl::c_linear_search(directory.draining_shards(), shard) &&
+      !absl::c_linear_search(directory.removed_shards(), shard)) {
+    return absl::OkStatus();
+  }
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   fmt::format("{} is being decommissioned, and takes no tenant", shard));
+}
+
+bool ShardHost::IsAbandonedReservation(const v1::TenantRecord& stub) const {
+  return stub.location().move_count() == 0 &&
+         absl::c_linear_search(dependencies_.registry.GetShard().directory().removed_shards(),
+                               stub.location().next_shard());
+}
+
 Task<void> ShardHost::WaitWhileMoving(const std::string& tenant) {
   while (!shard_ || IsFrozen(tenant)) co_await progressed_.Wait();
 }
@@ -137,6 +154,9 @@ Task<std::optional<v1::TenantResponse>> ShardHost::FindRoute(const std::string& 
 Task<absl::StatusOr<v1::TenantRecord>> ShardHost::ForwardCall(const std::string& tenant,
                                                               v1::ShardRequest request) {
   KL_CO_ASSIGN_OR_RETURN(const v1::TenantRecord stub, co_await ReadStub(tenant));
+  if (IsAbandonedReservation(stub)) {
+    co_return MakeError(ErrorCode::kNotFound, fmt::format("tenant {} does not exist", tenant));
+  }
   // Only the shard that the stub names may create the tenant, also after a loss of metadata.
   if (request.has_create_tenant()) KL_CO_RETURN_IF_ERROR(co_await CopyToStores(stub));
   KL_CO_ASSIGN_OR_RETURN(
@@ -161,14 +181,21 @@ void ShardHost::CommitDepartedTenant(v1::TenantRecord tenant) {
 // The main shard's stubs keep identifiers unique. With other shards, its loop is left to the
 // scheduler.
 void ShardHost::ReserveName(const std::string& tenant) {
-  const std::vector<std::string>& shards = dependencies_.other_shards.GetShardNames();
+  uint64_t revision = 0;
+  if (const auto stub = departed_tenants_.find(tenant);
+      stub != departed_tenants_.end() && IsAbandonedReservation(stub->second)) {
+    revision = stub->second.revision();
+    departed_tenants_.erase(stub);
+  }
+  std::vector<std::string> shards = dependencies_.other_shards.GetShardNames();
+  std::erase_if(shards, [&](const std::string& shard) { return !CheckTakesTenants(shard).ok(); });
   if (GetShardName() != kMainShard || shards.empty() || departed_tenants_.contains(tenant) ||
       shard_->FindTenant(tenant) != nullptr) {
     return;
   }
   v1::TenantLocation location;
   location.set_next_shard(shards[departed_tenants_.size() % shards.size()]);
-  CommitDepartedTenant(MakeStub(tenant, std::move(location), 0));
+  CommitDepartedTenant(MakeStub(tenant, std::move(location), revision));
 }
 
 Task<absl::StatusOr<v1::TenantRecord>> ShardHost::CreateTenant(v1::CreateTenantRequest request) {
@@ -178,6 +205,9 @@ Task<absl::StatusOr<v1::TenantRecord>> ShardHost::CreateTenant(v1::CreateTenantR
     // Otherwise the shard refuses a new tenant.
     if (dependencies_.registry.CheckCompared().ok()) ReserveName(request.name());
     if (!departed_tenants_.contains(request.name())) {
+      if (shard_->FindTenant(request.name()) == nullptr) {
+        KL_CO_RETURN_IF_ERROR(CheckTakesTenants(GetShardName()));
+      }
       co_return PublishTenant(co_await shard_->CreateTenant(request));
     }
   }
@@ -193,7 +223,7 @@ Task<absl::StatusOr<v1::TenantRecord>> ShardHost::UpdateTenant(v1::UpdateTenantR
       KL_CO_ASSIGN_OR_RETURN(v1::TenantRecord tenant,
                              PublishTenant(co_await shard_->UpdateTenant(request)));
       // The change takes effect at once, but is lost if the stores show that the tenant has moved.
-      if (ListShardNames(dependencies_.config).size() > 1 &&
+      if (!dependencies_.other_shards.GetShardNames().empty() &&
           (request.delete_tenant() || request.has_certificate_set())) {
         KL_CO_RETURN_IF_ERROR(dependencies_.registry.CheckCompared());
       }
@@ -206,7 +236,8 @@ Task<absl::StatusOr<v1::TenantRecord>> ShardHost::UpdateTenant(v1::UpdateTenantR
 }
 
 Task<absl::StatusOr<v1::TenantRecord>> ShardHost::MoveTenant(v1::MoveTenantRequest request) {
-  if (!ListShardNames(dependencies_.config).contains(request.shard())) {
+  if (request.shard() != GetShardName() &&
+      !absl::c_linear_search(dependencies_.other_shards.GetShardNames(), request.shard())) {
     co_return MakeError(
         ErrorCode::kInvalidArgument,
         fmt::format("no coordinator belongs to the shard {}", QuoteText(request.shard())));
@@ -227,6 +258,7 @@ Task<absl::StatusOr<v1::TenantRecord>> ShardHost::MoveTenant(v1::MoveTenantReque
         update.set_seen_operator_revision(request.seen_operator_revision());
         co_return co_await shard_->UpdateTenant(update);
       }
+      KL_CO_RETURN_IF_ERROR(CheckTakesTenants(request.shard()));
       KL_CO_RETURN_IF_ERROR(
           co_await FreezeTenant(*shard_->FindTenant(request.name()), request.shard()));
     }
@@ -262,6 +294,10 @@ Task<v1::GetShardResponse> ShardHost::DescribeTenants(const v1::GetShardRequest&
   frozen.mutable_referenced_shards()->Add(next_shards.begin(), next_shards.end());
   v1::GetShardResponse response = co_await shard_->DescribeTenants();
   response.MergeFrom(frozen);
+  // No later term of this shard may come to remove the records of the tenants that have left.
+  if (request.flush() && response.tenants().empty() && !CheckTakesTenants(GetShardName()).ok()) {
+    co_await session_.WaitUntilCheckpointed();
+  }
   std::move(refused_page).MoveTo(response);
   for (const v1::TenantRecord& tenant : response.tenants()) {
     (*response.mutable_tenant_shards())[tenant.name()] = GetShardName();

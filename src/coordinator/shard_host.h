@@ -81,6 +81,10 @@ class ShardHost {
 
   const std::string& GetShardName() const { return dependencies_.config.node().cell(); }
   bool IsFrozen(const std::string& tenant) const;
+  // Fails with FAILED_PRECONDITION if `shard` is draining or removed.
+  absl::Status CheckTakesTenants(const std::string& shard) const;
+  // Whether the stub only reserves a name for a shard that has been removed without that tenant.
+  bool IsAbandonedReservation(const v1::TenantRecord& stub) const;
   void StartShard(ShardRecords records);
   void StopShard();
   Task<void> RecoverShard();

@@ -32,7 +32,7 @@ std::shared_ptr<const Message> MoveToShared(Message* message) {
 
 ShardLinks::ShardLinks(Runtime& runtime, Dispatcher& dispatcher, const v1::ShardRecord& shard)
     : dispatcher_(dispatcher),
-      store_groups_(shard.store_groups()),
+      shard_(shard),
       links_(runtime, {.on_attach = std::bind_front(&ShardLinks::StartSession, this),
                        .on_message =
                            [this](Links::Peer& link, v1::ShardToScheduler& message) {
@@ -43,10 +43,13 @@ ShardLinks::ShardLinks(Runtime& runtime, Dispatcher& dispatcher, const v1::Shard
                        .on_detach = [this](Links::Peer& link) { sessions_.erase(&link); }}) {}
 
 void ShardLinks::SetShard(const v1::ShardRecord& shard) {
-  store_groups_ = shard.store_groups();
-  for (Links::Peer& link : links_.GetPeers()) {
-    *link.stream.GetOutbox().mutable_store_groups() = store_groups_;
-  }
+  shard_ = shard;
+  for (Links::Peer& link : links_.GetPeers()) SendShard(link);
+}
+
+void ShardLinks::SendShard(Links::Peer& link) const {
+  *link.stream.GetOutbox().mutable_store_groups() = shard_.store_groups();
+  *link.stream.GetOutbox().mutable_directory() = shard_.directory();
 }
 
 void ShardLinks::StartSession(Links::Peer& link) {
@@ -55,7 +58,7 @@ void ShardLinks::StartSession(Links::Peer& link) {
   session.scheduler.WatchPlacements([&link](const TaskPlacement& placement) {
     FormatPlacement(placement, *link.stream.GetOutbox().add_placements());
   });
-  *link.stream.GetOutbox().mutable_store_groups() = store_groups_;
+  SendShard(link);
 }
 
 void ShardLinks::ResetJobs(Links::Peer& link, Session& session) {

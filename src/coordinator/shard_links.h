@@ -43,13 +43,14 @@ class ShardLinks {
     TaskGroup calls;
   };
 
+  void SendShard(Links::Peer& link) const;
   void StartSession(Links::Peer& link);
   static void ResetJobs(Links::Peer& link, Session& session);
   static void HandleCall(Links::Peer& link, Session& session, v1::SchedulerCall& call);
   static Task<void> Respond(Links::Peer& link, Session& session, v1::SchedulerCall call);
 
   Dispatcher& dispatcher_;
-  google::protobuf::RepeatedPtrField<v1::StoreGroup> store_groups_;
+  v1::ShardRecord shard_;
   // Declared before the links, so that no session's destructor runs while a link can use it.
   std::map<const Links::Peer*, Session> sessions_;
   Links links_;

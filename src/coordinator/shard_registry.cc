@@ -10,6 +10,8 @@
 #include "coordinator/shard/records.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
+#include "store/client/membership.h"
+#include "store/client/succession.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -47,6 +49,10 @@ absl::Status ShardRegistry::AddStoreGroup(const v1::StoreGroup& group) {
   const auto known = std::find_if(groups.begin(), groups.end(), [&](const v1::StoreGroup& other) {
     return other.index() == group.index();
   });
+  if (known != groups.end() && known->has_successor()) {
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     fmt::format("store group {} is decommissioned", group.index()));
+  }
   if (known != groups.end() && !std::ranges::equal(known->addresses(), group.addresses())) {
     return MakeError(ErrorCode::kFailedPrecondition,
                      fmt::format("store group {} has the addresses {}, which cannot change",
@@ -76,6 +82,36 @@ bool ShardRegistry::AdoptStoreGroup(const v1::StoreGroup& group) {
   if (!is_later && (restore_epoch != 0 || group.restore_epoch() == 0)) return false;
   if (is_later) (known != groups.end() ? *known : *groups.Add()) = group;
   SetRestoreEpoch(restore_epoch != 0 ? restore_epoch : group.restore_epoch());
+  CommitShard();
+  return true;
+}
+
+absl::Status ShardRegistry::DecommissionStoreGroup(const v1::StoreGroup& change) {
+  KL_RETURN_IF_ERROR(CheckCompared());
+  auto& groups = *shard_.mutable_store_groups();
+  KL_RETURN_IF_ERROR(store::CheckSuccession({groups.begin(), groups.end()}, change));
+  v1::StoreGroup& group = *std::ranges::find(groups, change.index(), &v1::StoreGroup::index);
+  if (group.has_successor() && (group.is_merged() || !change.is_merged())) return absl::OkStatus();
+  group.set_successor(change.successor());
+  group.set_is_merged(change.is_merged());
+  group.set_epoch(store::GetNextEpoch(group.epoch(), GetEpoch()));
+  CommitShard();
+  return absl::OkStatus();
+}
+
+absl::Status ShardRegistry::SetDirectory(v1::NodeDirectory directory) {
+  if (directory.SerializeAsString() == shard_.directory().SerializeAsString()) {
+    return absl::OkStatus();
+  }
+  KL_RETURN_IF_ERROR(CheckCompared());
+  directory.set_revision(store::GetNextEpoch(shard_.directory().revision(), GetEpoch()));
+  AdoptDirectory(directory);
+  return absl::OkStatus();
+}
+
+bool ShardRegistry::AdoptDirectory(const v1::NodeDirectory& directory) {
+  if (directory.revision() <= shard_.directory().revision()) return false;
+  *shard_.mutable_directory() = directory;
   CommitShard();
   return true;
 }

@@ -25,6 +25,12 @@ class ShardRegistry final : public MetadataLink {
   absl::Status AddStoreGroup(const v1::StoreGroup& group);
   // Adds the group, or replaces a membership of an earlier epoch. Returns whether anything changed.
   bool AdoptStoreGroup(const v1::StoreGroup& group);
+  // Gives the group the `successor` and `is_merged` of `change`, neither of which can be undone.
+  absl::Status DecommissionStoreGroup(const v1::StoreGroup& change);
+  // For the main shard. Gives `directory` the next revision, unless nothing has changed.
+  absl::Status SetDirectory(v1::NodeDirectory directory);
+  // For the others. Returns false, without a change, unless `directory` has a later revision.
+  bool AdoptDirectory(const v1::NodeDirectory& directory);
   absl::Status SetWorkerDraining(const v1::SetWorkerDrainingRequest& request);
 
   uint64_t GetEpoch() const override { return session_.GetEpoch(); }

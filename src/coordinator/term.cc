@@ -5,8 +5,11 @@
 #include <algorithm>
 #include <map>
 
+#include "absl/algorithm/container.h"
 #include "absl/cleanup/cleanup.h"
 #include "base/digest.h"
+#include "base/identifiers.h"
+#include "coordinator/node_directory.h"
 #include "net/node.h"
 #include "runtime/combinators.h"
 #include "tenancy/object_names.h"
@@ -34,14 +37,17 @@ void MergeTenants(google::protobuf::RepeatedPtrField<v1::TenantRecord>& tenants)
 }
 
 // Otherwise the response would silently lack that shard's tenants.
-absl::Status CheckShardsAreKnown(const v1::NodeConfig& config,
+absl::Status CheckShardsAreKnown(const v1::NodeConfig& config, const v1::NodeDirectory& directory,
                                  const v1::GetShardResponse& response) {
-  const auto known_shards = ListShardNames(config);
+  const CoordinatorEndpoints known_shards = ListCoordinators(config, directory);
   for (const std::string& shard : response.referenced_shards()) {
-    if (shard == kMainShard || known_shards.contains(shard)) continue;
+    if (shard == kMainShard || known_shards.contains(shard) ||
+        absl::c_linear_search(directory.removed_shards(), shard)) {
+      continue;
+    }
     return MakeError(ErrorCode::kFailedPrecondition,
-                     fmt::format("{} has tenants, but {} started before it was added; restart all "
-                                 "coordinators and gateways",
+                     fmt::format("{} has tenants, but {} started before it was added; run "
+                                 "`keylease cluster init`",
                                  shard, config.node().name()));
   }
   return absl::OkStatus();
@@ -102,8 +108,9 @@ Term::Term(const Dependencies& dependencies, PartitionedRecords records)
       gateways_(runtime_, {.on_attach = std::bind_front(&Term::SendInitialState, this),
                            .on_message = std::bind_front(&Term::HandleMessage, this),
                            .on_detach = std::bind_front(&Term::HandleDetach, this)}) {
+  ApplyDirectory();
   if (remote_scheduler_ != nullptr) {
-    remote_scheduler_->WatchStoreGroups(std::bind_front(&Term::AdoptStoreGroups, this));
+    remote_scheduler_->WatchTopology(std::bind_front(&Term::AdoptTopology, this));
     remote_scheduler_->SetLeader(true);
   } else {
     main_.emplace(*this);
@@ -126,7 +133,7 @@ Task<void> Term::WatchLedger() {
 
 Term::~Term() {
   if (remote_scheduler_ == nullptr) return;
-  remote_scheduler_->WatchStoreGroups(nullptr);
+  remote_scheduler_->WatchTopology(nullptr);
   remote_scheduler_->SetLeader(false);
 }
 
@@ -164,7 +171,10 @@ void Term::SendInitialState(Gateways::Peer& gateway) {
   message.set_epoch(registry_.GetEpoch());
   *message.mutable_store_groups() = durable_record_.store_groups();
   message.set_upload_token_key(upload_token_key_);
-  if (main_) message.set_max_workspace_bytes(main_->dispatcher.GetMaxWorkspaceBytes());
+  if (main_) {
+    message.set_max_workspace_bytes(main_->dispatcher.GetMaxWorkspaceBytes());
+    *message.mutable_directory() = durable_record_.directory();
+  }
   for (const auto& [name, settings] : gateway_settings_)
     (*message.mutable_tenants())[name] = settings;
 }
@@ -268,18 +278,39 @@ Task<absl::StatusOr<v1::ShardRecord>> Term::PublishShard(absl::Status change_sta
   v1::ShardRecord record = registry_.GetShard();
   co_await registry_.WaitUntilDurable();
   KL_CO_RETURN_IF_ERROR(change_status);
+  const bool changes_directory =
+      record.directory().revision() != durable_record_.directory().revision();
   durable_record_ = record;
+  if (changes_directory) ApplyDirectory();
   main_->shard_links.SetShard(record);
   main_->dispatcher.SetShard(record);
   PublishStoreGroups();
   co_return record;
 }
 
-void Term::AdoptStoreGroups(const std::vector<v1::StoreGroup>& groups) {
-  bool has_changed = false;
+Task<absl::StatusOr<v1::ShardRecord>> Term::PublishAndCopyShard(absl::Status change_status) {
+  KL_CO_ASSIGN_OR_RETURN(v1::ShardRecord record, co_await PublishShard(std::move(change_status)));
+  co_await registry_.WaitUntilShardCopied(registry_.CommitShardTime());
+  co_return record;
+}
+
+void Term::ApplyDirectory() {
+  const v1::NodeDirectory& directory = durable_record_.directory();
+  other_shards_.SetDirectory(directory);
+  if (ledger_ != nullptr) ledger_->AddCoordinators(ListCoordinators(config_, directory));
+  if (!main_) return;
+  for (Gateways::Peer& gateway : gateways_.GetPeers()) {
+    *gateway.stream.GetOutbox().mutable_directory() = directory;
+  }
+}
+
+void Term::AdoptTopology(const std::vector<v1::StoreGroup>& groups,
+                         const v1::NodeDirectory& directory) {
+  bool has_changed = registry_.AdoptDirectory(directory);
   for (const v1::StoreGroup& group : groups) has_changed |= registry_.AdoptStoreGroup(group);
   if (!has_changed) return;
   durable_record_ = registry_.GetShard();
+  ApplyDirectory();
   PublishStoreGroups();
 }
 
@@ -319,6 +350,49 @@ Task<absl::StatusOr<v1::ShardRecord>> Term::AddStoreGroup(v1::StoreGroup group) 
   co_return co_await PublishShard(registry_.AddStoreGroup(group));
 }
 
+Task<absl::StatusOr<v1::ShardRecord>> Term::DecommissionStoreGroup(v1::StoreGroup change) {
+  co_return co_await PublishAndCopyShard(registry_.DecommissionStoreGroup(change));
+}
+
+Task<absl::StatusOr<v1::ShardRecord>> Term::PublishDirectory(v1::NodeDirectory published) {
+  KL_CO_ASSIGN_OR_RETURN(v1::NodeDirectory directory,
+                         ReplaceNodes(registry_.GetShard().directory(), published));
+  co_return co_await PublishShard(registry_.SetDirectory(std::move(directory)));
+}
+
+Task<absl::StatusOr<v1::DecommissionShardResponse>> Term::DecommissionShard(
+    v1::DecommissionShardRequest request) {
+  const std::string& shard = request.shard();
+  v1::NodeDirectory directory = registry_.GetShard().directory();
+  if (!absl::c_linear_search(directory.removed_shards(), shard)) {
+    if (!absl::c_linear_search(other_shards_.GetShardNames(), shard)) {
+      co_return MakeError(ErrorCode::kInvalidArgument,
+                          fmt::format("{} is not a shard that can be removed", QuoteText(shard)));
+    }
+    if (!absl::c_linear_search(directory.draining_shards(), shard)) {
+      directory.add_draining_shards(shard);
+    }
+    KL_CO_RETURN_IF_ERROR((co_await PublishShard(registry_.SetDirectory(directory))).status());
+    KL_CO_ASSIGN_OR_RETURN(const auto parts, co_await CallAllShards({}));
+    std::vector<std::string> targets = other_shards_.GetShardNames();
+    std::erase_if(targets, [&](const std::string& target) {
+      return absl::c_linear_search(directory.draining_shards(), target);
+    });
+    if (targets.empty()) targets = {kMainShard};
+    v1::DecommissionShardResponse response = ListTenantsRoutedThrough(shard, parts, targets);
+    if (!response.tenants().empty()) co_return response;
+    // The stores' copies must not lead a shard that has lost its metadata to the removed one.
+    v1::GetShardRequest flush;
+    flush.set_flush(true);
+    flush.set_returns_refused_objects(true);
+    KL_CO_RETURN_IF_ERROR((co_await CallAllShards(flush)).status());
+    directory = RemoveDrainingShard(registry_.GetShard().directory(), shard);
+  }
+  KL_CO_RETURN_IF_ERROR(
+      (co_await PublishAndCopyShard(registry_.SetDirectory(std::move(directory)))).status());
+  co_return v1::DecommissionShardResponse();
+}
+
 Task<absl::Status> Term::CommitStoreMembership(v1::StoreGroup group) {
   registry_.AdoptStoreGroup(group);
   co_return (co_await PublishShard(absl::OkStatus())).status();
@@ -330,25 +404,37 @@ Task<absl::StatusOr<v1::ShardRecord>> Term::SetWorkerDraining(
 }
 
 Task<absl::StatusOr<v1::GetShardResponse>> Term::DescribeShards(v1::GetShardRequest request) {
-  v1::ShardRequest shard_request;
-  *shard_request.mutable_get_shard() = std::move(request);
-  std::vector<Task<absl::StatusOr<v1::ShardResponse>>> calls;
-  calls.push_back(HandleShardRequest(shard_request));
-  for (const std::string& shard : other_shards_.GetShardNames()) {
-    calls.push_back(other_shards_.Call(shard, shard_request));
-  }
+  KL_CO_ASSIGN_OR_RETURN(const auto parts, co_await CallAllShards(std::move(request)));
   v1::GetShardResponse response;
-  for (const absl::StatusOr<v1::ShardResponse>& part :
-       co_await WhenAll(runtime_, std::move(calls))) {
-    KL_CO_RETURN_IF_ERROR(part.status());
-    const uint64_t open_job_count = response.open_job_count() + part->shard().open_job_count();
-    const uint64_t recent_job_count =
-        response.recent_job_count() + part->shard().recent_job_count();
-    response.MergeFrom(part->shard());
+  for (const auto& [shard, part] : parts) {
+    const uint64_t open_job_count = response.open_job_count() + part.open_job_count();
+    const uint64_t recent_job_count = response.recent_job_count() + part.recent_job_count();
+    response.MergeFrom(part);
     response.set_open_job_count(open_job_count);
     response.set_recent_job_count(recent_job_count);
   }
   co_return response;
+}
+
+Task<absl::StatusOr<std::map<std::string, v1::GetShardResponse>>> Term::CallAllShards(
+    v1::GetShardRequest request) {
+  *request.mutable_directory() = durable_record_.directory();
+  v1::ShardRequest shard_request;
+  *shard_request.mutable_get_shard() = std::move(request);
+  std::vector<std::string> shards = {kMainShard};
+  std::vector<Task<absl::StatusOr<v1::ShardResponse>>> calls;
+  calls.push_back(HandleShardRequest(shard_request));
+  for (const std::string& shard : other_shards_.GetShardNames()) {
+    shards.push_back(shard);
+    calls.push_back(other_shards_.Call(shard, shard_request));
+  }
+  auto responses = co_await WhenAll(runtime_, std::move(calls));
+  std::map<std::string, v1::GetShardResponse> parts;
+  for (size_t index = 0; index < shards.size(); ++index) {
+    KL_CO_RETURN_IF_ERROR(responses[index].status());
+    parts[shards[index]] = std::move(*responses[index]->mutable_shard());
+  }
+  co_return parts;
 }
 
 Task<absl::StatusOr<v1::GetShardResponse>> Term::GetShard(v1::GetShardRequest request) {
@@ -362,7 +448,7 @@ Task<absl::StatusOr<v1::GetShardResponse>> Term::GetShard(v1::GetShardRequest re
     KL_CO_ASSIGN_OR_RETURN(response, co_await DescribeShards(request));
   }
   response.clear_tenant_stubs();
-  KL_CO_RETURN_IF_ERROR(CheckShardsAreKnown(config_, response));
+  KL_CO_RETURN_IF_ERROR(CheckShardsAreKnown(config_, durable_record_.directory(), response));
   MergeTenants(*response.mutable_tenants());
   SeparateInactiveTenants(response);
   *response.mutable_record() = durable_record_;
@@ -391,11 +477,12 @@ Task<absl::StatusOr<v1::ShardResponse>> Term::HandleShardRequest(v1::ShardReques
       co_return response;
     }
     case v1::ShardRequest::kGetShard:
+      if (!main_) AdoptTopology({}, request.get_shard().directory());
       *response.mutable_shard() = co_await host_->DescribeTenants(request.get_shard());
       co_return response;
     case v1::ShardRequest::kImportTenant: {
       const auto& groups = request.import_tenant().store_groups();
-      if (!main_) AdoptStoreGroups({groups.begin(), groups.end()});
+      if (!main_) AdoptTopology({groups.begin(), groups.end()}, {});
       KL_CO_RETURN_IF_ERROR(
           co_await host_->ImportTenant(std::move(*request.mutable_import_tenant())));
       co_return response;

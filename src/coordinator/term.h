@@ -63,6 +63,10 @@ class Term {
   Task<absl::StatusOr<v1::ListTenantIdsResponse>> ListTenantIds(v1::ListTenantIdsRequest request);
   Task<absl::StatusOr<v1::TenantRecord>> MoveTenant(v1::MoveTenantRequest request);
   Task<absl::StatusOr<v1::ShardRecord>> AddStoreGroup(v1::StoreGroup group);
+  Task<absl::StatusOr<v1::ShardRecord>> DecommissionStoreGroup(v1::StoreGroup change);
+  Task<absl::StatusOr<v1::ShardRecord>> PublishDirectory(v1::NodeDirectory published);
+  Task<absl::StatusOr<v1::DecommissionShardResponse>> DecommissionShard(
+      v1::DecommissionShardRequest request);
   Task<absl::StatusOr<v1::ShardRecord>> SetWorkerDraining(v1::SetWorkerDrainingRequest request);
   Task<absl::StatusOr<v1::GetShardResponse>> GetShard(v1::GetShardRequest request);
   // The call of another shard. Run it with Spawn.
@@ -82,15 +86,21 @@ class Term {
   };
 
   SchedulerLink& GetScheduler();
-  // Merges the responses of all shards.
+  // Returns each shard's response, by name. Each has first adopted the durable directory.
+  Task<absl::StatusOr<std::map<std::string, v1::GetShardResponse>>> CallAllShards(
+      v1::GetShardRequest request);
+  // Merges those responses.
   Task<absl::StatusOr<v1::GetShardResponse>> DescribeShards(v1::GetShardRequest request);
   void PublishTenant(const v1::TenantRecord& tenant);
   void PublishMaxWorkspace();
   void PublishStoreGroups();
   Task<absl::StatusOr<v1::ShardRecord>> PublishShard(absl::Status change_status);
+  // PublishShard, which then waits until the change would survive a loss of metadata.
+  Task<absl::StatusOr<v1::ShardRecord>> PublishAndCopyShard(absl::Status change_status);
+  void ApplyDirectory();
   Task<absl::Status> CommitStoreMembership(v1::StoreGroup group);
-  // `groups` must be durable in the main shard.
-  void AdoptStoreGroups(const std::vector<v1::StoreGroup>& groups);
+  // The arguments must be durable in the main shard.
+  void AdoptTopology(const std::vector<v1::StoreGroup>& groups, const v1::NodeDirectory& directory);
 
   void SendInitialState(Gateways::Peer& gateway);
   void HandleMessage(Gateways::Peer& gateway, v1::GatewayToCoordinator& message);

@@ -32,7 +32,6 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::seconds kStatusTimeout{3};
 constexpr std::chrono::seconds kCoordinatorCallTimeout{4};
-constexpr std::chrono::seconds kFailoverTimeout{30};
 // A flush takes about ten writes in sequence, and a store may need 5 s for each.
 constexpr std::chrono::seconds kFlushTimeout{60};
 constexpr std::chrono::seconds kLogReadTimeout{30};
@@ -58,6 +57,31 @@ std::string DescribeWaitingNodes(const std::vector<NodeReport>& reports) {
                                 GetNodeStateName(report.state), report.status.detail()));
   }
   return fmt::format("{} nodes do not serve: {}", reports.size(), fmt::join(lines, "; "));
+}
+
+std::vector<v1::StoreGroup> ListUnregisteredGroups(std::vector<v1::StoreGroup> configured,
+                                                   const std::vector<v1::StoreGroup>& registered) {
+  std::erase_if(configured, [&](const v1::StoreGroup& group) {
+    return std::ranges::count(registered, group.index(), &v1::StoreGroup::index) > 0;
+  });
+  return configured;
+}
+
+// Only a new or old copy of the cluster directory can lack a decommissioning.
+absl::Status CheckNoNumberIsReused(const ClusterDirectory& directory,
+                                   const std::vector<v1::StoreGroup>& registered) {
+  for (const v1::NodeDescription& store : directory.GetNodes(Role::kStore)) {
+    const auto group = std::ranges::find(registered, store.store_group(), &v1::StoreGroup::index);
+    if (group == registered.end() || !group->is_merged() || group->addresses().empty() ||
+        store.is_spare() || absl::c_linear_search(group->addresses(), store.address())) {
+      continue;
+    }
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     fmt::format("store group {0} is decommissioned; run `keylease cluster "
+                                 "decommission --store-group {0}`, and give {1} the next number",
+                                 group->index(), store.name()));
+  }
+  return absl::OkStatus();
 }
 
 // The kernel accepts a connection even if the process that listens is paused.
@@ -280,6 +304,7 @@ absl::Status ClusterClient::Initialize(std::chrono::seconds timeout) const {
     KL_RETURN_IF_ERROR(CreateMetadataCluster(timeout));
   }
   KL_RETURN_IF_ERROR(ReconcileDiskIdentities(timeout));
+  KL_RETURN_IF_ERROR(PublishDirectory(timeout));
   KL_RETURN_IF_ERROR(WaitUntilServing(directory_.GetNodes(), timeout));
   KL_RETURN_IF_ERROR(SaveMetadataHistory(timeout));
   KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, GetShard());
@@ -297,13 +322,18 @@ absl::Status ClusterClient::ReconcileDiskIdentities(std::chrono::seconds timeout
   KL_RETURN_IF_ERROR(WaitUntilResponding(directory_.GetNodes(), timeout));
   KL_RETURN_IF_ERROR(WaitUntilServing(directory_.GetNodes(Role::kMetadata), timeout));
   absl::StatusOr<v1::GetShardResponse> response;
-  absl::Status status =
-      RetryUntilTimeout(timeout, [&] { return (response = GetShard()).status(); });
+  absl::Status status = RetryUntilTimeout(timeout, [&] {
+    // The call may need the shards' new coordinators. Publishing them needs store group 0, and so
+    // perhaps the steps below.
+    PublishDirectory(/*timeout=*/{}).IgnoreError();
+    return (response = GetShard()).status();
+  });
   if (!status.ok()) return explain_failure(status);
   const auto list_groups = [](const v1::ShardRecord& shard) {
     return std::vector(shard.store_groups().begin(), shard.store_groups().end());
   };
   std::vector<v1::StoreGroup> groups = list_groups(response->record());
+  KL_RETURN_IF_ERROR(CheckNoNumberIsReused(directory_, groups));
   const bool was_recorded = groups.front().restore_epoch() != 0;
   if (!was_recorded) {
     status = RetryUntilTimeout(
@@ -324,7 +354,7 @@ absl::Status ClusterClient::ReconcileDiskIdentities(std::chrono::seconds timeout
     });
     if (!status.ok()) return explain_failure(status);
   }
-  if (groups.size() < GetConfiguredStoreGroups().size()) {
+  if (!ListUnregisteredGroups(GetConfiguredStoreGroups(), groups).empty()) {
     KL_RETURN_IF_ERROR(CheckRestoreEpochRecorded(groups.front()));
   } else if (was_recorded || restore_epoch == 0) {
     return absl::OkStatus();
@@ -347,11 +377,27 @@ std::vector<v1::StoreGroup> ClusterClient::GetConfiguredStoreGroups() const {
   return GetStoreGroups(config);
 }
 
+absl::Status ClusterClient::PublishDirectory(std::chrono::seconds timeout) const {
+  v1::NodeDirectory published;
+  for (const v1::NodeDescription& node : directory_.GetNodes(Role::kGateway)) {
+    published.add_gateway_addresses(node.address());
+  }
+  for (const v1::NodeDescription& node : directory_.GetNodes(Role::kCoordinator)) {
+    if (node.cell() == kMainShard) continue;
+    v1::NodeDirectory::Coordinator& coordinator = *published.add_coordinators();
+    coordinator.set_name(node.name());
+    coordinator.set_address(node.address());
+    coordinator.set_shard(node.cell());
+  }
+  return CallCoordinator(&v1::Operator::Stub::PublishDirectory, published, timeout).status();
+}
+
 absl::Status ClusterClient::RegisterStoreGroups(const v1::ShardRecord& shard) const {
-  const std::vector<v1::StoreGroup> groups = GetConfiguredStoreGroups();
   KL_RETURN_IF_ERROR(directory_.MarkStoreGroupsRegistered());
-  for (size_t index = shard.store_groups_size(); index < groups.size(); ++index) {
-    KL_RETURN_IF_ERROR(CallCoordinator(&v1::Operator::Stub::AddStoreGroup, groups[index]).status());
+  for (const v1::StoreGroup& group :
+       ListUnregisteredGroups(GetConfiguredStoreGroups(),
+                              {shard.store_groups().begin(), shard.store_groups().end()})) {
+    KL_RETURN_IF_ERROR(CallCoordinator(&v1::Operator::Stub::AddStoreGroup, group).status());
   }
   return absl::OkStatus();
 }
@@ -359,11 +405,11 @@ absl::Status ClusterClient::RegisterStoreGroups(const v1::ShardRecord& shard) co
 template <typename Request, typename Response>
 absl::StatusOr<Response> ClusterClient::CallCoordinator(
     grpc::Status (v1::Operator::Stub::*method)(grpc::ClientContext*, const Request&, Response*),
-    const Request& request) const {
+    const Request& request, std::chrono::seconds timeout) const {
   std::vector<v1::NodeDescription> coordinators = directory_.GetNodes(Role::kCoordinator);
   std::erase_if(coordinators, [](const auto& node) { return node.cell() != kMainShard; });
   absl::StatusOr<Response> response;
-  absl::Status status = RetryUntilTimeout(kFailoverTimeout, [&] {
+  absl::Status status = RetryUntilTimeout(timeout, [&] {
     bool is_any_running = !directory_.IsLocal();
     const size_t first_index = coordinator_index_;
     // Has every coordinator's error, because a standby's would hide the leader's.
@@ -477,9 +523,24 @@ absl::StatusOr<v1::TenantRecord> ClusterClient::UpdateTenant(
 }
 
 absl::Status ClusterClient::MoveTenant(const std::string& name, uint32_t shard_index) const {
+  return MoveTenant(name, GetShardName(shard_index));
+}
+
+absl::Status ClusterClient::DecommissionStoreGroup(const v1::StoreGroup& change) const {
+  return CallCoordinator(&v1::Operator::Stub::DecommissionStoreGroup, change).status();
+}
+
+absl::StatusOr<v1::DecommissionShardResponse> ClusterClient::DecommissionShard(
+    const std::string& shard) const {
+  v1::DecommissionShardRequest request;
+  request.set_shard(shard);
+  return CallCoordinator(&v1::Operator::Stub::DecommissionShard, request);
+}
+
+absl::Status ClusterClient::MoveTenant(const std::string& name, const std::string& shard) const {
   v1::MoveTenantRequest request;
   request.set_name(name);
-  request.set_shard(GetShardName(shard_index));
+  request.set_shard(shard);
   return ChangeTenant(&v1::Operator::Stub::MoveTenant, std::move(request)).status();
 }
 

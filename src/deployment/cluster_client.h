@@ -73,6 +73,10 @@ class ClusterClient {
   absl::StatusOr<v1::TenantRecord> UpdateTenant(const v1::UpdateTenantRequest& request) const;
   absl::Status MoveTenant(const std::string& name, uint32_t shard_index) const;
   absl::Status SetWorkerDraining(const std::string& worker_name, bool draining) const;
+  // Steps of decommission.h.
+  absl::Status MoveTenant(const std::string& name, const std::string& shard) const;
+  absl::Status DecommissionStoreGroup(const v1::StoreGroup& change) const;
+  absl::StatusOr<v1::DecommissionShardResponse> DecommissionShard(const std::string& shard) const;
   absl::Status WaitUntilWorkerIdle(const std::string& worker_name,
                                    std::chrono::seconds timeout) const;
 
@@ -88,10 +92,12 @@ class ClusterClient {
   absl::StatusOr<MetadataRecovery> ForceMetadataRecovery() const;
 
  private:
+  static constexpr std::chrono::seconds kFailoverTimeout{30};
+
   template <typename Request, typename Response>
   absl::StatusOr<Response> CallCoordinator(
       grpc::Status (v1::Operator::Stub::*method)(grpc::ClientContext*, const Request&, Response*),
-      const Request& request) const;
+      const Request& request, std::chrono::seconds timeout = kFailoverTimeout) const;
   template <typename Request>
   absl::StatusOr<v1::TenantRecord> ChangeTenant(
       grpc::Status (v1::Operator::Stub::*method)(grpc::ClientContext*, const Request&,
@@ -104,6 +110,8 @@ class ClusterClient {
   absl::Status SaveMetadataHistory(std::chrono::seconds timeout) const;
   absl::Status WaitForNodes(const std::vector<v1::NodeDescription>& nodes,
                             std::chrono::seconds timeout, bool requires_serving) const;
+  // Tells the running nodes of the topology's coordinators and gateways.
+  absl::Status PublishDirectory(std::chrono::seconds timeout) const;
   absl::Status RegisterStoreGroups(const v1::ShardRecord& shard) const;
   // Otherwise a later worker of the same name would get no task.
   absl::Status UndrainRemovedWorkers(const v1::ShardRecord& shard) const;

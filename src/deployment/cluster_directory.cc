@@ -60,10 +60,12 @@ v1::TlsFiles MakeNodeTlsFiles(const std::filesystem::path& node_directory) {
   return files;
 }
 
+// Includes the decommissioned ones, so it is the index of the next group.
 uint32_t CountStoreGroups(const ClusterDirectory& directory) {
   return std::ranges::count(directory.GetNodes(Role::kStore), false,
                             &v1::NodeDescription::is_spare) /
-         kReplicaCount;
+             kReplicaCount +
+         directory.GetTopology().store_group_successors_size();
 }
 
 uint32_t CountRegisteredStoreGroups(const ClusterDirectory& directory) {
@@ -93,7 +95,9 @@ absl::Status CheckDurableNodesKept(const ClusterDirectory& before, const Cluster
     if (std::ranges::count(after.GetNodes(Role::kCoordinator), node.cell(),
                            &v1::NodeDescription::cell) == 0) {
       return MakeError(ErrorCode::kFailedPrecondition,
-                       fmt::format("{} holds records, so it must keep a coordinator", node.cell()));
+                       fmt::format("{} holds records, so it must keep a coordinator until "
+                                   "`keylease cluster decommission` has removed it",
+                                   node.cell()));
     }
   }
   const auto count_members = [](const ClusterDirectory& directory) {
@@ -120,8 +124,9 @@ absl::Status CheckDurableNodesKept(const ClusterDirectory& before, const Cluster
         return MakeError(
             ErrorCode::kFailedPrecondition,
             fmt::format("{} holds data, so it must keep its name, its address {} and its position "
-                        "among the {} nodes; give a replacement machine the same host name",
-                        node.name(), node.address(), node.role()));
+                        "among the {} nodes; give a replacement machine the same host name{}",
+                        node.name(), node.address(), node.role(),
+                        node.store_group() == 0 ? "" : ", or run `keylease cluster decommission`"));
       }
     }
   }
@@ -178,6 +183,7 @@ absl::StatusOr<ClusterDirectory> ClusterDirectory::Configure(const std::filesyst
   ClusterDirectory previous;
   if (Exists(path)) {
     KL_ASSIGN_OR_RETURN(previous, Open(path));
+    *topology.mutable_store_group_successors() = previous.topology_.store_group_successors();
   }
   const bool is_initialized = Exists(path) && previous.IsInitialized();
   std::set<std::string> durable_names;
@@ -212,18 +218,35 @@ absl::StatusOr<ClusterDirectory> ClusterDirectory::Configure(const std::filesyst
     KL_RETURN_IF_ERROR(WriteIfChanged(path / kUnregisteredGroupFile,
                                       fmt::format("{}\n", CountRegisteredStoreGroups(previous))));
   }
-  for (size_t index = 0; index < directory.nodes_.size(); ++index) {
-    KL_RETURN_IF_ERROR(directory.WriteNodeFiles(index, previous.topology_));
-  }
-  KL_RETURN_IF_ERROR(WriteIfChanged(path / kTopologyFile, topology_json));
-  for (const v1::NodeDescription& node : previous.nodes_) {
-    if (directory.FindNode(node.name()).ok()) continue;
-    // Until its first write, the ledger of an earlier release's directory is read from nodes/.
-    KL_RETURN_IF_ERROR(AddToLedger(directory, {}).status());
-    std::error_code ignored;
-    std::filesystem::remove_all(directory.GetConfigPath(node.name()).parent_path(), ignored);
-  }
+  KL_RETURN_IF_ERROR(directory.WriteFiles(previous));
   return directory;
+}
+
+absl::Status ClusterDirectory::RemoveNodes(const Removal& removal) const {
+  v1::Topology topology = topology_;
+  for (const v1::TopologyNode& node : std::exchange(*topology.mutable_nodes(), {})) {
+    if (!removal.Includes(node)) *topology.add_nodes() = node;
+  }
+  if (removal.role == Role::kStore) {
+    (*topology.mutable_store_group_successors())[removal.index] = removal.successor;
+  }
+  KL_ASSIGN_OR_RETURN(const ClusterDirectory directory, Create(path_, topology));
+  return directory.WriteFiles(*this);
+}
+
+absl::Status ClusterDirectory::WriteFiles(const ClusterDirectory& previous) const {
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    KL_RETURN_IF_ERROR(WriteNodeFiles(index, previous.topology_));
+  }
+  KL_RETURN_IF_ERROR(WriteIfChanged(path_ / kTopologyFile, FormatProtoJson(topology_)));
+  for (const v1::NodeDescription& node : previous.nodes_) {
+    if (FindNode(node.name()).ok()) continue;
+    // Until its first write, the ledger of an earlier release's directory is read from nodes/.
+    KL_RETURN_IF_ERROR(AddToLedger(*this, {}).status());
+    std::error_code ignored;
+    std::filesystem::remove_all(GetConfigPath(node.name()).parent_path(), ignored);
+  }
+  return absl::OkStatus();
 }
 
 std::string ClusterDirectory::GetDiskClusterId() const {

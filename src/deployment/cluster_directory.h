@@ -36,6 +36,22 @@ class ClusterDirectory {
   static absl::StatusOr<ClusterDirectory> Configure(const std::filesystem::path& path,
                                                     v1::Topology topology);
 
+  // A store group or a shard that the cluster no longer uses.
+  struct Removal {
+    bool Includes(const v1::TopologyNode& node) const {
+      return node.role() == GetRoleName(role) &&
+             (role == Role::kStore ? node.store_group() : node.shard()) == index;
+    }
+
+    // kStore or kCoordinator.
+    Role role;
+    uint32_t index = 0;
+    // Of a store group.
+    uint32_t successor = 0;
+  };
+  // Configure refuses this change. Open the directory again to see it.
+  absl::Status RemoveNodes(const Removal& removal) const;
+
   const std::filesystem::path& GetPath() const { return path_; }
   const v1::Topology& GetTopology() const { return topology_; }
   const std::vector<v1::NodeDescription>& GetNodes() const { return nodes_; }
@@ -95,6 +111,8 @@ class ClusterDirectory {
   static absl::StatusOr<ClusterDirectory> Create(const std::filesystem::path& path,
                                                  const v1::Topology& topology);
   absl::Status CreateAuthority() const;
+  // Also removes the files of the nodes that only `previous` has.
+  absl::Status WriteFiles(const ClusterDirectory& previous) const;
   absl::Status WriteNodeFiles(size_t node_index, const v1::Topology& previous_topology) const;
 
   std::filesystem::path path_;

@@ -98,8 +98,10 @@ absl::StatusOr<uint64_t> AssignDiskIdentities(const ClusterClient& cluster,
                                    .registered_groups = registered_groups,
                                    .configured_cluster_id = directory.GetClusterId(),
                                    .timeout = timeout};
+  std::erase_if(options.registered_groups, std::mem_fn(&v1::StoreGroup::is_merged));
   std::erase_if(options.stores, [&](const v1::NodeDescription& node) {
-    return !includes_new_groups && node.store_group() >= registered_groups.size();
+    return !includes_new_groups && std::ranges::count(options.registered_groups, node.store_group(),
+                                                      &v1::StoreGroup::index) == 0;
   });
   options.new_identity.set_cluster_id(directory.GetDiskClusterId());
   options.new_identity.set_restore_epoch(GenerateNonzeroNumber());

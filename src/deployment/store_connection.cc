@@ -17,17 +17,18 @@ constexpr uint64_t kMaxTransferCount = 256;
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<StoreConnection>> StoreConnection::Open(
-    const v1::TlsFiles& tls, const std::vector<v1::StoreGroup>& groups) {
+    const v1::TlsFiles& tls, const std::vector<v1::StoreGroup>& groups, bool ignores_successors) {
   KL_ASSIGN_OR_RETURN(std::shared_ptr<TlsCredentials> credentials, TlsCredentials::Load(tls));
-  return std::make_unique<StoreConnection>(std::move(credentials), groups);
+  return std::make_unique<StoreConnection>(std::move(credentials), groups, ignores_successors);
 }
 
 StoreConnection::StoreConnection(std::shared_ptr<TlsCredentials> credentials,
-                                 const std::vector<v1::StoreGroup>& groups)
+                                 const std::vector<v1::StoreGroup>& groups, bool ignores_successors)
     : runtime_(AsioRuntime::Create(
           {.credentials = std::move(credentials), .disk_thread_count = kDiskThreadCount})) {
   CallOnLoop(*runtime_, [&] {
-    stores_ = store::CreateQuorumStore(*runtime_, {.is_bulk = true});
+    stores_ = store::CreateQuorumStore(*runtime_,
+                                       {.is_bulk = true, .ignores_successors = ignores_successors});
     stores_->SetGroups(groups);
   });
 }

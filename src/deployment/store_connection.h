@@ -12,10 +12,12 @@ namespace keylease::deployment {
 // Use `GetStores()` only on the loop of `GetRuntime()`.
 class StoreConnection {
  public:
+  // `ignores_successors` is that of QuorumOptions.
   static absl::StatusOr<std::unique_ptr<StoreConnection>> Open(
-      const v1::TlsFiles& tls, const std::vector<v1::StoreGroup>& groups);
+      const v1::TlsFiles& tls, const std::vector<v1::StoreGroup>& groups,
+      bool ignores_successors = false);
   StoreConnection(std::shared_ptr<TlsCredentials> credentials,
-                  const std::vector<v1::StoreGroup>& groups);
+                  const std::vector<v1::StoreGroup>& groups, bool ignores_successors);
   ~StoreConnection();
 
   Runtime& GetRuntime() const { return *runtime_; }

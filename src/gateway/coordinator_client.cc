@@ -31,31 +31,55 @@ absl::Status ParseJob(v1::TenantResponse& response) {
 
 }  // namespace
 
-CoordinatorClient::ShardLink::ShardLink(CoordinatorClient& client,
-                                        std::vector<Endpoint> coordinators)
-    : link(client.runtime_, std::move(coordinators),
-           {.on_attach = [&client] { client.changed_.NotifyAll(); },
-            .on_message =
-                std::bind_front(&CoordinatorClient::HandleMessage, &client, std::ref(*this)),
-            .on_detach =
-                [this] {
-                  for (const auto& [id, call] : pending_calls) call.SetValue(MakeDetachedError());
-                },
-            .describe_node = [&client] { return client.heartbeat_; }}) {}
+void CoordinatorClient::ShardLink::FailPendingCalls() const {
+  for (const auto& [id, call] : pending_calls) call.SetValue(MakeDetachedError());
+}
 
 CoordinatorClient::CoordinatorClient(Runtime& runtime, const v1::NodeConfig& config,
                                      UpdateHandler handle_update)
-    : runtime_(runtime), handle_update_(std::move(handle_update)) {
-  const auto add_shard = [&](const std::string& name) {
-    return &shards_.try_emplace(name, *this, GetCoordinatorEndpoints(config, name)).first->second;
-  };
-  default_route_.shard = add_shard(kMainShard);
-  for (const std::string& name : ListShardNames(config)) add_shard(name);
+    : runtime_(runtime), config_(config), handle_update_(std::move(handle_update)) {
+  default_route_.shard = &shards_[kMainShard];
+  ConnectShard(*default_route_.shard, GetCoordinatorEndpoints(config, kMainShard));
+  ApplyDirectory({});
+}
+
+void CoordinatorClient::ConnectShard(ShardLink& shard, std::vector<Endpoint> coordinators) {
+  if (shard.link && shard.coordinators == coordinators) return;
+  shard.FailPendingCalls();
+  shard.coordinators = std::move(coordinators);
+  shard.link.emplace(
+      runtime_, shard.coordinators,
+      decltype(shard.link)::value_type::Handlers{
+          .on_attach = [this] { changed_.NotifyAll(); },
+          .on_message = std::bind_front(&CoordinatorClient::HandleMessage, this, std::ref(shard)),
+          .on_detach = [&shard] { shard.FailPendingCalls(); },
+          .describe_node = [this] { return heartbeat_; }});
+}
+
+void CoordinatorClient::ApplyDirectory(const v1::NodeDirectory& directory) {
+  gateway_addresses_.assign(directory.gateway_addresses().begin(),
+                            directory.gateway_addresses().end());
+  // A client adopts only a list with an address that it knows.
+  if (!gateway_addresses_.empty() &&
+      std::ranges::count(gateway_addresses_, config_.node().address()) == 0) {
+    gateway_addresses_.push_back(config_.node().address());
+  }
+  for (auto& [name, coordinators] : ListCoordinators(config_, directory)) {
+    if (name != kMainShard) ConnectShard(shards_[name], std::move(coordinators));
+  }
+  for (const std::string& name : directory.removed_shards()) {
+    ShardLink& shard = shards_[name];
+    shard.link.reset();
+    shard.FailPendingCalls();
+    for (auto& [tenant, route] : routes_) {
+      if (route.shard == &shard) route.shard = default_route_.shard;
+    }
+  }
+  changed_.NotifyAll();
 }
 
 bool CoordinatorClient::IsAttached() const {
-  return std::ranges::any_of(shards_,
-                             [](const auto& entry) { return entry.second.link.IsAttached(); });
+  return std::ranges::any_of(shards_, [](const auto& entry) { return entry.second.IsAttached(); });
 }
 
 const CoordinatorClient::Route& CoordinatorClient::GetRoute(const std::string& tenant) const {
@@ -76,7 +100,7 @@ absl::Status CoordinatorClient::CheckAttached(const std::string& tenant) const {
 
 absl::Status CoordinatorClient::CheckLink(const std::string& tenant) const {
   KL_RETURN_IF_ERROR(CheckAttached(tenant));
-  if (!GetRoute(tenant).shard->link.IsSuspected()) return absl::OkStatus();
+  if (!GetRoute(tenant).shard->link->IsSuspected()) return absl::OkStatus();
   return MakeError(ErrorCode::kUnavailable, "the gateway's coordinator has missed heartbeats");
 }
 
@@ -98,7 +122,7 @@ Task<CoordinatorClient::Result> CoordinatorClient::Call(v1::TenantRequest reques
 }
 
 void CoordinatorClient::PostRequest(v1::TenantRequest request) {
-  v1::GatewayToCoordinator* const outbox = GetRoute(request.tenant()).shard->link.GetOutbox();
+  v1::GatewayToCoordinator* const outbox = GetRoute(request.tenant()).shard->link->GetOutbox();
   if (outbox == nullptr) return;
   request.set_id(next_request_id_++);
   *outbox->add_requests() = std::move(request);
@@ -111,7 +135,7 @@ Task<CoordinatorClient::Result> CoordinatorClient::SendRequest(v1::TenantRequest
     ShardLink& shard = *GetRoute(tenant).shard;
     const uint64_t request_id = next_request_id_++;
     request.set_id(request_id);
-    *shard.link.GetOutbox()->add_requests() = request;
+    *shard.link->GetOutbox()->add_requests() = request;
     Future<Result> future(runtime_);
     shard.pending_calls.emplace_hint(shard.pending_calls.end(), request_id, future.GetPromise());
     const absl::Cleanup remove_call = [&] { shard.pending_calls.erase(request_id); };
@@ -122,16 +146,20 @@ Task<CoordinatorClient::Result> CoordinatorClient::SendRequest(v1::TenantRequest
     const auto next_shard = shards_.find(location.next_shard());
     if (next_shard == shards_.end()) {
       co_return MakeError(ErrorCode::kUnavailable,
-                          fmt::format("the gateway's configuration lacks the shard {} of tenant {}",
+                          fmt::format("the gateway does not know the shard {} of tenant {}",
                                       location.next_shard(), tenant));
     }
-    SetRoute(tenant, {&next_shard->second, location.move_count()});
+    // The main shard's route leads through no removed shard.
+    SetRoute(tenant, {next_shard->second.link ? &next_shard->second : default_route_.shard,
+                      location.move_count()});
   }
   co_return MakeError(ErrorCode::kUnavailable,
                       fmt::format("tenant {} is moving between shards", tenant));
 }
 
 void CoordinatorClient::HandleMessage(ShardLink& shard, v1::CoordinatorToGateway& message) {
+  if (message.has_directory() && &shard == default_route_.shard)
+    ApplyDirectory(message.directory());
   if (!message.upload_token_key().empty()) shard.upload_token_key = message.upload_token_key();
   auto& tenants = *message.mutable_tenants();
   for (auto tenant = tenants.begin(); tenant != tenants.end();) {

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,8 +23,12 @@ class CoordinatorClient {
   // have left that shard.
   using UpdateHandler = std::function<void(const v1::CoordinatorToGateway&)>;
 
-  // Attaches to each shard that has a coordinator among the peers of `config`.
+  // Attaches to each shard that has a coordinator among the peers of `config`, or in the directory
+  // that the main shard sends.
   CoordinatorClient(Runtime& runtime, const v1::NodeConfig& config, UpdateHandler handle_update);
+
+  // Of the topology, and this gateway's own. Empty until the main shard has sent them.
+  const std::vector<std::string>& GetGatewayAddresses() const { return gateway_addresses_; }
 
   // Whether the coordinator of any shard is attached.
   bool IsAttached() const;
@@ -49,30 +54,35 @@ class CoordinatorClient {
   using Result = absl::StatusOr<v1::TenantResponse>;
 
   struct ShardLink {
-    ShardLink(CoordinatorClient& client, std::vector<Endpoint> coordinators);
+    bool IsAttached() const { return link && link->IsAttached(); }
+    void FailPendingCalls() const;
 
+    std::vector<Endpoint> coordinators;
     std::string upload_token_key;
     std::map<uint64_t, Promise<Result>> pending_calls;
-    net::CoordinatorLink<v1::CoordinatorToGateway, v1::GatewayToCoordinator> link;
+    // Empty once the shard has been removed.
+    std::optional<net::CoordinatorLink<v1::CoordinatorToGateway, v1::GatewayToCoordinator>> link;
   };
   struct Route {
     ShardLink* shard = nullptr;
     uint32_t move_count = 0;
   };
 
+  void ConnectShard(ShardLink& shard, std::vector<Endpoint> coordinators);
+  void ApplyDirectory(const v1::NodeDirectory& directory);
   // Leaves the coordinator's error in the response.
   Task<Result> SendRequest(v1::TenantRequest request);
   const Route& GetRoute(const std::string& tenant) const;
   // Returns false, without a change, if a later move is known.
   bool SetRoute(const std::string& tenant, Route route);
-  bool IsAttached(const std::string& tenant) const {
-    return GetRoute(tenant).shard->link.IsAttached();
-  }
+  bool IsAttached(const std::string& tenant) const { return GetRoute(tenant).shard->IsAttached(); }
   Task<void> WaitUntilAttached(const std::string& tenant);
   void HandleMessage(ShardLink& shard, v1::CoordinatorToGateway& message);
 
   Runtime& runtime_;
+  const v1::NodeConfig config_;
   const UpdateHandler handle_update_;
+  std::vector<std::string> gateway_addresses_;
   v1::Heartbeat heartbeat_;
   uint64_t next_request_id_ = 0;
   Route default_route_;
@@ -80,7 +90,7 @@ class CoordinatorClient {
   absl::flat_hash_map<std::string, Route> routes_;
   // A coordinator has attached, or a route has changed.
   Condition changed_{runtime_};
-  // By name.
+  // By name. None is ever removed, because calls refer to them.
   std::map<std::string, ShardLink> shards_;
 };
 

@@ -105,6 +105,14 @@ absl::StatusOr<WriteSet> CommitLog::Append(std::vector<Mutation> mutations, Cloc
   return writes;
 }
 
+uint64_t CommitLog::ExpireSegments() {
+  for (Segment& segment : segments_) {
+    segment.checkpoint_time = Clock::time_point::min();
+    segment.copy_count = kMaxCopyCount;
+  }
+  return next_segment_index_;
+}
+
 absl::Status CommitLog::WriteSegment(std::vector<Mutation> mutations, Clock::time_point now,
                                      WriteSet& writes) {
   std::string name = fmt::format("{:016x}-{:016x}", epoch_, next_segment_index_);

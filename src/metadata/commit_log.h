@@ -37,6 +37,12 @@ class CommitLog {
   // Each later checkpoint ends once it has written `byte_count` bytes of records.
   void SetCheckpointLimit(size_t byte_count) { checkpoint_limit_ = byte_count; }
 
+  // Makes the checkpoint of every present segment due. Returns the argument for IsCheckpointed.
+  uint64_t ExpireSegments();
+  bool IsCheckpointed(uint64_t end_index) const {
+    return segments_.empty() || segments_.front().index >= end_index;
+  }
+
   // The content checksum of the shard once every returned WriteSet has been applied.
   uint64_t GetContentChecksum() const { return content_checksum_; }
 

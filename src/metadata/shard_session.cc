@@ -108,6 +108,15 @@ Task<void> ShardSession::WaitUntilDurable() {
   co_await durable;
 }
 
+Task<void> ShardSession::WaitUntilCheckpointed() {
+  co_await WaitUntilDurable();
+  for (const uint64_t end_index = log_->ExpireSegments(); !log_->IsCheckpointed(end_index);) {
+    co_await WaitUntilDurable();
+  }
+  // The transaction with the last writes may be in flight.
+  co_await WaitUntilDurable();
+}
+
 void ShardSession::Close(absl::Status reason) {
   close_reason_.Update(std::move(reason));
   batch_due_.NotifyAll();

@@ -61,6 +61,8 @@ class ShardSession {
   // after the call. Callers continue in call order. It never finishes if the session ends first, so
   // the session's owner cancels the callers after WaitUntilEnded.
   Task<void> WaitUntilDurable();
+  // The same, but etcd then also no longer stores the records that those commits have deleted.
+  Task<void> WaitUntilCheckpointed();
 
   // Shows the standbys whom this leader reaches, from the next transaction on.
   void SetReachability(v1::Reachability reachability) { reachability_ = std::move(reachability); }

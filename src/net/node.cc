@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "keylease/v1/tenant.pb.h"
+
 namespace keylease {
 
 std::string GetBindAddress(const v1::NodeConfig& config, const std::string& address) {
@@ -45,6 +47,19 @@ std::set<std::string> ListShardNames(const v1::NodeConfig& config) {
   for (const v1::NodeDescription& peer : GetPeers(config, Role::kCoordinator))
     names.insert(peer.cell());
   return names;
+}
+
+CoordinatorEndpoints ListCoordinators(const v1::NodeConfig& config,
+                                      const v1::NodeDirectory& directory) {
+  CoordinatorEndpoints endpoints;
+  for (const v1::NodeDirectory::Coordinator& node : directory.coordinators()) {
+    endpoints[node.shard()].push_back({node.address(), Role::kCoordinator, node.name()});
+  }
+  for (const std::string& shard : ListShardNames(config)) {
+    endpoints.try_emplace(shard, GetCoordinatorEndpoints(config, shard));
+  }
+  for (const std::string& shard : directory.removed_shards()) endpoints.erase(shard);
+  return endpoints;
 }
 
 std::vector<v1::StoreGroup> GetStoreGroups(const v1::NodeConfig& config) {

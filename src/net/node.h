@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -11,6 +12,9 @@
 #include "net/identity.h"
 
 namespace keylease {
+namespace v1 {
+class NodeDirectory;
+}
 
 // Every cluster has this shard. Its leader also runs the scheduler, and serves operators.
 inline constexpr char kMainShard[] = "main";
@@ -37,6 +41,12 @@ std::vector<Endpoint> GetCoordinatorEndpoints(const v1::NodeConfig& config,
 std::string GetShardName(uint32_t index);
 // The shards that have a coordinator among the peers.
 std::set<std::string> ListShardNames(const v1::NodeConfig& config);
+// By shard.
+using CoordinatorEndpoints = std::map<std::string, std::vector<Endpoint>>;
+// Returns the coordinators of `config` and of `directory`, which takes precedence, without those of
+// the removed shards.
+CoordinatorEndpoints ListCoordinators(const v1::NodeConfig& config,
+                                      const v1::NodeDirectory& directory);
 inline std::chrono::seconds GetSpareTimeout(const v1::ClusterSettings& settings) {
   return std::chrono::seconds(settings.spare_timeout_s() == 0 ? 60 : settings.spare_timeout_s());
 }

@@ -385,9 +385,9 @@ class UnknownShardTest : public BackupFixture {
   UnknownShardTest() : BackupFixture({.worker_count = 1, .shard_count = 2}) {}
 };
 
-TEST_F(UnknownShardTest, ALeaderThatLacksAShardRefusesTheBackup) {
+TEST_F(UnknownShardTest, ABackupIncludesAShardThatTheLeadersConfigurationLacks) {
   ThrowIfError(cluster_.GetClient().MoveTenant("north", 1));
-  RunJob(tenant_);
+  const TestBatch batch = RunJob(tenant_);
   // As on hosts whose coordinators have not been restarted since the shard was added.
   const std::vector<std::string> names = {"coordinator-0", "coordinator-1"};
   ThrowIfError(cluster_.GetProcesses().StopNodes(names));
@@ -401,14 +401,14 @@ TEST_F(UnknownShardTest, ALeaderThatLacksAShardRefusesTheBackup) {
     ThrowIfError(WriteFileAtomically(path, FormatProtoJson(config)));
   }
   ThrowIfError(cluster_.GetProcesses().StartNodes(names));
-  EXPECT_THAT(BackUpTo(backup_).message(), HasSubstr("restart all coordinators"));
-}
-
-TEST_F(UnknownShardTest, ARunningClusterGetsNoNewShard) {
-  const auto started =
-      deployment::LocalCluster::Start(cluster_.GetDirectory().GetPath(), {.shard_count = 3},
-                                      cluster_.GetProcesses().GetLaunchOptions());
-  EXPECT_THAT(started.status(), HasCode(ErrorCode::kFailedPrecondition));
+  ASSERT_EQ(BackUpTo(backup_), absl::OkStatus());
+  LoseAllDisks();
+  // It writes the present configurations again.
+  const deployment::ClusterDirectory& directory = cluster_.GetDirectory();
+  ThrowIfError(deployment::ClusterDirectory::Configure(directory.GetPath(), directory.GetTopology())
+                   .status());
+  ASSERT_EQ(RestoreFrom(backup_), absl::OkStatus());
+  EXPECT_EQ(tenant_.VerifyResult(batch), absl::OkStatus());
 }
 
 }  // namespace

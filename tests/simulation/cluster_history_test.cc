@@ -10,8 +10,10 @@
 #include <sstream>
 
 #include "base/logging.h"
+#include "net/node.h"
 #include "tests/simulation/fault_injector.h"
 #include "tests/simulation/simulated_auditor.h"
+#include "tests/simulation/simulated_operator.h"
 #include "tests/simulation/simulated_tenant.h"
 
 namespace keylease::simulation {
@@ -26,14 +28,21 @@ constexpr uint64_t kTestCount = 10;
 // A sanitizer makes a history about ten times slower.
 constexpr uint64_t kSeedsPerTest = KEYLEASE_HAS_SANITIZER ? 5 : 100;
 constexpr uint64_t kMergingSeedsPerTest = kSeedsPerTest * 2 / 5;
+constexpr uint64_t kResizingSeedsPerTest = kSeedsPerTest * 3 / 5;
 
 class ClusterHistory {
  public:
-  // With `merges_jobs`, the two lasting tenants also send bursts of jobs that merge.
-  explicit ClusterHistory(uint64_t seed, bool merges_jobs = false)
+  // With `merges_jobs`, the two lasting tenants also send bursts of jobs that merge. With
+  // `is_resized`, the shards are added at run time, and store group 1 and shard 1 are
+  // decommissioned during the faults.
+  explicit ClusterHistory(uint64_t seed, bool merges_jobs = false, bool is_resized = false)
       : merges_jobs_(merges_jobs),
         shard_count_(1 + seed % 3),
-        cluster_(seed, {shard_count_, seed % 2, key_budget_bytes_}) {
+        cluster_(seed, {shard_count_, seed % 2, key_budget_bytes_, is_resized}) {
+    if (is_resized) {
+      tasks_.Spawn(operator_.emplace(cluster_, report_).PublishDirectory());
+      if (!FinishTasks("the addition of the shards")) return;
+    }
     for (SimulatedTenant& tenant : tenants_) tasks_.Spawn(tenant.SetUp());
     if (simulator_.DrawInteger(4) == 0) {
       tasks_.Spawn(departing_tenant_.emplace(cluster_, "west", departing_report_).SetUp());
@@ -79,6 +88,8 @@ class ClusterHistory {
     }
     tasks_.Spawn(auditor_.RunAlongside(tenants_[0].GetName(), is_stopping_));
     if (departing_tenant_) tasks_.Spawn(DeleteTenantUnderLoad());
+    if (operator_) tasks_.Spawn(operator_->DecommissionSecondGroup());
+    if (operator_ && shard_count_ > 1) tasks_.Spawn(operator_->DecommissionShard(GetShardName(1)));
     for (int count = 0; count < kFaultCount; ++count) {
       faults.InjectFault();
       // Short faults race with the calls in flight, and long ones outlast the failure detectors.
@@ -149,6 +160,7 @@ class ClusterHistory {
   std::array<SimulatedTenant, 2> tenants_{
       {{cluster_, "north", report_, merges_jobs_}, {cluster_, "south", report_, merges_jobs_}}};
   SimulatedAuditor auditor_{cluster_, report_};
+  std::optional<SimulatedOperator> operator_;
   // It is deleted during the faults, and then reports its refused calls as violations.
   HistoryReport departing_report_;
   std::optional<SimulatedTenant> departing_tenant_;
@@ -226,6 +238,29 @@ TEST_P(MergingHistoryTest, KeepsEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Seeds, MergingHistoryTest,
                          testing::Range(uint64_t{0}, 4 * kMergingSeedsPerTest,
                                         kMergingSeedsPerTest));
+
+class ResizingHistoryTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(ResizingHistoryTest, KeepsEveryPromise) {
+  const auto [first_seed, seed_count] = SelectSeeds(GetParam(), kResizingSeedsPerTest);
+  if (seed_count == 0) GTEST_SKIP() << "the first test runs KEYLEASE_SEEDS";
+  size_t verified_count = 0;
+  size_t failed_count = 0;
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    const HistoryReport report =
+        ClusterHistory(seed, /*merges_jobs=*/false, /*is_resized=*/true).GetReport();
+    EXPECT_THAT(report.violations, testing::IsEmpty()) << "seed " << seed;
+    verified_count += report.verified_job_count;
+    failed_count += report.failed_job_count;
+  }
+  fmt::print("{} histories: {} verified and {} failed or cancelled jobs\n", seed_count,
+             verified_count, failed_count);
+  EXPECT_GT(verified_count, failed_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ResizingHistoryTest,
+                         testing::Range(uint64_t{0}, 3 * kResizingSeedsPerTest,
+                                        kResizingSeedsPerTest));
 
 // A long search reported this seed (journal/bugs/testing/simulated-operator-misses-leader.md).
 TEST(ReportedSeedTest, KeepsEveryPromise) {

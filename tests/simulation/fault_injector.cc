@@ -29,9 +29,19 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster)
     : cluster_(cluster),
       simulator_(cluster.GetSimulator()),
       bad_slot_(Draw(store::kReplicaCount)),
-      old_disk_(cluster.GetStores().GetDisk(bad_slot_).Clone()) {}
+      old_disk_(cluster.GetStores().GetDisk(bad_slot_).Clone()) {
+  if (const auto* group = cluster.GetSecondGroup())
+    second_old_disk_ = group->GetDisk(bad_slot_).Clone();
+}
 
 void FaultInjector::InjectFault() {
+  if (second_old_disk_ && Draw(10) == 0) {
+    store::SimulatedGroup& group = *cluster_.GetSecondGroup();
+    group.ReplaceDisk(bad_slot_, Draw(2) == 0 ? nullptr : second_old_disk_->Clone());
+    const auto& nodes = cluster_.GetNodes();
+    return cluster_.StartNode(
+        *std::ranges::find(nodes, group.GetName(bad_slot_), &v1::NodeDescription::name));
+  }
   const v1::NodeDescription& node = DrawNode();
   const v1::NodeDescription& other = DrawNode();
   const std::string& name = node.name();

@@ -5,7 +5,7 @@
 
 namespace keylease::simulation {
 
-// Only one store's disk ever loses or corrupts data. Any number of other faults may coincide.
+// Only one disk of each group ever loses or corrupts data. Any number of other faults may coincide.
 class FaultInjector {
  public:
   // Call it while the stores serve.
@@ -29,6 +29,8 @@ class FaultInjector {
   Simulator& simulator_;
   const size_t bad_slot_;
   const std::shared_ptr<store::SimulatedDisk> old_disk_;
+  // Of the same slot in the second group, if there is one.
+  std::shared_ptr<store::SimulatedDisk> second_old_disk_;
 };
 
 }  // namespace keylease::simulation

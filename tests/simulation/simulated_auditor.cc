@@ -58,7 +58,8 @@ Task<void> SimulatedAuditor::ReadEvents(std::string tenant, std::vector<v1::Audi
 Task<size_t> SimulatedAuditor::CountObjects(std::string prefix) {
   // A spare may have taken a store's slot.
   const auto shard = co_await CallOperator(&coordinator::Term::GetShard, v1::GetShardRequest());
-  stores_->SetGroups({shard.value().record().store_groups(0)});
+  const auto& groups = shard.value().record().store_groups();
+  stores_->SetGroups({groups.begin(), groups.end()});
   const auto objects = co_await RetryUntil(runtime_, TimePoint::max(), {},
                                            [&] { return stores_->List(0, {.prefix = prefix}); });
   co_return objects.value().size();

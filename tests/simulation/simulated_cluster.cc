@@ -19,6 +19,12 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const Options& options)
       stores_(simulator_, 0, {}, options.spare_store_count) {
   for (size_t index = 0; index < stores_.GetStoreCount(); ++index)
     nodes_.push_back(stores_.GetNode(index));
+  if (options.is_resized) {
+    second_group_.emplace(simulator_, 1);
+    for (size_t slot = 0; slot < store::kReplicaCount; ++slot) {
+      nodes_.push_back(second_group_->GetNode(slot));
+    }
+  }
   AddNodes(Role::kCoordinator, 2 * options.shard_count);
   AddNodes(Role::kGateway, 2);
   AddNodes(Role::kWorker, 3);
@@ -38,11 +44,29 @@ SimulatedCluster::~SimulatedCluster() {
   for (const v1::NodeDescription& node : nodes_) CrashNode(node, Simulator::Crash::kPowerLoss);
 }
 
+std::pair<store::SimulatedGroup&, size_t> SimulatedCluster::FindStore(
+    const v1::NodeDescription& node) {
+  const size_t index = std::distance(std::as_const(nodes_).data(), &node);
+  if (node.store_group() == 0) return {stores_, index};
+  return {*second_group_, index - stores_.GetStoreCount()};
+}
+
+void SimulatedCluster::RemoveNodes(
+    const std::function<bool(const v1::NodeDescription&)>& is_removed) {
+  for (const v1::NodeDescription& node : nodes_) {
+    if (!is_removed(node)) continue;
+    removed_names_.insert(node.name());
+    CrashNode(node, Simulator::Crash::kPowerLoss);
+  }
+}
+
 void SimulatedCluster::StartNode(const v1::NodeDescription& node) {
-  if (simulator_.IsRunning(node.name())) return;
+  if (simulator_.IsRunning(node.name()) || removed_names_.contains(node.name())) return;
   const Role role = ParseRole(node.role()).value();
-  if (role == Role::kStore)
-    return stores_.StartStore(std::distance(std::as_const(nodes_).data(), &node));
+  if (role == Role::kStore) {
+    const auto [group, index] = FindStore(node);
+    return group.StartStore(index);
+  }
   const auto run = role == Role::kGateway       ? &SimulatedCluster::RunGateway
                    : role == Role::kCoordinator ? &SimulatedCluster::RunCoordinator
                                                 : &SimulatedCluster::RunWorker;
@@ -50,8 +74,10 @@ void SimulatedCluster::StartNode(const v1::NodeDescription& node) {
 }
 
 void SimulatedCluster::CrashNode(const v1::NodeDescription& node, Simulator::Crash crash) {
-  if (node.role() == GetRoleName(Role::kStore))
-    return stores_.CrashStore(std::distance(std::as_const(nodes_).data(), &node), crash);
+  if (node.role() == GetRoleName(Role::kStore)) {
+    const auto [group, index] = FindStore(node);
+    return group.CrashStore(index, crash);
+  }
   peak_key_bytes_ = GetPeakKeyBytes();
   simulator_.CrashNode(node.name(), crash);
 }
@@ -94,7 +120,10 @@ void SimulatedCluster::AddNodes(Role role, uint32_t count) {
 v1::NodeConfig SimulatedCluster::MakeConfig(const v1::NodeDescription& node) const {
   v1::NodeConfig config;
   *config.mutable_node() = node;
-  config.mutable_peers()->Assign(nodes_.begin(), nodes_.end());
+  for (const v1::NodeDescription& peer : nodes_) {
+    const bool is_added_later = !peer.cell().empty() && peer.cell() != kMainShard;
+    if (!second_group_ || !is_added_later || node.cell() != kMainShard) *config.add_peers() = peer;
+  }
   config.mutable_settings()->set_allow_insecure_parameters(true);
   config.mutable_settings()->set_spare_timeout_s(1);
   // A worker writes there only to spill values, which its workspace never requires here.
@@ -112,7 +141,8 @@ Task<void> SimulatedCluster::RunGateway(v1::NodeConfig config, Runtime& runtime)
 Task<void> SimulatedCluster::RunCoordinator(v1::NodeConfig config, Runtime& runtime) {
   const std::string& name = config.node().name();
   const auto create_store_client = [](Runtime& client_runtime, bool is_background) {
-    return store::CreateQuorumStore(client_runtime, {.is_background = is_background});
+    return store::CreateQuorumStore(
+        client_runtime, {.is_background = is_background, .ignores_successors = !is_background});
   };
   const auto node = coordinator::Coordinator::Create(
                         runtime, config, {etcd_.Connect(runtime, name), create_store_client})

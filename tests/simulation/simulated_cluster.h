@@ -3,6 +3,8 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,6 +29,9 @@ class SimulatedCluster {
     uint32_t shard_count = 1;
     size_t spare_store_count = 0;
     uint64_t key_budget_bytes = 0;
+    // Adds store group 1. The main shard and the gateways start without the other shards in their
+    // configuration.
+    bool is_resized = false;
   };
 
   // Starts every node.
@@ -36,11 +41,15 @@ class SimulatedCluster {
   Simulator& GetSimulator() { return simulator_; }
   EtcdModel& GetEtcd() { return etcd_; }
   store::SimulatedGroup& GetStores() { return stores_; }
+  // Null unless `is_resized`.
+  store::SimulatedGroup* GetSecondGroup() { return second_group_ ? &*second_group_ : nullptr; }
   // The runtime of the tenants and the operator, on which no fault acts.
   Runtime& GetClientRuntime() { return client_runtime_; }
   const std::vector<v1::NodeDescription>& GetNodes() const { return nodes_; }
 
-  // Has no effect on a running node.
+  // Crashes the selected nodes for good.
+  void RemoveNodes(const std::function<bool(const v1::NodeDescription&)>& is_removed);
+  // Has no effect on a running or removed node.
   void StartNode(const v1::NodeDescription& node);
   void CrashNode(const v1::NodeDescription& node, Simulator::Crash crash);
 
@@ -121,6 +130,8 @@ class SimulatedCluster {
 
   // The last step of `cluster init`.
   Task<void> RecordRestoreEpoch();
+  // Returns the store's group, and its index there.
+  std::pair<store::SimulatedGroup&, size_t> FindStore(const v1::NodeDescription& node);
   Duration DrawCallTimeout();
   void AddNodes(Role role, uint32_t count);
   v1::NodeConfig MakeConfig(const v1::NodeDescription& node) const;
@@ -133,6 +144,8 @@ class SimulatedCluster {
   Simulator simulator_;
   EtcdModel etcd_{simulator_};
   store::SimulatedGroup stores_;
+  std::optional<store::SimulatedGroup> second_group_;
+  std::set<std::string> removed_names_;
   Runtime& client_runtime_ = simulator_.AddNode("client", Role::kTenant);
   // The stores come first, in the order of their slots.
   std::vector<v1::NodeDescription> nodes_;

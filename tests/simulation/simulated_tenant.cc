@@ -186,6 +186,11 @@ Task<void> SimulatedTenant::MoveBetweenShards(uint32_t shard_count, const bool& 
     request.set_shard(GetShardName(Draw(shard_count)));
     const absl::StatusOr<v1::TenantRecord> tenant = co_await Retry(
         [&] { return cluster_.CallOperator(&coordinator::Term::MoveTenant, request); });
+    // Shard 1 of such a cluster is decommissioned at some time.
+    if (!tenant.ok() && !IsRetryable(tenant.status()) && cluster_.GetSecondGroup() != nullptr &&
+        request.shard() == GetShardName(1)) {
+      continue;
+    }
     if (!tenant.ok()) {
       co_return report_.violations.push_back("G7: a move failed: " + tenant.status().ToString());
     }

@@ -51,6 +51,8 @@ constexpr Duration kLinkDelayLifetime = 5min;
 constexpr auto kAcknowledgmentTimeout = 30s;
 // After this time, an idle connection to a last known address is replaced.
 constexpr Duration kFallbackLifetime = 10s;
+// A short command does not pay for a handshake with each learned gateway.
+constexpr Duration kVerificationDelay = 1s;
 
 // Keeps a channel's sockets with its stub, which passes from a probe to a connection.
 struct StubDeleter {
@@ -67,46 +69,92 @@ const std::shared_ptr<ChannelSockets>& GetSockets(const GatewayStub& stub) {
 
 }  // namespace
 
-GatewayConnections::GatewayConnections(TlsContext tls, std::vector<GatewayRoute> routes)
-    : routes_(std::move(routes)),
-      addresses_(LookUpAddresses),
+GatewayConnections::GatewayConnections(TlsContext tls, std::vector<GatewayRoute> routes,
+                                       std::unique_ptr<GatewayDiscovery> discovery)
+    : addresses_(LookUpAddresses),
       tls_(std::move(tls)),
-      preferred_index_(std::random_device()() % routes_.size()) {
-  for (const GatewayRoute& route : routes_) {
-    const StubFactory create_stub = [this, &route] {
-      mutex_.AssertHeld();
-      const auto sockets = std::make_shared<ChannelSockets>();
-      const std::optional<std::string> fallback = addresses_.FindFallbackTarget(route.address);
-      StartLookups();
-      const auto channel =
-          tls_.CreateChannel({fallback.value_or(route.address), Role::kGateway, ""},
-                             {kTenantKeepaliveTimeout, route.proxy, sockets});
-      const auto expiry_time =
-          fallback ? Clock::now() + kFallbackLifetime : Clock::time_point::max();
-      return GatewayStub(v1::Gateway::NewStub(channel).release(),
-                         StubDeleter{sockets, expiry_time});
-    };
-    Gateway& gateway = gateways_.emplace_back(create_stub, GatewayProbe(create_stub));
-    while (gateway.connections.size() < kConnectionsPerGateway) {
-      gateway.connections.push_back(std::make_shared<Connection>());
+      discovery_(std::move(discovery)),
+      preferred_index_(std::random_device()() % routes.size()) {
+  const absl::MutexLock lock(&mutex_);
+  for (GatewayRoute& route : routes) AddGateway(std::move(route));
+  if (discovery_) PreferRememberedGateways();
+}
+
+GatewayConnections::Gateway& GatewayConnections::AddGateway(GatewayRoute route) {
+  const StubFactory create_stub = [this, route] {
+    mutex_.AssertHeld();
+    const auto sockets = std::make_shared<ChannelSockets>();
+    const std::optional<std::string> fallback = addresses_.FindFallbackTarget(route.address);
+    StartLookups();
+    const auto channel = tls_.CreateChannel({fallback.value_or(route.address), Role::kGateway, ""},
+                                            {kTenantKeepaliveTimeout, route.proxy, sockets});
+    const auto expiry_time = fallback ? Clock::now() + kFallbackLifetime : Clock::time_point::max();
+    return GatewayStub(v1::Gateway::NewStub(channel).release(), StubDeleter{sockets, expiry_time});
+  };
+  Gateway& gateway =
+      gateways_.emplace_back(std::move(route), create_stub, GatewayProbe(create_stub));
+  while (gateway.connections.size() < kConnectionsPerGateway) {
+    gateway.connections.push_back(std::make_shared<Connection>());
+  }
+  return gateway;
+}
+
+void GatewayConnections::ApplyGatewayList() {
+  std::vector<GatewayRoute> routes = discovery_->ListRoutes();
+  for (Gateway& gateway : gateways_) {
+    const bool was_listed = gateway.is_listed || gateway.is_removed;
+    gateway.is_listed = std::erase_if(routes, [&](const GatewayRoute& route) {
+                          return route.address == gateway.route.address;
+                        }) > 0;
+    gateway.is_removed = was_listed && !gateway.is_listed;
+    // A configured address that was never listed may be a load balancer's.
+    gateway.is_unverified |= !was_listed && !gateway.is_listed;
+    if (!gateway.is_listed) gateway.failure_time = Clock::now();
+  }
+  for (GatewayRoute& route : routes) {
+    Gateway& gateway = AddGateway(std::move(route));
+    gateway.is_listed = gateway.is_unverified = true;
+    gateway.failure_time = Clock::now();
+  }
+}
+
+void GatewayConnections::PreferRememberedGateways() {
+  if (discovery_->ListRoutes().empty()) return;
+  ApplyGatewayList();
+  if (!std::ranges::all_of(gateways_, &Gateway::is_unverified)) return;
+  // Every configured gateway has left the cluster.
+  for (Gateway& gateway : gateways_) {
+    if (!gateway.is_listed) continue;
+    gateway.is_unverified = false;
+    gateway.failure_time.reset();
+  }
+}
+
+std::function<void()> GatewayConnections::CollectGatewayList() {
+  if (!discovery_ || !discovery_->CollectResponse()) return nullptr;
+  ApplyGatewayList();
+  return discovery_->MakeSaver();
+}
+
+void GatewayConnections::StartLookups() {
+  for (const Gateway& gateway : gateways_) {
+    if (gateway.route.proxy.empty() && !gateway.is_removed) {
+      addresses_.StartLookup(gateway.route.address);
     }
   }
 }
 
-void GatewayConnections::StartLookups() {
-  for (const GatewayRoute& route : routes_) {
-    if (route.proxy.empty()) addresses_.StartLookup(route.address);
-  }
-}
-
 std::string GatewayConnections::DescribeGateway(size_t gateway_index) const {
-  const GatewayRoute& route = routes_[gateway_index];
+  const absl::MutexLock lock(&mutex_);
+  const GatewayRoute& route = gateways_[gateway_index].route;
   return "gateway " + route.address + (route.proxy.empty() ? "" : " through a proxy");
 }
 
 void GatewayConnections::OpenConnections() {
-  for (size_t index = 0; index < routes_.size(); ++index) {
+  for (size_t index = 0;; ++index) {
     absl::ReleasableMutexLock lock(&mutex_);
+    if (index == gateways_.size()) return;
+    if (gateways_[index].is_unverified) continue;
     GatewayStub& first_stub = gateways_[index].connections.front()->stub;
     if (!first_stub) first_stub = gateways_[index].create_stub();
     const GatewayStub stub = first_stub;
@@ -143,6 +191,7 @@ absl::StatusOr<GatewayConnections::Attempt> GatewayConnections::BeginAttempt(siz
     }
     connection->progress_time = now;
   }
+  if (discovery_) discovery_->MaybeRequestList(connection->stub, Clock::now());
   connection->request_bytes += request_bytes;
   connection->unary_call_count += is_streamed ? 0 : 1;
   ++attempt_count_;
@@ -219,20 +268,23 @@ void GatewayConnections::Cancellation::CancelCalls() const {
 
 void GatewayConnections::Shutdown() {
   Cancellation cancellation;
+  std::function<void()> save_list;
   {
     const absl::MutexLock lock(&mutex_);
     is_shut_down_ = true;
+    save_list = CollectGatewayList();
     for (const auto& connection : retired_connections_) cancellation.AddConnection(*connection);
     for (const Gateway& gateway : gateways_) {
       for (const auto& connection : gateway.connections) cancellation.AddConnection(*connection);
     }
   }
   cancellation.CancelCalls();
+  if (save_list) save_list();
 }
 
 size_t GatewayConnections::ChooseGateway() const {
   size_t best_index = preferred_index_;
-  std::tuple<bool, bool, size_t> best_rank = {true, true, SIZE_MAX};
+  std::tuple<bool, bool, bool, size_t> best_rank = {true, true, true, SIZE_MAX};
   for (size_t offset = 0; offset < gateways_.size(); ++offset) {
     const size_t index = (preferred_index_ + offset) % gateways_.size();
     const Gateway& gateway = gateways_[index];
@@ -240,8 +292,8 @@ size_t GatewayConnections::ChooseGateway() const {
     for (const auto& connection : gateway.connections) {
       load_bytes += connection->request_bytes + connection->contexts.size() * kLoadBytesPerCall;
     }
-    const std::tuple rank = {gateway.failure_time.has_value(), gateway.is_suspected,
-                             load_bytes / kBytesPerConnection};
+    const std::tuple rank = {gateway.is_unverified, gateway.failure_time.has_value(),
+                             gateway.is_suspected, load_bytes / kBytesPerConnection};
     if (rank < best_rank) std::tie(best_index, best_rank) = std::pair(index, rank);
   }
   return best_index;
@@ -254,10 +306,12 @@ void GatewayConnections::ScheduleCheck() {
 
 void GatewayConnections::CheckGateways() {
   Cancellation cancellation;
+  std::function<void()> save_list;
   {
     const absl::MutexLock lock(&mutex_);
     is_check_scheduled_ = false;
     if (is_shut_down_) return;
+    save_list = CollectGatewayList();
     retired_connections_.remove_if([](const auto& retired) {
       return retired->contexts.empty() && (!retired->ping || retired->ping->IsFinished());
     });
@@ -266,9 +320,19 @@ void GatewayConnections::CheckGateways() {
     for (size_t index = 0; index < gateways_.size(); ++index) {
       CheckGateway(index, now, cancellation);
     }
-    if (attempt_count_ > 0) ScheduleCheck();
+    if (attempt_count_ > 0 || (discovery_ && discovery_->IsRequestPending())) ScheduleCheck();
   }
   cancellation.CancelCalls();
+  if (save_list) save_list();
+}
+
+bool GatewayConnections::NeedsProbe(const Gateway& gateway, Clock::time_point now) const {
+  if (!gateway.failure_time) return false;
+  const auto has_failed = [](const Gateway& other) { return other.failure_time.has_value(); };
+  if (std::ranges::all_of(gateways_, has_failed)) return true;
+  if (gateway.is_removed) return false;
+  return !gateway.is_unverified || (now - *gateway.failure_time > kVerificationDelay &&
+                                    gateway.probe.GetUnresponsiveTime(now) < kUnreachableTimeout);
 }
 
 void GatewayConnections::Connection::ShutDownDroppedSockets() const {
@@ -278,9 +342,12 @@ void GatewayConnections::Connection::ShutDownDroppedSockets() const {
 void GatewayConnections::CheckGateway(size_t gateway_index, Clock::time_point now,
                                       Cancellation& cancellation) {
   Gateway& gateway = gateways_[gateway_index];
-  if (gateway.failure_time) {
+  if (NeedsProbe(gateway, now)) {
     gateway.probe.Update(now);
-    if (gateway.probe.IsServingSince(*gateway.failure_time)) gateway.failure_time.reset();
+    if (gateway.probe.IsServingSince(*gateway.failure_time)) {
+      gateway.failure_time.reset();
+      gateway.is_unverified = false;
+    }
   }
   gateway.is_suspected = false;
   for (std::shared_ptr<Connection>& connection : gateway.connections) {
@@ -358,14 +425,16 @@ GatewayConnections::Health GatewayConnections::CheckConnection(size_t gateway_in
   }
   if (!is_saturated && unresponsive_time >= kCheckInterval) {
     for (size_t offset = 1; offset < gateways_.size(); ++offset) {
-      GatewayProbe& other = gateways_[(gateway_index + offset) % gateways_.size()].probe;
+      Gateway& other_gateway = gateways_[(gateway_index + offset) % gateways_.size()];
+      if (other_gateway.is_removed) continue;
+      GatewayProbe& other = other_gateway.probe;
       other.Update(now);
       if (other.HasRespondedSince(waiting_since)) {
         const Duration timeout =
             std::max(kMinFailureTimeout, kProbeLatencyFactor * other.GetLatency());
         return unresponsive_time > timeout ? Health::kFailedGateway : Health::kSuspected;
       }
-      if (other.GetUnresponsiveTime(now) < kPingDelay) break;
+      if (!other_gateway.is_unverified && other.GetUnresponsiveTime(now) < kPingDelay) break;
     }
   }
   const Duration stall_timeout =
@@ -382,9 +451,10 @@ GatewayConnections::Health GatewayConnections::CheckConnection(size_t gateway_in
 bool GatewayConnections::IsAnotherGatewayServing(size_t gateway_index, Clock::time_point since,
                                                  Clock::time_point now) {
   for (size_t offset = 1; offset < gateways_.size(); ++offset) {
-    GatewayProbe& other = gateways_[(gateway_index + offset) % gateways_.size()].probe;
-    other.Update(now);
-    if (other.IsServingSince(since)) return true;
+    Gateway& other = gateways_[(gateway_index + offset) % gateways_.size()];
+    if (other.is_removed) continue;
+    other.probe.Update(now);
+    if (other.probe.IsServingSince(since)) return true;
   }
   return false;
 }

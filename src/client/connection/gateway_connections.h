@@ -2,6 +2,8 @@
 #pragma once
 
 #include <chrono>
+#include <deque>
+#include <functional>
 #include <list>
 #include <memory>
 #include <optional>
@@ -13,17 +15,12 @@
 #include "absl/synchronization/mutex.h"
 #include "base/event_loop.h"
 #include "client/connection/gateway_addresses.h"
+#include "client/connection/gateway_discovery.h"
 #include "client/connection/gateway_probe.h"
 #include "client/connection/job_stream.h"
 #include "net/grpc/rpc.h"
 
 namespace keylease::client {
-
-struct GatewayRoute {
-  std::string address;
-  // As in ChannelOptions.
-  std::string proxy;
-};
 
 // A call takes the responsive gateway with the fewest outstanding bytes and calls. So a light
 // client stays on one connection, a busy one spreads over all gateways, and a slow gateway gets few
@@ -41,6 +38,9 @@ struct GatewayRoute {
 //
 // Calls also leave a gateway whose ping reports that it cannot serve, if another can. And they
 // leave a connection that gets no TCP acknowledgment for 30 s, whatever its outstanding bytes.
+//
+// A firewall may block a gateway that GatewayDiscovery has learned, so it gets calls only once it
+// has responded to a probe.
 //
 // Thread-safe.
 class GatewayConnections {
@@ -63,8 +63,9 @@ class GatewayConnections {
     Clock::time_point start_time = Clock::now();
   };
 
-  // Requires at least one address. Each connection opens at its first use.
-  GatewayConnections(TlsContext tls, std::vector<GatewayRoute> routes);
+  // Requires at least one address. Each connection opens at its first use. `discovery` may be null.
+  GatewayConnections(TlsContext tls, std::vector<GatewayRoute> routes,
+                     std::unique_ptr<GatewayDiscovery> discovery = nullptr);
   ~GatewayConnections() { Shutdown(); }
 
   // As in "gateway HOST:PORT through a proxy".
@@ -115,12 +116,18 @@ class GatewayConnections {
   };
 
   struct Gateway {
+    GatewayRoute route;
     StubFactory create_stub;
     GatewayProbe probe;
     std::vector<std::shared_ptr<Connection>> connections;
     std::optional<Clock::time_point> failure_time;
     // Whether one of its connections has a late ping.
     bool is_suspected = false;
+    // It has not served this client yet, and has a `failure_time` until then.
+    bool is_unverified = false;
+    // The cluster has listed it, and no longer does.
+    bool is_removed = false;
+    bool is_listed = false;
   };
 
   // The calls of connections that are abandoned.
@@ -137,7 +144,14 @@ class GatewayConnections {
 
   std::shared_ptr<JobStream> GetStream(Connection& connection)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void StartLookups();
+  Gateway& AddGateway(GatewayRoute route) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void ApplyGatewayList() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void PreferRememberedGateways() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns what must run once `mutex_` is released, or null.
+  std::function<void()> CollectGatewayList() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool NeedsProbe(const Gateway& gateway, Clock::time_point now) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void StartLookups() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   size_t ChooseGateway() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ScheduleCheck() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void CheckGateways();
@@ -154,12 +168,13 @@ class GatewayConnections {
   void RecordLinkDelay(Clock::duration delay, Clock::time_point now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  const std::vector<GatewayRoute> routes_;
   GatewayAddresses addresses_;
 
   mutable absl::Mutex mutex_;
   TlsContext tls_ ABSL_GUARDED_BY(mutex_);
-  std::vector<Gateway> gateways_ ABSL_GUARDED_BY(mutex_);
+  // None is ever removed, so an index stays valid.
+  std::deque<Gateway> gateways_ ABSL_GUARDED_BY(mutex_);
+  const std::unique_ptr<GatewayDiscovery> discovery_ ABSL_PT_GUARDED_BY(mutex_);
   // Replaced connections, until their attempts have ended. gRPC's threads must not destroy one.
   std::list<std::shared_ptr<Connection>> retired_connections_ ABSL_GUARDED_BY(mutex_);
   size_t preferred_index_ ABSL_GUARDED_BY(mutex_);

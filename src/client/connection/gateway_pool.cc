@@ -73,21 +73,23 @@ absl::Status MakeShutdownError() {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<GatewayPool>> GatewayPool::Create(const v1::TlsFiles& tls_files,
-                                                                 std::vector<GatewayRoute> routes,
-                                                                 RetryOptions retry_options) {
+absl::StatusOr<std::unique_ptr<GatewayPool>> GatewayPool::Create(
+    const v1::TlsFiles& tls_files, std::vector<GatewayRoute> routes, RetryOptions retry_options,
+    std::unique_ptr<GatewayDiscovery> discovery) {
   // Read first, so that a renewal in between causes at most a needless reload.
   std::string identity_digest = ReadDigest(tls_files.identity());
   KL_ASSIGN_OR_RETURN(TlsContext tls, TlsContext::Load(tls_files));
-  return std::unique_ptr<GatewayPool>(new GatewayPool(
-      tls_files, std::move(identity_digest), std::move(tls), std::move(routes), retry_options));
+  return std::unique_ptr<GatewayPool>(new GatewayPool(tls_files, std::move(identity_digest),
+                                                      std::move(tls), std::move(routes),
+                                                      retry_options, std::move(discovery)));
 }
 
 GatewayPool::GatewayPool(v1::TlsFiles tls_files, std::string identity_digest, TlsContext tls,
-                         std::vector<GatewayRoute> routes, RetryOptions retry_options)
+                         std::vector<GatewayRoute> routes, RetryOptions retry_options,
+                         std::unique_ptr<GatewayDiscovery> discovery)
     : tls_files_(std::move(tls_files)),
       retry_options_(retry_options),
-      connections_(std::move(tls), std::move(routes)),
+      connections_(std::move(tls), std::move(routes), std::move(discovery)),
       identity_digest_(std::move(identity_digest)) {}
 
 GatewayPool::~GatewayPool() { Shutdown(); }

@@ -51,9 +51,9 @@ class GatewayPool {
 
   // Requires at least one route. If a call is refused and the certificate in `tls_files` has been
   // renewed meanwhile, the call is repeated with the new one.
-  static absl::StatusOr<std::unique_ptr<GatewayPool>> Create(const v1::TlsFiles& tls_files,
-                                                             std::vector<GatewayRoute> routes,
-                                                             RetryOptions retry_options);
+  static absl::StatusOr<std::unique_ptr<GatewayPool>> Create(
+      const v1::TlsFiles& tls_files, std::vector<GatewayRoute> routes, RetryOptions retry_options,
+      std::unique_ptr<GatewayDiscovery> discovery = nullptr);
   ~GatewayPool();
 
   // Opens the connections that light traffic uses, instead of at their first use.
@@ -179,7 +179,8 @@ class GatewayPool {
   }
 
   GatewayPool(v1::TlsFiles tls_files, std::string identity_digest, TlsContext tls,
-              std::vector<GatewayRoute> routes, RetryOptions retry_options);
+              std::vector<GatewayRoute> routes, RetryOptions retry_options,
+              std::unique_ptr<GatewayDiscovery> discovery);
 
   absl::Status RepeatStreamingCall(const StreamingCall& call);
   absl::StatusOr<Attempt> BeginAttempt(size_t request_bytes, bool is_streamed, RetryState& retry);

@@ -36,6 +36,7 @@ class Ping {
   // Whether the gateway has responded that it reaches the coordinator and the stores.
   bool IsServing() const { return is_serving_; }
   Clock::duration GetLatency() const { return latency_; }
+  const v1::PingResponse& GetResponse() const { return response_; }
 
  private:
   const GatewayStub stub_;

@@ -21,11 +21,11 @@ Task<absl::Status> WaitForCopy(RecordBackup& backup, const v1::TenantRecord& ten
 Task<absl::StatusOr<store::GroupList>> HomeGroupWriter::AddOverflowGroup(v1::TenantRecord& tenant,
                                                                          uint32_t group) {
   if (copied_groups_.contains({tenant.name(), group})) co_return store::GetHomeGroups(tenant);
-  if (!absl::c_linear_search(context_.stores.GetGroupIndexes(), group)) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        fmt::format("store group {} is not known to the coordinator", group));
-  }
   if (!absl::c_linear_search(store::GetHomeGroups(tenant), group)) {
+    if (!absl::c_linear_search(context_.stores.GetGroupIndexes(), group)) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          fmt::format("store group {} is not known to the coordinator", group));
+    }
     tenant.add_overflow_groups(group);
     registry_.CommitTenant(tenant);
     LogEvent(LogLevel::kInfo, "overflow_group_added",
@@ -57,7 +57,10 @@ bool HomeGroupWriter::IsRefusal(const std::string& tenant_name, const absl::Stat
   }
   const store::GroupList home_groups = store::GetHomeGroups(registry_.GetTenants().at(tenant_name));
   return absl::c_any_of(context_.stores.GetGroupIndexes(), [&](uint32_t group) {
-    if (!absl::c_linear_search(home_groups, group)) return false;
+    const auto is_served_here = [&](uint32_t home) {
+      return context_.stores.ResolveGroup(home) == group;
+    };
+    if (absl::c_none_of(home_groups, is_served_here)) return false;
     const store::ObjectStore::GroupHealth health = context_.stores.GetGroupHealth(group);
     return health.has_quorum && health.writable_bytes == 0;
   });

@@ -63,8 +63,10 @@ bool IsAnything(ObjectKind /*kind*/) { return true; }
 // Objects in a new group, and the records of a tenant that is between shards, may have been missed.
 absl::Status CheckSameLocations(const v1::GetShardResponse& first,
                                 const v1::GetShardResponse& last) {
-  if (first.record().store_groups_size() != last.record().store_groups_size()) {
-    return MakeError(ErrorCode::kUnavailable, "a store group was added during the backup");
+  if (!std::ranges::equal(first.record().store_groups(), last.record().store_groups(), {},
+                          &v1::StoreGroup::has_successor, &v1::StoreGroup::has_successor)) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "a store group was added or decommissioned during the backup");
   }
   std::map<std::string, uint32_t> move_counts;
   for (const v1::TenantRecord& tenant : first.tenants()) {
@@ -290,6 +292,10 @@ absl::StatusOr<std::optional<v1::BackupIndex>> TryBackUpCluster(
 absl::Status CheckSameStores(const ClusterDirectory& directory, const v1::BackupIndex& index) {
   const std::vector<v1::NodeDescription> stores = directory.GetNodes(Role::kStore);
   for (const v1::StoreGroup& group : index.groups()) {
+    if (group.has_successor() ||
+        directory.GetTopology().store_group_successors().contains(group.index())) {
+      continue;
+    }
     for (const std::string& address : group.addresses()) {
       if (absl::c_none_of(stores, [&](const v1::NodeDescription& store) {
             return store.address() == address && store.store_group() == group.index();

@@ -14,6 +14,7 @@
 #include "store/client/home_groups.h"
 #include "store/client/object_kind.h"
 #include "store/client/object_store.h"
+#include "store/client/succession.h"
 #include "tenancy/object_names.h"
 
 namespace keylease::deployment {
@@ -25,12 +26,8 @@ size_t HashObject(std::string_view name, std::string_view digest) {
   return absl::Hash<std::pair<std::string_view, std::string_view>>()({name, digest});
 }
 
-size_t HashReference(uint32_t group, std::string_view name, std::string_view digest) {
+size_t HashLocation(uint32_t group, std::string_view name, std::string_view digest) {
   return absl::Hash<std::pair<uint32_t, size_t>>()({group, HashObject(name, digest)});
-}
-
-size_t HashReference(const v1::ObjectReference& reference) {
-  return HashReference(reference.group(), reference.name(), reference.digest());
 }
 
 // Returns the empty string if `name` has too few components.
@@ -99,6 +96,28 @@ absl::StatusOr<BackupContents> BackupContents::Load(const BackupDirectory& direc
   return contents;
 }
 
+uint32_t BackupContents::ResolveGroup(uint32_t group) const {
+  return store::ResolveGroup(index_.groups(), group);
+}
+
+std::set<std::string> BackupContents::ListOtherShards() const {
+  std::set<std::string> shards;
+  for (const auto& [shard, tenant_ids] : tenant_ids_by_shard_) shards.insert(shard);
+  for (const std::string& shard : node_directory_.removed_shards()) shards.erase(shard);
+  shards.erase(kMainShard);
+  return shards;
+}
+
+size_t BackupContents::HashReference(const v1::ObjectReference& reference) const {
+  return HashLocation(ResolveGroup(reference.group()), reference.name(), reference.digest());
+}
+
+absl::StatusOr<v1::BackupPage> BackupContents::ReadPage(int page_index) const {
+  KL_ASSIGN_OR_RETURN(v1::BackupPage page, directory_->ReadPage(index_.page_digests(page_index)));
+  page.set_group(ResolveGroup(page.group()));
+  return page;
+}
+
 void BackupContents::AddTombstone(uint32_t group, std::string begin, std::string end) {
   std::map<std::string, std::string>& ranges = tombstones_[group];
   for (auto range = ranges.lower_bound(begin); range != ranges.end() && range->second <= end;
@@ -113,7 +132,7 @@ absl::Status BackupContents::AddObject(uint32_t group, const v1::StoredObject& o
   const std::string& name = object.name();
   object_hashes_.insert(HashObject(name, object.digest()));
   name_hashes_.insert(HashObject(name, ""));
-  reference_hashes_.insert(HashReference(group, name, object.digest()));
+  reference_hashes_.insert(HashLocation(group, name, object.digest()));
   if (name.starts_with(kRestoreRoot)) {
     KL_ASSIGN_OR_RETURN(const std::string bytes, ReadObject(object));
     KL_ASSIGN_OR_RETURN(restores_[name], ParseVersioned<v1::RestoreRecord, kRestoreRecordVersion>(
@@ -126,6 +145,11 @@ absl::Status BackupContents::AddObject(uint32_t group, const v1::StoredObject& o
     if (copy.revision() >= tenant.revision()) tenant = copy;
   } else if (IsShardRecordCopy(name)) {
     shards_with_shard_record_.insert(GetNameComponent(name, 1));
+    KL_ASSIGN_OR_RETURN(const std::string bytes, ReadObject(object));
+    KL_ASSIGN_OR_RETURN(const auto shard, ParseVersioned<v1::ShardRecord, kShardRecordVersion>(
+                                              "shard record", bytes));
+    if (shard.directory().revision() > node_directory_.revision())
+      node_directory_ = shard.directory();
   } else if (IsManifestEntry(name)) {
     KL_ASSIGN_OR_RETURN(const std::string bytes, ReadObject(object));
     KL_ASSIGN_OR_RETURN(const auto entry,
@@ -160,7 +184,7 @@ absl::Status BackupContents::AddReferences(const v1::StoredObject& object) {
 
 bool BackupContents::IsUnreferenced(uint32_t group, const v1::StoredObject& object) const {
   return store::IsRelocatable(store::GetObjectKind(object.name())) && !has_unreadable_referrer_ &&
-         !referenced_hashes_.contains(HashReference(group, object.name(), object.digest()));
+         !referenced_hashes_.contains(HashLocation(group, object.name(), object.digest()));
 }
 
 bool BackupContents::HasObject(std::string_view name, std::string_view digest) const {
@@ -177,7 +201,7 @@ bool BackupContents::HasReferencedObject(const v1::ObjectReference& reference) c
 
 bool BackupContents::IsRangeDeleted(uint32_t group, const std::string& begin,
                                     const std::string& end) const {
-  const auto ranges = tombstones_.find(group);
+  const auto ranges = tombstones_.find(ResolveGroup(group));
   if (ranges == tombstones_.end()) return false;
   const auto range = ranges->second.lower_bound(end);
   return range != ranges->second.end() && range->second <= begin;
@@ -224,8 +248,8 @@ bool BackupContents::IsRestorable(const v1::NameRange& tombstone) const {
 
 absl::Status BackupContents::VisitPages(
     const std::function<absl::Status(v1::BackupPage)>& visit) const {
-  for (const std::string& digest : index_.page_digests()) {
-    KL_ASSIGN_OR_RETURN(v1::BackupPage page, directory_->ReadPage(digest));
+  for (int page_index = 0; page_index < index_.page_digests_size(); ++page_index) {
+    KL_ASSIGN_OR_RETURN(v1::BackupPage page, ReadPage(page_index));
     KL_RETURN_IF_ERROR(visit(std::move(page)));
   }
   return absl::OkStatus();

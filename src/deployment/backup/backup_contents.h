@@ -51,9 +51,13 @@ class BackupContents {
   // The tombstones around the results of a job that the backup lacks would fail that job's batch.
   bool IsRestorable(const v1::NameRange& tombstone) const;
 
-  absl::StatusOr<v1::BackupPage> ReadPage(int page_index) const {
-    return directory_->ReadPage(index_.page_digests(page_index));
-  }
+  // Returns the group to which a restore writes the objects of `group`. Pages have only such
+  // groups.
+  uint32_t ResolveGroup(uint32_t group) const;
+  // The shards that a restore needs, other than the main one.
+  std::set<std::string> ListOtherShards() const;
+
+  absl::StatusOr<v1::BackupPage> ReadPage(int page_index) const;
   // These two stop at the first error. The second visits only the restorable objects.
   absl::Status VisitPages(const std::function<absl::Status(v1::BackupPage)>& visit) const;
   absl::Status VisitObjects(const ObjectVisitor& visit) const;
@@ -74,6 +78,7 @@ class BackupContents {
   absl::Status AddObject(uint32_t group, const v1::StoredObject& object);
   // Records the keys or results to which `object` refers, if it is a manifest or a job's record.
   absl::Status AddReferences(const v1::StoredObject& object);
+  size_t HashReference(const v1::ObjectReference& reference) const;
   bool IsUnreferenced(uint32_t group, const v1::StoredObject& object) const;
   // Whether the object is in the group that `reference` names.
   bool HasReferencedObject(const v1::ObjectReference& reference) const;
@@ -106,6 +111,8 @@ class BackupContents {
   // By shard, the tenants of which it has a record or a stub.
   std::map<std::string, std::set<std::string>> tenant_ids_by_shard_;
   std::set<std::string> shards_with_shard_record_;
+  // The latest of any shard's record.
+  v1::NodeDirectory node_directory_;
   std::map<std::string, v1::RestoreRecord> restores_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <future>
+#include <map>
 #include <set>
 
 #include "absl/algorithm/container.h"
@@ -47,10 +48,43 @@ absl::Status VerifyFiles(const BackupContents& backup) {
   return status;
 }
 
+// The groups that were decommissioned after the snapshot are restored into their successors.
+void AddSuccessors(const v1::Topology& topology, v1::BackupIndex& index) {
+  const auto& successors = topology.store_group_successors();
+  for (const auto& [source, successor] : std::map(successors.begin(), successors.end())) {
+    auto& groups = *index.mutable_groups();
+    const auto saved = std::ranges::find(groups, source, &v1::StoreGroup::index);
+    v1::StoreGroup& group = saved != groups.end() ? *saved : *groups.Add();
+    group.set_index(source);
+    group.set_successor(successor);
+  }
+}
+
+absl::Status CheckHasNodesFor(const ClusterDirectory& directory, const BackupContents& backup) {
+  KL_RETURN_IF_ERROR(CheckSameStores(directory, backup.GetIndex()));
+  const std::vector<v1::NodeDescription> stores = directory.GetNodes(Role::kStore);
+  for (const v1::StoreGroup& group : backup.GetIndex().groups()) {
+    const uint32_t index = backup.ResolveGroup(group.index());
+    if (std::ranges::count(stores, index, &v1::NodeDescription::store_group) > 0) continue;
+    return MakeRefusal(
+        fmt::format("the backup needs store group {}, which the topology lacks", index));
+  }
+  const std::vector<v1::NodeDescription> coordinators = directory.GetNodes(Role::kCoordinator);
+  for (const std::string& shard : backup.ListOtherShards()) {
+    if (std::ranges::count(coordinators, shard, &v1::NodeDescription::cell) > 0) continue;
+    return MakeRefusal(fmt::format(
+        "the backup has records of {}; add a coordinator of that shard to the topology first",
+        shard));
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<BackupContents> LoadVerifiedBackup(const BackupDirectory& directory,
                                                   const std::string& snapshot_id,
-                                                  MissingObjects missing_objects) {
+                                                  MissingObjects missing_objects,
+                                                  const v1::Topology& topology = {}) {
   KL_ASSIGN_OR_RETURN(v1::BackupIndex index, directory.ReadIndex(snapshot_id));
+  AddSuccessors(topology, index);
   KL_RETURN_IF_ERROR(RemoveAcceptedLosses(directory, index));
   if (snapshot_id.empty() && !index.losses().empty() &&
       missing_objects == MissingObjects::kRefuse) {
@@ -118,7 +152,8 @@ absl::Status FinishTenants(const ClusterClient& cluster, const BackupContents& b
   KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, cluster.GetShard());
   KL_ASSIGN_OR_RETURN(const auto connection,
                       StoreConnection::Open(cluster.GetDirectory().GetOperatorTlsFiles(),
-                                            cluster.GetConfiguredStoreGroups()));
+                                            {shard.record().store_groups().begin(),
+                                             shard.record().store_groups().end()}));
   for (const v1::TenantRecord& tenant : ListAllTenants(shard)) {
     if (!tenant.is_restoring()) continue;
     // Any of the backup's secrets may have published all its outputs after the backup.
@@ -256,10 +291,10 @@ absl::StatusOr<v1::BackupIndex> RestoreCluster(const ClusterClient& cluster,
                                                const std::string& snapshot_id) {
   KL_RETURN_IF_ERROR(CheckStopped(cluster));
   KL_ASSIGN_OR_RETURN(const auto directory, BackupDirectory::OpenForReading(input_directory));
-  KL_ASSIGN_OR_RETURN(const auto backup,
-                      LoadVerifiedBackup(directory, snapshot_id, missing_objects));
+  KL_ASSIGN_OR_RETURN(const auto backup, LoadVerifiedBackup(directory, snapshot_id, missing_objects,
+                                                            cluster.GetDirectory().GetTopology()));
   const v1::BackupIndex& index = backup.GetIndex();
-  KL_RETURN_IF_ERROR(CheckSameStores(cluster.GetDirectory(), index));
+  KL_RETURN_IF_ERROR(CheckHasNodesFor(cluster.GetDirectory(), backup));
   KL_RETURN_IF_ERROR(RestoreNodeRevocations(cluster.GetDirectory(), index));
   if (!cluster.GetDirectory().IsLocal()) {
     KL_RETURN_IF_ERROR(RestoreRunningNodes(cluster, backup, launch.timeout));

@@ -103,9 +103,25 @@ absl::StatusOr<std::string> ResetMemberships(const BackupContents& backup,
                       ParseVersioned<v1::ShardRecord, kShardRecordVersion>("shard record", bytes));
   shard.clear_store_groups();
   for (const v1::StoreGroup& group : groups) {
-    if (std::ranges::count(backup.GetIndex().groups(), group.index(), &v1::StoreGroup::index) > 0) {
+    const auto is_restored_here = [&](const v1::StoreGroup& saved) {
+      return backup.ResolveGroup(saved.index()) == group.index();
+    };
+    if (std::ranges::any_of(backup.GetIndex().groups(), is_restored_here)) {
       *shard.add_store_groups() = group;
     }
+  }
+  for (const v1::StoreGroup& saved : backup.GetIndex().groups()) {
+    if (!saved.has_successor()) continue;
+    v1::StoreGroup& merged = *shard.add_store_groups();
+    merged.set_index(saved.index());
+    merged.set_restore_epoch(groups.front().restore_epoch());
+    merged.set_successor(backup.ResolveGroup(saved.index()));
+    merged.set_is_merged(true);
+  }
+  // Until `cluster init` publishes the present ones, the nodes use their configurations.
+  if (shard.has_directory()) {
+    shard.mutable_directory()->clear_coordinators();
+    shard.mutable_directory()->clear_gateway_addresses();
   }
   return SerializeDeterministically(shard);
 }
@@ -326,7 +342,8 @@ absl::Status RestoreFingerprints(const ClusterDirectory& directory,
             GetFingerprintPrefix(tenant_id) + EncodeHex(fingerprint.identity().secret_key_id());
         for (const v1::StoreGroup& group : groups) {
           // A tenant that the backup lacks may get any home group when it is created again.
-          if (tenant != backup.GetTenants().end() && tenant->second.home_group() != group.index()) {
+          if (tenant != backup.GetTenants().end() &&
+              backup.ResolveGroup(tenant->second.home_group()) != group.index()) {
             continue;
           }
           const absl::Status status = RunOnLoop(

@@ -47,17 +47,10 @@ absl::Status CheckRunningNodesUnchanged(const ClusterDirectory& directory,
   for (const v1::NodeDescription& node : nodes) nodes_by_name[node.name()] = &node;
   const bool has_same_settings =
       MessageDifferencer::Equivalent(directory.GetTopology().settings(), topology.settings());
-  const bool adds_shard = std::ranges::any_of(nodes, [&](const v1::NodeDescription& node) {
-    return node.role() == GetRoleName(Role::kCoordinator) &&
-           std::ranges::count(directory.GetNodes(Role::kCoordinator), node.cell(),
-                              &v1::NodeDescription::cell) == 0;
-  });
   for (const v1::NodeDescription& node : directory.GetNodes()) {
     const v1::NodeDescription* const new_node = nodes_by_name[node.name()];
-    const bool needs_shards = node.role() == GetRoleName(Role::kCoordinator) ||
-                              node.role() == GetRoleName(Role::kGateway);
-    const bool is_unchanged = has_same_settings && !(adds_shard && needs_shards) &&
-                              new_node != nullptr && MessageDifferencer::Equals(node, *new_node);
+    const bool is_unchanged =
+        has_same_settings && new_node != nullptr && MessageDifferencer::Equals(node, *new_node);
     if (!is_unchanged && IsRunning(directory, node.name())) {
       return MakeError(ErrorCode::kFailedPrecondition,
                        fmt::format("these options {} {}, which is running; stop it first with "

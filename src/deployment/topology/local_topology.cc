@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <random>
+#include <set>
 
 #include "absl/algorithm/container.h"
 #include "base/format_version.h"
@@ -94,7 +95,10 @@ absl::Status ResizeRole(Role role, std::optional<uint64_t> count, uint32_t defau
     topology.mutable_nodes()->DeleteSubrange(position, 1);
     --index;
   }
-  for (; index < target_count; ++index) {
+  // The numbers of decommissioned groups are not used again.
+  const uint32_t offset =
+      role == Role::kStore ? kReplicaCount * topology.store_group_successors_size() : 0;
+  for (index += offset; index < target_count + offset; ++index) {
     v1::TopologyNode& node = *topology.add_nodes();
     node.set_name(fmt::format("{}-{}", GetRoleName(role), index));
     node.set_role(std::string(GetRoleName(role)));
@@ -106,7 +110,8 @@ absl::Status ResizeRole(Role role, std::optional<uint64_t> count, uint32_t defau
 
 // Removes the spares of groups that no longer exist, and adds the missing ones if `adds_spares`.
 absl::Status UpdateSpareStores(bool adds_spares, PortAllocator& ports, v1::Topology& topology) {
-  const uint32_t group_count = CountNodes(topology, Role::kStore) / kReplicaCount;
+  const uint32_t group_count =
+      CountNodes(topology, Role::kStore) / kReplicaCount + topology.store_group_successors_size();
   auto& nodes = *topology.mutable_nodes();
   nodes.erase(std::remove_if(nodes.begin(), nodes.end(),
                              [&](const auto& node) { return node.store_group() >= group_count; }),
@@ -116,7 +121,8 @@ absl::Status UpdateSpareStores(bool adds_spares, PortAllocator& ports, v1::Topol
       return node.role() == GetRoleName(Role::kStore) && node.spare() &&
              node.store_group() == group;
     };
-    if (absl::c_any_of(nodes, is_spare)) continue;
+    if (absl::c_any_of(nodes, is_spare) || topology.store_group_successors().contains(group))
+      continue;
     v1::TopologyNode& node = *nodes.Add();
     node.set_name(fmt::format("spare-store-{}", group));
     node.set_role(std::string(GetRoleName(Role::kStore)));
@@ -139,15 +145,16 @@ absl::Status AddSpareMetadata(PortAllocator& ports, v1::Topology& topology) {
 }
 
 absl::Status AddShards(uint32_t shard_count, PortAllocator& ports, v1::Topology& topology) {
-  const uint32_t first_shard =
-      1 + std::ranges::max(topology.nodes(), {}, &v1::TopologyNode::shard).shard();
-  if (shard_count < first_shard || shard_count > kMaxShardCount) {
+  std::set<uint32_t> shards;
+  for (const v1::TopologyNode& node : topology.nodes()) shards.insert(node.shard());
+  if (shard_count < shards.size() || shard_count > kMaxShardCount) {
     return MakeError(
         ErrorCode::kInvalidArgument,
         fmt::format("the shard count is {}, but must be from {}, the present count, to {}",
-                    shard_count, first_shard, kMaxShardCount));
+                    shard_count, shards.size(), kMaxShardCount));
   }
-  for (uint32_t shard = first_shard; shard < shard_count; ++shard) {
+  for (uint32_t shard = 1; shards.size() < shard_count; ++shard) {
+    if (!shards.insert(shard).second) continue;
     for (uint32_t index = 0; index < kDefaultCoordinatorCount; ++index) {
       v1::TopologyNode& node = *topology.add_nodes();
       node.set_name(fmt::format("shard-{}-coordinator-{}", shard, index));

@@ -6,6 +6,7 @@
 
 #include "absl/algorithm/container.h"
 #include "base/status.h"
+#include "net/node.h"
 
 namespace keylease::deployment {
 namespace {
@@ -15,8 +16,10 @@ bool NeedsPeer(const v1::NodeDescription& node, const v1::NodeDescription& peer)
   if (peer.is_spare()) {
     return role == Role::kCoordinator || (role == Role::kMetadata && peer.role() == node.role());
   }
+  // `cluster init` publishes the coordinators of the other shards.
   return ParseRole(peer.role()) == Role::kCoordinator &&
-         (role == Role::kCoordinator || role == Role::kGateway);
+         (role == Role::kCoordinator || role == Role::kGateway) &&
+         (peer.cell() == kMainShard || peer.cell() == node.cell());
 }
 
 }  // namespace

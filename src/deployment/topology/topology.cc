@@ -180,9 +180,15 @@ absl::Status CheckNodeCounts(const v1::Topology& topology) {
     return MakeTopologyError(fmt::format("the cluster has {} metadata nodes, but needs 3 or 5",
                                          counts[Role::kMetadata]));
   }
-  for (uint32_t shard = 0; shard < shards.size(); ++shard) {
-    if (!shards.contains(shard))
-      return MakeTopologyError(fmt::format("shard {} has no coordinator", shard));
+  if (!shards.contains(0)) return MakeTopologyError("shard 0 has no coordinator");
+  const auto& successors = topology.store_group_successors();
+  for (const auto& [group, successor] : successors) {
+    if (!group_sizes.try_emplace(group, kReplicaCount).second || group == 0) {
+      return MakeTopologyError(fmt::format(
+          "store group {} is decommissioned; remove its stores, or give new ones the next unused "
+          "number",
+          group));
+    }
   }
   for (uint32_t group = 0; group < group_sizes.size(); ++group) {
     if (group_sizes[group] != kReplicaCount) {

@@ -140,7 +140,10 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
   static Task<SerializedResponse> RespondToPing(RawCall& /*raw_call*/, Call& call) {
     KL_CO_RETURN_IF_ERROR(call.backend.CheckLinks(call.caller.name));
     co_await call.backend.GetLimits().ConfirmRevocation(call.caller);
-    co_return SerializeResponse(v1::PingResponse(), {});
+    v1::PingResponse response;
+    const auto& addresses = call.backend.GetCoordinator().GetGatewayAddresses();
+    response.mutable_gateway_addresses()->Assign(addresses.begin(), addresses.end());
+    co_return SerializeResponse(response, {});
   }
 
   static Task<SerializedResponse> RefuseUnknownMethod(RawCall& /*raw_call*/, Call& /*call*/) {

@@ -1,7 +1,6 @@
 #include "store/client/home_groups.h"
 
 #include <algorithm>
-#include <map>
 #include <tuple>
 
 #include "base/digest.h"
@@ -145,25 +144,7 @@ Task<absl::StatusOr<ScanResult>> ScanInGroups(ObjectStore& stores, GroupList gro
     scans.push_back(stores.Scan(group, begin, end, limit, include_content));
   }
   if (scans.size() == 1) co_return co_await std::move(scans.front());
-  ScanResult result{.end = std::move(end)};
-  std::map<std::string, Object> objects_by_name;
-  for (absl::StatusOr<ScanResult>& page : co_await WhenAll(stores.GetRuntime(), std::move(scans))) {
-    KL_CO_RETURN_IF_ERROR(page.status());
-    result.end = std::min(result.end, page->end);
-    result.tombstones.merge(page->tombstones);
-    for (Object& object : page->objects) {
-      std::string name = object.reference.name();
-      objects_by_name.insert_or_assign(std::move(name), std::move(object));
-    }
-  }
-  objects_by_name.erase(objects_by_name.lower_bound(result.end), objects_by_name.end());
-  result.tombstones.erase(result.tombstones.lower_bound({result.end, ""}), result.tombstones.end());
-  for (const auto& [deleted_begin, deleted_end] : result.tombstones) {
-    objects_by_name.erase(objects_by_name.lower_bound(deleted_begin),
-                          objects_by_name.lower_bound(deleted_end));
-  }
-  for (auto& [name, object] : objects_by_name) result.objects.push_back(std::move(object));
-  co_return result;
+  co_return MergeScans(co_await WhenAll(stores.GetRuntime(), std::move(scans)), std::move(end));
 }
 
 Task<absl::StatusOr<v1::ObjectReference>> PutInHomeGroups(ObjectStore& stores, GroupList groups,

@@ -19,6 +19,12 @@ inline bool IsValidGroup(const v1::StoreGroup& group) {
          (has_names || (names.empty() && group.epoch() == 0));
 }
 
+// Epochs start from the coordinator's `term`, so that none is used twice after metadata was lost.
+inline uint64_t GetNextEpoch(uint64_t epoch, uint64_t term) {
+  constexpr int kEpochBitsPerTerm = 24;
+  return std::max(epoch + 1, term << kEpochBitsPerTerm);
+}
+
 inline std::optional<size_t> FindHeldSlot(const v1::StoreGroup& group, std::string_view node_name) {
   const auto name = std::ranges::find(group.node_names(), node_name);
   if (name == group.node_names().end()) return std::nullopt;

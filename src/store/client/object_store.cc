@@ -139,10 +139,10 @@ Task<absl::StatusOr<v1::ObjectReference>> ObjectStore::PutInGroups(std::vector<u
       return alternative.has_value();
     };
     if (is_payload && !groups.empty()) {
-      status = co_await WhenAny(runtime_, WriteObject(reference, content),
+      status = co_await WhenAny(runtime_, RouteWrite(reference, content),
                                 WaitForRedirection(runtime_, content.GetSize(), find_alternative));
     } else {
-      status = co_await WriteObject(reference, content);
+      status = co_await RouteWrite(reference, content);
     }
     const TimePoint now = runtime_.GetTime();
     const bool has_failed = HasErrorCode(status, ErrorCode::kUnavailable);
@@ -180,7 +180,7 @@ Task<absl::StatusOr<Buffer>> ObjectStore::GetRange(v1::ObjectReference reference
                                                    uint64_t length, RangeVerifier verify) {
   KL_CO_RETURN_IF_ERROR(ValidateObjectSize(reference.name(), reference.size()));
   KL_CO_RETURN_IF_ERROR(ValidateByteRange(reference.name(), reference.size(), offset, length));
-  co_return co_await ReadBytes(std::move(reference), offset, length, std::move(verify));
+  co_return co_await RouteRead(std::move(reference), offset, length, std::move(verify));
 }
 
 Task<absl::StatusOr<v1::ObjectReference>> ObjectStore::Stat(uint32_t group, std::string name) {
@@ -211,7 +211,7 @@ Task<absl::StatusOr<Object>> ObjectStore::FindName(uint32_t group, std::string n
   options.begin = name;
   options.end = GetNameSuccessor(name);
   options.requires_two_copies = true;
-  KL_CO_ASSIGN_OR_RETURN(ScanResult result, co_await ScanNames(group, std::move(options)));
+  KL_CO_ASSIGN_OR_RETURN(ScanResult result, co_await RouteScan(group, std::move(options)));
   if (!result.objects.empty()) co_return std::move(result.objects.front());
   co_return result.tombstones.empty() ? MakeNotFoundError(name) : MakeDeletedError(name);
 }
@@ -224,7 +224,7 @@ Task<absl::StatusOr<std::vector<Object>>> ObjectStore::List(uint32_t group, List
   std::vector<Object> objects;
   while (objects.size() < request.limit && options.begin < options.end) {
     options.limit = request.limit - objects.size();
-    KL_CO_ASSIGN_OR_RETURN(ScanResult page, co_await ScanNames(group, options));
+    KL_CO_ASSIGN_OR_RETURN(ScanResult page, co_await RouteScan(group, options));
     std::ranges::move(page.objects, std::back_inserter(objects));
     options.begin = std::move(page.end);
   }
@@ -237,20 +237,20 @@ Task<absl::StatusOr<ScanResult>> ObjectStore::Scan(uint32_t group, std::string b
                                                    std::string end, size_t limit,
                                                    bool include_content) {
   KL_CO_RETURN_IF_ERROR(ValidateListLimit(limit));
-  co_return co_await ScanNames(group, {std::move(begin), std::move(end), limit, include_content});
+  co_return co_await RouteScan(group, {std::move(begin), std::move(end), limit, include_content});
 }
 
 Task<absl::StatusOr<std::string>> ObjectStore::GetRangeDigest(uint32_t group, std::string begin,
                                                               std::string end) {
   const ScanOptions options{
       .begin = std::move(begin), .end = std::move(end), .is_digest_only = true};
-  KL_CO_ASSIGN_OR_RETURN(const ScanResult result, co_await ScanNames(group, options));
+  KL_CO_ASSIGN_OR_RETURN(const ScanResult result, co_await RouteScan(group, options));
   co_return result.range_digest;
 }
 
 Task<absl::Status> ObjectStore::DeleteRange(uint32_t group, std::string begin, std::string end) {
   KL_CO_RETURN_IF_ERROR(ValidateRange(begin, end));
-  co_return co_await DeleteNames(group, std::move(begin), std::move(end));
+  co_return co_await RouteDeletion(group, std::move(begin), std::move(end));
 }
 
 Task<std::vector<absl::Status>> ObjectStore::DeleteRanges(uint32_t group,
@@ -264,7 +264,7 @@ Task<std::vector<absl::Status>> ObjectStore::DeleteRanges(uint32_t group,
   }
   std::vector<Task<std::vector<absl::Status>>> calls;
   calls.reserve(requests.size());
-  for (auto& request : requests) calls.push_back(DeleteNameRanges(group, std::move(request)));
+  for (auto& request : requests) calls.push_back(RouteDeletions(group, std::move(request)));
   auto next_status = statuses.begin();
   for (std::vector<absl::Status>& outcomes : co_await WhenAll(runtime_, std::move(calls))) {
     for (absl::Status& outcome : outcomes) {
@@ -288,6 +288,29 @@ Task<std::vector<absl::Status>> ObjectStore::DeleteNameRanges(uint32_t group,
 Task<absl::Status> ObjectStore::Delete(uint32_t group, std::string name) {
   std::string end = GetNameSuccessor(name);
   return DeleteRange(group, std::move(name), std::move(end));
+}
+
+absl::StatusOr<ScanResult> MergeScans(std::vector<absl::StatusOr<ScanResult>> pages,
+                                      std::string end) {
+  ScanResult result{.end = std::move(end)};
+  std::map<std::string, Object> objects_by_name;
+  for (absl::StatusOr<ScanResult>& page : pages) {
+    KL_RETURN_IF_ERROR(page.status());
+    result.end = std::min(result.end, page->end);
+    result.tombstones.merge(page->tombstones);
+    for (Object& object : page->objects) {
+      std::string name = object.reference.name();
+      objects_by_name.insert_or_assign(std::move(name), std::move(object));
+    }
+  }
+  objects_by_name.erase(objects_by_name.lower_bound(result.end), objects_by_name.end());
+  result.tombstones.erase(result.tombstones.lower_bound({result.end, ""}), result.tombstones.end());
+  for (const auto& [deleted_begin, deleted_end] : result.tombstones) {
+    objects_by_name.erase(objects_by_name.lower_bound(deleted_begin),
+                          objects_by_name.lower_bound(deleted_end));
+  }
+  for (auto& [name, object] : objects_by_name) result.objects.push_back(std::move(object));
+  return result;
 }
 
 std::string GetNameSuccessor(std::string_view name) {

@@ -76,8 +76,13 @@ class ObjectStore {
   // Adds or updates `groups`, which must be committed ones. A group is never removed and its epoch
   // never falls, so an outdated list has no effect. No connection is made until a group is used.
   virtual void SetGroups(const std::vector<v1::StoreGroup>& groups) = 0;
-  // In ascending order.
+  // In ascending order. It omits the groups that have a successor (succession.h). Their indexes
+  // remain valid in every operation, and the successor's scans include their names.
   virtual std::vector<uint32_t> GetGroupIndexes() const = 0;
+  // Returns the one of GetGroupIndexes that takes the writes to `group`.
+  uint32_t ResolveGroup(uint32_t group) const { return GetRoute(group).target; }
+  // Succeeds once a quorum of the group's stores refuses writes because it has a successor.
+  virtual Task<absl::Status> WaitUntilSealed(uint32_t /*group*/) { co_return absl::OkStatus(); }
   // Returns a group by rendezvous hashing of `name`, passing over those that are full or have no
   // quorum, or 0 if none is known. The result for a name can change, so record it.
   uint32_t ChooseGroup(std::string_view name);
@@ -150,9 +155,19 @@ class ObjectStore {
     bool is_digest_only = false;
   };
 
+  // Where the names of a group are.
+  struct Route {
+    bool operator==(const Route&) const = default;
+
+    uint32_t target = 0;
+    // The groups that are being merged into `target`.
+    std::vector<uint32_t> sources;
+  };
+
   explicit ObjectStore(Runtime& runtime) : runtime_(runtime) {}
 
-  // The public methods validate their arguments and call these.
+  virtual Route GetRoute(uint32_t group) const { return {group}; }
+  // The public methods validate their arguments and call these, for the groups of the route.
   virtual Task<absl::Status> WriteObject(v1::ObjectReference reference, Buffer content) = 0;
   virtual Task<absl::StatusOr<Buffer>> ReadBytes(v1::ObjectReference reference, uint64_t offset,
                                                  uint64_t length, RangeVerifier verify) = 0;
@@ -163,6 +178,18 @@ class ObjectStore {
                                                            std::vector<NameRange> ranges);
 
  private:
+  // These follow the route, and start again if a response has changed it.
+  Task<absl::Status> RouteWrite(v1::ObjectReference reference, Buffer content);
+  Task<absl::StatusOr<Buffer>> RouteRead(v1::ObjectReference reference, uint64_t offset,
+                                         uint64_t length, RangeVerifier verify);
+  Task<absl::StatusOr<ScanResult>> RouteScan(uint32_t group, ScanOptions options);
+  Task<absl::Status> RouteDeletion(uint32_t group, std::string begin, std::string end);
+  // `ranges` must not be empty.
+  Task<std::vector<absl::Status>> RouteDeletions(uint32_t group, std::vector<NameRange> ranges);
+  Task<absl::Status> WaitUntilSourcesSealed(Route route);
+  // Also fails as a write to one of the sources would.
+  Task<absl::Status> PrepareRedirectedWrite(Route route, v1::ObjectReference reference);
+
   // Returns the groups in the order in which to try them for an object of `size` bytes.
   std::vector<uint32_t> RankGroups(std::string_view name, size_t size);
   // Returns the most unfinished writes with which one of `groups` is not congested.
@@ -179,6 +206,11 @@ class ObjectStore {
   std::map<uint32_t, TimePoint> failure_end_times_;
   std::map<uint32_t, TimePoint> slowness_end_times_;
 };
+
+// Returns the union of several groups' scans that end at `end`, or the first error. Of equal names,
+// it has the last group's object, and a tombstone in any group hides them.
+absl::StatusOr<ScanResult> MergeScans(std::vector<absl::StatusOr<ScanResult>> pages,
+                                      std::string end);
 
 // Returns the least name greater than `name`.
 std::string GetNameSuccessor(std::string_view name);

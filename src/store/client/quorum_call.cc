@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "store/client/succession.h"
+
 namespace keylease::store {
 namespace {
 
@@ -80,6 +82,9 @@ void QuorumCall::ReceiveReply(Reply reply) {
   if (HasErrorCode(reply.status, ErrorCode::kInvalidArgument) ||
       HasErrorCode(reply.status, ErrorCode::kPermissionDenied)) {
     return replies_.Push(reply.status);
+  }
+  if (request_.header.has_write() && group_.GetDescription().has_successor()) {
+    return replies_.Push(MakeSealedError(group_.GetDescription()));
   }
   replies_.Push(std::move(reply));
   if (!replica.last_error.ok()) return SendToNextReplica();

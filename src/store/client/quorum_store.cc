@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/logging.h"
+#include "runtime/combinators.h"
 #include "store/client/membership.h"
 #include "store/client/object_kind.h"
 #include "store/client/quorum_operations.h"
@@ -15,6 +16,7 @@ namespace {
 // Consecutive ranges of an object alternate between replicas at this granularity.
 constexpr uint64_t kStripeSize = uint64_t{1} << 20;
 constexpr std::chrono::milliseconds kBatchDelay{5};
+constexpr std::chrono::milliseconds kSealPollInterval{100};
 constexpr size_t kMaxBatchedContentSize = size_t{64} << 10;
 constexpr size_t kMaxBatchContentSize = size_t{1} << 20;
 
@@ -32,6 +34,10 @@ class QuorumStore final : public ObjectStore {
 
   void SetGroups(const std::vector<v1::StoreGroup>& descriptions) override {
     for (const v1::StoreGroup& description : descriptions) {
+      if (description.is_merged()) {
+        merged_successors_[description.index()] = description.successor();
+        continue;
+      }
       if (!IsValidGroup(description)) {
         LogEvent(LogLevel::kError, "store_group_invalid", {{"group", description.index()}});
         continue;
@@ -44,11 +50,67 @@ class QuorumStore final : public ObjectStore {
   std::vector<uint32_t> GetGroupIndexes() const override {
     std::vector<uint32_t> indexes;
     indexes.reserve(groups_by_index_.size());
-    for (const auto& [index, group] : groups_by_index_) indexes.push_back(index);
+    for (const auto& [index, group] : groups_by_index_) {
+      if (!FindSuccessor(index)) indexes.push_back(index);
+    }
     return indexes;
   }
 
+  Task<absl::Status> WaitUntilSealed(uint32_t index) override {
+    if (sealed_indexes_.contains(index)) co_return absl::OkStatus();
+    KL_CO_ASSIGN_OR_RETURN(ReplicaGroup* const group, FindGroup(index));
+    const auto sealed_slots = std::make_shared<std::set<size_t>>();
+    const auto record_reply = [sealed_slots, group](const Reply& reply) {
+      const v1::StoreGroup& description = group->GetDescription();
+      if (description.has_successor() && reply.response.is_serving() &&
+          reply.response.epoch() == description.epoch()) {
+        sealed_slots->insert(reply.slot);
+      }
+    };
+    for (const TimePoint deadline = GetRuntime().GetTime() + options_.timeout;
+         sealed_slots->size() < kQuorumSize; co_await GetRuntime().Sleep(kSealPollInterval)) {
+      if (GetRuntime().GetTime() >= deadline || merged_successors_.contains(index)) {
+        co_return MakeError(ErrorCode::kUnavailable,
+                            fmt::format("no quorum of store group {} is sealed", index));
+      }
+      for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+        v1::StoreRequest request;
+        group->Send(slot, request, {}, record_reply);
+      }
+    }
+    sealed_indexes_.insert(index);
+    co_return absl::OkStatus();
+  }
+
  private:
+  std::optional<uint32_t> FindSuccessor(uint32_t index) const {
+    if (options_.ignores_successors) return std::nullopt;
+    if (merged_successors_.contains(index)) return merged_successors_.at(index);
+    const auto group = groups_by_index_.find(index);
+    if (group == groups_by_index_.end() || !group->second.GetDescription().has_successor()) {
+      return std::nullopt;
+    }
+    return group->second.GetDescription().successor();
+  }
+
+  uint32_t FindLastSuccessor(uint32_t index) const {
+    while (const std::optional<uint32_t> successor = FindSuccessor(index)) index = *successor;
+    return index;
+  }
+
+  Route GetRoute(uint32_t group) const override {
+    Route route{FindLastSuccessor(group)};
+    if (options_.ignores_successors) return route;
+    for (const auto& [index, source] : groups_by_index_) {
+      const v1::StoreGroup& description = source.GetDescription();
+      if (description.has_successor() && !description.is_merged() &&
+          !merged_successors_.contains(index) && FindLastSuccessor(index) == route.target) {
+        route.sources.push_back(index);
+      }
+    }
+    return route;
+  }
+
   GroupHealth GetGroupHealth(uint32_t index) override {
     ReplicaGroup& group = groups_by_index_.at(index);
     return {group.HasQuorum(), group.GetWritableBytes()};
@@ -168,6 +230,9 @@ class QuorumStore final : public ObjectStore {
 
   const QuorumOptions options_;
   std::map<uint32_t, ReplicaGroup> groups_by_index_;
+  // By group. After a restore, such a group has no membership.
+  std::map<uint32_t, uint32_t> merged_successors_;
+  std::set<uint32_t> sealed_indexes_;
   // By group. A batch expires when it is sent.
   std::map<uint32_t, std::weak_ptr<WriteBatch>> open_batches_;
   TaskGroup batch_tasks_;

@@ -24,6 +24,8 @@ struct QuorumOptions {
   // For a client with thousands of concurrent writes. They share requests as with `is_background`,
   // but do not wait for another client's commit.
   bool is_bulk = false;
+  // Every operation reaches the stores of the group that it names, even if that has a successor.
+  bool ignores_successors = false;
 };
 
 // The client knows no group until SetGroups.

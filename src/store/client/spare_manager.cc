@@ -10,7 +10,6 @@ namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{500};
 constexpr std::chrono::seconds kPollTimeout{1};
-constexpr int kEpochBitsPerTerm = 24;
 
 // Returns how long the serving holder of `observer_slot` has been unable to reach `slot`: zero if
 // it reaches it, and nothing if that is unknown.
@@ -52,6 +51,7 @@ Task<void> SpareManager::ManageGroup(uint32_t index) {
     const auto group = std::ranges::find(groups, index, &v1::StoreGroup::index);
     if (group == groups.end() || group->node_names_size() != kReplicaCount) continue;
     const Responses responses = co_await PollStores(*group);
+    if (group->is_merged()) co_return;
     if (!group->has_candidate()) last_usable_time = runtime_.GetTime();
 
     // The stores know a later membership only if the metadata was restored from an old copy.
@@ -64,7 +64,7 @@ Task<void> SpareManager::ManageGroup(uint32_t index) {
       next = group->has_candidate() ? JudgeCandidate(*group, responses, last_usable_time)
                                     : ChooseCandidate(*group, responses);
       if (!next) continue;
-      next->set_epoch(std::max(group->epoch() + 1, options_.term << kEpochBitsPerTerm));
+      next->set_epoch(GetNextEpoch(group->epoch(), options_.term));
     }
     const absl::Status status = co_await options_.commit_group(*next);
     LogEvent(LogLevel::kWarning, "store_membership_changed",

@@ -65,7 +65,8 @@ Permissions GetPermissions(Role role, bool is_forwarded) {
               .may_read_identity = true,
               .may_assign_identity = true};
     case Role::kRestore:
-      return {.listable = kAllKinds, .writable = kAllKinds, .may_delete = true};
+      return {
+          .readable = kAllKinds, .listable = kAllKinds, .writable = kAllKinds, .may_delete = true};
     default:
       return {};
   }

@@ -13,6 +13,7 @@
 #include "runtime/combinators.h"
 #include "store/client/membership.h"
 #include "store/client/range_digest.h"
+#include "store/client/succession.h"
 #include "store/disk/set_aside_erasure.h"
 #include "store/replica/set_aside_identification.h"
 #include "store/replica/set_aside_recovery.h"
@@ -369,6 +370,7 @@ Task<absl::Status> Replica::Write(v1::WriteRequest request, Buffer payload, Urge
   static prometheus::Counter& written_bytes =
       GetCounter("store_written_bytes_total", "Content bytes received in writes");
   KL_CO_RETURN_IF_ERROR(ValidateWrite(request, payload.GetSize()));
+  if (membership_.has_successor()) co_return MakeSealedError(membership_);
   written_bytes.Increment(static_cast<double>(payload.GetSize()));
   std::vector<Change> changes;
   changes.reserve(request.changes_size());

@@ -133,6 +133,20 @@ class Cluster:
             wait_until(lambda: self.list_unready_nodes().keys() <= {spare_name}, f"{name} to serve")
         self.wait_until_serving()
 
+    def add_nodes(self, names: list[str]) -> None:
+        self.node_names += names
+        self._configure_nodes()
+        for name in names:
+            self.start_node(name)
+        self.run_operator_command("init")
+
+    def remove_nodes(self, names: list[str]) -> None:
+        """Kills nodes that the cluster directory no longer has, and empties their disks."""
+        for name in names:
+            self.kill_node(name)
+            self.disks[name].delete_files()
+            self.node_names.remove(name)
+
     def has_spare_taken_over(self, spare_name: str) -> bool:
         report = next(r for r in self.get_node_reports() if r["name"] == spare_name)
         return report["state"] == "serving" and not report.get("spare")

@@ -36,7 +36,7 @@ def list_full_profiles() -> list[Profile]:
         for index in range(4)
     ]
     case_lists[-1][-1] = "interrupt_backup"
-    case_lists.append([*GENERAL_CASE_NAMES, *SHARDED_CASES, "interrupt_backup"])
+    case_lists.append([*GENERAL_CASE_NAMES, *SHARDED_CASES, "interrupt_backup", "shrink_cluster"])
     return [make_loaded_profile(names, 25_000, 50) for names in case_lists]
 
 
@@ -45,7 +45,7 @@ def list_divided_profiles() -> list[Profile]:
     case_lists = [[*SHORT_CASES, *LONG_CASES][index::6] for index in range(6)]
     for index, name in enumerate([*SPARE_CASE_NAMES, "interrupt_backup"], start=3):
         case_lists[index].append(name)
-    case_lists.append([*SHARDED_CASES, "interrupt_backup"])
+    case_lists.append([*SHARDED_CASES, "interrupt_backup", "shrink_cluster"])
     case_lists.append([*GENERAL_CASE_NAMES, *SHARDED_CASES])
     return [
         make_loaded_profile(names, 12_500, 14 if index < 6 else 42)

@@ -12,6 +12,7 @@ from fault_check.cases import (
     limits,
     outages,
     partitions,
+    resizing,
     shards,
 )
 from fault_check.testbed import Testbed
@@ -80,5 +81,7 @@ FINAL_CASES = index_by_name(
     durability.replace_store_by_spare,
     durability.replace_metadata_by_spare,
     backups.interrupt_backup,
+    # It needs the nodes of SHARDED_CASES.
+    resizing.shrink_cluster,
 )
 CASES = SHORT_CASES | LONG_CASES | SHARDED_CASES | FINAL_CASES

@@ -1,0 +1,106 @@
+#include "store/client/group_merge.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "runtime/combinators.h"
+#include "store/client/object_kind.h"
+#include "store/client/protocol.h"
+#include "tenancy/object_names.h"
+
+namespace keylease::store {
+namespace {
+
+// These leave most of the stores' capacity to jobs.
+constexpr uint64_t kMaxTransferBytes = uint64_t{32} << 20;
+constexpr uint64_t kMaxTransferCount = 128;
+
+Task<absl::Status> CopyObject(ObjectStore& stores, uint32_t successor, Object object) {
+  const v1::ObjectReference& reference = object.reference;
+  absl::StatusOr<Buffer> content = Buffer(std::move(object.content));
+  if (reference.size() > kMaxListedContentSize) {
+    const auto copy = co_await stores.StatReplicated(successor, reference.name());
+    if (HasErrorCode(copy.status(), ErrorCode::kDeleted) ||
+        (copy.ok() && copy->digest() == reference.digest())) {
+      co_return absl::OkStatus();
+    }
+    content = co_await stores.Get(reference);
+    // No write of this name has been acknowledged.
+    if (HasErrorCode(content.status(), ErrorCode::kNotFound)) co_return absl::OkStatus();
+  }
+  absl::Status status = content.status();
+  if (status.ok()) {
+    status =
+        (co_await stores.Put(successor, reference.name(), *std::move(content), reference.digest()))
+            .status();
+  }
+  if (HasErrorCode(status, ErrorCode::kAlreadyExists) &&
+      GetObjectKind(reference.name()) == ObjectKind::kInput) {
+    // A part was uploaded twice with different bytes. Both are deleted when its job ends.
+    co_return MakeObjectError(ErrorCode::kUnavailable, reference.name(), "is in both groups");
+  }
+  co_return HasErrorCode(status, ErrorCode::kDeleted) ? absl::OkStatus() : status;
+}
+
+}  // namespace
+
+Task<absl::Status> MeasureMerge(ObjectStore& stores, uint32_t source, uint32_t successor,
+                                MergeProgress& progress) {
+  for (const std::string end = GetPrefixEnd(""); progress.next_name < end;) {
+    KL_CO_ASSIGN_OR_RETURN(const ScanResult page,
+                           co_await stores.Scan(source, progress.next_name, end, kMaxListLimit));
+    KL_CO_ASSIGN_OR_RETURN(
+        const ScanResult copies,
+        co_await stores.Scan(successor, progress.next_name, page.end, kMaxListLimit));
+    const auto get_name = [](const Object& object) -> const std::string& {
+      return object.reference.name();
+    };
+    for (const Object& object : page.objects) {
+      const std::string& name = get_name(object);
+      if (name >= copies.end) break;
+      const auto copy = std::ranges::lower_bound(copies.objects, name, {}, get_name);
+      if (copy == copies.objects.end() || get_name(*copy) != name) {
+        ++progress.object_count;
+        progress.byte_count += object.reference.size();
+      } else if (copy->reference.digest() != object.reference.digest() &&
+                 GetObjectKind(name) != ObjectKind::kInput) {
+        co_return MakeObjectError(
+            ErrorCode::kFailedPrecondition, name,
+            fmt::format("has other content in store group {} than in {}", successor, source));
+      }
+    }
+    progress.next_name = copies.end;
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> MergeStoreGroup(ObjectStore& stores, uint32_t source, uint32_t successor,
+                                   MergeProgress& progress) {
+  KL_CO_RETURN_IF_ERROR(co_await stores.WaitUntilSealed(source));
+  for (const std::string end = GetPrefixEnd(""); progress.next_name < end;) {
+    KL_CO_ASSIGN_OR_RETURN(ScanResult page,
+                           co_await stores.Scan(source, progress.next_name, end, kMaxListLimit,
+                                                /*include_content=*/true));
+    for (const absl::Status& status : co_await stores.DeleteRanges(
+             successor, {page.tombstones.begin(), page.tombstones.end()})) {
+      KL_CO_RETURN_IF_ERROR(status);
+    }
+    uint64_t byte_count = 0;
+    uint64_t max_size = 1;
+    std::vector<Task<absl::Status>> copies;
+    for (Object& object : page.objects) {
+      byte_count += object.reference.size();
+      max_size = std::max(max_size, object.reference.size());
+      copies.push_back(CopyObject(stores, successor, std::move(object)));
+    }
+    KL_CO_RETURN_IF_ERROR(co_await WhenAllSucceed(
+        stores.GetRuntime(), std::move(copies),
+        std::clamp<uint64_t>(kMaxTransferBytes / max_size, 1, kMaxTransferCount)));
+    progress = {page.end, progress.object_count + page.objects.size(),
+                progress.byte_count + byte_count};
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace keylease::store

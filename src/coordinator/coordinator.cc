@@ -224,6 +224,7 @@ Task<void> Coordinator::RunElections() {
                    .node_name = config_.node().name(),
                    .min_epoch = min_epoch_,
                    .deferral_period = std::exchange(deferral_period, {}),
+                   .probe_node = std::bind_front(&Coordinator::ProbeCoordinator, this),
                    .observe_leader = std::bind_front(&Coordinator::ObserveLeader, this)});
     absl::Status failure = session.status();
     if (session.ok()) {
@@ -254,6 +255,13 @@ Task<void> Coordinator::RunElections() {
         (failure.ok() || IsRetryable(failure)) && generation_log_failure_.ok();
     co_await runtime_.Sleep(is_transient ? kRetryDelay : kPermanentFailureDelay);
   }
+}
+
+Task<bool> Coordinator::ProbeCoordinator(std::string node_name) {
+  const auto node = std::ranges::find(config_.peers(), node_name, &v1::NodeDescription::name);
+  // Nothing is known of a coordinator that was added after this one started.
+  if (node == config_.peers().end()) co_return true;
+  co_return (co_await net::FetchNodeStatus(runtime_, GetEndpoint(*node))).ok();
 }
 
 bool Coordinator::ObserveLeader(const absl::StatusOr<v1::LeaderRecord>& leader) {

@@ -75,6 +75,7 @@ class Coordinator final : public HostedNode {
   }
 
   Task<void> RunElections();
+  Task<bool> ProbeCoordinator(std::string node_name);
   bool ObserveLeader(const absl::StatusOr<v1::LeaderRecord>& leader);
   // Finishes only if the term cannot start.
   Task<absl::Status> RunTerm();

@@ -14,6 +14,7 @@ using SessionResult = absl::StatusOr<std::unique_ptr<ShardSession>>;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(100);
 constexpr size_t kSessionIdBytes = 16;
+constexpr Duration kProbeTimeout = std::chrono::milliseconds(600);
 // Exceeds the number of elections that a recovered log can have lost. The stores keep tombstones
 // and results of those epochs, so an epoch must never be used twice.
 constexpr uint64_t kRecoveryEpochIncrement = 100'000;
@@ -44,6 +45,55 @@ class StallTimer {
   TimePoint change_time_;
   TimePoint last_read_time_;
   Duration stall_duration_{};
+};
+
+// A lost zone can take both etcd's leader and the shard's. Their timeouts then overlap.
+class LeaderProbe {
+ public:
+  LeaderProbe(Runtime& runtime, const CampaignConfig& config)
+      : runtime_(runtime), config_(config) {}
+
+  // Probes the last known leader after a failed read.
+  void RecordRead(const absl::StatusOr<v1::LeaderRecord>& leader) {
+    const bool follows_failure = std::exchange(has_read_failed_, !leader.ok());
+    if (!leader.ok()) {
+      if (config_.probe_node && !leader_.node_name().empty() &&
+          leader_.node_name() != config_.node_name && task_.GetTaskCount() == 0) {
+        task_.Spawn(ProbeLeader());
+      }
+      return;
+    }
+    // The first read after an outage may show a commit from before it.
+    if (leader->epoch() != leader_.epoch() ||
+        (!follows_failure && leader->sequence() != leader_.sequence())) {
+      task_.CancelTasks();
+      is_silent_ = false;
+      progress_time_ = runtime_.GetTime();
+    }
+    leader_ = *leader;
+  }
+
+  // Returns `stall_duration` with the preceding outage, if the leader was silent during that and
+  // has missed a heartbeat since.
+  Duration AddOutage(Duration stall_duration) const {
+    return is_silent_ && stall_duration > config_.session.heartbeat_interval
+               ? std::max(stall_duration, runtime_.GetTime() - progress_time_)
+               : stall_duration;
+  }
+
+ private:
+  Task<void> ProbeLeader() {
+    is_silent_ = !co_await WhenAny(runtime_, config_.probe_node(leader_.node_name()),
+                                   ReturnAfter(runtime_, kProbeTimeout, false));
+  }
+
+  Runtime& runtime_;
+  const CampaignConfig& config_;
+  v1::LeaderRecord leader_;
+  TimePoint progress_time_;
+  bool has_read_failed_ = false;
+  bool is_silent_ = false;
+  TaskGroup task_;
 };
 
 Task<SessionResult> TakeOver(Runtime& runtime, const CampaignConfig& config, ShardStorage& storage,
@@ -79,6 +129,7 @@ Task<SessionResult> Campaign(Runtime& runtime, CampaignConfig config) {
   KL_CO_RETURN_IF_ERROR(ValidateName("shard name", config.shard_name));
   ShardStorage storage(runtime, config.members, config.shard_name);
   StallTimer stall_timer;
+  LeaderProbe leader_probe(runtime, config);
   const TimePoint deferral_end_time = runtime.GetTime() + config.deferral_period;
   // The error of the last ReadAgreedLeaderRecord. It applies until the polled record changes.
   absl::Status agreement_status;
@@ -87,12 +138,14 @@ Task<SessionResult> Campaign(Runtime& runtime, CampaignConfig config) {
     if (!is_first_poll) co_await runtime.Sleep(kPollInterval);
     const absl::StatusOr<std::string> polled_record = co_await storage.ReadLeaderRecord();
     const bool is_deferred = runtime.GetTime() < deferral_end_time;
-    const bool is_stalled =
-        stall_timer.RecordRead(polled_record, runtime.GetTime()) >= config.takeover_timeout &&
-        (!is_deferred ||
-         runtime.GetTime() >= stall_timer.GetChangeTime() + config.deferred_takeover_timeout);
     const absl::StatusOr<v1::LeaderRecord> leader =
         polled_record.ok() ? ParseLeaderRecord(*polled_record) : polled_record.status();
+    const Duration stall_duration = stall_timer.RecordRead(polled_record, runtime.GetTime());
+    leader_probe.RecordRead(leader);
+    const bool is_stalled =
+        leader_probe.AddOutage(stall_duration) >= config.takeover_timeout &&
+        (!is_deferred ||
+         runtime.GetTime() >= stall_timer.GetChangeTime() + config.deferred_takeover_timeout);
     if (leader.ok()) {
       KL_CO_RETURN_IF_ERROR(CheckClusterVersion(leader->cluster_version()));
       runtime.RaiseClusterVersion(leader->cluster_version());

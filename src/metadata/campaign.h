@@ -24,6 +24,9 @@ struct CampaignConfig {
   // for a takeover or a commit.
   Duration deferral_period{};
   Duration deferred_takeover_timeout = std::chrono::seconds(10);
+  // Returns whether this coordinator's process responds. If the leader's does not while etcd is
+  // unavailable, that time counts toward `takeover_timeout`. May be null.
+  std::function<Task<bool>(std::string node_name)> probe_node;
   SessionOptions session;
   // Gets the result of each poll of the leader record, several times a second. Returns whether to
   // request that this leader resign. May be null.

@@ -64,6 +64,20 @@ TEST(FailoverTimeTest, TheLeadersOfTwoShardsLosePower) {
   });
 }
 
+Task<void> ElectEtcdLeaderSlowly(SimulatedShard& shard, Runtime& runtime) {
+  shard.etcd.SetQuorum(false);
+  co_await runtime.Sleep(milliseconds(1500));
+  shard.etcd.SetQuorum(true);
+}
+
+TEST(FailoverTimeTest, AZoneWithTheLeadersOfTheShardAndOfEtcdLosesPower) {
+  ExpectShortDelayForEveryLeader([](SimulatedShard& shard, const std::string& leader) {
+    shard.simulator.CrashNode(leader, Simulator::Crash::kPowerLoss);
+    shard.simulator.StartNode("election", Role::kMetadata,
+                              std::bind_front(ElectEtcdLeaderSlowly, std::ref(shard)));
+  });
+}
+
 TEST(FailoverTimeTest, ALeaderIsCutFromEtcd) {
   ExpectShortDelayForEveryLeader([](SimulatedShard& shard, const std::string& leader) {
     shard.etcd.SetReachable(leader, false);

@@ -119,6 +119,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [metadata-restarts](decisions/metadata-restarts.md): restarting etcd members whose disks may be old
 - [decommissioning](decisions/decommissioning.md): removing a store group or a shard under load, and adding a shard without restarts
 - [gateway-discovery](decisions/gateway-discovery.md): how clients learn and remember gateways, and when they must not
+- [dependencies](decisions/dependencies.md): a RocksDB hang, the pinned etcd revision, private interfaces of gRPC, and etcd 3.5
 - [zones](decisions/zones.md): placing replicas and spares, and the gap after a zone's loss
 - [spare-metadata](decisions/spare-metadata.md): replacing a lost metadata node without an operator
 - [simulated-histories](decisions/simulated-histories.md): what the fault histories cover, and the broken builds that they catch

@@ -28,7 +28,9 @@
 namespace keylease::metadata {
 namespace {
 
-constexpr int kMinPatchVersion = 23;
+// Each supported series, with its least patch version.
+constexpr std::array<std::pair<const char*, int>, 2> kSupportedVersions = {
+    {{"3.4", 23}, {"3.5", 16}}};
 constexpr std::chrono::milliseconds kShutdownTimeout{300};
 constexpr std::chrono::milliseconds kExitPollInterval{5};
 // A transaction holds one commit of the largest size, and the leader record.
@@ -74,7 +76,6 @@ std::vector<std::string> MakeArguments(const v1::NodeConfig& config, EtcdStartMo
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=10s",
       "--quota-backend-bytes=8589934592",
-      "--experimental-backend-bbolt-freelist-type=map",
       "--experimental-warning-apply-duration=1s",
       "--logger=zap",
       "--log-outputs=stderr",
@@ -112,8 +113,11 @@ absl::StatusOr<FileDescriptor> OpenAuthorities(const v1::TlsFiles& files) {
 // One writer sends all transactions, so more than two threads only add wake-ups.
 // RES_OPTIONS also makes Go use glibc's resolver. etcd allows 1.5 s for a connection, lookup
 // included, and with `rotate` one of its next attempts starts at a name server that responds.
+// The type of free list is 3.5's default. That release would refuse the flag, but ignores the
+// variable.
 std::vector<std::string> MakeEnvironment() {
-  return {"GOMAXPROCS=2", "RES_OPTIONS=rotate " + GetResolverOptions()};
+  return {"GOMAXPROCS=2", "ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE=map",
+          "RES_OPTIONS=rotate " + GetResolverOptions()};
 }
 
 // Runs between fork and exec, so it makes only async-signal-safe calls.
@@ -160,16 +164,20 @@ absl::StatusOr<std::string> ReadVersionOutput(const std::filesystem::path& progr
 
 absl::Status CheckEtcdVersion(std::string_view version_output) {
   const std::string first_line(version_output.substr(0, version_output.find('\n')));
-  absl::string_view patch_text = first_line;
-  int patch_version = 0;
-  if (absl::ConsumePrefix(&patch_text, "etcd Version: 3.4.") &&
-      absl::SimpleAtoi(patch_text, &patch_version) && patch_version >= kMinPatchVersion) {
-    return absl::OkStatus();
+  std::vector<std::string> ranges;
+  for (const auto& [series, min_patch_version] : kSupportedVersions) {
+    absl::string_view patch_text = first_line;
+    int patch_version = 0;
+    if (absl::ConsumePrefix(&patch_text, fmt::format("etcd Version: {}.", series)) &&
+        absl::SimpleAtoi(patch_text, &patch_version) && patch_version >= min_patch_version) {
+      return absl::OkStatus();
+    }
+    ranges.push_back(fmt::format("{0}.{1} or a later {0} release", series, min_patch_version));
   }
   return MakeError(ErrorCode::kFailedPrecondition,
-                   fmt::format("`etcd --version` prints {}, but a metadata node needs etcd 3.4.{} "
-                               "or a later 3.4 release, because it reads and writes etcd's log",
-                               QuoteText(first_line), kMinPatchVersion));
+                   fmt::format("`etcd --version` prints {}, but a metadata node needs etcd {}, "
+                               "because it reads and writes etcd's log",
+                               QuoteText(first_line), fmt::join(ranges, ", or ")));
 }
 
 std::string_view GetStartModeName(EtcdStartMode mode) {

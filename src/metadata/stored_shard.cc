@@ -77,7 +77,11 @@ ShardReader::ShardReader(std::string_view shard_name) : prefix_(GetShardPrefix(s
 
 absl::Status ShardReader::AddPage(absl::StatusOr<etcd::RangeResponse> page) {
   if (!page.ok()) {
-    if (request_.limit() == kMinPageRecordCount) return page.status();
+    if (request_.limit() == kMinPageRecordCount) {
+      if (request_.revision() == 0) return page.status();
+      request_.clear_revision();
+      has_several_revisions_ = true;
+    }
     request_.set_limit(kMinPageRecordCount);
     return absl::OkStatus();
   }
@@ -102,7 +106,12 @@ absl::Status ShardReader::AddPage(absl::StatusOr<etcd::RangeResponse> page) {
                          std::move(*entry.mutable_value()));
   }
   is_complete_ = !page->more();
-  return absl::OkStatus();
+  if (!is_complete_ || !has_several_revisions_) return absl::OkStatus();
+  // A mismatch is no evidence of damage here.
+  const absl::StatusOr<v1::LeaderRecord> leader = VerifyShard(shard_);
+  if (leader.ok() && leader->has_content_checksum()) return absl::OkStatus();
+  return MakeError(ErrorCode::kUnavailable,
+                   fmt::format("{} changed during a read that outlasted its revision", prefix_));
 }
 
 }  // namespace keylease::metadata

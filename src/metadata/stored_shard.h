@@ -59,14 +59,15 @@ struct StoredShard {
 // Returns the leader record, or DATA_LOSS if a checksum does not match.
 absl::StatusOr<v1::LeaderRecord> VerifyShard(const StoredShard& shard);
 
-// Assembles a StoredShard from the pages of one member, all at one revision.
+// Assembles a StoredShard from the pages of one member, all at one revision. If etcd compacts that
+// revision meanwhile, the rest is read at a later one, and the result must match its checksum.
 class ShardReader {
  public:
   explicit ShardReader(std::string_view shard_name);
 
   bool IsComplete() const { return is_complete_; }
   const etcd::RangeRequest& GetNextRequest() const { return request_; }
-  // Returns the error of `page`, unless a smaller page may avoid it.
+  // Returns the error of `page`, unless a smaller page or a later revision may avoid it.
   absl::Status AddPage(absl::StatusOr<etcd::RangeResponse> page);
   StoredShard TakeShard() { return std::move(shard_); }
 
@@ -75,6 +76,7 @@ class ShardReader {
   etcd::RangeRequest request_;
   StoredShard shard_;
   bool is_complete_ = false;
+  bool has_several_revisions_ = false;
 };
 
 }  // namespace keylease::metadata

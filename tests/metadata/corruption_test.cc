@@ -176,7 +176,9 @@ TEST(LeaderRecordTest, EveryFlippedBitIsOutvotedByOneIntactCopy) {
 TEST(EtcdVersionTest, OnlyTheTestedSeriesIsAccepted) {
   EXPECT_EQ(CheckEtcdVersion("etcd Version: 3.4.23\nGit SHA: none\n"), absl::OkStatus());
   EXPECT_EQ(CheckEtcdVersion("etcd Version: 3.4.37\n"), absl::OkStatus());
-  for (const char* output : {"etcd Version: 3.4.9\n", "etcd Version: 3.5.23\n", ""}) {
+  EXPECT_EQ(CheckEtcdVersion("etcd Version: 3.5.16\n"), absl::OkStatus());
+  for (const char* output :
+       {"etcd Version: 3.4.9\n", "etcd Version: 3.5.15\n", "etcd Version: 3.6.23\n", ""}) {
     EXPECT_THAT(CheckEtcdVersion(output).ToString(), HasSubstr("needs etcd 3.4.23"));
   }
 }

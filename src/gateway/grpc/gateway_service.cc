@@ -1,9 +1,8 @@
 #include "gateway/grpc/gateway_service.h"
 
 #include <grpcpp/generic/async_generic_service.h>
-#include <grpcpp/impl/codegen/server_callback_handlers.h>
 
-#include <list>
+#include <map>
 
 #include "base/metrics.h"
 #include "gateway/access.h"
@@ -119,16 +118,22 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
                                                std::ref(executor_)));
   }
 
-  // gRPC could refuse an unknown method itself, but ConnectionLimiter must count the call, which
-  // holds memory until the client takes the response.
+  // ConnectionLimiter must also count the call of an unknown method, which holds memory until the
+  // client takes the response.
   RawReactor* CreateReactor(grpc::GenericCallbackServerContext* context) override {
-    return StartCall({.allows_submit = true, .allows_operator = true}, QueueType::kOtherCalls,
-                     unknown_method_, context);
+    const auto known = methods_.find(context->method());
+    const MethodEntry& entry = known != methods_.end() ? known->second : unknown_method_;
+    return StartCall(entry.access, entry.queue_type, entry.method, context);
   }
 
  private:
   using QueueType = FairExecutor::QueueType;
   using Method = std::function<Task<SerializedResponse>(RawCall&, Call&)>;
+  struct MethodEntry {
+    MethodAccess access;
+    QueueType queue_type;
+    Method method;
+  };
   // Runs before the request is received. An error ends the call. Only submissions have one.
   using HeaderCheck = absl::Status (*)(Call&);
 
@@ -245,18 +250,10 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
     co_await raw_call->Respond(std::move(status));
   }
 
-  // Does what generated code does for a raw bidirectional callback method.
   void AddRawMethod(const char* name, Method method,
                     QueueType queue_type = QueueType::kOtherCalls) {
-    const auto& [path, stored_method] =
-        methods_.emplace_back(std::string("/keylease.v1.Gateway/") + name, std::move(method));
-    AddMethod(new grpc::internal::RpcServiceMethod(
-        path.c_str(), grpc::internal::RpcMethod::BIDI_STREAMING, nullptr));
-    MarkMethodRawCallback(
-        static_cast<int>(methods_.size()) - 1,
-        new grpc::internal::CallbackBidiHandler<grpc::ByteBuffer, grpc::ByteBuffer>(
-            std::bind_front(&GatewayService::StartCall, this, GetMethodAccess(name), queue_type,
-                            std::cref(stored_method))));
+    methods_[std::string("/keylease.v1.Gateway/") + name] = {GetMethodAccess(name), queue_type,
+                                                             std::move(method)};
   }
 
   // Runs on a thread of gRPC.
@@ -281,9 +278,11 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
   Backend& backend_;
   ConnectionLimiter& connections_;
   const Duration transfer_timeout_;
-  const Method unknown_method_ = RefuseUnknownMethod;
-  // By path. gRPC keeps pointers to these.
-  std::list<std::pair<std::string, Method>> methods_;
+  const MethodEntry unknown_method_ = {{.allows_submit = true, .allows_operator = true},
+                                       QueueType::kOtherCalls,
+                                       RefuseUnknownMethod};
+  // By path. Only the constructor changes it.
+  std::map<std::string, MethodEntry> methods_;
   // StreamedRequest names those that a client can use.
   StreamedMethods streamed_methods_;
   FairExecutor executor_{backend_.GetRuntime()};

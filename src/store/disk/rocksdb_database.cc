@@ -80,7 +80,9 @@ rocksdb::DBOptions MakeDatabaseOptions() {
   options.allow_fallocate = false;
   options.allow_concurrent_memtable_write = false;
   options.max_open_files = 256;
-  options.max_background_jobs = 4;
+  // Before RocksDB 8.7, an atomic flush waits for ever if a concurrent, older one fails.
+  options.max_background_flushes = 1;
+  options.max_background_compactions = 3;
   options.max_total_wal_size = uint64_t{128} << 20;
   options.max_manifest_file_size = uint64_t{16} << 20;
   options.info_log = std::make_shared<EventLogger>();

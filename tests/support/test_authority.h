@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <random>
 #include <stdexcept>
 #include <string>
 
@@ -17,6 +18,14 @@
 #include "tests/support/failed_test_logs.h"
 
 namespace keylease::test {
+
+// Unlike GenerateRandomBytes, these differ between processes that run one simulation.
+inline std::string GenerateUnseededBytes(size_t byte_count) {
+  std::random_device device;
+  std::string bytes(byte_count, '\0');
+  for (char& byte : bytes) byte = static_cast<char>(device());
+  return bytes;
+}
 
 // A directory that is removed with its content on destruction.
 class TemporaryDirectory {
@@ -33,7 +42,7 @@ class TemporaryDirectory {
 
  private:
   const std::filesystem::path path_ = std::filesystem::temp_directory_path() /
-                                      ("keylease-test-" + EncodeHex(GenerateRandomBytes(6)));
+                                      ("keylease-test-" + EncodeHex(GenerateUnseededBytes(6)));
 };
 
 class TestAuthority {
@@ -67,7 +76,7 @@ class TestAuthority {
 
 // Returns a free "host:port" on a random loopback host, so that concurrent tests do not collide.
 inline std::string PickLoopbackAddress() {
-  const std::string random = GenerateRandomBytes(2);
+  const std::string random = GenerateUnseededBytes(2);
   const uint8_t third_octet = random[0];
   const uint8_t fourth_octet = 1 + static_cast<uint8_t>(random[1]) % 254;
   sockaddr_in address{.sin_family = AF_INET};

@@ -15,3 +15,5 @@ and only those histories had a test of their replay. Every other simulation with
 
 Every `Simulator` seeds OpenSSL for its thread, so no fixture can omit that. With `KEYLEASE_PRINT_TRACE_DIGESTS` set, each simulator prints the digest of its events, and so two runs of any suite can be compared.
 `ClusterReplayTest` does that for the test above and for histories with merged jobs.
+
+The first version of the fix also seeded the names of temporary directories, so concurrent test processes shared one. Those names now come from the kernel.

@@ -9,6 +9,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [key-switch-memory](decisions/key-switch-memory.md): key switching is bound by memory
 - [software-prefetching](decisions/software-prefetching.md): what limits a key switch without its memory traffic
 - [loaded-kernels](decisions/loaded-kernels.md): why a loaded worker is slower than an idle core
+- [lazy-kernels](decisions/lazy-kernels.md): where a saturated worker's cycles go, and why its keys are not weighted
 - [two-prime-digits](decisions/two-prime-digits.md): fewer NTTs with the keys that SEAL can produce
 - [hybrid-keys](decisions/hybrid-keys.md): keys on one pool of primes
 - [compact-ciphertexts](decisions/compact-ciphertexts.md): sending only selected coefficients

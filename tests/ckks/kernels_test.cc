@@ -52,6 +52,19 @@ class KernelsTest : public testing::TestWithParam<std::tuple<InstructionSet, int
     return values;
   }
 
+  Residues Normalize(Residues lazy) const {
+    kernels_->ScaleLazyDifference(Residues(degree_).data(), lazy.data(), prime_ - 1, degree_,
+                                  lazy.data());
+    return lazy;
+  }
+
+  Residues MakeLazy(const Residues& residues, uint64_t factor) const {
+    Residues scratch(degree_);
+    const uint64_t* const lazy =
+        kernels_->MakeLazy(residues.data(), factor, degree_, scratch.data());
+    return {lazy, lazy + degree_};
+  }
+
   void CheckTransforms(const std::vector<int64_t>& coefficients, int64_t magnitude) {
     Residues values(degree_);
     kernels_->ForwardNtt(coefficients.data(), magnitude, degree_, Reduction::kCanonical,
@@ -77,13 +90,17 @@ class KernelsTest : public testing::TestWithParam<std::tuple<InstructionSet, int
     }
     Residues lazy(degree_);
     kernels_->ForwardNtt(coefficients.data(), magnitude, degree_, Reduction::kLazy, lazy.data());
-    kernels_->Combine(values.data(), 0, lazy.data(), 1, degree_, lazy.data());
-    ASSERT_EQ(lazy, values);
+    ASSERT_EQ(Normalize(lazy), values);
 
     std::vector<int64_t> restored(degree_);
     kernels_->InverseNtt(values.data(), restored.data());
     for (size_t index = 0; index < degree_; ++index) {
       ASSERT_EQ(Reduce(restored[index]), Reduce(coefficients[index]));
+      ASSERT_LE(std::abs(restored[index]), prime_ / 2);
+    }
+    kernels_->InverseNtt(values.data(), restored.data(), prime_ / 3);
+    for (size_t index = 0; index < degree_; ++index) {
+      ASSERT_EQ(Reduce(restored[index]), Reduce(__int128{coefficients[index]} * (prime_ / 3)));
       ASSERT_LE(std::abs(restored[index]), prime_ / 2);
     }
   }
@@ -97,8 +114,7 @@ class KernelsTest : public testing::TestWithParam<std::tuple<InstructionSet, int
       kernels_->FinishForwardNtt(limb.data(), degree_, offset / kMaxTileSize, Reduction::kLazy,
                                  &limb[offset], no_prefetch);
     }
-    kernels_->Combine(coefficients.data(), 0, limb.data(), 1, degree_, limb.data());
-    EXPECT_EQ(limb, coefficients);
+    EXPECT_EQ(Normalize(limb), coefficients);
   }
 
   std::mt19937_64 random_{1};
@@ -189,9 +205,15 @@ TEST_P(KernelsTest, ElementwiseOperationsMatchDefinitions) {
   EXPECT_EQ(actual, Tabulate([&](size_t index) {
               return left[index] * factor + __int128{right[index]} * (prime_ / 2);
             }));
+  kernels_->ScaleLazyDifference(left.data(), MakeLazy(right, 1).data(), factor, degree_,
+                                actual.data());
+  EXPECT_EQ(actual, Tabulate([&](size_t index) {
+              return (__int128{left[index]} - right[index]) * factor;
+            }));
   std::vector<uint8_t> packed(kernels_->GetPackedBytes(degree_) + 64);
   kernels_->Pack(right.data(), degree_, packed.data());
-  kernels_->AddPackedProduct(right.data(), left.data(), packed.data(), degree_, actual.data());
+  kernels_->AddPackedProduct(right.data(), Reduction::kCanonical, left.data(), packed.data(),
+                             degree_, actual.data());
   EXPECT_EQ(actual,
             Tabulate([&](size_t index) { return (__int128{left[index]} + 1) * right[index]; }));
   for (const int shift : {10, 49, 50, 51, 61}) {
@@ -257,59 +279,90 @@ TEST_P(KernelsTest, CyclicProductMatchesDefinition) {
 }
 
 TEST_P(KernelsTest, KeyProductOfLazyDigitsMatchesDefinition) {
+  // The digits come from an NTT, from canonical residues, and from the most negative ones.
   const std::vector<int64_t> coefficients = Sample<int64_t>(-(int64_t{1} << 49), int64_t{1} << 49);
-  Residues digit(degree_);
-  Residues lazy_digit(degree_);
-  kernels_->ForwardNtt(coefficients.data(), 1ULL << 49, degree_, Reduction::kCanonical,
-                       digit.data());
+  Residues transformed(degree_);
   kernels_->ForwardNtt(coefficients.data(), 1ULL << 49, degree_, Reduction::kLazy,
-                       lazy_digit.data());
+                       transformed.data());
+  const Residues lazy_digits[] = {transformed, MakeLazy(SampleResidues(), 1),
+                                  MakeLazy(Sample<uint64_t>(0, prime_ / 2), prime_ - 1)};
   const Residues key = SampleResidues();
   const Residues addend = SampleResidues();
+  const Residues weights = SampleResidues();
   std::vector<uint8_t> packed_key(kernels_->GetPackedBytes(degree_) + 64);
   kernels_->Pack(key.data(), degree_, packed_key.data());
   const std::vector<uint16_t> sources = ComputeSourceIndices(context_->GetParameters(), 27);
   PrefetchQueue no_prefetch;
-  const std::pair<bool, size_t> cases[] = {
-      {false, kMaxTermCount}, {true, kMaxTermCount}, {true, 1}, {true, 2}, {true, 3}, {true, 4}};
-  for (const auto [is_packed, term_count] : cases) {
-    const auto* half = is_packed ? packed_key.data() : reinterpret_cast<const uint8_t*>(key.data());
-    const std::vector<DigitTerm> terms(term_count, {lazy_digit.data(), {half, half}});
-    Residues outputs[2] = {Residues(degree_), Residues(degree_)};
-    KeyProduct product{.terms = terms.data(),
-                       .term_count = terms.size(),
-                       .is_key_packed = is_packed,
-                       .source_indices = sources.data(),
-                       .addends = {addend.data()},
-                       .addend_factor = prime_ - 1,
-                       .outputs = {outputs[0].data(), outputs[1].data()}};
-    kernels_->MultiplyKey(product, degree_, no_prefetch);
-    const auto get_sum = [&](size_t index) {
-      return __int128{digit[sources[index]]} * key[index] * std::ssize(terms);
-    };
-    EXPECT_EQ(outputs[0],
-              Tabulate([&](size_t index) { return get_sum(index) - addend[sources[index]]; }));
-    EXPECT_EQ(outputs[1], Tabulate(get_sum));
-    product.weights = {addend.data()};
-    product.accumulates = true;
-    kernels_->MultiplyKey(product, degree_, no_prefetch);
-    EXPECT_EQ(outputs[1], Tabulate([&](size_t index) {
-                return __int128{Reduce(get_sum(index))} * (addend[index] + 1);
-              }));
+  const std::pair<bool, size_t> cases[] = {{false, kMaxTermCount},
+                                           {true, kMaxTermCount},
+                                           {false, 0},
+                                           {true, 1},
+                                           {true, 2},
+                                           {true, 3},
+                                           {true, 4},
+                                           {true, 5}};
+  for (const Residues& lazy_digit : lazy_digits) {
+    const Residues digit = Normalize(lazy_digit);
+    for (const auto [is_packed, term_count] : cases) {
+      const auto* half =
+          is_packed ? packed_key.data() : reinterpret_cast<const uint8_t*>(key.data());
+      const std::vector<DigitTerm> terms(term_count, {lazy_digit.data(), {half, half}});
+      const uint64_t addend_factor = term_count % 2 == 0 ? 1 : prime_ - 1;
+      const Residues lazy_addend = MakeLazy(addend, addend_factor);
+      Residues outputs[2] = {Residues(degree_), Residues(degree_)};
+      KeyProduct product{.terms = terms.data(),
+                         .term_count = terms.size(),
+                         .is_key_packed = is_packed,
+                         .source_indices = sources.data(),
+                         .addends = {lazy_addend.data()},
+                         .outputs = {outputs[0].data(), outputs[1].data()}};
+      // A lazy sum does not grow with its length.
+      constexpr size_t kPairCount = 12;
+      for (size_t step = 0; step < 2 * kPairCount; ++step) {
+        product.weights = {step % 4 < 2 ? weights.data() : nullptr};
+        product.accumulates = step > 0;
+        product.reduction = step + 1 < 2 * kPairCount ? Reduction::kLazy : Reduction::kCanonical;
+        kernels_->MultiplyKey(product, degree_, no_prefetch);
+      }
+      for (size_t output = 0; output < 2; ++output) {
+        EXPECT_EQ(outputs[output], Tabulate([&](size_t index) {
+                    const size_t source = sources[index];
+                    const __int128 sum =
+                        Reduce(Reduce(__int128{digit[source]} * key[index]) * __int128{term_count} +
+                               (output == 0 ? __int128{addend[source]} * addend_factor : 0));
+                    return __int128{Reduce(sum * (weights[index] + 1))} * kPairCount;
+                  }))
+            << term_count << " terms";
+      }
+    }
   }
 }
 
 TEST_P(KernelsTest, SumOfRowsDoesNotOverflow) {
-  constexpr uint64_t kMaxValue = (uint64_t{1} << kMaxVectorPrimeBits) - 1;
-  const Residues row = Sample<uint64_t>(0, kMaxValue);
-  Residues rows;
-  Residues actual(kRowSize);
-  for (size_t row_count = 1; row_count <= 2 * kMaxLimbCount + 1; ++row_count) {
-    rows.insert(rows.end(), row.begin(), row.begin() + kRowSize);
-    kernels_->SumRows(rows.data(), Residues(row_count, prime_ - 1).data(), row_count,
-                      actual.data());
-    for (size_t index = 0; index < kRowSize; ++index) {
-      ASSERT_EQ(actual[index], Reduce(-__int128{row[index]} * row_count)) << row_count;
+  constexpr int64_t kMaxValue = kRowMagnitude - 1;
+  const std::vector<int64_t> row = Sample(-kMaxValue, kMaxValue);
+  for (size_t count = 1; count <= 2 * kMaxLimbCount; ++count) {
+    const std::vector<const int64_t*> sources(count, row.data());
+    const std::vector<double> fraction_factors(count, 0x1p-50);
+    std::vector<int64_t> quotients(kRowSize);
+    Residues rows((count + 1) * kRowSize);
+    kernels_->RoundFractions({sources.data(), fraction_factors.data(), count, kRowSize},
+                             quotients.data());
+    for (size_t index = 0; index <= count; ++index) {
+      kernels_->PrepareRow(index < count ? row.data() : quotients.data(), &rows[index * kRowSize]);
+    }
+    for (const uint64_t factor : {prime_ - 1, prime_ / 2, prime_ / 2 + 1}) {
+      Residues factors(count + 2, factor);
+      kernels_->EncodeRowFactors(count + 1, factors.data());
+      std::vector<int64_t> actual(kRowSize);
+      kernels_->SumRows(rows.data(), factors.data(), count + 1, actual.data());
+      for (size_t index = 0; index < kRowSize; ++index) {
+        const int64_t sum = row[index] * static_cast<int64_t>(count);
+        ASSERT_NEAR(quotients[index], std::ldexp(sum, -50), 0.5 + 0x1p-30) << count;
+        ASSERT_EQ(Reduce(actual[index]), Reduce(__int128{sum + quotients[index]} * factor))
+            << count;
+        ASSERT_LE(std::abs(actual[index]), (prime_ >> 45 == 0 ? 6 : 1) * prime_) << count;
+      }
     }
   }
 }

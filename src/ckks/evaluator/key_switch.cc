@@ -77,6 +77,10 @@ class LimbSwitcher {
   struct Target {
     std::array<uint64_t*, 2> limbs{};
     std::bitset<kMaxRingDegree / kMaxTileSize> written_tiles;
+    // The products of one group of digits that add to each tile.
+    size_t product_count = 0;
+    // By tile, those that have run so far. The tile is a lazy sum until the last one.
+    std::array<size_t, kMaxRingDegree / kMaxTileSize> added_counts{};
   };
 
   struct Product {
@@ -106,7 +110,11 @@ class LimbSwitcher {
       if (plaintext != nullptr)
         product.weights = GetPlaintextFactor(context_, *plaintext, prime_index_);
     }
-    if (key == nullptr) return;
+    ++product.target->product_count;
+    if (key == nullptr) {
+      has_unswitched_product_ = true;
+      return;
+    }
     ++key_count_;
     product.is_key_packed = key->GetStorage() != KeyStorage::kWords;
     product.key_tile_bytes =
@@ -120,6 +128,7 @@ class LimbSwitcher {
   // cost a pass over every key's result.
   void SelectNextGroup() {
     group_begin_ = group_end_;
+    ++started_group_count_;
     const size_t remaining_count = digits_.size() - group_begin_;
     const size_t max_size = key_count_ > 1 ? kMaxTermCount : kMaxGroupSize;
     const size_t group_count = std::max<size_t>((remaining_count + max_size - 1) / max_size, 1);
@@ -164,6 +173,7 @@ class LimbSwitcher {
                                   if (tile_count_ == 1) BeginTransforms(queue);
                                   FinishTransforms(tile, queue);
                                 });
+      LoadInputTiles(tile);
       for (size_t index = 0; index < products_.size(); ++index) {
         if (index + 1 < products_.size()) {
           ListProductOperands(products_[index + 1], tile);
@@ -229,19 +239,35 @@ class LimbSwitcher {
 
   // Completes one tile of the NTT of each digit in the group.
   void FinishTransforms(size_t tile, PrefetchQueue& queue) {
+    for (uint64_t* const limb : std::span(transforms_).first(transform_count_)) {
+      // Every finished tile replaces the first, which is still cached.
+      kernels_.FinishForwardNtt(limb, degree_, tile, Reduction::kLazy, limb, queue);
+    }
+  }
+
+  // Points the terms to their digits, and makes the lazy tiles that all products share.
+  void LoadInputTiles(size_t tile) {
+    size_t scratch_index = 0;
+    const auto make_lazy = [&](const uint64_t* residues, uint64_t factor) -> const uint64_t* {
+      if (residues == nullptr) return nullptr;
+      if (scratch_index == input_tiles_.size())
+        input_tiles_.emplace_back(tile_size_ * sizeof(uint64_t));
+      return kernels_.MakeLazy(residues, factor, tile_size_,
+                               input_tiles_[scratch_index++].GetData());
+    };
     auto transform = transforms_.begin();
     auto term = digit_terms_.begin();
     for (size_t index = group_begin_; index < group_end_; ++index) {
-      const uint64_t* residues = nullptr;
-      if (IsOwnDigit(index)) {
-        residues = decomposition_.GetLimb(prime_index_) + tile * tile_size_;
-      } else {
-        // Every finished tile replaces the first, which is still cached.
-        kernels_.FinishForwardNtt(*transform, degree_, tile, Reduction::kLazy, *transform, queue);
-        residues = *transform++;
-      }
+      const uint64_t* const residues =
+          IsOwnDigit(index) ? make_lazy(decomposition_.GetLimb(prime_index_) + tile * tile_size_, 1)
+                            : *transform++;
       term = std::fill_n(term, digits_[index].key_digit_indices.size(), DigitTerm{residues});
     }
+    for (size_t half = 0; half < 2; ++half) {
+      addend_tiles_[half] = make_lazy(GetAddendTile(task_.addends[half], tile), lift_factor_);
+    }
+    if (has_unswitched_product_)
+      switched_tile_ = make_lazy(GetAddendTile(task_.switched, tile), lift_factor_);
   }
 
   // Points the terms to the key's tiles, and expands the uniform ones of a seeded key.
@@ -268,18 +294,24 @@ class LimbSwitcher {
     const size_t target_tile = rotation.target_tiles[source_tile];
     const size_t offset = target_tile * tile_size_;
     Target& target = *product.target;
+    size_t& added_count = target.added_counts[target_tile];
+    if (added_count++ == 0 && target.written_tiles[target_tile]) {
+      for (uint64_t* limb : target.limbs)
+        kernels_.MakeLazy(limb + offset, 1, tile_size_, limb + offset);
+    }
+    const bool is_last =
+        group_end_ == digits_.size() && added_count == started_group_count_ * target.product_count;
     const KeyProduct arguments{
         .terms = digit_terms_.data(),
         .term_count = product.key_limbs.size(),
         .is_key_packed = product.is_key_packed,
         .source_indices = rotation.source_indices.data() + offset,
-        .addends = {GetAddendTile(task_.addends[0], source_tile),
-                    GetAddendTile(is_switched ? task_.addends[1] : task_.switched, source_tile)},
-        .addend_factor = lift_factor_,
+        .addends = {addend_tiles_[0], is_switched ? addend_tiles_[1] : switched_tile_},
         .weights = product.weights,
         .weight_offset = offset,
         .outputs = {target.limbs[0] + offset, target.limbs[1] + offset},
-        .accumulates = target.written_tiles[target_tile]};
+        .accumulates = target.written_tiles[target_tile],
+        .reduction = is_last ? Reduction::kCanonical : Reduction::kLazy};
     target.written_tiles[target_tile] = true;
     LoadKeyTiles(product, target_tile);
     const size_t pass_count = std::max<size_t>(arguments.term_count, 1);
@@ -345,8 +377,15 @@ class LimbSwitcher {
   std::deque<Target> targets_;
   std::vector<Product> products_;
   size_t key_count_ = 0;
+  bool has_unswitched_product_ = false;
+
+  // The current tile of the task's polynomials, lazy and lifted, or null.
+  std::array<const uint64_t*, 2> addend_tiles_{};
+  const uint64_t* switched_tile_ = nullptr;
+  std::vector<Block> input_tiles_;
 
   // The digits that are being multiplied.
+  size_t started_group_count_ = 0;
   size_t group_begin_ = 0;
   size_t group_end_ = 0;
   // By term of the group.

@@ -1,9 +1,13 @@
 // Kernels with AVX2 and FMA, for primes of up to 50 bits.
 //
 // AVX2 has no wide integer multiplication, so registers hold residues as signed doubles of
-// magnitude below 2^52. A fused multiply-add recovers the rounding error of a product, which makes
+// magnitude below 2^53. A fused multiply-add recovers the rounding error of a product, which makes
 // every result exact. A stage of the forward NTT adds at most 0.63q to the magnitude, so a narrow
-// prime needs no reduction and a wider one needs one per pass, of at most six stages.
+// prime needs no reduction and a wider one needs one per pass, of at most five stages.
+//
+// A lazy residue is such a double. For a wide prime it lies in [-0.63q, q), or within 1.5q in a
+// lazy sum. For a narrow prime its magnitude is below 35 * 2^45: the NTT's largest input and 17
+// stages. No residue is -0, because none is a bare product. See journal/decisions/lazy-kernels.md.
 
 #ifdef __x86_64__
 
@@ -18,9 +22,6 @@ namespace {
 constexpr double kUnsignedOffset = 0x1p52;
 // The same for integers of magnitude up to 2^51. Adding it rounds to the nearest integer.
 constexpr double kSignedOffset = 0x1.8p52;
-
-// Bounds the output of the forward NTT for a narrow prime: the largest input and 17 stages.
-constexpr uint64_t kMaxLazyMagnitude = uint64_t{35} << kMaxNarrowPrimeBits;
 
 __m256i LoadIntegers(const void* source) {
   return _mm256_loadu_si256(static_cast<const __m256i*>(source));
@@ -39,21 +40,72 @@ __m256i ToIntegers(__m256d doubles, double offset = kUnsignedOffset) {
 __m256d RoundProduct(__m256d left, __m256d right) {
   return _mm256_fmadd_pd(left, right, _mm256_set1_pd(kSignedOffset)) - kSignedOffset;
 }
-// Converts indices of 64-bit lanes to pairs of indices of 32-bit lanes.
-__m256i ToWordIndices(__m256i lane_indices) {
-  const __m256i lower = _mm256_slli_epi64(lane_indices, 1);
-  return lower | _mm256_slli_epi64(lower | _mm256_set1_epi64x(1), 32);
-}
+
+// Loads each pair of residues into a 128-bit half, and each residue's seven bytes into a lane. One
+// OR sets the neighbors' bits and the exponent, and one FMA removes them. A narrow residue needs no
+// shift, because it fits the mantissa wherever it starts in a byte.
+//
+// A `FixedBitCount` makes the offsets constants, which frees the registers that a key product
+// lacks.
+template <bool IsNarrow, size_t FixedBitCount = 0>
+class FmaUnpacker {
+ public:
+  constexpr explicit FmaUnpacker(size_t bit_count) : bit_count_(bit_count) {
+    // The double 2^64, whose exponent ends in four ones, and a mantissa of ones.
+    constexpr uint64_t kOnes = 0x43FF'FFFF'FFFF'FFFF;
+    for (size_t index = 0; index < 8; ++index) {
+      const size_t byte_offset = index * bit_count / 8 - index / 2 * 2 * bit_count / 8;
+      byte_indices_[index] = byte_offset * 0x0001010101010101 + 0x8006050403020100;
+      shifts_[index] = index * bit_count % 8;
+      const size_t position = IsNarrow ? shifts_[index] : 0;
+      fillers_[index] = kOnes & ~(((uint64_t{1} << bit_count) - 1) << position);
+      scales_[index] = 0x1p-12 / (1 << position);
+      offsets_[index] = __builtin_bit_cast(double, fillers_[index]) * scales_[index];
+    }
+  }
+
+  size_t GetBitCount() const { return FixedBitCount > 0 ? FixedBitCount : bit_count_; }
+  // Requires a bit count of kMaxVectorPrimeBits.
+  static const auto& SelectWidest()
+    requires(!IsNarrow)
+  {
+    static constexpr FmaUnpacker<false, kMaxVectorPrimeBits> kWidest(kMaxVectorPrimeBits);
+    return kWidest;
+  }
+
+  __m256d Load(const uint8_t* packed, size_t index) const {
+    const uint8_t* const group = packed + index / 8 * GetBitCount();
+    const __m256i halves = _mm256_loadu2_m128i(
+        reinterpret_cast<const __m128i*>(group + (index % 8 + 2) * GetBitCount() / 8),
+        reinterpret_cast<const __m128i*>(group + index % 8 * GetBitCount() / 8));
+    // With an even bit count, each vector starts at a byte.
+    const size_t lane = FixedBitCount > 0 && FixedBitCount % 2 == 0 ? 0 : index % 8;
+    __m256i windows = _mm256_shuffle_epi8(halves, LoadIntegers(byte_indices_ + lane));
+    if constexpr (!IsNarrow) windows = _mm256_srlv_epi64(windows, LoadIntegers(shifts_ + lane));
+    // After the shift, all lanes have the same constants.
+    const size_t first = IsNarrow ? lane : 0;
+    return _mm256_fmsub_pd(_mm256_castsi256_pd(windows | LoadIntegers(fillers_ + first)),
+                           _mm256_loadu_pd(scales_ + first), _mm256_loadu_pd(offsets_ + first));
+  }
+
+ private:
+  alignas(32) uint64_t byte_indices_[8] = {};
+  uint64_t shifts_[8] = {};
+  uint64_t fillers_[8] = {};
+  double scales_[8] = {};
+  double offsets_[8] = {};
+  size_t bit_count_;
+};
 
 template <bool IsNarrow>
 class FmaArithmetic {
  public:
   using Vector = __m256d;
-  // The value is high - kSumOffset + low. The offset fixes the precision of `high`, and `low`
-  // collects its rounding errors exactly.
+  // The sum is congruent to high + low. `high` starts at a multiple of the prime, which fixes
+  // its precision, and `low` collects its rounding errors exactly.
   struct Accumulator {
-    __m256d high = _mm256_set1_pd(kSumOffset);
-    __m256d low = _mm256_setzero_pd();
+    __m256d high;
+    __m256d low;
   };
   struct Twiddle {
     __m256d value;
@@ -62,19 +114,28 @@ class FmaArithmetic {
 
   static constexpr size_t kLaneCount = 4;
   static constexpr bool kTwistsLeaves = false;
-  static constexpr size_t kStagesPerPass = 4;
-  // One more than this many products of a lazy and a canonical residue stay below kSumOffset / 3.
-  static constexpr size_t kMaxSumLength = IsNarrow ? 12 : 3;
-  static constexpr double kSumOffset = IsNarrow ? 0x1.8p101 : 0x1.8p103;
+  // Of the inverse NTT, whose sums double. A product is below 0.75q, so the operands of a wide
+  // prime stay below 4q, and their quotients below 2^51. A narrow prime reduces once per pass.
+  static constexpr size_t kMaxUnreducedStageCount = IsNarrow ? 6 : 2;
+  static constexpr bool kIsSigned = true;
+  static constexpr size_t kStagesPerPass = 3;
+  // For a wide prime, these add up to 3.5 * 2^50 to Accumulator::low. That leaves 3 * 2^50 for
+  // addends, and 1.5 * 2^50 for the reduction.
+  static constexpr size_t kMaxSumLength = IsNarrow ? 12 : 4;
+  static constexpr size_t kMaxCenteredSumLength = IsNarrow ? 24 : 7;
   static constexpr uint64_t kMaxSigned = uint64_t{1} << 49;
 
   class Permutation {
    public:
-    explicit Permutation(const uint16_t* source_indices)
-        : word_indices_(ToWordIndices(_mm256_cvtepu16_epi64(_mm_loadu_si64(source_indices)))),
-          offset_(*source_indices & ~3U) {}
+    explicit Permutation(const uint16_t* source_indices) : offset_(*source_indices & ~3U) {
+      // Index i selects the 32-bit words 2 i and 2 i + 1. Only their low three bits count.
+      const __m256i lanes = _mm256_cvtepu16_epi64(_mm_loadu_si64(source_indices));
+      word_indices_ = _mm256_shuffle_epi32(_mm256_add_epi64(lanes, lanes), 0xA0) |
+                      _mm256_set1_epi64x(int64_t{1} << 32);
+    }
     __m256d Load(const uint64_t* limb) const {
-      return ToDoubles(_mm256_permutevar8x32_epi32(LoadIntegers(limb + offset_), word_indices_));
+      return _mm256_castsi256_pd(
+          _mm256_permutevar8x32_epi32(LoadIntegers(limb + offset_), word_indices_));
     }
 
    private:
@@ -82,44 +143,22 @@ class FmaArithmetic {
     size_t offset_;
   };
 
-  // Loads each pair of residues into a 128-bit half. Four residues start at bit 0 or 4 of a byte. A
-  // narrow residue needs no shift, because it fits the mantissa wherever it starts in a byte.
-  class Unpacker {
-   public:
-    explicit Unpacker(int bit_count) : bit_count_(bit_count) {
-      for (size_t index = 0; index < 8; ++index) {
-        const size_t byte_offset = index * bit_count / 8 - index / 2 * 2 * bit_count / 8;
-        byte_indices_[index] = byte_offset * 0x0101010101010101 + 0x0706050403020100;
-        shifts_[index] = index * bit_count % 8;
-        const size_t position = IsNarrow ? shifts_[index] : 0;
-        masks_[index] = ((uint64_t{1} << bit_count) - 1) << position;
-        offsets_[index] = kUnsignedOffset / (1 << position);
-      }
-    }
-    __m256d Load(const uint8_t* packed, size_t index) const {
-      const size_t lane = index % 8;
-      const __m256i halves = _mm256_loadu2_m128i(
-          reinterpret_cast<const __m128i*>(packed + (index + 2) * bit_count_ / 8),
-          reinterpret_cast<const __m128i*>(packed + index * bit_count_ / 8));
-      __m256i windows = _mm256_shuffle_epi8(halves, LoadIntegers(byte_indices_ + lane));
-      if constexpr (!IsNarrow) windows = _mm256_srlv_epi64(windows, LoadIntegers(shifts_ + lane));
-      const __m256d offsets = _mm256_loadu_pd(offsets_ + lane);
-      return _mm256_or_pd(_mm256_castsi256_pd(windows & LoadIntegers(masks_ + lane)), offsets) -
-             offsets;
-    }
+  using Unpacker = FmaUnpacker<IsNarrow>;
 
-   private:
-    alignas(32) uint64_t byte_indices_[8] = {};
-    uint64_t shifts_[8] = {};
-    uint64_t masks_[8] = {};
-    double offsets_[8] = {};
-    size_t bit_count_;
-  };
-
-  explicit FmaArithmetic(uint64_t prime)
+  // An accumulator starts at `sum_quotient` times the prime. The quotient stays above 2^52 after
+  // kMaxSumLength negative products, and has three bits, so that this product is exact.
+  explicit FmaArithmetic(uint64_t prime, double sum_quotient = IsNarrow ? 0x1.Cp54 : 0x1.Cp52)
       : prime_(Broadcast(prime)),
         reciprocal_(1.0 / prime_),
-        lazy_offset_(Broadcast((kMaxLazyMagnitude / prime + 1) * prime)) {}
+        sum_offset_(prime_ * sum_quotient),
+        quotient_correction_(_mm256_fmsub_pd(prime_, reciprocal_, _mm256_set1_pd(1)) *
+                             -sum_quotient) {}
+
+  // For products of rows and centered factors. The quotient of a wide prime then stays below 2^53,
+  // and ReduceToFactor's result within 0.75q.
+  FmaArithmetic SelectCenteredSums() const {
+    return IsNarrow ? *this : FmaArithmetic(static_cast<uint64_t>(prime_[0]), 0x1.8p52);
+  }
 
   // Centered factors keep every quotient below 2^51.
   static void EncodeFactor(uint64_t factor, uint64_t prime, uint64_t& value, uint64_t& quotient) {
@@ -141,7 +180,8 @@ class FmaArithmetic {
                                        : _mm256_set1_epi64x(*source));
   }
   static __m256d LoadBiased(const int64_t* source, uint64_t bias) {
-    return ToDoubles(_mm256_add_epi64(LoadIntegers(source), _mm256_set1_epi64x(bias)));
+    return ToDoubles(_mm256_add_epi64(LoadIntegers(source), _mm256_set1_epi64x(bias)),
+                     kSignedOffset);
   }
   template <size_t Count>
   static __m256d LoadCyclic(const uint64_t* source) {
@@ -153,25 +193,25 @@ class FmaArithmetic {
     return _mm256_castsi256_pd(LoadIntegers(source));
   }
   // A forward pass leaves the residues of a wide prime below 4q, which MultiplyTwiddle accepts.
-  static __m256d LoadMultiplicand(const uint64_t* source) {
+  static __m256d LoadLazy(const uint64_t* source) {
     return _mm256_castsi256_pd(LoadIntegers(source));
   }
-  __m256d LoadIntermediate(const uint64_t* source) const {
-    return CenterIfWide(LoadMultiplicand(source));
-  }
+  __m256d LoadIntermediate(const uint64_t* source) const { return CenterIfWide(LoadLazy(source)); }
   static void StoreIntermediate(__m256d residues, uint64_t* target) {
     StoreIntegers(_mm256_castpd_si256(residues), target);
   }
-  __m256d LoadSigned(const uint64_t* source) const {
-    return CenterIfWide(ToDoubles(LoadIntegers(source), kSignedOffset));
+  // Five stages leave an input of up to 2^50 below 2^52, so the first pass needs no reduction.
+  static __m256d LoadSigned(const uint64_t* source) {
+    return ToDoubles(LoadIntegers(source), kSignedOffset);
+  }
+  static void StoreSigned(__m256d integers, uint64_t* target) {
+    StoreIntegers(ToIntegers(integers, kSignedOffset), target);
   }
   static __m256d LoadBytes(const int8_t* source) {
     return _mm256_cvtepi32_pd(_mm_cvtepi8_epi32(_mm_loadu_si32(source)));
   }
   void StoreCentered(__m256d residues, uint64_t* target) const {
-    // Center alone may round either way next to q / 2.
-    const __m256d half = (prime_ - 1.0) * 0.5;
-    StoreIntegers(ToIntegers(Normalize(residues + half) - half, kSignedOffset), target);
+    StoreSigned(Center(residues), target);
   }
 
   __m256d MultiplyTwiddle(__m256d operand, const Twiddle& twiddle) const {
@@ -179,18 +219,23 @@ class FmaArithmetic {
     return _mm256_fnmadd_pd(RoundProduct(operand, twiddle.quotient), prime_, product) +
            _mm256_fmsub_pd(operand, twiddle.value, product);
   }
-  void RunForwardButterfly(__m256d& x, __m256d& y, const Twiddle& twiddle) const {
+  // For the stages within a vector, whose quotients would take as many bytes as the limb. The
+  // result is within q / 2 plus an eighth of the operand.
+  __m256d MultiplyTwiddle(__m256d operand, __m256d value) const {
+    const __m256d product = operand * value;
+    return _mm256_fnmadd_pd(RoundProduct(product, reciprocal_), prime_, product) +
+           _mm256_fmsub_pd(operand, value, product);
+  }
+  void RunForwardButterfly(__m256d& x, __m256d& y, const auto& twiddle) const {
     const __m256d product = MultiplyTwiddle(y, twiddle);
     y = x - product;
     x += product;
   }
-  void RunInverseButterfly(__m256d& x, __m256d& y, const Twiddle& twiddle) const {
+  void RunInverseButterfly(__m256d& x, __m256d& y, const auto& twiddle) const {
     const __m256d difference = x - y;
     x += y;
     y = MultiplyTwiddle(difference, twiddle);
   }
-  // Applied after the second stage of every group of up to four. A product is below 0.63q, so the
-  // operands of a wide prime then stay below 4q, and their quotients below 2^51.
   __m256d ReduceInverseSum(__m256d sum) const { return Center(sum); }
   static void FinishInversePass(__m256d* /*vectors*/) {}
   static __m256d FinishInverseProduct(__m256d product) { return product; }
@@ -208,52 +253,66 @@ class FmaArithmetic {
   }
   __m256d Normalize(__m256d residues) const { return AddPrimeIfNegative(Center(residues)); }
 
-  __m256d MakeLazy(__m256d residues) const {
-    return IsNarrow ? residues + lazy_offset_ : Normalize(residues);
-  }
+  __m256d MakeLazy(__m256d residues) const { return CenterIfWide(residues); }
 
   __m256d Add(__m256d left, __m256d right) const { return Subtract(left + right, prime_); }
   __m256d Subtract(__m256d left, __m256d right) const { return AddPrimeIfNegative(left - right); }
   static __m256d Reverse(__m256d residues) { return _mm256_permute4x64_pd(residues, 0x1B); }
-  static Accumulator StartSum(__m256d addend) { return {.low = addend}; }
+  // Adding -0 takes no instruction.
+  Accumulator StartSum(__m256d addend = _mm256_set1_pd(-0.0)) const {
+    return {sum_offset_, addend};
+  }
+  static void AddResidues(__m256d addend, Accumulator& sum) { sum.low += addend; }
   static void AddProduct(__m256d left, __m256d right, Accumulator& sum) {
     const __m256d high = _mm256_fmadd_pd(left, right, sum.high);
     sum = {high, sum.low + _mm256_fmadd_pd(left, right, sum.high - high)};
   }
+  // The result is within 1.5q, or 6q for a narrow prime. The quotient is at least 2^52, so its
+  // multiplication already rounds it to an integer.
   template <bool IsShort = false>
   __m256d ReduceToFactor(const Accumulator& sum) const {
-    return Center(Collapse(sum));
+    const __m256d quotient = _mm256_fmadd_pd(
+        sum.high, reciprocal_, _mm256_fmadd_pd(sum.low, reciprocal_, quotient_correction_));
+    return _mm256_fnmadd_pd(quotient, prime_, sum.high) + sum.low;
+  }
+  template <bool IsShort = false>
+  __m256d ReduceToLazySum(const Accumulator& sum) const {
+    return ReduceToFactor(sum);
   }
   void Fold(Accumulator& sum) const { sum = StartSum(ReduceToFactor(sum)); }
   template <bool IsShort = false>
   __m256d Reduce(const Accumulator& sum) const {
-    return Normalize(Collapse(sum));
+    return Normalize(ReduceToFactor(sum));
   }
+  // The result is within 0.9q.
+  __m256d MultiplyAdd(__m256d left, __m256d right, __m256d addend) const {
+    const __m256d high = _mm256_fmadd_pd(left, right, addend);
+    return _mm256_fnmadd_pd(RoundProduct(high, reciprocal_), prime_, high) +
+           (_mm256_fmsub_pd(left, right, high) + addend);
+  }
+  // For a result of MultiplyAdd.
+  __m256d NormalizeProduct(__m256d residues) const { return AddPrimeIfNegative(residues); }
   static __m256d GetMaximum(__m256d left, __m256d right) { return _mm256_max_pd(left, right); }
   bool IsCanonical(__m256d residues) const {
     return _mm256_movemask_pd(_mm256_cmp_pd(residues, prime_, _CMP_GE_OQ)) == 0;
   }
 
  private:
-  // An integer below 2^53 that is congruent to the sum.
-  __m256d Collapse(const Accumulator& sum) const {
-    const __m256d high = sum.high - kSumOffset;
-    const __m256d quotient =
-        _mm256_round_pd(high * reciprocal_, _MM_FROUND_TO_NEAREST_INT | _MM_FROUND_NO_EXC);
-    return _mm256_fnmadd_pd(quotient, prime_, high) + sum.low;
-  }
+  // Below 2^52, the reciprocal's error cannot move a quotient across a tie, so the result is the
+  // one within q / 2.
   __m256d Center(__m256d residues) const {
     return _mm256_fnmadd_pd(RoundProduct(residues, reciprocal_), prime_, residues);
   }
   __m256d CenterIfWide(__m256d residues) const { return IsNarrow ? residues : Center(residues); }
   __m256d AddPrimeIfNegative(__m256d residues) const {
-    return residues + _mm256_and_pd(_mm256_cmp_pd(residues, __m256d{}, _CMP_LT_OQ), prime_);
+    return _mm256_blendv_pd(residues, residues + prime_, residues);
   }
 
   __m256d prime_;
   __m256d reciprocal_;
-  // A multiple of the prime that makes an unreduced NTT output positive.
-  __m256d lazy_offset_;
+  __m256d sum_offset_;
+  // Cancels the error of sum_offset_ * reciprocal_.
+  __m256d quotient_correction_;
 };
 
 }  // namespace

@@ -1,8 +1,8 @@
 // The kernels of a linear check, written once over an `Arithmetic` type (see generic_kernels.h).
 #pragma once
 
+#include "ckks/kernels/generic_fractions.h"
 #include "ckks/kernels/generic_key_product.h"
-#include "ckks/kernels/generic_ntt.h"
 #include "ckks/kernels/limb_kernels.h"
 
 namespace keylease::ckks {
@@ -16,7 +16,8 @@ class GenericCheck {
   [[gnu::flatten]] uint64_t ComputeDotProduct(const uint64_t* weights,
                                               const uint64_t* residues) const {
     const Arithmetic arithmetic = arithmetic_;
-    Accumulator sums[kVectorCount] = {};
+    Accumulator sums[kVectorCount];
+    StartSums(arithmetic, sums);
     RunSummingLoop<kVectorCount>(arithmetic, sums, [&](size_t index) {
       Unroll<kVectorCount>([&](auto part) {
         const size_t offset = index + part * kLaneCount;
@@ -43,10 +44,10 @@ class GenericCheck {
                                               double max_magnitude) {
     Doubles sums[kVectorCount] = {};
     Doubles max_squares[kVectorCount] = {};
-    ForEachFraction(fractions, [&](size_t part, size_t offset, Doubles values) {
+    FractionLanes::ForEachVector(fractions, [&](size_t part, size_t offset, Doubles values) {
       if (part * kLaneCount % kLineWordCount == 0)
         PrefetchLine(weights + offset + kPrefetchDistance);
-      sums[part] += values * LoadLanes<Doubles>(weights + offset);
+      sums[part] += values * FractionLanes::template LoadLanes<Doubles>(weights + offset);
       const Doubles squares = values * values;
       max_squares[part] = squares > max_squares[part] ? squares : max_squares[part];
     });
@@ -64,7 +65,7 @@ class GenericCheck {
   }
 
   [[gnu::flatten]] static void StoreFractions(const Fractions fractions, double* output) {
-    ForEachFraction(fractions, [&](size_t /*part*/, size_t offset, Doubles values) {
+    FractionLanes::ForEachVector(fractions, [&](size_t /*part*/, size_t offset, Doubles values) {
       __builtin_memcpy(output + offset, &values, sizeof(values));
     });
   }
@@ -80,41 +81,9 @@ class GenericCheck {
   // In words. The weights come from memory, and everything else from a cache.
   static constexpr size_t kPrefetchDistance = 256;
 
-  using Doubles [[gnu::vector_size(kLaneCount * sizeof(double))]] = double;
-  using Words [[gnu::vector_size(kLaneCount * sizeof(uint64_t))]] = uint64_t;
-
-  template <typename Lanes>
-  static Lanes LoadLanes(const void* source) {
-    Lanes lanes;
-    __builtin_memcpy(&lanes, source, sizeof(lanes));
-    return lanes;
-  }
-
-  static Doubles LoadAsDoubles(const int64_t* source) {
-    if constexpr (kLaneCount == 1) return Doubles{static_cast<double>(*source)};
-    // Its sum with an integer of magnitude up to 2^51 holds that integer in the mantissa.
-    constexpr double kOffset = 0x1.8p52;
-    const Words sums = LoadLanes<Words>(source) + __builtin_bit_cast(uint64_t, kOffset);
-    return __builtin_bit_cast(Doubles, sums) - kOffset;
-  }
-
-  // Calls visit(part, offset, values) for each vector of the fractions.
-  template <typename Visit>
-  static void ForEachFraction(const Fractions& fractions, const Visit& visit) {
-    for (size_t index = 0; index < fractions.count; index += kVectorCount * kLaneCount) {
-      Doubles values[kVectorCount];
-      const auto load_terms = [&](size_t row, size_t part) {
-        return LoadAsDoubles(fractions.rows[row] + index + part * kLaneCount) *
-               fractions.factors[row];
-      };
-      Unroll<kVectorCount>([&](auto part) { values[part] = load_terms(0, part); });
-      for (size_t row = 1; row < fractions.row_count; ++row) {
-        Unroll<kVectorCount>([&](auto part) { values[part] += load_terms(row, part); });
-      }
-      Unroll<kVectorCount>(
-          [&](auto part) { visit(part, index + part * kLaneCount, values[part]); });
-    }
-  }
+  using FractionLanes = GenericFractions<Arithmetic>;
+  using Doubles = typename FractionLanes::Doubles;
+  static_assert(FractionLanes::kVectorCount == kVectorCount);
 
   // A residue that enters two sums must be read once, or a flip between the reads would escape.
   static Vector LoadOnce(const uint64_t* source) {
@@ -159,7 +128,8 @@ class GenericCheck {
     const Arithmetic arithmetic = arithmetic_;
     const TensorProduct& product = reading.product;
     // Of the operands, the outputs, and the product of the operands' sums.
-    Accumulator sums[kOperandCount + kOutputCount + 1] = {};
+    Accumulator sums[kOperandCount + kOutputCount + 1];
+    StartSums(arithmetic, sums);
     Vector output_total = Arithmetic::Broadcast(0);
     RunSummingLoop<1>(arithmetic, sums, [&](size_t index) {
       PrefetchLine(reading.operand_weights + index + kPrefetchDistance);

@@ -98,7 +98,8 @@ class GenericCyclicProduct {
     for (size_t first = 0; first < product_.sum_count; first += 2) {
       prefetch.Advance(burst_count);
       const Vector* const factors = row + 2 * count + first;
-      typename Arithmetic::Accumulator sums[2][2] = {};
+      typename Arithmetic::Accumulator sums[2][2];
+      StartSums(arithmetic, sums);
       ForEachTerm(arithmetic, count, sums, [&](size_t term) {
         Unroll<4>([&](auto index) {
           arithmetic.AddProduct(row[2 * term + index % 2], factors[term + index / 2],

@@ -22,8 +22,11 @@ class PortableArithmetic {
 
   static constexpr size_t kLaneCount = 1;
   static constexpr bool kTwistsLeaves = false;
+  static constexpr bool kIsSigned = false;
   static constexpr size_t kStagesPerPass = 2;
+  static constexpr size_t kMaxUnreducedStageCount = kStagesPerPass;
   static constexpr size_t kMaxSumLength = kMaxTermCount;
+  static constexpr size_t kMaxCenteredSumLength = kMaxTermCount;
   static constexpr uint64_t kMaxSigned = uint64_t{1} << 62;
 
   class Permutation {
@@ -38,6 +41,7 @@ class PortableArithmetic {
   class Unpacker {
    public:
     explicit Unpacker(int bit_count) : bit_count_(bit_count) {}
+    size_t GetBitCount() const { return bit_count_; }
     uint64_t Load(const uint8_t* packed, size_t index) const {
       const size_t bit_offset = index * bit_count_;
       Uint128 window;
@@ -54,6 +58,8 @@ class PortableArithmetic {
     EncodeFactor((Uint128{1} << 64) % prime, prime, word_base_.value, word_base_.quotient);
   }
 
+  PortableArithmetic SelectCenteredSums() const { return *this; }
+
   static void EncodeFactor(uint64_t factor, uint64_t prime, uint64_t& value, uint64_t& quotient) {
     value = factor;
     quotient = (Uint128{factor} << 64) / prime;
@@ -69,6 +75,7 @@ class PortableArithmetic {
   static uint64_t LoadCyclic(const uint64_t* source) {
     return *source;
   }
+  static uint64_t LoadLazy(const uint64_t* source) { return *source; }
   static uint64_t LoadIntermediate(const uint64_t* source) { return *source; }
   static void StoreIntermediate(uint64_t residue, uint64_t* target) { *target = residue; }
   uint64_t LoadSigned(const uint64_t* source) const { return *source + 2 * prime_; }
@@ -106,7 +113,8 @@ class PortableArithmetic {
   }
   uint64_t Subtract(uint64_t left, uint64_t right) const { return Add(left, prime_ - right); }
   static uint64_t Reverse(uint64_t residue) { return residue; }
-  static Uint128 StartSum(uint64_t addend) { return addend; }
+  static Uint128 StartSum(uint64_t addend = 0) { return addend; }
+  static void AddResidues(uint64_t addend, Uint128& sum) { sum += addend; }
   static void AddProduct(uint64_t left, uint64_t right, Uint128& sum) {
     sum += Uint128{left} * right;
   }
@@ -114,6 +122,14 @@ class PortableArithmetic {
   uint64_t ReduceToFactor(Uint128 sum) const {
     return MultiplyTwiddle(sum >> 64, word_base_) + MultiplyTwiddle(sum, one_);
   }
+  template <bool IsShort = false>
+  uint64_t ReduceToLazySum(Uint128 sum) const {
+    return ReduceToFactor(sum);
+  }
+  uint64_t MultiplyAdd(uint64_t left, uint64_t right, uint64_t addend) const {
+    return ReduceToFactor(Uint128{left} * right + addend);
+  }
+  uint64_t NormalizeProduct(uint64_t residue) const { return Normalize(residue); }
   void Fold(Uint128& sum) const { sum = ReduceToFactor(sum); }
   template <bool IsShort = false>
   uint64_t Reduce(Uint128 sum) const {

@@ -19,8 +19,7 @@ void DivideLimb(const LimbKernels& kernels, std::span<const uint64_t> limb,
     if (offset == 0) kernels.BeginForwardNtt(remainder, degree, scratch, queue);
     // Every finished tile replaces the first, which is still cached.
     kernels.FinishForwardNtt(scratch, degree, offset / tile_size, Reduction::kLazy, scratch, queue);
-    kernels.Combine(&limb[offset], inverse, scratch, kernels.GetModulus().Negate(inverse),
-                    tile_size, output + offset);
+    kernels.ScaleLazyDifference(&limb[offset], scratch, inverse, tile_size, output + offset);
   }
 }
 

@@ -23,8 +23,9 @@ Remainder::Remainder(const Context& context, const ParallelFor& parallel_for,
       trace_(trace),
       coefficients_(context.GetRingDegree(), {divisor_}) {
   ForEachPrime(parallel_for, divisor_, [&](size_t index) {
-    context.GetKernels(index).InverseNtt(request.polynomial->GetLimb(index).data(),
-                                         GetSignedLimb(coefficients_, index));
+    context.GetKernels(index).InverseNtt(
+        request.polynomial->GetLimb(index).data(), GetSignedLimb(coefficients_, index),
+        IsMixedRadix(divisor_) ? 1 : GetConversionFactor(context, divisor_, index));
   });
   if (!IsMixedRadix(divisor_)) {
     coefficients_ = ConvertBasis(context, parallel_for, coefficients_, request.targets, trace);
@@ -60,7 +61,7 @@ Coefficients Remainder::GetCoefficients(size_t prime_index) const {
   const auto get_limb = [this](size_t index) {
     return reinterpret_cast<const int64_t*>(coefficients_.GetLimb(index).data());
   };
-  if (!IsMixedRadix(divisor_)) return {get_limb(prime_index), parameters.GetPrime(prime_index)};
+  if (!IsMixedRadix(divisor_)) return {get_limb(prime_index), 0};
   const uint64_t low_prime = parameters.GetPrime(divisor_.GetFirst());
   return {.low = get_limb(divisor_.GetFirst()),
           .magnitude = std::max(low_prime, parameters.GetPrime(divisor_.GetLast())) / 2,

@@ -13,19 +13,20 @@ LimbEncryptor::LimbEncryptor(const ckks::Context& context, const ckks::Polynomia
       packed_mask_(ckks::kMaxTileSize * sizeof(uint64_t)) {}
 
 void LimbEncryptor::MaskTile(size_t digit_index, size_t prime_index, size_t tile_index,
-                             uint64_t* tile) {
+                             ckks::Reduction reduction, uint64_t* tile) {
   const size_t tile_size = ckks::GetTileSize(context_.GetRingDegree());
   auto* const mask = packed_mask_.GetData<uint8_t>();
   expander_.ExpandTile(digit_index, prime_index, tile_index, mask);
   const uint64_t* secret = negated_secret_.GetLimb(prime_index).data();
   context_.GetKernels(prime_index)
-      .AddPackedProduct(tile, secret + tile_index * tile_size, mask, tile_size, tile);
+      .AddPackedProduct(tile, reduction, secret + tile_index * tile_size, mask, tile_size, tile);
 }
 
 void LimbEncryptor::ApplyMask(size_t digit_index, size_t prime_index, std::span<uint64_t> limb) {
   const size_t tile_size = ckks::GetTileSize(limb.size());
   for (size_t index = 0; index < limb.size() / tile_size; ++index) {
-    MaskTile(digit_index, prime_index, index, &limb[index * tile_size]);
+    MaskTile(digit_index, prime_index, index, ckks::Reduction::kCanonical,
+             &limb[index * tile_size]);
   }
 }
 
@@ -41,7 +42,7 @@ std::span<uint64_t> LimbEncryptor::EncryptZero(size_t digit_index, size_t prime_
     uint64_t* const tile = &limb[index * tile_size];
     kernels.FinishForwardNtt(limb.data(), limb.size(), index, ckks::Reduction::kLazy, tile,
                              prefetch);
-    MaskTile(digit_index, prime_index, index, tile);
+    MaskTile(digit_index, prime_index, index, ckks::Reduction::kLazy, tile);
   }
   return limb;
 }

@@ -7,6 +7,7 @@
 #include <span>
 #include <string_view>
 
+#include "ckks/kernels/limb_kernels.h"
 #include "ckks/kernels/prefetch.h"
 #include "ckks/keys/seed_expander.h"
 #include "ckks/ring/polynomial.h"
@@ -31,8 +32,9 @@ class LimbEncryptor {
                                   const SecretCoefficients& errors, ckks::ByteRange destination);
 
  private:
-  // `tile` holds an error, which may be lazy.
-  void MaskTile(size_t digit_index, size_t prime_index, size_t tile_index, uint64_t* tile);
+  // `tile` holds an error with that `reduction`.
+  void MaskTile(size_t digit_index, size_t prime_index, size_t tile_index,
+                ckks::Reduction reduction, uint64_t* tile);
 
   const ckks::Context& context_;
   const ckks::Polynomial& negated_secret_;

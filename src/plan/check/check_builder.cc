@@ -52,7 +52,7 @@ void AddKeyProduct(const ckks::Context& context, const ckks::BoundKey& key, ckks
         .ExpandLimb(digit_index, prime_index, scratch.GetData<uint8_t>());
     limb = scratch.GetData<uint8_t>();
   }
-  kernels.AddPackedProduct(sum, weights, limb, degree, sum);
+  kernels.AddPackedProduct(sum, ckks::Reduction::kCanonical, weights, limb, degree, sum);
 }
 
 }  // namespace

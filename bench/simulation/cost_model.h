@@ -20,10 +20,12 @@ struct CostModel {
   double two_run_factor = 2.3;
   double checked_run_factor = 1.1;
   double check_build_factor = 2;
+  // The size of a check, per estimated second of its stages.
+  double check_bytes_per_s = 0.95e9;
   // Core time on a worker.
   double task_overhead_s = 500e-6;
   double ciphertext_s_per_wire_byte = 3e-9;
-  double encode_s_per_byte = 4e-9;
+  double encode_s_per_byte = 8e-9;
   double key_receive_s_per_resident_byte = 0.8e-9;
   double key_send_s_per_resident_byte = 0.4e-9;
   // Resident key bytes that all stores together deliver per second.

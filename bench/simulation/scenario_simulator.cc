@@ -338,6 +338,7 @@ absl::StatusOr<Json> ScenarioSimulator::Run(const SimulationPoint& point, bool s
               {"tasks_per_job",
                1.0 * result.pool.dispatched_task_count() / std::max<size_t>(1, events.size())},
               {"jobs_per_task", ComputeJobsPerTask(result)},
+              {"linear_check_fraction", result.run_s > 0 ? result.checked_run_s / result.run_s : 0},
               {"hedged_task_count", result.pool.hedged_task_count()},
               {"compute_utilization", result.compute_core_s / core_s},
               {"transfer_utilization", result.transfer_core_s / core_s}};

@@ -1,17 +1,19 @@
 #include "bench/simulation/simulated_worker.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "absl/strings/str_cat.h"
 #include "base/status.h"
 #include "plan/plan.h"
-#include "worker/memory/check_cache.h"
 
 namespace keylease::scheduler {
 namespace {
 
-// The share of the workspace budget that caches constants.
-constexpr double kConstantBudgetFraction = 0.5;
+using Protection = SimulatedWorkspace::Protection;
+
+// The share of the workspace budget that busy tasks leave to constants and checks.
+constexpr double kCacheBudgetFraction = 0.5;
 // Transfers are counted in packed sizes, whatever the workers' storage.
 constexpr uint64_t kPackedBytesPerWireByte = 2;
 constexpr double kReplicaCount = 3;
@@ -24,6 +26,18 @@ double GetChunkCount(const v1::Task& task, const v1::Plan& plan) {
              : plan::GetPartChunkCount(plan, task.header().record_count(), task.part_index());
 }
 
+// For one chunk, by the plan's estimate.
+double GetStageSeconds(const v1::Task& task, const v1::Plan& plan) {
+  double cost_us = 0;
+  for (const uint32_t stage : task.stages()) cost_us += plan.stages(stage).cost_us();
+  return cost_us / 1e6;
+}
+
+std::string GetCheckId(const v1::Task& task, const SimulatedProgram& program) {
+  return absl::StrCat(program.id, task.manifest().digest(), "/", task.stages(0), "/",
+                      task.stages_size());
+}
+
 }  // namespace
 
 SimulatedWorker::SimulatedWorker(SimulatedEnvironment& environment, v1::WorkerHello hello,
@@ -33,7 +47,7 @@ SimulatedWorker::SimulatedWorker(SimulatedEnvironment& environment, v1::WorkerHe
       sink_(std::move(sink)),
       cpu_(environment.events, hello_.thread_count()),
       key_cache_(hello_.key_budget_bytes()),
-      constant_cache_(hello_.workspace_budget_bytes() * kConstantBudgetFraction) {}
+      workspace_cache_bytes_(hello_.workspace_budget_bytes() * kCacheBudgetFraction) {}
 
 v1::WorkerHello SimulatedWorker::Attach() {
   while (!operations_.empty()) EndOperation(operations_.begin()->first);
@@ -56,8 +70,7 @@ void SimulatedWorker::HandleCommand(const v1::WorkerCommand& command) {
       continue;
     }
     const OperationPointer operation = AddOperation(task);
-    operation->cost_factor =
-        GetChunkCount(task, *operation->program->plan) * UseProtection(*operation);
+    operation->cost_factor = GetChunkCount(task, *operation->program->plan);
     ChooseKeys(*operation);
     waiting_.emplace(std::pair(task.rank(), task.task_id()), operation);
   }
@@ -119,7 +132,7 @@ void SimulatedWorker::AddBatch(std::vector<v1::Task> members) {
     stage_cost_us += stage.cost_us();
   }
   operation->cost_factor =
-      group.SelectLayout().value().cost_us / stage_cost_us * UseProtection(*operation);
+      group.SelectLayout().value().cost_us / stage_cost_us;
   ChooseKeys(*operation);
   waiting_.emplace(std::pair(task.rank(), task.task_id()), operation);
 }
@@ -133,17 +146,29 @@ void SimulatedWorker::CancelTask(uint64_t task_id) {
   if (members.empty()) EndOperation(batch_id.mapped());
 }
 
-double SimulatedWorker::UseProtection(Operation& operation) {
+void SimulatedWorker::ChooseProtection(Operation& operation) {
   const CostModel& costs = environment_.costs;
   const v1::Task& task = operation.task;
-  if (task.lease_mode() == v1::LEASE_MODE_STREAMED) return costs.two_run_factor;
-  const uint32_t use_count =
-      ++check_use_counts_[absl::StrCat(operation.program->id, task.manifest().digest(), "/",
-                                       task.stages(0), "/", task.stages_size())];
-  operation.runs_once = use_count > worker::CheckCache::kMinUseCount;
-  if (operation.runs_once) return costs.checked_run_factor;
-  return costs.two_run_factor +
-         (use_count == worker::CheckCache::kMinUseCount ? costs.check_build_factor : 0);
+  operation.protection = task.lease_mode() == v1::LEASE_MODE_STREAMED
+                             ? Protection::kTwoRuns
+                             : workspace_.UseCheck(GetCheckId(task, *operation.program), 1);
+  const double run_s = GetStageSeconds(task, *operation.program->plan) * operation.cost_factor;
+  environment_.run_s += run_s;
+  if (operation.protection == Protection::kCheckedRun) {
+    environment_.checked_run_s += run_s;
+    operation.cost_factor *= costs.checked_run_factor;
+    return;
+  }
+  const double chunk_count = GetChunkCount(task, *operation.program->plan);
+  operation.cost_factor *=
+      costs.two_run_factor +
+      (operation.protection == Protection::kTwoRuns ? 0 : costs.check_build_factor / chunk_count);
+}
+
+void SimulatedWorker::UpdateWorkspaceCapacity() {
+  const uint64_t free_key_bytes = hello_.key_budget_bytes() - key_cache_.GetChargedBytes();
+  workspace_.SetCapacity(workspace_cache_bytes_ +
+                         (environment_.has_victim_caches ? free_key_bytes : 0));
 }
 
 void SimulatedWorker::AddPrefetch(const v1::Prefetch& prefetch) {
@@ -215,6 +240,8 @@ bool SimulatedWorker::TryLease(const OperationPointer& operation) {
       ApplyEvictions(*evictions);
     }
   }
+  UpdateWorkspaceCapacity();
+  if (!operation->is_prefetch && !operation->protection) ChooseProtection(*operation);
   operation->has_all_keys = HasAllKeys(*operation);
   if (!operation->has_all_keys) StartTransfers(*operation);
   operation->has_inputs ? Continue(operation) : ReadInputs(operation);
@@ -409,13 +436,8 @@ void SimulatedWorker::Continue(const OperationPointer& operation) {
 double SimulatedWorker::EncodeConstants(const Operation& operation, uint32_t stage_index) {
   const uint64_t bytes = operation.program->plan->stages(stage_index).constant_bytes();
   if (bytes == 0) return 0;
-  const std::string id = std::to_string(stage_index) + "/" + operation.program->id;
-  const LeaseCache::Request request{id, {&bytes, 1}};
-  const bool is_cached = constant_cache_.GetDepth(id) > 0;
-  if (const auto reservation = constant_cache_.Reserve({&request, 1}, 0, LeaseCache::Purpose::kUse,
-                                                       environment_.events.GetTime())) {
-    constant_cache_.Release(reservation->lease_id);
-  }
+  const bool is_cached =
+      workspace_.UseConstants(absl::StrCat(stage_index, "/", operation.program->id), bytes);
   return is_cached ? 0 : bytes * environment_.costs.encode_s_per_byte;
 }
 
@@ -424,7 +446,7 @@ void SimulatedWorker::FinishCompute(const OperationPointer& operation) {
   v1::TaskResult result;
   result.set_task_id(task.task_id());
   result.mutable_trace()->set_compute_us(operation->compute_s * 1e6);
-  result.mutable_trace()->set_ran_once(operation->runs_once);
+  result.mutable_trace()->set_ran_once(operation->protection == Protection::kCheckedRun);
   result.mutable_trace()->set_fetch_us(operation->fetch_s * 1e6);
   result.mutable_trace()->set_queue_us(
       std::max(0.0, ToSeconds(environment_.events.GetTime() - operation->ready_time) -
@@ -472,6 +494,13 @@ void SimulatedWorker::EndOperation(uint64_t id) {
   const auto operation = operations_.extract(id);
   if (operation.empty()) return;
   ReleaseLease(*operation.mapped());
+  if (const Operation& ended = *operation.mapped();
+      ended.protection == Protection::kTwoRunsAndBuild) {
+    const double byte_count =
+        environment_.costs.check_bytes_per_s * GetStageSeconds(ended.task, *ended.program->plan);
+    workspace_.EndBuild(GetCheckId(ended.task, *ended.program),
+                        ended.next_stage == ended.task.stages_size() ? std::ceil(byte_count) : 0);
+  }
   for (const v1::Task& member : operation.mapped()->members) batch_ids_.erase(member.task_id());
   waiting_.erase({operation.mapped()->task.rank(), id});
   waiting_.erase({0, id});

@@ -13,6 +13,7 @@
 #include "absl/container/node_hash_map.h"
 #include "bench/simulation/cost_model.h"
 #include "bench/simulation/simulated_cpu.h"
+#include "bench/simulation/simulated_workspace.h"
 #include "keylease/v1/worker.pb.h"
 #include "plan/merge/merge_group.h"
 #include "scheduler/stage_groups.h"
@@ -40,6 +41,8 @@ struct SimulatedProgram {
 struct SimulatedEnvironment {
   EventQueue events;
   CostModel costs;
+  // Whether constants and checks may use the free key budget, as with a default workspace.
+  bool has_victim_caches = false;
   // By plan digest followed by manifest digest.
   absl::node_hash_map<std::string, SimulatedProgram> programs;
   // The running workers, by address.
@@ -49,6 +52,9 @@ struct SimulatedEnvironment {
   uint64_t store_key_bytes = 0;
   uint64_t peer_key_bytes = 0;
   uint64_t intermediate_bytes = 0;
+  // The estimated time of one run of all tasks, and of those that ran under a linear check.
+  double run_s = 0;
+  double checked_run_s = 0;
 };
 
 class SimulatedWorker {
@@ -99,7 +105,8 @@ class SimulatedWorker {
     // What the current lease covers, by digest.
     std::map<std::string, plan::KeyRequirement> keys;
     std::optional<LeaseCache::LeaseId> lease;
-    bool runs_once = false;
+    // Chosen with its first lease.
+    std::optional<SimulatedWorkspace::Protection> protection;
     bool has_all_keys = false;
     bool has_inputs = false;
     bool is_computing = false;
@@ -115,8 +122,9 @@ class SimulatedWorker {
   OperationPointer AddOperation(v1::Task task);
   void AddBatch(std::vector<v1::Task> members);
   void CancelTask(uint64_t task_id);
-  // Counts a use of the task's linear check, and returns its time in unprotected runs.
-  double UseProtection(Operation& operation);
+  // Counts a use of the task's linear check, and adds the protection to its cost.
+  void ChooseProtection(Operation& operation);
+  void UpdateWorkspaceCapacity();
   void AddPrefetch(const v1::Prefetch& prefetch);
   void ChooseKeys(Operation& operation) const;
   void AdmitOperations();
@@ -147,14 +155,13 @@ class SimulatedWorker {
   const ReportSink sink_;
   SimulatedCpu cpu_;
   LeaseCache key_cache_;
-  LeaseCache constant_cache_;
+  const uint64_t workspace_cache_bytes_;
+  SimulatedWorkspace workspace_;
   absl::node_hash_map<std::string, KeyState> keys_;
   // By id.
   std::map<uint64_t, OperationPointer> operations_;
   // By the task id of each member, its batch's.
   absl::flat_hash_map<uint64_t, uint64_t> batch_ids_;
-  // By plan, manifest and stages. A check is never evicted.
-  absl::flat_hash_map<std::string, uint32_t> check_use_counts_;
   // Operations without a lease, by rank and id.
   std::map<std::pair<uint64_t, uint64_t>, OperationPointer> waiting_;
   std::map<uint64_t, std::set<uint32_t>> kept_values_;

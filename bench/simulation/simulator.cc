@@ -60,7 +60,8 @@ class Simulation {
         events_(events),
         options_(options),
         scheduler_(scheduler),
-        environment_{.costs = options.costs},
+        environment_{.costs = options.costs,
+ .has_victim_caches = options.workspace_budget_bytes == 0},
         clock_(environment_.events),
         tenant_states_(tenants.size()),
         job_generations_(events.size()) {}
@@ -334,6 +335,8 @@ class Simulation {
     result_.store_key_bytes += sign * environment_.store_key_bytes;
     result_.peer_key_bytes += sign * environment_.peer_key_bytes;
     result_.intermediate_bytes += sign * environment_.intermediate_bytes;
+    result_.run_s += sign * environment_.run_s;
+    result_.checked_run_s += sign * environment_.checked_run_s;
     for (const SimulatedWorker& worker : workers_) {
       result_.compute_core_s += sign * worker.GetCpu().GetBusySeconds(SimulatedCpu::kCompute);
       result_.transfer_core_s += sign * worker.GetCpu().GetBusySeconds(SimulatedCpu::kTransfer);

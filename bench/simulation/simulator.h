@@ -73,6 +73,9 @@ struct SimulationResult {
   uint64_t intermediate_bytes = 0;
   double compute_core_s = 0;
   double transfer_core_s = 0;
+  // As in SimulatedEnvironment.
+  double run_s = 0;
+  double checked_run_s = 0;
   uint64_t peak_key_bytes = 0;
   // Tasks, prefetches and kept values that the running workers still had at the end.
   size_t remaining_operation_count = 0;

@@ -1,7 +1,5 @@
 #include "worker/memory/check_cache.h"
 
-#include <algorithm>
-
 #include "base/metrics.h"
 #include "plan/check/recorder.h"
 
@@ -12,7 +10,6 @@ namespace {
 constexpr uint64_t kWorkspaceDivisor = 3;
 // Bounds the memory of the use counts, at a few megabytes.
 constexpr size_t kMaxEntryCount = 16'384;
-constexpr uint32_t kMaxRequiredUseCount = 1024;
 constexpr std::chrono::seconds kCleanupInterval{10};
 
 void CountBuild(const char* outcome) {
@@ -29,14 +26,10 @@ SharedCheck CheckCache::TryLease(const std::string& check_id, uint64_t scratch_b
   if (entry == nullptr || entry->workspace_id.empty()) return nullptr;
   if (!workspace_.HasCheck(entry->workspace_id)) {
     entry->workspace_id.clear();
-    if (entry->use_count < kMinUseCount) {
-      PostponeBuild(*entry);
-    } else {
-      *entry = {.identity = entry->identity, .last_use_time = entry->last_use_time};
-    }
+    entry->uses.RecordEviction();
     return nullptr;
   }
-  entry->use_count = std::min(entry->use_count + 1, kMaxRequiredUseCount);
+  entry->uses.RecordUses(1);
   entry->last_use_time = environment_.runtime.GetTime();
   return workspace_.TryLeaseCheck(entry->workspace_id, scratch_bytes, later_demand);
 }
@@ -56,8 +49,8 @@ std::shared_ptr<CheckBuild> CheckCache::RecordUncheckedUse(const std::string& ch
   Entry& entry = entries_.try_emplace(check_id, Entry{identity}).first->second;
   entry.last_use_time = now;
   if (!entry.workspace_id.empty() || entry.is_building) return nullptr;
-  entry.use_count = std::min(entry.use_count + 1, kMaxRequiredUseCount);
-  if (entry.use_count < entry.required_use_count) return nullptr;
+  entry.uses.RecordUses(1);
+  if (!entry.uses.IsBuildDue()) return nullptr;
 
   auto build = std::make_unique<CheckBuild>(
       CheckBuild{check_id, environment_.options.task_workspace_bytes / kWorkspaceDivisor});
@@ -74,13 +67,13 @@ bool CheckCache::TryReserveBuild(CheckBuild& build, uint64_t byte_count) {
   build.build_lease = workspace_.TryReserveScratch(byte_count);
   if (build.build_lease) return true;
   CountBuild("no_memory");
-  if (Entry* const entry = FindEntry(build.check_id)) PostponeBuild(*entry);
+  if (Entry* const entry = FindEntry(build.check_id)) entry->uses.PostponeBuild();
   return false;
 }
 
 void CheckCache::RecordUncheckable(const CheckBuild& build) {
   CountBuild("too_large");
-  if (Entry* const entry = FindEntry(build.check_id)) entry->required_use_count = UINT32_MAX;
+  if (Entry* const entry = FindEntry(build.check_id)) entry->uses.DisableBuilds();
 }
 
 void CheckCache::AddCheck(CheckBuild& build, SharedCheck check) {
@@ -91,7 +84,7 @@ void CheckCache::AddCheck(CheckBuild& build, SharedCheck check) {
   DropCheck(*entry);
   // A discarded check may still be leased.
   entry->workspace_id = "check-" + std::to_string(++added_check_count_);
-  entry->use_count = 0;
+  entry->uses.RecordBuild();
   workspace_.AddCheck(entry->workspace_id, std::move(check));
 }
 
@@ -99,7 +92,7 @@ void CheckCache::Discard(const std::string& check_id) {
   Entry* const entry = FindEntry(check_id);
   if (entry == nullptr || entry->workspace_id.empty()) return;
   DropCheck(*entry);
-  entry->use_count = entry->required_use_count;
+  entry->uses.RequestBuild();
 }
 
 void CheckCache::DropIf(const std::function<bool(const v1::GenerationIdentity&)>& predicate) {
@@ -118,11 +111,6 @@ CheckCache::Entry* CheckCache::FindEntry(const std::string& check_id) {
 
 void CheckCache::DropCheck(Entry& entry) {
   if (!entry.workspace_id.empty()) workspace_.DropEntries({std::exchange(entry.workspace_id, {})});
-}
-
-void CheckCache::PostponeBuild(Entry& entry) {
-  entry.use_count = 0;
-  entry.required_use_count = std::min(entry.required_use_count, kMaxRequiredUseCount / 2) * 2;
 }
 
 }  // namespace keylease::worker

@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "worker/memory/check_use_counter.h"
 #include "worker/memory/workspace.h"
 
 namespace keylease::worker {
@@ -19,13 +20,10 @@ struct CheckBuild {
   Lease build_lease;
 };
 
-// A build costs about two runs, and each later task saves more than one. Checks take workspace
-// only, so none evicts a key. See journal/decisions/linear-check.md.
+// Checks take workspace only, so none evicts a key. See journal/decisions/linear-check.md.
 class CheckCache {
  public:
-  // A check is built at this use. The count doubles when a check does not fit, or is evicted before
-  // it has been used as often.
-  static constexpr uint32_t kMinUseCount = 3;
+  static constexpr uint32_t kMinUseCount = CheckUseCounter::kMinUseCount;
   // After this long without a use, earlier uses no longer count.
   static constexpr std::chrono::minutes kUseTimeout{10};
 
@@ -56,9 +54,7 @@ class CheckCache {
     v1::GenerationIdentity identity;
     // Of the check in the workspace, which may have evicted it. Empty if there is none.
     std::string workspace_id;
-    // Since the last build or eviction.
-    uint32_t use_count = 0;
-    uint32_t required_use_count = kMinUseCount;
+    CheckUseCounter uses;
     TimePoint last_use_time;
     bool is_building = false;
   };
@@ -66,7 +62,6 @@ class CheckCache {
   // Null if the entry was dropped.
   Entry* FindEntry(const std::string& check_id);
   void DropCheck(Entry& entry);
-  static void PostponeBuild(Entry& entry);
 
   const Environment& environment_;
   Workspace& workspace_;

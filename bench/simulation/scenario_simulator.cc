@@ -125,14 +125,30 @@ uint32_t TakeRecordOffset(const v1::Plan& plan, uint64_t record_count, uint32_t&
   return std::exchange(next_offset, next_offset + width);
 }
 
-// As in the benchmark's report, but with the warm-up.
-double ComputeJobsPerTask(const scheduler::SimulationResult& result) {
-  const double job_count = std::ranges::count_if(result.latencies_s, [](double latency_s) {
-    return latency_s > 0 && std::isfinite(latency_s);
-  });
-  return job_count / std::max(1.0, job_count - result.pool.merged_job_count() +
-                                       result.pool.merged_task_count());
-}
+// Of some jobs after the warm-up.
+class JobStatistics {
+ public:
+  void AddJob(const scheduler::SimulationResult& result, size_t index) {
+    latencies_s_.push_back(result.latencies_s[index]);
+    succeeded_count_ += std::isfinite(result.latencies_s[index]) ? 1 : 0;
+    compute_s_ += result.job_costs[index].compute_s;
+    task_count_ += result.job_costs[index].task_share;
+  }
+  double GetJobsPerTask() const { return task_count_ > 0 ? succeeded_count_ / task_count_ : 0; }
+  Json Describe() const {
+    return {{"job_count", latencies_s_.size()},
+            {"p50_s", ComputePercentile(latencies_s_, 0.5)},
+            {"p99_s", ComputePercentile(latencies_s_, 1 - kTailFraction)},
+            {"jobs_per_task", GetJobsPerTask()},
+            {"compute_s_per_job", compute_s_ / std::max<size_t>(1, succeeded_count_)}};
+  }
+
+ private:
+  std::vector<double> latencies_s_;
+  size_t succeeded_count_ = 0;
+  double compute_s_ = 0;
+  double task_count_ = 0;
+};
 
 }  // namespace
 
@@ -289,18 +305,22 @@ absl::StatusOr<Json> ScenarioSimulator::Run(const SimulationPoint& point, bool s
   if (stops_early && target.first_tenant_index == 0) {
     options.max_late_job_count = kTailFraction * events.size();
   }
+  const auto& tenants = compiled_tenants_.at(GetObjective(point.policy)).tenants;
   KL_ASSIGN_OR_RETURN(const scheduler::SimulationResult result,
-                      scheduler::Simulate(compiled_tenants_.at(GetObjective(point.policy)).tenants,
-                                          events, options));
+                      scheduler::Simulate(tenants, events, options));
   std::vector<double> latencies_s;
   std::vector<std::vector<double>> latencies_by_tenant(scenario_.tenant_count());
   double max_bulk_latency_s = 0;
+  JobStatistics all_jobs;
+  std::map<std::string, JobStatistics> jobs_by_circuit;
   for (size_t index = 0; index < events.size(); ++index) {
     const SimulatedEvent& event = events[index];
     if (event.kind != SimulatedEvent::Kind::kJob ||
         !target.Covers(event.time_s, event.tenant_index)) {
       continue;
     }
+    all_jobs.AddJob(result, index);
+    jobs_by_circuit[tenants[event.tenant_index].plans[event.plan_index]->circuit_name()].AddJob(result, index);
     if (event.is_bulk) {
       max_bulk_latency_s = std::max(max_bulk_latency_s, result.latencies_s[index]);
     } else {
@@ -308,6 +328,8 @@ absl::StatusOr<Json> ScenarioSimulator::Run(const SimulationPoint& point, bool s
       latencies_by_tenant[event.tenant_index].push_back(result.latencies_s[index]);
     }
   }
+  Json circuits = Json::object();
+  for (const auto& [name, jobs] : jobs_by_circuit) circuits[name] = jobs.Describe();
   double worst_tenant_p99_s = 0;
   for (const std::vector<double>& latencies : latencies_by_tenant) {
     worst_tenant_p99_s =
@@ -337,11 +359,12 @@ absl::StatusOr<Json> ScenarioSimulator::Run(const SimulationPoint& point, bool s
               {"intermediate_bytes_per_job", result.intermediate_bytes / job_count},
               {"tasks_per_job",
                1.0 * result.pool.dispatched_task_count() / std::max<size_t>(1, events.size())},
-              {"jobs_per_task", ComputeJobsPerTask(result)},
+              {"jobs_per_task", all_jobs.GetJobsPerTask()},
               {"linear_check_fraction", result.run_s > 0 ? result.checked_run_s / result.run_s : 0},
               {"hedged_task_count", result.pool.hedged_task_count()},
               {"compute_utilization", result.compute_core_s / core_s},
-              {"transfer_utilization", result.transfer_core_s / core_s}};
+              {"transfer_utilization", result.transfer_core_s / core_s},
+{"circuits", circuits}};
 }
 
 }  // namespace keylease::bench

@@ -81,6 +81,7 @@ class Simulation {
     for (const SimulatedEvent& event : events_) {
       result_.latencies_s.push_back(event.kind == SimulatedEvent::Kind::kJob ? kInfinity : 0);
     }
+    result_.job_costs.resize(events_.size());
     clock_.AddAfter(kStartSeconds + options_.warmup_s, [this] { AddTotals(-1); });
     bool is_hopeless = false;
     for (size_t index = 0; index < events_.size() && !is_hopeless; ++index) {
@@ -289,6 +290,8 @@ class Simulation {
     if (completion.status.ok()) {
       result_.latencies_s[index] =
           GetSeconds() - events_[index].time_s + options_.costs.job_delay_s;
+      result_.job_costs[index] = {completion.compute_us / 1e6,
+                                  1.0 / std::max(1U, completion.traces.back().merged_job_count())};
     } else {
       ++result_.failed_job_count;
     }

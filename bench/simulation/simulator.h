@@ -62,9 +62,17 @@ struct SimulationOptions {
   double late_s = 1;
 };
 
+struct SimulatedJobCost {
+  double compute_s = 0;
+  // 1/n if it was one of n merged jobs, and otherwise 1.
+  double task_share = 0;
+};
+
 struct SimulationResult {
   // One per event. Infinite for a job that did not succeed, and zero for other events.
   std::vector<double> latencies_s;
+  // One per event: the traces of a job that succeeded, summed.
+  std::vector<SimulatedJobCost> job_costs;
   uint64_t refused_job_count = 0;
   uint64_t failed_job_count = 0;
   // Totals after the warm-up. Key bytes are packed sizes.

@@ -17,9 +17,20 @@ constexpr double kMaxWorkspaceFraction = 0.5;
 constexpr double kJobSampleWeight = 1.0 / 32;
 // Of a job that yields, together with its compute time.
 constexpr double kMaxYieldingLatencySeconds = 1;
+// The limit while full batches wait as long. After 3 s, a gateway must store a held input.
+constexpr double kMaxSaturatedYieldSeconds = 2.5;
+// Jobs of unequal widths can exceed a ciphertext together, and still leave much of it empty.
+constexpr double kMinFullFraction = 0.9;
+constexpr uint64_t kMaxFillingBatchCount = 3;
 
 double GetJobSeconds(const BoundPlan& plan, const std::optional<Batch>& batch) {
   return batch ? batch->compute_s / batch->members.size() : plan.GetLoneSeconds();
+}
+
+bool CanFill(const WorkingSet& working_set) {
+  const ReadyTask& first = *working_set.queue.begin();
+  return first.is_mergeable && !first.is_promoted &&
+         (!working_set.holders.empty() || working_set.needs.empty());
 }
 
 }  // namespace
@@ -35,12 +46,17 @@ std::optional<Batch> BatchFormer::FormBatch(const WorkingSet& working_set, Worke
     fitting_mask |= uint64_t{1} << index;
     if (!keys || Pool::GetMissingBytes(worker, *keys) == 0) resident_mask |= uint64_t{1} << index;
   }
-  std::optional<Batch> batch = PackJobs(working_set, worker, fitting_mask);
+  const auto pack_jobs = [&](uint64_t mask) {
+    return PackJobs(working_set, {.max_workspace_bytes = static_cast<uint64_t>(
+                                      kMaxWorkspaceFraction * worker.budgets.task_workspace_bytes),
+                                  .merged_plan_mask = mask});
+  };
+  std::optional<Batch> batch = pack_jobs(fitting_mask);
   WorkingSet* const best_set =
       batch ? plan.merged_plans[batch->merged_plan_index].working_set.get() : nullptr;
   const double least_job_s = GetJobSeconds(plan, batch);
   const bool lacks_keys = batch && (resident_mask >> batch->merged_plan_index & 1) == 0;
-  if (lacks_keys) batch = PackJobs(working_set, worker, resident_mask);
+  if (lacks_keys) batch = pack_jobs(resident_mask);
 
   const double job_count = batch ? batch->members.size() : 1;
   const double job_s = GetJobSeconds(plan, batch);
@@ -62,14 +78,11 @@ std::optional<Batch> BatchFormer::FormBatch(const WorkingSet& working_set, Worke
   return batch;
 }
 
-std::optional<Batch> BatchFormer::PackJobs(const WorkingSet& working_set, const Worker& worker,
-                                           uint64_t merged_plan_mask) {
-  if (working_set.queue.size() < 2 || merged_plan_mask == 0) return std::nullopt;
+std::optional<Batch> BatchFormer::PackJobs(const WorkingSet& working_set, const plan::MergeLimits& limits) {
+  if (working_set.queue.size() < 2 || limits.merged_plan_mask == 0) return std::nullopt;
   const BoundPlan& plan = *working_set.plan;
   plan::MergeGroup group(*plan.merge_rules,
-                         {.max_workspace_bytes = static_cast<uint64_t>(
-                              kMaxWorkspaceFraction * worker.budgets.task_workspace_bytes),
-                          .merged_plan_mask = merged_plan_mask});
+limits);
   Batch batch;
   for (const ReadyTask& ready : working_set.queue | std::views::take(kMaxExaminedJobCount)) {
     if (!ready.is_mergeable) continue;
@@ -123,18 +136,40 @@ void BatchFormer::MaybeLoadKeys(WorkingSet& merged_set, Worker& worker, double j
   pool_.StartPrefetch(worker, merged_set, lone_set.queue.begin()->rank);
 }
 
-void BatchFormer::UpdateFilling(WorkingSet& working_set, TimePoint now) const {
-  const ReadyTask& first = *working_set.queue.begin();
-  working_set.is_filling = false;
-  if (!first.is_mergeable || first.is_promoted || working_set.batch_share >= kFullBatchShare ||
-      (working_set.holders.empty() && !working_set.needs.empty())) {
-    return;
+bool BatchFormer::HasFullBatch(WorkingSet& working_set) {
+  if (working_set.batch_share < kFullBatchShare) return false;
+  if (working_set.batch_share >= kMaxFillingBatchCount * kFullBatchShare) return true;
+  if (!working_set.has_full_batch) {
+    uint64_t share = 0;
+    if (const std::optional<Batch> batch = PackJobs(working_set, {})) {
+      for (const Job* job : batch->members) share += job->batch_share;
+    }
+    working_set.has_full_batch = share >= kMinFullFraction * kFullBatchShare;
   }
+  return *working_set.has_full_batch;
+}
+
+void BatchFormer::MeasureBacklog(TimePoint now) {
+  full_batch_wait_s_ = 0;
+  for (const auto& [id, working_set] : pool_.GetBacklog()) {
+    const double wait_s = ToSeconds(now - working_set->queue.begin()->job_start_time);
+    if (wait_s > full_batch_wait_s_ && CanFill(*working_set) && HasFullBatch(*working_set)) {
+      full_batch_wait_s_ = wait_s;
+    }
+  }
+}
+
+void BatchFormer::UpdateFilling(WorkingSet& working_set, TimePoint now) {
   const double lone_s = working_set.plan->GetLoneSeconds();
-  const double max_age_s =
-      std::min(tuning_.batch_yield_factor * lone_s, kMaxYieldingLatencySeconds - lone_s);
-  working_set.is_filling = ToSeconds(now - first.job_start_time) < max_age_s &&
-                           working_set.demand.GetTaskRate(now) * max_age_s >= 1;
+  const double max_yield_s =
+      std::min(tuning_.batch_yield_factor * lone_s,
+               std::max(kMaxYieldingLatencySeconds - lone_s,
+                        std::min(kMaxSaturatedYieldSeconds, full_batch_wait_s_)));
+  const bool yields = CanFill(working_set) &&
+                      working_set.demand.GetTaskRate(now) * max_yield_s >= 1 &&
+                      !HasFullBatch(working_set);
+  working_set.max_yield_s = yields ? max_yield_s : 0;
+  working_set.is_filling = working_set.GetWaitSeconds(now) < 0;
 }
 
 Worker* BatchFormer::BindLate(const WorkingSet& working_set, Worker& chosen) const {
@@ -142,7 +177,7 @@ Worker* BatchFormer::BindLate(const WorkingSet& working_set, Worker& chosen) con
     return pool_.CanRun(*worker, working_set) &&
            std::ranges::count(working_set.loaders, worker) == 0 &&
            NeedsWork(pool_, *worker, working_set,
-                     GetPrecedingWork(*worker, working_set.GetCompetingRank()));
+                     GetPrecedingWork(pool_, *worker, working_set));
   };
   if (tuning_.late_binding || needs_work(&chosen)) return &chosen;
   const auto holder = std::ranges::find_if(working_set.holders, needs_work);

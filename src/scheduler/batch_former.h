@@ -24,9 +24,11 @@ class BatchFormer {
 
   // Fair queueing would serve every flow below its share at once, one job per task, while the
   // others' backlogs grow. So a partial batch that expects more jobs goes after all other work, for
-  // a limited time. It never leaves a core idle. Sets WorkingSet::is_filling; requires a queued
-  // task.
-  void UpdateFilling(WorkingSet& working_set, TimePoint now) const;
+  // a limited time, which grows with the wait of full batches. It never leaves a core idle. Sets
+  // WorkingSet::is_filling; requires a queued task.
+  void UpdateFilling(WorkingSet& working_set, TimePoint now);
+  // Finds the longest wait of a full batch.
+  void MeasureBacklog(TimePoint now);
 
   // A policy without late binding would leave no queue from which to form a batch. So a mergeable
   // task goes to `chosen` or to a holder of its keys only once that needs work. Returns that
@@ -36,8 +38,8 @@ class BatchFormer {
   void UpdateHeldWork();
 
  private:
-  std::optional<Batch> PackJobs(const WorkingSet& working_set, const Worker& worker,
-                                uint64_t merged_plan_mask);
+  std::optional<Batch> PackJobs(const WorkingSet& working_set, const plan::MergeLimits& limits);
+  bool HasFullBatch(WorkingSet& working_set);
   // `job_saving_s` is what the merged plan of `merged_set` would save for each job.
   void MaybeLoadKeys(WorkingSet& merged_set, Worker& worker, double job_saving_s, TimePoint now);
 
@@ -45,6 +47,7 @@ class BatchFormer {
   JobRunner& runner_;
   const Tuning& tuning_;
   CopyPlacer placer_;
+  double full_batch_wait_s_ = 0;
 };
 
 }  // namespace keylease::scheduler

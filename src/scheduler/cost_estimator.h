@@ -17,6 +17,7 @@ class ComputeFactor {
     planned_s_ += kSampleWeight * (planned_s - planned_s_);
     measured_s_ += kSampleWeight * (measured_s - measured_s_);
   }
+  bool HasSamples() const { return planned_s_ > 0; }
   double GetFactor() const { return planned_s_ > 0 ? measured_s_ / planned_s_ : 1; }
 
  private:
@@ -33,10 +34,20 @@ class CostEstimator {
   explicit CostEstimator(const Tuning& tuning) : tuning_(tuning) {}
 
   // A task with resident keys took `measured_s` for what its plan estimates as `planned_s`.
-  void RecordCompute(double planned_s, double measured_s) {
+  void RecordCompute(double planned_s, double measured_s, bool ran_once) {
     compute_factor_.RecordTask(planned_s, measured_s);
+    (ran_once ? checked_factor_ : unchecked_factor_).RecordTask(planned_s, measured_s);
   }
   double GetComputeFactor() const { return compute_factor_.GetFactor(); }
+  // What a worker's tasks of one plan take in excess until it has their linear check, in tasks.
+  double GetCheckBuildTaskCount() const {
+    if (!checked_factor_.HasSamples()) return kPriorCheckBuildTaskCount;
+    const double ratio = unchecked_factor_.GetFactor() / checked_factor_.GetFactor();
+    return kUncheckedTaskCount * (std::clamp(ratio, 1.0, kMaxUncheckedRatio) - 1);
+  }
+  double GetEncodingSeconds(uint64_t constant_bytes) const {
+    return constant_bytes * kEncodingSecondsPerByte * GetComputeFactor();
+  }
 
   // A task with resident keys spent `delay_s` in messages and input reads.
   void RecordDispatchDelay(double delay_s) {
@@ -62,9 +73,17 @@ class CostEstimator {
   static constexpr double kDelayMargin = 3;
   static constexpr double kTransferDecaySeconds = 5;
   static constexpr double kPriorTransferSeconds = 0.5;
+  // A worker runs this many tasks twice, and builds the check during the last.
+  static constexpr double kUncheckedTaskCount = 3;
+  static constexpr double kMaxUncheckedRatio = 4;
+  static constexpr double kPriorCheckBuildTaskCount = 5;
+  // On the machine of the plans' estimates.
+  static constexpr double kEncodingSecondsPerByte = 4e-9;
 
   const Tuning& tuning_;
   ComputeFactor compute_factor_;
+  ComputeFactor checked_factor_;
+  ComputeFactor unchecked_factor_;
   double delay_s_ = 0;
   DecayingSum transfer_s_{kTransferDecaySeconds};
   DecayingSum transferred_bytes_{kTransferDecaySeconds};

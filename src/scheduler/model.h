@@ -78,6 +78,10 @@ struct WorkingSet {
 
   // The rank against which the first task competes for a worker. Requires a task.
   uint64_t GetCompetingRank() const { return is_filling ? UINT64_MAX / 2 : queue.begin()->rank; }
+  // How long the first task has competed for a worker. Requires a task.
+  double GetWaitSeconds(TimePoint now) const {
+    return ToSeconds(now - queue.begin()->job_start_time) - max_yield_s;
+  }
   // Whether other workers have its linear check, and this one would have to run a task twice.
   bool LacksCheck(uint64_t worker_id) const {
     return !checked_worker_ids.empty() && !checked_worker_ids.contains(worker_id);
@@ -115,7 +119,10 @@ struct WorkingSet {
   absl::btree_set<ReadyTask> queue;
   // The sum over `queue`.
   uint64_t batch_share = 0;
-  // Whether the first task yields to all other work while its batch grows. See BatchFormer.
+  // Whether the first task's batch leaves hardly any room. Reset when `queue` changes.
+  std::optional<bool> has_full_batch;
+  // Up to this age, the first task yields to all other work while its batch grows. See BatchFormer.
+  double max_yield_s = 0;
   bool is_filling = false;
   // The workers that hold every slice. Not maintained if `needs` is empty.
   std::vector<Worker*> holders;
@@ -131,6 +138,8 @@ struct MergedPlan {
   std::unique_ptr<WorkingSet> working_set;
   // Measured over estimated compute time, in a moving average.
   double compute_factor = 1;
+  // The corrected estimate of its latest task, or zero before the first.
+  double task_s = 0;
   uint32_t sample_count = 0;
 };
 
@@ -220,6 +229,8 @@ struct Worker {
   bool is_cut_off = false;
   // Set while it is suspected of being paused, hung, very slow or cut off from the stores.
   bool is_stalled = false;
+  // Its probation as a slow worker has just ended, so it gets one task at a time.
+  bool is_on_trial = false;
   // Whether its latest task ended with an error.
   bool has_failed_task = false;
   // When it was last given an isolated task whose keys it lacked.

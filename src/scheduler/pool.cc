@@ -177,6 +177,7 @@ void Pool::RemoveWorkingSet(WorkingSet& working_set) {
 void Pool::Enqueue(WorkingSet& working_set, const ReadyTask& task) {
   working_set.queue.insert(task);
   working_set.batch_share += task.batch_share;
+  working_set.has_full_batch.reset();
   backlog_[working_set.id] = &working_set;
   if (working_set.needs.empty()) keyless_backlog_[working_set.id] = &working_set;
   changes_.working_sets[working_set.id] = &working_set;
@@ -185,6 +186,7 @@ void Pool::Enqueue(WorkingSet& working_set, const ReadyTask& task) {
 void Pool::Dequeue(WorkingSet& working_set, const ReadyTask& task) {
   if (const auto queued = working_set.queue.extract(task)) {
     working_set.batch_share -= queued.value().batch_share;
+    working_set.has_full_batch.reset();
   }
   if (!working_set.queue.empty()) return;
   backlog_.erase(working_set.id);

@@ -196,6 +196,7 @@ class ShardScheduler final : public Scheduler {
       if (is_tick) {
         RunPeriodicChecks(now);
         batch_former_.UpdateHeldWork();
+        batch_former_.MeasureBacklog(now);
         policy_->BeginTick(now);
       }
       StartNewWork(now);

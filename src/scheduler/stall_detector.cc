@@ -19,6 +19,7 @@ constexpr uint32_t kMaxConsecutiveErrorCount = 3;
 constexpr double kSlowFactor = 5;
 constexpr auto kFirstProbation = std::chrono::seconds(3);
 constexpr uint32_t kMaxProbationDoublingCount = 3;
+constexpr auto kMaxTrialDuration = std::chrono::seconds(1);
 // A stall this soon after the end of a probation counts as a repetition.
 constexpr auto kRelapsePeriod = std::chrono::seconds(5);
 constexpr size_t kWorkersPerStalledWorker = 8;
@@ -35,6 +36,7 @@ void StallDetector::RecordReport(Worker& worker, const v1::WorkerReport& report)
       ++history.consecutive_error_count;
     }
   }
+  history.has_new_result |= !report.results().empty();
   history.has_new_progress |= !report.results().empty() || !report.computed_task_ids().empty() ||
                               !report.keys().empty() || !report.finished_prefetch_ids().empty();
 }
@@ -92,6 +94,10 @@ void StallDetector::UpdateHistories(TimePoint now) {
     const bool is_unhealthy = history.consecutive_error_count >= kMaxConsecutiveErrorCount ||
                               (is_slow && tuning_.hedging);
     if (has_progress) history.progress_time = now;
+    if (std::exchange(history.has_new_result, false) ||
+        now > history.probation_end_time + kMaxTrialDuration) {
+      worker->is_on_trial = false;
+    }
     if (worker->is_stalled &&
         ((has_progress && !is_unhealthy) || now > history.probation_end_time)) {
       pool_.SetStalled(*worker, false);
@@ -102,7 +108,8 @@ void StallDetector::UpdateHistories(TimePoint now) {
         // Its next tasks show whether it has recovered.
         worker->compute_factor = {};
         worker->slowdown = std::min(worker->slowdown, kSlowFactor);
-        worker->transfer_delay_s = 0;
+        worker->transfer_delay_s = std::min(worker->transfer_delay_s, tuning_.hedge_delay_s);
+        worker->is_on_trial = true;
       }
       pool_.NotifyWorkerFreed(*worker);
     } else if (is_unhealthy) {

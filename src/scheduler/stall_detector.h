@@ -28,6 +28,7 @@ class StallDetector {
  private:
   struct History {
     bool has_new_progress = true;
+    bool has_new_result = false;
     TimePoint progress_time;
     TimePoint probation_end_time;
     // The probations that it has served in a row.

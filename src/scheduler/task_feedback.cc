@@ -64,6 +64,7 @@ ComputeSample UpdateBatchEstimate(const Attempt& attempt, double measured_s) {
   merged.compute_factor +=
       (measured_s / attempt.worker->slowdown / attempt.planned_s - merged.compute_factor) /
       merged.sample_count;
+  merged.task_s = merged.compute_factor * attempt.planned_s;
   return {attempt.planned_s, measured_s};
 }
 
@@ -71,13 +72,11 @@ ComputeSample UpdateBatchEstimate(const Attempt& attempt, double measured_s) {
 
 void UpdateEstimates(const Attempt& attempt, const v1::TaskResult& result, CostEstimator& costs) {
   const v1::TaskTrace& trace = result.trace();
-  if (attempt.member_count == 0) {
-    auto& worker_ids = attempt.job->plan->working_sets[attempt.groups.front()]->checked_worker_ids;
-    if (trace.ran_once()) {
-      worker_ids.insert(attempt.worker->id);
-    } else {
-      worker_ids.erase(attempt.worker->id);
-    }
+  auto& worker_ids = attempt.job->plan->working_sets[attempt.groups.front()]->checked_worker_ids;
+  if (trace.ran_once()) {
+    worker_ids.insert(attempt.worker->id);
+  } else {
+    worker_ids.erase(attempt.worker->id);
   }
   // A load shares its core with transfers, and encodes constants. A batch counts once, and only if
   // it has run as it was sent.
@@ -90,7 +89,7 @@ void UpdateEstimates(const Attempt& attempt, const v1::TaskResult& result, CostE
   const double measured_s = trace.compute_us() / 1e6 * std::max(1U, attempt.member_count);
   const ComputeSample sample = attempt.member_count > 0 ? UpdateBatchEstimate(attempt, measured_s)
                                                         : UpdateGroupEstimates(attempt, measured_s);
-  costs.RecordCompute(sample.planned_s, sample.measured_s);
+  costs.RecordCompute(sample.planned_s, sample.measured_s, trace.ran_once());
   worker.compute_factor.RecordTask(sample.planned_s, sample.measured_s);
   worker.slowdown = std::clamp(worker.compute_factor.GetFactor() / costs.GetComputeFactor(),
                                kMinSlowdown, kMaxSlowdown);

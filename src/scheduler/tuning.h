@@ -39,7 +39,7 @@ struct Tuning {
   // Waiting tasks of one working set go to a worker together. They share passes over the keys, and
   // in an overloaded pool each copy serves more tasks before it is evicted.
   bool batching = true;
-  // A copy prefers the workers that have its linear check, by the time that building one takes.
+  // The time to encode constants and build linear checks counts in the cost of a copy.
   bool check_cost = true;
   // Queued jobs share ciphertexts where their plans allow it.
   bool merging = true;

@@ -205,6 +205,19 @@ TEST_F(BatchTest, APartialBatchIsNotSentAheadOfALongTask) {
   EXPECT_THAT(GroupByBatch(AdvanceBy(0)), ElementsAre(SizeIs(4)));
 }
 
+TEST_F(BatchTest, JobsThatPackPoorlyWaitForOthers) {
+  const SimulatedTenant tenant = MakeTestTenant("a", {MakeMergeablePlan({{.cost_s = 0.3}})});
+  AttachWorker("worker", 100, tenant, 0, 1);
+  AddMergeableJobs(tenant, 8);
+  ASSERT_THAT(AdvanceBy(0.12), SizeIs(8));
+  // Together they exceed the capacity of 8, but each would run alone.
+  AddMergeableJob(tenant, "first", 5);
+  AddMergeableJob(tenant, "second", 5);
+  EXPECT_THAT(AdvanceBy(0.05), IsEmpty());
+  AddMergeableJob(tenant, "third", 3);
+  EXPECT_THAT(GroupByBatch(AdvanceBy(0)), ElementsAre(JobIds{"first", "third"}));
+}
+
 TEST_F(BatchTest, TheAdmissionLimitCountsWhatMergedJobsCost) {
   const auto count_admitted_jobs = [&](const std::string& merge_key) {
     CreateScheduler({});

@@ -307,6 +307,41 @@ TEST(SimulationTest, FlowsBelowTheirShareMergeWhileAnotherHasABacklog) {
   EXPECT_GT(GetMaxLatency(simulate(WithTuning("batch_yield_factor", "0.001"))), 5);
 }
 
+TEST(SimulationTest, PartialBatchesYieldLongerWhileFullOnesWait) {
+  const auto tenants = MakeMergingTenants(9, {.cost_s = 0.4}, {});
+  // Full batches would need 3.6 of the 4 cores. A tenant but the first fills one in 2 s.
+  Events events;
+  for (uint32_t index = 0; index < 60 * 60; ++index) {
+    events.push_back({.time_s = index / 60.0, .tenant_index = index % 17 < 8 ? 0 : index % 17 - 8});
+  }
+  SimulationOptions options = MakeOptions(1, 100);
+  options.thread_count = 4;
+  EXPECT_LT(GetMaxLatency(Simulate(tenants, events, options).value()), 6);
+}
+
+TEST(SimulationTest, ASaturatedPoolAddsFewCopies) {
+  const auto tenants = MakeMergingTenants(24, {.key_count = 4, .cost_s = 0.03}, {});
+  SimulationOptions options = MakeOptions(8, 100);
+  options.thread_count = 2;
+  options.costs = {.compute_factor = 1};
+  const SimulationResult result = Simulate(tenants, MakeZipfJobs(24, 1800, 20), options).value();
+  EXPECT_LT(GetKeyBytes(result) / GetWholeKeyBytes(4), 30);
+  EXPECT_LT(GetMaxLatency(result), 3);
+}
+
+TEST(SimulationTest, AnEvictedCheckIsBuiltAgain) {
+  const auto tenants = MakeTenants(4, {{.cost_s = 0.1}});
+  const auto get_checked_fraction = [&](uint64_t workspace_budget_bytes) {
+    SimulationOptions options = MakeOptions(1, 100);
+    options.workspace_budget_bytes = workspace_budget_bytes;
+    const SimulationResult result = Simulate(tenants, MakeZipfJobs(4, 5, 40), options).value();
+    return result.checked_run_s / result.run_s;
+  };
+  // Each tenant runs three of the 200 tasks twice. A check takes 95 MB, in half of the workspace.
+  EXPECT_NEAR(get_checked_fraction(800'000'000), 0.94, 0.001);
+  EXPECT_LT(get_checked_fraction(400'000'000), 0.8);
+}
+
 TEST(SimulationTest, MergingDelaysNoJobOnAnIdlePool) {
   const auto tenants = MakeMergingTenants(3, {.cost_s = 0.1}, {.extra_key_count = 2});
   const auto simulate = [&](const SchedulerOptions& scheduler) {
@@ -361,13 +396,13 @@ TEST(SimulationTest, HedgingHidesAPausedWorker) {
 }
 
 // Inputs of 1 MB and results of 0.4 MB, on eight workers of four threads at 60% of their capacity.
-SimulationResult SimulateFault(Kind kind) {
+SimulationResult SimulateFault(Kind kind, double time_s) {
   const auto plan = std::make_shared<v1::Plan>(*MakeTestPlan({{.cost_s = 0.1}}));
   plan->mutable_values(0)->set_wire_bytes(1'000'000);
   plan->mutable_values(1)->set_wire_bytes(400'000);
   plan->add_outputs()->set_value_index(1);
   Events events = MakeZipfJobs(1, 190, 20);
-  InsertEvent({.time_s = 5, .kind = kind}, events);
+  InsertEvent({.time_s = time_s, .kind = kind}, events);
   SimulationOptions options = MakeOptions(8, 100);
   options.thread_count = 4;
   return Simulate({MakeTestTenant("north", {plan})}, events, options).value();
@@ -375,7 +410,9 @@ SimulationResult SimulateFault(Kind kind) {
 
 TEST(SimulationTest, RoutesAroundAWorkerWithASlowLinkOrSlowCores) {
   for (const Kind kind : {Kind::kSlowWorkerLink, Kind::kSlowWorkerCores}) {
-    EXPECT_LT(GetMaxLatency(SimulateFault(kind), 900), 2);
+    for (const double time_s : {5.0, 5.3, 7.0}) {
+      EXPECT_LT(GetMaxLatency(SimulateFault(kind, time_s), 900), 2) << time_s;
+    }
   }
 }
 

@@ -17,8 +17,6 @@ constexpr double kFullUtilizationCostFactor = 3;
 constexpr double kBacklogCostFactor = 3;
 // Of reading keys from the worker's disk cache, relative to fetching them.
 constexpr double kDiskReadCostFactor = 0.25;
-// Until a worker has a linear check, it runs three tasks twice and builds it.
-constexpr double kCheckBuildRunCount = 5;
 // A miss does not wait for the transfer of a working set that is this many times as large.
 constexpr uint64_t kPassedLoadSizeFactor = 4;
 // Workers whose evictions are evaluated for one placement.
@@ -93,9 +91,16 @@ Placement CopyPlacer::ChooseLoader(const WorkingSet& working_set, TimePoint now)
 }
 
 double CopyPlacer::GetCheckSeconds(const Worker& worker, const WorkingSet& working_set) const {
-  return tuning_.check_cost && working_set.LacksCheck(worker.id)
-             ? kCheckBuildRunCount * working_set.chunk_s
-             : 0;
+  return tuning_.check_cost && working_set.LacksCheck(worker.id) ? GetWarmUpSeconds(working_set) : 0;
+}
+
+double CopyPlacer::GetWarmUpSeconds(const WorkingSet& working_set) const {
+  const BoundPlan& plan = *working_set.plan;
+  double task_s = working_set.chunk_s;
+  for (const MergedPlan& merged : plan.merged_plans) task_s += merged.task_s;
+  const CostEstimator& costs = pool_.GetCosts();
+  return costs.GetEncodingSeconds(plan.groups[working_set.group_index].constant_bytes) +
+         costs.GetCheckBuildTaskCount() * task_s;
 }
 
 double CopyPlacer::GetLossRate(const Worker& worker, const WorkingSet& working_set, TimePoint now) {

@@ -28,6 +28,9 @@ class CopyPlacer {
   // Returns the core-seconds per second that the evictions for a copy on `worker` would cost.
   double GetLossRate(const Worker& worker, const WorkingSet& working_set, TimePoint now);
 
+  // The core time in which a new holder encodes the constants and builds the linear checks.
+  double GetWarmUpSeconds(const WorkingSet& working_set) const;
+
   // Adds to WorkingSet::wasted_s, which decays.
   void AddWaste(WorkingSet& working_set, double wasted_s, TimePoint now) const;
 

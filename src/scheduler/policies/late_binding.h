@@ -13,35 +13,52 @@ inline constexpr uint64_t kMinPreemptedRankGap = 50'000'000;
 
 struct PrecedingWork {
   uint32_t task_count = 0;
+  uint32_t long_task_count = 0;
   double compute_s = 0;
 };
 
-// A worker runs the lowest rank first and switches between stages, so only these delay a task.
-inline PrecedingWork GetPrecedingWork(const Worker& worker, uint64_t rank) {
+// Such a task takes much longer than the messages that replace it.
+inline bool IsLongTask(const Pool& pool, double compute_s) {
+  constexpr double kMinLookaheadCount = 5;
+  return compute_s > kMinLookaheadCount * pool.GetCosts().GetLookaheadSeconds();
+}
+
+// A worker runs the lowest rank first and switches between stages, so only these delay the first
+// task of `working_set`.
+inline PrecedingWork GetPrecedingWork(const Pool& pool, const Worker& worker,
+                                      const WorkingSet& working_set) {
+  const uint64_t max_rank = working_set.GetCompetingRank() + kMinPreemptedRankGap;
   PrecedingWork work;
   for (const auto& [position, task] : worker.running_tasks) {
-    if (position.first > rank + kMinPreemptedRankGap) break;
+    if (position.first > max_rank) break;
     ++work.task_count;
+    work.long_task_count += IsLongTask(pool, task.compute_s) ? 1 : 0;
     work.compute_s += task.compute_s;
   }
   return work;
 }
 
-// `work` precedes the first task of `working_set`.
+// `work` precedes the first task of `working_set`. A task that is sent ahead stops growing and
+// holds memory, so a partial batch or a long task is only one of a few spare ones.
 inline bool NeedsWork(const Pool& pool, const Worker& worker, const WorkingSet& working_set,
                       const PrecedingWork& work) {
   constexpr uint32_t kMinTasksPerThread = 2;
   constexpr uint32_t kMaxTasksPerThread = 32;
+  constexpr uint32_t kThreadsPerSpareTask = 4;
   constexpr double kLongTaskLookaheadCount = 10;
-  if (worker.running_task_count >= kMaxTasksPerThread * worker.thread_count) return false;
-  const double lookahead_s = pool.GetCosts().GetLookaheadSeconds();
-  // A batch that is sent ahead stops growing, and behind a long task that saves little idle time.
-  if (working_set.is_filling &&
-      work.compute_s > kLongTaskLookaheadCount * lookahead_s * work.task_count) {
-    return work.task_count < worker.thread_count;
+  const uint32_t thread_count = worker.thread_count;
+  if (worker.running_task_count >= kMaxTasksPerThread * thread_count) return false;
+  if (worker.is_on_trial) return worker.attempt_count == 0;
+  const uint32_t spare_count = (thread_count + kThreadsPerSpareTask - 1) / kThreadsPerSpareTask;
+  if (work.long_task_count >= thread_count + spare_count && IsLongTask(pool, working_set.chunk_s)) {
+    return false;
   }
-  return work.task_count < kMinTasksPerThread * worker.thread_count ||
-         work.compute_s < lookahead_s * worker.thread_count;
+  const double lookahead_s = pool.GetCosts().GetLookaheadSeconds();
+  if (work.compute_s < lookahead_s * thread_count) return true;
+  if (!working_set.is_filling) return work.task_count < kMinTasksPerThread * thread_count;
+  const bool are_tasks_long =
+      work.compute_s > kLongTaskLookaheadCount * lookahead_s * work.task_count;
+  return work.task_count < thread_count + (are_tasks_long ? 0 : spare_count);
 }
 
 }  // namespace keylease::scheduler

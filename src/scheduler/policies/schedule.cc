@@ -2,6 +2,7 @@
 // move if no worker holds them, or if waiting for the holders has wasted more core time than
 // another copy costs. Every cost is in core-seconds.
 #include <algorithm>
+#include <cmath>
 #include <random>
 #include <ranges>
 
@@ -65,23 +66,28 @@ class SchedulePolicy final : public Policy {
   void Rebalance(double elapsed_s, TimePoint now) override {
     if (!tuning_.replication || pool_.GetBacklog().empty()) return;
     const std::vector<uint64_t> thread_ranks = ListThreadRanks();
+    const double idle_thread_count = std::ranges::count(thread_ranks, UINT64_MAX);
     const double filling_thread_count = CountFillingThreads();
+    std::vector<Claim> claims;
+    double total_late_s = 0;
+    double unfair_claim_count = 0;
     for (const auto& [id, working_set] : pool_.GetBacklog()) {
       if (working_set->needs.empty() || CountCopies(*working_set) == 0) continue;
-      const ReadyTask& first = *working_set->queue.begin();
-      // A thread that runs another tenant's backlog is as available as an idle one.
-      double available_thread_count =
-          thread_ranks.end() -
-          std::upper_bound(thread_ranks.begin(), thread_ranks.end(),
-                           working_set->GetCompetingRank() + kMinPreemptedRankGap);
-      // So is one whose batch would have grown, had this set's keys been there.
-      if (!working_set->is_filling && ToSeconds(now - first.job_start_time) > kMaxLagSeconds) {
-        available_thread_count = std::max(available_thread_count, filling_thread_count);
-      }
+      const double task_count = CountUnservedTasks(*working_set);
+      if (task_count <= 0) continue;
+      const bool is_late = working_set->GetWaitSeconds(now) > kMaxLagSeconds;
+      claims.push_back({working_set, task_count, is_late ? task_count * working_set->chunk_s : 0,
+                        CountUnfairThreads(*working_set, thread_ranks)});
+      total_late_s += claims.back().late_s;
+      unfair_claim_count += claims.back().unfair_thread_count > 0 ? 1 : 0;
+    }
+    // Only one set could use a busy thread instead, so the sets share those.
+    for (const auto& [working_set, task_count, late_s, unfair_thread_count] : claims) {
+      const double filling_share = late_s > 0 ? filling_thread_count * late_s / total_late_s : 0;
+      const double unfair_share = unfair_thread_count / std::max(1.0, unfair_claim_count);
       const double wasted_thread_count =
-          std::min(CountUnservedTasks(*working_set),
-                   std::max(available_thread_count,
-                            !working_set->is_filling && IsLagging(first) ? 1.0 : 0.0));
+          std::max(std::min(task_count, std::max(idle_thread_count, filling_share)),
+                   std::min(task_count, unfair_share) * GetTransferFraction(*working_set));
       if (wasted_thread_count <= 0) continue;
       placer_.AddWaste(*working_set, wasted_thread_count * elapsed_s, now);
       for (size_t count = 0; count < kMaxNewCopiesPerTick && TryReplicate(*working_set, now);) {
@@ -95,6 +101,16 @@ class SchedulePolicy final : public Policy {
     // Valid only while it is among the holders.
     Worker* worker = nullptr;
     uint32_t task_count = 0;
+  };
+
+  // The core time that a working set's waiting tasks could use on other workers.
+  struct Claim {
+    WorkingSet* working_set = nullptr;
+    double task_count = 0;
+    // Their compute time if they have waited long. Threads that run partial batches then count as
+    // idle, because those batches could have grown.
+    double late_s = 0;
+    double unfair_thread_count = 0;
   };
 
   // Between ticks the scheduler offers only some queues, which must not overtake a waiting miss.
@@ -130,6 +146,24 @@ class SchedulePolicy final : public Policy {
     }
     std::sort(ranks.begin(), ranks.end());
     return ranks;
+  }
+
+  // The threads that run another tenant's backlog, or much younger work, while the first task waits.
+  double CountUnfairThreads(const WorkingSet& working_set,
+                            const std::vector<uint64_t>& thread_ranks) const {
+    if (working_set.is_filling) return 0;
+    const ReadyTask& first = *working_set.queue.begin();
+    return std::max<double>(
+        thread_ranks.end() -
+            std::ranges::upper_bound(thread_ranks, first.rank + kMinPreemptedRankGap),
+        IsLagging(first) ? 1 : 0);
+  }
+
+  // The transfer's part of a copy's core time. A copy that only changes the order of tasks adds no
+  // capacity, so its waste must pay for the warm-up too.
+  double GetTransferFraction(const WorkingSet& working_set) const {
+    const double fetch_s = pool_.GetFetchSeconds(working_set.key_bytes);
+    return tuning_.check_cost ? fetch_s / (fetch_s + placer_.GetWarmUpSeconds(working_set)) : 1;
   }
 
   size_t CountFillingThreads() const {
@@ -173,7 +207,7 @@ class SchedulePolicy final : public Policy {
       Worker* const worker = holders[index];
       if (++index == holders.size()) index = 0;
       if (!pool_.CanRun(*worker, working_set)) continue;
-      const PrecedingWork work = GetPrecedingWork(*worker, working_set.GetCompetingRank());
+      const PrecedingWork work = GetPrecedingWork(pool_, *worker, working_set);
       if (!(tuning_.late_binding ? NeedsWork(pool_, *worker, working_set, work)
                                  : HasQueueSpace(*worker)))
         continue;
@@ -198,7 +232,7 @@ class SchedulePolicy final : public Policy {
     if (batch.task_count > 0 && batch.task_count < kMaxBatchTaskCount &&
         (holder == nullptr || !holder->IsIdle()) &&
         std::ranges::find(holders, batch.worker) != holders.end() &&
-        pool_.CanRun(*batch.worker, working_set)) {
+        pool_.CanRun(*batch.worker, working_set) && !batch.worker->is_on_trial) {
       ++batch.task_count;
       return batch.worker;
     }
@@ -214,9 +248,13 @@ class SchedulePolicy final : public Policy {
   // Returns the queued tasks that the copies, including those in transfer, would not have served by
   // the time a further copy was half loaded. Without a copy in transfer, all count.
   double CountUnservedTasks(const WorkingSet& working_set) const {
-    double task_count = working_set.queue.size();
+    const double job_count = working_set.queue.size();
+    const double jobs_per_task = working_set.queue.begin()->is_mergeable
+                                     ? job_count * kFullBatchShare / working_set.batch_share
+                                     : 1;
+    double task_count = std::ceil(job_count / jobs_per_task);
     if (working_set.loaders.empty()) return task_count;
-    const double task_s = working_set.demand.GetMeanTaskSeconds();
+    const double task_s = working_set.demand.GetMeanTaskSeconds() * jobs_per_task;
     const double tasks_per_thread =
         std::max(1.0, pool_.GetFetchSeconds(working_set.key_bytes) / task_s);
     for (const Worker* loader : working_set.loaders) {

@@ -68,6 +68,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [scarce-keys](decisions/scarce-keys.md): placement when the keys do not fit
 - [miss-batching](decisions/miss-batching.md): tenants take turns to load their keys
 - [batch-placement](decisions/batch-placement.md): forming batches of merged jobs, their charges and their keys
+- [saturation](decisions/saturation.md): where a saturated pool's time goes, fuller batches and fewer copies
 - [tail-latency](decisions/tail-latency.md): noisy tenants, idle pools and new generations
 - [generation-prefetch](decisions/generation-prefetch.md): loading a generation's keys before its commit
 - [slow-workers](decisions/slow-workers.md): routing around slow workers

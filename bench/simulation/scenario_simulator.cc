@@ -320,7 +320,8 @@ absl::StatusOr<Json> ScenarioSimulator::Run(const SimulationPoint& point, bool s
       continue;
     }
     all_jobs.AddJob(result, index);
-    jobs_by_circuit[tenants[event.tenant_index].plans[event.plan_index]->circuit_name()].AddJob(result, index);
+    jobs_by_circuit[tenants[event.tenant_index].plans[event.plan_index]->circuit_name()].AddJob(
+        result, index);
     if (event.is_bulk) {
       max_bulk_latency_s = std::max(max_bulk_latency_s, result.latencies_s[index]);
     } else {
@@ -364,7 +365,7 @@ absl::StatusOr<Json> ScenarioSimulator::Run(const SimulationPoint& point, bool s
               {"hedged_task_count", result.pool.hedged_task_count()},
               {"compute_utilization", result.compute_core_s / core_s},
               {"transfer_utilization", result.transfer_core_s / core_s},
-{"circuits", circuits}};
+              {"circuits", circuits}};
 }
 
 }  // namespace keylease::bench

@@ -131,8 +131,7 @@ void SimulatedWorker::AddBatch(std::vector<v1::Task> members) {
     task.add_stages(task.stages_size());
     stage_cost_us += stage.cost_us();
   }
-  operation->cost_factor =
-      group.SelectLayout().value().cost_us / stage_cost_us;
+  operation->cost_factor = group.SelectLayout().value().cost_us / stage_cost_us;
   ChooseKeys(*operation);
   waiting_.emplace(std::pair(task.rank(), task.task_id()), operation);
 }

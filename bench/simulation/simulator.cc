@@ -61,7 +61,7 @@ class Simulation {
         options_(options),
         scheduler_(scheduler),
         environment_{.costs = options.costs,
- .has_victim_caches = options.workspace_budget_bytes == 0},
+                     .has_victim_caches = options.workspace_budget_bytes == 0},
         clock_(environment_.events),
         tenant_states_(tenants.size()),
         job_generations_(events.size()) {}

@@ -78,11 +78,11 @@ std::optional<Batch> BatchFormer::FormBatch(const WorkingSet& working_set, Worke
   return batch;
 }
 
-std::optional<Batch> BatchFormer::PackJobs(const WorkingSet& working_set, const plan::MergeLimits& limits) {
+std::optional<Batch> BatchFormer::PackJobs(const WorkingSet& working_set,
+                                           const plan::MergeLimits& limits) {
   if (working_set.queue.size() < 2 || limits.merged_plan_mask == 0) return std::nullopt;
   const BoundPlan& plan = *working_set.plan;
-  plan::MergeGroup group(*plan.merge_rules,
-limits);
+  plan::MergeGroup group(*plan.merge_rules, limits);
   Batch batch;
   for (const ReadyTask& ready : working_set.queue | std::views::take(kMaxExaminedJobCount)) {
     if (!ready.is_mergeable) continue;
@@ -176,8 +176,7 @@ Worker* BatchFormer::BindLate(const WorkingSet& working_set, Worker& chosen) con
   const auto needs_work = [&](const Worker* worker) {
     return pool_.CanRun(*worker, working_set) &&
            std::ranges::count(working_set.loaders, worker) == 0 &&
-           NeedsWork(pool_, *worker, working_set,
-                     GetPrecedingWork(pool_, *worker, working_set));
+           NeedsWork(pool_, *worker, working_set, GetPrecedingWork(pool_, *worker, working_set));
   };
   if (tuning_.late_binding || needs_work(&chosen)) return &chosen;
   const auto holder = std::ranges::find_if(working_set.holders, needs_work);

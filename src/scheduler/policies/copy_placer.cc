@@ -91,7 +91,8 @@ Placement CopyPlacer::ChooseLoader(const WorkingSet& working_set, TimePoint now)
 }
 
 double CopyPlacer::GetCheckSeconds(const Worker& worker, const WorkingSet& working_set) const {
-  return tuning_.check_cost && working_set.LacksCheck(worker.id) ? GetWarmUpSeconds(working_set) : 0;
+  return tuning_.check_cost && working_set.LacksCheck(worker.id) ? GetWarmUpSeconds(working_set)
+                                                                 : 0;
 }
 
 double CopyPlacer::GetWarmUpSeconds(const WorkingSet& working_set) const {

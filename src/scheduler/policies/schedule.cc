@@ -148,7 +148,8 @@ class SchedulePolicy final : public Policy {
     return ranks;
   }
 
-  // The threads that run another tenant's backlog, or much younger work, while the first task waits.
+  // The threads that run another tenant's backlog, or much younger work, while the first task
+  // waits.
   double CountUnfairThreads(const WorkingSet& working_set,
                             const std::vector<uint64_t>& thread_ranks) const {
     if (working_set.is_filling) return 0;

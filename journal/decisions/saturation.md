@@ -1,0 +1,77 @@
+# A saturated pool
+
+## The problem
+
+With [merged jobs](merging.md), `secure` reached 2.9 times the rate of b65e0cf8. At that rate a task held 1.7 jobs and p50 was 0.4 s, against a limit of 10 s for p99. The guess was that probes failed
+on a tail long before the workers were full, and that full batches would give far more.
+
+**That guess was mostly wrong.** 22,400 jobs a minute at 43 core-ms are 16.05 of the 16 cores. The mean of 1.7 hides that 45% of the jobs never merge.
+
+## Where the time went
+
+`secure` at 60e79a19 on 32 AMD EPYC vCPUs without IFMA, from empty caches, with 24 s of warm-up and 16 s measured. These are single runs, and the host withheld about 8% of the CPU time, so the capacity was about 20,000.
+Times are means in seconds of the verified jobs at 28,000 offered. "Outside" is the client's window, the gateway and the network.
+
+| Jobs | p50 | Jobs per task | Core-ms per job | Outside | Scheduler | Worker's queue | Keys and input | Store |
+|---|---|---|---|---|---|---|---|---|
+| Deep networks | Unfinished | 1.7 | 464 | 2.0 | 9.1 | 0.64 | 0.05 | 0.13 |
+| Risk scores | 7.7 | 6.7 | 29 | 2.1 | 2.2 | 0.17 | 0.03 | 0.12 |
+| Those of the hottest tenant | Unfinished | 16 | 19 | 15.2 | 5.4 | 0.43 | 0.03 | 0.14 |
+| Those of the coldest | 1.2 | 2.5 | 45 | 0.2 | 0.7 | 0.02 | 0.01 | 0.11 |
+| Matrix products | 6.3 | 1.0 | 18 | 0.7 | 1.5 | 0.09 | 0.01 | 0.11 |
+
+| Seconds since the start | 0 to 8 | 8 to 16 | 16 to 24 | 24 to 32 | 32 to 40 |
+|---|---|---|---|---|---|
+| Busy worker cores, of 16 | 15.0 | 15.9 | 15.6 | 15.6 | 15.5 |
+| Arithmetic under a linear check | 0.30 | 0.34 | 0.68 | 0.75 | 0.81 |
+| Thousand jobs a minute completed | 17.0 | 11.6 | 18.5 | 19.7 | 18.9 |
+| Keys fetched, GB | 2.5 | 1.4 | 0.5 | 0.7 | 0.4 |
+
+The workers never waited. The slowest 1% were deep networks that waited for a core, since fair queueing puts a pool's whole deficit on the flows above their share. Key loads, the driver and the stores were not the cause.
+On 20 separate workers, `full-size` showed the same at 130,000 a minute, with 0.62 of the arithmetic under a check. So only less work per job helps, and the scheduler wasted it in two ways:
+
+- **Copies that add no capacity.** A copy of a deep network costs 0.7 core-s to transfer, which the scheduler counted, and about 4 for constants, second runs and check builds, which it did not. Every waiting queue also counted the same busy threads as its own waste.
+- **Partial batches of cold tenants.** A deep network yielded for at most 1 s less its own time, and a queue counted as full once its widths added up to a ciphertext, whether or not they packed.
+
+By the plans' estimates with the real ring, full batches under checks allow 77,000 a minute at the simulator's default costs. The scheduler reached 56,600.
+
+## The simulator
+
+It never evicted a check, and a check existed as soon as its third task arrived. It now shares the worker's `CheckUseCounter`, runs tasks twice while a build is in progress, and keeps checks and constants in one LRU cache of half the workspace plus
+the free key budget. A check takes 0.95 MB per estimated core-ms (measured: 0.90 to 1.08), and a constant's two encodings 8 ns per byte.
+
+## Options
+
+p99 in seconds in the simulator. `secure` runs at 60,000 a minute for 15 + 45 s from empty caches, with four seeds. `full-size` runs at 300,000 for 20 + 30 s. All rows have the longer yielding of the next table.
+
+| When a copy is added while no thread is idle | `secure` | `full-size` | Verdict |
+|---|---|---|---|
+| As before | 16 to 21 at 62,000 | 24, with 33,000 refusals | |
+| All waste also pays for the warm-up | 10 to 16 | 11 | Too few copies: a backlog stayed on its workers while the others ran partial batches |
+| Only threads that run partial batches count in full | 4.6 to 14 | 7.6 | |
+| The others pay ten times the warm-up | 5.5 to 10 | 5.6 | A tenant beside another's backlog then got its copies late |
+| The others count once a task has waited half the warm-up | 8.9 to 18 | Collapse | In an overload every task is old |
+| The others count if demand exceeds 70% of the copies' cores | 8.8 to 14 | 6.5 | |
+| Waiting sets share the busy threads; no warm-up | 5.0 to 14 | 11, 4.4 | |
+| **They share them, and those of other backlogs also pay for the warm-up** | 5.5 to 10 | 6.0, 4.3 | Chosen |
+
+The warm-up is measured, as the ratio of unchecked to checked tasks, so it vanishes where checks gain nothing. Idle threads still pay for the transfer alone: counting the warm-up there changed nothing beyond the noise.
+
+| Batches, in warm `secure` at 66,000 | p99, four seeds | At 45,000 | Verdict |
+|---|---|---|---|
+| The next two rows together | 1.7 to 3.0 | 0.86, 1.04 | |
+| Without **yielding for as long as full batches wait, up to 2.5 s** | 2.0 to 12 | 0.99, 1.10 | Limits of 2 and 4 s gave the same as 2.5 |
+| Without **fullness by the actual packing** | 2.1 to 5.8 | 1.03, 0.97 | |
+| **Also, a partial batch is at most one of a quarter as many spare tasks as threads** | 0.95 to 4.2 | 0.43, 0.42 | Chosen. With no spare task: 0.94 to 8.9 |
+| That limit for long tasks only | 13 to 33 | 1.03, 0.89 | Partial batches of short jobs took their turns |
+| **For both**, at 68,000 | 1.4 to 11, against 2.2 to 24 | | Chosen. A waiting task also holds its constants and check in the workspace |
+| The fullest or the cheapest partial batch goes first, instead of the oldest | 1.5 to 5.1 | 0.7 to 1.1 | No gain |
+| A check is built once three jobs have used the plan, instead of three tasks | | | Within the noise from empty caches. Not built |
+
+Only full batches of mergeable jobs lengthen the yielding, so a nightly batch does not delay small jobs any further. The simulated highest rate of `secure` rose from 56,600 to 64,900, as a mean of three seeds, that of `scarce` from 343,000 to
+348,000, and that of `starved` from 196,000 to 199,000. `noisy-tenant` and `cold-start` were unchanged.
+
+## A slow worker's return
+
+With fewer tasks ahead, the test of a slow link failed at 2.2 s. It had passed by luck: with the fault 2 s later, the old scheduler took 3.9 s. After its probation, the worker got a full load at once, and its first result, which shows the
+delay, came last. It now gets one task at a time until its first result, for at most 1 s.

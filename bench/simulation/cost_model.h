@@ -25,7 +25,7 @@ struct CostModel {
   // Core time on a worker.
   double task_overhead_s = 500e-6;
   double ciphertext_s_per_wire_byte = 3e-9;
-  double encode_s_per_byte = 8e-9;
+  double encode_s_per_byte = 5e-9;
   double key_receive_s_per_resident_byte = 0.8e-9;
   double key_send_s_per_resident_byte = 0.4e-9;
   // Resident key bytes that all stores together deliver per second.

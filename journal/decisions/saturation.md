@@ -38,7 +38,7 @@ By the plans' estimates with the real ring, full batches under checks allow 77,0
 ## The simulator
 
 It never evicted a check, and a check existed as soon as its third task arrived. It now shares the worker's `CheckUseCounter`, runs tasks twice while a build is in progress, and keeps checks and constants in one LRU cache of half the workspace plus
-the free key budget. A check takes 0.95 MB per estimated core-ms (measured: 0.90 to 1.08), and a constant's two encodings 8 ns per byte.
+the free key budget. A check takes 0.95 MB per estimated core-ms (measured: 0.90 to 1.08), and a constant's two encodings 5 ns per byte. The next section's runs charged 8.
 
 ## Options
 

@@ -78,7 +78,7 @@ class CostEstimator {
   static constexpr double kMaxUncheckedRatio = 4;
   static constexpr double kPriorCheckBuildTaskCount = 5;
   // On the machine of the plans' estimates.
-  static constexpr double kEncodingSecondsPerByte = 4e-9;
+  static constexpr double kEncodingSecondsPerByte = 3e-9;
 
   const Tuning& tuning_;
   ComputeFactor compute_factor_;

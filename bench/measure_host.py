@@ -35,7 +35,8 @@ def take_sample(role: str) -> dict:
         # A process may end while it is sampled.
         with suppress(OSError):
             name, ticks = read_task(process)
-            program_ticks[name] += ticks
+            # The kernel's worker threads have names such as kworker/0:1.
+            program_ticks[name.split("/")[0]] += ticks
             if name.startswith("keylease"):
                 for thread in (process / "task").iterdir():
                     thread_ticks[thread.name] = read_task(thread)[1]

@@ -521,11 +521,10 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [L1: after a total loss, two hospitals with one name reached each other's jobs](bugs/authority/lost-tenant-reaches-successor.md)
 - [L2: a revoked certificate was trusted again](bugs/authority/revoked-certificate-revived.md)
 - [L2: an old local directory started nodes with revoked certificates](bugs/authority/old-local-directory-runs-revoked-node.md)
-- [L2: after the upgrade, etcd accepted a revoked coordinator's renewed certificate](bugs/authority/revocation-omits-derived-serials.md) (**partly open**)
 - [A long vector that is corrupted during encryption could give a plausible sum](bugs/client/corrupt-input-of-long-vector.md)
 - [L2: after the upgrade, etcd accepted a revoked coordinator's renewed certificate](bugs/authority/revocation-omits-derived-serials.md)
 - [L2: etcd and the homes accepted a revoked node's unlisted certificate](bugs/authority/etcd-accepts-unlisted-certificate.md)
-- [A long vector that is corrupted during encryption can give a plausible sum](bugs/client/corrupt-input-of-long-vector.md)
+- [A briefly slow client process never recovered](bugs/client/lookup-threads.md)
 - [An expiry removed intact snapshots and kept a damaged one](bugs/backup/expiry-keeps-damaged-snapshot.md)
 - [After two lost store disks, an expiry removes the only copy of a result](bugs/backup/expiry-after-two-lost-disks.md)
 - [The restore of a full group to disks of the same size sometimes lacks space](bugs/backup/restore-of-full-group-lacks-space.md)

@@ -39,9 +39,11 @@ absl::StatusOr<std::unique_ptr<BenchTenant>> BenchTenant::Create(const BenchClus
   const std::string name = DeriveTenantName(spec);
   const std::filesystem::path home = cluster.GetTenantHome(name);
   auto tenant = std::make_unique<BenchTenant>(std::move(spec));
-  KL_RETURN_IF_ERROR(deployment::CreateTenant(cluster.GetClient(), name, home).status());
-  KL_ASSIGN_OR_RETURN(tenant->id_, deployment::ReadHomeTenantId(home));
   // An earlier run may have created the tenant.
+  if (!deployment::ReadHomeTenantId(home).ok()) {
+    KL_RETURN_IF_ERROR(deployment::CreateTenant(cluster.GetClient(), name, home).status());
+  }
+  KL_ASSIGN_OR_RETURN(tenant->id_, deployment::ReadHomeTenantId(home));
   v1::UpdateTenantRequest update;
   update.set_name(tenant->id_);
   *update.mutable_settings() = tenant->spec_.settings;

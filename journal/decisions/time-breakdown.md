@@ -6,4 +6,85 @@ One machine of 32 cores holds 4 workers, and its other roles and the driver comp
 
 1. What limits `full-size` on 20 workers of 4 cores, whose target is 400,000 jobs a minute: the workers' arithmetic, the links, or coordination?
 2. Which jobs are the slowest 1% there, and what do they wait for?
-3. What limits `crowded` (target 100,000) and `thousand` (1,000,000)?
+3. What limits `thousand`, whose target is 1,000,000?
+
+## Method
+
+55 virtual machines with AMD EPYC cores and AVX-512 IFMA: 20 workers, 12 gateways, 12 stores in four groups and 2 coordinators of 4 cores each, 3 metadata nodes of 2, and 6 drivers of 8.
+The network is a user-space tunnel on the machines' own cores, with round trips of about 3 ms. Other guests took a median of 3 to 14% of a machine's time, and up to 56%.
+`bench run --json` gives each phase's time (`phases`), and `bench/measure_host.py` what each machine did. Each row is one run of 25 to 30 s after a warm-up of 10 to 15 s, with seed 1.
+Every result was decrypted, and none was wrong.
+
+## The first table: 0df51756, before the real ring
+
+These machines lacked jemalloc, so gateways, stores and coordinators were slower than an installation's.
+
+### The time and its limit
+
+| `full-size`, offered | Completed a minute | p50 | p99 | Worker core-ms | Jobs per task: risk, deep | Arithmetic that ran once |
+|---|---|---|---|---|---|---|
+| 130,000 | All | 0.18 s | 3.0 s | 29.2 | 2.9, 1.27 | 62% |
+| 190,000 | 138,000, counted until the last result | 0.88 s | 26 s | 23.0 | 5.9, 1.37 | 71% |
+| 280,000, with one driver [collapsed](../bugs/client/lookup-threads.md) | 153,000 | 4.6 s | Failed | 21.2 | 5.5, 1.38 | 76% |
+
+| Limit | How it is counted | Jobs a minute |
+|---|---|---|
+| The workers, with full tasks | The prototypes' 6.9 core-ms of arithmetic per mean job, times 1.09 for the check, plus 1.9 for transport, on the 80 cores less the tunnel's 12% | **450,000** |
+| The workers, at the measured 21.2 core-ms | The same cores | 200,000 |
+| The scheduler's loop | 80% busy at about 180,000 completed | 225,000 |
+| The gateways' links | 0.55 MB sent per job, and at most 290 MB/s from each of 12 | 380,000 |
+| The stores' disks | 0.8 MB written per job under overload; 37% busy at about 180,000 | 490,000 |
+
+So the run of 130,000 took **3.5 times** the least time, and saturation 2.3 times.
+
+### A job's phases, in ms
+
+| Phase | 130,000: typical | Slowest 1% | 190,000: typical | Slowest 1% |
+|---|---|---|---|---|
+| In the driver | 2 | 2 | 2 | 2 |
+| Checking and storing the input | 7 | 27 | 9 | 15 |
+| Waiting for the scheduler to dispatch it | 26 | **2,510** | 434 | 1,190 |
+| Fetching keys and inputs | 10 | 27 | 46 | 21 |
+| Waiting in the worker | 21 | **1,470** | 34 | 128 |
+| Computing | 37 | 352 | 135 | 149 |
+| Storing the result | 18 | 21 | 29 | 18 |
+| The rest: the client's window and link, and the commit | 63 | 81 | 194 | **27,100** |
+
+| The last result of | Half of the workers | 90% | The last | Long tail |
+|---|---|---|---|---|
+| 25 s of arrivals at 130,000 | 25.3 s | 25.5 s | 25.6 s | 0.1 s |
+| 25 s at 190,000 | 35.3 s | 35.3 s | 35.3 s | None |
+
+### What the machines did at 130,000
+
+Medians over a role's machines, in percent of their cores' time. "Sending" is the tunnel and the interrupts; TLS counts as computing.
+
+| Role | Computing | Sending | Waiting for the disk | Idle | Taken by other guests | Busiest thread | MB/s in, out |
+|---|---|---|---|---|---|---|---|
+| Worker | **84** | 10 | 0 | 3 | 3 | 80 | 36, 37 |
+| Gateway | 13 | 14 | 0 | 68 | 5 | 24 | 74, 85 |
+| Store | 11 | 17 | 3 | 65 | 4 | 18 | 82, 25 |
+| The leading coordinator | 18 | 18 | 0 | 61 | 3 | **65** | 2, 10 |
+| Metadata | 8 | 5 | 0 | 86 | 1 | | 1, 1 |
+
+The idle roles wait for the workers. Of a saturated worker's cycles, 15% were key products, 13% NTTs, **10% the kernel clearing new pages** and 3.5% checksums.
+
+### Why the last were last
+
+- **The machines were busy, and evenly so**: 3.45 to 3.85 of each worker's 4 threads were computing. No worker had more than 9% of the slowest jobs, although some lost 29% to other guests.
+- **More work.** At 130,000, every one of the slowest jobs was a deep network, and 98% were of the two busiest tenants. The deep network was a tenth of the jobs and 65% of the compute time,
+  because its ciphertext held 1.3 jobs, and 37% of its arithmetic ran twice.
+- **Waiting for others.** At 190,000, all were of the busiest tenant, which fair shares hold back: its jobs waited in its clients' windows, where they cannot merge.
+
+So each worker needs less to do: the real ring, fuller tasks, earlier checks and no new pages. Beyond 225,000 the scheduler's loop is next.
+
+### `thousand`
+
+Each worker's machine ran 50 workers, and there was one shard. One of the six drivers missed the start, so five offered 333,000 a minute. All completed, with a p50 of 0.52 s and a p99 of 2.5 to 5.2 s by driver, against a limit of 1 s.
+The coordinator's loop was **95% busy**, at 170 µs a job, and 40% of that was the C library, mostly its allocator. The workers' machines were 57% idle, the gateways 64% and the stores 60%.
+
+### What went wrong with the measurements
+
+- Three of the nine runs were void, because the drivers' set-up outlasted the start time: 45 s for 40 tenants, and 140 to 180 s for 400. Each driver issued every tenant a new certificate, which merges the whole ledger, and the gateways compiled stored plans again.
+  The driver now keeps a tenant's certificate.
+- I read the allocator's share as a defect of the coordinator, before I noticed that the machines lacked the library.

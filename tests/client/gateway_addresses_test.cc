@@ -36,5 +36,21 @@ TEST(GatewayAddressesTest, UsesTheLastAddressesOnlyWhileANameServerIsDown) {
   }));
 }
 
+// A thread for every gateway at every new connection kept a slow process slow.
+TEST(GatewayAddressesTest, DoesNotRefreshARecentAddress) {
+  const auto lookup_count = std::make_shared<std::atomic<int>>();
+  GatewayAddresses addresses([lookup_count](const std::string& /*address*/) {
+    ++*lookup_count;
+    return std::vector<std::string>{"192.0.2.1:1"};
+  });
+  int refresh_count = 0;
+  ASSERT_TRUE(test::WaitUntil([&] {
+    addresses.RefreshIfStale("a:1");
+    return *lookup_count > 0 && ++refresh_count == 100;
+  }));
+  // On a busy machine, a lookup can count as timed out.
+  EXPECT_LE(*lookup_count, 10);
+}
+
 }  // namespace
 }  // namespace keylease::client

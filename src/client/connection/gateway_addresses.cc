@@ -18,6 +18,7 @@ using Clock = std::chrono::steady_clock;
 constexpr std::chrono::milliseconds kMaxPendingTime{80};
 // No lookup is this slow unless a name server's timeout has passed.
 constexpr std::chrono::milliseconds kMinTimeout{900};
+constexpr std::chrono::seconds kRefreshInterval{30};
 
 struct Entry {
   bool IsSlow(Clock::time_point now) const {
@@ -27,7 +28,8 @@ struct Entry {
   std::vector<std::string> numeric_addresses;
   // Of the lookup in progress.
   std::optional<Clock::time_point> start_time;
-  // These two are of the last lookup that has finished.
+  // These three are of the last lookup that has finished.
+  std::optional<Clock::time_point> end_time;
   bool has_timed_out = false;
   bool has_failed = false;
 };
@@ -54,10 +56,23 @@ void GatewayAddresses::StartLookup(const std::string& address) {
     absl::StatusOr<std::vector<std::string>> result = state->look_up(address);
     const absl::MutexLock result_lock(&state->mutex);
     Entry& entry = state->entries[address];
-    entry.has_timed_out = Clock::now() - *std::exchange(entry.start_time, {}) >= kMinTimeout;
+    entry.end_time = Clock::now();
+    entry.has_timed_out = *entry.end_time - *std::exchange(entry.start_time, {}) >= kMinTimeout;
     entry.has_failed = !result.ok();
     if (result.ok()) entry.numeric_addresses = *std::move(result);
   }).detach();
+}
+
+void GatewayAddresses::RefreshIfStale(const std::string& address) {
+  {
+    const absl::MutexLock lock(&state_->mutex);
+    const Entry& entry = state_->entries[address];
+    if (entry.end_time && !entry.has_timed_out &&
+        Clock::now() - *entry.end_time < kRefreshInterval) {
+      return;
+    }
+  }
+  StartLookup(address);
 }
 
 std::optional<std::string> GatewayAddresses::FindFallbackTarget(const std::string& address) const {

@@ -27,6 +27,8 @@ class GatewayAddresses {
 
   // Does nothing if `address` is numeric, or its lookup is in progress.
   void StartLookup(const std::string& address);
+  // The same, unless the last lookup is recent and did not time out. Each lookup takes a thread.
+  void RefreshIfStale(const std::string& address);
   // Returns a gRPC target of the last known addresses while lookups are slow or that of `address`
   // fails. A channel to it does not follow the host name, so it must not be kept for long.
   std::optional<std::string> FindFallbackTarget(const std::string& address) const;

@@ -85,6 +85,7 @@ GatewayConnections::Gateway& GatewayConnections::AddGateway(GatewayRoute route) 
     mutex_.AssertHeld();
     const auto sockets = std::make_shared<ChannelSockets>();
     const std::optional<std::string> fallback = addresses_.FindFallbackTarget(route.address);
+    if (route.proxy.empty()) addresses_.StartLookup(route.address);
     StartLookups();
     const auto channel = tls_.CreateChannel({fallback.value_or(route.address), Role::kGateway, ""},
                                             {kTenantKeepaliveTimeout, route.proxy, sockets});
@@ -139,7 +140,7 @@ std::function<void()> GatewayConnections::CollectGatewayList() {
 void GatewayConnections::StartLookups() {
   for (const Gateway& gateway : gateways_) {
     if (gateway.route.proxy.empty() && !gateway.is_removed) {
-      addresses_.StartLookup(gateway.route.address);
+      addresses_.RefreshIfStale(gateway.route.address);
     }
   }
 }

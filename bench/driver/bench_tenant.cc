@@ -25,7 +25,7 @@ absl::StatusOr<Keyset> SelectKeyset(const TenantSpec& spec) {
     return SelectConventionalKeyset(spec.parameters, *spec.circuits);
   }
   if (spec.keyset_kind == KeysetKind::kSlices)
-    return compiler::SelectKeys(*spec.circuits, spec.parameters);
+    return SelectTenantKeys(spec.parameters, *spec.circuits, *spec.workload);
   KL_ASSIGN_OR_RETURN(const Keyset slices, compiler::SelectKeys(*spec.circuits, spec.parameters, {},
                                                                 compiler::Objective::kKeyAware,
                                                                 compiler::KeyForm::kChain));

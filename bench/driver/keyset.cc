@@ -1,6 +1,10 @@
 #include "bench/driver/keyset.h"
 
 #include <algorithm>
+#include <functional>
+#include <future>
+#include <map>
+#include <mutex>
 #include <numeric>
 
 #include "base/status.h"
@@ -48,11 +52,38 @@ absl::StatusOr<uint64_t> ComputeSliceBytes(const ckks::ParameterChoice& paramete
   return largest_bytes;
 }
 
+// Calls `compute` once per `id`. Concurrent callers wait for that call.
+absl::StatusOr<Keyset> MemoizeKeyset(const std::string& id,
+                                     const std::function<absl::StatusOr<Keyset>()>& compute) {
+  static std::mutex mutex;
+  static auto& results = *new std::map<std::string, std::shared_future<absl::StatusOr<Keyset>>>;
+  std::unique_lock lock(mutex);
+  std::shared_future<absl::StatusOr<Keyset>>& entry = results[id];
+  if (!entry.valid()) entry = std::async(std::launch::deferred, compute);
+  const std::shared_future<absl::StatusOr<Keyset>> result = entry;
+  lock.unlock();
+  return result.get();
+}
+
+// `existing_keys`, and the further keys that `circuits` need.
+absl::StatusOr<Keyset> ExtendKeyset(const ckks::ParameterChoice& parameters,
+                                    const std::vector<compiler::Circuit>& circuits,
+                                    const Keyset& existing_keys) {
+  std::string id = parameters.GetName();
+  for (const compiler::Circuit& circuit : circuits) id += circuit.digest;
+  for (const v1::KeySlice& key : existing_keys) id += key.SerializeAsString();
+  return MemoizeKeyset(id, [&]() -> absl::StatusOr<Keyset> {
+    KL_ASSIGN_OR_RETURN(Keyset keys, compiler::SelectKeys(circuits, parameters, existing_keys));
+    plan::MergeKeys(existing_keys, keys);
+    return keys;
+  });
+}
+
 // The seeded size of the keys that the tenant's jobs read if they do not merge.
 absl::StatusOr<uint64_t> ComputeDemandBytes(const ckks::ParameterChoice& parameters,
                                             const std::vector<compiler::Circuit>& circuits,
                                             const WorkloadTenant& tenant) {
-  KL_ASSIGN_OR_RETURN(const Keyset slices, compiler::SelectKeys(circuits, parameters));
+  KL_ASSIGN_OR_RETURN(const Keyset slices, SelectTenantKeys(parameters, circuits, tenant));
   Keyset read_keys;
   for (size_t index = 0; index < circuits.size(); ++index) {
     const WorkloadCircuit& circuit = tenant.circuits[index];
@@ -121,6 +152,18 @@ absl::StatusOr<Keyset> SelectConventionalKeyset(const ckks::ParameterChoice& cho
                       compiler::SelectKeys(circuits, parameters, keys, kConventional));
   AddWholeKeys(parameters, useful, keys, kKeysetRotationCount);
   return MakeWholeKeyset(parameters, keys);
+}
+
+absl::StatusOr<Keyset> SelectTenantKeys(const ckks::ParameterChoice& parameters,
+                                        std::span<const compiler::Circuit> circuits,
+                                        const WorkloadTenant& tenant) {
+  std::vector<compiler::Circuit> shared_circuits;
+  std::vector<compiler::Circuit> own_circuits;
+  for (size_t index = 0; index < circuits.size(); ++index) {
+    (tenant.circuits[index].is_shared ? shared_circuits : own_circuits).push_back(circuits[index]);
+  }
+  KL_ASSIGN_OR_RETURN(const Keyset shared_keys, ExtendKeyset(parameters, shared_circuits, {}));
+  return ExtendKeyset(parameters, own_circuits, shared_keys);
 }
 
 absl::StatusOr<uint64_t> ComputeKeyBudget(

@@ -27,6 +27,12 @@ Keyset MakeWholeKeyset(const ckks::Parameters& parameters, const Keyset& slices)
 absl::StatusOr<Keyset> SelectConventionalKeyset(const ckks::ParameterChoice& choice,
                                                 std::span<const compiler::Circuit> circuits);
 
+// The slices that a tenant selects for the circuits that all tenants share, and then adds for its
+// own. `circuits` were parsed from `tenant`. The process remembers the results, which take seconds.
+absl::StatusOr<Keyset> SelectTenantKeys(const ckks::ParameterChoice& parameters,
+                                        std::span<const compiler::Circuit> circuits,
+                                        const WorkloadTenant& tenant);
+
 // Resolves the scenario's `budget` to bytes per worker. `circuits` has one entry per tenant. Only
 // `key_demand_factor` needs `tenants`, from which those were parsed.
 absl::StatusOr<uint64_t> ComputeKeyBudget(

@@ -28,7 +28,7 @@ WorkloadCircuit GetConvertedModel(const std::string& name) {
   static const std::map<std::string, std::string> kModels = {
 #include "converted_models.inc"
   };
-  return {name, kModels.at(name)};
+  return {.name = name, .json = kModels.at(name), .is_shared = true};
 }
 
 WorkloadCircuit MakePrivateModel(const std::string& name, std::mt19937_64& random) {

@@ -24,6 +24,8 @@ struct WorkloadCircuit {
   std::vector<uint32_t> mix_record_counts;
   // The `record_count` of each generated event that runs it.
   std::set<uint32_t> event_record_counts = {0};
+  // Whether every tenant has this very circuit.
+  bool is_shared = false;
 };
 
 struct WorkloadTenant {

@@ -52,7 +52,7 @@ absl::StatusOr<uint32_t> AddPlan(const compiler::Circuit& circuit,
                                  scheduler::SimulatedTenant& tenant) {
   KL_ASSIGN_OR_RETURN(v1::Plan plan, compiler::Compile(circuit, parameters, options));
   // The simulator reads sizes and costs only.
-  plan.clear_constants();
+  for (v1::PlanConstant& constant : *plan.mutable_constants()) constant.clear_values();
   for (v1::Plan& merged_plan : *plan.mutable_merged_plans()) merged_plan.clear_constants();
   const auto found =
       std::ranges::find(tenant.plans, plan.SerializeAsString(),

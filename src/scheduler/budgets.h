@@ -16,6 +16,8 @@ struct TaskNeeds {
   // The keys of its largest stage.
   uint64_t stage_key_bytes = 0;
   uint64_t workspace_bytes = 0;
+  // See IsBulkTask.
+  bool is_bulk = false;
 };
 
 struct WorkerBudgets {

@@ -141,6 +141,7 @@ void JobRunner::Dispatch(ReadyTask ready, Worker& worker, TimePoint now) {
   }
   v1::Task& task = SendTask(task_id, std::move(attempt));
   BeginCompute(attempts_.rbegin()->second, working_set, task);
+  if (ready.is_bulk) pool_.GetBulkTasks().AddTask(worker, task_id, working_set, ready.workspace_bytes);
   if (!job.is_mergeable) return;
   CorrectCharge(job, job.plan->GetLoneSeconds());
   QueueReadyGroups(job, ready.part_index);
@@ -416,6 +417,9 @@ void JobRunner::AddPart(Job& job, uint32_t first_group, uint32_t end_group, uint
     const double work_s =
         working_set.chunk_s * chunk_count * (job.is_mergeable ? job.plan->merged_cost_fraction : 1);
     working_set.demand.AddTask(work_s, now);
+    if (!IsBulkTask(job.plan->groups[group], chunk_count)) {
+      pool_.GetBulkTasks().AddShortWork(work_s, now);
+    }
     part_s += work_s;
   }
   part.charge = fair_queue_.AddWork(*job.flow, part_s, pool_.GetThreadCount());
@@ -472,6 +476,7 @@ void JobRunner::EndCompute(Attempt& attempt) {
     worker.running_s = --worker.running_task_count == 0 ? 0 : worker.running_s - attempt.compute_s;
     worker.running_tasks.erase({attempt.rank, attempt.operation_id});
   }
+  pool_.GetBulkTasks().RemoveTask(worker, attempt.operation_id);
   worker.open_s = --worker.open_task_count == 0 ? 0 : worker.open_s - attempt.compute_s;
   pool_.NotifyWorkerFreed(worker);
 }

@@ -67,13 +67,16 @@ struct ReadyTask {
   bool is_mergeable = false;
   // Job::batch_share if it may.
   uint32_t batch_share = 0;
+  // See IsBulkTask.
+  bool is_bulk = false;
 };
 
 // The key slices that one stage group leases under one manifest, and the tasks that wait for them.
 struct WorkingSet {
   // What the first task in the queue requires of a worker. Without one, only the keys count.
   TaskNeeds GetNextNeeds() const {
-    return {stage_key_bytes, queue.empty() ? 0 : queue.begin()->workspace_bytes};
+    if (queue.empty()) return {stage_key_bytes};
+    return {stage_key_bytes, queue.begin()->workspace_bytes, queue.begin()->is_bulk};
   }
 
   // The rank against which the first task competes for a worker. Requires a task.
@@ -101,6 +104,8 @@ struct WorkingSet {
   uint64_t stage_key_bytes = 0;
   // `key_bytes`, or `stage_key_bytes` if the keys are streamed.
   uint64_t min_budget_bytes = 0;
+  // Of the distinct constants of its group.
+  uint64_t constant_bytes = 0;
   // ReadyTask::workspace_bytes by chunk count, computed at first use.
   absl::flat_hash_map<uint32_t, uint64_t> workspace_bytes;
 

@@ -32,6 +32,20 @@ std::vector<plan::KeyRequirement> ListLeasedKeys(const StageGroup& group,
   return keys;
 }
 
+// A worker keeps one copy for all stages with equal constants, such as those of two bootstraps.
+uint64_t SumConstantBytes(const v1::Plan& plan, const StageGroup& group) {
+  absl::flat_hash_set<std::string> sets;
+  uint64_t byte_count = 0;
+  for (const uint32_t stage : group.stages) {
+    std::string digests;
+    for (const uint32_t index : plan.stages(stage).constants()) {
+      digests += plan.constants(index).digest();
+    }
+    if (sets.insert(std::move(digests)).second) byte_count += plan.stages(stage).constant_bytes();
+  }
+  return byte_count;
+}
+
 // By merged plan.
 absl::StatusOr<StageKeys> FindMergedKeys(const v1::Plan& plan, const plan::Keyset& keyset) {
   StageKeys keys;
@@ -190,6 +204,7 @@ void PlanRegistry::AddWorkingSet(BoundPlan& plan,
   working_set.min_budget_bytes = working_set.lease_mode == v1::LEASE_MODE_STREAMED
                                      ? working_set.stage_key_bytes
                                      : working_set.key_bytes;
+  working_set.constant_bytes = SumConstantBytes(*plan.source, group);
   pool_.AddWorkingSet(working_set);
 }
 

@@ -196,6 +196,7 @@ void Pool::Dequeue(WorkingSet& working_set, const ReadyTask& task) {
 bool Pool::CanRun(const Worker& worker, const WorkingSet& working_set,
                   const TaskNeeds& needs) const {
   if (!worker.IsAvailable() || !worker.budgets.CanHold(needs)) return false;
+  if (!bulk_tasks_.Admits(worker, working_set, needs)) return false;
   if (worker.budgets.key_bytes >= working_set.min_budget_bytes) return true;
   const auto& preferred_budgets =
       worker.unreachable_groups.empty() ? unimpaired_budgets_ : active_budgets_;

@@ -11,6 +11,7 @@
 #include "absl/container/btree_map.h"
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/node_hash_map.h"
+#include "scheduler/bulk_tasks.h"
 #include "scheduler/cost_estimator.h"
 #include "scheduler/model.h"
 #include "scheduler/scheduler.h"
@@ -79,7 +80,7 @@ class Pool {
     return keyless_backlog_;
   }
 
-  // Whether `worker` is available and holds `needs`, by default those of the set's first task. A
+  // Whether `worker` is available and holds `needs` beside its bulk tasks, by default those of the set's first task. A
   // worker that would have to stream the keys qualifies only if every active worker with room for
   // them is stalled or lacks a store group.
   bool CanRun(const Worker& worker, const WorkingSet& working_set, const TaskNeeds& needs) const;
@@ -88,6 +89,7 @@ class Pool {
   }
   static uint64_t GetMissingBytes(const Worker& worker, const WorkingSet& working_set);
   double GetFetchSeconds(uint64_t key_bytes) const { return costs_.GetFetchSeconds(key_bytes); }
+  BulkTasks& GetBulkTasks() { return bulk_tasks_; }
   CostEstimator& GetCosts() { return costs_; }
   const CostEstimator& GetCosts() const { return costs_; }
   // Adds the `elapsed_s` before `now` to the estimate of transfer time. Requires a worker.
@@ -139,6 +141,7 @@ class Pool {
 
   const Tuning& tuning_;
   CostEstimator costs_;
+  BulkTasks bulk_tasks_;
   double receiving_fraction_ = 0;
   TimePoint measurement_time_;
   absl::flat_hash_map<std::string, std::unique_ptr<Worker>> workers_by_name_;

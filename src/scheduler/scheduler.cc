@@ -200,6 +200,7 @@ class ShardScheduler final : public Scheduler {
         policy_->BeginTick(now);
       }
       StartNewWork(now);
+      if (is_tick) pool_.GetBulkTasks().UpdateLimit(pool_.GetWorkers(), now);
       DispatchIsolatedTasks(now);
       DispatchTasks(is_tick, now);
       if (is_tick) {
@@ -326,7 +327,7 @@ class ShardScheduler final : public Scheduler {
   }
 
   TaskNeeds GetNeeds(const ReadyTask& ready) {
-    return {GetWorkingSet(ready).stage_key_bytes, ready.workspace_bytes};
+    return {GetWorkingSet(ready).stage_key_bytes, ready.workspace_bytes, ready.is_bulk};
   }
 
   // A job that only a draining worker can run keeps waiting, because that worker may return.

@@ -1,0 +1,105 @@
+#include "scheduler/bulk_tasks.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace keylease::scheduler {
+namespace {
+
+constexpr double kMinBulkSeconds = 3;
+// The threads that are reserved per core that the short tasks use.
+constexpr double kReservationFactor = 1.5;
+// Without a short task for this long, bulk tasks may take every worker.
+constexpr std::chrono::seconds kReservationDuration{30};
+// Bulk tasks may always crowd one worker in this many, and at least one.
+constexpr size_t kWorkersPerBulkWorker = 4;
+
+}  // namespace
+
+bool IsBulkTask(const StageGroup& group, uint32_t chunk_count) {
+  return group.chunk_s * chunk_count >= kMinBulkSeconds;
+}
+
+bool BulkTasks::Usage::Crowds(const Worker& worker) const {
+  return 2 * key_bytes > worker.budgets.key_bytes ||
+         2 * workspace_bytes > worker.budgets.task_workspace_bytes ||
+         2 * task_count > worker.thread_count;
+}
+
+BulkTasks::Usage BulkTasks::WorkerTasks::GetUsageWith(const Worker& worker,
+                                                      const WorkingSet& working_set,
+                                                      uint64_t workspace_bytes) const {
+  Usage sum{usage.key_bytes, usage.workspace_bytes + workspace_bytes, usage.task_count + 1};
+  if (std::ranges::count(tasks, &working_set, &Task::working_set) > 0) return sum;
+  sum.key_bytes += working_set.min_budget_bytes;
+  // A worker caches a task's constants if it can.
+  if (workspace_bytes + working_set.constant_bytes <= worker.budgets.task_workspace_bytes) {
+    sum.workspace_bytes += working_set.constant_bytes;
+  }
+  return sum;
+}
+
+void BulkTasks::AddShortWork(double work_s, TimePoint now) {
+  short_work_s_.Add(work_s, now);
+  reservation_end_time_ = now + kReservationDuration;
+}
+
+void BulkTasks::UpdateLimit(const std::vector<Worker*>& workers, TimePoint now) {
+  max_crowded_count_ = SIZE_MAX;
+  if (now >= reservation_end_time_) return;
+  size_t worker_count = 0;
+  double thread_count = 0;
+  for (const Worker* worker : workers) {
+    if (!worker->IsActive()) continue;
+    ++worker_count;
+    thread_count += worker->thread_count;
+  }
+  if (worker_count == 0) return;
+  const double demand = short_work_s_.GetSum(now) / kDemandDecaySeconds;
+  const double reserved_share = std::min(1.0, kReservationFactor * demand / thread_count);
+  const size_t reserved_count = std::max(1.0, std::ceil(reserved_share * worker_count));
+  max_crowded_count_ =
+      std::max({size_t{1}, worker_count / kWorkersPerBulkWorker, worker_count - reserved_count});
+}
+
+void BulkTasks::AddTask(const Worker& worker, uint64_t operation_id, const WorkingSet& working_set,
+                        uint64_t workspace_bytes) {
+  WorkerTasks& entry = tasks_by_worker_[worker.id];
+  crowded_count_ -= entry.usage.Crowds(worker);
+  entry.usage = entry.GetUsageWith(worker, working_set, workspace_bytes);
+  entry.tasks.push_back({operation_id, &working_set, workspace_bytes});
+  crowded_count_ += entry.usage.Crowds(worker);
+}
+
+void BulkTasks::RemoveTask(const Worker& worker, uint64_t operation_id) {
+  const auto found = tasks_by_worker_.find(worker.id);
+  if (found == tasks_by_worker_.end() ||
+      std::ranges::count(found->second.tasks, operation_id, &Task::operation_id) == 0) {
+    return;
+  }
+  const WorkerTasks entry = std::move(tasks_by_worker_.extract(found).mapped());
+  crowded_count_ -= entry.usage.Crowds(worker);
+  for (const Task& task : entry.tasks) {
+    if (task.operation_id == operation_id) continue;
+    AddTask(worker, task.operation_id, *task.working_set, task.workspace_bytes);
+  }
+}
+
+bool BulkTasks::Admits(const Worker& worker, const WorkingSet& working_set,
+                       const TaskNeeds& needs) const {
+  const auto found = tasks_by_worker_.find(worker.id);
+  const bool has_tasks = found != tasks_by_worker_.end();
+  if (!has_tasks && !needs.is_bulk) return true;
+  static const WorkerTasks& no_tasks = *new WorkerTasks;
+  const WorkerTasks& entry = has_tasks ? found->second : no_tasks;
+  const Usage usage = entry.GetUsageWith(worker, working_set, needs.workspace_bytes);
+  if (has_tasks && (usage.key_bytes > worker.budgets.key_bytes ||
+                    usage.workspace_bytes > worker.budgets.task_workspace_bytes)) {
+    return false;
+  }
+  return !needs.is_bulk || !usage.Crowds(worker) || entry.usage.Crowds(worker) ||
+         crowded_count_ < max_crowded_count_;
+}
+
+}  // namespace keylease::scheduler

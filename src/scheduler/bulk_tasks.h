@@ -1,0 +1,68 @@
+// Keeps short tasks from waiting for the memory of tasks that run for many seconds.
+//
+// A worker switches threads between steps, but a task holds its keys and workspace to its end. So a
+// task goes only where it fits beside the bulk tasks, and those may crowd only the workers that the
+// short tasks can spare. See journal/decisions/national.md.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "scheduler/budgets.h"
+#include "scheduler/decaying_sum.h"
+#include "scheduler/model.h"
+
+namespace keylease::scheduler {
+
+// By the plan's estimate for one run, so that the same tasks are bulk tasks on any machine.
+bool IsBulkTask(const StageGroup& group, uint32_t chunk_count);
+
+class BulkTasks {
+ public:
+  // Records the arrival of any other task.
+  void AddShortWork(double work_s, TimePoint now);
+  // Derives from those arrivals how many of `workers` bulk tasks may crowd.
+  void UpdateLimit(const std::vector<Worker*>& workers, TimePoint now);
+
+  // `working_set` must outlive the task.
+  void AddTask(const Worker& worker, uint64_t operation_id, const WorkingSet& working_set,
+               uint64_t workspace_bytes);
+  // Does nothing for a task that was not added.
+  void RemoveTask(const Worker& worker, uint64_t operation_id);
+
+  bool Admits(const Worker& worker, const WorkingSet& working_set, const TaskNeeds& needs) const;
+
+ private:
+  struct Task {
+    uint64_t operation_id = 0;
+    const WorkingSet* working_set = nullptr;
+    uint64_t workspace_bytes = 0;
+  };
+  struct Usage {
+    // Whether less than half of the keys, the workspace or the threads remain.
+    bool Crowds(const Worker& worker) const;
+
+    uint64_t key_bytes = 0;
+    uint64_t workspace_bytes = 0;
+    uint32_t task_count = 0;
+  };
+  struct WorkerTasks {
+    // The usage with one more task, which shares keys and constants with those of its working set.
+    Usage GetUsageWith(const Worker& worker, const WorkingSet& working_set,
+                       uint64_t workspace_bytes) const;
+
+    std::vector<Task> tasks;
+    Usage usage;
+  };
+
+  // By worker id. No entry is empty.
+  absl::flat_hash_map<uint64_t, WorkerTasks> tasks_by_worker_;
+  static constexpr double kDemandDecaySeconds = 10;
+  DecayingSum short_work_s_{kDemandDecaySeconds};
+  TimePoint reservation_end_time_;
+  size_t crowded_count_ = 0;
+  size_t max_crowded_count_ = SIZE_MAX;
+};
+
+}  // namespace keylease::scheduler

@@ -1,0 +1,77 @@
+// Short tasks beside tasks that hold much of a worker's memory for many seconds.
+#include <set>
+
+#include "tests/scheduler/scheduler_fixture.h"
+
+namespace keylease::scheduler {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+constexpr uint64_t kMegabyte = 1'000'000;
+
+SimulatedTenant MakeTenant(const std::string& name, const TestStage& stage,
+                           uint64_t workspace_bytes = 0, uint64_t constant_bytes = 0) {
+  const auto plan = std::make_shared<v1::Plan>(*MakeTestPlan({stage}));
+  plan->mutable_stages(0)->set_workspace_bytes(workspace_bytes);
+  plan->mutable_stages(0)->set_constant_bytes(constant_bytes);
+  return MakeTestTenant(name, {plan});
+}
+
+std::set<std::string> ListWorkers(const std::vector<SentTask>& tasks) {
+  std::set<std::string> workers;
+  for (const SentTask& sent : tasks) workers.insert(sent.worker);
+  return workers;
+}
+
+class BulkTaskTest : public SchedulerFixture {
+ protected:
+  const SimulatedTenant bulk_ = MakeTenant("bulk", {.key_count = 8, .cost_s = 60});
+};
+
+TEST_F(BulkTaskTest, AShortTaskLeavesAHolderWhoseWorkspaceIsTaken) {
+  const SimulatedTenant bulk = MakeTenant("bulk", {.cost_s = 60}, 300 * kMegabyte, 600 * kMegabyte);
+  const SimulatedTenant bedside = MakeTenant("bedside", {}, 300 * kMegabyte);
+  AttachWorker("holder", 10, bedside, 0, 1);
+  AddJob(bulk, "batch");
+  EXPECT_EQ(TakeOnlyTask().worker, "holder");
+  AttachWorker("other", 10);
+  AddJob(bedside, "patient");
+  EXPECT_EQ(TakeOnlyTask().worker, "other");
+}
+
+TEST_F(BulkTaskTest, ATaskThatFitsOnlyAfterABulkTaskIsNotSentToBlockTheWorker) {
+  AttachWorker("a", 10, bulk_, 0, 8);
+  AddJob(bulk_, "batch");
+  const SentTask running = TakeOnlyTask();
+  AddJob(MakeTenant("large", {.key_count = 3}), "large");
+  EXPECT_THAT(AdvanceBy(1), IsEmpty());
+  AddJob(MakeTenant("small", {.key_count = 2}), "small");
+  const SentTask small = TakeOnlyTask();
+  EXPECT_EQ(small.task.header().job_id(), "small");
+  ReportSuccess(small);
+  ReportSuccess(running);
+  EXPECT_EQ(TakeOnlyTask().task.header().job_id(), "large");
+}
+
+TEST_F(BulkTaskTest, BulkTasksLeaveWorkersToShortTasksOnlyWhileThoseArrive) {
+  for (const char* name : {"a", "b", "c", "d"}) AttachWorker(name, 10, bulk_, 0, 8);
+  const SimulatedTenant bedside = MakeTenant("bedside", {.cost_s = 1});
+  for (int index = 0; index < 20; ++index) {
+    AddJob(bedside, std::to_string(index));
+    for (const SentTask& sent : WaitForTasks()) ReportSuccess(sent);
+  }
+  AdvanceBy(0.1);
+  AddJob(bulk_, "batch", 16);
+  std::vector<SentTask> tasks = AdvanceBy(0.1);
+  EXPECT_THAT(ListWorkers(tasks), SizeIs(1));
+  std::ranges::copy(AdvanceBy(20), std::back_inserter(tasks));
+  EXPECT_THAT(ListWorkers(tasks), SizeIs(3));
+  std::ranges::copy(AdvanceBy(11), std::back_inserter(tasks));
+  EXPECT_THAT(ListWorkers(tasks), ElementsAre("a", "b", "c", "d"));
+}
+
+}  // namespace
+}  // namespace keylease::scheduler

@@ -157,6 +157,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [policy-results-0.3.0](decisions/policy-results-0.3.0.md): the policies with automatic key storage, and the figures of that release on [one](decisions/results-0.3.0/one-machine.md) and [many](decisions/results-0.3.0/many-machines.md) machines
 - [cost-by-circuit](decisions/cost-by-circuit.md): time and bytes by circuit and batch size, beside 0.3.0
 - [cluster-throughput](decisions/cluster-throughput.md): the main job on 20 workers, and its limits
+- [national](decisions/national.md): converted models beside bulk jobs, and where their time goes
 
 ## Checks and reviews
 

@@ -80,6 +80,7 @@ of them that one result reads.
 |---|---|
 | A comparison is computed on the level of its split, instead of that of the deepest tree | LightGBM's 8,192 records: 53.2 to 41.6 core-s (M). The default forest: 753 to 597 estimated core-s. XGBoost: none |
 | The grid omits a turn that a later turn on the same feature implies | LightGBM's one record stays at N = 16384: 0.43 to 0.17 core-s (M). The forest's depth of 34 fits the grid: 760 to 2.1 estimated core-s for one record |
+| In columns, a leaf below height 7, 15 or 31 becomes a tree of its own, without its implied turns | LightGBM takes N = 16384 and one record per slot: 15.0 to 6.9 estimated core-s for 8,192 records, and 57 to 31 MB of keys |
 | Two primes per level, as a last resort | A tester found every circuit with `publish` refused: flooding took noise of 0.59, because no scale could exceed one prime |
 
 ## Measurements (M)

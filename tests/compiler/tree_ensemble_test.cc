@@ -217,6 +217,26 @@ TEST(TreeEnsemble, CountsOnlyTheTightestTurnsOfAPathInAGrid) {
   EXPECT_LE(plan.inputs(0).limb_count(), 5);
 }
 
+TEST(TreeEnsemble, MovesTheDeepestLeavesToTreesOfTheirOwnToSaveALevel) {
+  Json document = MakeTreeCircuit(
+      {.tree_count = 30, .depth = 7, .split_count = 12, .feature_count = 2, .max_rank = 20}, 1);
+  const CompileOptions options{.record_count = 8192, .tree_layout = TreeLayout::kColumns};
+  const v1::Plan shallow = Compile(Parse(document), GetChoice(), options).value();
+  // Ten splits narrow the two features in turn, one from below and one from above.
+  Json tree = {{"leaves", {0.5}}};
+  for (int index = 0; index < 10; ++index) {
+    const bool goes_right = index % 2 == 0;
+    tree["features"].push_back(index % 2);
+    tree["thresholds"].push_back(goes_right ? index + 0.5 : 19.5 - index);
+    tree[goes_right ? "left" : "right"].push_back(-2 - index);
+    tree[goes_right ? "right" : "left"].push_back(index < 9 ? index + 1 : -1);
+    tree["leaves"].push_back(-0.1 * index);
+  }
+  document["nodes"][0]["trees"].push_back(tree);
+  const v1::Plan deep = RunTrees(Parse(document), options, 2000);
+  EXPECT_EQ(deep.inputs(0).blocks(0).limb_count(), shallow.inputs(0).blocks(0).limb_count());
+}
+
 TEST(TreeEnsemble, ChoosesTheLayoutByBatchSize) {
   const Circuit circuit = Parse(MakeTreeCircuit(
       {.tree_count = 100, .depth = 6, .split_count = 50, .feature_count = 30, .max_rank = 60}, 8));
@@ -224,6 +244,8 @@ TEST(TreeEnsemble, ChoosesTheLayoutByBatchSize) {
     return Compile(circuit, GetChoice(), {.record_count = record_count}).value();
   };
   EXPECT_EQ(compile(1).records_per_chunk(), 1);
+  const v1::Plan ward = compile(30);
+  EXPECT_LE(ward.chunks_per_part() * plan::GetCostMicroseconds(ward), 250'000);
   EXPECT_GE(compile(8192).records_per_chunk(), 4095);
   EXPECT_EQ(Compile(circuit, GetChoice(), {.record_count = 8192, .max_task_bytes = 400'000'000})
                 ->records_per_chunk(),

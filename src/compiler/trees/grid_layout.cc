@@ -7,6 +7,7 @@
 #include <map>
 
 #include "compiler/analysis/chebyshev.h"
+#include "compiler/trees/leaf_paths.h"
 #include "plan/sparse_constant.h"
 
 namespace keylease::compiler {

@@ -1,13 +1,14 @@
 #include "compiler/trees/grid_placement.h"
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <functional>
 #include <map>
 #include <numeric>
 #include <random>
 #include <utility>
+
+#include "compiler/trees/leaf_paths.h"
 
 namespace keylease::compiler {
 namespace {
@@ -24,42 +25,6 @@ constexpr size_t kMaxExtraInputCount = 3;
 constexpr size_t kInputCost = 30;
 constexpr uint64_t kWorkPerLeaf = 1000;
 constexpr uint32_t kNone = UINT32_MAX;
-
-// The index of a comparison, and whether a path goes right there.
-using Turn = std::pair<uint32_t, bool>;
-using Path = std::vector<Turn>;
-
-// Whether every record that takes `turn` also takes `other`.
-bool ImpliesTurn(const Forest& forest, const Turn& turn, const Turn& other) {
-  const ForestComparison& first = forest.comparisons[turn.first];
-  const ForestComparison& second = forest.comparisons[other.first];
-  if (first.feature_index != second.feature_index) return false;
-  const auto goes_right = [](const ForestComparison& comparison, uint32_t rank) {
-    return (std::ranges::upper_bound(comparison.ranks, rank) - comparison.ranks.begin()) % 2 == 1;
-  };
-  const auto holds = [&](uint32_t rank) {
-    return goes_right(first, rank) != turn.second || goes_right(second, rank) == other.second;
-  };
-  // Both directions are constant between these ranks.
-  return holds(0) && std::ranges::all_of(first.ranks, holds) &&
-         std::ranges::all_of(second.ranks, holds);
-}
-
-// Calls visit(path, value) for each leaf of the subtree until it returns false. `path` leads to the
-// subtree.
-template <typename Visitor>
-bool VisitLeaves(const Forest& forest, const ForestTree& tree, size_t index, const Path& path,
-                 const Visitor& visit) {
-  const ForestNode& node = tree.nodes[index];
-  if (node.IsLeaf()) return visit(path, node.range.minimum);
-  return std::ranges::all_of(std::array{false, true}, [&](bool is_right) {
-    const Turn turn{node.comparison_index, is_right};
-    Path extended = path;
-    std::erase_if(extended, [&](const Turn& other) { return ImpliesTurn(forest, turn, other); });
-    extended.push_back(turn);
-    return VisitLeaves(forest, tree, is_right ? node.right_index : index + 1, extended, visit);
-  });
-}
 
 std::vector<uint32_t> ShuffleCopies(size_t comparison_count, size_t size) {
   // std::shuffle may differ between libraries, and a plan may not.
@@ -193,17 +158,6 @@ size_t EstimateCost(const Grid& grid) {
 }
 
 }  // namespace
-
-size_t CountMaxTurns(const Forest& forest) {
-  size_t count = 0;
-  for (const ForestTree& tree : forest.trees) {
-    VisitLeaves(forest, tree, 0, {}, [&](const Path& path, double /*value*/) {
-      count = std::max(count, path.size());
-      return true;
-    });
-  }
-  return count;
-}
 
 std::optional<Grid> PlaceLeaves(const Forest& forest, size_t max_lane_count, WorkBudget& budget) {
   const auto place = [&](size_t lane_count, size_t input_count) {

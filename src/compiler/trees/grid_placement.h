@@ -40,9 +40,6 @@ struct Grid {
   std::vector<GridBlock> blocks;
 };
 
-// The most turns that the grid counts for one leaf. It omits those that a later turn implies.
-size_t CountMaxTurns(const Forest& forest);
-
 // Takes the fewest lanes that hold each output in one block, or else `max_lane_count`. No value if
 // it finds no placement.
 std::optional<Grid> PlaceLeaves(const Forest& forest, size_t max_lane_count, WorkBudget& budget);

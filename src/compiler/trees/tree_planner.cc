@@ -12,6 +12,7 @@
 #include "compiler/frontend/json_fields.h"
 #include "compiler/passes/plan_interface.h"
 #include "compiler/trees/grid_layout.h"
+#include "compiler/trees/leaf_paths.h"
 #include "plan/plan.h"
 #include "plan/task_memory.h"
 
@@ -31,6 +32,8 @@ constexpr size_t kMaxOptionalLaneCount = 8;
 constexpr double kMinUnpackedBytes = 16e6;
 // What a task of columns may take if the workers have more. See the journal for what more gains.
 constexpr uint64_t kMaxColumnTaskBytes = uint64_t{5} << 29;
+constexpr uint64_t kMaxInteractiveBatchClass = 64;
+constexpr double kMaxGridPartMicroseconds = 250'000;
 
 // The rough figures by which the candidates are ordered, in passes over one limb per squared limb
 // count, from the stages' own estimates for default XGBoost and LightGBM.
@@ -100,6 +103,14 @@ std::optional<TreeChain> SelectChain(const ckks::Parameters& ring,
   return chain;
 }
 
+// One thread runs a part, and a job of a few records has someone waiting for it.
+void LimitGridParts(uint64_t batch_class, v1::Plan& plan) {
+  if (batch_class == 0 || batch_class > kMaxInteractiveBatchClass) return;
+  const double chunk_count = kMaxGridPartMicroseconds / plan::GetCostMicroseconds(plan);
+  plan.set_chunks_per_part(std::clamp<double>(chunk_count, 1, plan.chunks_per_part()));
+  LimitPartWorkspace(UINT64_MAX, plan);
+}
+
 bool HasRequiredKeys(const v1::Plan& plan, const CompileOptions& options) {
   return !options.available_keys ||
          std::ranges::all_of(plan::GetRequiredKeys(plan), [&](const v1::KeySlice& key) {
@@ -136,6 +147,7 @@ TreePlanner::TreePlanner(const Circuit& circuit, const CompileOptions& options, 
       budget_(budget),
       compile_downstream_(std::move(compile_downstream)),
       downstream_(DownstreamCircuit::Create(circuit)) {
+  if (downstream_.ok()) column_forest_ = ShortenTrees(downstream_->GetForest());
   if (downstream_.ok() && !downstream_->GetForest().outputs.empty() && !circuit.IsPerBatch()) {
     grid_level_count_ = CountGridLevels(downstream_->GetForest());
   }
@@ -143,7 +155,7 @@ TreePlanner::TreePlanner(const Circuit& circuit, const CompileOptions& options, 
 
 void TreePlanner::AddColumnCandidates(const ckks::Parameters& ring, uint64_t batch_class,
                                       std::vector<Candidate>& candidates) const {
-  const Forest& forest = downstream_->GetForest();
+  const Forest& forest = column_forest_;
   // A sum over the batch would add the lanes.
   const size_t max_lane_count = circuit_.IsPerBatch() ? 1 : std::bit_ceil(forest.features.size());
   for (const size_t digit_count : {1, 2, 4}) {
@@ -245,7 +257,7 @@ const absl::StatusOr<TreeStages>& TreePlanner::PlanStages(const Candidate& candi
   absl::StatusOr<TreeStages>& stages = entry->second;
   // The budget of an earlier batch size may have ended the attempt.
   if (!is_new && !HasErrorCode(stages.status(), ErrorCode::kCancelled)) return stages;
-  const Forest& forest = downstream_->GetForest();
+  const Forest& forest = candidate.columns ? column_forest_ : downstream_->GetForest();
   const size_t level_count = candidate.columns
                                  ? CountColumnLevels(forest, candidate.columns->digit_count)
                                  : *grid_level_count_;
@@ -286,7 +298,9 @@ absl::StatusOr<v1::Plan> TreePlanner::PlanCandidate(const Candidate& candidate, 
     const absl::StatusOr<TreeStages>& stages = PlanStages(candidate, plan);
     KL_RETURN_IF_ERROR(stages.status());
     if (RaiseLimits(stages->errors, limits)) {
-      return downstream_->JoinPlans(*stages, std::move(plan), batch_class);
+      KL_ASSIGN_OR_RETURN(plan, downstream_->JoinPlans(*stages, std::move(plan), batch_class));
+      if (!candidate.columns) LimitGridParts(batch_class, plan);
+      return plan;
     }
     absl::StatusOr<v1::Plan> next = compile_downstream_(
         downstream_->MakeCircuit(limits), *candidate.ring, batch_class, GetRecordPeriod(candidate));

@@ -68,6 +68,8 @@ class TreePlanner {
   WorkBudget& budget_;
   const DownstreamCompiler compile_downstream_;
   const absl::StatusOr<DownstreamCircuit> downstream_;
+  // From ShortenTrees.
+  Forest column_forest_;
   // From CountGridLevels.
   std::optional<size_t> grid_level_count_;
   // By batch class, the candidate of the unmerged plan. A search for merging tries only that.

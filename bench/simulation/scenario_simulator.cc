@@ -86,7 +86,9 @@ absl::Status CompileTenant(const ckks::ParameterChoice& parameters, const Circui
                            std::vector<std::vector<JobKind>>& job_kinds) {
   KL_ASSIGN_OR_RETURN(tenant.keys, objective == compiler::Objective::kConventional
                                        ? SelectConventionalKeyset(parameters, circuits)
-                                       : workload != nullptr ? SelectTenantKeys(parameters, circuits, *workload) : compiler::SelectKeys(circuits, parameters));
+                                   : workload != nullptr
+                                       ? SelectTenantKeys(parameters, circuits, *workload)
+                                       : compiler::SelectKeys(circuits, parameters));
   for (const compiler::Circuit& circuit : circuits) {
     const uint32_t full_count =
         GetFullRecordCount(circuit, GetReferenceParameters(parameters).GetSlotCount());

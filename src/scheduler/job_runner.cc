@@ -141,7 +141,8 @@ void JobRunner::Dispatch(ReadyTask ready, Worker& worker, TimePoint now) {
   }
   v1::Task& task = SendTask(task_id, std::move(attempt));
   BeginCompute(attempts_.rbegin()->second, working_set, task);
-  if (ready.is_bulk) pool_.GetBulkTasks().AddTask(worker, task_id, working_set, ready.workspace_bytes);
+  if (ready.is_bulk)
+    pool_.GetBulkTasks().AddTask(worker, task_id, working_set, ready.workspace_bytes);
   if (!job.is_mergeable) return;
   CorrectCharge(job, job.plan->GetLoneSeconds());
   QueueReadyGroups(job, ready.part_index);

@@ -80,9 +80,9 @@ class Pool {
     return keyless_backlog_;
   }
 
-  // Whether `worker` is available and holds `needs` beside its bulk tasks, by default those of the set's first task. A
-  // worker that would have to stream the keys qualifies only if every active worker with room for
-  // them is stalled or lacks a store group.
+  // Whether `worker` is available and holds `needs` beside its bulk tasks, by default those of the
+  // set's first task. A worker that would have to stream the keys qualifies only if every active
+  // worker with room for them is stalled or lacks a store group.
   bool CanRun(const Worker& worker, const WorkingSet& working_set, const TaskNeeds& needs) const;
   bool CanRun(const Worker& worker, const WorkingSet& working_set) const {
     return CanRun(worker, working_set, working_set.GetNextNeeds());

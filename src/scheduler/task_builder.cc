@@ -81,9 +81,16 @@ ReadyTask MakeReadyTask(const Job& job, uint32_t part_index, uint32_t group_inde
     workspace_bytes = GetWorkspaceBytes(*job.plan, {group_index}, part.chunk_count);
   }
   const bool is_mergeable = job.is_mergeable && group_index == 0 && part.failures.AllowsMerging();
-  return {part.rank,        job.number,     part_index,
-          group_index,      job.start_time, workspace_bytes,
-          part.is_promoted, is_mergeable,   is_mergeable ? job.batch_share : 0, IsBulkTask(job.plan->groups[group_index], part.chunk_count)};
+  return {part.rank,
+          job.number,
+          part_index,
+          group_index,
+          job.start_time,
+          workspace_bytes,
+          part.is_promoted,
+          is_mergeable,
+          is_mergeable ? job.batch_share : 0,
+          IsBulkTask(job.plan->groups[group_index], part.chunk_count)};
 }
 
 GroupIndexes ExtendGroups(const Job& job, const ReadyTask& ready, const Worker& worker) {

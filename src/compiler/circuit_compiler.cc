@@ -308,12 +308,11 @@ NetworkPlanner* CircuitCompiler::GetNetworkPlanner() {
 
 CircuitCompiler::Attempt CircuitCompiler::CompileNetwork(uint64_t batch_class) {
   prepared_.budget.Reset();
-  KL_ASSIGN_OR_RETURN(v1::Plan plan, GetNetworkPlanner()->PlanBatch(batch_class));
+  const auto has_keys = [&](const v1::Plan& plan) { return CheckKeysAvailable(plan).ok(); };
+  KL_ASSIGN_OR_RETURN(v1::Plan plan, GetNetworkPlanner()->PlanBatch(batch_class, has_keys));
   if (options_.has_private_weights) KL_RETURN_IF_ERROR(MarkWeightsPrivate(circuit_, plan));
   KL_RETURN_IF_ERROR(CheckKnownAnswersDiffer(plan));
-  if (options_.available_keys) {
-    KL_RETURN_IF_ERROR(DescribeMissingKey(plan, *options_.available_keys));
-  }
+  KL_RETURN_IF_ERROR(CheckKeysAvailable(plan));
   return plan;
 }
 

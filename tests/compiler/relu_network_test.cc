@@ -4,6 +4,7 @@
 
 #include "ckks/ring/catalog.h"
 #include "compiler/frontend/reference.h"
+#include "compiler/networks/network_emission.h"
 #include "compiler/networks/network_planner.h"
 #include "compiler/networks/relu_error.h"
 #include "plan/noise_budget.h"
@@ -120,7 +121,7 @@ TEST(ReluNetwork, CertificatesEncloseTheirPolynomials) {
   const ckks::Parameters& pool = ckks::GetBootstrapPool();
   const NetworkKeyShapes keys(pool);
   WorkBudget budget(kUnlimitedWork);
-  ReluDesigner designer(pool, budget);
+  ReluDesigner designer(keys, budget);
   for (const GateLevels& levels : std::vector<GateLevels>{{{16}, 3},
                                                           {{4, 16}, 3},
                                                           {{22, 16}, 13},
@@ -150,7 +151,7 @@ TEST(ReluNetwork, ACertificateFollowsAWrongPolynomial) {
   const ckks::Parameters ring = GetSmallRing();
   const NetworkKeyShapes keys(ring);
   WorkBudget budget(kUnlimitedWork);
-  const GateDesign design = ReluDesigner(ring, budget).Design({{8, 16}, 3}).value();
+  const GateDesign design = ReluDesigner(keys, budget).Design({{8, 16}, 3}).value();
   GateDesign changed = design;
   changed.segments.back().stages.back().program.nodes.back().constant += 1e-3;
   EXPECT_GE(BoundReluError(keys, changed, budget).value().offsets.GetRadius(), 0.9e-3);
@@ -303,8 +304,33 @@ TEST(ReluNetwork, AutoBootstrapsFourLayersInPairs) {
   EXPECT_EQ(small.records_per_chunk(), 496);
   EXPECT_EQ(large.records_per_chunk(), 1008);
   EXPECT_LE(plan::CountBootstraps(large), 8);
+  // Seeded keys take half.
+  EXPECT_LE(plan::GetKeyBytes(ckks::GetBootstrapPool(), keys), 2.4e9);
   ExpectError(Compile(circuit, {}, {.available_keys = std::vector<v1::KeySlice>()}).status(),
               ErrorCode::kMissingKey);
+}
+
+TEST(ReluNetwork, TheFullKeysAlsoServeANetworkThatPrefersTheCompactOnes) {
+  const ckks::Parameters ring = GetSmallRing();
+  const Circuit circuit = MakePerceptron({3, 8, 8, 8, 1}, {{"max_error", 1e-3}});
+  const v1::Plan compact = VerifyCircuit(circuit, ring).plan;
+  WorkBudget budget(kUnlimitedWork);
+  const NetworkAnalysis analysis =
+      NetworkAnalysis::Create(ExtractNetwork(circuit, budget).value(), budget).value();
+  const size_t period = ring.GetSlotCount() / plan::GetRecordCapacity(compact);
+  const NetworkLayout layout = LayOutNetwork(analysis.network, period, budget);
+  DesignSearch search(circuit, analysis, ring, NetworkKeySet::kFull, budget);
+  double needed_max_error = INFINITY;
+  const NetworkCandidate full = search.FindCandidate(1e-3, layout, needed_max_error).value();
+  std::vector<v1::KeySlice> keys;
+  for (const auto& instruction :
+       EmitNetwork(analysis.network, full.design, *full.keys).instructions) {
+    plan::MergeKeys(instruction.keys, keys);
+  }
+  EXPECT_LT(plan::GetKeyBytes(ring, plan::GetRequiredKeys(compact)),
+            0.8 * plan::GetKeyBytes(ring, keys));
+  const v1::Plan served = VerifyCircuit(circuit, ring, {.available_keys = keys}).plan;
+  EXPECT_EQ(plan::GetKeyBytes(ring, plan::GetRequiredKeys(served)), plan::GetKeyBytes(ring, keys));
 }
 
 TEST(ReluNetwork, ARefusalNamesAMaxErrorThatFits) {

@@ -46,4 +46,16 @@ BootstrapSettings GetDefaultBootstrapSettings(size_t ring_degree) {
   };
 }
 
+BootstrapSettings GetCompactBootstrapSettings(size_t ring_degree) {
+  BootstrapSettings settings = GetDefaultBootstrapSettings(ring_degree);
+  settings.max_output_prime_count = 13;
+  for (FactorSettings& factor : settings.forward_factors) {
+    factor.hoisted_count = 3;
+    factor.link_count = 2;
+  }
+  settings.inverse_factors.back().hoisted_count = 2;
+  settings.inverse_factors.back().link_count = 2;
+  return settings;
+}
+
 }  // namespace keylease::ckks

@@ -64,5 +64,7 @@ bool IsBootstrapRing(const Parameters& parameters);
 
 // For a ring of MakeBootstrapRing.
 BootstrapSettings GetDefaultBootstrapSettings(size_t ring_degree);
+// With three output primes fewer, and other keys, which have two thirds of the bytes.
+BootstrapSettings GetCompactBootstrapSettings(size_t ring_degree);
 
 }  // namespace keylease::ckks

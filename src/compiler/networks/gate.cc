@@ -94,25 +94,24 @@ ckks::SlotError GetProductNoise(const NetworkKeyShapes& keys, const GateDesign& 
 }
 
 absl::StatusOr<std::vector<ckks::BootstrapDesign>> DesignBootstraps(
-    const ckks::Parameters& parameters, ckks::BootstrapOptions options) {
+    const NetworkKeyShapes& keys, ckks::BootstrapOptions options) {
   std::vector<ckks::BootstrapDesign> designs;
   for (options.operand_count = 1; options.operand_count <= 2; ++options.operand_count) {
     KL_ASSIGN_OR_RETURN(
         designs.emplace_back(),
-        ckks::DesignBootstrap(
-            parameters, ckks::GetDefaultBootstrapSettings(parameters.GetRingDegree()), options));
+        ckks::DesignBootstrap(keys.GetParameters(), keys.GetBootstrapSettings(), options));
   }
   return designs;
 }
 
-absl::StatusOr<std::vector<ckks::BootstrapDesign>> DesignSines(const ckks::Parameters& parameters,
+absl::StatusOr<std::vector<ckks::BootstrapDesign>> DesignSines(const NetworkKeyShapes& keys,
                                                                size_t level, double message_ratio,
                                                                double amplitude) {
-  return DesignBootstraps(parameters, {.output_prime_count = level,
-                                       .message_ratio = message_ratio,
-                                       .input_scale = kArgumentScale,
-                                       .output_scale = kArgumentScale,
-                                       .amplitude = amplitude});
+  return DesignBootstraps(keys, {.output_prime_count = level,
+                                 .message_ratio = message_ratio,
+                                 .input_scale = kArgumentScale,
+                                 .output_scale = kArgumentScale,
+                                 .amplitude = amplitude});
 }
 
 ckks::SlotError BoundBootstrapNoise(const ckks::Parameters& parameters,

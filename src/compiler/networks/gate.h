@@ -15,9 +15,8 @@
 
 namespace keylease::compiler {
 
-// A bootstrap to the sine reads the first of these levels, and gives at most the second.
+// What a bootstrap reads.
 inline constexpr size_t kSineInputLevel = 4;
-inline constexpr size_t kMaxSineLevel = 16;
 // The last product, and the last layer, take a level each.
 inline constexpr size_t kMinProductLevel = 3;
 // An input's range may be narrow and far from zero, so its weights may be large. The first layer
@@ -126,10 +125,10 @@ std::vector<ckks::SlotError> ListNodeNoise(const NetworkKeyShapes& keys,
 ckks::SlotError GetProductNoise(const NetworkKeyShapes& keys, const GateDesign& gate);
 
 // For one operand and for two.
-absl::StatusOr<std::vector<ckks::BootstrapDesign>> DesignBootstraps(
-    const ckks::Parameters& parameters, ckks::BootstrapOptions options);
+absl::StatusOr<std::vector<ckks::BootstrapDesign>> DesignBootstraps(const NetworkKeyShapes& keys,
+                                                                    ckks::BootstrapOptions options);
 // From kArgumentScale to kArgumentScale.
-absl::StatusOr<std::vector<ckks::BootstrapDesign>> DesignSines(const ckks::Parameters& parameters,
+absl::StatusOr<std::vector<ckks::BootstrapDesign>> DesignSines(const NetworkKeyShapes& keys,
                                                                size_t level, double message_ratio,
                                                                double amplitude = 1);
 // What any of them adds, with the variance as GetWeightedVariance weights it.

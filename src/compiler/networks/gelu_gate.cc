@@ -64,14 +64,14 @@ ChebyshevSeries FitSeries(const ckks::TargetFunction& target, size_t depth) {
 
 }  // namespace
 
-std::vector<ActivationOption> ListGeluOptions(double radius) {
+std::vector<ActivationOption> ListGeluOptions(double radius, size_t max_sine_level) {
   std::vector<ActivationOption> options;
   for (size_t depth = kMinDepth; depth <= kMaxDepth; ++depth) {
     for (const bool reads_sine : {false, true}) {
       const double error = 2.5 * BoundTail(radius, reads_sine, GetDegree(depth));
       if (!(BoundSlopeError(error, GetDegree(depth)) <= kMaxSlopeError)) continue;
       for (size_t level = kMinProductLevel;
-           level + depth <= (reads_sine ? kMaxSineLevel : kMaxArgumentLevel); ++level) {
+           level + depth <= (reads_sine ? max_sine_level : kMaxArgumentLevel); ++level) {
         ActivationOption& option = options.emplace_back();
         option.gates = {{{level + depth}, level}};
         option.error = error + (reads_sine ? kSineNoise : kSeriesNoise);
@@ -97,7 +97,7 @@ std::optional<CertifiedActivation> DesignGelu(const NetworkKeyShapes& keys, doub
   StepSegment& segment = gate.segments.back();
   ckks::SlotError argument_error{kMaxImaginaryPart};
   if (reads_sine) {
-    auto sines = DesignSines(parameters, levels.segment_levels.back(), ckks::kDefaultMessageRatio);
+    auto sines = DesignSines(keys, levels.segment_levels.back(), ckks::kDefaultMessageRatio);
     if (!sines.ok()) return std::nullopt;
     segment.bootstraps = *std::move(sines);
     argument_error = BoundBootstrapNoise(parameters, segment.bootstraps);

@@ -9,7 +9,7 @@ namespace keylease::compiler {
 inline constexpr Interval kGeluSlopes = {-0.129, 1.129};
 
 // `radius` is NetworkLayer::gelu_radius. Empty if no series suffices for it.
-std::vector<ActivationOption> ListGeluOptions(double radius);
+std::vector<ActivationOption> ListGeluOptions(double radius, size_t max_sine_level);
 
 // With a certificate for every argument in range. Requires levels from ListGeluOptions.
 std::optional<CertifiedActivation> DesignGelu(const NetworkKeyShapes& keys, double radius,

@@ -8,13 +8,18 @@ namespace {
 using ckks::PrimeSet;
 
 constexpr std::array<size_t, 5> kRelinearizationLevels = {8, 12, 16, 20, kMaxNetworkLevel};
-constexpr std::array<size_t, 2> kRotationLevels = {12, kMaxNetworkLevel};
+// The full set has faster rotation keys up to this level.
+constexpr size_t kLowRotationLevel = 12;
 // Of the variance of the division that follows a key switch.
 constexpr double kKeyVarianceShare = 1.0 / 64;
 
 }  // namespace
 
-NetworkKeyShapes::NetworkKeyShapes(const ckks::Parameters& parameters) : parameters_(parameters) {
+NetworkKeyShapes::NetworkKeyShapes(const ckks::Parameters& parameters, NetworkKeySet key_set)
+    : parameters_(parameters),
+      settings_((key_set == NetworkKeySet::kFull
+                     ? ckks::GetDefaultBootstrapSettings
+                     : ckks::GetCompactBootstrapSettings)(parameters.GetRingDegree())) {
   const auto select_shape = [&](size_t level, size_t kept_level) {
     const PrimeSet data = PrimeSet::MakePrefix(level);
     const PrimeSet kept = PrimeSet::MakePrefix(kept_level);
@@ -26,7 +31,10 @@ NetworkKeyShapes::NetworkKeyShapes(const ckks::Parameters& parameters) : paramet
   for (const size_t level : kRelinearizationLevels) {
     relinearization_shapes_[level] = select_shape(level, level - 1);
   }
-  for (const size_t level : kRotationLevels) rotation_shapes_[level] = select_shape(level, level);
+  rotation_shapes_[kMaxNetworkLevel] = select_shape(kMaxNetworkLevel, kMaxNetworkLevel);
+  if (key_set == NetworkKeySet::kFull) {
+    rotation_shapes_[kLowRotationLevel] = select_shape(kLowRotationLevel, kLowRotationLevel);
+  }
 }
 
 SwitchMethod NetworkKeyShapes::GetRotationMethod(size_t level) const {

@@ -55,18 +55,18 @@ class Suffixes {
 // A shortest path from the last layer backward, with the error as a cost too. A result is one level
 // below its product, and the next argument one more.
 std::optional<LevelSelection> SelectLevels(std::span<const LayerDemand> demands, double error,
-                                           size_t min_level) {
+                                           size_t min_level, size_t max_sine_level) {
   double error_cost = 0;
   for (const LayerDemand& demand : demands) {
     error_cost += kPrecisionCost * demand.ciphertext_count / error;
   }
   ActivationOption refresh;
-  AddBootstrapCost(kMaxSineLevel, refresh);
+  AddBootstrapCost(max_sine_level, refresh);
   Suffixes suffixes(error_cost);
   suffixes.Offer(kMinProductLevel, nullptr, {}, 0, 0);
   for (size_t index = demands.size(); index-- > 0;) {
     const LayerDemand& demand = demands[index];
-    if (const LevelSelection* suffix = suffixes.FindBest(kRefreshLevel + 1)) {
+    if (const LevelSelection* suffix = suffixes.FindBest(max_sine_level - kArcsineDepth + 1)) {
       suffixes.Offer(kSineInputLevel + 1, nullptr, LevelSelection(*suffix),
                      refresh.GetCost(demand.ciphertext_count), kRefreshError * demand.unit_gain);
     }

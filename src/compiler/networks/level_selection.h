@@ -31,6 +31,6 @@ struct LevelSelection {
 // `error`. The last argument is on at least `min_level`. Where a result is too low for the next
 // layer, its units are bootstrapped.
 std::optional<LevelSelection> SelectLevels(std::span<const LayerDemand> demands, double error,
-                                           size_t min_level);
+                                           size_t min_level, size_t max_sine_level);
 
 }  // namespace keylease::compiler

@@ -13,20 +13,21 @@ constexpr double kOutputScale = 0x1p46;
 // At that scale, a larger bias would not fit the last prime.
 constexpr double kMaxOutputBias = 3;
 // Degree 7 would leave one more level, which holds no further layer, and have twice the deviation.
-constexpr size_t kRefreshArcsineDegree = 15;
+constexpr size_t kRefreshArcsineDegree = (1 << kArcsineDepth) - 1;
 constexpr double kRefreshMessageRatio = 0.1;
 
 // Null if it has no design.
-std::shared_ptr<const Refresh> DesignRefresh(const ckks::Parameters& parameters, double scale,
+std::shared_ptr<const Refresh> DesignRefresh(const NetworkKeyShapes& keys, double scale,
                                              WorkBudget& budget) {
   budget.Charge(2 * kCertificateWork);
-  auto designs = DesignBootstraps(parameters, {.output_prime_count = kRefreshLevel,
-                                               .arcsine_degree = kRefreshArcsineDegree,
-                                               .message_ratio = kRefreshMessageRatio,
-                                               .input_scale = scale,
-                                               .output_scale = kArgumentScale});
+  auto designs =
+      DesignBootstraps(keys, {.output_prime_count = keys.GetMaxSineLevel() - kArcsineDepth,
+                              .arcsine_degree = kRefreshArcsineDegree,
+                              .message_ratio = kRefreshMessageRatio,
+                              .input_scale = scale,
+                              .output_scale = kArgumentScale});
   if (!designs.ok()) return nullptr;
-  const ckks::SlotError noise = BoundBootstrapNoise(parameters, *designs);
+  const ckks::SlotError noise = BoundBootstrapNoise(keys.GetParameters(), *designs);
   return std::make_shared<Refresh>(Refresh{*std::move(designs), noise});
 }
 
@@ -50,11 +51,12 @@ LayerDesign DesignLevels(const ckks::Parameters& parameters, const CertifiedActi
 
 }  // namespace
 
-std::optional<NetworkDesign> DesignNetwork(const ckks::Parameters& parameters,
+std::optional<NetworkDesign> DesignNetwork(const NetworkKeyShapes& keys,
                                            const NeuralNetwork& network,
                                            const NetworkLayout& layout,
                                            std::span<const CertifiedActivation* const> activations,
                                            WorkBudget& budget) {
+  const ckks::Parameters& parameters = keys.GetParameters();
   NetworkDesign design{&layout, 0, kInputScale};
   // By block after the input, the index of its layer.
   std::vector<size_t> sources;
@@ -83,10 +85,11 @@ std::optional<NetworkDesign> DesignNetwork(const ckks::Parameters& parameters,
       const GateDesign& gate = activations[source]->gates.back();
       block = {gate.result_scale, activations[source]};
       if (gate.levels.product_level > layer.level) continue;
-      if (gate.levels.product_level <= kSineInputLevel || layer.level > kRefreshLevel) {
+      if (gate.levels.product_level <= kSineInputLevel ||
+          layer.level > keys.GetMaxSineLevel() - kArcsineDepth) {
         return std::nullopt;
       }
-      if (!refreshes[source]) refreshes[source] = DesignRefresh(parameters, block.scale, budget);
+      if (!refreshes[source]) refreshes[source] = DesignRefresh(keys, block.scale, budget);
       if (!refreshes[source]) return std::nullopt;
       block.refresh = refreshes[source];
       block.scale = block.refresh->bootstraps.front().GetOutputScale();

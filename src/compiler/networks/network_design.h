@@ -16,8 +16,8 @@ namespace keylease::compiler {
 
 inline constexpr double kInputMultiplier = 0x1p25;
 
-// What the bootstrap of a block gives.
-inline constexpr size_t kRefreshLevel = 12;
+// The levels that the arcsine takes in the bootstrap of a block.
+inline constexpr size_t kArcsineDepth = 4;
 
 // Bootstraps of the blocks of one layer, for a later layer that is on a higher level.
 struct Refresh {
@@ -57,7 +57,7 @@ struct NetworkDesign {
 
 // `activations` has one entry per hidden layer, with levels from SelectLevels. They and `layout`
 // must outlive the result. No value if a block is too low for a bootstrap that it needs.
-std::optional<NetworkDesign> DesignNetwork(const ckks::Parameters& parameters,
+std::optional<NetworkDesign> DesignNetwork(const NetworkKeyShapes& keys,
                                            const NeuralNetwork& network,
                                            const NetworkLayout& layout,
                                            std::span<const CertifiedActivation* const> activations,

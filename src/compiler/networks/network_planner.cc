@@ -1,41 +1,26 @@
 #include "compiler/networks/network_planner.h"
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <cmath>
-#include <set>
 
 #include "base/identifiers.h"
 #include "compiler/analysis/job_cost.h"
 #include "compiler/bootstrap/bootstrap_insertion.h"
-#include "compiler/networks/gelu_gate.h"
 #include "compiler/networks/network_emission.h"
-#include "compiler/networks/normalization_gates.h"
-#include "compiler/networks/relu_error.h"
-#include "compiler/passes/acceptance.h"
 #include "compiler/passes/plan_interface.h"
 #include "compiler/passes/staging.h"
-#include "plan/noise_budget.h"
 #include "plan/plan.h"
 #include "plan/sparse_constant.h"
 
 namespace keylease::compiler {
 namespace {
 
-// Of `max_error`, for the activations by their estimate. The first has the least depth.
-constexpr std::array kApproximationShares = {2.0, 1.4, 1.0,  0.8,  0.6,  0.45, 0.3,
-                                             0.2, 0.1, 0.03, 1e-3, 1e-5, 1e-8};
-// On a higher level, more polynomials precede the last ReLU's first bootstrap, and divide its
-// noise.
-constexpr std::array kMinArgumentLevels = {kSineInputLevel, kSineInputLevel + 2,
-                                           kSineInputLevel + 4};
-// Levels whose estimate exceeds `max_error` by this factor are not worth their certificates.
-constexpr double kEstimateTolerance = 1.15;
+// The compact keys are preferred up to this cost, relative to the full ones. The estimate does not
+// know that their bootstraps have fewer digits.
+constexpr double kMaxCompactCostRatio = 1.1;
 // Of 1, 2 and 5 times the powers of ten.
 constexpr int kMaxSuggestionCount = 24;
-constexpr uint64_t kLevelSelectionWorkPerLayer = 500'000;
-constexpr uint64_t kNormalizationOptionWork = 50'000'000;
 // Beyond it, the remaining rows of a layout take the first free positions.
 constexpr uint64_t kMaxLayoutWork = 2'000'000'000;
 // A narrower period has more records in a chunk, but also more plaintexts. It is at least half of
@@ -72,27 +57,8 @@ NetworkPlanner::NetworkPlanner(const Circuit& circuit, NetworkAnalysis analysis,
       network_(analysis_.network),
       ring_(std::move(ring)),
       budget_(budget),
-      keys_(ring_),
-      designer_(ring_, budget),
-      options_(network_.GetHiddenLayerCount()),
-      demands_(options_.size()) {
-  for (size_t index = 0; index < demands_.size() && index < kMaxHiddenLayerCount; ++index) {
-    const NetworkLayer& layer = network_.layers[index];
-    const bool is_normalization = layer.activation == Activation::kNormalization;
-    if (layer.activation == Activation::kGelu) options_[index] = ListGeluOptions(layer.gelu_radius);
-    if (is_normalization) {
-      budget_.Charge(kNormalizationOptionWork);
-      options_[index] = ListNormalizationOptions(GetArgumentNorms(layer));
-    }
-    LayerDemand& demand = demands_[index];
-    demand.options = layer.activation == Activation::kRelu ? GetReluOptions() : options_[index];
-    for (const std::vector<LayerGain>& gains : analysis_.exact_gains) {
-      const auto [sum, norm] = gains[index];
-      demand.gain = std::max(demand.gain, network_.output_factor * (is_normalization ? norm : sum));
-      demand.unit_gain = std::max(demand.unit_gain, network_.output_factor * sum);
-    }
-  }
-}
+      full_search_(circuit, analysis_, ring_, NetworkKeySet::kFull, budget),
+      compact_search_(circuit, analysis_, ring_, NetworkKeySet::kCompact, budget) {}
 
 size_t NetworkPlanner::CountLayers(Activation activation) const {
   return std::ranges::count(network_.layers, activation, &NetworkLayer::activation);
@@ -122,11 +88,8 @@ const NetworkLayout& NetworkPlanner::GetLayout(size_t period) {
 }
 
 const NetworkLayout& NetworkPlanner::SelectLayout(uint64_t batch_class) {
-  const auto estimate_cost = [&](size_t period) -> double {
+  const auto estimate_cost = [&](size_t period) {
     const uint64_t capacity = ring_.GetSlotCount() / period - kKnownAnswerIndexCount;
-    const std::optional<LevelSelection> selection =
-        SelectLevels(ListDemands(GetLayout(period)), circuit_.max_error, 0);
-    if (!selection) return INFINITY;
     // The known answers take a class's largest batch to one more chunk, so all of its sizes count.
     const uint64_t max_count =
         std::min(GetPlannedRecordCount(batch_class), 2 * plan::kLargestBatchClass);
@@ -134,7 +97,7 @@ const NetworkLayout& NetworkPlanner::SelectLayout(uint64_t batch_class) {
     for (uint64_t count = max_count / 2 + 1; count <= max_count; ++count) {
       chunk_count += (count + capacity - 1) / capacity;
     }
-    return selection->cost * chunk_count;
+    return full_search_.EstimateCost(GetLayout(period)) * chunk_count;
   };
   const size_t whole =
       std::clamp(std::bit_ceil(network_.GetMaxWidth()), GetMinPeriod(), GetMaxPeriod());
@@ -146,85 +109,9 @@ const NetworkLayout& NetworkPlanner::SelectLayout(uint64_t batch_class) {
   return GetLayout(best);
 }
 
-std::vector<LayerDemand> NetworkPlanner::ListDemands(const NetworkLayout& layout) const {
-  std::vector<LayerDemand> demands = demands_;
-  for (size_t index = 0; index < demands.size(); ++index) {
-    demands[index].ciphertext_count = layout.matrices[index].block_count;
-    demands[index].matrix_cost = layout.matrices[index].cost;
-  }
-  return demands;
-}
-
-std::optional<CertifiedActivation> NetworkPlanner::DesignActivation(const NetworkLayer& layer,
-                                                                    const ActivationOption& option,
-                                                                    size_t period) {
-  if (layer.activation == Activation::kNormalization) {
-    return DesignNormalization(keys_, GetArgumentNorms(layer), period, option.gates, budget_);
-  }
-  if (layer.activation == Activation::kGelu) {
-    return DesignGelu(keys_, layer.gelu_radius, option.gates.front(), budget_);
-  }
-  absl::StatusOr<GateDesign> gate = designer_.Design(option.gates.front());
-  if (!gate.ok()) return std::nullopt;
-  const std::optional<ActivationError> error = BoundReluError(keys_, *gate, budget_);
-  if (!error) return std::nullopt;
-  return CertifiedActivation{{*std::move(gate)}, *error};
-}
-
-const CertifiedActivation* NetworkPlanner::GetActivation(size_t layer_index,
-                                                         const ActivationOption& option,
-                                                         size_t period) {
-  const NetworkLayer& layer = network_.layers[layer_index];
-  const auto [entry, is_new] = activations_.try_emplace(
-      {&option, layer.activation == Activation::kNormalization ? period : 0});
-  if (is_new) entry->second = DesignActivation(layer, option, period);
-  return entry->second ? &*entry->second : nullptr;
-}
-
-std::optional<NetworkPlanner::Candidate> NetworkPlanner::TryLevels(const LevelSelection& selection,
-                                                                   const NetworkLayout& layout) {
-  std::vector<const CertifiedActivation*> activations;
-  for (const ActivationOption* option : selection.options) {
-    activations.push_back(GetActivation(activations.size(), *option, layout.period));
-    if (activations.back() == nullptr) return std::nullopt;
-  }
-  std::optional<NetworkDesign> design =
-      DesignNetwork(ring_, network_, layout, activations, budget_);
-  if (!design) return std::nullopt;
-  const std::optional<OutputError> error =
-      VerifyNetwork(circuit_, analysis_, *design, keys_, budget_);
-  if (!error) return std::nullopt;
-  return Candidate{*std::move(design), *error};
-}
-
-std::optional<NetworkPlanner::Candidate> NetworkPlanner::FindCandidate(double max_error,
-                                                                       const NetworkLayout& layout,
-                                                                       double& needed_max_error) {
-  const Circuit limits{.max_error = max_error};
-  const size_t degree = ring_.GetRingDegree();
-  std::set<std::vector<const ActivationOption*>> tried;
-  for (const double share : kApproximationShares) {
-    for (const size_t min_level : kMinArgumentLevels) {
-      if (budget_.IsExhausted()) return std::nullopt;
-      budget_.Charge(kLevelSelectionWorkPerLayer * demands_.size());
-      const std::optional<LevelSelection> selection =
-          SelectLevels(ListDemands(layout), share * (max_error - circuit_.source_error), min_level);
-      if (!selection || !tried.insert(selection->options).second) continue;
-      if (selection->error > kEstimateTolerance * max_error) continue;
-      std::optional<Candidate> candidate = TryLevels(*selection, layout);
-      if (!candidate) continue;
-      if (IsAcceptable(limits, candidate->error, degree)) return candidate;
-      const double noise_room = plan::kMaxAddedNoiseStddevs * candidate->error.noise_stddev *
-                                std::sqrt(plan::kMinSafeOutputCount / degree);
-      needed_max_error = std::min(needed_max_error, candidate->error.error.GetTotal() + noise_room);
-    }
-  }
-  return std::nullopt;
-}
-
 absl::Status NetworkPlanner::CheckOptionsExist() const {
-  for (size_t index = 0; index < demands_.size(); ++index) {
-    if (!demands_[index].options.empty()) continue;
+  for (size_t index = 0; index < GetHiddenLayerCount(); ++index) {
+    if (!full_search_.GetDemands()[index].options.empty()) continue;
     const NetworkLayer& layer = network_.layers[index];
     const std::string name = QuoteText(circuit_.nodes[layer.node_index].name);
     if (layer.activation == Activation::kGelu) {
@@ -250,7 +137,7 @@ absl::Status NetworkPlanner::DescribeRefusal(const NetworkLayout& layout, double
   for (int count = 0; count < kMaxSuggestionCount && suggestion.empty(); ++count) {
     max_error = FindNextRoundNumber(
         std::max(max_error, std::isfinite(needed_max_error) ? needed_max_error : 0));
-    if (FindCandidate(max_error, layout, needed_max_error)) {
+    if (full_search_.FindCandidate(max_error, layout, needed_max_error)) {
       suggestion = fmt::format("; max_error {:g} would fit", max_error);
     }
   }
@@ -258,22 +145,22 @@ absl::Status NetworkPlanner::DescribeRefusal(const NetworkLayout& layout, double
   if (suggestion.empty() && !budget_.IsExhausted())
     suggestion = "; no max_error would fit as it is";
   double gain = 0;
-  for (const LayerDemand& demand : demands_) gain += demand.gain;
-  const bool has_only_relus = CountLayers(Activation::kRelu) == demands_.size();
+  for (const LayerDemand& demand : full_search_.GetDemands()) gain += demand.gain;
+  const bool has_only_relus = CountLayers(Activation::kRelu) == GetHiddenLayerCount();
   return MakeCircuitError(
       "node {} cannot meet max_error {}: within the inputs' ranges, its {} {}layers may multiply a "
       "unit's relative error by {:.3g} in all, which bootstraps cannot keep that small; train with "
       "more regularization (alpha or weight decay) or with fewer or narrower layers, {}narrow the "
       "inputs' ranges or raise max_error{}",
-      QuoteText(circuit_.nodes[circuit_.outputs.front()].name), circuit_.max_error, demands_.size(),
-      has_only_relus ? "ReLU " : "", gain,
+      QuoteText(circuit_.nodes[circuit_.outputs.front()].name), circuit_.max_error,
+      GetHiddenLayerCount(), has_only_relus ? "ReLU " : "", gain,
       CountLayers(Activation::kNormalization) > 0
           ? "give its layer normalizations a larger eps or use batch normalization, "
           : "",
       suggestion);
 }
 
-absl::StatusOr<v1::Plan> NetworkPlanner::BuildPlan(const Candidate& candidate) const {
+absl::StatusOr<v1::Plan> NetworkPlanner::BuildPlan(const NetworkCandidate& candidate) const {
   const NetworkDesign& design = candidate.design;
   const NetworkLayout& layout = *design.layout;
   // The staging pass and the ports read only this much of a graph.
@@ -294,14 +181,36 @@ absl::StatusOr<v1::Plan> NetworkPlanner::BuildPlan(const Candidate& candidate) c
   v1::Plan plan;
   *plan.mutable_parameters() = ring_.ToProto();
   const std::vector<uint32_t> outputs =
-      CutStages(circuit_, graph, EmitNetwork(network_, design, keys_), ring_, plan);
+      CutStages(circuit_, graph, EmitNetwork(network_, design, *candidate.keys), ring_, plan);
   for (v1::PlanConstant& constant : *plan.mutable_constants()) plan::OmitZeros(constant);
   KL_RETURN_IF_ERROR(DescribeSlotInterface(circuit_, folded, graph, {{candidate.error}}, ring_,
                                            outputs, {}, plan));
   return plan;
 }
 
-absl::StatusOr<v1::Plan> NetworkPlanner::PlanBatch(uint64_t batch_class) {
+absl::StatusOr<std::vector<v1::Plan>> NetworkPlanner::ListPlans(const NetworkLayout& layout) {
+  double needed_max_error = INFINITY;
+  const std::optional<NetworkCandidate> full =
+      full_search_.FindCandidate(circuit_.max_error, layout, needed_max_error);
+  if (!full) {
+    if (!std::isfinite(needed_max_error)) KL_RETURN_IF_ERROR(budget_.Check());
+    return DescribeRefusal(layout, needed_max_error);
+  }
+  std::vector<v1::Plan> plans;
+  KL_ASSIGN_OR_RETURN(plans.emplace_back(), BuildPlan(*full));
+  const double max_cost = kMaxCompactCostRatio * full->cost;
+  if (compact_search_.EstimateCost(layout) > max_cost) return plans;
+  budget_.Reset();
+  const std::optional<NetworkCandidate> compact =
+      compact_search_.FindCandidate(circuit_.max_error, layout, needed_max_error);
+  if (compact && compact->cost <= max_cost) {
+    KL_ASSIGN_OR_RETURN(*plans.emplace(plans.begin()), BuildPlan(*compact));
+  }
+  return plans;
+}
+
+absl::StatusOr<v1::Plan> NetworkPlanner::PlanBatch(uint64_t batch_class,
+                                                   const PlanFilter& has_keys) {
   if (GetHiddenLayerCount() > kMaxHiddenLayerCount) {
     return MakeCircuitError(
         "it has {} layers of activations and maxima, but at most {} can be bootstrapped together; "
@@ -310,14 +219,12 @@ absl::StatusOr<v1::Plan> NetworkPlanner::PlanBatch(uint64_t batch_class) {
   }
   KL_RETURN_IF_ERROR(CheckOptionsExist());
   const NetworkLayout& layout = SelectLayout(batch_class);
-  const size_t period = layout.period;
-  if (const auto found = plans_.find(period); found != plans_.end()) return found->second;
-  double needed_max_error = INFINITY;
-  const std::optional<Candidate> candidate =
-      FindCandidate(circuit_.max_error, layout, needed_max_error);
-  if (candidate) return plans_[period] = BuildPlan(*candidate);
-  if (!std::isfinite(needed_max_error)) KL_RETURN_IF_ERROR(budget_.Check());
-  return plans_[period] = DescribeRefusal(layout, needed_max_error);
+  const auto [entry, is_new] = plans_.try_emplace(layout.period);
+  if (is_new) entry->second = ListPlans(layout);
+  KL_RETURN_IF_ERROR(entry->second.status());
+  const std::vector<v1::Plan>& plans = *entry->second;
+  const auto found = has_keys ? std::ranges::find_if(plans, has_keys) : plans.end();
+  return found != plans.end() ? *found : plans.front();
 }
 
 }  // namespace keylease::compiler

@@ -68,14 +68,14 @@ double EstimateLastError(double ratio, size_t depth, bool reads_sine) {
 }
 
 // Appends each way to continue `prefix` from an argument on `level`.
-void AddOptions(const ActivationOption& prefix, size_t level, double ratio,
+void AddOptions(const ActivationOption& prefix, size_t level, double ratio, size_t max_sine_level,
                 std::vector<ActivationOption>& options) {
   for (const bool reads_sine : {false, true}) {
     if (reads_sine && level <= kSineInputLevel) break;
     for (size_t depth = kMinDepth; depth <= (reads_sine ? kMaxSineDepth : kMaxDepth); ++depth) {
       if (!reads_sine && level < kMinProductLevel + depth + 1) break;
       const size_t product_level =
-          reads_sine ? std::min(level, kMaxSineLevel - depth) : level - depth - 1;
+          reads_sine ? std::min(level, max_sine_level - depth) : level - depth - 1;
       ActivationOption option = prefix;
       GateLevels& levels = option.gates.emplace_back(GateLevels{{level}, product_level});
       // For the square, the product and the two sums over the positions.
@@ -89,7 +89,7 @@ void AddOptions(const ActivationOption& prefix, size_t level, double ratio,
       if (option.error < 0.01) options.push_back(option);
       const double next_ratio = EstimateNextRatio(ratio, depth, reads_sine);
       if (option.gates.size() < kMaxGateCount && ratio < 0.9 && next_ratio > ratio) {
-        AddOptions(option, product_level - 1, next_ratio, options);
+        AddOptions(option, product_level - 1, next_ratio, max_sine_level, options);
       }
     }
   }
@@ -221,7 +221,7 @@ class NormalizationDesigner {
 
   bool TryAddBootstrap(double message_ratio, GateDesign& gate) {
     budget_.Charge(2 * kCertificateWork);
-    auto sines = DesignSines(parameters_, gate.levels.segment_levels.back(), message_ratio);
+    auto sines = DesignSines(keys_, gate.levels.segment_levels.back(), message_ratio);
     if (!sines.ok() || !(1 + argument_error_.bound <= ckks::kMaxBootstrapOperand)) return false;
     const double slope = sines->front().GetMaxSlope();
     const ckks::SlotError noise = BoundBootstrapNoise(parameters_, *sines);
@@ -345,12 +345,14 @@ class NormalizationDesigner {
 
 }  // namespace
 
-std::vector<ActivationOption> ListNormalizationOptions(const Interval& norms) {
+std::vector<ActivationOption> ListNormalizationOptions(const Interval& norms,
+                                                       size_t max_sine_level) {
   std::vector<ActivationOption> options;
   for (size_t level = kSineInputLevel + 1; level <= kMaxArgumentLevel; ++level) {
     std::vector<ActivationOption> all_options;
     // The first range of v is as wide as any.
-    AddOptions({}, level, norms.minimum / std::hypot(norms.minimum, norms.maximum), all_options);
+    AddOptions({}, level, norms.minimum / std::hypot(norms.minimum, norms.maximum), max_sine_level,
+               all_options);
     std::ranges::move(SelectEfficientOptions(std::move(all_options)), std::back_inserter(options));
   }
   return options;

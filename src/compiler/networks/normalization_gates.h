@@ -9,7 +9,8 @@ namespace keylease::compiler {
 
 // `norms` contains the Euclidean norm of the real parts of all positions of a decrypted argument.
 // Empty if it is too wide.
-std::vector<ActivationOption> ListNormalizationOptions(const Interval& norms);
+std::vector<ActivationOption> ListNormalizationOptions(const Interval& norms,
+                                                       size_t max_sine_level);
 
 // With a certificate for every such argument. Requires levels from ListNormalizationOptions.
 std::optional<CertifiedActivation> DesignNormalization(const NetworkKeyShapes& keys,

@@ -68,7 +68,7 @@ ChebyshevSeries ScaleSeries(const ChebyshevSeries& series, double radius, double
 }
 
 // Appends `levels`, and each way to append segments to it.
-void AddOptions(GateLevels& levels, std::vector<ActivationOption>& options) {
+void AddOptions(GateLevels& levels, size_t max_sine_level, std::vector<ActivationOption>& options) {
   std::vector<size_t>& starts = levels.segment_levels;
   const double bits =
       starts.back() >= levels.product_level + kMinLastSegmentDepth ? EstimateReluBits(levels) : 0;
@@ -83,10 +83,10 @@ void AddOptions(GateLevels& levels, std::vector<ActivationOption>& options) {
   }
   if (starts.size() > kMaxBootstrapCount) return;
   // Only the last two bootstraps may give fewer levels than they can.
-  if (starts.size() > 2 && starts[starts.size() - 2] < kMaxSineLevel) return;
-  for (size_t level = kSineInputLevel + 2; level <= kMaxSineLevel; ++level) {
+  if (starts.size() > 2 && starts[starts.size() - 2] < max_sine_level) return;
+  for (size_t level = kSineInputLevel + 2; level <= max_sine_level; ++level) {
     starts.push_back(level);
-    AddOptions(levels, options);
+    AddOptions(levels, max_sine_level, options);
     starts.pop_back();
   }
 }
@@ -101,18 +101,15 @@ double EstimateReluBits(const GateLevels& levels) {
   return bits;
 }
 
-const std::vector<ActivationOption>& GetReluOptions() {
-  static const std::vector<ActivationOption> kOptions = [] {
-    std::vector<ActivationOption> options;
-    for (size_t level = kSineInputLevel; level <= kMaxArgumentLevel; ++level) {
-      for (size_t product_level = kMinProductLevel; product_level <= level; ++product_level) {
-        GateLevels levels{{level}, product_level};
-        AddOptions(levels, options);
-      }
+std::vector<ActivationOption> ListReluOptions(size_t max_sine_level) {
+  std::vector<ActivationOption> options;
+  for (size_t level = kSineInputLevel; level <= kMaxArgumentLevel; ++level) {
+    for (size_t product_level = kMinProductLevel; product_level <= level; ++product_level) {
+      GateLevels levels{{level}, product_level};
+      AddOptions(levels, max_sine_level, options);
     }
-    return SelectEfficientOptions(std::move(options));
-  }();
-  return kOptions;
+  }
+  return SelectEfficientOptions(std::move(options));
 }
 
 const ReluDesigner::SignStage& ReluDesigner::FindStage(size_t depth, double min_ratio) {
@@ -163,7 +160,7 @@ absl::StatusOr<GateDesign> ReluDesigner::Design(const GateLevels& levels) {
     const double end_angle = std::asin(std::max(next_gap.value() / kMaxSignValue, kMinRatio));
     const double frequency = (std::numbers::pi - end_angle) / kArgumentRadius;
     KL_ASSIGN_OR_RETURN(segment.bootstraps,
-                        DesignSines(parameters_, levels.segment_levels[index],
+                        DesignSines(keys_, levels.segment_levels[index],
                                     frequency / (2 * std::numbers::pi), kMaxSignValue));
     next_gap = end_angle / frequency + kArgumentMargin;
   }

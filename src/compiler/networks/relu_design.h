@@ -12,14 +12,14 @@ namespace keylease::compiler {
 // About the bits of precision that the polynomials of such a ReLU reach, without noise.
 double EstimateReluBits(const GateLevels& levels);
 
-const std::vector<ActivationOption>& GetReluOptions();
+std::vector<ActivationOption> ListReluOptions(size_t max_sine_level);
 
 // Shares its polynomials among the designs. Not thread-safe.
 class ReluDesigner {
  public:
-  // Requires a ring for which ckks::IsBootstrapRing holds. Both arguments must outlive this.
-  ReluDesigner(const ckks::Parameters& parameters, WorkBudget& budget)
-      : parameters_(parameters), budget_(budget) {}
+  // Both arguments must outlive this.
+  ReluDesigner(const NetworkKeyShapes& keys, WorkBudget& budget)
+      : keys_(keys), parameters_(keys.GetParameters()), budget_(budget) {}
 
   // The last segment needs at least three levels.
   absl::StatusOr<GateDesign> Design(const GateLevels& levels);
@@ -35,6 +35,7 @@ class ReluDesigner {
   // The one with the narrowest gap that has at least `min_ratio`.
   const SignStage& FindStage(size_t depth, double min_ratio);
 
+  const NetworkKeyShapes& keys_;
   const ckks::Parameters& parameters_;
   WorkBudget& budget_;
   // By depth and the index of the gap.

@@ -1,0 +1,144 @@
+#include "compiler/networks/design_search.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <set>
+
+#include "compiler/networks/gelu_gate.h"
+#include "compiler/networks/normalization_gates.h"
+#include "compiler/networks/relu_error.h"
+#include "compiler/passes/acceptance.h"
+#include "plan/noise_budget.h"
+
+namespace keylease::compiler {
+namespace {
+
+// Of `max_error`, for the activations by their estimate. The first has the least depth.
+constexpr std::array kApproximationShares = {2.0, 1.4, 1.0,  0.8,  0.6,  0.45, 0.3,
+                                             0.2, 0.1, 0.03, 1e-3, 1e-5, 1e-8};
+// On a higher level, more polynomials precede the last ReLU's first bootstrap, and divide its
+// noise.
+constexpr std::array kMinArgumentLevels = {kSineInputLevel, kSineInputLevel + 2,
+                                           kSineInputLevel + 4};
+// Levels whose estimate exceeds `max_error` by this factor are not worth their certificates.
+constexpr double kEstimateTolerance = 1.15;
+constexpr uint64_t kLevelSelectionWorkPerLayer = 500'000;
+constexpr uint64_t kNormalizationOptionWork = 50'000'000;
+
+}  // namespace
+
+DesignSearch::DesignSearch(const Circuit& circuit, const NetworkAnalysis& analysis,
+                           const ckks::Parameters& ring, NetworkKeySet key_set, WorkBudget& budget)
+    : circuit_(circuit),
+      analysis_(analysis),
+      network_(analysis.network),
+      budget_(budget),
+      keys_(ring, key_set),
+      designer_(keys_, budget),
+      relu_options_(ListReluOptions(keys_.GetMaxSineLevel())),
+      options_(network_.GetHiddenLayerCount()),
+      demands_(options_.size()) {
+  for (size_t index = 0; index < demands_.size() && index < kMaxHiddenLayerCount; ++index) {
+    const NetworkLayer& layer = network_.layers[index];
+    const bool is_normalization = layer.activation == Activation::kNormalization;
+    if (layer.activation == Activation::kGelu)
+      options_[index] = ListGeluOptions(layer.gelu_radius, keys_.GetMaxSineLevel());
+    if (is_normalization) {
+      budget_.Charge(kNormalizationOptionWork);
+      options_[index] = ListNormalizationOptions(GetArgumentNorms(layer), keys_.GetMaxSineLevel());
+    }
+    LayerDemand& demand = demands_[index];
+    demand.options = layer.activation == Activation::kRelu ? relu_options_ : options_[index];
+    for (const std::vector<LayerGain>& gains : analysis_.exact_gains) {
+      const auto [sum, norm] = gains[index];
+      demand.gain = std::max(demand.gain, network_.output_factor * (is_normalization ? norm : sum));
+      demand.unit_gain = std::max(demand.unit_gain, network_.output_factor * sum);
+    }
+  }
+}
+
+std::vector<LayerDemand> DesignSearch::ListDemands(const NetworkLayout& layout) const {
+  std::vector<LayerDemand> demands = demands_;
+  for (size_t index = 0; index < demands.size(); ++index) {
+    demands[index].ciphertext_count = layout.matrices[index].block_count;
+    demands[index].matrix_cost = layout.matrices[index].cost;
+  }
+  return demands;
+}
+
+std::optional<CertifiedActivation> DesignSearch::DesignActivation(const NetworkLayer& layer,
+                                                                  const ActivationOption& option,
+                                                                  size_t period) {
+  if (layer.activation == Activation::kNormalization) {
+    return DesignNormalization(keys_, GetArgumentNorms(layer), period, option.gates, budget_);
+  }
+  if (layer.activation == Activation::kGelu) {
+    return DesignGelu(keys_, layer.gelu_radius, option.gates.front(), budget_);
+  }
+  absl::StatusOr<GateDesign> gate = designer_.Design(option.gates.front());
+  if (!gate.ok()) return std::nullopt;
+  const std::optional<ActivationError> error = BoundReluError(keys_, *gate, budget_);
+  if (!error) return std::nullopt;
+  return CertifiedActivation{{*std::move(gate)}, *error};
+}
+
+const CertifiedActivation* DesignSearch::GetActivation(size_t layer_index,
+                                                       const ActivationOption& option,
+                                                       size_t period) {
+  const NetworkLayer& layer = network_.layers[layer_index];
+  const auto [entry, is_new] = activations_.try_emplace(
+      {&option, layer.activation == Activation::kNormalization ? period : 0});
+  if (is_new) entry->second = DesignActivation(layer, option, period);
+  return entry->second ? &*entry->second : nullptr;
+}
+
+std::optional<NetworkCandidate> DesignSearch::TryLevels(const LevelSelection& selection,
+                                                        const NetworkLayout& layout) {
+  std::vector<const CertifiedActivation*> activations;
+  for (const ActivationOption* option : selection.options) {
+    activations.push_back(GetActivation(activations.size(), *option, layout.period));
+    if (activations.back() == nullptr) return std::nullopt;
+  }
+  std::optional<NetworkDesign> design =
+      DesignNetwork(keys_, network_, layout, activations, budget_);
+  if (!design) return std::nullopt;
+  const std::optional<OutputError> error =
+      VerifyNetwork(circuit_, analysis_, *design, keys_, budget_);
+  if (!error) return std::nullopt;
+  return NetworkCandidate{&keys_, *std::move(design), *error, selection.cost};
+}
+
+std::optional<NetworkCandidate> DesignSearch::FindCandidate(double max_error,
+                                                            const NetworkLayout& layout,
+                                                            double& needed_max_error) {
+  const Circuit limits{.max_error = max_error};
+  const size_t degree = keys_.GetParameters().GetRingDegree();
+  std::set<std::vector<const ActivationOption*>> tried;
+  for (const double share : kApproximationShares) {
+    for (const size_t min_level : kMinArgumentLevels) {
+      if (budget_.IsExhausted()) return std::nullopt;
+      budget_.Charge(kLevelSelectionWorkPerLayer * demands_.size());
+      const std::optional<LevelSelection> selection =
+          SelectLevels(ListDemands(layout), share * (max_error - circuit_.source_error), min_level,
+                       keys_.GetMaxSineLevel());
+      if (!selection || !tried.insert(selection->options).second) continue;
+      if (selection->error > kEstimateTolerance * max_error) continue;
+      std::optional<NetworkCandidate> candidate = TryLevels(*selection, layout);
+      if (!candidate) continue;
+      if (IsAcceptable(limits, candidate->error, degree)) return candidate;
+      const double noise_room = plan::kMaxAddedNoiseStddevs * candidate->error.noise_stddev *
+                                std::sqrt(plan::kMinSafeOutputCount / degree);
+      needed_max_error = std::min(needed_max_error, candidate->error.error.GetTotal() + noise_room);
+    }
+  }
+  return std::nullopt;
+}
+
+double DesignSearch::EstimateCost(const NetworkLayout& layout) const {
+  const std::optional<LevelSelection> selection =
+      SelectLevels(ListDemands(layout), circuit_.max_error, 0, keys_.GetMaxSineLevel());
+  return selection ? selection->cost : INFINITY;
+}
+
+}  // namespace keylease::compiler

@@ -1,0 +1,65 @@
+// Searches the designs of a network with one set of keys, and keeps their certificates.
+#pragma once
+
+#include <map>
+
+#include "compiler/networks/level_selection.h"
+#include "compiler/networks/network_verifier.h"
+#include "compiler/networks/relu_design.h"
+
+namespace keylease::compiler {
+
+inline constexpr size_t kMaxHiddenLayerCount = 16;
+
+// It refers to its search.
+struct NetworkCandidate {
+  const NetworkKeyShapes* keys = nullptr;
+  NetworkDesign design;
+  OutputError error;
+  // As in LevelSelection.
+  double cost = 0;
+};
+
+class DesignSearch {
+ public:
+  // All arguments must outlive this.
+  DesignSearch(const Circuit& circuit, const NetworkAnalysis& analysis,
+               const ckks::Parameters& ring, NetworkKeySet key_set, WorkBudget& budget);
+  DesignSearch(const DesignSearch&) = delete;
+  DesignSearch& operator=(const DesignSearch&) = delete;
+
+  // Per hidden layer, without what depends on the layout.
+  std::span<const LayerDemand> GetDemands() const { return demands_; }
+  // Of one chunk at the circuit's `max_error`, without a certificate.
+  double EstimateCost(const NetworkLayout& layout) const;
+  // The fastest that meets `max_error`. Lowers `needed_max_error` to what the others would meet.
+  std::optional<NetworkCandidate> FindCandidate(double max_error, const NetworkLayout& layout,
+                                                double& needed_max_error);
+
+ private:
+  std::vector<LayerDemand> ListDemands(const NetworkLayout& layout) const;
+  // Null if it has no certificate.
+  const CertifiedActivation* GetActivation(size_t layer_index, const ActivationOption& option,
+                                           size_t period);
+  std::optional<CertifiedActivation> DesignActivation(const NetworkLayer& layer,
+                                                      const ActivationOption& option,
+                                                      size_t period);
+  std::optional<NetworkCandidate> TryLevels(const LevelSelection& selection,
+                                            const NetworkLayout& layout);
+
+  const Circuit& circuit_;
+  const NetworkAnalysis& analysis_;
+  const NeuralNetwork& network_;
+  WorkBudget& budget_;
+  const NetworkKeyShapes keys_;
+  ReluDesigner designer_;
+  const std::vector<ActivationOption> relu_options_;
+  // Per hidden layer of another activation.
+  std::vector<std::vector<ActivationOption>> options_;
+  std::vector<LayerDemand> demands_;
+  // By option, and for a normalization by period.
+  std::map<std::pair<const ActivationOption*, size_t>, std::optional<CertifiedActivation>>
+      activations_;
+};
+
+}  // namespace keylease::compiler

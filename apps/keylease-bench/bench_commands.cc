@@ -219,6 +219,8 @@ void AddRunCommand(CommandRegistry& registry) {
   app.add_option("--drain-timeout", options.benchmark.drain_timeout_s,
                  "Fail the jobs that are open this many seconds after the measured period")
       ->check(CLI::Range(0.0, 86400.0).description(""));
+  app.add_flag("--keep-results", options.benchmark.keeps_results,
+               "Do not delete the jobs after their verification");
   AddOverride(app, "--duration", "Measured seconds", overrides, &v1::Scenario::set_duration_s);
   AddOverride(app, "--warmup", "Seconds before those", overrides, &v1::Scenario::set_warmup_s);
   AddOverride(app, "--tenants", "Tenants", overrides, &v1::Scenario::set_tenant_count);

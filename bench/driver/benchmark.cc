@@ -188,6 +188,7 @@ class ScenarioRunner {
                                       .bulk_limit_s = scenario.bulk_limit_s()},
                            .stop_early = run.stop_early,
                            .drain_timeout_s = options_.drain_timeout_s,
+                           .keeps_results = options_.keeps_results,
                            .shard = options_.shard,
                            .start_unix_s = options_.start_unix_s,
                            .progress_label = fmt::format("Running {:.0f} jobs a minute", rate),

@@ -20,8 +20,9 @@ struct BenchmarkOptions {
   // The measured period of the search's short probes. They are left out if it is the full length.
   double probe_duration_s = 10;
   double rate_resolution = 0.05;
-  // For scenarios, as in LoadOptions.
+  // These two are for scenarios, as in LoadOptions.
   double drain_timeout_s = kInfinity;
+  bool keeps_results = false;
   // These three require a single run at a given rate, and the first two are as in LoadOptions.
   Shard shard;
   double start_unix_s = 0;

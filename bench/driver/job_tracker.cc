@@ -72,10 +72,11 @@ absl::StatusOr<v1::SubmitJobRequest> UploadInputs(client::GatewayPool& gateways,
 }  // namespace
 
 JobTracker::JobTracker(const BenchTenants& tenants, const RunClock& clock,
-                       const LatencyTarget& target)
+                       const LatencyTarget& target, bool keeps_results)
     : tenants_(tenants),
       clock_(clock),
       target_(target),
+      keeps_results_(keeps_results),
       submitters_(tenants.size()),
       deletions_by_tenant_(tenants.size()) {
   for (size_t slot_index = 0; slot_index < std::min(kDeletionSlotCount, tenants.size());
@@ -285,6 +286,7 @@ void JobTracker::Finish(RunRecord& record) {
 }
 
 void JobTracker::ScheduleDeletion(const OpenJob& job) {
+  if (keeps_results_) return;
   const std::lock_guard lock(mutex_);
   deletions_by_tenant_[job.event.tenant_index].push_back(job.job_id);
 }

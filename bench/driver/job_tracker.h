@@ -24,7 +24,8 @@ using BenchTenants = std::vector<std::unique_ptr<BenchTenant>>;
 class JobTracker {
  public:
   // `tenants` and `clock` must outlive the tracker.
-  JobTracker(const BenchTenants& tenants, const RunClock& clock, const LatencyTarget& target);
+  JobTracker(const BenchTenants& tenants, const RunClock& clock, const LatencyTarget& target,
+             bool keeps_results);
 
   // Opens one connection per tenant. Call it once, before Submit.
   absl::Status Connect();
@@ -77,6 +78,7 @@ class JobTracker {
   const BenchTenants& tenants_;
   const RunClock& clock_;
   const LatencyTarget target_;
+  const bool keeps_results_;
   // Apart from the tenants' own clients, so that Abort can shut them down.
   std::vector<std::unique_ptr<client::Client>> submitters_;
   std::atomic<size_t> batch_selector_ = 0;

@@ -33,7 +33,7 @@ class LoadRun {
         tenants_(tenants),
         events_(SelectShardEvents(events, options.shard)),
         options_(options),
-        tracker_(tenants, clock_, options.target) {}
+        tracker_(tenants, clock_, options.target, options.keeps_results) {}
 
   absl::StatusOr<RunRecord> Run() {
     KL_RETURN_IF_ERROR(tracker_.Connect());

@@ -15,6 +15,8 @@ struct LoadOptions {
   bool stop_early = false;
   // Ends the run this long after its last arrival.
   double drain_timeout_s = kInfinity;
+  // Otherwise each job is deleted within about 2 s of its outcome.
+  bool keeps_results = false;
   // Only this part of the events runs.
   Shard shard;
   // When the schedule starts, in seconds since the Unix epoch. Zero for at once.

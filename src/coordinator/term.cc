@@ -197,23 +197,22 @@ void Term::HandleDetach(Gateways::Peer& gateway) {
 }
 
 Task<void> Term::ServeRequest(v1::TenantRequest request, Reply reply) {
-  if (request.has_commit_manifest() && generation_log_) {
-    reply.SendResponse(co_await HandleManifestCommit(request));
-  } else if (!JobMachine::IsJobRequest(request)) {
-    reply.SendResponse(co_await CallShard(request));
-  } else if (auto response = co_await host_->FindRoute(request.tenant())) {
-    reply.SendResponse(*std::move(response));
+  if (!host_->IsServing(request.tenant())) {
+    std::optional<v1::TenantResponse> redirect = co_await host_->FindRoute(request.tenant());
+    if (redirect) co_return reply.SendResponse(*std::move(redirect));
+  }
+  // This task is cancelled before the shard stops.
+  Shard& shard = *host_->GetShard();
+  if (JobMachine::IsJobRequest(request)) {
+    shard.GetJobs().HandleRequest(request, std::move(reply));
+  } else if (request.has_commit_manifest() && generation_log_) {
+    reply.SendResponse(co_await CommitLoggedManifest(shard, request));
   } else {
-    host_->GetShard()->GetJobs().HandleRequest(request, std::move(reply));
+    reply.SendResponse(co_await shard.HandleRequest(request));
   }
 }
 
-Task<v1::TenantResponse> Term::CallShard(v1::TenantRequest& request) {
-  if (auto response = co_await host_->FindRoute(request.tenant())) co_return *std::move(response);
-  co_return co_await host_->GetShard()->HandleRequest(request);
-}
-
-Task<v1::TenantResponse> Term::HandleManifestCommit(v1::TenantRequest& request) {
+Task<v1::TenantResponse> Term::CommitLoggedManifest(Shard& shard, v1::TenantRequest& request) {
   auto& commit = *request.mutable_commit_manifest();
   const absl::Status status = co_await WithTimeout(
       runtime_, kGenerationLogTimeout,
@@ -227,20 +226,17 @@ Task<v1::TenantResponse> Term::HandleManifestCommit(v1::TenantRequest& request) 
             }
             return log->RecordGeneration(tenant, identity.generation(), restrictions);
           }));
-  if (status.ok()) co_return co_await CommitAndLogKeys(request);
   v1::TenantResponse response;
-  *response.mutable_error() = ToErrorProto(handle_generation_log_failure_(status));
-  co_return response;
-}
-
-Task<v1::TenantResponse> Term::CommitAndLogKeys(v1::TenantRequest& request) {
-  const std::string tenant = request.tenant();
-  const uint64_t generation = request.commit_manifest().generation().identity().generation();
-  const v1::KeyRestrictions restrictions = request.commit_manifest().key_restrictions();
-  v1::TenantResponse response = co_await CallShard(request);
-  if (!response.has_error() && !response.has_redirect()) {
-    co_await ledger_->RecordCommit(tenant, generation, restrictions);
+  if (!status.ok()) {
+    *response.mutable_error() = ToErrorProto(handle_generation_log_failure_(status));
+    co_return response;
   }
+  // The shard may move from the request.
+  const std::string tenant = request.tenant();
+  const uint64_t generation = commit.generation().identity().generation();
+  const v1::KeyRestrictions restrictions = commit.key_restrictions();
+  response = co_await shard.HandleRequest(request);
+  if (!response.has_error()) co_await ledger_->RecordCommit(tenant, generation, restrictions);
   co_return response;
 }
 

@@ -107,11 +107,9 @@ class Term {
   void HandleDetach(Gateways::Peer& gateway);
   // For every request but those that the shard's JobManager can take at once.
   Task<void> ServeRequest(v1::TenantRequest request, Reply reply);
-  Task<v1::TenantResponse> CallShard(v1::TenantRequest& request);
   Task<void> WatchLedger();
   // Handles a request that may commit a generation, once the generation log has it.
-  Task<v1::TenantResponse> HandleManifestCommit(v1::TenantRequest& request);
-  Task<v1::TenantResponse> CommitAndLogKeys(v1::TenantRequest& request);
+  Task<v1::TenantResponse> CommitLoggedManifest(Shard& shard, v1::TenantRequest& request);
 
   Runtime& runtime_;
   const v1::NodeConfig& config_;

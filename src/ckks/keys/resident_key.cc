@@ -122,9 +122,11 @@ absl::StatusOr<KeySegment> DecodeSegment(const Context& context, const v1::KeyHe
 // Compares the parsed `header` with the verified `header_bytes`.
 bool IsHeaderIntact(const v1::KeyHeader& header, std::string_view header_bytes,
                     std::string_view key_digest) {
+  if (ComputeDigest(header_bytes) != key_digest) return false;
+  if (header.SerializeAsString() == header_bytes) return true;
+  // Another serializer may have ordered the fields differently.
   v1::KeyHeader expected;
-  return ComputeDigest(header_bytes) == key_digest &&
-         expected.ParseFromArray(header_bytes.data(), static_cast<int>(header_bytes.size())) &&
+  return expected.ParseFromArray(header_bytes.data(), static_cast<int>(header_bytes.size())) &&
          google::protobuf::util::MessageDifferencer::Equals(header, expected);
 }
 

@@ -9,6 +9,7 @@
 #include "store/client/membership.h"
 #include "store/client/object_kind.h"
 #include "store/client/quorum_operations.h"
+#include "store/client/write_batch.h"
 
 namespace keylease::store {
 namespace {
@@ -17,14 +18,13 @@ namespace {
 constexpr uint64_t kStripeSize = uint64_t{1} << 20;
 constexpr std::chrono::milliseconds kBatchDelay{5};
 constexpr std::chrono::milliseconds kSealPollInterval{100};
-constexpr size_t kMaxBatchedContentSize = size_t{64} << 10;
-constexpr size_t kMaxBatchContentSize = size_t{1} << 20;
 
-// The changes that share one request.
-struct WriteBatch {
-  v1::StoreRequest header;
-  std::string contents;
-  std::vector<Promise<absl::Status>> outcomes;
+// A group's changes that wait for a shared request.
+struct BatchQueue {
+  // It expires when it is sent.
+  std::weak_ptr<WriteBatch> open_batch;
+  // A small result that is written earlier waits until then.
+  TimePoint next_send_time = TimePoint::min();
 };
 
 class QuorumStore final : public ObjectStore {
@@ -183,14 +183,14 @@ class QuorumStore final : public ObjectStore {
 
   Task<absl::Status> WriteChange(uint32_t index, v1::StoreChange change, Buffer content) {
     KL_CO_ASSIGN_OR_RETURN(ReplicaGroup* const group, FindGroup(index));
-    if ((options_.is_background || options_.is_bulk) &&
-        content.GetSize() <= kMaxBatchedContentSize) {
+    const ObjectKind kind = GetObjectKind(change.put().name());
+    if (const std::optional<Duration> delay = ChooseBatchDelay(index, kind, content.GetSize())) {
       Future<absl::Status> outcome(GetRuntime());
-      AddToBatch(*group, std::move(change), content, outcome.GetPromise());
+      GetOpenBatch(*group, *delay).AddChange(std::move(change), content, outcome.GetPromise());
       co_return co_await outcome;
     }
     // Inputs are deleted within seconds. Anti-entropy makes the third copy of those that remain.
-    const bool is_input = GetObjectKind(change.put().name()) == ObjectKind::kInput;
+    const bool is_input = kind == ObjectKind::kInput;
     QuorumCall::Request request{
         .payload = std::move(content),
         .affinity = HashName(change.put().name()),
@@ -201,31 +201,41 @@ class QuorumStore final : public ObjectStore {
     co_return (co_await WriteToQuorum(*group, std::move(request), options_.timeout)).front();
   }
 
-  void AddToBatch(ReplicaGroup& group, v1::StoreChange change, const Buffer& content,
-                  Promise<absl::Status> outcome) {
-    std::weak_ptr<WriteBatch>& open_batch = open_batches_[group.GetDescription().index()];
-    std::shared_ptr<WriteBatch> batch = open_batch.lock();
-    if (!batch || batch->outcomes.size() == kMaxChangeCount ||
-        batch->contents.size() >= kMaxBatchContentSize) {
-      open_batch = batch = std::make_shared<WriteBatch>();
-      batch_tasks_.Spawn(SendBatch(group, batch));
-    }
-    *batch->header.mutable_write()->add_changes() = std::move(change);
-    batch->contents.append(content.GetView());
-    batch->outcomes.push_back(std::move(outcome));
+  // Returns nothing for a change that gets a request of its own. A worker sends at most one request
+  // with small results per kBatchDelay and group, so a lone result never waits.
+  std::optional<Duration> ChooseBatchDelay(uint32_t group, ObjectKind kind, size_t size) {
+    if (size > WriteBatch::kMaxObjectSize) return std::nullopt;
+    if (options_.is_background || options_.is_bulk) return kBatchDelay;
+    if (kind != ObjectKind::kResult) return std::nullopt;
+    BatchQueue& queue = batch_queues_[group];
+    const TimePoint now = GetRuntime().GetTime();
+    if (now < queue.next_send_time) return queue.next_send_time - now;
+    if (!queue.open_batch.expired()) return Duration();
+    queue.next_send_time = now + kBatchDelay;
+    return std::nullopt;
   }
 
-  Task<void> SendBatch(ReplicaGroup& group, std::shared_ptr<WriteBatch> open_batch) {
-    co_await GetRuntime().Sleep(kBatchDelay);
+  WriteBatch& GetOpenBatch(ReplicaGroup& group, Duration delay) {
+    BatchQueue& queue = batch_queues_[group.GetDescription().index()];
+    std::shared_ptr<WriteBatch> batch = queue.open_batch.lock();
+    if (!batch || batch->IsFull()) {
+      queue.open_batch = batch = std::make_shared<WriteBatch>();
+      batch_tasks_.Spawn(SendBatch(group, batch, delay));
+    }
+    return *batch;
+  }
+
+  Task<void> SendBatch(ReplicaGroup& group, std::shared_ptr<WriteBatch> open_batch,
+                       Duration delay) {
+    co_await GetRuntime().Sleep(delay);
     WriteBatch batch = std::move(*std::exchange(open_batch, nullptr));
-    QuorumCall::Request request{.header = std::move(batch.header),
-                                .payload = Buffer(std::move(batch.contents)),
+    batch_queues_[group.GetDescription().index()].next_send_time =
+        GetRuntime().GetTime() + kBatchDelay;
+    QuorumCall::Request request{.header = batch.TakeHeader(),
+                                .payload = batch.BuildPayload(),
                                 .is_broadcast = true,
                                 .is_background = options_.is_background};
-    const auto statuses = co_await WriteToQuorum(group, std::move(request), options_.timeout);
-    for (size_t index = 0; index < statuses.size(); ++index) {
-      batch.outcomes[index].SetValue(statuses[index]);
-    }
+    batch.ReportOutcomes(co_await WriteToQuorum(group, std::move(request), options_.timeout));
   }
 
   const QuorumOptions options_;
@@ -233,8 +243,8 @@ class QuorumStore final : public ObjectStore {
   // By group. After a restore, such a group has no membership.
   std::map<uint32_t, uint32_t> merged_successors_;
   std::set<uint32_t> sealed_indexes_;
-  // By group. A batch expires when it is sent.
-  std::map<uint32_t, std::weak_ptr<WriteBatch>> open_batches_;
+  // By group.
+  std::map<uint32_t, BatchQueue> batch_queues_;
   TaskGroup batch_tasks_;
 };
 

@@ -12,8 +12,10 @@ IndexBatch::IndexBatch(ObjectIndex& index)
 absl::Status IndexBatch::PutObject(const std::string& name, v1::ObjectEntry entry,
                                    ConflictPolicy policy) {
   const v1::NameRange range = MakeRange(name);
-  KL_ASSIGN_OR_RETURN(const bool is_deleted, index_.IsCovered(*stored_tombstones_, range));
-  if (is_deleted || IsCoveredByNewTombstone(range)) return MakeDeletedError(name);
+  KL_ASSIGN_OR_RETURN(const v1::NameRange* const tombstone, FindStoredTombstone(range.end()));
+  if ((tombstone != nullptr && tombstone->begin() <= name) || IsCoveredByNewTombstone(range)) {
+    return MakeDeletedError(name);
+  }
 
   KL_ASSIGN_OR_RETURN(const std::optional<v1::ObjectEntry> existing, FindEntry(name));
   if (existing && existing->digest() == entry.digest()) {
@@ -42,17 +44,20 @@ absl::Status IndexBatch::DeleteRange(const v1::NameRange& range) {
   // Only the gaps between tombstones hold objects, so a growing range costs what it adds.
   std::string merged_begin = range.begin();
   std::string gap_begin = range.begin();
-  TableIterator& stored = *stored_tombstones_;
-  for (stored.Seek(range.begin()); stored.IsValid() && stored.GetValue() <= range.end();
-       stored.Advance()) {
-    const std::string stored_begin(stored.GetValue());
-    if (stored_begin <= range.begin() && stored.GetKey() >= range.end()) return absl::OkStatus();
-    KL_RETURN_IF_ERROR(DeleteStoredObjects(gap_begin, stored_begin));
-    merged_begin = std::min(merged_begin, stored_begin);
-    gap_begin = stored.GetKey();
-    mutations_.push_back({Table::kTombstones, gap_begin});
+  KL_ASSIGN_OR_RETURN(const v1::NameRange* const first, FindStoredTombstone(range.begin()));
+  if (first != nullptr && first->begin() <= range.end()) {
+    if (first->begin() <= range.begin() && first->end() >= range.end()) return absl::OkStatus();
+    TableIterator& stored = *stored_tombstones_;
+    for (stored.Seek(range.begin()); stored.IsValid() && stored.GetValue() <= range.end();
+         stored.Advance()) {
+      const std::string stored_begin(stored.GetValue());
+      KL_RETURN_IF_ERROR(DeleteStoredObjects(gap_begin, stored_begin));
+      merged_begin = std::min(merged_begin, stored_begin);
+      gap_begin = stored.GetKey();
+      mutations_.push_back({Table::kTombstones, gap_begin});
+    }
+    KL_RETURN_IF_ERROR(index_.RecordFailure(stored.GetStatus()));
   }
-  KL_RETURN_IF_ERROR(index_.RecordFailure(stored.GetStatus()));
   KL_RETURN_IF_ERROR(DeleteStoredObjects(gap_begin, range.end()));
   DeleteNewObjects(range.begin(), range.end());
   AddTombstone(std::move(merged_begin), std::max(gap_begin, range.end()));
@@ -88,6 +93,21 @@ absl::Status IndexBatch::Commit() {
   index_.recent_changes_.AddChanges(log_entry_);
   index_.last_sequence_ = last_sequence;
   return absl::OkStatus();
+}
+
+absl::StatusOr<const v1::NameRange*> IndexBatch::FindStoredTombstone(const std::string& name) {
+  const auto next = found_tombstones_.upper_bound(name);
+  auto found = next == found_tombstones_.begin() ? found_tombstones_.end() : std::prev(next);
+  if (found == found_tombstones_.end() || (found->second && found->second->end() < name)) {
+    TableIterator& stored = *stored_tombstones_;
+    stored.Seek(name);
+    KL_RETURN_IF_ERROR(index_.RecordFailure(stored.GetStatus()));
+    found = found_tombstones_.try_emplace(next, name);
+    if (stored.IsValid()) {
+      found->second = MakeRange(std::string(stored.GetValue()), std::string(stored.GetKey()));
+    }
+  }
+  return found->second ? &*found->second : nullptr;
 }
 
 absl::StatusOr<std::optional<v1::ObjectEntry>> IndexBatch::FindEntry(

@@ -33,6 +33,8 @@ class IndexBatch {
   const std::vector<Extent>& GetReleasedExtents() const { return released_extents_; }
 
  private:
+  // Returns the first stored tombstone that ends at or after `name`, or null.
+  absl::StatusOr<const v1::NameRange*> FindStoredTombstone(const std::string& name);
   absl::StatusOr<std::optional<v1::ObjectEntry>> FindEntry(const std::string& name) const;
   bool IsCoveredByNewTombstone(const v1::NameRange& range) const;
   // These two delete the objects in [begin, end).
@@ -47,6 +49,9 @@ class IndexBatch {
 
   ObjectIndex& index_;
   const std::unique_ptr<TableIterator> stored_tombstones_;
+  // The outcomes of FindStoredTombstone by name. Each also holds for the names up to its end. New
+  // jobs' names lie after their tenant's last tombstone, so most changes need no seek.
+  std::map<std::string, std::optional<v1::NameRange>> found_tombstones_;
   std::vector<Mutation> mutations_;
   // Commit adds these three to `mutations_`. An empty entry deletes the object.
   std::map<std::string, std::optional<v1::ObjectEntry>> changed_objects_;

@@ -18,7 +18,7 @@ answers the request with that admission, and the gateway continues on the ordina
 | A run that fails | Committing the failure. A flipped bit in the gateway would fail a valid job | Only success is committed. The job runs again from its stored input, also if it was accepted meanwhile |
 | A run that finishes during its promotion | Holding the result until the acceptance, which may never come | It is committed at once. The late acceptance returns the committed job |
 | A regeneration | Letting runs finish under the retiring generation. P4 would hold, but the commit would differ from the admission | They get `STALE_GENERATION`, like a batch that arrives a moment later |
-| When to promote | After 1 s. Merging needs queues of about that length, so promotions would peak at saturation | After 3 s. The tenant's jobs are then stored at once for 5 s |
+| When to promote | After 1 s. Merging needs queues of about that length, so promotions would peak at saturation | After 3 s. The tenant's jobs with that plan are then stored at once for 5 s. At first that held for all its jobs, so one deep network in a queue stored the inputs of every fast circuit |
 | Idempotency keys | Running them. Other records may follow under a key that was never accepted, and they need a read of the archive anyway | They take the ordinary path |
 
 ## Other shards

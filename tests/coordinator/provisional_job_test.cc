@@ -219,6 +219,24 @@ TEST_P(ProvisionalJobTest, JobsThatNeedADurableAcceptanceDoNotRunBeforeIt) {
   EXPECT_EQ(shard_.placed_input_names.size(), placement_count);
 }
 
+TEST_P(ProvisionalJobTest, ASlowJobMakesOnlyItsOwnPlanStoreItsInputs) {
+  const auto is_held = [&](const v1::JobHeader& header) {
+    return !shard_.Call(kTenant, SimulatedShard::MakeHeldSubmission(header))->has_admission();
+  };
+  shard_.task_step_duration = seconds(2);
+  ASSERT_FALSE(is_held(header_));
+  shard_.task_step_duration = kStepDuration;
+  v1::JobHeader slow_header = shard_.MakeHeader();
+  EXPECT_FALSE(is_held(slow_header));
+  v1::Plan other_plan = SimulatedShard::CompilePlan();
+  other_plan.add_constants()->add_values(1);
+  shard_.StorePlan(kTenant, other_plan);
+  EXPECT_TRUE(is_held(shard_.MakeHeader()));
+  shard_.simulator.RunFor(seconds(5));
+  slow_header.set_job_id(shard_.MakeHeader().job_id());
+  EXPECT_TRUE(is_held(slow_header));
+}
+
 TEST_P(ProvisionalJobTest, TheCommitRefusesAJobOfARetiredGeneration) {
   // An accepted job keeps the old generation draining while the provisional one finishes.
   shard_.task_step_duration = seconds(20);

@@ -190,8 +190,9 @@ struct TenantJobs {
   uint64_t orphan_end_ms = 0;
   // Until the RunSweeper has finished.
   bool needs_sweep = false;
-  // Until then no job runs provisionally, because a recent one was too slow for that.
-  TimePoint slow_end_time = TimePoint::min();
+  // By plan digest: until then no job runs provisionally, because a recent one was too slow for
+  // that.
+  std::map<std::string, TimePoint> slow_end_times;
 
   // No archived job has a greater identifier, except within the watermark's future range or the
   // unrecorded range.

@@ -356,9 +356,11 @@ void JobMachine::EndAdmission(Job& job, absl::Status error) {
 
 void JobMachine::ExpireAdmissions() {
   const TimePoint now = context_.runtime.GetTime();
-  std::erase_if(cancellation_end_times_, [now](const auto& entry) { return entry.second <= now; });
+  const auto has_ended = [now](const auto& entry) { return entry.second <= now; };
+  std::erase_if(cancellation_end_times_, has_ended);
   for (const auto& [name, record] : parts_.registry.GetTenants()) {
     TenantJobs& tenant = parts_.table.GetTenant(name);
+    std::erase_if(tenant.slow_end_times, has_ended);
     const bool needs_quota = std::exchange(tenant.needs_quota, false);
     std::vector<Job*> expired_jobs;
     for (const auto& [job_id, job] : tenant.admitted_jobs) {

@@ -14,7 +14,8 @@ using State = ProvisionalRun::State;
 constexpr milliseconds kPromotionDelay{3000};
 // A run is stopped if its gateway does not store the input within this time.
 constexpr std::chrono::seconds kPromotionTimeout{10};
-// After a job has reached kPromotionDelay, its tenant's inputs are stored at once for this long.
+// After a job has reached kPromotionDelay, the inputs of its tenant's jobs with that plan are
+// stored at once for this long.
 constexpr std::chrono::seconds kSlowPeriod{5};
 // `provisional_end_unix_ms` stays between half of this and all of it ahead of the identifiers.
 constexpr uint64_t kProvisionalEndLeadMs = 10'000;
@@ -38,10 +39,13 @@ bool JobMachine::CanRunProvisionally(const Job& job, const v1::TenantRequest& re
   const bool is_recent = creation_ms >= job.tenant->watermark.provisional_begin_unix_ms() &&
                          creation_ms + kMaxProvisionalAgeMs >= now_ms &&
                          creation_ms <= now_ms + kMaxClockLeadMs;
+  const auto slow = job.tenant->slow_end_times.find(job.open->record->header().plan_digest());
+  const bool is_slow =
+      slow != job.tenant->slow_end_times.end() && context_.runtime.GetTime() < slow->second;
   // Published outputs are reserved durably before they exist.
   return request.held_input().wait_ms() > 0 && has_one_part && is_recent &&
          context_.scheduler.IsResponsive() && !HasPublishedOutputs(*job.open->noise_charges) &&
-         context_.runtime.GetTime() >= job.tenant->slow_end_time;
+         !is_slow;
 }
 
 void JobMachine::StartRun(Job& job, v1::TenantRequest& request, Reply& reply,
@@ -153,7 +157,10 @@ bool JobMachine::CompleteRun(Job& job, const scheduler::JobCompletion& completio
 void JobMachine::FireRunTimer(Job& job) {
   const ProvisionalRun& run = *job.open->run;
   if (run.state != State::kRunning) return StopRun(job);
-  if (run.is_slow_at_end) job.tenant->slow_end_time = context_.runtime.GetTime() + kSlowPeriod;
+  if (run.is_slow_at_end) {
+    job.tenant->slow_end_times[job.open->record->header().plan_digest()] =
+        context_.runtime.GetTime() + kSlowPeriod;
+  }
   PromoteJob(job);
 }
 

@@ -128,6 +128,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [metadata-checksums](decisions/metadata-checksums.md): detecting a corrupt etcd database
 - [backup](decisions/backup.md): backup and restore, the dashboard and installation
 - [backup-snapshots](decisions/backup-snapshots.md): a backup only adds a snapshot, and expiry is a separate command
+- [packs](decisions/packs.md): where a small job's time goes, and why results share requests instead of objects
 - [state-index](decisions/state-index.md): a listing by state that does not read the successful jobs
 - [stored-compilations](decisions/stored-compilations.md): a plan is compiled once for all gateways and generations
 - [repeated-backups](decisions/repeated-backups.md): range digests instead of log cursors, and batches for restores and refills

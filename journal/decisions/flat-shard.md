@@ -118,7 +118,7 @@ The last design before it is in commit 6e40fe88.
 | A task, a future and a callback per deletion in the stores | One request per group and 1,024 deletions |
 | A request per deleted job | One per call, for the jobs that are in memory |
 
-`Term`, `ShardHost` and `Shard` remain for what is not a job: keys, circuits, listings, moves and operators' calls. `SchedulerLink` remains, because other shards reach the scheduler through it.
+Every other request goes from `Term` to `Shard` in one task. `ShardHost` sees a request only if its tenant is moving or has left, and otherwise runs the moves. The three classes remain, since each has its own lifetime: an election, a set of owned tenants, and the interval between two moves. `SchedulerLink` remains, because other shards reach the scheduler through it.
 
 **A batch is a log over the old keys.** It holds puts, appends and deletions of the records that earlier releases wrote one by one. So their metadata opens without a migration, and moves and
 the reconciliation after a loss never see a batch: a takeover and a move first give every record its own key. After 5 s a checkpoint does that for the few records that still depend on a batch.
@@ -189,8 +189,4 @@ to gateways, workers and stores. The allocator is 12% of the loop and protobuf 7
 **A changed test.** `OverloadThroughputTest` gives the coordinator simulated costs per callback and per byte. With the costs of 1,000 µs and nothing, the shard now completed 35,000 jobs a minute instead of 8,000, because
 a larger batch needs no further callback, so the test no longer overloaded it. The costs were raised until the capacity was 8,000 again. The limits are the same.
 
-### Next: packs and archive blocks
-
-They are not built. The stores now cost the most: 510 µs per `tiny` job on a busy machine, against 140 for the coordinators. A deleted job is three changes on each of three replicas: its result, and the tombstones of that
-result and of its record. Archive blocks alone would remove only the last, and change listings, retention, backups and restores. Packs remove the other two. `StoreChanges` and `JobArchive` are the only classes that write and
-read archived jobs in a running shard.
+[packs.md](packs.md) has the next step.

@@ -1,6 +1,6 @@
 # Packs and archive blocks, against shared requests
 
-Packs and archive blocks were **not built**. Their upper bound is 11% of a `tiny` job's cost, and a design that moves no stored object gained 16%.
+Packs and archive blocks were **not built**. A design that moves no stored object cut a `tiny` job's cost by 16%, and they could save at most 11% more.
 
 ## Problem
 
@@ -43,7 +43,7 @@ They are percentages of the role's samples, with callees. `--keep-results` gives
 | Change | Why it was slow |
 |---|---|
 | A commit remembers each seek for a tombstone, with the gap that it has found | New identifiers lie after their tenant's last tombstone, so one seek answers for most of a commit |
-| The fingerprints of a replica's recent changes are in buckets of eight | The direct-mapped table had lost a fifth of them before anti-entropy asked, 5 s later. Each loss cost an iterator and a seek |
+| The fingerprints of a replica's recent changes are in buckets of eight | By calculation, the direct-mapped table had lost a fifth of them before anti-entropy asked, 5 s later. Each loss cost an iterator and a seek |
 | A worker sends at most one request per 5 ms and group with results of up to 64 KiB. A lone result does not wait | Each result was three calls with their tasks, timers and system calls |
 | A key's header is compared by its serialization | `MessageDifferencer` ran for each key of each task |
 
@@ -56,7 +56,7 @@ the stores trust a digest. `WriteBatch` compares that copy with the original aft
 workers' ranges. The workers' include their arithmetic. Every run completed the rate, without a wrong result.
 
 [The bound](../prototypes/packs-upper-bound.patch) stores each shared request as one object, deletes no result, and archives nothing. It has no collection, no blocks and no cost in the gateways, so real packs would be dearer.
-About 450 of its 100,000 jobs failed, as nothing could read their results.
+About 450 of its 100,000 jobs failed, probably those whose gateway had to read the result from the stores.
 
 | Results | Design | Shard | etcd | Gateways | Stores | Workers | Sum | p99, ms |
 |---|---|---|---|---|---|---|---|---|

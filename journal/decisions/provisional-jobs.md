@@ -63,5 +63,8 @@ admission can name. A job within the inherited range also deletes its other atte
 `tests/models/provisional_job.pml` has one identifier, two admissions, a takeover, a regeneration, a full quota and a deletion, with tasks and deletions that stay deliverable forever. It holds in 6.1 million states, and in 11.7 million with two takeovers, and finds ten
 planted mistakes. **Its first version was vacuous for responses**: an `else` that starts an option belongs to the enclosing choice in Promela, so no response was ever sent. The planted mistake that needs a response showed that.
 
+`scheduler_link.pml` has two leaders' links to the scheduler, with up to seven calls each. It holds in 1.3 million states, and finds four planted mistakes. Spin expands an `inline` without end, here to 100 GB,
+if an argument's expression has the name of its parameter.
+
 `ProvisionalJobTest` in `tests/coordinator` has the cases above, in shard 0 and in another, except the deposed leader's scan, which the model checks. `InterruptedJobTest` kills the gateway, the leader or all workers after each event of a job, with and without a promotion. `FaultHistoryTest` passed 400 seeds
 with provisional jobs, and requires that usage counts each job once and that no result or input remains. Four patches in `tests/simulation/patches` remove the second admission, the scan, the dropped completion and the checkpoint's copies.

@@ -31,6 +31,7 @@ export -f run_check
 
 list_quick_checks() {
   echo provisional_job holds MAX_ADMISSIONS=2 MAX_TAKEOVERS=1
+  echo scheduler_link holds MAX_CALLS=5
   echo tenant_move holds LEADER_COUNT=2 MAX_TAKEOVERS=1
   echo spare_store holds MAX_EPOCH=2 MAX_RESTARTS=0
   echo spare_member holds MAX_RENAMES=1 BAD_DISK_NODES=3 REPLACED_NODES=4
@@ -61,6 +62,9 @@ list_mistakes_checks() {
     STOP_DELETES_ALL_RESULTS:P2 0:{NO_PROVISIONAL_COMMIT,NO_COMMIT_DURING_PROMOTION}; do
     echo provisional_job violated MISTAKE="${pair%:*}" PROPERTY="${pair#*:}"
   done
+  for mistake in NO_CALL_COUNT SHARED_HELD_JOB HELD_JOINS_STORED SILENT_EVICTION; do
+    echo scheduler_link violated MAX_CALLS=4 MISTAKE=$mistake
+  done
   # The protocol in which the older mistakes are planted must hold without them.
   echo spare_store holds MAX_EPOCH=2 MAX_RESTARTS=0 MISTAKE=-1
   for mistake in NO_EPOCH_COMPARISON EPOCH_ON_WRITES_ONLY COPY_BEFORE_FENCE COPY_FROM_ONE_SURVIVOR \
@@ -88,6 +92,7 @@ list_mistakes_checks() {
 
 list_full_checks() {
   echo provisional_job holds MAX_ADMISSIONS=2 MAX_TAKEOVERS=2
+  echo scheduler_link holds MAX_CALLS=7
   echo tenant_move holds LEADER_COUNT=2 MAX_TAKEOVERS=2
   echo tenant_move holds MAX_TAKEOVERS=1
   echo tenant_move holds LEADER_COUNT=2 JOB_COUNT=2 MAX_MOVES=1 MAX_TAKEOVERS=1

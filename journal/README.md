@@ -461,7 +461,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [Saved labels of durations, periods and Arrow timestamps, or with a missing label, were not restored](bugs/client/time-labels-not-restored.md)
 - [An interrupted `keys activate` could not be repeated after its drain had ended](bugs/client/activation-not-repeatable.md)
 - [A comparison of `sum_records` was refused if the input could be negative](bugs/compiler/signed-batch-sum-refused.md)
-- [Several steps that the manual lists did not convert](bugs/compiler/listed-steps-refused.md) (**partly open**)
+- [Several steps that the manual lists did not convert](bugs/compiler/listed-steps-refused.md)
 - [A proxy whose credentials contain `@` was silently bypassed](bugs/client/proxy-ignored-with-at-sign.md)
 - [Models of older libraries lost their column names or refused missing values](bugs/models/older-model-libraries.md)
 - [The manual's key backups omitted the wards' signing key](bugs/client/backup-procedure-omits-signing-key.md)

@@ -70,20 +70,20 @@ PyTorch's default exporter, `convert_onnx(samples=)`, Adam without weight decay,
 
 | Model | Records per chunk | Bootstraps | Seeded keys, GB | Largest error under encryption |
 |---|---|---|---|---|
-| ECG, 140 samples, two blocks with max pooling | 112 | 8 |  | Not run |
-| ECG, 187 samples, three blocks with batch normalization, and a dense layer | 112 | 25 |  | Not run |
-| ECG, 187 samples, three strided convolutions, global average | 112 | 6 |  | Not run |
-| 8 × 8, two blocks with max pooling | 112 | 12 |  | Not run |
+| ECG, 140 samples, two blocks with max pooling | 112 | 8 | 1.88 | 2.4e-05 |
+| ECG, 187 samples, three blocks with batch normalization, and a dense layer | 112 | 25 | 1.98 | 4.4e-06 |
+| ECG, 187 samples, three strided convolutions, global average | 112 | 6 | 1.88 | 0.0023 |
+| 8 × 8, two blocks with max pooling | 112 | 12 | 1.75 | 0.00065 |
 | 28 × 28, two blocks with max pooling, and a dense layer | 16 | 15 | 1.52 | 0.00038 |
-| 28 × 28, two blocks with average pooling | 16 | 3 |  | Not run |
-| flchain, two residual blocks of 32 with layer normalization and GELU | 1008 | 5 |  | Not run |
+| 28 × 28, two blocks with average pooling | 16 | 3 | 1.52 | 0.00056 |
+| flchain, two residual blocks of 32 with layer normalization and GELU | 1008 | 5 | 1.74 | 0.0021 |
 | The same, another seed | 1008 | 5 |  | Not run |
-| flchain, 64 and 32, each with layer normalization and ReLU | 496 | 9 |  | Not run |
-| Breast cancer, 24 with layer normalization and GELU | 1008 | 2 |  | Not run |
-| flchain, four GELU layers | 496 | 4 |  | Not run |
+| flchain, 64 and 32, each with layer normalization and ReLU | 496 | 9 | 1.79 | 0.0021 |
+| Breast cancer, 24 with layer normalization and GELU | 1008 | 2 | 1.70 | 0.003 |
+| flchain, four GELU layers | 496 | 4 | 1.67 | 0.0013 |
 | Breast cancer, two residual blocks of 64: a gain of 1.9e4 | Refused; 0.02 fits | | | |
 | flchain, three residual blocks of 32: a gain of 7.8e5 | Refused; 1 fits | | | |
 
-The errors include the added noise. Compiling for 64 records, or refusing, took 0.5 to 5 core-seconds.
+Most ECG probabilities are saturated, but the client also checks 16 known logits per chunk. The errors include the added noise, on 100 records, or 16 for the larger images. Those jobs took 18 to 154 core-seconds for both runs on a busy EPYC. The table predates the compact keys of [relu-networks](relu-networks.md#time-and-keys). Compiling for 64 records, or refusing, took 0.5 to 5 core-seconds.
 
 The last two rows are limits of the bound, not of the method's precision on real records. Each normalization without a proved least variance multiplies the gain by about 300. A larger `eps` lowers that by its square root.

@@ -110,7 +110,7 @@ On the 7,874 patients of flchain, one job of 256 records took 12 s with default 
   instead of about 35. A chunk that spans parts would remove that.
 - **A batch of a few hundred records** costs as much as a full chunk of columns.
 - **The default `AdaBoostRegressor`** on ten features: its median needs more than 60,000 leaves from 20 trees on. Comparing the sum of real weights under
-  encryption has no provable gap. The limit rose from 1,024 to 16,384 leaves.
+  encryption has no provable gap. The limit rose from 1,024 to 16,384 leaves. Later, [the client took the median](../bugs/compiler/listed-steps-refused.md#the-median-on-the-client).
 - **Columns still run twice.** Nine repeated jobs of 12 trees took 5.2 to 5.7 core-s each, while those of one record fell to 0.08 under the linear check (M).
 - A chunk of the grid that holds one record has no known answer, like any full chunk.
 

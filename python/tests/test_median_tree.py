@@ -1,10 +1,11 @@
-"""The conversion of `AdaBoostRegressor`, whose trees are merged into one."""
+"""The conversion of `AdaBoostRegressor`, to one merged tree, or to a median on the client."""
 
 import itertools
 
 import numpy as np
 import pytest
 from patients import HELD_OUT, NUMERIC_COLUMNS, TARGETS, TRAINING
+from sklearn.datasets import load_diabetes
 from sklearn.ensemble import AdaBoostRegressor
 from sklearn.tree import DecisionTreeRegressor
 
@@ -61,3 +62,21 @@ def test_encrypted_median_is_within_the_bound(client):
     result = client.run(circuit, HELD_OUT)
     expected = model.predict(HELD_OUT[NUMERIC_COLUMNS])
     np.testing.assert_allclose(result.values[:, 0], expected, rtol=0, atol=result.error_bound)
+
+
+def test_client_takes_the_median_of_a_default_ensemble_of_ten_features(client):
+    records, targets = load_diabetes(return_X_y=True)
+    model = AdaBoostRegressor(random_state=0).fit(records, targets)
+    circuit = keylease.convert_sklearn(model, "model", max_error=0.1)
+    expected = model.predict(records)
+    np.testing.assert_allclose(circuit.evaluate(records)["prediction"][:, 0], expected)
+    client.register_circuit(circuit)
+    client.generate_keys()
+    result = client.run(circuit, records[:40])
+    assert result.error_bound <= 0.1
+    np.testing.assert_allclose(result.values, expected[:40, None], rtol=0, atol=result.error_bound)
+    with pytest.raises(keylease.InvalidCircuitError, match="only the client computes"):
+        keylease.convert_sklearn(model, "model", link="server")
+    model.estimator_weights_[:] = 1
+    with pytest.raises(keylease.InvalidCircuitError, match="more than 16384 leaves"):
+        keylease.convert_sklearn(model, "model")

@@ -75,10 +75,19 @@ bool HasValidLink(const v1::Plan& plan, const v1::PlanOutput& output) {
            (plan.outputs(index).minimum_size() == output.minimum_size() ||
             plan.outputs(index).minimum_size() == 1);
   };
+  const auto has_valid_median = [&] {
+    const uint32_t index = link.median_output();
+    const auto is_valid_weight = [](double weight) { return weight > 0 && weight < 1e100; };
+    return std::cmp_less(index, plan.outputs_size()) && plan.outputs(index).is_link_operand() &&
+           !link.median_weights().empty() &&
+           plan.outputs(index).minimum_size() == link.median_weights_size() &&
+           std::ranges::all_of(link.median_weights(), is_valid_weight);
+  };
   return !output.has_link() ||
          (link.scale() > 0 && link.minimum() <= link.maximum() &&
           std::ranges::all_of(link.steps(), is_valid_step) &&
           std::ranges::all_of(link.addend_outputs(), is_valid_operand) &&
+          (!link.has_median_output() || has_valid_median()) &&
           (!link.has_divisor_output() || is_valid_operand(link.divisor_output())));
 }
 
@@ -253,6 +262,8 @@ uint64_t GetBatchClass(uint64_t record_count) {
 uint32_t GetOldestFormatVersion(const v1::Plan& plan) {
   if (plan.has_record_ranges() || !plan.merged_plans().empty() || plan.parameters().is_real_ring())
     return 6;
+  const auto has_median = [](const auto& output) { return output.link().has_median_output(); };
+  if (std::ranges::any_of(plan.outputs(), has_median)) return 6;
   if (plan.extra_known_answer_count() > 0) return 5;
   const auto needs_version_5 = [](const v1::PlanInput& input) {
     return !input.shape().empty() ||

@@ -63,6 +63,26 @@ TEST(FinalStepsTest, ALinkDoesNotEnlargeAnError) {
   }
 }
 
+TEST(FinalStepsTest, AWeightedMedianErrsByNoMoreThanItsValues) {
+  std::mt19937_64 random(1);
+  std::uniform_real_distribution<double> noise(-0.01, 0.01);
+  for (int count = 0; count < 2000; ++count) {
+    // The values and the sums of the weights often tie.
+    std::vector<double> values(1 + count % 8);
+    std::vector<double> weights;
+    std::vector<double> noisy_values;
+    for (double& value : values) {
+      value = random() % 4;
+      weights.push_back(0.1 * (1 + random() % 3));
+      noisy_values.push_back(value + noise(random));
+    }
+    EXPECT_NEAR(noisy_values[FindWeightedMedian(noisy_values, weights)],
+                values[FindWeightedMedian(values, weights)], 0.01);
+  }
+  EXPECT_EQ(FindWeightedMedian(std::vector{5.0, 1.0, 3.0}, std::vector{3.0, 1.0, 1.0}), 0);
+  EXPECT_EQ(FindWeightedMedian(std::vector{5.0, 1.0, 3.0}, std::vector{2.0, 1.0, 1.0}), 2);
+}
+
 TEST(FinalStepsTest, ASigmoidHasItsRangeWithoutAnAnalysis) {
   const Circuit circuit = MakeChain({R"("op": "sigmoid")"}, "server");
   v1::Plan plan = Compile(circuit, ckks::ParameterChoice()).value();

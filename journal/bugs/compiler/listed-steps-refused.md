@@ -53,4 +53,15 @@ and made the tree up to four levels deeper.
 
 **Tests.** `test_median_tree.py` compares every region with `predict`, also with tied weights and leaves.
 
-**Open.** The default ensemble on ten features stays refused. `test_default_ensemble_of_ten_features_converts` is expected to fail.
+### The median on the client
+
+That left the default ensemble on ten features refused, and we took the missing gap for the end of the matter. But the gap is missing only for a comparison on the workers. A weighted median moves by no more than its
+values do, whatever the weights. So the workers return each tree's prediction within `max_error`, and the client takes the median as a [final link](../../decisions/final-link-on-client.md), the operation `weighted_median`.
+
+- That bound needs sums of weights that do not depend on their order, because noise reorders equal predictions. The weights are rounded to integers of 50 bits.
+- scikit-learn's sums do depend on it, so the two can differ where a sum is within about 1e-15 of half of the total. With boosting's real weights we saw no such record, but nothing excludes one. Equal weights tie often, so such an ensemble stays refused beyond the merged tree's limit.
+- The holder of the secret learns all trees' predictions and weights, and no step can follow. A merged tree that fits is therefore still preferred.
+
+The default ensemble on 20 features converted in 2 s, with 14 MB of keys. Jobs of 1, 100 and 3,000 records took 2 s each on a busy machine, with a largest error of 0.0007 at `max_error` 0.001.
+
+**Tests.** `test_client_takes_the_median_of_a_default_ensemble_of_ten_features` replaces the expected failure. `FinalStepsTest.AWeightedMedianErrsByNoMoreThanItsValues` has ties of values and of sums.

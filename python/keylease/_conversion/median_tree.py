@@ -1,6 +1,6 @@
 """Merges regression trees into one tree that predicts their weighted median.
 
-A circuit cannot compare a sum of real weights with half of their total, because no gap separates
+A worker cannot compare a sum of real weights with half of their total, because no gap separates
 the two. The median is constant between the trees' thresholds, so it is computed here instead.
 """
 
@@ -20,6 +20,10 @@ _MAX_DEPTH = 64
 _WEIGHT_TOLERANCE = 1e-9
 
 
+class TreeSizeError(InvalidCircuitError):
+    """The merged tree would be too large."""
+
+
 class _Node(NamedTuple):
     """A subtree, with the least and the greatest value of its leaves. A leaf has no `children`."""
 
@@ -37,7 +41,7 @@ def build_median_tree(members: Sequence[Any], weights: Floats) -> Tree:
     def merge_nodes(nodes: list[_Node], depth: int) -> Tree:
         nonlocal leaf_count
         if leaf_count == _MAX_LEAF_COUNT or depth > _MAX_DEPTH:
-            raise InvalidCircuitError(
+            raise TreeSizeError(
                 f"cannot convert AdaBoostRegressor: the weighted median of its {len(members)} "
                 f"trees needs a tree of more than {_MAX_LEAF_COUNT} leaves or {_MAX_DEPTH} levels; "
                 "lower n_estimators, max_depth or the feature count, or use gradient boosting"

@@ -9,12 +9,13 @@ import numpy as np
 from keylease._conversion.builder import CircuitBuilder, Features
 from keylease._conversion.containers import convert_to_dense, is_sparse
 from keylease._conversion.features import TO_FLOAT32, ColumnFeature, Feature, is_nan
-from keylease._conversion.median_tree import build_median_tree
+from keylease._conversion.median_tree import TreeSizeError, build_median_tree
 from keylease._conversion.sklearn_transformers import encode_categories
 from keylease._conversion.step_input import StepInput
 from keylease._conversion.trees import Tree, make_category_split, make_threshold_split, sum_trees
 from keylease._numbers import Floats
 from keylease.errors import InvalidCircuitError
+from keylease.values import Node, Value
 
 
 def average_forest(builder: CircuitBuilder, model: Any, inputs: StepInput) -> Features:
@@ -76,10 +77,28 @@ def compute_weighted_median(builder: CircuitBuilder, model: Any, inputs: StepInp
             "scikit-learn"
         )
     # After an early stop, there are more weights than trees.
-    tree = build_median_tree(model.estimators_, model.estimator_weights_[: len(model.estimators_)])
+    weights = model.estimator_weights_[: len(model.estimators_)]
     features = [builder.scale(feature, TO_FLOAT32) for feature in inputs.features]
-    return sum_trees(
-        builder, [tree], features, accepts_missing=False, model_name=type(model).__name__
+
+    def sum_members(trees: list[Tree]) -> Features:
+        name = type(model).__name__
+        return sum_trees(builder, trees, features, accepts_missing=False, model_name=name)
+
+    try:
+        return sum_members([build_median_tree(model.estimators_, weights)])
+    except TreeSizeError:
+        # With equal weights, sums tie with half of the total, and scikit-learn's rounding decides.
+        if weights.min() <= 0 or len(set(weights)) < len(weights):
+            raise
+
+    def convert_member(member: Any, unit_vector: Floats) -> Tree:
+        return _convert_tree(member, lambda value: value[0] * unit_vector)
+
+    # The client takes the median of all trees' predictions.
+    predictions = sum_members(list(map(convert_member, model.estimators_, np.eye(len(weights)))))
+    fields: dict[str, object] = {"weights": weights.tolist()}
+    return builder.apply(
+        lambda x: Value(Node("weighted_median", (x.node,), 1, fields)), predictions
     )
 
 

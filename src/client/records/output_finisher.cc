@@ -47,6 +47,9 @@ const v1::PlanOutput* FindFinestBlock(const v1::Plan& plan, const v1::PlanOutput
   for (const uint32_t index : output.link().addend_outputs()) {
     std::ranges::copy(plan::ListBlocks(plan.outputs(index)), std::back_inserter(blocks));
   }
+  if (output.link().has_median_output()) {
+    blocks = plan::ListBlocks(plan.outputs(output.link().median_output()));
+  }
   return std::ranges::min(blocks, {}, &v1::PlanOutput::rounding_grid);
 }
 
@@ -58,7 +61,9 @@ class OutputFinisher {
         output_(plan.outputs(output_index)),
         first_columns_(first_columns),
         first_column_(first_columns[output_index]) {
-    const bool mixes_blocks = output_.applies_softmax() || !output_.link().addend_outputs().empty();
+    const bool mixes_blocks = output_.applies_softmax() ||
+                              !output_.link().addend_outputs().empty() ||
+                              output_.link().has_median_output();
     const v1::PlanOutput* finest_block = FindFinestBlock(plan, output_);
     for (const v1::PlanOutput* block : plan::ListBlocks(output_)) {
       rounding_blocks_.insert(rounding_blocks_.end(), block->minimum_size(),
@@ -89,6 +94,12 @@ class OutputFinisher {
       return row[first_columns_[output_index] + index % plan_.outputs(output_index).minimum_size()];
     };
     const v1::OutputLink& link = output_.link();
+    if (link.has_median_output()) {
+      const auto values =
+          row.subspan(first_columns_[link.median_output()], link.median_weights_size());
+      return values[compiler::FindWeightedMedian(values,
+                                                 {link.median_weights().data(), values.size()})];
+    }
     double value = compiler::ApplyLinkSteps(
         link, std::min(std::max(row[first_column_ + index], output_.minimum(index)),
                        output_.maximum(index)));

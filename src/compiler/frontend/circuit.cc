@@ -238,6 +238,14 @@ absl::Status ParseInterpolation(FieldReader& fields, CircuitNode& node) {
   return absl::OkStatus();
 }
 
+absl::Status ParseMedian(FieldReader& fields, CircuitNode& node) {
+  KL_ASSIGN_OR_RETURN(node.coefficients, fields.GetElementNumbers("weights", node.length));
+  node.length = 1;
+  if (node.is_complex) return MakeCircuitError("its argument is complex");
+  if (std::ranges::min(node.coefficients) > 0) return absl::OkStatus();
+  return MakeCircuitError("its \"weights\" must be positive");
+}
+
 absl::Status ParseRounding(FieldReader& fields, CircuitNode& node) {
   KL_ASSIGN_OR_RETURN(const double resolution, fields.GetNumber("resolution", 1));
   node.resolution.assign(node.length, resolution);
@@ -285,6 +293,8 @@ absl::Status ParseOperationFields(FieldReader& fields, CircuitNode& node) {
     }
     case Operation::kInterpolate:
       return ParseInterpolation(fields, node);
+    case Operation::kWeightedMedian:
+      return ParseMedian(fields, node);
     case Operation::kRound:
       return ParseRounding(fields, node);
     case Operation::kSwitchKey: {
@@ -481,6 +491,10 @@ class CircuitParser {
       return MakeCircuitError("its length is {}, but the limit is {}", node.length,
                               kMaxVectorLength);
     }
+    if (node.operation == Operation::kWeightedMedian && !circuit_.has_client_link) {
+      return MakeCircuitError(
+          R"(only the client computes a weighted_median, so it needs "link": "client" and no "publish")");
+    }
     const OperationTraits& traits = GetTraits(node.operation);
     if (traits.shape == OperationShape::kBatch && circuit_.max_records == 0) {
       return MakeCircuitError("{} needs the circuit field \"max_records\"", traits.name);
@@ -495,7 +509,8 @@ class CircuitParser {
 
   static absl::Status CheckOperand(Operation operation, const CircuitNode& first,
                                    const CircuitNode& operand) {
-    if (operand.operation == Operation::kSwitchKey || operand.operation == Operation::kRound) {
+    if (operand.operation == Operation::kSwitchKey || operand.operation == Operation::kRound ||
+        operand.operation == Operation::kWeightedMedian) {
       return MakeCircuitError("a {} value can only be an output, not an input of a node",
                               GetTraits(operand.operation).name);
     }

@@ -85,7 +85,7 @@ struct CircuitNode {
 
   // `constant` or `bias`, with one entry per element.
   std::vector<double> constants;
-  // `kernel`, `coefficients` or `values`.
+  // `kernel`, `coefficients`, `values`, or the `weights` of a median.
   std::vector<double> coefficients;
   std::vector<double> knots;
   // `min` and `max` of a Chebyshev series.

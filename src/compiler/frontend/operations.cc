@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <compare>
 #include <iterator>
+#include <numeric>
+#include <vector>
 
 namespace keylease::compiler {
 namespace {
@@ -55,6 +58,7 @@ constexpr OperationTraits kOperations[] = {
     {kSwitchKey, "switch_key", kUnary, true},
     {kTanh, "tanh", kUnary, false, [](Real x, Real) { return std::tanh(x); }},
     {kTreeEnsemble, "tree_ensemble", kVector, false},
+    {kWeightedMedian, "weighted_median", kVector, false},
     {kSoftplus, "softplus", kUnary, false,
      [](Real x, Real) { return std::max(x, 0.0L) + std::log1p(std::exp(-std::abs(x))); }},
 };
@@ -79,6 +83,26 @@ double Interpolate(std::span<const double> knots, std::span<const double> values
   if (next == knots.size()) return std::isnan(argument) ? argument : values.back();
   return std::lerp(values[next - 1], values[next],
                    (argument - knots[next - 1]) / (knots[next] - knots[next - 1]));
+}
+
+size_t FindWeightedMedian(std::span<const double> values, std::span<const double> weights) {
+  const int exponent = 50 - std::ilogb(std::accumulate(weights.begin(), weights.end(), 0.0));
+  const auto round_weight = [&](size_t index) {
+    return std::llround(std::ldexp(weights[index], exponent));
+  };
+  std::vector<size_t> order(values.size());
+  std::iota(order.begin(), order.end(), 0);
+  // The values of an unreadable output are NaN.
+  std::ranges::sort(order, [&](size_t left, size_t right) {
+    return std::strong_order(values[left], values[right]) < 0;
+  });
+  int64_t remainder = 0;
+  for (const size_t index : order) remainder += round_weight(index);
+  for (const size_t index : order) {
+    remainder -= 2 * round_weight(index);
+    if (remainder <= 0) return index;
+  }
+  return order.back();
 }
 
 double GetTieTolerance(double first, double second) {

@@ -44,6 +44,7 @@ enum class Operation {
   kSwitchKey,
   kTanh,
   kTreeEnsemble,
+  kWeightedMedian,
   // log(1 + exp(x)). Only the compiler's rewrite of softmax has it.
   kSoftplus,
 };
@@ -95,6 +96,11 @@ inline bool IsKink(Operation operation) {
 // The function that is linear between the points (knots[i], values[i]), and constant beyond them.
 // `knots` are in ascending order, and not empty.
 double Interpolate(std::span<const double> knots, std::span<const double> values, double argument);
+
+// The index of the least value at which the weights of the values up to it reach half of their
+// total. Their sums are exact, after a rounding to 2^-50 of the total, so the result changes by at
+// most as much as any value does. `weights` are as many, and positive.
+size_t FindWeightedMedian(std::span<const double> values, std::span<const double> weights);
 
 // A comparison takes operands for equal if they differ by at most this. That makes 3 * 0.1 equal
 // to 0.3, as it is in decimal arithmetic.

@@ -122,12 +122,16 @@ Vector Concatenate(const CircuitNode& node, const std::vector<Vector>& values) {
   return result;
 }
 
+std::vector<double> ListRealParts(const Vector& operand) {
+  std::vector<double> parts;
+  parts.reserve(operand.size());
+  for (const Number& element : operand) parts.push_back(static_cast<double>(element.real()));
+  return parts;
+}
+
 Vector EvaluateTrees(const CircuitNode& node, const Vector& operand) {
-  std::vector<double> features;
-  features.reserve(operand.size());
-  for (const Number& element : operand) features.push_back(static_cast<double>(element.real()));
   std::vector<long double> sums(node.constants.begin(), node.constants.end());
-  node.trees->AddLeaves(features, sums);
+  node.trees->AddLeaves(ListRealParts(operand), sums);
   return {sums.begin(), sums.end()};
 }
 
@@ -136,6 +140,9 @@ Vector EvaluateNode(const CircuitNode& node, const std::vector<Vector>& values) 
   if (node.operation == Operation::kRollingSum) return SumWindows(left, node.window);
   if (node.operation == Operation::kSoftmax) return EvaluateSoftmax(left);
   if (node.operation == Operation::kConcatenate) return Concatenate(node, values);
+  if (node.operation == Operation::kWeightedMedian) {
+    return {left[FindWeightedMedian(ListRealParts(left), node.coefficients)]};
+  }
   if (node.trees) return EvaluateTrees(node, left);
   Vector result(node.length);
   if (node.operation == Operation::kCumulativeSum) {

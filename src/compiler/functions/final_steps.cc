@@ -170,6 +170,7 @@ Circuit FinalSteps::RemoveFrom(Circuit circuit) {
   for (size_t index = 0; index < output_count; ++index) {
     if (has_client_link) RemoveLinks(circuit, index);
     if (has_client_division) RemoveDivision(circuit, index);
+    RemoveMedian(circuit, index);
   }
   if (has_client_link || has_client_division) circuit = RemoveUnusedNodes(std::move(circuit));
   return ExpandInterpolations(std::move(circuit));
@@ -247,6 +248,24 @@ void FinalSteps::RemoveDivision(Circuit& circuit, size_t output_index) {
   link.set_min_divisor(min_divisor);
   ReplaceOutput(circuit, output_index,
                 MakeScaledNode(circuit, output_index, quotient.operands[0], link.scale()));
+  links_[output_index] = std::move(link);
+}
+
+// A median errs by no more than its values do. The output keeps the first of them, for its shape.
+void FinalSteps::RemoveMedian(Circuit& circuit, size_t output_index) {
+  const CircuitNode median = circuit.nodes[circuit.outputs[output_index]];
+  if (median.operation != Operation::kWeightedMedian) return;
+  const Link identity = MakeLink({}, 1, kAllNumbers);
+  Link link = identity;
+  link.set_median_output(
+      AddOperandOutput(circuit, MakeScaledNode(circuit, output_index, median.operands[0], 1)));
+  links_.back() = identity;
+  link.mutable_median_weights()->Add(median.coefficients.begin(), median.coefficients.end());
+  CircuitNode first = MakeOutputNode(circuit, median.name, Operation::kAffine, median.operands[0]);
+  first.length = 1;
+  first.constants = {0};
+  first.entries = {{0, 0, 1}};
+  ReplaceOutput(circuit, output_index, std::move(first));
   links_[output_index] = std::move(link);
 }
 

@@ -34,9 +34,10 @@ class FinalSteps {
   void AddToPlan(const Circuit& circuit, v1::Plan& plan);
 
  private:
-  // These two change nothing unless the client can apply the end of that output.
+  // These change nothing unless the client can apply the end of that output.
   void RemoveLinks(Circuit& circuit, size_t output_index);
   void RemoveDivision(Circuit& circuit, size_t output_index);
+  void RemoveMedian(Circuit& circuit, size_t output_index);
   // Appends an output that only a link reads, and returns its index.
   size_t AddOperandOutput(Circuit& circuit, CircuitNode node);
   // The output's range per column, as far as it is tighter than what `plan` states.

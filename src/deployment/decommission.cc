@@ -37,7 +37,7 @@ absl::StatusOr<store::MergeProgress> RunMergeStep(decltype(&store::MergeStoreGro
   store::MergeProgress progress;
   for (Clock::time_point deadline = Clock::now() + timeout;;) {
     const std::string previous_name = progress.next_name;
-    const absl::Status status =
+    absl::Status status =
         RunOnLoop(connection.GetRuntime(),
                   step(connection.GetStores(), group.index(), group.successor(), progress));
     if (status.ok()) return progress;

@@ -54,6 +54,9 @@ A shard is first marked as draining. Each shard adopts that mark with the reques
 round of responses without a route through the shard is final, although they are not simultaneous. Stale stubs elsewhere remain; a gateway that meets one starts again
 at the main shard. A name that was only reserved there is free again afterward.
 
+The simulator found one defect, in 4 of the first 180 histories. The drained shard had deleted its tenants' records only in log segments, and no later term
+came to checkpoint them, so etcd kept them for ever. A drained shard now finishes a checkpoint before it is removed.
+
 ## Results
 
 Network namespaces, 8 tenants, 2,000 jobs a minute, a machine at load 100, one run. No job failed, and all 2,776 results were read again.
@@ -62,3 +65,8 @@ Network namespaces, 8 tenants, 2,000 jobs a minute, a machine at load 100, one r
 |---|---|---|---|
 | Remove a store group | 3.5, of which 2 are fixed delays | 0.2 s | 0.09 s |
 | Remove a shard with 4 tenants | 3.2 | 0.2 s | 0.27 s |
+
+A larger group, with 11,959 objects and 258 MB, took 12.5 s at load 160, while the p99 of the other jobs went from 0.15 to 0.17 s (one run). That is far below the disks' rate, and was
+not profiled. The command scans the group three times, and sends small objects in both passes.
+
+Without the wait for the seal and the repetition of a scan, two of `SuccessionTest`'s six cases fail. Without the stores' refusal and the check for conflicts, three others do.

@@ -36,3 +36,12 @@ CMake now refuses another gRPC than 1.51 and a RocksDB from 9.0, so a newer libr
 
 3.4 ended on 2026-06-01. conda-forge's newest build is 3.4.16, and Debian 13's is 3.5.16, whose program also runs on Debian 12.
 Only the flag for the type of free list differs. It is now an environment variable, which 3.5 ignores, so both series get the same arguments.
+
+| With 3.5.16 | Result |
+|---|---|
+| The 75 tests of `tests/metadata` | Pass |
+| From 3.4.23, one node at a time, at 2,000 jobs a minute | No failed job, and gaps of 0.2 s. Upstream excludes this with authentication; here a restarted node joins as an empty learner |
+| From 3.4.23, all three at once | No failed job, and a gap of 2.0 s |
+| A node goes back to 3.4 | Its etcd exits, and the other two serve |
+
+CI and the package still use Debian 12's 3.4.23. 3.6 is refused: no build was available to test.

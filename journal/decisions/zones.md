@@ -37,3 +37,17 @@ and was powered off behind a downed link. Four losses: no failed job, and gaps o
 | A standby sees no progress, counted only from then | 1.5 |
 | Workers and gateways attach | 0.2 to 0.3 |
 | Clients repeat their calls | 0.3 to 0.7 |
+
+The standby ignored the time without etcd, since a healthy leader cannot commit then either.
+
+| Option | Verdict |
+|---|---|
+| A shorter timeout for all | More takeovers from leaders that are only slow |
+| Keep etcd's leader out of the zone of the shard's | Needs a second placement loop, and fails with several shards. Not built |
+| **After a failed read of etcd, probe the leader. If it is silent for 0.6 s, and then misses one heartbeat, the outage counts** | Built |
+
+The first version forgot the probe when the record had changed. Under load it nearly always has, by the leader's last commit before the outage: 7 of 24 simulated
+histories with an election of 1.5 s still delayed a job by 3.5 to 3.7 s. All 24 now stay within 3 s.
+
+Six further losses, at load 130 to 140: gaps of 1.9, 2.0, 3.0, 1.8, 1.8 and 3.1 s, and no failed job. The runs were not interleaved with the first four, and another process
+was exhausting the machine's memory; two other clusters had gaps of 2.4 and 2.7 s without any fault at about that time.

@@ -75,3 +75,24 @@ Only full batches of mergeable jobs lengthen the yielding, so a nightly batch do
 
 With fewer tasks ahead, the test of a slow link failed at 2.2 s. It had passed by luck: with the fault 2 s later, the old scheduler took 3.9 s. After its probation, the worker got a full load at once, and its first result, which shows the
 delay, came last. It now gets one task at a time until its first result, for at most 1 s.
+
+## A crowded pool
+
+`crowded` merged nothing: 1.01 jobs per task with queues of seconds. Its small key budget cut the deep network into groups, while a batch runs all stages on one worker. So the whole plan counted as further keys, which no worker loads while misses
+queue. These are simulated runs of 15 to 20 s of warm-up and 25 to 30 s from empty caches, with one seed.
+
+| At 100,000 a minute | p99 | Deep jobs per task | Core-ms per deep job | Verdict |
+|---|---|---|---|---|
+| As before; at 70,000 it had 7.0 s | Refusals | 1.1 | 336 | |
+| **A plan that merges is not cut while it fits half the key budget** | 11.0 | 2.4 | 264 | Chosen. `starved` is unchanged |
+| Also, merge keys load while misses queue, at one or three times their price | 10.6, 10.8 | 2.3 | 268 | Risk scores merged 1.6 to a task, and their checks cost what that saved |
+| Also, a miss prefers the worker that ran it last | 10.9 | 2.4 | 265 | |
+| Also, it waits for that worker for 3 or 8 encoding times | 11.3, 11.5 | 2.4 | 270 | The constants were gone anyway |
+
+A warm, full task would take 70 core-ms per deep job. **What stands in the way is the workspace, not the keys.** A deep network has 235 MB of constants, whose encoding takes twice as long as the transfer of its keys. A worker's eight
+tenants need about 4 GB for constants and checks, and it can cache 2. Only half of the arithmetic ran under a check.
+
+## The scheduler's time
+
+On separate machines its loop was 80% busy at 190,000 jobs a minute, much of it in eviction forecasts. Each key that arrived invalidated its worker's forecast, and each waiting set asked for up to 24 forecasts in every tick. A forecast now lasts until a copy is
+complete, and a set that cannot pay for the cheapest transfer asks for none. A whole simulation of `crowded` then took 7.5 core-s instead of 9.8, and one of `full-size` 8.9 instead of 10.2, or 65 µs per job with the simulated workers.

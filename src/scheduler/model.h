@@ -246,7 +246,7 @@ struct Worker {
   absl::flat_hash_set<std::string> disk_key_digests;
   // By working set id. Has every set of which the worker holds or loads anything.
   absl::btree_map<uint64_t, Copy> copies;
-  // Changes whenever `copies` does.
+  // Changes whenever a copy is added, completed or removed, or starts or ends loading.
   uint64_t copies_version = 0;
 
   // Tasks that have not finished computing and whose keys were resident, and their compute time.
@@ -257,6 +257,8 @@ struct Worker {
   // Tasks and prefetches that wait for keys, and the time of their transfers.
   uint32_t load_count = 0;
   double loading_s = 0;
+  // The fewest key bytes of a set that it loads, other than a streamed or merged one.
+  uint64_t min_loading_bytes = UINT64_MAX;
   // Loads by other workers that were directed to this one.
   uint32_t upload_count = 0;
   // Tasks that have not finished computing, with or without their keys, and their compute time.

@@ -35,6 +35,18 @@ const WorkerBudgets* FindLargestBudgets(const std::vector<WorkerBudgets>& budget
   return found == budgets.rend() ? nullptr : &*found;
 }
 
+uint64_t FindMinLoadingBytes(const Worker& worker) {
+  uint64_t min_bytes = UINT64_MAX;
+  for (const auto& [id, copy] : worker.copies) {
+    const WorkingSet& working_set = *copy.working_set;
+    if (copy.load_count > 0 && working_set.lease_mode != v1::LEASE_MODE_STREAMED &&
+        !working_set.is_merged) {
+      min_bytes = std::min(min_bytes, working_set.key_bytes);
+    }
+  }
+  return min_bytes;
+}
+
 // Whether `other` can run every task that `worker` can, and reaches a store group that it lacks.
 bool CanReplace(const Worker& other, const Worker& worker) {
   const bool is_large_enough =
@@ -352,8 +364,12 @@ void Pool::UpdateCopy(Worker& worker, WorkingSet& working_set, int64_t added_byt
   if (was_holder != is_holder || was_loader != is_loader) {
     changes_.working_sets[working_set.id] = &working_set;
   }
-  if (copy.resident_bytes == 0 && copy.load_count == 0) worker.copies.erase(working_set.id);
-  ++worker.copies_version;
+  const bool is_empty = copy.resident_bytes == 0 && copy.load_count == 0;
+  if (is_empty) worker.copies.erase(working_set.id);
+  // Most calls are for one more or one fewer key of a partial copy.
+  const bool stays_incomplete = (was_loader || was_partial) && !is_holder && !is_empty;
+  if (!stays_incomplete || added_load_count != 0) ++worker.copies_version;
+  if (added_load_count != 0) worker.min_loading_bytes = FindMinLoadingBytes(worker);
 }
 
 void Pool::EraseKeyIfUnused(Key& key) {

@@ -23,6 +23,9 @@ constexpr double kMinRemainderFraction = 0.5;
 // If a task exceeds the shared workspace even without cuts, cuts may enlarge it by this factor.
 constexpr double kMaxOversizedGrowthFactor = 1.25;
 
+// A plan whose jobs merge is not cut while its keys fit this fraction of the key budget.
+constexpr double kMaxUncutMergingFraction = 0.5;
+
 // Group i is the stages [boundaries[i], boundaries[i + 1]).
 using Boundaries = std::vector<uint32_t>;
 
@@ -94,7 +97,7 @@ class KeyCutter {
   Boundaries ChooseBoundaries() && {
     const bool cuts_by_keys = suffix_bytes_.front() > budget_bytes_
                                   ? tuning_.oversized == OversizedJobMode::kSplit
-                                  : tuning_.stage_splitting;
+                                  : tuning_.stage_splitting && !IsKeptWholeForBatches();
     const uint32_t chunk_stage_count = CountChunkStages(plan_);
     Boundaries boundaries;
     for (uint32_t index = 0; index < keys_.size(); ++index) {
@@ -109,6 +112,12 @@ class KeyCutter {
   }
 
  private:
+  // A batch runs all stages on one worker, so the groups of a cut plan would rarely merge.
+  bool IsKeptWholeForBatches() const {
+    return tuning_.merging && !plan_.merged_plans().empty() &&
+           suffix_bytes_.front() <= kMaxUncutMergingFraction * budget_bytes_;
+  }
+
   void AddStage(uint32_t index) {
     group_keys_.AddKeys(keys_[index]);
     prefix_keys_.AddKeys(keys_[index]);

@@ -192,6 +192,14 @@ TEST_F(BatchTest, ABatchRunsAllGroupsOfAPlanThatIsCut) {
   EXPECT_THAT(completions_, SizeIs(9));
 }
 
+TEST_F(BatchTest, AMissMergesBecauseAPlanThatFitsIsNotCut) {
+  const SimulatedTenant tenant = MakeTestTenant(
+      "a", {MakeMergeablePlan({{.key_count = 4, .cost_s = 0.2}, {.key_count = 4, .cost_s = 0.2}})});
+  AttachWorker("worker", 20);
+  AddMergeableJobs(tenant, 8);
+  EXPECT_THAT(GroupByBatch(AdvanceBy(0.12)), ElementsAre(SizeIs(8)));
+}
+
 TEST_F(BatchTest, APartialBatchIsNotSentAheadOfALongTask) {
   const SimulatedTenant tenant = MakeTestTenant("a", {MakeMergeablePlan({{.cost_s = 0.3}})});
   AttachWorker("worker", 100, tenant, 0, 1);

@@ -55,14 +55,12 @@ bool HasSpaceFor(const Worker& worker, const WorkingSet& working_set) {
 // of it.
 bool DefersMiss(const Worker& worker, const WorkingSet& working_set, Duration delay) {
   const ReadyTask& miss = *working_set.queue.begin();
+  if (worker.min_loading_bytes < kPassedLoadSizeFactor * working_set.key_bytes) return true;
+  if (miss.is_promoted) return false;
   return std::ranges::any_of(worker.copies, [&](const auto& entry) {
     const Copy& copy = entry.second;
     const WorkingSet& other = *copy.working_set;
-    if (copy.load_count > 0 && other.lease_mode != v1::LEASE_MODE_STREAMED && !other.is_merged &&
-        other.key_bytes < kPassedLoadSizeFactor * working_set.key_bytes) {
-      return true;
-    }
-    if (!copy.IsComplete() || other.queue.empty() || miss.is_promoted) return false;
+    if (!copy.IsComplete() || other.queue.empty()) return false;
     const ReadyTask& first = *other.queue.begin();
     return first.job_start_time < miss.job_start_time + delay &&
            first.rank <= miss.rank + kMinPreemptedRankGap;
@@ -71,10 +69,17 @@ bool DefersMiss(const Worker& worker, const WorkingSet& working_set, Duration de
 
 }  // namespace
 
-Placement CopyPlacer::ChooseLoader(const WorkingSet& working_set, TimePoint now) {
+Placement CopyPlacer::ChooseLoader(const WorkingSet& working_set, TimePoint now,
+                                   double max_cost_s) {
   const double whole_fetch_s = pool_.GetFetchSeconds(working_set.key_bytes);
+  const std::vector<Placement> candidates = ListCandidates(working_set);
+  // The forecasts are the largest cost of the scheduler.
+  const auto is_affordable = [&](const Placement& candidate) {
+    return candidate.cost_s - GetCheckSeconds(*candidate.worker, working_set) <= max_cost_s;
+  };
+  if (std::ranges::none_of(candidates, is_affordable)) return {};
   Placement best;
-  for (Placement candidate : ListCandidates(working_set)) {
+  for (Placement candidate : candidates) {
     if (candidate.cost_s >= best.cost_s) break;
     const Worker& worker = *candidate.worker;
     if (!HasSpaceFor(worker, working_set)) continue;

@@ -23,7 +23,9 @@ class CopyPlacer {
   CopyPlacer(Pool& pool, const Tuning& tuning) : pool_(pool), tuning_(tuning) {}
 
   // Returns the cheapest worker for a new copy: transfer, delay, evictions and imbalance.
-  Placement ChooseLoader(const WorkingSet& working_set, TimePoint now);
+  // May return none if every worker costs more than `max_cost_s`.
+  Placement ChooseLoader(const WorkingSet& working_set, TimePoint now,
+                         double max_cost_s = std::numeric_limits<double>::infinity());
 
   // Returns the core-seconds per second that the evictions for a copy on `worker` would cost.
   double GetLossRate(const Worker& worker, const WorkingSet& working_set, TimePoint now);

@@ -272,7 +272,7 @@ class SchedulePolicy final : public Policy {
         CountUnservedTasks(working_set) <= 0) {
       return false;
     }
-    const Placement placement = placer_.ChooseLoader(working_set, now);
+    const Placement placement = placer_.ChooseLoader(working_set, now, budget_s);
     if (placement.cost_s > budget_s) return false;
     working_set.wasted_s -= placement.cost_s * threshold;
     AddCopy(*placement.worker, working_set, now);

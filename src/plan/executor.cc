@@ -266,21 +266,12 @@ class Execution {
     return evaluator_.AddMultipleInPlace(sum, addend, term.multiplier(), 1);
   }
 
-  // Horner's rule, with the multipliers as integers.
   absl::StatusOr<Ciphertext> ComputeCubic(const Instruction& instruction, PrimeSet primes) {
-    std::array<double, 4> multipliers{};
+    std::array<double, 3> multipliers{};
     for (const auto& term : instruction.combine().terms()) {
-      multipliers[term.is_cube() ? 3 : term.has_right() ? 2 : 1] = term.multiplier();
+      multipliers[term.is_cube() ? 2 : term.has_right() ? 1 : 0] = term.multiplier();
     }
-    const Ciphertext& operand = GetValue(instruction.operands(0));
-    Ciphertext sum = operand.Clone(primes);
-    KL_RETURN_IF_ERROR(evaluator_.MultiplyScalarInPlace(sum, multipliers[3], 1));
-    for (const double multiplier : {multipliers[2], multipliers[1]}) {
-      sum.scale = 1;
-      if (multiplier != 0) KL_RETURN_IF_ERROR(evaluator_.AddScalarInPlace(sum, multiplier));
-      KL_ASSIGN_OR_RETURN(sum, evaluator_.Multiply(sum, operand));
-    }
-    return sum;
+    return evaluator_.EvaluateCubic(GetValue(instruction.operands(0)), primes, multipliers);
   }
 
   absl::StatusOr<Ciphertext> SumProducts(const Instruction& instruction, PrimeSet primes) {

@@ -225,6 +225,33 @@ TEST_P(KernelsTest, ElementwiseOperationsMatchDefinitions) {
   }
 }
 
+TEST_P(KernelsTest, CubicMatchesDefinition) {
+  const Residues x0 = SampleResidues();
+  const Residues x1 = SampleResidues();
+  for (const CubicCoefficients& coefficients :
+       {CubicCoefficients{prime_ - 1, prime_ - 2, prime_ - 3}, {prime_ / 3, 0, prime_ / 2}}) {
+    std::vector<Residues> actual(4, Residues(degree_));
+    kernels_->EvaluateCubic(
+        {{x0.data(), x1.data()},
+         2,
+         {},
+         {actual[0].data(), actual[1].data(), actual[2].data(), actual[3].data()}},
+        coefficients.data());
+    for (size_t index = 0; index < degree_; ++index) {
+      // Horner's rule on polynomials in s.
+      std::array<uint64_t, 4> expected{};
+      for (size_t step = 3; step-- > 0;) {
+        expected[0] = Reduce(expected[0] + coefficients[step]);
+        for (size_t power = 4; power-- > 0;) {
+          expected[power] = Reduce(__int128{expected[power]} * x0[index] +
+                                   (power > 0 ? __int128{expected[power - 1]} * x1[index] : 0));
+        }
+      }
+      for (size_t power = 0; power < 4; ++power) ASSERT_EQ(actual[power][index], expected[power]);
+    }
+  }
+}
+
 TEST_P(KernelsTest, LongestSumOfProductsDoesNotOverflow) {
   const Residues factor = SampleResidues();
   const Residues operand = SampleResidues();

@@ -28,6 +28,11 @@ class FaultyObserver final : public ckks::Observer {
                         std::span<const ckks::Polynomial> right, ckks::PrimeSet primes) override {
     return target->BeginProduct(left, right, primes);
   }
+  uint32_t BeginCubic(
+      std::span<const ckks::Polynomial> operand, ckks::PrimeSet primes,
+      absl::FunctionRef<ckks::CubicCoefficients(size_t)> get_coefficients) override {
+    return target->BeginCubic(operand, primes, get_coefficients);
+  }
   void ObserveProductLimb(uint32_t product, size_t prime_index,
                           const ckks::TensorProduct& limbs) override {
     limbs.outputs[0][7] ^= product_error;
@@ -142,12 +147,27 @@ TEST_P(LinearCheckTest, EveryKindOfProductPassesAndFailsWithAWrongResult) {
         EXPECT_EQ(evaluator_->AddScalarInPlace(other, 5), absl::OkStatus());
         return multiply(value, other);
       },
+      [&](const Ciphertext& value) {
+        return evaluator_->EvaluateCubic(value, {0, 1, 3}, {1e22, -7, 3}).value();
+      },
       [&](const Ciphertext& value) { return evaluator_->MultiplyMask(value, mask).value(); }};
   FaultyObserver faults;
   faults.product_error = 4;
   for (const Operation& operation : operations) {
     EXPECT_LT(GetResidual(operation), kCheckTolerance / 1024);
     EXPECT_GT(GetResidual(operation, faults), kCheckTolerance);
+  }
+}
+
+TEST_P(LinearCheckTest, ACubicWithAnotherCoefficientThanTheRecordedOneFails) {
+  for (size_t power = 0; power < 3; ++power) {
+    std::array<double, 3> integers = {5, 0, -1};
+    const Operation evaluate = [&](const Ciphertext& value) {
+      Ciphertext result = evaluator_->EvaluateCubic(value, kAllPrimes, integers).value();
+      ++integers[power];
+      return result;
+    };
+    EXPECT_GT(GetResidual(evaluate), kCheckTolerance);
   }
 }
 

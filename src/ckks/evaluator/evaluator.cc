@@ -375,6 +375,42 @@ absl::StatusOr<Ciphertext> Evaluator::Multiply(const Ciphertext& left,
   return result;
 }
 
+absl::StatusOr<Ciphertext> Evaluator::EvaluateCubic(const Ciphertext& input, PrimeSet primes,
+                                                    const std::array<double, 3>& integers) const {
+  KL_RETURN_IF_ERROR(CheckCiphertext(*context_, input, 2, 2));
+  const Basis& basis = input.GetBasis();
+  if (primes.IsEmpty() || !basis.data.Contains(primes) || !basis.special.IsEmpty()) {
+    return MakeArgumentError("cannot evaluate a cubic on primes {} of a ciphertext on {}",
+                             DescribePrimes(primes), DescribeBasis(basis));
+  }
+  for (const double integer : integers) KL_RETURN_IF_ERROR(RoundScalar(integer, 1).status());
+  const auto get_coefficients = [&](size_t index) {
+    CubicCoefficients coefficients{};
+    std::ranges::transform(integers, coefficients.begin(), [&](double integer) {
+      return context_->GetKernels(index).GetModulus().ReduceDouble(std::round(integer));
+    });
+    return coefficients;
+  };
+  Ciphertext result = AllocateCiphertext(*context_, {primes}, 4, std::pow(input.scale, 3));
+  Trace trace = input.polynomials.front().GetTrace();
+  if (trace.observer != nullptr) {
+    trace.node = trace.observer->BeginCubic(input.polynomials, primes, get_coefficients);
+    for (uint32_t power = 0; power < result.polynomials.size(); ++power) {
+      result.polynomials[power].SetTrace({trace.observer, trace.node + power});
+    }
+  }
+  ForEachPrime(parallel_for_, primes, [&](size_t index) {
+    TensorProduct limbs{
+        {input.polynomials[0].FindLimb(index), input.polynomials[1].FindLimb(index)}, 2};
+    for (size_t power = 0; power < result.polynomials.size(); ++power) {
+      limbs.outputs[power] = result.polynomials[power].GetLimb(index).data();
+    }
+    context_->GetKernels(index).EvaluateCubic(limbs, get_coefficients(index).data());
+    if (trace.observer != nullptr) trace.observer->ObserveProductLimb(trace.node, index, limbs);
+  });
+  return result;
+}
+
 absl::Status Evaluator::DropPrimesInPlace(Ciphertext& target, PrimeSet data) const {
   KL_RETURN_IF_ERROR(CheckCiphertext(*context_, target));
   if (data.IsEmpty() || !target.GetBasis().data.Contains(data)) {

@@ -1,6 +1,7 @@
 // Homomorphic operations on ciphertexts.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <span>
 #include <vector>
@@ -101,6 +102,11 @@ class Evaluator {
   // The tensor product of two ciphertexts over Q, on their common primes. It has one polynomial
   // fewer than both together, and at most kMaxPolynomialCount.
   absl::StatusOr<Ciphertext> Multiply(const Ciphertext& left, const Ciphertext& right) const;
+
+  // The sum over k of integers[k] times the power k + 1 of two polynomials over Q, on `primes`, in
+  // one pass. The result has four polynomials, and the cube of the scale.
+  absl::StatusOr<Ciphertext> EvaluateCubic(const Ciphertext& input, PrimeSet primes,
+                                           const std::array<double, 3>& integers) const;
 
   // Keeps only the data primes `data`, without changing the scale.
   absl::Status DropPrimesInPlace(Ciphertext& target, PrimeSet data) const;

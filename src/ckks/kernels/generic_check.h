@@ -34,6 +34,7 @@ class GenericCheck {
   }
 
   ProductSums ReadProduct(const ProductReading& reading) const {
+    if (reading.cubic_coefficients != nullptr) return ReadProductOf<2, 0, false>(reading);
     if (reading.right_count == 1) return ReadProductOf<1, 1, false>(reading);
     if (reading.product.left_count == 3) return ReadProductOf<3, 2, false>(reading);
     return reading.is_square ? ReadProductOf<2, 2, true>(reading)
@@ -121,9 +122,10 @@ class GenericCheck {
     return sum % prime_;
   }
 
+  // A `RightCount` of zero stands for a cubic.
   template <size_t LeftCount, size_t RightCount, bool IsSquare>
   [[gnu::flatten, gnu::noinline]] ProductSums ReadProductOf(const ProductReading reading) const {
-    constexpr size_t kOutputCount = LeftCount + RightCount - 1;
+    constexpr size_t kOutputCount = RightCount == 0 ? 4 : LeftCount + RightCount - 1;
     constexpr size_t kOperandCount = LeftCount + (IsSquare || RightCount == 1 ? 0 : RightCount);
     const Arithmetic arithmetic = arithmetic_;
     const TensorProduct& product = reading.product;
@@ -131,6 +133,12 @@ class GenericCheck {
     Accumulator sums[kOperandCount + kOutputCount + 1];
     StartSums(arithmetic, sums);
     Vector output_total = Arithmetic::Broadcast(0);
+    Vector coefficients[3] = {};
+    if constexpr (RightCount == 0) {
+      Unroll<3>([&](auto power) {
+        coefficients[power] = Arithmetic::Broadcast(reading.cubic_coefficients[power]);
+      });
+    }
     RunSummingLoop<1>(arithmetic, sums, [&](size_t index) {
       PrefetchLine(reading.operand_weights + index + kPrefetchDistance);
       const Vector weights = Arithmetic::Load(reading.operand_weights + index);
@@ -148,6 +156,11 @@ class GenericCheck {
       });
       // With a mask, this would be the product's own multiplication, which a defect would repeat.
       if constexpr (RightCount == 1) totals[0] = arithmetic.Add(totals[0], totals[0]);
+      if constexpr (RightCount == 0) {
+        totals[1] = arithmetic.NormalizeProduct(arithmetic.MultiplyAdd(
+            arithmetic.MultiplyAdd(totals[0], coefficients[2], coefficients[1]), totals[0],
+            coefficients[0]));
+      }
       arithmetic.AddProduct(totals[0], totals[IsSquare ? 0 : 1],
                             sums[kOperandCount + kOutputCount]);
       Unroll<kOutputCount>([&](auto power) {

@@ -59,6 +59,12 @@ class Observer {
                                 std::span<const Polynomial> /*right*/, PrimeSet /*primes*/) {
     return 0;
   }
+  // A product whose four results are a cubic of `operand`.
+  virtual uint32_t BeginCubic(
+      std::span<const Polynomial> /*operand*/, PrimeSet /*primes*/,
+      absl::FunctionRef<CubicCoefficients(size_t prime_index)> /*get_coefficients*/) {
+    return 0;
+  }
   // One limb of a product that has been computed. Thread-safe.
   virtual void ObserveProductLimb(uint32_t /*product*/, size_t /*prime_index*/,
                                   const TensorProduct& /*limbs*/) {}

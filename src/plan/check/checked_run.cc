@@ -73,21 +73,25 @@ class CheckedRun::SectionRun final : public ckks::Observer {
 
   uint32_t BeginProduct(std::span<const ckks::Polynomial> left,
                         std::span<const ckks::Polynomial> right, PrimeSet primes) override {
-    const uint32_t index = product_count_++;
-    const bool is_expected =
-        index < section_.products.size() && section_.products[index].primes == primes &&
-        section_.products[index].left_count == left.size() &&
-        section_.products[index].right_count == std::max<size_t>(right.size(), 1);
-    if (!is_expected) has_violation_ = true;
-    return index;
+    return CountProduct(primes, left.size(), std::max<size_t>(right.size(), 1));
+  }
+
+  // The relation takes the check's own coefficients, so it also shows a flip in the run's.
+  uint32_t BeginCubic(
+      std::span<const ckks::Polynomial> operand, PrimeSet primes,
+      absl::FunctionRef<ckks::CubicCoefficients(size_t)> /*get_coefficients*/) override {
+    return CountProduct(primes, operand.size(), 0);
   }
 
   void ObserveProductLimb(uint32_t product, size_t prime_index,
                           const ckks::TensorProduct& limbs) override {
     if (has_violation_) return;
     const ProductCheck& check = section_.products[product];
-    const ProductCheck::Limb& limb = check.limbs[check.primes.GetPosition(prime_index)];
+    const size_t position = check.primes.GetPosition(prime_index);
+    const ProductCheck::Limb& limb = check.limbs[position];
     ckks::ProductReading reading{limbs, check.right_count, check.is_square, table_};
+    if (check.right_count == 0)
+      reading.cubic_coefficients = check.cubic_coefficients[position].data();
     for (size_t index = 0; index < limb.results.size(); ++index) {
       reading.output_weights[index] = GetWeights(limb.results[index]);
     }
@@ -130,6 +134,16 @@ class CheckedRun::SectionRun final : public ckks::Observer {
   Phase GetSum() const { return sum_; }
 
  private:
+  uint32_t CountProduct(PrimeSet primes, size_t left_count, size_t right_count) {
+    const uint32_t index = product_count_++;
+    const bool is_expected = index < section_.products.size() &&
+                             section_.products[index].primes == primes &&
+                             section_.products[index].left_count == left_count &&
+                             section_.products[index].right_count == right_count;
+    if (!is_expected) has_violation_ = true;
+    return index;
+  }
+
   const uint64_t* GetWeights(const LimbWeights& limb) const {
     return limb.weights.GetData() != nullptr ? limb.weights.GetData() : table_;
   }

@@ -21,6 +21,7 @@
 #include <vector>
 
 #include "ckks/evaluator/ciphertext.h"
+#include "ckks/kernels/limb_kernels.h"
 
 namespace keylease::plan {
 
@@ -48,6 +49,8 @@ struct ProductCheck {
   size_t right_count = 0;
   bool is_square = false;
   std::vector<Limb> limbs;
+  // By prime, and empty unless the product is a cubic, whose `right_count` is zero.
+  std::vector<ckks::CubicCoefficients> cubic_coefficients;
 };
 
 struct InputCheck {

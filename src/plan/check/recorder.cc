@@ -104,12 +104,20 @@ class Recorder::SectionObserver final : public ckks::Observer {
     std::ranges::transform(left, std::back_inserter(operands), get_node);
     if (!is_square) std::ranges::transform(right, std::back_inserter(operands), get_node);
     const size_t right_count = std::max<size_t>(right.size(), 1);
-    const size_t result_count = left.size() + right_count - 1;
-    std::vector<ProductCheck>& products = GetSection().products;
-    const Tape::Product details{products.size()};
-    products.push_back({primes, left.size(), right_count, is_square});
-    return recorder_.AddOperation({index_, std::move(operands), 0, result_count, details}, primes,
-                                  result_count * primes.GetCount(), sizeof(ProductCheck));
+    return AddProduct({primes, left.size(), right_count, is_square}, std::move(operands),
+                      left.size() + right_count - 1);
+  }
+
+  uint32_t BeginCubic(
+      std::span<const ckks::Polynomial> operand, PrimeSet primes,
+      absl::FunctionRef<ckks::CubicCoefficients(size_t)> get_coefficients) override {
+    if (recorder_.has_failed_) return 0;
+    ProductCheck product{primes, operand.size()};
+    for (const size_t index : primes) product.cubic_coefficients.push_back(get_coefficients(index));
+    return AddProduct(
+        std::move(product),
+        {recorder_.GetNode(operand[0].GetTrace()), recorder_.GetNode(operand[1].GetTrace())},
+        ckks::kMaxPolynomialCount);
   }
 
   void ObserveOutputLimb(const Trace& operand, size_t prime_index, ckks::LimbForm form,
@@ -123,6 +131,17 @@ class Recorder::SectionObserver final : public ckks::Observer {
 
  private:
   CheckSection& GetSection() { return recorder_.tape_.sections[index_]; }
+
+  uint32_t AddProduct(ProductCheck product, std::vector<Tape::Node> operands, size_t result_count) {
+    const PrimeSet primes = product.primes;
+    const size_t detail_bytes =
+        sizeof(product) + std::span(product.cubic_coefficients).size_bytes();
+    std::vector<ProductCheck>& products = GetSection().products;
+    const Tape::Product details{products.size()};
+    products.push_back(std::move(product));
+    return recorder_.AddOperation({index_, std::move(operands), 0, result_count, details}, primes,
+                                  result_count * primes.GetCount(), detail_bytes);
+  }
 
   Recorder& recorder_;
   const SectionIndex index_;

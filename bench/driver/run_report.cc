@@ -56,6 +56,17 @@ bool HasGrowingBacklog(const Jobs& jobs, const LatencyTarget& target) {
              target.p99_limit_s / 4;
 }
 
+// The longest time within the measured period in which no job finished.
+double ComputeLongestGap(const Jobs& verified, const LatencyTarget& target) {
+  std::vector<double> times = CollectValues(verified, [&](const JobSample& job) {
+    return std::clamp(job.finish_s, target.start_s, std::max(target.start_s, target.end_s));
+  });
+  times.insert(times.end(), {target.start_s, target.end_s});
+  std::ranges::sort(times);
+  std::adjacent_difference(times.begin(), times.end(), times.begin());
+  return *std::max_element(times.begin() + 1, times.end());
+}
+
 Json DescribeTaskMeans(const Jobs& verified) {
   const auto compute_mean = [&](auto field) {
     return Sum(CollectValues(verified, [&](const JobSample& job) { return job.tasks.*field; })) /
@@ -283,6 +294,7 @@ Json BuildRunReport(const RunRecord& record, const LatencyTarget& target) {
                         report)) {
     report["meets_limit"] = false;
   }
+  report["longest_gap_s"] = ComputeLongestGap(verified, target);
   report["jobs_per_task"] = ComputeJobsPerTask(measured_verified);
   report["linear_check_fraction"] = ComputeLinearCheckFraction(measured_verified);
   report.update(DescribeSizeMeans(measured_verified));

@@ -16,5 +16,3 @@ Three tenants generated and uploaded their keysets at once in 28 s.
 
 **What stands in the way.** No task ran once under a linear check, so all arithmetic ran twice; I did not look for the reason, and expect that these plans' checks exceed a third of the workspace.
 With three tenants, one worker held two of them and ran 170 of the 231 tasks that had ended at the sample, because a second copy costs 2 GB of transfer.
-
-**A wrong hint.** With six cubics the circuit compiles at `full` in 16 limbs, but with only the keys of `--steps` it needs 19. The refusal advised other parameters, where `keys extend` suffices.

@@ -106,6 +106,14 @@ TEST(RunReportTest, BulkJobsHaveOnlyTheirOwnLimit) {
   EXPECT_EQ(BuildRunReport(record, target)["meets_limit"], false);
 }
 
+TEST(RunReportTest, FindsTheLongestTimeWithoutAResult) {
+  RunRecord record = MakeSteadyRecord();
+  for (int i = 0; i < 90; ++i) record.jobs[i].finish_s = 9;
+  EXPECT_NEAR(BuildRunReport(record, kTarget)["longest_gap_s"], 0.1, 1e-6);
+  for (int i = 300; i < 330; ++i) record.jobs[i].finish_s = 33;
+  EXPECT_NEAR(BuildRunReport(record, kTarget)["longest_gap_s"], 3, 1e-6);
+}
+
 TEST(RunReportTest, OneWrongResultFailsTheRun) {
   RunRecord record = MakeSteadyRecord();
   record.jobs[0].outcome = JobOutcome::kWrong;

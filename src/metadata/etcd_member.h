@@ -10,8 +10,13 @@
 
 namespace keylease::metadata {
 
-// The number of nodes that run etcd. Spares are further nodes.
-inline constexpr int kMemberCount = 3;
+// Three or five nodes run etcd. Spares are further nodes.
+inline constexpr int kMinMemberCount = 3;
+inline constexpr int kMaxMemberCount = 5;
+
+// How many members may be unreachable while others restart. A write is on a majority, and those of
+// its copies that a restart reads must outnumber the one disk that may be old.
+inline constexpr int GetMaxAbsentCount(int member_count) { return member_count / 2 - 1; }
 
 // Each method makes one attempt. After an error or a cancellation, a transaction may still be
 // applied at any later time.

@@ -32,21 +32,24 @@ Task<void> LeadershipTransfer::MonitorLeaderLink() {
   for (;; co_await runtime_.Sleep(kLinkPollInterval)) {
     if (!get_state_().running()) continue;
     bool is_follower_cut_off = false;
-    for (const v1::MemberState& peer : co_await peers_.FetchStates()) {
-      const v1::MemberState state = get_state_();
-      const auto& names = state.members().names();
-      const auto leader_name = std::ranges::find_if(names, [&](const std::string& name) {
-        return name != state.name() && name != peer.name();
-      });
-      if (leader_name == names.end()) continue;
-      if (ShouldRequestLeadership(state, peer, *leader_name)) {
-        co_await RequestLeadership(*leader_name, peer, "distant_leader_replaced");
-      } else if (!state.is_leader() && ShouldLeadCutOffFollower(state, peer, *leader_name)) {
+    const MemberStates peer_states = co_await peers_.FetchStates();
+    const v1::MemberState state = get_state_();
+    for (const std::string& leader_name : state.members().names()) {
+      if (leader_name == state.name()) continue;
+      // Whether the followers that `predicate` selects are a majority together with this member.
+      const auto has_majority = [&](const auto& predicate) {
+        return std::ranges::count_if(peer_states, [&](const v1::MemberState& peer) {
+                 return peer.name() != leader_name && predicate(state, peer, leader_name);
+               }) >= state.members().names_size() / 2;
+      };
+      if (has_majority(ShouldRequestLeadership)) {
+        co_await RequestLeadership(leader_name, peer_states, "distant_leader_replaced");
+      } else if (!state.is_leader() && has_majority(ShouldLeadCutOffFollower)) {
         is_follower_cut_off = true;
         // This member may be a worse leader, so only a takeover justifies the transfer.
         const bool needs_takeover = co_await HasStalledLeaderRecord();
         if (!needs_takeover || runtime_.GetTime() < cut_request_time) continue;
-        if (co_await RequestLeadership(*leader_name, peer, "cut_off_leader_replaced")) {
+        if (co_await RequestLeadership(leader_name, peer_states, "cut_off_leader_replaced")) {
           cut_request_time = runtime_.GetTime() + kMinCutRequestInterval;
         }
       }
@@ -80,13 +83,15 @@ Task<bool> LeadershipTransfer::HasStalledLeaderRecord() {
 }
 
 Task<bool> LeadershipTransfer::RequestLeadership(const std::string& leader_name,
-                                                 const v1::MemberState& other_follower,
+                                                 const MemberStates& peer_states,
                                                  std::string_view event) {
   EtcdClient* const leader = peers_.FindMember(leader_name);
   const absl::StatusOr<etcd::StatusResponse> local = co_await local_etcd_.GetStatus();
   if (leader == nullptr || !local.ok() || local->leader() == 0 ||
       local->leader() == local->header().member_id() ||
-      local->leader() == other_follower.member_id()) {
+      std::ranges::any_of(peer_states, [&](const v1::MemberState& peer) {
+        return peer.name() != leader_name && peer.member_id() == local->leader();
+      })) {
     co_return false;
   }
   const absl::Status status = co_await leader->TransferLeadership(local->header().member_id());

@@ -29,8 +29,8 @@ class LeadershipTransfer {
   // Whether successive calls have read the same leader record of a shard for several seconds.
   Task<bool> HasStalledLeaderRecord();
   // Returns whether it has sent a request, which it does only if `leader_name` leads etcd.
-  Task<bool> RequestLeadership(const std::string& leader_name,
-                               const v1::MemberState& other_follower, std::string_view event);
+  Task<bool> RequestLeadership(const std::string& leader_name, const MemberStates& peer_states,
+                               std::string_view event);
 
   Runtime& runtime_;
   const v1::NodeConfig& config_;
@@ -41,7 +41,7 @@ class LeadershipTransfer {
     std::string content;
     TimePoint first_read_time;
   };
-  // By shard, while the other follower is cut off from etcd's leader.
+  // By shard, while followers are cut off from etcd's leader.
   std::map<std::string, ObservedRecord> leader_records_;
 };
 

@@ -66,7 +66,7 @@ Task<absl::Status> MemberCheck::CheckDatabase() {
   if (!roster.empty()) KL_CO_RETURN_IF_ERROR(ParseRoster(roster).status());
   minority_count_ = co_await IsHashInMinority(peers) ? minority_count_ + 1 : 0;
   if (minority_count_ < kMaxMinorityCount) co_return absl::OkStatus();
-  co_return MakeError(ErrorCode::kDataLoss, "its hash differs from that of the other two members");
+  co_return MakeError(ErrorCode::kDataLoss, "its hash differs from that of two other members");
 }
 
 Task<absl::Status> MemberCheck::CheckShard(const std::string& shard_name, const Members& peers) {

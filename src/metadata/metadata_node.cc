@@ -114,12 +114,12 @@ absl::StatusOr<std::unique_ptr<Node>> StartMetadata(const v1::NodeConfig& config
     return member.name() == config.node().name();
   });
   const auto member_count = std::ranges::count(members, false, &v1::NodeDescription::is_spare);
-  if (member_count != kMemberCount || own_count != 1) {
+  if ((member_count != kMinMemberCount && member_count != kMaxMemberCount) || own_count != 1) {
     return MakeError(
         ErrorCode::kInvalidArgument,
         fmt::format(
-            "peers has {} metadata nodes besides spares, but must have {}, and must include {}",
-            member_count, kMemberCount, config.node().name()));
+            "peers has {} metadata nodes besides spares, but must have {} or {}, and include {}",
+            member_count, kMinMemberCount, kMaxMemberCount, config.node().name()));
   }
   KL_ASSIGN_OR_RETURN(const std::filesystem::path etcd_program, EtcdProcess::FindProgram());
   return HostNode(config, {}, std::bind_front(CreateNode, config, etcd_program));

@@ -8,6 +8,7 @@
 #include "absl/algorithm/container.h"
 #include "base/digest.h"
 #include "base/status.h"
+#include "metadata/etcd_member.h"
 
 namespace keylease::metadata {
 namespace {
@@ -39,13 +40,40 @@ std::vector<v1::MemberState> SelectMembers(std::vector<v1::MemberState> members,
 // Whether another voter's log is at least as recent as that of `member`.
 bool IsLogRedundant(const v1::MemberState& member, const std::vector<v1::MemberState>& members) {
   return absl::c_any_of(SelectMembers(members, member.log().voter_ids()), [&](const auto& other) {
-    return other.name() != member.name() &&
-           std::pair(other.log().last_term(), other.log().last_index()) >=
-               std::pair(member.log().last_term(), member.log().last_index());
+    return other.name() != member.name() && GetRecency(other) >= GetRecency(member);
   });
 }
 
-absl::StatusOr<v1::RestartPlan> PlanRestartFromLogs(const std::vector<v1::MemberState>& members) {
+size_t GetQuorumSize(size_t voter_count) { return voter_count / 2 + 1; }
+
+// The election uses the committed membership, and later commits use the last one.
+std::vector<v1::MemberState> SelectElectors(const std::vector<v1::MemberState>& ranked) {
+  const v1::LogSummary& newest = ranked.front().log();
+  return SelectMembers(SelectMembers(ranked, newest.voter_ids()), newest.committed_voter_ids());
+}
+
+// `electors` start, and the first of them has the most recent log of a voter.
+v1::RestartPlan MakeResumePlan(const std::vector<v1::MemberState>& electors,
+                               const std::vector<v1::MemberState>& members) {
+  v1::RestartPlan plan = MakePlan(v1::RestartPlan::RESUME, electors);
+  plan.set_voter_count(electors.front().log().voter_ids_size());
+  if (members.size() <= kMinMemberCount) return plan;
+  // An old disk may have forgotten its vote for an absent member, but another voter has that term.
+  for (const v1::MemberState& member : members) {
+    plan.set_min_term(std::max(plan.min_term(), member.log().current_term() + 1));
+  }
+  return plan;
+}
+
+absl::Status MakeMissingLogError(size_t log_count, size_t voter_count) {
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   fmt::format("only {} of {} voters have a usable log, so confirmed writes may be "
+                               "missing: restore a data directory, or run `keylease cluster "
+                               "recover-metadata`",
+                               log_count, voter_count));
+}
+
+absl::StatusOr<v1::RestartPlan> PlanRestartOfAll(const std::vector<v1::MemberState>& members) {
   const std::vector<v1::MemberState> ranked = RankByLog(members);
   const bool may_bootstrap =
       absl::c_any_of(members, [](const auto& member) { return member.bootstrap_permitted(); });
@@ -58,32 +86,55 @@ absl::StatusOr<v1::RestartPlan> PlanRestartFromLogs(const std::vector<v1::Member
   const v1::LogSummary& newest = ranked.front().log();
   const std::vector<v1::MemberState> voters = SelectMembers(ranked, newest.voter_ids());
   const size_t voter_count = newest.voter_ids().size();
-  if (voters.empty() || voters.size() + 1 < voter_count) {
+  if (voters.empty() || voters.size() < std::min(voter_count - 1, GetQuorumSize(voter_count))) {
     if (may_bootstrap && newest.last_term() <= kBootstrapTerm) {
       return MakePlan(v1::RestartPlan::BOOTSTRAP, members);
     }
-    return MakeError(ErrorCode::kFailedPrecondition,
-                     fmt::format("only {} of {} voters have a usable log, so confirmed writes may "
-                                 "be missing: restore a data directory, or run `keylease cluster "
-                                 "recover-metadata`",
-                                 voters.size(), voter_count));
+    return MakeMissingLogError(voters.size(), voter_count);
   }
   // A write before the eviction may be on the evicted member's disk and on one that is now old.
-  const v1::LogSummary& best = voters.front().log();
-  if (newest.is_evicted() && std::pair(best.last_term(), best.last_index()) <
-                                 std::pair(newest.last_term(), newest.last_index())) {
+  if (newest.is_evicted() && GetRecency(voters.front()) < GetRecency(ranked.front())) {
     return MakeError(
         ErrorCode::kFailedPrecondition,
         fmt::format("only {}, which a spare was replacing, has the most recent log, so "
                     "confirmed writes may be missing: run `keylease cluster recover-metadata`",
                     ranked.front().name()));
   }
-  // The election uses the committed membership, and later commits use the last one.
-  const std::vector<v1::MemberState> electors = SelectMembers(voters, newest.committed_voter_ids());
-  if (electors.size() >= 2 && electors[0].name() == voters[0].name()) {
-    return MakePlan(v1::RestartPlan::RESUME, {electors[0], electors[1]});
+  std::vector<v1::MemberState> electors = SelectElectors(ranked);
+  const size_t quorum_size = GetQuorumSize(
+      std::max<size_t>({voter_count, static_cast<size_t>(newest.committed_voter_ids_size()), 2}));
+  if (electors.size() >= quorum_size && electors[0].name() == voters[0].name()) {
+    // Each majority of those that start must contain the most recent log.
+    size_t count = quorum_size;
+    while (members.size() > kMinMemberCount && count < electors.size() &&
+           GetRecency(electors[count]) == GetRecency(electors[0])) {
+      ++count;
+    }
+    electors.resize(count);
+    return MakeResumePlan(electors, members);
   }
+  // Without this member, four others could resume beside a sole voter.
+  if (voter_count > kMinMemberCount) return MakeMissingLogError(electors.size(), voter_count);
   return MakePlan(v1::RestartPlan::SOLE_VOTER, {voters[0]});
+}
+
+absl::StatusOr<v1::RestartPlan> PlanRestartWithAbsentMember(
+    const std::vector<v1::MemberState>& members) {
+  const std::vector<v1::MemberState> ranked = RankByLog(members);
+  // While a cluster grows from a sole voter, a write may be on two disks only.
+  if (!ranked.empty() &&
+      std::min(ranked.front().log().voter_ids_size(),
+               ranked.front().log().committed_voter_ids_size()) > kMinMemberCount) {
+    std::vector<v1::MemberState> electors = SelectElectors(ranked);
+    std::erase_if(electors, [&](const v1::MemberState& elector) {
+      return GetRecency(elector) < GetRecency(ranked.front());
+    });
+    if (electors.size() >= GetQuorumSize(kMaxMemberCount)) return MakeResumePlan(electors, members);
+  }
+  return MakeError(ErrorCode::kUnavailable,
+                   fmt::format("waiting for the fifth metadata node, because fewer than three "
+                               "voters have the most recent log; {}",
+                               kReplacementAdvice));
 }
 
 }  // namespace
@@ -101,20 +152,28 @@ std::vector<v1::MemberState> RankByLog(std::vector<v1::MemberState> members) {
   return members;
 }
 
-absl::StatusOr<v1::RestartPlan> PlanRestart(const std::vector<v1::MemberState>& members) {
-  std::vector<v1::MemberState> ranked = RankByLog(members);
-  v1::MemberState* omitted = nullptr;
-  for (v1::MemberState& member : ranked) {
+absl::StatusOr<v1::RestartPlan> PlanRestart(const std::vector<v1::MemberState>& members,
+                                            int absent_count) {
+  const auto plan_restart = absent_count > 0 ? PlanRestartWithAbsentMember : PlanRestartOfAll;
+  const std::vector<v1::MemberState> ranked = RankByLog(members);
+  const v1::MemberState* omitted = nullptr;
+  for (const v1::MemberState& member : ranked) {
     if (IsFailingToStart(member) && IsLogRedundant(member, ranked) &&
         (omitted == nullptr || member.failed_start_count() >= omitted->failed_start_count())) {
       omitted = &member;
     }
   }
   if (omitted != nullptr && ranked.size() > 1) {
-    omitted->clear_log();
-    if (auto plan = PlanRestartFromLogs(ranked); plan.ok()) return plan;
+    std::vector<v1::MemberState> others = members;
+    // Its term still counts.
+    v1::LogSummary& log =
+        *std::ranges::find(others, omitted->name(), &v1::MemberState::name)->mutable_log();
+    log.clear_member_id();
+    log.clear_last_term();
+    log.clear_last_index();
+    if (auto plan = plan_restart(others); plan.ok()) return plan;
   }
-  return PlanRestartFromLogs(members);
+  return plan_restart(members);
 }
 
 }  // namespace keylease::metadata

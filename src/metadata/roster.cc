@@ -113,7 +113,7 @@ Task<absl::StatusOr<v1::Roster>> RosterEditor::ClaimSlot(std::string name,
       evicts_voter |= !member.is_learner();
     }
   }
-  if (other_voter_count < kMemberCount - 1) {
+  if (other_voter_count < roster.members().names_size() - 1) {
     // A named node may still join a sole voter.
     if (name != replaced_name || evicts_voter)
       co_return MakeWaitingError("another slot has no voter");

@@ -1,4 +1,4 @@
-// Which three nodes run etcd, and how a node takes one of their slots.
+// Which nodes run etcd, and how a node takes one of their slots.
 // tests/models/spare_member.pml checks the protocol.
 #pragma once
 
@@ -43,8 +43,8 @@ class RosterEditor {
   // Makes `node`, whose etcd is stopped, a learner in the slot of `replaced_name`. That is its own
   // name, unless it is a spare. After a failure, call it again.
   //
-  // If the returned roster `is_renamed`, the learner may start only once both other slots have
-  // stored its names. Otherwise a restart could compare the logs of the wrong three nodes.
+  // If the returned roster `is_renamed`, the learner may start only once every restart would
+  // learn its names. Otherwise a restart could compare the logs of the wrong nodes.
   Task<absl::StatusOr<Admission>> TakeSlot(v1::NodeDescription node, std::string replaced_name);
   // Continues a change that its node may have abandoned: removes the evicted members, or ends the
   // vacancy once the joiner votes. `roster` has just been read from this member.

@@ -176,7 +176,7 @@ Task<absl::StatusOr<StoredShard>> ShardStorage::ReadVerifiedShard(v1::LeaderReco
     ++damaged_count;
   }
   // A spare runs no etcd, so its error says nothing.
-  if (damaged_count < kMemberCount) KL_CO_RETURN_IF_ERROR(status);
+  if (damaged_count < kMinMemberCount) KL_CO_RETURN_IF_ERROR(status);
   co_return MakeError(ErrorCode::kDataLoss,
                       fmt::format("the records of shard {} are damaged on every metadata node; "
                                   "restore a metadata directory",

@@ -1,26 +1,20 @@
 #include "metadata/supervisor.h"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 
 #include "absl/algorithm/container.h"
 #include "base/cluster_version.h"
-#include "base/file_io.h"
 #include "base/history.h"
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "metadata/etcd_directory.h"
 #include "metadata/etcd_maintenance.h"
-#include "metadata/member_history.h"
-#include "metadata/restart_plan.h"
 #include "metadata/roster.h"
-#include "metadata/write_ahead_log.h"
-#include "migration/log_comparison.h"
 #include "net/hosted_node.h"
 #include "net/node.h"
 #include "net/zone_spread.h"
-#include "runtime/asio/socket.h"
 
 namespace keylease::metadata {
 namespace {
@@ -38,35 +32,11 @@ constexpr int kMaxStallDoublings = 5;
 // A directory is suspect once etcd has exited on it this many times without another known cause.
 // With the delays below, that takes 11 s.
 constexpr int kMaxCrashCount = 7;
-// A log that gives I/O errors for this long counts as corrupt.
-constexpr std::chrono::seconds kUnreadableLogTimeout{30};
 // The delay after an exit of etcd doubles with each failed start.
 constexpr milliseconds kMinRestartDelay{100};
 constexpr milliseconds kMaxRestartDelay{5000};
 constexpr uint32_t kMaxRestartDelayDoublings = 6;
-// etcd allocates its log in files of 64 MB, and exits when a write fails.
-constexpr uint64_t kMinFreeBytes = 128'000'000;
-constexpr size_t kStopTokenBytes = 16;
 constexpr std::chrono::seconds kNameStorageTimeout{5};
-// Exceeds the number of replacements that a forced recovery can have lost.
-constexpr uint64_t kRecoveryEpochIncrement = 1000;
-
-absl::Status MakeWaitingStatus(std::string_view reason) {
-  return MakeError(ErrorCode::kUnavailable, reason);
-}
-
-bool IsPlanFor(const v1::RestartPlan& plan, const v1::MemberState& member) {
-  const auto match = plan.stop_tokens().find(member.name());
-  return match != plan.stop_tokens().end() && match->second == member.stop_token();
-}
-
-std::vector<std::string> GetStopTokens(const MemberStates& members) {
-  std::vector<std::string> tokens;
-  for (const v1::MemberState& member : members) {
-    if (!member.stop_token().empty()) tokens.push_back(member.stop_token());
-  }
-  return tokens;
-}
 
 // A member without a running etcd cannot read the database, so it reports the leader's finding.
 absl::Status MakeLeaderWaitingStatus(const MemberStates& members) {
@@ -76,32 +46,6 @@ absl::Status MakeLeaderWaitingStatus(const MemberStates& members) {
     message += fmt::format("; {} reports: {}", member.name(), member.check_error());
   }
   return MakeWaitingStatus(message);
-}
-
-// Returns what would make etcd exit whatever its data is. etcd must not be running.
-absl::Status CheckResources(const v1::NodeConfig& config) {
-  std::error_code error;
-  if (std::filesystem::space(config.data_directory(), error).available < kMinFreeBytes) {
-    return MakeWaitingStatus(
-        fmt::format("{} has less than {} bytes free", config.data_directory(), kMinFreeBytes));
-  }
-  for (const std::string& address :
-       {config.node().etcd_client_address(), config.node().etcd_peer_address()}) {
-    KL_RETURN_IF_ERROR(ListenOnAddress(GetBindAddress(config, address)).status());
-  }
-  return absl::OkStatus();
-}
-
-// Makes the directory ready for a start in `mode`.
-absl::Status PrepareDirectory(const std::filesystem::path& directory, EtcdStartMode mode) {
-  if (mode == EtcdStartMode::kBootstrap) KL_RETURN_IF_ERROR(SetEtcdDirectoryAside(directory));
-  if (mode == EtcdStartMode::kSoleVoter) KL_RETURN_IF_ERROR(CommitWholeLog(directory));
-  if (mode == EtcdStartMode::kJoin) {
-    std::error_code error;
-    std::filesystem::remove_all(directory, error);
-    if (error) return MakeFileError("erase", directory, error.value());
-  }
-  return CreateDirectories(directory, S_IRWXU);
 }
 
 }  // namespace
@@ -143,20 +87,10 @@ Task<void> Supervisor::Stop() {
   co_await StopEtcd("the node is stopping");
 }
 
-Task<absl::StatusOr<v1::LogSummary>> Supervisor::ReadLog() {
-  return RunOnPool(runtime_, Pool::kDisk,
-                   std::bind_front(ReadLogSummary, GetEtcdDirectory(config_)));
-}
-
-Task<absl::StatusOr<v1::LogEntries>> Supervisor::ReadEntries(v1::ReadLogEntriesRequest request) {
-  return RunOnPool(runtime_, Pool::kDisk,
-                   std::bind_front(ReadLogEntries, GetEtcdDirectory(config_), std::move(request)));
-}
-
 Task<v1::MemberState> Supervisor::ReadStateWithLog() {
   v1::MemberState state = GetState();
   if (state.stop_token().empty() && !is_disk_damaged_) {
-    absl::StatusOr<v1::LogSummary> log = co_await ReadLog();
+    absl::StatusOr<v1::LogSummary> log = co_await planner_.ReadLog();
     if (log.ok()) *state.mutable_log() = *std::move(log);
   }
   co_return state;
@@ -194,7 +128,7 @@ Task<absl::Status> Supervisor::RequestForcedRecovery() {
     co_return MakeError(ErrorCode::kFailedPrecondition,
                         "the metadata cluster has a quorum and needs no recovery");
   }
-  KL_CO_ASSIGN_OR_RETURN(const v1::LogSummary log, co_await ReadLog());
+  KL_CO_ASSIGN_OR_RETURN(const v1::LogSummary log, co_await planner_.ReadLog());
   if (peers_.IsSpare() || !absl::c_linear_search(log.voter_ids(), log.member_id())) {
     co_return MakeError(ErrorCode::kFailedPrecondition,
                         fmt::format("the log of {} is not that of a voter", config_.node().name()));
@@ -253,7 +187,7 @@ Task<void> Supervisor::MonitorPeers() {
   while (true) {
     co_await runtime_.Sleep(kServingPollInterval);
     co_await leadership_.MaybeLeaveSlowDisk();
-    if (nodes_.size() == kMemberCount) continue;
+    if (std::ssize(nodes_) == peers_.GetNames().names_size()) continue;
     co_await peers_.FetchStates();
     const auto names = peers_.ListUnresponsiveNames(GetSpareTimeout(config_.settings()));
     state_.mutable_unresponsive_names()->Assign(names.begin(), names.end());
@@ -271,32 +205,38 @@ Task<void> Supervisor::MonitorSetAsideData() {
 }
 
 Task<absl::Status> Supervisor::SuperviseSpare(const MemberStates& peer_states) {
-  WithdrawLog();
-  // A member that is cut off from the other two may still respond to this node.
+  planner_.WithdrawLog();
+  // A member that is cut off from the others may still respond to this node.
   MemberStates survivors;
   absl::c_copy_if(peer_states, std::back_inserter(survivors), HasQuorum);
   if (survivors.empty()) co_return MakeWaitingStatus("the members have no quorum");
   // A survivor that does not know this node could not restart with it.
   const auto is_ready = [&](const v1::MemberState& peer) {
-    return peer.unresponsive_names_size() == 1 &&
-           absl::c_linear_search(peer.configured_names(), state_.name());
+    return absl::c_linear_search(peer.configured_names(), state_.name());
   };
-  if (survivors.size() != kMemberCount - 1 || !absl::c_all_of(survivors, is_ready) ||
-      survivors[0].unresponsive_names(0) != survivors[1].unresponsive_names(0)) {
-    co_return absl::OkStatus();
+  absl::Status status;
+  if (survivors.size() + 1 < peers_.GetRequiredCount() || !absl::c_all_of(survivors, is_ready)) {
+    co_return status;
   }
-  const std::string& lost_name = survivors[0].unresponsive_names(0);
-  if (!KeepsZoneSpread(nodes_, peers_.GetNames().names(), lost_name, config_.node())) {
-    co_return absl::OkStatus();
+  for (const std::string& lost_name : survivors.front().unresponsive_names()) {
+    const auto has_lost = [&](const v1::MemberState& peer) {
+      return absl::c_linear_search(peer.unresponsive_names(), lost_name);
+    };
+    if (!absl::c_all_of(survivors, has_lost) ||
+        !KeepsZoneSpread(nodes_, peers_.GetNames().names(), lost_name, config_.node())) {
+      continue;
+    }
+    status =
+        AddContext(co_await Rejoin(survivors, lost_name), "cannot replace " + lost_name + " yet");
+    if (status.ok() || !peers_.IsSpare()) break;
   }
-  co_return AddContext(co_await Rejoin(survivors, lost_name),
-                       "cannot replace " + lost_name + " yet");
+  co_return status;
 }
 
 Task<absl::Status> Supervisor::SuperviseStoppedMember() {
   const uint64_t etcd_cluster_id = peers_.GetEtcdClusterId();
   const MemberStates peer_states = co_await peers_.FetchStatesAndHistory();
-  if (peers_.GetEtcdClusterId() != etcd_cluster_id) WithdrawLog();
+  if (peers_.GetEtcdClusterId() != etcd_cluster_id) planner_.WithdrawLog();
   if (peers_.IsSpare()) co_return co_await SuperviseSpare(peer_states);
   for (const v1::MemberState& peer_state : peer_states) {
     if (IsPlanFor(peer_state.plan(), state_)) co_return co_await FollowPlan(peer_state.plan());
@@ -304,98 +244,22 @@ Task<absl::Status> Supervisor::SuperviseStoppedMember() {
   if (absl::c_any_of(peer_states, HasQuorum)) {
     co_return AddContext(co_await Rejoin(peer_states, state_.name()), "cannot rejoin yet");
   }
-  for (const v1::MemberState& peer_state : peer_states) {
-    uint32_t& handled_count = handled_failure_counts_[peer_state.name()];
-    const uint32_t count = peer_state.failed_start_count();
-    if (std::exchange(handled_count, count) == count || !IsFailingToStart(peer_state)) continue;
-    const absl::Status status = co_await CopyEntries(peer_state);
-    if (status.ok()) continue;
-    LogEvent(LogLevel::kWarning, "etcd_log_not_copied",
-             {{"peer", peer_state.name()}, {"error", status}});
-  }
-  if (state_.stop_token().empty()) KL_CO_RETURN_IF_ERROR(co_await PublishLog());
-  co_return co_await MaybeRestartCluster(peer_states);
-}
-
-Task<absl::Status> Supervisor::CopyEntries(const v1::MemberState& peer_state) {
-  if (!IsSameHistory(peer_state.history(), GetState().history())) co_return absl::OkStatus();
-  KL_CO_ASSIGN_OR_RETURN(const v1::LogSummary log, co_await ReadLog());
-  v1::ReadLogEntriesRequest request;
-  request.set_after_index(log.commit_index());
-  request.set_last_index(UINT64_MAX);
-  KL_CO_ASSIGN_OR_RETURN(v1::LogEntries entries,
-                         co_await peers_.FetchLogEntries(peer_state.name(), request));
-  WithdrawLog();
-  KL_CO_ASSIGN_OR_RETURN(
-      const bool is_changed,
-      co_await RunOnPool(
-          runtime_, Pool::kDisk,
-          std::bind_front(AppendLogEntries, GetEtcdDirectory(config_), std::move(entries))));
-  if (is_changed) LogEvent(LogLevel::kWarning, "etcd_log_copied", {{"peer", peer_state.name()}});
-  co_return absl::OkStatus();
-}
-
-Task<absl::Status> Supervisor::MaybeRestartCluster(const MemberStates& peer_states) {
-  if (peer_states.size() < peers_.GetCount()) {
-    co_return MakeWaitingStatus(
-        "waiting for the other two metadata nodes: a restarted node cannot exclude that its disk "
-        "is old; if one is lost for good, start a replacement with its host name and an empty "
-        "data directory, which loses nothing");
-  }
-  const std::vector<std::string> tokens = GetStopTokens(peer_states);
-  const bool are_peers_stopped = tokens.size() == peers_.GetCount();
-  if (are_peers_stopped) {
-    KL_CO_RETURN_IF_ERROR(co_await peers_.ConfirmOwnAddress(peer_states.front().name()));
-  }
-  if (!are_peers_stopped || tokens != GetStopTokens(co_await peers_.FetchStatesAndNames())) {
-    co_return MakeWaitingStatus("waiting for the other metadata nodes to reach a quorum or stop");
-  }
-  MemberStates states = peer_states;
-  states.push_back(GetState());
-  KL_CO_ASSIGN_OR_RETURN(states,
-                         RemoveLogsOfOtherHistories(std::move(states), config_.cluster_id()));
-  KL_CO_RETURN_IF_ERROR(co_await CheckLogsWithoutHistory(states));
-  KL_CO_ASSIGN_OR_RETURN(const v1::RestartPlan plan, PlanRestart(states));
-  if (!IsPlanFor(plan, states.back())) {
-    co_return MakeWaitingStatus("waiting for the members with more recent logs to start");
-  }
+  co_await planner_.CopyLogsOfFailingPeers(peer_states);
+  if (state_.stop_token().empty())
+    KL_CO_RETURN_IF_ERROR(co_await planner_.PublishLog(is_disk_damaged_));
+  KL_CO_ASSIGN_OR_RETURN(const v1::RestartPlan plan,
+                         co_await planner_.ChoosePlan(peer_states, GetState()));
   co_return co_await FollowPlan(plan);
 }
 
-Task<absl::Status> Supervisor::CheckLogsWithoutHistory(const MemberStates& states) {
-  const auto has_history = [](const v1::MemberState& state) {
-    return state.has_log() && state.members().has_history();
-  };
-  if (absl::c_any_of(states, has_history)) co_return absl::OkStatus();
-  const std::vector<std::string> tokens = GetStopTokens(states);
-  if (tokens == compared_stop_tokens_) co_return comparison_status_;
-  const auto foreign_name = co_await migration::FindForeignLog(
-      RankByLog(states), kSoleVoterTermIncrement,
-      [this](std::string name, v1::ReadLogEntriesRequest request) {
-        return name == state_.name() ? ReadEntries(std::move(request))
-                                     : peers_.FetchLogEntries(std::move(name), std::move(request));
-      });
-  absl::Status status = foreign_name.status();
-  if (!status.ok() && !HasErrorCode(status, ErrorCode::kFailedPrecondition)) co_return status;
-  if (status.ok() && foreign_name->has_value()) {
-    if (**foreign_name == state_.name()) {
-      WithdrawLog();
-      KL_CO_RETURN_IF_ERROR(co_await peers_.SetDataAside());
-    }
-    status = MakeWaitingStatus("waiting for " + **foreign_name + " to set its log aside");
-  }
-  compared_stop_tokens_ = tokens;
-  comparison_status_ = status;
-  co_return status;
-}
-
 Task<absl::Status> Supervisor::FollowPlan(const v1::RestartPlan& plan) {
-  KL_CO_RETURN_IF_ERROR(co_await PublishLog());
+  KL_CO_RETURN_IF_ERROR(co_await planner_.PublishLog(is_disk_damaged_));
   if (!IsPlanFor(plan, state_)) co_return MakeWaitingStatus("the log has changed on disk");
   EtcdStartMode mode = EtcdStartMode::kResume;
   if (plan.mode() == v1::RestartPlan::BOOTSTRAP) mode = EtcdStartMode::kBootstrap;
   if (plan.mode() == v1::RestartPlan::SOLE_VOTER) mode = EtcdStartMode::kSoleVoter;
-  KL_CO_RETURN_IF_ERROR(co_await StartEtcd(mode, ListSlotHolders(), plan.cluster_token()));
+  KL_CO_RETURN_IF_ERROR(co_await StartEtcd(mode, ListSlotHolders(), plan));
+  voter_count_ = plan.voter_count() > 0 ? plan.voter_count() : peers_.GetNames().names_size();
   *state_.mutable_plan() = plan;
   co_return absl::OkStatus();
 }
@@ -404,7 +268,7 @@ Task<absl::Status> Supervisor::Rejoin(const MemberStates& peer_states, std::stri
   const std::vector<EtcdClient*> leaders = peers_.SelectMembers(peer_states, IsIntactLeader);
   if (leaders.empty()) co_return MakeLeaderWaitingStatus(peer_states);
   EtcdClient& leader = *leaders.front();
-  WithdrawLog();
+  planner_.WithdrawLog();
   KL_CO_RETURN_IF_ERROR(
       co_await peers_.ConfirmOwnAddress(absl::c_find_if(peer_states, IsIntactLeader)->name()));
   KL_CO_ASSIGN_OR_RETURN(
@@ -417,6 +281,7 @@ Task<absl::Status> Supervisor::Rejoin(const MemberStates& peer_states, std::stri
   }
   KL_CO_ASSIGN_OR_RETURN(const etcd::StatusResponse peer_status, co_await leader.GetStatus());
   KL_CO_RETURN_IF_ERROR(co_await StartEtcd(EtcdStartMode::kJoin, admission.members));
+  voter_count_ = admission.members.size() - 1;
   run_->learner_id = admission.learner_id;
   run_->catch_up_index = peer_status.commit_index();
   co_return absl::OkStatus();
@@ -426,63 +291,10 @@ Task<absl::Status> Supervisor::WaitUntilNamesAreStored() {
   const auto has_names = [this](const v1::MemberState& peer) {
     return peer.members().epoch() >= peers_.GetNames().epoch();
   };
-  while (absl::c_count_if(co_await peers_.FetchStates(), has_names) < kMemberCount - 1) {
+  while (std::cmp_less(absl::c_count_if(co_await peers_.FetchStates(), has_names),
+                       peers_.GetRequiredCount())) {
     co_await runtime_.Sleep(kRecoveringPollInterval);
   }
-  co_return absl::OkStatus();
-}
-
-Task<absl::Status> Supervisor::ResetRoster(std::string stored_roster) {
-  absl::StatusOr<v1::Roster> roster = ParseRoster(stored_roster);
-  if (run_->is_forced) {
-    // The roster may be old, and the third node may never store any names.
-    const uint32_t cluster_version = roster.ok() ? roster->cluster_version() : 0;
-    *roster.emplace().mutable_members() = peers_.GetNames();
-    roster->set_cluster_version(cluster_version);
-    roster->set_revision(runtime_.GenerateRandom() / 2);
-    roster->mutable_members()->set_epoch(peers_.GetNames().epoch() + kRecoveryEpochIncrement);
-  } else if (!roster.ok() || !roster->has_vacancy()) {
-    co_return absl::OkStatus();
-  }
-  roster->clear_vacancy();
-  co_return (co_await RosterEditor(local_etcd_, nodes_).ReplaceRoster(stored_roster, *roster))
-      .status();
-}
-
-Task<absl::Status> Supervisor::FollowRoster(std::string stored_roster) {
-  RosterEditor editor(local_etcd_, nodes_);
-  v1::Roster roster;
-  *roster.mutable_members() = peers_.GetNames();
-  if (!stored_roster.empty()) {
-    KL_CO_ASSIGN_OR_RETURN(roster, ParseRoster(stored_roster));
-  }
-  KL_CO_RETURN_IF_ERROR(CheckClusterVersion(roster.cluster_version()));
-  if (stored_roster.empty() && run_->mode == EtcdStartMode::kBootstrap) {
-    roster.set_cluster_version(GetSupportedVersions().newest_version);
-  }
-  // The override can lose the commit of a version that this process has learned.
-  const bool lacks_version = GetClusterVersion(roster) < runtime_.GetClusterVersion();
-  if (lacks_version) roster.set_cluster_version(runtime_.GetClusterVersion());
-  const uint64_t etcd_cluster_id = peers_.GetEtcdClusterId();
-  const bool lacks_history = roster.members().etcd_cluster_id() != etcd_cluster_id;
-  if (lacks_history) {
-    // An earlier release derived etcd's identifier from the addresses, which a restore keeps.
-    const bool is_id_random =
-        run_->mode == EtcdStartMode::kBootstrap || !config_.cluster_id().empty();
-    v1::History history;
-    history.set_cluster_id(config_.cluster_id());
-    history.add_ids(is_id_random ? etcd_cluster_id : runtime_.GenerateRandom());
-    history.set_creation_unix_ms(runtime_.GetUnixMilliseconds());
-    *roster.mutable_members()->mutable_history() = std::move(history);
-    roster.mutable_members()->set_etcd_cluster_id(etcd_cluster_id);
-  }
-  if (lacks_history || lacks_version || stored_roster.empty()) {
-    KL_CO_ASSIGN_OR_RETURN(roster, co_await editor.ReplaceRoster(stored_roster, std::move(roster)));
-  }
-  runtime_.RaiseClusterVersion(GetClusterVersion(roster));
-  KL_CO_RETURN_IF_ERROR(co_await peers_.StoreNames(roster.members()));
-  // Another supervisor may be faster, and the next round repeats it.
-  co_await IgnoreResult(editor.AdvanceVacancy(roster));
   co_return absl::OkStatus();
 }
 
@@ -523,11 +335,11 @@ Task<absl::Status> Supervisor::HandleQuorum(std::string stored_roster) {
       GetGauge("metadata_database_bytes", "Size of this member's etcd database file.");
   KL_CO_ASSIGN_OR_RETURN(const etcd::StatusResponse status, co_await local_etcd_.GetStatus());
   size_gauge.Set(static_cast<double>(status.database_size()));
-  int voter_count = 0;
-  if (run_->mode == EtcdStartMode::kSoleVoter) {
-    KL_CO_ASSIGN_OR_RETURN(const etcd::MemberListResponse list, co_await local_etcd_.ListMembers());
+  KL_CO_ASSIGN_OR_RETURN(const etcd::MemberListResponse list, co_await local_etcd_.ListMembers());
+  voter_count_ = std::ranges::count(list.members(), false, &etcd::Member::is_learner);
+  const bool is_sole_voter = run_->mode == EtcdStartMode::kSoleVoter;
+  if (is_sole_voter) {
     for (const etcd::Member& member : list.members()) {
-      voter_count += member.is_learner() ? 0 : 1;
       // --force-new-cluster can leave a learner of the old cluster, which would block additions.
       if (member.is_learner() && !run_->had_quorum) {
         KL_CO_RETURN_IF_ERROR(co_await local_etcd_.RemoveMember(member.id()));
@@ -536,7 +348,7 @@ Task<absl::Status> Supervisor::HandleQuorum(std::string stored_roster) {
     // No other member joins, and so no coordinator writes, until `has_quorum` is published.
     if (!run_->had_quorum) {
       KL_CO_RETURN_IF_ERROR(co_await ReplaceRecoveryMarker(runtime_, local_etcd_));
-      KL_CO_RETURN_IF_ERROR(co_await ResetRoster(stored_roster));
+      KL_CO_RETURN_IF_ERROR(co_await roster_upkeep_.ResetRoster(stored_roster, run_->is_forced));
       KL_CO_ASSIGN_OR_RETURN(stored_roster,
                              co_await local_etcd_.ReadValue(kRosterKey, kRequestTimeout));
     }
@@ -556,29 +368,29 @@ Task<absl::Status> Supervisor::HandleQuorum(std::string stored_roster) {
   stall_count_ = 0;
   state_.clear_failed_start_count();
   ClearDiskFindings();
-  KL_CO_RETURN_IF_ERROR(co_await FollowRoster(std::move(stored_roster)));
+  KL_CO_RETURN_IF_ERROR(co_await roster_upkeep_.FollowRoster(
+      std::move(stored_roster), run_->mode == EtcdStartMode::kBootstrap));
   if (!run_->is_access_restricted && state_.is_leader()) {
     KL_CO_RETURN_IF_ERROR(
         AddContext(co_await RestrictAccess(local_etcd_), "cannot enable access control"));
     run_->is_access_restricted = true;
   }
-  if (voter_count == 1)
+  if (!is_sole_voter) co_return absl::OkStatus();
+  if (voter_count_ == 1) {
     co_return MakeWaitingStatus("writes wait for a second metadata node to join");
-  if (voter_count > 1) {
-    // The disk has been in use without interruption, so it cannot have been rolled back.
-    co_await StopEtcd("a second voter has joined");
-    co_return co_await StartEtcd(EtcdStartMode::kResume, ListSlotHolders());
   }
-  co_return absl::OkStatus();
+  // The disk has been in use without interruption, so it cannot have been rolled back.
+  co_await StopEtcd("a second voter has joined");
+  co_return co_await StartEtcd(EtcdStartMode::kResume, ListSlotHolders());
 }
 
 Task<absl::Status> Supervisor::HandleDamage() {
   absl::Status damage = run_->check.GetStatus();
   const MemberStates peer_states = co_await peers_.FetchStates();
   // The log has its own checksums, so the member's vote stays valid until it can be spared.
-  bool is_dispensable = absl::c_all_of(peer_states, HasQuorum) &&
-                        peer_states.size() == peers_.GetCount() &&
-                        absl::c_any_of(peer_states, IsIntactLeader);
+  bool is_dispensable =
+      std::cmp_greater_equal(absl::c_count_if(peer_states, HasQuorum), peers_.GetRequiredCount()) &&
+      absl::c_any_of(peer_states, IsIntactLeader);
   for (const v1::MemberState& peer : peer_states) {
     if (state_.is_leader() && peer.has_quorum() && peer.integrity() == v1::MemberState::INTACT) {
       co_await IgnoreResult(local_etcd_.TransferLeadership(peer.member_id()));
@@ -603,7 +415,7 @@ Task<absl::Status> Supervisor::HandleMissingQuorum(absl::Status read_status) {
   const std::vector<EtcdClient*> leaders = peers_.SelectMembers(peer_states, IsIntactLeader);
   if (peers_.IsSpare()) {
     co_await StopEtcd("a spare has taken its slot");
-  } else if (peer_states.size() < peers_.GetCount() && leaders.empty()) {
+  } else if (peer_states.size() < peers_.GetRequiredCount() && leaders.empty()) {
     // A stopped member could neither rejoin nor restart.
     run_->stall_start_time = runtime_.GetTime();
   } else if (!has_peer_quorum && IsQuorumImpossible(peer_states)) {
@@ -617,7 +429,8 @@ Task<absl::Status> Supervisor::HandleMissingQuorum(absl::Status read_status) {
     stall_count_ = std::min(stall_count_ + 1, kMaxStallDoublings);
     // The peer's quorum includes this member's vote, so the member works but cannot serve reads.
     if (has_peer_quorum && !run_->had_quorum && run_->mode == EtcdStartMode::kResume &&
-        absl::c_count_if(peer_states, std::mem_fn(&v1::MemberState::running)) == 1) {
+        absl::c_count_if(peer_states, std::mem_fn(&v1::MemberState::running)) ==
+            peers_.GetNames().names_size() / 2) {
       state_.set_failed_start_count(state_.failed_start_count() + 1);
       state_.set_is_directory_suspect(true);
     }
@@ -649,10 +462,10 @@ bool Supervisor::IsQuorumImpossible(const MemberStates& peer_states) const {
   if (run_->mode == EtcdStartMode::kSoleVoter) return false;
   // A peer whose token is in this member's plan is about to start.
   const v1::RestartPlan& plan = state_.plan();
-  const size_t absent_count = absl::c_count_if(peer_states, [&](const v1::MemberState& state) {
-    return !state.running() && !IsPlanFor(plan, state);
+  const size_t running_count = absl::c_count_if(peer_states, [&](const v1::MemberState& state) {
+    return state.running() || IsPlanFor(plan, state);
   });
-  return run_->IsLearner() ? absent_count > 0 : absent_count == peers_.GetCount();
+  return running_count + (run_->IsLearner() ? 0 : 1) < std::max<size_t>(voter_count_ / 2 + 1, 2);
 }
 
 Task<absl::Status> Supervisor::MaybePromote(EtcdClient& leader) {
@@ -665,13 +478,14 @@ Task<absl::Status> Supervisor::MaybePromote(EtcdClient& leader) {
 
 Task<absl::Status> Supervisor::StartEtcd(EtcdStartMode mode,
                                          const std::vector<v1::NodeDescription>& members,
-                                         std::string cluster_token) {
+                                         const v1::RestartPlan& plan) {
   static prometheus::Counter& start_counter =
       GetCounter("metadata_etcd_starts_total", "Times that this node has started etcd.");
-  WithdrawLog();
+  planner_.WithdrawLog();
   KL_CO_RETURN_IF_ERROR(co_await RunOnPool(
-      runtime_, Pool::kDisk, std::bind_front(PrepareDirectory, GetEtcdDirectory(config_), mode)));
-  log_error_start_time_.reset();
+      runtime_, Pool::kDisk,
+      std::bind_front(PrepareDirectory, GetEtcdDirectory(config_), mode, plan.min_term())));
+  planner_.ClearLogError();
   if (mode == EtcdStartMode::kJoin) ClearDiskFindings();
   if (mode == EtcdStartMode::kBootstrap) {
     v1::MemberNames names = peers_.GetNames();
@@ -680,8 +494,8 @@ Task<absl::Status> Supervisor::StartEtcd(EtcdStartMode mode,
     peers_.SetEtcdClusterId(0);
     KL_CO_RETURN_IF_ERROR(co_await peers_.StoreNames(std::move(names)));
   }
-  KL_CO_ASSIGN_OR_RETURN(auto process,
-                         EtcdProcess::Start(etcd_program_, config_, mode, members, cluster_token));
+  KL_CO_ASSIGN_OR_RETURN(auto process, EtcdProcess::Start(etcd_program_, config_, mode, members,
+                                                          plan.cluster_token()));
   run_.emplace(std::move(process), mode, runtime_.GetTime(),
                MemberCheck(runtime_, config_, local_etcd_, peers_));
   start_counter.Increment();
@@ -703,39 +517,6 @@ Task<void> Supervisor::StopEtcd(std::string_view reason) {
   state_.clear_integrity();
   state_.clear_check_error();
   state_.clear_is_leader();
-}
-
-Task<absl::Status> Supervisor::PublishLog() {
-  absl::StatusOr<v1::LogSummary> log = co_await ReadLog();
-  if (is_disk_damaged_) log = absl::DataLossError("the database is damaged");
-  // An unreadable log may be intact, and the only one with a confirmed write.
-  if (HasErrorCode(log.status(), ErrorCode::kIoError)) {
-    if (!log_error_start_time_) log_error_start_time_ = runtime_.GetTime();
-    if (runtime_.GetTime() < *log_error_start_time_ + kUnreadableLogTimeout) {
-      WithdrawLog();
-      co_return AddContext(log.status(),
-                           fmt::format("remove the cause, or the log counts as corrupt after {} s",
-                                       kUnreadableLogTimeout.count()));
-    }
-  } else {
-    log_error_start_time_.reset();
-  }
-  if (!log.ok() && !absl::IsNotFound(log.status())) {
-    LogEvent(LogLevel::kError, "etcd_log_unusable", {{"error", log.status()}});
-  }
-  const std::string bytes = log.ok() ? log->SerializeAsString() : "";
-  if (!state_.stop_token().empty() && bytes == state_.log().SerializeAsString()) {
-    co_return absl::OkStatus();
-  }
-  state_.set_stop_token(runtime_.GenerateRandomBytes(kStopTokenBytes));
-  state_.clear_log();
-  if (log.ok()) *state_.mutable_log() = *std::move(log);
-  co_return absl::OkStatus();
-}
-
-void Supervisor::WithdrawLog() {
-  state_.clear_stop_token();
-  state_.clear_log();
 }
 
 }  // namespace keylease::metadata

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <filesystem>
-#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -11,6 +10,8 @@
 #include "metadata/etcd_process.h"
 #include "metadata/leadership_transfer.h"
 #include "metadata/member_check.h"
+#include "metadata/restart_planner.h"
+#include "metadata/roster_upkeep.h"
 #include "metadata/supervisor_peers.h"
 
 namespace keylease::metadata {
@@ -20,25 +21,20 @@ namespace keylease::metadata {
 //
 //  - Rejoin. If the others have a quorum, it takes its slot again as a new learner (roster.h),
 //    erases its directory, catches up and is promoted.
-//  - Restart. If all three are stopped, their logs are compared (restart_plan.h). The members of
-//    the plan start, and the others rejoin.
+//  - Restart. If all three are stopped, or four of five and the fifth does not respond, their logs
+//    are compared (restart_planner.h). The members of the plan start, and the others rejoin.
 //
-// Supervisors only read each other's state. Two reads with the same stop tokens prove that all
-// three were stopped at once. The first member to start publishes its plan, and another follows it
+// The first member to start publishes its plan, and another follows it
 // only while its own token is the one in the plan. A running member stops only if it lacks a
 // quorum and could start again. A working voter of a cluster that has a leader never stops, so
 // neither a partition nor a slow link costs its vote.
 //
-// If the etcd with the most recent log keeps failing to start, the stopped members copy the end of
-// that log, so that they can restart without it.
-//
 // A running member checks its database (member_check.h). A rejoining member copies etcd's leader,
 // and so waits until the leader is intact. A damaged member hands over the leadership, and rejoins
-// once the other two have a quorum without it.
+// once the others have a quorum without it.
 //
-// A spare rejoins in the slot of a node that neither other member has reached for a while, and that
-// node is a spare when it returns. "All three" are those of the latest names that a node has
-// stored.
+// A spare rejoins in the slot of a node that no other member has reached for a while, and that node
+// is a spare when it returns. The members are those of the latest names that a node has stored.
 //
 // A process rejoins or plans a restart only if a peer reaches it at its node's address. So a host
 // that returns after its replacement evicts nobody.
@@ -48,7 +44,7 @@ namespace keylease::metadata {
 // Not thread-safe.
 class Supervisor {
  public:
-  // `config` must name three metadata nodes besides the spares. The destructor kills etcd.
+  // `config` must name three or five metadata nodes besides the spares. The destructor kills etcd.
   Supervisor(Runtime& runtime, v1::NodeConfig config, const TlsContext& tls,
              std::filesystem::path etcd_program);
 
@@ -58,7 +54,9 @@ class Supervisor {
   v1::MemberState GetState() const;
   // Also has the log while etcd runs.
   Task<v1::MemberState> ReadStateWithLog();
-  Task<absl::StatusOr<v1::LogEntries>> ReadEntries(v1::ReadLogEntriesRequest request);
+  Task<absl::StatusOr<v1::LogEntries>> ReadEntries(v1::ReadLogEntriesRequest request) {
+    return planner_.ReadEntries(std::move(request));
+  }
   Task<absl::StatusOr<uint64_t>> IdentifyPeer(std::string name) {
     return peers_.IdentifyPeer(std::move(name));
   }
@@ -73,7 +71,7 @@ class Supervisor {
   struct EtcdRun {
     std::unique_ptr<EtcdProcess> process;
     EtcdStartMode mode;
-    // Since when a quorum has been missing with both peers reachable.
+    // Since when a quorum has been missing with enough peers reachable for a restart.
     TimePoint stall_start_time;
     MemberCheck check;
     bool is_access_restricted = false;
@@ -112,27 +110,14 @@ class Supervisor {
   bool IsQuorumImpossible(const MemberStates& peer_states) const;
   Task<absl::Status> Rejoin(const MemberStates& peer_states, std::string replaced_name);
   Task<absl::Status> WaitUntilNamesAreStored();
-  // Ends the vacancy of the old cluster, whose members a sole voter has removed.
-  Task<absl::Status> ResetRoster(std::string stored_roster);
-  Task<absl::Status> FollowRoster(std::string stored_roster);
   Task<void> MonitorPeers();
   Task<void> MonitorSetAsideData();
   std::vector<v1::NodeDescription> ListSlotHolders() const;
   Task<absl::Status> MaybePromote(EtcdClient& leader);
-  // Makes this member's log as recent as the peer's. etcd must be stopped.
-  Task<absl::Status> CopyEntries(const v1::MemberState& peer_state);
-  Task<absl::Status> MaybeRestartCluster(const MemberStates& peer_states);
-  // Fails while a log of an earlier release may be of another history, and sets it aside if it is
-  // this member's (migration/log_comparison.h).
-  Task<absl::Status> CheckLogsWithoutHistory(const MemberStates& states);
   Task<absl::Status> FollowPlan(const v1::RestartPlan& plan);
   Task<absl::Status> StartEtcd(EtcdStartMode mode, const std::vector<v1::NodeDescription>& members,
-                               std::string cluster_token = {});
+                               const v1::RestartPlan& plan = v1::RestartPlan::default_instance());
   Task<void> StopEtcd(std::string_view reason);
-  Task<absl::StatusOr<v1::LogSummary>> ReadLog();
-  // Reads the log and, if it differs from the published one, publishes it with a new stop token.
-  Task<absl::Status> PublishLog();
-  void WithdrawLog();
 
   Runtime& runtime_;
   const v1::NodeConfig config_;
@@ -145,23 +130,20 @@ class Supervisor {
   LeadershipTransfer leadership_{runtime_, config_, local_etcd_, peers_,
                                  [this] { return GetState(); }};
 
+  RosterUpkeep roster_upkeep_{runtime_, config_, nodes_, local_etcd_, peers_};
   v1::MemberState state_;
+  RestartPlanner planner_{runtime_, config_, peers_, state_};
   absl::Status status_ = absl::UnavailableError("starting");
   bool is_recovery_forced_ = false;
   bool has_set_aside_data_ = false;
   std::optional<EtcdRun> run_;
+  // As of the start of etcd or of its last quorum.
+  size_t voter_count_ = 0;
   // These three are since the last successful check of the database.
   int stall_count_ = 0;
   int crash_count_ = 0;
   // The database has failed a check, so its log takes no part in a restart.
   bool is_disk_damaged_ = false;
-  // Since when every read of the log for a restart has given an I/O error.
-  std::optional<TimePoint> log_error_start_time_;
-  // By peer, its `failed_start_count` when this node last considered copying its entries.
-  std::map<std::string, uint32_t> handled_failure_counts_;
-  // The last result of CheckLogsWithoutHistory, and the logs for which it holds.
-  std::vector<std::string> compared_stop_tokens_;
-  absl::Status comparison_status_;
   TaskGroup task_;
 };
 

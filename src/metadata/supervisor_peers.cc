@@ -82,7 +82,11 @@ std::optional<v1::History> SupervisorPeers::GetHistory() const {
   return GetMemberHistory(names_, etcd_cluster_id_);
 }
 
-size_t SupervisorPeers::GetCount() const { return kMemberCount - (IsSpare() ? 0 : 1); }
+size_t SupervisorPeers::GetCount() const { return names_.names_size() - (IsSpare() ? 0 : 1); }
+
+size_t SupervisorPeers::GetRequiredCount() const {
+  return GetCount() - GetMaxAbsentCount(names_.names_size());
+}
 
 Task<absl::Status> SupervisorPeers::StoreNames(v1::MemberNames names) {
   if (names.SerializeAsString() == names_.SerializeAsString()) co_return absl::OkStatus();

@@ -9,12 +9,17 @@
 #include <string>
 #include <vector>
 
+#include "base/status.h"
 #include "keylease/v1/metadata.grpc.pb.h"
 #include "metadata/etcd_client.h"
 
 namespace keylease::metadata {
 
 using MemberStates = std::vector<v1::MemberState>;
+
+inline absl::Status MakeWaitingStatus(std::string_view reason) {
+  return MakeError(ErrorCode::kUnavailable, reason);
+}
 
 inline bool HasQuorum(const v1::MemberState& member) { return member.has_quorum(); }
 bool IsIntactLeader(const v1::MemberState& member);
@@ -41,6 +46,8 @@ class SupervisorPeers {
 
   // The number of other nodes that hold a slot.
   size_t GetCount() const;
+  // How many of them a restart or a replacement needs.
+  size_t GetRequiredCount() const;
   // Returns the states of those of them that respond, in the order of the configuration.
   Task<MemberStates> FetchStates() { return FetchStates(/*holds_slot=*/true); }
   // The same, after storing the latest names that any node of this history knows.

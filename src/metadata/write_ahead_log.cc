@@ -251,6 +251,7 @@ absl::StatusOr<v1::LogSummary> ReadLogSummary(const std::filesystem::path& direc
   summary.set_last_term(log.last_term);
   summary.set_last_index(log.last_index);
   summary.set_commit_index(log.hard_state.commit_index());
+  summary.set_current_term(std::max(log.hard_state.term(), log.last_term));
   for (const uint64_t id : ApplyMembershipChanges(log, log.last_index, base_ids)) {
     summary.add_voter_ids(id);
   }
@@ -282,6 +283,15 @@ absl::Status CommitWholeLog(const std::filesystem::path& directory) {
   etcdwal::HardState hard_state;
   hard_state.set_term(std::max(log.hard_state.term(), log.last_term) + kSoleVoterTermIncrement);
   hard_state.set_commit_index(log.last_index);
+  return SaveLog(hard_state, log);
+}
+
+absl::Status RaiseLogTerm(const std::filesystem::path& directory, uint64_t term) {
+  KL_ASSIGN_OR_RETURN(LogContent log, ReadLog(directory));
+  if (log.hard_state.term() >= term) return absl::OkStatus();
+  etcdwal::HardState hard_state;
+  hard_state.set_term(term);
+  hard_state.set_commit_index(log.hard_state.commit_index());
   return SaveLog(hard_state, log);
 }
 

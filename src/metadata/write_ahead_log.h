@@ -21,6 +21,9 @@ absl::StatusOr<v1::LogSummary> ReadLogSummary(const std::filesystem::path& direc
 // the term so that no log of the old cluster compares as more recent.
 absl::Status CommitWholeLog(const std::filesystem::path& directory);
 
+// Makes a stopped member refuse the leaders and candidates of terms below `term`.
+absl::Status RaiseLogTerm(const std::filesystem::path& directory, uint64_t term);
+
 absl::StatusOr<v1::LogEntries> ReadLogEntries(const std::filesystem::path& directory,
                                               const v1::ReadLogEntriesRequest& request);
 

@@ -1,4 +1,4 @@
-// Three live metadata nodes, and sessions on them.
+// Live metadata nodes, and sessions on them.
 #pragma once
 
 #include <gtest/gtest.h>

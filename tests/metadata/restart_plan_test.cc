@@ -63,6 +63,63 @@ TEST(RestartPlanTest, ResumesTheTwoMostRecentLogsByTermThenIndex) {
             "RESUME a b");
 }
 
+// Members "a" to "e", with logs of one term that end at `indexes`. Index 0 is an empty disk.
+std::vector<v1::MemberState> MakeFiveMembers(const Ids& indexes,
+                                             const Ids& voter_ids = {1, 2, 3, 4, 5}) {
+  std::vector<v1::MemberState> members;
+  for (const uint64_t index : indexes) {
+    const std::string name(1, static_cast<char>('a' + members.size()));
+    members.push_back(index == 0 ? MakeEmptyMember(name)
+                                 : MakeMember(name, {members.size() + 1, 2, index, voter_ids}));
+  }
+  return members;
+}
+
+// Supervisors that reach different peers may follow all of these plans at once.
+TEST(RestartPlanTest, NoPlansOfFiveMembersTogetherStartAQuorumThatLacksAConfirmedWrite) {
+  constexpr uint64_t kWriteIndex = 3;
+  size_t plan_count = 0;
+  for (uint64_t digits = 0; digits < 5 * 5 * 5 * 5 * 5; ++digits) {
+    Ids indexes;
+    for (uint64_t rest = digits; indexes.size() < 5; rest /= 5) indexes.push_back(rest % 5);
+    // Three disks had the write, and one may have lost it.
+    if (std::ranges::count_if(indexes, [](uint64_t index) { return index >= kWriteIndex; }) < 2)
+      continue;
+    std::set<std::string> lacking_names;
+    for (size_t absent_index = 0; absent_index <= 5; ++absent_index) {
+      std::vector<v1::MemberState> members = MakeFiveMembers(indexes);
+      if (absent_index < 5) members.erase(members.begin() + static_cast<ptrdiff_t>(absent_index));
+      const auto plan = PlanRestart(members, absent_index < 5 ? 1 : 0);
+      if (!plan.ok()) continue;
+      ++plan_count;
+      ASSERT_EQ(plan->mode(), v1::RestartPlan::RESUME);
+      ASSERT_GE(plan->stop_tokens_size(), 3);
+      for (const auto& [name, token] : plan->stop_tokens()) {
+        if (indexes[name[0] - 'a'] < kWriteIndex) lacking_names.insert(name);
+      }
+    }
+    // The absent member may be running without the write.
+    ASSERT_LE(lacking_names.size(), 1) << testing::PrintToString(indexes);
+  }
+  EXPECT_GT(plan_count, 1000);
+}
+
+TEST(RestartPlanTest, FourOfFiveResumeAboveEveryTermThatOneOfThemHasSeen) {
+  std::vector<v1::MemberState> members = MakeFiveMembers({9, 9, 9, 5});
+  members[3].mutable_log()->set_current_term(7);
+  const v1::RestartPlan plan = PlanRestart(members, /*absent_count=*/1).value();
+  EXPECT_EQ(plan.stop_tokens_size(), 3);
+  EXPECT_EQ(plan.min_term(), 8);
+}
+
+TEST(RestartPlanTest, FourOfFiveNeitherBootstrapNorResumeAClusterOfThreeVoters) {
+  std::vector<v1::MemberState> members = MakeFiveMembers({0, 0, 0, 0});
+  members[0].set_bootstrap_permitted(true);
+  EXPECT_TRUE(absl::IsUnavailable(PlanRestart(members, /*absent_count=*/1).status()));
+  EXPECT_TRUE(absl::IsUnavailable(
+      PlanRestart(MakeFiveMembers({9, 9, 9, 0}, {1, 2, 3}), /*absent_count=*/1).status()));
+}
+
 v1::MemberState AddFailedStarts(v1::MemberState member, uint32_t count, bool is_suspect = false) {
   member.set_failed_start_count(count);
   member.set_is_directory_suspect(is_suspect);

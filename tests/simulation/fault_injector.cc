@@ -69,7 +69,7 @@ void FaultInjector::InjectFault() {
       [&] { cluster_.GetEtcd().SetReachable(name, false); },
       [&] { cluster_.GetEtcd().SetFaultPercent(Draw(30)); },
       [&] { stores.GetDisk(Draw(store::kReplicaCount)).FailWritesAfter(Draw(10)); },
-      [&] { cluster_.GetEtcd().DamageMember(Draw(metadata::kMemberCount)); },
+      [&] { cluster_.GetEtcd().DamageMember(Draw(metadata::kMinMemberCount)); },
       [&] { simulator_.FailNextAccept(name); },
       [&] { stores.GetDisk(bad_slot_).FlipRandomBit(".segment"); },
       [&] { RestartStoreOnDisk(CreateForeignDisk(stores.GetDescription().restore_epoch() + 1)); },

@@ -29,7 +29,7 @@ class RosterHistory final : public metadata::EtcdAdministrator {
       v1::NodeDescription& node = nodes_.emplace_back();
       node.set_name(fmt::format("metadata-{}", index));
       node.set_etcd_peer_address(node.name());
-      if (index >= metadata::kMemberCount) continue;
+      if (index >= metadata::kMinMemberCount) continue;
       roster.mutable_members()->add_names(node.name());
       AddMember(metadata::GetPeerUrl(node)).set_is_learner(false);
     }
@@ -125,7 +125,7 @@ class RosterHistory final : public metadata::EtcdAdministrator {
       if (is_spare && is_stopping_) continue;
       const auto admission = co_await editor.TakeSlot(
           node, is_spare ? roster.members().names(
-                               static_cast<int>(simulator_.DrawInteger(metadata::kMemberCount)))
+                               static_cast<int>(simulator_.DrawInteger(metadata::kMinMemberCount)))
                          : node.name());
       if (admission.ok()) own_id = admission->learner_id;
     }

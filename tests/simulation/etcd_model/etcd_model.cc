@@ -52,7 +52,7 @@ EtcdModel::EtcdModel(Simulator& simulator)
 
 metadata::EtcdMembers EtcdModel::Connect(Runtime& runtime, const std::string& client_name) {
   metadata::EtcdMembers members;
-  while (members.size() < metadata::kMemberCount) {
+  while (members.size() < metadata::kMinMemberCount) {
     members.push_back(std::make_shared<Member>(*this, runtime, client_name, members.size()));
   }
   return members;

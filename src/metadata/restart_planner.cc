@@ -1,0 +1,184 @@
+#include "metadata/restart_planner.h"
+
+#include <fmt/format.h>
+
+#include "absl/algorithm/container.h"
+#include "base/history.h"
+#include "base/logging.h"
+#include "metadata/etcd_process.h"
+#include "metadata/member_history.h"
+#include "metadata/restart_plan.h"
+#include "metadata/write_ahead_log.h"
+#include "migration/log_comparison.h"
+#include "runtime/combinators.h"
+
+namespace keylease::metadata {
+namespace {
+
+// A log that gives I/O errors for this long counts as corrupt.
+constexpr std::chrono::seconds kUnreadableLogTimeout{30};
+constexpr std::chrono::seconds kMinCopyInterval{2};
+constexpr size_t kStopTokenBytes = 16;
+
+std::vector<std::string> GetStopTokens(const MemberStates& members) {
+  std::vector<std::string> tokens;
+  for (const v1::MemberState& member : members) {
+    if (!member.stop_token().empty()) tokens.push_back(member.stop_token());
+  }
+  return tokens;
+}
+
+}  // namespace
+
+bool IsPlanFor(const v1::RestartPlan& plan, const v1::MemberState& member) {
+  const auto match = plan.stop_tokens().find(member.name());
+  return match != plan.stop_tokens().end() && match->second == member.stop_token();
+}
+
+Task<absl::StatusOr<v1::LogSummary>> RestartPlanner::ReadLog() {
+  return RunOnPool(runtime_, Pool::kDisk,
+                   std::bind_front(ReadLogSummary, GetEtcdDirectory(config_)));
+}
+
+Task<absl::StatusOr<v1::LogEntries>> RestartPlanner::ReadEntries(
+    v1::ReadLogEntriesRequest request) {
+  return RunOnPool(runtime_, Pool::kDisk,
+                   std::bind_front(ReadLogEntries, GetEtcdDirectory(config_), std::move(request)));
+}
+
+Task<absl::Status> RestartPlanner::PublishLog(bool is_disk_damaged) {
+  absl::StatusOr<v1::LogSummary> log = co_await ReadLog();
+  if (is_disk_damaged) log = absl::DataLossError("the database is damaged");
+  // An unreadable log may be intact, and the only one with a confirmed write.
+  if (HasErrorCode(log.status(), ErrorCode::kIoError)) {
+    if (!log_error_start_time_) log_error_start_time_ = runtime_.GetTime();
+    if (runtime_.GetTime() < *log_error_start_time_ + kUnreadableLogTimeout) {
+      WithdrawLog();
+      co_return AddContext(log.status(),
+                           fmt::format("remove the cause, or the log counts as corrupt after {} s",
+                                       kUnreadableLogTimeout.count()));
+    }
+  } else {
+    log_error_start_time_.reset();
+  }
+  if (!log.ok() && !absl::IsNotFound(log.status())) {
+    LogEvent(LogLevel::kError, "etcd_log_unusable", {{"error", log.status()}});
+  }
+  const std::string bytes = log.ok() ? log->SerializeAsString() : "";
+  if (!state_.stop_token().empty() && bytes == state_.log().SerializeAsString()) {
+    co_return absl::OkStatus();
+  }
+  state_.set_stop_token(runtime_.GenerateRandomBytes(kStopTokenBytes));
+  state_.clear_log();
+  if (log.ok()) *state_.mutable_log() = *std::move(log);
+  co_return absl::OkStatus();
+}
+
+void RestartPlanner::WithdrawLog() {
+  state_.clear_stop_token();
+  state_.clear_log();
+}
+
+Task<void> RestartPlanner::CopyLogsOfFailingPeers(const MemberStates& peer_states) {
+  for (const v1::MemberState& peer_state : peer_states) {
+    uint32_t& handled_count = handled_failure_counts_[peer_state.name()];
+    const uint32_t count = peer_state.failed_start_count();
+    if (std::exchange(handled_count, count) == count || !IsFailingToStart(peer_state)) continue;
+    co_await CopyLog(peer_state);
+  }
+}
+
+Task<void> RestartPlanner::CopyLog(const v1::MemberState& peer_state) {
+  const absl::Status status = co_await CopyEntries(peer_state);
+  if (status.ok()) co_return;
+  LogEvent(LogLevel::kWarning, "etcd_log_not_copied",
+           {{"peer", peer_state.name()}, {"error", status}});
+}
+
+Task<absl::Status> RestartPlanner::CopyEntries(const v1::MemberState& peer_state) {
+  if (!IsSameHistory(peer_state.history(), peers_.GetHistory().value_or(v1::History())))
+    co_return absl::OkStatus();
+  KL_CO_ASSIGN_OR_RETURN(const v1::LogSummary log, co_await ReadLog());
+  v1::ReadLogEntriesRequest request;
+  request.set_after_index(log.commit_index());
+  request.set_last_index(UINT64_MAX);
+  KL_CO_ASSIGN_OR_RETURN(v1::LogEntries entries,
+                         co_await peers_.FetchLogEntries(peer_state.name(), request));
+  WithdrawLog();
+  KL_CO_ASSIGN_OR_RETURN(
+      const bool is_changed,
+      co_await RunOnPool(
+          runtime_, Pool::kDisk,
+          std::bind_front(AppendLogEntries, GetEtcdDirectory(config_), std::move(entries))));
+  if (is_changed) LogEvent(LogLevel::kWarning, "etcd_log_copied", {{"peer", peer_state.name()}});
+  co_return absl::OkStatus();
+}
+
+Task<absl::StatusOr<v1::RestartPlan>> RestartPlanner::ChoosePlan(MemberStates peer_states,
+                                                                 v1::MemberState own_state) {
+  if (peer_states.size() < peers_.GetRequiredCount()) {
+    co_return MakeWaitingStatus(fmt::format(
+        "waiting for {} metadata nodes: a restarted node cannot exclude that its disk is old; {}",
+        peers_.GetCount() == peers_.GetRequiredCount() ? "the other two"
+                                                       : "three of the other four",
+        kReplacementAdvice));
+  }
+  const std::vector<std::string> tokens = GetStopTokens(peer_states);
+  const bool are_peers_stopped = tokens.size() == peer_states.size();
+  if (are_peers_stopped) {
+    KL_CO_RETURN_IF_ERROR(co_await peers_.ConfirmOwnAddress(peer_states.front().name()));
+  }
+  const std::string names = peers_.GetNames().SerializeAsString();
+  if (!are_peers_stopped || tokens != GetStopTokens(co_await peers_.FetchStatesAndNames()) ||
+      names != peers_.GetNames().SerializeAsString()) {
+    co_return MakeWaitingStatus("waiting for the other metadata nodes to reach a quorum or stop");
+  }
+  const int absent_count = static_cast<int>(peers_.GetCount() - peer_states.size());
+  MemberStates states = std::move(peer_states);
+  states.push_back(std::move(own_state));
+  KL_CO_ASSIGN_OR_RETURN(states,
+                         RemoveLogsOfOtherHistories(std::move(states), config_.cluster_id()));
+  KL_CO_RETURN_IF_ERROR(co_await CheckLogsWithoutHistory(states));
+  const absl::StatusOr<v1::RestartPlan> plan = PlanRestart(states, absent_count);
+  if (plan.ok() && !IsPlanFor(*plan, states.back())) {
+    co_return MakeWaitingStatus("waiting for the members with more recent logs to start");
+  }
+  if (!plan.ok() && absent_count > 0 && states.back().has_log() &&
+      runtime_.GetTime() >= next_copy_time_) {
+    const v1::MemberState newest = RankByLog(states).front();
+    if (GetRecency(states.back()) < GetRecency(newest)) {
+      co_await CopyLog(newest);
+      next_copy_time_ = runtime_.GetTime() + kMinCopyInterval;
+    }
+  }
+  co_return plan;
+}
+
+Task<absl::Status> RestartPlanner::CheckLogsWithoutHistory(const MemberStates& states) {
+  const auto has_history = [](const v1::MemberState& state) {
+    return state.has_log() && state.members().has_history();
+  };
+  if (absl::c_any_of(states, has_history)) co_return absl::OkStatus();
+  const std::vector<std::string> tokens = GetStopTokens(states);
+  if (tokens == compared_stop_tokens_) co_return comparison_status_;
+  const auto foreign_name = co_await migration::FindForeignLog(
+      RankByLog(states), kSoleVoterTermIncrement,
+      [this](std::string name, v1::ReadLogEntriesRequest request) {
+        return name == state_.name() ? ReadEntries(std::move(request))
+                                     : peers_.FetchLogEntries(std::move(name), std::move(request));
+      });
+  absl::Status status = foreign_name.status();
+  if (!status.ok() && !HasErrorCode(status, ErrorCode::kFailedPrecondition)) co_return status;
+  if (status.ok() && foreign_name->has_value()) {
+    if (**foreign_name == state_.name()) {
+      WithdrawLog();
+      KL_CO_RETURN_IF_ERROR(co_await peers_.SetDataAside());
+    }
+    status = MakeWaitingStatus("waiting for " + **foreign_name + " to set its log aside");
+  }
+  compared_stop_tokens_ = tokens;
+  comparison_status_ = status;
+  co_return status;
+}
+
+}  // namespace keylease::metadata

@@ -125,6 +125,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [dependencies](decisions/dependencies.md): a RocksDB hang, the pinned etcd revision, private interfaces of gRPC, and etcd 3.5
 - [zones](decisions/zones.md): placing replicas and spares, and the gap after a zone's loss
 - [spare-metadata](decisions/spare-metadata.md): replacing a lost metadata node without an operator
+- [five-metadata-nodes](decisions/five-metadata-nodes.md): restarting four members without the fifth
 - [simulated-histories](decisions/simulated-histories.md): what the fault histories cover, and the broken builds that they catch
 - [metadata-checksums](decisions/metadata-checksums.md): detecting a corrupt etcd database
 - [backup](decisions/backup.md): backup and restore, the dashboard and installation
@@ -144,6 +145,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 
 - [store-layout](decisions/store-layout.md): where content lies on disk
 - [store-catch-up](decisions/store-catch-up.md): returning with an old or empty disk
+- [in-sync-set](decisions/in-sync-set.md): restarting beside a lost store, and the flaw that Spin found
 - [assigned-disk-identity](decisions/assigned-disk-identity.md): only `init` and `restore` issue a disk's identity
 - [store-damage](decisions/store-damage.md): corrupt, full and unresponsive disks
 - [store-runtime](decisions/store-runtime.md): the store as coroutines

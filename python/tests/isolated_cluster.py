@@ -96,6 +96,7 @@ class Cluster:
     def start_on_hosts(
         self,
         *,
+        metadata_count: int = 3,
         shard_count: int = 1,
         store_group_count: int = 1,
         worker_count: int = 1,
@@ -104,7 +105,7 @@ class Cluster:
     ) -> None:
         """Start each node in a network namespace that has the node's name."""
         nodes: list[dict[str, Any]] = [
-            *({"role": "metadata"} for _ in range(3)),
+            *({"role": "metadata"} for _ in range(metadata_count)),
             *({"role": "coordinator", "shard": index // 2} for index in range(2 * shard_count)),
             *(
                 {"role": "store", "store_group": index // 3}

@@ -107,7 +107,7 @@ absl::Status CheckDurableNodesKept(const ClusterDirectory& before, const Cluster
   if (count_members(before) != count_members(after)) {
     return MakeError(ErrorCode::kFailedPrecondition,
                      fmt::format("the number of metadata nodes cannot change from {} to {}; "
-                                 "restore a backup into a new cluster",
+                                 "a restore can change it",
                                  count_members(before), count_members(after)));
   }
   for (const Role role : {Role::kMetadata, Role::kStore}) {

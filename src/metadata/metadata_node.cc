@@ -20,7 +20,13 @@ class MetadataNode final : public HostedNode, public v1::Supervisor::CallbackSer
       : HostedNode(config.node()),
         runtime_(runtime),
         supervisor_(runtime, config, tls, std::move(etcd_program)),
-        server_(runtime, std::move(listener), {.get_status = [this] { return GetStatus(); }}) {}
+        server_(runtime, std::move(listener),
+                {.allowed_roles = {Role::kStore},
+                 .handle_request =
+                     [this](const Identity& /*store*/, net::Message request) {
+                       return supervisor_.HandleStoreRequest(std::move(request));
+                     },
+                 .get_status = [this] { return GetStatus(); }}) {}
 
   void FillStatus(v1::NodeStatus& status) const override { supervisor_.FillStatus(status); }
   Task<void> PrepareToStop() override { return supervisor_.Stop(); }

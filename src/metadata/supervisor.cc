@@ -11,6 +11,7 @@
 #include "base/metrics.h"
 #include "metadata/etcd_directory.h"
 #include "metadata/etcd_maintenance.h"
+#include "metadata/in_sync_service.h"
 #include "metadata/roster.h"
 #include "net/hosted_node.h"
 #include "net/node.h"
@@ -107,6 +108,13 @@ void Supervisor::FillStatus(v1::NodeStatus& status) const {
   if (run_) status.set_cpu_seconds(status.cpu_seconds() + run_->process->GetCpuSeconds());
   status.set_leader(state_.has_quorum() && state_.is_leader());
   status.set_is_spare(peers_.IsSpare());
+}
+
+Task<net::Message> Supervisor::HandleStoreRequest(net::Message request) {
+  if (state_.integrity() == v1::MemberState::INTACT) {
+    co_return co_await HandleInSyncRequest(runtime_, local_etcd_, std::move(request));
+  }
+  co_return MakeInSyncResponse(MakeWaitingStatus(state_.name() + " has no checked database"));
 }
 
 Task<absl::Status> Supervisor::PermitBootstrap() {
@@ -348,6 +356,7 @@ Task<absl::Status> Supervisor::HandleQuorum(std::string stored_roster) {
     // No other member joins, and so no coordinator writes, until `has_quorum` is published.
     if (!run_->had_quorum) {
       KL_CO_RETURN_IF_ERROR(co_await ReplaceRecoveryMarker(runtime_, local_etcd_));
+      KL_CO_RETURN_IF_ERROR(co_await DeleteInSyncRecords(local_etcd_));
       KL_CO_RETURN_IF_ERROR(co_await roster_upkeep_.ResetRoster(stored_roster, run_->is_forced));
       KL_CO_ASSIGN_OR_RETURN(stored_roster,
                              co_await local_etcd_.ReadValue(kRosterKey, kRequestTimeout));

@@ -13,6 +13,7 @@
 #include "metadata/restart_planner.h"
 #include "metadata/roster_upkeep.h"
 #include "metadata/supervisor_peers.h"
+#include "net/frames/message.h"
 
 namespace keylease::metadata {
 
@@ -61,6 +62,8 @@ class Supervisor {
     return peers_.IdentifyPeer(std::move(name));
   }
   void FillStatus(v1::NodeStatus& status) const;
+  // See in_sync_service.h.
+  Task<net::Message> HandleStoreRequest(net::Message request);
   Task<absl::Status> PermitBootstrap();
   Task<absl::Status> RequestForcedRecovery();
   // Returns the previous version.

@@ -15,6 +15,7 @@
 #define RECORD_READ_AFTER_COPY 9
 #define EXCLUDED_STORE_TRUSTS_RESTARTED_PEER 10
 #define CATCH_UP_FROM_EXCLUDED_PEER 11
+#define PERMIT_SURVIVES_RESTART_OF_PEER 12
 #ifndef MISTAKE
 #define MISTAKE 0
 #endif
@@ -65,9 +66,8 @@ byte grant_store = NONE, grant_slot, grant_id;
 
 /* An inclusion. It is void once its slot has had another grant. */
 #define IDLE 0
-#define RECORD_READ 1
-#define FENCED 2
-#define SENT 3
+#define FENCED 1
+#define SENT 2
 byte inclusion_step, inclusion_store, inclusion_slot;
 bit is_write_before_fence;
 
@@ -117,7 +117,7 @@ inline restart(store) {
   is_serving[store] = 0; copied_peers[store] = 0; read_set[store] = 0;
   for (i : 0 .. 2) {
     incarnation[AT(store, i)] = (i == store -> incarnation[AT(store, i)] + 1 : 255);
-    permit[AT(store, i)] = (MISTAKE == PERMIT_SURVIVES_RESTART -> exclusion_count : 0);
+    permit[AT(store, i)] = (MISTAKE == PERMIT_SURVIVES_RESTART && i == 2 -> exclusion_count : 0);
     copied_peers[i] = copied_peers[i] & ~(1 << store)
   }
   if
@@ -163,7 +163,17 @@ proctype Store(byte store) {
 /* The steps of a store that concern one peer. */
 proctype Link(byte store; byte peer) {
   do
-  :: d_step { !KNOWS(store, peer) -> incarnation[AT(store, peer)] = incarnation[AT(peer, peer)] }
+  /* A permit, and a request for one, is for the incarnation of the peer that the store knew. */
+  :: d_step {
+       !KNOWS(store, peer) ->
+       incarnation[AT(store, peer)] = incarnation[AT(peer, peer)];
+       if
+       :: MISTAKE != PERMIT_SURVIVES_RESTART_OF_PEER ->
+          permit[AT(store, peer)] = 0;
+          grant_id = (grant_store == store && grant_slot == peer -> 0 : grant_id)
+       :: else
+       fi
+     }
   :: d_step {
        !is_serving[store] && KNOWS(peer, store) ->
        has_write[store] = has_write[store] | has_write[peer];
@@ -181,7 +191,7 @@ proctype Link(byte store; byte peer) {
        IS_SUFFICIENT(store, peer, IN_SYNC_SET) -> start_serving(store)
      }
   :: d_step {
-       CONTAINS(EXCLUDED_SLOTS, peer) && grant_store == NONE &&
+       CONTAINS(EXCLUDED_SLOTS, peer) && grant_store == NONE && !is_acknowledged &&
        (exclusion_id[peer] != 0 || exclusion_count < MAX_EXCLUSIONS) ->
        if
        :: inclusion_slot == peer && !(MISTAKE == PERMIT_FROM_READ && exclusion_id[peer] != 0) ->
@@ -194,17 +204,14 @@ proctype Link(byte store; byte peer) {
        fi;
        grant_store = store; grant_slot = peer; grant_id = exclusion_id[peer]
      }
+  /* The fence. A grant since the earlier read of the record would void it. */
   :: d_step {
        inclusion_step == IDLE && exclusion_id[peer] != 0 &&
-       (grant_store != store || grant_slot != peer || MISTAKE == FENCE_DURING_GRANT) ->
-       inclusion_step = RECORD_READ; inclusion_store = store; inclusion_slot = peer
-     }
-  :: d_step {
-       inclusion_step == RECORD_READ && inclusion_store == store && inclusion_slot == peer &&
+       (grant_store != store || grant_slot != peer || MISTAKE == FENCE_DURING_GRANT) &&
        (is_serving[store] || MISTAKE == INCLUSION_BY_RECOVERING_STORE) ->
        permit[AT(store, peer)] = (MISTAKE == NO_FENCE -> permit[AT(store, peer)] : 0);
        is_write_before_fence = has_write[store];
-       inclusion_step = FENCED
+       inclusion_step = FENCED; inclusion_store = store; inclusion_slot = peer
      }
   /* The peer has applied the log up to the fence. */
   :: d_step {
@@ -224,18 +231,22 @@ init {
   do
   :: d_step { inclusion_step == SENT -> exclusion_id[inclusion_slot] = 0; end_inclusion() }
   :: d_step { inclusion_step != IDLE -> end_inclusion() }
+  /* Later grants only restrict catch-ups, so the search omits them. */
   :: d_step {
        !is_acknowledged && (IS_TRIPLE_DURABLE || (IS_CONSISTENT(0, 1) && IS_PAIR_PERMITTED)) ->
-       is_acknowledged = 1;
+       is_acknowledged = 1; exclusion_count = 0; end_grant();
        for (i : 0 .. 8) {
-         has_acknowledgment[i / 3] = 0; acknowledged_incarnation[i] = 0; acknowledged_permit[i / 3] = 0
+         has_acknowledgment[i / 3] = 0; acknowledged_incarnation[i] = 0; acknowledged_permit[i / 3] = 0;
+         permit[i] = 0; exclusion_id[i / 3] = exclusion_id[i / 3] != 0
        }
        skip
      }
-  /* No two serving stores lack the write, and it has two copies unless a disk is still old. */
+  /* No two serving stores lack the write, nor does one that is in sync. It has two copies unless a
+   * disk is still old. */
   :: d_step {
        is_acknowledged ->
        assert(ANSWERS_ABSENT(0) + ANSWERS_ABSENT(1) + ANSWERS_ABSENT(2) <= 1);
+       assert(!ANSWERS_ABSENT(2) || exclusion_id[2] != 0);
        assert(has_write[0] + has_write[1] + has_write[2] + (old_store != NONE) >= 2)
      }
   od

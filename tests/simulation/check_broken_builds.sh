@@ -18,6 +18,9 @@ provisional-commit-without-admission coordinator ProvisionalJobTest.TheCommitRef
 provisional-orphans-are-not-swept coordinator ProvisionalJobTest.TheNextLeader*
 provisional-stale-completion coordinator ProvisionalJobTest.ALaterAdmission*
 spare-store-without-a-copy store FaultHistoryTest.*Membership
+two-copies-without-an-exclusion store FaultHistoryTest.*LostStore
+catch-up-from-an-excluded-peer store FaultHistoryTest.*LostStore
+inclusion-without-a-copy store FaultHistoryTest.*LostStore
 spare-metadata-without-a-vacancy simulation RosterHistoryTest.*
 g3-checkpoint-keeps-removed-records $histories
 g4-drain-ends-after-two-minutes coordinator RecoveryTest.*

@@ -16,7 +16,7 @@ constexpr uint64_t kWorkspaceBudgetBytes = uint64_t{256} << 20;
 SimulatedCluster::SimulatedCluster(uint64_t seed, const Options& options)
     : key_budget_bytes_(options.key_budget_bytes),
       simulator_(seed),
-      stores_(simulator_, 0, {}, options.spare_store_count) {
+      stores_(simulator_, 0, {}, options.spare_store_count, &etcd_) {
   for (size_t index = 0; index < stores_.GetStoreCount(); ++index)
     nodes_.push_back(stores_.GetNode(index));
   if (options.is_resized) {

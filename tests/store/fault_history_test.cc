@@ -6,6 +6,8 @@
 
 #include <sstream>
 
+#include "runtime/combinators.h"
+#include "store/client/membership.h"
 #include "store/client/quorum_store.h"
 #include "store/client/replica_channel.h"
 #include "tenancy/object_names.h"
@@ -25,6 +27,7 @@ constexpr int kTasksPerClient = 2;
 constexpr milliseconds kSpareTimeout{200};
 constexpr StoreOptions kOptions{.anti_entropy_delay = seconds(1),
                                 .anti_entropy_interval = milliseconds(100),
+                                .inclusion_delay = milliseconds(200),
                                 .scrub_bytes_per_second = uint64_t{64} << 20,
                                 .scrub_interval = seconds(1),
                                 .check_access = AllowAllAccess};
@@ -40,8 +43,10 @@ struct ModelObject {
 
 class FaultHistory {
  public:
-  FaultHistory(uint64_t seed, size_t spare_count)
-      : simulator_(seed), group_(simulator_, 0, kOptions, spare_count) {
+  FaultHistory(uint64_t seed, size_t spare_count, bool loses_machines = false)
+      : loses_machines_(loses_machines),
+        simulator_(seed),
+        group_(simulator_, 0, kOptions, spare_count) {
     for (const bool is_background : {false, true}) {
       client_names_.push_back(fmt::format("client-{}", client_names_.size()));
       Runtime& runtime = simulator_.AddNode(client_names_.back(), Role::kGateway);
@@ -68,6 +73,7 @@ class FaultHistory {
         if (is_long) LoseStore();
         simulator_.RunFor(milliseconds(simulator_.DrawInteger(is_long ? 2500 : 300)));
         InjectFault();
+        if (loses_machines_) MaybeRestartBesideLostStore();
         // Short outages make the races between a restart and the writes in flight likely.
         if (simulator_.DrawInteger(2) == 0) RepairFaults();
       }
@@ -78,6 +84,7 @@ class FaultHistory {
   }
 
   const std::vector<std::string>& GetViolations() const { return violations_; }
+  size_t GetRestartWithOnePeerCount() const { return restart_with_one_peer_count_; }
   size_t GetAcknowledgedCount() const { return objects_.size(); }
   bool HasMovedASlot() {
     return !std::ranges::equal(group_.GetMembership().node_names(),
@@ -184,6 +191,38 @@ class FaultHistory {
     faults[simulator_.DrawInteger(std::size(faults))]();
   }
 
+  // The stores that run must then have every acknowledged change without the lost one.
+  void MaybeRestartBesideLostStore() {
+    if (simulator_.DrawInteger(4) == 0)
+      group_.GetEtcd().SetFaultPercent(simulator_.DrawInteger(30));
+    if (simulator_.DrawInteger(8) == 0) group_.GetEtcd().SetQuorum(false);
+    simulator_.RunFor(milliseconds(simulator_.DrawInteger(400)));
+    if (simulator_.DrawInteger(2) == 0) return;
+    const size_t store_count = group_.GetStoreCount();
+    const size_t lost_slot =
+        (bad_slot_ + 1 + simulator_.DrawInteger(store_count - 1)) % store_count;
+    if (simulator_.DrawInteger(2) == 0) CutPower();
+    group_.CrashStore(lost_slot);
+    RestartOnDisk(old_disk_->Clone());
+    RepairFaults(lost_slot);
+    for (int count = 0; count < 10 && !group_.GetStatus(bad_slot_).serving(); ++count) {
+      simulator_.RunFor(milliseconds(100));
+    }
+    const v1::NodeStatus status = group_.GetStatus(bad_slot_);
+    if (!status.serving() || status.is_spare()) return;
+    restart_with_one_peer_count_ +=
+        FindHeldSlot(group_.GetMembership(), group_.GetName(lost_slot)) ? 1 : 0;
+    simulator_.RunTask(CheckRecentObjects());
+  }
+
+  Task<void> CheckRecentObjects() {
+    std::vector<Task<void>> checks;
+    for (size_t age = 0; age < std::min<size_t>(objects_.size(), 20); ++age) {
+      checks.push_back(CheckObject(*clients_[0], objects_[objects_.size() - 1 - age]));
+    }
+    co_await WhenAll(checker_, std::move(checks));
+  }
+
   // The clients may still reach it.
   void LoseStore() {
     RepairFaults();
@@ -208,13 +247,15 @@ class FaultHistory {
     group_.StartStore(bad_slot_);
   }
 
-  void RepairFaults() {
+  void RepairFaults(std::optional<size_t> lost_slot = std::nullopt) {
     simulator_.RepairNetwork();
+    group_.GetEtcd().SetQuorum(true);
+    group_.GetEtcd().SetFaultPercent(0);
     group_.StartSpareManager(kSpareTimeout);
     for (size_t slot = 0; slot < group_.GetStoreCount(); ++slot) {
       group_.GetDisk(slot).FailWritesAfter(std::nullopt);
       group_.GetDisk(slot).SetFreeBytes(SimulatedDisk::kCapacityBytes);
-      group_.StartStore(slot);
+      if (slot != lost_slot) group_.StartStore(slot);
       simulator_.ResumeNode(group_.GetName(slot));
       simulator_.SetPoolDelay(group_.GetName(slot), Pool::kDisk, {});
     }
@@ -269,6 +310,8 @@ class FaultHistory {
     co_return "";
   }
 
+  const bool loses_machines_;
+  size_t restart_with_one_peer_count_ = 0;
   Simulator simulator_;
   SimulatedGroup group_;
   Runtime& checker_ = simulator_.AddNode("checker", Role::kOperator);
@@ -282,7 +325,7 @@ class FaultHistory {
   std::vector<std::string> violations_;
 };
 
-void RunHistories(uint64_t seed_count, size_t spare_count) {
+void RunHistories(uint64_t seed_count, size_t spare_count, bool loses_machines = false) {
   uint64_t first_seed = 1;
   if (const char* seeds = std::getenv("KEYLEASE_STORE_SEEDS")) {
     char comma = 0;
@@ -290,9 +333,11 @@ void RunHistories(uint64_t seed_count, size_t spare_count) {
   }
   size_t acknowledged_count = 0;
   size_t moved_count = 0;
+  size_t restart_count = 0;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    FaultHistory history(seed, spare_count);
+    FaultHistory history(seed, spare_count, loses_machines);
     history.Run();
+    restart_count += history.GetRestartWithOnePeerCount();
     moved_count += history.HasMovedASlot() ? 1 : 0;
     EXPECT_THAT(history.GetViolations(), testing::IsEmpty()) << "seed " << seed;
     acknowledged_count += history.GetAcknowledgedCount();
@@ -300,6 +345,10 @@ void RunHistories(uint64_t seed_count, size_t spare_count) {
   // A group that never served would violate nothing.
   EXPECT_GT(acknowledged_count, 20 * seed_count);
   EXPECT_GE(moved_count, spare_count * seed_count / 4);
+  if (loses_machines) {
+    EXPECT_GT(restart_count, seed_count);
+    fmt::print("{} restarts on an old disk served beside a lost store\n", restart_count);
+  }
   fmt::print("{} histories had {} acknowledged writes; {} ended with a slot on another store\n",
              seed_count, acknowledged_count, moved_count);
 }
@@ -307,6 +356,14 @@ void RunHistories(uint64_t seed_count, size_t spare_count) {
 TEST(FaultHistoryTest, AcknowledgedChangesSurviveEveryHistory) { RunHistories(300, 0); }
 
 TEST(FaultHistoryTest, AcknowledgedChangesSurviveChangesOfMembership) { RunHistories(20, 1); }
+
+TEST(FaultHistoryTest, AcknowledgedChangesSurviveRestartsBesideALostStore) {
+  RunHistories(40, 0, /*loses_machines=*/true);
+}
+
+TEST(FaultHistoryTest, AcknowledgedChangesSurviveRestartsBesideALostStoreWithASpare) {
+  RunHistories(4, 1, /*loses_machines=*/true);
+}
 
 TEST(FaultHistoryTest, HistoryDependsOnlyOnItsSeed) {
   const auto compute_digest = [](uint64_t seed) {

@@ -388,15 +388,15 @@ TEST_F(BackgroundRepairTest, KeepsAcknowledgedChangesWhileDisksAreReplacedUnderL
 
 TEST(AcknowledgmentTest, DoesNotCountOnceTheOtherReplicaKnowsOfARestart) {
   const auto make_acknowledgment = [](size_t slot, std::initializer_list<uint64_t> incarnations) {
-    Reply reply{slot};
-    reply.response.set_is_serving(true);
-    reply.response.mutable_incarnations()->Add(incarnations.begin(), incarnations.end());
-    return reply;
+    v1::StoreResponse response;
+    response.set_is_serving(true);
+    response.mutable_incarnations()->Add(incarnations.begin(), incarnations.end());
+    return GetAcknowledgment(slot, response).value();
   };
-  const Reply first = make_acknowledgment(0, {1, 2, 3});
-  EXPECT_TRUE(AreAcknowledgmentsConsistent(first, make_acknowledgment(1, {1, 2, 9})));
-  EXPECT_FALSE(AreAcknowledgmentsConsistent(first, make_acknowledgment(1, {9, 2, 3})));
-  EXPECT_FALSE(AreAcknowledgmentsConsistent(first, make_acknowledgment(1, {1, 9, 3})));
+  const Acknowledgment first = make_acknowledgment(0, {1, 2, 3});
+  EXPECT_TRUE(AreConsistent(first, make_acknowledgment(1, {1, 2, 9})));
+  EXPECT_FALSE(AreConsistent(first, make_acknowledgment(1, {9, 2, 3})));
+  EXPECT_FALSE(AreConsistent(first, make_acknowledgment(1, {1, 9, 3})));
 }
 
 }  // namespace

@@ -55,6 +55,7 @@ class SimulatedGroupTest : public testing::Test {
   }
 
   static constexpr StoreOptions kOptions{.anti_entropy_delay = std::chrono::hours(1),
+                                         .inclusion_delay = std::chrono::hours(1),
                                          .check_access = AllowAllAccess};
   // Below the reserve that stops inputs, keys and results, and above that of other objects.
   static constexpr uint64_t kFullDiskFreeBytes = uint64_t{512} << 20;

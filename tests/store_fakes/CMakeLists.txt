@@ -1,1 +1,1 @@
-keylease_add_library(store_fakes keylease_store keylease_simulator GTest::gmock)
+keylease_add_library(store_fakes keylease_store keylease_etcd_model GTest::gmock)

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "metadata/in_sync_service.h"
+#include "net/frames/server.h"
 #include "store/client/identity_assignment.h"
 #include "store/client/spare_manager.h"
 #include "store/disk/data_directory.h"
@@ -20,8 +22,15 @@ v1::DiskIdentity MakeIdentity(const std::string& cluster_id, uint64_t restore_ep
 }  // namespace
 
 SimulatedGroup::SimulatedGroup(simulation::Simulator& simulator, uint32_t index,
-                               const StoreOptions& options, size_t spare_count)
-    : simulator_(simulator), options_(options), stores_(kReplicaCount + spare_count) {
+                               const StoreOptions& options, size_t spare_count,
+                               simulation::EtcdModel* etcd)
+    : simulator_(simulator),
+      options_(options),
+      own_etcd_(etcd != nullptr ? nullptr
+                                : std::make_unique<simulation::EtcdModel>(
+                                      simulator, fmt::format("etcd-of-group-{}", index))),
+      etcd_(etcd != nullptr ? *etcd : *own_etcd_),
+      stores_(kReplicaCount + spare_count) {
   for (size_t slot = 0; slot < stores_.size(); ++slot) {
     v1::NodeDescription& node = *stores_[slot].config.mutable_node();
     node.set_is_spare(slot >= kReplicaCount);
@@ -37,6 +46,16 @@ SimulatedGroup::SimulatedGroup(simulation::Simulator& simulator, uint32_t index,
     EXPECT_EQ(directory.GetDisk().CreateDirectories("/data"), absl::OkStatus());
     EXPECT_EQ(directory.WriteDiskIdentity(MakeIdentity("", /*restore_epoch=*/1)), absl::OkStatus());
   }
+  while (metadata_names_.size() < 2) {
+    v1::NodeDescription node;
+    node.set_name(fmt::format("metadata-{}-of-group-{}", metadata_names_.size(), index));
+    node.set_role("metadata");
+    node.set_address(node.name() + ":7440");
+    for (Store& store : stores_) *store.config.add_peers() = node;
+    metadata_names_.push_back(node.name());
+    simulator.StartNode(node.name(), Role::kMetadata,
+                        std::bind_front(&SimulatedGroup::RunMetadataNode, this, node.name()));
+  }
   description_ = GetStoreGroups(stores_.front().config).front();
   description_.set_restore_epoch(1);
   membership_ = description_;
@@ -46,6 +65,36 @@ SimulatedGroup::SimulatedGroup(simulation::Simulator& simulator, uint32_t index,
 SimulatedGroup::~SimulatedGroup() {
   StopSpareManager();
   for (size_t slot = 0; slot < stores_.size(); ++slot) CrashStore(slot);
+  for (const std::string& name : metadata_names_) simulator_.CrashNode(name);
+}
+
+Task<void> SimulatedGroup::RunMetadataNode(std::string name, Runtime& runtime) {
+  const auto member = etcd_.Connect(runtime, name).front();
+  const auto handle_request = [&](const Identity& /*store*/, net::Message request) {
+    return metadata::HandleInSyncRequest(runtime, *member, std::move(request));
+  };
+  const net::Server server(runtime, runtime.Listen(name + ":7440").value(),
+                           {.allowed_roles = {Role::kStore}, .handle_request = handle_request});
+  co_await WaitUntilCancelled();
+}
+
+std::string SimulatedGroup::GetInSyncSlots() const {
+  const auto entry = etcd_.GetKeys().find(fmt::format(
+      "{}{}/{:016x}", metadata::kInSyncRoot, description_.index(), description_.restore_epoch()));
+  v1::InSyncRecord record;
+  if (entry == etcd_.GetKeys().end() || !record.ParseFromString(entry->second)) return "";
+  std::string slots;
+  for (int slot = 0; slot < record.slots_size(); ++slot) {
+    if (record.slots(slot).exclusion_id() == 0) slots += std::to_string(slot);
+  }
+  return slots;
+}
+
+bool SimulatedGroup::RunUntilInSync(const std::string& slots) {
+  for (int count = 0; count < 600 && GetInSyncSlots() != slots; ++count) {
+    simulator_.RunFor(std::chrono::milliseconds(100));
+  }
+  return GetInSyncSlots() == slots;
 }
 
 void SimulatedGroup::StartStore(size_t slot) {

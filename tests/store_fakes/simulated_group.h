@@ -7,6 +7,7 @@
 
 #include "store/client/protocol.h"
 #include "store/replica/store_node.h"
+#include "tests/simulation/etcd_model/etcd_model.h"
 #include "tests/simulation/simulator/simulator.h"
 #include "tests/store_fakes/simulated_disk.h"
 
@@ -19,9 +20,10 @@ class SimulatedGroup {
 
   // Starts the stores on disks that `cluster init` has given an identity. They are named store-3i
   // to store-3i+2 in group i. The spares follow them: `slot` below is a store's index, whichever
-  // slot it holds at present.
+  // slot it holds at present. Two metadata nodes keep the in-sync record in `etcd`, or in a model
+  // of the group's own.
   SimulatedGroup(simulation::Simulator& simulator, uint32_t index, const StoreOptions& options = {},
-                 size_t spare_count = 0);
+                 size_t spare_count = 0, simulation::EtcdModel* etcd = nullptr);
   ~SimulatedGroup();
 
   size_t GetStoreCount() const { return stores_.size(); }
@@ -51,6 +53,13 @@ class SimulatedGroup {
   // What that manager has committed.
   v1::StoreGroup& GetMembership() { return membership_; }
 
+  simulation::EtcdModel& GetEtcd() const { return etcd_; }
+  const std::vector<std::string>& GetMetadataNames() const { return metadata_names_; }
+  // As the record of the latest restore epoch has them, such as "02".
+  std::string GetInSyncSlots() const;
+  // Returns whether GetInSyncSlots came to be `slots` within a minute.
+  [[nodiscard]] bool RunUntilInSync(const std::string& slots = "012");
+
   // A store that is not running does not serve.
   v1::NodeStatus GetStatus(size_t slot) const;
   // Starts the crashed stores, and returns whether all came to serve.
@@ -64,12 +73,16 @@ class SimulatedGroup {
   };
 
   Task<void> RunStore(Runtime& runtime, Store& store);
+  Task<void> RunMetadataNode(std::string name, Runtime& runtime);
   Task<void> RunSpareManager(Runtime& runtime, Duration timeout);
   Task<absl::Status> CommitMembership(Runtime& runtime, v1::StoreGroup membership);
   std::string GetManagerName() const { return "manager-" + std::to_string(description_.index()); }
 
   simulation::Simulator& simulator_;
   const StoreOptions options_;
+  const std::unique_ptr<simulation::EtcdModel> own_etcd_;
+  simulation::EtcdModel& etcd_;
+  std::vector<std::string> metadata_names_;
   v1::StoreGroup description_;
   v1::StoreGroup membership_;
   Runtime* operator_runtime_ = nullptr;

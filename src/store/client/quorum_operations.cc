@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <set>
 
 #include "base/digest.h"
 #include "runtime/combinators.h"
@@ -18,28 +19,31 @@ absl::Status GetChangeStatus(const Reply& reply, int index) {
   return reply.status.ok() && index < errors.size() ? FromErrorProto(errors[index]) : reply.status;
 }
 
-// Returns the outcome of change `index` if `latest` decides it, together with an earlier reply.
-std::optional<absl::Status> DecideChange(const Replies& replies, const Reply& latest, int index) {
-  absl::Status status = GetChangeStatus(latest, index);
-  if (HasErrorCode(status, ErrorCode::kDeleted)) return status;
-  for (const std::optional<Reply>& other : replies) {
-    if (!other || other->slot == latest.slot) continue;
-    const absl::Status other_status = GetChangeStatus(*other, index);
-    if (status.ok() && other_status.ok() && AreAcknowledgmentsConsistent(latest, *other)) {
-      return status;
-    }
-    for (const ErrorCode code : {ErrorCode::kAlreadyExists, ErrorCode::kDiskFull}) {
-      if (HasErrorCode(status, code) && HasErrorCode(other_status, code)) return status;
-    }
+// Returns the outcome of change `index` if `replies` decide it.
+std::optional<absl::Status> DecideChange(QuorumCall& call, const Replies& replies, int index) {
+  SlotSet stored_slots;
+  std::set<absl::StatusCode> refusal_codes;
+  for (const std::optional<Reply>& reply : replies) {
+    if (!reply) continue;
+    absl::Status status = GetChangeStatus(*reply, index);
+    stored_slots[reply->slot] = status.ok();
+    if (status.ok()) continue;
+    if (HasErrorCode(status, ErrorCode::kDeleted)) return status;
+    const bool is_refusal = HasErrorCode(status, ErrorCode::kAlreadyExists) ||
+                            HasErrorCode(status, ErrorCode::kDiskFull);
+    if (is_refusal && !refusal_codes.insert(status.code()).second) return status;
   }
-  return std::nullopt;
+  return call.ConfirmCopies(stored_slots) ? std::optional(absl::OkStatus()) : std::nullopt;
 }
 
 // Merges the pages of a scan.
 class PageMerger {
  public:
-  PageMerger(ReplicaGroup& group, const v1::ScanRequest& request, size_t required_copy_count)
-      : group_(group), request_(request), required_copy_count_(required_copy_count) {}
+  PageMerger(ReplicaGroup& group, QuorumCall& call, size_t required_copy_count)
+      : group_(group),
+        call_(call),
+        request_(call.GetHeader().scan()),
+        required_copy_count_(required_copy_count) {}
 
   // Returns nothing until the pages decide every name.
   std::optional<ScanResult> AddPage(size_t slot, uint64_t epoch, v1::StorePage page) {
@@ -47,6 +51,11 @@ class PageMerger {
     if (std::exchange(epoch_, epoch) < epoch) pages_ = {};
     const bool is_retry = pages_[slot].has_value();
     pages_[slot] = std::move(page);
+    return MergePages(slot, is_retry);
+  }
+
+  // `slot` has responded last.
+  std::optional<ScanResult> MergePages(size_t slot, bool is_retry) const {
     if (std::ranges::count(pages_, false, &std::optional<v1::StorePage>::has_value) > 1) return {};
     ScanResult result{.end = request_.range().end()};
     if (request_.is_digest_only()) {
@@ -107,6 +116,9 @@ class PageMerger {
     const size_t required_count = slots_by_digest.size() > 1 ? kQuorumSize : required_copy_count_;
     for (const auto& [digest, slots] : slots_by_digest) {
       if (slots.size() < required_count) continue;
+      SlotSet slot_set;
+      for (const size_t slot : slots) slot_set.set(slot);
+      if (required_copy_count_ > 1 && !call_.ConfirmCopies(slot_set)) continue;
       for (const size_t slot : slots) {
         const v1::StoredObject& stored = *versions[slot];
         const bool has_content =
@@ -124,6 +136,7 @@ class PageMerger {
   }
 
   ReplicaGroup& group_;
+  QuorumCall& call_;
   const v1::ScanRequest& request_;
   const size_t required_copy_count_;
   // Of all of `pages_`.
@@ -132,16 +145,6 @@ class PageMerger {
 };
 
 }  // namespace
-
-bool AreAcknowledgmentsConsistent(const Reply& first, const Reply& second) {
-  const auto agree_on = [&](size_t slot) {
-    return first.response.incarnations(static_cast<int>(slot)) ==
-           second.response.incarnations(static_cast<int>(slot));
-  };
-  return first.response.is_serving() && second.response.is_serving() &&
-         first.response.epoch() == second.response.epoch() && agree_on(first.slot) &&
-         agree_on(second.slot);
-}
 
 Task<std::vector<absl::Status>> WriteToQuorum(ReplicaGroup& group, QuorumCall::Request request,
                                               Duration timeout) {
@@ -153,24 +156,23 @@ Task<std::vector<absl::Status>> WriteToQuorum(ReplicaGroup& group, QuorumCall::R
   Replies replies;
   while (!undecided_indexes.empty()) {
     absl::StatusOr<Reply> reply = co_await call.WaitForReply();
+    if (reply.ok() && !reply->is_permit_update) {
+      // A complete acknowledgment is repeated only if another one contradicts it.
+      const size_t slot = reply->slot;
+      call.SetRetryExempt(slot, reply->status.ok() && reply->response.is_serving() &&
+                                    reply->response.change_errors().empty());
+      for (size_t other_slot = 0; other_slot < kReplicaCount; ++other_slot) {
+        if (!call.AreInconsistent(slot, other_slot)) continue;
+        call.SetRetryExempt(slot, false);
+        call.SetRetryExempt(other_slot, false);
+      }
+      replies[slot] = std::move(*reply);
+    }
     std::erase_if(undecided_indexes, [&](int index) {
-      const auto status = reply.ok() ? DecideChange(replies, *reply, index) : reply.status();
+      const auto status = reply.ok() ? DecideChange(call, replies, index) : reply.status();
       if (status) statuses[index] = *status;
       return status.has_value();
     });
-    if (!reply.ok()) break;
-    // A complete acknowledgment is repeated only if another one contradicts it.
-    const bool is_serving = reply->status.ok() && reply->response.is_serving();
-    call.SetRetryExempt(reply->slot, is_serving && reply->response.change_errors().empty());
-    for (const std::optional<Reply>& other : replies) {
-      if (is_serving && other && other->slot != reply->slot && other->response.is_serving() &&
-          !AreAcknowledgmentsConsistent(*reply, *other)) {
-        call.SetRetryExempt(reply->slot, false);
-        call.SetRetryExempt(other->slot, false);
-      }
-    }
-    const size_t slot = reply->slot;
-    replies[slot] = *std::move(reply);
   }
   co_return statuses;
 }
@@ -218,14 +220,17 @@ Task<absl::StatusOr<Buffer>> ReadFromAnyReplica(ReplicaGroup& group, QuorumCall:
 Task<absl::StatusOr<ScanResult>> ScanQuorum(ReplicaGroup& group, QuorumCall::Request request,
                                             Duration timeout, size_t required_copy_count) {
   QuorumCall call(group, std::move(request), timeout);
-  PageMerger merger(group, call.GetHeader().scan(), required_copy_count);
+  PageMerger merger(group, call, required_copy_count);
   while (true) {
     KL_CO_ASSIGN_OR_RETURN(Reply reply, co_await call.WaitForReply());
-    if (!reply.status.ok() || !reply.response.is_serving()) continue;
-    if (auto result = merger.AddPage(reply.slot, reply.response.epoch(),
-                                     std::move(*reply.response.mutable_page()))) {
-      co_return *std::move(result);
+    std::optional<ScanResult> result;
+    if (reply.is_permit_update) {
+      result = merger.MergePages(reply.slot, /*is_retry=*/false);
+    } else if (reply.status.ok() && reply.response.is_serving()) {
+      result = merger.AddPage(reply.slot, reply.response.epoch(),
+                              std::move(*reply.response.mutable_page()));
     }
+    if (result) co_return *std::move(result);
   }
 }
 

@@ -163,7 +163,8 @@ class QuorumStore final : public ObjectStore {
 
   Task<absl::StatusOr<ScanResult>> ScanNames(uint32_t index, ScanOptions options) override {
     KL_CO_ASSIGN_OR_RETURN(ReplicaGroup* const group, FindGroup(index));
-    QuorumCall::Request request{.affinity = HashName(options.begin)};
+    QuorumCall::Request request{.affinity = HashName(options.begin),
+                                .is_for_input = GetObjectKind(options.begin) == ObjectKind::kInput};
     v1::ScanRequest& scan = *request.header.mutable_scan();
     *scan.mutable_range() = MakeRange(std::move(options.begin), std::move(options.end));
     scan.set_limit(options.limit);
@@ -196,7 +197,8 @@ class QuorumStore final : public ObjectStore {
         .affinity = HashName(change.put().name()),
         .is_broadcast = !is_input,
         .is_forwarded = is_input && change.put().size() >= options_.min_forwarded_size,
-        .is_background = options_.is_background};
+        .is_background = options_.is_background,
+        .is_for_input = is_input};
     *request.header.mutable_write()->add_changes() = std::move(change);
     co_return (co_await WriteToQuorum(*group, std::move(request), options_.timeout)).front();
   }

@@ -14,6 +14,8 @@ struct Reply {
   // Empty after a failure of the transport.
   v1::StoreResponse response;
   Buffer payload;
+  // From QuorumCall: the slot's last reply still holds, and has new permits. The rest is empty.
+  bool is_permit_update = false;
 };
 
 // The replica must prove the name that `group` has for `slot`. A group that was recorded without

@@ -14,6 +14,8 @@ constexpr std::chrono::milliseconds kProbeInterval{500};
 constexpr std::chrono::milliseconds kSlowReplicaMargin{20};
 constexpr double kDelayPerAverageLatency = 4;
 constexpr double kMaxDelayFactor = 16;
+constexpr int kLagPerHedgeDelay = 4;
+constexpr std::chrono::milliseconds kMaxLag{500};
 constexpr double kLatestLatencyWeight = 0.125;
 
 std::chrono::duration<double> GetIdleHedgeDelay(size_t byte_count) {
@@ -33,6 +35,10 @@ Value GetMedian(std::array<Value, kReplicaCount> values) {
 Duration HedgeDelay::GetDelay(size_t byte_count) const {
   const double factor = std::clamp(kDelayPerAverageLatency * average_ratio_, 1.0, kMaxDelayFactor);
   return std::chrono::duration_cast<Duration>(factor * GetIdleHedgeDelay(byte_count));
+}
+
+Duration HedgeDelay::GetMaxLag() const {
+  return std::min<Duration>(kLagPerHedgeDelay * GetDelay(0), kMaxLag);
 }
 
 void HedgeDelay::RecordLatency(size_t byte_count, Duration latency) {
@@ -69,9 +75,20 @@ void ReplicaGroup::Send(size_t slot, v1::StoreRequest& request, Buffer payload,
   request.set_epoch(description_.epoch());
   request.set_restore_epoch(description_.restore_epoch());
   TaskGroup& calls = owner != nullptr ? *owner : calls_;
+  // A probe does not show that the replica's disk is fast.
+  const bool is_write = request.has_write();
+  const TimePoint timely_deadline = is_write || request.has_scan()
+                                        ? runtime_.GetTime() +
+                                              GetHedgeDelay(request).GetDelay(payload.GetSize()) +
+                                              (request.is_deferrable() ? kMaxDeferral : Duration())
+                                        : TimePoint::min();
   calls.Spawn(ForwardResult(channel->Call(request, std::move(payload)),
-                            [this, channel, handle_reply = std::move(handle_reply)](Reply reply) {
+                            [this, channel, is_write, timely_deadline,
+                             handle_reply = std::move(handle_reply)](Reply reply) {
                               RecordReply(*channel, reply);
+                              if (reply.status.ok() && runtime_.GetTime() <= timely_deadline) {
+                                replicas_[reply.slot].lag_start_times[is_write].reset();
+                              }
                               handle_reply(std::move(reply));
                             }));
 }
@@ -86,6 +103,7 @@ void ReplicaGroup::RecordReply(const ReplicaChannel& channel, const Reply& reply
   ReplicaState& replica = replicas_[reply.slot];
   if (replica.channel.get() != &channel) return;
   replica.is_unavailable = !reply.response.is_serving();
+  replica.last_acknowledgment = GetAcknowledgment(reply.slot, reply.response);
   if (reply.response.has_writable_bytes()) replica.writable_bytes = reply.response.writable_bytes();
   if (!replica.is_unavailable) replica.next_probe_time = runtime_.GetTime() + kProbeInterval;
 }
@@ -103,6 +121,23 @@ std::array<size_t, kReplicaCount> ReplicaGroup::RankReplicas(size_t affinity) {
     return std::pair(replicas_[slot].is_unavailable, ages[slot] > slow_age);
   });
   return slots;
+}
+
+bool ReplicaGroup::IsExcluded(size_t slot) const {
+  const auto& first = replicas_[(slot + 1) % kReplicaCount].last_acknowledgment;
+  const auto& second = replicas_[(slot + 2) % kReplicaCount].last_acknowledgment;
+  return first && second && MayOmitThirdSlot(*first, *second);
+}
+
+void ReplicaGroup::ReportLag(size_t slot, const v1::StoreRequest& request) {
+  std::optional<TimePoint>& start_time = replicas_[slot].lag_start_times[request.has_write()];
+  if (!start_time) start_time = runtime_.GetTime();
+}
+
+bool ReplicaGroup::IsLagging(size_t slot, const v1::StoreRequest& request) {
+  const std::optional<TimePoint>& start_time = replicas_[slot].lag_start_times[request.has_write()];
+  return replicas_[slot].is_unavailable ||
+         (start_time && runtime_.GetTime() - *start_time >= GetHedgeDelay(request).GetMaxLag());
 }
 
 bool ReplicaGroup::HasQuorum() {

@@ -6,7 +6,7 @@
 #include <memory>
 #include <optional>
 
-#include "store/client/protocol.h"
+#include "store/client/acknowledgment.h"
 #include "store/client/replica_channel.h"
 
 namespace keylease::store {
@@ -16,6 +16,9 @@ namespace keylease::store {
 class HedgeDelay {
  public:
   Duration GetDelay(size_t byte_count) const;
+  // How much longer a replica that is in sync may delay operations before it is excluded. A shorter
+  // time would exclude more healthy ones, from which a restarted peer then cannot catch up alone.
+  Duration GetMaxLag() const;
   void RecordLatency(size_t byte_count, Duration latency);
 
  private:
@@ -51,6 +54,13 @@ class ReplicaGroup {
     return request.has_write() ? write_delay_ : read_delay_;
   }
 
+  // Whether the latest replies of the other two slots let them omit `slot`.
+  bool IsExcluded(size_t slot) const;
+  // An operation such as `request` has waited for `slot` alone, beyond the hedge delay.
+  void ReportLag(size_t slot, const v1::StoreRequest& request);
+  // Whether the slot is down, or has answered no such operation in time for the maximum lag.
+  bool IsLagging(size_t slot, const v1::StoreRequest& request);
+
   // These two use the latest replies, and request new ones if those are old.
   bool HasQuorum();
   // Returns what two replicas can still take, or nothing before two have replied.
@@ -63,6 +73,9 @@ class ReplicaGroup {
     // Whether the last call failed or found the replica recovering.
     bool is_unavailable = false;
     std::optional<uint64_t> writable_bytes;
+    std::optional<Acknowledgment> last_acknowledgment;
+    // For reads, then for writes. A timely reply ends it.
+    std::array<std::optional<TimePoint>, 2> lag_start_times;
     // Each reply postpones it.
     TimePoint next_probe_time = TimePoint::min();
   };

@@ -71,7 +71,7 @@ absl::StatusOr<PageDifference> ComparePage(const ObjectIndex& index, const v1::S
 PeerFollower::PeerFollower(Context& context, Peer& peer)
     : context_(context),
       peer_(peer),
-      progress_{.is_caught_up = context.assignment.starts_caught_up} {
+      progress_{.is_caught_up = context.assignment.copied_slots[peer.GetSlot()]} {
   task_.Spawn(RunRounds());
 }
 
@@ -95,9 +95,11 @@ Task<absl::Status> PeerFollower::RunRound() {
   v1::StoreRequest request;
   const v1::StoreGroup& group = context_.assignment.group;
   if (group.epoch() > 0) *request.mutable_membership() = group;
-  const bool were_both_current = context_.current_peer_count == kQuorumSize;
+  const bool were_both_current =
+      context_.IsCaughtUp() || context_.current_peer_count == kQuorumSize;
   const bool were_both_copied = context_.copied_slots.size() == kQuorumSize;
   const uint64_t copy_attempt = context_.copy_attempt;
+  const SlotSet in_sync_slots = context_.in_sync_slots;
   const TimePoint start_time = context_.runtime.GetTime();
   // Only these sequential calls set the incarnation, so a delayed message cannot restore an old
   // one.
@@ -113,6 +115,7 @@ Task<absl::Status> PeerFollower::RunRound() {
   if (std::exchange(progress_.peer_incarnation, incarnation) != incarnation) {
     observed_heads_.clear();
     catch_up_head_.reset();
+    sufficient_head_.reset();
     comparison_.reset();
     if (!context_.IsCaughtUp() && context_.copied_slots.erase(GetPeerSlot()) > 0) {
       progress_.is_caught_up = false;
@@ -126,6 +129,17 @@ Task<absl::Status> PeerFollower::RunRound() {
   if (!context_.IsCaughtUp() && were_both_copied && copy_attempt == context_.copy_attempt) {
     KL_CO_RETURN_IF_ERROR(CheckPeerEpoch(response));
     context_.confirmed_slots.insert(GetPeerSlot());
+  }
+  if (!context_.IsCaughtUp() && IsSufficientSource(response, in_sync_slots)) {
+    progress_.was_peer_rebuilding |= response.is_rebuilding();
+    if (!sufficient_head_) {
+      sufficient_head_ = response.log_head();
+      ClearCatchUpError();
+    }
+    KL_CO_RETURN_IF_ERROR(co_await FollowLog(*sufficient_head_));
+    progress_.is_caught_up = true;
+    context_.has_copied_sufficient_peer = true;
+    LogEvent(LogLevel::kInfo, "store_caught_up_with_one_peer", {{"slot", GetPeerSlot()}});
   }
   // A promotion waits for this, because a write may be only on one survivor and the lost store.
   if (progress_.is_caught_up && group.has_candidate() && !progress_.has_copied_in_epoch &&
@@ -158,6 +172,22 @@ absl::Status PeerFollower::CheckPeerEpoch(const v1::StoreResponse& response) con
       fmt::format("the peer is at epoch {}, and this store at {}", response.epoch(), epoch));
 }
 
+bool PeerFollower::IsSufficientSource(const v1::StoreResponse& response,
+                                      SlotSet in_sync_slots) const {
+  // Two bad disks are beyond the assumptions, but the third may have everything.
+  if (context_.store.HasLostData() && response.is_rebuilding()) return false;
+  return in_sync_slots[GetPeerSlot()] &&
+         (response.is_serving() || in_sync_slots[context_.assignment.slot]) &&
+         CheckPeerEpoch(response).ok() && KnowsThisProcess(response);
+}
+
+// What the peer commits after its log head is acknowledged with the present incarnation, so a
+// client does not count it together with an acknowledgment of an earlier process in this slot.
+bool PeerFollower::KnowsThisProcess(const v1::StoreResponse& response) const {
+  return response.incarnations(static_cast<int>(context_.assignment.slot)) ==
+         context_.store.GetIndex().GetLogHead().incarnation();
+}
+
 absl::Status PeerFollower::CheckCatchUpSource(const v1::StoreResponse& response,
                                               bool were_both_current) {
   const Assignment& assignment = context_.assignment;
@@ -172,13 +202,15 @@ absl::Status PeerFollower::CheckCatchUpSource(const v1::StoreResponse& response,
     return response.is_serving() ? absl::OkStatus()
                                  : MakeError(ErrorCode::kUnavailable, "the peer does not serve");
   }
-  // What the peer commits after this head is acknowledged with the present incarnation, so a client
-  // does not count it together with an acknowledgment of an earlier process in this slot.
-  if (response.incarnations(static_cast<int>(assignment.slot)) ==
-      context_.store.GetIndex().GetLogHead().incarnation()) {
-    return absl::OkStatus();
-  }
+  if (KnowsThisProcess(response)) return absl::OkStatus();
   return MakeError(ErrorCode::kUnavailable, "the peer has not yet connected to this process");
+}
+
+void PeerFollower::Expedite(const v1::LogPosition& position) {
+  if (position.incarnation() == 0 || position.incarnation() != progress_.peer_incarnation) return;
+  std::erase_if(observed_heads_,
+                [&](const auto& head) { return head.second.sequence() <= position.sequence(); });
+  observed_heads_.emplace_front(TimePoint::min(), position);
 }
 
 std::optional<v1::LogPosition> PeerFollower::TakeDelayedHead(const v1::LogPosition& head) {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <set>
 
+#include "store/client/acknowledgment.h"
 #include "store/replica/async_store.h"
 #include "store/replica/peer.h"
 #include "store/replica/repairer.h"
@@ -18,6 +19,8 @@ struct Assignment {
   bool is_candidate = false;
   // Whether its catch-up in an earlier epoch still counts.
   bool starts_caught_up = false;
+  // The peers that it had copied then.
+  SlotSet copied_slots;
   v1::DiskIdentity identity;
 };
 
@@ -44,9 +47,14 @@ class PeerFollower {
     std::set<size_t> confirmed_slots;
     // Rises when a copy becomes void.
     uint64_t copy_attempt = 0;
+    // As etcd had them at some time during this assignment.
+    SlotSet in_sync_slots;
+    // Whether one peer has been copied that makes the other one unnecessary.
+    bool has_copied_sufficient_peer = false;
 
     bool IsCaughtUp() const {
-      return assignment.starts_caught_up || confirmed_slots.size() == kQuorumSize;
+      return assignment.starts_caught_up || has_copied_sufficient_peer ||
+             confirmed_slots.size() == kQuorumSize;
     }
   };
 
@@ -73,6 +81,8 @@ class PeerFollower {
   PeerFollower(Context& context, Peer& peer);
 
   const Progress& GetProgress() const { return progress_; }
+  // Skips the anti-entropy delay up to `position`, if that is in the log of the peer's process.
+  void Expedite(const v1::LogPosition& position);
   size_t GetPeerSlot() const { return peer_.GetSlot(); }
 
  private:
@@ -95,6 +105,10 @@ class PeerFollower {
   Task<void> RunRounds();
   Task<absl::Status> RunRound();
   absl::Status CheckPeerEpoch(const v1::StoreResponse& response) const;
+  // Whether this disk and the peer's, up to the log head of `response`, have every acknowledged
+  // write even if one of them is old. `in_sync_slots` are from before the request.
+  bool IsSufficientSource(const v1::StoreResponse& response, SlotSet in_sync_slots) const;
+  bool KnowsThisProcess(const v1::StoreResponse& response) const;
   // Fails unless a catch-up may end at the log head of `response`.
   absl::Status CheckCatchUpSource(const v1::StoreResponse& response, bool were_both_current);
   // Returns the newest observed head that is older than the anti-entropy delay, if any.
@@ -118,9 +132,10 @@ class PeerFollower {
   Peer& peer_;
   Progress progress_;
   bool is_peer_current_ = false;
-  // These three are valid only for `progress_.peer_incarnation`.
+  // These four are valid only for `progress_.peer_incarnation`.
   std::deque<std::pair<TimePoint, v1::LogPosition>> observed_heads_;
   std::optional<v1::LogPosition> catch_up_head_;
+  std::optional<v1::LogPosition> sufficient_head_;
   std::optional<NameComparison> comparison_;
   TaskGroup task_;
 };

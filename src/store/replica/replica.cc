@@ -31,6 +31,25 @@ constexpr size_t kFastRecoveryAttemptCount = 60;
 // A response waits this long for a forwarded write, plus its bytes at the least speed.
 constexpr std::chrono::milliseconds kForwardTimeout{200};
 constexpr size_t kMinForwardedBytesPerMillisecond = 25'000;
+constexpr std::chrono::seconds kPermitTimeout{1};
+constexpr std::chrono::milliseconds kPermitPollInterval{5};
+
+absl::Status ValidatePeerSlots(const v1::StoreRequest& request) {
+  const uint32_t slot =
+      std::max({request.forward_slot(), request.excluded_slot(), request.lagging_slot()});
+  if (slot < kReplicaCount) return absl::OkStatus();
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      fmt::format("a request names slot {}, but must be below {}", slot, kReplicaCount));
+}
+
+// Whether the response to `request` can mean that an input does not exist.
+bool CanOmitInput(const v1::StoreRequest& request) {
+  const v1::NameRange& range = request.scan().range();
+  return request.read().name().starts_with(kInputRoot) ||
+         (request.has_scan() && range.end() > kInputRoot &&
+          range.begin() < GetPrefixEnd(kInputRoot));
+}
 
 absl::Status ValidateWrite(const v1::WriteRequest& request, size_t payload_size) {
   uint64_t content_size = 0;
@@ -159,6 +178,8 @@ Replica::Replica(Runtime& runtime, const v1::NodeConfig& config, v1::StoreGroup 
       store_(runtime, std::move(store)),
       membership_(std::move(membership)),
       membership_lock_(runtime, 1),
+      in_sync_client_(runtime, config,
+                      [this] { return identity_monitor_.GetIdentity().restore_epoch(); }),
       identity_monitor_(
           runtime, store_,
           {.config = config,
@@ -195,12 +216,17 @@ void Replica::StartReplication() {
   if (held_slot && IsCaughtUp()) {
     const Assignment& previous = replication_->GetAssignment();
     assignment.starts_caught_up = !previous.is_candidate && previous.slot == *held_slot;
+    for (const PeerFollower& follower : replication_->GetFollowers()) {
+      assignment.copied_slots[follower.GetPeerSlot()] =
+          assignment.starts_caught_up && follower.GetProgress().is_caught_up;
+    }
   }
   if (!assignment.starts_caught_up) store_.GetCatchUpPosition().reset();
   replication_ = nullptr;
   forwarding_channels_ = {};
   if (!held_slot && !assignment.is_candidate) return;
-  replication_ = std::make_unique<Replication>(runtime_, store_, assignment, options_);
+  replication_ =
+      std::make_unique<Replication>(runtime_, store_, in_sync_client_, assignment, options_);
 }
 
 Task<net::Message> Replica::HandleRequest(Role caller, v1::StoreRequest request, Buffer payload) {
@@ -223,14 +249,21 @@ Task<net::Message> Replica::HandleRequest(Role caller, v1::StoreRequest request,
 
   const uint64_t request_epoch = request.epoch();
   const uint64_t epoch = membership_.epoch();
-  const bool is_serving = status.ok() && CountsTowardQuorum();
+  // A client relies on a seal that two polls report, so an old disk must not catch up without it.
+  const bool is_seal_unrecorded = membership_.has_successor() && replication_ &&
+                                  !replication_->GetInSyncMember().HasRecordedEpoch() &&
+                                  request.operation_case() == v1::StoreRequest::OPERATION_NOT_SET;
+  const bool is_serving = status.ok() && CountsTowardQuorum() && !is_seal_unrecorded;
+  const bool may_lack_input = !HasCopiedBothPeers() && CanOmitInput(request);
+  const bool is_read = request.has_read();
   v1::StoreResponse response;
   absl::StatusOr<net::Message> outcome = net::Message();
   if (status.ok())
     outcome = co_await RunOperation(std::move(request), std::move(payload), response);
   status.Update(outcome.status());
   if (!status.ok()) *response.mutable_error() = ToErrorProto(status);
-  response.set_is_serving(is_serving && epoch == membership_.epoch());
+  response.set_is_serving(is_serving && epoch == membership_.epoch() &&
+                          (!may_lack_input || (is_read && status.ok())));
   if (request_epoch < membership_.epoch()) *response.mutable_membership() = membership_;
   DescribeReplica(response);
   net::Message message = std::move(outcome).value_or(net::Message());
@@ -324,7 +357,11 @@ Task<absl::StatusOr<net::Message>> Replica::RunOperation(v1::StoreRequest reques
                                                          v1::StoreResponse& response) {
   static prometheus::Counter& read_bytes =
       GetCounter("store_read_bytes_total", "Content bytes sent in reads");
+  KL_CO_RETURN_IF_ERROR(ValidatePeerSlots(request));
   const Urgency urgency = request.is_deferrable() ? Urgency::kDeferrable : Urgency::kUrgent;
+  if (request.has_lagging_slot() && replication_) {
+    replication_->GetInSyncMember().PostponeInclusion(request.lagging_slot());
+  }
   if (request.has_write() && request.has_forward_slot() &&
       request.forward_slot() != request.slot()) {
     std::vector<Task<absl::Status>> writes;
@@ -359,7 +396,10 @@ Task<absl::StatusOr<net::Message>> Replica::RunOperation(v1::StoreRequest reques
   } else if (request.has_repair()) {
     KL_CO_RETURN_IF_ERROR(ValidateObjectName(request.repair()));
     replication_->GetRepairer().RequestRepair(request.repair());
+  } else if (request.has_excluded_slot()) {
+    KL_CO_RETURN_IF_ERROR(co_await WaitForPermit(request.excluded_slot()));
   } else {
+    if (replication_) replication_->Expedite(request.awaited_position());
     DescribeLog(response);
   }
   co_return net::Message();
@@ -402,11 +442,6 @@ Task<absl::Status> Replica::Write(v1::WriteRequest request, Buffer payload, Urge
 Task<absl::Status> Replica::ForwardWrite(v1::StoreRequest request, Buffer payload,
                                          v1::StoreResponse& response) {
   const size_t slot = request.forward_slot();
-  if (slot >= kReplicaCount) {
-    co_return MakeError(
-        ErrorCode::kInvalidArgument,
-        fmt::format("forward_slot is {}, but must be below {}", slot, kReplicaCount));
-  }
   if (!forwarding_channels_[slot]) {
     forwarding_channels_[slot] = std::make_shared<ReplicaChannel>(runtime_, membership_, slot);
   }
@@ -421,12 +456,29 @@ Task<absl::Status> Replica::ForwardWrite(v1::StoreRequest request, Buffer payloa
   co_return absl::OkStatus();
 }
 
+Task<absl::Status> Replica::WaitForPermit(size_t slot) {
+  const TimePoint deadline = runtime_.GetTime() + kPermitTimeout;
+  // A change of the membership replaces `replication_`.
+  const auto can_hold_permit = [&] {
+    return CountsTowardQuorum() && replication_->GetAssignment().slot != slot;
+  };
+  if (can_hold_permit()) replication_->GetInSyncMember().RequestPermit(slot);
+  while (can_hold_permit()) {
+    const InSyncMember& member = replication_->GetInSyncMember();
+    if (!member.IsPermitPending(slot) || runtime_.GetTime() >= deadline) {
+      co_return member.GetPermitError(slot);
+    }
+    co_await runtime_.Sleep(kPermitPollInterval);
+  }
+  co_return absl::OkStatus();
+}
+
 Task<absl::Status> Replica::RunUntilFailure() {
   static prometheus::Gauge& writable_bytes =
       GetGauge("store_writable_bytes", "Free disk space that inputs, keys and results may use");
   while (true) {
     if (identity_monitor_.MustSetDataAside()) co_return identity_monitor_.GetStatus();
-    if (CountsTowardQuorum() && !store_.GetCatchUpPosition()) {
+    if (CountsTowardQuorum() && HasCopiedBothPeers() && !store_.GetCatchUpPosition()) {
       store_.GetCatchUpPosition() = store_.GetIndex().GetLogHead();
     }
     GroupState group{.is_caught_up = IsCaughtUp()};
@@ -580,9 +632,20 @@ void Replica::FillStatus(v1::NodeStatus& status) const {
     status.set_detail("the disk is full; delete results or add a store group");
   } else if (status.lacks_objects()) {
     status.set_detail("some objects are missing or corrupt, and not repaired yet");
+  } else if (!HasCopiedBothPeers()) {
+    status.set_is_degraded(true);
+    status.set_detail(
+        "it has caught up with only one peer, and may lack inputs that the other has");
   } else {
     status.set_detail(DescribeKeptData(*disk_report_));
   }
+}
+
+bool Replica::HasCopiedBothPeers() const {
+  return IsCaughtUp() &&
+         std::ranges::all_of(replication_->GetFollowers(), [](const PeerFollower& follower) {
+           return follower.GetProgress().is_caught_up;
+         });
 }
 
 bool Replica::IsReplicating() const {
@@ -604,13 +667,19 @@ void Replica::DescribeLog(v1::StoreResponse& response) const {
   response.set_is_rebuilding(!IsCaughtUp() && store_.HasLostData());
   response.set_has_copied(replication_->GetAssignment().is_candidate && HasAllContent());
   response.mutable_applied_sequences()->Resize(kReplicaCount, 0);
+  response.mutable_applied_incarnations()->Resize(kReplicaCount, 0);
   response.mutable_unreachable_ms()->Resize(kReplicaCount, 0);
+  response.set_lacks_objects(!HasAllContent());
   for (const PeerFollower& follower : replication_->GetFollowers()) {
     const int slot = static_cast<int>(follower.GetPeerSlot());
     const PeerFollower::Progress& progress = follower.GetProgress();
     response.set_applied_sequences(slot, progress.cursor.sequence());
-    if (progress.has_copied_in_epoch && CountsTowardQuorum())
+    response.set_applied_incarnations(slot, progress.cursor.incarnation());
+    // The replaced store must have no input's last copy, and must not find an old disk in sync.
+    if (progress.has_copied_in_epoch && CountsTowardQuorum() && HasCopiedBothPeers() &&
+        replication_->GetInSyncMember().HasRecordedEpoch()) {
       response.set_has_copied_survivor(true);
+    }
     if (!progress.unreachable_since) continue;
     response.set_unreachable_ms(slot, 1 + (runtime_.GetTime() - *progress.unreachable_since) /
                                               std::chrono::milliseconds(1));
@@ -624,8 +693,12 @@ void Replica::DescribeReplica(v1::StoreResponse& response) const {
                                           store_.GetIndex().GetLogHead().incarnation());
   if (!replication_) return;
   for (const PeerFollower& follower : replication_->GetFollowers()) {
-    response.set_incarnations(static_cast<int>(follower.GetPeerSlot()),
-                              follower.GetProgress().peer_incarnation);
+    const int slot = static_cast<int>(follower.GetPeerSlot());
+    response.set_incarnations(slot, follower.GetProgress().peer_incarnation);
+    if (const uint64_t permit = replication_->GetInSyncMember().GetPermit(slot); permit != 0) {
+      response.mutable_permits()->Resize(kReplicaCount, 0);
+      response.set_permits(slot, permit);
+    }
   }
 }
 

@@ -12,9 +12,10 @@
 namespace keylease::store {
 
 // A replica cannot know whether its disk is old, and a write may be on either peer, so it serves
-// only after it has caught up with both. Until then it applies writes and responds to requests, but
-// marks its responses so that they count toward no quorum. Before that, the identity of its
-// disk must be confirmed. Until then it only returns content by its digest. Not thread-safe.
+// only after it has caught up with both, or with one that is in sync (in_sync_member.h). Until then
+// it applies writes and responds to requests, but marks its responses so that they count toward no
+// quorum. Before that, the identity of its disk must be confirmed. Until then it only returns
+// content by its digest. Not thread-safe.
 class Replica {
  public:
   // `membership` is the one on the disk, or else `topology`.
@@ -48,6 +49,8 @@ class Replica {
   // Calls IdentifySetAsideData if that is due.
   Task<absl::Status> RunIdentification();
   bool IsCaughtUp() const { return replication_ && replication_->IsCaughtUp(); }
+  // Inputs are written to any two stores, so only such a store can tell that one does not exist.
+  bool HasCopiedBothPeers() const;
   bool HasAllContent() const { return IsCaughtUp() && !replication_->GetRepairer().LacksObjects(); }
   // Whether the last round with each peer succeeded.
   bool IsReplicating() const;
@@ -68,6 +71,7 @@ class Replica {
   // Sets `response.forwarded` if the peer in `request.forward_slot` has stored the write in time.
   Task<absl::Status> ForwardWrite(v1::StoreRequest request, Buffer payload,
                                   v1::StoreResponse& response);
+  Task<absl::Status> WaitForPermit(size_t slot);
   // Sets the fields for a request without an operation.
   void DescribeLog(v1::StoreResponse& response) const;
   // Sets the fields that every response has, after the operation.
@@ -82,6 +86,7 @@ class Replica {
   v1::StoreGroup membership_;
   Semaphore membership_lock_;
   bool has_obsolete_objects_ = false;
+  InSyncClient in_sync_client_;
   // Null on a spare, and until the identity is confirmed.
   std::unique_ptr<Replication> replication_;
   // By slot, created at first use. Calls in flight keep those of an earlier membership.

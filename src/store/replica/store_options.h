@@ -14,6 +14,8 @@ struct StoreOptions {
   std::chrono::milliseconds anti_entropy_delay{5000};
   // How often it asks its peers for changes. A restarted peer waits up to this long to be noticed.
   std::chrono::milliseconds anti_entropy_interval{500};
+  // How long a peer stays excluded after a client has last found it slow.
+  std::chrono::milliseconds inclusion_delay{1000};
   uint64_t scrub_bytes_per_second = uint64_t{8} << 20;
   // The pause between two passes over all objects.
   std::chrono::milliseconds scrub_interval{30'000};

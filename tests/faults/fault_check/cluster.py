@@ -30,9 +30,10 @@ METRICS_PORTS = {
 SPARE_STORE = "store-3"
 SPARE_METADATA = "metadata-3"
 SPARE_TIMEOUT_S = 5
-# The further nodes of a cluster with three shards, or with two store groups.
+# The further nodes of a cluster with three shards, two store groups or five metadata nodes.
 SHARD_INDEXES_BY_NODE = {f"coordinator-{index}": index // 2 for index in range(2, 6)}
 SECOND_STORE_GROUP = ["store-4", "store-5", "store-6"]
+FURTHER_METADATA_NODES = ["metadata-4", "metadata-5"]
 KEY_BUDGET_BYTES = 24 << 20
 WORKSPACE_BUDGET_BYTES = 64 << 20
 

@@ -3,8 +3,8 @@
 import subprocess
 from pathlib import Path
 
-from fault_check.cases import LONG_CASES, SHARDED_CASES, SHORT_CASES
-from fault_check.cluster import SECOND_STORE_GROUP, SHARD_INDEXES_BY_NODE
+from fault_check.cases import LONG_CASES, RESTART_CASES, SHARDED_CASES, SHORT_CASES
+from fault_check.cluster import FURTHER_METADATA_NODES, SECOND_STORE_GROUP, SHARD_INDEXES_BY_NODE
 from fault_check.report import check_runs
 from fault_check.single_cluster import Profile, build_command
 
@@ -14,6 +14,11 @@ GENERAL_CASE_NAMES = ["interrupt_regenerations", "race_collection", "kill_cluste
 
 
 def make_loaded_profile(case_names: list[str], job_count: int, fault_count: int) -> Profile:
+    further_nodes = []
+    if SHARDED_CASES.keys() & case_names:
+        further_nodes += [*SHARD_INDEXES_BY_NODE, *SECOND_STORE_GROUP]
+    if RESTART_CASES.keys() & case_names:
+        further_nodes += FURTHER_METADATA_NODES
     return Profile(
         job_count=job_count,
         random_fault_count=fault_count,
@@ -21,32 +26,32 @@ def make_loaded_profile(case_names: list[str], job_count: int, fault_count: int)
         jobs_per_second=160,
         progress_job_count=250,
         case_names=case_names,
-        further_nodes=(
-            [*SHARD_INDEXES_BY_NODE, *SECOND_STORE_GROUP]
-            if SHARDED_CASES.keys() & case_names
-            else []
-        ),
+        further_nodes=further_nodes,
     )
 
 
 def list_full_profiles() -> list[Profile]:
-    """Four clusters run every short case and divide the long ones. A fifth has shards."""
+    """Four clusters run every short case and divide the long ones. A fifth has shards,
+    and a sixth five metadata nodes."""
     case_lists = [
         [*SHORT_CASES, *list(LONG_CASES)[index::4], SPARE_CASE_NAMES[index % 2]]
         for index in range(4)
     ]
     case_lists[-1][-1] = "interrupt_backup"
     case_lists.append([*GENERAL_CASE_NAMES, *SHARDED_CASES, "interrupt_backup", "shrink_cluster"])
+    case_lists.append([*GENERAL_CASE_NAMES, *RESTART_CASES])
     return [make_loaded_profile(names, 25_000, 50) for names in case_lists]
 
 
 def list_divided_profiles() -> list[Profile]:
-    """Eight parts for separate machines. Six divide the cases, and two have shards."""
+    """Nine parts for separate machines. Six divide the cases, two have shards, and the last has
+    five metadata nodes."""
     case_lists = [[*SHORT_CASES, *LONG_CASES][index::6] for index in range(6)]
     for index, name in enumerate([*SPARE_CASE_NAMES, "interrupt_backup"], start=3):
         case_lists[index].append(name)
     case_lists.append([*SHARDED_CASES, "interrupt_backup", "shrink_cluster"])
     case_lists.append([*GENERAL_CASE_NAMES, *SHARDED_CASES])
+    case_lists.append([*GENERAL_CASE_NAMES, *RESTART_CASES])
     return [
         make_loaded_profile(names, 12_500, 14 if index < 6 else 42)
         for index, names in enumerate(case_lists)

@@ -36,7 +36,7 @@ class Profile:
     # The accepted jobs between two faults.
     progress_job_count: int = 40
     case_names: list[str] = field(default_factory=list)
-    # The coordinators of further shards, and the stores of a second group.
+    # The coordinators of further shards, the stores of a second group, or two more metadata nodes.
     further_nodes: list[str] = field(default_factory=list)
     is_sanitized: bool = False
 

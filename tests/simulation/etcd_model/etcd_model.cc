@@ -1,5 +1,6 @@
 #include "tests/simulation/etcd_model/etcd_model.h"
 
+#include "metadata/in_sync_service.h"
 #include "metadata/stored_shard.h"
 
 namespace keylease::simulation {
@@ -47,8 +48,8 @@ class EtcdModel::Member final : public metadata::EtcdMember {
   const size_t index_;
 };
 
-EtcdModel::EtcdModel(Simulator& simulator)
-    : simulator_(simulator), runtime_(simulator.AddNode("etcd", Role::kMetadata)) {}
+EtcdModel::EtcdModel(Simulator& simulator, const std::string& node_name)
+    : simulator_(simulator), runtime_(simulator.AddNode(node_name, Role::kMetadata)) {}
 
 metadata::EtcdMembers EtcdModel::Connect(Runtime& runtime, const std::string& client_name) {
   metadata::EtcdMembers members;
@@ -68,6 +69,8 @@ void EtcdModel::SetReachable(const std::string& client_name, bool is_reachable) 
 
 void EtcdModel::ReplaceRecoveryMarker() {
   keys_[metadata::kRecoveryMarkerKey] = runtime_.GenerateRandomBytes(16);
+  std::erase_if(keys_,
+                [](const auto& entry) { return entry.first.starts_with(metadata::kInSyncRoot); });
 }
 
 template <typename Response, typename Request>

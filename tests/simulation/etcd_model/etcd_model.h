@@ -18,8 +18,8 @@ class EtcdModel {
  public:
   using Keys = std::map<std::string, std::string>;
 
-  // Adds the node "etcd" to the simulator.
-  explicit EtcdModel(Simulator& simulator);
+  // Adds a node to the simulator.
+  explicit EtcdModel(Simulator& simulator, const std::string& node_name = "etcd");
 
   // Returns the three members, as seen by the node `client_name`, whose runtime is `runtime`.
   metadata::EtcdMembers Connect(Runtime& runtime, const std::string& client_name);

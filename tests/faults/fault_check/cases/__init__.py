@@ -13,6 +13,7 @@ from fault_check.cases import (
     outages,
     partitions,
     resizing,
+    restarts,
     shards,
 )
 from fault_check.testbed import Testbed
@@ -76,6 +77,13 @@ LONG_CASES = index_by_name(
 )
 # These need three shards and two store groups.
 SHARDED_CASES = index_by_name(shards.interrupt_moves, shards.lose_one_store_of_each_group)
+# These run on a cluster with five metadata nodes, which the last two need.
+RESTART_CASES = index_by_name(
+    restarts.restart_store_beside_lost_peer,
+    restarts.restart_store_beside_excluded_peer,
+    restarts.restart_metadata_beside_lost_peer,
+    restarts.lose_power_and_one_machine,
+)
 # These run after the random faults, because they change which nodes or directories hold the data.
 FINAL_CASES = index_by_name(
     durability.replace_store_by_spare,
@@ -84,4 +92,4 @@ FINAL_CASES = index_by_name(
     # It needs the nodes of SHARDED_CASES.
     resizing.shrink_cluster,
 )
-CASES = SHORT_CASES | LONG_CASES | SHARDED_CASES | FINAL_CASES
+CASES = SHORT_CASES | LONG_CASES | SHARDED_CASES | RESTART_CASES | FINAL_CASES

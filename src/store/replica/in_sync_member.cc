@@ -1,0 +1,179 @@
+#include "store/replica/in_sync_member.h"
+
+#include <fmt/format.h>
+
+#include "base/logging.h"
+#include "base/metrics.h"
+#include "store/client/membership.h"
+
+namespace keylease::store {
+namespace {
+
+// That of every slot of a group without a record.
+constexpr uint64_t kPermanentPermit = 2;
+// The clients that requested a permit together share one grant.
+constexpr std::chrono::milliseconds kMinGrantInterval{200};
+// In anti-entropy intervals.
+constexpr int kIdlePollIntervals = 10;
+
+}  // namespace
+
+InSyncMember::InSyncMember(PeerFollower::Context& context, std::array<Peer, 2>& peers,
+                           const std::array<PeerFollower, 2>& followers, InSyncClient& client)
+    : context_(context), client_(client) {
+  for (const PeerFollower& follower : followers)
+    slots_[follower.GetPeerSlot()].follower = &follower;
+  const Assignment& assignment = context.assignment;
+  if (IsFenced(assignment.group, assignment.slot)) return;
+  tasks_.Spawn(ReadInSyncSlotsUntilCaughtUp());
+  for (Peer& peer : peers) tasks_.Spawn(RunInclusions(peer));
+}
+
+Task<absl::StatusOr<v1::InSyncRecord>> InSyncMember::Call(v1::InSyncRequest request) {
+  static prometheus::Gauge& in_sync_count =
+      GetGauge("store_in_sync_replicas",
+               "Stores of the group that have every acknowledged write, as last read");
+  request.set_membership_epoch(context_.assignment.group.epoch());
+  KL_CO_ASSIGN_OR_RETURN(v1::InSyncRecord record, co_await client_.Call(std::move(request)));
+  has_recorded_epoch_ = true;
+  in_sync_count.Set(static_cast<double>(
+      std::ranges::count(record.slots(), 0, &v1::InSyncRecord::Slot::exclusion_id)));
+  co_return record;
+}
+
+Task<void> InSyncMember::ReadInSyncSlotsUntilCaughtUp() {
+  v1::InSyncRequest request;
+  request.set_confirmation(true);
+  while (true) {
+    // Two running peers notice a restart within this time, and etcd is then not needed.
+    co_await context_.runtime.Sleep(context_.options.anti_entropy_interval * 5 / 4);
+    if (context_.IsCaughtUp()) co_return;
+    if (!client_.HasRecord()) continue;
+    const absl::StatusOr<v1::InSyncRecord> record = co_await Call(request);
+    for (int slot = 0; record.ok() && slot < record->slots_size(); ++slot) {
+      context_.in_sync_slots[slot] = record->slots(slot).exclusion_id() == 0;
+    }
+  }
+}
+
+uint64_t InSyncMember::GetPermit(size_t slot) const {
+  if (!client_.HasRecord()) return kPermanentPermit;
+  const SlotState& state = slots_[slot];
+  return state.peer_incarnation == state.follower->GetProgress().peer_incarnation ? state.permit
+                                                                                  : 0;
+}
+
+void InSyncMember::RequestPermit(size_t slot) {
+  PostponeInclusion(slot);
+  const SlotState& state = slots_[slot];
+  if (client_.HasRecord() && !state.is_grant_pending &&
+      (context_.runtime.GetTime() >= state.next_grant_time ||
+       (GetPermit(slot) == 0 && state.grant_error.ok()))) {
+    tasks_.Spawn(ObtainPermit(slot));
+  }
+}
+
+absl::Status InSyncMember::GetPermitError(size_t slot) const {
+  if (GetPermit(slot) != 0) return absl::OkStatus();
+  const absl::Status& error = slots_[slot].grant_error;
+  return MakeError(ErrorCode::kUnavailable,
+                   fmt::format("the metadata nodes have not excluded slot {}{}{}", slot,
+                               error.ok() ? "" : ": ", std::string(error.message())));
+}
+
+void InSyncMember::PostponeInclusion(size_t slot) {
+  slots_[slot].earliest_inclusion_time =
+      context_.runtime.GetTime() + context_.options.inclusion_delay;
+}
+
+Task<void> InSyncMember::ObtainPermit(size_t slot) {
+  static prometheus::Counter& exclusion_count = GetCounter(
+      "store_exclusions_total", "Times that this store began to omit a peer from writes");
+  SlotState& state = slots_[slot];
+  state.is_grant_pending = true;
+  ++state.grant_count;
+  const uint64_t peer_incarnation = state.follower->GetProgress().peer_incarnation;
+  v1::InSyncRequest request;
+  request.set_excluded_slot(slot);
+  const absl::StatusOr<v1::InSyncRecord> record = co_await Call(std::move(request));
+  state.is_grant_pending = false;
+  state.grant_error = record.status();
+  state.next_grant_time = context_.runtime.GetTime() + kMinGrantInterval;
+  PostponeInclusion(slot);
+  if (!record.ok()) co_return;
+  const uint64_t permit = record->slots(static_cast<int>(slot)).exclusion_id();
+  state.peer_incarnation = peer_incarnation;
+  if (std::exchange(state.permit, permit) == permit) co_return;
+  exclusion_count.Increment();
+  LogEvent(LogLevel::kWarning, "store_peer_excluded", {{"slot", slot}});
+}
+
+Task<void> InSyncMember::RunInclusions(Peer& peer) {
+  Runtime& runtime = context_.runtime;
+  const Duration interval = context_.options.anti_entropy_interval;
+  for (TimePoint next_poll_time = TimePoint::min();; co_await runtime.Sleep(interval)) {
+    if (!context_.IsCaughtUp() || !client_.HasRecord()) continue;
+    // Without a permit here, only a peer's unanswered request can have excluded the slot.
+    if (slots_[peer.GetSlot()].permit == 0 && runtime.GetTime() < next_poll_time) continue;
+    const bool is_in_sync = co_await TryInclusion(peer);
+    next_poll_time = runtime.GetTime() + (is_in_sync ? kIdlePollIntervals * interval : Duration());
+  }
+}
+
+Task<bool> InSyncMember::TryInclusion(Peer& peer) {
+  const size_t slot = peer.GetSlot();
+  SlotState& state = slots_[slot];
+  // A pending grant may precede the record that is read, and would restore the permit.
+  if (state.is_grant_pending) co_return false;
+  const uint64_t grant_count = state.grant_count;
+  const auto may_continue = [&] {
+    return state.grant_count == grant_count &&
+           context_.runtime.GetTime() >= state.earliest_inclusion_time;
+  };
+  absl::StatusOr<v1::InSyncRecord> record = co_await Call({});
+  if (!record.ok() || state.grant_count != grant_count) co_return false;
+  const v1::InSyncRecord::Slot entry = record->slots(static_cast<int>(slot));
+  if (entry.exclusion_id() == 0) {
+    state.permit = 0;
+    co_return true;
+  }
+  if (!may_continue()) co_return false;
+  std::optional<v1::LogPosition> position = co_await FetchAppliedPosition(peer, {});
+  if (!position || !may_continue()) co_return false;
+
+  // Every copy that a permit of this store has covered is now in the log up to `head`.
+  state.permit = 0;
+  const v1::LogPosition head = context_.store.GetIndex().GetLogHead();
+  while (position->incarnation() != head.incarnation() || position->sequence() < head.sequence()) {
+    co_await context_.runtime.Sleep(context_.options.anti_entropy_interval / 4);
+    position = co_await FetchAppliedPosition(peer, head);
+    if (!position || !may_continue()) co_return false;
+  }
+  v1::InSyncRequest request;
+  request.mutable_inclusion()->set_slot(slot);
+  request.mutable_inclusion()->set_grant_id(entry.grant_id());
+  record = co_await Call(std::move(request));
+  if (!record.ok() || record->slots(static_cast<int>(slot)).exclusion_id() != 0) co_return false;
+  LogEvent(LogLevel::kInfo, "store_peer_included", {{"slot", slot}});
+  co_return true;
+}
+
+Task<std::optional<v1::LogPosition>> InSyncMember::FetchAppliedPosition(
+    Peer& peer, v1::LogPosition awaited_position) {
+  v1::StoreRequest request;
+  *request.mutable_awaited_position() = std::move(awaited_position);
+  const absl::StatusOr<v1::StoreResponse> response = co_await peer.Call(std::move(request));
+  if (!response.ok() || !response->is_serving() || response->lacks_objects() ||
+      response->writable_bytes() == 0 || response->epoch() != context_.assignment.group.epoch() ||
+      response->applied_sequences_size() != kReplicaCount ||
+      response->applied_incarnations_size() != kReplicaCount) {
+    co_return std::nullopt;
+  }
+  const int local_slot = static_cast<int>(context_.assignment.slot);
+  v1::LogPosition position;
+  position.set_sequence(response->applied_sequences(local_slot));
+  position.set_incarnation(response->applied_incarnations(local_slot));
+  co_return position;
+}
+
+}  // namespace keylease::store

@@ -14,6 +14,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [hybrid-keys](decisions/hybrid-keys.md): keys on one pool of primes
 - [compact-ciphertexts](decisions/compact-ciphertexts.md): sending only selected coefficients
 - [resident-key-storage](decisions/resident-key-storage.md): the forms of a key in memory
+- [real-ring](decisions/real-ring.md): twice the slots for real circuits, with its parameters and bound
 - [engine-comparison](decisions/engine-comparison.md): timings against SEAL and OpenFHE
 - [bootstrap-evaluator](decisions/bootstrap-evaluator.md): the bootstrap's algorithm, keys and speed
 - [bootstrap-error-bound](decisions/bootstrap-error-bound.md): certifying a bootstrap's error
@@ -86,6 +87,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [linear-check](decisions/linear-check.md): one checked run instead of two
 - [merging](decisions/merging.md): jobs that share ciphertexts
 - [merging-by-addition-and-rotation](decisions/merging-by-addition-and-rotation.md): which plans merge their inputs, and their bound
+- [merging-by-selection](decisions/merging-by-selection.md): a mask instead of a key switch for each merged job
 - [sibling-functions](decisions/sibling-functions.md): equal functions in one ciphertext
 - [merged-dot-products](decisions/merged-dot-products.md): risk scores that merge in their weights
 - [victim-cache](decisions/victim-cache.md): evicted constants and checks in the unused key budget

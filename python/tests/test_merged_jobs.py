@@ -123,3 +123,72 @@ def test_override_merging_selects_the_plan(tmp_path):
 def test_merge_jobs_must_be_a_boolean(client):
     with pytest.raises(keylease.InvalidArgumentError, match="merge_jobs"):
         keylease.Client(client.home, merge_jobs="false")
+
+
+def make_wide_circuit(width, layer_count, **fields):
+    """Return layers that each mix 13 of `width` elements, and a function that evaluates them."""
+    weights = sum(np.roll(np.eye(width), 3 * offset**2, axis=1) for offset in range(13)) / 13
+    entries = [
+        [int(row), int(column), weights[row, column]] for row, column in np.argwhere(weights)
+    ]
+    layer = [
+        {"op": "affine", "row_count": width, "entries": entries},
+        {"op": "polynomial", "coefficients": [0, 1.5, 0, -0.5]},
+    ]
+    nodes = [
+        {**node, "name": f"n{index + 1}", "inputs": [f"n{index}"]}
+        for index, node in enumerate(layer * layer_count)
+    ]
+    document = {
+        "name": "wide",
+        "max_error": 0.001,
+        "inputs": [{"name": "n0", "length": width, "min": -1, "max": 1}],
+        "nodes": nodes,
+        "outputs": [nodes[-1]["name"]],
+        **fields,
+    }
+
+    def evaluate(records):
+        for _ in range(layer_count):
+            records = np.polynomial.polynomial.polyval(records @ weights.T, [0, 1.5, 0, -0.5])
+        return records
+
+    return keylease.Circuit(json.dumps(document)), evaluate
+
+
+def run_wide_jobs(cluster, client, evaluate, shapes):
+    """Queue a job of each shape, check its result, and return their merged counts."""
+    generator = np.random.default_rng(1)
+    batches = [generator.uniform(-1, 1, shape) for shape in shapes]
+    run_command("cluster", "drain", cluster.directory, "worker-0")
+    jobs = [client.submit("wide", records) for records in batches]
+    run_command("cluster", "undrain", cluster.directory, "worker-0")
+    counts = []
+    for job, records in zip(jobs, batches, strict=True):
+        result = job.get_result(timeout=300)
+        (name,) = result.error_bounds
+        np.testing.assert_allclose(result[name], evaluate(records), atol=0.001, rtol=0)
+        report = run_command("job", "status", job.job_id, "--home", client.home)
+        counts.append(report["tasks"][-1]["merged_job_count"])
+    return counts
+
+
+def test_wide_jobs_merge_in_the_real_ring(cluster, client):
+    circuit, evaluate = make_wide_circuit(256, 5)
+    client.register_circuit(circuit)
+    client.generate_keys()
+    counts = run_wide_jobs(
+        cluster, client, evaluate, [(64, 256), (37, 256), (1, 256), (9, 256), (200, 256)]
+    )
+    assert "real-32768" in str(client.get_plan("wide"))
+    assert max(counts) > 1
+
+
+def test_wide_jobs_merge_by_selection_under_a_secret_in_seal(cluster, client, tmp_path):
+    parameters = keylease.Parameters.from_name("medium")
+    client.seal_secret = TensealSecret(parameters, tmp_path)
+    circuit, evaluate = make_wide_circuit(128, 1, merge_jobs=True)
+    client.register_circuit(circuit)
+    keys = client.seal_secret.create_keys(client.list_seal_steps(parameters))
+    client.import_seal_keys(parameters, keys)
+    assert max(run_wide_jobs(cluster, client, evaluate, [(5, 128), (9, 128), (1, 128)] * 2)) > 1

@@ -239,17 +239,21 @@ class FmaArithmetic {
   __m256d ReduceInverseSum(__m256d sum) const { return Center(sum); }
   static void FinishInversePass(__m256d* /*vectors*/) {}
   static __m256d FinishInverseProduct(__m256d product) { return product; }
+  // Step 0 exchanges halves between the vectors, step 1 exchanges lanes, and step 2 undoes both.
+  template <size_t Step>
   static void Interleave(__m256d& x, __m256d& y) {
-    const __m256d even = _mm256_unpacklo_pd(x, y);
-    const __m256d odd = _mm256_unpackhi_pd(x, y);
-    x = _mm256_permute2f128_pd(even, odd, 0x20);
-    y = _mm256_permute2f128_pd(even, odd, 0x31);
+    if constexpr (Step > 0) ExchangeLanes(x, y);
+    if constexpr (Step != 1) ExchangeHalves(x, y);
   }
+  template <size_t Step>
   static void Deinterleave(__m256d& x, __m256d& y) {
-    const __m256d lower = _mm256_permute2f128_pd(x, y, 0x20);
-    const __m256d upper = _mm256_permute2f128_pd(x, y, 0x31);
-    x = _mm256_unpacklo_pd(lower, upper);
-    y = _mm256_unpackhi_pd(lower, upper);
+    if constexpr (Step != 1) ExchangeHalves(x, y);
+    if constexpr (Step > 0) ExchangeLanes(x, y);
+  }
+  // The factors of `Count` consecutive nodes, in the lanes that Interleave gives their residues.
+  template <size_t Count>
+  static __m256d LoadLaneFactors(const uint64_t* source) {
+    return Count == 2 ? _mm256_permute_pd(LoadCyclic<2>(source), 0b1100) : LoadLazy(source);
   }
   __m256d Normalize(__m256d residues) const { return AddPrimeIfNegative(Center(residues)); }
 
@@ -298,6 +302,16 @@ class FmaArithmetic {
   }
 
  private:
+  static void ExchangeHalves(__m256d& x, __m256d& y) {
+    const __m256d lower = _mm256_permute2f128_pd(x, y, 0x20);
+    y = _mm256_permute2f128_pd(x, y, 0x31);
+    x = lower;
+  }
+  static void ExchangeLanes(__m256d& x, __m256d& y) {
+    const __m256d even = _mm256_unpacklo_pd(x, y);
+    y = _mm256_unpackhi_pd(x, y);
+    x = even;
+  }
   // Below 2^52, the reciprocal's error cannot move a quotient across a tie, so the result is the
   // one within q / 2.
   __m256d Center(__m256d residues) const {

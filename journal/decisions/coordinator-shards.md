@@ -76,3 +76,8 @@ record and a system call of its own.
 | Workers by hash; a job's record without the fields that the scheduler ignores | Not measured separately |
 
 What remains is flat: parsing and freeing protobuf messages, the hops between a stream's tasks, and cache misses.
+
+Later, with provisional jobs in every shard, `coordinator_benchmark 4 1500 1000 10 1 1` took 47 us per job on that loop, in one run at 418,000 a minute and a load above 100. That would allow 1,270,000.
+
+At first only a cluster with several shards had I/O threads, since a coordinator's configuration does not list the workers. One shard now uses them for the connections beyond its first 128. With 1,000 stub workers
+(`coordinator_benchmark 1 1500 1000 5 1 1`) the loop took 75 and 81 us per job, against 100 and 103, at a load of 160. The builds also differed in their scheduler, and one more run of each timed out in its set-up.

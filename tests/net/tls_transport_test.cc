@@ -10,6 +10,7 @@
 #include "net/credential_monitor.h"
 #include "net/grpc/adapters.h"
 #include "net/node_host.h"
+#include "runtime/asio/offloaded_stream.h"
 #include "runtime/asio/socket.h"
 #include "runtime/blocking.h"
 #include "runtime/revoked_certificates.h"
@@ -232,6 +233,30 @@ TEST(OffloadedStreamTest, ClosesOnItsIoLoopInTheLastIterationOfItsOwner) {
   EXPECT_EQ(RunOnLoop(*client, client_stream->Read(text)), absl::OkStatus());
   EXPECT_EQ(text, "last");
   CallOnLoop(*client, [&] { client_stream = nullptr; });
+}
+
+TEST(OffloadedStreamTest, OnlyConnectionsBeyondTheDirectCountUseAnIoLoop) {
+  const test::TestAuthority authority;
+  const auto credentials = TlsCredentials::Load(authority.IssueFiles(Role::kStore, "node")).value();
+  const std::string address = test::PickLoopbackAddress();
+  const auto runtime = AsioRuntime::Create(
+      {.credentials = credentials, .io_thread_count = 1, .direct_connection_count = 2});
+  auto listener = CallOnLoop(*runtime, [&] { return runtime->Listen(address).value(); });
+  std::vector<std::unique_ptr<Stream>> streams;
+  const auto is_next_direct = [&] {
+    streams.push_back(RunOnLoop(*runtime, runtime->Connect(address)).value());
+    streams.push_back(RunOnLoop(*runtime, listener->Accept()).value());
+    return dynamic_cast<PartiallyReadableStream*>(streams.back().get()) != nullptr;
+  };
+  EXPECT_TRUE(is_next_direct());
+  EXPECT_TRUE(is_next_direct());
+  EXPECT_FALSE(is_next_direct());
+  CallOnLoop(*runtime, [&] { streams[1] = nullptr; });
+  EXPECT_TRUE(is_next_direct());
+  CallOnLoop(*runtime, [&] {
+    streams.clear();
+    listener = nullptr;
+  });
 }
 
 // The receiver cannot tell when keys change, so this looks at the ciphertext's size.

@@ -12,6 +12,7 @@
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
 #include <list>
+#include <utility>
 
 #include "base/identifiers.h"
 #include "runtime/asio/name_resolver.h"
@@ -60,8 +61,11 @@ class SocketWatcher {
 
 class TlsStream final : public PartiallyReadableStream {
  public:
-  TlsStream(Reactor& reactor, FileDescriptor socket, TlsSession::Side side)
+  // `token` counts the stream by its use count.
+  TlsStream(Reactor& reactor, FileDescriptor socket, TlsSession::Side side,
+            std::shared_ptr<const void> token = nullptr)
       : reactor_(reactor),
+        token_(std::move(token)),
         side_(side),
         socket_(std::move(socket)),
         watcher_(std::in_place, reactor, socket_.Get()) {}
@@ -159,6 +163,7 @@ class TlsStream final : public PartiallyReadableStream {
   }
 
   Reactor& reactor_;
+  const std::shared_ptr<const void> token_;
   const TlsSession::Side side_;
   // Moves into the session, whose buffers are allocated only for a client that sent the preface.
   FileDescriptor socket_;
@@ -196,7 +201,8 @@ class TlsListener final : public Listener {
 class ThreadedRuntime final : public AsioRuntime {
  public:
   explicit ThreadedRuntime(RuntimeOptions options, const char* thread_name = "loop")
-      : reactor_{*this, std::move(options.credentials)},
+      : direct_connection_count_(options.direct_connection_count),
+        reactor_{*this, std::move(options.credentials)},
         pools_{{{"compute", options.compute_thread_count},
                 {"hashing", options.hashing_thread_count},
                 {"disk", options.disk_thread_count}}},
@@ -282,7 +288,10 @@ class ThreadedRuntime final : public AsioRuntime {
 
   std::unique_ptr<Stream> AdoptSocket(FileDescriptor socket) {
     static constexpr TlsSession::Side kSide = TlsSession::Side::kServer;
-    if (io_loops_.empty()) return std::make_unique<TlsStream>(reactor_, std::move(socket), kSide);
+    if (io_loops_.empty() ||
+        std::cmp_less_equal(direct_token_.use_count(), direct_connection_count_)) {
+      return std::make_unique<TlsStream>(reactor_, std::move(socket), kSide, direct_token_);
+    }
     IoLoop& loop = io_loops_.front();
     io_loops_.splice(io_loops_.end(), io_loops_, io_loops_.begin());
     return CreateOffloadedStream(
@@ -291,6 +300,9 @@ class ThreadedRuntime final : public AsioRuntime {
         });
   }
 
+  const size_t direct_connection_count_;
+  // Each accepted connection on this loop has a copy.
+  const std::shared_ptr<const void> direct_token_ = std::make_shared<char>();
   Reactor reactor_;
   const asio::executor_work_guard<asio::io_context::executor_type> work_guard_ =
       asio::make_work_guard(reactor_.context);

@@ -20,6 +20,8 @@ struct RuntimeOptions {
   // Loops that do the TLS and system calls of accepted connections. They pay only if the node's own
   // loop is the bottleneck, since each message then wakes two threads.
   size_t io_thread_count = 0;
+  // This many accepted connections at a time stay on the node's own loop nevertheless.
+  size_t direct_connection_count = 0;
 };
 
 // The loop runs from creation to destruction. Destroy the runtime on another thread, after

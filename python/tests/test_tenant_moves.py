@@ -18,7 +18,7 @@ def test_upload_survives_moves_of_another_tenant() -> None:
     client.generate_keys()
     cluster.create_tenant("clinic")
     cluster.move_tenant("clinic", 1)
-    batch = client.encrypt("square", np.full((8_000, 64), 0.5))
+    batch = client.encrypt("square", np.full((20_000, 64), 0.5))
     shards = itertools.cycle([0, 1])
     uploaded_part_counts = []
 

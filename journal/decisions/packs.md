@@ -68,6 +68,8 @@ About 450 of its 100,000 jobs failed, probably those whose gateway had to read t
 | | **Built** | 98 | 59 | 291 | 194 (178 to 205) | 516 (487 to 526) | **1,158** | 59 to 81 |
 | | Bound of blocks, and jemalloc in the workers | 91 | 58 | 278 | 131 (129 to 138) | 459 (444 to 482) | 1,017 | 56 to 61 |
 
+More groups or more workers make each shared request smaller, so they gain less. That was not measured.
+
 ## Decision
 
 Packs and blocks could save at most 143 µs more where results are deleted within seconds. Where they are kept, blocks could save 70, and packs would add a read and a second write. Neither reaches the target, because the workers and gateways
@@ -79,3 +81,24 @@ cannot be copied, results that move during a backup, deleted results that stay i
 Without blocks there are no durable filters, so an identifier from an idempotency key or from the future still costs one read of two stores. Such a job stores its input and commits twice anyway.
 
 The workers keep glibc's allocator, although jemalloc saved about 57 µs: their resident set must follow their budgets.
+
+## What stands in the way of 0.7 core-ms
+
+The target is **missed**. About 1.07 core-ms remain outside the stages, against a floor of 0.13 for this design's bytes and messages. No function of ours has more than a few percent of any role.
+
+| Role | Core-µs | What it would take |
+|---|---|---|
+| Workers | 400 | A task crosses two threads, has five messages, and is parsed, leased and verified by itself. Jobs would have to share a task, as merged ones do |
+| Gateways | 283 | A coroutine chain and protobuf messages per call, over gRPC |
+| Stores | 234 | Packs, for 143 at most |
+| Shard and etcd | 154 | Hand-written encodings ([flat-shard.md](flat-shard.md)) |
+
+## A store's memory
+
+It had risen from 53 to 119 MB in a soak of ten minutes and 40,000 jobs. It levels off. `tiny` ran at 50,000 jobs a minute for 30 minutes, and deleted all 1.5 million results. The three stores' anonymous memory, sampled each minute:
+
+| Minute | 1 | 2 to 5 | 6 to 15 | 16 to 30 |
+|---|---|---|---|---|
+| MB | 86 to 93 | 110 to 141 | 118 to 193 | 122 to 165 |
+
+RocksDB's write buffers and its block cache of 32 MiB are the likely contents; no heap profile was taken. With 12,000 and 120,000 kept results, a store had 55 and 110 MB.

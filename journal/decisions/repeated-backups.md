@@ -53,4 +53,4 @@ On an idle cluster with 120,000 results, the first backup took 10.3 s and three 
 
 **Not reached.** A repeated backup is not constant: the stores' digests and the audit log, which is always copied, still grow with the jobs.
 A restore and a refill move 40 to 60 MB/s, a twentieth of the disk's rate. The restore still parses the pages eight times. A listing by
-state grows with the results (0.8 to 7.5 s), because the client filters; it needs an index in the shard. A million results were not tried.
+state has [an index](state-index.md). A million results were not tried.

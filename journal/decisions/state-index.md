@@ -24,6 +24,10 @@ Only the last was built. Queued and running jobs are all in the shard's memory, 
 - Backups omit the index. Otherwise one could have an entry's tombstone together with the record that was deleted a moment later, and nothing could add that entry again.
 - The tombstones of entries merge behind the watermark, as those of records do. That costs a tenant that deletes jobs two more tombstones.
 
+## Measurement
+
+With 12,000 and 120,000 stored results and a light load, the same command took 0.23 and 0.18 s, in one run on a busy machine. A million results were not tried. `StateIndexTest` counts the records that a listing reads.
+
 ## Limits
 
 A listing of successful jobs reads the unsuccessful ones between them. `--circuit` is still applied by the client.

@@ -19,4 +19,9 @@ stores, where an object of 32 bytes has the plan's digest.
 | A record whose plan is missing, as after a restore | Trusting it | The plan is looked up too. Any failure of either read, or 2 s without an answer, compiles the circuit |
 | Refusals | Storing them. One may be due to a machine's memory | They stay in the gateway's cache |
 
+## Measurement
+
+One tenant with the benchmark's four circuits at `auto` rotated its keys under 300 jobs a minute, on two workers. Both builds ran once, at the same time, on a machine at a load of 170. With 60e79a19, p99 over the next 10 s was 10.2 s, and the
+slowest jobs had waited before they reached a gateway. With stored compilations it was 1.2 s. That build also had the real ring and other changes. The original minute, with many circuits, was not reproduced.
+
 `StoredPlanTest` restarts all gateways and replaces the keys three times, without a compilation.

@@ -66,7 +66,7 @@ The warm-up is measured, as the ratio of unchecked to checked tasks, so it vanis
 | That limit for long tasks only | 13 to 33 | 1.03, 0.89 | Partial batches of short jobs took their turns |
 | **For both**, at 68,000 | 1.4 to 11, against 2.2 to 24 | | Chosen. A waiting task also holds its constants and check in the workspace |
 | The fullest or the cheapest partial batch goes first, instead of the oldest | 1.5 to 5.1 | 0.7 to 1.1 | No gain |
-| A check is built once three jobs have used the plan, instead of three tasks | | | Within the noise from empty caches. Not built |
+| A check is built once three jobs have used the plan, or at the first task if the scheduler expects three | | | From empty caches, 0.94 of `full-size` ran under a check instead of 0.91, but p99 was the same. Not built |
 
 Only full batches of mergeable jobs lengthen the yielding, so a nightly batch does not delay small jobs any further. The simulated highest rate of `secure` rose from 56,600 to 64,900, as a mean of three seeds, that of `scarce` from 343,000 to
 348,000, and that of `starved` from 196,000 to 199,000. `noisy-tenant` and `cold-start` were unchanged.
@@ -85,12 +85,17 @@ queue. These are simulated runs of 15 to 20 s of warm-up and 25 to 30 s from emp
 |---|---|---|---|---|
 | As before; at 70,000 it had 7.0 s | Refusals | 1.1 | 336 | |
 | **A plan that merges is not cut while it fits half the key budget** | 11.0 | 2.4 | 264 | Chosen. `starved` is unchanged |
-| Also, merge keys load while misses queue, at one or three times their price | 10.6, 10.8 | 2.3 | 268 | Risk scores merged 1.6 to a task, and their checks cost what that saved |
-| Also, a miss prefers the worker that ran it last | 10.9 | 2.4 | 265 | |
-| Also, it waits for that worker for 3 or 8 encoding times | 11.3, 11.5 | 2.4 | 270 | The constants were gone anyway |
+| Also, merge keys load while misses queue, at one or three times their price | 10.6, 10.8 | 2.3 | 268 | Risk scores merged 1.6 to a task, and their checks cost most of what that saved |
+| **Also, they load, and every copy then pays for its warm-up** | 9.2, 8.7 | 2.4 | 255 | Chosen. These two seeds ran for 30 + 65 s, where the second row had 11.4 and 11.0 |
+| Also, a miss does not yield to partial batches | 10.0, 8.4 | 2.6 | 253 | Twice the p50 |
+| The second row, and no check is built on a copy younger than 5 or 15 s | 11.1, 11.5 | | 265, 254 | The risk scores lost their checks |
+| The second row, and a miss prefers the worker that ran it last | 10.9 | 2.4 | 265 | |
+| It also waits for that worker for 3 or 8 encoding times | 11.3, 11.5 | 2.4 | 270 | The constants were gone anyway |
 
 A warm, full task would take 70 core-ms per deep job. **What stands in the way is the workspace, not the keys.** A deep network has 235 MB of constants, whose encoding takes twice as long as the transfer of its keys. A worker's eight
-tenants need about 4 GB for constants and checks, and it can cache 2. Only half of the arithmetic ran under a check.
+tenants need about 4 GB for constants and checks, and it can cache 2. Only half of the arithmetic ran under a check. With `merging=off`, p99 was 33 s.
+
+Keys that have become idle keep their place before the victim cache. In `full-size` that did not matter within four minutes: ten times the key budget gave the same result.
 
 ## The scheduler's time
 

@@ -113,8 +113,6 @@ std::optional<Batch> BatchFormer::PackJobs(const WorkingSet& working_set,
 
 void BatchFormer::MaybeLoadKeys(WorkingSet& merged_set, Worker& worker, double job_saving_s,
                                 TimePoint now) {
-  // A transfer then also delays the misses behind it, which its cost below omits.
-  if (pool_.AreMissesQueued()) return;
   const auto is_merged_load = [](const auto& entry) {
     return entry.second.load_count > 0 && entry.second.working_set->is_merged;
   };

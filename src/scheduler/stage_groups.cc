@@ -199,7 +199,6 @@ std::vector<StageGroup> BuildGroups(const v1::Plan& plan, const StageKeys& keys,
       const v1::Stage& stage = plan.stages(index);
       group.is_per_batch = stage.is_per_batch();
       group.chunk_s += stage.cost_us() / 1e6;
-      group.constant_bytes += stage.constant_bytes();
       for (const plan::KeyRequirement& key : keys[index]) plan::MergeRequirement(key, group.keys);
       for (const uint32_t value : stage.input_values()) {
         const auto producer = producer_groups.find(value);

@@ -35,7 +35,6 @@ struct StageGroup {
   std::vector<GroupInput> inputs;
   // The plan's estimate of the compute time for one chunk.
   double chunk_s = 0;
-  uint64_t constant_bytes = 0;
 };
 
 // Returns the groups in plan order. A cut costs a round trip and often a ciphertext transfer, so

@@ -101,11 +101,10 @@ double CopyPlacer::GetCheckSeconds(const Worker& worker, const WorkingSet& worki
 }
 
 double CopyPlacer::GetWarmUpSeconds(const WorkingSet& working_set) const {
-  const BoundPlan& plan = *working_set.plan;
   double task_s = working_set.chunk_s;
-  for (const MergedPlan& merged : plan.merged_plans) task_s += merged.task_s;
+  for (const MergedPlan& merged : working_set.plan->merged_plans) task_s += merged.task_s;
   const CostEstimator& costs = pool_.GetCosts();
-  return costs.GetEncodingSeconds(plan.groups[working_set.group_index].constant_bytes) +
+  return costs.GetEncodingSeconds(working_set.constant_bytes) +
          costs.GetCheckBuildTaskCount() * task_s;
 }
 

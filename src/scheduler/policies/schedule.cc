@@ -266,7 +266,10 @@ class SchedulePolicy final : public Policy {
 
   // The rent-or-buy rule: pays for a copy with the waste that its absence has caused.
   bool TryReplicate(WorkingSet& working_set, TimePoint now) {
-    const double threshold = tuning_.replication_threshold;
+    // While misses queue, no core is free for the warm-up, and the copy displaces others'
+    // constants.
+    const double threshold = tuning_.replication_threshold /
+                             (pool_.AreMissesQueued() ? GetTransferFraction(working_set) : 1);
     const double budget_s = working_set.wasted_s / threshold;
     if (budget_s < pool_.GetFetchSeconds(working_set.key_bytes) ||
         CountUnservedTasks(working_set) <= 0) {

@@ -67,6 +67,7 @@ Network namespaces, 8 tenants, 2,000 jobs a minute, a machine at load 100, one r
 | Remove a shard with 4 tenants | 3.2 | 0.2 s | 0.27 s |
 
 A larger group, with 11,959 objects and 258 MB, took 12.5 s at load 160, while the p99 of the other jobs went from 0.15 to 0.17 s (one run). That is far below the disks' rate, and was
-not profiled. The command scans the group three times, and sends small objects in both passes.
+not profiled. In the fault check, with 1.3 GB in both groups and a store refilling, a merge took 65 s. Two causes were then removed, and not measured alone: one
+large key lowered the concurrency of its whole page, and the second pass sent every small object again. It now copies only if a hash of the names has changed.
 
 Without the wait for the seal and the repetition of a scan, two of `SuccessionTest`'s six cases fail. Without the stores' refusal and the check for conflicts, three others do.

@@ -29,7 +29,7 @@ constexpr std::chrono::days kCertificateValidity{7};
 // In this time, the other nodes learn that a group is merged, and finish their reads of it.
 constexpr std::chrono::seconds kPublicationDelay{1};
 
-// Repeats `step`, which is MeasureMerge or MergeStoreGroup, while it makes progress.
+// Repeats `step`, a function of group_merge.h, while it makes progress.
 absl::StatusOr<store::MergeProgress> RunMergeStep(decltype(&store::MergeStoreGroup) step,
                                                   const StoreConnection& connection,
                                                   const v1::StoreGroup& group,
@@ -157,7 +157,9 @@ absl::StatusOr<DecommissionReport> DecommissionStoreGroup(const std::filesystem:
     // The first pass may miss a write that only one store took before the seal. The second has it
     // if a reader has seen it since, or the stores have exchanged it.
     std::this_thread::sleep_for(kPublicationDelay);
-    KL_RETURN_IF_ERROR(merge().status());
+    KL_ASSIGN_OR_RETURN(const store::MergeProgress listing,
+                        RunMergeStep(store::HashSourceNames, *connection, change, timeout));
+    if (listing.name_hash != progress->name_hash) KL_RETURN_IF_ERROR(merge().status());
     change.set_is_merged(true);
   }
   KL_RETURN_IF_ERROR(cluster->DecommissionStoreGroup(change));

@@ -139,6 +139,20 @@ TEST_F(SuccessionTest, MeasuresTheCopyAndFindsConflictsBeforeTheSeal) {
             "FAILED_PRECONDITION");
 }
 
+TEST_F(SuccessionTest, TheHashOfTheNamesShowsAnObjectThatACopyHasMissed) {
+  const auto copier = CreateClient("physical", {.ignores_successors = true});
+  const auto run_step = [&](decltype(&MergeStoreGroup) step) {
+    MergeProgress progress;
+    EXPECT_EQ(simulator_.RunTask(step(*copier, 1, 0, progress)), absl::OkStatus());
+    return progress.name_hash;
+  };
+  const uint64_t earlier_hash = run_step(HashSourceNames);
+  ASSERT_EQ(Put(*stale_, "other"), "OK");
+  CommitStep(/*is_merged=*/false);
+  EXPECT_NE(run_step(MergeStoreGroup), earlier_hash);
+  EXPECT_EQ(run_step(MergeStoreGroup), run_step(HashSourceNames));
+}
+
 TEST(CheckSuccessionTest, AllowsOneDecommissioningAtATime) {
   std::vector<v1::StoreGroup> groups(4);
   for (uint32_t index = 0; index < groups.size(); ++index) groups[index].set_index(index);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "runtime/combinators.h"
+#include "runtime/synchronization.h"
 #include "store/client/object_kind.h"
 #include "store/client/protocol.h"
 #include "tenancy/object_names.h"
@@ -14,10 +15,18 @@ namespace {
 
 // These leave most of the stores' capacity to jobs.
 constexpr uint64_t kMaxTransferBytes = uint64_t{32} << 20;
-constexpr uint64_t kMaxTransferCount = 128;
+constexpr uint64_t kMaxTransferCount = 256;
 
-Task<absl::Status> CopyObject(ObjectStore& stores, uint32_t successor, Object object) {
+uint64_t HashNames(const std::vector<Object>& objects) {
+  uint64_t sum = 0;
+  for (const Object& object : objects) sum += std::hash<std::string>()(object.reference.name());
+  return sum;
+}
+
+Task<absl::Status> CopyObject(ObjectStore& stores, uint32_t successor, Semaphore& transfer_bytes,
+                              Object object) {
   const v1::ObjectReference& reference = object.reference;
+  Semaphore::Permit permit;
   absl::StatusOr<Buffer> content = Buffer(std::move(object.content));
   if (reference.size() > kMaxListedContentSize) {
     const auto copy = co_await stores.StatReplicated(successor, reference.name());
@@ -25,6 +34,7 @@ Task<absl::Status> CopyObject(ObjectStore& stores, uint32_t successor, Object ob
         (copy.ok() && copy->digest() == reference.digest())) {
       co_return absl::OkStatus();
     }
+    permit = co_await transfer_bytes.Acquire(reference.size());
     content = co_await stores.Get(reference);
     // No write of this name has been acknowledged.
     if (HasErrorCode(content.status(), ErrorCode::kNotFound)) co_return absl::OkStatus();
@@ -75,6 +85,17 @@ Task<absl::Status> MeasureMerge(ObjectStore& stores, uint32_t source, uint32_t s
   co_return absl::OkStatus();
 }
 
+Task<absl::Status> HashSourceNames(ObjectStore& stores, uint32_t source, uint32_t /*successor*/,
+                                   MergeProgress& progress) {
+  for (const std::string end = GetPrefixEnd(""); progress.next_name < end;) {
+    KL_CO_ASSIGN_OR_RETURN(const ScanResult page,
+                           co_await stores.Scan(source, progress.next_name, end, kMaxListLimit));
+    progress.next_name = page.end;
+    progress.name_hash += HashNames(page.objects);
+  }
+  co_return absl::OkStatus();
+}
+
 Task<absl::Status> MergeStoreGroup(ObjectStore& stores, uint32_t source, uint32_t successor,
                                    MergeProgress& progress) {
   KL_CO_RETURN_IF_ERROR(co_await stores.WaitUntilSealed(source));
@@ -87,18 +108,17 @@ Task<absl::Status> MergeStoreGroup(ObjectStore& stores, uint32_t source, uint32_
       KL_CO_RETURN_IF_ERROR(status);
     }
     uint64_t byte_count = 0;
-    uint64_t max_size = 1;
+    const uint64_t name_hash = HashNames(page.objects);
+    Semaphore transfer_bytes(stores.GetRuntime(), kMaxTransferBytes);
     std::vector<Task<absl::Status>> copies;
     for (Object& object : page.objects) {
       byte_count += object.reference.size();
-      max_size = std::max(max_size, object.reference.size());
-      copies.push_back(CopyObject(stores, successor, std::move(object)));
+      copies.push_back(CopyObject(stores, successor, transfer_bytes, std::move(object)));
     }
-    KL_CO_RETURN_IF_ERROR(co_await WhenAllSucceed(
-        stores.GetRuntime(), std::move(copies),
-        std::clamp<uint64_t>(kMaxTransferBytes / max_size, 1, kMaxTransferCount)));
+    KL_CO_RETURN_IF_ERROR(
+        co_await WhenAllSucceed(stores.GetRuntime(), std::move(copies), kMaxTransferCount));
     progress = {page.end, progress.object_count + page.objects.size(),
-                progress.byte_count + byte_count};
+                progress.byte_count + byte_count, progress.name_hash + name_hash};
   }
   co_return absl::OkStatus();
 }

@@ -36,6 +36,8 @@ struct ProgramInstruction {
 struct Program {
   // The first are the circuit's inputs, each once per job of `dot_product_job_count`.
   std::vector<v1::PlanValue> values;
+  // The values that each of those takes.
+  size_t input_block_count = 1;
   // Without digests, and possibly repeated.
   std::vector<v1::PlanConstant> constants;
   // In topological order, with the per-chunk instructions first.

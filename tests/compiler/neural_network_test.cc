@@ -177,6 +177,17 @@ TEST(NeuralNetwork, ConvolutionsWithPoolingStayWithinTheirBounds) {
   }
 }
 
+TEST(NeuralNetwork, ALongInputTakesSeveralCiphertexts) {
+  NetworkWriter writer(39, 1);
+  writer.AddConvolution(3, 3, 1).AddRelu().AddNode(MakeNode("add", {"x", "n1"}));
+  const Circuit circuit = writer.AddDense(6).AddRelu().AddDense(2).Finish(0.01);
+  for (const bool is_private : {false, true}) {
+    const v1::Plan plan = VerifyCircuit(circuit, GetSmallRing(), {.has_private_weights = is_private}).plan;
+    EXPECT_EQ(plan.inputs(0).blocks_size(), 3);
+    EXPECT_EQ(plan::ParsePlan(plan.SerializeAsString()).status(), absl::OkStatus());
+  }
+}
+
 TEST(NeuralNetwork, ALayoutFollowsTheKernelsOfConvolutions) {
   NetworkWriter signal(140, 1);
   signal.AddConvolution(1, 8, 1).AddMaximum().AddRelu().AddConvolution(8, 16, 1).AddMaximum();

@@ -35,6 +35,7 @@ _SELECTIONS = (
     "Expand",
     "Flatten",
     "Gather",
+    "GatherND",
     "Identity",
     "Pad",
     "Reshape",

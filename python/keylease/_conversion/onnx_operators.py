@@ -292,8 +292,6 @@ def _list_windows(tensor: Tensor, attributes: Attributes, kernel_shape: Sequence
     Padding has the index -1.
     """
     rank = len(kernel_shape)
-    if attributes.get("ceil_mode"):
-        raise InvalidCircuitError("ceil_mode is not supported")
     dilations, strides = (attributes.get(name, [1] * rank) for name in ("dilations", "strides"))
     spans = [(size - 1) * step + 1 for size, step in zip(kernel_shape, dilations, strict=True)]
     pads = attributes.get("pads", [0] * 2 * rank)
@@ -303,6 +301,14 @@ def _list_windows(tensor: Tensor, attributes: Attributes, kernel_shape: Sequence
         totals = np.maximum(np.array(spans) - 1 - (np.array(tensor.shape[2:]) - 1) % strides, 0)
         leading = totals // 2 if mode == "SAME_UPPER" else totals - totals // 2
         pads = [*leading, *(totals - leading)]
+    elif attributes.get("ceil_mode"):
+        if attributes.get("count_include_pad") or mode == "VALID":
+            raise InvalidCircuitError("ceil_mode with count_include_pad or VALID is not supported")
+        # A further window is completed, unless it would start in the padding.
+        ends = np.array(tensor.shape[2:]) + pads[:rank]
+        last_starts = ends + pads[rank:] - spans
+        extras = -last_starts % strides
+        pads = [*pads[:rank], *(pads[rank:] + extras * (last_starts + extras < ends))]
     indexes = np.pad(
         np.arange(tensor.size).reshape(tensor.shape[1:]),
         [(0, 0), *zip(pads[:rank], pads[rank:], strict=True)],
@@ -345,23 +351,32 @@ def _pool_average(builder: CircuitBuilder, attributes: Attributes, tensor: Tenso
     return make_tensor(outputs, (1, *windows.shape[:-1]))
 
 
-def _pool_maximum(builder: CircuitBuilder, attributes: Attributes, tensor: Tensor) -> Tensor:
-    windows = _list_windows(tensor, attributes, attributes.get("kernel_shape", tensor.shape[2:]))
+def _reduce_maximum(builder: CircuitBuilder, candidates: Tensor) -> Tensor:
+    """Return the maximum along the last axis."""
     # The ReLU of a maximum takes fewer kinks than the maximum of ReLUs.
-    if arguments := builder.find_relu_arguments(list_features(tensor)):
-        pooled = _pool_maximum(builder, attributes, make_tensor(arguments, tensor.shape))
-        return _map_tensors(builder, relu, pooled)
-    # Padding repeats an element of its window.
-    candidates = tensor.ravel()[np.where(windows >= 0, windows, windows.max(-1, keepdims=True))]
+    if arguments := builder.find_relu_arguments(list_features(candidates)):
+        maximums = _reduce_maximum(builder, make_tensor(arguments, candidates.shape))
+        return _map_tensors(builder, relu, maximums)
     while (count := candidates.shape[-1]) > 1:
         half = math.ceil(count / 2)
         candidates = _map_tensors(
             builder, np.maximum, candidates[..., :half], candidates[..., -half:]
         )
-    return candidates[np.newaxis, ..., 0]
+    return candidates[..., 0]
 
 
-def _make_reduction(is_mean: bool) -> Operator:
+def _pool_maximum(builder: CircuitBuilder, attributes: Attributes, tensor: Tensor) -> Tensor:
+    windows = _list_windows(tensor, attributes, attributes.get("kernel_shape", tensor.shape[2:]))
+    # Padding repeats an element of its window.
+    candidates = tensor.ravel()[np.where(windows >= 0, windows, windows.max(-1, keepdims=True))]
+    return _reduce_maximum(builder, candidates)[np.newaxis]
+
+
+def _reduce_sum(builder: CircuitBuilder, rows: Tensor, weight: float = 1) -> Tensor:
+    return make_tensor([builder.combine(row, [weight] * len(row)) for row in rows])
+
+
+def _make_reduction(reduce_rows: Callable[[CircuitBuilder, Tensor], Tensor]) -> Operator:
     def reduce_axes(
         builder: CircuitBuilder, attributes: Attributes, tensor: Tensor, axes: Any = None
     ) -> Tensor:
@@ -374,10 +389,16 @@ def _make_reduction(is_mean: bool) -> Operator:
             np.zeros(tensor.shape).sum(tuple(axes), keepdims=attributes.get("keepdims", 1)).shape
         )
         rows = np.moveaxis(tensor, axes, range(-len(axes), 0)).reshape(math.prod(shape), -1)
-        weights = [1 / rows.shape[1] if is_mean else 1] * rows.shape[1]
-        return make_tensor([builder.combine(row, weights) for row in rows], shape)
+        return reduce_rows(builder, rows).reshape(shape)
 
     return reduce_axes
+
+
+def _select_where(
+    _builder: CircuitBuilder, _attributes: Attributes, condition: Tensor, *choices: Tensor
+) -> Tensor:
+    first, second = (make_tensor(list_features(choice), choice.shape) for choice in choices)
+    return np.where(get_constant(condition, "the condition"), first, second)
 
 
 OPERATORS: dict[str, Operator] = {
@@ -407,8 +428,9 @@ OPERATORS: dict[str, Operator] = {
     "Neg": lambda builder, _attributes, tensor: apply_scalings(builder, tensor, factor=-1),
     "Pow": _raise_to_power,
     "Reciprocal": _make_elementwise(np.reciprocal),
-    "ReduceMean": _make_reduction(is_mean=True),
-    "ReduceSum": _make_reduction(is_mean=False),
+    "ReduceMax": _make_reduction(_reduce_maximum),
+    "ReduceMean": _make_reduction(lambda builder, rows: _reduce_sum(builder, rows, 1 / rows.shape[1])),
+    "ReduceSum": _make_reduction(_reduce_sum),
     "Relu": _make_elementwise(relu),
     "Sigmoid": _make_elementwise(sigmoid),
     "Softmax": _apply_softmax,
@@ -416,4 +438,5 @@ OPERATORS: dict[str, Operator] = {
     "Sqrt": _make_elementwise(sqrt),
     "Sub": _subtract,
     "Tanh": _make_elementwise(tanh),
+    "Where": _select_where,
 }

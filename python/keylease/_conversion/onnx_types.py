@@ -36,6 +36,7 @@ _ATTRIBUTES = {
     "MaxPool": f"{_WINDOW_ATTRIBUTES} ceil_mode storage_order",
     "Normalizer": "norm",
     "OneHotEncoder": "cats_int64s cats_strings zeros",
+    "ReduceMax": "axes keepdims noop_with_empty_axes",
     "ReduceMean": "axes keepdims noop_with_empty_axes",
     "ReduceSum": "axes keepdims noop_with_empty_axes",
     "Scaler": "offset scale",

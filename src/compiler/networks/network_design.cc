@@ -65,7 +65,7 @@ std::optional<NetworkDesign> DesignNetwork(const NetworkKeyShapes& keys,
     const LayerDesign& layer = design.layers.emplace_back(DesignLevels(
         parameters, is_hidden ? activations[index] : nullptr, index == 0 ? kInputRescaleCount : 1,
         is_hidden ? kArgumentScale : SelectOutputScale(network.layers.back())));
-    if (layout.matrices[index].diagonal_counts.contains(0)) {
+    if (layout.IsInput(layout.matrices[index].diagonal_counts.begin()->first)) {
       design.input_level = std::max(design.input_level, layer.level + (index > 0));
     }
     sources.insert(sources.end(), layout.matrices[index].block_count, index);
@@ -75,13 +75,13 @@ std::optional<NetworkDesign> DesignNetwork(const NetworkKeyShapes& keys,
     LayerDesign& layer = design.layers[index];
     for (const auto& [block_index, count] : layout.matrices[index].diagonal_counts) {
       UnitBlock& block = layer.operands[block_index];
-      if (block_index == 0) {
+      if (layout.IsInput(block_index)) {
         block.scale = kInputScale;
         if (index > 0)
           block.scale *= kInputMultiplier / parameters.GetPrime(design.input_level - 1);
         continue;
       }
-      const size_t source = sources[block_index - 1];
+      const size_t source = sources[block_index - layout.input_block_count];
       const GateDesign& gate = activations[source]->gates.back();
       block = {gate.result_scale, activations[source]};
       if (gate.levels.product_level > layer.level) continue;

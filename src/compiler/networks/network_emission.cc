@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <ranges>
 
 #include "compiler/bootstrap/bootstrap_emission.h"
@@ -72,7 +73,7 @@ class LayerEmitter {
 
   void EmitOperands() {
     for (const auto& [index, block] : entry_.operands) {
-      const bool is_refreshed = index == 0 ? node_ > 1 : block.refresh != nullptr;
+      const bool is_refreshed = layout_.IsInput(index) ? node_ > 1 : block.refresh != nullptr;
       if (is_refreshed && !blocks_.refreshed.contains(index)) EmitRefresh(index, block);
       rotations_[{index, 0}] = is_refreshed ? blocks_.refreshed.at(index) : blocks_.results[index];
     }
@@ -81,7 +82,7 @@ class LayerEmitter {
   // Takes the next block along, if the same bootstrap serves it.
   void EmitRefresh(size_t index, const UnitBlock& block) {
     std::vector<uint32_t> values = {blocks_.results[index]};
-    if (index == 0) {
+    if (layout_.IsInput(index)) {
       const uint32_t multiple =
           writer_.EmitSum({{values[0], kInputMultiplier}}, writer_.GetBasis(values[0]),
                           design_.input_scale * kInputMultiplier);
@@ -202,11 +203,13 @@ class LayerEmitter {
 Program EmitNetwork(const NeuralNetwork& network, const NetworkDesign& design,
                     const NetworkKeyShapes& keys) {
   Program program;
-  program.values.push_back(
+  program.input_block_count = design.layout->input_block_count;
+  program.values.assign(program.input_block_count,
       plan::MakeValue(keys.GetParameters(),
                       {.basis = {PrimeSet::MakePrefix(design.input_level)}, .is_seeded = true},
                       design.input_scale));
-  BlockValues blocks{.results = {0}};
+  BlockValues blocks{std::vector<uint32_t>(program.input_block_count)};
+  std::iota(blocks.results.begin(), blocks.results.end(), 0);
   for (size_t index = 0; index < network.layers.size(); ++index) {
     LayerEmitter(network, design, index, keys, blocks, program).Run();
   }

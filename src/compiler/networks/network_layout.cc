@@ -270,11 +270,12 @@ std::vector<double> LocateUnits(const NeuralNetwork& network) {
 
 NetworkLayout ArrangeLayers(const NeuralNetwork& network, size_t period,
                             std::span<const double> locations, WorkBudget& budget) {
-  NetworkLayout layout{period, std::bit_ceil(network.GetInputLength())};
-  for (size_t index = 0; index < network.GetInputLength(); ++index) {
-    layout.slots.push_back({0, index});
+  const size_t length = network.GetInputLength();
+  NetworkLayout layout{period, std::min(std::bit_ceil(length), period), (length + period - 1) / period};
+  for (size_t index = 0; index < length; ++index) {
+    layout.slots.push_back({index / period, index % period});
   }
-  size_t first_block = 1;
+  size_t first_block = layout.input_block_count;
   for (const NetworkLayer& layer : network.layers) {
     LayerArranger(layer, first_block, layout, budget).Run(locations);
     first_block += layout.matrices.back().block_count;

@@ -1,7 +1,7 @@
 // Assigns a network's units to ciphertexts and positions, so that its matrices have few diagonals.
 //
 // A record has `period` positions in each ciphertext. The units of one ciphertext are a block: the
-// first has the input, and a layer that is wider than the period has several.
+// first have the input. A layer or an input that is wider than the period has several.
 #pragma once
 
 #include <map>
@@ -37,19 +37,21 @@ struct DiagonalEntry {
 };
 
 struct NetworkLayout {
-  size_t GetBlockPeriod(size_t block) const { return block == 0 ? input_period : period; }
+  bool IsInput(size_t block) const { return block < input_block_count; }
+  size_t GetBlockPeriod(size_t block) const { return IsInput(block) ? input_period : period; }
   DiagonalEntry LocateWeight(const MatrixLayout& matrix, size_t row_unit, size_t column_unit) const;
 
   size_t period = 0;
   // The input repeats with it.
   size_t input_period = 0;
+  size_t input_block_count = 1;
   // By unit, and then by output. The outputs are in their order.
   std::vector<UnitSlot> slots;
   // By layer.
   std::vector<MatrixLayout> matrices;
 };
 
-// `period` is a power of two, and at least the width of the input, of the output and of each
+// `period` is a power of two, and at least the width of the output and of each
 // normalization.
 NetworkLayout LayOutNetwork(const NeuralNetwork& network, size_t period, WorkBudget& budget);
 

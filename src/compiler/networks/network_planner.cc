@@ -36,6 +36,21 @@ double FindNextRoundNumber(double number) {
   return 20 * power;
 }
 
+// The blocks are the plan's first values. CompleteInterface gives them their columns.
+void CutInputIntoBlocks(size_t period, v1::Plan& plan) {
+  v1::PlanInput& input = *plan.mutable_inputs(0);
+  const auto factors = std::exchange(*input.mutable_packing_factors(), {});
+  input.clear_period();
+  for (size_t first = 0; first < input.length(); first += period) {
+    v1::PlanInput& block = *input.add_blocks();
+    DescribeValue(plan, first / period, block);
+    block.set_length(std::min(period, input.length() - first));
+    block.set_period(period);
+    block.mutable_packing_factors()->Add(factors.begin() + first,
+                                         factors.begin() + first + block.length());
+  }
+}
+
 }  // namespace
 
 std::unique_ptr<NetworkPlanner> NetworkPlanner::Create(const Circuit& circuit,
@@ -65,7 +80,7 @@ size_t NetworkPlanner::CountLayers(Activation activation) const {
 }
 
 size_t NetworkPlanner::GetMinPeriod() const {
-  size_t width = network_.GetInputLength();
+  size_t width = std::min(network_.GetInputLength(), GetMaxPeriod());
   for (const NetworkLayer& layer : network_.layers) {
     if (layer.activation == Activation::kNone || layer.activation == Activation::kNormalization) {
       width = std::max(width, layer.GetWidth());
@@ -185,6 +200,10 @@ absl::StatusOr<v1::Plan> NetworkPlanner::BuildPlan(const NetworkCandidate& candi
   for (v1::PlanConstant& constant : *plan.mutable_constants()) plan::OmitZeros(constant);
   KL_RETURN_IF_ERROR(DescribeSlotInterface(circuit_, folded, graph, {{candidate.error}}, ring_,
                                            outputs, {}, plan));
+  if (layout.input_block_count > 1) {
+    CutInputIntoBlocks(layout.period, plan);
+    KL_RETURN_IF_ERROR(CompleteInterface(circuit_, ring_, plan));
+  }
   return plan;
 }
 

@@ -12,7 +12,7 @@ namespace keylease::compiler {
 // Keeps its certificates and plans, so that another batch size costs little. Not thread-safe.
 class NetworkPlanner {
  public:
-  // Null unless ExtractNetwork gives a network whose input, output and normalizations fit `ring`,
+  // Null unless ExtractNetwork gives a network whose output and normalizations fit `ring`,
   // for which ckks::IsBootstrapRing must hold. `circuit` and `budget` must outlive the planner.
   static std::unique_ptr<NetworkPlanner> Create(const Circuit& circuit,
                                                 const ckks::Parameters& ring, WorkBudget& budget);

@@ -12,8 +12,8 @@ namespace {
 constexpr size_t kNone = SIZE_MAX;
 
 // Callers that emit their own program pass a graph that only names its nodes.
-size_t CountInputValues(const Circuit& circuit, const Graph& graph) {
-  return circuit.input_count * graph.dot_product_job_count;
+size_t CountInputValues(const Circuit& circuit, const Graph& graph, const Program& program) {
+  return circuit.input_count * graph.dot_product_job_count * program.input_block_count;
 }
 
 // Moves the constants to the plan, each once, and returns their new indices.
@@ -139,7 +139,7 @@ class StageWriter {
       }
     }
     for (const uint32_t output : program_.outputs) last_uses_[output] = kNone;
-    for (size_t input = 0; input < CountInputValues(circuit, graph); ++input) {
+    for (size_t input = 0; input < CountInputValues(circuit, graph, program_); ++input) {
       live_bytes_ += plan.values(input).memory_bytes();
     }
   }
@@ -223,7 +223,7 @@ class StageWriter {
 
 std::vector<uint32_t> CutStages(const Circuit& circuit, const Graph& graph, Program program,
                                 const ckks::Parameters& parameters, v1::Plan& plan) {
-  MoveOperands(CountInputValues(circuit, graph), parameters, program, plan);
+  MoveOperands(CountInputValues(circuit, graph, program), parameters, program, plan);
   std::vector<uint32_t> outputs = program.outputs;
   StageWriter(circuit, graph, std::move(program), parameters, plan).Run();
   return outputs;

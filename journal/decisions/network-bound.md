@@ -29,8 +29,8 @@ match the design**, which only the encrypted tests check. The verifier reads the
 **ReLU** (`relu_error.cc`): [relu-networks](relu-networks.md#the-certificate).
 
 **GELU** (`gelu_gate.cc`). `BoundPolynomialError` compares the program with the normal distribution function, or with that of the arcsine, on a grid that bounds a polynomial. The target's tail comes from a Bernstein ellipse: check that
-the arcsine is analytic there, and that its imaginary part is at most its argument's. The bootstrap's whole error enters as that of the argument. The slope's error follows from Bernstein's inequality at 0.98, and the
-bootstrap's variance passes by 0.242, the maximum of z φ(z).
+the arcsine is analytic there, and that its imaginary part is at most its argument's. The slope's error follows from Bernstein's inequality at 0.98. The first order of the
+bootstrap's error passes by 0.242, the maximum of z φ(z), and its higher orders count as errors of the nodes.
 
 **Normalization** (`normalization_gates.cc`). The invariant before each gate is an interval for the norm of the real parts, a bound on the norm of the imaginary parts, and a bound on how far the direction has turned.
 

@@ -119,13 +119,19 @@ def test_gelu_agrees_with_the_reference_and_compiles(operator, attributes):
 
 
 @pytest.mark.parametrize("operator", ["MaxPool", "AveragePool"])
-@pytest.mark.parametrize(("size", "stride", "padding"), [(4, 4, 0), (3, 2, 0), (3, 2, 1), (2, 4, 1), (1, 3, 0)])
+@pytest.mark.parametrize(
+    ("size", "stride", "padding"), [(4, 4, 0), (3, 2, 0), (3, 2, 1), (2, 4, 1), (1, 3, 0)]
+)
 def test_ceil_mode_agrees_with_onnx_runtime(operator, size, stride, padding):
     attributes = {"kernel_shape": [size, 2], "strides": [stride, 2], "pads": [padding, 0] * 2}
-    model = make_network(("Relu", [], {}), (operator, [], attributes | {"ceil_mode": 1}), opset_version=22)
+    model = make_network(
+        ("Relu", [], {}), (operator, [], attributes | {"ceil_mode": 1}), opset_version=22
+    )
     (expected,) = InferenceSession(model.SerializeToString()).run(None, {"t0": IMAGES})
     circuit = keylease.convert_onnx(model, "network", minimum=-1, maximum=1)
-    np.testing.assert_allclose(*circuit.evaluate(IMAGES).values(), expected.reshape(20, -1), atol=1e-5)
+    np.testing.assert_allclose(
+        *circuit.evaluate(IMAGES).values(), expected.reshape(20, -1), atol=1e-5
+    )
 
 
 def test_the_operators_of_adaptive_pooling_agree_with_the_reference():

@@ -177,12 +177,28 @@ TEST(NeuralNetwork, ConvolutionsWithPoolingStayWithinTheirBounds) {
   }
 }
 
+// A pooling's padding repeats an element.
+TEST(NeuralNetwork, AMaximumMayHaveEqualOperands) {
+  NetworkWriter writer(2, 1);
+  writer.AddDense(3).AddNode({{"op", "affine"}, {"weights", {{1, 0, 0}, {0, 1, 0}, {1, 0, 0}}}});
+  writer.AddNode(
+      {{"op", "affine"}, {"inputs", {"n0"}}, {"weights", {{1, 0, 0}, {0, 0, 1}, {0, 1, 0}}}});
+  const Circuit circuit = writer.AddNode(MakeNode("maximum", {"n1", "n2"})).Finish(1e-4);
+  const v1::Plan plan = PlanNetwork(circuit, GetSmallRing());
+  std::mt19937_64 random(1);
+  EXPECT_LE(LocalRunner(GetSmallRing())
+                .Run(circuit, plan, DrawInputs(circuit, 8, random))
+                ->bound_fraction,
+            1);
+}
+
 TEST(NeuralNetwork, ALongInputTakesSeveralCiphertexts) {
   NetworkWriter writer(39, 1);
   writer.AddConvolution(3, 3, 1).AddRelu().AddNode(MakeNode("add", {"x", "n1"}));
   const Circuit circuit = writer.AddDense(6).AddRelu().AddDense(2).Finish(0.01);
   for (const bool is_private : {false, true}) {
-    const v1::Plan plan = VerifyCircuit(circuit, GetSmallRing(), {.has_private_weights = is_private}).plan;
+    const v1::Plan plan =
+        VerifyCircuit(circuit, GetSmallRing(), {.has_private_weights = is_private}).plan;
     EXPECT_EQ(plan.inputs(0).blocks_size(), 3);
     EXPECT_EQ(plan::ParsePlan(plan.SerializeAsString()).status(), absl::OkStatus());
   }

@@ -429,7 +429,9 @@ OPERATORS: dict[str, Operator] = {
     "Pow": _raise_to_power,
     "Reciprocal": _make_elementwise(np.reciprocal),
     "ReduceMax": _make_reduction(_reduce_maximum),
-    "ReduceMean": _make_reduction(lambda builder, rows: _reduce_sum(builder, rows, 1 / rows.shape[1])),
+    "ReduceMean": _make_reduction(
+        lambda builder, rows: _reduce_sum(builder, rows, 1 / rows.shape[1])
+    ),
     "ReduceSum": _make_reduction(_reduce_sum),
     "Relu": _make_elementwise(relu),
     "Sigmoid": _make_elementwise(sigmoid),

@@ -167,11 +167,13 @@ PolynomialError BoundPolynomialError(const Parameters& parameters, const Polynom
       AddSecondOrderErrors(nodes, exact_nodes, magnitudes, added_errors);
   Real slope = 0;
   Real bound = 0;
+  Real node_bound = 0;
   Real variance = 0;
   for (const GridPoint& point : points) {
     Real point_bound = 0;
     Real point_variance = 0;
-    for (size_t index = 0; index < nodes.size(); ++index) {
+    for (size_t index = nodes.size(); index-- > 0;) {
+      node_bound = std::max(node_bound, point_bound);
       point_bound += std::abs(point.gains[index]) * added[index];
       point_variance += point.gains[index] * point.gains[index] * added_errors[index].variance;
     }
@@ -184,7 +186,8 @@ PolynomialError BoundPolynomialError(const Parameters& parameters, const Polynom
   return {.approximation_bound = static_cast<double>(grid_factor * (distance + tail) + tail),
           .max_slope = static_cast<double>(grid_factor * slope),
           .propagated = {static_cast<double>(grid_factor * bound),
-                         static_cast<double>(grid_factor * grid_factor * variance)}};
+                         static_cast<double>(grid_factor * grid_factor * variance)},
+          .node_bound = static_cast<double>(grid_factor * node_bound)};
 }
 
 }  // namespace keylease::ckks

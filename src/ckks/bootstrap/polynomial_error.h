@@ -38,6 +38,8 @@ struct PolynomialError {
   double max_slope = 0;
   // What the nodes' errors add to the result.
   SlotError propagated;
+  // Its bound without the derivative times the argument's error.
+  double node_bound = 0;
 };
 
 // `added_errors` has one entry per node. The first is the error of the argument.

@@ -114,18 +114,20 @@ std::optional<CertifiedActivation> DesignGelu(const NetworkKeyShapes& keys, doub
   stage.program =
       BuildStageProgram(parameters, stage.series, levels.product_level, depth, kFactorScale);
 
-  // The series is steepest where the argument is small, so the bootstrap's variance is added below.
+  // The series is steepest where the argument is small, so the first order of the argument's error
+  // passes by the product's slope instead.
   std::vector<ckks::SlotError> errors = ListNodeNoise(keys, stage.program);
   errors.front().bound = argument_error.bound + kRoundingError;
   const ckks::PolynomialError series_error =
       BoundPolynomialError(parameters, stage.program, target, errors);
-  const double factor_error = series_error.approximation_bound + series_error.propagated.bound;
+  const double factor_error = series_error.approximation_bound + series_error.node_bound;
   const double slope_error = BoundSlopeError(series_error.approximation_bound, GetDegree(depth));
   const ckks::SlotError product = GetProductNoise(keys, gate);
-  const double bound =
-      (kMaxGateArgument + kMaxImaginaryPart) * factor_error + product.bound + kRoundingError;
+  const double argument_gain = (kMaxWeightedDensity + slope_error) / kMinSineSlope +
+                               kMaxImaginaryPart * series_error.max_slope;
+  const double bound = (kMaxGateArgument + kMaxImaginaryPart) * factor_error +
+                       argument_gain * errors.front().bound + product.bound + kRoundingError;
   if (!(slope_error <= kMaxSlopeError && std::isfinite(bound))) return std::nullopt;
-  const double sine_gain = (kMaxWeightedDensity + slope_error) / kMinSineSlope;
   return CertifiedActivation{
       {std::move(gate)},
       {.offsets = {-bound, bound},
@@ -133,7 +135,7 @@ std::optional<CertifiedActivation> DesignGelu(const NetworkKeyShapes& keys, doub
        .magnitude = kMaxGateArgument + kMaxImaginaryPart + bound,
        .slopes = kGeluSlopes.Widen(slope_error),
        .variance = series_error.propagated.variance + product.variance +
-                   sine_gain * sine_gain * argument_error.variance}};
+                   argument_gain * argument_gain * argument_error.variance}};
 }
 
 }  // namespace keylease::compiler

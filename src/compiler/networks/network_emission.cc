@@ -204,7 +204,8 @@ Program EmitNetwork(const NeuralNetwork& network, const NetworkDesign& design,
                     const NetworkKeyShapes& keys) {
   Program program;
   program.input_block_count = design.layout->input_block_count;
-  program.values.assign(program.input_block_count,
+  program.values.assign(
+      program.input_block_count,
       plan::MakeValue(keys.GetParameters(),
                       {.basis = {PrimeSet::MakePrefix(design.input_level)}, .is_seeded = true},
                       design.input_scale));

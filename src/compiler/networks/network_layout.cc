@@ -271,7 +271,8 @@ std::vector<double> LocateUnits(const NeuralNetwork& network) {
 NetworkLayout ArrangeLayers(const NeuralNetwork& network, size_t period,
                             std::span<const double> locations, WorkBudget& budget) {
   const size_t length = network.GetInputLength();
-  NetworkLayout layout{period, std::min(std::bit_ceil(length), period), (length + period - 1) / period};
+  NetworkLayout layout{period, std::min(std::bit_ceil(length), period),
+                       (length + period - 1) / period};
   for (size_t index = 0; index < length; ++index) {
     layout.slots.push_back({index / period, index % period});
   }

@@ -14,6 +14,8 @@ namespace {
 
 // Keeps the factor of a nearly constant unit finite.
 constexpr double kMinMagnitude = 0x1p-100;
+// Of a unit's factor. The difference of two equal values has no other range than its rounding.
+constexpr double kMaxRelativeRounding = 0x1p-32;
 // A vector counts as centered if its mean is below this share of the root of its epsilon.
 constexpr double kMaxRelativeMean = 0x1p-20;
 constexpr uint64_t kWorkPerWeight = 4;
@@ -205,7 +207,9 @@ class NetworkExtractor {
     for (size_t index = 0; index < arguments.size(); ++index) {
       const UnitForm argument = Evaluate(arguments[index]);
       if (!(argument.range.maximum > 0)) continue;
-      const double factor = SelectFactor(argument.range.GetMagnitude());
+      const double factor =
+          SelectFactor(std::max(argument.range.GetMagnitude(),
+                                arguments[index].row.rounding_error / kMaxRelativeRounding));
       AppendRow(arguments[index], factor, layer);
       results[index] = AddUnit(EncloseRelu(argument, factor), factor);
     }

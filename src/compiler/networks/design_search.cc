@@ -106,7 +106,7 @@ std::optional<NetworkCandidate> DesignSearch::TryLevels(const LevelSelection& se
   const std::optional<OutputError> error =
       VerifyNetwork(circuit_, analysis_, *design, keys_, budget_);
   if (!error) return std::nullopt;
-  return NetworkCandidate{&keys_, *std::move(design), *error, selection.cost};
+  return NetworkCandidate{&keys_, *std::move(design), *error};
 }
 
 std::optional<NetworkCandidate> DesignSearch::FindCandidate(double max_error,

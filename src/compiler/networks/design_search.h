@@ -16,8 +16,6 @@ struct NetworkCandidate {
   const NetworkKeyShapes* keys = nullptr;
   NetworkDesign design;
   OutputError error;
-  // As in LevelSelection.
-  double cost = 0;
 };
 
 class DesignSearch {

@@ -217,12 +217,16 @@ absl::StatusOr<std::vector<v1::Plan>> NetworkPlanner::ListPlans(const NetworkLay
   }
   std::vector<v1::Plan> plans;
   KL_ASSIGN_OR_RETURN(plans.emplace_back(), BuildPlan(*full));
-  const double max_cost = kMaxCompactCostRatio * full->cost;
-  if (compact_search_.EstimateCost(layout) > max_cost) return plans;
+  // All batch sizes take the same set if they can, or the tenant would need both.
+  const NetworkLayout& reference = SelectLayout(plan::kUnboundedBatchClass);
+  if (compact_search_.EstimateCost(reference) >
+      kMaxCompactCostRatio * full_search_.EstimateCost(reference)) {
+    return plans;
+  }
   budget_.Reset();
   const std::optional<NetworkCandidate> compact =
       compact_search_.FindCandidate(circuit_.max_error, layout, needed_max_error);
-  if (compact && compact->cost <= max_cost) {
+  if (compact) {
     KL_ASSIGN_OR_RETURN(*plans.emplace(plans.begin()), BuildPlan(*compact));
   }
   return plans;

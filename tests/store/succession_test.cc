@@ -120,6 +120,8 @@ TEST_F(SuccessionTest, AnOldDiskDoesNotUndoTheSeal) {
   simulator_.RunFor(seconds(2));
   source_.ReplaceDisk(0, old_disk);
   ASSERT_TRUE(source_.RunUntilServing());
+  EXPECT_TRUE(simulator_.RunUntil(
+      [&] { return source_.GetStatus(0).detail().starts_with("its group is sealed"); }));
   source_.CrashStore(1);
   ASSERT_EQ(Put(*stale_, "late"), "OK");
   const auto physical = CreateClient("physical", {.ignores_successors = true});

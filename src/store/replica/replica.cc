@@ -636,6 +636,10 @@ void Replica::FillStatus(v1::NodeStatus& status) const {
     status.set_is_degraded(true);
     status.set_detail(
         "it has caught up with only one peer, and may lack inputs that the other has");
+  } else if (membership_.has_successor()) {
+    status.set_detail(fmt::format(
+        "its group is sealed; `keylease cluster decommission --store-group {}` removes it",
+        membership_.index()));
   } else {
     status.set_detail(DescribeKeptData(*disk_report_));
   }

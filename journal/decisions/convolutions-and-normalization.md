@@ -28,6 +28,8 @@ order decides the next one's, so the planner lays out the whole network both way
 A narrow layer after a wide one takes as many diagonals as it has rows, and adds rotations: 6 diagonals instead of 768 for the ECG network's output. Its copies are never read, so the affine forms keep their cancellation. Below a
 period of 128 nothing is searched, so dense networks keep their keys.
 
+An input of more than 1,024 elements takes up to 12 ciphertexts, which is what fits one message.
+
 ## Depth
 
 2-D max pooling is three layers, so two blocks and a dense layer are seven. Where a result is too low for the next layer, its units are now bootstrapped, and the shortest path over the levels selects where.
@@ -41,6 +43,7 @@ period of 128 nothing is searched, so dense networks keep their keys.
 
 A GELU is z times a smooth step, so it has the ReLU's instructions, with one series of degree 31 to 2,047 for the step. The series reads z, or the sine of its bootstrap, and then absorbs the arcsine. All units of a layer share it,
 and so their range. After a normalization that is about ±5. In four dense layers on flchain it grows from ±85 to ±190, for which degree 1,023 was just too low.
+A SiLU and the approximation by `tanh` are two more curves. The latter differs from the GELU by 5e-4, so neither can stand for the other.
 
 ## Layer normalization
 
@@ -86,4 +89,21 @@ PyTorch's default exporter, `convert_onnx(samples=)`, Adam without weight decay,
 
 Most ECG probabilities are saturated, but the client also checks 16 known logits per chunk. The errors include the added noise, on 100 records, or 16 for the larger images. Those jobs took 18 to 154 core-seconds for both runs on a busy EPYC. The table predates the compact keys of [relu-networks](relu-networks.md#time-and-keys). Compiling for 64 records, or refusing, took 0.5 to 5 core-seconds.
 
-The last two rows are limits of the bound, not of the method's precision on real records. Each normalization without a proved least variance multiplies the gain by about 300. A larger `eps` lowers that by its square root.
+The two refusals are limits of the bound, not of the method's precision on real records. Each normalization without a proved least variance multiplies the gain by about 300. A larger `eps` lowers that by its square root.
+
+### A second set
+
+Twelve further models were written after the first set worked. **Only four compiled at once.**
+
+| Model | At first | Cause | Now |
+|---|---|---|---|
+| 28 × 28 with 8 and 16 channels; ECG with 32 and 64 channels; residual blocks of 64 | Fit | | |
+| One residual block, then a normalization and a GELU | Fit | | |
+| ECG with 12 leads of 250 samples | Refused | 3,000 inputs | Fits |
+| A residual ECG network with adaptive average pooling; 1,000 samples with a global maximum | Not converted | `GatherND`, `Where`, `ReduceMax` | Fit |
+| ECG with GELU and `ceil_mode` | Not converted, and then refused at any `max_error` | A padded window has the maximum of an element with itself. The difference's range was its rounding error, which so became 0.97 of the unit | Fits |
+| A normalization with SiLU; with the `tanh` GELU | Refused | No such curves | Fit |
+| 128 and 64 units, each with a normalization and GELU | 0.05 fit | The bootstrap's error passed by the series' largest slope, where z is zero | 0.02 fits. Its gain is 4e4 |
+| Two residual blocks that each end in a normalization | Refused | Neither has a proved least variance, so the gain is 7e6 | Refused, without a `max_error` that fits |
+
+Still refused: a normalization per token or per group, recurrent layers, more than 16 layers, of which a 2 × 2 max pooling with its ReLU is three, and more than 16,000 units.

@@ -2,6 +2,7 @@
 
 #include "compiler/networks/neural_network.h"
 
+#include <complex>
 #include <numbers>
 
 #include "ckks/ring/catalog.h"
@@ -39,6 +40,20 @@ class NetworkWriter {
   NetworkWriter& AddGelu(double slope = 1) {
     const std::string operand = GetName();
     AddConstant("multiply", slope / std::numbers::sqrt2).AddNode(MakeNode("erf"));
+    AddConstant("add", 1).AddNode(MakeNode("multiply", {operand, GetName()}));
+    return AddConstant("multiply", 0.5);
+  }
+
+  NetworkWriter& AddSilu() {
+    const std::string operand = GetName();
+    return AddNode(MakeNode("sigmoid")).AddNode(MakeNode("multiply", {operand, GetName()}));
+  }
+
+  NetworkWriter& AddTanhGelu() {
+    const std::string operand = GetName();
+    AddNode(MakePolynomial({0, 0, 0, 1})).AddConstant("multiply", 0.044715);
+    AddNode(MakeNode("add", {operand, GetName()}));
+    AddConstant("multiply", std::sqrt(2 / std::numbers::pi)).AddNode(MakeNode("tanh"));
     AddConstant("add", 1).AddNode(MakeNode("multiply", {operand, GetName()}));
     return AddConstant("multiply", 0.5);
   }
@@ -204,6 +219,21 @@ TEST(NeuralNetwork, ALongInputTakesSeveralCiphertexts) {
   }
 }
 
+TEST(NeuralNetwork, AllBatchSizesTakeTheSameSetOfKeys) {
+  const ckks::Parameters& pool = ckks::GetBootstrapPool();
+  NetworkWriter writer(70, 1);
+  writer.AddConvolution(1, 8, 1).AddMaximum().AddRelu().AddConvolution(8, 8, 1).AddMaximum();
+  const Circuit circuit = writer.AddRelu().AddDense(2).Finish(0.1);
+  WorkBudget budget(kUnlimitedWork);
+  const auto planner = NetworkPlanner::Create(circuit, pool, budget);
+  std::vector<v1::KeySlice> keys;
+  for (const uint64_t batch_class : {1, 64, 8192}) {
+    plan::MergeKeys(plan::GetRequiredKeys(planner->PlanBatch(batch_class).value()), keys);
+  }
+  // Both sets have 5.6 GB.
+  EXPECT_LT(plan::GetKeyBytes(pool, keys), 4.2e9);
+}
+
 TEST(NeuralNetwork, ALayoutFollowsTheKernelsOfConvolutions) {
   NetworkWriter signal(140, 1);
   signal.AddConvolution(1, 8, 1).AddMaximum().AddRelu().AddConvolution(8, 16, 1).AddMaximum();
@@ -271,6 +301,39 @@ TEST(NeuralNetwork, AGeluHoldsOnNarrowAndWideRanges) {
     std::mt19937_64 random(1);
     const Records records = DrawShrinkingRecords(circuit, plan.records_per_chunk(), random);
     EXPECT_LE(runner.Run(circuit, plan, {records}).value().bound_fraction, 1);
+  }
+}
+
+TEST(NeuralNetwork, ASiluAndATanhGeluStayWithinTheirBounds) {
+  NetworkWriter writer(8, 1);
+  for (int block = 0; block < 2; ++block) writer.AddDense(8).AddSilu().AddDense(8).AddTanhGelu();
+  const Circuit circuit = writer.Finish(1e-3);
+  const v1::Plan plan = PlanNetwork(circuit, GetSmallRing());
+  EXPECT_GT(plan::CountBootstraps(plan), 0);
+  std::mt19937_64 random(1);
+  EXPECT_LE(LocalRunner(GetSmallRing())
+                .Run(circuit, plan, DrawInputs(circuit, 48, random))
+                ->bound_fraction,
+            1);
+}
+
+TEST(NeuralNetwork, TheCurvesHaveTheirStatedBounds) {
+  for (const GeluCurve curve : {GeluCurve::kNormal, GeluCurve::kLogistic, GeluCurve::kCubic}) {
+    for (int index = -30000; index <= 30000; ++index) {
+      const double argument = index / 1000.0;
+      const double value = EvaluateCurve(curve, argument);
+      const double density =
+          (EvaluateCurve(curve, argument + 1e-6L) - EvaluateCurve(curve, argument - 1e-6L)) / 2e-6L;
+      ASSERT_LE(std::abs(argument * density), kMaxWeightedDensity);
+      ASSERT_TRUE(kGeluSlopes.Contains(value + argument * density));
+      ASSERT_LE(std::max(argument, 0.0) - argument * value, GetMaxReluDistance(curve));
+      if (curve == GeluCurve::kNormal) continue;
+      std::complex<double> point(argument, curve == GeluCurve::kCubic ? 1.5 : 2.67);
+      const double bound = std::exp(BoundLogMagnitude(curve, point.imag()));
+      if (curve == GeluCurve::kCubic)
+        point *= kCubicSlope * (1.0 + kCubicCoefficient * point * point);
+      ASSERT_LE(std::abs(std::tanh(point / 2.0)) / 2, bound);
+    }
   }
 }
 

@@ -1,6 +1,8 @@
 #include "compiler/networks/activation_patterns.h"
 
 #include <algorithm>
+#include <cmath>
+#include <numbers>
 
 #include "compiler/analysis/chebyshev.h"
 
@@ -42,6 +44,18 @@ class PatternReader {
   size_t index_;
 };
 
+// Whether `node` is x + kCubicCoefficient x^3.
+bool IsCubicOf(const Circuit& circuit, const CircuitNode& node, size_t operand) {
+  if (node.operation != Operation::kAdd || node.operands.size() != 2 ||
+      node.operands[0] != operand) {
+    return false;
+  }
+  PatternReader reader(circuit, node.operands[1]);
+  return reader.SkipFactor() == kCubicCoefficient &&
+         reader.GetNode().coefficients == std::vector<double>{0, 0, 0, 1} &&
+         reader.SkipOperation(Operation::kPolynomial) && reader.GetIndex() == operand;
+}
+
 }  // namespace
 
 std::optional<GeluPattern> MatchGelu(const Circuit& circuit, const CircuitNode& node) {
@@ -51,9 +65,25 @@ std::optional<GeluPattern> MatchGelu(const Circuit& circuit, const CircuitNode& 
     PatternReader reader(circuit, node.operands[1 - side]);
     pattern.factor = reader.SkipFactor();
     pattern.offset = pattern.factor * reader.SkipOffset();
-    if (!reader.SkipOperation(Operation::kErf)) continue;
+    const Operation function = reader.GetNode().operation;
+    if (function != Operation::kErf && function != Operation::kTanh &&
+        function != Operation::kSigmoid) {
+      continue;
+    }
+    reader.SkipOperation(function);
     if (reader.GetIndex() != pattern.operand) pattern.slope = reader.SkipFactor();
+    if (function != Operation::kSigmoid) {
+      // Both are twice a distribution function, less 1.
+      pattern.offset -= pattern.factor;
+      pattern.factor *= 2;
+      pattern.slope *= function == Operation::kErf ? std::numbers::sqrt2 : 2;
+    }
+    if (function != Operation::kErf) pattern.curve = GeluCurve::kLogistic;
     if (reader.GetIndex() == pattern.operand && pattern.slope > 0) return pattern;
+    if (function != Operation::kErf && std::abs(pattern.slope / kCubicSlope - 1) <= 0x1p-50 &&
+        IsCubicOf(circuit, reader.GetNode(), pattern.operand)) {
+      return GeluPattern{pattern.operand, 1, pattern.factor, pattern.offset, GeluCurve::kCubic};
+    }
   }
   return std::nullopt;
 }

@@ -43,7 +43,7 @@ DesignSearch::DesignSearch(const Circuit& circuit, const NetworkAnalysis& analys
     const NetworkLayer& layer = network_.layers[index];
     const bool is_normalization = layer.activation == Activation::kNormalization;
     if (layer.activation == Activation::kGelu)
-      options_[index] = ListGeluOptions(layer.gelu_radius, keys_.GetMaxSineLevel());
+      options_[index] = ListGeluOptions(layer.curve, layer.gelu_radius, keys_.GetMaxSineLevel());
     if (is_normalization) {
       budget_.Charge(kNormalizationOptionWork);
       options_[index] = ListNormalizationOptions(GetArgumentNorms(layer), keys_.GetMaxSineLevel());
@@ -74,7 +74,7 @@ std::optional<CertifiedActivation> DesignSearch::DesignActivation(const NetworkL
     return DesignNormalization(keys_, GetArgumentNorms(layer), period, option.gates, budget_);
   }
   if (layer.activation == Activation::kGelu) {
-    return DesignGelu(keys_, layer.gelu_radius, option.gates.front(), budget_);
+    return DesignGelu(keys_, layer.curve, layer.gelu_radius, option.gates.front(), budget_);
   }
   absl::StatusOr<GateDesign> gate = designer_.Design(option.gates.front());
   if (!gate.ok()) return std::nullopt;

@@ -12,31 +12,26 @@ constexpr size_t kMaxDepth = 11;
 // The sine is sin(kSineAngle x) / sin(kSineAngle). Its slope is between these for |x| <= 1.
 constexpr long double kSineAngle = 2 * std::numbers::pi_v<long double> * ckks::kDefaultMessageRatio;
 constexpr double kMinSineSlope = 0.785;
-// Of z times the normal density of z.
-constexpr double kMaxWeightedDensity = 0.242;
 // Up to kMaxGateArgument, the derivative of a Chebyshev polynomial of the argument or of its sine
 // is at most this times its degree, by Bernstein's inequality.
 constexpr double kBernsteinFactor = 7;
-constexpr double kMaxSlopeError = 0.07;
+constexpr double kMaxSlopeError = 0.069;
 // Covers the rounding of the scales and of the radius.
 constexpr double kRoundingError = 0x1p-42;
 // Estimates, with the room that the deviation needs.
 constexpr double kSineNoise = 0x1p-22;
 constexpr double kSeriesNoise = 0x1p-27;
 
-// Bounds the Chebyshev coefficients beyond `degree` of the normal distribution function of
-// `radius` times u, by Bernstein ellipses. An argument with the imaginary part y gives at most
-// 1 / 2 + |y| exp(y^2 / 2) / sqrt(2 pi) around 1 / 2. The arcsine of u / sqrt(2) is analytic within
-// the ellipses whose semi-minor axis is below 1, and has no larger imaginary part than its
-// argument. Each ellipse's parameter exceeds 1 + 1 / 64.
-double BoundTail(double radius, bool reads_sine, size_t degree) {
+// Bounds the Chebyshev coefficients beyond `degree` of `curve` of `radius` times u, by Bernstein
+// ellipses. The arcsine of u / sqrt(2) is analytic within those whose semi-minor axis is below 1,
+// and has no larger imaginary part than its argument. Each ellipse's parameter exceeds 1 + 1 / 64.
+double BoundTail(GeluCurve curve, double radius, bool reads_sine, size_t degree) {
   const double slope = reads_sine ? radius * std::sin(kSineAngle) / kSineAngle : radius;
   double tail = INFINITY;
   for (int step = 0; step <= 38; ++step) {
     const double axis = 0.95 * std::pow(0.9, step);
-    const double part = slope * axis;
-    const double growth = part * part / 2 - degree * std::asinh(axis);
-    tail = std::min(tail, 2 * (0.5 + 0.4 * part) * std::exp(growth) / axis);
+    const double growth = BoundLogMagnitude(curve, slope * axis) - degree * std::asinh(axis);
+    tail = std::min(tail, 2 * std::exp(growth) / axis);
   }
   return tail;
 }
@@ -64,11 +59,12 @@ ChebyshevSeries FitSeries(const ckks::TargetFunction& target, size_t depth) {
 
 }  // namespace
 
-std::vector<ActivationOption> ListGeluOptions(double radius, size_t max_sine_level) {
+std::vector<ActivationOption> ListGeluOptions(GeluCurve curve, double radius,
+                                              size_t max_sine_level) {
   std::vector<ActivationOption> options;
   for (size_t depth = kMinDepth; depth <= kMaxDepth; ++depth) {
     for (const bool reads_sine : {false, true}) {
-      const double error = 2.5 * BoundTail(radius, reads_sine, GetDegree(depth));
+      const double error = 2.5 * BoundTail(curve, radius, reads_sine, GetDegree(depth));
       if (!(BoundSlopeError(error, GetDegree(depth)) <= kMaxSlopeError)) continue;
       for (size_t level = kMinProductLevel;
            level + depth <= (reads_sine ? max_sine_level : kMaxArgumentLevel); ++level) {
@@ -85,8 +81,9 @@ std::vector<ActivationOption> ListGeluOptions(double radius, size_t max_sine_lev
   return SelectEfficientOptions(std::move(options));
 }
 
-std::optional<CertifiedActivation> DesignGelu(const NetworkKeyShapes& keys, double radius,
-                                              const GateLevels& levels, WorkBudget& budget) {
+std::optional<CertifiedActivation> DesignGelu(const NetworkKeyShapes& keys, GeluCurve curve,
+                                              double radius, const GateLevels& levels,
+                                              WorkBudget& budget) {
   const ckks::Parameters& parameters = keys.GetParameters();
   const bool reads_sine = levels.segment_levels.size() > 1;
   const size_t depth = levels.segment_levels.back() - levels.product_level;
@@ -105,10 +102,10 @@ std::optional<CertifiedActivation> DesignGelu(const NetworkKeyShapes& keys, doub
   const ckks::TargetFunction target{
       [&](long double point) {
         if (reads_sine) point = std::asin(point * std::sin(kSineAngle)) / kSineAngle;
-        return std::erfc(-radius * point / std::numbers::sqrt2_v<long double>) / 2;
+        return EvaluateCurve(curve, radius * point);
       },
       0x1p-58L * (1 + radius),
-      [&](size_t degree) { return BoundTail(radius, reads_sine, degree); }};
+      [&](size_t degree) { return BoundTail(curve, radius, reads_sine, degree); }};
   StepStage& stage = segment.stages.emplace_back();
   stage.series = FitSeries(target, depth);
   stage.program =

@@ -131,7 +131,7 @@ absl::Status NetworkPlanner::CheckOptionsExist() const {
     const std::string name = QuoteText(circuit_.nodes[layer.node_index].name);
     if (layer.activation == Activation::kGelu) {
       return MakeCircuitError(
-          "the argument of the GELU at node {} may reach {:.3g}, which is too wide for any "
+          "the argument of the GELU or SiLU at node {} may reach {:.3g}, which is too wide for any "
           "max_error; put a layer normalization before it, use ReLU, train with more weight decay "
           "or narrow the inputs' ranges",
           name, kMaxUnitMagnitude * layer.gelu_radius);

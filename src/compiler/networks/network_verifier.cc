@@ -10,7 +10,6 @@
 #include <map>
 
 #include "ckks/evaluator/encoder.h"
-#include "compiler/networks/gelu_gate.h"
 
 namespace keylease::compiler {
 namespace {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numbers>
 #include <numeric>
 
 #include "compiler/networks/activation_patterns.h"
@@ -220,21 +219,23 @@ class NetworkExtractor {
   // All units share a polynomial, and so their factor.
   Elements AddGelu(size_t node_index, const GeluPattern& pattern) {
     const Elements& arguments = values_[pattern.operand];
-    const double slope = std::numbers::sqrt2 * pattern.slope;
+    const double slope = pattern.slope;
     std::vector<UnitForm> forms;
     double magnitude = 1 / slope;
     for (const Element& argument : arguments) {
       magnitude = std::max(magnitude, forms.emplace_back(Evaluate(argument)).range.GetMagnitude());
     }
     const double factor = SelectFactor(magnitude);
-    NetworkLayer layer{node_index, forms_.GetUnitCount(), Activation::kGelu, {}, slope * factor};
+    NetworkLayer layer{node_index, forms_.GetUnitCount(), Activation::kGelu,
+                       {},         slope * factor,        pattern.curve};
     Elements results;
     for (const Element& argument : arguments) {
       AppendRow(argument, factor, layer);
-      const Element gelu = AddUnit(EncloseGelu(forms[results.size()], slope, factor), factor);
-      const double linear_factor = pattern.offset - pattern.factor;
-      results.push_back(Combine({{2 * pattern.factor, &gelu}, {linear_factor, &argument}}));
-      results.back().row.rounding_error += kUnitRoundoff * std::abs(pattern.offset) * factor;
+      const Element gelu = AddUnit(
+          EncloseGelu(forms[results.size()], GetMaxReluDistance(pattern.curve) / slope, factor),
+          factor);
+      results.push_back(Combine({{pattern.factor, &gelu}, {pattern.offset, &argument}}));
+      results.back().row.rounding_error += 2 * kUnitRoundoff * std::abs(pattern.factor) * factor;
     }
     network_.layers.push_back(std::move(layer));
     return results;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "compiler/frontend/circuit.h"
+#include "compiler/networks/gelu_curve.h"
 #include "compiler/networks/sparse_vector.h"
 #include "compiler/work_budget.h"
 
@@ -34,7 +35,7 @@ enum class Activation {
   // Of the outputs.
   kNone,
   kRelu,
-  // x times the normal distribution function of `gelu_radius` times x.
+  // x times `curve` of `gelu_radius` times x.
   kGelu,
   // The vector of the layer's arguments over its Euclidean norm.
   kNormalization,
@@ -51,6 +52,7 @@ struct NetworkLayer {
   // always zero has none. A row may read any earlier layer, as in a residual connection.
   std::vector<UnitRow> rows;
   double gelu_radius = 0;
+  GeluCurve curve = GeluCurve::kNormal;
   // Of a normalization. The projection of its exact arguments on some direction is at least this.
   double min_norm = 0;
 };

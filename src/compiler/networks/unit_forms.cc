@@ -6,8 +6,6 @@
 namespace keylease::compiler {
 namespace {
 
-// The GELU is below the ReLU by at most this.
-constexpr double kMaxGeluGap = 0.17;
 constexpr size_t kMaxDescentSweepCount = 4000;
 constexpr size_t kMaxDescentWork = 40'000'000;
 
@@ -99,10 +97,10 @@ UnitForm EncloseRelu(const UnitForm& argument, double factor) {
   return form;
 }
 
-UnitForm EncloseGelu(UnitForm argument, double slope, double factor) {
+UnitForm EncloseGelu(UnitForm argument, double distance, double factor) {
   argument.range.maximum = std::max(argument.range.maximum, kUnitSumError * factor);
   UnitForm form = EncloseRelu(argument, factor);
-  const double gap = kMaxGeluGap / slope / factor;
+  const double gap = distance / factor;
   form.center -= gap / 2;
   form.remainder += gap / 2;
   form.range.minimum -= gap;

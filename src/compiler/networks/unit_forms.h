@@ -45,7 +45,7 @@ class UnitForms {
 
 // Of the ReLU of `argument`, divided by `factor`. Requires a positive maximum.
 UnitForm EncloseRelu(const UnitForm& argument, double factor);
-// Likewise for the GELU of `slope` times `argument`, over `slope`.
-UnitForm EncloseGelu(UnitForm argument, double slope, double factor);
+// Likewise for a function that is below the ReLU by at most `distance`.
+UnitForm EncloseGelu(UnitForm argument, double distance, double factor);
 
 }  // namespace keylease::compiler

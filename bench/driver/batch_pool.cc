@@ -17,7 +17,7 @@ namespace {
 
 constexpr double kMinVariationToBoundRatio = 100;
 
-using Batches = std::vector<std::shared_ptr<const PooledBatch>>;
+using Slots = std::vector<std::unique_ptr<BatchSlot>>;
 
 absl::StatusOr<PooledBatch> MakeBatch(client::Client& client, const compiler::Circuit& circuit,
                                       const client::BoundPlan& bound, uint32_t record_count,
@@ -44,11 +44,12 @@ absl::StatusOr<PooledBatch> MakeBatch(client::Client& client, const compiler::Ci
 }
 
 // Makes sure that a constant answer cannot pass.
-absl::Status CheckVariation(const v1::Plan& plan, const Batches& batches) {
+absl::Status CheckVariation(const v1::Plan& plan, const Slots& slots) {
   const size_t column_count = client::GetResultColumnCount(plan);
-  const std::vector<double>& first_rows = batches[0]->expected_rows;
+  const std::vector<double> first_rows = slots[0]->GetBatch()->expected_rows;
   double variation = 0;
-  for (const auto& batch : batches) {
+  for (const auto& slot : slots) {
+    const std::shared_ptr<const PooledBatch> batch = slot->GetBatch();
     for (size_t i = 0; i < batch->expected_rows.size(); ++i) {
       variation =
           std::max(variation, std::abs(batch->expected_rows[i] - first_rows[i % column_count]));
@@ -63,6 +64,18 @@ absl::Status CheckVariation(const v1::Plan& plan, const Batches& batches) {
 }
 
 }  // namespace
+
+absl::Status BatchSlot::Renew(client::Client& client, const compiler::Circuit& circuit,
+                              const client::BoundPlan& plan, uint64_t seed) {
+  const std::lock_guard lock(renewal_mutex_);
+  const v1::JobHeader header = GetBatch()->batch.GetHeader();
+  if (header.identity().generation() >= plan.identity.generation()) return absl::OkStatus();
+  std::mt19937_64 random(seed);
+  KL_ASSIGN_OR_RETURN(PooledBatch batch,
+                      MakeBatch(client, circuit, plan, header.record_count(), random));
+  batch_ = std::make_shared<const PooledBatch>(std::move(batch));
+  return absl::OkStatus();
+}
 
 uint32_t GetFullRecordCount(const compiler::Circuit& circuit, size_t slot_count) {
   const size_t length = std::ranges::max(circuit.nodes, {}, &compiler::CircuitNode::length).length;
@@ -86,20 +99,27 @@ absl::StatusOr<BatchPool> BatchPool::Create(client::Client& client,
     std::vector<uint32_t> counts = {record_count};
     if (record_count == 0) counts = mix_record_counts;
     if (counts.empty()) counts = DrawRecordCounts(full_count, random);
-    Batches& batches = pool.batches_by_record_count_[record_count];
+    Slots& slots = pool.slots_by_record_count_[record_count];
     for (const uint32_t count : counts) {
       KL_ASSIGN_OR_RETURN(PooledBatch batch, MakeBatch(client, circuit, plan, count, random));
-      batches.push_back(std::make_shared<const PooledBatch>(std::move(batch)));
+      slots.push_back(std::make_unique<BatchSlot>(std::move(batch)));
     }
-    if (record_count == 0) KL_RETURN_IF_ERROR(CheckVariation(*plan.plan, batches));
+    if (record_count == 0) KL_RETURN_IF_ERROR(CheckVariation(*plan.plan, slots));
   }
   return pool;
 }
 
-const std::shared_ptr<const PooledBatch>& BatchPool::GetBatch(uint32_t record_count,
-                                                              size_t selector) const {
-  const Batches& batches = batches_by_record_count_.at(record_count);
-  return batches[selector % batches.size()];
+BatchSlot& BatchPool::GetSlot(uint32_t record_count, size_t selector) const {
+  const Slots& slots = slots_by_record_count_.at(record_count);
+  return *slots[selector % slots.size()];
+}
+
+std::vector<BatchSlot*> BatchPool::ListSlots() const {
+  std::vector<BatchSlot*> all;
+  for (const auto& [record_count, slots] : slots_by_record_count_) {
+    for (const auto& slot : slots) all.push_back(slot.get());
+  }
+  return all;
 }
 
 }  // namespace keylease::bench

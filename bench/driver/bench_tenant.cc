@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "absl/cleanup/cleanup.h"
 #include "base/digest.h"
 #include "base/status.h"
 #include "deployment/authority/tenants.h"
@@ -63,17 +62,19 @@ absl::StatusOr<std::unique_ptr<BenchTenant>> BenchTenant::Create(const BenchClus
   return tenant;
 }
 
-std::shared_ptr<const PooledBatch> BenchTenant::GetBatch(const Event& job, size_t selector) const {
+BatchSlot& BenchTenant::GetBatchSlot(const Event& job, size_t selector) const {
   if (!spec_.workload->circuits[job.circuit_index].mix_record_counts.empty()) {
     selector = job.sequence_number;
   }
-  const std::lock_guard lock(mutex_);
-  return pools_[job.circuit_index].GetBatch(job.record_count, selector);
+  return pools_[job.circuit_index].GetSlot(job.record_count, selector);
+}
+
+absl::Status BenchTenant::RenewBatch(size_t circuit_index, BatchSlot& slot) const {
+  KL_ASSIGN_OR_RETURN(const client::BoundPlan plan, GetPlan(circuit_index));
+  return slot.Renew(*client_, (*spec_.circuits)[circuit_index], plan, ~spec_.seed - renewal_count_++);
 }
 
 absl::Status BenchTenant::RotateKeys(const std::function<absl::Status()>& before_activation) {
-  ++rotation_count_;
-  const absl::Cleanup end_rotation = [this] { --rotation_count_; };
   const std::lock_guard lock(rotation_mutex_);
   std::once_flag activation;
   KL_RETURN_IF_ERROR(GenerateKeys([&](const client::Progress& progress) {
@@ -83,7 +84,10 @@ absl::Status BenchTenant::RotateKeys(const std::function<absl::Status()>& before
     }
     return status;
   }));
-  return EncryptBatches();
+  for (size_t index = 0; index < pools_.size(); ++index) {
+    for (BatchSlot* slot : pools_[index].ListSlots()) KL_RETURN_IF_ERROR(RenewBatch(index, *slot));
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<client::MeasuredError> BenchTenant::MeasureError(
@@ -106,24 +110,25 @@ absl::Status BenchTenant::GenerateKeys(client::ProgressCallback progress) const 
   return client_->GetKeyService().Generate(spec_.parameters, options).status();
 }
 
-absl::Status BenchTenant::EncryptBatches() {
+absl::StatusOr<client::BoundPlan> BenchTenant::GetPlan(size_t circuit_index) const {
   const compiler::Objective objective = spec_.keyset_kind == KeysetKind::kWholeConventional
                                             ? compiler::Objective::kConventional
                                             : compiler::Objective::kKeyAware;
-  std::vector<BatchPool> pools;
+  return client_->GetPlan((*spec_.circuits)[circuit_index].name, objective);
+}
+
+absl::Status BenchTenant::EncryptBatches() {
   for (size_t index = 0; index < spec_.circuits->size(); ++index) {
     const compiler::Circuit& circuit = (*spec_.circuits)[index];
-    KL_ASSIGN_OR_RETURN(const client::BoundPlan plan, client_->GetPlan(circuit.name, objective));
+    KL_ASSIGN_OR_RETURN(const client::BoundPlan plan, GetPlan(index));
     KL_ASSIGN_OR_RETURN(
-        pools.emplace_back(),
+        pools_.emplace_back(),
         BatchPool::Create(
             *client_, circuit, plan, spec_.record_counts[index],
             spec_.workload->circuits[index].mix_record_counts,
             GetFullRecordCount(circuit, GetReferenceParameters(spec_.parameters).GetSlotCount()),
             spec_.seed + index));
   }
-  const std::lock_guard lock(mutex_);
-  pools_ = std::move(pools);
   return absl::OkStatus();
 }
 

@@ -49,13 +49,13 @@ class BenchTenant {
   const std::string& GetId() const { return id_; }
   client::Client& GetClient() const { return *client_; }
 
-  // Returns a batch of the newest generation whose batches are encrypted.
-  std::shared_ptr<const PooledBatch> GetBatch(const Event& job, size_t selector) const;
+  BatchSlot& GetBatchSlot(const Event& job, size_t selector) const;
+  // Brings one of its slots to the current generation, as a client does after a refusal.
+  absl::Status RenewBatch(size_t circuit_index, BatchSlot& slot) const;
 
-  // Creates the next generation and encrypts new batches. `before_activation` runs once the keys
-  // are uploaded.
+  // Creates the next generation, and then renews all batches. `before_activation` runs once the
+  // keys are uploaded.
   absl::Status RotateKeys(const std::function<absl::Status()>& before_activation);
-  bool IsRotatingKeys() const { return rotation_count_ > 0; }
 
   // Decrypts with the client's checks, and compares with the cleartext reference.
   absl::StatusOr<client::MeasuredError> MeasureError(const PooledBatch& batch,
@@ -63,18 +63,16 @@ class BenchTenant {
 
  private:
   absl::Status GenerateKeys(client::ProgressCallback progress) const;
+  absl::StatusOr<client::BoundPlan> GetPlan(size_t circuit_index) const;
   absl::Status EncryptBatches();
 
   const TenantSpec spec_;
   std::string id_;
   std::unique_ptr<client::Client> client_;
-  // The calls of RotateKeys in progress, of which `rotation_mutex_` lets one work.
-  std::atomic<int> rotation_count_ = 0;
   std::mutex rotation_mutex_;
-
-  // Guards the member below.
-  mutable std::mutex mutex_;
+  // By circuit.
   std::vector<BatchPool> pools_;
+  mutable std::atomic<uint64_t> renewal_count_ = 0;
 };
 
 }  // namespace keylease::bench

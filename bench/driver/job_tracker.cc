@@ -21,7 +21,6 @@ constexpr size_t kDeletionSlotCount = 20;
 constexpr double kDeletionIntervalSeconds = 0.1;
 // Results are verified in groups, because waking a thread costs as much as a decryption.
 using VerificationInterval = std::chrono::duration<int64_t, std::ratio<1, 50>>;
-constexpr std::chrono::milliseconds kRotationPollInterval{20};
 
 TaskTotals SumTasks(const v1::JobRecord& job) {
   TaskTotals totals{.task_count = static_cast<uint32_t>(job.tasks_size())};
@@ -116,7 +115,7 @@ void JobTracker::Submit(const Event& event) {
   job_closed_.wait(lock, [&] { return is_dropped || open_bytes_ < kMaxOpenBytes; });
   lock.unlock();
   const auto job =
-      AddOpenJob(event, tenants_[event.tenant_index]->GetBatch(event, batch_selector_++));
+      AddOpenJob(event, tenants_[event.tenant_index]->GetBatchSlot(event, batch_selector_++));
   if (!is_dropped) return SendJob(job);
   CloseJob(job, JobOutcome::kRefused,
            MakeError(ErrorCode::kLimitExceeded,
@@ -127,18 +126,18 @@ void JobTracker::Submit(const Event& event) {
 
 absl::StatusOr<double> JobTracker::SubmitTogether(Event event, uint32_t job_count) {
   client::Client& submitter = *submitters_[event.tenant_index];
-  std::vector<std::shared_ptr<const PooledBatch>> batches(job_count);
+  const BenchTenant& tenant = *tenants_[event.tenant_index];
   std::vector<v1::SubmitJobRequest> requests(job_count);
   KL_RETURN_IF_ERROR(client::RunInParallel(job_count, kConcurrentCallCount, [&](size_t index) {
-    batches[index] = tenants_[event.tenant_index]->GetBatch(event, index);
+    const auto pooled = tenant.GetBatchSlot(event, index).GetBatch();
     KL_ASSIGN_OR_RETURN(requests[index], UploadInputs(submitter.GetGatewayPool(),
-                                                      batches[index]->batch.CopyWithNewJobId()));
+                                                      pooled->batch.CopyWithNewJobId()));
     return absl::OkStatus();
   }));
   event.time_s = clock_.GetSeconds();
   const auto acceptances = std::make_shared<std::latch>(job_count);
   for (size_t index = 0; index < job_count; ++index) {
-    const auto job = AddOpenJob(event, batches[index]);
+    const auto job = AddOpenJob(event, tenant.GetBatchSlot(event, index));
     job->job_id = requests[index].header().job_id();
     std::jthread waiter([this, job, acceptances, &submitter, request = requests[index]] {
       const absl::Status acceptance =
@@ -154,8 +153,8 @@ absl::StatusOr<double> JobTracker::SubmitTogether(Event event, uint32_t job_coun
   return event.time_s;
 }
 
-JobTracker::JobHandle JobTracker::AddOpenJob(const Event& event,
-                                             std::shared_ptr<const PooledBatch> batch) {
+JobTracker::JobHandle JobTracker::AddOpenJob(const Event& event, BatchSlot& slot) {
+  std::shared_ptr<const PooledBatch> batch = slot.GetBatch();
   const size_t byte_count = batch->byte_count;
   const std::lock_guard lock(mutex_);
   open_bytes_ += byte_count;
@@ -165,7 +164,7 @@ JobTracker::JobHandle JobTracker::AddOpenJob(const Event& event,
                                                          .arrival_s = event.time_s,
                                                          .submit_s = clock_.GetSeconds(),
                                                          .is_bulk = event.is_bulk},
-                                              .batch = std::move(batch),
+                                              .slot = &slot, .batch = std::move(batch),
                                               .charged_bytes = byte_count});
 }
 
@@ -213,20 +212,15 @@ void JobTracker::HandleOutcome(JobHandle job, const absl::StatusOr<client::JobRe
 }
 
 void JobTracker::ResubmitJob(JobHandle job, const absl::Status& refusal) {
-  const BenchTenant& tenant = *tenants_[job->event.tenant_index];
-  // Read first: a rotation publishes its batches before it ends.
-  const bool is_rotating = tenant.IsRotatingKeys();
-  std::shared_ptr<const PooledBatch> batch = tenant.GetBatch(job->event, batch_selector_++);
-  if (GetGeneration(*batch) > GetGeneration(*job->batch)) {
-    job->batch = std::move(batch);
-    ++job->sample.resubmission_count;
-    SendJob(job);
-  } else if (is_rotating) {
-    PickVerifier().PostAfter(kRotationPollInterval,
-                             [this, job, refusal] { ResubmitJob(job, refusal); });
-  } else {
-    CloseJob(job, JobOutcome::kFailed, refusal);
+  const absl::Status status =
+      tenants_[job->event.tenant_index]->RenewBatch(job->event.circuit_index, *job->slot);
+  std::shared_ptr<const PooledBatch> batch = job->slot->GetBatch();
+  if (GetGeneration(*batch) <= GetGeneration(*job->batch)) {
+    return CloseJob(job, JobOutcome::kFailed, status.ok() ? refusal : status);
   }
+  job->batch = std::move(batch);
+  ++job->sample.resubmission_count;
+  SendJob(job);
 }
 
 void JobTracker::CloseJob(JobHandle job, JobOutcome outcome, const absl::Status& status) {

@@ -55,6 +55,8 @@ class JobTracker {
   struct OpenJob {
     Event event;
     JobSample sample;
+    // `batch` came from it.
+    BatchSlot* slot = nullptr;
     std::shared_ptr<const PooledBatch> batch;
     std::string job_id;
     size_t charged_bytes = 0;
@@ -63,7 +65,7 @@ class JobTracker {
   // under the lock.
   using JobHandle = std::list<OpenJob>::iterator;
 
-  JobHandle AddOpenJob(const Event& event, std::shared_ptr<const PooledBatch> batch);
+  JobHandle AddOpenJob(const Event& event, BatchSlot& slot);
   void SendJob(JobHandle job);
   void ScheduleVerification(JobHandle job, absl::StatusOr<client::JobResult> result);
   void HandleOutcome(JobHandle job, const absl::StatusOr<client::JobResult>& result);

@@ -71,7 +71,8 @@ BatchSlot& BenchTenant::GetBatchSlot(const Event& job, size_t selector) const {
 
 absl::Status BenchTenant::RenewBatch(size_t circuit_index, BatchSlot& slot) const {
   KL_ASSIGN_OR_RETURN(const client::BoundPlan plan, GetPlan(circuit_index));
-  return slot.Renew(*client_, (*spec_.circuits)[circuit_index], plan, ~spec_.seed - renewal_count_++);
+  return slot.Renew(*client_, (*spec_.circuits)[circuit_index], plan,
+                    ~spec_.seed - renewal_count_++);
 }
 
 absl::Status BenchTenant::RotateKeys(const std::function<absl::Status()>& before_activation) {

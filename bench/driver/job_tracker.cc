@@ -130,8 +130,8 @@ absl::StatusOr<double> JobTracker::SubmitTogether(Event event, uint32_t job_coun
   std::vector<v1::SubmitJobRequest> requests(job_count);
   KL_RETURN_IF_ERROR(client::RunInParallel(job_count, kConcurrentCallCount, [&](size_t index) {
     const auto pooled = tenant.GetBatchSlot(event, index).GetBatch();
-    KL_ASSIGN_OR_RETURN(requests[index], UploadInputs(submitter.GetGatewayPool(),
-                                                      pooled->batch.CopyWithNewJobId()));
+    KL_ASSIGN_OR_RETURN(requests[index],
+                        UploadInputs(submitter.GetGatewayPool(), pooled->batch.CopyWithNewJobId()));
     return absl::OkStatus();
   }));
   event.time_s = clock_.GetSeconds();
@@ -164,7 +164,8 @@ JobTracker::JobHandle JobTracker::AddOpenJob(const Event& event, BatchSlot& slot
                                                          .arrival_s = event.time_s,
                                                          .submit_s = clock_.GetSeconds(),
                                                          .is_bulk = event.is_bulk},
-                                              .slot = &slot, .batch = std::move(batch),
+                                              .slot = &slot,
+                                              .batch = std::move(batch),
                                               .charged_bytes = byte_count});
 }
 

@@ -297,6 +297,7 @@ absl::StatusOr<Json> ScenarioSimulator::Run(const SimulationPoint& point, bool s
                                        .costs = point.costs,
                                        .warmup_s = scenario_.warmup_s(),
                                        .late_s = scenario_.p99_limit_s()};
+  options.drain_s = std::max(options.drain_s, 2 * scenario_.bulk_limit_s());
   options.scheduler.tuning.insert(scenario_.tuning().begin(), scenario_.tuning().end());
   if (options.scheduler.policy == "ceiling") {
     options.scheduler.policy = "schedule";

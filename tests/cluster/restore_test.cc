@@ -4,6 +4,7 @@
 #include "deployment/authority/tenant_removal.h"
 #include "deployment/authority/tenants.h"
 #include "deployment/disk_identities.h"
+#include "tenancy/object_names.h"
 #include "tests/cluster/backup_fixture.h"
 
 namespace keylease::test {
@@ -46,6 +47,32 @@ class RestoreTest : public BackupFixture {
     return client::Client::Open(GetHome(name)).value();
   }
 };
+
+TEST_F(RestoreTest, AListingByStateIsExactBeforeAndAfterItsIndexIsRebuilt) {
+  RunJob(tenant_);
+  ThrowIfError(cluster_.GetProcesses().KillNodes(ListNodeNames(cluster_, Role::kWorker)));
+  const TestBatch batch = tenant_.EncryptRecords(2);
+  ThrowIfError(tenant_.GetJobs().Submit(batch.ciphertexts).status());
+  ThrowIfError(tenant_.GetJobs().Cancel(batch.GetJobId()).status());
+  const auto expect_listing = [&] {
+    const auto jobs = tenant_.GetJobs().List({.state_name = "cancelled"}).value();
+    ASSERT_EQ(jobs.size(), 1);
+    EXPECT_EQ(jobs[0].header().job_id(), batch.GetJobId());
+  };
+  const auto has_entry = [&] {
+    return OpenStores(cluster_)->List(0, {.prefix = GetStateIndexPrefix("north")}).value().size() ==
+           1;
+  };
+  ThrowIfError(BackUpTo(backup_));
+  EXPECT_TRUE(has_entry());
+  expect_listing();
+
+  LoseAllDisks();
+  ThrowIfError(RestoreFrom(backup_));
+  expect_listing();
+  ASSERT_TRUE(WaitUntil(has_entry));
+  expect_listing();
+}
 
 TEST_F(RestoreTest, AGatewayServesNoTenantBeforeTheRestoreHasFinished) {
   const TestBatch batch = RunJob(tenant_);

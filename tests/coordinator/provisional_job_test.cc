@@ -366,8 +366,12 @@ class RemoteProvisionalJobTest : public ProvisionalJobFixture {
 
 TEST_F(RemoteProvisionalJobTest, ACompletionInTransitDoesNotEndALaterSubmission) {
   StartRun();
+  // The worker reports after one step. The scheduler's decision about this admission is reused for
+  // 50 ms, so the next one needs no response, which would follow the completion.
+  shard_.simulator.RunFor(kStepDuration - milliseconds(15));
+  ASSERT_TRUE(shard_.Call(kTenant, SimulatedShard::MakeAdmission(shard_.MakeHeader(), 1)).ok());
   shard_.simulator.SetLink(scheduler_, leader_, {.extra_latency = milliseconds(400)});
-  shard_.simulator.RunFor(kStepDuration * 3 / 2);
+  shard_.simulator.RunFor(milliseconds(20));
   // The loss of the gateway stops the run, and the job is then added with a stored input.
   calls_.CancelTasks();
   shard_.RestartGateway();
@@ -375,10 +379,9 @@ TEST_F(RemoteProvisionalJobTest, ACompletionInTransitDoesNotEndALaterSubmission)
   ExpectOneOutcome();
 }
 
-TEST_F(RemoteProvisionalJobTest, AStoredJobReplacesTheRunOfADeposedLeader) {
+TEST_F(RemoteProvisionalJobTest, TheSuccessorOfAPausedLeaderRunsTheJobOnce) {
   shard_.task_step_duration = seconds(2);
   StartRun();
-  // The deposed leader stays attached to the scheduler.
   shard_.CutLink(leader_, kGateway);
   calls_.CancelTasks();
   shard_.simulator.PauseNode(leader_);
@@ -387,6 +390,29 @@ TEST_F(RemoteProvisionalJobTest, AStoredJobReplacesTheRunOfADeposedLeader) {
   shard_.simulator.ResumeNode(leader_);
   shard_.simulator.RepairNetwork();
   ExpectOneOutcome();
+}
+
+TEST_F(RemoteProvisionalJobTest, ARunFromAHeldInputYieldsToAnotherLinksJob) {
+  Dispatcher dispatcher(shard_.simulator.AddNode("scheduler", Role::kCoordinator), /*epoch=*/1,
+                        CreateScheduler({}, /*epoch=*/1).value());
+  LocalSchedulerLink held_link(dispatcher);
+  LocalSchedulerLink stored_link(dispatcher);
+  std::vector<absl::Status> held_statuses;
+  held_link.Reset([&](const auto& completion) { held_statuses.push_back(completion.status); });
+  stored_link.Reset([](const auto& completion) { ADD_FAILURE() << completion.status; });
+  const auto add_job = [&](SchedulerLink& link, const std::string& input_name) {
+    const auto record = std::make_shared<v1::JobRecord>();
+    *record->mutable_header() = header_;
+    record->add_inputs()->set_name(input_name);
+    link.AddJob({record, std::make_shared<v1::Plan>(SimulatedShard::CompilePlan()),
+                 std::make_shared<v1::Manifest>()});
+  };
+  add_job(held_link, GetHeldInputName(kTenant, "1"));
+  add_job(stored_link, GetInputPrefix(kTenant, "2", header_.job_id()));
+  EXPECT_THAT(held_statuses, ElementsAre(HasCode(ErrorCode::kUnavailable)));
+  add_job(held_link, GetHeldInputName(kTenant, "3"));
+  EXPECT_EQ(held_statuses.size(), 2);
+  EXPECT_TRUE(shard_.simulator.RunTask(stored_link.RemoveJob(header_)).has_value());
 }
 
 TEST_F(RemoteProvisionalJobTest, ATaskThatFollowsThePromotionReadsTheStoredInput) {

@@ -80,7 +80,7 @@ cannot be copied, results that move during a backup, deleted results that stay i
 
 Without blocks there are no durable filters, so an identifier from an idempotency key or from the future still costs one read of two stores. Such a job stores its input and commits twice anyway.
 
-The workers keep glibc's allocator, although jemalloc saved about 57 µs: their resident set must follow their budgets.
+The workers keep glibc's allocator, although jemalloc saved about 57 µs: their resident set must follow their budgets. A larger thread cache (`glibc.malloc.tcache_count=256`, with `mxfast=0`) gave 340 and 362 µs against 369 and 357, which is noise.
 
 ## What stands in the way of 0.7 core-ms
 

@@ -38,10 +38,12 @@ with two restarts ran. After 81 million states it found this:
 sees a new process in that slot. A stronger invariant, that a serving store in sync has the write, exposes the mistake in 179,000 states.
 Comparing the third slot's incarnation at the client would block writes while that slot is down, because a restarted store never learns it.
 
-The corrected model holds for two restarts and two exclusions of one slot (162 million states, with hash compaction).
+The corrected model holds for two restarts, with two exclusions of one slot (162 million states), and for a write that all three acknowledge (186 million).
+Both searches used hash compaction. No search with three restarts, or with exclusions of several slots, was finished.
 
 The model has one membership. A record therefore has the membership's epoch, a later epoch excludes every slot, and a spare is promoted only
-once the record has its epoch. The simulator checks that part.
+once the record has its epoch. The simulator checks that part. Likewise, the seal of a decommissioned group counts only once it is recorded.
+The simulated histories detect each of three planted mistakes.
 
 ## Inputs are exempt
 
@@ -58,6 +60,22 @@ A write now waits for the slowest of three stores. `bench run --scenario tiny --
 |---|---|---|---|---|
 | 60,000, six runs | 26.5 ms (25.1 to 28.1) | 28.0 ms (26.9 to 29.6) | 41.1 ms (39.0 to 43.4) | 42.6 ms (40.2 to 43.9) |
 | 300,000, three runs | 37.7 ms (37.6 to 45.2) | 42.9 ms (40.0 to 44.3) | 59.7 ms (57.7 to 82.4) | 70.2 ms (64.2 to 73.6) |
+
+Beside a slow store, at 2,000 jobs a minute on 13 hosts in network namespaces. Old and new ran at the same time on a machine at load 150, three times.
+The cells are each run's p99 in ms:
+
+| One store | Before | After |
+|---|---|---|
+| Healthy | 210, 50, 110 | 130, 50, 110 |
+| Paused for 80 ms of every 100 | 140, 100, 140 | 170, 120, 160 |
+| Paused for 50 ms each second | 90, 70, 120 | 130, 80, 120 |
+| Paused for 1 s of every 5 | 90, 80, 280 | 190, 180, 320 |
+| Loses power | 70, 60, 390 | 130, 60, 210 |
+
+So a stall now costs one timeout. No healthy store was excluded in the two runs whose logs were counted. Losing a zone with both leaders and a store gave gaps of 2.0 to 2.5 s in
+four losses, against 2.2 to 2.8 s before, and no failed job. None of this was measured near the highest rate.
+
+A restart beside a lost store now leaves a gap of 1.0 to 1.3 s, and fails no job.
 
 The first timeout was a fixed 500 ms, which broke the existing limit of 500 ms for a write beside a paused store. It is now four hedge delays, from
 100 to 500 ms. More exclusions are then spurious, so an inclusion skips the anti-entropy delay and takes about 2 s instead of 8.

@@ -81,6 +81,31 @@ TEST_F(FiveMembersTest, MembersRestartBesideALostOne) {
   EXPECT_THAT(ReadShard(), ElementsAre(Key("first"), Key("second")));
 }
 
+TEST_F(FiveMembersTest, APausedLeaderFollowsTheFourThatRestartedWithoutIt) {
+  WriteRecord("before");
+  std::vector<std::string> others = GetNames({0, 1, 2, 3, 4});
+  std::string leader;
+  ASSERT_TRUE(test::WaitUntil([&] {
+    for (const auto& report :
+         cluster_.GetClient().GetNodeReports(cluster_.GetDirectory().GetNodes(Role::kMetadata))) {
+      if (report.status.leader()) leader = report.description.name();
+    }
+    return !leader.empty();
+  }));
+  std::erase(others, leader);
+  ASSERT_TRUE(cluster_.GetProcesses().SignalNode(leader, SIGSTOP).ok());
+  KillMembers(others);
+  StartMembers(others);
+  WaitUntilServing(others);
+  WriteRecord("during");
+  ASSERT_TRUE(cluster_.GetProcesses().SignalNode(leader, SIGCONT).ok());
+  StartAndWait({0, 1, 2, 3, 4});
+  // Every quorum now includes it.
+  KillMembers({others[0], others[1]});
+  WriteRecord("later");
+  EXPECT_THAT(ReadShard(), ElementsAre(Key("before"), Key("during"), Key("later")));
+}
+
 TEST_F(FiveMembersTest, TheOverrideRebuildsAllFiveFromOneDisk) {
   WriteToThreeMembersAndCrash();
   for (const std::string& name : GetNames({1, 2, 3, 4})) EraseDisk(name);

@@ -71,3 +71,10 @@ not profiled. In the fault check, with 1.3 GB in both groups and a store refilli
 large key lowered the concurrency of its whole page, and the second pass sent every small object again. It now copies only if a hash of the names has changed.
 
 Without the wait for the seal and the repetition of a scan, two of `SuccessionTest`'s six cases fail. Without the stores' refusal and the check for conflicts, three others do.
+
+| Check | Result |
+|---|---|
+| 980 simulated histories in which a group and a shard leave during random faults, with the command abandoned at random | No violation |
+| The fault check's `shrink_cluster`, followed by the restore of an earlier backup, on three clusters with 68,356 jobs. One had 75 faults, and etcd 3.5.16 | Every promise kept. These ran before the stores' in-sync set was added; the histories ran with it |
+
+A shard's tenants move one at a time, and each move restarts two shards' open jobs. In the fault check, at load 150, draining one took 33 s.

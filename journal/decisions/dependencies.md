@@ -40,6 +40,7 @@ Only the flag for the type of free list differs. It is now an environment variab
 | With 3.5.16 | Result |
 |---|---|
 | The 75 tests of `tests/metadata` | Pass |
+| One sharded cluster of the fault check, with 75 faults and 34,197 jobs | Every promise kept |
 | From 3.4.23, one node at a time, at 2,000 jobs a minute | No failed job, and gaps of 0.2 s. Upstream excludes this with authentication; here a restarted node joins as an empty learner |
 | From 3.4.23, all three at once | No failed job, and a gap of 2.0 s |
 | A node goes back to 3.4 | Its etcd exits, and the other two serve |

@@ -14,6 +14,7 @@ and only those histories had a test of their replay. Every other simulation with
 ## Fix
 
 Every `Simulator` seeds OpenSSL for its thread, so no fixture can omit that. With `KEYLEASE_PRINT_TRACE_DIGESTS` set, each simulator prints the digest of its events, and so two runs of any suite can be compared.
-`ClusterReplayTest` does that for the test above and for histories with merged jobs.
+`ClusterReplayTest` does that for the test above and for histories with merged jobs, and fails without the seeding. Two runs of the suites `simulation`, `coordinator`, `store`, `worker` and `gateway` gave equal digests for all
+2,399 simulations, with six seeds for each kind of history.
 
 The first version of the fix also seeded the names of temporary directories, so concurrent test processes shared one. Those names now come from the kernel.

@@ -27,7 +27,7 @@ the cluster version, since no earlier release connects to this one.
 
 ## What the model found
 
-`tests/models/in_sync_set.pml` refutes twelve planted mistakes. With one restart the design held, and we wrote the code while the search
+`tests/models/in_sync_set.pml` refutes eleven planted mistakes. With one restart the design held, and we wrote the code while the search
 with two restarts ran. After 81 million states it found this:
 
 1. A and B have permits to omit C. A acknowledges a write, and then includes C, which copies it.
@@ -40,6 +40,9 @@ Comparing the third slot's incarnation at the client would block writes while th
 
 The corrected model holds for two restarts, with two exclusions of one slot (162 million states), and for a write that all three acknowledge (186 million).
 Both searches used hash compaction. No search with three restarts, or with exclusions of several slots, was finished.
+
+A twelfth mistake let an excluded store catch up from a peer that has restarted too. Once the flaw above was fixed, the model held with it
+(48 million states), so that rule may be unnecessary. It stays, because the searches of the design were made with it.
 
 The model has one membership. A record therefore has the membership's epoch, a later epoch excludes every slot, and a spare is promoted only
 once the record has its epoch. The simulator checks that part. Likewise, the seal of a decommissioned group counts only once it is recorded.

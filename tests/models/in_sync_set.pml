@@ -13,9 +13,8 @@
 #define FENCE_DURING_GRANT 7
 #define INCLUSION_BY_RECOVERING_STORE 8
 #define RECORD_READ_AFTER_COPY 9
-#define EXCLUDED_STORE_TRUSTS_RESTARTED_PEER 10
-#define CATCH_UP_FROM_EXCLUDED_PEER 11
-#define PERMIT_SURVIVES_RESTART_OF_PEER 12
+#define CATCH_UP_FROM_EXCLUDED_PEER 10
+#define PERMIT_SURVIVES_RESTART_OF_PEER 11
 #ifndef MISTAKE
 #define MISTAKE 0
 #endif
@@ -94,7 +93,7 @@ bit is_acknowledged;
 #define KNOWS(peer, store) (incarnation[AT(peer, store)] == incarnation[AT(store, store)])
 #define IS_SUFFICIENT(store, peer, set) \
   ((CONTAINS(set, peer) || (MISTAKE == CATCH_UP_FROM_EXCLUDED_PEER && set != 0)) && \
-   (CONTAINS(set, store) || is_serving[peer] || MISTAKE == EXCLUDED_STORE_TRUSTS_RESTARTED_PEER))
+   (CONTAINS(set, store) || is_serving[peer]))
 #define ANSWERS_ABSENT(store) (is_serving[store] && !has_write[store])
 
 hidden byte i;

@@ -255,16 +255,17 @@ TEST_P(KernelsTest, CubicMatchesDefinition) {
 TEST_P(KernelsTest, LongestSumOfProductsDoesNotOverflow) {
   const Residues factor = SampleResidues();
   const Residues operand = SampleResidues();
-  for (int shift = -1; shift <= 5; ++shift) {
-    const bool is_compact = shift >= 0;
-    const std::vector<ProductTerm> terms(
-        kMaxTermCount, {{factor.data(), is_compact, std::max(shift, 0)}, {operand.data()}});
+  for (int variant = 0; variant < 12; ++variant) {
+    const bool is_compact = variant % 2 == 1;
+    const int shift = variant / 2;
+    const std::vector<ProductTerm> terms(kMaxTermCount,
+                                         {{factor.data(), is_compact, shift}, {operand.data()}});
     Residues actual = operand;
     kernels_->SumProducts({terms.data(), terms.size(), 1, {actual.data()}, {actual.data()}}, 0,
                           degree_ / 2);
     EXPECT_EQ(actual, Tabulate([&](size_t index) {
                 const size_t source =
-                    is_compact ? std::min(index, degree_ - 1 - index) >> shift : index;
+                    (is_compact ? std::min(index, degree_ - 1 - index) : index) >> shift;
                 return (__int128{factor[source]} * kMaxTermCount + 1) * operand[index];
               }));
   }

@@ -177,34 +177,22 @@ std::string Serialize(const Context& context, std::span<const Polynomial> polyno
   return bytes;
 }
 
-absl::StatusOr<Ciphertext> Parse(const Context& context, std::string_view bytes,
-                                 bool keeps_wire_form) {
-  const Parameters& parameters = context.GetParameters();
-  KL_ASSIGN_OR_RETURN(const CiphertextHeader header, ParseCiphertextHeader(parameters, bytes));
-  const CiphertextShape& shape = header.shape;
-  Ciphertext ciphertext{{}, header.scale, header.tag};
-  for (const StoredLimb& stored : ListStoredLimbs(parameters, shape)) {
-    if (stored.polynomial_index == ciphertext.polynomials.size()) {
-      ciphertext.polynomials.emplace_back(context.GetRingDegree(), shape.basis);
-    }
-    const LimbKernels& kernels = context.GetKernels(stored.prime_index);
-    const std::span<uint64_t> limb = ciphertext.polynomials.back().GetLimb(stored.prime_index);
-    const auto* const packed = reinterpret_cast<const uint8_t*>(&bytes[stored.begin]);
-    if (!(stored.codec ? stored.codec->Decode(packed, limb)
-                       : kernels.Unpack(packed, limb.size(), limb.data()))) {
-      return MakeArgumentError(
-          "the ciphertext has a residue that is not below its prime, or padding that is not zero");
-    }
-    if (!stored.codec || keeps_wire_form) continue;
-    kernels.ForwardNtt(reinterpret_cast<const int64_t*>(limb.data()),
-                       kernels.GetModulus().GetValue(), limb.size(), Reduction::kCanonical,
-                       limb.data());
+// Leaves the limb in its wire form.
+absl::Status ParseLimb(const Context& context, std::string_view bytes, const StoredLimb& stored,
+                       std::span<uint64_t> limb) {
+  const auto* const packed = reinterpret_cast<const uint8_t*>(&bytes[stored.begin]);
+  if (stored.codec
+          ? stored.codec->Decode(packed, limb)
+          : context.GetKernels(stored.prime_index).Unpack(packed, limb.size(), limb.data())) {
+    return absl::OkStatus();
   }
-  if (shape.is_seeded) {
-    const std::string_view seed = bytes.substr(GetSeedOffset(parameters, shape), kSeedSize);
-    ciphertext.polynomials.push_back(ExpandSeed(context, seed, 0, shape.basis));
-  }
-  return ciphertext;
+  return MakeArgumentError(
+      "the ciphertext has a residue that is not below its prime, or padding that is not zero");
+}
+
+std::string_view GetSeed(const Context& context, const CiphertextShape& shape,
+                         std::string_view bytes) {
+  return bytes.substr(GetSeedOffset(context.GetParameters(), shape), kSeedSize);
 }
 
 }  // namespace
@@ -300,7 +288,27 @@ absl::StatusOr<CiphertextHeader> ParseCiphertextHeader(const Parameters& paramet
 }
 
 absl::StatusOr<Ciphertext> ParseCiphertext(const Context& context, std::string_view bytes) {
-  return Parse(context, bytes, /*keeps_wire_form=*/false);
+  const Parameters& parameters = context.GetParameters();
+  KL_ASSIGN_OR_RETURN(const CiphertextHeader header, ParseCiphertextHeader(parameters, bytes));
+  const CiphertextShape& shape = header.shape;
+  Ciphertext ciphertext{{}, header.scale, header.tag};
+  for (const StoredLimb& stored : ListStoredLimbs(parameters, shape)) {
+    if (stored.polynomial_index == ciphertext.polynomials.size()) {
+      ciphertext.polynomials.emplace_back(context.GetRingDegree(), shape.basis);
+    }
+    const LimbKernels& kernels = context.GetKernels(stored.prime_index);
+    const std::span<uint64_t> limb = ciphertext.polynomials.back().GetLimb(stored.prime_index);
+    KL_RETURN_IF_ERROR(ParseLimb(context, bytes, stored, limb));
+    if (!stored.codec) continue;
+    kernels.ForwardNtt(reinterpret_cast<const int64_t*>(limb.data()),
+                       kernels.GetModulus().GetValue(), limb.size(), Reduction::kCanonical,
+                       limb.data());
+  }
+  if (shape.is_seeded) {
+    ciphertext.polynomials.push_back(
+        ExpandSeed(context, GetSeed(context, shape, bytes), 0, shape.basis));
+  }
+  return ciphertext;
 }
 
 LimbForm GetWireForm(const CiphertextShape& shape, size_t polynomial_index) {
@@ -308,9 +316,22 @@ LimbForm GetWireForm(const CiphertextShape& shape, size_t polynomial_index) {
   return is_stored && shape.compaction ? LimbForm::kCoefficients : LimbForm::kNtt;
 }
 
-absl::StatusOr<Ciphertext> ParseCiphertextInWireForm(const Context& context,
-                                                     std::string_view bytes) {
-  return Parse(context, bytes, /*keeps_wire_form=*/true);
+absl::Status ForEachWireLimb(const Context& context, std::string_view bytes, LimbVisitor visit) {
+  const Parameters& parameters = context.GetParameters();
+  KL_ASSIGN_OR_RETURN(const CiphertextHeader header, ParseCiphertextHeader(parameters, bytes));
+  const CiphertextShape& shape = header.shape;
+  for (const StoredLimb& stored : ListStoredLimbs(parameters, shape)) {
+    const Block block(context.GetRingDegree() * sizeof(uint64_t));
+    const std::span limb(block.GetData(), context.GetRingDegree());
+    KL_RETURN_IF_ERROR(ParseLimb(context, bytes, stored, limb));
+    visit(stored.polynomial_index, stored.prime_index, limb);
+  }
+  for (const size_t prime_index : shape.is_seeded ? shape.basis.data : PrimeSet()) {
+    Polynomial uniform =
+        ExpandSeed(context, GetSeed(context, shape, bytes), 0, {PrimeSet{prime_index}});
+    visit(1, prime_index, uniform.GetLimb(prime_index));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace keylease::ckks

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "ckks/evaluator/compaction.h"
 #include "ckks/evaluator/tag.h"
@@ -78,8 +79,9 @@ absl::StatusOr<Ciphertext> ParseCiphertext(const Context& context, std::string_v
 
 // The form in which the limbs of one polynomial of `shape` travel.
 LimbForm GetWireForm(const CiphertextShape& shape, size_t polynomial_index);
-// As ParseCiphertext, but each polynomial stays in its GetWireForm, with canonical residues.
-absl::StatusOr<Ciphertext> ParseCiphertextInWireForm(const Context& context,
-                                                     std::string_view bytes);
+using LimbVisitor =
+    absl::FunctionRef<void(size_t polynomial_index, size_t prime_index, std::span<uint64_t> limb)>;
+// As ParseCiphertext, but passes each limb to `visit` in its wire form, and keeps none.
+absl::Status ForEachWireLimb(const Context& context, std::string_view bytes, LimbVisitor visit);
 
 }  // namespace keylease::ckks

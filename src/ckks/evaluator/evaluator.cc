@@ -59,7 +59,9 @@ void AddLifted(const Context& context, const ParallelFor& parallel_for, const Po
     // An operand with factor zero may have no such limb, so the other's stands in.
     const uint64_t* left_limb = (left_factor != 0 ? left : right)->FindLimb(index);
     const uint64_t* right_limb = (right_factor != 0 ? right : left)->FindLimb(index);
-    if (left_factor == 1 && right_factor == 1) {
+    if (left_factor == 1 && right_factor == 0) {
+      if (left_limb != limb) std::copy_n(left_limb, degree, limb);
+    } else if (left_factor == 1 && right_factor == 1) {
       kernels.Add(left_limb, right_limb, degree, limb);
     } else if (left_factor == 1 && right_factor == modulus.GetValue() - 1) {
       kernels.Subtract(left_limb, right_limb, degree, limb);
@@ -142,6 +144,25 @@ std::vector<PlaintextProduct> ShiftPlaintexts(std::span<const PlaintextProduct> 
     shifted[index].plaintext = products[(index + shift) % products.size()].plaintext;
   }
   return shifted;
+}
+
+void SumLimbProducts(const Context& context, std::span<const PlaintextProduct> products,
+                     size_t index, Ciphertext& result) {
+  const size_t polynomial_count = result.polynomials.size();
+  std::vector<ProductTerm> terms(products.size());
+  // Two polynomials at a time.
+  for (size_t lower = 0; lower < polynomial_count; lower += 2) {
+    const size_t upper = std::min(lower + 1, polynomial_count - 1);
+    std::transform(products.begin(), products.end(), terms.begin(), [&](const auto& product) {
+      const std::vector<Polynomial>& polynomials = product.ciphertext->polynomials;
+      return ProductTerm{GetPlaintextFactor(context, *product.plaintext, index),
+                         {polynomials[lower].FindLimb(index), polynomials[upper].FindLimb(index)}};
+    });
+    uint64_t* const outputs[] = {result.polynomials[lower].GetLimb(index).data(),
+                                 result.polynomials[upper].GetLimb(index).data()};
+    SumManyProducts(context.GetKernels(index), terms, {outputs, upper - lower + 1},
+                    /*accumulates=*/false, 0, context.GetRingDegree() / 2);
+  }
 }
 
 void MultiplyLimbsCyclically(const Context& context, std::span<const PlaintextProduct> products,
@@ -253,20 +274,25 @@ absl::StatusOr<Ciphertext> Evaluator::MultiplyPlaintext(const Ciphertext& cipher
 absl::StatusOr<Ciphertext> Evaluator::MultiplyMask(const Ciphertext& ciphertext,
                                                    const Plaintext& mask) const {
   const PlaintextProduct products[] = {{&ciphertext, &mask}};
-  KL_ASSIGN_OR_RETURN(Ciphertext result, ComputeProductSum(products));
+  KL_ASSIGN_OR_RETURN(Ciphertext result, AllocateProductSum(products));
   for (size_t power = 0; power < result.polynomials.size(); ++power) {
-    const Polynomial& operand = ciphertext.polynomials[power];
-    Polynomial& output = result.polynomials[power];
-    const Trace trace = TraceProduct({&operand, 1}, {}, {&output, 1});
-    for (const size_t index : trace.observer != nullptr ? output.GetPrimes() : PrimeSet()) {
+    TraceProduct({&ciphertext.polynomials[power], 1}, {}, {&result.polynomials[power], 1});
+  }
+  // The observer reads each limb while it is cached.
+  ForEachPrime(parallel_for_, result.GetBasis().GetPrimes(), [&](size_t index) {
+    SumLimbProducts(*context_, products, index, result);
+    for (size_t power = 0; power < result.polynomials.size(); ++power) {
+      Polynomial& output = result.polynomials[power];
+      const Trace& trace = output.GetTrace();
+      if (trace.observer == nullptr) continue;
       trace.observer->ObserveProductLimb(trace.node, index,
-                                         {{operand.FindLimb(index)},
+                                         {{ciphertext.polynomials[power].FindLimb(index)},
                                           1,
                                           {},
                                           {output.GetLimb(index).data()},
                                           GetPlaintextFactor(*context_, mask, index)});
     }
-  }
+  });
   return result;
 }
 
@@ -328,24 +354,8 @@ absl::StatusOr<Ciphertext> Evaluator::AllocateProductSum(
 absl::StatusOr<Ciphertext> Evaluator::ComputeProductSum(
     std::span<const PlaintextProduct> products) const {
   KL_ASSIGN_OR_RETURN(Ciphertext result, AllocateProductSum(products));
-  const size_t polynomial_count = result.polynomials.size();
-  ForEachPrime(parallel_for_, result.GetBasis().GetPrimes(), [&](size_t index) {
-    std::vector<ProductTerm> terms(products.size());
-    // Two polynomials at a time.
-    for (size_t lower = 0; lower < polynomial_count; lower += 2) {
-      const size_t upper = std::min(lower + 1, polynomial_count - 1);
-      std::transform(products.begin(), products.end(), terms.begin(), [&](const auto& product) {
-        const std::vector<Polynomial>& polynomials = product.ciphertext->polynomials;
-        return ProductTerm{
-            GetPlaintextFactor(*context_, *product.plaintext, index),
-            {polynomials[lower].FindLimb(index), polynomials[upper].FindLimb(index)}};
-      });
-      uint64_t* const outputs[] = {result.polynomials[lower].GetLimb(index).data(),
-                                   result.polynomials[upper].GetLimb(index).data()};
-      SumManyProducts(context_->GetKernels(index), terms, {outputs, upper - lower + 1},
-                      /*accumulates=*/false, 0, context_->GetRingDegree() / 2);
-    }
-  });
+  ForEachPrime(parallel_for_, result.GetBasis().GetPrimes(),
+               [&](size_t index) { SumLimbProducts(*context_, products, index, result); });
   return result;
 }
 

@@ -46,10 +46,18 @@ class CheckedRun::SectionRun final : public ckks::Observer {
   bool IsSplit() const { return index_ == kSplitSection; }
   const std::vector<InputCheck>& GetInputs() const { return section_.inputs; }
 
-  void AddInputLimb(const LimbWeights& weights, size_t prime_index, const uint64_t* limb) {
+  void AddInputLimb(const InputCheck& input, size_t polynomial_index, size_t prime_index,
+                    LimbForm form, std::span<uint64_t> limb) {
+    const PrimeSet primes = input.basis.GetPrimes();
+    const LimbWeights& weights =
+        input.limbs[polynomial_index * primes.GetCount() + primes.GetPosition(prime_index)];
     if (weights.scalar == 0) return;
-    sum_ += GetTerm(context_.GetKernels(prime_index).ComputeDotProduct(GetWeights(weights), limb),
-                    weights.scalar, prime_index);
+    const ckks::LimbKernels& kernels = context_.GetKernels(prime_index);
+    // The jobs of one plan may come from clients that serialize differently.
+    if (form != input.forms[polynomial_index])
+      ConvertLimb(kernels, input.forms[polynomial_index], limb);
+    sum_ += GetTerm(kernels.ComputeDotProduct(GetWeights(weights), limb.data()), weights.scalar,
+                    prime_index);
   }
 
   uint32_t BeginRemainder(const ckks::Trace& /*operand*/, PrimeSet /*divisor*/,
@@ -189,42 +197,43 @@ absl::Status CheckedRun::AddChunkInput(size_t chunk_index, uint32_t value_index,
                                        std::string_view bytes) {
   KL_ASSIGN_OR_RETURN(const ckks::CiphertextHeader header,
                       ckks::ParseCiphertextHeader(context_.GetParameters(), bytes));
-  // Weights on the coefficients also cover the NTT of the run's own parser.
-  KL_ASSIGN_OR_RETURN(ckks::Ciphertext value, ckks::ParseCiphertextInWireForm(context_, bytes));
-  const ckks::Tag tag = value.tag.Shift(-int64_t{GetTagOffset(plan_, value_index)});
+  const ckks::Tag tag = header.tag.Shift(-int64_t{GetTagOffset(plan_, value_index)});
   if (tag.IsPresent()) chunk_tags_[chunk_index] = tag;
-  AddInput(chunk_index, value_index, header.shape, std::move(value));
-  return absl::OkStatus();
+  const ckks::CiphertextShape& shape = header.shape;
+  const InputCheck* const input =
+      FindInput(chunk_index, value_index, shape.basis, shape.polynomial_count);
+  // Weights on the coefficients also cover the NTT of the run's own parser.
+  return ckks::ForEachWireLimb(
+      context_, bytes, [&](size_t index, size_t prime_index, std::span<uint64_t> limb) {
+        if (input == nullptr) return;
+        GetRun(chunk_index)
+            .AddInputLimb(*input, index, prime_index, ckks::GetWireForm(shape, index), limb);
+      });
 }
 
 void CheckedRun::AddValueInput(size_t chunk_index, uint32_t value_index, ckks::Ciphertext value) {
   if (chunk_index == kBatchIndex) {
     batch_tags_.push_back(value.tag.Shift(-int64_t{GetTagOffset(plan_, value_index)}));
   }
-  AddInput(chunk_index, value_index, {}, std::move(value));
-}
-
-void CheckedRun::AddInput(size_t chunk_index, uint32_t value_index,
-                          const ckks::CiphertextShape& wire_shape, ckks::Ciphertext value) {
-  const std::vector<InputCheck>& inputs = GetRun(chunk_index).GetInputs();
-  const auto found = std::ranges::find(inputs, value_index, &InputCheck::value_index);
-  if (found == inputs.end() || value.GetBasis() != found->basis ||
-      value.polynomials.size() != found->forms.size()) {
-    has_violation_ = true;
-    return;
-  }
-  const InputCheck& input = *found;
-  auto weights = input.limbs.begin();
-  for (size_t index = 0; index < input.forms.size(); ++index) {
-    for (const size_t prime_index : input.basis.GetPrimes()) {
-      const std::span<uint64_t> limb = value.polynomials[index].GetLimb(prime_index);
-      // The jobs of one plan may come from clients that serialize differently.
-      if (ckks::GetWireForm(wire_shape, index) != input.forms[index]) {
-        ConvertLimb(context_.GetKernels(prime_index), input.forms[index], limb);
-      }
-      GetRun(chunk_index).AddInputLimb(*weights++, prime_index, limb.data());
+  const InputCheck* const input =
+      FindInput(chunk_index, value_index, value.GetBasis(), value.polynomials.size());
+  for (size_t index = 0; input != nullptr && index < value.polynomials.size(); ++index) {
+    for (const size_t prime_index : input->basis.GetPrimes()) {
+      GetRun(chunk_index)
+          .AddInputLimb(*input, index, prime_index, LimbForm::kNtt,
+                        value.polynomials[index].GetLimb(prime_index));
     }
   }
+}
+
+const InputCheck* CheckedRun::FindInput(size_t chunk_index, uint32_t value_index,
+                                        const ckks::Basis& basis, size_t polynomial_count) {
+  const std::vector<InputCheck>& inputs = GetRun(chunk_index).GetInputs();
+  const auto found = std::ranges::find(inputs, value_index, &InputCheck::value_index);
+  if (found != inputs.end() && basis == found->basis && polynomial_count == found->forms.size())
+    return &*found;
+  has_violation_ = true;
+  return nullptr;
 }
 
 void CheckedRun::TraceInput(size_t chunk_index, uint32_t /*value_index*/,

@@ -50,8 +50,9 @@ class CheckedRun final : public RunTracer {
   class SectionRun;
 
   SectionRun& GetRun(size_t chunk_index);
-  void AddInput(size_t chunk_index, uint32_t value_index, const ckks::CiphertextShape& wire_shape,
-                ckks::Ciphertext value);
+  // Null, which fails the check, unless the section has an input of this shape.
+  const InputCheck* FindInput(size_t chunk_index, uint32_t value_index, const ckks::Basis& basis,
+                              size_t polynomial_count);
 
   const ckks::Context& context_;
   const v1::Plan& plan_;

@@ -130,3 +130,5 @@ point into the job and reused lookup strings cut its allocations from 64 to 51 p
 
 It now runs batches, counts two runs until a worker's third task and 1.1 afterward, and draws the benchmark's record counts. It never evicts a check. Compiling each batch class for all 160 tenants of
 `crowded` took over 35 core-minutes, so it compiles 20 tenants and repeats their sizes.
+
+[saturation.md](saturation.md) continues this entry. It replaces the rule for merge keys in a crowded pool, and the simulator's model of checks.

@@ -101,3 +101,36 @@ Keys that have become idle keep their place before the victim cache. In `full-si
 
 On separate machines its loop was 80% busy at 190,000 jobs a minute, much of it in eviction forecasts. Each key that arrived invalidated its worker's forecast, and each waiting set asked for up to 24 forecasts in every tick. A forecast now lasts until a copy is
 complete, and a set that cannot pay for the cheapest transfer asks for none. A whole simulation of `crowded` then took 7.5 core-s instead of 9.8, and one of `full-size` 8.9 instead of 10.2, or 65 µs per job with the simulated workers.
+
+## On a cluster
+
+`secure` with these changes, the real ring and the lazy key products, on 32 Zen 3 vCPUs without IFMA. One cluster ran these rates in turn, for 6 + 18 s each. No result was wrong.
+
+| Offered | p50 | p99 | Worker core-ms per job | Under a check | Deep jobs per task | Risk scores per task |
+|---|---|---|---|---|---|---|
+| 22,000, from empty caches | 2.0 | 17.6 | 50.2 | 0.68 | 3.1 | 10.2 |
+| 38,000 | 1.1 | 9.8 | 28.6 | 0.96 | 3.0 | 12.4 |
+| 48,000 | 1.5 | 16.8 | 27.2 | 0.99 | 2.7 | 13.3 |
+| 56,000 | 3.5 | Unfinished | 26.6 | 1.00 | 2.8 | 13.7 |
+
+Warm, the simulator with `--compute-factor 3`, which was not fitted to this, found highest rates of 36,100 and 37,200. The scheduler's part was not measured by itself on a cluster.
+
+**What stands in the way is now arithmetic.** Of 27 core-ms, deep networks take 15.7, risk scores 6.6 and matrix products 3.8. Six times the old rate needs 20.
+
+- A quarter of the deep jobs take 66 of 128 record indices, with their known answer, so no packing exceeds about 3 jobs per task.
+- Risk scores at 16 per task would save about 1 core-ms.
+- Key products take 25% of the workers' cycles, and NTTs about 30%. A deep task takes 445 ms, and twice as long beside 15 others as alone.
+
+**Empty caches cost about 10 s of the whole pool**, for keys, constants, checks and the first use of 20 GB of memory. A cold pool therefore misses the limit at 60% of its warm rate.
+
+## Overload
+
+All tenants but the lightest offered a multiple of their rate after 16 s of warm-up, on the same machine. Each row is one run, from empty caches, and much shorter than the target's five minutes.
+
+| Scenario | Factor | Overload | Thousand jobs a minute completed | Highest rate | The light tenant's p99 |
+|---|---|---|---|---|---|
+| `secure` at 45,000 | 3 | 36 s | 34.0 | 38 for 24 s; 35 by its core-ms | 4.9 s |
+| | 10 | 36 s | 33.6 | | 7.0 s |
+| `tiny` at 600,000 | 3 | 24 s | 757 | 600 passed earlier; not searched | 1.0 s |
+
+In `secure` a job still took 27.4 and 28.3 worker core-ms, so overload adds no work, and the rest is the end of the warm-up. In `tiny` the driver fell 16 s behind, so it offered less than the factor says.

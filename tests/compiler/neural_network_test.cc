@@ -359,6 +359,14 @@ TEST(NeuralNetwork, TheDeviationBoundsThatBetweenEncryptions) {
   EXPECT_LE(std::sqrt(variance), 1.5 * plan.outputs(0).decryption_noise_stddev());
 }
 
+TEST(NeuralNetwork, ADenseProductOfSparseMatricesExhaustsTheBudget) {
+  NetworkWriter writer(7000, 1);
+  const Circuit circuit = writer.AddDense(1).AddDense(7000).AddRelu().AddDense(1).Finish(0.1);
+  WorkBudget budget(CompileOptions().max_work_units);
+  EXPECT_FALSE(ExtractNetwork(circuit, budget));
+  EXPECT_TRUE(budget.IsExhausted());
+}
+
 TEST(NeuralNetwork, ARefusalSaysWhatToChange) {
   const auto expect_refusal = [](const Circuit& circuit,
                                  const std::vector<std::string>& fragments) {

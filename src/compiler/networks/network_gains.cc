@@ -214,7 +214,7 @@ class GradientAnalysis {
   const size_t input_length_;
   const bool has_ellipsoids_;
   WorkBudget& budget_;
-  SparseAccumulator accumulator_;
+  SparseAccumulator accumulator_{budget_};
   // The gradient is the center plus each row of `box_` times a number in [-1, 1]. It is also the
   // center plus, for each ellipsoid, a combination of its rows with weights of norm at most 1.
   SparseVector center_;

@@ -194,10 +194,9 @@ class LayerArranger {
   void TryIndices(std::span<const size_t> indices, MatrixLayout matrix) {
     SetSlots(indices);
     const OffsetSets sets = ListOffsets(matrix);
-    size_t diagonal_count = 0;
     for (const auto& [blocks, is_used] : sets) {
       const size_t count = std::ranges::count(is_used, true);
-      diagonal_count += count;
+      matrix.diagonal_count += count;
       matrix.diagonal_counts[blocks.second] =
           std::max(matrix.diagonal_counts[blocks.second], count);
     }
@@ -208,7 +207,7 @@ class LayerArranger {
         rotation_count += std::popcount(step);
         key_mask |= step;
       }
-      matrix.cost = kDiagonalCost * diagonal_count + kRotationCost * rotation_count;
+      matrix.cost = kDiagonalCost * matrix.diagonal_count + kRotationCost * rotation_count;
       const double cost = matrix.cost + kKeyCost * std::popcount(key_mask);
       if (cost >= best_cost_) continue;
       best_cost_ = cost;

@@ -26,6 +26,8 @@ struct MatrixLayout {
   size_t baby_count = 1;
   // By block that it reads, the most diagonals of one result. Never empty.
   std::map<size_t, size_t> diagonal_counts;
+  // Of all results.
+  size_t diagonal_count = 0;
   // Per level, in the unit of ActivationOption's costs.
   double cost = 0;
 };

@@ -23,6 +23,8 @@ constexpr double kMaxCompactCostRatio = 1.1;
 constexpr int kMaxSuggestionCount = 24;
 // Beyond it, the remaining rows of a layout take the first free positions.
 constexpr uint64_t kMaxLayoutWork = 2'000'000'000;
+// Of all diagonals, zeros included. They take 256 MiB while a plan is built.
+constexpr size_t kMaxDiagonalEntryCount = size_t{1} << 25;
 // A narrower period has more records in a chunk, but also more plaintexts. It is at least half of
 // the widest layer's, or a quarter if that is at least this.
 constexpr size_t kMinQuarterPeriod = 128;
@@ -208,6 +210,14 @@ absl::StatusOr<v1::Plan> NetworkPlanner::BuildPlan(const NetworkCandidate& candi
 }
 
 absl::StatusOr<std::vector<v1::Plan>> NetworkPlanner::ListPlans(const NetworkLayout& layout) {
+  size_t diagonal_count = 0;
+  for (const MatrixLayout& matrix : layout.matrices) diagonal_count += matrix.diagonal_count;
+  if (diagonal_count * layout.period > kMaxDiagonalEntryCount) {
+    return MakeCircuitError(
+        "its matrices have {} diagonals of {} weights, but the limit is {}; train it with fewer "
+        "channels or narrower layers",
+        diagonal_count, layout.period, kMaxDiagonalEntryCount / layout.period);
+  }
   double needed_max_error = INFINITY;
   const std::optional<NetworkCandidate> full =
       full_search_.FindCandidate(circuit_.max_error, layout, needed_max_error);

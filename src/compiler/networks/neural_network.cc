@@ -325,7 +325,7 @@ class NetworkExtractor {
   // Per node.
   std::vector<Elements> values_;
   UnitForms forms_;
-  SparseAccumulator accumulator_;
+  SparseAccumulator accumulator_{budget_};
   NeuralNetwork network_;
 };
 

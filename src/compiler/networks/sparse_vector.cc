@@ -4,6 +4,12 @@
 #include <cmath>
 
 namespace keylease::compiler {
+namespace {
+
+constexpr size_t kMaxReturnedEntryCount = size_t{1} << 25;
+constexpr uint64_t kExcessiveWork = uint64_t{1} << 40;
+
+}  // namespace
 
 SparseView SelectEntries(SparseView vector, size_t begin, size_t end) {
   const auto find_entry = [&](size_t index) {
@@ -43,6 +49,8 @@ SparseVector SparseAccumulator::TakeSum() {
     sums_[index] = 0;
   }
   indices_.clear();
+  returned_entry_count_ += sum.size();
+  if (returned_entry_count_ > kMaxReturnedEntryCount) budget_.Charge(kExcessiveWork);
   return sum;
 }
 

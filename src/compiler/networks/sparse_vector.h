@@ -6,6 +6,8 @@
 #include <span>
 #include <vector>
 
+#include "compiler/work_budget.h"
+
 namespace keylease::compiler {
 
 struct SparseEntry {
@@ -25,11 +27,17 @@ double SumEntrySquares(SparseView vector);
 // Sums multiples of vectors, in time that depends only on their entries.
 class SparseAccumulator {
  public:
+  // Exhausts `budget` once its sums have taken 512 MiB in all, because a few sparse matrices can
+  // have a dense product.
+  explicit SparseAccumulator(WorkBudget& budget) : budget_(budget) {}
+
   void AddMultiple(double factor, SparseView addend);
   // Returns the nonzero entries of the sum, and resets it.
   SparseVector TakeSum();
 
  private:
+  WorkBudget& budget_;
+  size_t returned_entry_count_ = 0;
   std::vector<double> sums_;
   // Has each index with a nonzero sum at least once.
   std::vector<uint32_t> indices_;

@@ -60,7 +60,7 @@ std::vector<double> UnitForms::FindNearestPoint(std::span<const UnitRow> rows) {
   std::vector<SparseVector> columns(forms_.size());
   size_t sweep_work = columns.size();
   for (const UnitRow& row : rows) {
-    const UnitForm form = EvaluateRow(row);
+    const UnitForm form = budget_.IsExhausted() ? UnitForm() : EvaluateRow(row);
     for (const auto [unit, value] : form.coefficients) {
       columns[unit].push_back({static_cast<uint32_t>(point.size()), value});
     }

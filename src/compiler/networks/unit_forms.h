@@ -39,7 +39,7 @@ class UnitForms {
   std::vector<UnitForm> forms_;
   // The first and the end index of each ball.
   std::vector<std::pair<size_t, size_t>> balls_;
-  SparseAccumulator accumulator_;
+  SparseAccumulator accumulator_{budget_};
   bool is_in_range_ = true;
 };
 

@@ -11,7 +11,7 @@ N is 65536. Precision is in bits on [−1, 1], and *usable* is the modulus betwe
 ## Peers and the prototype
 
 Median CPU seconds on one core of a loaded virtual Xeon with AVX-512 IFMA, which vary by 15%. The first and third rows
-alternated with the prototype. **The product was not run against any peer.**
+alternated with the prototype. The product was run against the first row [later](#against-openfhe).
 
 | 32,768 slots | Seconds | Usable | Largest error / RMS | Keys |
 |---|---|---|---|---|
@@ -144,3 +144,16 @@ would halve its NTTs.
 
 Sums and scalar products ran on one thread, so they now use a worker's threads for polynomials of 4 MB or more. That was not
 timed by itself.
+
+## Against OpenFHE
+
+OpenFHE 1.6.1 with HEXL 1.2.6, built by Clang 19 for the native processor without OpenMP, had the first row's setting: {3,3}, a 54-bit scale, 7 digits, sparse encapsulation and SlotToCoeff first. It left 10 levels, at 18.3 bits.
+`keylease bench bootstrap --arcsine-degree 3 --message-ratio 0.011 --rounds 3` leaves 10 levels of 50 bits, at 22.2 bits. They alternated on one thread of an EPYC with AVX-512 IFMA, at a load of 4 to 6 times its cores. CPU seconds:
+
+| | OpenFHE | Keylease | Ratios |
+|---|---|---|---|
+| First series | 12.0, 11.9, 12.1, 11.9 | 1.33, 1.22, 1.29, 1.34 | 9.0, 9.8, 9.4, 8.8 |
+| Second series, after a change of the key products and basis conversions | 13.7, 12.4, 13.2, 11.6 | 1.45, 1.37, 1.47, 1.43 | 9.5, 9.0, 9.0, 8.1 |
+
+**That is 9 times, against a target of 10.** In the first series, the NTTs alone need 0.36 s and the bytes 0.10 s, so the bootstrap is at 2.8 times their sum. A limb of 512 KB leaves the L2 cache between all phases, as above.
+OpenFHE's fastest setting and Poulpy were not run.

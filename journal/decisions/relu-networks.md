@@ -82,6 +82,9 @@ which each certificate must confirm.
 A shortest path over the layers selects each one's levels and bootstraps, for the least estimated time plus a price on the estimated error. The price rises until the verifier accepts. Equal shares
 of the error were the first version. They gave the four-layer network 8 bootstraps instead of 7, because its first layer missed its share by a bit.
 
+A few ReLUs with three levels in their last segment, or with three bootstraps, are steeper than the verifier admits. The search gave up a selection that had one, so a five-layer network was refused at 2e-4, with 0.005 as the suggestion. It now
+selects again without that option.
+
 ## Results
 
 `convert_sklearn(samples=)` of a scaler and a network with default training, one seed each. Compilation or refusal took 0.5 to 7 s on a loaded machine.
@@ -110,7 +113,7 @@ of 2^50, so it needs wider levels, not deeper polynomials.
 
 ## Time and keys
 
-The target for four layers of 64 was 30 records per core-second and run, with 1.2 GB of seeded keys. The prototype had 21 and 1.7 GB, on a Xeon. **Both are missed.** All rows but the last are from an EPYC with a load of
+The target for four layers of 64 was 30 records per core-second and run, with 1.2 GB of seeded keys. The prototype had 21 and 1.7 GB, on a Xeon. **The first version missed both.** All rows but the last are from an EPYC with a load of
 two to five times its cores, on which a bootstrap of two ciphertexts took 3.5 to 3.7 s.
 
 | Plan | Where | Core-seconds | Records per core-second and run |
@@ -124,10 +127,51 @@ two to five times its cores, on which a bootstrap of two ciphertexts took 3.5 to
 The second row was a mistake: the period was selected for exactly 1,024 records, at which 16 known answers make three small chunks as cheap as two large ones. It now suits the mean over a class. A batch of exactly 1,024 still takes two
 chunks. The load varied too much to say what the third row's other changes gain in time.
 
-The keys have 1.65 GB, of which the bootstrap's are 1.31. Its setting with 1.04 GB takes 18% longer ([bootstrap-evaluator](bootstrap-evaluator.md)), so no setting meets both targets.
+The keys have 1.65 GB, of which the bootstrap's are 1.31. Its setting with 1.04 GB takes 18% longer ([bootstrap-evaluator](bootstrap-evaluator.md)), so no setting met both targets.
+
+### Compact keys
+
+Most ReLUs of this network ask their bootstraps for 12 to 14 levels, but the keys served 16. Keys for fewer levels have three digits instead of four. By the cost model, for the same network at 7 bootstraps:
+
+| Change | Resident keys, GB | Estimated seconds |
+|---|---|---|
+| None | 3.2 | 14.6 |
+| 15, 14 and 13 output primes | 3.0, 2.8, 2.6 | 14.4, 14.0, 13.9 |
+| 16 primes, and 3 × 2 baby steps in the two large inverse factors | 2.7 | 15.1 |
+| The same, and 2 × 2 in the third | 2.6 | 15.3 |
+| 16 primes, and 3 × 2 in the forward factors | 3.1 | 14.7 |
+| **13 primes, 2 × 2 in the third inverse factor, 3 × 2 in the forward ones, and one shape for the network's rotations** | 2.2 | 14.4 |
+
+Other circuits need all 16 levels, and precise ReLUs would take a third bootstrap, so these are a second set. A network prefers it unless it is estimated to cost 10% more, or its tenant has the first set. Two mistakes gave a tenant both sets, 2.8 GB: a choice
+per batch size, and a choice per circuit in the order of registration.
+
+One worker with 4 threads and a key budget of 12 GB ran jobs of 1,008 records for two tenants alternately, on an EPYC with AVX-512 IFMA at 5 to 8 times its cores in load. Core-seconds for both runs:
+
+| Keys | Seeded | First job | Later jobs | Records per core-second and run |
+|---|---|---|---|---|
+| Full | 1.65 GB | 46.3 | 43.7, 41.4, 38.3 | 46 to 53 |
+| Compact | 1.16 GB | 44.1 | 37.7, 35.7, 33.8 | 53 to 60 |
+
+**Both targets are met on this machine.** The times fell throughout, so the compact keys gain less than these rows suggest. Most of the gain over the first table is from the machine and the kernels. Seven earlier warm jobs with the compact keys, at loads of 48 to 165,
+took 36 to 51 core-seconds, and at best 17 s: 40 records in the worst. One of 1,024 records took 72. No machine without IFMA was measured.
+
+### 1,024 records
+
+They still take two chunks, and twice the time. 1,024 records of 64 units are exactly the 65,536 slots of two ciphertexts, so no layout has room for a known answer. The alternatives:
+
+| Option | Why not |
+|---|---|
+| Period 64, three chunks of one ciphertext; period 16, one chunk of four | An estimated 30 s against 29; about the same |
+| Three ciphertexts with 22 positions | At most a fifth less, for capacities that are no power of two, in every client |
+| A checksum in the output's free positions | A corrupt step passes the later stages as a clean but wrong sign, which no cheap function of the units shows |
+| The client's own records as known answers | The client that decrypts may have neither them nor the weights |
+
+Batches should be multiples of 1,008, which `circuit compile` reports.
+
+### The second run
 
 These plans still run twice. A [linear check](linear-check.md) stores weights for three polynomials per product, about 14 GB here. Separate identities that all bootstraps, and both ciphertexts of a layer, share would take about
-0.9 GB for the bootstrap and 0.7 GB per layer, against a limit of a third of the workspace. Checking only the bootstraps and running the rest twice would cost about 1.4 runs instead of 2. All of that is calculated, and none of it is built.
+0.9 GB for the bootstrap and 0.7 GB per layer, against a limit of a third of the workspace. Checking only the bootstraps and running the rest twice would cost about 1.4 runs instead of 2. All of that is calculated, and none of it is built. With 4 GB of workspace the limit is 1.3 GB, so only the bootstrap's check would fit, and it would compete with the 0.4 GB of its constants and the checks of all small jobs. A job of four parts on two workers gave the right result after one worker was killed.
 
 ## PyTorch
 

@@ -308,7 +308,12 @@ NetworkPlanner* CircuitCompiler::GetNetworkPlanner() {
 
 CircuitCompiler::Attempt CircuitCompiler::CompileNetwork(uint64_t batch_class) {
   prepared_.budget.Reset();
-  const auto has_keys = [&](const v1::Plan& plan) { return CheckKeysAvailable(plan).ok(); };
+  const auto has_keys = [&](const v1::Plan& plan) {
+    if (options_.available_keys) return CheckKeysAvailable(plan).ok();
+    return std::ranges::any_of(plan::GetRequiredKeys(plan), [&](const v1::KeySlice& key) {
+      return plan::ContainsKey(options_.shared_keys, key);
+    });
+  };
   KL_ASSIGN_OR_RETURN(v1::Plan plan, GetNetworkPlanner()->PlanBatch(batch_class, has_keys));
   if (options_.has_private_weights) KL_RETURN_IF_ERROR(MarkWeightsPrivate(circuit_, plan));
   KL_RETURN_IF_ERROR(CheckKnownAnswersDiffer(plan));

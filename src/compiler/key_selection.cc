@@ -113,9 +113,19 @@ std::vector<uint64_t> ListBatchClasses() {
   return classes;
 }
 
+// These tell the sets of bootstrap keys apart. A network can take either.
+std::vector<v1::KeySlice> ListRaisedKeys(std::span<const v1::KeySlice> keys) {
+  std::vector<v1::KeySlice> raised_keys;
+  std::ranges::copy_if(keys, std::back_inserter(raised_keys), [](const v1::KeySlice& key) {
+    return key.role() == v1::KEY_ROLE_FROM_SPARSE;
+  });
+  return raised_keys;
+}
+
 // A batch size gets keys of its own only if the plans for the others are much slower on it.
 absl::Status AddKeysForCatalog(const Circuit& circuit, const ckks::ParameterChoice& choice,
-                               const CompileOptions& options, std::vector<v1::KeySlice>& keys) {
+                               CompileOptions options, std::vector<v1::KeySlice>& keys) {
+  options.shared_keys = ListRaisedKeys(keys);
   CircuitCompiler free_compiler(circuit, choice, options);
   CompileOptions restricted_options = options;
   restricted_options.available_keys = keys;
@@ -157,11 +167,35 @@ absl::Status AddKeysForCatalog(const Circuit& circuit, const ckks::ParameterChoi
   return absl::OkStatus();
 }
 
+// A circuit that adds a second set of bootstrap keys goes first instead, so that the others share
+// it.
+absl::Status AddKeysForCircuits(std::span<const Circuit> circuits,
+                                const ckks::ParameterChoice& choice, const CompileOptions& options,
+                                std::vector<v1::KeySlice>& keys) {
+  const std::vector<v1::KeySlice> existing_keys = keys;
+  for (const Circuit& circuit : circuits) {
+    const size_t raised_count = ListRaisedKeys(keys).size();
+    KL_RETURN_IF_ERROR(AddKeysForCatalog(circuit, choice, options, keys));
+    if (raised_count == ListRaisedKeys(existing_keys).size() ||
+        raised_count == ListRaisedKeys(keys).size()) {
+      continue;
+    }
+    keys = existing_keys;
+    KL_RETURN_IF_ERROR(AddKeysForCatalog(circuit, choice, options, keys));
+    for (const Circuit& other : circuits) {
+      if (&other != &circuit) KL_RETURN_IF_ERROR(AddKeysForCatalog(other, choice, options, keys));
+    }
+    break;
+  }
+  return absl::OkStatus();
+}
+
 // The compiler does not try every layout for every batch size, and its search depends on the keys.
 // So keys that run one plan of a circuit may give it none for another batch size.
 // Adds the keys of the first such class, and returns whether there was one.
 bool AddKeysForUnservedClass(const Circuit& circuit, const ckks::ParameterChoice& choice,
-                             const CompileOptions& options, std::vector<v1::KeySlice>& keys) {
+                             CompileOptions options, std::vector<v1::KeySlice>& keys) {
+  options.shared_keys = ListRaisedKeys(keys);
   CompileOptions restricted_options = options;
   restricted_options.available_keys = keys;
   CircuitCompiler restricted_compiler(circuit, choice, std::move(restricted_options));
@@ -210,9 +244,7 @@ absl::StatusOr<std::vector<v1::KeySlice>> SelectKeys(std::span<const Circuit> ci
     options.key_form = key_form;
     KL_RETURN_IF_ERROR(AddKeysForFixedSet(circuits, *choice.GetFixed(), options, keys));
   } else {
-    for (const Circuit& circuit : circuits) {
-      KL_RETURN_IF_ERROR(AddKeysForCatalog(circuit, choice, options, keys));
-    }
+    KL_RETURN_IF_ERROR(AddKeysForCircuits(circuits, choice, options, keys));
   }
   return CompleteKeys(circuits, choice, options, existing_keys, std::move(keys));
 }

@@ -274,6 +274,12 @@ TEST(ReluNetwork, DeepNetworksStayWithinTheirBounds) {
   VerifyCircuit(MakeResidualNetwork(7, 0.5), GetSmallRing());
 }
 
+// The cheapest first layer is steeper than the verifier admits.
+TEST(ReluNetwork, TheSearchReplacesAReluWithoutACertificate) {
+  const Circuit circuit = MakePerceptron({3, 8, 8, 8, 8, 8, 1}, {{"max_error", 2e-4}});
+  EXPECT_EQ(Compile(circuit, ckks::GetBootstrapPool()).status(), absl::OkStatus());
+}
+
 TEST(ReluNetwork, TooManyLayersAreRefused) {
   const Circuit circuit = MakeChain(
       2, -1, 1, std::vector(kMaxHiddenLayerCount + 1, MakeNode("abs")), {{"max_error", 1e-9}});
@@ -331,6 +337,20 @@ TEST(ReluNetwork, TheFullKeysAlsoServeANetworkThatPrefersTheCompactOnes) {
             0.8 * plan::GetKeyBytes(ring, keys));
   const v1::Plan served = VerifyCircuit(circuit, ring, {.available_keys = keys}).plan;
   EXPECT_EQ(plan::GetKeyBytes(ring, plan::GetRequiredKeys(served)), plan::GetKeyBytes(ring, keys));
+}
+
+TEST(ReluNetwork, TheNetworksOfATenantShareOneSetOfKeys) {
+  const ckks::Parameters& pool = ckks::GetBootstrapPool();
+  const std::vector<size_t> widths = {8, 32, 32, 32, 32, 1};
+  const std::vector<Circuit> circuits = {
+      MakePerceptron(widths, {{"max_error", 0.01}}),
+      MakePerceptron({3, 8, 8, 8, 8, 8, 1}, {{"max_error", 2e-4}})};
+  const auto count_bytes = [&](std::span<const Circuit> selected) {
+    return plan::GetKeyBytes(pool, SelectKeys(selected, pool).value());
+  };
+  ASSERT_LT(count_bytes({&circuits[0], 1}), 2.4e9);
+  ASSERT_GT(count_bytes({&circuits[1], 1}), 2.9e9);
+  EXPECT_LT(count_bytes(circuits), 3.8e9);
 }
 
 TEST(ReluNetwork, ARefusalNamesAMaxErrorThatFits) {

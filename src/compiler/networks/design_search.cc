@@ -23,6 +23,10 @@ constexpr std::array kMinArgumentLevels = {kSineInputLevel, kSineInputLevel + 2,
                                            kSineInputLevel + 4};
 // Levels whose estimate exceeds `max_error` by this factor are not worth their certificates.
 constexpr double kEstimateTolerance = 1.15;
+// Of a bootstrap of units: its error per unit, and the room that its deviation needs.
+constexpr double kRefreshError = 0x1p-23;
+constexpr double kRefreshNoiseRoom = 0x1p-18;
+constexpr int kMaxSelectionCount = 8;
 constexpr uint64_t kLevelSelectionWorkPerLayer = 500'000;
 constexpr uint64_t kNormalizationOptionWork = 50'000'000;
 
@@ -50,10 +54,13 @@ DesignSearch::DesignSearch(const Circuit& circuit, const NetworkAnalysis& analys
     }
     LayerDemand& demand = demands_[index];
     demand.options = layer.activation == Activation::kRelu ? relu_options_ : options_[index];
-    for (const std::vector<LayerGain>& gains : analysis_.exact_gains) {
-      const auto [sum, norm] = gains[index];
+    for (size_t output = 0; output < analysis_.exact_gains.size(); ++output) {
+      const auto [sum, norm] = analysis_.exact_gains[output][index];
       demand.gain = std::max(demand.gain, network_.output_factor * (is_normalization ? norm : sum));
-      demand.unit_gain = std::max(demand.unit_gain, network_.output_factor * sum);
+      const double noise_gain = analysis_.polynomial_gains[output][index].euclidean_norm;
+      demand.refresh_error =
+          std::max(demand.refresh_error,
+                   network_.output_factor * (kRefreshError * sum + kRefreshNoiseRoom * noise_gain));
     }
   }
 }
@@ -79,7 +86,7 @@ std::optional<CertifiedActivation> DesignSearch::DesignActivation(const NetworkL
   absl::StatusOr<GateDesign> gate = designer_.Design(option.gates.front());
   if (!gate.ok()) return std::nullopt;
   const std::optional<ActivationError> error = BoundReluError(keys_, *gate, budget_);
-  if (!error) return std::nullopt;
+  if (!error || !kPolynomialSlopes.Contains(error->slopes)) return std::nullopt;
   return CertifiedActivation{{*std::move(gate)}, *error};
 }
 
@@ -93,12 +100,33 @@ const CertifiedActivation* DesignSearch::GetActivation(size_t layer_index,
   return entry->second ? &*entry->second : nullptr;
 }
 
+std::optional<LevelSelection> DesignSearch::SelectCertifiedLevels(double max_error, double share,
+                                                                  size_t min_level,
+                                                                  const NetworkLayout& layout,
+                                                                  OptionSet& excluded) {
+  for (int count = 0; count < kMaxSelectionCount && !budget_.IsExhausted(); ++count) {
+    budget_.Charge(kLevelSelectionWorkPerLayer * demands_.size());
+    std::optional<LevelSelection> selection =
+        SelectLevels(ListDemands(layout), share * (max_error - circuit_.source_error), min_level,
+                     keys_.GetMaxSineLevel(), excluded);
+    if (!selection || selection->error > kEstimateTolerance * max_error) break;
+    bool is_certified = true;
+    for (size_t index = 0; index < demands_.size(); ++index) {
+      if (GetActivation(index, *selection->options[index], layout.period)) continue;
+      excluded.insert(selection->options[index]);
+      is_certified = false;
+    }
+    if (is_certified) return selection;
+  }
+  return std::nullopt;
+}
+
 std::optional<NetworkCandidate> DesignSearch::TryLevels(const LevelSelection& selection,
                                                         const NetworkLayout& layout) {
   std::vector<const CertifiedActivation*> activations;
+  activations.reserve(selection.options.size());
   for (const ActivationOption* option : selection.options) {
     activations.push_back(GetActivation(activations.size(), *option, layout.period));
-    if (activations.back() == nullptr) return std::nullopt;
   }
   std::optional<NetworkDesign> design =
       DesignNetwork(keys_, network_, layout, activations, budget_);
@@ -115,15 +143,13 @@ std::optional<NetworkCandidate> DesignSearch::FindCandidate(double max_error,
   const Circuit limits{.max_error = max_error};
   const size_t degree = keys_.GetParameters().GetRingDegree();
   std::set<std::vector<const ActivationOption*>> tried;
+  OptionSet excluded;
   for (const double share : kApproximationShares) {
     for (const size_t min_level : kMinArgumentLevels) {
       if (budget_.IsExhausted()) return std::nullopt;
-      budget_.Charge(kLevelSelectionWorkPerLayer * demands_.size());
       const std::optional<LevelSelection> selection =
-          SelectLevels(ListDemands(layout), share * (max_error - circuit_.source_error), min_level,
-                       keys_.GetMaxSineLevel());
+          SelectCertifiedLevels(max_error, share, min_level, layout, excluded);
       if (!selection || !tried.insert(selection->options).second) continue;
-      if (selection->error > kEstimateTolerance * max_error) continue;
       std::optional<NetworkCandidate> candidate = TryLevels(*selection, layout);
       if (!candidate) continue;
       if (IsAcceptable(limits, candidate->error, degree)) return candidate;

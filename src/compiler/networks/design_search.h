@@ -42,6 +42,10 @@ class DesignSearch {
   std::optional<CertifiedActivation> DesignActivation(const NetworkLayer& layer,
                                                       const ActivationOption& option,
                                                       size_t period);
+  // All of its options have certificates. Those that it finds without one join `excluded`.
+  std::optional<LevelSelection> SelectCertifiedLevels(double max_error, double share,
+                                                      size_t min_level, const NetworkLayout& layout,
+                                                      OptionSet& excluded);
   std::optional<NetworkCandidate> TryLevels(const LevelSelection& selection,
                                             const NetworkLayout& layout);
 

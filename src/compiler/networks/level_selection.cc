@@ -11,8 +11,6 @@ namespace {
 
 // For one ciphertext, what it costs to divide the error by e.
 constexpr double kPrecisionCost = 40;
-// Of a bootstrap of units, with the room that its deviation needs.
-constexpr double kRefreshError = 0x1p-22;
 
 // The selections for the layers from some index on, by the least level of the product before them.
 class Suffixes {
@@ -55,7 +53,8 @@ class Suffixes {
 // A shortest path from the last layer backward, with the error as a cost too. A result is one level
 // below its product, and the next argument one more.
 std::optional<LevelSelection> SelectLevels(std::span<const LayerDemand> demands, double error,
-                                           size_t min_level, size_t max_sine_level) {
+                                           size_t min_level, size_t max_sine_level,
+                                           const OptionSet& excluded) {
   double error_cost = 0;
   for (const LayerDemand& demand : demands) {
     error_cost += kPrecisionCost * demand.ciphertext_count / error;
@@ -68,13 +67,13 @@ std::optional<LevelSelection> SelectLevels(std::span<const LayerDemand> demands,
     const LayerDemand& demand = demands[index];
     if (const LevelSelection* suffix = suffixes.FindBest(max_sine_level - kArcsineDepth + 1)) {
       suffixes.Offer(kSineInputLevel + 1, nullptr, LevelSelection(*suffix),
-                     refresh.GetCost(demand.ciphertext_count), kRefreshError * demand.unit_gain);
+                     refresh.GetCost(demand.ciphertext_count), demand.refresh_error);
     }
     Suffixes longer(error_cost);
     for (const ActivationOption& option : demand.options) {
       const size_t level = option.gates.front().GetArgumentLevel();
       const LevelSelection* suffix = suffixes.FindBest(option.gates.back().product_level);
-      if (!suffix || level < min_level) continue;
+      if (!suffix || level < min_level || excluded.contains(&option)) continue;
       longer.Offer(level + 2, &option, *suffix,
                    option.GetCost(demand.ciphertext_count) + demand.matrix_cost * level,
                    demand.gain * option.error);

@@ -16,7 +16,6 @@ namespace {
 
 // Covers the rounding of the scales, relative to the sum of a row's magnitudes.
 constexpr double kRelativeScaleError = 0x1p-48;
-constexpr Interval kPolynomialSlopes = {-0.2, 1.2};
 // The error of a normalization's arguments may take this share of their least norm, and raise their
 // greatest by this much.
 constexpr double kNormErrorShare = 0.1;

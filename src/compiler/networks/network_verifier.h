@@ -8,6 +8,9 @@
 
 namespace keylease::compiler {
 
+// The verifier refuses an activation with other slopes.
+inline constexpr Interval kPolynomialSlopes = {-0.2, 1.2};
+
 // Contains the Euclidean norm of a normalization's decrypted arguments, as the verifier checks.
 Interval GetArgumentNorms(const NetworkLayer& layer);
 

@@ -106,4 +106,6 @@ Twelve further models were written after the first set worked. **Only four compi
 | 128 and 64 units, each with a normalization and GELU | 0.05 fit | The bootstrap's error passed by the series' largest slope, where z is zero | 0.02 fits. Its gain is 4e4 |
 | Two residual blocks that each end in a normalization | Refused | Neither has a proved least variance, so the gain is 7e6 | Refused, without a `max_error` that fits |
 
+Of these, the ECG networks with 12 leads, with residual blocks and with GELU, and the residual blocks of 64, also ran under encryption, with errors of at most 0.001. The others were only compiled.
+
 Still refused: a normalization per token or per group, recurrent layers, more than 16 layers, of which a 2 × 2 max pooling with its ReLU is three, and more than 16,000 units.

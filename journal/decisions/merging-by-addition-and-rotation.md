@@ -70,6 +70,8 @@ network were not compared with b65e0cf8 on a cluster, and no run was on a quiet 
 
 ## Addition or rotation
 
+[Selection](merging-by-selection.md) has since replaced rotation wherever the parameters have a spare prime.
+
 Offsets that clients select collide when jobs fill much of a ciphertext, and always for copies of one batch. Rotation has neither problem, but costs seven keys and allows only eight jobs. So rotation serves capacities
 up to 128 with one input. Fifteen keys would lower the mean width of the deep network's jobs only from 36 to 34 indices [calculated].
 

@@ -1,5 +1,5 @@
 // Merges jobs before a plan's first stage, by adding their inputs, after a mask, a rotation or
-// neither. See journal/decisions/merging-by-addition-and-rotation.md.
+// neither. See journal/decisions/merging-by-addition-and-rotation.md and merging-by-selection.md.
 //
 // The passes compile a draft: one program whose bounds hold for the sum of the most members, and
 // whose outputs have splits. The plan for a lone job and the merged plan both derive from it, and

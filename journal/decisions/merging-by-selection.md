@@ -20,7 +20,7 @@ Jobs per task are simulated for the benchmark's record counts, with the oldest j
 | The same, widest jobs first | 3.27, 3.59 | | Not built |
 
 Index i of the input holds entry i mod w of a range of width w. So **any** w consecutive indices hold the whole job, in a rotated order that the client undoes, and no alignment or power of two is needed. The worker multiplies each input by the mask of its range,
-at the scale of one spare prime, adds the products and divides once. A lone job just drops that limb. Four jobs then took 1.17 times as long as one [M, best of three], for 8% more input bytes.
+at the scale of one spare prime, adds the products and divides once. A lone job just drops that limb. Four jobs then took 1.21 times as long as one with IFMA and 1.14 with AVX2 [M, medians of 15 interleaved ratios], for 8% more input bytes.
 
 ## The bound
 

@@ -24,14 +24,17 @@ serialization have no case for it. Galois elements are powers of 3 modulo 4N, an
 
 The prototype twisted its input so as to reuse the negacyclic table. That took two multiplications and two table entries per coefficient, and 16% of the job. The subtree takes one multiplication by a constant.
 
-| Time of an NTT at N = 32768 and 50 bits, over the cyclotomic one [M] | Portable | AVX2 | AVX-512 IFMA |
-|---|---|---|---|
-| Forward, mirrored within the first pass | 1.09 | 1.08 | 1.07 |
-| Forward, as a pass of its own | 1.07 | 1.11 | 1.09 |
-| Inverse, as a pass of its own | 1.08 | 1.22 | 1.20 |
+| Time of an NTT at N = 32768 and 50 bits, over the cyclotomic one [M] | AVX2 | AVX-512 IFMA |
+|---|---|---|
+| Forward into another limb, mirrored within the first pass | 1.13 to 1.17 | 1.07 to 1.22 |
+| **The same, with a mirrored pass of its own** | 1.05 to 1.10 | 0.91 to 1.03 |
+| Forward in place | 1.08 to 1.11 | 1.09 to 1.11 |
+| Inverse | 1.09 to 1.22 | 1.17 to 1.20 |
 
-These are medians of 101 interleaved ratios of thread time, in the cache. One more multiplication per coefficient, beside 7.5, would give 1.13 if nothing else took time. Fusing gains less than was guessed, 2 to 3%. It
-cannot work in place, and would compute a two-prime remainder's sum twice, so those take the separate pass. The inverse is not fused, because the partner of a vector is offset by one residue and belongs to another column of the last pass.
+These are ranges of two to four runs on a busy Xeon, each the median of 101 interleaved ratios of thread time, in the cache. The portable kernels take 1.07 to 1.11. One more multiplication per coefficient, beside 7.5, would give 1.13 if nothing else took time.
+
+**The fused pass was built first, and was slower.** It had seemed 2 to 3% faster, because it was compared with the separate pass in place, whose cyclotomic counterpart is faster too. It reads 32 streams and writes 16, at strides of 16 KB, which probably compete for one set of the L1 cache.
+The separate pass reads two, and leaves the next pass in place. With IFMA that even matches the cyclotomic NTT, whose first pass may therefore have the same loss. Commit c33d0275 has the fused pass.
 A pair could share one multiplication, as (1 − I)/2 × (s ± I d) of its sum and difference, with the scalar absorbed by other factors. That would save about 5% of an NTT [C], and was not built.
 
 The encoder runs the complex FFT of degree 2N and averages the two copies of each coefficient. A transform of half the size would save under 1% of a merged task [M, by profile].
@@ -87,7 +90,8 @@ It costs 6 to 8% of the jobs per task [C], since two jobs of 64 records no longe
 ## When the compiler takes it
 
 The real plan is compiled beside the cyclotomic one, for the same degree, if that has 8 to 64 records per ciphertext and no pairs of elements. It is kept if the batch gets faster, or if it merges and a lone job's latency rises by at most 20%.
-Its input cannot be folded, and so has over twice the bytes: 2.66 MB against 1.13 for the deep network. The latency counts them at 1 Gbit/s, which gives 1.18 [E]. At the 12 ms per MB that all servers spend together, the ratio is 1.22.
+Its input cannot be folded, and so has over twice the bytes: 2.66 MB against 1.13 for the deep network. The latency counts them at 1 Gbit/s, which gives 1.18 [E], over the unmerged cyclotomic plan. At the 12 ms per MB that all servers spend together, the ratio is 1.22.
+The arithmetic alone takes 1.12 times as long with IFMA and 1.05 with AVX2 [M, medians of 15 interleaved ratios, 0.90 to 1.25]. The margin is small: a similar network of four layers stays cyclotomic for small batches.
 A tenant keeps the ring of its keys until `keys extend`.
 
 | All servers' core-ms [E] | Cyclotomic | Real | |
@@ -113,3 +117,18 @@ mostly because they need the cyclotomic ring.
 | Deep network, three jobs of 30 records: 700 flips and 60 defective multipliers | 360 | 290 | 100 | 10 |
 | Deep network alone: 350 and 30 | 205 | 124 | 46 | 5 |
 | Its first layer, three jobs by selection: 2,100 and 100 | 832 | 502 | 179 | 687 |
+
+## On a cluster
+
+Deep networks alone, for four tenants on four workers of four AMD EPYC vCPUs without IFMA. 9,000 jobs a minute were offered from empty caches, and the table has the completions in seconds 14 to 26. The same commit ran with and without this ring and [selection](merging-by-selection.md),
+alternately, three times each. The mirrored pass was still fused. No result was wrong.
+
+| | Jobs a minute | Worker core-ms per job | Gateways' and stores' |
+|---|---|---|---|
+| Cyclotomic ring, rotation | 3,745; 3,855; 3,880 | 251; 242; 245 | 61; 51; 59 |
+| Real ring, selection | 5,670; 6,115; 5,955 | 164; 157; 160 | 64; 62; 56 |
+
+That is **1.55 times**, where the packing alone would allow 2.0. The two changes were not measured apart there, and neither was an idle job's latency. The last two columns include the bytes of jobs that the overload left unfinished.
+
+What stands in the way: a quarter of the jobs have 64 records and so need a ciphertext each, which limits a task to four jobs on average. Each job's own parsing, mask and split add 5 to 7% of a task [M]. The constants have twice the bytes, 235 MB, because a real plaintext's limb has no
+symmetry. A task reads those and 610 MB of keys, and is bound by memory when all cores run one.

@@ -31,3 +31,62 @@ A bulk task is one of at least 3 s by the plan's estimate. It crowds a worker if
 always get a quarter of the workers, and all of them 30 s after the last short task.
 
 A part of a grid plan also had up to 13 records, which one thread computes in turn: 1.5 s with two runs. For batches up to 64, a part now has at most 0.25 s.
+
+## Result: the limits are missed
+
+Commit 37379729 ran on separate machines: 4 workers of 4 cores with AVX-512 IFMA, and 1.6 GB for keys each. No result was wrong. Each column is one run.
+
+| 5,000 jobs a minute offered | 120 s | 45 s, afterwards |
+|---|---|---|
+| Completed a minute | 2,870 | 4,010 |
+| p50 | 15.8 s | 0.35 s |
+| p99, and the worst tenant's | 172 s, 187 s | None: 195 jobs were open at the stop |
+| Share of the linear check | 0.40 | 0.36 |
+
+In the longer run the workers were 96% busy, and no other role above 42%. No ReLU job finished, and one of two large boosting jobs took 94 s.
+The slowest jobs spent 170 s outside the measured phases, probably in retries: 5,695 submissions were answered as overloaded.
+
+### Where the time goes
+
+The pool has 960 core-s a minute. The limit is calculated from single runs of each plan with IFMA: one run per task, warm constants, and no merging. A ReLU chunk counts both runs.
+
+| Work | Jobs a minute | Limit, core-s a minute | Measured core-s per job | Times the offered jobs | Share of the linear check |
+|---|---|---|---|---|---|
+| Logistic | 2,500 | 1 | 0.0005 | 1 | 0.40 |
+| Framingham, NEWS2, CKD-EPI | 1,250 | 173 | 0.26, 0.27, 0.39 | 380 | 0 to 0.07 |
+| XGBoost, LightGBM | 1,250 | 250 | 0.67, 0.68 | 840 | 0.39, 0.60 |
+| Boosting of 8,192 records | 1 | 10 | 28 | 28 | 0 |
+| ReLU network | 2 | 160 | None finished | | |
+| Sum | | About 600 | | Over 1,250 | |
+
+Beside the arithmetic, a job took 3 core-ms on the coordinator, 12 on a gateway, 17 on the stores and 11 on the metadata nodes. Its mean waits were 3.3 s for dispatch, 1.2 s in a worker's
+queue and 60 ms for keys and inputs, at 0.72 MB of keys per job. So keys are not the bottleneck. The workers' profile is flat: NTTs 24%, sums of products 12%.
+
+**The workspace is.** A check takes about 0.95 GB per second of its stages, and each score has two, for its unmerged and its merged plan. About 2.2 GB per worker can hold them and the trees' constants.
+In 7 minutes each worker built 93 to 265 checks, and found no memory for 19 to 56 more. A task then runs twice, or also builds a check, or encodes a grid's constants again, which costs ten runs.
+
+### Changes
+
+| Change | Gain |
+|---|---|
+| [Series in lanes](series-in-lanes.md) | The scores' limit fell from 680 to 173 core-s a minute |
+| The rule for bulk tasks, with shorter grid parts | Simulated p99 from 49 s to 1.5 to 1.8 s, and 2.7 s for the worst tenant. The first figure assumed cores 1.5 times as slow, and neither had checks that can be evicted |
+| [Shorter trees in columns](tree-ensembles.md#later-changes-each-by-itself) | LightGBM's large job: 15.0 to 6.9 estimated core-s |
+
+With eviction, `bench simulate --scenario national --compute-factor 1 --repeat 3` gives a p99 of 3.1 to 4.2 s, and 6.9 to 12.4 s for the worst tenant. `ceiling` has 2.6 to 3.5 s and `least-loaded-holder` 34 to 42 s.
+**The simulator is too optimistic here:** its boosting job takes 0.38 core-s, and the measured one 0.67.
+
+### Tried and not kept
+
+| Option | Outcome |
+|---|---|
+| Evict checks before constants | Simulated p99 of 10 s or more: the trees lost their checks too |
+| Evict by the time that an entry has lately saved per byte | Simulated p99 of 2.6 to 3.8 s, within the seeds' spread. In one seed, boosting cost 8 to 24% less, and the scores 9 to 15% more |
+| The real ring for grids, with two records per ciphertext | 16 XGBoost records fell from 694 to 413 ms, but one rose from 43 to 55 ms, and the constants doubled. Simulated p99 of 2.5 to 5.6 s |
+| The real ring for columns | A chunk of 150 MB exceeds a message |
+
+### What is left
+
+- A grid holds one record, so its jobs do not merge. Two records in a slot's real and imaginary parts would cost about 0.6 each (calculated), but need a new input format.
+- Smaller checks, or fewer: a worker would need to keep those of all its tenants' scores.
+- The rate that meets the limits was not searched. `national-faults` ran only with 2 tenants, on a busy machine: all 948 results were right, and the p99 was 8.7 s. Ten times the scenario was not run.

@@ -97,9 +97,17 @@ of three runs on 32 otherwise idle AMD EPYC vCPUs **without AVX-512 IFMA**, at t
 | 8,192 records, all servers | | 149 (134 to 156) | 52 (50 to 57) |
 | Uploaded keys, MB | | 76 | 149 |
 
-**The target for large batches is missed there.** On a busy machine with IFMA, single runs gave 640 and 700 records per core-second for XGBoost, and 720
-for a LightGBM of depth at most 15. The benchmark's LightGBM has a deeper tree, which takes N = 32768, so 8,192 records leave half of its slots empty.
-About 22% of the columns' time is additions and copies, and the rest is tensor products, key switches and divisions.
+Those figures precede the shorter trees and faster kernels. At 61f1cf47, `measure_compiler circuit --parameters auto --count 3` gave these processor times for the models of
+[`national`](national.md), on a busy machine, for AVX2 with `KEYLEASE_INSTRUCTION_SET`. They are of one run without the protection, which doubles a large batch's time.
+
+| Median and range | Target | XGBoost | LightGBM |
+|---|---|---|---|
+| One record with IFMA, core-ms | 200 | 40 (40 to 41) | 67 (56 to 68) |
+| One record with AVX2, core-ms | 200 | 90 (87 to 92) | 160 (159 to 161) |
+| 8,192 records with IFMA, records per core-s | 700 | 1,017 (869 to 1,043) | 1,205 (1,171 to 1,449) |
+| 8,192 records with AVX2, records per core-s | 700 | **576** (576 to 579) | 744 (735 to 793) |
+
+**XGBoost misses the target for large batches with AVX2.** NTTs take 46% of that time, and key products 10%.
 
 On the 7,874 patients of flchain, one job of 256 records took 12 s with default XGBoost, 70 s with default CatBoost and 1,881 s with a default forest of
 125,776 splits, on a busy machine and with two runs per task. The forest converted in 5 s, and its key selection took about 50 s and 3 GB in the client.

@@ -117,6 +117,8 @@ class FmaArithmetic {
   // Of the inverse NTT, whose sums double. A product is below 0.75q, so the operands of a wide
   // prime stay below 4q, and their quotients below 2^51. A narrow prime reduces once per pass.
   static constexpr size_t kMaxUnreducedStageCount = IsNarrow ? 6 : 2;
+  // At this kernel's rate the hardware follows a few streams, and leaves the miss buffers free.
+  static constexpr bool kPrefetchesKeyStreams = false;
   static constexpr bool kIsSigned = true;
   static constexpr size_t kStagesPerPass = 3;
   // For a wide prime, these add up to 3.5 * 2^50 to Accumulator::low. That leaves 3 * 2^50 for

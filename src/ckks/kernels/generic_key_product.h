@@ -104,6 +104,8 @@ template <bool IsKeyPacked, bool HasWeights, size_t TermCount, typename Arithmet
   constexpr size_t kLaneCount = Arithmetic::kLaneCount;
   constexpr size_t kStep = 2 * kLaneCount;
   constexpr size_t kKeyPrefetchBytes = TermCount > 0 ? kKeyStreamBytes : 256;
+  constexpr size_t kPrefetchedLineCount =
+      TermCount > 0 && !Arithmetic::kPrefetchesKeyStreams ? 0 : (kStep + 7) / 8;
   // A digit is lazy, so its product counts as four.
   constexpr bool kIsShort = TermCount > 0 && TermCount < 4;
 
@@ -133,7 +135,7 @@ template <bool IsKeyPacked, bool HasWeights, size_t TermCount, typename Arithmet
     StartSums(arithmetic, sums);
     const auto add_term = [&](const DigitTerm& term) {
       for (const uint8_t* key : term.key_halves) {
-        Unroll<(kStep + 7) / 8>([&](auto line) {
+        Unroll<kPrefetchedLineCount>([&](auto line) {
           PrefetchLine(key + key_offset + kKeyPrefetchBytes + kCacheLineBytes * line);
         });
       }

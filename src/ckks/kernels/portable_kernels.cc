@@ -22,6 +22,7 @@ class PortableArithmetic {
 
   static constexpr size_t kLaneCount = 1;
   static constexpr bool kTwistsLeaves = false;
+  static constexpr bool kPrefetchesKeyStreams = true;
   static constexpr bool kIsSigned = false;
   static constexpr size_t kStagesPerPass = 2;
   static constexpr size_t kMaxUnreducedStageCount = kStagesPerPass;

@@ -37,7 +37,7 @@ weights w, and let F(x) be the sum over the primes q of <w, x> / q modulo 1. Dra
 
 Let a remainder r = x mod D receive the weights G. Split G D into an integer V and a fraction f. Then r G = x V / D + (r / D) f modulo 1. V continues backward into x, and only f is
 stored: one double per coefficient, however many primes, keys and diagonals use the remainder. A product's operands get new random weights, and the product satisfies
-sum (a0 + a1)(b0 + b1) = sum (c0 + c1 + c2). Each residue is loaded once for all of these sums, or a flip between two loads would escape.
+sum (a0 + a1)(b0 + b1) = sum (c0 + c1 + c2). A cubic is [one such product](lazy-kernels.md#changes). Each residue is loaded once for all of these sums, or a flip between two loads would escape.
 
 An error e shifts the identity by F(e), a uniform multiple of 1 / q. The smallest built-in prime has 23 bits, so a fault is missed with a probability of about 2^-23.
 Uniformity after the rounding of G D is a model: the residuals of 13,351 detected flips in the prototype had the median 0.25 and the minimum 1.3e-5, and without a

@@ -88,3 +88,15 @@ The coordinator's loop was **95% busy**, at 170 µs a job, and 40% of that was t
 - Three of the nine runs were void, because the drivers' set-up outlasted the start time: 45 s for 40 tenants, and 140 to 180 s for 400. Each driver issued every tenant a new certificate, which merges the whole ledger, and the gateways compiled stored plans again.
   The driver now keeps a tenant's certificate.
 - I read the allocator's share as a defect of the coordinator, before I noticed that the machines lacked the library.
+
+## `national` on separate machines
+
+**The question.** On one machine, a key transfer is a copy through loopback. Does `national`, whose keys do not fit, keep its limit of 2 s when keys cross a link of about 2 Gbit/s?
+
+| One run at 37379729, 4 workers of 4 cores with IFMA and 1.6 GB for keys | Offered | Completed | p50 | Worst tenant's p99 | Worker core-ms | Arithmetic that ran once | Keys per job |
+|---|---|---|---|---|---|---|---|
+| 120 s after 60 s from empty caches | 5,000 | 2,870 | 16 s | 187 s | 253 | 40% | 0.72 MB |
+
+The links were not the limit: workers received 27 MB/s and computed for 88% of their time, and the other roles' machines were two thirds idle. The 16 cores allow 192 core-ms per job, bulk jobs included.
+Boosting took 0.67 core-s per job, which alone is 840 of the 960 core-seconds a minute. The published scores took 0.26 to 0.39, with under a tenth of that under a linear check, because one worker built 265 checks in seven minutes and lacked memory for 43 more.
+No network's batch finished. The slowest 1% were 91% the busiest tenant's, and waited in its client.

@@ -111,6 +111,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [single-writer](decisions/single-writer.md): one ordered stream of writes per cell
 - [cluster-version](decisions/cluster-version.md): one version for rolling upgrades and migrations
 - [full-keysets](decisions/full-keysets.md): 9 GB keysets on workers of 16 GB
+- [power-loss](decisions/power-loss.md): lost zones and lost power on separate machines
 - [time-breakdown](decisions/time-breakdown.md): where the time goes at full size, beside the limits
 - [metadata-session](decisions/metadata-session.md): election without leases or watches
 - [metadata-log](decisions/metadata-log.md): one log segment per etcd transaction

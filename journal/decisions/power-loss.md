@@ -3,3 +3,31 @@
 **The questions.** A process that is killed on one machine loses no unsynchronized write, and its peers see its connections close.
 Do acknowledged results and accepted jobs survive when every machine really drops such writes, with provisional jobs, batched result writes and the in-sync set?
 And how long does a silently lost zone stop a loaded cluster?
+
+**Method.** 40d89896 on three zones. Each had a worker of 4 AMD EPYC cores, and one machine of 8 cores with a metadata node, a coordinator, a gateway and a store on a disk of 8 GB. A seventh machine ran the clients. Each row is one run.
+
+## Power
+
+24 callers ran `keylease run`, or `encrypt` and `submit`, on new records for 85 s. Meanwhile all three metadata and store machines lost power at once, three times, once with all workers. Two of them also lost it 4 s apart.
+A power loss killed the processes and dropped their unsynchronized writes, and they restarted 1 to 3 s later. Afterward every job was read again.
+
+| Jobs | Count | Outcome |
+|---|---|---|
+| Acknowledged to `run` | 3,239 | Each returned the same decrypted text, within its bound |
+| Accepted by `submit` | 1,159 | Each finished, within its bound |
+| Commands that failed | 0 | |
+
+## Zones
+
+`secure` with 6 tenants met its limit at 38,000 jobs a minute and missed it at 46,000. Each zone in turn was cut off silently for 10 s, 45 s apart.
+
+| Offered | The zone also lost power | Longest time without a result | p50 | Wrong | Refused with `DISK_FULL` | Other failures |
+|---|---|---|---|---|---|---|
+| 36,000 | Yes | 3.0 s | 9.6 s | 0 | 18,963 of 94,785 | 0 |
+| 31,000 | No | 2.4 s | 1.3 s | 0 | 6,228 of 89,572 | 0 |
+
+**The target that no job fails is not shown.** A lost zone takes a third of the workers, so a backlog forms, and its inputs are stored. One tenant's jobs came to hold 2 GB, which was all that the keys had left of these small disks.
+I chose the disks because only they can drop unsynchronized writes, and should have used larger ones for this test.
+
+One thing is unexplained. In the second run, p99 began to rise about 20 s after the first zone had returned, and reached 70 s while the cluster completed about as many jobs as arrived. It fell only when the load ended.
+The hot tenants change every 20 s, so a pool of three workers at 80% may simply never drain that tenant's share. There was no run of that length without faults to compare with.

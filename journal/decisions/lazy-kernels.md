@@ -91,6 +91,19 @@ keys and 200 MB of diagonals, and by count moves up to 1 GB of intermediate limb
 
 The guess had been that keys evict the intermediate limbs from the L3 cache, which non-temporal prefetches would prevent. Neither they nor half the key bytes helped, which also speaks against weighted keys.
 
+## Fault injection
+
+A lazy residue is now a double, and a cubic has its own relation, so `inject_faults` ran again. No result was wrong or unreadable.
+
+| Tasks | Kernels | Trials | Detected |
+|---|---|---|---|
+| Two cubic activations | AVX2 | 1,400 flips | 439 |
+| The same | IFMA | 700 flips and 300 defective multipliers | 389 |
+| Merged risk scores | AVX2 | 700 flips | 249 |
+| Merged deep networks | AVX2 | 140 flips | 60 |
+
+The other trials changed no byte, crashed, or came too late. A first version of the conversion let the check read its rows after the evaluator. The test of wrong remainders then failed, because its fault no longer reached a result, so the check reads first again.
+
 ## Tried without a gain
 
 - Five settings of Clang's instruction scheduler, among them `-mtune=znver3` and top-down scheduling, were within 3% or slower.

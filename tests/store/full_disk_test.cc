@@ -161,6 +161,23 @@ TEST_F(FullDiskTest, StoreDeletesAndRestartsWhileAnotherProgramTakesEveryFreedBy
   }
 }
 
+TEST_F(FullDiskTest, StoreRecordsMembershipsWhileAnotherProgramTakesEveryFreedByte) {
+  const DataDirectory directory(CreatePosixDisk(), disk_.GetPath());
+  v1::StoreGroup membership;
+  for (uint64_t incarnation = 1; incarnation <= 6; ++incarnation) {
+    const auto store = LocalStore::Open(directory, 0, incarnation);
+    ASSERT_EQ(store.status(), absl::OkStatus()) << "incarnation " << incarnation;
+    for (int round = 0; round < 3; ++round) {
+      ASSERT_EQ((*store)->MaintainDisk({}).status(), absl::OkStatus());
+      FillDisk();
+    }
+    membership.set_epoch(incarnation);
+    ASSERT_EQ(directory.WriteMembership(membership), absl::OkStatus()) << incarnation;
+    FillDisk();
+    EXPECT_EQ(directory.ReadMembership().value().value_or(v1::StoreGroup()).epoch(), incarnation);
+  }
+}
+
 TEST_F(FullDiskTest, IndexPostponesItsFlushUntilThereIsSpace) {
   constexpr int kMarginCount = 100;
   const DataDirectory directory(CreatePosixDisk(), disk_.GetPath());

@@ -274,6 +274,15 @@ void DataDirectory::RefillStartupReserve() const {
   (*file)->AllocateBlocks(std::min(target_size, size + space.free_bytes - kMinUnreservedBytes));
 }
 
+void DataDirectory::ShrinkStartupReserve(uint64_t byte_count) const {
+  const Path path = path_ / kStartupReserveFile;
+  const uint64_t size = disk_->GetFileSize(path).value_or(0);
+  ReleaseStartupReserve();
+  if (size <= byte_count) return;
+  const auto file = disk_->OpenFile(path, OpenMode::kCreateNew);
+  if (file.ok()) (*file)->AllocateBlocks(size - byte_count);
+}
+
 absl::StatusOr<std::string> DataDirectory::ReadSmallFile(const char* name) const {
   KL_ASSIGN_OR_RETURN(const uint64_t size, disk_->GetFileSize(path_ / name));
   KL_ASSIGN_OR_RETURN(const auto file, disk_->OpenFile(path_ / name, OpenMode::kRead));
@@ -284,11 +293,18 @@ absl::StatusOr<std::string> DataDirectory::ReadSmallFile(const char* name) const
 
 absl::Status DataDirectory::ReplaceSmallFile(const char* name, std::string_view content) const {
   const Path temporary_path = path_ / fmt::format("{}.new", name);
-  KL_RETURN_IF_ERROR(disk_->Remove(temporary_path));
-  KL_ASSIGN_OR_RETURN(const auto file, disk_->OpenFile(temporary_path, OpenMode::kCreateNew));
-  KL_RETURN_IF_ERROR(file->Write(0, content));
-  KL_RETURN_IF_ERROR(file->Sync());
-  return disk_->Rename(temporary_path, path_ / name);
+  const auto replace_file = [&]() -> absl::Status {
+    KL_RETURN_IF_ERROR(disk_->Remove(temporary_path));
+    KL_ASSIGN_OR_RETURN(const auto file, disk_->OpenFile(temporary_path, OpenMode::kCreateNew));
+    KL_RETURN_IF_ERROR(file->Write(0, content));
+    KL_RETURN_IF_ERROR(file->Sync());
+    return disk_->Rename(temporary_path, path_ / name);
+  };
+  absl::Status status = replace_file();
+  if (!HasErrorCode(status, ErrorCode::kDiskFull)) return status;
+  // The further block is for the file system's own records.
+  ShrinkStartupReserve(AlignToBlock(content.size()) + kBlockSize);
+  return replace_file();
 }
 
 absl::StatusOr<DataDirectory::Path> DataDirectory::CreateNextPath(const Path& parent) const {

@@ -85,6 +85,8 @@ class DataDirectory {
   // Unlike Exists, it is false after an error.
   bool HasEntry(const char* name) const { return disk_->GetFileSize(path_ / name).ok(); }
   absl::StatusOr<std::string> ReadSmallFile(const char* name) const;
+  void ShrinkStartupReserve(uint64_t byte_count) const;
+  // On a disk without a free block, this takes the blocks from the startup reserve.
   absl::Status ReplaceSmallFile(const char* name, std::string_view content) const;
   // Returns a path in `parent` that sorts after its present entries.
   absl::StatusOr<Path> CreateNextPath(const Path& parent) const;

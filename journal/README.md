@@ -289,6 +289,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [An upload on a silently dropped connection blocks for 10 minutes](bugs/client/dropped-connection-blocks-upload.md)
 - [HANG-13, the remaining case: a flush of the index on a disk without a free byte](bugs/store/index-flush-without-a-free-byte.md)
 - [HANG-13: stores without a free byte stopped serving deletions and reads](bugs/store/stores-without-a-free-byte.md)
+- [Decommissioning stores without a free byte stopped their tenants](bugs/store/seal-needs-a-free-block.md)
 - [HANG-14, the remaining case: a metadata disk from before a restore by 2e55e21](bugs/metadata/old-metadata-log-at-upgrade.md)
 - [HANG-14: one metadata disk from before a restore kept the cluster from restarting](bugs/metadata/metadata-disk-of-another-history.md)
 
@@ -417,6 +418,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [Padded categories and column names of a model never matched a file](bugs/records/padded-names-and-categories.md)
 - [SEAL could not encode inputs at a plan's scale](bugs/client/seal-refuses-plan-scale.md)
 - [Spares that `cluster up` added to a running cluster replaced nothing](bugs/store/spares-added-to-running-cluster.md)
+- [Stores that reached no metadata node reported no problem](bugs/store/store-without-metadata-reports-serving.md)
 - [The Debian package's documents linked to files that it lacked](bugs/examples/package-links.md)
 - [The NEWS2 example had only the first SpO2 scale](bugs/examples/news2-lacks-scale-2.md)
 - [A stopping coordinator used a destroyed I/O loop](bugs/gateway/stream-outlives-io-loop.md)

@@ -184,6 +184,20 @@ TEST_F(InSyncTest, ThreeStoresRestartAndWriteWithoutEtcd) {
   EXPECT_EQ(FindObject("name"), "OK");
 }
 
+TEST_F(InSyncTest, StoreIsDegradedWhileItReachesNoMetadataNode) {
+  for (const std::string& name : group_.GetMetadataNames()) {
+    simulator_.SetLink(group_.GetName(1), name, {.is_blocked = true});
+  }
+  simulator_.RunFor(seconds(20));
+  const v1::NodeStatus status = group_.GetStatus(1);
+  EXPECT_TRUE(status.serving() && status.is_degraded());
+  EXPECT_THAT(status.detail(), testing::HasSubstr("metadata nodes"));
+  EXPECT_FALSE(group_.GetStatus(0).is_degraded());
+  EXPECT_EQ(PutObject("name"), "OK");
+  simulator_.RepairNetwork();
+  EXPECT_TRUE(simulator_.RunUntil([&] { return !group_.GetStatus(1).is_degraded(); }));
+}
+
 TEST_F(InSyncTest, MetadataRecoveryMakesARestartNeedBothPeers) {
   group_.CrashStore(0);
   group_.CrashStore(1);

@@ -34,10 +34,12 @@ Task<absl::StatusOr<v1::InSyncRecord>> InSyncMember::Call(v1::InSyncRequest requ
       GetGauge("store_in_sync_replicas",
                "Stores of the group that have every acknowledged write, as last read");
   request.set_membership_epoch(context_.assignment.group.epoch());
-  KL_CO_ASSIGN_OR_RETURN(v1::InSyncRecord record, co_await client_.Call(std::move(request)));
+  absl::StatusOr<v1::InSyncRecord> record = co_await client_.Call(std::move(request));
+  last_call_status_ = record.status();
+  if (!record.ok()) co_return record;
   has_recorded_epoch_ = true;
   in_sync_count.Set(static_cast<double>(
-      std::ranges::count(record.slots(), 0, &v1::InSyncRecord::Slot::exclusion_id)));
+      std::ranges::count(record->slots(), 0, &v1::InSyncRecord::Slot::exclusion_id)));
   co_return record;
 }
 

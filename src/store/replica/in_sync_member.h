@@ -33,6 +33,8 @@ class InSyncMember {
   absl::Status GetPermitError(size_t slot) const;
   // Keeps an excluded slot so for `StoreOptions::inclusion_delay`.
   void PostponeInclusion(size_t slot);
+  // The outcome of the latest call to the metadata nodes. A serving store repeats a failed one.
+  const absl::Status& GetLastCallStatus() const { return last_call_status_; }
   // Whether no store can use the record of an earlier epoch any more.
   bool HasRecordedEpoch() const { return has_recorded_epoch_ || !client_.HasRecord(); }
 
@@ -65,6 +67,7 @@ class InSyncMember {
   InSyncClient& client_;
   std::array<SlotState, kReplicaCount> slots_;
   bool has_recorded_epoch_ = false;
+  absl::Status last_call_status_;
   TaskGroup tasks_;
 };
 

@@ -632,6 +632,12 @@ void Replica::FillStatus(v1::NodeStatus& status) const {
     status.set_detail("the disk is full; delete results or add a store group");
   } else if (status.lacks_objects()) {
     status.set_detail("some objects are missing or corrupt, and not repaired yet");
+  } else if (const absl::Status& error = replication_->GetInSyncMember().GetLastCallStatus();
+             !error.ok()) {
+    status.set_is_degraded(true);
+    status.set_detail(fmt::format(
+        "its calls to the metadata nodes fail, so writes stop if another store is down: {}",
+        std::string(error.message())));
   } else if (!HasCopiedBothPeers()) {
     status.set_is_degraded(true);
     status.set_detail(

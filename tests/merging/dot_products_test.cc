@@ -1,4 +1,5 @@
 // Which circuits the compiler merges during their dot products, and within which bounds.
+#include <bit>
 #include <numeric>
 
 #include "compiler/analysis/job_cost.h"
@@ -111,6 +112,15 @@ TEST(DotProductMerging, HoldsForEveryKindOfFunctionInputAndRing) {
       VerifyMerging(circuit, Compile(circuit, choice, {.record_count = 1}).value());
     }
   }
+}
+
+// Its drafts reserve an index for a known answer, so they have fewer records than indices.
+TEST(DotProductMerging, HoldsInTheRealRing) {
+  Circuit circuit = MakeRiskScore(256, 2);
+  circuit.merge_jobs = true;
+  const v1::Plan plan = Compile(circuit, GetParameters("real-16384"), {.record_count = 1}).value();
+  EXPECT_THAT(ListJobCounts(plan), testing::Each(testing::Truly(std::has_single_bit<uint32_t>)));
+  VerifyMerging(circuit, plan);
 }
 
 TEST(DotProductMerging, AddsTheProductsOfSeveralInputs) {

@@ -19,7 +19,7 @@ constexpr double kMinDoublingGain = 1.15;
 
 // `draft` has an input value for each input and job, and ends with a stand-in for the split.
 v1::Plan MakeMergedPlan(const v1::Plan& draft, uint32_t job_capacity) {
-  const uint32_t job_count = draft.records_per_chunk() / job_capacity;
+  const uint32_t job_count = plan::GetRecordCapacity(draft) / job_capacity;
   v1::Plan merged_plan = ExtractSharedStages(draft);
   v1::Merging& merging = *merged_plan.mutable_merging();
   merging.set_max_member_count(job_count);

@@ -196,7 +196,9 @@ absl::Status DescribeSlotInterface(const Circuit& circuit, const FoldedCircuit& 
                                    const ckks::Parameters& parameters,
                                    std::span<const uint32_t> output_values,
                                    std::span<const v1::OutputSplit> splits, v1::Plan& plan) {
-  plan.set_records_per_chunk(graph.GetRecordsPerChunk() * graph.dot_product_job_count);
+  // The indices of all merged jobs count toward the capacity, also those of their known answers.
+  plan.set_records_per_chunk(graph.GetResultCapacity() - graph.record_capacity +
+                             graph.GetRecordsPerChunk());
   plan.set_reserves_known_answer(graph.reserves_known_answer);
   plan.set_extra_known_answer_count(graph.extra_known_answer_count);
   for (size_t index = 0; index < circuit.input_count; ++index) {

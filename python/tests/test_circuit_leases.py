@@ -3,6 +3,7 @@
 import shutil
 
 from isolated_cluster import run_command
+from test_catalog import make_layer
 from test_seal import (
     SMALL,
     TensealSecret,
@@ -65,3 +66,29 @@ def test_run_many_survives_the_seal_import_of_another_client(client, tmp_path):
             SMALL, secret.create_keys(other_client.list_seal_steps(SMALL))
         )
     assert [result.generation for result in results] == [2]
+
+
+def test_a_lease_cannot_fail_a_rotation(cluster, client, tmp_path):
+    # "wide" adapts to the keys of the others, and those of the leased model mislead that search.
+    wide = make_layer("wide", 602, 27, (32, 32))
+    client.add_target("research")
+    client.register_circuit(wide)
+    client.register_circuit(make_layer("risk", 602, 0, (1, 16)))
+    client.register_circuit(make_layer("ward_risk", 602, 1083, (1, 16), encryption="public_key"))
+    client.register_circuit(make_layer("switch_risk", 602, 1110, (1, 8), target="research"))
+    catalog = keylease.Catalog(cluster.directory)
+    catalog.publish(make_layer("leased", 0, 1146, (16, 32)))
+    client.subscribe_circuit("leased")
+    client.generate_keys()
+    second_home = shutil.copytree(client.home, tmp_path / "second")
+    options = ["--cluster", cluster.directory, "--home", second_home, "--role", "submit"]
+    run_command("tenant", "issue-certificate", client.home.name, *options)
+    with keylease.Client(second_home) as second_client:
+        scorer = second_client.create_scorer("leased")
+        x = keylease.Input("x", length=1, minimum=0, maximum=1)
+        catalog.publish(keylease.Circuit.from_outputs("leased", {"y": x + 1}))
+        client.subscribe_circuit("leased")
+        client.generate_keys()
+        assert client.run("wide", [[0.5] * 32]).generation == 2
+        shutil.copytree(client.home / "secrets", second_home / "secrets", dirs_exist_ok=True)
+        assert scorer.score([0.5] * 32).generation == 2

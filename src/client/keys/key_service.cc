@@ -167,6 +167,11 @@ absl::StatusOr<KeyReport> KeyService::InstallGeneration(
   if (!options.slices && !options.immediate) {
     KL_ASSIGN_OR_RETURN(const auto leased_slices, SelectLeasedKeys(parameters, slices));
     for (const auto& version_slices : leased_slices) plan::MergeKeys(version_slices, slices);
+    // The leased keys can leave a registered circuit without a plan.
+    if (!RemoveCoveredSlices(slices, selection.slices).empty()) {
+      KL_ASSIGN_OR_RETURN(const KeySelection completion, SelectKeys(parameters, slices));
+      plan::MergeKeys(completion.slices, slices);
+    }
   }
   KL_ASSIGN_OR_RETURN(const KeyFactory make_key,
                       MakeKeyFactory(identity, parameters, seed, slices));
@@ -191,7 +196,8 @@ absl::StatusOr<KeyReport> KeyService::InstallWithinLimits(
   // Uploaded keys count toward the quota, so the required ones go first.
   KL_ASSIGN_OR_RETURN(const KeyReport upload, install_keys(required_slices, /*upload_only=*/true));
   absl::StatusOr<KeyReport> report = install_keys(slices);
-  if (HasErrorCode(report.status(), ErrorCode::kLimitExceeded)) {
+  if (HasErrorCode(report.status(), ErrorCode::kLimitExceeded) ||
+      HasErrorCode(report.status(), ErrorCode::kMissingKey)) {
     report = install_keys(required_slices);
   }
   if (report.ok()) {

@@ -141,7 +141,8 @@ class KeyService {
                                     const std::vector<v1::KeySlice>& slices,
                                     const KeyFactory& make_key, const KeyOptions& options,
                                     bool upload_only = false) const;
-  // Installs `slices`, or only `required_slices` if the others exceed a limit of the tenant.
+  // Installs `slices`, or only `required_slices` if the others exceed a limit of the tenant or
+  // leave a registered circuit without a plan.
   absl::StatusOr<KeyReport> InstallWithinLimits(const v1::GenerationIdentity& identity,
                                                 const ckks::ParameterChoice& parameters,
                                                 const std::vector<v1::KeySlice>& required_slices,

@@ -124,7 +124,7 @@ def resolve_parameters(parameters: str | Parameters) -> Parameters:
     return Parameters.from_name(parameters) if isinstance(parameters, str) else parameters
 
 
-def _sort_topologically(outputs: Iterable[Node]) -> list[Node]:
+def sort_topologically(outputs: Iterable[Node]) -> list[Node]:
     ordered: dict[Node, None] = {}
     stack = list(outputs)[::-1]
     while stack:
@@ -146,7 +146,7 @@ def _describe_graph(outputs: Mapping[str, Value]) -> dict[str, object]:
             names[value.rotate(0).node] = name
         else:
             names[replace(value.node) if value.node in names else value.node] = name
-    nodes = _sort_topologically(names)
+    nodes = sort_topologically(names)
     inputs = [node for node in nodes if node.operation == "input"]
     names |= {node: node.fields["name"] for node in inputs}
     reserved_names = set(names.values())

@@ -5,8 +5,10 @@ import itertools
 import numpy as np
 import pytest
 from patients import HELD_OUT, NUMERIC_COLUMNS, TARGETS, TRAINING
+from sklearn.compose import TransformedTargetRegressor
 from sklearn.datasets import load_diabetes
-from sklearn.ensemble import AdaBoostRegressor
+from sklearn.ensemble import AdaBoostRegressor, VotingRegressor
+from sklearn.linear_model import Ridge
 from sklearn.tree import DecisionTreeRegressor
 
 import keylease
@@ -80,3 +82,18 @@ def test_client_takes_the_median_of_a_default_ensemble_of_ten_features(client):
     model.estimator_weights_[:] = 1
     with pytest.raises(keylease.InvalidCircuitError, match="more than 16384 leaves"):
         keylease.convert_sklearn(model, "model")
+
+
+@pytest.mark.parametrize(
+    "wrap_model",
+    [
+        lambda model: TransformedTargetRegressor(model, func=np.log, inverse_func=np.exp),
+        lambda model: VotingRegressor([("boosting", model), ("ridge", Ridge())]),
+    ],
+    ids=["transformed_target", "voting"],
+)
+def test_refusal_of_a_step_after_the_client_median_names_the_model(wrap_model):
+    model = wrap_model(AdaBoostRegressor(random_state=0))
+    records, targets = load_diabetes(return_X_y=True)
+    with pytest.raises(keylease.InvalidCircuitError, match=r"AdaBoostRegressor.*n_estimators"):
+        keylease.convert_sklearn(model.fit(records, targets), "model", samples=records)

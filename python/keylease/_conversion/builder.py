@@ -10,7 +10,7 @@ import numpy as np
 from keylease._conversion.columns import Columns
 from keylease._conversion.features import ColumnFeature, Combination, Feature, Scaling, is_number
 from keylease._conversion.model_input import Element, ModelInput
-from keylease.circuit import Circuit, LinkOwner
+from keylease.circuit import Circuit, LinkOwner, sort_topologically
 from keylease.errors import InvalidCircuitError
 from keylease.functions import sigmoid, softmax
 from keylease.values import Node, Value
@@ -143,6 +143,13 @@ class CircuitBuilder:
         fields, final_indexes = self.input.declare()
         if not final_indexes:
             raise InvalidCircuitError("the model is a constant: it reads no column")
+        for node in sort_topologically(output.node for output in outputs.values()):
+            if any(operand.operation == "weighted_median" for operand in node.operands):
+                raise InvalidCircuitError(
+                    "cannot convert a step after an AdaBoostRegressor whose trees are too large to "
+                    "merge, because the client takes their median; lower n_estimators, max_depth "
+                    "or the feature count, or use gradient boosting"
+                )
         self._input_node.fields.update(fields)
         for entry in self._input_entries:
             entry[1] = final_indexes[entry[1]]

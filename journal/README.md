@@ -519,6 +519,8 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [W9: the upgrade stamped disks from both sides of a restore](bugs/backup/upgrade-stamps-mixed-disks.md)
 - [`count_records` of a batch statistic was 1](bugs/compiler/count-of-statistic.md)
 - [The header `0` of one unnamed column was scored as a patient](bugs/records/single-column-header-scored.md)
+- [`get_result(inputs=...)` refused a job's own array](bugs/records/inputs-without-labels-refused.md)
+- [A step after a large AdaBoostRegressor was refused by a node's name](bugs/models/step-after-median-refusal.md)
 - [`--on-invalid skip` omitted every value with a thousands separator](bugs/records/grouped-number-skipped.md)
 - [A key rotation during a backup was reported as lost data](bugs/backup/backup-during-rotation.md)
 - [An object that was deleted during its read was reported as corrupt](bugs/store/deletion-during-read.md)

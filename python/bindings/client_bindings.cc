@@ -81,7 +81,11 @@ void BindRecords(nb::module_& module) {
                    [](const JobRecord& self) { return self.header().record_count(); })
       .def_prop_ro("error_code", [](const JobRecord& self) { return self.error().code(); })
       .def_prop_ro("error_message", [](const JobRecord& self) { return self.error().message(); });
-  nb::class_<JobResult>(module, "EncryptedResult").def_ro("status", &JobResult::job);
+  nb::class_<JobResult>(module, "EncryptedResult")
+      .def_ro("status", &JobResult::job)
+      .def_prop_ro("has_row_labels", [](const JobResult& self) {
+        return !self.job.header().label_commitment().empty();
+      });
 }
 
 }  // namespace

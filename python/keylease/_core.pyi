@@ -191,6 +191,8 @@ class JobStatus:
 
 class EncryptedResult:
     status: JobStatus
+    @property
+    def has_row_labels(self) -> bool: ...
 
 class PendingJob:
     @staticmethod

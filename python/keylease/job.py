@@ -7,9 +7,9 @@ from typing import TYPE_CHECKING
 from keylease import _core
 from keylease._core import JobStatus
 from keylease._deadline import convert_timeout, limit_time
-from keylease._records import Inputs, InputSummary, convert_inputs
+from keylease._records import ConvertedInputs, Inputs, InputSummary, convert_inputs
 from keylease._row_labels import convert_index, encode_index
-from keylease.errors import InvalidArgumentError, KeyleaseError
+from keylease.errors import InvalidArgumentError, InvalidInputError, KeyleaseError
 from keylease.result import Result
 
 if TYPE_CHECKING:
@@ -93,9 +93,7 @@ class Job:
             connection = self._client._connection
             plan, values, unreadable_outputs = connection.decrypt(encrypted_result, callbacks)
             records = convert_inputs(inputs, plan.inputs, "skip")
-            columns = [] if records.row_index is None else encode_index(records.row_index)
-            labels = _core.RowLabels(columns, records.skipped)
-            connection.check_labels(encrypted_result, labels)
+            self._verify_records(encrypted_result, records)
             return Result(
                 encrypted_result.status,
                 plan,
@@ -113,6 +111,22 @@ class Job:
             self._client._connection.check_labels(encrypted_result, labels)
             summary = replace(summary, row_index=row_index, skipped=skipped)
         return self._client._decrypt(encrypted_result, summary, callbacks)
+
+    def _verify_records(
+        self, encrypted_result: _core.EncryptedResult, records: ConvertedInputs
+    ) -> None:
+        """Compare the row labels with the job's, or the record counts if neither has labels."""
+        if encrypted_result.has_row_labels or records.row_index is not None or records.skipped:
+            columns = [] if records.row_index is None else encode_index(records.row_index)
+            labels = _core.RowLabels(columns, records.skipped)
+            self._client._connection.check_labels(encrypted_result, labels)
+            return
+        record_count = encrypted_result.status.record_count
+        for matrix in records.matrices.values():
+            if len(matrix) != record_count:
+                raise InvalidInputError(
+                    f"job {self.job_id} has {record_count} records, but inputs has {len(matrix)}"
+                )
 
     def _find_saved_skip_reasons(self, encrypted_result: _core.EncryptedResult) -> dict[int, str]:
         try:

@@ -102,6 +102,23 @@ def test_a_host_without_the_counts_does_not_report_zero(hospital):
     assert hospital.get_job(job_id).get_result(inputs=RECORDS).unknown_category_counts == COUNTS
 
 
+@pytest.mark.parametrize("on_invalid", ["refuse", "skip"])
+def test_inputs_without_row_labels_are_counted_again(hospital, on_invalid):
+    records = RECORDS.to_numpy()
+    job_id = hospital.submit(CIRCUIT, records, on_invalid=on_invalid).job_id
+    (hospital.home / "identifiers" / job_id).unlink()
+    job = hospital.get_job(job_id)
+    result = job.get_result(inputs=records)
+    assert result.unknown_category_counts == COUNTS
+    np.testing.assert_allclose(result.values[:, 0], MODEL.predict(RECORDS), atol=0.01)
+    with pytest.raises(keylease.InvalidInputError, match="4 records, but inputs has 3"):
+        job.get_result(inputs=records[:3])
+    with pytest.raises(keylease.InvalidInputError, match="without row labels"):
+        job.get_result(inputs=RECORDS)
+    with pytest.raises(keylease.KeyleaseError, match="labels"):
+        hospital.submit(CIRCUIT, RECORDS).get_result(inputs=records)
+
+
 def test_the_commands_report_the_counts(hospital, tmp_path):
     RECORDS.to_csv(tmp_path / "in.csv", index=False)
     inputs = ["model", "--input", tmp_path / "in.csv", "--output"]

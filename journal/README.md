@@ -34,6 +34,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [relu-networks](decisions/relu-networks.md): bootstrapping only a ReLU's step, its certificate, and gains by affine forms and ellipsoids
 - [convolutions-and-normalization](decisions/convolutions-and-normalization.md): layouts of wide layers, deeper networks, GELU and layer normalization
 - [network-bound](decisions/network-bound.md): each step of a network's bound, for a reviewer
+- [review-real-ring-and-networks](decisions/review-real-ring-and-networks.md): a model's review of the real ring, merging, the networks' bound, G5 and P1
 - [decrypted-values](decisions/decrypted-values.md): noise on results, and the verifier
 
 ## Client

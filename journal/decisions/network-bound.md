@@ -1,6 +1,6 @@
 # The bound of a neural network, for a reviewer
 
-Nobody but its author, a model, has checked this argument as a whole. Files are in `src/compiler/networks/`. [relu-networks](relu-networks.md) and
+Only its author and [a second model](review-real-ring-and-networks.md) have checked this argument. Files are in `src/compiler/networks/`. [relu-networks](relu-networks.md) and
 [convolutions-and-normalization](convolutions-and-normalization.md) give the reasons, and [bootstrap-error-bound](bootstrap-error-bound.md) the bootstrap's own bound.
 
 **Claim.** For every input in range, each decrypted output is within `unrounded_error_bound` of the circuit's, unless a noise source exceeds its bound in the model of docs/compiler.md. Its deviation over encryptions is at most `decryption_noise_stddev`.
@@ -44,6 +44,6 @@ bootstrap's error passes by 0.243, the maximum of z F′(z), and its higher orde
 - The variances of step 8 are an argument, not a proof, and `safe_output_count` rests on them. The tests compare them with two encryptions only at N = 1024, where the result's compaction dominates.
 - The curves' slopes and distances in `gelu_curve.h` are constants, which a test checks on a grid of 0.001.
 - Floating-point margins are constants with a stated reason, not derived by a tool: 2^-39 for sums over units, 2^-42 for series and 2^-47 in a normalization.
-- Encrypted errors reach 80% of the bound for one ReLU. For whole networks they are far below it, so a test would miss an omitted term that is not the largest.
+- Encrypted errors reach the bound in degenerate networks. For ordinary ones they are far below it, and a test would miss an omitted term that is not the largest.
 - The known answers argue against corruption, as [bootstrap-insertion](bootstrap-insertion.md#what-keeps-the-guarantees) says. Where units are bootstrapped, corrupt data becomes small and real, and the fixed known answers of private weights
   may then lie where all units are inactive. The plan is refused unless they differ by four times its bound.

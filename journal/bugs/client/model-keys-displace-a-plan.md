@@ -15,7 +15,6 @@ the keys would remove the cause, and was not tried.
 
 **Cost.** If a model adds keys, the tenant's circuits are compiled once more. So are the models, unless there is only one.
 
-**Not covered.** The keys of leased versions are still added without a further check. `CommitKeys` refuses a generation that would
-stop a running circuit, so those keys could fail a rotation. That has not been seen.
+**Leased versions** had the same fault, which [a review](../../decisions/review-real-ring-and-networks.md#findings) reproduced and fixed.
 
 **Test.** `test_the_keys_of_a_model_leave_a_plan_for_the_tenants_own_circuits`.

@@ -10,6 +10,8 @@ from fault_check.lifecycle import Lifecycle
 
 # Every such tenant stays. The others are deleted, and the next one has the same name.
 KEPT_TENANT_PERIOD = 3
+# The load's busiest tenant, and one whose tombstones merge.
+LISTED_TENANTS = ("tenant-0", "merging-0")
 
 
 class Administration:
@@ -17,6 +19,7 @@ class Administration:
         self.commands = commands
         self.backup_directory = output_directory / "backup"
         self._directory = output_directory / "lifecycles"
+        self._homes_directory = output_directory / "homes"
         self._generator = random.Random(seed)
         self._lifecycles: list[Lifecycle] = []
 
@@ -48,9 +51,28 @@ class Administration:
             for check in lifecycle.removal_checks:
                 check()
 
+    def compare_state_listings(self, tenant: str) -> None:
+        """Requires that no job of `tenant` is submitted, finishes or is deleted meanwhile."""
+
+        def list_jobs(*options: str) -> list[tuple[str, str]]:
+            home = self._homes_directory / tenant
+            output = self.commands.run_command("job list", "--home", home, *options)
+            return [(job["job_id"], job["state"]) for job in output["jobs"]]
+
+        jobs = list_jobs()
+        for state in ("failed", "cancelled"):
+            self.commands.record_comparison(
+                "G3",
+                f"job list --state {state} of {tenant}",
+                list_jobs("--state", state),
+                [job for job in jobs if job[1] == state],
+            )
+
     def audit_cluster(self, audit_jobs: Callable[[], None]) -> None:
         """`audit_jobs` must end all other traffic, so that the log and the usage are final."""
         audit_jobs()
+        for tenant in LISTED_TENANTS:
+            self.compare_state_listings(tenant)
         self.repeat_removal_checks()
         for lifecycle in self._lifecycles:
             for check in lifecycle.job_checks:

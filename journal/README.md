@@ -283,6 +283,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A standby that was too slow to start a term repeated its handover](bugs/coordinator/slow-standby-repeats-handover.md)
 - [One job that fit no worker left the lead on a slow link](bugs/coordinator/oversized-job-leaves-slow-leader.md)
 - [Refusals on `StreamJobs` starved a gateway](bugs/gateway/streamed-refusals-starve-gateway.md)
+- [A standby took every leader for silent after an outage of etcd](bugs/coordinator/leader-probe-is-refused.md)
 - [A spare did not replace a metadata node that only the spare reached](bugs/metadata/spare-ignores-cut-off-member.md)
 - [Gaps in the handover for a large worker](bugs/coordinator/large-worker-handover-gaps.md)
 - [Jobs stayed on an impaired large worker beside idle smaller ones](bugs/worker/impaired-large-worker-keeps-jobs.md)

@@ -530,3 +530,24 @@ was aborted; all 15 violations follow from the abort. The store reported no erro
 
 The second followed the last change of the programs, with the same seeds and limits, and with its process group at priority -15. It **passed** in 23 minutes: 387,822
 jobs, 638 faults and 740,525 correct decryptions. The longest service probe took 5.4 s.
+
+## Where the in-sync set, decommissioning and provisional jobs meet
+
+Each had been tested without the others. An independent test combined them in one-off cases on this harness, at load averages of 100 to 300, with 16b9b1e6 and later commits.
+
+| Combination | Result |
+|---|---|
+| Stores pause and are cut off for under a second; then one is lost and another has an old disk. etcd and a store are down together | Every promise kept |
+| Two of five metadata nodes are dead and a third is old. The override of three and of five, beside a dead store, followed by an old store disk | Every promise kept |
+| A group is decommissioned with a dead store on each side, during a spare's copy, or stays half merged through random faults, full disks and a backup | Every promise kept |
+| A group without a free byte is decommissioned | [An outage](../bugs/store/seal-needs-a-free-block.md) |
+| A group is decommissioned while one store is dead and another has restarted | Refused with `UNAVAILABLE` before the seal, because a scan of inputs has no quorum |
+| A restore while stores restart | One of two failed with `UNAVAILABLE`: the metadata nodes are empty then, and cannot exclude a store. Its repetition kept G11 |
+| Stores are cut off from the metadata nodes | [No report](../bugs/store/store-without-metadata-reports-serving.md) |
+| Zones with spares; replacing both gateways; moves while leaders are killed, paused and cut off | Every promise kept |
+| A cluster of b65e0cf8 is upgraded, loses two groups and a shard, then its metadata, grows again, and is restored from four snapshots | Every result and listing by state was right |
+| Merged deep networks in the real ring (2.9 jobs per task), with killed workers and two rotations during 300 open jobs | 3,663 results, none wrong or failed |
+| 129,000 small jobs a minute, with paused and killed stores and metadata nodes | 187,435 results, none wrong or failed, and no exclusion without a fault. The logs showed [a refused probe](../bugs/coordinator/leader-probe-is-refused.md) |
+
+Three reports of failed jobs were due to the cases: each filled the disks right after a probe, during which the job's submission had begun.
+The audit now compares listings by state with the whole list. A build whose archival skips the index fails that comparison.

@@ -261,7 +261,7 @@ Task<bool> Coordinator::ProbeCoordinator(std::string node_name) {
   const auto node = std::ranges::find(config_.peers(), node_name, &v1::NodeDescription::name);
   // Nothing is known of a coordinator that was added after this one started.
   if (node == config_.peers().end()) co_return true;
-  co_return (co_await net::FetchNodeStatus(runtime_, GetEndpoint(*node))).ok();
+  co_return (co_await net::FetchHello(runtime_, GetEndpoint(*node))).ok();
 }
 
 bool Coordinator::ObserveLeader(const absl::StatusOr<v1::LeaderRecord>& leader) {

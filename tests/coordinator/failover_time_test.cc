@@ -78,6 +78,23 @@ TEST(FailoverTimeTest, AZoneWithTheLeadersOfTheShardAndOfEtcdLosesPower) {
   });
 }
 
+TEST(FailoverTimeTest, AnOutageOfEtcdDoesNotCountAgainstALeaderThatResponds) {
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    SimulatedShard shard(seed, /*shard_count=*/1);
+    shard.simulator.RunFor(seconds(5));
+    const std::string leader = shard.WaitForLeader();
+    shard.etcd.SetQuorum(false);
+    shard.simulator.RunFor(seconds(2));
+    shard.etcd.SetQuorum(true);
+    // The next commit misses a heartbeat, but precedes the takeover timeout.
+    shard.etcd.SetLatency(leader, milliseconds(500));
+    shard.simulator.RunFor(milliseconds(1500));
+    shard.etcd.SetLatency(leader, {});
+    shard.simulator.RunFor(seconds(5));
+    EXPECT_EQ(shard.WaitForLeader(), leader) << "seed " << seed;
+  }
+}
+
 TEST(FailoverTimeTest, ALeaderIsCutFromEtcd) {
   ExpectShortDelayForEveryLeader([](SimulatedShard& shard, const std::string& leader) {
     shard.etcd.SetReachable(leader, false);

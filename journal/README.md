@@ -149,6 +149,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 
 - [store-layout](decisions/store-layout.md): where content lies on disk
 - [store-catch-up](decisions/store-catch-up.md): returning with an old or empty disk
+- [batch-copies](decisions/batch-copies.md): the speed of a refill, a repair and a merge
 - [in-sync-set](decisions/in-sync-set.md): restarting beside a lost store, and the flaw that Spin found
 - [assigned-disk-identity](decisions/assigned-disk-identity.md): only `init` and `restore` issue a disk's identity
 - [store-damage](decisions/store-damage.md): corrupt, full and unresponsive disks
@@ -390,6 +391,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A second host replaced a SEAL generation without `--leave-seal`](bugs/client/seal-replaced-without-leave-seal.md)
 - [A stop request waited for the retry delay](bugs/client/stop-token-waits-for-retry.md)
 - [A store on a slow link never caught up](bugs/store/slow-store-never-catches-up.md)
+- [A store forgot the segments that were missing at its start](bugs/store/segments-lost-while-stopped.md)
 - [A store's catch-up started again after each timeout](bugs/store/catch-up-restarts-after-timeout.md)
 - [A store outage of three hours could fail a job before its timeout](bugs/store/long-store-outage.md)
 - [A tenant with too many records stayed frozen in its move](bugs/coordinator/large-tenant-stays-frozen.md)

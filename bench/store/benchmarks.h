@@ -18,4 +18,8 @@ nlohmann::ordered_json MeasureLayout(const std::string& layout, const LoadOption
 // object size; "keys", range reads of that size; or "verified-keys", which also hashes them.
 nlohmann::ordered_json MeasureGroup(const std::string& workload, const LoadOptions& options);
 
+// Times `operation` on one store of a group with `object_count` results: "refill", after its disk
+// is emptied, or "repair", after its segment files are removed. With a rate, jobs run meanwhile.
+nlohmann::ordered_json MeasureRecovery(const std::string& operation, const LoadOptions& options);
+
 }  // namespace keylease::store

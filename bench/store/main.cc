@@ -18,6 +18,8 @@ int main(int argument_count, char** arguments) {
       {"rocksdb", keylease::store::MeasureLayout},
       {"rocksdb-blobs", keylease::store::MeasureLayout},
       {"jobs", keylease::store::MeasureGroup},
+      {"refill", keylease::store::MeasureRecovery},
+      {"repair", keylease::store::MeasureRecovery},
       {"keys", keylease::store::MeasureGroup},
       {"verified-keys", keylease::store::MeasureGroup}};
   std::string name;
@@ -31,6 +33,8 @@ int main(int argument_count, char** arguments) {
   app.add_option("--rate", options.operations_per_second, "Operations per second; 0 is unlimited")
       ->check(CLI::NonNegativeNumber);
   app.add_option("--seconds", options.duration_s, "Duration")->check(CLI::Range(0.1, 3600.0));
+  app.add_option("--count", options.object_count, "Stored objects, for refill and repair")
+      ->check(CLI::Range(1, 100'000'000));
   bool keeps_deadlock_detection = false;
   bool keeps_malloc_defaults = false;
   bool keeps_openssl_gcm = false;

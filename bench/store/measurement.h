@@ -17,6 +17,7 @@ struct LoadOptions {
   // Zero starts an operation whenever another ends.
   double operations_per_second = 0;
   double duration_s = 5;
+  size_t object_count = 100'000;
 };
 
 using OperationDone = std::function<void(const absl::Status&)>;

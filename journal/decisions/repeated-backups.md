@@ -52,5 +52,5 @@ From 12,000 to 120,000 results under load, a repeated backup went from 1.9 to 3.
 On an idle cluster with 120,000 results, the first backup took 10.3 s and three repeated ones 0.87, 0.88 and 1.21 s, with at most 0.3 s of the command's CPU time.
 
 **Not reached.** A repeated backup is not constant: the stores' digests and the audit log, which is always copied, still grow with the jobs.
-A restore and a refill move 40 to 60 MB/s, a twentieth of the disk's rate. The restore still parses the pages eight times. A listing by
+A restore and a refill moved 40 to 60 MB/s, a twentieth of the disk's rate; see [batch copies](batch-copies.md). The restore still parses the pages eight times. A listing by
 state has [an index](state-index.md). A million results were not tried.

@@ -56,6 +56,15 @@ TEST(AccessPolicyTest, AScanReachesNothingBeyondItsPermission) {
   EXPECT_FALSE(CheckAccess({Role::kCoordinator, "node"}, request).ok());
 }
 
+TEST(AccessPolicyTest, OnlyStoresReadBatches) {
+  v1::StoreRequest request;
+  request.mutable_read_batch()->add_objects()->set_name(GetKeyName("tenant", "secret", ""));
+  EXPECT_TRUE(CheckAccess({Role::kStore, "node"}, request).ok());
+  for (const Role role : {Role::kGateway, Role::kWorker, Role::kCoordinator, Role::kTenant}) {
+    EXPECT_FALSE(CheckAccess({role, "node"}, request).ok());
+  }
+}
+
 TEST(AccessTest, StoresEnforceThePolicy) {
   TestGroup group({});
   group.StartAllNodes();

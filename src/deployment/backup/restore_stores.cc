@@ -17,6 +17,7 @@
 #include "deployment/store_connection.h"
 #include "runtime/blocking.h"
 #include "runtime/combinators.h"
+#include "runtime/synchronization.h"
 #include "store/client/object_kind.h"
 #include "tenancy/key_restrictions.h"
 #include "tenancy/object_names.h"
@@ -29,6 +30,9 @@ namespace {
 // Covers the restore of a large cluster over a slow link.
 constexpr std::chrono::days kRestoreCertificateValidity{7};
 constexpr size_t kMaxConcurrentPageCount = 4;
+// Bounds the objects in progress that have files of their own in the backup.
+constexpr uint64_t kMaxTransferBytes = uint64_t{64} << 20;
+constexpr uint64_t kMinTransferCostBytes = kMaxTransferBytes / 1024;
 constexpr uint32_t kRestoreRecordGroup = 0;
 constexpr std::chrono::milliseconds kPollInterval{200};
 // The disks may have no space to spare, and a store frees its temporary data within about a second.
@@ -270,8 +274,11 @@ Task<absl::Status> PutObject(const StoreConnection& connection, uint32_t group, 
 }
 
 Task<absl::Status> RestoreObject(const StoreConnection& connection, const BackupContents& backup,
-                                 uint32_t group, v1::StoredObject object) {
+                                 Semaphore& transfer_bytes, uint32_t group,
+                                 v1::StoredObject object) {
+  Semaphore::Permit permit;
   if (object.size() != object.content().size()) {
+    permit = co_await transfer_bytes.Acquire(std::max(object.size(), kMinTransferCostBytes));
     KL_CO_ASSIGN_OR_RETURN(
         *object.mutable_content(),
         co_await RunOnPool(connection.GetRuntime(), Pool::kDisk,
@@ -293,29 +300,26 @@ RestorePass GetRestorePass(const v1::StoredObject& object) {
 
 Task<absl::Status> RestorePage(const StoreConnection& connection, const BackupContents& backup,
                                const ChangedObjects& changed_objects, RestorePass pass,
-                               int page_index) {
+                               Semaphore& transfer_bytes, int page_index) {
   KL_CO_ASSIGN_OR_RETURN(
       v1::BackupPage page,
       co_await RunOnPool(connection.GetRuntime(), Pool::kDisk,
                          [&backup, page_index] { return backup.ReadPage(page_index); }));
   std::vector<Task<absl::Status>> writes;
-  uint64_t max_size = 0;
   for (const v1::NameRange& range : page.tombstones()) {
     if (pass != RestorePass::kOtherObjects || !backup.IsRestorable(range)) continue;
     writes.push_back(connection.GetStores().DeleteRange(page.group(), range.begin(), range.end()));
   }
   for (v1::StoredObject& object : *page.mutable_objects()) {
     if (GetRestorePass(object) != pass || !backup.IsRestorable(page.group(), object)) continue;
-    max_size = std::max(max_size, object.size());
     const auto changed = changed_objects.find(object.name());
-    writes.push_back(changed != changed_objects.end()
-                         ? PutObject(connection, page.group(), object.name(), changed->second)
-                         : RestoreObject(connection, backup, page.group(), std::move(object)));
+    writes.push_back(
+        changed != changed_objects.end()
+            ? PutObject(connection, page.group(), object.name(), changed->second)
+            : RestoreObject(connection, backup, transfer_bytes, page.group(), std::move(object)));
   }
-  const size_t concurrency = max_size <= store::kMaxListedContentSize
-                                 ? store::kMaxListLimit
-                                 : GetTransferConcurrency(max_size * kMaxConcurrentPageCount);
-  co_return co_await WhenAllSucceed(connection.GetRuntime(), std::move(writes), concurrency);
+  co_return co_await WhenAllSucceed(connection.GetRuntime(), std::move(writes),
+                                    store::kMaxListLimit);
 }
 
 // Adds the fingerprints of the SEAL secrets that were imported after the backup.
@@ -423,11 +427,13 @@ absl::StatusOr<v1::RestoreRecord> RefillStores(const ClusterClient& cluster,
   KL_RETURN_IF_ERROR(
       RunOnLoop(runtime, PutObject(*connection, kRestoreRecordGroup, GetRestoreRecordName(restore),
                                    SerializeDeterministically(restore))));
+  Semaphore transfer_bytes(runtime, kMaxTransferBytes);
   for (const RestorePass pass : {RestorePass::kRelocatableObjects, RestorePass::kOtherObjects}) {
     std::vector<Task<absl::Status>> pages;
     pages.reserve(backup.GetIndex().page_digests_size());
     for (int index = 0; index < backup.GetIndex().page_digests_size(); ++index) {
-      pages.push_back(RestorePage(*connection, backup, changed_objects, pass, index));
+      pages.push_back(
+          RestorePage(*connection, backup, changed_objects, pass, transfer_bytes, index));
     }
     KL_RETURN_IF_ERROR(
         RunOnLoop(runtime, WhenAllSucceed(runtime, std::move(pages), kMaxConcurrentPageCount)));

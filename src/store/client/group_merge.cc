@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "runtime/combinators.h"
 #include "runtime/synchronization.h"
@@ -15,12 +16,22 @@ namespace {
 
 // These leave most of the stores' capacity to jobs.
 constexpr uint64_t kMaxTransferBytes = uint64_t{32} << 20;
-constexpr uint64_t kMaxTransferCount = 256;
+constexpr uint64_t kMinTransferCostBytes = kMaxTransferBytes / 256;
+constexpr size_t kMaxConcurrentPageCount = 4;
+// Copying an object of at most this size again costs less than asking whether the successor has it.
+constexpr uint64_t kMaxUncheckedSize = uint64_t{64} << 10;
 
 uint64_t HashNames(const std::vector<Object>& objects) {
   uint64_t sum = 0;
   for (const Object& object : objects) sum += std::hash<std::string>()(object.reference.name());
   return sum;
+}
+
+// Whether `successor` has the object of `reference` or its tombstone.
+Task<bool> IsMerged(ObjectStore& stores, uint32_t successor, const v1::ObjectReference& reference) {
+  const auto copy = co_await stores.StatReplicated(successor, reference.name());
+  co_return HasErrorCode(copy.status(), ErrorCode::kDeleted) ||
+      (copy.ok() && copy->digest() == reference.digest());
 }
 
 Task<absl::Status> CopyObject(ObjectStore& stores, uint32_t successor, Semaphore& transfer_bytes,
@@ -29,15 +40,16 @@ Task<absl::Status> CopyObject(ObjectStore& stores, uint32_t successor, Semaphore
   Semaphore::Permit permit;
   absl::StatusOr<Buffer> content = Buffer(std::move(object.content));
   if (reference.size() > kMaxListedContentSize) {
-    const auto copy = co_await stores.StatReplicated(successor, reference.name());
-    if (HasErrorCode(copy.status(), ErrorCode::kDeleted) ||
-        (copy.ok() && copy->digest() == reference.digest())) {
-      co_return absl::OkStatus();
-    }
-    permit = co_await transfer_bytes.Acquire(reference.size());
+    // This also bounds the concurrent requests.
+    permit = co_await transfer_bytes.Acquire(std::max(reference.size(), kMinTransferCostBytes));
+    const bool is_checked = reference.size() > kMaxUncheckedSize;
+    if (is_checked && co_await IsMerged(stores, successor, reference)) co_return absl::OkStatus();
     content = co_await stores.Get(reference);
     // No write of this name has been acknowledged.
     if (HasErrorCode(content.status(), ErrorCode::kNotFound)) co_return absl::OkStatus();
+    if (!content.ok() && !is_checked && co_await IsMerged(stores, successor, reference)) {
+      co_return absl::OkStatus();
+    }
   }
   absl::Status status = content.status();
   if (status.ok()) {
@@ -51,6 +63,23 @@ Task<absl::Status> CopyObject(ObjectStore& stores, uint32_t successor, Semaphore
     co_return MakeObjectError(ErrorCode::kUnavailable, reference.name(), "is in both groups");
   }
   co_return HasErrorCode(status, ErrorCode::kDeleted) ? absl::OkStatus() : status;
+}
+
+// Returns what `page` adds to the progress.
+Task<absl::StatusOr<MergeProgress>> CopyPage(ObjectStore& stores, uint32_t successor,
+                                             Semaphore& transfer_bytes, ScanResult page) {
+  for (const absl::Status& status :
+       co_await stores.DeleteRanges(successor, {page.tombstones.begin(), page.tombstones.end()})) {
+    KL_CO_RETURN_IF_ERROR(status);
+  }
+  MergeProgress progress{page.end, page.objects.size(), 0, HashNames(page.objects)};
+  std::vector<Task<absl::Status>> copies;
+  for (Object& object : page.objects) {
+    progress.byte_count += object.reference.size();
+    copies.push_back(CopyObject(stores, successor, transfer_bytes, std::move(object)));
+  }
+  KL_CO_RETURN_IF_ERROR(co_await WhenAllSucceed(stores.GetRuntime(), std::move(copies)));
+  co_return progress;
 }
 
 }  // namespace
@@ -99,26 +128,30 @@ Task<absl::Status> HashSourceNames(ObjectStore& stores, uint32_t source, uint32_
 Task<absl::Status> MergeStoreGroup(ObjectStore& stores, uint32_t source, uint32_t successor,
                                    MergeProgress& progress) {
   KL_CO_RETURN_IF_ERROR(co_await stores.WaitUntilSealed(source));
-  for (const std::string end = GetPrefixEnd(""); progress.next_name < end;) {
-    KL_CO_ASSIGN_OR_RETURN(ScanResult page,
-                           co_await stores.Scan(source, progress.next_name, end, kMaxListLimit,
-                                                /*include_content=*/true));
-    for (const absl::Status& status : co_await stores.DeleteRanges(
-             successor, {page.tombstones.begin(), page.tombstones.end()})) {
-      KL_CO_RETURN_IF_ERROR(status);
+  Semaphore transfer_bytes(stores.GetRuntime(), kMaxTransferBytes);
+  // In the order of names, in which they count toward `progress`.
+  std::deque<Future<absl::StatusOr<MergeProgress>>> outcomes;
+  TaskGroup copies;
+  const std::string end = GetPrefixEnd("");
+  absl::Status scan_status;
+  for (std::string begin = progress.next_name; progress.next_name < end;) {
+    if (scan_status.ok() && begin < end && outcomes.size() < kMaxConcurrentPageCount) {
+      absl::StatusOr<ScanResult> page =
+          co_await stores.Scan(source, begin, end, kMaxListLimit, /*include_content=*/true);
+      scan_status = page.status();
+      if (!page.ok()) continue;
+      begin = page->end;
+      copies.Spawn(ForwardResult(
+          CopyPage(stores, successor, transfer_bytes, *std::move(page)),
+          [promise = outcomes.emplace_back(stores.GetRuntime()).GetPromise()](
+              absl::StatusOr<MergeProgress> outcome) { promise.SetValue(std::move(outcome)); }));
+      continue;
     }
-    uint64_t byte_count = 0;
-    const uint64_t name_hash = HashNames(page.objects);
-    Semaphore transfer_bytes(stores.GetRuntime(), kMaxTransferBytes);
-    std::vector<Task<absl::Status>> copies;
-    for (Object& object : page.objects) {
-      byte_count += object.reference.size();
-      copies.push_back(CopyObject(stores, successor, transfer_bytes, std::move(object)));
-    }
-    KL_CO_RETURN_IF_ERROR(
-        co_await WhenAllSucceed(stores.GetRuntime(), std::move(copies), kMaxTransferCount));
-    progress = {page.end, progress.object_count + page.objects.size(),
-                progress.byte_count + byte_count, progress.name_hash + name_hash};
+    if (outcomes.empty()) co_return scan_status;
+    KL_CO_ASSIGN_OR_RETURN(const MergeProgress page, co_await outcomes.front());
+    outcomes.pop_front();
+    progress = {page.next_name, progress.object_count + page.object_count,
+                progress.byte_count + page.byte_count, progress.name_hash + page.name_hash};
   }
   co_return absl::OkStatus();
 }

@@ -15,6 +15,8 @@ inline constexpr size_t kReplicaCount = 3;
 inline constexpr size_t kQuorumSize = 2;
 // Of one write request.
 inline constexpr size_t kMaxChangeCount = 1024;
+// The most content of a ReadBatchRequest, which has at most kMaxChangeCount objects.
+inline constexpr uint64_t kMaxBatchReadBytes = uint64_t{4} << 20;
 // How long a replica may hold a deferrable change.
 inline constexpr std::chrono::milliseconds kMaxDeferral{50};
 

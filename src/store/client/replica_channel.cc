@@ -21,8 +21,12 @@ ReplicaChannel::ReplicaChannel(Runtime& runtime, const v1::StoreGroup& group, si
 Task<Reply> ReplicaChannel::Call(v1::StoreRequest& request, Buffer payload) {
   request.set_group(group_);
   request.set_slot(slot_);
+  uint64_t response_size = request.read().length();
+  for (const v1::StoredObject& object : request.read_batch().objects()) {
+    response_size += object.size();
+  }
   return Exchange({request.SerializeAsString(), std::move(payload)},
-                  {request.read().length(), request.is_deferrable() ? kMaxDeferral : Duration()});
+                  {response_size, request.is_deferrable() ? kMaxDeferral : Duration()});
 }
 
 void ReplicaChannel::RequestRepair(const std::string& name) {

@@ -38,6 +38,8 @@ class File {
   // The methods below have no effect on a file system that lacks the feature.
   // Makes later transfers bypass the page cache, as long as they are aligned.
   virtual void EnableDirectIo() = 0;
+  // Starts reading into the page cache, without waiting.
+  virtual void Prefetch(uint64_t /*offset*/, uint64_t /*size*/) {}
   virtual void EvictFromPageCache(uint64_t offset, uint64_t size) = 0;
   virtual void AllocateBlocks(uint64_t size) = 0;
   virtual void PunchHole(uint64_t offset, uint64_t size) = 0;

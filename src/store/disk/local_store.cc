@@ -98,6 +98,19 @@ absl::StatusOr<std::unique_ptr<LocalStore>> OpenFiles(const DataDirectory& direc
                                       index_files.empty() || !damaged_indexes.empty());
 }
 
+// Returns the total size of the objects.
+absl::StatusOr<uint64_t> ValidateBatchSize(const v1::ReadBatchRequest& request) {
+  const size_t object_count = request.objects_size();
+  uint64_t byte_count = 0;
+  for (const v1::StoredObject& object : request.objects()) {
+    byte_count += std::min(object.size(), kMaxBatchReadBytes + 1);
+  }
+  if (object_count <= kMaxChangeCount && byte_count <= kMaxBatchReadBytes) return byte_count;
+  return MakeError(ErrorCode::kInvalidArgument,
+                   fmt::format("a batch of {} objects exceeds the limit of {} objects or {} bytes",
+                               object_count, kMaxChangeCount, kMaxBatchReadBytes));
+}
+
 absl::Status ApplyChange(const Change& change, IndexBatch& batch) {
   if (const auto* range = std::get_if<v1::NameRange>(&change)) return batch.DeleteRange(*range);
   if (const auto* cursor = std::get_if<PeerCursor>(&change)) {
@@ -312,6 +325,43 @@ absl::StatusOr<Buffer> LocalStore::ReadContent(const v1::ObjectEntry& entry, uin
   KL_RETURN_IF_ERROR(segments_->ReadExtent({entry.segment(), entry.offset() + offset, length},
                                            bytes.GetMutableSpan()));
   return bytes;
+}
+
+absl::StatusOr<ContentBatch> LocalStore::ReadBatch(const v1::ReadBatchRequest& request) const {
+  KL_ASSIGN_OR_RETURN(const uint64_t byte_count, ValidateBatchSize(request));
+  ContentBatch batch;
+  Buffer payload = Buffer::Allocate(byte_count);
+  std::span<char> free_bytes = payload.GetMutableSpan();
+  // By segment, and then by offset.
+  std::map<uint64_t, std::map<uint64_t, uint32_t>> indexes_by_location;
+  for (int index = 0; index < request.objects_size(); ++index) {
+    const v1::StoredObject& object = request.objects(index);
+    KL_ASSIGN_OR_RETURN(const auto entry, index_->FindEntry(object.name()));
+    if (!entry || !HasContent(*entry) || entry->digest() != object.digest() ||
+        entry->size() != object.size()) {
+      continue;
+    }
+    if (entry->segment() != 0) {
+      indexes_by_location[entry->segment()][entry->offset()] = index;
+    } else if (entry->inline_content().size() == object.size()) {
+      free_bytes =
+          free_bytes.subspan(entry->inline_content().copy(free_bytes.data(), object.size()));
+      batch.indexes.push_back(index);
+    }
+  }
+  for (const auto& [segment, indexes_by_offset] : indexes_by_location) {
+    std::vector<Extent> extents;
+    for (const auto& [offset, index] : indexes_by_offset) {
+      extents.push_back({segment, offset, request.objects(static_cast<int>(index)).size()});
+    }
+    if (!segments_->ReadExtents(extents, free_bytes).ok()) continue;
+    for (const Extent& extent : extents) {
+      batch.indexes.push_back(indexes_by_offset.at(extent.offset));
+      free_bytes = free_bytes.subspan(extent.size);
+    }
+  }
+  batch.payload = payload.GetSlice(0, byte_count - free_bytes.size());
+  return batch;
 }
 
 absl::Status LocalStore::VerifyContent(const v1::ObjectEntry& entry) const {

@@ -26,6 +26,13 @@ struct ObjectWrite {
   AppendedContent location;
 };
 
+// The unverified contents of some objects of a ReadBatchRequest, one after another.
+struct ContentBatch {
+  // In the request.
+  std::vector<uint32_t> indexes;
+  Buffer payload;
+};
+
 struct PeerCursor {
   size_t slot = 0;
   v1::LogPosition position;
@@ -81,6 +88,9 @@ class LocalStore {
   // Returns unverified bytes of the object with `entry`, or DATA_LOSS.
   absl::StatusOr<Buffer> ReadContent(const v1::ObjectEntry& entry, uint64_t offset,
                                      uint64_t length) const;
+  // Omits the objects that are absent, have other content or are unreadable here. Fails with
+  // INVALID_ARGUMENT if `request` exceeds its limits.
+  absl::StatusOr<ContentBatch> ReadBatch(const v1::ReadBatchRequest& request) const;
   // Fails with DATA_LOSS unless the content on the disk has the entry's digest.
   absl::Status VerifyContent(const v1::ObjectEntry& entry) const;
   // Makes the next read of the object with `entry` use the disk.

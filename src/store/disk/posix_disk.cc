@@ -52,6 +52,11 @@ class PosixFile final : public File {
 
   void EnableDirectIo() override { fcntl(file_.Get(), F_SETFL, O_DIRECT); }
 
+  void Prefetch(uint64_t offset, uint64_t size) override {
+    posix_fadvise(file_.Get(), static_cast<off_t>(offset), static_cast<off_t>(size),
+                  POSIX_FADV_WILLNEED);
+  }
+
   void EvictFromPageCache(uint64_t offset, uint64_t size) override {
     posix_fadvise(file_.Get(), static_cast<off_t>(offset), static_cast<off_t>(size),
                   POSIX_FADV_DONTNEED);

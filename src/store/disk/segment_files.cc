@@ -14,6 +14,8 @@ namespace {
 // A segment takes no further commit once it has this size.
 constexpr uint64_t kSegmentSize = uint64_t{64} << 20;
 constexpr size_t kSegmentsPerPass = 256;
+// Reading a gap of this size costs less than another request to the disk.
+constexpr uint64_t kMaxPrefetchedGap = uint64_t{16} << 10;
 
 absl::Status MakeUnreadableError(const absl::Status& cause) {
   return MakeError(ErrorCode::kDataLoss, std::string(cause.message()));
@@ -148,6 +150,26 @@ absl::Status SegmentFiles::ReadExtent(const Extent& extent, std::span<char> dest
   KL_ASSIGN_OR_RETURN(const auto file, OpenForReading(extent.segment));
   const absl::Status status = file->Read(extent.offset, destination, extent.size);
   return status.ok() ? status : MakeUnreadableError(status);
+}
+
+absl::Status SegmentFiles::ReadExtents(std::span<const Extent> extents,
+                                       std::span<char> destination) const {
+  KL_ASSIGN_OR_RETURN(const auto file, OpenForReading(extents.front().segment));
+  for (size_t index = 0; index < extents.size();) {
+    const uint64_t begin = extents[index].offset;
+    uint64_t end = begin;
+    for (; index < extents.size() && extents[index].offset <= end + kMaxPrefetchedGap; ++index) {
+      end = extents[index].offset + extents[index].size;
+    }
+    file->Prefetch(begin, end - begin);
+  }
+  for (const Extent& extent : extents) {
+    const absl::Status status =
+        file->Read(extent.offset, destination.first(extent.size), extent.size);
+    if (!status.ok()) return MakeUnreadableError(status);
+    destination = destination.subspan(extent.size);
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<std::string> SegmentFiles::HashExtent(const Extent& extent) const {

@@ -50,6 +50,9 @@ class SegmentFiles {
   std::vector<absl::StatusOr<AppendedContent>> Append(std::span<const AppendRequest> requests);
   absl::StatusOr<AppendedContent> WriteDedicatedSegment(std::string_view content);
 
+  // Reads `extents`, which are ascending and in one segment, one after another into `destination`.
+  // The disk gets all the reads at once.
+  absl::Status ReadExtents(std::span<const Extent> extents, std::span<char> destination) const;
   // These two fail with DATA_LOSS if the file is missing or unreadable.
   absl::Status ReadExtent(const Extent& extent, std::span<char> destination) const;
   // Returns the digest of what the disk holds, and leaves the page cache as it is.

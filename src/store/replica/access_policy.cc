@@ -110,6 +110,8 @@ absl::Status CheckAccess(const Identity& caller, const v1::StoreRequest& request
       break;
     case v1::StoreRequest::kRead:
       return require_kind(permissions.readable, "read", request.read().name());
+    case v1::StoreRequest::kReadBatch:
+      return require(caller.role == Role::kStore, "read", "a batch of objects");
     case v1::StoreRequest::kScan: {
       const v1::ScanRequest& scan = request.scan();
       const KindSet allowed =

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/logging.h"
 #include "base/metrics.h"
 
 namespace keylease::store {
@@ -9,6 +10,7 @@ namespace {
 
 constexpr size_t kPayloadCacheBytes = size_t{256} << 20;
 constexpr size_t kMaxConcurrentDedicatedWrites = 2;
+constexpr size_t kMaxConcurrentBatchReads = 3;
 // A commit takes no further request once it has this size, which also bounds a log entry.
 constexpr size_t kMaxCommitBytes = size_t{32} << 20;
 constexpr size_t kBytesPerChange = size_t{8} << 10;
@@ -62,6 +64,7 @@ AsyncStore::AsyncStore(Runtime& runtime, std::shared_ptr<LocalStore> store)
       store_(std::move(store)),
       call_slots_(runtime, kMaxConcurrentCalls),
       dedicated_write_slots_(runtime, kMaxConcurrentDedicatedWrites),
+      batch_read_slots_(runtime, kMaxConcurrentBatchReads),
       payloads_(kPayloadCacheBytes),
       changes_added_(runtime) {
   tasks_.Spawn(RunCommits());
@@ -166,6 +169,12 @@ Task<absl::StatusOr<net::Message>> AsyncStore::Read(v1::ReadObjectRequest reques
                                                            request.offset(), request.length())};
 }
 
+Task<absl::StatusOr<ContentBatch>> AsyncStore::ReadBatch(v1::ReadBatchRequest request) {
+  const Semaphore::Permit permit = co_await batch_read_slots_.Acquire();
+  co_return co_await Call(
+      [request = std::move(request)](LocalStore& store) { return store.ReadBatch(request); });
+}
+
 net::PayloadSource AsyncStore::StreamContent(v1::ObjectEntry entry, uint64_t offset,
                                              uint64_t length) {
   // A client that stops reading must not keep the store open.
@@ -189,6 +198,10 @@ Task<absl::StatusOr<DiskReport>> AsyncStore::MaintainDisk(GroupState group) {
   absl::StatusOr<DiskReport> report = co_await RunOnPool(
       runtime_, Pool::kDisk, [store = store_, group] { return store->MaintainDisk(group); });
   maintenance_start_time_ = TimePoint::max();
+  if (report.ok() && !report->lost_segments.empty()) {
+    LogEvent(LogLevel::kError, "store_segments_lost", {{"count", report->lost_segments.size()}});
+    lost_segments_.insert(report->lost_segments.begin(), report->lost_segments.end());
+  }
   co_return report;
 }
 

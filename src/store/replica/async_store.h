@@ -55,6 +55,9 @@ class AsyncStore {
   // INVALID_ARGUMENT, or DATA_LOSS if the content is lost here.
   Task<absl::StatusOr<net::Message>> Read(v1::ReadObjectRequest request);
 
+  // As LocalStore::ReadBatch.
+  Task<absl::StatusOr<ContentBatch>> ReadBatch(v1::ReadBatchRequest request);
+
   // As LocalStore::MaintainDisk.
   Task<absl::StatusOr<DiskReport>> MaintainDisk(GroupState group);
   // Returns how long the disk has been busy with the present commit or maintenance.
@@ -66,6 +69,9 @@ class AsyncStore {
   // refused write. Reads and scans treat them as unused, but they stay in the index, so that the
   // repair continues and no peer copies them again.
   std::set<std::string>& GetDanglingNames() { return dangling_names_; }
+  // The segments that MaintainDisk has found missing, until their objects are repaired. It reports
+  // each only once, so the set must outlive a Repairer.
+  std::set<uint64_t>& GetLostSegments() { return lost_segments_; }
   RecoverableContent& GetRecoverableContent() { return recoverable_content_; }
   // The argument of IsUnacknowledged. Absent until the replica serves.
   std::optional<v1::LogPosition>& GetCatchUpPosition() { return catch_up_position_; }
@@ -99,10 +105,12 @@ class AsyncStore {
   Runtime& runtime_;
   const std::shared_ptr<LocalStore> store_;
   Semaphore call_slots_;
-  // Leaves most of `call_slots_` to reads.
+  // Each of these two leaves at least half of `call_slots_` to clients' reads.
   Semaphore dedicated_write_slots_;
+  Semaphore batch_read_slots_;
   PayloadCache payloads_;
   std::set<std::string> dangling_names_;
+  std::set<uint64_t> lost_segments_;
   RecoverableContent recoverable_content_;
   std::optional<v1::LogPosition> catch_up_position_;
   std::deque<PendingCommit> pending_commits_;

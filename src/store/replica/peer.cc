@@ -8,10 +8,14 @@
 
 namespace keylease::store {
 
-Task<absl::StatusOr<v1::StoreResponse>> Peer::Call(v1::StoreRequest request) {
+Task<Reply> Peer::Exchange(v1::StoreRequest request) {
   request.set_epoch(epoch_);
   *request.mutable_identity() = identity_;
-  Reply reply = co_await channel_.Call(request);
+  co_return co_await channel_.Call(request);
+}
+
+Task<absl::StatusOr<v1::StoreResponse>> Peer::Call(v1::StoreRequest request) {
+  Reply reply = co_await Exchange(std::move(request));
   KL_CO_RETURN_IF_ERROR(reply.status);
   co_return std::move(reply.response);
 }
@@ -49,9 +53,7 @@ Task<absl::StatusOr<Buffer>> Peer::FetchContent(v1::StoredObject object) {
   request.mutable_read()->set_name(object.name());
   request.mutable_read()->set_digest(object.digest());
   request.mutable_read()->set_length(object.size());
-  request.set_epoch(epoch_);
-  *request.mutable_identity() = identity_;
-  const Reply reply = co_await channel_.Call(request);
+  const Reply reply = co_await Exchange(std::move(request));
   KL_CO_RETURN_IF_ERROR(reply.status);
   const std::string digest = co_await ProcessBytes(
       runtime_, object.size(), [bytes = reply.payload] { return ComputeDigest(bytes.GetView()); });
@@ -59,6 +61,17 @@ Task<absl::StatusOr<Buffer>> Peer::FetchContent(v1::StoredObject object) {
   channel_.RequestRepair(object.name());
   co_return MakeObjectError(ErrorCode::kDataLoss, object.name(),
                             fmt::format("is corrupt in slot {}", GetSlot()));
+}
+
+Task<absl::StatusOr<ContentBatch>> Peer::FetchBatch(v1::ReadBatchRequest batch) {
+  v1::StoreRequest request;
+  *request.mutable_read_batch() = std::move(batch);
+  Reply reply = co_await Exchange(std::move(request));
+  batch_bytes_ =
+      reply.status.ok() ? std::min(2 * batch_bytes_, kMaxBatchReadBytes) : kMinBatchBytes;
+  KL_CO_RETURN_IF_ERROR(reply.status);
+  const auto& indexes = reply.response.batch_indexes();
+  co_return ContentBatch{{indexes.begin(), indexes.end()}, std::move(reply.payload)};
 }
 
 }  // namespace keylease::store

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "store/client/replica_channel.h"
+#include "store/disk/local_store.h"
 
 namespace keylease::store {
 
@@ -26,14 +27,23 @@ class Peer {
   Task<absl::StatusOr<bool>> IsUnacknowledged(std::string name);
   // Reads all of `object`. Fails with DATA_LOSS unless the content matches its digest.
   Task<absl::StatusOr<Buffer>> FetchContent(v1::StoredObject object);
+  Task<absl::StatusOr<ContentBatch>> FetchBatch(v1::ReadBatchRequest batch);
+  // The size for the next FetchBatch. It doubles with each success and is small after a failure, so
+  // that a slow link that fails repeatedly completes some batches in between.
+  uint64_t GetBatchBytes() const { return batch_bytes_; }
 
   size_t GetSlot() const { return channel_.GetSlot(); }
 
  private:
+  static constexpr uint64_t kMinBatchBytes = uint64_t{64} << 10;
+
+  Task<Reply> Exchange(v1::StoreRequest request);
+
   Runtime& runtime_;
   const uint64_t epoch_;
   const v1::DiskIdentity identity_;
   ReplicaChannel channel_;
+  uint64_t batch_bytes_ = kMinBatchBytes;
 };
 
 }  // namespace keylease::store

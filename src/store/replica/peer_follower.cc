@@ -2,40 +2,24 @@
 
 #include <fmt/format.h>
 
-#include "base/digest.h"
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "store/replica/batch_copy.h"
 #include "tenancy/object_names.h"
 
 namespace keylease::store {
 namespace {
 
 constexpr std::chrono::milliseconds kCatchUpInterval{25};
-constexpr uint64_t kMaxCopyBytes = uint64_t{32} << 20;
-constexpr uint64_t kMinCopyCostBytes = uint64_t{32} << 10;
-// A batch of small objects is copied with one scan and one commit.
-constexpr size_t kMinBatchObjectCount = 16;
-constexpr uint64_t kMaxBatchBytes = uint64_t{1} << 20;
-constexpr size_t kMaxConcurrentBatchCount = 8;
+constexpr uint64_t kMaxCopyBytes = uint64_t{128} << 20;
+constexpr uint64_t kMinCopyCostBytes = uint64_t{128} << 10;
+// A comparison applies up to this many pages at once, and reads as many meanwhile.
+constexpr size_t kMaxPageCount = 16;
 
 prometheus::Counter& GetCopiedBytesCounter() {
   static prometheus::Counter& counter =
       GetCounter("store_copied_bytes_total", "Content bytes fetched by catch-up and anti-entropy");
   return counter;
-}
-
-// Returns the writes of the objects of `page` whose content is there and intact.
-std::vector<Change> MakeVerifiedWrites(v1::StorePage& page) {
-  std::vector<Change> writes;
-  for (v1::StoredObject& object : *page.mutable_objects()) {
-    if (object.content().size() != object.size() ||
-        ComputeDigest(object.content()) != object.digest()) {
-      continue;
-    }
-    Buffer content(std::exchange(*object.mutable_content(), {}));
-    writes.emplace_back(ObjectWrite{std::move(object), std::move(content)});
-  }
-  return writes;
 }
 
 // What a page has and the local index lacks.
@@ -246,23 +230,45 @@ Task<absl::Status> PeerFollower::FollowLog(v1::LogPosition head) {
 }
 
 Task<absl::Status> PeerFollower::CompareAllNames(v1::LogPosition head) {
-  v1::StoreRequest request;
-  request.mutable_scan()->set_limit(kMaxListLimit);
-  v1::NameRange& range = *request.mutable_scan()->mutable_range();
   if (!comparison_) comparison_ = NameComparison{.head = std::move(head)};
-  const std::string end = GetPrefixEnd("");
   NameComparison& comparison = *comparison_;
-  while (comparison.next_name < end) {
-    if (!comparison.page) {
-      range = MakeRange(comparison.next_name, end);
-      KL_CO_ASSIGN_OR_RETURN(comparison.page, co_await RequestPage(request));
+  while (!comparison.IsRead() || !comparison.pages.empty()) {
+    std::vector<Task<absl::Status>> steps;
+    const size_t page_count = std::min(comparison.pages.size(), kMaxPageCount);
+    if (page_count > 0) steps.push_back(ApplyScannedPages(page_count));
+    // The count doubles, so that copying starts after the first page.
+    steps.push_back(ScanPages(std::clamp<size_t>(2 * page_count, 1, kMaxPageCount)));
+    for (const absl::Status& status : co_await WhenAll(context_.runtime, std::move(steps))) {
+      KL_CO_RETURN_IF_ERROR(status);
     }
-    KL_CO_RETURN_IF_ERROR(co_await ApplyPage(*comparison.page));
-    comparison.next_name = comparison.page->end();
-    comparison.page.reset();
   }
   KL_CO_RETURN_IF_ERROR(co_await SaveCursor(comparison.head));
   comparison_.reset();
+  co_return absl::OkStatus();
+}
+
+bool PeerFollower::NameComparison::IsRead() const { return next_name >= GetPrefixEnd(""); }
+
+Task<absl::Status> PeerFollower::ScanPages(size_t page_count) {
+  NameComparison& comparison = *comparison_;
+  for (; page_count > 0 && !comparison.IsRead() && comparison.pages.size() < 2 * kMaxPageCount;
+       --page_count) {
+    v1::StoreRequest request;
+    request.mutable_scan()->set_limit(kMaxListLimit);
+    *request.mutable_scan()->mutable_range() = MakeRange(comparison.next_name, GetPrefixEnd(""));
+    KL_CO_ASSIGN_OR_RETURN(v1::StorePage page, co_await RequestPage(std::move(request)));
+    comparison.next_name = page.end();
+    comparison.pages.push_back(std::move(page));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> PeerFollower::ApplyScannedPages(size_t page_count) {
+  std::deque<v1::StorePage>& pages = comparison_->pages;
+  v1::StorePage merged_page;
+  for (size_t index = 0; index < page_count; ++index) merged_page.MergeFrom(pages[index]);
+  KL_CO_RETURN_IF_ERROR(co_await ApplyPage(std::move(merged_page)));
+  pages.erase(pages.begin(), pages.begin() + static_cast<ptrdiff_t>(page_count));
   co_return absl::OkStatus();
 }
 
@@ -276,20 +282,12 @@ Task<absl::StatusOr<v1::StorePage>> PeerFollower::RequestPage(v1::StoreRequest r
 
 Task<absl::Status> PeerFollower::ApplyPage(v1::StorePage page) {
   const Semaphore::Permit lock = co_await context_.copy_lock.Acquire();
-  // A scan's page has consecutive names, unlike a page of the log.
-  const size_t consecutive_count = page.end().empty() ? 0 : page.objects_size();
   const auto compare = [page = std::make_shared<v1::StorePage>(std::move(page))](
                            LocalStore& store) { return ComparePage(store.GetIndex(), *page); };
   KL_CO_ASSIGN_OR_RETURN(PageDifference difference, co_await context_.store.Call(compare));
   if (!difference.tombstones.empty()) {
-    for (const absl::Status& status :
-         co_await context_.store.Commit(std::move(difference.tombstones), Urgency::kUrgent)) {
-      KL_CO_RETURN_IF_ERROR(status);
-    }
+    KL_CO_RETURN_IF_ERROR(co_await CommitTombstones(std::move(difference.tombstones)));
     KL_CO_ASSIGN_OR_RETURN(difference, co_await context_.store.Call(compare));
-  }
-  if (consecutive_count > 0 && 2 * difference.objects.size() >= consecutive_count) {
-    co_await CopyInBatches(difference.objects);
   }
   for (const std::string& name : difference.conflicting_names)
     context_.repairer.RequestRepair(name);
@@ -298,68 +296,31 @@ Task<absl::Status> PeerFollower::ApplyPage(v1::StorePage page) {
   co_return absl::OkStatus();
 }
 
-Task<void> PeerFollower::CopyInBatches(std::vector<v1::StoredObject>& objects) {
-  std::vector<std::set<std::string>> batches(1);
-  uint64_t batch_bytes = 0;
-  for (const v1::StoredObject& object : objects) {
-    if (object.size() > kMaxListedContentSize || object.lacks_content()) continue;
-    if (batch_bytes >= kMaxBatchBytes) {
-      batches.emplace_back();
-      batch_bytes = 0;
+Task<absl::Status> PeerFollower::CommitTombstones(std::vector<Change> tombstones) {
+  // This bounds a commit's duration and its log entry.
+  constexpr size_t kMaxCommitChangeCount = 4096;
+  for (std::span<Change> rest = tombstones; !rest.empty();) {
+    const std::span<Change> changes = rest.first(std::min(rest.size(), kMaxCommitChangeCount));
+    rest = rest.subspan(changes.size());
+    for (const absl::Status& status :
+         co_await context_.store.Commit({changes.begin(), changes.end()}, Urgency::kUrgent)) {
+      KL_CO_RETURN_IF_ERROR(status);
     }
-    batches.back().insert(object.name());
-    batch_bytes += object.size();
   }
-  std::set<std::string> copied_names;
-  Semaphore slots(context_.runtime, kMaxConcurrentBatchCount);
-  std::vector<Task<void>> copies;
-  for (std::set<std::string>& names : batches) {
-    if (names.size() < kMinBatchObjectCount) continue;
-    copies.push_back(CopyBatch(std::move(names), slots, copied_names));
-  }
-  if (!copies.empty()) co_await WhenAll(context_.runtime, std::move(copies));
-  std::erase_if(objects, [&](const v1::StoredObject& object) {
-    return copied_names.contains(object.name());
-  });
-}
-
-Task<void> PeerFollower::CopyBatch(std::set<std::string> names, Semaphore& slots,
-                                   std::set<std::string>& copied_names) {
-  const Semaphore::Permit permit = co_await slots.Acquire();
-  v1::StoreRequest request;
-  *request.mutable_scan()->mutable_range() =
-      MakeRange(*names.begin(), GetNameSuccessor(*names.rbegin()));
-  request.mutable_scan()->set_limit(kMaxListLimit);
-  request.mutable_scan()->set_include_content(true);
-  absl::StatusOr<v1::StorePage> response = co_await RequestPage(std::move(request));
-  if (!response.ok()) co_return;
-  const auto page = std::make_shared<v1::StorePage>();
-  for (v1::StoredObject& object : *response->mutable_objects()) {
-    if (names.contains(object.name())) *page->add_objects() = std::move(object);
-  }
-  std::vector<Change> writes = co_await ProcessBytes(context_.runtime, kMaxBatchBytes,
-                                                     [page] { return MakeVerifiedWrites(*page); });
-  if (writes.empty()) co_return;
-  ClearCatchUpError();
-  std::vector<std::string> written_names;
-  for (const Change& write : writes) {
-    const v1::StoredObject& object = std::get<ObjectWrite>(write).object;
-    written_names.push_back(object.name());
-    GetCopiedBytesCounter().Increment(static_cast<double>(object.size()));
-  }
-  const std::vector<absl::Status> statuses =
-      co_await context_.store.Commit(std::move(writes), Urgency::kUrgent);
-  for (size_t index = 0; index < statuses.size(); ++index) {
-    if (statuses[index].ok()) copied_names.insert(std::move(written_names[index]));
-  }
+  co_return absl::OkStatus();
 }
 
 Task<absl::Status> PeerFollower::CopyObjects(std::vector<v1::StoredObject> objects) {
+  const BatchCopyOutcome batches =
+      co_await CopyInBatches(context_.runtime, context_.store, peer_, objects,
+                             context_.IsCaughtUp(), [this] { ClearCatchUpError(); });
+  GetCopiedBytesCounter().Increment(static_cast<double>(batches.byte_count));
+  KL_CO_RETURN_IF_ERROR(batches.peer_status);
   CopyWindow window{Semaphore(context_.runtime, kMaxCopyBytes)};
   std::vector<Task<void>> copies;
-  copies.reserve(objects.size());
-  for (v1::StoredObject& object : objects) {
-    copies.push_back(CopyInWindow(std::move(object), window));
+  for (size_t index = 0; index < objects.size(); ++index) {
+    if (batches.is_copied[index]) continue;
+    copies.push_back(CopyInWindow(std::move(objects[index]), window));
   }
   // No copy is cancelled, because it must report what it has committed.
   co_await WhenAll(context_.runtime, std::move(copies));

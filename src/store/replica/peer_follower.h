@@ -96,10 +96,12 @@ class PeerFollower {
   struct NameComparison {
     // The peer's log head before the first page was read.
     v1::LogPosition head;
-    // All smaller names have been applied.
+    // All smaller names have been applied, or are in `pages`.
     std::string next_name;
-    // The page at `next_name`, once it is read. Reading it again would add later writes.
-    std::optional<v1::StorePage> page;
+    // These are kept after an error, because reading them again would add later writes.
+    std::deque<v1::StorePage> pages;
+
+    bool IsRead() const;
   };
 
   Task<void> RunRounds();
@@ -115,13 +117,12 @@ class PeerFollower {
   std::optional<v1::LogPosition> TakeDelayedHead(const v1::LogPosition& head);
   Task<absl::Status> FollowLog(v1::LogPosition head);
   Task<absl::Status> CompareAllNames(v1::LogPosition head);
+  // These two add pages to `comparison_`, and apply and remove its first ones.
+  Task<absl::Status> ScanPages(size_t page_count);
+  Task<absl::Status> ApplyScannedPages(size_t page_count);
   Task<absl::StatusOr<v1::StorePage>> RequestPage(v1::StoreRequest request);
   Task<absl::Status> ApplyPage(v1::StorePage page);
-  // Removes from `objects`, which are in order, the small ones that it has copied. CopyObjects
-  // handles the others, and so every failure.
-  Task<void> CopyInBatches(std::vector<v1::StoredObject>& objects);
-  Task<void> CopyBatch(std::set<std::string> names, Semaphore& slots,
-                       std::set<std::string>& copied_names);
+  Task<absl::Status> CommitTombstones(std::vector<Change> tombstones);
   Task<absl::Status> CopyObjects(std::vector<v1::StoredObject> objects);
   Task<void> CopyInWindow(v1::StoredObject object, CopyWindow& window);
   Task<absl::Status> CopyObject(v1::StoredObject object);

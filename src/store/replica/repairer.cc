@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "runtime/backoff.h"
+#include "store/replica/batch_copy.h"
 #include "tenancy/object_names.h"
 
 namespace keylease::store {
@@ -14,12 +15,41 @@ namespace {
 constexpr size_t kMaxConcurrentRequestCount = 4096;
 constexpr size_t kMaxRememberedNameCount = 100'000;
 constexpr size_t kRepairPageSize = 256;
-constexpr uint64_t kMaxCopyBytes = uint64_t{32} << 20;
+// The names that one pass of batches covers.
+constexpr size_t kBatchPassNameCount = 16'384;
+// Fewer objects are repaired one by one, which asks both peers at once and logs each name.
+constexpr size_t kMinBatchObjectCount = 16;
+constexpr uint64_t kMaxCopyBytes = uint64_t{128} << 20;
 constexpr Backoff::Options kRetryBackoff{std::chrono::milliseconds(100), std::chrono::seconds(4)};
 constexpr std::chrono::seconds kRefusalCheckInterval{4};
 // Scrubbing counts a smaller object as this size, for its seek.
 constexpr uint64_t kMinScrubCostBytes = 32 << 10;
 constexpr uint64_t kScrubStepBytes = uint64_t{1} << 20;
+
+prometheus::Counter& GetRepairCounter() {
+  static prometheus::Counter& counter =
+      GetCounter("store_repairs_total", "Missing or corrupt objects fetched again from a peer");
+  return counter;
+}
+
+// Returns the objects of `names` that have no content here, or whose segment is unreadable.
+absl::StatusOr<std::vector<v1::StoredObject>> FindAbsentContent(
+    LocalStore& store, const std::vector<std::string>& names) {
+  std::vector<v1::StoredObject> objects;
+  std::map<uint64_t, bool> is_lost_by_segment;
+  for (const std::string& name : names) {
+    KL_ASSIGN_OR_RETURN(const auto entry, store.GetIndex().FindEntry(name));
+    if (!entry) continue;
+    if (entry->segment() != 0 && !is_lost_by_segment.contains(entry->segment())) {
+      is_lost_by_segment[entry->segment()] =
+          HasErrorCode(store.ReadContent(*entry, 0, 1).status(), ErrorCode::kDataLoss);
+    }
+    if (!HasContent(*entry) || is_lost_by_segment[entry->segment()]) {
+      objects.push_back(DescribeObject(name, *entry));
+    }
+  }
+  return objects;
+}
 
 struct LocalCopy {
   NameState state;
@@ -99,11 +129,8 @@ void Repairer::ReportMissingContent() {
   work_added_.NotifyAll();
 }
 
-void Repairer::ReportLostSegments(const std::set<uint64_t>& segments) {
-  if (segments.empty()) return;
-  LogEvent(LogLevel::kError, "store_segments_lost", {{"count", segments.size()}});
-  lost_segments_.insert(segments.begin(), segments.end());
-  work_added_.NotifyAll();
+void Repairer::ReportLostSegments() {
+  if (!store_.GetLostSegments().empty()) work_added_.NotifyAll();
 }
 
 void Repairer::ReportReachability(std::array<bool, 2> is_reachable) {
@@ -121,14 +148,18 @@ void Repairer::ReportReachability(std::array<bool, 2> is_reachable) {
   ReportMissingContent();
 }
 
+void Repairer::RecordRepair(const std::string& name) {
+  failed_names_.erase(name);
+  damaged_names_.erase(name);
+  store_.GetDanglingNames().erase(name);
+}
+
 Task<absl::Status> Repairer::RepairOnce(std::string name) {
   if (!names_in_progress_.insert(name).second) co_return absl::OkStatus();
   const absl::Status status = co_await RepairObject(name);
   names_in_progress_.erase(name);
   if (status.ok() || HasErrorCode(status, ErrorCode::kDeleted)) {
-    failed_names_.erase(name);
-    damaged_names_.erase(name);
-    store_.GetDanglingNames().erase(name);
+    RecordRepair(name);
     co_return absl::OkStatus();
   }
   if (failed_names_.size() >= kMaxRememberedNameCount) {
@@ -218,20 +249,77 @@ Task<absl::Status> Repairer::RepairObject(std::string name) {
 
 Task<absl::Status> Repairer::CopyObject(Peer& peer, v1::StoredObject object,
                                         ConflictPolicy policy) {
-  static prometheus::Counter& repair_count =
-      GetCounter("store_repairs_total", "Missing or corrupt objects fetched again from a peer");
   const Semaphore::Permit permit = co_await copy_budget_.Acquire(object.size());
   KL_CO_RETURN_IF_ERROR(
       co_await store_.Call([object](LocalStore& store) { return store.CheckFreeSpace(object); }));
   KL_CO_ASSIGN_OR_RETURN(Buffer content, co_await peer.FetchContent(object));
   KL_CO_RETURN_IF_ERROR(
       co_await store_.Commit(ObjectWrite{object, std::move(content), policy}, Urgency::kUrgent));
-  repair_count.Increment();
+  GetRepairCounter().Increment();
   LogEvent(LogLevel::kWarning, "object_repaired", {{"object", object.name()}});
   co_return absl::OkStatus();
 }
 
+Task<std::set<std::string>> Repairer::RepairInBatches(std::vector<std::string> names) {
+  std::set<std::string> repaired_names;
+  // No reachable peer had these at the last attempt.
+  std::erase_if(names,
+                [&](const std::string& name) { return store_.GetDanglingNames().contains(name); });
+  if (names.size() < kMinBatchObjectCount) co_return repaired_names;
+  auto absent_objects = co_await store_.Call(
+      [names = std::move(names)](LocalStore& store) { return FindAbsentContent(store, names); });
+  if (!absent_objects.ok()) co_return repaired_names;
+  // Each peer is asked for one half, and then for what the other has not supplied.
+  std::array<std::vector<v1::StoredObject>, 2> halves;
+  for (size_t index = 0; index < absent_objects->size(); ++index) {
+    halves[2 * index / absent_objects->size()].push_back(std::move((*absent_objects)[index]));
+  }
+  std::vector<Task<void>> copies;
+  for (const size_t peer_index : {0, 1}) {
+    copies.push_back(CopyFromPeers(peer_index, std::move(halves[peer_index]), repaired_names));
+  }
+  co_await WhenAll(runtime_, std::move(copies));
+  if (!repaired_names.empty()) {
+    LogEvent(LogLevel::kWarning, "objects_repaired", {{"count", repaired_names.size()}});
+  }
+  co_return repaired_names;
+}
+
+Task<void> Repairer::CopyFromPeers(size_t first_peer_index, std::vector<v1::StoredObject> objects,
+                                   std::set<std::string>& repaired_names) {
+  for (const size_t peer_index : {first_peer_index, 1 - first_peer_index}) {
+    Peer& peer = peers_[peer_index];
+    if (only_reachable_peer_ != nullptr && only_reachable_peer_ != &peer) continue;
+    const BatchCopyOutcome outcome =
+        co_await CopyInBatches(runtime_, store_, peer, objects, /*is_serving=*/true);
+    GetRepairCounter().Increment(static_cast<double>(outcome.object_count));
+    std::vector<v1::StoredObject> remaining_objects;
+    for (size_t index = 0; index < objects.size(); ++index) {
+      if (outcome.is_copied[index]) {
+        RecordRepair(objects[index].name());
+        repaired_names.insert(objects[index].name());
+      } else {
+        remaining_objects.push_back(std::move(objects[index]));
+      }
+    }
+    objects = std::move(remaining_objects);
+  }
+}
+
 Task<absl::Status> Repairer::RepairNames(std::vector<std::string> names) {
+  for (std::span<std::string> rest = names; !rest.empty();) {
+    const std::span<std::string> pass = rest.first(std::min(rest.size(), kBatchPassNameCount));
+    rest = rest.subspan(pass.size());
+    std::vector<std::string> pass_names(pass.begin(), pass.end());
+    const std::set<std::string> repaired_names = co_await RepairInBatches(pass_names);
+    std::erase_if(pass_names,
+                  [&](const std::string& name) { return repaired_names.contains(name); });
+    KL_CO_RETURN_IF_ERROR(co_await RepairIndividually(std::move(pass_names)));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> Repairer::RepairIndividually(std::vector<std::string> names) {
   for (size_t begin = 0; begin < names.size(); begin += kRepairPageSize) {
     std::vector<Task<absl::Status>> repairs;
     for (size_t index = begin; index < std::min(begin + kRepairPageSize, names.size()); ++index) {
@@ -246,22 +334,22 @@ Task<absl::Status> Repairer::RepairNames(std::vector<std::string> names) {
 
 Task<void> Repairer::RunRetries() {
   for (Backoff backoff(runtime_, kRetryBackoff);; co_await backoff.Wait()) {
-    while (!may_lack_content_ && lost_segments_.empty() && failed_names_.empty()) {
+    while (!may_lack_content_ && store_.GetLostSegments().empty() && failed_names_.empty()) {
       backoff.Reset();
       co_await work_added_.Wait();
     }
     // A full disk is reported by the status, and a failure of the index by its maintenance.
     co_await IgnoreResult(RepairNames({failed_names_.begin(), failed_names_.end()}));
-    if (!lost_segments_.empty()) co_await IgnoreResult(RepairLostSegments());
+    if (!store_.GetLostSegments().empty()) co_await IgnoreResult(RepairLostSegments());
     if (may_lack_content_) co_await IgnoreResult(RepairMissingContent());
   }
 }
 
 Task<absl::Status> Repairer::RepairLostSegments() {
-  const std::set<uint64_t> segments = lost_segments_;
+  const std::set<uint64_t> segments = store_.GetLostSegments();
   for (v1::NameRange range = MakeRange("", GetPrefixEnd("")); range.begin() < range.end();) {
     KL_CO_ASSIGN_OR_RETURN(const IndexPage page, co_await store_.Call([range](LocalStore& store) {
-      return store.GetIndex().Scan(range, kMaxListLimit);
+      return store.GetIndex().Scan(range, kBatchPassNameCount);
     }));
     std::vector<std::string> names;
     for (const auto& [name, entry] : page.objects) {
@@ -270,7 +358,7 @@ Task<absl::Status> Repairer::RepairLostSegments() {
     KL_CO_RETURN_IF_ERROR(co_await RepairNames(std::move(names)));
     range.set_begin(page.end);
   }
-  for (const uint64_t segment : segments) lost_segments_.erase(segment);
+  for (const uint64_t segment : segments) store_.GetLostSegments().erase(segment);
   co_return absl::OkStatus();
 }
 
@@ -280,7 +368,7 @@ Task<absl::Status> Repairer::RepairMissingContent() {
   for (std::string begin;;) {
     KL_CO_ASSIGN_OR_RETURN(
         std::vector<std::string> names, co_await store_.Call([begin](LocalStore& store) {
-          return store.GetIndex().ListNamesWithoutContent(begin, kRepairPageSize);
+          return store.GetIndex().ListNamesWithoutContent(begin, kBatchPassNameCount);
         }));
     if (names.empty()) {
       if (!has_missing_content && report_count == missing_content_report_count_) {

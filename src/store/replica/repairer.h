@@ -23,14 +23,14 @@ class Repairer {
   void RequestRepair(const std::string& name);
   // Call it after recording an object without its content.
   void ReportMissingContent();
-  // Repairs the objects in `segments`.
-  void ReportLostSegments(const std::set<uint64_t>& segments);
+  // Call it after AsyncStore::MaintainDisk, which may have found lost segments.
+  void ReportLostSegments();
   // Call it periodically. `is_reachable` is in the order of `peers`.
   void ReportReachability(std::array<bool, 2> is_reachable);
 
   // Whether objects are known to be missing or corrupt here.
   bool LacksObjects() const {
-    return may_lack_content_ || !lost_segments_.empty() || !damaged_names_.empty();
+    return may_lack_content_ || !store_.GetLostSegments().empty() || !damaged_names_.empty();
   }
 
  private:
@@ -38,8 +38,14 @@ class Repairer {
   Task<absl::Status> RepairOnce(std::string name);
   Task<absl::Status> RepairObject(std::string name);
   Task<absl::Status> CopyObject(Peer& peer, v1::StoredObject object, ConflictPolicy policy);
-  // Returns DISK_FULL if any repair has failed with it, and otherwise OK.
+  void RecordRepair(const std::string& name);
+  // These two return DISK_FULL if any repair has failed with it, and otherwise OK.
   Task<absl::Status> RepairNames(std::vector<std::string> names);
+  Task<absl::Status> RepairIndividually(std::vector<std::string> names);
+  // Fetches the content that is absent here under its recorded digest. Returns the repaired names.
+  Task<std::set<std::string>> RepairInBatches(std::vector<std::string> names);
+  Task<void> CopyFromPeers(size_t first_peer_index, std::vector<v1::StoredObject> objects,
+                           std::set<std::string>& repaired_names);
 
   Task<void> RunRetries();
   // These two end early if the disk is full.
@@ -72,7 +78,6 @@ class Repairer {
   // The dangling names that FindRefusedNames has found.
   std::set<std::string> refused_names_;
   Peer* only_reachable_peer_ = nullptr;
-  std::set<uint64_t> lost_segments_;
   // Whether the index may have objects without content, other than dangling names.
   bool may_lack_content_ = true;
   uint64_t missing_content_report_count_ = 0;

@@ -383,6 +383,12 @@ Task<absl::StatusOr<net::Message>> Replica::RunOperation(v1::StoreRequest reques
       }
     }
     co_return content;
+  } else if (request.has_read_batch()) {
+    KL_CO_ASSIGN_OR_RETURN(ContentBatch batch,
+                           co_await store_.ReadBatch(std::move(*request.mutable_read_batch())));
+    read_bytes.Increment(static_cast<double>(batch.payload.GetSize()));
+    response.mutable_batch_indexes()->Add(batch.indexes.begin(), batch.indexes.end());
+    co_return net::Message{.payload = std::move(batch.payload)};
   } else if (request.has_scan() || request.has_read_log()) {
     // Read before the page, which may precede the recovery.
     response.set_may_recover_content(
@@ -493,7 +499,7 @@ Task<absl::Status> Replica::RunUntilFailure() {
           {!first.unreachable_since, !second.unreachable_since});
     }
     KL_CO_ASSIGN_OR_RETURN(disk_report_, co_await store_.MaintainDisk(group));
-    if (replication_) replication_->GetRepairer().ReportLostSegments(disk_report_->lost_segments);
+    if (replication_) replication_->GetRepairer().ReportLostSegments();
     writable_bytes.Set(static_cast<double>(disk_report_->writable_bytes));
     if (!disk_report_->deleted_tenants.empty()) {
       unpurged_tenants_ = deleted_tenants_ = disk_report_->deleted_tenants;

@@ -47,6 +47,10 @@ are more reliable than the durations. A refill includes up to 1 s until the peer
 
 The last run shared its disk with two test suites; its latency was not explained. With 1,024 objects per batch on a serving store, the p99 was 239 to 289 ms against 144 to 187, at a load of 250.
 
+At the lowest scheduling priority, the repair of 30,000 objects went from 20.2 to 4.5 s, and a refill of 30,000 of 20 KB from 10.5 to 4.7 s (one run each).
+On a real cluster with 100,000 results and clients, at a load of about 100, an emptied store served after 7.9 s although a peer restarted meanwhile. A restore took 13.2 s,
+from stopping the nodes to the end of `cluster init` (one run, without a comparison).
+
 ## Not reached
 
 The disk wrote 970 MB/s and a core hashes 1,550 MB/s, so 100,000 objects of 4 KiB could take 0.42 s. They take about 40 µs of CPU time each, and 300,000 took 11.6 s with 12.2 s of CPU time:

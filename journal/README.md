@@ -91,7 +91,7 @@ describes the code of its time. [docs/](../docs) describes the present.
 - [merging-by-selection](decisions/merging-by-selection.md): a mask instead of a key switch for each merged job
 - [sibling-functions](decisions/sibling-functions.md): equal functions in one ciphertext
 - [merged-dot-products](decisions/merged-dot-products.md): risk scores that merge in their weights
-- [victim-cache](decisions/victim-cache.md): evicted constants and checks in the unused key budget
+- [victim-cache](decisions/victim-cache.md): evicted constants and checks in the unused key budget, and a reserve for small checks
 
 ## Runtime and gateway
 

@@ -63,7 +63,35 @@ Beside the arithmetic, a job took 3 core-ms on the coordinator, 12 on a gateway,
 queue and 60 ms for keys and inputs, at 0.72 MB of keys per job. So keys are not the bottleneck. The workers' profile is flat: NTTs 24%, sums of products 12%.
 
 **The workspace is.** A check takes about 0.95 GB per second of its stages, and each score has two, for its unmerged and its merged plan. About 2.2 GB per worker can hold them and the trees' constants.
-In 7 minutes each worker built 93 to 265 checks, and found no memory for 19 to 56 more. A task then runs twice, or also builds a check, or encodes a grid's constants again, which costs ten runs.
+In 7 minutes each worker built 93 to 265 checks, and found no memory for 19 to 56 more. A task then runs twice, or also builds a check, or encodes a grid's constants again.
+
+### Why a boosting job takes 0.67 core-s
+
+One worker thread in the simulated runtime ran whole tasks, with IFMA on a busy machine. These are processor times in ms: medians and ranges of 11 interleaved runs.
+
+| Task | XGBoost | LightGBM |
+|---|---|---|
+| One record, under its check | 48 (38 to 54) | 67 (58 to 73) |
+| The same with seeded keys | 51 (41 to 67) | 76 (67 to 85) |
+| Three records, under the check | 135 (112 to 144) | 202 (163 to 235) |
+| One record, two runs | 101 (85 to 116) | 150 (128 to 198) |
+| Two runs, seeded keys, and the constants encoded again | 253 (207 to 320) | 296 (261 to 384) |
+| Constants and check, MB | 114 and 20 | 118 and 29 |
+
+| Cause | XGBoost, cumulative core-s | LightGBM | Basis |
+|---|---|---|---|
+| One checked record | 0.048 | 0.067 | Above |
+| Four records per job | 0.18 | 0.27 | Records that share a task save at most 6% |
+| Second runs, with their checksums | 0.30 | 0.40 | The measured shares of the check, 0.39 and 0.60. Checksums are 14% of two runs, and 2 to 4% of the workers' profiles |
+| Seeded keys | At most 0.33 | At most 0.46 | The expander is 0.5 to 1.2% of those profiles, and 4% of a seeded run |
+| Encoding constants again | About 0.37 | About 0.50 | The FFT's main function is a sixth of an encoding, and up to 0.9% of the profiles. So encoding is about 4% of the workers' time, or 0.04 core-s per job |
+| Not attributed | 0.67 | 0.68 | Builds of 0.1 to 0.2 s each, page faults, and slower cores. The report's time includes the preemption of a compute thread. Memory bandwidth was not measured |
+
+**The first guess, that encoding dominates, was wrong.** An encoding costs three runs, not ten, and is rare. After the records, the largest cause is the second run, although a grid's check is small.
+The [victim cache's reserve](victim-cache.md#a-reserve-for-small-checks) removes part of it.
+
+Smaller constants were therefore not built. The calculated options: dividing by the special primes before the plaintext products saves 41% of the constants, but is about 8% slower. Three digits in XGBoost's second matrix save
+15%, with 17% larger keys for it. Two sums of a matrix in the real and imaginary parts would halve its products and save 2 of its 7 giant steps. A run is 22% plaintext products, 18% key products and about a third NTTs, so none nears a factor of 3.
 
 ### Changes
 
@@ -88,5 +116,7 @@ With eviction, `bench simulate --scenario national --compute-factor 1 --repeat 3
 ### What is left
 
 - A grid holds one record, so its jobs do not merge. Two records in a slot's real and imaginary parts would cost about 0.6 each (calculated), but need a new input format.
+- Waiting and preempted tasks hold their scratch space: 76 to 168 MB for a grid, and about 100 to 200 for a score. On a saturated worker they lease nearly all the workspace, so even a first build often finds no memory.
+  Reserving scratch space only when a task computes would leave that memory to the caches. The simulator leaves them a fixed half instead, and has no reserve for small checks.
 - Smaller checks, or fewer: a worker would need to keep those of all its tenants' scores.
 - The rate that meets the limits was not searched. `national-faults` ran only with 2 tenants, on a busy machine: all 948 results were right, and the p99 was 8.7 s. Ten times the scenario was not run.

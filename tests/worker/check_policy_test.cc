@@ -96,6 +96,20 @@ TEST_F(CheckPolicyTest, EvictedChecksStayInTheUnusedKeyBudgetUnlessTheWorkspaceI
   }
 }
 
+TEST_F(CheckPolicyTest, ASmallCheckSurvivesOtherTasksThatFillTheWorkspace) {
+  TestWorker& worker = StartWorker({.workspace_bytes = uint64_t{64} << 20});
+  CountDoubleRuns(worker, tenant_);
+  const TenantOptions options{.parameters = ckks::Parameters::FromName("model-8192").value(),
+                              .has_whole_keys = false};
+  std::deque<TestTenant> tenants;
+  for (int index = 0; index < 12; ++index) {
+    CountDoubleRuns(worker, tenants.emplace_back(stores_, "tenant-" + std::to_string(index),
+                                                 MakeNetworkCircuit(), 1, options));
+  }
+  EXPECT_TRUE(RunJob(worker, tenant_).ran_once());
+  EXPECT_FALSE(RunJob(worker, tenants.front()).ran_once());
+}
+
 TEST_F(CheckPolicyTest, BuildsAndCheckedRunsAllocateNoMoreThanTheyCharge) {
   std::set<bool> outcomes;
   for (uint64_t budget = 8'000'000; budget > 1'000'000; budget = budget * 5 / 6) {

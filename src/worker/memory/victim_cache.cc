@@ -1,10 +1,20 @@
 #include "worker/memory/victim_cache.h"
 
+#include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "ckks/ring/memory_pool.h"
 
 namespace keylease::worker {
+namespace {
+
+// The reserve is WorkerOptions::idle_block_bytes over this.
+constexpr uint64_t kReserveDivisor = 2;
+// A check is small if the reserve holds this many of its size.
+constexpr uint64_t kMinReservedCheckCount = 4;
+
+}  // namespace
 
 void VictimCache::SetKeyUsage(uint64_t charged_bytes, uint64_t lent_bytes) {
   charged_key_bytes_ = charged_bytes;
@@ -12,10 +22,14 @@ void VictimCache::SetKeyUsage(uint64_t charged_bytes, uint64_t lent_bytes) {
   EnforceLimits();
 }
 
-void VictimCache::Add(const std::string& id, std::any value, uint64_t byte_count) {
-  if (byte_count > GetCapacityBytes()) return;
-  entries_by_id_[id] = entries_.insert(entries_.end(), {id, std::move(value), byte_count});
+void VictimCache::Add(const std::string& id, std::any value, uint64_t byte_count, Kind kind) {
+  const bool is_small_check =
+      kind == Kind::kCheck && byte_count <= GetReserveBytes() / kMinReservedCheckCount;
+  if (!is_small_check && byte_count > GetFreeKeyBytes()) return;
+  entries_by_id_[id] =
+      entries_.insert(entries_.end(), {id, std::move(value), byte_count, is_small_check});
   byte_count_ += byte_count;
+  if (is_small_check) small_check_bytes_ += byte_count;
   EnforceLimits();
 }
 
@@ -25,29 +39,44 @@ const std::any* VictimCache::Find(const std::string& id) const {
 }
 
 std::any VictimCache::Remove(const std::string& id) {
-  const auto node = entries_by_id_.extract(id);
-  if (node.empty()) return {};
-  std::any value = std::move(node.mapped()->value);
-  byte_count_ -= node.mapped()->byte_count;
-  entries_.erase(node.mapped());
+  const auto found = entries_by_id_.find(id);
+  if (found == entries_by_id_.end()) return {};
+  std::any value = std::move(found->second->value);
+  EraseEntry(found->second);
   EnforceLimits();
   return value;
 }
 
-uint64_t VictimCache::GetCapacityBytes() const {
+uint64_t VictimCache::GetFreeKeyBytes() const {
   const bool may_borrow = options_.max_task_workspace_bytes > options_.task_workspace_bytes;
   return may_borrow ? options_.key_budget_bytes - charged_key_bytes_ : 0;
 }
 
-// The pool retains idle blocks in the part of the key budget that nothing else uses.
+uint64_t VictimCache::GetReserveBytes() const {
+  return options_.idle_block_bytes / kReserveDivisor;
+}
+
+std::list<VictimCache::Entry>::iterator VictimCache::EraseEntry(std::list<Entry>::iterator entry) {
+  byte_count_ -= entry->byte_count;
+  if (entry->is_small_check) small_check_bytes_ -= entry->byte_count;
+  entries_by_id_.erase(entry->id);
+  return entries_.erase(entry);
+}
+
 void VictimCache::EnforceLimits() {
-  for (; byte_count_ > GetCapacityBytes(); entries_.pop_front()) {
-    byte_count_ -= entries_.front().byte_count;
-    entries_by_id_.erase(entries_.front().id);
+  // Erasing a small check gains nothing once all of them fit in the reserve.
+  for (auto entry = entries_.begin();
+       byte_count_ > GetFreeKeyBytes() + std::min(small_check_bytes_, GetReserveBytes());) {
+    const bool is_in_reserve = entry->is_small_check && small_check_bytes_ <= GetReserveBytes();
+    entry = is_in_reserve ? std::next(entry) : EraseEntry(entry);
   }
-  if (lent_bytes_ + byte_count_ == excluded_bytes_) return;
-  excluded_bytes_ = lent_bytes_ + byte_count_;
-  ckks::SetMaxIdleBytes(options_.idle_block_bytes, options_.key_budget_bytes - excluded_bytes_);
+  // The pool retains idle blocks in the parts of the key budget and the reserve that are unused.
+  const uint64_t used_key_bytes = std::min(byte_count_, GetFreeKeyBytes());
+  const std::pair usage(lent_bytes_ + used_key_bytes, byte_count_ - used_key_bytes);
+  if (usage == std::pair(excluded_bytes_, used_reserve_bytes_)) return;
+  std::tie(excluded_bytes_, used_reserve_bytes_) = usage;
+  ckks::SetMaxIdleBytes(options_.idle_block_bytes - used_reserve_bytes_,
+                        options_.key_budget_bytes - excluded_bytes_);
 }
 
 }  // namespace keylease::worker

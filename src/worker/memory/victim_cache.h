@@ -1,4 +1,5 @@
-// Keeps what the workspace has evicted, in the part of the key budget that is not charged. See
+// Keeps what the workspace has evicted, in the part of the key budget that is not charged. Small
+// linear checks also have a reserve within the budget for idle blocks. See
 // journal/decisions/victim-cache.md.
 #pragma once
 
@@ -12,10 +13,12 @@
 
 namespace keylease::worker {
 
-// No entry is leased, so all of its memory is available to keys at once. It stays empty under an
-// explicit workspace budget. Not thread-safe.
+// No entry is leased, so all of its memory is available to keys at once. Under an explicit
+// workspace budget it has only the reserve. Not thread-safe.
 class VictimCache {
  public:
+  enum class Kind { kConstants, kCheck };
+
   explicit VictimCache(const WorkerOptions& options) : options_(options) {}
 
   // Call it before the charged bytes are allocated. `lent_bytes` is the part of them that keys do
@@ -23,7 +26,7 @@ class VictimCache {
   void SetKeyUsage(uint64_t charged_bytes, uint64_t lent_bytes);
 
   // Does nothing if `byte_count` alone does not fit. `id` must be absent.
-  void Add(const std::string& id, std::any value, uint64_t byte_count);
+  void Add(const std::string& id, std::any value, uint64_t byte_count, Kind kind);
   // Null if `id` is absent.
   const std::any* Find(const std::string& id) const;
   // Returns the removed value, which is empty if `id` was absent.
@@ -34,9 +37,13 @@ class VictimCache {
     std::string id;
     std::any value;
     uint64_t byte_count = 0;
+    bool is_small_check = false;
   };
 
-  uint64_t GetCapacityBytes() const;
+  uint64_t GetFreeKeyBytes() const;
+  uint64_t GetReserveBytes() const;
+  // Returns the next entry.
+  std::list<Entry>::iterator EraseEntry(std::list<Entry>::iterator entry);
   void EnforceLimits();
 
   const WorkerOptions& options_;
@@ -44,10 +51,14 @@ class VictimCache {
   std::list<Entry> entries_;
   absl::flat_hash_map<std::string, std::list<Entry>::iterator> entries_by_id_;
   uint64_t byte_count_ = 0;
+  // Included in `byte_count_`.
+  uint64_t small_check_bytes_ = 0;
   uint64_t charged_key_bytes_ = 0;
   uint64_t lent_bytes_ = 0;
-  // As last passed to the memory pool: the part of the key budget that keys cannot have.
+  // As last passed to the memory pool: the part of the key budget that keys cannot have, and the
+  // occupied part of the reserve.
   uint64_t excluded_bytes_ = 0;
+  uint64_t used_reserve_bytes_ = 0;
 };
 
 }  // namespace keylease::worker

@@ -112,7 +112,8 @@ void Workspace::AddCheck(const std::string& id, SharedCheck check) {
   const uint64_t byte_count = check->GetByteCount();
   const LeaseCache::Request requests[] = {{id, {&byte_count, 1}}};
   if (!lease_cache_.CanReserve(requests, 0)) {
-    return victims_.Add(id, CachedCheck{std::move(check), byte_count}, byte_count);
+    return victims_.Add(id, CachedCheck{std::move(check), byte_count}, byte_count,
+                        VictimCache::Kind::kCheck);
   }
   const Lease lease = IssueLease(requests, 0);
   checks_[id] = {std::move(check), byte_count};
@@ -144,9 +145,10 @@ std::shared_ptr<WorkspaceLease> Workspace::IssueLease(std::span<const LeaseCache
           .value();
   for (const LeaseCache::Eviction& eviction : reservation.evictions) {
     if (const auto constants = entries_.extract(eviction.id)) {
-      victims_.Add(eviction.id, constants.mapped(), constants.mapped()->GetByteCount());
+      victims_.Add(eviction.id, constants.mapped(), constants.mapped()->GetByteCount(),
+                   VictimCache::Kind::kConstants);
     } else if (const auto check = checks_.extract(eviction.id)) {
-      victims_.Add(eviction.id, check.mapped(), check.mapped().second);
+      victims_.Add(eviction.id, check.mapped(), check.mapped().second, VictimCache::Kind::kCheck);
     }
   }
   return issuer_.IssueLease(std::make_unique<WorkspaceLease>(WorkspaceLease{reservation.lease_id}),

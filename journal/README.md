@@ -545,6 +545,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [After two lost store disks, an expiry removes the only copy of a result](bugs/backup/expiry-after-two-lost-disks.md)
 - [The restore of a full group to disks of the same size sometimes lacks space](bugs/backup/restore-of-full-group-lacks-space.md)
 - [Leads on backups and restores](bugs/backup/leads.md)
+- [Two costs of key selection](bugs/compiler/costly-key-selection.md)
 - [Leads on the examples and on tracing](bugs/examples/leads.md)
 - [Leads on records that were not bugs](bugs/records/leads.md)
 - [Suspected losses in the stores](bugs/store/leads.md)

@@ -542,12 +542,12 @@ Each had been tested without the others. An independent test combined them in on
 | A group is decommissioned with a dead store on each side, during a spare's copy, or stays half merged through random faults, full disks and a backup | Every promise kept |
 | A group without a free byte is decommissioned | [An outage](../bugs/store/seal-needs-a-free-block.md) |
 | A group is decommissioned while one store is dead and another has restarted | Refused with `UNAVAILABLE` before the seal, because a scan of inputs has no quorum |
-| A restore while stores restart | One of two failed with `UNAVAILABLE`: the metadata nodes are empty then, and cannot exclude a store. Its repetition kept G11 |
+| A restore while stores restart | One of three failed with `UNAVAILABLE`: the metadata nodes are empty then, and cannot exclude a store. Its repetition kept G11 |
 | Stores are cut off from the metadata nodes | [No report](../bugs/store/store-without-metadata-reports-serving.md) |
 | Zones with spares; replacing both gateways; moves while leaders are killed, paused and cut off | Every promise kept |
 | A cluster of b65e0cf8 is upgraded, loses two groups and a shard, then its metadata, grows again, and is restored from four snapshots | Every result and listing by state was right |
 | Merged deep networks in the real ring (2.9 jobs per task), with killed workers and two rotations during 300 open jobs | 3,663 results, none wrong or failed |
 | 129,000 small jobs a minute, with paused and killed stores and metadata nodes | 187,435 results, none wrong or failed, and no exclusion without a fault. The logs showed [a refused probe](../bugs/coordinator/leader-probe-is-refused.md) |
 
-Three reports of failed jobs were due to the cases: each filled the disks right after a probe, during which the job's submission had begun.
+The 14 complete runs on the harness accepted 97,200 jobs; three of them had the copying in batches. Three reports of failed jobs were due to the cases: each filled the disks right after a probe, during which the job's submission had begun.
 The audit now compares listings by state with the whole list. A build whose archival skips the index fails that comparison.

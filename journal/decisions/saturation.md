@@ -123,6 +123,18 @@ Warm, the simulator with `--compute-factor 3`, which was not fitted to this, fou
 
 **Empty caches cost about 10 s of the whole pool**, for keys, constants, checks and the first use of 20 GB of memory. A cold pool therefore misses the limit at 60% of its warm rate.
 
+## The highest rate
+
+Three alternating searches of `secure` on the same kind of machine, with probes of 8 + 20 s and steps of 12%, from 7,000 and 22,400. No result was wrong. The idle runs had 600 jobs a minute for 3 + 12 s, from empty caches.
+
+| | Highest rate | Worker core-ms per job | p99 | Idle p50, ms | Idle p50 of deep networks, ms |
+|---|---|---|---|---|---|
+| b65e0cf8 | 7,840; 7,840; 7,840 | 129; 123; 128 | 8.0; 7.1; 7.7 | 97; 99; 97 | 680; 640; 644 |
+| 25bb72f9 | 35,247; 39,476; 35,247 | 29.0; 25.1; 28.3 | 2.5; 7.9; 1.3 | 64; 75; 62 | 717; 702; 681 |
+
+That is **4.5 times**, and 5.0 in the best search. **The target of 6 is missed.** The gain over the earlier 22,400 is that of the real ring, the kernels and the scheduler together. At least 0.99 of the arithmetic ran under a check, and the
+workers' core-ms fill their 16 cores at these rates. At 11,200 a minute from empty caches, p99 was 2.7 to 5.0 s; b65e0cf8 had 1.3 to 3.2 s at 3,500.
+
 ## Overload
 
 All tenants but the lightest offered a multiple of their rate after 16 s of warm-up, on the same machine. Each row is one run, from empty caches, and much shorter than the target's five minutes.

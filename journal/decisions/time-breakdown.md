@@ -89,6 +89,52 @@ The coordinator's loop was **95% busy**, at 170 µs a job, and 40% of that was t
   The driver now keeps a tenant's certificate.
 - I read the allocator's share as a defect of the coordinator, before I noticed that the machines lacked the library.
 
+## The second table: 25bb72f9
+
+This has the [real ring](real-ring.md), [lazy kernels](lazy-kernels.md), [fuller batches](saturation.md) and the stores' in-sync set. The machines were new ones, with jemalloc, 14 gateways and 9 drivers, so the two tables did not alternate.
+
+| `full-size`, offered | Completed | p50 | p99 | Worker core-ms | Jobs per task: risk, deep | Arithmetic that ran once | Times the least time |
+|---|---|---|---|---|---|---|---|
+| 130,000 | All | 0.09 s | 0.59 s | 25.3 | 1.2, 1.24 | 98% | 3.5 |
+| 240,000 | All, 4 s after the last arrival | 0.51 s | 11.7 s, over the limit | 15.1 | 9.1, 2.8 | 85% | About 2 |
+
+| Phase, ms | 130,000: typical | Slowest 1% | 240,000: typical | Slowest 1% |
+|---|---|---|---|---|
+| Checking and storing the input | 0 | 0 | 1 | 60 |
+| Waiting for the scheduler to dispatch it | 1 | 131 | 153 | **11,500** |
+| Fetching keys and inputs | 5 | 63 | 34 | 85 |
+| Waiting in the worker | 3 | 82 | 23 | 229 |
+| Computing | 16 | **321** | 106 | 233 |
+| Storing the result | 16 | 28 | 55 | 58 |
+| The driver, the client's link and the commit | 52 | 100 | 136 | 79 |
+
+| The last result of 25 s of arrivals | Half of the workers | 90% | The last | Long tail |
+|---|---|---|---|---|
+| 130,000 | 25.2 s | 25.3 s | 25.8 s | 0.5 s |
+| 240,000 | 27.6 s | 28.5 s | 29.2 s | 0.7 s |
+
+| Role at 240,000 | Computing | Sending | Waiting for the disk | Idle | Taken by other guests | Busiest thread | MB/s in, out |
+|---|---|---|---|---|---|---|---|
+| Worker | **73** | 16 | 0 | 7 | 4 | 66 | 92, 70 |
+| Gateway | 21 | 29 | 0 | 44 | 6 | 34 | 160, 188 |
+| Store | 16 | 26 | 4 | 47 | 7 | 28 | 193, 62 |
+| The leading coordinator | 25 | 26 | 0 | About 45 | | **93** | 4, 16 |
+
+At 240,000, every one of the slowest jobs was the busiest tenant's, which sends 23% of the traffic. They waited for dispatch, and two workers ran 68% of them. Fair shares make that tenant carry the whole backlog; I did not test whether further copies of its keys would help.
+
+`thousand` on 8 shards: seven of nine drivers made the start, and completed all of their 459,000 jobs a minute, with a p50 of 0.16 s and a p99 of 0.32 to 0.34 s. The scheduler's loop was 86% busy, and the workers' machines 46% idle.
+
+### What stands in the way of 400,000
+
+| Obstacle | Measurement | It allows about |
+|---|---|---|
+| The workers | 15.1 core-ms, of which the deep network is over half, while the tunnel and other guests take a fifth of their cores | 255,000 |
+| The scheduler's loop, on one shard | 87 to 93% busy at 240,000, and 69% at 130,000. Its profile is flat; `memmove` and `memcmp` lead with 11% | 270,000 or somewhat more. Further shards take admissions and commits from it |
+| The gateways' links | 627 kB per job, since the deep network's input is 2.7 MB in the real ring | 390,000 |
+
+A run at 220,000 gave no merged report, probably because a driver missed the start, and a time limit ended the first run of `thousand`. So the highest passing rate lies between 130,000 and 240,000, and is unmeasured. `crowded` was not run.
+Creating the 400 tenants of `thousand` took one driver 284 s.
+
 ## `national` on separate machines
 
 **The question.** On one machine, a key transfer is a copy through loopback. Does `national`, whose keys do not fit, keep its limit of 2 s when keys cross a link of about 2 Gbit/s?

@@ -118,6 +118,8 @@ class CircuitCompiler {
                                              uint64_t record_count);
   // The compiler of a circuit with the same function, or null for a rewrite that does not apply.
   std::unique_ptr<CircuitCompiler> MakeRewrite(const std::optional<Circuit>& circuit) const;
+  // Adds the circuit's name to `status`, and what would let it compile.
+  absl::Status ExplainRefusal(absl::Status status, uint64_t batch_class);
   std::string SuggestParameters(uint64_t record_count);
   // A larger max_error with which the circuit compiles, within one more budget of work.
   std::optional<double> SuggestMaxError(uint64_t record_count) const;

@@ -19,6 +19,9 @@ constexpr char kOwnProgramPath[] = "/proc/self/exe";
 // Forwarding a smaller input saves few bytes for its delay.
 constexpr size_t kMinForwardedInputSize = size_t{128} << 10;
 
+// "gateway.forward_inputs" halves the bytes that a gateway sends for a stored input. It is off
+// because the stores then send those bytes. Turn it on where the gateways' links are the limit; see
+// journal/decisions/input-forwarding.md.
 store::QuorumOptions GetStoreOptions(const v1::NodeConfig& config) {
   const auto& tuning = config.settings().tuning();
   const auto forwarding = tuning.find("gateway.forward_inputs");

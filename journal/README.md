@@ -541,6 +541,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [L2: after the upgrade, etcd accepted a revoked coordinator's renewed certificate](bugs/authority/revocation-omits-derived-serials.md)
 - [L2: etcd and the homes accepted a revoked node's unlisted certificate](bugs/authority/etcd-accepts-unlisted-certificate.md)
 - [A briefly slow client process never recovered](bugs/client/lookup-threads.md)
+- [Two upgrades of the same disks could give different stamps](bugs/store/stamp-depends-on-a-random-incarnation.md)
 - [An expiry removed intact snapshots and kept a damaged one](bugs/backup/expiry-keeps-damaged-snapshot.md)
 - [After two lost store disks, an expiry removes the only copy of a result](bugs/backup/expiry-after-two-lost-disks.md)
 - [The restore of a full group to disks of the same size sometimes lacks space](bugs/backup/restore-of-full-group-lacks-space.md)

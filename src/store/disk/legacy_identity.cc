@@ -14,8 +14,11 @@ constexpr size_t kMaxIncarnationCount = 16;
 
 absl::StatusOr<v1::DiskIdentity> RecordLegacyIdentity(const DataDirectory& directory,
                                                       const ObjectIndex& index) {
-  KL_ASSIGN_OR_RETURN(const auto own_ids, index.ListLoggedIncarnations(kMaxIncarnationCount));
+  KL_ASSIGN_OR_RETURN(auto own_ids, index.ListLoggedIncarnations(kMaxIncarnationCount));
   KL_ASSIGN_OR_RETURN(const auto peer_ids, index.ListPeerIncarnations());
+  // Opening the index has logged a random incarnation, which would give each copy of the disk
+  // another stamp. A disk without any other identifier keeps it.
+  if (own_ids.size() + peer_ids.size() > 1) std::erase(own_ids, index.GetLogHead().incarnation());
   v1::DiskIdentity identity;
   identity.mutable_legacy_ids()->Add(own_ids.begin(), own_ids.end());
   identity.mutable_legacy_ids()->Add(peer_ids.begin(), peer_ids.end());

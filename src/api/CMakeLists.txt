@@ -23,7 +23,8 @@ if(KEYLEASE_SANITIZER)
 endif()
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/keylease)
-write_basic_package_version_file(keyleaseConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+# The headers only gain declarations, so a program that requests an earlier version still compiles.
+write_basic_package_version_file(keyleaseConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(TARGETS keylease_api EXPORT keylease)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/keylease TYPE INCLUDE)
 install(EXPORT keylease NAMESPACE keylease:: FILE keyleaseConfig.cmake

@@ -1,7 +1,8 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry
-describes the code of its time. [docs/](../docs) describes the present.
+describes the code of its time. [docs/](../docs) describes the present. Where the manual gives only
+an outline, the entry's section "Rules in 0.5.0" has the exact rules and constants.
 
 ## CKKS evaluator
 

@@ -77,3 +77,21 @@ another identity is set aside.
 **Tests.** `DiskIdentityTest` has the scenarios of the histories' tests, except those of the loss count, which only backups read.
 `UndoneRestoreTest` and `OldDiskTest` run the real programs. The simulator's fault histories now include a disk of another epoch on which every
 name is deleted, and the fault check returns a disk from before its restore.
+
+## Rules in 0.5.0
+
+| A store's disk | What it does |
+|---|---|
+| Has the identity of a peer | It serves, even while no coordinator runs |
+| Is empty | It copies the identity of two peers, or of one that has the epoch in the coordinator's requests |
+| Has another epoch than those requests | It sets its data aside and copies the group's |
+| Is one of several such disks, or of three empty ones | It changes nothing, and waits for an operator |
+
+If etcd has no epoch, as after an upgrade or the loss of all metadata, `cluster init` takes the identity that two disks of
+each group share, or that of the only one with data. Disks of an earlier release are matched by the random numbers that they
+have in common, and stamped once. One that a power loss left without such a number joins its group if it has the same objects
+and tombstones as a peer, or if the third disk is lost. Otherwise it is set aside, and supplies only content whose name and
+digest the group has.
+
+Each new etcd cluster has a random identifier too. A metadata node sets its log aside if two peers have another. If two logs
+agree but another is of a later etcd cluster, all wait for an operator.

@@ -44,3 +44,38 @@ A restore of an older snapshot also merges the ledger of the newest, so later re
 
 **Tests.** `BackupSnapshotTest` and `BackupAfterOldDiskTest` have the scenarios of the proofs. Where those expected a refusal after lost disks, they
 now restore the result from the earlier snapshot. The tests of the markers went with them.
+
+## Rules in 0.5.0
+
+A repeated backup neither lists nor reads a range of about 1,000 jobs that is unchanged in the stores, so it does not notice damage
+to that range's files. `verify-backup` and `expire-backup` read every file. After one of them has found damage, the next backup repairs
+what the cluster still has; if they could not write to BACKUP, create `BACKUP/.damaged` for that.
+
+A backup removes nothing, so **deleted data stays in BACKUP until `expire-backup` removes its snapshots**. That command keeps the
+newest ones, and removes nothing if one of those is damaged.
+
+After a store group has lost more than one disk, a snapshot may lack jobs, keys, circuits or audit events that the previous one has
+and nobody has deleted. Every backup then warns and names that earlier snapshot, also in `losses`. `expire-backup` keeps it, and
+`restore` and `verify-backup` fail with `DATA_LOSS` unless `--snapshot` chooses one. To accept the loss, remove the earlier
+snapshot's file from `BACKUP/snapshots/`. Back up more often than `--audit-retention`: once the event of a job's deletion may have
+expired, a tombstone counts instead, and that can hide a loss.
+
+A refusal or interruption changes no snapshot:
+
+| Refusal | Cause | To go on making backups |
+|---|---|---|
+| `cannot add a snapshot` | BACKUP is of another cluster, or the cluster has gone back behind its newest snapshot: by a restore of an older one, by undoing a restore, or to old disks | Keep BACKUP, and use an empty directory |
+| `the stores have lost` | A store group lost more than one disk. `DIR/missing-objects.txt` lists each object and what refers to it | Restore a backup. Otherwise delete those jobs, circuits or tenants, withdraw those models and replace those keys, prepared ones with `--discard-prepared`. For a lost record, restart the coordinators and repeat `tenant create` |
+| `UNAVAILABLE` | A tenant moved between shards, or a store group was added or began its decommissioning, during the backup | Repeat it |
+
+If the stores are too full for audit events or job records, the backup takes those from the coordinators.
+
+The backup of an earlier release is snapshot `000000`. Such a release may also have left complete backups in `BACKUP/preserved-ID/`.
+Every backup lists them, also as `preserved_backups`, until you remove them.
+
+The restore names the tenants that need new keys, also as `tenants_needing_keys`. It learns of later generations from a
+log on each coordinator's disk, or in a local cluster in `DIR/generation-logs/`. **Every** tenant needs new keys if a
+coordinator did not answer the backup, or if one was added, removed or lost its log since. A copied log counts as lost.
+A block-level snapshot cannot be recognized, so if you roll a coordinator's disk back, remove its `generation-log`. Tell
+the hospitals what to do. The directory `seal-fingerprints` beside each log
+lets the restore keep later SEAL secrets retired.

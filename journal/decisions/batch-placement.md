@@ -132,3 +132,19 @@ It now runs batches, counts two runs until a worker's third task and 1.1 afterwa
 `crowded` took over 35 core-minutes, so it compiles 20 tenants and repeats their sizes.
 
 [saturation.md](saturation.md) continues this entry. It replaces the rule for merge keys in a crowded pool, and the simulator's model of checks.
+
+## Rules in 0.5.0
+
+A worker that needs work gets a plan's first queued job and all later ones that fit in its ciphertexts. Batches grow only while cores are scarce:
+a partial batch that expects more jobs yields to other work for up to 25 times one job's compute time. That is at most 1 s, or up to 2.5 s
+if full batches wait as long. The members have one tenant, generation, plan and client certificate, and one ciphertext per input each.
+Statistics of a batch, published outputs and the jobs of a client with `merge_jobs` false run alone.
+
+| Event | Response |
+|---|---|
+| A worker lacks the further keys of a merged plan | It uses a smaller one, or none. It loads them once that has wasted more time than their transfer and its evictions cost |
+| A member's input is corrupt, missing or late | That job runs alone |
+| A member is cancelled | The others continue |
+| The merged computation fails, or its worker crashes | All members run alone. After a hardware fault, the scheduler places them again |
+
+Each member is charged an equal part of the batch's time, in its tenant's usage and in its fair share. Open work counts what a plan's jobs have lately cost.

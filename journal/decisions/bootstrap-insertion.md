@@ -102,3 +102,34 @@ A bootstrap's bound must exceed the first figure by about 2 bits. So a default n
 affine forms, which write each ReLU's slope as 1/2 plus a symbol of radius 1/2. CROWN and a Euclidean input ball gained at
 most 0.1 bit beyond those. With signs of degrees 15, 15, 15, a bootstrap, then 3, 15, 15, the prototype ran the first
 network on 1,024 records in 49 s, with an error of 0.00022 against a bound of 0.0052.
+
+## Rules in 0.5.0
+
+If no pool fits a circuit, `auto` compiles it for the pool `bootstrap-65536` and inserts **bootstraps**, which give a
+value its primes back. Each comes as late as possible, at a real value outside any series, so at most 9 rescales lie
+between two. `circuit compile` reports `bootstrap_count`, and Performance has
+the cost of one.
+
+| Step | Primes | Method |
+|---|---|---|
+| Slots to coefficients | 4 to 1 | Three factors of the FFT, in the slot order of the generator −3 |
+| Raising the modulus | 1 to 33 | Under a **sparse secret** with 32 nonzero coefficients, so the added multiple of the prime is at most 16 |
+| Coefficients to slots | To 28 | Four factors. The keys of the first switch back to the main secret |
+| Removing that multiple | To 16 | A cosine of degree 216, as a series and two double angles |
+| Undoing the sine | To 13 | An arcsine of degree 7 |
+
+Only the raise has an instruction of its own. All such bootstraps of a tenant read the same keys, and all but the smallest
+constants are the same too. One that restores fewer primes takes less time.
+
+**Error.** The verifier takes a bootstrap as the identity with an added error of about 2^-23.5 of the value's largest
+magnitude, and checks that the value with its error is in range. That bound holds for all such values under the model
+above, and fails with a probability of 2^-67. The polynomials are certified on all of their domains, and the constants
+for any rounding. [The journal](bootstrap-error-bound.md) has the derivation.
+
+**The sparse secret** comes from the same seed, and would reveal the main one. One key of 100 bits is encrypted under
+it, where 128-bit security allows 265. The client refuses any other key to it, and both kinds of its keys in a smaller
+secure ring. Part of a bootstrap's error depends on that secret. `decryption_noise_stddev` counts that part √N times, so
+`safe_output_count` holds for both secrets.
+
+**Known answers.** A bootstrap turns corrupt data into small real values, so every ciphertext reserves 16 record indices
+for a known answer. A circuit is refused if its known answers differ by less than four times its error bound.

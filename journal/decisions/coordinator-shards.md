@@ -81,3 +81,12 @@ Later, with provisional jobs in every shard, `coordinator_benchmark 4 1500 1000 
 
 At first only a cluster with several shards had I/O threads, since a coordinator's configuration does not list the workers. One shard now uses them for the connections beyond its first 128. With 1,000 stub workers
 (`coordinator_benchmark 1 1500 1000 5 1 1`) the loop took 75 and 81 us per job, against 100 and 103, at a load of 160. The builds also differed in their scheduler, and one more run of each timed out in its set-up.
+
+## Rules in 0.5.0
+
+Shards call each other directly, or through any coordinator that reaches both. A move starts only if the target's leader
+responds, and the tenant has at most 128 MiB of unarchived records.
+
+A tenant moves in three commits: the source freezes it, the target imports its records, and the source replaces them
+with a redirect. A new leader resumes at any step. The open jobs of both shards then run again. A decommissioned shard first refuses
+new tenants, and is removed once no redirect from shard 0 leads through it.

@@ -180,3 +180,41 @@ Where a file can be read in two ways, the message names both, and an option deci
 | `1.250` or `1,250`. A value such as `1.5` settles the decimal separator. Without one it is a comma in a file with semicolons and a point otherwise, unless another column contradicts that or, outside a comma-separated table, the same column has plain integers | `--decimal-separator` |
 | By position: a first row of integers that count up from 0 or 1, a header such as `day_1,day_3,day_2`, or a column named like `patient_id` | `--header`, `--no-header`, `--id-column` |
 | A row labelled `Total`, `Average`, `Max` or the like; a last row that alone has an empty first cell, or another form of label with the sums or means of the others | `--no-summary-rows` |
+
+## Rules in 0.5.0
+
+If the circuit names `columns`, they are matched by header, and other columns are ignored. An exact name takes
+precedence; otherwise letter case and the differences between space, `_`, `-` and `.` are ignored. Signs
+count: neither `HER2-` nor R's `HER2.` matches `HER2+`. Without `columns`, values are read by position, under an
+optional header, and the row index of pandas or R is ignored.
+
+- The encoding is UTF-8, with any line ending; other encodings, workbooks, Parquet and gzip are refused. Commas,
+  semicolons, tabs, `|` or single spaces separate the cells, which may be quoted. The spaces around a cell and the
+  Unicode normal form do not count.
+- Numbers may have decimal points or commas, exponents and thousands separators. An ordinary space may separate two values,
+  so it is refused as a separator of thousands. `True` and `False` count as 1 and 0.
+- Titles above the header and empty rows below the table are skipped and reported in `skipped_rows`. So are a database
+  client's rules, such as `---` below the header or `+---+`, and its footers, such as `3 rows` or `Time: 0.4 ms`, unless they are declared
+  categories. Between two records, `---` or a footer counts as a row of empty cells if it has as many cells as they do.
+- A record is invalid if its identifier is empty or a value violates its range or resolution. Text and missing values
+  are invalid unless the circuit has preprocessing.
+- A row may have 4 MiB, or 64 bytes per column if that is more.
+- Inputs with `columns` may share a file. If several files have the identifier column, they must agree row by row.
+- A malformed file is refused with the row and the cause. Examples are an extra cell, a second header and, without
+  `--id-column`, a row of empty cells between records.
+
+Where a file has two readings, the message names both, and an option decides:
+
+| Ambiguity | Option |
+|---|---|
+| The delimiter | `--delimiter` |
+| Whether `1.250` or `1,250` is an integer. A value such as `1.5`, in a column that is read as numbers, settles this; otherwise a file with semicolons has decimal commas, and one with commas decimal points. Any other file has decimal points only if the integers exceed their ranges | `--decimal-separator` |
+| Without `columns`: whether a first row such as `0,1,2`, `2,3,4` or `0`, the only row of ascending integers, or one of unknown categories, is a header, or a column such as `patient_id` is an input | `--header`, `--no-header`, `--id-column` |
+| Whether a file that has one decimal separator uses the other for thousands, as in `1,250` beside `61.5` | `--decimal-separator` |
+| Whether rows with one more cell than the header have row names of R or decimal commas | `--decimal-separator .` for row names |
+| Whether a row is a record, if its identifier or its first cell, before or after a row index, is only a word such as `Total`, `Subtotal`, `Sum`, `Mean` or `Average`. Any other row gets its own output, whatever its values | `--no-summary-rows` |
+| For a statistic of the batch, also: if a row has a label such as `Ward 4 Total` or `All`, no identifier, the sums of other rows to within the rounding of their cells, or their means under a label that stands out or to more digits than chance explains | `--no-summary-rows` |
+| Whether an unknown category that is alone in one of the last rows is a footer, if it contains the count of the records above it or follows a footer | `--no-summary-rows` |
+| If the circuit imputes every column: whether a row without values is a record, if it follows a header of several rows or has an unusual cell and no usual identifier, as in `Ward A,,`. In a circuit of several columns, an unknown category is no value, unless it is a number in a column that has others | `--no-summary-rows` |
+
+A number in the first column may be a row index, so it identifies a record only if `--id-column` names that column.

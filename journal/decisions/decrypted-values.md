@@ -66,3 +66,21 @@ part. After a nonlinear per-batch node that is impossible, and the worker's chec
 The tests for the added noise, the swap and the missing chunk need the new interfaces, so they were not run
 against 0.3.0, and neither was that of the locale. Its program states the bounds 6e-28 and 5.9e-4 for the two
 circuits of the floating-point test, which are now refused.
+
+## Rules in 0.5.0
+
+The client adds Gaussian noise to each decrypted value, and rounds it to a power of ten of at most 1% of `max_error`.
+The standard deviation is a fifth of what the other errors leave, and samples beyond five deviations are rejected. The
+noise is a pseudorandom function of the secret and the ciphertext, so repeated decryptions cannot average it away.
+
+For a final link, the workers compute the link's argument times a bound of its slope, such as 1/4 for a sigmoid.
+That value gets the error budget and the noise. The client then applies the link, rounds, and clamps to the multiples of the grid that are
+within the proved range.
+
+`safe_output_count` is N times the squared ratio of `added_noise_stddev` to `decryption_noise_stddev`. With `publish`
+and q outputs, the added deviation is at least max(√(12 w), 1.5e-6 w) times the bound on the random noise, where w =
+2^30 q.
+
+A secret is stored as a 256-bit seed, which HMAC-SHA-256 and AES-256-CTR expand to a different ternary secret for each
+parameter set. Errors are centered binomial with variance 10.5. Sampling and decryption do not branch on secret values.
+Secrets are excluded from core dumps, and wiped after use.

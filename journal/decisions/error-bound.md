@@ -95,3 +95,16 @@ Of 28,170 circuits drawn, the compiler accepted 22,762, and none exceeded its bo
 with the primes of `full`; 1,650 ran under `auto` or a secure fixed set. [The
 journal](fitted-plans.md) has the seeds and kernels. With `--functions`, 3,211 of 4,720 were accepted,
 and none exceeded its bound.
+
+## Rules in 0.5.0
+
+| Source | Bound per slot, before division by the scale |
+|---|---|
+| Encryption | 11.1 × 3.3 √N + N/2 |
+| Encoding of a constant | N/2, or the actual rounding of weights at a small scale |
+| Rescaling | 32 √(N (1 + 2N/3)/12) |
+| Key switch with special modulus P | 32 √(Σ m (3.3 N D/P)²/12), over the digits with products D. m is 1 under `auto`, and otherwise the digit's prime count |
+| Floating point | 2^-45 of the magnitude, per encoding or decoding |
+
+The factor 32 bounds the tail of a product of two Gaussians over 2^49 slots and sources. The real ring has 2N, 65 and 11.2 for N, 32 and 11.1.
+Errors add linearly, with no assumption of independence, and pass through a polynomial by its largest derivative.

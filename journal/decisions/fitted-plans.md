@@ -183,3 +183,14 @@ shrinks all steps. Otherwise it returns `MISSING_KEY`.
 
 No stage reads more key bytes than the plan's largest key, or the two of a cubic, so any budget that
 holds those can run the plan. Stages that run together share their hoisted decomposition.
+
+## Rules in 0.5.0
+
+| N | Primes, in bits | Total | Limit |
+|---|---|---|---|
+| 4096 | 50, 45 | 95 | 106 |
+| 8192 | 3 × 50, 34, 30 | 214 | 214 |
+| 16384 | 6 × 50, 23, 30, 36, 41 | 430 | 430 |
+| 32768 | 16 × 50, 27, 29 | 856 | 868 |
+| 65536 | 33 × 50, 27, 29, 40 | 1,746 | 1,747 |
+| 65536, for bootstraps | 30 × 50, 2 × 31, 2 × 30, 3 × 29, 28 | 1,737 | 1,747 |

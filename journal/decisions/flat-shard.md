@@ -190,3 +190,15 @@ to gateways, workers and stores. The allocator is 12% of the loop and protobuf 7
 a larger batch needs no further callback, so the test no longer overloaded it. The costs were raised until the capacity was 8,000 again. The limits are the same.
 
 [packs.md](packs.md) has the next step.
+
+## Rules in 0.5.0
+
+One state machine without I/O holds every recent job as a flat record. All changes of jobs, audit events and usage between two
+transactions are one **batch**, and a transaction is one compressed log segment. Only a record that outlives its batch by several seconds
+becomes an etcd key, so etcd's work follows transactions and not jobs. A new leader verifies a checksum of all records, and gives
+each record in a batch its own key.
+
+A finished job moves to the stores' archive after 4 s, or after 15 s if its tenant has recently deleted jobs between those times. An admission
+reads the archive only if its identifier may be there: it matches a filter of the last 900,000 or more archived jobs, is no newer than an
+archived job that the filter lacks, comes from an idempotency key, or lies among archived identifiers from the future. The filter starts empty
+after a takeover or a move. Archived jobs that failed or were cancelled have an index, which a shard rebuilds after an upgrade or a restore.

@@ -71,3 +71,9 @@ a second job. A call takes the responsive gateway with the fewest outstanding by
 | A slow link | Uploads one key at a time |
 | `PERMISSION_DENIED` after `identity.pem` was renewed | Repeats the call with the new certificate |
 | Upload tokens expired | Uploads the parts again, up to 5 times |
+
+## Rules in 0.5.0
+
+The client retries for 30 s while the service is unavailable, and for 300 s while it is overloaded; `--retry-timeout`
+changes both. Brief overloads within an outage do not restart the 30 s. It moves to another gateway when one stops responding, which takes 30 s while its uploads saturate the link. It
+repeats an upload whose connection has acknowledged nothing for 30 s. A retry never creates a second job.

@@ -57,3 +57,11 @@ Direct payloads and provisional jobs are one mechanism here, so they cannot be m
 `ProvisionalJobTest` runs the real servers in the simulator. It crashes the gateways after the first event of one job, the second of the next, and so on, with and without a promotion.
 It then checks every result, the audit log and the usage. It also covers duplicates, a client that disconnects, and cut links. Half of the simulated histories' submissions wait,
 and a quarter wait so briefly that they are promoted while they run.
+
+## Rules in 0.5.0
+
+A job of one part and up to 8 MiB whose client waits is **provisional**: its gateway holds the input in memory under a CRC, sends it
+to the workers that the scheduler chooses, and gets the result back. Once the result is on two stores, one commit accepts and finishes the
+job. If the gateway crashes before that, nothing was promised, and the client repeats its submission. The gateway **promotes** the job, by step 2,
+after 3 s, when the client's wait ends, when the run fails, or when another call names the job. Idempotency keys, published outputs,
+and a plan whose jobs have lately been that slow take step 2 at once.

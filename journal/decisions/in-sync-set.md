@@ -88,3 +88,11 @@ The first timeout was a fixed 500 ms, which broke the existing limit of 500 ms f
 The in-sync set does not end the known issue of two full stores. To call a refused write unused while the third store is down, a full store must
 prove that it never acknowledged it, which a restarted one cannot. Its peer's record would prove it only if the peer was in sync, and a store is
 excluded as soon as it refuses a write that the other two accept.
+
+## Rules in 0.5.0
+
+A restarted node's disk may be old, so it catches up before it counts. A metadata node needs both peers, or three of four, and the most
+recent log wins. A store needs both peers. With its own disk, one that is **in sync** suffices, if that serves or both are in sync.
+
+etcd records which stores are in sync: they have every acknowledged write but inputs, which need any two. A store that fails, or lags
+for 0.1 to 0.5 s, is excluded until it recovers.

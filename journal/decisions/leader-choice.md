@@ -46,3 +46,27 @@ standby with one large worker replaces a leader with many small ones even if no 
 
 The heartbeats' cost with 1,000 workers is not measured. It is 2,500 calls a second on a standby, and 500 and a second connection per worker on the leader.
 The rules that defer a takeover from a leader with late commits are unchanged. The last commit with the old policy is 9b712b51.
+
+## Rules in 0.5.0
+
+One coordinator is the leader, and a standby takes over after 1.5 s without progress. An outage of etcd counts only if the leader is silent too. It also requests the lead if it would do better.
+Gateways, workers and the other shards send heartbeats to every coordinator, and all coordinators take the same measurements. The leader
+publishes its own, and the first row in which a standby differs for 1 s decides.
+
+| Order | The better coordinator has |
+|---|---|
+| 1 | A gateway; then the scheduler, or a worker that is not drained |
+| 2 | More store groups; then a gateway and a worker that reach every group |
+| 3 | The leaders of more shards; then a writable generation log |
+| 4 | A worker with 1.1 times the memory of the other's largest |
+| 5 | More than twice the workers. A standby whose link to the stores is congested stops before this row |
+| 6 | A faster link to the stores, the gateways or the workers, and a slower one to none |
+
+Each coordinator times 64 KiB to three nodes of each role every few seconds. A link counts as faster if the leader's delay is at least 150 ms, and the
+standby's link is four times better in both delay and rate. A standby's repeated requests back off from 4 s to 10 minutes, or to 1 minute for
+the first three rows. After a handover, the former leader takes over only after 10 s without progress. That holds for 5 s, or for 3 minutes after two short terms.
+
+A link to the stores is **congested** from a delay of 500 ms. Its coordinator measures its links less often, and keeps its transactions small.
+
+A takeover reads the leader record from two metadata nodes, and a standby whose attempt fails says so in its status. If one of three
+is cut off from etcd's leader, and a shard's leader record stalls for 3 s, the third takes etcd's leadership.

@@ -112,3 +112,21 @@ Each figure is the mean of 20 commands on a busy machine, with both versions run
 
 **The growth remains linear**, at 10 to 25% of the command's time at 8,192. The command exchanges the whole ledger three times, and the tenant's record in etcd, its copy in the stores and each gateway's
 update hold every certificate. A constant cost needs all of those to carry only additions, and was not built.
+
+## Rules in 0.5.0
+
+A revocation covers all of the node's certificates, also those that no copy of the ledger lists. etcd refuses those after its restart, and
+a hospital once its home has the new `tls/revoked.pem`, which `tenant issue-certificate` writes. A node that uses an unlisted certificate loses its
+access when any node is revoked, until you copy its files. If a coordinator or metadata node may have an unlisted certificate of a release
+before 0.4.0, `revoke-node` applies the revocation, fails with `FAILED_PRECONDITION`, and names the remedy.
+
+If every copy has lost a tenant's certificate, it is refused: run `tenant issue-certificate`. If every copy has lost a revocation or
+deletion, repeat that command. Restoring a local cluster whose coordinators have lost their logs replaces all node certificates by itself.
+
+A certificate is valid only while the ledger lists it. That of an interrupted command may stay
+listed until you revoke it. One that a release before 0.5.0 issued needs no listing.
+
+Each tenant has a random identifier, `NAME~` and 32 hexadecimal digits. It is the `tenant` of its `client.json`, the `tenant_id` of
+JSON output, and appears in logs. A new tenant with a deleted or forgotten one's name needs a new home, and shares nothing with it.
+Restores can leave several tenants with one name. A command then gives `INVALID_ARGUMENT` and lists their identifiers, which it
+accepts as NAME. Tenants of earlier releases keep the identifiers `NAME`, `NAME~2` and so on; pass the first as `NAME~1`.

@@ -143,3 +143,24 @@ them, but the instruction set: it has 512 KiB of L2 per core and no AVX-512, so 
 - At full load, the arithmetic kernels took 85% of the workers' samples, the operating system 2.5%, the check's products 2.4%, and checksums 0.5%.
 
 Shared cores and memory bandwidth remain unmeasured. The deep network took 420 to 460 ms at full load against 149 for the one idle tenant, but each tenant has its own shapes, so that is no like comparison.
+
+## Rules in 0.5.0
+
+The third task of one plan and keyset, with at most 10 minutes between uses, builds the check. That takes about two more runs. A check
+takes 10 to 50 MB of workspace, or up to 1 GB for a clinical model. It evicts no key, and outlives its keys' eviction. If it is
+evicted before three uses, its next build waits for twice as many tasks. A task keeps two runs if
+
+- its keys are streamed, or its constants do not fit in the workspace;
+- its check would exceed a third of the tasks' workspace, as for a tree ensemble in columns;
+- its parameters have a prime of fewer than 23 bits, which no built-in set has.
+
+| What both protections rely on | Check |
+|---|---|
+| Fetched inputs, values, plans and keys | Their digests, or a provisional job's CRC |
+| The cached plan | A checksum, verified after each task |
+| A plan, key or constant that enters the cache | It is built twice, and the checksums are compared |
+| The encoder's arithmetic | The second encoding of a constant or mask is of the negated values, and compares its FFT with that of a multiple. So a defective core does not repeat its error |
+| The job's record count | Inputs, intermediate values and results each carry it |
+| An error that would fail the job | It must recur in a second run, unless the task is streamed |
+| A merged task's members, masks and paddings | The table of members is held twice, and each mask and padding is encoded from both. One check serves any members, and each result satisfies it separately |
+| The result | It is serialized twice, and its digest is verified again once it is stored |

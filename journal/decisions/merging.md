@@ -121,3 +121,31 @@ against 7,558 (5,144 to 8,163), or 1.7 times. The rest comes from all three kind
 
 The failing probes at 25,088 and 28,099 still had a p50 of 0.38 to 0.43 s, so they failed on the tail. Which jobs were late was not recorded. The other roles took 1.1 to 4.0 core-ms per job each. Batches
 stay small: even at 54,000 offered, a task held 4 to 7 risk scores or 1.8 deep networks. The real ring and weighted keys are not built.
+
+## Rules in 0.5.0
+
+A plan may carry **merged plans**, which compute several queued jobs in one set of ciphertexts. A job then owns a **range** of record
+indices: its records, and at least one known answer if they leave room. Except for dot products, the client subtracts another known answer, which the worker adds
+to the inputs' sum, so every slot is in range.
+
+| Kind | For | A job's range | Most jobs | Further keys |
+|---|---|---|---|---|
+| Dot products | Functions of dot products of the inputs, such as a logistic model, for a batch of one chunk. Preferred where it applies | The whole chunk. Masked weights move each job's dot product to a range of its own, for one key switch per job | 4, 8 or 16, up to a record's slots, and 32 for an expensive function | A few |
+| Addition | Over 128 records per ciphertext, several inputs, trees | The client takes consecutive ranges from a random start. Jobs that overlap, such as copies of one batch, take different tasks | 64 | None |
+| Selection | One input, and up to 128 records per ciphertext | The input repeats it, and has one more limb. A mask keeps it at any even offset | 64 | None |
+| Rotation | The same, without a spare prime | The worker rotates it | 8 | 7 |
+
+The **split** multiplies the outputs by a mask of a job's range, divides to one prime, and pads the other slots with random
+values as large as the outputs. The client divides by the rounded mask, which takes 16 to 22 bits of modulus.
+
+The bound and `safe_output_count` include the merge of the most jobs, the split, and what rounded masks leave of other jobs' records. A lone job has the same program and bound.
+With dot products, each job count has its own, and the verifier checks that only that rounding mixes jobs.
+
+| `merge_jobs` | Jobs merge |
+|---|---|
+| Absent | If the estimated time of a lone job rises by at most 20%, and that of a job in a full task falls by at least a third |
+| `true` | If any parameters have room for the mask, even a larger ring |
+| `false` | Never |
+
+They never merge with statistics of a batch, `publish`, bootstraps, the coefficient layout, or fewer than 8 records per ciphertext, and by addition only up to 1,024 records. A tenant whose keys
+do not suit a merged plan gets an unmerged one until `keys extend`. `circuit compile --records N` reports `max_merged_job_count`.

@@ -44,3 +44,9 @@ The commit log keeps such superseded writes out of etcd's keys.
 
 On the preceding commit, the live tests of the restore, of a drain across an outage and of circuits that stop
 running all failed. The tests of flipped bits use the new reader and were not run on the old one.
+
+## Rules in 0.5.0
+
+Every new leader compares etcd with store group 0. Until that group responds, it runs jobs and applies revocations and
+tenant deletions. Other changes of tenants, circuits, models, keys, drains and store groups get `UNAVAILABLE`. With several
+shards, so does a revocation or deletion, although it takes effect; repeat it.

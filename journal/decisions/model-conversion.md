@@ -112,3 +112,41 @@ Six PyTorch 2.16 networks (residual, batch-normalized, one-dimensional, `padding
 exporters and with fixed and dynamic batches, agreed with PyTorch within 1.5e-7, with and without ONNX Runtime. GELU, and
 Softplus from the newer exporter, are refused. The Cox tests ran with lifelines 0.30 and scikit-survival 0.28; they have
 an environment of their own, because lifelines holds pandas below 3.
+
+## Rules in 0.5.0
+
+| Declaration | Effect on records |
+|---|---|
+| `samples` | They give the ranges, which categories and the features of trees do not need. The column names of a table are matched, also if the model was fitted on an array; they must then be in the model's order |
+| `minimum`, `maximum` | They replace `samples`, and are enforced in every column of numbers, except for the model's own categories and markers. A `dict` may omit the columns that need no range |
+| The shape of an ONNX model's only input | An array has that shape or is flat. Channels in another position are refused |
+| An ONNX input of integers | A fraction, or a number that its type cannot hold, is invalid |
+
+A model's answers can depend on the form of its records, so the circuit follows the model on the container and dtype of
+`samples`. Without them, that is a dense table of float64, unless a fitted step shows float32.
+
+| Records | Circuit |
+|---|---|
+| float32 | Rounds each cell as the model does, also from a CSV file. Where a comparison would differ, a circuit for float64 refuses float32 records, and one for float32 refuses numbers with more digits. The columns of a scaler, imputer or selector must then also have the common dtype of the samples: float32 stays float32 beside int16, but not beside int32. It must also be in the same kind of container, such as Polars or nullable columns, and not in a list of rows |
+| Sparse | Zeros are missing values to XGBoost. So it needs `samples` in the container on which it was fitted, unless it has the feature names and types of a data frame, or an earlier step determines the container. An ONNX graph reads every zero as 0 |
+| None, or a null of Polars or Arrow | A category of its own if the model has learned one. If the model would read it as an unknown text, and NaN otherwise, it is invalid |
+| `pd.NA` | A missing value. It is invalid in a text column in which the model distinguishes None from NaN |
+
+| Model | Rules |
+|---|---|
+| XGBoost, LightGBM, CatBoost | The objective's link is the identity, exponential, sigmoid or softmax. Linear leaves are refused |
+| A `Booster` | The circuit computes its `predict`, so XGBoost's takes all trees, also after early stopping. `multi:softmax` gives probabilities |
+| Categorical features of XGBoost and LightGBM | They need `samples`, with the dtype `category` or as codes. An unknown category is invalid for XGBoost, and missing for LightGBM. XGBoost's texts must be ASCII, and stored by 3.1 or later |
+| CatBoost's `cat_features` | Refused. Put an encoder before the model |
+| `AdaBoostRegressor` | Its trees are merged into one of up to 16,384 leaves. Beyond that, the client decrypts each tree's prediction and takes the median, so no step may follow |
+
+Without `missing` or `unknown`, such a record is invalid. Each result counts the cells that were scored as `unknown`, in
+`unknown_category_counts`. In every client, these cells of a text column are invalid, never unknown:
+
+| Cell | Example |
+|---|---|
+| Another spelling of a category, in letter case, width, accents, invisible characters, separators or a final period | `NON-SMOKER` for `Non smoker`, `E119` for `E11.9` |
+| Another spelling of a category's number | `38` for `038`, `2.0` or `2,0` for `2`, `1,000` for `1000` |
+| A number or Boolean, if no category is one | The codes `1` and `2` for `Never` and `Former` |
+| With `exact_text`, any number or Boolean of Python or C++, because the model refuses it | `3` |
+| No letter or digit, a database client's footer, or not correctly decoded UTF-8 | `---`, `(3 rows)` |

@@ -78,3 +78,16 @@ object. The gateway now states each payload's size when it asks for admission, a
 it to the ticket. Releasing the whole charge with the ticket would not be a bound, because a repeated or
 abandoned upload stays until every older ticket is released. So only a job's own inputs are released at
 its outcome, and the rest when the floor passes.
+
+## Rules in 0.5.0
+
+Workers serve tenants by weighted fair queueing. A short task overtakes a long one, even of its own tenant. A tenant's jobs of up to
+1/64, 1/8, 1, 8, 64 and 512 core-seconds, and its larger ones, queue separately, and each queue has the tenant's weight. A queue's first
+0.1 s of the pool's time is served in order of arrival, but only six parts per thread unless workers spend over 5% of their time receiving keys.
+A queue of up to six parts overtakes a backlog of short parts after 0.3 s, even if its keys must be fetched.
+
+Stores and the coordinator serve in order of arrival, so the gateways divide their capacity among the tenants. Each
+gateway has at most 192 transfers in progress, and the tenant with the fewest per unit of weight goes next. Another 64
+are reserved for tenants with none in progress. A tenant whose inputs have waited 2 s gets `OVERLOADED` before it sends
+more. Compilations, at most four at a time, are shared in the same way. Deletions and status calls are limited only by
+the call rate.

@@ -119,3 +119,27 @@ prefers a fast worker, and a slow one gets less work in advance.
 | Open work exceeds 30 s of the pool, or half the limit of 8,192 + 128 jobs per core | `OVERLOADED` for the tenants above their weighted share |
 | No worker has room for both one stage's keys and the workspace of the job's largest part | The job is refused with `EXCEEDS_BUDGET` |
 | The workers that are large enough for an accepted job are drained or gone | Smaller workers stream its keys if they can. Otherwise it waits, and fails with `EXCEEDS_BUDGET` once they have been gone for 2 minutes |
+
+## Rules in 0.5.0
+
+The scheduler is a state machine without I/O, so the coordinator and the capacity simulator run the same code. It merges
+a plan's stages into groups whose keys fit about a quarter of a worker's budget, and learns all costs from the workers'
+reports.
+
+1. A ready task waits until a worker that holds its keys is about to need work.
+2. If no worker holds them, the cheapest one loads them, counting transfer time, backlog and the later misses that its
+   evictions cause. When keys are scarce, tenants take turns, and one transfer serves all of a tenant's queued jobs.
+3. While tasks wait and other workers idle or run partial batches, the scheduler sums the wasted time. Once that exceeds twice the cost of
+   copying the keys, it adds a copy. A copy that only serves fairness must also pay for its constants and checks.
+
+| Event | Response |
+|---|---|
+| A worker is lost, stalls or is five times slower than the others | Its tasks run elsewhere, and the first result wins |
+| A worker loses a job's intermediate values, or is cut off from other workers or the stores | The job avoids that worker. It fails with `ATTEMPTS_EXHAUSTED` if only a worker that cannot keep values is left |
+| A worker has reached no quorum of a store group for 3 s | It gets no tasks while a worker that can replace it reaches that group |
+| The stores are unavailable | Accepted jobs wait until their own timeouts. A part that has failed twice tries other workers, one key transfer at a time, until any such part succeeds |
+| A part is present at four worker crashes | Its job fails with `ATTEMPTS_EXHAUSTED`. From the second on, it waits 0.8 s before it runs again |
+| A task of over 3 s holds much of a worker's memory | Tasks that do not fit beside it go elsewhere. Such tasks may crowd only the workers that short tasks can spare, or a quarter of all |
+| The scheduler's loop has been overloaded for about a second | Above 384 open jobs plus 8 per thread, tenants above their share get `OVERLOADED` |
+| Open work exceeds 30 s of all workers | Tenants above their share get `OVERLOADED` |
+| No worker fits one stage's keys and workspace | The job gets `EXCEEDS_BUDGET`, or `UNAVAILABLE` for 2 minutes after such a worker has left, and in a new leader's first 10 s |

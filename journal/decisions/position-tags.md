@@ -31,3 +31,16 @@ gateway, worker and client compare it with the position. A ciphertext without a 
 
 The regression tests were written with the fix, and were not run against the earlier code. The existing tests of known answers now run
 without tags, so that they still test the known answers.
+
+## Rules in 0.5.0
+
+- Each part names the right job, plan, generation and record count, and has the planned shape and scale.
+- Each ciphertext carries the tag of its position in the batch. A sum over the batch adds the tags, which exposes a
+  missing or repeated ciphertext. A result's tag also includes a checksum of its bytes.
+- Each value is within the interval that the circuit can produce, and the imaginary part of a real output is within the
+  bound. The real ring has none, and so reserves a known answer in every range.
+- Records with **known answers**, which the client puts in unused slots, have those answers. In the coefficient layout,
+  a checksum record does this for a pseudorandom sum of all records.
+
+Without a slot for a known answer, the sum of a corrupt long vector can stay within
+its interval. Other protections cover flipped bits, so this concerns only a defect that repeats.

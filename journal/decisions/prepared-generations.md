@@ -43,3 +43,20 @@ target that was added later. The test was written with these two changes, and wa
 
 An encrypted file ends with a plain checksum, because GCM's tag cannot tell corruption from a wrong passphrase, and
 `keys restore` replaces only corrupt files.
+
+## Rules in 0.5.0
+
+A restored host takes the backup's `home.seed`, unless it already has secrets and the tenant has wards, which
+may share its own. It keeps the other seed in `seeds/`, and finds the jobs of the idempotency keys of both.
+
+A backup stays as it was until the next `keys backup` to it, which encrypts all its secrets under the home's passphrase.
+After a passphrase change, a home still opens the backups that it has written or restored from: it keeps their derived
+keys until `keys protect --remove`, but never an old passphrase. For any other backup, pass its last writer's passphrase with
+`--backup-passphrase-command`, or `backup_passphrase=` in Python. A restore keeps the home's passphrase, and gives an
+unprotected home that of the backup.
+
+After a restore of the cluster, a generation that may have been retired since the backup runs no new job on any host.
+Calls fail with `STALE_GENERATION` until you run `keys generate`, and stored results stay readable. The new generation
+exceeds all earlier ones; if the cluster cannot know them, its number is about the Unix time in milliseconds. In that
+case, repeat an `--immediate` that followed the backup. Every restore also counts the `max_published_outputs` of the
+backup's secrets as used up, so circuits with `publish` are refused until you replace their secrets and targets.

@@ -68,3 +68,8 @@ if an argument's expression has the name of its parameter.
 
 `ProvisionalJobTest` in `tests/coordinator` has the cases above, in shard 0 and in another, except the deposed leader's scan, which the model checks. `InterruptedJobTest` kills the gateway, the leader or all workers after each event of a job, with and without a promotion. `FaultHistoryTest` passed 400 seeds
 with provisional jobs, and requires that usage counts each job once and that no result or input remains. Four patches in `tests/simulation/patches` remove the second admission, the scan, the dropped completion and the checkpoint's copies.
+
+## Rules in 0.5.0
+
+The result of a provisional job that is never accepted is deleted at once, or 15 s after a takeover or move. To keep that search short, only
+a job whose identifier is from the last 45 s or the next 60 s runs provisionally.

@@ -132,3 +132,8 @@ That is **1.55 times**, where the packing alone would allow 2.0. The two changes
 
 What stands in the way: a quarter of the jobs have 64 records and so need a ciphertext each, which limits a task to four jobs on average. Each job's own parsing, mask and split add 5 to 7% of a task [M]. The constants have twice the bytes, 235 MB, because a real plaintext's limb has no
 symmetry. A task reads those and 610 MB of keys, and is bound by memory when all cores run one.
+
+## Rules in 0.5.0
+
+Each pool up to 32768 also exists in the **real ring** Z[X + 1/X]/(X^2N + 1), as `real-N`, with N real slots instead of N/2 complex ones. `auto` takes it for a real circuit with 8 to 64
+records per ciphertext, if a batch gets faster, or if jobs merge and a lone one takes at most 20% longer on a link of 1 Gbit/s. Statistics of a batch, trees, `publish` and wards never do.

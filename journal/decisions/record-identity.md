@@ -104,3 +104,19 @@ was never accepted and is past the submission window or its generation.
 The client checks every record's range before it encrypts any. A batch file holds a format version, the
 job's header and identifier, the HMAC of its row labels and the encrypted parts, under chained SHA-256
 checksums. A merged batch's identifier has the earliest creation time of its inputs and a hash of their identifiers.
+
+## Rules in 0.5.0
+
+Identifiers and data frame indexes are **row labels**. They never leave the hospital: the home keeps them in
+`identifiers/` until their job is deleted, up to 1 GiB per job. The batch holds a keyed hash of them, so a result cannot
+get another batch's labels. Those of an unsubmitted batch stay for as long as the service would accept it. Any host may
+merge a batch that has only some of its inputs, so only a later `job list` removes its labels, after copying them to the merged jobs.
+
+On a host without the saved labels, `job result` needs `--labels IN.csv --id-column NAME` or `--no-labels`. If the job
+skipped records, `--no-labels` omits their rows and reports `omits_skipped_rows`, and `--labels` must be its whole input,
+with the options that it was read with: `--labels NAME=IN.csv` for
+each of several files, and `--on-invalid skip` for a pipe.
+
+The secret of any one output verifies the labels. For a target, that holds if the host that encrypted the batch, or the
+first of merged batches, had it too, and for a circuit's first 8 targets. A host that
+cannot verify them treats every job with labels and `--on-invalid skip` as one that skipped records; copy `identifiers/` to it.

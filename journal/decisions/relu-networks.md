@@ -178,3 +178,15 @@ These plans still run twice. A [linear check](linear-check.md) stores weights fo
 A network of two residual blocks of 32 units on flchain, from PyTorch's default exporter, compiles without bootstraps if it has batch normalization: in 35 limbs with ReLU, and in 22 with GELU. With layer
 normalization it does not. A trial converter gave the variance the range [1e-5, 329], on which the inverse square root erred by 3.75 at degree 8,191. The first block's variance has a positive lower bound by convex duality, but the
 second's affine form has 32 more unknowns, and probably contains zero. There the slope of the normalization is 316. It needed an iterated inverse square root as one region, and the fact that a normalized vector has a fixed norm: see [convolutions-and-normalization](convolutions-and-normalization.md). [network-bound](network-bound.md) lists every step of the bound.
+
+## Rules in 0.5.0
+
+| Activation | It is z times |
+|---|---|
+| `relu`, `minimum`, `maximum`, `abs` | A step, which is a composition of odd polynomials and sines |
+| GELU, as `z * (1 + erf(z / sqrt(2)))` or by `tanh`; SiLU | One series |
+| Normalization, as `z / sqrt((z * z).mean() + eps)` | Up to four series in the sum of the squares |
+
+Only that factor is bootstrapped, so each layer starts lower than the one before it. About every five layers, the units themselves are. Affine forms bound the ranges for
+every input, each activation is certified with its noise, and its error passes through an enclosure of the exact network's gradient.
+[The journal](relu-networks.md) has the derivation. A network takes smaller bootstrap keys, for 13 primes, if those cost it no time and its tenant lacks the others.

@@ -62,3 +62,11 @@ All checks run on the hospital's machine, through its own encryptor and decrypto
 | Seeds | None, BLAKE2Xb and SHAKE256 |
 | Compression | None, zlib and Zstandard. The bit-packing of SEAL 4.6 is refused |
 | Exported ciphertexts | Uncompressed, with the version of your encryptor's ciphertexts |
+
+## Rules in 0.5.0
+
+For a later circuit, repeat steps 3 and 4 with `extend=True`. To rotate, repeat them with a new secret, and with
+`prepare=True` for several hosts. The cluster keeps a ciphertext of public values for each secret, by which every host
+refuses a retired one. A restore of the cluster takes those that followed its backup from the coordinators' disks, up to
+32 from each. If it has lost those disks, import on a host with the newest `seal/`. `seal_secret` may map generations to secrets, so that old results stay readable.
+`keys generate --leave-seal` returns to Keylease's own secrets, which a generation uses if the mapping omits it.

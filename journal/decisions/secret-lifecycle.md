@@ -40,3 +40,14 @@ stored results need it.
 
 `tests/cluster/secret_lifecycle_test.cc` has one case per sequence. They were written with the fixes
 and use the new options, so they were not run against 0.3.0.
+
+## Rules in 0.5.0
+
+The tenant's record in the cluster lists the withdrawn and deleted targets and the replaced signing keys, so no host
+can use one again. The host that withdrew one remembers it too, and its next `keys generate` or `keys extend` adds it
+to a record that lacks it. A target is newer than an `--immediate` only if its host had seen that generation when it
+created the target. If in doubt, run `keys status` first.
+
+A scorer or `run_many` call leases its circuit version, for up to a minute beyond its end. A rotation includes the keys of up to eight leased versions that are no longer
+registered. It omits them with `--immediate` or `--steps`, if they exceed the key quota or include a switch key, and for up to 10 s after a coordinator's failover.
+A client with the role `admin` then adds the keys itself, except switch keys. Any other gets `MISSING_KEY`: create the scorer again, or repeat the call.

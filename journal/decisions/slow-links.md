@@ -54,3 +54,15 @@ Spreading calls by outstanding bytes came with the same change and was not measu
 | A gateway reports that it cannot reach the coordinator or the stores | Its calls move to one that can | |
 | `PERMISSION_DENIED` after `identity.pem` was renewed | Repeats the call with the new certificate | |
 | Upload tokens expired | Uploads the parts again | 5 uploads |
+
+## Rules in 0.5.0
+
+Tenants, operators and etcd use gRPC. The other links use a lighter frame protocol on the same port. All use mutual TLS,
+and a node verifies the name of the node that it meant to reach. A transfer on a slow link continues until 5 s pass
+without progress.
+
+The first frame in each direction has the sender's versions and a random identifier of its process.
+If two processes run as one metadata node or worker, only the one that the node's address reaches takes part.
+
+While name servers are slow or down, nodes and clients connect to each host's last known address. The programs and etcd ask the next name
+server after 1 s, unless `RES_OPTIONS` is set. A process that starts needs one that responds.

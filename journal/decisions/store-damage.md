@@ -99,3 +99,12 @@ The guarantees assume at most one lost, old or corrupt disk per group.
 
 Each start of a store has a random incarnation number. A client counts two acknowledgments only if they agree
 on these, so one from a process that has since lost its disk does not count.
+
+## Rules in 0.5.0
+
+| Failure | Effect | Action |
+|---|---|---|
+| A tenant is deleted on a full store | The erasure uses `index-reserve`: 1.5 times the index's logs, and up to 512 MiB of its tables | Nothing |
+| Another program takes every byte that a store frees | Reads and deletions continue until the index has used the log space that it holds: a 256th of the disk, at most 8 MiB. The store then stops serving | Free some space |
+| A store `cannot search` its `set-aside` | Objects that no other store has stay unreadable, and can block listings and backups | Remove the reported cause, or move that directory away, which loses those objects |
+| A store reports `quarantine/` | Two indexes were damaged at once, so it keeps unnamed content | Remove it when unneeded |

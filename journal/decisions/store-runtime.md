@@ -100,3 +100,22 @@ counts twice toward a quorum.
 | Coordinator | Job records and its other records | All but inputs, results and keys; lists all | Yes |
 | A store of the same group; the operator | No | All | No |
 | `cluster restore` | All | Lists all | Yes |
+
+## Rules in 0.5.0
+
+Three stores form a group. A write or deletion needs all that are in sync to fsync, and at least two. New
+data skips a group that is full, slow or without a quorum. A node prefers the other groups for 30 s after a failed
+write, and for inputs and results also after one that took over 3 s. Their write moves to a healthy group after 11 s, plus
+1 s per 4 MiB.
+
+A tenant's circuits, plans, manifests, job records and audit blocks are found by name in its **home group**. When that is
+full, the coordinator adds an overflow group to the tenant's record. From then on, the tenant needs both groups.
+
+An object's reference contains its SHA-256, so any one copy that verifies can serve a read. Reads by name need a write's
+quorum. A store repairs a corrupt copy from a peer when a read or its scrubber finds it. A full store records only an
+object's name, which counts as no copy. A name whose content none of the three has counts as unused. While one store is unreachable,
+so does a name that the other two recorded without content after their catch-up, because neither has acknowledged it.
+
+A store appends content to files of 64 MiB, and indexes it in RocksDB. Concurrent writes share one `fdatasync`. A
+deletion returns its space within seconds, by removing a file or punching a hole in it. A store rebuilds a corrupt index
+from its intact rows and its peers. Each start has a random incarnation number, so a replaced process's acknowledgment does not count.

@@ -98,7 +98,8 @@ exact totals, so there is nothing to propose.
 Records are read through a plan with one input, which the circuit parser builds from the analysis. The CSV reader, Python's tables, categories, missing values and the
 check for rows of totals are therefore those of a job.
 
-With 40 homes on a busy machine, 400,000 patients took 19 s for a survival curve and 40 s for a logistic fit, and a million variants took 20 s. In a profile of the
+`make study-check` times studies from their creation to the result, with two of seven holders absent. The 38 other homes and the cluster shared six cores of a busy AMD EPYC.
+In one run each, 400,000 patients took 19 s for survival curves over 3,650 days and 40 s for a logistic fit with 30 features, and a million variants took 20 s. In a profile of the
 curve, two thirds was Python's check for rows of totals, which formats unread columns as text.
 
 ## Delivery

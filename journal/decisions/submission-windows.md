@@ -59,3 +59,12 @@ The test's limits, rates and durations are unchanged. Its model of the client an
   job, a fixed interval 0.8, and the doubling one 0.4. The idle tenant's p99 was 2.1, 1.9 and 2.8 s, above the limit of 1 s, and its jobs waited mostly in the scheduler.
 - A window has no limit before its first refusal. In the simulation, the first seconds of a tenfold overload therefore still put 2,400 requests into the shard's queue, and no job finished for 6 s.
 - After a refusal, a submission can wait up to 4 s in its client although capacity has returned.
+
+## Rules in 0.5.0
+
+A backlog stays in its client. After `OVERLOADED`, the gateway and the client library each limit a **flow**, which is a tenant's jobs of one
+plan and similar size, to the submissions that were then in progress. This window grows again by one every 0.5 to 4 s, and exponentially
+while submissions succeed. So a shard refuses a few submissions per second and flow, at any offered rate. A gateway holds up to 64 more for
+up to 2 s, and refuses the rest itself.
+
+An iteration of a gateway's loop takes 16 new calls or other client events, in turn by tenant. It reads no further request meanwhile.

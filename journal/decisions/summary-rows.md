@@ -55,3 +55,12 @@ first row, I wrote a table that only they refuse, and added it to the tests. The
 
 Variants of the two example files, 65 and 41, and 41 of a statistic's input, were read correctly or refused. One had the wrong cause: a row of units was called a row without an identifier, which
 `--on-invalid skip` cannot pass. Such a row is an invalid record again, and `ARowOfUnitsIsAnInvalidRecordInsteadOfASummary` fails without that.
+
+## Rules in 0.5.0
+
+Each row of a statistic's input must be one record. The fourth of `3`, `5`, `4`, `12` is a subtotal or a patient, and nothing in these
+cells says which, so sums and means refuse a table only if chance does not explain them. Two declarations exclude a summary whatever its order or rounding:
+
+- **Identifiers.** If most rows have one such as `P17`, a row is refused whose cell there is empty, a word such as `North`, a phrase or
+  `P1P2P3`. That column is the one of `--id-column`. Otherwise it is the first with distinct codes or serial numbers among the first four, to the left of the numbers that are read.
+- **Ranges.** A sum above the input's `max` is invalid, so declare the greatest value of one record.

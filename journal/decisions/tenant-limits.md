@@ -90,3 +90,22 @@ coordinator counts the inputs of open jobs, but not earlier repeated or abandone
 Work that has passed the check can exceed a storage quota: admitted jobs finish, and concurrent
 uploads do not count each other. With default quotas, a tenant's jobs get `DISK_FULL` once it
 stores more than the stores have left.
+
+## Rules in 0.5.0
+
+| What | Limit |
+|---|---|
+| Jobs in etcd, per shard | 250,000. Only tenants above an equal share are refused |
+| A tenant's request | 128 MiB, uncompressed, with 16,384 fields |
+| Memory of a gateway's calls | 2 GiB, of which a tenant may use half of what the others leave |
+| Partly received requests on a gateway | 1 GiB, estimated from the sockets' byte counts. Above that, the tenant that holds the most loses a connection, and its clients repeat their calls. gRPC cancels any call at 2 GiB |
+| Connections to a gateway | 8,192, or half of its file descriptors. Above that, the tenant with the most loses its least recently used one |
+| Memory of a compilation | 512 MiB in each of two child processes. One process at a time may use 4 GiB or half of the machine's memory, and beyond that gets `LIMIT_EXCEEDED` |
+| Calls on one connection | 2,048. Others wait in the client's gRPC library, and a client that ignores the limit loses the connection |
+| A connection to a gateway | 10 s until its first byte, 1 to 2 minutes idle, and 10 minutes in all. Its calls in progress then finish, and new ones use another connection |
+| A call's wait for its client | 600 s in all (`transfer_timeout_s`), and longer while its transfer keeps up 8 kB/s. Each key and each part of a job is one call |
+| A stored object | 512 MiB |
+
+A tenant has at most 1,024 circuits, and a generation at most 4,096 keys of 512 MiB each. It can have 8 key uploads in
+progress. The upload of a job may take 24 hours, with at most 5 minutes between two parts. If a part fails and is not
+repeated within 10 s, the upload ends once another job needs its quota.

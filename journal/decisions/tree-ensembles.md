@@ -154,3 +154,17 @@ Concrete ML scored 0.036 records per second on 20 trees (M, [model-conversion](m
 
 XGBoost 3.2 stores the categories `x`, `yé`, `z` as the four bytes of `xyé`, with offsets that count characters. Its own predictions then depend on
 the order of a frame's categories. Such a model is refused, because no circuit can follow it.
+
+## Rules in 0.5.0
+
+A `tree_ensemble` has two layouts of its own, which use the same instructions and the same verifier. Each batch size takes the one with the least
+estimated time, or the grid if no worker has the memory for columns. The passes above compile the rest of the circuit in columns, from the trees' outputs and their verified errors.
+
+| Layout | Suits | Inputs | Evaluation |
+|---|---|---|---|
+| Grid | Up to about 64 records of a large model, under `auto`, with up to 31 conditions per leaf | Shuffled copies of the result of each distinct comparison | Each lane is a leaf. Two sparse matrices count the splits at which a record leaves its path, and a polynomial maps 0 to 1 and other counts to 0 |
+| Columns | Larger batches, fixed sets, statistics of a batch | Each feature's rank among its thresholds, as 1, 2 or 4 digits in thermometer code, with one ciphertext per bit | Each slot is a record. A comparison is one product, and is shared between trees as far as memory allows. Subtrees of height 3 take one relinearization |
+
+In columns, 8 features share each ciphertext if the batch leaves room, or more to keep a chunk within 120 MB. That divides
+the records per chunk: a model of more than about 40 features is slower per record. A grid of a large model holds one record per chunk, and so
+no known answer. The columns are one stage with all their keys, and a stage of the grid has the keys of one matrix.

@@ -182,3 +182,19 @@ program, the built-in parameter sets' tables (18 MB at `full`), and about 100 Mi
 tables. Larger caches are charged to the workspace. A transfer may add one key segment in each direction.
 
 Evicted keys' pages are kept for their successors, so the resident set does not shrink below its peak.
+
+## Rules in 0.5.0
+
+A worker enforces its own two memory budgets, whatever the scheduler believes. The **key budget** holds evaluation keys.
+The **workspace budget**, by default a third of that, holds ciphertexts and encoded constants. Beyond them, the process
+needs only its program, tables, about 100 MiB of cached plans, and up to 32 MiB per thread for provisional jobs' inputs.
+
+A task **leases** the part of each key that it reads, called a **slice**, and reserves its workspace at the same time.
+Missing slices come from a peer or the stores while other tasks compute. Slices stay after their lease until the memory
+is needed. If a task's keys exceed the budget, the worker streams them stage by stage. Intermediate values move to disk
+when a task needs their memory.
+
+Under the default workspace budget, a task that does not fit runs alone and borrows the excess from the key budget. That
+evicts keys, and counts as resident key bytes. A job gets `EXCEEDS_BUDGET` at submission if the two budgets together
+cannot hold its task and one stage's keys. Constants and checks that the workspace evicts stay in the unused part of the
+key budget, until keys need it. Small checks have a reserve too. An explicit workspace budget is never exceeded.

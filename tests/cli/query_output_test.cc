@@ -49,7 +49,9 @@ TEST(QueryOutputTest, SkipsTheRulesAndFootersOfEachClient) {
            "+-----+\n| sex |\n+-----+\n| F   |\n| X   |\n+-----+\n(2 rows)\n",
            "sex\nF\nX\n(2 sat\u0131r)\n",
            " sex \n─────\n F\n X\n(2 rows)\n",
+           "BEGIN\nsex\nF\nX\nCOMMIT\n",
            // mysql
+           "sex\nF\nX\n2 rows in set\n\nBye\n",
            "+------+\n| sex  |\n+------+\n| F    |\n| X    |\n+------+\n2 rows in set (0.00 sec)\n",
            "sex,age\nF,61\nX,48\n2 rows in set, 1 warning (0.00 sec)\n",
            // sqlcmd and SQL Server Management Studio
@@ -118,8 +120,8 @@ TEST(QueryOutputTest, NeverShiftsARecordThatResemblesThem) {
   EXPECT_THAT(ReadTexts("sex\n-\nF\n--\n").value().first_cells, ElementsAre("-", "F", "--"));
   EXPECT_THAT(ReadTexts("sex\nF\n---\nM\n(2 rows)\nF\n").value().first_cells,
               ElementsAre("F", "", "M", "", "F"));
-  EXPECT_THAT(ReadTexts("sex\nRow 7\n(7 days)\n").value().first_cells,
-              ElementsAre("Row 7", "(7 days)"));
+  EXPECT_THAT(ReadTexts("sex\nRow 7\n(7 days)\nF\n").value().first_cells,
+              ElementsAre("Row 7", "(7 days)", "F"));
   EXPECT_THAT(std::string(ReadTexts("sex\n---\nF\n---\nM\n").status().message()),
               HasSubstr("rows 2 and 4 may be rules, or records"));
   TableSchema schema = kGroupSchema;
@@ -131,16 +133,57 @@ TEST(QueryOutputTest, NeverShiftsARecordThatResemblesThem) {
 }
 
 TEST(QueryOutputTest, RefusesALastUnknownCategoryThatMayBeAFooter) {
-  for (const char* footer : {"2 sor", "Anzahl=2", "Treffer: 2\nEnde", "共2条", "(2 rows)\nBye"}) {
+  for (const char* footer : {"2 sor", "Anzahl=2", "Treffer: 2\nEnde", "共2条", "(2 rows)\nEnde"}) {
     const std::string content = fmt::format("sex\nF\nX\n{}\n", footer);
     EXPECT_THAT(std::string(ReadTexts(content).status().message()),
                 HasSubstr("may be a database client's footer"))
         << content;
     EXPECT_TRUE(ReadTexts(content, kGroupSchema, {.may_have_summary_rows = false}).ok());
   }
-  for (const char* content : {"sex\nF\nX\nType 2\nM\n", "sex\nF\nX\nType 4\n", "sex\nF\nX\nC2\n",
-                              "sex\nF\nX\n2.5 mg\n", "sex,age\nF,61\nX,48\nType 2,50\n"}) {
+  for (const char* content :
+       {"sex\nF\nX\nType 2\nM\n", "sex\nType 1\nF\nType 4\n", "sex\nF\nX\nC2\n",
+        "sex\n5 mg\nF\n2.5 mg\n", "sex,age\nF,61\nX,48\nType 2,50\n"}) {
     EXPECT_EQ(ReadTexts(content).status(), absl::OkStatus()) << content;
+  }
+}
+
+TEST(QueryOutputTest, RefusesAnUnlistedFooterWithoutACount) {
+  for (const char* content : {
+           "sex\nF\nX\nM\nDISCARD ALL\n",
+           "sex\nF\nX\nM\nVACUUM\n",
+           "sex\nF\nM\nParse error near line 9: no such column: a\n  select a;\n",
+           "sex\nF\nM\nMemory Used:     107472 (max 107600) bytes\n",
+           "sex\nF\nM\nQuery executed successfully\n",
+           "sex\nF\nM\nOk.\n",
+           "sex\nF\nM\nsqlite>\n",
+           "sex\nF\nM\nhospital=#\n",
+           "sex\nF\nM\n查询成功\n",
+           "sex,note\nF,a\nM,b\nDone,\n",
+           // The records have spaces too, but an empty line or a rule shows a client's format.
+           "sex\nnot stated\nM\n\nAbfrage beendet\n",
+           "sex\n---\nnot stated\nM\nAbfrage beendet\n",
+           "sex\nnot stated\nM\nStatement processed.\n",
+           // The count excludes the line above it.
+           "sex\nF\nM\nWarnung\n\n(2 rows affected)\n",
+       }) {
+    EXPECT_THAT(std::string(ReadTexts(content).status().message()),
+                HasSubstr("may be a database client's footer"))
+        << content;
+    EXPECT_TRUE(ReadTexts(content, kGroupSchema, {.may_have_summary_rows = false}).ok());
+  }
+}
+
+TEST(QueryOutputTest, ReadsALastUnknownCategoryThatResemblesTheRecords) {
+  for (const char* category :
+       {"X", "Other", "non-binary", "E11.9", "AB+", "männlich", "Not stated"}) {
+    for (const char* first_rows : {"sex\nF\nM\n", "sex\n---\nF\nM\n", "sex\nF\n\n"}) {
+      EXPECT_THAT(ReadTexts(fmt::format("{}{}\n", first_rows, category)).value().first_cells,
+                  ElementsAre("F", ::testing::_, category));
+    }
+  }
+  for (const char* content : {"sex\nnot stated\nF\nTotal knee replacement\n", "sex\nOK\nF\nOK\n",
+                              " sex \n-----\n F\n M\n no answer\n(3 rows)\n"}) {
+    EXPECT_EQ(ReadTexts(content).value().first_cells.size(), 3) << content;
   }
 }
 

@@ -144,6 +144,7 @@ TableReader::TableReader(std::string path, CsvFile file, TableLayout layout,
   if (may_have_summary_rows_ && layout_.is_per_batch) summary_row_check_.emplace(summary_layout_);
   if (may_have_summary_rows_ && layout_.imputes_missing_values) {
     heading_row_check_.emplace(layout_);
+    if (layout_.text_columns.contains(0)) footer_check_.emplace(layout_);
   }
   empty_record_.cells.resize(layout_.width);
 }
@@ -174,7 +175,9 @@ absl::Status TableReader::FindNextRow() {
     const QueryLine line = ClassifyRow(*row);
     const bool has_cells = line == QueryLine::kNone && row->GetWidth() > 0;
     const SkippedRows::Row skipped_row{row->number, has_cells ? "title" : GetSkipReason(line)};
-    follows_footer_ |= line == QueryLine::kFooter && record_count_ > 0;
+    if (footer_check_ && !has_cells && row->number >= layout_.first_record_row) {
+      footer_check_->AddSkippedRow(*row, line);
+    }
     if (row->number < layout_.first_record_row) {
       skipped_rows_.Add(skipped_row);
       if (heading_row_check_) heading_row_check_->AddTitle(*row);
@@ -228,8 +231,8 @@ absl::Status TableReader::CheckRow(const CsvRow& row) {
     return MakeError(ErrorCode::kInvalidInput, fmt::format("row {} {}", row.number, problem));
   }
   if (decimal_separator_check_) decimal_separator_check_->AddRecord(row);
+  if (footer_check_) footer_check_->AddRecord(row, empty_record_count_);
   if (heading_row_check_) {
-    UpdateFooterError(row);
     KL_RETURN_IF_ERROR(heading_row_check_->AddRecord(row, row.number == 1 && starts_with_record_));
   }
   const client::TableRow cells{row.number, row.cells};
@@ -242,32 +245,13 @@ absl::Status TableReader::CheckRow(const CsvRow& row) {
   return summary_row_check_->AddRecord(cells, numbers_);
 }
 
-// No list of footers is complete, but in any language one states the count of the records above it,
-// or follows another footer.
-void TableReader::UpdateFooterError(const CsvRow& row) {
-  const std::string& cell = row.cells[0];
-  if (row.GetWidth() > 1 || !layout_.text_columns.contains(0) || layout_.IsCategory(0, cell) ||
-      IsDataCell(cell)) {
-    follows_footer_ = false;
-    footer_error_ = absl::OkStatus();
-  } else if (footer_error_.ok() &&
-             (follows_footer_ ||
-              ContainsRowCount(cell, record_count_, record_count_ + empty_record_count_))) {
-    footer_error_ = MakeError(
-        ErrorCode::kInvalidInput,
-        fmt::format("row {} has {}, which may be a database client's footer or an unknown "
-                    "category; remove it, or pass --no-summary-rows for a record",
-                    row.number, QuoteText(cell)));
-  }
-}
-
 absl::Status TableReader::Finish(const SkippedRows& trailing_rows) {
   // Spreadsheets save empty rows below a table, where they shift no record.
   empty_record_count_ -= trailing_rows.count;
   skipped_rows_.Merge(trailing_rows);
   if (decimal_separator_check_) KL_RETURN_IF_ERROR(decimal_separator_check_->Finish());
   if (heading_row_check_) KL_RETURN_IF_ERROR(heading_row_check_->Finish());
-  KL_RETURN_IF_ERROR(footer_error_);
+  if (footer_check_) KL_RETURN_IF_ERROR(footer_check_->Finish());
   return summary_row_check_ ? summary_row_check_->Finish() : absl::OkStatus();
 }
 

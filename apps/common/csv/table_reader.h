@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "apps/common/csv/footer_check.h"
 #include "apps/common/csv/heading_row_check.h"
 #include "apps/common/csv/query_output.h"
 #include "apps/common/csv/row_reader.h"
@@ -89,7 +90,6 @@ class TableReader {
   // Whether `row`, which is empty or a `line` of a database client, may stand for a record.
   bool MayBeEmptyRecord(const CsvRow& row, QueryLine line) const;
   absl::Status CheckRow(const CsvRow& row);
-  void UpdateFooterError(const CsvRow& row);
   // Skips the last empty records, which are `trailing_rows`, and completes the checks.
   absl::Status Finish(const SkippedRows& trailing_rows);
 
@@ -108,13 +108,10 @@ class TableReader {
   // The current row's numbers, for that check.
   std::vector<double> numbers_;
   std::optional<HeadingRowCheck> heading_row_check_;
+  std::optional<FooterCheck> footer_check_;
   SkippedRows skipped_rows_;
   // The number of the plain rule below the header, if it may also be a record. Otherwise 0.
   uint64_t underline_row_ = 0;
-  // Whether a footer has followed the last record with a number or a declared category.
-  bool follows_footer_ = false;
-  // For the first unknown category since that record that may be an unrecognized footer.
-  absl::Status footer_error_;
   // Of the records returned.
   uint64_t record_count_ = 0;
 

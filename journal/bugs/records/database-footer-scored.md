@@ -64,3 +64,26 @@ appears in `unknown_category_counts`. The samples of the further clients are fro
 
 **Tests.** `RefusesALastUnknownCategoryThatMayBeAFooter` and the new cases of `SkipsTheRulesAndFootersOfEachClient` fail without the fix. `NeverShiftsARecordThatResemblesThem` had
 required that `2 records` is scored, and now has `Row 7`.
+
+## Footers without a count
+
+I ran real clients on one column, with their timers, statistics, transactions and errors: sqlite3 (86 outputs), DuckDB (33), psql (57) and mysql (33). 13 of the 209 still
+gave extra patients: `COMMIT`, `VACUUM`, `DISCARD ALL`, error messages, and 30 lines of sqlite's `.stats`. sqlcmd, SQL*Plus and Db2 need servers that I could not run.
+
+| Option | Verdict |
+|---|---|
+| Add these strings | The fourth such round |
+| Refuse every last unknown category | `F`, `M`, `X` is an ordinary file |
+| Skip a doubtful line | It may be a patient |
+| Accept a last unknown category only if it resembles the records | Chosen. An incomplete list then costs a refusal instead of an answer, except for single words |
+
+`FooterCheck` looks at the unknown categories below the last row that is certainly a record. One is refused if it has a space, punctuation or a script that no record above has, or any of those
+after a rule or an empty line. A text that occurs above, or that a footer counts, is a record. I first refused `Not stated` too, which an existing test caught.
+Of the 209 outputs, 108 now give the right scores, up from 88, and 101 are refused with their cause.
+
+**Cost.** A last patient with an unknown phrase, below records of one word, needs `--no-summary-rows`.
+
+**What no check can decide.** An unlisted message with no count that has the records' form, such as `Fertig` below `F` and `M`, is the same bytes as a patient. It gets
+the last output row, shifts nobody, and appears in `unknown_category_counts`.
+
+**Tests.** `RefusesAnUnlistedFooterWithoutACount` fails without the fix. Three older cases ended in an unknown phrase, and now have a similar record above it or a record below it.

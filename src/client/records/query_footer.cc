@@ -22,6 +22,9 @@ constexpr std::string_view kStatusPrefixes[] = {
     "PL/SQL procedure ", "Disconnected from Oracle", "Query OK", "Query complete ",
     "Successfully run. ", "DB20000I "};
 
+// mysql's last line, and psql's after a transaction.
+constexpr std::string_view kClosingWords[] = {"Bye", "COMMIT", "ROLLBACK"};
+
 // psql's command tags, which precede a row count.
 constexpr std::string_view kCommandTags[] = {"SELECT", "COPY", "FETCH"};
 
@@ -93,7 +96,7 @@ bool HasElapsedTime(std::string_view line, std::span<const std::string> words) {
 
 bool IsQueryFooter(std::string_view line) {
   // Numbers, identifiers and most categories take this exit.
-  if (std::ranges::all_of(line, absl::ascii_isgraph)) return false;
+  if (std::ranges::all_of(line, absl::ascii_isgraph)) return Contains(kClosingWords, line);
   const auto is_prefix = [line](std::string_view prefix) { return line.starts_with(prefix); };
   if (std::ranges::any_of(kStatusPrefixes, is_prefix)) return true;
   if (std::ranges::none_of(line, absl::ascii_isdigit)) return false;

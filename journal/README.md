@@ -545,6 +545,8 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [Two upgrades of the same disks could give different stamps](bugs/store/stamp-depends-on-a-random-incarnation.md)
 - [An expiry removed intact snapshots and kept a damaged one](bugs/backup/expiry-keeps-damaged-snapshot.md)
 - [After two lost store disks, an expiry removes the only copy of a result](bugs/backup/expiry-after-two-lost-disks.md)
+- [A merged tombstone and an expired audit log hid a lost job from the backups](bugs/backup/loss-hidden-by-merge-and-audit-retention.md)
+- [W9: the upgrade accepted a group from after an undone restore if no object was missing](bugs/backup/upgrade-accepts-group-of-undone-restore.md)
 - [The restore of a full group to disks of the same size sometimes lacks space](bugs/backup/restore-of-full-group-lacks-space.md)
 - [Leads on backups and restores](bugs/backup/leads.md)
 - [Two costs of key selection](bugs/compiler/costly-key-selection.md)

@@ -87,6 +87,39 @@ std::optional<v1::History> FindLegacyHistory(const store::DiskStates& states) {
   return FindMajorityHistory(histories).value_or(std::nullopt);
 }
 
+absl::Status MakeUpgradeRefusal(std::string_view reason) {
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   fmt::format("the disks were not upgraded, because {}", reason));
+}
+
+// `histories` are those of the disks, by group. Group 0 has the records of its restores.
+absl::Status CheckNoRestoreBetween(const std::map<uint32_t, v1::History>& histories,
+                                   const StoreInventory& inventory) {
+  std::map<uint32_t, v1::History> restored_histories;
+  if (!inventory.restores.empty()) {
+    restored_histories = migration::ReadRestoredHistories(inventory.restores.rbegin()->second);
+  }
+  for (const auto& [index, history] : histories) {
+    const auto restored = restored_histories.find(index);
+    const bool is_restored = restored != restored_histories.end();
+    if (is_restored && IsSameHistory(history, restored->second)) continue;
+    const bool precedes_restore =
+        is_restored && history.creation_unix_ms() <= restored->second.creation_unix_ms();
+    // Disks that were added, or that replaced lost ones, have no earlier tenant's creation.
+    const auto first_tenant = inventory.first_tenant_unix_ms_by_group.find(index);
+    const bool follows_other_restore =
+        first_tenant != inventory.first_tenant_unix_ms_by_group.end() &&
+        first_tenant->second < history.creation_unix_ms();
+    if (!precedes_restore && !follows_other_restore) continue;
+    return MakeUpgradeRefusal(fmt::format(
+        "a restore lies between those of store groups 0 and {}; stop the cluster, and put back the "
+        "data directories that belong together. To keep this combination, back it up and restore "
+        "that backup",
+        index));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<uint64_t> AssignDiskIdentities(const ClusterClient& cluster,
@@ -133,31 +166,20 @@ absl::Status CheckLegacyDisksBelongTogether(const ClusterClient& cluster,
     histories[group.index()] = *history;
   }
   KL_ASSIGN_OR_RETURN(const StoreInventory inventory, TakeStoreInventory(cluster));
-  if (!inventory.restores.empty()) {
-    for (const auto& [index, restored] :
-         migration::ReadRestoredHistories(inventory.restores.rbegin()->second)) {
-      const auto history = histories.find(index);
-      // Later disks have replaced lost ones.
-      if (history == histories.end() || IsSameHistory(history->second, restored) ||
-          history->second.creation_unix_ms() > restored.creation_unix_ms()) {
-        continue;
-      }
-      return MakeError(ErrorCode::kFailedPrecondition,
-                       fmt::format("the disks were not upgraded, because a restore lies between "
-                                   "those of store groups 0 and {}; stop the cluster, and put back "
-                                   "the data directories that belong together",
-                                   index));
-    }
+  KL_RETURN_IF_ERROR(CheckNoRestoreBetween(histories, inventory));
+  if (!inventory.missing_summary.empty()) {
+    return MakeUpgradeRefusal(fmt::format(
+        "the stores lack {}. If a restore lies between some of the stores' and metadata nodes' "
+        "disks, stop the cluster, and put back the data directories that belong together. "
+        "Otherwise restore a backup, or delete or replace what refers to those objects, and repeat "
+        "this command",
+        inventory.missing_summary));
   }
-  if (inventory.missing_summary.empty()) return absl::OkStatus();
-  return MakeError(
-      ErrorCode::kFailedPrecondition,
-      fmt::format(
-          "the disks were not upgraded, because the stores lack {}. If a restore lies "
-          "between some of the stores' and metadata nodes' disks, stop the cluster, and put "
-          "back the data directories that belong together. Otherwise restore a backup, or "
-          "delete or replace what refers to those objects, and repeat this command",
-          inventory.missing_summary));
+  if (inventory.inherited_job_summary.empty()) return absl::OkStatus();
+  return MakeUpgradeRefusal(
+      fmt::format("a store group has jobs from before their tenants were created again, as after "
+                  "an undone restore: {}. Delete them, and repeat this command",
+                  inventory.inherited_job_summary));
 }
 
 absl::Status CheckRestoreEpochRecorded(const v1::StoreGroup& group) {

@@ -137,6 +137,35 @@ TEST_F(BackupAfterOldDiskTest, AnExpiryKeepsTheOnlyCopyOfALostResult) {
   EXPECT_EQ(tenant_.VerifyResult(batch), absl::OkStatus());
 }
 
+TEST_F(BackupAfterOldDiskTest, ALossIsReportedAfterAMergeAndTheAuditRetention) {
+  TakeSnapshots({"store-1"});
+  StopNodes({"store-0"});
+  const TestBatch batch = RunJob(tenant_);
+  ThrowIfError(BackUpTo(backup_));
+  ReplaceDisks({"store-1"}, {"store-2"});
+  MergeTombstones();
+  EXPECT_THAT(BackUpAndDescribeLosses(), HasSubstr(batch.GetJobId()));
+  EXPECT_THAT(deployment::ExpireBackup(backup_, 1).value().kept_ids,
+              ElementsAre("000001", "000002"));
+  EXPECT_THAT(deployment::VerifyBackup(backup_).status(), HasCode(ErrorCode::kDataLoss));
+}
+
+TEST_F(BackupAfterOldDiskTest, AJobPastItsRetentionIsNoLossAfterAMergeAndTheAuditRetention) {
+  ThrowIfError(BackUpTo(backup_));
+  MergeTombstones();
+  const auto set_retention = [&](uint64_t retention_s) {
+    v1::UpdateTenantRequest request;
+    request.set_name("north");
+    request.mutable_settings()->set_retention_s(retention_s);
+    ThrowIfError(cluster_.GetClient().UpdateTenant(request).status());
+  };
+  set_retention(3600);
+  EXPECT_THAT(BackUpAndDescribeLosses(), HasSubstr("may have been deleted"));
+  set_retention(1);
+  absl::SleepFor(absl::Seconds(1));
+  EXPECT_EQ(BackUpAndDescribeLosses(), "");
+}
+
 TEST_F(BackupAfterOldDiskTest, EachKindOfLostObjectIsReportedUntilItsSnapshotIsRemoved) {
   ThrowIfError(BackUpTo(backup_));
   const auto later = deployment::BackUpCluster(cluster_.GetClient(), backup_).value();

@@ -7,6 +7,7 @@ from archives import check_result, extract_archive, get_selected_archive
 from undone_restore_fixture import CIRCUIT
 
 GROUP_1 = "store-[345]"
+MIXED_GROUPS = "a restore lies between those of store groups 0 and 1"
 UP = ["cluster", "up", "cluster"]
 
 
@@ -28,6 +29,14 @@ def check_refusal(commands, expected_text):
         assert expected_text in error["message"], error
 
 
+def delete_jobs_without_results(commands, homes):
+    missing_objects = (commands.directory / "cluster/missing-objects.txt").read_text()
+    for home in homes:
+        for job_id in list_job_ids(commands, home):
+            if job_id in missing_objects:
+                commands.run("job", "delete", job_id, "--home", home)
+
+
 def check_upgrade(commands):
     commands.run(*UP)
     commands.run("cluster", "upgrade", "cluster")
@@ -41,24 +50,38 @@ def check_upgrade(commands):
 
 class UndoneRestoreTest(unittest.TestCase):
     def test_a_group_from_the_other_side_is_refused_until_the_right_one_is_back(self):
-        for side, other_side, expected_text in [
-            ("before", "after", "the stores lack"),
-            ("after", "before", "a restore lies between those of store groups 0 and 1"),
-        ]:
+        for side, other_side in [("before", "after"), ("after", "before")]:
             with self.subTest(side), extract_archive(get_selected_archive()) as commands:
                 install_data(commands, side)
                 install_data(commands, other_side, GROUP_1)
-                check_refusal(commands, expected_text)
+                check_refusal(commands, MIXED_GROUPS)
                 commands.run("cluster", "down", "cluster")
                 install_data(commands, side, GROUP_1)
                 check_upgrade(commands)
+
+    def test_a_group_from_after_the_restore_is_refused_if_no_object_is_missing(self):
+        with extract_archive(get_selected_archive()) as commands:
+            install_data(commands, "before")
+            install_data(commands, "after", GROUP_1)
+            commands.run(*UP, expect_success=False)
+            delete_jobs_without_results(commands, ["north", "south"])
+            check_refusal(commands, MIXED_GROUPS)
+
+            # The remedy that the refusal names for a wrong clock.
+            job_ids = list_job_ids(commands, "south")
+            commands.run("cluster", "backup", "cluster", "--output=backup")
+            commands.run("cluster", "down", "cluster")
+            shutil.rmtree(commands.directory / "cluster/data")
+            commands.run("cluster", "restore", "cluster", "--input=backup")
+            commands.run("cluster", "upgrade", "cluster")
+            assert list_job_ids(commands, "south") == job_ids
 
     def test_mixed_groups_are_refused_after_the_loss_of_all_metadata(self):
         with extract_archive(get_selected_archive()) as commands:
             install_data(commands, "before", "store-*")
             install_data(commands, "after", GROUP_1)
             (commands.directory / "cluster/initialized").unlink()
-            check_refusal(commands, "the stores lack")
+            check_refusal(commands, MIXED_GROUPS)
             commands.run("cluster", "down", "cluster")
             install_data(commands, "before", GROUP_1)
             check_upgrade(commands)
@@ -67,7 +90,12 @@ class UndoneRestoreTest(unittest.TestCase):
         with extract_archive(get_selected_archive()) as commands:
             install_data(commands, "undone")
             check_refusal(commands, "missing-objects.txt")
-            for home in commands.directory.glob("later-*"):
+            homes = list(commands.directory.glob("later-*"))
+            delete_jobs_without_results(commands, homes)
+            check_refusal(commands, "from before their tenants were created again")
+            inherited_jobs = (commands.directory / "cluster/inherited-jobs.txt").read_text()
+            for home in homes:
                 for job_id in list_job_ids(commands, home):
+                    assert job_id in inherited_jobs, job_id
                     commands.run("job", "delete", job_id, "--home", home)
             check_upgrade(commands)

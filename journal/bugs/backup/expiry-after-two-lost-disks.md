@@ -53,4 +53,4 @@ audit log is flushed and copied last. `DeletionsDuringBackupsAreNoLoss` checks t
 | Refuse the backup | The work since the loss would have no backup either |
 | Compare at each restore and expiry | It reads every snapshot, and sees less: merges and the audit retention remove evidence meanwhile |
 
-**Limit.** A loss is hidden if, between two backups, the job's tombstones are merged and the audit retention also passes the first backup.
+**Limit.** A loss was hidden if, between two backups, the job's tombstones were merged and the audit retention also passed the first backup. [That is fixed](loss-hidden-by-merge-and-audit-retention.md).

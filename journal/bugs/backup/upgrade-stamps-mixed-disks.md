@@ -21,7 +21,7 @@ so that the checks precede the stamp there too.
 **Limits.**
 
 - Unstamped disks serve between the start of the nodes and the refusal, as they did under their release.
-- A group from after an undone restore passes if no object is missing. Its jobs then have their results.
+- A group from after an undone restore passed if no object was missing. [That is fixed](upgrade-accepts-group-of-undone-restore.md).
 - A cluster in which some group serves only after its stamp, because no two of its disks share an identifier, is not checked.
 - A cluster that lost objects for another reason must delete what refers to them first. Its backups were refused already.
 

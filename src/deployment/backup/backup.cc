@@ -22,6 +22,7 @@
 #include "deployment/backup/generation_evidence.h"
 #include "deployment/backup/job_ranges.h"
 #include "deployment/backup/snapshot_losses.h"
+#include "deployment/backup/tenant_creations.h"
 #include "deployment/disk_identities.h"
 #include "deployment/store_connection.h"
 #include "runtime/blocking.h"
@@ -37,7 +38,8 @@ using store::ObjectKind;
 constexpr char kNameLimit[] = "\xff";
 // Release 0.4.0 left an object here for each backup.
 constexpr char kLegacyMarkerRoot[] = "~backups/";
-// These two are in the cluster directory.
+// These three are in the cluster directory.
+constexpr char kInheritedJobFile[] = "inherited-jobs.txt";
 constexpr char kMissingObjectFile[] = "missing-objects.txt";
 constexpr char kInventoryDirectory[] = "inventory";
 
@@ -82,18 +84,23 @@ absl::Status CheckSameLocations(const v1::GetShardResponse& first,
   return absl::OkStatus();
 }
 
-// Returns a summary of the objects that `backup` lacks, or the empty string, and writes the list.
-absl::StatusOr<std::string> ReportMissingObjects(const BackupContents& backup,
-                                                 const ClusterDirectory& cluster) {
-  KL_ASSIGN_OR_RETURN(const std::vector<std::string> missing, backup.ListMissingObjects());
-  const std::filesystem::path path = cluster.GetPath() / kMissingObjectFile;
-  if (missing.empty()) {
+// Returns a summary of `descriptions`, or the empty string, and writes the whole list to `path`.
+absl::StatusOr<std::string> WriteReport(const std::filesystem::path& path,
+                                        const std::vector<std::string>& descriptions) {
+  if (descriptions.empty()) {
     std::error_code ignored;
     std::filesystem::remove(path, ignored);
     return "";
   }
-  KL_RETURN_IF_ERROR(WriteFileAtomically(path, fmt::format("{}\n", fmt::join(missing, "\n"))));
-  return fmt::format("{}; {} lists all", SummarizeDescriptions(missing), QuoteText(path.string()));
+  KL_RETURN_IF_ERROR(WriteFileAtomically(path, fmt::format("{}\n", fmt::join(descriptions, "\n"))));
+  return fmt::format("{}; {} lists all", SummarizeDescriptions(descriptions),
+                     QuoteText(path.string()));
+}
+
+absl::StatusOr<std::string> ReportMissingObjects(const BackupContents& backup,
+                                                 const ClusterDirectory& cluster) {
+  KL_ASSIGN_OR_RETURN(const std::vector<std::string> missing, backup.ListMissingObjects());
+  return WriteReport(cluster.GetPath() / kMissingObjectFile, missing);
 }
 
 absl::Status CheckIsComplete(const BackupContents& backup, const ClusterDirectory& cluster) {
@@ -343,6 +350,11 @@ absl::StatusOr<StoreInventory> TakeStoreInventory(const ClusterClient& cluster) 
   StoreInventory inventory{.restores = contents.GetRestores()};
   KL_ASSIGN_OR_RETURN(inventory.missing_summary,
                       ReportMissingObjects(contents, cluster.GetDirectory()));
+  KL_ASSIGN_OR_RETURN(TenantCreations creations, ReadTenantCreations(contents));
+  inventory.first_tenant_unix_ms_by_group = std::move(creations.first_unix_ms_by_group);
+  KL_ASSIGN_OR_RETURN(
+      inventory.inherited_job_summary,
+      WriteReport(cluster.GetDirectory().GetPath() / kInheritedJobFile, creations.inherited_jobs));
   return inventory;
 }
 

@@ -36,6 +36,10 @@ struct StoreInventory {
   std::string missing_summary;
   // As in BackupContents.
   std::map<std::string, v1::RestoreRecord> restores;
+  // As in TenantCreations.
+  std::map<uint32_t, uint64_t> first_tenant_unix_ms_by_group;
+  // Describes TenantCreations::inherited_jobs. Empty if there are none.
+  std::string inherited_job_summary;
 };
 
 // Scans a running cluster as a backup does, but reads only the records, and keeps no copy.

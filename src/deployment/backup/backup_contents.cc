@@ -217,6 +217,14 @@ bool BackupContents::IsDeleted(uint32_t group, const std::string& name) const {
   return IsRangeDeleted(group, name, store::GetNameSuccessor(name));
 }
 
+bool BackupContents::HasOwnTombstone(const std::string& name) const {
+  const std::string end = store::GetNameSuccessor(name);
+  return std::ranges::any_of(tombstones_, [&](const auto& group) {
+    const auto range = group.second.find(end);
+    return range != group.second.end() && range->second == name;
+  });
+}
+
 bool BackupContents::IsRecordOfDeletedJob(const std::string& name) const {
   if (store::GetObjectKind(name) != store::ObjectKind::kJobRecord) return false;
   const auto tenant = tenants_.find(GetTenantOfObject(name));

@@ -43,6 +43,8 @@ class BackupContents {
   bool IsRangeDeleted(uint32_t group, const std::string& begin, const std::string& end) const;
   bool IsRangeDeletedInAnyGroup(const std::string& begin, const std::string& end) const;
   bool IsDeleted(uint32_t group, const std::string& name) const;
+  // Whether a tombstone covers `name` and no other name, so that it is not a merged one.
+  bool HasOwnTombstone(const std::string& name) const;
   // Whether `name` is a job's record that has a tombstone in any of its tenant's home groups. A
   // deletion during the backup may have reached only some of them before their scans.
   bool IsRecordOfDeletedJob(const std::string& name) const;

@@ -23,13 +23,13 @@ std::string FormatAuditBound(const std::string& tenant_id, uint64_t sequence) {
   return fmt::format("{}{:016x}", GetAuditPrefix(tenant_id), sequence);
 }
 
-// Only the audit log proves the deletion of a job, because merged tombstones also cover the names
-// of lost jobs. The tombstones of keys and circuits are never merged.
+// A job counts as lost unless its deletion is proved: by an audit event, by a tombstone of its own,
+// or by the end of its retention period. A merged tombstone proves nothing, because it also covers
+// the names of lost jobs. The tombstones of keys and circuits are never merged.
 class SnapshotComparison {
  public:
-  // If `is_repeated`, `earlier` is known to have had lost objects, so no job's tombstone counts.
-  SnapshotComparison(const BackupContents& earlier, const BackupContents& later, bool is_repeated)
-      : earlier_(earlier), later_(later), is_repeated_(is_repeated) {
+  SnapshotComparison(const BackupContents& earlier, const BackupContents& later)
+      : earlier_(earlier), later_(later) {
     for (const auto& usage : earlier.GetIndex().usage_snapshots()) {
       tenants_[usage.tenant_id()].first_deletion_sequence = usage.archived_audit_sequence() + 1;
     }
@@ -42,8 +42,12 @@ class SnapshotComparison {
         [&](uint32_t /*group*/, const v1::StoredObject& object) { return RemoveAudited(object); }));
     std::vector<std::string> descriptions;
     for (const auto& [tenant_id, tenant] : tenants_) {
+      const std::string_view note =
+          IsExpired(tenant_id, tenant.first_deletion_sequence)
+              ? " (which may have been deleted; that audit event would have expired)"
+              : "";
       for (const std::string& job_id : tenant.job_ids) {
-        descriptions.push_back(fmt::format("job {} of tenant {}", job_id, tenant_id));
+        descriptions.push_back(fmt::format("job {} of tenant {}{}", job_id, tenant_id, note));
       }
       if (tenant.sequences.empty()) continue;
       descriptions.push_back(
@@ -74,9 +78,10 @@ class SnapshotComparison {
     switch (store::GetObjectKind(name)) {
       case ObjectKind::kJobRecord: {
         Tenant& tenant = tenants_[tenant_id];
-        const bool may_lack_event =
-            !is_repeated_ && IsExpired(tenant_id, tenant.first_deletion_sequence);
-        if (may_lack_event && later_.IsRecordOfDeletedJob(name)) break;
+        if (IsExpired(tenant_id, tenant.first_deletion_sequence) &&
+            (later_.HasOwnTombstone(name) || IsDeletedByRetention(object))) {
+          break;
+        }
         tenant.job_ids.insert(name.substr(GetJobRecordPrefix(tenant_id).size()));
         break;
       }
@@ -93,6 +98,16 @@ class SnapshotComparison {
         break;
     }
     return absl::OkStatus();
+  }
+
+  // The retention would by now have deleted the job even if it had not been lost.
+  bool IsDeletedByRetention(const v1::StoredObject& record) const {
+    if (!later_.IsRecordOfDeletedJob(record.name())) return false;
+    const uint64_t retention_ms =
+        later_.GetTenants().at(GetTenantOfObject(record.name())).settings().retention_s() * 1000;
+    if (retention_ms == 0) return false;
+    const absl::StatusOr<v1::JobRecord> job = earlier_.ReadJobRecord(record);
+    return job.ok() && job->finished_unix_ms() + retention_ms <= later_.GetIndex().start_unix_ms();
   }
 
   absl::Status AddAuditEvents(const v1::StoredObject& object) {
@@ -139,7 +154,6 @@ class SnapshotComparison {
 
   const BackupContents& earlier_;
   const BackupContents& later_;
-  const bool is_repeated_;
   std::map<std::string, Tenant> tenants_;
   std::set<std::string> definition_names_;
 };
@@ -180,7 +194,7 @@ absl::StatusOr<std::vector<v1::SnapshotLoss>> FindLosses(const BackupDirectory& 
     if (!earlier) continue;
     if (!newest) newest = earlier->GetIndex();
     KL_ASSIGN_OR_RETURN(const std::vector<std::string> descriptions,
-                        SnapshotComparison(*earlier, next, is_repeated).DescribeLostObjects());
+                        SnapshotComparison(*earlier, next).DescribeLostObjects());
     if (descriptions.empty()) continue;
     losses.emplace_back().set_snapshot_id(id);
     losses.back().set_summary(SummarizeDescriptions(descriptions));

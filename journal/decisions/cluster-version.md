@@ -82,3 +82,12 @@ Jobs time out after at most 24 hours, so the test of open jobs sets the nodes' c
 That test's commands crashed about once in 300 under load. The cause was the library that shifts the clock: its `syscall` initialized a
 static variable, and a second thread that waits for such an initialization calls `syscall`, until its stack overflows. Two racing threads
 did not reproduce it in 200 runs, because the first must lose its core. With a sleep in the initialization, they did.
+
+## Rules in 0.5.0
+
+After a direct upgrade from 0.3.0 or earlier, `cluster upgrade` also deletes that release's remaining inputs, those of deleted tenants
+included. For that it needs a moment without an open job, and the authority's passphrase if it has one.
+
+A store's `set-aside/` may hold a directory that names no cluster,
+because its cluster was created before 0.4.0. It counts as this cluster's if it shares a tenant's first or last job, result or
+audit block with its group.

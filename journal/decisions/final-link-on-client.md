@@ -65,3 +65,18 @@ The mean creatinine of patients over 65 is a sum over `maximum(count, 10)`, with
 A circuit that does not ask for the link should run as written. This one would not run at all, so the division moves as a last resort, like the clamp of a rounded output.
 It shows the sum and the count to the holder of the secret, who could decrypt the records themselves. With `publish` or private weights that argument fails, and the circuit stays refused.
 The cost is one failed search before each compilation; `link="client"` skips it.
+
+## Rules in 0.5.0
+
+| An output that ends in | Example |
+|---|---|
+| `softmax`, `weighted_median` | |
+| A chain of `sigmoid`, `tanh`, `exp`, `interpolate` and arithmetic by single constants | `1 - 0.9 ** exp(z)` |
+| A sum of up to 32 such chains | The mean of a calibration's folds |
+| A division by an integer, or by its `maximum` with a constant | A subgroup's mean: its sum over `maximum(count, 10)` |
+
+A statistic of the batch that would otherwise be refused gets that division whatever `link` says, unless it has `publish` or is a model of the
+catalog. The floor of a count therefore hides no small subgroup from the holder of the secret.
+
+The holder of the secret can learn the link's argument and constants, also where the result is saturated. A `switch_key` output and a
+circuit with `publish` therefore ignore the field. An exponential whose argument has no provable range stays on the workers.

@@ -153,3 +153,24 @@ At ad435cc, on new seeds, 26,799 circuits ran under encryption, 4,497 were refus
 
 Of these, 18,660 used AVX-512, 5,274 AVX2 and 2,865 the portable kernels. One more group of 64 seeds exhausted its machine's 16 GB, and verified 61 circuits on a larger one, with a peak of 19 GB.
 That is seed 2000298, whose memory ran out in the check's own execution of the plan, which has no budget, and not in the compiler.
+
+## Rules in 0.5.0
+
+A value that misses a multiple by a rounding error of doubles, such as `0.1 + 0.2`, counts as that multiple. It may
+differ by 1e-13 of the range's magnitude, if it also compares as equal. Convert float32 decimals to doubles and round them.
+
+A comparison needs a gap between the possible values of its operands, which the compiler derives from the inputs'
+`resolution`. Operands within a relative 1e-12 count as equal. A circuit is refused if other values can be less than
+1e-12 apart, or closer than 1e-12 of its largest equal operands. For `round`, the compiler proves in the same way that
+the value is never halfway between two multiples, so the result is exact.
+
+If a `minimum` or `maximum` with a constant directly precedes `round`, and the circuit would otherwise be refused, the
+client applies it after decryption. The result is the same, but the holder of the secret can learn the unclamped value,
+as it can the logits of a final `softmax`.
+
+A subexpression of one variable, such as `log(maximum(x, 1))`, counts as one function. The compiler assumes that all
+elements can reach their extremes together, so narrow ranges give cheaper plans. A `max_error` below about a millionth
+of the values' magnitude takes more limbs.
+
+A sigmoid at `max_error` 0.001 takes 5 limbs on ±7, 7 on ±28 and 13 on ±1,000. Any function of a value with M possible values takes log2(1.6 M).
+A circuit may have 8,388,608 weights once they are padded to whole diagonals, and 16,777,216 concatenated elements, counted as inputs times length.

@@ -80,3 +80,9 @@ the system: a busy pool committed a generation with cold keys. With the case and
 
 A new leader resumes from the record in etcd. Of two uploads for one generation, the first commit wins
 and the other gets `GENERATION_CONFLICT`, as does a secret that was ever retired or abandoned.
+
+## Rules in 0.5.0
+
+After a client has uploaded a new generation's keys, workers load them for at most 15 s. One commit then admits the new
+generation and refuses the old one. The old jobs finish, the workers drop the old keys, and the generation is
+acknowledged. Of two concurrent uploads, the first commit wins. A retired secret can never become current again.

@@ -40,3 +40,27 @@ Each one's test failed before its fix. Those of the last two rows were seen in t
   before the metadata exists would, but it needs a second writer of that format.
 
 Not tried: a certificate's actual expiry, and a restore on several hosts.
+
+## Rules in 0.5.0
+
+A node's status names each of these conditions.
+
+| Failure | Effect | Action |
+|---|---|---|
+| etcd keeps exiting on two metadata nodes | They start it again every 5 s | Remove the reported cause. If both databases are corrupt, use the override |
+| A coordinator cannot write its generation log | At the next key rotation it resigns, at most once a minute, and reports the cause. Without a healthy standby, `keys generate` fails | Repair its disk |
+| A coordinator is `degraded`, because a tenant is waiting for its move | The move ends once the target shard has a leader | Start that shard's coordinators |
+| A worker reports that it reaches no quorum of a store group | Workers that reach the group take its tasks | Repair the link or the group |
+| Nodes log `name_lookup_slow` | A name server is down, and new connections take longer | Repair it |
+
+`keylease cluster recover-metadata DIR --accept-data-loss` restarts etcd from the most recent log among the running
+metadata nodes, and names the nodes whose logs it did not consider. It refuses while a running node does not respond
+or most voters run, and never chooses a log of another cluster or from before a restore. The missing nodes must be
+stopped, not merely unreachable. Writes resume once a second metadata node, empty or not, has joined.
+
+To undo a restore, stop the cluster and put back the earlier directories of **all** stores and metadata nodes. A store group
+that was added after the restore sets its data aside and joins empty. Then
+repeat each `tenant delete` that followed the restore. On several hosts, also run `cluster init` before tenants connect,
+which applies the ledger. Keep the coordinators' directories, or `DIR/generation-logs/`:
+they retire the generations that tenants have replaced since, and those tenants must run `keys generate`. They also keep
+retention periods that were extended since. Other settings return to their earlier values.

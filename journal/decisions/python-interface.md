@@ -56,3 +56,25 @@ workers. These are medians of three runs, with the worst in parentheses, on a 32
 | 100,000 | 4.2 s (4.5) | 4.1 s (4.4) | 4.6 s (5.7) | 0.43 s (0.45) |
 
 100 jobs of 10 records take 12.3 s (12.7) with `run` in a loop, and 0.95 s (1.1) with `run_many`.
+
+## Rules in 0.5.0
+
+A file's version is the SHA-256 of its bytes. If the cluster has
+it only with LF line endings and without its byte order mark, that version runs.
+
+An input without `columns` takes a table by position. For an input of length 1, a `Series` or a one-dimensional array is
+a column. Numbers may be Python's, NumPy's, `Decimal` or `Fraction`. An invalid value raises an error that locates it;
+with `on_invalid="skip"`, its record gets a row of NaN, and `Result.skipped` has the reason. Other containers always
+raise an error, among them the nested mappings of `frame.to_dict()` and a list of a table's columns.
+
+The summary rows that refuse a CSV file refuse records in Python and C++ too: a label such as `Total` in the index or the first
+column and, for a statistic of the batch, a row without an identifier or with the sums or means of others. Python examines the first eight columns that are no inputs.
+
+If `on_invalid="skip"` leaves a batch no record, `run` and `run_many` return its rows of NaN without a job, so its
+idempotency key is not used. `job_id` and `generation` are None, and `delete_jobs` ignores None. For such a batch,
+`submit`, `encrypt` and circuits with `sum_records` or `mean_records` raise `InvalidInputError`.
+
+`unknown_category_counts` has the count of unknown categories for each column with any. Its keys are
+names, or indexes as text, after `INPUT.` if the circuit has several inputs. C++'s `Result` and the JSON of `run`, `encrypt` and
+`job result` have it too. The counts are saved with the row labels, and never sent. Where another process cannot find them, as for a merged
+batch or on another host, they are None; `get_result(inputs=...)` counts again.

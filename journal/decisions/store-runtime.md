@@ -119,3 +119,6 @@ so does a name that the other two recorded without content after their catch-up,
 A store appends content to files of 64 MiB, and indexes it in RocksDB. Concurrent writes share one `fdatasync`. A
 deletion returns its space within seconds, by removing a file or punching a hole in it. A store rebuilds a corrupt index
 from its intact rows and its peers. Each start has a random incarnation number, so a replaced process's acknowledgment does not count.
+
+A decommissioned group is **sealed**: its stores refuse writes, and name a successor. Clients then write to that, and read both until
+every object and tombstone is copied. Records keep the old number, which leads to the successor for ever.

@@ -108,3 +108,10 @@ curve, two thirds was Python's check for rows of totals, which formats unread co
 or it could pass the file on as a delivery to a third party. Row labels stay in the hospital, and a skipped record keeps its empty row, so positions still match.
 
 No key switches to another tenant's target any more. That removed the markers which recorded when such a target had arrived in a home.
+
+## Rules in 0.5.0
+
+Subtracting the totals of studies with different contributors can reveal one hospital's part. So each holder groups the members by the approved
+studies that contain them, deleted ones included, and refuses a set of contributors if a group is smaller than those studies' `min_members`.
+After a study of 40 members, one of 30 passes and one of 39 does not. A set that the holder has approved before passes again, unless a new one has been approved since.
+`close --allow-overlap` and `sync NAME --allow-overlap` accept the risk. The small group then stays, so every new set of contributors needs them too.

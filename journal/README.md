@@ -481,6 +481,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [Column names ignored the case of ASCII letters only](bugs/records/column-case-outside-ascii.md)
 - [A restore that was interrupted while etcd was created could not be repeated](bugs/metadata/interrupted-bootstrap.md)
 - [A waiting metadata node did not say that its release is too old](bugs/metadata/waiting-member-hides-format-error.md)
+- [The fault check attributed a result to the wrong one of two payloads](bugs/testing/ambiguous-conflicting-payloads.md)
 - [Directed simulations used random keys, and did not replay](bugs/testing/unseeded-keys-in-directed-simulations.md)
 - [A job waited twice for an input that its gateway could not send](bugs/gateway/held-input-awaited-twice.md)
 - [The check for expired row labels delayed a job by up to 17 round trips](bugs/records/label-expiry-delays-jobs.md)

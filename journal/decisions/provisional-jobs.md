@@ -17,6 +17,7 @@ answers the request with that admission, and the gateway continues on the ordina
 | What the commit checks | A list of checks, as in the prototype. It omitted the result quota, a tenant's deletion and moves | `CheckAdmission`, the function that admitted the job. A move ends the shard and its runs |
 | A run that fails | Committing the failure. A flipped bit in the gateway would fail a valid job | Only success is committed. The job runs again from its stored input, also if it was accepted meanwhile |
 | A run that finishes during its promotion | Holding the result until the acceptance, which may never come | It is committed at once. The late acceptance returns the committed job |
+| Another submission is accepted during the run | Continuing the run, whose input may differ ([the entry](../bugs/testing/ambiguous-conflicting-payloads.md)) | The run continues only if the acceptance has its input's checksum |
 | A regeneration | Letting runs finish under the retiring generation. P4 would hold, but the commit would differ from the admission | They get `STALE_GENERATION`, like a batch that arrives a moment later |
 | When to promote | After 1 s. Merging needs queues of about that length, so promotions would peak at saturation | After 3 s. The tenant's jobs with that plan are then stored at once for 5 s. At first that held for all its jobs, so one deep network in a queue stored the inputs of every fast circuit |
 | Idempotency keys | Running them. Other records may follow under a key that was never accepted, and they need a read of the archive anyway | They take the ordinary path |
@@ -60,7 +61,7 @@ admission can name. A job within the inherited range also deletes its other atte
 
 ## Checks
 
-`tests/models/provisional_job.pml` has one identifier, two admissions, a takeover, a regeneration, a full quota and a deletion, with tasks and deletions that stay deliverable forever. It holds in 6.1 million states, and in 11.7 million with two takeovers, and finds ten
+`tests/models/provisional_job.pml` has one identifier, two admissions, a takeover, a regeneration, a full quota and a deletion, with tasks and deletions that stay deliverable forever. It holds in 6.1 million states, and in 11.7 million with two takeovers, and finds eleven
 planted mistakes. **Its first version was vacuous for responses**: an `else` that starts an option belongs to the enclosing choice in Promela, so no response was ever sent. The planted mistake that needs a response showed that.
 
 `scheduler_link.pml` has two leaders' links to the scheduler, with up to seven calls each. It holds in 1.3 million states, and finds four planted mistakes. Spin expands an `inline` without end, here to 100 GB,

@@ -102,6 +102,8 @@ class ProvisionalJob {
                                     {.payload = part_.payload, .digest = std::move(digest)},
                                     job.mutable_gateway()));
     *job.mutable_header() = header;
+    // The shard continues the job's run only if that has this input.
+    acceptance.mutable_held_input()->set_digest(part_.checksum);
     acceptance_ = std::move(acceptance);
     co_return absl::OkStatus();
   }

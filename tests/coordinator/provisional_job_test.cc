@@ -172,6 +172,36 @@ TEST_P(ProvisionalJobTest, ADuplicateThatIsAcceptedFirstSharesTheRun) {
   ExpectOneOutcome();
 }
 
+TEST_P(ProvisionalJobTest, TheAcceptanceOfAnotherInputStopsTheRun) {
+  v1::TenantRequest submission = SimulatedShard::MakeHeldSubmission(header_);
+  submission.mutable_held_input()->set_digest("another input");
+  StartRequest(submission);
+  const size_t placement_count = shard_.placed_input_names.size();
+  shard_.simulator.RunUntil([&] { return shard_.placed_input_names.size() > placement_count; });
+  EXPECT_EQ(shard_.Submit(header_), absl::OkStatus());
+  const v1::JobRecord job = WaitForResponse().value().job();
+  ASSERT_EQ(job.state(), v1::JOB_STATE_SUCCEEDED);
+  EXPECT_FALSE(IsHeldResult(job.results(0).name()));
+  ExpectOneOutcome();
+}
+
+TEST_P(ProvisionalJobTest, AStoredInputDoesNotRunBeforeItsAcceptanceIsDurable) {
+  // After a pause, a run waits for the commit of `provisional_end_unix_ms`.
+  shard_.simulator.RunFor(seconds(30));
+  header_ = shard_.MakeHeader();
+  shard_.task_step_duration = {};
+  shard_.etcd.SetLatency(shard_.WaitForLeader(GetParam()), milliseconds(200));
+  StartRequest(SimulatedShard::MakeHeldSubmission(header_, /*wait_ms=*/20));
+  const v1::Admission admission = WaitForResponse().value().admission();
+  bool is_accepted = false;
+  shard_.simulator.RunFor(milliseconds(150));
+  calls_.Spawn(ForwardResult(shard_.StoreAndAccept(header_, admission),
+                             [&](const Response& response) { is_accepted = response.ok(); }));
+  ASSERT_TRUE(shard_.simulator.RunUntil([&] { return is_accepted || CountResults() > 0; }));
+  EXPECT_TRUE(is_accepted);
+  ExpectOneOutcome();
+}
+
 TEST_P(ProvisionalJobTest, ACallThatNamesTheJobPromotesIt) {
   shard_.task_step_duration = seconds(1);
   calls_.Spawn(IgnoreResult(shard_.SubmitAndWait(header_)));

@@ -401,6 +401,7 @@ Task<SimulatedShard::Response> SimulatedShard::StoreAndAccept(v1::JobHeader head
   *request.mutable_accept_job()->mutable_header() = header;
   *request.mutable_accept_job()->add_inputs() = *input;
   request.mutable_accept_job()->set_wait_ms(wait_ms);
+  request.mutable_held_input()->set_digest(ComputeDigest(kInput));
   if (wait_ms > 0) request.set_result_part_index(0);
   co_return co_await Send(header.identity().tenant(), request);
 }

@@ -25,6 +25,7 @@
 #define SWEEP_OF_ADMITTED_RUN 8
 #define SWEEP_WITHOUT_CONFIRMATION 9
 #define STOP_DELETES_ALL_RESULTS 10
+#define RUN_SURVIVES_OTHER_INPUT 11
 #ifndef MISTAKE
 #define MISTAKE 0
 #endif
@@ -35,14 +36,15 @@
 #define P4 4
 #define USAGE 5
 #define QUOTA 6
+#define ACCEPTED_INPUT 7
 /* These two are violated, which shows that the model reaches those states. */
-#define NO_PROVISIONAL_COMMIT 7
-#define NO_COMMIT_DURING_PROMOTION 8
+#define NO_PROVISIONAL_COMMIT 8
+#define NO_COMMIT_DURING_PROMOTION 9
 #ifndef PROPERTY
 #define PROPERTY 0
 #endif
 #define CHECK(property, condition) \
-  assert((condition) || (PROPERTY != property && (PROPERTY != 0 || property > QUOTA)))
+  assert((condition) || (PROPERTY != property && (PROPERTY != 0 || property > ACCEPTED_INPUT)))
 
 /* An object is a bit. Admission numbers start at 1. Each admission has a stored input, a result of
  * its held input and a result of its stored input. */
@@ -69,6 +71,8 @@ Records durable, mirror;
 byte admitted, admission_count, takeover_count;
 mtype run_state = NONE;
 bool is_upload_permitted, is_retired;
+/* Only while `run_state` is ACCEPTED: the accepted input differs from the held one. */
+bool has_other_input;
 /* What waits for the next commit. */
 bool has_queued_response, has_queued_acknowledgment;
 short queued_deletions;
@@ -108,7 +112,7 @@ inline stop_run(owner) {
                         (MISTAKE == STOP_DELETES_ALL_RESULTS -> ALL_RESULTS : HELD_RESULT(owner))
   :: else
   fi;
-  run_state = NONE
+  run_state = NONE; has_other_input = false
 }
 
 inline release_input(owner) {
@@ -129,6 +133,7 @@ inline accept_job() {
 
 inline finish_job(outcome, object) {
   mirror.state = outcome; mirror.result = object; mirror.usage_count++; run_state = NONE;
+  has_other_input = false;
   release_input(mirror.admission)
 }
 
@@ -137,7 +142,8 @@ inline complete_held_run(number) {
    (number == (run_state == ACCEPTED -> mirror.admission : admitted) ||
     MISTAKE == COMPLETION_OF_OTHER_ADMISSION)) ->
   if
-  :: run_state == ACCEPTED -> finish_job(SUCCEEDED, HELD_RESULT(number))
+  :: run_state == ACCEPTED ->
+     CHECK(ACCEPTED_INPUT, !has_other_input); finish_job(SUCCEEDED, HELD_RESULT(number))
   :: IS_PROVISIONAL && (IS_ADMISSIBLE || MISTAKE == NO_SECOND_ADMISSION ||
                         MISTAKE == RUN_SURVIVES_RETIREMENT) ->
      CHECK(P4, !mirror.is_generation_replaced || MISTAKE == RUN_SURVIVES_RETIREMENT);
@@ -188,7 +194,14 @@ active proctype Shard() {
      :: is_upload_permitted && !mirror.is_generation_replaced &&
         ((written & INPUT(admitted)) != 0 || MISTAKE == ACCEPTANCE_WITHOUT_INPUT) ->
         accept_job();
-        if :: run_state != NONE -> run_state = ACCEPTED :: else fi
+        if
+        :: run_state != NONE -> run_state = ACCEPTED
+        /* Another submission has stored another payload under the admission. */
+        :: run_state != NONE && MISTAKE != RUN_SURVIVES_OTHER_INPUT -> stop_run(mirror.admission)
+        :: run_state != NONE && MISTAKE == RUN_SURVIVES_OTHER_INPUT ->
+           run_state = ACCEPTED; has_other_input = true
+        :: else
+        fi
      /* A run fails or times out; a gateway detaches or an admission expires. */
      :: IS_PROVISIONAL -> stop_run(admitted); is_upload_permitted = true
      :: run_state == ACCEPTED -> stop_run(mirror.admission)
@@ -228,6 +241,7 @@ active proctype Shard() {
         if :: MISTAKE == SWEEP_WITHOUT_CONFIRMATION -> deposed_state = mirror.state :: else fi;
         copy_records(durable, mirror);
         admitted = 0; run_state = NONE; is_upload_permitted = false; is_retired = false;
+        has_other_input = false;
         has_queued_response = false; has_queued_acknowledgment = false; queued_deletions = 0
      fi;
 

@@ -127,6 +127,15 @@ TEST_F(ProvisionalJobTest, ConcurrentSubmissionsOfOneJobReturnTheSameResult) {
   CheckHistory();
 }
 
+TEST_F(ProvisionalJobTest, AHeldInputNeverServesAJobThatWasAcceptedWithOtherRecords) {
+  DelayWorkers(milliseconds(5));
+  for (int index = 0; index < 100; ++index) {
+    simulator_.RunTask(tenant_.SubmitConflictingJob(/*first_wait_ms=*/index % 2,
+                                                    std::chrono::microseconds(200 * index)));
+  }
+  CheckHistory();
+}
+
 TEST_F(ProvisionalJobTest, UsageCountsTheJobOfAClientThatDisconnects) {
   simulator_.RunTask(tenant_.AbandonWaitingJob(kLongWaitMs));
   // Without its promotion, this run would be abandoned before it finishes.

@@ -293,6 +293,18 @@ Task<void> SimulatedTenant::SubmitWaitingJob(uint32_t wait_ms, size_t submission
   co_await WhenAll(runtime_, std::move(submissions));
 }
 
+Task<void> SimulatedTenant::SubmitConflictingJob(uint32_t first_wait_ms, Duration delay) {
+  constexpr uint32_t kWaitMs = 5000;
+  Job& job = CreateJob();
+  co_await SubmitAfterDelay(job, first_wait_ms, {});
+  Job conflicting_job = job;
+  for (double& value : conflicting_job.records) value += value < 0 ? 1 : -1;
+  v1::SubmitJobRequest request = MakeSubmission(conflicting_job);
+  request.set_wait_ms(kWaitMs);
+  co_await runtime_.Sleep(delay);
+  CheckResponse(job, {}, co_await Call(gateway::SubmitJob, request));
+}
+
 Task<void> SimulatedTenant::AbandonWaitingJob(uint32_t wait_ms) {
   Job& job = CreateJob();
   v1::SubmitJobRequest request = MakeSubmission(job);

@@ -62,6 +62,8 @@ class SimulatedTenant {
   // Sends one job with its payload, and returns once it is accepted. Further submissions, each
   // encrypted anew, start within a few milliseconds.
   Task<void> SubmitWaitingJob(uint32_t wait_ms, size_t submission_count = 1);
+  // Has one job accepted, and after `delay` submits other records under its identifier and waits.
+  Task<void> SubmitConflictingJob(uint32_t first_wait_ms, Duration delay);
   // Disconnects soon after the submission, and expects to find the job later.
   Task<void> AbandonWaitingJob(uint32_t wait_ms);
   // Reads every job and the listing, and tries to read the jobs as `other_tenant`.

@@ -101,6 +101,9 @@ struct OpenJob {
   // The earliest of the times above that needs an action.
   TimePoint timer_time = TimePoint::max();
   bool is_scheduled = false;
+  // Meanwhile the job must not be added to the scheduler. That shares a completion with the next
+  // leader, which may accept another input.
+  bool is_committing_acceptance = false;
   // The scheduler has been told to remove the job, so it must not be added afterwards.
   bool is_failing = false;
   // Whether a request waits for the job's next phase.

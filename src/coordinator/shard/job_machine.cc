@@ -323,7 +323,8 @@ void JobMachine::ScheduleJob(Job& job) {
 
 void JobMachine::SubmitJob(Job& job, const JobDefinition& definition) {
   OpenJob& open = *job.open;
-  if (open.is_scheduled || open.is_failing || (job.phase == Phase::kAdmitted && !open.run)) return;
+  if (open.is_scheduled || open.is_failing || open.is_committing_acceptance) return;
+  if (job.phase == Phase::kAdmitted && !open.run) return;
   open.is_scheduled = true;
   context_.scheduler.AddJob({open.record, definition.plan.message, definition.manifest.message});
 }

@@ -285,6 +285,8 @@ JobMachine::Result JobMachine::AcceptJob(TenantJobs& tenant, v1::TenantRequest& 
     return status;
   }
 
+  // A result is always that of the accepted input, and any submission can use the admission.
+  if (open.run && request.held_input().digest() != open.record->inputs(0).digest()) StopRun(*job);
   open.certificate = request.certificate_serial();
   open.record->mutable_inputs()->Swap(acceptance.mutable_inputs());
   open.record->mutable_gateway()->Swap(acceptance.mutable_gateway());
@@ -299,7 +301,13 @@ JobMachine::Result JobMachine::AcceptJob(TenantJobs& tenant, v1::TenantRequest& 
   }
   parts_.table.SaveOpenJob(*job);
   UpdateTimer(*job);
-  ScheduleWhenDurable(*job);
+  open.is_committing_acceptance = true;
+  parts_.responses.RunWhenDurable([this, handle = JobHandle(*job)] {
+    Job* const accepted = handle.GetIfOpen();
+    if (accepted == nullptr) return;
+    accepted->open->is_committing_acceptance = false;
+    ScheduleJob(*accepted);
+  });
   AddReader(*job, MakeReader(request, reply, acceptance.wait_ms()));
   return Need::kNothing;
 }

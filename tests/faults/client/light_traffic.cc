@@ -1,6 +1,7 @@
 #include "tests/faults/client/light_traffic.h"
 
 #include <algorithm>
+#include <array>
 #include <future>
 #include <thread>
 
@@ -12,11 +13,17 @@ constexpr size_t kRecentBatchCount = 60;
 
 bool SubmitConflictingPayloads(RecordedTenant& tenant, const Submission& first,
                                const Submission& second, Random& random) {
-  auto is_first_accepted = std::async(std::launch::async, [&] { return tenant.Submit(first); });
+  // A wait of 1 ms promotes a provisional job while it runs.
+  constexpr std::array<uint32_t, 4> kWaitsMs = {0, 0, 1, 2000};
+  const auto draw_wait_ms = [&] { return kWaitsMs[DrawInteger(random, 0, kWaitsMs.size() - 1)]; };
+  auto is_first_accepted = std::async(
+      std::launch::async, [&, wait_ms = draw_wait_ms()] { return tenant.Submit(first, wait_ms); });
+  // At once after the first answer, when the job is usually still queued or running.
+  if (DrawEvent(random, 0.3)) is_first_accepted.wait();
   // Mostly while the first payload is being stored, and sometimes after its acceptance.
   const size_t max_delay_us = DrawEvent(random, 0.8) ? 600 : 30'000;
   std::this_thread::sleep_for(std::chrono::microseconds(DrawInteger(random, 0, max_delay_us)));
-  const bool is_second_accepted = tenant.Submit(second);
+  const bool is_second_accepted = tenant.Submit(second, draw_wait_ms());
   return is_first_accepted.get() || is_second_accepted;
 }
 

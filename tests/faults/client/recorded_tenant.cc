@@ -51,11 +51,12 @@ std::vector<std::vector<double>> DrawInputs(const Job& job, size_t payload_index
   return inputs;
 }
 
-std::vector<double> ComputeExpectedValues(const Job& job, size_t payload_index) {
+std::vector<double> ComputeExpectedValues(const Job& job, size_t payload_index,
+                                          size_t record_count) {
   const size_t length = job.circuit->input_length;
-  const auto inputs = DrawInputs(job, payload_index, job.header.record_count());
+  const auto inputs = DrawInputs(job, payload_index, record_count);
   std::vector<double> values;
-  for (size_t index = 0; index < job.header.record_count(); ++index) {
+  for (size_t index = 0; index < record_count; ++index) {
     std::vector<double> record;
     for (const auto& input : inputs) {
       std::copy_n(input.begin() + index * length, length, std::back_inserter(record));
@@ -76,6 +77,14 @@ double MeasureError(const std::vector<double>& values, const std::vector<double>
     error = std::max(error, std::abs(values[index] - expected_values[index]));
   }
   return error;
+}
+
+// Whether one result could be within the error bound of both payloads of `job`. The smaller error
+// then does not tell which one was computed.
+bool HasAmbiguousPayloads(const Job& job, size_t record_count) {
+  return job.input_seeds.size() > 1 &&
+         MeasureError(ComputeExpectedValues(job, 0, record_count),
+                      ComputeExpectedValues(job, 1, record_count)) <= 2 * kMaxError;
 }
 
 std::vector<v1::KeySlice> SelectChainKeys(const std::vector<Circuit>& circuits,
@@ -214,6 +223,7 @@ std::vector<Submission> RecordedTenant::EncryptPayloads(const Circuit& circuit, 
   std::vector<Submission> submissions;
   for (size_t payload_index = 0; payload_index < payload_count; ++payload_index) {
     job->input_seeds.push_back(random());
+    while (HasAmbiguousPayloads(*job, record_count)) job->input_seeds.back() = random();
     const auto inputs = DrawInputs(*job, payload_index, record_count);
     client::InputSources sources;
     for (size_t index = 0; index < inputs.size(); ++index) {
@@ -294,7 +304,8 @@ Json RecordedTenant::MeasureResult(const Job& job, const v1::JobResponse& respon
         {reinterpret_cast<const char*>(rows.values.data()), rows.values.size() * sizeof(double)});
     std::vector<double> errors(job.input_seeds.size());
     for (size_t index = 0; index < errors.size(); ++index) {
-      errors[index] = MeasureError(rows.values, ComputeExpectedValues(job, index));
+      errors[index] =
+          MeasureError(rows.values, ComputeExpectedValues(job, index, job.header.record_count()));
     }
     const auto least_error = std::min_element(errors.begin(), errors.end());
     result["error"] = *least_error;

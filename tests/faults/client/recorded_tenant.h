@@ -63,7 +63,8 @@ class RecordedTenant {
 
   // Uses the cached plan, which keeps its generation until a refusal or RefreshPlans.
   Submission Encrypt(const Circuit& circuit, Random& random, BatchOptions options = {});
-  // Returns two submissions of one job identifier, with different records.
+  // Returns two submissions of one job identifier, whose results differ by more than both error
+  // bounds.
   std::pair<Submission, Submission> EncryptConflictingPayloads(const Circuit& circuit,
                                                                Random& random);
   // Replaces the last input of `submission` by that of `old_submission`, of the same circuit.

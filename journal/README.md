@@ -189,7 +189,7 @@ The reviews were done by models.
 
 ## Bugs
 
-Each entry gives the finder, the cause, the fix, its cost and its test. The numbered bugs were known at 2e55e21.
+Each entry gives the finder, the cause, the fix, its cost and its test. Labels such as LOSS-1 name the bugs that were known at 2e55e21, and those such as W1 the bugs of 0.4.0.
 
 ### Lost data
 
@@ -408,7 +408,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [An operator's failed command undid a later one](bugs/authority/abandoned-operator-command.md)
 - [Close did not end the selection of keys](bugs/client/close-waits-for-key-selection.md)
 - [Concurrent commands lost revocations, and skipped a stage of a rotation](bugs/authority/concurrent-authority-commands.md)
-- [Converted models: cells on which MOD-5 and MOD-10 disagree, and unchecked objectives](bugs/models/converted-cells-and-objectives.md)
+- [Converted models: cells on which two documented rules disagree, and unchecked objectives](bugs/models/converted-cells-and-objectives.md)
 - [Decimal commas read as R's row names](bugs/records/decimal-commas-read-as-row-names.md)
 - [Jobs alternated between workers that were cut off from the stores](bugs/worker/workers-cut-from-stores.md)
 - [Key generation ignored its timeout while it selected keys](bugs/client/key-selection-ignores-timeout.md)
@@ -446,7 +446,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [A second disk was lost during a catch-up, and a backup then erased the only copy of results](bugs/store/second-disk-lost-during-catch-up.md) (superseded)
 - [Undoing a restore reinstated a lifted retention period](bugs/backup/undone-restore-reverts-retention.md)
 - [A tenant that a restore had lost gave a withdrawn target a key to its new secret](bugs/authority/recreated-tenant-forgets-withdrawal.md)
-- [The memory of `keylease run` grew with the row count (CLI-14)](bugs/records/run-memory-grows.md)
+- [The memory of `keylease run` grew with the row count](bugs/records/run-memory-grows.md)
 - [The variance of a complex value was the mean of its squares](bugs/compiler/complex-variance.md)
 - [Three old metadata disks went unnoticed, and acknowledged results were deleted](bugs/metadata/old-metadata-not-detected.md)
 - [Two compared values had an absolute tie tolerance](bugs/compiler/tie-tolerance-of-two-values.md)
@@ -494,7 +494,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. The numb
 - [With one full and one stopped store, a read blocked backups](bugs/backup/full-and-stopped-store-block-backup.md)
 - [After a restore, an earlier release's older backup could not be replaced](bugs/backup/older-backup-refused-after-restore.md) (superseded)
 - [A keyed `run_many` whose first batch was skipped does not find the jobs of a deleted circuit](bugs/records/skipped-first-batch-blocks-resume.md)
-- [X26: an upload on a slow link is cancelled although it makes progress](bugs/client/slow-link-upload-times-out.md)
+- [An upload on a slow link is cancelled although it makes progress](bugs/client/slow-link-upload-times-out.md)
 - [`#NA`, `-nan` and other missing values were unknown categories](bugs/records/further-missing-spellings.md)
 - [`AsyncClient.run_many` ignored its timeout while its source waited](bugs/client/run-many-waits-for-source.md)
 - [`cluster configure` accepted IPv6 addresses, on which no node starts](bugs/deployment/ipv6-topology.md)

@@ -57,8 +57,7 @@ newest ones, and removes nothing if one of those is damaged.
 After a store group has lost more than one disk, a snapshot may lack jobs, keys, circuits or audit events that the previous one has
 and nobody has deleted. Every backup then warns and names that earlier snapshot, also in `losses`. `expire-backup` keeps it, and
 `restore` and `verify-backup` fail with `DATA_LOSS` unless `--snapshot` chooses one. To accept the loss, remove the earlier
-snapshot's file from `BACKUP/snapshots/`. Back up more often than `--audit-retention`: once the event of a job's deletion may have
-expired, a tombstone counts instead, and that can hide a loss.
+snapshot's file from `BACKUP/snapshots/`. Back up more often than `--audit-retention`, or a job that its tenant deleted can be reported as lost.
 
 A refusal or interruption changes no snapshot:
 

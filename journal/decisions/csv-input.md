@@ -214,7 +214,7 @@ Where a file has two readings, the message names both, and an option decides:
 | Whether rows with one more cell than the header have row names of R or decimal commas | `--decimal-separator .` for row names |
 | Whether a row is a record, if its identifier or its first cell, before or after a row index, is only a word such as `Total`, `Subtotal`, `Sum`, `Mean` or `Average`. Any other row gets its own output, whatever its values | `--no-summary-rows` |
 | For a statistic of the batch, also: if a row has a label such as `Ward 4 Total` or `All`, no identifier, the sums of other rows to within the rounding of their cells, or their means under a label that stands out or to more digits than chance explains | `--no-summary-rows` |
-| Whether an unknown category that is alone in one of the last rows is a footer, if it contains the count of the records above it or follows a footer | `--no-summary-rows` |
+| Whether an unknown category that is alone in one of the last rows is a footer, if it contains the count of the records above it, follows a footer or [does not resemble the records](../bugs/records/database-footer-scored.md#footers-without-a-count) | `--no-summary-rows` |
 | If the circuit imputes every column: whether a row without values is a record, if it follows a header of several rows or has an unusual cell and no usual identifier, as in `Ward A,,`. In a circuit of several columns, an unknown category is no value, unless it is a number in a column that has others | `--no-summary-rows` |
 
 A number in the first column may be a row index, so it identifies a record only if `--id-column` names that column.

@@ -1,4 +1,4 @@
-# The brief's key sizes on machines of 16 GB
+# Keysets of 9 GB on machines of 16 GB
 
 **The question.** Do three tenants with keysets of 9 GB run on two workers whose machines have only 16 GB, without a crash or a failed job? One shared machine has neither the disk for three replicas of those keys nor a real limit on memory.
 

@@ -46,7 +46,7 @@ One key per stride lets each batch class take its own stride: a tenant's matrix 
 A plaintext of one step has up to R² nonzero coefficients, so the plan stores each block of weights once and the worker
 derives the R plaintexts.
 
-The notes proposed a known-answer record as the check. It would miss a flipped bit in c0, which in this layout changes
+The first design had a known-answer record as the check. It would miss a flipped bit in c0, which in this layout changes
 one record and no other. The checksum record costs the same one index and covers all records. Three details:
 
 - The sum is modulo the prime, so it needs no headroom.

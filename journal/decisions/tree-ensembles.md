@@ -140,7 +140,7 @@ A third layout, the **sequence**, gave each lane consecutive leaves, one per cip
 
 ## Peers (P)
 
-From abstracts and notes. None gives a batch figure for 100 trees.
+From abstracts and summaries. None gives a batch figure for 100 trees.
 
 | System | Result |
 |---|---|

@@ -1,6 +1,6 @@
 # With an old copy of the cluster directory, revocations and deletions missed their target
 
-**Found by** an independent test of the operator's tools (its find O8).
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** `tenant revoke --all` left a later certificate working, and `tenant delete` left the second tenant of
 its name. Both exited with 0.

@@ -1,6 +1,6 @@
 # A backup silently lacked the results of a shard that the leader did not know
 
-**Found by** an independent test of the operator's tools (its find O1).
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** After `cluster up --shards 2` on a running cluster and two failovers, a backup verified, and its
 restore lacked 3 of 3 results.

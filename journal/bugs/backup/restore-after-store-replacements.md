@@ -1,6 +1,6 @@
 # After two store replacements, no backup could be restored
 
-**Found by** an independent test of the operator's tools (its find O7).
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** A spare replaced one store, which later replaced another. Backups verified, but a restore waited until
 its timeout for a coordinator to lead.

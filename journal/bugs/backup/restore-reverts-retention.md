@@ -1,6 +1,6 @@
 # A restore reinstated a lifted retention, and deleted the restored results
 
-**Found by** an independent test of the operator's tools (its find O11).
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** `--retention 0` followed the backup. After the restore, a result was deleted under the old period.
 

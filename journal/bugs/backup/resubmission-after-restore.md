@@ -1,6 +1,6 @@
 # After a restore, a batch whose job had finished during the backup failed for good
 
-**Found by** an independent test of the operator's tools (its find O6).
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** The job was `NOT_FOUND`. Its batch was accepted again, and failed with `DELETED`.
 

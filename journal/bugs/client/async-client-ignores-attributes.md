@@ -1,6 +1,6 @@
 # Assigning `AsyncClient.seal_secret` had no effect
 
-**Found by** an independent test of the clients (promises PY-15 and KEY-15).
+**Found by** an independent test of the clients.
 
 **How it showed.** After `client.seal_secret = new_secret`, `import_seal_keys` raised `KEY_MISMATCH` for the old secret.
 

@@ -2,7 +2,7 @@
 
 Superseded by [each output needs only its own secret](lost-target-hides-other-outputs.md), which closes both open cases.
 
-**Found by** an independent test of the clients (promises KEY-2 and CLI-5).
+**Found by** an independent test of the clients.
 
 **How it showed.** A job had one output under the hospital's secret and one under the target. After the deletion, `job result` gave `MISSING_KEY`.
 

@@ -1,6 +1,6 @@
 # An upload on a silently dropped connection blocks for 10 minutes
 
-**Found by** an independent test of the servers (promises PY-5, CLI-27 and A3).
+**Found by** an independent test of the servers.
 
 **How it showed.** A firewall dropped the packets of a client's open connections during 16 uploads. Seven calls with
 `timeout=200` returned after 602 s, while new jobs took 2 s.

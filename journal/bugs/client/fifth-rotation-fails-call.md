@@ -1,6 +1,6 @@
 # A call failed at its fifth key rotation
 
-**Found by** following a lead of an independent test of the clients (promise KEY-2).
+**Found by** following a lead of an independent test of the clients.
 
 **How it showed.** `AsyncClient.run` raised `STALE_GENERATION` if the keys were rotated five times before its job was accepted. Under
 overload, each attempt can wait for 300 s. The other clients and the scorer share that code.

@@ -1,6 +1,6 @@
 # After `circuit delete`, a repeated idempotency key gets `NOT_FOUND`
 
-**Found by** an independent test of the core (its find 8; promises G1 and CLI-12).
+**Found by** an independent test of the core (promise G1).
 
 **How it showed.** The job succeeds and stays readable by its identifier, but a caller that has only the key got "tenant
 hospital has no circuit". The same happened after a model's withdrawal.

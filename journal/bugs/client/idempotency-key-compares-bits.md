@@ -1,6 +1,6 @@
 # An idempotency key refused equal records with other bits
 
-**Found by** following a lead of an independent test (promise CLI-12).
+**Found by** following a lead of an independent test.
 
 **How it showed.** A repetition with 0.0 for -0.0, or with a NaN of the other sign, gave `ALREADY_EXISTS`.
 

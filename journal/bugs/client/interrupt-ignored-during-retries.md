@@ -1,6 +1,6 @@
 # Ctrl-C did not end a Python call that waited for the service
 
-**Found by** an independent test of the clients (promise PY-7).
+**Found by** an independent test of the clients.
 
 **How it showed.** With the cluster down, `run`, `get_result` and `run_many` ignored four SIGINTs in 20 s.
 

@@ -1,6 +1,6 @@
 # `keys restore` accepted the backup of another tenant
 
-**Found by** following a lead of an independent test (promise KEY-8).
+**Found by** following a lead of an independent test.
 
 **How it showed.** The restore succeeded. It copies the other tenant's secrets, its `home.seed` and the number of its newest generation, below
 which the host then refuses to run jobs.

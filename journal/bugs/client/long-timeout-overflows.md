@@ -1,6 +1,6 @@
 # A very long timeout failed at once
 
-**Found by** an independent test of the clients (promises PY-5 and PY-6).
+**Found by** an independent test of the clients.
 
 **How it showed.** `Job.get_result(timeout=9999999999)` raised `DeadlineExceededError` for a finished job, and `math.inf` raised
 `OverflowError`.

@@ -1,6 +1,6 @@
 # A timeout of a NumPy type raised `TypeError`
 
-**Found by** following a lead of an independent test (promises PY-5 and PY-6).
+**Found by** following a lead of an independent test.
 
 **How it showed.** `Client(home, unavailable_timeout=np.int64(120))` raised `TypeError`.
 

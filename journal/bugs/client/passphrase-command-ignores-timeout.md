@@ -1,6 +1,6 @@
 # A slow passphrase command held every call beyond its timeout
 
-**Found by** an independent test of the clients (promises PY-5 and PY-13).
+**Found by** an independent test of the clients.
 
 **How it showed.** With a `KEYLEASE_PASSPHRASE_COMMAND` of 15 s, `score(timeout=2)` took 15.5 s. `get_plan(timeout=2)` on another
 thread took 15 s, although it needs no secret.

@@ -1,6 +1,6 @@
 # Python's `register_circuit` did not report that the name kept its previous version
 
-**Found by** an independent test of the clients (promise CLI-4).
+**Found by** an independent test of the clients.
 
 **How it showed.** A retrained model needed new keys. The call returned None, and `run` of the name gave the old model's scores.
 

@@ -1,6 +1,6 @@
 # `run_many` raised a later batch's error before earlier results
 
-**Found by** an independent test of the clients (promise PY-3).
+**Found by** an independent test of the clients.
 
 **How it showed.** Five valid batches preceded one with a text in a numeric column. The iteration yielded nothing, so the error
 seemed to be that of the first batch.

@@ -1,6 +1,6 @@
 # `Client.run_many` never called `progress`
 
-**Found by** an independent test of the clients (promise PY-7).
+**Found by** an independent test of the clients.
 
 **How it showed.** `run` reported its phases for 200,000 records, and `run_many` reported none.
 

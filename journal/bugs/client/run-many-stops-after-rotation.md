@@ -1,6 +1,6 @@
 # `run_many` of a replaced circuit stopped at the next key rotation
 
-**Found by** an independent test of the clients (promise KEY-2).
+**Found by** an independent test of the clients.
 
 **How it showed.** During `run_many`, a new version was registered and the keys were rotated. The next batch got `MISSING_KEY`, and
 the advised `keys extend` did not help.

@@ -1,6 +1,6 @@
 # A scorer refused a new SEAL secret for a second after its import
 
-**Found by** the regression test of [another scorer bug](scorer-stops-after-rotation.md) (promises PY-14 and KEY-2).
+**Found by** the regression test of [another scorer bug](scorer-stops-after-rotation.md).
 
 **How it showed.** A program assigned a new `seal_secret`, imported its keys and called an existing scorer. The call raised
 `KEY_MISMATCH` for generation 1, although generation 2 was acknowledged.

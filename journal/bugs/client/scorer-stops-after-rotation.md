@@ -1,6 +1,6 @@
 # A scorer of a replaced circuit stopped at the next key rotation
 
-**Found by** an independent test of the clients (its find 7; promises PY-14, KEY-2 and CPP-1).
+**Found by** an independent test of the clients.
 
 **How it showed.** A new version was registered under the scorer's circuit name, and the keys were rotated. If the old
 version needed a key that the new one did not, every call got `MISSING_KEY`. The advised `keys extend` did not help.
@@ -13,7 +13,7 @@ catalog, `SelectModelKeys` takes the earlier version. The scorer never adds a sw
 replaced to end the sharing, and that key would give the new secret to the target's holder. Then, and on a host that
 cannot add keys, the error says to create the scorer again.
 
-**Rejected.** Keys for all replaced versions, or all keys of the previous generation, would never shrink (KEY-1). Keys for
+**Rejected.** Keys for all replaced versions, or all keys of the previous generation, would never shrink. Keys for
 recently used versions would miss an idle scorer.
 
 **Cost.** The first call after such a rotation waits for the keys, which count toward the key quota.
@@ -83,19 +83,19 @@ quota of that generation's extensions. A scorer whose keys do not fit gets `MISS
 
 ## Hosts that cannot add keys
 
-For a scorer on a `submit` host to go on (PY-14), some host must upload keys that no registered circuit needs. Each candidate
+For a scorer on a `submit` host to go on, some host must upload keys that no registered circuit needs. Each candidate
 breaks another promise, so at first none was built.
 
 | Who uploads | What it breaks |
 |---|---|
 | The `submit` host | G5: that role changes no key. The service cannot verify a key, so such a host could spoil the results of every other |
-| The rotating host, for all stored versions | KEY-1: only the keys that registered circuits need |
+| The rotating host, for all stored versions | A generation has only the keys that registered circuits need |
 | The rotating host, for the versions that scorers announce to the service | Both: a `submit` certificate would choose keys of the next generation, and could exhaust the key quota that a rotation needs |
 | The rotating host, for the versions of recent jobs | Both again, and an idle scorer would still stop. SEAL's steps could also change between the listing and the import |
-| Nobody: the scorer stays on the previous generation | KEY-2: a retired generation accepts no new job |
-| Nobody: the scorer takes the new version | PY-14: it would return the scores of another model |
+| Nobody: the scorer stays on the previous generation | A retired generation accepts no new job |
+| Nobody: the scorer takes the new version | It would return the scores of another model |
 
-A SEAL client has only `encrypt` and `decrypt`. To make keys by itself it would need the secret, against KEY-15.
+A SEAL client has only `encrypt` and `decrypt`. To make keys by itself it would need the secret, which must stay in SEAL.
 
 ## Leases
 

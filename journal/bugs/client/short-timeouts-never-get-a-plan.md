@@ -1,6 +1,6 @@
 # Calls with a short timeout never got a plan
 
-**Found by** an independent test of the clients (promises PY-14, KEY-2 and G7).
+**Found by** an independent test of the clients (promise G7).
 
 **How it showed.** After `keys generate` or a gateway's restart, 140 of 140 calls of a scorer with `timeout=0.5` gave
 `DEADLINE_EXCEEDED`. They had taken 0.14 s before. One call without a timeout repaired it.

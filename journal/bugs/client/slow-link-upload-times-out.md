@@ -1,6 +1,6 @@
-# X26: an upload on a slow link is cancelled although it makes progress
+# An upload on a slow link is cancelled although it makes progress
 
-**Found by** a [comparison of the documents](../examples/contradictory-documents.md) (promise LIM-9).
+**Found by** a [comparison of the documents](../examples/contradictory-documents.md).
 
 **How it showed.** With `transfer_timeout_s` at 2, a key or a request that took 4 s on a throttled link ended with
 `CANCELLED`, at every attempt. Under the default, a key of 512 MiB needed 7.2 Mbit/s.
@@ -17,7 +17,7 @@ sends the remaining parts one at a time.
 A call that waits for its client holds only its own tenant's share of the memory quota and of the
 [receive buffers](../gateway/tenant-exhausts-gateway.md), and no turn in a queue.
 
-**What remains.** A part of 8 MB must still arrive within 5 minutes (LIM-2), which takes 0.25 Mbit/s. The client library
+**What remains.** A part of 8 MB must still arrive within 5 minutes, which takes 0.25 Mbit/s. The client library
 waits 10 minutes for a response.
 
 **Cost.** A client that keeps up 8 kB/s can hold its own share for longer, for at most 1 GiB at that rate.
@@ -36,7 +36,7 @@ progress. The default is unaffected. The test is `SlowLinkTest.AMessageOfAJobStr
 
 ## The client gives up a slow upload
 
-**Found by** an independent test of this fix (promises LIM-9 and CLI-27).
+**Found by** an independent test of this fix.
 
 **How it showed.** With default settings and no fault, 31 MB at 0.7 Mbit/s failed in 3 of 4 runs with "the service was
 unavailable for 30 s". So did 6 MB at 1 Mbit/s across gateway restarts 34 s apart.

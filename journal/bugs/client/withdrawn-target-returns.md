@@ -47,7 +47,7 @@ these changes.
 
 ## Without clocks
 
-**Found by** a review of the fix above against assumption A5, and reproduced with a skewed clock.
+**Found by** a review of the fix above against the promise that nothing depends on clocks, and reproduced with a skewed clock.
 
 **How it showed.** A host whose clock was an hour ahead created a target while the service was down. After an `--immediate`
 on another host, it gave that target a key to the new secret. The same held for a target of another tenant.

@@ -1,6 +1,6 @@
 # A clamp at a halfway limit was rounded without a proof
 
-A regression against CIR-7. Found by an independent test of the converters' and records' fixes.
+A regression of the exact `round`. Found by an independent test of the converters' and records' fixes.
 
 **How it showed.** `np.round(np.minimum(score, 28.35), 1)` gave 28.3 for every capped patient, where NumPy gives 28.4.
 

@@ -1,6 +1,6 @@
 # A circuit near its error limit stopped every key rotation
 
-**Found by** an independent test of the clients (promises KEY-1, KEY-3 and KEY-4).
+**Found by** an independent test of the clients.
 
 **How it showed.** A batch statistic compiled and registered. Then `keys extend`, `keys generate` and `--immediate` all failed with
 `INVALID_CIRCUIT`, so a compromised secret could not be replaced until the circuit was deleted.

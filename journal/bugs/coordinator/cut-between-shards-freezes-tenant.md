@@ -1,6 +1,6 @@
 # A cut between two shards' leaders leaves a moving tenant without service
 
-**Found by** an independent test of the core (its find 6; promises G7, OPS-4 and OPS-8).
+**Found by** an independent test of the core (promise G7).
 
 **How it shows.** With the link between the leaders of shards 1 and 2 cut, `tenant move` between them failed after 30 s.
 For the next 75 s the tenant could not read a stored result, while all six coordinators reported `serving`. The result

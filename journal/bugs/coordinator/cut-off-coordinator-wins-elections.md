@@ -1,6 +1,6 @@
 # A coordinator without workers won election after election beside a slow one
 
-**Found by** an independent test of the servers, which saw 22 terms once (promises G7 and A3).
+**Found by** an independent test of the servers, which saw 22 terms once (promise G7).
 
 **How it showed.** The leader's link had 500 kbit/s, and the standby was cut off from the workers. In two minutes of
 batches of 128 jobs, the standby began 15 terms and the slow coordinator 4.

@@ -1,6 +1,6 @@
 # A tenant with too many records stayed frozen in its move
 
-**Found by** an independent test of execution, by reading (promise OPS-4). It was reproduced in the simulator only.
+**Found by** an independent test of execution, by reading. It was reproduced in the simulator only.
 
 **How it showed.** With 560 MB of job records, the move never ended, and the tenant had no service.
 

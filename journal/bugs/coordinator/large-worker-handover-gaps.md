@@ -2,7 +2,7 @@
 
 The rules for a handover below were replaced by the [leader choice](../../decisions/leader-choice.md).
 
-All concern promises G7 and A3, and a leader that is cut off from a large worker. Each test fails without its fix.
+All concern promise G7, and a leader that is cut off from a large worker. Each test fails without its fix.
 
 | Found by | How it showed, and the cause | Fix | Test |
 |---|---|---|---|

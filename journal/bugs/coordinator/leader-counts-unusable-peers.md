@@ -1,6 +1,6 @@
 # A leader that was cut off from its only usable worker or gateway stayed
 
-**Found by** an independent test of the servers (promises G7, A3 and OPS-8).
+**Found by** an independent test of the servers (promise G7).
 
 **How it showed.** The leader was cut off from one of two workers, and the other was drained, too small for the job, or
 cut off from the stores. No job ran for 90 s or more, although the standby reached every node. Two gateways showed the same.

@@ -9,7 +9,7 @@ group 0 did not respond. A later job was still in the archive, but gave `NOT_FOU
 **Cause.** A job above etcd's [greatest archived identifier](../../decisions/identifiers-and-collection.md) is not looked up. A takeover raises that bound
 only if group 0 shows that etcd is old.
 
-**First fix.** Every identifier from before the start of the term was looked up in the archive. That trusted clocks, against promise A5.
+**First fix.** Every identifier from before the start of the term was looked up in the archive. That trusted clocks, on which no promise may depend.
 On the real programs, four jobs from a client whose clock was 2 hours ahead were listed, gave `NOT_FOUND`, and ran again when resubmitted.
 
 **Fix.** At a tenant's first request in a term, the leader scans the ranges of the archive that etcd claims are empty. Every identifier is

@@ -1,6 +1,6 @@
 # Moving other tenants fails a tenant's upload
 
-**Found by** an independent test of the core (its find 3; promises RPC-5 and LIM-9).
+**Found by** an independent test of the core.
 
 **How it showed.** The operator moved one tenant every 3.4 s while another, which did not move, uploaded for 10 s. After
 38 s the submission failed with "the upload token of part 0 ... has expired or is not that part's".

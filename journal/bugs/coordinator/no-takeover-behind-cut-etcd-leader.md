@@ -1,6 +1,6 @@
 # No coordinator took over while etcd's leader was partly cut off
 
-**Found by** an independent test of the core (promises G7 and A3).
+**Found by** an independent test of the core (promise G7).
 
 **How it showed.** etcd's leader was cut off from one follower and from the standby coordinator, which is one broken link
 between two hosts. The coordinator leader then died. No job ran until the repair, and the standby reported `serving`.

@@ -28,7 +28,7 @@ Two rules keep an overload from moving the lead:
 
 ## Regression: a handover to a standby that is cut off
 
-**Found by** an independent test of this fix (promises G7, A3 and OPS-8).
+**Found by** an independent test of this fix (promise G7).
 
 **How it showed.** With the leader at 2 Mbit/s and the standby cut off from the gateways, the lead alternated without
 end. Each outage was longer than the last. In the simulator, 300 s had 13 handovers.
@@ -89,7 +89,7 @@ equal links whose rate limit permits bursts, each coordinator can take the lead 
 
 ## The cases without a handover
 
-These were checked against G7, A3 and OPS-8, and left as they are. A3 sets the only time limit: new jobs succeed within
+These were checked against G7 and the promised takeover, and left as they are. The fault check sets the only time limit: new jobs succeed within
 60 s, which they do under a leader at 2 Mbit/s.
 
 | Case | Why no promise is broken |

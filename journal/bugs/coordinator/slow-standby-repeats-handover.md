@@ -1,6 +1,6 @@
 # A standby that was too slow to start a term repeated its handover
 
-**Found by** an independent test of the servers (promises G7 and A3). It was a regression of f179185, which let
+**Found by** an independent test of the servers (promise G7). It was a regression of f179185, which let
 [a slow standby take over for a large worker](waiting-job-alternates-leaders.md).
 
 **How it showed.** The standby had 200 kbit/s, the leader was cut off from one of two equal workers, and a tenant submitted a job that

@@ -1,6 +1,6 @@
 # A slow standby that reaches more workers repeatedly stops all jobs
 
-**Found by** an independent test of the handovers (promises G7 and A3).
+**Found by** an independent test of the handovers (promise G7).
 
 **How it showed.** With a standby at 200 kbit/s and a leader that was cut from two of three workers, the leader resigned five times in 220 s,
 and jobs stopped for 7 to 36 s each time. A slow standby that had just restarted also took over once for an oversized job.

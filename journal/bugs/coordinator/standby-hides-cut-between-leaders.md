@@ -1,6 +1,6 @@
 # A standby that could not lead hid a cut between two shards' leaders
 
-**Found by** an independent test of the servers (promises G7, A3 and OPS-8).
+**Found by** an independent test of the servers (promise G7).
 
 **How it showed.** Shard 1's leader was cut off from shard 0's leader, and its standby from etcd or the gateways. An
 accepted job was still queued after 90 s, although shard 0's standby reached every node.

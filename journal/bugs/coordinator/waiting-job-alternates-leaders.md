@@ -2,7 +2,7 @@
 
 The rules for a handover below were replaced by the [leader choice](../../decisions/leader-choice.md).
 
-**Found by** an independent test of [the handover for usable peers](leader-counts-unusable-peers.md), which caused it (promises G7 and A3).
+**Found by** an independent test of [the handover for usable peers](leader-counts-unusable-peers.md), which caused it (promise G7).
 
 **How it showed.** A job waited for a drained large worker, and the leader was cut off from a small one. With the standby at
 500 kbit/s, 200 s had 13 terms, and another tenant's batches took up to 38 s. A standby that was cut off from another small worker gave 12,

@@ -60,7 +60,7 @@ response and its limit.
 
 ## Regression: no compilation after the wheel is installed again
 
-**Found by** an independent test of this fix (promises G7, OPS-22 and OPS-23).
+**Found by** an independent test of this fix (promise G7).
 
 **How it showed.** After `pip install --force-reinstall` beside a running cluster, each new circuit failed with
 `INTERNAL`, and the gateway's log had a line that was not JSON.

@@ -1,6 +1,6 @@
 # A metadata node cannot restart while its peers are cut off from each other
 
-**Found by** an independent test of the core (promises G7 and A3).
+**Found by** an independent test of the core (promise G7).
 
 **How it shows.** Two metadata nodes are cut off from each other, and the third restarts. It reaches both, but no job runs until the link is repaired, 65 s later
 in the test. Nothing is lost.

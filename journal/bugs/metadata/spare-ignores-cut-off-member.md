@@ -1,6 +1,6 @@
 # A spare did not replace a metadata node that only the spare reached
 
-**Found by** an independent test of the servers (promises OPS-18 and G7).
+**Found by** an independent test of the servers (promise G7).
 
 **How it showed.** One member was cut off from the other two, but not from the spare. It was not replaced, and the restart of another
 member then stopped the cluster.

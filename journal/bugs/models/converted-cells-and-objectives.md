@@ -1,4 +1,4 @@
-# Converted models: cells on which MOD-5 and MOD-10 disagree, and unchecked objectives
+# Converted models: cells on which two documented rules disagree, and unchecked objectives
 
 **Found by** independent tests of the Python client and the converters, as leads.
 

@@ -1,6 +1,6 @@
 # Trees for float32 samples scored a CSV file wrongly
 
-**Found by** an independent test of the clients (B1, MOD-8).
+**Found by** an independent test of the clients.
 
 **How it showed.** Histogram boosting on a float32 frame gave 75 of 2,000 wrong probabilities for that frame's CSV file, and LightGBM 4.
 

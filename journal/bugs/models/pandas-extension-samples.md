@@ -1,6 +1,6 @@
 # Nullable and sparse pandas columns failed as `samples`
 
-Regressions against MOD-7. Found by an independent test of the converters' and records' fixes.
+Regressions of conversions that the manual lists. Found by an independent test of the converters' and records' fixes.
 
 **How it showed.** A forest raised a bare `TypeError` for samples with `pd.NA`. XGBoost and LightGBM were refused with
 samples from `pd.get_dummies(sparse=True)`.

@@ -1,6 +1,6 @@
 # After an assignment to `job_id`, a result had another job's patients
 
-**Found by** writing the missing test of [`AsyncJob.job_id`](../client/async-client-ignores-attributes.md) (promise CLI-26).
+**Found by** writing the missing test of [`AsyncJob.job_id`](../client/async-client-ignores-attributes.md).
 
 **How it showed.** After `job.job_id = other_id`, `get_result().to_frame()` listed the other job's scores under the first job's index.
 

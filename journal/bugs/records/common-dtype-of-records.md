@@ -1,6 +1,6 @@
 # The dtype check accepted records that the model compares in another precision
 
-**Found by** an independent test of the clients (B1, MOD-5, MOD-7).
+**Found by** an independent test of the clients.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A keyed submission of an existing job saved no row labels
 
-**Found by** an independent test of the clients (promise CLI-26).
+**Found by** an independent test of the clients.
 
 **How it showed.** After `Client.run` and then `submit` with one idempotency key, `keylease job result` on that host gave `NOT_FOUND`
 for the labels.

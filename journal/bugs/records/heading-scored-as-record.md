@@ -1,6 +1,6 @@
 # A heading or a note in a CSV file was imputed and scored
 
-**Found by** an independent test of the clients (promises B1, CLI-22 and CLI-24).
+**Found by** an independent test of the clients.
 
 **How it showed.** pandas writes the row `patient_id,,` below the header of a pivoted frame. A model with an imputer returned four
 scores for three patients, each one row too late.

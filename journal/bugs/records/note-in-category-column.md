@@ -1,6 +1,6 @@
 # A note in a column of categories was scored as a patient
 
-**Found by** an independent test of the clients (B1, CLI-24, MOD-10).
+**Found by** an independent test of the clients.
 
 **How it showed.** With `handle_unknown="ignore"` and an imputer, the footer `Source: export,,` got a score if the first column was `sex`. So
 did `--,---` below a header of categories. `F` before an ideographic space was an unknown category.

@@ -1,6 +1,6 @@
 # A total that was saved with two decimals doubled a sum
 
-**Found by** an independent test of the clients (B1, CLI-23).
+**Found by** an independent test of the clients.
 
 **How it showed.** Of 20 files with a last row `Gesamtsumme` and two decimals, 14 gave twice the cohort's sum.
 

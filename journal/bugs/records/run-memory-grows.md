@@ -1,4 +1,4 @@
-# The memory of `keylease run` grew with the row count (CLI-14)
+# The memory of `keylease run` grew with the row count
 
 **Found by** measuring a suspicion from reading, on a machine with 32 cores.
 

@@ -1,6 +1,6 @@
 # Python's `run` and `run_many` saved no row labels
 
-**Found by** an independent test of the clients (promise CLI-26).
+**Found by** an independent test of the clients.
 
 **How it showed.** After `client.run(circuit, frame)`, reading the job on the same home gave `NOT_FOUND` for its labels.
 

@@ -1,6 +1,6 @@
 # With `skip`, a batch without a valid record is refused
 
-**Found by** an independent test of the clients (promises PY-10 and CLI-11).
+**Found by** an independent test of the clients.
 
 **How it showed.** `run_many(..., on_invalid="skip")` ended with `InvalidInputError` at a ward whose only patient lacked a value.
 

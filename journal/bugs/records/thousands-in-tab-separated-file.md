@@ -1,6 +1,6 @@
 # `1.250` in a tab-separated file was read as 1.25
 
-**Found by** following a lead of an independent test of the clients (promise CLI-23).
+**Found by** following a lead of an independent test of the clients.
 
 **How it showed.** A count of `1.250` with the range 0 to 2,000 was scored as 1.25 if its column had no plain integer, as in a file of one
 patient. The same held with `|`, with spaces, and in a file of one column.

@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the core, from reading.
 
-**How it showed.** The lead expected a failure after 21 minutes, from 1,000 attempts at 1.28 s apart. On a real cluster
+**How it showed.** A calculation predicted a failure after 21 minutes, from 1,000 attempts at 1.28 s apart. On a real cluster
 with two stores stopped, an attempt took 11.3 s, because the worker tries the stores for 10 s. So the limit is reached
 after about 3.1 hours, which affects only jobs with a `--job-timeout` above the default of 1 hour. That outage was not
 run; the scheduler's test shows `ATTEMPTS_EXHAUSTED` at the 1,000th error.

@@ -34,7 +34,7 @@ test the two paths.
 
 **How it shows.** Two full stores refuse the public key of `keys create-ward`, and one of them then stops. The repeated command succeeds,
 because it can fetch the one copy; `keys extend` makes the same check. After the loss of that disk, the ward cannot encrypt until
-a host with the secret repeats the command. One lost disk thus undoes an acknowledged command, against A1 and G7. No result is lost or wrong,
+a host with the secret repeats the command. One lost disk thus undoes an acknowledged command, against G7. No result is lost or wrong,
 because the secret yields a new public key.
 
 **Cause.** `GetPublicKey` served wards and uploaders alike, and the stopped store may hold the second copy.

@@ -1,6 +1,6 @@
 # A write stayed in a slow store group if the other had just been slow
 
-**Found by** an independent test of the servers (promises OPS-10, G7 and A3).
+**Found by** an independent test of the servers (promise G7).
 
 **How it showed.** A gateway was cut off from the stores for 4 s. Soon after, one of two groups dropped to 0.5 Mbit/s.
 Submissions to it took 67 s or more, against 12 s without the cut.

@@ -20,7 +20,7 @@ does after about 30 s. By the same reasoning, a store that has just refilled an 
 | The same, and the replaced store is empty too | 17 times, the group waits for an operator. It serves the object once the spare's disk is emptied |
 | A power loss and a lost disk, and the other peer is full and lacks the object | 9 times, the acknowledged object gives `NOT_FOUND`. Its only copy is in the spare's `set-aside/` |
 
-This broke COMP-1, and with a lost disk also G7 and P2.
+This broke the promise that the data of earlier releases opens, and with a lost disk also G7 and P2.
 
 **Fix.** The earlier release synchronizes nothing random that both sides share and a restore does not copy. So there are two rules that are
 safe for a disk of any history.

@@ -1,6 +1,6 @@
 # Jobs stayed on an impaired large worker beside idle smaller ones
 
-**Found by** an independent test of the servers (promises G7, A3 and OPS-9).
+**Found by** an independent test of the servers (promise G7).
 
 **How it showed.** Only one of three workers had room for all keys of a job. With its link at 300 kbit/s, or cut off from
 one of two store groups, most of six jobs were unfinished after 90 s. The others ran them within 3 s once it was killed.

@@ -1,6 +1,6 @@
 # One kill of all workers failed jobs as if each had crashed four
 
-**Found by** an independent test of the core (promises OPS-8, OPS-9 and G7).
+**Found by** an independent test of the core (promise G7).
 
 **How it showed.** After one SIGKILL of four or more workers under load, a job failed with `ATTEMPTS_EXHAUSTED`.
 

@@ -1,6 +1,6 @@
 # A worker that reaches no store reports `serving`, and takes tasks
 
-**Found by** an independent test of the core, and again by one of the scheduler's fixes (promises G7, A3 and OPS-22).
+**Found by** an independent test of the core, and again by one of the scheduler's fixes (promise G7).
 
 **How it shows.** Three of four workers are cut off from the stores and from the fourth. Jobs of 0.1 s took 43 to 53 s, and
 one was open after 70 s. Every worker reports `serving`.

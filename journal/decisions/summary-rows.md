@@ -61,6 +61,6 @@ Variants of the two example files, 65 and 41, and 41 of a statistic's input, wer
 Each row of a statistic's input must be one record. The fourth of `3`, `5`, `4`, `12` is a subtotal or a patient, and nothing in these
 cells says which, so sums and means refuse a table only if chance does not explain them. Two declarations exclude a summary whatever its order or rounding:
 
-- **Identifiers.** If most rows have one such as `P17`, a row is refused whose cell there is empty, a word such as `North`, a phrase or
+- **Identifiers.** If most rows have one such as `P17`, or a UUID or another code of one size, a row is refused whose cell there is empty, a word such as `North`, a phrase or
   `P1P2P3`. That column is the one of `--id-column`. Otherwise it is the first with distinct codes or serial numbers among the first four, to the left of the numbers that are read.
 - **Ranges.** A sum above the input's `max` is invalid, so declare the greatest value of one record.

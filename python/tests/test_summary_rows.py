@@ -1,5 +1,7 @@
 """The summary rows that refuse a CSV file also refuse a table."""
 
+import uuid
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -136,3 +138,49 @@ def test_records_that_add_up_by_chance_enter_a_statistic(client):
     doses = np.array([25, 25, 50, 100, 12.5, 33.3, 75])
     table = {"ward": list("AAAABBB"), "dose": doses, "cost": 2 * doses}
     assert client.run("sum", table).values[0, 0] == pytest.approx(doses.sum(), abs=0.1)
+
+
+@pytest.mark.parametrize("signs", [(-1,), (-1, 1)])
+def test_a_subtotal_of_negative_values_enters_no_statistic(client, signs):
+    x = keylease.Input("x", columns=["dose", "cost"], minimum=-20000, maximum=20000)
+    client.register_circuit(
+        keylease.Circuit.from_outputs("sum", x.sum_records(), max_records=32, max_error=0.1)
+    )
+    client.generate_keys()
+    cohort = make_cohort()
+    cohort[["dose", "cost"]] *= np.random.default_rng(0).choice(signs, (len(cohort), 2))
+    subtotals = cohort.groupby("ward", sort=False).sum().reset_index()
+    total = cohort.assign(ward="Trust").groupby("ward").sum().reset_index()
+    for parts in (
+        [cohort, total],
+        [total, cohort],
+        [cohort, subtotals],
+        [cohort[:10], subtotals[1:2], cohort[10:]],
+    ):
+        table = pd.concat(parts, ignore_index=True)
+        for records in (table, table[["dose", "cost"]].to_numpy()):
+            with pytest.raises(keylease.InvalidInputError, match="may be a summary"):
+                client.encrypt("sum", records)
+    expected = cohort[["dose", "cost"]].sum()
+    np.testing.assert_allclose(client.run("sum", cohort).values[0], expected, rtol=0, atol=0.1)
+
+
+def test_unread_columns_and_pseudonyms_show_a_subtotal_of_small_integers(client):
+    client.register_circuit(TOTAL)
+    client.generate_keys()
+    table = pd.DataFrame({"ward": list("AAAABBB"), "dose": [3, 5, 4, 12, 7, 2, 9]})
+    with pytest.raises(keylease.InvalidInputError, match="row index 3 has the sums"):
+        client.encrypt("total", table.assign(cost=[310.25, 87.5, 120.11, 517.86, 95.2, 63, 401.7]))
+    generator = np.random.default_rng(0)
+    for identifiers in (
+        [str(uuid.UUID(bytes=generator.bytes(16))) for _ in table.index],
+        [generator.bytes(6).hex() for _ in table.index],
+        [f"943 476 591{index}" for index in table.index],
+    ):
+        patients = table.assign(id=identifiers)[["id", "ward", "dose"]]
+        assert client.run("total", patients)["y"] == pytest.approx(42, abs=0.1)
+        for label in (None, "North"):
+            shuffled = patients.sample(frac=1, random_state=0)
+            shuffled.loc[3, "id"] = label
+            with pytest.raises(keylease.InvalidInputError, match="other rows have an identifier"):
+                client.encrypt("total", shuffled)

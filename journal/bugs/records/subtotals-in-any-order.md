@@ -67,6 +67,30 @@ Refused, of 500 tables each: 40 records in 4 wards from 5 distributions, with su
 
 Of 8,400 ordinary random tables, of 10 distributions and 8 to 1,000 rows, 6 were refused before and 7 are now. Of statsmodels' 510, it is 2 both times.
 
+## Negative values, unread columns and pseudonyms
+
+I listed the evidence that a table can hold, and built a table for each kind. Three kinds were ignored, so even a grand total of negative values entered the sum.
+
+- `SubtotalCheck` looked for a summary among the largest rows. It now ranks rows by magnitude. With values of both signs it also compares the first and last rows of each group, and each run of up to 64 rows above a row.
+- A subtotal also sums columns that the circuit does not read. Each of the first four now joins the read columns in a check of its own, so one that is not summed, such as a year, hides nothing.
+- UUIDs and digests have no common form, but one size. Their changing forms also marked ordinary rows, which refused 5% to 7% of clean tables.
+
+Refused, of 40 tables each, with 40 records in 4 wards, before and after:
+
+| Values | Clean | Grand total | Each ward's subtotal | One subtotal, below its records |
+|---|---|---|---|---|
+| Negative, two decimals | 0%, 0% | 0%, 100% | 0%, 100% | 0%, 100% |
+| Both signs, three decimals | 0%, 0% | 42%, 95% | 70%, 100% | 27%, 30% |
+| Both signs, two columns of one decimal | 0%, 0% | 37%, 100% | 70%, 100% | 37%, 85% |
+| 0 or 1, beside unread ages and weights | 0%, 0% | 100%, 100% | 0%, 100% | 0%, 100% |
+| 0 to 5, beside UUIDs | 7%, 0% | 100%, 100% | 100%, 100% | 7%, 100% |
+| 0 to 5, alone | 0%, 0% | 100%, 100% | 100%, 100% | 0%, 0% |
+
+I first assumed that a sum of k signed values spreads as the root of k, which found 92% in the second row's last cell. But the differences of a time series telescope: that version refused 30 of 4,800 ordinary random tables
+and 35 of 344 columns of statsmodels' data sets and their differences. Without the assumption it is 0 and 2, as before the change. Three columns of signed values take 0.9 core-seconds per million rows, up from 0.6.
+
+**Tests.** `test_a_subtotal_of_negative_values_enters_no_statistic` and `test_unread_columns_and_pseudonyms_show_a_subtotal_of_small_integers` fail without the fix.
+
 ## What no check can decide
 
 The table `A,3 A,5 A,4 A,12 B,7 B,2 B,9` is six patients and a subtotal, and it is seven patients. Both users declare the same circuit and send the same bytes, so any
@@ -74,6 +98,9 @@ check gives both the same answer: to refuse the first is to refuse the second, w
 has almost any sum. The expected failure demanded that refusal, while `test_records_that_add_up_by_chance_enter_a_statistic` demands that 25, 25, 50, 100 is read.
 So the manual states an input rule, and the two declarations that enforce it: identifiers, and a range that fits one record. Between certainty and chance, as in the table's last two rows,
 the threshold keeps refusals of ordinary tables near one in a thousand.
+
+So a subtotal enters a sum only if all of these hold: it has no summary label, it is within the declared range, the records have no identifiers or it has one of their form, and chance explains its match with
+a probability above 0.002. To bound time and memory, that match is sought in eight columns, among the kinds of groups above, and not in arbitrary subsets of rows.
 
 **Cost.** A patient without an identifier, among others that have one, needs `--no-summary-rows`. A subtotal that is labelled like a patient, as `W1` is among `P1` and `P2`, is left to its values.
 

@@ -1,14 +1,16 @@
 #include "client/records/identifier_check.h"
 
+#include <algorithm>
 #include <utility>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
 #include "client/records/summary_labels.h"
 
 namespace keylease::client {
 namespace {
 
-// These limit the memory. Random pseudonyms have more forms, and no form of a majority.
+// These limit the memory. Random pseudonyms have more forms.
 constexpr size_t kMaxFormCount = 64;
 constexpr size_t kMaxHashCount = 4096;
 constexpr size_t kMaxTextBytes = 64;
@@ -28,21 +30,38 @@ void IdentifierCheck::AddCell(uint64_t row_number, std::string_view text) {
   text = text.substr(0, kMaxTextBytes);
   // pandas writes the integers of a column with a missing value as "17.0".
   if (text.ends_with(".0")) text.remove_suffix(2);
+  cells_by_size_[text.size()].Add(row_number, text);
+  pseudonym_count_ += IsPseudonym(text) ? 1 : 0;
   std::string form = GetLabelForm(text);
   if (cells_by_form_.size() == kMaxFormCount && !cells_by_form_.contains(form)) return;
-  FormCells& cells = cells_by_form_[std::move(form)];
-  if (++cells.count == 1) cells.first_cell = {row_number, std::string(text)};
-  if (!cells.is_distinct) return;
+  cells_by_form_[std::move(form)].Add(row_number, text);
+}
+
+void IdentifierCheck::FormCells::Add(uint64_t row_number, std::string_view text) {
+  if (++count == 1) first_cell = {row_number, std::string(text)};
+  if (!is_distinct) return;
   const size_t hash = std::hash<std::string_view>()(text);
-  if (cells.hashes.contains(hash)) {
-    cells.is_distinct = false;
-    cells.hashes.clear();
-  } else if (cells.hashes.size() < kMaxHashCount) {
-    cells.hashes.insert(hash);
+  if (hashes.contains(hash)) {
+    is_distinct = false;
+    hashes.clear();
+  } else if (hashes.size() < kMaxHashCount) {
+    hashes.insert(hash);
   }
-  cells.is_ascending &= std::pair(cells.last_text.size(), std::string_view(cells.last_text)) <
-                        std::pair(text.size(), text);
-  cells.last_text = text;
+  is_ascending &=
+      std::pair(last_text.size(), std::string_view(last_text)) < std::pair(text.size(), text);
+  last_text = text;
+}
+
+size_t IdentifierCheck::FindPseudonymSize() const {
+  if (2 * pseudonym_count_ <= cell_count_) return 0;
+  for (const auto& [size, cells] : cells_by_size_) {
+    if (2 * cells.count <= cell_count_) continue;
+    if (is_declared_ ? cells.count >= kMinDeclaredCount
+                     : cells.is_distinct && cells.count >= kMinCodeCount) {
+      return size;
+    }
+  }
+  return 0;
 }
 
 const std::string* IdentifierCheck::FindIdentifierForm() const {
@@ -59,16 +78,30 @@ const std::string* IdentifierCheck::FindIdentifierForm() const {
 }
 
 std::optional<IdentifierCheck::Cell> IdentifierCheck::FindUnidentifiedCell() const {
-  const std::string& identifier_form = *FindIdentifierForm();
   std::optional<Cell> first_cell;
-  for (const auto& [form, cells] : cells_by_form_) {
-    // Any other form, such as that of "P2b", may be an identifier too.
+  // Any other form, such as that of "P2b", may be an identifier too.
+  const auto add_cell = [&](const Cell& cell, const std::string& identifier,
+                            bool is_concatenation) {
     const bool is_unidentified =
-        !absl::StrContains(form, '0') || form.starts_with(identifier_form + identifier_form) ||
-        (absl::StrContains(form, ' ') && !absl::StrContains(identifier_form, ' '));
-    if (is_unidentified && (!first_cell || cells.first_cell.row_number < first_cell->row_number)) {
-      first_cell = cells.first_cell;
+        is_concatenation || std::ranges::none_of(cell.text, absl::ascii_isdigit) ||
+        (absl::StrContains(cell.text, ' ') && !absl::StrContains(identifier, ' '));
+    if (is_unidentified && (!first_cell || cell.row_number < first_cell->row_number)) {
+      first_cell = cell;
     }
+  };
+  const std::string* identifier_form = FindIdentifierForm();
+  if (identifier_form != nullptr) {
+    for (const auto& [form, cells] : cells_by_form_) {
+      add_cell(cells.first_cell, *identifier_form,
+               form.starts_with(*identifier_form + *identifier_form));
+    }
+    return first_cell;
+  }
+  const size_t pseudonym_size = FindPseudonymSize();
+  for (const auto& [size, cells] : cells_by_size_) {
+    if (size == pseudonym_size) continue;
+    add_cell(cells.first_cell, cells_by_size_.at(pseudonym_size).first_cell.text,
+             size >= std::min(2 * pseudonym_size, kMaxTextBytes));
   }
   return first_cell;
 }

@@ -12,7 +12,8 @@
 namespace keylease::client {
 
 // Sees every cell of one column once, in constant memory. The column has identifiers if most of its
-// cells have one form, such as that of "P0017", and are distinct or declared to be identifiers.
+// cells have one form, such as that of "P0017", or are pseudonyms of one size, and are distinct or
+// declared to be identifiers.
 class IdentifierCheck {
  public:
   struct Cell {
@@ -24,14 +25,16 @@ class IdentifierCheck {
 
   void AddCell(uint64_t row_number, std::string_view text);
 
-  bool HasIdentifiers() const { return FindIdentifierForm() != nullptr; }
+  bool HasIdentifiers() const { return FindIdentifierForm() != nullptr || FindPseudonymSize() > 0; }
   // Returns the first cell that is empty, a word, a phrase, or the concatenation of identifiers
   // that pandas computes as their sum. Requires HasIdentifiers.
   std::optional<Cell> FindUnidentifiedCell() const;
 
  private:
-  // The cells with one result of GetLabelForm.
+  // The cells with one result of GetLabelForm, or with one size.
   struct FormCells {
+    void Add(uint64_t row_number, std::string_view text);
+
     Cell first_cell;
     uint64_t count = 0;
     // Of the first cells. Cleared once one repeats.
@@ -42,10 +45,14 @@ class IdentifierCheck {
   };
 
   const std::string* FindIdentifierForm() const;
+  // Returns 0 if the cells are no pseudonyms.
+  size_t FindPseudonymSize() const;
 
   bool is_declared_;
   uint64_t cell_count_ = 0;
   std::map<std::string, FormCells> cells_by_form_;
+  std::map<size_t, FormCells> cells_by_size_;
+  uint64_t pseudonym_count_ = 0;
 };
 
 }  // namespace keylease::client

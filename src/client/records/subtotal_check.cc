@@ -14,6 +14,8 @@ constexpr size_t kMaxKeyBytes = 128;
 constexpr size_t kMaxMatchCount = 4096;
 
 constexpr uint64_t kMinAddendCount = 3;
+// Limits the time per row of a table with values of both signs.
+constexpr size_t kMaxSignedAddendCount = 64;
 // Relative to a sum. It covers float32.
 constexpr double kTolerance = 3e-7;
 // The same for a sum that was computed before the cells were rounded.
@@ -40,35 +42,49 @@ double GetLastDigitUnit(int64_t divisor) {
 }  // namespace
 
 void SubtotalCheck::Group::Add(const Row& row) {
-  if (++row_count == 1 || row.size > largest_row.size) largest_row = row;
+  if (++row_count == 1) first_row = row;
+  if (row_count == 1 || row.size > largest_row.size) largest_row = row;
+  last_row = row;
   sums.size += row.size;
   for (size_t index = 0; index < kMaxColumnCount; ++index) {
     if (row.values[index] == 0) continue;
     sums.values[index] += row.values[index];
+    magnitudes[index] += std::abs(row.values[index]);
     const double magnitude = std::min(std::abs(row.values[index]), kMaxMagnitude);
     divisors[index] = std::gcd(divisors[index], std::llround(magnitude / kMinUnit));
   }
 }
 
-void SubtotalCheck::Evidence::Compare(const Group& group, const Row& summary,
-                                      uint64_t summary_row_count) {
+void SubtotalCheck::Evidence::Compare(const Group& group, const Row& summary) {
+  Group summary_rows;
+  summary_rows.Add(summary);
+  Compare(group, summary_rows);
+}
+
+void SubtotalCheck::Evidence::Compare(const Group& group, const Group& summary_rows) {
+  const Row& summary = summary_rows.sums;
+  const uint64_t summary_row_count = summary_rows.row_count;
   if (group.row_count < summary_row_count + kMinAddendCount) return;
   const uint64_t addend_count = group.row_count - summary_row_count;
   // A smaller summary had no chance to match.
-  if (3 * summary.size < group.sums.size) return;
+  if (!has_both_signs && 3 * summary.size < group.sums.size) return;
   ++comparison_count;
+  // A sum of the differences of a time series is no larger than one of them.
   const double spread =
-      selects_addends ? 1
-                      : static_cast<double>(addend_count) / static_cast<double>(summary_row_count);
+      selects_addends || has_both_signs
+          ? 1
+          : static_cast<double>(addend_count) / static_cast<double>(summary_row_count);
   double probability = 1 / spread;
   for (size_t index = 0; index < kMaxColumnCount; ++index) {
     const double sum = std::abs(summary.values[index]);
-    const double tolerance = kTolerance * sum;
+    const double magnitude =
+        std::max(sum, group.magnitudes[index] - summary_rows.magnitudes[index]);
+    const double tolerance = kTolerance * magnitude;
     const double error = std::abs(group.sums.values[index] - 2 * summary.values[index]);
     // The difference could have been any multiple of the values' unit.
     const double unit =
         std::max(kMinUnit * static_cast<double>(group.divisors[index]), 2 * tolerance);
-    const double mean = sum / static_cast<double>(addend_count);
+    const double mean = magnitude / static_cast<double>(addend_count);
     if (error <= tolerance) {
       if (group.divisors[index] != 0 && unit < mean) probability *= unit / mean;
       continue;
@@ -80,10 +96,11 @@ void SubtotalCheck::Evidence::Compare(const Group& group, const Row& summary,
     const double max_error =
         GetLastDigitUnit(group.divisors[index]) * std::sqrt(static_cast<double>(group.row_count)) +
         summary_unit * static_cast<double>(summary_row_count) / 2;
-    if (error > std::min(max_error, kMaxRoundingError * sum)) return;
+    if (error > std::min(max_error, kMaxRoundingError * magnitude)) return;
     probability *= (unit + 2 * error) / mean;
   }
-  if (matches.size() < kMaxMatchCount) matches.push_back({probability, spread, summary.number});
+  if (matches.size() < kMaxMatchCount)
+    matches.push_back({probability, spread, summary_rows.largest_row.number});
 }
 
 std::optional<uint64_t> SubtotalCheck::Evidence::FindSignificantRow(double collision_probability,
@@ -112,7 +129,6 @@ std::optional<uint64_t> SubtotalCheck::Evidence::FindSignificantRow(double colli
 }
 
 SubtotalCheck::SubtotalCheck(std::span<const size_t> key_indexes) {
-  adjacent_evidence_.selects_addends = true;
   for (const size_t index : key_indexes.first(std::min(key_indexes.size(), kMaxKeyColumnCount))) {
     key_columns_.push_back({.index = index});
   }
@@ -123,7 +139,8 @@ void SubtotalCheck::AddRow(uint64_t row_number, std::span<const std::string> cel
   Row row{.number = row_number};
   for (size_t index = 0; index < std::min(values.size(), kMaxColumnCount); ++index) {
     row.values[index] = std::isfinite(values[index]) ? values[index] : 0;
-    row.size += row.values[index];
+    row.size += std::abs(row.values[index]);
+    if (!signed_index_ && row.values[index] * table_.sums.values[index] < 0) signed_index_ = index;
   }
   // Such a row changes no sum, and is no evidence.
   if (std::ranges::all_of(row.values, [](double value) { return value == 0; })) return;
@@ -135,6 +152,7 @@ void SubtotalCheck::AddRow(uint64_t row_number, std::span<const std::string> cel
     }
   }
   CompareWithPreviousRows(row);
+  if (signed_index_) CompareWithPreviousSignedRows(row);
   if (first_rows_.size() < kMaxStoredRowCount) first_rows_.push_back(row);
   if (last_rows_.size() == kMaxStoredRowCount) last_rows_.pop_back();
   last_rows_.push_front(row);
@@ -149,7 +167,7 @@ void SubtotalCheck::CompareWithPreviousRows(const Row& row) {
   // Selects the rows whose sum is nearest to `row`.
   for (double size = 0; addend_count < last_rows_.size(); ++addend_count) {
     const double next_size = last_rows_[addend_count].size;
-    if (next_size <= 0 || size + next_size / 2 > row.size) break;
+    if (size + next_size / 2 > row.size) break;
     size += next_size;
   }
   if (addend_count < kMinAddendCount) return;
@@ -159,16 +177,63 @@ void SubtotalCheck::CompareWithPreviousRows(const Row& row) {
   adjacent_evidence_.Compare(group, row);
 }
 
+void SubtotalCheck::CompareWithPreviousSignedRows(const Row& row) {
+  double difference = row.values[*signed_index_];
+  double magnitude = 0;
+  for (size_t count = 1; count <= std::min(last_rows_.size(), kMaxSignedAddendCount); ++count) {
+    const double value = last_rows_[count - 1].values[*signed_index_];
+    difference -= value;
+    magnitude += std::abs(value);
+    if (count < kMinAddendCount) continue;
+    // Among this many comparisons, a match to within rounding is no evidence.
+    if (std::abs(difference) > kTolerance * magnitude) {
+      ++signed_adjacent_evidence_.comparison_count;
+      continue;
+    }
+    Group group;
+    group.Add(row);
+    for (size_t index = 0; index < count; ++index) group.Add(last_rows_[index]);
+    signed_adjacent_evidence_.Compare(group, row);
+  }
+}
+
+std::vector<SubtotalCheck::Evidence> SubtotalCheck::CollectSignedEvidence() const {
+  std::vector<Evidence> evidence_by_kind = {signed_adjacent_evidence_};
+  const auto add_kind = [&]() -> Evidence& {
+    return evidence_by_kind.emplace_back(Evidence{.has_both_signs = true});
+  };
+  add_kind().Compare(table_, table_.first_row);
+  add_kind().Compare(table_, table_.last_row);
+  const auto compare_blocks = [&](const auto& rows) {
+    Evidence& evidence = add_kind();
+    Group block;
+    for (const Row& row : rows) {
+      block.Add(row);
+      if (3 * block.row_count > table_.row_count) break;
+      evidence.Compare(table_, block);
+    }
+  };
+  compare_blocks(first_rows_);
+  compare_blocks(last_rows_);
+  for (const KeyColumn& column : key_columns_) {
+    Evidence& evidence = add_kind();
+    for (const auto& [cell, group] : column.groups_by_cell) {
+      evidence.Compare(group, group.first_row);
+      evidence.Compare(group, group.last_row);
+    }
+  }
+  return evidence_by_kind;
+}
+
 template <typename Rows>
 size_t SubtotalCheck::CompareBlock(const Rows& rows, Evidence& evidence) const {
   Group block;
   for (const Row& row : rows) {
     block.Add(row);
     if (2 * block.sums.size < table_.sums.size - row.size) continue;
-    block.sums.number = block.largest_row.number;
     // Each subtotal has at least two addends on average.
     if (3 * block.row_count <= table_.row_count) {
-      evidence.Compare(table_, block.sums, block.row_count);
+      evidence.Compare(table_, block);
     }
     break;
   }
@@ -193,13 +258,16 @@ double SubtotalCheck::EstimateCollisionProbability() const {
 }
 
 std::optional<uint64_t> SubtotalCheck::FindSubtotal() const {
-  std::vector<Evidence> evidence_by_kind = {adjacent_evidence_};
+  std::vector<Evidence> evidence_by_kind;
+  if (signed_index_) evidence_by_kind = CollectSignedEvidence();
+  evidence_by_kind.push_back(adjacent_evidence_);
   evidence_by_kind.emplace_back().Compare(table_, table_.largest_row);
   // Beside subtotals, the grand total is a third of the table's sum.
   Group other_rows = table_;
   other_rows.sums.size -= table_.largest_row.size;
   for (size_t index = 0; index < kMaxColumnCount; ++index) {
     other_rows.sums.values[index] -= table_.largest_row.values[index];
+    other_rows.magnitudes[index] -= std::abs(table_.largest_row.values[index]);
   }
   evidence_by_kind.emplace_back().Compare(other_rows, table_.largest_row);
   CompareBlock(first_rows_, evidence_by_kind.emplace_back());

@@ -18,7 +18,9 @@ namespace keylease::client {
 // - the largest row among those with equal cells in a key column with the others;
 // - each row with the rows directly above it;
 // - the first rows, the last ones and the largest ones with all others.
-// The matches of one kind count only if chance does not explain them among its comparisons.
+// A sum of values of both signs need not be large. So in such a table it also compares the first
+// and the last row of each group, each count of rows above a row, and each count of first and last
+// rows. The matches of one kind count only if chance does not explain them among its comparisons.
 class SubtotalCheck {
  public:
   // Only the first kMaxKeyColumnCount of `key_indexes`, which index a row's cells, group the rows.
@@ -39,7 +41,7 @@ class SubtotalCheck {
   struct Row {
     uint64_t number = 0;
     std::array<double, kMaxColumnCount> values{};
-    // The sum of `values`.
+    // The sum of the magnitudes of `values`.
     double size = 0;
   };
 
@@ -51,7 +53,11 @@ class SubtotalCheck {
     void Add(const Row& row);
 
     Row sums;
+    Row first_row;
+    Row last_row;
     Row largest_row;
+    // Per column, the sum of the values' magnitudes.
+    std::array<double, kMaxColumnCount> magnitudes{};
     uint64_t row_count = 0;
     // Per column, in multiples of kMinUnit: the greatest common divisor of the values.
     std::array<int64_t, kMaxColumnCount> divisors{};
@@ -74,12 +80,14 @@ class SubtotalCheck {
       uint64_t row_number;
     };
 
-    // Compares `summary`, the sum of `summary_row_count` rows of `group`, with its other rows.
-    void Compare(const Group& group, const Row& summary, uint64_t summary_row_count = 1);
+    // These compare a summary, which is a part of `group`, with its other rows.
+    void Compare(const Group& group, const Group& summary_rows);
+    void Compare(const Group& group, const Row& summary);
     std::optional<uint64_t> FindSignificantRow(double collision_probability, Gap gap) const;
 
     // Whether the addends were selected to come within one record of the summary.
     bool selects_addends = false;
+    bool has_both_signs = false;
     uint64_t comparison_count = 0;
     std::vector<Match> matches;
   };
@@ -90,6 +98,8 @@ class SubtotalCheck {
   };
 
   void CompareWithPreviousRows(const Row& row);
+  void CompareWithPreviousSignedRows(const Row& row);
+  std::vector<Evidence> CollectSignedEvidence() const;
   // Returns the count of the leading `rows` that have half of the table's sum.
   template <typename Rows>
   size_t CompareBlock(const Rows& rows, Evidence& evidence) const;
@@ -104,7 +114,10 @@ class SubtotalCheck {
   std::deque<Row> last_rows_;
   // The largest row is first.
   std::multiset<Row, IsLarger> largest_rows_;
-  Evidence adjacent_evidence_;
+  Evidence adjacent_evidence_{.selects_addends = true};
+  // The first column that has had values of both signs.
+  std::optional<size_t> signed_index_;
+  Evidence signed_adjacent_evidence_{.has_both_signs = true};
 };
 
 }  // namespace keylease::client

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
 #include "absl/strings/str_split.h"
 
 namespace keylease::client {
@@ -62,6 +63,17 @@ std::string GetLabelForm(std::string_view label) {
     if (!form.ends_with(kind)) form += kind;
   }
   return form;
+}
+
+bool IsPseudonym(std::string_view label) {
+  constexpr size_t kMinSize = 8;
+  constexpr size_t kMaxDateSize = 11;
+  const std::string form = GetLabelForm(label);
+  const bool is_date = (form == "0-0-0" && label.size() < kMaxDateSize) ||
+                       ((form == "0-a-0" || form == "0a0") && label.size() <= kMaxDateSize);
+  const bool is_phrase = absl::StrContains(form, ' ') && absl::StrContains(form, 'a');
+  return label.size() >= kMinSize && absl::StrContains(form, '0') && form != "0" && !is_date &&
+         !is_phrase && form.find_first_not_of("a0-_ ") == std::string::npos;
 }
 
 }  // namespace keylease::client

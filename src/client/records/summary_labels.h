@@ -17,4 +17,8 @@ bool IsSummaryLabel(std::string_view cell);
 // The kinds of character in `label`, in order and without repetitions: "a0" for "P0017".
 std::string GetLabelForm(std::string_view label);
 
+// Whether `label` may be a UUID, a digest or a formatted number such as "943 476 5919". Such
+// identifiers have one size, but not always one form. Measurements, dates and times are none.
+bool IsPseudonym(std::string_view label);
+
 }  // namespace keylease::client

@@ -177,7 +177,7 @@ SummaryRowCheck::SummaryRowCheck(const SummaryLayout& layout)
       partitions_{Partitions(values_.size(), false), Partitions(values_.size(), true)},
       later_rows_(values_.size()),
       all_rows_(values_.size()),
-      subtotal_check_(layout.text_indexes),
+      subtotal_checks_{SubtotalCheck(layout.text_indexes)},
       mean_row_check_(values_.size()) {
   if (layout.id_index) {
     identifier_checks_.try_emplace(*layout.id_index, /*is_declared=*/true);
@@ -211,8 +211,7 @@ absl::Status SummaryRowCheck::AddRecord(const TableRow& row, std::span<const dou
   if (is_marked) KL_RETURN_IF_ERROR(CheckMarkedSums(row));
   UpdateMarkers(row, is_marked);
   UpdatePartitions(row.number);
-  subtotal_check_.AddRow(row.number, row.cells, values_);
-  UpdateMeans(row);
+  UpdateSumsAndMeans(row);
   // A row without a number, such as one of units, is invalid or is left to the check of headings.
   if (!values.empty() &&
       std::ranges::all_of(values, [](double value) { return std::isnan(value); })) {
@@ -240,10 +239,12 @@ void SummaryRowCheck::CreateMarkers(const TableRow& first_record) {
         !layout_.row_indexes.contains(index) && !layout_.input_text_indexes.contains(index) &&
         layout_.parse_number(cell)) {
       unread_number_indexes_.push_back(index);
+      subtotal_checks_.emplace_back(layout_.text_indexes);
     }
     const std::string form = GetLabelForm(cell);
     markers_.push_back({index, Marker::Kind::kEmptyCell});
-    markers_.push_back({index, Marker::Kind::kLabelForm, form, layout_.is_data_cell(cell)});
+    markers_.push_back({index, Marker::Kind::kLabelForm, form, layout_.is_data_cell(cell),
+                        IsPseudonym(cell) ? cell.size() : 0});
     if (form.find('0') != std::string::npos &&
         (index == layout_.id_index || form.starts_with('a')) && !IsSummaryLabel(cell)) {
       identifier_columns_.push_back({index, form});
@@ -314,6 +315,7 @@ bool SummaryRowCheck::MarkRow(const TableRow& row) {
         // such as "NULL" marks a row as an empty cell does.
         marker.is_set =
             GetLabelForm(cell) != marker.first_form &&
+            (cell.empty() || cell.size() != marker.pseudonym_size) &&
             !(marker.is_first_cell_data && std::ranges::any_of(cell, absl::ascii_isdigit) &&
               layout_.is_data_cell(cell));
         break;
@@ -433,12 +435,21 @@ void SummaryRowCheck::UpdatePartitions(uint64_t row_number) {
   }
 }
 
-void SummaryRowCheck::UpdateMeans(const TableRow& row) {
+void SummaryRowCheck::UpdateSumsAndMeans(const TableRow& row) {
   extended_values_ = values_;
   for (const size_t index : unread_number_indexes_) {
     extended_values_.push_back(layout_.parse_number(row.cells[index]).value_or(NAN));
   }
   mean_row_check_.AddRow(row.number, extended_values_, has_identifier_);
+  subtotal_checks_[0].AddRow(row.number, row.cells, values_);
+  if (unread_number_indexes_.empty()) return;
+  // SubtotalCheck compares only the first columns.
+  std::vector<double> values = {0};
+  values.insert(values.end(), values_.begin(), values_.end());
+  for (size_t index = 0; index < unread_number_indexes_.size(); ++index) {
+    values[0] = extended_values_[values_.size() + index];
+    subtotal_checks_[index + 1].AddRow(row.number, row.cells, values);
+  }
 }
 
 absl::Status SummaryRowCheck::CheckIdentifiers() const {
@@ -484,8 +495,10 @@ absl::Status SummaryRowCheck::Finish() const {
                               "the sums of rows below it");
     }
   }
-  if (const auto row_number = subtotal_check_.FindSubtotal()) {
-    return MakeSummaryError(layout_, *row_number, "the sums of other rows");
+  for (const SubtotalCheck& check : subtotal_checks_) {
+    if (const auto row_number = check.FindSubtotal()) {
+      return MakeSummaryError(layout_, *row_number, "the sums of other rows");
+    }
   }
   const auto [row_number, evidence] = mean_row_check_.Finish();
   return row_number == 0 ? CheckIdentifiers() : MakeSummaryError(layout_, row_number, evidence);

@@ -132,6 +132,8 @@ class SummaryRowCheck {
     Kind kind;
     std::string first_form;
     bool is_first_cell_data = false;
+    // The size of the first cell if it is a pseudonym, whose forms vary. Otherwise 0.
+    size_t pseudonym_size = 0;
     // Whether it marks the current row.
     bool is_set = false;
     // Of the first marked row that aggregates the rows above it.
@@ -201,7 +203,7 @@ class SummaryRowCheck {
   absl::Status CheckMarkedSums(const TableRow& row) const;
   void UpdateMarkers(const TableRow& row, bool is_marked);
   void UpdatePartitions(uint64_t row_number);
-  void UpdateMeans(const TableRow& row);
+  void UpdateSumsAndMeans(const TableRow& row);
   absl::Status CheckIdentifiers() const;
 
   const SummaryLayout& layout_;
@@ -229,7 +231,9 @@ class SummaryRowCheck {
   // The current row, if it is a grand total.
   std::optional<uint64_t> grand_total_row_;
 
-  SubtotalCheck subtotal_check_;
+  // The first sees the numbers that are read. Each other one also sees one of
+  // `unread_number_indexes_`, whose sums may prove what those of a few small integers cannot.
+  std::vector<SubtotalCheck> subtotal_checks_;
   // By cell index: the declared identifier, or else the unread columns that precede all numbers.
   std::map<size_t, IdentifierCheck> identifier_checks_;
 

@@ -31,3 +31,8 @@ I chose the disks because only they can drop unsynchronized writes, and should h
 
 One thing is unexplained. In the second run, p99 began to rise about 20 s after the first zone had returned, and reached 70 s while the cluster completed about as many jobs as arrived. It fell only when the load ended.
 The hot tenants change every 20 s, so a pool of three workers at 80% may simply never drain that tenant's share. There was no run of that length without faults to compare with.
+
+## The same with larger disks
+
+**The questions.** With 30 GB for each store, does the silent loss of a zone or of one machine, or a rolling upgrade, fail a job at 80% of the highest rate? Does the p99 of 70 s also occur without faults?
+Does the rate hold for five minutes of overload, when stored backlogs cross real links and the driver has its own cores?

@@ -36,3 +36,20 @@ The hot tenants change every 20 s, so a pool of three workers at 80% may simply 
 
 **The questions.** With 30 GB for each store, does the silent loss of a zone or of one machine, or a rolling upgrade, fail a job at 80% of the highest rate? Does the p99 of 70 s also occur without faults?
 Does the rate hold for five minutes of overload, when stored backlogs cross real links and the driver has its own cores?
+
+The machines were as above, with AVX-512 IFMA, and ran 9d579c04. `secure` with 6 tenants met its limit at 44,000 jobs a minute and missed it at 52,000. Each row is one run of 160 to 170 s at 35,000.
+
+| Fault | Jobs | Failed or wrong | Longest time without a result | p50 | p99 | Arithmetic that ran once |
+|---|---|---|---|---|---|---|
+| None, for 35 s at 36,000 | 21,519 | 0 | 0.06 s | 0.13 s | 0.58 s | 99% |
+| Each zone in turn is cut off for 10 s | 101,248 | 0 | 2.4 s | 3.1 s | 66 s | 78% |
+| Each machine of 8 cores is cut off for 10 s, and then a worker loses power | 95,170 | 0 | **4.4 s** | 0.89 s | 32 s | 76% |
+| All 15 nodes restart in turn with the next release, and `cluster upgrade` follows | 101,248 | 0 | 0.58 s | 0.45 s | 10 s | 78% |
+
+With 3 times the load for five minutes, 40,200 jobs a minute completed: 45,000 in the first 90 s, and 34,000 to 41,000 afterward. The light tenant's p99 was 3.6 s.
+
+So no job fails, but the runs show three defects:
+
+- **The p99 was starvation, not a backlog.** In the first fault run, the slowest jobs of every second from 92 to 170 s ended with the load, while the median stayed between 1 and 9 s. They were all the hottest tenant's, and spent 55 s in windows and retries.
+- **A fault leaves the pool slower.** The resident keys grew from 6.9 to 10.9 GB, and the share of the linear check never recovered. A job then took 12.1 to 14.6 worker core-ms, against 11.4 at 44,000 without faults.
+- One takeover exceeded the target of 3 s.

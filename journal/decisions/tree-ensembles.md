@@ -162,7 +162,7 @@ estimated time, or the grid if no worker has the memory for columns. The passes 
 
 | Layout | Suits | Inputs | Evaluation |
 |---|---|---|---|
-| Grid | Up to about 64 records of a large model, under `auto`, with up to 31 conditions per leaf | Shuffled copies of the result of each distinct comparison | Each lane is a leaf. Two sparse matrices count the splits at which a record leaves its path, and a polynomial maps 0 to 1 and other counts to 0 |
+| Grid | Up to about 64 records of a large model, under `auto`, with up to 31 conditions per leaf | Shuffled copies of the result of each distinct comparison, [two per lane](paired-grid.md) | Each lane is a leaf. Two sparse matrices count the splits at which a record leaves its path, and a polynomial maps 0 to 1 and other counts to 0 |
 | Columns | Larger batches, fixed sets, statistics of a batch | Each feature's rank among its thresholds, as 1, 2 or 4 digits in thermometer code, with one ciphertext per bit | Each slot is a record. A comparison is one product, and is shared between trees as far as memory allows. Subtrees of height 3 take one relinearization |
 
 In columns, 8 features share each ciphertext if the batch leaves room, or more to keep a chunk within 120 MB. That divides

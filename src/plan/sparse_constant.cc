@@ -1,23 +1,33 @@
 #include "plan/sparse_constant.h"
 
 #include <algorithm>
+#include <utility>
+#include <vector>
 
 #include "ckks/ring/parameters.h"
 
 namespace keylease::plan {
 
 void OmitZeros(v1::PlanConstant& constant) {
-  if (!constant.imaginary_values().empty() ||
-      2 * std::ranges::count(constant.values(), 0.0) <= constant.values_size()) {
+  const bool is_real = constant.imaginary_values().empty();
+  std::vector<int> indexes;
+  for (int index = 0; index < constant.values_size(); ++index) {
+    if (constant.values(index) != 0 || (!is_real && constant.imaginary_values(index) != 0)) {
+      indexes.push_back(index);
+    }
+  }
+  // Without a value, the constant would count as real.
+  if (std::cmp_greater_equal(2 * indexes.size(), constant.values_size()) ||
+      (indexes.empty() && !is_real)) {
     return;
   }
-  google::protobuf::RepeatedField<double> values;
-  values.Swap(constant.mutable_values());
-  constant.set_sparse_value_count(values.size());
-  for (int index = 0; index < values.size(); ++index) {
-    if (values[index] == 0) continue;
-    constant.add_sparse_indexes(index);
-    constant.add_values(values[index]);
+  constant.set_sparse_value_count(constant.values_size());
+  constant.mutable_sparse_indexes()->Assign(indexes.begin(), indexes.end());
+  for (auto* values : {constant.mutable_values(), constant.mutable_imaginary_values()}) {
+    if (values->empty()) continue;
+    google::protobuf::RepeatedField<double> kept;
+    for (const int index : indexes) kept.Add(values->Get(index));
+    values->Swap(&kept);
   }
 }
 
@@ -25,14 +35,17 @@ v1::PlanConstant RestoreZeros(const v1::PlanConstant& constant) {
   v1::PlanConstant dense = constant;
   dense.clear_sparse_value_count();
   dense.clear_sparse_indexes();
-  dense.clear_values();
   // A worker detects a corrupt count or index by the plan's checksum, after the task.
-  dense.mutable_values()->Resize(
-      std::min<size_t>(constant.sparse_value_count(), ckks::kMaxRingDegree / 2), 0);
-  for (int index = 0; index < std::min(constant.values_size(), constant.sparse_indexes_size());
-       ++index) {
-    dense.set_values(constant.sparse_indexes(index) % dense.values_size(), constant.values(index));
-  }
+  const auto restore = [&](google::protobuf::RepeatedField<double>& values) {
+    google::protobuf::RepeatedField<double> kept;
+    values.Swap(&kept);
+    values.Resize(std::min<size_t>(constant.sparse_value_count(), ckks::kMaxRingDegree / 2), 0);
+    for (int index = 0; index < std::min(kept.size(), constant.sparse_indexes_size()); ++index) {
+      values[constant.sparse_indexes(index) % values.size()] = kept[index];
+    }
+  };
+  restore(*dense.mutable_values());
+  if (!dense.imaginary_values().empty()) restore(*dense.mutable_imaginary_values());
   return dense;
 }
 

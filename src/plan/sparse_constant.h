@@ -5,7 +5,7 @@
 
 namespace keylease::plan {
 
-// Keeps only the nonzero values of a real constant, unless that would be longer.
+// Keeps only the nonzero values of a constant, unless that would be longer.
 void OmitZeros(v1::PlanConstant& constant);
 
 // The inverse of OmitZeros, for a constant with `sparse_value_count`.

@@ -195,11 +195,44 @@ TEST(TreeEnsemble, ComputesComparisonsAgainToSaveMemory) {
 
 TEST(TreeEnsemble, SpreadsAGridOverSeveralCiphertexts) {
   const Circuit circuit = Parse(MakeTreeCircuit(
-      {.tree_count = 1300, .depth = 3, .feature_count = 40, .max_rank = 100, .max_leaf = 0.01}, 7));
+      {.tree_count = 1300, .depth = 3, .feature_count = 40, .max_rank = 999, .max_leaf = 0.01}, 7));
   const v1::Plan plan = RunTrees(circuit, {.record_count = 1}, 3);
   EXPECT_EQ(plan.records_per_chunk(), 1);
   EXPECT_GT(plan.inputs(0).blocks_size(), 1);
   EXPECT_LT(plan.ByteSizeLong(), 4'000'000);
+}
+
+// With one comparison per lane, these trees would need all slots for the copies that placement
+// takes.
+TEST(TreeEnsemble, FillsThreeQuartersOfAGridWithPairedComparisons) {
+  const Circuit circuit = Parse(MakeTreeCircuit(
+      {.tree_count = 100, .depth = 6, .split_count = 30, .feature_count = 30, .max_rank = 60}, 8));
+  const v1::Plan plan = RunTrees(circuit, {.record_count = 1}, 5);
+  EXPECT_EQ(plan.parameters().ring_degree(), 16384);
+  EXPECT_EQ(plan.records_per_chunk(), 2);
+  ASSERT_EQ(plan.inputs(0).blocks_size(), 1);
+  EXPECT_TRUE(plan.inputs(0).blocks(0).has_paired_elements());
+}
+
+TEST(TreeEnsemble, TakesLargerKeysBeforeALargerGridForPrecision) {
+  const auto run = [](double max_leaf) {
+    const TreeShape shape{.tree_count = 40,
+                          .depth = 9,
+                          .split_count = 20,
+                          .feature_count = 30,
+                          .max_rank = 60,
+                          .max_leaf = max_leaf};
+    return RunTrees(Parse(MakeTreeCircuit(shape, 8)), {.tree_layout = TreeLayout::kGrid}, 3);
+  };
+  const auto get_key_bytes = [](const v1::Plan& plan) {
+    return plan::GetKeyBytes(ckks::Parameters::FromProto(plan.parameters()).value(),
+                             plan::GetRequiredKeys(plan));
+  };
+  const v1::Plan coarse = run(0.01);
+  const v1::Plan precise = run(0.3);
+  EXPECT_EQ(precise.parameters().name(), coarse.parameters().name());
+  EXPECT_EQ(precise.inputs(0).limb_count(), coarse.inputs(0).limb_count());
+  EXPECT_LT(get_key_bytes(coarse), 0.9 * get_key_bytes(precise));
 }
 
 TEST(TreeEnsemble, CountsOnlyTheTightestTurnsOfAPathInAGrid) {

@@ -39,11 +39,14 @@ std::vector<double> BoundEncodingErrors(const ckks::Parameters& parameters,
   // The encoder may round a coefficient near a half the other way, which moves each slot by this.
   const double step = parameters.IsRealRing() ? 2 : 1;
   const double uncertainty = 2 * ckks::kEncoderRelativeError * scaled_magnitude;
-  double margin = 0x1p-20;
+  double margin = 0;
   for (double& residual : residuals) {
     residual = std::round(residual * constant.scale()) - residual * constant.scale();
     if (std::abs(residual) >= 0.5 - uncertainty) margin += step;
   }
+  // Covers the error of the transform below. No slot exceeds the second term, which is the smaller
+  // only for a constant whose coefficients are integers.
+  margin += std::min(0x1p-20, step * SumMagnitudes(residuals));
   std::vector<double> errors;
   errors.reserve(slot_count);
   for (const std::complex<double>& error :

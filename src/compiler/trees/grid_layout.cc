@@ -5,6 +5,7 @@
 #include <cmath>
 #include <functional>
 #include <map>
+#include <numbers>
 
 #include "compiler/analysis/chebyshev.h"
 #include "compiler/trees/leaf_paths.h"
@@ -16,12 +17,34 @@ namespace {
 constexpr size_t kMaxTurnCount = 31;
 // Above the counts, one for each matrix.
 constexpr size_t kMatrixLevelCount = 2;
-// Of a rotation's noise to that of a rounding. It admits special primes as wide as a digit.
-constexpr double kRotationNoiseRatio = 12;
-// The same for the sum over the lanes, relative to the last division.
+
+struct MatrixPrecision {
+  // Of a rotation's noise to that of a rounding.
+  double rotation_noise_ratio = 0;
+  // Of the scales of the matrices' operands to a divisor. They balance that noise and the rounding
+  // of the weights.
+  double input_scale_ratio = 0;
+  double routed_scale_ratio = 0;
+};
+// The second admits special primes that are 6 bits narrower than a digit.
+constexpr MatrixPrecision kHighPrecision = {1, 0.3, 0.4};
+constexpr MatrixPrecision kLowPrecision = {600, 12, 3};
+// Of the noise of the sum over the lanes to that of the last division.
 constexpr double kSumNoiseRatio = 0.2;
 // Covers the floating-point error of a magnitude.
 constexpr double kMagnitudeMargin = 1 + 0x1p-40;
+
+// Of all imaginary constants, only the multiples of this one have integer coefficients. So a
+// product with it takes no level.
+constexpr std::complex<double> kExactImaginary(0, std::numbers::sqrt2);
+
+// Adds `weight` times a lane of an operand, `diagonal` steps after `lane`, to that lane of a sum.
+struct DiagonalEntry {
+  size_t operand_index = 0;
+  size_t diagonal = 0;
+  size_t lane = 0;
+  std::complex<double> weight;
+};
 
 // One factor of the polynomial, or a product of several.
 struct Factor {
@@ -47,10 +70,12 @@ void MultiplyPairs(std::vector<Element>& factors, size_t level, const Multiply& 
 // each k from 1 to center - 1.
 class GridEmitter {
  public:
-  GridEmitter(const Forest& forest, const TreeChain& chain, const Grid& grid, TreeProgram& program)
+  GridEmitter(const Forest& forest, const TreeChain& chain, const Grid& grid,
+              const MatrixPrecision& precision, TreeProgram& program)
       : forest_(forest),
         chain_(chain),
         grid_(grid),
+        precision_(precision),
         program_(program),
         count_level_(chain.levels.size() - 1 - kMatrixLevelCount),
         center_(size_t{1} << count_level_),
@@ -84,9 +109,10 @@ class GridEmitter {
       for (const size_t rank : comparison.ranks) {
         comparisons.back().add_thresholds(feature.thresholds[rank - 1]);
       }
-      if (comparisons.size() < grid_.lane_count) continue;
+      if (comparisons.size() < grid_.GetInputLength()) continue;
       inputs_.push_back(program_.AddInput(feature.source.node_index, comparisons, level,
-                                          chain_.GetDivisor(level), false));
+                                          precision_.input_scale_ratio * chain_.GetDivisor(level),
+                                          /*is_folded=*/false, /*is_paired=*/true));
       comparisons.clear();
     }
   }
@@ -119,27 +145,27 @@ class GridEmitter {
     return {count_scale, sum_scale / last[0] / last[1]};
   }
 
-  // The entries lie on the first `diagonal_count` diagonals that are multiples of `stride`. Baby
-  // steps are hoisted, and the giant steps share one key. The result is one level lower.
-  ValueId MultiplyMatrix(std::span<const ValueId> operands, std::span<const MatrixEntry> entries,
+  // The entries lie on the first `diagonal_count` diagonals, which are `stride` lanes apart. Baby
+  // steps are hoisted, and the giant steps share one key. A division from `level` gives the result
+  // `scale`.
+  ValueId MultiplyMatrix(std::span<const ValueId> operands, std::span<const DiagonalEntry> entries,
                          size_t stride, size_t diagonal_count, size_t level, double scale) {
     const size_t lane_count = grid_.lane_count;
     const size_t baby_count = size_t{1} << std::bit_width(diagonal_count) / 2;
     const size_t giant_count = diagonal_count / baby_count;
     // By operand and diagonal. Each sum needs a term.
-    std::vector<std::map<size_t, std::vector<double>>> diagonals(operands.size());
+    std::vector<std::map<size_t, std::vector<std::complex<double>>>> diagonals(operands.size());
     for (size_t giant = 0; giant < giant_count; ++giant) {
       diagonals[0][giant * baby_count].resize(lane_count);
     }
-    for (const MatrixEntry& entry : entries) {
-      const size_t diagonal = (entry.column + lane_count - entry.row) % lane_count / stride;
-      std::vector<double>& weights = diagonals[entry.column / lane_count][diagonal];
+    for (const auto& [operand_index, diagonal, lane, weight] : entries) {
+      std::vector<std::complex<double>>& weights = diagonals[operand_index][diagonal];
       weights.resize(lane_count);
       // The giant steps will rotate the weights back.
-      weights[(entry.row + (diagonal - diagonal % baby_count) * stride) % lane_count] +=
-          entry.value;
+      weights[(lane + (diagonal - diagonal % baby_count) * stride) % lane_count] += weight;
     }
-    program_.SelectRotationKeys(level, kRotationNoiseRatio, baby_count - 1);
+    program_.SelectRotationKeys(level, precision_.rotation_noise_ratio,
+                                std::max<size_t>(1, baby_count - 1));
     const double sum_scale = scale * chain_.GetDivisor(level);
     std::vector<ValueId> sums;
     for (size_t index = 0; index < operands.size(); ++index) {
@@ -152,25 +178,61 @@ class GridEmitter {
       program_.AddWeightedRotations(operands[index], terms, level,
                                     sum_scale / program_.GetScale(operands[index]), sums);
     }
+    program_.RelaxRotationKeys(level);
     ValueId sum = sums.back();
     for (size_t giant = giant_count - 1; giant-- > 0;) {
       const ValueId rotated = program_.AddRotation(sum, baby_count * stride * capacity_);
       sum = program_.AddSum({{{1, rotated}, {1, sums[giant]}}}, level, program_.GetScale(sum));
     }
-    return program_.AddDivision(sum, level - 1);
+    return sum;
+  }
+
+  // Each weight turns one of a lane's two comparisons into the real part, and the conjugate cancels
+  // the other.
+  ValueId RouteComparisons(const GridBlock& block) {
+    const size_t lane_count = grid_.lane_count;
+    const size_t level = count_level_ + 2;
+    std::vector<DiagonalEntry> entries;
+    for (const MatrixEntry& entry : block.routing) {
+      const bool is_imaginary = entry.column % grid_.GetInputLength() >= lane_count;
+      entries.push_back({entry.column / grid_.GetInputLength(),
+                         (entry.column + lane_count - entry.row) % lane_count, entry.row,
+                         is_imaginary ? std::complex(0.0, -0.5) : 0.5});
+    }
+    const ValueId halves =
+        MultiplyMatrix(inputs_, entries, 1, grid_.column_period, level,
+                       precision_.routed_scale_ratio * chain_.GetDivisor(level - 1));
+    return program_.SetMagnitude(program_.AddDivision(program_.AddConjugate(halves), level - 1), 1);
+  }
+
+  // The real parts of the product count the first half of the rows that follow a lane. The
+  // imaginary parts count the others, in the opposite lane.
+  ValueId MultiplyCounting(const GridBlock& block, ValueId routed, double scale) {
+    const size_t lane_count = grid_.lane_count;
+    const size_t half_count = lane_count / 2;
+    const size_t level = count_level_ + 1;
+    std::vector<DiagonalEntry> entries;
+    for (const MatrixEntry& entry : block.counting) {
+      const size_t distance = (entry.column + lane_count - entry.row) % lane_count;
+      const bool is_far = distance >= half_count;
+      entries.push_back({0, distance % half_count / grid_.GetColumnCount(),
+                         (entry.row + is_far * half_count) % lane_count,
+                         entry.value / 2 / (is_far ? kExactImaginary : 1)});
+    }
+    const ValueId pairs =
+        program_.SetMagnitude(MultiplyMatrix({&routed, 1}, entries, grid_.GetColumnCount(),
+                                             grid_.row_count / 2, level, scale),
+                              grid_.max_turn_count);
+    std::vector<ValueId> halves;
+    program_.AddWeightedRotations(pairs, {{{0, {1}}, {half_count * capacity_, {kExactImaginary}}}},
+                                  level, 1, halves);
+    return program_.SetMagnitude(program_.AddDivision(program_.AddConjugate(halves[0]), level - 1),
+                                 grid_.max_turn_count);
   }
 
   // Returns t.
   ValueId CountWrongTurns(const GridBlock& block, double scale) {
-    const size_t column_count = grid_.GetColumnCount();
-    const ValueId routed =
-        program_.SetMagnitude(MultiplyMatrix(inputs_, block.routing, 1, column_count,
-                                             count_level_ + 2, chain_.GetDivisor(count_level_ + 1)),
-                              1);
-    const ValueId counts =
-        program_.SetMagnitude(MultiplyMatrix({&routed, 1}, block.counting, column_count,
-                                             grid_.row_count, count_level_ + 1, scale),
-                              grid_.max_turn_count);
+    const ValueId counts = MultiplyCounting(block, RouteComparisons(block), scale);
     std::vector<double> offsets = block.offsets;
     for (double& offset : offsets) offset -= center_;
     return program_.SetMagnitude(program_.AddSum(TermSum::FromValue(counts), count_level_,
@@ -206,8 +268,8 @@ class GridEmitter {
   std::vector<Factor> ListFactors(const GridBlock& block, const Scales& scales) {
     const ValueId variable = CountWrongTurns(block, scales.count);
     const double center = center_;
-    WeightedRotation weights{.weights = block.leaves};
-    for (double& weight : weights.weights) weight /= -center;
+    WeightedRotation weights;
+    for (const double leaf : block.leaves) weights.weights.emplace_back(leaf / -center);
     std::vector<ValueId> weighted;
     program_.AddWeightedRotations(variable, {&weights, 1}, count_level_,
                                   scales.weighted * chain_.GetDivisor(count_level_) / scales.count,
@@ -265,6 +327,7 @@ class GridEmitter {
   const Forest& forest_;
   const TreeChain& chain_;
   const Grid& grid_;
+  const MatrixPrecision precision_;
   TreeProgram& program_;
   const size_t count_level_;
   const size_t center_;
@@ -285,10 +348,11 @@ std::optional<size_t> CountGridLevels(const Forest& forest) {
 }
 
 absl::StatusOr<TreeStages> PlanGrid(const Circuit& circuit, const Forest& forest,
-                                    const TreeChain& chain, const Grid& grid, WorkBudget& budget) {
+                                    const TreeChain& chain, const Grid& grid, bool has_small_keys,
+                                    WorkBudget& budget) {
   const size_t capacity = chain.parameters.GetSlotCount() / grid.lane_count;
   TreeProgram program(chain, grid.lane_count, capacity, circuit.allows_public_key);
-  GridEmitter(forest, chain, grid, program).Run();
+  GridEmitter(forest, chain, grid, has_small_keys ? kLowPrecision : kHighPrecision, program).Run();
   KL_ASSIGN_OR_RETURN(TreeStages stages,
                       std::move(program).Finish(forest.node_name, false, budget));
   for (v1::PlanConstant& constant : *stages.plan.mutable_constants()) plan::OmitZeros(constant);

@@ -16,8 +16,10 @@ namespace keylease::compiler {
 // degree of at most 31.
 std::optional<size_t> CountGridLevels(const Forest& forest);
 
-// `chain` has exactly the levels up to CountGridLevels. `circuit` has the trees of `forest`.
+// `chain` has exactly the levels up to CountGridLevels. `circuit` has the trees of `forest`. Small
+// keys have fewer digits or special primes, and more noise.
 absl::StatusOr<TreeStages> PlanGrid(const Circuit& circuit, const Forest& forest,
-                                    const TreeChain& chain, const Grid& grid, WorkBudget& budget);
+                                    const TreeChain& chain, const Grid& grid, bool has_small_keys,
+                                    WorkBudget& budget);
 
 }  // namespace keylease::compiler

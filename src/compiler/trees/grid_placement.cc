@@ -20,9 +20,10 @@ constexpr size_t kMinRowCount = 32;
 constexpr size_t kMinCopyCount = 2;
 // More copies hardly help the matching.
 constexpr size_t kMaxUsedCopyCount = 16;
-constexpr size_t kMaxExtraInputCount = 3;
+// Bounds the search for a grid of the most lanes.
+constexpr size_t kMaxTriedCopyTotalCount = 4;
 // What sending and parsing one input costs, in plaintext products.
-constexpr size_t kInputCost = 30;
+constexpr size_t kInputCost = 20;
 constexpr uint64_t kWorkPerLeaf = 1000;
 constexpr uint32_t kNone = UINT32_MAX;
 
@@ -44,17 +45,23 @@ std::vector<uint32_t> ShuffleCopies(size_t comparison_count, size_t size) {
 
 class LeafPlacer {
  public:
-  LeafPlacer(const Forest& forest, size_t lane_count, size_t input_count)
+  // `copy_total` is a power of two up to twice `lane_count`, or a multiple of that.
+  LeafPlacer(const Forest& forest, size_t lane_count, size_t copy_total)
       : forest_(forest), positions_(forest.comparisons.size()) {
-    // A block takes input_count * column_count + row_count plaintext products.
-    const size_t row_count = size_t{1} << std::bit_width(input_count * lane_count) / 2;
-    grid_ = {
-        .lane_count = lane_count,
-        .row_count = std::clamp(row_count, kMinRowCount, lane_count / 2),
-        .comparison_indices = ShuffleCopies(forest.comparisons.size(), input_count * lane_count)};
-    for (uint32_t position = 0; position < grid_.comparison_indices.size(); ++position) {
-      std::vector<uint32_t>& positions = positions_[grid_.comparison_indices[position]];
+    // The two matrices of a block take copy_total / row_count / 2 and row_count / 2 diagonals.
+    const size_t row_count = size_t{1} << std::bit_width(copy_total) / 2;
+    grid_ = {.lane_count = lane_count,
+             .row_count = std::clamp(row_count, kMinRowCount, lane_count / 2)};
+    grid_.column_period = std::min(grid_.GetColumnCount(), copy_total / grid_.row_count / 2);
+    const std::vector<uint32_t> copies = ShuffleCopies(forest.comparisons.size(), copy_total);
+    for (uint32_t position = 0; position < copy_total; ++position) {
+      std::vector<uint32_t>& positions = positions_[copies[position]];
       if (positions.size() < kMaxUsedCopyCount) positions.push_back(position);
+    }
+    for (size_t row_begin = 0; row_begin < copy_total; row_begin += grid_.column_period) {
+      for (size_t column = 0; column < grid_.GetColumnCount(); ++column) {
+        grid_.comparison_indices.push_back(copies[row_begin + column % grid_.column_period]);
+      }
     }
   }
 
@@ -79,9 +86,19 @@ class LeafPlacer {
     column_ = 0;
   }
 
-  // The row that a rotation by less than a row brings `position` to, in the current column.
+  // The first column from the current one on that repeats `position`. It may be past the last.
+  size_t GetSourceColumn(size_t position) const {
+    return column_ + (position + grid_.lane_count - column_) % grid_.column_period;
+  }
+  // Of all inputs, in that column.
+  uint32_t GetElement(size_t position) const {
+    const size_t column_count = grid_.GetColumnCount();
+    return position / grid_.column_period * column_count + GetSourceColumn(position) % column_count;
+  }
+  // The row of the current column to which a rotation brings that element.
   size_t GetRow(size_t position) const {
-    return (position + grid_.lane_count - column_) % grid_.lane_count / grid_.GetColumnCount();
+    const bool wraps = GetSourceColumn(position) >= grid_.GetColumnCount();
+    return (position / grid_.column_period + grid_.row_count - wraps) % grid_.row_count;
   }
   uint32_t GetLane(size_t row) const { return row * grid_.GetColumnCount() + column_; }
 
@@ -118,7 +135,7 @@ class LeafPlacer {
   void CompleteColumn() {
     GridBlock& block = grid_.blocks.back();
     for (const auto& [comparison, position] : assigned_positions_) {
-      block.routing.push_back({GetLane(GetRow(position)), position, 1});
+      block.routing.push_back({GetLane(GetRow(position)), GetElement(position), 1});
     }
     for (size_t row = 0; row < column_leaves_.size(); ++row) {
       const uint32_t lane = GetLane(row);
@@ -143,7 +160,8 @@ class LeafPlacer {
 
   const Forest& forest_;
   Grid grid_;
-  // By comparison, the lanes of its copies among all inputs.
+  // By comparison, the positions of its copies. They count the elements of all inputs that are in
+  // the first column period.
   std::vector<std::vector<uint32_t>> positions_;
   // The current column of the last block.
   size_t column_ = 0;
@@ -153,28 +171,41 @@ class LeafPlacer {
 };
 
 size_t EstimateCost(const Grid& grid) {
-  return grid.blocks.size() * (grid.GetInputCount() * grid.GetColumnCount() + grid.row_count) +
-         kInputCost * grid.GetInputCount();
+  const size_t input_count = grid.comparison_indices.size() / grid.GetInputLength();
+  return grid.blocks.size() * (input_count * grid.column_period + grid.row_count / 2) +
+         kInputCost * input_count;
 }
 
 }  // namespace
 
 std::optional<Grid> PlaceLeaves(const Forest& forest, size_t max_lane_count, WorkBudget& budget) {
-  const auto place = [&](size_t lane_count, size_t input_count) {
+  const auto place = [&](size_t lane_count, size_t copy_total) {
     budget.Charge(kWorkPerLeaf * (forest.CountSplits() + forest.trees.size()));
-    return LeafPlacer(forest, lane_count, input_count).Run();
+    return LeafPlacer(forest, lane_count, copy_total).Run();
   };
-  const size_t copy_count = kMinCopyCount * forest.comparisons.size();
-  for (size_t lane_count = std::max(kMinLaneCount, std::bit_ceil(copy_count));
-       lane_count < max_lane_count; lane_count *= 2) {
-    std::optional<Grid> grid = place(lane_count, 1);
-    if (grid && grid->blocks.size() == forest.outputs.size()) return grid;
+  const size_t max_input_length = 2 * max_lane_count;
+  const auto round_copy_total = [&](size_t total) {
+    return total <= max_input_length
+               ? std::bit_ceil(total)
+               : (total + max_input_length - 1) / max_input_length * max_input_length;
+  };
+  const size_t min_copy_total =
+      round_copy_total(std::max(2 * kMinRowCount, kMinCopyCount * forest.comparisons.size()));
+  for (size_t lane_count = kMinLaneCount; lane_count < max_lane_count; lane_count *= 2) {
+    // More copies fill more lanes.
+    for (const size_t copy_total : {min_copy_total, 2 * min_copy_total}) {
+      if (copy_total > 2 * lane_count) continue;
+      std::optional<Grid> grid = place(lane_count, copy_total);
+      if (grid && grid->blocks.size() == forest.outputs.size()) return grid;
+    }
   }
-  const size_t min_input_count = (copy_count + max_lane_count - 1) / max_lane_count;
   std::optional<Grid> best;
-  for (size_t extra_count = 0; extra_count <= kMaxExtraInputCount; ++extra_count) {
-    std::optional<Grid> grid = place(max_lane_count, min_input_count + extra_count);
+  size_t copy_total = min_copy_total;
+  for (size_t count = 0; count < kMaxTriedCopyTotalCount; ++count) {
+    std::optional<Grid> grid = place(max_lane_count, copy_total);
     if (grid && (!best || EstimateCost(*grid) < EstimateCost(*best))) best = std::move(grid);
+    if (best && best->blocks.size() == forest.outputs.size()) break;
+    copy_total = round_copy_total(copy_total + 1);
   }
   return best;
 }

@@ -1,8 +1,9 @@
 // Part of the grid layout: assigns the comparisons and the leaves to lanes.
 //
 // Lane i is in row i / column_count and column i mod column_count. The inputs hold shuffled copies
-// of the comparisons, in an order that does not depend on the trees. A column has consecutive
-// leaves, and a row for each comparison on their paths, which a rotation by less than a row fills.
+// of the comparisons, two per lane, in an order that does not depend on the trees. A column has
+// consecutive leaves, and a row for each comparison on their paths, which a rotation by less than
+// the inputs' column period fills.
 #pragma once
 
 #include <cstdint>
@@ -17,7 +18,7 @@ namespace keylease::compiler {
 // One ciphertext of leaves.
 struct GridBlock {
   uint32_t output_index = 0;
-  // Each entry moves a comparison, whose column counts the lanes of all inputs, to a lane.
+  // Each entry moves a comparison, whose column counts the elements of all inputs, to a lane.
   std::vector<MatrixEntry> routing;
   // With `offsets`, it counts the splits at which a record leaves the path of each lane's leaf.
   std::vector<MatrixEntry> counting;
@@ -28,13 +29,16 @@ struct GridBlock {
 
 struct Grid {
   size_t GetColumnCount() const { return lane_count / row_count; }
-  size_t GetInputCount() const { return comparison_indices.size() / lane_count; }
+  // The real parts of all lanes, and then their imaginary parts.
+  size_t GetInputLength() const { return 2 * lane_count; }
 
   size_t lane_count = 0;
   size_t row_count = 0;
+  // Each row of an input repeats after this many columns.
+  size_t column_period = 0;
   // No count of a block exceeds it.
   size_t max_turn_count = 0;
-  // By lane of all inputs.
+  // By element of all inputs.
   std::vector<uint32_t> comparison_indices;
   // In order of outputs, each of which has at least one.
   std::vector<GridBlock> blocks;

@@ -40,9 +40,9 @@ constexpr double kMaxGridPartMicroseconds = 250'000;
 constexpr double kPassesPerStep = 8.5;
 constexpr double kPassesPerSplit = 8;
 constexpr double kPassesPerInput = 10;
-constexpr double kPassesPerDiagonal = 0.8;
-constexpr double kPassesPerBlock = 150;
-constexpr double kGridFill = 0.7;
+constexpr double kPassesPerDiagonal = 1.2;
+constexpr double kPassesPerBlock = 120;
+constexpr double kGridFill = 0.8;
 constexpr double kGridCopyCount = 2.2;
 // The client also encrypts and uploads each byte, often over a slow link.
 constexpr double kInputByteWeight = 4;
@@ -205,20 +205,24 @@ void TreePlanner::AddGridCandidates(const ckks::Parameters& ring, uint64_t batch
   const double leaf_lane_count =
       (forest.CountSplits() + forest.trees.size()) / kGridFill / output_count;
   const double copy_count = kGridCopyCount * forest.comparisons.size();
-  const size_t lane_count = std::min(
-      ring.GetSlotCount(), std::bit_ceil<size_t>(std::max({64.0, leaf_lane_count, copy_count})));
-  const double input_count = std::ceil(copy_count / lane_count);
-  const double pass_count =
-      output_count * std::ceil(leaf_lane_count / lane_count) *
-      (kPassesPerBlock + kPassesPerDiagonal * 2 * std::sqrt(input_count * lane_count));
+  const size_t lane_count =
+      std::min(ring.GetSlotCount(),
+               std::bit_ceil<size_t>(std::max({64.0, leaf_lane_count, copy_count / 2})));
+  const double input_count = std::ceil(copy_count / 2 / lane_count);
+  const double pass_count = output_count * std::ceil(leaf_lane_count / lane_count) *
+                            (kPassesPerBlock + kPassesPerDiagonal * std::sqrt(copy_count));
   for (const DivisorWidths& widths : kDivisorWidths) {
     const size_t limb_count = CountLimbs(widths, *grid_level_count_);
     const double input_bytes = (1 + circuit_.allows_public_key) * input_count * limb_count *
                                kLimbBytesPerCoefficient * ring.GetRingDegree();
-    candidates.push_back(
-        {&ring, std::nullopt, widths,
-         EstimateMicroseconds(ring, pass_count * Square(limb_count), input_bytes,
-                              CountChunks(batch_class, ring.GetSlotCount() / lane_count))});
+    const double estimated_us =
+        EstimateMicroseconds(ring, pass_count * Square(limb_count), input_bytes,
+                             CountChunks(batch_class, ring.GetSlotCount() / lane_count));
+    // Wider divisors serve only circuits that lack precision.
+    if (widths == kDivisorWidths.front()) {
+      candidates.push_back({&ring, std::nullopt, widths, estimated_us, /*has_small_keys=*/true});
+    }
+    candidates.push_back({&ring, std::nullopt, widths, estimated_us});
   }
 }
 
@@ -252,8 +256,9 @@ const absl::StatusOr<TreeStages>& TreePlanner::PlanStages(const Candidate& candi
   const size_t addend_count = downstream_plan.merged_plans().empty()
                                   ? 0
                                   : downstream_plan.merged_plans(0).merging().max_member_count();
-  const auto [entry, is_new] = stages_.try_emplace(
-      {ring.GetDigest(), candidate.columns, candidate.widths, targets, addend_count});
+  const auto [entry, is_new] =
+      stages_.try_emplace({ring.GetDigest(), candidate.columns, candidate.widths,
+                           candidate.has_small_keys, targets, addend_count});
   absl::StatusOr<TreeStages>& stages = entry->second;
   // The budget of an earlier batch size may have ended the attempt.
   if (!is_new && !HasErrorCode(stages.status(), ErrorCode::kCancelled)) return stages;
@@ -274,9 +279,10 @@ const absl::StatusOr<TreeStages>& TreePlanner::PlanStages(const Candidate& candi
   } else {
     const auto [grid, is_new_grid] = grids_.try_emplace(ring.GetSlotCount());
     if (is_new_grid) grid->second = PlaceLeaves(forest, ring.GetSlotCount(), budget_);
-    stages = grid->second ? PlanGrid(circuit_, forest, *chain, *grid->second, budget_)
-                          : MakeCircuitError("the leaves of node {} fit no grid",
-                                             QuoteText(forest.node_name));
+    stages =
+        grid->second
+            ? PlanGrid(circuit_, forest, *chain, *grid->second, candidate.has_small_keys, budget_)
+            : MakeCircuitError("the leaves of node {} fit no grid", QuoteText(forest.node_name));
   }
   if (budget_.IsExhausted()) stages = MakeError(ErrorCode::kCancelled, "the budget is exhausted");
   return stages;

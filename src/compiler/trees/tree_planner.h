@@ -46,6 +46,8 @@ class TreePlanner {
     std::optional<ColumnOptions> columns;
     DivisorWidths widths;
     double estimated_us = 0;
+    // As in PlanGrid.
+    bool has_small_keys = false;
   };
 
   std::vector<Candidate> ListCandidates(const ckks::ParameterChoice& choice, uint64_t batch_class);
@@ -76,8 +78,8 @@ class TreePlanner {
   std::map<uint64_t, Candidate> selected_candidates_;
   // By slot count.
   std::map<size_t, std::optional<Grid>> grids_;
-  // By parameter digest, layout, widths, targets and TreeChain::input_addend_count.
-  std::map<std::tuple<std::string, std::optional<ColumnOptions>, DivisorWidths,
+  // By parameter digest, layout, widths, size of keys, targets and TreeChain::input_addend_count.
+  std::map<std::tuple<std::string, std::optional<ColumnOptions>, DivisorWidths, bool,
                       std::vector<TreeTarget>, size_t>,
            absl::StatusOr<TreeStages>>
       stages_;

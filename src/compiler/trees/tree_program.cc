@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 
 #include "base/identifiers.h"
 #include "compiler/frontend/json_fields.h"
@@ -15,8 +16,8 @@ namespace {
 using ckks::Basis;
 using ckks::PrimeSet;
 
-// Of a relinearization's noise to the rounding of the division that follows it.
-constexpr double kRelinearizationNoiseRatio = 0.2;
+// Of a key switch's noise to the rounding of the division that follows it.
+constexpr double kDividedNoiseRatio = 0.2;
 // Without the analysis by position, the deviation of a grid is bounded a thousand times too high.
 constexpr uint64_t kAnalysisLimitFactor = 16;
 // Writing, staging and copying one instruction.
@@ -82,17 +83,19 @@ NodeId TreeProgram::AddNode(std::span<const double> magnitudes) {
 }
 
 ValueId TreeProgram::AddInput(size_t input_index, std::span<const v1::InputComparison> comparisons,
-                              size_t level, double scale, bool is_folded) {
+                              size_t level, double scale, bool is_folded, bool is_paired) {
   const ValueId value = program_.values.size();
   program_.values.push_back(
       plan::MakeValue(parameters_, {.basis = {chain_.levels[level]}, .is_seeded = true}, scale));
   const double packing_factor = is_folded ? 0.5 : 1;
-  AddNode({&packing_factor, 1});
+  const double magnitude = is_paired ? std::numbers::sqrt2 : packing_factor;
+  AddNode({&magnitude, 1});
   ++graph_.input_count;
   v1::PlanInput& block = inputs_.emplace_back(input_index).block;
   block.set_value_index(value);
   block.set_length(comparisons.size());
-  block.set_period(comparisons.size());
+  block.set_period(comparisons.size() / (is_paired ? 2 : 1));
+  block.set_has_paired_elements(is_paired);
   block.set_limb_count(chain_.levels[level].GetCount());
   block.set_scale(scale);
   block.mutable_comparisons()->Add(comparisons.begin(), comparisons.end());
@@ -120,15 +123,20 @@ ValueId TreeProgram::AddResult(const ckks::CiphertextShape& shape, double scale)
   return program_.values.size() - 1;
 }
 
-uint32_t TreeProgram::AddConstant(std::span<const double> values, double scale,
+uint32_t TreeProgram::AddConstant(std::span<const std::complex<double>> values, double scale,
                                   const Basis& basis) {
   v1::PlanConstant& constant = program_.constants.emplace_back();
-  constant.mutable_values()->Add(values.begin(), values.end());
+  const bool is_real = std::ranges::all_of(values, [](auto value) { return value.imag() == 0; });
+  for (const std::complex<double>& value : values) {
+    constant.add_values(value.real());
+    if (!is_real) constant.add_imaginary_values(value.imag());
+  }
   constant.set_repeat_count(graph_.record_capacity);
   constant.set_scale(scale);
   plan::SetBasis(parameters_, basis, constant);
   constant.set_memory_bytes(
-      ckks::GetPlaintextBytes(parameters_, values.size() * graph_.record_capacity, basis));
+      is_real ? ckks::GetPlaintextBytes(parameters_, values.size() * graph_.record_capacity, basis)
+              : ckks::GetFullPlaintextBytes(parameters_, basis));
   program_.instructions.back().constants.push_back(program_.constants.size() - 1);
   return program_.constants.size() - 1;
 }
@@ -178,7 +186,10 @@ ValueId TreeProgram::AddSum(const TermSum& sum, size_t level, double scale,
   ProgramInstruction& emitted =
       AddInstruction(operands, shape.basis, GetPassCost(shape.basis, pass_count));
   for (const Term& term : sum.terms) emitted.coefficients.push_back(term.coefficient);
-  if (!constants.empty()) combine.set_constant(AddConstant(constants, scale, {shape.basis.data}));
+  if (!constants.empty()) {
+    const std::vector<std::complex<double>> values(constants.begin(), constants.end());
+    combine.set_constant(AddConstant(values, scale, {shape.basis.data}));
+  }
   *emitted.instruction.mutable_combine() = std::move(combine);
   return AddResult(shape, scale);
 }
@@ -216,7 +227,7 @@ ValueId TreeProgram::AddRelinearization(ValueId value, PrimeSet kept) {
   const PrimeSet data = GetBasis(value).data;
   auto method = relinearization_methods_.find({data, kept});
   if (method == relinearization_methods_.end()) {
-    const double ratio = kRelinearizationNoiseRatio * ckks::GetScaleFactor(parameters_, kept, data);
+    const double ratio = kDividedNoiseRatio * ckks::GetScaleFactor(parameters_, kept, data);
     method =
         relinearization_methods_.emplace(std::pair(data, kept), SelectMethod(data, kept, ratio, 1))
             .first;
@@ -267,6 +278,13 @@ void TreeProgram::SelectRotationKeys(size_t level, double noise_ratio, size_t ho
       SelectMethod(chain_.levels[level], chain_.levels[level], noise_ratio, hoisted_key_count);
 }
 
+void TreeProgram::RelaxRotationKeys(size_t level) {
+  const Basis basis = rotation_method_->GetBasis();
+  const SwitchMethod method =
+      SelectMethod(basis.data, basis.GetPrimes(), kDividedNoiseRatio * chain_.GetDivisor(level), 1);
+  if (method.GetBasis() == basis) rotation_method_ = method;
+}
+
 ValueId TreeProgram::AddRotation(ValueId value, size_t steps) {
   return AddKeySwitch(value, *rotation_method_,
                       rotation_method_->MakeGaloisKey(parameters_.GetGaloisElement(steps)));
@@ -284,6 +302,9 @@ void TreeProgram::AddHoistedKeys(const std::vector<uint32_t>& galois_elements) {
   }
   emitted.cost_us +=
       method.GetDecompositionCost() + emitted.keys.size() * method.GetKeyProductCost();
+  if (!GetBasis(emitted.instruction.operands(0)).special.IsEmpty()) {
+    emitted.cost_us += method.GetDivisionCost() / 2;
+  }
   emitted.scratch_bytes += method.GetWorkspaceBytes(parameters_, emitted.keys.size());
 }
 

@@ -4,6 +4,7 @@
 // derives everything else, so a layout that selects bad scales is refused.
 #pragma once
 
+#include <complex>
 #include <map>
 #include <optional>
 #include <span>
@@ -74,8 +75,8 @@ struct TreeStages {
 // A matrix product between lanes, as sums[sum_index] += weights * rotate(input, steps).
 struct WeightedRotation {
   size_t steps = 0;
-  // One per lane.
-  std::vector<double> weights;
+  // One per lane, or one for all.
+  std::vector<std::complex<double>> weights;
   size_t sum_index = 0;
 };
 
@@ -87,10 +88,10 @@ class TreeProgram {
 
   double GetScale(ValueId value) const { return program_.values[value].scale(); }
 
-  // Precedes all instructions. `comparisons` has one element per lane. A folded input holds half of
-  // each, and needs AddConjugate.
+  // Precedes all instructions. `comparisons` has one element per lane, or with `is_paired` then
+  // another for each imaginary part. A folded input holds half of each, and needs AddConjugate.
   ValueId AddInput(size_t input_index, std::span<const v1::InputComparison> comparisons,
-                   size_t level, double scale, bool is_folded);
+                   size_t level, double scale, bool is_folded, bool is_paired = false);
 
   // Returns `sum` on `level` at `scale`. A product is not relinearized. `constants` is empty, or
   // has an addend per lane.
@@ -110,6 +111,9 @@ class TreeProgram {
   // The keys of later rotations on `level` add at most `noise_ratio` times the deviation of a
   // rounding, and suit `hoisted_key_count` rotations of one value.
   void SelectRotationKeys(size_t level, double noise_ratio, size_t hoisted_key_count = 1);
+  // Keeps the special primes of those keys, and takes fewer digits if their noise vanishes in a
+  // division from `level`.
+  void RelaxRotationKeys(size_t level);
   // These leave the division by the special primes to AddModDown or AddDivision.
   ValueId AddConjugate(ValueId value);
   ValueId AddRotation(ValueId value, size_t steps);
@@ -137,7 +141,8 @@ class TreeProgram {
   ProgramInstruction& AddInstruction(std::span<const ValueId> operands, const ckks::Basis& basis,
                                      double cost_us);
   ValueId AddResult(const ckks::CiphertextShape& shape, double scale);
-  uint32_t AddConstant(std::span<const double> values, double scale, const ckks::Basis& basis);
+  uint32_t AddConstant(std::span<const std::complex<double>> values, double scale,
+                       const ckks::Basis& basis);
   NodeId AddNode(std::span<const double> magnitudes);
   ValueId AddKeySwitch(ValueId value, const SwitchMethod& method, const v1::KeySlice& key);
   // Adds the keys of `galois_elements` to the last instruction, which is a SumRotations.

@@ -182,9 +182,11 @@ class LoadRun {
   JobTracker tracker_;
   std::optional<ClusterMonitor> monitor_;
   std::stop_source stop_;
-  const size_t dispatcher_count_ = std::min(
-      kMaxDispatcherCount,
-      1 + static_cast<size_t>(events_.size() / options_.target.end_s / kJobsPerDispatcherSecond));
+  // `end_s` is 0 for a trace whose jobs all arrive at once.
+  const size_t dispatcher_count_ =
+      std::min(kMaxDispatcherCount,
+               1 + static_cast<size_t>(events_.size() / std::max(options_.target.end_s, 1.0) /
+                                       kJobsPerDispatcherSecond));
   // The dispatchers and rotations that may still submit jobs.
   std::atomic<size_t> active_count_ = dispatcher_count_;
   // Written by the first dispatcher, and read after it has ended.

@@ -47,8 +47,10 @@ The verifier has two new rules: the masked product, and `CheckJobSeparation`, wh
 
 A rounded mask is not exactly zero, so other jobs' records reach a result. The prototype measured 3e-7 at the usual scale, above the noise of 5e-8, and raised the scale by a fixed
 10 bits. Here the leak is a noise source of variance N/12 per masked weight, with a share of the noise budget. It is therefore within the stated `decryption_noise_stddev` for any circuit, and
-the chain pays only what it needs: the weights' scale rises from 2^28 to 2^34. Its worst case is in the bound. The test of this under encryption also passes with that
-variance set to zero, so it confirms the stated deviation but does not show that the term is needed.
+the chain pays only what it needs: the weights' scale rises from 2^28 to 2^34. Its worst case is in the bound. The first test of this also passed with that
+variance set to zero: the result's compaction was 95% of the stated deviation, and equal records cancel most of the leak. It now removes the compaction and draws random corners. Without the term it fails in all three of its cases.
+
+That test showed that the term was half of what real weights leak in the cyclotomic ring, where their rounding is real too. The deviation before compaction was then up to 1.16 of the stated one, and 1.03 with it. The error bound was not affected. The term is now twice as large there.
 
 ### One input format
 

@@ -11,7 +11,7 @@ No stated bound was exceeded, and no parameter set is beyond the published limit
 | 1 | Under `auto`, a logistic model of 512 features took the real ring with merged dot products, and got a plan that did not parse | Fixed |
 | 2 | A lease could fail every ordinary key rotation, which weakened G5 | Fixed |
 | 3 | No test of a whole network was known to come near its bound | `ExtremeNetwork` requires over 90% of it |
-| 4 | `OtherJobsChangeAResultByLessThanItsStatedNoise` does not test the verifier's term for that leak | Open, see [merging](#merging) |
+| 4 | `OtherJobsChangeAResultByLessThanItsStatedNoise` does not test the verifier's term for that leak | Fixed, and so is the term for real weights; see [merged-dot-products](merged-dot-products.md#the-weights-rounding) |
 | 5 | With one output column, the real ring's known answer can miss a moderate error | Open, see [the real ring](#the-real-ring) |
 
 **1.** Each job of the real ring reserves an index for a known answer. The draft's capacity counted one of them for all jobs, so 16 jobs got 15 positions. The first fix divided the capacity instead of the record count, and changed nothing,

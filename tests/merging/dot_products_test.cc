@@ -2,7 +2,9 @@
 #include <bit>
 #include <numeric>
 
+#include "compiler/analysis/error_bound.h"
 #include "compiler/analysis/job_cost.h"
+#include "compiler/analysis/noise_model.h"
 #include "compiler/merging/job_separation.h"
 #include "plan/noise_budget.h"
 #include "tests/compiler/compiler_fixture.h"
@@ -134,27 +136,51 @@ TEST(DotProductMerging, AddsTheProductsOfSeveralInputs) {
   VerifyMerging(circuit, Compile(circuit, kAuto, {.record_count = 200}).value());
 }
 
-// The records of the first job are equal in both runs, and those of the others are opposite.
+// A compaction takes all the noise that the other sources leave, and would hide the leak.
+void RemoveCompaction(const ckks::Parameters& parameters, v1::PlanOutput& output) {
+  const auto compaction = std::ranges::find(
+      output.error_contributions(), kErrorSourceNames[kCompaction], &v1::ErrorContribution::source);
+  ASSERT_NE(compaction, output.error_contributions().end());
+  const double stddev = compaction->bound() / NoiseModel(parameters).MakeProductNoise(2).bound;
+  output.set_decryption_noise_stddev(
+      std::sqrt(std::pow(output.decryption_noise_stddev(), 2) - stddev * stddev));
+  output.clear_compact_format();
+}
+
+// Records of zeros leak nothing, and random corners leak the most. The function's slope is the same
+// everywhere. The cases have paired weights, real weights in complex slots, and real slots.
 TEST(DotProductMerging, OtherJobsChangeAResultByLessThanItsStatedNoise) {
-  const Circuit circuit = MakeRiskScore(32);
-  const v1::Plan plan = Compile(circuit, kAuto, {.record_count = 512}).value();
-  const uint32_t index = plan.merged_plans_size() - 1;
-  LocalRunner runner(ckks::Parameters::FromProto(plan.parameters()).value());
-  const auto compute_errors = [&](double other_value) {
-    Jobs jobs(16, {Records(32 * 512, other_value)});
-    // At its center, the sigmoid passes on the most of an error.
-    jobs[0] = {Records(32 * 512, 0)};
-    std::vector<double> errors = runner.RunMerged(circuit, plan, jobs, index).value().signed_errors;
-    errors.resize(512);
-    return errors;
-  };
-  const std::vector<double> first = compute_errors(1);
-  const double square_sum =
-      std::inner_product(first.begin(), first.end(), compute_errors(-1).begin(), 0.0, std::plus(),
-                         [](double left, double right) { return std::pow(left - right, 2); });
-  // The estimate from 512 samples has a relative deviation of 3%.
-  EXPECT_LT(std::sqrt(square_sum / 512 / 2),
-            1.25 * plan.merged_plans(index).outputs(0).decryption_noise_stddev());
+  constexpr size_t kFeatureCount = 8;
+  Circuit circuit = MakeChain(kFeatureCount, -1, 1,
+                              {MakeDenseNode(1, kFeatureCount), MakePolynomial({0, 1, 0.001})},
+                              {{"max_error", 0.001}});
+  circuit.merge_jobs = true;
+  for (const ckks::ParameterChoice& choice :
+       {kAuto, {GetParameters("medium")}, {GetParameters("real-16384")}}) {
+    SCOPED_TRACE(choice.GetName());
+    v1::Plan plan = Compile(circuit, choice, {.record_count = 32}).value();
+    const ckks::Parameters parameters = ckks::Parameters::FromProto(plan.parameters()).value();
+    const uint32_t index = plan.merged_plans_size() - 1;
+    v1::PlanOutput& output = *plan.mutable_merged_plans(index)->mutable_outputs(0);
+    RemoveCompaction(parameters, output);
+    LocalRunner runner(parameters);
+    std::mt19937_64 random(1);
+    const auto measure_relative_variance = [&](double magnitude) {
+      Jobs jobs(ListJobCounts(plan).at(index), {Records(kFeatureCount * plan.records_per_chunk())});
+      for (std::vector<Records>& job : jobs) {
+        std::ranges::generate(job[0], [&] { return random() % 2 == 0 ? magnitude : -magnitude; });
+      }
+      const std::vector<double> errors =
+          runner.RunMerged(circuit, plan, jobs, index).value().signed_errors;
+      return std::inner_product(errors.begin(), errors.end(), errors.begin(), 0.0) / errors.size() /
+             std::pow(output.decryption_noise_stddev(), 2);
+    };
+    // The estimates deviate by under 0.02.
+    const double variance = measure_relative_variance(1);
+    EXPECT_LT(variance, 1.05);
+    EXPECT_GT(variance - measure_relative_variance(0), 0.25)
+        << "the leak is too small to be tested";
+  }
 }
 
 TEST(DotProductMerging, OtherCircuitsAndBatchesOfSeveralChunksDoNotMergeThisWay) {

@@ -356,7 +356,9 @@ class Verifier {
       const double magnitude =
           AddWeightedTerm(values_[operand], GetScale(operand), constant, result, sum);
       max_magnitude = std::max(max_magnitude, magnitude);
-      sum.added_variance += GetLeakVariance(parameters_, magnitude) / std::pow(constant.scale(), 2);
+      sum.added_variance +=
+          GetLeakVariance(parameters_, magnitude, constant.imaginary_values().empty()) /
+          std::pow(constant.scale(), 2);
     }
     const auto& constants = instruction.coefficient_product().constants();
     const auto [error, is_new] =

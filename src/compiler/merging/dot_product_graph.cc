@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "compiler/analysis/noise_model.h"
-
 namespace keylease::compiler {
 namespace {
 
@@ -72,9 +70,12 @@ Diagonal MaskDiagonal(const Diagonal& diagonal, size_t job_count, size_t residue
           mask_weights(diagonal.imaginary_weights)};
 }
 
-// The rounding of each of the N coefficients has the variance 1/12.
-double GetLeakVariance(const ckks::Parameters& parameters, double magnitude) {
-  return NoiseModel(parameters).GetSlotVariance(magnitude * magnitude) / 12;
+// The rounding of each of the N coefficients has the variance 1/12. That of real weights is
+// real too, so the real part gets all of its variance instead of half.
+double GetLeakVariance(const ckks::Parameters& parameters, double magnitude,
+                       bool has_real_weights) {
+  return (has_real_weights ? 2.0 : 1.0) * parameters.GetExpansionFactor() * magnitude * magnitude /
+         12;
 }
 
 }  // namespace keylease::compiler

@@ -28,6 +28,6 @@ std::vector<std::set<size_t>> ListJobOffsets(const Graph& graph);
 Diagonal MaskDiagonal(const Diagonal& diagonal, size_t job_count, size_t residue);
 
 // What the rounding of masked weights at the scale 1 leaves in a slot of an input of `magnitude`.
-double GetLeakVariance(const ckks::Parameters& parameters, double magnitude);
+double GetLeakVariance(const ckks::Parameters& parameters, double magnitude, bool has_real_weights);
 
 }  // namespace keylease::compiler

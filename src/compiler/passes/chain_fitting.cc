@@ -148,7 +148,11 @@ class ChainFitter {
     const bool masks_jobs = MasksJobs(graph_, node);
     const double count = masks_jobs ? graph_.dot_product_job_count : node.diagonals.size();
     const double magnitude = graph_.nodes[node.GetOperand()].magnitude;
-    const Noise leak{.variance = masks_jobs ? count * GetLeakVariance(parameters_, magnitude) : 0};
+    const Noise leak{
+        .variance = masks_jobs
+                        ? count * GetLeakVariance(parameters_, magnitude,
+                                                  node.diagonals.front().imaginary_weights.empty())
+                        : 0};
     const double error = node.kind == NodeKind::kMaskRecords
                              ? model_.GetEncodingBound()
                              : std::sqrt(parameters_.GetExpansionFactor() / 12.0) *

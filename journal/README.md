@@ -73,6 +73,7 @@ an outline, the entry's section "Rules in 0.5.0" has the exact rules and constan
 - [miss-batching](decisions/miss-batching.md): tenants take turns to load their keys
 - [batch-placement](decisions/batch-placement.md): forming batches of merged jobs, their charges and their keys
 - [saturation](decisions/saturation.md): where a saturated pool's time goes, fuller batches and fewer copies
+- [slot-utilization](decisions/slot-utilization.md): why merged tasks ran half empty at saturation, and the deep network's least limbs
 - [tail-latency](decisions/tail-latency.md): noisy tenants, idle pools and new generations
 - [generation-prefetch](decisions/generation-prefetch.md): loading a generation's keys before its commit
 - [slow-workers](decisions/slow-workers.md): routing around slow workers

@@ -135,8 +135,8 @@ It now runs batches, counts two runs until a worker's third task and 1.1 afterwa
 
 ## Rules in 0.5.0
 
-A worker that needs work gets a plan's first queued job and all later ones that fit in its ciphertexts. Batches grow only while cores are scarce:
-a partial batch that expects more jobs yields to other work for up to 25 times one job's compute time. That is at most 1 s, or up to 2.5 s
+A worker that needs work gets a plan's first queued job and then the widest later ones that fit in its ciphertexts. Batches grow only while cores are scarce:
+a partial batch that expects more jobs yields to other work for up to 25 times a task's compute time. That is at most 1 s, or up to 2.5 s
 if full batches wait as long. The members have one tenant, generation, plan and client certificate, and one ciphertext per input each.
 Statistics of a batch, published outputs and the jobs of a client with `merge_jobs` false run alone.
 

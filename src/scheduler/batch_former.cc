@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <ranges>
+#include <vector>
 
 #include "scheduler/policies/late_binding.h"
 
@@ -31,6 +32,19 @@ bool CanFill(const WorkingSet& working_set) {
   const ReadyTask& first = *working_set.queue.begin();
   return first.is_mergeable && !first.is_promoted &&
          (!working_set.holders.empty() || working_set.needs.empty());
+}
+
+// The first mergeable task, and then the widest. Narrow ones also fit the gaps of later batches.
+std::vector<const ReadyTask*> ListCandidates(const WorkingSet& working_set) {
+  std::vector<const ReadyTask*> tasks;
+  for (const ReadyTask& ready : working_set.queue | std::views::take(kMaxExaminedJobCount)) {
+    if (ready.is_mergeable) tasks.push_back(&ready);
+  }
+  const auto later_tasks = tasks | std::views::drop(1);
+  if (!std::ranges::is_sorted(later_tasks, std::greater(), &ReadyTask::batch_share)) {
+    std::ranges::stable_sort(later_tasks, std::greater(), &ReadyTask::batch_share);
+  }
+  return tasks;
 }
 
 }  // namespace
@@ -84,9 +98,8 @@ std::optional<Batch> BatchFormer::PackJobs(const WorkingSet& working_set,
   const BoundPlan& plan = *working_set.plan;
   plan::MergeGroup group(*plan.merge_rules, limits);
   Batch batch;
-  for (const ReadyTask& ready : working_set.queue | std::views::take(kMaxExaminedJobCount)) {
-    if (!ready.is_mergeable) continue;
-    Job* const job = runner_.FindJob(ready.job_number);
+  for (const ReadyTask* ready : ListCandidates(working_set)) {
+    Job* const job = runner_.FindJob(ready->job_number);
     const v1::JobHeader& header = job->record->header();
     if (batch.members.empty()) {
       if (!group.TryAdd(header)) return std::nullopt;
@@ -159,8 +172,12 @@ void BatchFormer::MeasureBacklog(TimePoint now) {
 
 void BatchFormer::UpdateFilling(WorkingSet& working_set, TimePoint now) {
   const double lone_s = working_set.plan->GetLoneSeconds();
+  double task_s = lone_s;
+  for (const MergedPlan& merged : working_set.plan->merged_plans) {
+    task_s = std::max(task_s, merged.task_s);
+  }
   const double max_yield_s =
-      std::min(tuning_.batch_yield_factor * lone_s,
+      std::min(tuning_.batch_yield_factor * task_s,
                std::max(kMaxYieldingLatencySeconds - lone_s,
                         std::min(kMaxSaturatedYieldSeconds, full_batch_wait_s_)));
   const bool yields = CanFill(working_set) &&

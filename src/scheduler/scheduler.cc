@@ -32,6 +32,8 @@ constexpr milliseconds kBudgetCheckInterval(1000);
 constexpr milliseconds kFailedWorkerLoadInterval(1000);
 // See PromoteLateTasks.
 constexpr milliseconds kPromotionDelay(300);
+// Of the pool's cores. See journal/decisions/slot-utilization.md.
+constexpr double kMaxPartialBatchFraction = 0.1;
 constexpr milliseconds kAttachPause(100);
 constexpr milliseconds kMaxAttachPeriod(1000);
 
@@ -293,6 +295,18 @@ class ShardScheduler final : public Scheduler {
     }
   }
 
+  // Whether the batches that yield would take few cores if each ran after kPromotionDelay. In a
+  // saturated pool they would take the cores that end the backlog.
+  bool CanAffordPartialBatches(TimePoint now) const {
+    double core_count = 0;
+    for (const auto& [id, working_set] : pool_.GetBacklog()) {
+      if (!working_set->is_filling) continue;
+      core_count += working_set->plan->GetLoneSeconds() *
+                    std::min(working_set->demand.GetTaskRate(now), 1 / ToSeconds(kPromotionDelay));
+    }
+    return core_count <= kMaxPartialBatchFraction * pool_.GetThreadCount();
+  }
+
   // Ranks count only arithmetic, and serve each flow's first work in order of arrival. So while
   // transfers and round trips limit the pool, that work can take seconds. A task of a light flow
   // that has waited behind such a backlog overtakes it. The new rank is that of the
@@ -310,9 +324,11 @@ class ShardScheduler final : public Scheduler {
       }
     }
     if (backlog_start_time == TimePoint::max() || first_rank == UINT64_MAX) return;
+    const bool promotes_partial_batches = CanAffordPartialBatches(now);
     std::vector<ReadyTask> late_tasks;
     for (const auto& [id, working_set] : pool_.GetBacklog()) {
       const ReadyTask& first = *working_set->queue.begin();
+      if (working_set->is_filling && !promotes_partial_batches) continue;
       if (!first.is_promoted && first.job_start_time >= backlog_start_time &&
           first.job_start_time + kPromotionDelay < now &&
           fair_queue_.IsLight(*runner_.FindJob(first.job_number)->flow)) {

@@ -78,7 +78,7 @@ struct Tuning {
   double replication_threshold = 2;
   // With miss batching, a miss yields to resident work for this multiple of its transfer time.
   double miss_delay_factor = 20;
-  // A partial batch yields to other work for at most this multiple of one job's compute time.
+  // A partial batch yields to other work for at most this multiple of a task's compute time.
   double batch_yield_factor = 25;
   // The least time without progress after which a worker's tasks are hedged.
   double hedge_delay_s = 0.25;

@@ -72,6 +72,15 @@ TEST_F(BatchTest, TakesTheOldestJobWithAllLaterOnesThatFit) {
   EXPECT_EQ(snapshot.merged_job_count(), 5);
 }
 
+TEST_F(BatchTest, PrefersWideJobsAfterTheOldest) {
+  AttachWorker("worker", 100, tenant_, 0, 1);
+  for (const int record_count : {3, 1, 2, 5, 5}) {
+    AddMergeableJob(tenant_, std::to_string(next_id_++), record_count);
+  }
+  // In the order of arrival, each of the last two would run alone.
+  EXPECT_THAT(RunAllTasks(), ElementsAre(JobIds{"0", "3"}, JobIds{"1", "4", "2"}));
+}
+
 TEST_F(BatchTest, MergesOnlyJobsOfOneTenantGenerationPlanAndClient) {
   AttachWorker("worker", 100, tenant_, 0, 1);
   const SimulatedTenant other_tenant = MakeTestTenant("b", tenant_.plans);

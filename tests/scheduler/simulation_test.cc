@@ -319,6 +319,22 @@ TEST(SimulationTest, PartialBatchesYieldLongerWhileFullOnesWait) {
   EXPECT_LT(GetMaxLatency(Simulate(tenants, events, options).value()), 6);
 }
 
+TEST(SimulationTest, ABurstOfShortJobsDoesNotEndTheYieldingOfManyPartialBatches) {
+  std::vector<SimulatedTenant> tenants = MakeMergingTenants(9, {.cost_s = 0.2}, {});
+  tenants[0] = MakeTestTenant("short", {MakeTestPlan({{.cost_s = 0.003}})});
+  // The first tenant needs 1.5 of the 4 cores, and starts with a backlog. The others need 1.8 if
+  // their batches fill for 0.8 s, and over 3 after 0.3 s.
+  Events events(1000);
+  for (uint32_t index = 0; index < 532 * 40; ++index) {
+    const uint32_t remainder = index % 133;
+    events.push_back(
+        {.time_s = index / 532.0, .tenant_index = remainder % 17 == 0 ? 1 + remainder / 17 : 0});
+  }
+  SimulationOptions options = MakeOptions(1, 100);
+  options.thread_count = 4;
+  EXPECT_LT(GetMaxLatency(Simulate(tenants, events, options).value(), events.size() * 3 / 4), 2);
+}
+
 TEST(SimulationTest, ASaturatedPoolAddsFewCopies) {
   const auto tenants = MakeMergingTenants(24, {.key_count = 4, .cost_s = 0.03}, {});
   SimulationOptions options = MakeOptions(8, 100);

@@ -550,6 +550,11 @@ Each entry gives the finder, the cause, the fix, its cost and its test. Labels s
 - [After two lost store disks, an expiry removes the only copy of a result](bugs/backup/expiry-after-two-lost-disks.md)
 - [A merged tombstone and an expired audit log hid a lost job from the backups](bugs/backup/loss-hidden-by-merge-and-audit-retention.md)
 - [W9: the upgrade accepted a group from after an undone restore if no object was missing](bugs/backup/upgrade-accepts-group-of-undone-restore.md)
+- [A restarted full store could not prove that a write was refused](bugs/store/restarted-full-store.md)
+- [L2: the operator's connections to the stores accepted a revoked node's unlisted certificate](bugs/authority/operator-accepts-unlisted-store-certificate.md)
+- [A store's restart failed a restore](bugs/backup/store-restart-fails-restore.md)
+- [Two errors of a decommissioning misled the operator](bugs/store/misleading-decommission-errors.md)
+- [A study listed a message that only one store had](bugs/store/unacknowledged-write-in-a-listing.md)
 - [The restore of a full group to disks of the same size sometimes lacks space](bugs/backup/restore-of-full-group-lacks-space.md)
 - [Leads on backups and restores](bugs/backup/leads.md)
 - [Two costs of key selection](bugs/compiler/costly-key-selection.md)

@@ -87,7 +87,9 @@ The first timeout was a fixed 500 ms, which broke the existing limit of 500 ms f
 
 The in-sync set does not end the known issue of two full stores. To call a refused write unused while the third store is down, a full store must
 prove that it never acknowledged it, which a restarted one cannot. Its peer's record would prove it only if the peer was in sync, and a store is
-excluded as soon as it refuses a write that the other two accept.
+excluded as soon as it refuses a write that the other two accept. That overlooked the grants' identifiers, [which do prove it](../bugs/store/restarted-full-store.md).
+
+An unacknowledged write on a cut-off store can appear in a listing and vanish. [Only studies could observe that](../bugs/store/unacknowledged-write-in-a-listing.md).
 
 ## Rules in 0.5.0
 

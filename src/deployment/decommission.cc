@@ -91,7 +91,7 @@ absl::StatusOr<std::unique_ptr<StoreConnection>> ConnectForMerge(
                                     {Role::kRestore, "restore", {}, kCertificateValidity}));
   v1::TlsFiles tls = directory.GetOperatorTlsFiles();
   tls.set_identity(fmt::format("/proc/self/fd/{}", identity.Get()));
-  return StoreConnection::Open(tls, groups, /*ignores_successors=*/true);
+  return StoreConnection::Open(tls, groups, {.ignores_successors = true});
 }
 
 // Returns the names of the removed nodes, which are the store group's or the shard's.
@@ -150,7 +150,7 @@ absl::StatusOr<DecommissionReport> DecommissionStoreGroup(const std::filesystem:
     const absl::StatusOr<store::MergeProgress> progress = merge();
     KL_RETURN_IF_ERROR(AddContext(progress.status(),
                                   fmt::format("store group {} is partly copied, and still needed; "
-                                              "repeat this command",
+                                              "repeat this command once this is resolved",
                                               index)));
     report.object_count = progress->object_count;
     report.byte_count = progress->byte_count;

@@ -3,8 +3,9 @@
 #include <algorithm>
 
 #include "base/status.h"
+#include "net/credential_monitor.h"
+#include "net/identity.h"
 #include "runtime/blocking.h"
-#include "store/client/quorum_store.h"
 
 namespace keylease::deployment {
 namespace {
@@ -14,21 +15,36 @@ constexpr size_t kDiskThreadCount = 16;
 constexpr uint64_t kMaxTransferBytes = uint64_t{256} << 20;
 constexpr uint64_t kMaxTransferCount = 256;
 
+// A tool has no NodeListing, so it applies the rule of its gRPC calls.
+absl::Status CheckStore(const v1::TlsFiles& files, const PeerCertificate& store) {
+  const std::optional<Identity> identity = ParseIdentityUri(store.identity_uri);
+  if (!identity) {
+    return MakeError(ErrorCode::kUnavailable, "the store's certificate has no Keylease identity");
+  }
+  const absl::Status status = CheckServerIsNotRevoked(files, *identity, store.revocation_ids);
+  // The other two stores can still form a quorum.
+  return status.ok() ? status : MakeError(ErrorCode::kUnavailable, std::string(status.message()));
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<StoreConnection>> StoreConnection::Open(
-    const v1::TlsFiles& tls, const std::vector<v1::StoreGroup>& groups, bool ignores_successors) {
-  KL_ASSIGN_OR_RETURN(std::shared_ptr<TlsCredentials> credentials, TlsCredentials::Load(tls));
-  return std::make_unique<StoreConnection>(std::move(credentials), groups, ignores_successors);
+    const v1::TlsFiles& tls, const std::vector<v1::StoreGroup>& groups,
+    const store::QuorumOptions& options) {
+  KL_ASSIGN_OR_RETURN(const std::shared_ptr<TlsCredentials> credentials, TlsCredentials::Load(tls));
+  return std::make_unique<StoreConnection>(credentials, groups, options);
 }
 
-StoreConnection::StoreConnection(std::shared_ptr<TlsCredentials> credentials,
-                                 const std::vector<v1::StoreGroup>& groups, bool ignores_successors)
+StoreConnection::StoreConnection(const std::shared_ptr<TlsCredentials>& credentials,
+                                 const std::vector<v1::StoreGroup>& groups,
+                                 store::QuorumOptions options)
     : runtime_(AsioRuntime::Create(
-          {.credentials = std::move(credentials), .disk_thread_count = kDiskThreadCount})) {
+          {.credentials = credentials,
+           .disk_thread_count = kDiskThreadCount,
+           .check_server = std::bind_front(CheckStore, credentials->GetFiles())})) {
+  options.is_bulk = true;
   CallOnLoop(*runtime_, [&] {
-    stores_ = store::CreateQuorumStore(*runtime_,
-                                       {.is_bulk = true, .ignores_successors = ignores_successors});
+    stores_ = store::CreateQuorumStore(*runtime_, options);
     stores_->SetGroups(groups);
   });
 }

@@ -5,19 +5,19 @@
 #include <vector>
 
 #include "runtime/asio/asio_runtime.h"
-#include "store/client/object_store.h"
+#include "store/client/quorum_store.h"
 
 namespace keylease::deployment {
 
 // Use `GetStores()` only on the loop of `GetRuntime()`.
 class StoreConnection {
  public:
-  // `ignores_successors` is that of QuorumOptions.
+  // It sets `options.is_bulk`.
   static absl::StatusOr<std::unique_ptr<StoreConnection>> Open(
       const v1::TlsFiles& tls, const std::vector<v1::StoreGroup>& groups,
-      bool ignores_successors = false);
-  StoreConnection(std::shared_ptr<TlsCredentials> credentials,
-                  const std::vector<v1::StoreGroup>& groups, bool ignores_successors);
+      const store::QuorumOptions& options = {});
+  StoreConnection(const std::shared_ptr<TlsCredentials>& credentials,
+                  const std::vector<v1::StoreGroup>& groups, store::QuorumOptions options);
   ~StoreConnection();
 
   Runtime& GetRuntime() const { return *runtime_; }

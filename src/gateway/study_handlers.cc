@@ -70,7 +70,9 @@ Task<absl::StatusOr<v1::ListStudyMessagesResponse>> ListPage(Call& call,
   const store::ListRequest listing{.prefix = root + request.prefix(),
                                    .start_after = root + request.start_after(),
                                    .limit = kPageMessageCount,
-                                   .include_content = true};
+                                   .include_content = true,
+                                   // Others build on a message that they have seen.
+                                   .requires_two_copies = true};
   KL_CO_ASSIGN_OR_RETURN(
       auto objects, co_await store::ListInGroups(stores, store::GetHomeGroups(tenant), listing));
   v1::ListStudyMessagesResponse page;

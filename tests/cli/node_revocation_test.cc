@@ -1,5 +1,6 @@
 // The revocation of nodes, with old copies of the cluster directory and after total losses.
 #include "deployment/authority/node_certificates.h"
+#include "deployment/store_connection.h"
 #include "keylease/v1/gateway.grpc.pb.h"
 #include "metadata/etcd_client.h"
 #include "net/frames/channel.h"
@@ -33,6 +34,35 @@ Task<bool> CallStore(Runtime& runtime, Endpoint endpoint) {
 Task<bool> CallEtcd(Runtime& runtime, const TlsContext& tls, v1::NodeDescription node) {
   metadata::EtcdClient etcd(runtime, tls, node);
   co_return (co_await etcd.GetStatus()).ok();
+}
+
+Task<void> AcceptConnection(Listener& listener, std::unique_ptr<Stream>& stream) {
+  stream = (co_await listener.Accept()).value();
+  co_await IgnoreResult(stream->Authenticate());
+}
+
+Task<absl::Status> AuthenticateServer(Runtime& runtime, std::string address) {
+  KL_CO_ASSIGN_OR_RETURN(const auto stream, co_await runtime.Connect(std::move(address)));
+  co_return (co_await stream->Authenticate()).status();
+}
+
+// Returns the outcome of a handshake for `client`.
+absl::Status RunHandshake(Runtime& client, Runtime& server) {
+  const std::string address = test::PickLoopbackAddress();
+  std::unique_ptr<Listener> listener;
+  std::unique_ptr<Stream> stream;
+  TaskGroup tasks;
+  CallOnLoop(server, [&] {
+    listener = server.Listen(address).value();
+    tasks.Spawn(AcceptConnection(*listener, stream));
+  });
+  absl::Status status = RunOnLoop(client, AuthenticateServer(client, address));
+  CallOnLoop(server, [&] {
+    tasks.CancelTasks();
+    stream = nullptr;
+    listener = nullptr;
+  });
+  return status;
 }
 
 class NodeRevocationTest : public AuthorityFixture {
@@ -316,6 +346,23 @@ TEST_F(NodeRevocationTest, ARevocationCoversAnEarlierOfflineRenewalByAnotherCopy
   RunJson("cluster configure old --topology old/topology.json");
   EXPECT_TRUE(IsRevokedIn("old/nodes/store-0", serial));
   ExpectAcceptedByStore("old/nodes/gateway-0/identity.pem");
+}
+
+TEST_F(NodeRevocationTest, TheOperatorRefusesARevokedStoresUnlistedCertificate) {
+  CopyAsRemoteDirectory("old");
+  test::ThrowIfError(cluster_.GetProcesses().KillAllNodes());
+  RunJson("cluster renew-certificates old");
+  RunJson("cluster revoke-node c store-0");
+  const auto connect_to_store = [&](const std::string& identity_name) {
+    v1::TlsFiles files = cluster_.GetDirectory().GetOperatorTlsFiles();
+    const auto connection = deployment::StoreConnection::Open(files, {}).value();
+    files.set_identity(GetPath(identity_name));
+    const auto server = AsioRuntime::Create({TlsCredentials::Load(files).value()});
+    return RunHandshake(connection->GetRuntime(), *server);
+  };
+  EXPECT_EQ(connect_to_store("c/nodes/store-0/identity.pem"), absl::OkStatus());
+  EXPECT_THAT(connect_to_store("old/nodes/store-0/identity.pem").message(),
+              testing::HasSubstr("of store store-0 is revoked"));
 }
 
 TEST_F(NodeRevocationTest, AnOldDirectoryIssuesUnusedNodeSerials) {

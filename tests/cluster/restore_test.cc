@@ -1,8 +1,11 @@
 // What holds during and after a restore, however it is interrupted.
 #include <sys/inotify.h>
 
+#include <future>
+
 #include "deployment/authority/tenant_removal.h"
 #include "deployment/authority/tenants.h"
+#include "deployment/backup/restore_stores.h"
 #include "deployment/disk_identities.h"
 #include "tenancy/object_names.h"
 #include "tests/cluster/backup_fixture.h"
@@ -102,6 +105,36 @@ TEST_F(RestoreTest, AGatewayServesNoTenantBeforeTheRestoreHasFinished) {
   ThrowIfError(cluster_.GetProcesses().KillAllNodes());
   ASSERT_EQ(RestoreFrom(backup_), absl::OkStatus());
   EXPECT_THAT(ReadManifest("south"), HasCode(ErrorCode::kPermissionDenied));
+  EXPECT_EQ(tenant_.VerifyResult(batch), absl::OkStatus());
+}
+
+// No store can be excluded before the metadata exists, so each write needs all three.
+TEST_F(RestoreTest, TheRefillWaitsForARestartingStore) {
+  const TestBatch batch = RunJob(tenant_);
+  ThrowIfError(BackUpTo(backup_));
+  LoseAllDisks();
+  const deployment::ClusterClient& cluster = cluster_.GetClient();
+  constexpr std::chrono::seconds kTimeout = deployment::kDefaultStartTimeout;
+  for (const Role role : {Role::kMetadata, Role::kCoordinator, Role::kStore}) {
+    ThrowIfError(cluster_.GetProcesses().StartNodes(ListNodeNames(cluster_, role)));
+  }
+  const uint64_t restore_epoch = deployment::AssignRestoreIdentity(cluster, kTimeout).value();
+  ThrowIfError(cluster.WaitUntilServing(cluster_.GetDirectory().GetNodes(Role::kStore), kTimeout));
+  ThrowIfError(cluster_.GetProcesses().StopNodes({"store-1"}));
+  {
+    const auto directory = deployment::BackupDirectory::OpenForReading(backup_).value();
+    const auto backup =
+        deployment::BackupContents::Load(directory, directory.ReadIndex().value()).value();
+    std::future<absl::Status> refill = std::async(std::launch::async, [&] {
+      return deployment::RefillStores(cluster, backup, restore_epoch, kTimeout).status();
+    });
+    // This exceeds the default timeout of a store's client.
+    EXPECT_EQ(refill.wait_for(std::chrono::seconds(13)), std::future_status::timeout);
+    ThrowIfError(cluster_.GetProcesses().StartNodes({"store-1"}));
+    ASSERT_EQ(refill.get(), absl::OkStatus());
+  }
+  ThrowIfError(cluster_.GetProcesses().KillAllNodes());
+  ASSERT_EQ(RestoreFrom(backup_), absl::OkStatus());
   EXPECT_EQ(tenant_.VerifyResult(batch), absl::OkStatus());
 }
 

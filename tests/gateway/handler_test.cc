@@ -14,12 +14,14 @@
 #include "gateway/compilation.h"
 #include "gateway/key_handlers.h"
 #include "gateway/provisional_job.h"
+#include "gateway/study_handlers.h"
 #include "gateway/submission_handlers.h"
 #include "net/frames/server.h"
 #include "net/node.h"
 #include "tenancy/generation_identity.h"
 #include "tenancy/input_digest.h"
 #include "tenancy/object_names.h"
+#include "tenancy/study_messages.h"
 #include "tests/simulation/simulator/simulator.h"
 #include "tests/store_fakes/in_memory_object_store.h"
 #include "tests/support/test_authority.h"
@@ -40,7 +42,8 @@ v1::NodeConfig MakeConfig() {
   return config;
 }
 
-// Only one replica has the content of an object whose name ends with "refused".
+// Only one replica has the content of an object whose name ends with "refused", or even the name of
+// one that ends with "unacknowledged".
 class PartlyFullStore final : public store::InMemoryObjectStore {
  public:
   using InMemoryObjectStore::InMemoryObjectStore;
@@ -50,7 +53,11 @@ class PartlyFullStore final : public store::InMemoryObjectStore {
     if (options.omit_missing_content && options.begin.ends_with("refused")) {
       options.end = options.begin;
     }
-    return InMemoryObjectStore::ScanNames(group, options);
+    KL_CO_ASSIGN_OR_RETURN(auto page, co_await InMemoryObjectStore::ScanNames(group, options));
+    std::erase_if(page.objects, [&](const store::Object& object) {
+      return options.requires_two_copies && object.reference.name().ends_with("unacknowledged");
+    });
+    co_return page;
   }
 };
 
@@ -319,6 +326,21 @@ TEST_F(HandlerTest, AResumedUploadGetsNoTokenForAPartThatTwoStoresRefused) {
   ASSERT_EQ(response.status(), absl::OkStatus());
   EXPECT_TRUE(response->stored_parts().contains(0));
   EXPECT_FALSE(response->stored_parts().contains(1));
+}
+
+TEST_F(HandlerTest, AStudyListsNoMessageThatOnlyOneStoreHas) {
+  v1::SignedStudyMessage message;
+  message.set_format_version(studies::kStudyFormatVersion);
+  for (const char* path : {"stored", "unacknowledged"}) {
+    Put(studies::GetMessageObjectName("north", path), message.SerializeAsString());
+  }
+  for (const bool has_overflow_group : {false, true}) {
+    if (has_overflow_group) tenant_.add_overflow_groups(0);
+    Call call(backend_, {Role::kTenant, "north", "1"});
+    const auto page = simulator_.RunTask(ListStudyMessages(call, {}));
+    ASSERT_EQ(page.status(), absl::OkStatus());
+    EXPECT_EQ(page->messages_size(), 1);
+  }
 }
 
 TEST_F(HandlerTest, APromotionStoresNoInputThatHasChangedInMemory) {

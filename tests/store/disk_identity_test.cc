@@ -415,6 +415,29 @@ TEST_F(DiskIdentityTest, DisksOfAnEarlierReleaseServeBeforeTheirStampAndMatchAft
   EXPECT_THAT(ListStoresWithSetAsideData(), IsEmpty());
 }
 
+// The stamp is derived from them.
+TEST_F(DiskIdentityTest, TheLegacyIdentifiersDependOnNoStartOfThisRelease) {
+  StartOnEmptyDisks("");
+  ASSERT_EQ(Put("result"), "OK");
+  DowngradeDisks();
+  const auto read_legacy_ids = [](const std::shared_ptr<SimulatedDisk>& disk,
+                                  uint64_t incarnation) {
+    const auto store = LocalStore::Open(DataDirectory(disk, "/data"), 0, incarnation, false);
+    const v1::DiskIdentity identity = store.ok() ? (*store)->GetIdentity() : v1::DiskIdentity();
+    return std::set(identity.legacy_ids().begin(), identity.legacy_ids().end());
+  };
+  const std::set<uint64_t> expected_ids = read_legacy_ids(group_.GetDisk(0).Clone(), 1);
+  ASSERT_FALSE(expected_ids.empty());
+  for (uint64_t write_count = 0; write_count < 30; ++write_count) {
+    const std::shared_ptr<SimulatedDisk> disk = group_.GetDisk(0).Clone();
+    disk->FailWritesAfter(write_count);
+    read_legacy_ids(disk, 2);
+    disk->LoseUnsynchronizedData();
+    disk->FailWritesAfter(std::nullopt);
+    EXPECT_EQ(read_legacy_ids(disk, 3), expected_ids) << write_count;
+  }
+}
+
 TEST_F(DiskIdentityTest, AnUpgradeSetsADiskOfAnotherIdentityAside) {
   for (size_t slot = 0; slot < kReplicaCount; ++slot) {
     const Disks disks = CreateOtherData("");

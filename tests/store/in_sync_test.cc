@@ -106,11 +106,33 @@ TEST_F(InSyncTest, InputHasTwoCopiesAndIsNotReportedMissingWhileOneIsUnreachable
   EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->Get(later_input))), "OK");
   EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->Get(input))), "UNAVAILABLE");
   EXPECT_EQ(FindObject(name), "UNAVAILABLE");
+  EXPECT_THAT(std::string(simulator_.RunTask(client_->List(0, {})).status().message()),
+              testing::HasSubstr("slot 1: the store has restarted, and lists no inputs until it "
+                                 "has reached slot 0"));
   EXPECT_TRUE(group_.GetStatus(1).is_degraded());
   group_.StartStore(0);
   EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->Get(input))), "OK");
   EXPECT_EQ(FindObject(name + "3"), "NOT_FOUND");
   EXPECT_TRUE(simulator_.RunUntil([&] { return !group_.GetStatus(1).is_degraded(); }));
+}
+
+TEST_F(InSyncTest, AListingOfTwoCopiesHasNothingThatOneLostDiskRemoves) {
+  for (const size_t slot : {1, 2}) {
+    simulator_.SetLink(group_.GetName(0), group_.GetName(slot), {.is_blocked = true});
+    simulator_.SetLink("client", group_.GetName(slot), {.is_blocked = true});
+  }
+  ASSERT_EQ(PutObject("name"), "UNAVAILABLE");
+  const auto reader = CreateQuorumStore(simulator_.AddNode("reader", Role::kGateway));
+  reader->SetGroups({group_.GetDescription()});
+  // The first name of a listing selects the replicas that it asks first.
+  size_t single_copy_count = 0;
+  for (const char* prefix : {"", "n", "na", "nam", "name"}) {
+    single_copy_count += simulator_.RunTask(reader->List(0, {.prefix = prefix})).value().size();
+    EXPECT_THAT(simulator_.RunTask(reader->List(0, {.prefix = prefix, .requires_two_copies = true}))
+                    .value(),
+                testing::IsEmpty());
+  }
+  EXPECT_GT(single_copy_count, 0);
 }
 
 TEST_F(InSyncTest, RestartedStoreWaitsIfTheOnlyReachablePeerWasExcluded) {

@@ -1,8 +1,9 @@
 // Names that a full store has recorded without their content.
-#include <gtest/gtest-spi.h>
+#include <fmt/format.h>
 
 #include "store/client/quorum_store.h"
 #include "store/client/replica_channel.h"
+#include "tenancy/object_names.h"
 #include "tests/store_fakes/simulated_group.h"
 #include "tests/store_fakes/test_group.h"
 
@@ -37,6 +38,20 @@ class MissingContentTest : public testing::Test {
     group_.ReplaceDisk(slot);
     ASSERT_TRUE(group_.RunUntilServing());
     simulator_.RunFor(kSettlingTime);
+  }
+  void RestartStore(size_t slot) {
+    group_.CrashStore(slot);
+    ASSERT_TRUE(group_.RunUntilServing());
+  }
+  // A listing succeeds without slot 0, and the spare takes that slot.
+  void ExpectOutageOfFirstStoreTolerated(size_t object_count) {
+    group_.CrashStore(0);
+    simulator_.RunFor(kSettlingTime);
+    EXPECT_EQ(CountObjects(), object_count);
+    group_.StartSpareManager(seconds(10));
+    simulator_.RunFor(2 * kSettlingTime);
+    EXPECT_FALSE(group_.GetStatus(kSpare).is_spare());
+    EXPECT_EQ(CountObjects(), object_count);
   }
   // Returns nothing if the listing fails.
   std::optional<size_t> CountObjects() {
@@ -194,22 +209,64 @@ TEST_F(MissingContentTest, ARepeatedWriteReachesAStoreThatSkippedItsName) {
   EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->Get(*reference))), "OK");
 }
 
-TEST_F(MissingContentTest, KnownIssueARestartedFullStoreProvesThatAWriteWasRefused) {
+TEST_F(MissingContentTest, ARestartedFullStoreProvesThatAWriteWasRefused) {
   PutRefusedObject("small", small_content_);
-  group_.CrashStore(1);
+  RestartStore(1);
+  ExpectOutageOfFirstStoreTolerated(/*object_count=*/0);
+}
+
+TEST_F(MissingContentTest, TheProofSurvivesExclusionsAndRestartsOfBothFullStores) {
+  group_.GetDisk(2).SetFreeBytes(0);
+  ASSERT_EQ(PutObject("acknowledged", small_content_), "OK");
+  PutRefusedObject("small", small_content_);
+  for (const size_t slot : {1, 2, 1}) {
+    group_.CrashStore(slot);
+    // The restarted store learns this name only in its catch-up.
+    ASSERT_NE(PutObject(fmt::format("missed-{}", slot), large_content_), "OK");
+    ASSERT_EQ(simulator_.RunTask(client_->Delete(0, "unused")), absl::OkStatus());
+    ASSERT_TRUE(group_.RunUntilServing());
+    simulator_.RunFor(kSettlingTime);
+  }
+  for (const size_t slot : {1, 2}) group_.CrashStore(slot);
+  ASSERT_TRUE(group_.RunUntilServing());
+  ExpectOutageOfFirstStoreTolerated(/*object_count=*/1);
+}
+
+TEST_F(MissingContentTest, AnOldDiskProvesNothingAfterAWriteUnderAnEarlierPermit) {
+  group_.GetDisk(2).SetFreeBytes(0);
+  ASSERT_EQ(PutObject("first", small_content_), "OK");
+  PutRefusedObject("large", large_content_);
+  const std::shared_ptr<SimulatedDisk> old_disk = group_.GetDisk(1).Clone();
+  FreeDisk(1);
+  ASSERT_EQ(PutObject("second", large_content_), "OK");
+  old_disk->SetFreeBytes(0);
+  group_.ReplaceDisk(1, old_disk);
+  ASSERT_TRUE(group_.RunUntilServing());
+  // The second start must not trust the checkpoint that the first has written.
+  simulator_.RunFor(kSettlingTime);
+  RestartStore(1);
+  group_.StartSpareManager(seconds(10));
+  group_.CrashStore(0);
+  simulator_.RunFor(2 * kSettlingTime);
+  EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->Stat(0, "second"))), "OK");
+  EXPECT_EQ(CountObjects(), 3);
+  EXPECT_TRUE(group_.GetStatus(kSpare).is_spare());
+}
+
+TEST_F(MissingContentTest, AnOldDiskProvesNothingAboutAnInput) {
+  const std::string name = std::string(kInputRoot) + "input";
+  PutRefusedObject(name, large_content_);
+  const std::shared_ptr<SimulatedDisk> old_disk = group_.GetDisk(1).Clone();
+  FreeDisk(1);
+  ASSERT_EQ(PutObject(name, large_content_), "OK");
+  old_disk->SetFreeBytes(0);
+  group_.ReplaceDisk(1, old_disk);
   ASSERT_TRUE(group_.RunUntilServing());
   group_.StartSpareManager(seconds(10));
   group_.CrashStore(0);
-  for (const size_t slot : {1, 2}) FreeDisk(slot);
   simulator_.RunFor(2 * kSettlingTime);
-  const auto objects = simulator_.RunTask(client_->List(0, {.include_content = true}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetOutcome(objects), "OK"), "UNAVAILABLE");
-  const bool is_promoted = !group_.GetStatus(kSpare).is_spare();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_promoted), "is_promoted");
-
-  // The workaround needs no data of that store.
-  ReplaceDisk(0);
-  EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->List(0, {.include_content = true}))), "OK");
+  EXPECT_EQ(CountObjects(), 1);
+  EXPECT_TRUE(group_.GetStatus(kSpare).is_spare());
 }
 
 TEST_F(MissingContentTest, AnObjectExistsWhileItsOnlyCopyIsUnreachable) {

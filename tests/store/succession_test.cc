@@ -129,6 +129,21 @@ TEST_F(SuccessionTest, AnOldDiskDoesNotUndoTheSeal) {
   EXPECT_THAT(ListNames(*physical, 1), ElementsAre("kept"));
 }
 
+TEST_F(SuccessionTest, ACopyToAFullSuccessorNamesTheRemedyAndCanBeRepeated) {
+  CommitStep(/*is_merged=*/false);
+  const auto set_free_bytes = [&](uint64_t byte_count) {
+    for (size_t slot = 0; slot < kReplicaCount; ++slot)
+      target_.GetDisk(slot).SetFreeBytes(byte_count);
+  };
+  set_free_bytes(0);
+  const absl::Status status = Merge();
+  EXPECT_EQ(GetOutcome(status), "DISK_FULL");
+  EXPECT_THAT(std::string(status.message()),
+              testing::HasSubstr("store group 0 is full; enlarge its disks, or delete results"));
+  set_free_bytes(SimulatedDisk::kCapacityBytes);
+  EXPECT_EQ(Merge(), absl::OkStatus());
+}
+
 TEST_F(SuccessionTest, MeasuresTheCopyAndFindsConflictsBeforeTheSeal) {
   ASSERT_EQ(Put(*stale_, "both"), "OK");
   ASSERT_EQ(Put(*stale_, "both", 'c', /*group=*/0), "OK");

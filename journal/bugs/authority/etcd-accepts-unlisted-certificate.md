@@ -29,7 +29,7 @@ One excludes the domains of all revoked nodes. The other permits only each revok
 
 A home may have a revocation that the cluster has lost, so it cannot require all of them, as a node does. Its situation is symmetric to that of a home with the cluster's later revocation and a thief with the lost one, and only
 time separates them. An identifier therefore starts with the time, and a home refuses a certificate whose latest identifier precedes its node's latest revocation. Clocks matter only between two histories that a loss has split.
-The operator's gRPC calls apply the same rule. Its connections to the stores still apply only serial numbers.
+The operator's gRPC calls apply the same rule. [So do its connections to the stores](operator-accepts-unlisted-store-certificate.md).
 
 ## Earlier releases
 

@@ -21,7 +21,7 @@ write never reached a promoted spare that had missed it.
 **Rejected.** Letting two stores decide without the proof. An acknowledged object looks the same if one store was full, and another
 has since lost its copy: `MissingContentTest.AnObjectExistsWhileItsOnlyCopyIsUnreachable`.
 
-**Open.** The proof ends with the process. A store that restarts while it is still full may have an older copy of its disk, and
+**Open at first, and [fixed since](restarted-full-store.md).** The proof ends with the process. A store that restarts while it is still full may have an older copy of its disk, and
 may have acknowledged a repetition of the write since. `.AnOldDiskDoesNotProveThatAWriteWasRefused` and
 `.KnownIssueARestartedFullStoreProvesThatAWriteWasRefused` leave the two survivors in the same state, and in the first the
 object is acknowledged. So they must wait for the third. Asking the third before it stops does not help: a store that crashes just before a

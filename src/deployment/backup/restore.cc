@@ -148,12 +148,14 @@ std::vector<v1::TenantRecord> ListAllTenants(const v1::GetShardResponse& shard) 
 }
 
 // Lets the cluster serve its tenants.
-absl::Status FinishTenants(const ClusterClient& cluster, const BackupContents& backup) {
+absl::Status FinishTenants(const ClusterClient& cluster, const BackupContents& backup,
+                           std::chrono::seconds timeout) {
   KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, cluster.GetShard());
   KL_ASSIGN_OR_RETURN(const auto connection,
                       StoreConnection::Open(cluster.GetDirectory().GetOperatorTlsFiles(),
                                             {shard.record().store_groups().begin(),
-                                             shard.record().store_groups().end()}));
+                                             shard.record().store_groups().end()},
+                                            {.timeout = timeout}));
   for (const v1::TenantRecord& tenant : ListAllTenants(shard)) {
     if (!tenant.is_restoring()) continue;
     // Any of the backup's secrets may have published all its outputs after the backup.
@@ -214,7 +216,7 @@ absl::Status RestoreRunningNodes(const ClusterClient& cluster, const BackupConte
     KL_ASSIGN_OR_RETURN(restore, RefillStores(cluster, backup, restore_epoch, timeout));
   } else {
     // An earlier attempt has created the metadata only if it had refilled the stores.
-    KL_ASSIGN_OR_RETURN(restore, FindRestoreRecord(cluster, backup.GetIndex()));
+    KL_ASSIGN_OR_RETURN(restore, FindRestoreRecord(cluster, backup.GetIndex(), timeout));
   }
   if (!restore) return emptiness;
   KL_RETURN_IF_ERROR(cluster.CreateMetadataCluster(timeout));
@@ -228,7 +230,7 @@ absl::Status RestoreRunningNodes(const ClusterClient& cluster, const BackupConte
   }
   KL_RETURN_IF_ERROR(AddToLedger(directory, backup.GetIndex().ledger()).status());
   KL_RETURN_IF_ERROR(ApplyLedger(cluster));
-  KL_RETURN_IF_ERROR(FinishTenants(cluster, backup));
+  KL_RETURN_IF_ERROR(FinishTenants(cluster, backup, timeout));
   return directory.IsLocal() ? directory.MarkRestoreAwaitingStart()
                              : directory.MarkRestoreFinished();
 }

@@ -368,9 +368,11 @@ std::string GetBackupId(v1::BackupIndex index) {
 }
 
 absl::StatusOr<std::map<std::string, v1::RestoreRecord>> ListRestoreRecords(
-    const ClusterClient& cluster, const std::vector<v1::StoreGroup>& groups) {
-  KL_ASSIGN_OR_RETURN(const auto connection,
-                      StoreConnection::Open(cluster.GetDirectory().GetOperatorTlsFiles(), groups));
+    const ClusterClient& cluster, const std::vector<v1::StoreGroup>& groups,
+    const store::QuorumOptions& options) {
+  KL_ASSIGN_OR_RETURN(
+      const auto connection,
+      StoreConnection::Open(cluster.GetDirectory().GetOperatorTlsFiles(), groups, options));
   std::map<std::string, v1::RestoreRecord> records;
   for (store::ListRequest request{.prefix = std::string(kRestoreRoot)};;) {
     KL_ASSIGN_OR_RETURN(const std::vector<store::Object> objects,
@@ -390,9 +392,11 @@ absl::StatusOr<std::map<std::string, v1::RestoreRecord>> ListRestoreRecords(
 }
 
 absl::StatusOr<std::optional<v1::RestoreRecord>> FindRestoreRecord(const ClusterClient& cluster,
-                                                                   const v1::BackupIndex& index) {
-  KL_ASSIGN_OR_RETURN(const auto records,
-                      ListRestoreRecords(cluster, cluster.GetConfiguredStoreGroups()));
+                                                                   const v1::BackupIndex& index,
+                                                                   std::chrono::seconds timeout) {
+  KL_ASSIGN_OR_RETURN(
+      const auto records,
+      ListRestoreRecords(cluster, cluster.GetConfiguredStoreGroups(), {.timeout = timeout}));
   const std::string backup_id = GetBackupId(index);
   for (const auto& [name, record] : records) {
     if (record.backup_id() == backup_id) return record;
@@ -403,7 +407,8 @@ absl::StatusOr<std::optional<v1::RestoreRecord>> FindRestoreRecord(const Cluster
 absl::StatusOr<v1::RestoreRecord> RefillStores(const ClusterClient& cluster,
                                                const BackupContents& backup, uint64_t restore_epoch,
                                                std::chrono::seconds timeout) {
-  KL_ASSIGN_OR_RETURN(const auto interrupted, FindRestoreRecord(cluster, backup.GetIndex()));
+  KL_ASSIGN_OR_RETURN(const auto interrupted,
+                      FindRestoreRecord(cluster, backup.GetIndex(), timeout));
   KL_ASSIGN_OR_RETURN(const GenerationEvidence evidence,
                       WaitForEvidence(cluster.GetDirectory(), timeout));
   v1::RestoreRecord restore = interrupted.value_or(MakeRestoreRecord(backup, evidence));
@@ -418,7 +423,9 @@ absl::StatusOr<v1::RestoreRecord> RefillStores(const ClusterClient& cluster,
                           {Role::kRestore, "restore", {}, kRestoreCertificateValidity}));
   v1::TlsFiles tls = cluster.GetDirectory().GetOperatorTlsFiles();
   tls.set_identity(fmt::format("/proc/self/fd/{}", identity.Get()));
-  KL_ASSIGN_OR_RETURN(const auto connection, StoreConnection::Open(tls, groups));
+  // Without metadata no store can be excluded, so each write waits for one that restarts.
+  KL_ASSIGN_OR_RETURN(const auto connection,
+                      StoreConnection::Open(tls, groups, {.timeout = timeout}));
   for (const v1::StoreGroup& group : groups) {
     KL_RETURN_IF_ERROR(CheckNoOtherData(*connection, group.index(), backup, changed_objects));
   }

@@ -8,6 +8,7 @@
 
 #include "deployment/backup/backup_contents.h"
 #include "deployment/cluster_client.h"
+#include "store/client/quorum_store.h"
 
 namespace keylease::deployment {
 
@@ -15,15 +16,17 @@ std::string GetBackupId(v1::BackupIndex index);
 
 // Returns the restores that the data in `groups` has been through, by object name and so in order.
 absl::StatusOr<std::map<std::string, v1::RestoreRecord>> ListRestoreRecords(
-    const ClusterClient& cluster, const std::vector<v1::StoreGroup>& groups);
+    const ClusterClient& cluster, const std::vector<v1::StoreGroup>& groups,
+    const store::QuorumOptions& options = {});
 
 // Returns the record that a restore of this backup has written to the stores, if there is one.
 absl::StatusOr<std::optional<v1::RestoreRecord>> FindRestoreRecord(const ClusterClient& cluster,
-                                                                   const v1::BackupIndex& index);
+                                                                   const v1::BackupIndex& index,
+                                                                   std::chrono::seconds timeout);
 
 // Refuses stores that hold anything but what an interrupted call has written. Each active tenant's
 // record is written with `is_restoring`, any `min_generation` and the size of its restored jobs, so
-// no coordinator ever has it without them. `timeout` limits the wait for the coordinators' logs.
+// no coordinator ever has it without them. `timeout` limits each wait for a coordinator or a store.
 absl::StatusOr<v1::RestoreRecord> RefillStores(const ClusterClient& cluster,
                                                const BackupContents& backup, uint64_t restore_epoch,
                                                std::chrono::seconds timeout);

@@ -31,6 +31,7 @@ using Descriptor = asio::posix::stream_descriptor;
 struct Reactor {
   Executor& executor;
   const std::shared_ptr<TlsCredentials> credentials;
+  const decltype(RuntimeOptions::check_server) check_server;
   AsioRuntime::SocketHandler handle_other_protocol;
   // The concurrency hint 1 keeps the locks that Post needs.
   asio::io_context context{1};
@@ -79,9 +80,14 @@ class TlsStream final : public PartiallyReadableStream {
       const absl::Status send_status = co_await SendCiphertext();
       KL_CO_RETURN_IF_ERROR(is_complete.status());
       KL_CO_RETURN_IF_ERROR(send_status);
-      if (*is_complete) co_return session_->GetPeerCertificate();
+      if (*is_complete) break;
       KL_CO_RETURN_IF_ERROR(co_await ReceiveCiphertext(0));
     }
+    PeerCertificate peer = session_->GetPeerCertificate();
+    if (side_ == TlsSession::Side::kClient && reactor_.check_server) {
+      KL_CO_RETURN_IF_ERROR(reactor_.check_server(peer));
+    }
+    co_return peer;
   }
 
   Task<absl::Status> Read(std::span<char> destination) override {
@@ -202,7 +208,7 @@ class ThreadedRuntime final : public AsioRuntime {
  public:
   explicit ThreadedRuntime(RuntimeOptions options, const char* thread_name = "loop")
       : direct_connection_count_(options.direct_connection_count),
-        reactor_{*this, std::move(options.credentials)},
+        reactor_{*this, std::move(options.credentials), std::move(options.check_server)},
         pools_{{{"compute", options.compute_thread_count},
                 {"hashing", options.hashing_thread_count},
                 {"disk", options.disk_thread_count}}},

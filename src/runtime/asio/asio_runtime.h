@@ -22,6 +22,8 @@ struct RuntimeOptions {
   size_t io_thread_count = 0;
   // This many accepted connections at a time stay on the node's own loop nevertheless.
   size_t direct_connection_count = 0;
+  // If set, Stream::Authenticate of an outgoing connection fails with this function's error.
+  std::function<absl::Status(const PeerCertificate& server)> check_server;
 };
 
 // The loop runs from creation to destruction. Destroy the runtime on another thread, after

@@ -148,7 +148,14 @@ Task<absl::Status> MergeStoreGroup(ObjectStore& stores, uint32_t source, uint32_
       continue;
     }
     if (outcomes.empty()) co_return scan_status;
-    KL_CO_ASSIGN_OR_RETURN(const MergeProgress page, co_await outcomes.front());
+    const absl::StatusOr<MergeProgress> outcome = co_await outcomes.front();
+    // A store's own advice is to add a group, which would not become the successor.
+    if (HasErrorCode(outcome.status(), ErrorCode::kDiskFull)) {
+      co_return MakeError(
+          ErrorCode::kDiskFull,
+          fmt::format("store group {} is full; enlarge its disks, or delete results", successor));
+    }
+    KL_CO_ASSIGN_OR_RETURN(const MergeProgress page, outcome);
     outcomes.pop_front();
     progress = {page.next_name, progress.object_count + page.object_count,
                 progress.byte_count + page.byte_count, progress.name_hash + page.name_hash};

@@ -126,9 +126,10 @@ Task<absl::StatusOr<std::vector<Object>>> ListInGroups(ObjectStore& stores, Grou
   std::vector<Object> objects;
   for (std::string begin = std::max(request.prefix, GetNameSuccessor(request.start_after));
        objects.size() < request.limit && begin < end;) {
-    KL_CO_ASSIGN_OR_RETURN(ScanResult page, co_await ScanInGroups(stores, groups, begin, end,
-                                                                  request.limit - objects.size(),
-                                                                  request.include_content));
+    KL_CO_ASSIGN_OR_RETURN(
+        ScanResult page,
+        co_await ScanInGroups(stores, groups, begin, end, request.limit - objects.size(),
+                              request.include_content, request.requires_two_copies));
     std::ranges::move(page.objects, std::back_inserter(objects));
     begin = std::move(page.end);
   }
@@ -138,10 +139,10 @@ Task<absl::StatusOr<std::vector<Object>>> ListInGroups(ObjectStore& stores, Grou
 
 Task<absl::StatusOr<ScanResult>> ScanInGroups(ObjectStore& stores, GroupList groups,
                                               std::string begin, std::string end, size_t limit,
-                                              bool include_content) {
+                                              bool include_content, bool requires_two_copies) {
   std::vector<Task<absl::StatusOr<ScanResult>>> scans;
   for (const uint32_t group : groups) {
-    scans.push_back(stores.Scan(group, begin, end, limit, include_content));
+    scans.push_back(stores.Scan(group, begin, end, limit, include_content, requires_two_copies));
   }
   if (scans.size() == 1) co_return co_await std::move(scans.front());
   co_return MergeScans(co_await WhenAll(stores.GetRuntime(), std::move(scans)), std::move(end));

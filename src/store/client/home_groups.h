@@ -27,7 +27,8 @@ Task<absl::StatusOr<std::vector<Object>>> ListInGroups(ObjectStore& stores, Grou
                                                        ListRequest request);
 Task<absl::StatusOr<ScanResult>> ScanInGroups(ObjectStore& stores, GroupList groups,
                                               std::string begin, std::string end, size_t limit,
-                                              bool include_content = false);
+                                              bool include_content = false,
+                                              bool requires_two_copies = false);
 
 // Makes `group` one of the tenant's home groups, durably even across a loss of metadata, and
 // returns all of them. Idempotent.

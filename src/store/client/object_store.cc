@@ -220,7 +220,8 @@ Task<absl::StatusOr<std::vector<Object>>> ObjectStore::List(uint32_t group, List
   KL_CO_RETURN_IF_ERROR(ValidateListLimit(request.limit));
   ScanOptions options{.begin = std::max(request.prefix, GetNameSuccessor(request.start_after)),
                       .end = GetPrefixEnd(request.prefix),
-                      .include_content = request.include_content};
+                      .include_content = request.include_content,
+                      .requires_two_copies = request.requires_two_copies};
   std::vector<Object> objects;
   while (objects.size() < request.limit && options.begin < options.end) {
     options.limit = request.limit - objects.size();
@@ -235,9 +236,10 @@ Task<absl::StatusOr<std::vector<Object>>> ObjectStore::List(uint32_t group, List
 
 Task<absl::StatusOr<ScanResult>> ObjectStore::Scan(uint32_t group, std::string begin,
                                                    std::string end, size_t limit,
-                                                   bool include_content) {
+                                                   bool include_content, bool requires_two_copies) {
   KL_CO_RETURN_IF_ERROR(ValidateListLimit(limit));
-  co_return co_await RouteScan(group, {std::move(begin), std::move(end), limit, include_content});
+  co_return co_await RouteScan(
+      group, {std::move(begin), std::move(end), limit, include_content, requires_two_copies});
 }
 
 Task<absl::StatusOr<std::string>> ObjectStore::GetRangeDigest(uint32_t group, std::string begin,

@@ -36,6 +36,9 @@ struct ListRequest {
   // From 1 to kMaxListLimit.
   size_t limit = kMaxListLimit;
   bool include_content = false;
+  // Applies the rule of Stat. Otherwise the listing may have an unacknowledged object that only one
+  // replica has, and that a later listing lacks.
+  bool requires_two_copies = false;
 };
 
 struct ScanResult {
@@ -127,7 +130,8 @@ class ObjectStore {
   // Lists the first names of [begin, end) as List does. The result ends early
   // where a replica has more than `limit` objects or a few thousand tombstones.
   Task<absl::StatusOr<ScanResult>> Scan(uint32_t group, std::string begin, std::string end,
-                                        size_t limit, bool include_content = false);
+                                        size_t limit, bool include_content = false,
+                                        bool requires_two_copies = false);
   // Returns ComputeRangeDigest of [begin, end) if two replicas agree on it, and otherwise, or for
   // more than about 100,000 objects, the empty string.
   Task<absl::StatusOr<std::string>> GetRangeDigest(uint32_t group, std::string begin,

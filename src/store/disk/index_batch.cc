@@ -68,6 +68,7 @@ absl::Status IndexBatch::DeleteRange(const v1::NameRange& range) {
 void IndexBatch::SetPeerCursor(size_t slot, const v1::LogPosition& position) {
   mutations_.push_back(
       {Table::kCursors, ObjectIndex::EncodeNumber(slot), position.SerializeAsString()});
+  if (slot == kCheckpointCursor) ForceLogEntry();
 }
 
 absl::Status IndexBatch::Commit() {

@@ -16,9 +16,7 @@ absl::StatusOr<v1::DiskIdentity> RecordLegacyIdentity(const DataDirectory& direc
                                                       const ObjectIndex& index) {
   KL_ASSIGN_OR_RETURN(auto own_ids, index.ListLoggedIncarnations(kMaxIncarnationCount));
   KL_ASSIGN_OR_RETURN(const auto peer_ids, index.ListPeerIncarnations());
-  // Opening the index has logged a random incarnation, which would give each copy of the disk
-  // another stamp. A disk without any other identifier keeps it.
-  if (own_ids.size() + peer_ids.size() > 1) std::erase(own_ids, index.GetLogHead().incarnation());
+  if (own_ids.empty() && peer_ids.empty()) own_ids.push_back(index.GetLogHead().incarnation());
   v1::DiskIdentity identity;
   identity.mutable_legacy_ids()->Add(own_ids.begin(), own_ids.end());
   identity.mutable_legacy_ids()->Add(peer_ids.begin(), peer_ids.end());

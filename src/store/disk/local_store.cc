@@ -91,7 +91,8 @@ absl::StatusOr<std::unique_ptr<LocalStore>> OpenFiles(const DataDirectory& direc
       return MakeError(ErrorCode::kDataLoss, directory.GetIndexPath().string() + " is missing");
     }
   }
-  KL_ASSIGN_OR_RETURN(auto index, ObjectIndex::Open(disk, directory.GetIndexPath(), incarnation));
+  KL_ASSIGN_OR_RETURN(
+      auto index, ObjectIndex::OpenWithoutLogEntry(disk, directory.GetIndexPath(), incarnation));
   KL_ASSIGN_OR_RETURN(auto segments,
                       SegmentFiles::Open(disk, directory.GetSegmentPath(), *index, incarnation));
   return std::make_unique<LocalStore>(directory, std::move(index), std::move(segments),
@@ -136,7 +137,9 @@ absl::StatusOr<std::unique_ptr<LocalStore>> LocalStore::Open(const DataDirectory
                                                              bool is_index_corrupt) {
   const auto open_files = [&]() -> absl::StatusOr<std::unique_ptr<LocalStore>> {
     KL_ASSIGN_OR_RETURN(std::unique_ptr<LocalStore> store, OpenFiles(directory, incarnation));
+    // A legacy identity has the incarnations in the log, which must not include this random one.
     KL_RETURN_IF_ERROR(store->LoadIdentity());
+    KL_RETURN_IF_ERROR(store->index_->LogIncarnation());
     return store;
   };
   const auto open_directory = [&]() -> absl::StatusOr<std::unique_ptr<LocalStore>> {

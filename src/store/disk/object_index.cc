@@ -28,9 +28,29 @@ v1::StoredObject DescribeObject(std::string name, const v1::ObjectEntry& entry) 
   return object;
 }
 
+bool IsUnacknowledged(std::string_view name, const v1::ObjectEntry& entry,
+                      const RefusalBounds& bounds) {
+  if (HasContent(entry)) return false;
+  const v1::LogPosition& position = entry.name_position();
+  // Any two stores acknowledge an input, without a permit.
+  if (bounds.inherited_sequence && !name.starts_with(kInputRoot)) {
+    return position.sequence() > *bounds.inherited_sequence;
+  }
+  return bounds.catch_up_position &&
+         position.incarnation() == bounds.catch_up_position->incarnation() &&
+         position.sequence() > bounds.catch_up_position->sequence();
+}
+
 absl::StatusOr<std::unique_ptr<ObjectIndex>> ObjectIndex::Open(Disk& disk,
                                                                const Disk::Path& directory,
                                                                uint64_t incarnation) {
+  KL_ASSIGN_OR_RETURN(auto index, OpenWithoutLogEntry(disk, directory, incarnation));
+  KL_RETURN_IF_ERROR(index->LogIncarnation());
+  return index;
+}
+
+absl::StatusOr<std::unique_ptr<ObjectIndex>> ObjectIndex::OpenWithoutLogEntry(
+    Disk& disk, const Disk::Path& directory, uint64_t incarnation) {
   auto index = std::make_unique<ObjectIndex>();
   index->incarnation_ = incarnation;
   KL_ASSIGN_OR_RETURN(index->database_, disk.OpenDatabase(directory));
@@ -38,10 +58,13 @@ absl::StatusOr<std::unique_ptr<ObjectIndex>> ObjectIndex::Open(Disk& disk,
   log->SeekToLast();
   KL_RETURN_IF_ERROR(log->GetStatus());
   if (log->IsValid()) index->last_sequence_ = DecodeNumber(log->GetKey());
-  IndexBatch batch(*index);
-  batch.ForceLogEntry();
-  KL_RETURN_IF_ERROR(batch.Commit());
   return index;
+}
+
+absl::Status ObjectIndex::LogIncarnation() {
+  IndexBatch batch(*this);
+  batch.ForceLogEntry();
+  return batch.Commit();
 }
 
 absl::StatusOr<std::vector<uint64_t>> ObjectIndex::SalvageIncarnations(Disk& disk,

@@ -9,6 +9,7 @@
 
 #include "absl/synchronization/mutex.h"
 #include "keylease/v1/store.pb.h"
+#include "store/client/protocol.h"
 #include "store/disk/disk.h"
 #include "store/disk/recent_changes.h"
 
@@ -41,14 +42,21 @@ inline bool HasContent(const v1::ObjectEntry& entry) {
   return entry.segment() != 0 || entry.inline_content().size() == entry.size();
 }
 
-// Whether no process in this slot has acknowledged the object. `catch_up_position` is a log head at
-// which this process had caught up, and so had every name that an earlier one acknowledged.
-inline bool IsUnacknowledged(const v1::ObjectEntry& entry,
-                             const std::optional<v1::LogPosition>& catch_up_position) {
-  return !HasContent(entry) && catch_up_position &&
-         entry.name_position().incarnation() == catch_up_position->incarnation() &&
-         entry.name_position().sequence() > catch_up_position->sequence();
-}
+// The cursor of this index is no peer's. It holds the checkpoint of in_sync_member.h.
+inline constexpr size_t kCheckpointCursor = kReplicaCount;
+
+// From where in the log an entry without content proves that no write has relied on this slot.
+struct RefusalBounds {
+  // A log head at which this process had caught up, and so had every name that an earlier one
+  // acknowledged.
+  std::optional<v1::LogPosition> catch_up_position;
+  // The same of an earlier process, if the disk has every later write that needed a permit.
+  std::optional<uint64_t> inherited_sequence;
+};
+
+// Whether this slot has never acknowledged the object, or only together with both peers.
+bool IsUnacknowledged(std::string_view name, const v1::ObjectEntry& entry,
+                      const RefusalBounds& bounds);
 
 // Invariants: tombstones are disjoint and not adjacent, and no object lies inside one.
 //
@@ -59,6 +67,10 @@ class ObjectIndex {
   // Appends a log entry that carries `incarnation`, as every later entry does.
   static absl::StatusOr<std::unique_ptr<ObjectIndex>> Open(Disk& disk, const Disk::Path& directory,
                                                            uint64_t incarnation);
+  // The same in two steps, between which the log has only the entries of earlier processes.
+  static absl::StatusOr<std::unique_ptr<ObjectIndex>> OpenWithoutLogEntry(
+      Disk& disk, const Disk::Path& directory, uint64_t incarnation);
+  absl::Status LogIncarnation();
   // Returns what a corrupt index still has of ListPeerIncarnations and of
   // ListLoggedIncarnations(`log_limit`). Returns none for an index without data or cursors.
   static absl::StatusOr<std::vector<uint64_t>> SalvageIncarnations(Disk& disk,

@@ -73,8 +73,8 @@ class AsyncStore {
   // each only once, so the set must outlive a Repairer.
   std::set<uint64_t>& GetLostSegments() { return lost_segments_; }
   RecoverableContent& GetRecoverableContent() { return recoverable_content_; }
-  // The argument of IsUnacknowledged. Absent until the replica serves.
-  std::optional<v1::LogPosition>& GetCatchUpPosition() { return catch_up_position_; }
+  // Empty until the replica serves.
+  RefusalBounds& GetRefusalBounds() { return refusal_bounds_; }
   // Only for the methods that do not block.
   const ObjectIndex& GetIndex() const { return store_->GetIndex(); }
   bool HasLostData() const { return store_->HasLostData(); }
@@ -112,7 +112,7 @@ class AsyncStore {
   std::set<std::string> dangling_names_;
   std::set<uint64_t> lost_segments_;
   RecoverableContent recoverable_content_;
-  std::optional<v1::LogPosition> catch_up_position_;
+  RefusalBounds refusal_bounds_;
   std::deque<PendingCommit> pending_commits_;
   size_t pending_bytes_ = 0;
   // Of `pending_commits_`.

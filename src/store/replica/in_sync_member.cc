@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "store/client/membership.h"
@@ -15,6 +17,9 @@ constexpr uint64_t kPermanentPermit = 2;
 constexpr std::chrono::milliseconds kMinGrantInterval{200};
 // In anti-entropy intervals.
 constexpr int kIdlePollIntervals = 10;
+constexpr int kCheckpointIntervals = 2;
+// A grant between the end of the catch-up and the next poll invalidates the checkpoint.
+constexpr std::chrono::milliseconds kCatchUpPollInterval{10};
 
 }  // namespace
 
@@ -27,6 +32,7 @@ InSyncMember::InSyncMember(PeerFollower::Context& context, std::array<Peer, 2>& 
   if (IsFenced(assignment.group, assignment.slot)) return;
   tasks_.Spawn(ReadInSyncSlotsUntilCaughtUp());
   for (Peer& peer : peers) tasks_.Spawn(RunInclusions(peer));
+  tasks_.Spawn(RunCheckpoints());
 }
 
 Task<absl::StatusOr<v1::InSyncRecord>> InSyncMember::Call(v1::InSyncRequest request) {
@@ -176,6 +182,78 @@ Task<std::optional<v1::LogPosition>> InSyncMember::FetchAppliedPosition(
   position.set_sequence(response->applied_sequences(local_slot));
   position.set_incarnation(response->applied_incarnations(local_slot));
   co_return position;
+}
+
+uint64_t InSyncMember::CombinePeerGrants(const v1::InSyncRecord& record) const {
+  uint64_t grants = 0;
+  for (int slot = 0; slot < record.slots_size(); ++slot) {
+    if (slots_[slot].follower != nullptr) grants ^= record.slots(slot).grant_id();
+  }
+  return grants;
+}
+
+Task<void> InSyncMember::RunCheckpoints() {
+  if (!context_.assignment.starts_caught_up && client_.HasRecord()) {
+    is_checkpoint_pending_ = true;
+    co_await InheritRefusalBounds();
+    is_checkpoint_pending_ = false;
+  }
+  for (int interval_count = 1;;) {
+    co_await context_.runtime.Sleep(interval_count * context_.options.anti_entropy_interval);
+    interval_count = co_await UpdateCheckpoint() ? kCheckpointIntervals : 1;
+  }
+}
+
+// The cursor has the inherited sequence, and the grants in the field of its incarnation.
+Task<void> InSyncMember::InheritRefusalBounds() {
+  const absl::StatusOr<v1::LogPosition> checkpoint = co_await context_.store.Call(
+      [](LocalStore& store) { return store.GetIndex().GetPeerCursor(kCheckpointCursor); });
+  if (!checkpoint.ok() || checkpoint->incarnation() == 0) co_return;
+  // Until then, an earlier process in this slot can still acknowledge a write.
+  while (!context_.IsCaughtUp()) co_await context_.runtime.Sleep(kCatchUpPollInterval);
+  v1::InSyncRequest request;
+  request.set_confirmation(true);
+  absl::StatusOr<v1::InSyncRecord> record = co_await Call(request);
+  while (!record.ok()) {
+    co_await context_.runtime.Sleep(context_.options.anti_entropy_interval);
+    record = co_await Call(request);
+  }
+  if (CombinePeerGrants(*record) != checkpoint->incarnation()) co_return;
+  context_.store.GetRefusalBounds().inherited_sequence = checkpoint->sequence();
+  // The repairer examines its names again.
+  context_.repairer.ReportMissingContent();
+}
+
+Task<bool> InSyncMember::UpdateCheckpoint() {
+  const RefusalBounds bounds = context_.store.GetRefusalBounds();
+  // A permit is in use while a peer is unreachable. A pending grant may precede the record that is
+  // read, and would restore the permit.
+  const auto needs_permit = [](const SlotState& state) {
+    return state.is_grant_pending ||
+           (state.follower != nullptr && state.follower->GetProgress().unreachable_since);
+  };
+  if (!(is_disk_full_ || context_.repairer.LacksObjects()) || !client_.HasRecord() ||
+      !(bounds.inherited_sequence || bounds.catch_up_position) ||
+      std::ranges::any_of(slots_, needs_permit)) {
+    co_return false;
+  }
+  const std::array<SlotState, kReplicaCount> previous_slots = slots_;
+  const absl::StatusOr<v1::InSyncRecord> record = co_await Call({});
+  if (!record.ok() || !std::ranges::equal(slots_, previous_slots, {}, &SlotState::grant_count,
+                                          &SlotState::grant_count)) {
+    co_return false;
+  }
+  v1::LogPosition checkpoint;
+  checkpoint.set_incarnation(CombinePeerGrants(*record));
+  if (checkpoint.incarnation() == checkpoint_grants_) co_return true;
+  checkpoint.set_sequence(bounds.inherited_sequence ? *bounds.inherited_sequence
+                                                    : bounds.catch_up_position->sequence());
+  // Every copy that these permits have covered precedes the checkpoint on the disk.
+  for (SlotState& state : slots_) state.permit = 0;
+  const absl::Status status =
+      co_await context_.store.Commit(PeerCursor{kCheckpointCursor, checkpoint}, Urgency::kUrgent);
+  if (status.ok()) checkpoint_grants_ = checkpoint.incarnation();
+  co_return true;
 }
 
 }  // namespace keylease::store

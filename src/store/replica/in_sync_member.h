@@ -17,6 +17,11 @@ namespace keylease::store {
 // Either of the other two stores includes a slot again: it drops its permit, waits until the slot
 // has applied its log, and changes the record unless the slot has had another grant meanwhile.
 //
+// A store that lacks space or content also keeps a checkpoint: it drops its permits, and stores the
+// identifiers of its peers' last grants. If they are unchanged after a restart, no write has relied
+// on this slot and only one peer since, however old the disk is. The new process then inherits the
+// RefusalBounds. See journal/bugs/store/restarted-full-store.md.
+//
 // One instance covers one epoch of the membership. Not thread-safe.
 class InSyncMember {
  public:
@@ -37,6 +42,9 @@ class InSyncMember {
   const absl::Status& GetLastCallStatus() const { return last_call_status_; }
   // Whether no store can use the record of an earlier epoch any more.
   bool HasRecordedEpoch() const { return has_recorded_epoch_ || !client_.HasRecord(); }
+  void SetDiskFull(bool is_full) { is_disk_full_ = is_full; }
+  // Whether the store may still inherit RefusalBounds.
+  bool IsCheckpointPending() const { return is_checkpoint_pending_; }
 
  private:
   struct SlotState {
@@ -62,11 +70,21 @@ class InSyncMember {
   // Returns how far a peer that is fit for inclusion has applied this store's log.
   Task<std::optional<v1::LogPosition>> FetchAppliedPosition(Peer& peer,
                                                             v1::LogPosition awaited_position);
+  Task<void> RunCheckpoints();
+  Task<void> InheritRefusalBounds();
+  // Returns false if the store needs no checkpoint, or cannot write one now.
+  Task<bool> UpdateCheckpoint();
+  // Changes with each grant that omits a peer.
+  uint64_t CombinePeerGrants(const v1::InSyncRecord& record) const;
 
   PeerFollower::Context& context_;
   InSyncClient& client_;
   std::array<SlotState, kReplicaCount> slots_;
   bool has_recorded_epoch_ = false;
+  bool is_disk_full_ = false;
+  bool is_checkpoint_pending_ = false;
+  // CombinePeerGrants of the last checkpoint that this instance has written.
+  uint64_t checkpoint_grants_ = 0;
   absl::Status last_call_status_;
   TaskGroup tasks_;
 };

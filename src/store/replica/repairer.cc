@@ -67,12 +67,11 @@ absl::StatusOr<LocalCopy> ExamineCopy(LocalStore& store, const std::string& name
 }
 
 absl::StatusOr<std::vector<std::string>> SelectUnacknowledgedNames(
-    LocalStore& store, const std::vector<std::string>& names,
-    const std::optional<v1::LogPosition>& catch_up_position) {
+    LocalStore& store, const std::vector<std::string>& names, const RefusalBounds& bounds) {
   std::vector<std::string> selected_names;
   for (const std::string& name : names) {
     KL_ASSIGN_OR_RETURN(const NameState state, store.GetIndex().FindName(name));
-    if (state.entry && IsUnacknowledged(*state.entry, catch_up_position)) {
+    if (state.entry && IsUnacknowledged(name, *state.entry, bounds)) {
       selected_names.push_back(name);
     }
   }
@@ -404,8 +403,8 @@ Task<absl::Status> Repairer::FindRefusedNames(Peer& peer) {
     std::erase_if(names, [&](const std::string& name) {
       return refused_names_.contains(name) && dangling_names.contains(name);
     });
-    const auto select_names = [names, position = store_.GetCatchUpPosition()](LocalStore& store) {
-      return SelectUnacknowledgedNames(store, names, position);
+    const auto select_names = [names, bounds = store_.GetRefusalBounds()](LocalStore& store) {
+      return SelectUnacknowledgedNames(store, names, bounds);
     };
     KL_CO_ASSIGN_OR_RETURN(names, co_await store_.Call(select_names));
     std::vector<Task<absl::StatusOr<bool>>> queries;

@@ -95,7 +95,7 @@ absl::StatusOr<v1::StorePage> HashRange(const ObjectIndex& index, const v1::Name
 }
 
 absl::StatusOr<v1::StorePage> ScanObjects(LocalStore& store, const v1::ScanRequest& request,
-                                          const std::optional<v1::LogPosition>& catch_up_position) {
+                                          const RefusalBounds& bounds) {
   KL_RETURN_IF_ERROR(ValidateListLimit(request.limit()));
   if (request.is_digest_only()) return HashRange(store.GetIndex(), request.range());
   KL_ASSIGN_OR_RETURN(IndexPage index_page,
@@ -106,7 +106,7 @@ absl::StatusOr<v1::StorePage> ScanObjects(LocalStore& store, const v1::ScanReque
     *page.add_tombstones() = std::move(tombstone);
   }
   for (const auto& [name, entry] : index_page.objects) {
-    if (request.omit_unacknowledged() && IsUnacknowledged(entry, catch_up_position)) continue;
+    if (request.omit_unacknowledged() && IsUnacknowledged(name, entry, bounds)) continue;
     v1::StoredObject& object = *page.add_objects();
     object = DescribeObject(name, entry);
     object.set_lacks_content(!HasContent(entry));
@@ -211,7 +211,7 @@ void Replica::StartReplication() {
           assignment.starts_caught_up && follower.GetProgress().is_caught_up;
     }
   }
-  if (!assignment.starts_caught_up) store_.GetCatchUpPosition().reset();
+  if (!assignment.starts_caught_up) store_.GetRefusalBounds() = {};
   replication_ = nullptr;
   forwarding_channels_ = {};
   if (!held_slot && !assignment.is_candidate) return;
@@ -246,6 +246,10 @@ Task<net::Message> Replica::HandleRequest(Role caller, v1::StoreRequest request,
   const bool is_serving = status.ok() && CountsTowardQuorum() && !is_seal_unrecorded;
   const bool may_lack_input = !HasCopiedBothPeers() && CanOmitInput(request);
   const bool is_read = request.has_read();
+  // A peer copies the page whether or not it counts.
+  if (is_serving && may_lack_input && !is_read && caller != Role::kStore) {
+    status = MakeUnlistedInputError();
+  }
   v1::StoreResponse response;
   absl::StatusOr<net::Message> outcome = net::Message();
   if (status.ok())
@@ -259,6 +263,14 @@ Task<net::Message> Replica::HandleRequest(Role caller, v1::StoreRequest request,
   net::Message message = std::move(outcome).value_or(net::Message());
   message.header = response.SerializeAsString();
   co_return message;
+}
+
+absl::Status Replica::MakeUnlistedInputError() const {
+  const std::array<PeerFollower, 2>& followers = replication_->GetFollowers();
+  return MakeError(
+      ErrorCode::kUnavailable,
+      fmt::format("the store has restarted, and lists no inputs until it has reached slot {}",
+                  followers[followers[0].GetProgress().is_caught_up ? 1 : 0].GetPeerSlot()));
 }
 
 absl::Status Replica::CheckIdentity(Role caller, const v1::StoreRequest& request) const {
@@ -380,11 +392,15 @@ Task<absl::StatusOr<net::Message>> Replica::RunOperation(v1::StoreRequest reques
     response.mutable_batch_indexes()->Add(batch.indexes.begin(), batch.indexes.end());
     co_return net::Message{.payload = std::move(batch.payload)};
   } else if (request.has_scan() || request.has_read_log()) {
+    if (request.scan().omit_unacknowledged() && replication_ &&
+        replication_->GetInSyncMember().IsCheckpointPending()) {
+      co_return MakeError(ErrorCode::kUnavailable, "the store has not verified its checkpoint yet");
+    }
     // Read before the page, which may precede the recovery.
     response.set_may_recover_content(
         store_.GetRecoverableContent().MayContain(request.scan().range().begin()));
-    const auto read_page = [request, position = store_.GetCatchUpPosition()](LocalStore& store) {
-      return request.has_scan() ? ScanObjects(store, request.scan(), position)
+    const auto read_page = [request, bounds = store_.GetRefusalBounds()](LocalStore& store) {
+      return request.has_scan() ? ScanObjects(store, request.scan(), bounds)
                                 : store.GetIndex().ReadLog(request.read_log());
     };
     KL_CO_ASSIGN_OR_RETURN(*response.mutable_page(), co_await store_.Call(read_page));
@@ -474,8 +490,9 @@ Task<absl::Status> Replica::RunUntilFailure() {
       GetGauge("store_writable_bytes", "Free disk space that inputs, keys and results may use");
   while (true) {
     if (identity_monitor_.MustSetDataAside()) co_return identity_monitor_.GetStatus();
-    if (CountsTowardQuorum() && HasCopiedBothPeers() && !store_.GetCatchUpPosition()) {
-      store_.GetCatchUpPosition() = store_.GetIndex().GetLogHead();
+    std::optional<v1::LogPosition>& catch_up_position = store_.GetRefusalBounds().catch_up_position;
+    if (CountsTowardQuorum() && HasCopiedBothPeers() && !catch_up_position) {
+      catch_up_position = store_.GetIndex().GetLogHead();
     }
     GroupState group{.is_caught_up = IsCaughtUp()};
     if (replication_) {
@@ -489,7 +506,10 @@ Task<absl::Status> Replica::RunUntilFailure() {
           {!first.unreachable_since, !second.unreachable_since});
     }
     KL_CO_ASSIGN_OR_RETURN(disk_report_, co_await store_.MaintainDisk(group));
-    if (replication_) replication_->GetRepairer().ReportLostSegments();
+    if (replication_) {
+      replication_->GetRepairer().ReportLostSegments();
+      replication_->GetInSyncMember().SetDiskFull(disk_report_->writable_bytes == 0);
+    }
     writable_bytes.Set(static_cast<double>(disk_report_->writable_bytes));
     if (!disk_report_->deleted_tenants.empty()) {
       unpurged_tenants_ = deleted_tenants_ = disk_report_->deleted_tenants;

@@ -51,6 +51,8 @@ class Replica {
   bool IsCaughtUp() const { return replication_ && replication_->IsCaughtUp(); }
   // Inputs are written to any two stores, so only such a store can tell that one does not exist.
   bool HasCopiedBothPeers() const;
+  // Requires a serving store without HasCopiedBothPeers.
+  absl::Status MakeUnlistedInputError() const;
   bool HasAllContent() const { return IsCaughtUp() && !replication_->GetRepairer().LacksObjects(); }
   // Whether the last round with each peer succeeded.
   bool IsReplicating() const;

@@ -5,7 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 duration_s=${1:-300}
 build_directory=${2:-build/fuzz}
-parsers=(circuit ciphertext key)
+parsers=(analysis backup ciphertext circuit frame job key study table)
 
 # Tracing comparisons would slow the arithmetic loops more than it guides the search.
 cmake -S . -B "$build_directory" -G Ninja \
@@ -19,7 +19,15 @@ mkdir -p "${parsers[@]/#/$build_directory/corpus/}"
 
 declare -A pids
 for parser in "${parsers[@]}"; do
+  # Each line is a seed, with the escape sequences of printf.
+  if [[ -f tests/fuzz/$parser.seeds ]]; then
+    while read -r seed; do
+      printf %b "$seed" >"$build_directory/corpus/$parser/seed-$(cksum <<<"$seed" | cut -d' ' -f1)"
+    done <"tests/fuzz/$parser.seeds"
+  fi
   options=(-max_total_time="$duration_s" -timeout=120 -artifact_prefix="$build_directory/$parser-")
+  # A slow target would otherwise keep its inputs too short for an edit of a nested field.
+  options+=(-len_control=0)
   if [[ -f tests/fuzz/$parser.dict ]]; then
     options+=(-dict="tests/fuzz/$parser.dict")
   fi

@@ -134,3 +134,21 @@ failed on [a real bug](../bugs/store/compacted-file-keeps-deleted-tenant.md).
 - Leaks in a killed node, leaked pool blocks, and reads of uninitialized memory.
 
 Checks of process memory are skipped, because shadow memory is part of the resident set.
+
+## Fuzzing the parsers of 0.5.0
+
+Six targets joined those for circuits, ciphertexts and keys. Most of the new formats are protobuf behind a digest or a signature, where an edit of bytes
+rarely parses. So `tests/fuzz/message_edits.h` edits fields, and a target then computes the digest or signs again, as a dishonest sender can.
+
+| Target | Input | Seconds | Runs |
+|---|---|---|---|
+| `job` | Headers and parts against a merged, a tree and a bootstrap plan, and those plans | 300 | 38,000 |
+| `study` | Each message of a finished study, signed again or not, and deliveries | 300 | 20,000 |
+| `analysis` | Analyses with arbitrary totals, and identity files | 340 | 2,100,000 |
+| `backup` | Ledgers and the laws of their merge; snapshots | 540 | 240,000 |
+| `frame` | Hellos and frames | 340 | 9,000,000 |
+| `table` | CSV files under each check of rows | 300 | 28,000 |
+| `circuit` | Now also trees, functions and merged runs | 400 | 7,000 |
+
+None found a bug under AddressSanitizer and UndefinedBehaviorSanitizer, on a loaded machine. In their first run the slow targets never exceeded inputs of 6 to 14 bytes, too short
+to edit a nested field, so the script now sets `-len_control=0`. An edited plan is only parsed, never executed: no tenant supplies a plan, and a digest covers the stored one.

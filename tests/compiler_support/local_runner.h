@@ -54,6 +54,9 @@ class LocalRunner : private plan::ExecutionResources {
   absl::StatusOr<RunReport> RunMerged(const Circuit& circuit, const v1::Plan& plan,
                                       std::span<const std::vector<Records>> jobs,
                                       uint32_t merged_plan_index = 0);
+  // Returns the serialized JobPart of a job of one chunk.
+  absl::StatusOr<std::string> EncryptMember(const v1::Plan& plan, const v1::JobHeader& header,
+                                            const std::vector<Records>& inputs);
 
  private:
   struct Chunk {
@@ -72,8 +75,6 @@ class LocalRunner : private plan::ExecutionResources {
   absl::StatusOr<std::vector<std::string>> EncryptBlocks(
       const v1::Plan& plan, const std::vector<Records>& inputs, size_t first_record,
       size_t record_count, std::optional<plan::RecordRange> range = {});
-  absl::StatusOr<std::string> EncryptMember(const v1::Plan& plan, const v1::JobHeader& header,
-                                            const std::vector<Records>& inputs);
   // Returns each member's result.
   absl::StatusOr<std::vector<v1::JobPart>> ExecuteMembers(const v1::Plan& plan,
                                                           const plan::MemberTable& table,

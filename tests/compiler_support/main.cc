@@ -13,6 +13,7 @@
 #include "plan/task_memory.h"
 #include "tests/compiler_support/local_runner.h"
 #include "tests/compiler_support/random_circuit.h"
+#include "tests/compiler_support/random_trees.h"
 #include "tests/compiler_support/sample_circuits.h"
 
 namespace keylease::compiler::test {
@@ -327,7 +328,12 @@ int RunMeasurement(int argument_count, char** arguments) {
   if (measurement == "variants") CompareVariants(parameters, count);
   if (measurement == "compile-time") TimeCompilation(parameters, count);
   for (size_t index = 0; measurement == "print-circuits" && index < count; ++index) {
-    fmt::print("{}\n", GenerateRandomCircuit(seed + index, 4));
+    if (index % 4 == 0) {
+      fmt::print("{}\n", MakeTreeCircuit({.output_count = 1 + index % 3}, seed + index).dump());
+    } else {
+      const CircuitKind kind = index % 4 == 1 ? CircuitKind::kFunctions : CircuitKind::kAny;
+      fmt::print("{}\n", GenerateRandomCircuit(seed + index, 4, kind));
+    }
   }
   return 0;
 }

@@ -51,6 +51,9 @@ CommandResult AddReadiness(client::Client& client, const client::CircuitVersion&
     output.json["pending"] = tenant.pending_circuit_digests().contains(circuit.name);
     if (output.json["pending"])
       output.text += "Until it can, the name runs the previous version.\n";
+  } else if (client.GetKeyService().CanAddFasterKeys(circuit.name, circuit.digest)) {
+    output.json["faster_after_extend"] = true;
+    output.text += "It may run several times faster after `keylease keys extend`.\n";
   }
   return output;
 }

@@ -184,6 +184,12 @@ shrinks all steps. Otherwise it returns `MISSING_KEY`.
 No stage reads more key bytes than the plan's largest key, or the two of a cubic, so any budget that
 holds those can run the plan. Stages that run together share their hoisted decomposition.
 
+## Advice at registration
+
+`keys generate --steps` said that `keys extend` can make circuits faster, but a circuit is often registered much later, and then ran 3 to 8 times slower without a hint. Extending
+at registration would need the secret and could upload gigabytes unasked. So the command and Python's logger now advise it, if the circuit runs and `keys extend` would add keys for it.
+That takes a second compilation, which only generations without any hybrid key pay for. `RegistrationUnderKeysOfStepsAdvisesToExtendThem` and its Python counterpart cover it.
+
 ## Rules in 0.5.0
 
 | N | Primes, in bits | Total | Limit |

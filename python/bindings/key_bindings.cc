@@ -147,6 +147,12 @@ void BindKeys(nb::module_& module, nb::class_<Client>& client_class) {
            ReleaseGil())
       .def("extend_keys", ExtendKeys, ReleaseGil())
       .def(
+          "can_add_faster_keys",
+          [](Client& self, Text name) {
+            return self.GetKeyService().CanAddFasterKeys(name, "") && self.GetPlan(name).ok();
+          },
+          ReleaseGil())
+      .def(
           "add_target",
           [](Client& self, Text name) { Unwrap(self.GetKeyService().AddTarget(name)); },
           ReleaseGil())

@@ -527,6 +527,10 @@ class Client:
                 PendingVersionWarning,
                 stacklevel=3,
             )
+        elif self._connection.can_add_faster_keys(name):
+            logging.getLogger("keylease").warning(
+                "circuit %r may run several times faster after extend_keys()", name
+            )
         return is_pending
 
     def _make_callbacks(self, progress: ProgressCallback | None = None) -> _core.Callbacks:

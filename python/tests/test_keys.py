@@ -108,3 +108,15 @@ def test_circuit_that_compiles_only_for_an_unknown_batch_size_gets_keys(client, 
         result = client.run("cohort", [[1.0] * 300] * record_count)
         assert abs(result.values - record_count).max() <= result.error_bound
         assert result.error_bound <= description["max_error"]
+
+
+def test_registration_under_keys_of_steps_advises_to_extend_them(client, caplog):
+    x = keylease.Input("x", length=4, minimum=-1, maximum=1)
+    circuit = keylease.Circuit.from_outputs("norm", keylease.sigmoid((x * x).sum()))
+    client.generate_keys("medium", steps=range(1, 5))
+    assert client.register_circuit(circuit)
+    assert "faster after extend_keys()" in caplog.text
+    caplog.clear()
+    client.extend_keys()
+    assert client.register_circuit(circuit)
+    assert not caplog.text

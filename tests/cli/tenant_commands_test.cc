@@ -83,6 +83,18 @@ TEST_F(HospitalCommandTest, BatchIsOneJobAndBelongsToItsGeneration) {
               HasSubstr("faster after `keylease keys extend`"));
 }
 
+TEST_F(HospitalCommandTest, RegistrationUnderKeysOfStepsAdvisesToExtendThem) {
+  WriteText("sum.json", R"({"name": "sum", "outputs": ["y"],
+      "inputs": [{"name": "x", "length": 4, "min": -1, "max": 1}],
+      "nodes": [{"name": "s", "op": "multiply", "inputs": ["x", "x"]},
+                {"name": "y", "op": "rotate", "inputs": ["s"], "steps": 1}]})");
+  RunJson("keys generate --parameters medium --steps 1..4");
+  const std::string hint = "faster after `keylease keys extend`";
+  EXPECT_THAT(RunText("circuit register sum.json"), HasSubstr(hint));
+  RunJson("keys extend");
+  EXPECT_THAT(RunText("circuit register sum.json"), ::testing::Not(HasSubstr(hint)));
+}
+
 TEST_F(HospitalCommandTest, CircuitThatDoesNotCompileBlocksNoOtherKeys) {
   WriteText("deep.json", R"({"name": "deep", "outputs": ["y"],
       "inputs": [{"name": "x", "length": 1, "min": -12, "max": 12}],

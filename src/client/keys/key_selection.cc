@@ -221,6 +221,24 @@ absl::StatusOr<std::vector<std::vector<v1::KeySlice>>> KeyService::SelectLeasedK
   return leased_slices;
 }
 
+bool KeyService::CanAddFasterKeys(const std::string& circuit_name,
+                                  const std::string& circuit_digest) const {
+  const absl::StatusOr<v1::GetTenantResponse> tenant = GetTenant();
+  if (!tenant.ok() || keyring_.HasSealFingerprint(tenant->manifest().identity())) return false;
+  const std::vector<v1::KeySlice> keys = plan::GetManifestKeys(tenant->manifest());
+  // Other generations have the keys that their circuits asked for, and need no further compilation.
+  if (keys.empty() || std::ranges::any_of(keys, &v1::KeySlice::has_shape)) return false;
+  const auto parameters = ckks::ParameterChoice::FromProto(tenant->manifest().parameters());
+  if (!parameters.ok()) return false;
+  v1::CircuitLease version;
+  version.set_circuit_name(circuit_name);
+  version.set_circuit_digest(circuit_digest);
+  version.set_has_private_weights(
+      absl::c_linear_search(tenant->subscription_names(), circuit_name));
+  const auto slices = SelectVersionKeys(version, *parameters, keys);
+  return slices.ok() && !slices->empty();
+}
+
 absl::StatusOr<std::vector<v1::KeySlice>> KeyService::SelectVersionKeys(
     const v1::CircuitLease& version, const ckks::ParameterChoice& parameters,
     std::span<const v1::KeySlice> existing_keys) const {

@@ -101,6 +101,9 @@ class KeyService {
   // Fails with MISSING_KEY if this host cannot, and if the version needs a switch key, which would
   // share the secret although no registered circuit may ask for that.
   absl::Status ExtendForVersion(const v1::Plan& plan) const;
+  // Whether the current generation has only chain keys, as from a list of steps, and Extend would
+  // add keys for a faster plan of this circuit version. False after an error, as it is only advice.
+  bool CanAddFasterKeys(const std::string& circuit_name, const std::string& circuit_digest) const;
   // Creates a named secret for switch_key outputs. Only asks the service for its generation.
   absl::Status AddTarget(std::string_view name) const;
   // Removes the secret of a target to which no registered circuit switches. Its holder can recover

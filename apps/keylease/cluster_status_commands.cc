@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <future>
+#include <set>
 #include <thread>
 
 #include "apps/common/text_format.h"
@@ -14,6 +15,7 @@
 #include "apps/keylease/credential_commands.h"
 #include "base/byte_size.h"
 #include "base/status.h"
+#include "client/audit_reader.h"
 #include "deployment/cluster_client.h"
 #include "deployment/upgrade.h"
 #include "tenancy/tenant_id.h"
@@ -133,6 +135,33 @@ void AppendJobs(const ShardInterval& interval, CommandOutput& output) {
                              60 * job_count / interval.seconds, p50_s, p99_s);
 }
 
+// Adds how far the tasks of `interval` were merged, and which fraction ran once under a check.
+void AppendMergingAndChecks(const ShardInterval& interval, CommandOutput& output) {
+  const v1::PoolSnapshot& before = interval.before.pool();
+  const v1::PoolSnapshot& after = interval.after.pool();
+  const double task_rate =
+      interval.GetRate(before.dispatched_task_count(), after.dispatched_task_count());
+  const double added_job_rate =
+      interval.GetRate(before.merged_job_count(), after.merged_job_count()) -
+      interval.GetRate(before.merged_task_count(), after.merged_task_count());
+  double finished_rate = 0;
+  double checked_rate = 0;
+  for (const v1::WorkerSnapshot& worker : after.workers()) {
+    const auto earlier =
+        std::ranges::find(before.workers(), worker.name(), &v1::WorkerSnapshot::name);
+    if (earlier == before.workers().end()) continue;
+    finished_rate += interval.GetRate(earlier->finished_task_count(), worker.finished_task_count());
+    checked_rate += interval.GetRate(earlier->checked_task_count(), worker.checked_task_count());
+  }
+  output.json["jobs_per_task"] = output.json["linear_check_fraction"] = nullptr;
+  if (task_rate == 0 || finished_rate == 0) return;
+  const double jobs_per_task = 1 + std::max(0.0, added_job_rate) / task_rate;
+  const double check_fraction = std::min(1.0, checked_rate / finished_rate);
+  output.json.update({{"jobs_per_task", jobs_per_task}, {"linear_check_fraction", check_fraction}});
+  output.text += fmt::format("{:.1f} jobs per task; {:.0f}% ran once, under a linear check\n",
+                             jobs_per_task, 100 * check_fraction);
+}
+
 std::string FormatByteRate(double bytes_per_second) {
   return FormatByteSize(static_cast<uint64_t>(bytes_per_second)) + "/s";
 }
@@ -182,6 +211,7 @@ void AppendWorkers(const ShardInterval& interval, CommandOutput& output) {
     }
     workers.push_back({{"name", worker.name()},
                        {"draining", worker.draining()},
+                       {"on_probation", usage.is_on_probation()},
                        {"busy_fraction", busy_fraction},
                        {"task_count", worker.task_count()},
                        {"finished_task_count", worker.finished_task_count()},
@@ -191,7 +221,8 @@ void AppendWorkers(const ShardInterval& interval, CommandOutput& output) {
                        {"store_key_bytes_per_s", store_rate},
                        {"peer_key_bytes_per_s", peer_rate},
                        {"tenants", tenants}});
-    rows.push_back({worker.name() + (worker.draining() ? " (draining)" : ""),
+    rows.push_back({worker.name() + (worker.draining() ? " (draining)" : "") +
+                        (usage.is_on_probation() ? " (on probation)" : ""),
                     fmt::format("{:.0f}%", 100 * busy_fraction),
                     std::to_string(worker.task_count()), FormatByteSize(usage.resident_key_bytes()),
                     FormatByteSize(usage.leased_key_bytes()),
@@ -246,6 +277,31 @@ void AppendTenants(const v1::PoolSnapshot& pool, CommandOutput& output) {
          std::to_string(totals.worker_count), fmt::format("{}", fmt::join(rings, ", "))});
   }
   if (!totals_by_id.empty()) output.text += "\n" + FormatTable(rows);
+}
+
+void AppendStudies(const v1::GetShardResponse& shard, CommandOutput& output) {
+  std::set<std::string_view> active_tenants;
+  for (const v1::TenantRecord& tenant : shard.tenants()) active_tenants.insert(tenant.name());
+  std::vector<v1::StudyActivity> activities(shard.studies().begin(), shard.studies().end());
+  std::ranges::stable_sort(activities, std::greater(), &v1::StudyActivity::last_action_unix_ms);
+  Json& studies = output.json["studies"] = Json::array();
+  std::vector<TableRow> rows = {
+      {"CONSORTIUM", "STUDY", "CONTRIBUTIONS", "APPROVALS", "LAST STEP", "AT"}};
+  for (const v1::StudyActivity& study : activities) {
+    if (!active_tenants.contains(study.tenant())) continue;
+    const std::string consortium = GetNameOfTenant(study.tenant());
+    const std::string action = client::GetActionName(study.last_action());
+    const std::string time = FormatUnixMilliseconds(study.last_action_unix_ms());
+    studies.push_back({{"consortium", consortium},
+                       {"name", study.study_name()},
+                       {"contribution_count", study.contribution_count()},
+                       {"approval_count", study.approval_count()},
+                       {"last_action", action},
+                       {"last_action_at", time}});
+    rows.push_back({consortium, study.study_name(), std::to_string(study.contribution_count()),
+                    std::to_string(study.approval_count()), action, time});
+  }
+  if (!studies.empty()) output.text += "\n" + FormatTable(rows);
 }
 
 CommandResult RunStatus(const StatusOptions& options) {
@@ -327,8 +383,10 @@ CommandResult SampleShard(const ClusterClient& cluster, double interval_s) {
                   store_group_count, shard.open_job_count(), task_rate,
                   shard.pool().retried_task_count())};
   AppendJobs(interval, output);
+  AppendMergingAndChecks(interval, output);
   AppendWorkers(interval, output);
   AppendTenants(shard.pool(), output);
+  AppendStudies(shard, output);
   return output;
 }
 

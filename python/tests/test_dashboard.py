@@ -87,6 +87,34 @@ def test_page_follows_keys_and_nodes_without_outside_assets(cluster, url, browse
     assert browser.get_log("browser") == []
 
 
+def test_page_shows_merging_checks_and_studies(cluster, url, browser):
+    browser.get(url)
+    sites = {name: cluster.create_tenant(name) for name in ("north", "south", "east", "west")}
+    network = cluster.create_consortium("network", members=sites, holders=list(sites), threshold=2)
+    study = network.create_study("ages", keylease.studies.Summary({"age": (0, 120)}), min_members=3)
+    for name in ("north", "south"):
+        sites[name].join_study("ages", digest=study.digest).contribute_records({"age": [61, 48]})
+    wait_for_text(browser, "studies", "network/ages20contribute")
+    network.delete_study("ages")
+    WebDriverWait(browser, 120).until(
+        lambda _: not browser.find_elements("css selector", "#studies tr")
+    )
+
+    client = sites["north"]
+    circuit = keylease.Circuit.from_outputs("risk", keylease.sigmoid(X.sum()))
+    client.register_circuit(circuit.override_merging(True))
+    client.generate_keys()
+    script = """return ["Jobs per task", "Linear checks"].map((label) =>
+        Math.max(...FIGURES.find((figure) => figure.label === label).history))"""
+
+    def has_merged_and_checked_tasks(_):
+        list(client.run_many("risk", [[[0.5, 0.5]]] * 100, max_in_flight=100))
+        jobs_per_task, check_fraction = browser.execute_script(script)
+        return jobs_per_task > 1 and 0 < check_fraction <= 1
+
+    WebDriverWait(browser, 120).until(has_merged_and_checked_tasks)
+
+
 def test_bar_includes_cached_expansions(url, browser):
     browser.get(url)
     worker = {
@@ -112,6 +140,8 @@ def test_markup_in_names_stays_text(cluster, url, browser):
             (key, value) => typeof value === "string" ? markup : value);
         Promise.all([read("pool.json"), read("nodes.json")]).then(([pool, nodes]) => {
           pool.tenants.push({name: markup, open_work_s: 0, resident_key_bytes: 0});
+          pool.studies = [{consortium: markup, name: markup, last_action: markup}];
+          pool.workers[0].on_probation = true;
           nodes.nodes[0].detail = markup;
           showPool(pool);
           showNodes(nodes);
@@ -120,7 +150,7 @@ def test_markup_in_names_stays_text(cluster, url, browser):
         """,
         MARKUP,
     )
-    assert text.count(MARKUP) >= 6
+    assert text.count(MARKUP) >= 9
     assert image_count == 0
 
 

@@ -33,6 +33,7 @@ void RecordTrace(const Attempt& attempt, const v1::TaskTrace& reported_trace) {
   Job& job = *attempt.job;
   attempt.worker->compute_us += reported_trace.compute_us();
   ++attempt.worker->finished_task_count;
+  attempt.worker->checked_task_count += reported_trace.ran_once() ? 1 : 0;
   job.completion.compute_us += reported_trace.compute_us();
   if (job.completion.traces.size() >= kMaxTraceCount) return;
   v1::TaskTrace& trace = job.completion.traces.emplace_back(reported_trace);

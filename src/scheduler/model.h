@@ -280,6 +280,7 @@ struct Worker {
 
   v1::WorkerUsage usage;
   uint64_t finished_task_count = 0;
+  uint64_t checked_task_count = 0;
   uint64_t compute_us = 0;
 };
 

@@ -17,6 +17,7 @@ v1::WorkerSnapshot DescribeWorker(const Worker& worker) {
   *snapshot.mutable_usage() = worker.usage;
   snapshot.set_task_count(worker.attempt_count);
   snapshot.set_finished_task_count(worker.finished_task_count);
+  snapshot.set_checked_task_count(worker.checked_task_count);
   snapshot.set_compute_us(worker.compute_us);
   std::map<std::string_view, std::map<uint32_t, v1::RingResidency>> tenants;
   for (const auto& [key, resident] : worker.keys) {

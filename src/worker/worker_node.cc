@@ -251,6 +251,7 @@ class WorkerNode final : public HostedNode {
     caches_.keys.FillUsage(usage);
     caches_.workspace.FillUsage(usage);
     usage.set_catalog_bytes(caches_.catalog.GetChargedBytes());
+    usage.set_is_on_probation(faults_->IsOnProbation());
     return usage;
   }
 

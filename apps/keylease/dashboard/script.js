@@ -22,12 +22,19 @@ const FIGURES = [
   ["Jobs a minute", formatCount, (pool) => pool.jobs_per_minute],
   ["Median latency", formatSeconds, (pool) => pool.p50_s],
   ["p99 latency", formatSeconds, (pool) => pool.p99_s],
-  ["Open jobs", formatCount, (pool) => pool.open_job_count],
+  // A job whose client waits can run before it is accepted, and then only its tenant counts it.
+  [
+    "Open jobs",
+    formatCount,
+    (pool) => Math.max(pool.open_job_count, sum(pool.tenants, (tenant) => tenant.open_job_count)),
+  ],
   [
     "Workers busy",
     formatPercent,
     (pool) => sum(pool.workers, (worker) => worker.busy_fraction) / (pool.workers.length || 1),
   ],
+  ["Jobs per task", (count) => count.toFixed(1), (pool) => pool.jobs_per_task],
+  ["Linear checks", formatPercent, (pool) => pool.linear_check_fraction],
   [
     "Key traffic",
     (rate) => `${formatBytes(rate)}/s`,
@@ -96,8 +103,9 @@ function createWorker(worker) {
     segments.push(segment);
   }
   const load = worker.draining ? "draining" : `${formatPercent(worker.busy_fraction)} busy`;
+  const probation = createElement("div", { className: "error" }, ["on probation"]);
   return createElement("div", { className: "worker" }, [
-    worker.name,
+    createElement("div", {}, worker.on_probation ? [worker.name, probation] : [worker.name]),
     createElement("div", { className: "bar" }, segments),
     createElement("div", { className: "label" }, [
       `${formatBytes(worker.resident_key_bytes)}, ${load}`,
@@ -122,6 +130,16 @@ function createTenant(tenant, pool) {
   return createElement("tr", { className: isSelected ? "selected" : "", onpointerdown }, cells);
 }
 
+function createStudy(study) {
+  const cells = [
+    `${study.consortium}/${study.name}`,
+    formatCount(study.contribution_count),
+    formatCount(study.approval_count),
+    study.last_action.replaceAll("_", " "),
+  ].map((text) => createElement("td", {}, [text]));
+  return createElement("tr", { title: `Last step at ${study.last_action_at}` }, cells);
+}
+
 function showPlacement(pool) {
   const compareNames = (left, right) => left.name.localeCompare(right.name, "en", { numeric: true });
   fillElement("workers", [...pool.workers].sort(compareNames).map(createWorker));
@@ -134,6 +152,7 @@ function showPool(pool) {
   }
   fillElement("shard", [`${pool.coordinator}, epoch ${pool.epoch}, policy ${pool.policy}`]);
   fillElement("figures", FIGURES.map(createFigure));
+  fillElement("studies", pool.studies.map(createStudy));
   showPlacement(pool);
 }
 

@@ -3,7 +3,6 @@
 #include <optional>
 
 #include "coordinator/shard/request_log.h"
-#include "coordinator/shard/study_events.h"
 #include "net/frames/message.h"
 #include "runtime/combinators.h"
 #include "tenancy/circuit_revisions.h"
@@ -158,6 +157,8 @@ Task<v1::GetShardResponse> Shard::DescribeTenants() {
   response.set_open_job_count(jobs_.CountOpenJobs());
   response.set_recent_job_count(table_.CountRecentJobs());
   jobs_.GetReporter().DescribeDurations(response);
+  for (const v1::StudyActivity& study : recent_studies_.GetStudies())
+    *response.add_studies() = study;
   co_await context_.session.WaitUntilDurable();
   co_return response;
 }
@@ -242,7 +243,8 @@ Task<Shard::Result> Shard::RunOperation(v1::TenantRequest& request) {
               .status());
       co_return co_await ReturnWhenDurable(DescribeTenant(tenant, ""));
     case v1::TenantRequest::kRecordStudyEvent:
-      KL_CO_RETURN_IF_ERROR(co_await RecordStudyEvent(context_, registry_, tenant, request));
+      KL_CO_RETURN_IF_ERROR(
+          co_await RecordStudyEvent(context_, registry_, recent_studies_, tenant, request));
       co_return v1::TenantResponse();
     case v1::TenantRequest::kListJobs:
       co_return co_await ReturnWhenDurable(

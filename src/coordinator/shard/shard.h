@@ -9,6 +9,7 @@
 #include "coordinator/shard/key_collector.h"
 #include "coordinator/shard/retention.h"
 #include "coordinator/shard/run_sweeper.h"
+#include "coordinator/shard/study_events.h"
 #include "coordinator/shard/tenant_eraser.h"
 #include "coordinator/shard/tombstone_merger.h"
 #include "keylease/v1/node.pb.h"
@@ -90,6 +91,7 @@ class Shard {
   CircuitRegistry circuits_{context_, registry_, backup_};
   AuditArchive audit_archive_{context_, registry_, home_group_writer_};
   TenantEraser eraser_{parts_, jobs_};
+  RecentStudies recent_studies_;
   // By `flush_id`, whether a recent flush is still running.
   std::map<uint64_t, bool> is_flush_running_;
   Condition flush_finished_{context_.runtime};

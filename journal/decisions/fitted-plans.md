@@ -198,5 +198,6 @@ That takes a second compilation, which only generations without any hybrid key p
 | 8192 | 3 × 50, 34, 30 | 214 | 214 |
 | 16384 | 6 × 50, 23, 30, 36, 41 | 430 | 430 |
 | 32768 | 16 × 50, 27, 29 | 856 | 868 |
+| 32768, in the real ring | 15 × 50, 32, 36, 38 | 856 | 868 |
 | 65536 | 33 × 50, 27, 29, 40 | 1,746 | 1,747 |
 | 65536, for bootstraps | 30 × 50, 2 × 31, 2 × 30, 3 × 29, 28 | 1,737 | 1,747 |

@@ -46,7 +46,7 @@ becomes a doubling of all coefficients but the first. It must be an integer map,
 
 | Claim | Where | Basis |
 |---|---|---|
-| `real-N` has the bit sizes of `pool-N`, with primes that are 1 modulo 4N. No total exceeds that pool's: 95, 214, 430 and 856 bits | `catalog.cc` | Tested |
+| `real-N` has as many primes and bits as `pool-N`, with primes that are 1 modulo 4N. Only [`real-32768`](slot-utilization.md#the-deep-networks-limbs) has other sizes. The totals are 95, 214, 430 and 856 bits | `catalog.cc` | Tested |
 | The secret is uniform ternary, and errors are centered binomial with variance 10.5, in each of the N coefficients above | `sampling.cc`, unchanged | |
 | So each coefficient of a ciphertext or key is an LWE sample of dimension N, and the guidelines' table applies as it does to the cyclotomic ring, whose structure it also ignores | | Kim and Song reduce this ring's RLWE from lattice problems, and Lattigo ships it with 880 bits at N = 32768. **No estimator was run** |
 | The basis is orthogonal in the canonical embedding. Only coefficient 0 has half the squared length, so the error is spherical but for that one direction | | Calculated |

@@ -30,3 +30,45 @@ The highest simulated rate of `secure` with `--compute-factor 3`, after 150 s of
   this gave the same jobs per task as never promoting, for two seeds.
 - The limit was 25 times a lone job's time, about 1 s for a risk score. It is now 25 times the merged task's, which keeps it short for scale models.
 - The longer limits were rejected. They gain under 2%, and light tenants pay for them in every overload.
+
+With the chosen rules, a second seed rose from 39,100 to 44,800. `scarce` at 300,000 and `noisy-tenant` kept their p99.
+
+## What limits the packing
+
+A range of a deep job was rounded up to an even width, which selection does not need. It is now the records and one known answer, so the mean width is 33.5 instead of 34 [calculated].
+
+Tasks now use 0.89 of their indices, and the hottest tenants' 0.86 to 0.94, which is what bin packing allows: two jobs of 52 indices leave 24. These would get the rest, and were not built:
+
+| Option | Why not |
+|---|---|
+| No known answer for a job of half a ciphertext | It is the real ring's only redundancy against a defect that repeats |
+| One known answer for all members | 64 + 64 + 1 still exceeds 128 |
+| A job continues in a second ciphertext, and its result is the sum of two masked outputs | Each mask's rounding would put 2^-15 of another job's outputs into the job's own slots, where no padding can hide them. Two result ciphertexts avoid that, but change every client |
+| A real ring of degree 65536, for 256 records | One digit in every layer would save 30% of the key products per record. But every input doubles, and a lone job takes about 1.7 times as long [calculated] |
+
+## The deep network's limbs
+
+A rotation reads digits × (data + special primes) limbs of its key, twice. The table has those products for the five layers, from the first. Times are the compiler's estimates for the merged plan of one tenant.
+
+| Pool of `real-32768` | Bits | Limbs per rotation | ms | Key MB |
+|---|---|---|---|---|
+| 16 × 50, 27, 29, as in the cyclotomic ring | 856 | 48, 32, 16, 12, 8 | 111.9 | 601 |
+| 16 × 50, 30, 38 | 868 | 48, 32, 16, 12, 8 | 111.6 | 603 |
+| 16 × 50, 32, 36, or 15 × 50, 28, 44, 46 | 868 | 36, 30, 16, 12, 8 | 107.3 | 531 |
+| **15 × 50, 32, 36, 38** | 856 | 36, 30, 16, 12, 8 | 106.8 | 522 |
+
+A layer spends about 100 bits: 36.5 for each of two factors of its cubic, and 27 for its weights. The fourth cubic from the end needed 430 bits, one more than the old pool had on nine limbs. It took 450, and every level above paid for that.
+Now the first layer has 568 bits, and the other 288 suffice for two digits. Of 32 pools, this one was also among the best for `max_error` from 0.0001 to 0.01 and for four layers, where it saves up to 8%. The inputs shrink by 5%.
+
+**The measured gain is small.** A checked task of four jobs took 0.97 of its time with AVX2 on a busy Zen 5, as the median of 81 alternating pairs with quartiles of 0.94 and 1.00. An earlier 31 pairs gave 1.02. The first layer's weights now multiply 18 limbs instead of 16. The pool was kept for its smaller keys.
+`inject_faults --merge --circuits deep_network --records 30 --flips 280 --defects 20 --seed 5`, whose ranges have an odd width, gave 115 detected faults, 33 crashes and no wrong or unreadable result.
+
+**Eleven limbs are out of reach.** One limb less in each rotation's data and special primes would save a further 12% of the key products and about 14% of the NTTs [calculated]. The five rotations would need 6, 7, 8, 9 and 13 bits less, from the last.
+
+| Source of bits | Gain | Outcome |
+|---|---|---|
+| A coarser mask in the split, under a padding 32 times the output's range. Random padding has small coefficients, so it needs almost no modulus | 6, once | Tried by lowering the mask's scale: it removed no limb but the last layer's, and none of the risk score's |
+| Other shares of the noise for keys, rescales and weights | | Six settings gained under 1% |
+| One tail bound for all rescales together, instead of 65 deviations for each | Up to 0.5 per layer [calculated] | Not built. The variance that `safe_output_count` allows is then the limit, and the rescale before each rotation would double it |
+
+The risk score's merged plan has one key switch per job, which its layout cannot avoid, and ten relinearizations for the task. By count, the switches take half of its NTTs, the sigmoid 30% and the splits 20%. Its pool is that of stored keys, and was not changed.

@@ -44,7 +44,8 @@ TEST_F(RealRingTest, OnlyAutoHasTheRealPoolsAndTheyAreNoLargerThanTheCyclotomicO
     const Parameters& pool = pools[index];
     const Parameters& cyclotomic = GetCatalog()[index];
     EXPECT_EQ(pool.GetSlotCount(), cyclotomic.GetRingDegree());
-    EXPECT_LE(pool.GetModulusBits(pool.GetPool()), cyclotomic.GetModulusBits(cyclotomic.GetPool()));
+    EXPECT_LE(pool.GetModulusBits(pool.GetPool()),
+              std::ceil(cyclotomic.GetModulusBits(cyclotomic.GetPool())));
     EXPECT_EQ(ParameterChoice().FindRing(pool.GetDigest()).value(), pool);
     EXPECT_FALSE(ParameterChoice::FromName(pool.GetName()).ok());
     EXPECT_FALSE(ParameterChoice::FromProto(pool.ToProto()).ok());

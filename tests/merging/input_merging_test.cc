@@ -50,6 +50,9 @@ TEST(InputMerging, TheDeepNetworkHasOnePlanThatSelectsSixtyFourJobs) {
   EXPECT_FALSE(plan.record_ranges().has_client_offsets());
   EXPECT_EQ(VerifyMerging(circuit, plan).job_count, 64);
   EXPECT_TRUE(plan::RepeatsRanges(plan));
+  for (const v1::KeySlice& key : plan::GetRequiredKeys(plan)) {
+    EXPECT_LE(key.shape().digits_size(), 2);
+  }
   const v1::Plan unmerged =
       Compile(circuit, kAuto, {.record_count = 1, .merges_jobs = false}).value();
   EXPECT_FALSE(unmerged.parameters().is_real_ring());
@@ -58,6 +61,23 @@ TEST(InputMerging, TheDeepNetworkHasOnePlanThatSelectsSixtyFourJobs) {
             1.2 * EstimateJobMicroseconds(unmerged, 1, kGigabitByteMicroseconds));
   EXPECT_EQ(Compile(circuit, kAuto, {.record_count = 64}).value().SerializeAsString(),
             plan.SerializeAsString());
+}
+
+TEST(InputMerging, SelectedRangesOfOddWidthsFillACiphertext) {
+  const Circuit circuit = MakeSquare(2);
+  const v1::Plan plan = Compile(circuit, GetParameters(), {.record_count = 1}).value();
+  ASSERT_TRUE(plan::RepeatsRanges(plan));
+  const uint32_t capacity = plan::GetRecordCapacity(plan);
+  LocalRunner runner(GetParameters());
+  std::mt19937_64 random(1);
+  // Each job also has a known answer. The second starts at an odd index.
+  for (uint32_t count = 2; count + 3 <= capacity; count += 6) {
+    const std::array jobs = {DrawInputs(circuit, count, random),
+                             DrawInputs(circuit, capacity - count - 2, random)};
+    const RunReport report = runner.RunMerged(circuit, plan, jobs).value();
+    EXPECT_EQ(report.job_count, 2) << count;
+    EXPECT_LE(report.bound_fraction, 1) << count;
+  }
 }
 
 TEST(InputMerging, ALargeCapacityAddsTheInputsOfSixtyFourJobsWithoutAKey) {

@@ -38,6 +38,9 @@ std::span<const BuiltInSet> GetBuiltInSets() {
                         MakePool(32768, 16, {27, 29}),        MakePool(65536, 33, {27, 29, 40})};
     for (BuiltInSet set : std::vector(*sets)) {
       if (!set.is_catalog_pool || set.ring_degree > kMaxRealRingDegree) continue;
+      // As many bits, with narrow primes that fit the levels of a cubic network in this ring. See
+      // journal/decisions/slot-utilization.md.
+      if (set.ring_degree == kMaxRealRingDegree) set = MakePool(set.ring_degree, 15, {32, 36, 38});
       set.name = fmt::format("real-{}", set.ring_degree);
       set.ring_type = RingType::kReal;
       sets->push_back(std::move(set));

@@ -104,11 +104,11 @@ v1::Plan MakeMergedPlan(const ckks::Parameters& parameters, const v1::Plan& draf
   v1::Merging& merging = *merged_plan.mutable_merging();
   // The trees of a draft may have a smaller capacity than the program that follows them.
   merging.set_max_member_count(std::min(draft.merged_plans(0).merging().max_member_count(),
-                                        capacity / draft.record_ranges().alignment()));
+                                        capacity / plan::GetRangeWidth(draft, 1)));
   merging.add_positions()->mutable_input_values()->Assign(sums.begin(), sums.end());
   StageBuilder stage(parameters, draft.inputs(0).name(), prefix);
   if (plan::RepeatsRanges(draft)) {
-    for (uint32_t offset = kMinRangeWidth; offset < capacity; offset += kMinRangeWidth) {
+    for (uint32_t offset = 1; offset + kMinRangeWidth <= capacity; ++offset) {
       v1::Merging::Position& position = *merging.add_positions() = merging.positions(0);
       position.set_offset(offset);
     }
@@ -197,8 +197,9 @@ void DescribeDraft(const ckks::Parameters& parameters, const Layout& layout, con
   ranges.set_has_client_offsets(!position_method && !layout.selects_ranges);
   if (program.mask_prime_index)
     ranges.set_mask_scale(parameters.GetPrime(*program.mask_prime_index));
-  ranges.set_alignment(position_method ? layout.record_capacity / layout.position_count
-                                       : kMinRangeWidth);
+  ranges.set_alignment(position_method         ? layout.record_capacity / layout.position_count
+                       : layout.selects_ranges ? 1
+                                               : kMinRangeWidth);
   v1::Plan& merged_plan = *plan.add_merged_plans();
   merged_plan.mutable_merging()->set_max_member_count(layout.input_addend_count);
   v1::Stage& stage = *merged_plan.add_stages();

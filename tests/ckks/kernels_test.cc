@@ -150,6 +150,27 @@ TEST_P(KernelsTest, NttOfTheRealRingEvaluatesAtItsRootsAndInverts) {
   }
 }
 
+// Residues that depend on one or two bits of their index give the largest sums and differences.
+TEST_P(KernelsTest, InverseNttOfExtremeResiduesIsExact) {
+  for (const size_t degree : {1024, 2048}) {
+    SelectDegree(degree);
+    for (size_t first_bit = 1; first_bit <= degree; first_bit *= 2) {
+      for (size_t second_bit = first_bit; second_bit <= degree; second_bit *= 2) {
+        const Residues values = Tabulate([&](size_t index) {
+          const uint64_t distance = random_() % 16;
+          return (index & (first_bit | second_bit)) == 0 ? prime_ - 1 - distance : distance;
+        });
+        std::vector<int64_t> coefficients(degree_);
+        kernels_->InverseNtt(values.data(), coefficients.data());
+        Residues actual(degree_);
+        kernels_->ForwardNtt(coefficients.data(), prime_ / 2, degree_, Reduction::kCanonical,
+                             actual.data());
+        ASSERT_EQ(actual, values) << "bits " << first_bit << " and " << second_bit;
+      }
+    }
+  }
+}
+
 TEST_P(KernelsTest, NttOfASumOrOfBytesEqualsThatOfTheReducedCoefficients) {
   for (const auto& [degree, ring_type] : {std::pair(kMinRingDegree, RingType::kCyclotomic),
                                           {kMaxRingDegree, RingType::kCyclotomic},
@@ -363,6 +384,46 @@ TEST_P(KernelsTest, KeyProductOfLazyDigitsMatchesDefinition) {
             << term_count << " terms";
       }
     }
+  }
+}
+
+TEST_P(KernelsTest, KeyProductReadsEveryFormOfWeightsAndBothAddends) {
+  const Residues digit = SampleResidues();
+  const Residues lazy_digit = MakeLazy(digit, 1);
+  const Residues key = SampleResidues();
+  const Residues weights = SampleResidues();
+  std::vector<uint8_t> packed_key(kernels_->GetPackedBytes(degree_) + 64);
+  kernels_->Pack(key.data(), degree_, packed_key.data());
+  const DigitTerm term{lazy_digit.data(), {packed_key.data(), packed_key.data()}};
+  const DigitTerm terms[] = {term, term};
+  PrefetchQueue no_prefetch;
+  for (int variant = 0; variant < 16 * 6; ++variant) {
+    const bool is_compact = (variant & 1) != 0;
+    const bool is_identity = (variant & 2) != 0;
+    const bool has_addends = (variant & 4) != 0;
+    const size_t term_count = (variant & 8) != 0 ? 2 : 1;
+    // The last variants have no weights.
+    const int shift = variant / 16;
+    const bool has_weights = shift < 5;
+    const std::vector<uint16_t> sources =
+        ComputeSourceIndices(context_->GetParameters(), is_identity ? 1 : 5);
+    const uint64_t* const addend = has_addends ? lazy_digit.data() : nullptr;
+    Residues outputs[2] = {SampleResidues(), SampleResidues()};
+    kernels_->MultiplyKey({.terms = terms,
+                           .term_count = term_count,
+                           .is_key_packed = true,
+                           .source_indices = sources.data(),
+                           .addends = {addend, addend},
+                           .weights = {has_weights ? weights.data() : nullptr, is_compact, shift},
+                           .outputs = {outputs[0].data(), outputs[1].data()},
+                           .is_identity = is_identity},
+                          degree_, no_prefetch);
+    const Residues expected = Tabulate([&](size_t index) {
+      const size_t source = (is_compact ? std::min(index, degree_ - 1 - index) : index) >> shift;
+      const __int128 factor = __int128{key[index]} * term_count + (has_addends ? 1 : 0);
+      return __int128{Reduce(factor * digit[sources[index]])} * (has_weights ? weights[source] : 1);
+    });
+    for (const Residues& output : outputs) ASSERT_EQ(output, expected) << "variant " << variant;
   }
 }
 

@@ -28,7 +28,8 @@ Rotation MakeRotation(const BoundKey* key, const Parameters& parameters) {
   const uint32_t element =
       std::max(key == nullptr ? 0 : key->GetSlice().galois_element(), kIdentityGaloisElement);
   const size_t tile_size = GetTileSize(degree);
-  Rotation rotation{key, ComputeSourceIndices(parameters, element),
+  Rotation rotation{key, element == kIdentityGaloisElement,
+                    ComputeSourceIndices(parameters, element),
                     std::vector<size_t>(degree / tile_size)};
   for (size_t tile = 0; tile < rotation.target_tiles.size(); ++tile) {
     rotation.target_tiles[rotation.source_indices[tile * tile_size] / tile_size] = tile;
@@ -311,7 +312,8 @@ class LimbSwitcher {
         .weight_offset = offset,
         .outputs = {target.limbs[0] + offset, target.limbs[1] + offset},
         .accumulates = target.written_tiles[target_tile],
-        .reduction = is_last ? Reduction::kCanonical : Reduction::kLazy};
+        .reduction = is_last ? Reduction::kCanonical : Reduction::kLazy,
+        .is_identity = rotation.is_identity};
     target.written_tiles[target_tile] = true;
     LoadKeyTiles(product, target_tile);
     const size_t pass_count = std::max<size_t>(arguments.term_count, 1);

@@ -21,6 +21,7 @@ class SwitchSchedule {
   // A distinct key of the terms, or the unswitched input if `key` is null.
   struct Rotation {
     const BoundKey* key;
+    bool is_identity;
     // Within the source tile.
     std::vector<uint16_t> source_indices;
     // By source tile: the tile of the result that it becomes.

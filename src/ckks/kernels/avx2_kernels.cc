@@ -3,7 +3,7 @@
 // AVX2 has no wide integer multiplication, so registers hold residues as signed doubles of
 // magnitude below 2^53. A fused multiply-add recovers the rounding error of a product, which makes
 // every result exact. A stage of the forward NTT adds at most 0.63q to the magnitude, so a narrow
-// prime needs no reduction and a wider one needs one per pass, of at most five stages.
+// prime needs no reduction and a wider one needs one in six stages; see pipelined_ntt.h.
 //
 // A lazy residue is such a double. For a wide prime it lies in [-0.63q, q), or within 1.5q in a
 // lazy sum. For a narrow prime its magnitude is below 35 * 2^45: the NTT's largest input and 17
@@ -37,8 +37,14 @@ __m256i ToIntegers(__m256d doubles, double offset = kUnsignedOffset) {
   const __m256d offsets = _mm256_set1_pd(offset);
   return _mm256_sub_epi64(_mm256_castpd_si256(doubles + offsets), _mm256_castpd_si256(offsets));
 }
-__m256d RoundProduct(__m256d left, __m256d right) {
-  return _mm256_fmadd_pd(left, right, _mm256_set1_pd(kSignedOffset)) - kSignedOffset;
+// Keeps the compiler from merging a shuffle with its neighbors. It would select horizontal
+// additions and permutations across lanes, which take up to four operations each.
+__m256d HideFromOptimizer(__m256d vector) {
+  asm("" : "+x"(vector));
+  return vector;
+}
+__m256d RoundProduct(__m256d left, __m256d right, double offset = kSignedOffset) {
+  return _mm256_fmadd_pd(left, right, _mm256_set1_pd(offset)) - offset;
 }
 
 // Loads each pair of residues into a 128-bit half, and each residue's seven bytes into a lane. One
@@ -114,9 +120,6 @@ class FmaArithmetic {
 
   static constexpr size_t kLaneCount = 4;
   static constexpr bool kTwistsLeaves = false;
-  // Of the inverse NTT, whose sums double. A product is below 0.75q, so the operands of a wide
-  // prime stay below 4q, and their quotients below 2^51. A narrow prime reduces once per pass.
-  static constexpr size_t kMaxUnreducedStageCount = IsNarrow ? 6 : 2;
   // At this kernel's rate the hardware follows a few streams, and leaves the miss buffers free.
   static constexpr bool kPrefetchesKeyStreams = false;
   static constexpr bool kIsSigned = true;
@@ -135,9 +138,9 @@ class FmaArithmetic {
       word_indices_ = _mm256_shuffle_epi32(_mm256_add_epi64(lanes, lanes), 0xA0) |
                       _mm256_set1_epi64x(int64_t{1} << 32);
     }
-    __m256d Load(const uint64_t* limb) const {
-      return _mm256_castsi256_pd(
-          _mm256_permutevar8x32_epi32(LoadIntegers(limb + offset_), word_indices_));
+    __m256d Load(const uint64_t* limb) const { return Apply(LoadLazy(limb + offset_)); }
+    __m256d Apply(__m256d group) const {
+      return _mm256_castps_pd(_mm256_permutevar8x32_ps(_mm256_castpd_ps(group), word_indices_));
     }
 
    private:
@@ -216,10 +219,16 @@ class FmaArithmetic {
     StoreSigned(Center(residues), target);
   }
 
-  __m256d MultiplyTwiddle(__m256d operand, const Twiddle& twiddle) const {
+  __m256d MultiplyTwiddle(__m256d operand, const Twiddle& twiddle,
+                          double offset = kSignedOffset) const {
     const __m256d product = operand * twiddle.value;
-    return _mm256_fnmadd_pd(RoundProduct(operand, twiddle.quotient), prime_, product) +
+    return _mm256_fnmadd_pd(RoundProduct(operand, twiddle.quotient, offset), prime_, product) +
            _mm256_fmsub_pd(operand, twiddle.value, product);
+  }
+  // For an operand below 2^53. Its quotient is rounded to an even integer, which doubles the range
+  // and leaves a result within q plus 1/32 of the operand.
+  __m256d MultiplyLargeOperand(__m256d operand, const Twiddle& twiddle) const {
+    return MultiplyTwiddle(operand, twiddle, IsNarrow ? kSignedOffset : 2 * kSignedOffset);
   }
   // For the stages within a vector, whose quotients would take as many bytes as the limb. The
   // result is within q / 2 plus an eighth of the operand.
@@ -238,24 +247,26 @@ class FmaArithmetic {
     x += y;
     y = MultiplyTwiddle(difference, twiddle);
   }
-  __m256d ReduceInverseSum(__m256d sum) const { return Center(sum); }
-  static void FinishInversePass(__m256d* /*vectors*/) {}
-  static __m256d FinishInverseProduct(__m256d product) { return product; }
-  // Step 0 exchanges halves between the vectors, step 1 exchanges lanes, and step 2 undoes both.
-  template <size_t Step>
-  static void Interleave(__m256d& x, __m256d& y) {
-    if constexpr (Step > 0) ExchangeLanes(x, y);
-    if constexpr (Step != 1) ExchangeHalves(x, y);
+  static void ExchangeHalves(__m256d& x, __m256d& y) {
+    const __m256d lower = _mm256_permute2f128_pd(x, y, 0x20);
+    y = HideFromOptimizer(_mm256_permute2f128_pd(x, y, 0x31));
+    x = HideFromOptimizer(lower);
   }
-  template <size_t Step>
-  static void Deinterleave(__m256d& x, __m256d& y) {
-    if constexpr (Step != 1) ExchangeHalves(x, y);
-    if constexpr (Step > 0) ExchangeLanes(x, y);
+  static void ExchangeLanes(__m256d& x, __m256d& y) {
+    const __m256d even = _mm256_unpacklo_pd(x, y);
+    y = HideFromOptimizer(_mm256_unpackhi_pd(x, y));
+    x = HideFromOptimizer(even);
   }
-  // The factors of `Count` consecutive nodes, in the lanes that Interleave gives their residues.
+  // Below 2^52, the reciprocal's error cannot move a quotient across a tie, so the result is the
+  // one within q / 2.
+  __m256d Center(__m256d residues) const {
+    return _mm256_fnmadd_pd(RoundProduct(residues, reciprocal_), prime_, residues);
+  }
+  // The factors of `Count` consecutive nodes, in the lanes that the exchanges give their residues.
   template <size_t Count>
   static __m256d LoadLaneFactors(const uint64_t* source) {
-    return Count == 2 ? _mm256_permute_pd(LoadCyclic<2>(source), 0b1100) : LoadLazy(source);
+    return Count == 2 ? _mm256_permute_pd(HideFromOptimizer(LoadCyclic<2>(source)), 0b1100)
+                      : LoadLazy(source);
   }
   __m256d Normalize(__m256d residues) const { return AddPrimeIfNegative(Center(residues)); }
 
@@ -296,6 +307,7 @@ class FmaArithmetic {
     return _mm256_fnmadd_pd(RoundProduct(high, reciprocal_), prime_, high) +
            (_mm256_fmsub_pd(left, right, high) + addend);
   }
+  __m256d Multiply(__m256d left, __m256d right) const { return MultiplyTwiddle(left, right); }
   // For a result of MultiplyAdd.
   __m256d NormalizeProduct(__m256d residues) const { return AddPrimeIfNegative(residues); }
   static __m256d GetMaximum(__m256d left, __m256d right) { return _mm256_max_pd(left, right); }
@@ -304,21 +316,6 @@ class FmaArithmetic {
   }
 
  private:
-  static void ExchangeHalves(__m256d& x, __m256d& y) {
-    const __m256d lower = _mm256_permute2f128_pd(x, y, 0x20);
-    y = _mm256_permute2f128_pd(x, y, 0x31);
-    x = lower;
-  }
-  static void ExchangeLanes(__m256d& x, __m256d& y) {
-    const __m256d even = _mm256_unpacklo_pd(x, y);
-    y = _mm256_unpackhi_pd(x, y);
-    x = even;
-  }
-  // Below 2^52, the reciprocal's error cannot move a quotient across a tie, so the result is the
-  // one within q / 2.
-  __m256d Center(__m256d residues) const {
-    return _mm256_fnmadd_pd(RoundProduct(residues, reciprocal_), prime_, residues);
-  }
   __m256d CenterIfWide(__m256d residues) const { return IsNarrow ? residues : Center(residues); }
   __m256d AddPrimeIfNegative(__m256d residues) const {
     return _mm256_blendv_pd(residues, residues + prime_, residues);

@@ -25,7 +25,6 @@ class PortableArithmetic {
   static constexpr bool kPrefetchesKeyStreams = true;
   static constexpr bool kIsSigned = false;
   static constexpr size_t kStagesPerPass = 2;
-  static constexpr size_t kMaxUnreducedStageCount = kStagesPerPass;
   static constexpr size_t kMaxSumLength = kMaxTermCount;
   static constexpr size_t kMaxCenteredSumLength = kMaxTermCount;
   static constexpr uint64_t kMaxSigned = uint64_t{1} << 62;
@@ -34,6 +33,7 @@ class PortableArithmetic {
    public:
     explicit Permutation(const uint16_t* source_indices) : source_index_(*source_indices) {}
     uint64_t Load(const uint64_t* limb) const { return limb[source_index_]; }
+    static uint64_t Apply(uint64_t group) { return group; }
 
    private:
     size_t source_index_;
@@ -104,7 +104,6 @@ class PortableArithmetic {
   }
   static void FinishInversePass(uint64_t* /*vectors*/) {}
   static uint64_t FinishInverseProduct(uint64_t product) { return product; }
-  static uint64_t MakeLazy(uint64_t residues) { return residues; }
   uint64_t Normalize(uint64_t residue) const {
     return SubtractIfAtLeast(SubtractIfAtLeast(residue, 2 * prime_), prime_);
   }
@@ -130,6 +129,7 @@ class PortableArithmetic {
   uint64_t MultiplyAdd(uint64_t left, uint64_t right, uint64_t addend) const {
     return ReduceToFactor(Uint128{left} * right + addend);
   }
+  uint64_t Multiply(uint64_t left, uint64_t right) const { return MultiplyAdd(left, right, 0); }
   uint64_t NormalizeProduct(uint64_t residue) const { return Normalize(residue); }
   void Fold(Uint128& sum) const { sum = ReduceToFactor(sum); }
   template <bool IsShort = false>

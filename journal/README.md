@@ -95,6 +95,7 @@ an outline, the entry's section "Rules in 0.5.0" has the exact rules and constan
 - [sibling-functions](decisions/sibling-functions.md): equal functions in one ciphertext
 - [merged-dot-products](decisions/merged-dot-products.md): risk scores that merge in their weights
 - [victim-cache](decisions/victim-cache.md): evicted constants and checks in the unused key budget, and a reserve for small checks
+- [workspace-policy](decisions/workspace-policy.md): shared step scratch space, packed checks, and caching by saved time per byte
 
 ## Runtime and gateway
 

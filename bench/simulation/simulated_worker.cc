@@ -6,14 +6,17 @@
 #include "absl/strings/str_cat.h"
 #include "base/status.h"
 #include "plan/plan.h"
+#include "plan/task_memory.h"
 
 namespace keylease::scheduler {
 namespace {
 
 using Protection = SimulatedWorkspace::Protection;
 
-// The share of the workspace budget that busy tasks leave to constants and checks.
-constexpr double kCacheBudgetFraction = 0.5;
+// WorkerOptions::task_workspace_bytes over a workspace budget of 4 GB.
+constexpr double kTaskWorkspaceFraction = 0.74;
+// What a task holds between its steps, relative to its largest step. Measured: 0.25 to 0.32.
+constexpr double kHeldScratchFraction = 0.3;
 // Transfers are counted in packed sizes, whatever the workers' storage.
 constexpr uint64_t kPackedBytesPerWireByte = 2;
 constexpr double kReplicaCount = 3;
@@ -33,6 +36,10 @@ double GetStageSeconds(const v1::Task& task, const v1::Plan& plan) {
   return cost_us / 1e6;
 }
 
+uint64_t GetCheckBytes(const CostModel& costs, double stage_s) {
+  return std::ceil(costs.check_bytes_per_s * stage_s);
+}
+
 std::string GetCheckId(const v1::Task& task, const SimulatedProgram& program) {
   return absl::StrCat(program.id, task.manifest().digest(), "/", task.stages(0), "/",
                       task.stages_size());
@@ -47,7 +54,7 @@ SimulatedWorker::SimulatedWorker(SimulatedEnvironment& environment, v1::WorkerHe
       sink_(std::move(sink)),
       cpu_(environment.events, hello_.thread_count()),
       key_cache_(hello_.key_budget_bytes()),
-      workspace_cache_bytes_(hello_.workspace_budget_bytes() * kCacheBudgetFraction) {}
+      workspace_(environment.events) {}
 
 v1::WorkerHello SimulatedWorker::Attach() {
   while (!operations_.empty()) EndOperation(operations_.begin()->first);
@@ -148,10 +155,26 @@ void SimulatedWorker::CancelTask(uint64_t task_id) {
 void SimulatedWorker::ChooseProtection(Operation& operation) {
   const CostModel& costs = environment_.costs;
   const v1::Task& task = operation.task;
+  const v1::Plan& plan = *operation.program->plan;
+  const double stage_s = GetStageSeconds(task, plan);
+  const double run_s = stage_s * operation.cost_factor;
   operation.protection = task.lease_mode() == v1::LEASE_MODE_STREAMED
                              ? Protection::kTwoRuns
-                             : workspace_.UseCheck(GetCheckId(task, *operation.program), 1);
-  const double run_s = GetStageSeconds(task, *operation.program->plan) * operation.cost_factor;
+                             : workspace_.UseCheck(GetCheckId(task, *operation.program),
+                                                   GetCheckBytes(costs, stage_s), run_s);
+  uint64_t step_bytes = 0;
+  for (const uint32_t& stage : task.stages()) {
+    step_bytes = std::max(step_bytes, plan::GetStepBytes(plan, {&stage, 1}));
+  }
+  const uint32_t shared_count =
+      std::min<uint32_t>(GetChunkCount(task, plan), hello_.max_shared_chunk_count());
+  const uint64_t held_bytes = kHeldScratchFraction * step_bytes;
+  operation.step_demand = {reinterpret_cast<uintptr_t>(operation.program), shared_count,
+                           step_bytes - held_bytes};
+  operation.scratch_bytes = shared_count * held_bytes + 2 * task.input().size();
+  if (operation.protection == Protection::kTwoRunsAndBuild) {
+    operation.scratch_bytes += GetCheckBytes(costs, stage_s);
+  }
   environment_.run_s += run_s;
   if (operation.protection == Protection::kCheckedRun) {
     environment_.checked_run_s += run_s;
@@ -166,8 +189,15 @@ void SimulatedWorker::ChooseProtection(Operation& operation) {
 
 void SimulatedWorker::UpdateWorkspaceCapacity() {
   const uint64_t free_key_bytes = hello_.key_budget_bytes() - key_cache_.GetChargedBytes();
-  workspace_.SetCapacity(workspace_cache_bytes_ +
-                         (environment_.has_victim_caches ? free_key_bytes : 0));
+  uint64_t scratch_bytes = 0;
+  std::vector<worker::StepDemand> demands;
+  for (const auto& [id, operation] : operations_) {
+    scratch_bytes += operation->scratch_bytes;
+    demands.push_back(operation->step_demand);
+  }
+  workspace_.SetCapacity(free_key_bytes + kTaskWorkspaceFraction * hello_.workspace_budget_bytes(),
+                         scratch_bytes + worker::GetMaxStepBytes(demands, hello_.thread_count(),
+                                                                 hello_.max_shared_chunk_count()));
 }
 
 void SimulatedWorker::AddPrefetch(const v1::Prefetch& prefetch) {
@@ -239,8 +269,8 @@ bool SimulatedWorker::TryLease(const OperationPointer& operation) {
       ApplyEvictions(*evictions);
     }
   }
-  UpdateWorkspaceCapacity();
   if (!operation->is_prefetch && !operation->protection) ChooseProtection(*operation);
+  UpdateWorkspaceCapacity();
   operation->has_all_keys = HasAllKeys(*operation);
   if (!operation->has_all_keys) StartTransfers(*operation);
   operation->has_inputs ? Continue(operation) : ReadInputs(operation);
@@ -495,10 +525,11 @@ void SimulatedWorker::EndOperation(uint64_t id) {
   ReleaseLease(*operation.mapped());
   if (const Operation& ended = *operation.mapped();
       ended.protection == Protection::kTwoRunsAndBuild) {
-    const double byte_count =
-        environment_.costs.check_bytes_per_s * GetStageSeconds(ended.task, *ended.program->plan);
+    UpdateWorkspaceCapacity();
+    const uint64_t byte_count =
+        GetCheckBytes(environment_.costs, GetStageSeconds(ended.task, *ended.program->plan));
     workspace_.EndBuild(GetCheckId(ended.task, *ended.program),
-                        ended.next_stage == ended.task.stages_size() ? std::ceil(byte_count) : 0);
+                        ended.next_stage == ended.task.stages_size() ? byte_count : 0);
   }
   for (const v1::Task& member : operation.mapped()->members) batch_ids_.erase(member.task_id());
   waiting_.erase({operation.mapped()->task.rank(), id});

@@ -18,6 +18,7 @@
 #include "plan/merge/merge_group.h"
 #include "scheduler/stage_groups.h"
 #include "worker/memory/lease_cache.h"
+#include "worker/memory/step_scratch.h"
 
 namespace keylease::scheduler {
 
@@ -41,8 +42,6 @@ struct SimulatedProgram {
 struct SimulatedEnvironment {
   EventQueue events;
   CostModel costs;
-  // Whether constants and checks may use the free key budget, as with a default workspace.
-  bool has_victim_caches = false;
   // By plan digest followed by manifest digest.
   absl::node_hash_map<std::string, SimulatedProgram> programs;
   // The running workers, by address.
@@ -107,6 +106,9 @@ class SimulatedWorker {
     std::optional<LeaseCache::LeaseId> lease;
     // Chosen with its first lease.
     std::optional<SimulatedWorkspace::Protection> protection;
+    // Set with the protection.
+    uint64_t scratch_bytes = 0;
+    worker::StepDemand step_demand;
     bool has_all_keys = false;
     bool has_inputs = false;
     bool is_computing = false;
@@ -155,7 +157,6 @@ class SimulatedWorker {
   const ReportSink sink_;
   SimulatedCpu cpu_;
   LeaseCache key_cache_;
-  const uint64_t workspace_cache_bytes_;
   SimulatedWorkspace workspace_;
   absl::node_hash_map<std::string, KeyState> keys_;
   // By id.

@@ -60,8 +60,7 @@ class Simulation {
         events_(events),
         options_(options),
         scheduler_(scheduler),
-        environment_{.costs = options.costs,
-                     .has_victim_caches = options.workspace_budget_bytes == 0},
+        environment_{.costs = options.costs},
         clock_(environment_.events),
         tenant_states_(tenants.size()),
         job_generations_(events.size()) {}

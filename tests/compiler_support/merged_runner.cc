@@ -71,7 +71,7 @@ absl::StatusOr<std::vector<absl::StatusOr<v1::JobPart>>> MergedRunner::Run(
 
 std::unique_ptr<plan::LinearCheck> MergedRunner::BuildCheck(const MergedJobs& jobs) {
   const ckks::Context& context = evaluator_.GetContext();
-  plan::Recorder recorder(context, uint64_t{8} << 30);
+  plan::Recorder recorder(uint64_t{8} << 30);
   Run(jobs, {.recorder = &recorder}).value();
   plan::CheckBuilder builder(context, recorder.TakeTape().value(), /*seed=*/1);
   std::unique_ptr<plan::LinearCheck> check;

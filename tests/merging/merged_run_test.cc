@@ -77,7 +77,7 @@ TEST_P(MergedRunTest, EachMemberGetsItsOwnRecords) {
 TEST_P(MergedRunTest, AllProtectionsGiveTheSameBytes) {
   const MergedJobs jobs = CreateJobs({9, 1, 20});
   const auto expected = SerializeResults(runner_.Run(jobs).value());
-  plan::Recorder recorder(*secret_.GetContext(), 1 << 30);
+  plan::Recorder recorder(1 << 30);
   const auto check = runner_.BuildCheck(jobs);
   for (const MergedRunnerOptions& options :
        {MergedRunnerOptions{.encoding_path = ckks::EncodingPath::kNegated},

@@ -345,17 +345,17 @@ TEST(SimulationTest, ASaturatedPoolAddsFewCopies) {
   EXPECT_LT(GetMaxLatency(result), 3);
 }
 
-TEST(SimulationTest, AnEvictedCheckIsBuiltAgain) {
+TEST(SimulationTest, OnlyTheChecksThatFitAreKept) {
   const auto tenants = MakeTenants(4, {{.cost_s = 0.1}});
   const auto get_checked_fraction = [&](uint64_t workspace_budget_bytes) {
-    SimulationOptions options = MakeOptions(1, 100);
+    SimulationOptions options = MakeOptions(1, 4);
     options.workspace_budget_bytes = workspace_budget_bytes;
     const SimulationResult result = Simulate(tenants, MakeZipfJobs(4, 5, 40), options).value();
     return result.checked_run_s / result.run_s;
   };
-  // Each tenant runs three of the 200 tasks twice. A check takes 95 MB, in half of the workspace.
+  // Each tenant runs three of the 200 tasks twice. A check takes 95 MB, and keys fill their budget.
   EXPECT_NEAR(get_checked_fraction(800'000'000), 0.94, 0.001);
-  EXPECT_LT(get_checked_fraction(400'000'000), 0.8);
+  EXPECT_LT(get_checked_fraction(250'000'000), 0.8);
 }
 
 TEST(SimulationTest, MergingDelaysNoJobOnAnIdlePool) {

@@ -15,6 +15,8 @@ namespace {
 using worker::CheckCache;
 using worker::FaultMonitor;
 
+constexpr uint64_t kWorkspaceBytes = uint64_t{64} << 20;
+
 class CheckPolicyTest : public WorkerTest {
  protected:
   // Returns the number of jobs that ran twice before one ran once, or `max_count`.
@@ -24,6 +26,18 @@ class CheckPolicyTest : public WorkerTest {
     uint32_t count = 0;
     while (count < max_count && !RunJob(worker, tenant, mode).ran_once()) ++count;
     return count;
+  }
+
+  // Their checks and constants together exceed kWorkspaceBytes.
+  std::deque<TestTenant> CreateLargeTenants() {
+    const TenantOptions options{.parameters = ckks::Parameters::FromName("model-8192").value(),
+                                .has_whole_keys = false};
+    std::deque<TestTenant> tenants;
+    for (int index = 0; index < 12; ++index) {
+      tenants.emplace_back(stores_, "tenant-" + std::to_string(index), MakeNetworkCircuit(), 1,
+                           options);
+    }
+    return tenants;
   }
 
   void CauseFault(TestWorker& worker) {
@@ -72,42 +86,68 @@ TEST_F(CheckPolicyTest, ACheckSurvivesTheEvictionOfItsKeysAndEndsWithItsTenant) 
   EXPECT_EQ(worker.GetUsage().workspace_bytes(), 0);
 }
 
-TEST_F(CheckPolicyTest, EvictedChecksStayInTheUnusedKeyBudgetUnlessTheWorkspaceIsExplicit) {
-  constexpr uint64_t kWorkspaceBytes = uint64_t{64} << 20;
-  const TenantOptions options{.parameters = ckks::Parameters::FromName("model-8192").value(),
-                              .has_whole_keys = false};
-  std::deque<TestTenant> tenants;
-  for (int index = 0; index < 12; ++index) {
-    tenants.emplace_back(stores_, "tenant-" + std::to_string(index), MakeNetworkCircuit(), 1,
-                         options);
-  }
+TEST_F(CheckPolicyTest, EvictedChecksStayInTheUnusedKeyBudget) {
+  const std::deque<TestTenant> tenants = CreateLargeTenants();
   const size_t initial_bytes = ckks::GetMemoryPoolUsage().allocated_bytes;
-  for (const uint64_t workspace_bytes : {kWorkspaceBytes, uint64_t{0}}) {
-    workers_.clear();
-    TestWorker& worker =
-        StartWorker({.key_bytes = 3 * kWorkspaceBytes, .workspace_bytes = workspace_bytes});
-    for (const TestTenant& tenant : tenants) CountDoubleRuns(worker, tenant);
-    EXPECT_EQ(RunJob(worker, tenants.front()).ran_once(), workspace_bytes == 0);
-    EXPECT_LE(ckks::GetMemoryPoolUsage().allocated_bytes - initial_bytes, 4 * kWorkspaceBytes);
-    for (const TestTenant& tenant : tenants) {
-      worker.ApplyMinimumGeneration(tenant.GetBoundPlan().identity.tenant(), UINT64_MAX);
-    }
-    EXPECT_EQ(ckks::GetMemoryPoolUsage().allocated_bytes, initial_bytes);
+  TestWorker& worker =
+      StartWorker({.key_bytes = 3 * kWorkspaceBytes, .workspace_bytes = kWorkspaceBytes});
+  for (const TestTenant& tenant : tenants) CountDoubleRuns(worker, tenant);
+  for (const TestTenant& tenant : tenants) EXPECT_TRUE(RunJob(worker, tenant).ran_once());
+  EXPECT_LE(ckks::GetMemoryPoolUsage().allocated_bytes - initial_bytes, 4 * kWorkspaceBytes);
+  for (const TestTenant& tenant : tenants) {
+    worker.ApplyMinimumGeneration(tenant.GetBoundPlan().identity.tenant(), UINT64_MAX);
   }
+  EXPECT_EQ(ckks::GetMemoryPoolUsage().allocated_bytes, initial_bytes);
 }
 
-TEST_F(CheckPolicyTest, ASmallCheckSurvivesOtherTasksThatFillTheWorkspace) {
-  TestWorker& worker = StartWorker({.workspace_bytes = uint64_t{64} << 20});
+TEST_F(CheckPolicyTest, FrequentPlansKeepTheirChecksBesideOthersThatFillTheWorkspace) {
+  const std::deque<TestTenant> tenants = CreateLargeTenants();
+  TestWorker& worker = StartWorker(
+      {.key_bytes = tenants.front().GetSliceBytes(), .workspace_bytes = kWorkspaceBytes});
   CountDoubleRuns(worker, tenant_);
-  const TenantOptions options{.parameters = ckks::Parameters::FromName("model-8192").value(),
-                              .has_whole_keys = false};
-  std::deque<TestTenant> tenants;
-  for (int index = 0; index < 12; ++index) {
-    CountDoubleRuns(worker, tenants.emplace_back(stores_, "tenant-" + std::to_string(index),
-                                                 MakeNetworkCircuit(), 1, options));
+  CountDoubleRuns(worker, tenants.front());
+  for (int count = 0; count < 6; ++count) RunJob(worker, tenants.front());
+  for (uint32_t round = 0; round < CheckCache::kMinUseCount; ++round) {
+    for (const TestTenant& tenant : tenants) RunJob(worker, tenant);
   }
   EXPECT_TRUE(RunJob(worker, tenant_).ran_once());
-  EXPECT_FALSE(RunJob(worker, tenants.front()).ran_once());
+  EXPECT_TRUE(RunJob(worker, tenants.front()).ran_once());
+  EXPECT_FALSE(RunJob(worker, tenants.back()).ran_once());
+
+  simulator_.RunFor(std::chrono::minutes(2));
+  EXPECT_LE(CountDoubleRuns(worker, tenants.back()), CheckCache::kMinUseCount);
+}
+
+TEST_F(CheckPolicyTest, WaitingTasksShareTheScratchSpaceOfTheirSteps) {
+  constexpr uint64_t kTaskCount = 12;
+  const TestTenant tenant(stores_, "south", MakeNetworkCircuit(), 1,
+                          {.parameters = ckks::Parameters::FromName("model-8192").value()});
+  const size_t initial_bytes = ckks::GetMemoryPoolUsage().allocated_bytes;
+  TestWorker& worker = StartWorker({.workspace_bytes = 16 * kWorkspaceBytes,
+                                    .key_storage = "packed",
+                                    .uses_linear_checks = false});
+  RunJob(worker, tenant);
+  const uint64_t constant_bytes = worker.GetUsage().workspace_bytes();
+  const uint64_t task_bytes = worker.GetUsage().peak_workspace_bytes() - constant_bytes;
+
+  simulator_.SetPoolDelay(worker.GetPeer().name(), Pool::kCompute, std::chrono::milliseconds(100));
+  std::vector<std::pair<TestJob, v1::Task>> submissions;
+  while (submissions.size() < kTaskCount) {
+    const TestJob job = tenant.CreateJob(kRecordCount);
+    worker.StartTask(submissions.emplace_back(job, tenant.CreateTask(job)).second);
+  }
+  ckks::ResetPeakMemoryUsage();
+  std::vector<v1::TaskResult> results;
+  results.reserve(kTaskCount);
+  for (const auto& [job, task] : submissions) results.push_back(worker.WaitForResult(task));
+  const v1::WorkerUsage usage = worker.GetUsage();
+  EXPECT_LT(usage.peak_workspace_bytes() - constant_bytes, kTaskCount * task_bytes * 3 / 4);
+  EXPECT_LE(ckks::GetMemoryPoolUsage().peak_allocated_bytes - initial_bytes,
+            usage.peak_key_bytes() + usage.peak_workspace_bytes());
+  EXPECT_EQ(usage.workspace_bytes(), constant_bytes);
+  for (size_t index = 0; index < kTaskCount; ++index) {
+    tenant.ExpectCorrect(submissions[index].first, {results[index]});
+  }
 }
 
 TEST_F(CheckPolicyTest, BuildsAndCheckedRunsAllocateNoMoreThanTheyCharge) {

@@ -75,7 +75,7 @@ class LinearCheckTest
 
   std::optional<Tape> Record(const Operation& operation, ckks::PrimeSet primes,
                              uint64_t max_bytes = 1 << 30) const {
-    Recorder recorder(*context_, max_bytes);
+    Recorder recorder(max_bytes);
     Ciphertext input = MakeInput('a', primes);
     recorder.TraceInput(0, 0, {}, input);
     ckks::SerializeCiphertext(*context_, operation(std::move(input)));
@@ -85,9 +85,12 @@ class LinearCheckTest
   // Builds a check on one input, and runs it on another.
   double GetResidual(const Operation& operation, FaultyObserver faults = {},
                      ckks::PrimeSet primes = kAllPrimes) const {
-    CheckBuilder builder(*context_, Record(operation, primes).value(), 1);
+    Tape tape = Record(operation, primes).value();
+    const BuildMemory memory = GetBuildMemory(*context_, tape);
+    CheckBuilder builder(*context_, std::move(tape), 1);
     std::unique_ptr<LinearCheck> check;
     while (!check) check = builder.Advance();
+    EXPECT_LE(check->GetByteCount(), memory.check_bytes);
     CheckedRun run(*context_, plan_, *check, 1);
     Ciphertext input = MakeInput('b', primes);
     const std::string bytes =
@@ -197,7 +200,7 @@ TEST_P(LinearCheckTest, NothingIsRecordedOfAnUnknownOperandOrBeyondTheLimit) {
         return evaluator_->Multiply(value, MakeInput('c', kAllPrimes)).value();
       }};
   for (const Operation& operation : operations) EXPECT_FALSE(Record(operation, kAllPrimes));
-  EXPECT_FALSE(Record(MakeDivision({0}), kAllPrimes, 100'000));
+  EXPECT_FALSE(Record(MakeDivision({0}), kAllPrimes, 1000));
   EXPECT_FALSE(HasTranspose(v1::Instruction()));
 }
 

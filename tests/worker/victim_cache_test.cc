@@ -16,7 +16,6 @@ TEST(VictimCacheTest, KeysDisplaceTheOldestEntries) {
   WorkerOptions options;
   options.key_budget_bytes = 100;
   options.idle_block_bytes = ckks::kDefaultMaxIdleBytes;
-  options.max_task_workspace_bytes = options.key_budget_bytes;
   VictimCache cache(options);
   const auto value = std::make_shared<int>(7);
   for (const char* id : {"a", "b", "c", "d"}) cache.Add(id, value, 30, Kind::kConstants);
@@ -39,7 +38,6 @@ TEST(VictimCacheTest, SmallChecksOutlastAFullKeyBudgetUpToTheReserve) {
   WorkerOptions options;
   options.key_budget_bytes = 8 * kCheckBytes;
   options.idle_block_bytes = ckks::kDefaultMaxIdleBytes;
-  options.max_task_workspace_bytes = options.key_budget_bytes;
   VictimCache cache(options);
   const auto value = std::make_shared<int>(7);
   for (const char* id : {"a", "b", "c", "d", "e"}) cache.Add(id, value, kCheckBytes, Kind::kCheck);

@@ -18,21 +18,98 @@ constexpr size_t kResiduesPerAdvance = size_t{1} << 22;
 // What any transpose may allocate besides limbs in proportion to its primes or rotations.
 constexpr size_t kScratchLimbCount = 8;
 
-// The limbs that the transpose of `operation` allocates for itself, and those that stay in the
-// check.
-std::pair<size_t, size_t> CountOwnLimbs(const Tape& tape, const Tape::Operation& operation) {
-  const size_t prime_count =
-      operation.result_count == 0 ? 0 : tape.node_primes[operation.first_result].GetCount();
+// The limbs that the transpose of `operation` allocates for itself.
+size_t CountScratchLimbs(const Tape& tape, const Tape::Operation& operation) {
   if (const auto* remainder = std::get_if<Tape::Remainder>(&operation.details)) {
-    return {2 * prime_count + remainder->divisor.GetCount(), 1};
+    return 2 * tape.node_primes[operation.first_result].GetCount() + remainder->divisor.GetCount();
   }
   // The indices of four rotations take one limb.
-  if (const auto* details = std::get_if<Tape::Switch>(&operation.details)) {
-    return {details->rotations.size() / 4, 0};
-  }
-  const bool keeps_weights = !std::holds_alternative<Tape::Sum>(operation.details);
-  return {0, keeps_weights ? operation.result_count * prime_count : 0};
+  const auto* details = std::get_if<Tape::Switch>(&operation.details);
+  return details != nullptr ? details->rotations.size() / 4 : 0;
 }
+
+// Follows the transposes without computing them. A limb of weights is dense unless it is a multiple
+// of the table, and the check stores only dense limbs.
+class DenseLimbCounter {
+ public:
+  explicit DenseLimbCounter(const Tape& tape)
+      : tape_(tape), dense_primes_(tape.node_primes.size()) {}
+
+  // Takes the operations in reverse order. Returns the limbs that `operation` adds to the check.
+  size_t CountStoredLimbs(const Tape::Operation& operation) {
+    return std::visit([&](const auto& details) { return Follow(operation, details); },
+                      operation.details);
+  }
+
+ private:
+  size_t Follow(const Tape::Operation& operation, const Tape::Input& input) const {
+    const InputCheck& check = tape_.sections[operation.section].inputs[input.index];
+    size_t limb_count = 0;
+    for (size_t index = 0; index < operation.result_count; ++index) {
+      const auto& primes = check.forms[index] == LimbForm::kNtt ? dense_primes_ : tape_.node_primes;
+      limb_count += primes[operation.first_result + index].GetCount();
+    }
+    return limb_count;
+  }
+
+  size_t Follow(const Tape::Operation& operation, const Tape::Sum& sum) {
+    for (size_t index = 0; index < sum.terms.size(); ++index) {
+      const auto& primes =
+          sum.terms[index].plaintext == nullptr ? dense_primes_ : tape_.node_primes;
+      MarkDense(operation.operands[index], primes[operation.first_result]);
+    }
+    return 0;
+  }
+
+  size_t Follow(const Tape::Operation& operation, const Tape::Remainder& remainder) {
+    MarkDense(operation.operands.front(), remainder.divisor);
+    return 1;
+  }
+
+  // Only a relinearization passes its results' weights to the addends unpermuted.
+  size_t Follow(const Tape::Operation& operation, const Tape::Switch& details) {
+    const auto keeps_multiples = [](const Tape::Switch::Rotation& rotation) {
+      return (rotation.key == nullptr || rotation.key->GetSlice().galois_element() <= 1) &&
+             std::ranges::all_of(rotation.uses,
+                                 [](const auto& use) { return use.plaintext == nullptr; });
+    };
+    const PrimeSet all_primes = details.split.basis.GetPrimes();
+    PrimeSet addend_primes =
+        std::ranges::all_of(details.rotations, keeps_multiples) ? PrimeSet() : all_primes;
+    for (size_t index = 0; index < operation.result_count; ++index) {
+      addend_primes = addend_primes | dense_primes_[operation.first_result + index];
+    }
+    for (size_t index = 0; index < operation.operands.size(); ++index) {
+      MarkDense(operation.operands[index],
+                index < Tape::Switch::kDecomposed ? addend_primes : all_primes);
+    }
+    return 0;
+  }
+
+  size_t Follow(const Tape::Operation& operation, const Tape::Product& /*product*/) const {
+    size_t limb_count = 0;
+    for (size_t index = 0; index < operation.result_count; ++index) {
+      limb_count += dense_primes_[operation.first_result + index].GetCount();
+    }
+    return limb_count;
+  }
+
+  size_t Follow(const Tape::Operation& operation, const Tape::OutputLimb& output) {
+    if (output.form == LimbForm::kCoefficients) {
+      MarkDense(operation.operands.front(), PrimeSet{output.prime_index});
+    }
+    return 0;
+  }
+
+  void MarkDense(Tape::Node node, PrimeSet primes) {
+    if (node == Tape::kNoNode) return;
+    dense_primes_[node] = dense_primes_[node] | (primes & tape_.node_primes[node]);
+  }
+
+  const Tape& tape_;
+  // By node.
+  std::vector<PrimeSet> dense_primes_;
+};
 
 // sum += weights * one half of one digit of a key. `scratch` holds one limb.
 void AddKeyProduct(const ckks::Context& context, const ckks::BoundKey& key, ckks::KeyEntry entry,
@@ -57,9 +134,11 @@ void AddKeyProduct(const ckks::Context& context, const ckks::BoundKey& key, ckks
 
 }  // namespace
 
-uint64_t GetBuildBytes(const ckks::Context& context, const Tape& tape) {
+BuildMemory GetBuildMemory(const ckks::Context& context, const Tape& tape) {
   std::vector<bool> has_weights(tape.node_primes.size());
+  DenseLimbCounter counter(tape);
   PrimeSet table_primes;
+  size_t check_limb_count = 0;
   size_t limb_count = 0;
   size_t peak_count = 0;
   for (auto operation = tape.operations.rbegin(); operation != tape.operations.rend();
@@ -70,16 +149,17 @@ uint64_t GetBuildBytes(const ckks::Context& context, const Tape& tape) {
       limb_count += tape.node_primes[node].GetCount();
       table_primes = table_primes | tape.node_primes[node];
     }
-    const auto [scratch_count, kept_count] = CountOwnLimbs(tape, *operation);
-    limb_count += kept_count;
-    peak_count = std::max(peak_count, limb_count + scratch_count);
+    check_limb_count += counter.CountStoredLimbs(*operation);
+    peak_count =
+        std::max(peak_count, limb_count + check_limb_count + CountScratchLimbs(tape, *operation));
     for (size_t index = 0; index < operation->result_count; ++index) {
       const Tape::Node node = operation->first_result + index;
       if (has_weights[node]) limb_count -= tape.node_primes[node].GetCount();
     }
   }
-  return (1 + table_primes.GetCount() + peak_count + kScratchLimbCount) * context.GetRingDegree() *
-         sizeof(uint64_t);
+  const uint64_t limb_bytes = context.GetRingDegree() * sizeof(uint64_t);
+  return {(1 + check_limb_count) * limb_bytes,
+          (1 + table_primes.GetCount() + peak_count + kScratchLimbCount) * limb_bytes};
 }
 
 CheckBuilder::CheckBuilder(const ckks::Context& context, Tape tape, uint64_t seed)
@@ -91,6 +171,8 @@ CheckBuilder::CheckBuilder(const ckks::Context& context, Tape tape, uint64_t see
           std::make_unique<LinearCheck>(LinearCheck{AllocateLimb(), std::move(tape_.sections)})) {
   std::generate_n(check_->table.GetData(), degree_,
                   [this] { return random_() >> (64 - ckks::kMaxUnreducedWeightBits); });
+  // A multiple of the table then starts with its scalar, whatever the prime.
+  check_->table.GetData()[0] = 1;
 }
 
 std::unique_ptr<LinearCheck> CheckBuilder::Advance() {
@@ -286,8 +368,7 @@ LimbWeights CheckBuilder::CompressWeights(Block limb, size_t prime_index) {
   const ckks::LimbKernels& kernels = context_.GetKernels(prime_index);
   const ckks::Modulus& modulus = kernels.GetModulus();
   const uint64_t* const table = GetReducedTable(prime_index);
-  const uint64_t scalar =
-      table[0] == 0 ? 0 : modulus.Multiply(weights[0], modulus.Invert(table[0]));
+  const uint64_t scalar = weights[0];
   if (modulus.Multiply(scalar, table[1]) == weights[1]) {
     const Block multiple = AllocateLimb();
     kernels.Scale(table, scalar, 0, degree_, multiple.GetData());

@@ -9,8 +9,14 @@
 
 namespace keylease::plan {
 
-// Bounds the memory that a CheckBuilder allocates, the check included.
-uint64_t GetBuildBytes(const ckks::Context& context, const Tape& tape);
+// Upper bounds.
+struct BuildMemory {
+  uint64_t check_bytes = 0;
+  // Of all that a CheckBuilder allocates, the check included.
+  uint64_t peak_bytes = 0;
+};
+
+BuildMemory GetBuildMemory(const ckks::Context& context, const Tape& tape);
 
 // A build takes about as long as two runs. The check is only as right as the keys, constants and
 // tables that it has read, so verify those afterwards. Not thread-safe.

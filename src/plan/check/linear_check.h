@@ -95,7 +95,7 @@ struct LinearCheck {
   // Of the weights. The rest is below 1% of that on a secure ring.
   uint64_t GetByteCount() const;
 
-  // N random integers of ckks::kMaxUnreducedWeightBits, which all primes share.
+  // N random integers of ckks::kMaxUnreducedWeightBits, which all primes share. The first is 1.
   ckks::Block table;
   std::vector<CheckSection> sections;
 };

@@ -54,7 +54,7 @@ class Recorder::SectionObserver final : public ckks::Observer {
       sum.terms.push_back({std::move(factors), recorder_.GetConstant(term.plaintext)});
     }
     const size_t term_bytes = sizeof(Tape::Sum::Term) + primes.GetCount() * sizeof(uint64_t);
-    return recorder_.AddOperation({index_, std::move(operands), 0, 1, std::move(sum)}, primes, 0,
+    return recorder_.AddOperation({index_, std::move(operands), 0, 1, std::move(sum)}, primes,
                                   terms.size() * term_bytes);
   }
 
@@ -81,7 +81,7 @@ class Recorder::SectionObserver final : public ckks::Observer {
     }
     return recorder_.AddOperation(
         {index_, std::move(operands), 0, 2 * task.sums.size(), std::move(details)},
-        split.basis.GetPrimes(), 0, detail_bytes);
+        split.basis.GetPrimes(), detail_bytes);
   }
 
   uint32_t BeginRemainder(const Trace& operand, PrimeSet divisor, PrimeSet targets) override {
@@ -89,7 +89,7 @@ class Recorder::SectionObserver final : public ckks::Observer {
     std::vector<ckks::Block>& weights = GetSection().remainder_weights;
     const Tape::Remainder details{weights.size(), divisor};
     weights.emplace_back();
-    return recorder_.AddOperation({index_, {recorder_.GetNode(operand)}, 0, 1, details}, targets, 1,
+    return recorder_.AddOperation({index_, {recorder_.GetNode(operand)}, 0, 1, details}, targets,
                                   0);
   }
 
@@ -126,7 +126,7 @@ class Recorder::SectionObserver final : public ckks::Observer {
     std::vector<uint64_t>& scalars = GetSection().output_scalars;
     const Tape::OutputLimb details{scalars.size(), prime_index, form};
     scalars.emplace_back();
-    recorder_.AddOperation({index_, {recorder_.GetNode(operand)}, 0, 0, details}, {}, 0, 0);
+    recorder_.AddOperation({index_, {recorder_.GetNode(operand)}, 0, 0, details}, {}, 0);
   }
 
  private:
@@ -140,18 +140,16 @@ class Recorder::SectionObserver final : public ckks::Observer {
     const Tape::Product details{products.size()};
     products.push_back(std::move(product));
     return recorder_.AddOperation({index_, std::move(operands), 0, result_count, details}, primes,
-                                  result_count * primes.GetCount(), detail_bytes);
+                                  detail_bytes);
   }
 
   Recorder& recorder_;
   const SectionIndex index_;
 };
 
-Recorder::Recorder(const ckks::Context& context, uint64_t max_check_bytes)
-    : limb_bytes_(context.GetRingDegree() * sizeof(uint64_t)),
-      max_check_bytes_(max_check_bytes),
-      batch_observer_(std::make_unique<SectionObserver>(*this, kBatchSection)),
-      check_bytes_(limb_bytes_) {
+Recorder::Recorder(uint64_t max_tape_bytes)
+    : max_tape_bytes_(max_tape_bytes),
+      batch_observer_(std::make_unique<SectionObserver>(*this, kBatchSection)) {
   observers_.push_back(std::make_unique<SectionObserver>(*this, kChunkSection));
   tape_.sections.resize(kBatchSection + 1);
 }
@@ -184,8 +182,7 @@ void Recorder::TraceInput(size_t chunk_index, uint32_t value_index,
     input.forms.push_back(ckks::GetWireForm(wire_shape, index));
   }
   const PrimeSet primes = value.GetBasis().GetPrimes();
-  Tape::Node node = AddOperation({section, {}, 0, count, details}, primes,
-                                 count * primes.GetCount(), sizeof(InputCheck));
+  Tape::Node node = AddOperation({section, {}, 0, count, details}, primes, sizeof(InputCheck));
   for (ckks::Polynomial& polynomial : value.polynomials) {
     polynomial.SetTrace({observer, node++});
   }
@@ -230,13 +227,12 @@ const ckks::BoundKey* Recorder::CopyKey(const ckks::BoundKey* key) {
 }
 
 Tape::Node Recorder::AddOperation(Tape::Operation operation, PrimeSet result_primes,
-                                  size_t weight_limb_count, size_t detail_bytes) {
-  check_bytes_ += weight_limb_count * limb_bytes_;
+                                  size_t detail_bytes) {
   // A vector may have twice its size.
   tape_bytes_ += 2 * (sizeof(operation) + operation.operands.size() * sizeof(Tape::Node) +
                       operation.result_count * sizeof(PrimeSet) + detail_bytes);
-  has_failed_ |= std::max(check_bytes_, tape_bytes_ * kCheckBytesPerTapeByte) > max_check_bytes_ ||
-                 std::ranges::count(operation.operands, kRepeatedNode) > 0;
+  has_failed_ |=
+      tape_bytes_ > max_tape_bytes_ || std::ranges::count(operation.operands, kRepeatedNode) > 0;
   if (has_failed_) {
     tape_ = {};
     return 0;

@@ -17,11 +17,8 @@ bool HasTranspose(const v1::Instruction& instruction);
 // Follows the first run of each section. Every other run takes the same steps. Not thread-safe.
 class Recorder final : public RunTracer {
  public:
-  // The tape itself takes at most this fraction of `max_check_bytes`.
-  static constexpr uint64_t kCheckBytesPerTapeByte = 8;
-
-  // It stops recording once the check could exceed `max_check_bytes`.
-  Recorder(const ckks::Context& context, uint64_t max_check_bytes);
+  // It stops recording once the tape could exceed `max_tape_bytes`.
+  explicit Recorder(uint64_t max_tape_bytes);
   ~Recorder() override;
 
   size_t BeginSection(SectionIndex section) override;
@@ -31,7 +28,7 @@ class Recorder final : public RunTracer {
   // Declares `plaintext` a constant of the plan, before its use.
   void AddConstant(std::shared_ptr<const ckks::Plaintext> plaintext);
 
-  // Returns nothing if the check would be too large, or a step has read a polynomial without a
+  // Returns nothing if the tape is too large, or a step has read a polynomial without a
   // trace or a plaintext that is no constant.
   std::optional<Tape> TakeTape();
 
@@ -43,18 +40,15 @@ class Recorder final : public RunTracer {
   Tape::Node GetNode(const ckks::Trace& trace);
   const ckks::Plaintext* GetConstant(const ckks::Plaintext* plaintext);
   const ckks::BoundKey* CopyKey(const ckks::BoundKey* key);
-  // Returns its first result. `weight_limb_count` bounds what it adds to the check, and
-  // `detail_bytes` what its details have on the heap.
+  // Returns its first result. `detail_bytes` bounds what its details have on the heap.
   Tape::Node AddOperation(Tape::Operation operation, ckks::PrimeSet result_primes,
-                          size_t weight_limb_count, size_t detail_bytes);
+                          size_t detail_bytes);
 
-  const uint64_t limb_bytes_;
-  const uint64_t max_check_bytes_;
+  const uint64_t max_tape_bytes_;
   std::unique_ptr<SectionObserver> batch_observer_;
   // By chunk index, for the first runs only.
   std::vector<std::unique_ptr<SectionObserver>> observers_;
   Tape tape_;
-  uint64_t check_bytes_;
   uint64_t tape_bytes_ = 0;
   bool has_failed_ = false;
 };

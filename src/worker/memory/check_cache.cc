@@ -1,13 +1,15 @@
 #include "worker/memory/check_cache.h"
 
 #include "base/metrics.h"
-#include "plan/check/recorder.h"
 
 namespace keylease::worker {
 namespace {
 
 // One check takes at most the tasks' workspace over this.
 constexpr uint64_t kWorkspaceDivisor = 3;
+// A tape takes at most the tasks' workspace over this, and at most the bytes.
+constexpr uint64_t kTapeDivisor = 24;
+constexpr uint64_t kMaxTapeBytes = uint64_t{32} << 20;
 // Bounds the memory of the use counts, at a few megabytes.
 constexpr size_t kMaxEntryCount = 16'384;
 constexpr std::chrono::seconds kCleanupInterval{10};
@@ -20,11 +22,15 @@ void CountBuild(const char* outcome) {
 
 }  // namespace
 
-SharedCheck CheckCache::TryLease(const std::string& check_id, uint64_t scratch_bytes,
+SharedCheck CheckCache::TryLease(const std::string& check_id, double run_s, uint64_t scratch_bytes,
                                  const WorkspaceDemand& later_demand) {
+  workspace_.RecordCheckUse(check_id, run_s);
   Entry* const entry = FindEntry(check_id);
   if (entry == nullptr || entry->workspace_id.empty()) return nullptr;
   if (!workspace_.HasCheck(entry->workspace_id)) {
+    static auto& eviction_count =
+        GetCounter("worker_check_evictions_total", "Linear checks that a task found evicted");
+    eviction_count.Increment();
     entry->workspace_id.clear();
     entry->uses.RecordEviction();
     return nullptr;
@@ -51,11 +57,11 @@ std::shared_ptr<CheckBuild> CheckCache::RecordUncheckedUse(const std::string& ch
   if (!entry.workspace_id.empty() || entry.is_building) return nullptr;
   entry.uses.RecordUses(1);
   if (!entry.uses.IsBuildDue()) return nullptr;
+  if (entry.check_bytes > 0 && !workspace_.AdmitsCheck(check_id, entry.check_bytes)) return nullptr;
 
-  auto build = std::make_unique<CheckBuild>(
-      CheckBuild{check_id, environment_.options.task_workspace_bytes / kWorkspaceDivisor});
-  build->tape_lease =
-      workspace_.TryReserveScratch(build->max_check_bytes / plan::Recorder::kCheckBytesPerTapeByte);
+  auto build = std::make_unique<CheckBuild>(CheckBuild{
+      check_id, std::min(environment_.options.task_workspace_bytes / kTapeDivisor, kMaxTapeBytes)});
+  build->tape_lease = workspace_.TryReserveScratch(build->max_tape_bytes);
   if (!build->tape_lease) return nullptr;
   entry.is_building = true;
   return issuer_.IssueLease(std::move(build), [this](const CheckBuild& ended) {
@@ -63,12 +69,22 @@ std::shared_ptr<CheckBuild> CheckCache::RecordUncheckedUse(const std::string& ch
   });
 }
 
-bool CheckCache::TryReserveBuild(CheckBuild& build, uint64_t byte_count) {
-  build.build_lease = workspace_.TryReserveScratch(byte_count);
-  if (build.build_lease) return true;
-  CountBuild("no_memory");
-  if (Entry* const entry = FindEntry(build.check_id)) entry->uses.PostponeBuild();
-  return false;
+bool CheckCache::TryReserveBuild(CheckBuild& build, const plan::BuildMemory& memory,
+                                 uint64_t scratch_bytes) {
+  if (memory.check_bytes > environment_.options.task_workspace_bytes / kWorkspaceDivisor) {
+    RecordUncheckable(build);
+    return false;
+  }
+  Entry* const entry = FindEntry(build.check_id);
+  if (entry == nullptr) return false;
+  entry->check_bytes = memory.check_bytes;
+  if (!workspace_.AdmitsCheck(build.check_id, memory.check_bytes)) {
+    CountBuild("not_admitted");
+    return false;
+  }
+  build.build_lease = workspace_.TryReserveScratch(memory.peak_bytes + scratch_bytes);
+  if (!build.build_lease) CountBuild("no_memory");
+  return build.build_lease != nullptr;
 }
 
 void CheckCache::RecordUncheckable(const CheckBuild& build) {
@@ -85,7 +101,7 @@ void CheckCache::AddCheck(CheckBuild& build, SharedCheck check) {
   // A discarded check may still be leased.
   entry->workspace_id = "check-" + std::to_string(++added_check_count_);
   entry->uses.RecordBuild();
-  workspace_.AddCheck(entry->workspace_id, std::move(check));
+  workspace_.AddCheck(entry->workspace_id, build.check_id, std::move(check));
 }
 
 void CheckCache::Discard(const std::string& check_id) {

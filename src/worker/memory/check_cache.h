@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "plan/check/check_builder.h"
 #include "worker/memory/check_use_counter.h"
 #include "worker/memory/workspace.h"
 
@@ -14,13 +15,12 @@ namespace keylease::worker {
 // One task's right to build a check. It is a Lease.
 struct CheckBuild {
   std::string check_id;
-  // A check above this size is not built.
-  uint64_t max_check_bytes = 0;
+  uint64_t max_tape_bytes = 0;
   Lease tape_lease;
   Lease build_lease;
 };
 
-// Checks take workspace only, so none evicts a key. See journal/decisions/linear-check.md.
+// Checks take workspace only, so none evicts a key. See journal/decisions/workspace-policy.md.
 class CheckCache {
  public:
   static constexpr uint32_t kMinUseCount = CheckUseCounter::kMinUseCount;
@@ -30,16 +30,18 @@ class CheckCache {
   CheckCache(const Environment& environment, Workspace& workspace)
       : environment_(environment), workspace_(workspace) {}
 
-  // As Workspace::TryLeaseCheck, and null if there is no such check.
-  SharedCheck TryLease(const std::string& check_id, uint64_t scratch_bytes,
+  // As Workspace::TryLeaseCheck, and null if there is no such check. Call it for every task, whose
+  // unprotected run takes an estimated `run_s`.
+  SharedCheck TryLease(const std::string& check_id, double run_s, uint64_t scratch_bytes,
                        const WorkspaceDemand& later_demand);
   // Counts a task that has got no check. Returns null unless it should build one.
   std::shared_ptr<CheckBuild> RecordUncheckedUse(const std::string& check_id,
                                                  const v1::GenerationIdentity& identity);
 
-  // After the recording: whether `byte_count` could be added to the build's memory.
-  bool TryReserveBuild(CheckBuild& build, uint64_t byte_count);
-  // After the recording: the task has no check within `max_check_bytes`.
+  // After the recording: whether the check is worth its memory, and that could be reserved together
+  // with `scratch_bytes`.
+  bool TryReserveBuild(CheckBuild& build, const plan::BuildMemory& memory, uint64_t scratch_bytes);
+  // After the recording: the task can have no check.
   void RecordUncheckable(const CheckBuild& build);
   // Moves `check` from the build's memory into the cache.
   void AddCheck(CheckBuild& build, SharedCheck check);
@@ -56,6 +58,8 @@ class CheckCache {
     std::string workspace_id;
     CheckUseCounter uses;
     TimePoint last_use_time;
+    // Zero until a recording has shown it.
+    uint64_t check_bytes = 0;
     bool is_building = false;
   };
 

@@ -9,8 +9,8 @@ namespace keylease::worker {
 // A build costs about two runs, and each later task saves more than one.
 class CheckUseCounter {
  public:
-  // A check is built at this use. The count doubles when a check does not fit, or is evicted before
-  // it has been used as often.
+  // A check is built at this use. The count doubles when a check is evicted before it has been used
+  // as often.
   static constexpr uint32_t kMinUseCount = 3;
 
   void RecordUses(uint32_t count) { use_count_ = std::min(use_count_ + count, kMaxUseCount); }
@@ -18,12 +18,10 @@ class CheckUseCounter {
 
   void RecordBuild() { use_count_ = 0; }
   void RecordEviction() {
-    if (use_count_ < kMinUseCount) return PostponeBuild();
-    *this = {};
-  }
-  void PostponeBuild() {
+    required_use_count_ = use_count_ < kMinUseCount
+                              ? std::min(required_use_count_, kMaxUseCount / 2) * 2
+                              : kMinUseCount;
     use_count_ = 0;
-    required_use_count_ = std::min(required_use_count_, kMaxUseCount / 2) * 2;
   }
   void RequestBuild() { use_count_ = std::min(required_use_count_, kMaxUseCount); }
   void DisableBuilds() { required_use_count_ = UINT32_MAX; }

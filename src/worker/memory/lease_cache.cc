@@ -11,7 +11,8 @@ constexpr std::chrono::seconds kIdleScanInterval{1};
 
 }  // namespace
 
-LeaseCache::LeaseCache(uint64_t budget_bytes) : budget_bytes_(budget_bytes) {}
+LeaseCache::LeaseCache(uint64_t budget_bytes, ValueFunction get_value)
+    : budget_bytes_(budget_bytes), get_value_(std::move(get_value)) {}
 
 bool LeaseCache::CanReserve(std::span<const Request> requests, uint64_t scratch_bytes) const {
   uint64_t available_bytes = budget_bytes_ - leased_bytes_;
@@ -230,14 +231,15 @@ std::optional<std::vector<LeaseCache::Eviction>> LeaseCache::EvictIdleSegments(u
 void LeaseCache::EvictSegments(TimePoint now, std::vector<Eviction>& evictions) {
   if (charged_bytes_ <= budget_bytes_) return;
   // `last_use` is unique, so the order does not depend on the hash table's.
-  std::vector<std::tuple<bool, uint64_t, const std::string*>> candidates;
+  std::vector<std::tuple<bool, double, uint64_t, const std::string*>> candidates;
   for (const auto& [id, entry] : entries_) {
     if (entry.segments.size() > entry.leased_depth) {
-      candidates.emplace_back(!entry.is_demoted, entry.last_use, &id);
+      candidates.emplace_back(!entry.is_demoted, get_value_ ? get_value_(id) : 0, entry.last_use,
+                              &id);
     }
   }
   std::sort(candidates.begin(), candidates.end());
-  for (const auto& [is_retained, last_use, id] : candidates) {
+  for (const auto& [is_retained, value, last_use, id] : candidates) {
     if (charged_bytes_ <= budget_bytes_) return;
     const Entry& entry = entries_.at(*id);
     if (!IsIdle(entry.segments[entry.leased_depth], now)) {

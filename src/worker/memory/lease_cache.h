@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -20,7 +21,7 @@ namespace keylease::worker {
 // An entry is a sequence of segments of which a prefix is charged; its depth is the length of that
 // prefix. For a key the depth is the limb count. Encoded constants and intermediates are entries
 // of depth 1. The charged bytes never exceed the budget. Demoted entries are evicted first, and
-// then the least recently used, each down to its leased depth.
+// then those of the lowest value, and then the least recently used, each down to its leased depth.
 //
 // An expandable entry, which is a key under KeyStorage::kAuto, can also have an expansion: a
 // shorter or equal prefix that is charged a second time. Expansions only save compute time, so they
@@ -69,7 +70,9 @@ class LeaseCache {
     std::vector<Eviction> evictions;
   };
 
-  explicit LeaseCache(uint64_t budget_bytes);
+  // Without `get_value`, all entries have the same value.
+  using ValueFunction = std::function<double(const std::string& id)>;
+  explicit LeaseCache(uint64_t budget_bytes, ValueFunction get_value = nullptr);
 
   // Whether Reserve would succeed. Lets a caller reserve in two caches or in neither.
   bool CanReserve(std::span<const Request> requests, uint64_t scratch_bytes) const;
@@ -143,6 +146,7 @@ class LeaseCache {
   Eviction Evict(std::string id, uint32_t depth);
 
   uint64_t budget_bytes_;
+  ValueFunction get_value_;
   absl::node_hash_map<std::string, Entry> entries_;
   absl::flat_hash_map<LeaseId, Lease> leases_;
   LeaseId next_lease_id_ = 1;

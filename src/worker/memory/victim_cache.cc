@@ -47,9 +47,8 @@ std::any VictimCache::Remove(const std::string& id) {
   return value;
 }
 
-uint64_t VictimCache::GetFreeKeyBytes() const {
-  const bool may_borrow = options_.max_task_workspace_bytes > options_.task_workspace_bytes;
-  return may_borrow ? options_.key_budget_bytes - charged_key_bytes_ : 0;
+void VictimCache::ForEachValue(absl::FunctionRef<void(const std::any&)> visit) const {
+  for (const Entry& entry : entries_) visit(entry.value);
 }
 
 uint64_t VictimCache::GetReserveBytes() const {

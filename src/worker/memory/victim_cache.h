@@ -9,12 +9,12 @@
 #include <string>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/functional/function_ref.h"
 #include "worker/worker_options.h"
 
 namespace keylease::worker {
 
-// No entry is leased, so all of its memory is available to keys at once. Under an explicit
-// workspace budget it has only the reserve. Not thread-safe.
+// No entry is leased, so all of its memory is available to keys at once. Not thread-safe.
 class VictimCache {
  public:
   enum class Kind { kConstants, kCheck };
@@ -31,6 +31,10 @@ class VictimCache {
   const std::any* Find(const std::string& id) const;
   // Returns the removed value, which is empty if `id` was absent.
   std::any Remove(const std::string& id);
+  // Calls `visit` with each value.
+  void ForEachValue(absl::FunctionRef<void(const std::any&)> visit) const;
+  // Without the reserve.
+  uint64_t GetFreeKeyBytes() const { return options_.key_budget_bytes - charged_key_bytes_; }
 
  private:
   struct Entry {
@@ -40,7 +44,6 @@ class VictimCache {
     bool is_small_check = false;
   };
 
-  uint64_t GetFreeKeyBytes() const;
   uint64_t GetReserveBytes() const;
   // Returns the next entry.
   std::list<Entry>::iterator EraseEntry(std::list<Entry>::iterator entry);

@@ -31,8 +31,7 @@ class ConstantRequests {
 
 }  // namespace
 
-ConstantSet::ConstantSet(const v1::Plan& plan, const v1::Stage& stage)
-    : byte_count_(stage.constant_bytes()) {
+ConstantSet::ConstantSet(const v1::Plan& plan, const v1::Stage& stage) {
   for (const uint32_t index : stage.constants()) slots_.try_emplace(plan.constants(index).digest());
 }
 
@@ -76,30 +75,37 @@ Workspace::Workspace(const Environment& environment, LeaseQueue& queue, VictimCa
     : environment_(environment),
       queue_(queue),
       victims_(victims),
-      lease_cache_(environment.options.task_workspace_bytes) {}
+      lease_cache_(environment.options.task_workspace_bytes, [this](const std::string& id) {
+        const CachePolicy::Entry& entry = entries_.at(id).description;
+        return policy_.GetValue(entry.id, entry.byte_count, environment_.runtime.GetTime());
+      }) {}
 
-bool Workspace::CanReserve(const LoadedPlan& plan, std::span<const uint32_t> stages,
-                           uint64_t scratch_bytes) const {
-  return lease_cache_.CanReserve(ConstantRequests(plan, stages).GetRequests(), scratch_bytes);
+bool Workspace::CanReserve(const WorkspaceDemand& demand) const {
+  return lease_cache_.CanReserve(ConstantRequests(demand.plan, demand.stages).GetRequests(),
+                                 demand.scratch_bytes + GetAddedStepBytes(demand.step));
 }
 
-std::shared_ptr<WorkspaceLease> Workspace::Reserve(const LoadedPlan& plan,
-                                                   std::span<const uint32_t> stages,
-                                                   uint64_t scratch_bytes) {
-  const ConstantRequests requests(plan, stages);
+std::shared_ptr<WorkspaceLease> Workspace::Reserve(const WorkspaceDemand& demand) {
+  const LoadedPlan& plan = demand.plan;
+  const ConstantRequests requests(plan, demand.stages);
   // Before the evictions, which could displace them.
   for (const LeaseCache::Request& request : requests.GetRequests()) {
     const std::string id(request.id);
-    const std::any victim = victims_.Remove(id);
-    if (victim.has_value()) entries_[id] = std::any_cast<std::shared_ptr<ConstantSet>>(victim);
+    policy_.RecordConstantsUse(id, request.prefix_bytes.back(), environment_.runtime.GetTime());
+    RestoreVictim(id);
   }
-  std::shared_ptr<WorkspaceLease> lease = IssueLease(requests.GetRequests(), scratch_bytes);
-  for (const uint32_t index : stages) {
+  std::shared_ptr<WorkspaceLease> lease =
+      IssueLease(requests.GetRequests(), demand.scratch_bytes, demand.step);
+  for (const uint32_t index : demand.stages) {
     const v1::Stage& stage = plan.GetMessage().stages(index);
     if (stage.constant_bytes() == 0) continue;
-    std::shared_ptr<ConstantSet>& constants = entries_[plan.GetConstantSetDigest(index)];
-    if (!constants) constants = std::make_shared<ConstantSet>(plan.GetMessage(), stage);
-    lease->constants[index] = {constants, constants->GetCorruptionCount()};
+    const std::string& id = plan.GetConstantSetDigest(index);
+    Entry& entry = entries_[id];
+    if (!entry.constants) {
+      entry = {{id, stage.constant_bytes()},
+               std::make_shared<ConstantSet>(plan.GetMessage(), stage)};
+    }
+    lease->constants[index] = {entry.constants, entry.constants->GetCorruptionCount()};
   }
   return lease;
 }
@@ -108,55 +114,115 @@ Lease Workspace::TryReserveScratch(uint64_t scratch_bytes) {
   return lease_cache_.CanReserve({}, scratch_bytes) ? IssueLease({}, scratch_bytes) : nullptr;
 }
 
-void Workspace::AddCheck(const std::string& id, SharedCheck check) {
+void Workspace::RecordCheckUse(const std::string& check_id, double run_s) {
+  policy_.RecordCheckUse(check_id, run_s, environment_.runtime.GetTime());
+}
+
+bool Workspace::AdmitsCheck(const std::string& check_id, uint64_t byte_count) const {
+  std::vector<CachePolicy::Entry> cached_entries;
+  for (const auto& [id, entry] : entries_) cached_entries.push_back(entry.description);
+  victims_.ForEachValue([&](const std::any& value) {
+    cached_entries.push_back(std::any_cast<const Entry&>(value).description);
+  });
+  return policy_.Admits({check_id, byte_count}, cached_entries,
+                        environment_.options.task_workspace_bytes + victims_.GetFreeKeyBytes(),
+                        environment_.runtime.GetTime());
+}
+
+void Workspace::AddCheck(const std::string& id, const std::string& check_id, SharedCheck check) {
   const uint64_t byte_count = check->GetByteCount();
+  Entry entry{.description = {check_id, byte_count}, .check = std::move(check)};
   const LeaseCache::Request requests[] = {{id, {&byte_count, 1}}};
-  if (!lease_cache_.CanReserve(requests, 0)) {
-    return victims_.Add(id, CachedCheck{std::move(check), byte_count}, byte_count,
-                        VictimCache::Kind::kCheck);
-  }
+  if (!lease_cache_.CanReserve(requests, 0)) return AddVictim(id, std::move(entry));
   const Lease lease = IssueLease(requests, 0);
-  checks_[id] = {std::move(check), byte_count};
+  entries_[id] = std::move(entry);
 }
 
 SharedCheck Workspace::TryLeaseCheck(const std::string& id, uint64_t scratch_bytes,
                                      const WorkspaceDemand& later_demand) {
   const std::any* const victim = victims_.Find(id);
-  const auto [check, byte_count] =
-      victim != nullptr ? std::any_cast<CachedCheck>(*victim) : checks_.at(id);
+  const Entry& entry = victim != nullptr ? std::any_cast<const Entry&>(*victim) : entries_.at(id);
+  const SharedCheck check = entry.check;
+  const uint64_t byte_count = entry.description.byte_count;
   const LeaseCache::Request request{id, {&byte_count, 1}};
   const ConstantRequests constants(later_demand.plan, later_demand.stages);
   std::vector requests(constants.GetRequests().begin(), constants.GetRequests().end());
   requests.push_back(request);
-  if (!lease_cache_.CanReserve(requests, scratch_bytes + later_demand.scratch_bytes))
+  if (!lease_cache_.CanReserve(requests, scratch_bytes + later_demand.scratch_bytes +
+                                             GetAddedStepBytes(later_demand.step))) {
     return nullptr;
-  if (victims_.Remove(id).has_value()) checks_[id] = {check, byte_count};
+  }
+  RestoreVictim(id);
   const std::shared_ptr<WorkspaceLease> lease = IssueLease({&request, 1}, scratch_bytes);
   lease->check = check;
   return {lease, check.get()};
 }
 
-std::shared_ptr<WorkspaceLease> Workspace::IssueLease(std::span<const LeaseCache::Request> requests,
-                                                      uint64_t scratch_bytes) {
+uint64_t Workspace::GetAddedStepBytes(const StepDemand& step) const {
+  if (step.chunk_count == 0) return 0;
+  std::vector<StepDemand> demands = step_demands_;
+  demands.push_back(step);
+  return GetStepBytes(demands) - step_bytes_;
+}
+
+uint64_t Workspace::GetStepBytes(std::span<const StepDemand> demands) const {
+  const WorkerOptions& options = environment_.options;
+  return GetMaxStepBytes(demands, options.thread_count, options.max_shared_chunk_count);
+}
+
+void Workspace::UpdateStepLease() {
+  step_bytes_ = GetStepBytes(step_demands_);
+  lease_cache_.Release(step_lease_id_);
+  step_lease_id_ = ReserveAndEvict({}, step_bytes_);
+}
+
+void Workspace::RestoreVictim(const std::string& id) {
+  std::any victim = victims_.Remove(id);
+  if (victim.has_value()) entries_[id] = std::any_cast<Entry>(std::move(victim));
+}
+
+void Workspace::AddVictim(const std::string& id, Entry entry) {
+  const uint64_t byte_count = entry.description.byte_count;
+  const auto kind = entry.check ? VictimCache::Kind::kCheck : VictimCache::Kind::kConstants;
+  victims_.Add(id, std::move(entry), byte_count, kind);
+}
+
+LeaseCache::LeaseId Workspace::ReserveAndEvict(std::span<const LeaseCache::Request> requests,
+                                               uint64_t scratch_bytes) {
   const LeaseCache::Reservation reservation =
       lease_cache_
           .Reserve(requests, scratch_bytes, LeaseCache::Purpose::kUse,
                    environment_.runtime.GetTime())
           .value();
   for (const LeaseCache::Eviction& eviction : reservation.evictions) {
-    if (const auto constants = entries_.extract(eviction.id)) {
-      victims_.Add(eviction.id, constants.mapped(), constants.mapped()->GetByteCount(),
-                   VictimCache::Kind::kConstants);
-    } else if (const auto check = checks_.extract(eviction.id)) {
-      victims_.Add(eviction.id, check.mapped(), check.mapped().second, VictimCache::Kind::kCheck);
-    }
+    AddVictim(eviction.id, std::move(entries_.extract(eviction.id).mapped()));
   }
-  return issuer_.IssueLease(std::make_unique<WorkspaceLease>(WorkspaceLease{reservation.lease_id}),
-                            [this](const WorkspaceLease& released) {
-                              lease_cache_.Release(released.id);
-                              DropEntries({});
-                              queue_.ScheduleRetry();
-                            });
+  return reservation.lease_id;
+}
+
+std::shared_ptr<WorkspaceLease> Workspace::IssueLease(std::span<const LeaseCache::Request> requests,
+                                                      uint64_t scratch_bytes,
+                                                      const StepDemand& step) {
+  auto lease = std::make_unique<WorkspaceLease>(
+      WorkspaceLease{ReserveAndEvict(requests, scratch_bytes), scratch_bytes, step});
+  if (step.chunk_count > 0) {
+    step_demands_.push_back(step);
+    UpdateStepLease();
+  }
+  scratch_bytes_ += scratch_bytes;
+  policy_.RecordScratchBytes(scratch_bytes_ + step_bytes_, environment_.runtime.GetTime());
+  return issuer_.IssueLease(std::move(lease), std::bind_front(&Workspace::Release, this));
+}
+
+void Workspace::Release(const WorkspaceLease& lease) {
+  lease_cache_.Release(lease.id);
+  scratch_bytes_ -= lease.scratch_bytes;
+  if (lease.step.chunk_count > 0) {
+    step_demands_.erase(std::ranges::find(step_demands_, lease.step));
+    UpdateStepLease();
+  }
+  DropEntries({});
+  queue_.ScheduleRetry();
 }
 
 void Workspace::DropEntries(std::set<std::string> ids) {
@@ -164,7 +230,6 @@ void Workspace::DropEntries(std::set<std::string> ids) {
   std::erase_if(obsolete_ids_, [this](const std::string& id) {
     if (lease_cache_.Trim(id, 0) > 0) return false;
     entries_.erase(id);
-    checks_.erase(id);
     victims_.Remove(id);
     return true;
   });

@@ -12,8 +12,10 @@
 #include "absl/container/node_hash_map.h"
 #include "absl/synchronization/mutex.h"
 #include "plan/check/linear_check.h"
+#include "worker/memory/cache_policy.h"
 #include "worker/memory/catalog.h"
 #include "worker/memory/lease_cache.h"
+#include "worker/memory/step_scratch.h"
 #include "worker/memory/victim_cache.h"
 
 namespace keylease::worker {
@@ -30,8 +32,6 @@ class ConstantSet {
   // Reads every plaintext. A corrupt one is counted, and is encoded again at its next use.
   void DropCorruptPlaintexts();
   uint64_t GetCorruptionCount() const { return corruption_count_; }
-  // Once all are encoded.
-  uint64_t GetByteCount() const { return byte_count_; }
 
  private:
   struct Slot {
@@ -39,7 +39,6 @@ class ConstantSet {
     SharedPlaintext plaintext ABSL_GUARDED_BY(mutex);
   };
 
-  const uint64_t byte_count_;
   // By constant digest.
   absl::node_hash_map<std::string, Slot> slots_;
   std::atomic<uint64_t> corruption_count_ = 0;
@@ -58,15 +57,20 @@ using SharedCheck = std::shared_ptr<const plan::LinearCheck>;
 
 struct WorkspaceLease {
   LeaseCache::LeaseId id = 0;
+  uint64_t scratch_bytes = 0;
+  StepDemand step;
   ConstantSets constants;
   SharedCheck check;
 };
 
-// The arguments of a call of Workspace::Reserve.
 struct WorkspaceDemand {
   const LoadedPlan& plan;
+  // Those whose constants the lease is to hold.
   std::span<const uint32_t> stages;
-  uint64_t scratch_bytes;
+  // For the lease alone.
+  uint64_t scratch_bytes = 0;
+  // For which the lease shares one charge with all others; see GetMaxStepBytes.
+  StepDemand step;
 };
 
 class Workspace {
@@ -75,20 +79,20 @@ class Workspace {
   // return with their next lease.
   Workspace(const Environment& environment, LeaseQueue& queue, VictimCache& victims);
 
-  // `stages` are those whose constants the lease is to hold.
-  bool CanReserve(const LoadedPlan& plan, std::span<const uint32_t> stages,
-                  uint64_t scratch_bytes) const;
+  bool CanReserve(const WorkspaceDemand& demand) const;
   // Requires CanReserve. The result is a Lease.
-  std::shared_ptr<WorkspaceLease> Reserve(const LoadedPlan& plan, std::span<const uint32_t> stages,
-                                          uint64_t scratch_bytes);
+  std::shared_ptr<WorkspaceLease> Reserve(const WorkspaceDemand& demand);
 
   // Returns null if it does not fit now.
   Lease TryReserveScratch(uint64_t scratch_bytes);
 
+  // As in CachePolicy. `check_id` is that of TaskSchedule.
+  void RecordCheckUse(const std::string& check_id, double run_s);
+  bool AdmitsCheck(const std::string& check_id, uint64_t byte_count) const;
   // Caches `check` under a new `id`, if it fits now in either cache.
-  void AddCheck(const std::string& id, SharedCheck check);
+  void AddCheck(const std::string& id, const std::string& check_id, SharedCheck check);
   bool HasCheck(const std::string& id) const {
-    return checks_.contains(id) || victims_.Find(id) != nullptr;
+    return entries_.contains(id) || victims_.Find(id) != nullptr;
   }
   // Returns a Lease on a cached check and on `scratch_bytes`, or null unless `later_demand` then
   // still fits.
@@ -101,22 +105,43 @@ class Workspace {
   void FillUsage(v1::WorkerUsage& usage) const;
 
  private:
-  // With its size.
-  using CachedCheck = std::pair<SharedCheck, uint64_t>;
+  // Has either constants or a check.
+  struct Entry {
+    CachePolicy::Entry description;
+    std::shared_ptr<ConstantSet> constants;
+    SharedCheck check;
+  };
 
-  // Requires that the reservation fits.
+  // What `step` would add to the shared charge.
+  uint64_t GetAddedStepBytes(const StepDemand& step) const;
+  uint64_t GetStepBytes(std::span<const StepDemand> demands) const;
+  // Sets the shared charge to that of `step_demands_`. Requires that it fits.
+  void UpdateStepLease();
+  // Moves the entry back from the victim cache, if it is there.
+  void RestoreVictim(const std::string& id);
+  void AddVictim(const std::string& id, Entry entry);
+  // These two require that the reservation fits.
+  LeaseCache::LeaseId ReserveAndEvict(std::span<const LeaseCache::Request> requests,
+                                      uint64_t scratch_bytes);
   std::shared_ptr<WorkspaceLease> IssueLease(std::span<const LeaseCache::Request> requests,
-                                             uint64_t scratch_bytes);
+                                             uint64_t scratch_bytes, const StepDemand& step = {});
+  void Release(const WorkspaceLease& lease);
 
   const Environment& environment_;
   LeaseQueue& queue_;
   VictimCache& victims_;
+  CachePolicy policy_;
   LeaseCache lease_cache_;
-  // By LoadedPlan::GetConstantSetDigest.
-  absl::flat_hash_map<std::string, std::shared_ptr<ConstantSet>> entries_;
-  absl::flat_hash_map<std::string, CachedCheck> checks_;
+  // By LoadedPlan::GetConstantSetDigest, or by the id of a check.
+  absl::flat_hash_map<std::string, Entry> entries_;
   // Those of DropEntries that are still leased.
   std::set<std::string> obsolete_ids_;
+  // The sum over the leases.
+  uint64_t scratch_bytes_ = 0;
+  // Of the leases that have one, and their shared charge.
+  std::vector<StepDemand> step_demands_;
+  uint64_t step_bytes_ = 0;
+  LeaseCache::LeaseId step_lease_id_ = 0;
   LeaseIssuer issuer_;
 };
 

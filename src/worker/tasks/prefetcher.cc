@@ -43,14 +43,14 @@ Task<absl::Status> Prefetcher::RunPrefetch(const v1::Prefetch& request) {
   const LoadedPlan& plan = *program.plan;
   for (const uint32_t& stage : request.stages()) {
     if (stage >= static_cast<uint32_t>(plan.GetMessage().stages_size()) ||
-        !caches_.workspace.CanReserve(plan, {&stage, 1}, 0)) {
+        !caches_.workspace.CanReserve({plan, {&stage, 1}})) {
       break;
     }
     if (plan.GetMessage().stages(stage).constants().empty()) continue;
     // Tasks keep their threads until none has a step to run, so this takes idle time only.
     KL_CO_RETURN_IF_ERROR(
         co_await RunOnPool(environment_.runtime, Pool::kCompute,
-                           [program, lease = caches_.workspace.Reserve(plan, {&stage, 1}, 0)] {
+                           [program, lease = caches_.workspace.Reserve({plan, {&stage, 1}})] {
                              return EncodeConstants(program, lease->constants);
                            }));
   }

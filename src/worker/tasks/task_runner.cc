@@ -194,8 +194,9 @@ Task<absl::Status> TaskRunner::StoreResult(Request request, SerializedValue valu
 bool TaskRunner::TryReserveMemory(Computation& computation, TaskTracer& tracer) {
   const LoadedPlan& plan = *computation.program.plan;
   TaskSchedule& schedule = computation.schedule;
-  if (!caches_.workspace.CanReserve(plan, schedule.cached_constant_stages,
-                                    schedule.scratch_bytes + schedule.output_bytes)) {
+  WorkspaceDemand demand{plan, schedule.cached_constant_stages,
+                         schedule.scratch_bytes + schedule.output_bytes, schedule.step_demand};
+  if (!caches_.workspace.CanReserve(demand)) {
     caches_.values.MaybeStartSpill();
     return false;
   }
@@ -209,13 +210,12 @@ bool TaskRunner::TryReserveMemory(Computation& computation, TaskTracer& tracer) 
   schedule.is_lease_expanded =
       !schedule.is_streamed && caches_.keys.TryExpandLease(*computation.key_leases.front());
   if (!schedule.check_id.empty()) {
-    computation.check = caches_.checks.TryLease(
-        schedule.check_id, schedule.check_scratch_bytes,
-        {plan, schedule.cached_constant_stages, schedule.scratch_bytes + schedule.output_bytes});
+    computation.check = caches_.checks.TryLease(schedule.check_id, schedule.run_s,
+                                                schedule.check_scratch_bytes, demand);
   }
-  computation.scratch_lease =
-      caches_.workspace.Reserve(plan, schedule.cached_constant_stages, schedule.scratch_bytes);
-  computation.output_lease = caches_.workspace.Reserve(plan, {}, schedule.output_bytes);
+  demand.scratch_bytes = schedule.scratch_bytes;
+  computation.scratch_lease = caches_.workspace.Reserve(demand);
+  computation.output_lease = caches_.workspace.Reserve({plan, {}, schedule.output_bytes});
   if (schedule.has_oversized_outputs) {
     computation.output_lease = std::make_shared<std::pair<Lease, Lease>>(
         std::move(computation.output_lease), std::move(computation.borrowed_lease));
@@ -288,8 +288,7 @@ Task<absl::Status> TaskRunner::ComputeWithProtection(ComputationPointer computat
         caches_.checks.RecordUncheckedUse(check_id, computation->request->header().identity());
   }
   if (computation->build) {
-    computation->recorder = std::make_unique<plan::Recorder>(*computation->program.context,
-                                                             computation->build->max_check_bytes);
+    computation->recorder = std::make_unique<plan::Recorder>(computation->build->max_tape_bytes);
   }
   computation->runs_twice = !computation->check || faults_.IsOnProbation();
   if (!computation->runs_twice) tracer.RecordSingleRun();
@@ -315,9 +314,10 @@ void TaskRunner::MaybeStartBuild(Computation& computation) {
   std::optional<plan::Tape> tape = std::exchange(computation.recorder, nullptr)->TakeTape();
   if (!tape) return caches_.checks.RecordUncheckable(*computation.build);
   const ckks::Context& context = *computation.program.context;
-  const uint64_t byte_count =
-      plan::GetBuildBytes(context, *tape) + computation.schedule.check_scratch_bytes;
-  if (!caches_.checks.TryReserveBuild(*computation.build, byte_count)) return;
+  if (!caches_.checks.TryReserveBuild(*computation.build, plan::GetBuildMemory(context, *tape),
+                                      computation.schedule.check_scratch_bytes)) {
+    return;
+  }
   computation.builder = std::make_unique<plan::CheckBuilder>(context, *std::move(tape),
                                                              environment_.runtime.GenerateRandom());
 }

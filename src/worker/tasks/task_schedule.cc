@@ -10,6 +10,7 @@
 #include "ckks/evaluator/operation_figures.h"
 #include "plan/basis.h"
 #include "plan/plan.h"
+#include "plan/ports.h"
 #include "plan/task_memory.h"
 
 namespace keylease::worker {
@@ -25,6 +26,8 @@ enum class Strategy {
 
 // Each step copies the values that enter it, so short stages are joined up to this estimated time.
 constexpr double kMinStepCostUs = 1000;
+// A task holds less step scratch space than this for itself, which saves the bookkeeping.
+constexpr uint64_t kMinSharedStepBytes = uint64_t{1} << 20;
 
 template <typename Indexes>
 bool AreBelow(const Indexes& indexes, int limit) {
@@ -102,6 +105,7 @@ class ScheduleBuilder {
       const uint64_t needed_bytes = ApplyStrategy(strategy);
       if (needed_bytes > budget) continue;
       FinishSchedule(budget - needed_bytes);
+      if (!schedule_.is_streamed) SeparateStepScratch();
       return true;
     }
     return false;
@@ -166,6 +170,21 @@ class ScheduleBuilder {
     }
   }
 
+  // Between two steps a task holds only its live values, or two copies of its input.
+  void SeparateStepScratch() {
+    uint64_t held_bytes = live_bytes_;
+    if (plan_.has_merging()) {
+      for (const v1::PlanOutput* block : plan::ListBlocks(plan_.outputs())) {
+        held_bytes += plan_.values(block->split().source_value()).memory_bytes();
+      }
+    }
+    held_bytes = std::max(held_bytes, memory_.input_part_bytes);
+    if (step_bytes_ < held_bytes + kMinSharedStepBytes) return;
+    schedule_.step_demand = {reinterpret_cast<uintptr_t>(program_.plan.get()),
+                             schedule_.shared_chunk_count, step_bytes_ - held_bytes};
+    schedule_.scratch_bytes -= schedule_.shared_chunk_count * (step_bytes_ - held_bytes);
+  }
+
   void DescribeCheck() {
     std::set<uint32_t> read_values;
     for (const v1::IntermediateSource& source : task_.intermediates()) {
@@ -176,6 +195,8 @@ class ScheduleBuilder {
                     fmt::join(task_.kept_values(), ","));
     for (const Step& step : schedule_.steps) {
       fmt::format_to(std::back_inserter(description), " step {}", fmt::join(step.stages, ","));
+      schedule_.run_s +=
+          step.cost_us / 1e6 * (step.is_per_batch ? 1 : std::max(schedule_.chunk_count, 1U));
     }
     for (const KeyRequirement& key : schedule_.keys) description += key.GetDigest();
     schedule_.check_id = ComputeDigest(description);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "worker/memory/catalog.h"
+#include "worker/memory/step_scratch.h"
 
 namespace keylease::worker {
 
@@ -60,6 +61,8 @@ struct TaskSchedule {
   bool retains_input = false;
   // Held until the task has computed.
   uint64_t scratch_bytes = 0;
+  // Needed besides, but only while a thread runs one of the task's steps.
+  StepDemand step_demand;
   // Held until the result is stored, or the kept values are released or spilled.
   uint64_t output_bytes = 0;
   // What a task that takes the whole workspace needs beyond it. It is charged to the key budget.
@@ -71,6 +74,8 @@ struct TaskSchedule {
   std::string check_id;
   // What a run with a check needs beyond `scratch_bytes` and the check itself.
   uint64_t check_scratch_bytes = 0;
+  // The plan's estimate of one run, for all chunks.
+  double run_s = 0;
 };
 
 // Validates `task` against its plan. Returns the fastest schedule that fits the budgets, or

@@ -30,6 +30,7 @@ an outline, the entry's section "Rules in 0.5.0" has the exact rules and constan
 - [position-tags](decisions/position-tags.md): detecting a misplaced ciphertext that has no known answer
 - [functions](decisions/functions.md): logarithms, kinks, exact thresholds, and what needs bootstrapping
 - [series-in-lanes](decisions/series-in-lanes.md): NEWS2 and CKD-EPI in the slots that a small batch leaves idle
+- [series-from-digits](decisions/series-from-digits.md): the client encodes a column as Chebyshev digits, which saves its series' squarings
 - [tree-ensembles](decisions/tree-ensembles.md): default boosting and forests, in columns and in a grid
 - [paired-grid](decisions/paired-grid.md): why a grid's cost per record is flat, and both parts of a slot in its matrices
 - [bootstrap-insertion](decisions/bootstrap-insertion.md): where bootstraps go, and why that failed for ReLU networks

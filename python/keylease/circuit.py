@@ -6,7 +6,7 @@ import os
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from pathlib import Path
-from typing import Any, Literal, Self, TypeAlias
+from typing import Any, Literal, Self, TypeAlias, get_args
 
 from numpy.typing import NDArray
 
@@ -19,6 +19,11 @@ from keylease.values import Node, Value
 DEFAULT_MAX_ERROR = 0.001
 # Who applies an output's final sigmoid, tanh, exponential or softmax.
 LinkOwner: TypeAlias = Literal["client", "server"]
+InputEncoding: TypeAlias = Literal["chebyshev", "plain"]
+# The operations that are never approximated by a series.
+_ARITHMETIC_OPERATIONS = frozenset(
+    {"add", "subtract", "multiply", "affine", "sum", "rotate", "switch_key", "tree_ensemble"}
+)
 
 
 class Circuit:
@@ -49,6 +54,7 @@ class Circuit:
         max_error: float = DEFAULT_MAX_ERROR,
         max_records: int | None = None,
         link: LinkOwner = "server",
+        input_encoding: InputEncoding = "chebyshev",
     ) -> Self:
         """Build the circuit that computes `outputs`. A single value is named "output".
 
@@ -59,6 +65,8 @@ class Circuit:
             max_records: The largest batch. Required with `sum_records`.
             link: With "client", an output's final sigmoid, tanh, exponential or softmax is applied
                 after decryption. That is faster, and shows its argument to the secret's holder.
+            input_encoding: With "chebyshev", the client may send Chebyshev polynomials of a column
+                that a function or a comparison reads alone. Small batches are then much faster.
         """
         named_outputs = {"output": outputs} if isinstance(outputs, Value) else outputs
         document: dict[str, object] = {"name": name, "max_error": float(max_error)}
@@ -66,7 +74,14 @@ class Circuit:
             document["max_records"] = int(max_records)
         if link != "server":
             document["link"] = link
-        return cls(json.dumps(document | _describe_graph(named_outputs)))
+        graph = _describe_graph(named_outputs)
+        if input_encoding not in get_args(InputEncoding):
+            raise InvalidCircuitError(
+                f'input_encoding is {input_encoding!r}, but must be "chebyshev" or "plain"'
+            )
+        if input_encoding != "plain" and _has_column_function(graph):
+            document["input_encoding"] = input_encoding
+        return cls(json.dumps(document | graph))
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:
@@ -136,7 +151,26 @@ def sort_topologically(outputs: Iterable[Node]) -> list[Node]:
     return list(ordered)
 
 
-def _describe_graph(outputs: Mapping[str, Value]) -> dict[str, object]:
+def _has_column_function(graph: Mapping[str, Any]) -> bool:
+    """Return whether a node is more than arithmetic, and depends on only one input column."""
+    input_names = {item["name"] for item in graph["inputs"]}
+    # By the name of each value that depends on one column.
+    columns = {item["name"]: (item["name"], 0) for item in graph["inputs"] if item["length"] == 1}
+    for node in graph["nodes"]:
+        operands = node["inputs"]
+        if operands[0] in input_names and len(node.get("entries", ())) == 1:
+            columns[node["name"]] = (operands[0], node["entries"][0][1])
+            continue
+        read_columns = {columns.get(operand) for operand in operands}
+        if len(read_columns) > 1 or None in read_columns:
+            continue
+        if node["op"] not in _ARITHMETIC_OPERATIONS:
+            return True
+        columns[node["name"]] = columns[operands[0]]
+    return False
+
+
+def _describe_graph(outputs: Mapping[str, Value]) -> dict[str, Any]:
     # A node has one name, so an input or a repeated output gets a copy.
     names: dict[Node, object] = {}
     for name, value in outputs.items():

@@ -16,7 +16,10 @@ def count_splits(circuit):
 
 def describe_structure(circuit):
     """Return what no rounding of the training can change."""
-    fields = {name: circuit.get(name) for name in ("max_error", "link", "merge_jobs", "outputs")}
+    fields = {
+        name: circuit.get(name)
+        for name in ("max_error", "input_encoding", "link", "merge_jobs", "outputs")
+    }
     nodes = [(node["op"], sorted(node), len(node.get("trees", []))) for node in circuit["nodes"]]
     return fields, nodes, [(sorted(item), item["length"]) for item in circuit["inputs"]]
 

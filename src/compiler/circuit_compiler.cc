@@ -33,6 +33,8 @@ namespace {
 constexpr uint64_t kMinColumnRecordCount = 2048;
 // A larger batch would take more ciphertexts with lanes than their series save.
 constexpr uint64_t kMaxSeriesLaneRecordCount = 256;
+// Of a job's time with digits to its time without. A smaller gain is not worth further keys.
+constexpr double kMaxDigitCostRatio = 0.8;
 // The slots per element that windows overlap, up to a limit, below which a ring is not tried.
 constexpr size_t kSlotsPerOverlap = 4;
 constexpr size_t kMaxWindowSlotCount = 16384;
@@ -49,6 +51,11 @@ void KeepBetter(absl::StatusOr<v1::Plan> candidate, uint64_t record_count,
                                                      EstimateJobMicroseconds(*best, record_count)
                              : candidate.ok() || !LacksKey(best);
   if (is_better) best = std::move(candidate);
+}
+
+double GetRequiredKeyBytes(const v1::Plan& plan) {
+  return plan::GetKeyBytes(ckks::Parameters::FromProto(plan.parameters()).value(),
+                           plan::GetRequiredKeys(plan));
 }
 
 absl::Status DescribeMissingKey(const v1::Plan& plan, std::span<const v1::KeySlice> keys) {
@@ -511,6 +518,43 @@ std::optional<CircuitCompiler::Attempt> CircuitCompiler::CompileSeriesLanes(uint
   return compiler.CompileForChoice(choice_, record_count);
 }
 
+void CircuitCompiler::TrySeriesDigits(uint64_t record_count, Attempt& best) {
+  if (record_count == 0 || record_count > kMaxSeriesLaneRecordCount || !expansion_ ||
+      !expansion_->ok()) {
+    return;
+  }
+  const Circuit& expanded = (**expansion_)->circuit_;
+  if (!series_digits_) {
+    // Its lane count bounds its work.
+    WorkBudget budget(UINT64_MAX);
+    digit_circuit_ = EncodeSeriesDigits(expanded, budget);
+    series_digits_ = digit_circuit_ ? MakeRewrite(digit_circuit_->circuit) : nullptr;
+  }
+  if (!*series_digits_) return;
+  PrepareRewrite(**series_digits_);
+  Attempt plan = (*series_digits_)->CompileForChoice(choice_, record_count);
+  if (plan.ok()) plan = DescribeSeriesDigits(expanded, *digit_circuit_, *std::move(plan));
+  KeepBetter(std::move(plan), record_count, best);
+}
+
+void CircuitCompiler::ConsiderSeriesDigits(uint64_t batch_class, Attempt& best) {
+  // A search for merging follows the unmerged plan.
+  if (options_.merge_search && !takes_series_digits_) return;
+  Attempt digits = MakeCircuitError("no series takes digits");
+  TrySeriesDigits(batch_class, digits);
+  if (siblings_ && *siblings_) (*siblings_)->TrySeriesDigits(batch_class, digits);
+  bool is_better = digits.ok();
+  if (is_better && best.ok()) {
+    const double cost_ratio =
+        EstimateJobMicroseconds(*digits, batch_class) / EstimateJobMicroseconds(*best, batch_class);
+    // The keys may grow by the factor that the time falls by.
+    is_better = cost_ratio < kMaxDigitCostRatio &&
+                cost_ratio * GetRequiredKeyBytes(*digits) <= GetRequiredKeyBytes(*best);
+  }
+  if (!options_.merge_search) takes_series_digits_ = is_better;
+  if (is_better) best = std::move(digits);
+}
+
 std::optional<v1::Plan> CircuitCompiler::CompileRepetitions(const ckks::Parameters& pool,
                                                             size_t record_period,
                                                             uint64_t record_count) {
@@ -563,6 +607,7 @@ CircuitCompiler::Attempt CircuitCompiler::SearchPlans(uint64_t batch_class) {
     if (auto columns = CompileColumns(batch_class))
       KeepBetter(*std::move(columns), batch_class, plan);
   }
+  if (!choice_.GetFixed()) ConsiderSeriesDigits(batch_class, plan);
   return plan;
 }
 

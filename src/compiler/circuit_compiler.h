@@ -10,6 +10,7 @@
 #include "compiler/coefficients/affine_circuit.h"
 #include "compiler/functions/final_steps.h"
 #include "compiler/functions/output_clamp.h"
+#include "compiler/functions/series_digits.h"
 #include "compiler/networks/network_planner.h"
 #include "compiler/slot_planner.h"
 #include "compiler/trees/tree_planner.h"
@@ -112,6 +113,10 @@ class CircuitCompiler {
   std::optional<Attempt> CompileSiblings(uint64_t record_count);
   // The plan that evaluates the expansion's series in lanes, if they and the batch suit that.
   std::optional<Attempt> CompileSeriesLanes(uint64_t record_count);
+  // Replaces `best` by a better plan whose client sends digits for those series, if there is one.
+  void TrySeriesDigits(uint64_t record_count, Attempt& best);
+  // The same for this circuit and its joined siblings, unless the gain is not worth the keys.
+  void ConsiderSeriesDigits(uint64_t batch_class, Attempt& best);
   // The plan whose inputs send one of their repetitions, if the circuit has one. The other layouts
   // give a record `record_period` slots.
   std::optional<v1::Plan> CompileRepetitions(const ckks::Parameters& pool, size_t record_period,
@@ -145,6 +150,11 @@ class CircuitCompiler {
   std::optional<std::unique_ptr<CircuitCompiler>> siblings_;
   // The same for SpreadSeriesOverLanes.
   std::optional<std::unique_ptr<CircuitCompiler>> series_lanes_;
+  // The same for EncodeSeriesDigits, and its result.
+  std::optional<std::unique_ptr<CircuitCompiler>> series_digits_;
+  std::optional<DigitCircuit> digit_circuit_;
+  // Whether the last unmerged plan has digits.
+  bool takes_series_digits_ = false;
   // Of the same circuit without `available_keys`, once it is needed.
   std::unique_ptr<CircuitCompiler> free_compiler_;
   // Of the same circuit in the bootstrap pool, once it is needed.

@@ -49,6 +49,10 @@ std::vector<std::string> ListDisclosures(const v1::Plan& interface) {
         "The feature and thresholds of each split of its trees, and the trees' approximate size "
         "and depth, but not their structure or leaves.");
   }
+  if (std::ranges::any_of(interface.inputs(), plan::HasPolynomials)) {
+    disclosures.emplace_back(
+        "How many functions of one variable read each column, and their approximate degree.");
+  }
   return disclosures;
 }
 

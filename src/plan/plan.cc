@@ -33,21 +33,22 @@ bool HasValidBlockColumns(const v1::PlanOutput& output) {
 
 bool HasValidBlockColumns(const v1::PlanInput& input) {
   if (input.blocks().empty()) return true;
-  const auto is_valid_comparison = [&](const v1::InputComparison& comparison) {
-    return std::cmp_less(comparison.column_index(), input.minimum_size());
+  const auto reads_column = [&](const auto& element) {
+    return std::cmp_less(element.column_index(), input.minimum_size());
   };
   int64_t column_count = 0;
-  bool has_comparisons = false;
+  bool has_derived_block = false;
   for (const v1::PlanInput& block : input.blocks()) {
-    has_comparisons |= !block.comparisons().empty();
-    if (!has_comparisons) {
+    has_derived_block |= IsDerivedBlock(block);
+    if (!has_derived_block) {
       column_count += block.minimum_size();
-    } else if (block.comparisons_size() != block.minimum_size() ||
-               !std::ranges::all_of(block.comparisons(), is_valid_comparison)) {
+    } else if (block.comparisons_size() + block.polynomials_size() != block.minimum_size() ||
+               !std::ranges::all_of(block.comparisons(), reads_column) ||
+               !std::ranges::all_of(block.polynomials(), reads_column)) {
       return false;
     }
   }
-  return column_count == input.minimum_size() || (has_comparisons && column_count == 0);
+  return column_count == input.minimum_size() || (has_derived_block && column_count == 0);
 }
 
 template <typename Port>
@@ -156,7 +157,7 @@ bool HasValidLayout(const v1::Plan& plan) {
            std::cmp_equal(block->packing_factors_size(), block->length());
   };
   return HasValidOutputs(plan) && !plan.inputs().empty() &&
-         std::ranges::none_of(plan.inputs(), &v1::PlanInput::comparisons_size) &&
+         std::ranges::none_of(plan.inputs(), IsDerivedBlock) &&
          std::ranges::all_of(plan.inputs(), HasValidColumns<v1::PlanInput>) &&
          std::ranges::all_of(plan.inputs(), HasValidPreprocessing) &&
          std::ranges::all_of(ListBlocks(plan.inputs()), is_valid_input) &&
@@ -262,6 +263,7 @@ uint64_t GetBatchClass(uint64_t record_count) {
 uint32_t GetOldestFormatVersion(const v1::Plan& plan) {
   if (plan.has_record_ranges() || !plan.merged_plans().empty() || plan.parameters().is_real_ring())
     return 6;
+  if (std::ranges::any_of(plan.inputs(), HasPolynomials)) return 6;
   const auto has_median = [](const auto& output) { return output.link().has_median_output(); };
   if (std::ranges::any_of(plan.outputs(), has_median)) return 6;
   if (plan.extra_known_answer_count() > 0) return 5;

@@ -1,5 +1,7 @@
 #include "plan/ports.h"
 
+#include <cmath>
+
 #include "base/format_version.h"
 #include "base/status.h"
 #include "plan/basis.h"
@@ -26,15 +28,26 @@ uint64_t SumBlockBytes(const ckks::Parameters& parameters, const v1::Plan& plan,
   return byte_count;
 }
 
-std::vector<double> EvaluateComparisons(const v1::PlanInput& input, const v1::PlanInput& block,
-                                        std::span<const double> records) {
+double EvaluatePolynomial(const v1::InputPolynomial& polynomial, double column) {
+  if (polynomial.degree() == 0) return 1;
+  const double variable =
+      std::clamp((column - polynomial.center()) / polynomial.radius(), -1.0, 1.0);
+  return polynomial.degree() == 1 ? variable : std::cos(polynomial.degree() * std::acos(variable));
+}
+
+std::vector<double> DeriveElements(const v1::PlanInput& input, const v1::PlanInput& block,
+                                   std::span<const double> records) {
   std::vector<double> results;
-  results.reserve(records.size() / input.minimum_size() * block.comparisons_size());
+  results.reserve(records.size() / input.minimum_size() * block.minimum_size());
   for (size_t offset = 0; offset < records.size(); offset += input.minimum_size()) {
     for (const v1::InputComparison& comparison : block.comparisons()) {
       const std::span thresholds(comparison.thresholds().data(), comparison.thresholds_size());
       results.push_back(
           EvaluateComparison(thresholds, records[offset + comparison.column_index()]));
+    }
+    for (const v1::InputPolynomial& polynomial : block.polynomials()) {
+      results.push_back(
+          EvaluatePolynomial(polynomial, records[offset + polynomial.column_index()]));
     }
   }
   return results;
@@ -46,9 +59,13 @@ bool HasComparisons(const v1::PlanInput& input) {
   return std::ranges::any_of(input.blocks(), &v1::PlanInput::comparisons_size);
 }
 
+bool HasPolynomials(const v1::PlanInput& input) {
+  return std::ranges::any_of(input.blocks(), &v1::PlanInput::polynomials_size);
+}
+
 std::vector<double> SelectBlockColumns(const v1::PlanInput& input, const v1::PlanInput& block,
                                        std::span<const double> records) {
-  if (!block.comparisons().empty()) return EvaluateComparisons(input, block, records);
+  if (IsDerivedBlock(block)) return DeriveElements(input, block, records);
   size_t first_column = 0;
   for (const v1::PlanInput& other : input.blocks()) {
     if (&other == &block) break;

@@ -41,6 +41,15 @@ inline bool EvaluateComparison(std::span<const double> thresholds, double value)
 
 // Whether the client derives any block of `input` for a tree ensemble.
 bool HasComparisons(const v1::PlanInput& input);
+// Whether it derives any as Chebyshev polynomials.
+bool HasPolynomials(const v1::PlanInput& input);
+// Whether the client derives the elements of `block`, which then takes no columns of its input.
+inline bool IsDerivedBlock(const v1::PlanInput& block) {
+  return !block.comparisons().empty() || !block.polynomials().empty();
+}
+
+// Bounds the error of an InputPolynomial at its rounded variable, for cos and acos within 2 ulp.
+constexpr double BoundPolynomialError(size_t degree) { return 0x1p-49 * (degree + 1); }
 
 // Returns the columns of `block` from `records`, which have all columns of `input`.
 std::vector<double> SelectBlockColumns(const v1::PlanInput& input, const v1::PlanInput& block,

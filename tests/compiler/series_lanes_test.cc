@@ -87,7 +87,8 @@ TEST(SeriesLanes, RandomCircuitsStayWithinTheirBounds) {
 class PublishedScoreLanes : public testing::TestWithParam<std::string> {};
 
 TEST_P(PublishedScoreLanes, SmallBatchesCostAThirdAndStillMerge) {
-  const Circuit circuit = ParseCircuit(bench::GetConvertedModel(GetParam()).json).value();
+  Circuit circuit = ParseCircuit(bench::GetConvertedModel(GetParam()).json).value();
+  circuit.has_chebyshev_inputs = false;
   const v1::Plan plan = Compile(circuit, {}, {.record_count = 30}).value();
   const v1::Plan dense = Compile(circuit, {}, {.record_count = 1024}).value();
   EXPECT_LT(3 * plan::GetCostMicroseconds(plan), plan::GetCostMicroseconds(dense));

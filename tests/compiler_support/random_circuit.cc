@@ -533,6 +533,7 @@ absl::StatusOr<RandomCircuitOutcome> CheckRandomCircuit(
   KL_ASSIGN_OR_RETURN(Circuit circuit, ParseCircuit(json));
   // By default, few circuits of this size merge.
   if (seed % 3 == 0) circuit.merge_jobs = true;
+  circuit.has_chebyshev_inputs = seed % 5 != 0;
   if (has_functions) {
     const absl::Status status = CheckExpansion(circuit, 32, random).status();
     if (HasErrorCode(status, ErrorCode::kVerificationFailed)) {

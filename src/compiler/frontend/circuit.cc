@@ -342,6 +342,7 @@ class CircuitParser {
     }
     KL_RETURN_IF_ERROR(ParsePublication(fields));
     if (fields.HasField("encryption")) KL_RETURN_IF_ERROR(ParseEncryption(fields));
+    if (fields.HasField("input_encoding")) KL_RETURN_IF_ERROR(ParseInputEncoding(fields));
     if (fields.HasField("link")) KL_RETURN_IF_ERROR(ParseLink(fields));
     if (fields.HasField("merge_jobs")) {
       KL_ASSIGN_OR_RETURN(circuit_.merge_jobs, fields.GetBoolean("merge_jobs", false));
@@ -364,6 +365,14 @@ class CircuitParser {
     if (circuit_.allows_public_key || encryption == "secret_key") return absl::OkStatus();
     return MakeCircuitError(R"("encryption" is {}, but must be "secret_key" or "public_key")",
                             QuoteText(encryption));
+  }
+
+  absl::Status ParseInputEncoding(FieldReader& fields) {
+    KL_ASSIGN_OR_RETURN(const std::string encoding, fields.GetText("input_encoding"));
+    circuit_.has_chebyshev_inputs = encoding == "chebyshev";
+    if (circuit_.has_chebyshev_inputs || encoding == "plain") return absl::OkStatus();
+    return MakeCircuitError(R"("input_encoding" is {}, but must be "plain" or "chebyshev")",
+                            QuoteText(encoding));
   }
 
   absl::Status ParseLink(FieldReader& fields) {

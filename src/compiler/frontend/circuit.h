@@ -141,6 +141,8 @@ struct Circuit {
   uint64_t max_published_outputs = 0;
   // Whether it has `"encryption": "public_key"`.
   bool allows_public_key = false;
+  // Whether it has `"input_encoding": "chebyshev"`.
+  bool has_chebyshev_inputs = false;
   // Whether it has `"link": "client"`, and no `publish`.
   bool has_client_link = false;
   // Whether the client may do an output's last division, by a count. `link` implies it.

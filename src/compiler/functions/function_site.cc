@@ -43,28 +43,6 @@ bool IsHomogeneous(const UnivariateFunction& function) {
 
 bool IsSymmetric(const Interval& interval) { return interval.minimum == -interval.maximum; }
 
-// The series in u of `domain` of the series `node`, which its interpolant equals.
-SeriesComposition ConvertDomain(const CircuitNode& node, const Interval& domain,
-                                WorkBudget& budget) {
-  const Interval given{node.domain_minimum, node.domain_maximum};
-  const ChebyshevSeries& coefficients = node.coefficients;
-  std::vector<double> values(std::bit_ceil(coefficients.size()) + 1);
-  budget.Charge(3 * values.size() * coefficients.size());
-  for (size_t index = 0; index < values.size(); ++index) {
-    const double point = std::cos(std::numbers::pi * index / (values.size() - 1));
-    const double argument = domain.GetCenter() + domain.GetRadius() * point;
-    values[index] =
-        EvaluateSeries(coefficients, (argument - given.GetCenter()) / given.GetRadius());
-  }
-  ChebyshevSeries series = InterpolateGrid(values);
-  series.resize(coefficients.size());
-  // The errors of the values, times the interpolation's Lebesgue constant.
-  const double error = 0x1p-46 * (SumMagnitudes(DifferentiateSeries(coefficients)) *
-                                      (1 + given.GetMagnitude() / given.GetRadius()) +
-                                  coefficients.size() * SumMagnitudes(coefficients));
-  return {{std::move(series)}, error, true};
-}
-
 void ScaleResult(double factor, SeriesComposition& composition) {
   if (composition.stages.empty()) return;
   for (double& coefficient : composition.stages.back()) coefficient *= factor;
@@ -85,6 +63,27 @@ double RoundDownToPower(double number, int bit_count) {
 }
 
 }  // namespace
+
+SeriesComposition ConvertDomain(const CircuitNode& node, const Interval& domain,
+                                WorkBudget& budget) {
+  const Interval given{node.domain_minimum, node.domain_maximum};
+  const ChebyshevSeries& coefficients = node.coefficients;
+  std::vector<double> values(std::bit_ceil(coefficients.size()) + 1);
+  budget.Charge(3 * values.size() * coefficients.size());
+  for (size_t index = 0; index < values.size(); ++index) {
+    const double point = std::cos(std::numbers::pi * index / (values.size() - 1));
+    const double argument = domain.GetCenter() + domain.GetRadius() * point;
+    values[index] =
+        EvaluateSeries(coefficients, (argument - given.GetCenter()) / given.GetRadius());
+  }
+  ChebyshevSeries series = InterpolateGrid(values);
+  series.resize(coefficients.size());
+  // The errors of the values, times the interpolation's Lebesgue constant.
+  const double error = 0x1p-46 * (SumMagnitudes(DifferentiateSeries(coefficients)) *
+                                      (1 + given.GetMagnitude() / given.GetRadius()) +
+                                  coefficients.size() * SumMagnitudes(coefficients));
+  return {{std::move(series)}, error, true};
+}
 
 double FunctionSite::GetMaxArgumentError() const {
   const double margin =

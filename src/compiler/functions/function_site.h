@@ -31,6 +31,11 @@ struct FunctionSite {
   Interval GetUsedRange() const;
 };
 
+// The series in u of `domain` of the series `node`, which its interpolant equals. `domain` exceeds
+// the node's own by at most its radius over twice the squared coefficient count.
+SeriesComposition ConvertDomain(const CircuitNode& node, const Interval& domain,
+                                WorkBudget& budget);
+
 // With `admits_composition`, a plain abs or relu gets the symmetric domain that a composition
 // needs.
 FunctionSite MakeFunctionSite(UnivariateFunction function, const ValueSet& arguments, double gap,

@@ -158,25 +158,14 @@ class LaneEmitter {
     size_t offset = 0;
   };
 
-  // The identity as a series, which gives `value` the ranges that the expansion has proved.
-  static CircuitNode MakeResult(CircuitNode node, const ProductSeries& products, size_t value) {
+  static CircuitNode MakeResult(const CircuitNode& node, const ProductSeries& products,
+                                size_t value) {
     const SeriesBounds& bounds = *node.series_bounds;
     const Interval domain = GetDomain(node);
     // The second term covers the rounding of the variable's factor and offset.
     const double error =
         products.error + 0x1p-50 * bounds.slope * domain.GetMagnitude() / domain.GetRadius();
-    const Interval range = bounds.result_ranges[0].Widen(error);
-    const double radius = 2 * range.GetMagnitude();
-    node.operands = {value};
-    node.coefficients = {0, radius};
-    node.domain_minimum = -radius;
-    node.domain_maximum = radius;
-    node.series_bounds = {.argument_ranges = {range},
-                          .result_ranges = {range},
-                          .max_noise = 0.25,
-                          .slope = radius,
-                          .value_error = error};
-    return node;
+    return MakeIdentitySeries(node, value, bounds.result_ranges, error);
   }
 
   CircuitNode& GetNode(size_t index) { return builder_.GetCircuit().nodes[index]; }
@@ -315,6 +304,27 @@ class LaneEmitter {
 };
 
 }  // namespace
+
+CircuitNode MakeIdentitySeries(CircuitNode node, size_t operand, std::vector<Interval> ranges,
+                               double error) {
+  double radius = 0;
+  for (Interval& range : ranges) {
+    range = range.Widen(error);
+    radius = std::max(radius, 2 * range.GetMagnitude());
+  }
+  node.operation = kChebyshev;
+  node.operands = {operand};
+  node.length = ranges.size();
+  node.coefficients = {0, radius};
+  node.domain_minimum = -radius;
+  node.domain_maximum = radius;
+  node.series_bounds = {.argument_ranges = ranges,
+                        .result_ranges = ranges,
+                        .max_noise = 0.25,
+                        .slope = radius,
+                        .value_error = error};
+  return node;
+}
 
 std::optional<Circuit> SpreadSeriesOverLanes(const Circuit& circuit) {
   if (circuit.IsPerBatch() || GetMaxLength(circuit) > kSeriesLaneCount) return std::nullopt;

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "compiler/frontend/circuit.h"
 
@@ -14,6 +15,11 @@ namespace keylease::compiler {
 
 // A record then takes this many slots.
 inline constexpr size_t kSeriesLaneCount = 256;
+
+// Makes `node` the identity of `operand`, as a series. That passes on what a rewrite knows: the
+// operand is within `error` of series for which the expansion has proved `ranges`.
+CircuitNode MakeIdentitySeries(CircuitNode node, size_t operand, std::vector<Interval> ranges,
+                               double error);
 
 // `circuit` is from ExpandFunctions, and the result has its function and its approximation errors.
 // No value unless it has a series of high degree whose argument is one affine function of the

@@ -46,7 +46,7 @@ void DistributeColumns(const v1::Plan& plan, Port& port) {
   for (Port& block : *port.mutable_blocks()) {
     block.set_name(port.name());
     if constexpr (std::is_same_v<Port, v1::PlanInput>) {
-      if (!block.comparisons().empty()) {
+      if (plan::IsDerivedBlock(block)) {
         const std::vector<double> answers = plan::SelectBlockColumns(
             port, block, std::span(port.known_answer().data(), port.known_answer_size()));
         block.mutable_known_answer()->Assign(answers.begin(), answers.end());

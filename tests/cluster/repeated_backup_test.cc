@@ -6,6 +6,7 @@
 #include "base/format_version.h"
 #include "deployment/backup/backup_contents.h"
 #include "deployment/store_connection.h"
+#include "metadata/compression.h"
 #include "runtime/blocking.h"
 #include "runtime/combinators.h"
 #include "tenancy/object_names.h"
@@ -28,6 +29,19 @@ Task<absl::Status> PutFailedJob(store::ObjectStore& stores, std::string name) {
   job.set_format_version(kJobRecordVersion);
   job.set_state(v1::JOB_STATE_FAILED);
   co_return (co_await stores.Put(0, std::move(name), Buffer(job.SerializeAsString()))).status();
+}
+
+// The block has the event with this sequence, which precedes the real ones.
+std::string GetOldBlockName(uint64_t sequence) {
+  return fmt::format("{0}{1:016x}-{1:016x}-{1:016x}", GetAuditPrefix("north"), sequence);
+}
+
+Task<absl::Status> PutAuditBlock(store::ObjectStore& stores, uint64_t sequence) {
+  v1::AuditBlock block;
+  block.set_format_version(kAuditBlockVersion);
+  block.add_events()->set_sequence(sequence);
+  Buffer frame(metadata::CompressBytes("audit block", block.SerializeAsString()).value());
+  co_return (co_await stores.Put(0, GetOldBlockName(sequence), std::move(frame))).status();
 }
 
 class RepeatedBackupTest : public BackupFixture {
@@ -57,20 +71,33 @@ class RepeatedBackupTest : public BackupFixture {
     return deployment::BackUpCluster(cluster_.GetClient(), backup_).value();
   }
 
-  fs::path GetPagePath(const v1::JobRange& range) const {
+  fs::path GetPagePath(const auto& range) const {
     const std::string name = EncodeHex(range.page_digests(0));
     return backup_ / "content" / name.substr(0, 2) / name;
   }
 
+  // They have the even sequences from 2 to 200.
+  void PutOldAuditBlocks() const {
+    std::vector<Task<absl::Status>> writes;
+    for (uint64_t sequence = 2; sequence <= 200; sequence += 2) {
+      writes.push_back(PutAuditBlock(connection_->GetStores(), sequence));
+    }
+    RunTask(WhenAllSucceed(connection_->GetRuntime(), std::move(writes)));
+  }
+
   // The records and results of the newest snapshot.
   static Names ListJobObjects(const fs::path& path) {
+    return ListObjects(path, {GetJobRecordPrefix("north"), GetTenantResultPrefix("north")});
+  }
+
+  static Names ListObjects(const fs::path& path, const std::vector<std::string>& prefixes) {
     const v1::BackupIndex index = deployment::VerifyBackup(path).value();
     const auto directory = deployment::BackupDirectory::OpenForReading(path).value();
     Names names;
     ThrowIfError(deployment::BackupContents::Load(directory, index)
                      ->VisitObjects([&](uint32_t /*group*/, const v1::StoredObject& object) {
-                       if (object.name().starts_with(GetJobRecordPrefix("north")) ||
-                           object.name().starts_with(GetTenantResultPrefix("north"))) {
+                       for (const std::string& prefix : prefixes) {
+                         if (!object.name().starts_with(prefix)) continue;
                          EXPECT_TRUE(names.insert(object.name()).second) << object.name();
                        }
                        return absl::OkStatus();
@@ -119,6 +146,38 @@ TEST_F(RepeatedBackupTest, EachSnapshotEqualsOneOfAnEmptyDirectory) {
   ThrowIfError(tenant_.GetJobs().Delete({batch_.GetJobId()}));
   expect_equal_snapshots();
   EXPECT_EQ(ListJobObjects(backup_).size(), kOldJobCount + 1);
+}
+
+TEST_F(RepeatedBackupTest, UnchangedAuditBlocksAreNotReadWhileOthersAreAddedAndExpire) {
+  PutOldAuditBlocks();
+  const v1::BackupIndex first = AddBackup();
+  ASSERT_EQ(first.audit_ranges_size(), 3);
+  std::ofstream(GetPagePath(first.audit_ranges(2))) << "corrupt";
+  for (const uint64_t sequence : {11, 81}) {
+    RunJob(tenant_);
+    RunTask(connection_->GetStores().DeleteRange(0, GetAuditPrefix("north"),
+                                                 GetOldBlockName(sequence)));
+    EXPECT_THAT(AddBackup().losses(), testing::IsEmpty());
+  }
+  EXPECT_THAT(deployment::VerifyBackup(backup_).status(), HasCode(ErrorCode::kDataLoss));
+  AddBackup();
+  EXPECT_EQ(deployment::VerifyBackup(backup_).status(), absl::OkStatus());
+}
+
+TEST_F(RepeatedBackupTest, ALateAuditBlockIsCopiedAndALostOneIsReported) {
+  PutOldAuditBlocks();
+  AddBackup();
+  RunTask(PutAuditBlock(connection_->GetStores(), 101));
+  EXPECT_THAT(AddBackup().losses(), testing::IsEmpty());
+  ThrowIfError(BackUpTo(other_backup_));
+  const Names names = ListObjects(backup_, {std::string(kAuditRoot)});
+  EXPECT_TRUE(names.contains(GetOldBlockName(101)));
+  EXPECT_EQ(names, ListObjects(other_backup_, {std::string(kAuditRoot)}));
+
+  RunTask(connection_->GetStores().Delete(0, GetOldBlockName(20)));
+  const v1::BackupIndex index = AddBackup();
+  ASSERT_EQ(index.losses_size(), 1);
+  EXPECT_EQ(index.losses(0).summary(), "1 audit events of tenant north");
 }
 
 TEST_F(RepeatedBackupTest, ALossInAnOldRangeIsReported) {

@@ -155,10 +155,17 @@ void AddTenantIds(const v1::GetShardResponse& shard, v1::BackupIndex& index) {
   }
 }
 
-// `shard` is the response to a flush. Returns the state after the copy.
+// Of the newest snapshot.
+struct ShareableRanges {
+  JobRanges jobs;
+  AuditRanges audit_log;
+};
+
+// `shard` is the response to a flush, and `ranges.jobs` are unchanged. Returns the state after the
+// copy.
 absl::StatusOr<v1::GetShardResponse> CopyStores(const ClusterClient& cluster,
                                                 const v1::GetShardResponse& shard,
-                                                const JobRanges& shared_ranges, Runtime& runtime,
+                                                const ShareableRanges& ranges, Runtime& runtime,
                                                 BackupWriter& writer) {
   const NameRange records = GetPrefixRange(std::string(kRecordCopyRoot));
   const NameRange audit_log = GetPrefixRange(std::string(kAuditRoot));
@@ -173,46 +180,53 @@ absl::StatusOr<v1::GetShardResponse> CopyStores(const ClusterClient& cluster,
 
   KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRefusedObjects(shard, IsJobRecord)));
   KL_RETURN_IF_ERROR(RunOnLoop(
-      runtime, writer.AddJobs({shard.tenants().begin(), shard.tenants().end()}, shared_ranges)));
+      runtime, writer.AddJobs({shard.tenants().begin(), shard.tenants().end()}, ranges.jobs)));
   // A job whose result was deleted after its record had been copied must be restored as deleted.
   KL_RETURN_IF_ERROR(cluster.FlushToStores(/*returns_refused_objects=*/true).status());
-  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.FinishJobs(shared_ranges)));
+  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.FinishJobs(ranges.jobs)));
   KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddDefinitions(records, GetComplement(others))));
   // A record reaches the stores before the audit event of its change. A restore also needs the
   // event of each job's tombstone, for the job's usage.
   KL_ASSIGN_OR_RETURN(const v1::GetShardResponse audit_shard,
                       cluster.FlushToStores(/*returns_refused_objects=*/true));
   KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRefusedObjects(audit_shard, IsDefinition)));
-  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddRanges({audit_log}, IsDefinition)));
+  KL_RETURN_IF_ERROR(RunOnLoop(runtime, writer.AddAuditLog(audit_log, ranges.audit_log)));
   return cluster.GetShard();
 }
 
 // Returns the ranges of the newest snapshot, unless something makes them worth reading again.
-JobRanges ListShareableRanges(const BackupDirectory& directory, const v1::GetShardResponse& shard) {
+ShareableRanges ListShareableRanges(const BackupDirectory& directory,
+                                    const v1::GetShardResponse& shard) {
   absl::StatusOr<v1::BackupIndex> newest = directory.ReadIndex();
   if (!newest.ok() || !RemoveAcceptedLosses(directory, *newest).ok() || !newest->losses().empty() ||
       directory.IsMarkedDamaged() || !shard.refused_objects().empty()) {
     return {};
   }
-  JobRanges ranges;
+  const auto has_pages = [&](const auto& range) {
+    return absl::c_all_of(range.page_digests(),
+                          std::bind_front(&BackupDirectory::HasContent, &directory));
+  };
+  ShareableRanges ranges;
   for (const v1::JobRange& range : newest->job_ranges()) {
     if (std::ranges::count(shard.tenants(), range.tenant_id(), &v1::TenantRecord::name) > 0 &&
-        absl::c_all_of(range.page_digests(),
-                       std::bind_front(&BackupDirectory::HasContent, &directory))) {
-      ranges.push_back(range);
+        has_pages(range)) {
+      ranges.jobs.push_back(range);
     }
   }
+  absl::c_copy_if(newest->audit_ranges(), std::back_inserter(ranges.audit_log), has_pages);
   return ranges;
 }
 
-// Whether `next` is complete and has lost nothing, as far as that is certain without the pages of
-// `shared_ranges`, which it omits. Their jobs refer only to their own results and to plans.
+// Whether `next` is complete and has lost nothing, as far as that is certain without
+// `shared_pages`, which it omits. The jobs of `shared_ranges` refer only to their own results and
+// to plans.
 absl::StatusOr<bool> IsCompleteWithSharedRanges(const BackupDirectory& directory,
                                                 const BackupContents& next,
-                                                const JobRanges& shared_ranges) {
+                                                const JobRanges& shared_ranges,
+                                                const PageDigests& shared_pages) {
   KL_ASSIGN_OR_RETURN(const v1::BackupIndex index, directory.ReadIndex());
   KL_ASSIGN_OR_RETURN(const auto previous,
-                      BackupContents::Load(directory, OmitPages(index, shared_ranges)));
+                      BackupContents::Load(directory, OmitPages(index, shared_pages)));
   bool has_all_plans = true;
   KL_RETURN_IF_ERROR(previous.VisitObjects([&](uint32_t /*group*/, const v1::StoredObject& object) {
     if (store::GetObjectKind(object.name()) == ObjectKind::kPlan &&
@@ -224,7 +238,7 @@ absl::StatusOr<bool> IsCompleteWithSharedRanges(const BackupDirectory& directory
     return absl::OkStatus();
   }));
   KL_ASSIGN_OR_RETURN(const auto missing, next.ListMissingObjects());
-  KL_ASSIGN_OR_RETURN(const auto losses, FindLosses(directory, next, shared_ranges));
+  KL_ASSIGN_OR_RETURN(const auto losses, FindLosses(directory, next, shared_pages));
   return has_all_plans && missing.empty() && losses.empty();
 }
 
@@ -263,19 +277,20 @@ absl::StatusOr<std::optional<v1::BackupIndex>> TryBackUpCluster(
                                             {index.groups().begin(), index.groups().end()}));
   Runtime& runtime = connection->GetRuntime();
   BackupWriter writer(*connection, directory, IsAnything);
-  JobRanges shared_ranges = may_share_ranges ? ListShareableRanges(directory, shard) : JobRanges();
+  ShareableRanges ranges;
+  if (may_share_ranges) ranges = ListShareableRanges(directory, shard);
   KL_ASSIGN_OR_RETURN(
-      shared_ranges,
-      RunOnLoop(runtime, SelectUnchangedRanges(connection->GetStores(), shared_ranges)));
+      ranges.jobs, RunOnLoop(runtime, SelectUnchangedRanges(connection->GetStores(), ranges.jobs)));
   KL_ASSIGN_OR_RETURN(const v1::GetShardResponse last_shard,
-                      CopyStores(cluster, shard, shared_ranges, runtime, writer));
+                      CopyStores(cluster, shard, ranges, runtime, writer));
   KL_RETURN_IF_ERROR(CheckSameLocations(first_shard, last_shard));
 
   index.MergeFrom(writer.GetIndex());
+  const PageDigests& shared_pages = writer.GetSharedPages();
   KL_ASSIGN_OR_RETURN(const auto backup,
-                      BackupContents::Load(directory, OmitPages(index, shared_ranges)));
-  if (!shared_ranges.empty() &&
-      !IsCompleteWithSharedRanges(directory, backup, shared_ranges).value_or(false)) {
+                      BackupContents::Load(directory, OmitPages(index, shared_pages)));
+  if (!shared_pages.empty() &&
+      !IsCompleteWithSharedRanges(directory, backup, ranges.jobs, shared_pages).value_or(false)) {
     writer.RemoveNewContent();
     return std::nullopt;
   }
@@ -285,12 +300,19 @@ absl::StatusOr<std::optional<v1::BackupIndex>> TryBackUpCluster(
     writer.RemoveNewContent();
     return status;
   }
-  if (shared_ranges.empty()) {
+  if (shared_pages.empty()) {
     KL_ASSIGN_OR_RETURN(const auto losses, FindLosses(directory, backup));
     index.mutable_losses()->Add(losses.begin(), losses.end());
   }
   KL_ASSIGN_OR_RETURN(*index.mutable_snapshot_id(), directory.AddSnapshot(index));
   directory.RemoveDamageMark();
+  // The stores cache these digests, so the next backup's cost depends only on its own changes.
+  JobRanges copied_ranges;
+  absl::c_copy_if(
+      index.job_ranges(), std::back_inserter(copied_ranges),
+      [&](const v1::JobRange& range) { return !shared_pages.contains(range.page_digests(0)); });
+  RunOnLoop(runtime, SelectUnchangedRanges(connection->GetStores(), std::move(copied_ranges)))
+      .IgnoreError();
   return index;
 }
 

@@ -24,10 +24,10 @@ std::string FindMissedSuccessor(const store::ScanResult& scan);
 absl::Status CheckSameStores(const ClusterDirectory& directory, const v1::BackupIndex& index);
 
 // Adds a snapshot of a running cluster to `output_directory`, and removes nothing. Objects that it
-// already has are not transferred again, and unchanged ranges of jobs are not read (job_ranges.h).
-// Fails with FAILED_PRECONDITION if the cluster does not descend from the newest snapshot there,
-// and with DATA_LOSS if the stores lack an object that a record refers to. The result's `losses`
-// name what else the stores have lost.
+// already has are not transferred again, and unchanged ranges of jobs and audit blocks are not
+// read. Fails with FAILED_PRECONDITION if the cluster does not descend from the newest snapshot
+// there, and with DATA_LOSS if the stores lack an object that a record refers to. The result's
+// `losses` name what else the stores have lost.
 absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
                                               const std::filesystem::path& output_directory);
 

@@ -8,8 +8,8 @@
 #include "base/status.h"
 #include "deployment/backup/backup.h"
 #include "deployment/backup/backup_contents.h"
-#include "deployment/backup/job_ranges.h"
 #include "deployment/backup/restore_stores.h"
+#include "deployment/backup/shared_pages.h"
 
 namespace keylease::deployment {
 namespace {
@@ -86,8 +86,11 @@ absl::Status CheckDescendsFromSnapshots(const ClusterClient& cluster,
     KL_RETURN_IF_ERROR(index.status());
     KL_RETURN_IF_ERROR(CheckSameStores(cluster.GetDirectory(), *index));
     KL_RETURN_IF_ERROR(CheckSameCluster(*index, next));
-    const absl::StatusOr<BackupContents> previous = BackupContents::Load(
-        directory, OmitPages(*index, {index->job_ranges().begin(), index->job_ranges().end()}));
+    PageDigests range_pages;
+    AddPageDigests(index->job_ranges(), range_pages);
+    AddPageDigests(index->audit_ranges(), range_pages);
+    const absl::StatusOr<BackupContents> previous =
+        BackupContents::Load(directory, OmitPages(*index, range_pages));
     if (HasErrorCode(previous.status(), ErrorCode::kDataLoss)) continue;
     KL_RETURN_IF_ERROR(previous.status());
     KL_ASSIGN_OR_RETURN(const auto restores,

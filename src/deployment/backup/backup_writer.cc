@@ -21,6 +21,8 @@ constexpr int kMaxAttemptCount = 20;
 constexpr size_t kMaxConcurrentRangeCount = 2;
 // A JobRange with fewer objects and tombstones is copied again, together with its neighbors.
 constexpr uint64_t kMinSharedEntryCount = 250;
+// A full block has about 10 kB. An AuditRange with fewer than half as many is copied again.
+constexpr size_t kAuditRangeBlockCount = 32;
 
 bool IsResult(ObjectKind kind) { return kind == ObjectKind::kResult; }
 bool IsKey(ObjectKind kind) { return kind == ObjectKind::kKey; }
@@ -62,9 +64,55 @@ std::string FindMissedSuccessor(const store::ScanResult& scan) {
   return missed_name;
 }
 
-Task<absl::Status> BackupWriter::AddRanges(NameRanges ranges, KindFilter is_selected) {
-  KL_CO_ASSIGN_OR_RETURN(Pass pass, co_await RunPass(std::move(ranges), is_selected));
-  AddPass(pass);
+// A block is replaced by a greater name, so each range is compared or copied after its predecessor.
+Task<absl::Status> BackupWriter::AddAuditLog(NameRange names, AuditRanges previous_ranges) {
+  for (const v1::AuditRange& range : previous_ranges) {
+    // The first comparison only lets changed ranges be divided again together with their neighbors.
+    KL_CO_ASSIGN_OR_RETURN(bool is_unchanged, co_await IsUnchanged(range));
+    if (is_unchanged && names.first < range.begin()) {
+      const NameRange gap = {std::exchange(names.first, range.begin()), range.begin()};
+      KL_CO_RETURN_IF_ERROR(co_await CopyAuditBlocks(gap));
+      KL_CO_ASSIGN_OR_RETURN(is_unchanged, co_await IsUnchanged(range));
+    }
+    if (!is_unchanged) continue;
+    names.first = range.end();
+    AddPages(range, total_.index);
+    *total_.index.add_audit_ranges() = range;
+    shared_pages_.insert(range.page_digests().begin(), range.page_digests().end());
+  }
+  co_return co_await CopyAuditBlocks(std::move(names));
+}
+
+Task<absl::StatusOr<bool>> BackupWriter::IsUnchanged(const v1::AuditRange& range) {
+  for (const uint32_t group : stores_.GetGroupIndexes()) {
+    if (!range.digests().contains(group)) co_return false;
+    KL_CO_ASSIGN_OR_RETURN(const std::string digest,
+                           co_await stores_.GetRangeDigest(group, range.begin(), range.end()));
+    if (digest != range.digests().at(group)) co_return false;
+  }
+  co_return true;
+}
+
+Task<absl::Status> BackupWriter::CopyAuditBlocks(NameRange names) {
+  while (names.first < names.second) {
+    NameRange bounds = names;
+    for (const uint32_t group : stores_.GetGroupIndexes()) {
+      KL_CO_ASSIGN_OR_RETURN(
+          const store::ScanResult page,
+          co_await stores_.Scan(group, bounds.first, bounds.second, kAuditRangeBlockCount));
+      bounds.second = page.end;
+    }
+    const NameRanges ranges = {bounds};
+    KL_CO_ASSIGN_OR_RETURN(Pass pass, co_await RunPass(ranges, IsDefinition, bounds));
+    AddPass(pass);
+    names.first = bounds.second;
+    if (pass.index.object_count() < kAuditRangeBlockCount / 2) continue;
+    v1::AuditRange& range = *total_.index.add_audit_ranges();
+    range.set_begin(bounds.first);
+    range.set_end(bounds.second);
+    *range.mutable_digests() = ComputeDigests(pass);
+    AddPages(pass.index, range);
+  }
   co_return absl::OkStatus();
 }
 
@@ -86,6 +134,7 @@ Task<absl::Status> BackupWriter::FinishJobs(const JobRanges& shared_ranges) {
     AddJobRange(range);
   }
   for (const v1::JobRange& range : shared_ranges) AddJobRange(range);
+  AddPageDigests(shared_ranges, shared_pages_);
   co_return absl::OkStatus();
 }
 
@@ -162,18 +211,23 @@ Task<absl::Status> BackupWriter::CopyJobs(v1::JobRange& range) {
   co_return absl::OkStatus();
 }
 
-Task<absl::StatusOr<google::protobuf::Map<uint32_t, std::string>>> BackupWriter::CopyPart(
-    v1::JobRange& range, NameRange names, KindFilter is_selected) {
+Task<absl::StatusOr<BackupWriter::GroupDigests>> BackupWriter::CopyPart(v1::JobRange& range,
+                                                                        NameRange names,
+                                                                        KindFilter is_selected) {
   const NameRanges ranges = {names};
   KL_CO_ASSIGN_OR_RETURN(Pass pass, co_await RunPass(ranges, is_selected, names));
   AddPages(pass.index, range);
   range.set_tombstone_count(range.tombstone_count() + pass.tombstone_count);
-  google::protobuf::Map<uint32_t, std::string> digests;
+  co_return ComputeDigests(pass);
+}
+
+BackupWriter::GroupDigests BackupWriter::ComputeDigests(Pass& pass) const {
+  GroupDigests digests;
   for (const uint32_t group : stores_.GetGroupIndexes()) {
-    digests[group] = store::ComputeRangeDigest(names.first, names.second,
+    digests[group] = store::ComputeRangeDigest(pass.bounds->first, pass.bounds->second,
                                                std::move(pass.listings_by_group[group]));
   }
-  co_return digests;
+  return digests;
 }
 
 Task<absl::StatusOr<BackupWriter::Pass>> BackupWriter::RunPass(NameRanges ranges,
@@ -205,14 +259,16 @@ Task<absl::StatusOr<std::string>> BackupWriter::CopyPage(uint32_t group, store::
   v1::BackupPage page;
   page.set_group(group);
   if (pass.is_selected == IsDefinition) scan.end = FindMissedSuccessor(scan);
+  // The whole tombstone at the start of a tenant's audit log shows which events have expired.
+  const bool clips_tombstones = pass.bounds && pass.is_selected != IsDefinition;
   for (const auto& [begin, end] : scan.tombstones) {
     // The definitions' ranges include the jobs of a tenant that is newer than the backup.
     if (IsDefinition(store::GetObjectKind(begin))) {
       pass.tombstone_hash += absl::Hash<NameRange>()({begin, end});
     }
     v1::NameRange& tombstone = *page.add_tombstones();
-    tombstone.set_begin(pass.bounds ? std::max(begin, pass.bounds->first) : begin);
-    tombstone.set_end(pass.bounds ? std::min(end, pass.bounds->second) : end);
+    tombstone.set_begin(clips_tombstones ? std::max(begin, pass.bounds->first) : begin);
+    tombstone.set_end(clips_tombstones ? std::min(end, pass.bounds->second) : end);
   }
   std::vector<Task<absl::Status>> copies;
   uint64_t max_size = 0;

@@ -8,6 +8,7 @@
 
 #include "deployment/backup/backup_directory.h"
 #include "deployment/backup/job_ranges.h"
+#include "deployment/backup/shared_pages.h"
 #include "deployment/store_connection.h"
 #include "keylease/v1/coordinator.pb.h"
 #include "store/client/object_kind.h"
@@ -16,6 +17,7 @@
 namespace keylease::deployment {
 
 using NameRanges = std::vector<NameRange>;
+using AuditRanges = std::vector<v1::AuditRange>;
 using KindFilter = bool (*)(store::ObjectKind kind);
 
 bool IsJobRecord(store::ObjectKind kind);
@@ -32,7 +34,8 @@ class BackupWriter {
         directory_(directory),
         needs_content_(needs_content) {}
 
-  Task<absl::Status> AddRanges(NameRanges ranges, KindFilter is_selected);
+  // Copies the blocks in `names`, except those of the unchanged `previous_ranges`.
+  Task<absl::Status> AddAuditLog(NameRange names, AuditRanges previous_ranges);
 
   // Copies the records and results of `tenants`, except those of `shared_ranges`.
   Task<absl::Status> AddJobs(std::vector<v1::TenantRecord> tenants, const JobRanges& shared_ranges);
@@ -52,8 +55,12 @@ class BackupWriter {
 
   // Has the fields of the index that depend on the objects.
   const v1::BackupIndex& GetIndex() const { return total_.index; }
+  // Those of its pages that it has taken from the previous snapshot.
+  const PageDigests& GetSharedPages() const { return shared_pages_; }
 
  private:
+  using GroupDigests = google::protobuf::Map<uint32_t, std::string>;
+
   // One scan of some ranges in every group.
   struct Pass {
     // All tombstones are copied.
@@ -63,12 +70,13 @@ class BackupWriter {
     // The sum of the tombstones' hashes, which changes with the deletion of any definition.
     size_t tombstone_hash = 0;
     uint64_t tombstone_count = 0;
-    // Only for a part of a JobRange, whose pages must not depend on any name outside it.
+    // Only for an AuditRange, and for a part of a JobRange. The pages of the latter must not depend
+    // on any name outside it.
     std::optional<NameRange> bounds;
     std::map<uint32_t, store::RangeListing> listings_by_group;
   };
 
-  // Each argument is a BackupIndex or a JobRange.
+  // Each argument is a BackupIndex, a JobRange or an AuditRange.
   static void AddPages(const auto& part, auto& total) {
     total.mutable_page_digests()->MergeFrom(part.page_digests());
     total.set_object_count(total.object_count() + part.object_count());
@@ -82,8 +90,16 @@ class BackupWriter {
   Task<absl::Status> CopyJobs(v1::JobRange& range);
 
   // Returns the digests of what it has added to `range`, by group.
-  Task<absl::StatusOr<google::protobuf::Map<uint32_t, std::string>>> CopyPart(
-      v1::JobRange& range, NameRange names, KindFilter is_selected);
+  Task<absl::StatusOr<GroupDigests>> CopyPart(v1::JobRange& range, NameRange names,
+                                              KindFilter is_selected);
+
+  // Consumes the listings of `pass`, which must have bounds.
+  GroupDigests ComputeDigests(Pass& pass) const;
+
+  Task<absl::StatusOr<bool>> IsUnchanged(const v1::AuditRange& range);
+
+  // Adds them in ranges of about kAuditRangeBlockCount.
+  Task<absl::Status> CopyAuditBlocks(NameRange names);
 
   Task<absl::StatusOr<Pass>> RunPass(NameRanges ranges, KindFilter is_selected,
                                      std::optional<NameRange> bounds = {});
@@ -114,6 +130,7 @@ class BackupWriter {
   absl::flat_hash_set<std::string> refused_names_;
   std::vector<std::string> new_digests_;
   JobRanges job_ranges_;
+  PageDigests shared_pages_;
   Pass total_{};
 };
 

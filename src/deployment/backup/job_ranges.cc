@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "absl/container/flat_hash_set.h"
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "runtime/combinators.h"
@@ -102,17 +101,6 @@ Task<absl::StatusOr<JobRanges>> DivideOtherJobs(store::ObjectStore& stores, v1::
   gap.clear_end_job_id();
   KL_CO_RETURN_IF_ERROR(co_await DivideRange(stores, tenant, gap, ranges));
   co_return ranges;
-}
-
-v1::BackupIndex OmitPages(v1::BackupIndex index, const JobRanges& ranges) {
-  absl::flat_hash_set<std::string> omitted_digests;
-  for (const v1::JobRange& range : ranges) {
-    omitted_digests.insert(range.page_digests().begin(), range.page_digests().end());
-  }
-  for (const std::string& digest : std::exchange(*index.mutable_page_digests(), {})) {
-    if (!omitted_digests.contains(digest)) index.add_page_digests(digest);
-  }
-  return index;
 }
 
 }  // namespace keylease::deployment

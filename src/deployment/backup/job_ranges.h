@@ -27,7 +27,4 @@ Task<absl::StatusOr<JobRanges>> SelectUnchangedRanges(store::ObjectStore& stores
 Task<absl::StatusOr<JobRanges>> DivideOtherJobs(store::ObjectStore& stores, v1::TenantRecord tenant,
                                                 const JobRanges& unchanged_ranges);
 
-// Returns `index` without the pages of `ranges`.
-v1::BackupIndex OmitPages(v1::BackupIndex index, const JobRanges& ranges);
-
 }  // namespace keylease::deployment

@@ -161,10 +161,10 @@ class SnapshotComparison {
 // Returns nothing for a snapshot without its index or a page, which cannot be restored.
 absl::StatusOr<std::optional<BackupContents>> LoadIfIntact(const BackupDirectory& directory,
                                                            const std::string& snapshot_id,
-                                                           const JobRanges& omitted_ranges) {
+                                                           const PageDigests& omitted_pages) {
   absl::StatusOr<v1::BackupIndex> index = directory.ReadIndex(snapshot_id);
   absl::StatusOr<BackupContents> contents =
-      index.ok() ? BackupContents::Load(directory, OmitPages(*std::move(index), omitted_ranges))
+      index.ok() ? BackupContents::Load(directory, OmitPages(*std::move(index), omitted_pages))
                  : index.status();
   if (HasErrorCode(contents.status(), ErrorCode::kDataLoss)) return std::nullopt;
   KL_RETURN_IF_ERROR(contents.status());
@@ -175,7 +175,7 @@ absl::StatusOr<std::optional<BackupContents>> LoadIfIntact(const BackupDirectory
 
 absl::StatusOr<std::vector<v1::SnapshotLoss>> FindLosses(const BackupDirectory& directory,
                                                          const BackupContents& next,
-                                                         const JobRanges& shared_ranges) {
+                                                         const PageDigests& shared_pages) {
   KL_ASSIGN_OR_RETURN(std::vector<std::string> ids, directory.ListSnapshots());
   std::ranges::reverse(ids);
   std::vector<v1::SnapshotLoss> losses;
@@ -186,7 +186,7 @@ absl::StatusOr<std::vector<v1::SnapshotLoss>> FindLosses(const BackupDirectory& 
         std::ranges::count(newest->losses(), id, &v1::SnapshotLoss::snapshot_id) == 0) {
       continue;
     }
-    KL_ASSIGN_OR_RETURN(const auto earlier, LoadIfIntact(directory, id, shared_ranges));
+    KL_ASSIGN_OR_RETURN(const auto earlier, LoadIfIntact(directory, id, shared_pages));
     if (!earlier && is_repeated) {
       // The operator may still repair its files.
       losses.push_back(*std::ranges::find(newest->losses(), id, &v1::SnapshotLoss::snapshot_id));

@@ -7,16 +7,16 @@
 
 #include "absl/status/statusor.h"
 #include "deployment/backup/backup_contents.h"
-#include "deployment/backup/job_ranges.h"
+#include "deployment/backup/shared_pages.h"
 
 namespace keylease::deployment {
 
 // Returns BackupIndex.losses for `next`, which is not yet in `directory`. It compares `next` with
 // the newest intact snapshot, and with those that the losses of that snapshot name. `next`
-// omits the pages of `shared_ranges`, which the newest snapshot has too.
+// omits `shared_pages`, which the newest snapshot has too.
 absl::StatusOr<std::vector<v1::SnapshotLoss>> FindLosses(const BackupDirectory& directory,
                                                          const BackupContents& next,
-                                                         const JobRanges& shared_ranges = {});
+                                                         const PageDigests& shared_pages = {});
 
 // Removes the losses that the operator has accepted by removing their snapshot from `directory`.
 absl::Status RemoveAcceptedLosses(const BackupDirectory& directory, v1::BackupIndex& index);

@@ -91,6 +91,7 @@ absl::Status IndexBatch::Commit() {
   // Only cursors can be lost without harm.
   const bool must_sync = has_log_entry || !changed_objects_.empty();
   KL_RETURN_IF_ERROR(index_.RecordFailure(index_.database_->Write(mutations_, must_sync)));
+  index_.range_digests_.Invalidate(log_entry_);
   index_.recent_changes_.AddChanges(log_entry_);
   index_.last_sequence_ = last_sequence;
   return absl::OkStatus();

@@ -11,6 +11,7 @@
 #include "keylease/v1/store.pb.h"
 #include "store/client/protocol.h"
 #include "store/disk/disk.h"
+#include "store/disk/range_digest_cache.h"
 #include "store/disk/recent_changes.h"
 
 namespace keylease::store {
@@ -86,6 +87,8 @@ class ObjectIndex {
   absl::StatusOr<std::vector<std::string>> ListNamesWithoutContent(std::string_view begin,
                                                                    size_t limit) const;
 
+  RangeDigestCache& GetRangeDigestCache() const { return range_digests_; }
+
   // These three do not block.
   const RecentChanges& GetRecentChanges() const { return recent_changes_; }
   v1::LogPosition GetLogHead() const;
@@ -149,6 +152,7 @@ class ObjectIndex {
   std::unique_ptr<Database> database_;
   uint64_t incarnation_ = 0;
   RecentChanges recent_changes_;
+  mutable RangeDigestCache range_digests_;
   std::atomic<uint64_t> last_sequence_ = 0;
 
   mutable absl::Mutex mutex_;

@@ -74,13 +74,13 @@ absl::Status ValidateWrite(const v1::WriteRequest& request, size_t payload_size)
                                change_count, kMaxChangeCount, content_size, payload_size));
 }
 
-absl::StatusOr<v1::StorePage> HashRange(const ObjectIndex& index, const v1::NameRange& range) {
+// Returns the empty string for a range that is too large.
+absl::StatusOr<std::string> HashRange(const ObjectIndex& index, const v1::NameRange& range) {
   constexpr int kMaxPageCount = 100;
-  v1::StorePage response;
   RangeListing listing;
   v1::NameRange rest = range;
   for (int page_count = 0; rest.begin() < rest.end(); ++page_count) {
-    if (page_count == kMaxPageCount) return response;
+    if (page_count == kMaxPageCount) return "";
     KL_ASSIGN_OR_RETURN(IndexPage page, index.Scan(rest, kMaxListLimit));
     for (auto& [name, entry] : page.objects) {
       listing.objects.emplace_back(std::move(name), std::move(*entry.mutable_digest()));
@@ -90,17 +90,21 @@ absl::StatusOr<v1::StorePage> HashRange(const ObjectIndex& index, const v1::Name
     }
     rest.set_begin(page.end);
   }
-  response.set_range_digest(ComputeRangeDigest(range.begin(), range.end(), std::move(listing)));
-  return response;
+  return ComputeRangeDigest(range.begin(), range.end(), std::move(listing));
 }
 
 absl::StatusOr<v1::StorePage> ScanObjects(LocalStore& store, const v1::ScanRequest& request,
                                           const RefusalBounds& bounds) {
   KL_RETURN_IF_ERROR(ValidateListLimit(request.limit()));
-  if (request.is_digest_only()) return HashRange(store.GetIndex(), request.range());
-  KL_ASSIGN_OR_RETURN(IndexPage index_page,
-                      store.GetIndex().Scan(request.range(), request.limit()));
+  const ObjectIndex& index = store.GetIndex();
   v1::StorePage page;
+  if (request.is_digest_only()) {
+    const auto hash_range = [&] { return HashRange(index, request.range()); };
+    KL_ASSIGN_OR_RETURN(*page.mutable_range_digest(),
+                        index.GetRangeDigestCache().GetDigest(request.range(), hash_range));
+    return page;
+  }
+  KL_ASSIGN_OR_RETURN(IndexPage index_page, index.Scan(request.range(), request.limit()));
   page.set_end(std::move(index_page.end));
   for (v1::NameRange& tombstone : index_page.tombstones) {
     *page.add_tombstones() = std::move(tombstone);

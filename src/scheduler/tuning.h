@@ -52,9 +52,10 @@ struct Tuning {
   // The tasks of a worker that stops making progress also run elsewhere.
   bool hedging = true;
   // "least-loaded", or "store", which gains 9 to 13% for the baselines with whole keys and
-  // nothing for `schedule`.
+  // nothing for `schedule`. So it is off, and is only for those baselines.
   KeySourceChoice key_source = KeySourceChoice::kLeastLoaded;
-  // "split" or "stream". Streaming needs one worker only, but fetches the keys for every job.
+  // "split" or "stream". Streaming needs one worker only. It is off because it fetches the keys for
+  // every job, which made p99 three times as long. Select it only to compare the two.
   OversizedJobMode oversized = OversizedJobMode::kSplit;
 
   // "worker.key_storage", which decides how many keys fit a budget. Under kAuto the scheduler

@@ -294,7 +294,8 @@ TEST_P(KernelsTest, LongestSumOfProductsDoesNotOverflow) {
 
 TEST_P(KernelsTest, CyclicProductMatchesDefinition) {
   SelectDegree(4 * kCyclicTileSize);
-  for (const auto& [term_count, sum_count] : {std::pair<size_t, size_t>{2, 2}, {7, 4}, {32, 32}}) {
+  for (const auto& [term_count, sum_count] :
+       {std::pair<size_t, size_t>{2, 2}, {7, 4}, {8, 8}, {16, 14}, {32, 32}}) {
     std::vector<Residues> limbs(3 * term_count);
     std::ranges::generate(limbs, [&] { return SampleResidues(); });
     // The largest sum.

@@ -6,9 +6,9 @@
 
 #include <algorithm>
 #include <bitset>
-#include <deque>
 #include <optional>
 
+#include "absl/container/inlined_vector.h"
 #include "ckks/evaluator/limb_operations.h"
 #include "ckks/kernels/prefetch_list.h"
 #include "ckks/keys/seed_expander.h"
@@ -19,6 +19,10 @@ namespace keylease::ckks {
 namespace {
 
 using Rotation = SwitchSchedule::Rotation;
+
+// A worker's threads share one arena, and a small switch takes only microseconds per prime.
+template <typename Element>
+using SmallVector = absl::InlinedVector<Element, 4>;
 
 // With one key, the digits that are transformed before they are multiplied.
 constexpr size_t kMaxGroupSize = 8;
@@ -38,6 +42,8 @@ Rotation MakeRotation(const BoundKey* key, const Parameters& parameters) {
   return rotation;
 }
 
+bool IsShared(const Rotation& rotation) { return rotation.uses.size() > 1; }
+
 // Runs one task on one prime.
 class LimbSwitcher {
  public:
@@ -56,6 +62,9 @@ class LimbSwitcher {
                                    decomposition.GetSplit().basis, prime_index)) {}
 
   void Run() {
+    const std::span<const Rotation> rotations = task_.schedule->GetRotations();
+    targets_.reserve(task_.sums.size() + std::ranges::count_if(rotations, IsShared));
+    products_.reserve(rotations.size());
     for (Ciphertext& sum : task_.sums) {
       Target& target = targets_.emplace_back();
       for (size_t half = 0; half < 2; ++half) {
@@ -63,7 +72,7 @@ class LimbSwitcher {
       }
       if (task_.accumulates) target.written_tiles.set();
     }
-    for (const Rotation& rotation : task_.schedule->GetRotations()) AddProduct(rotation);
+    for (const Rotation& rotation : rotations) AddProduct(rotation);
     if (!products_.empty()) {
       do {
         SelectNextGroup();
@@ -91,7 +100,7 @@ class LimbSwitcher {
     bool is_key_packed = false;
     size_t key_tile_bytes = 0;
     // By term of the current group, and half. The second half of a seeded key is null.
-    std::vector<std::array<const uint8_t*, 2>> key_limbs;
+    SmallVector<std::array<const uint8_t*, 2>> key_limbs;
     // For a seeded key.
     std::optional<SeedExpander> expander;
   };
@@ -103,7 +112,7 @@ class LimbSwitcher {
     const BoundKey* const key = rotation.key;
     if (key == nullptr && lift_factor_ == 0) return;
     Product& product = products_.emplace_back(Product{&rotation});
-    if (rotation.uses.size() > 1) {
+    if (IsShared(rotation)) {
       product.target = &targets_.emplace_back(Target{{AllocateLimb(), AllocateLimb()}});
     } else {
       const auto [sum_index, plaintext] = rotation.uses.front();
@@ -335,9 +344,9 @@ class LimbSwitcher {
 
   // Adds each rotation with several uses to their sums. A sum that nothing has written is zero.
   void AccumulateSharedProducts() {
-    std::vector<std::vector<ProductTerm>> terms(task_.sums.size());
+    SmallVector<std::vector<ProductTerm>> terms(task_.sums.size());
     for (const Product& product : products_) {
-      if (product.rotation->uses.size() == 1) continue;
+      if (!IsShared(*product.rotation)) continue;
       const auto [first, second] = product.target->limbs;
       for (const auto [sum_index, plaintext] : product.rotation->uses) {
         if (plaintext == nullptr) {
@@ -348,7 +357,8 @@ class LimbSwitcher {
         }
       }
     }
-    for (size_t begin = 0; begin < degree_ / 2; begin += tile_size_ / 2) {
+    for (size_t begin = 0; targets_.size() > terms.size() && begin < degree_ / 2;
+         begin += tile_size_ / 2) {
       for (size_t index = 0; index < terms.size(); ++index) {
         SumManyProducts(kernels_, terms[index], targets_[index].limbs,
                         targets_[index].written_tiles.any(), begin, begin + tile_size_ / 2);
@@ -374,28 +384,28 @@ class LimbSwitcher {
   PrefetchList prefetch_list_;
   // Consecutive products often add to one tile, which is then cached.
   const uint64_t* last_listed_output_ = nullptr;
-  std::vector<Block> scratch_;
-  // The sums come first.
-  std::deque<Target> targets_;
-  std::vector<Product> products_;
+  SmallVector<Block> scratch_;
+  // The sums come first. Run reserves its capacity, because products point into it.
+  SmallVector<Target> targets_;
+  SmallVector<Product> products_;
   size_t key_count_ = 0;
   bool has_unswitched_product_ = false;
 
   // The current tile of the task's polynomials, lazy and lifted, or null.
   std::array<const uint64_t*, 2> addend_tiles_{};
   const uint64_t* switched_tile_ = nullptr;
-  std::vector<Block> input_tiles_;
+  SmallVector<Block> input_tiles_;
 
   // The digits that are being multiplied.
   size_t started_group_count_ = 0;
   size_t group_begin_ = 0;
   size_t group_end_ = 0;
   // By term of the group.
-  std::vector<size_t> key_digit_indices_;
-  std::vector<DigitTerm> digit_terms_;
-  std::vector<Block> uniform_tiles_;
+  SmallVector<size_t> key_digit_indices_;
+  SmallVector<DigitTerm> digit_terms_;
+  SmallVector<Block> uniform_tiles_;
   // The NTTs of the group's digits modulo this prime, except for the digit that has the prime.
-  std::vector<uint64_t*> transforms_;
+  SmallVector<uint64_t*> transforms_;
   size_t transform_count_ = 0;
 };
 

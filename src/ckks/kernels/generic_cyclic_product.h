@@ -14,21 +14,28 @@ namespace keylease::ckks {
 template <typename Arithmetic>
 class GenericCyclicProduct {
  public:
-  GenericCyclicProduct(const Arithmetic& arithmetic, const CyclicProduct& product,
+  GenericCyclicProduct(const Arithmetic& arithmetic, uint64_t prime, const CyclicProduct& product,
                        size_t ring_degree)
       : arithmetic_(arithmetic),
+        half_(Arithmetic::Broadcast(prime / 2 + 1)),
         product_(product),
         ring_degree_(ring_degree),
         row_size_(GetCyclicRowSize(product.term_count)) {}
 
   [[gnu::flatten]] void Run() const {
+    const size_t count = product_.term_count;
     ByteRange ranges[5 * kMaxCyclicTermCount];
     for (size_t begin = 0; begin < ring_degree_; begin += kCyclicTileSize) {
       GatherTile(begin);
       const size_t next = begin + kCyclicTileSize;
       PrefetchQueue prefetch(ranges, next < ring_degree_ ? ListRanges(next, ranges) : 0,
                              kCyclicTileSize * product_.sum_count);
-      for (size_t vector = 0; vector < kVectorCount; ++vector) SumRow(GetRow(vector), prefetch);
+      for (size_t vector = 0; vector < kVectorCount; ++vector) {
+        Vector* const row = GetRow(vector);
+        IsHalved()
+            ? SumHalvedRow(row, prefetch)
+            : SumTerms(row, row + 2 * count, count, product_.sum_count, row + 4 * count, prefetch);
+      }
       ScatterTile(begin);
     }
   }
@@ -90,29 +97,68 @@ class GenericCyclicProduct {
     return range_count;
   }
 
-  // Two sums of two polynomials at a time hide the latency of the accumulators.
-  void SumRow(Vector* row, PrefetchQueue& prefetch) const {
+  // Without an integer multiplier, products cost enough to pay for this.
+  bool IsHalved() const {
+    return Arithmetic::kIsSigned && product_.sum_count == product_.term_count &&
+           product_.term_count % 4 == 0 && product_.term_count >= 8;
+  }
+
+  // Sums t and t + h, for half the term count h, are the sum and the difference of two products of
+  // h terms: one of the sums of terms j and j + h, and one of their differences, both halved.
+  void SumHalvedRow(Vector* row, PrefetchQueue& prefetch) const {
     const Arithmetic arithmetic = arithmetic_;
     const size_t count = product_.term_count;
+    const size_t half_count = count / 2;
+    const auto add_and_subtract = [&](Vector* vectors, size_t distance) {
+      for (size_t index = 0; index < distance; ++index) {
+        const Vector lower = vectors[index];
+        vectors[index] = arithmetic.Add(lower, vectors[index + distance]);
+        vectors[index + distance] = arithmetic.Subtract(lower, vectors[index + distance]);
+      }
+    };
+    const Vector zero = Arithmetic::Broadcast(0);
+    Vector* const factors = row + 2 * count;
+    for (size_t index = 0; index < half_count; ++index) {
+      const Vector lower = factors[index];
+      const Vector sum = arithmetic.NormalizeProduct(
+          arithmetic.Multiply(arithmetic.Add(lower, factors[index + half_count]), half_));
+      const Vector difference = arithmetic.Subtract(lower, sum);
+      factors[index] = factors[index + half_count] = sum;
+      factors[count + index] = difference;
+      factors[count + half_count + index] = arithmetic.Subtract(zero, difference);
+    }
+    add_and_subtract(row, count);
+    Vector* const sums = row + 4 * count;
+    for (const size_t offset : {size_t{0}, count}) {
+      SumTerms(row + offset, factors + offset, half_count, half_count, sums + offset, prefetch);
+    }
+    add_and_subtract(sums, count);
+  }
+
+  // Two sums of two polynomials at a time hide the latency of the accumulators.
+  void SumTerms(const Vector* operands, const Vector* factors, size_t term_count, size_t sum_count,
+                Vector* results, PrefetchQueue& prefetch) const {
+    const Arithmetic arithmetic = arithmetic_;
     const size_t burst_count = prefetch.GetBurstCount(2 * kLaneCount);
-    for (size_t first = 0; first < product_.sum_count; first += 2) {
+    for (size_t first = 0; first < sum_count; first += 2) {
       prefetch.Advance(burst_count);
-      const Vector* const factors = row + 2 * count + first;
       typename Arithmetic::Accumulator sums[2][2];
       StartSums(arithmetic, sums);
-      ForEachTerm(arithmetic, count, sums, [&](size_t term) {
+      ForEachTerm(arithmetic, term_count, sums, [&](size_t term) {
         Unroll<4>([&](auto index) {
-          arithmetic.AddProduct(row[2 * term + index % 2], factors[term + index / 2],
+          arithmetic.AddProduct(operands[2 * term + index % 2], factors[first + term + index / 2],
                                 sums[index / 2][index % 2]);
         });
       });
       Unroll<4>([&](auto index) {
-        row[4 * count + 2 * first + index] = arithmetic.Reduce(sums[index / 2][index % 2]);
+        results[2 * first + index] = arithmetic.Reduce(sums[index / 2][index % 2]);
       });
     }
   }
 
   const Arithmetic arithmetic_;
+  // The inverse of 2.
+  const Vector half_;
   const CyclicProduct product_;
   const size_t ring_degree_;
   const size_t row_size_;

@@ -31,8 +31,9 @@ class PipelinedNtt {
   void FinishForward(const uint64_t* input, Blocks blocks, Reduction reduction, uint64_t* output,
                      PrefetchQueue& prefetch) const {
     for (bool is_first = true; blocks.block_size > kPairSize; is_first = false) {
-      is_first || blocks.block_size <= 4 * kPairSize ? RunForwardPass<true>(input, blocks, output)
-                                                     : RunForwardPass<false>(input, blocks, output);
+      is_first || blocks.block_size <= 4 * kPairSize
+          ? RunForwardPass<true>(input, blocks, output, prefetch)
+          : RunForwardPass<false>(input, blocks, output, prefetch);
       blocks.block_size /= 4;
       input = output;
     }
@@ -47,9 +48,11 @@ class PipelinedNtt {
 
   // Divides each block into four.
   template <bool Reduces>
-  void RunForwardPass(const uint64_t* input, const Blocks& blocks, uint64_t* output) const {
-    SelectStride(blocks,
-                 [&](auto stride) { RunForwardLoop<Reduces, stride>(input, blocks, output); });
+  void RunForwardPass(const uint64_t* input, const Blocks& blocks, uint64_t* output,
+                      PrefetchQueue& prefetch) const {
+    SelectStride(blocks, [&](auto stride) {
+      RunForwardLoop<Reduces, stride>(input, blocks, output, prefetch);
+    });
   }
 
   // Runs all inverse stages but the last two, depth first, so that most stay in the L1 cache.
@@ -112,6 +115,10 @@ class PipelinedNtt {
       return {Arithmetic::template LoadCyclic<1>(values + index),
               Arithmetic::template LoadCyclic<1>(quotients + index)};
     }
+    [[gnu::always_inline]] void Prefetch() const {
+      PrefetchLine(values);
+      PrefetchLine(quotients);
+    }
   };
 
   // Each step of a pass takes one vector from each quarter of a block. A positive `FixedStride` is
@@ -126,11 +133,18 @@ class PipelinedNtt {
       offset_ = index + 3 * (index & -stride_);
       nodes_ = ntt.GetNodes(node);
       children_ = ntt.GetNodes(2 * node);
+      grandchildren_ = ntt.GetNodes(4 * node);
+      great_grandchildren_ = ntt.GetNodes(8 * node);
     }
 
     Twiddle LoadTwiddle(size_t step) const { return nodes_.Load(GetBlock(step)); }
     Twiddle LoadChildTwiddle(size_t step, size_t child) const {
       return children_.Load(2 * GetBlock(step) + child);
+    }
+    // Those of the forward pass that follows.
+    void PrefetchNextTwiddles() const {
+      grandchildren_.Prefetch();
+      great_grandchildren_.Prefetch();
     }
     Vector Load(const uint64_t* limb, size_t step, size_t quarter) const {
       return Arithmetic::LoadLazy(GetAddress(limb, step, quarter));
@@ -156,6 +170,8 @@ class PipelinedNtt {
     size_t offset_;
     Nodes nodes_;
     Nodes children_;
+    Nodes grandchildren_;
+    Nodes great_grandchildren_;
   };
 
   // Each step of the leaves takes a pair of vectors.
@@ -179,6 +195,18 @@ class PipelinedNtt {
   static Pair AddAndSubtract(Pair pair) { return {pair.x + pair.y, pair.x - pair.y}; }
 
   Nodes GetNodes(size_t node) const { return {values_ + node, quotients_ + node}; }
+
+  // For a chunk of any forward loop. A tile has as many chunks as three passes of leaves.
+  static size_t GetBurstCount(const PrefetchQueue& prefetch) {
+    return prefetch.GetBurstCount(kPrefetchingPassCount * kChunkStepCount * kPairSize / 3 + 1);
+  }
+
+  // For the chunk of leaves from `node`.
+  [[gnu::always_inline]] void PrefetchLaneFactors(size_t node) const {
+    PrefetchLine(values_ + 2 * node);
+    PrefetchLine(values_ + 4 * node);
+    PrefetchLine(values_ + 4 * node + kCacheLineBytes / sizeof(uint64_t));
+  }
 
   // For the pair of vectors at `node`.
   template <size_t Count>
@@ -209,11 +237,15 @@ class PipelinedNtt {
 
   template <bool Reduces, size_t FixedStride>
   [[gnu::flatten, gnu::noinline]] void RunForwardLoop(const uint64_t* input, const Blocks blocks,
-                                                      uint64_t* output) const {
+                                                      uint64_t* output,
+                                                      PrefetchQueue& prefetch) const {
     using Chunk = PassChunk<FixedStride>;
     const PipelinedNtt ntt = *this;
     const Arithmetic& arithmetic = ntt.arithmetic_;
+    const size_t burst_count = GetBurstCount(prefetch);
     const auto multiply_upper_half = [&](const Chunk& chunk, size_t step) KL_INLINE {
+      if (step == 0) prefetch.Advance(burst_count);
+      if (step == 1 && FixedStride > 0) chunk.PrefetchNextTwiddles();
       const Twiddle twiddle = chunk.LoadTwiddle(step);
       return Pair{arithmetic.MultiplyTwiddle(chunk.Load(input, step, 2), twiddle),
                   arithmetic.MultiplyTwiddle(chunk.Load(input, step, 3), twiddle)};
@@ -250,10 +282,10 @@ class PipelinedNtt {
                                                         PrefetchQueue& prefetch) const {
     const PipelinedNtt ntt = *this;
     const Arithmetic& arithmetic = ntt.arithmetic_;
-    const size_t burst_count =
-        prefetch.GetBurstCount(kPrefetchingPassCount * kChunkStepCount * kPairSize);
+    const size_t burst_count = GetBurstCount(prefetch);
     const auto load = [&](LeafChunk chunk, size_t step) KL_INLINE {
       if (step == 0) prefetch.Advance(burst_count);
+      if (step == 1) ntt.PrefetchLaneFactors(chunk.node + kPrefetchDistance / kPairSize);
       const uint64_t* const source = limb + chunk.offset + step * kPairSize;
       Pair pair{Arithmetic::LoadLazy(source), Arithmetic::LoadLazy(source + kLaneCount)};
       if constexpr (SpansVectors)
@@ -298,6 +330,12 @@ class PipelinedNtt {
     const Arithmetic& arithmetic = ntt.arithmetic_;
     const auto load = [&](LeafChunk chunk, size_t step) KL_INLINE {
       const size_t offset = chunk.offset + step * kPairSize;
+      if (step == 1) {
+        const size_t ahead = chunk.node + kPrefetchDistance / kPairSize;
+        ntt.PrefetchLaneFactors(ahead);
+        // The level that starts a cache line here, so each line of the later passes comes once.
+        ntt.GetNodes(ahead >> __builtin_ctzl(ahead / kChunkStepCount)).Prefetch();
+      }
       PrefetchLine(input + offset + kPrefetchDistance);
       PrefetchLine(output + offset + kPrefetchDistance);
       Pair pair{Arithmetic::Load(input + offset), Arithmetic::Load(input + offset + kLaneCount)};

@@ -2,8 +2,7 @@
 // because it instantiates library templates.
 #pragma once
 
-#include <vector>
-
+#include "absl/container/inlined_vector.h"
 #include "ckks/kernels/prefetch.h"
 
 namespace keylease::ckks {
@@ -24,11 +23,11 @@ class PrefetchList {
   void LoadDuring(size_t residue_count, const RunKernels& run_kernels) {
     PrefetchQueue queue(ranges_.data(), ranges_.size(), residue_count);
     run_kernels(queue);
-    ranges_.clear();
+    ranges_.resize(0);
   }
 
  private:
-  std::vector<ByteRange> ranges_;
+  absl::InlinedVector<ByteRange, 32> ranges_;
 };
 
 }  // namespace keylease::ckks

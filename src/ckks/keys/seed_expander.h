@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string_view>
 
 #include "ckks/keys/key_stream.h"
@@ -22,11 +23,15 @@ class SeedExpander {
   void ExpandTile(size_t digit_index, size_t prime_index, size_t tile_index, uint8_t* packed);
   // Writes every tile of a limb.
   void ExpandLimb(size_t digit_index, size_t prime_index, uint8_t* packed);
+  // The same, with a word per residue.
+  void ExpandResidues(size_t digit_index, size_t prime_index, uint64_t* limb);
 
  private:
+  // Selects a tile's stream and writes its start, in which values may exceed the prime.
+  void ReadTile(size_t digit_index, size_t prime_index, size_t tile_index, uint8_t* packed);
   // `offset` is a multiple of kCipherBlockBytes, in the current tile's stream.
   void ReadStream(size_t offset, size_t byte_count, uint8_t* output);
-  void ReplaceRejectedValues(const LimbKernels& kernels, size_t tile_size, uint8_t* packed);
+  void ReplaceRejectedValues(const LimbKernels& kernels, std::span<uint64_t> residues);
 
   const Context& context_;
   std::unique_ptr<KeyStream> stream_;

@@ -97,11 +97,9 @@ Polynomial ExpandSeed(const Context& context, std::string_view seed, size_t digi
                       const Basis& basis) {
   const size_t degree = context.GetRingDegree();
   SeedExpander expander(context, seed);
-  const Block packed(degree * sizeof(uint64_t));
   Polynomial result(degree, basis);
-  ForEachLimb(context, result, [&](const LimbKernels& kernels, size_t index, uint64_t* limb) {
-    expander.ExpandLimb(digit_index, index, packed.GetData<uint8_t>());
-    kernels.Unpack(packed.GetData<uint8_t>(), degree, limb);
+  ForEachLimb(context, result, [&](const LimbKernels& /*kernels*/, size_t index, uint64_t* limb) {
+    expander.ExpandResidues(digit_index, index, limb);
   });
   return result;
 }

@@ -13,8 +13,8 @@ namespace {
 
 using Protection = SimulatedWorkspace::Protection;
 
-// WorkerOptions::task_workspace_bytes over a workspace budget of 4 GB.
-constexpr double kTaskWorkspaceFraction = 0.74;
+// What tasks and the victim cache have of a workspace budget of 4 GB.
+constexpr double kTaskWorkspaceFraction = 0.82;
 // What a task holds between its steps, relative to its largest step. Measured: 0.25 to 0.32.
 constexpr double kHeldScratchFraction = 0.3;
 // Transfers are counted in packed sizes, whatever the workers' storage.

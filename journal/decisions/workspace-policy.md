@@ -23,5 +23,5 @@ on one worker with five tenants showed that their checks were not evicted: they 
 |---|---|---|
 | Scratch space | Reserving at each step: compute threads would wait for the loop, and tasks that hold live values could deadlock. A charge per thread of the largest step: one bulk task would multiply it | A task holds its live values. The rest of its step joins **one charge for the worst set of steps that the threads can run at once**. Admission stays one decision, and the compute queue is unchanged |
 | A build's charge | Charging as it grows, which can fail after the work is done | A pass over the tape finds the dense limbs. Over 2,500 builds in the tests, the checks took 99.8% of that bound |
-| Eviction | LRU, which a cycle over more entries than fit defeats | The lowest saved time per byte, with a decay of 30 s. Uses count while an entry is absent too |
+| Eviction | LRU, which a cycle over more entries than fit defeats | The lowest saved time per byte, with a decay of 10 s. Uses count while an entry is absent too |
 | Admission | Only a count of uses | Also, the check must fit beside the recent peak of scratch space and all entries of more than half its value |

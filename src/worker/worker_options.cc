@@ -75,12 +75,13 @@ absl::StatusOr<WorkerOptions> WorkerOptions::FromConfig(const v1::NodeConfig& co
   options.task_workspace_bytes = budget - 2 * options.transfer_bytes - options.idle_block_bytes;
   const auto take_share = [&](uint64_t divisor, uint64_t min_bytes) {
     const uint64_t byte_count = std::max(budget / divisor, min_bytes);
-    options.task_workspace_bytes -= byte_count - min_bytes;
+    options.catalog_share_bytes += byte_count - min_bytes;
     return byte_count;
   };
   options.manifest_budget_bytes = take_share(128, kMinManifestBudgetBytes);
   options.plan_budget_bytes = take_share(16, kMinPlanBudgetBytes);
   options.table_budget_bytes = take_share(16, kMinTableBudgetBytes);
+  options.task_workspace_bytes -= options.catalog_share_bytes;
   options.max_task_workspace_bytes =
       options.task_workspace_bytes + (is_default ? options.key_budget_bytes : 0);
 

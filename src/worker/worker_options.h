@@ -32,6 +32,8 @@ struct WorkerOptions {
   uint64_t manifest_budget_bytes = 0;
   uint64_t plan_budget_bytes = 0;
   uint64_t table_budget_bytes = 0;
+  // The sum of those shares.
+  uint64_t catalog_share_bytes = 0;
   // A task that needs more than `task_workspace_bytes` runs alone and borrows the excess from the
   // key budget, so its workspace and one stage's keys may take this much together. The two are
   // equal if the operator has set the workspace budget.

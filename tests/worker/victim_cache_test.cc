@@ -33,6 +33,20 @@ TEST(VictimCacheTest, KeysDisplaceTheOldestEntries) {
   EXPECT_EQ(value.use_count(), 1);
 }
 
+TEST(VictimCacheTest, PlansAndTablesDisplaceTheEntriesInTheirShare) {
+  WorkerOptions options;
+  options.catalog_share_bytes = 100;
+  options.idle_block_bytes = ckks::kDefaultMaxIdleBytes;
+  VictimCache cache(options);
+  const auto value = std::make_shared<int>(7);
+  for (const char* id : {"a", "b", "c"}) cache.Add(id, value, 30, Kind::kConstants);
+  EXPECT_EQ(value.use_count(), 1 + 3);
+  cache.SetCatalogUsage(50);
+  EXPECT_EQ(value.use_count(), 1 + 1);
+  cache.SetCatalogUsage(500);
+  EXPECT_EQ(value.use_count(), 1);
+}
+
 TEST(VictimCacheTest, SmallChecksOutlastAFullKeyBudgetUpToTheReserve) {
   constexpr uint64_t kCheckBytes = ckks::kDefaultMaxIdleBytes / 8;
   WorkerOptions options;

@@ -32,11 +32,11 @@ size_t CountScratchLimbs(const Tape& tape, const Tape::Operation& operation) {
 // of the table, and the check stores only dense limbs.
 class DenseLimbCounter {
  public:
-  explicit DenseLimbCounter(const Tape& tape)
-      : tape_(tape), dense_primes_(tape.node_primes.size()) {}
+  DenseLimbCounter(const ckks::Context& context, const Tape& tape)
+      : context_(context), tape_(tape), dense_primes_(tape.node_primes.size()) {}
 
-  // Takes the operations in reverse order. Returns the limbs that `operation` adds to the check.
-  size_t CountStoredLimbs(const Tape::Operation& operation) {
+  // Takes the operations in reverse order. Returns the bytes that `operation` adds to the check.
+  size_t CountStoredBytes(const Tape::Operation& operation) {
     return std::visit([&](const auto& details) { return Follow(operation, details); },
                       operation.details);
   }
@@ -44,12 +44,12 @@ class DenseLimbCounter {
  private:
   size_t Follow(const Tape::Operation& operation, const Tape::Input& input) const {
     const InputCheck& check = tape_.sections[operation.section].inputs[input.index];
-    size_t limb_count = 0;
+    size_t byte_count = 0;
     for (size_t index = 0; index < operation.result_count; ++index) {
       const auto& primes = check.forms[index] == LimbForm::kNtt ? dense_primes_ : tape_.node_primes;
-      limb_count += primes[operation.first_result + index].GetCount();
+      byte_count += GetPackedBytes(primes[operation.first_result + index]);
     }
-    return limb_count;
+    return byte_count;
   }
 
   size_t Follow(const Tape::Operation& operation, const Tape::Sum& sum) {
@@ -63,7 +63,7 @@ class DenseLimbCounter {
 
   size_t Follow(const Tape::Operation& operation, const Tape::Remainder& remainder) {
     MarkDense(operation.operands.front(), remainder.divisor);
-    return 1;
+    return context_.GetRingDegree() * sizeof(double);
   }
 
   // Only a relinearization passes its results' weights to the addends unpermuted.
@@ -87,11 +87,11 @@ class DenseLimbCounter {
   }
 
   size_t Follow(const Tape::Operation& operation, const Tape::Product& /*product*/) const {
-    size_t limb_count = 0;
+    size_t byte_count = 0;
     for (size_t index = 0; index < operation.result_count; ++index) {
-      limb_count += dense_primes_[operation.first_result + index].GetCount();
+      byte_count += GetPackedBytes(dense_primes_[operation.first_result + index]);
     }
-    return limb_count;
+    return byte_count;
   }
 
   size_t Follow(const Tape::Operation& operation, const Tape::OutputLimb& output) {
@@ -101,11 +101,20 @@ class DenseLimbCounter {
     return 0;
   }
 
+  size_t GetPackedBytes(PrimeSet primes) const {
+    size_t byte_count = 0;
+    for (const size_t prime_index : primes) {
+      byte_count += context_.GetKernels(prime_index).GetPackedBytes(context_.GetRingDegree());
+    }
+    return byte_count;
+  }
+
   void MarkDense(Tape::Node node, PrimeSet primes) {
     if (node == Tape::kNoNode) return;
     dense_primes_[node] = dense_primes_[node] | (primes & tape_.node_primes[node]);
   }
 
+  const ckks::Context& context_;
   const Tape& tape_;
   // By node.
   std::vector<PrimeSet> dense_primes_;
@@ -136,11 +145,11 @@ void AddKeyProduct(const ckks::Context& context, const ckks::BoundKey& key, ckks
 
 BuildMemory GetBuildMemory(const ckks::Context& context, const Tape& tape) {
   std::vector<bool> has_weights(tape.node_primes.size());
-  DenseLimbCounter counter(tape);
+  DenseLimbCounter counter(context, tape);
   PrimeSet table_primes;
-  size_t check_limb_count = 0;
+  const uint64_t limb_bytes = context.GetRingDegree() * sizeof(uint64_t);
+  BuildMemory memory{.check_bytes = limb_bytes};
   size_t limb_count = 0;
-  size_t peak_count = 0;
   for (auto operation = tape.operations.rbegin(); operation != tape.operations.rend();
        ++operation) {
     for (const Tape::Node node : operation->operands) {
@@ -149,17 +158,17 @@ BuildMemory GetBuildMemory(const ckks::Context& context, const Tape& tape) {
       limb_count += tape.node_primes[node].GetCount();
       table_primes = table_primes | tape.node_primes[node];
     }
-    check_limb_count += counter.CountStoredLimbs(*operation);
-    peak_count =
-        std::max(peak_count, limb_count + check_limb_count + CountScratchLimbs(tape, *operation));
+    memory.check_bytes += counter.CountStoredBytes(*operation);
+    memory.peak_bytes = std::max(
+        memory.peak_bytes,
+        memory.check_bytes + (limb_count + CountScratchLimbs(tape, *operation)) * limb_bytes);
     for (size_t index = 0; index < operation->result_count; ++index) {
       const Tape::Node node = operation->first_result + index;
       if (has_weights[node]) limb_count -= tape.node_primes[node].GetCount();
     }
   }
-  const uint64_t limb_bytes = context.GetRingDegree() * sizeof(uint64_t);
-  return {(1 + check_limb_count) * limb_bytes,
-          (1 + table_primes.GetCount() + peak_count + kScratchLimbCount) * limb_bytes};
+  memory.peak_bytes += (table_primes.GetCount() + kScratchLimbCount) * limb_bytes;
+  return memory;
 }
 
 CheckBuilder::CheckBuilder(const ckks::Context& context, Tape tape, uint64_t seed)
@@ -198,11 +207,11 @@ void CheckBuilder::Transpose(const Tape::Operation& operation, const Tape::Input
   InputCheck& check = check_->sections[operation.section].inputs[input.index];
   for (size_t index = 0; index < results.size(); ++index) {
     for (const size_t prime_index : check.basis.GetPrimes()) {
-      Block limb = results[index].TakeLimb(prime_index);
+      const Block limb = results[index].TakeLimb(prime_index);
       if (limb.GetData() != nullptr && check.forms[index] == LimbForm::kCoefficients) {
         ConvertWeights(context_, prime_index, LimbForm::kCoefficients, limb.GetData());
       }
-      check.limbs.push_back(CompressWeights(std::move(limb), prime_index));
+      check.limbs.push_back(CompressWeights(limb, prime_index));
     }
   }
 }
@@ -362,7 +371,7 @@ const uint64_t* CheckBuilder::GetReducedTable(size_t prime_index) {
   return entry->second.GetData();
 }
 
-LimbWeights CheckBuilder::CompressWeights(Block limb, size_t prime_index) {
+LimbWeights CheckBuilder::CompressWeights(const Block& limb, size_t prime_index) {
   const uint64_t* const weights = limb.GetData();
   if (weights == nullptr) return {};
   const ckks::LimbKernels& kernels = context_.GetKernels(prime_index);
@@ -374,7 +383,9 @@ LimbWeights CheckBuilder::CompressWeights(Block limb, size_t prime_index) {
     kernels.Scale(table, scalar, 0, degree_, multiple.GetData());
     if (std::equal(weights, weights + degree_, multiple.GetData())) return {Block(), scalar};
   }
-  return {std::move(limb), 1};
+  Block packed(kernels.GetPackedBytes(degree_));
+  kernels.Pack(weights, degree_, packed.GetData<uint8_t>());
+  return {std::move(packed), 1};
 }
 
 }  // namespace keylease::plan

@@ -49,8 +49,8 @@ class CheckBuilder {
   // Adds a random multiple of the table to one limb of `node`, and returns the scalar.
   uint64_t AddRandomWeights(Tape::Node node, size_t prime_index, ckks::LimbForm form);
   const uint64_t* GetReducedTable(size_t prime_index);
-  // Keeps only the scalar of a multiple of the table.
-  LimbWeights CompressWeights(ckks::Block limb, size_t prime_index);
+  // Keeps only the scalar of a multiple of the table, and packs other weights.
+  LimbWeights CompressWeights(const ckks::Block& limb, size_t prime_index);
   ckks::Block AllocateLimb() const { return ckks::Block(degree_ * sizeof(uint64_t)); }
 
   const ckks::Context& context_;

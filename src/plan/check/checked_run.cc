@@ -56,8 +56,10 @@ class CheckedRun::SectionRun final : public ckks::Observer {
     // The jobs of one plan may come from clients that serialize differently.
     if (form != input.forms[polynomial_index])
       ConvertLimb(kernels, input.forms[polynomial_index], limb);
-    sum_ += GetTerm(kernels.ComputeDotProduct(GetWeights(weights), limb.data()), weights.scalar,
-                    prime_index);
+    ckks::Block unpacked;
+    sum_ += GetTerm(
+        kernels.ComputeDotProduct(UnpackWeights(weights, prime_index, unpacked), limb.data()),
+        weights.scalar, prime_index);
   }
 
   uint32_t BeginRemainder(const ckks::Trace& /*operand*/, PrimeSet /*divisor*/,
@@ -100,8 +102,10 @@ class CheckedRun::SectionRun final : public ckks::Observer {
     ckks::ProductReading reading{limbs, check.right_count, check.is_square, table_};
     if (check.right_count == 0)
       reading.cubic_coefficients = check.cubic_coefficients[position].data();
+    std::array<ckks::Block, kMaxUnpackedLimbCount> unpacked;
     for (size_t index = 0; index < limb.results.size(); ++index) {
-      reading.output_weights[index] = GetWeights(limb.results[index]);
+      reading.output_weights[index] =
+          UnpackWeights(limb.results[index], prime_index, unpacked[index]);
     }
     const ckks::ProductSums sums = context_.GetKernels(prime_index).ReadProduct(reading);
     if (!sums.is_consistent) has_violation_ = true;
@@ -152,8 +156,17 @@ class CheckedRun::SectionRun final : public ckks::Observer {
     return index;
   }
 
-  const uint64_t* GetWeights(const LimbWeights& limb) const {
-    return limb.weights.GetData() != nullptr ? limb.weights.GetData() : table_;
+  // The result may point into `unpacked`.
+  const uint64_t* UnpackWeights(const LimbWeights& limb, size_t prime_index,
+                                ckks::Block& unpacked) {
+    if (limb.weights.GetData() == nullptr) return table_;
+    const size_t degree = context_.GetRingDegree();
+    unpacked = ckks::Block(degree * sizeof(uint64_t));
+    if (!context_.GetKernels(prime_index)
+             .Unpack(limb.weights.GetData<uint8_t>(), degree, unpacked.GetData())) {
+      has_violation_ = true;
+    }
+    return unpacked.GetData();
   }
 
   Phase GetTerm(uint64_t dot_product, uint64_t scalar, size_t prime_index) const {

@@ -30,17 +30,20 @@ using Phase = uint64_t;
 
 Phase GetPhase(uint64_t residue, uint64_t prime);
 
-// `scalar` times the `weights`, or times LinearCheck::table if there are none.
+// `scalar` times the bit-packed `weights`, or times LinearCheck::table if there are none.
 struct LimbWeights {
   ckks::Block weights;
   uint64_t scalar = 0;
 };
 
+// The limbs of weights that one thread of a checked run holds unpacked.
+inline constexpr size_t kMaxUnpackedLimbCount = 4;
+
 struct ProductCheck {
   struct Limb {
     // Of LinearCheck::table, as in ckks::ProductSums.
     std::array<uint64_t, 5> operand_scalars{};
-    std::array<LimbWeights, 4> results;
+    std::array<LimbWeights, kMaxUnpackedLimbCount> results;
   };
 
   ckks::PrimeSet primes;

@@ -5,7 +5,8 @@
 namespace keylease::worker {
 namespace {
 
-constexpr double kSavingDecaySeconds = 30;
+// Where keys are scarce, a tenant leaves a worker within seconds.
+constexpr double kSavingDecaySeconds = 10;
 // Two runs take 2.3 unprotected ones, and a checked run 1.1.
 constexpr double kSavedRunCount = 1.2;
 // On the machine of the plans' estimates.

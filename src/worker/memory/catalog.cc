@@ -55,12 +55,14 @@ Task<absl::StatusOr<Loaded<ckks::Context>>> LoadContext(Runtime& runtime,
 
 }  // namespace
 
-Catalog::Catalog(const Environment& environment,
+Catalog::Catalog(const Environment& environment, VictimCache& victims,
                  std::function<void(const ckks::Context&)> on_tables_evicted)
     : environment_(environment),
-      keysets_(environment.runtime, environment.options.manifest_budget_bytes),
-      plans_(environment.runtime, environment.options.plan_budget_bytes),
-      contexts_(environment.runtime, environment.options.table_budget_bytes,
+      resize_victim_cache_([this, &victims] { victims.SetCatalogUsage(GetChargedBytes()); }),
+      keysets_(environment.runtime, environment.options.manifest_budget_bytes,
+               resize_victim_cache_),
+      plans_(environment.runtime, environment.options.plan_budget_bytes, resize_victim_cache_),
+      contexts_(environment.runtime, environment.options.table_budget_bytes, resize_victim_cache_,
                 std::move(on_tables_evicted)) {}
 
 Task<absl::StatusOr<Program>> Catalog::LeaseProgram(const v1::GenerationIdentity& identity,

@@ -11,6 +11,7 @@
 #include "worker/environment.h"
 #include "worker/memory/loaded_plan.h"
 #include "worker/memory/object_cache.h"
+#include "worker/memory/victim_cache.h"
 
 namespace keylease::worker {
 
@@ -35,7 +36,7 @@ struct Program {
 class Catalog {
  public:
   // Resident keys keep their tables allocated, so `on_tables_evicted` has to drop those keys.
-  Catalog(const Environment& environment,
+  Catalog(const Environment& environment, VictimCache& victims,
           std::function<void(const ckks::Context&)> on_tables_evicted);
 
   // Fails unless the manifest belongs to `identity` and has keys for the plan's ring. The arguments
@@ -63,6 +64,7 @@ class Catalog {
 
   const Environment& environment_;
   std::map<std::string, TenantDigests> digests_by_tenant_;
+  const std::function<void()> resize_victim_cache_;
   ObjectCache<plan::Keyset> keysets_;
   ObjectCache<LoadedPlan> plans_;
   ObjectCache<ckks::Context> contexts_;

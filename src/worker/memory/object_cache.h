@@ -32,10 +32,11 @@ class ObjectCache {
     uint64_t excess_bytes = 0;
   };
 
-  // `on_eviction` may be null.
-  ObjectCache(Executor& executor, uint64_t budget_bytes,
+  // `on_charge` is called after the charged bytes may have grown. Both functions may be null.
+  ObjectCache(Executor& executor, uint64_t budget_bytes, std::function<void()> on_charge = nullptr,
               std::function<void(const Value&)> on_eviction = nullptr)
       : budget_bytes_(budget_bytes),
+        on_charge_(std::move(on_charge)),
         on_eviction_(std::move(on_eviction)),
         loaded_(executor),
         queue_(executor) {}
@@ -122,6 +123,7 @@ class ObjectCache {
       Invalidate(victim->id);
       if (on_eviction_) on_eviction_(*victim->value);
     }
+    if (on_charge_) on_charge_();
   }
 
   Task<void> LoadEntry(std::shared_ptr<EntryPointer> lease, Task<absl::StatusOr<Loaded>> load) {
@@ -139,6 +141,7 @@ class ObjectCache {
   }
 
   const uint64_t budget_bytes_;
+  const std::function<void()> on_charge_;
   const std::function<void(const Value&)> on_eviction_;
   std::map<std::string, EntryPointer> entries_;
   uint64_t charged_bytes_ = 0;

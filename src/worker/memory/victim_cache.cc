@@ -22,10 +22,15 @@ void VictimCache::SetKeyUsage(uint64_t charged_bytes, uint64_t lent_bytes) {
   EnforceLimits();
 }
 
+void VictimCache::SetCatalogUsage(uint64_t charged_bytes) {
+  charged_catalog_bytes_ = charged_bytes;
+  EnforceLimits();
+}
+
 void VictimCache::Add(const std::string& id, std::any value, uint64_t byte_count, Kind kind) {
   const bool is_small_check =
       kind == Kind::kCheck && byte_count <= GetReserveBytes() / kMinReservedCheckCount;
-  if (!is_small_check && byte_count > GetFreeKeyBytes()) return;
+  if (!is_small_check && byte_count > GetCapacityBytes()) return;
   entries_by_id_[id] =
       entries_.insert(entries_.end(), {id, std::move(value), byte_count, is_small_check});
   byte_count_ += byte_count;
@@ -51,6 +56,11 @@ void VictimCache::ForEachValue(absl::FunctionRef<void(const std::any&)> visit) c
   for (const Entry& entry : entries_) visit(entry.value);
 }
 
+uint64_t VictimCache::GetFreeCatalogBytes() const {
+  return options_.catalog_share_bytes -
+         std::min(options_.catalog_share_bytes, charged_catalog_bytes_);
+}
+
 uint64_t VictimCache::GetReserveBytes() const {
   return options_.idle_block_bytes / kReserveDivisor;
 }
@@ -65,13 +75,14 @@ std::list<VictimCache::Entry>::iterator VictimCache::EraseEntry(std::list<Entry>
 void VictimCache::EnforceLimits() {
   // Erasing a small check gains nothing once all of them fit in the reserve.
   for (auto entry = entries_.begin();
-       byte_count_ > GetFreeKeyBytes() + std::min(small_check_bytes_, GetReserveBytes());) {
+       byte_count_ > GetCapacityBytes() + std::min(small_check_bytes_, GetReserveBytes());) {
     const bool is_in_reserve = entry->is_small_check && small_check_bytes_ <= GetReserveBytes();
     entry = is_in_reserve ? std::next(entry) : EraseEntry(entry);
   }
   // The pool retains idle blocks in the parts of the key budget and the reserve that are unused.
-  const uint64_t used_key_bytes = std::min(byte_count_, GetFreeKeyBytes());
-  const std::pair usage(lent_bytes_ + used_key_bytes, byte_count_ - used_key_bytes);
+  const uint64_t excess_bytes = byte_count_ - std::min(byte_count_, GetFreeCatalogBytes());
+  const uint64_t used_key_bytes = std::min(excess_bytes, GetFreeKeyBytes());
+  const std::pair usage(lent_bytes_ + used_key_bytes, excess_bytes - used_key_bytes);
   if (usage == std::pair(excluded_bytes_, used_reserve_bytes_)) return;
   std::tie(excluded_bytes_, used_reserve_bytes_) = usage;
   ckks::SetMaxIdleBytes(options_.idle_block_bytes - used_reserve_bytes_,

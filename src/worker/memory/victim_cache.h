@@ -1,5 +1,5 @@
-// Keeps what the workspace has evicted, in the part of the key budget that is not charged. Small
-// linear checks also have a reserve within the budget for idle blocks. See
+// Keeps what the workspace has evicted, in the uncharged parts of the key budget and of the
+// catalog's share. Small linear checks also have a reserve within the budget for idle blocks. See
 // journal/decisions/victim-cache.md.
 #pragma once
 
@@ -24,6 +24,8 @@ class VictimCache {
   // Call it before the charged bytes are allocated. `lent_bytes` is the part of them that keys do
   // not use. Frees the oldest entries that no longer fit.
   void SetKeyUsage(uint64_t charged_bytes, uint64_t lent_bytes);
+  // Likewise for the manifests, plans and tables.
+  void SetCatalogUsage(uint64_t charged_bytes);
 
   // Does nothing if `byte_count` alone does not fit. `id` must be absent.
   void Add(const std::string& id, std::any value, uint64_t byte_count, Kind kind);
@@ -34,7 +36,7 @@ class VictimCache {
   // Calls `visit` with each value.
   void ForEachValue(absl::FunctionRef<void(const std::any&)> visit) const;
   // Without the reserve.
-  uint64_t GetFreeKeyBytes() const { return options_.key_budget_bytes - charged_key_bytes_; }
+  uint64_t GetCapacityBytes() const { return GetFreeKeyBytes() + GetFreeCatalogBytes(); }
 
  private:
   struct Entry {
@@ -44,6 +46,8 @@ class VictimCache {
     bool is_small_check = false;
   };
 
+  uint64_t GetFreeKeyBytes() const { return options_.key_budget_bytes - charged_key_bytes_; }
+  uint64_t GetFreeCatalogBytes() const;
   uint64_t GetReserveBytes() const;
   // Returns the next entry.
   std::list<Entry>::iterator EraseEntry(std::list<Entry>::iterator entry);
@@ -57,6 +61,7 @@ class VictimCache {
   // Included in `byte_count_`.
   uint64_t small_check_bytes_ = 0;
   uint64_t charged_key_bytes_ = 0;
+  uint64_t charged_catalog_bytes_ = 0;
   uint64_t lent_bytes_ = 0;
   // As last passed to the memory pool: the part of the key budget that keys cannot have, and the
   // occupied part of the reserve.

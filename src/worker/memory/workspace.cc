@@ -125,7 +125,7 @@ bool Workspace::AdmitsCheck(const std::string& check_id, uint64_t byte_count) co
     cached_entries.push_back(std::any_cast<const Entry&>(value).description);
   });
   return policy_.Admits({check_id, byte_count}, cached_entries,
-                        environment_.options.task_workspace_bytes + victims_.GetFreeKeyBytes(),
+                        environment_.options.task_workspace_bytes + victims_.GetCapacityBytes(),
                         environment_.runtime.GetTime());
 }
 

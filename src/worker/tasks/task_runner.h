@@ -18,7 +18,7 @@ struct Caches {
         keys(environment, queue, victims),
         workspace(environment, queue, victims),
         checks(environment, workspace),
-        catalog(environment, std::bind_front(&KeyCache::DropKeysOfRing, &keys)),
+        catalog(environment, victims, std::bind_front(&KeyCache::DropKeysOfRing, &keys)),
         values(environment.runtime, std::move(spill_directory)) {}
 
   // For keys and workspace, which a task reserves together.

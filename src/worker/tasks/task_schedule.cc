@@ -9,6 +9,7 @@
 #include "base/digest.h"
 #include "ckks/evaluator/operation_figures.h"
 #include "plan/basis.h"
+#include "plan/check/linear_check.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
 #include "plan/task_memory.h"
@@ -201,11 +202,13 @@ class ScheduleBuilder {
     for (const KeyRequirement& key : schedule_.keys) description += key.GetDigest();
     schedule_.check_id = ComputeDigest(description);
 
-    // The second copy of one input, or of a mask, and the limbs of one output.
+    // The second copy of one input, or of a mask, the limbs of one output, and unpacked weights.
     uint64_t value_bytes = 0;
     for (const v1::PlanValue& value : plan_.values())
       value_bytes = std::max(value_bytes, value.memory_bytes());
-    schedule_.check_scratch_bytes = 2 * value_bytes;
+    const uint64_t limb_bytes = program_.plan->GetParameters().GetRingDegree() * sizeof(uint64_t);
+    schedule_.check_scratch_bytes =
+        2 * value_bytes + schedule_.thread_count * plan::kMaxUnpackedLimbCount * limb_bytes;
     // GetMergedTaskMemory includes the other copies, which exist for one member at a time.
     if (!plan_.has_merging()) {
       schedule_.check_scratch_bytes += memory_.value_bytes + memory_.output_bytes;

@@ -125,6 +125,7 @@ an outline, the entry's section "Rules in 0.5.0" has the exact rules and constan
 - [identifiers-and-collection](decisions/identifiers-and-collection.md): idempotent submission, and deleting unreferenced objects
 - [coordinator-runtime](decisions/coordinator-runtime.md): the coordinator as coroutines
 - [coordinator-scale](decisions/coordinator-scale.md): one coordinator for 1,000 workers
+- [coordinator-wake-ups](decisions/coordinator-wake-ups.md): I/O threads and spaced wake-ups for a loaded loop
 - [flat-shard](decisions/flat-shard.md): fewer archive reads, one state machine for a job's life, and one mutation per commit
 - [provisional-jobs](decisions/provisional-jobs.md): one commit accepts and finishes a waiting job, and the results that no record names
 - [coordinator-shards](decisions/coordinator-shards.md): shards with their own leaders, one scheduler, and tenant moves

@@ -52,7 +52,7 @@ Estimates and measurements from before it was built, at 1,000,000 jobs a minute:
 | `main` reserves a new name with a stub, and the target creates the tenant | Create it in `main`, then move it | A creation would rebuild a loaded shard |
 | Admission numbers start with the move count | An offset to the target's epoch | It needs no stored field and no arithmetic |
 | A job belongs to every link that has added it | To the link with the latest epoch and move count | The scheduler needs no view of elections or moves. A delayed `AddJob` of the source cannot take a job from the target |
-| A shard reuses the scheduler's admission decision for 50 ms | The scheduler sends its limits every 20 ms | The shard need not know the fair queue's rules, and refusals still cost the scheduler a bounded amount |
+| A shard reuses the scheduler's admission decision for 50 ms, or [longer without refusals](coordinator-wake-ups.md) | The scheduler sends its limits every 20 ms | The shard need not know the fair queue's rules, and refusals still cost the scheduler a bounded amount |
 | A freeze and an import reach the stores' copies before the other shard acts | etcd alone | A restore from old or empty metadata would find two owners, or none. The model has no restores; a directed test does |
 
 `tests/models/tenant_move.pml` refutes these simplifications among others: switching a directory record and letting the
@@ -79,7 +79,7 @@ What remains is flat: parsing and freeing protobuf messages, the hops between a 
 
 Later, with provisional jobs in every shard, `coordinator_benchmark 4 1500 1000 10 1 1` took 47 us per job on that loop, in one run at 418,000 a minute and a load above 100. That would allow 1,270,000.
 
-At first only a cluster with several shards had I/O threads, since a coordinator's configuration does not list the workers. One shard now uses them for the connections beyond its first 128. With 1,000 stub workers
+At first only a cluster with several shards had I/O threads, since a coordinator's configuration does not list the workers. One shard then used them for the connections beyond its first 128, and [now for all](coordinator-wake-ups.md). With 1,000 stub workers
 (`coordinator_benchmark 1 1500 1000 5 1 1`) the loop took 75 and 81 us per job, against 100 and 103, at a load of 160. The builds also differed in their scheduler, and one more run of each timed out in its set-up.
 
 ## Rules in 0.5.0

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <ctime>
 
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
@@ -19,6 +20,12 @@ std::vector<uint32_t> GetAllowedCpus() {
     if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
   }
   return cpus;
+}
+
+std::chrono::nanoseconds GetThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 uint64_t GetMemoryLimitBytes(const std::filesystem::path& root_directory) {

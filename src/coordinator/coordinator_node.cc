@@ -15,8 +15,8 @@ namespace keylease::coordinator {
 namespace {
 
 constexpr size_t kMaxIoThreadCount = 3;
-// Enough for about 50 workers, which have two each.
-constexpr size_t kDirectConnectionCount = 128;
+// Well below the work that the scheduler keeps outstanding on a worker, Tuning::lookahead_s.
+constexpr std::chrono::milliseconds kLoadedWakeUpInterval{2};
 
 Task<absl::StatusOr<std::unique_ptr<HostedNode>>> CreateNode(v1::NodeConfig config,
                                                              Runtime& runtime) {
@@ -39,13 +39,11 @@ Task<absl::StatusOr<std::unique_ptr<HostedNode>>> CreateNode(v1::NodeConfig conf
 
 absl::StatusOr<std::unique_ptr<Node>> StartCoordinator(const v1::NodeConfig& config) {
   NodeHostOptions options;
-  // With many workers, nearly every task and report is a system call of its own, and those would
-  // take half of the scheduler's loop. A cluster that needs shards has many.
+  options.runtime.loaded_wake_up_interval = kLoadedWakeUpInterval;
+  // Nearly every task, report and response is a system call of its own, and those would take a
+  // third of the scheduler's loop.
   if (config.node().cell() == kMainShard) {
     options.runtime.io_thread_count = std::min(GetAllowedCpus().size() / 2, kMaxIoThreadCount);
-    if (ListShardNames(config).size() == 1) {
-      options.runtime.direct_connection_count = kDirectConnectionCount;
-    }
   }
   return HostNode(config, options, std::bind_front(CreateNode, config));
 }

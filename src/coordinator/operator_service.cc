@@ -1,19 +1,12 @@
 #include "coordinator/operator_service.h"
 
-#include <ctime>
-
+#include "base/machine.h"
 #include "keylease/v1/coordinator.grpc.pb.h"
 #include "net/grpc/adapters.h"
 #include "runtime/combinators.h"
 
 namespace keylease::coordinator {
 namespace {
-
-double GetThreadCpuSeconds() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
-}
 
 class OperatorService final : public v1::Operator::CallbackService {
  public:
@@ -127,7 +120,7 @@ class OperatorService final : public v1::Operator::CallbackService {
   Task<absl::Status> DescribeShard(const v1::GetShardRequest& request,
                                    v1::GetShardResponse& response) {
     KL_CO_RETURN_IF_ERROR(co_await Forward(&Term::GetShard, request, response));
-    response.set_busy_seconds(GetThreadCpuSeconds());
+    response.set_busy_seconds(ToSeconds(GetThreadCpuTime()));
     co_return absl::OkStatus();
   }
 

@@ -13,6 +13,10 @@ namespace {
 // An admission reserves nothing, so similar jobs can share the scheduler's decision for this long.
 // The scheduler's work then does not grow with the number of refusals.
 constexpr Duration kAdmissionDecisionLifetime = std::chrono::milliseconds(50);
+// Most of many plans have less than one job in that time. So unless the scheduler has lately
+// refused a job, it also decides for a few further ones.
+constexpr Duration kExtendedDecisionLifetime = std::chrono::seconds(2);
+constexpr size_t kMaxExtendedUseCount = 16;
 constexpr Duration kDefinitionCheckInterval = std::chrono::seconds(1);
 
 scheduler::JobCompletion ParseCompletion(v1::JobCompletion& message) {
@@ -186,9 +190,14 @@ std::optional<absl::Status> RemoteSchedulerLink::TryCheckAdmission(
     const v1::JobHeader& header, const std::shared_ptr<const v1::Plan>& plan,
     const std::shared_ptr<const v1::Manifest>& manifest) {
   if (!IsResponsive()) return absl::OkStatus();
-  const AdmissionDecision& decision =
+  AdmissionDecision& decision =
       SendDefinition(plan, manifest).decisions[GetSizeClass(*plan, header)];
-  if (runtime_.GetTime() >= decision.expiry_time) return std::nullopt;
+  const TimePoint now = runtime_.GetTime();
+  ++decision.use_count;
+  const bool is_extended = decision.use_count <= kMaxExtendedUseCount &&
+                           now >= refusal_time_ + kExtendedDecisionLifetime;
+  const Duration lifetime = is_extended ? kExtendedDecisionLifetime : kAdmissionDecisionLifetime;
+  if (now >= decision.time + lifetime) return std::nullopt;
   return decision.status;
 }
 
@@ -202,10 +211,11 @@ Task<absl::Status> RemoteSchedulerLink::CheckAdmission(
   const Response response = co_await CallScheduler(std::move(call));
   if (!response || !link_.IsAttached()) co_return absl::OkStatus();
   absl::Status status = FromErrorProto(response->error());
+  if (!status.ok()) refusal_time_ = runtime_.GetTime();
   // Any other error may be specific to this record count.
   if (status.ok() || HasErrorCode(status, ErrorCode::kOverloaded)) {
-    SendDefinition(plan, manifest).decisions[GetSizeClass(*plan, header)] = {
-        status, runtime_.GetTime() + kAdmissionDecisionLifetime};
+    SendDefinition(plan, manifest).decisions[GetSizeClass(*plan, header)] = {status,
+                                                                             runtime_.GetTime()};
   }
   co_return status;
 }

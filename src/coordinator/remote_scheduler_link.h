@@ -67,7 +67,8 @@ class RemoteSchedulerLink final : public SchedulerLink {
   };
   struct AdmissionDecision {
     absl::Status status;
-    TimePoint expiry_time = TimePoint::min();
+    TimePoint time = TimePoint::min();
+    size_t use_count = 0;
   };
   // A plan and a manifest that the scheduler has, until this node frees either.
   struct Definition {
@@ -95,6 +96,8 @@ class RemoteSchedulerLink final : public SchedulerLink {
 
   Runtime& runtime_;
   v1::Heartbeat heartbeat_;
+  // Of the latest admission that the scheduler has refused.
+  TimePoint refusal_time_ = TimePoint::min();
   CompletionHandler handle_completion_;
   PlacementHandler handle_placement_;
   TopologyHandler handle_topology_;

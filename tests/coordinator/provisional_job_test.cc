@@ -409,6 +409,22 @@ TEST_F(RemoteProvisionalJobTest, ACompletionInTransitDoesNotEndALaterSubmission)
   ExpectOneOutcome();
 }
 
+TEST_F(RemoteProvisionalJobTest, TheSchedulersDecisionServesSixteenLaterJobs) {
+  const auto asks_scheduler = [&] {
+    const Duration start_time = shard_.simulator.GetElapsedTime();
+    EXPECT_TRUE(shard_.Call(kTenant, SimulatedShard::MakeAdmission(shard_.MakeHeader(), 1)).ok());
+    return shard_.simulator.GetElapsedTime() - start_time >= milliseconds(200);
+  };
+  shard_.simulator.SetLink(scheduler_, leader_, {.extra_latency = milliseconds(200)});
+  shard_.simulator.RunFor(seconds(3));
+  EXPECT_TRUE(asks_scheduler());
+  shard_.simulator.RunFor(milliseconds(500));
+  for (int index = 0; index < 16; ++index) EXPECT_FALSE(asks_scheduler());
+  EXPECT_TRUE(asks_scheduler());
+  shard_.simulator.RunFor(seconds(3));
+  EXPECT_TRUE(asks_scheduler());
+}
+
 TEST_F(RemoteProvisionalJobTest, TheSuccessorOfAPausedLeaderRunsTheJobOnce) {
   shard_.task_step_duration = seconds(2);
   StartRun();

@@ -5,12 +5,13 @@
 #include <latch>
 #include <thread>
 
+#include "base/machine.h"
 #include "base/metrics.h"
 #include "keylease/v1/coordinator.grpc.pb.h"
 #include "net/credential_monitor.h"
 #include "net/grpc/adapters.h"
 #include "net/node_host.h"
-#include "runtime/asio/offloaded_stream.h"
+#include "runtime/asio/load_detector.h"
 #include "runtime/asio/socket.h"
 #include "runtime/blocking.h"
 #include "runtime/revoked_certificates.h"
@@ -235,26 +236,34 @@ TEST(OffloadedStreamTest, ClosesOnItsIoLoopInTheLastIterationOfItsOwner) {
   CallOnLoop(*client, [&] { client_stream = nullptr; });
 }
 
-TEST(OffloadedStreamTest, OnlyConnectionsBeyondTheDirectCountUseAnIoLoop) {
+TEST(OffloadedStreamTest, ALoadedLoopKeepsServingAndStops) {
+  constexpr std::chrono::milliseconds kInterval{20};
   const test::TestAuthority authority;
   const auto credentials = TlsCredentials::Load(authority.IssueFiles(Role::kStore, "node")).value();
   const std::string address = test::PickLoopbackAddress();
-  const auto runtime = AsioRuntime::Create(
-      {.credentials = credentials, .io_thread_count = 1, .direct_connection_count = 2});
-  auto listener = CallOnLoop(*runtime, [&] { return runtime->Listen(address).value(); });
-  std::vector<std::unique_ptr<Stream>> streams;
-  const auto is_next_direct = [&] {
-    streams.push_back(RunOnLoop(*runtime, runtime->Connect(address)).value());
-    streams.push_back(RunOnLoop(*runtime, listener->Accept()).value());
-    return dynamic_cast<PartiallyReadableStream*>(streams.back().get()) != nullptr;
-  };
-  EXPECT_TRUE(is_next_direct());
-  EXPECT_TRUE(is_next_direct());
-  EXPECT_FALSE(is_next_direct());
-  CallOnLoop(*runtime, [&] { streams[1] = nullptr; });
-  EXPECT_TRUE(is_next_direct());
-  CallOnLoop(*runtime, [&] {
-    streams.clear();
+  const auto client = AsioRuntime::Create({credentials});
+  const auto server = AsioRuntime::Create(
+      {.credentials = credentials, .io_thread_count = 1, .loaded_wake_up_interval = kInterval});
+  auto listener = CallOnLoop(*server, [&] { return server->Listen(address).value(); });
+  auto client_stream = RunOnLoop(*client, client->Connect(address)).value();
+  auto server_stream = RunOnLoop(*server, listener->Accept()).value();
+  EXPECT_TRUE(RunOnLoop(*client, client_stream->Authenticate()).ok());
+  EXPECT_TRUE(RunOnLoop(*server, server_stream->Authenticate()).ok());
+
+  const TimePoint end_time = server->GetTime() + 3 * LoadDetector::kSampleInterval;
+  for (std::string byte = "b"; server->GetTime() < end_time;) {
+    const std::string_view piece = byte;
+    ASSERT_EQ(RunOnLoop(*client, client_stream->Write({&piece, 1})), absl::OkStatus());
+    ASSERT_EQ(RunOnLoop(*server, server_stream->Read(byte)), absl::OkStatus());
+    ASSERT_EQ(byte, "b");
+    CallOnLoop(*server, [&] {
+      for (const Duration end = GetThreadCpuTime() + kInterval; GetThreadCpuTime() < end;) {
+      }
+    });
+  }
+  CallOnLoop(*client, [&] { client_stream = nullptr; });
+  CallOnLoop(*server, [&] {
+    server_stream = nullptr;
     listener = nullptr;
   });
 }

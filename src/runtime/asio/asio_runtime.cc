@@ -11,10 +11,14 @@
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
+#include <atomic>
 #include <list>
+#include <thread>
 #include <utility>
 
 #include "base/identifiers.h"
+#include "base/machine.h"
+#include "runtime/asio/load_detector.h"
 #include "runtime/asio/name_resolver.h"
 #include "runtime/asio/offloaded_stream.h"
 #include "runtime/asio/socket.h"
@@ -62,11 +66,8 @@ class SocketWatcher {
 
 class TlsStream final : public PartiallyReadableStream {
  public:
-  // `token` counts the stream by its use count.
-  TlsStream(Reactor& reactor, FileDescriptor socket, TlsSession::Side side,
-            std::shared_ptr<const void> token = nullptr)
+  TlsStream(Reactor& reactor, FileDescriptor socket, TlsSession::Side side)
       : reactor_(reactor),
-        token_(std::move(token)),
         side_(side),
         socket_(std::move(socket)),
         watcher_(std::in_place, reactor, socket_.Get()) {}
@@ -169,7 +170,6 @@ class TlsStream final : public PartiallyReadableStream {
   }
 
   Reactor& reactor_;
-  const std::shared_ptr<const void> token_;
   const TlsSession::Side side_;
   // Moves into the session, whose buffers are allocated only for a client that sent the preface.
   FileDescriptor socket_;
@@ -206,16 +206,15 @@ class TlsListener final : public Listener {
 
 class ThreadedRuntime final : public AsioRuntime {
  public:
-  explicit ThreadedRuntime(RuntimeOptions options, const char* thread_name = "loop")
-      : direct_connection_count_(options.direct_connection_count),
+  // `owner` is set for an I/O loop.
+  explicit ThreadedRuntime(RuntimeOptions options, const ThreadedRuntime* owner = nullptr)
+      : owner_(owner),
+        loaded_wake_up_interval_(options.loaded_wake_up_interval),
         reactor_{*this, std::move(options.credentials), std::move(options.check_server)},
         pools_{{{"compute", options.compute_thread_count},
                 {"hashing", options.hashing_thread_count},
                 {"disk", options.disk_thread_count}}},
-        loop_thread_([this, thread_name] {
-          pthread_setname_np(pthread_self(), thread_name);
-          reactor_.context.run();
-        }) {
+        loop_thread_([this] { RunLoop(); }) {
     while (io_loops_.size() < options.io_thread_count) AddIoLoop();
   }
 
@@ -274,17 +273,37 @@ class ThreadedRuntime final : public AsioRuntime {
 
  private:
   struct IoLoop {
-    IoLoop(Executor& owner, RuntimeOptions options)
-        : runtime(std::make_unique<ThreadedRuntime>(std::move(options), "io")),
+    IoLoop(ThreadedRuntime& owner, RuntimeOptions options)
+        : runtime(std::make_unique<ThreadedRuntime>(std::move(options), &owner)),
           loops(owner, *runtime) {}
 
     std::unique_ptr<ThreadedRuntime> runtime;
     LoopPair loops;
   };
 
+  void RunLoop() {
+    pthread_setname_np(pthread_self(), owner_ == nullptr ? "loop" : "io");
+    if (loaded_wake_up_interval_ == Duration::zero()) {
+      reactor_.context.run();
+      return;
+    }
+    // Meanwhile no sender pays for waking this thread, which then handles many events together.
+    while (reactor_.context.run_one() > 0) {
+      const TimePoint start_time = std::chrono::steady_clock::now();
+      reactor_.context.poll();
+      if (owner_ == nullptr && load_detector_.IsSampleDue(start_time)) {
+        is_loaded_ = load_detector_.AddSample(std::chrono::steady_clock::now(), GetThreadCpuTime());
+      }
+      if (owner_ == nullptr ? is_loaded_ : owner_->is_loaded_) {
+        std::this_thread::sleep_until(start_time + loaded_wake_up_interval_);
+      }
+    }
+  }
+
   void AddIoLoop() {
-    IoLoop& loop =
-        io_loops_.emplace_back(*this, RuntimeOptions{.credentials = reactor_.credentials});
+    IoLoop& loop = io_loops_.emplace_back(
+        *this, RuntimeOptions{.credentials = reactor_.credentials,
+                              .loaded_wake_up_interval = loaded_wake_up_interval_ / 2});
     loop.runtime->reactor_.handle_other_protocol = [this](FileDescriptor socket) {
       Post([this, socket = std::move(socket)]() mutable {
         if (reactor_.handle_other_protocol) reactor_.handle_other_protocol(std::move(socket));
@@ -294,10 +313,7 @@ class ThreadedRuntime final : public AsioRuntime {
 
   std::unique_ptr<Stream> AdoptSocket(FileDescriptor socket) {
     static constexpr TlsSession::Side kSide = TlsSession::Side::kServer;
-    if (io_loops_.empty() ||
-        std::cmp_less_equal(direct_token_.use_count(), direct_connection_count_)) {
-      return std::make_unique<TlsStream>(reactor_, std::move(socket), kSide, direct_token_);
-    }
+    if (io_loops_.empty()) return std::make_unique<TlsStream>(reactor_, std::move(socket), kSide);
     IoLoop& loop = io_loops_.front();
     io_loops_.splice(io_loops_.end(), io_loops_, io_loops_.begin());
     return CreateOffloadedStream(
@@ -306,9 +322,10 @@ class ThreadedRuntime final : public AsioRuntime {
         });
   }
 
-  const size_t direct_connection_count_;
-  // Each accepted connection on this loop has a copy.
-  const std::shared_ptr<const void> direct_token_ = std::make_shared<char>();
+  const ThreadedRuntime* const owner_;
+  const Duration loaded_wake_up_interval_;
+  LoadDetector load_detector_;
+  std::atomic<bool> is_loaded_ = false;
   Reactor reactor_;
   const asio::executor_work_guard<asio::io_context::executor_type> work_guard_ =
       asio::make_work_guard(reactor_.context);

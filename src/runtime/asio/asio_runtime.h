@@ -20,8 +20,11 @@ struct RuntimeOptions {
   // Loops that do the TLS and system calls of accepted connections. They pay only if the node's own
   // loop is the bottleneck, since each message then wakes two threads.
   size_t io_thread_count = 0;
-  // This many accepted connections at a time stay on the node's own loop nevertheless.
-  size_t direct_connection_count = 0;
+  // While the node's loop is loaded, it wakes up at most once in this interval, and its I/O loops
+  // twice. That saves a third of a coordinator's loop, and delays each message by half the
+  // interval. It is off for other roles, where it would limit transfers and saves 10% only with
+  // tiny payloads. See journal/decisions/coordinator-wake-ups.md.
+  Duration loaded_wake_up_interval{};
   // If set, Stream::Authenticate of an outgoing connection fails with this function's error.
   std::function<absl::Status(const PeerCertificate& server)> check_server;
 };

@@ -3,12 +3,15 @@
 // awaited and deleted. With HOLDS_INPUTS 0, it is admitted and accepted first.
 //
 // Usage: coordinator_benchmark [SHARD_COUNT [CONCURRENT_JOBS [WORKER_COUNT [SECONDS
-//        [HOLDS_INPUTS [THREADS_PER_WORKER]]]]]]
+//        [HOLDS_INPUTS [THREADS_PER_WORKER [TENANT_COUNT [JOBS_PER_MINUTE]]]]]]]]
+// Without JOBS_PER_MINUTE, each job follows its predecessor at once.
 
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <list>
+#include <random>
 #include <thread>
 
 #include "base/identifiers.h"
@@ -21,17 +24,28 @@
 namespace keylease::test {
 namespace {
 
-constexpr size_t kTenantCount = 16;
-constexpr size_t kGatewayCount = 2;
+constexpr size_t kGatewayCount = 8;
 constexpr std::chrono::seconds kWarmup{6};
 // Long enough to spread the tasks over hundreds of workers, so that few share a message.
 constexpr std::chrono::microseconds kTaskDuration{10'000};
+constexpr std::chrono::microseconds kStoreDuration{10'000};
 // It needs no key, so the workers need not report any.
 constexpr char kCircuit[] = R"({
   "name": "double", "max_error": 0.001,
   "inputs": [{"name": "x", "length": 4, "min": -1, "max": 1}],
   "nodes": [{"name": "y", "op": "add", "inputs": ["x", "x"]}],
   "outputs": ["y"]})";
+
+struct Options {
+  size_t shard_count = 1;
+  size_t concurrent_job_count = 3000;
+  size_t worker_count = 1000;
+  size_t duration_s = 10;
+  size_t holds_inputs = 1;
+  size_t worker_thread_count = 1;
+  size_t tenant_count = 16;
+  size_t jobs_per_minute = 0;
+};
 
 std::unique_ptr<AsioRuntime> CreateRuntime(const TestCluster& cluster, const Identity& identity) {
   v1::TlsFiles files;
@@ -71,10 +85,19 @@ class Worker {
     for (const v1::Task& task : message.command().tasks()) tasks_.Spawn(RunTask(task));
   }
 
+  v1::WorkerReport& GetReport() {
+    v1::WorkerReport& report = *link_.GetOutbox()->mutable_report();
+    if (report.usage().empty()) report.add_usage()->set_workspace_bytes(1 << 20);
+    return report;
+  }
+
   Task<void> RunTask(v1::Task task) {
     co_await runtime_.Sleep(kTaskDuration);
     if (!link_.IsAttached()) co_return;
-    v1::TaskResult& result = *link_.GetOutbox()->mutable_report()->add_results();
+    GetReport().add_computed_task_ids(task.task_id());
+    co_await runtime_.Sleep(kStoreDuration);
+    if (!link_.IsAttached()) co_return;
+    v1::TaskResult& result = *GetReport().add_results();
     result.set_task_id(task.task_id());
     result.mutable_trace()->set_compute_us(kTaskDuration.count());
     *result.mutable_result() = MakeReference(task.result_name());
@@ -89,20 +112,28 @@ class Worker {
 class Gateway {
  public:
   Gateway(Runtime& runtime, const v1::NodeConfig& config, const std::vector<v1::JobHeader>& headers,
-          size_t client_count, bool holds_inputs)
+          const Options& options)
       : runtime_(runtime),
-        holds_inputs_(holds_inputs),
+        options_(options),
+        headers_(headers),
         client_(runtime, config, [](const auto& /*update*/) {}) {
-    for (size_t index = 0; index < client_count; ++index) {
-      tasks_.Spawn(RunClient(headers[index % headers.size()]));
+    for (size_t index = 0; index < options.concurrent_job_count / kGatewayCount; ++index) {
+      tasks_.Spawn(RunClient());
     }
   }
 
   std::vector<double> TakeLatencies() { return std::exchange(latencies_s_, {}); }
 
  private:
-  Task<void> RunClient(v1::JobHeader header) {
-    while (true) {
+  Task<void> RunClient() {
+    for (TimePoint start_time = runtime_.GetTime();;) {
+      if (options_.jobs_per_minute > 0) {
+        const double rate = options_.jobs_per_minute / 60.0 / options_.concurrent_job_count;
+        start_time += std::chrono::round<Duration>(
+            std::chrono::duration<double>(std::exponential_distribution(rate)(random_)));
+        co_await runtime_.Sleep(start_time - runtime_.GetTime());
+      }
+      v1::JobHeader header = headers_[random_() % headers_.size()];
       header.set_job_id(GenerateJobId());
       if (!(co_await RunJob(header)).ok()) co_await runtime_.Sleep(std::chrono::milliseconds(50));
     }
@@ -115,7 +146,7 @@ class Gateway {
     request.set_payload_bytes(4000);
     *request.mutable_admit_job() = header;
     request.set_result_part_index(0);
-    if (holds_inputs_) {
+    if (options_.holds_inputs) {
       request.mutable_held_input()->set_digest(header.plan_digest());
       request.mutable_held_input()->set_wait_ms(30'000);
     }
@@ -136,7 +167,9 @@ class Gateway {
   }
 
   Runtime& runtime_;
-  const bool holds_inputs_;
+  const Options options_;
+  const std::vector<v1::JobHeader> headers_;
+  std::mt19937_64 random_{runtime_.GenerateRandom()};
   gateway::CoordinatorClient client_;
   std::vector<double> latencies_s_;
   TaskGroup tasks_;
@@ -158,13 +191,13 @@ struct Peer {
   std::optional<Object> object;
 };
 
-void RunBenchmark(uint32_t shard_count, size_t concurrent_job_count, size_t worker_count,
-                  std::chrono::seconds duration, bool holds_inputs, uint32_t worker_thread_count) {
-  deployment::LocalClusterOptions options;
-  options.shard_count = shard_count;
-  const TestCluster cluster(options);
+void RunBenchmark(const Options& options) {
+  const std::chrono::seconds duration(options.duration_s);
+  deployment::LocalClusterOptions cluster_options;
+  cluster_options.shard_count = options.shard_count;
+  const TestCluster cluster(cluster_options);
   std::vector<v1::JobHeader> headers;
-  for (size_t index = 0; index < kTenantCount; ++index) {
+  for (size_t index = 0; index < options.tenant_count; ++index) {
     TestTenant tenant(cluster, fmt::format("tenant-{}", index), kCircuit);
     headers.push_back(tenant.EncryptRecords(1).ciphertexts.GetHeader());
   }
@@ -176,14 +209,14 @@ void RunBenchmark(uint32_t shard_count, size_t concurrent_job_count, size_t work
     *config.add_peers() = node;
   }
   std::list<Peer<Worker>> workers;
-  for (size_t index = 0; index < worker_count; ++index) {
+  for (size_t index = 0; index < options.worker_count; ++index) {
     workers.emplace_back(cluster, Identity{Role::kWorker, fmt::format("w{}", index)}, config,
-                         worker_thread_count);
+                         options.worker_thread_count);
   }
   std::list<Peer<Gateway>> gateways;
   for (size_t index = 0; index < kGatewayCount; ++index) {
     gateways.emplace_back(cluster, Identity{Role::kGateway, fmt::format("g{}", index)}, config,
-                          headers, concurrent_job_count / kGatewayCount, holds_inputs);
+                          headers, options);
   }
   const auto take_latencies = [&] {
     std::vector<double> latencies_s;
@@ -215,10 +248,13 @@ void RunBenchmark(uint32_t shard_count, size_t concurrent_job_count, size_t work
 }  // namespace keylease::test
 
 int main(int argument_count, char** arguments) {
-  const auto get_argument = [&](int index, size_t default_value) {
-    return index < argument_count ? std::stoul(arguments[index]) : default_value;
-  };
-  keylease::test::RunBenchmark(get_argument(1, 1), get_argument(2, 3000), get_argument(3, 1000),
-                               std::chrono::seconds(get_argument(4, 10)), get_argument(5, 1) != 0,
-                               get_argument(6, 1));
+  keylease::test::Options options;
+  const std::array fields = {&options.shard_count,  &options.concurrent_job_count,
+                             &options.worker_count, &options.duration_s,
+                             &options.holds_inputs, &options.worker_thread_count,
+                             &options.tenant_count, &options.jobs_per_minute};
+  for (int index = 1; index < argument_count; ++index) {
+    *fields.at(index - 1) = std::stoul(arguments[index]);
+  }
+  keylease::test::RunBenchmark(options);
 }

@@ -72,3 +72,16 @@ Now the first layer has 568 bits, and the other 288 suffice for two digits. Of 3
 | One tail bound for all rescales together, instead of 65 deviations for each | Up to 0.5 per layer [calculated] | Not built. The variance that `safe_output_count` allows is then the limit, and the rescale before each rotation would double it |
 
 The risk score's merged plan has one key switch per job, which its layout cannot avoid, and ten relinearizations for the task. By count, the switches take half of its NTTs, the sigmoid 30% and the splits 20%. Its pool is that of stored keys, and was not changed.
+
+## On a cluster
+
+`bench run --scenario secure --seed 7 --rate 24000,44000 --warmup 6 --duration 13` on 32 AMD EPYC vCPUs, before and after all changes of this entry, alternately. The table has the second rate, which overloads both. No result was wrong.
+
+| | Worker core-ms per job | Deep jobs per task | Risk scores per task | Under a check |
+|---|---|---|---|---|
+| Before | 37.4, 30.7, 29.4 | 3.02, 2.92, 3.02 | 12.7, 12.8, 12.7 | 0.95 to 0.97 |
+| After | 30.0, 27.6, 27.1 | 3.19, 3.26, 3.26 | 14.0, 13.9, 14.0 | 0.95 to 0.97 |
+
+That is 0.90 and 0.92 of the time in the last two pairs. The host withheld CPU time during the first. These runs are too short to be warm, so they include the builds of checks, and the highest rate was not searched.
+
+**What stands in the way.** Perfect packing would give 3.8 deep jobs and 16 risk scores per task, for about 11% more [calculated]. Beyond that the plans have no limb or key switch to spare, and only faster kernels help.

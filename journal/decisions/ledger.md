@@ -113,6 +113,17 @@ Each figure is the mean of 20 commands on a busy machine, with both versions run
 **The growth remains linear**, at 10 to 25% of the command's time at 8,192. The command exchanges the whole ledger three times, and the tenant's record in etcd, its copy in the stores and each gateway's
 update hold every certificate. A constant cost needs all of those to carry only additions, and was not built.
 
+## The cost with many tenants
+
+Each change reads, sends and writes the whole ledger, so we suspected it when a benchmark's driver took 284 s to set up 400 tenants. It is not the cause. On a machine at load 95, three runs each:
+
+| Command | With 4 tenants | With 404, and a ledger of 33 kB |
+|---|---|---|
+| `tenant create` | 0.31 to 0.36 s | 0.23 to 0.32 s |
+| `tenant issue-certificate` | 0.29 to 0.37 s | 0.29 to 0.32 s |
+
+Both use 0.15 to 0.20 s of CPU time, mostly in the kernel, OpenSSL and the process's start. Four commands at a time created the 400 in 54 s. The driver also registers circuits, generates keys and encrypts its batches. Sending only the changed entry was therefore not built.
+
 ## Rules in 0.5.0
 
 A revocation covers all of the node's certificates, also those that no copy of the ledger lists. etcd refuses those after its restart, and

@@ -281,5 +281,59 @@ TEST_F(MissingContentTest, AnObjectExistsWhileItsOnlyCopyIsUnreachable) {
   EXPECT_TRUE(group_.GetStatus(1).lacks_objects());
 }
 
+// Slot 1 returns to old disks while the disks fill up and writes are repeated. Then slot 0 crashes.
+// Returns whether the survivors could list the names.
+bool RunFullDiskHistory(uint64_t seed) {
+  simulation::Simulator simulator(seed);
+  SimulatedGroup group(simulator, 0, {.check_access = AllowAllAccess});
+  const auto client = CreateQuorumStore(simulator.AddNode("client", Role::kGateway), {seconds(2)});
+  EXPECT_TRUE(group.RunUntilServing());
+  client->SetGroups({group.GetDescription()});
+  group.GetDisk(2).SetFreeBytes(0);
+  std::vector<std::shared_ptr<SimulatedDisk>> old_disks = {group.GetDisk(1).Clone()};
+  std::set<std::string> acknowledged_names;
+  const Buffer content(std::string(kMaxListedContentSize + 1, 'c'));
+  const auto put_object = [&] {
+    const std::string name = std::to_string(simulator.DrawInteger(6));
+    if (simulator.RunTask(client->Put(0, name, content)).ok()) acknowledged_names.insert(name);
+  };
+  const auto restart_on_old_disk = [&] {
+    group.ReplaceDisk(1, old_disks[simulator.DrawInteger(old_disks.size())]->Clone());
+    group.GetDisk(1).SetFreeBytes(0);
+    group.StartStore(1);
+  };
+  const std::function<void()> steps[] = {
+      put_object,
+      put_object,
+      restart_on_old_disk,
+      [&] { old_disks.push_back(group.GetDisk(1).Clone()); },
+      [&] { group.GetDisk(1).SetFreeBytes(0); },
+      [&] { group.GetDisk(1).SetFreeBytes(SimulatedDisk::kCapacityBytes); },
+      [&] { group.CrashStore(simulator.DrawInteger(kReplicaCount)); },
+      [&] { EXPECT_TRUE(group.RunUntilServing()); }};
+  for (int step = 0; step < 25; ++step) {
+    steps[simulator.DrawInteger(std::size(steps))]();
+    simulator.RunFor(
+        std::chrono::milliseconds(simulator.DrawInteger(2) * simulator.DrawInteger(7000)));
+  }
+  restart_on_old_disk();
+  EXPECT_TRUE(group.RunUntilServing());
+  simulator.RunFor(seconds(7));
+  group.CrashStore(0);
+  simulator.RunFor(seconds(15));
+  const auto objects = simulator.RunTask(client->List(0, {}));
+  if (!objects.ok()) return false;
+  for (const Object& object : *objects) acknowledged_names.erase(object.reference.name());
+  EXPECT_THAT(acknowledged_names, testing::IsEmpty()) << "seed " << seed;
+  return true;
+}
+
+TEST(FullDiskHistoryTest, NoAcknowledgedObjectCountsAsRefused) {
+  constexpr uint64_t kSeedCount = 100;
+  uint64_t listed_count = 0;
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) listed_count += RunFullDiskHistory(seed);
+  EXPECT_GT(listed_count, kSeedCount / 2);
+}
+
 }  // namespace
 }  // namespace keylease::store

@@ -51,3 +51,27 @@ histories with an election of 1.5 s still delayed a job by 3.5 to 3.7 s. All 24 
 
 Six further losses, at load 130 to 140: gaps of 1.9, 2.0, 3.0, 1.8, 1.8 and 3.1 s, and no failed job. The runs were not interleaved with the first four, and another process
 was exhausting the machine's memory; two other clusters had gaps of 2.4 and 2.7 s without any fault at about that time.
+
+## A machine that is cut off
+
+On separate machines under load, silent cuts of the machine with the leading coordinator and a metadata node left gaps of 2.4, 2.4, 3.0 and 4.4 s. In network namespaces at light load, 32 such cuts left 1.9 to 2.9 s, with the new
+term after 1.5 to 1.9 s. With a backlog it began after up to 2.4 s. The simulated etcd had outages, but no member that stayed silent afterward. With one, it showed these waits in series:
+
+| Wait | Now |
+|---|---|
+| A standby read from one member at a time. After 0.8 s on a member without a leader, it could spend 0.8 s on the lost one | The next member is tried after 0.2 s, beside the first. A read that suddenly takes 0.4 s starts the probe of the leader |
+| A leader's attempts grew from 0.4 to 1.35 s during one election, and the longest could go to the lost member. **A standby then deposed the healthy leader** | They grow only from the third timeout |
+| After a slow transaction, the next request went to the member of its last attempt, which could be the lost one | It goes to the member that responded. Found by reading |
+| A takeover fails the calls of all gateways, so a client ranked the silent one first, as the least loaded | A failed gateway whose probe is late ranks last. Found by reading |
+
+| Simulated, with an election of 0.5 to 1.7 s | Before | After |
+|---|---|---|
+| Both leaders lost: the slowest job of each of 120 histories, mean and worst | 2.41 and 3.44 s | 2.08 and 2.93 s |
+| Those above 3 s | 26 | 0 |
+| Only etcd's leader lost: the worst of 40 | 3.34 s | 2.81 s |
+| Needless takeovers in 160 such losses | 17 | 0 |
+
+The changes were not measured one by one. No timeout was shortened, and the compare-and-swap alone still decides who leads.
+
+**What remains.** The takeover timeout is 1.5 s, gateways and workers probe for a new leader every 0.4 s, and clients send the payloads of all waiting calls again. Starved of CPU time, at a load of 115 to 180 on 32 cores and with a
+backlog, the first result still came up to 3 s after the new term, and 4 of 9 gaps were 3.3 to 4.9 s.

@@ -15,6 +15,8 @@ using SessionResult = absl::StatusOr<std::unique_ptr<ShardSession>>;
 constexpr Duration kPollInterval = std::chrono::milliseconds(100);
 constexpr size_t kSessionIdBytes = 16;
 constexpr Duration kProbeTimeout = std::chrono::milliseconds(600);
+// A longer read of the leader record has waited for an election, or for a lost member.
+constexpr Duration kSlowReadDuration = std::chrono::milliseconds(400);
 // Exceeds the number of elections that a recovered log can have lost. The stores keep tombstones
 // and results of those epochs, so an epoch must never be used twice.
 constexpr uint64_t kRecoveryEpochIncrement = 100'000;
@@ -73,6 +75,13 @@ class LeaderProbe {
     leader_ = *leader;
   }
 
+  // A slow read also counts as a failed one, unless it follows another, as on a slow link.
+  Task<absl::StatusOr<std::string>> TimeRead(Task<absl::StatusOr<std::string>> read) {
+    TaskGroup timer;
+    timer.Spawn(RecordSlowRead(std::exchange(was_read_slow_, false)));
+    co_return co_await std::move(read);
+  }
+
   // Returns `stall_duration` with the preceding outage, if the leader was silent during that and
   // has missed a heartbeat since.
   Duration AddOutage(Duration stall_duration) const {
@@ -82,6 +91,12 @@ class LeaderProbe {
   }
 
  private:
+  Task<void> RecordSlowRead(bool follows_slow_read) {
+    co_await runtime_.Sleep(kSlowReadDuration);
+    was_read_slow_ = true;
+    if (!follows_slow_read) RecordRead(MakeTimeoutError(kSlowReadDuration));
+  }
+
   Task<void> ProbeLeader() {
     is_silent_ = !co_await WhenAny(runtime_, config_.probe_node(leader_.node_name()),
                                    ReturnAfter(runtime_, kProbeTimeout, false));
@@ -92,6 +107,7 @@ class LeaderProbe {
   v1::LeaderRecord leader_;
   TimePoint progress_time_;
   bool has_read_failed_ = false;
+  bool was_read_slow_ = false;
   bool is_silent_ = false;
   TaskGroup task_;
 };
@@ -136,7 +152,8 @@ Task<SessionResult> Campaign(Runtime& runtime, CampaignConfig config) {
   TimePoint agreement_time;
   for (bool is_first_poll = true;; is_first_poll = false) {
     if (!is_first_poll) co_await runtime.Sleep(kPollInterval);
-    const absl::StatusOr<std::string> polled_record = co_await storage.ReadLeaderRecord();
+    const absl::StatusOr<std::string> polled_record =
+        co_await leader_probe.TimeRead(storage.ReadLeaderRecord());
     const bool is_deferred = runtime.GetTime() < deferral_end_time;
     const absl::StatusOr<v1::LeaderRecord> leader =
         polled_record.ok() ? ParseLeaderRecord(*polled_record) : polled_record.status();

@@ -21,6 +21,7 @@ constexpr Duration kFirstAttemptTimeout = milliseconds(400);
 constexpr Duration kMaxAttemptTimeout = milliseconds(4000);
 constexpr Duration kCongestedAttemptTimeout = milliseconds(2000);
 constexpr Duration kReadTimeout = milliseconds(800);
+constexpr Duration kReadHedgeDelay = milliseconds(200);
 constexpr size_t kRequestBytesPerMillisecond = 4096;
 constexpr Duration kRetryDelay = milliseconds(20);
 
@@ -47,8 +48,32 @@ void ShardStorage::RecordFailure() {
 }
 
 Task<absl::StatusOr<std::string>> ShardStorage::ReadValue(std::string key) {
-  auto value = co_await members_[member_index_]->ReadValue(std::move(key), kReadTimeout);
-  if (!value.ok()) RecordFailure();
+  const TimePoint deadline = runtime_->GetTime() + kReadTimeout;
+  absl::StatusOr<std::string> value = MakeTimeoutError(kReadTimeout);
+  Condition attempt_finished(*runtime_);
+  size_t finished_count = 0;
+  TaskGroup attempts;
+  for (size_t started_count = 0; finished_count < members_.size();) {
+    const Duration timeout = deadline - runtime_->GetTime();
+    if (timeout <= Duration::zero()) break;
+    const size_t previous_count = finished_count;
+    if (started_count < members_.size()) {
+      const size_t index = (member_index_ + started_count++) % members_.size();
+      attempts.Spawn(ForwardResult(members_[index]->ReadValue(key, timeout), [&, index](auto read) {
+        ++finished_count;
+        if (value.ok()) return;
+        value = std::move(read);
+        if (value.ok()) member_index_ = index;
+        attempt_finished.NotifyAll();
+      }));
+    }
+    if (finished_count == previous_count) {
+      co_await WhenAny(*runtime_, attempt_finished.Wait(),
+                       runtime_->Sleep(std::min(timeout, kReadHedgeDelay)));
+    }
+    if (value.ok()) co_return value;
+  }
+  RecordFailure();
   co_return value;
 }
 
@@ -81,6 +106,7 @@ Task<absl::StatusOr<etcd::TxnResponse>> ShardStorage::RetryTransaction(etcd::Txn
   if (is_link_congested_) attempt_timeout = std::max(attempt_timeout, kCongestedAttemptTimeout);
   std::optional<etcd::TxnResponse> first_response;
   std::optional<Promise<absl::Status>> latest_attempt;
+  int timeout_count = 0;
   TaskGroup attempts;
   // A pause of this process counts as one attempt at most, however long it lasts.
   for (Duration elapsed{};;) {
@@ -89,14 +115,16 @@ Task<absl::StatusOr<etcd::TxnResponse>> ShardStorage::RetryTransaction(etcd::Txn
     latest_attempt = finished.GetPromise();
     // An attempt stays open beside the next ones, because a slow link delays those as much.
     Duration call_timeout = std::max(attempt_timeout, timeout - elapsed);
-    attempts.Spawn(ForwardResult(
-        members_[member_index_]->RunTransaction(request, call_timeout),
-        [&, promise = finished.GetPromise()](absl::StatusOr<etcd::TxnResponse> response) {
-          promise.SetValue(response.status());
-          if (!response.ok() || first_response) return;
-          first_response = *std::move(response);
-          latest_attempt->SetValue(absl::OkStatus());
-        }));
+    attempts.Spawn(ForwardResult(members_[member_index_]->RunTransaction(request, call_timeout),
+                                 [&, index = member_index_, promise = finished.GetPromise()](
+                                     absl::StatusOr<etcd::TxnResponse> response) {
+                                   promise.SetValue(response.status());
+                                   if (!response.ok() || first_response) return;
+                                   first_response = *std::move(response);
+                                   // The member of a later attempt may be lost.
+                                   member_index_ = index;
+                                   latest_attempt->SetValue(absl::OkStatus());
+                                 }));
     const absl::Status status =
         co_await WithTimeout(*runtime_, attempt_timeout, AwaitFuture(std::move(finished)));
     if (first_response) co_return *std::move(first_response);
@@ -106,7 +134,9 @@ Task<absl::StatusOr<etcd::TxnResponse>> ShardStorage::RetryTransaction(etcd::Txn
       co_return MakeError(ErrorCode::kUnavailable, "no etcd member confirmed the transaction: " +
                                                        std::string(status.message()));
     }
-    if (absl::IsDeadlineExceeded(status)) {
+    // While etcd elects a leader, each member times out once without being slow.
+    if (absl::IsDeadlineExceeded(status) &&
+        (++timeout_count >= kMinMemberCount || is_link_congested_)) {
       attempt_timeout = std::min(attempt_timeout * 3 / 2, kMaxAttemptTimeout);
     }
     co_await runtime_->Sleep(kRetryDelay);

@@ -15,7 +15,7 @@ class ShardStorage {
  public:
   ShardStorage(Runtime& runtime, EtcdMembers members, std::string shard_name);
 
-  // Each makes one attempt, on one member.
+  // Each tries the members in turn, with overlapping attempts, for less than a second.
   Task<absl::StatusOr<std::string>> ReadLeaderRecord() { return ReadValue(leader_key_); }
   Task<absl::StatusOr<std::string>> ReadRecoveryMarker() { return ReadValue(kRecoveryMarkerKey); }
   // Makes the next CompareAndSwap of the leader of `epoch` report the request.

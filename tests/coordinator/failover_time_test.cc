@@ -64,18 +64,47 @@ TEST(FailoverTimeTest, TheLeadersOfTwoShardsLosePower) {
   });
 }
 
-Task<void> ElectEtcdLeaderSlowly(SimulatedShard& shard, Runtime& runtime) {
+Task<void> ElectEtcdLeader(SimulatedShard& shard, Duration duration, Runtime& runtime) {
   shard.etcd.SetQuorum(false);
-  co_await runtime.Sleep(milliseconds(1500));
+  co_await runtime.Sleep(duration);
   shard.etcd.SetQuorum(true);
 }
 
 TEST(FailoverTimeTest, AZoneWithTheLeadersOfTheShardAndOfEtcdLosesPower) {
   ExpectShortDelayForEveryLeader([](SimulatedShard& shard, const std::string& leader) {
     shard.simulator.CrashNode(leader, Simulator::Crash::kPowerLoss);
-    shard.simulator.StartNode("election", Role::kMetadata,
-                              std::bind_front(ElectEtcdLeaderSlowly, std::ref(shard)));
+    shard.simulator.StartNode(
+        "election", Role::kMetadata,
+        std::bind_front(ElectEtcdLeader, std::ref(shard), milliseconds(1500)));
   });
+}
+
+// An election takes 0.5 to 1 s, and another round after a split vote.
+void CutOffEtcdLeader(SimulatedShard& shard) {
+  shard.etcd.CutOffMember(shard.simulator.DrawInteger(metadata::kMinMemberCount));
+  const Duration duration = milliseconds(500 + shard.simulator.DrawInteger(1200));
+  shard.simulator.StartNode("election", Role::kMetadata,
+                            std::bind_front(ElectEtcdLeader, std::ref(shard), duration));
+}
+
+TEST(FailoverTimeTest, AMachineWithBothLeadersIsCutOff) {
+  ExpectShortDelayForEveryLeader([](SimulatedShard& shard, const std::string& leader) {
+    shard.simulator.CrashNode(leader, Simulator::Crash::kPowerLoss);
+    CutOffEtcdLeader(shard);
+  });
+}
+
+TEST(FailoverTimeTest, TheLossOfEtcdsLeaderCausesNoTakeover) {
+  ExpectShortDelay(
+      1, 0, [](SimulatedShard& shard, const std::string& /*leader*/) { CutOffEtcdLeader(shard); });
+  for (uint64_t seed = 1; seed <= 4 * kSeedCount; ++seed) {
+    SimulatedShard shard(seed, /*shard_count=*/1);
+    shard.simulator.RunFor(seconds(5) + milliseconds(shard.simulator.DrawInteger(400)));
+    const std::string leader = shard.WaitForLeader();
+    CutOffEtcdLeader(shard);
+    shard.simulator.RunFor(seconds(8));
+    EXPECT_EQ(shard.WaitForLeader(), leader) << "seed " << seed;
+  }
 }
 
 TEST(FailoverTimeTest, AnOutageOfEtcdDoesNotCountAgainstALeaderThatResponds) {

@@ -286,6 +286,7 @@ void GatewayConnections::Shutdown() {
 size_t GatewayConnections::ChooseGateway() const {
   size_t best_index = preferred_index_;
   std::tuple<bool, bool, bool, size_t> best_rank = {true, true, true, SIZE_MAX};
+  const Clock::time_point now = Clock::now();
   for (size_t offset = 0; offset < gateways_.size(); ++offset) {
     const size_t index = (preferred_index_ + offset) % gateways_.size();
     const Gateway& gateway = gateways_[index];
@@ -293,8 +294,12 @@ size_t GatewayConnections::ChooseGateway() const {
     for (const auto& connection : gateway.connections) {
       load_bytes += connection->request_bytes + connection->contexts.size() * kLoadBytesPerCall;
     }
-    const std::tuple rank = {gateway.is_unverified, gateway.failure_time.has_value(),
-                             gateway.is_suspected, load_bytes / kBytesPerConnection};
+    // A takeover fails the calls of all gateways, and a silent one would then be the least loaded.
+    const bool is_suspected =
+        gateway.is_suspected ||
+        (gateway.failure_time && gateway.probe.GetUnresponsiveTime(now) > kPingDelay);
+    const std::tuple rank = {gateway.is_unverified, gateway.failure_time.has_value(), is_suspected,
+                             load_bytes / kBytesPerConnection};
     if (rank < best_rank) std::tie(best_index, best_rank) = std::pair(index, rank);
   }
   return best_index;

@@ -37,8 +37,10 @@ class EtcdModel::Member final : public metadata::EtcdMember {
   template <typename Response, typename Request>
   Task<absl::StatusOr<Response>> Call(Request request, Duration timeout) {
     Future<absl::StatusOr<Response>> response(runtime_);
-    model_.requests_.Spawn(
-        model_.ServeRequest<Response>(client_name_, std::move(request), response.GetPromise()));
+    if (model_.cut_off_index_ != index_) {
+      model_.requests_.Spawn(
+          model_.ServeRequest<Response>(client_name_, std::move(request), response.GetPromise()));
+    }
     co_return co_await WithTimeout(runtime_, timeout, AwaitFuture(std::move(response)));
   }
 

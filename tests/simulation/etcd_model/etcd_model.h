@@ -37,6 +37,9 @@ class EtcdModel {
   // From now on this member, and no other, omits a key of each shard that is read from it.
   void DamageMember(size_t index) { damaged_index_ = index; }
 
+  // From now on this member gets no request.
+  void CutOffMember(size_t index) { cut_off_index_ = index; }
+
   const Keys& GetKeys() const { return keys_; }
   uint64_t GetTransactionCount() const { return transaction_count_; }
   // Replaces the content, as a restore of every member's directory does.
@@ -61,6 +64,7 @@ class EtcdModel {
   std::map<std::string, Duration> latencies_;
   uint64_t fault_percent_ = 0;
   std::optional<size_t> damaged_index_;
+  std::optional<size_t> cut_off_index_;
   uint64_t transaction_count_ = 0;
   TaskGroup requests_;
 };

@@ -107,6 +107,7 @@ an outline, the entry's section "Rules in 0.5.0" has the exact rules and constan
 - [small-job-latency](decisions/small-job-latency.md): where a small job's time goes
 - [noisy-tenant](decisions/noisy-tenant.md): fair shares when the stores saturate first
 - [submission-windows](decisions/submission-windows.md): congestion windows instead of repeated refusals
+- [backlog-order](decisions/backlog-order.md): why old jobs were passed under overload, and how a tenant's windows share slots
 - [held-inputs](decisions/held-inputs.md): a waiting job runs from its gateway's memory
 - [gateway-loop](decisions/gateway-loop.md): one loop, with the per-byte work on other cores
 - [gateway-queue](decisions/gateway-queue.md): the weighted queue that replaced that design

@@ -75,5 +75,5 @@ a second job. A call takes the responsive gateway with the fewest outstanding by
 ## Rules in 0.5.0
 
 The client retries for 30 s while the service is unavailable, and for 300 s while it is overloaded; `--retry-timeout`
-changes both. Brief overloads within an outage do not restart the 30 s. It moves to another gateway when one stops responding, which takes 30 s while its uploads saturate the link. It
+changes both. Brief overloads within an outage do not restart the 30 s, and the wait for a window does not count toward them. It moves to another gateway when one stops responding, which takes 30 s while its uploads saturate the link. It
 repeats an upload whose connection has acknowledged nothing for 30 s. A retry never creates a second job.

@@ -82,7 +82,7 @@ its outcome, and the rest when the floor passes.
 ## Rules in 0.5.0
 
 Workers serve tenants by weighted fair queueing. A short task overtakes a long one, even of its own tenant. A tenant's jobs of up to
-1/64, 1/8, 1, 8, 64 and 512 core-seconds, and its larger ones, queue separately, and each queue has the tenant's weight. A queue's first
+1/512, 1/64, 1/8, 1, 8, 64 and 512 core-seconds, and its larger ones, queue separately, and each queue has the tenant's weight. A queue's first
 0.1 s of the pool's time is served in order of arrival, but only six parts per thread unless workers spend over 5% of their time receiving keys.
 A queue of up to six parts overtakes a backlog of short parts after 0.3 s, even if its keys must be fetched.
 

@@ -67,4 +67,7 @@ plan and similar size, to the submissions that were then in progress. This windo
 while submissions succeed. So a shard refuses a few submissions per second and flow, at any offered rate. A gateway holds up to 64 more for
 up to 2 s, and refuses the rest itself.
 
+The oldest waiter goes first, also after its refusal. A client's slot lasts until the awaited job finishes, and a gateway's until the job has finished or its input is stored. A freed slot
+[moves](backlog-order.md) to an earlier waiter of the tenant behind a smaller window, at most every 25 ms, and not within half a growth interval of that window's refusal.
+
 An iteration of a gateway's loop takes 16 new calls or other client events, in turn by tenant. It reads no further request meanwhile.

@@ -170,11 +170,13 @@ Task<std::optional<HeldPart>> TakeHeldPart(Call& call, v1::SubmitJobRequest& req
 }
 
 Task<absl::StatusOr<v1::JobResponse>> RunProvisionalJob(Call& call, v1::SubmitJobRequest request,
-                                                        HeldPart part) {
+                                                        HeldPart part,
+                                                        SubmissionLimiter::Permit& permit) {
   const auto job = std::make_shared<ProvisionalJob>(call, std::move(request), std::move(part));
   Future<absl::Status> stored(call.backend.GetRuntime());
   call.backend.GetBackgroundTasks().Spawn(ProvisionalJob::RunUntilStored(job, stored.GetPromise()));
   KL_CO_RETURN_IF_ERROR(co_await stored);
+  permit.Release();
   co_return co_await job->MakeResponse(call);
 }
 

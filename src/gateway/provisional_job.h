@@ -25,7 +25,9 @@ struct HeldPart {
 Task<std::optional<HeldPart>> TakeHeldPart(Call& call, v1::SubmitJobRequest& request);
 
 // After a cancellation, the job still proceeds to its acceptance, so that usage counts its run.
+// Releases `permit` once the job has finished or its input is stored.
 Task<absl::StatusOr<v1::JobResponse>> RunProvisionalJob(Call& call, v1::SubmitJobRequest request,
-                                                        HeldPart part);
+                                                        HeldPart part,
+                                                        SubmissionLimiter::Permit& permit);
 
 }  // namespace keylease::gateway

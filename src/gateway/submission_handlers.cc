@@ -17,6 +17,8 @@
 namespace keylease::gateway {
 namespace {
 
+using Permit = SubmissionLimiter::Permit;
+
 constexpr uint32_t kMaxTimeoutSeconds = 24 * 3600;
 // A tenant's new inputs are refused while one has been waiting for longer.
 constexpr std::chrono::milliseconds kMaxInputDelay{2000};
@@ -155,15 +157,17 @@ Task<absl::StatusOr<v1::UploadJobPartResponse>> AdmitAndStorePart(
   co_return response;
 }
 
-Task<absl::StatusOr<v1::JobResponse>> AdmitAndRunJob(Call& call, v1::SubmitJobRequest& request) {
+Task<absl::StatusOr<v1::JobResponse>> AdmitAndRunJob(Call& call, v1::SubmitJobRequest& request,
+                                                     Permit& permit) {
   if (std::optional<HeldPart> part = co_await TakeHeldPart(call, request)) {
-    co_return co_await RunProvisionalJob(call, std::move(request), *std::move(part));
+    co_return co_await RunProvisionalJob(call, std::move(request), *std::move(part), permit);
   }
   const v1::JobHeader& header = request.header();
   KL_CO_ASSIGN_OR_RETURN(
       Admission admission,
       co_await RequestAdmission(call, header, request.payload().size(), /*starts_upload=*/false));
   if (admission.known_job) {
+    permit.Release();
     co_return co_await RequestJob(call, MakeReadJobRequest(header.job_id(), request.wait_ms()),
                                   request.include_result());
   }
@@ -189,17 +193,18 @@ Task<absl::StatusOr<v1::JobResponse>> AdmitAndRunJob(Call& call, v1::SubmitJobRe
                                               TakePayload(request), job.mutable_gateway()));
   }
   admission = {};
+  if (request.wait_ms() > 0) permit.Release();
   co_return co_await RequestJob(call, std::move(acceptance), request.include_result());
 }
 
-// Starts `submission` once its window has a free slot.
-template <typename Response>
-Task<absl::StatusOr<Response>> RunInWindow(Call& call, const v1::JobHeader& header,
-                                           Task<absl::StatusOr<Response>> submission) {
+// Awaits `submit(permit)` once the window of `header` has a free slot.
+template <typename Submitter>
+std::invoke_result_t<Submitter&, Permit&> RunInWindow(Call& call, const v1::JobHeader& header,
+                                                      Submitter submit) {
   KL_CO_ASSIGN_OR_RETURN(
-      SubmissionLimiter::Permit permit,
+      Permit permit,
       co_await call.backend.GetLimits().GetSubmissions().AcquirePermit(GetSubmissionFlow(header)));
-  absl::StatusOr<Response> response = co_await std::move(submission);
+  auto response = co_await submit(permit);
   permit.RecordStatus(response.status());
   co_return response;
 }
@@ -216,14 +221,19 @@ Task<absl::StatusOr<v1::UploadJobPartResponse>> UploadJobPart(Call& call,
   KL_CO_RETURN_IF_ERROR(ValidateHeader(call, request.header()));
   // The request for admission has no payload, and precedes the job's parts.
   if (!request.payload().empty()) co_return co_await AdmitAndStorePart(call, request);
-  co_return co_await RunInWindow(call, request.header(), AdmitAndStorePart(call, request));
+  co_return co_await RunInWindow(
+      call, request.header(), [&](Permit& /*permit*/) { return AdmitAndStorePart(call, request); });
 }
 
 Task<absl::StatusOr<v1::JobResponse>> SubmitJob(Call& call, v1::SubmitJobRequest request) {
   KL_CO_RETURN_IF_ERROR(ValidateHeader(call, request.header()));
   // A job with uploaded parts has been admitted.
-  if (!request.upload_tokens().empty()) co_return co_await AdmitAndRunJob(call, request);
-  co_return co_await RunInWindow(call, request.header(), AdmitAndRunJob(call, request));
+  if (Permit no_permit; !request.upload_tokens().empty()) {
+    co_return co_await AdmitAndRunJob(call, request, no_permit);
+  }
+  co_return co_await RunInWindow(call, request.header(), [&](Permit& permit) {
+    return AdmitAndRunJob(call, request, permit);
+  });
 }
 
 }  // namespace keylease::gateway

@@ -31,7 +31,7 @@ constexpr double kScarceKeysReceivingFraction = 0.05;
 constexpr double kWorkStretch = 2;
 constexpr double kMinWeight = 1e-3;
 // The most work of a job in the first size class, and the factor from one class to the next.
-constexpr double kFirstSizeClassSeconds = 1.0 / 64;
+constexpr double kFirstSizeClassSeconds = 1.0 / 512;
 constexpr double kSizeClassFactor = 8;
 
 }  // namespace

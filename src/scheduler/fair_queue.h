@@ -45,8 +45,8 @@ class FairQueue {
     double refunded_s = 0;
   };
 
-  // By size class: jobs of up to 1/64, 1/8, 1, 8, 64 and 512 core-seconds, and larger ones.
-  using TenantFlows = std::array<Flow, 7>;
+  // By size class: jobs of up to 1/512, 1/64 and so on to 512 core-seconds, and larger ones.
+  using TenantFlows = std::array<Flow, 8>;
 
   explicit FairQueue(const Tuning& tuning) : tuning_(tuning) {}
 

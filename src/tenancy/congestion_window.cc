@@ -12,6 +12,7 @@ namespace {
 constexpr std::chrono::milliseconds kMinGrowthInterval{500};
 // From the last time that the window was full, and besides the growth interval.
 constexpr std::chrono::seconds kLimitLifetime{5};
+constexpr std::chrono::milliseconds kMinRetryHint{10};
 constexpr std::chrono::milliseconds kMaxRetryHint{1000};
 // Beyond the growth interval. It covers the time that a gateway holds a call before its refusal.
 constexpr std::chrono::seconds kRefusalSeriesGap{3};
@@ -19,6 +20,8 @@ constexpr std::chrono::milliseconds kFullWindowRetryHint{100};
 // The first increment is this fraction of the size, which bounds the fraction of refused calls.
 constexpr size_t kIncrementDivisor = 32;
 constexpr size_t kIncrementFactor = 4;
+// Bounds the slots that move to a window before its refusal arrives.
+constexpr std::chrono::milliseconds kMinMoveInterval{25};
 
 }  // namespace
 
@@ -60,8 +63,20 @@ void CongestionWindow::EndCall(const absl::Status& status, TimePoint now) {
   if (limit_->size >= kMaxSize) limit_.reset();
 }
 
+bool CongestionWindow::CanMoveSlot(const CongestionWindow& other, TimePoint now) const {
+  return GetSize(now) < kMaxSize && limit_->size > other.GetSize(now) + 1 &&
+         now >= other.limit_->next_move_time;
+}
+
+void CongestionWindow::MoveSlot(CongestionWindow& other, TimePoint now) {
+  --limit_->size;
+  ++other.limit_->size;
+  other.limit_->next_move_time = now + kMinMoveInterval;
+}
+
 void CongestionWindow::RecordRefusal(const absl::Status& refusal, TimePoint now) {
-  std::chrono::milliseconds retry_delay = std::min(GetRetryAfter(refusal), kMaxRetryHint);
+  std::chrono::milliseconds retry_delay =
+      std::clamp(GetRetryAfter(refusal), kMinRetryHint, kMaxRetryHint);
   std::chrono::milliseconds interval = std::max(retry_delay, kMinGrowthInterval);
   if (limit_ && now - limit_->refusal_time < limit_->retry_delay) {
     // This call began before the last refusal.
@@ -81,7 +96,9 @@ void CongestionWindow::RecordRefusal(const absl::Status& refusal, TimePoint now)
             .change_time = now,
             .next_increment = std::max<size_t>(1, call_count_ / kIncrementDivisor),
             .unconfirmed_count = call_count_ + 1,
-            .full_time = now};
+            .full_time = now,
+            // Before the next increment, whose refusal would delay it again.
+            .next_move_time = now + std::min(interval, max_growth_interval_) / 2};
 }
 
 }  // namespace keylease

@@ -27,6 +27,7 @@ class CongestionWindow {
 
   size_t GetSize(TimePoint now) const;
   bool IsFull(TimePoint now) const { return call_count_ >= GetSize(now); }
+  bool HasCalls() const { return call_count_ > 0; }
   // Whether it is equivalent to a new window.
   bool IsIdle(TimePoint now) const { return call_count_ == 0 && GetSize(now) == kMaxSize; }
   // The OVERLOADED error for a call that does not fit.
@@ -35,6 +36,12 @@ class CongestionWindow {
   void BeginCall(TimePoint now);
   // A `status` of OVERLOADED is a refusal.
   void EndCall(const absl::Status& status, TimePoint now);
+
+  // Whether this window is limited and larger than `other`, which has neither had a refusal nor
+  // received a slot just now.
+  bool CanMoveSlot(const CongestionWindow& other, TimePoint now) const;
+  // Makes this window smaller by one, and `other` larger. Requires CanMoveSlot.
+  void MoveSlot(CongestionWindow& other, TimePoint now);
 
  private:
   struct Limit {
@@ -51,6 +58,8 @@ class CongestionWindow {
     size_t unconfirmed_count = 0;
     // When the window was last full.
     TimePoint full_time;
+    // The earliest time for another MoveSlot to this window.
+    TimePoint next_move_time;
     // Without a refusal.
     bool has_ended_call = false;
   };

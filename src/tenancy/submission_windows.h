@@ -37,6 +37,11 @@ class SubmissionWindows {
       : max_growth_interval_(max_growth_interval) {}
 
   bool HasFlows() const { return !flows_.empty(); }
+  bool HasCallsOrWaiters(const SubmissionFlow& key) const {
+    const auto entry = flows_.find(key);
+    return entry != flows_.end() &&
+           (entry->second.window.HasCalls() || !entry->second.waiters.empty());
+  }
 
   // Begins a call, unless the window is full or has waiters.
   bool TryBeginCall(const SubmissionFlow& key, TimePoint now) {
@@ -60,6 +65,7 @@ class SubmissionWindows {
     const auto entry = flows_.find(key);
     entry->second.window.EndCall(status, now);
     Decisions decisions;
+    if (status.ok()) MaybeMoveSlot(entry, now, decisions);
     UpdateFlow(entry, now, decisions);
     return decisions;
   }
@@ -82,11 +88,35 @@ class SubmissionWindows {
 
  private:
   struct Flow {
+    TimePoint GetFirstExpiryTime() const {
+      return waiters.empty() ? TimePoint::max() : waiters.begin()->first;
+    }
+
     CongestionWindow window;
     // By expiry time.
     std::multimap<TimePoint, Waiter> waiters;
   };
   using Flows = std::map<SubmissionFlow, Flow>;
+
+  // A tenant's flows share its quotas and its share of the pool. If each only replaced its own
+  // calls, one with a small window would never catch up. So the slot that `source` has just freed
+  // goes to the tenant's first waiter behind a smaller window, unless `source` has an earlier one.
+  void MaybeMoveSlot(Flows::iterator source, TimePoint now, Decisions& decisions) {
+    CongestionWindow& window = source->second.window;
+    if (window.GetSize(now) == CongestionWindow::kMaxSize || window.IsFull(now)) return;
+    const std::string& tenant = std::get<0>(source->first);
+    auto first = source;
+    for (auto entry = flows_.lower_bound({tenant, "", 0});
+         entry != flows_.end() && std::get<0>(entry->first) == tenant; ++entry) {
+      if (entry->second.GetFirstExpiryTime() < first->second.GetFirstExpiryTime() &&
+          window.CanMoveSlot(entry->second.window, now)) {
+        first = entry;
+      }
+    }
+    if (first == source) return;
+    window.MoveSlot(first->second.window, now);
+    UpdateFlow(first, now, decisions);
+  }
 
   // May erase `entry`.
   void UpdateFlow(Flows::iterator entry, TimePoint now, Decisions& decisions) {

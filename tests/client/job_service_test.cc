@@ -252,6 +252,32 @@ TEST_F(JobServiceTest, ABacklogWaitsInTheClientWhileTheServiceRefuses) {
   pool_->Shutdown();
 }
 
+TEST_F(JobServiceTest, ARefusedJobGoesFirstAndUnfinishedJobsKeepTheirSlots) {
+  constexpr size_t kBacklogSize = 200;
+  LockBackend()->final_state = v1::JOB_STATE_RUNNING;
+  JobService& jobs = Connect({first_.GetAddress()});
+  std::atomic<size_t> success_count = 0;
+  const auto start_job = [&](const MemoryBatch& batch) {
+    jobs.SubmitAndWaitAsync(batch, [&](const auto& result) { success_count += result.ok(); });
+  };
+  const auto count_submissions = [&] { return LockBackend()->submitted_job_ids.size(); };
+  LockBackend()->submission_errors = {absl::OkStatus(),
+                                      MakeError(ErrorCode::kOverloaded, "full", 10min)};
+  const auto start_time = std::chrono::steady_clock::now();
+  start_job(batch_.CopyWithNewJobId());
+  start_job(batch_);
+  EXPECT_TRUE(test::WaitUntil([&] { return count_submissions() == 3; }));
+
+  for (size_t index = 0; index < kBacklogSize; ++index) start_job(batch_.CopyWithNewJobId());
+  EXPECT_TRUE(test::WaitUntil([&] { return count_submissions() >= 5; }));
+  const size_t submission_count = count_submissions();
+  // No job has finished, so the window has grown by at most one a second.
+  EXPECT_LE(submission_count, 3 + (std::chrono::steady_clock::now() - start_time) / 1s);
+  LockBackend()->final_state = v1::JOB_STATE_SUCCEEDED;
+  EXPECT_TRUE(test::WaitUntil([&] { return success_count == kBacklogSize + 2; }));
+  pool_->Shutdown();
+}
+
 TEST_F(JobServiceTest, DoesNotRepeatAFinalRefusal) {
   LockBackend()->submission_errors = {MakeError(ErrorCode::kExceedsBudget, "too large")};
   EXPECT_THAT(Connect().Submit(batch_), FailsWith(ErrorCode::kExceedsBudget, "too large"));
@@ -278,6 +304,24 @@ TEST_F(JobServiceTest, ALongOverloadSeparatesTwoOutages) {
   const absl::Status refusal = MakeError(ErrorCode::kOverloaded, "full", 100ms);
   LockBackend()->submission_errors = {outage, refusal, refusal, outage};
   EXPECT_THAT(Connect({.unavailable_timeout = 100ms}).Submit(batch_), IsOk());
+}
+
+TEST_F(JobServiceTest, TheWaitForAWindowSeparatesTwoOutages) {
+  const absl::Status outage = MakeError(ErrorCode::kUnavailable, "down", 1ms);
+  const absl::Status refusal = MakeError(ErrorCode::kOverloaded, "full", 1s);
+  LockBackend()->final_state = v1::JOB_STATE_RUNNING;
+  // Beside the first job, the second waits for 1, 2 and 4 s.
+  LockBackend()->submission_errors = {absl::OkStatus(),
+                                      outage,
+                                      refusal,
+                                      refusal,
+                                      refusal,
+                                      outage,
+                                      MakeError(ErrorCode::kExceedsBudget, "last attempt")};
+  JobService& jobs = Connect({first_.GetAddress()}, {.unavailable_timeout = 6s});
+  jobs.SubmitAndWaitAsync(batch_.CopyWithNewJobId(), [](const auto& /*result*/) {});
+  EXPECT_THAT(RunAsync(jobs, batch_), FailsWith(ErrorCode::kExceedsBudget, "last attempt"));
+  pool_->Shutdown();
 }
 
 TEST_F(JobServiceTest, RetriesBecomeRarerDuringALongOverload) {

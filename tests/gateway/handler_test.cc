@@ -350,8 +350,9 @@ TEST_F(HandlerTest, APromotionStoresNoInputThatHasChangedInMemory) {
   request.mutable_header()->set_job_id(std::string(kJobIdSize, '0'));
   const std::string checksum = ComputeHeldInputChecksum(request.header().job_id(), "payload");
   for (const auto& [payload, stored_count] : {std::pair("qayload", 0), std::pair("payload", 1)}) {
+    SubmissionLimiter::Permit permit;
     const absl::Status status = simulator_.RunTask(
-        RunCall(RunProvisionalJob, request, HeldPart{Buffer(payload), checksum}));
+        RunCall(RunProvisionalJob, request, HeldPart{Buffer(payload), checksum}, std::ref(permit)));
     EXPECT_EQ(HasErrorCode(status, ErrorCode::kUnavailable), stored_count == 0) << status;
     EXPECT_THAT(simulator_.RunTask(backend_.GetStores().List(0, {.prefix = "inputs/"})).value(),
                 testing::SizeIs(stored_count));

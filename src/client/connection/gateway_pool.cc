@@ -193,6 +193,7 @@ void GatewayPool::StartAttempt(const std::shared_ptr<AsyncRequest>& request) {
   }
   RetryState& retry = request->retry;
   if (!retry.overloaded_since) retry.overloaded_since = now;
+  retry.wait_start_time = now;
   // In floating point, because a timeout may exceed the range of the clock.
   const std::chrono::duration<double> wait_duration = std::clamp<std::chrono::duration<double>>(
       std::chrono::duration<double>(retry_options_.overloaded_timeout) -
@@ -203,11 +204,28 @@ void GatewayPool::StartAttempt(const std::shared_ptr<AsyncRequest>& request) {
   windows_.AddWaiter(flow, request, now, expiry_time).IgnoreError();
 }
 
-void GatewayPool::EndSubmission(const AsyncRequest& request, const absl::Status& status) {
-  if (request.job_header == nullptr) return;
-  const SubmissionFlow flow = GetSubmissionFlow(*request.job_header);
+bool GatewayPool::EndSubmission(const AsyncRequest& request, const absl::Status& status) {
+  if (request.job_header == nullptr) return false;
+  SubmissionFlow flow = GetSubmissionFlow(*request.job_header);
   std::unique_lock lock(mutex_);
+  if (status.ok() && request.slot && !request.slot->is_released_) {
+    request.slot->flow_ = std::move(flow);
+    return false;
+  }
   Windows::Decisions decisions = windows_.EndCall(flow, status, Clock::now());
+  const bool has_refused_one_of_several =
+      HasErrorCode(status, ErrorCode::kOverloaded) && windows_.HasCallsOrWaiters(flow);
+  lock.unlock();
+  ApplyWindowDecisions(std::move(decisions));
+  return has_refused_one_of_several;
+}
+
+void GatewayPool::ReleaseSlot(RetainedSlot& slot) {
+  // The lock may have been held during a fork.
+  if (!ClaimNetwork().ok()) return;
+  std::unique_lock lock(mutex_);
+  if (std::exchange(slot.is_released_, true) || !slot.flow_) return;
+  Windows::Decisions decisions = windows_.EndCall(*slot.flow_, absl::OkStatus(), Clock::now());
   lock.unlock();
   ApplyWindowDecisions(std::move(decisions));
 }
@@ -215,6 +233,9 @@ void GatewayPool::EndSubmission(const AsyncRequest& request, const absl::Status&
 void GatewayPool::ApplyWindowDecisions(Windows::Decisions decisions) {
   for (auto& [request, status] : decisions) {
     if (status.ok()) {
+      // Otherwise two brief outages with a long wait between them would count as one long outage.
+      RetryState& retry = request->retry;
+      if (retry.unavailable_since) *retry.unavailable_since += Clock::now() - retry.wait_start_time;
       attempt_loop_.Post([this, request = std::move(request)] { SendAttempt(request); });
       continue;
     }
@@ -249,8 +270,9 @@ void GatewayPool::SendAttempt(const std::shared_ptr<AsyncRequest>& request) {
   const auto running = std::make_shared<RunningAttempt>();
   running->attempt = *attempt;
   auto on_finished = [this, request, running](const absl::Status& status) {
-    const RetryDecision decision = EndAttempt(std::move(running->attempt), status, request->retry);
-    EndSubmission(*request, status);
+    RetryDecision decision = EndAttempt(std::move(running->attempt), status, request->retry);
+    // The window delays the retry. During a backoff, later submissions would pass it.
+    if (EndSubmission(*request, status) && decision.retry_delay) decision.retry_delay.emplace();
     ApplyRetryDecision(request, decision);
   };
   const std::stop_token stop_token = request->retry.context.stop_token;

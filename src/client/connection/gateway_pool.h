@@ -29,7 +29,8 @@ struct RetryOptions {
   // While no gateway answers, or the service answers UNAVAILABLE. Answers of OVERLOADED in between
   // restart it only if they last this long.
   std::chrono::milliseconds unavailable_timeout = std::chrono::seconds(30);
-  // While the service answers OVERLOADED. Each retry waits as long as the service asks.
+  // While the service answers OVERLOADED. Each retry waits for the service's hint, or for a slot of
+  // its window.
   std::chrono::milliseconds overloaded_timeout = std::chrono::minutes(5);
 };
 
@@ -37,7 +38,7 @@ struct RetryOptions {
 // the thread that made it.
 //
 // A submission with a payload waits here while its CongestionWindow is full, which counts toward
-// `overloaded_timeout`. Thread-safe.
+// `overloaded_timeout` only. Thread-safe.
 class GatewayPool {
  public:
   using Stub = v1::Gateway::Stub;
@@ -48,6 +49,15 @@ class GatewayPool {
                                  std::function<void(grpc::Status)>);
   template <typename Response>
   using Callback = std::function<void(absl::StatusOr<Response>)>;
+
+  // Keeps a submission in its window beyond its call, until ReleaseSlot. The service limits
+  // unfinished jobs, so a job that outlasts its call's wait must not be replaced yet.
+  class RetainedSlot {
+    friend GatewayPool;
+    // Both are guarded by `mutex_`.
+    std::optional<SubmissionFlow> flow_;
+    bool is_released_ = false;
+  };
 
   // Requires at least one route. If a call is refused and the certificate in `tls_files` has been
   // renewed meanwhile, the call is repeated with the new one.
@@ -71,17 +81,19 @@ class GatewayPool {
   // about jobs share a JobStream.
   template <typename Request, typename Response>
   void CallAsync(Method<Request, Response> method, Request request,
-                 std::type_identity_t<Callback<Response>> callback) {
+                 std::type_identity_t<Callback<Response>> callback,
+                 std::shared_ptr<RetainedSlot> slot = nullptr) {
     if (absl::Status status = ClaimNetwork(); !status.ok()) return callback(status);
-    const auto opened = OpenRequest(method, std::move(request), std::move(callback));
+    const auto opened =
+        OpenRequest(method, std::move(request), std::move(callback), std::move(slot));
     opened->is_streamed = JobStream::CanCarry(*opened->request_message, opened->request_bytes);
     ScheduleAttempt(opened, {});
   }
 
   // As CallAsync, but the caller's thread sends the first attempt, as a unary call.
   template <typename Request, typename Response>
-  std::future<absl::StatusOr<Response>> StartCall(Method<Request, Response> method,
-                                                  Request request) {
+  std::future<absl::StatusOr<Response>> StartCall(Method<Request, Response> method, Request request,
+                                                  std::shared_ptr<RetainedSlot> slot = nullptr) {
     auto promise = std::make_shared<std::promise<absl::StatusOr<Response>>>();
     auto future = promise->get_future();
     if (absl::Status status = ClaimNetwork(); !status.ok()) {
@@ -90,7 +102,8 @@ class GatewayPool {
     }
     StartAttempt(OpenRequest(
         method, std::move(request),
-        [promise](absl::StatusOr<Response> response) { promise->set_value(std::move(response)); }));
+        [promise](absl::StatusOr<Response> response) { promise->set_value(std::move(response)); },
+        std::move(slot)));
     return future;
   }
 
@@ -98,6 +111,9 @@ class GatewayPool {
   absl::StatusOr<Response> Call(Method<Request, Response> method, Request request) {
     return StartCall(method, std::move(request)).get();
   }
+
+  // Must follow every call that was given `slot`, whatever its result.
+  void ReleaseSlot(RetainedSlot& slot);
 
   // A call that streams a large request. It calls `record_progress` after each message.
   using StreamingCall = std::function<grpc::Status(Stub&, grpc::ClientContext&,
@@ -128,6 +144,8 @@ class GatewayPool {
     std::optional<Clock::time_point> unavailable_since;
     Clock::time_point last_unavailable_time;
     std::optional<Clock::time_point> overloaded_since;
+    // When it last began to wait for its window.
+    Clock::time_point wait_start_time;
   };
 
   // What follows an attempt: a retry after `retry_delay` if that is set, and else `status`.
@@ -145,6 +163,7 @@ class GatewayPool {
     const google::protobuf::Message* request_message;
     google::protobuf::Message* response_message;
     const v1::JobHeader* job_header;
+    std::shared_ptr<RetainedSlot> slot;
     bool is_streamed = false;
     RetryState retry;
   };
@@ -160,7 +179,8 @@ class GatewayPool {
 
   template <typename Request, typename Response>
   std::shared_ptr<AsyncRequest> OpenRequest(Method<Request, Response> method, Request request,
-                                            std::type_identity_t<Callback<Response>> callback) {
+                                            std::type_identity_t<Callback<Response>> callback,
+                                            std::shared_ptr<RetainedSlot> slot) {
     auto messages = std::make_shared<std::pair<Request, Response>>(std::move(request), Response());
     ++open_request_count_;
     const auto opened = std::make_shared<AsyncRequest>(AsyncRequest{
@@ -173,7 +193,7 @@ class GatewayPool {
           status.ok() ? callback(std::move(messages->second)) : callback(status);
         },
         messages->first.ByteSizeLong(), &messages->first, &messages->second,
-        FindPayloadHeader(messages->first)});
+        FindPayloadHeader(messages->first), std::move(slot)});
     ScheduleExpiryCheck(opened);
     return opened;
   }
@@ -188,7 +208,8 @@ class GatewayPool {
   bool ReloadCertificate(const RetryState& retry);
   void StartAttempt(const std::shared_ptr<AsyncRequest>& request);
   void SendAttempt(const std::shared_ptr<AsyncRequest>& request);
-  void EndSubmission(const AsyncRequest& request, const absl::Status& status);
+  // Returns whether the request was refused while its flow has other submissions.
+  bool EndSubmission(const AsyncRequest& request, const absl::Status& status);
   void ApplyWindowDecisions(Windows::Decisions decisions);
   // Requires `mutex_`.
   void ScheduleWindowPoll();

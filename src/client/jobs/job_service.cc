@@ -136,20 +136,26 @@ absl::StatusOr<JobResult> JobService::Wait(const std::string& job_id,
 
 absl::StatusOr<JobResult> JobService::SubmitAndWait(const Batch& batch,
                                                     const WaitOptions& options) {
-  const absl::Cleanup cancel = [&] { MaybeCancel(batch.GetHeader().job_id(), GetCallContext()); };
+  const auto slot = std::make_shared<GatewayPool::RetainedSlot>();
+  const absl::Cleanup end_wait = [&] {
+    gateways_.ReleaseSlot(*slot);
+    MaybeCancel(batch.GetHeader().job_id(), GetCallContext());
+  };
   // The timeout starts at acceptance, which a waiting submission would not reveal.
   const auto wait = options.timeout ? 0ms : GetPollInterval(options);
   KL_ASSIGN_OR_RETURN(
       v1::JobResponse response,
-      SendBatch(batch, MakeWaitingRequest<v1::SubmitJobRequest>(wait), options.progress));
+      SendBatch(batch, MakeWaitingRequest<v1::SubmitJobRequest>(wait), options.progress, slot));
   return PollUntilFinished(std::move(response), options);
 }
 
 void JobService::StartJob(const Batch& batch, const ProgressCallback& progress,
                           JobCallback on_finished) {
+  const auto slot = std::make_shared<GatewayPool::RetainedSlot>();
   const auto poll =
-      PollAsync([this, job_id = batch.GetHeader().job_id(), context = GetCallContext(),
+      PollAsync([this, slot, job_id = batch.GetHeader().job_id(), context = GetCallContext(),
                  on_finished = std::move(on_finished)](absl::StatusOr<JobResult> result) {
+        gateways_.ReleaseSlot(*slot);
         if (!result.ok()) MaybeCancel(job_id, context);
         on_finished(std::move(result));
       });
@@ -159,11 +165,11 @@ void JobService::StartJob(const Batch& batch, const ProgressCallback& progress,
   auto request = MakeWaitingRequest<v1::SubmitJobRequest>(kPollInterval);
   if (absl::Status status = AddOnlyPart(batch, merges_jobs_, request); !status.ok())
     return poll(status);
-  CheckGeneration(batch.GetHeader(), [this, request = std::move(request), poll,
+  CheckGeneration(batch.GetHeader(), [this, request = std::move(request), poll, slot,
                                       context = GetCallContext()](absl::Status status) mutable {
     const ScopedCallContext scope(context);
     if (!status.ok()) return poll(status);
-    gateways_.CallAsync(&Calls::SubmitJob, std::move(request), poll);
+    gateways_.CallAsync(&Calls::SubmitJob, std::move(request), poll, slot);
   });
 }
 
@@ -418,17 +424,18 @@ void JobService::CheckGeneration(const v1::JobHeader& header,
       });
 }
 
-absl::StatusOr<v1::JobResponse> JobService::SendBatch(const Batch& batch,
-                                                      v1::SubmitJobRequest request,
-                                                      const ProgressCallback& progress) const {
+absl::StatusOr<v1::JobResponse> JobService::SendBatch(
+    const Batch& batch, v1::SubmitJobRequest request, const ProgressCallback& progress,
+    std::shared_ptr<GatewayPool::RetainedSlot> slot) const {
   const auto check = std::make_shared<std::promise<absl::Status>>();
   CheckGeneration(batch.GetHeader(),
                   [check](absl::Status status) { check->set_value(std::move(status)); });
   KL_RETURN_IF_ERROR(check->get_future().get());
   if (batch.GetPartCount() == 1) {
     KL_RETURN_IF_ERROR(AddOnlyPart(batch, merges_jobs_, request));
-    return NameJobInError(batch.GetHeader().job_id(),
-                          gateways_.Call(&Calls::SubmitJob, std::move(request)));
+    return NameJobInError(
+        batch.GetHeader().job_id(),
+        gateways_.StartCall(&Calls::SubmitJob, std::move(request), std::move(slot)).get());
   }
   *request.mutable_header() = batch.GetHeader();
   for (int upload_count = 1;; ++upload_count) {

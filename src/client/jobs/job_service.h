@@ -123,8 +123,9 @@ class JobService {
   absl::Status MoveExpiredPartialLabels(const std::set<std::string>& unlisted_ids) const;
   // For an identifier that the service has reported as DELETED.
   void RemoveDeletedLabels(const std::string& job_id) const;
-  absl::StatusOr<v1::JobResponse> SendBatch(const Batch& batch, v1::SubmitJobRequest request,
-                                            const ProgressCallback& progress) const;
+  absl::StatusOr<v1::JobResponse> SendBatch(
+      const Batch& batch, v1::SubmitJobRequest request, const ProgressCallback& progress,
+      std::shared_ptr<GatewayPool::RetainedSlot> slot = nullptr) const;
   absl::StatusOr<std::optional<v1::JobRecord>> UploadParts(const Batch& batch,
                                                            v1::SubmitJobRequest& request,
                                                            const ProgressCallback& progress) const;

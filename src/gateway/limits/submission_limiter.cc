@@ -27,9 +27,10 @@ struct SubmissionLimiter::State : std::enable_shared_from_this<State> {
   Windows windows{std::chrono::milliseconds(kMaxWaitDuration) / 4};
 };
 
-SubmissionLimiter::Permit::~Permit() {
-  if (!state_) return;
-  state_->ApplyDecisions(state_->windows.EndCall(flow_, status_, state_->runtime.GetTime()));
+void SubmissionLimiter::Permit::Release() {
+  const std::shared_ptr<State> state = std::move(state_);
+  if (!state) return;
+  state->ApplyDecisions(state->windows.EndCall(flow_, status_, state->runtime.GetTime()));
 }
 
 SubmissionLimiter::SubmissionLimiter(Runtime& runtime) : state_(std::make_shared<State>(runtime)) {}

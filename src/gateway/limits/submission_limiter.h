@@ -20,11 +20,16 @@ class SubmissionLimiter {
   // Occupies one slot of a window until it is destroyed. It may outlive the limiter.
   class Permit {
    public:
+    Permit() = default;
     Permit(std::shared_ptr<State> state, SubmissionFlow flow)
         : state_(std::move(state)), flow_(std::move(flow)) {}
     Permit(Permit&&) noexcept = default;
     Permit& operator=(Permit&&) = delete;
-    ~Permit();
+    ~Permit() { Release(); }
+
+    // Frees the slot early. A call does so before it waits for a job that can no longer be refused:
+    // the wait may end long before the job, so it says nothing about the shard's capacity.
+    void Release();
 
     // The submission's result. OVERLOADED shrinks the window.
     void RecordStatus(absl::Status status) { status_ = std::move(status); }

@@ -73,5 +73,8 @@ term after 1.5 to 1.9 s. With a backlog it began after up to 2.4 s. The simulate
 
 The changes were not measured one by one. No timeout was shortened, and the compare-and-swap alone still decides who leads.
 
+In namespaces at 6,000 jobs a minute, 18 of 20 cuts then left 1.8 to 2.3 s. **The other two left 3.3 s, which misses the target.** Each was the first cut of its cluster, while 13 test processes ran on the same machine.
+Twenty earlier cuts without the changes had left 1.9 to 2.9 s, under another load. So real processes have not shown the gain.
+
 **What remains.** The takeover timeout is 1.5 s, gateways and workers probe for a new leader every 0.4 s, and clients send the payloads of all waiting calls again. Starved of CPU time, at a load of 115 to 180 on 32 cores and with a
 backlog, the first result still came up to 3 s after the new term, and 4 of 9 gaps were 3.3 to 4.9 s.

@@ -120,3 +120,7 @@ With eviction, `bench simulate --scenario national --compute-factor 1 --repeat 3
   Reserving scratch space only when a task computes would leave that memory to the caches. The simulator leaves them a fixed half instead, and has no reserve for small checks.
 - Smaller checks, or fewer: a worker would need to keep those of all its tenants' scores.
 - The rate that meets the limits was not searched. `national-faults` ran only with 2 tenants, on a busy machine: all 948 results were right, and the p99 was 8.7 s. Ten times the scenario was not run.
+
+## On separate machines again
+
+**The question.** Do the cheaper plans and the workers' new memory rules meet the limits at full size, where the keys of 16 tenants cross real links? The 44 GB of replicas and four workers' memory do not fit beside other work on one machine.

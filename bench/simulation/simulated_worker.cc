@@ -14,7 +14,7 @@ namespace {
 using Protection = SimulatedWorkspace::Protection;
 
 // What tasks and the victim cache have of a workspace budget of 4 GB.
-constexpr double kTaskWorkspaceFraction = 0.82;
+constexpr double kUsableWorkspaceFraction = 0.82;
 // What a task holds between its steps, relative to its largest step. Measured: 0.25 to 0.32.
 constexpr double kHeldScratchFraction = 0.3;
 // Transfers are counted in packed sizes, whatever the workers' storage.
@@ -195,9 +195,10 @@ void SimulatedWorker::UpdateWorkspaceCapacity() {
     scratch_bytes += operation->scratch_bytes;
     demands.push_back(operation->step_demand);
   }
-  workspace_.SetCapacity(free_key_bytes + kTaskWorkspaceFraction * hello_.workspace_budget_bytes(),
-                         scratch_bytes + worker::GetMaxStepBytes(demands, hello_.thread_count(),
-                                                                 hello_.max_shared_chunk_count()));
+  workspace_.SetCapacity(
+      free_key_bytes + kUsableWorkspaceFraction * hello_.workspace_budget_bytes(),
+      scratch_bytes +
+          worker::GetMaxStepBytes(demands, hello_.thread_count(), hello_.max_shared_chunk_count()));
 }
 
 void SimulatedWorker::AddPrefetch(const v1::Prefetch& prefetch) {

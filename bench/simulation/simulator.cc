@@ -16,6 +16,9 @@
 namespace keylease::scheduler {
 namespace {
 
+// WorkerOptions::task_workspace_bytes over a workspace budget of 4 GB.
+constexpr double kTaskWorkspaceFraction = 0.74;
+
 constexpr double kFaultSeconds = 10;
 constexpr double kSlowLinkBytesPerSecond = 2.5e6;
 constexpr double kSlowCoreFactor = 20;
@@ -155,8 +158,8 @@ class Simulation {
         options_.workspace_budget_bytes > 0
             ? options_.workspace_budget_bytes
             : plan::GetDefaultWorkspaceBytes(options_.key_budget_bytes));
-    // Simulated tasks take no workspace.
-    hello.set_task_workspace_bytes(UINT64_MAX);
+    // A simulated task never waits for workspace, but the scheduler counts that of bulk tasks.
+    hello.set_task_workspace_bytes(kTaskWorkspaceFraction * hello.workspace_budget_bytes());
     hello.set_max_task_workspace_bytes(UINT64_MAX);
     hello.set_max_shared_chunk_count(worker::WorkerOptions().max_shared_chunk_count);
     hello.set_thread_count(options_.thread_count);

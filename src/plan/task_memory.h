@@ -22,6 +22,17 @@ inline constexpr size_t kMinTaskWorkspaceBytes = size_t{48} << 20;
 // The compiler chooses no layout whose task needs more, however large the workers are.
 inline constexpr uint64_t kMaxOversizedTaskBytes = uint64_t{4} << 30;
 
+// A bulk task takes at least this long, by the plan's estimate for one run.
+inline constexpr double kMinBulkSeconds = 3;
+
+// Whether a task caches only the constants that several of its stages use, such as those of
+// bootstraps. The others would take more memory than a second task, to save a few percent of its
+// time. `needed_bytes` includes all constants.
+inline bool CachesOnlyRepeatedConstants(double chunk_s, uint64_t needed_bytes,
+                                        uint64_t workspace_bytes) {
+  return chunk_s >= kMinBulkSeconds && 2 * needed_bytes > workspace_bytes;
+}
+
 // The workspace budget of a worker that states only its key budget.
 inline uint64_t GetDefaultWorkspaceBytes(uint64_t key_budget_bytes) {
   constexpr uint64_t kMinDefaultWorkspaceBytes = uint64_t{64} << 20;

@@ -4,10 +4,11 @@
 #include <cmath>
 #include <utility>
 
+#include "plan/task_memory.h"
+
 namespace keylease::scheduler {
 namespace {
 
-constexpr double kMinBulkSeconds = 3;
 // The threads that are reserved per core that the short tasks use.
 constexpr double kReservationFactor = 1.5;
 // Without a short task for this long, bulk tasks may take every worker.
@@ -18,7 +19,7 @@ constexpr size_t kWorkersPerBulkWorker = 4;
 }  // namespace
 
 bool IsBulkTask(const StageGroup& group, uint32_t chunk_count) {
-  return group.chunk_s * chunk_count >= kMinBulkSeconds;
+  return group.chunk_s * chunk_count >= plan::kMinBulkSeconds;
 }
 
 bool BulkTasks::Usage::Crowds(const Worker& worker) const {
@@ -34,9 +35,13 @@ BulkTasks::Usage BulkTasks::WorkerTasks::GetUsageWith(const Worker& worker,
   if (std::ranges::count(tasks, &working_set, &Task::working_set) > 0) return sum;
   sum.key_bytes += working_set.min_budget_bytes;
   // A worker caches a task's constants if it can.
-  if (workspace_bytes + working_set.constant_bytes <= worker.budgets.task_workspace_bytes) {
-    sum.workspace_bytes += working_set.constant_bytes;
-  }
+  const uint64_t budget_bytes = worker.budgets.task_workspace_bytes;
+  const uint64_t constant_bytes =
+      plan::CachesOnlyRepeatedConstants(working_set.plan->groups[working_set.group_index].chunk_s,
+                                        workspace_bytes + working_set.constant_bytes, budget_bytes)
+          ? working_set.repeated_constant_bytes
+          : working_set.constant_bytes;
+  if (workspace_bytes + constant_bytes <= budget_bytes) sum.workspace_bytes += constant_bytes;
   return sum;
 }
 

@@ -106,6 +106,8 @@ struct WorkingSet {
   uint64_t min_budget_bytes = 0;
   // Of the distinct constants of its group.
   uint64_t constant_bytes = 0;
+  // Of those that several stages use.
+  uint64_t repeated_constant_bytes = 0;
   // ReadyTask::workspace_bytes by chunk count, computed at first use.
   absl::flat_hash_map<uint32_t, uint64_t> workspace_bytes;
 

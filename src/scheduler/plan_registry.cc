@@ -33,15 +33,17 @@ std::vector<plan::KeyRequirement> ListLeasedKeys(const StageGroup& group,
 }
 
 // A worker keeps one copy for all stages with equal constants, such as those of two bootstraps.
-uint64_t SumConstantBytes(const v1::Plan& plan, const StageGroup& group) {
-  absl::flat_hash_set<std::string> sets;
+// Counts the sets that at least `min_use_count` stages use.
+uint64_t SumConstantBytes(const v1::Plan& plan, const StageGroup& group, uint32_t min_use_count) {
+  absl::flat_hash_map<std::string, uint32_t> use_counts;
   uint64_t byte_count = 0;
   for (const uint32_t stage : group.stages) {
     std::string digests;
     for (const uint32_t index : plan.stages(stage).constants()) {
       digests += plan.constants(index).digest();
     }
-    if (sets.insert(std::move(digests)).second) byte_count += plan.stages(stage).constant_bytes();
+    if (++use_counts[std::move(digests)] == min_use_count)
+      byte_count += plan.stages(stage).constant_bytes();
   }
   return byte_count;
 }
@@ -204,7 +206,8 @@ void PlanRegistry::AddWorkingSet(BoundPlan& plan,
   working_set.min_budget_bytes = working_set.lease_mode == v1::LEASE_MODE_STREAMED
                                      ? working_set.stage_key_bytes
                                      : working_set.key_bytes;
-  working_set.constant_bytes = SumConstantBytes(*plan.source, group);
+  working_set.constant_bytes = SumConstantBytes(*plan.source, group, 1);
+  working_set.repeated_constant_bytes = SumConstantBytes(*plan.source, group, 2);
   pool_.AddWorkingSet(working_set);
 }
 

@@ -42,6 +42,20 @@ TEST_F(BulkTaskTest, AShortTaskLeavesAHolderWhoseWorkspaceIsTaken) {
   EXPECT_EQ(TakeOnlyTask().worker, "other");
 }
 
+TEST_F(BulkTaskTest, TheConstantsOfSingleStagesLeaveRoomForASecondBulkTask) {
+  const auto plan = std::make_shared<v1::Plan>(
+      *MakeTestPlan(std::vector<TestStage>(4, {.key_count = 0, .cost_s = 15})));
+  for (v1::Stage& stage : *plan->mutable_stages()) {
+    stage.add_constants(plan->constants_size());
+    plan->add_constants()->set_digest(std::to_string(plan->constants_size()));
+    stage.set_constant_bytes(150 * kMegabyte);
+    stage.set_workspace_bytes(200 * kMegabyte);
+  }
+  AttachWorker("a");
+  AddJob(MakeTestTenant("bulk", {plan}), "batch", 2);
+  EXPECT_THAT(AdvanceBy(1), SizeIs(2));
+}
+
 TEST_F(BulkTaskTest, ATaskThatFitsOnlyAfterABulkTaskIsNotSentToBlockTheWorker) {
   AttachWorker("a", 10, bulk_, 0, 8);
   AddJob(bulk_, "batch");

@@ -39,9 +39,13 @@ Task<void> LeaseQueue::GrantRequestsLater() {
 }
 
 LeaseQueue::Waiters::iterator LeaseQueue::GrantNextRequest() {
-  const Request& first = waiters_.begin()->second.request;
-  if (first.try_reserve()) return waiters_.begin();
-  if (first.is_holder_blocked) return waiters_.end();
+  for (auto waiter = waiters_.begin(); waiter != waiters_.end(); ++waiter) {
+    const Request& request = waiter->second.request;
+    if (request.is_bulk && waiter != waiters_.begin()) continue;
+    if (request.try_reserve()) return waiter;
+    if (!request.waits_for_bulk_task || !request.waits_for_bulk_task()) break;
+  }
+  if (waiters_.begin()->second.request.is_holder_blocked) return waiters_.end();
   const auto holder = std::ranges::find_if(waiters_, [](const auto& entry) {
     const Request& request = entry.second.request;
     return request.is_holder_blocked && request.is_holder_blocked();

@@ -9,7 +9,7 @@
 namespace keylease::worker {
 
 // Grants requests in order of rank. A request that does not fit blocks the later ones, so that no
-// task starves. Not thread-safe.
+// task starves, unless it waits for a bulk task. Not thread-safe.
 class LeaseQueue {
  public:
   struct Request {
@@ -19,6 +19,10 @@ class LeaseQueue {
     // Only for a request whose task holds memory already. Returns whether the task cannot advance
     // without it. It then overtakes a blocked request, which may be waiting for that memory.
     std::function<bool()> is_holder_blocked;
+    // May be null. Returns whether the request cannot fit before a bulk task ends. Later requests
+    // then overtake it, except those of bulk tasks.
+    std::function<bool()> waits_for_bulk_task;
+    bool is_bulk = false;
   };
 
   explicit LeaseQueue(Executor& executor) : executor_(executor), blocked_(executor) {}

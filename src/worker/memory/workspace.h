@@ -79,6 +79,9 @@ class Workspace {
   // return with their next lease.
   Workspace(const Environment& environment, LeaseQueue& queue, VictimCache& victims);
 
+  uint64_t GetUnleasedBytes() const {
+    return environment_.options.task_workspace_bytes - lease_cache_.GetLeasedBytes();
+  }
   bool CanReserve(const WorkspaceDemand& demand) const;
   // Requires CanReserve. The result is a Lease.
   std::shared_ptr<WorkspaceLease> Reserve(const WorkspaceDemand& demand);

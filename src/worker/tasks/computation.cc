@@ -77,13 +77,14 @@ absl::Status FinishRun(Computation& computation) {
 // Both must hold the same expansions and constants, because each verifies only its own. Constants
 // that are not cached must take each run's own encoding path.
 bool Computation::CanShareStep(const Computation& other) const {
-  const bool caches_constants = !schedule.cached_constant_stages.empty();
   return program.plan == other.program.plan && program.keyset == other.program.keyset &&
          schedule.is_lease_expanded == other.schedule.is_lease_expanded &&
-         caches_constants == !other.schedule.cached_constant_stages.empty() &&
-         (caches_constants || is_second_run == other.is_second_run) && !recorder && !builder &&
-         !other.recorder && !other.builder && CanContinue() && other.CanContinue() &&
-         schedule.steps[next_step_index].kind == Step::Kind::kStages &&
+         schedule.caches_all_constants == other.schedule.caches_all_constants &&
+         (schedule.caches_all_constants ||
+          (is_second_run == other.is_second_run &&
+           schedule.cached_constant_stages == other.schedule.cached_constant_stages)) &&
+         !recorder && !builder && !other.recorder && !other.builder && CanContinue() &&
+         other.CanContinue() && schedule.steps[next_step_index].kind == Step::Kind::kStages &&
          schedule.steps[next_step_index].stages ==
              other.schedule.steps[other.next_step_index].stages;
 }

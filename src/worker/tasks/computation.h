@@ -59,6 +59,8 @@ struct Computation {
   // Declared before the memory that they cover, so that they end after it is freed.
   std::shared_ptr<WorkspaceLease> scratch_lease;
   Lease output_lease;
+  // Counts the task among those that hold memory.
+  Lease holder_lease;
   // Of TaskSchedule::borrowed_bytes.
   Lease borrowed_lease;
   // One for all steps. A streamed task has one for each step from the next one on, and the loop may

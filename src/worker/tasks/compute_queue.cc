@@ -81,6 +81,7 @@ std::vector<ComputeQueue::Entry> ComputeQueue::ExchangeGroup(std::vector<Entry> 
       chunk_count = total_count;
       group.push_back(std::move(entries_.extract(entry).mapped()));
     }
+    if (entries_.size() <= starting_thread_count_ + thread_count_ - active_thread_count_) break;
   }
   if (group.empty()) --active_thread_count_;
   StartThreads();

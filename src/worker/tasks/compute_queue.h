@@ -13,8 +13,9 @@ namespace keylease::worker {
 
 // Before each step, a thread selects the computation of the lowest rank. Waiting computations that
 // are at an equal step of the same plan and keyset join it and share its pass over the keys, which
-// is limited by memory bandwidth. None is ever delayed to wait for a partner. The threads go from
-// step to step without the loop, which would cost two wake-ups each time.
+// is limited by memory bandwidth, unless idle threads can take them all. None is ever delayed to
+// wait for a partner. The threads go from step to step without the loop, which would cost two
+// wake-ups each time.
 class ComputeQueue : public std::enable_shared_from_this<ComputeQueue> {
  public:
   // Create it with std::make_shared, because its threads may outlive the worker.

@@ -2,6 +2,7 @@
 
 #include "base/digest.h"
 #include "base/logging.h"
+#include "plan/task_memory.h"
 #include "runtime/combinators.h"
 #include "tenancy/object_names.h"
 
@@ -147,8 +148,20 @@ Task<absl::StatusOr<TaskRunner::ComputationPointer>> TaskRunner::CreateComputati
 Task<void> TaskRunner::ReserveMemory(Computation& computation, TaskTracer& tracer) {
   tracer.RecordSchedule(*computation.program.plan, computation.schedule);
   tracer.EnterPhase(Phase::kQueue);
+  const bool is_bulk = computation.schedule.run_s >= plan::kMinBulkSeconds;
+  // The value of `ended_bulk_count_` when the task did not fit beside bulk tasks alone.
+  std::optional<uint64_t> blocked_bulk_count;
+  const auto try_reserve = [&] {
+    if (TryReserveMemory(computation, tracer)) return true;
+    if (bulk_holder_count_ == 0 || short_holder_count_ > 0) return false;
+    blocked_bulk_count = ended_bulk_count_;
+    return !is_bulk && TryReserveUnleasedMemory(computation, tracer);
+  };
   co_await caches_.queue.WaitForGrant(
-      {computation.request->rank(), [&] { return TryReserveMemory(computation, tracer); }});
+      {.rank = computation.request->rank(),
+       .try_reserve = std::ref(try_reserve),
+       .waits_for_bulk_task = [&] { return blocked_bulk_count == ended_bulk_count_; },
+       .is_bulk = is_bulk});
   tracer.EnterPhase(Phase::kFetch);
 }
 
@@ -220,7 +233,30 @@ bool TaskRunner::TryReserveMemory(Computation& computation, TaskTracer& tracer) 
     computation.output_lease = std::make_shared<std::pair<Lease, Lease>>(
         std::move(computation.output_lease), std::move(computation.borrowed_lease));
   }
+  const bool is_bulk = schedule.run_s >= plan::kMinBulkSeconds;
+  ++(is_bulk ? bulk_holder_count_ : short_holder_count_);
+  computation.holder_lease =
+      issuer_.IssueLease(std::make_unique<bool>(is_bulk), [this](bool was_bulk) {
+        --(was_bulk ? bulk_holder_count_ : short_holder_count_);
+        if (was_bulk) ++ended_bulk_count_;
+      });
   return true;
+}
+
+bool TaskRunner::TryReserveUnleasedMemory(Computation& computation, TaskTracer& tracer) {
+  WorkerOptions options = environment_.options;
+  options.task_workspace_bytes = caches_.workspace.GetUnleasedBytes();
+  options.max_task_workspace_bytes = options.task_workspace_bytes;
+  const v1::Task& request = *computation.request;
+  absl::StatusOr<TaskSchedule> schedule =
+      computation.members.empty()
+          ? ScheduleTask(request, computation.program, options)
+          : ScheduleMergedTask(request, computation.program, computation.members.size(), options);
+  if (!schedule.ok()) return false;
+  std::swap(computation.schedule, *schedule);
+  if (TryReserveMemory(computation, tracer)) return true;
+  computation.schedule = *std::move(schedule);
+  return false;
 }
 
 bool TaskRunner::TryLeaseKeys(Computation& computation, const std::vector<KeyRequirement>& keys,

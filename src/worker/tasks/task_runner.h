@@ -73,6 +73,8 @@ class TaskRunner {
   Task<absl::Status> StoreResult(Request request, SerializedValue value, TaskTracer& tracer,
                                  v1::TaskResult& result);
   bool TryReserveMemory(Computation& computation, TaskTracer& tracer);
+  // Changes to a slower schedule if that fits the workspace now.
+  bool TryReserveUnleasedMemory(Computation& computation, TaskTracer& tracer);
   bool TryLeaseKeys(Computation& computation, const std::vector<KeyRequirement>& keys,
                     TaskTracer& tracer);
   Task<void> LeaseLaterSteps(Computation& computation, TaskTracer& tracer, Condition& leased);
@@ -93,6 +95,11 @@ class TaskRunner {
   FaultMonitor& faults_;
   IntermediateReader intermediate_reader_;
   const std::shared_ptr<ComputeQueue> compute_queue_;
+  // The computations that hold memory.
+  uint32_t bulk_holder_count_ = 0;
+  uint32_t short_holder_count_ = 0;
+  uint64_t ended_bulk_count_ = 0;
+  LeaseIssuer issuer_;
   OperationTable tasks_;
 };
 

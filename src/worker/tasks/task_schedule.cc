@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/byte_size.h"
@@ -20,6 +21,7 @@ namespace {
 // Ways to run a task, from the fastest to the one with the least workspace.
 enum class Strategy {
   kCacheConstants,
+  kCacheRepeatedConstants,
   kEncodePerOperation,
   kSplitHoistedOperations,
   kUseOneThread
@@ -101,15 +103,26 @@ class ScheduleBuilder {
   bool TryStrategies() {
     schedule_.output_bytes = memory_.output_bytes;
     const uint64_t budget = options_.task_workspace_bytes;
-    for (const Strategy strategy : {Strategy::kCacheConstants, Strategy::kEncodePerOperation,
+    for (const Strategy strategy : {Strategy::kCacheConstants, Strategy::kCacheRepeatedConstants,
+                                    Strategy::kEncodePerOperation,
                                     Strategy::kSplitHoistedOperations, Strategy::kUseOneThread}) {
       const uint64_t needed_bytes = ApplyStrategy(strategy);
       if (needed_bytes > budget) continue;
+      if (strategy == Strategy::kCacheConstants &&
+          plan::CachesOnlyRepeatedConstants(GetChunkSeconds(), needed_bytes, budget)) {
+        continue;
+      }
       FinishSchedule(budget - needed_bytes);
       if (!schedule_.is_streamed) SeparateStepScratch();
       return true;
     }
     return false;
+  }
+
+  double GetChunkSeconds() const {
+    double cost_us = 0;
+    for (const uint32_t stage : task_.stages()) cost_us += plan_.stages(stage).cost_us();
+    return cost_us / 1e6;
   }
 
   // For a task that exceeds the workspace under every strategy. Requires that the leanest one was
@@ -153,6 +166,7 @@ class ScheduleBuilder {
   // Uses `spare_bytes` for an oversized program, to retain the input, and to run more chunks
   // together.
   void FinishSchedule(uint64_t spare_bytes) {
+    schedule_.run_s = GetChunkSeconds() * std::max(schedule_.chunk_count, 1U);
     const uint64_t program_bytes = std::min(program_.excess_bytes, spare_bytes);
     schedule_.scratch_bytes += program_bytes;
     spare_bytes -= program_bytes;
@@ -166,7 +180,7 @@ class ScheduleBuilder {
     }
     // A build reads every key and constant again.
     if (options_.uses_linear_checks && program_.plan->AllowsLinearCheck() &&
-        !schedule_.is_streamed && !schedule_.cached_constant_stages.empty()) {
+        !schedule_.is_streamed && schedule_.caches_all_constants) {
       DescribeCheck();
     }
   }
@@ -196,8 +210,6 @@ class ScheduleBuilder {
                     fmt::join(task_.kept_values(), ","));
     for (const Step& step : schedule_.steps) {
       fmt::format_to(std::back_inserter(description), " step {}", fmt::join(step.stages, ","));
-      schedule_.run_s +=
-          step.cost_us / 1e6 * (step.is_per_batch ? 1 : std::max(schedule_.chunk_count, 1U));
     }
     for (const KeyRequirement& key : schedule_.keys) description += key.GetDigest();
     schedule_.check_id = ComputeDigest(description);
@@ -311,13 +323,21 @@ class ScheduleBuilder {
     // Stages with equal constants, such as those of two bootstraps, share one set.
     std::set<std::string_view> cached_sets;
     schedule_.cached_constant_stages.clear();
+    schedule_.caches_all_constants = strategy == Strategy::kCacheConstants;
+    std::map<std::string_view, uint32_t> use_counts;
+    if (strategy == Strategy::kCacheRepeatedConstants) {
+      for (const uint32_t index : task_.stages()) {
+        ++use_counts[program_.plan->GetConstantSetDigest(index)];
+      }
+    }
     for (const Step& step : schedule_.steps) {
       uint64_t step_bytes = plan::GetStepBytes(plan_, step.stages) + CountHelperBytes(step);
       for (const uint32_t index : step.stages) {
         const v1::Stage& stage = plan_.stages(index);
-        if (strategy == Strategy::kCacheConstants) {
+        const std::string& digest = program_.plan->GetConstantSetDigest(index);
+        if (schedule_.caches_all_constants || use_counts[digest] > 1) {
           schedule_.cached_constant_stages.push_back(index);
-          if (cached_sets.insert(program_.plan->GetConstantSetDigest(index)).second) {
+          if (cached_sets.insert(digest).second) {
             cached_bytes += stage.constant_bytes();
           }
         } else {

@@ -56,6 +56,7 @@ struct TaskSchedule {
   // The stages whose constants the task leases from the cache. Other constants are encoded for each
   // operation, and `scratch_bytes` includes them.
   std::vector<uint32_t> cached_constant_stages;
+  bool caches_all_constants = false;
   // Whether `scratch_bytes` includes a copy of the input part for the second run, which otherwise
   // fetches it again.
   bool retains_input = false;

@@ -11,6 +11,7 @@ an outline, the entry's section "Rules in 0.5.0" has the exact rules and constan
 - [software-prefetching](decisions/software-prefetching.md): what limits a key switch without its memory traffic
 - [loaded-kernels](decisions/loaded-kernels.md): why a loaded worker is slower than an idle core
 - [lazy-kernels](decisions/lazy-kernels.md): where a saturated worker's cycles go, and why its keys are not weighted
+- [pipelined-kernels](decisions/pipelined-kernels.md): software pipelines in the NTT and the key products, and the rate of operations that limits them
 - [two-prime-digits](decisions/two-prime-digits.md): fewer NTTs with the keys that SEAL can produce
 - [hybrid-keys](decisions/hybrid-keys.md): keys on one pool of primes
 - [compact-ciphertexts](decisions/compact-ciphertexts.md): sending only selected coefficients

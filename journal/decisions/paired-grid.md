@@ -51,3 +51,10 @@ Costs are in estimated ms for the mean job, as the sum over both models. The gri
 - **16 baby steps looked best by the estimate, and were no faster (M).** A baby step reads a key of its own from memory, and the giant steps share one.
 - **The estimate overstates the gain of one run.** A complex plaintext has twice the bytes of a real one, so half as many still take 105 to 110 MB, and their products are bound by memory: 29% of the profile, at about 10 GB/s.
 - The first precise setting kept the old scales. The joined sums double the weights' rounding in the bound, and a regression model then needed the next ring, at three times the cost. Lower scales for the operands restored it.
+- **Shorter parts do not shorten the tail.** In five simulated seeds of `national`, the worst tenant's p99 was 1.7 to 4.9 s with parts of at most 0.25 s, 3.9 to 21.6 s with 0.12 s, and 3.0 to 6.1 s with 0.5 s.
+
+## What stands in the way
+
+- XGBoost's 5,170 leaves still take a ciphertext per record, and its jobs do not merge.
+- The constants did not shrink. Their bytes follow D1 + D2 in real diagonals, which pairs leave unchanged. Products without the special primes would save 35% of them, but take about 8 ms of divisions to save 4 (C).
+- LightGBM's polynomial could share t⁴ among three of its products, for 4% (C). The blocks of several classes each repeat the first matrix's baby steps. Neither is built.

@@ -45,6 +45,21 @@ The queue gains nothing, and was dropped. I/O threads alone cost 45% more in tot
 - Another shard reuses the scheduler's decision on an admission for 16 further jobs within 2 s, unless it has had a refusal in the last 2 s. It was reused for 50 ms only, in which few of 1,600 plans have a second job. So most jobs of `thousand` cost
   another call and a round trip. A plan can now exceed its share by those 16 jobs, once.
 
+## Measurements
+
+75698cdf and its parent ran the command above alternately, three times each on the same kind of machine. At 600,000 they had 10 workers and 3 gateways, and at 1,200 the scenario's with 4 tenants. No job was wrong, failed or refused.
+
+| Jobs a minute | | Loop busy | Coordinators, core-µs per job | p50, ms |
+|---|---|---|---|---|
+| 1,200 | Before | 0.04 to 0.05 | 4,070 to 4,520 | 10.1 to 11.6 |
+| | After | 0.03 | 4,870 to 5,170 | 9.8 to 10.8 |
+| 240,000 | Before | 0.67 to 0.71 | 186 to 196 | 37.5 to 38.1 |
+| | After | **0.32 to 0.33** | 192 to 195 | 42.2 to 43.3 |
+| 600,000 | Before | 0.87 to 0.90 | 97 to 99 | 52 to 55 |
+| | After | **0.60 to 0.63** | 110 to 115 | 54 to 58 |
+
+**The costs** are up to 5 ms of latency under load, and up to 16% more CPU time in the coordinators. These runs had one shard, so the gain from reusing decisions is not measured.
+
 ## Spacing the other roles
 
 The same prototype in every role, with `--rate 600000 --workers 10 --gateways 3`. Core-µs per job, as medians, with the workers' arithmetic.
@@ -72,5 +87,5 @@ At 300,000 the first two refused 76,557 and 58,547.
 
 ## What stands in the way
 
-With 1,000 stub workers and four shards, protobuf takes a third of the remaining loop: parsing, copying into tasks, serializing and freeing. The hand-overs between a stream's tasks take a fifth, and the scheduler's decisions a quarter. No function exceeds 5%.
+With 1,000 stub workers and four shards (`coordinator_benchmark 4 3000 1000 8 1 1 64 300000`, once, on a busy machine), protobuf takes a third of the remaining loop: parsing, copying into tasks, serializing and freeing. The hand-overs between a stream's tasks take a fifth, and the scheduler's decisions a quarter. No function exceeds 5%.
 Parsing and serializing on the I/O threads would be the next step. `thousand` itself did not finish a run on the one busy machine.

@@ -46,10 +46,23 @@ Costs are in estimated ms for the mean job, as the sum over both models. The gri
 | 8 baby steps | 38.0 | 90 | 47.9 | 2 | 146 |
 | Noisier baby steps | 36.0 | 88 | 47.4 | 2 | 112 |
 
+## The gain (M)
+
+`measure_compiler circuit --parameters auto --count 3` on the models of `national`, on idle AMD EPYC vCPUs without IFMA. The commit and its parent ran alternately, three times each. These are core-ms for one run without the protection.
+
+| Median and range | Before | After |
+|---|---|---|
+| XGBoost, 1 record | 98 (95 to 149) | 68 (68 to 70) |
+| XGBoost, 16 records | 1,582 (1,552 to 1,712) | 1,132 (1,094 to 1,145) |
+| LightGBM, 1 record | 143 (138 to 146) | 93 (92 to 93) |
+| LightGBM, 16 records | 2,259 (2,244 to 2,306) | 783 (731 to 803) |
+
+So the scenario's mean job takes 0.71 and 0.40 of its time (C), and 0.53 for both models together. On a busy machine with IFMA, where memory is the limit, XGBoost took about 0.77.
+
 ## Wrong guesses
 
 - **16 baby steps looked best by the estimate, and were no faster (M).** A baby step reads a key of its own from memory, and the giant steps share one.
-- **The estimate overstates the gain of one run.** A complex plaintext has twice the bytes of a real one, so half as many still take 105 to 110 MB, and their products are bound by memory: 29% of the profile, at about 10 GB/s.
+- **The estimate overstates the gain of one run with IFMA.** A complex plaintext has twice the bytes of a real one, so half as many still take 105 to 110 MB, and their products are bound by memory: 29% of the profile, at about 10 GB/s.
 - The first precise setting kept the old scales. The joined sums double the weights' rounding in the bound, and a regression model then needed the next ring, at three times the cost. Lower scales for the operands restored it.
 - **Shorter parts do not shorten the tail.** In five simulated seeds of `national`, the worst tenant's p99 was 1.7 to 4.9 s with parts of at most 0.25 s, 3.9 to 21.6 s with 0.12 s, and 3.0 to 6.1 s with 0.5 s.
 

@@ -28,14 +28,16 @@ cosines, and of the variable, times the series' slope. Known answers are records
 
 ## Measurements
 
-`measure_compiler circuit --parameters auto --records 1`, in processor time for one run with IFMA on a busy machine. The client's time is that of `Client.encrypt`, which encrypts twice, as the mean of ten calls.
+The measured runs are `measure_compiler circuit --parameters auto --records 1 --count 3` on idle AMD EPYC vCPUs without IFMA: medians and ranges of three alternating runs, in processor time.
+The client's time is that of `Client.encrypt`, which encrypts twice, as the mean of ten calls on a busy machine with IFMA.
 
 | Lanes or siblings → digits | NEWS2 | CKD-EPI | Framingham |
 |---|---|---|---|
 | Ring | 32768 → 16384 | 32768 → 16384 | 32768 |
 | Limbs of the input | 15 → 6 | 18 → 7 | 13 → 11 |
 | One run, ms (E) | 127 → 16 | 151 → 18 | 102 → 74 |
-| One run, ms (M) | 147 → 18 | 163 → 17 | 129 → 110 |
+| One run before, ms (M) | 283 (281 to 308) | 351 (343 to 414) | 226 (224 to 228) |
+| One run with digits, ms (M) | 32 (32 to 33) | 36 (35 to 39) | 158 (156 to 158) |
 | Resident keys of that plan, MB | 184 → 52 | 176 → 50 | 127 → 160 |
 | Uploaded keys of all batch sizes, MB | 182 → 128 | 156 → 107 | 154 → 219 |
 | Input, MB | 1.4 → 0.29 | 3.5 → 0.63 | 1.2 → 1.0 |

@@ -216,6 +216,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. Labels s
 
 ### Wrong answers
 
+- [Rounding changed a study's small variances and standard errors](bugs/client/study-rounding-errors.md)
 - [An XGBoost model of a sparse matrix converted as a dense one without `samples`](bugs/models/sparse-xgboost-without-samples.md)
 - [WRONG-1: the zeros of a sparse matrix are missing to XGBoost, but were 0 to the circuit](bugs/models/xgboost-sparse-zeros.md)
 - [WRONG-2: a scaler before trees was converted in float64, although it computes in float32](bugs/models/float32-scaler-before-trees.md)

@@ -68,7 +68,8 @@ Ancestors include entries that never got a quorum, which only makes the rule str
 `tests/models/study_approvals.pml` lets the operator choose every history of three entries. Honest holders are independent, so it runs them one
 after another, which keeps 3 of 7 at 2.4 million states. It refutes nine planted mistakes, among them the first four findings and both wrong shortcuts above.
 It has one generation. Quorums of different generations need not intersect, so the rule then relies on the operator's listing. Closing that gap would
-end the old generation's open studies.
+end the old generation's open studies. An honest operator's restore opens it too: after a study of 14 members, a restore from before it and seven new holders, a study of 13 was
+released while the old holders stayed offline. With one holder replaced, or without the restore, every holder refused it.
 
 ## Servers
 

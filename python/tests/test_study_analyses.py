@@ -132,6 +132,58 @@ def test_a_range_that_cannot_resolve_its_values_is_refused(
     assert_allclose(variances, frame[list(ranges)].var(), rtol=1e-6, atol=1e-9)
 
 
+@pytest.mark.parametrize(
+    ("analysis", "message"),
+    [
+        (studies.Summary({"moles": (0, 1)}), "vary too little"),
+        (studies.Summary({"offset": (0, 2000)}), "vary too little"),
+        (studies.Summary({"single": (0, 1e29)}), "vary too little"),
+        (studies.LinearFit({"moles": (0, 1)}, {"educ": (0, 30)}), "vary too little"),
+        (studies.LinearFit({"age": (0, 120)}, {"near_age": (0, 1e9)}), "residuals"),
+        (studies.LinearFit({"age": (0, 1e9)}, {"near_age": (0, 120)}), "residuals"),
+        (
+            studies.LinearFit({"age": (0, 1e9), "near_age": (0, 1e9)}, {"educ": (0, 30)}),
+            "correlated",
+        ),
+        (studies.LogisticFit({"age": (0, 1e9), "near_age": (0, 1e9)}, "has_affair"), "correlated"),
+    ],
+)
+def test_small_variances_that_rounding_would_change_are_refused(
+    sites: Sites, survey: pd.DataFrame, analysis: studies.Analysis, message: str
+) -> None:
+    rows = survey[::20].reset_index(drop=True)
+    frame = rows.assign(
+        moles=1e-13 * rows["age"],
+        offset=1000 + 2e-7 * rows["age"],
+        single=rows["age"][:1],
+        near_age=rows["age"] + 1e-3 * np.cos(rows.index),
+    )
+    study = sites.create_study(analysis)
+    sites.contribute_records(study, frame, sites.names)
+    sites.sync_holders()
+    with pytest.raises(keylease.InvalidInputError, match=message):
+        sites.get_result(study, timeout=0)
+    sites.network.delete_study(study.name)
+
+
+def test_constant_columns_and_exact_or_correlated_fits_have_results(
+    sites: Sites, survey: pd.DataFrame
+) -> None:
+    frame = survey[::20].assign(zero=0, dose=0.1, months=12 * survey["age"] + 6)
+    summary = sites.run_study(studies.Summary({"zero": (0, 1), "dose": (0, 1000)}), frame)
+    assert_allclose(summary.to_frame()[["mean", "variance"]], [[0, 0], [0.1, 0]], rtol=TOLERANCE)
+
+    fit = sites.run_study(studies.LinearFit({"age": (0, 120)}, {"months": (0, 2000)}), frame)
+    assert_allclose(fit.to_frame()["coefficient"], [6, 12], rtol=TOLERANCE)
+    assert fit.to_frame()[["standard_error", "p_value"]].isna().all(axis=None)
+
+    longley = sm.datasets.longley.load_pandas()
+    analysis = studies.LinearFit(dict.fromkeys(longley.exog, (0, 1e6)), {"TOTEMP": (0, 1e6)})
+    expected = sm.OLS(longley.endog, sm.add_constant(longley.exog)).fit()
+    columns = sites.run_study(analysis, longley.data).to_frame()[["coefficient", "standard_error"]]
+    assert_allclose(columns, np.column_stack([expected.params, expected.bse]), rtol=1e-7)
+
+
 def test_a_fit_names_the_members_of_its_next_round_and_keeps_their_records(
     sites: Sites, survey: pd.DataFrame
 ) -> None:

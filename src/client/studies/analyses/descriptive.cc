@@ -37,9 +37,11 @@ class Summary final : public Analysis {
     for (const NumberColumn& column : columns_) {
       const auto count = static_cast<uint64_t>(sums[0]);
       const Real mean = DecodeReal(sums[1]) / count;
-      const Real squares = std::max(DecodeReal(sums[2]) - count * mean * mean, Real{0});
-      if (count > 1)
-        KL_RETURN_IF_ERROR(column.CheckResolution(count, DecodeReal(sums[2]), squares));
+      Real squares = 0;
+      if (count > 0) {
+        KL_ASSIGN_OR_RETURN(squares, column.ComputeCenteredSquares(count, DecodeReal(sums[1]),
+                                                                   DecodeReal(sums[2])));
+      }
       const Real scale = column.GetScale();
       table.AddText("column", column.name);
       table.AddInteger("count", count);

@@ -10,11 +10,17 @@ using compiler::FieldReader;
 using compiler::Json;
 using compiler::MakeCircuitError;
 
-absl::Status NumberColumn::CheckResolution(Real count, Real squares, Real centered_squares) const {
+absl::StatusOr<Real> NumberColumn::ComputeCenteredSquares(Real count, Real sum,
+                                                          Real squares) const {
+  const Real centered_squares = squares - sum * sum / count;
   const Real error = std::ldexp(count, -kFractionBits) + std::ldexp(squares, -62);
-  // The second case is a constant column, whose variance has only an absolute error.
-  if (error <= 1e-6L * centered_squares || error * GetScale() * GetScale() <= 1e-9L * count) {
-    return absl::OkStatus();
+  if (error <= kMaxVarianceError * centered_squares) return centered_squares;
+  // A constant column has no relative error, so its error must be small in absolute terms, and
+  // beside the mean unless every value is at the origin.
+  const Real raw_mean = sum / count - Normalize(0);
+  if (centered_squares <= error && error * GetScale() * GetScale() <= 1e-9L * count &&
+      (sum == 0 || error <= kNegligibleVarianceFraction * count * raw_mean * raw_mean)) {
+    return 0;
   }
   return MakeError(
       ErrorCode::kInvalidInput,

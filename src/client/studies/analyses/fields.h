@@ -11,15 +11,21 @@
 
 namespace keylease::studies {
 
+// The relative error that rounding may cause in a variance.
+inline constexpr Real kMaxVarianceError = 1e-6L;
+// A variance within its rounding error counts as zero, if that error is below this fraction of the
+// values' mean square.
+inline constexpr Real kNegligibleVarianceFraction = 1e-12L;
+
 struct NumberColumn {
   // Maps the range into [-1, 1], so that a total of products cannot overflow.
   Real Normalize(double value) const { return (value - GetOrigin()) / GetScale(); }
   // The range's middle would cost precision, because a generous range has its data near zero.
   Real GetOrigin() const { return std::clamp(0.0, minimum, maximum); }
   Real GetScale() const { return std::max(maximum - GetOrigin(), GetOrigin() - minimum); }
-  // `squares` is the sum of `count` normalized values' squares, and `centered_squares` is what
-  // remains of it around their mean. Fails with INVALID_INPUT if rounding errors dominate that.
-  absl::Status CheckResolution(Real count, Real squares, Real centered_squares) const;
+  // From the sum of `count` normalized values and that of their squares, returns the sum of squares
+  // around their mean. Fails with INVALID_INPUT if rounding errors dominate it.
+  absl::StatusOr<Real> ComputeCenteredSquares(Real count, Real sum, Real squares) const;
 
   std::string name;
   double minimum = 0;

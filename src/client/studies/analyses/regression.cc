@@ -44,6 +44,22 @@ struct NormalEquations {
     *word += EncodeReal(std::exchange(extra_sum, 0));
   }
 
+  // Returns the sum of `combination`'s magnitudes, weighted by the features' rounding errors. Its
+  // square bounds the error of that combination's quadratic form in `matrix`.
+  Real ComputeErrorFactor(const Vector& combination, Real count) const {
+    Real factor = 0;
+    for (size_t index = 0; index < matrix.size(); ++index) {
+      factor += std::abs(combination[index]) * ComputeErrorFactor(matrix[index][index], count);
+    }
+    return factor;
+  }
+
+  // For a column with the sum of squares `squares`. A total of two columns' products has at most
+  // the product of their factors as its error.
+  static Real ComputeErrorFactor(Real squares, Real count) {
+    return std::sqrt(std::ldexp(count, -kFractionBits) + std::ldexp(squares, -60));
+  }
+
   // Only its lower triangle before Decode.
   Matrix matrix;
   Vector right_side;
@@ -91,6 +107,16 @@ class Regression : public Analysis {
     return words;
   }
 
+  // The raw coefficient of term `index` is this combination of the normalized ones.
+  Vector MakeCombination(size_t index) const {
+    Vector combination(size_);
+    combination[index] = index == 0 ? 1 : 1 / features_[index - 1].GetScale();
+    for (size_t other = 1; index == 0 && other < size_; ++other) {
+      combination[other] = features_[other - 1].Normalize(0);
+    }
+    return combination;
+  }
+
   // `coefficients` and `covariance` are for the normalized features. Without `degrees_of_freedom`,
   // the tests use the normal distribution.
   ResultTable MakeTable(const Vector& coefficients, const Matrix& covariance,
@@ -100,12 +126,7 @@ class Regression : public Analysis {
                                     : kNormalCriticalValue;
     ResultTable table{.has_labels = true};
     for (size_t index = 0; index < size_; ++index) {
-      // The raw coefficient is this combination of the normalized ones.
-      Vector combination(size_);
-      combination[index] = index == 0 ? 1 : 1 / features_[index - 1].GetScale();
-      for (size_t other = 1; index == 0 && other < size_; ++other) {
-        combination[other] = features_[other - 1].Normalize(0);
-      }
+      const Vector combination = MakeCombination(index);
       const Real coefficient = ComputeDotProduct(combination, coefficients);
       const Real error =
           std::sqrt(ComputeDotProduct(combination, MultiplyMatrix(covariance, combination)));
@@ -130,10 +151,29 @@ class Regression : public Analysis {
       const Real weight = matrix[0][0] / count;
       const Real squares = matrix[index][index] / weight;
       const Real sum = matrix[0][index] / weight;
-      const Real centered_squares = squares - sum * sum / count;
-      KL_RETURN_IF_ERROR(features_[index - 1].CheckResolution(count, squares, centered_squares));
+      KL_RETURN_IF_ERROR(features_[index - 1].ComputeCenteredSquares(count, sum, squares).status());
     }
     return absl::OkStatus();
+  }
+
+  // Correlated features amplify the rounding errors in `inverse`, the inverse of `sums.matrix`.
+  absl::Status CheckInverse(const NormalEquations& sums, Real count, const Matrix& inverse) const {
+    for (size_t index = 0; index < size_; ++index) {
+      const Vector combination = MakeCombination(index);
+      const Vector product = MultiplyMatrix(inverse, combination);
+      const Real factor = sums.ComputeErrorFactor(product, count);
+      if (!(factor * factor <= kMaxVarianceError * ComputeDotProduct(combination, product))) {
+        return MakeResolutionError("the features are too strongly correlated");
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  static absl::Status MakeResolutionError(std::string_view cause) {
+    return MakeError(ErrorCode::kInvalidInput,
+                     fmt::format("{} to resolve the standard errors; create a study with narrower "
+                                 "ranges or other features",
+                                 cause));
   }
 
   static absl::Status MakeCollinearityError() {
@@ -166,16 +206,18 @@ class LinearFit final : public Regression {
     KL_RETURN_IF_ERROR(CheckResolutions(sums, count));
     std::optional<Matrix> covariance = InvertSymmetric(sums.matrix);
     if (!covariance || degrees_of_freedom < 1) return MakeCollinearityError();
+    KL_RETURN_IF_ERROR(CheckInverse(sums, count, *covariance));
     Vector coefficients = MultiplyMatrix(*covariance, sums.right_side);
-    const Real residual_squares =
-        std::max(sums.extra_sum - ComputeDotProduct(coefficients, sums.right_side), Real{0});
-    const Real total_squares = sums.extra_sum - sums.right_side[0] * sums.right_side[0] / count;
-    KL_RETURN_IF_ERROR(outcome_.CheckResolution(count, sums.extra_sum, total_squares));
+    KL_ASSIGN_OR_RETURN(const Real total_squares,
+                        outcome_.ComputeCenteredSquares(count, sums.right_side[0], sums.extra_sum));
+    KL_ASSIGN_OR_RETURN(const Real residual_squares,
+                        ComputeResidualSquares(sums, coefficients, total_squares));
     const Real scale = outcome_.GetScale();
     const Real variance = scale * scale * residual_squares / degrees_of_freedom;
+    // An exact fit has no standard errors.
     for (size_t index = 0; index < size_; ++index) {
       coefficients[index] *= scale;
-      for (Real& value : (*covariance)[index]) value *= variance;
+      for (Real& value : (*covariance)[index]) value *= variance > 0 ? variance : NAN;
     }
     coefficients[0] += outcome_.GetOrigin();
     AnalysisResult result{MakeTable(coefficients, *covariance, degrees_of_freedom)};
@@ -186,6 +228,23 @@ class LinearFit final : public Regression {
   }
 
  private:
+  // Returns zero for an exact fit.
+  static absl::StatusOr<Real> ComputeResidualSquares(const NormalEquations& sums,
+                                                     const Vector& coefficients,
+                                                     Real total_squares) {
+    if (total_squares == 0) return 0;
+    const Real count = sums.matrix[0][0];
+    // An error in `coefficients` changes this form only to second order.
+    const Real squares = sums.extra_sum - 2 * ComputeDotProduct(coefficients, sums.right_side) +
+                         ComputeDotProduct(coefficients, MultiplyMatrix(sums.matrix, coefficients));
+    const Real factor = sums.ComputeErrorFactor(coefficients, count) +
+                        NormalEquations::ComputeErrorFactor(sums.extra_sum, count);
+    const Real error = factor * factor;
+    if (error <= kMaxVarianceError * squares) return squares;
+    if (squares <= error && error <= kNegligibleVarianceFraction * total_squares) return 0;
+    return MakeResolutionError("the residuals are too small");
+  }
+
   const NumberColumn outcome_;
 };
 
@@ -216,8 +275,10 @@ class LogisticFit final : public Regression {
       if (totals.size() < max_rounds_) return std::nullopt;
       return MakeDivergenceError(totals.size());
     }
+    const NormalEquations sums = NormalEquations::Decode(size_, totals.back());
+    KL_RETURN_IF_ERROR(CheckInverse(sums, sums.extra_sum, estimate.covariance));
     AnalysisResult result{MakeTable(estimate.coefficients, estimate.covariance, std::nullopt)};
-    result.details.AddInteger("count", static_cast<uint64_t>(DecodeReal(totals.back().back())));
+    result.details.AddInteger("count", static_cast<uint64_t>(sums.extra_sum));
     result.details.AddInteger("rounds", totals.size());
     return result;
   }
@@ -245,6 +306,8 @@ class LogisticFit final : public Regression {
       if (round == 0) KL_RETURN_IF_ERROR(CheckResolutions(sums, sums.extra_sum));
       std::optional<Matrix> inverse = InvertSymmetric(sums.matrix);
       if (!inverse) return round == 0 ? MakeCollinearityError() : MakeDivergenceError(round + 1);
+      // Such a fit would otherwise fail only after all its rounds.
+      if (round == 0) KL_RETURN_IF_ERROR(CheckInverse(sums, sums.extra_sum, *inverse));
       const Vector step = MultiplyMatrix(*inverse, sums.right_side);
       for (size_t index = 0; index < size_; ++index) estimate.coefficients[index] += step[index];
       estimate.covariance = *std::move(inverse);

@@ -146,3 +146,7 @@ Creating the 400 tenants of `thousand` took one driver 284 s.
 The links were not the limit: workers received 27 MB/s and computed for 88% of their time, and the other roles' machines were two thirds idle. The 16 cores allow 192 core-ms per job, bulk jobs included.
 Boosting took 0.67 core-s per job, which alone is 840 of the 960 core-seconds a minute. The published scores took 0.26 to 0.39, with under a tenth of that under a linear check, because one worker built 265 checks in seven minutes and lacked memory for 43 more.
 No network's batch finished. The slowest 1% were 91% the busiest tenant's, and waited in its client.
+
+## The third table: the release
+
+**The questions.** With the scheduler's sockets off its loop and the workers' new caches, what is the highest passing rate of `full-size`, and what limits it? Does `crowded` meet its limit at 100,000, and `thousand` at 1,000,000?

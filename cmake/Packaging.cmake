@@ -11,6 +11,7 @@ file(GLOB benchmark_scripts bench/*.py)
 install(FILES ${benchmark_scripts} DESTINATION ${documentation_directory}/bench)
 install(FILES deploy/alerts.yml deploy/topology.json DESTINATION ${documentation_directory}/deploy)
 install(FILES src/scheduler/tuning.h DESTINATION ${documentation_directory}/src/scheduler)
+install(FILES tests/README.md DESTINATION ${documentation_directory}/tests)
 install(FILES tests/faults/README.md DESTINATION ${documentation_directory}/tests/faults)
 install(FILES LICENSE DESTINATION ${documentation_directory} RENAME copyright)
 

@@ -203,9 +203,10 @@ class PipelinedNtt {
 
   // For the chunk of leaves from `node`.
   [[gnu::always_inline]] void PrefetchLaneFactors(size_t node) const {
+    constexpr size_t kWordsPerLine = kCacheLineBytes / sizeof(uint64_t);
     PrefetchLine(values_ + 2 * node);
     PrefetchLine(values_ + 4 * node);
-    PrefetchLine(values_ + 4 * node + kCacheLineBytes / sizeof(uint64_t));
+    PrefetchLine(values_ + 4 * node + kWordsPerLine);
   }
 
   // For the pair of vectors at `node`.

@@ -21,7 +21,7 @@ struct CostModel {
   double checked_run_factor = 1.1;
   double check_build_factor = 2;
   // The size of a check, per estimated second of its stages.
-  double check_bytes_per_s = 0.95e9;
+  double check_bytes_per_s = 0.55e9;
   // Core time on a worker.
   double task_overhead_s = 500e-6;
   double ciphertext_s_per_wire_byte = 3e-9;

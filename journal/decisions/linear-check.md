@@ -85,7 +85,7 @@ checks need no common weights: let the consumer read F of the value first, and t
 ## Which tasks get a check
 
 Clinical models have far larger checks than the benchmark's circuits: 89 MB for the forest, 211 for Framingham, 435 for ASCVD, 640 for MELD and 1,144 for the ReLU network, built in 0.6 to 8.4 s. Below a hit rate of 47%,
-a check costs more than two runs. So a check is built at its third use, takes at most a third of the tasks' workspace, and never evicts a key. If it is evicted before three more uses, the required count doubles. A plan that is used once or twice costs what it did.
+a check costs more than two runs. So a check is built at its third use, takes at most a third of the tasks' workspace, and never evicts a key. If it is evicted before three more uses, the required count doubles. It must also be [worth its memory](workspace-policy.md). A plan that is used once or twice costs what it did.
 
 ## After a fault
 

@@ -116,6 +116,7 @@ With eviction, `bench simulate --scenario national --compute-factor 1 --repeat 3
 ### What is left
 
 - A grid holds one record, so its jobs do not merge. Two records in a slot's real and imaginary parts would cost about 0.6 each (calculated), but need a new input format.
+- [workspace-policy](workspace-policy.md) has since addressed the next two points.
 - Waiting and preempted tasks hold their scratch space: 76 to 168 MB for a grid, and about 100 to 200 for a score. On a saturated worker they lease nearly all the workspace, so even a first build often finds no memory.
   Reserving scratch space only when a task computes would leave that memory to the caches. The simulator leaves them a fixed half instead, and has no reserve for small checks.
 - Smaller checks, or fewer: a worker would need to keep those of all its tenants' scores.

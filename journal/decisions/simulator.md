@@ -84,6 +84,9 @@ With the default costs, a job of `full-size` takes 25.6 core-ms of a simulated w
 `keylease capacity` uses a compute factor of 1.67 instead of 1.5. For 130,000 jobs a minute it then gives a minimum of 16 workers, 96% busy, and recommends 21. The
 real 20 met the limit, and were 89 to 97% busy with a network that ran on their cores. That is the run which it was fitted to, so it is no independent check.
 
+With merging and the real ring, the same factor keeps 20 simulated workers 84% busy at that rate, and 1.2 would keep them 63% busy. The real ones were 82% busy at 25bb72f9, so the factor stays. At 240,000 the simulator meets
+the limit with a p99 of 0.5 s, while the cluster, whose scheduler's loop was 90% busy, had 11.7 s. The kernels have become faster since that run.
+
 ## What the simulator omits
 
 `capacity` prints the fewest workers that meet the p99 limit in the simulator, and that number plus

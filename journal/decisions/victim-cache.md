@@ -26,8 +26,8 @@ A tenant has three classes of risk scores, so it takes about 1 GB. Queued tasks 
 | **A victim cache in the uncharged key budget** | Chosen |
 
 An evicted constant set or check moves to the victim cache, and back into the workspace with its next lease. So no entry is ever leased there. The key cache shrinks it, oldest first, before it allocates. Keys, expansions
-and the scheduler's view of them are unchanged, and with a full key budget the cache is empty. A tenant's deletion drops its entries in both places. As for borrowing, an explicit workspace budget turns it off.
-Its bytes appear in no metric.
+and the scheduler's view of them are unchanged, and with a full key budget the cache is empty. A tenant's deletion drops its entries in both places. At first an explicit workspace budget turned it off;
+[it no longer does](workspace-policy.md).
 
 ## Results
 

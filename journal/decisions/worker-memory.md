@@ -197,4 +197,4 @@ when a task needs their memory.
 Under the default workspace budget, a task that does not fit runs alone and borrows the excess from the key budget. That
 evicts keys, and counts as resident key bytes. A job gets `EXCEEDS_BUDGET` at submission if the two budgets together
 cannot hold its task and one stage's keys. Constants and checks that the workspace evicts stay in the unused part of the
-key budget, until keys need it. Small checks have a reserve too. An explicit workspace budget is never exceeded.
+key budget, until keys need it. Small checks have a reserve too. Under an explicit workspace budget no task borrows, but those evicted entries still may. [workspace-policy](workspace-policy.md) has the order of eviction.

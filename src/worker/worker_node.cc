@@ -266,6 +266,7 @@ class WorkerNode final : public HostedNode {
     set_memory("leased_keys", usage.leased_key_bytes());
     set_memory("peak_keys", usage.peak_key_bytes());
     set_memory("workspace_budget", options_.workspace_budget_bytes);
+    set_memory("victim_cache", caches_.victims.GetByteCount());
     set_memory("workspace", usage.workspace_bytes());
     set_memory("catalog", usage.catalog_bytes());
     GetGauge("worker_probation", "Whether every task runs twice after a hardware fault")

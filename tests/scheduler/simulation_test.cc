@@ -350,6 +350,7 @@ TEST(SimulationTest, OnlyTheChecksThatFitAreKept) {
   const auto get_checked_fraction = [&](uint64_t workspace_budget_bytes) {
     SimulationOptions options = MakeOptions(1, 4);
     options.workspace_budget_bytes = workspace_budget_bytes;
+    options.costs.check_bytes_per_s = 0.95e9;
     const SimulationResult result = Simulate(tenants, MakeZipfJobs(4, 5, 40), options).value();
     return result.checked_run_s / result.run_s;
   };

@@ -35,6 +35,7 @@ class VictimCache {
   std::any Remove(const std::string& id);
   // Calls `visit` with each value.
   void ForEachValue(absl::FunctionRef<void(const std::any&)> visit) const;
+  uint64_t GetByteCount() const { return byte_count_; }
   // Without the reserve.
   uint64_t GetCapacityBytes() const { return GetFreeKeyBytes() + GetFreeCatalogBytes(); }
 

@@ -87,6 +87,18 @@ Time over that of 9d579c04 for whole tasks in a simulated worker, under a check.
 | 14 risk scores of 256 records | 0.95 | 1.00 | 0.94 |
 | A matrix product of 100 records | 0.95 | 0.97 | 0.98 |
 
+On the Zen 3, 16 such pairs ran at once: eight with deep networks, five with risk scores and three with matrix products. These are the median pairs of three runs, and the range of all pairs.
+By the circuits' shares, a job gains about 5%.
+
+| Task | Runs | All pairs |
+|---|---|---|
+| Deep networks | 0.94, 0.96, 0.90 | 0.82 to 1.04 |
+| Risk scores | 0.98, 0.94, 0.94 | 0.90 to 1.00 |
+| Matrix product | 0.97, 0.98, 0.97 | 0.96 to 1.00 |
+
+Pipelining gains less beside a sibling thread that does the same arithmetic. On an idle core of the Zen 3, the forward NTT took 93 µs instead of 114 and the inverse 94 instead of 108. With half of the core's arithmetic
+available, they took 174 instead of 182 and 181 instead of 198. Key products of three or more digits gained nothing there, and some took up to 1.15 times as long in single runs.
+
 **A cluster did not confirm the gain.** `secure` with four tenants at 42,000 jobs a minute, for 16 + 12 s from empty caches, ran alternately on 32 AMD EPYC vCPUs without IFMA. A job took 30.4, 33.1 and 28.5 worker core-ms before, and
 32.8, 30.8 and 28.2 after. The host withheld 4 to 31% of the CPU time, 0.91 to 0.96 of the arithmetic ran under a check, and a task had 10 to 14 risk scores, so these runs cannot show 5%. No result was wrong.
 
@@ -100,7 +112,7 @@ With AddressSanitizer, the AVX2 kernels now compile in 47 s instead of 21.
 - **The first pipeline was slower than the old NTT**, at 109 µs against 95. It computed four addresses and nodes per step, so 32 operations took 105 instructions, and a busy sibling thread halves the dispatch rate. Four steps now share them.
 - Three phases left the leaves at twice the time per operation of a pass. Five fixed most of that. Clang also merged their shuffles into horizontal additions, which an empty `asm` now prevents.
 - The first gain was measured with cached twiddle factors, and vanished in a task at N = 16384.
-- Removing a quarter of the key product's instructions, all of them scalar, gained nothing. Neither did a table of lane permutations.
+- Removing a quarter of the key product's instructions, all of them scalar, gained nothing. Neither did a table of lane permutations, or two half loads instead of `vpermd`.
 - Clang's scheduler in source order, and a factor prefetched 2 kB ahead instead of 512 bytes, were within the noise.
 
 ## What stands in the way
@@ -114,4 +126,6 @@ Every large kernel now runs 2.3 to 2.7 floating-point operations per cycle on th
 | A key for each step of a matrix product | 2%, not the 5% of the earlier estimate: its NTTs are 36% of it, and half would remain | 15 times the keys |
 | Merged matrix products, whose ciphertexts are less than half full | Up to 6% | Record ranges in the coefficient layout |
 | A checksum instead of a second SHA-256 of a stored input | 1% | The store's client must compute it before it verifies the digest |
+| `vroundpd` for every quotient. Measured on the Zen 3: NTTs take 0.92 to 0.98 | 1% | Two operations on Intel's cores, where it was not measured |
+| Two vectors per step for two to four digits. Measured on the Zen 3: 0.82 to 0.96 for a relinearization of two, and otherwise the same | Under 0.5% | Twice the code of those loops |
 | An arena of `malloc` per thread | 1 to 2% | Memory that no budget counts |

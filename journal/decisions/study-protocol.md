@@ -103,6 +103,10 @@ check for rows of totals are therefore those of a job.
 In one run each, 400,000 patients took 19 s for survival curves over 3,650 days and 40 s for a logistic fit with 30 features, and a million variants took 20 s. In a profile of the
 curve, two thirds was Python's check for rows of totals, which formats unread columns as text.
 
+The curve later took 56 s at a load of 70 on 32 cores. That check had gained a search for subtotals in four unread columns, so each row made up to 40 lookups in ordered maps of 4,096 groups.
+One hash lookup per key column cut its C++ part from 66 to 22 µs per row (one profile each), and a path for plain numbers cut the formatting from 1.5 to 0.8 µs per cell (three alternating runs).
+The three studies then took 21 s, 56 s and 35 s, at a load of about 200.
+
 ## Delivery
 
 `job deliver` decrypts and checks a `publish` result, signs the rows with recipient, job and circuit, and seals them with HPKE. The recipient is inside the signature,

@@ -107,4 +107,8 @@ def _format_cells(cells: list[Any]) -> list[str]:
             return cell
         return "" if math.isnan(convert_cell(cell)) else str(cell).removesuffix(".0")
 
-    return cells if set(map(type, cells)) == {str} else list(map(format_cell, cells))
+    types = set(map(type, cells))
+    if types <= {int, float}:
+        # Several times faster than `format_cell`, with the same texts.
+        return ["" if text == "nan" else text.removesuffix(".0") for text in map(str, cells)]
+    return cells if types == {str} else list(map(format_cell, cells))

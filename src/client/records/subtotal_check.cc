@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numeric>
 
 namespace keylease::client {
@@ -145,10 +146,13 @@ void SubtotalCheck::AddRow(uint64_t row_number, std::span<const std::string> cel
   // Such a row changes no sum, and is no evidence.
   if (std::ranges::all_of(row.values, [](double value) { return value == 0; })) return;
   table_.Add(row);
-  for (auto& [index, groups_by_cell] : key_columns_) {
-    const std::string key = cells[index].substr(0, kMaxKeyBytes);
-    if (groups_by_cell.size() < kMaxGroupCount || groups_by_cell.contains(key)) {
-      groups_by_cell[key].Add(row);
+  for (auto& [index, groups, group_indexes] : key_columns_) {
+    const absl::string_view key = absl::string_view(cells[index]).substr(0, kMaxKeyBytes);
+    if (const auto entry = group_indexes.find(key); entry != group_indexes.end()) {
+      groups[entry->second].Add(row);
+    } else if (groups.size() < kMaxGroupCount) {
+      group_indexes.emplace(key, groups.size());
+      groups.emplace_back().Add(row);
     }
   }
   CompareWithPreviousRows(row);
@@ -217,7 +221,7 @@ std::vector<SubtotalCheck::Evidence> SubtotalCheck::CollectSignedEvidence() cons
   compare_blocks(last_rows_);
   for (const KeyColumn& column : key_columns_) {
     Evidence& evidence = add_kind();
-    for (const auto& [cell, group] : column.groups_by_cell) {
+    for (const Group& group : column.groups) {
       evidence.Compare(group, group.first_row);
       evidence.Compare(group, group.last_row);
     }
@@ -274,7 +278,7 @@ std::optional<uint64_t> SubtotalCheck::FindSubtotal() const {
   CompareBlock(last_rows_, evidence_by_kind.emplace_back());
   for (const KeyColumn& column : key_columns_) {
     Evidence& evidence = evidence_by_kind.emplace_back();
-    for (const auto& [cell, group] : column.groups_by_cell) {
+    for (const Group& group : column.groups) {
       evidence.Compare(group, group.largest_row);
     }
   }

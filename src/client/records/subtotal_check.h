@@ -5,12 +5,13 @@
 #include <array>
 #include <cstdint>
 #include <deque>
-#include <map>
 #include <optional>
 #include <set>
 #include <span>
 #include <string>
 #include <vector>
+
+#include "absl/container/flat_hash_map.h"
 
 namespace keylease::client {
 
@@ -94,7 +95,9 @@ class SubtotalCheck {
 
   struct KeyColumn {
     size_t index;
-    std::map<std::string, Group> groups_by_cell;
+    // In the order of their first rows.
+    std::vector<Group> groups;
+    absl::flat_hash_map<std::string, size_t> group_indexes_by_cell;
   };
 
   void CompareWithPreviousRows(const Row& row);

@@ -13,7 +13,7 @@ its own evidence that depths, shared thresholds and leaf ranges equal the librar
 | Batches | 20 per tenant and circuit, in a cycle. Copies of one batch have the same slots, and would never merge |
 | The network | Four layers of 64 at `max_error` 0.01. No plan meets the default |
 
-A job has 4 records on average, and a tree grid holds one record. So the 1,250 boosting jobs of a minute are 5,000 runs, which the first estimate had missed.
+A job has 4 records on average, and a tree grid at first held one record. So the 1,250 boosting jobs of a minute were 5,000 runs, which the first estimate had missed.
 
 ## Bulk tasks and memory
 
@@ -113,15 +113,30 @@ With eviction, `bench simulate --scenario national --compute-factor 1 --repeat 3
 | The real ring for grids, with two records per ciphertext | 16 XGBoost records fell from 694 to 413 ms, but one rose from 43 to 55 ms, and the constants doubled. Simulated p99 of 2.5 to 5.6 s |
 | The real ring for columns | A chunk of 150 MB exceeds a message |
 
-### What is left
+### What was left
 
-- A grid holds one record, so its jobs do not merge. Two records in a slot's real and imaginary parts would cost about 0.6 each (calculated), but need a new input format.
-- [workspace-policy](workspace-policy.md) has since addressed the next two points.
-- Waiting and preempted tasks hold their scratch space: 76 to 168 MB for a grid, and about 100 to 200 for a score. On a saturated worker they lease nearly all the workspace, so even a first build often finds no memory.
-  Reserving scratch space only when a task computes would leave that memory to the caches. The simulator leaves them a fixed half instead, and has no reserve for small checks.
-- Smaller checks, or fewer: a worker would need to keep those of all its tenants' scores.
+- A grid held one record. It is [now paired](tree-ensembles.md), but its jobs still do not merge.
+- Waiting and preempted tasks held their scratch space, and the scores' checks did not fit. See [workspace-policy](workspace-policy.md).
 - The rate that meets the limits was not searched. `national-faults` ran only with 2 tenants, on a busy machine: all 948 results were right, and the p99 was 8.7 s. Ten times the scenario was not run.
 
 ## On separate machines again
 
 **The question.** Do the cheaper plans and the workers' new memory rules meet the limits at full size, where the keys of 16 tenants cross real links? The 44 GB of replicas and four workers' memory do not fit beside other work on one machine.
+
+Each column is one run of the whole scenario. The key budget follows the plans' keys, and so fell to 1.24 GB per worker with the Chebyshev digits.
+
+| 5,000 jobs a minute offered | 524c7440: paired grids, shared scratch space | 42a10590: also digits and packed checks | efa6075d: also two network tasks per worker |
+|---|---|---|---|
+| p50 | 0.9 s | 0.12 s | 0.12 s |
+| p99, and the worst tenant's | 139 s | 2.2 s, 6.3 s | 2.8 s, 4.9 s |
+| Share of the linear check | 0.68 | 0.96 | 0.96 |
+| ReLU jobs, limit 120 s | Up to 266 s | 178 to 255 s | 189 to 219 s |
+| Their wait for dispatch | 96 s | 106 s | 105 s |
+| Large boosting jobs' wait for dispatch | 51 and 107 s | 50 s | 50 to 57 s |
+
+The first run's p99 was two starvations: in the client's windows, and [behind a network's memory](workspace-policy.md#bulk-tasks). In the second, all 5,000 jobs a minute completed. **Both limits are still missed.**
+
+- **The networks' arithmetic stands in the way.** A chunk took 40 s alone on a worker, and 88 s beside the job's other chunk. So fitting both gained no throughput on those machines, and four chunks a minute need nearly three workers.
+  The small jobs keep the three others 65 to 75% busy. On a busy Xeon with IFMA, a job took 47 s and 115 core-s on 4 threads, of which the kernel had 10%; the rest of the profile was flat. A linear check for bootstraps would nearly halve that, and so
+  would one chunk for 1,024 records instead of 1,008. The simulator charges 85 core-s, and predicts 55 s.
+- The slowest small jobs are boosting jobs of several parts. Since these runs, the scheduler sends fewer of them to a worker with bulk tasks.

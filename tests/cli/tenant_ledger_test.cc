@@ -21,7 +21,7 @@ class TenantLedgerTest : public AuthorityFixture {
   // Returns the prefix of a command whose clock is ahead.
   static std::string SkewClock(int offset_s = 3600) {
     return fmt::format(
-        "ASAN_OPTIONS=verify_asan_link_order=0 KEYLEASE_CLOCK_SKEW_S={} "
+        "ASAN_OPTIONS=\"$ASAN_OPTIONS:verify_asan_link_order=0\" KEYLEASE_CLOCK_SKEW_S={} "
         "LD_PRELOAD={}/libkeylease_clock_skew.so ",
         offset_s, test::GetProgramDirectory().string());
   }

@@ -506,6 +506,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. Labels s
 - [`#NA`, `-nan` and other missing values were unknown categories](bugs/records/further-missing-spellings.md)
 - [`AsyncClient.run_many` ignored its timeout while its source waited](bugs/client/run-many-waits-for-source.md)
 - [`cluster configure` accepted IPv6 addresses, on which no node starts](bugs/deployment/ipv6-topology.md)
+- [The dashboard overflowed a thread's stack](bugs/deployment/dashboard-overflows-stack.md)
 - [`keys backup` and `keys verify` passed on a host that lacked the current secret](bugs/client/backup-lacks-current-secret.md)
 - [Subtotals entered a cohort's sum unless each stood beside its group](bugs/records/subtotals-in-any-order.md)
 - [Nested lists of three axes were refused, and a link's operand was reported as an output](bugs/records/nested-lists-and-link-operands.md)

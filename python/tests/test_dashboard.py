@@ -1,10 +1,13 @@
 """`keylease cluster dashboard`, in Chromium."""
 
+import contextlib
 import http.client
 import json
+import os
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -25,12 +28,20 @@ def cluster():
         yield own_cluster
 
 
+@contextlib.contextmanager
+def run_dashboard(cluster, **environment):
+    command = [PROGRAM, "cluster", "dashboard", cluster.directory, "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, env=os.environ | environment) as process:
+        try:
+            yield json.loads(process.stdout.readline())["url"]
+        finally:
+            process.terminate()
+
+
 @pytest.fixture(scope="module")
 def url(cluster):
-    command = [PROGRAM, "cluster", "dashboard", cluster.directory, "--json"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
-        yield json.loads(process.stdout.readline())["url"]
-        process.terminate()
+    with run_dashboard(cluster) as dashboard_url:
+        yield dashboard_url
 
 
 @pytest.fixture(scope="module")
@@ -159,3 +170,11 @@ def test_server_only_reads_and_only_for_loopback_names(url):
     assert get_status_code(url, "GET", "/nodes.json", {"Host": "rebound.example"}) == 403
     assert get_status_code(url, "GET", "/../topology.json", {}) == 404
     assert get_status_code(url, "POST", "/", {"Content-Length": "0"}) >= 400
+
+
+def test_concurrent_requests_do_not_overflow_the_stack(cluster):
+    # Every library call then takes the stack space of its first one, which resolves the symbol.
+    with run_dashboard(cluster, LD_BIND_NOT="1") as url, ThreadPoolExecutor(16) as executor:
+        paths = ["/pool.json", "/nodes.json"] * 128
+        status_codes = executor.map(lambda path: get_status_code(url, "GET", path, {}), paths)
+        assert set(status_codes) == {200}

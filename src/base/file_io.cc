@@ -47,7 +47,8 @@ absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path, size_t m
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.IsOpen()) return MakeFileError("open", path, errno);
   std::string content;
-  std::array<char, 1 << 16> buffer;
+  // A thread of CivetWeb has a stack of only 100 KiB.
+  std::array<char, 1 << 14> buffer;
   while (content.size() <= max_bytes) {
     const ssize_t byte_count = TEMP_FAILURE_RETRY(read(file.Get(), buffer.data(), buffer.size()));
     if (byte_count < 0) return MakeFileError("read", path, errno);

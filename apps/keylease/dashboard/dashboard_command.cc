@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <future>
 #include <map>
 #include <optional>
 
@@ -49,9 +50,12 @@ class DashboardHandler final : public CivetHandler {
   explicit DashboardHandler(std::string directory) : directory_(std::move(directory)) {}
 
   bool handleGet(CivetServer* /*server*/, mg_connection* connection) override {
+    // CivetWeb's stacks have 100 KiB, and gRPC runs handshakes on the thread of any blocking call.
     const HttpResponse response =
         IsLoopbackHost(mg_get_header(connection, "Host"))
-            ? HandleRequest(mg_get_request_info(connection)->local_uri)
+            ? std::async(std::launch::async, &DashboardHandler::HandleRequest, this,
+                         mg_get_request_info(connection)->local_uri)
+                  .get()
             : HttpResponse{403, "text/plain", "the Host header must be 127.0.0.1 or localhost"};
     const std::string bytes = fmt::format(
         "HTTP/1.1 {} {}\r\nContent-Type: {}; charset=utf-8\r\nContent-Length: {}\r\n"

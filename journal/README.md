@@ -509,6 +509,8 @@ Each entry gives the finder, the cause, the fix, its cost and its test. Labels s
 - [The dashboard overflowed a thread's stack](bugs/deployment/dashboard-overflows-stack.md)
 - [`keys backup` and `keys verify` passed on a host that lacked the current secret](bugs/client/backup-lacks-current-secret.md)
 - [Subtotals entered a cohort's sum unless each stood beside its group](bugs/records/subtotals-in-any-order.md)
+- [A UUID among shorter pseudonyms refused a statistic](bugs/records/uuid-taken-for-concatenation.md)
+- [`catalog publish` never listed what Chebyshev digits disclose](bugs/compiler/digits-missing-from-disclosures.md)
 - [Nested lists of three axes were refused, and a link's operand was reported as an output](bugs/records/nested-lists-and-link-operands.md)
 - [W6: a database client's rule or footer was scored as a patient](bugs/records/database-footer-scored.md)
 - [L3: one lost or corrupt target file made a job's other outputs unreadable](bugs/client/lost-target-hides-other-outputs.md)

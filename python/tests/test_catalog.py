@@ -47,6 +47,17 @@ def test_a_subscriber_gets_the_results_of_every_kind_of_model(cluster, client):
         client.get_circuit("logistic")
 
 
+def test_publication_discloses_the_encoding_that_only_small_batches_take(cluster):
+    catalog = keylease.Catalog(cluster.directory)
+    pulse = Input("pulse", 1, minimum=20, maximum=220, resolution=1)
+    for encoding in ("chebyshev", "plain"):
+        circuit = Circuit.from_outputs(
+            f"tachycardia-{encoding}", pulse > 90, max_error=0.01, input_encoding=encoding
+        )
+        disclosures = " ".join(catalog.publish(circuit).disclosures)
+        assert ("functions of one variable" in disclosures) == (encoding == "chebyshev")
+
+
 def test_a_withdrawn_model_is_no_longer_offered(cluster, client):
     catalog = keylease.Catalog(cluster.directory)
     publication = catalog.publish(make_model("withdrawn", MODELS["matrix"]))

@@ -184,3 +184,17 @@ def test_unread_columns_and_pseudonyms_show_a_subtotal_of_small_integers(client)
             shuffled.loc[3, "id"] = label
             with pytest.raises(keylease.InvalidInputError, match="other rows have an identifier"):
                 client.encrypt("total", shuffled)
+
+
+def test_uuids_among_shorter_pseudonyms_are_no_concatenations(client):
+    client.register_circuit(TOTAL)
+    client.generate_keys()
+    generator = np.random.default_rng(0)
+    for byte_count in (6, 8):
+        identifiers = [generator.bytes(byte_count).hex() for _ in range(7)]
+        table = pd.DataFrame({"id": identifiers, "dose": [3, 5, 4, 1, 7, 2, 9]})
+        table.loc[3, "id"] = str(uuid.UUID(bytes=generator.bytes(16)))
+        assert client.run("total", table)["y"] == pytest.approx(31, abs=0.1)
+        table.loc[3, "id"] = "".join(identifiers[:3])
+        with pytest.raises(keylease.InvalidInputError, match="other rows have an identifier"):
+            client.encrypt("total", table)

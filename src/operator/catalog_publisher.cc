@@ -19,7 +19,9 @@ namespace {
 
 using Calls = client::GatewayPool::Calls;
 
-std::vector<std::string> ListDisclosures(const v1::Plan& interface) {
+// `interface` is that of the default plan of `circuit`.
+std::vector<std::string> ListDisclosures(const compiler::Circuit& circuit,
+                                         const v1::Plan& interface) {
   int column_count = 0;
   for (const v1::PlanInput& input : interface.inputs()) column_count += input.minimum_size();
   std::vector<std::string> disclosures = {
@@ -49,9 +51,11 @@ std::vector<std::string> ListDisclosures(const v1::Plan& interface) {
         "The feature and thresholds of each split of its trees, and the trees' approximate size "
         "and depth, but not their structure or leaves.");
   }
-  if (std::ranges::any_of(interface.inputs(), plan::HasPolynomials)) {
+  // Only the plans of small batches have this encoding, and the subscriber's keys select them.
+  if (circuit.has_chebyshev_inputs) {
     disclosures.emplace_back(
-        "How many functions of one variable read each column, and their approximate degree.");
+        "Which columns the model reads, how many functions of one variable read each, and their "
+        "approximate degree.");
   }
   return disclosures;
 }
@@ -77,7 +81,7 @@ absl::StatusOr<Publication> PublishModel(const OperatorSession& session,
   circuit.has_private_weights = true;
   KL_ASSIGN_OR_RETURN(const v1::Plan plan, compiler::Compile(circuit, ckks::ParameterChoice()));
   const v1::Plan interface = plan::ExtractInterface(plan);
-  Publication publication{.disclosures = ListDisclosures(interface)};
+  Publication publication{.disclosures = ListDisclosures(circuit, interface)};
   KL_ASSIGN_OR_RETURN(publication.interface, client::DescribeInterface(interface));
 
   v1::CreateTenantRequest creation;

@@ -98,10 +98,14 @@ std::optional<IdentifierCheck::Cell> IdentifierCheck::FindUnidentifiedCell() con
     return first_cell;
   }
   const size_t pseudonym_size = FindPseudonymSize();
+  const std::string& pseudonym = cells_by_size_.at(pseudonym_size).first_cell.text;
   for (const auto& [size, cells] : cells_by_size_) {
     if (size == pseudonym_size) continue;
-    add_cell(cells.first_cell, cells_by_size_.at(pseudonym_size).first_cell.text,
-             size >= std::min(2 * pseudonym_size, kMaxTextBytes));
+    // A UUID among shorter codes has hyphens, which their concatenation would lack.
+    const bool adds_hyphen =
+        absl::StrContains(cells.first_cell.text, '-') && !absl::StrContains(pseudonym, '-');
+    add_cell(cells.first_cell, pseudonym,
+             size >= std::min(2 * pseudonym_size, kMaxTextBytes) && !adds_hyphen);
   }
   return first_cell;
 }

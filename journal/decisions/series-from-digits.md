@@ -55,4 +55,4 @@ So the client's cosines, up to 512 per record, cost less than the smaller cipher
 ## Rules in 0.5.0
 
 A series of at least 4 coefficients takes digits if each of its elements reads one column of one real input, and the longest has at least 9. A record takes at most 2,048 slots. The plan is a candidate for batches up to 256, but not for statistics of a batch.
-It is taken if a job's estimate falls by a fifth, and its keys grow by no larger a factor. The subscriber of a private model learns how many series read each column, and the longest one's degree within a factor of 2.
+It is taken if a job's estimate falls by a fifth, and its keys grow by no larger a factor. The subscriber of a private model learns which columns the model reads, how many series read each, and the longest one's degree within a factor of 2.

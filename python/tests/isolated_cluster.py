@@ -31,8 +31,11 @@ class KnownIssueError(AssertionError):
 
 
 def keep_logs(directory: Path) -> None:
-    """Copy each logs/ below `directory`, which is about to be deleted, to a sibling directory."""
+    """Copy the logs below `directory`, which is about to be deleted, to a sibling directory."""
     output_directory = directory.with_name(f"{directory.name}-logs")
+    output_directory.mkdir(exist_ok=True)
+    for path in directory.glob("*.log"):
+        shutil.copy(path, output_directory)
     for path in directory.rglob("logs"):
         shutil.copytree(path, output_directory / path.relative_to(directory))
     print(f"The nodes' logs are in {output_directory}")

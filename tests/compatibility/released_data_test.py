@@ -147,8 +147,10 @@ class OldDiskTest(unittest.TestCase):
                 return report["error"]["code"], report["error"]["message"]
 
             assert ", ".join(names) in upgrade()[1]
-            assert upgrade("--claim=store-0/000000")[0] == "INVALID_ARGUMENT"
-            assert upgrade("--claim=store-2/set-aside/000000")[0] == "NOT_FOUND"
+            code, message = upgrade("--claim=store-0/000000")
+            assert code == "INVALID_ARGUMENT", message
+            code, message = upgrade("--claim=store-2/set-aside/000000")
+            assert code == "NOT_FOUND", message
             code, message = upgrade("--claim", names[0])
             assert (code, [name in message for name in names]) == (
                 "FAILED_PRECONDITION",

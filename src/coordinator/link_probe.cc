@@ -7,6 +7,7 @@
 #include "net/frames/heartbeat_sender.h"
 #include "net/node.h"
 #include "runtime/combinators.h"
+#include "runtime/wait_timer.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -20,7 +21,6 @@ constexpr Duration kSampleInterval = std::chrono::seconds(1);
 constexpr Duration kCongestedSampleInterval = std::chrono::seconds(8);
 // Exceeds the time of kSampleCount requests that time out.
 constexpr Duration kSampleLifetime = std::chrono::seconds(30);
-constexpr Duration kTickInterval = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -66,13 +66,11 @@ Task<void> LinkProbe::ProbeStore(net::Channel& channel, Duration initial_delay) 
     const TimePoint start_time = runtime_.GetTime();
     if (start_time < next_congested_sample_time_ && IsCongested()) continue;
     next_congested_sample_time_ = start_time + kCongestedSampleInterval;
-    Duration network_delay{};
-    TaskGroup ticks;
-    ticks.Spawn(RunPeriodically(runtime_, kTickInterval, [&] { network_delay += kTickInterval; }));
+    const WaitTimer timer(runtime_);
     co_await IgnoreResult(
         channel.Call({.header = header, .payload = payload}, {.response_size = kEchoBytes}));
     const TimePoint now = runtime_.GetTime();
-    samples_.push_back({now, network_delay, now - start_time});
+    samples_.push_back({now, timer.GetWaitingTime(), now - start_time});
     if (samples_.size() > kSampleCount) samples_.pop_front();
   }
 }

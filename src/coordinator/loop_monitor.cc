@@ -5,6 +5,7 @@
 
 #include "base/logging.h"
 #include "runtime/combinators.h"
+#include "runtime/wait_timer.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -27,7 +28,8 @@ LoopMonitor::LoopMonitor(Runtime& runtime, std::function<void(bool)> handle_stat
 }
 
 Duration LoopMonitor::GetTotalLag() const {
-  return total_lag_ + std::max<Duration>(runtime_.GetTime() - due_time_, Duration());
+  return total_lag_ +
+         std::max<Duration>(runtime_.GetTime() - due_time_ - kMaxWakeUpLatency, Duration());
 }
 
 Task<void> LoopMonitor::MeasureLag() {

@@ -15,7 +15,7 @@ class LoopMonitor {
   LoopMonitor(Runtime& runtime, std::function<void(bool)> handle_state);
 
   bool IsOverloaded() const { return is_overloaded_; }
-  // The sum of the timer's delays so far, including the present one.
+  // The sum of the timer's delays beyond kMaxWakeUpLatency so far, including the present one.
   Duration GetTotalLag() const;
 
  private:

@@ -394,6 +394,20 @@ TEST_F(SlowLinkTest, ShortPeriodsOfASlowLinkToGatewaysKeepTheLeader) {
   EXPECT_EQ(shard_.GetShard().epoch(), epoch);
 }
 
+TEST_F(SlowLinkTest, LateWakeUpsDoNotHideASlowLinkToWorkers) {
+  for (const std::string& name : kWorkers) shard_.simulator.SetLink(leader_, name, kSlowLink);
+  std::vector<std::string> nodes = kWorkers;
+  nodes.push_back(leader_);
+  constexpr Duration kPause = milliseconds(15);
+  for (Duration elapsed{}; elapsed < kPeerHandoverTimeout; elapsed += kPause) {
+    for (const std::string& name : nodes) shard_.simulator.PauseNode(name);
+    shard_.simulator.RunFor(kPause);
+    for (const std::string& name : nodes) shard_.simulator.ResumeNode(name);
+    shard_.simulator.RunFor(std::chrono::microseconds(200));
+  }
+  EXPECT_TRUE(shard_.GetStatus(standby_).leader());
+}
+
 TEST_F(SlowLinkTest, WorkersWithBusyLoopsKeepTheLeader) {
   const uint64_t epoch = shard_.GetShard().epoch();
   SetLinks(leader_, {.extra_latency = milliseconds(20)}, kWorkers);

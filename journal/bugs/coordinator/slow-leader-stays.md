@@ -96,3 +96,19 @@ These were checked against G7 and the promised takeover, and left as they are. T
 |---|---|
 | A slow path to a minority of the peers | No node is slow or cut off. Live, with 2 Mbit/s to one of three workers, 128 jobs took 0.4 to 1.2 s, as without a fault. To one of two gateways, they took 2.3 to 4.2 s instead of 0.9 s. None failed |
 | A slow leader stays for up to 10 minutes after an attempt that failed, or that looked like saturation | 128 jobs take 5 to 13 s meanwhile, and the standby then takes over without an operator |
+
+## Late wake-ups hid a slow link
+
+**Found by** a full CI run at a load average of 200: `test_slow_peer_links.py` saw no handover in 180 s. That run kept no node's log, so the cause below comes from reproductions.
+
+**Cause.** An echo at 2 Mbit/s takes 270 ms, and 150 ms must count as the network's. The peer counted 10 ms per tick of its timer, and subtracted every delay of the leader's
+timer. On a loaded machine each wake-up is late, although the loop is idle, so an average of 4 ms sufficed to hide the link. With the cluster on two or four cores beside 28 to 56 busy processes, such echoes
+often counted as 97 to 148 ms. Those runs still passed, once three echoes in a row exceeded the limit.
+
+**Wrong guesses:** the coordinator's I/O threads and spaced wake-ups, and the overlapping reads of etcd. The standby's own round trips were short enough in those runs.
+
+**Fix.** `WaitTimer` and the leader's total lag ignore the first 10 ms of each delay. A message waits for only a few wake-ups, so a loop that is really busy can add only a few times that.
+
+**Limit.** A leader whose timers are 20 ms late on average counts as overloaded, and no report counts against it. Three runs at the lowest priorities, at a load average of 300, were in that state.
+
+**Test.** `SlowLinkTest.LateWakeUpsDoNotHideASlowLinkToWorkers`.

@@ -4,14 +4,14 @@
 
 #include "base/status.h"
 #include "net/frames/message_stream.h"
-#include "runtime/combinators.h"
+#include "runtime/wait_timer.h"
 
 namespace keylease::net {
 namespace {
 
 using std::chrono::microseconds;
 
-constexpr microseconds kTickInterval = std::chrono::milliseconds(10);
+constexpr Duration kMinInterval = std::chrono::milliseconds(10);
 // For an unchanged description.
 constexpr Duration kAttachedInterval = 5 * kHeartbeatInterval;
 
@@ -29,13 +29,11 @@ Task<absl::StatusOr<v1::Heartbeat::Echo>> MeasureEcho(Runtime& runtime, Channel&
   KL_CO_ASSIGN_OR_RETURN(const v1::HeartbeatResponse before,
                          co_await CallCoordinator(channel, {.header = kEchoHeader}));
   const TimePoint start_time = runtime.GetTime();
-  microseconds waiting_time{};
-  TaskGroup ticks;
-  ticks.Spawn(RunPeriodically(runtime, kTickInterval, [&] { waiting_time += kTickInterval; }));
+  const WaitTimer timer(runtime);
   const absl::StatusOr<v1::HeartbeatResponse> response = co_await CallCoordinator(
       channel, {.header = kEchoHeader, .payload = Buffer(std::string(kEchoBytes, '\0'))},
       {.response_size = kEchoBytes});
-  ticks.CancelTasks();
+  const auto waiting_time = std::chrono::floor<microseconds>(timer.GetWaitingTime());
   const Duration round_trip_time = runtime.GetTime() - start_time;
   if (!response.ok()) {
     // A timeout is a lower bound of the delay. The channel refuses calls shortly after it.
@@ -72,7 +70,7 @@ Task<void> HeartbeatSender::SendHeartbeats(Target& target, size_t index) {
   std::string delivered_description;
   TimePoint delivery_time = TimePoint::min();
   for (TimePoint due_time = runtime_.GetTime();;) {
-    co_await runtime_.Sleep(std::max(due_time - runtime_.GetTime(), Duration(kTickInterval)));
+    co_await runtime_.Sleep(std::max(due_time - runtime_.GetTime(), kMinInterval));
     const TimePoint now = runtime_.GetTime();
     due_time = now + kHeartbeatInterval;
     const std::optional<size_t> attached_index = handlers_.get_attached_index();

@@ -507,6 +507,7 @@ Each entry gives the finder, the cause, the fix, its cost and its test. Labels s
 - [`AsyncClient.run_many` ignored its timeout while its source waited](bugs/client/run-many-waits-for-source.md)
 - [`cluster configure` accepted IPv6 addresses, on which no node starts](bugs/deployment/ipv6-topology.md)
 - [The dashboard overflowed a thread's stack](bugs/deployment/dashboard-overflows-stack.md)
+- [`cluster status` reported serving nodes as down in a large cluster](bugs/deployment/status-times-out-on-own-backlog.md)
 - [`keys backup` and `keys verify` passed on a host that lacked the current secret](bugs/client/backup-lacks-current-secret.md)
 - [Subtotals entered a cohort's sum unless each stood beside its group](bugs/records/subtotals-in-any-order.md)
 - [A UUID among shorter pseudonyms refused a statistic](bugs/records/uuid-taken-for-concatenation.md)

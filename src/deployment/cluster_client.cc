@@ -13,6 +13,7 @@
 #include "deployment/disk_identities.h"
 #include "deployment/fenced_change.h"
 #include "deployment/metadata_history.h"
+#include "deployment/node_calls.h"
 #include "deployment/refused_pages.h"
 #include "deployment/topology/node_restart.h"
 #include "deployment/topology/pid_file.h"
@@ -164,15 +165,12 @@ std::vector<NodeReport> ClusterClient::GetNodeReports(
     const std::vector<v1::NodeDescription>& nodes) const {
   std::vector<NodeReport> reports(nodes.size());
   const auto runtime = AsioRuntime::Create({tls_.GetFrameCredentials()});
-  // Each call costs a handshake on the runtime's thread.
-  const Duration timeout = kStatusTimeout + nodes.size() * std::chrono::milliseconds(10);
   std::vector<Task<absl::StatusOr<v1::NodeStatus>>> calls;
   calls.reserve(nodes.size());
   for (const v1::NodeDescription& node : nodes) {
-    calls.push_back(
-        WithTimeout(*runtime, timeout, net::FetchNodeStatus(*runtime, GetEndpoint(node))));
+    calls.push_back(net::FetchNodeStatus(*runtime, GetEndpoint(node)));
   }
-  const auto results = RunOnLoop(*runtime, WhenAll(*runtime, std::move(calls)));
+  const auto results = RunOnLoop(*runtime, CallNodes(*runtime, std::move(calls)));
 
   for (size_t index = 0; index < nodes.size(); ++index) {
     NodeReport& report = reports[index];

@@ -7,6 +7,7 @@
 
 #include "base/cluster_version.h"
 #include "deployment/disk_identities.h"
+#include "deployment/node_calls.h"
 #include "deployment/shard_inputs.h"
 #include "keylease/v1/metadata.grpc.pb.h"
 #include "net/frames/connection.h"
@@ -14,13 +15,10 @@
 #include "net/node.h"
 #include "runtime/asio/asio_runtime.h"
 #include "runtime/blocking.h"
-#include "runtime/combinators.h"
 
 namespace keylease::deployment {
 namespace {
 
-constexpr std::chrono::seconds kHelloTimeout{3};
-constexpr std::chrono::milliseconds kHandshakeCost{10};
 constexpr std::chrono::seconds kCommitCallTimeout{5};
 constexpr std::chrono::milliseconds kRetryDelay{100};
 
@@ -72,13 +70,12 @@ ClusterVersions ExchangeHellos(const ClusterDirectory& directory,
   if (!tls.ok()) return versions;
   const auto runtime = AsioRuntime::Create({tls->GetFrameCredentials()});
   runtime->RaiseClusterVersion(known_version);
-  const Duration timeout = kHelloTimeout + nodes.size() * kHandshakeCost;
   std::vector<Task<absl::StatusOr<v1::Hello>>> calls;
   calls.reserve(nodes.size());
   for (const v1::NodeDescription& node : nodes) {
-    calls.push_back(WithTimeout(*runtime, timeout, net::FetchHello(*runtime, GetEndpoint(node))));
+    calls.push_back(net::FetchHello(*runtime, GetEndpoint(node)));
   }
-  const auto hellos = RunOnLoop(*runtime, WhenAll(*runtime, std::move(calls)));
+  const auto hellos = RunOnLoop(*runtime, CallNodes(*runtime, std::move(calls)));
   for (size_t index = 0; index < nodes.size(); ++index) {
     if (!hellos[index].ok()) continue;
     versions.hellos[nodes[index].name()] = *hellos[index];

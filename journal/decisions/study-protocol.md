@@ -67,9 +67,36 @@ Ancestors include entries that never got a quorum, which only makes the rule str
 
 `tests/models/study_approvals.pml` lets the operator choose every history of three entries. Honest holders are independent, so it runs them one
 after another, which keeps 3 of 7 at 2.4 million states. It refutes nine planted mistakes, among them the first four findings and both wrong shortcuts above.
-It has one generation. Quorums of different generations need not intersect, so the rule then relies on the operator's listing. Closing that gap would
-end the old generation's open studies. An honest operator's restore opens it too: after a study of 14 members, a restore from before it and seven new holders, a study of 13 was
-released while the old holders stayed offline. With one holder replaced, or without the restore, every holder refused it.
+It has one generation. `study_handover.pml` checks the counts of the next section, and refutes four planted mistakes.
+
+## Replacing holders
+
+Quorums of different generations need not intersect, and at first new holders learned the history only from the operator. A tester showed that an honest one
+could lose it: after a study of 14 members, a restore from before it and seven new holders, a study of 13 was released while the old holders stayed offline.
+
+| Option | Result |
+|---|---|
+| Tell the old holders to run `sync` first | Only a warning, and nothing against a dishonest operator |
+| Each contribution names its member's earlier studies, and a holder must know their outcomes | Not built, because it is unsound. Release A ∪ B ∪ {v}, back up, release A, restore and replace the holders. No member of B can name the lost study, so B passes and isolates v. An abandoned study also has no provable outcome |
+| **The old holders hand over their logs** | Needs no new message type, and one entry per old holder |
+
+1. A holder list names its predecessor's **roster**: the digest of that list, its own predecessor and its holders' log identifiers. The generation's number is left out,
+   so the aggregator can repeat a list that a restore has lost, even after it has tried another.
+2. Once all new holders have dealt, each old holder logs and signs a **handover**: a history entry without members that names the new roster and follows its whole log.
+   It then approves no further study, and hands over to no other roster. Later rounds of a fit that it has approved have the same members, so they continue.
+3. A new holder confirms only after it has logged the ancestors of ⌈(k + t)/2⌉ handovers. Every old quorum, past or future, and the handovers to any other roster have an honest holder among those,
+   so the new log has every set that can be released. The next handover passes them on.
+4. A restore from before the first generation would allow a second one without a predecessor. So a member's home records the first roster when it first contributes, and refuses any other.
+
+A first draft placed the handover like any entry, which reuses an equal one that is ordered with all others. A holder that had approved a set after another
+holder's handover would then have signed that handover, which lacks the set. A handover's parents are now always the log's heads.
+
+The costs: a study that no quorum has approved ends with its generation, and a consortium with too few logs left, such as 4 of 7, cannot replace its holders.
+No option overrides that, because another consortium has the same effect and makes the empty history plain. Three limits remain:
+
+- A generation with t dishonest holders can drop the history, even if it runs no study.
+- 2 of 3 needs only two handovers, or it could never replace a lost holder. They still cover every quorum, but one dishonest holder and the operator can start two successors.
+- A holder that confirms from a second home, and then approves from the first, lacks the handed-over entries, and counts as dishonest.
 
 ## Servers
 

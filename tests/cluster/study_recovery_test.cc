@@ -154,6 +154,29 @@ TEST_F(StudyRecoveryTest, SurvivesCrashesAMoveAndARestoreWithTheSameShares) {
   EXPECT_TRUE(ReadShares(study) == shares);
 }
 
+TEST_F(StudyRecoveryTest, NewHoldersRefuseAnOverlapWithAStudyThatARestoreHasLost) {
+  ThrowIfError(BackUpTo(backup_));
+  const Study lost = sites_.StartStudy("lost", everyone_);
+  sites_.SyncSites(holders_);
+  ASSERT_EQ(sites_.OpenSites(lost).value(), everyone_);
+  LoseAllDisks();
+  ThrowIfError(RestoreFrom(backup_));
+
+  const TestConsortium successors(board_, "network", 3);
+  const Indexes new_holders = MakeRange(0, 3);
+  successors.GenerateKeys(new_holders, 2);
+  EXPECT_THAT(CreateStudy(*board_, sites_.MakeOptions("early", everyone_)).status(),
+              HasError(ErrorCode::kFailedPrecondition, "generation 2 waits"));
+  sites_.SyncSites(holders_);
+  successors.SyncSites(new_holders);
+  const Study subset = sites_.StartStudy("subset", MakeRange(1, everyone_.size()));
+  ThrowIfError(CloseStudy(*board_, subset, /*allows_overlap=*/true));
+  EXPECT_THAT(successors.SyncSites(new_holders), SizeIs(3));
+  const Study repeated = sites_.StartStudy("repeated", everyone_);
+  successors.SyncSites(new_holders);
+  EXPECT_EQ(sites_.OpenSites(repeated).value(), everyone_);
+}
+
 TEST_F(StudyRecoveryTest, TheQuotaAndDeletionsCoverStudies) {
   const Study study = sites_.StartStudy("first", everyone_);
   sites_.SyncSites(holders_);

@@ -41,6 +41,9 @@ list_quick_checks() {
   echo study_approvals holds HOLDER_COUNT=4 THRESHOLD=2
   echo study_approvals holds HOLDER_COUNT=8 THRESHOLD=4
   echo study_approvals holds HOLDER_COUNT=4 THRESHOLD=2 FORKED=1
+  echo study_handover holds HOLDER_COUNT=7 THRESHOLD=3
+  echo study_handover holds HOLDER_COUNT=8 THRESHOLD=4
+  echo study_handover holds HOLDER_COUNT=3 THRESHOLD=2 PROPERTY=KNOWN_SET
 }
 
 # A pair is MISTAKE:PROPERTY. With mistake 0, the violation shows that a state is reachable.
@@ -100,6 +103,11 @@ list_mistakes_checks() {
   done
   echo study_approvals violated HOLDER_COUNT=4 THRESHOLD=2 FORKED=1 MISTAKE=COVERED_UNDER_ANY_HISTORY
   echo study_approvals violated HOLDER_COUNT=8 THRESHOLD=4 MISTAKE=INTERSECTION_QUORUM PROPERTY=HONEST_SHARE
+  for pair in {NO_HANDOVER,TOO_FEW_HANDOVERS,APPROVAL_AFTER_HANDOVER}:KNOWN_SET \
+    SECOND_HANDOVER:ONE_SUCCESSOR; do
+    echo study_handover violated MISTAKE="${pair%:*}" PROPERTY="${pair#*:}"
+  done
+  echo study_handover violated HOLDER_COUNT=3 THRESHOLD=2 PROPERTY=ONE_SUCCESSOR
 }
 
 list_full_checks() {

@@ -240,6 +240,7 @@ TEST_F(ProtocolTest, NoSequenceOfStudiesReleasesTheTotalOfTooFewMembers) {
 
 TEST_F(ProtocolTest, AnApprovalUnderAPartialHistoryDoesNotExemptItsSet) {
   sites_.GenerateKeys(MakeRange(0, 4), 2);
+  sites_.SyncSites(holders_);
   const std::vector<Study> studies = {StartClosedStudy("first", {0, 1, 2}),
                                       StartClosedStudy("second", {3, 4, 5}),
                                       StartClosedStudy("third", MakeRange(0, 7))};
@@ -260,17 +261,124 @@ TEST_F(ProtocolTest, AnApprovalUnderAPartialHistoryDoesNotExemptItsSet) {
   for (const Study& study : studies) EXPECT_THAT(LoadRound(study).approver_indexes, SizeIs(1));
 }
 
-TEST_F(ProtocolTest, SyncRestoresTheHistoryOfALostStudyAndGeneration) {
+// Sites 0 to 2 are the holders, and 6 to 8 replace them.
+class HandoverTest : public ::testing::Test {
+ protected:
+  HandoverTest() {
+    board_->refuses_unknown_generations = true;
+    sites_.GenerateKeys(old_holders_, 2);
+  }
+
+  // Without the aggregator's own check.
+  Study StartClosedStudy(const std::string& name, const Indexes& contributors) {
+    Study study = sites_.StartStudy(name, contributors);
+    test::ThrowIfError(CloseStudy(*board_, study, /*allows_overlap=*/true));
+    return study;
+  }
+
+  void ReleaseStudy(const std::string& name, const Indexes& contributors, const Indexes& holders) {
+    const Study study = StartClosedStudy(name, contributors);
+    sites_.SyncSites(holders);
+    ASSERT_EQ(sites_.OpenSites(study).value(), contributors);
+  }
+
+  void ExpectOverlapRefusal(const Indexes& contributors, const Indexes& holders) {
+    const Study study = StartClosedStudy("overlapping", contributors);
+    for (const size_t site : holders) {
+      board_->EraseMessages(kHistoryRoot);
+      SyncReport report;
+      test::ThrowIfError(sites_.OpenSite(site)->Sync(study.GetName(), false, report));
+      EXPECT_THAT(report.refusals, ElementsAre(Pair(_, HasSubstr("--allow-overlap")))) << site;
+    }
+  }
+
+  absl::Status TryCreateStudy() {
+    return CreateStudy(*board_, sites_.MakeOptions("early", everyone_)).status();
+  }
+
+  const Indexes old_holders_ = MakeRange(0, 3);
+  const Indexes new_holders_ = MakeRange(6, 9);
+  const Indexes everyone_ = MakeRange(0, 9);
+  const std::shared_ptr<MemoryBoard> board_ = std::make_shared<MemoryBoard>();
+  const TestConsortium sites_{board_, "network", everyone_.size()};
+};
+
+TEST_F(HandoverTest, NewHoldersWaitForTheApprovalsThatARestoreHasLost) {
   const auto backup = board_->objects;
-  sites_.GenerateKeys(MakeRange(0, 3), 2);
-  sites_.StartStudy("lost", everyone_);
-  sites_.SyncSites(MakeRange(0, 3));
+  ReleaseStudy("lost", everyone_, old_holders_);
   board_->objects = backup;
-  board_->refuses_unknown_generations = true;
-  sites_.GenerateKeys(MakeRange(6, 9), 2);
+  sites_.GenerateKeys(new_holders_, 2);
+  EXPECT_THAT(TryCreateStudy(), HasError(kFailedPrecondition, "by site0, site1, site2"));
+  sites_.SyncSites({0, 6, 7, 8});
+  EXPECT_THAT(TryCreateStudy(), HasError(kFailedPrecondition, "by site1, site2"));
+  sites_.SyncSites({1, 6, 7, 8});
+  ExpectOverlapRefusal(MakeRange(0, 8), new_holders_);
+}
+
+TEST_F(HandoverTest, NewHoldersLearnALostStudyOfOtherMembersThroughTwoGenerations) {
+  ReleaseStudy("all", MakeRange(0, 7), old_holders_);
+  const auto backup = board_->objects;
+  ReleaseStudy("lost", {0, 1, 2}, old_holders_);
+  board_->objects = backup;
+  sites_.GenerateKeys({3, 4, 5}, 2);
+  sites_.SyncSites(MakeRange(0, 6));
+  board_->EraseMessages(kHistoryRoot);
+  sites_.GenerateKeys(new_holders_, 2);
+  sites_.SyncSites(MakeRange(3, 9));
+  ExpectOverlapRefusal({3, 4, 5}, new_holders_);
+}
+
+TEST_F(HandoverTest, HoldersHandOverToOneSuccessorEvenIfARestoreLosesIt) {
+  const auto backup = board_->objects;
+  sites_.GenerateKeys({3, 4, 5}, 2);
   sites_.SyncSites(everyone_);
-  StartClosedStudy("subset", MakeRange(0, 8));
-  EXPECT_THAT(sites_.SyncSites(everyone_), SizeIs(3));
+  ReleaseStudy("lost", everyone_, {3, 4, 5});
+  board_->objects = backup;
+  sites_.GenerateKeys(new_holders_, 2);
+  for (const size_t site : old_holders_) {
+    SyncReport report;
+    EXPECT_THAT(sites_.OpenSite(site)->Sync("", false, report),
+                HasError(kFailedPrecondition, "repeat the earlier `keys generate`"));
+  }
+  sites_.SyncSites(new_holders_);
+  EXPECT_THAT(TryCreateStudy(), HasError(kFailedPrecondition, "generation 2 waits"));
+
+  for (const Indexes& holders : {Indexes{3, 4, 5}, new_holders_}) {
+    sites_.GenerateKeys(holders, 2);
+    sites_.SyncSites(everyone_);
+  }
+  ExpectOverlapRefusal(MakeRange(0, 8), new_holders_);
+}
+
+TEST_F(HandoverTest, OldHoldersApproveNoNewSetAfterTheirHandover) {
+  const Study open = sites_.StartStudy("open", {});
+  sites_.GenerateKeys(new_holders_, 2);
+  sites_.SyncSites({0, 1, 6, 7, 8});
+  for (const size_t site : everyone_) ASSERT_TRUE(sites_.Contribute(open, site).ok());
+  EXPECT_THAT(sites_.SyncSites({0, 1}), ElementsAre(Pair(0, HasSubstr("handed over")), _));
+  ReleaseStudy("later", everyone_, new_holders_);
+}
+
+TEST_F(HandoverTest, AHandoverFollowsAnApprovalThatFollowsAnotherHandover) {
+  const Study study = StartClosedStudy("late", everyone_);
+  sites_.GenerateKeys(new_holders_, 2);
+  const auto before = board_->objects;
+  board_->EraseMessages("late/");
+  sites_.SyncSites({0});
+  board_->objects.insert(before.begin(), before.end());
+  SyncReport report;
+  ASSERT_TRUE(sites_.OpenSite(1)->Sync("late", false, report).ok());
+  ASSERT_THAT(report.steps, ElementsAre(HasSubstr("Approved")));
+  sites_.SyncSites({1, 6, 7, 8});
+  ExpectOverlapRefusal(MakeRange(0, 8), new_holders_);
+}
+
+TEST_F(HandoverTest, MembersRefuseASecondFirstGeneration) {
+  ReleaseStudy("lost", everyone_, old_holders_);
+  board_->objects.clear();
+  sites_.GenerateKeys(new_holders_, 2);
+  EXPECT_THAT(sites_.Contribute(sites_.StartStudy("subset", {}), 0),
+              HasError(kVerificationFailed, "do not succeed"));
 }
 
 TEST_F(ProtocolTest, ConcurrentApprovalsOfTwoStudiesAreMerged) {

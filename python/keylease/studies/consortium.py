@@ -25,7 +25,10 @@ class Consortium:
     def generate_keys(
         self, holders: Iterable[str], threshold: int = 3, *, timeout: float | None = None
     ) -> int:
-        """Start a generation, and return its number. Each holder then syncs twice."""
+        """Start a generation, and return its number.
+
+        Each holder then syncs twice. If it replaces another, old and new holders sync three times.
+        """
         _check_count("threshold", threshold)
         with limit_time(timeout):
             return self.client._studies.start_generation(self._list_files(holders), threshold)

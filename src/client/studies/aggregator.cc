@@ -66,7 +66,15 @@ absl::StatusOr<GenerationSetup> StartGeneration(Board& board, const std::string&
   list.set_consortium(consortium);
   list.mutable_holders()->Assign(holders.begin(), holders.end());
   list.set_threshold(threshold);
+  for (const GenerationSetup& setup : setups) {
+    if (setup.HasEnoughHandovers() || setup.ListAwaitedHolders().empty()) {
+      body.set_context_digest(MakeSuccessorContext(setup.committee, setup.GetAllDeals()));
+    }
+  }
+  // A repetition continues an incomplete generation, unless that names an outdated predecessor.
   if (!setups.empty() && !setups.back().ListAwaitedHolders().empty() &&
+      (setups.back().HasEnoughHandovers() ||
+       setups.back().committee.GetMessage().body.context_digest() == body.context_digest()) &&
       setups.back().committee.GetList().SerializeAsString() == list.SerializeAsString()) {
     return std::move(setups.back());
   }

@@ -78,6 +78,25 @@ absl::Status UploadContribution(Board& board, v1::SavedContribution saved) {
   return board.PutMessage(message, std::move(*saved.mutable_request()->mutable_payload()));
 }
 
+// A home contributes only under the successors of one first roster, which `directory` records. A
+// restore from before that roster would otherwise allow a second one, with an empty history.
+absl::Status PinFirstRoster(const fs::path& directory, const Study& study) {
+  const fs::path path = directory / "first-roster";
+  KL_ASSIGN_OR_RETURN(const client::FileLock lock, client::LockDirectory(path));
+  const std::string digest =
+      EncodeHex(GetFirstRosterDigest(study.GetCommittee(), study.GetDeals()));
+  const absl::StatusOr<std::string> pinned = ReadFile(path);
+  if (HasErrorCode(pinned.status(), ErrorCode::kNotFound)) return WriteFileAtomically(path, digest);
+  KL_RETURN_IF_ERROR(pinned.status());
+  if (*pinned == digest) return absl::OkStatus();
+  return MakeError(
+      ErrorCode::kVerificationFailed,
+      fmt::format("the holders of study {} do not succeed those of this home's earlier "
+                  "contributions, so they lack their approvals; restore a backup "
+                  "that has those holders, or create another consortium",
+                  study.GetName()));
+}
+
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<const Analysis>> ParseAnalysis(const Study& study) {
@@ -193,6 +212,7 @@ absl::Status Consortium::Contribute(const Study& study, const MemberKeys& keys,
   KL_RETURN_IF_ERROR(CreateDirectories(path.parent_path(), client::kSecretDirectoryMode));
   KL_ASSIGN_OR_RETURN(const client::FileLock lock,
                       client::LockDirectory(path.parent_path() / "contributions"));
+  KL_RETURN_IF_ERROR(PinFirstRoster(directory_, study));
   KL_ASSIGN_OR_RETURN(const Round first_round, Round::Load(*board_, study, 1));
   if (first_round.contributors &&
       !std::ranges::binary_search(ListMemberIndexes(*first_round.contributors), member_index)) {

@@ -60,16 +60,23 @@ bool History::IsOrderedWithAll(const std::string& digest) const {
   return descendants.size() + ListAncestors(nodes_.at(digest).entry).size() == nodes_.size();
 }
 
-v1::HistoryEntry History::PlaceEntry(v1::HistoryEntry entry) const {
+std::set<std::string> History::ListHeads() const {
   std::set<std::string> heads(ordered_digests_.begin(), ordered_digests_.end());
+  for (const auto& [digest, node] : nodes_) {
+    for (const std::string& parent : node.entry.parent_digests()) heads.erase(parent);
+  }
+  return heads;
+}
+
+v1::HistoryEntry History::PlaceEntry(v1::HistoryEntry entry) const {
   for (const std::string& digest : std::views::reverse(ordered_digests_)) {
     const v1::HistoryEntry& other = nodes_.at(digest).entry;
-    for (const std::string& parent : other.parent_digests()) heads.erase(parent);
     if (other.set_digest() != entry.set_digest()) continue;
     *entry.mutable_parent_digests() = other.parent_digests();
     if (ComputeDigest(entry.SerializeAsString()) == digest && IsOrderedWithAll(digest))
       return entry;
   }
+  const std::set<std::string> heads = ListHeads();
   entry.mutable_parent_digests()->Assign(heads.begin(), heads.end());
   return entry;
 }

@@ -26,8 +26,11 @@ class History {
   const Message& GetMessage(const std::string& digest) const { return nodes_.at(digest).message; }
   std::set<std::string> ListAncestors(const v1::HistoryEntry& entry) const;
 
+  // The entries without a successor.
+  std::set<std::string> ListHeads() const;
+
   // Returns `entry` with parents by which it precedes or follows every known entry: those of the
-  // latest such entry of its set, or else the entries without a successor.
+  // latest such entry of its set, or else the heads.
   v1::HistoryEntry PlaceEntry(v1::HistoryEntry entry) const;
 
   // Groups the members by which of `entry` and its ancestors contain them. Every combination of

@@ -42,6 +42,23 @@ bool HasApprovedOtherSet(const ApprovalLog& log, const Study& study, uint32_t ro
   });
 }
 
+// Returns the first logged handover of this roster: the holder's own, or one that it has received.
+std::optional<v1::HistoryEntry> FindHandover(const ApprovalLog& log, const Committee& committee,
+                                             std::span<const Message> deals) {
+  const std::string roster_digest = ComputeRosterDigest(committee, deals);
+  for (const Message& message : log.GetMessages()) {
+    if (auto handover = ParseHandover(message, roster_digest)) return handover;
+  }
+  return std::nullopt;
+}
+
+// Whether the holder has handed over its log without a set of this study.
+bool HasHandedOverWithout(const ApprovalLog& log, const Study& study) {
+  return FindHandover(log, study.GetCommittee(), study.GetDeals()) &&
+         std::ranges::none_of(log.GetMessages(),
+                              [&](const Message& message) { return IsApprovalOf(message, study); });
+}
+
 // Returns the holder's next history message after those among `messages`.
 Message SignEntry(const Committee& committee, const MemberKeys& keys, uint32_t holder_index,
                   const std::vector<Message>& messages, const std::string& entry_bytes) {
@@ -71,7 +88,9 @@ bool HasAcceptedAllSets(const History& history, const v1::HistoryEntry& entry,
   const std::set<std::string> accepted = history.ListAncestors(successor);
   return is_covered(entry, approved_digests) &&
          std::ranges::all_of(history.ListAncestors(entry), [&](const std::string& digest) {
-           return accepted.contains(digest) || is_covered(*history.FindEntry(digest), accepted);
+           const v1::HistoryEntry& ancestor = *history.FindEntry(digest);
+           return accepted.contains(digest) || ancestor.member_keys().empty() ||
+                  is_covered(ancestor, accepted);
          });
 }
 
@@ -105,7 +124,68 @@ void Holder::AddStep(std::string_view action, const Study& study, const Round& r
       fmt::format("{} round {} of study {}", action, round.number, study.GetName()));
 }
 
+absl::Status Holder::HandOverLog(const GenerationSetup& setup) {
+  if (setup.predecessor == nullptr) return absl::OkStatus();
+  const GenerationSetup& previous = *setup.predecessor;
+  const std::optional<uint32_t> index = keys_.FindIndex(previous.committee.GetList().holders());
+  // Before its confirmation, the holder's log may lack the handovers of still earlier holders.
+  if (!index || setup.handovers.contains(*index) || !previous.confirmations.contains(*index)) {
+    return absl::OkStatus();
+  }
+  KL_ASSIGN_OR_RETURN(ApprovalLog log, ApprovalLog::Open(directory_));
+  const std::vector<Message> deals = previous.GetAllDeals();
+  if (deals[*index].body.deal().log_id() != log.GetId()) return absl::OkStatus();
+  const std::string successor_digest = ComputeRosterDigest(setup.committee, setup.GetAllDeals());
+  const std::optional<v1::HistoryEntry> logged = FindHandover(log, previous.committee, deals);
+  const bool is_repetition = logged && logged->set_digest() == successor_digest;
+  if (setup.is_superseded && !is_repetition) return absl::OkStatus();
+  if (logged && !is_repetition) {
+    return MakeError(
+        ErrorCode::kFailedPrecondition,
+        fmt::format("generation {} has handed over to other holders than those of generation {}; "
+                    "the aggregator must repeat the earlier `keys generate`",
+                    previous.committee.GetGeneration(), setup.committee.GetGeneration()));
+  }
+  v1::HistoryEntry entry;
+  entry.set_study_digest(ComputeRosterDigest(previous.committee, deals));
+  entry.set_set_digest(successor_digest);
+  const std::set<std::string> heads = History(log.GetMessages()).ListHeads();
+  entry.mutable_parent_digests()->Assign(heads.begin(), heads.end());
+  KL_ASSIGN_OR_RETURN(const std::vector<Message> entries,
+                      ExchangeHistory(previous.committee, *index, log));
+  const Message handover =
+      SignEntry(previous.committee, keys_, *index, entries, entry.SerializeAsString());
+  KL_RETURN_IF_ERROR(log.AddMessages(std::span(&handover, 1)));
+  KL_RETURN_IF_ERROR(board_.PutMessage(handover, ""));
+  report_.steps.push_back(fmt::format("Handed over the approval log to generation {}",
+                                      setup.committee.GetGeneration()));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<bool> Holder::LogHandovers(const GenerationSetup& setup) {
+  if (!setup.HasEnoughHandovers()) return false;
+  KL_ASSIGN_OR_RETURN(const std::vector<Message> messages, board_.ListMessages(kHistoryRoot));
+  const History history(messages);
+  GenerationSetup received = setup;
+  std::vector<Message> entries;
+  for (const auto& [holder_index, handover] : setup.handovers) {
+    const v1::HistoryEntry* entry = history.FindEntry(ComputeDigest(handover.body.history_entry()));
+    if (entry == nullptr) {
+      received.handovers.erase(holder_index);
+      continue;
+    }
+    for (const std::string& digest : history.ListAncestors(*entry)) {
+      entries.push_back(history.GetMessage(digest));
+    }
+  }
+  if (!received.HasEnoughHandovers()) return false;
+  KL_ASSIGN_OR_RETURN(ApprovalLog log, ApprovalLog::Open(directory_));
+  KL_RETURN_IF_ERROR(log.AddMessages(entries));
+  return true;
+}
+
 absl::Status Holder::SyncGeneration(GenerationSetup setup) {
+  KL_RETURN_IF_ERROR(HandOverLog(setup));
   const Committee& committee = setup.committee;
   const std::optional<uint32_t> index = keys_.FindIndex(committee.GetList().holders());
   if (!index) return absl::OkStatus();
@@ -119,6 +199,10 @@ absl::Status Holder::SyncGeneration(GenerationSetup setup) {
   }
   const std::vector<Message> deals = setup.GetAllDeals();
   if (deals.empty() || setup.confirmations.contains(*index)) return absl::OkStatus();
+  if (!committee.GetMessage().body.context_digest().empty()) {
+    KL_ASSIGN_OR_RETURN(const bool has_history, LogHandovers(setup));
+    if (!has_history) return absl::OkStatus();
+  }
   KL_RETURN_IF_ERROR(OpenSubkeys(committee, deals, keys_, *index).status());
   v1::StudyMessage body = StartKeyMessage(committee, *index);
   body.set_confirmation(ComputeGenerationDigest(committee, deals));
@@ -227,7 +311,7 @@ absl::Status Holder::ApproveRound(const Study& study, const Round& round, uint32
   if (study.GetDeals()[holder_index].body.deal().log_id() != log.GetId()) {
     return RefuseRound(study, round, holder_index, v1::REFUSAL_REASON_MISSING_LOG);
   }
-  if (HasApprovedOtherSet(log, study, round.number, set)) {
+  if (HasApprovedOtherSet(log, study, round.number, set) || HasHandedOverWithout(log, study)) {
     return RefuseRound(study, round, holder_index, v1::REFUSAL_REASON_OTHER_SET);
   }
 

@@ -1,5 +1,9 @@
 // A key holder's steps: it deals and confirms subkeys, approves contributor sets, and releases
-// shares. tests/models/study_approvals.pml models the approvals.
+// shares. tests/models/study_approvals.pml models the approvals of one generation.
+//
+// A holder confirms a generation only after it has logged the history that enough holders of the
+// preceding one have handed over, and those approve no further study. So its log has every set that
+// any earlier generation can release.
 #pragma once
 
 #include <filesystem>
@@ -38,6 +42,10 @@ class Holder {
 
  private:
   absl::Status PutMessage(v1::StudyMessage body, std::string payload = "");
+  // As a holder of the predecessor, names the heads of the log for this successor and no other.
+  absl::Status HandOverLog(const GenerationSetup& setup);
+  // Logs the ancestors of the handovers. Returns false if too few are on the board.
+  absl::StatusOr<bool> LogHandovers(const GenerationSetup& setup);
   absl::Status ApproveRound(const Study& study, const Round& round, uint32_t holder_index,
                             bool allows_overlap, ApprovalLog& log);
   // Uploads the entries that only the log has, and returns the messages of both.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/digest.h"
 #include "base/status.h"
 #include "client/studies/masks.h"
 
@@ -50,7 +51,69 @@ void CountApprovals(const Study& study, Round& round) {
   }
 }
 
+// `earlier_setups` are in ascending order of generation.
+void LinkPredecessor(std::span<GenerationSetup> earlier_setups, std::span<const Message> history,
+                     GenerationSetup& setup) {
+  const std::string& context = setup.committee.GetMessage().body.context_digest();
+  const std::vector<Message> deals = setup.GetAllDeals();
+  if (context.empty()) return;
+  for (GenerationSetup& earlier : earlier_setups) {
+    earlier.is_superseded |= earlier.committee.GetMessage().body.context_digest() == context;
+    const std::vector<Message> earlier_deals = earlier.GetAllDeals();
+    if (!deals.empty() && !earlier_deals.empty() &&
+        MakeSuccessorContext(earlier.committee, earlier_deals) == context) {
+      setup.predecessor = std::make_shared<GenerationSetup>(earlier);
+    }
+  }
+  if (setup.predecessor == nullptr) return;
+  const std::string predecessor_digest = context.substr(kDigestSize);
+  const std::string roster_digest = ComputeRosterDigest(setup.committee, deals);
+  for (const Message& message : history) {
+    const auto handover = ParseHandover(message, predecessor_digest);
+    if (handover && handover->set_digest() == roster_digest &&
+        setup.predecessor->committee.VerifyMessage(message).ok()) {
+      setup.handovers.emplace(message.body.sender_index(), message);
+    }
+  }
+}
+
+std::vector<std::string> ListMissingHolders(const Committee& committee,
+                                            const std::map<uint32_t, Message>& messages) {
+  std::vector<std::string> names;
+  for (uint32_t index = 0; index < committee.GetHolderCount(); ++index) {
+    if (!messages.contains(index)) names.push_back(committee.GetHolder(index).name());
+  }
+  return names;
+}
+
 }  // namespace
+
+std::string ComputeRosterDigest(const Committee& committee, std::span<const Message> deals) {
+  std::string bytes = "keylease roster 1" +
+                      ComputeDigest(committee.GetMessage().body.context_digest()) +
+                      ComputeDigest(committee.GetList().SerializeAsString());
+  for (const Message& deal : deals) bytes += deal.body.deal().log_id();
+  return ComputeDigest(bytes);
+}
+
+std::string GetFirstRosterDigest(const Committee& committee, std::span<const Message> deals) {
+  const std::string& context = committee.GetMessage().body.context_digest();
+  return context.empty() ? ComputeRosterDigest(committee, deals) : context.substr(0, kDigestSize);
+}
+
+std::string MakeSuccessorContext(const Committee& committee, std::span<const Message> deals) {
+  return GetFirstRosterDigest(committee, deals) + ComputeRosterDigest(committee, deals);
+}
+
+std::optional<v1::HistoryEntry> ParseHandover(const Message& message,
+                                              const std::string& roster_digest) {
+  v1::HistoryEntry entry;
+  if (!message.body.has_history_entry() || !entry.ParseFromString(message.body.history_entry()) ||
+      entry.study_digest() != roster_digest) {
+    return std::nullopt;
+  }
+  return entry;
+}
 
 absl::StatusOr<std::vector<GenerationSetup>> GenerationSetup::ListAll(Board& board) {
   KL_ASSIGN_OR_RETURN(const std::vector<Message> messages, board.ListMessages(kKeyRoot));
@@ -69,7 +132,20 @@ absl::StatusOr<std::vector<GenerationSetup>> GenerationSetup::ListAll(Board& boa
     (message.body.has_deal() ? setup->deals : setup->confirmations)
         .emplace(message.body.sender_index(), message);
   }
+  if (setups.size() < 2) return setups;
+  KL_ASSIGN_OR_RETURN(const std::vector<Message> history, board.ListMessages(kHistoryRoot));
+  for (size_t index = 1; index < setups.size(); ++index) {
+    LinkPredecessor(std::span(setups).first(index), history, setups[index]);
+  }
   return setups;
+}
+
+bool GenerationSetup::HasEnoughHandovers() const {
+  if (predecessor == nullptr) return false;
+  const size_t holder_count = predecessor->committee.GetHolderCount();
+  const size_t threshold = predecessor->committee.GetList().threshold();
+  // The second term applies only to 2 of 3, which could otherwise never replace a lost holder.
+  return handovers.size() >= std::min((holder_count + threshold + 1) / 2, holder_count - 1);
 }
 
 std::vector<Message> GenerationSetup::GetAllDeals() const {
@@ -80,12 +156,12 @@ std::vector<Message> GenerationSetup::GetAllDeals() const {
 }
 
 std::vector<std::string> GenerationSetup::ListAwaitedHolders() const {
-  const auto& messages = deals.size() < committee.GetHolderCount() ? deals : confirmations;
-  std::vector<std::string> names;
-  for (uint32_t index = 0; index < committee.GetHolderCount(); ++index) {
-    if (!messages.contains(index)) names.push_back(committee.GetHolder(index).name());
+  if (deals.size() < committee.GetHolderCount()) return ListMissingHolders(committee, deals);
+  if (predecessor != nullptr && !HasEnoughHandovers() &&
+      confirmations.size() < committee.GetHolderCount()) {
+    return ListMissingHolders(predecessor->committee, handovers);
   }
-  return names;
+  return ListMissingHolders(committee, confirmations);
 }
 
 absl::StatusOr<Round> Round::Load(Board& board, const Study& study, uint32_t number) {

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -18,14 +20,35 @@ struct GenerationSetup {
 
   // In order of holder. Empty until every holder has dealt.
   std::vector<Message> GetAllDeals() const;
-  // The holders whose deal is missing, or if there is none, whose confirmation is.
+  // The holders whose deal is missing, or else whose handover is, or else whose confirmation is.
   std::vector<std::string> ListAwaitedHolders() const;
+  // Whether every quorum of `predecessor` has an honest holder in `handovers`. False without one.
+  bool HasEnoughHandovers() const;
 
   Committee committee;
   // These two are by holder index.
   std::map<uint32_t, Message> deals;
   std::map<uint32_t, Message> confirmations;
+  // Null for the first generation, and until every holder has dealt.
+  std::shared_ptr<const GenerationSetup> predecessor;
+  // By holder index in `predecessor`: history entries that follow all of that holder's approvals.
+  std::map<uint32_t, Message> handovers;
+  // Whether a later holder list names the same predecessor.
+  bool is_superseded = false;
 };
+
+// A roster is a holder list with its predecessor and its holders' approval logs. The
+// `context_digest` of a holder list is empty, or has the digests of the consortium's first roster
+// and of the preceding one. The generation's number is no part of it, as a restore can change that.
+std::string ComputeRosterDigest(const Committee& committee, std::span<const Message> deals);
+std::string GetFirstRosterDigest(const Committee& committee, std::span<const Message> deals);
+// The `context_digest` of a holder list that succeeds this one.
+std::string MakeSuccessorContext(const Committee& committee, std::span<const Message> deals);
+
+// A handover is a history entry without members. Its `study_digest` is the signer's roster, and its
+// `set_digest` the succeeding one. Returns nothing unless `message` is one of `roster_digest`.
+std::optional<v1::HistoryEntry> ParseHandover(const Message& message,
+                                              const std::string& roster_digest);
 
 // Enough approvals of one contributor set at one position of the history.
 struct Quorum {

@@ -78,7 +78,8 @@ std::string_view DescribeRefusal(v1::RefusalReason reason) {
       return "with earlier studies, its totals could reveal those of fewer than min_members "
              "members; approving it takes --allow-overlap";
     case v1::REFUSAL_REASON_OTHER_SET:
-      return "the holder has approved other contributions for it; create a new study";
+      return "the holder has approved other contributions for it, or has handed over to a new "
+             "generation; create a new study";
     case v1::REFUSAL_REASON_MISSING_LOG:
       return "the holder's home lacks the approval log that the generation names; sync in the "
              "original home, or create a new generation";

@@ -126,6 +126,19 @@ scripted gateways' state without their mutex.
 **Address and undefined behavior again,** on a219cff with a few later fixes of the client: no process wrote a report. Of 1,798 tests, six are skipped in that build, and one
 failed on [a real bug](../bugs/store/compacted-file-keeps-deleted-tenant.md).
 
+## Address and undefined behavior before 0.5.0
+
+At 9d579c04, 2,677 of 2,689 tests passed, six were skipped and six failed, in 5,136 s on a loaded machine. One process wrote a report.
+
+| Failure | Cause |
+|---|---|
+| The report, and a test of `bench replay` | The load generator converted infinity to an integer for a trace without duration. Fixed in 481d6ca7 |
+| Four timeouts in `TenantLedgerTest` | The test replaced `ASAN_OPTIONS` for commands with a skewed clock, and so lost the option that keeps the allocator from reading the clock under its lock. It now appends |
+| `OldDiskIsSetAside` | **Unexplained.** `cluster upgrade` with a malformed `--claim` returned another error than `INVALID_ARGUMENT`, which the assertion did not print. It does now |
+
+With those fixes on the same commit, the six passed with no report. The last one's case also passed three times on overloaded cores. A collision of addresses is unlikely, since its cluster was already
+running. The upgrade first needs every node's hello within about 3 s, without a retry, which may have timed out. The whole run was not repeated.
+
 ## What the sanitizers do not see
 
 - The uninstrumented libraries, etcd and the Python module.

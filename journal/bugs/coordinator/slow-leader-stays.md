@@ -109,6 +109,9 @@ often counted as 97 to 148 ms. Those runs still passed, once three echoes in a r
 
 **Fix.** `WaitTimer` and the leader's total lag ignore the first 10 ms of each delay. A message waits for only a few wake-ups, so a loop that is really busy can add only a few times that.
 
+Live, on four cores beside 36 busy processes, the handover came 82, 106 and 52 s after the first term's start without the fix, and 36, 71 and 30 s in concurrent runs with it.
+That includes the tenant's set-up. No reproduction ran to the test's limit.
+
 **Limit.** A leader whose timers are 20 ms late on average counts as overloaded, and no report counts against it. Three runs at the lowest priorities, at a load average of 300, were in that state.
 
 **Test.** `SlowLinkTest.LateWakeUpsDoNotHideASlowLinkToWorkers`.

@@ -91,12 +91,17 @@ could lose it: after a study of 14 members, a restore from before it and seven n
 A first draft placed the handover like any entry, which reuses an equal one that is ordered with all others. A holder that had approved a set after another
 holder's handover would then have signed that handover, which lacks the set. A handover's parents are now always the log's heads.
 
+A tester then corrected a holder list of 3 of 7 with a second `keys generate`, after some old holders had handed over to the first. After three handovers, the other four went to the
+second list, and neither could ever start. So the aggregator now refuses another list while the remaining old holders are too few for it. After one handover, the second list got enough, but
+that holder's `sync` failed before its confirmation, every time. It now ignores its own earlier handover once the others' suffice. Handovers that race with the second command, or that a restore hides, can still split.
+
 The costs: a study that no quorum has approved ends with its generation, and a consortium with too few logs left, such as 4 of 7, cannot replace its holders.
-No option overrides that, because another consortium has the same effect and makes the empty history plain. Three limits remain:
+No option overrides that, because another consortium has the same effect and makes the empty history plain. Four limits remain:
 
 - A generation with t dishonest holders can drop the history, even if it runs no study.
 - 2 of 3 needs only two handovers, or it could never replace a lost holder. They still cover every quorum, but one dishonest holder and the operator can start two successors.
 - A holder that confirms from a second home, and then approves from the first, lacks the handed-over entries, and counts as dishonest.
+- `keys backup` omits the first roster. After a study of 5 and a restore from before the first generation, new holders released a study of 4 members that had all lost `HOME/studies/`.
 
 ## Servers
 

@@ -261,6 +261,41 @@ TEST_F(ProtocolTest, AnApprovalUnderAPartialHistoryDoesNotExemptItsSet) {
   for (const Study& study : studies) EXPECT_THAT(LoadRound(study).approver_indexes, SizeIs(1));
 }
 
+TEST_F(ProtocolTest, AHolderThatHandedOverToAnAbandonedGenerationConfirmsTheNext) {
+  sites_.StartStudy("first", everyone_);
+  sites_.SyncSites(holders_);
+  sites_.GenerateKeys({0, 7, 8}, 2);
+  const Indexes successors = MakeRange(0, 8);
+  ASSERT_TRUE(StartGeneration(*board_, "network", sites_.ListIdentities(successors), 3).ok());
+  // Site 0 deals, and the others hand over.
+  ASSERT_TRUE(SyncSite(0).ok());
+  sites_.SyncSites(MakeRange(1, 8));
+  ASSERT_EQ(SyncSite(0), absl::OkStatus());
+
+  StartClosedStudy("subset", MakeRange(0, 8));
+  const Study repeated = sites_.StartStudy("repeated", everyone_);
+  EXPECT_THAT(sites_.SyncSites(successors), SizeIs(successors.size()));
+  EXPECT_EQ(sites_.OpenSites(repeated).value(), everyone_);
+}
+
+TEST_F(ProtocolTest, NoGenerationStartsWhileOnlyTheLastCanGetEnoughHandovers) {
+  const auto start_generation = [&](const Indexes& holders) {
+    return StartGeneration(*board_, "network", sites_.ListIdentities(holders), 2).status();
+  };
+  const Indexes successors = {0, 7, 8};
+  sites_.GenerateKeys(successors, 2);
+  sites_.SyncSites({1, 2});
+  ASSERT_THAT(start_generation({6, 7, 8}), HasError(kFailedPrecondition, "site3, site4, site5"));
+  EXPECT_TRUE(start_generation(successors).ok());
+
+  sites_.SyncSites(everyone_);
+  EXPECT_TRUE(start_generation({6, 7, 8}).ok());
+  sites_.SyncSites(everyone_);
+  const Study study = sites_.StartStudy("later", everyone_);
+  sites_.SyncSites({6, 7, 8});
+  EXPECT_EQ(sites_.OpenSites(study).value(), everyone_);
+}
+
 // Sites 0 to 2 are the holders, and 6 to 8 replace them.
 class HandoverTest : public ::testing::Test {
  protected:

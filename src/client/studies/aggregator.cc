@@ -78,6 +78,16 @@ absl::StatusOr<GenerationSetup> StartGeneration(Board& board, const std::string&
       setups.back().committee.GetList().SerializeAsString() == list.SerializeAsString()) {
     return std::move(setups.back());
   }
+  // Another successor of its predecessor would split the handovers, so that neither could start.
+  if (!setups.empty() && setups.back().ExcludesOtherSuccessors() &&
+      setups.back().committee.GetMessage().body.context_digest() == body.context_digest()) {
+    return MakeError(
+        ErrorCode::kFailedPrecondition,
+        fmt::format("generation {} has too many handovers to be abandoned; it waits for `keylease "
+                    "study sync` by {}, and can be replaced after that",
+                    setups.back().committee.GetGeneration(),
+                    fmt::join(setups.back().ListAwaitedHolders(), ", ")));
+  }
   body.set_generation(setups.empty() ? 1 : setups.back().committee.GetGeneration() + 1);
   KL_ASSIGN_OR_RETURN(Committee committee, Committee::Parse(Message::Create(body, nullptr)));
   KL_RETURN_IF_ERROR(board.PutMessage(committee.GetMessage(), ""));

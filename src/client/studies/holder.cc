@@ -140,6 +140,8 @@ absl::Status Holder::HandOverLog(const GenerationSetup& setup) {
   const bool is_repetition = logged && logged->set_digest() == successor_digest;
   if (setup.is_superseded && !is_repetition) return absl::OkStatus();
   if (logged && !is_repetition) {
+    // The other holders' handovers suffice, and this one may still have to confirm `setup`.
+    if (setup.HasEnoughHandovers()) return absl::OkStatus();
     return MakeError(
         ErrorCode::kFailedPrecondition,
         fmt::format("generation {} has handed over to other holders than those of generation {}; "

@@ -77,6 +77,12 @@ void LinkPredecessor(std::span<GenerationSetup> earlier_setups, std::span<const 
   }
 }
 
+size_t GetRequiredHandoverCount(const Committee& committee) {
+  const size_t holder_count = committee.GetHolderCount();
+  // The second term applies only to 2 of 3, which could otherwise never replace a lost holder.
+  return std::min((holder_count + committee.GetList().threshold() + 1) / 2, holder_count - 1);
+}
+
 std::vector<std::string> ListMissingHolders(const Committee& committee,
                                             const std::map<uint32_t, Message>& messages) {
   std::vector<std::string> names;
@@ -141,11 +147,14 @@ absl::StatusOr<std::vector<GenerationSetup>> GenerationSetup::ListAll(Board& boa
 }
 
 bool GenerationSetup::HasEnoughHandovers() const {
-  if (predecessor == nullptr) return false;
-  const size_t holder_count = predecessor->committee.GetHolderCount();
-  const size_t threshold = predecessor->committee.GetList().threshold();
-  // The second term applies only to 2 of 3, which could otherwise never replace a lost holder.
-  return handovers.size() >= std::min((holder_count + threshold + 1) / 2, holder_count - 1);
+  return predecessor != nullptr &&
+         handovers.size() >= GetRequiredHandoverCount(predecessor->committee);
+}
+
+bool GenerationSetup::ExcludesOtherSuccessors() const {
+  return predecessor != nullptr &&
+         predecessor->committee.GetHolderCount() <
+             handovers.size() + GetRequiredHandoverCount(predecessor->committee);
 }
 
 std::vector<Message> GenerationSetup::GetAllDeals() const {

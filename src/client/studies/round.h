@@ -24,6 +24,8 @@ struct GenerationSetup {
   std::vector<std::string> ListAwaitedHolders() const;
   // Whether every quorum of `predecessor` has an honest holder in `handovers`. False without one.
   bool HasEnoughHandovers() const;
+  // Whether the holders of `predecessor` outside `handovers` are too few to start another roster.
+  bool ExcludesOtherSuccessors() const;
 
   Committee committee;
   // These two are by holder index.

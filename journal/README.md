@@ -182,6 +182,7 @@ an outline, the entry's section "Rules in 0.5.0" has the exact rules and constan
 The reviews were done by models.
 
 - [fault-check](decisions/fault-check.md): testing the promises under injected faults
+- [independent-promise-check](decisions/independent-promise-check.md): a second recorder and checker for 0.5.0, and the manual's procedures
 - [regression-tests](decisions/regression-tests.md): whether each known fault's test detects it
 - [sanitizers](decisions/sanitizers.md): sanitizers with uninstrumented libraries
 - [new-user-check](decisions/new-user-check.md): the manual, run from a fresh clone

@@ -112,11 +112,18 @@ Those figures precede the shorter trees and faster kernels. At 61f1cf47, `measur
 On the 7,874 patients of flchain, one job of 256 records took 12 s with default XGBoost, 70 s with default CatBoost and 1,881 s with a default forest of
 125,776 splits, on a busy machine and with two runs per task. The forest converted in 5 s, and its key selection took about 50 s and 3 GB in the client.
 
+That selection has since grown, but not through the [paired grid](paired-grid.md). `SelectKeys` for this forest took 154 CPU-s and 6.4 GB at 9d579c04, before the paired grid, and 157 CPU-s and 6.6 GB at c3f64f87,
+in one simultaneous run each on an overloaded machine. One compiler takes 74 CPU-s and 3.6 GB for 13 batch sizes, of which the grid has 11 s. `SelectKeys` then repeats the search with the selected keys, to check that
+they serve every size. In an 8 s profile, glibc's allocator had about 60% of the time. The commit that caused the growth is not known.
+
 ## Not solved
 
 - **A chunk must fit one message.** With 100 features and 500 trees, 4 or 8 features share a ciphertext, so 8,192 records take an estimated 175 core-s
   instead of about 35. A chunk that spans parts would remove that.
 - **A batch of a few hundred records** costs as much as a full chunk of columns.
+- **A default forest's columns block its small jobs on a cluster of one worker.** A job of 3 records stayed queued for over 7 minutes beside one of 256, which computed on one of 32 threads (M). Their tasks need 0.72 and
+  2.45 GB, and the default workspace budget of 4 GB leaves 2.94 GB to tasks (C). So [the rule for bulk tasks](national.md#bulk-tasks-and-memory) holds the short one back. The compiler gives columns up to 2.5 GiB for shared
+  comparisons, without a reserve for short tasks.
 - **The default `AdaBoostRegressor`** on ten features: its median needs more than 60,000 leaves from 20 trees on. Comparing the sum of real weights under
   encryption has no provable gap. The limit rose from 1,024 to 16,384 leaves. Later, [the client took the median](../bugs/compiler/listed-steps-refused.md#the-median-on-the-client).
 - **Columns still run twice.** Nine repeated jobs of 12 trees took 5.2 to 5.7 core-s each, while those of one record fell to 0.08 under the linear check (M).

@@ -53,3 +53,22 @@ So no job fails, but the runs show three defects:
 - **The p99 was starvation, not a backlog.** In the first fault run, the slowest jobs of every second from 92 to 170 s ended with the load, while the median stayed between 1 and 9 s. They were all the hottest tenant's, and spent 55 s in windows and retries.
 - **A fault leaves the pool slower.** The resident keys grew from 6.9 to 10.9 GB, and the share of the linear check never recovered. A job then took 12.1 to 14.6 worker core-ms, against 11.4 at 44,000 without faults.
 - One takeover exceeded the target of 3 s.
+
+### After the fixes
+
+efa6075d has the [client's ordered windows](submission-windows.md), the [faster takeover](zones.md) and the [workers' new caches](workspace-policy.md). It ran on new machines, which were slower: a job took 15.1 worker core-ms at saturation, and
+36,000 a minute missed the limit, with 31,400 completed. So the two tables did not alternate, and this run offered 25,000 for 260 s.
+
+| Fault | Jobs | Failed or wrong | Longest time without a result | p50 | p99 | Arithmetic that ran once |
+|---|---|---|---|---|---|---|
+| Each zone, and then each machine of 8 cores, is cut off for 10 s | 110,812 | 0 | 2.3 s | 0.36 s | 10.0 s | 98% |
+
+The slowest jobs arrived during the first cut, and the p99 of a second was back near 1 s within 25 s of each. Six cuts do not show the worst case: two of 20 in network namespaces, on a busy machine, took 3.3 s.
+
+| Overload for five minutes | Completed a minute | Its lowest and highest 30 s | Worker core-ms | The light tenant's p99 |
+|---|---|---|---|---|
+| 3 times 31,000 | 35,200 | 30,400; 39,000 | 15.3 | 4.5 s |
+| 10 times | 31,500 | 28,400; 34,900 | 16.7 | 4.8 s |
+
+Both exceed the 31,400 from before them, and the 29,400 that a repeated search completed afterward. But the machines' speed drifted by a fifth, so the comparison cannot resolve 5%. The repeated search also began 10 s before the second run had ended, by my mistake.
+The driver drops a noisy tenant's jobs beyond 2 GB of open ones, so most of the excess never reached the client library.

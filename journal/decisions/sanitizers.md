@@ -165,3 +165,5 @@ rarely parses. So `tests/fuzz/message_edits.h` edits fields, and a target then c
 
 None found a bug under AddressSanitizer and UndefinedBehaviorSanitizer, on a loaded machine. In their first run the slow targets never exceeded inputs of 6 to 14 bytes, too short
 to edit a nested field, so the script now sets `-len_control=0`. An edited plan is only parsed, never executed: no tenant supplies a plan, and a digest covers the stored one.
+
+A ThreadSanitizer run of the runtime, network, worker, gateway and cluster suites, after the coordinator's sockets had moved to I/O threads, passed its first 146 of 620 tests without a report. It was then stopped to free the machine.

@@ -146,3 +146,17 @@ All tenants but the lightest offered a multiple of their rate after 16 s of warm
 | `tiny` at 600,000 | 3 | 24 s | 757 | 600 passed earlier; not searched | 1.0 s |
 
 In `secure` a job still took 27.4 and 28.3 worker core-ms, so overload adds no work, and the rest is the end of the warm-up. In `tiny` the driver fell 16 s behind, so it offered less than the factor says.
+
+## The release
+
+Three alternating searches as above, with steps of 6%, on 32 EPYC vCPUs without IFMA. e54578f7 adds the [fuller tasks](slot-utilization.md), the [pipelined kernels](pipelined-kernels.md) and the [workers' caches](workspace-policy.md). No result was wrong.
+
+| | Highest rate | Completed at it | Worker core-ms per job | p99 | Idle p50, ms |
+|---|---|---|---|---|---|
+| b65e0cf8 | 6,981; 8,314; 7,397 | 6,158; 7,473; 5,922 | 141; 122; 148 | 9.5; 7.0; 7.9 | 106; 93; 93 |
+| e54578f7 | 37,735; 33,584; 40,000 | 36,676; 32,716; 33,940 | 23.9; 27.3; 26.7 | 1.4; 6.3; 4.5 | 59; 68; 84 |
+
+The medians differ by **5.1 times**, and the pairs by 5.4, 4.0 and 5.4. **The target of 6 is missed.** The first search of b65e0cf8 and the first two of e54578f7 failed their first probe, on a nearly cold pool, which caps a search.
+The two searches that rose to their limit found 8,314 and 40,000, or 4.8 times. The ranges overlap those of 25bb72f9, so this run alone does not establish the last changes' gain.
+
+What stands in the way is the count of floating-point operations beside a busy sibling thread. The unbuilt options are estimated at 11% for perfect packing, 6% for merged matrix products, 3% for key expansions as doubles and 2% for keys per matrix step.

@@ -150,3 +150,31 @@ No network's batch finished. The slowest 1% were 91% the busiest tenant's, and w
 ## The third table: the release
 
 **The questions.** With the scheduler's sockets off its loop and the workers' new caches, what is the highest passing rate of `full-size`, and what limits it? Does `crowded` meet its limit at 100,000, and `thousand` at 1,000,000?
+
+a8c97ef7 ran on 74 new machines: 20 workers and 14 gateways of 4 cores, 24 stores of 2, four coordinators' and nine drivers' of 8, and 3 metadata nodes of 2. **They were slower and more contended than the second table's.** Other guests took a median of
+5 to 25% of a role's time, and up to 61%. Roles whose code had hardly changed cost more per job: the driver 1.5 times, and the metadata nodes 1.4. The workers cost 1.3 times as much, with as many jobs per task. No older build ran on these machines, so the
+runs show neither a gain nor a loss. Two other test clusters ran beside them, perhaps on the same hosts.
+
+| One run each | Offered | Completed during the arrivals | p50 | p99 | Worker core-ms | Jobs per task: risk, deep | Arithmetic that ran once | The scheduler's loop |
+|---|---|---|---|---|---|---|---|---|
+| `full-size`, from empty caches | 200,000 | 166,000 | 6.6 s | 45 s | 23.2 | 10.5, 2.8 | 93% | 85% |
+| `full-size` | 260,000 | 161,000 | 12 s | 46 s | 19.9 | 10.6, 2.9 | 98% | 81% |
+| `full-size` | 320,000 | 155,000 | 25 s | Unfinished | 18.7 | | 99% | 88% |
+| `crowded`, from empty caches | 100,000 | 61,000 | 14 s | Unfinished | 48.0 | 2.2, 2.7 | 56% | 66% |
+
+No result was wrong. I chose the rates from the second table, so all were overloads, and the highest passing rate is still unmeasured.
+
+| Mean ms of a job | `full-size` at 260,000 | `crowded` |
+|---|---|---|
+| In the driver | 550 | 5 |
+| Checking and storing the input | 13 | 60 |
+| Waiting for the scheduler to dispatch it | 610 | 3,570 |
+| Fetching keys and inputs | 68 | 122 |
+| Waiting in the worker | 61 | 236 |
+| Computing | 146 | 195 |
+| Storing the result | 67 | 82 |
+| The client's window and link, and the commit | **14,600** | **11,000** |
+
+**The workers stand in the way in both.** Their machines were 9 to 12% idle, and the program had 62 to 69% of them; the tunnel and other guests took the rest. The backlog waited in the clients, as designed, and the slowest 1% were nearly all the hottest tenant's.
+In `crowded`, a job fetched 1.3 MB of keys, and only 39% of the deep networks' arithmetic ran under a check: as [simulated](saturation.md#a-crowded-pool), the checks and constants of eight tenants do not fit a worker.
+The scheduler's loop was as busy as before, although [its sockets have left it](coordinator-runtime.md): its machine lost up to 39% to other guests, and that time counts as busy.

@@ -139,4 +139,17 @@ The first run's p99 was two starvations: in the client's windows, and [behind a 
 - **The networks' arithmetic stands in the way.** A chunk took 40 s alone on a worker, and 88 s beside the job's other chunk. So fitting both gained no throughput on those machines, and four chunks a minute need nearly three workers.
   The small jobs keep the three others 65 to 75% busy. On a busy Xeon with IFMA, a job took 47 s and 115 core-s on 4 threads, of which the kernel had 10%; the rest of the profile was flat. A linear check for bootstraps would nearly halve that, and so
   would one chunk for 1,024 records instead of 1,008. The simulator charges 85 core-s, and predicts 55 s.
-- The slowest small jobs are boosting jobs of several parts. Since these runs, the scheduler sends fewer of them to a worker with bulk tasks.
+- The slowest small jobs are boosting jobs of several parts.
+
+### Counting short tasks together made it worse
+
+616b1415 admitted a short task beside bulk tasks only if all of the worker's short tasks fitted together. It was meant to shorten the boosting jobs' queue, and had only a unit test. A whole run with it had a p99 of 31 s, and ReLU jobs of up to 454 s.
+But other guests had meanwhile begun to take up to half of one worker's machine, so only the coordinators' program alternated in six further runs of 25 + 90 s.
+
+| p99 and the worst tenant's, s | First pair | Second | Third |
+|---|---|---|---|
+| Each short task by itself | 37, 81 | 4.4, 12 | 19, 45 |
+| All together | Unfinished | 25, 83 | 51, 82 |
+
+It lost every pair, and was removed. In the second pair, boosting jobs waited 2.8 to 5.4 s for dispatch instead of 0.05, and longer on the workers too: the bulk workers' threads were presumably what the small jobs had been missing.
+The table also shows how little slack the scenario has: with one slow machine, the better rule's p99 is 2 to 15 times that of the runs above.

@@ -49,7 +49,7 @@ for 40 s. Four such tasks a minute needed 2.7 workers.
 | Only 420 MiB of those constants, the bootstraps', are read more than once per run | A task of 3 s per chunk that would take over half the workspace caches only those. Two runs encode the others twice, as the cache did. Two tasks then fit, but [were no faster together](national.md#on-separate-machines-again) on those machines |
 | The scheduler counts a task's least memory, and the worker takes its fastest schedule | If only bulk tasks hold memory, a short task takes the schedule that fits beside them |
 | A waiting task blocks all later ones | Short tasks overtake one that waits for a bulk task |
-| The scheduler tested each short task alone against the bulk tasks | It counts the worker's other short tasks too |
+| The scheduler tested each short task alone against the bulk tasks | Unchanged: counting the worker's other short tasks too [made the tail longer](national.md#counting-short-tasks-together-made-it-worse) |
 | Two tasks at the same step shared one thread while others were idle | They share only when no thread is left for them |
 
 ## Results

@@ -98,12 +98,7 @@ bool BulkTasks::Admits(const Worker& worker, const WorkingSet& working_set,
   if (!has_tasks && !needs.is_bulk) return true;
   static const WorkerTasks& no_tasks = *new WorkerTasks;
   const WorkerTasks& entry = has_tasks ? found->second : no_tasks;
-  Usage usage = entry.GetUsageWith(worker, working_set, needs.workspace_bytes);
-  if (!needs.is_bulk && worker.open_task_count > entry.tasks.size()) {
-    // The worker's other short tasks count as equally large.
-    usage.workspace_bytes += (worker.open_task_count - entry.tasks.size()) *
-                             (usage.workspace_bytes - entry.usage.workspace_bytes);
-  }
+  const Usage usage = entry.GetUsageWith(worker, working_set, needs.workspace_bytes);
   if (has_tasks && (usage.key_bytes > worker.budgets.key_bytes ||
                     usage.workspace_bytes > worker.budgets.task_workspace_bytes)) {
     return false;

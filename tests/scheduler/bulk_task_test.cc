@@ -56,16 +56,6 @@ TEST_F(BulkTaskTest, TheConstantsOfSingleStagesLeaveRoomForASecondBulkTask) {
   EXPECT_THAT(AdvanceBy(1), SizeIs(2));
 }
 
-TEST_F(BulkTaskTest, ShortTasksThatFitOnlyOneByOneDoNotQueueBesideABulkTask) {
-  const SimulatedTenant bedside = MakeTenant("bedside", {}, 300 * kMegabyte);
-  AttachWorker("a", 10, bedside, 0, 1);
-  AddJob(MakeTenant("bulk", {.cost_s = 60}, 600 * kMegabyte), "batch");
-  TakeOnlyTask();
-  AddJob(bedside, "patients", 3);
-  ReportSuccess(TakeOnlyTask());
-  TakeOnlyTask();
-}
-
 TEST_F(BulkTaskTest, ATaskThatFitsOnlyAfterABulkTaskIsNotSentToBlockTheWorker) {
   AttachWorker("a", 10, bulk_, 0, 8);
   AddJob(bulk_, "batch");

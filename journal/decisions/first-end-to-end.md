@@ -29,3 +29,14 @@ later version. Each rate ran for 8 s, which has no hot-set shift. Every result w
 | Two runs | 58,000, the highest rate tried |
 
 Key traffic at those rates was 21 to 48 kB per job. [policy-results-0.2.0](policy-results-0.2.0.md) compares later versions with it.
+
+## Against 0.5.0
+
+2d033f6 and c3f64f87 ran `scarce` alternately, three times each, on 32 EPYC vCPUs without IFMA. One cluster ran rising rates for 3 + 8 s each, in steps of 21%. No result was wrong.
+
+| | Highest passing rate | p99 there, s | Worker core-ms | Other servers' core-ms |
+|---|---|---|---|---|
+| 2d033f6, one unprotected run per task | 58,000; 58,000; 70,000, the highest tried | 0.43; 0.42; 0.42 | 15.5; 15.4; 13.7 | 8.0; 8.6; 7.6 |
+| c3f64f87 | 120,000; 120,000; 145,000 | 0.22; 0.22; 0.26 | 7.1; 7.3; 6.4 | 2.3; 2.4; 2.2 |
+
+At 210,000 offered, c3f64f87 completed 151,000 to 156,000, with only 1.35 jobs per task.

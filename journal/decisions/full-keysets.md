@@ -16,3 +16,10 @@ Three tenants generated and uploaded their keysets at once in 28 s.
 
 **What stands in the way.** No task ran once under a linear check, so all arithmetic ran twice; I did not look for the reason, and expect that these plans' checks exceed a third of the workspace.
 With three tenants, one worker held two of them and ran 170 of the 231 tasks that had ended at the sample, because a second copy costs 2 GB of transfer.
+
+## `severn` and `soak`
+
+efa6075d ran both on one machine of 32 cores, beside builds and tests. `severn` verified all 2,711 jobs on its 200 workers, with a p99 of 0.11 s.
+
+`soak` at 15,000 a minute verified 455,401 of 455,444 jobs through 15 rotations, and none was wrong. **43 failed:** 41 had missed the scenario's submission window of 120 s, and 2 found no active coordinator for 30 s. The load average reached 650
+and p99 107 s, so I suspect starved processes, but did not repeat the run on an idle machine.

@@ -143,3 +143,7 @@ reports.
 | The scheduler's loop has been overloaded for about a second | Above 384 open jobs plus 8 per thread, tenants above their share get `OVERLOADED` |
 | Open work exceeds 30 s of all workers | Tenants above their share get `OVERLOADED` |
 | No worker fits one stage's keys and workspace | The job gets `EXCEEDS_BUDGET`, or `UNAVAILABLE` for 2 minutes after such a worker has left, and in a new leader's first 10 s |
+
+## Before merged jobs
+
+In `keylease bench simulate`, with one seed and stores that send 4 GB/s, `schedule` sustained 3.4 times the rate of the strongest baseline in `crowded`, 1.23 times in `starved-seeded`, and the same rate in `scarce`. No baseline was run on separate machines.

@@ -177,4 +177,7 @@ No result was wrong. I chose the rates from the second table, so all were overlo
 
 **The workers stand in the way in both.** Their machines were 9 to 12% idle, and the program had 62 to 69% of them; the tunnel and other guests took the rest. The backlog waited in the clients, as designed, and the slowest 1% were nearly all the hottest tenant's.
 In `crowded`, a job fetched 1.3 MB of keys, and only 39% of the deep networks' arithmetic ran under a check: as [simulated](saturation.md#a-crowded-pool), the checks and constants of eight tenants do not fit a worker.
-The scheduler's loop was as busy as before, although [its sockets have left it](coordinator-runtime.md): its machine lost up to 39% to other guests, and that time counts as busy.
+The scheduler's loop was as busy as before, although [its sockets have left it](coordinator-wake-ups.md): its machine lost up to 39% to other guests, and that time counts as busy.
+
+`thousand` at 1,000,000 gave no report. The first driver exited at the start time, and my script had discarded its error. The other eight were 18% idle and lost 24% to other guests, and were still ending their open jobs 100 s later, when I stopped the run.
+During the arrivals the workers' and gateways' machines were half idle, and no coordinator's thread exceeded 64%. The set-up also found that `cluster status` [reported serving nodes as down](../bugs/deployment/status-times-out-on-own-backlog.md). With the fix, it found all 1,045 in 4.7 s.

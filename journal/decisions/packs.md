@@ -102,3 +102,16 @@ It had risen from 53 to 119 MB in a soak of ten minutes and 40,000 jobs. It leve
 | MB | 86 to 93 | 110 to 141 | 118 to 193 | 122 to 165 |
 
 RocksDB's write buffers and its block cache of 32 MiB are the likely contents; no heap profile was taken. With 12,000 and 120,000 kept results, a store had 55 and 110 MB.
+
+## The release
+
+b65e0cf8 and 4bedd25b ran `tiny` alternately, three times each, for 4 + 10 s on 32 EPYC vCPUs. Core-ms are medians.
+
+| Jobs a minute | p50, ms | Coordinator | Gateway | Metadata | Store | Worker | The loop's busy share |
+|---|---|---|---|---|---|---|---|
+| 120,000, b65e0cf8 | 77; 72; 69 | 0.32 | 0.51 | 0.25 | 0.78 | 0.91 | |
+| 120,000 | 38; 38; 38 | 0.24 | 0.43 | 0.25 | 0.50 | 0.70 | |
+| 600,000 | 63; 63; 65 | 0.10 | 0.27 | 0.07 | 0.29 | 0.44 | 0.58 |
+| 800,000 | 93; 148; 106 | 0.09 | 0.23 | 0.05 | 0.36 | 0.39 | 0.74 |
+
+The second run at 800,000 missed the limit, while its driver lagged by 0.73 s. Idle, p50 fell from 16.6, 14.0 and 13.8 ms to 8.8, 9.3 and 8.9.

@@ -144,6 +144,8 @@ reports.
 | Open work exceeds 30 s of all workers | Tenants above their share get `OVERLOADED` |
 | No worker fits one stage's keys and workspace | The job gets `EXCEEDS_BUDGET`, or `UNAVAILABLE` for 2 minutes after such a worker has left, and in a new leader's first 10 s |
 
-## Before merged jobs
+## Against the strongest baseline
 
-In `keylease bench simulate`, with one seed and stores that send 4 GB/s, `schedule` sustained 3.4 times the rate of the strongest baseline in `crowded`, 1.23 times in `starved-seeded`, and the same rate in `scarce`. No baseline was run on separate machines.
+Before merged jobs, in `keylease bench simulate`, with one seed and stores that send 4 GB/s, `schedule` sustained 3.4 times the rate of the strongest baseline in `crowded`, 1.23 times in `starved-seeded`, and the same rate in `scarce`. No baseline was run on separate machines.
+
+At efa6075d, one seed gave 156,000 against 103,000 for `least-loaded-holder` in `starved-seeded`, and 351,000 against 321,000 in `scarce`. Both searches of `crowded` exceeded my time limit.

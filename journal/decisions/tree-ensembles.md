@@ -122,8 +122,9 @@ they serve every size. In an 8 s profile, glibc's allocator had about 60% of the
   instead of about 35. A chunk that spans parts would remove that.
 - **A batch of a few hundred records** costs as much as a full chunk of columns.
 - **A default forest's columns block its small jobs on a cluster of one worker.** A job of 3 records stayed queued for over 7 minutes beside one of 256, which computed on one of 32 threads (M). Their tasks need 0.72 and
-  2.45 GB, and the default workspace budget of 4 GB leaves 2.94 GB to tasks (C). So [the rule for bulk tasks](national.md#bulk-tasks-and-memory) holds the short one back. The compiler gives columns up to 2.5 GiB for shared
-  comparisons, without a reserve for short tasks.
+  2.45 GB, and the default workspace budget of 4 GB leaves 2.94 GB to tasks (C). That suffices for [the rule for bulk tasks](national.md#bulk-tasks-and-memory) to hold the short one back, but **it is not the only cause**.
+  With a workspace budget of 5 GB, which leaves 3.77 GB (C), the job also stayed queued for the 120 s observed, and the reason is unknown. Alone it took 69 s at first, and then 7.3 s (M). If it were dispatched, the worker's plan cache
+  would probably block it next: the catalog already held 308 MB, and plans get a sixteenth of the workspace budget.
 - **The default `AdaBoostRegressor`** on ten features: its median needs more than 60,000 leaves from 20 trees on. Comparing the sum of real weights under
   encryption has no provable gap. The limit rose from 1,024 to 16,384 leaves. Later, [the client took the median](../bugs/compiler/listed-steps-refused.md#the-median-on-the-client).
 - **Columns still run twice.** Nine repeated jobs of 12 trees took 5.2 to 5.7 core-s each, while those of one record fell to 0.08 under the linear check (M).

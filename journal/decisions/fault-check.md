@@ -551,3 +551,11 @@ Each had been tested without the others. An independent test combined them in on
 
 The 14 complete runs on the harness accepted 97,200 jobs; three of them had the copying in batches. Three reports of failed jobs were due to the cases: each filled the disks right after a probe, during which the job's submission had begun.
 The audit now compares listings by state with the whole list. A build whose archival skips the index fails that comparison.
+
+## The full check of 0.5.0
+
+It ran at 5fb48765 for 48 minutes, beside the whole test suite and other tests, at load averages of 240 to 650. It **failed**, with 330,804 jobs, 679 faults and 627,574 decryptions, none of them wrong.
+
+Five of its six clusters had no violation. In the sixth, with five metadata nodes, `lose_power_and_one_machine` waited more than its 150 s for every node to serve, and the run was aborted. That left 11 jobs without an outcome, and that cluster's audit
+and later cases undone. At the deadline, the load average was about 450. One node lacked a quorum, and logged that it served about a second later; the other had just been promoted from a learner. So the recovery was still progressing. But it had restarted
+etcd several times, and moved the leadership away from supposedly slow leaders. Whether an idle machine would show the same delay was not tested, and nothing was changed.

@@ -1,4 +1,4 @@
-"""Expected failures for the known issues of docs/known-issues.md.
+"""Expected failures for the known issues of README.md.
 
 With KEYLEASE_OMIT_TRIGGERS=1 and --runxfail, each test omits its trigger and must pass.
 """

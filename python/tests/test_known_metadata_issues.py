@@ -1,4 +1,4 @@
-"""Expected failures for the entries of docs/known-issues.md on cuts between metadata nodes.
+"""Expected failures for the known issues of README.md on cuts between metadata nodes.
 
 With KEYLEASE_OMIT_TRIGGERS=1 and --runxfail, each test omits its trigger and must pass.
 Five metadata nodes pass with the triggers.

@@ -14,15 +14,18 @@ endfunction()
 
 # Release 0.3.0 had no backups.
 add_archive_test(ReleasedDataOpens 0.3.0 released_data_test.ReleasedDataTest)
-foreach(archive 2e55e21 2e55e21-to-b65e0cf8 b65e0cf8 b65e0cf8-restored)
+foreach(archive 2e55e21 2e55e21-to-b65e0cf8 b65e0cf8 b65e0cf8-restored 73fdfa6f 73fdfa6f-restored)
   add_archive_test(ReleasedDataOpens ${archive} released_data_test.ReleasedDataTest)
   add_archive_test(ReleasedBackupOpens ${archive} released_data_test.ReleasedBackupTest)
 endforeach()
 add_archive_test(OldDiskIsSetAside 2e55e21 released_data_test.OldDiskTest)
 add_archive_test(UnknownSerialIsReported 2e55e21 released_data_test.OldCertificateTest)
 add_archive_test(MixedDisksAreRefused b65e0cf8-undone undone_restore_test)
+foreach(archive b65e0cf8 b65e0cf8-restored 73fdfa6f 73fdfa6f-restored)
+  add_archive_test(RecordedChangesHold ${archive} lifecycle_test.LifecycleTest)
+endforeach()
 foreach(archive b65e0cf8 b65e0cf8-restored)
-  add_archive_test(RecordedChangesHold ${archive} lifecycle_test)
+  add_archive_test(DerivedSerialsAreRevoked ${archive} lifecycle_test.DerivedSerialTest)
 endforeach()
 
 # The programs of an imagined next release. Each file of next_release/ replaces the libraries' file

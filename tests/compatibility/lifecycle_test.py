@@ -142,13 +142,6 @@ class LifecycleTest(unittest.TestCase):
                 assert list_job_states(commands, "late") == {}
             check_revoked_node(commands)
 
-    def test_a_revocation_names_the_renewals_that_the_directory_lacks(self):
-        with extract_archive(get_selected_archive()) as commands:
-            for node_name in ("coordinator-0", REVOKED_NODE):
-                serials = list_later_serials(commands, node_name)
-                commands.run("cluster", "revoke-node", "cluster", node_name)
-                check_revoked_serials(commands, serials)
-
     def test_a_restore_returns_the_changes_before_the_backup(self):
         with extract_archive(get_selected_archive()) as commands:
             lifecycle = read_json(commands, "lifecycle.json")
@@ -165,3 +158,14 @@ class LifecycleTest(unittest.TestCase):
             check_certificates(commands)
             check_recreated_tenant(commands, lifecycle["west"])
             check_catalog(commands)
+
+
+class DerivedSerialTest(unittest.TestCase):
+    """Release b65e0cf8 derived the serial number of a renewal from the previous one."""
+
+    def test_a_revocation_names_the_renewals_that_the_directory_lacks(self):
+        with extract_archive(get_selected_archive()) as commands:
+            for node_name in ("coordinator-0", REVOKED_NODE):
+                serials = list_later_serials(commands, node_name)
+                commands.run("cluster", "revoke-node", "cluster", node_name)
+                check_revoked_serials(commands, serials)

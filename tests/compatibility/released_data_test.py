@@ -19,6 +19,12 @@ from archives import (
 )
 from commands import TENANTS, list_input_options
 
+# The backups of the other archives have no snapshots, and count as snapshot 000000.
+SNAPSHOT_IDS_BY_ARCHIVE = {
+    "73fdfa6f.tar.xz": ["000001"],
+    "73fdfa6f-restored.tar.xz": ["000001", "000002"],
+}
+
 
 def list_set_aside_nodes(commands, role=""):
     paths = commands.directory.glob(f"cluster/data/{role}*/set-aside")
@@ -68,7 +74,8 @@ class ReleasedDataTest(unittest.TestCase):
         with extract_archive(get_selected_archive()) as commands:
             commands.run("cluster", "up", "cluster")
             status = commands.run("cluster", "status", "cluster")
-            assert status["cluster_version"] == 1
+            first_version = 2 if get_selected_archive().name.startswith("73fdfa6f") else 1
+            assert status["cluster_version"] == first_version
             (version,) = {node["newest_cluster_version"] for node in status["nodes"]}
 
             commands.run("cluster", "down", "cluster", "gateway-1")
@@ -76,7 +83,7 @@ class ReleasedDataTest(unittest.TestCase):
             assert error["code"] == "UNAVAILABLE"
             assert "gateway-1" in error["message"]
             commands.run("cluster", "up", "cluster")
-            for previous_version in (1, version):
+            for previous_version in (first_version, version):
                 report = commands.run("cluster", "upgrade", "cluster")
                 assert report["previous_cluster_version"] == previous_version
                 assert report["cluster_version"] == version
@@ -293,9 +300,11 @@ class ReleasedBackupTest(unittest.TestCase):
         with extract_archive(get_selected_archive()) as commands:
             commands.run("cluster", "up", "cluster")
             commands.run("cluster", "backup", "cluster", "--output=backup")
-            commands.run("cluster", "verify-backup", "backup", "--snapshot=000000")
+            earlier_ids = SNAPSHOT_IDS_BY_ARCHIVE.get(get_selected_archive().name, ["000000"])
+            for snapshot_id in earlier_ids:
+                commands.run("cluster", "verify-backup", "backup", "--snapshot", snapshot_id)
             expiry = commands.run("cluster", "expire-backup", "backup", "--keep=1")
-            assert expiry["removed_snapshot_ids"] == ["000000"]
+            assert expiry["removed_snapshot_ids"] == earlier_ids
             commands.run("cluster", "verify-backup", "backup")
             for tenant in TENANTS:
                 commands.run("keys", "backup", f"--output={tenant}-key-backup", "--home", tenant)

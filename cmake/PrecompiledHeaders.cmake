@@ -18,10 +18,14 @@ function(keylease_add_precompiled_header name)
 endfunction()
 
 # Compiles `target`, whose sources are the remaining arguments, with the precompiled header `name`.
-# The arithmetic is exempt, because its options differ from the header's.
+# The arithmetic is exempt, because its options differ from the header's. The compiler and its tests
+# take a variant with bounds checks.
 function(keylease_use_precompiled_header target name)
   if(NOT TARGET ${name}_precompiled_header OR target STREQUAL keylease_ckks)
     return()
+  endif()
+  if(target MATCHES "^(keylease_)?compiler")
+    set(name checked_${name})
   endif()
   set(path ${PROJECT_BINARY_DIR}/${name}.pch)
   add_dependencies(${target} ${name}_precompiled_header)
@@ -33,7 +37,10 @@ endfunction()
 
 if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
   keylease_add_precompiled_header(library)
+  keylease_add_precompiled_header(checked_library -D_GLIBCXX_ASSERTIONS)
   if(KEYLEASE_BUILD_TESTS)
-    keylease_add_precompiled_header(test -DKEYLEASE_PRECOMPILE_GMOCK -DGTEST_HAS_PTHREAD=1)
+    set(test_options -DKEYLEASE_PRECOMPILE_GMOCK -DGTEST_HAS_PTHREAD=1)
+    keylease_add_precompiled_header(test ${test_options})
+    keylease_add_precompiled_header(checked_test ${test_options} -D_GLIBCXX_ASSERTIONS)
   endif()
 endif()

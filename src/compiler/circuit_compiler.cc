@@ -14,7 +14,7 @@
 #include "compiler/functions/expansion.h"
 #include "compiler/functions/series_lanes.h"
 #include "compiler/functions/sibling_functions.h"
-#include "compiler/functions/softmax.h"
+#include "compiler/functions/threshold_alignment.h"
 #include "compiler/merging/dot_products.h"
 #include "compiler/merging/input_merging.h"
 #include "compiler/passes/input_repetition.h"
@@ -22,7 +22,6 @@
 #include "compiler/passes/lowering.h"
 #include "compiler/passes/plan_interface.h"
 #include "compiler/passes/splitting.h"
-#include "compiler/passes/vector_expansion.h"
 #include "plan/plan.h"
 #include "plan/task_memory.h"
 
@@ -79,7 +78,7 @@ CircuitCompiler::CircuitCompiler(const Circuit& circuit, ckks::ParameterChoice c
     : choice_(std::move(choice)),
       options_(std::move(options)),
       final_steps_(options_),
-      circuit_(final_steps_.RemoveFrom(ExpandVectorOperations(ExpandSoftmax(circuit)))),
+      circuit_(final_steps_.RemoveFrom(circuit)),
       prepared_(circuit_, options_.max_work_units * (options_.available_keys ? 2 : 1)) {
   prepared_.budget.SetInterruptionCheck(options_.interruption_check);
   options_.has_private_weights |= circuit.has_private_weights;
@@ -704,7 +703,8 @@ CircuitCompiler::Attempt CircuitCompiler::FindPlan(uint64_t record_count) {
 
 absl::StatusOr<v1::Plan> Compile(const Circuit& circuit, const ckks::ParameterChoice& choice,
                                  const CompileOptions& options) {
-  return CircuitCompiler(circuit, choice, options).CompilePlan(options.record_count);
+  KL_ASSIGN_OR_RETURN(const AlignedCircuit aligned, AlignThresholds(circuit));
+  return CircuitCompiler(aligned.circuit, choice, options).CompilePlan(options.record_count);
 }
 
 }  // namespace keylease::compiler

@@ -20,7 +20,7 @@ namespace keylease::compiler {
 // Keeps the plans that it has tried, so that another batch size costs little. Not thread-safe.
 class CircuitCompiler {
  public:
-  // Ignores `options.record_count`.
+  // `circuit` is from AlignThresholds, or a rewrite of such a one. Ignores `options.record_count`.
   CircuitCompiler(const Circuit& circuit, ckks::ParameterChoice choice, CompileOptions options);
 
   // See Compile.

@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "compiler/circuit_compiler.h"
+#include "compiler/functions/threshold_alignment.h"
 #include "compiler/merging/input_merging.h"
 #include "plan/plan.h"
 
@@ -231,6 +232,15 @@ absl::StatusOr<std::vector<v1::KeySlice>> CompleteKeys(std::span<const Circuit> 
   return keys;
 }
 
+absl::StatusOr<std::vector<Circuit>> AlignCircuits(std::span<const Circuit> circuits) {
+  std::vector<Circuit> aligned_circuits;
+  for (const Circuit& circuit : circuits) {
+    KL_ASSIGN_OR_RETURN(AlignedCircuit aligned, AlignThresholds(circuit));
+    aligned_circuits.push_back(std::move(aligned.circuit));
+  }
+  return aligned_circuits;
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<v1::KeySlice>> SelectKeys(std::span<const Circuit> circuits,
@@ -238,15 +248,16 @@ absl::StatusOr<std::vector<v1::KeySlice>> SelectKeys(std::span<const Circuit> ci
                                                      std::span<const v1::KeySlice> existing_keys,
                                                      Objective objective, KeyForm key_form,
                                                      const InterruptionCheck& interruption_check) {
+  KL_ASSIGN_OR_RETURN(const std::vector<Circuit> aligned, AlignCircuits(circuits));
   std::vector<v1::KeySlice> keys(existing_keys.begin(), existing_keys.end());
   CompileOptions options{.objective = objective, .interruption_check = interruption_check};
   if (choice.GetFixed() && !choice.GetFixed()->IsCatalogPool()) {
     options.key_form = key_form;
-    KL_RETURN_IF_ERROR(AddKeysForFixedSet(circuits, *choice.GetFixed(), options, keys));
+    KL_RETURN_IF_ERROR(AddKeysForFixedSet(aligned, *choice.GetFixed(), options, keys));
   } else {
-    KL_RETURN_IF_ERROR(AddKeysForCircuits(circuits, choice, options, keys));
+    KL_RETURN_IF_ERROR(AddKeysForCircuits(aligned, choice, options, keys));
   }
-  return CompleteKeys(circuits, choice, options, existing_keys, std::move(keys));
+  return CompleteKeys(aligned, choice, options, existing_keys, std::move(keys));
 }
 
 absl::StatusOr<std::vector<v1::KeySlice>> SelectMissingKeys(
@@ -254,7 +265,8 @@ absl::StatusOr<std::vector<v1::KeySlice>> SelectMissingKeys(
     std::span<const v1::KeySlice> existing_keys, const InterruptionCheck& interruption_check) {
   const CompileOptions options{.objective = Objective::kKeyAware,
                                .interruption_check = interruption_check};
-  return CompleteKeys(circuits, choice, options, existing_keys,
+  KL_ASSIGN_OR_RETURN(const std::vector<Circuit> aligned, AlignCircuits(circuits));
+  return CompleteKeys(aligned, choice, options, existing_keys,
                       {existing_keys.begin(), existing_keys.end()});
 }
 

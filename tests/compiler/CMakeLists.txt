@@ -1,1 +1,2 @@
 keylease_add_test(compiler keylease_compiler_support)
+target_compile_definitions(compiler_test PRIVATE _GLIBCXX_ASSERTIONS)

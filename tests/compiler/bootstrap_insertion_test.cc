@@ -7,8 +7,8 @@
 #include "ckks/ring/catalog.h"
 #include "compiler/bootstrap/bootstrap_node.h"
 #include "compiler/functions/expansion.h"
-#include "compiler/functions/softmax.h"
-#include "compiler/passes/vector_expansion.h"
+#include "compiler/functions/final_steps.h"
+#include "compiler/functions/threshold_alignment.h"
 #include "compiler/report.h"
 #include "compiler/slot_planner.h"
 #include "plan/noise_budget.h"
@@ -56,7 +56,10 @@ TEST(BootstrapInsertion, DeepCircuitsStayWithinTheirBounds) {
 absl::StatusOr<v1::Plan> CompileWithShortSegments(const Circuit& original,
                                                   const ckks::Parameters& ring) {
   KL_RETURN_IF_ERROR(CheckAdmitsBootstraps(original, ring, {}));
-  Circuit circuit = ExpandVectorOperations(ExpandSoftmax(original));
+  KL_ASSIGN_OR_RETURN(const AlignedCircuit aligned, AlignThresholds(original));
+  FinalSteps final_steps({});
+  const Circuit worker_circuit = final_steps.RemoveFrom(aligned.circuit);
+  Circuit circuit = worker_circuit;
   WorkBudget budget(kRandomCircuitWork);
   if (NeedsExpansion(circuit)) {
     KL_ASSIGN_OR_RETURN(circuit, ExpandFunctions(circuit, budget, /*allows_bootstraps=*/true));
@@ -64,7 +67,10 @@ absl::StatusOr<v1::Plan> CompileWithShortSegments(const Circuit& original,
   PreparedCircuit prepared(circuit, kRandomCircuitWork);
   KL_ASSIGN_OR_RETURN(const Layout plain, GetPlainLayout(prepared, ring, 1));
   bool depends_on_parameters = false;
-  return PlanSlots(prepared, ring, MakeBootstrapLayout(plain, 1), {}, depends_on_parameters);
+  KL_ASSIGN_OR_RETURN(v1::Plan plan, PlanSlots(prepared, ring, MakeBootstrapLayout(plain, 1), {},
+                                               depends_on_parameters));
+  final_steps.AddToPlan(worker_circuit, plan);
+  return plan;
 }
 
 TEST(BootstrapInsertion, RandomCircuitsStayWithinTheirBounds) {

@@ -10,6 +10,8 @@
 
 #include "compiler/frontend/reference.h"
 #include "compiler/functions/link_steps.h"
+#include "compiler/functions/output_finisher.h"
+#include "plan/plan.h"
 
 namespace keylease::compiler {
 namespace {
@@ -91,6 +93,67 @@ TEST(FinalStepsTest, ASigmoidHasItsRangeWithoutAnAnalysis) {
   steps.AddToPlan(steps.RemoveFrom(circuit), plan);
   EXPECT_THAT(plan.outputs(0).clamp_minimum(), testing::ElementsAre(0));
   EXPECT_THAT(plan.outputs(0).clamp_maximum(), testing::ElementsAre(1));
+}
+
+// The finished rows of the plan's known answers, which are what the workers compute.
+std::vector<double> FinishKnownAnswers(const v1::Plan& plan) {
+  const std::span<const double> answer = plan::GetKnownAnswer(plan.outputs(0), 0);
+  std::vector<double> row(answer.begin(), answer.end());
+  FinishRows(plan, row);
+  return row;
+}
+
+TEST(FinalStepsTest, TheClientAppliesASoftmaxThatFollowsALinkFunction) {
+  for (const char* function : {"tanh", "sigmoid", "exp", "softmax"}) {
+    const Circuit circuit = ParseCircuit(fmt::format(R"({{"name": "c", "link": "client",
+        "inputs": [{{"name": "x", "length": 2, "min": -1, "max": 1}}], "outputs": ["y"],
+        "nodes": [{{"name": "z", "op": "{}", "inputs": ["x"]}},
+                  {{"name": "y", "op": "softmax", "inputs": ["z"]}}]}})",
+                                                     function))
+                                .value();
+    const v1::Plan plan = Compile(circuit, ckks::Parameters::FromName("model-512").value()).value();
+    const std::span<const double> record = plan::GetKnownAnswer(plan.inputs(0), 0);
+    EXPECT_THAT(
+        FinishKnownAnswers(plan),
+        testing::Pointwise(testing::DoubleNear(circuit.max_error),
+                           EvaluateCircuit(circuit, {{record.begin(), record.end()}}).value()[0]))
+        << function;
+  }
+}
+
+TEST(FinalStepsTest, AClampedCountBesideADivisionClampsNoDivisor) {
+  const Circuit circuit = ParseCircuit(R"({"name": "c", "max_error": 0.01, "max_records": 10000,
+      "inputs": [{"name": "value", "length": 1, "min": 0, "max": 100},
+                 {"name": "member", "length": 1, "min": 0, "max": 1, "resolution": 1}],
+      "nodes": [{"name": "masked", "op": "multiply", "inputs": ["value", "member"]},
+                {"name": "total", "op": "sum_records", "inputs": ["masked"]},
+                {"name": "count", "op": "sum_records", "inputs": ["member"]},
+                {"name": "divisor", "op": "maximum", "inputs": ["count"], "constant": 1},
+                {"name": "mean", "op": "divide", "inputs": ["total", "divisor"]},
+                {"name": "floor", "op": "maximum", "inputs": ["count"], "constant": 10},
+                {"name": "reported", "op": "round", "inputs": ["floor"]}],
+      "outputs": ["mean", "reported"]})")
+                              .value();
+  const v1::Plan plan = Compile(circuit, ckks::ParameterChoice()).value();
+  ASSERT_EQ(plan.outputs_size(), 3);
+  std::vector<double> row = {90, 3, 3};
+  FinishRows(plan, row);
+  EXPECT_THAT(row, testing::ElementsAre(30, 10));
+}
+
+TEST(FinalStepsTest, RoundingKeepsAResultWithinItsRange) {
+  Circuit narrow = MakeChain({R"("op": "multiply", "constant": 0.001)"}, "server");
+  narrow.output_ranges = {{1e-8, 4e-8}};
+  const Circuit calibrated = MakeChain(
+      {R"("op": "interpolate", "knots": [-1, 1], "values": [1e-8, 0.99999999])"}, "client");
+  for (const auto& [circuit, range] :
+       {std::pair(narrow, narrow.output_ranges[0]), {calibrated, {1e-8, 0.99999999}}}) {
+    const v1::Plan plan = Compile(circuit, ckks::ParameterChoice()).value();
+    std::vector<double> rows = {plan.outputs(0).minimum(0), 0, plan.outputs(0).maximum(0)};
+    FinishRows(plan, rows);
+    EXPECT_THAT(rows, testing::Each(
+                          testing::AllOf(testing::Ge(range.minimum), testing::Le(range.maximum))));
+  }
 }
 
 }  // namespace

@@ -201,13 +201,11 @@ TEST(Thresholds, WithoutAGapAreRefusedWithTheRemedy) {
   VerifyCircuit(ParseChain(input, R"([{"op": "greater", "constant": 6}])"));
 }
 
-TEST(Thresholds, OfDistinctValuesWithinTheTieToleranceAreRefused) {
-  ExpectRefusal(ParseChain(R"({"min": -50, "max": 0, "resolution": 1})",
-                           R"([{"op": "exp"}, {"op": "greater", "constant": 1e-15}])"),
-                {"node \"n1\""});
-  ExpectRefusal(ParseChain(R"({"length": 2, "min": -40, "max": -35, "resolution": 1})",
-                           R"([{"op": "exp"}, {"op": "greater", "constant": [1e-16, 2e-16]}])"),
-                {"arbitrarily close"});
+TEST(Thresholds, SeparateSmallDistinctValues) {
+  ListDegrees(ParseChain(R"({"min": -50, "max": 0, "resolution": 1})",
+                         R"([{"op": "exp"}, {"op": "greater", "constant": 1e-15}])"));
+  ListDegrees(ParseChain(R"({"length": 2, "min": -40, "max": -35, "resolution": 1})",
+                         R"([{"op": "exp"}, {"op": "greater", "constant": [1e-16, 2e-16]}])"));
   // In doubles, 0.1 + 0.2 - 0.3 is not zero.
   ListDegrees(ParseChain(R"({"length": 3, "min": 0, "max": 1, "resolution": 1})", R"([
       {"op": "affine", "weights": [[0.1, 0.2, -0.3]]}, {"op": "greater", "constant": 0}])"));

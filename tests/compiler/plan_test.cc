@@ -171,5 +171,18 @@ TEST_F(PlanTest, TextAndGraphShowStagesAndKeepNamesAsText) {
                              testing::HasSubstr("stage0 -> stage1")));
 }
 
+TEST(PlanInputs, HaveOneDescriptionInEveryBatchClass) {
+  const Json input = {{"name", "x"}, {"length", 32},    {"min", -1},
+                      {"max", 1},    {"shape", {4, 8}}, {"resolution", 0.5}};
+  const Circuit circuit = MakeChain(32, -1, 1, {MakeDenseNode(1, 32, 1), MakeNode("sigmoid")},
+                                    {{"inputs", Json::array({input})}});
+  for (const uint64_t record_count : {0, 5, 60, 600, 10000}) {
+    const v1::PlanInput port = Compile(circuit, {}, {.record_count = record_count})->inputs(0);
+    EXPECT_THAT(port.shape(), testing::ElementsAre(4, 8)) << record_count;
+    EXPECT_EQ(port.resolution_size(), 32) << record_count;
+    EXPECT_EQ(port.minimum_size(), 32) << record_count;
+  }
+}
+
 }  // namespace
 }  // namespace keylease::compiler::test

@@ -40,14 +40,14 @@ Circuit MakeComparison(const std::string& operation, double minimum, double maxi
                   offset, operation));
 }
 
-TEST(Resolution, TwoValuesTieWithinARelativeTolerance) {
+TEST(Resolution, AnOffsetSeparatesTwoValuesOfAnyMagnitude) {
   std::mt19937_64 random(1);
   for (const auto& [operation, offset] :
        {std::pair("greater", 1e-4), {"greater_equal", -1e-4}, {"greater", 0}, {"greater", 0.25}}) {
     for (const double minimum : {0.0, 1e9 - 3, -1e9}) {
-      const absl::Status status =
-          CheckExpansion(MakeComparison(operation, minimum, minimum + 3, offset), 200, random)
-              .status();
+      const Circuit circuit = MakeComparison(operation, minimum, minimum + 3, offset);
+      EXPECT_EQ(EvaluateCircuit(circuit, {{minimum, minimum}}).value()[0][0], offset > 0);
+      const absl::Status status = CheckExpansion(circuit, 200, random).status();
       EXPECT_TRUE(status.ok()) << operation << " " << offset << " " << minimum << ": " << status;
     }
   }
@@ -55,8 +55,9 @@ TEST(Resolution, TwoValuesTieWithinARelativeTolerance) {
 
 TEST(Resolution, ADifferenceThatIsATieOnlyForLargeOperandsIsRefused) {
   std::mt19937_64 random(1);
-  ExpectError(CheckExpansion(MakeComparison("greater", 0, 1000, 1e-10), 200, random).status(),
-              ErrorCode::kInvalidCircuit, {"arbitrarily close"});
+  ExpectError(CheckExpansion(MakeComparison("greater", 0, 1000, 1e-14), 200, random).status(),
+              ErrorCode::kInvalidCircuit, {"may differ by only 1e-14"});
+  EXPECT_TRUE(CheckExpansion(MakeComparison("greater", 0, 1000, 1e-10), 200, random).ok());
 }
 
 // The sums of the logarithms are too many to list behind a kink.

@@ -1,4 +1,5 @@
 keylease_add_library(compiler_support keylease_client keylease_compiler keylease_workload)
+target_compile_definitions(keylease_compiler_support PRIVATE _GLIBCXX_ASSERTIONS)
 
 # Produces the tables of the journal. It is not a test.
 add_executable(measure_compiler main.cc)

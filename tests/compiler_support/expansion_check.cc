@@ -6,6 +6,7 @@
 #include "compiler/compiler.h"
 #include "compiler/functions/expansion.h"
 #include "compiler/functions/softmax.h"
+#include "compiler/functions/threshold_alignment.h"
 #include "compiler/passes/packing.h"
 #include "compiler/passes/vector_expansion.h"
 #include "tests/compiler_support/local_runner.h"
@@ -20,8 +21,9 @@ absl::Status MakeViolation(const CircuitNode& node, std::string_view problem) {
   return MakeError(ErrorCode::kVerificationFailed, fmt::format("node {}: {}", node.name, problem));
 }
 
-absl::Status CheckOutput(const CircuitNode& node, Records actual, const Records& expected) {
-  for (size_t first = 0; node.applies_softmax && first < actual.size(); first += node.length) {
+absl::Status CheckOutput(const CircuitNode& node, bool applies_softmax, Records actual,
+                         const Records& expected) {
+  for (size_t first = 0; applies_softmax && first < actual.size(); first += node.length) {
     ApplySoftmax(std::span(actual).subspan(first, node.length));
   }
   for (size_t index = 0; index < actual.size(); ++index) {
@@ -59,15 +61,18 @@ absl::Status CheckRanges(Circuit circuit, size_t node_index, const std::vector<I
 absl::StatusOr<Circuit> CheckExpansion(const Circuit& circuit, size_t record_count,
                                        std::mt19937_64& random) {
   WorkBudget budget(CompileOptions().max_work_units);
-  KL_ASSIGN_OR_RETURN(Circuit expanded,
-                      ExpandFunctions(ExpandVectorOperations(ExpandSoftmax(circuit)), budget));
+  KL_ASSIGN_OR_RETURN(AlignedCircuit aligned, AlignThresholds(circuit));
+  const std::vector<bool> applies_softmax = RemoveFinalSoftmaxes(aligned.circuit);
+  KL_ASSIGN_OR_RETURN(
+      Circuit expanded,
+      ExpandFunctions(ExpandVectorOperations(ExpandSoftmax(aligned.circuit)), budget));
   if (circuit.max_records > 0) record_count = std::min<size_t>(record_count, circuit.max_records);
   const std::vector<Records> inputs = DrawInputs(circuit, record_count, random);
   KL_ASSIGN_OR_RETURN(const std::vector<Records> expected, EvaluateCircuit(circuit, inputs));
   KL_ASSIGN_OR_RETURN(const std::vector<Records> actual, EvaluateCircuit(expanded, inputs));
   for (size_t index = 0; index < actual.size(); ++index) {
-    KL_RETURN_IF_ERROR(
-        CheckOutput(expanded.nodes[expanded.outputs[index]], actual[index], expected[index]));
+    KL_RETURN_IF_ERROR(CheckOutput(expanded.nodes[expanded.outputs[index]], applies_softmax[index],
+                                   actual[index], expected[index]));
   }
   for (size_t index = 0; index < expanded.nodes.size(); ++index) {
     const CircuitNode& node = expanded.nodes[index];

@@ -10,9 +10,7 @@
 #include "client/keys/public_key_cipher.h"
 #include "compiler/functions/final_steps.h"
 #include "compiler/functions/output_clamp.h"
-#include "compiler/functions/softmax.h"
 #include "compiler/passes/packing.h"
-#include "compiler/passes/vector_expansion.h"
 #include "plan/basis.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
@@ -40,7 +38,7 @@ void RaiseMaximum(double value, double& maximum) {
 // The circuit without the steps that the client applies to decrypted outputs.
 Circuit RemoveFinalSteps(Circuit circuit, const v1::Plan& plan) {
   if (circuit.has_client_link || !circuit.output_ranges.empty()) {
-    circuit = FinalSteps({}).RemoveFrom(ExpandVectorOperations(ExpandSoftmax(circuit)));
+    circuit = FinalSteps({}).RemoveFrom(circuit);
   }
   const auto has_exact_clamp = [](const v1::PlanOutput& output) {
     return output.exact_resolution() > 0 && !output.clamp_minimum().empty();

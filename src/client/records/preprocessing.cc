@@ -36,6 +36,9 @@ double EvaluateSpline(const v1::Preprocessing::Spline& spline, double value) {
   return sum;
 }
 
+// Of a value's magnitude, or of 1 if that is larger.
+constexpr double kMaxSnapDistance = 1e-12;
+
 // Returns NaN for an invalid value.
 double ComputeElement(const Element& element, double value) {
   if (IsNullCell(value) && element.rejects_null()) return NAN;
@@ -123,10 +126,10 @@ double SnapElement(const v1::PlanInput& input, int index, double value) {
   if (!(multiple >= minimum - tolerance && multiple <= maximum + tolerance)) return NAN;
   // The product may exceed a limit by its rounding error, as 3 * 0.1 exceeds 0.3.
   const double snapped = std::clamp(multiple, minimum, maximum);
-  // The error bound covers this distance, and a comparison counts it as a tie.
+  // The error bound covers this distance, and a comparison reads the multiple.
   const double max_distance =
       std::min({tolerance, compiler::kMaxRelativeSnapError * std::max(-minimum, maximum),
-                compiler::GetTieTolerance(value, snapped)});
+                kMaxSnapDistance * std::max(1.0, std::abs(value))});
   return std::abs(value - snapped) <= max_distance ? snapped : NAN;
 }
 

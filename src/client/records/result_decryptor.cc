@@ -13,8 +13,8 @@
 #include "client/hardware_fault.h"
 #include "client/parallel.h"
 #include "client/records/chunk_encryption.h"
-#include "client/records/output_finisher.h"
 #include "client/records/output_noise.h"
+#include "compiler/functions/output_finisher.h"
 #include "compiler/passes/packing.h"
 #include "plan/basis.h"
 #include "plan/plan.h"
@@ -256,7 +256,8 @@ absl::StatusOr<ResultRows> DecryptOnce(const BoundPlan& bound, const v1::Plan& p
   KL_RETURN_IF_ERROR(RunInParallel(tasks.size(), thread_count, [&](size_t index) {
     return DecryptChunk(bound, plan, tasks[index], rows);
   }));
-  FinishRows(result_plan, rows);
+  compiler::FinishRows(result_plan, rows.values);
+  rows.column_count = GetResultColumnCount(result_plan);
   return rows;
 }
 

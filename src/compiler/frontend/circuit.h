@@ -114,8 +114,6 @@ struct CircuitNode {
   double approximation_error = 0;
   // Of a rounded output: the error below which rounding to `resolution` is exact.
   double rounding_gap = 0;
-  // Whether the original output is the softmax of twice this node.
-  bool applies_softmax = false;
 
   // The numbers in one record: two per complex element.
   size_t GetColumnCount() const { return is_complex ? 2 * length : length; }

@@ -14,8 +14,6 @@ using enum Operation;
 using enum OperationShape;
 using Real = long double;
 
-constexpr double kRelativeTieTolerance = 1e-12;
-
 constexpr OperationTraits kOperations[] = {
     {kInput, "input", kVector, true},
     {kAbs, "abs", kUnary, false, [](Real x, Real) { return std::abs(x); }},
@@ -30,10 +28,8 @@ constexpr OperationTraits kOperations[] = {
     {kDivide, "divide", kBinary, false, [](Real x, Real y) { return x / y; }},
     {kErf, "erf", kUnary, false, [](Real x, Real) { return std::erf(x); }},
     {kExp, "exp", kUnary, false, [](Real x, Real) { return std::exp(x); }},
-    {kGreater, "greater", kBinary, false,
-     [](Real x, Real y) -> Real { return x - y > GetTieTolerance(x, y); }},
-    {kGreaterEqual, "greater_equal", kBinary, false,
-     [](Real x, Real y) -> Real { return x - y >= -GetTieTolerance(x, y); }},
+    {kGreater, "greater", kBinary, false},
+    {kGreaterEqual, "greater_equal", kBinary, false},
     {kInterpolate, "interpolate", kUnary, false},
     {kInverse, "inverse", kUnary, false, [](Real x, Real) { return 1 / x; }},
     {kLog, "log", kUnary, false, [](Real x, Real) { return std::log(x); }},
@@ -103,10 +99,6 @@ size_t FindWeightedMedian(std::span<const double> values, std::span<const double
     if (remainder <= 0) return index;
   }
   return order.back();
-}
-
-double GetTieTolerance(double first, double second) {
-  return kRelativeTieTolerance * std::max({1.0, std::abs(first), std::abs(second)});
 }
 
 }  // namespace keylease::compiler

@@ -67,8 +67,8 @@ struct OperationTraits {
   // Whether it is a polynomial in its operands or their conjugates. The other operations need real
   // operands, and the compiler approximates them.
   bool is_exact;
-  // Set for a real, element-wise function. `second` is the second operand, `constant`, `exponent`
-  // or `resolution`.
+  // Set for a real, element-wise function other than a comparison. `second` is the second operand,
+  // `constant`, `exponent` or `resolution`.
   long double (*evaluate)(long double first, long double second) = nullptr;
 };
 
@@ -101,9 +101,5 @@ double Interpolate(std::span<const double> knots, std::span<const double> values
 // total. Their sums are exact, after a rounding to 2^-50 of the total, so the result changes by at
 // most as much as any value does. `weights` are as many, and positive.
 size_t FindWeightedMedian(std::span<const double> values, std::span<const double> weights);
-
-// A comparison takes operands for equal if they differ by at most this. That makes 3 * 0.1 equal
-// to 0.3, as it is in decimal arithmetic.
-double GetTieTolerance(double first, double second);
 
 }  // namespace keylease::compiler

@@ -129,10 +129,28 @@ std::vector<double> ListRealParts(const Vector& operand) {
   return parts;
 }
 
-Vector EvaluateTrees(const CircuitNode& node, const Vector& operand) {
+// A feature is the double nearest to its multiple of the resolution.
+Vector EvaluateTrees(const CircuitNode& node, const std::vector<ComparisonOperand>& operand) {
+  std::vector<double> features;
+  features.reserve(operand.size());
+  for (const ComparisonOperand& feature : operand) {
+    features.push_back(static_cast<double>(feature.value));
+  }
   std::vector<long double> sums(node.constants.begin(), node.constants.end());
-  node.trees->AddLeaves(ListRealParts(operand), sums);
+  node.trees->AddLeaves(features, sums);
   return {sums.begin(), sums.end()};
+}
+
+Vector EvaluateComparisons(const CircuitNode& node, const WrittenNode& numbers,
+                           const std::vector<std::vector<ComparisonOperand>>& operands) {
+  Vector result(node.length);
+  for (size_t index = 0; index < node.length; ++index) {
+    const ComparisonOperand right = node.operands.size() == 2
+                                        ? operands[node.operands[1]][index]
+                                        : ComparisonOperand::FromAddend(numbers.constants[index]);
+    result[index] = EvaluateComparison(node.operation, operands[node.operands[0]][index], right);
+  }
+  return result;
 }
 
 Vector EvaluateNode(const CircuitNode& node, const std::vector<Vector>& values) {
@@ -143,7 +161,6 @@ Vector EvaluateNode(const CircuitNode& node, const std::vector<Vector>& values) 
   if (node.operation == Operation::kWeightedMedian) {
     return {left[FindWeightedMedian(ListRealParts(left), node.coefficients)]};
   }
-  if (node.trees) return EvaluateTrees(node, left);
   Vector result(node.length);
   if (node.operation == Operation::kCumulativeSum) {
     std::partial_sum(left.begin(), left.end(), result.begin());
@@ -229,34 +246,96 @@ uint64_t EstimateEvaluationWork(const Circuit& circuit) {
   return kWorkPerStep * step_count;
 }
 
-absl::StatusOr<std::vector<Records>> EvaluateCircuit(const Circuit& circuit,
-                                                     const std::vector<Records>& inputs) {
-  KL_ASSIGN_OR_RETURN(const size_t record_count, CountRecords(circuit, inputs));
-  std::vector<Records> outputs(circuit.outputs.size());
-  std::vector<Vector> values(circuit.nodes.size());
-  const std::vector<bool> is_used = ListUsedNodes(circuit);
+CircuitEvaluator::CircuitEvaluator(const Circuit& circuit)
+    : circuit_(circuit),
+      is_used_(ListUsedNodes(circuit)),
+      is_compared_(ListComparedNodes(circuit)),
+      numbers_(circuit.nodes.size()) {
+  for (size_t index = 0; index < numbers_.size(); ++index) {
+    if (is_compared_[index]) numbers_[index] = WrittenNode(circuit, circuit.nodes[index]);
+  }
+}
+
+void CircuitEvaluator::AccumulateNode(size_t index, uint64_t repetition_count,
+                                      uint64_t total_count) {
+  const CircuitNode& node = circuit_.nodes[index];
+  const uint64_t divisor = node.operation == Operation::kMeanRecords ? total_count : 1;
+  const Vector addends = EvaluateNode(node, values_);
+  values_[index].resize(node.length);
+  for (size_t element = 0; element < node.length; ++element) {
+    values_[index][element] += addends[element] * static_cast<long double>(repetition_count) /
+                               static_cast<long double>(divisor);
+  }
+  if (!is_compared_[index]) return;
+  ComparisonOperand weight{static_cast<Quad>(repetition_count) / divisor, Exactness::FromStep({1})};
+  if (node.operation == Operation::kMeanRecords) weight.exactness = weight.exactness.Invert();
+  operands_[index].resize(node.length, ComparisonOperand::FromAddend({}));
+  for (size_t element = 0; element < node.length; ++element) {
+    ComparisonOperand& sum = operands_[index][element];
+    sum = sum + (node.operation == Operation::kCountRecords
+                     ? weight
+                     : weight * operands_[node.operands[0]][element]);
+  }
+}
+
+void CircuitEvaluator::ComputeNode(size_t index) {
+  const CircuitNode& node = circuit_.nodes[index];
+  const bool is_input = index < circuit_.input_count;
+  if (!is_input) {
+    values_[index] = node.trees           ? EvaluateTrees(node, operands_[node.operands[0]])
+                     : IsComparison(node) ? EvaluateComparisons(node, numbers_[index], operands_)
+                                          : EvaluateNode(node, values_);
+  }
+  if (!is_compared_[index]) return;
+  std::vector<ComparisonOperand>& operands = operands_[index];
+  if (numbers_[index].is_arithmetic) {
+    operands = ComputeArithmetic(node, numbers_[index], operands_);
+    return;
+  }
+  const OperationTraits& traits = GetTraits(node.operation);
+  operands.resize(node.length);
+  for (size_t element = 0; element < node.length; ++element) {
+    const long double value = values_[index][element].real();
+    if (is_input) {
+      operands[element] =
+          ComparisonOperand::FromInput(node, numbers_[index], element, static_cast<double>(value));
+    } else if (traits.evaluate != nullptr && traits.shape == OperationShape::kUnary) {
+      operands[element] = operands_[node.operands[0]][element].ApplyFunction(node);
+    } else {
+      operands[element] = {value, IsComparison(node) ? Exactness::FromStep({1}) : Exactness()};
+    }
+  }
+}
+
+absl::StatusOr<std::vector<Records>> CircuitEvaluator::Evaluate(const std::vector<Records>& inputs,
+                                                                uint64_t repetition_count) {
+  KL_ASSIGN_OR_RETURN(const size_t record_count, CountRecords(circuit_, inputs));
+  std::vector<Records> outputs(circuit_.outputs.size());
+  values_.assign(circuit_.nodes.size(), {});
+  operands_.assign(circuit_.nodes.size(), {});
   for (size_t record_index = 0; record_index < record_count; ++record_index) {
-    for (size_t index = 0; index < values.size(); ++index) {
-      const CircuitNode& node = circuit.nodes[index];
-      if (!is_used[index]) continue;
-      if (index < circuit.input_count) {
-        values[index] = ReadRecord(node, inputs[index], record_index);
-      } else if (IsBatchSum(circuit, node)) {
-        const long double divisor = node.operation == Operation::kMeanRecords ? record_count : 1;
-        const Vector addends = EvaluateNode(node, values);
-        values[index].resize(node.length);
-        for (size_t element = 0; element < node.length; ++element) {
-          values[index][element] += addends[element] / divisor;
-        }
+    for (size_t index = 0; index < values_.size(); ++index) {
+      const CircuitNode& node = circuit_.nodes[index];
+      if (!is_used_[index]) continue;
+      if (index < circuit_.input_count) {
+        values_[index] = ReadRecord(node, inputs[index], record_index);
+        ComputeNode(index);
+      } else if (IsBatchSum(circuit_, node)) {
+        AccumulateNode(index, repetition_count, repetition_count * record_count);
       } else if (!node.is_per_batch || record_index + 1 == record_count) {
-        values[index] = EvaluateNode(node, values);
+        ComputeNode(index);
       }
     }
-    if (!circuit.IsPerBatch() || record_index + 1 == record_count) {
-      AppendOutputs(circuit, values, outputs);
+    if (!circuit_.IsPerBatch() || record_index + 1 == record_count) {
+      AppendOutputs(circuit_, values_, outputs);
     }
   }
   return outputs;
+}
+
+absl::StatusOr<std::vector<Records>> EvaluateCircuit(const Circuit& circuit,
+                                                     const std::vector<Records>& inputs) {
+  return CircuitEvaluator(circuit).Evaluate(inputs);
 }
 
 }  // namespace keylease::compiler

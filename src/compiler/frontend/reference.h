@@ -1,10 +1,12 @@
 // Cleartext evaluation of a circuit: the function against which error bounds are stated.
 #pragma once
 
+#include <complex>
 #include <vector>
 
 #include "absl/status/statusor.h"
 #include "compiler/frontend/circuit.h"
+#include "compiler/frontend/comparison_operand.h"
 
 namespace keylease::compiler {
 
@@ -16,6 +18,31 @@ using Records = std::vector<double>;
 // INVALID_INPUT unless all inputs have the same, positive number of whole records.
 absl::StatusOr<std::vector<Records>> EvaluateCircuit(const Circuit& circuit,
                                                      const std::vector<Records>& inputs);
+
+// EvaluateCircuit for many calls. `circuit` must outlive it. Not thread-safe.
+class CircuitEvaluator {
+ public:
+  explicit CircuitEvaluator(const Circuit& circuit);
+
+  // A statistic counts each record `repetition_count` times.
+  absl::StatusOr<std::vector<Records>> Evaluate(const std::vector<Records>& inputs,
+                                                uint64_t repetition_count = 1);
+  // Per node of ListComparedNodes, its elements for the last record or batch. Others have none.
+  const std::vector<std::vector<ComparisonOperand>>& GetComparedValues() const { return operands_; }
+
+ private:
+  // Adds one record to a sum over the batch.
+  void AccumulateNode(size_t index, uint64_t repetition_count, uint64_t total_count);
+  void ComputeNode(size_t index);
+
+  const Circuit& circuit_;
+  // These are per node.
+  const std::vector<bool> is_used_;
+  const std::vector<bool> is_compared_;
+  std::vector<WrittenNode> numbers_;
+  std::vector<std::vector<std::complex<long double>>> values_;
+  std::vector<std::vector<ComparisonOperand>> operands_;
+};
 
 // The work units that EvaluateCircuit takes per record.
 uint64_t EstimateEvaluationWork(const Circuit& circuit);

@@ -13,14 +13,6 @@ namespace {
 constexpr size_t kMaxOutputCount = 1024;
 constexpr size_t kMaxSplitThresholdCount = 65536;
 
-// With a resolution, a threshold moves halfway between two multiples. So the rounding of a multiple
-// cannot decide a tie, and thresholds that separate the same values become equal.
-double AlignThreshold(double threshold, double resolution) {
-  if (resolution == 0) return threshold;
-  const double multiple = std::floor((threshold + GetTieTolerance(threshold, 0)) / resolution);
-  return std::abs(multiple) < 0x1p51 ? (multiple + 0.5) * resolution : threshold;
-}
-
 class TreeParser {
  public:
   TreeParser(const CircuitNode& operand, size_t output_count)
@@ -109,9 +101,6 @@ class TreeParser {
                         ReadList((*thresholds_)[index], "its threshold", kMaxSplitThresholdCount));
     if (split.thresholds.empty() || !std::ranges::is_sorted(split.thresholds)) {
       return MakeCircuitError("its thresholds must be one or more numbers in ascending order");
-    }
-    for (double& threshold : split.thresholds) {
-      threshold = AlignThreshold(threshold, operand_.GetResolution(split.feature_index));
     }
     KL_ASSIGN_OR_RETURN(left, ReadChild((*left_children_)[index]));
     KL_ASSIGN_OR_RETURN(right, ReadChild((*right_children_)[index]));

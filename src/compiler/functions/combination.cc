@@ -123,6 +123,22 @@ Combination CombinationAlgebra::Compose(ExpressionStep step, const Combination& 
   return {{{{atom.root}, Interval::FromPoint(image.slope)}}, image.residual};
 }
 
+std::optional<Combination> CombinationAlgebra::CompareOnLattice(Operation operation,
+                                                                const Combination& left,
+                                                                const Combination& right) {
+  if (!HaveSameRoot(left, right)) return std::nullopt;
+  const ValueSet arguments = fused_.graph.JoinValues(*left.GetOnlyRoot());
+  if (!arguments.IsTabulable()) return std::nullopt;
+  const UnivariateFunction function =
+      pool_.MakeFunction(pool_.AddStep({operation, GetExpression(left), GetExpression(right)}));
+  for (size_t index = 0; index <= arguments.lattice->step_count; ++index) {
+    if (!IsPoint(function.Enclose(arguments.lattice->EnclosePoint(index)).value)) {
+      return std::nullopt;
+    }
+  }
+  return Compose({operation}, left, right);
+}
+
 Combination CombinationAlgebra::Multiply(const Combination& left, const Combination& right) {
   if (left.IsConstant()) return right * left.constant;
   if (right.IsConstant()) return left * right.constant;

@@ -50,6 +50,9 @@ class CombinationAlgebra {
   Combination Multiply(const Combination& left, const Combination& right);
   // `step` on two values of one root. A unary step takes the same value twice.
   Combination Compose(ExpressionStep step, const Combination& left, const Combination& right);
+  // No value unless both have one root with a small lattice, on which each comparison is decided.
+  std::optional<Combination> CompareOnLattice(Operation operation, const Combination& left,
+                                              const Combination& right);
   // 0 below zero and 1 above, for a value that is not within `gap` of zero.
   Combination AddStep(const Combination& value, double gap);
 

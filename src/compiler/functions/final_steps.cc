@@ -11,7 +11,9 @@
 #include "compiler/functions/fusion.h"
 #include "compiler/functions/interpolation.h"
 #include "compiler/functions/link_steps.h"
+#include "compiler/functions/softmax.h"
 #include "compiler/passes/circuit_builder.h"
+#include "compiler/passes/vector_expansion.h"
 #include "plan/plan.h"
 
 namespace keylease::compiler {
@@ -34,7 +36,6 @@ constexpr Interval kAllNumbers = {-kMaxNumber, kMaxNumber};
 // An older client would ignore a declared range, which may change the result.
 constexpr uint32_t kDeclaredRangePlanVersion = 5;
 
-// Keeps every input.
 // The values of all elements of the node. All numbers if the analysis fails.
 ValueSet ProveNodeValues(Circuit circuit, size_t node_index, const CompileOptions& options) {
   circuit.outputs = {node_index};
@@ -130,6 +131,21 @@ double BoundIntegerDistance(const Lattice& lattice) {
          std::abs(std::remainder(lattice.step, 1)) * lattice.step_count;
 }
 
+// Contains the result of an output's link for every argument.
+Interval GetLinkRange(const v1::Plan& plan, const Link& link) {
+  if (link.has_median_output()) {
+    const v1::PlanOutput& values = plan.outputs(link.median_output());
+    return {std::ranges::min(values.minimum()), std::ranges::max(values.maximum())};
+  }
+  const std::optional<LinkBounds> bounds = BoundLinkSteps(link, {link.minimum(), link.maximum()});
+  if (link.has_divisor_output() || !bounds) return {-INFINITY, INFINITY};
+  Interval range = bounds->values;
+  for (const uint32_t index : link.addend_outputs()) {
+    range = RoundOutward(range + GetLinkRange(plan, plan.outputs(index).link()));
+  }
+  return range;
+}
+
 // Counts a floating-point error of the client toward `max_error`, unless it is too large for that.
 bool ChargeError(Circuit& circuit, double error) {
   if (!(error <= kMaxClientErrorShare * (circuit.max_error - circuit.source_error))) return false;
@@ -161,6 +177,8 @@ std::vector<std::vector<Interval>> ProveOutputRanges(const Circuit& circuit,
 }
 
 Circuit FinalSteps::RemoveFrom(Circuit circuit) {
+  applies_softmax_ = RemoveFinalSoftmaxes(circuit);
+  circuit = ExpandVectorOperations(ExpandSoftmax(std::move(circuit)));
   const size_t output_count = circuit.outputs.size();
   declared_ranges_ = std::exchange(circuit.output_ranges, {});
   declared_ranges_.resize(output_count, {-INFINITY, INFINITY});
@@ -168,6 +186,8 @@ Circuit FinalSteps::RemoveFrom(Circuit circuit) {
   const bool has_client_link = std::exchange(circuit.has_client_link, false);
   const bool has_client_division = std::exchange(circuit.has_client_division, false);
   for (size_t index = 0; index < output_count; ++index) {
+    // The client applies a softmax to the decrypted columns, and so cannot apply a link before it.
+    if (applies_softmax_[index]) continue;
     if (has_client_link) RemoveLinks(circuit, index);
     if (has_client_division) RemoveDivision(circuit, index);
     RemoveMedian(circuit, index);
@@ -273,8 +293,10 @@ std::vector<Interval> FinalSteps::FindLimits(const Circuit& circuit, const v1::P
                                              int output_index) {
   const v1::PlanOutput& output = plan.outputs(output_index);
   std::vector<Interval> limits(output.minimum_size(), {-INFINITY, INFINITY});
-  // The plan's intervals exceed the exact ones by the error of the approximations.
-  if (!output.has_link() && !output.applies_softmax() && HasFunctions(circuit)) {
+  if (output.has_link()) {
+    limits.assign(limits.size(), GetLinkRange(plan, output.link()));
+  } else if (!output.applies_softmax() && HasFunctions(circuit)) {
+    // The plan's intervals exceed the exact ones by the error of the approximations.
     if (!proved_ranges_) proved_ranges_ = ProveOutputRanges(circuit, options_);
     const Operation operation = circuit.nodes[circuit.outputs[output_index]].operation;
     limits = proved_ranges_->empty() ? std::vector(limits.size(), GetCodomain(operation))
@@ -296,7 +318,11 @@ void FinalSteps::AddToPlan(const Circuit& circuit, v1::Plan& plan) {
     if (const std::optional<Link>& link = links_[index]) *output.mutable_link() = *link;
     output.set_is_link_operand(index >= std::ssize(declared_ranges_));
     if (output.is_link_operand()) output.clear_columns();
-    if (output.is_link_operand() || output.is_complex() || output.exact_resolution() > 0) continue;
+  }
+  for (int index = 0; index < std::ssize(declared_ranges_); ++index) {
+    v1::PlanOutput& output = *plan.mutable_outputs(index);
+    output.set_applies_softmax(applies_softmax_[index]);
+    if (output.is_complex() || output.exact_resolution() > 0) continue;
     // The compiler of a rewritten circuit may have added a proved range.
     output.clear_clamp_minimum();
     output.clear_clamp_maximum();

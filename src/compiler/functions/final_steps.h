@@ -1,5 +1,5 @@
-// The steps that the client applies to a circuit's decrypted outputs: a final link, and a clamp to
-// the range of the exact result. See journal/decisions/final-link-on-client.md.
+// The steps that the client applies to a circuit's decrypted outputs: a final link or softmax, and
+// a clamp to the range of the exact result. See journal/decisions/final-link-on-client.md.
 #pragma once
 
 #include <optional>
@@ -26,8 +26,7 @@ class FinalSteps {
 
   // Returns what the workers compute. A link's output becomes the link's argument times a bound of
   // its slope, so it may have the error that the result may have. Further terms and divisors become
-  // further outputs. `circuit` is as FuseFunctions requires, but may have interpolate. Call it
-  // once.
+  // further outputs. The result is as FuseFunctions requires. Call it once.
   Circuit RemoveFrom(Circuit circuit);
 
   // `plan` was compiled from `circuit`, which RemoveFrom has returned.
@@ -48,6 +47,7 @@ class FinalSteps {
   std::vector<std::optional<v1::OutputLink>> links_;
   // Per output of the original circuit.
   std::vector<Interval> declared_ranges_;
+  std::vector<bool> applies_softmax_;
   int range_analysis_count_ = 0;
   // From ProveOutputRanges, once it is needed.
   std::optional<std::vector<std::vector<Interval>>> proved_ranges_;

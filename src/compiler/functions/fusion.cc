@@ -98,7 +98,6 @@ class Fusion {
     CircuitNode& output = fused_.circuit.nodes[outputs_[index_]];
     output.name = node.name;
     output.is_complex = node.is_complex;
-    output.applies_softmax = node.applies_softmax;
     if (node.operation != kRound) return absl::OkStatus();
     output.resolution = node.resolution;
     output.rounding_gap = INFINITY;
@@ -196,26 +195,29 @@ class Fusion {
         }
         return SelectExtreme(node.operation, left, left - right);
       default:
-        if (HaveSameRoot(left, right) &&
-            fused_.graph.JoinValues(*left.GetOnlyRoot()).IsTabulable()) {
-          return algebra_.Compose({node.operation}, left, right);
-        }
-        return Compare(node, algebra_.GetNode(left - right), ListTieMagnitudes(node, left, right));
+        if (auto result = algebra_.CompareOnLattice(node.operation, left, right)) return *result;
+        return Compare(node, algebra_.GetNode(left - right), ListTieScales(node, left, right));
     }
   }
 
-  // Per element of a comparison. The tolerance of a tie is relative to these.
-  std::vector<Interval> ListTieMagnitudes(const CircuitNode& node, const Combination& left,
-                                          const Combination& right) {
-    std::vector<Interval> magnitudes;
-    magnitudes.reserve(node.length);
+  // Per element of a comparison of `left` with `right`, or with the node's constants.
+  std::vector<TieScale> ListTieScales(const CircuitNode& node, const Combination& left,
+                                      const Combination& right) {
+    std::vector<TieScale> scales;
+    scales.reserve(node.length);
+    const auto add_scale = [&](const Interval& magnitudes, const Interval& right_constant) {
+      const Interval constant = left.constant + right_constant * -1;
+      scales.push_back({magnitudes, constant.Contains(0) ? 0 : constant.GetMagnitude()});
+    };
     for (const double constant : node.constants) {
-      magnitudes.push_back(Interval::FromPoint(std::abs(constant)));
+      add_scale(Interval::FromPoint(std::abs(constant)), Interval::FromPoint(constant));
     }
-    if (node.operands.size() == 1) return magnitudes;
-    std::ranges::transform(algebra_.ListElementRanges(left), algebra_.ListElementRanges(right),
-                           std::back_inserter(magnitudes), GetTieMagnitudes);
-    return magnitudes;
+    if (node.operands.size() == 1) return scales;
+    const std::vector<Interval> right_ranges = algebra_.ListElementRanges(right);
+    for (const Interval& range : algebra_.ListElementRanges(left)) {
+      add_scale(GetTieMagnitudes(range, right_ranges[scales.size()]), right.constant);
+    }
+    return scales;
   }
 
   // An operation with one constant per element.
@@ -225,7 +227,7 @@ class Fusion {
     if (node.operation == kDivide) return Divide(operand, node.constants);
     const size_t difference = fused_.AddOperation(kSubtract, {operand}, node.constants);
     if (node.operation == kGreater || node.operation == kGreaterEqual) {
-      return Compare(node, difference, ListTieMagnitudes(node, value, value));
+      return Compare(node, difference, ListTieScales(node, value, value));
     }
     return SelectExtreme(node.operation, Combination::FromNode(operand),
                          Combination::FromNode(difference));
@@ -345,7 +347,7 @@ class Fusion {
 
   // Moves each element's gap to zero, and scales the elements so that they share one function.
   absl::StatusOr<Combination> Compare(const CircuitNode& node, size_t difference,
-                                      std::span<const Interval> tie_magnitudes) {
+                                      std::span<const TieScale> tie_scales) {
     std::vector<Gap> gaps;
     std::vector<double> centers;
     std::vector<double> steps;
@@ -353,12 +355,13 @@ class Fusion {
     Interval indices;
     bool has_lattices = true;
     for (const ScalarId id : fused_.graph.GetElements(difference)) {
-      const std::optional<Gap> gap = FindThresholdGap(fused_, id, tie_magnitudes[gaps.size()],
-                                                      node.operation == kGreaterEqual);
+      const std::optional<Gap> gap =
+          FindThresholdGap(fused_, id, tie_scales[gaps.size()], node.operation == kGreaterEqual);
       if (!gap) {
         return MakeCircuitError(
             "its operands may be arbitrarily close, so their comparison cannot be exact; declare "
-            "the \"resolution\" of the inputs that they depend on, or use a sigmoid");
+            "the \"resolution\" of the inputs that they depend on, move the threshold half-way "
+            "between two possible values, or use a sigmoid");
       }
       const ValueSet& values = fused_.graph.GetScalars()[id].values;
       const Interval offsets = values.range + Interval::FromPoint(-gap->center);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "compiler/frontend/exact_arithmetic.h"
+
 namespace keylease::compiler {
 namespace {
 
@@ -13,6 +15,8 @@ constexpr double kSufficientGapShare = 0.499;
 constexpr int kMaxRecursionDepth = 64;
 constexpr uint64_t kWorkPerValue = 100;
 constexpr double kRelativeRoundingError = 0x1p-51;
+// Of a difference's constant term to the uncertainty of a tie.
+constexpr double kMinConstantRatio = 1024;
 
 // Each value is within `deviation` of one of `points`, which are in ascending order.
 struct ValueList {
@@ -22,11 +26,11 @@ struct ValueList {
   double GetMagnitude() const { return std::max(-points.front(), points.back()) + deviation; }
 };
 
-// The points on both sides of zero that are nearest to it, apart from those that count as zero.
+// The points on both sides of zero that are nearest to it, apart from those that may be zero.
 struct Neighbors {
   double below = -INFINITY;
   double above = INFINITY;
-  // The largest magnitude of a point that counts as zero.
+  // The largest magnitude of a point that may be zero.
   std::optional<double> tie_magnitude;
   double deviation = 0;
 
@@ -213,12 +217,22 @@ std::optional<Neighbors> FindNeighbors(const FusedCircuit& fused, ScalarId id,
   return FindLatticeNeighbors(*sums, tie_tolerance);
 }
 
+// Whether the points of up to `point_magnitude` are ties. The points decide that, and not their
+// `deviation`, so that uncertainty does not widen the set of ties. It must not hide a constant.
+bool IsTie(double point_magnitude, double deviation, const TieScale& scale) {
+  if (scale.constant == 0 && scale.magnitudes.minimum == 0) return point_magnitude <= deviation;
+  const double tolerance =
+      kRelativeTieTolerance * std::max(scale.magnitudes.maximum, scale.constant);
+  return point_magnitude <= tolerance &&
+         (scale.constant == 0 || scale.constant > kMinConstantRatio * (tolerance + deviation));
+}
+
 }  // namespace
 
-std::optional<Gap> FindThresholdGap(const FusedCircuit& fused, ScalarId id,
-                                    const Interval& tie_magnitudes, bool is_tie_above) {
-  // A difference within the largest tolerance must also be a tie at the least magnitude.
-  const double tie_tolerance = GetTieTolerance(tie_magnitudes.maximum, 0);
+std::optional<Gap> FindThresholdGap(const FusedCircuit& fused, ScalarId id, const TieScale& scale,
+                                    bool is_tie_above) {
+  const double tie_tolerance =
+      kMinRelativeSeparation * std::max(scale.magnitudes.maximum, scale.constant);
   const ValueSet& values = fused.graph.GetScalars()[id].values;
   const Interval& range = values.range;
   const bool has_steps = values.IsTabulable() && values.lattice->step_count > 0;
@@ -231,8 +245,7 @@ std::optional<Gap> FindThresholdGap(const FusedCircuit& fused, ScalarId id,
   if (!neighbors) return std::nullopt;
   auto [below, above, tie_magnitude, deviation] = *neighbors;
   if (tie_magnitude) {
-    const Interval difference = Interval::FromPoint(*tie_magnitude).Widen(deviation);
-    if (!IsRoundingTie(difference, tie_magnitudes.minimum)) return std::nullopt;
+    if (!IsTie(*tie_magnitude, deviation, scale)) return std::nullopt;
     (is_tie_above ? above : below) = 0;
     deviation += tie_tolerance + deviation;
   }

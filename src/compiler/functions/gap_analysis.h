@@ -14,12 +14,20 @@ struct Gap {
   double deviation = 0;
 };
 
+// What a tie of two operands is relative to.
+struct TieScale {
+  // Contains their magnitude wherever they are nearly equal.
+  Interval magnitudes;
+  // The magnitude of the constant term of their difference.
+  double constant = 0;
+};
+
 // Returns a gap that has the scalar's positive values above it and the negative ones below. The
-// scalar is the difference of two operands, whose magnitude is in `tie_magnitudes` wherever they
-// are nearly equal. Ties are above the gap if `is_tie_above`. For a scalar with a small lattice,
-// the gap is between two of its points.
-std::optional<Gap> FindThresholdGap(const FusedCircuit& fused, ScalarId id,
-                                    const Interval& tie_magnitudes, bool is_tie_above);
+// scalar is the difference of two operands. Ties are above the gap if `is_tie_above`. For a scalar
+// with a small lattice, the gap is between two of its points. No value if a point is neither a tie
+// nor provably distinct from zero.
+std::optional<Gap> FindThresholdGap(const FusedCircuit& fused, ScalarId id, const TieScale& scale,
+                                    bool is_tie_above);
 
 // Returns a positive lower bound on the scalar's distance from the odd multiples of `resolution`
 // / 2.

@@ -133,7 +133,8 @@ std::optional<LinkBounds> BoundLinkSteps(const Link& link, const Interval& range
       error = error * enclosure.slope.GetMagnitude() + kRelativeStepError * magnitude;
     }
     if (!(slope <= kMaxNumber && error <= kMaxNumber)) return std::nullopt;
-    bounds = {std::max(bounds.slope, slope), std::max(bounds.error, error)};
+    bounds = {std::max(bounds.slope, slope), std::max(bounds.error, error),
+              bounds.values.Join(values)};
   }
   return bounds;
 }

@@ -22,6 +22,8 @@ struct LinkBounds {
   double slope = 0;
   // Of the steps' evaluation in doubles.
   double error = 0;
+  // Contains the results.
+  Interval values{INFINITY, -INFINITY};
 };
 
 // For arguments in `range`. No value if the slope or the error is unbounded.

@@ -65,7 +65,8 @@ std::optional<UnclampedCircuit> RemoveOutputClamps(const Circuit& circuit) {
 }
 
 void DescribeOutputClamps(const UnclampedCircuit& unclamped, v1::Plan& plan) {
-  for (int index = 0; index < plan.outputs_size(); ++index) {
+  // The plan may have further outputs, which are operands of links.
+  for (int index = 0; index < std::ssize(unclamped.limits); ++index) {
     v1::PlanOutput& output = *plan.mutable_outputs(index);
     for (const Interval& limits : unclamped.limits[index]) {
       // Gives the same double as a result that rounds to the limit.

@@ -225,8 +225,6 @@ class SiblingJoiner {
     for (auto value = group_values_.rbegin(); !result && value != group_values_.rend(); ++value) {
       result = AddDotProduct(nodes_[index], polynomials_[index], *value, builder_);
     }
-    builder_.GetCircuit().nodes[result.value_or(indices_[index])].applies_softmax =
-        nodes_[index].applies_softmax;
     return result.value_or(indices_[index]);
   }
 

@@ -14,12 +14,6 @@ class SoftmaxExpander {
   SoftmaxExpander(const CircuitNode& softmax, std::vector<CircuitNode>& nodes)
       : softmax_(softmax), nodes_(nodes) {}
 
-  // Half of the logits have the error that the probabilities may have.
-  void AddClientSoftmax() {
-    AddWithConstant(Operation::kMultiply, softmax_.operands[0], 0.5);
-    nodes_.back().applies_softmax = true;
-  }
-
   void AddEncryptedSoftmax() {
     if (softmax_.length == 1) {
       AddWithConstant(Operation::kAdd,
@@ -68,19 +62,30 @@ class SoftmaxExpander {
 
 }  // namespace
 
-Circuit ExpandSoftmax(Circuit circuit) {
+std::vector<bool> RemoveFinalSoftmaxes(Circuit& circuit) {
   std::vector<bool> is_read(circuit.nodes.size());
   for (const CircuitNode& node : circuit.nodes) {
     for (const size_t operand : node.operands) is_read[operand] = true;
   }
+  std::vector<bool> is_removed;
+  for (const size_t index : circuit.outputs) {
+    CircuitNode& node = circuit.nodes[index];
+    is_removed.push_back(node.operation == Operation::kSoftmax && !is_read[index] &&
+                         !node.is_complex &&
+                         (circuit.has_client_link || node.length > kMaxEncryptedOutputClassCount));
+    if (!is_removed.back()) continue;
+    node.operation = Operation::kMultiply;
+    node.constants.assign(node.length, 0.5);
+  }
+  return is_removed;
+}
+
+Circuit ExpandSoftmax(Circuit circuit) {
   std::vector<size_t> indices;
   for (CircuitNode& node : std::exchange(circuit.nodes, {})) {
     for (size_t& operand : node.operands) operand = indices[operand];
     if (node.operation != Operation::kSoftmax) {
       circuit.nodes.push_back(std::move(node));
-    } else if ((circuit.has_client_link || node.length > kMaxEncryptedOutputClassCount) &&
-               !is_read[indices.size()] && !node.is_complex) {
-      SoftmaxExpander(node, circuit.nodes).AddClientSoftmax();
     } else {
       SoftmaxExpander(node, circuit.nodes).AddEncryptedSoftmax();
     }

@@ -4,6 +4,8 @@
 #include <numbers>
 #include <set>
 
+#include "compiler/frontend/exact_arithmetic.h"
+
 namespace keylease::compiler {
 namespace {
 
@@ -11,10 +13,8 @@ constexpr double kRelativeRoundingError = 0x1p-50;
 constexpr Interval kUnbounded = {-INFINITY, INFINITY};
 constexpr int kCellCount = 32;
 constexpr uint64_t kWorkPerStep = 40;
-// A difference whose enclosure is at most this many tie tolerances wide counts as one number.
-constexpr double kMaxTieWidth = 1000;
-// A tie's enclosure may miss zero by this many radii, because decimal constants are rounded too.
-constexpr double kMaxTieRadiusCount = 16;
+// Of the operands' magnitude, or of 1. A wider enclosure is that of a range, and not of one number.
+constexpr double kMaxTieRadius = 1e-9;
 
 Interval Add(const Interval& left, const Interval& right) { return RoundOutward(left + right); }
 
@@ -95,13 +95,17 @@ Enclosure EncloseMaximum(const Enclosure& left, const Enclosure& right) {
           left.slope.Join(right.slope)};
 }
 
+// The centers decide a tie, so that uncertainty does not widen the set of ties. An operand that may
+// be zero ties only with another such operand.
 Enclosure EncloseComparison(const Interval& left, const Interval& right, double tie_result) {
   const Interval difference = Add(left, right * -1);
-  const double tolerance = GetTieTolerance(left.GetMagnitude(), right.GetMagnitude());
-  if (difference.minimum > tolerance) return {{1, 1}};
-  if (difference.maximum < -tolerance) return {};
-  if (difference.GetRadius() <= kMaxTieWidth * tolerance &&
-      IsRoundingTie(difference, std::max(left.GetMagnitude(), right.GetMagnitude()))) {
+  const double magnitude = std::max(left.GetMagnitude(), right.GetMagnitude());
+  if (difference.minimum > kMinRelativeSeparation * magnitude) return {{1, 1}};
+  if (difference.maximum < -kMinRelativeSeparation * magnitude) return {};
+  const bool is_tie = left.Contains(0) || right.Contains(0)
+                          ? left.Contains(0) && right.Contains(0)
+                          : std::abs(difference.GetCenter()) <= kRelativeTieTolerance * magnitude;
+  if (is_tie && difference.GetRadius() <= kMaxTieRadius * std::max(magnitude, 1.0)) {
     return {Interval::FromPoint(tie_result)};
   }
   return {{0, 1}, kUnbounded};
@@ -170,11 +174,6 @@ Enclosure EnclosePartition(const UnivariateFunction& function, const Interval& a
 Interval RoundOutward(const Interval& interval) {
   return {interval.minimum * (1 - std::copysign(kRelativeRoundingError, interval.minimum)),
           interval.maximum * (1 + std::copysign(kRelativeRoundingError, interval.maximum))};
-}
-
-bool IsRoundingTie(const Interval& difference, double magnitude) {
-  return std::abs(difference.GetCenter()) <=
-         GetTieTolerance(1, 0) * magnitude + kMaxTieRadiusCount * difference.GetRadius();
 }
 
 Enclosure UnivariateFunction::Enclose(const Interval& argument) const {

@@ -13,9 +13,9 @@ namespace keylease::compiler {
 // Covers the error of an arithmetic operation, and 4 units in the last place of a libm function.
 Interval RoundOutward(const Interval& interval);
 
-// Whether operands of up to `magnitude`, whose difference is within their tie tolerance, may count
-// as equal. That tolerance has an absolute floor, which also covers small operands that differ.
-bool IsRoundingTie(const Interval& difference, double magnitude);
+// Operands that are not exact are refused if they differ by between kRelativeTieTolerance and this
+// fraction of their magnitude, because a rounding error may be what separates them.
+inline constexpr double kMinRelativeSeparation = 1e-12;
 
 // Encloses a function's values and its derivatives, one-sided ones included. The slope is infinite
 // at a jump, and both are infinite where the function may be undefined.

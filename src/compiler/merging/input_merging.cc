@@ -260,6 +260,7 @@ void CopyFinalSteps(v1::Plan& plan) {
       const v1::PlanOutput& source = plan.outputs(index);
       v1::PlanOutput& output = *merged_plan.mutable_outputs(index);
       if (source.has_link()) *output.mutable_link() = source.link();
+      output.set_applies_softmax(source.applies_softmax());
       output.set_is_link_operand(source.is_link_operand());
       *output.mutable_columns() = source.columns();
       *output.mutable_clamp_minimum() = source.clamp_minimum();

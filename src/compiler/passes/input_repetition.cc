@@ -112,8 +112,6 @@ void ShortenInput(const CircuitNode& node, size_t record_period, v1::PlanInput& 
   for (size_t element = 0; element < node.length; ++element) {
     input.add_packing_factors(factors[GetRepeatedIndex(node, record_period, element)]);
   }
-  input.clear_minimum();
-  input.clear_maximum();
   DescribeInputColumns(node, input);
   input.set_period(GetPairPeriod(node));
   input.mutable_compact_format()->set_repetition_count(record_period / input.period());

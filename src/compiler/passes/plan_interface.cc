@@ -134,9 +134,11 @@ void LimitPartWorkspace(uint64_t max_task_bytes, v1::Plan& plan) {
 
 void DescribeInputColumns(const CircuitNode& node, v1::PlanInput& input) {
   DescribeShape(node, input);
-  input.mutable_columns()->Add(node.columns.begin(), node.columns.end());
-  input.mutable_resolution()->Add(node.resolution.begin(), node.resolution.end());
-  input.mutable_shape()->Add(node.shape.begin(), node.shape.end());
+  input.mutable_columns()->Assign(node.columns.begin(), node.columns.end());
+  input.mutable_resolution()->Assign(node.resolution.begin(), node.resolution.end());
+  input.mutable_shape()->Assign(node.shape.begin(), node.shape.end());
+  input.clear_minimum();
+  input.clear_maximum();
   if (node.preprocessing) *input.mutable_preprocessing() = *node.preprocessing;
   for (size_t column = 0; column < node.GetColumnCount(); ++column) {
     const size_t element = node.is_complex ? column / 2 : column;
@@ -148,7 +150,6 @@ void DescribeInputColumns(const CircuitNode& node, v1::PlanInput& input) {
 void DescribeOutputColumns(const CircuitNode& node, v1::PlanOutput& output) {
   DescribeShape(node, output);
   output.set_switch_target(node.target);
-  output.set_applies_softmax(node.applies_softmax);
   if (node.operation != Operation::kInput) output.set_exact_resolution(node.GetResolution(0));
   for (size_t index = 0; index < node.length; ++index) {
     const std::string name = node.length == 1 ? node.name : fmt::format("{}_{}", node.name, index);

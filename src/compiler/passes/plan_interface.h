@@ -11,7 +11,8 @@ namespace keylease::compiler {
 // Of all inputs or all outputs, because a part must fit one message.
 inline constexpr uint64_t kMaxChunkBytes = 120'000'000;
 
-// These set the name, length and columns of a port, and the ranges of an input.
+// These set the name, length and columns of a port, and the ranges of an input. A second call for
+// an input replaces the first one's description.
 void DescribeInputColumns(const CircuitNode& node, v1::PlanInput& input);
 void DescribeOutputColumns(const CircuitNode& node, v1::PlanOutput& output);
 void DescribeOutputError(const OutputError& error, v1::PlanOutput& output);

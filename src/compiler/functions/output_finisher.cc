@@ -1,4 +1,4 @@
-#include "client/records/output_finisher.h"
+#include "compiler/functions/output_finisher.h"
 
 #include <algorithm>
 #include <cmath>
@@ -9,21 +9,17 @@
 #include "compiler/passes/packing.h"
 #include "plan/ports.h"
 
-namespace keylease::client {
+namespace keylease::compiler {
 namespace {
 
-using compiler::Interval;
-using compiler::RoundOutput;
-
 // A value that moves to one of the returned limits ends less than one step of the grid from the
-// exact result, or comes closer to it.
+// exact result, or comes closer to it. A range without a multiple of the grid keeps its limits.
 Interval RoundInward(const v1::PlanOutput& block, const Interval& range) {
   Interval rounded{RoundOutput(block, range.minimum), RoundOutput(block, range.maximum)};
   const double grid = block.rounding_grid();
   if (rounded.minimum < range.minimum) rounded.minimum = RoundOutput(block, rounded.minimum + grid);
   if (rounded.maximum > range.maximum) rounded.maximum = RoundOutput(block, rounded.maximum - grid);
-  if (rounded.minimum <= rounded.maximum) return rounded;
-  return Interval::FromPoint(RoundOutput(block, range.GetCenter()));
+  return rounded.minimum <= rounded.maximum ? rounded : range;
 }
 
 Interval FindLimits(const v1::PlanOutput& output, const v1::PlanOutput& block, int column_index) {
@@ -77,7 +73,7 @@ class OutputFinisher {
   // The operands of its link must be finished.
   void FinishColumns(std::span<double> row) const {
     const std::span<double> columns = row.subspan(first_column_, output_.minimum_size());
-    if (output_.applies_softmax()) compiler::ApplySoftmax(columns);
+    if (output_.applies_softmax()) ApplySoftmax(columns);
     for (int index = 0; index < output_.minimum_size(); ++index) {
       double& value = columns[index];
       if (output_.has_link()) value = ApplyLink(row, index);
@@ -97,12 +93,11 @@ class OutputFinisher {
     if (link.has_median_output()) {
       const auto values =
           row.subspan(first_columns_[link.median_output()], link.median_weights_size());
-      return values[compiler::FindWeightedMedian(values,
-                                                 {link.median_weights().data(), values.size()})];
+      return values[FindWeightedMedian(values, {link.median_weights().data(), values.size()})];
     }
-    double value = compiler::ApplyLinkSteps(
-        link, std::min(std::max(row[first_column_ + index], output_.minimum(index)),
-                       output_.maximum(index)));
+    double value =
+        ApplyLinkSteps(link, std::min(std::max(row[first_column_ + index], output_.minimum(index)),
+                                      output_.maximum(index)));
     for (const uint32_t addend : link.addend_outputs()) value += get_operand(addend);
     if (!link.has_divisor_output()) return value;
     return value / std::max(get_operand(link.divisor_output()), link.min_divisor());
@@ -119,29 +114,28 @@ class OutputFinisher {
 
 }  // namespace
 
-void FinishRows(const v1::Plan& plan, ResultRows& rows) {
+void FinishRows(const v1::Plan& plan, std::vector<double>& rows) {
   std::vector<size_t> first_columns = {0};
   size_t result_column_count = 0;
   for (const v1::PlanOutput& output : plan.outputs()) {
     first_columns.push_back(first_columns.back() + output.minimum_size());
     if (!output.is_link_operand()) result_column_count = first_columns.back();
   }
+  const size_t column_count = first_columns.back();
+  const size_t row_count = rows.size() / column_count;
   // Operands follow the outputs that read them.
   for (int index = plan.outputs_size(); index-- > 0;) {
     const OutputFinisher finisher(plan, index, first_columns);
-    for (size_t row = 0; row < rows.row_count; ++row) {
-      finisher.FinishColumns(
-          std::span(rows.values).subspan(row * rows.column_count, rows.column_count));
+    for (size_t row = 0; row < row_count; ++row) {
+      finisher.FinishColumns(std::span(rows).subspan(row * column_count, column_count));
     }
   }
-  if (result_column_count == rows.column_count) return;
-  for (size_t row = 1; row < rows.row_count; ++row) {
-    const auto begin = rows.values.begin();
-    std::copy_n(begin + row * rows.column_count, result_column_count,
-                begin + row * result_column_count);
+  if (result_column_count == column_count) return;
+  for (size_t row = 1; row < row_count; ++row) {
+    std::copy_n(rows.begin() + row * column_count, result_column_count,
+                rows.begin() + row * result_column_count);
   }
-  rows.column_count = result_column_count;
-  rows.values.resize(rows.row_count * rows.column_count);
+  rows.resize(row_count * result_column_count);
 }
 
-}  // namespace keylease::client
+}  // namespace keylease::compiler

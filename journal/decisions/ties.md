@@ -1,0 +1,31 @@
+# What a tie is
+
+**Problem.** Three definitions disagreed ([F2 and F3](../bugs/compiler/small-thresholds-taken-for-ties.md), [F4](../bugs/compiler/tree-threshold-past-multiple.md)). The manual said a relative 1e-12, the
+reference added an absolute floor, and the compiler added its own uncertainty. Some tolerance seemed necessary, because 3 × 0.1 exceeds 0.3 in doubles, and 0.1 + 0.2 − 0.3 is not 0.
+
+| Option | Outcome |
+|---|---|
+| Remove the floor, keep a relative 1e-12 | Rejected by reasoning. `age > nextafter(65, 0)` stays wrong, and the tie of `0.1a + 0.2b - 0.3c > 0` is lost |
+| Refuse wherever the compiler's uncertainty exceeds the tolerance | Rejected by reasoning. It refuses `x > 100` on a range of 1e9, and most ratios, which are right today |
+| Rational arithmetic | Needs a library of big numbers, because an epsilon in a sum overflows 128-bit fractions |
+| **Read each number as the decimal or simple fraction that it stands for, and compute with 113 bits** | Chosen. Rounding errors are then 2^-27 of the distance between doubles or less, even after a cancellation |
+
+**The definition.** A double with up to 12 digits is that decimal, and one that equals a fraction with parts up to 100,000 is that fraction. Any other is *rounded*. Fifteen digits would not do: about one
+computed double in twenty prints that short. Sums, products, quotients, kinks and statistics of multiples and unrounded numbers are *exact*, and tie only if they round to the same double. Other operands tie
+within a relative 1e-14, and their terms cancel within it.
+
+**A wrong first version.** It compared every exact operand with the threshold's double. That breaks `x * 0.1 >= 3 * 0.1` at 3, and `creatinine / 88.4 >= 150 / 88.4` can go the same way: the threshold carries the rounding
+error that the operand has in NumPy, so NumPy and 0.5.0 both see a tie. A rounded threshold or addend is therefore compared without a tolerance only with a value that doubles compute without an error: an input, or sums and
+products of multiples of 2^-10. `Exactness` tracks this per element, and does not depend on the record.
+
+**In the compiler.** `AlignThresholds` derives an offset and a step for each exact value. If the step is at least 2^-36 of the terms' magnitude, a threshold at or near a point moves half-way between two points. Other
+thresholds stay, so their plans do not change. The remaining comparisons, of quotients and functions, keep the analysis in doubles, with three outcomes:
+
+| The nearest point is | Result |
+|---|---|
+| Within 1e-14, and the difference's constant term is not lost in the uncertainty | A tie |
+| Further than 1e-12 plus the uncertainty | Distinct |
+| Between | Refused. 0.5.0 took it for a tie, so the refusal also finds its affected plans |
+
+**What remains.** Where the threshold and the constant term are both 0, there is no scale, and a point within the uncertainty is a tie. An offset that is hidden in a matrix's bias or inside a function can be lost there.
+The [comparison with the written circuit](plan-comparison.md) then refuses the plan if its samples reach that point, which is not certain for a threshold on several columns.

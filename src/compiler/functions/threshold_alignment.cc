@@ -1,0 +1,279 @@
+#include "compiler/functions/threshold_alignment.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/identifiers.h"
+#include "compiler/analysis/chebyshev.h"
+#include "compiler/frontend/exact_arithmetic.h"
+#include "compiler/frontend/tree_ensemble.h"
+
+namespace keylease::compiler {
+namespace {
+
+// Of the magnitude of the terms. The later analyses separate values that are this far apart.
+constexpr double kMinRelativeStep = 0x1p-36;
+// Of the larger number. Euclid's algorithm amplifies rounding errors by up to 1 / kMinRelativeStep.
+constexpr double kRelativeRemainderError = 0x1p-66;
+// Exceeds the absolute and the relative tie tolerance of releases up to 0.5.0.
+constexpr double kFormerTieTolerance = 2e-12;
+
+// `value` minus the nearest multiple of `step`. Zero if it is one.
+Quad GetRemainder(Quad value, Quad step) {
+  if (step == 0) return value;
+  const Quad remainder = value - step * std::round(static_cast<double>(value / step));
+  return GetAbsolute(remainder) <= kRelativeQuadError * GetAbsolute(value) ? 0 : remainder;
+}
+
+// The greatest common divisor, or a positive number below kMinRelativeStep times the larger one.
+Quad FindCommonDivisor(Quad first, Quad second) {
+  first = GetAbsolute(first);
+  second = GetAbsolute(second);
+  const Quad larger = std::max(first, second);
+  if (first == 0 || second == 0 || first == second) return larger;
+  Quad divisor = std::min(first, second);
+  for (Quad dividend = larger; divisor >= kMinRelativeStep * larger;) {
+    const Quad remainder = GetAbsolute(GetRemainder(dividend, divisor));
+    if (remainder <= kRelativeRemainderError * larger) {
+      return larger / std::round(static_cast<double>(larger / divisor));
+    }
+    dividend = std::exchange(divisor, remainder);
+  }
+  return divisor;
+}
+
+// In exact arithmetic, each value is `offset` plus a multiple of `step`.
+struct ExactLattice {
+  static ExactLattice Create(const Exactness& exactness, Quad offset, Quad step, double magnitude) {
+    if (!exactness.is_exact || !(magnitude <= kMaxNumber) ||
+        (step > 0 && step < kMinRelativeStep * magnitude)) {
+      return {};
+    }
+    return {exactness, GetRemainder(offset, step), step,
+            std::max(magnitude, static_cast<double>(step))};
+  }
+  static ExactLattice FromStep(const WrittenNumber& step, double magnitude) {
+    return Create(Exactness::FromStep(step), 0, step.value, magnitude);
+  }
+  static ExactLattice FromPoint(const Exactness& exactness, Quad point) {
+    return Create(exactness, point, 0, static_cast<double>(GetAbsolute(point)));
+  }
+  static ExactLattice FromAddend(const WrittenNumber& number) {
+    return FromPoint(Exactness::FromAddend(number), number.value);
+  }
+  static ExactLattice FromFactor(const WrittenNumber& number) {
+    return FromPoint(Exactness::FromFactor(number), number.value);
+  }
+
+  bool IsKnown() const { return exactness.is_exact; }
+  ExactLattice operator-() const { return {exactness, -offset, step, magnitude}; }
+  ExactLattice operator+(const ExactLattice& other) const {
+    if (!IsKnown() || !other.IsKnown()) return {};
+    const Quad divisor = FindCommonDivisor(step, other.step);
+    const ExactLattice left =
+        Create(exactness + other.exactness, offset, divisor, magnitude + other.magnitude);
+    if (!left.IsKnown()) return {};
+    const Quad right_offset = GetRemainder(other.offset, divisor);
+    const Quad sum = GetRemainder(left.offset + right_offset, divisor);
+    const bool is_zero = left.offset != 0 && right_offset != 0 &&
+                         GetAbsolute(sum) <= kRelativeQuadError * left.magnitude;
+    return Create(left.exactness, is_zero ? 0 : sum, divisor, left.magnitude);
+  }
+  ExactLattice operator*(const ExactLattice& other) const {
+    if (!IsKnown() || !other.IsKnown()) return {};
+    const Quad cross_step = FindCommonDivisor(offset * other.step, other.offset * step);
+    return Create(exactness * other.exactness, offset * other.offset,
+                  FindCommonDivisor(step * other.step, cross_step), magnitude * other.magnitude);
+  }
+  ExactLattice Invert() const {
+    return step == 0 && offset != 0 ? FromPoint(exactness.Invert(), 1 / offset) : ExactLattice();
+  }
+  // Has the values of both.
+  ExactLattice SelectMaximum(const ExactLattice& other) const {
+    const ExactLattice difference = *this + -other;
+    if (!difference.IsKnown()) return {};
+    return Create(exactness.Join(other.exactness), offset,
+                  FindCommonDivisor(difference.step, difference.offset),
+                  std::max(magnitude, other.magnitude));
+  }
+
+  // Not exact if the lattice is unknown.
+  Exactness exactness;
+  Quad offset = 0;
+  Quad step = 0;
+  // Bounds the sum of the magnitudes of a value's terms.
+  double magnitude = 0;
+};
+
+// The two consecutive points of a lattice that a comparison separates.
+struct Neighbors {
+  // Those of `value > threshold`, or of `value >= threshold` with `is_tie_above`. A point ties if
+  // its double is within `tie_tolerance`. `threshold` is less than 2^51 steps from `offset`.
+  static Neighbors Find(Quad offset, Quad step, double threshold, double tie_tolerance,
+                        bool is_tie_above) {
+    const double index = std::round(static_cast<double>((threshold - offset) / step));
+    const auto nearest = static_cast<double>(offset + index * step);
+    const bool is_tie = std::abs(nearest - threshold) <= tie_tolerance;
+    const bool is_above = is_tie ? is_tie_above : nearest > threshold;
+    const double lower_index = is_above ? index - 1 : index;
+    return {lower_index,
+            {static_cast<double>(offset + lower_index * step),
+             static_cast<double>(offset + (lower_index + 1) * step)},
+            is_tie ? 0 : std::abs(nearest - threshold)};
+  }
+
+  double lower_index = 0;
+  Interval points;
+  // From the threshold to the nearer point. Zero for a tie.
+  double distance = 0;
+};
+
+class ThresholdAligner {
+ public:
+  explicit ThresholdAligner(const Circuit& circuit)
+      : circuit_(circuit), result_{circuit}, lattices_(circuit.nodes.size()) {}
+
+  absl::StatusOr<AlignedCircuit> Run() && {
+    const std::vector<bool> is_compared = ListComparedNodes(circuit_);
+    std::vector<CircuitNode>& nodes = result_.circuit.nodes;
+    std::vector<size_t> indices;
+    for (CircuitNode& node : std::exchange(nodes, {})) {
+      const size_t index = indices.size();
+      for (size_t& operand : node.operands) operand = indices[operand];
+      if (is_compared[index]) {
+        lattices_[index] = ComputeLattices(circuit_.nodes[index]);
+        if (node.trees) AlignTrees(nodes[node.operands[0]], node);
+        if (IsComparison(node)) KL_RETURN_IF_ERROR(AlignComparison(circuit_.nodes[index], node));
+      }
+      indices.push_back(nodes.size());
+      nodes.push_back(std::move(node));
+    }
+    for (size_t& output : result_.circuit.outputs) output = indices[output];
+    return std::move(result_);
+  }
+
+ private:
+  std::vector<ExactLattice> ComputeLattices(const CircuitNode& node) {
+    const auto is_tiny = [](double number) {
+      return number != 0 && std::abs(number) <= kFormerTieTolerance;
+    };
+    result_.has_near_tie |= !node.trees && std::ranges::any_of(node.constants, is_tiny);
+    const WrittenNode numbers(circuit_, node);
+    if (numbers.is_arithmetic) return ComputeArithmetic(node, numbers, lattices_);
+    std::vector<ExactLattice> lattices(node.length);
+    const auto max_count = static_cast<double>(circuit_.max_records);
+    for (size_t element = 0; element < node.length; ++element) {
+      ExactLattice& lattice = lattices[element];
+      if (node.operation == Operation::kInput) {
+        if (node.GetResolution(element) == 0) continue;
+        lattice = ExactLattice::FromStep(numbers.resolutions[element],
+                                         std::max(-node.minimum[element], node.maximum[element]));
+      } else if (IsComparison(node) || node.operation == Operation::kCountRecords) {
+        lattice = ExactLattice::FromStep({1}, IsComparison(node) ? 1 : max_count);
+      } else if (node.operation == Operation::kSumRecords) {
+        lattice = lattices_[node.operands[0]][element] * ExactLattice::FromStep({1}, max_count);
+      }
+    }
+    return lattices;
+  }
+
+  // Every threshold moves, because the client compares a rounded multiple with it. Thresholds that
+  // separate the same values then become equal.
+  void AlignTrees(const CircuitNode& input, CircuitNode& node) {
+    if (input.resolution.empty()) return;
+    const WrittenNode numbers(circuit_, input);
+    auto ensemble = std::make_shared<TreeEnsemble>(*node.trees);
+    for (DecisionTree& tree : ensemble->trees) {
+      for (TreeNode& split : tree.nodes) {
+        const double resolution = input.GetResolution(split.feature_index);
+        for (double& threshold : split.thresholds) {
+          if (!(std::abs(threshold) < 0x1p51 * resolution)) continue;
+          const Neighbors neighbors = Neighbors::Find(
+              0, numbers.resolutions[split.feature_index].value, threshold, 0, false);
+          result_.has_near_tie |= neighbors.points.maximum - threshold <=
+                                  kFormerTieTolerance * std::max(1.0, std::abs(threshold));
+          threshold = (neighbors.lower_index + 0.5) * resolution;
+        }
+      }
+    }
+    node.trees = std::move(ensemble);
+  }
+
+  // No value unless the element's difference has a lattice that the later analyses resolve.
+  absl::StatusOr<std::optional<Neighbors>> FindNeighbors(const CircuitNode& source, size_t element,
+                                                         double& magnitude) {
+    ExactLattice lattice = lattices_[source.operands[0]][element];
+    double threshold = 0;
+    double tie_tolerance = 0;
+    if (source.operands.size() == 1) {
+      threshold = source.constants[element];
+      if (!(lattice.exactness + Exactness::FromAddend(ReadWrittenNumber(threshold))).is_exact) {
+        tie_tolerance = kRelativeTieTolerance * std::abs(threshold);
+      }
+    } else {
+      lattice = lattice + -lattices_[source.operands[1]][element];
+    }
+    magnitude = lattice.magnitude + std::abs(threshold);
+    if (lattice.step == 0) lattice.step = magnitude == 0 ? 1 : magnitude;
+    if (!lattice.IsKnown() || lattice.step < kMinRelativeStep * magnitude) return std::nullopt;
+    const Neighbors neighbors =
+        Neighbors::Find(lattice.offset, lattice.step, threshold, tie_tolerance,
+                        source.operation == Operation::kGreaterEqual);
+    const double distance =
+        neighbors.distance > 0 ? neighbors.distance : static_cast<double>(lattice.step);
+    result_.has_near_tie |= distance <= kFormerTieTolerance * std::max(1.0, magnitude);
+    if (source.operands.size() == 1 || distance > 0x1p-52 * magnitude) return neighbors;
+    return MakeCircuitError(
+        "circuit {}: node {}: its operands may differ by only {:.3g}, which doubles of their "
+        "magnitude cannot "
+        "hold; remove that offset, or use one that is half of the inputs' \"resolution\"",
+        QuoteText(circuit_.name), QuoteText(source.name), distance);
+  }
+
+  // `node` is the copy of `source` in the result.
+  absl::Status AlignComparison(const CircuitNode& source, CircuitNode& node) {
+    std::vector<double> thresholds = source.constants;
+    thresholds.resize(source.length);
+    const bool is_uniform = IsUniform(thresholds);
+    // The thresholds that suit every element.
+    Interval common{-INFINITY, INFINITY};
+    double max_magnitude = 0;
+    bool is_near_value = false;
+    for (size_t element = 0; element < source.length; ++element) {
+      double magnitude = 0;
+      KL_ASSIGN_OR_RETURN(const std::optional<Neighbors> neighbors,
+                          FindNeighbors(source, element, magnitude));
+      const Interval points =
+          neighbors ? neighbors->points : Interval::FromPoint(thresholds[element]);
+      is_near_value |= neighbors && neighbors->distance <= kMinRelativeStep * magnitude;
+      common = {std::max(common.minimum, points.minimum), std::min(common.maximum, points.maximum)};
+      max_magnitude = std::max(max_magnitude, magnitude);
+      thresholds[element] = points.GetCenter();
+    }
+    if (!is_near_value) return absl::OkStatus();
+    // The elements then share one function without being shifted.
+    if (is_uniform && common.GetRadius() > kMinRelativeStep * max_magnitude) {
+      thresholds.assign(source.length, common.GetCenter());
+    }
+    if (node.operands.size() == 2) {
+      result_.circuit.nodes.emplace_back(node).operation = Operation::kSubtract;
+      node.operands = {result_.circuit.nodes.size() - 1};
+    }
+    node.constants = std::move(thresholds);
+    return absl::OkStatus();
+  }
+
+  const Circuit& circuit_;
+  AlignedCircuit result_;
+  // Per node of `circuit_` on which a comparison depends, and per element.
+  std::vector<std::vector<ExactLattice>> lattices_;
+};
+
+}  // namespace
+
+absl::StatusOr<AlignedCircuit> AlignThresholds(const Circuit& circuit) {
+  return ThresholdAligner(circuit).Run();
+}
+
+}  // namespace keylease::compiler

@@ -1,0 +1,23 @@
+// Decides in exact arithmetic on which side of a threshold each possible value lies.
+//
+// The later analyses compute in doubles, and cannot tell a tie from a value beside it. So a
+// threshold at or near a possible value moves half-way between the two values that it separates.
+#pragma once
+
+#include "absl/status/statusor.h"
+#include "compiler/frontend/circuit.h"
+
+namespace keylease::compiler {
+
+struct AlignedCircuit {
+  // Has the same name, digest, inputs, outputs and function.
+  Circuit circuit;
+  // Whether a threshold may be so close to a value from which it differs that releases up to 0.5.0
+  // took them for equal.
+  bool has_near_tie = false;
+};
+
+// Returns INVALID_CIRCUIT if the order of two operands depends on their rounding to doubles.
+absl::StatusOr<AlignedCircuit> AlignThresholds(const Circuit& circuit);
+
+}  // namespace keylease::compiler

@@ -7,6 +7,7 @@ namespace keylease::bench {
 namespace {
 
 constexpr double kStatusCallsPerSecond = 100;
+constexpr double kFirstSampleLeadSeconds = 4;
 // The pool's snapshot visits every resident key on the coordinator's event loop.
 constexpr size_t kMaxSnapshotNodeCount = 100;
 
@@ -17,22 +18,27 @@ double GetDriverCpuSeconds() { return static_cast<double>(std::clock()) / CLOCKS
 ClusterMonitor::ClusterMonitor(const deployment::ClusterClient& cluster, bool is_driver_only)
     : cluster_(cluster),
       is_driver_only_(is_driver_only),
-      initial_driver_cpu_seconds_(GetDriverCpuSeconds()) {
-  TakeSample(0, /*includes_shard=*/true);
-}
+      initial_driver_cpu_seconds_(GetDriverCpuSeconds()) {}
 
 void ClusterMonitor::Start(const RunClock& clock, double measurement_start_s) {
-  thread_ = std::jthread([this, clock, measurement_start_s](const std::stop_token& stop) {
-    const size_t node_count = cluster_.GetDirectory().GetNodes().size();
-    const double interval_s = std::max(1.0, node_count / kStatusCallsPerSecond);
-    for (double time_s = 0;;) {
-      const double next_s = std::max(time_s + interval_s, clock.GetSeconds());
-      const bool is_start = time_s < measurement_start_s && next_s >= measurement_start_s;
-      time_s = is_start ? measurement_start_s : next_s;
-      if (!clock.SleepUntil(time_s, stop)) return;
-      TakeSample(time_s, is_start || node_count <= kMaxSnapshotNodeCount);
-    }
-  });
+  const std::lock_guard lock(mutex_);
+  const bool needs_first_sample = samples_.empty();
+  thread_ = std::jthread(
+      [this, clock, measurement_start_s, needs_first_sample](const std::stop_token& stop) {
+        const size_t node_count = cluster_.GetDirectory().GetNodes().size();
+        const double interval_s = std::max(1.0, node_count / kStatusCallsPerSecond);
+        if (needs_first_sample) {
+          if (!clock.SleepUntil(-kFirstSampleLeadSeconds - interval_s, stop)) return;
+          TakeFirstSample();
+        }
+        for (double time_s = 0;;) {
+          const double next_s = std::max(time_s + interval_s, clock.GetSeconds());
+          const bool is_start = time_s < measurement_start_s && next_s >= measurement_start_s;
+          time_s = is_start ? measurement_start_s : next_s;
+          if (!clock.SleepUntil(time_s, stop)) return;
+          TakeSample(time_s, is_start || node_count <= kMaxSnapshotNodeCount);
+        }
+      });
 }
 
 std::vector<ClusterSample> ClusterMonitor::Stop(const RunClock& clock) {

@@ -17,10 +17,13 @@ namespace keylease::bench {
 // Thread-safe.
 class ClusterMonitor {
  public:
-  // Takes the sample of time zero. `cluster` must outlive the monitor. With `is_driver_only` it is
+  // `cluster` must outlive the monitor. With `is_driver_only` it is
   // never called, and a sample has only this process's CPU time.
   ClusterMonitor(const deployment::ClusterClient& cluster, bool is_driver_only);
 
+  // Takes the sample of time zero. Without this call, Start does so in the background, shortly
+  // before that time.
+  void TakeFirstSample() { TakeSample(0, /*includes_shard=*/true); }
   // Samples about once a second, or less often in a large cluster, and at `measurement_start_s`.
   // In a large cluster, only that sample, the first and the last have the coordinator's figures.
   void Start(const RunClock& clock, double measurement_start_s);

@@ -20,7 +20,7 @@ constexpr double kDispatchIntervalSeconds = 0.002;
 constexpr double kJobsPerDispatcherSecond = 2500;
 constexpr size_t kMaxDispatcherCount = 8;
 constexpr double kSupervisionIntervalSeconds = 0.1;
-constexpr double kFirstSampleLeadSeconds = 5;
+constexpr double kLastRefreshLeadSeconds = 5;
 constexpr double kConnectionRefreshSeconds = 20;
 constexpr double kIdleTimeoutSeconds = 30;
 constexpr double kMinStallTimeoutSeconds = 60;
@@ -38,7 +38,6 @@ class LoadRun {
   absl::StatusOr<RunRecord> Run() {
     KL_RETURN_IF_ERROR(tracker_.Connect());
     KL_RETURN_IF_ERROR(StartClock());
-    monitor_->Start(clock_, options_.target.start_s);
     std::vector<std::jthread> dispatchers;
     dispatchers.reserve(dispatcher_count_);
     for (size_t index = 0; index < dispatcher_count_; ++index) {
@@ -63,14 +62,24 @@ class LoadRun {
   }
 
  private:
-  // Takes the first sample shortly before the start.
+  // Nothing that calls the nodes may follow the wait for the start time, since it could outlast it.
   absl::Status StartClock() {
-    const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
-    if (options_.start_unix_s > 0) clock_ = RunClock(options_.start_unix_s - now.count());
-    // Connecting to 1,000 nodes takes longer than the first sample's lead.
-    if (options_.start_unix_s > 0 && options_.shard.index == 0)
-      cluster_.GetClient().GetNodeReports();
-    for (RunClock idle_clock; clock_.GetSeconds() < -kFirstSampleLeadSeconds;) {
+    monitor_.emplace(cluster_.GetClient(), /*is_driver_only=*/options_.shard.index > 0);
+    if (options_.start_unix_s == 0) {
+      monitor_->TakeFirstSample();
+      clock_ = RunClock();
+    } else {
+      const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
+      clock_ = RunClock(options_.start_unix_s - now.count());
+      if (clock_.GetSeconds() > 0) {
+        return MakeError(ErrorCode::kDeadlineExceeded,
+                         fmt::format("the set-up ended {:.1f} s after the start time; give a later "
+                                     "--start-at to every shard",
+                                     clock_.GetSeconds()));
+      }
+    }
+    monitor_->Start(clock_, options_.target.start_s);
+    for (RunClock idle_clock; clock_.GetSeconds() < -kLastRefreshLeadSeconds;) {
       // Otherwise all tenants would connect again at the start.
       if (idle_clock.GetSeconds() > kConnectionRefreshSeconds) {
         KL_RETURN_IF_ERROR(tracker_.RefreshConnections());
@@ -78,15 +87,6 @@ class LoadRun {
       }
       KL_RETURN_IF_ERROR(options_.progress("Waiting for the start time", 0, 0));
       RunClock().SleepUntil(kSupervisionIntervalSeconds);
-    }
-    monitor_.emplace(cluster_.GetClient(), /*is_driver_only=*/options_.shard.index > 0);
-    if (options_.start_unix_s == 0) {
-      clock_ = RunClock();
-    } else if (clock_.GetSeconds() > 0) {
-      return MakeError(ErrorCode::kDeadlineExceeded,
-                       fmt::format("the set-up ended {:.1f} s after the start time; give a later "
-                                   "--start-at to every shard",
-                                   clock_.GetSeconds()));
     }
     return absl::OkStatus();
   }

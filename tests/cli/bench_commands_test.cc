@@ -1,5 +1,7 @@
+#include <csignal>
 #include <ctime>
 #include <future>
+#include <thread>
 
 #include "tests/cli/command_runner.h"
 #include "tests/support/test_cluster.h"
@@ -54,6 +56,26 @@ TEST_F(CommandTest, BenchMergesTheShardsOfOneArrivalStream) {
   EXPECT_EQ(merged["events"].size(), 1);
   ExpectFailure("bench merge first", "INVALID_ARGUMENT", "shard 1/2 is missing");
   ExpectFailure(command + " --start-at 1", "DEADLINE_EXCEEDED", "later --start-at");
+}
+
+// A sample of the nodes then takes longer than the time that remains after the wait.
+TEST_F(CommandTest, BenchKeepsItsStartTimeWhileNodesRespondSlowly) {
+  const test::TestCluster cluster;
+  const std::string command =
+      kSmallRun + ("--cluster " + cluster.GetDirectory().GetPath().string());
+  ExpectAllVerified(RunJson(command));
+  const std::time_t start_time = std::time(nullptr) + 25;
+  auto report = std::async(std::launch::async, [&] {
+    return RunJson(fmt::format("{} --start-at {}", command, start_time));
+  });
+  std::this_thread::sleep_until(std::chrono::system_clock::from_time_t(start_time - 6));
+  const std::string leader = cluster.WaitForLeader(Role::kCoordinator);
+  ASSERT_TRUE(cluster.GetProcesses().SignalNode(leader, SIGSTOP).ok());
+  std::this_thread::sleep_until(std::chrono::system_clock::from_time_t(start_time + 1));
+  ASSERT_TRUE(cluster.GetProcesses().SignalNode(leader, SIGCONT).ok());
+  const nlohmann::json result = report.get();
+  EXPECT_GT(result["submitted_count"], 0);
+  EXPECT_EQ(result["verified_count"], result["submitted_count"]) << result["errors"];
 }
 
 TEST_F(CommandTest, BenchRegeneratesKeysWithUploadedJobsInFlight) {

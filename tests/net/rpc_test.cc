@@ -180,6 +180,18 @@ TEST_F(RpcTest, NamesAnInvalidTlsFile) {
   }
 }
 
+TEST_F(RpcTest, KeepsItsCredentialsWhileTheirFileIsEmptyAndThenUsesTheNewOnes) {
+  const v1::TlsFiles files = authority_.IssueFiles(Role::kOperator, "first");
+  const TlsContext tls = TlsContext::Load(files).value();
+  const auto get_name = [&] { return Call(tls, Role::kStore).value_or(v1::TenantRecord()).name(); };
+  std::filesystem::resize_file(files.identity(), 0);
+  // The files are read every 5 s.
+  EXPECT_FALSE(test::WaitUntil([&] { return get_name() != "first"; }, std::chrono::seconds(7)));
+  std::filesystem::rename(authority_.IssueFiles(Role::kOperator, "second").identity(),
+                          files.identity());
+  EXPECT_TRUE(test::WaitUntil([&] { return get_name() == "second"; }));
+}
+
 TEST_F(RpcTest, RefusesACertificateOfAnotherAuthority) {
   const test::TestAuthority other_authority;
   v1::TlsFiles files = authority_.IssueFiles(Role::kOperator, "root");

@@ -8,10 +8,12 @@
 #include <grpcpp/security/tls_certificate_verifier.h>
 #include <grpcpp/security/tls_credentials_options.h>
 #include <openssl/crypto.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
 #include <mutex>
+#include <set>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/strings/ascii.h"
@@ -21,6 +23,7 @@
 #include "base/status.h"
 #include "net/credential_monitor.h"
 #include "net/grpc/channel_sockets.h"
+#include "net/grpc/validated_tls_files.h"
 #include "net/pki.h"
 #include "runtime/asio/tls_session.h"
 #include "runtime/revoked_certificates.h"
@@ -28,7 +31,8 @@
 namespace keylease {
 namespace {
 
-constexpr unsigned kCertificateReloadSeconds = 5;
+// With the second that MirrorTlsFiles takes, this is the interval of TlsCredentials.
+constexpr unsigned kCertificateReloadSeconds = 4;
 constexpr int kKeepaliveIntervalMs = 10'000;
 // gRPC never updates a TLS key. A new connection gets a new key, well within the limit of 2^24.5
 // records for AES-GCM, and presents a certificate that was renewed in the meantime.
@@ -38,8 +42,13 @@ class ServerVerifier final : public grpc::experimental::ExternalCertificateVerif
  public:
   using Request = grpc::experimental::TlsCustomVerificationCheckRequest;
 
-  ServerVerifier(Endpoint expected, v1::TlsFiles files)
-      : expected_(std::move(expected)), files_(std::move(files)) {}
+  // gRPC destroys a channel's verifier together with its reference to the provider, which reads
+  // `watched_files`.
+  ServerVerifier(Endpoint expected, v1::TlsFiles files,
+                 std::shared_ptr<const v1::TlsFiles> watched_files)
+      : expected_(std::move(expected)),
+        files_(std::move(files)),
+        watched_files_(std::move(watched_files)) {}
 
   // gRPC has verified the certificate chain. Returns true, because the check is synchronous.
   bool Verify(Request* request, std::function<void(grpc::Status)> /*callback*/,
@@ -62,6 +71,7 @@ class ServerVerifier final : public grpc::experimental::ExternalCertificateVerif
 
   const Endpoint expected_;
   const v1::TlsFiles files_;
+  const std::shared_ptr<const v1::TlsFiles> watched_files_;
 };
 
 struct ClientCertificate {
@@ -117,6 +127,13 @@ void RetainCallbackQueue() {
                         [](const grpc::Status& /*status*/) {});
 }
 
+void RetainUntilExit(std::shared_ptr<const v1::TlsFiles> files) {
+  static std::mutex mutex;
+  static auto& retained = *new std::set<std::shared_ptr<const v1::TlsFiles>>;
+  const std::lock_guard lock(mutex);
+  retained.insert(std::move(files));
+}
+
 // gRPC's threads outlive main, and may still be in a handshake or closing a channel. By default
 // OpenSSL frees its state under them at exit. Only its first initialization can prevent that.
 [[gnu::constructor]] void DisableOpenSslCleanup() {
@@ -169,11 +186,16 @@ std::string ConfigureProxy(std::string_view url, const std::string& server_addre
 absl::StatusOr<TlsContext> TlsContext::Load(const v1::TlsFiles& files) {
   static std::once_flag initialization;
   std::call_once(initialization, InitializeGrpc);
-  // gRPC aborts at an empty file, and fails every handshake after another invalid one.
   TlsContext context;
   KL_ASSIGN_OR_RETURN(context.frame_credentials_, TlsCredentials::Load(files));
+  // Without /proc, the copies have no paths.
+  context.watched_files_ = std::make_shared<const v1::TlsFiles>(files);
+  if (access("/proc/self/fd", F_OK) == 0) {
+    KL_ASSIGN_OR_RETURN(context.watched_files_, MirrorTlsFiles(files));
+  }
+  const v1::TlsFiles& paths = *context.watched_files_;
   const auto provider = std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(
-      files.identity(), files.identity(), files.authority_certificate(), kCertificateReloadSeconds);
+      paths.identity(), paths.identity(), paths.authority_certificate(), kCertificateReloadSeconds);
 
   grpc::experimental::TlsServerCredentialsOptions server_options(provider);
   UseProvider(server_options, provider);
@@ -188,8 +210,8 @@ std::shared_ptr<grpc::Channel> TlsContext::CreateChannel(
     const Endpoint& server, const ChannelOptions& channel_options) const {
   grpc::experimental::TlsChannelCredentialsOptions options;
   UseProvider(options, provider_);
-  options.set_certificate_verifier(
-      ServerVerifier::Create<ServerVerifier>(server, frame_credentials_->GetFiles()));
+  options.set_certificate_verifier(ServerVerifier::Create<ServerVerifier>(
+      server, frame_credentials_->GetFiles(), watched_files_));
   // The check per call would compare the address with the certificate's host names.
   options.set_check_call_host(false);
 
@@ -209,7 +231,8 @@ std::shared_ptr<grpc::Channel> TlsContext::CreateChannel(
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
   // Despite its name, this is the timeout of one connection attempt.
-  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 5000);
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS,
+                   static_cast<int>(std::chrono::milliseconds(kConnectionAttemptTimeout).count()));
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS,
                    static_cast<int>(channel_options.keepalive_timeout.count()));
@@ -221,6 +244,8 @@ std::shared_ptr<grpc::Channel> TlsContext::CreateChannel(
 absl::StatusOr<std::unique_ptr<grpc::Server>> TlsContext::StartServer(
     const std::string& address, const std::vector<grpc::Service*>& services,
     const ServerOptions& options) const {
+  // A server may outlive this object, and a process starts only one.
+  RetainUntilExit(watched_files_);
   grpc::ServerBuilder builder;
   int port = 0;
   if (options.acceptor == nullptr) {

@@ -30,6 +30,8 @@ inline constexpr int kMaxConcurrentCallCount = 2048;
 inline constexpr std::chrono::milliseconds kDefaultKeepaliveTimeout{10'000};
 inline constexpr std::chrono::milliseconds kTenantKeepaliveTimeout = std::chrono::minutes(10);
 
+inline constexpr std::chrono::seconds kConnectionAttemptTimeout{5};
+
 using ConnectionAcceptor = grpc::experimental::ExternalConnectionAcceptor;
 
 class ChannelSockets;
@@ -55,7 +57,8 @@ struct ServerOptions {
 };
 
 // One process's certificate and the authority that it trusts. The files are read again every few
-// seconds, so new connections use a renewed certificate. Thread-safe and cheap to copy.
+// seconds, so new connections use a renewed certificate. Invalid files leave the previous
+// credentials in use. Thread-safe and cheap to copy.
 class TlsContext {
  public:
   static absl::StatusOr<TlsContext> Load(const v1::TlsFiles& files);
@@ -75,6 +78,8 @@ class TlsContext {
 
  private:
   std::shared_ptr<TlsCredentials> frame_credentials_;
+  // What `provider_` reads.
+  std::shared_ptr<const v1::TlsFiles> watched_files_;
   std::shared_ptr<grpc::experimental::CertificateProviderInterface> provider_;
   std::shared_ptr<grpc::ServerCredentials> server_credentials_;
 };

@@ -139,30 +139,36 @@ Task<void> Coordinator::AcceptLink(net::Connection connection) {
   co_return;
 }
 
-net::Message Coordinator::AnswerHeartbeat(const Identity& peer, net::Message message) {
+Task<net::Message> Coordinator::AnswerHeartbeat(const Identity& peer, net::Message message) {
   v1::HeartbeatResponse response;
   if (term_ != nullptr) {
     response.set_total_loop_lag_us(term_->GetLoopMonitor().GetTotalLag() /
                                    std::chrono::microseconds(1));
   }
   if (message.header == net::kEchoHeader) {
-    return {.header = response.SerializeAsString(), .payload = std::move(message.payload)};
+    co_return net::Message{response.SerializeAsString(), std::move(message.payload)};
   }
   v1::Heartbeat heartbeat;
   const std::string_view bytes = message.payload.GetView();
   if (heartbeat.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    const bool awaits_leader = heartbeat.awaits_leader();
     response.set_requests_echo(monitor_.GetPeers().RecordHeartbeat(
         peer, std::move(heartbeat),
         {.is_leader = term_ != nullptr,
          .is_congested = link_probe_.IsCongested(),
          .is_overloaded = term_ != nullptr && term_->GetLoopMonitor().IsOverloaded()}));
+    if (awaits_leader && term_ == nullptr) {
+      co_await WhenAny(runtime_, term_started_.Wait(), runtime_.Sleep(net::kHeartbeatInterval));
+    }
   }
-  return {.header = response.SerializeAsString()};
+  response.set_is_standby(term_ == nullptr);
+  response.set_worker_count(monitor_.GetPeers().GetWorkerCount());
+  co_return net::Message{response.SerializeAsString()};
 }
 
 Task<net::Message> Coordinator::ServeShardRequest(const Identity& peer, net::Message message) {
   if (message.header == net::kHeartbeatHeader || message.header == net::kEchoHeader) {
-    co_return AnswerHeartbeat(peer, std::move(message));
+    co_return co_await AnswerHeartbeat(peer, std::move(message));
   }
   v1::ShardRequest request;
   const std::string_view bytes = message.payload.GetView();
@@ -301,6 +307,7 @@ Task<absl::Status> Coordinator::RunTerm() {
        std::bind_front(&Coordinator::HandleGenerationLogFailure, this), ledger_.get(), link_probe_},
       std::move(records));
   term_ = &term;
+  term_started_.NotifyAll();
   term_failure_ = absl::OkStatus();
   leader_gauge.Set(1);
   const absl::Cleanup end_term = [this] {

@@ -90,7 +90,7 @@ class Coordinator final : public HostedNode {
   // Clears `generation_log_failure_` once the log is writable.
   Task<void> ProbeGenerationLog();
   Task<void> AcceptLink(net::Connection connection);
-  net::Message AnswerHeartbeat(const Identity& peer, net::Message message);
+  Task<net::Message> AnswerHeartbeat(const Identity& peer, net::Message message);
   Task<net::Message> ServeShardRequest(const Identity& peer, net::Message message);
 
   Runtime& runtime_;
@@ -119,6 +119,7 @@ class Coordinator final : public HostedNode {
 
   std::unique_ptr<metadata::ShardSession> session_;
   Condition replaced_{runtime_};
+  Condition term_started_{runtime_};
   // RunTerm owns the term.
   Term* term_ = nullptr;
   std::optional<v1::Reachability> reachability_;

@@ -40,6 +40,8 @@ PeerDirectory::PeerDirectory(Runtime& runtime) : runtime_(runtime) {
     std::erase_if(peers_, [this](const auto& entry) {
       return entry.second.expiry_tick + kRetentionTickCount < tick_;
     });
+    worker_count_ = std::ranges::count_if(
+        peers_, [](const auto& entry) { return std::get<Role>(entry.first) == Role::kWorker; });
   }));
 }
 

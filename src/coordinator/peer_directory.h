@@ -35,6 +35,8 @@ class PeerDirectory {
   // Sets the counts, `largest_worker_bytes`, and the links to gateways and workers. Omits
   // `reachability.draining_workers`.
   void FillReachability(v1::Reachability& reachability) const;
+  // Of about a second ago. Includes the workers that have recently become absent.
+  uint32_t GetWorkerCount() const { return worker_count_; }
 
  private:
   using Tick = int64_t;
@@ -62,6 +64,7 @@ class PeerDirectory {
   Runtime& runtime_;
   Tick tick_ = 0;
   std::map<Key, Peer> peers_;
+  uint32_t worker_count_ = 0;
   TimePoint next_congested_echo_time_ = TimePoint::min();
   TaskGroup task_;
 };

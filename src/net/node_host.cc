@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "net/grpc/handshake_queue.h"
 #include "runtime/blocking.h"
 
 namespace keylease {
@@ -17,7 +18,10 @@ class NodeHost final : public Node {
   ~NodeHost() override {
     if (!node_) return;
     RunOnLoop(*runtime_, WhenAny(*runtime_, node_->PrepareToStop(), runtime_->Sleep(kStopTimeout)));
-    CallOnLoop(*runtime_, [this] { runtime_->SetOtherProtocolHandler(nullptr); });
+    CallOnLoop(*runtime_, [this] {
+      runtime_->SetOtherProtocolHandler(nullptr);
+      grpc_handshakes_.reset();
+    });
     // This waits for the handlers, which need the loop.
     if (grpc_server_) StopServer(*grpc_server_);
     grpc_server_ = nullptr;
@@ -45,9 +49,11 @@ class NodeHost final : public Node {
                           tls.StartServer(config.node().address(), services, grpc_options));
     }
     CallOnLoop(*runtime_, [this] {
-      runtime_->SetOtherProtocolHandler(std::bind_front(&NodeHost::PassToGrpc, this));
+      auto& queue =
+          grpc_handshakes_.emplace(*runtime_, std::bind_front(&NodeHost::PassToGrpc, this));
+      runtime_->SetOtherProtocolHandler(std::bind_front(&GrpcHandshakeQueue::AddSocket, &queue));
       for (FileDescriptor& socket : std::exchange(early_sockets_, {}))
-        PassToGrpc(std::move(socket));
+        queue.AddSocket(std::move(socket));
     });
     return absl::OkStatus();
   }
@@ -76,6 +82,7 @@ class NodeHost final : public Node {
   std::unique_ptr<HostedNode> node_;
   std::unique_ptr<ConnectionAcceptor> grpc_acceptor_;
   std::unique_ptr<grpc::Server> grpc_server_;
+  std::optional<GrpcHandshakeQueue> grpc_handshakes_;
 };
 
 }  // namespace

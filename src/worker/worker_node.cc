@@ -24,6 +24,9 @@ namespace {
 constexpr std::chrono::seconds kMetricsInterval{1};
 constexpr std::chrono::seconds kStopAcknowledgmentTimeout{1};
 constexpr std::chrono::seconds kStoreProbeInterval{1};
+// An idle worker's interval grows with the pool, so that a group's load does not.
+constexpr std::chrono::milliseconds kIdleStoreProbeIntervalPerWorker{50};
+constexpr std::chrono::seconds kMaxIdleStoreProbeInterval{30};
 // In an outage of a group, every worker has ceased to list it as reachable within this time. So the
 // scheduler does not prefer the workers that notice the outage last.
 constexpr std::chrono::seconds kStoreFailureTimeout{3};
@@ -130,6 +133,15 @@ class WorkerNode final : public HostedNode {
                        .describe_node = std::bind_front(&WorkerNode::MakeHeartbeat, this)});
   }
 
+  Duration GetMaxStoreProbeInterval() const {
+    // Work that waits for the stores has arrived recently, or has leased its keys.
+    const bool is_idle = runtime_.GetTime() > last_work_time_ + kStoreProbeInterval &&
+                         GetUsage().leased_key_bytes() == 0;
+    if (!link_ || !is_idle) return kStoreProbeInterval;
+    return std::min<Duration>(link_->GetWorkerCount() * kIdleStoreProbeIntervalPerWorker,
+                              kMaxIdleStoreProbeInterval);
+  }
+
   v1::Heartbeat MakeHeartbeat() const {
     v1::Heartbeat heartbeat;
     heartbeat.set_lacks_stores(!reported_reachability_.unreachable_groups().empty());
@@ -201,6 +213,9 @@ class WorkerNode final : public HostedNode {
     if (!message.has_command()) return;
     v1::WorkerCommand& command = *message.mutable_command();
     for (const std::string& digest : command.demoted_key_digests()) caches_.keys.Demote(digest);
+    if (!command.tasks().empty() || !command.prefetches().empty()) {
+      last_work_time_ = runtime_.GetTime();
+    }
     tasks_.StartTasks(*command.mutable_tasks());
     for (v1::Prefetch& prefetch : *command.mutable_prefetches()) {
       prefetcher_.StartPrefetch(std::move(prefetch));
@@ -288,7 +303,8 @@ class WorkerNode final : public HostedNode {
   const WorkerOptions options_;
   const uint64_t incarnation_ = runtime_.GenerateRandom();
   const std::unique_ptr<store::ObjectStore> stores_;
-  store::StoreMonitor store_monitor_{runtime_, *stores_, kStoreProbeInterval};
+  store::StoreMonitor store_monitor_{runtime_, *stores_, kStoreProbeInterval,
+                                     [this] { return GetMaxStoreProbeInterval(); }};
   v1::StoreReachability reported_reachability_;
   PeerClient peers_{runtime_};
   const std::unique_ptr<KeyDiskCache> key_disk_cache_;
@@ -306,6 +322,8 @@ class WorkerNode final : public HostedNode {
   // Empty while the worker is suspended.
   std::optional<Link> link_;
   TimePoint suspension_end_time_;
+  // When a task or a prefetch last arrived.
+  TimePoint last_work_time_;
   net::Server server_;
   TaskGroup background_tasks_;
 };

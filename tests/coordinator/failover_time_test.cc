@@ -57,6 +57,31 @@ TEST(FailoverTimeTest, ALeaderLosesPower) {
   });
 }
 
+// The handshakes of a thousand workers would take the standby many seconds.
+TEST(FailoverTimeTest, ATakeoverNeedsNoNewConnection) {
+  ExpectShortDelay(1, 0, [](SimulatedShard& shard, const std::string& leader) {
+    for (const std::string& name : kCoordinators) {
+      if (name != leader) shard.simulator.RedirectAddress(name + ":1", "unused:1");
+    }
+    shard.simulator.CrashNode(leader, Simulator::Crash::kPowerLoss);
+  });
+}
+
+TEST(FailoverTimeTest, AnOutageOfEtcdCausesNoRepeatedConnections) {
+  SimulatedShard shard;
+  shard.simulator.RunFor(seconds(5));
+  shard.etcd.SetQuorum(false);
+  shard.RestartCoordinators();
+  shard.simulator.RunFor(seconds(10));
+  // Only the connections that are open by now can reach the next leader.
+  for (const std::string& name : kCoordinators) {
+    shard.simulator.RedirectAddress(name + ":1", "unused:1");
+  }
+  shard.simulator.RunFor(seconds(10));
+  shard.etcd.SetQuorum(true);
+  EXPECT_EQ(shard.RunJob(shard.MakeHeader()), absl::OkStatus());
+}
+
 TEST(FailoverTimeTest, TheLeadersOfTwoShardsLosePower) {
   ExpectShortDelay(2, 1, [](SimulatedShard& shard, const std::string& leader) {
     shard.simulator.CrashNode(shard.WaitForLeader(0), Simulator::Crash::kPowerLoss);

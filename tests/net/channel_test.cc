@@ -86,6 +86,27 @@ TEST_F(ChannelTest, FailsTheCallsToAPausedServer) {
   EXPECT_EQ(channel_.GetBacklog().byte_count, 0);
 }
 
+TEST_F(ChannelTest, ConnectsLessOftenWhileCallsTimeOutAndAtOnceAfterAResponse) {
+  const auto count_timeouts = [&](Duration duration) {
+    int count = 0;
+    for (const TimePoint end_time = runtime_.GetTime() + duration; runtime_.GetTime() < end_time;) {
+      const TimePoint start_time = runtime_.GetTime();
+      EXPECT_FALSE(Call("hold").ok());
+      count += runtime_.GetTime() - start_time >= Channel::kCallTimeout ? 1 : 0;
+      simulator_.RunFor(std::chrono::milliseconds(20));
+    }
+    return count;
+  };
+  count_timeouts(seconds(30));
+  // Without a backoff, it would be 20.
+  EXPECT_THAT(count_timeouts(seconds(100)), testing::AllOf(testing::Ge(11), testing::Le(15)));
+  simulator_.RunFor(seconds(4));
+  ASSERT_TRUE(Call("first").ok());
+  EXPECT_FALSE(Call("hold").ok());
+  simulator_.RunFor(std::chrono::milliseconds(300));
+  EXPECT_TRUE(Call("second").ok());
+}
+
 TEST_F(ChannelTest, ATransferOnASlowLinkTakesAsLongAsItNeeds) {
   for (const bool is_request_slow : {true, false}) {
     simulator_.SetLink("worker", "store-0", {.bytes_per_second = is_request_slow ? 50'000U : 0});

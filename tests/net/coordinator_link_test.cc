@@ -120,6 +120,19 @@ TEST_F(CoordinatorLinkTest, LeavesAPausedCoordinatorOnlyForAnActiveOne) {
   EXPECT_THAT(events_, ElementsAre(2, 0, 1));
 }
 
+TEST_F(CoordinatorLinkTest, IgnoresAFormerLeaderThatRespondsLate) {
+  simulator_.RunFor(seconds(1));
+  active_indexes_.insert(0);
+  simulator_.SetLink("0", "gateway", {.is_blocked = true});
+  simulator_.PauseNode("1");
+  simulator_.RunFor(seconds(3));
+  simulator_.ResumeNode("1");
+  simulator_.RunFor(seconds(1));
+  simulator_.RepairNetwork();
+  simulator_.RunFor(seconds(10));
+  EXPECT_THAT(events_, ElementsAre(2));
+}
+
 TEST_F(CoordinatorLinkTest, DetachesAfterTheLimitOfMissedHeartbeatsAndReturns) {
   simulator_.RunFor(seconds(1));
   simulator_.SetLink("1", "gateway", {.is_blocked = true});

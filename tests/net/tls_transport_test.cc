@@ -1,5 +1,7 @@
 // Frames, gRPC and HostNode on the production runtime.
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 
 #include <latch>
@@ -144,6 +146,35 @@ TEST_P(TlsTransportTest, ARevocationEndsAnOpenConnectionAndRefusesNewOnes) {
 TEST_P(TlsTransportTest, ReportsARefusedConnection) {
   const std::string address = test::PickLoopbackAddress();
   EXPECT_THAT(CallServer({address, Role::kStore, "store-0"}).ToString(), HasSubstr(address));
+}
+
+// The client's half-closed socket shows whether the server has computed its part.
+TEST_P(TlsTransportTest, StartsNoHandshakeForAClientThatHasLeft) {
+  const auto credentials = TlsCredentials::Load(client_files_).value();
+  for (const bool is_grpc : {false, true}) {
+    std::latch resumed(1);
+    server_runtime_->Post([&resumed] { resumed.wait(); });
+    std::array<int, 2> sockets{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()), 0);
+    const FileDescriptor capture(sockets[1]);
+    TlsSession session(*credentials, FileDescriptor(sockets[0]), TlsSession::Side::kClient);
+    EXPECT_TRUE(session.ContinueHandshake().ok() && session.SendCiphertext().ok());
+    std::string bytes(4096, '\0');
+    bytes.resize(recv(capture.Get(), bytes.data(), bytes.size(), 0));
+    if (is_grpc) bytes.erase(0, kPreface.size());
+
+    const FileDescriptor client = StartConnecting(server_.address).value();
+    fcntl(client.Get(), F_SETFL, 0);
+    EXPECT_EQ(send(client.Get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), bytes.size());
+    shutdown(client.Get(), SHUT_WR);
+    EXPECT_TRUE(test::WaitUntil([&] {
+      int unacknowledged_count = 0;
+      return ioctl(client.Get(), TIOCOUTQ, &unacknowledged_count) == 0 && unacknowledged_count == 0;
+    }));
+    resumed.count_down();
+    EXPECT_LE(recv(client.Get(), bytes.data(), bytes.size(), 0), 0) << "is_grpc=" << is_grpc;
+    CallOnLoop(*server_runtime_, [] {});
+  }
 }
 
 TEST_P(TlsTransportTest, ThreadCountDoesNotDependOnConnections) {

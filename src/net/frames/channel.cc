@@ -27,8 +27,7 @@ using Response = absl::StatusOr<Message>;
 class Channel::Session {
  public:
   // Unless `is_permanent`, the session also ends after kIdleTimeout without a call.
-  Session(Runtime& runtime, const Endpoint& server, bool is_permanent)
-      : runtime_(runtime), server_(server), is_permanent_(is_permanent) {}
+  Session(Channel& channel, bool is_permanent) : channel_(channel), is_permanent_(is_permanent) {}
   ~Session() {
     task_.CancelTasks();
     FailCalls(MakeError(ErrorCode::kUnavailable, "the channel was closed"));
@@ -79,10 +78,17 @@ class Channel::Session {
   Task<void> Run() {
     const absl::Status status = co_await ExchangeFrames();
     FailCalls(status);
+    if (has_timed_out_) channel_.RecordTimeout(failure_, start_time_);
+  }
+
+  Task<absl::StatusOr<Connection>> OpenConnection() {
+    absl::StatusOr<Connection> connection = co_await Connect(runtime_, server_);
+    has_timed_out_ = !connection.ok() && runtime_.GetTime() >= start_time_ + kConnectTimeout;
+    co_return connection;
   }
 
   Task<absl::Status> ExchangeFrames() {
-    KL_CO_ASSIGN_OR_RETURN(const Connection connection, co_await Connect(runtime_, server_));
+    KL_CO_ASSIGN_OR_RETURN(const Connection connection, co_await OpenConnection());
     co_return co_await WhenAny(runtime_, ReadResponses(*connection.stream),
                                writer_->Run(*connection.stream), WaitForTimeout(),
                                WaitForExpiry(runtime_, connection));
@@ -99,6 +105,7 @@ class Channel::Session {
         continue;
       }
       RecordProgress(response.call_id);
+      channel_.RecordResponse();
       if (const auto promise = RemoveCall(response.call_id)) {
         promise->SetValue(std::move(response.message));
       }
@@ -135,6 +142,7 @@ class Channel::Session {
         } else if (now < progress_time_ + kCallTimeout && !AreAllCallsCancelled()) {
           wake_time = std::min(now + kProgressInterval, progress_time_ + kCallTimeout);
         } else {
+          has_timed_out_ = true;
           co_return MakeError(ErrorCode::kUnavailable,
                               fmt::format("no response within {:.1f} s", ToSeconds(call.timeout)));
         }
@@ -162,9 +170,12 @@ class Channel::Session {
     writer_.reset();
   }
 
-  Runtime& runtime_;
-  const Endpoint& server_;
+  Channel& channel_;
+  Runtime& runtime_ = channel_.runtime_;
+  const Endpoint& server_ = channel_.server_;
   const bool is_permanent_;
+  const TimePoint start_time_ = runtime_.GetTime();
+  bool has_timed_out_ = false;
   uint64_t next_call_id_ = 0;
   std::map<uint64_t, PendingCall> calls_;
   size_t byte_count_ = 0;
@@ -178,7 +189,7 @@ class Channel::Session {
 };
 
 Channel::Channel(Runtime& runtime, Endpoint server)
-    : runtime_(runtime), server_(std::move(server)) {}
+    : runtime_(runtime), server_(std::move(server)), timeout_backoff_(runtime, kTimeoutBackoff) {}
 
 Channel::~Channel() = default;
 
@@ -187,7 +198,8 @@ Task<Response> Channel::Call(Message request, CallOptions options) {
       ChooseSession(request.GetPayloadSize() + options.response_size);
   if (session) KL_CO_RETURN_IF_ERROR(session->GetRecentFailure());
   if (!session || session->HasEnded()) {
-    session = std::make_shared<Session>(runtime_, server_, &session == &sessions_.front());
+    if (runtime_.GetTime() < next_connection_time_) co_return timeout_error_;
+    session = std::make_shared<Session>(*this, &session == &sessions_.front());
   }
   Future<Response> response(runtime_);
   const uint64_t call_id = session->StartCall(std::move(request), options, response.GetPromise());
@@ -195,6 +207,18 @@ Task<Response> Channel::Call(Message request, CallOptions options) {
     if (const auto open_session = weak_session.lock()) open_session->WithdrawCall(call_id);
   };
   co_return co_await response;
+}
+
+void Channel::RecordTimeout(absl::Status error, TimePoint session_start_time) {
+  // The sessions that were open at one timeout count once.
+  if (session_start_time < next_connection_time_) return;
+  timeout_error_ = std::move(error);
+  next_connection_time_ = runtime_.GetTime() + timeout_backoff_.TakeDelay();
+}
+
+void Channel::RecordResponse() {
+  timeout_backoff_.Reset();
+  next_connection_time_ = TimePoint::min();
 }
 
 Channel::Backlog Channel::GetBacklog() const {

@@ -6,7 +6,7 @@
 
 #include "net/frames/message.h"
 #include "net/identity.h"
-#include "runtime/runtime.h"
+#include "runtime/backoff.h"
 
 namespace keylease::net {
 
@@ -18,7 +18,8 @@ struct CallOptions {
 };
 
 // Connections are made at first use, and more of them while the first ones are busy. Large
-// transfers have their own, so that small calls do not wait behind them. Not thread-safe.
+// transfers have their own, so that small calls do not wait behind them. After a timeout, none is
+// made for a time that doubles up to 4 s, until the server responds. Not thread-safe.
 class Channel {
  public:
   // Of the calls that were sent and have no response yet, cancelled ones included.
@@ -32,6 +33,8 @@ class Channel {
   };
 
   static constexpr std::chrono::seconds kCallTimeout{5};
+  static constexpr Backoff::Options kTimeoutBackoff{std::chrono::milliseconds(250),
+                                                    std::chrono::seconds(4)};
 
   Channel(Runtime& runtime, Endpoint server);
   // The calls that have started fail with UNAVAILABLE.
@@ -51,9 +54,15 @@ class Channel {
   static constexpr size_t kSessionsPerSizeClass = 4;
 
   std::shared_ptr<Session>& ChooseSession(size_t byte_count);
+  void RecordTimeout(absl::Status error, TimePoint session_start_time);
+  void RecordResponse();
 
   Runtime& runtime_;
   const Endpoint server_;
+  Backoff timeout_backoff_;
+  // Until then, a call that needs a new connection fails with `timeout_error_`.
+  TimePoint next_connection_time_ = TimePoint::min();
+  absl::Status timeout_error_;
   // Those for small calls, then those for large ones. Each may be null or have ended.
   std::array<std::shared_ptr<Session>, 2 * kSessionsPerSizeClass> sessions_;
 };

@@ -14,7 +14,6 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr std::chrono::seconds kConnectTimeout{5};
 constexpr std::chrono::seconds kHandshakeTimeout{10};
 // The wall clock may jump, so a long wait for an expiry reads it again this often.
 constexpr uint64_t kMaxExpirySleepMs = 30'000;

@@ -38,9 +38,11 @@ struct Connection {
   uint64_t peer_instance_id = 0;
 };
 
-// Fails with UNAVAILABLE after a few seconds, or if the address reaches another node than `server`
-// names. No frame is sent before that check. The first read fails if the server's release is
-// incompatible.
+inline constexpr std::chrono::seconds kConnectTimeout{5};
+
+// Fails with UNAVAILABLE after kConnectTimeout, or if the address reaches another node than
+// `server` names. No frame is sent before that check. The first read fails if the server's release
+// is incompatible.
 Task<absl::StatusOr<Connection>> Connect(Runtime& runtime, Endpoint server);
 // Returns the hello of the process that the address reaches now, even an incompatible one. Any role
 // may call it. Has no timeout.

@@ -1,6 +1,7 @@
 // Keeps a gateway or a worker attached to the active coordinator.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/logging.h"
@@ -10,10 +11,14 @@
 
 namespace keylease::net {
 
-// Tries the coordinators in turn until one sends a message, which only the active one does, and
-// starts again when the stream ends. It leaves a coordinator that misses heartbeats as soon as
-// another one is active, but not before: detaching cancels work, which an overloaded coordinator
-// would have to place again. The coordinator knows the kind of link from the certificate's role.
+// Attaches to the first coordinator that sends a message on a stream, which only the active one
+// does, and starts again when the stream ends. It leaves a coordinator that misses heartbeats as
+// soon as another one is active, but not before: detaching cancels work, which an overloaded
+// coordinator would have to place again. The coordinator knows the kind of link from the
+// certificate's role.
+//
+// A takeover needs no handshake. Each standby has an idle connection, on which the stream starts
+// once the responses to the heartbeats no longer say that it is a standby.
 //
 // No handler runs in the constructor or the destructor. Not thread-safe.
 template <typename Incoming, typename Outgoing>
@@ -32,143 +37,141 @@ class CoordinatorLink {
 
   CoordinatorLink(Runtime& runtime, std::vector<Endpoint> coordinators, Handlers handlers)
       : runtime_(runtime), coordinators_(std::move(coordinators)), handlers_(std::move(handlers)) {
-    if (!coordinators_.empty()) task_.Spawn(Run());
+    for (size_t index = 0; index < coordinators_.size(); ++index) {
+      tasks_.Spawn(MaintainStream(index));
+    }
+    tasks_.Spawn(RunPeriodically(runtime, kHeartbeatInterval, [this] { UpdateStreams(); }));
   }
 
-  bool IsAttached() const { return is_attached_; }
+  bool IsAttached() const { return attached_index_.has_value(); }
   // Why the active coordinator has refused this process, until it attaches. Otherwise OK.
   const absl::Status& GetRefusal() const { return refusal_; }
-  // Whether the attached coordinator has missed so many heartbeats that the others are probed.
-  bool IsSuspected() const {
-    return is_attached_ && stream_->GetMissedHeartbeatCount() > kSuspectHeartbeatCount;
-  }
+  // Whether the attached coordinator has missed so many heartbeats that another may replace it.
+  bool IsSuspected() const { return HasMissedMoreThan(kSuspectHeartbeatCount); }
   // As MessageStream::GetOutbox. Null while no coordinator is attached.
-  Outgoing* GetOutbox() { return is_attached_ ? &stream_->GetOutbox() : nullptr; }
-  bool HasUnsentOutput() const { return is_attached_ && stream_->HasUnsentOutput(); }
+  Outgoing* GetOutbox() {
+    return IsAttached() ? &streams_[*attached_index_]->GetOutbox() : nullptr;
+  }
+  bool HasUnsentOutput() const {
+    return IsAttached() && streams_[*attached_index_]->HasUnsentOutput();
+  }
+  uint32_t GetWorkerCount() const { return heartbeats_.GetWorkerCount(); }
 
  private:
   using Stream = MessageStream<Incoming, Outgoing>;
-  // The index of another coordinator that is known to be active.
-  using ActiveIndex = std::optional<size_t>;
 
-  // After this many missed heartbeats, the other coordinators are probed in each interval.
   static constexpr int kSuspectHeartbeatCount = 3;
-  static constexpr Backoff::Options kRoundBackoff{std::chrono::milliseconds(20),
-                                                  std::chrono::milliseconds(200)};
-  // A coordinator that is busy with the handshakes of a thousand workers lets probes time out. Each
-  // one adds a handshake, so without this backoff it would never catch up.
-  static constexpr Backoff::Options kProbeBackoff{std::chrono::seconds(2),
-                                                  std::chrono::seconds(20)};
-
+  static constexpr Backoff::Options kRetryBackoff{std::chrono::milliseconds(20),
+                                                  kHeartbeatInterval};
   static constexpr std::chrono::seconds kRefusalDelay{2};
 
-  struct ProbeSchedule {
-    Backoff backoff;
-    TimePoint next_time = TimePoint::min();
-  };
-
-  ActiveIndex GetResponsiveIndex() const {
-    if (!is_attached_ || stream_->GetMissedHeartbeatCount() > 1) return std::nullopt;
-    return current_index_;
+  bool HasMissedMoreThan(int heartbeat_count) const {
+    return IsAttached() && streams_[*attached_index_]->GetMissedHeartbeatCount() > heartbeat_count;
   }
-
-  void ResetProbeSchedules() {
-    probe_schedules_.assign(coordinators_.size(), {Backoff(runtime_, kProbeBackoff)});
+  std::optional<size_t> GetResponsiveIndex() const {
+    return HasMissedMoreThan(1) ? std::nullopt : attached_index_;
   }
+  bool NeedsLeader() const { return !IsAttached() || IsSuspected(); }
+  bool NeedsConnection(size_t index) const { return NeedsLeader() || heartbeats_.IsStandby(index); }
 
-  Task<void> Run() {
-    ResetProbeSchedules();
-    Backoff backoff(runtime_, kRoundBackoff);
-    for (size_t index = 0;;) {
-      current_index_ = index;
-      const ActiveIndex active_index =
-          co_await WhenAny(runtime_, RunStream(index), FindActiveCoordinator(index));
-      stream_.reset();
-      if (std::exchange(is_attached_, false)) {
-        backoff.Reset();
-        handlers_.on_detach();
-      }
-      if (std::exchange(was_refused_, false)) co_await runtime_.Sleep(kRefusalDelay);
-      index = active_index.value_or((index + 1) % coordinators_.size());
-      if (!active_index && index == 0) co_await backoff.Wait();
-    }
-  }
-
-  Task<ActiveIndex> RunStream(size_t index) {
-    absl::StatusOr<Connection> connection = co_await Connect(runtime_, coordinators_[index]);
-    absl::Status status = connection.status();
-    if (status.ok()) {
-      heartbeats_.RecordConnection(index);
-      stream_.emplace(runtime_, *std::move(connection));
-      status = co_await stream_->Run([this](Incoming& message) {
-        if (!std::exchange(is_attached_, true)) {
-          refusal_ = absl::OkStatus();
-          ResetProbeSchedules();
-          handlers_.on_attach();
-        }
-        handlers_.on_message(message);
-      });
-    }
-    was_refused_ = HasErrorCode(status, ErrorCode::kFailedPrecondition);
-    if (was_refused_ && std::exchange(refusal_, status).ok()) {
-      LogEvent(LogLevel::kWarning, "coordinator_link_refused", {{"error", status}});
-    }
-    LogEvent(is_attached_ ? LogLevel::kWarning : LogLevel::kDebug, "coordinator_link_closed",
-             {{"coordinator", coordinators_[index].node_name}, {"error", status}});
-    co_return std::nullopt;
-  }
-
-  // Finishes only if `current_index` is suspected and another coordinator is active.
-  Task<ActiveIndex> FindActiveCoordinator(size_t current_index) {
-    for (int interval_count = 1;; ++interval_count) {
-      co_await runtime_.Sleep(kHeartbeatInterval);
-      const int missed_count = is_attached_ ? stream_->GetMissedHeartbeatCount() : interval_count;
-      if (missed_count <= kSuspectHeartbeatCount) continue;
-      for (size_t index = 0; index < coordinators_.size(); ++index) {
-        ProbeSchedule& schedule = probe_schedules_[index];
-        if (index == current_index || runtime_.GetTime() < schedule.next_time) continue;
-        const std::optional<bool> is_active = co_await WhenAny(
-            runtime_, ProbeCoordinator(index),
-            ReturnAfter<std::optional<bool>>(runtime_, 2 * kHeartbeatInterval, {}));
-        if (!is_active.has_value()) {
-          schedule.next_time = runtime_.GetTime() + schedule.backoff.TakeDelay();
-          continue;
-        }
-        schedule.backoff.Reset();
-        if (*is_active) co_return index;
+  void UpdateStreams() {
+    for (size_t index = 0; index < streams_.size(); ++index) {
+      std::optional<Stream>& stream = streams_[index];
+      if (!stream) {
+        if (NeedsConnection(index)) connection_needed_.NotifyAll();
+      } else if (stream->IsDeferred() && NeedsLeader() && !heartbeats_.IsStandby(index)) {
+        stream->Start();
       }
     }
   }
 
-  // Returns whether the coordinator is active.
-  Task<std::optional<bool>> ProbeCoordinator(size_t index) {
-    absl::StatusOr<Connection> connection = co_await Connect(runtime_, coordinators_[index]);
-    if (!connection.ok()) co_return false;
+  Task<void> MaintainStream(size_t index) {
+    Backoff retry_backoff(runtime_, kRetryBackoff);
+    Backoff timeout_backoff(runtime_, Channel::kTimeoutBackoff);
+    while (true) {
+      while (!NeedsConnection(index)) co_await connection_needed_.Wait();
+      const TimePoint start_time = runtime_.GetTime();
+      absl::StatusOr<Connection> connection = co_await Connect(runtime_, coordinators_[index]);
+      if (!connection.ok()) {
+        LogClosure(index, connection.status());
+        const bool has_timed_out = runtime_.GetTime() >= start_time + kConnectTimeout;
+        co_await (has_timed_out ? timeout_backoff : retry_backoff).Wait();
+        continue;
+      }
+      timeout_backoff.Reset();
+      const absl::Status status = co_await RunStream(index, *std::move(connection));
+      LogClosure(index, status);
+      streams_[index].reset();
+      if (attached_index_ == index) {
+        retry_backoff.Reset();
+        Detach();
+        heartbeats_.RecordDetachment(index);
+        UpdateStreams();
+      } else if (HasErrorCode(status, ErrorCode::kFailedPrecondition)) {
+        if (std::exchange(refusal_, status).ok()) {
+          LogEvent(LogLevel::kWarning, "coordinator_link_refused", {{"error", status}});
+        }
+        co_await runtime_.Sleep(kRefusalDelay);
+      } else {
+        co_await retry_backoff.Wait();
+      }
+    }
+  }
+
+  Task<absl::Status> RunStream(size_t index, Connection connection) {
     heartbeats_.RecordConnection(index);
-    Stream probe(runtime_, *std::move(connection));
-    bool has_message = false;
-    co_await IgnoreResult(probe.Run([&](Incoming& /*message*/) {
-      has_message = true;
-      probe.Close(MakeError(ErrorCode::kCancelled, "the probe has succeeded"));
-    }));
-    co_return has_message;
+    Stream& stream = streams_[index].emplace(runtime_, std::move(connection));
+    stream.DeferStart();
+    UpdateStreams();
+    return stream.Run([this, index, &stream](Incoming& message) {
+      if (attached_index_ != index) {
+        // A former leader that was paused may respond late.
+        if (!NeedsLeader()) return stream.Close(MakeSupersededError());
+        Attach(index);
+      }
+      handlers_.on_message(message);
+    });
+  }
+
+  static absl::Status MakeSupersededError() {
+    return MakeError(ErrorCode::kCancelled, "another coordinator is active");
+  }
+
+  void Attach(size_t index) {
+    if (IsAttached()) {
+      streams_[*attached_index_]->Close(MakeSupersededError());
+      Detach();
+    }
+    attached_index_ = index;
+    refusal_ = absl::OkStatus();
+    handlers_.on_attach();
+  }
+
+  void Detach() {
+    attached_index_.reset();
+    handlers_.on_detach();
+  }
+
+  void LogClosure(size_t index, const absl::Status& status) const {
+    LogEvent(attached_index_ == index ? LogLevel::kWarning : LogLevel::kDebug,
+             "coordinator_link_closed",
+             {{"coordinator", coordinators_[index].node_name}, {"error", status}});
   }
 
   Runtime& runtime_;
   const std::vector<Endpoint> coordinators_;
   const Handlers handlers_;
-  // By coordinator. They start again with each attachment.
-  std::vector<ProbeSchedule> probe_schedules_;
-  std::optional<Stream> stream_;
-  bool is_attached_ = false;
-  // Whether the last stream ended with `refusal_`.
-  bool was_refused_ = false;
+  // By coordinator.
+  std::vector<std::optional<Stream>> streams_{coordinators_.size()};
+  std::optional<size_t> attached_index_;
   absl::Status refusal_;
-  // Of the coordinator that is attached or being tried.
-  size_t current_index_ = 0;
-  HeartbeatSender heartbeats_{
-      runtime_, coordinators_, {handlers_.describe_node, [this] { return GetResponsiveIndex(); }}};
-  TaskGroup task_;
+  Condition connection_needed_{runtime_};
+  HeartbeatSender heartbeats_{runtime_,
+                              coordinators_,
+                              {.describe_node = handlers_.describe_node,
+                               .get_attached_index = [this] { return GetResponsiveIndex(); },
+                               .on_result = [this] { UpdateStreams(); }}};
+  TaskGroup tasks_;
 };
 
 }  // namespace keylease::net

@@ -14,6 +14,9 @@ using std::chrono::microseconds;
 constexpr Duration kMinInterval = std::chrono::milliseconds(10);
 // For an unchanged description.
 constexpr Duration kAttachedInterval = 5 * kHeartbeatInterval;
+// After these times without a response, only a stream can show whether a coordinator leads.
+constexpr Duration kReportedStandbyLifetime = 5 * kHeartbeatInterval;
+constexpr Duration kAssumedStandbyLifetime = 2 * kHeartbeatInterval;
 
 Task<absl::StatusOr<v1::HeartbeatResponse>> CallCoordinator(Channel& channel, Message request,
                                                             CallOptions options = {}) {
@@ -56,27 +59,40 @@ Task<absl::StatusOr<v1::Heartbeat::Echo>> MeasureEcho(Runtime& runtime, Channel&
 HeartbeatSender::HeartbeatSender(Runtime& runtime, const std::vector<Endpoint>& coordinators,
                                  Handlers handlers)
     : runtime_(runtime), handlers_(std::move(handlers)) {
-  if (coordinators.size() < 2) return;
   for (size_t index = 0; index < coordinators.size(); ++index) {
-    tasks_.Spawn(SendHeartbeats(targets_.emplace_back(runtime, coordinators[index]), index));
+    Target& target = targets_.emplace_back(runtime, coordinators[index]);
+    target.standby_end_time = runtime.GetTime() + kAssumedStandbyLifetime;
+    tasks_.Spawn(SendHeartbeats(target, index));
   }
 }
 
-void HeartbeatSender::RecordConnection(size_t index) {
-  if (!targets_.empty()) targets_[index].has_timed_out = false;
+void HeartbeatSender::RecordConnection(size_t index) { targets_[index].has_timed_out = false; }
+
+void HeartbeatSender::RecordDetachment(size_t index) {
+  targets_[index].standby_end_time = runtime_.GetTime() + kAssumedStandbyLifetime;
+  detached_.NotifyAll();
+}
+
+uint32_t HeartbeatSender::GetWorkerCount() const {
+  uint32_t count = 0;
+  for (const Target& target : targets_) count = std::max(count, target.worker_count);
+  return count;
 }
 
 Task<void> HeartbeatSender::SendHeartbeats(Target& target, size_t index) {
   std::string delivered_description;
   TimePoint delivery_time = TimePoint::min();
   for (TimePoint due_time = runtime_.GetTime();;) {
-    co_await runtime_.Sleep(std::max(due_time - runtime_.GetTime(), kMinInterval));
+    co_await WhenAny(runtime_,
+                     runtime_.Sleep(std::max(due_time - runtime_.GetTime(), kMinInterval)),
+                     detached_.Wait());
     const TimePoint now = runtime_.GetTime();
     due_time = now + kHeartbeatInterval;
     const std::optional<size_t> attached_index = handlers_.get_attached_index();
     if (target.has_timed_out && !attached_index) continue;
     v1::Heartbeat heartbeat = handlers_.describe_node ? handlers_.describe_node() : v1::Heartbeat();
     std::string description = heartbeat.SerializeAsString();
+    heartbeat.set_awaits_leader(!attached_index);
     if (target.unsent_echo) {
       *heartbeat.mutable_echo() = *std::exchange(target.unsent_echo, std::nullopt);
     } else if (attached_index == index && description == delivered_description &&
@@ -87,10 +103,17 @@ Task<void> HeartbeatSender::SendHeartbeats(Target& target, size_t index) {
         target.channel,
         {.header = kHeartbeatHeader, .payload = Buffer(heartbeat.SerializeAsString())});
     target.has_timed_out = !response.ok() && runtime_.GetTime() > due_time;
+    const bool is_standby = response.ok() && response->is_standby();
+    target.standby_end_time =
+        is_standby ? runtime_.GetTime() + kReportedStandbyLifetime : TimePoint::min();
+    target.worker_count = response.ok() ? response->worker_count() : 0;
+    handlers_.on_result();
     if (!response.ok()) continue;
     delivered_description = std::move(description);
     delivery_time = now;
-    if (response->requests_echo() && !std::exchange(target.is_measuring, true)) {
+    // The measurements serve only to compare coordinators.
+    if (targets_.size() > 1 && response->requests_echo() &&
+        !std::exchange(target.is_measuring, true)) {
       tasks_.Spawn(RunEcho(target));
     }
   }

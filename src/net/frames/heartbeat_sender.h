@@ -1,4 +1,5 @@
-// Lets every coordinator of a shard measure its link to this node, as the leader does.
+// Lets every coordinator of a shard measure its link to this node, as the leader does, and
+// learns which of them are standbys.
 #pragma once
 
 #include <deque>
@@ -8,6 +9,7 @@
 
 #include "keylease/v1/heartbeat.pb.h"
 #include "net/frames/channel.h"
+#include "runtime/synchronization.h"
 
 namespace keylease::net {
 
@@ -17,7 +19,8 @@ inline constexpr size_t kEchoBytes = size_t{64} << 10;
 // its header. A heartbeat's payload is a v1::Heartbeat, and an echo request's payload is returned.
 inline constexpr char kHeartbeatHeader[] = "heartbeat";
 inline constexpr char kEchoHeader[] = "echo";
-// Sends nothing if the shard has only one coordinator. Not thread-safe.
+
+// Not thread-safe.
 class HeartbeatSender {
  public:
   struct Handlers {
@@ -26,6 +29,8 @@ class HeartbeatSender {
     // The index of the coordinator that has a responsive stream from this node. That shows that the
     // node is alive, so it gets fewer heartbeats.
     std::function<std::optional<size_t>()> get_attached_index;
+    // A heartbeat has ended, which may change IsStandby.
+    std::function<void()> on_result;
   };
 
   // No handler runs in the constructor.
@@ -34,12 +39,24 @@ class HeartbeatSender {
   // A connection to this coordinator has succeeded. After a timeout, a node that is not attached
   // waits for that, because more handshakes would delay a new leader that is busy with them.
   void RecordConnection(size_t index);
+  // The stream to this coordinator has ended. Sends the next heartbeats now.
+  void RecordDetachment(size_t index);
+
+  // Whether the coordinator has just said so. It is also assumed briefly after the construction and
+  // after RecordDetachment, until a heartbeat ends.
+  bool IsStandby(size_t index) const {
+    return runtime_.GetTime() < targets_[index].standby_end_time;
+  }
+  // The largest number of workers that a coordinator reports, or 0.
+  uint32_t GetWorkerCount() const;
 
  private:
   struct Target {
     Target(Runtime& runtime, const Endpoint& coordinator) : channel(runtime, coordinator) {}
 
     Channel channel;
+    TimePoint standby_end_time;
+    uint32_t worker_count = 0;
     bool has_timed_out = false;
     bool is_measuring = false;
     std::optional<v1::Heartbeat::Echo> unsent_echo;
@@ -51,6 +68,7 @@ class HeartbeatSender {
   Runtime& runtime_;
   const Handlers handlers_;
   std::deque<Target> targets_;
+  Condition detached_{runtime_};
   TaskGroup tasks_;
 };
 

@@ -29,17 +29,21 @@ void MessageStreamBase::Close(absl::Status reason) {
   closed_.NotifyAll();
 }
 
+void MessageStreamBase::Start() {
+  is_deferred_ = false;
+  detector_.RecordHeartbeat();
+  started_.NotifyAll();
+}
+
 void MessageStreamBase::ScheduleOutput() {
   if (!std::exchange(has_output_, true)) output_scheduled_.NotifyAll();
 }
 
 Task<absl::Status> MessageStreamBase::Exchange(Proto& inbox, Proto& outbox,
                                                std::function<void()> handle_inbox) {
-  // A client's first heartbeat tells the server that the connection is a stream.
-  writer_.Send(kStreamCallId, {});
-  return WhenAny(runtime_, WaitForClose(), SerializeMessages(outbox),
+  return WhenAny(runtime_, WaitForClose(), ExchangeHeartbeats(), SerializeMessages(outbox),
                  writer_.Run(*connection_.stream), ReadMessages(inbox, std::move(handle_inbox)),
-                 ExchangeHeartbeats(), WaitForExpiry(runtime_, connection_));
+                 WaitForExpiry(runtime_, connection_));
 }
 
 Task<absl::Status> MessageStreamBase::ReadMessages(Proto& inbox,
@@ -88,6 +92,9 @@ Task<absl::Status> MessageStreamBase::SerializeMessages(Proto& outbox) {
 }
 
 Task<absl::Status> MessageStreamBase::ExchangeHeartbeats() {
+  while (is_deferred_) co_await started_.Wait();
+  // A client's first heartbeat tells the server that the connection is a stream.
+  writer_.Send(kStreamCallId, {});
   while (GetMissedHeartbeatCount() <= kMaxMissedHeartbeatCount) {
     co_await detector_.WaitForNextInterval();
     if (!std::exchange(has_sent_, false)) writer_.Send(kStreamCallId, {});

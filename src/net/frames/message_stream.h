@@ -29,6 +29,12 @@ class MessageStreamBase {
   int GetMissedHeartbeatCount() const { return detector_.GetMissedIntervalCount(); }
   bool HasUnsentOutput() const { return has_output_ || writer_.GetUnsentBytes() > 0; }
 
+  // Between these two, Run only watches for the end of the connection, and the server does not know
+  // that it is for a stream. Only at the client's end. DeferStart must precede Run.
+  void DeferStart() { is_deferred_ = true; }
+  void Start();
+  bool IsDeferred() const { return is_deferred_; }
+
   // Makes Run return `reason`, which is not OK. No further message is handled, and unsent ones are
   // lost. A handler may call it.
   void Close(absl::Status reason);
@@ -51,12 +57,14 @@ class MessageStreamBase {
   const Connection connection_;
   FrameWriter writer_{runtime_};
   FailureDetector detector_{runtime_, kHeartbeatInterval};
+  bool is_deferred_ = false;
   bool has_output_ = false;
   // Whether a message was sent in the current interval.
   bool has_sent_ = false;
   absl::Status close_reason_;
   Condition output_scheduled_{runtime_};
   Condition closed_{runtime_};
+  Condition started_{runtime_};
 };
 
 // What is added to the outbox in one iteration of the loop, or during a write, travels as one

@@ -102,7 +102,6 @@ Task<void> Server::AcceptConnections() {
 
 Task<absl::StatusOr<Connection>> Server::AuthenticateWithinLimit(std::unique_ptr<Stream> stream) {
   Task<absl::StatusOr<Connection>> handshake = AuthenticateClient(runtime_, std::move(stream));
-  if (!options_.get_max_handshake_count) co_return co_await std::move(handshake);
   while (!handshakes_.empty() && handshakes_.size() >= options_.get_max_handshake_count()) {
     handshakes_.extract(handshakes_.begin())
         .mapped()

@@ -25,8 +25,8 @@ class Server {
     std::function<Task<void>(Connection connection)> handle_stream;
     // For FetchNodeStatus, which operator certificates may call whatever `allowed_roles` says.
     std::function<v1::NodeStatus()> get_status;
-    // If set, bounds the connections that are not authenticated yet. A new one replaces the oldest.
-    std::function<size_t()> get_max_handshake_count;
+    // Bounds the connections that are not authenticated yet. A new one replaces the oldest.
+    std::function<size_t()> get_max_handshake_count = [] { return size_t{4096}; };
   };
 
   // `listener` comes from Runtime::Listen.

@@ -18,6 +18,8 @@
 
 #include "base/identifiers.h"
 #include "base/machine.h"
+#include "base/metrics.h"
+#include "runtime/asio/handshake_pool.h"
 #include "runtime/asio/load_detector.h"
 #include "runtime/asio/name_resolver.h"
 #include "runtime/asio/offloaded_stream.h"
@@ -31,11 +33,43 @@ namespace {
 
 using Descriptor = asio::posix::stream_descriptor;
 
+constexpr size_t kMaxHandshakeThreadCount = 4;
+// Per iteration of the loop.
+constexpr size_t kMaxAcceptCount = 64;
+
+// What a step of a handshake owns together with its stream.
+struct TlsEndpoint {
+  // Returns whether the handshake is complete.
+  absl::StatusOr<bool> ContinueHandshake(TlsCredentials& credentials) {
+    static auto& client_count = GetCounter("handshakes_total", kHelp, {{"side", "client"}});
+    static auto& server_count = GetCounter("handshakes_total", kHelp, {{"side", "server"}});
+    const bool is_server = side == TlsSession::Side::kServer;
+    if (is_server) {
+      KL_RETURN_IF_ERROR(CheckClientIsConnected(session ? session->GetSocket() : socket.Get()));
+    }
+    if (!session) {
+      (is_server ? server_count : client_count).Increment();
+      session.emplace(credentials, std::move(socket), side);
+    }
+    KL_RETURN_IF_ERROR(session->ReceiveCiphertext());
+    return session->ContinueHandshake();
+  }
+
+  static constexpr char kHelp[] = "TLS handshakes between nodes that this process has started";
+
+  const TlsSession::Side side;
+  // Moves into the session, whose buffers are allocated only when the handshake starts.
+  FileDescriptor socket;
+  std::optional<TlsSession> session;
+};
+
 // What streams and listeners use of their runtime.
 struct Reactor {
   Executor& executor;
   const std::shared_ptr<TlsCredentials> credentials;
   const decltype(RuntimeOptions::check_server) check_server;
+  // The I/O loops use that of their owner.
+  const std::shared_ptr<HandshakePool> handshakes;
   AsioRuntime::SocketHandler handle_other_protocol;
   // The concurrency hint 1 keeps the locks that Post needs.
   asio::io_context context{1};
@@ -68,24 +102,28 @@ class TlsStream final : public PartiallyReadableStream {
  public:
   TlsStream(Reactor& reactor, FileDescriptor socket, TlsSession::Side side)
       : reactor_(reactor),
-        side_(side),
-        socket_(std::move(socket)),
+        endpoint_(std::make_shared<TlsEndpoint>(side, std::move(socket))),
         watcher_(std::in_place, reactor, socket_.Get()) {}
 
   Task<absl::StatusOr<PeerCertificate>> Authenticate() override {
-    if (side_ == TlsSession::Side::kServer) KL_CO_RETURN_IF_ERROR(co_await ReadPreface());
-    session_.emplace(*reactor_.credentials, std::move(socket_), side_);
+    const bool is_server = endpoint_->side == TlsSession::Side::kServer;
+    KL_CO_RETURN_IF_ERROR(co_await (is_server ? ReadPreface() : WaitUntilConnected()));
     while (true) {
-      const absl::StatusOr<bool> is_complete = session_->ContinueHandshake();
+      const absl::StatusOr<bool> is_complete = co_await reactor_.handshakes->RunStep(
+          reactor_.executor, /*is_first_step=*/!session_,
+          [endpoint = endpoint_, credentials = reactor_.credentials] {
+            return endpoint->ContinueHandshake(*credentials);
+          });
+      if (!session_) co_return is_complete.status();
       // After a failure this sends the alert that tells the peer why.
       const absl::Status send_status = co_await SendCiphertext();
       KL_CO_RETURN_IF_ERROR(is_complete.status());
       KL_CO_RETURN_IF_ERROR(send_status);
       if (*is_complete) break;
-      KL_CO_RETURN_IF_ERROR(co_await ReceiveCiphertext(0));
+      co_await watcher_->WaitUntilReadable();
     }
     PeerCertificate peer = session_->GetPeerCertificate();
-    if (side_ == TlsSession::Side::kClient && reactor_.check_server) {
+    if (!is_server && reactor_.check_server) {
       KL_CO_RETURN_IF_ERROR(reactor_.check_server(peer));
     }
     co_return peer;
@@ -135,6 +173,11 @@ class TlsStream final : public PartiallyReadableStream {
     co_return MakeError(ErrorCode::kUnavailable, "the client closed the connection");
   }
 
+  Task<absl::Status> WaitUntilConnected() {
+    co_await watcher_->WaitUntilWritable();
+    co_return CheckConnectError(socket_.Get());
+  }
+
   Task<absl::Status> ReadPreface() {
     KL_CO_ASSIGN_OR_RETURN(const char first_byte, co_await ReceiveByte(MSG_PEEK));
     if (first_byte != kPreface.front() && reactor_.handle_other_protocol) {
@@ -170,10 +213,9 @@ class TlsStream final : public PartiallyReadableStream {
   }
 
   Reactor& reactor_;
-  const TlsSession::Side side_;
-  // Moves into the session, whose buffers are allocated only for a client that sent the preface.
-  FileDescriptor socket_;
-  std::optional<TlsSession> session_;
+  const std::shared_ptr<TlsEndpoint> endpoint_;
+  FileDescriptor& socket_ = endpoint_->socket;
+  std::optional<TlsSession>& session_ = endpoint_->session;
   std::optional<SocketWatcher> watcher_;
 };
 
@@ -188,12 +230,18 @@ class TlsListener final : public Listener {
 
   Task<absl::StatusOr<std::unique_ptr<Stream>>> Accept() override {
     while (true) {
-      co_await watcher_.WaitUntilReadable();
+      // One connection per iteration of a busy loop would leave the others to time out.
+      if (remaining_accept_count_ == 0) {
+        co_await watcher_.WaitUntilReadable();
+        remaining_accept_count_ = kMaxAcceptCount;
+      }
+      --remaining_accept_count_;
       FileDescriptor socket(accept4(socket_.Get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (socket.IsOpen()) {
         ConfigureConnection(socket.Get());
         co_return create_stream_(std::move(socket));
       }
+      remaining_accept_count_ = 0;
       if (errno != EAGAIN) co_return MakeSocketError("accept a connection", errno);
     }
   }
@@ -202,6 +250,7 @@ class TlsListener final : public Listener {
   const StreamFactory create_stream_;
   const FileDescriptor socket_;
   SocketWatcher watcher_;
+  size_t remaining_accept_count_ = 0;
 };
 
 class ThreadedRuntime final : public AsioRuntime {
@@ -210,7 +259,10 @@ class ThreadedRuntime final : public AsioRuntime {
   explicit ThreadedRuntime(RuntimeOptions options, const ThreadedRuntime* owner = nullptr)
       : owner_(owner),
         loaded_wake_up_interval_(options.loaded_wake_up_interval),
-        reactor_{*this, std::move(options.credentials), std::move(options.check_server)},
+        reactor_{*this, std::move(options.credentials), std::move(options.check_server),
+                 owner != nullptr ? owner->reactor_.handshakes
+                                  : std::make_shared<HandshakePool>(std::clamp<size_t>(
+                                        GetAllowedCpus().size() / 2, 1, kMaxHandshakeThreadCount))},
         pools_{{{"compute", options.compute_thread_count},
                 {"hashing", options.hashing_thread_count},
                 {"disk", options.disk_thread_count}}},
@@ -221,6 +273,7 @@ class ThreadedRuntime final : public AsioRuntime {
   // The loop ends once it has destroyed the results of the pools' work.
   ~ThreadedRuntime() override {
     for (BoundedThreadPool& pool : pools_) pool.Stop();
+    reactor_.handshakes->Stop();
     resolver_.Stop();
     Post([this] { reactor_.context.stop(); });
     loop_thread_.join();

@@ -4,12 +4,14 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <array>
 #include <memory>
 #include <system_error>
 
+#include "base/metrics.h"
 #include "base/status.h"
 
 namespace keylease {
@@ -103,6 +105,22 @@ absl::StatusOr<FileDescriptor> StartConnecting(const std::string& address) {
     ConfigureConnection(descriptor);
     return connect(descriptor, resolved.ai_addr, resolved.ai_addrlen) == 0 || errno == EINPROGRESS;
   });
+}
+
+absl::Status CheckConnectError(int socket_descriptor) {
+  int error_number = 0;
+  socklen_t size = sizeof(error_number);
+  getsockopt(socket_descriptor, SOL_SOCKET, SO_ERROR, &error_number, &size);
+  return error_number == 0 ? absl::OkStatus() : MakeSocketError("connect", error_number);
+}
+
+absl::Status CheckClientIsConnected(int socket_descriptor) {
+  static auto& abandoned_count = GetCounter(
+      "abandoned_handshakes_total", "Handshakes that were skipped because the client had left");
+  pollfd entry{.fd = socket_descriptor, .events = POLLRDHUP};
+  if (poll(&entry, 1, 0) != 1) return absl::OkStatus();
+  abandoned_count.Increment();
+  return MakeError(ErrorCode::kUnavailable, "the client closed the connection");
 }
 
 void ConfigureConnection(int socket_descriptor) {

@@ -27,6 +27,12 @@ absl::StatusOr<std::string> LookUpAddress(const std::string& address);
 // Resolves `address`, which may block, and starts to connect.
 absl::StatusOr<FileDescriptor> StartConnecting(const std::string& address);
 
+// Returns why a socket from StartConnecting has failed, or OK.
+absl::Status CheckConnectError(int socket_descriptor);
+// Precedes the work for a handshake. Fails if the client has closed or reset the connection, even
+// if bytes are still unread, and counts that in a metric.
+absl::Status CheckClientIsConnected(int socket_descriptor);
+
 // Disables Nagle's algorithm and enables keepalive probes.
 void ConfigureConnection(int socket_descriptor);
 

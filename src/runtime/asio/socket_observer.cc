@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
@@ -65,6 +66,12 @@ std::optional<SocketObserver::Traffic> SocketObserver::ReadTraffic() const {
   if (!IsSameSocket(descriptor_)) return std::nullopt;
   return Traffic{counters.tcpi_bytes_received, counters.tcpi_bytes_acked,
                  counters.tcpi_notsent_bytes > 0};
+}
+
+bool SocketObserver::HasUnreadBytes() const {
+  int byte_count = 0;
+  return ioctl(descriptor_, FIONREAD, &byte_count) == 0 && byte_count > 0 &&
+         IsSameSocket(descriptor_);
 }
 
 void SocketObserver::ShutDown() const {

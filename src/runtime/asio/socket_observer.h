@@ -29,6 +29,7 @@ class SocketObserver {
   const std::string& GetPeerAddress() const { return peer_address_; }
   // Returns nothing once the owner has closed the socket.
   std::optional<Traffic> ReadTraffic() const;
+  bool HasUnreadBytes() const;
   // The owner then finds the connection closed.
   void ShutDown() const;
 

@@ -17,13 +17,34 @@ constexpr Backoff::Options kProbeBackoff{.max_delay = std::chrono::milliseconds(
 
 }  // namespace
 
-StoreMonitor::StoreMonitor(Runtime& runtime, ObjectStore& stores, Duration probe_interval)
-    : runtime_(runtime), stores_(stores) {
+StoreMonitor::StoreMonitor(Runtime& runtime, ObjectStore& stores, Duration probe_interval,
+                           std::function<Duration()> get_max_interval)
+    : runtime_(runtime),
+      stores_(stores),
+      probe_interval_(probe_interval),
+      get_max_interval_(std::move(get_max_interval)),
+      prefix_(GetPlanName("-", runtime.GenerateRandomBytes(4))) {
   tasks_.Spawn(RunPeriodically(runtime, probe_interval, [this] {
-    for (const uint32_t group : stores_.GetGroupIndexes()) {
-      if (!start_times_[group]) tasks_.Spawn(ProbeGroup(group));
-    }
+    AreProbesDue() ? StartProbes() : responded_groups_.clear();
   }));
+}
+
+bool StoreMonitor::AreProbesDue() const {
+  const Duration max_interval = get_max_interval_ ? get_max_interval_() : Duration();
+  const auto is_unconfirmed = [this](uint32_t group) {
+    return !start_times_.contains(group) || start_times_.at(group).has_value();
+  };
+  return max_interval <= probe_interval_ ||
+         runtime_.GetTime() >= last_probe_time_ + max_interval * next_interval_percent_ / 100 ||
+         std::ranges::any_of(stores_.GetGroupIndexes(), is_unconfirmed);
+}
+
+void StoreMonitor::StartProbes() {
+  last_probe_time_ = runtime_.GetTime();
+  next_interval_percent_ = 50 + static_cast<int64_t>(runtime_.GenerateRandom() % 51);
+  for (const uint32_t group : stores_.GetGroupIndexes()) {
+    if (!start_times_[group]) tasks_.Spawn(ProbeGroup(group));
+  }
 }
 
 absl::Status StoreMonitor::CheckEveryGroup() const {
@@ -67,8 +88,7 @@ Duration StoreMonitor::GetWaitingTime(const std::optional<TimePoint>& start_time
 
 Task<void> StoreMonitor::ProbeGroup(uint32_t group) {
   start_times_[group] = runtime_.GetTime();
-  // No tenant has this name, so the listing is empty.
-  const ListRequest request{.prefix = GetPlanName("-", ""), .limit = 1};
+  const ListRequest request{.prefix = prefix_, .limit = 1};
   for (Backoff backoff(runtime_, kProbeBackoff); !(co_await stores_.List(group, request)).ok();) {
     co_await backoff.Wait();
   }

@@ -12,6 +12,7 @@
 
 #include "client/jobs/idempotency.h"
 #include "client/records/label_service.h"
+#include "runtime/asio/socket.h"
 #include "tests/client/test_support.h"
 #include "tests/support/await.h"
 #include "tests/support/tcp_relay.h"
@@ -23,6 +24,13 @@ namespace {
 
 using namespace std::chrono_literals;
 using testing::ElementsAre;
+using CallKind = GatewayConnections::CallKind;
+
+GatewayStub OpenStub(const TlsContext& tls, const std::string& address) {
+  const auto sockets = std::make_shared<ChannelSockets>();
+  return CreateGatewayStub(
+      {address, tls.CreateChannel({address, Role::kGateway, ""}, {.sockets = sockets}), sockets});
+}
 
 // What all gateways share, as the real ones share the coordinator.
 struct Backend {
@@ -454,9 +462,7 @@ TEST_F(JobServiceTest, ReplacesAStreamThatAFirewallHasDropped) {
 
 TEST_F(JobServiceTest, AProbeGivesAwayOnlyAConnectionThatHasResponded) {
   const TlsContext tls = authority_.IssueContext(Role::kTenant, "tenant");
-  GatewayProbe probe([&] {
-    return v1::Gateway::NewStub(tls.CreateChannel({first_.GetAddress(), Role::kGateway, ""}));
-  });
+  GatewayProbe probe(first_.GetAddress(), [&] { return OpenStub(tls, first_.GetAddress()); });
   const auto now = GatewayProbe::Clock::now;
   EXPECT_EQ(probe.TakeResponsiveStub(now()), nullptr);
   GatewayStub stubs[2];
@@ -470,18 +476,41 @@ TEST_F(JobServiceTest, AProbeGivesAwayOnlyAConnectionThatHasResponded) {
 }
 
 TEST_F(JobServiceTest, TheProbesOfAProcessOpenFewConnections) {
-  const GatewayStub stub = v1::Gateway::NewStub(
-      gateway_tls_.CreateChannel({test::PickLoopbackAddress(), Role::kGateway, ""}));
+  const std::string address = test::PickLoopbackAddress();
   size_t connection_count = 0;
   const auto now = GatewayProbe::Clock::now();
   for (int index = 0; index < 1000; ++index) {
-    GatewayProbe([&] {
+    GatewayProbe(address, [&] {
       ++connection_count;
-      return GatewayStub(stub);
+      return OpenStub(gateway_tls_, address);
     }).Update(now);
   }
   EXPECT_GT(connection_count, 0);
-  EXPECT_LE(connection_count, 201);
+  const size_t period_count = 1 + (GatewayProbe::Clock::now() - now) / 1s;
+  EXPECT_LE(connection_count, period_count * kMaxConnectionAttemptCount);
+}
+
+TEST_F(JobServiceTest, BytesThatTheProcessHasNotReadAreAResponse) {
+  const std::string silent_address = test::PickLoopbackAddress();
+  const FileDescriptor listener = ListenOnAddress(silent_address).value();
+  // gRPC reads its own sockets at once, so the probe gets a further one.
+  const FileDescriptor client = StartConnecting(silent_address).value();
+  FileDescriptor server;
+  ASSERT_TRUE(test::WaitUntil([&] {
+    server = FileDescriptor(accept(listener.Get(), nullptr, nullptr));
+    return server.IsOpen();
+  }));
+  const GatewayStub stub = OpenStub(gateway_tls_, silent_address);
+  GatewayProbe probe(silent_address, [&] { return GatewayStub(stub); });
+  const auto start_time = GatewayProbe::Clock::now();
+  for (const auto time : {start_time, start_time + 700ms}) probe.Update(time);
+  EXPECT_EQ(probe.GetUnresponsiveTime(start_time + 700ms), 700ms);
+
+  ASSERT_EQ(send(server.Get(), "x", 1, 0), 1);
+  GetStubState(stub).sockets->AddSocket(client.Get());
+  ASSERT_TRUE(test::WaitUntil([&] { return GetStubState(stub).sockets->HasUnreadBytes(); }));
+  probe.Update(start_time + 1000ms);
+  EXPECT_EQ(probe.GetUnresponsiveTime(start_time + 1000ms), 0ms);
 }
 
 TEST_F(JobServiceTest, GivesFewCallsToASlowGateway) {
@@ -490,7 +519,7 @@ TEST_F(JobServiceTest, GivesFewCallsToASlowGateway) {
   // The calls of gateway 0 never finish.
   std::vector<GatewayConnections::Attempt> slow_attempts;
   for (int index = 0; index < 1000; ++index) {
-    const auto attempt = connections.BeginAttempt(100, /*is_streamed=*/true).value();
+    const auto attempt = connections.BeginAttempt(100, CallKind::kJobStream).value();
     if (attempt.gateway_index == 0) {
       slow_attempts.push_back(attempt);
     } else {
@@ -538,9 +567,9 @@ TEST_F(JobServiceTest, ASlowTransferBetweenTwoFailuresRestartsTheUnavailableTime
 TEST_F(JobServiceTest, SpreadsLargeRequestsOverTheGateways) {
   GatewayConnections connections(authority_.IssueContext(Role::kTenant, "tenant"),
                                  {{first_.GetAddress()}, {second_.GetAddress()}});
-  const auto small = connections.BeginAttempt(1000).value();
-  const auto large = connections.BeginAttempt(4 << 20).value();
-  const auto next = connections.BeginAttempt(4 << 20).value();
+  const auto small = connections.BeginAttempt(1000, CallKind::kUnary).value();
+  const auto large = connections.BeginAttempt(4 << 20, CallKind::kUnary).value();
+  const auto next = connections.BeginAttempt(4 << 20, CallKind::kUnary).value();
   EXPECT_EQ(large.gateway_index, small.gateway_index);
   EXPECT_NE(next.gateway_index, large.gateway_index);
   for (const auto& attempt : {small, large, next}) connections.EndAttempt(attempt, false);

@@ -1,5 +1,7 @@
 #include "client/connection/gateway_connections.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <random>
 #include <tuple>
@@ -54,33 +56,29 @@ constexpr Duration kFallbackLifetime = 10s;
 // A short command does not pay for a handshake with each learned gateway.
 constexpr Duration kVerificationDelay = 1s;
 
-// Keeps a channel's sockets with its stub, which passes from a probe to a connection.
-struct StubDeleter {
-  void operator()(v1::Gateway::Stub* stub) const { delete stub; }
-
-  std::shared_ptr<ChannelSockets> sockets;
-  // Finite for a channel that does not follow its host name.
-  GatewayConnections::Clock::time_point expiry_time;
-};
+// The requests of one connection interleave, and a gateway holds each until it is complete. So
+// large ones wait while this many bytes have yet to arrive.
+constexpr size_t kMaxUnsentUploadBytes = size_t{96} << 20;
+constexpr std::chrono::milliseconds kBusyRetryDelay{20};
 
 const std::shared_ptr<ChannelSockets>& GetSockets(const GatewayStub& stub) {
-  return std::get_deleter<StubDeleter>(stub)->sockets;
+  return GetStubState(stub).sockets;
 }
 
 }  // namespace
 
-GatewayConnections::GatewayConnections(TlsContext tls, std::vector<GatewayRoute> routes,
+GatewayConnections::GatewayConnections(TlsContext tls, const std::vector<GatewayRoute>& routes,
                                        std::unique_ptr<GatewayDiscovery> discovery)
     : addresses_(LookUpAddresses),
       tls_(std::move(tls)),
       discovery_(std::move(discovery)),
       preferred_index_(std::random_device()() % routes.size()) {
   const absl::MutexLock lock(&mutex_);
-  for (GatewayRoute& route : routes) AddGateway(std::move(route));
+  for (const GatewayRoute& route : routes) AddGateway(route);
   if (discovery_) PreferRememberedGateways();
 }
 
-GatewayConnections::Gateway& GatewayConnections::AddGateway(GatewayRoute route) {
+GatewayConnections::Gateway& GatewayConnections::AddGateway(const GatewayRoute& route) {
   const StubFactory create_stub = [this, route] {
     mutex_.AssertHeld();
     const auto sockets = std::make_shared<ChannelSockets>();
@@ -90,10 +88,10 @@ GatewayConnections::Gateway& GatewayConnections::AddGateway(GatewayRoute route) 
     const auto channel = tls_.CreateChannel({fallback.value_or(route.address), Role::kGateway, ""},
                                             {kTenantKeepaliveTimeout, route.proxy, sockets});
     const auto expiry_time = fallback ? Clock::now() + kFallbackLifetime : Clock::time_point::max();
-    return GatewayStub(v1::Gateway::NewStub(channel).release(), StubDeleter{sockets, expiry_time});
+    return CreateGatewayStub({route.address, channel, sockets, expiry_time});
   };
   Gateway& gateway =
-      gateways_.emplace_back(std::move(route), create_stub, GatewayProbe(create_stub));
+      gateways_.emplace_back(route, create_stub, GatewayProbe(route.address, create_stub));
   while (gateway.connections.size() < kConnectionsPerGateway) {
     gateway.connections.push_back(std::make_shared<Connection>());
   }
@@ -112,8 +110,8 @@ void GatewayConnections::ApplyGatewayList() {
     gateway.is_unverified |= !was_listed && !gateway.is_listed;
     if (!gateway.is_listed) gateway.failure_time = Clock::now();
   }
-  for (GatewayRoute& route : routes) {
-    Gateway& gateway = AddGateway(std::move(route));
+  for (const GatewayRoute& route : routes) {
+    Gateway& gateway = AddGateway(route);
     gateway.is_listed = gateway.is_unverified = true;
     gateway.failure_time = Clock::now();
   }
@@ -168,10 +166,15 @@ void GatewayConnections::OpenConnections() {
 }
 
 absl::StatusOr<GatewayConnections::Attempt> GatewayConnections::BeginAttempt(size_t request_bytes,
-                                                                             bool is_streamed) {
+                                                                             CallKind kind) {
+  const bool is_streamed = kind == CallKind::kJobStream;
+  const bool is_upload = kind == CallKind::kUnary && request_bytes >= kMinUploadBytes;
   auto context = is_streamed ? nullptr : std::make_shared<grpc::ClientContext>();
   const absl::MutexLock lock(&mutex_);
   if (is_shut_down_) return MakeError(ErrorCode::kCancelled, "the client is closed");
+  if (is_upload && !HasUploadCapacity(request_bytes)) {
+    return MakeError(ErrorCode::kOverloaded, "other uploads are in progress");
+  }
   const size_t gateway_index = preferred_index_ = ChooseGateway();
   Gateway& gateway = gateways_[gateway_index];
   std::shared_ptr<Connection>& connection =
@@ -179,29 +182,75 @@ absl::StatusOr<GatewayConnections::Attempt> GatewayConnections::BeginAttempt(siz
         return std::pair(candidate->unary_call_count / kUnaryCallsPerConnection,
                          candidate->request_bytes / kBytesPerConnection);
       });
-  if (connection->contexts.empty()) {
-    const Clock::time_point now = Clock::now();
-    if (connection->stub && now > std::get_deleter<StubDeleter>(connection->stub)->expiry_time) {
-      RetireConnection(connection);
-    }
-    if (!connection->stub) {
-      connection->stub = gateway.create_stub();
-    } else if (!connection->ping && now - connection->progress_time > kIdleTimeBeforePing) {
-      connection->ping = std::make_unique<Ping>(connection->stub);
-      connection->bytes_ahead_of_ping = 0;
-    }
-    connection->progress_time = now;
+  ScheduleCheck();
+  KL_RETURN_IF_ERROR(PrepareConnection(gateway_index, connection));
+  if (is_upload) {
+    connection->UpdateUnsentUploadBytes();
+    connection->unsent_upload_bytes += request_bytes;
   }
   if (discovery_) discovery_->MaybeRequestList(connection->stub, Clock::now());
   connection->request_bytes += request_bytes;
   connection->unary_call_count += is_streamed ? 0 : 1;
   ++attempt_count_;
-  ScheduleCheck();
   const std::shared_ptr<JobStream> stream = is_streamed ? GetStream(*connection) : nullptr;
   if (stream) context = {stream, &stream->GetContext()};
   const auto registration = connection->contexts.insert(connection->contexts.end(), context);
   return Attempt{connection->stub, stream,     context,     gateway_index,
                  request_bytes,    connection, registration};
+}
+
+absl::Status GatewayConnections::PrepareConnection(size_t gateway_index,
+                                                   std::shared_ptr<Connection>& connection) {
+  Gateway& gateway = gateways_[gateway_index];
+  const Clock::time_point now = Clock::now();
+  const bool is_idle = connection->contexts.empty();
+  if (is_idle && connection->stub && now > GetStubState(connection->stub).expiry_time) {
+    RetireConnection(connection);
+  }
+  const bool is_new = !connection->stub;
+  const ConnectionAdmission admission =
+      AdmitConnection(gateway.route.address, connection->stub, gateway.create_stub);
+  if (admission != ConnectionAdmission::kGranted) {
+    if (is_idle && !is_new) RetireConnection(connection);
+    const bool is_busy = admission == ConnectionAdmission::kBusy;
+    if (!is_busy) RecordFailure(gateway_index);
+    return MakeError(ErrorCode::kUnavailable,
+                     fmt::format("gateway {}: {} connection attempts of this process {}",
+                                 gateway.route.address, kMaxConnectionAttemptCount,
+                                 is_busy ? "are in progress" : "have failed or are late"),
+                     is_busy ? kBusyRetryDelay : 0ms);
+  }
+  if (!is_idle) return absl::OkStatus();
+  if (!is_new && !connection->ping && now - connection->progress_time > kIdleTimeBeforePing) {
+    connection->ping = std::make_unique<Ping>(connection->stub);
+    connection->bytes_ahead_of_ping = 0;
+  }
+  connection->progress_time = now;
+  return absl::OkStatus();
+}
+
+void GatewayConnections::Connection::UpdateUnsentUploadBytes() {
+  const uint64_t total = GetSockets(stub)->CountAcknowledgedBytes();
+  const uint64_t added_bytes = total - std::min(total, std::exchange(acknowledged_bytes, total));
+  unsent_upload_bytes =
+      std::min(unsent_upload_bytes - std::min(unsent_upload_bytes, added_bytes), request_bytes);
+}
+
+bool GatewayConnections::HasUploadCapacity(size_t request_bytes) {
+  size_t unsent_bytes = 0;
+  for (const Gateway& gateway : gateways_) {
+    for (const auto& connection : gateway.connections) {
+      if (connection->unsent_upload_bytes > 0) connection->UpdateUnsentUploadBytes();
+      unsent_bytes += connection->unsent_upload_bytes;
+    }
+  }
+  // Even the largest request starts before the link is idle.
+  return unsent_bytes + std::min(request_bytes, kMaxUnsentUploadBytes / 2) <= kMaxUnsentUploadBytes;
+}
+
+void GatewayConnections::RecordFailure(size_t gateway_index) {
+  gateways_[gateway_index].failure_time = Clock::now();
+  if (preferred_index_ == gateway_index) preferred_index_ = (gateway_index + 1) % gateways_.size();
 }
 
 std::shared_ptr<JobStream> GatewayConnections::GetStream(Connection& connection) {
@@ -239,10 +288,7 @@ bool GatewayConnections::EndAttempt(Attempt attempt, bool has_failed) {
   if (!has_failed) {
     connection.progress_time = Clock::now();
   } else if (!connection.has_stalled) {
-    gateways_[ended.gateway_index].failure_time = Clock::now();
-    if (preferred_index_ == ended.gateway_index) {
-      preferred_index_ = (preferred_index_ + 1) % gateways_.size();
-    }
+    RecordFailure(ended.gateway_index);
   }
   return connection.has_stalled || connection.slow_transfer_time > ended.start_time;
 }
@@ -345,6 +391,11 @@ void GatewayConnections::Connection::ShutDownDroppedSockets() const {
   if (!contexts.empty()) GetSockets(stub)->ShutDownUnresponsive(kAcknowledgmentTimeout);
 }
 
+bool GatewayConnections::Connection::HasFailedIdleChannel() const {
+  return stub && contexts.empty() &&
+         GetStubState(stub).channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE;
+}
+
 void GatewayConnections::CheckGateway(size_t gateway_index, Clock::time_point now,
                                       Cancellation& cancellation) {
   Gateway& gateway = gateways_[gateway_index];
@@ -358,6 +409,12 @@ void GatewayConnections::CheckGateway(size_t gateway_index, Clock::time_point no
   gateway.is_suspected = false;
   for (std::shared_ptr<Connection>& connection : gateway.connections) {
     connection->ShutDownDroppedSockets();
+    // gRPC repeats the attempts of a failed channel, even without a call.
+    if (connection->HasFailedIdleChannel() &&
+        AdmitConnection(gateway.route.address, connection->stub, gateway.create_stub) !=
+            ConnectionAdmission::kGranted) {
+      RetireConnection(connection);
+    }
     const Health health = CheckConnection(gateway_index, *connection, now);
     gateway.is_suspected |= health == Health::kSuspected;
     if (health == Health::kResponsive || health == Health::kSuspected) continue;
@@ -414,6 +471,11 @@ GatewayConnections::Health GatewayConnections::CheckConnection(size_t gateway_in
   const Clock::time_point waiting_since = std::max(ping->GetStartTime(), connection.progress_time);
   const Duration wait_time = now - waiting_since;
   if (wait_time < kPingDelay) return Health::kResponsive;
+  // The delay is then that of this process, which more connections would increase.
+  if (GetSockets(connection.stub)->HasUnreadBytes()) {
+    connection.progress_time = now;
+    return Health::kResponsive;
+  }
 
   GatewayProbe& probe = gateways_[gateway_index].probe;
   probe.Update(now);

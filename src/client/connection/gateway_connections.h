@@ -39,6 +39,8 @@ namespace keylease::client {
 // Calls also leave a gateway whose ping reports that it cannot serve, if another can. And they
 // leave a connection that gets no TCP acknowledgment for 30 s, whatever its outstanding bytes.
 //
+// Bytes that this process has not read yet count as a response, so its own delays fail no gateway.
+//
 // A firewall may block a gateway that GatewayDiscovery has learned, so it gets calls only once it
 // has responded to a probe.
 //
@@ -64,7 +66,7 @@ class GatewayConnections {
   };
 
   // Requires at least one address. Each connection opens at its first use. `discovery` may be null.
-  GatewayConnections(TlsContext tls, std::vector<GatewayRoute> routes,
+  GatewayConnections(TlsContext tls, const std::vector<GatewayRoute>& routes,
                      std::unique_ptr<GatewayDiscovery> discovery = nullptr);
   ~GatewayConnections() { Shutdown(); }
 
@@ -77,8 +79,14 @@ class GatewayConnections {
   // Ends a call that its handler has lost. Pings detect an unresponsive gateway.
   static constexpr std::chrono::minutes kAttemptTimeout{10};
 
-  // Fails with CANCELLED after Shutdown.
-  absl::StatusOr<Attempt> BeginAttempt(size_t request_bytes, bool is_streamed = false);
+  enum class CallKind { kUnary, kJobStream, kStreamedRequest };
+  // A unary call with a request of at least this size is an upload.
+  static constexpr size_t kMinUploadBytes = 1 << 20;
+
+  // Fails with CANCELLED after Shutdown, and with OVERLOADED if an upload must wait for earlier
+  // ones. Fails with UNAVAILABLE if AdmitConnection refuses, with a retry hint if that is no sign
+  // of an outage.
+  absl::StatusOr<Attempt> BeginAttempt(size_t request_bytes, CallKind kind);
   // The transport has taken another message of a streamed request.
   void RecordProgress(const Attempt& attempt);
   // `has_failed` makes later calls avoid the gateway until it responds to a probe. Returns whether
@@ -96,6 +104,8 @@ class GatewayConnections {
 
   struct Connection {
     void ShutDownDroppedSockets() const;
+    bool HasFailedIdleChannel() const;
+    void UpdateUnsentUploadBytes();
 
     GatewayStub stub;
     std::shared_ptr<JobStream> stream;
@@ -104,6 +114,9 @@ class GatewayConnections {
     Contexts contexts;
     size_t request_bytes = 0;
     size_t unary_call_count = 0;
+    // As of the time at which the sockets had `acknowledged_bytes`.
+    size_t unsent_upload_bytes = 0;
+    uint64_t acknowledged_bytes = 0;
     // The last response or progress, or the start of an attempt on the idle connection.
     Clock::time_point progress_time;
     std::unique_ptr<Ping> ping;
@@ -142,9 +155,13 @@ class GatewayConnections {
 
   enum class Health { kResponsive, kSuspected, kStalledConnection, kFailedGateway };
 
+  absl::Status PrepareConnection(size_t gateway_index, std::shared_ptr<Connection>& connection)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool HasUploadCapacity(size_t request_bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RecordFailure(size_t gateway_index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::shared_ptr<JobStream> GetStream(Connection& connection)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  Gateway& AddGateway(GatewayRoute route) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Gateway& AddGateway(const GatewayRoute& route) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ApplyGatewayList() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void PreferRememberedGateways() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns what must run once `mutex_` is released, or null.

@@ -32,6 +32,7 @@ constexpr auto kMaxOverloadBackoff = 3333ms;
 // How often a call that waits for its next attempt looks at its stop token.
 constexpr auto kStopCheckInterval = 100ms;
 constexpr auto kExpiryCheckInterval = 1s;
+constexpr auto kUploadPollInterval = 5ms;
 // Even with an `overloaded_timeout` of zero, a window's first waiter reaches the service.
 constexpr auto kMinWindowWait = GatewayPool::kMaxWindowGrowthInterval + 100ms;
 constexpr std::chrono::years kMaxWindowWait{1};
@@ -74,22 +75,22 @@ absl::Status MakeShutdownError() {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<GatewayPool>> GatewayPool::Create(
-    const v1::TlsFiles& tls_files, std::vector<GatewayRoute> routes, RetryOptions retry_options,
-    std::unique_ptr<GatewayDiscovery> discovery) {
+    const v1::TlsFiles& tls_files, const std::vector<GatewayRoute>& routes,
+    RetryOptions retry_options, std::unique_ptr<GatewayDiscovery> discovery) {
   // Read first, so that a renewal in between causes at most a needless reload.
   std::string identity_digest = ReadDigest(tls_files.identity());
   KL_ASSIGN_OR_RETURN(TlsContext tls, TlsContext::Load(tls_files));
   return std::unique_ptr<GatewayPool>(new GatewayPool(tls_files, std::move(identity_digest),
-                                                      std::move(tls), std::move(routes),
-                                                      retry_options, std::move(discovery)));
+                                                      std::move(tls), routes, retry_options,
+                                                      std::move(discovery)));
 }
 
 GatewayPool::GatewayPool(v1::TlsFiles tls_files, std::string identity_digest, TlsContext tls,
-                         std::vector<GatewayRoute> routes, RetryOptions retry_options,
+                         const std::vector<GatewayRoute>& routes, RetryOptions retry_options,
                          std::unique_ptr<GatewayDiscovery> discovery)
     : tls_files_(std::move(tls_files)),
       retry_options_(retry_options),
-      connections_(std::move(tls), std::move(routes), std::move(discovery)),
+      connections_(std::move(tls), routes, std::move(discovery)),
       identity_digest_(std::move(identity_digest)) {}
 
 GatewayPool::~GatewayPool() { Shutdown(); }
@@ -100,6 +101,7 @@ void GatewayPool::Shutdown() {
     const std::lock_guard lock(mutex_);
     is_shut_down_ = true;
     delayed_requests.swap(delayed_requests_);
+    delayed_requests.splice(delayed_requests.end(), waiting_uploads_);
     std::ranges::move(windows_.TakeWaiters(), std::back_inserter(delayed_requests));
     changed_.notify_all();
   }
@@ -135,16 +137,20 @@ absl::Status GatewayPool::CallBlocking(const StreamingCall& call) {
 }
 
 absl::Status GatewayPool::RepeatStreamingCall(const StreamingCall& call) {
-  for (RetryState retry;;) {
-    KL_ASSIGN_OR_RETURN(Attempt attempt,
-                        BeginAttempt(kBufferedStreamBytes, /*is_streamed=*/false, retry));
+  const auto run_attempt = [&](RetryState& retry) {
+    absl::StatusOr<Attempt> attempt =
+        BeginAttempt(kBufferedStreamBytes, CallKind::kStreamedRequest, retry);
+    if (!attempt.ok()) return DecideRetryWithoutAttempt(attempt.status(), retry);
     if (retry.context.deadline != kNoDeadline) {
-      SetTimeout(*attempt.context, GetRemainingTime(retry.context.deadline));
+      SetTimeout(*attempt->context, GetRemainingTime(retry.context.deadline));
     }
-    const std::stop_callback on_stop(retry.context.stop_token, MakeCanceller(attempt.context));
+    const std::stop_callback on_stop(retry.context.stop_token, MakeCanceller(attempt->context));
     const absl::Status status = FromGrpcStatus(
-        call(*attempt.stub, *attempt.context, [&] { connections_.RecordProgress(attempt); }));
-    const RetryDecision decision = EndAttempt(std::move(attempt), status, retry);
+        call(*attempt->stub, *attempt->context, [&] { connections_.RecordProgress(*attempt); }));
+    return EndAttempt(*std::move(attempt), status, retry);
+  };
+  for (RetryState retry;;) {
+    const RetryDecision decision = run_attempt(retry);
     if (!decision.retry_delay) return decision.status;
     const Clock::time_point retry_time = Clock::now() + *decision.retry_delay;
     std::unique_lock lock(mutex_);
@@ -160,12 +166,23 @@ uint64_t GatewayPool::GetOverloadedCount() const {
   return overloaded_count_;
 }
 
-absl::StatusOr<GatewayPool::Attempt> GatewayPool::BeginAttempt(size_t request_bytes,
-                                                               bool is_streamed,
+absl::StatusOr<GatewayPool::Attempt> GatewayPool::BeginAttempt(size_t request_bytes, CallKind kind,
                                                                RetryState& retry) {
   KL_RETURN_IF_ERROR(retry.context.Check());
   retry.renewal_count = renewal_count_;
-  return connections_.BeginAttempt(request_bytes, is_streamed);
+  return connections_.BeginAttempt(request_bytes, kind);
+}
+
+GatewayPool::RetryDecision GatewayPool::DecideRetryWithoutAttempt(const absl::Status& status,
+                                                                  RetryState& retry) const {
+  if (!HasErrorCode(status, ErrorCode::kUnavailable)) return {status};
+  if (const auto hint = GetRetryAfter(status); hint > 0ms) {
+    // The delay grows, because all requests of all clients may be waiting.
+    const auto delay =
+        std::min(kMaxBackoff, hint * ++retry.deferral_count) * (1 + DrawFraction() / 2);
+    return {status, std::chrono::duration_cast<Clock::duration>(delay)};
+  }
+  return DecideRetry(retry.last_error.ok() ? status : retry.last_error, retry);
 }
 
 bool GatewayPool::ReloadCertificate(const RetryState& retry) {
@@ -257,15 +274,82 @@ void GatewayPool::ScheduleWindowPoll() {
 }
 
 void GatewayPool::SendAttempt(const std::shared_ptr<AsyncRequest>& request) {
+  std::unique_lock lock(mutex_, std::defer_lock);
+  if (request->request_bytes >= GatewayConnections::kMinUploadBytes) lock.lock();
+  if (!lock || !is_upload_poll_scheduled_) {
+    if (lock) lock.unlock();
+    if (TrySendAttempt(request)) return;
+    lock.lock();
+  }
+  if (is_shut_down_) {
+    lock.unlock();
+    return FinishRequest(*request, MakeShutdownError());
+  }
+  request->retry.wait_start_time = Clock::now();
+  const bool is_repeated = request->retry.unavailable_since.has_value();
+  waiting_uploads_.insert(is_repeated ? waiting_uploads_.begin() : waiting_uploads_.end(), request);
+  if (std::exchange(is_upload_poll_scheduled_, true)) return;
+  attempt_loop_.Post([this] { SendWaitingUploads(); });
+}
+
+void GatewayPool::SendWaitingUploads() {
+  std::unique_lock lock(mutex_);
+  is_upload_poll_scheduled_ = !waiting_uploads_.empty();
+  if (!is_upload_poll_scheduled_) return;
+  const std::shared_ptr<AsyncRequest> request = std::move(waiting_uploads_.front());
+  waiting_uploads_.pop_front();
+  lock.unlock();
+  RetryState& retry = request->retry;
+  if (retry.unavailable_since) {
+    const Clock::time_point now = Clock::now();
+    *retry.unavailable_since += now - std::exchange(retry.wait_start_time, now);
+  }
+  const bool has_started = TrySendAttempt(request);
+  lock.lock();
+  if (!has_started && is_shut_down_) {
+    lock.unlock();
+    return FinishRequest(*request, MakeShutdownError());
+  }
+  if (is_shut_down_) return;
+  if (!has_started) waiting_uploads_.push_front(request);
+  attempt_loop_.PostAfter(has_started ? 0ms : kUploadPollInterval,
+                          [this] { SendWaitingUploads(); });
+}
+
+void GatewayPool::FailWaitingUploads(const absl::Status& status) {
+  std::vector<std::shared_ptr<AsyncRequest>> requests;
+  {
+    const std::lock_guard lock(mutex_);
+    const Clock::time_point now = Clock::now();
+    waiting_uploads_.remove_if([&](const std::shared_ptr<AsyncRequest>& request) {
+      const RetryState& retry = request->retry;
+      if (now - retry.unavailable_since.value_or(retry.wait_start_time) <
+          retry_options_.unavailable_timeout) {
+        return false;
+      }
+      requests.push_back(request);
+      return true;
+    });
+  }
+  for (const std::shared_ptr<AsyncRequest>& request : requests) {
+    EndSubmission(*request, status);
+    FinishRequest(*request, status);
+  }
+}
+
+bool GatewayPool::TrySendAttempt(const std::shared_ptr<AsyncRequest>& request) {
   struct RunningAttempt {
     Attempt attempt;
     std::optional<std::stop_callback<std::function<void()>>> on_stop;
   };
   const absl::StatusOr<Attempt> attempt =
-      BeginAttempt(request->request_bytes, request->is_streamed, request->retry);
+      BeginAttempt(request->request_bytes,
+                   request->is_streamed ? CallKind::kJobStream : CallKind::kUnary, request->retry);
+  if (HasErrorCode(attempt.status(), ErrorCode::kOverloaded)) return false;
   if (!attempt.ok()) {
     EndSubmission(*request, attempt.status());
-    return FinishRequest(*request, attempt.status());
+    ApplyRetryDecision(request, DecideRetryWithoutAttempt(attempt.status(), request->retry));
+    return true;
   }
   const auto running = std::make_shared<RunningAttempt>();
   running->attempt = *attempt;
@@ -279,6 +363,7 @@ void GatewayPool::SendAttempt(const std::shared_ptr<AsyncRequest>& request) {
   running->on_stop.emplace(
       stop_token, attempt->stream ? SendStreamed(*request, *attempt->stream, std::move(on_finished))
                                   : SendUnary(*request, *attempt, std::move(on_finished)));
+  return true;
 }
 
 std::function<void()> GatewayPool::SendUnary(const AsyncRequest& request, const Attempt& attempt,
@@ -308,6 +393,11 @@ std::function<void()> GatewayPool::SendStreamed(const AsyncRequest& request, Job
 
 void GatewayPool::ApplyRetryDecision(const std::shared_ptr<AsyncRequest>& request,
                                      const RetryDecision& decision) {
+  // Otherwise the uploads would reach their timeouts one after another.
+  if (!decision.retry_delay && request->request_bytes >= GatewayConnections::kMinUploadBytes &&
+      HasErrorCode(decision.status, ErrorCode::kUnavailable)) {
+    FailWaitingUploads(decision.status);
+  }
   decision.retry_delay ? ScheduleAttempt(request, *decision.retry_delay)
                        : FinishRequest(*request, decision.status);
 }
@@ -367,6 +457,7 @@ GatewayPool::RetryDecision GatewayPool::EndAttempt(Attempt attempt, absl::Status
   const bool has_failed = IsRetryable(status) && !is_overloaded;
   if (has_failed) {
     status = AddContext(status, connections_.DescribeGateway(attempt.gateway_index));
+    retry.last_error = status;
   }
   const bool was_delayed = connections_.EndAttempt(std::move(attempt), has_failed);
   if (!expiry.ok()) return {expiry};

@@ -38,7 +38,8 @@ struct RetryOptions {
 // the thread that made it.
 //
 // A submission with a payload waits here while its CongestionWindow is full, which counts toward
-// `overloaded_timeout` only. Thread-safe.
+// `overloaded_timeout` only. An upload then waits until the link has room for it, which counts
+// toward neither timeout. Thread-safe.
 class GatewayPool {
  public:
   using Stub = v1::Gateway::Stub;
@@ -62,8 +63,8 @@ class GatewayPool {
   // Requires at least one route. If a call is refused and the certificate in `tls_files` has been
   // renewed meanwhile, the call is repeated with the new one.
   static absl::StatusOr<std::unique_ptr<GatewayPool>> Create(
-      const v1::TlsFiles& tls_files, std::vector<GatewayRoute> routes, RetryOptions retry_options,
-      std::unique_ptr<GatewayDiscovery> discovery = nullptr);
+      const v1::TlsFiles& tls_files, const std::vector<GatewayRoute>& routes,
+      RetryOptions retry_options, std::unique_ptr<GatewayDiscovery> discovery = nullptr);
   ~GatewayPool();
 
   // Opens the connections that light traffic uses, instead of at their first use.
@@ -134,6 +135,7 @@ class GatewayPool {
   using AttemptStarter = std::function<void(Stub&, grpc::ClientContext&, AttemptCallback)>;
 
   using Attempt = GatewayConnections::Attempt;
+  using CallKind = GatewayConnections::CallKind;
 
   struct RetryState {
     CallContext context = GetCallContext();
@@ -141,10 +143,13 @@ class GatewayPool {
     uint64_t renewal_count = 0;
     int failure_count = 0;
     int stall_count = 0;
+    int deferral_count = 0;
     std::optional<Clock::time_point> unavailable_since;
     Clock::time_point last_unavailable_time;
     std::optional<Clock::time_point> overloaded_since;
-    // When it last began to wait for its window.
+    // Of the last attempt that found the service unavailable.
+    absl::Status last_error;
+    // When it last began to wait for its window or for other uploads.
     Clock::time_point wait_start_time;
   };
 
@@ -199,15 +204,22 @@ class GatewayPool {
   }
 
   GatewayPool(v1::TlsFiles tls_files, std::string identity_digest, TlsContext tls,
-              std::vector<GatewayRoute> routes, RetryOptions retry_options,
+              const std::vector<GatewayRoute>& routes, RetryOptions retry_options,
               std::unique_ptr<GatewayDiscovery> discovery);
 
   absl::Status RepeatStreamingCall(const StreamingCall& call);
-  absl::StatusOr<Attempt> BeginAttempt(size_t request_bytes, bool is_streamed, RetryState& retry);
+  absl::StatusOr<Attempt> BeginAttempt(size_t request_bytes, CallKind kind, RetryState& retry);
+  // `status` is the error of BeginAttempt.
+  RetryDecision DecideRetryWithoutAttempt(const absl::Status& status, RetryState& retry) const;
   // Returns whether the certificate is now another than that of the last attempt of `retry`.
   bool ReloadCertificate(const RetryState& retry);
   void StartAttempt(const std::shared_ptr<AsyncRequest>& request);
   void SendAttempt(const std::shared_ptr<AsyncRequest>& request);
+  // Returns false if `request` is an upload that must wait.
+  bool TrySendAttempt(const std::shared_ptr<AsyncRequest>& request);
+  void SendWaitingUploads();
+  // Ends the uploads that have waited through the outage that `status` reports.
+  void FailWaitingUploads(const absl::Status& status);
   // Returns whether the request was refused while its flow has other submissions.
   bool EndSubmission(const AsyncRequest& request, const absl::Status& status);
   void ApplyWindowDecisions(Windows::Decisions decisions);
@@ -240,6 +252,9 @@ class GatewayPool {
   std::atomic<size_t> open_request_count_ = 0;
   // Requests that wait for their next attempt.
   std::list<std::shared_ptr<AsyncRequest>> delayed_requests_;
+  // Repeated ones come first. SendWaitingUploads is scheduled or running while the flag is set.
+  std::list<std::shared_ptr<AsyncRequest>> waiting_uploads_;
+  bool is_upload_poll_scheduled_ = false;
   Windows windows_{kMaxWindowGrowthInterval};
   bool is_window_poll_scheduled_ = false;
   uint64_t overloaded_count_ = 0;

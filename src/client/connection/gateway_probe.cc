@@ -1,7 +1,6 @@
 #include "client/connection/gateway_probe.h"
 
 #include <algorithm>
-#include <mutex>
 #include <utility>
 
 #include "net/grpc/rpc.h"
@@ -12,21 +11,6 @@ namespace {
 constexpr std::chrono::seconds kProbeInterval{1};
 // Enough for a TLS handshake through a queue of two seconds.
 constexpr std::chrono::seconds kProbeTimeout{10};
-// A handshake costs milliseconds of CPU time. Without a limit for the whole process, the probes of
-// many clients in a briefly slow process would keep it slow.
-constexpr std::chrono::milliseconds kConnectionInterval{10};
-constexpr int kMaxConnectionBurst = 200;
-
-// Returns whether a probe of this process may open a connection now.
-bool TakeConnectionPermit(Ping::Clock::time_point now) {
-  static std::mutex mutex;
-  static Ping::Clock::time_point next_permit_time = Ping::Clock::time_point::min();
-  const std::lock_guard lock(mutex);
-  if (now < next_permit_time) return false;
-  next_permit_time = std::max(next_permit_time, now - kMaxConnectionBurst * kConnectionInterval) +
-                     kConnectionInterval;
-  return true;
-}
 
 }  // namespace
 
@@ -60,17 +44,31 @@ void GatewayProbe::Update(Clock::time_point now) {
       responsive_stub_ = ping.GetStub();
       responsive_start_time_ = ping.GetStartTime();
       is_responsive_stub_idle_ = true;
+    } else if (ping.GetStub() == responsive_stub_) {
+      // gRPC would repeat its connection attempts.
+      responsive_stub_ = nullptr;
+      is_responsive_stub_idle_ = false;
     }
     return true;
   });
+  const auto has_unread_bytes = [](const Ping& ping) {
+    return GetStubState(ping.GetStub()).sockets->HasUnreadBytes();
+  };
+  if (std::ranges::any_of(pings_, has_unread_bytes)) {
+    unresponsive_since_ = now;
+    return;
+  }
   // Each further outstanding ping delays the next by another interval.
   if (now - last_start_time_ < std::max<int64_t>(1, pings_.size()) * kProbeInterval) return;
   const bool reuses_stub = is_responsive_stub_idle_ && responsive_start_time_ > discard_time_;
-  if (!reuses_stub && !TakeConnectionPermit(now)) return;
+  GatewayStub stub = reuses_stub ? responsive_stub_ : nullptr;
+  const ConnectionAdmission admission = AdmitConnection(address_, stub, create_stub_);
+  if (admission == ConnectionAdmission::kBusy) return;
+  if (!unresponsive_since_) unresponsive_since_ = now;
+  if (admission == ConnectionAdmission::kFailing) return;
   is_responsive_stub_idle_ = false;
   last_start_time_ = now;
-  if (!unresponsive_since_) unresponsive_since_ = now;
-  pings_.emplace_back(reuses_stub ? responsive_stub_ : create_stub_(), kProbeTimeout);
+  pings_.emplace_back(std::move(stub), kProbeTimeout);
 }
 
 GatewayStub GatewayProbe::TakeResponsiveStub(Clock::time_point now) {

@@ -2,19 +2,14 @@
 #pragma once
 
 #include <chrono>
-#include <functional>
 #include <list>
 #include <memory>
 #include <optional>
 
 #include "absl/synchronization/notification.h"
-#include "keylease/v1/gateway.grpc.pb.h"
+#include "client/connection/gateway_stub.h"
 
 namespace keylease::client {
-
-using GatewayStub = std::shared_ptr<v1::Gateway::Stub>;
-// Returns a stub with a connection of its own.
-using StubFactory = std::function<GatewayStub()>;
 
 // One call, which starts at construction. Destruction cancels it and waits for its callback, so a
 // lock that other gRPC callbacks take must be held then only if IsFinished().
@@ -56,11 +51,11 @@ class GatewayProbe {
  public:
   using Clock = Ping::Clock;
 
-  explicit GatewayProbe(StubFactory create_stub) : create_stub_(std::move(create_stub)) {}
+  GatewayProbe(std::string address, StubFactory create_stub)
+      : address_(std::move(address)), create_stub_(std::move(create_stub)) {}
 
   // Collects the finished pings, and starts another if none has started for a second. While one is
   // outstanding, the next takes a new connection, which a load balancer may route elsewhere.
-  // All probes of a process together open at most 100 connections a second, after a burst of 200.
   void Update(Clock::time_point now);
 
   // Gives away the connection of the last response, or null if it was discarded.
@@ -75,12 +70,14 @@ class GatewayProbe {
   // Both are of the last response.
   Clock::time_point GetResponseTime() const { return response_time_; }
   Clock::duration GetLatency() const { return latency_; }
-  // The time since the first ping that no response has followed, or zero.
+  // The time since the first ping that no response has followed, or zero. It excludes the time in
+  // which this process delays the ping, unless its other attempts to connect are failing.
   Clock::duration GetUnresponsiveTime(Clock::time_point now) const {
     return now - unresponsive_since_.value_or(now);
   }
 
  private:
+  std::string address_;
   StubFactory create_stub_;
   // That of the last response. It is discarded unless that ping started after `discard_time_`.
   GatewayStub responsive_stub_;

@@ -17,6 +17,11 @@ constexpr size_t kMaxConnectionCount = 8192;
 // Half of gRPC's own limit, at which it cancels any tenant's calls. The other half is for the
 // connections themselves, and for what arrives between two samples.
 constexpr int64_t kMaxBufferedBytes = int64_t{1} << 30;
+// The oldest uploads within these bounds are never closed, so that some always finish.
+constexpr int64_t kMaxProtectedBytes = kMaxBufferedBytes / 2;
+constexpr int64_t kMaxProtectedBytesPerTenant = kMaxBufferedBytes / 4;
+// A connection with fewer unread bytes has no upload.
+constexpr int64_t kMinUploadBytes = 1 << 20;
 constexpr int64_t kBufferedBytesPerCall = 16 << 10;
 // gRPC enforces its limit only once the client has acknowledged it, and not on the cancelled calls
 // that the loop has yet to end.
@@ -177,6 +182,11 @@ void ConnectionLimiter::CheckConnections() {
       excessive_connections.push_back(connection.get());
     } else if (!needs_sample || SampleConnection(*connection)) {
       buffered_bytes += connection->GetBufferedBytes();
+      if (connection->GetUnreadBytes() < kMinUploadBytes) {
+        connection->upload_start_time.reset();
+      } else if (!connection->upload_start_time) {
+        connection->upload_start_time = runtime_.GetTime();
+      }
     } else {
       closed_connections.push_back(connection.get());
     }
@@ -186,20 +196,47 @@ void ConnectionLimiter::CheckConnections() {
   if (buffered_bytes > kMaxBufferedBytes) ReleaseBuffers(buffered_bytes - kMaxBufferedBytes);
 }
 
+std::set<const ConnectionLimiter::Connection*> ConnectionLimiter::SelectProtectedUploads() const {
+  std::vector<const Connection*> uploads;
+  for (const auto& [tenant, connections] : connections_by_tenant_) {
+    for (const auto& connection : connections) {
+      if (connection->upload_start_time) uploads.push_back(connection.get());
+    }
+  }
+  std::ranges::stable_sort(uploads, {}, &Connection::upload_start_time);
+  std::set<const Connection*> selected;
+  std::map<std::string_view, int64_t> bytes_by_tenant;
+  int64_t total_bytes = 0;
+  for (const Connection* connection : uploads) {
+    const int64_t byte_count = connection->GetBufferedBytes();
+    int64_t& tenant_bytes = bytes_by_tenant[connection->tenant];
+    if (tenant_bytes + byte_count > kMaxProtectedBytesPerTenant) continue;
+    if (total_bytes + byte_count > kMaxProtectedBytes) break;
+    tenant_bytes += byte_count;
+    total_bytes += byte_count;
+    selected.insert(connection);
+  }
+  return selected;
+}
+
 void ConnectionLimiter::ReleaseBuffers(int64_t byte_count) {
   struct Usage {
     int64_t byte_count = 0;
-    // The one with the most bytes is last.
+    // The newest upload is last. Those without one are first, by their bytes.
     std::vector<Connection*> connections;
   };
+  const std::set<const Connection*> protected_uploads = SelectProtectedUploads();
   std::vector<Usage> usages;
   for (const auto& [tenant, connections] : connections_by_tenant_) {
     Usage& usage = usages.emplace_back();
     for (const auto& connection : connections) {
+      if (protected_uploads.contains(connection.get())) continue;
       usage.byte_count += connection->GetBufferedBytes();
       usage.connections.push_back(connection.get());
     }
-    std::ranges::sort(usage.connections, {}, &Connection::GetBufferedBytes);
+    std::ranges::sort(usage.connections, {}, [](const Connection* connection) {
+      return std::pair(connection->upload_start_time, connection->GetBufferedBytes());
+    });
   }
   while (byte_count > 0) {
     Usage& usage = *std::ranges::max_element(usages, {}, &Usage::byte_count);

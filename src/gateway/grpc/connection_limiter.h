@@ -4,6 +4,8 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <optional>
+#include <set>
 #include <string>
 
 #include "absl/container/flat_hash_map.h"
@@ -15,7 +17,8 @@ namespace keylease::gateway {
 
 // gRPC has no limit per tenant, and shows neither a connection before its first call nor a message
 // before it is complete. So this compares the kernel's byte counts of each socket with the messages
-// that its calls have read. At either limit, the tenant that holds the most loses a connection.
+// that its calls have read. At either limit, the tenant that holds the most loses a connection,
+// but the oldest uploads continue.
 // So does a client that ignores kMaxConcurrentCallCount. Connections without a call so far count as
 // one tenant. Only AnnounceCall is thread-safe.
 class ConnectionLimiter {
@@ -91,6 +94,8 @@ class ConnectionLimiter {
     int64_t earlier_read_bytes = 0;
     // A lower bound of what no call will read, such as the requests of refused calls.
     int64_t discarded_bytes = 0;
+    // Since when it has had many unread bytes.
+    std::optional<TimePoint> upload_start_time;
     // How far the transfers are ahead of the minimum rate.
     Duration progress_credit{};
   };
@@ -99,6 +104,7 @@ class ConnectionLimiter {
   // Returns false if gRPC has closed the socket.
   bool SampleConnection(Connection& connection) const;
   void CheckConnections();
+  std::set<const Connection*> SelectProtectedUploads() const;
   void ReleaseBuffers(int64_t byte_count);
   void CloseConnection(Connection& connection, std::string_view limit_name);
   // May destroy `connection`.

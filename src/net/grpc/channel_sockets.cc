@@ -87,6 +87,29 @@ void ChannelSockets::ShutDownUnresponsive(std::chrono::milliseconds timeout) con
   }
 }
 
+bool ChannelSockets::HasUnreadBytes() const {
+  return std::ranges::any_of(ObserveSockets(), &SocketObserver::HasUnreadBytes);
+}
+
+uint64_t ChannelSockets::CountAcknowledgedBytes() const {
+  uint64_t byte_count = 0;
+  for (const SocketObserver& socket : ObserveSockets()) {
+    byte_count += socket.ReadTraffic().value_or(SocketObserver::Traffic()).acknowledged_bytes;
+  }
+  return byte_count;
+}
+
+std::vector<SocketObserver> ChannelSockets::ObserveSockets() const {
+  std::vector<SocketObserver> observers;
+  for (const Socket& socket : ListSockets()) {
+    std::optional<SocketObserver> observer = SocketObserver::Create(socket.descriptor);
+    if (observer && socket.MatchesDescriptor(socket.descriptor)) {
+      observers.push_back(*std::move(observer));
+    }
+  }
+  return observers;
+}
+
 std::vector<ChannelSockets::Socket> ChannelSockets::ListSockets() const {
   if (getpid() != process_id_) return {};
   const absl::MutexLock lock(&mutex_);

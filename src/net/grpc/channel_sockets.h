@@ -11,6 +11,7 @@
 
 #include "absl/base/thread_annotations.h"
 #include "absl/synchronization/mutex.h"
+#include "runtime/asio/socket_observer.h"
 
 namespace keylease {
 
@@ -32,6 +33,11 @@ class ChannelSockets {
   // retransmissions. A slow link or a full receive buffer does not have that effect.
   void ShutDownUnresponsive(std::chrono::milliseconds timeout) const;
 
+  // Whether the peer has sent bytes that this process has yet to read.
+  bool HasUnreadBytes() const;
+  // Of the sent bytes. It decreases when a socket is closed.
+  uint64_t CountAcknowledgedBytes() const;
+
  private:
   struct Socket {
     // Whether `other_descriptor` refers to this socket. The number of a closed one is reused.
@@ -44,6 +50,8 @@ class ChannelSockets {
   };
 
   std::vector<Socket> ListSockets() const;
+  // Only the connected ones.
+  std::vector<SocketObserver> ObserveSockets() const;
 
   const pid_t process_id_ = getpid();
   mutable absl::Mutex mutex_;

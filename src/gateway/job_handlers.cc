@@ -119,10 +119,14 @@ Task<absl::StatusOr<v1::DeleteJobsResponse>> DeleteJobs(Call& call, v1::DeleteJo
   for (const std::string& job_id : reply.remaining_job_ids()) {
     deletions.push_back(DeleteJob(call, job_id));
   }
+  // NOT_FOUND tells the caller that every other job is deleted.
+  absl::Status unknown_job_error;
   for (const absl::Status& status :
        co_await WhenAll(call.backend.GetRuntime(), std::move(deletions))) {
-    KL_CO_RETURN_IF_ERROR(status);
+    if (!HasErrorCode(status, ErrorCode::kNotFound)) KL_CO_RETURN_IF_ERROR(status);
+    unknown_job_error.Update(status);
   }
+  KL_CO_RETURN_IF_ERROR(unknown_job_error);
   co_return v1::DeleteJobsResponse();
 }
 

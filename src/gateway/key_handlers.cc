@@ -216,6 +216,28 @@ Task<absl::Status> CompleteRefusedWrite(Backend& backend, const v1::TenantRecord
   co_return (co_await PutTenantObject(backend, tenant, object.name(), std::move(content))).status();
 }
 
+// Several hosts can extend the current generation at once, each with a new signing key. A ward
+// pins one of those, which must have signed the public keys of all rings.
+Task<absl::Status> CheckSameSigner(Call& call, const v1::TenantRecord& tenant, std::string name,
+                                   const v1::PublicKey& key) {
+  if (!IsSameGeneration(key.identity(), tenant.current().identity())) co_return absl::OkStatus();
+  KL_CO_RETURN_IF_ERROR(call.ChargeBytes(2 * key.ByteSizeLong()));
+  KL_CO_ASSIGN_OR_RETURN(
+      const store::Object object,
+      co_await store::GetByNameInGroups(call.backend.GetStores(), store::GetHomeGroups(tenant),
+                                        std::move(name)));
+  KL_CO_ASSIGN_OR_RETURN(
+      const auto stored_key,
+      ParseVersioned<v1::PublicKey, ckks::kPublicKeyVersion>("public key", object.content));
+  if (stored_key.verification_key() == key.verification_key()) co_return absl::OkStatus();
+  co_return MakeError(
+      ErrorCode::kKeyMismatch,
+      fmt::format("another host has signed the public keys of {} with its own signing key; remove "
+                  "secrets/signing.key and restore a key backup of that host, or run `keylease "
+                  "keys generate --immediate`",
+                  DescribeGeneration(key.identity())));
+}
+
 }  // namespace
 
 // Committed keys count too, because an extension adds to the objects of its generation.
@@ -346,12 +368,14 @@ Task<absl::StatusOr<v1::PutPublicKeyResponse>> PutPublicKey(Call& call,
   KL_CO_RETURN_IF_ERROR(
       CheckVerificationKey(upload.tenant.key_restrictions(), key.verification_key()));
   KL_CO_RETURN_IF_ERROR(call.ChargeBytes(key.ByteSizeLong()));
-  const auto object = co_await PutTenantObject(
-      call.backend, upload.tenant, GetPublicKeyName(call, key.identity(), key.ring_digest()),
-      Buffer(key.SerializeAsString()));
-  if (!HasErrorCode(object.status(), ErrorCode::kAlreadyExists)) {
-    KL_CO_RETURN_IF_ERROR(ExplainDeletion(object.status(), key.identity()));
+  const std::string name = GetPublicKeyName(call, key.identity(), key.ring_digest());
+  absl::Status status =
+      (co_await PutTenantObject(call.backend, upload.tenant, name, Buffer(key.SerializeAsString())))
+          .status();
+  if (HasErrorCode(status, ErrorCode::kAlreadyExists)) {
+    status = co_await CheckSameSigner(call, upload.tenant, name, key);
   }
+  KL_CO_RETURN_IF_ERROR(ExplainDeletion(status, key.identity()));
   co_return v1::PutPublicKeyResponse();
 }
 

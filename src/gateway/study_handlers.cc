@@ -334,7 +334,9 @@ Task<absl::StatusOr<v1::DeleteStudyResponse>> DeleteStudy(Call& call,
   KL_CO_ASSIGN_OR_RETURN(const v1::TenantRecord tenant, co_await ReadConsortium(call));
   const absl::StatusOr<Message> definition =
       co_await ReadMessage(call, tenant, studies::GetDefinitionPath(name), "study " + name);
-  if (!HasErrorCode(definition.status(), ErrorCode::kDeleted)) {
+  // Only a deletion ends a definition that the stores cannot read.
+  if (!HasErrorCode(definition.status(), ErrorCode::kDeleted) &&
+      !HasErrorCode(definition.status(), ErrorCode::kDataLoss)) {
     KL_CO_RETURN_IF_ERROR(definition.status());
   }
   KL_CO_RETURN_IF_ERROR(

@@ -166,6 +166,17 @@ TEST_F(BackupAfterOldDiskTest, AJobPastItsRetentionIsNoLossAfterAMergeAndTheAudi
   EXPECT_EQ(BackUpAndDescribeLosses(), "");
 }
 
+// The stores and the snapshot have the same bytes as after the loss of that job.
+TEST_F(BackupAfterOldDiskTest, KnownIssueADeletionWithoutItsAuditEventKeepsItsSnapshot) {
+  const TestBatch batch = RunJob(tenant_);
+  ThrowIfError(BackUpTo(backup_));
+  ThrowIfError(tenant_.GetJobs().Delete({batch.GetJobId()}));
+  MergeTombstones();
+  EXPECT_THAT(BackUpAndDescribeLosses(), HasSubstr("may have been deleted"));
+  EXPECT_THAT(deployment::ExpireBackup(backup_, 1).value().irreplaceable_ids,
+              ElementsAre("000001"));
+}
+
 TEST_F(BackupAfterOldDiskTest, EachKindOfLostObjectIsReportedUntilItsSnapshotIsRemoved) {
   ThrowIfError(BackUpTo(backup_));
   const auto later = deployment::BackUpCluster(cluster_.GetClient(), backup_).value();

@@ -124,7 +124,7 @@ TEST_F(KeyRotationTest, AWardRemembersTheNewestGeneration) {
   EXPECT_EQ(client::GenerationHistory(ward_).GetNewestAcknowledged(), 2);
 }
 
-TEST_F(KeyRotationTest, TheGatewayRefusesAMalformedPublicKey) {
+TEST_F(KeyRotationTest, TheGatewayRefusesAPublicKeyThatIsMalformedOrOfASecondSigner) {
   v1::GetPublicKeyRequest request;
   *request.mutable_identity() = keys_.GetManifest()->identity();
   request.set_ring_digest(parameters_.GetDigest());
@@ -133,6 +133,11 @@ TEST_F(KeyRotationTest, TheGatewayRefusesAMalformedPublicKey) {
   *upload.mutable_parameters() = parameters_.ToProto();
   ASSERT_TRUE(
       upload.mutable_key()->ParseFromString(gateways.Call(&Calls::GetPublicKey, request)->key()));
+  upload.mutable_key()->mutable_signature()->back() ^= 1;
+  EXPECT_EQ(gateways.Call(&Calls::PutPublicKey, upload).status(), absl::OkStatus());
+  upload.mutable_key()->mutable_verification_key()->back() ^= 1;
+  EXPECT_THAT(gateways.Call(&Calls::PutPublicKey, upload).status(),
+              HasCode(ErrorCode::kKeyMismatch));
   upload.mutable_key()->mutable_ciphertext()->push_back(0);
   EXPECT_THAT(gateways.Call(&Calls::PutPublicKey, upload).status(),
               HasCode(ErrorCode::kInvalidArgument));

@@ -148,6 +148,18 @@ TEST_F(DamagedDiskTest, ContentWithoutAnIndexIsQuarantinedIfAPeerHasLostDataToo)
   EXPECT_TRUE(WaitUntil([&] { return GetAllocatedBytes(GetPath(0, "segments")) == 0; }));
 }
 
+TEST_F(DamagedDiskTest, AnIndexWithALastingReadErrorIsSalvaged) {
+  group_.StopNode(0);
+  for (const fs::path& path : ListFiles(GetPath(0, "index"))) {
+    if (path.extension() != ".log" && !path.filename().string().starts_with("MANIFEST")) continue;
+    // A directory can be opened like the file, and every read of it fails.
+    fs::remove(path);
+    fs::create_directories(path / "entry");
+  }
+  group_.StartAllNodes();
+  ExpectCompleteReplica(0);
+}
+
 TEST_F(DamagedDiskTest, DamagedIndexIsRemovedOnceIntactPeersHaveBeenCopied) {
   group_.StopNode(0);
   const std::vector<fs::path> old_segments = ListFiles(GetPath(0, "segments"));

@@ -170,6 +170,31 @@ TEST_F(SuccessionTest, TheHashOfTheNamesShowsAnObjectThatACopyHasMissed) {
   EXPECT_EQ(run_step(MergeStoreGroup), run_step(HashSourceNames));
 }
 
+TEST_F(SuccessionTest, AListedObjectThatTheCopyHasMissedOutlastsItsGroup) {
+  const auto set_links = [&](const std::string& node, bool is_blocked) {
+    for (const size_t slot : {1, 2}) {
+      simulator_.SetLink(node, source_.GetName(slot), {.is_blocked = is_blocked});
+    }
+  };
+  set_links(source_.GetName(0), true);
+  set_links("stale", true);
+  ASSERT_EQ(Put(*stale_, "single"), "UNAVAILABLE");
+  source_.CrashStore(0);
+  CommitStep(/*is_merged=*/false);
+  ASSERT_EQ(Merge(), absl::OkStatus());
+  ASSERT_THAT(ListNames(*CreateClient("physical", {.ignores_successors = true}), 0),
+              ElementsAre("kept"));
+  set_links(source_.GetName(0), false);
+  ASSERT_TRUE(source_.RunUntilServing());
+  simulator_.RunFor(seconds(30));
+  const auto listing =
+      simulator_.RunTask(CreateClient("reader")->List(1, {.requires_two_copies = true}));
+  ASSERT_EQ(listing.value().size(), 2);
+  CommitStep(/*is_merged=*/true);
+  CrashSource();
+  EXPECT_EQ(Get(*CreateClient("current"), "single"), "OK");
+}
+
 TEST(CheckSuccessionTest, AllowsOneDecommissioningAtATime) {
   std::vector<v1::StoreGroup> groups(4);
   for (uint32_t index = 0; index < groups.size(); ++index) groups[index].set_index(index);

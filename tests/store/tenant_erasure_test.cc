@@ -1,5 +1,11 @@
 // What a store's files still hold of a deleted tenant.
 #include <fmt/format.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
+#include <thread>
 
 #include "base/digest.h"
 #include "base/file_io.h"
@@ -82,6 +88,98 @@ class TenantErasureTest : public testing::Test {
 
   TestGroup group_{kFastBackgroundRepair};
 };
+
+// Runs `function` on a thread whose system calls with `call_numbers` fail with `error_number`.
+void RunWithFailingCalls(const std::vector<uint32_t>& call_numbers, uint32_t error_number,
+                         const std::function<void()>& function) {
+  std::vector<sock_filter> filter = {
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr))};
+  for (const uint32_t call_number : call_numbers) {
+    filter.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call_number, 0, 1));
+    filter.push_back(BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | error_number));
+  }
+  filter.push_back(BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW));
+  const std::jthread thread([&] {
+    const sock_fprog program{static_cast<uint16_t>(filter.size()), filter.data()};
+    ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+    ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
+    function();
+  });
+}
+
+// One segment with a deleted object between two others.
+class SegmentErasureTest : public testing::Test {
+ protected:
+  SegmentErasureTest() {
+    const std::vector<AppendRequest> requests = {{ObjectKind::kResult, kept_content_},
+                                                 {ObjectKind::kResult, deleted_content_},
+                                                 {ObjectKind::kResult, kept_content_}};
+    for (const auto& content : segments_->Append(requests)) {
+      extents_.push_back(content.value().extent);
+    }
+    segments_->Release({extents_[1]});
+  }
+
+  void ReclaimSpace() {
+    for (int count = 0; count < 3; ++count) {
+      ASSERT_EQ(segments_->ReclaimReleasedSpace(), absl::OkStatus());
+    }
+  }
+  void ExpectOnlyDeletedContentErased() const {
+    EXPECT_FALSE(HasContentInFiles(segment_path_, deleted_content_));
+    for (const size_t index : {0, 2}) {
+      EXPECT_EQ(segments_->HashExtent(extents_[index]).value(), ComputeDigest(kept_content_));
+    }
+    EXPECT_EQ(segments_->GetErasureError(), absl::OkStatus());
+  }
+
+  const std::string kept_content_ = GenerateRandomBytes(5000);
+  const std::string deleted_content_ = GenerateRandomBytes(3'000'000);
+  const test::TemporaryDirectory directory_;
+  const fs::path segment_path_ = directory_.GetPath() / "segments";
+  const std::shared_ptr<Disk> disk_ = CreatePosixDisk();
+  const std::unique_ptr<ObjectIndex> index_ =
+      ObjectIndex::Open(*disk_, directory_.GetPath() / "index", 1).value();
+  const std::unique_ptr<SegmentFiles> segments_ =
+      SegmentFiles::Open(*disk_, segment_path_, *index_, 1).value();
+  std::vector<Extent> extents_;
+};
+
+TEST_F(SegmentErasureTest, ContentIsOverwrittenWhereNoHoleCanBePunched) {
+  RunWithFailingCalls({SYS_fallocate}, EOPNOTSUPP, [&] { ReclaimSpace(); });
+  ExpectOnlyDeletedContentErased();
+}
+
+TEST_F(SegmentErasureTest, AFailedErasureIsReportedAndRepeated) {
+  RunWithFailingCalls({SYS_fallocate, SYS_pwrite64}, EIO, [&] { ReclaimSpace(); });
+  ASSERT_TRUE(HasContentInFiles(segment_path_, deleted_content_));
+  EXPECT_EQ(GetOutcome(segments_->GetErasureError()), "IO_ERROR");
+  ReclaimSpace();
+  ExpectOnlyDeletedContentErased();
+}
+
+TEST_F(TenantErasureTest, KnownIssueAQuarantineKeepsADeletedTenantUntilItIsRemoved) {
+  StartCluster("cluster");
+  const Contents contents = StoreObjects("north");
+  StopCluster();
+  for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+    fs::remove_all(group_.GetDataDirectory(slot) / "index");
+  }
+  StartCluster("cluster");
+  const fs::path directory = group_.GetDataDirectory(0);
+  ASSERT_TRUE(WaitUntil([&] { return fs::exists(directory / "quarantine"); }));
+  DeletePrefix(GetTenantPrefix("north"));
+  ASSERT_TRUE(WaitUntil([&] {
+    const v1::NodeStatus status = group_.GetStatus(0);
+    return status.is_degraded() && status.detail().find("deleted tenants") != std::string::npos;
+  }));
+  // Nothing tells whose content this is.
+  EXPECT_TRUE(HasContentInFiles(directory, contents[1]));
+  fs::remove_all(directory / "quarantine");
+  EXPECT_TRUE(WaitUntil([&] {
+    return CountInFiles(directory, contents) == 0 && !group_.GetStatus(0).is_degraded();
+  }));
+}
 
 TEST_F(TenantErasureTest, SmallObjectsLeaveTheFilesOfTheIndex) {
   StartCluster("cluster");

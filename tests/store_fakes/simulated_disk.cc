@@ -94,10 +94,11 @@ class SimulatedDisk::SimulatedFile final : public File {
   void EnableDirectIo() override {}
   void EvictFromPageCache(uint64_t /*offset*/, uint64_t /*size*/) override {}
   void AllocateBlocks(uint64_t /*size*/) override {}
-  void PunchHole(uint64_t offset, uint64_t size) override {
+  absl::Status PunchHole(uint64_t offset, uint64_t size) override {
     std::string& bytes = inode_->bytes;
     if (offset < bytes.size())
       std::fill_n(&bytes[offset], std::min(size, bytes.size() - offset), 0);
+    return absl::OkStatus();
   }
 
  private:

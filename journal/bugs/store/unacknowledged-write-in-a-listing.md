@@ -17,7 +17,7 @@ and for good with that disk. `Stat` and `GetByName` require two copies.
 
 **Fix.** A study's listing applies the rule of `Stat`. It then reads three stores, or two under a permit. The job path's listings do not change.
 
-**Limits.** Two full stores that have recorded a refused message's name count as copies. Omitting them would hide an acknowledged message after one lost disk. In a decommissioning, a message can still vanish if
+**Limits**, which were [fixed later](listed-message-vanishes.md). Two full stores that have recorded a refused message's name count as copies. Omitting them would hide an acknowledged message after one lost disk. In a decommissioning, a message can still vanish if
 its store is cut off during both passes, and passes it to a peer before the last commit. The aggregator then needs a new round.
 
 **Tests.** `HandlerTest.AStudyListsNoMessageThatOnlyOneStoreHas` failed without the fix. `InSyncTest.AListingOfTwoCopiesHasNothingThatOneLostDiskRemoves` shows both kinds of listing.

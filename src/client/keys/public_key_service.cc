@@ -76,8 +76,10 @@ absl::StatusOr<std::optional<SecretSeed>> PublicKeyService::SelectSigningSeed(
   if (current.has_identity()) {
     KL_ASSIGN_OR_RETURN(const ckks::Parameters ring, GetFirstRing(current));
     auto key = FetchKey(current.identity(), ring);
-    // The commit reports a generation that another host has made meanwhile.
-    if (!HasErrorCode(key.status(), ErrorCode::kStaleGeneration)) {
+    // The commit reports a generation that another host has made meanwhile. An immediate rotation
+    // also replaces a key that the stores cannot read.
+    if (!HasErrorCode(key.status(), ErrorCode::kStaleGeneration) &&
+        !(options.allow_new_signing_key && HasErrorCode(key.status(), ErrorCode::kDataLoss))) {
       KL_ASSIGN_OR_RETURN(current_key, std::move(key));
     }
   }

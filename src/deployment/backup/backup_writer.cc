@@ -245,9 +245,15 @@ Task<absl::StatusOr<BackupWriter::Pass>> BackupWriter::RunPass(NameRanges ranges
 Task<absl::Status> BackupWriter::CopyGroup(uint32_t group, NameRanges ranges, Pass& pass) {
   for (auto& [begin, end] : ranges) {
     while (begin < end) {
-      KL_CO_ASSIGN_OR_RETURN(store::ScanResult scan,
-                             co_await stores_.Scan(group, begin, end, store::kMaxListLimit,
-                                                   pass.is_selected != IsNothing));
+      KL_CO_ASSIGN_OR_RETURN(
+          store::ScanResult scan,
+          co_await stores_.ScanDecidedNames(group, begin, end, pass.is_selected != IsNothing));
+      for (const auto& [name, error] : scan.undecided_names) {
+        if (pass.is_selected(store::GetObjectKind(name)) &&
+            !absl::c_linear_search(total_.index.undecided_names(), name)) {
+          total_.index.add_undecided_names(name);
+        }
+      }
       KL_CO_ASSIGN_OR_RETURN(begin, co_await CopyPage(group, std::move(scan), pass));
     }
   }

@@ -30,4 +30,10 @@ inline bool IsPayload(ObjectKind kind) {
 // Whether such objects may be in any group. All others have groups in which readers look.
 inline bool IsRelocatable(ObjectKind kind) { return IsPayload(kind) || kind == ObjectKind::kKey; }
 
+// Whether several callers may write different content under one name. Every other name has its
+// content's digest, is unique to one attempt, or is written only from committed metadata.
+inline bool HasSeveralWriters(ObjectKind kind) {
+  return kind == ObjectKind::kManifest || kind == ObjectKind::kStudy;
+}
+
 }  // namespace keylease::store

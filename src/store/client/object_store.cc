@@ -221,7 +221,8 @@ Task<absl::StatusOr<std::vector<Object>>> ObjectStore::List(uint32_t group, List
   ScanOptions options{.begin = std::max(request.prefix, GetNameSuccessor(request.start_after)),
                       .end = GetPrefixEnd(request.prefix),
                       .include_content = request.include_content,
-                      .requires_two_copies = request.requires_two_copies};
+                      .requires_two_copies = request.requires_two_copies,
+                      .requires_acknowledgment = request.requires_two_copies};
   std::vector<Object> objects;
   while (objects.size() < request.limit && options.begin < options.end) {
     options.limit = request.limit - objects.size();
@@ -238,8 +239,23 @@ Task<absl::StatusOr<ScanResult>> ObjectStore::Scan(uint32_t group, std::string b
                                                    std::string end, size_t limit,
                                                    bool include_content, bool requires_two_copies) {
   KL_CO_RETURN_IF_ERROR(ValidateListLimit(limit));
-  co_return co_await RouteScan(
-      group, {std::move(begin), std::move(end), limit, include_content, requires_two_copies});
+  const ScanOptions options{.begin = std::move(begin),
+                            .end = std::move(end),
+                            .limit = limit,
+                            .include_content = include_content,
+                            .requires_two_copies = requires_two_copies,
+                            .requires_acknowledgment = requires_two_copies};
+  co_return co_await RouteScan(group, options);
+}
+
+Task<absl::StatusOr<ScanResult>> ObjectStore::ScanDecidedNames(uint32_t group, std::string begin,
+                                                               std::string end,
+                                                               bool include_content) {
+  return RouteScan(group, {.begin = std::move(begin),
+                           .end = std::move(end),
+                           .limit = kMaxListLimit,
+                           .include_content = include_content,
+                           .reports_undecided_names = true});
 }
 
 Task<absl::StatusOr<std::string>> ObjectStore::GetRangeDigest(uint32_t group, std::string begin,
@@ -300,6 +316,7 @@ absl::StatusOr<ScanResult> MergeScans(std::vector<absl::StatusOr<ScanResult>> pa
     KL_RETURN_IF_ERROR(page.status());
     result.end = std::min(result.end, page->end);
     result.tombstones.merge(page->tombstones);
+    result.undecided_names.merge(page->undecided_names);
     for (Object& object : page->objects) {
       std::string name = object.reference.name();
       objects_by_name.insert_or_assign(std::move(name), std::move(object));
@@ -311,8 +328,14 @@ absl::StatusOr<ScanResult> MergeScans(std::vector<absl::StatusOr<ScanResult>> pa
     objects_by_name.erase(objects_by_name.lower_bound(deleted_begin),
                           objects_by_name.lower_bound(deleted_end));
   }
+  result.undecided_names.erase(result.undecided_names.lower_bound(result.end),
+                               result.undecided_names.end());
   for (auto& [name, object] : objects_by_name) result.objects.push_back(std::move(object));
   return result;
+}
+
+absl::Status CheckAllDecided(const ScanResult& result) {
+  return result.undecided_names.empty() ? absl::OkStatus() : result.undecided_names.begin()->second;
 }
 
 std::string GetNameSuccessor(std::string_view name) {

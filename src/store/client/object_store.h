@@ -36,8 +36,8 @@ struct ListRequest {
   // From 1 to kMaxListLimit.
   size_t limit = kMaxListLimit;
   bool include_content = false;
-  // Applies the rule of Stat. Otherwise the listing may have an unacknowledged object that only one
-  // replica has, and that a later listing lacks.
+  // Lists only objects that are as durable as acknowledged ones. Otherwise the listing may have an
+  // object that only one replica has, and that a later listing lacks.
   bool requires_two_copies = false;
 };
 
@@ -49,6 +49,9 @@ struct ScanResult {
   std::set<std::pair<std::string, std::string>> tombstones;
   // Only for GetRangeDigest.
   std::string range_digest;
+  // Only for ScanDecidedNames: the names below `end` of which the replicas have different versions
+  // and no majority, each with the error that a read of it gives.
+  std::map<std::string, absl::Status> undecided_names;
 };
 
 // The names [first, second).
@@ -63,7 +66,9 @@ using RangeVerifier = std::function<bool(std::string_view bytes)>;
 //
 // Transient failures are retried until a timeout. Every task may fail with UNAVAILABLE (no quorum
 // in time, or a group that SetGroups has not named yet), PERMISSION_DENIED (for this role) and
-// INVALID_ARGUMENT. A write or a deletion that failed or was cancelled may still take effect.
+// INVALID_ARGUMENT. A write or a deletion that failed or was cancelled may still take effect. An
+// operation on an undecided name fails with UNAVAILABLE, or with DATA_LOSS if only a deletion can
+// end that state (abstention.h).
 class ObjectStore {
  public:
   // What the latest responses of a group imply.
@@ -132,6 +137,9 @@ class ObjectStore {
   Task<absl::StatusOr<ScanResult>> Scan(uint32_t group, std::string begin, std::string end,
                                         size_t limit, bool include_content = false,
                                         bool requires_two_copies = false);
+  // Scan with the greatest limit, which reports undecided names instead of failing at them.
+  Task<absl::StatusOr<ScanResult>> ScanDecidedNames(uint32_t group, std::string begin,
+                                                    std::string end, bool include_content);
   // Returns ComputeRangeDigest of [begin, end) if two replicas agree on it, and otherwise, or for
   // more than about 100,000 objects, the empty string.
   Task<absl::StatusOr<std::string>> GetRangeDigest(uint32_t group, std::string begin,
@@ -157,6 +165,9 @@ class ObjectStore {
     // A replica that has a name without its content counts as lacking the object.
     bool omit_missing_content = false;
     bool is_digest_only = false;
+    // As ListRequest::requires_two_copies.
+    bool requires_acknowledgment = false;
+    bool reports_undecided_names = false;
   };
 
   // Where the names of a group are.
@@ -191,6 +202,8 @@ class ObjectStore {
   // `ranges` must not be empty.
   Task<std::vector<absl::Status>> RouteDeletions(uint32_t group, std::vector<NameRange> ranges);
   Task<absl::Status> WaitUntilSourcesSealed(Route route);
+  // Writes the object, which a source of its route has, to the target.
+  Task<absl::Status> CopyToTarget(v1::ObjectReference reference);
   // Also fails as a write to one of the sources would.
   Task<absl::Status> PrepareRedirectedWrite(Route route, v1::ObjectReference reference);
 
@@ -215,6 +228,9 @@ class ObjectStore {
 // it has the last group's object, and a tombstone in any group hides them.
 absl::StatusOr<ScanResult> MergeScans(std::vector<absl::StatusOr<ScanResult>> pages,
                                       std::string end);
+
+// Returns the error of the first undecided name.
+absl::Status CheckAllDecided(const ScanResult& result);
 
 // Returns the least name greater than `name`.
 std::string GetNameSuccessor(std::string_view name);

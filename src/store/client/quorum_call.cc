@@ -43,6 +43,10 @@ QuorumCall::QuorumCall(ReplicaGroup& group, Request request, Duration timeout)
     SendTo(ranked_slots_[0]);
     request_.header.clear_forward_slot();
   }
+  if (request_.only_slot) {
+    contacted_count_ = kReplicaCount;
+    SendTo(*request_.only_slot);
+  }
   while (contacted_count_ < (needs_all ? kReplicaCount : request_.required_reply_count)) {
     SendToNextReplica();
   }
@@ -214,7 +218,9 @@ Task<void> QuorumCall::RetryUntilTimeout(Duration timeout) {
       continue;
     }
     for (size_t slot = 0; slot < kReplicaCount; ++slot) {
-      if (!replicas_[slot].is_in_flight && !replicas_[slot].is_retry_exempt) SendTo(slot);
+      if (IsEligible(slot) && !replicas_[slot].is_in_flight && !replicas_[slot].is_retry_exempt) {
+        SendTo(slot);
+      }
     }
   }
   while (CanSlowTransfersDecide()) co_await runtime.Sleep(kProgressCheckInterval);
@@ -227,7 +233,7 @@ bool QuorumCall::CanSlowTransfersDecide() const {
   size_t reply_count = 0;
   for (size_t slot = 0; slot < kReplicaCount; ++slot) {
     if (!replicas_[slot].is_in_flight) {
-      if (replicas_[slot].last_error.ok()) ++reply_count;
+      if (IsEligible(slot) && replicas_[slot].last_error.ok()) ++reply_count;
     } else if (now <
                group_.GetChannel(slot).GetBacklog().progress_time + net::Channel::kCallTimeout) {
       ++transfer_count;
@@ -240,6 +246,7 @@ absl::Status QuorumCall::MakeNoQuorumError() const {
   std::string message =
       fmt::format("store group {} has no quorum", group_.GetDescription().index());
   for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+    if (!IsEligible(slot)) continue;
     const ReplicaState& replica = replicas_[slot];
     const char* outcome = replica.is_in_flight ? "no response" : "responded";
     message +=

@@ -31,6 +31,8 @@ class QuorumCall {
     bool is_background = false;
     // Whether any two copies are durable, whichever replicas are in sync.
     bool is_for_input = false;
+    // No other slot gets the request. Requires a `required_reply_count` of 1, and no broadcast.
+    std::optional<size_t> only_slot;
   };
 
   // `group` must outlive this.
@@ -69,6 +71,7 @@ class QuorumCall {
   size_t GetByteCount() const {
     return request_.payload.GetSize() + request_.header.read().length();
   }
+  bool IsEligible(size_t slot) const { return request_.only_slot.value_or(slot) == slot; }
   void SendTo(size_t slot, bool is_spare = false);
   void SendToNextReplica();
   void ReceiveReply(Reply reply);

@@ -7,6 +7,7 @@
 
 #include "base/digest.h"
 #include "runtime/combinators.h"
+#include "store/client/abstention.h"
 
 namespace keylease::store {
 namespace {
@@ -39,11 +40,13 @@ std::optional<absl::Status> DecideChange(QuorumCall& call, const Replies& replie
 // Merges the pages of a scan.
 class PageMerger {
  public:
-  PageMerger(ReplicaGroup& group, QuorumCall& call, size_t required_copy_count)
+  PageMerger(ReplicaGroup& group, QuorumCall& call, size_t required_copy_count,
+             Duration conflict_timeout)
       : group_(group),
         call_(call),
         request_(call.GetHeader().scan()),
-        required_copy_count_(required_copy_count) {}
+        required_copy_count_(required_copy_count),
+        conflict_timeout_(conflict_timeout) {}
 
   // Returns nothing until the pages decide every name.
   std::optional<ScanResult> AddPage(size_t slot, uint64_t epoch, v1::StorePage page) {
@@ -55,7 +58,7 @@ class PageMerger {
   }
 
   // `slot` has responded last.
-  std::optional<ScanResult> MergePages(size_t slot, bool is_retry) const {
+  std::optional<ScanResult> MergePages(size_t slot, bool is_retry) {
     if (std::ranges::count(pages_, false, &std::optional<v1::StorePage>::has_value) > 1) return {};
     ScanResult result{.end = request_.range().end()};
     if (request_.is_digest_only()) {
@@ -70,9 +73,15 @@ class PageMerger {
       if (ResolveName(versions, result.objects)) continue;
       // The third replica usually decides, so a repair is requested only once that has failed.
       if (is_retry) group_.GetChannel(slot).RequestRepair(std::string(name));
-      return std::nullopt;
+      absl::Status conflict = CheckNoConflict(name, versions);
+      if (conflict.ok()) return std::nullopt;
+      result.undecided_names.emplace(name, std::move(conflict));
     }
-    return result;
+    const auto may_be_decided = [](const auto& entry) { return IsRetryable(entry.second); };
+    if (std::ranges::none_of(result.undecided_names, may_be_decided)) return result;
+    const TimePoint now = group_.GetRuntime().GetTime();
+    if (!conflict_deadline_) conflict_deadline_ = now + conflict_timeout_;
+    return now >= *conflict_deadline_ ? std::optional(std::move(result)) : std::nullopt;
   }
 
  private:
@@ -101,6 +110,26 @@ class PageMerger {
     return versions_by_name;
   }
 
+  // Fails if no two of several versions are equal.
+  static absl::Status CheckNoConflict(std::string_view name, const Versions& versions) {
+    std::set<std::string_view> digests;
+    bool has_abstention = false;
+    for (const v1::StoredObject* version : versions) {
+      if (version == nullptr) continue;
+      if (!digests.insert(version->digest()).second) return absl::OkStatus();
+      has_abstention |= IsAbstention(*version);
+    }
+    if (has_abstention) {
+      return MakeObjectError(ErrorCode::kDataLoss, name,
+                             "has two versions, and the store that knew the valid one has lost "
+                             "its disk; delete or replace what it belongs to");
+    }
+    if (digests.size() < 2) return absl::OkStatus();
+    return MakeObjectError(ErrorCode::kUnavailable, name,
+                           "has several versions, between which the stores can decide only while "
+                           "all three of the group are in sync");
+  }
+
   // Appends the object, if it exists, and returns whether the name is decided.
   bool ResolveName(const Versions& versions, std::vector<Object>& objects) const {
     std::map<std::string_view, std::vector<size_t>> slots_by_digest;
@@ -115,7 +144,7 @@ class PageMerger {
     if (absent_count >= kQuorumSize) return true;
     const size_t required_count = slots_by_digest.size() > 1 ? kQuorumSize : required_copy_count_;
     for (const auto& [digest, slots] : slots_by_digest) {
-      if (slots.size() < required_count) continue;
+      if (slots.size() < required_count || IsAbstention(*versions[slots.front()])) continue;
       SlotSet slot_set;
       for (const size_t slot : slots) slot_set.set(slot);
       if (required_copy_count_ > 1 && !call_.ConfirmCopies(slot_set)) continue;
@@ -139,6 +168,8 @@ class PageMerger {
   QuorumCall& call_;
   const v1::ScanRequest& request_;
   const size_t required_copy_count_;
+  const Duration conflict_timeout_;
+  std::optional<TimePoint> conflict_deadline_;
   // Of all of `pages_`.
   uint64_t epoch_ = 0;
   std::array<std::optional<v1::StorePage>, kReplicaCount> pages_;
@@ -220,7 +251,7 @@ Task<absl::StatusOr<Buffer>> ReadFromAnyReplica(ReplicaGroup& group, QuorumCall:
 Task<absl::StatusOr<ScanResult>> ScanQuorum(ReplicaGroup& group, QuorumCall::Request request,
                                             Duration timeout, size_t required_copy_count) {
   QuorumCall call(group, std::move(request), timeout);
-  PageMerger merger(group, call, required_copy_count);
+  PageMerger merger(group, call, required_copy_count, timeout / 2);
   while (true) {
     KL_CO_ASSIGN_OR_RETURN(Reply reply, co_await call.WaitForReply());
     std::optional<ScanResult> result;

@@ -18,7 +18,8 @@ Task<absl::StatusOr<Buffer>> ReadFromAnyReplica(ReplicaGroup& group, QuorumCall:
 
 // Merges the pages of two caught-up replicas, or of three if two disagree. An object is returned if
 // `required_copy_count` replicas have it, and is copied to the others until then. Two copies must
-// be as durable as an acknowledged write.
+// be as durable as an acknowledged write. The result reports the names whose versions have had no
+// majority for half of `timeout`.
 Task<absl::StatusOr<ScanResult>> ScanQuorum(ReplicaGroup& group, QuorumCall::Request request,
                                             Duration timeout, size_t required_copy_count);
 

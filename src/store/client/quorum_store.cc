@@ -9,6 +9,7 @@
 #include "store/client/membership.h"
 #include "store/client/object_kind.h"
 #include "store/client/quorum_operations.h"
+#include "store/client/write_arbitration.h"
 #include "store/client/write_batch.h"
 
 namespace keylease::store {
@@ -171,8 +172,12 @@ class QuorumStore final : public ObjectStore {
     scan.set_include_content(options.include_content);
     scan.set_omit_missing_content(options.omit_missing_content);
     scan.set_is_digest_only(options.is_digest_only);
-    co_return co_await ScanQuorum(*group, std::move(request), options_.timeout,
-                                  options.requires_two_copies ? kQuorumSize : 1);
+    scan.set_omit_unacknowledged(options.requires_acknowledgment);
+    KL_CO_ASSIGN_OR_RETURN(ScanResult result,
+                           co_await ScanQuorum(*group, std::move(request), options_.timeout,
+                                               options.requires_two_copies ? kQuorumSize : 1));
+    if (!options.reports_undecided_names) KL_CO_RETURN_IF_ERROR(CheckAllDecided(result));
+    co_return result;
   }
 
   absl::StatusOr<ReplicaGroup*> FindGroup(uint32_t index) {
@@ -200,6 +205,9 @@ class QuorumStore final : public ObjectStore {
         .is_background = options_.is_background,
         .is_for_input = is_input};
     *request.header.mutable_write()->add_changes() = std::move(change);
+    if (HasSeveralWriters(kind)) {
+      KL_CO_RETURN_IF_ERROR(co_await ArbitrateWrite(*group, request, options_.timeout));
+    }
     co_return (co_await WriteToQuorum(*group, std::move(request), options_.timeout)).front();
   }
 

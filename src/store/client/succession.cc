@@ -10,6 +10,11 @@
 #include "store/client/protocol.h"
 
 namespace keylease::store {
+namespace {
+
+constexpr size_t kMaxConcurrentCopyCount = 16;
+
+}  // namespace
 
 absl::Status CheckSuccession(const std::vector<v1::StoreGroup>& groups,
                              const v1::StoreGroup& change) {
@@ -133,6 +138,13 @@ Task<absl::StatusOr<Buffer>> ObjectStore::RouteRead(v1::ObjectReference referenc
   }
 }
 
+Task<absl::Status> ObjectStore::CopyToTarget(v1::ObjectReference reference) {
+  absl::StatusOr<Buffer> content = co_await Get(reference);
+  absl::Status status = content.status();
+  if (status.ok()) status = co_await RouteWrite(std::move(reference), *std::move(content));
+  co_return HasErrorCode(status, ErrorCode::kDeleted) ? absl::OkStatus() : status;
+}
+
 Task<absl::StatusOr<ScanResult>> ObjectStore::RouteScan(uint32_t group, ScanOptions options) {
   while (true) {
     const Route route = GetRoute(group);
@@ -146,7 +158,17 @@ Task<absl::StatusOr<ScanResult>> ObjectStore::RouteScan(uint32_t group, ScanOpti
       scans.push_back(ScanNames(route.target, options));
       result = MergeScans(co_await WhenAll(runtime_, std::move(scans)), options.end);
     }
-    if (GetRoute(group) == route) co_return result;
+    if (GetRoute(group) != route) continue;
+    if (!result.ok() || !options.requires_acknowledgment) co_return result;
+    // MergeStoreGroup can miss an object that got its second copy after the seal.
+    std::vector<Task<absl::Status>> copies;
+    for (const Object& object : result->objects) {
+      if (object.reference.group() != route.target)
+        copies.push_back(CopyToTarget(object.reference));
+    }
+    KL_CO_RETURN_IF_ERROR(
+        co_await WhenAllSucceed(runtime_, std::move(copies), kMaxConcurrentCopyCount));
+    co_return result;
   }
 }
 

@@ -220,6 +220,21 @@ absl::Status DataDirectory::EraseObjects() const {
   return disk_->SyncDirectory(path_);
 }
 
+bool DataDirectory::HasUnreadableIndex() const {
+  std::string buffer(kMebibyte, '\0');
+  for (const std::string& name :
+       disk_->ListDirectory(GetIndexPath()).value_or(std::vector<std::string>())) {
+    const uint64_t file_size = disk_->GetFileSize(GetIndexPath() / name).value_or(0);
+    const auto file = disk_->OpenFile(GetIndexPath() / name, OpenMode::kRead);
+    for (uint64_t offset = 0; file.ok() && offset < file_size; offset += buffer.size()) {
+      const size_t size = std::min<uint64_t>(buffer.size(), file_size - offset);
+      const auto is_readable = [&] { return (*file)->Read(offset, buffer, size).ok(); };
+      if (!is_readable() && Probe().ok() && !is_readable()) return true;
+    }
+  }
+  return false;
+}
+
 absl::Status DataDirectory::SetIndexAside() const {
   KL_ASSIGN_OR_RETURN(const Path destination, CreateNextPath(path_ / kDamagedDirectory));
   return Exists(GetIndexPath()) ? disk_->Rename(GetIndexPath(), destination)

@@ -61,6 +61,8 @@ class DataDirectory {
   // Removes the index and the content, but not the identity or the membership.
   absl::Status EraseObjects() const;
 
+  // Whether reads of some part of the index fail repeatedly, although the disk completes a write.
+  bool HasUnreadableIndex() const;
   // Moves the index, or an empty directory if it is missing, to the damaged indexes.
   absl::Status SetIndexAside() const;
   // Oldest first.

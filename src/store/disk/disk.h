@@ -34,6 +34,9 @@ class File {
   virtual absl::Status Write(uint64_t offset, std::string_view bytes) = 0;
   // Makes the writes durable. Fails if the file's path no longer leads to it.
   virtual absl::Status Sync() = 0;
+  // Makes the bytes read as zeros, and frees their blocks if the file system can. The file keeps
+  // its size.
+  virtual absl::Status PunchHole(uint64_t offset, uint64_t size) = 0;
 
   // The methods below have no effect on a file system that lacks the feature.
   // Makes later transfers bypass the page cache, as long as they are aligned.
@@ -42,7 +45,6 @@ class File {
   virtual void Prefetch(uint64_t /*offset*/, uint64_t /*size*/) {}
   virtual void EvictFromPageCache(uint64_t offset, uint64_t size) = 0;
   virtual void AllocateBlocks(uint64_t size) = 0;
-  virtual void PunchHole(uint64_t offset, uint64_t size) = 0;
 };
 
 // The tables of an index, with their keys and values. Numbers in keys are big-endian.

@@ -430,6 +430,7 @@ absl::StatusOr<DiskReport> LocalStore::MaintainDisk(const GroupState& group) {
     KL_RETURN_IF_ERROR(segments_->ReclaimInheritedSpace());
   }
   KL_RETURN_IF_ERROR(segments_->ReclaimReleasedSpace());
+  report.erasure_error = segments_->GetErasureError();
   KL_RETURN_IF_ERROR(index_->TrimLog(group.first_needed_sequence));
   ClaimFreeSpace();
   KL_ASSIGN_OR_RETURN(report.lost_segments, segments_->FindLostSegments());

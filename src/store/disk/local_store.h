@@ -57,6 +57,8 @@ struct DiskReport {
   bool is_full = false;
   bool has_quarantine = false;
   bool has_set_aside_data = false;
+  // Why some deleted content is still in the files.
+  absl::Status erasure_error;
   // The files that have disappeared since the last report.
   std::set<uint64_t> lost_segments;
   // All deleted tenants, in the first report and after each such deletion. Otherwise empty.

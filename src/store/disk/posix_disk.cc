@@ -66,12 +66,33 @@ class PosixFile final : public File {
     fallocate(file_.Get(), 0, 0, static_cast<off_t>(size));
   }
 
-  void PunchHole(uint64_t offset, uint64_t size) override {
-    fallocate(file_.Get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
-              static_cast<off_t>(size));
+  absl::Status PunchHole(uint64_t offset, uint64_t size) override {
+    if (fallocate(file_.Get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                  static_cast<off_t>(offset), static_cast<off_t>(size)) == 0) {
+      return absl::OkStatus();
+    }
+    return OverwriteWithZeros(offset, size);
   }
 
  private:
+  // Skips what is erased already, because each start examines all unused extents again.
+  absl::Status OverwriteWithZeros(uint64_t offset, uint64_t size) {
+    constexpr uint64_t kChunkSize = uint64_t{1} << 20;
+    struct stat attributes{};
+    if (fstat(file_.Get(), &attributes) != 0) return MakeFileError("erase", path_, errno);
+    const uint64_t end = std::min<uint64_t>(offset + size, attributes.st_size);
+    for (std::string chunk; offset < end; offset += chunk.size()) {
+      chunk.resize(std::min(kChunkSize, end - offset));
+      if (Read(offset, chunk, chunk.size()).ok() &&
+          chunk.find_first_not_of('\0') == std::string::npos) {
+        continue;
+      }
+      std::ranges::fill(chunk, '\0');
+      KL_RETURN_IF_ERROR(Write(offset, chunk));
+    }
+    return absl::OkStatus();
+  }
+
   // Returns whether the file used direct I/O.
   bool DisableDirectIo() {
     return (fcntl(file_.Get(), F_GETFL) & O_DIRECT) != 0 && fcntl(file_.Get(), F_SETFL, 0) == 0;
@@ -100,7 +121,7 @@ class PosixFile final : public File {
 class PosixDisk final : public Disk {
  public:
   absl::StatusOr<std::unique_ptr<File>> OpenFile(const Path& path, OpenMode mode) override {
-    int flags = O_CLOEXEC | (mode == OpenMode::kRead ? O_RDONLY : O_WRONLY);
+    int flags = O_CLOEXEC | (mode == OpenMode::kRead ? O_RDONLY : O_RDWR);
     if (mode == OpenMode::kCreateNew) flags |= O_CREAT | O_EXCL;
     FileDescriptor file(open(path.c_str(), flags, kPrivateFileMode));
     if (!file.IsOpen()) return MakeFileError("open", path, errno);

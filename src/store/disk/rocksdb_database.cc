@@ -10,6 +10,7 @@
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -461,6 +462,22 @@ absl::Status SalvageTableFile(const fs::path& path, const std::vector<Table>& ta
   return absl::OkStatus();
 }
 
+// An unreadable block becomes zeros.
+absl::Status CopyReadableBlocks(const fs::path& source, const fs::path& destination) {
+  const FileDescriptor input(open(source.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat attributes{};
+  if (!input.IsOpen() || fstat(input.Get(), &attributes) != 0) {
+    return MakeFileError("open", source, errno);
+  }
+  KL_ASSIGN_OR_RETURN(const auto output, AtomicFile::Create(destination, kPrivateFileMode));
+  for (off_t offset = 0; offset < attributes.st_size; offset += kBlockSize) {
+    std::string block(std::min<uint64_t>(kBlockSize, attributes.st_size - offset), '\0');
+    if (pread(input.Get(), block.data(), block.size(), offset) < 0) std::ranges::fill(block, '\0');
+    KL_RETURN_IF_ERROR(output->Append(block));
+  }
+  return output->Commit();
+}
+
 // RocksDB reads a write-ahead log only as part of a database, so a copy joins an empty one.
 absl::Status SalvageWriteAheadLog(const fs::path& path, const fs::path& scratch_directory,
                                   const std::vector<Table>& tables, const Disk::RowVisitor& visit) {
@@ -470,8 +487,7 @@ absl::Status SalvageWriteAheadLog(const fs::path& path, const fs::path& scratch_
   std::error_code error;
   fs::remove_all(scratch_directory, error);
   KL_RETURN_IF_ERROR(RocksDatabase(scratch_directory).Open(options));
-  fs::copy_file(path, scratch_directory / "001000.log", error);
-  if (error) return MakeFileError("copy", path, error.value());
+  KL_RETURN_IF_ERROR(CopyReadableBlocks(path, scratch_directory / "001000.log"));
   RocksDatabase database(scratch_directory);
   if (const absl::Status status = database.Open(options); !status.ok()) {
     return HasErrorCode(status, ErrorCode::kDataLoss) ? absl::OkStatus() : status;

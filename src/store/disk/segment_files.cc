@@ -197,22 +197,20 @@ void SegmentFiles::Release(const std::vector<Extent>& extents) {
   released_extents_[0].insert(released_extents_[0].end(), extents.begin(), extents.end());
 }
 
-absl::Status SegmentFiles::EraseExtents(std::vector<Extent> extents) const {
-  std::ranges::sort(extents, {}, &Extent::segment);
-  for (auto extent = extents.begin(); extent != extents.end();) {
-    const uint64_t segment = extent->segment;
-    const auto file = disk_.OpenFile(GetPath(segment), OpenMode::kWrite);
-    if (!HasErrorCode(file.status(), ErrorCode::kNotFound)) KL_RETURN_IF_ERROR(file.status());
-    for (; extent != extents.end() && extent->segment == segment; ++extent) {
-      if (file.ok()) (*file)->PunchHole(extent->offset, AlignToBlock(extent->size));
-    }
-    if (file.ok()) KL_RETURN_IF_ERROR((*file)->Sync());
+absl::Status SegmentFiles::EraseExtents(const std::vector<Extent>& extents) const {
+  std::map<uint64_t, std::vector<Extent>> extents_by_segment;
+  for (const Extent& extent : extents) extents_by_segment[extent.segment].push_back(extent);
+  for (auto& [segment, segment_extents] : extents_by_segment) {
+    KL_RETURN_IF_ERROR(PunchHoles(segment, std::move(segment_extents), /*must_sync=*/true));
   }
   return absl::OkStatus();
 }
 
 absl::Status SegmentFiles::ReclaimReleasedSpace() {
   std::map<uint64_t, std::vector<Extent>> extents_by_segment;
+  for (auto& [segment, failure] : std::exchange(failed_erasures_, {})) {
+    extents_by_segment[segment] = std::move(failure.extents);
+  }
   {
     const absl::MutexLock lock(&mutex_);
     std::ranges::rotate(released_extents_, released_extents_.end() - 1);
@@ -225,8 +223,8 @@ absl::Status SegmentFiles::ReclaimReleasedSpace() {
       return true;
     });
   }
-  for (auto& [segment, extents] : extents_by_segment) {
-    KL_RETURN_IF_ERROR(ReclaimSegment(segment, std::move(extents)));
+  for (const auto& [segment, extents] : extents_by_segment) {
+    KL_RETURN_IF_ERROR(ReclaimSegment(segment, extents));
   }
   return absl::OkStatus();
 }
@@ -242,7 +240,7 @@ absl::Status SegmentFiles::ReclaimInheritedSpace() {
       if (extent.offset > offset) gaps.push_back({segment, offset, extent.offset - offset});
       offset = std::max(offset, extent.offset + AlignToBlock(extent.size));
     }
-    KL_RETURN_IF_ERROR(ReclaimSegment(segment, std::move(gaps)));
+    KL_RETURN_IF_ERROR(ReclaimSegment(segment, gaps));
   }
   return absl::OkStatus();
 }
@@ -295,7 +293,8 @@ absl::StatusOr<std::shared_ptr<WritableSegment>> SegmentFiles::CreateSegment() {
   return segment;
 }
 
-absl::Status SegmentFiles::ReclaimSegment(uint64_t segment, std::vector<Extent> unused_extents) {
+absl::Status SegmentFiles::ReclaimSegment(uint64_t segment,
+                                          const std::vector<Extent>& unused_extents) {
   // Writers are checked before the index, because only a writer can add an extent.
   bool is_removable = !inherited_segments_.contains(segment);
   {
@@ -304,25 +303,39 @@ absl::Status SegmentFiles::ReclaimSegment(uint64_t segment, std::vector<Extent> 
   }
   if (is_removable) {
     KL_ASSIGN_OR_RETURN(const std::vector<Extent> occupied, index_.ListExtents(segment, 1));
-    if (occupied.empty()) {
-      disk_.Remove(GetPath(segment)).IgnoreError();
-      const absl::MutexLock lock(&mutex_);
-      existing_segments_.erase(segment);
-      return absl::OkStatus();
-    }
+    is_removable = occupied.empty();
   }
-  if (unused_extents.empty()) return absl::OkStatus();
-  std::ranges::sort(unused_extents, {}, &Extent::offset);
-  const auto file = disk_.OpenFile(GetPath(segment), OpenMode::kWrite);
-  for (size_t index = 0; file.ok() && index < unused_extents.size();) {
-    const uint64_t begin = unused_extents[index].offset;
-    uint64_t end = begin;
-    for (; index < unused_extents.size() && unused_extents[index].offset == end; ++index) {
-      end += AlignToBlock(unused_extents[index].size);
-    }
-    (*file)->PunchHole(begin, end - begin);
+  // The next start repeats an erasure that a crash has undone.
+  const absl::Status status = is_removable
+                                  ? disk_.Remove(GetPath(segment))
+                                  : PunchHoles(segment, unused_extents, /*must_sync=*/false);
+  if (!status.ok()) {
+    FailedErasure& failure = failed_erasures_[segment];
+    failure.extents.insert(failure.extents.end(), unused_extents.begin(), unused_extents.end());
+    failure.error = status;
+  } else if (is_removable) {
+    const absl::MutexLock lock(&mutex_);
+    existing_segments_.erase(segment);
   }
   return absl::OkStatus();
+}
+
+absl::Status SegmentFiles::PunchHoles(uint64_t segment, std::vector<Extent> extents,
+                                      bool must_sync) const {
+  if (extents.empty()) return absl::OkStatus();
+  const auto file = disk_.OpenFile(GetPath(segment), OpenMode::kWrite);
+  if (HasErrorCode(file.status(), ErrorCode::kNotFound)) return absl::OkStatus();
+  KL_RETURN_IF_ERROR(file.status());
+  std::ranges::sort(extents, {}, &Extent::offset);
+  for (size_t index = 0; index < extents.size();) {
+    const uint64_t begin = extents[index].offset;
+    uint64_t end = begin;
+    for (; index < extents.size() && extents[index].offset == end; ++index) {
+      end += AlignToBlock(extents[index].size);
+    }
+    KL_RETURN_IF_ERROR((*file)->PunchHole(begin, end - begin));
+  }
+  return must_sync ? (*file)->Sync() : absl::OkStatus();
 }
 
 }  // namespace keylease::store

@@ -63,7 +63,7 @@ class SegmentFiles {
   void Release(const std::vector<Extent>& extents);
 
   // Durably erases content that nothing reads any more, even if the index still refers to it.
-  absl::Status EraseExtents(std::vector<Extent> extents) const;
+  absl::Status EraseExtents(const std::vector<Extent>& extents) const;
 
   // One thread at a time may call the methods below, periodically.
   // Returns the space of the extents that were released before the last two calls. The delay lets
@@ -72,12 +72,21 @@ class SegmentFiles {
   // Returns the space of some content in earlier processes' files that the index does not refer to.
   absl::Status ReclaimInheritedSpace();
   bool HasUnexaminedInheritedSegments() const { return !inherited_segments_.empty(); }
+  // Fails while the two methods above could not erase some content. Each call of
+  // ReclaimReleasedSpace tries again.
+  absl::Status GetErasureError() const {
+    return failed_erasures_.empty() ? absl::OkStatus() : failed_erasures_.begin()->second.error;
+  }
   // Examines some of the files, and returns those that hold objects and have disappeared.
   absl::StatusOr<std::set<uint64_t>> FindLostSegments();
 
  private:
   class AlignedBuffer;
   enum Stream { kInputs, kResults, kOtherObjects, kStreamCount };
+  struct FailedErasure {
+    std::vector<Extent> extents;
+    absl::Status error;
+  };
 
   Disk::Path GetPath(uint64_t segment) const;
   absl::StatusOr<std::unique_ptr<File>> OpenForReading(uint64_t segment) const;
@@ -85,7 +94,9 @@ class SegmentFiles {
   // Writes and synchronizes `contents` as adjacent extents, and returns the first.
   absl::StatusOr<AppendedContent> AppendToStream(Stream stream,
                                                  const std::vector<std::string_view>& contents);
-  absl::Status ReclaimSegment(uint64_t segment, std::vector<Extent> unused_extents);
+  absl::Status ReclaimSegment(uint64_t segment, const std::vector<Extent>& unused_extents);
+  // `extents` are of `segment`. A missing file has nothing to erase.
+  absl::Status PunchHoles(uint64_t segment, std::vector<Extent> extents, bool must_sync) const;
 
   Disk& disk_;
   const Disk::Path directory_;
@@ -100,6 +111,8 @@ class SegmentFiles {
   std::set<uint64_t> inherited_segments_;
   std::set<uint64_t> segments_lost_at_open_;
   uint64_t last_examined_segment_ = 0;
+  // By segment.
+  std::map<uint64_t, FailedErasure> failed_erasures_;
 
   absl::Mutex mutex_;
   uint64_t next_segment_ ABSL_GUARDED_BY(mutex_);

@@ -22,7 +22,7 @@ absl::Status ErasePrefix(ObjectIndex& index, const SegmentFiles& segments,
     for (const auto& [name, entry] : page.objects) {
       if (entry.segment() != 0) extents.push_back({entry.segment(), entry.offset(), entry.size()});
     }
-    KL_RETURN_IF_ERROR(segments.EraseExtents(std::move(extents)));
+    KL_RETURN_IF_ERROR(segments.EraseExtents(extents));
     remaining.set_begin(page.end);
   }
   IndexBatch batch(index);
@@ -92,6 +92,7 @@ absl::Status EraseTenants(const DataDirectory& directory, const v1::DiskIdentity
     while (segments->HasUnexaminedInheritedSegments()) {
       KL_RETURN_IF_ERROR(segments->ReclaimInheritedSpace());
     }
+    KL_RETURN_IF_ERROR(segments->GetErasureError());
   }
   for (const std::string& tenant : tenants) {
     KL_RETURN_IF_ERROR(index->PurgeDeletedObjects(GetTenantPrefix(tenant)));

@@ -29,7 +29,10 @@ InSyncMember::InSyncMember(PeerFollower::Context& context, std::array<Peer, 2>& 
   for (const PeerFollower& follower : followers)
     slots_[follower.GetPeerSlot()].follower = &follower;
   const Assignment& assignment = context.assignment;
-  if (IsFenced(assignment.group, assignment.slot)) return;
+  if (IsFenced(assignment.group, assignment.slot)) {
+    context.knows_in_sync_slots = true;
+    return;
+  }
   tasks_.Spawn(ReadInSyncSlotsUntilCaughtUp());
   for (Peer& peer : peers) tasks_.Spawn(RunInclusions(peer));
   tasks_.Spawn(RunCheckpoints());
@@ -56,12 +59,26 @@ Task<void> InSyncMember::ReadInSyncSlotsUntilCaughtUp() {
     // Two running peers notice a restart within this time, and etcd is then not needed.
     co_await context_.runtime.Sleep(context_.options.anti_entropy_interval * 5 / 4);
     if (context_.IsCaughtUp()) co_return;
+    context_.knows_in_sync_slots |= !client_.HasRecord();
     if (!client_.HasRecord()) continue;
     const absl::StatusOr<v1::InSyncRecord> record = co_await Call(request);
+    context_.knows_in_sync_slots |= record.ok();
     for (int slot = 0; record.ok() && slot < record->slots_size(); ++slot) {
       context_.in_sync_slots[slot] = record->slots(slot).exclusion_id() == 0;
     }
   }
+}
+
+Task<bool> InSyncMember::AreAllSlotsInSync() {
+  if (!context_.IsCaughtUp() || !client_.HasRecord() || context_.assignment.group.has_candidate()) {
+    co_return false;
+  }
+  v1::InSyncRequest request;
+  request.set_confirmation(true);
+  const absl::StatusOr<v1::InSyncRecord> record = co_await Call(std::move(request));
+  co_return record.ok() &&
+      std::cmp_equal(std::ranges::count(record->slots(), 0, &v1::InSyncRecord::Slot::exclusion_id),
+                     kReplicaCount);
 }
 
 uint64_t InSyncMember::GetPermit(size_t slot) const {

@@ -42,6 +42,8 @@ class InSyncMember {
   const absl::Status& GetLastCallStatus() const { return last_call_status_; }
   // Whether no store can use the record of an earlier epoch any more.
   bool HasRecordedEpoch() const { return has_recorded_epoch_ || !client_.HasRecord(); }
+  // Whether this store has caught up, and the record has all three slots in sync now.
+  Task<bool> AreAllSlotsInSync();
   void SetDiskFull(bool is_full) { is_disk_full_ = is_full; }
   // Whether the store may still inherit RefusalBounds.
   bool IsCheckpointPending() const { return is_checkpoint_pending_; }

@@ -7,6 +7,16 @@
 #include "store/client/protocol.h"
 
 namespace keylease::store {
+namespace {
+
+v1::StoreRequest MakeLookup(std::string_view name) {
+  v1::StoreRequest request;
+  *request.mutable_scan()->mutable_range() = MakeRange(name);
+  request.mutable_scan()->set_limit(1);
+  return request;
+}
+
+}  // namespace
 
 Task<Reply> Peer::Exchange(v1::StoreRequest request) {
   request.set_epoch(epoch_);
@@ -21,10 +31,7 @@ Task<absl::StatusOr<v1::StoreResponse>> Peer::Call(v1::StoreRequest request) {
 }
 
 Task<absl::StatusOr<std::optional<v1::StoredObject>>> Peer::FindObject(std::string name) {
-  v1::StoreRequest request;
-  *request.mutable_scan()->mutable_range() = MakeRange(name);
-  request.mutable_scan()->set_limit(1);
-  KL_CO_ASSIGN_OR_RETURN(const v1::StoreResponse response, co_await Call(std::move(request)));
+  KL_CO_ASSIGN_OR_RETURN(const v1::StoreResponse response, co_await Call(MakeLookup(name)));
   const auto& objects = response.page().objects();
   if (response.may_recover_content() && (objects.empty() || objects[0].lacks_content())) {
     co_return MakeError(
@@ -35,10 +42,14 @@ Task<absl::StatusOr<std::optional<v1::StoredObject>>> Peer::FindObject(std::stri
   co_return objects[0];
 }
 
+Task<absl::StatusOr<std::optional<v1::StoredObject>>> Peer::FindVersion(std::string name) {
+  KL_CO_ASSIGN_OR_RETURN(const v1::StoreResponse response, co_await Call(MakeLookup(name)));
+  if (response.page().objects().empty()) co_return std::nullopt;
+  co_return response.page().objects(0);
+}
+
 Task<absl::StatusOr<bool>> Peer::IsUnacknowledged(std::string name) {
-  v1::StoreRequest request;
-  *request.mutable_scan()->mutable_range() = MakeRange(name);
-  request.mutable_scan()->set_limit(1);
+  v1::StoreRequest request = MakeLookup(name);
   request.mutable_scan()->set_omit_unacknowledged(true);
   KL_CO_ASSIGN_OR_RETURN(const v1::StoreResponse response, co_await Call(std::move(request)));
   if (!response.is_serving() || response.epoch() != epoch_) {

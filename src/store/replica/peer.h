@@ -22,6 +22,8 @@ class Peer {
   Task<absl::StatusOr<v1::StoreResponse>> Call(v1::StoreRequest request);
   // Returns no object if the peer has none under `name`.
   Task<absl::StatusOr<std::optional<v1::StoredObject>>> FindObject(std::string name);
+  // Like FindObject, but the peer may still find the content of an object that it lacks.
+  Task<absl::StatusOr<std::optional<v1::StoredObject>>> FindVersion(std::string name);
   // Whether the peer has certainly acknowledged no object under `name`. Fails unless it serves in
   // this epoch.
   Task<absl::StatusOr<bool>> IsUnacknowledged(std::string name);

@@ -4,6 +4,9 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "runtime/combinators.h"
+#include "store/client/abstention.h"
+#include "store/client/object_kind.h"
 #include "store/replica/batch_copy.h"
 #include "tenancy/object_names.h"
 
@@ -15,6 +18,7 @@ constexpr uint64_t kMaxCopyBytes = uint64_t{128} << 20;
 constexpr uint64_t kMinCopyCostBytes = uint64_t{128} << 10;
 // A comparison applies up to this many pages at once, and reads as many meanwhile.
 constexpr size_t kMaxPageCount = 16;
+constexpr size_t kMaxConcurrentSelectionCount = 128;
 
 prometheus::Counter& GetCopiedBytesCounter() {
   static prometheus::Counter& counter =
@@ -52,9 +56,10 @@ absl::StatusOr<PageDifference> ComparePage(const ObjectIndex& index, const v1::S
 
 }  // namespace
 
-PeerFollower::PeerFollower(Context& context, Peer& peer)
+PeerFollower::PeerFollower(Context& context, Peer& peer, Peer& other_peer)
     : context_(context),
       peer_(peer),
+      other_peer_(other_peer),
       progress_{.is_caught_up = context.assignment.copied_slots[peer.GetSlot()]} {
   task_.Spawn(RunRounds());
 }
@@ -290,10 +295,60 @@ Task<absl::Status> PeerFollower::ApplyPage(v1::StorePage page) {
     KL_CO_ASSIGN_OR_RETURN(difference, co_await context_.store.Call(compare));
   }
   for (const std::string& name : difference.conflicting_names)
-    context_.repairer.RequestRepair(name);
+    context_.repairer.ReportConflict(name);
+  if (!context_.IsCaughtUp()) KL_CO_RETURN_IF_ERROR(co_await SelectVersions(difference.objects));
   KL_CO_RETURN_IF_ERROR(co_await CopyObjects(std::move(difference.objects)));
   ClearCatchUpError();
   co_return absl::OkStatus();
+}
+
+Task<absl::Status> PeerFollower::SelectVersions(std::vector<v1::StoredObject>& objects) {
+  std::vector<Task<absl::Status>> selections;
+  for (v1::StoredObject& object : objects) {
+    if (HasSeveralWriters(GetObjectKind(object.name())))
+      selections.push_back(SelectVersion(object));
+  }
+  KL_CO_RETURN_IF_ERROR(co_await WhenAllSucceed(context_.runtime, std::move(selections),
+                                                kMaxConcurrentSelectionCount));
+  std::erase_if(objects, [](const v1::StoredObject& object) { return object.name().empty(); });
+  co_return absl::OkStatus();
+}
+
+// A slot that is in sync has every acknowledged version, and a name without content is none.
+Task<absl::Status> PeerFollower::SelectVersion(v1::StoredObject& object) {
+  if (!IsAbstention(object)) {
+    KL_CO_ASSIGN_OR_RETURN(const std::optional<v1::StoredObject> other,
+                           co_await WhenAny(context_.runtime, WaitUntilPeerIsInSync(),
+                                            other_peer_.FindVersion(object.name())));
+    if (!other || other->digest() == object.digest() || other->lacks_content()) {
+      co_return absl::OkStatus();
+    }
+    if (!context_.knows_in_sync_slots) {
+      co_return MakeObjectError(
+          ErrorCode::kUnavailable, object.name(),
+          "differs between the peers, and the in-sync record is not read yet");
+    }
+    if (context_.in_sync_slots[GetPeerSlot()]) co_return absl::OkStatus();
+    if (!IsAbstention(*other) &&
+        (object.lacks_content() || context_.in_sync_slots[other_peer_.GetSlot()])) {
+      object.Clear();
+      co_return co_await CopyObject(other_peer_, *other);
+    }
+  }
+  std::string content = GetAbstentionContent(context_.assignment.slot);
+  v1::StoredObject abstention;
+  abstention.set_name(std::exchange(object, {}).name());
+  abstention.set_size(content.size());
+  abstention.set_digest(ComputeDigest(content));
+  const absl::Status status = co_await context_.store.Commit(
+      ObjectWrite{abstention, Buffer(std::move(content))}, Urgency::kUrgent);
+  if (status.ok()) context_.repairer.ReportConflict(abstention.name());
+  co_return HasErrorCode(status, ErrorCode::kDeleted) ? absl::OkStatus() : status;
+}
+
+Task<absl::StatusOr<std::optional<v1::StoredObject>>> PeerFollower::WaitUntilPeerIsInSync() {
+  while (!context_.in_sync_slots[GetPeerSlot()]) co_await context_.runtime.Sleep(kCatchUpInterval);
+  co_return std::nullopt;
 }
 
 Task<absl::Status> PeerFollower::CommitTombstones(std::vector<Change> tombstones) {
@@ -330,15 +385,16 @@ Task<absl::Status> PeerFollower::CopyObjects(std::vector<v1::StoredObject> objec
 Task<void> PeerFollower::CopyInWindow(v1::StoredObject object, CopyWindow& window) {
   const Semaphore::Permit permit =
       co_await window.budget.Acquire(std::max(object.size(), kMinCopyCostBytes));
-  if (window.first_error.ok()) window.first_error.Update(co_await CopyObject(std::move(object)));
+  if (window.first_error.ok())
+    window.first_error.Update(co_await CopyObject(peer_, std::move(object)));
 }
 
-Task<absl::Status> PeerFollower::CopyObject(v1::StoredObject object) {
+Task<absl::Status> PeerFollower::CopyObject(Peer& source, v1::StoredObject object) {
   AsyncStore& store = context_.store;
   absl::Status status =
       co_await store.Call([object](LocalStore& local) { return local.CheckFreeSpace(object); });
   if (status.ok()) {
-    absl::StatusOr<Buffer> content = co_await peer_.FetchContent(object);
+    absl::StatusOr<Buffer> content = co_await source.FetchContent(object);
     status = content.status();
     // The peer has replaced the content, and a later log entry records that.
     if (HasErrorCode(status, ErrorCode::kNotFound)) co_return absl::OkStatus();
@@ -357,15 +413,18 @@ Task<absl::Status> PeerFollower::CopyObject(v1::StoredObject object) {
     context_.repairer.ReportMissingContent();
   }
   if (HasErrorCode(status, ErrorCode::kAlreadyExists)) {
-    context_.repairer.RequestRepair(object.name());
+    context_.repairer.ReportConflict(object.name());
     co_return absl::OkStatus();
   }
   co_return HasErrorCode(status, ErrorCode::kDeleted) ? absl::OkStatus() : status;
 }
 
 Task<absl::Status> PeerFollower::SaveCursor(v1::LogPosition position) {
-  KL_CO_RETURN_IF_ERROR(
-      co_await context_.store.Commit(PeerCursor{GetPeerSlot(), position}, Urgency::kUrgent));
+  // The next process must find these conflicts again.
+  if (!context_.repairer.HasUncomparedVersions()) {
+    KL_CO_RETURN_IF_ERROR(
+        co_await context_.store.Commit(PeerCursor{GetPeerSlot(), position}, Urgency::kUrgent));
+  }
   progress_.cursor = std::move(position);
   co_return absl::OkStatus();
 }

@@ -49,6 +49,8 @@ class PeerFollower {
     uint64_t copy_attempt = 0;
     // As etcd had them at some time during this assignment.
     SlotSet in_sync_slots;
+    // Whether `in_sync_slots` has been read, or this store has no record to read.
+    bool knows_in_sync_slots = false;
     // Whether one peer has been copied that makes the other one unnecessary.
     bool has_copied_sufficient_peer = false;
 
@@ -78,7 +80,7 @@ class PeerFollower {
     absl::Status last_error;
   };
 
-  PeerFollower(Context& context, Peer& peer);
+  PeerFollower(Context& context, Peer& peer, Peer& other_peer);
 
   const Progress& GetProgress() const { return progress_; }
   // Skips the anti-entropy delay up to `position`, if that is in the log of the peer's process.
@@ -125,12 +127,21 @@ class PeerFollower {
   Task<absl::Status> CommitTombstones(std::vector<Change> tombstones);
   Task<absl::Status> CopyObjects(std::vector<v1::StoredObject> objects);
   Task<void> CopyInWindow(v1::StoredObject object, CopyWindow& window);
-  Task<absl::Status> CopyObject(v1::StoredObject object);
+  Task<absl::Status> CopyObject(Peer& source, v1::StoredObject object);
+  // These three are for the names with several writers during a catch-up, when this store must not
+  // take another version than an earlier process in its slot has acknowledged. The first leaves in
+  // `objects` those that may be copied from the peer, and stores a version of the others.
+  Task<absl::Status> SelectVersions(std::vector<v1::StoredObject>& objects);
+  // Clears `object` unless it may be copied.
+  Task<absl::Status> SelectVersion(v1::StoredObject& object);
+  // Returns nothing if the other peer's version does not matter.
+  Task<absl::StatusOr<std::optional<v1::StoredObject>>> WaitUntilPeerIsInSync();
   Task<absl::Status> SaveCursor(v1::LogPosition position);
   void ClearCatchUpError();
 
   Context& context_;
   Peer& peer_;
+  Peer& other_peer_;
   Progress progress_;
   bool is_peer_current_ = false;
   // These four are valid only for `progress_.peer_incarnation`.

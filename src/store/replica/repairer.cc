@@ -5,6 +5,8 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "runtime/backoff.h"
+#include "store/client/abstention.h"
+#include "store/client/object_kind.h"
 #include "store/replica/batch_copy.h"
 #include "tenancy/object_names.h"
 
@@ -105,12 +107,12 @@ absl::StatusOr<ScrubStep> ScrubObjects(LocalStore& store, const v1::NameRange& r
 }  // namespace
 
 Repairer::Repairer(Runtime& runtime, AsyncStore& store, std::array<Peer, 2>& peers,
-                   const StoreOptions& options, bool is_candidate)
+                   const StoreOptions& options, GroupView group)
     : runtime_(runtime),
       store_(store),
       peers_(peers),
       options_(options),
-      is_candidate_(is_candidate),
+      group_(std::move(group)),
       copy_budget_(runtime, kMaxCopyBytes),
       work_added_(runtime) {
   tasks_.Spawn(RunRetries());
@@ -120,6 +122,13 @@ Repairer::Repairer(Runtime& runtime, AsyncStore& store, std::array<Peer, 2>& pee
 void Repairer::RequestRepair(const std::string& name) {
   if (names_in_progress_.size() >= kMaxConcurrentRequestCount) return;
   tasks_.Spawn(IgnoreResult(RepairOnce(name)));
+}
+
+void Repairer::ReportConflict(const std::string& name) {
+  uncompared_names_.insert(name);
+  failed_names_.insert(name);
+  work_added_.NotifyAll();
+  RequestRepair(name);
 }
 
 void Repairer::ReportMissingContent() {
@@ -148,7 +157,8 @@ void Repairer::ReportReachability(std::array<bool, 2> is_reachable) {
 }
 
 void Repairer::RecordRepair(const std::string& name) {
-  failed_names_.erase(name);
+  if (!uncompared_names_.contains(name)) failed_names_.erase(name);
+  undecided_names_.erase(name);
   damaged_names_.erase(name);
   store_.GetDanglingNames().erase(name);
 }
@@ -178,8 +188,13 @@ Task<absl::Status> Repairer::RepairObject(std::string name) {
   KL_CO_ASSIGN_OR_RETURN(const LocalCopy local, co_await store_.Call([name](LocalStore& store) {
     return ExamineCopy(store, name);
   }));
-  if (local.state.is_deleted) co_return absl::OkStatus();
   const std::optional<v1::ObjectEntry>& entry = local.state.entry;
+  if (!entry) uncompared_names_.erase(name);
+  if (local.state.is_deleted) co_return absl::OkStatus();
+  // Only the catch-up can tell which version an earlier process may have acknowledged.
+  if (!entry && HasSeveralWriters(GetObjectKind(name)) && !group_.is_caught_up()) {
+    co_return absl::OkStatus();
+  }
   absl::Status status;
   std::set<std::string>& dangling_names = store_.GetDanglingNames();
   if (!entry || HasContent(*entry)) dangling_names.erase(name);
@@ -200,11 +215,13 @@ Task<absl::Status> Repairer::RepairObject(std::string name) {
   std::vector<v1::StoredObject> other_versions;
   // One of them whose content a peer has.
   std::optional<std::pair<Peer*, v1::StoredObject>> replacement;
+  size_t absent_count = 0;
   size_t lacking_replica_count = entry && !HasContent(*entry) ? 1 : 0;
   for (size_t count = 0; count < peers_.size(); ++count) {
     const auto [peer, version] = co_await versions.Pop();
     if (!version.ok()) status = version.status();
     if (version.ok() && (!*version || (*version)->lacks_content())) ++lacking_replica_count;
+    if (version.ok() && !*version) ++absent_count;
     if (!version.ok() || !*version) continue;
     if (entry && (*version)->digest() != entry->digest()) {
       other_versions.push_back(**version);
@@ -213,6 +230,7 @@ Task<absl::Status> Repairer::RepairObject(std::string name) {
       replacement.emplace(peer, **version);
       continue;
     }
+    if (entry) uncompared_names_.erase(name);
     if (!(*version)->lacks_content() && dangling_names.erase(name) > 0) ReportMissingContent();
     if (local.is_intact) co_return absl::OkStatus();
     if (entry && (*version)->lacks_content()) continue;
@@ -224,7 +242,7 @@ Task<absl::Status> Repairer::RepairObject(std::string name) {
   }
   // As after a write that only one replica accepted, whose disk was then lost.
   bool is_dangling = lacking_replica_count == kReplicaCount && !may_be_recovered;
-  if (is_dangling && is_candidate_) is_dangling = co_await IsRefusedByPeers(name);
+  if (is_dangling && group_.is_candidate) is_dangling = co_await IsRefusedByPeers(name);
   if (is_dangling && dangling_names.size() < kMaxRememberedNameCount) {
     dangling_names.insert(name);
     damaged_names_.erase(name);
@@ -234,14 +252,56 @@ Task<absl::Status> Repairer::RepairObject(std::string name) {
     co_return co_await CopyObject(*replacement->first, replacement->second,
                                   ConflictPolicy::kReplaceIfContentIsMissing);
   }
+  if (absent_count == peers_.size()) uncompared_names_.erase(name);
+  if (other_versions.size() < kQuorumSize) co_return status;
   // Only content that a quorum holds can have been acknowledged.
-  if (other_versions.size() < kQuorumSize ||
-      other_versions[0].digest() != other_versions[1].digest()) {
-    co_return status;
+  if (other_versions[0].digest() == other_versions[1].digest()) {
+    co_return co_await ReplaceVersion(std::move(other_versions[0]));
   }
+  uncompared_names_.erase(name);
+  if (!local.is_intact) co_return status;
+  status = co_await ChooseAmongThreeVersions(DescribeObject(name, *entry), other_versions);
+  if (!status.ok() && failed_names_.contains(name) && undecided_names_.insert(name).second) {
+    LogEvent(LogLevel::kError, "object_undecided", {{"object", name}, {"error", status}});
+  }
+  co_return status;
+}
+
+// An acknowledged version keeps two copies, or one and an abstention, so none of these was. Every
+// store chooses the least digest, also one that returns to an old disk.
+Task<absl::Status> Repairer::ChooseAmongThreeVersions(v1::StoredObject local_version,
+                                                      std::vector<v1::StoredObject> peer_versions) {
+  const std::string& name = local_version.name();
+  std::vector<v1::StoredObject> versions = std::move(peer_versions);
+  versions.push_back(local_version);
+  if (std::ranges::any_of(versions, IsAbstention)) {
+    co_return MakeObjectError(ErrorCode::kFailedPrecondition, name,
+                              "has two versions, either of which a lost disk may have had");
+  }
+  bool may_choose = std::ranges::none_of(versions, &v1::StoredObject::lacks_content) &&
+                    co_await group_.are_all_slots_in_sync();
   for (Peer& peer : peers_) {
-    status = co_await CopyObject(peer, other_versions[0], ConflictPolicy::kReplaceExisting);
-    if (status.ok()) break;
+    if (!may_choose) break;
+    const absl::StatusOr<v1::StoreResponse> response = co_await peer.Call({});
+    may_choose = response.ok() && response->is_serving();
+  }
+  if (!may_choose) {
+    co_return MakeObjectError(ErrorCode::kUnavailable, name,
+                              "has three versions, and not all stores are in sync");
+  }
+  const v1::StoredObject& chosen =
+      *std::ranges::min_element(versions, {}, &v1::StoredObject::digest);
+  if (chosen.digest() == local_version.digest()) co_return absl::OkStatus();
+  co_return co_await ReplaceVersion(chosen);
+}
+
+Task<absl::Status> Repairer::ReplaceVersion(v1::StoredObject version) {
+  absl::Status status;
+  for (Peer& peer : peers_) {
+    status = co_await CopyObject(peer, version, ConflictPolicy::kReplaceExisting);
+    if (!status.ok()) continue;
+    uncompared_names_.erase(version.name());
+    break;
   }
   co_return status;
 }

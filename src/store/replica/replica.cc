@@ -436,6 +436,10 @@ Task<absl::Status> Replica::Write(v1::WriteRequest request, Buffer payload, Urge
       continue;
     }
     v1::StoredObject& object = *change.mutable_put();
+    // An earlier process may have acknowledged another version.
+    if (!IsCaughtUp() && HasSeveralWriters(GetObjectKind(object.name()))) {
+      co_return MakeError(ErrorCode::kUnavailable, "the replica is catching up");
+    }
     Buffer content = payload.GetSlice(0, object.size());
     payload = payload.GetSlice(object.size());
     // The gateway of a provisional job has its result from the worker.
@@ -565,7 +569,10 @@ Task<void> Replica::PurgeTenants() {
     const auto purge = [tenants, is_spare = !replication_](LocalStore& store) {
       return is_spare ? store.PurgeSetAsideData(tenants) : store.PurgeTenants(tenants);
     };
-    if (!tenants.empty()) status.Update(co_await store_.Call(purge));
+    if (!tenants.empty()) {
+      purge_error_ = co_await store_.Call(purge);
+      status.Update(purge_error_);
+    }
     if (!status.ok()) {
       LogEvent(LogLevel::kWarning, "tenant_purge_postponed", {{"error", status}});
       co_await backoff.Wait();

@@ -58,6 +58,8 @@ class Replica {
   bool IsReplicating() const;
   bool CountsTowardQuorum() const;
   bool IsDiskStalled() const;
+  // Returns why deleted data is still on the disk, or the empty string. Requires `disk_report_`.
+  std::string DescribeUnerasedData() const;
   absl::Status CheckIdentity(Role caller, const v1::StoreRequest& request) const;
   // Responds to a request that failed CheckIdentity with `status`.
   Task<net::Message> HandleWithoutIdentity(v1::StoreRequest request, absl::Status status);
@@ -109,6 +111,8 @@ class Replica {
   size_t recovery_retry_count_ = 0;
   // The error of the last one, unless that is DISK_FULL.
   absl::Status recovery_error_;
+  // Of the last attempt of PurgeTenants to erase `unpurged_tenants_`.
+  absl::Status purge_error_;
   // Whether PurgeTenants or RecoverContent runs. Both open the set-aside indexes.
   bool is_purging_ = false;
   TaskGroup purge_task_;

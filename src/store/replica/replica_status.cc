@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/history.h"
+#include "base/identifiers.h"
 #include "net/hosted_node.h"
 #include "store/client/membership.h"
 #include "store/replica/replica.h"
@@ -33,7 +34,10 @@ void Replica::FillStatus(v1::NodeStatus& status) const {
   }
   if (!replication_) {
     status.set_is_spare(true);
-    if (status.serving() && disk_report_) status.set_detail(DescribeKeptData(*disk_report_));
+    if (!status.serving() || !disk_report_) return;
+    const std::string unerased_data = DescribeUnerasedData();
+    status.set_is_degraded(!unerased_data.empty());
+    status.set_detail(unerased_data.empty() ? DescribeKeptData(*disk_report_) : unerased_data);
     return;
   }
   const Assignment& assignment = replication_->GetAssignment();
@@ -75,6 +79,11 @@ void Replica::FillStatus(v1::NodeStatus& status) const {
     status.set_is_degraded(true);
     status.set_detail(
         "it has caught up with only one peer, and may lack inputs that the other has");
+  } else if (const auto& names = replication_->GetRepairer().GetUndecidedNames(); !names.empty()) {
+    status.set_detail(
+        fmt::format("the group cannot decide between the versions of {} objects, "
+                    "the first of which is {}",
+                    names.size(), QuoteText(*names.begin())));
   } else if (membership_.has_successor()) {
     status.set_detail(fmt::format(
         "its group is sealed; `keylease cluster decommission --store-group {}` removes it",
@@ -82,6 +91,19 @@ void Replica::FillStatus(v1::NodeStatus& status) const {
   } else {
     status.set_detail(DescribeKeptData(*disk_report_));
   }
+  if (const std::string unerased_data = DescribeUnerasedData(); !unerased_data.empty()) {
+    status.set_is_degraded(true);
+    status.set_detail(status.detail() + (status.detail().empty() ? "" : "; ") + unerased_data);
+  }
+}
+
+std::string Replica::DescribeUnerasedData() const {
+  for (const absl::Status& error : {disk_report_->erasure_error, purge_error_}) {
+    if (!error.ok()) return "deleted data is not erased yet: " + std::string(error.message());
+  }
+  return disk_report_->has_quarantine && !deleted_tenants_.empty()
+             ? "`quarantine` may keep data of deleted tenants"
+             : "";
 }
 
 bool Replica::HasCopiedBothPeers() const {

@@ -18,9 +18,14 @@ class Replication {
                     assignment.identity),
                Peer(runtime, assignment.group, (assignment.slot + 2) % kReplicaCount,
                     assignment.identity)},
-        repairer_(runtime, store, peers_, options, assignment.is_candidate),
+        repairer_(
+            runtime, store, peers_, options,
+            {.is_candidate = assignment.is_candidate,
+             .is_caught_up = [this] { return IsCaughtUp(); },
+             .are_all_slots_in_sync = [this] { return in_sync_member_.AreAllSlotsInSync(); }}),
         context_{runtime, store, repairer_, assignment, options},
-        followers_{PeerFollower(context_, peers_[0]), PeerFollower(context_, peers_[1])},
+        followers_{PeerFollower(context_, peers_[0], peers_[1]),
+                   PeerFollower(context_, peers_[1], peers_[0])},
         in_sync_member_(context_, peers_, followers_, in_sync_client) {}
 
   const Assignment& GetAssignment() const { return context_.assignment; }

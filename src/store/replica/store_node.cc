@@ -42,12 +42,13 @@ struct OpenedStore {
 };
 
 struct OpenOptions {
-  bool is_index_corrupt = false;
+  // Why the previous incarnation was closed.
+  absl::Status failure;
   bool has_obsolete_objects = false;
 };
 
 absl::StatusOr<OpenedStore> OpenStore(const DataDirectory& directory, const v1::NodeConfig& config,
-                                      uint64_t incarnation, OpenOptions options) {
+                                      uint64_t incarnation, const OpenOptions& options) {
   const uint32_t group = config.node().store_group();
   if (directory.IsOfOtherGroupAndCluster(group, config.cluster_id())) {
     KL_RETURN_IF_ERROR(directory.StartSettingDataAside());
@@ -59,9 +60,16 @@ absl::StatusOr<OpenedStore> OpenStore(const DataDirectory& directory, const v1::
       KL_RETURN_IF_ERROR(directory.EraseObjects());
     }
   }
+  const auto is_index_corrupt = [&](const absl::Status& failure) {
+    return HasErrorCode(failure, ErrorCode::kDataLoss) ||
+           (HasErrorCode(failure, ErrorCode::kIoError) && directory.HasUnreadableIndex());
+  };
+  auto store = LocalStore::Open(directory, group, incarnation, is_index_corrupt(options.failure));
+  if (HasErrorCode(store.status(), ErrorCode::kIoError) && is_index_corrupt(store.status())) {
+    store = LocalStore::Open(directory, group, incarnation, /*is_index_corrupt=*/true);
+  }
   OpenedStore opened;
-  KL_ASSIGN_OR_RETURN(opened.store,
-                      LocalStore::Open(directory, group, incarnation, options.is_index_corrupt));
+  KL_ASSIGN_OR_RETURN(opened.store, std::move(store));
   KL_ASSIGN_OR_RETURN(opened.membership, directory.ReadMembership());
   return opened;
 }
@@ -125,8 +133,7 @@ class StoreNode final : public HostedNode {
       if (replica_) {
         failure_ = co_await replica_->RunUntilFailure();
         LogEvent(LogLevel::kError, "store_reopening", {{"error", failure_}});
-        options = {.is_index_corrupt = HasErrorCode(failure_, ErrorCode::kDataLoss),
-                   .has_obsolete_objects = replica_->HasObsoleteObjects()};
+        options = {.failure = failure_, .has_obsolete_objects = replica_->HasObsoleteObjects()};
         co_await CloseReplica();
       }
       co_await backoff.Wait();

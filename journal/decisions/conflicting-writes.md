@@ -57,6 +57,9 @@ All 40 seeds failed before the change. A run of 1,500 seeds failed twice. Both h
 The assumptions count a disk as lost until it is repaired, so the check now stops following a name at its abstention. Two ways to cover that case were rejected on paper. Keeping the survivors excluded makes every
 restart of the group need both peers. A mark in their index entries needs a second lookup for each copied name.
 
+The cluster's simulation then failed at seed 47. An arbiter had the only copy of a manifest entry when its group was sealed, the repetition wrote another version to the successor, and the decommissioning
+failed for good with `ALREADY_EXISTS`. Such a write has found no acknowledged version in the sealed group, so the copy now keeps the successor's.
+
 ## Cost and limits
 
 - Such a write takes one more round trip and `fsync`, and sends its content to the arbiter twice. The job path does not change.

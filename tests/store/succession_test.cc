@@ -5,6 +5,7 @@
 
 #include "store/client/group_merge.h"
 #include "store/client/quorum_store.h"
+#include "tenancy/object_names.h"
 #include "tests/store_fakes/simulated_group.h"
 #include "tests/store_fakes/test_group.h"
 
@@ -46,6 +47,22 @@ class SuccessionTest : public testing::Test {
   }
   void CrashSource() {
     for (size_t slot = 0; slot < kReplicaCount; ++slot) source_.CrashStore(slot);
+  }
+
+  void PutInFirstSlotAndCrashIt(const std::string& name) {
+    for (const size_t slot : {1, 2}) {
+      simulator_.SetLink(source_.GetName(0), source_.GetName(slot), {.is_blocked = true});
+      simulator_.SetLink("stale", source_.GetName(slot), {.is_blocked = true});
+    }
+    ASSERT_EQ(Put(*stale_, name), "UNAVAILABLE");
+    source_.CrashStore(0);
+  }
+  // The link of `stale_` stays blocked, because it holds the write.
+  void RestartSourceAndLetItShare() {
+    for (const size_t slot : {1, 2})
+      simulator_.SetLink(source_.GetName(0), source_.GetName(slot), {});
+    ASSERT_TRUE(source_.RunUntilServing());
+    simulator_.RunFor(seconds(30));
   }
 
   // The content is too large for a listing.
@@ -170,23 +187,24 @@ TEST_F(SuccessionTest, TheHashOfTheNamesShowsAnObjectThatACopyHasMissed) {
   EXPECT_EQ(run_step(MergeStoreGroup), run_step(HashSourceNames));
 }
 
+TEST_F(SuccessionTest, AnUnacknowledgedVersionYieldsToThatOfTheSuccessor) {
+  const std::string name = GetFingerprintPrefix("north") + "secret";
+  PutInFirstSlotAndCrashIt(name);
+  CommitStep(/*is_merged=*/false);
+  const auto client = CreateClient("current");
+  ASSERT_EQ(Put(*client, name, 'x'), "OK");
+  RestartSourceAndLetItShare();
+  ASSERT_EQ(Merge(), absl::OkStatus());
+  EXPECT_EQ(simulator_.RunTask(client->GetByName(1, name)).value().content.front(), 'x');
+}
+
 TEST_F(SuccessionTest, AListedObjectThatTheCopyHasMissedOutlastsItsGroup) {
-  const auto set_links = [&](const std::string& node, bool is_blocked) {
-    for (const size_t slot : {1, 2}) {
-      simulator_.SetLink(node, source_.GetName(slot), {.is_blocked = is_blocked});
-    }
-  };
-  set_links(source_.GetName(0), true);
-  set_links("stale", true);
-  ASSERT_EQ(Put(*stale_, "single"), "UNAVAILABLE");
-  source_.CrashStore(0);
+  PutInFirstSlotAndCrashIt("single");
   CommitStep(/*is_merged=*/false);
   ASSERT_EQ(Merge(), absl::OkStatus());
   ASSERT_THAT(ListNames(*CreateClient("physical", {.ignores_successors = true}), 0),
               ElementsAre("kept"));
-  set_links(source_.GetName(0), false);
-  ASSERT_TRUE(source_.RunUntilServing());
-  simulator_.RunFor(seconds(30));
+  RestartSourceAndLetItShare();
   const auto listing =
       simulator_.RunTask(CreateClient("reader")->List(1, {.requires_two_copies = true}));
   ASSERT_EQ(listing.value().size(), 2);

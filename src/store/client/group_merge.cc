@@ -62,7 +62,10 @@ Task<absl::Status> CopyObject(ObjectStore& stores, uint32_t successor, Semaphore
     // A part was uploaded twice with different bytes. Both are deleted when its job ends.
     co_return MakeObjectError(ErrorCode::kUnavailable, reference.name(), "is in both groups");
   }
-  co_return HasErrorCode(status, ErrorCode::kDeleted) ? absl::OkStatus() : status;
+  // A writer has found no acknowledged version in the sealed group, and stored its own.
+  const bool is_superseded = HasErrorCode(status, ErrorCode::kAlreadyExists) &&
+                             HasSeveralWriters(GetObjectKind(reference.name()));
+  co_return is_superseded || HasErrorCode(status, ErrorCode::kDeleted) ? absl::OkStatus() : status;
 }
 
 // Returns what `page` adds to the progress.

@@ -166,8 +166,12 @@ Task<absl::StatusOr<ScanResult>> ObjectStore::RouteScan(uint32_t group, ScanOpti
       if (object.reference.group() != route.target)
         copies.push_back(CopyToTarget(object.reference));
     }
-    KL_CO_RETURN_IF_ERROR(
-        co_await WhenAllSucceed(runtime_, std::move(copies), kMaxConcurrentCopyCount));
+    const absl::Status status =
+        co_await WhenAllSucceed(runtime_, std::move(copies), kMaxConcurrentCopyCount);
+    if (HasErrorCode(status, ErrorCode::kAlreadyExists)) {
+      co_return MakeError(ErrorCode::kUnavailable, std::string(status.message()));
+    }
+    KL_CO_RETURN_IF_ERROR(status);
     co_return result;
   }
 }

@@ -5,8 +5,10 @@
 #include "absl/time/time.h"
 #include "apps/keylease/cluster_options.h"
 #include "apps/keylease/commands.h"
+#include "apps/keylease/retention_output.h"
 #include "base/byte_size.h"
 #include "base/status.h"
+#include "deployment/authority/tenant_facts.h"
 #include "deployment/backup/backup.h"
 #include "deployment/backup/backup_directory.h"
 #include "deployment/backup/snapshot_losses.h"
@@ -49,11 +51,20 @@ CommandOutput DescribeBackup(const v1::BackupIndex& index, std::string_view acti
   return output;
 }
 
+void AddUnreadCopies(const std::vector<std::string>& descriptions, CommandOutput& output) {
+  output.json["unread_ledger_copies"] = descriptions;
+  for (const std::string& description : descriptions) {
+    output.text += fmt::format("Warning: this copy of the ledger was not read: {}.\n", description);
+  }
+}
+
 CommandResult RunBackup(const BackupOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
   KL_ASSIGN_OR_RETURN(const v1::BackupIndex index,
                       deployment::BackUpCluster(*cluster, options.backup_directory));
   CommandOutput output = DescribeBackup(index, "Saved");
+  const auto& read_failures = index.ledger().read_failures();
+  AddUnreadCopies({read_failures.begin(), read_failures.end()}, output);
   std::vector<std::string> paths;
   for (const auto& path : deployment::ListPreservedBackups(options.backup_directory)) {
     paths.push_back(path.string());
@@ -99,12 +110,12 @@ CommandResult RunRestore(const BackupOptions& options) {
   KL_ASSIGN_OR_RETURN(const auto lock, deployment::LockClusterDirectory(options.directory));
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(options.directory));
   KL_ASSIGN_OR_RETURN(
-      const v1::BackupIndex index,
+      const deployment::RestoreReport report,
       deployment::RestoreCluster(*cluster, options.backup_directory, {},
                                  options.accept_data_loss ? deployment::MissingObjects::kAccept
                                                           : deployment::MissingObjects::kRefuse,
                                  options.snapshot_id));
-  CommandOutput output = DescribeBackup(index, "Restored");
+  CommandOutput output = DescribeBackup(report.index, "Restored");
   output.text += cluster->GetDirectory().IsLocal()
                      ? "The cluster is serving.\n"
                      : "Start the gateways, and run `keylease cluster init`.\n";
@@ -121,6 +132,18 @@ CommandResult RunRestore(const BackupOptions& options) {
         "The keys of these tenants may have been retired after the backup, so they must run "
         "`keylease keys generate` before their next job: {}\n",
         fmt::join(names, ", "));
+  }
+  KL_ASSIGN_OR_RETURN(const v1::Ledger ledger, ReadLedger(cluster->GetDirectory()));
+  AddLongerRetention(deployment::ListTenantsWithLongerRetention(ledger, shard), output);
+  AddUnreadCopies(report.unread_ledger_copies, output);
+  output.json["has_complete_logs"] = report.has_complete_logs;
+  if (!report.has_complete_logs) {
+    output.text +=
+        "The coordinators' disks do not prove that the ledger is complete. If the cluster "
+        "directory "
+        "is an earlier copy, repeat each later `tenant revoke`, `tenant delete`, `catalog "
+        "withdraw` "
+        "and `cluster revoke-node`.\n";
   }
   return output;
 }

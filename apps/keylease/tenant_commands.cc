@@ -6,6 +6,7 @@
 #include "apps/common/text_format.h"
 #include "apps/keylease/cluster_options.h"
 #include "apps/keylease/commands.h"
+#include "apps/keylease/retention_output.h"
 #include "base/byte_size.h"
 #include "base/file_io.h"
 #include "base/status.h"
@@ -137,9 +138,7 @@ CommandResult RunCreate(const TenantOptions& options) {
   if (is_new_home &&
       deployment::GetTenantFacts(ledger, tenant.name()).certificate_set().certificates_size() > 1) {
     output.text += fmt::format(
-        "Tenant {0} was created before, and its earlier certificates work too. To give the name to "
-        "another hospital, run `keylease tenant delete {0}` first.\n",
-        options.name);
+        "Tenant {} was created before, and its earlier certificates work too.\n", options.name);
   }
   const auto report_period = [&](const char* name, uint64_t requested_s, uint64_t period_s) {
     if (period_s == requested_s) return;
@@ -235,6 +234,7 @@ CommandResult RunList(const TenantOptions& options) {
         "A restore has lost these tenants. Repeat `keylease tenant create`, or delete them: {}\n",
         fmt::join(lost_ids, ", "));
   }
+  AddLongerRetention(deployment::ListTenantsWithLongerRetention(ledger, shard), output);
   return output;
 }
 

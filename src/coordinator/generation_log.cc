@@ -13,6 +13,7 @@
 #include "base/logging.h"
 #include "base/status.h"
 #include "tenancy/key_restrictions.h"
+#include "tenancy/retention_period.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -56,18 +57,34 @@ absl::StatusOr<v1::GenerationLog> GenerationLog::ReadOrCreate() {
 
 absl::Status GenerationLog::RecordGeneration(const std::string& tenant, uint64_t generation,
                                              const v1::KeyRestrictions& restrictions) {
+  return AddOrInvalidate([&](v1::GenerationLog& log) {
+    uint64_t& highest_generation = (*log.mutable_generations())[tenant];
+    const bool adds_restrictions =
+        restrictions.ByteSizeLong() > 0 &&
+        MergeCommittedRestrictions(restrictions, (*log.mutable_key_restrictions())[tenant]);
+    if (highest_generation >= generation) return adds_restrictions;
+    highest_generation = generation;
+    return true;
+  });
+}
+
+absl::Status GenerationLog::RecordRetention(const std::string& tenant,
+                                            const v1::RetentionPeriods& periods) {
+  return AddOrInvalidate([&](v1::GenerationLog& log) {
+    v1::RetentionPeriods& entry = (*log.mutable_retention_periods())[tenant];
+    // Such a change may still be the later one, if the record has been rolled back.
+    if (periods.revision() <= entry.revision()) return ExtendPeriods(periods, entry);
+    entry = periods;
+    return true;
+  });
+}
+
+absl::Status GenerationLog::AddOrInvalidate(
+    const std::function<bool(v1::GenerationLog&)>& add_entry) {
   const absl::MutexLock lock(&mutex_);
   absl::StatusOr<v1::GenerationLog> log = LoadOrCreate();
   absl::Status status = log.status();
-  if (status.ok()) {
-    uint64_t& highest_generation = (*log->mutable_generations())[tenant];
-    const bool adds_restrictions =
-        restrictions.ByteSizeLong() > 0 &&
-        MergeCommittedRestrictions(restrictions, (*log->mutable_key_restrictions())[tenant]);
-    if (highest_generation >= generation && !adds_restrictions) return absl::OkStatus();
-    highest_generation = std::max(highest_generation, generation);
-    status = SaveLog(*log);
-  }
+  if (status.ok() && add_entry(*log)) status = SaveLog(*log);
   if (status.ok()) return status;
   LogEvent(LogLevel::kWarning, "generation_log_failed", {{"error", status}});
   return InvalidateLog();
@@ -99,7 +116,8 @@ absl::Status GenerationLog::SaveLog(v1::GenerationLog& log) const {
   KL_RETURN_IF_ERROR(WriteFileAtomically(anchor_path_, ComputeAnchorDigest(log), kPrivateFileMode));
   KL_ASSIGN_OR_RETURN(const int64_t change_time_ns, ReadChangeTimeNs(anchor_path_));
   log.set_anchor_change_unix_ns(change_time_ns);
-  const std::string bytes = log.SerializeAsString();
+  // A release that does not know a field keeps its bytes, and must compute the same anchor digest.
+  const std::string bytes = SerializeDeterministically(log);
   return WriteFileAtomically(log_path_, bytes + ComputeDigest(bytes), kPrivateFileMode);
 }
 

@@ -13,8 +13,6 @@ namespace keylease::coordinator {
 namespace {
 
 constexpr std::chrono::seconds kFetchTimeout{2};
-// A disk that hangs must block neither an election nor a rotation.
-constexpr std::chrono::seconds kDiskTimeout{10};
 constexpr std::chrono::seconds kCallTimeout{5};
 constexpr std::chrono::milliseconds kRetryDelay{500};
 
@@ -57,7 +55,8 @@ LedgerReplica::LedgerReplica(Runtime& runtime, const v1::NodeConfig& config)
     : runtime_(runtime),
       node_name_(config.node().name()),
       path_(GetLogPath(config)),
-      fetch_deadline_(runtime.GetTime() + kFetchTimeout) {
+      fetch_deadline_(runtime.GetTime() + kFetchTimeout),
+      disk_deadline_(runtime.GetTime() + kDiskTimeout) {
   ledger_.set_cluster_id(config.cluster_id());
   tasks_.Spawn(LoadAndSaveFile());
   AddCoordinators(ListCoordinators(config, {}));
@@ -67,123 +66,153 @@ void LedgerReplica::AddCoordinators(const CoordinatorEndpoints& coordinators) {
   for (const auto& [shard, endpoints] : coordinators) {
     for (const Endpoint& endpoint : endpoints) {
       if (endpoint.node_name == node_name_) continue;
-      const auto [channel, is_new] = channels_.try_emplace(endpoint, runtime_, endpoint);
-      if (is_new) tasks_.Spawn(FetchEntries(channel->second));
+      const auto [peer, is_new] = peers_.try_emplace(endpoint, runtime_, endpoint);
+      if (is_new) tasks_.Spawn(ExchangeEntries(peer->second));
     }
   }
 }
 
+absl::Status LedgerReplica::GetDiskFailure() const {
+  if (is_file_loaded_ && written_revision_ == revision_) return absl::OkStatus();
+  const bool has_timed_out = disk_failure_.ok() && runtime_.GetTime() >= disk_deadline_;
+  return AddContext(has_timed_out ? MakeTimeoutError(kDiskTimeout) : disk_failure_,
+                    is_file_loaded_ ? "cannot save the ledger"
+                                    : "cannot read the ledger; if its file is lost, remove it");
+}
+
 Task<void> LedgerReplica::WaitUntilLoaded() {
-  co_await WhenAny(runtime_, WaitUntilRead(), runtime_.Sleep(kDiskTimeout));
+  co_await WhenAny(runtime_, WaitForFirstRead(), runtime_.Sleep(kDiskTimeout));
   if (runtime_.GetTime() >= fetch_deadline_) co_return;
   co_await WhenAny(runtime_, WaitUntilFetched(),
                    runtime_.Sleep(fetch_deadline_ - runtime_.GetTime()));
 }
 
-Task<void> LedgerReplica::WaitUntilRead() {
-  while (!is_file_loaded_) co_await progressed_.Wait();
+Task<void> LedgerReplica::WaitForFirstRead() {
+  while (!has_first_read_ended_) co_await progressed_.Wait();
 }
 
 Task<void> LedgerReplica::WaitUntilWritten(uint64_t revision) {
-  while (written_revision_ < revision) co_await progressed_.Wait();
+  while ((!is_file_loaded_ || written_revision_ < revision) && disk_failure_.ok()) {
+    co_await progressed_.Wait();
+  }
 }
 
 Task<void> LedgerReplica::WaitUntilFetched() {
-  while (fetched_count_ < channels_.size()) co_await progressed_.Wait();
+  while (fetched_count_ < peers_.size()) co_await progressed_.Wait();
 }
 
-Task<void> LedgerReplica::RecordCommit(std::string tenant, uint64_t generation,
-                                       v1::KeyRestrictions restrictions) {
-  v1::Ledger::Tenant entry;
-  entry.set_generation(generation);
-  *entry.mutable_key_restrictions() = std::move(restrictions);
-  return RecordEntry(std::move(tenant), std::move(entry));
-}
-
-Task<void> LedgerReplica::RecordRetention(const v1::TenantRecord& tenant) {
-  v1::Ledger::Tenant entry;
-  entry.set_retention_revision(tenant.retention_revision());
-  entry.set_retention_s(tenant.settings().retention_s());
-  entry.set_audit_retention_s(tenant.settings().audit_retention_s());
-  return RecordEntry(tenant.name(), std::move(entry));
-}
-
-Task<void> LedgerReplica::RecordEntry(std::string tenant, v1::Ledger::Tenant entry) {
-  v1::ShardRequest request;
-  v1::Ledger& added = *request.mutable_merge_ledger();
-  added.set_cluster_id(ledger_.cluster_id());
-  (*added.mutable_tenants())[tenant] = std::move(entry);
-  const uint64_t previous_revision = revision_;
-  MergeEntries(added);
-  if (revision_ != previous_revision) {
-    for (auto& [endpoint, channel] : channels_) tasks_.Spawn(SendEntry(channel, request));
+void LedgerReplica::RecordFacts(const v1::Ledger& facts) {
+  v1::Ledger added;
+  for (const auto& [tenant, entry] : facts.tenants()) {
+    const bool is_new = !ledger_.tenants().contains(tenant);
+    if (ledger::MergeTenantFacts(entry, (*ledger_.mutable_tenants())[tenant]) || is_new) {
+      (*added.mutable_tenants())[tenant] = entry;
+    }
   }
-  co_await WaitForPendingWrite();
+  v1::Ledger withdrawals;
+  *withdrawals.mutable_withdrawals() = facts.withdrawals();
+  if (ledger::MergeLedger(withdrawals, ledger_)) added.MergeFrom(withdrawals);
+  if (added.ByteSizeLong() == 0) return;
+  for (auto& [endpoint, peer] : peers_) ledger::MergeLedger(added, peer.unsent_entries);
+  ScheduleWrite();
 }
 
 Task<v1::Ledger> LedgerReplica::MergeAndSave(v1::Ledger source) {
   if (source.cluster_id() != ledger_.cluster_id()) co_return v1::Ledger();
-  co_await WaitUntilRead();
-  MergeEntries(source);
-  co_await WaitForPendingWrite();
-  co_return ledger_;
+  ReceiveEntries(source);
+  const uint64_t revision = revision_;
+  co_await WaitForPendingWrite(kOperatorDiskTimeout);
+  v1::Ledger result = ledger_;
+  if (is_file_loaded_ && written_revision_ >= revision) co_return result;
+  const absl::Status failure = GetDiskFailure();
+  result.set_write_failure(failure.ok() ? "its disk is slow" : std::string(failure.message()));
+  if (!is_file_loaded_) result.add_read_failures(result.write_failure());
+  co_return result;
 }
 
-Task<void> LedgerReplica::WaitForPendingWrite() {
-  // A repeated request does not restart the timeout.
-  if (runtime_.GetTime() >= write_deadline_) co_return;
-  co_await WhenAny(runtime_, WaitUntilWritten(revision_),
-                   runtime_.Sleep(write_deadline_ - runtime_.GetTime()));
+Task<void> LedgerReplica::WaitForPendingWrite(Duration timeout) {
+  // A disk that hangs delays only the first few requests.
+  timeout = std::min(timeout, disk_deadline_ - runtime_.GetTime());
+  if (timeout <= Duration()) co_return;
+  co_await WhenAny(runtime_, WaitUntilWritten(revision_), runtime_.Sleep(timeout));
 }
 
 Task<v1::ShardResponse> LedgerReplica::HandleRequest(v1::ShardRequest request) {
-  co_await WaitUntilRead();
-  MergeEntries(request.merge_ledger());
+  ReceiveEntries(request.merge_ledger());
   v1::ShardResponse response;
-  if (request.read_ledger()) *response.mutable_ledger() = ledger_;
+  if (!request.read_ledger()) co_return response;
+  co_await WaitForFirstRead();
+  *response.mutable_ledger() = ledger_;
   co_return response;
 }
 
-void LedgerReplica::MergeEntries(const v1::Ledger& source) {
+void LedgerReplica::ReceiveEntries(const v1::Ledger& source) {
   if (source.cluster_id() != ledger_.cluster_id() || !ledger::MergeLedger(source, ledger_)) return;
+  ScheduleWrite();
+  received_.NotifyAll();
+}
+
+void LedgerReplica::ScheduleWrite() {
+  if (is_file_loaded_ && written_revision_ == revision_) {
+    disk_deadline_ = runtime_.GetTime() + kDiskTimeout;
+  }
   ++revision_;
-  write_deadline_ = runtime_.GetTime() + kDiskTimeout;
   changed_.NotifyAll();
 }
 
-Task<void> LedgerReplica::LoadAndSaveFile() {
-  const auto stored =
-      co_await RunOnPool(runtime_, Pool::kDisk, std::bind_front(ReadEntries, path_));
-  if (stored.ok()) {
-    MergeEntries(*stored);
-  } else if (!HasErrorCode(stored.status(), ErrorCode::kNotFound)) {
-    LogEvent(LogLevel::kWarning, "ledger_unreadable", {{"error", stored.status()}});
-  }
-  is_file_loaded_ = true;
-  while (true) {
+Task<void> LedgerReplica::LoadFile() {
+  for (;; co_await runtime_.Sleep(kRetryDelay)) {
+    const auto stored =
+        co_await RunOnPool(runtime_, Pool::kDisk, std::bind_front(ReadEntries, path_));
+    const bool is_missing = HasErrorCode(stored.status(), ErrorCode::kNotFound);
+    const bool is_repetition = std::exchange(has_first_read_ended_, true);
+    if (!stored.ok() && !is_missing && stored.status() != disk_failure_) {
+      LogEvent(LogLevel::kWarning, "ledger_unreadable", {{"error", stored.status()}});
+    }
+    is_file_loaded_ =
+        stored.ok() || is_missing || HasErrorCode(stored.status(), ErrorCode::kDataLoss);
+    disk_failure_ = is_file_loaded_ ? absl::OkStatus() : stored.status();
+    if (stored.ok()) ReceiveEntries(*stored);
+    // The other coordinators may have fetched this copy without the file's entries.
+    if (stored.ok() && is_repetition) {
+      for (auto& [endpoint, peer] : peers_) ledger::MergeLedger(ledger_, peer.unsent_entries);
+      changed_.NotifyAll();
+    }
     progressed_.NotifyAll();
+    if (is_file_loaded_) co_return;
+  }
+}
+
+Task<void> LedgerReplica::LoadAndSaveFile() {
+  co_await LoadFile();
+  while (true) {
     while (written_revision_ == revision_) co_await changed_.Wait();
     const uint64_t revision = revision_;
+    disk_deadline_ = runtime_.GetTime() + kDiskTimeout;
     const absl::Status status =
         co_await RunOnPool(runtime_, Pool::kDisk, std::bind_front(WriteEntries, path_, ledger_));
-    // The other coordinators have the entries too, and the next change repeats the write.
-    if (!status.ok()) LogEvent(LogLevel::kWarning, "ledger_unsaved", {{"error", status}});
-    written_revision_ = revision;
+    if (!status.ok() && disk_failure_.ok()) {
+      LogEvent(LogLevel::kWarning, "ledger_unsaved", {{"error", status}});
+    }
+    disk_failure_ = status;
+    if (status.ok()) written_revision_ = revision;
+    progressed_.NotifyAll();
+    if (!status.ok()) co_await runtime_.Sleep(kRetryDelay);
   }
 }
 
-Task<void> LedgerReplica::FetchEntries(net::Channel& channel) {
+Task<void> LedgerReplica::ExchangeEntries(Peer& peer) {
   v1::ShardRequest request;
   request.set_read_ledger(true);
-  MergeEntries((co_await CallCoordinator(runtime_, channel, request)).ledger());
+  ReceiveEntries((co_await CallCoordinator(runtime_, peer.channel, request)).ledger());
   ++fetched_count_;
   progressed_.NotifyAll();
-}
-
-// A coordinator that is down for longer reads the entry when it starts.
-Task<void> LedgerReplica::SendEntry(net::Channel& channel, v1::ShardRequest request) {
-  co_await WhenAny(runtime_, IgnoreResult(CallCoordinator(runtime_, channel, std::move(request))),
-                   runtime_.Sleep(std::chrono::minutes(1)));
+  while (true) {
+    while (peer.unsent_entries.ByteSizeLong() == 0) co_await changed_.Wait();
+    *request.mutable_merge_ledger() = std::exchange(peer.unsent_entries, {});
+    request.mutable_merge_ledger()->set_cluster_id(ledger_.cluster_id());
+    co_await IgnoreResult(CallCoordinator(runtime_, peer.channel, request));
+  }
 }
 
 }  // namespace keylease::coordinator

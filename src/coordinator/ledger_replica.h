@@ -14,45 +14,57 @@
 
 namespace keylease::coordinator {
 
-// The file is beside the generation log. A generation or retention period is added only once the
-// tenant's record is durable, so a record that lacks it has been rolled back, as by the undoing of
-// a restore. Such an entry is sent to all coordinators, and one that starts reads the copies of
-// all. The operator's commands add the other facts to each coordinator. Not thread-safe.
+// The file is beside the generation log. The facts of this node's terms are sent to all
+// coordinators, and one that starts reads the copies of all. The operator's commands exchange their
+// copy with each coordinator. Every read, write and transmission is repeated until it succeeds, and
+// the file is not replaced before it has been read or found corrupt. Not thread-safe.
 class LedgerReplica {
  public:
+  // A disk that hangs must block neither an election nor a rotation, so it counts as failed then.
+  static constexpr std::chrono::seconds kDiskTimeout{10};
+  // Shorter than the timeouts of the operator's calls.
+  static constexpr std::chrono::seconds kOperatorDiskTimeout{2};
+
   LedgerReplica(Runtime& runtime, const v1::NodeConfig& config);
 
   // Reads the copies of the coordinators that are new, and sends them later entries.
   void AddCoordinators(const CoordinatorEndpoints& coordinators);
 
   const v1::Ledger& GetLedger() const { return ledger_; }
+  // Why the file is unread or lacks entries, or OK.
+  absl::Status GetDiskFailure() const;
   // Finishes once the file has been read, and every coordinator has responded or a few seconds have
   // passed since the construction.
   Task<void> WaitUntilLoaded();
-  // Finishes when GetLedger() has changed.
-  Task<void> WaitForChange() { co_await changed_.Wait(); }
+  // Finishes when another copy has added to GetLedger().
+  Task<void> WaitForReceivedEntries() { co_await received_.Wait(); }
 
-  // Finishes once this node's disk has the entry, has refused it, or has timed out.
-  Task<void> RecordCommit(std::string tenant, uint64_t generation,
-                          v1::KeyRestrictions restrictions);
-  // The same for the retention periods of `tenant`.
-  Task<void> RecordRetention(const v1::TenantRecord& tenant);
-  // The same for `source`. Returns the result, or an empty ledger if `source` is of another
-  // cluster.
+  // For FactRecorder.
+  void RecordFacts(const v1::Ledger& facts);
+  // Finishes once the file has GetLedger(), the disk has failed, or `timeout` has passed.
+  Task<void> WaitForPendingWrite(Duration timeout);
+  // Returns the result with its `read_failures` and `write_failure`, or an empty ledger if `source`
+  // is of another cluster.
   Task<v1::Ledger> MergeAndSave(v1::Ledger source);
   // Handles `merge_ledger` and `read_ledger`.
   Task<v1::ShardResponse> HandleRequest(v1::ShardRequest request);
 
  private:
-  Task<void> RecordEntry(std::string tenant, v1::Ledger::Tenant entry);
+  struct Peer {
+    Peer(Runtime& runtime, const Endpoint& endpoint) : channel(runtime, endpoint) {}
+
+    net::Channel channel;
+    v1::Ledger unsent_entries;
+  };
+
   // Ignores the entries of another cluster.
-  void MergeEntries(const v1::Ledger& source);
+  void ReceiveEntries(const v1::Ledger& source);
+  void ScheduleWrite();
+  Task<void> LoadFile();
   Task<void> LoadAndSaveFile();
-  Task<void> FetchEntries(net::Channel& channel);
-  Task<void> SendEntry(net::Channel& channel, v1::ShardRequest request);
-  Task<void> WaitUntilRead();
+  Task<void> ExchangeEntries(Peer& peer);
+  Task<void> WaitForFirstRead();
   Task<void> WaitUntilWritten(uint64_t revision);
-  Task<void> WaitForPendingWrite();
   Task<void> WaitUntilFetched();
 
   Runtime& runtime_;
@@ -60,15 +72,20 @@ class LedgerReplica {
   const std::filesystem::path path_;
   const TimePoint fetch_deadline_;
   v1::Ledger ledger_;
-  std::map<Endpoint, net::Channel> channels_;
+  std::map<Endpoint, Peer> peers_;
   size_t fetched_count_ = 0;
+  bool has_first_read_ended_ = false;
   bool is_file_loaded_ = false;
-  // Counts the changes of `ledger_`, and those that the last write included.
+  // Of the last read or write.
+  absl::Status disk_failure_;
+  // Counts the changes of `ledger_`, and those that the file has.
   uint64_t revision_ = 0;
   uint64_t written_revision_ = 0;
-  TimePoint write_deadline_;
+  // Of the read or write in progress.
+  TimePoint disk_deadline_;
   Condition changed_{runtime_};
-  // A read, a write or a fetch has finished.
+  Condition received_{runtime_};
+  // A read, a write or a fetch has ended.
   Condition progressed_{runtime_};
   TaskGroup tasks_;
 };

@@ -12,6 +12,7 @@
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/logging.h"
+#include "coordinator/run_in_group.h"
 #include "coordinator/shard/operator_revision.h"
 #include "coordinator/shard/takeover.h"
 #include "net/node.h"
@@ -55,7 +56,9 @@ ShardHost::ShardHost(Dependencies dependencies, PartitionedRecords records)
     session_.Commit({Mutation::Delete(std::move(key))});
   StartShard(std::move(records.owned));
   for (const auto& [name, tenant] : departed_tenants_) {
-    if (!IsStub(tenant)) exports_.Spawn(ExportTenant(tenant));
+    if (IsStub(tenant)) continue;
+    fact_recorder_.MarkChanged(name);
+    exports_.Spawn(ExportTenant(tenant));
   }
 }
 
@@ -69,7 +72,7 @@ void ShardHost::StartShard(ShardRecords records) {
   }
   shard_.emplace(
       ShardContext{runtime_, dependencies_.registry, dependencies_.stores, dependencies_.scheduler,
-                   GetShardName(), admission_counters_, dependencies_.ledger},
+                   GetShardName(), admission_counters_, GetLedger(), fact_recorder_},
       dependencies_.config.settings(), std::move(records));
   shard_->GetJobs().RestoreAdmissions(std::exchange(saved_admissions_, {}));
   ReapplyLedger();
@@ -77,11 +80,23 @@ void ShardHost::StartShard(ShardRecords records) {
 }
 
 void ShardHost::ReapplyLedger() {
-  if (shard_) shard_->ReapplyLedger(dependencies_.ledger);
+  if (shard_) shard_->ReapplyLedger(GetLedger());
+}
+
+const v1::Ledger& ShardHost::GetLedger() const {
+  return dependencies_.ledger != nullptr ? dependencies_.ledger->GetLedger()
+                                         : v1::Ledger::default_instance();
+}
+
+const v1::TenantRecord* ShardHost::FindRecord(const std::string& tenant) {
+  if (IsFrozen(tenant)) return &departed_tenants_.at(tenant);
+  return shard_ ? shard_->FindTenant(tenant) : nullptr;
 }
 
 void ShardHost::StopShard() {
   dependencies_.cancel_requests();
+  flushes_.CancelTasks();
+  ++stop_count_;
   dependencies_.scheduler.Reset(nullptr);
   // An export and the next shard read only the records' own keys.
   shard_->Checkpoint(BatchLog::Scope::kAllBatches);
@@ -165,10 +180,21 @@ Task<absl::StatusOr<v1::TenantRecord>> ShardHost::ForwardCall(const std::string&
   co_return std::move(*response.mutable_tenant());
 }
 
-absl::StatusOr<v1::TenantRecord> ShardHost::PublishTenant(
-    absl::StatusOr<v1::TenantRecord> tenant) const {
-  if (tenant.ok()) dependencies_.publish_tenant(*tenant);
-  return tenant;
+template <typename Result>
+Task<Result> ShardHost::FinishChange(Semaphore::Permit lock, Task<Result> change) {
+  const auto hold_lock = [](Semaphore::Permit permit, Task<Result> task) -> Task<Result> {
+    const Semaphore::Permit held = std::move(permit);
+    co_return co_await std::move(task);
+  };
+  return RunToCompletion(runtime_, changes_, hold_lock(std::move(lock), std::move(change)));
+}
+
+template <typename Request>
+Task<absl::StatusOr<v1::TenantRecord>> ShardHost::ChangeTenant(
+    Task<absl::StatusOr<v1::TenantRecord>> (Shard::*change)(const Request&), Request request) {
+  KL_CO_ASSIGN_OR_RETURN(v1::TenantRecord tenant, co_await ((*shard_).*change)(request));
+  dependencies_.publish_tenant(tenant);
+  co_return tenant;
 }
 
 void ShardHost::CommitDepartedTenant(v1::TenantRecord tenant) {
@@ -201,14 +227,14 @@ void ShardHost::ReserveName(const std::string& tenant) {
 Task<absl::StatusOr<v1::TenantRecord>> ShardHost::CreateTenant(v1::CreateTenantRequest request) {
   KL_CO_RETURN_IF_ERROR(ValidateTenantId(request.name()));
   {
-    const Semaphore::Permit lock = co_await LockShared();
+    Semaphore::Permit lock = co_await LockShared();
     // Otherwise the shard refuses a new tenant.
     if (dependencies_.registry.CheckCompared().ok()) ReserveName(request.name());
     if (!departed_tenants_.contains(request.name())) {
       if (shard_->FindTenant(request.name()) == nullptr) {
         KL_CO_RETURN_IF_ERROR(CheckTakesTenants(GetShardName()));
       }
-      co_return PublishTenant(co_await shard_->CreateTenant(request));
+      co_return co_await FinishChange(std::move(lock), ChangeTenant(&Shard::CreateTenant, request));
     }
   }
   v1::ShardRequest forwarded;
@@ -218,10 +244,11 @@ Task<absl::StatusOr<v1::TenantRecord>> ShardHost::CreateTenant(v1::CreateTenantR
 
 Task<absl::StatusOr<v1::TenantRecord>> ShardHost::UpdateTenant(v1::UpdateTenantRequest request) {
   {
-    const Semaphore::Permit lock = co_await LockShared();
+    Semaphore::Permit lock = co_await LockShared();
     if (!departed_tenants_.contains(request.name())) {
-      KL_CO_ASSIGN_OR_RETURN(v1::TenantRecord tenant,
-                             PublishTenant(co_await shard_->UpdateTenant(request)));
+      KL_CO_ASSIGN_OR_RETURN(
+          v1::TenantRecord tenant,
+          co_await FinishChange(std::move(lock), ChangeTenant(&Shard::UpdateTenant, request)));
       // The change takes effect at once, but is lost if the stores show that the tenant has moved.
       if (!dependencies_.other_shards.GetShardNames().empty() &&
           (request.delete_tenant() || request.has_certificate_set())) {
@@ -243,7 +270,7 @@ Task<absl::StatusOr<v1::TenantRecord>> ShardHost::MoveTenant(v1::MoveTenantReque
         fmt::format("no coordinator belongs to the shard {}", QuoteText(request.shard())));
   }
   {
-    const Semaphore::Permit lock = co_await LockExclusive();
+    Semaphore::Permit lock = co_await LockExclusive();
     if (!departed_tenants_.contains(request.name())) {
       KL_CO_RETURN_IF_ERROR(dependencies_.registry.CheckCompared());
       KL_CO_ASSIGN_OR_RETURN(v1::TenantRecord tenant, co_await shard_->ReadTenant(request.name()));
@@ -259,8 +286,8 @@ Task<absl::StatusOr<v1::TenantRecord>> ShardHost::MoveTenant(v1::MoveTenantReque
         co_return co_await shard_->UpdateTenant(update);
       }
       KL_CO_RETURN_IF_ERROR(CheckTakesTenants(request.shard()));
-      KL_CO_RETURN_IF_ERROR(
-          co_await FreezeTenant(*shard_->FindTenant(request.name()), request.shard()));
+      KL_CO_RETURN_IF_ERROR(co_await FinishChange(
+          std::move(lock), FreezeTenant(*shard_->FindTenant(request.name()), request.shard())));
     }
   }
   v1::ShardRequest forwarded;
@@ -281,10 +308,23 @@ Task<absl::StatusOr<v1::ListTenantIdsResponse>> ShardHost::ListTenantIds(std::st
   co_return response;
 }
 
+Task<std::optional<RefusedPage>> ShardHost::FlushShard(v1::GetShardRequest request) {
+  co_return co_await shard_->Flush(std::move(request));
+}
+
 Task<v1::GetShardResponse> ShardHost::DescribeTenants(const v1::GetShardRequest& request) {
-  const Semaphore::Permit lock = co_await LockShared();
+  Semaphore::Permit lock = co_await LockShared();
   RefusedPage refused_page("");
-  if (request.flush()) refused_page = co_await shard_->Flush(request);
+  // A move during the flush replaces the Shard, which then flushes again.
+  for (bool is_flushed = !request.flush(); !is_flushed;) {
+    const uint64_t stop_count = stop_count_;
+    lock = {};
+    std::optional<RefusedPage> page =
+        co_await RunInGroup(runtime_, flushes_, FlushShard(request), {});
+    lock = co_await LockShared();
+    is_flushed = page && stop_count == stop_count_;
+    if (is_flushed) refused_page = *std::move(page);
+  }
   v1::GetShardResponse frozen;
   std::set<std::string> next_shards;
   for (const auto& [name, tenant] : departed_tenants_) {
@@ -371,10 +411,11 @@ Task<void> ShardHost::ExportTenant(v1::TenantRecord tenant) {
 
 Task<absl::Status> ShardHost::ImportTenant(v1::TenantExport exported) {
   const std::string name = exported.tenant().name();
+  KL_CO_RETURN_IF_ERROR(
+      co_await FinishChange(co_await LockExclusive(), CommitImport(std::move(exported))));
   v1::TenantRecord tenant;
   {
-    const Semaphore::Permit lock = co_await LockExclusive();
-    KL_CO_RETURN_IF_ERROR(co_await CommitImport(std::move(exported)));
+    const Semaphore::Permit lock = co_await LockShared();
     tenant =
         departed_tenants_.contains(name) ? departed_tenants_.at(name) : *shard_->FindTenant(name);
   }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "coordinator/fact_recorder.h"
 #include "coordinator/shard/shard.h"
 #include "coordinator/shard_client.h"
 #include "coordinator/shard_registry.h"
@@ -25,7 +26,10 @@ namespace keylease::coordinator {
 // admissions of the tenants that stay pass to the new Shard, since etcd does not have them.
 //
 // A change of ownership reaches the stores' copies before another shard acts on it, so a tenant
-// also has one owner after a loss of metadata. Not thread-safe.
+// also has one owner after a loss of metadata.
+//
+// Any call may be cancelled. It has no effect before its first commit, and from there on its change
+// finishes in a task of the host. No lock is held while waiting for the stores. Not thread-safe.
 class ShardHost {
  public:
   struct Dependencies {
@@ -40,7 +44,8 @@ class ShardHost {
     std::function<void()> cancel_requests;
     // Gets each owned tenant's durable record when a Shard starts, and after an operator's change.
     std::function<void(const v1::TenantRecord&)> publish_tenant;
-    const v1::Ledger& ledger;
+    // May be null.
+    LedgerReplica* ledger;
   };
 
   ShardHost(Dependencies dependencies, PartitionedRecords records);
@@ -56,8 +61,7 @@ class ShardHost {
   // response to the tenant's request: a redirect or an error.
   Task<std::optional<v1::TenantResponse>> FindRoute(const std::string& tenant);
 
-  // These are the operator's calls of Term. Each is forwarded if the tenant has left. Do not cancel
-  // them before the term ends.
+  // These are the operator's calls of Term. Each is forwarded if the tenant has left.
   Task<absl::StatusOr<v1::TenantRecord>> CreateTenant(v1::CreateTenantRequest request);
   Task<absl::StatusOr<v1::TenantRecord>> UpdateTenant(v1::UpdateTenantRequest request);
   Task<absl::StatusOr<v1::TenantRecord>> MoveTenant(v1::MoveTenantRequest request);
@@ -67,7 +71,8 @@ class ShardHost {
   Task<v1::GetShardResponse> DescribeTenants(const v1::GetShardRequest& request);
   // Call it when `ledger` has changed.
   void ReapplyLedger();
-  // Step 3. Do not cancel it before the term ends.
+  FactRecorder& GetFactRecorder() { return fact_recorder_; }
+  // Step 3.
   Task<absl::Status> ImportTenant(v1::TenantExport exported);
   // Why a frozen tenant has not reached its next shard, or OK.
   absl::Status GetExportFailure() const {
@@ -80,6 +85,9 @@ class ShardHost {
   Task<Semaphore::Permit> LockExclusive() { return lock_.Acquire(UINT64_MAX); }
 
   const std::string& GetShardName() const { return dependencies_.config.node().cell(); }
+  const v1::Ledger& GetLedger() const;
+  // Returns an owned or frozen tenant, or null.
+  const v1::TenantRecord* FindRecord(const std::string& tenant);
   bool IsFrozen(const std::string& tenant) const;
   // Fails with FAILED_PRECONDITION if `shard` is draining or removed.
   absl::Status CheckTakesTenants(const std::string& shard) const;
@@ -96,7 +104,14 @@ class ShardHost {
   Task<absl::StatusOr<v1::TenantRecord>> ReadStub(const std::string& tenant);
   Task<absl::StatusOr<v1::TenantRecord>> ForwardCall(const std::string& tenant,
                                                      v1::ShardRequest request);
-  absl::StatusOr<v1::TenantRecord> PublishTenant(absl::StatusOr<v1::TenantRecord> tenant) const;
+  // Runs `change` to its end, even if the caller is cancelled, and then releases `lock`.
+  template <typename Result>
+  Task<Result> FinishChange(Semaphore::Permit lock, Task<Result> change);
+  // Calls `change` on the Shard, and publishes its result.
+  template <typename Request>
+  Task<absl::StatusOr<v1::TenantRecord>> ChangeTenant(
+      Task<absl::StatusOr<v1::TenantRecord>> (Shard::*change)(const Request&), Request request);
+  Task<std::optional<RefusedPage>> FlushShard(v1::GetShardRequest request);
   void ReserveName(const std::string& tenant);
   void CommitDepartedTenant(v1::TenantRecord tenant);
   // Waits until `tenant`, whose commit has been queued, is durable, and copies it to the stores.
@@ -119,7 +134,14 @@ class ShardHost {
   Semaphore lock_{runtime_, UINT32_MAX};
   // The Shard has started, or a frozen tenant has been released.
   Condition progressed_{runtime_};
+  FactRecorder fact_recorder_{runtime_, dependencies_.registry, dependencies_.ledger,
+                              std::bind_front(&ShardHost::FindRecord, this)};
+  // The calls of StopShard.
+  uint64_t stop_count_ = 0;
   std::optional<Shard> shard_;
+  // They use `shard_` without the lock, so StopShard cancels them.
+  TaskGroup flushes_;
+  TaskGroup changes_;
   TaskGroup exports_;
 };
 

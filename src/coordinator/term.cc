@@ -118,17 +118,22 @@ Term::Term(const Dependencies& dependencies, PartitionedRecords records)
   const auto cancel_requests = [this] {
     for (Gateways::Peer& gateway : gateways_.GetPeers()) gateway.tasks.CancelTasks();
   };
-  host_.emplace(
-      ShardHost::Dependencies{
-          runtime_, config_, dependencies.session, registry_, stores_, GetScheduler(),
-          other_shards_, cancel_requests, std::bind_front(&Term::PublishTenant, this),
-          ledger_ != nullptr ? ledger_->GetLedger() : v1::Ledger::default_instance()},
-      std::move(records));
-  if (ledger_ != nullptr) tasks_.Spawn(WatchLedger());
+  host_.emplace(ShardHost::Dependencies{runtime_, config_, dependencies.session, registry_, stores_,
+                                        GetScheduler(), other_shards_, cancel_requests,
+                                        std::bind_front(&Term::PublishTenant, this), ledger_},
+                std::move(records));
+  if (ledger_ == nullptr) return;
+  tasks_.Spawn(WatchLedger());
+  tasks_.Spawn(ReapplyLedgerOnceCompared());
 }
 
 Task<void> Term::WatchLedger() {
-  for (;; co_await ledger_->WaitForChange()) host_->ReapplyLedger();
+  for (;; co_await ledger_->WaitForReceivedEntries()) host_->ReapplyLedger();
+}
+
+Task<void> Term::ReapplyLedgerOnceCompared() {
+  co_await registry_.WaitUntilCompared();
+  host_->ReapplyLedger();
 }
 
 Term::~Term() {
@@ -212,31 +217,35 @@ Task<void> Term::ServeRequest(v1::TenantRequest request, Reply reply) {
   }
 }
 
-Task<v1::TenantResponse> Term::CommitLoggedManifest(Shard& shard, v1::TenantRequest& request) {
-  auto& commit = *request.mutable_commit_manifest();
+Task<absl::Status> Term::WriteGenerationLog(
+    std::function<absl::Status(GenerationLog&)> write_entry) {
   const absl::Status status = co_await WithTimeout(
       runtime_, kGenerationLogTimeout,
-      RunOnPool(
-          runtime_, Pool::kDisk,
-          [log = generation_log_, tenant = request.tenant(),
-           identity = commit.generation().identity(), restrictions = commit.key_restrictions(),
-           ciphertext = std::exchange(*commit.mutable_seal_fingerprint(), {})] {
-            if (!ciphertext.empty()) {
-              log->GetFingerprintArchive().AddFingerprint(tenant, identity, ciphertext);
-            }
-            return log->RecordGeneration(tenant, identity.generation(), restrictions);
-          }));
+      RunOnPool(runtime_, Pool::kDisk,
+                [log = generation_log_, write = std::move(write_entry)] { return write(*log); }));
+  co_return status.ok() ? status : handle_generation_log_failure_(status);
+}
+
+Task<v1::TenantResponse> Term::CommitLoggedManifest(Shard& shard, v1::TenantRequest& request) {
+  auto& commit = *request.mutable_commit_manifest();
+  const absl::Status status = co_await WriteGenerationLog(
+      [tenant = request.tenant(), identity = commit.generation().identity(),
+       restrictions = commit.key_restrictions(),
+       ciphertext = std::exchange(*commit.mutable_seal_fingerprint(), {})](GenerationLog& log) {
+        if (!ciphertext.empty()) {
+          log.GetFingerprintArchive().AddFingerprint(tenant, identity, ciphertext);
+        }
+        return log.RecordGeneration(tenant, identity.generation(), restrictions);
+      });
   v1::TenantResponse response;
   if (!status.ok()) {
-    *response.mutable_error() = ToErrorProto(handle_generation_log_failure_(status));
+    *response.mutable_error() = ToErrorProto(status);
     co_return response;
   }
-  // The shard may move from the request.
-  const std::string tenant = request.tenant();
-  const uint64_t generation = commit.generation().identity().generation();
-  const v1::KeyRestrictions restrictions = commit.key_restrictions();
   response = co_await shard.HandleRequest(request);
-  if (!response.has_error()) co_await ledger_->RecordCommit(tenant, generation, restrictions);
+  if (!response.has_error()) {
+    co_await host_->GetFactRecorder().WaitUntilSaved(LedgerReplica::kDiskTimeout);
+  }
   co_return response;
 }
 
@@ -271,6 +280,10 @@ void Term::PublishStoreGroups() {
 }
 
 Task<absl::StatusOr<v1::ShardRecord>> Term::PublishShard(absl::Status change_status) {
+  return RunToCompletion(runtime_, tasks_, PublishDurableShard(std::move(change_status)));
+}
+
+Task<absl::StatusOr<v1::ShardRecord>> Term::PublishDurableShard(absl::Status change_status) {
   v1::ShardRecord record = registry_.GetShard();
   co_await registry_.WaitUntilDurable();
   KL_CO_RETURN_IF_ERROR(change_status);
@@ -312,16 +325,25 @@ void Term::AdoptTopology(const std::vector<v1::StoreGroup>& groups,
 
 Task<TenantResult> Term::CreateTenant(v1::CreateTenantRequest request) {
   KL_CO_ASSIGN_OR_RETURN(v1::TenantRecord tenant, co_await host_->CreateTenant(std::move(request)));
-  if (ledger_ != nullptr) co_await ledger_->RecordRetention(tenant);
+  co_await host_->GetFactRecorder().WaitUntilSaved(LedgerReplica::kOperatorDiskTimeout);
   co_return tenant;
 }
 
 Task<TenantResult> Term::UpdateTenant(v1::UpdateTenantRequest request) {
-  const bool changes_settings = request.has_settings() || request.reset_settings();
+  const bool sets_periods = request.settings().has_retention_s() ||
+                            request.settings().has_audit_retention_s() || request.reset_settings();
   KL_CO_ASSIGN_OR_RETURN(v1::TenantRecord tenant, co_await host_->UpdateTenant(std::move(request)));
-  if (changes_settings && ledger_ != nullptr) {
-    co_await ledger_->RecordRetention(tenant);
+  if (sets_periods && generation_log_) {
+    v1::RetentionPeriods periods;
+    periods.set_revision(tenant.retention_revision());
+    periods.set_retention_s(tenant.settings().retention_s());
+    periods.set_audit_retention_s(tenant.settings().audit_retention_s());
+    KL_CO_RETURN_IF_ERROR(
+        co_await WriteGenerationLog([name = tenant.name(), periods](GenerationLog& log) {
+          return log.RecordRetention(name, periods);
+        }));
   }
+  co_await host_->GetFactRecorder().WaitUntilSaved(LedgerReplica::kOperatorDiskTimeout);
   co_return tenant;
 }
 

@@ -14,6 +14,7 @@
 #include "coordinator/loop_monitor.h"
 #include "coordinator/peer_set.h"
 #include "coordinator/remote_scheduler_link.h"
+#include "coordinator/run_in_group.h"
 #include "coordinator/shard_host.h"
 #include "coordinator/shard_links.h"
 #include "coordinator/shard_registry.h"
@@ -56,8 +57,15 @@ class Term {
 
   // Runs `task` until it finishes or the term ends.
   void Spawn(Task<void> task) { tasks_.Spawn(std::move(task)); }
+  // Runs `call` until it finishes, its caller is cancelled or the term ends.
+  template <typename Response>
+  Task<Response> RunCall(Task<Response> call) {
+    return RunInGroup<Response>(
+        runtime_, tasks_, std::move(call),
+        MakeError(ErrorCode::kUnavailable, "this coordinator has lost the lead"));
+  }
   // The operator's calls, for the main shard. Each finishes once its effect is durable; run it with
-  // Spawn.
+  // RunCall. A cancelled call commits nothing more, but what it has committed takes full effect.
   Task<absl::StatusOr<v1::TenantRecord>> CreateTenant(v1::CreateTenantRequest request);
   Task<absl::StatusOr<v1::TenantRecord>> UpdateTenant(v1::UpdateTenantRequest request);
   Task<absl::StatusOr<v1::ListTenantIdsResponse>> ListTenantIds(v1::ListTenantIdsRequest request);
@@ -69,7 +77,7 @@ class Term {
       v1::DecommissionShardRequest request);
   Task<absl::StatusOr<v1::ShardRecord>> SetWorkerDraining(v1::SetWorkerDrainingRequest request);
   Task<absl::StatusOr<v1::GetShardResponse>> GetShard(v1::GetShardRequest request);
-  // The call of another shard. Run it with Spawn.
+  // The call of another shard. Run it with RunCall.
   Task<absl::StatusOr<v1::ShardResponse>> HandleShardRequest(v1::ShardRequest request);
 
  private:
@@ -94,7 +102,9 @@ class Term {
   void PublishTenant(const v1::TenantRecord& tenant);
   void PublishMaxWorkspace();
   void PublishStoreGroups();
+  // Publishes the queued change of the shard's record, even if the caller is cancelled.
   Task<absl::StatusOr<v1::ShardRecord>> PublishShard(absl::Status change_status);
+  Task<absl::StatusOr<v1::ShardRecord>> PublishDurableShard(absl::Status change_status);
   // PublishShard, which then waits until the change would survive a loss of metadata.
   Task<absl::StatusOr<v1::ShardRecord>> PublishAndCopyShard(absl::Status change_status);
   void ApplyDirectory();
@@ -108,6 +118,9 @@ class Term {
   // For every request but those that the shard's JobManager can take at once.
   Task<void> ServeRequest(v1::TenantRequest request, Reply reply);
   Task<void> WatchLedger();
+  Task<void> ReapplyLedgerOnceCompared();
+  // Calls `write_entry` on the disk's pool, and handles its failure.
+  Task<absl::Status> WriteGenerationLog(std::function<absl::Status(GenerationLog&)> write_entry);
   // Handles a request that may commit a generation, once the generation log has it.
   Task<v1::TenantResponse> CommitLoggedManifest(Shard& shard, v1::TenantRequest& request);
 

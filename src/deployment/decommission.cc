@@ -104,8 +104,12 @@ absl::StatusOr<std::vector<std::string>> RemoveNodes(const std::filesystem::path
   for (const v1::TopologyNode& node : directory.GetTopology().nodes()) {
     if (removal.Includes(node)) names.push_back(node.name());
   }
-  // A removed coordinator may have the only copy of an entry.
-  if (removal.role == Role::kCoordinator) KL_RETURN_IF_ERROR(SynchronizeLedger(directory).status());
+  if (removal.role == Role::kCoordinator) {
+    // A removed coordinator may have the only copy of an entry. The second exchange gives it to
+    // the others.
+    KL_RETURN_IF_ERROR(SynchronizeLedger(directory, {.read_names = names}).status());
+    KL_RETURN_IF_ERROR(SynchronizeLedger(directory).status());
+  }
   if (directory.IsLocal()) {
     KL_ASSIGN_OR_RETURN(const auto cluster, LocalCluster::Open(path, {.timeout = timeout}));
     KL_RETURN_IF_ERROR(cluster->StopNodes(names));

@@ -1,6 +1,7 @@
 #include "ledger/ledger.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 #include "base/deterministic_serialization.h"
@@ -16,6 +17,9 @@
 namespace keylease::ledger {
 namespace {
 
+// As many as a tenant's record can hold.
+constexpr size_t kMaxPublishedTargetCount = 1024;
+
 template <typename Value>
 bool MergeMap(const google::protobuf::Map<std::string, Value>& source,
               google::protobuf::Map<std::string, Value>& target,
@@ -26,15 +30,45 @@ bool MergeMap(const google::protobuf::Map<std::string, Value>& source,
   return is_changed || target.size() != previous_size;
 }
 
+template <typename Source>
+void ShortenPeriods(const Source& source, v1::RetentionPeriods& target) {
+  const auto get_shorter = [](uint64_t left_s, uint64_t right_s) {
+    return GetLongerPeriod(left_s, right_s) == left_s ? right_s : left_s;
+  };
+  target.set_retention_s(get_shorter(target.retention_s(), source.retention_s()));
+  target.set_audit_retention_s(get_shorter(target.audit_retention_s(), source.audit_retention_s()));
+}
+
 // The later revision decides. Two histories may have given one revision different periods.
 bool MergeRetention(const v1::Ledger::Tenant& source, v1::Ledger::Tenant& target) {
-  if (source.retention_revision() < target.retention_revision()) return false;
-  if (source.retention_revision() == target.retention_revision()) {
-    return ExtendPeriods(source, target);
+  if (source.retention_revision() == 0 ||
+      source.retention_revision() < target.retention_revision()) {
+    return false;
   }
-  target.set_retention_revision(source.retention_revision());
-  target.set_retention_s(source.retention_s());
-  target.set_audit_retention_s(source.audit_retention_s());
+  const v1::RetentionPeriods previous_shortest = GetShortestPeriods(target);
+  v1::RetentionPeriods shortest = GetShortestPeriods(source);
+  bool is_changed = true;
+  if (source.retention_revision() == target.retention_revision()) {
+    ShortenPeriods(previous_shortest, shortest);
+    is_changed = ExtendPeriods(source, target) || !HaveEqualPeriods(shortest, previous_shortest);
+  } else {
+    target.set_retention_revision(source.retention_revision());
+    target.set_retention_s(source.retention_s());
+    target.set_audit_retention_s(source.audit_retention_s());
+  }
+  target.clear_shortest_periods();
+  if (!HaveEqualPeriods(shortest, target)) *target.mutable_shortest_periods() = shortest;
+  return is_changed;
+}
+
+// Keeps the least identifiers, so that the limit does not depend on the order of the merges.
+bool MergePublishedTargets(const v1::Ledger::Tenant& source, v1::Ledger::Tenant& target) {
+  auto& target_ids = *target.mutable_published_target_ids();
+  std::set<std::string> ids(target_ids.begin(), target_ids.end());
+  ids.insert(source.published_target_ids().begin(), source.published_target_ids().end());
+  while (ids.size() > kMaxPublishedTargetCount) ids.erase(std::prev(ids.end()));
+  if (std::ranges::equal(ids, target_ids)) return false;
+  target_ids.Assign(ids.begin(), ids.end());
   return true;
 }
 
@@ -51,6 +85,17 @@ bool MergeWithdrawal(const v1::Ledger::Withdrawal& source, v1::Ledger::Withdrawa
 
 }  // namespace
 
+v1::RetentionPeriods GetShortestPeriods(const v1::Ledger::Tenant& facts) {
+  v1::RetentionPeriods periods;
+  periods.set_revision(facts.retention_revision());
+  periods.set_retention_s(facts.retention_s());
+  periods.set_audit_retention_s(facts.audit_retention_s());
+  if (facts.shortest_periods().revision() == facts.retention_revision()) {
+    ShortenPeriods(facts.shortest_periods(), periods);
+  }
+  return periods;
+}
+
 bool MergeTenantFacts(const v1::Ledger::Tenant& source, v1::Ledger::Tenant& target) {
   const auto get_scalars = [&] {
     return std::tuple(target.generation(), target.has_submit_certificate(), target.is_deleted());
@@ -64,6 +109,7 @@ bool MergeTenantFacts(const v1::Ledger::Tenant& source, v1::Ledger::Tenant& targ
   is_changed |=
       MergeCommittedRestrictions(source.key_restrictions(), *target.mutable_key_restrictions());
   is_changed |= MergeRetention(source, target);
+  is_changed |= MergePublishedTargets(source, target);
   is_changed |= MergeCertificates(source.certificate_set(), *target.mutable_certificate_set());
   return is_changed;
 }

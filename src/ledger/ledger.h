@@ -1,5 +1,6 @@
 // The facts that no restore, old disk or old cluster directory may undo: issued and revoked
-// certificates, deleted tenants, retired generations, retention periods and withdrawn models.
+// certificates, deleted tenants, retired generations, retention periods, targets with published
+// outputs, and withdrawn models.
 //
 // The cluster directory, every coordinator and every backup hold a copy. A copy only grows, and
 // merging is commutative, associative and idempotent, so copies of any age can be merged in any
@@ -20,6 +21,9 @@ inline constexpr char kLedgerFileName[] = "ledger";
 bool MergeLedger(const v1::Ledger& source, v1::Ledger& target);
 bool MergeTenantFacts(const v1::Ledger::Tenant& source, v1::Ledger::Tenant& target);
 bool MergeNodeCertificates(const v1::NodeCertificates& source, v1::NodeCertificates& target);
+
+// Returns the shortest periods that any copy has had for the `retention_revision` of `facts`.
+v1::RetentionPeriods GetShortestPeriods(const v1::Ledger::Tenant& facts);
 
 // Fails with NOT_FOUND for a missing file, and with DATA_LOSS for a corrupt one.
 absl::StatusOr<v1::Ledger> ReadLedgerFile(const std::filesystem::path& path);

@@ -93,8 +93,8 @@ absl::StatusOr<Publication> PublishModel(const OperatorSession& session,
   request.set_request_id(GenerateNonzeroNumber());
   KL_ASSIGN_OR_RETURN(publication.model,
                       ChangeCatalog(session, &Calls::PublishModel, std::move(request)));
-  // If this fails, the time of an earlier withdrawal still precedes the publication.
-  deployment::RecordPublication(session.cluster->GetDirectory(), publication.model).IgnoreError();
+  KL_RETURN_IF_ERROR(
+      deployment::RecordPublication(session.cluster->GetDirectory(), publication.model));
   return publication;
 }
 

@@ -13,6 +13,12 @@ inline uint64_t GetLongerPeriod(uint64_t left_s, uint64_t right_s) {
   return left_s == 0 || right_s == 0 ? 0 : std::max(left_s, right_s);
 }
 
+template <typename Left, typename Right>
+bool HaveEqualPeriods(const Left& left, const Right& right) {
+  return left.retention_s() == right.retention_s() &&
+         left.audit_retention_s() == right.audit_retention_s();
+}
+
 // Raises both periods of `target` to those of `source`. Returns whether `target` has changed.
 template <typename Source, typename Target>
 bool ExtendPeriods(const Source& source, Target& target) {

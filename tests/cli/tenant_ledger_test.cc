@@ -214,13 +214,13 @@ TEST_F(TenantLedgerTest, NoLostTenantReachesALaterOneOfItsName) {
   CreateNorth("fourth");
   ExpectLostHome("second");
   delete_tenant();
-  CreateNorth("fifth");
+  const std::string fifth_id = CreateNorth("fifth")["tenant_id"];
   ExpectLostHome("third");
   RunJson("job list --home fifth");
 
   BackUpDirectory();
   RestoreAfterTotalLoss();
-  CreateNorth("sixth");
+  RunJson("tenant create " + fifth_id + " --cluster c --home sixth");
   RunJson("job list --home fifth");
   ExpectLostHome("third");
 }
@@ -232,7 +232,10 @@ TEST_F(TenantLedgerTest, ALostTenantOfTheLedgerKeepsItsNameUntilItsDeletion) {
   RestoreAfterTotalLoss();
   EXPECT_EQ(RunJson("tenant list --cluster c")["lost_tenant_ids"],
             nlohmann::json::array({tenant_id}));
-  EXPECT_THAT(RunText("tenant create north --cluster c --home second"),
+  // The new home could be meant for another hospital.
+  ExpectFailure("tenant create north --cluster c --home second", "ALREADY_EXISTS", tenant_id);
+  ExpectLostHome("first");
+  EXPECT_THAT(RunText("tenant create " + tenant_id + " --cluster c --home second"),
               testing::HasSubstr("earlier certificates work too"));
   RunJson("job list --home first");
 

@@ -126,7 +126,9 @@ TEST_F(RestoreTest, TheRefillWaitsForARestartingStore) {
     const auto backup =
         deployment::BackupContents::Load(directory, directory.ReadIndex().value()).value();
     std::future<absl::Status> refill = std::async(std::launch::async, [&] {
-      return deployment::RefillStores(cluster, backup, restore_epoch, kTimeout).status();
+      return deployment::RefillStores(cluster, backup, backup.GetIndex().ledger(), restore_epoch,
+                                      kTimeout)
+          .status();
     });
     // This exceeds the default timeout of a store's client.
     EXPECT_EQ(refill.wait_for(std::chrono::seconds(13)), std::future_status::timeout);
@@ -250,7 +252,7 @@ TEST_F(RestoreTest, ATenantThatIsNewerThanTheBackupCanBeDeletedRevokedOrCreatedA
   EXPECT_THAT(ReadManifest("third"), HasCode(ErrorCode::kMissingKey));
 
   ASSERT_EQ(deployment::RevokeTenantCertificates(client, "south", {}).status(), absl::OkStatus());
-  create_tenant("south", "new-south");
+  create_tenant("south~1", "new-south");
   EXPECT_THAT(ReadManifest("south"), HasCode(ErrorCode::kPermissionDenied));
   const auto host = client::Client::Open(GetHome("new-south")).value();
   host->RegisterCircuit(kRiskCircuit).value();

@@ -1,5 +1,6 @@
 """Checks that every change that lifecycle_fixture.py made with a release still holds."""
 
+import re
 import shutil
 import subprocess
 import time
@@ -138,7 +139,10 @@ class LifecycleTest(unittest.TestCase):
                 assert get_error_code(commands, "run", *options) == "STALE_GENERATION"
                 assert generate_keys(commands, "central")["generation"] > lost_generation
                 # The restore has lost this tenant's record.
-                commands.run("tenant", "create", "late", "--cluster=cluster", "--home=late-again")
+                options = ["--cluster=cluster", "--home=late-again"]
+                refusal = commands.run("tenant", "create", "late", *options, expect_success=False)
+                identifier = re.search(r"late~\w+", refusal["error"]["message"])[0]
+                commands.run("tenant", "create", identifier, *options)
                 assert list_job_states(commands, "late") == {}
             check_revoked_node(commands)
 

@@ -1,5 +1,6 @@
 """Upgrades mixtures of the data directories that undone_restore_fixture.py left."""
 
+import hashlib
 import shutil
 import unittest
 
@@ -16,6 +17,16 @@ def install_data(commands, side, pattern="*"):
         target = commands.directory / "cluster/data" / path.name
         shutil.rmtree(target, ignore_errors=True)
         shutil.copytree(path, target)
+
+
+def advance_creation_time(commands, pattern):
+    """Gives the stores' disks the creation time of a clock that was ahead by 2^35 ms."""
+    for path in (commands.directory / "cluster/data").glob(f"{pattern}/history*"):
+        # The file has three copies of a digest and a message, which ends with that time's varint.
+        content = path.read_bytes()
+        message = bytearray(content[hashlib.sha256().digest_size : len(content) // 3])
+        message[-1] += 1
+        path.write_bytes((hashlib.sha256(message).digest() + message) * 3)
 
 
 def list_job_ids(commands, home):
@@ -75,6 +86,13 @@ class UndoneRestoreTest(unittest.TestCase):
             commands.run("cluster", "restore", "cluster", "--input=backup")
             commands.run("cluster", "upgrade", "cluster")
             assert list_job_ids(commands, "south") == job_ids
+
+    @unittest.expectedFailure
+    def test_known_issue_a_group_whose_clock_was_ahead_is_upgraded(self):
+        with extract_archive(get_selected_archive()) as commands:
+            install_data(commands, "before")
+            advance_creation_time(commands, GROUP_1)
+            check_upgrade(commands)
 
     def test_mixed_groups_are_refused_after_the_loss_of_all_metadata(self):
         with extract_archive(get_selected_archive()) as commands:

@@ -198,6 +198,7 @@ Task<void> SimulatedShard::RunCoordinator(std::string name, Runtime& runtime) {
   CoordinatorEnvironment environment{etcd.Connect(runtime, name), create_store_client};
   if (!generation_log_directory.empty()) {
     std::filesystem::create_directories(generation_log_directory / name);
+    own_config.set_generation_log_directory(generation_log_directory / name);
     environment.generation_log =
         std::make_shared<GenerationLog>(generation_log_directory / name, name);
   }
@@ -264,16 +265,6 @@ void SimulatedShard::UpdateSettings(const v1::TenantSettings& settings, const st
   request.set_name(tenant);
   *request.mutable_settings() = settings;
   CallOperator(&Term::UpdateTenant, request).value();
-}
-
-Task<absl::Status> SimulatedShard::RequestMove(v1::MoveTenantRequest request) {
-  for (const std::string& name : kCoordinators) {
-    if (!coordinators_.contains(name) || !GetStatus(name).leader()) continue;
-    co_return (co_await WithTimeout(runtime_, std::chrono::seconds(4),
-                                    coordinators_.at(name)->CallTerm(&Term::MoveTenant, request)))
-        .status();
-  }
-  co_return MakeError(ErrorCode::kUnavailable, "the main shard has no leader");
 }
 
 void SimulatedShard::MoveTenant(const std::string& tenant, uint32_t shard_index) {

@@ -10,6 +10,7 @@
 
 #include "coordinator/coordinator.h"
 #include "gateway/coordinator_client.h"
+#include "runtime/combinators.h"
 #include "tests/simulation/etcd_model/etcd_model.h"
 #include "tests/store_fakes/in_memory_object_store.h"
 
@@ -52,8 +53,23 @@ class SimulatedShard {
       if (!IsRetryable(result.status())) return result;
     }
   }
-  // Sends it once, to the first coordinator of the main shard that takes itself for the leader.
-  Task<absl::Status> RequestMove(v1::MoveTenantRequest request);
+  // Sends it once, to the first coordinator of the main shard that takes itself for the leader, and
+  // abandons it after `timeout`.
+  template <typename Request, typename Result>
+  Task<absl::Status> SendOperatorCall(Task<absl::StatusOr<Result>> (Term::*method)(Request),
+                                      std::type_identity_t<Request> request,
+                                      Duration timeout = std::chrono::seconds(4)) {
+    for (const std::string& name : kCoordinators) {
+      if (!coordinators_.contains(name) || !GetStatus(name).leader()) continue;
+      co_return (co_await WithTimeout(runtime_, timeout,
+                                      coordinators_.at(name)->CallTerm(method, request)))
+          .status();
+    }
+    co_return MakeError(ErrorCode::kUnavailable, "the main shard has no leader");
+  }
+  Task<absl::Status> RequestMove(v1::MoveTenantRequest request) {
+    return SendOperatorCall(&Term::MoveTenant, std::move(request));
+  }
   v1::GetShardResponse GetShard() { return CallOperator(&Term::GetShard, {}).value(); }
   void UpdateSettings(const v1::TenantSettings& settings, const std::string& tenant = kTenant);
   void MoveTenant(const std::string& tenant, uint32_t shard_index);

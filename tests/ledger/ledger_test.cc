@@ -3,6 +3,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <array>
+#include <set>
+
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "base/status.h"
@@ -26,11 +30,35 @@ v1::Ledger::Tenant MakeRetention(uint64_t revision, uint64_t retention_s) {
 TEST(LedgerTest, TheLaterRetentionPeriodAppliesAndTheLongerOfOneRevision) {
   v1::Ledger::Tenant tenant = MakeRetention(2, 50);
   EXPECT_FALSE(MergeTenantFacts(MakeRetention(1, 90), tenant));
-  EXPECT_FALSE(MergeTenantFacts(MakeRetention(2, 40), tenant));
+  EXPECT_TRUE(MergeTenantFacts(MakeRetention(2, 40), tenant));
+  EXPECT_EQ(tenant.retention_s(), 50);
+  EXPECT_FALSE(MergeTenantFacts(MakeRetention(2, 45), tenant));
   EXPECT_TRUE(MergeTenantFacts(MakeRetention(2, 0), tenant));
   EXPECT_EQ(tenant.retention_s(), 0);
+  EXPECT_EQ(GetShortestPeriods(tenant).retention_s(), 40);
   EXPECT_TRUE(MergeTenantFacts(MakeRetention(3, 10), tenant));
   EXPECT_EQ(tenant.retention_s(), 10);
+  EXPECT_EQ(GetShortestPeriods(tenant).retention_s(), 10);
+}
+
+TEST(LedgerTest, PeriodsAndTargetsMergeAlikeInEveryOrder) {
+  std::array copies = {MakeRetention(1, 5), MakeRetention(2, 0), MakeRetention(2, 40),
+                       MakeRetention(2, 50)};
+  for (size_t id = 0; id < 2000; ++id) {
+    copies[id % copies.size()].add_published_target_ids(std::to_string(id));
+  }
+  std::array order = {0, 1, 2, 3};
+  std::set<std::string> results;
+  do {
+    std::array<v1::Ledger::Tenant, 2> halves;
+    for (size_t index = 0; index < order.size(); ++index) {
+      MergeTenantFacts(copies[order[index]], halves[index / 2]);
+    }
+    MergeTenantFacts(halves[0], halves[1]);
+    EXPECT_FALSE(MergeTenantFacts(halves[0], halves[1]));
+    results.insert(halves[1].SerializeAsString());
+  } while (std::ranges::next_permutation(order).found);
+  EXPECT_EQ(results.size(), 1);
 }
 
 TEST(LedgerTest, AnOlderCopyUndoesNothing) {

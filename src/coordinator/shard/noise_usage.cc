@@ -129,6 +129,15 @@ void ExhaustPublishedOutputs(const std::string& secret_key_id, v1::TenantRecord&
   GetOrCreateUsage(tenant, MakeExhaustionEntry(secret_key_id)).set_published_fraction(1);
 }
 
+bool ExhaustIfUsageIsMissing(const std::string& secret_key_id, v1::TenantRecord& tenant) {
+  if (tenant.secret_usage_size() >= kMaxSecretCount ||
+      SumPublishedFractions(tenant, secret_key_id) > 0) {
+    return false;
+  }
+  ExhaustPublishedOutputs(secret_key_id, tenant);
+  return true;
+}
+
 void SpendNoiseBudget(const NoiseCharges& charges, v1::TenantRecord& tenant) {
   for (const v1::SecretUsage& charge : charges) {
     v1::SecretUsage& usage = GetOrCreateUsage(tenant, charge);

@@ -25,6 +25,9 @@ absl::Status CheckPublishedOutputs(const v1::TenantRecord& tenant, const NoiseCh
 void ReservePublishedOutputs(const NoiseCharges& charges, v1::TenantRecord& tenant);
 // Refuses all further published outputs under a secret, in every ring.
 void ExhaustPublishedOutputs(const std::string& secret_key_id, v1::TenantRecord& tenant);
+// The same if `tenant` has no published output under the secret, and space for another entry.
+// Returns whether it has changed.
+bool ExhaustIfUsageIsMissing(const std::string& secret_key_id, v1::TenantRecord& tenant);
 // At a successful outcome.
 void SpendNoiseBudget(const NoiseCharges& charges, v1::TenantRecord& tenant);
 

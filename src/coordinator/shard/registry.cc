@@ -10,10 +10,12 @@
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/logging.h"
+#include "coordinator/fact_recorder.h"
 #include "coordinator/shard/noise_usage.h"
 #include "coordinator/shard/operator_revision.h"
 #include "coordinator/shard/request_log.h"
 #include "ledger/certificate_set.h"
+#include "ledger/record_facts.h"
 #include "net/identity.h"
 #include "net/serial.h"
 #include "tenancy/retention_period.h"
@@ -138,7 +140,9 @@ Registry::Registry(const ShardContext& context, ShardRecords& records)
     : context_(context),
       tenants_(std::move(records.tenants)),
       audit_events_(context.runtime, log_, records),
-      changed_(context.runtime) {}
+      changed_(context.runtime) {
+  for (const auto& [name, tenant] : tenants_) context_.fact_recorder.MarkChanged(name);
+}
 
 absl::StatusOr<v1::TenantRecord*> Registry::FindTenant(const std::string& name) {
   const auto tenant = tenants_.find(name);
@@ -299,6 +303,21 @@ void Registry::ReapplyAcknowledgedRetention() {
   }
 }
 
+void Registry::ReapplyPublishedTargets() {
+  // The stores' copy of a record may have the usage that old metadata lacks.
+  if (!context_.session.CheckCompared().ok()) return;
+  const auto& entries = context_.ledger.tenants();
+  for (auto& [name, tenant] : tenants_) {
+    const auto entry = entries.find(name);
+    if (entry == entries.end() || tenant.state() != v1::TENANT_STATE_ACTIVE) continue;
+    bool is_changed = false;
+    for (const std::string& id : entry->second.published_target_ids()) {
+      is_changed |= ExhaustIfUsageIsMissing(id, tenant);
+    }
+    if (is_changed) CommitTenant(tenant);
+  }
+}
+
 void Registry::DeleteTenant(v1::TenantRecord& tenant) {
   if (tenant.state() != v1::TENANT_STATE_ACTIVE) return;
   tenant.set_state(v1::TENANT_STATE_DELETING);
@@ -316,6 +335,7 @@ void Registry::CommitTenant(v1::TenantRecord& tenant, std::vector<v1::AuditEvent
   MarkChanged(tenant.name());
   for (v1::AuditEvent& event : events) audit_events_.AddEvent(tenant, event);
   context_.session.Commit({PutTenant(tenant)});
+  context_.fact_recorder.MarkChanged(tenant.name());
 }
 
 void Registry::SaveUsage(v1::TenantRecord& tenant) {
@@ -333,6 +353,10 @@ void Registry::AddLastChanges() {
     UsageRecord& usage = usage_records_[tenant];
     usage.is_in_open_batch = false;
     log_.Put(MakeUsageKey(tenant->name()), SerializeUsage(*tenant), usage.position);
+    const size_t target_count = ledger::ListPublishedTargetIds(*tenant).size();
+    if (std::exchange(usage.published_target_count, target_count) != target_count) {
+      context_.fact_recorder.MarkChanged(tenant->name());
+    }
   }
   tenants_with_new_usage_.clear();
   audit_events_.SaveNewEvents();

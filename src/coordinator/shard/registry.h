@@ -44,6 +44,8 @@ class Registry {
   absl::StatusOr<v1::TenantRecord*> UpdateTenant(const v1::UpdateTenantRequest& request);
   // Raises the periods of each record that has been rolled back to the acknowledged ones.
   void ReapplyAcknowledgedRetention();
+  // Exhausts each target under which the ledger shows published outputs that the record lacks.
+  void ReapplyPublishedTargets();
   // `events` describe the change, and are part of its commit.
   void CommitTenant(v1::TenantRecord& tenant, std::vector<v1::AuditEvent> events = {});
 
@@ -60,6 +62,7 @@ class Registry {
   struct UsageRecord {
     LogPosition position;
     bool is_in_open_batch = false;
+    size_t published_target_count = 0;
   };
 
   void AddLastChanges();

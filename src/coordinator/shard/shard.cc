@@ -80,9 +80,7 @@ Task<absl::StatusOr<v1::TenantRecord>> Shard::CopyDurableTenant(
 Task<absl::StatusOr<v1::TenantRecord>> Shard::CreateTenant(const v1::CreateTenantRequest& request) {
   const absl::StatusOr<v1::TenantRecord*> tenant = registry_.CreateTenant(request);
   // A restore may have lost the tenant.
-  if (context_.ledger.tenants().contains(request.name())) {
-    generations_.ReapplyLedger(context_.ledger);
-  }
+  if (context_.ledger.tenants().contains(request.name())) ReapplyLedger(context_.ledger);
   co_return co_await CopyDurableTenant(tenant);
 }
 

@@ -32,6 +32,7 @@ class Shard {
   void ReapplyLedger(const v1::Ledger& keys) {
     generations_.ReapplyLedger(keys);
     registry_.ReapplyAcknowledgedRetention();
+    registry_.ReapplyPublishedTargets();
   }
   // Returns null for an unknown tenant. The record may not be durable yet.
   const v1::TenantRecord* FindTenant(const std::string& name) {

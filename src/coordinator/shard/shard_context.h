@@ -13,6 +13,8 @@
 
 namespace keylease::coordinator {
 
+class FactRecorder;
+
 // State in memory changes when its commit is queued, so it may be ahead of etcd. Commits apply in
 // order, and the first failure ends the term, which cancels every task of the shard. Hence one rule
 // keeps every response linearizable and every deletion safe: nothing that depends on the state
@@ -27,6 +29,7 @@ struct ShardContext {
   // By tenant. They last for the whole epoch, which may outlast the shard.
   std::map<std::string, uint64_t>& admission_counters;
   const v1::Ledger& ledger;
+  FactRecorder& fact_recorder;
 };
 
 // The shard time of the shard that created the tenant, continued by each shard that has owned it.

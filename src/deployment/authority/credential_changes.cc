@@ -166,9 +166,9 @@ std::vector<NodeReport> FetchCredentialReports(const ClusterDirectory& directory
   return reports;
 }
 
-// Returns the union of the ledgers, and of the revocation lists in `reports` and in nodes/.
-absl::StatusOr<v1::Ledger> MergeAllCopies(const ClusterDirectory& directory,
-                                          const std::vector<NodeReport>& reports) {
+// Adds the revocation lists in `reports` and in nodes/ to `merged`.
+void AddRevocationLists(const ClusterDirectory& directory, const std::vector<NodeReport>& reports,
+                        v1::Ledger& merged) {
   std::set<std::string> lists;
   for (const NodeReport& report : reports) {
     lists.insert(report.status.credentials().revocation_list());
@@ -177,17 +177,16 @@ absl::StatusOr<v1::Ledger> MergeAllCopies(const ClusterDirectory& directory,
     const v1::TlsFiles files = directory.GetNodeTlsFiles(node.name());
     lists.insert(ReadFile(GetRevocationListPath(files)).value_or(""));
   }
-  KL_ASSIGN_OR_RETURN(v1::Ledger merged,
-                      reports.empty() ? ReadLedger(directory) : ExchangeLedger(directory));
   ledger::MergeLedger(MakeNodeLedger(directory, MergeRevocationLists(directory, lists)), merged);
-  return merged;
 }
 
 // Also lists the valid certificates in use that no copy has, which the next revocation of any node
 // would otherwise refuse.
 absl::Status MergeNodeRevocations(const ClusterDirectory& directory,
                                   const std::vector<NodeReport>& reports) {
-  KL_ASSIGN_OR_RETURN(const v1::Ledger merged, MergeAllCopies(directory, reports));
+  KL_ASSIGN_OR_RETURN(v1::Ledger merged,
+                      reports.empty() ? ReadLedger(directory) : ExchangeLedger(directory));
+  AddRevocationLists(directory, reports, merged);
   v1::NodeCertificates nodes = SelectNodeCertificates(directory, merged);
   const NodeAcceptance acceptance(nodes);
   const auto list_if_valid = [&](const std::string& name, const v1::CredentialStatus& credentials) {
@@ -291,8 +290,10 @@ absl::Status UpdateLocalNodeFiles(const ClusterDirectory& directory) {
 }
 
 absl::StatusOr<v1::Ledger> FetchLatestLedger(const ClusterDirectory& directory) {
-  return MergeAllCopies(directory,
-                        FetchCredentialReports(directory, directory.GetNodes(Role::kCoordinator)));
+  KL_ASSIGN_OR_RETURN(v1::Ledger merged, ExchangeLedger(directory));
+  AddRevocationLists(
+      directory, FetchCredentialReports(directory, directory.GetNodes(Role::kCoordinator)), merged);
+  return merged;
 }
 
 absl::Status RequireRevocationsOnHosts(const ClusterDirectory& directory) {

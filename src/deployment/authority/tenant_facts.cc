@@ -5,10 +5,10 @@
 
 #include "base/identifiers.h"
 #include "base/status.h"
-#include "deployment/authority/directory_ledger.h"
 #include "deployment/authority/withdrawals.h"
 #include "ledger/certificate_set.h"
 #include "ledger/ledger.h"
+#include "ledger/record_facts.h"
 #include "tenancy/retention_period.h"
 #include "tenancy/tenant_id.h"
 
@@ -34,38 +34,30 @@ const v1::Ledger::Tenant& GetTenantFacts(const v1::Ledger& ledger, const std::st
 
 v1::Ledger::Tenant CollectTenantFacts(const v1::Ledger& ledger, const v1::TenantRecord& tenant) {
   const v1::Ledger::Tenant& known = GetTenantFacts(ledger, tenant.name());
-  v1::Ledger::Tenant facts;
-  v1::CertificateSet& set = *facts.mutable_certificate_set() = ledger::CopyCertificates(tenant);
-  for (const std::string& serial : tenant.recent_serials()) {
-    v1::ListedCertificate certificate;
-    certificate.set_serial(ParseSerial(serial));
-    ledger::ListCertificate(certificate, set);
-  }
-  facts.set_has_submit_certificate(tenant.has_submit_certificate());
-  facts.set_is_deleted(tenant.state() != v1::TENANT_STATE_ACTIVE);
+  v1::Ledger::Tenant facts = ledger::ExtractTenantFacts(tenant);
+  // The record's revision is the lower one if its coordinator lacked the ledger. The merge then
+  // keeps the longer periods.
   if (tenant.has_settings()) {
-    // The record's revision is the lower one if its coordinator lacked the ledger. The merge then
-    // keeps the longer periods.
-    facts.set_retention_revision(
-        std::max({tenant.retention_revision(), known.retention_revision(), uint64_t{1}}));
-    facts.set_retention_s(tenant.settings().retention_s());
-    facts.set_audit_retention_s(tenant.settings().audit_retention_s());
+    facts.set_retention_revision(std::max(facts.retention_revision(), known.retention_revision()));
   }
   ledger::MergeTenantFacts(known, facts);
   return facts;
 }
 
 absl::Status RecordTenantFacts(const ClusterDirectory& directory, const std::string& tenant_id,
-                               const v1::Ledger::Tenant& facts) {
+                               const v1::Ledger::Tenant& facts,
+                               const ExchangeRequirement& requirement) {
   v1::Ledger source;
   (*source.mutable_tenants())[tenant_id] = facts;
   KL_RETURN_IF_ERROR(AddToLedger(directory, source).status());
-  return SynchronizeLedger(directory).status();
+  return SynchronizeLedger(directory, requirement).status();
 }
 
-absl::Status RecordTenant(const ClusterDirectory& directory, const v1::TenantRecord& tenant) {
+absl::Status RecordTenant(const ClusterDirectory& directory, const v1::TenantRecord& tenant,
+                          const ExchangeRequirement& requirement) {
   KL_ASSIGN_OR_RETURN(const v1::Ledger ledger, ReadLedger(directory));
-  return RecordTenantFacts(directory, tenant.name(), CollectTenantFacts(ledger, tenant));
+  return RecordTenantFacts(directory, tenant.name(), CollectTenantFacts(ledger, tenant),
+                           requirement);
 }
 
 void ExtendRetention(const v1::Ledger& ledger, v1::TenantRecord& tenant) {
@@ -75,6 +67,20 @@ void ExtendRetention(const v1::Ledger& ledger, v1::TenantRecord& tenant) {
   // A record of an earlier release lacks the field, and gets its default from the coordinator.
   if (!settings.has_audit_retention_s()) settings.set_audit_retention_s(facts.audit_retention_s());
   ExtendPeriods(facts, settings);
+}
+
+std::vector<std::string> ListTenantsWithLongerRetention(const v1::Ledger& ledger,
+                                                        const v1::GetShardResponse& shard) {
+  std::vector<std::string> names;
+  for (const v1::TenantRecord& tenant : shard.tenants()) {
+    v1::RetentionPeriods shortest =
+        ledger::GetShortestPeriods(GetTenantFacts(ledger, tenant.name()));
+    if (shortest.revision() >= tenant.retention_revision() &&
+        ExtendPeriods(tenant.settings(), shortest)) {
+      names.push_back(GetNameOfTenant(tenant.name()));
+    }
+  }
+  return names;
 }
 
 v1::CreateTenantRequest MakeRecreationRequest(const v1::Ledger& ledger,
@@ -118,7 +124,7 @@ absl::StatusOr<v1::TenantRecord> RequestDeletion(const ClusterClient& cluster,
 absl::Status ApplyLedger(const ClusterClient& cluster) {
   const ClusterDirectory& directory = cluster.GetDirectory();
   KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, cluster.GetShard());
-  KL_ASSIGN_OR_RETURN(v1::Ledger ledger, ExchangeLedger(directory));
+  KL_ASSIGN_OR_RETURN(v1::Ledger ledger, ExchangeLedger(directory, {.reaches_all = true}));
   for (const auto* tenants : {&shard.tenants(), &shard.inactive_tenants()}) {
     for (const v1::TenantRecord& tenant : *tenants) {
       if (tenant.name() == kCatalogTenantId) continue;
@@ -127,7 +133,7 @@ absl::Status ApplyLedger(const ClusterClient& cluster) {
     }
   }
   KL_RETURN_IF_ERROR(AddToLedger(directory, ledger).status());
-  KL_ASSIGN_OR_RETURN(ledger, SynchronizeLedger(directory));
+  KL_ASSIGN_OR_RETURN(ledger, SynchronizeLedger(directory, {.reaches_all = true}));
 
   std::set<std::string> inactive_ids;
   for (const v1::TenantRecord& tenant : shard.inactive_tenants()) {

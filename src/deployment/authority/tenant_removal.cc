@@ -94,7 +94,7 @@ absl::Status DeleteTenant(const ClusterClient& cluster, const std::string& name,
   KL_ASSIGN_OR_RETURN(const v1::Ledger ledger, ReadLedger(cluster.GetDirectory()));
   for (const std::string& tenant_id : tenant_ids) {
     KL_ASSIGN_OR_RETURN(v1::TenantRecord tenant, RequestDeletion(cluster, ledger, tenant_id));
-    KL_RETURN_IF_ERROR(RecordTenant(cluster.GetDirectory(), tenant));
+    KL_RETURN_IF_ERROR(RecordTenant(cluster.GetDirectory(), tenant, {.is_saved = true}));
     while (tenant.state() != v1::TENANT_STATE_DELETED) {
       if (std::chrono::steady_clock::now() >= deadline) {
         return MakeError(ErrorCode::kDeadlineExceeded,
@@ -143,7 +143,7 @@ absl::StatusOr<std::vector<std::string>> RevokeTenantCertificates(
     KL_ASSIGN_OR_RETURN(const v1::TenantRecord record, cluster.UpdateTenant(request));
     facts = CollectTenantFacts(ledger, record);
   }
-  KL_RETURN_IF_ERROR(RecordTenantFacts(directory, tenant.id, facts));
+  KL_RETURN_IF_ERROR(RecordTenantFacts(directory, tenant.id, facts, {.is_saved = true}));
   return serials;
 }
 

@@ -108,7 +108,15 @@ absl::StatusOr<Creation> PlanCreation(const ClusterDirectory& directory, const v
     return Creation{.tenant = {.id = GenerateTenantId(name)}, .is_first = true};
   }
   KL_ASSIGN_OR_RETURN(NamedTenant lost, SelectOnlyTenant(tenants, name));
-  return Creation{std::move(lost)};
+  if (name == FormatUniqueName(lost.id)) return Creation{std::move(lost)};
+  // The new home may be meant for another hospital, which would share the tenant with the first.
+  return MakeError(
+      ErrorCode::kAlreadyExists,
+      fmt::format(
+          "a restore has lost tenant {0}, whose certificates would work again; for the same "
+          "hospital, pass its home, or {1} as the name; for another one, run `keylease "
+          "tenant delete {0}` first",
+          name, FormatUniqueName(lost.id)));
 }
 
 // The creation of an existing tenant ignores its `settings`. With `resets_settings`, the fields

@@ -1,60 +1,44 @@
 #include "deployment/authority/withdrawals.h"
 
-#include <fmt/format.h>
-
-#include <algorithm>
-
 #include "absl/algorithm/container.h"
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "deployment/authority/directory_ledger.h"
+#include "ledger/record_facts.h"
 
 namespace keylease::deployment {
 namespace {
 
-std::string FormatWithdrawalKey(const v1::CatalogModel& model) {
-  return fmt::format("{}-{}-{}", model.name(), model.version(), model.published_unix_ms());
-}
-
-// Whether `withdrawal` followed the publication of `model`, and is of a version with the same
-// content that `catalog` lacks because a restore separates the two.
+// Whether `withdrawal` is of a version with the content of `model` that `catalog` lacks, because a
+// restore separates the two. A publication after the withdrawal has set `is_republished`.
 bool CoversContent(const v1::Ledger::Withdrawal& withdrawal, const v1::TenantRecord& catalog,
                    const v1::CatalogModel& model) {
   return !withdrawal.is_republished() && withdrawal.digest() == model.source().digest() &&
-         model.published_unix_ms() < withdrawal.withdrawn_unix_ms() &&
-         absl::c_none_of(
-             catalog.models(),
-             [&](const v1::CatalogModel& other) {
-               return other.name() == model.name() &&
-                      other.published_unix_ms() == withdrawal.published_unix_ms();
-             });
+         absl::c_none_of(catalog.models(), [&](const v1::CatalogModel& other) {
+           return other.name() == model.name() &&
+                  other.published_unix_ms() == withdrawal.published_unix_ms();
+         });
 }
 
 absl::Status AddAndSynchronize(const ClusterDirectory& directory, const v1::Ledger& source) {
   if (source.withdrawals().empty()) return absl::OkStatus();
   KL_RETURN_IF_ERROR(AddToLedger(directory, source).status());
-  return SynchronizeLedger(directory).status();
+  return SynchronizeLedger(directory, {.is_saved = true}).status();
 }
 
 }  // namespace
 
 absl::Status RecordWithdrawals(const ClusterDirectory& directory, const v1::ModelList& withdrawn) {
-  KL_ASSIGN_OR_RETURN(const v1::Ledger ledger, ReadLedger(directory));
   v1::Ledger source;
   for (const v1::CatalogModel& model : withdrawn.models()) {
-    // A repeated withdrawal spares later publications.
-    if (ledger.withdrawals().contains(FormatWithdrawalKey(model))) continue;
-    v1::Ledger::Withdrawal& withdrawal =
-        (*source.mutable_withdrawals())[FormatWithdrawalKey(model)];
-    withdrawal.set_digest(model.source().digest());
-    withdrawal.set_published_unix_ms(model.published_unix_ms());
-    withdrawal.set_withdrawn_unix_ms(std::max(model.published_unix_ms(), GetUnixMilliseconds()));
+    (*source.mutable_withdrawals())[ledger::FormatWithdrawalKey(model)] =
+        ledger::MakeWithdrawal(model, GetUnixMilliseconds());
   }
   return AddAndSynchronize(directory, source);
 }
 
 absl::Status RecordPublication(const ClusterDirectory& directory, const v1::CatalogModel& model) {
-  KL_ASSIGN_OR_RETURN(const v1::Ledger ledger, ReadLedger(directory));
+  KL_ASSIGN_OR_RETURN(const v1::Ledger ledger, ExchangeLedger(directory));
   v1::Ledger source;
   for (const auto& [key, withdrawal] : ledger.withdrawals()) {
     if (withdrawal.digest() != model.source().digest()) continue;
@@ -69,7 +53,7 @@ absl::Status ApplyWithdrawals(const ClusterClient& cluster, const v1::Ledger& le
   request.set_name(catalog.name());
   for (const v1::CatalogModel& model : catalog.models()) {
     if (model.is_withdrawn()) continue;
-    const std::string key = FormatWithdrawalKey(model);
+    const std::string key = ledger::FormatWithdrawalKey(model);
     const bool is_covered = absl::c_any_of(ledger.withdrawals(), [&](const auto& entry) {
       return entry.first == key || CoversContent(entry.second, catalog, model);
     });

@@ -25,6 +25,7 @@
 #include "deployment/backup/tenant_creations.h"
 #include "deployment/disk_identities.h"
 #include "deployment/store_connection.h"
+#include "ledger/record_facts.h"
 #include "runtime/blocking.h"
 #include "store/client/object_kind.h"
 #include "tenancy/object_names.h"
@@ -253,6 +254,12 @@ absl::StatusOr<std::optional<v1::BackupIndex>> TryBackUpCluster(
   index.set_cluster_id(cluster.GetDirectory().GetClusterId());
   KL_ASSIGN_OR_RETURN(*index.mutable_ledger(), FetchLatestLedger(cluster.GetDirectory()));
   KL_ASSIGN_OR_RETURN(const v1::GetShardResponse first_shard, cluster.GetShard());
+  // The restore of an earlier snapshot reads only the ledger of this one.
+  for (const auto* tenants : {&first_shard.tenants(), &first_shard.inactive_tenants()}) {
+    for (const v1::TenantRecord& tenant : *tenants) {
+      ledger::AddRecordFacts(tenant, index.start_unix_ms(), *index.mutable_ledger());
+    }
+  }
   // Without the identifiers, a restore makes every tenant replace its keys.
   if (const auto evidence = ReadGenerationEvidence(cluster.GetDirectory()); evidence.ok()) {
     index.mutable_generation_log_ids()->Add(evidence->log_ids.begin(), evidence->log_ids.end());

@@ -69,9 +69,18 @@ absl::StatusOr<v1::BackupIndex> VerifyBackup(const std::filesystem::path& backup
 // accepts the `losses` of the newest snapshot.
 enum class MissingObjects { kRefuse, kAccept };
 
+struct RestoreReport {
+  v1::BackupIndex index;
+  // Describes each snapshot and coordinator whose copy of the ledger could not be read.
+  std::vector<std::string> unread_ledger_copies;
+  // Whether the coordinators have kept their disks since the backup. Otherwise every copy of the
+  // ledger may lack later facts.
+  bool has_complete_logs = false;
+};
+
 // Refuses a cluster that has data of its own, and may be repeated after an interruption. A local
 // cluster must be stopped, and serves afterwards. Any other must run all nodes but its gateways.
-absl::StatusOr<v1::BackupIndex> RestoreCluster(
+absl::StatusOr<RestoreReport> RestoreCluster(
     const ClusterClient& cluster, const std::filesystem::path& input_directory,
     const LaunchOptions& launch, MissingObjects missing_objects = MissingObjects::kRefuse,
     const std::string& snapshot_id = {});

@@ -4,11 +4,13 @@
 #include <chrono>
 
 #include "base/status.h"
+#include "deployment/authority/tenant_facts.h"
 #include "keylease/v1/coordinator.grpc.pb.h"
 #include "net/grpc/rpc.h"
 #include "net/grpc/unary_call.h"
 #include "net/node.h"
 #include "tenancy/key_restrictions.h"
+#include "tenancy/retention_period.h"
 
 namespace keylease::deployment {
 namespace {
@@ -35,9 +37,50 @@ absl::StatusOr<GenerationEvidence> ReadGenerationEvidence(const ClusterDirectory
     for (const auto& [tenant_id, restrictions] : log->key_restrictions()) {
       MergeCommittedRestrictions(restrictions, evidence.key_restrictions[tenant_id]);
     }
+    evidence.retention_periods.insert(log->retention_periods().begin(),
+                                      log->retention_periods().end());
   }
   std::ranges::sort(evidence.log_ids);
   return evidence;
+}
+
+bool AreLogsComplete(const GenerationEvidence& evidence, const BackupContents& backup,
+                     const v1::Ledger& ledger) {
+  const v1::BackupIndex& index = backup.GetIndex();
+  if (evidence.log_ids.empty() ||
+      !std::ranges::equal(evidence.log_ids, index.generation_log_ids())) {
+    return false;
+  }
+  // A block-level snapshot keeps a log's identifier. Its rollback shows only in a later generation
+  // that the ledger has and every log lacks.
+  return std::ranges::all_of(backup.GetTenants(), [&](const auto& entry) {
+    const auto& [tenant_id, tenant] = entry;
+    const auto logged = evidence.generations.find(tenant_id);
+    return tenant.state() != v1::TENANT_STATE_ACTIVE ||
+           GetTenantFacts(ledger, tenant_id).generation() <=
+               std::max({tenant.current().identity().generation(), tenant.min_generation(),
+                         GetTenantFacts(index.ledger(), tenant_id).generation(),
+                         logged == evidence.generations.end() ? 0 : logged->second});
+  });
+}
+
+std::optional<v1::RetentionPeriods> FindNewestPeriods(const GenerationEvidence& evidence,
+                                                      const std::string& tenant_id,
+                                                      uint64_t saved_revision,
+                                                      uint64_t current_revision) {
+  // The last change is the last one of some log. Revisions do not show of which, because a leader
+  // that lacked the ledger may have given a later change a lower one.
+  std::optional<v1::RetentionPeriods> longest;
+  for (auto [entry, end] = evidence.retention_periods.equal_range(tenant_id); entry != end;
+       ++entry) {
+    const v1::RetentionPeriods& periods = entry->second;
+    if (periods.revision() <= saved_revision) continue;
+    if (!longest) longest = periods;
+    ExtendPeriods(periods, *longest);
+    longest->set_revision(std::max(longest->revision(), periods.revision()));
+  }
+  // No log has the changes that release 0.5.0 has acknowledged.
+  return longest && longest->revision() >= current_revision ? longest : std::nullopt;
 }
 
 absl::Status VisitArchivedFingerprints(

@@ -4,9 +4,11 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "deployment/backup/backup_contents.h"
 #include "deployment/cluster_directory.h"
 #include "keylease/v1/keys.pb.h"
 
@@ -19,10 +21,23 @@ struct GenerationEvidence {
   std::map<std::string, uint64_t> generations;
   // By tenant, those of all logs.
   std::map<std::string, v1::KeyRestrictions> key_restrictions;
+  // By tenant, the last change in each log that has one.
+  std::multimap<std::string, v1::RetentionPeriods> retention_periods;
 };
 
 // Fails unless every coordinator answers with its log.
 absl::StatusOr<GenerationEvidence> ReadGenerationEvidence(const ClusterDirectory& directory);
+
+// Whether the logs have every commit that followed `backup`. `ledger` is the union of all copies.
+bool AreLogsComplete(const GenerationEvidence& evidence, const BackupContents& backup,
+                     const v1::Ledger& ledger);
+
+// Returns periods that are at least those of the last acknowledged change, if the logs show one
+// after `saved_revision` and none is missing up to `current_revision`. They must be complete.
+std::optional<v1::RetentionPeriods> FindNewestPeriods(const GenerationEvidence& evidence,
+                                                      const std::string& tenant_id,
+                                                      uint64_t saved_revision,
+                                                      uint64_t current_revision);
 
 // Visits the fingerprints of SEAL secrets that the coordinators have archived for `tenant_ids`.
 // Several coordinators may have the same one.

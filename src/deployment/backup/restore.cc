@@ -6,6 +6,7 @@
 #include <set>
 
 #include "absl/algorithm/container.h"
+#include "absl/cleanup/cleanup.h"
 #include "base/format_version.h"
 #include "base/status.h"
 #include "deployment/authority/credential_changes.h"
@@ -94,11 +95,6 @@ absl::StatusOr<BackupContents> LoadVerifiedBackup(const BackupDirectory& directo
                     "earlier one from the backup's snapshots/",
                     DescribeLosses(index)));
   }
-  // The cluster directory may be lost with the revocations and deletions that followed the
-  // snapshot.
-  if (const auto newest = directory.ReadIndex(); newest.ok() && newest->has_ledger()) {
-    ledger::MergeLedger(newest->ledger(), *index.mutable_ledger());
-  }
   absl::StatusOr<BackupContents> backup = BackupContents::Load(directory, std::move(index));
   KL_RETURN_IF_ERROR(directory.MarkIfDamaged(backup.ok() ? VerifyFiles(*backup) : backup.status()));
   KL_ASSIGN_OR_RETURN(const std::vector<std::string> missing, backup->ListMissingObjects());
@@ -107,6 +103,48 @@ absl::StatusOr<BackupContents> LoadVerifiedBackup(const BackupDirectory& directo
                    fmt::format("the backup lacks {}; `keylease cluster restore --accept-data-loss` "
                                "restores the rest",
                                SummarizeDescriptions(missing)));
+}
+
+// Returns the union of every readable snapshot's facts. The cluster directory may be lost with
+// those that followed the restored snapshot, and any snapshot may have the only copy of one.
+absl::StatusOr<v1::Ledger> MergeSnapshotLedgers(const BackupDirectory& backup,
+                                                const ClusterDirectory& directory) {
+  KL_ASSIGN_OR_RETURN(const std::vector<std::string> snapshot_ids, backup.ListSnapshots());
+  v1::Ledger merged;
+  std::set<std::string> revocation_lists;
+  for (const std::string& snapshot_id : snapshot_ids) {
+    const absl::StatusOr<v1::BackupIndex> index = backup.ReadIndex(snapshot_id);
+    if (!index.ok()) {
+      merged.add_read_failures(
+          fmt::format("snapshot {}: {}", snapshot_id, std::string(index.status().message())));
+      continue;
+    }
+    ledger::MergeLedger(index->ledger(), merged);
+    revocation_lists.insert(index->node_revocation_list());
+  }
+  ledger::MergeLedger(MakeNodeLedger(directory, MergeRevocationLists(directory, revocation_lists)),
+                      merged);
+  return merged;
+}
+
+// Returns the union of `snapshot_ledger` and the copies of the directory and the coordinators.
+absl::StatusOr<v1::Ledger> MergeAllLedgers(const ClusterDirectory& directory,
+                                           const v1::Ledger& snapshot_ledger,
+                                           std::chrono::seconds timeout) {
+  KL_ASSIGN_OR_RETURN(v1::Ledger merged,
+                      ExchangeLedger(directory, {.reaches_all = true, .timeout = timeout}));
+  ledger::MergeLedger(snapshot_ledger, merged);
+  merged.mutable_read_failures()->MergeFrom(snapshot_ledger.read_failures());
+  return merged;
+}
+
+// Returns nothing unless the logs have every commit that followed `backup`.
+std::optional<GenerationEvidence> ReadCompleteEvidence(const ClusterDirectory& directory,
+                                                       const BackupContents& backup,
+                                                       const v1::Ledger& ledger) {
+  absl::StatusOr<GenerationEvidence> evidence = ReadGenerationEvidence(directory);
+  if (!evidence.ok() || !AreLogsComplete(*evidence, backup, ledger)) return std::nullopt;
+  return *std::move(evidence);
 }
 
 absl::Status CheckStopped(const ClusterClient& cluster) {
@@ -147,8 +185,10 @@ std::vector<v1::TenantRecord> ListAllTenants(const v1::GetShardResponse& shard) 
   return tenants;
 }
 
-// Lets the cluster serve its tenants.
+// Lets the cluster serve its tenants. They have the longest retention periods of any copy so far,
+// which only `complete_evidence` can shorten.
 absl::Status FinishTenants(const ClusterClient& cluster, const BackupContents& backup,
+                           const std::optional<GenerationEvidence>& complete_evidence,
                            std::chrono::seconds timeout) {
   KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, cluster.GetShard());
   KL_ASSIGN_OR_RETURN(const auto connection,
@@ -165,6 +205,15 @@ absl::Status FinishTenants(const ClusterClient& cluster, const BackupContents& b
     request.set_name(tenant.name());
     request.mutable_exhausted_secret_key_ids()->Add(ids.begin(), ids.end());
     request.set_finish_restore(true);
+    const auto saved = backup.GetTenants().find(tenant.name());
+    if (complete_evidence && saved != backup.GetTenants().end()) {
+      if (const auto periods =
+              FindNewestPeriods(*complete_evidence, tenant.name(),
+                                saved->second.retention_revision(), tenant.retention_revision())) {
+        request.mutable_settings()->set_retention_s(periods->retention_s());
+        request.mutable_settings()->set_audit_retention_s(periods->audit_retention_s());
+      }
+    }
     KL_RETURN_IF_ERROR(cluster.UpdateTenant(request).status());
   }
   // A later loss of metadata must not return to the records that refuse every call. The stores may
@@ -198,8 +247,10 @@ absl::Status WaitForLeaders(const ClusterClient& cluster, std::chrono::seconds t
 }
 
 // Expects the metadata nodes, the coordinators and the stores to run.
-absl::Status RestoreRunningNodes(const ClusterClient& cluster, const BackupContents& backup,
-                                 std::chrono::seconds timeout) {
+absl::StatusOr<RestoreReport> RestoreRunningNodes(const ClusterClient& cluster,
+                                                  const BackupContents& backup,
+                                                  const v1::Ledger& snapshot_ledger,
+                                                  std::chrono::seconds timeout) {
   const ClusterDirectory& directory = cluster.GetDirectory();
   absl::Status emptiness = cluster.CheckMetadataIsEmpty(timeout);
   if (!HasErrorCode(emptiness, ErrorCode::kFailedPrecondition)) KL_RETURN_IF_ERROR(emptiness);
@@ -211,9 +262,11 @@ absl::Status RestoreRunningNodes(const ClusterClient& cluster, const BackupConte
     if (!has_identities) return emptiness;
   }
   KL_RETURN_IF_ERROR(cluster.WaitUntilServing(directory.GetNodes(Role::kStore), timeout));
+  KL_ASSIGN_OR_RETURN(const v1::Ledger ledger,
+                      MergeAllLedgers(directory, snapshot_ledger, timeout));
   std::optional<v1::RestoreRecord> restore;
   if (emptiness.ok()) {
-    KL_ASSIGN_OR_RETURN(restore, RefillStores(cluster, backup, restore_epoch, timeout));
+    KL_ASSIGN_OR_RETURN(restore, RefillStores(cluster, backup, ledger, restore_epoch, timeout));
   } else {
     // An earlier attempt has created the metadata only if it had refilled the stores.
     KL_ASSIGN_OR_RETURN(restore, FindRestoreRecord(cluster, backup.GetIndex(), timeout));
@@ -228,21 +281,27 @@ absl::Status RestoreRunningNodes(const ClusterClient& cluster, const BackupConte
         "the cluster has data of its own; move the data directories of the stores and the metadata "
         "nodes away first");
   }
-  KL_RETURN_IF_ERROR(AddToLedger(directory, backup.GetIndex().ledger()).status());
+  KL_RETURN_IF_ERROR(AddToLedger(directory, ledger).status());
   KL_RETURN_IF_ERROR(ApplyLedger(cluster));
-  KL_RETURN_IF_ERROR(FinishTenants(cluster, backup, timeout));
-  return directory.IsLocal() ? directory.MarkRestoreAwaitingStart()
-                             : directory.MarkRestoreFinished();
+  const std::optional<GenerationEvidence> evidence =
+      ReadCompleteEvidence(directory, backup, ledger);
+  KL_RETURN_IF_ERROR(FinishTenants(cluster, backup, evidence, timeout));
+  KL_RETURN_IF_ERROR(SynchronizeLedger(directory).status());
+  KL_RETURN_IF_ERROR(directory.IsLocal() ? directory.MarkRestoreAwaitingStart()
+                                         : directory.MarkRestoreFinished());
+  return RestoreReport{backup.GetIndex(),
+                       {ledger.read_failures().begin(), ledger.read_failures().end()},
+                       evidence.has_value()};
 }
 
 // The cluster directory may be older than the backup, and the tenants' homes may have the later
 // list.
 absl::Status RestoreNodeRevocations(const ClusterDirectory& directory,
-                                    const v1::BackupIndex& index) {
+                                    const v1::Ledger& snapshot_ledger) {
   KL_ASSIGN_OR_RETURN(const auto previous, directory.GetAuthority().ReadRevocationList());
-  v1::NodeCertificates nodes = MergeRevocationLists(directory, {index.node_revocation_list()});
-  ledger::MergeNodeCertificates(SelectNodeCertificates(directory, index.ledger()), nodes);
-  KL_ASSIGN_OR_RETURN(nodes, AddNodeCertificates(directory, nodes));
+  KL_ASSIGN_OR_RETURN(
+      const v1::NodeCertificates nodes,
+      AddNodeCertificates(directory, SelectNodeCertificates(directory, snapshot_ledger)));
   KL_RETURN_IF_ERROR(WriteNodeRevocationLists(directory));
   if (directory.IsLocal() || ListRevocationEntries(nodes) == ListRevocationEntries(previous)) {
     return absl::OkStatus();
@@ -262,14 +321,14 @@ std::vector<std::string> GetNamesWithoutGateways(const ClusterDirectory& directo
 
 // Starts all nodes but the gateways. If a coordinator has lost its disk since the backup, every
 // copy of the ledger may lack a revocation, so the nodes first get new certificates.
-absl::Status StartLocalNodes(const LocalCluster& cluster, const v1::BackupIndex& index) {
+absl::Status StartLocalNodes(const LocalCluster& cluster, const BackupContents& backup,
+                             const v1::Ledger& snapshot_ledger) {
   const ClusterDirectory& directory = cluster.GetDirectory();
   KL_RETURN_IF_ERROR(UpdateLocalNodeFiles(directory));
   KL_RETURN_IF_ERROR(cluster.StartNodes(GetNamesWithoutGateways(directory)));
-  const absl::StatusOr<GenerationEvidence> evidence = ReadGenerationEvidence(directory);
-  if (evidence.ok() && std::ranges::equal(evidence->log_ids, index.generation_log_ids())) {
-    return absl::OkStatus();
-  }
+  KL_ASSIGN_OR_RETURN(const v1::Ledger ledger, MergeAllLedgers(directory, snapshot_ledger,
+                                                               cluster.GetLaunchOptions().timeout));
+  if (ReadCompleteEvidence(directory, backup, ledger)) return absl::OkStatus();
   KL_RETURN_IF_ERROR(SynchronizeLedger(directory).status());
   KL_RETURN_IF_ERROR(cluster.StopAllNodes());
   KL_RETURN_IF_ERROR(ReplaceAllNodeCertificates(directory));
@@ -286,30 +345,31 @@ absl::StatusOr<v1::BackupIndex> VerifyBackup(const std::filesystem::path& backup
   return backup.GetIndex();
 }
 
-absl::StatusOr<v1::BackupIndex> RestoreCluster(const ClusterClient& cluster,
-                                               const std::filesystem::path& input_directory,
-                                               const LaunchOptions& launch,
-                                               MissingObjects missing_objects,
-                                               const std::string& snapshot_id) {
+absl::StatusOr<RestoreReport> RestoreCluster(const ClusterClient& cluster,
+                                             const std::filesystem::path& input_directory,
+                                             const LaunchOptions& launch,
+                                             MissingObjects missing_objects,
+                                             const std::string& snapshot_id) {
   KL_RETURN_IF_ERROR(CheckStopped(cluster));
   KL_ASSIGN_OR_RETURN(const auto directory, BackupDirectory::OpenForReading(input_directory));
   KL_ASSIGN_OR_RETURN(const auto backup, LoadVerifiedBackup(directory, snapshot_id, missing_objects,
                                                             cluster.GetDirectory().GetTopology()));
-  const v1::BackupIndex& index = backup.GetIndex();
   KL_RETURN_IF_ERROR(CheckHasNodesFor(cluster.GetDirectory(), backup));
-  KL_RETURN_IF_ERROR(RestoreNodeRevocations(cluster.GetDirectory(), index));
+  KL_ASSIGN_OR_RETURN(const v1::Ledger snapshot_ledger,
+                      MergeSnapshotLedgers(directory, cluster.GetDirectory()));
+  KL_RETURN_IF_ERROR(RestoreNodeRevocations(cluster.GetDirectory(), snapshot_ledger));
   if (!cluster.GetDirectory().IsLocal()) {
-    KL_RETURN_IF_ERROR(RestoreRunningNodes(cluster, backup, launch.timeout));
-    return index;
+    return RestoreRunningNodes(cluster, backup, snapshot_ledger, launch.timeout);
   }
   KL_ASSIGN_OR_RETURN(const auto local,
                       LocalCluster::Open(cluster.GetDirectory().GetPath(), launch));
-  absl::Status status = StartLocalNodes(*local, index);
-  if (status.ok()) status = RestoreRunningNodes(cluster, backup, launch.timeout);
-  if (status.ok()) status = local->StartAllNodes();
-  if (status.ok()) return index;
-  local->StopAllNodes().IgnoreError();
-  return status;
+  absl::Cleanup stop_nodes = [&] { local->StopAllNodes().IgnoreError(); };
+  KL_RETURN_IF_ERROR(StartLocalNodes(*local, backup, snapshot_ledger));
+  KL_ASSIGN_OR_RETURN(RestoreReport report,
+                      RestoreRunningNodes(cluster, backup, snapshot_ledger, launch.timeout));
+  KL_RETURN_IF_ERROR(local->StartAllNodes());
+  std::move(stop_nodes).Cancel();
+  return report;
 }
 
 }  // namespace keylease::deployment

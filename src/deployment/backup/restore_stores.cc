@@ -11,7 +11,6 @@
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/status.h"
-#include "deployment/authority/directory_ledger.h"
 #include "deployment/authority/tenant_facts.h"
 #include "deployment/backup/generation_evidence.h"
 #include "deployment/store_connection.h"
@@ -61,7 +60,8 @@ absl::StatusOr<GenerationEvidence> WaitForEvidence(const ClusterDirectory& direc
 // If the coordinators' logs may lack entries, the time bounds the generations that followed the
 // backup: they count up from 1 or from an earlier restore's time, and each takes over a
 // millisecond.
-v1::RestoreRecord MakeRestoreRecord(const BackupContents& backup, GenerationEvidence evidence) {
+v1::RestoreRecord MakeRestoreRecord(const BackupContents& backup, GenerationEvidence evidence,
+                                    const v1::Ledger& ledger) {
   v1::RestoreRecord record;
   record.set_format_version(kRestoreRecordVersion);
   record.set_backup_id(GetBackupId(backup.GetIndex()));
@@ -73,9 +73,7 @@ v1::RestoreRecord MakeRestoreRecord(const BackupContents& backup, GenerationEvid
   }
   record.mutable_key_restrictions()->insert(evidence.key_restrictions.begin(),
                                             evidence.key_restrictions.end());
-  const bool is_complete =
-      !evidence.log_ids.empty() &&
-      std::ranges::equal(evidence.log_ids, backup.GetIndex().generation_log_ids());
+  const bool is_complete = AreLogsComplete(evidence, backup, ledger);
   for (const auto& [tenant_id, tenant] : backup.GetTenants()) {
     const uint64_t current = tenant.current().identity().generation();
     const uint64_t highest = std::max(
@@ -161,7 +159,7 @@ absl::Status AddUsageOfDeletedJobs(
   });
 }
 
-absl::StatusOr<ChangedObjects> MakeChangedObjects(const ClusterDirectory& directory,
+absl::StatusOr<ChangedObjects> MakeChangedObjects(const v1::Ledger& ledger,
                                                   const BackupContents& backup,
                                                   const std::vector<v1::StoreGroup>& groups,
                                                   const v1::RestoreRecord& restore) {
@@ -197,7 +195,6 @@ absl::StatusOr<ChangedObjects> MakeChangedObjects(const ClusterDirectory& direct
     }
     return absl::OkStatus();
   }));
-  KL_ASSIGN_OR_RETURN(const v1::Ledger ledger, ReadLedger(directory));
   for (auto& [name, tenant] : copies_by_name) {
     if (tenant.location().state() == v1::TenantLocation::STUB) continue;
     ExtendRetention(ledger, tenant);
@@ -405,17 +402,18 @@ absl::StatusOr<std::optional<v1::RestoreRecord>> FindRestoreRecord(const Cluster
 }
 
 absl::StatusOr<v1::RestoreRecord> RefillStores(const ClusterClient& cluster,
-                                               const BackupContents& backup, uint64_t restore_epoch,
+                                               const BackupContents& backup,
+                                               const v1::Ledger& ledger, uint64_t restore_epoch,
                                                std::chrono::seconds timeout) {
   KL_ASSIGN_OR_RETURN(const auto interrupted,
                       FindRestoreRecord(cluster, backup.GetIndex(), timeout));
   KL_ASSIGN_OR_RETURN(const GenerationEvidence evidence,
                       WaitForEvidence(cluster.GetDirectory(), timeout));
-  v1::RestoreRecord restore = interrupted.value_or(MakeRestoreRecord(backup, evidence));
+  v1::RestoreRecord restore = interrupted.value_or(MakeRestoreRecord(backup, evidence, ledger));
   std::vector<v1::StoreGroup> groups = cluster.GetConfiguredStoreGroups();
   for (v1::StoreGroup& group : groups) group.set_restore_epoch(restore_epoch);
   KL_ASSIGN_OR_RETURN(const ChangedObjects changed_objects,
-                      MakeChangedObjects(cluster.GetDirectory(), backup, groups, restore));
+                      MakeChangedObjects(ledger, backup, groups, restore));
 
   // This identity may write and delete any object, so it never reaches a disk.
   KL_ASSIGN_OR_RETURN(const FileDescriptor identity,

@@ -27,8 +27,10 @@ absl::StatusOr<std::optional<v1::RestoreRecord>> FindRestoreRecord(const Cluster
 // Refuses stores that hold anything but what an interrupted call has written. Each active tenant's
 // record is written with `is_restoring`, any `min_generation` and the size of its restored jobs, so
 // no coordinator ever has it without them. `timeout` limits each wait for a coordinator or a store.
+// `ledger` is the union of all copies.
 absl::StatusOr<v1::RestoreRecord> RefillStores(const ClusterClient& cluster,
-                                               const BackupContents& backup, uint64_t restore_epoch,
+                                               const BackupContents& backup,
+                                               const v1::Ledger& ledger, uint64_t restore_epoch,
                                                std::chrono::seconds timeout);
 
 }  // namespace keylease::deployment

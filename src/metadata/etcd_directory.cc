@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "absl/algorithm/container.h"
 #include "base/file_io.h"
 #include "base/status.h"
 #include "metadata/member_history.h"
@@ -17,7 +18,52 @@ namespace {
 // etcd allocates its log in files of 64 MB, and exits when a write fails.
 constexpr uint64_t kMinFreeBytes = 128'000'000;
 
+absl::Status RemoveDirectory(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::filesystem::remove_all(directory, error);
+  return error ? MakeFileError("erase", directory, error.value()) : absl::OkStatus();
+}
+
+// Does nothing unless `source` exists.
+absl::Status ReplaceDirectory(const std::filesystem::path& source,
+                              const std::filesystem::path& destination) {
+  std::error_code error;
+  if (std::filesystem::exists(source, error)) {
+    KL_RETURN_IF_ERROR(RemoveDirectory(destination));
+    std::filesystem::rename(source, destination, error);
+  }
+  if (error) return MakeFileError("rename", source, error.value());
+  return SyncDirectory(destination.parent_path());
+}
+
+bool HasVoterLog(const std::filesystem::path& directory) {
+  const absl::StatusOr<v1::LogSummary> log = ReadLogSummary(directory);
+  return log.ok() && IsVoterLog(*log);
+}
+
+absl::Status ClearDirectoryForJoin(const std::filesystem::path& directory, size_t voter_count) {
+  const std::filesystem::path retained_directory = GetRetainedDirectory(directory);
+  if (voter_count > 1) {
+    KL_RETURN_IF_ERROR(RemoveDirectory(retained_directory));
+    return RemoveDirectory(directory);
+  }
+  std::error_code error;
+  const bool has_retained_directory = std::filesystem::exists(retained_directory, error);
+  if (error) return MakeFileError("find", retained_directory, error.value());
+  // The learner of an abandoned join has no write that the retained log lacks.
+  if (has_retained_directory && !HasVoterLog(directory)) return RemoveDirectory(directory);
+  return ReplaceDirectory(directory, retained_directory);
+}
+
 }  // namespace
+
+std::filesystem::path GetRetainedDirectory(const std::filesystem::path& directory) {
+  return directory.string() + "-retained";
+}
+
+bool IsVoterLog(const v1::LogSummary& log) {
+  return absl::c_linear_search(log.voter_ids(), log.member_id());
+}
 
 absl::Status CheckResources(const v1::NodeConfig& config) {
   std::error_code error;
@@ -33,16 +79,22 @@ absl::Status CheckResources(const v1::NodeConfig& config) {
 }
 
 absl::Status PrepareDirectory(const std::filesystem::path& directory, EtcdStartMode mode,
-                              uint64_t min_term) {
+                              uint64_t min_term, size_t voter_count) {
   if (min_term > 0) KL_RETURN_IF_ERROR(RaiseLogTerm(directory, min_term));
   if (mode == EtcdStartMode::kBootstrap) KL_RETURN_IF_ERROR(SetEtcdDirectoryAside(directory));
-  if (mode == EtcdStartMode::kSoleVoter) KL_RETURN_IF_ERROR(CommitWholeLog(directory));
-  if (mode == EtcdStartMode::kJoin) {
-    std::error_code error;
-    std::filesystem::remove_all(directory, error);
-    if (error) return MakeFileError("erase", directory, error.value());
+  if (mode == EtcdStartMode::kSoleVoter) {
+    if (!HasVoterLog(directory)) {
+      KL_RETURN_IF_ERROR(ReplaceDirectory(GetRetainedDirectory(directory), directory));
+    }
+    KL_RETURN_IF_ERROR(CommitWholeLog(directory));
   }
+  if (mode == EtcdStartMode::kJoin)
+    KL_RETURN_IF_ERROR(ClearDirectoryForJoin(directory, voter_count));
   return CreateDirectories(directory, S_IRWXU);
+}
+
+absl::Status RemoveRetainedDirectory(const std::filesystem::path& directory) {
+  return RemoveDirectory(GetRetainedDirectory(directory));
 }
 
 }  // namespace keylease::metadata

@@ -1,17 +1,32 @@
 // What a supervisor checks and changes on disk before it starts etcd.
+//
+// Every confirmed write stays on two disks. A node that joins two or more voters may therefore
+// erase its log, since two of them have committed its claim. A node that joins a sole voter may
+// have the only other copy, so it retains that log in a second directory until it has been
+// promoted. A retained log never votes beside another member: it can only become a new sole voter.
 #pragma once
 
 #include <filesystem>
 
+#include "keylease/v1/metadata.pb.h"
 #include "metadata/etcd_process.h"
 
 namespace keylease::metadata {
+
+// `directory` is etcd's --data-dir, here and below.
+std::filesystem::path GetRetainedDirectory(const std::filesystem::path& directory);
+
+// Whether the log lists its own member among the voters.
+bool IsVoterLog(const v1::LogSummary& log);
 
 // Returns what would make etcd exit whatever its data is. etcd must not be running.
 absl::Status CheckResources(const v1::NodeConfig& config);
 
 // Makes the directory ready for a start in `mode`. `min_term` is that of the restart plan, or 0.
+// For kJoin, `voter_count` is the number of voters that committed the node's claim.
 absl::Status PrepareDirectory(const std::filesystem::path& directory, EtcdStartMode mode,
-                              uint64_t min_term);
+                              uint64_t min_term, size_t voter_count);
+
+absl::Status RemoveRetainedDirectory(const std::filesystem::path& directory);
 
 }  // namespace keylease::metadata

@@ -10,9 +10,31 @@
 #include "base/history.h"
 #include "base/logging.h"
 #include "base/status.h"
+#include "metadata/etcd_directory.h"
 #include "metadata/roster.h"
 
 namespace keylease::metadata {
+namespace {
+
+absl::Status SetDirectoryAside(const std::filesystem::path& etcd_directory) {
+  std::error_code error;
+  if (!std::filesystem::exists(etcd_directory, error) ||
+      std::filesystem::is_empty(etcd_directory, error)) {
+    return error ? MakeFileError("find", etcd_directory, error.value()) : absl::OkStatus();
+  }
+  std::filesystem::path parent;
+  for (int number = 0; parent.empty() || std::filesystem::exists(parent, error); ++number) {
+    parent = etcd_directory.parent_path() / kSetAsideDirectory / fmt::format("{:06}", number);
+  }
+  KL_RETURN_IF_ERROR(CreateDirectories(parent, S_IRWXU));
+  std::filesystem::rename(etcd_directory, parent / etcd_directory.filename(), error);
+  if (error) return MakeFileError("rename", etcd_directory, error.value());
+  LogEvent(LogLevel::kError, "data_set_aside", {{"path", parent.string()}});
+  KL_RETURN_IF_ERROR(SyncDirectory(parent));
+  return SyncDirectory(etcd_directory.parent_path());
+}
+
+}  // namespace
 
 std::optional<v1::History> GetMemberHistory(const v1::MemberNames& names, uint64_t log_cluster_id) {
   if (names.has_history() && (log_cluster_id == 0 || log_cluster_id == names.etcd_cluster_id())) {
@@ -49,11 +71,13 @@ absl::StatusOr<std::vector<v1::MemberState>> RemoveLogsOfOtherHistories(
   std::map<std::string, v1::History> kept_histories;
   std::map<std::string, v1::History> removed_histories;
   for (v1::MemberState& member : members) {
-    if (!member.has_log()) continue;
+    if (!member.has_log() && !member.has_retained_log()) continue;
     const bool is_kept = current ? IsSameHistory(member.history(), *current)
                                  : !IsOfOtherCluster(member.history(), cluster_id);
     (is_kept ? kept_histories : removed_histories)[member.name()] = member.history();
-    if (!is_kept) member.clear_log();
+    if (is_kept) continue;
+    member.clear_log();
+    member.clear_retained_log();
   }
   if (current) return members;
   if (kept_histories.size() > 1) return MakeHistoryConflictError(kept_histories);
@@ -65,21 +89,8 @@ absl::StatusOr<std::vector<v1::MemberState>> RemoveLogsOfOtherHistories(
 }
 
 absl::Status SetEtcdDirectoryAside(const std::filesystem::path& etcd_directory) {
-  std::error_code error;
-  if (!std::filesystem::exists(etcd_directory, error) ||
-      std::filesystem::is_empty(etcd_directory, error)) {
-    return error ? MakeFileError("find", etcd_directory, error.value()) : absl::OkStatus();
-  }
-  std::filesystem::path parent;
-  for (int number = 0; parent.empty() || std::filesystem::exists(parent, error); ++number) {
-    parent = etcd_directory.parent_path() / kSetAsideDirectory / fmt::format("{:06}", number);
-  }
-  KL_RETURN_IF_ERROR(CreateDirectories(parent, S_IRWXU));
-  std::filesystem::rename(etcd_directory, parent / etcd_directory.filename(), error);
-  if (error) return MakeFileError("rename", etcd_directory, error.value());
-  LogEvent(LogLevel::kError, "data_set_aside", {{"path", parent.string()}});
-  KL_RETURN_IF_ERROR(SyncDirectory(parent));
-  return SyncDirectory(etcd_directory.parent_path());
+  KL_RETURN_IF_ERROR(SetDirectoryAside(GetRetainedDirectory(etcd_directory)));
+  return SetDirectoryAside(etcd_directory);
 }
 
 }  // namespace keylease::metadata

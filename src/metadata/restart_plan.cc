@@ -137,23 +137,8 @@ absl::StatusOr<v1::RestartPlan> PlanRestartWithAbsentMember(
                                kReplacementAdvice));
 }
 
-}  // namespace
-
-bool IsFailingToStart(const v1::MemberState& member) {
-  return member.is_directory_suspect() || member.failed_start_count() >= kMaxFailedStartCount;
-}
-
-std::vector<v1::MemberState> RankByLog(std::vector<v1::MemberState> members) {
-  std::erase_if(members, [](const v1::MemberState& member) { return !member.has_log(); });
-  std::sort(members.begin(), members.end(), [](const auto& left, const auto& right) {
-    return std::tuple(right.log().last_term(), right.log().last_index(), left.name()) <
-           std::tuple(left.log().last_term(), left.log().last_index(), right.name());
-  });
-  return members;
-}
-
-absl::StatusOr<v1::RestartPlan> PlanRestart(const std::vector<v1::MemberState>& members,
-                                            int absent_count) {
+absl::StatusOr<v1::RestartPlan> PlanRestartFromCurrentLogs(
+    const std::vector<v1::MemberState>& members, int absent_count) {
   const auto plan_restart = absent_count > 0 ? PlanRestartWithAbsentMember : PlanRestartOfAll;
   const std::vector<v1::MemberState> ranked = RankByLog(members);
   const v1::MemberState* omitted = nullptr;
@@ -174,6 +159,44 @@ absl::StatusOr<v1::RestartPlan> PlanRestart(const std::vector<v1::MemberState>& 
     if (auto plan = plan_restart(others); plan.ok()) return plan;
   }
   return plan_restart(members);
+}
+
+}  // namespace
+
+bool IsFailingToStart(const v1::MemberState& member) {
+  return member.is_directory_suspect() || member.failed_start_count() >= kMaxFailedStartCount;
+}
+
+std::vector<v1::MemberState> RankByLog(std::vector<v1::MemberState> members) {
+  std::erase_if(members, [](const v1::MemberState& member) { return !member.has_log(); });
+  std::sort(members.begin(), members.end(), [](const auto& left, const auto& right) {
+    return std::tuple(right.log().last_term(), right.log().last_index(), left.name()) <
+           std::tuple(left.log().last_term(), left.log().last_index(), right.name());
+  });
+  return members;
+}
+
+absl::StatusOr<v1::RestartPlan> PlanRestart(const std::vector<v1::MemberState>& members,
+                                            int absent_count) {
+  absl::StatusOr<v1::RestartPlan> plan = PlanRestartFromCurrentLogs(members, absent_count);
+  const auto has_retained_log = std::mem_fn(&v1::MemberState::has_retained_log);
+  if (absent_count > 0 || absl::c_none_of(members, has_retained_log)) return plan;
+  std::vector<v1::MemberState> earlier_members = members;
+  for (v1::MemberState& member : earlier_members) {
+    if (member.has_retained_log()) *member.mutable_log() = member.retained_log();
+  }
+  const std::vector<v1::MemberState> ranked = RankByLog(earlier_members);
+  const bool is_newest_log_current = absl::c_any_of(ranked, [&](const v1::MemberState& member) {
+    return !member.has_retained_log() && GetRecency(member) == GetRecency(ranked.front());
+  });
+  if (plan.ok() && is_newest_log_current) return plan;
+  KL_RETURN_IF_ERROR(PlanRestartOfAll(earlier_members).status());
+  const v1::LogSummary& newest = ranked.front().log();
+  const std::vector<v1::MemberState> voters = SelectMembers(ranked, newest.voter_ids());
+  if (voters.empty() || newest.voter_ids_size() > kMinMemberCount) {
+    return MakeMissingLogError(voters.size(), newest.voter_ids_size());
+  }
+  return MakePlan(v1::RestartPlan::SOLE_VOTER, {voters.front()});
 }
 
 }  // namespace keylease::metadata

@@ -32,7 +32,8 @@ std::vector<v1::MemberState> RankByLog(std::vector<v1::MemberState> members);
 // copy that log. The result does not depend on the order of `members`, so each supervisor computes
 // the same plan. The member that has failed to start most often is left out if the others suffice,
 // and if its log adds nothing. Otherwise it tries again, since no number of failures proves a bad
-// disk. Returns FAILED_PRECONDITION, with the remedy, if no restart is known to be safe.
+// disk. If only a retained log has every confirmed write, its member starts as a sole voter.
+// Returns FAILED_PRECONDITION, with the remedy, if no restart is known to be safe.
 absl::StatusOr<v1::RestartPlan> PlanRestart(const std::vector<v1::MemberState>& members,
                                             int absent_count = 0);
 

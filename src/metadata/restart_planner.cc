@@ -5,7 +5,7 @@
 #include "absl/algorithm/container.h"
 #include "base/history.h"
 #include "base/logging.h"
-#include "metadata/etcd_process.h"
+#include "metadata/etcd_directory.h"
 #include "metadata/member_history.h"
 #include "metadata/restart_plan.h"
 #include "metadata/write_ahead_log.h"
@@ -64,19 +64,32 @@ Task<absl::Status> RestartPlanner::PublishLog(bool is_disk_damaged) {
   if (!log.ok() && !absl::IsNotFound(log.status())) {
     LogEvent(LogLevel::kError, "etcd_log_unusable", {{"error", log.status()}});
   }
-  const std::string bytes = log.ok() ? log->SerializeAsString() : "";
-  if (!state_.stop_token().empty() && bytes == state_.log().SerializeAsString()) {
+  absl::StatusOr<v1::LogSummary> retained_log;
+  if (!log.ok() || !IsVoterLog(*log)) {
+    retained_log = co_await RunOnPool(
+        runtime_, Pool::kDisk,
+        std::bind_front(ReadLogSummary, GetRetainedDirectory(GetEtcdDirectory(config_))));
+  }
+  const auto is_published = [](const absl::StatusOr<v1::LogSummary>& summary,
+                               const v1::LogSummary& published_summary) {
+    return (summary.ok() ? summary->SerializeAsString() : "") ==
+           published_summary.SerializeAsString();
+  };
+  if (!state_.stop_token().empty() && is_published(log, state_.log()) &&
+      is_published(retained_log, state_.retained_log())) {
     co_return absl::OkStatus();
   }
+  WithdrawLog();
   state_.set_stop_token(runtime_.GenerateRandomBytes(kStopTokenBytes));
-  state_.clear_log();
   if (log.ok()) *state_.mutable_log() = *std::move(log);
+  if (retained_log.ok()) *state_.mutable_retained_log() = *std::move(retained_log);
   co_return absl::OkStatus();
 }
 
 void RestartPlanner::WithdrawLog() {
   state_.clear_stop_token();
   state_.clear_log();
+  state_.clear_retained_log();
 }
 
 Task<void> RestartPlanner::CopyLogsOfFailingPeers(const MemberStates& peer_states) {

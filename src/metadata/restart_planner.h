@@ -19,7 +19,7 @@ bool IsPlanFor(const v1::RestartPlan& plan, const v1::MemberState& member);
 // of five members is absent. Not thread-safe.
 class RestartPlanner {
  public:
-  // The references must outlive the object. It sets `stop_token` and `log` of `state`.
+  // The references must outlive the object. It sets `stop_token` and the logs of `state`.
   RestartPlanner(Runtime& runtime, const v1::NodeConfig& config, SupervisorPeers& peers,
                  v1::MemberState& state)
       : runtime_(runtime), config_(config), peers_(peers), state_(state) {}

@@ -137,7 +137,7 @@ Task<absl::Status> Supervisor::RequestForcedRecovery() {
                         "the metadata cluster has a quorum and needs no recovery");
   }
   KL_CO_ASSIGN_OR_RETURN(const v1::LogSummary log, co_await planner_.ReadLog());
-  if (peers_.IsSpare() || !absl::c_linear_search(log.voter_ids(), log.member_id())) {
+  if (peers_.IsSpare() || !IsVoterLog(log)) {
     co_return MakeError(ErrorCode::kFailedPrecondition,
                         fmt::format("the log of {} is not that of a voter", config_.node().name()));
   }
@@ -276,6 +276,11 @@ Task<absl::Status> Supervisor::Rejoin(const MemberStates& peer_states, std::stri
   const std::vector<EtcdClient*> leaders = peers_.SelectMembers(peer_states, IsIntactLeader);
   if (leaders.empty()) co_return MakeLeaderWaitingStatus(peer_states);
   EtcdClient& leader = *leaders.front();
+  // A sole voter accepts no write until a second one joins, and only one node can join at a time.
+  if (absl::c_count_if(peer_states, HasQuorum) == 1) {
+    KL_CO_RETURN_IF_ERROR(
+        co_await RunOnPool(runtime_, Pool::kDisk, std::bind_front(CheckResources, config_)));
+  }
   planner_.WithdrawLog();
   KL_CO_RETURN_IF_ERROR(
       co_await peers_.ConfirmOwnAddress(absl::c_find_if(peer_states, IsIntactLeader)->name()));
@@ -288,8 +293,8 @@ Task<absl::Status> Supervisor::Rejoin(const MemberStates& peer_states, std::stri
         co_await WithTimeout(runtime_, kNameStorageTimeout, WaitUntilNamesAreStored()));
   }
   KL_CO_ASSIGN_OR_RETURN(const etcd::StatusResponse peer_status, co_await leader.GetStatus());
-  KL_CO_RETURN_IF_ERROR(co_await StartEtcd(EtcdStartMode::kJoin, admission.members));
   voter_count_ = admission.members.size() - 1;
+  KL_CO_RETURN_IF_ERROR(co_await StartEtcd(EtcdStartMode::kJoin, admission.members));
   run_->learner_id = admission.learner_id;
   run_->catch_up_index = peer_status.commit_index();
   co_return absl::OkStatus();
@@ -377,6 +382,14 @@ Task<absl::Status> Supervisor::HandleQuorum(std::string stored_roster) {
   stall_count_ = 0;
   state_.clear_failed_start_count();
   ClearDiskFindings();
+  // The end of a vacancy is committed after the promotion, so by then two voters have every write.
+  if (run_->may_have_retained_log && voter_count_ > 1 &&
+      !ParseRoster(stored_roster).value_or(v1::Roster()).has_vacancy()) {
+    KL_CO_RETURN_IF_ERROR(
+        co_await RunOnPool(runtime_, Pool::kDisk,
+                           std::bind_front(RemoveRetainedDirectory, GetEtcdDirectory(config_))));
+    run_->may_have_retained_log = false;
+  }
   KL_CO_RETURN_IF_ERROR(co_await roster_upkeep_.FollowRoster(
       std::move(stored_roster), run_->mode == EtcdStartMode::kBootstrap));
   if (!run_->is_access_restricted && state_.is_leader()) {
@@ -491,9 +504,10 @@ Task<absl::Status> Supervisor::StartEtcd(EtcdStartMode mode,
   static prometheus::Counter& start_counter =
       GetCounter("metadata_etcd_starts_total", "Times that this node has started etcd.");
   planner_.WithdrawLog();
-  KL_CO_RETURN_IF_ERROR(co_await RunOnPool(
-      runtime_, Pool::kDisk,
-      std::bind_front(PrepareDirectory, GetEtcdDirectory(config_), mode, plan.min_term())));
+  KL_CO_RETURN_IF_ERROR(
+      co_await RunOnPool(runtime_, Pool::kDisk,
+                         std::bind_front(PrepareDirectory, GetEtcdDirectory(config_), mode,
+                                         plan.min_term(), voter_count_)));
   planner_.ClearLogError();
   if (mode == EtcdStartMode::kJoin) ClearDiskFindings();
   if (mode == EtcdStartMode::kBootstrap) {

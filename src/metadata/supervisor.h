@@ -21,7 +21,7 @@ namespace keylease::metadata {
 // So a stopped member starts again only in one of two ways:
 //
 //  - Rejoin. If the others have a quorum, it takes its slot again as a new learner (roster.h),
-//    erases its directory, catches up and is promoted.
+//    clears its directory (etcd_directory.h), catches up and is promoted.
 //  - Restart. If all three are stopped, or four of five and the fifth does not respond, their logs
 //    are compared (restart_planner.h). The members of the plan start, and the others rejoin.
 //
@@ -79,6 +79,7 @@ class Supervisor {
     MemberCheck check;
     bool is_access_restricted = false;
     bool had_quorum = false;
+    bool may_have_retained_log = true;
     // An operator has started this sole voter.
     bool is_forced = false;
     // For kJoin: the member to promote once it has applied `catch_up_index`.

@@ -63,6 +63,33 @@ TEST(RestartPlanTest, ResumesTheTwoMostRecentLogsByTermThenIndex) {
             "RESUME a b");
 }
 
+v1::MemberState AddRetainedLog(v1::MemberState member, const Log& log) {
+  *member.mutable_retained_log() = MakeMember(member.name(), log).log();
+  return member;
+}
+
+TEST(RestartPlanTest, ARetainedLogStartsAloneIfNoOtherLogIsAsRecent) {
+  const Log retained_log = {2, 5, 40, {1, 2}};
+  for (const v1::MemberState& learner :
+       {MakeEmptyMember("b"), MakeMember("b", {7, 900, 44, {1}})}) {
+    const v1::MemberState joiner = AddRetainedLog(learner, retained_log);
+    EXPECT_EQ(DescribePlan({MakeEmptyMember("a"), joiner, MakeEmptyMember("c")}), "SOLE_VOTER b");
+    // By itself, the log of "c" would pass for the last one of two voters.
+    EXPECT_EQ(DescribePlan({MakeEmptyMember("a"), joiner, MakeMember("c", {3, 2, 9, {1, 3}})}),
+              "SOLE_VOTER b");
+    EXPECT_EQ(DescribePlan({MakeMember("a", {1, 2, 9}), joiner, MakeMember("c", {3, 2, 9})}),
+              "SOLE_VOTER b");
+    EXPECT_EQ(DescribePlan({MakeMember("a", {1, 900, 45, {1}}), joiner, MakeEmptyMember("c")}),
+              "SOLE_VOTER a");
+  }
+}
+
+TEST(RestartPlanTest, ARetainedLogOfThreeVotersDoesNotSufficeAlone) {
+  EXPECT_EQ(DescribePlan({MakeEmptyMember("a"), AddRetainedLog(MakeEmptyMember("b"), {2, 5, 40}),
+                          MakeEmptyMember("c")}),
+            "refused");
+}
+
 // Members "a" to "e", with logs of one term that end at `indexes`. Index 0 is an empty disk.
 std::vector<v1::MemberState> MakeFiveMembers(const Ids& indexes,
                                              const Ids& voter_ids = {1, 2, 3, 4, 5}) {

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <atomic>
 #include <csignal>
@@ -10,6 +11,7 @@
 #include "base/file_io.h"
 #include "base/status.h"
 #include "metadata/commit_log.h"
+#include "metadata/etcd_directory.h"
 #include "runtime/asio/socket.h"
 #include "tests/metadata/metadata_fixture.h"
 #include "tests/support/wait_until.h"
@@ -50,6 +52,44 @@ class SupervisorTest : public MetadataFixture {
     WaitForDetail("metadata-2", "waiting for the other two");
     RestartMembers();
     ExpectRecordsOnEveryMember();
+  }
+
+  // These are the first steps of member 2's rejoin, which leave two voters.
+  void EvictMember2() const {
+    KillMembers({"metadata-2"});
+    EtcdClient& client = ConnectToMember("metadata-0", Role::kMetadata);
+    const std::string peer_url =
+        "https://" + cluster_.GetDirectory().FindNode("metadata-2")->etcd_peer_address();
+    ASSERT_TRUE(test::WaitUntil([&] {
+      const auto list = Await(client.ListMembers()).value_or(etcd::MemberListResponse());
+      for (const etcd::Member& member : list.members()) {
+        if (member.peer_urls(0) == peer_url) Await(client.RemoveMember(member.id())).IgnoreError();
+      }
+      return list.members_size() == 2;
+    }));
+  }
+
+  // Leaves member 0 as a sole voter, and the only other copy of "confirmed" on member 1.
+  void StartSoleVoterAfterAWriteToTwoVoters() const {
+    WriteRecord("base");
+    EvictMember2();
+    WriteRecord("confirmed");
+    KillMembers(members_);
+    StartMembers({"metadata-0"});
+    ASSERT_TRUE(cluster_.GetClient().ForceMetadataRecovery().ok());
+    WaitForDetail("metadata-0", "second metadata node");
+  }
+
+  // The member's etcd exits at every start, as on a disk that fills after its check.
+  void StartMemberWithFailingEtcd(const std::string& name) const {
+    const std::filesystem::path directory = cluster_.GetScratchDirectory();
+    const std::string script = "#!/bin/sh\n[ \"$1\" = --version ] && exec " +
+                               EtcdProcess::FindProgram().value().string() + " --version\n";
+    ASSERT_TRUE(WriteFileAtomically(directory / "etcd", script, S_IRWXU).ok());
+    const std::string search_path = std::getenv("PATH");
+    setenv("PATH", (directory.string() + ":" + search_path).c_str(), 1);
+    StartMembers({name});
+    setenv("PATH", search_path.c_str(), 1);
   }
 
   FileDescriptor OccupyPeerPort(const std::string& name) const {
@@ -275,24 +315,37 @@ TEST_F(SupervisorTest, TheOverrideRefusesWhileAQuorumIsOnlyPaused) {
 
 TEST_F(SupervisorTest, RecoversWhenOneOfTwoVotersIsEmptiedDuringARejoin) {
   WriteRecord("base");
-  KillMembers({"metadata-2"});
-  // These are the first steps of member 2's rejoin.
-  EtcdClient& client = ConnectToMember("metadata-0", Role::kMetadata);
-  const std::string peer_url =
-      "https://" + cluster_.GetDirectory().FindNode("metadata-2")->etcd_peer_address();
-  ASSERT_TRUE(test::WaitUntil([&] {
-    const auto list = Await(client.ListMembers()).value_or(etcd::MemberListResponse());
-    for (const etcd::Member& member : list.members()) {
-      if (member.peer_urls(0) == peer_url) Await(client.RemoveMember(member.id())).IgnoreError();
-    }
-    return list.members_size() == 2;
-  }));
+  EvictMember2();
   EraseDisk("metadata-2");
   WriteRecord("confirmed");
   KillMembers({"metadata-1"});
   EraseDisk("metadata-1");
   RestartMembers();
   ExpectRecordsOnEveryMember();
+}
+
+TEST_F(SupervisorTest, AMemberThatFailsToJoinASoleVoterKeepsTheSecondCopy) {
+  StartSoleVoterAfterAWriteToTwoVoters();
+  StartMemberWithFailingEtcd("metadata-1");
+  WaitForExits("metadata-1", 2);
+  KillMembers(members_);
+  EraseDisk("metadata-0");
+  RestartMembers();
+  ExpectRecordsOnEveryMember();
+  for (const std::string& name : members_) {
+    const auto path = GetRetainedDirectory(cluster_.GetDirectory().GetDataDirectory(name) / "etcd");
+    EXPECT_TRUE(test::WaitUntil([&] { return !std::filesystem::exists(path); })) << name;
+  }
+}
+
+TEST_F(SupervisorTest, AMemberThatCannotRunEtcdLeavesASoleVoterToAnother) {
+  StartSoleVoterAfterAWriteToTwoVoters();
+  const FileDescriptor listener = OccupyPeerPort("metadata-1");
+  StartMembers({"metadata-1"});
+  WaitForDetail("metadata-1", "Address already in use");
+  StartMembers({"metadata-2"});
+  WaitUntilServing({"metadata-0", "metadata-2"});
+  EXPECT_THAT(ReadShard(), ElementsAre(Key("base"), Key("confirmed")));
 }
 
 TEST_F(SupervisorTest, EmptyDisksNeverCreateACluster) {

@@ -88,6 +88,33 @@ def test_jobs_of_two_certificates_never_merge(cluster, home, tmp_path):
     assert 1 < max(counts) <= JOB_COUNT
 
 
+def test_a_submitter_cannot_merge_the_batches_of_a_client_that_forbids_it(cluster, home, tmp_path):
+    encryptor, submitter = keylease.Client(home, merge_jobs=False), keylease.Client(home)
+
+    def submit(name, records):
+        encryptor.encrypt(name, records).save(tmp_path / "batch")
+        return submitter.submit_batch(keylease.EncryptedBatch.load(tmp_path / "batch"))
+
+    relay = SimpleNamespace(home=home, submit=submit)
+    assert run_queued_jobs(cluster, [relay]) == [1] * JOB_COUNT
+
+
+def test_one_certificate_merges_only_the_jobs_of_one_home_seed(cluster, home, tmp_path):
+    other_home = shutil.copytree(home, tmp_path / "other")
+    (other_home / "home.seed").unlink()
+    counts = run_queued_jobs(cluster, [keylease.Client(home), keylease.Client(other_home)])
+    assert 1 < max(counts) <= JOB_COUNT
+
+
+def test_the_jobs_of_short_lived_clients_merge(cluster, home):
+    def submit(name, records):
+        with keylease.Client(home) as client:
+            return reader.get_job(client.submit(name, records).job_id)
+
+    reader = keylease.Client(home)
+    assert max(run_queued_jobs(cluster, [SimpleNamespace(home=home, submit=submit)])) > 1
+
+
 def test_a_wards_saved_batches_merge(cluster, client, tmp_path):
     circuit = keylease.Circuit(json.dumps(CIRCUIT)).allow_public_key()
     client.register_circuit(circuit)

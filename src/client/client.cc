@@ -14,6 +14,7 @@
 #include "client/connection/fork_guard.h"
 #include "client/connection/proxy.h"
 #include "client/jobs/submission.h"
+#include "client/keys/home_seed.h"
 #include "plan/noise_budget.h"
 #include "plan/plan.h"
 #include "tenancy/generation_identity.h"
@@ -132,6 +133,7 @@ Client::Client(const std::filesystem::path& home_directory, std::unique_ptr<Gate
                size_t thread_count, bool merges_jobs)
     : home_directory_(home_directory),
       thread_count_(thread_count),
+      merges_jobs_(merges_jobs),
       keyring_(home_directory),
       label_store_(home_directory),
       gateways_(std::move(gateways)),
@@ -325,6 +327,17 @@ absl::StatusOr<BoundPlan> Client::GetJobPlan(const v1::JobHeader& header) {
   return *std::move(plan);
 }
 
+const std::string& Client::GetMergeToken() {
+  constexpr size_t kMergeTokenSize = 16;
+  std::call_once(merge_token_flag_, [this] {
+    if (!merges_jobs_) return;
+    // In a read-only home without a seed, only the jobs of this client merge with each other.
+    const SecretSeed seed = LoadHomeSeed(home_directory_).value_or(SecretSeed::Generate());
+    merge_token_ = seed.ComputeHmac("keylease merge token").substr(0, kMergeTokenSize);
+  });
+  return merge_token_;
+}
+
 absl::StatusOr<std::unique_ptr<Batch>> Client::Encrypt(const BoundPlan& plan,
                                                        const InputSources& sources,
                                                        EncryptOptions options,
@@ -335,6 +348,7 @@ absl::StatusOr<std::unique_ptr<Batch>> Client::Encrypt(const BoundPlan& plan,
     KL_ASSIGN_OR_RETURN(cipher, LoadEncryptionKey(batch_plan));
   }
   if (options.thread_count == 0) options.thread_count = thread_count_;
+  options.merge_token = GetMergeToken();
   return EncryptValidRecords(std::move(batch_plan), std::move(cipher), sources, std::move(records),
                              std::move(options));
 }

@@ -124,9 +124,15 @@ class Client {
   // The secret key, or else the public key if the plan allows it.
   absl::StatusOr<std::shared_ptr<const SlotCipher>> LoadEncryptionKey(const BoundPlan& plan);
   ResultKeys LoadResultKeys(const BoundPlan& plan, std::shared_ptr<const SlotCipher> cipher);
+  // For JobHeader.merge_token. Equal for all clients that share home.seed, and empty if this
+  // client's jobs must not merge.
+  const std::string& GetMergeToken();
 
   const std::filesystem::path home_directory_;
   const size_t thread_count_;
+  const bool merges_jobs_;
+  std::once_flag merge_token_flag_;
+  std::string merge_token_;
   const Keyring keyring_;
   const LabelStore label_store_;
   std::unique_ptr<GatewayPool> gateways_;

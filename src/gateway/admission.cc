@@ -68,11 +68,16 @@ Task<absl::StatusOr<Admission>> RequestAdmissionOnce(Call& call, const v1::JobHe
 }  // namespace
 
 // A client that writes outside its job's range changes the results of the other members of its
-// batch. So it cannot choose the key that decides who they are.
+// batch. So the key that decides who they are needs their certificate and their token, and no
+// record reveals the token.
 v1::JobHeader MakeAdmissionHeader(const Call& call, v1::JobHeader header) {
   constexpr size_t kMergeKeySize = 15;
-  header.set_merge_key(
-      header.allows_merging() ? ComputeDigest(call.caller.serial).substr(0, kMergeKeySize) : "");
+  header.clear_merge_key();
+  if (header.allows_merging() && !header.merge_token().empty()) {
+    header.set_merge_key(ComputeDigest(ComputeDigest(call.caller.serial) + header.merge_token())
+                             .substr(0, kMergeKeySize));
+  }
+  header.clear_merge_token();
   return header;
 }
 

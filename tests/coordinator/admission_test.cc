@@ -59,6 +59,20 @@ TEST_F(AdmissionTest, OfConcurrentBatchesNearTheQuotaOneCanFinish) {
   EXPECT_EQ(UploadParts(first, kPartCount), absl::OkStatus());
 }
 
+TEST_F(AdmissionTest, AJobRunsAloneIfSubmissionsWithOtherMergeKeysShareItsAdmission) {
+  for (const std::string second_key : {"first", "second", ""}) {
+    v1::JobHeader header = shard_.MakeHeader();
+    header.set_merge_key("first");
+    const v1::Admission admission =
+        shard_.Call(kTenant, SimulatedShard::MakeAdmission(header, 100)).value().admission();
+    header.set_merge_key(second_key);
+    const auto shared = shard_.Call(kTenant, SimulatedShard::MakeAdmission(header, 100));
+    EXPECT_EQ(shared.value().admission().input_prefix(), admission.input_prefix());
+    const auto accepted = shard_.simulator.RunTask(shard_.StoreAndAccept(header, admission));
+    EXPECT_EQ(accepted.value().job().header().merge_key(), second_key == "first" ? "first" : "");
+  }
+}
+
 TEST_F(AdmissionTest, ARetryNearTheQuotaReplacesItsEarlierUploads) {
   SetInputQuota(5 * part_bytes_);
   const v1::JobHeader header = MakeLargeHeader();

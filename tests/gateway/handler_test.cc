@@ -98,6 +98,7 @@ class HandlerTest : public testing::Test {
     co_await IgnoreResult(stream.Run([&](const v1::GatewayToCoordinator& message) {
       for (const v1::TenantRequest& request : message.requests()) {
         admission_count_ += request.has_admit_job();
+        EXPECT_EQ(request.admit_job().merge_token(), "");
         if (request.has_admit_job()) merge_keys_.push_back(request.admit_job().merge_key());
         if (request.has_admit_job() && !admission_.has_plan()) continue;
         v1::TenantResponse& response = *stream.GetOutbox().add_responses();
@@ -381,10 +382,11 @@ TEST_F(HandlerTest, ReportsALinkThatStopsRespondingWithinTwoSeconds) {
   }
 }
 
-TEST_F(HandlerTest, OnlyTheCertificateDecidesWhichJobsMayMerge) {
+TEST_F(HandlerTest, OnlyTheCertificateAndTheTokenDecideWhichJobsMayMerge) {
   admission_.mutable_plan()->set_name("missing");
   const auto get_merge_key = [&](const std::string& serial, bool allows_merging,
-                                 const std::string& claimed_key) {
+                                 const std::string& claimed_key,
+                                 const std::string& token = "token") {
     v1::SubmitJobRequest request;
     v1::JobHeader& header = *request.mutable_header();
     header.set_job_id(std::string(kJobIdSize, '0'));
@@ -392,6 +394,7 @@ TEST_F(HandlerTest, OnlyTheCertificateDecidesWhichJobsMayMerge) {
     header.set_plan_digest(ComputeDigest("plan"));
     header.set_allows_merging(allows_merging);
     header.set_merge_key(claimed_key);
+    header.set_merge_token(token);
     request.set_payload("payload");
     Call call(backend_, {Role::kTenant, "north", serial});
     merge_keys_.clear();
@@ -403,6 +406,8 @@ TEST_F(HandlerTest, OnlyTheCertificateDecidesWhichJobsMayMerge) {
   EXPECT_EQ(get_merge_key("1", true, "other"), key);
   EXPECT_NE(get_merge_key("2", true, key), key);
   EXPECT_EQ(get_merge_key("1", false, key), "");
+  EXPECT_EQ(get_merge_key("1", true, key, ""), "");
+  EXPECT_NE(get_merge_key("1", true, key, key), key);
 }
 
 TEST_F(HandlerTest, KeyUploadsRarelyListTheEarlierKeysAndStopExactlyAtTheQuota) {

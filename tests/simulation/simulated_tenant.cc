@@ -262,6 +262,7 @@ std::string SimulatedTenant::EncryptPart(Job& job) {
     job.header.set_job_id(FormatJobIdPrefix(runtime_.GetUnixMilliseconds()) +
                           EncodeHex(runtime_.GenerateRandomBytes(10)));
     job.header.set_allows_merging(merges_jobs_);
+    job.header.set_merge_token("token");
   }
   job.header.set_record_offset(batch->GetHeader().record_offset());
   return client::MemoryBatch::Load(*batch).value().GetParts().at(0);

@@ -67,7 +67,8 @@ v1::GetResultPartRequest MakePartRequest(const v1::JobRecord& job, size_t part_i
 
 absl::Status AddOnlyPart(const Batch& batch, bool allows_merging, v1::SubmitJobRequest& request) {
   *request.mutable_header() = batch.GetHeader();
-  request.mutable_header()->set_allows_merging(allows_merging);
+  request.mutable_header()->set_allows_merging(allows_merging &&
+                                               !batch.GetHeader().merge_token().empty());
   return batch.VisitParts([&request](std::string payload) {
     request.set_payload(std::move(payload));
     return absl::OkStatus();

@@ -168,7 +168,11 @@ absl::StatusOr<MemoryBatch> MemoryBatch::Merge(const std::vector<MemoryBatch>& b
   for (size_t part_index = 0; part_index < parts.size(); ++part_index) {
     KL_ASSIGN_OR_RETURN(parts[part_index], MergePart(batches, part_index));
   }
-  MemoryBatch merged(batches.front().GetHeader(), std::move(parts));
+  v1::JobHeader header = batches.front().GetHeader();
+  for (const MemoryBatch& batch : batches) {
+    if (batch.GetHeader().merge_token() != header.merge_token()) header.clear_merge_token();
+  }
+  MemoryBatch merged(std::move(header), std::move(parts));
   merged.SetJobId(DeriveMergedJobId(batches));
   KL_RETURN_IF_ERROR(MergeLabels(batches, merged));
   return merged;

@@ -107,6 +107,7 @@ v1::JobHeader MakeJobHeader(const BoundPlan& plan, uint64_t record_count, bool i
   header.set_record_count(record_count);
   if (!is_partial) header.set_record_offset(TakeRecordOffset(plan, record_count));
   header.set_timeout_s(options.job_timeout_s);
+  header.set_merge_token(options.merge_token);
   return header;
 }
 

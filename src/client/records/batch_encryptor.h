@@ -22,6 +22,8 @@ struct EncryptOptions {
   // Zero means one per available CPU.
   size_t thread_count = 0;
   ProgressCallback progress;
+  // Becomes JobHeader.merge_token.
+  std::string merge_token;
 };
 
 struct ValidatedRecords {

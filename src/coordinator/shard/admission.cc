@@ -36,8 +36,7 @@ absl::Status CheckGeneration(const v1::TenantRecord& tenant, const v1::JobHeader
 }
 
 bool CanShareAdmission(const v1::JobHeader& known, const v1::JobHeader& submitted) {
-  return IsSameEncryption(known, submitted) && known.record_offset() == submitted.record_offset() &&
-         known.merge_key() == submitted.merge_key();
+  return IsSameEncryption(known, submitted) && known.record_offset() == submitted.record_offset();
 }
 
 absl::Status CheckSameJob(const v1::JobHeader& known, const v1::JobHeader& submitted) {

@@ -101,6 +101,8 @@ struct OpenJob {
   // The earliest of the times above that needs an action.
   TimePoint timer_time = TimePoint::max();
   bool is_scheduled = false;
+  // Submissions with different merge keys share the admission, so its input may be that of any.
+  bool has_mixed_merge_keys = false;
   // Meanwhile the job must not be added to the scheduler. That shares a completion with the next
   // leader, which may accept another input.
   bool is_committing_acceptance = false;

@@ -248,6 +248,7 @@ JobMachine::Result JobMachine::RenewAdmission(Job& job, const v1::TenantRequest&
   renewed.conditional_expiry = TimePoint::max();
   renewed.expiry = std::min(context_.runtime.GetTime() + kAdmissionLifetime, renewed.last_expiry);
   job.open->reservation = renewed;
+  job.open->has_mixed_merge_keys |= header.merge_key() != admitted_header.merge_key();
   parts_.inputs.SetCharge(tenant.name(), job.open->record->admission_number(), charge);
   SendAdmission(job, std::move(reply), /*is_new=*/false);
   return Need::kNothing;
@@ -287,6 +288,7 @@ JobMachine::Result JobMachine::AcceptJob(TenantJobs& tenant, v1::TenantRequest& 
 
   // A result is always that of the accepted input, and any submission can use the admission.
   if (open.run && request.held_input().digest() != open.record->inputs(0).digest()) StopRun(*job);
+  if (open.has_mixed_merge_keys && !open.run) open.record->mutable_header()->clear_merge_key();
   open.certificate = request.certificate_serial();
   open.record->mutable_inputs()->Swap(acceptance.mutable_inputs());
   open.record->mutable_gateway()->Swap(acceptance.mutable_gateway());

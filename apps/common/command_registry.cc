@@ -17,6 +17,7 @@
 #include "base/file_io.h"
 #include "base/program.h"
 #include "base/status.h"
+#include "client/keys/secret_directory.h"
 
 namespace keylease::cli {
 namespace {
@@ -30,10 +31,14 @@ void PrintError(const absl::Status& error) {
              std::string(error.message()));
 }
 
-// Returns whether the command succeeded and all of its output was written.
 bool is_json_output = false;
 
+// Returns whether the command succeeded and all of its output was written.
 bool PrintOutput(CommandOutput output, bool as_json) {
+  for (const std::string& notice : client::TakeNewSecretNotices()) {
+    output.json["backup_notices"].push_back(notice);
+    if (!as_json) fmt::print(stderr, "note: {}\n", notice);
+  }
   if (as_json) {
     if (!output.error.ok()) {
       output.json["error"] = {{"code", GetErrorCodeName(GetErrorCode(output.error))},

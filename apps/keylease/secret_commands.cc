@@ -91,9 +91,7 @@ CommandResult RunCreateWard(const SecretOptions& options) {
   return CommandOutput{
       .json = {{"home", options.directory}, {"has_certificate", has_certificate}},
       .text = fmt::format(
-          "{} is a ward's home: it can encrypt, and cannot decrypt.\nRun `keylease keys backup`, "
-          "unless the last backup has secrets/signing.key.\n{}",
-          options.directory,
+          "{} is a ward's home: it can encrypt, and cannot decrypt.\n{}", options.directory,
           has_certificate ? ""
                           : "It needs a certificate: ask the operator for `keylease tenant "
                             "issue-certificate --role submit`, or pass --share-certificate.\n")};

@@ -104,7 +104,8 @@ class Client {
   // "auto" before the first.
   std::uint64_t GenerateKeys(const std::optional<std::string>& parameters = {},
                              const CallOptions& options = {}) const;
-  // Uploads the keys that the registered circuits need and the current generation lacks.
+  // Uploads the keys that the registered circuits need and the current generation lacks. The first
+  // call for a circuit with public-key encryption also creates a secret, which needs a backup.
   void ExtendKeys(const CallOptions& options = {}) const;
 
   // Encrypts the records, runs one job and decrypts its result, which stays in the cluster until

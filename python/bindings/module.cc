@@ -1,4 +1,5 @@
 #include "base/status.h"
+#include "client/keys/secret_directory.h"
 #include "python/bindings/bindings.h"
 
 namespace keylease::python {
@@ -32,6 +33,13 @@ NB_MODULE(_core, module) {
   keylease::python::InstallExitHandler();
   module.def("is_network_inherited", keylease::client::IsNetworkInherited);
   module.def("claim_network", [] { keylease::python::Unwrap(keylease::client::ClaimNetwork()); });
+  module.def("take_new_secret_notices", [] {
+    nanobind::list notices;
+    for (const std::string& notice : keylease::client::TakeNewSecretNotices()) {
+      notices.append(nanobind::bytes(notice.data(), notice.size()));
+    }
+    return notices;
+  });
   module.attr("__version__") = KEYLEASE_VERSION;
   keylease::python::BindCircuits(module);
   keylease::python::BindBatches(module);

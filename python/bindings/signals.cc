@@ -2,6 +2,7 @@
 
 #include <sys/eventfd.h>
 
+#include <array>
 #include <atomic>
 #include <cerrno>
 #include <condition_variable>
@@ -19,35 +20,43 @@ namespace keylease::python {
 namespace {
 
 // Requests a stop after SIGINT, because Python raises KeyboardInterrupt only once a call has
-// returned or runs a callback. Only for the main thread. A nested one does nothing.
+// returned or runs a callback. Only for the main thread.
+//
+// Another library may install a handler that calls the one before it, which then stays in the chain
+// for good. So each installation has a handler of its own, and none is in the chain twice.
 class InterruptMonitor {
  public:
   explicit InterruptMonitor(const std::stop_source& stop_source) {
-    if (is_handler_installed) return;
-    sigaction(SIGINT, nullptr, &previous_action);
-    if (previous_action.sa_handler == SIG_DFL || previous_action.sa_handler == SIG_IGN) return;
-    is_interrupted = false;
-    thread_ = std::jthread(ForwardInterrupt, stop_source);
-    struct sigaction action = previous_action;
-    action.sa_sigaction = HandleSignal;
+    const auto handlers = ListHandlers(std::make_index_sequence<kMaxHandlerCount>());
+    if (index_ == kMaxHandlerCount) return;
+    struct sigaction action{};
+    sigaction(SIGINT, nullptr, &action);
+    if (action.sa_handler == SIG_DFL || action.sa_handler == SIG_IGN) return;
+    previous_actions[index_] = action;
+    ++handler_count;
+    thread_ = std::jthread(ForwardInterrupt, stop_source, interrupt_count.load());
+    action.sa_sigaction = handler_ = handlers[index_];
     action.sa_flags |= SA_SIGINFO;
     sigaction(SIGINT, &action, nullptr);
   }
   InterruptMonitor(const InterruptMonitor&) = delete;
   InterruptMonitor& operator=(const InterruptMonitor&) = delete;
   ~InterruptMonitor() {
-    if (!thread_.joinable()) return;
     struct sigaction action{};
     sigaction(SIGINT, nullptr, &action);
-    // A newer handler may call HandleSignal, so installing that again could cause a recursion.
-    if (action.sa_sigaction != HandleSignal) return;
-    sigaction(SIGINT, &previous_action, nullptr);
-    is_handler_installed = false;
+    if (handler_ == nullptr || action.sa_sigaction != handler_) return;
+    sigaction(SIGINT, &previous_actions[index_], nullptr);
+    handler_count = index_;
   }
 
  private:
+  using Handler = void (*)(int, siginfo_t*, void*);
+  static constexpr size_t kMaxHandlerCount = 16;
+
+  template <size_t Index>
   static void HandleSignal(int signal_number, siginfo_t* info, void* context) {
-    is_interrupted = true;
+    ++interrupt_count;
+    const struct sigaction& previous_action = previous_actions[Index];
     if ((previous_action.sa_flags & SA_SIGINFO) != 0) {
       previous_action.sa_sigaction(signal_number, info, context);
     } else {
@@ -55,21 +64,31 @@ class InterruptMonitor {
     }
   }
 
+  template <size_t... Indexes>
+  static std::array<Handler, kMaxHandlerCount> ListHandlers(
+      std::index_sequence<Indexes...> /*all*/) {
+    return {HandleSignal<Indexes>...};
+  }
+
   // A signal handler cannot request a stop itself.
-  static void ForwardInterrupt(const std::stop_token& token, const std::stop_source& stop_source) {
+  static void ForwardInterrupt(const std::stop_token& token, const std::stop_source& stop_source,
+                               uint64_t earlier_count) {
     constexpr std::chrono::milliseconds kPollInterval{200};
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any stopped;
     while (!token.stop_requested()) {
-      if (is_interrupted) stop_source.request_stop();
+      if (interrupt_count != earlier_count) stop_source.request_stop();
       stopped.wait_for(lock, token, kPollInterval, [] { return false; });
     }
   }
 
-  static inline bool is_handler_installed = false;
-  static inline struct sigaction previous_action{};
-  static inline std::atomic<bool> is_interrupted = false;
+  // The handlers that may be in the chain.
+  static inline size_t handler_count = 0;
+  static inline std::array<struct sigaction, kMaxHandlerCount> previous_actions{};
+  static inline std::atomic<uint64_t> interrupt_count = 0;
+  const size_t index_ = handler_count;
+  Handler handler_ = nullptr;
   std::jthread thread_;
 };
 

@@ -3,8 +3,8 @@
 import asyncio
 import itertools
 from collections.abc import AsyncIterator, Callable
-from concurrent.futures import Executor
-from contextlib import asynccontextmanager
+from concurrent.futures import Executor, Future
+from contextlib import asynccontextmanager, suppress
 from typing import ParamSpec, TypeVar
 from weakref import WeakKeyDictionary
 
@@ -52,15 +52,40 @@ class AsyncCall:
         *arguments: _Parameters.args,
         **options: _Parameters.kwargs,
     ) -> _Value:
+        return await asyncio.wrap_future(self._start_step(step, *arguments, **options))
+
+    async def run_step_with_rollback(
+        self, step: Callable[[], _Value], roll_back: Callable[[_Value], object]
+    ) -> _Value:
+        """As `run_step`, but if the call ends first, pass a value of `step` to `roll_back`."""
+
+        def start_rollback(finished: Future[_Value]) -> None:
+            if not finished.cancelled() and finished.exception() is None:
+                with suppress(RuntimeError):
+                    self._executor.submit(roll_back, finished.result())
+
+        future = self._start_step(step)
+        try:
+            return await asyncio.wrap_future(future)
+        except asyncio.CancelledError:
+            future.add_done_callback(start_rollback)
+            raise
+
+    def _start_step(
+        self,
+        step: Callable[_Parameters, _Value],
+        /,
+        *arguments: _Parameters.args,
+        **options: _Parameters.kwargs,
+    ) -> Future[_Value]:
         def run_with_deadline() -> _Value:
             with self._deadline.enforce():
                 return step(*arguments, **options)
 
         try:
-            future = self._executor.submit(run_with_deadline)
+            return self._executor.submit(run_with_deadline)
         except RuntimeError:
             raise CancelledError("the client is closed") from None
-        return await asyncio.wrap_future(future)
 
     async def wait_for_signal(self) -> None:
         """Return once `signal` has been raised since the last return."""
@@ -71,6 +96,8 @@ class AsyncCall:
 @asynccontextmanager
 async def open_call(executor: Executor, timeout: float | None) -> AsyncIterator[AsyncCall]:
     """Return a context whose work in the C++ library is stopped if an exception leaves it."""
+    # In a forked child, the executor has no threads.
+    _core.claim_network()
     stop_source = _core.StopSource()
     deadline = Deadline(timeout, stop_source)
     loop = asyncio.get_running_loop()

@@ -33,13 +33,13 @@ class DaemonPool:
         self._calls.put((future, lambda: function(*arguments)))
         return future
 
-    def shutdown(self) -> None:
-        """Cancel the queued calls, and wait for the running ones."""
+    def shutdown(self, *, waits: bool) -> None:
+        """Cancel the queued calls. With `waits`, wait for the running ones."""
         self._is_shut_down = True
         for _ in self._threads:
             self._calls.put(None)
-        for thread in self._threads:
-            if thread is not threading.current_thread():
+        if waits:
+            for thread in self._threads:
                 thread.join()
 
     def _run_calls(self) -> None:

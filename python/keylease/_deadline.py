@@ -1,9 +1,12 @@
 """The `timeout` argument of a call, and its cancellation."""
 
+import logging
+import os
 import signal
 import threading
 import time
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from datetime import timedelta
 
 from keylease import _core
@@ -58,9 +61,15 @@ def convert_timeout(seconds: float) -> timedelta:
     return timedelta(seconds=min(_convert_seconds(seconds), _MAX_TIMEOUT))
 
 
-def limit_time(timeout: float | None) -> AbstractContextManager[None]:
-    """Return a context that ends this thread's calls after `timeout` seconds."""
-    return Deadline(timeout).enforce()
+@contextmanager
+def limit_time(timeout: float | None) -> Iterator[None]:
+    """End this thread's calls after `timeout` seconds, and log the secrets that they create."""
+    try:
+        with Deadline(timeout).enforce():
+            yield
+    finally:
+        for notice in _core.take_new_secret_notices():
+            logging.getLogger("keylease").warning("%s", os.fsdecode(notice))
 
 
 def _convert_seconds(seconds: float) -> float:

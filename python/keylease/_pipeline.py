@@ -9,7 +9,7 @@ from concurrent.futures import Future
 from contextlib import suppress
 from typing import Any, Generic, TypeAlias, TypeVar
 
-from keylease._core import Plan, ValueLayout
+from keylease._core import Plan, ValueLayout, claim_network
 from keylease._records import ConvertedInputs, Inputs, OnInvalid, convert_inputs
 from keylease.errors import (
     DeletedError,
@@ -130,6 +130,8 @@ class Pipeline(Generic[_Pending]):
         )
 
     def pop_oldest(self) -> _Pending:
+        # In a forked child, no thread would finish it.
+        claim_network()
         pending, byte_count = self._window.popleft()
         self._byte_count -= byte_count
         return pending

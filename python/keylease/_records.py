@@ -33,6 +33,7 @@ from keylease._tables import (
     RowIndex,
     Table,
     check_rows,
+    copy_index,
     get_common_index,
     has_column,
     match_columns,
@@ -63,7 +64,7 @@ class ConvertedInputs:
     """One matrix per given input, with one row per record.
 
     Attributes:
-        row_index: The labels of all rows, skipped ones included.
+        row_index: A copy of the labels of all rows, skipped ones included. It outlives the call.
         skipped: By row index, why a row is not in the matrices.
         may_skip_rows: Whether `on_invalid` is "skip".
         needs_job: False if no record remains, and the result consists of the skipped rows.
@@ -127,7 +128,8 @@ def convert_inputs(
     if summary_plan is not None:
         for group in readings.values():
             check_summary_rows(group, is_per_batch=summary_plan.is_per_batch)
-    converted = ConvertedInputs(matrices, get_common_index(row_indexes))
+    row_index = get_common_index(row_indexes)
+    converted = ConvertedInputs(matrices, None if row_index is None else copy_index(row_index))
     if on_invalid == "skip":
         converted = _skip_invalid_rows(
             converted, layouts, requires_valid_record=requires_valid_record

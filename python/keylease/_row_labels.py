@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from keylease._core import LabelColumn
-from keylease._tables import RowIndex
+from keylease._tables import RowIndex, copy_index
 from keylease.errors import NotFoundError
 
 # The types of a column. Any other is the name of a NumPy or pandas dtype, or one of _PARSERS.
@@ -41,11 +41,10 @@ class LabelTexts(NamedTuple):
 
 
 def convert_index(labels: Any) -> RowIndex:
-    """Return a caller's sequence of labels as an index."""
+    """Return a caller's sequence of labels as an index that shares no memory with it."""
     import pandas as pd
 
-    index: RowIndex = labels if isinstance(labels, pd.Index) else pd.Index(labels)
-    return index
+    return copy_index(labels if isinstance(labels, pd.Index) else pd.Index(labels))
 
 
 def is_row_numbering(index: RowIndex) -> bool:
@@ -70,10 +69,20 @@ def decode_index(columns: Sequence[LabelTexts]) -> RowIndex:
     return levels[0] if len(levels) == 1 else pd.MultiIndex.from_arrays(levels)
 
 
+def _has_large_integers(labels: Any) -> bool:
+    return labels.dtype.kind in "iu" and any(abs(label) > 2**53 for label in labels.tolist())
+
+
 def _encode_level(level: Any) -> LabelColumn:
     name = "" if level.name is None else str(level.name)
     if level.dtype == "category" and not level.hasnans:
         level = level.astype(level.categories.dtype)
+    elif level.dtype == "category" and _has_large_integers(level.categories):
+        # Beside a missing value, pandas would list these labels as rounded floats.
+        values = (
+            level.categories.to_series().convert_dtypes().array.take(level.codes, allow_fill=True)
+        )
+        level = convert_index(values)
     if level.dtype.kind == "i" and not level.hasnans:
         return LabelColumn.from_integers(name, "int64", np.ascontiguousarray(level, np.int64))
     if level.dtype.kind == "M" and hasattr(level, "tz"):
@@ -141,6 +150,8 @@ def _decode_level(column: LabelTexts) -> RowIndex:
             "the saved row labels have a type that cannot be restored from text; pass the "
             "submitted index to get_result(index=...)"
         ) from None
+    if isinstance(dtype, np.dtype):
+        return pd.Index(np.array(texts, dtype))
     has_zone = isinstance(dtype, pd.DatetimeTZDtype)
     times: RowIndex = pd.to_datetime(texts, format="ISO8601", utc=has_zone).astype(dtype)
     return times

@@ -1,6 +1,7 @@
 """One view of everything that has column labels: data frames, series, mappings and named rows."""
 
 import itertools
+import pickle
 from collections.abc import Callable, Mapping, Sequence, Sized
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, TypeAlias
@@ -119,6 +120,15 @@ def get_common_index(indexes: Sequence["RowIndex | None"]) -> "RowIndex | None":
             "the data frames or series have different indexes; align their rows first"
         )
     return present[0] if present else None
+
+
+def copy_index(index: "RowIndex") -> "RowIndex":
+    """Return an equal index that shares no memory with the caller's arrays."""
+    if isinstance(index.dtype, np.dtype):
+        return index.copy(deep=True)
+    # A deep copy would still share the buffers of Arrow, and the categories of a categorical.
+    copied_index: RowIndex = pickle.loads(pickle.dumps(index))
+    return copied_index
 
 
 def check_rows(rows: Any, description: str) -> None:

@@ -208,8 +208,15 @@ class AsyncClient:
         **options: Any,
     ) -> "AsyncJob":
         """As `Client.submit`."""
+
+        def cancel_job(job: Job) -> None:
+            if options.get("idempotency_key") is None:
+                job.cancel()
+
         async with open_call(self._executor, timeout) as call:
-            job = await call.run_step(self._blocking.submit, circuit, inputs, **options)
+            job = await call.run_step_with_rollback(
+                lambda: self._blocking.submit(circuit, inputs, **options), cancel_job
+            )
             return AsyncJob(self, job)
 
     async def submit_batch(

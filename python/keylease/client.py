@@ -226,7 +226,8 @@ class Client:
 
     def add_target(self, name: str) -> None:
         """Create a named secret for `switch_key` outputs."""
-        self._connection.add_target(name)
+        with limit_time(None):
+            self._connection.add_target(name)
 
     def delete_target(self, name: str, *, timeout: float | None = None) -> bool:
         """Delete a target's secret. Return whether a generation with a key to it was replaced."""
@@ -368,14 +369,17 @@ class Client:
         # Separate pools, so that threads that wait for results never delay encryption.
         thread_count = self._thread_count or len(os.sched_getaffinity(0))
         starters, finishers = DaemonPool(thread_count), DaemonPool(thread_count)
+        caller_thread = threading.current_thread()
 
         def stop_threads() -> None:
             is_stopped.set()
             # In a forked child, the stop callbacks would use the parent's connections.
             if not _core.is_network_inherited():
                 stop_source.request_stop()
-            starters.shutdown()
-            finishers.shutdown()
+            # The garbage collector may run this on a thread for which the pools are waiting.
+            waits = threading.current_thread() in (caller_thread, threading.main_thread())
+            starters.shutdown(waits=waits)
+            finishers.shutdown(waits=waits)
 
         # It also runs at the program's exit, if the iteration is unfinished then.
         finalizer = weakref.finalize(pipeline, stop_threads)

@@ -3,10 +3,13 @@ import contextlib
 import json
 import socket
 import threading
+import time
 
 import numpy as np
 import pandas as pd
 import pytest
+from isolated_cluster import run_command
+from test_node_faults import wait_until
 
 import keylease
 
@@ -27,6 +30,27 @@ def home(client):
     client.register_circuit(CIRCUIT)
     client.generate_keys("model-256", allow_insecure_parameters=True)
     return client.home
+
+
+def test_a_submission_that_is_cancelled_after_its_acceptance_cancels_its_job():
+    async def cancel_submission(observer):
+        async with keylease.AsyncClient(observer.home) as client:
+            task = asyncio.create_task(client.submit(CIRCUIT, make_records(1)))
+            await asyncio.sleep(0)
+            # These block the event loop, which therefore cannot see the acceptance.
+            wait_until(lambda: bool(observer.list_jobs()), 120)
+            time.sleep(0.5)
+            task.cancel()
+            with pytest.raises(asyncio.CancelledError):
+                await task
+            wait_until(lambda: observer.list_jobs()[0].state == "cancelled", 60)
+
+    with keylease.LocalCluster(worker_count=1) as cluster:
+        observer = cluster.create_tenant("north")
+        observer.register_circuit(CIRCUIT)
+        observer.generate_keys()
+        run_command("cluster", "drain", cluster.directory, "worker-0")
+        asyncio.run(cancel_submission(observer))
 
 
 def test_concurrent_calls_share_a_few_threads_across_a_regeneration(home):

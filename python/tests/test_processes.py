@@ -8,10 +8,11 @@ import pytest
 import keylease
 
 PROLOGUE = """
-import multiprocessing, os, sys, threading
+import logging, multiprocessing, os, sys, threading
 import numpy as np
 import keylease
 home = sys.argv[1]
+logging.getLogger("keylease").disabled = True
 """
 
 
@@ -46,6 +47,68 @@ with keylease.Client(home) as client:
     print(os.wait()[1], client.run(circuit, [3]).values.round())
 """
     assert run_script(script) == (0, "True\nTrue\nTrue\n[[4.]]\n0 [[6.]]\n")
+
+
+def test_forked_child_is_refused_by_inherited_thread_pools(run_script):
+    script = """
+import asyncio
+client = keylease.AsyncClient(home)
+asyncio.run(client.run("twice", [3]))
+results = keylease.Client(home).run_many("twice", [[3]] * 200)
+next(results)
+if os.fork() == 0:
+    for call in (lambda: asyncio.run(client.run("twice", [3])), lambda: next(results)):
+        try:
+            call()
+        except keylease.KeyleaseError as error:
+            print("spawn" in str(error), flush=True)
+    os._exit(0)
+os.wait()
+"""
+    assert run_script(script) == (0, "True\nTrue\n")
+
+
+@pytest.mark.parametrize("action", ["import polars", "list(client.run_many('twice', [[3]]))"])
+def test_interrupt_works_after_a_callback_has_installed_a_handler(run_script, action):
+    script = f"""
+import signal
+def run_action(*progress):
+    client.progress = None
+    {action}
+client = keylease.Client(home, progress=run_action)
+client.run("twice", [3])
+client.progress = lambda *progress: signal.raise_signal(signal.SIGINT)
+try:
+    client.run("twice", [3])
+except KeyboardInterrupt:
+    print("interrupted")
+"""
+    assert run_script(script) == (0, "interrupted\n")
+
+
+def test_run_many_can_be_collected_on_one_of_its_own_threads(run_script):
+    script = """
+import gc
+gc.disable()
+is_abandoned, is_collected = threading.Event(), threading.Event()
+def collect_garbage(phase, completed_count, total_count):
+    if phase == "encrypting" and total_count == 2:
+        is_abandoned.wait()
+        gc.collect()
+        is_collected.set()
+def generate_batches():
+    yield [[3]]
+    yield [[3], [4]]
+client = keylease.Client(home, progress=collect_garbage, thread_count=2)
+cycle = [client.run_many("twice", generate_batches(), max_in_flight=2)]
+cycle.append(cycle)
+next(cycle[0])
+del cycle
+is_abandoned.set()
+print(is_collected.wait(60), flush=True)
+os._exit(0)
+"""
+    assert run_script(script) == (0, "True\n")
 
 
 def test_child_that_is_forked_before_any_client_works(run_script):

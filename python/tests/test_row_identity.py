@@ -28,6 +28,7 @@ INDEXES = [
     pd.Index(["\udcff", "a", "b", "c"], dtype=object),
     pd.Index([0.1, np.nan, 2, 1e300]),
     pd.CategoricalIndex(list("wxyz")),
+    pd.Index(np.array(["2020-01-01", "9999-12-31", "NaT", "1066-10-14"], "datetime64[us]")),
     pd.Index([uuid.UUID(int=number) for number in range(4)]),
     pd.Index([datetime.date(2020, 1, day) for day in range(1, 5)]),
     pd.date_range("2020-03-29", periods=4, freq="90min", tz="Europe/London"),

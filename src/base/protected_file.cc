@@ -214,9 +214,10 @@ absl::Status MakeCorruptionError(const fs::path& path) {
                    QuoteText(path.string()) + " is corrupt; restore it from a backup");
 }
 
-// Tries `other_passphrase` before the configured one.
+// Tries the keys of `cache`, then `other_passphrase`, and then the configured one.
 absl::StatusOr<OpenedFile> OpenFile(const fs::path& path,
-                                    const std::optional<std::string>& other_passphrase = {}) {
+                                    const std::optional<std::string>& other_passphrase = {},
+                                    KeyCache& cache = GetKeyCache()) {
   absl::StatusOr<std::string> content = ReadFile(path, kMaxFileSize);
   if (HasErrorCode(content.status(), ErrorCode::kLimitExceeded)) return MakeCorruptionError(path);
   KL_ASSIGN_OR_RETURN(std::string stored, std::move(content));
@@ -230,7 +231,7 @@ absl::StatusOr<OpenedFile> OpenFile(const fs::path& path,
   KL_RETURN_IF_ERROR(
       CheckFormatVersion(description, GetBytes(bytes)[kMagic.size()], kProtectedFileVersion));
 
-  auto& [mutex, keys_by_salt] = GetKeyCache();
+  auto& [mutex, keys_by_salt] = cache;
   std::unique_lock lock(mutex);
   const std::string salt(bytes.substr(kSaltOffset, kSaltSize));
   std::optional<OpenedFile> file;
@@ -374,6 +375,13 @@ absl::StatusOr<std::string> ReadProtectedFile(const fs::path& path,
 absl::Status ReadPassphraseCheck(const fs::path& directory,
                                  const std::optional<std::string>& other_passphrase) {
   return OpenPassphraseCheck(directory, other_passphrase).status();
+}
+
+absl::Status ConfirmPassphrase(const fs::path& directory,
+                               const std::optional<std::string>& other_passphrase) {
+  if (!IsDirectoryProtected(directory)) return absl::OkStatus();
+  KeyCache empty_cache;
+  return OpenFile(directory / kPassphraseCheckFile, other_passphrase, empty_cache).status();
 }
 
 bool RememberDirectoryKey(const fs::path& directory, const fs::path& other_directory) {

@@ -45,6 +45,10 @@ absl::StatusOr<std::string> ReadProtectedFile(
 // encrypted under the directory's earlier passphrases.
 absl::Status ReadPassphraseCheck(const std::filesystem::path& directory,
                                  const std::optional<std::string>& other_passphrase = {});
+// Fails unless the directory opens with `other_passphrase` or the configured one, without the keys
+// that this process has from other directories.
+absl::Status ConfirmPassphrase(const std::filesystem::path& directory,
+                               const std::optional<std::string>& other_passphrase);
 // If the configured passphrase is that of both directories, lets `directory` open every file that
 // `other_directory` can, after a change of its own passphrase too. Returns whether it now can.
 bool RememberDirectoryKey(const std::filesystem::path& directory,

@@ -127,7 +127,7 @@ TEST_F(SecretBackupTest, EachHostOpensASharedBackupAfterItsPassphraseChange) {
     ASSERT_EQ(
         RunWithPassphrase("first", "keys protect --new-passphrase-command 'echo second'" + option),
         0);
-    EXPECT_EQ(RunWithPassphrase("second", "keys verify --input backup" + option), 0) << host;
+    EXPECT_EQ(RunWithPassphrase("second", "keys restore --input backup" + option), 0) << host;
   }
   EXPECT_EQ(RunWithPassphrase("second", "keys backup --output backup"), 0);
   EXPECT_EQ(RunWithPassphrase("second", "keys verify --home backup"), 0);
@@ -146,7 +146,12 @@ TEST_F(SecretBackupTest, AHomeThatIsRestoredFromASharedBackupOpensItsEarlierBack
   }
   fs::remove_all(home_ / "secrets");
   ASSERT_EQ(RunWithPassphrase("second", "keys restore --input shared"), 0);
-  EXPECT_EQ(RunWithPassphrase("second", "keys verify --input offsite"), 0);
+  EXPECT_EQ(RunWithPassphrase("second", "keys restore --input offsite"), 0);
+  // A host without the home could not restore it with that passphrase.
+  EXPECT_EQ(RunWithPassphrase("second", "keys verify --input offsite"), 1);
+  EXPECT_EQ(RunWithPassphrase(
+                "second", "keys verify --input offsite --backup-passphrase-command 'echo first'"),
+            0);
 }
 
 TEST_F(SecretBackupTest, ABackupUnderAnUnknownPassphraseIsRestoredUnderThatOfTheHome) {

@@ -135,8 +135,7 @@ absl::StatusOr<SecretSeed> Keyring::LoadGeneration(const v1::GenerationIdentity&
                                  path.filename().string()));
   }
   KL_RETURN_IF_ERROR(secret.status());
-  if (secret->seed.secret_key_id != identity.secret_key_id() ||
-      secret->parameters_digest != identity.parameters_digest()) {
+  if (secret->parameters_digest != identity.parameters_digest()) {
     return MakeError(ErrorCode::kKeyMismatch,
                      fmt::format("{} does not hold the secret key of generation {}; restore it "
                                  "from a backup",

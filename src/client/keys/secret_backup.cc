@@ -109,9 +109,10 @@ absl::Status CheckNoConflict(const SecretInventory& original, const fs::path& na
     return absl::OkStatus();
   }
   return MakeError(ErrorCode::kKeyMismatch,
-                   fmt::format("{} holds another secret of the same name; move it away, or use "
-                               "another directory",
-                               QuoteText((copy.root / name).string())));
+                   fmt::format("{} and {} hold different secrets, and stored results may need "
+                               "either; keep both, and use another directory",
+                               QuoteText((copy.root / name).string()),
+                               QuoteText((original.root / name).string())));
 }
 
 absl::Status CheckHasSecrets(const SecretInventory& inventory) {
@@ -382,6 +383,17 @@ absl::StatusOr<BackupReport> VerifySecrets(const fs::path& home, const fs::path&
   KL_ASSIGN_OR_RETURN(const Inventories inventories, ReadInventories(home, backup, options));
   KL_ASSIGN_OR_RETURN(const BackupReport report, VerifyCopy(inventories.home, inventories.backup));
   KL_RETURN_IF_ERROR(CheckHasCurrentSecret(home, inventories.backup, options));
+  // A restore after the loss of the home lacks the keys of its earlier passphrases.
+  const absl::Status status =
+      ConfirmPassphrase(backup / kSecretDirectoryName, options.backup_passphrase);
+  if (IsPassphraseMismatch(status)) {
+    return MakeError(ErrorCode::kFailedPrecondition,
+                     fmt::format("backup {} is encrypted under an earlier passphrase, which a "
+                                 "restore without this home needs; repeat `keylease keys backup`, "
+                                 "or pass --backup-passphrase-command",
+                                 QuoteText(backup.string())));
+  }
+  KL_RETURN_IF_ERROR(status);
   return report;
 }
 

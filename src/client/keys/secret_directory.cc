@@ -4,17 +4,39 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <mutex>
+#include <utility>
 
 #include "absl/cleanup/cleanup.h"
 #include "base/digest.h"
 #include "base/file_io.h"
+#include "base/identifiers.h"
 #include "base/protected_file.h"
 #include "base/status.h"
 #include "client/keys/ward_config.h"
 
 namespace keylease::client {
+namespace {
 
 namespace fs = std::filesystem;
+
+struct NoticeList {
+  std::mutex mutex;
+  std::vector<std::string> notices;
+};
+
+// It is never destroyed, because other threads may outlast the program's exit handlers.
+NoticeList& GetNoticeList() {
+  static auto* const list = new NoticeList();
+  return *list;
+}
+
+}  // namespace
+
+std::vector<std::string> TakeNewSecretNotices() {
+  const std::lock_guard lock(GetNoticeList().mutex);
+  return std::exchange(GetNoticeList().notices, {});
+}
 
 std::string GetLabelKeyName(std::string_view verification_key) {
   return fmt::format("{}{}.key", kLabelKeyPrefix, EncodeHex(verification_key));
@@ -45,7 +67,11 @@ absl::StatusOr<SecretDirectory> SecretDirectory::Lock(const fs::path& root) {
 }
 
 absl::Status SecretDirectory::CreateSecret(std::string_view name, const SecretFile& secret) const {
-  return WriteSecret(name, secret, /*may_replace=*/false);
+  KL_RETURN_IF_ERROR(WriteSecret(name, secret, /*may_replace=*/false));
+  const std::lock_guard lock(GetNoticeList().mutex);
+  GetNoticeList().notices.push_back(fmt::format("{} is a new secret; run `keylease keys backup`",
+                                                QuoteText((path_ / name).string())));
+  return absl::OkStatus();
 }
 
 absl::Status SecretDirectory::ReplaceSecret(std::string_view name, const SecretFile& secret) const {

@@ -28,6 +28,10 @@ std::string GetRetirementName(std::string_view verification_key);
 std::vector<std::filesystem::path> ListFiles(const std::filesystem::path& directory,
                                              std::string_view prefix, std::string_view extension);
 
+// Returns one message, with the advice to back it up, for each secret that this process has created
+// since the last call. Thread-safe.
+std::vector<std::string> TakeNewSecretNotices();
+
 // Holds the lock of secrets/ in a home or a backup. So no secret is written under a passphrase that
 // another process is replacing. Each change is synchronized before it returns.
 class SecretDirectory {
@@ -38,7 +42,7 @@ class SecretDirectory {
   const std::filesystem::path& GetPath() const { return path_; }
 
   // These encrypt the secret if the directory is protected. The first fails with ALREADY_EXISTS
-  // instead of replacing a file.
+  // instead of replacing a file, and is for new secrets: it adds to TakeNewSecretNotices.
   absl::Status CreateSecret(std::string_view name, const SecretFile& secret) const;
   absl::Status ReplaceSecret(std::string_view name, const SecretFile& secret) const;
   // Stores the label key of `config`, unless it is stored. It outlives its signing key, because the

@@ -10,11 +10,13 @@
 #include <cerrno>
 
 #include "absl/cleanup/cleanup.h"
+#include "absl/strings/str_split.h"
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/protected_file.h"
+#include "client/keys/secret_directory.h"
 #include "client/little_endian.h"
 #include "tenancy/generation_identity.h"
 
@@ -29,6 +31,20 @@ constexpr size_t kSeedOffset = kIdOffset + kSecretKeyIdSize;
 constexpr size_t kParametersOffset = kSeedOffset + sizeof(SecretSeed::bytes);
 constexpr size_t kChecksumOffset = kParametersOffset + kDigestSize;
 constexpr size_t kFileSize = kChecksumOffset + kDigestSize;
+
+// A generation's file has its secret's identifier in its name, and only it has a parameter digest.
+bool MatchesName(const SecretFile& secret, const fs::path& path) {
+  const std::string stem = path.stem();
+  const std::vector<std::string> fields = absl::StrSplit(stem, '-');
+  const std::string id = EncodeHex(secret.seed.secret_key_id);
+  if (fields.front() == "generation") {
+    return fields.size() != 3 || fields[2].size() != id.size() || fields[2] == id;
+  }
+  const bool has_digest =
+      secret.parameters_digest.find_first_not_of('\0', 2 * sizeof(uint64_t)) != std::string::npos;
+  return !has_digest || !(stem.starts_with(kTargetPrefix) || stem.starts_with(kLabelKeyPrefix) ||
+                          path.filename() == kSigningFile);
+}
 
 }  // namespace
 
@@ -64,6 +80,10 @@ absl::StatusOr<SecretFile> ReadSecretFile(const fs::path& path,
   secret.seed.secret_key_id = bytes.substr(kIdOffset, kSecretKeyIdSize);
   std::copy_n(bytes.begin() + kSeedOffset, secret.seed.bytes.size(), secret.seed.bytes.begin());
   secret.parameters_digest = bytes.substr(kParametersOffset, kDigestSize);
+  if (!MatchesName(secret, path)) {
+    return MakeError(ErrorCode::kDataLoss,
+                     description + " holds another file's secret; restore it from a backup");
+  }
   return secret;
 }
 

@@ -23,7 +23,8 @@ struct SecretFile {
 
 // The result holds the seed in the clear. SecretDirectory stores it.
 std::string SerializeSecretFile(const SecretFile& secret);
-// Tries `other_passphrase` before the configured one.
+// Tries `other_passphrase` before the configured one. Fails with DATA_LOSS if the file is corrupt,
+// or holds a secret that its name excludes.
 absl::StatusOr<SecretFile> ReadSecretFile(const std::filesystem::path& path,
                                           const std::optional<std::string>& other_passphrase = {});
 

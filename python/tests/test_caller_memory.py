@@ -1,0 +1,55 @@
+"""Nothing that outlives a call refers to the caller's arrays."""
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+import keylease
+
+CIRCUIT = keylease.Circuit.from_outputs(
+    "twice", 2 * keylease.Input("x", columns=["x"], minimum=0, maximum=100)
+)
+INDEX_FACTORIES = {
+    "numpy": lambda ids: pd.Index(ids, copy=False),
+    "masked": lambda ids: pd.Index(pd.arrays.IntegerArray(ids, ids < 0), copy=False),
+    "arrow": lambda ids: pd.Index(pd.arrays.ArrowExtensionArray(pa.array(ids)), copy=False),
+    "categorical": lambda ids: pd.CategoricalIndex(
+        pd.Categorical.from_codes([0, 1, 2], pd.Index(ids, copy=False))
+    ),
+    "levels": lambda ids: pd.MultiIndex([pd.Index(ids, copy=False), [0]], [[0, 1, 2], [0, 0, 0]]),
+}
+
+
+@pytest.fixture
+def hospital(client):
+    client.register_circuit(CIRCUIT)
+    client.generate_keys()
+    return client
+
+
+@pytest.mark.parametrize("kind", INDEX_FACTORIES)
+def test_results_keep_their_labels_after_the_caller_reuses_its_arrays(hospital, kind):
+    ids, values = np.array([11, 12, 13]), np.array([[1.0], [2.0], [3.0]])
+    frame = pd.DataFrame(values, INDEX_FACTORIES[kind](ids), ["x"], copy=False)
+    expected_labels = frame.index.tolist()
+    job, batch = hospital.submit(CIRCUIT, frame), hospital.encrypt(CIRCUIT, frame)
+    results = [
+        hospital.run(CIRCUIT, frame),
+        *hospital.run_many(CIRCUIT, [frame]),
+        job.get_result(index=frame.index),
+        job.get_result(inputs=frame),
+    ]
+    ids += 10
+    values += 10
+    for result in [*results, job.get_result(), hospital.submit_batch(batch).get_result()]:
+        assert result.to_frame().index.tolist() == expected_labels
+        np.testing.assert_allclose(result.values.ravel(), [2, 4, 6], atol=0.01)
+
+
+def test_saved_categories_keep_large_integers_beside_a_missing_label(hospital):
+    labels = [2**53 + 1, 2**53 + 3]
+    index = pd.CategoricalIndex(pd.Categorical.from_codes([0, -1, 1], labels))
+    job_id = hospital.submit(CIRCUIT, pd.DataFrame({"x": [1.0, 2.0, 3.0]}, index)).job_id
+    saved_index = hospital.get_job(job_id).get_result().to_frame().index
+    assert saved_index.dropna().tolist() == labels

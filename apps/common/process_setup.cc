@@ -12,6 +12,7 @@
 namespace keylease::cli {
 
 void SetUpProcess() {
+  ReserveStandardDescriptors();
   // A failed call reports its own cause, so gRPC's log is printed only on request.
   if (std::getenv("GRPC_VERBOSITY") == nullptr) gpr_set_log_function([](gpr_log_func_args*) {});
   // Each arena of malloc reserves 64 MiB of address space, and keeps the freed buffers of job

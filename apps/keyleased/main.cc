@@ -5,10 +5,12 @@
 #include "apps/keyleased/allocator.h"
 #include "apps/keyleased/run_node.h"
 #include "base/decimal_options.h"
+#include "base/process_tuning.h"
 #include "gateway/compiler_process.h"
 #include "runtime/asio/name_resolver.h"
 
 int main(int argument_count, char** arguments) {
+  keylease::ReserveStandardDescriptors();
   if (argument_count == 3 &&
       std::string_view(arguments[1]) == keylease::gateway::kCompilerProcessOption) {
     return keylease::gateway::ServeCompilation(std::strtoull(arguments[2], nullptr, 10));

@@ -192,6 +192,7 @@ def test_the_bedside_service_stores_each_score_once(cluster, client, start_servi
         for call in calls:
             call.result()
     assert send_request(0, PATIENTS.loc[0].to_json()) == (200, responses[0])
+    assert send_request(0, PATIENTS.loc[1].to_json())[0] == 409
     assert send_request("invalid", '{"age": 200, "bmi": 1, "hba1c": 1}')[0] == 400
     with closing(sqlite3.connect(database_path)) as database:
         stored = database.execute("SELECT risk FROM scores ORDER BY 0 + request_id").fetchall()

@@ -1,10 +1,13 @@
-// Process-wide settings of the libraries on the data path. journal/decisions/data-path.md has their
-// gains.
+// Process-wide settings. journal/decisions/data-path.md has the gains of those on the data path.
 #pragma once
 
 namespace keylease {
 
 // A program calls these at its start, before any other thread exists. A library must not.
+
+// Opens /dev/null on each closed standard descriptor. Otherwise the next file or socket would get
+// that number, and with it the program's messages.
+void ReserveStandardDescriptors();
 
 // Debian builds Abseil with assertions, so each lock inside gRPC would update a global graph.
 void DisableDeadlockDetection();

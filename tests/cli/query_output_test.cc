@@ -124,6 +124,8 @@ TEST(QueryOutputTest, NeverShiftsARecordThatResemblesThem) {
               ElementsAre("Row 7", "(7 days)", "F"));
   EXPECT_THAT(std::string(ReadTexts("sex\n---\nF\n---\nM\n").status().message()),
               HasSubstr("rows 2 and 4 may be rules, or records"));
+  EXPECT_THAT(std::string(ReadTexts("sex,age\n---,---\nF,61\n---,48\n", {2}).status().message()),
+              HasSubstr("row 2 may be a rule, or a record without values"));
   TableSchema schema = kGroupSchema;
   schema.text_columns[0] = [](std::string_view cell) {
     return cell == "---" || cell == "(2 rows)";

@@ -188,6 +188,12 @@ absl::Status TableReader::FindNextRow() {
                                      "remove them, or pass --id-column",
                                      underline_row_, rule_row));
       }
+      if (!underline_cell_.empty() && std::ranges::count(row->cells, underline_cell_) > 0) {
+        return MakeError(ErrorCode::kInvalidInput,
+                         fmt::format("row {} may be a rule, or a record without values, because "
+                                     "row {} also has the cell {}; remove it, or pass --id-column",
+                                     underline_row_, row->number, QuoteText(underline_cell_)));
+      }
       next_row_ = row;
       return CheckRow(*row);
     } else if (!MayBeEmptyRecord(*row, line)) {
@@ -195,6 +201,9 @@ absl::Status TableReader::FindNextRow() {
     } else if (line == QueryLine::kPlainRule && row->number == layout_.first_record_row &&
                row->number > 1) {
       underline_row_ = row->number;
+      if (std::ranges::adjacent_find(row->cells, std::not_equal_to()) == row->cells.end()) {
+        underline_cell_ = row->cells.front();
+      }
       skipped_rows_.Add(skipped_row);
     } else {
       if (line == QueryLine::kPlainRule) rule_row = row->number;

@@ -112,6 +112,8 @@ class TableReader {
   SkippedRows skipped_rows_;
   // The number of the plain rule below the header, if it may also be a record. Otherwise 0.
   uint64_t underline_row_ = 0;
+  // The text of its cells if they are all equal, as those of a record without values are.
+  std::string underline_cell_;
   // Of the records returned.
   uint64_t record_count_ = 0;
 

@@ -26,8 +26,9 @@ absl::StatusOr<v1::ClientConfig> ReadConfig(const fs::path& directory) {
   return config;
 }
 
-// The home's own settings stay. No path comes from the operator's file.
-absl::StatusOr<v1::ClientConfig> MergeConfig(const fs::path& home, const v1::ClientConfig& issued) {
+// Returns the home's own settings if it has any. No path comes from the operator's file.
+absl::StatusOr<v1::ClientConfig> SelectConfig(const fs::path& home,
+                                              const v1::ClientConfig& issued) {
   absl::StatusOr<v1::ClientConfig> config = ReadConfig(home);
   if (HasErrorCode(config.status(), ErrorCode::kNotFound)) {
     config = issued;
@@ -41,7 +42,6 @@ absl::StatusOr<v1::ClientConfig> MergeConfig(const fs::path& home, const v1::Cli
                                  QuoteText(home.string()), QuoteText(config->tenant()),
                                  QuoteText(issued.tenant())));
   }
-  *config->mutable_gateway_addresses() = issued.gateway_addresses();
   return config;
 }
 
@@ -69,7 +69,7 @@ absl::StatusOr<CertificateInfo> InstallCertificate(const fs::path& home_director
                                                    const fs::path& issued_directory,
                                                    const fs::path& key_path) {
   KL_ASSIGN_OR_RETURN(const v1::ClientConfig issued, ReadConfig(issued_directory));
-  KL_ASSIGN_OR_RETURN(const v1::ClientConfig config, MergeConfig(home_directory, issued));
+  KL_ASSIGN_OR_RETURN(const v1::ClientConfig config, SelectConfig(home_directory, issued));
   const v1::TlsFiles source = ResolveFiles(issued_directory, issued.tls());
   const v1::TlsFiles destination = ResolveFiles(home_directory, config.tls());
   KL_ASSIGN_OR_RETURN(const std::string authorities, ReadFile(source.authority_certificate()));
@@ -87,8 +87,10 @@ absl::StatusOr<CertificateInfo> InstallCertificate(const fs::path& home_director
     KL_RETURN_IF_ERROR(InstallRevocationList(GetRevocationListPath(destination), *list));
   }
   KL_RETURN_IF_ERROR(WriteFileAtomically(destination.identity(), identity, kPrivateFileMode));
-  KL_RETURN_IF_ERROR(WriteFileAtomically(home_directory / kConfigFile, FormatProtoJson(config)));
   std::error_code ignored;
+  if (!fs::exists(home_directory / kConfigFile, ignored)) {
+    KL_RETURN_IF_ERROR(WriteFileAtomically(home_directory / kConfigFile, FormatProtoJson(config)));
+  }
   if (key_path.empty()) fs::remove(request_key_path, ignored);
   return ReadCertificate(home_directory);
 }

@@ -65,6 +65,13 @@ CommandResult RunBackup(const BackupOptions& options) {
   CommandOutput output = DescribeBackup(index, "Saved");
   const auto& read_failures = index.ledger().read_failures();
   AddUnreadCopies({read_failures.begin(), read_failures.end()}, output);
+  output.json["has_generation_log_ids"] = !index.generation_log_ids().empty();
+  if (index.generation_log_ids().empty()) {
+    output.text +=
+        "Warning: a coordinator's generation log is unknown, so every tenant needs new keys after "
+        "a "
+        "restore of this snapshot. Repeat the backup once all coordinators serve.\n";
+  }
   std::vector<std::string> paths;
   for (const auto& path : deployment::ListPreservedBackups(options.backup_directory)) {
     paths.push_back(path.string());

@@ -78,7 +78,16 @@ void Coordinator::FillStatus(v1::NodeStatus& status) const {
   for (const absl::Status& failure : {term_failure_, etcd_failure_, generation_log_failure_}) {
     if (!failure.ok()) ReportProblem(status, std::string(failure.message()));
   }
-  if (!reachability_) return;
+  if (reachability_) ReportTermProblems(status);
+  absl::Status failure = ledger_ ? ledger_->GetDiskFailure() : absl::OkStatus();
+  if (term_ != nullptr) failure.Update(term_->GetExportFailure());
+  if (status.serving() && !failure.ok()) {
+    status.set_is_degraded(true);
+    status.set_detail(std::string(failure.message()));
+  }
+}
+
+void Coordinator::ReportTermProblems(v1::NodeStatus& status) const {
   const std::vector<Identity> peers = term_->ListResponsivePeers();
   const auto lacks_role = [&](Role role) {
     return std::ranges::count(peers, role, &Identity::role) == 0;
@@ -92,10 +101,6 @@ void Coordinator::FillStatus(v1::NodeStatus& status) const {
   }
   for (const uint32_t group : reachability_->unreachable_store_groups()) {
     ReportProblem(status, fmt::format("store group {} has no reachable quorum", group));
-  }
-  if (const absl::Status failure = term_->GetExportFailure(); status.serving() && !failure.ok()) {
-    status.set_is_degraded(true);
-    status.set_detail(std::string(failure.message()));
   }
 }
 
@@ -190,7 +195,7 @@ Task<net::Message> Coordinator::ServeShardRequest(const Identity& peer, net::Mes
     if (request.announce_epoch() > session_->GetEpoch()) replaced_.NotifyAll();
     result.emplace();
   } else {
-    result = co_await RunInTerm(term_->HandleShardRequest(std::move(request)));
+    result = co_await term_->RunCall(term_->HandleShardRequest(std::move(request)));
   }
   const v1::Error error = ToErrorProto(result.status());
   v1::ShardResponse response = std::move(result).value_or(v1::ShardResponse());

@@ -46,34 +46,21 @@ class Coordinator final : public HostedNode {
   LedgerReplica& GetLedgerReplica() { return *ledger_; }
 
   // Runs one of the operator's calls of Term. Fails with UNAVAILABLE unless this node leads the
-  // main shard until the call ends. A cancellation does not stop the call.
+  // main shard until the call ends. See Term::RunCall.
   template <typename Request, typename Response>
   Task<absl::StatusOr<Response>> CallTerm(Task<absl::StatusOr<Response>> (Term::*method)(Request),
                                           std::type_identity_t<Request> request) {
     if (!term_ || remote_scheduler_) {
       co_return MakeError(ErrorCode::kUnavailable, "this coordinator does not lead the main shard");
     }
-    co_return co_await RunInTerm(((*term_).*method)(std::move(request)));
+    co_return co_await term_->RunCall(((*term_).*method)(std::move(request)));
   }
 
  private:
   Coordinator(Runtime& runtime, v1::NodeConfig config, CoordinatorEnvironment environment,
               std::unique_ptr<Listener> listener);
 
-  // Requires a term.
-  template <typename Response>
-  Task<Response> RunInTerm(Task<Response> call) {
-    Future<Response> response(runtime_);
-    term_->Spawn(ForwardResponse(std::move(call), response.GetPromise()));
-    co_return co_await response;
-  }
-  template <typename Response>
-  static Task<void> ForwardResponse(Task<Response> call, Promise<Response> promise) {
-    Response response = MakeError(ErrorCode::kUnavailable, "this coordinator has lost the lead");
-    const absl::Cleanup send = [&] { promise.SetValue(std::move(response)); };
-    response = co_await std::move(call);
-  }
-
+  void ReportTermProblems(v1::NodeStatus& status) const;
   Task<void> RunElections();
   Task<bool> ProbeCoordinator(std::string node_name);
   bool ObserveLeader(const absl::StatusOr<v1::LeaderRecord>& leader);

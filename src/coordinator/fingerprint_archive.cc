@@ -46,22 +46,24 @@ void LogFailure(const absl::Status& status) {
 
 }  // namespace
 
-void FingerprintArchive::AddFingerprint(const std::string& tenant,
-                                        const v1::GenerationIdentity& identity,
-                                        const std::string& ciphertext) {
+absl::Status FingerprintArchive::AddFingerprint(const std::string& tenant,
+                                                const v1::GenerationIdentity& identity,
+                                                const std::string& ciphertext) {
   const absl::MutexLock lock(&mutex_);
   const fs::path path =
       GetTenantDirectory(tenant) / fmt::format("{:016x}-{}{}", identity.generation(),
                                                EncodeHex(identity.secret_key_id()), kExtension);
-  if (ReadFingerprint(path).ok()) return;
-  if (const absl::Status status = WriteFingerprint(path, identity, ciphertext); !status.ok()) {
-    return LogFailure(status);
+  if (ReadFingerprint(path).ok()) return absl::OkStatus();
+  if (absl::Status status = WriteFingerprint(path, identity, ciphertext); !status.ok()) {
+    LogFailure(status);
+    return status;
   }
   const std::vector<fs::path> paths = ListPaths(tenant);
   std::error_code ignored;
   for (size_t index = 0; index + kMaxFingerprintCount < paths.size(); ++index) {
     fs::remove(paths[index], ignored);
   }
+  return absl::OkStatus();
 }
 
 std::vector<v1::SealFingerprint> FingerprintArchive::ListFingerprints(const std::string& tenant) {

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "absl/status/status.h"
 #include "absl/synchronization/mutex.h"
 #include "keylease/v1/keys.pb.h"
 
@@ -21,10 +22,9 @@ class FingerprintArchive {
 
   explicit FingerprintArchive(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
-  // The first fingerprint of an identity stays. It only logs a failure, because the stores have the
-  // fingerprint too, and a full disk must not stop the replacement of a secret.
-  void AddFingerprint(const std::string& tenant, const v1::GenerationIdentity& identity,
-                      const std::string& ciphertext);
+  // The first fingerprint of an identity stays. It also logs a failure.
+  absl::Status AddFingerprint(const std::string& tenant, const v1::GenerationIdentity& identity,
+                              const std::string& ciphertext);
   // Omits those that cannot be read.
   std::vector<v1::SealFingerprint> ListFingerprints(const std::string& tenant);
 

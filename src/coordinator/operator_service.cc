@@ -76,6 +76,16 @@ class OperatorService final : public v1::Operator::CallbackService {
     return Serve(*call, ReadFingerprints(request->tenant(), *response));
   }
 
+  Reactor* ArchiveFingerprint(Context* call, const v1::SealFingerprint* request,
+                              v1::ArchiveFingerprintResponse* /*response*/) override {
+    return Serve(
+        *call,
+        RunOnPool(runtime_, Pool::kDisk, [log = coordinator_.GetGenerationLog(), added = *request] {
+          return log->GetFingerprintArchive().AddFingerprint(added.identity().tenant(),
+                                                             added.identity(), added.ciphertext());
+        }));
+  }
+
   Reactor* MergeLedger(Context* call, const v1::Ledger* request, v1::Ledger* response) override {
     return Serve(*call, MergeIntoReplica(*request, *response));
   }

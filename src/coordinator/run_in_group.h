@@ -28,7 +28,7 @@ Task<T> RunInGroup(Executor& executor, TaskGroup& owner, Task<T> task, T cancell
   Future<T> result(executor);
   Future<T> abandonment(executor);
   const absl::Cleanup abandon = [promise = abandonment.GetPromise()] {
-    if (promise.IsOpen()) promise.SetValue();
+    if (promise.IsOpen()) promise.SetValue(T());
   };
   owner.Spawn(run_task(executor, std::move(task), std::move(abandonment), result.GetPromise(),
                        std::move(cancelled_result)));

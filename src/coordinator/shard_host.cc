@@ -72,7 +72,7 @@ void ShardHost::StartShard(ShardRecords records) {
   }
   shard_.emplace(
       ShardContext{runtime_, dependencies_.registry, dependencies_.stores, dependencies_.scheduler,
-                   GetShardName(), admission_counters_, GetLedger(), fact_recorder_},
+                   GetShardName(), admission_counters_, GetLedger(), fact_recorder_, start_time_},
       dependencies_.config.settings(), std::move(records));
   shard_->GetJobs().RestoreAdmissions(std::exchange(saved_admissions_, {}));
   ReapplyLedger();

@@ -124,6 +124,7 @@ class ShardHost {
   const Dependencies dependencies_;
   Runtime& runtime_;
   metadata::ShardSession& session_;
+  const TimePoint start_time_ = runtime_.GetTime();
   // The frozen tenants and the stubs, by name. `shard_` has the others.
   std::map<std::string, v1::TenantRecord> departed_tenants_;
   // The last error of each unfinished export, by tenant.

@@ -233,7 +233,8 @@ Task<v1::TenantResponse> Term::CommitLoggedManifest(Shard& shard, v1::TenantRequ
        restrictions = commit.key_restrictions(),
        ciphertext = std::exchange(*commit.mutable_seal_fingerprint(), {})](GenerationLog& log) {
         if (!ciphertext.empty()) {
-          log.GetFingerprintArchive().AddFingerprint(tenant, identity, ciphertext);
+          // The stores have it too, and a full disk must not stop the replacement of a secret.
+          log.GetFingerprintArchive().AddFingerprint(tenant, identity, ciphertext).IgnoreError();
         }
         return log.RecordGeneration(tenant, identity.generation(), restrictions);
       });

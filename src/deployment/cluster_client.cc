@@ -10,6 +10,7 @@
 #include "absl/algorithm/container.h"
 #include "base/identifiers.h"
 #include "deployment/authority/tenant_facts.h"
+#include "deployment/backup/generation_evidence.h"
 #include "deployment/disk_identities.h"
 #include "deployment/fenced_change.h"
 #include "deployment/metadata_history.h"
@@ -308,7 +309,8 @@ absl::Status ClusterClient::Initialize(std::chrono::seconds timeout) const {
   KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, GetShard());
   KL_RETURN_IF_ERROR(RegisterStoreGroups(shard.record()));
   KL_RETURN_IF_ERROR(UndrainRemovedWorkers(shard.record()));
-  return ApplyLedger(*this);
+  KL_RETURN_IF_ERROR(ApplyLedger(*this));
+  return SaveGenerationLogIds(directory_);
 }
 
 absl::Status ClusterClient::ReconcileDiskIdentities(std::chrono::seconds timeout) const {

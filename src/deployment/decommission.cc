@@ -9,6 +9,7 @@
 #include "base/file_io.h"
 #include "base/status.h"
 #include "deployment/authority/directory_ledger.h"
+#include "deployment/backup/generation_evidence.h"
 #include "deployment/cluster_client.h"
 #include "deployment/directory_lock.h"
 #include "deployment/store_connection.h"
@@ -94,6 +95,25 @@ absl::StatusOr<std::unique_ptr<StoreConnection>> ConnectForMerge(
   return StoreConnection::Open(tls, groups, {.ignores_successors = true});
 }
 
+// The coordinators in `names` may have the only copy of a ledger entry or of a SEAL fingerprint.
+absl::Status HandOverCoordinatorDisks(const ClusterDirectory& directory,
+                                      const std::vector<std::string>& names,
+                                      std::chrono::seconds timeout) {
+  if (directory.IsLocal()) {
+    KL_ASSIGN_OR_RETURN(const auto cluster,
+                        LocalCluster::Open(directory.GetPath(), {.timeout = timeout}));
+    KL_RETURN_IF_ERROR(cluster->StartNodes(names));
+  }
+  KL_RETURN_IF_ERROR(SynchronizeLedger(directory, {.read_names = names}).status());
+  // This exchange gives the others what the first has found.
+  KL_ASSIGN_OR_RETURN(const v1::Ledger ledger, SynchronizeLedger(directory));
+  std::vector<std::string> tenant_ids;
+  for (const auto& [tenant_id, facts] : ledger.tenants()) {
+    if (!facts.is_deleted()) tenant_ids.push_back(tenant_id);
+  }
+  return HandOverFingerprints(directory, names, tenant_ids);
+}
+
 // Returns the names of the removed nodes, which are the store group's or the shard's.
 absl::StatusOr<std::vector<std::string>> RemoveNodes(const std::filesystem::path& path,
                                                      const ClusterDirectory::Removal& removal,
@@ -105,10 +125,7 @@ absl::StatusOr<std::vector<std::string>> RemoveNodes(const std::filesystem::path
     if (removal.Includes(node)) names.push_back(node.name());
   }
   if (removal.role == Role::kCoordinator) {
-    // A removed coordinator may have the only copy of an entry. The second exchange gives it to
-    // the others.
-    KL_RETURN_IF_ERROR(SynchronizeLedger(directory, {.read_names = names}).status());
-    KL_RETURN_IF_ERROR(SynchronizeLedger(directory).status());
+    KL_RETURN_IF_ERROR(HandOverCoordinatorDisks(directory, names, timeout));
   }
   if (directory.IsLocal()) {
     KL_ASSIGN_OR_RETURN(const auto cluster, LocalCluster::Open(path, {.timeout = timeout}));

@@ -146,6 +146,15 @@ TEST_F(LedgerRecoveryTest, ABackupNamesTheCoordinatorsWhoseCopyItLacks) {
               ElementsAre(HasSubstr("coordinator-1")));
 }
 
+TEST_F(LedgerRecoveryTest, AStoppedCoordinatorDuringABackupCostsNoTenantItsKeys) {
+  CreateTenantWithKeys("north");
+  test::ThrowIfError(cluster_.GetProcesses().KillNodes({"coordinator-1"}));
+  RunJson("cluster backup c --output backup");
+  fs::remove_all(GetPath("c/generation-log-ids"));
+  EXPECT_THAT(RunText("cluster backup c --output other"), HasSubstr("needs new keys"));
+  EXPECT_THAT(GetNames(Restore(), "tenants_needing_keys"), IsEmpty());
+}
+
 TEST_F(LedgerRecoveryTest, ARestoreDoesNotRenewTheBudgetOfALaterTarget) {
   CreateTenantWithKeys("north");
   RunJson("cluster backup c --output backup");

@@ -1,9 +1,12 @@
 // The coordinators' generation logs under file-level rollbacks and write failures.
+#include <fmt/format.h>
+
 #include "coordinator/fingerprint_archive.h"
 #include "tenancy/generation_identity.h"
 #include "tenancy/object_names.h"
 #include "tests/cluster/backup_fixture.h"
 #include "tests/support/blocking_store.h"
+#include "tests/support/program_directory.h"
 
 namespace keylease::test {
 namespace {
@@ -107,8 +110,9 @@ TEST_F(GenerationLogTest, ATenantThatARestoreHasLostKeepsItsRestrictionsAndFinge
   v1::GenerationIdentity identity;
   identity.set_generation(1);
   identity.set_secret_key_id(std::string(kSecretKeyIdSize, 'k'));
-  coordinator::FingerprintArchive(log_directory_ / "coordinator-0" / "seal-fingerprints")
-      .AddFingerprint("south", identity, "ciphertext");
+  ThrowIfError(
+      coordinator::FingerprintArchive(log_directory_ / "coordinator-0" / "seal-fingerprints")
+          .AddFingerprint("south", identity, "ciphertext"));
   LoseAllDisks();
   ThrowIfError(RestoreFrom(backup_));
 
@@ -160,6 +164,31 @@ TEST_F(GenerationLogTest, ALeaderThatCannotWriteItsLogResignsAndReportsTheFailur
   EXPECT_TRUE(WaitUntil(reports_failure));
   fs::remove(anchor_path);
   EXPECT_TRUE(WaitUntil([&] { return !reports_failure(); }));
+}
+
+class RemovedShardTest : public BackupFixture {
+ protected:
+  RemovedShardTest() : BackupFixture({.worker_count = 1, .shard_count = 2}) {}
+};
+
+TEST_F(RemovedShardTest, ItsFingerprintsPassToTheMainShard) {
+  const auto get_archive_path = [&](const std::string& name) {
+    return cluster_.GetDirectory().GetGenerationLogDirectory(name) / "seal-fingerprints";
+  };
+  v1::GenerationIdentity identity;
+  identity.set_generation(2);
+  identity.set_secret_key_id(std::string(kSecretKeyIdSize, 'k'));
+  ThrowIfError(coordinator::FingerprintArchive(get_archive_path("shard-1-coordinator-1"))
+                   .AddFingerprint("north", identity, "ciphertext"));
+  ThrowIfError(cluster_.GetProcesses().KillNodes({"shard-1-coordinator-1"}));
+  EXPECT_EQ(std::system(fmt::format("'{}/keylease' cluster decommission '{}' --shard 1",
+                                    GetProgramDirectory().string(),
+                                    cluster_.GetDirectory().GetPath().string())
+                            .c_str()),
+            0);
+  EXPECT_THAT(
+      coordinator::FingerprintArchive(get_archive_path("coordinator-0")).ListFingerprints("north"),
+      testing::ElementsAre(testing::Property(&v1::SealFingerprint::ciphertext, "ciphertext")));
 }
 
 }  // namespace

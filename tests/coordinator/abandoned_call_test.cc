@@ -64,5 +64,21 @@ TEST(AbandonedCallTest, AFlushThatAMoveInterruptsStillStoresEveryJob) {
   EXPECT_EQ(shard.CountObjects(GetJobRecordPrefix(kTenant) + header.job_id()), 1);
 }
 
+// The timeouts end the call at each of its steps.
+TEST(AbandonedCallTest, AMoveEitherNeverStartsOrFinishes) {
+  std::set<std::string> final_shards;
+  for (Duration timeout = std::chrono::microseconds(10); timeout < seconds(1); timeout *= 2) {
+    SimulatedShard shard(1, 2);
+    shard.MoveTenant(kTenant, 0);
+    shard.simulator
+        .RunTask(shard.SendOperatorCall(&Term::MoveTenant, MakeMove(kTenant, 1), timeout))
+        .IgnoreError();
+    shard.simulator.RunFor(seconds(10));
+    ASSERT_EQ(shard.RunJob(shard.MakeHeader()), absl::OkStatus());
+    final_shards.insert(shard.GetShard().tenant_shards().at(kTenant));
+  }
+  EXPECT_THAT(final_shards, testing::UnorderedElementsAre(kMainShard, GetShardName(1)));
+}
+
 }  // namespace
 }  // namespace keylease::coordinator

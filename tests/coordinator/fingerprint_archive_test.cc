@@ -18,10 +18,11 @@ v1::GenerationIdentity MakeIdentity(uint64_t generation) {
 TEST(FingerprintArchiveTest, KeepsTheNewestFingerprintsOfEachTenant) {
   const test::TemporaryDirectory directory;
   FingerprintArchive archive(directory.GetPath());
-  archive.AddFingerprint("clinic", MakeIdentity(1), "first");
-  archive.AddFingerprint("clinic", MakeIdentity(1), "second");
+  ASSERT_EQ(archive.AddFingerprint("clinic", MakeIdentity(1), "first"), absl::OkStatus());
+  ASSERT_EQ(archive.AddFingerprint("clinic", MakeIdentity(1), "second"), absl::OkStatus());
   for (size_t index = 0; index < FingerprintArchive::kMaxFingerprintCount + 2; ++index) {
-    archive.AddFingerprint("hospital", MakeIdentity(index + 1), "ciphertext");
+    ASSERT_EQ(archive.AddFingerprint("hospital", MakeIdentity(index + 1), "ciphertext"),
+              absl::OkStatus());
   }
   FingerprintArchive reopened(directory.GetPath());
   const std::vector<v1::SealFingerprint> fingerprints = reopened.ListFingerprints("hospital");
@@ -33,13 +34,13 @@ TEST(FingerprintArchiveTest, KeepsTheNewestFingerprintsOfEachTenant) {
 TEST(FingerprintArchiveTest, OmitsACorruptFingerprintUntilItIsAddedAgain) {
   const test::TemporaryDirectory directory;
   FingerprintArchive archive(directory.GetPath());
-  archive.AddFingerprint("clinic", MakeIdentity(1), "first");
+  ASSERT_EQ(archive.AddFingerprint("clinic", MakeIdentity(1), "first"), absl::OkStatus());
   const std::filesystem::path tenant_directory =
       std::filesystem::directory_iterator(directory.GetPath())->path();
   const std::filesystem::path path = std::filesystem::directory_iterator(tenant_directory)->path();
   ASSERT_TRUE(WriteFileAtomically(path, "corrupt").ok());
   EXPECT_TRUE(archive.ListFingerprints("clinic").empty());
-  archive.AddFingerprint("clinic", MakeIdentity(1), "second");
+  ASSERT_EQ(archive.AddFingerprint("clinic", MakeIdentity(1), "second"), absl::OkStatus());
   EXPECT_EQ(archive.ListFingerprints("clinic").at(0).ciphertext(), "second");
 }
 

@@ -175,6 +175,10 @@ TEST(LedgerHistoryTest, AFailedWriteIsReportedAndRepeated) {
   for (const std::string& name : kCoordinators) history.BreakDisk(name);
   shard.RegenerateKeys();
   shard.simulator.RunFor(seconds(100));
+  for (const std::string& name : kCoordinators) {
+    EXPECT_TRUE(shard.GetStatus(name).is_degraded());
+    EXPECT_THAT(shard.GetStatus(name).detail(), testing::HasSubstr("ledger"));
+  }
   history.RepairFaults();
   history.ExpectFactsInEveryFile();
 }
@@ -190,6 +194,7 @@ TEST(LedgerHistoryTest, AFileThatCannotBeReadKeepsItsEntries) {
   history.BreakDisk(name);
   shard.StartNode(name);
   shard.simulator.RunFor(seconds(10));
+  EXPECT_TRUE(shard.GetStatus(name).is_degraded());
   history.RepairFaults();
   shard.RegenerateKeys();
   history.RepairFaults();

@@ -172,6 +172,21 @@ TEST_F(TenantMoveTest, RetentionContinuesInAShardWithAnEarlierShardTime) {
   EXPECT_THAT(shard_.CheckOutcome(header), HasCode(ErrorCode::kDeleted));
 }
 
+TEST_F(TenantMoveTest, FrequentMovesOfAnotherTenantDoNotPostponeRetention) {
+  shard_.AddTenant("south");
+  shard_.MoveTenant(kTenant, 1);
+  v1::TenantSettings settings;
+  settings.set_retention_s(2);
+  shard_.UpdateSettings(settings);
+  const v1::JobHeader header = shard_.MakeHeader();
+  ASSERT_EQ(shard_.RunJob(header), absl::OkStatus());
+  for (uint32_t move_index = 0; move_index < 10; ++move_index) {
+    shard_.MoveTenant("south", move_index % 2);
+    shard_.simulator.RunFor(seconds(6));
+  }
+  EXPECT_THAT(shard_.CheckOutcome(header), HasCode(ErrorCode::kDeleted));
+}
+
 TEST_F(TenantMoveTest, AMoveWaitsForItsTargetAndSurvivesItsSourcesLeader) {
   shard_.AddTenant("south");
   shard_.AddTenant("west");

@@ -12,7 +12,14 @@ constexpr std::chrono::seconds kSweepInterval{10};
 
 RetentionSweeper::RetentionSweeper(const ShardParts& parts, JobManager& jobs)
     : parts_(parts), jobs_(jobs) {
-  tasks_.Spawn(RunPeriodically(parts.context.runtime, kSweepInterval, [this] { StartSweeps(); }));
+  tasks_.Spawn(RunSweeps());
+}
+
+Task<void> RetentionSweeper::RunSweeps() {
+  while (true) {
+    co_await WaitForNextInterval(parts_.context, kSweepInterval);
+    StartSweeps();
+  }
 }
 
 void RetentionSweeper::StartSweeps() {

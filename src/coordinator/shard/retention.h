@@ -13,6 +13,7 @@ class RetentionSweeper {
   RetentionSweeper(const ShardParts& parts, JobManager& jobs);
 
  private:
+  Task<void> RunSweeps();
   void StartSweeps();
   Task<void> SweepTenant(const v1::TenantRecord& tenant);
   bool HasExpired(const v1::TenantRecord& tenant, const v1::JobRecord& job) const;

@@ -5,6 +5,11 @@
 
 namespace keylease::coordinator {
 
+Task<void> WaitForNextInterval(const ShardContext& context, Duration interval) {
+  co_await context.runtime.Sleep(interval -
+                                 (context.runtime.GetTime() - context.term_start_time) % interval);
+}
+
 uint64_t GetTenantTimeMs(const ShardContext& context, const v1::TenantRecord& tenant) {
   // A takeover sets the shard time back to its last commit, which may precede the tenant's import.
   return std::max<int64_t>(

@@ -30,7 +30,12 @@ struct ShardContext {
   std::map<std::string, uint64_t>& admission_counters;
   const v1::Ledger& ledger;
   FactRecorder& fact_recorder;
+  TimePoint term_start_time;
 };
+
+// Waits until the term has lasted a multiple of `interval`. Each move replaces the Shard, so
+// frequent moves would postpone a timer that starts with it for ever.
+Task<void> WaitForNextInterval(const ShardContext& context, Duration interval);
 
 // The shard time of the shard that created the tenant, continued by each shard that has owned it.
 uint64_t GetTenantTimeMs(const ShardContext& context, const v1::TenantRecord& tenant);

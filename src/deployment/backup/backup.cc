@@ -261,8 +261,8 @@ absl::StatusOr<std::optional<v1::BackupIndex>> TryBackUpCluster(
     }
   }
   // Without the identifiers, a restore makes every tenant replace its keys.
-  if (const auto evidence = ReadGenerationEvidence(cluster.GetDirectory()); evidence.ok()) {
-    index.mutable_generation_log_ids()->Add(evidence->log_ids.begin(), evidence->log_ids.end());
+  if (const auto log_ids = ListGenerationLogIds(cluster.GetDirectory()); log_ids.ok()) {
+    index.mutable_generation_log_ids()->Add(log_ids->begin(), log_ids->end());
   }
   KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard,
                       cluster.FlushToStores(/*returns_refused_objects=*/true));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
+#include "base/file_io.h"
 #include "base/status.h"
 #include "deployment/authority/tenant_facts.h"
 #include "keylease/v1/coordinator.grpc.pb.h"
@@ -18,6 +19,37 @@ namespace {
 constexpr std::chrono::seconds kCallTimeout{20};
 // A response has up to 32 MiB.
 constexpr std::chrono::seconds kFingerprintTimeout{300};
+// In the cluster directory. It has a file for each coordinator.
+constexpr char kLogIdDirectory[] = "generation-log-ids";
+
+using FingerprintVisitor =
+    std::function<absl::Status(const std::string& tenant_id, const v1::SealFingerprint&)>;
+
+absl::StatusOr<v1::GenerationLog> FetchLog(const TlsContext& tls, const v1::NodeDescription& node) {
+  absl::StatusOr<v1::GenerationLog> log =
+      CallUnary(*v1::Operator::NewStub(tls.CreateChannel(GetEndpoint(node))),
+                &v1::Operator::Stub::GetGenerationLog, {}, kCallTimeout);
+  KL_RETURN_IF_ERROR(AddContext(log.status(), "cannot read the generation log of " + node.name()));
+  return log;
+}
+
+absl::Status VisitFingerprintsOfNode(const TlsContext& tls, const v1::NodeDescription& node,
+                                     const std::vector<std::string>& tenant_ids,
+                                     const FingerprintVisitor& visitor) {
+  const auto stub = v1::Operator::NewStub(tls.CreateChannel(GetEndpoint(node)));
+  for (const std::string& tenant_id : tenant_ids) {
+    v1::ListArchivedFingerprintsRequest request;
+    request.set_tenant(tenant_id);
+    const absl::StatusOr<v1::ListSealFingerprintsResponse> response = CallUnary(
+        *stub, &v1::Operator::Stub::ListArchivedFingerprints, request, kFingerprintTimeout);
+    KL_RETURN_IF_ERROR(
+        AddContext(response.status(), "cannot read the SEAL fingerprints of " + node.name()));
+    for (const v1::SealFingerprint& fingerprint : response->fingerprints()) {
+      KL_RETURN_IF_ERROR(visitor(tenant_id, fingerprint));
+    }
+  }
+  return absl::OkStatus();
+}
 
 }  // namespace
 
@@ -25,11 +57,8 @@ absl::StatusOr<GenerationEvidence> ReadGenerationEvidence(const ClusterDirectory
   KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(directory.GetOperatorTlsFiles()));
   GenerationEvidence evidence;
   for (const v1::NodeDescription& node : directory.GetNodes(Role::kCoordinator)) {
-    const absl::StatusOr<v1::GenerationLog> log =
-        CallUnary(*v1::Operator::NewStub(tls.CreateChannel(GetEndpoint(node))),
-                  &v1::Operator::Stub::GetGenerationLog, {}, kCallTimeout);
-    KL_RETURN_IF_ERROR(
-        AddContext(log.status(), "cannot read the generation log of " + node.name()));
+    const absl::StatusOr<v1::GenerationLog> log = FetchLog(tls, node);
+    KL_RETURN_IF_ERROR(log.status());
     evidence.log_ids.push_back(log->id());
     for (const auto& [tenant_id, generation] : log->generations()) {
       evidence.generations[tenant_id] = std::max(evidence.generations[tenant_id], generation);
@@ -42,6 +71,33 @@ absl::StatusOr<GenerationEvidence> ReadGenerationEvidence(const ClusterDirectory
   }
   std::ranges::sort(evidence.log_ids);
   return evidence;
+}
+
+absl::Status SaveGenerationLogIds(const ClusterDirectory& directory) {
+  KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(directory.GetOperatorTlsFiles()));
+  KL_RETURN_IF_ERROR(CreateDirectories(directory.GetPath() / kLogIdDirectory));
+  for (const v1::NodeDescription& node : directory.GetNodes(Role::kCoordinator)) {
+    const std::filesystem::path path = directory.GetPath() / kLogIdDirectory / node.name();
+    const absl::StatusOr<v1::GenerationLog> log = FetchLog(tls, node);
+    if (log.ok() && ReadFile(path).value_or("") != log->id()) {
+      KL_RETURN_IF_ERROR(WriteFileAtomically(path, log->id()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<std::string>> ListGenerationLogIds(const ClusterDirectory& directory) {
+  KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(directory.GetOperatorTlsFiles()));
+  std::vector<std::string> ids;
+  for (const v1::NodeDescription& node : directory.GetNodes(Role::kCoordinator)) {
+    const absl::StatusOr<v1::GenerationLog> log = FetchLog(tls, node);
+    const absl::StatusOr<std::string> id =
+        log.ok() ? log->id() : ReadFile(directory.GetPath() / kLogIdDirectory / node.name());
+    if (!id.ok()) return log.status();
+    ids.push_back(*id);
+  }
+  std::ranges::sort(ids);
+  return ids;
 }
 
 bool AreLogsComplete(const GenerationEvidence& evidence, const BackupContents& backup,
@@ -83,24 +139,37 @@ std::optional<v1::RetentionPeriods> FindNewestPeriods(const GenerationEvidence& 
   return longest && longest->revision() >= current_revision ? longest : std::nullopt;
 }
 
-absl::Status VisitArchivedFingerprints(
-    const ClusterDirectory& directory, const std::vector<std::string>& tenant_ids,
-    const std::function<absl::Status(const std::string& tenant_id, const v1::SealFingerprint&)>&
-        visitor) {
+absl::Status VisitArchivedFingerprints(const ClusterDirectory& directory,
+                                       const std::vector<std::string>& tenant_ids,
+                                       const FingerprintVisitor& visitor) {
   KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(directory.GetOperatorTlsFiles()));
   for (const v1::NodeDescription& node : directory.GetNodes(Role::kCoordinator)) {
-    const auto stub = v1::Operator::NewStub(tls.CreateChannel(GetEndpoint(node)));
-    for (const std::string& tenant_id : tenant_ids) {
-      v1::ListArchivedFingerprintsRequest request;
-      request.set_tenant(tenant_id);
-      const absl::StatusOr<v1::ListSealFingerprintsResponse> response = CallUnary(
-          *stub, &v1::Operator::Stub::ListArchivedFingerprints, request, kFingerprintTimeout);
-      KL_RETURN_IF_ERROR(
-          AddContext(response.status(), "cannot read the SEAL fingerprints of " + node.name()));
-      for (const v1::SealFingerprint& fingerprint : response->fingerprints()) {
-        KL_RETURN_IF_ERROR(visitor(tenant_id, fingerprint));
-      }
+    KL_RETURN_IF_ERROR(VisitFingerprintsOfNode(tls, node, tenant_ids, visitor));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status HandOverFingerprints(const ClusterDirectory& directory,
+                                  const std::vector<std::string>& names,
+                                  const std::vector<std::string>& tenant_ids) {
+  KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(directory.GetOperatorTlsFiles()));
+  const auto send_fingerprint = [&](const std::string& tenant_id, v1::SealFingerprint fingerprint) {
+    fingerprint.mutable_identity()->set_tenant(tenant_id);
+    absl::Status status;
+    for (const v1::NodeDescription& node : directory.GetNodes(Role::kCoordinator)) {
+      if (node.cell() != kMainShard) continue;
+      status =
+          AddContext(CallUnary(*v1::Operator::NewStub(tls.CreateChannel(GetEndpoint(node))),
+                               &v1::Operator::Stub::ArchiveFingerprint, fingerprint, kCallTimeout)
+                         .status(),
+                     "cannot give a SEAL fingerprint to " + node.name());
+      if (status.ok()) break;
     }
+    return status;
+  };
+  for (const std::string& name : names) {
+    KL_ASSIGN_OR_RETURN(const v1::NodeDescription node, directory.FindNode(name));
+    KL_RETURN_IF_ERROR(VisitFingerprintsOfNode(tls, node, tenant_ids, send_fingerprint));
   }
   return absl::OkStatus();
 }

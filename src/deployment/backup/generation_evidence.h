@@ -28,6 +28,12 @@ struct GenerationEvidence {
 // Fails unless every coordinator answers with its log.
 absl::StatusOr<GenerationEvidence> ReadGenerationEvidence(const ClusterDirectory& directory);
 
+// Keeps the identifier of each coordinator's log in `directory`, for the following function.
+absl::Status SaveGenerationLogIds(const ClusterDirectory& directory);
+// Returns sorted identifiers that the coordinators' logs have now or had earlier. A log that has
+// its identifier at a restore has lost no entry since then. Fails if one is unknown.
+absl::StatusOr<std::vector<std::string>> ListGenerationLogIds(const ClusterDirectory& directory);
+
 // Whether the logs have every commit that followed `backup`. `ledger` is the union of all copies.
 bool AreLogsComplete(const GenerationEvidence& evidence, const BackupContents& backup,
                      const v1::Ledger& ledger);
@@ -45,5 +51,11 @@ absl::Status VisitArchivedFingerprints(
     const ClusterDirectory& directory, const std::vector<std::string>& tenant_ids,
     const std::function<absl::Status(const std::string& tenant_id, const v1::SealFingerprint&)>&
         visitor);
+
+// Gives a coordinator of the main shard the fingerprints that those in `names` have archived for
+// `tenant_ids`.
+absl::Status HandOverFingerprints(const ClusterDirectory& directory,
+                                  const std::vector<std::string>& names,
+                                  const std::vector<std::string>& tenant_ids);
 
 }  // namespace keylease::deployment

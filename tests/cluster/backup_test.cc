@@ -140,7 +140,8 @@ TEST_F(BackupTest, ARestoreReappliesLaterRevocationsAndDeletions) {
   EXPECT_THAT(tenant_.VerifyResult(batch), HasCode(ErrorCode::kPermissionDenied));
   EXPECT_THAT(deleted_tenant.VerifyResult(deleted_batch), HasCode(ErrorCode::kPermissionDenied));
   EXPECT_EQ(cluster_.GetClient().GetShard().value().tenants_size(), 1);
-  EXPECT_EQ(create_newer_tenant("second"), absl::OkStatus());
+  EXPECT_THAT(create_newer_tenant("second"), HasCode(ErrorCode::kAlreadyExists));
+  EXPECT_EQ(create_newer_tenant("first"), absl::OkStatus());
   EXPECT_THAT(create_newer_tenant("third"), HasCode(ErrorCode::kAlreadyExists));
 }
 

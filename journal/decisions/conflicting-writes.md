@@ -33,6 +33,7 @@ Slot 1 arbitrates for a writer that gets no answer from slot 0, and slot 2 never
 
 The first version passed over slot 0 whenever the client remembered it as lagging. The directed test refuted that: an idle gateway still remembered an outage of slot 0 when slot 2 went down, and two versions
 remained. A writer now passes over slot 0 only after slot 2 has answered it. That costs no availability, because without slot 2 a write needs slot 0 anyway.
+The same test then showed that a distant slot 0 always counts as lagging, so every write now waits at least 0.3 s for it.
 
 ## Conflicts that are stored
 
@@ -63,7 +64,7 @@ failed for good with `ALREADY_EXISTS`. Such a write has found no acknowledged ve
 ## Cost and limits
 
 - Such a write takes one more round trip and `fsync`, and sends its content to the arbiter twice. The job path does not change.
-- A paused slot 0 delays the first of them by about 1 s.
+- While slot 0 is down or paused, each takes 0.3 s longer, and the first up to 1 s.
 - A write that failed after its arbiter accepted it now wins against a later one.
 - During a rolling upgrade, gateways of 0.5.0 can still create conflicts, and stores of 0.5.0 still copy either version.
 - A spare cannot read the record of the epoch before it, so it abstains from every conflict that it finds.

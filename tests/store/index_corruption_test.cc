@@ -99,6 +99,35 @@ TEST_F(IndexCorruptionTest, FlippedBitNeverStopsTheStoreOrHidesAChange) {
   }
 }
 
+TEST(MemoryCorruptionTest, AFlippedBitInAWriteBufferIsCorruption) {
+  const test::TemporaryDirectory root;
+  for (const Table table : {Table::kTombstones, Table::kLog}) {
+    const auto database =
+        CreatePosixDisk()
+            ->OpenDatabase(root.GetPath() / std::to_string(static_cast<int>(table)))
+            .value();
+    const std::vector<Mutation> mutations = {{table, "tenants/north0", "tenants/north/"}};
+    ASSERT_EQ(database->Write(mutations, /*must_sync=*/true), absl::OkStatus());
+    const auto row = database->CreateIterator(table, "");
+    row->Seek("");
+    // The value is in the write buffer itself.
+    const_cast<char&>(row->GetValue().front()) ^= 0x10;
+    const auto later_row = database->CreateIterator(table, "");
+    later_row->Seek("");
+    EXPECT_FALSE(later_row->IsValid());
+    EXPECT_EQ(GetOutcome(later_row->GetStatus()), "DATA_LOSS");
+  }
+}
+
+TEST_F(IndexCorruptionTest, ATombstoneWithAFlippedBitDeletesNothing) {
+  v1::NameRange tombstone = MakeTombstone("object/2", "object/3");
+  tombstone.mutable_begin()->front() ^= 1;
+  const std::unique_ptr<LocalStore> store = OpenStore(intact_, 1);
+  std::vector<Change> changes = {tombstone};
+  EXPECT_EQ(GetOutcome(store->Commit(changes).front()), "DATA_LOSS");
+  EXPECT_EQ(CheckCommits(*store), absl::OkStatus());
+}
+
 TEST_F(IndexCorruptionTest, ManifestRecordWithAnEnlargedSizeIsNoTornWrite) {
   const fs::path file = *std::ranges::find_if(files_, [](const fs::path& path) {
     return path.filename().string().starts_with("MANIFEST");

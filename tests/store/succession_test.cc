@@ -187,6 +187,25 @@ TEST_F(SuccessionTest, TheHashOfTheNamesShowsAnObjectThatACopyHasMissed) {
   EXPECT_EQ(run_step(MergeStoreGroup), run_step(HashSourceNames));
 }
 
+TEST_F(SuccessionTest, ATenantsDeletionReachesTheSealedGroup) {
+  const std::string prefix = GetTenantPrefix("north");
+  const std::string input_prefix = GetTenantInputPrefix("north");
+  for (const std::string& name : {prefix + "object", input_prefix + "input"}) {
+    ASSERT_EQ(Put(*stale_, name), "OK");
+  }
+  CommitStep(/*is_merged=*/false);
+  ASSERT_EQ(Merge(), absl::OkStatus());
+  ASSERT_EQ(simulator_.RunTask(stale_->DeleteRange(1, prefix, GetPrefixEnd(prefix))),
+            absl::OkStatus());
+  const auto client = CreateClient("current", {.is_background = true});
+  ASSERT_THAT(
+      simulator_.RunTask(client->DeleteRanges(0, {{input_prefix, GetPrefixEnd(input_prefix)}})),
+      ElementsAre(absl::OkStatus()));
+  const auto physical = CreateClient("physical", {.ignores_successors = true});
+  for (const uint32_t group : {0, 1}) EXPECT_THAT(ListNames(*physical, group), ElementsAre("kept"));
+  EXPECT_EQ(GetOutcome(simulator_.RunTask(physical->Delete(1, "kept"))), "UNAVAILABLE");
+}
+
 TEST_F(SuccessionTest, AnUnacknowledgedVersionYieldsToThatOfTheSuccessor) {
   const std::string name = GetFingerprintPrefix("north") + "secret";
   PutInFirstSlotAndCrashIt(name);

@@ -202,6 +202,8 @@ class ObjectStore {
   // `ranges` must not be empty.
   Task<std::vector<absl::Status>> RouteDeletions(uint32_t group, std::vector<NameRange> ranges);
   Task<absl::Status> WaitUntilSourcesSealed(Route route);
+  // Has no effect for a range that is not a whole tenant's.
+  Task<absl::Status> DeleteTenantFromSources(Route route, NameRange range);
   // Writes the object, which a source of its route has, to the target.
   Task<absl::Status> CopyToTarget(v1::ObjectReference reference);
   // Also fails as a write to one of the sources would.

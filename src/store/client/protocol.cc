@@ -2,11 +2,21 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
+#include "base/crc32c.h"
 #include "base/identifiers.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::store {
+namespace {
+
+uint32_t ComputeBoundsChecksum(std::string_view begin, std::string_view end) {
+  return ExtendCrc32c(ExtendCrc32c(begin.size(), begin), end);
+}
+
+}  // namespace
 
 absl::Status ValidateObjectName(std::string_view name) {
   if (!name.empty() && name.size() <= kMaxNameSize && name.front() != '\xff') {
@@ -65,6 +75,36 @@ v1::NameRange MakeRange(std::string begin, std::string end) {
 
 v1::NameRange MakeRange(std::string_view name) {
   return MakeRange(std::string(name), GetNameSuccessor(name));
+}
+
+v1::NameRange MakeTombstone(std::string begin, std::string end) {
+  const uint32_t checksum = ComputeBoundsChecksum(begin, end);
+  v1::NameRange tombstone = MakeRange(std::move(begin), std::move(end));
+  tombstone.set_checksum(checksum);
+  return tombstone;
+}
+
+absl::Status VerifyTombstone(const v1::NameRange& tombstone) {
+  if (!tombstone.has_checksum() ||
+      tombstone.checksum() == ComputeBoundsChecksum(tombstone.begin(), tombstone.end())) {
+    return absl::OkStatus();
+  }
+  return MakeError(ErrorCode::kDataLoss,
+                   fmt::format("the tombstone from {} to {} does not match its checksum",
+                               QuoteText(tombstone.begin()), QuoteText(tombstone.end())));
+}
+
+bool IsTenantRange(std::string_view begin, std::string_view end) {
+  if (!begin.ends_with('/') || end != GetPrefixEnd(begin)) return false;
+  std::string_view tenant = begin.substr(0, begin.size() - 1);
+  tenant.remove_prefix(tenant.rfind('/') + 1);
+  return begin == GetTenantPrefix(tenant) || begin == GetTenantInputPrefix(tenant);
+}
+
+bool IsAllowedAfterSeal(const v1::WriteRequest& request) {
+  return std::ranges::all_of(request.changes(), [](const v1::StoreChange& change) {
+    return IsTenantRange(change.delete_range().begin(), change.delete_range().end());
+  });
 }
 
 absl::Status MakeObjectError(ErrorCode code, std::string_view name, std::string_view predicate) {

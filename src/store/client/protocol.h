@@ -36,6 +36,17 @@ v1::NameRange MakeRange(std::string begin, std::string end);
 // Returns the range that holds only `name`.
 v1::NameRange MakeRange(std::string_view name);
 
+// Returns the range with a checksum of its bounds. One replica's tombstone deletes the names on
+// all, so whoever applies or passes on a tombstone verifies it first.
+v1::NameRange MakeTombstone(std::string begin, std::string end);
+// Fails with DATA_LOSS if `tombstone` has another checksum than its bounds.
+absl::Status VerifyTombstone(const v1::NameRange& tombstone);
+
+// Whether [begin, end) has exactly one tenant's objects, or its inputs.
+bool IsTenantRange(std::string_view begin, std::string_view end);
+// Whether a sealed group takes `request`, which it does only for the deletion of tenants.
+bool IsAllowedAfterSeal(const v1::WriteRequest& request);
+
 // Returns `code` with the message "object NAME `predicate`".
 absl::Status MakeObjectError(ErrorCode code, std::string_view name, std::string_view predicate);
 absl::Status MakeDeletedError(std::string_view name);

@@ -184,7 +184,8 @@ void QuorumCall::ReceiveReply(Reply reply) {
       HasErrorCode(reply.status, ErrorCode::kPermissionDenied)) {
     return replies_.Push(reply.status);
   }
-  if (request_.header.has_write() && group_.GetDescription().has_successor()) {
+  if (request_.header.has_write() && group_.GetDescription().has_successor() &&
+      !IsAllowedAfterSeal(request_.header.write())) {
     return replies_.Push(MakeSealedError(group_.GetDescription()));
   }
   replies_.Push(std::move(reply));

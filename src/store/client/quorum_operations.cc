@@ -50,7 +50,8 @@ class PageMerger {
 
   // Returns nothing until the pages decide every name.
   std::optional<ScanResult> AddPage(size_t slot, uint64_t epoch, v1::StorePage page) {
-    if (epoch < epoch_) return {};
+    const auto is_intact = [](const v1::NameRange& range) { return VerifyTombstone(range).ok(); };
+    if (epoch < epoch_ || !std::ranges::all_of(page.tombstones(), is_intact)) return {};
     if (std::exchange(epoch_, epoch) < epoch) pages_ = {};
     const bool is_retry = pages_[slot].has_value();
     pages_[slot] = std::move(page);

@@ -127,7 +127,7 @@ class QuorumStore final : public ObjectStore {
 
   Task<absl::Status> DeleteNames(uint32_t group, std::string begin, std::string end) override {
     v1::StoreChange change;
-    *change.mutable_delete_range() = MakeRange(std::move(begin), std::move(end));
+    *change.mutable_delete_range() = MakeTombstone(std::move(begin), std::move(end));
     return WriteChange(group, std::move(change), {});
   }
 
@@ -138,7 +138,7 @@ class QuorumStore final : public ObjectStore {
     QuorumCall::Request request{.is_broadcast = true, .is_background = options_.is_background};
     for (auto& [begin, end] : ranges) {
       *request.header.mutable_write()->add_changes()->mutable_delete_range() =
-          MakeRange(std::move(begin), std::move(end));
+          MakeTombstone(std::move(begin), std::move(end));
     }
     co_return co_await WriteToQuorum(**group, std::move(request), options_.timeout);
   }

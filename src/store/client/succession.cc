@@ -94,6 +94,15 @@ Task<absl::Status> ObjectStore::RouteWrite(v1::ObjectReference reference, Buffer
   }
 }
 
+Task<absl::Status> ObjectStore::DeleteTenantFromSources(Route route, NameRange range) {
+  if (!IsTenantRange(range.first, range.second)) co_return absl::OkStatus();
+  for (const uint32_t source : route.sources) {
+    KL_CO_RETURN_IF_ERROR(co_await DeleteNames(source, range.first, range.second));
+  }
+  co_return absl::OkStatus();
+}
+
+// A sealed group takes a tenant's deletion, so a success also needs the route that is current.
 Task<std::vector<absl::Status>> ObjectStore::RouteDeletions(uint32_t group,
                                                             std::vector<NameRange> ranges) {
   while (true) {
@@ -102,19 +111,24 @@ Task<std::vector<absl::Status>> ObjectStore::RouteDeletions(uint32_t group,
     if (route.target != group)
       statuses.assign(ranges.size(), co_await WaitUntilSourcesSealed(route));
     if (statuses.front().ok()) statuses = co_await DeleteNameRanges(route.target, ranges);
-    if (std::ranges::all_of(statuses, &absl::Status::ok) || GetRoute(group) == route) {
-      co_return statuses;
+    for (size_t index = 0; index < ranges.size() && !route.sources.empty(); ++index) {
+      if (statuses[index].ok())
+        statuses[index] = co_await DeleteTenantFromSources(route, ranges[index]);
     }
+    if (GetRoute(group) == route) co_return statuses;
   }
 }
 
 Task<absl::Status> ObjectStore::RouteDeletion(uint32_t group, std::string begin, std::string end) {
+  const NameRange range(std::move(begin), std::move(end));
   while (true) {
     const Route route = GetRoute(group);
     absl::Status status;
     if (route.target != group) status = co_await WaitUntilSourcesSealed(route);
-    if (status.ok()) status = co_await DeleteNames(route.target, begin, end);
-    if (status.ok() || GetRoute(group) == route) co_return status;
+    if (status.ok()) status = co_await DeleteNames(route.target, range.first, range.second);
+    if (status.ok() && !route.sources.empty())
+      status = co_await DeleteTenantFromSources(route, range);
+    if (GetRoute(group) == route) co_return status;
   }
 }
 

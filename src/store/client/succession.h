@@ -3,7 +3,8 @@
 // the successor can take the union of both groups' objects and tombstones.
 //
 // 1. The coordinator commits the group's `successor`. The stores adopt that like any membership,
-//    and are then sealed: they refuse every write, and their responses tell a client why.
+//    and are then sealed: they refuse every write but a tenant's deletion, and their responses tell
+//    a client why.
 // 2. Clients read the union of both groups. They write to the successor once a quorum is sealed, so
 //    no client that has missed step 1 can finish a read without learning of it.
 // 3. MergeStoreGroup copies the sealed group, whose acknowledged content no longer changes.

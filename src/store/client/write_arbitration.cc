@@ -9,8 +9,10 @@ namespace {
 constexpr size_t kFirstArbiter = 0;
 constexpr size_t kSecondArbiter = 1;
 constexpr size_t kLastSlot = 2;
-// Beyond the hedge delay. A writer must not pass over an arbiter that is only distant.
-constexpr std::chrono::seconds kArbiterTimeout{1};
+// Both are beyond the hedge delay. A writer must not pass over an arbiter that is only distant,
+// which also counts as lagging, or that has returned since its last call.
+constexpr std::chrono::milliseconds kArbiterTimeout{1000};
+constexpr std::chrono::milliseconds kLaggingArbiterTimeout{300};
 // An arbiter whose version no peer can copy in this time is passed over.
 constexpr std::chrono::seconds kCopyTimeout{2};
 constexpr std::chrono::milliseconds kPollInterval{25};
@@ -48,11 +50,10 @@ absl::StatusOr<Reply> ChooseReply(ReplicaGroup& group, absl::StatusOr<Reply> fir
 Task<absl::StatusOr<Reply>> BypassFirstArbiter(ReplicaGroup& group, QuorumCall::Request request,
                                                Duration timeout) {
   Runtime& runtime = group.GetRuntime();
-  const TimePoint deadline =
-      runtime.GetTime() + kArbiterTimeout +
-      group.GetHedgeDelay(request.header).GetDelay(request.payload.GetSize());
-  while (runtime.GetTime() < deadline && !group.IsLagging(kFirstArbiter, request.header)) {
-    co_await runtime.Sleep(kPollInterval);
+  co_await runtime.Sleep(kLaggingArbiterTimeout +
+                         group.GetHedgeDelay(request.header).GetDelay(request.payload.GetSize()));
+  if (!group.IsLagging(kFirstArbiter, request.header)) {
+    co_await runtime.Sleep(kArbiterTimeout - kLaggingArbiterTimeout);
   }
   KL_CO_RETURN_IF_ERROR((co_await CallSlot(group, {}, kLastSlot, timeout)).status());
   co_return co_await CallSlot(group, std::move(request), kSecondArbiter, timeout);

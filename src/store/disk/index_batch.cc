@@ -40,6 +40,7 @@ absl::Status IndexBatch::PutObject(const std::string& name, v1::ObjectEntry entr
 }
 
 absl::Status IndexBatch::DeleteRange(const v1::NameRange& range) {
+  KL_RETURN_IF_ERROR(VerifyTombstone(range));
   if (range.begin() >= range.end() || IsCoveredByNewTombstone(range)) return absl::OkStatus();
   // Only the gaps between tombstones hold objects, so a growing range costs what it adds.
   std::string merged_begin = range.begin();

@@ -210,7 +210,10 @@ absl::StatusOr<v1::StorePage> ObjectIndex::ReadLog(const v1::ReadLogRequest& req
       continue;
     }
     for (auto& object : *entry.mutable_objects()) page.add_objects()->Swap(&object);
-    for (auto& tombstone : *entry.mutable_tombstones()) page.add_tombstones()->Swap(&tombstone);
+    for (auto& tombstone : *entry.mutable_tombstones()) {
+      KL_RETURN_IF_ERROR(RecordFailure(VerifyTombstone(tombstone)));
+      page.add_tombstones()->Swap(&tombstone);
+    }
     page.mutable_last_position()->set_sequence(sequence);
     page.mutable_last_position()->set_incarnation(entry.incarnation());
     page_bytes += log->GetValue().size();

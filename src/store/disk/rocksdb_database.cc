@@ -101,6 +101,8 @@ std::vector<rocksdb::ColumnFamilyDescriptor> DescribeTables() {
   rocksdb::ColumnFamilyOptions options;
   options.write_buffer_size = kWriteBufferSizeBytes;
   options.max_write_buffer_number = 4;
+  // A row can stay in a write buffer for hours, and its flush would give a flipped bit a checksum.
+  options.memtable_protection_bytes_per_key = 4;
   // Names repeat most of their bytes. LZ4 is cheap enough for the files that are soon replaced.
   options.compression = rocksdb::kLZ4Compression;
   options.bottommost_compression = rocksdb::kZSTD;
@@ -194,7 +196,8 @@ class RocksDatabase final : public Database {
   }
 
   absl::Status Write(std::span<const Mutation> mutations, bool must_sync) override {
-    rocksdb::WriteBatch batch;
+    rocksdb::WriteBatch batch(/*reserved_bytes=*/0, /*max_bytes=*/0, /*protection_bytes_per_key=*/8,
+                              /*default_cf_ts_sz=*/0);
     for (const auto& [table, key, value] : mutations) {
       value ? batch.Put(GetHandle(table), key, *value) : batch.Delete(GetHandle(table), key);
     }

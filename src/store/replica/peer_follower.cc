@@ -38,6 +38,7 @@ absl::StatusOr<PageDifference> ComparePage(const ObjectIndex& index, const v1::S
   const RecentChanges& recent_changes = index.GetRecentChanges();
   PageDifference difference;
   for (const v1::NameRange& tombstone : page.tombstones()) {
+    KL_RETURN_IF_ERROR(VerifyTombstone(tombstone));
     if (recent_changes.Contains(tombstone)) continue;
     KL_ASSIGN_OR_RETURN(const bool is_known, index.IsRangeDeleted(tombstone));
     if (!is_known) difference.tombstones.emplace_back(tombstone);
@@ -74,6 +75,8 @@ Task<void> PeerFollower::RunRounds() {
     if (!status.ok() && progress_.last_error.ok() && progress_.is_caught_up) {
       LogEvent(LogLevel::kWarning, "anti_entropy_failed", {{"error", status}});
     }
+    // A page that has changed in memory must be read again.
+    if (HasErrorCode(status, ErrorCode::kDataLoss)) comparison_.reset();
     progress_.last_error = status;
     co_await context_.runtime.Sleep(context_.IsCaughtUp() ? context_.options.anti_entropy_interval
                                                           : kCatchUpInterval);

@@ -107,7 +107,8 @@ absl::StatusOr<v1::StorePage> ScanObjects(LocalStore& store, const v1::ScanReque
   KL_ASSIGN_OR_RETURN(IndexPage index_page, index.Scan(request.range(), request.limit()));
   page.set_end(std::move(index_page.end));
   for (v1::NameRange& tombstone : index_page.tombstones) {
-    *page.add_tombstones() = std::move(tombstone);
+    *page.add_tombstones() =
+        MakeTombstone(std::move(*tombstone.mutable_begin()), std::move(*tombstone.mutable_end()));
   }
   for (const auto& [name, entry] : index_page.objects) {
     if (request.omit_unacknowledged() && IsUnacknowledged(name, entry, bounds)) continue;
@@ -426,7 +427,9 @@ Task<absl::Status> Replica::Write(v1::WriteRequest request, Buffer payload, Urge
   static prometheus::Counter& written_bytes =
       GetCounter("store_written_bytes_total", "Content bytes received in writes");
   KL_CO_RETURN_IF_ERROR(ValidateWrite(request, payload.GetSize()));
-  if (membership_.has_successor()) co_return MakeSealedError(membership_);
+  if (membership_.has_successor() && !IsAllowedAfterSeal(request)) {
+    co_return MakeSealedError(membership_);
+  }
   written_bytes.Increment(static_cast<double>(payload.GetSize()));
   std::vector<Change> changes;
   changes.reserve(request.changes_size());

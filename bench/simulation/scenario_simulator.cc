@@ -18,6 +18,7 @@
 namespace keylease::bench {
 namespace {
 
+constexpr uint32_t kMaxCheckedWorkerCount = 16;
 using scheduler::SimulatedEvent;
 using Circuits = std::vector<compiler::Circuit>;
 
@@ -289,14 +290,16 @@ absl::StatusOr<std::vector<SimulatedEvent>> ScenarioSimulator::GenerateEvents(
 
 absl::StatusOr<Json> ScenarioSimulator::Run(const SimulationPoint& point, bool stops_early) const {
   KL_ASSIGN_OR_RETURN(const std::vector<SimulatedEvent> events, GenerateEvents(point));
-  scheduler::SimulationOptions options{.scheduler = scheduler::ParsePolicyLabel(point.policy),
-                                       .worker_count = point.worker_count,
-                                       .thread_count = scenario_.worker_core_count(),
-                                       .key_budget_bytes = key_budget_bytes_,
-                                       .workspace_budget_bytes = scenario_.workspace_budget_bytes(),
-                                       .costs = point.costs,
-                                       .warmup_s = scenario_.warmup_s(),
-                                       .late_s = scenario_.p99_limit_s()};
+  scheduler::SimulationOptions options{
+      .scheduler = scheduler::ParsePolicyLabel(point.policy),
+      .worker_count = point.worker_count,
+      .thread_count = scenario_.worker_core_count(),
+      .key_budget_bytes = key_budget_bytes_,
+      .workspace_budget_bytes = scenario_.workspace_budget_bytes(),
+      .costs = point.costs,
+      .warmup_s = scenario_.warmup_s(),
+      .late_s = scenario_.p99_limit_s(),
+      .checks_invariants = !stops_early && point.worker_count <= kMaxCheckedWorkerCount};
   options.drain_s = std::max(options.drain_s, 2 * scenario_.bulk_limit_s());
   options.scheduler.tuning.insert(scenario_.tuning().begin(), scenario_.tuning().end());
   if (options.scheduler.policy == "ceiling") {

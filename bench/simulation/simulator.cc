@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "base/status.h"
+#include "bench/simulation/invariant_checker.h"
 #include "bench/simulation/simulated_worker.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
@@ -160,7 +161,8 @@ class Simulation {
             : plan::GetDefaultWorkspaceBytes(options_.key_budget_bytes));
     // A simulated task never waits for workspace, but the scheduler counts that of bulk tasks.
     hello.set_task_workspace_bytes(kTaskWorkspaceFraction * hello.workspace_budget_bytes());
-    hello.set_max_task_workspace_bytes(UINT64_MAX);
+    hello.set_max_task_workspace_bytes(
+        options_.workspace_budget_bytes > 0 ? hello.task_workspace_bytes() : UINT64_MAX);
     hello.set_max_shared_chunk_count(worker::WorkerOptions().max_shared_chunk_count);
     hello.set_thread_count(options_.thread_count);
     AttachWorker(name, workers_.emplace_back(environment_, hello,
@@ -190,11 +192,12 @@ class Simulation {
     if (kind == SimulatedEvent::Kind::kSlowWorkerLink ||
         kind == SimulatedEvent::Kind::kSlowWorkerCores) {
       SimulatedWorker::Speed& speed = environment_.workers.at(name)->GetSpeed();
-      clock_.AddAfter(kFaultSeconds, [&speed, normal = speed] { speed = normal; });
       if (kind == SimulatedEvent::Kind::kSlowWorkerLink) {
         speed.link_bytes_per_s = kSlowLinkBytesPerSecond;
+        clock_.AddAfter(kFaultSeconds, [&speed] { speed.link_bytes_per_s = 0; });
       } else {
         speed.slowdown *= kSlowCoreFactor;
+        clock_.AddAfter(kFaultSeconds, [&speed] { speed.slowdown /= kSlowCoreFactor; });
       }
       return;
     }
@@ -375,9 +378,15 @@ class Simulation {
 absl::StatusOr<SimulationResult> Simulate(const std::vector<SimulatedTenant>& tenants,
                                           const std::vector<SimulatedEvent>& events,
                                           const SimulationOptions& options) {
+  InvariantChecker checker(options.scheduler);
+  SchedulerOptions scheduler_options = options.scheduler;
+  if (options.checks_invariants) scheduler_options.observer = &checker;
   KL_ASSIGN_OR_RETURN(const std::unique_ptr<Scheduler> scheduler,
-                      Scheduler::Create(options.scheduler));
-  return Simulation(tenants, events, options, *scheduler).Run();
+                      Scheduler::Create(scheduler_options));
+  KL_ASSIGN_OR_RETURN(SimulationResult result,
+                      Simulation(tenants, events, options, *scheduler).Run());
+  KL_RETURN_IF_ERROR(checker.GetStatus());
+  return result;
 }
 
 v1::Manifest MakeSimulatedManifest(const SimulatedTenant& tenant, uint64_t generation) {

@@ -60,6 +60,9 @@ struct SimulationOptions {
   // It stops early once this many jobs have been refused, or have been open for `late_s`.
   size_t max_late_job_count = std::numeric_limits<size_t>::max();
   double late_s = 1;
+  // Whether a violation that InvariantChecker finds fails the simulation. The check takes time in
+  // proportion to the size of the pool at every event.
+  bool checks_invariants = true;
 };
 
 struct SimulatedJobCost {

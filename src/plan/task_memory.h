@@ -25,6 +25,14 @@ inline constexpr uint64_t kMaxOversizedTaskBytes = uint64_t{4} << 30;
 // A bulk task takes at least this long, by the plan's estimate for one run.
 inline constexpr double kMinBulkSeconds = 3;
 
+// The time to encode one byte of constants, on the machine of the plans' estimates. Those omit it,
+// although a task whose constants do not fit its workspace encodes them for every chunk.
+inline constexpr double kEncodingSecondsPerByte = 3e-9;
+
+// Whether a bulk task of `run_s` may extend the workspace into the key budget, as every short task
+// may, instead of waiting for a bulk task of `other_run_s`.
+inline bool IsMuchShorter(double run_s, double other_run_s) { return 4 * run_s <= other_run_s; }
+
 // Whether a task caches only the constants that several of its stages use, such as those of
 // bootstraps. The others would take more memory than a second task, to save a few percent of its
 // time. `needed_bytes` includes all constants.

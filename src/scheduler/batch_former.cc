@@ -85,10 +85,8 @@ std::optional<Batch> BatchFormer::FormBatch(const WorkingSet& working_set, Worke
     placer_.AddWaste(*best_set, job_count * (job_s - least_job_s), now);
     MaybeLoadKeys(*best_set, worker, job_s - least_job_s, now);
   }
-  if (lone_s > 0) {
-    plan.merged_cost_fraction += (1 - std::pow(1 - kJobSampleWeight, job_count)) *
-                                 (std::min(1.0, job_s / lone_s) - plan.merged_cost_fraction);
-  }
+  plan.merged_cost_fraction += (1 - std::pow(1 - kJobSampleWeight, job_count)) *
+                               (std::min(1.0, job_s / lone_s) - plan.merged_cost_fraction);
   return batch;
 }
 
@@ -114,13 +112,12 @@ std::optional<Batch> BatchFormer::PackJobs(const WorkingSet& working_set,
   if (!layout) return std::nullopt;
   batch.members.resize(layout->position_indexes.size());
   batch.merged_plan_index = layout->merged_plan_index;
-  batch.planned_s = layout->cost_us / 1e6;
+  const double min_s = plan.groups[0].min_chunk_s;
+  batch.planned_s = std::max(min_s, layout->cost_us / 1e6);
   const MergedPlan& merged = plan.merged_plans[batch.merged_plan_index];
-  const double lone_factor = plan.groups[0].chunk_s > 0
-                                 ? working_set.chunk_s / plan.groups[0].chunk_s
-                                 : pool_.GetCosts().GetComputeFactor();
-  batch.compute_s =
-      batch.planned_s * (merged.sample_count > 0 ? merged.compute_factor : lone_factor);
+  const double lone_factor = working_set.chunk_s / plan.groups[0].chunk_s;
+  batch.compute_s = std::max(
+      min_s, batch.planned_s * (merged.sample_count > 0 ? merged.compute_factor : lone_factor));
   return batch;
 }
 

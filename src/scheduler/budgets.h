@@ -16,8 +16,10 @@ struct TaskNeeds {
   // The keys of its largest stage.
   uint64_t stage_key_bytes = 0;
   uint64_t workspace_bytes = 0;
-  // See IsBulkTask.
-  bool is_bulk = false;
+  // See GetBulkSeconds.
+  double bulk_s = 0;
+  // Whether a bulk task may take a thread that BulkTasks reserves for short ones.
+  bool may_take_reserved_thread = false;
 };
 
 struct WorkerBudgets {

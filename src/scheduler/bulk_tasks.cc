@@ -18,14 +18,30 @@ constexpr size_t kWorkersPerBulkWorker = 4;
 
 }  // namespace
 
-bool IsBulkTask(const StageGroup& group, uint32_t chunk_count) {
-  return group.chunk_s * chunk_count >= plan::kMinBulkSeconds;
+double GetBulkSeconds(const StageGroup& group, uint32_t chunk_count) {
+  const double run_s = group.chunk_s * chunk_count;
+  return run_s >= plan::kMinBulkSeconds ? run_s : 0;
+}
+
+bool BulkTasks::Usage::CrowdsMemory(const Worker& worker) const {
+  return 2 * key_bytes > worker.budgets.key_bytes ||
+         2 * workspace_bytes > worker.budgets.task_workspace_bytes;
 }
 
 bool BulkTasks::Usage::Crowds(const Worker& worker) const {
-  return 2 * key_bytes > worker.budgets.key_bytes ||
-         2 * workspace_bytes > worker.budgets.task_workspace_bytes ||
-         2 * task_count > worker.thread_count;
+  return CrowdsMemory(worker) || 2 * task_count > worker.thread_count;
+}
+
+bool BulkTasks::WorkerTasks::HasMemoryFor(const Worker& worker, const Usage& total,
+                                          const TaskNeeds& needs) const {
+  const WorkerBudgets& budgets = worker.budgets;
+  const uint64_t borrowed_bytes =
+      total.workspace_bytes - std::min(total.workspace_bytes, budgets.task_workspace_bytes);
+  if (total.key_bytes + borrowed_bytes > budgets.key_bytes) return false;
+  return borrowed_bytes == 0 || (total.workspace_bytes <= budgets.max_task_workspace_bytes &&
+                                 std::ranges::any_of(tasks, [&](const Task& task) {
+                                   return plan::IsMuchShorter(needs.bulk_s, task.needs.bulk_s);
+                                 }));
 }
 
 BulkTasks::Usage BulkTasks::WorkerTasks::GetUsageWith(const Worker& worker,
@@ -69,12 +85,17 @@ void BulkTasks::UpdateLimit(const std::vector<Worker*>& workers, TimePoint now) 
 }
 
 void BulkTasks::AddTask(const Worker& worker, uint64_t operation_id, const WorkingSet& working_set,
-                        uint64_t workspace_bytes) {
+                        const TaskNeeds& needs) {
   WorkerTasks& entry = tasks_by_worker_[worker.id];
-  crowded_count_ -= entry.usage.Crowds(worker);
-  entry.usage = entry.GetUsageWith(worker, working_set, workspace_bytes);
-  entry.tasks.push_back({operation_id, &working_set, workspace_bytes});
-  crowded_count_ += entry.usage.Crowds(worker);
+  CountCrowding(worker, entry.usage, -1);
+  entry.usage = entry.GetUsageWith(worker, working_set, needs.workspace_bytes);
+  entry.tasks.push_back({operation_id, &working_set, needs});
+  CountCrowding(worker, entry.usage, 1);
+}
+
+void BulkTasks::CountCrowding(const Worker& worker, const Usage& usage, int sign) {
+  if (usage.Crowds(worker)) crowded_count_ += sign;
+  if (usage.CrowdsMemory(worker)) memory_crowded_count_ += sign;
 }
 
 void BulkTasks::RemoveTask(const Worker& worker, uint64_t operation_id) {
@@ -84,10 +105,10 @@ void BulkTasks::RemoveTask(const Worker& worker, uint64_t operation_id) {
     return;
   }
   const WorkerTasks entry = std::move(tasks_by_worker_.extract(found).mapped());
-  crowded_count_ -= entry.usage.Crowds(worker);
+  CountCrowding(worker, entry.usage, -1);
   for (const Task& task : entry.tasks) {
     if (task.operation_id == operation_id) continue;
-    AddTask(worker, task.operation_id, *task.working_set, task.workspace_bytes);
+    AddTask(worker, task.operation_id, *task.working_set, task.needs);
   }
 }
 
@@ -95,15 +116,17 @@ bool BulkTasks::Admits(const Worker& worker, const WorkingSet& working_set,
                        const TaskNeeds& needs) const {
   const auto found = tasks_by_worker_.find(worker.id);
   const bool has_tasks = found != tasks_by_worker_.end();
-  if (!has_tasks && !needs.is_bulk) return true;
+  if (!has_tasks && needs.bulk_s == 0) return true;
   static const WorkerTasks& no_tasks = *new WorkerTasks;
   const WorkerTasks& entry = has_tasks ? found->second : no_tasks;
   const Usage usage = entry.GetUsageWith(worker, working_set, needs.workspace_bytes);
-  if (has_tasks && (usage.key_bytes > worker.budgets.key_bytes ||
-                    usage.workspace_bytes > worker.budgets.task_workspace_bytes)) {
+  if (has_tasks && !entry.HasMemoryFor(worker, usage, needs)) return false;
+  if (needs.bulk_s == 0) return true;
+  if (usage.CrowdsMemory(worker) && !entry.usage.CrowdsMemory(worker) &&
+      memory_crowded_count_ >= max_crowded_count_) {
     return false;
   }
-  return !needs.is_bulk || !usage.Crowds(worker) || entry.usage.Crowds(worker) ||
+  return needs.may_take_reserved_thread || !usage.Crowds(worker) || entry.usage.Crowds(worker) ||
          crowded_count_ < max_crowded_count_;
 }
 

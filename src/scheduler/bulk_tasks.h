@@ -2,7 +2,8 @@
 //
 // A worker switches threads between steps, but a task holds its keys and workspace to its end. So a
 // task goes only where it fits beside the bulk tasks, and those may crowd only the workers that the
-// short tasks can spare. See journal/decisions/national.md.
+// short tasks can spare. A task that is much shorter than they are also fits if the worker can
+// extend its workspace into the key budget. See journal/decisions/national.md.
 #pragma once
 
 #include <cstdint>
@@ -15,8 +16,9 @@
 
 namespace keylease::scheduler {
 
-// By the plan's estimate for one run, so that the same tasks are bulk tasks on any machine.
-bool IsBulkTask(const StageGroup& group, uint32_t chunk_count);
+// The estimate for one run of a bulk task, and zero for any other task. It is not corrected, so
+// that the same tasks are bulk tasks on any machine.
+double GetBulkSeconds(const StageGroup& group, uint32_t chunk_count);
 
 class BulkTasks {
  public:
@@ -27,7 +29,7 @@ class BulkTasks {
 
   // `working_set` must outlive the task.
   void AddTask(const Worker& worker, uint64_t operation_id, const WorkingSet& working_set,
-               uint64_t workspace_bytes);
+               const TaskNeeds& needs);
   // Does nothing for a task that was not added.
   void RemoveTask(const Worker& worker, uint64_t operation_id);
 
@@ -37,10 +39,12 @@ class BulkTasks {
   struct Task {
     uint64_t operation_id = 0;
     const WorkingSet* working_set = nullptr;
-    uint64_t workspace_bytes = 0;
+    TaskNeeds needs;
   };
   struct Usage {
-    // Whether less than half of the keys, the workspace or the threads remain.
+    // Whether less than half of the keys or the workspace remain.
+    bool CrowdsMemory(const Worker& worker) const;
+    // The same, or less than half of the threads.
     bool Crowds(const Worker& worker) const;
 
     uint64_t key_bytes = 0;
@@ -52,9 +56,14 @@ class BulkTasks {
     Usage GetUsageWith(const Worker& worker, const WorkingSet& working_set,
                        uint64_t workspace_bytes) const;
 
+    // `total` is the usage with a task of `needs`.
+    bool HasMemoryFor(const Worker& worker, const Usage& total, const TaskNeeds& needs) const;
+
     std::vector<Task> tasks;
     Usage usage;
   };
+
+  void CountCrowding(const Worker& worker, const Usage& usage, int sign);
 
   // By worker id. No entry is empty.
   absl::flat_hash_map<uint64_t, WorkerTasks> tasks_by_worker_;
@@ -62,6 +71,7 @@ class BulkTasks {
   DecayingSum short_work_s_{kDemandDecaySeconds};
   TimePoint reservation_end_time_;
   size_t crowded_count_ = 0;
+  size_t memory_crowded_count_ = 0;
   size_t max_crowded_count_ = SIZE_MAX;
 };
 

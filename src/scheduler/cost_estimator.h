@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <utility>
 
+#include "plan/task_memory.h"
 #include "scheduler/decaying_sum.h"
 #include "scheduler/tuning.h"
 
@@ -46,7 +47,7 @@ class CostEstimator {
     return kUncheckedTaskCount * (std::clamp(ratio, 1.0, kMaxUncheckedRatio) - 1);
   }
   double GetEncodingSeconds(uint64_t constant_bytes) const {
-    return constant_bytes * kEncodingSecondsPerByte * GetComputeFactor();
+    return constant_bytes * plan::kEncodingSecondsPerByte * GetComputeFactor();
   }
 
   // A task with resident keys spent `delay_s` in messages and input reads.
@@ -77,8 +78,6 @@ class CostEstimator {
   static constexpr double kUncheckedTaskCount = 3;
   static constexpr double kMaxUncheckedRatio = 4;
   static constexpr double kPriorCheckBuildTaskCount = 5;
-  // On the machine of the plans' estimates.
-  static constexpr double kEncodingSecondsPerByte = 3e-9;
 
   const Tuning& tuning_;
   ComputeFactor compute_factor_;

@@ -37,6 +37,8 @@ class FailureHistory {
   bool NeedsIsolation() const;
   // After a crash, each member of the batch runs alone, so that only the guilty one crashes again.
   bool AllowsMerging() const { return crash_count_ == 0; }
+  // Whether an error may have come from a damaged intermediate value.
+  bool HasPossiblyLocalErrors() const { return possibly_worker_local_error_count_ > 0; }
   bool HasTransientErrors() const { return transient_error_count_ > 0; }
   // `recovery_count` counts the successes of all parts with transient errors. One since this part's
   // last error suggests that the cause was an outage which has ended, so its next attempt is placed

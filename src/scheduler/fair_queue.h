@@ -6,6 +6,7 @@
 #include <string>
 
 #include "absl/container/btree_set.h"
+#include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "absl/container/node_hash_map.h"
 #include "absl/status/status.h"
@@ -14,16 +15,25 @@
 
 namespace keylease::scheduler {
 
-// Weighted fair queueing over flows. A flow is one tenant's jobs of one size class and has that
-// tenant's weight, so a job waits neither for other tenants nor for much larger jobs of its own.
+// Weighted fair queueing over flows. A flow is one tenant's jobs of one size class, so a job waits
+// neither for other tenants nor for much larger jobs of its own. The tenants share the pool by
+// their weights, and a tenant's flows share its part.
 //
 // Work is estimated compute time in core-seconds. `thread_count` is that of the whole pool.
 class FairQueue {
  public:
-  struct Flow {
-    bool HasOnlyReservations() const { return open_job_count == 0 && reserved_job_count > 0; }
+  struct Tenant;
 
+  struct Flow {
+    uint32_t GetAdmittedJobCount() const { return open_job_count + reserved_job_count; }
+
+    Tenant* tenant = nullptr;
+    // That of its tenant.
     double weight = 1;
+    // While it has a backlog: the tenant's share over its own, which multiplies its virtual times.
+    double stretch = 1;
+    // Its finished work, which decays with each UpdateShares.
+    double served_s = 0;
     uint32_t open_job_count = 0;
     // During an overload: the admitted jobs that have not been opened.
     uint32_t reserved_job_count = 0;
@@ -45,8 +55,25 @@ class FairQueue {
     double refunded_s = 0;
   };
 
-  // By size class: jobs of up to 1/512, 1/64 and so on to 512 core-seconds, and larger ones.
-  using TenantFlows = std::array<Flow, 8>;
+  struct Tenant {
+    // By size class: jobs of up to 1/512, 1/64 and so on to 512 core-seconds, and larger ones.
+    std::array<Flow, 8> flows;
+    // The flows with open or reserved jobs.
+    uint32_t admitted_flow_count = 0;
+    // Whether a flow with a backlog has finished a part since the last UpdateShares.
+    bool has_served_backlog = false;
+  };
+
+  // Converts the ranks of a flow whose stretch has changed.
+  struct RankScale {
+    uint64_t ScaleRank(uint64_t rank) const {
+      return rank <= origin ? rank : origin + static_cast<uint64_t>((rank - origin) * factor);
+    }
+
+    uint64_t origin = 0;
+    double factor = 1;
+  };
+  using RankScales = absl::flat_hash_map<const Flow*, RankScale>;
 
   explicit FairQueue(const Tuning& tuning) : tuning_(tuning) {}
 
@@ -60,7 +87,8 @@ class FairQueue {
   Flow& GetFlow(const v1::JobHeader& header, const v1::Plan& plan);
 
   // The pool holds a bounded number of jobs and amount of work. Once it is half full, a flow that
-  // has more than its weighted share of that half is refused, which leaves the rest to the others.
+  // has more than its part of its tenant's share of that half is refused, which leaves the rest to
+  // the others.
   absl::Status CheckAdmission(const std::string& tenant, Flow& flow, uint32_t thread_count);
 
   void OpenJob(Flow& flow);
@@ -79,15 +107,23 @@ class FairQueue {
   // `was_served` is false for work that was cancelled.
   void RemoveWork(Flow& flow, const Charge& charge, bool was_served, uint32_t thread_count);
 
+  // Divides each tenant's share, less what its other flows have lately used, among its flows with a
+  // backlog. The caller must pass every open charge of the returned flows to ScaleCharge. Returns
+  // none if the last call was too recent for the cost of that.
+  RankScales UpdateShares(TimePoint now);
+  static void ScaleCharge(Flow& flow, Charge& charge, const RankScale& scale);
+
   // Whether `flow` has only a few open parts, whose work is within its allowance.
   bool IsLight(const Flow& flow) const;
   // Whether `flow` has more parts per thread than an ordinary burst, and they are so short that
   // the allowance covers that many.
   static bool HasShortPartBacklog(const Flow& flow, uint32_t thread_count);
 
-  const absl::node_hash_map<std::string, TenantFlows>& GetTenants() const { return tenants_; }
+  const absl::node_hash_map<std::string, Tenant>& GetTenants() const { return tenants_; }
 
  private:
+  void SetJobCounts(Flow& flow, uint32_t open_job_count, uint32_t reserved_job_count);
+  size_t CountBackloggedFlows(const Tenant& tenant) const;
   // The open work of `flow` that is not a backlog, in seconds of the pool per unit of weight.
   double GetBurstAllowance(const Flow& flow) const;
 
@@ -95,7 +131,7 @@ class FairQueue {
   double receiving_fraction_ = 0;
   bool is_overloaded_ = false;
   uint64_t reserved_job_count_ = 0;
-  absl::node_hash_map<std::string, TenantFlows> tenants_;
+  absl::node_hash_map<std::string, Tenant> tenants_;
   // The flows whose open work exceeds the allowance.
   absl::flat_hash_set<const Flow*> backlogged_flows_;
   // In seconds of the whole pool per unit of weight.
@@ -104,8 +140,9 @@ class FairQueue {
   double open_work_s_ = 0;
   // Of the flows with open jobs.
   double active_weight_ = 0;
-  // Of the flows that have only reservations. Without it, each could reserve the whole share.
-  double reserving_weight_ = 0;
+  // Of the tenants with open or reserved jobs.
+  double admitted_weight_ = 0;
+  TimePoint next_share_update_time_;
 };
 
 }  // namespace keylease::scheduler

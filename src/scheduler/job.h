@@ -1,6 +1,7 @@
 // The progress of an open job.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -28,8 +29,22 @@ struct GroupRun {
   uint64_t task_id = 0;
 };
 
-// The unit of recovery: if anything of a part is lost, the whole part runs again.
+// The stage groups of one part of a job's input, or the per-batch groups.
 struct Part {
+  bool AreGroupsDone(const GroupIndexes& groups) const {
+    return std::ranges::all_of(
+        groups, [this](uint32_t group) { return runs[group].state == GroupRun::State::kDone; });
+  }
+  bool AreAllGroupsDone() const {
+    return std::all_of(runs.begin() + first_group, runs.end(),
+                       [](const GroupRun& run) { return run.state == GroupRun::State::kDone; });
+  }
+  void ResetRunningGroups(uint64_t task_id) {
+    for (GroupRun& run : runs) {
+      if (run.state == GroupRun::State::kRunning && run.task_id == task_id) run = {};
+    }
+  }
+
   // The stage groups that it runs: [first_group, end_group).
   uint32_t first_group = 0;
   uint32_t end_group = 0;
@@ -45,6 +60,8 @@ struct Part {
   bool is_finished = false;
   // Set while it waits for a retry.
   bool is_delayed = false;
+  // Whether a task has had only some of its groups. It then joins no batch, which would run all.
+  bool is_split = false;
   // Its tasks that run, store a result or keep values.
   TaskIds task_ids;
   FailureHistory failures;

@@ -1,24 +1,18 @@
 #include "scheduler/job_runner.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <cmath>
 #include <numeric>
 
-#include "base/status.h"
 #include "plan/plan.h"
 #include "scheduler/task_builder.h"
+#include "scheduler/task_cost.h"
 #include "scheduler/task_feedback.h"
-#include "tenancy/object_names.h"
 
 namespace keylease::scheduler {
 namespace {
 
 constexpr size_t kMaxTraceCount = 32;
-// Workers that are killed together close their connections one by one. A part must not visit each
-// of them meanwhile. After twice this time, missed heartbeats show that a worker was dead already.
-constexpr std::chrono::milliseconds kRepeatedCrashDelay{800};
 
 uint32_t GetBatchShare(const v1::Plan& plan, uint64_t record_count) {
   const v1::Plan& largest = *plan.merged_plans().rbegin();
@@ -100,7 +94,7 @@ void JobRunner::StartJob(Job& job, BoundPlan& plan, TimePoint now) {
 
 JobCompletion JobRunner::CloseJob(Job& job) {
   for (uint32_t index = 0; index < job.parts.size(); ++index) {
-    StopPart(job, index, /*keeps_result_writer=*/false);
+    StopPart(job, index);
     ReturnWork(job, job.parts[index], /*was_served=*/false);
   }
   if (job.plan != nullptr) --job.plan->open_job_count;
@@ -137,13 +131,27 @@ void JobRunner::Dispatch(ReadyTask ready, Worker& worker, TimePoint now) {
                   .dispatch_time = now,
                   .is_load = Pool::GetMissingBytes(worker, working_set) > 0};
   for (const uint32_t group : attempt.groups) {
-    attempt.compute_s +=
-        job.plan->working_sets[group]->chunk_s * part.chunk_count * worker.slowdown;
+    const WorkingSet& group_set = *job.plan->working_sets[group];
+    attempt.compute_s += group_set.chunk_s * part.chunk_count * worker.slowdown;
+    if (attempt.is_load || group_set.sample_count == 0) {
+      attempt.setup_s += GetReadSeconds(job.record->plan().size()) +
+                         pool_.GetCosts().GetEncodingSeconds(group_set.constant_bytes);
+    }
+    for (const GroupInput& input : job.plan->groups[group].inputs) {
+      if (input.producer_group >= part.first_group &&
+          std::ranges::count(attempt.groups, input.producer_group) == 0) {
+        attempt.source_ids.push_back(part.runs[input.producer_group].task_id);
+      }
+    }
   }
+  attempt.setup_s += GetValueReadSeconds(job, part, attempt.groups);
   v1::Task& task = SendTask(task_id, std::move(attempt));
   BeginCompute(attempts_.rbegin()->second, working_set, task);
-  if (ready.is_bulk)
-    pool_.GetBulkTasks().AddTask(worker, task_id, working_set, ready.workspace_bytes);
+  if (ready.bulk_s > 0) {
+    pool_.GetBulkTasks().AddTask(
+        worker, task_id, working_set,
+        {.workspace_bytes = ready.workspace_bytes, .bulk_s = ready.bulk_s});
+  }
   if (!job.is_mergeable) return;
   CorrectCharge(job, job.plan->GetLoneSeconds());
   QueueReadyGroups(job, ready.part_index);
@@ -194,6 +202,7 @@ v1::Task& JobRunner::SendTask(uint64_t task_id, Attempt attempt) {
       job, attempt.part_index, attempt.groups, epoch_,
       [this](uint64_t id) -> const v1::Peer& { return attempts_.at(id).worker->peer; }, task);
   attempt.writes_result = !task.result_name().empty();
+  part.is_split |= !attempt.writes_result;
   ++attempt.worker->attempt_count;
   attempts_.emplace_hint(attempts_.end(), task_id, std::move(attempt));
   return task;
@@ -201,18 +210,39 @@ v1::Task& JobRunner::SendTask(uint64_t task_id, Attempt attempt) {
 
 void JobRunner::BeginCompute(const Attempt& attempt, WorkingSet& working_set, v1::Task& task) {
   Worker& worker = *attempt.worker;
+  const Operation operation{&worker,
+                            attempt.rank,
+                            {&working_set, attempt.compute_s,
+                             attempt.job->plan->working_sets[attempt.groups.front()]->is_filling}};
   if (attempt.is_load) {
     pool_.BeginLoad(attempt.operation_id, worker, working_set, *task.mutable_key_sources());
+    loading_operations_[attempt.operation_id] = operation;
   } else {
-    ++worker.running_task_count;
-    worker.running_s += attempt.compute_s;
-    worker.running_tasks[{attempt.rank, attempt.operation_id}] = {
-        &working_set, attempt.compute_s,
-        attempt.job->plan->working_sets[attempt.groups.front()]->is_filling};
+    AddRunningTask(attempt.operation_id, operation);
   }
-  ++worker.open_task_count;
+  if (++worker.open_task_count >= worker.thread_count) worker.free_time = TimePoint::max();
   worker.open_s += attempt.compute_s;
   ++dispatched_task_count_;
+}
+
+void JobRunner::AddRunningTask(uint64_t operation_id, const Operation& operation) {
+  Worker& worker = *operation.worker;
+  ++worker.running_task_count;
+  worker.running_s += operation.task.compute_s;
+  worker.running_tasks[{operation.rank, operation_id}] = operation.task;
+}
+
+void JobRunner::EndCompletedLoads() {
+  for (const uint64_t operation_id : pool_.TakeCompletedLoads()) {
+    const auto loading = loading_operations_.find(operation_id);
+    if (loading == loading_operations_.end() ||
+        loading->second.task.compute_s <= kMinBlockingSeconds) {
+      continue;
+    }
+    pool_.EndLoad(operation_id);
+    AddRunningTask(operation_id, loading->second);
+    loading_operations_.erase(loading);
+  }
 }
 
 std::map<uint64_t, uint32_t> JobRunner::CountComputingTasks(const Job& job) const {
@@ -253,15 +283,32 @@ void JobRunner::CorrectFirstRank(const WorkingSet& working_set) {
   if (rank < part.rank) SetRank(job, first.part_index, rank);
 }
 
+void JobRunner::ScaleRanks(const FairQueue::RankScales& scales) {
+  if (scales.empty()) return;
+  for (auto& [job_number, job] : jobs_) {
+    const auto scale = scales.find(job.flow);
+    if (scale == scales.end()) continue;
+    for (uint32_t index = 0; index < job.parts.size(); ++index) {
+      Part& part = job.parts[index];
+      if (!part.charge) continue;
+      FairQueue::ScaleCharge(*job.flow, *part.charge, scale->second);
+      if (!part.is_promoted) SetRank(job, index, scale->second.ScaleRank(part.rank));
+    }
+  }
+}
+
 void JobRunner::SetRank(Job& job, uint32_t part_index, uint64_t rank) {
   Part& part = job.parts[part_index];
+  const uint64_t old_rank = std::exchange(part.rank, rank);
   for (uint32_t group = part.first_group; group < part.end_group; ++group) {
     if (part.runs[group].state != GroupRun::State::kQueued) continue;
-    Unqueue(job, MakeReadyTask(job, part_index, group));
-    part.runs[group].state = GroupRun::State::kWaiting;
+    TimePoint& backlog_time = job.plan->working_sets[group]->backlog_time;
+    const TimePoint old_backlog_time = backlog_time;
+    const ReadyTask ready = MakeReadyTask(job, part_index, group);
+    Unqueue(job, {old_rank, job.number, part_index, group});
+    Enqueue(job, ready);
+    backlog_time = old_backlog_time;
   }
-  part.rank = rank;
-  QueueReadyGroups(job, part_index);
 }
 
 void JobRunner::CorrectCharge(Job& job, double work_s) {
@@ -306,96 +353,6 @@ void JobRunner::HandleResult(Worker& worker, const v1::TaskResult& result) {
   }
 }
 
-void JobRunner::HandleLostTask(const Worker& worker, uint64_t task_id) {
-  const auto found = attempts_.find(task_id);
-  if (found == attempts_.end() || found->second.worker != &worker) return;
-  ++retried_task_count_;
-  HandleValueLoss(*found->second.job, worker, {found->second.part_index}, {worker.id});
-}
-
-void JobRunner::HandleWorkerLoss(const Worker& worker, Duration silence) {
-  std::set<PartId> lost_parts;
-  std::vector<uint64_t> task_ids;
-  WorkerLoss& loss = worker_losses_[worker.name];
-  loss = {.incarnation = worker.incarnation};
-  for (const auto& [task_id, attempt] : attempts_) {
-    if (attempt.worker != &worker) continue;
-    const PartId part_id(attempt.job->number, attempt.part_index);
-    task_ids.push_back(task_id);
-    if (!attempt.is_superseded) lost_parts.insert(part_id);
-    if (attempt.state == Attempt::State::kComputing && !worker.is_stopping &&
-        attempt.dispatch_time + silence <= now_) {
-      loss.parts.insert(part_id);
-    }
-  }
-  for (const uint64_t task_id : task_ids) EraseAttempt(task_id, /*is_finished=*/false);
-  for (const auto& [job_number, part_index] : loss.parts) {
-    Job* job = FindJob(job_number);
-    if (job == nullptr) continue;
-    const absl::Status status = job->parts[part_index].failures.RecordCrash(worker.name);
-    if (!status.ok()) CompleteJob(*job, status);
-  }
-  for (const auto& [job_number, part_index] : lost_parts) {
-    if (Job* job = FindJob(job_number)) {
-      ++retried_task_count_;
-      const bool is_delayed = loss.parts.contains({job_number, part_index}) &&
-                              job->parts[part_index].failures.IsSuspect();
-      RestartPart(*job, part_index, is_delayed ? kRepeatedCrashDelay : Duration::zero());
-    }
-  }
-}
-
-void JobRunner::HandleWorkerReturn(const Worker& worker) {
-  const auto loss = worker_losses_.extract(worker.name);
-  if (loss.empty() || loss.mapped().incarnation != worker.incarnation) return;
-  for (const auto& [job_number, part_index] : loss.mapped().parts) {
-    if (Job* job = FindJob(job_number)) job->parts[part_index].failures.RetractCrash();
-  }
-}
-
-void JobRunner::Hedge(uint64_t task_id) {
-  const auto found = attempts_.find(task_id);
-  if (found == attempts_.end() || found->second.is_superseded) return;
-  Job& job = *found->second.job;
-  const uint32_t part_index = found->second.part_index;
-  if (!job.parts[part_index].failures.TryHedge(now_ - found->second.dispatch_time)) return;
-  ++hedged_task_count_;
-  RestartPart(job, part_index, Duration::zero());
-}
-
-void JobRunner::MaybeExchangeWorkers(uint64_t task_id) {
-  Job& job = *attempts_.at(task_id).job;
-  const uint64_t late_id = attempts_.at(task_id).worker->id;
-  for (const Worker* worker : pool_.GetWorkers()) {
-    if (worker->IsAvailable() && !worker->has_failed_task &&
-        job.value_losses.IsAvoided(worker->id) &&
-        job.value_losses.TryExchangeWorkers(late_id, worker->id, now_)) {
-      ++hedged_task_count_;
-      return RestartParts(job, {}, late_id);
-    }
-  }
-}
-
-TimePoint JobRunner::ResumeDelayedParts(TimePoint now) {
-  now_ = now;
-  if (std::exchange(applied_recovery_count_, recovery_count_) != recovery_count_) {
-    for (const ReadyTask& ready : std::exchange(isolated_tasks_, {})) {
-      Enqueue(jobs_.at(ready.job_number), ready);
-    }
-  }
-  for (const auto& [delay, part_id] : std::exchange(new_delays_, {})) {
-    delayed_parts_.emplace(now + delay, part_id);
-  }
-  while (!delayed_parts_.empty() && delayed_parts_.begin()->first <= now) {
-    const auto [job_number, part_index] = delayed_parts_.extract(delayed_parts_.begin()).mapped();
-    if (Job* job = FindJob(job_number)) {
-      job->parts[part_index].is_delayed = false;
-      QueueReadyGroups(*job, part_index);
-    }
-  }
-  return delayed_parts_.empty() ? TimePoint::max() : delayed_parts_.begin()->first;
-}
-
 void JobRunner::AddCounters(v1::PoolSnapshot& snapshot) const {
   snapshot.set_dispatched_task_count(dispatched_task_count_);
   snapshot.set_retried_task_count(retried_task_count_);
@@ -414,12 +371,14 @@ void JobRunner::AddPart(Job& job, uint32_t first_group, uint32_t end_group, uint
   for (uint32_t group = first_group; group < end_group; ++group) {
     WorkingSet& working_set = *job.plan->working_sets[group];
     if (working_set.sample_count == 0) {
-      working_set.chunk_s = job.plan->groups[group].chunk_s * pool_.GetCosts().GetComputeFactor();
+      const StageGroup& planned = job.plan->groups[group];
+      working_set.chunk_s =
+          std::max(planned.min_chunk_s, planned.chunk_s * pool_.GetCosts().GetComputeFactor());
     }
     const double work_s =
         working_set.chunk_s * chunk_count * (job.is_mergeable ? job.plan->merged_cost_fraction : 1);
     working_set.demand.AddTask(work_s, now);
-    if (!IsBulkTask(job.plan->groups[group], chunk_count)) {
+    if (GetBulkSeconds(job.plan->groups[group], chunk_count) == 0) {
       pool_.GetBulkTasks().AddShortWork(work_s, now);
     }
     part_s += work_s;
@@ -437,13 +396,13 @@ void JobRunner::QueueReadyGroups(Job& job, uint32_t part_index) {
   Part& part = job.parts[part_index];
   if (part.is_delayed || part.is_finished) return;
   for (uint32_t group = part.first_group; group < part.end_group; ++group) {
-    if (part.runs[group].state != GroupRun::State::kWaiting || !AreInputsReady(job, part, group)) {
-      continue;
+    GroupRun::State& state = part.runs[group].state;
+    if (state == GroupRun::State::kWaiting && AreInputsReady(job, part, group)) {
+      state = GroupRun::State::kQueued;
+      Enqueue(job, MakeReadyTask(job, part_index, group));
     }
-    part.runs[group].state = GroupRun::State::kQueued;
-    Enqueue(job, MakeReadyTask(job, part_index, group));
     // Its other groups would run in the same batch.
-    if (job.is_mergeable && group == 0) return;
+    if (group == 0 && state == GroupRun::State::kQueued && CanJoinBatch(job, part)) return;
   }
 }
 
@@ -472,7 +431,7 @@ void JobRunner::EndCompute(Attempt& attempt) {
     computing_member_counts_.erase(attempt.operation_id);
   }
   Worker& worker = *attempt.worker;
-  if (attempt.is_load) {
+  if (attempt.is_load && loading_operations_.erase(attempt.operation_id) > 0) {
     pool_.EndLoad(attempt.operation_id);
   } else {
     worker.running_s = --worker.running_task_count == 0 ? 0 : worker.running_s - attempt.compute_s;
@@ -493,8 +452,9 @@ void JobRunner::EraseAttempt(uint64_t task_id, bool is_finished) {
     attempt.job->completion.has_losing_attempts |= attempt.writes_result;
   }
   EndCompute(attempt);
-  TaskIds& task_ids = attempt.job->parts[attempt.part_index].task_ids;
-  task_ids.erase(std::ranges::find(task_ids, task_id));
+  Part& part = attempt.job->parts[attempt.part_index];
+  part.ResetRunningGroups(task_id);
+  part.task_ids.erase(std::ranges::find(part.task_ids, task_id));
   --attempt.worker->attempt_count;
   attempts_.erase(found);
 }
@@ -508,7 +468,7 @@ void JobRunner::HandleSuccess(uint64_t task_id, const v1::TaskResult& result) {
     recovery_count_ += part.failures.HasTransientErrors() ? 1 : 0;
     job.completion.results[job.HasBatchPart() ? 0 : part_index] = result.result();
     EraseAttempt(task_id, /*is_finished=*/true);
-    StopPart(job, part_index, /*keeps_result_writer=*/false);
+    StopPart(job, part_index);
     FinishPart(job, part);
     // A superseded per-batch task can deliver the result while a lost part runs again.
     if (job.HasBatchPart()) job.finished_part_count = job.parts.size();
@@ -516,10 +476,14 @@ void JobRunner::HandleSuccess(uint64_t task_id, const v1::TaskResult& result) {
     return;
   }
   attempt.state = Attempt::State::kKeepingValues;
-  for (const uint32_t group : attempt.groups) part.runs[group].state = GroupRun::State::kDone;
-  ReleaseConsumedValues(job, part);
-  if (std::all_of(part.runs.begin() + part.first_group, part.runs.end(),
-                  [](const GroupRun& run) { return run.state == GroupRun::State::kDone; })) {
+  attempt.is_superseded = false;
+  for (const uint32_t group : attempt.groups) {
+    GroupRun& run = part.runs[group];
+    if (run.state == GroupRun::State::kQueued) ResetGroup(job, part_index, group);
+    if (run.state != GroupRun::State::kDone) run = {GroupRun::State::kDone, task_id};
+  }
+  ReleaseObsoleteTasks(job, part);
+  if (part.AreAllGroupsDone()) {
     FinishPart(job, part);
     QueueReadyGroups(job, job.parts.size() - 1);
   } else {
@@ -527,77 +491,16 @@ void JobRunner::HandleSuccess(uint64_t task_id, const v1::TaskResult& result) {
   }
 }
 
-void JobRunner::HandleFailure(uint64_t task_id, const v1::TaskResult& result) {
-  const Attempt attempt = attempts_.at(task_id);
-  Job& job = *attempt.job;
-  Part& part = job.parts[attempt.part_index];
-  job.completion.has_losing_attempts |= attempt.writes_result;
-  EraseAttempt(task_id, /*is_finished=*/true);
-  if (attempt.is_superseded) return;
-  const absl::Status error = FromErrorProto(result.trace().error());
-  // Another attempt would wait for the same gateway. The shard runs the job from a stored input.
-  const auto& inputs = job.record->inputs();
-  if (HasErrorCode(error, ErrorCode::kUnavailable) && !inputs.empty() &&
-      IsHeldInput(inputs[0].name())) {
-    return CompleteJob(job, error);
-  }
-  const absl::StatusOr<Duration> delay = part.failures.RecordError(
-      error, !result.missing_task_ids().empty(), attempt.worker->id, recovery_count_);
-  if (!delay.ok()) return CompleteJob(job, delay.status());
-  ++retried_task_count_;
-  // A per-batch task also reads the values of other parts.
-  std::set<uint32_t> lost_part_indexes;
-  std::multiset<uint64_t> producer_ids;
-  for (const uint64_t missing_id : result.missing_task_ids()) {
-    const auto source = attempts_.find(missing_id);
-    if (source == attempts_.end() || source->second.job != &job) continue;
-    producer_ids.insert(source->second.worker->id);
-    lost_part_indexes.insert(source->second.part_index);
-  }
-  lost_part_indexes.erase(attempt.part_index);
-  const uint64_t job_number = job.number;
-  RestartPart(job, attempt.part_index, *delay);
-  if (FindJob(job_number) != nullptr && !producer_ids.empty()) {
-    HandleValueLoss(job, *attempt.worker, std::move(lost_part_indexes), producer_ids);
-  }
-}
-
-void JobRunner::HandleValueLoss(Job& job, const Worker& reader, std::set<uint32_t> part_indexes,
-                                const std::multiset<uint64_t>& producer_ids) {
-  const std::optional<uint64_t> avoided_id = job.value_losses.RecordLoss(reader.id, producer_ids);
-  if (job.value_losses.IsExhausted(reader.id)) {
-    return CompleteJob(
-        job,
-        MakeError(ErrorCode::kAttemptsExhausted,
-                  fmt::format("{} keeps losing the job's intermediate values, and no other "
-                              "worker can run it; ask the operator to check that worker's disk",
-                              reader.name)));
-  }
-  RestartParts(job, std::move(part_indexes), avoided_id);
-}
-
-void JobRunner::RestartParts(Job& job, std::set<uint32_t> part_indexes,
-                             std::optional<uint64_t> avoided_id) {
-  for (uint32_t index = 0; avoided_id && index < job.parts.size(); ++index) {
-    const Part& part = job.parts[index];
-    for (const uint64_t task_id : part.task_ids) {
-      if (attempts_.at(task_id).worker->id == *avoided_id) part_indexes.insert(index);
-    }
-    // The policy does not know which workers the job avoids.
-    for (uint32_t group = part.first_group; group < part.end_group; ++group) {
-      if (part.runs[group].state != GroupRun::State::kQueued) continue;
-      Unqueue(job, MakeReadyTask(job, index, group));
-      Enqueue(job, MakeReadyTask(job, index, group));
-    }
-  }
-  const uint64_t job_number = job.number;
-  for (const uint32_t index : part_indexes) {
-    if (FindJob(job_number) != nullptr) RestartPart(job, index, Duration::zero());
-  }
-}
-
-void JobRunner::ReleaseConsumedValues(Job& job, Part& part) {
+void JobRunner::ReleaseObsoleteTasks(Job& job, Part& part) {
   std::set<uint64_t> needed_ids;
+  for (const uint64_t task_id : part.task_ids) {
+    const Attempt& attempt = attempts_.at(task_id);
+    if (part.AreGroupsDone(attempt.groups)) continue;
+    if (attempt.state != Attempt::State::kKeepingValues) {
+      needed_ids.insert(attempt.source_ids.begin(), attempt.source_ids.end());
+    }
+    needed_ids.insert(task_id);
+  }
   for (uint32_t group = part.first_group; group < job.plan->groups.size(); ++group) {
     if (group < part.end_group && part.runs[group].state == GroupRun::State::kDone) continue;
     for (const GroupInput& input : job.plan->groups[group].inputs) {
@@ -607,10 +510,7 @@ void JobRunner::ReleaseConsumedValues(Job& job, Part& part) {
     }
   }
   for (const uint64_t task_id : TaskIds(part.task_ids)) {
-    if (attempts_.at(task_id).state == Attempt::State::kKeepingValues &&
-        !needed_ids.contains(task_id)) {
-      EraseAttempt(task_id, /*is_finished=*/true);
-    }
+    if (!needed_ids.contains(task_id)) EraseAttempt(task_id, /*is_finished=*/false);
   }
 }
 
@@ -626,41 +526,14 @@ void JobRunner::ReturnWork(const Job& job, Part& part, bool was_served) {
   }
 }
 
-void JobRunner::StopPart(Job& job, uint32_t part_index, bool keeps_result_writer) {
+void JobRunner::StopPart(Job& job, uint32_t part_index) {
   Part& part = job.parts[part_index];
-  for (const uint64_t task_id : TaskIds(part.task_ids)) {
-    Attempt& attempt = attempts_.at(task_id);
-    // Only the first superseded task stays, since it has had the most time.
-    if (keeps_result_writer && attempt.writes_result) {
-      attempt.is_superseded = true;
-      keeps_result_writer = false;
-    } else {
-      EraseAttempt(task_id, /*is_finished=*/false);
-    }
-  }
+  for (const uint64_t task_id : TaskIds(part.task_ids))
+    EraseAttempt(task_id, /*is_finished=*/false);
   for (uint32_t group = part.first_group; group < part.end_group; ++group) {
-    if (part.runs[group].state == GroupRun::State::kQueued) {
-      Unqueue(job, MakeReadyTask(job, part_index, group));
-    }
+    ResetGroup(job, part_index, group);
     part.runs[group] = {};
   }
-}
-
-void JobRunner::RestartPart(Job& job, uint32_t part_index, Duration delay) {
-  Part& part = job.parts[part_index];
-  if (const absl::Status status = part.failures.RecordRestart(); !status.ok()) {
-    return CompleteJob(job, status);
-  }
-  StopPart(job, part_index, /*keeps_result_writer=*/true);
-  if (std::exchange(part.is_finished, false)) {
-    --job.finished_part_count;
-    StopPart(job, job.parts.size() - 1, /*keeps_result_writer=*/true);
-  }
-  if (delay > Duration::zero()) {
-    part.is_delayed = true;
-    new_delays_.emplace_back(delay, PartId(job.number, part_index));
-  }
-  QueueReadyGroups(job, part_index);
 }
 
 }  // namespace keylease::scheduler

@@ -42,18 +42,27 @@ struct Attempt {
   // These two are equal for all members of a batch.
   uint64_t rank = 0;
   double compute_s = 0;
+  // The time that it may need before it computes: to read its plan and intermediate values, and to
+  // encode constants.
+  double setup_s = 0;
+  // The tasks of its own part whose values it reads.
+  TaskIds source_ids;
   State state = State::kComputing;
   TimePoint dispatch_time;
   TimePoint compute_end_time;
-  // Whether the worker lacked keys, so that it counts as a load and not as a running task.
+  // Whether the worker lacked keys. See JobRunner::EndCompletedLoads.
   bool is_load = false;
   bool writes_result = false;
-  // Whether its part has started again. It continues only because its result may still be first.
+  // Whether its groups have started again. It continues because it may still finish first, or keeps
+  // its values until they are replaced.
   bool is_superseded = false;
 };
 
 // Tracks which stage groups are ready, running and done, and recovers from failures. It puts ready
 // groups into their working sets' queues; the caller decides where and when they run.
+//
+// Only the groups whose tasks or values are lost run again, and the first task to finish a group
+// provides its values.
 class JobRunner {
  public:
   JobRunner(Pool& pool, FairQueue& fair_queue, uint64_t epoch);
@@ -62,6 +71,7 @@ class JobRunner {
   Job* OpenJob(std::shared_ptr<const v1::JobRecord> record, const v1::Plan& plan);
   Job* FindJob(const std::string& tenant, const std::string& job_id) const;
   Job* FindJob(uint64_t job_number);
+  const absl::node_hash_map<uint64_t, Job>& GetJobs() const { return jobs_; }
   // Ranks the job's parts and queues their first groups.
   void StartJob(Job& job, BoundPlan& plan, TimePoint now);
   // Cancels the job's tasks and forgets it.
@@ -87,11 +97,17 @@ class JobRunner {
   // until they are first.
   void CorrectFirstRank(const WorkingSet& working_set);
 
+  // See FairQueue::UpdateShares.
+  void ScaleRanks(const FairQueue::RankScales& scales);
+
   // Takes a task that fits no active worker out of its queue, so that it does not block the others.
   void SuspendTask(ReadyTask ready);
   const std::set<ReadyTask>& GetSuspendedTasks() const { return suspended_tasks_; }
   void RequeueSuspendedTasks();
 
+  // Counts the long tasks whose keys have arrived as running. A prefetch or a short task, which
+  // mostly encodes constants, stays a load to its end. FreeWorkers bounds the wait for that.
+  void EndCompletedLoads();
   void HandleComputed(const Worker& worker, uint64_t task_id);
   void HandleResult(Worker& worker, const v1::TaskResult& result);
   // Restarts the part of a finished task whose values `worker` has lost.
@@ -101,7 +117,8 @@ class JobRunner {
   void HandleWorkerLoss(const Worker& worker, Duration silence = {});
   // Takes back the crashes that were counted for a worker that had only been disconnected.
   void HandleWorkerReturn(const Worker& worker);
-  // Restarts the part of the task, and lets the task continue if it could deliver the result.
+  // Starts the groups of an unfinished task again, and those of its sources on stalled workers. The
+  // task continues, and the sources keep their values.
   void Hedge(uint64_t task_id);
   // Moves the job of the task from its worker to one that the job avoids, if
   // ValueLosses::TryExchangeWorkers permits it.
@@ -118,6 +135,13 @@ class JobRunner {
  private:
   // A job number and a part index.
   using PartId = std::pair<uint64_t, uint32_t>;
+
+  // What a task or a batch adds to Worker::running_tasks.
+  struct Operation {
+    Worker* worker = nullptr;
+    uint64_t rank = 0;
+    RunningTask task;
+  };
 
   struct WorkerLoss {
     uint64_t incarnation = 0;
@@ -136,22 +160,36 @@ class JobRunner {
   v1::Task& SendTask(uint64_t task_id, Attempt attempt);
   // Counts a task or a batch in its worker's load.
   void BeginCompute(const Attempt& attempt, WorkingSet& working_set, v1::Task& task);
+  static void AddRunningTask(uint64_t operation_id, const Operation& operation);
   void EndCompute(Attempt& attempt);
-  // Tells the worker to drop the task, unless it has nothing of it.
+  // Tells the worker to drop the task, unless it has nothing of it. Its running groups wait again.
   void EraseAttempt(uint64_t task_id, bool is_finished);
   void HandleSuccess(uint64_t task_id, const v1::TaskResult& result);
   void HandleFailure(uint64_t task_id, const v1::TaskResult& result);
-  // Restarts the parts whose values a task on `reader` could not read.
-  void HandleValueLoss(Job& job, const Worker& reader, std::set<uint32_t> part_indexes,
-                       const std::multiset<uint64_t>& producer_ids);
+  // Restarts the parts of the tasks `lost_ids`, whose values a task on `reader` could not read.
+  void HandleValueLoss(Job& job, const Worker& reader, const std::set<uint64_t>& lost_ids,
+                       std::set<uint32_t> part_indexes = {});
   // Also restarts the parts with a task on `avoided_id`, which the job has just begun to avoid.
   void RestartParts(Job& job, std::set<uint32_t> part_indexes, std::optional<uint64_t> avoided_id);
-  void ReleaseConsumedValues(Job& job, Part& part);
+  // Ends the tasks whose groups are all done, except those whose values are still needed.
+  void ReleaseObsoleteTasks(Job& job, Part& part);
   void FinishPart(Job& job, Part& part);
   void ReturnWork(const Job& job, Part& part, bool was_served);
   // Returns the part to its initial state without queueing it.
-  void StopPart(Job& job, uint32_t part_index, bool keeps_result_writer);
-  void RestartPart(Job& job, uint32_t part_index, Duration delay);
+  void StopPart(Job& job, uint32_t part_index);
+  // Lets the running groups of the task wait again, while the task continues.
+  void SupersedeTask(uint64_t task_id);
+  // Lets a queued or running group wait again.
+  void ResetGroup(Job& job, uint32_t part_index, uint32_t group);
+  // Whether the group `consumer` can get the values of the group `producer` of `part`.
+  bool HasValues(const Part& part, uint32_t producer, uint32_t consumer) const;
+  // Resets the groups whose values are needed and gone, and their consumers. Returns whether it has
+  // changed anything, after which another call may find more.
+  bool ResetLostGroups(Job& job, uint32_t part_index);
+  // Queues what the part has lost through EraseAttempt and SupersedeTask.
+  void RestartPart(Job& job, uint32_t part_index);
+  // Queues no group of the part for `delay`.
+  void DelayPart(Job& job, uint32_t part_index, Duration delay);
 
   Pool& pool_;
   FairQueue& fair_queue_;
@@ -163,6 +201,8 @@ class JobRunner {
   std::map<uint64_t, Attempt> attempts_;
   // By Attempt::operation_id, the members of each batch that have not finished computing.
   absl::flat_hash_map<uint64_t, uint32_t> computing_member_counts_;
+  // By Attempt::operation_id, the tasks and batches that count as loads.
+  absl::flat_hash_map<uint64_t, Operation> loading_operations_;
   std::set<ReadyTask> isolated_tasks_;
   std::set<ReadyTask> suspended_tasks_;
   // See FailureHistory::MaybeEndIsolation. `isolated_tasks_` reflects the second.

@@ -67,8 +67,8 @@ struct ReadyTask {
   bool is_mergeable = false;
   // Job::batch_share if it may.
   uint32_t batch_share = 0;
-  // See IsBulkTask.
-  bool is_bulk = false;
+  // See GetBulkSeconds.
+  float bulk_s = 0;
 };
 
 // The key slices that one stage group leases under one manifest, and the tasks that wait for them.
@@ -76,7 +76,7 @@ struct WorkingSet {
   // What the first task in the queue requires of a worker. Without one, only the keys count.
   TaskNeeds GetNextNeeds() const {
     if (queue.empty()) return {stage_key_bytes};
-    return {stage_key_bytes, queue.begin()->workspace_bytes, queue.begin()->is_bulk};
+    return {stage_key_bytes, queue.begin()->workspace_bytes, queue.begin()->bulk_s};
   }
 
   // The rank against which the first task competes for a worker. Requires a task.
@@ -124,6 +124,8 @@ struct WorkingSet {
   absl::flat_hash_set<uint64_t> checked_worker_ids;
 
   absl::btree_set<ReadyTask> queue;
+  // The first tick since which `queue` has not been empty, or TimePoint::max().
+  TimePoint backlog_time = TimePoint::max();
   // The sum over `queue`.
   uint64_t batch_share = 0;
   // Whether the first task's batch leaves hardly any room. Reset when `queue` changes.
@@ -184,7 +186,7 @@ struct Copy {
 
   WorkingSet* working_set = nullptr;
   uint64_t resident_bytes = 0;
-  // Tasks and prefetches that were sent to complete it and have not finished.
+  // Tasks and prefetches that were sent to complete it. See JobRunner::EndCompletedLoads.
   uint32_t load_count = 0;
 };
 
@@ -193,6 +195,10 @@ struct ResidentKey {
   uint64_t bytes = 0;
   uint32_t ring_degree = 0;
 };
+
+// A task that has been sent cannot move to a worker that becomes free. So none is sent to wait for
+// tasks of more than this many seconds.
+inline constexpr double kMinBlockingSeconds = 1;
 
 struct RunningTask {
   // Of its first group.
@@ -207,6 +213,10 @@ struct Worker {
   bool IsActive() const { return !is_draining && !is_stopping && !is_cut_off; }
   bool IsAvailable() const { return IsActive() && !is_stalled; }
   bool IsIdle() const { return running_task_count < thread_count && load_count == 0; }
+  // Whether it could start a task, or the transfer of its keys, without delaying another.
+  bool IsFree() const {
+    return IsAvailable() && !is_on_trial && open_task_count < thread_count && !is_receiving_keys;
+  }
   uint32_t GetResidentLimbCount(const Key* key) const {
     const auto found = keys.find(key);
     return found == keys.end() ? 0 : found->second.limb_count;
@@ -242,6 +252,8 @@ struct Worker {
   bool has_failed_task = false;
   // When it was last given an isolated task whose keys it lacked.
   TimePoint isolated_load_time;
+  // The first tick since which IsFree has held without interruption, or TimePoint::max().
+  TimePoint free_time = TimePoint::max();
 
   absl::flat_hash_map<Key*, ResidentKey> keys;
   // The keys in its disk cache when it attached.
@@ -251,7 +263,7 @@ struct Worker {
   // Changes whenever a copy is added, completed or removed, or starts or ends loading.
   uint64_t copies_version = 0;
 
-  // Tasks that have not finished computing and whose keys were resident, and their compute time.
+  // Tasks that have not finished computing and whose keys are resident, and their compute time.
   uint32_t running_task_count = 0;
   double running_s = 0;
   // Those tasks, by rank and task id.
@@ -261,6 +273,8 @@ struct Worker {
   double loading_s = 0;
   // The fewest key bytes of a set that it loads, other than a streamed or merged one.
   uint64_t min_loading_bytes = UINT64_MAX;
+  // Whether keys of such a set are still missing.
+  bool is_receiving_keys = false;
   // Loads by other workers that were directed to this one.
   uint32_t upload_count = 0;
   // Tasks that have not finished computing, with or without their keys, and their compute time.

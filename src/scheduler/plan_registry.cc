@@ -140,6 +140,14 @@ absl::StatusOr<BoundPlan*> PlanRegistry::CutPlan(const PlanBinding& binding, uin
                                         .key_budget_bytes = budgets.key_bytes,
                                         .groups = std::move(groups)});
   while (plan.working_sets.size() < plan.groups.size()) AddWorkingSet(plan, ring_keys, keys);
+  for (const auto& working_set : plan.working_sets) {
+    StageGroup& group = plan.groups[working_set->group_index];
+    if (plan::GetTaskMemory(source, group.stages, chunk_count).GetMinBytes() +
+            working_set->constant_bytes >
+        budgets.task_workspace_bytes) {
+      group.chunk_s += working_set->constant_bytes * plan::kEncodingSecondsPerByte;
+    }
+  }
   if (!merged_keys.empty()) plan.merge_rules.emplace(source);
   for (const auto& requirements : merged_keys) AddMergedPlan(plan, requirements);
   return &plan;

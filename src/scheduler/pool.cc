@@ -35,16 +35,18 @@ const WorkerBudgets* FindLargestBudgets(const std::vector<WorkerBudgets>& budget
   return found == budgets.rend() ? nullptr : &*found;
 }
 
-uint64_t FindMinLoadingBytes(const Worker& worker) {
-  uint64_t min_bytes = UINT64_MAX;
+void UpdateLoadSummary(Worker& worker) {
+  worker.min_loading_bytes = UINT64_MAX;
+  worker.is_receiving_keys = false;
   for (const auto& [id, copy] : worker.copies) {
     const WorkingSet& working_set = *copy.working_set;
     if (copy.load_count > 0 && working_set.lease_mode != v1::LEASE_MODE_STREAMED &&
         !working_set.is_merged) {
-      min_bytes = std::min(min_bytes, working_set.key_bytes);
+      worker.min_loading_bytes = std::min(worker.min_loading_bytes, working_set.key_bytes);
+      worker.is_receiving_keys |= !copy.IsComplete();
     }
   }
-  return min_bytes;
+  if (worker.is_receiving_keys) worker.free_time = TimePoint::max();
 }
 
 // Whether `other` can run every task that `worker` can, and reaches a store group that it lacks.
@@ -201,6 +203,7 @@ void Pool::Dequeue(WorkingSet& working_set, const ReadyTask& task) {
     working_set.has_full_batch.reset();
   }
   if (!working_set.queue.empty()) return;
+  working_set.backlog_time = TimePoint::max();
   backlog_.erase(working_set.id);
   keyless_backlog_.erase(working_set.id);
 }
@@ -219,6 +222,12 @@ bool Pool::CanRun(const Worker& worker, const WorkingSet& working_set,
 uint64_t Pool::GetMissingBytes(const Worker& worker, const WorkingSet& working_set) {
   const auto found = worker.copies.find(working_set.id);
   return working_set.key_bytes - (found == worker.copies.end() ? 0 : found->second.resident_bytes);
+}
+
+double Pool::GetLoadSeconds(const Worker& worker, const WorkingSet& working_set) const {
+  const uint64_t missing_bytes = GetMissingBytes(worker, working_set);
+  if (missing_bytes == 0) return 0;
+  return GetFetchSeconds(missing_bytes) + costs_.GetEncodingSeconds(working_set.constant_bytes);
 }
 
 void Pool::MeasureTransfers(double elapsed_s, TimePoint now) {
@@ -364,12 +373,21 @@ void Pool::UpdateCopy(Worker& worker, WorkingSet& working_set, int64_t added_byt
   if (was_holder != is_holder || was_loader != is_loader) {
     changes_.working_sets[working_set.id] = &working_set;
   }
+  const bool changes_loads =
+      added_load_count != 0 || (copy.load_count > 0 && was_holder != is_holder);
+  if (was_loader && is_holder) {
+    for (const auto& [operation_id, load] : loads_) {
+      if (load.worker == &worker && load.working_set == &working_set) {
+        completed_load_ids_.push_back(operation_id);
+      }
+    }
+  }
   const bool is_empty = copy.resident_bytes == 0 && copy.load_count == 0;
   if (is_empty) worker.copies.erase(working_set.id);
   // Most calls are for one more or one fewer key of a partial copy.
   const bool stays_incomplete = (was_loader || was_partial) && !is_holder && !is_empty;
   if (!stays_incomplete || added_load_count != 0) ++worker.copies_version;
-  if (added_load_count != 0) worker.min_loading_bytes = FindMinLoadingBytes(worker);
+  if (changes_loads) UpdateLoadSummary(worker);
 }
 
 void Pool::EraseKeyIfUnused(Key& key) {

@@ -89,6 +89,10 @@ class Pool {
   }
   static uint64_t GetMissingBytes(const Worker& worker, const WorkingSet& working_set);
   double GetFetchSeconds(uint64_t key_bytes) const { return costs_.GetFetchSeconds(key_bytes); }
+  // The time until `worker` has the keys of `working_set` and has encoded its constants. Zero for a
+  // holder.
+  double GetLoadSeconds(const Worker& worker, const WorkingSet& working_set) const;
+  const BulkTasks& GetBulkTasks() const { return bulk_tasks_; }
   BulkTasks& GetBulkTasks() { return bulk_tasks_; }
   CostEstimator& GetCosts() { return costs_; }
   const CostEstimator& GetCosts() const { return costs_; }
@@ -107,6 +111,8 @@ class Pool {
   bool AreStoresBusy() const;
   bool HasLoads() const { return !loads_.empty(); }
   size_t CountLoads(const v1::GenerationIdentity& identity) const;
+  // The operations whose keys have all become resident since the last call.
+  std::vector<uint64_t> TakeCompletedLoads() { return std::exchange(completed_load_ids_, {}); }
   // Does nothing if the operation has no load.
   void EndLoad(uint64_t operation_id);
   void StartPrefetch(Worker& worker, WorkingSet& working_set, uint64_t rank);
@@ -151,6 +157,7 @@ class Pool {
   absl::btree_map<uint64_t, WorkingSet*> keyless_backlog_;
   // By operation id.
   absl::btree_map<uint64_t, Load> loads_;
+  std::vector<uint64_t> completed_load_ids_;
   uint32_t store_load_count_ = 0;
   PoolChanges changes_;
   // That of a removed worker has no name.

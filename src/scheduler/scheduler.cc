@@ -14,6 +14,7 @@
 #include "scheduler/generation_prefetch_queue.h"
 #include "scheduler/job_runner.h"
 #include "scheduler/plan_registry.h"
+#include "scheduler/policies/late_binding.h"
 #include "scheduler/policies/policy.h"
 #include "scheduler/snapshot.h"
 #include "scheduler/stall_detector.h"
@@ -79,8 +80,10 @@ struct AttachPeriod {
 
 class ShardScheduler final : public Scheduler {
  public:
-  ShardScheduler(const PolicyDescription& description, const Tuning& tuning, uint64_t epoch)
+  ShardScheduler(const PolicyDescription& description, const Tuning& tuning, uint64_t epoch,
+                 SchedulerObserver* observer)
       : policy_name_(description.name),
+        observer_(observer),
         tuning_(tuning),
         pool_(tuning_, epoch),
         plans_(pool_, tuning_, description.lease_mode),
@@ -104,6 +107,7 @@ class ShardScheduler final : public Scheduler {
     stall_detector_.ForgetWorker(*worker);
     pool_.RemoveWorker(*worker);
     if (pool_.GetWorkers().empty()) attach_period_ = {};
+    NotifyObserver();
   }
 
   void SetWorkerDraining(const std::string& name, bool is_draining) override {
@@ -114,6 +118,7 @@ class ShardScheduler final : public Scheduler {
     Worker* worker = pool_.FindWorker(name);
     if (worker == nullptr) return;
     pool_.ApplyReport(*worker, report);
+    runner_.EndCompletedLoads();
     stall_detector_.RecordReport(*worker, report);
     for (const uint64_t task_id : report.computed_task_ids())
       runner_.HandleComputed(*worker, task_id);
@@ -123,6 +128,7 @@ class ShardScheduler final : public Scheduler {
       pool_.SetStopping(*worker);
       runner_.HandleWorkerLoss(*worker);
     }
+    NotifyObserver();
   }
 
   void SetTenant(const std::string& name, const TenantOptions& options) override {
@@ -212,7 +218,9 @@ class ShardScheduler final : public Scheduler {
         policy_->Rebalance(elapsed_s, now);
         tick_time_ = now;
       }
+      if (observer_ != nullptr) observer_->ObserveDispatch(pool_, runner_, now);
     }
+    NotifyObserver();
     if (!pool_.GetWorkers().empty() && HasPendingWork()) {
       wake_time =
           std::min(wake_time, (attach_period_.has_ended ? tick_time_ : now) + kTickInterval);
@@ -234,6 +242,10 @@ class ShardScheduler final : public Scheduler {
     std::optional<TimePoint> expiry_time;
   };
 
+  void NotifyObserver() const {
+    if (observer_ != nullptr) observer_->ObserveEvent(pool_, runner_);
+  }
+
   // Returns the time of the next expiry.
   TimePoint ExpireDepartedWorkers(TimePoint now) {
     TimePoint next_time = TimePoint::max();
@@ -252,8 +264,7 @@ class ShardScheduler final : public Scheduler {
            !new_jobs_.empty() || !prefetch_queue_.IsEmpty();
   }
 
-  // Whether the task's job avoids every other available worker. A hedge would then only discard the
-  // values that the late worker has computed.
+  // Whether the task's job avoids every other available worker, so that a hedge could run nowhere.
   bool LacksSubstitute(uint64_t task_id) const {
     const auto found = runner_.GetAttempts().find(task_id);
     if (found == runner_.GetAttempts().end()) return false;
@@ -272,6 +283,7 @@ class ShardScheduler final : public Scheduler {
   void RunPeriodicChecks(TimePoint now) {
     if (now >= stall_check_time_ + kStallCheckInterval) {
       stall_check_time_ = now;
+      runner_.ScaleRanks(fair_queue_.UpdateShares(now));
       for (const auto& [id, working_set] :
            absl::btree_map<uint64_t, WorkingSet*>(pool_.GetBacklog())) {
         runner_.CorrectFirstRank(*working_set);
@@ -343,7 +355,7 @@ class ShardScheduler final : public Scheduler {
   }
 
   TaskNeeds GetNeeds(const ReadyTask& ready) {
-    return {GetWorkingSet(ready).stage_key_bytes, ready.workspace_bytes, ready.is_bulk};
+    return {GetWorkingSet(ready).stage_key_bytes, ready.workspace_bytes, ready.bulk_s};
   }
 
   // A job that only a draining worker can run keeps waiting, because that worker may return.
@@ -407,10 +419,12 @@ class ShardScheduler final : public Scheduler {
   }
 
   // During an outage every part becomes isolated, and moving its keys would not help it. So a
-  // worker loads keys for one isolated task at a time, and rarely while its tasks fail.
+  // worker loads keys for one isolated task at a time, and rarely while its tasks fail. A
+  // streamed task counts as a load to its end, and so only limits the rate too.
   static bool CanLoadForIsolatedTask(const Worker& worker, TimePoint now) {
-    return worker.load_count == 0 && (!worker.has_failed_task ||
-                                      now >= worker.isolated_load_time + kFailedWorkerLoadInterval);
+    return !worker.is_receiving_keys &&
+           ((worker.load_count == 0 && !worker.has_failed_task) ||
+            now >= worker.isolated_load_time + kFailedWorkerLoadInterval);
   }
 
   void DispatchIsolatedTasks(TimePoint now) {
@@ -441,7 +455,7 @@ class ShardScheduler final : public Scheduler {
         if (needs_load(*worker) && !CanLoadForIsolatedTask(*worker, now)) {
           excluded_ids.insert(worker->id);
         }
-        if (excluded_ids.contains(worker->id)) continue;
+        if (excluded_ids.contains(worker->id) || IsBlocked(*worker, ready.rank)) continue;
         if (is_limited && task_counts->second[worker->id] > worker->thread_count) continue;
         if (best_worker == nullptr || get_cost(*worker) < get_cost(*best_worker)) {
           best_worker = worker;
@@ -500,6 +514,7 @@ class ShardScheduler final : public Scheduler {
   }
 
   const std::string policy_name_;
+  SchedulerObserver* const observer_;
   const Tuning tuning_;
   Pool pool_;
   PlanRegistry plans_;
@@ -558,7 +573,7 @@ absl::StatusOr<std::unique_ptr<Scheduler>> Scheduler::Create(const SchedulerOpti
   }
   Tuning tuning = GetDefaultTuning(description->name);
   KL_RETURN_IF_ERROR(ApplyTuningOverrides(options.tuning, tuning));
-  return std::make_unique<ShardScheduler>(*description, tuning, options.epoch);
+  return std::make_unique<ShardScheduler>(*description, tuning, options.epoch, options.observer);
 }
 
 }  // namespace keylease::scheduler

@@ -22,6 +22,20 @@ namespace keylease::scheduler {
 // The longest that a new generation's admission waits for workers to load its keys.
 inline constexpr std::chrono::seconds kGenerationPrefetchTimeout{15};
 
+class JobRunner;
+class Pool;
+
+// Lets tests and the simulator check the scheduler's state.
+class SchedulerObserver {
+ public:
+  virtual ~SchedulerObserver() = default;
+
+  // Follows every report, every loss of a worker and every Advance.
+  virtual void ObserveEvent(const Pool& pool, const JobRunner& runner) = 0;
+  // Follows every Advance that could dispatch tasks.
+  virtual void ObserveDispatch(const Pool& pool, const JobRunner& runner, TimePoint now) = 0;
+};
+
 struct SchedulerOptions {
   // One of ListPolicyNames().
   std::string policy = "schedule";
@@ -29,6 +43,8 @@ struct SchedulerOptions {
   uint64_t epoch = 1;
   // Overrides of the defaults in scheduler/tuning.h, such as {"hedging", "off"}.
   std::map<std::string, std::string> tuning;
+  // May be null. Must outlive the scheduler.
+  SchedulerObserver* observer = nullptr;
 };
 
 // Parses "POLICY[:NAME=VALUE]...". Scheduler::Create validates the result.

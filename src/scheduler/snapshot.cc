@@ -53,8 +53,8 @@ v1::PoolSnapshot DescribePool(const Pool& pool, const FairQueue& fair_queue) {
   for (const auto& entry : workers) *snapshot.add_workers() = DescribeWorker(*entry.second);
 
   std::map<std::string_view, v1::TenantSnapshot> tenants;
-  for (const auto& [name, flows] : fair_queue.GetTenants()) {
-    for (const FairQueue::Flow& flow : flows) {
+  for (const auto& [name, state] : fair_queue.GetTenants()) {
+    for (const FairQueue::Flow& flow : state.flows) {
       if (flow.open_job_count == 0) continue;
       v1::TenantSnapshot& tenant = tenants[name];
       tenant.set_tenant(name);

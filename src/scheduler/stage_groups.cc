@@ -6,7 +6,9 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "base/status.h"
+#include "plan/ports.h"
 #include "plan/task_memory.h"
+#include "scheduler/task_cost.h"
 
 namespace keylease::scheduler {
 namespace {
@@ -210,6 +212,12 @@ std::vector<StageGroup> BuildGroups(const v1::Plan& plan, const StageKeys& keys,
       }
       for (const uint32_t value : stage.output_values()) producer_groups[value] = group_index;
     }
+    uint64_t wire_bytes = group.reads_input ? plan::GetChunkBytes(plan, plan.inputs()) : 0;
+    for (const GroupInput& input : group.inputs)
+      wire_bytes += plan.values(input.value).wire_bytes();
+    if (group_index + 1 == groups.size()) wire_bytes += plan::GetChunkBytes(plan, plan.outputs());
+    group.min_chunk_s = GetMinChunkSeconds(wire_bytes);
+    group.chunk_s = std::max(group.chunk_s, group.min_chunk_s);
   }
   return groups;
 }

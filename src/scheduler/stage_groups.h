@@ -33,8 +33,9 @@ struct StageGroup {
   // In order of first use.
   std::vector<plan::KeyRequirement> keys;
   std::vector<GroupInput> inputs;
-  // The plan's estimate of the compute time for one chunk.
+  // The estimate of the compute time for one chunk, and its positive lower limit.
   double chunk_s = 0;
+  double min_chunk_s = 0;
 };
 
 // Returns the groups in plan order. A cut costs a round trip and often a ciphertext transfer, so

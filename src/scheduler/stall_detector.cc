@@ -24,6 +24,12 @@ constexpr auto kMaxTrialDuration = std::chrono::seconds(1);
 constexpr auto kRelapsePeriod = std::chrono::seconds(5);
 constexpr size_t kWorkersPerStalledWorker = 8;
 
+// The maximums over a worker's attempts.
+struct LongestTimes {
+  double compute_s = 0;
+  double setup_s = 0;
+};
+
 }  // namespace
 
 void StallDetector::RecordReport(Worker& worker, const v1::WorkerReport& report) {
@@ -48,11 +54,12 @@ std::vector<uint64_t> StallDetector::FindLateTasks(const std::map<uint64_t, Atte
   if (!tuning_.hedging) return late_task_ids;
   // Any of a worker's tasks may be the one that occupies it, so the longest sets the limit.
   // Tasks that share passes over their keys finish together.
-  absl::flat_hash_map<const Worker*, double> longest_s;
+  absl::flat_hash_map<const Worker*, LongestTimes> longest_times;
   for (const auto& [task_id, attempt] : attempts) {
     if (attempt.state != Attempt::State::kComputing) continue;
-    double& worker_longest_s = longest_s[attempt.worker];
-    worker_longest_s = std::max(worker_longest_s, attempt.compute_s);
+    LongestTimes& longest = longest_times[attempt.worker];
+    longest.compute_s = std::max(longest.compute_s, attempt.compute_s);
+    longest.setup_s = std::max(longest.setup_s, attempt.setup_s);
   }
   for (const auto& [task_id, attempt] : attempts) {
     if (attempt.state == Attempt::State::kKeepingValues) continue;
@@ -62,10 +69,11 @@ std::vector<uint64_t> StallDetector::FindLateTasks(const std::map<uint64_t, Atte
       continue;
     }
     const double delay_factor = attempt.state == Attempt::State::kStoring ? kStoreDelayFactor : 1;
+    const LongestTimes& longest = longest_times[&worker];
     const double batch_s =
-        std::min(worker.open_s, worker.max_shared_chunk_count * longest_s[&worker]);
-    const double limit_s =
-        tuning_.hedge_delay_s * delay_factor + kLatenessFactor * (batch_s + worker.loading_s);
+        std::min(worker.open_s, worker.max_shared_chunk_count * longest.compute_s);
+    const double limit_s = tuning_.hedge_delay_s * delay_factor +
+                           kLatenessFactor * (batch_s + longest.setup_s + worker.loading_s);
     const TimePoint progress_time = histories_[worker.id].progress_time;
     if (ToSeconds(now - std::max(attempt.dispatch_time, progress_time)) > limit_s) {
       TryStall(worker, now);
@@ -75,8 +83,17 @@ std::vector<uint64_t> StallDetector::FindLateTasks(const std::map<uint64_t, Atte
     }
   }
   if (stalled_worker_count_ == 0) return late_task_ids;
+  const auto is_on_stalled_worker = [&](uint64_t task_id) {
+    const auto found = attempts.find(task_id);
+    return found != attempts.end() && found->second.worker->is_stalled;
+  };
   for (const auto& [task_id, attempt] : attempts) {
-    if (attempt.worker->is_stalled) late_task_ids.push_back(task_id);
+    if (attempt.state == Attempt::State::kKeepingValues) continue;
+    if (attempt.worker->is_stalled ||
+        (attempt.state == Attempt::State::kComputing &&
+         std::ranges::any_of(attempt.source_ids, is_on_stalled_worker))) {
+      late_task_ids.push_back(task_id);
+    }
   }
   return late_task_ids;
 }

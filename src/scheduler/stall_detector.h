@@ -22,7 +22,7 @@ class StallDetector {
   void RecordReport(Worker& worker, const v1::WorkerReport& report);
   void ForgetWorker(const Worker& worker) { histories_.erase(worker.id); }
 
-  // Updates Worker::is_stalled and returns the ids of the tasks to hedge.
+  // Updates Worker::is_stalled and returns the ids of the unfinished tasks to hedge.
   std::vector<uint64_t> FindLateTasks(const std::map<uint64_t, Attempt>& attempts, TimePoint now);
 
  private:

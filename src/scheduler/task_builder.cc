@@ -8,6 +8,7 @@
 
 #include "plan/task_memory.h"
 #include "scheduler/pool.h"
+#include "scheduler/task_cost.h"
 #include "tenancy/object_names.h"
 
 namespace keylease::scheduler {
@@ -73,6 +74,24 @@ bool AreInputsReady(const Job& job, const Part& part, uint32_t group_index,
   });
 }
 
+bool CanJoinBatch(const Job& job, const Part& part) {
+  return job.is_mergeable && !part.is_split && part.failures.AllowsMerging();
+}
+
+double GetValueReadSeconds(const Job& job, const Part& part, const GroupIndexes& groups) {
+  double read_s = 0;
+  for (const uint32_t group_index : groups) {
+    for (const GroupInput& input : job.plan->groups[group_index].inputs) {
+      if (ContainsGroup(groups, input.producer_group)) continue;
+      const uint32_t source_count =
+          input.producer_group < part.first_group ? job.GetInputPartCount() : 1;
+      read_s += source_count * GetReadSeconds(job.plan->source->values(input.value).wire_bytes() *
+                                              part.chunk_count);
+    }
+  }
+  return read_s;
+}
+
 ReadyTask MakeReadyTask(const Job& job, uint32_t part_index, uint32_t group_index) {
   const Part& part = job.parts[part_index];
   uint64_t& workspace_bytes =
@@ -80,7 +99,7 @@ ReadyTask MakeReadyTask(const Job& job, uint32_t part_index, uint32_t group_inde
   if (workspace_bytes == 0) {
     workspace_bytes = GetWorkspaceBytes(*job.plan, {group_index}, part.chunk_count);
   }
-  const bool is_mergeable = job.is_mergeable && group_index == 0 && part.failures.AllowsMerging();
+  const bool is_mergeable = group_index == 0 && CanJoinBatch(job, part);
   return {part.rank,
           job.number,
           part_index,
@@ -90,7 +109,7 @@ ReadyTask MakeReadyTask(const Job& job, uint32_t part_index, uint32_t group_inde
           part.is_promoted,
           is_mergeable,
           is_mergeable ? job.batch_share : 0,
-          IsBulkTask(job.plan->groups[group_index], part.chunk_count)};
+          static_cast<float>(GetBulkSeconds(job.plan->groups[group_index], part.chunk_count))};
 }
 
 GroupIndexes ExtendGroups(const Job& job, const ReadyTask& ready, const Worker& worker) {

@@ -14,6 +14,12 @@ namespace keylease::scheduler {
 bool AreInputsReady(const Job& job, const Part& part, uint32_t group_index,
                     const GroupIndexes& planned_groups = {});
 
+// Whether the first group of `part` may run in a batch, together with all later ones.
+bool CanJoinBatch(const Job& job, const Part& part);
+
+// The time in which a task of `groups` reads its intermediate values.
+double GetValueReadSeconds(const Job& job, const Part& part, const GroupIndexes& groups);
+
 ReadyTask MakeReadyTask(const Job& job, uint32_t part_index, uint32_t group_index);
 
 // Returns the ready group, followed by the later groups that it makes ready and whose keys `worker`

@@ -53,6 +53,7 @@ ComputeSample UpdateGroupEstimates(const Attempt& attempt, double measured_s) {
     WorkingSet& working_set = *plan.working_sets[group];
     working_set.sample_count = std::min(working_set.sample_count + 1, kMaxSampleCount);
     working_set.chunk_s *= 1 + (measured_s / estimated_s - 1) / working_set.sample_count;
+    working_set.chunk_s = std::max(working_set.chunk_s, plan.groups[group].min_chunk_s);
   }
   return {planned_s, measured_s};
 }
@@ -80,7 +81,7 @@ void UpdateEstimates(const Attempt& attempt, const v1::TaskResult& result, CostE
   }
   // A load shares its core with transfers, and encodes constants. A batch counts once, and only if
   // it has run as it was sent.
-  if (attempt.is_load || attempt.compute_s <= 0 || result.task_id() != attempt.operation_id ||
+  if (attempt.is_load || result.task_id() != attempt.operation_id ||
       trace.merged_job_count() != attempt.member_count) {
     return;
   }

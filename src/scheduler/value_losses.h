@@ -24,6 +24,7 @@ class ValueLosses {
   // `avoided_id` has lost values of its own, or too soon after two earlier exchanges.
   bool TryExchangeWorkers(uint64_t late_id, uint64_t avoided_id, TimePoint now);
 
+  bool HasLosses() const { return !loss_counts_.empty(); }
   bool HasAvoidedWorkers() const { return !avoided_ids_.empty(); }
   bool IsAvoided(uint64_t worker_id) const { return avoided_ids_.contains(worker_id); }
   // Whether the job has had no other choice than this worker, which keeps losing its own values.

@@ -51,6 +51,7 @@ TEST_F(BulkTaskTest, TheConstantsOfSingleStagesLeaveRoomForASecondBulkTask) {
     stage.set_constant_bytes(150 * kMegabyte);
     stage.set_workspace_bytes(200 * kMegabyte);
   }
+  thread_count_ = 2;
   AttachWorker("a");
   AddJob(MakeTestTenant("bulk", {plan}), "batch", 2);
   EXPECT_THAT(AdvanceBy(1), SizeIs(2));
@@ -68,6 +69,35 @@ TEST_F(BulkTaskTest, ATaskThatFitsOnlyAfterABulkTaskIsNotSentToBlockTheWorker) {
   ReportSuccess(small);
   ReportSuccess(running);
   EXPECT_EQ(TakeOnlyTask().task.header().job_id(), "large");
+}
+
+TEST_F(BulkTaskTest, AMuchShorterTaskBorrowsWorkspaceFromTheKeyBudget) {
+  task_workspace_bytes_ = 100 * kMegabyte;
+  max_task_workspace_bytes_ = task_workspace_bytes_ + GetWholeKeyBytes(100);
+  thread_count_ = 4;
+  AttachWorker("a");
+  const SimulatedTenant bulk = MakeTenant("bulk", {.cost_s = 300}, 90 * kMegabyte);
+  AddJob(bulk, "batch", 2);
+  TakeOnlyTask();
+  ReportKeys("a", bulk);
+  for (const double cost_s : {1, 10}) {
+    AddJob(MakeTenant(std::to_string(cost_s), {.cost_s = cost_s}, 30 * kMegabyte), "patient");
+    const SentTask sent = TakeOnlyTask();
+    ASSERT_EQ(sent.task.header().job_id(), "patient");
+    ReportSuccess(sent);
+  }
+}
+
+TEST_F(BulkTaskTest, BulkTasksTakeTheReservedThreadsThatStayIdle) {
+  thread_count_ = 4;
+  for (const char* name : {"a", "b"}) AttachWorker(name, 100, bulk_, 0, 8);
+  AddJob(MakeTenant("bedside", {}), "patient");
+  ReportSuccess(TakeOnlyTask());
+  AdvanceBy(0.1);
+  AddJob(bulk_, "batch", 8);
+  const std::vector<SentTask> tasks = AdvanceBy(1);
+  EXPECT_THAT(tasks, SizeIs(8));
+  EXPECT_EQ(std::ranges::count(tasks, "a", &SentTask::worker), 4);
 }
 
 TEST_F(BulkTaskTest, BulkTasksLeaveWorkersToShortTasksOnlyWhileThoseArrive) {

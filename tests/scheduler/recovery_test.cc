@@ -155,6 +155,89 @@ TEST_F(RecoveryTest, TheFirstResultOfAHedgedTaskWins) {
   }
 }
 
+class PerBatchRecoveryTest : public RecoveryTest {
+ protected:
+  // Finishes every part of a job on two workers, and returns its per-batch task.
+  SentTask FinishParts(uint32_t part_count) {
+    AttachWorker("a", 100, tenant_, 0, 2);
+    AttachWorker("b", 100, tenant_, 0, 2);
+    AddJob(tenant_, "job", part_count);
+    while (true) {
+      for (const SentTask& sent : WaitForTasks()) {
+        if (!sent.task.result_name().empty()) return sent;
+        ReportSuccess(sent);
+      }
+    }
+  }
+
+  const SimulatedTenant tenant_ =
+      MakeTestTenant("batch", {MakeTestPlan({{}, {.is_per_batch = true}})});
+};
+
+TEST_F(PerBatchRecoveryTest, AHedgeKeepsTheFinishedParts) {
+  const SentTask original = FinishParts(8);
+  const std::vector<SentTask> hedges = WaitForTasks();
+  ASSERT_THAT(hedges, SizeIs(1));
+  EXPECT_NE(hedges[0].worker, original.worker);
+  EXPECT_THAT(hedges[0].task.intermediates(), SizeIs(8));
+  EXPECT_THAT(commands_[original.worker].released_task_ids(), IsEmpty());
+  ReportSuccess(original);
+  AdvanceBy(0);
+  EXPECT_TRUE(completions_.at(0).status.ok());
+}
+
+TEST_F(PerBatchRecoveryTest, ReadingManyPartsIsNoStall) {
+  FinishParts(1000);
+  EXPECT_THAT(AdvanceBy(3), IsEmpty());
+}
+
+// Each of the job's three stages is a task of its own.
+class ChainRecoveryTest : public RecoveryTest {
+ protected:
+  ChainRecoveryTest() {
+    for (int index = 0; index < 3; ++index) {
+      for (const std::string prefix : {"a", "b"}) {
+        AttachWorker(prefix + std::to_string(index), 30, tenant_, 20 * index, 20 * index + 20);
+      }
+    }
+    AddJob(tenant_, "job");
+    first_ = TakeOnlyTask();
+    ReportSuccess(first_);
+    second_ = TakeOnlyTask(0);
+  }
+
+  const SimulatedTenant tenant_ =
+      MakeTestTenant("chain", {MakeTestPlan(std::vector<TestStage>(3, {.key_count = 20}))});
+  SentTask first_;
+  SentTask second_;
+};
+
+TEST_F(ChainRecoveryTest, AHedgedTaskCanStillProvideItsValues) {
+  const SentTask hedge = WaitForTasks().at(0);
+  EXPECT_THAT(hedge.task.stages(), ElementsAre(1));
+  EXPECT_THAT(commands_[first_.worker].released_task_ids(), IsEmpty());
+  ReportSuccess(second_);
+  EXPECT_THAT(
+      TakeOnlyTask().task.intermediates(),
+      ElementsAre(testing::Property(&v1::IntermediateSource::task_id, second_.task.task_id())));
+  EXPECT_THAT(commands_[hedge.worker].cancelled_task_ids(), ElementsAre(hedge.task.task_id()));
+}
+
+TEST_F(ChainRecoveryTest, OnlyTheFailedTaskRunsAgain) {
+  ReportError(second_, ErrorCode::kUnavailable);
+  const SentTask retry = TakeOnlyTask();
+  EXPECT_THAT(retry.task.stages(), ElementsAre(1));
+  scheduler_->DetachWorker(retry.worker);
+  EXPECT_THAT(TakeOnlyTask().task.stages(), ElementsAre(1));
+}
+
+TEST_F(ChainRecoveryTest, ALostValueRepeatsTheTasksWhoseValuesWereReleased) {
+  ReportSuccess(second_);
+  TakeOnlyTask(0);
+  scheduler_->DetachWorker(second_.worker);
+  EXPECT_THAT(TakeOnlyTask().task.stages(), ElementsAre(0));
+}
+
 TEST_F(RecoveryTest, ATaskThatIsFarSlowerThanItsEstimateStillFinishes) {
   const SimulatedTenant tenant = MakeTestTenant(
       "batch", {MakeTestPlan({{.cost_s = 0.01}, {.cost_s = 0, .is_per_batch = true}})});

@@ -1,9 +1,27 @@
 #include "tests/scheduler/scheduler_fixture.h"
 
 namespace keylease::scheduler {
+namespace {
+
+void AddKeys(const SimulatedTenant& tenant, int first_key, int end_key,
+             google::protobuf::RepeatedPtrField<v1::KeyResidency>& keys) {
+  const v1::Manifest manifest = MakeSimulatedManifest(tenant, 1);
+  for (int index = first_key; index < end_key; ++index) {
+    v1::KeyResidency& key = *keys.Add();
+    key.set_key_digest(manifest.keys(index).key_digest());
+    key.set_limb_count(kTestLimbCount);
+    key.set_resident_bytes(GetWholeKeyBytes(1));
+    key.set_tenant(tenant.name);
+  }
+}
+
+}  // namespace
 
 void SchedulerFixture::CreateScheduler(SchedulerOptions options) {
   options.tuning.try_emplace("worker.key_storage", "packed");
+  if (checker_) EXPECT_EQ(checker_->GetStatus(), absl::OkStatus());
+  checker_ = std::make_unique<InvariantChecker>(options);
+  options.observer = checker_.get();
   scheduler_ = Scheduler::Create(options).value();
 }
 
@@ -17,15 +35,8 @@ void SchedulerFixture::AttachWorker(const std::string& name, double budget_key_c
   hello.set_task_workspace_bytes(task_workspace_bytes_);
   hello.set_max_task_workspace_bytes(std::max(task_workspace_bytes_, max_task_workspace_bytes_));
   hello.set_max_shared_chunk_count(max_shared_chunk_count_);
-  hello.set_thread_count(1);
-  const v1::Manifest manifest = MakeSimulatedManifest(tenant, 1);
-  for (int index = first_key; index < end_key; ++index) {
-    v1::KeyResidency& key = *hello.add_keys();
-    key.set_key_digest(manifest.keys(index).key_digest());
-    key.set_limb_count(kTestLimbCount);
-    key.set_resident_bytes(GetWholeKeyBytes(1));
-    key.set_tenant(tenant.name);
-  }
+  hello.set_thread_count(thread_count_);
+  AddKeys(tenant, first_key, end_key, *hello.mutable_keys());
   scheduler_->AttachWorker(hello);
 }
 
@@ -82,6 +93,12 @@ std::vector<SentTask> SchedulerFixture::WaitForTasks() {
     tasks = AdvanceBy(0.01);
   }
   return tasks;
+}
+
+void SchedulerFixture::ReportKeys(const std::string& worker, const SimulatedTenant& tenant) {
+  v1::WorkerReport report;
+  AddKeys(tenant, 0, tenant.keys.size(), *report.mutable_keys());
+  scheduler_->HandleReport(worker, report);
 }
 
 void SchedulerFixture::ReportSuccess(const SentTask& sent) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "bench/simulation/invariant_checker.h"
 #include "scheduler/scheduler.h"
 #include "tests/scheduler/test_plans.h"
 
@@ -21,6 +22,7 @@ struct SentTask {
 class SchedulerFixture : public ::testing::Test {
  protected:
   SchedulerFixture() { CreateScheduler({}); }
+  ~SchedulerFixture() override { EXPECT_EQ(checker_->GetStatus(), absl::OkStatus()); }
 
   // Keys are packed, as GetWholeKeyBytes counts them, unless `options` selects a storage.
   void CreateScheduler(SchedulerOptions options);
@@ -41,9 +43,12 @@ class SchedulerFixture : public ::testing::Test {
   // Advances in small steps until tasks are sent or a job completes, for at most 100 s.
   std::vector<SentTask> WaitForTasks();
 
+  // Reports that `worker` has received all keys of `tenant`.
+  void ReportKeys(const std::string& worker, const SimulatedTenant& tenant);
   void ReportSuccess(const SentTask& sent);
   void ReportError(const SentTask& sent, ErrorCode code, uint64_t missing_task_id = 0);
 
+  std::unique_ptr<InvariantChecker> checker_;
   std::unique_ptr<Scheduler> scheduler_;
   TimePoint now_ = TimePoint(std::chrono::hours(1));
   // For the next AttachWorker.
@@ -52,6 +57,7 @@ class SchedulerFixture : public ::testing::Test {
   // Zero for `task_workspace_bytes_`.
   uint64_t max_task_workspace_bytes_ = 0;
   uint32_t max_shared_chunk_count_ = 1;
+  uint32_t thread_count_ = 1;
   // Everything so far. The commands are merged by worker.
   std::map<std::string, v1::WorkerCommand> commands_;
   std::vector<JobCompletion> completions_;

@@ -1,6 +1,8 @@
 // Placement, task contents and admission.
 #include <fmt/format.h>
 
+#include <array>
+
 #include "tenancy/object_names.h"
 #include "tests/scheduler/scheduler_fixture.h"
 
@@ -278,6 +280,24 @@ TEST_F(SchedulerTest, AdmitsASmallJobBesideItsTenantsHugeJob) {
   for (int index = 0; index < 500; ++index) AddJob(small_, std::to_string(index));
   AdvanceBy(0);
   EXPECT_TRUE(HasErrorCode(CheckAdmission(small_), ErrorCode::kOverloaded));
+}
+
+TEST_F(SchedulerTest, JobsOfSeveralSizesShareTheirTenantsAdmissionLimit) {
+  CreateScheduler({.tuning = {{"max_backlog_s", "100"}}});
+  AttachWorker("a");
+  const auto plan = MakeTestPlan({{.cost_s = 0.1}});
+  const SimulatedTenant uniform = MakeTestTenant("uniform", {plan});
+  const SimulatedTenant mixed = MakeTestTenant("mixed", {plan});
+  std::map<std::string, double> part_counts;
+  for (int index = 0; index < 3000; ++index) {
+    const SimulatedTenant& tenant = index % 2 == 0 ? uniform : mixed;
+    const uint32_t part_count = index % 2 == 0 ? 4 : std::array{1, 2, 11}[index % 3];
+    if (!CheckAdmission(tenant, part_count).ok()) continue;
+    AddJob(tenant, std::to_string(index), part_count);
+    AdvanceBy(index == 0 ? 0.12 : 0);
+    part_counts[tenant.name] += part_count;
+  }
+  EXPECT_LT(part_counts["mixed"], 1.5 * part_counts["uniform"]);
 }
 
 TEST_F(SchedulerTest, DescribesThePool) {

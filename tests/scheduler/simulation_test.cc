@@ -149,6 +149,52 @@ TEST(SimulationTest, SharesThePoolByWeight) {
   EXPECT_NEAR(result.latencies_s[1] / result.latencies_s[0], 2.0 / 3, 0.05);
 }
 
+TEST(SimulationTest, ATenantsShareDoesNotDependOnItsJobSizes) {
+  const auto tenants = MakeTenants(2, {{.cost_s = 0.01}});
+  for (const double later_start_s : {0, 1}) {
+    // The second tenant has 20 core-seconds in each of three size classes.
+    Events events = {{.record_count = 2000}, {.tenant_index = 1, .record_count = 2000}};
+    events.insert(events.end(), 20,
+                  {.time_s = later_start_s, .tenant_index = 1, .record_count = 100});
+    events.insert(events.end(), 400,
+                  {.time_s = later_start_s, .tenant_index = 1, .record_count = 5});
+    SimulationOptions options = MakeOptions(1, 100, WithTuning("max_backlog_s", "1000"));
+    options.drain_s = 200;
+    const SimulationResult result = Simulate(tenants, events, options).value();
+    // With half of the core, the first finishes a quarter of all work in half of the time.
+    EXPECT_NEAR(result.latencies_s[0] / GetMaxLatency(result), 0.5, 0.05) << later_start_s;
+  }
+}
+
+TEST(SimulationTest, SmallJobsCountTowardTheShareOfTheirTenantsBacklog) {
+  for (const double jobs_per_s : {0.5, 20.0}) {
+    Events events = {{.record_count = 2000}, {.tenant_index = 1, .record_count = 2000}};
+    for (int index = 0; index < 30 * jobs_per_s; ++index) {
+      events.push_back({.time_s = index / jobs_per_s, .tenant_index = 1});
+    }
+    const SimulationResult result =
+        Simulate(MakeTenants(2, {{.cost_s = 0.01}}), events, MakeOptions(1, 100)).value();
+    // The first tenant has 2,000 parts, and half of the core until they end.
+    EXPECT_NEAR(result.latencies_s[0] / result.latencies_s[1], 4000.0 / (3998 + events.size()),
+                0.04)
+        << jobs_per_s;
+    EXPECT_LT(GetMaxLatency(result, 2), 0.5) << jobs_per_s;
+  }
+}
+
+TEST(SimulationTest, ABacklogWithoutArithmeticDelaysOnlyItsTenant) {
+  std::vector<SimulatedTenant> tenants = MakeTenants(2, {{.cost_s = 0.002}});
+  tenants[0].plans = {MakeTestPlan({{.key_count = 0, .cost_s = 0}})};
+  Events events(3, {.record_count = 2000});
+  events.push_back({.time_s = 1, .tenant_index = 1});
+  events.push_back({.time_s = 2, .record_count = 1});
+  SimulationOptions options = MakeOptions(1, 100);
+  options.costs.task_overhead_s = 0.002;
+  const SimulationResult result = Simulate(tenants, events, options).value();
+  EXPECT_GT(result.latencies_s[2], 10);
+  EXPECT_LT(GetMaxLatency(result, 3), 0.6);
+}
+
 TEST(SimulationTest, ANoisyTenantDelaysOnlyItself) {
   const auto tenants = MakeTenants(2, {{.cost_s = 0.01}});
   Events events(2000);
@@ -501,6 +547,35 @@ RC_GTEST_PROP(SimulationTest, EveryJobSucceedsDespiteFaultsAndNothingLeaks, ()) 
   RC_ASSERT(result.peak_key_bytes <= options.key_budget_bytes);
   RC_ASSERT(result.remaining_operation_count == 0U);
   RC_ASSERT(result.pool.tenants().empty());
+}
+
+// Simulate fails if InvariantChecker finds a violation.
+RC_GTEST_PROP(SimulationTest, TasksOfAnyLengthKeepTheInvariants, ()) {
+  std::vector<SimulatedTenant> tenants;
+  for (const double cost_factor : {0, 1, 1, 50, 500}) {
+    std::vector<TestStage> stages = GenerateStages();
+    for (TestStage& stage : stages) stage.cost_s *= cost_factor;
+    tenants.push_back(MakeTestTenant(std::to_string(tenants.size()), {MakeTestPlan(stages)}));
+  }
+  Events events;
+  for (size_t count = 0; count < 20; ++count) {
+    InsertEvent({.time_s = GenerateBelow(1000) / 100.0,
+                 .tenant_index = static_cast<uint32_t>(GenerateBelow(tenants.size())),
+                 .record_count = GenerateBelow(6) + 1},
+                events);
+  }
+  for (const Kind kind : {Kind::kKillWorker, Kind::kPauseWorker, Kind::kSlowWorkerCores}) {
+    if (GenerateBelow(2) == 0)
+      InsertEvent({.time_s = GenerateBelow(100) / 10.0, .kind = kind}, events);
+  }
+  SimulationOptions options = MakeOptions(GenerateBelow(4) + 1, GenerateBelow(40) + 2,
+                                          WithTuning("max_backlog_s", "36000"));
+  options.thread_count = GenerateBelow(4) + 1;
+  options.drain_s = 36'000;
+  const absl::StatusOr<SimulationResult> result = Simulate(tenants, events, options);
+  RC_ASSERT(result.status().ToString() == "OK");
+  RC_ASSERT(std::isfinite(GetMaxLatency(*result)));
+  RC_ASSERT(result->remaining_operation_count == 0U);
 }
 
 }  // namespace

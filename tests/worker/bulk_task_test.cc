@@ -69,6 +69,30 @@ TEST_F(BulkTaskTest, ATaskThatWaitsForABulkTaskBlocksNoShortOne) {
   }
 }
 
+TEST_F(BulkTaskTest, AMuchShorterTaskExtendsTheWorkspaceIntoTheKeyBudget) {
+  const TestTenant bulk = CreateTenant("bulk", 100, 35 * kMegabyte, kMegabyte);
+  for (const double stage_s : {0.001, plan::kMinBulkSeconds}) {
+    // The default workspace is that of `worker_`.
+    TestWorker& worker = StartWorker({.key_bytes = 192 * kMegabyte, .thread_count = 2});
+    const v1::Task bulk_task = bulk.CreateTask(bulk.CreateJob(1));
+    stores_.PauseReads(bulk_task.input());
+    worker.StartTask(bulk_task);
+    ASSERT_TRUE(WaitForPausedRead());
+    const TestTenant shorter =
+        CreateTenant(stage_s < 1 ? "short" : "shorter", stage_s, 30 * kMegabyte, kMegabyte);
+    const v1::Task task = shorter.CreateTask(shorter.CreateJob(1));
+    worker.StartTask(task);
+    simulator_.RunFor(std::chrono::seconds(2));
+    EXPECT_EQ(worker.GetReport().results_size(), 1) << stage_s;
+    EXPECT_LE(worker.GetUsage().workspace_bytes(), 51 * kMegabyte);
+    stores_.ResumeReads();
+    EXPECT_FALSE(worker.WaitForResult(task).trace().has_error());
+    EXPECT_FALSE(worker.WaitForResult(bulk_task).trace().has_error());
+    EXPECT_LE(worker.GetUsage().peak_key_bytes(), 192 * kMegabyte);
+    EXPECT_EQ(worker.GetUsage().leased_key_bytes(), 0);
+  }
+}
+
 TEST_F(BulkTaskTest, TwoBulkTasksFitWithoutTheConstantsOfSingleStages) {
   const TestTenant bulk =
       CreateTenant("bulk", plan::kMinBulkSeconds, 12 * kMegabyte, 7 * kMegabyte);

@@ -45,6 +45,51 @@ TEST_F(CatalogTest, APlanAboveItsBudgetIsChargedToTheWorkspace) {
   EXPECT_LT(worker.GetUsage().catalog_bytes(), kMebibyte);
 }
 
+class RunningLargePlanTest : public WorkerTest {
+ protected:
+  // The task holds its plan, which exceeds the budget for plans, until the reads are resumed.
+  v1::Task StartPausedLargeTask() {
+    const v1::Task task = large_tenant_.CreateTask(large_tenant_.CreateJob(1));
+    stores_.PauseReads(task.input());
+    worker_.StartTask(task);
+    EXPECT_TRUE(WaitForPausedRead());
+    return task;
+  }
+
+  // Runs a job of `tenant` beside the paused task, and returns whether it has finished.
+  bool FinishesBesideLargeTask(const TestTenant& tenant) {
+    const v1::Task large_task = StartPausedLargeTask();
+    const TestJob job = tenant.CreateJob(1);
+    const v1::Task task = tenant.CreateTask(job);
+    worker_.StartTask(task);
+    simulator_.RunFor(std::chrono::seconds(2));
+    const bool has_finished = worker_.GetReport().results_size() == 1;
+    stores_.ResumeReads();
+    tenant.ExpectCorrect(job, {worker_.WaitForResult(task)});
+    EXPECT_FALSE(worker_.WaitForResult(large_task).trace().has_error());
+    return has_finished;
+  }
+
+  const TestTenant large_tenant_{
+      stores_, "large", MakeRotationCircuit(1), 1, {.padding_bytes = 40 * kMebibyte}};
+  TestWorker& worker_ = StartWorker({.key_bytes = 256 * kMebibyte, .thread_count = 2});
+};
+
+TEST_F(RunningLargePlanTest, ASmallPlanRunsBesideIt) {
+  EXPECT_TRUE(FinishesBesideLargeTask(tenant_));
+}
+
+TEST_F(RunningLargePlanTest, AnotherLargePlanRunsOnceTheWorkspaceIsChargedForIt) {
+  EXPECT_TRUE(FinishesBesideLargeTask(
+      TestTenant(stores_, "south", MakeRotationCircuit(1), 1, {.padding_bytes = 36 * kMebibyte})));
+  EXPECT_GT(worker_.GetUsage().peak_workspace_bytes(), 40 * kMebibyte);
+  EXPECT_LE(worker_.GetUsage().peak_key_bytes(), 256 * kMebibyte);
+  RunJob(worker_, tenant_);
+  EXPECT_LT(worker_.GetUsage().catalog_bytes(), kMebibyte);
+  EXPECT_LT(worker_.GetUsage().workspace_bytes(), 8 * kMebibyte);
+  EXPECT_EQ(worker_.GetUsage().leased_key_bytes(), 0);
+}
+
 TEST_F(CatalogTest, ADeletedTenantsPlansAndConstantsAreFreed) {
   TestWorker& worker = StartWorker();
   RunJob(worker, TestTenant(stores_, "south", MakeRotationCircuit(1)));

@@ -26,34 +26,13 @@ constexpr auto kForecastLifetime = std::chrono::milliseconds(200);
 constexpr double kMinWasteDecaySeconds = 2;
 constexpr double kWasteDecayTransferCount = 30;
 
-// Whether the keys fit beside those that transfers and earlier tasks need on `worker`. Without this
-// test a task that cannot lease blocks those behind it, and an overloaded pool evicts each copy
-// before it has served its queue. Later tasks do not count, so the earliest one is admitted soon.
-bool HasSpaceFor(const Worker& worker, const WorkingSet& working_set) {
-  const uint64_t rank = working_set.queue.empty() ? UINT64_MAX : working_set.queue.begin()->rank;
-  absl::flat_hash_set<const WorkingSet*> running_sets;
-  for (const auto& [position, task] : worker.running_tasks) {
-    if (position.first < rank) running_sets.insert(task.working_set);
-  }
-  uint64_t needed_bytes = 0;
-  for (const auto& [id, copy] : worker.copies) {
-    const WorkingSet& other = *copy.working_set;
-    const bool has_earlier_queue = copy.IsComplete() && other.holders.size() == 1 &&
-                                   !other.queue.empty() && other.queue.begin()->rank < rank;
-    if (copy.load_count > 0 || has_earlier_queue || running_sets.contains(&other)) {
-      needed_bytes += other.min_budget_bytes;
-    }
-  }
-  return needed_bytes == 0 ||
-         needed_bytes + working_set.min_budget_bytes <= worker.budgets.key_bytes;
-}
-
 // Whether the first task of `working_set`, whose keys no worker holds, must wait instead of loading
 // them on `worker`. Concurrent transfers only slow each other down, while all of them occupy
 // memory. The miss also yields to the tasks of resident keys that arrived up to `delay` after it,
 // unless they are a tenant's backlog. Meanwhile its queue grows, and one transfer then serves all
 // of it.
-bool DefersMiss(const Worker& worker, const WorkingSet& working_set, Duration delay) {
+bool DefersMiss(const Pool& pool, const Worker& worker, const WorkingSet& working_set,
+                Duration delay) {
   const ReadyTask& miss = *working_set.queue.begin();
   if (worker.min_loading_bytes < kPassedLoadSizeFactor * working_set.key_bytes) return true;
   if (miss.is_promoted) return false;
@@ -63,11 +42,31 @@ bool DefersMiss(const Worker& worker, const WorkingSet& working_set, Duration de
     if (!copy.IsComplete() || other.queue.empty()) return false;
     const ReadyTask& first = *other.queue.begin();
     return first.job_start_time < miss.job_start_time + delay &&
-           first.rank <= miss.rank + kMinPreemptedRankGap;
+           first.rank <= miss.rank + kMinPreemptedRankGap && pool.CanRun(worker, other);
   });
 }
 
 }  // namespace
+
+bool HasSpaceFor(const Pool& pool, const Worker& worker, const WorkingSet& working_set) {
+  const uint64_t rank = working_set.queue.empty() ? UINT64_MAX : working_set.queue.begin()->rank;
+  absl::flat_hash_set<const WorkingSet*> running_sets;
+  for (const auto& [position, task] : worker.running_tasks) {
+    if (position.first < rank) running_sets.insert(task.working_set);
+  }
+  uint64_t needed_bytes = 0;
+  for (const auto& [id, copy] : worker.copies) {
+    const WorkingSet& other = *copy.working_set;
+    const bool has_earlier_queue = copy.IsComplete() && other.holders.size() == 1 &&
+                                   !other.queue.empty() && other.queue.begin()->rank < rank &&
+                                   pool.CanRun(worker, other);
+    if (copy.load_count > 0 || has_earlier_queue || running_sets.contains(&other)) {
+      needed_bytes += other.min_budget_bytes;
+    }
+  }
+  return needed_bytes == 0 ||
+         needed_bytes + working_set.min_budget_bytes <= worker.budgets.key_bytes;
+}
 
 Placement CopyPlacer::ChooseLoader(const WorkingSet& working_set, TimePoint now,
                                    double max_cost_s) {
@@ -82,7 +81,7 @@ Placement CopyPlacer::ChooseLoader(const WorkingSet& working_set, TimePoint now,
   for (Placement candidate : candidates) {
     if (candidate.cost_s >= best.cost_s) break;
     const Worker& worker = *candidate.worker;
-    if (!HasSpaceFor(worker, working_set)) continue;
+    if (!HasSpaceFor(pool_, worker, working_set)) continue;
     candidate.cost_s +=
         kFullUtilizationCostFactor * whole_fetch_s * GetForecast(worker, now).GetUtilization();
     if (tuning_.eviction_cost) {
@@ -144,7 +143,8 @@ std::vector<Placement> CopyPlacer::ListCandidates(const WorkingSet& working_set)
     const Worker& worker = *workers[(scan_offset_ + position) % workers.size()];
     if (!pool_.CanRun(worker, working_set) ||
         worker.load_count >= kMaxLoadsPerThread * worker.thread_count ||
-        (is_miss && DefersMiss(worker, working_set, delay))) {
+        (tuning_.late_binding && IsBlocked(worker, working_set)) ||
+        (is_miss && DefersMiss(pool_, worker, working_set, delay))) {
       continue;
     }
     const auto copy = worker.copies.find(working_set.id);

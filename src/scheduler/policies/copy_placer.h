@@ -18,6 +18,11 @@ struct Placement {
   double cost_s = std::numeric_limits<double>::infinity();
 };
 
+// Whether the keys fit beside those that transfers and earlier tasks need on `worker`. Without this
+// test a task that cannot lease blocks those behind it, and an overloaded pool evicts each copy
+// before it has served its queue. Later tasks do not count, so the earliest one is admitted soon.
+bool HasSpaceFor(const Pool& pool, const Worker& worker, const WorkingSet& working_set);
+
 class CopyPlacer {
  public:
   CopyPlacer(Pool& pool, const Tuning& tuning) : pool_(pool), tuning_(tuning) {}

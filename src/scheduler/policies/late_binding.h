@@ -1,6 +1,7 @@
 // Decides whether a worker is about to need work.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "scheduler/pool.h"
@@ -38,6 +39,19 @@ inline PrecedingWork GetPrecedingWork(const Pool& pool, const Worker& worker,
   return work;
 }
 
+// Whether tasks above kMinBlockingSeconds that precede a task of `rank` occupy every thread.
+inline bool IsBlocked(const Worker& worker, uint64_t rank) {
+  if (worker.running_s <= kMinBlockingSeconds * worker.thread_count) return false;
+  return std::ranges::count_if(worker.running_tasks, [&](const auto& entry) {
+           return entry.first.first <= rank + kMinPreemptedRankGap &&
+                  entry.second.compute_s > kMinBlockingSeconds;
+         }) >= worker.thread_count;
+}
+// For the first task of `working_set`, if it has one.
+inline bool IsBlocked(const Worker& worker, const WorkingSet& working_set) {
+  return !working_set.queue.empty() && IsBlocked(worker, working_set.GetCompetingRank());
+}
+
 // `work` precedes the first task of `working_set`. A task that is sent ahead stops growing and
 // holds memory, so a partial batch or a long task is only one of a few spare ones.
 inline bool NeedsWork(const Pool& pool, const Worker& worker, const WorkingSet& working_set,
@@ -48,6 +62,7 @@ inline bool NeedsWork(const Pool& pool, const Worker& worker, const WorkingSet& 
   constexpr double kLongTaskLookaheadCount = 10;
   const uint32_t thread_count = worker.thread_count;
   if (worker.running_task_count >= kMaxTasksPerThread * thread_count) return false;
+  if (IsBlocked(worker, working_set)) return false;
   if (worker.is_on_trial) return worker.attempt_count == 0;
   const uint32_t spare_count = (thread_count + kThreadsPerSpareTask - 1) / kThreadsPerSpareTask;
   if (work.long_task_count >= thread_count + spare_count && IsLongTask(pool, working_set.chunk_s)) {

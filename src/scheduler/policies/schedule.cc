@@ -1,12 +1,13 @@
 // The default policy. A task waits until a worker that holds its keys is about to need work. Keys
 // move if no worker holds them, or if waiting for the holders has wasted more core time than
-// another copy costs. Every cost is in core-seconds.
+// another copy costs. FreeWorkers bounds every such wait. Every cost is in core-seconds.
 #include <algorithm>
 #include <cmath>
 #include <random>
 #include <ranges>
 
 #include "scheduler/policies/copy_placer.h"
+#include "scheduler/policies/free_workers.h"
 #include "scheduler/policies/late_binding.h"
 #include "scheduler/policies/policy.h"
 
@@ -26,7 +27,7 @@ constexpr size_t kMaxNewCopiesPerTick = 8;
 class SchedulePolicy final : public Policy {
  public:
   SchedulePolicy(Pool& pool, const Tuning& tuning)
-      : pool_(pool), tuning_(tuning), placer_(pool, tuning) {}
+      : pool_(pool), tuning_(tuning), placer_(pool, tuning), free_workers_(pool) {}
 
   Worker* ChooseWorker(WorkingSet& working_set, TimePoint now) override {
     Worker* worker = ChooseHolder(working_set);
@@ -39,6 +40,7 @@ class SchedulePolicy final : public Policy {
     } else if (worker == nullptr && !tuning_.late_binding) {
       worker = FindLeastLoadedWorker(pool_, working_set.loaders, working_set);
     }
+    if (Worker* free_worker = ChooseFreeWorker(working_set, worker, now)) worker = free_worker;
     if (worker != nullptr) RecordDispatch(*working_set.queue.begin());
     return worker;
   }
@@ -46,6 +48,7 @@ class SchedulePolicy final : public Policy {
   void BeginTick(TimePoint now) override {
     tick_time_ = now;
     waiting_miss_rank_ = UINT64_MAX;
+    free_workers_.RecordTimes(now);
   }
 
   bool PrefetchCopies(WorkingSet& working_set, size_t copy_count, TimePoint now) override {
@@ -124,6 +127,36 @@ class SchedulePolicy final : public Policy {
       waiting_miss_rank_ = std::min(waiting_miss_rank_, rank);
     }
     return worker;
+  }
+
+  // Returns a worker that is to take the first task instead of `chosen`, or nullptr. A null
+  // `chosen` leaves the task waiting, and a busy one makes it or a running task wait.
+  Worker* ChooseFreeWorker(const WorkingSet& working_set, const Worker* chosen, TimePoint now) {
+    if (!tuning_.replication) return nullptr;
+    Worker* worker = nullptr;
+    if (chosen == nullptr) {
+      if (now != tick_time_ || WaitsForLoader(working_set)) return nullptr;
+      worker = free_workers_.FindOverdueWorker(working_set, now);
+    } else if (chosen->running_s >= kMinBlockingSeconds * chosen->thread_count &&
+               chosen->running_task_count >= chosen->thread_count) {
+      const double delay_s = std::min<double>(working_set.queue.begin()->bulk_s,
+                                              chosen->running_s / chosen->running_task_count);
+      if (delay_s > 0) worker = free_workers_.FindWorker(working_set, delay_s);
+    }
+    if (worker != nullptr && Pool::GetMissingBytes(*worker, working_set) > 0) {
+      placer_.DemoteVictims(*worker, working_set, now);
+    }
+    return worker;
+  }
+
+  // Whether the copies in transfer will serve the whole queue.
+  bool WaitsForLoader(const WorkingSet& working_set) const {
+    const auto can_serve = [&](const Worker* loader) {
+      return pool_.CanRun(*loader, working_set) && !IsBlocked(*loader, working_set);
+    };
+    return working_set.lease_mode != v1::LEASE_MODE_STREAMED && !working_set.loaders.empty() &&
+           std::ranges::all_of(working_set.loaders, can_serve) &&
+           CountUnservedTasks(working_set) <= 0;
   }
 
   // The active workers on which all keys of `working_set` fit.
@@ -233,7 +266,8 @@ class SchedulePolicy final : public Policy {
     if (batch.task_count > 0 && batch.task_count < kMaxBatchTaskCount &&
         (holder == nullptr || !holder->IsIdle()) &&
         std::ranges::find(holders, batch.worker) != holders.end() &&
-        pool_.CanRun(*batch.worker, working_set) && !batch.worker->is_on_trial) {
+        pool_.CanRun(*batch.worker, working_set) && !batch.worker->is_on_trial &&
+        !IsBlocked(*batch.worker, working_set)) {
       ++batch.task_count;
       return batch.worker;
     }
@@ -298,6 +332,7 @@ class SchedulePolicy final : public Policy {
   Pool& pool_;
   const Tuning& tuning_;
   CopyPlacer placer_;
+  FreeWorkers free_workers_;
   // The latest batch of each working set that was dispatched at `batch_time_`, by working set id.
   absl::flat_hash_map<uint64_t, Batch> batches_;
   TimePoint batch_time_;

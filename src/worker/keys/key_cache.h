@@ -76,6 +76,7 @@ class KeyCache {
   // Charges `byte_count` of a task's workspace to the key budget, and evicts keys for it. Returns
   // null unless `keys` then still fit, so that an immediate TryLease of them succeeds.
   Lease TryLendMemory(uint64_t byte_count, const std::vector<KeyRequirement>& keys);
+  uint64_t GetUnleasedBytes() const { return lease_cache_.GetUnleasedBytes(); }
 
   // Returns nullopt unless all required segments are resident.
   std::optional<ResidentKeys> FindResidentKeys(const std::vector<KeyRequirement>& keys) const;

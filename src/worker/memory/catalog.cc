@@ -103,6 +103,19 @@ Task<absl::StatusOr<Program>> Catalog::LeaseProgram(const v1::GenerationIdentity
                     {std::move(keyset.lease), std::move(loaded.lease), std::move(context.lease)}};
 }
 
+Task<void> Catalog::WaitForWaiters() {
+  Runtime& runtime = environment_.runtime;
+  co_await WhenAny(runtime, keysets_.WaitForWaiters(), plans_.WaitForWaiters(),
+                   contexts_.WaitForWaiters());
+}
+
+void Catalog::MaybeMoveCharges(const Program& program, uint64_t rank,
+                               const std::function<Lease(uint64_t)>& reserve) {
+  keysets_.MaybeMoveCharge(program.leases[0], rank, reserve);
+  plans_.MaybeMoveCharge(program.leases[1], rank, reserve);
+  contexts_.MaybeMoveCharge(program.leases[2], rank, reserve);
+}
+
 void Catalog::InvalidateObjects(const v1::ObjectReference& manifest,
                                 const v1::ObjectReference& plan) {
   keysets_.Invalidate(manifest.digest());

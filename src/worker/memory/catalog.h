@@ -45,6 +45,12 @@ class Catalog {
                                              const v1::ObjectReference& manifest,
                                              const v1::ObjectReference& plan, uint64_t rank);
 
+  // Finishes once a call of LeaseProgram waits for room.
+  Task<void> WaitForWaiters();
+  // As ObjectCache::MaybeMoveCharge, for the objects of a running task.
+  void MaybeMoveCharges(const Program& program, uint64_t rank,
+                        const std::function<Lease(uint64_t)>& reserve);
+
   // Makes the next LeaseProgram read both objects again.
   void InvalidateObjects(const v1::ObjectReference& manifest, const v1::ObjectReference& plan);
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "absl/numeric/int128.h"
+
 namespace keylease::worker {
 namespace {
 
@@ -15,19 +17,30 @@ LeaseCache::LeaseCache(uint64_t budget_bytes, ValueFunction get_value)
     : budget_bytes_(budget_bytes), get_value_(std::move(get_value)) {}
 
 bool LeaseCache::CanReserve(std::span<const Request> requests, uint64_t scratch_bytes) const {
-  uint64_t available_bytes = budget_bytes_ - leased_bytes_;
-  if (scratch_bytes > available_bytes) return false;
-  available_bytes -= scratch_bytes;
+  return GetMissingBytes(requests, scratch_bytes) == 0;
+}
+
+uint64_t LeaseCache::GetMissingBytes(std::span<const Request> requests,
+                                     uint64_t scratch_bytes) const {
+  absl::uint128 needed_bytes = scratch_bytes;
   for (const Request& request : requests) {
     if (request.prefix_bytes.empty()) continue;
     const auto found = entries_.find(request.id);
     const uint64_t pinned_bytes =
         found == entries_.end() ? 0 : GetPrefixBytes(found->second, found->second.leased_depth);
-    const uint64_t added_bytes = std::max(request.prefix_bytes.back(), pinned_bytes) - pinned_bytes;
-    if (added_bytes > available_bytes) return false;
-    available_bytes -= added_bytes;
+    needed_bytes += std::max(request.prefix_bytes.back(), pinned_bytes) - pinned_bytes;
   }
-  return true;
+  if (needed_bytes <= GetUnleasedBytes()) return 0;
+  return static_cast<uint64_t>(
+      std::min<absl::uint128>(needed_bytes - GetUnleasedBytes(), UINT64_MAX));
+}
+
+std::vector<LeaseCache::Eviction> LeaseCache::SetBudget(uint64_t budget_bytes, TimePoint now) {
+  budget_bytes_ = budget_bytes;
+  std::vector<Eviction> evictions;
+  EvictExpansions(evictions);
+  EvictSegments(now, evictions);
+  return evictions;
 }
 
 std::optional<LeaseCache::Reservation> LeaseCache::Reserve(std::span<const Request> requests,

@@ -77,6 +77,9 @@ class LeaseCache {
   // Whether Reserve would succeed. Lets a caller reserve in two caches or in neither.
   bool CanReserve(std::span<const Request> requests, uint64_t scratch_bytes) const;
 
+  // By how much the budget would have to grow for that.
+  uint64_t GetMissingBytes(std::span<const Request> requests, uint64_t scratch_bytes) const;
+
   // Charges and pins every request, plus `scratch_bytes` that belong to the lease alone, evicting
   // unleased segments as needed. Returns nullopt and changes nothing if that cannot fit now.
   // The ids in `requests` must be distinct.
@@ -98,11 +101,15 @@ class LeaseCache {
   // Makes the entry the first to be evicted, until it is used again.
   void Demote(const std::string& id);
 
+  // `budget_bytes` must cover the leased bytes. The caller frees what is returned.
+  std::vector<Eviction> SetBudget(uint64_t budget_bytes, TimePoint now);
+
   // Zero for an unknown id.
   uint32_t GetDepth(const std::string& id) const;
 
   uint64_t GetChargedBytes() const { return charged_bytes_; }
   uint64_t GetLeasedBytes() const { return leased_bytes_; }
+  uint64_t GetUnleasedBytes() const { return budget_bytes_ - leased_bytes_; }
   uint64_t GetPeakBytes() const { return peak_bytes_; }
 
  private:

@@ -33,6 +33,9 @@ class LeaseQueue {
   void ScheduleRetry();
 
   bool HasWaiters() const { return !waiters_.empty(); }
+  bool HasWaiterBefore(uint64_t rank) const {
+    return HasWaiters() && waiters_.begin()->first.first < rank;
+  }
   Task<void> WaitForWaiters();
 
  private:

@@ -71,18 +71,20 @@ void ConstantSet::DropCorruptPlaintexts() {
   }
 }
 
-Workspace::Workspace(const Environment& environment, LeaseQueue& queue, VictimCache& victims)
+Workspace::Workspace(const Environment& environment, LeaseQueue& queue, VictimCache& victims,
+                     std::function<Lease(uint64_t)> borrow)
     : environment_(environment),
       queue_(queue),
       victims_(victims),
+      borrow_(std::move(borrow)),
       lease_cache_(environment.options.task_workspace_bytes, [this](const std::string& id) {
         const CachePolicy::Entry& entry = entries_.at(id).description;
         return policy_.GetValue(entry.id, entry.byte_count, environment_.runtime.GetTime());
       }) {}
 
-bool Workspace::CanReserve(const WorkspaceDemand& demand) const {
-  return lease_cache_.CanReserve(ConstantRequests(demand.plan, demand.stages).GetRequests(),
-                                 demand.scratch_bytes + GetAddedStepBytes(demand.step));
+uint64_t Workspace::GetMissingBytes(const WorkspaceDemand& demand) const {
+  return lease_cache_.GetMissingBytes(ConstantRequests(demand.plan, demand.stages).GetRequests(),
+                                      demand.scratch_bytes + GetAddedStepBytes(demand.step));
 }
 
 std::shared_ptr<WorkspaceLease> Workspace::Reserve(const WorkspaceDemand& demand) {
@@ -187,6 +189,20 @@ void Workspace::AddVictim(const std::string& id, Entry entry) {
   victims_.Add(id, std::move(entry), byte_count, kind);
 }
 
+void Workspace::AddVictims(const std::vector<LeaseCache::Eviction>& evictions) {
+  for (const LeaseCache::Eviction& eviction : evictions) {
+    AddVictim(eviction.id, std::move(entries_.extract(eviction.id).mapped()));
+  }
+}
+
+void Workspace::SetBorrowedBytes(uint64_t byte_count) {
+  if (std::exchange(borrowed_bytes_, byte_count) == byte_count) return;
+  borrowed_lease_ = nullptr;
+  if (byte_count > 0) borrowed_lease_ = borrow_(byte_count);
+  AddVictims(lease_cache_.SetBudget(environment_.options.task_workspace_bytes + byte_count,
+                                    environment_.runtime.GetTime()));
+}
+
 LeaseCache::LeaseId Workspace::ReserveAndEvict(std::span<const LeaseCache::Request> requests,
                                                uint64_t scratch_bytes) {
   const LeaseCache::Reservation reservation =
@@ -194,9 +210,7 @@ LeaseCache::LeaseId Workspace::ReserveAndEvict(std::span<const LeaseCache::Reque
           .Reserve(requests, scratch_bytes, LeaseCache::Purpose::kUse,
                    environment_.runtime.GetTime())
           .value();
-  for (const LeaseCache::Eviction& eviction : reservation.evictions) {
-    AddVictim(eviction.id, std::move(entries_.extract(eviction.id).mapped()));
-  }
+  AddVictims(reservation.evictions);
   return reservation.lease_id;
 }
 
@@ -222,6 +236,7 @@ void Workspace::Release(const WorkspaceLease& lease) {
     UpdateStepLease();
   }
   DropEntries({});
+  SetBorrowedBytes(borrowed_bytes_ - std::min(borrowed_bytes_, GetUnleasedBytes()));
   queue_.ScheduleRetry();
 }
 

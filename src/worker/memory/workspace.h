@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <set>
 #include <span>
@@ -77,12 +78,17 @@ class Workspace {
  public:
   // `queue` is retried whenever a lease ends. Evicted constants and checks move to `victims`, and
   // return with their next lease.
-  Workspace(const Environment& environment, LeaseQueue& queue, VictimCache& victims);
+  // `borrow` takes that many bytes from the key budget.
+  Workspace(const Environment& environment, LeaseQueue& queue, VictimCache& victims,
+            std::function<Lease(uint64_t)> borrow);
 
-  uint64_t GetUnleasedBytes() const {
-    return environment_.options.task_workspace_bytes - lease_cache_.GetLeasedBytes();
-  }
-  bool CanReserve(const WorkspaceDemand& demand) const;
+  uint64_t GetUnleasedBytes() const { return lease_cache_.GetUnleasedBytes(); }
+  uint64_t GetMissingBytes(const WorkspaceDemand& demand) const;
+  bool CanReserve(const WorkspaceDemand& demand) const { return GetMissingBytes(demand) == 0; }
+  // Grows by `byte_count` from the key budget, which must have that much unleased. The workspace
+  // returns what its leases do not need whenever one of them ends.
+  void Extend(uint64_t byte_count) { SetBorrowedBytes(borrowed_bytes_ + byte_count); }
+  uint64_t GetBorrowedBytes() const { return borrowed_bytes_; }
   // Requires CanReserve. The result is a Lease.
   std::shared_ptr<WorkspaceLease> Reserve(const WorkspaceDemand& demand);
 
@@ -123,6 +129,8 @@ class Workspace {
   // Moves the entry back from the victim cache, if it is there.
   void RestoreVictim(const std::string& id);
   void AddVictim(const std::string& id, Entry entry);
+  void AddVictims(const std::vector<LeaseCache::Eviction>& evictions);
+  void SetBorrowedBytes(uint64_t byte_count);
   // These two require that the reservation fits.
   LeaseCache::LeaseId ReserveAndEvict(std::span<const LeaseCache::Request> requests,
                                       uint64_t scratch_bytes);
@@ -133,6 +141,9 @@ class Workspace {
   const Environment& environment_;
   LeaseQueue& queue_;
   VictimCache& victims_;
+  const std::function<Lease(uint64_t)> borrow_;
+  uint64_t borrowed_bytes_ = 0;
+  Lease borrowed_lease_;
   CachePolicy policy_;
   LeaseCache lease_cache_;
   // By LoadedPlan::GetConstantSetDigest, or by the id of a check.

@@ -7,8 +7,24 @@
 #include "tenancy/object_names.h"
 
 namespace keylease::worker {
+namespace {
 
 using Phase = TaskTracer::Phase;
+
+// Most tasks end within this time, and free their part of the catalog without displacing constants.
+constexpr std::chrono::milliseconds kCatalogMoveDelay{100};
+
+WorkspaceDemand GetDemand(const Computation& computation) {
+  const TaskSchedule& schedule = computation.schedule;
+  return {*computation.program.plan, schedule.cached_constant_stages,
+          schedule.scratch_bytes + schedule.output_bytes, schedule.step_demand};
+}
+
+bool IsBulk(const Computation& computation) {
+  return computation.schedule.run_s >= plan::kMinBulkSeconds;
+}
+
+}  // namespace
 
 TaskRunner::TaskRunner(const Environment& environment, Caches& caches, FaultMonitor& faults,
                        std::string own_name)
@@ -17,7 +33,9 @@ TaskRunner::TaskRunner(const Environment& environment, Caches& caches, FaultMoni
       faults_(faults),
       intermediate_reader_(environment, caches.values, std::move(own_name)),
       compute_queue_(std::make_shared<ComputeQueue>(environment.runtime, environment.options)),
-      tasks_(environment.runtime) {}
+      tasks_(environment.runtime) {
+  background_tasks_.Spawn(MoveCatalogCharges());
+}
 
 void TaskRunner::StartTasks(google::protobuf::RepeatedPtrField<v1::Task>& requests) {
   BatchPointer batch;
@@ -148,14 +166,20 @@ Task<absl::StatusOr<TaskRunner::ComputationPointer>> TaskRunner::CreateComputati
 Task<void> TaskRunner::ReserveMemory(Computation& computation, TaskTracer& tracer) {
   tracer.RecordSchedule(*computation.program.plan, computation.schedule);
   tracer.EnterPhase(Phase::kQueue);
-  const bool is_bulk = computation.schedule.run_s >= plan::kMinBulkSeconds;
+  const bool is_bulk = IsBulk(computation);
+  const auto is_much_longer = [&](const Computation* holder) {
+    return IsBulk(*holder) &&
+           (!is_bulk || plan::IsMuchShorter(computation.schedule.run_s, holder->schedule.run_s));
+  };
   // The value of `ended_bulk_count_` when the task did not fit beside bulk tasks alone.
   std::optional<uint64_t> blocked_bulk_count;
   const auto try_reserve = [&] {
     if (TryReserveMemory(computation, tracer)) return true;
-    if (bulk_holder_count_ == 0 || short_holder_count_ > 0) return false;
-    blocked_bulk_count = ended_bulk_count_;
-    return !is_bulk && TryReserveUnleasedMemory(computation, tracer);
+    if (holders_.size() == short_holder_count_) return false;
+    if (short_holder_count_ == 0) blocked_bulk_count = ended_bulk_count_;
+    return std::ranges::any_of(holders_, is_much_longer) &&
+           TryReserveBesideBulkTasks(computation, tracer,
+                                     /*may_reschedule=*/short_holder_count_ == 0);
   };
   co_await caches_.queue.WaitForGrant(
       {.rank = computation.request->rank(),
@@ -207,8 +231,7 @@ Task<absl::Status> TaskRunner::StoreResult(Request request, SerializedValue valu
 bool TaskRunner::TryReserveMemory(Computation& computation, TaskTracer& tracer) {
   const LoadedPlan& plan = *computation.program.plan;
   TaskSchedule& schedule = computation.schedule;
-  WorkspaceDemand demand{plan, schedule.cached_constant_stages,
-                         schedule.scratch_bytes + schedule.output_bytes, schedule.step_demand};
+  WorkspaceDemand demand = GetDemand(computation);
   if (!caches_.workspace.CanReserve(demand)) {
     caches_.values.MaybeStartSpill();
     return false;
@@ -233,19 +256,68 @@ bool TaskRunner::TryReserveMemory(Computation& computation, TaskTracer& tracer) 
     computation.output_lease = std::make_shared<std::pair<Lease, Lease>>(
         std::move(computation.output_lease), std::move(computation.borrowed_lease));
   }
-  const bool is_bulk = schedule.run_s >= plan::kMinBulkSeconds;
-  ++(is_bulk ? bulk_holder_count_ : short_holder_count_);
+  const bool is_bulk = IsBulk(computation);
+  if (!is_bulk) ++short_holder_count_;
+  const auto position = holders_.insert(holders_.end(), &computation);
   computation.holder_lease =
-      issuer_.IssueLease(std::make_unique<bool>(is_bulk), [this](bool was_bulk) {
-        --(was_bulk ? bulk_holder_count_ : short_holder_count_);
+      issuer_.IssueLease(std::make_unique<bool>(is_bulk), [this, position](bool was_bulk) {
+        holders_.erase(position);
         if (was_bulk) ++ended_bulk_count_;
+        if (!was_bulk) --short_holder_count_;
       });
   return true;
 }
 
-bool TaskRunner::TryReserveUnleasedMemory(Computation& computation, TaskTracer& tracer) {
+uint64_t TaskRunner::GetBorrowableBytes(uint64_t key_bytes) const {
+  const WorkerOptions& options = environment_.options;
+  uint64_t limit_bytes = options.max_task_workspace_bytes - options.task_workspace_bytes;
+  // A short task frees its memory soon, so many of them must not displace all keys.
+  if (short_holder_count_ > 0) limit_bytes = std::min(limit_bytes, options.task_workspace_bytes);
+  const uint64_t unleased_bytes = caches_.keys.GetUnleasedBytes();
+  return std::min(limit_bytes - std::min(limit_bytes, caches_.workspace.GetBorrowedBytes()),
+                  unleased_bytes - std::min(unleased_bytes, key_bytes));
+}
+
+Task<void> TaskRunner::MoveCatalogCharges() {
+  Workspace& workspace = caches_.workspace;
+  while (true) {
+    co_await caches_.catalog.WaitForWaiters();
+    co_await environment_.runtime.Sleep(kCatalogMoveDelay);
+    for (const Computation* holder : holders_) {
+      // Any other waiting task would get no thread.
+      const uint64_t rank = holders_.size() < environment_.options.thread_count
+                                ? UINT64_MAX
+                                : holder->request->rank();
+      caches_.catalog.MaybeMoveCharges(holder->program, rank, [&](uint64_t byte_count) {
+        const uint64_t missing_bytes =
+            byte_count - std::min(byte_count, workspace.GetUnleasedBytes());
+        // A streamed task would wait for the part of the key budget that it had borrowed.
+        if (!holder->schedule.is_streamed && missing_bytes <= GetBorrowableBytes(0)) {
+          workspace.Extend(missing_bytes);
+        }
+        return workspace.TryReserveScratch(byte_count);
+      });
+    }
+  }
+}
+
+bool TaskRunner::TryReserveBesideBulkTasks(Computation& computation, TaskTracer& tracer,
+                                           bool may_reschedule) {
+  const auto get_borrowable_bytes = [&] {
+    const TaskSchedule& schedule = computation.schedule;
+    if (schedule.is_streamed) return uint64_t{0};
+    return GetBorrowableBytes(SumResidentBytes(schedule.keys) + schedule.borrowed_bytes);
+  };
+  const auto try_reserve = [&] {
+    const uint64_t missing_bytes = caches_.workspace.GetMissingBytes(GetDemand(computation));
+    if (missing_bytes > get_borrowable_bytes()) return false;
+    caches_.workspace.Extend(missing_bytes);
+    return TryReserveMemory(computation, tracer);
+  };
+  if (try_reserve()) return true;
+  if (!may_reschedule) return false;
   WorkerOptions options = environment_.options;
-  options.task_workspace_bytes = caches_.workspace.GetUnleasedBytes();
+  options.task_workspace_bytes = caches_.workspace.GetUnleasedBytes() + get_borrowable_bytes();
   options.max_task_workspace_bytes = options.task_workspace_bytes;
   const v1::Task& request = *computation.request;
   absl::StatusOr<TaskSchedule> schedule =
@@ -254,7 +326,7 @@ bool TaskRunner::TryReserveUnleasedMemory(Computation& computation, TaskTracer& 
           : ScheduleMergedTask(request, computation.program, computation.members.size(), options);
   if (!schedule.ok()) return false;
   std::swap(computation.schedule, *schedule);
-  if (TryReserveMemory(computation, tracer)) return true;
+  if (try_reserve()) return true;
   computation.schedule = *std::move(schedule);
   return false;
 }

@@ -1,6 +1,7 @@
 // Takes tasks from their arrival to their result.
 #pragma once
 
+#include <list>
 #include <memory>
 
 #include "worker/tasks/compute_queue.h"
@@ -16,7 +17,8 @@ struct Caches {
       : queue(environment.runtime),
         victims(environment.options),
         keys(environment, queue, victims),
-        workspace(environment, queue, victims),
+        workspace(environment, queue, victims,
+                  [this](uint64_t byte_count) { return keys.TryLendMemory(byte_count, {}); }),
         checks(environment, workspace),
         catalog(environment, victims, std::bind_front(&KeyCache::DropKeysOfRing, &keys)),
         values(environment.runtime, std::move(spill_directory)) {}
@@ -41,6 +43,9 @@ struct Caches {
 // finishes without reserving more. The exception is a streamed task, which holds workspace while it
 // waits for the keys of its next step. It holds no keys that it cannot use, and may take one step's
 // keys ahead of a task that is blocked. No task waits for the memory of a linear check.
+//
+// No task waits for a much longer one while the worker has memory for both. It extends the
+// workspace into the key budget, and the running tasks' programs make room in the catalog.
 class TaskRunner {
  public:
   TaskRunner(const Environment& environment, Caches& caches, FaultMonitor& faults,
@@ -73,8 +78,14 @@ class TaskRunner {
   Task<absl::Status> StoreResult(Request request, SerializedValue value, TaskTracer& tracer,
                                  v1::TaskResult& result);
   bool TryReserveMemory(Computation& computation, TaskTracer& tracer);
-  // Changes to a slower schedule if that fits the workspace now.
-  bool TryReserveUnleasedMemory(Computation& computation, TaskTracer& tracer);
+  // For a task that does not fit beside bulk tasks. Extends the workspace, and if that is not
+  // enough and `may_reschedule`, also changes to a slower schedule.
+  bool TryReserveBesideBulkTasks(Computation& computation, TaskTracer& tracer, bool may_reschedule);
+  // By how much the workspace can grow now, if `key_bytes` of the key budget are to remain
+  // unleased.
+  uint64_t GetBorrowableBytes(uint64_t key_bytes) const;
+  // Charges the programs of running tasks to the workspace whenever they delay another's.
+  Task<void> MoveCatalogCharges();
   bool TryLeaseKeys(Computation& computation, const std::vector<KeyRequirement>& keys,
                     TaskTracer& tracer);
   Task<void> LeaseLaterSteps(Computation& computation, TaskTracer& tracer, Condition& leased);
@@ -96,11 +107,12 @@ class TaskRunner {
   IntermediateReader intermediate_reader_;
   const std::shared_ptr<ComputeQueue> compute_queue_;
   // The computations that hold memory.
-  uint32_t bulk_holder_count_ = 0;
+  std::list<const Computation*> holders_;
   uint32_t short_holder_count_ = 0;
   uint64_t ended_bulk_count_ = 0;
   LeaseIssuer issuer_;
   OperationTable tasks_;
+  TaskGroup background_tasks_;
 };
 
 }  // namespace keylease::worker

@@ -166,7 +166,8 @@ class ScheduleBuilder {
   // Uses `spare_bytes` for an oversized program, to retain the input, and to run more chunks
   // together.
   void FinishSchedule(uint64_t spare_bytes) {
-    schedule_.run_s = GetChunkSeconds() * std::max(schedule_.chunk_count, 1U);
+    schedule_.run_s = (GetChunkSeconds() + uncached_bytes_ * plan::kEncodingSecondsPerByte) *
+                      std::max(schedule_.chunk_count, 1U);
     const uint64_t program_bytes = std::min(program_.excess_bytes, spare_bytes);
     schedule_.scratch_bytes += program_bytes;
     spare_bytes -= program_bytes;
@@ -319,6 +320,7 @@ class ScheduleBuilder {
     GroupStages(strategy);
     live_bytes_ = MarkDeadValues();
     step_bytes_ = 0;
+    uncached_bytes_ = 0;
     uint64_t cached_bytes = 0;
     // Stages with equal constants, such as those of two bootstraps, share one set.
     std::set<std::string_view> cached_sets;
@@ -342,6 +344,7 @@ class ScheduleBuilder {
           }
         } else {
           step_bytes += stage.constant_bytes();
+          uncached_bytes_ += stage.constant_bytes();
         }
       }
       step_bytes_ = std::max(step_bytes_, step_bytes);
@@ -439,6 +442,8 @@ class ScheduleBuilder {
   // Of one chunk: between two steps, and during a step.
   uint64_t live_bytes_ = 0;
   uint64_t step_bytes_ = 0;
+  // The constants that are encoded for every chunk.
+  uint64_t uncached_bytes_ = 0;
   TaskSchedule schedule_;
 };
 

@@ -75,7 +75,7 @@ struct TaskSchedule {
   std::string check_id;
   // What a run with a check needs beyond `scratch_bytes` and the check itself.
   uint64_t check_scratch_bytes = 0;
-  // The plan's estimate of one run, for all chunks.
+  // The estimate of one run, for all chunks.
   double run_s = 0;
 };
 

@@ -14,7 +14,6 @@
 #include "compiler/functions/expansion.h"
 #include "compiler/functions/series_lanes.h"
 #include "compiler/functions/sibling_functions.h"
-#include "compiler/functions/threshold_alignment.h"
 #include "compiler/merging/dot_products.h"
 #include "compiler/merging/input_merging.h"
 #include "compiler/passes/input_repetition.h"
@@ -81,6 +80,7 @@ CircuitCompiler::CircuitCompiler(const Circuit& circuit, ckks::ParameterChoice c
       circuit_(final_steps_.RemoveFrom(circuit)),
       prepared_(circuit_, options_.max_work_units * (options_.available_keys ? 2 : 1)) {
   prepared_.budget.SetInterruptionCheck(options_.interruption_check);
+  prepared_.budget.SetTotalCounter(options_.total_work_units);
   options_.has_private_weights |= circuit.has_private_weights;
   // The client applies the weights of lanes.
   if (options_.has_private_weights) prepared_.lane_period = 0;
@@ -383,16 +383,33 @@ const CircuitCompiler::Attempt& CircuitCompiler::CompileSegments(const ckks::Par
                GetMaxLength(circuit_), ring.GetSlotCount(), ring.GetName());
   }
   CircuitCompiler compiler(*segments, ring, options_);
+  compiler.options_.rewritten_circuits = nullptr;
   compiler.affine_.reset();
   compiler.is_split_ = true;
   plan = compiler.CompileForChoice(ring, record_count);
-  prepared_.budget.Charge(compiler.prepared_.budget.GetUsedWorkUnits());
+  prepared_.budget.IncludeWork(compiler.prepared_.budget);
   if (plan.ok()) plan = JoinBlocks(circuit_, *std::move(plan));
   return plan;
 }
 
+void CircuitCompiler::SetRewriteNumber(v1::Plan& plan) {
+  if (options_.rewritten_circuits == nullptr || plan.rewrite_number() > 0) return;
+  if (rewrite_number_ == 0) {
+    options_.rewritten_circuits->push_back(&circuit_);
+    rewrite_number_ = options_.rewritten_circuits->size();
+  }
+  plan.set_rewrite_number(rewrite_number_);
+}
+
 CircuitCompiler::Attempt CircuitCompiler::CompileForChoice(const ckks::ParameterChoice& choice,
                                                            uint64_t record_count) {
+  Attempt plan = SelectPlanner(choice, record_count);
+  if (plan.ok()) SetRewriteNumber(*plan);
+  return plan;
+}
+
+CircuitCompiler::Attempt CircuitCompiler::SelectPlanner(const ckks::ParameterChoice& choice,
+                                                        uint64_t record_count) {
   if (HasTreeEnsemble(circuit_)) return CompileTrees(choice, record_count);
   const ckks::Parameters* fixed = choice.GetFixed();
   if (NeedsSegments(choice)) {
@@ -434,6 +451,7 @@ CircuitCompiler::Attempt CircuitCompiler::CompileDownstream(const Circuit& circu
                                                             uint64_t record_count,
                                                             size_t record_period) {
   CompileOptions options = options_;
+  options.rewritten_circuits = nullptr;
   // A chain that follows other keys would change the primes of the trees, and so their keys.
   if (ring.IsCatalogPool()) options.available_keys.reset();
   // The new compiler has no unmerged attempts to compare with.
@@ -445,7 +463,7 @@ CircuitCompiler::Attempt CircuitCompiler::CompileDownstream(const Circuit& circu
   compiler.affine_.reset();
   compiler.is_split_ = true;
   Attempt plan = compiler.CompileForChoice(ring, record_count);
-  prepared_.budget.Charge(compiler.prepared_.budget.GetUsedWorkUnits());
+  prepared_.budget.IncludeWork(compiler.prepared_.budget);
   return plan;
 }
 
@@ -466,7 +484,7 @@ CircuitCompiler::Attempt CircuitCompiler::CompileExpansion(const ckks::Parameter
   compiler.is_split_ = is_split_;
   PrepareRewrite(compiler);
   Attempt plan = compiler.CompileForChoice(choice, record_count);
-  prepared_.budget.Charge(compiler.prepared_.budget.GetUsedWorkUnits());
+  prepared_.budget.IncludeWork(compiler.prepared_.budget);
   depends_on_parameters_ |= compiler.depends_on_parameters_;
   return plan;
 }
@@ -533,6 +551,11 @@ void CircuitCompiler::TrySeriesDigits(uint64_t record_count, Attempt& best) {
   PrepareRewrite(**series_digits_);
   Attempt plan = (*series_digits_)->CompileForChoice(choice_, record_count);
   if (plan.ok()) plan = DescribeSeriesDigits(expanded, *digit_circuit_, *std::move(plan));
+  if (plan.ok()) {
+    // The circuit of the digits has other input columns.
+    plan->clear_rewrite_number();
+    (**expansion_)->SetRewriteNumber(*plan);
+  }
   KeepBetter(std::move(plan), record_count, best);
 }
 
@@ -655,6 +678,7 @@ absl::StatusOr<v1::Plan> CircuitCompiler::CompilePlan(uint64_t record_count) {
   KL_RETURN_IF_ERROR(options_.CheckInterruption());
   Attempt plan = FindPlan(record_count);
   if (plan.ok()) {
+    SetRewriteNumber(*plan);
     final_steps_.AddToPlan(circuit_, *plan);
     CopyFinalSteps(*plan);
   }
@@ -699,12 +723,6 @@ CircuitCompiler::Attempt CircuitCompiler::FindPlan(uint64_t record_count) {
     return plan;
   }
   return ExplainRefusal(plan.status(), batch_class);
-}
-
-absl::StatusOr<v1::Plan> Compile(const Circuit& circuit, const ckks::ParameterChoice& choice,
-                                 const CompileOptions& options) {
-  KL_ASSIGN_OR_RETURN(const AlignedCircuit aligned, AlignThresholds(circuit));
-  return CircuitCompiler(aligned.circuit, choice, options).CompilePlan(options.record_count);
 }
 
 }  // namespace keylease::compiler

@@ -91,6 +91,10 @@ class CircuitCompiler {
   // Under `auto`, for a circuit that the catalog refuses with `refusal`.
   Attempt CompileWithBootstraps(uint64_t batch_class, const absl::Status& refusal);
   Attempt CompileForChoice(const ckks::ParameterChoice& choice, uint64_t record_count);
+  // CompileForChoice without SetRewriteNumber.
+  Attempt SelectPlanner(const ckks::ParameterChoice& choice, uint64_t record_count);
+  // Records that `plan` computes `circuit_`, unless it has the number of a further rewrite.
+  void SetRewriteNumber(v1::Plan& plan);
   // For a circuit with a tree_ensemble, and for the rest of such a circuit.
   Attempt CompileTrees(const ckks::ParameterChoice& choice, uint64_t record_count);
   Attempt CompileDownstream(const Circuit& circuit, const ckks::Parameters& ring,
@@ -172,6 +176,8 @@ class CircuitCompiler {
   bool is_split_ = false;
   std::map<std::tuple<std::string, Layout, bool>, Attempt> attempts_;
   bool depends_on_parameters_ = false;
+  // One more than the index of `circuit_` in `rewritten_circuits`, or zero before it is appended.
+  uint32_t rewrite_number_ = 0;
 };
 
 }  // namespace keylease::compiler

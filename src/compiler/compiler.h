@@ -121,6 +121,11 @@ struct CompileOptions {
   bool allows_real_ring = true;
   // Only the compiler sets this, for the circuits that it derives from one.
   std::optional<MergeSearch> merge_search;
+  // Likewise. The compilers of those circuits append each one that has a plan; see
+  // Plan.rewrite_number. Null if no plan is compared with the written circuit.
+  std::vector<const Circuit*>* rewritten_circuits = nullptr;
+  // Likewise. All of those compilers add the work units that they use.
+  uint64_t* total_work_units = nullptr;
   // Bounds the compile time to a few seconds; see journal/decisions/review-compiler-and-client.md.
   uint64_t max_work_units = 5'000'000'000;
   // Is called on the compiling thread. Its error is the result.
@@ -128,8 +133,8 @@ struct CompileOptions {
 };
 
 // Returns INVALID_CIRCUIT if the circuit is too long, too deep or cannot meet `max_error`, with the
-// node and a parameter set that would do, or if it takes more than `max_work_units`. Returns
-// MISSING_KEY if `available_keys` do not suffice.
+// node and a parameter set that would do, if it takes more than `max_work_units`, or if its plan
+// fails ComparePlanWithCircuit. Returns MISSING_KEY if `available_keys` do not suffice.
 absl::StatusOr<v1::Plan> Compile(const Circuit& circuit, const ckks::ParameterChoice& choice,
                                  const CompileOptions& options = {});
 

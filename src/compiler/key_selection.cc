@@ -232,10 +232,12 @@ absl::StatusOr<std::vector<v1::KeySlice>> CompleteKeys(std::span<const Circuit> 
   return keys;
 }
 
-absl::StatusOr<std::vector<Circuit>> AlignCircuits(std::span<const Circuit> circuits) {
+absl::StatusOr<std::vector<Circuit>> AlignCircuits(std::span<const Circuit> circuits,
+                                                   const InterruptionCheck& interruption_check) {
   std::vector<Circuit> aligned_circuits;
   for (const Circuit& circuit : circuits) {
-    KL_ASSIGN_OR_RETURN(AlignedCircuit aligned, AlignThresholds(circuit));
+    KL_ASSIGN_OR_RETURN(AlignedCircuit aligned,
+                        AlignThresholds(circuit, {.interruption_check = interruption_check}));
     aligned_circuits.push_back(std::move(aligned.circuit));
   }
   return aligned_circuits;
@@ -248,7 +250,8 @@ absl::StatusOr<std::vector<v1::KeySlice>> SelectKeys(std::span<const Circuit> ci
                                                      std::span<const v1::KeySlice> existing_keys,
                                                      Objective objective, KeyForm key_form,
                                                      const InterruptionCheck& interruption_check) {
-  KL_ASSIGN_OR_RETURN(const std::vector<Circuit> aligned, AlignCircuits(circuits));
+  KL_ASSIGN_OR_RETURN(const std::vector<Circuit> aligned,
+                      AlignCircuits(circuits, interruption_check));
   std::vector<v1::KeySlice> keys(existing_keys.begin(), existing_keys.end());
   CompileOptions options{.objective = objective, .interruption_check = interruption_check};
   if (choice.GetFixed() && !choice.GetFixed()->IsCatalogPool()) {
@@ -265,7 +268,8 @@ absl::StatusOr<std::vector<v1::KeySlice>> SelectMissingKeys(
     std::span<const v1::KeySlice> existing_keys, const InterruptionCheck& interruption_check) {
   const CompileOptions options{.objective = Objective::kKeyAware,
                                .interruption_check = interruption_check};
-  KL_ASSIGN_OR_RETURN(const std::vector<Circuit> aligned, AlignCircuits(circuits));
+  KL_ASSIGN_OR_RETURN(const std::vector<Circuit> aligned,
+                      AlignCircuits(circuits, interruption_check));
   return CompleteKeys(aligned, choice, options, existing_keys,
                       {existing_keys.begin(), existing_keys.end()});
 }

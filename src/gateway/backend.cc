@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/format_version.h"
+#include "gateway/circuit_store.h"
 #include "net/node.h"
 #include "plan/plan.h"
 #include "tenancy/object_names.h"
@@ -104,6 +105,7 @@ Task<absl::StatusOr<Backend::PlanCache::Entry>> Backend::ReadPlan(std::string te
   KL_CO_ASSIGN_OR_RETURN(auto plan, co_await RunOnPool(runtime_, Pool::kHashing, [bytes, charge] {
                            return ParseLoadedPlan(bytes.GetView());
                          }));
+  KL_CO_RETURN_IF_ERROR(co_await CheckEarlierPlan(*this, tenant, plan->plan, reference, bytes));
   co_return PlanCache::Entry{std::move(plan), bytes.GetSize()};
 }
 

@@ -67,7 +67,8 @@ class Backend {
   // stopped responding, which is long before the calls that wait for them fail.
   absl::Status CheckLinks(const std::string& tenant) const;
 
-  // For a new job, so it refuses a withdrawn model. `tenant` is charged for the memory of a load.
+  // For a new job, so it refuses a withdrawn model, and a plan that fails CheckEarlierPlan.
+  // `tenant` is charged for the memory of a load.
   Task<absl::StatusOr<std::shared_ptr<const LoadedPlan>>> LoadPlan(std::string tenant,
                                                                    v1::ObjectReference reference);
   // Returns null unless LoadPlan has cached the plan. Does not refuse a withdrawn model.

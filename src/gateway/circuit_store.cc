@@ -12,6 +12,7 @@
 #include "base/logging.h"
 #include "base/machine.h"
 #include "base/metrics.h"
+#include "compiler/equivalence/earlier_plans.h"
 #include "gateway/compilation.h"
 #include "gateway/compiler_process.h"
 #include "gateway/tenant_objects.h"
@@ -30,6 +31,8 @@ constexpr uint64_t kCompilationMemoryBytes = uint64_t{512} << 20;
 constexpr uint64_t kLargeCompilationMemoryBytes = uint64_t{4} << 30;
 // Makes the circuit quota bound the number of objects too, and so the time to list them.
 constexpr uint64_t kMinChargedObjectBytes = 1'000'000;
+// Raise it with a fix after which the stored plans of the same release must not be found.
+constexpr std::string_view kCompilerRevision = "1";
 constexpr size_t kCacheEntryBytes = 1024;
 // A name that only a full or an unreachable store has would delay the lookup of a stored plan.
 constexpr std::chrono::seconds kLookupTimeout{2};
@@ -40,9 +43,12 @@ struct Compilation {
   v1::TenantRecord tenant;
   // Without the circuit's text.
   v1::CompilationRequest request;
-  // Of this release and `request`, which has nothing that is specific to a generation of keys.
+  // Of this release and `request`, which has nothing that is specific to a generation of keys. For
+  // a check, the digest of `stored_plan`.
   std::string request_digest;
   bool stores_plan = false;
+  // If it is not empty, the compiler only checks this plan.
+  Buffer stored_plan;
 };
 
 using CompilerResponse = absl::StatusOr<v1::CompilationResponse>;
@@ -116,6 +122,7 @@ Task<absl::StatusOr<CompilationCache::Entry>> RunCompilation(Backend& backend, C
   compilation_count.Increment();
   v1::CompilationRequest request = input.request;
   request.mutable_circuit_json()->assign(json.GetView());
+  request.mutable_stored_plan()->assign(input.stored_plan.GetView());
   const CompilerRuns runs = input.stores_plan ? CompilerRuns::kTwoThatAgree : CompilerRuns::kOne;
   KL_CO_ASSIGN_OR_RETURN(
       v1::CompilationResponse response,
@@ -123,7 +130,7 @@ Task<absl::StatusOr<CompilationCache::Entry>> RunCompilation(Backend& backend, C
   absl::StatusOr<v1::ObjectReference> outcome = v1::ObjectReference();
   if (response.has_error()) {
     outcome = FromErrorProto(response.error());
-  } else {
+  } else if (input.stored_plan.GetSize() == 0) {
     const Buffer plan(std::move(*response.mutable_plan()));
     const std::string digest = co_await ProcessBytes(
         backend.GetRuntime(), plan.GetSize(), [plan] { return ComputeDigest(plan.GetView()); });
@@ -145,10 +152,13 @@ Task<absl::StatusOr<CompilationCache::Entry>> RunCompilation(Backend& backend, C
   co_return MakeCacheEntry(std::move(outcome));
 }
 
+std::string GetOutcomeKey(std::string_view tenant, bool stores_plan, std::string_view digest) {
+  return fmt::format("{} {} {}", tenant, stores_plan, digest);
+}
+
 Task<absl::StatusOr<CompilationCache::Pointer>> WaitForOutcome(Backend& backend,
                                                                Compilation input) {
-  std::string key =
-      fmt::format("{} {} {}", input.tenant.name(), input.stores_plan, input.request_digest);
+  std::string key = GetOutcomeKey(input.tenant.name(), input.stores_plan, input.request_digest);
   return backend.GetCompilations().GetOrLoad(std::move(key), [&backend, input = std::move(input)] {
     return RunCompilation(backend, input);
   });
@@ -186,8 +196,26 @@ Task<absl::StatusOr<CompilationCache::Pointer>> GetOutcome(
   options.set_conventional(variant.objective == compiler::Objective::kConventional);
   options.set_batch_class(variant.batch_class);
   options.set_workspace_bytes(backend.GetMaxWorkspaceBytes());
-  input.request_digest = ComputeDigest(KEYLEASE_VERSION "/" + SerializeDeterministically(request));
+  input.request_digest = ComputeDigest(fmt::format("{}.{}/{}", KEYLEASE_VERSION, kCompilerRevision,
+                                                   SerializeDeterministically(request)));
   co_return co_await WaitForOutcome(backend, std::move(input));
+}
+
+// Returns the version of the circuit from which `plan` was compiled.
+Task<absl::StatusOr<v1::ObjectReference>> FindPlanSource(Backend& backend,
+                                                         const v1::TenantRecord& tenant,
+                                                         const v1::Plan& plan) {
+  if (plan.has_private_weights()) {
+    co_return co_await backend.GetCatalog().FindOfferedSource(plan.circuit_name(),
+                                                              plan.circuit_digest());
+  }
+  auto source = co_await store::StatInGroups(backend.GetStores(), store::GetHomeGroups(tenant),
+                                             GetCircuitName(tenant.name(), plan.circuit_digest()));
+  if (!HasErrorCode(source.status(), ErrorCode::kNotFound) &&
+      !HasErrorCode(source.status(), ErrorCode::kDeleted)) {
+    co_return source;
+  }
+  co_return compiler::MakeEarlierPlanError(plan, "its circuit is no longer stored to check it");
 }
 
 }  // namespace
@@ -310,6 +338,10 @@ Task<absl::StatusOr<v1::ObjectReference>> GetOrCompilePlan(Backend& backend,
 
 Task<absl::StatusOr<bool>> RecompilePlan(Backend& backend, const v1::TenantRecord& tenant,
                                          const v1::JobHeader& header) {
+  const auto check = backend.GetCompilations().Find(
+      GetOutcomeKey(tenant.name(), /*stores_plan=*/false, header.plan_digest()));
+  // CheckEarlierPlan has refused it, so it is stored, and no circuit compiles to it.
+  if (check != nullptr && !check->ok()) co_return false;
   KL_CO_ASSIGN_OR_RETURN(
       std::vector<v1::ObjectReference> sources,
       co_await ListDefinitions(backend, tenant, GetCircuitName(tenant.name(), "")));
@@ -335,6 +367,25 @@ Task<absl::StatusOr<bool>> RecompilePlan(Backend& backend, const v1::TenantRecor
     }
   }
   co_return false;
+}
+
+Task<absl::Status> CheckEarlierPlan(Backend& backend, std::string tenant_name, const v1::Plan& plan,
+                                    const v1::ObjectReference& reference, Buffer plan_bytes) {
+  if (!compiler::NeedsCircuitCheck(plan)) co_return absl::OkStatus();
+  v1::TenantRequest request;
+  request.set_tenant(std::move(tenant_name));
+  request.set_is_operator(true);
+  // The response then has no circuit.
+  request.mutable_read_tenant()->set_circuit_name("");
+  KL_CO_ASSIGN_OR_RETURN(const v1::TenantResponse response,
+                         co_await backend.GetCoordinator().Call(std::move(request)));
+  Compilation input{.tenant = CopyStorageSettings(response.tenant()),
+                    .request_digest = reference.digest(),
+                    .stored_plan = std::move(plan_bytes)};
+  KL_CO_ASSIGN_OR_RETURN(*input.request.mutable_source(),
+                         co_await FindPlanSource(backend, input.tenant, plan));
+  KL_CO_ASSIGN_OR_RETURN(const auto outcome, co_await WaitForOutcome(backend, std::move(input)));
+  co_return outcome->status();
 }
 
 Task<absl::StatusOr<bool>> CanRun(Backend& backend, const v1::TenantRecord& tenant,

@@ -73,6 +73,11 @@ Task<absl::StatusOr<v1::ObjectReference>> GetOrCompilePlan(Backend& backend,
 Task<absl::StatusOr<bool>> RecompilePlan(Backend& backend, const v1::TenantRecord& tenant,
                                          const v1::JobHeader& header);
 
+// Fails as compiler::CheckEarlierPlan does if the stored `plan` of the tenant needs that check. The
+// gateway remembers the outcome.
+Task<absl::Status> CheckEarlierPlan(Backend& backend, std::string tenant_name, const v1::Plan& plan,
+                                    const v1::ObjectReference& reference, Buffer plan_bytes);
+
 // Whether the circuit `source` compiles for the keys of `manifest`, and is not a withdrawn model.
 // Stores no plan.
 Task<absl::StatusOr<bool>> CanRun(Backend& backend, const v1::TenantRecord& tenant,

@@ -5,8 +5,10 @@
 #include "base/digest.h"
 #include "base/identifiers.h"
 #include "compiler/compiler.h"
+#include "compiler/equivalence/earlier_plans.h"
 #include "gateway/catalog.h"
 #include "net/grpc/rpc.h"
+#include "plan/plan.h"
 
 namespace keylease::gateway {
 namespace {
@@ -36,14 +38,18 @@ absl::Status CompilePlan(const compiler::Circuit& circuit, const ckks::Parameter
 
 absl::Status FillResponse(const v1::CompilationRequest& request,
                           v1::CompilationResponse& response) {
-  KL_ASSIGN_OR_RETURN(const auto parameters,
-                      ckks::ParameterChoice::FromProto(request.parameters()));
   KL_ASSIGN_OR_RETURN(const compiler::Circuit circuit,
                       ParseStoredCircuit(request.source(), request.circuit_json()));
   // Both compilations of a plan read one copy of the text.
   if (!request.source().digest().empty() && circuit.digest != request.source().digest()) {
     return MakeError(ErrorCode::kDataLoss, "the circuit's text does not have its stored digest");
   }
+  if (!request.stored_plan().empty()) {
+    KL_ASSIGN_OR_RETURN(const v1::Plan plan, plan::ParsePlan(request.stored_plan()));
+    return compiler::CheckEarlierPlan(circuit, plan);
+  }
+  KL_ASSIGN_OR_RETURN(const auto parameters,
+                      ckks::ParameterChoice::FromProto(request.parameters()));
   std::vector<v1::KeySlice> keys(request.keys().begin(), request.keys().end());
   if (request.has_plan()) {
     KL_RETURN_IF_ERROR(CompilePlan(circuit, parameters, std::move(keys), request.plan(),

@@ -46,6 +46,16 @@ TEST(Ties, AWideRangeDoesNotMakeASmallThresholdATie) {
                 {0, 1000}, {0, 1});
 }
 
+// In doubles, the lattice's point for 0.1 is off by more than the tolerance of a tie.
+TEST(Ties, AWideRangeKeepsATieAtASmallValue) {
+  std::mt19937_64 random(1);
+  const Circuit circuit = MakeCircuit(R"({"min": -120, "max": 120, "resolution": 0.1})",
+                                      MakeConstantNode("greater_equal", 0.1));
+  const Circuit expanded = CheckExpansion(circuit, 200, random).value();
+  EXPECT_THAT(EvaluateCircuit(expanded, {{0, 0.1}}).value()[0],
+              testing::Pointwise(testing::DoubleNear(0.01), {0, 1}));
+}
+
 TEST(Ties, ANonzeroThresholdIsNoTieWithZero) {
   ExpectResults(MakeCircuit(kStage, MakeConstantNode("subtract", 3) + R"(, {"op": "abs"},)" +
                                         MakeConstantNode("greater_equal", DBL_EPSILON)),

@@ -8,6 +8,7 @@
 #include "compiler/analysis/chebyshev.h"
 #include "compiler/frontend/exact_arithmetic.h"
 #include "compiler/frontend/tree_ensemble.h"
+#include "compiler/functions/final_steps.h"
 
 namespace keylease::compiler {
 namespace {
@@ -131,10 +132,16 @@ struct Neighbors {
 
 class ThresholdAligner {
  public:
-  explicit ThresholdAligner(const Circuit& circuit)
-      : circuit_(circuit), result_{circuit}, lattices_(circuit.nodes.size()) {}
+  ThresholdAligner(const Circuit& circuit, bool moves_ties)
+      : circuit_(circuit),
+        moves_ties_(moves_ties),
+        result_{circuit},
+        lattices_(circuit.nodes.size()) {}
 
-  absl::StatusOr<AlignedCircuit> Run() && {
+  bool HasKeptTie() const { return has_kept_tie_; }
+
+  // Call it once.
+  absl::StatusOr<AlignedCircuit> Run() {
     const std::vector<bool> is_compared = ListComparedNodes(circuit_);
     std::vector<CircuitNode>& nodes = result_.circuit.nodes;
     std::vector<size_t> indices;
@@ -239,19 +246,22 @@ class ThresholdAligner {
     // The thresholds that suit every element.
     Interval common{-INFINITY, INFINITY};
     double max_magnitude = 0;
-    bool is_near_value = false;
+    bool must_move = false;
     for (size_t element = 0; element < source.length; ++element) {
       double magnitude = 0;
       KL_ASSIGN_OR_RETURN(const std::optional<Neighbors> neighbors,
                           FindNeighbors(source, element, magnitude));
       const Interval points =
           neighbors ? neighbors->points : Interval::FromPoint(thresholds[element]);
-      is_near_value |= neighbors && neighbors->distance <= kMinRelativeStep * magnitude;
+      result_.has_inexact_comparison |= !neighbors;
+      if (neighbors && neighbors->distance <= kMinRelativeStep * magnitude) {
+        (neighbors->distance == 0 && !moves_ties_ ? has_kept_tie_ : must_move) = true;
+      }
       common = {std::max(common.minimum, points.minimum), std::min(common.maximum, points.maximum)};
       max_magnitude = std::max(max_magnitude, magnitude);
       thresholds[element] = points.GetCenter();
     }
-    if (!is_near_value) return absl::OkStatus();
+    if (!must_move) return absl::OkStatus();
     // The elements then share one function without being shifted.
     if (is_uniform && common.GetRadius() > kMinRelativeStep * max_magnitude) {
       thresholds.assign(source.length, common.GetCenter());
@@ -265,15 +275,32 @@ class ThresholdAligner {
   }
 
   const Circuit& circuit_;
+  const bool moves_ties_;
+  bool has_kept_tie_ = false;
   AlignedCircuit result_;
   // Per node of `circuit_` on which a comparison depends, and per element.
   std::vector<std::vector<ExactLattice>> lattices_;
 };
 
+// Whether the analyses in doubles decide every comparison.
+bool CanDecideComparisons(Circuit circuit, const CompileOptions& options) {
+  const std::vector<bool> is_compared = ListComparedNodes(circuit);
+  circuit.outputs.clear();
+  circuit.output_ranges.clear();
+  for (size_t index = 0; index < is_compared.size(); ++index) {
+    if (is_compared[index] && IsComparison(circuit.nodes[index])) circuit.outputs.push_back(index);
+  }
+  return !ProveOutputRanges(FinalSteps(options).RemoveFrom(std::move(circuit)), options).empty();
+}
+
 }  // namespace
 
-absl::StatusOr<AlignedCircuit> AlignThresholds(const Circuit& circuit) {
-  return ThresholdAligner(circuit).Run();
+absl::StatusOr<AlignedCircuit> AlignThresholds(const Circuit& circuit,
+                                               const CompileOptions& options) {
+  ThresholdAligner aligner(circuit, /*moves_ties=*/false);
+  KL_ASSIGN_OR_RETURN(AlignedCircuit aligned, aligner.Run());
+  if (!aligner.HasKeptTie() || CanDecideComparisons(aligned.circuit, options)) return aligned;
+  return ThresholdAligner(circuit, /*moves_ties=*/true).Run();
 }
 
 }  // namespace keylease::compiler

@@ -1,11 +1,12 @@
 // Decides in exact arithmetic on which side of a threshold each possible value lies.
 //
 // The later analyses compute in doubles, and cannot tell a tie from a value beside it. So a
-// threshold at or near a possible value moves half-way between the two values that it separates.
+// threshold beside a possible value moves half-way between the two values that it separates. One at
+// a value moves only if those analyses need that, because the plan could then take other keys.
 #pragma once
 
 #include "absl/status/statusor.h"
-#include "compiler/frontend/circuit.h"
+#include "compiler/compiler.h"
 
 namespace keylease::compiler {
 
@@ -15,9 +16,12 @@ struct AlignedCircuit {
   // Whether a threshold may be so close to a value from which it differs that releases up to 0.5.0
   // took them for equal.
   bool has_near_tie = false;
+  // Whether a comparison is left to the later analyses.
+  bool has_inexact_comparison = false;
 };
 
 // Returns INVALID_CIRCUIT if the order of two operands depends on their rounding to doubles.
-absl::StatusOr<AlignedCircuit> AlignThresholds(const Circuit& circuit);
+absl::StatusOr<AlignedCircuit> AlignThresholds(const Circuit& circuit,
+                                               const CompileOptions& options = {});
 
 }  // namespace keylease::compiler

@@ -16,6 +16,7 @@
 #include "compiler/functions/sibling_functions.h"
 #include "compiler/merging/dot_products.h"
 #include "compiler/merging/input_merging.h"
+#include "compiler/passes/acceptance.h"
 #include "compiler/passes/input_repetition.h"
 #include "compiler/passes/key_scheduling.h"
 #include "compiler/passes/lowering.h"
@@ -644,35 +645,6 @@ std::optional<v1::Plan> CircuitCompiler::FindCoveredFreePlan(uint64_t batch_clas
   return *std::move(plan);
 }
 
-std::optional<CircuitCompiler::Attempt> CircuitCompiler::CompileWithClientClamps(
-    uint64_t record_count) {
-  if (!unclamped_) {
-    unclamped_ = RemoveOutputClamps(circuit_);
-    if (!unclamped_) return std::nullopt;
-    unclamped_compiler_ = std::make_unique<CircuitCompiler>(unclamped_->circuit, choice_, options_);
-  }
-  Attempt plan = unclamped_compiler_->CompilePlan(record_count);
-  if (plan.ok()) DescribeOutputClamps(*unclamped_, *plan);
-  return plan;
-}
-
-// The secret's holder then decrypts the dividend and the count. It could decrypt their records too,
-// so they tell it nothing new unless the weights are private.
-std::optional<CircuitCompiler::Attempt> CircuitCompiler::CompileWithClientDivision(
-    uint64_t record_count) {
-  if (!division_compiler_) {
-    if (!circuit_.IsPerBatch() || !HasFinalDivision(circuit_) || options_.has_private_weights ||
-        circuit_.max_published_outputs > 0) {
-      return std::nullopt;
-    }
-    Circuit circuit = circuit_;
-    circuit.has_client_division = true;
-    division_compiler_ = std::make_unique<CircuitCompiler>(circuit, choice_, options_);
-  }
-  if (division_compiler_->circuit_.outputs.size() == circuit_.outputs.size()) return std::nullopt;
-  return division_compiler_->CompilePlan(record_count);
-}
-
 // An interruption exhausts the budgets, which may give a refusal or a worse plan.
 absl::StatusOr<v1::Plan> CircuitCompiler::CompilePlan(uint64_t record_count) {
   KL_RETURN_IF_ERROR(options_.CheckInterruption());
@@ -715,6 +687,9 @@ CircuitCompiler::Attempt CircuitCompiler::FindPlan(uint64_t record_count) {
     if (auto divided = CompileWithClientDivision(record_count)) return *std::move(divided);
     if (!choice_.GetFixed() && (depends_on_parameters_ || HasFunctions(circuit_))) {
       plan = CompileWithBootstraps(batch_class, plan.status());
+    }
+    if (HasUnboundedNoise(plan.status())) {
+      if (auto stricter = CompileWithSmallerError(record_count)) return *std::move(stricter);
     }
   }
   if (plan.ok()) {

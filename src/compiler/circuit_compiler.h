@@ -35,10 +35,13 @@ class CircuitCompiler {
   Attempt SearchPlans(uint64_t batch_class);
   // The plan that is chosen without `available_keys`, if those keys cover it.
   std::optional<v1::Plan> FindCoveredFreePlan(uint64_t batch_class);
+  // These three are in fallback_search.cc.
   // The plan whose client applies the clamps of rounded outputs. No value if there are none.
   std::optional<Attempt> CompileWithClientClamps(uint64_t record_count);
   // The plan whose client does the last division of a statistic. No value if there is none.
   std::optional<Attempt> CompileWithClientDivision(uint64_t record_count);
+  // The plan for a smaller `max_error`, if one has bounded noise.
+  std::optional<Attempt> CompileWithSmallerError(uint64_t record_count);
   // These are in merging/merged_search.cc.
   bool MayMerge(uint64_t batch_class) const;
   // The plan with merged plans, unless `unmerged`, from SearchPlans, is preferable.
@@ -170,6 +173,8 @@ class CircuitCompiler {
   std::unique_ptr<CircuitCompiler> unclamped_compiler_;
   // Of the same circuit with `has_client_division`, once it is needed.
   std::unique_ptr<CircuitCompiler> division_compiler_;
+  // Of the same circuit with a `max_error` that falls by one factor each, once they are needed.
+  std::vector<std::unique_ptr<CircuitCompiler>> smaller_error_compilers_;
   // By parameter digest, and by whether the batch size is known.
   std::map<std::pair<std::string, bool>, Attempt> segment_attempts_;
   // Whether the circuit is from SplitIntoColumns or SplitIntoSegments.

@@ -46,6 +46,8 @@ absl::Status FillResponse(const v1::CompilationRequest& request,
   }
   if (!request.stored_plan().empty()) {
     KL_ASSIGN_OR_RETURN(const v1::Plan plan, plan::ParsePlan(request.stored_plan()));
+    // An empty response would stand for a crash of the process.
+    response.set_plan_digest(ComputeDigest(request.stored_plan()));
     return compiler::CheckEarlierPlan(circuit, plan);
   }
   KL_ASSIGN_OR_RETURN(const auto parameters,

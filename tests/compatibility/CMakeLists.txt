@@ -20,6 +20,7 @@ foreach(archive 2e55e21 2e55e21-to-b65e0cf8 b65e0cf8 b65e0cf8-restored 73fdfa6f 
 endforeach()
 add_archive_test(OldDiskIsSetAside 2e55e21 released_data_test.OldDiskTest)
 add_archive_test(UnknownSerialIsReported 2e55e21 released_data_test.OldCertificateTest)
+add_archive_test(WrongPlansAreRefused 73fdfa6f-plans earlier_plan_test)
 add_archive_test(MixedDisksAreRefused b65e0cf8-undone undone_restore_test)
 foreach(archive b65e0cf8 b65e0cf8-restored 73fdfa6f 73fdfa6f-restored)
   add_archive_test(RecordedChangesHold ${archive} lifecycle_test.LifecycleTest)

@@ -5,6 +5,7 @@ Run it with that release's programs. The archives' certificates and secrets prot
     python3 fixture.py create PROGRAM_DIRECTORY RELEASE.tar.xz
     python3 fixture.py create-restored PROGRAM_DIRECTORY RELEASE-restored.tar.xz
     python3 fixture.py create-undone PROGRAM_DIRECTORY RELEASE-undone.tar.xz
+    python3 fixture.py create-plans PROGRAM_DIRECTORY RELEASE-plans.tar.xz
     python3 fixture.py upgrade PROGRAM_DIRECTORY EARLIER-to-RELEASE.tar.xz EARLIER.tar.xz
 """
 
@@ -15,6 +16,7 @@ import tarfile
 import tempfile
 from pathlib import Path
 
+import earlier_plan_fixture
 import lifecycle_fixture
 import undone_restore_fixture
 from commands import (
@@ -91,6 +93,7 @@ def write_archive(action, program_directory, archive_path, *arguments):
         "create": create_cluster,
         "create-restored": lambda commands: create_cluster(commands, is_restored=True),
         "create-undone": undone_restore_fixture.create_cluster,
+        "create-plans": earlier_plan_fixture.create_cluster,
         "upgrade": upgrade_cluster,
     }[action]
     with tempfile.TemporaryDirectory() as directory:

@@ -152,6 +152,22 @@ TEST(Functions, ACircuitThatIsTooDeepIsRefusedWithTheErrorThatFits) {
   EXPECT_TRUE(Compile(MakeChain(4, -1, 1, layers, overrides), {}).ok());
 }
 
+// From 0.05 on, a constant approximates the outer function.
+TEST(Functions, ALargerErrorIsNotRefused) {
+  for (const double max_error : {0.02, 0.05, 0.3, 100.0}) {
+    const Circuit circuit =
+        ParseChain(R"({"length": 2, "min": [18, 40], "max": [95, 160], "resolution": [1, 5]})", R"([
+        {"op": "affine", "weights": [[0.005, 0]]},
+        {"op": "affine", "inputs": ["x"], "weights": [[0, 1]]}, {"op": "greater", "constant": 100},
+        {"op": "multiply", "constant": 0.2}, {"op": "add", "inputs": ["n0", "n3"]}, {"op": "exp"},
+        {"op": "multiply", "constant": -0.105}, {"op": "exp"}])",
+                   max_error);
+    const absl::StatusOr<v1::Plan> plan = Compile(circuit, {});
+    ASSERT_EQ(plan.status(), absl::OkStatus()) << max_error;
+    EXPECT_LE(plan->error_bound(), max_error);
+  }
+}
+
 TEST(Thresholds, AreExactAtEveryPossibleValue) {
   for (const std::string operation : {"greater", "greater_equal"}) {
     // In doubles, 3 * 0.1 is above 0.3 and 7 * 0.1 is above 0.7.
@@ -201,9 +217,10 @@ TEST(Thresholds, WithoutAGapAreRefusedWithTheRemedy) {
   VerifyCircuit(ParseChain(input, R"([{"op": "greater", "constant": 6}])"));
 }
 
-TEST(Thresholds, SeparateSmallDistinctValues) {
-  ListDegrees(ParseChain(R"({"min": -50, "max": 0, "resolution": 1})",
-                         R"([{"op": "exp"}, {"op": "greater", "constant": 1e-15}])"));
+TEST(Thresholds, OfSmallDistinctValuesAreSeparatedOrRefused) {
+  ExpectRefusal(ParseChain(R"({"min": -50, "max": 0, "resolution": 1})",
+                           R"([{"op": "exp"}, {"op": "greater", "constant": 1e-15}])"),
+                {"node \"n1\""});
   ListDegrees(ParseChain(R"({"length": 2, "min": -40, "max": -35, "resolution": 1})",
                          R"([{"op": "exp"}, {"op": "greater", "constant": [1e-16, 2e-16]}])"));
   // In doubles, 0.1 + 0.2 - 0.3 is not zero.

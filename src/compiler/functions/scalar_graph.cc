@@ -55,8 +55,10 @@ bool ValueSet::IsTabulable() const { return lattice && lattice->step_count < kMa
 FunctionImage ComputeImage(const UnivariateFunction& function, const ValueSet& arguments,
                            WorkBudget& budget) {
   const Interval& range = arguments.range;
+  // Any slope is valid. The ends of the range miss a tie at them by their rounding errors.
   const auto evaluate = [&](double argument) {
-    return function.Enclose(Interval::FromPoint(argument)).value.GetCenter();
+    return function.Enclose(Interval::FromPoint(argument), kMinRelativeSeparation)
+        .value.GetCenter();
   };
   double slope = (evaluate(range.maximum) - evaluate(range.minimum)) / (2 * range.GetRadius());
   if (!std::isfinite(slope) || range.GetRadius() < 0x1p-40 * range.GetMagnitude()) slope = 0;

@@ -4,8 +4,6 @@
 #include <numbers>
 #include <set>
 
-#include "compiler/frontend/exact_arithmetic.h"
-
 namespace keylease::compiler {
 namespace {
 
@@ -96,22 +94,25 @@ Enclosure EncloseMaximum(const Enclosure& left, const Enclosure& right) {
 }
 
 // The centers decide a tie, so that uncertainty does not widen the set of ties. An operand that may
-// be zero ties only with another such operand.
-Enclosure EncloseComparison(const Interval& left, const Interval& right, double tie_result) {
+// be zero ties only with another such operand. Other close operands are left to the gap analysis.
+Enclosure EncloseComparison(const Interval& left, const Interval& right, double tie_tolerance,
+                            double tie_result) {
   const Interval difference = Add(left, right * -1);
   const double magnitude = std::max(left.GetMagnitude(), right.GetMagnitude());
-  if (difference.minimum > kMinRelativeSeparation * magnitude) return {{1, 1}};
-  if (difference.maximum < -kMinRelativeSeparation * magnitude) return {};
+  const double min_distance = kMinRelativeSeparation * std::max(magnitude, 1.0);
+  if (difference.minimum > min_distance) return {{1, 1}};
+  if (difference.maximum < -min_distance) return {};
   const bool is_tie = left.Contains(0) || right.Contains(0)
                           ? left.Contains(0) && right.Contains(0)
-                          : std::abs(difference.GetCenter()) <= kRelativeTieTolerance * magnitude;
+                          : std::abs(difference.GetCenter()) <= tie_tolerance * magnitude;
   if (is_tie && difference.GetRadius() <= kMaxTieRadius * std::max(magnitude, 1.0)) {
     return {Interval::FromPoint(tie_result)};
   }
   return {{0, 1}, kUnbounded};
 }
 
-Enclosure EncloseStep(const ExpressionStep& step, const Enclosure& left, const Enclosure& right) {
+Enclosure EncloseStep(const ExpressionStep& step, const Enclosure& left, const Enclosure& right,
+                      double tie_tolerance) {
   switch (step.operation) {
     case Operation::kAffine:
       return {Add(Multiply(step.factor, left.value), step.addend),
@@ -135,7 +136,8 @@ Enclosure EncloseStep(const ExpressionStep& step, const Enclosure& left, const E
     }
     case Operation::kGreater:
     case Operation::kGreaterEqual:
-      return EncloseComparison(left.value, right.value, step.operation == Operation::kGreaterEqual);
+      return EncloseComparison(left.value, right.value, tie_tolerance,
+                               step.operation == Operation::kGreaterEqual);
     default: {
       const Enclosure outer = EncloseSmoothStep(step, left.value);
       return {outer.value, Multiply(outer.slope, left.slope)};
@@ -176,13 +178,14 @@ Interval RoundOutward(const Interval& interval) {
           interval.maximum * (1 + std::copysign(kRelativeRoundingError, interval.maximum))};
 }
 
-Enclosure UnivariateFunction::Enclose(const Interval& argument) const {
+Enclosure UnivariateFunction::Enclose(const Interval& argument, double tie_tolerance) const {
   thread_local std::vector<Enclosure> results;
   results.resize(steps_.size());
   results[kVariable] = {argument, {1, 1}};
   for (size_t index = 1; index < steps_.size(); ++index) {
     const ExpressionStep& step = steps_[index];
-    Enclosure& result = results[index] = EncloseStep(step, results[step.left], results[step.right]);
+    Enclosure& result = results[index] =
+        EncloseStep(step, results[step.left], results[step.right], tie_tolerance);
     if (!std::isfinite(result.value.GetRadius())) return {kUnbounded, kUnbounded};
     if (std::isnan(result.slope.GetRadius())) result.slope = kUnbounded;
   }

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "compiler/analysis/interval.h"
-#include "compiler/frontend/operations.h"
+#include "compiler/frontend/exact_arithmetic.h"
 
 namespace keylease::compiler {
 
@@ -44,7 +44,8 @@ class UnivariateFunction {
   // The first step is the variable, the last is the result, and each reads only earlier ones.
   explicit UnivariateFunction(std::vector<ExpressionStep> steps) : steps_(std::move(steps)) {}
 
-  Enclosure Enclose(const Interval& argument) const;
+  // `tie_tolerance` is relative.
+  Enclosure Enclose(const Interval& argument, double tie_tolerance = kRelativeTieTolerance) const;
   // As Enclose on a partition of `argument`, which is tighter.
   Enclosure EncloseInCells(const Interval& argument) const;
   // Encloses the function less `slope` times its argument.

@@ -7,6 +7,9 @@
 namespace keylease::compiler {
 namespace {
 
+constexpr std::string_view kUnboundedNoiseCause =
+    "its noise may overflow the modulus or leave the polynomial's domain";
+
 double GetFloodingStddev(const Circuit& circuit, const OutputError& output) {
   return plan::GetFloodingFactor(circuit.max_published_outputs) * output.noise_bound;
 }
@@ -37,6 +40,10 @@ std::string DescribeShortfall(const Circuit& circuit, const OutputError& output,
 
 }  // namespace
 
+bool HasUnboundedNoise(const absl::Status& refusal) {
+  return std::string(refusal.message()).find(kUnboundedNoiseCause) != std::string::npos;
+}
+
 bool IsAcceptable(const Circuit& circuit, const OutputError& output, size_t ring_degree) {
   if (output.rounding_gap > 0) return output.error.GetTotal() < output.rounding_gap;
   const double added_stddev =
@@ -57,8 +64,7 @@ std::optional<Rejection> FindRejection(const Circuit& circuit, const Graph& grap
   };
   if (verification.unbounded_node) {
     return Rejection{
-        make_error(graph.nodes[*verification.unbounded_node].source,
-                   "its noise may overflow the modulus or leave the polynomial's domain"),
+        make_error(graph.nodes[*verification.unbounded_node].source, kUnboundedNoiseCause),
         INFINITY};
   }
   const size_t ring_degree = parameters.GetRingDegree();

@@ -24,4 +24,7 @@ std::optional<Rejection> FindRejection(const Circuit& circuit, const Graph& grap
                                        const Verification& verification,
                                        const ckks::Parameters& parameters);
 
+// Whether `refusal` is from a Rejection for noise that has no bound at all.
+bool HasUnboundedNoise(const absl::Status& refusal);
+
 }  // namespace keylease::compiler

@@ -14,18 +14,29 @@ reference added an absolute floor, and the compiler added its own uncertainty. S
 computed double in twenty prints that short. Sums, products, quotients, kinks and statistics of multiples and unrounded numbers are *exact*, and tie only if they round to the same double. Other operands tie
 within a relative 1e-14, and their terms cancel within it.
 
-**A wrong first version.** It compared every exact operand with the threshold's double. That breaks `x * 0.1 >= 3 * 0.1` at 3, and `creatinine / 88.4 >= 150 / 88.4` can go the same way: the threshold carries the rounding
-error that the operand has in NumPy, so NumPy and 0.5.0 both see a tie. A rounded threshold or addend is therefore compared without a tolerance only with a value that doubles compute without an error: an input, or sums and
-products of multiples of 2^-10. `Exactness` tracks this per element, and does not depend on the record.
+**A wrong first version.** It compared every exact operand with the threshold's double. That breaks `creatinine / 88.4 > 147 / 88.4` at 147: the threshold carries the rounding error that the operand has in NumPy, so NumPy
+and 0.5.0 both see a tie. A rounded threshold or addend is therefore compared without a tolerance only with a value that doubles compute without an error: an input, or sums and products of multiples of 2^-10. `Exactness` tracks
+this per element, and does not depend on the record.
 
-**In the compiler.** `AlignThresholds` derives an offset and a step for each exact value. If the step is at least 2^-36 of the terms' magnitude, a threshold at or near a point moves half-way between two points. Other
-thresholds stay, so their plans do not change. The remaining comparisons, of quotients and functions, keep the analysis in doubles, with three outcomes:
+**A wrong second one.** That tolerance made `a / b > nextafter(1, 0)` false at a = b, against both NumPy and exact arithmetic. But `x * 0.1 >= 3 * 0.1` has the same form, and wants the tie. So a threshold just beside a decimal
+of up to 9 digits, on the side where a tie would change the result, admits no tie, and the circuit is refused if it has one.
+
+**In the compiler.** `AlignThresholds` derives an offset and a step for each exact value. If the step is at least 2^-36 of the terms' magnitude, a threshold beside a point moves half-way between two points. One at a point moves
+only if the analysis in doubles cannot decide it, so that [plans keep their keys](earlier-plans.md). That analysis takes the remaining comparisons, of quotients and functions, and has three outcomes:
 
 | The nearest point is | Result |
 |---|---|
 | Within 1e-14, and the difference's constant term is not lost in the uncertainty | A tie |
 | Further than 1e-12 plus the uncertainty | Distinct |
 | Between | Refused. 0.5.0 took it for a tie, so the refusal also finds its affected plans |
+
+**Measurements.** 1,500 random comparisons of 23 formulas on two columns, with thresholds at a value, one double beside it, or 2e-16 to 1e-9 beside it, were evaluated on every valid record:
+
+| | 0.5.0 | Now |
+|---|---|---|
+| An accepted plan differs from the reference | 5 | 0. The comparison with the written circuit refused one |
+| It agrees with the reference, but not with NumPy | 104 | 28, of which 23 have the threshold at a value, where NumPy's own rounding decides |
+| Refused | 179 | 190, of which 10 were right before. None of those 10 has its threshold at a value |
 
 **What remains.** Where the threshold and the constant term are both 0, there is no scale, and a point within the uncertainty is a tie. An offset that is hidden in a matrix's bias or inside a function can be lost there.
 The [comparison with the written circuit](plan-comparison.md) then refuses the plan if its samples reach that point, which is not certain for a threshold on several columns.

@@ -85,6 +85,16 @@ TEST(FinalStepsTest, AWeightedMedianErrsByNoMoreThanItsValues) {
   EXPECT_EQ(FindWeightedMedian(std::vector{5.0, 1.0, 3.0}, std::vector{2.0, 1.0, 1.0}), 2);
 }
 
+TEST(FinalStepsTest, DecimalWeightsThatSumToHalfReachIt) {
+  for (int first = 1; first < 10; ++first) {
+    for (int second = 1; second < 10; ++second) {
+      const std::vector<double> weights = {first / 10.0, second / 10.0, (first + second) / 10.0};
+      EXPECT_EQ(FindWeightedMedian(std::vector{1.0, 2.0, 3.0}, weights), 1) << first << second;
+      EXPECT_EQ(FindWeightedMedian(std::vector{3.0, 2.0, 1.0}, weights), 2) << first << second;
+    }
+  }
+}
+
 TEST(FinalStepsTest, ASigmoidHasItsRangeWithoutAnAnalysis) {
   const Circuit circuit = MakeChain({R"("op": "sigmoid")"}, "server");
   v1::Plan plan = Compile(circuit, ckks::ParameterChoice()).value();

@@ -134,19 +134,24 @@ TEST(Ties, OfInexactOperandsSurviveRoundingErrors) {
 
 // The threshold has the rounding errors that the operand would have in doubles.
 TEST(Ties, OfAComputedOperandAndAComputedThresholdSurviveRoundingErrors) {
-  const std::string input = R"({"min": 0, "max": 9, "resolution": 1})";
-  const std::string product = MakeConstantNode("multiply", 0.1) + ",";
-  ExpectResults(MakeCircuit(input, product + MakeConstantNode("greater_equal", 3 * 0.1)), {2, 3},
+  const std::string input = R"({"min": 145, "max": 155, "resolution": 1})";
+  const std::string quotient = MakeConstantNode("divide", 88.4) + ",";
+  ASSERT_LT(147 / 88.4, 1470.0 / 884);
+  ExpectResults(MakeCircuit(input, quotient + MakeConstantNode("greater", 147 / 88.4)), {147, 148},
                 {0, 1});
-  ExpectResults(MakeCircuit(input, product + MakeConstantNode("subtract", 3 * 0.1) + "," +
-                                       MakeConstantNode("greater_equal", 0)),
-                {2, 3}, {0, 1});
+  ExpectResults(MakeCircuit(input, quotient + MakeConstantNode("subtract", 147 / 88.4) + "," +
+                                       MakeConstantNode("greater", 0)),
+                {147, 148}, {0, 1});
 }
 
 TEST(Ties, ThatRoundingErrorsWouldDecideAreRefused) {
   const std::string logarithm = R"({"op": "log"},)";
   for (const std::string& nodes :
-       {logarithm + MakeConstantNode("greater_equal", DBL_EPSILON),
+       {R"({"op": "sqrt"},)" + MakeConstantNode("greater", std::nextafter(2, 0)),
+        R"({"op": "inverse"},)" + MakeConstantNode("subtract", std::nextafter(0.5, 0)) + "," +
+            MakeConstantNode("greater", 0),
+        MakeConstantNode("multiply", 0.1) + "," + MakeConstantNode("greater_equal", 3 * 0.1),
+        logarithm + MakeConstantNode("greater_equal", DBL_EPSILON),
         logarithm + MakeConstantNode("greater_equal", std::log(2) + 1e-13)}) {
     ExpectError(
         Compile(MakeCircuit(R"({"min": 1, "max": 9, "resolution": 1})", nodes), {}).status(),

@@ -1,11 +1,14 @@
 #include "compiler/frontend/exact_arithmetic.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 #include <charconv>
 #include <cmath>
 #include <optional>
 #include <span>
+#include <string>
 #include <utility>
 
 #include "compiler/frontend/reference.h"
@@ -15,6 +18,8 @@ namespace {
 
 // About one in 20,000 computed doubles has a decimal form this short by chance.
 constexpr int kMaxDigitCount = 12;
+// About one in 100,000 is within kRelativeTieTolerance of a decimal this short.
+constexpr int kMaxNeighborDigitCount = 9;
 // Of a fraction's numerator and denominator.
 constexpr double kMaxFractionPart = 100'000;
 constexpr double kMaxExactExponent = 16;
@@ -135,6 +140,15 @@ Exactness Exactness::Join(const Exactness& other) const {
 
 bool IsComparison(const CircuitNode& node) {
   return node.operation == Operation::kGreater || node.operation == Operation::kGreaterEqual;
+}
+
+bool IsBesideDecimal(Operation comparison, double threshold) {
+  const std::string text = fmt::format("{:.{}g}", threshold, kMaxNeighborDigitCount);
+  double decimal = 0;
+  std::from_chars(text.data(), text.data() + text.size(), decimal);
+  const double distance =
+      comparison == Operation::kGreater ? decimal - threshold : threshold - decimal;
+  return distance > 0 && distance <= kRelativeTieTolerance * std::abs(decimal);
 }
 
 std::vector<bool> ListComparedNodes(const Circuit& circuit) {

@@ -60,6 +60,11 @@ struct Exactness {
 
 bool IsComparison(const CircuitNode& node);
 
+// Whether `threshold` is within kRelativeTieTolerance of a short decimal, on the side where a tie
+// would change the result for that decimal, as in x > nextafter(1, 0). That may be the intention or
+// a rounding error, so such a threshold admits no tie.
+bool IsBesideDecimal(Operation comparison, double threshold);
+
 // Per node, whether it is a comparison or a tree_ensemble that an output depends on, or one of
 // those depends on it.
 std::vector<bool> ListComparedNodes(const Circuit& circuit);

@@ -96,7 +96,8 @@ size_t FindWeightedMedian(std::span<const double> values, std::span<const double
   for (const size_t index : order) remainder += round_weight(index);
   for (const size_t index : order) {
     remainder -= 2 * round_weight(index);
-    if (remainder <= 0) return index;
+    // Each weight may be off by one unit, from its own rounding and that of its double.
+    if (remainder <= std::ssize(order)) return index;
   }
   return order.back();
 }

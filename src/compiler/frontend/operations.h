@@ -98,8 +98,8 @@ inline bool IsKink(Operation operation) {
 double Interpolate(std::span<const double> knots, std::span<const double> values, double argument);
 
 // The index of the least value at which the weights of the values up to it reach half of their
-// total. Their sums are exact, after a rounding to 2^-50 of the total, so the result changes by at
-// most as much as any value does. `weights` are as many, and positive.
+// total, up to rounding. Their sums are exact, after a rounding to 2^-50 of the total, so the
+// result changes by at most as much as any value does. `weights` are as many, and positive.
 size_t FindWeightedMedian(std::span<const double> values, std::span<const double> weights);
 
 }  // namespace keylease::compiler

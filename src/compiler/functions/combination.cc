@@ -125,14 +125,16 @@ Combination CombinationAlgebra::Compose(ExpressionStep step, const Combination& 
 
 std::optional<Combination> CombinationAlgebra::CompareOnLattice(Operation operation,
                                                                 const Combination& left,
-                                                                const Combination& right) {
+                                                                const Combination& right,
+                                                                bool admits_tie) {
   if (!HaveSameRoot(left, right)) return std::nullopt;
   const ValueSet arguments = fused_.graph.JoinValues(*left.GetOnlyRoot());
   if (!arguments.IsTabulable()) return std::nullopt;
   const UnivariateFunction function =
       pool_.MakeFunction(pool_.AddStep({operation, GetExpression(left), GetExpression(right)}));
+  const double tie_tolerance = admits_tie ? kRelativeTieTolerance : 0;
   for (size_t index = 0; index <= arguments.lattice->step_count; ++index) {
-    if (!IsPoint(function.Enclose(arguments.lattice->EnclosePoint(index)).value)) {
+    if (!IsPoint(function.Enclose(arguments.lattice->EnclosePoint(index), tie_tolerance).value)) {
       return std::nullopt;
     }
   }

@@ -52,7 +52,7 @@ class CombinationAlgebra {
   Combination Compose(ExpressionStep step, const Combination& left, const Combination& right);
   // No value unless both have one root with a small lattice, on which each comparison is decided.
   std::optional<Combination> CompareOnLattice(Operation operation, const Combination& left,
-                                              const Combination& right);
+                                              const Combination& right, bool admits_tie);
   // 0 below zero and 1 above, for a value that is not within `gap` of zero.
   Combination AddStep(const Combination& value, double gap);
 

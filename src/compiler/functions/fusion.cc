@@ -25,6 +25,14 @@ Interval GetTieMagnitudes(const Interval& left, const Interval& right) {
   return {std::max({common.minimum, -common.maximum, 0.0}), common.GetMagnitude()};
 }
 
+// The threshold is a constant of the node, or else the constant term of the operand.
+bool AdmitsTie(const CircuitNode& node, const Combination& left, size_t element) {
+  if (node.constants.empty()) return true;
+  const double threshold = node.constants[element];
+  if (threshold != 0) return !IsBesideDecimal(node.operation, threshold);
+  return left.constant.GetRadius() > 0 || !IsBesideDecimal(node.operation, -left.constant.minimum);
+}
+
 class Fusion {
  public:
   Fusion(const Circuit& circuit, FusedCircuit& fused)
@@ -195,7 +203,10 @@ class Fusion {
         }
         return SelectExtreme(node.operation, left, left - right);
       default:
-        if (auto result = algebra_.CompareOnLattice(node.operation, left, right)) return *result;
+        if (auto result =
+                algebra_.CompareOnLattice(node.operation, left, right, AdmitsTie(node, left, 0))) {
+          return *result;
+        }
         return Compare(node, algebra_.GetNode(left - right), ListTieScales(node, left, right));
     }
   }
@@ -207,7 +218,8 @@ class Fusion {
     scales.reserve(node.length);
     const auto add_scale = [&](const Interval& magnitudes, const Interval& right_constant) {
       const Interval constant = left.constant + right_constant * -1;
-      scales.push_back({magnitudes, constant.Contains(0) ? 0 : constant.GetMagnitude()});
+      scales.push_back({magnitudes, constant.Contains(0) ? 0 : constant.GetMagnitude(),
+                        AdmitsTie(node, left, scales.size())});
     };
     for (const double constant : node.constants) {
       add_scale(Interval::FromPoint(std::abs(constant)), Interval::FromPoint(constant));

@@ -220,6 +220,7 @@ std::optional<Neighbors> FindNeighbors(const FusedCircuit& fused, ScalarId id,
 // Whether the points of up to `point_magnitude` are ties. The points decide that, and not their
 // `deviation`, so that uncertainty does not widen the set of ties. It must not hide a constant.
 bool IsTie(double point_magnitude, double deviation, const TieScale& scale) {
+  if (!scale.admits_tie) return false;
   if (scale.constant == 0 && scale.magnitudes.minimum == 0) return point_magnitude <= deviation;
   const double tolerance =
       kRelativeTieTolerance * std::max(scale.magnitudes.maximum, scale.constant);

@@ -20,6 +20,7 @@ struct TieScale {
   Interval magnitudes;
   // The magnitude of the constant term of their difference.
   double constant = 0;
+  bool admits_tie = true;
 };
 
 // Returns a gap that has the scalar's positive values above it and the negative ones below. The

@@ -227,6 +227,10 @@ class ThresholdAligner {
     const Neighbors neighbors =
         Neighbors::Find(lattice.offset, lattice.step, threshold, tie_tolerance,
                         source.operation == Operation::kGreaterEqual);
+    if (tie_tolerance > 0 && neighbors.distance == 0 &&
+        IsBesideDecimal(source.operation, threshold)) {
+      return std::nullopt;
+    }
     const double distance =
         neighbors.distance > 0 ? neighbors.distance : static_cast<double>(lattice.step);
     result_.has_near_tie |= distance <= kFormerTieTolerance * std::max(1.0, magnitude);

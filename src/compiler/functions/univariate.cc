@@ -105,7 +105,8 @@ Enclosure EncloseComparison(const Interval& left, const Interval& right, double 
   const bool is_tie = left.Contains(0) || right.Contains(0)
                           ? left.Contains(0) && right.Contains(0)
                           : std::abs(difference.GetCenter()) <= tie_tolerance * magnitude;
-  if (is_tie && difference.GetRadius() <= kMaxTieRadius * std::max(magnitude, 1.0)) {
+  if (is_tie && tie_tolerance > 0 &&
+      difference.GetRadius() <= kMaxTieRadius * std::max(magnitude, 1.0)) {
     return {Interval::FromPoint(tie_result)};
   }
   return {{0, 1}, kUnbounded};

@@ -44,7 +44,7 @@ class UnivariateFunction {
   // The first step is the variable, the last is the result, and each reads only earlier ones.
   explicit UnivariateFunction(std::vector<ExpressionStep> steps) : steps_(std::move(steps)) {}
 
-  // `tie_tolerance` is relative.
+  // `tie_tolerance` is relative. With zero, a tie is undecided.
   Enclosure Enclose(const Interval& argument, double tie_tolerance = kRelativeTieTolerance) const;
   // As Enclose on a partition of `argument`, which is tighter.
   Enclosure EncloseInCells(const Interval& argument) const;

@@ -1,4 +1,4 @@
-"""An archive with a job and a batch of circuits that 0.5.0 compiled wrongly, and of similar ones."""
+"""An archive with jobs and batches of circuits that 0.5.0 compiled wrongly, and of similar ones."""
 
 import json
 import math

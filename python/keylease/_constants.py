@@ -13,11 +13,16 @@ from keylease.errors import InvalidCircuitError, InvalidInputError
 
 @dataclass(frozen=True)
 class Constant:
-    """Finite real numbers, with the labels of each axis or None."""
+    """Finite real numbers, with the labels of each axis or None.
+
+    Attributes:
+        is_boolean: Whether the source has only False and True, which NumPy adds as a logical or.
+    """
 
     numbers: Floats
     axis_labels: tuple[Sequence[Any] | None, ...]
     description: str
+    is_boolean: bool = False
 
     def transpose(self) -> Self:
         return replace(self, numbers=self.numbers.T, axis_labels=self.axis_labels[::-1])
@@ -32,15 +37,20 @@ class Constant:
         labels = self.get_names(-1)
         if labels is None:
             return self.numbers
-        if names is None:
-            raise InvalidCircuitError(
-                f"{self.description} has the labels {list(labels)!s:.120}, but there are no names "
-                "to match them with; declare the input's columns, or pass an array"
-            )
-        try:
-            return self.numbers[..., match_all_columns(names, labels, self.description)]
-        except InvalidInputError as error:
-            raise InvalidCircuitError(str(error)) from None
+        return self.numbers[..., match_labels(names, labels, self.description)]
+
+
+def match_labels(names: Sequence[str] | None, labels: Sequence[str], description: str) -> list[int]:
+    """Return the index of each of a value's `names` among a constant's `labels`."""
+    if names is None:
+        raise InvalidCircuitError(
+            f"{description} has the labels {list(labels)!s:.120}, but there are no names to match "
+            "them with; declare the input's columns, or pass an array"
+        )
+    try:
+        return match_all_columns(names, labels, description)
+    except InvalidInputError as error:
+        raise InvalidCircuitError(str(error)) from None
 
 
 def convert_constant(
@@ -57,10 +67,12 @@ def convert_constant(
             f"{description} must be finite real numbers, none of them missing or masked, "
             f"got {source!r:.200}"
         )
+    if np.isin(numbers, (0, 1)).all():
+        constant = replace(constant, is_boolean=_has_only_booleans(source, description))
     if numbers.ndim <= max_ndim:
         return constant
     if numbers.size == 1 and not any(constant.axis_labels):
-        return Constant(numbers.reshape(1), (None,), description)
+        return replace(constant, numbers=numbers.reshape(1), axis_labels=(None,))
     raise InvalidCircuitError(
         f"{description} has shape {numbers.shape}, expected at most {max_ndim} dimensions"
     )
@@ -80,6 +92,14 @@ def _read_constant(source: object, description: str, columns: Sequence[str] | No
         return Constant(numbers[0], (labels,), description)
     row_labels = None if table.row_index is None else _drop_default_labels(list(table.row_index))
     return Constant(numbers, (row_labels, labels), description)
+
+
+def _has_only_booleans(source: object, description: str) -> bool:
+    table = open_table(source, description)
+    parts = [source] if table is None else map(table.get_column, range(len(table.column_labels)))
+    return all(
+        isinstance(cell, bool | np.bool_) for part in parts for cell in np.asarray(part).flat
+    )
 
 
 def _drop_default_labels(labels: Sequence[Any]) -> Sequence[Any] | None:

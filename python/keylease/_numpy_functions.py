@@ -1,5 +1,6 @@
 """The NumPy functions that take encrypted values, with NumPy's parameter names."""
 
+import functools
 import math
 import operator
 from collections.abc import Callable, Iterable, Sequence
@@ -14,11 +15,22 @@ from keylease.functions import exp, log, sigmoid, sqrt, tanh
 from keylease.values import (
     ARRAY_FUNCTIONS,
     UFUNCS,
+    AlignedOperand,
+    Alignment,
+    NameOrder,
     Node,
     Value,
+    align_operands,
     check_condition,
+    combine_by_position,
+    combine_operands,
+    has_constant_labels,
     is_complex,
+    is_zero_or_one,
+    list_inputs,
     map_elements,
+    mark_boolean,
+    replace_names,
 )
 
 
@@ -27,19 +39,20 @@ def concatenate(arrays: Iterable[Any], axis: int | None = 0) -> Value:
     _check_axis(axis)
     arrays = list(arrays)
     first_value = next(part for part in arrays if isinstance(part, Value))
-    nodes = [_convert_operand(part, first_value).node for part in arrays]
+    parts = [_convert_operand(part, first_value) for part in arrays]
+    nodes = tuple(part.node for part in parts)
     names = tuple(name for node in nodes for name in node.names or ())
     length = sum(node.length for node in nodes)
-    return Value(
-        Node(
-            "concatenate",
-            tuple(nodes),
-            length,
-            names=names if len(set(names)) == length else None,
-            is_selection=True,
-            is_condition=all(node.is_condition for node in nodes),
-        )
+    result = Node(
+        "concatenate",
+        nodes,
+        length,
+        is_condition=all(map(is_zero_or_one, parts)),
+        is_boolean=all(node.is_boolean for node in nodes),
     )
+    has_labels = any(map(has_constant_labels, parts))
+    name_order = NameOrder.CONSTANT_LABELS if has_labels else NameOrder.SELECTION_BY_INDEX
+    return replace_names(Value(result), names if len(set(names)) == length else None, name_order)
 
 
 def _check_axis(axis: object) -> None:
@@ -51,9 +64,11 @@ def _convert_operand(operand: Any, other: Value) -> Value:
     """Return a constant as a value that is, like `other`, per record or per batch."""
     if isinstance(operand, Value):
         return operand
-    numbers = np.atleast_1d(convert_constant(operand, "constant").align())
+    constant = convert_constant(operand, "constant")
+    numbers = np.atleast_1d(constant.align())
     fields = {"row_count": len(numbers), "entries": [], "bias": numbers.tolist()}
-    return Value(Node("affine", (other.node,), len(numbers), fields))
+    value = Value(Node("affine", (other.node,), len(numbers), fields))
+    return mark_boolean(value) if constant.is_boolean else value
 
 
 def _stack(arrays: Sequence[Any]) -> Value:
@@ -64,30 +79,35 @@ def _stack(arrays: Sequence[Any]) -> Value:
     return concatenate(arrays)
 
 
-def _subtract(left: Any, right: Any) -> Any:
-    """Subtract two operands. Two constants keep their labels, and are matched by them."""
-    if isinstance(left, Value):
-        return left - right
-    if isinstance(right, Value):
-        return -right + left
-    minuend, subtrahend = convert_constant(left, "x"), convert_constant(right, "y")
-    names = minuend.get_names(-1) or subtrahend.get_names(-1)
-    difference = minuend.align(names) - subtrahend.align(names)
-    return difference if names is None else dict(zip(names, difference, strict=True))
+def _align_arguments(arguments: Sequence[Any]) -> Alignment:
+    """Align the arguments of a function that NumPy applies without regard to their labels."""
+    alignment = align_operands(arguments)
+    if alignment.names is not None and alignment.name_order is NameOrder.CONSTANT_LABELS:
+        constants = [
+            convert_constant(item, "constant") for item in arguments if not isinstance(item, Value)
+        ]
+        if any(item.numbers.size > 1 and item.get_names(-1) is None for item in constants):
+            raise InvalidCircuitError(
+                f"an array may be in the order of the labels {list(alignment.names)!s:.120} or in "
+                "that of the columns; pass all constants with labels, or all as arrays"
+            )
+    return alignment
 
 
-def _where(condition: Any, x: Any, y: Any) -> Any:
-    difference = _subtract(x, y)
-    if isinstance(condition, Value):
-        return check_condition(condition) * difference + y
-    mask = convert_constant(condition, "condition").align() != 0
-    return difference * mask + y
-
-
-def _select(condlist: Sequence[Any], choicelist: Sequence[Any], default: Any = 0) -> Any:
-    for condition, choice in reversed(list(zip(condlist, choicelist, strict=True))):
-        default = _where(condition, choice, default)
-    return default
+def _select(condlist: Sequence[Any], choicelist: Sequence[Any], default: Any = 0) -> Value:
+    count = len(condlist)
+    if count == 0 or count != len(choicelist):
+        raise InvalidCircuitError(f"condlist has {count} items, and choicelist {len(choicelist)}")
+    conditions = [check_condition(item) if isinstance(item, Value) else item for item in condlist]
+    alignment = _align_arguments([*conditions, *choicelist, default])
+    *operands, result = alignment.operands
+    for condition, choice in reversed(list(zip(operands[:count], operands[count:], strict=True))):
+        mask = condition if isinstance(condition, Value) else np.asarray(condition != 0, float)
+        difference = combine_by_position("subtract", choice, result)
+        result = combine_by_position(
+            "add", combine_by_position("multiply", mask, difference), result
+        )
+    return alignment.label_result(result, is_boolean=all(alignment.is_boolean[count:]))
 
 
 def _digitize(x: Value, bins: Any, right: bool = False) -> Value:
@@ -95,22 +115,43 @@ def _digitize(x: Value, bins: Any, right: bool = False) -> Value:
     if len(edges) == 0 or (np.diff(edges) < 0).any():
         raise InvalidCircuitError(f"bins is {edges.tolist()}, expected ascending numbers")
     steps: list[Value] = [x > edge if right else x >= edge for edge in edges]
-    return sum(steps[1:], steps[0])
+    return sum(steps[1:], _convert_to_numbers(steps[0]))
 
 
 def _clip(a: Any, a_min: Any = None, a_max: Any = None, *, min: Any = None, max: Any = None) -> Any:
-    # NumPy returns a copy also without bounds, so in-place operators do not reach the argument.
-    a = Value(a.node) if isinstance(a, Value) else a
-    for function, bound in ((_maximum, a_min), (_maximum, min), (_minimum, a_max), (_minimum, max)):
-        a = a if bound is None else function(a, bound)
-    return a
+    bounds = [("maximum", a_min), ("maximum", min), ("minimum", a_max), ("minimum", max)]
+    bounds = [(operation, bound) for operation, bound in bounds if bound is not None]
+    if not bounds:
+        # NumPy returns a copy, so in-place operators do not reach the argument.
+        return Value(a.node)
+    alignment = _align_arguments([a, *(bound for _, bound in bounds)])
+    result: AlignedOperand = alignment.operands[0]
+    for (operation, _), bound in zip(bounds, alignment.operands[1:], strict=True):
+        result = combine_by_position(operation, result, bound)
+    return alignment.label_result(result, is_boolean=all(alignment.is_boolean))
 
 
 def _diff(a: Value, n: int = 1, axis: int = -1) -> Value:
     _check_axis(axis)
     if not 0 <= n < len(a):
         raise InvalidCircuitError(f"n is {n}, expected 0 to {len(a) - 1}")
+    if n == 0:
+        return a
+    if a.node.is_boolean:
+        # The difference of Booleans is their exclusive or.
+        return _diff(mark_boolean(a.convolve([-1, 1]) ** 2), n - 1)
+    if is_zero_or_one(a):
+        raise TypeError(
+            "np.diff of elements that are 0 or 1 depends on whether the records are Booleans; "
+            "write np.diff(a > 0) for changes, or np.diff(1 * a) for signed differences"
+        )
     return a.convolve([(-1) ** (n - k) * math.comb(n, k) for k in range(n + 1)])
+
+
+def _invert_elements(a: Value) -> Value:
+    if not list_inputs(a, ["greater", "greater_equal"]):
+        raise TypeError("np.reciprocal truncates integers, such as counts; write 1 / a")
+    return 1 / a
 
 
 def _interp(x: Value, xp: Any, fp: Any) -> Value:
@@ -137,9 +178,14 @@ def _reduce(function: Callable[[Value, Value], Value], a: Value) -> Value:
     """Combine the elements in a balanced tree, which has the least depth."""
     while len(a) > 1:
         half = len(a) // 2
-        pairs = function(a[:half], a[half : 2 * half])
+        pairs = function(replace_names(a[:half]), replace_names(a[half : 2 * half]))
         a = concatenate([pairs, a[-1]]) if len(a) % 2 else pairs
     return a[0]
+
+
+def _convert_to_numbers(a: Value) -> Value:
+    """Return a Boolean `a` as the integers to which NumPy's arithmetic functions promote it."""
+    return Value(replace(a.node, is_condition=False, is_boolean=False)) if a.node.is_boolean else a
 
 
 def _dispatch(method: str, reflected_method: str) -> Callable[[Any, Any], Any]:
@@ -151,21 +197,17 @@ def _dispatch(method: str, reflected_method: str) -> Callable[[Any, Any], Any]:
     )
 
 
-def _commute(operation: str) -> Callable[[Any, Any], Value]:
-    return lambda left, right: (
-        left.combine(operation, right)
-        if isinstance(left, Value)
-        else right.combine(operation, left)
-    )
+def _bind_operation(operation: str) -> Callable[[Any, Any], Value]:
+    return functools.partial(combine_operands, operation)
 
 
-_minimum = _commute("minimum")
-_maximum = _commute("maximum")
+_minimum = _bind_operation("minimum")
+_maximum = _bind_operation("maximum")
 
 # By name, because expit is SciPy's.
 UFUNCS |= {
     "absolute": abs,
-    "add": _commute("add"),
+    "add": _bind_operation("add"),
     "bitwise_and": _dispatch("__and__", "__and__"),
     "bitwise_or": _dispatch("__or__", "__or__"),
     "conjugate": Value.conjugate,
@@ -174,7 +216,7 @@ UFUNCS |= {
     "exp2": lambda value: 2**value,
     "expit": sigmoid,
     "expm1": lambda value: exp(value) - 1,
-    "fabs": abs,
+    "fabs": lambda value: _convert_to_numbers(abs(value)),
     "greater": _dispatch("__gt__", "__lt__"),
     "greater_equal": _dispatch("__ge__", "__le__"),
     "less": _dispatch("__lt__", "__gt__"),
@@ -189,14 +231,14 @@ UFUNCS |= {
     "matmul": _dispatch("__matmul__", "__rmatmul__"),
     "maximum": _maximum,
     "minimum": _minimum,
-    "multiply": _commute("multiply"),
+    "multiply": _bind_operation("multiply"),
     "negative": operator.neg,
     "power": _dispatch("__pow__", "__rpow__"),
-    "reciprocal": lambda value: 1 / value,
+    "reciprocal": _invert_elements,
     "rint": round,
     "sqrt": sqrt,
-    "square": lambda value: value * value,
-    "subtract": _subtract,
+    "square": lambda value: _convert_to_numbers(value * value),
+    "subtract": _bind_operation("subtract"),
     "tanh": tanh,
 }
 
@@ -213,7 +255,7 @@ ARRAY_FUNCTIONS |= {
     np.max: lambda a: _reduce(_maximum, a),
     np.mean: Value.mean,
     np.min: lambda a: _reduce(_minimum, a),
-    np.prod: lambda a: _reduce(operator.mul, a),
+    np.prod: lambda a: _convert_to_numbers(_reduce(operator.mul, a)),
     np.roll: lambda a, shift: a.rotate(-operator.index(shift)),
     np.round: lambda a, decimals=0: round(a, decimals),
     np.select: _select,
@@ -221,5 +263,5 @@ ARRAY_FUNCTIONS |= {
     np.std: lambda a, **options: sqrt(_var(a, **options)),
     np.sum: Value.sum,
     np.var: _var,
-    np.where: _where,
+    np.where: lambda condition, x, y: _select([condition], [x], y),
 }

@@ -1,5 +1,7 @@
 """Symbolic vectors, from which circuits are written with NumPy-style operators."""
 
+import enum
+import itertools
 import operator
 import weakref
 from collections.abc import Callable, Mapping, Sequence
@@ -9,9 +11,9 @@ from typing import Any, NoReturn, TypeAlias, cast
 import numpy as np
 from numpy.typing import ArrayLike
 
-from keylease._constants import Constant, convert_constant
+from keylease._constants import Constant, convert_constant, match_labels
 from keylease._numbers import Floats
-from keylease._tables import match_columns
+from keylease._tables import match_all_columns, match_columns
 from keylease.errors import InvalidCircuitError, InvalidInputError
 
 # NumPy's ufuncs, by name, and its functions that accept a Value. `_numpy_functions` fills both.
@@ -20,9 +22,21 @@ ARRAY_FUNCTIONS: dict[object, Callable[..., Any]] = {}
 
 ConstantLike: TypeAlias = "ArrayLike | Mapping[str, float]"
 Operand: TypeAlias = "Value | ConstantLike"
+# An operand whose elements are combined by position.
+AlignedOperand: TypeAlias = "Value | Floats"
 
 # Far above the compiler's limit on the degree. It bounds the list of coefficients.
 _MAX_EXPONENT = 1 << 16
+
+
+class NameOrder(enum.IntEnum):
+    """What determined the order of a value's names. A result has the greatest of its operands'."""
+
+    DECLARATION = enum.auto()
+    SELECTION_BY_INDEX = enum.auto()
+    SELECTION_BY_NAME = enum.auto()
+    # The user did not choose this order, so the value is matched by label, as a constant is.
+    CONSTANT_LABELS = enum.auto()
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -32,9 +46,9 @@ class Node:
     Attributes:
         fields: The operation's other JSON fields.
         names: The name of each element, by which labelled constants are matched.
-        is_selection: Whether the user chose the elements' order, by indexing.
         is_scalar: Whether NumPy would give a scalar instead of an array of length 1.
-        is_condition: Whether it comes from comparisons, so that every element is 1 or 0.
+        is_condition: Whether every element is known to be 1 or 0.
+        is_boolean: Whether it is a condition to which NumPy would give the dtype `bool`.
     """
 
     operation: str
@@ -42,9 +56,10 @@ class Node:
     length: int
     fields: dict[str, object] = field(default_factory=dict)
     names: tuple[str, ...] | None = None
-    is_selection: bool = False
+    name_order: NameOrder = NameOrder.DECLARATION
     is_scalar: bool = False
     is_condition: bool = False
+    is_boolean: bool = False
 
 
 class Value:
@@ -101,16 +116,18 @@ class Value:
         return self + other
 
     def __rsub__(self, other: ConstantLike) -> "Value":
-        return -self + other
+        return combine_operands("subtract", other, self)
 
     def __rmul__(self, other: ConstantLike) -> "Value":
         return self * other
 
     def __neg__(self) -> "Value":
+        if self.node.is_boolean:
+            raise TypeError("a comparison cannot be negated by -; write ~a, or -1 * a for numbers")
         return self * -1
 
     def __abs__(self) -> "Value":
-        return map_elements("abs", self)
+        return Value(self.node) if self.node.is_boolean else map_elements("abs", self)
 
     def __round__(self, ndigits: int = 0) -> "Value":
         return map_elements("round", self, resolution=10.0 ** -operator.index(ndigits))
@@ -121,7 +138,8 @@ class Value:
         divisors = convert_constant(divisor, "divisor")
         if not divisors.numbers.all():
             raise InvalidCircuitError("divisor contains zero")
-        return self._combine_constant("multiply", replace(divisors, numbers=1 / divisors.numbers))
+        factors = replace(divisors, numbers=1 / divisors.numbers, is_boolean=False)
+        return combine_operands("multiply", self, factors)
 
     def __rtruediv__(self, dividend: ConstantLike) -> "Value":
         return map_elements("inverse", self) * dividend
@@ -141,14 +159,14 @@ class Value:
         bases = convert_constant(base, "base")
         if (bases.numbers <= 0).any():
             raise InvalidCircuitError(f"the base of ** is {base!r:.80}, expected positive numbers")
-        logarithms = replace(bases, numbers=np.log(bases.numbers))
-        return map_elements("exp", self._combine_constant("multiply", logarithms))
+        logarithms = replace(bases, numbers=np.log(bases.numbers), is_boolean=False)
+        return map_elements("exp", combine_operands("multiply", self, logarithms))
 
     def __gt__(self, other: Operand) -> "Value":
-        return self.combine("greater", other)._mark_condition()
+        return mark_boolean(self.combine("greater", other))
 
     def __ge__(self, other: Operand) -> "Value":
-        return self.combine("greater_equal", other)._mark_condition()
+        return mark_boolean(self.combine("greater_equal", other))
 
     def __lt__(self, other: Operand) -> "Value":
         return ~(self >= other)
@@ -157,10 +175,10 @@ class Value:
         return ~(self > other)
 
     def __invert__(self) -> "Value":
-        return (1 - check_condition(self))._mark_condition()
+        return mark_boolean(1 - check_condition(self))
 
     def __and__(self, other: "Value") -> "Value":
-        return (check_condition(self) * check_condition(other))._mark_condition()
+        return mark_boolean(check_condition(self) * check_condition(other))
 
     def __or__(self, other: "Value") -> "Value":
         return ~(~self & ~check_condition(other))
@@ -169,6 +187,7 @@ class Value:
         if isinstance(other, Value):
             if len(other) != len(self):
                 raise InvalidCircuitError(f"lengths {len(self)} and {len(other)} differ")
+            _check_boolean_product(self, other)
             return (self * other).sum()
         return self._apply_weights(convert_constant(other, "weights", max_ndim=2).transpose(), 0)
 
@@ -203,7 +222,7 @@ class Value:
         if isinstance(key, str):
             return self[self._find_elements([key])[0]]
         if isinstance(key, list) and key and all(isinstance(name, str) for name in key):
-            return self[self._find_elements(key)]
+            return self._select(self._find_elements(key), NameOrder.SELECTION_BY_NAME)
         is_supported = type(key) in (int, slice, list, range, np.ndarray, type(...))
         selected = (
             np.arange(len(self))[cast(Any, key)]
@@ -215,21 +234,9 @@ class Value:
                 f"the index {key!r:.80} is not an integer, a column name, a slice, or a list or "
                 "array of those or of booleans; a value has one dimension"
             )
-        indexes = np.atleast_1d(selected).tolist()
-        entries = [[row, column, 1] for row, column in enumerate(indexes)]
-        names = self.node.names if selected.ndim == 1 else None
-        value = Value(
-            Node(
-                "affine",
-                (self.node,),
-                len(indexes),
-                {"row_count": len(indexes), "entries": entries},
-                names=None if names is None else tuple(names[index] for index in indexes),
-                is_selection=True,
-                is_scalar=selected.ndim == 0,
-                is_condition=_is_condition(self.node, indexes),
-            )
-        )
+        value = self._select(np.atleast_1d(selected).tolist(), NameOrder.SELECTION_BY_INDEX)
+        if selected.ndim == 0:
+            return replace_names(Value(replace(value.node, is_scalar=True)))
         if type(key) in (slice, type(...)):
             value._aliases = self._aliases
             value._aliases[id(value)] = value
@@ -278,7 +285,9 @@ class Value:
 
     def rotate(self, steps: int) -> "Value":
         """Return y with `y[i] = self[(i + steps) % len(self)]`, as `np.roll(self, -steps)`."""
-        return Value(Node("rotate", (self.node,), len(self), {"steps": operator.index(steps)}))
+        node = Node("rotate", (self.node,), len(self), {"steps": operator.index(steps)})
+        is_condition = is_zero_or_one(self)
+        return Value(replace(node, is_condition=is_condition, is_boolean=self.node.is_boolean))
 
     def rolling_sum(self, window: int) -> "Value":
         """Return the sum of each complete window of `window` elements."""
@@ -331,8 +340,21 @@ class Value:
         except InvalidInputError as error:
             raise InvalidCircuitError(str(error)) from None
 
-    def _mark_condition(self) -> "Value":
-        return Value(replace(self.node, is_condition=True))
+    def _select(self, indexes: Sequence[int], name_order: NameOrder) -> "Value":
+        entries = [[row, column, 1] for row, column in enumerate(indexes)]
+        names = self.node.names
+        return Value(
+            Node(
+                "affine",
+                (self.node,),
+                len(indexes),
+                {"row_count": len(indexes), "entries": entries},
+                names=None if names is None else tuple(names[index] for index in indexes),
+                name_order=self.node.name_order if has_constant_labels(self) else name_order,
+                is_condition=_is_condition(self.node, indexes),
+                is_boolean=self.node.is_boolean,
+            )
+        )
 
     def _count_windows(self, window: int) -> int:
         if not 1 <= window <= len(self):
@@ -352,6 +374,14 @@ class Value:
             raise TypeError(
                 f"an in-place operator cannot change the length from {len(self)} to {len(result)}"
             )
+        if self.node.is_boolean and not result.node.is_boolean:
+            raise TypeError(
+                "an in-place operator cannot store numbers in a comparison; start from 1 * a"
+            )
+        if None not in (self.node.names, result.node.names) and has_constant_labels(self):
+            # As in pandas, the target keeps its order.
+            indexes = match_labels(self.node.names, result.node.names or (), "the operand")
+            result = replace_names(_reorder(result, indexes), self.node.names, self.node.name_order)
         self.node = replace(result.node, is_scalar=False)
         return self
 
@@ -361,64 +391,155 @@ class Value:
             raise InvalidCircuitError(
                 f"weights of shape {matrix.shape} do not fit a vector of length {len(self)}"
             )
+        _check_boolean_product(self, weights)
         names = weights.get_names(-2)
         offsets = convert_constant(bias, "bias").align(names)
         fields = {"weights": matrix.tolist(), "bias": offsets.tolist()}
         is_scalar = weights.numbers.ndim == 1 and offsets.ndim == 0
-        return Value(Node("affine", (self.node,), len(matrix), fields, names, is_scalar=is_scalar))
+        node = Node("affine", (self.node,), len(matrix), fields, is_scalar=is_scalar)
+        return replace_names(Value(node), names, NameOrder.CONSTANT_LABELS)
 
     def _broadcast(self, length: int) -> Node:
         if len(self) == length:
             return self.node
         if len(self) != 1:
             raise InvalidCircuitError(f"lengths {len(self)} and {length} cannot be broadcast")
-        return replace(self[[0] * length].node, names=None, is_selection=False)
+        return self[[0] * length].node
 
     def combine(self, operation: str, other: Operand) -> "Value":
         """Apply the circuit language's element-wise `operation` of two operands."""
-        if not isinstance(other, Value):
-            return self._combine_constant(operation, convert_constant(other, "constant"))
-        length = max(len(self), len(other))
-        left, right = self._broadcast(length), other._broadcast(length)
-        return Value(
-            Node(
-                operation,
-                (left, right),
-                length,
-                names=_combine_names(left, right),
-                is_selection=left.is_selection or right.is_selection,
-                is_scalar=left.is_scalar and right.is_scalar,
-            )
-        )
+        return combine_operands(operation, self, other)
 
-    def _combine_constant(self, operation: str, constant: Constant) -> "Value":
-        names = constant.get_names(-1) if self.node.is_scalar else self.node.names
-        numbers = constant.align(names)
-        operand = self.node if numbers.size == 1 else self._broadcast(numbers.size)
-        return Value(
-            replace(
-                operand,
-                operation=operation,
-                operands=(operand,),
-                fields={"constant": numbers.item() if numbers.size == 1 else numbers.tolist()},
-                names=names if names and len(names) == operand.length else None,
-                is_scalar=operand.is_scalar and numbers.ndim == 0,
-                is_condition=False,
-            )
+
+@dataclass(frozen=True)
+class Alignment:
+    """The operands of an element-wise function in one order, and the names of its result.
+
+    Attributes:
+        is_boolean: For each operand, whether NumPy would give it the dtype `bool`.
+    """
+
+    operands: list[AlignedOperand]
+    is_boolean: list[bool]
+    names: tuple[str, ...] | None
+    name_order: NameOrder
+
+    def label_result(self, result: AlignedOperand, *, is_boolean: bool) -> Value:
+        """Return the `result` of `combine_by_position` on the operands, with its names and type."""
+        value = replace_names(cast(Value, result), self.names, self.name_order)
+        return mark_boolean(value) if is_boolean else value
+
+
+def align_operands(operands: Sequence["Operand | Constant"]) -> Alignment:
+    """Match labels with names. Every function of several vectors orders its operands here.
+
+    A constant's labels, and names that came from those, are matched with the names of the other
+    values, or else with each other. All other operands are combined by position.
+    """
+    items = [
+        item if isinstance(item, Value | Constant) else convert_constant(item, "constant")
+        for item in operands
+    ]
+    labels = list(map(_get_labels, items))
+    length = max(len(item) if isinstance(item, Value) else item.numbers.size for item in items)
+    positional_nodes = [
+        item.node
+        for item, item_labels in zip(items, labels, strict=True)
+        if isinstance(item, Value) and item_labels is None and len(item) == length
+        if length > 1 or item.node.names
+    ]
+    if positional_nodes:
+        names = _combine_names(positional_nodes)
+        name_order = max(
+            (node.name_order for node in positional_nodes if node.names),
+            default=NameOrder.DECLARATION,
         )
+    else:
+        value_labels = [_get_labels(item) for item in items if isinstance(item, Value)]
+        names = next(filter(None, value_labels + labels), None)
+        name_order = NameOrder.CONSTANT_LABELS
+    aligned: list[AlignedOperand] = []
+    for item, item_labels in zip(items, labels, strict=True):
+        if isinstance(item, Constant):
+            aligned.append(item.align(names))
+        elif item_labels is None or item_labels == names:
+            aligned.append(item)
+        else:
+            description = "a value that is computed from a labelled constant"
+            aligned.append(_reorder(item, match_labels(names, item_labels, description)))
+    return Alignment(aligned, list(map(_is_boolean, items)), names, name_order)
+
+
+def combine_operands(
+    operation: str, left: "Operand | Constant", right: "Operand | Constant"
+) -> Value:
+    """Apply the circuit language's element-wise `operation`. One operand is a value."""
+    alignment = align_operands([left, right])
+    is_boolean = all(alignment.is_boolean) and operation != "divide"
+    if is_boolean and operation in ("add", "subtract"):
+        raise TypeError(
+            f"NumPy does not {operation} two comparisons as numbers; write 1 * a "
+            f"{'+' if operation == 'add' else '-'} b for numbers, or a | b for a logical or"
+        )
+    result = combine_by_position(operation, *alignment.operands)
+    return alignment.label_result(result, is_boolean=is_boolean)
+
+
+def combine_by_position(
+    operation: str, left: AlignedOperand, right: AlignedOperand
+) -> AlignedOperand:
+    """Apply `operation` to numbers. The result has no names, and is no condition."""
+    if not isinstance(left, Value):
+        if not isinstance(right, Value):
+            return cast(Floats, getattr(np, operation)(left, right))
+        if operation == "subtract":
+            return combine_by_position("add", right * -1, left)
+        return combine_by_position(operation, right, left)
+    if isinstance(right, Value):
+        length = max(len(left), len(right))
+        nodes = left._broadcast(length), right._broadcast(length)
+        return Value(Node(operation, nodes, length, is_scalar=all(n.is_scalar for n in nodes)))
+    node = left.node if right.size == 1 else left._broadcast(right.size)
+    fields = {"constant": right.item() if right.size == 1 else right.tolist()}
+    is_scalar = node.is_scalar and right.ndim == 0
+    return Value(Node(operation, (node,), node.length, fields, is_scalar=is_scalar))
+
+
+def replace_names(
+    value: Value,
+    names: tuple[str, ...] | None = None,
+    name_order: NameOrder = NameOrder.DECLARATION,
+) -> Value:
+    """Return `value` with `names`, or without any. It must not be an input."""
+    name_order = NameOrder.DECLARATION if names is None else name_order
+    return Value(replace(value.node, names=names, name_order=name_order))
+
+
+def mark_boolean(value: Value) -> Value:
+    """Return `value`, whose elements are 1 or 0, with the dtype `bool`. It must not be an input."""
+    return Value(replace(value.node, is_condition=True, is_boolean=True))
+
+
+def has_constant_labels(value: Value) -> bool:
+    """Return whether the names of `value` are the labels of a constant."""
+    return value.node.name_order is NameOrder.CONSTANT_LABELS
+
+
+def list_inputs(value: Value, excluded_operations: Sequence[str]) -> list[Node]:
+    """Return the inputs that reach `value` through none of `excluded_operations`."""
+    pending, visited = [value.node], set()
+    while pending:
+        node = pending.pop()
+        if node not in visited and node.operation not in excluded_operations:
+            visited.add(node)
+            pending += node.operands
+    return [node for node in visited if node.operation == "input"]
 
 
 def is_complex(value: Value) -> bool:
     """Return whether `value` is computed from the elements of a complex input."""
-    pending, visited = [value.node], set()
-    while pending:
-        node = pending.pop()
-        if node.operation == "input" and node.fields.get("type") == "complex":
-            return True
-        if node not in visited and node.operation != "count_records":
-            visited.add(node)
-            pending += node.operands
-    return False
+    inputs = list_inputs(value, ["count_records"])
+    return any(node.fields.get("type") == "complex" for node in inputs)
 
 
 def map_elements(operation: str, value: Value, **fields: object) -> Value:
@@ -432,13 +553,19 @@ def map_elements(operation: str, value: Value, **fields: object) -> Value:
             operands=(value.node,),
             fields=fields,
             is_condition=False,
+            is_boolean=False,
         )
     )
 
 
+def is_zero_or_one(value: Value) -> bool:
+    """Return whether each element of `value` is known to be 1 or 0."""
+    return _is_condition(value.node, range(len(value)))
+
+
 def check_condition(value: object) -> Value:
     """Return `value`, or raise `TypeError` unless each of its elements is known to be 1 or 0."""
-    if isinstance(value, Value) and _is_condition(value.node, range(len(value))):
+    if isinstance(value, Value) and is_zero_or_one(value):
         return value
     raise TypeError(
         f"{value!r:.80} is not a condition; use a comparison, or an input element with minimum 0, "
@@ -459,13 +586,45 @@ def _is_condition(node: Node, indexes: Sequence[int]) -> bool:
     return has_field("resolution", 1) and has_field("min", 0) and has_field("max", 1)
 
 
-def _combine_names(left: Node, right: Node) -> tuple[str, ...] | None:
-    """Return the names of an element-wise result. Two values are combined by position."""
-    if left.names is None or right.names is None or left.names == right.names:
-        return left.names or right.names
-    if set(left.names) == set(right.names) and not (left.is_selection or right.is_selection):
-        raise InvalidCircuitError(
-            f"the operands have the same columns in different orders, {list(left.names)!s:.120} "
-            f"and {list(right.names)!s:.120}; declare them in one order, or reorder one by indexing"
-        )
-    return None
+def _is_boolean(operand: Value | Constant) -> bool:
+    return operand.node.is_boolean if isinstance(operand, Value) else operand.is_boolean
+
+
+def _check_boolean_product(left: Value, right: Value | Constant) -> None:
+    if _is_boolean(left) and _is_boolean(right):
+        raise TypeError("NumPy's @ of Booleans is a logical or; write (1 * a) @ b to count")
+
+
+def _get_labels(operand: Value | Constant) -> tuple[str, ...] | None:
+    if isinstance(operand, Constant):
+        return operand.get_names(-1)
+    return operand.node.names if has_constant_labels(operand) else None
+
+
+def _reorder(value: Value, indexes: list[int]) -> Value:
+    return value if indexes == list(range(len(value))) else value[indexes]
+
+
+def _combine_names(nodes: Sequence[Node]) -> tuple[str, ...] | None:
+    """Return the names of an element-wise result of `nodes`, which are combined by position."""
+    named = [node for node in nodes if node.names]
+    names = named[0].names if named else None
+    for left, right in itertools.combinations(named, 2):
+        if left.names == right.names:
+            continue
+        left_names, right_names = list(left.names or ()), list(right.names or ())
+        try:
+            indexes = match_all_columns(left_names, right_names, "the operand")
+        except InvalidInputError:
+            names = None
+            continue
+        if indexes == list(range(len(indexes))):
+            continue
+        # pandas would match these by label. Only indexes show that the user means positions.
+        if max(left.name_order, right.name_order) is not NameOrder.SELECTION_BY_INDEX:
+            raise InvalidCircuitError(
+                f"the operands have the same columns in different orders, {left_names!s:.120} and "
+                f"{right_names!s:.120}; select both in one order, or both by integer indexes"
+            )
+        names = None
+    return names

@@ -255,9 +255,3 @@ def test_boosted_trees_convert_with_sparse_columns(model_class, dtype):
     model = model_class(**OPTIONS).fit(samples, SEVERITY + 5 * dummies.iloc[:, 0].to_numpy())
     circuit = keylease.convert_sklearn(model, "model", samples=samples)
     assert_agrees(circuit, samples, model.predict(samples))
-
-
-def test_sum_of_comparisons_counts_them():
-    x = keylease.Input("x", 1, minimum=0, maximum=2, resolution=1)
-    circuit = keylease.Circuit.from_outputs("count", {"y": (x > 0) + (x > 1)})
-    assert_agrees(circuit, [0, 1, 2], [0, 1, 2])

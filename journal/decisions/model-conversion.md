@@ -128,6 +128,8 @@ A model's answers can depend on the form of its records, so the circuit follows 
 | Records | Circuit |
 |---|---|
 | float32 | Rounds each cell as the model does, also from a CSV file. Where a comparison would differ, a circuit for float64 refuses float32 records, and one for float32 refuses numbers with more digits. The columns of a scaler, imputer or selector must then also have the common dtype of the samples: float32 stays float32 beside int16, but not beside int32. It must also be in the same kind of container, such as Polars or nullable columns, and not in a list of rows |
+| Categorical columns of numbers | XGBoost and LightGBM read other forms as codes, so a frame's or an array's column is categorical exactly if that of the samples is |
+| Integers | Refused if an imputer would cast its fill value to their dtype, or if LightGBM would round them otherwise than the samples |
 | Sparse | Zeros are missing values to XGBoost. So it needs `samples` in the container on which it was fitted, unless it has the feature names and types of a data frame, or an earlier step determines the container. An ONNX graph reads every zero as 0 |
 | None, or a null of Polars or Arrow | A category of its own if the model has learned one. If the model would read it as an unknown text, and NaN otherwise, it is invalid |
 | `pd.NA` | A missing value. It is invalid in a text column in which the model distinguishes None from NaN |

@@ -174,6 +174,14 @@ def _var(a: Value, axis: int | None = None, *, ddof: float = 0) -> Value:
     return squares.sum() / (len(a) - ddof)
 
 
+def _std(a: Value, axis: int | None = None, *, ddof: float = 0) -> Value:
+    _check_axis(axis)
+    deviations = a - a.mean()
+    # The compiler proves that a product of equal factors is not negative, unlike a polynomial.
+    squares = deviations * (deviations.conjugate() if is_complex(a) else deviations)
+    return sqrt(squares.sum() / (len(a) - ddof))
+
+
 def _reduce(function: Callable[[Value, Value], Value], a: Value) -> Value:
     """Combine the elements in a balanced tree, which has the least depth."""
     while len(a) > 1:
@@ -260,7 +268,7 @@ ARRAY_FUNCTIONS |= {
     np.round: lambda a, decimals=0: round(a, decimals),
     np.select: _select,
     np.stack: _stack,
-    np.std: lambda a, **options: sqrt(_var(a, **options)),
+    np.std: _std,
     np.sum: Value.sum,
     np.var: _var,
     np.where: lambda condition, x, y: _select([condition], [x], y),

@@ -23,11 +23,13 @@ from keylease._numbers import (
     find_numeric_dtype,
     flatten_records,
     get_container_name,
+    is_cell,
     is_instance_of,
     is_pandas_missing,
     is_plain_array,
     list_cells,
 )
+from keylease._record_forms import check_form, is_form_rule
 from keylease._summary_rows import TableReading, check_summary_rows
 from keylease._tables import (
     RowIndex,
@@ -105,7 +107,13 @@ def convert_inputs(
     readings: dict[int, list[TableReading]] = {}
     for layout, records in _assign_records(inputs, layouts):
         description = f"input {layout.name!r}"
-        table = _open_records(records, layout, description)
+        # Only a mapping by input says that a series is a column of one of several inputs.
+        is_record = records is inputs and _is_series_record(records, layouts)
+        table = (
+            open_table(records, description)
+            if is_record
+            else _open_records(records, layout, description)
+        )
         if table is None:
             indexes = list(range(_count_columns(layout)))
             _check_precision(records, None, indexes, layout)
@@ -216,7 +224,7 @@ def _read_table(
 def _check_precision(
     records: Any, table: Table | None, indexes: Sequence[int], layout: ValueLayout
 ) -> None:
-    """Refuse a column on which the model computes in another precision than the circuit does."""
+    """Refuse a column that the model reads or rounds otherwise than the circuit does."""
 
     def describe_column(position: int) -> tuple[str, np.dtype[Any]]:
         description = f"input {layout.name!r}"
@@ -234,6 +242,11 @@ def _check_precision(
                 f"float64; convert the model with samples of {dtype}, or pass float64"
             )
     for positions, expected in layout.dtype_groups:
+        if is_form_rule(expected):
+            labels = [layout.columns[item] if layout.columns else item for item in positions]
+            description = f"input {layout.name!r}, in the columns {labels!s:.200},"
+            check_form(expected, records, table, [indexes[item] for item in positions], description)
+            continue
         container_names = (
             ["a list" if type(records) in SEQUENCE_TYPES else get_container_name(records)]
             if table is None
@@ -330,12 +343,43 @@ def _assign_records(inputs: Any, layouts: Sequence[ValueLayout]) -> list[tuple[V
     has_named_columns = all(layout.columns for layout in layouts)
     if isinstance(inputs, Mapping):
         if inputs.keys() <= set(names):
+            _check_input_names(inputs, layouts)
             return [(layout, inputs[layout.name]) for layout in layouts if layout.name in inputs]
         if not has_named_columns or not has_column(list(inputs), layouts[0].columns[0]):
             raise InvalidInputError(f"the circuit has the inputs {names}, but got {list(inputs)}")
     elif len(layouts) > 1 and not (has_named_columns and open_table(inputs, "the table")):
         raise InvalidInputError(f"pass a mapping with the inputs {names}")
     return [(layout, inputs) for layout in layouts]
+
+
+def _check_input_names(inputs: Mapping[str, Any], layouts: Sequence[ValueLayout]) -> None:
+    """Refuse a flat sequence under a key that names both an input of several columns and one."""
+    all_columns = [column for layout in layouts for column in layout.columns]
+    for layout in layouts:
+        records = inputs.get(layout.name, ())
+        if (
+            len(layout.columns) > 1
+            and has_column(all_columns, layout.name)
+            and is_plain_array(records)
+            and (
+                records.ndim == 1 if isinstance(records, np.ndarray) else any(map(is_cell, records))
+            )
+        ):
+            raise InvalidInputError(
+                f"{layout.name!r} names both an input and a column, so its numbers may be one "
+                f"record or one column; pass all the columns {layout.columns}, or a list of records"
+            )
+
+
+def _is_series_record(records: Any, layouts: Sequence[ValueLayout]) -> bool:
+    """Return whether `records`, which all inputs share, is a series with one record."""
+    if not is_instance_of(records, "pandas", "Series") or not layouts[0].columns:
+        return False
+    # Unless its name says that it is a column, an index of texts may be that of a table's row.
+    has_name = isinstance(records.name, str) and records.name
+    return len(layouts) > 1 or (
+        not has_name and any(isinstance(label, str) for label in records.index)
+    )
 
 
 def _open_records(records: Any, layout: ValueLayout, description: str) -> Table | None:

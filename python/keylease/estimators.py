@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from keylease._conversion import comparison
-from keylease._conversion.builder import CircuitBuilder, remove_link
+from keylease._conversion.builder import LINK_OPERATIONS, CircuitBuilder, remove_link
 from keylease._conversion.catboost_models import describe_catboost_columns
 from keylease._conversion.columns import Columns, find_sample_names
 from keylease._conversion.containers import (
@@ -27,7 +27,7 @@ from keylease._conversion.statsmodels_results import StatsmodelsEstimator, is_st
 from keylease._conversion.step_input import StepInput
 from keylease._numbers import Floats, is_instance_of
 from keylease._records import Records, check_positional_labels
-from keylease.circuit import DEFAULT_MAX_ERROR, Circuit, LinkOwner
+from keylease.circuit import DEFAULT_MAX_ERROR, Circuit, LinkOwner, sort_topologically
 from keylease.errors import InvalidCircuitError
 from keylease.inputs import DEFAULT_MARGIN
 from keylease.values import ConstantLike
@@ -65,8 +65,8 @@ def convert_sklearn(
             in every column of numbers, also for trees.
         maximum: One number, or one per column.
         max_error: The largest absolute error that the circuit may have.
-        logits: Returns a classifier's scores before the sigmoid or softmax, or the logarithm of
-            a partial hazard.
+        logits: Returns a classifier's scores before the sigmoid or softmax, or a regressor's
+            before its exponential or sigmoid, such as the logarithm of a partial hazard.
         link: Who applies the final sigmoid, softmax or exponential. The client does so after
             decryption, which is faster, and shows the scores to the holder of the secret.
     """
@@ -81,19 +81,26 @@ def convert_sklearn(
         column_count, names, samples, margin, minimum, maximum, has_positional_model=is_positional
     )
     method, attribute, output_name = _select_method(model, logits)
-    omits_link = logits and method == "predict_proba"
+    # The operation that `logits` removes from the outputs of `method`.
+    omitted_link = None
 
     def convert(records: Any) -> tuple[Circuit, CircuitBuilder]:
+        nonlocal omitted_link
         builder = CircuitBuilder(columns)
         dtypes = [np.float64] * column_count if records is None else list_dtypes(records)
-        builder.input.dtypes = dtypes
+        builder.input.dtypes, builder.input.records = dtypes, records
         if records is not None:
             builder.input.container_names = list_container_names(records)
         cells = [ColumnFeature(index, get_float_type(dtype)) for index, dtype in enumerate(dtypes)]
         features = convert_model(builder, model, StepInput(cells, records), method)
         is_binary = method == "predict_proba" and len(features) == 2
         output = builder.encrypt(features[1:] if is_binary else features)
-        outputs = {"logit": remove_link(output)} if omits_link else {output_name: output}
+        outputs = {output_name: output}
+        has_link = any(
+            node.operation in LINK_OPERATIONS for node in sort_topologically([output.node])
+        )
+        if logits and (method == "predict_proba" or (method == "predict" and has_link)):
+            outputs, omitted_link = {"logit": remove_link(output)}, output.node.operation
         circuit = builder.build(name, outputs, max_error, link)
         if "probability" in outputs and output.node.operation not in ("sigmoid", "softmax"):
             # The compiler cannot prove this range for every sum or quotient.
@@ -103,7 +110,12 @@ def convert_sklearn(
 
     def compare(outputs: list[Floats], records: Any) -> list[Floats]:
         expected = convert_to_array(comparison.call_model(getattr(model, attribute), records))
-        if omits_link:
+        if omitted_link == "exp":
+            return [_subtract_logarithms(outputs[0], expected)]
+        if omitted_link and method == "predict":
+            pairs = np.column_stack([1 - expected.ravel(), expected.ravel()])
+            return [_subtract_logits(outputs[0].reshape(-1, 1), pairs)]
+        if omitted_link:
             return [_subtract_logits(outputs[0], expected)]
         is_binary = method == "predict_proba" and expected.shape[1:] == (2,)
         expected = expected[:, 1] if is_binary else expected
@@ -121,7 +133,9 @@ def convert_sklearn(
         }
         if samples is not None:
             deviations["samples"] = comparison.measure_deviation(circuit, records, compare)
-        return comparison.add_source_error(circuit, deviations, max_error)
+        return comparison.add_source_error(
+            circuit, builder, deviations, max_error, follows_record_dtype=True
+        )
 
     def check_container_is_determined(records: Any) -> None:
         """Refuse if a sparse form of the numeric `records` would reach a zero-sensitive step."""
@@ -198,6 +212,14 @@ def _label_array(records: Any, names: Sequence[str] | None) -> Any:
     return pd.DataFrame(records, columns=list(names), dtype=records.dtype)
 
 
+def _subtract_logarithms(logarithms: Floats, predictions: Any) -> Floats:
+    """Return how far `logarithms` differ from those of the `predictions` that their dtype holds."""
+    precision = np.finfo(predictions.dtype)
+    bounded = np.clip(predictions, precision.tiny, precision.max)
+    differences = comparison.subtract_output(logarithms, np.log(bounded.astype(np.float64)))
+    return np.where((bounded == predictions).reshape(differences.shape), differences, 0)
+
+
 def _subtract_logits(logits: Floats, probabilities: Any) -> Floats:
     """Return how far `logits` differ from the logits that `probabilities` determine."""
     precision = np.finfo(probabilities.dtype)
@@ -231,23 +253,10 @@ def _select_method(model: Any, logits: bool) -> tuple[Method, str, str]:
 
 def _describe_columns(model: Any) -> tuple[int, Sequence[str] | None]:
     """Return the count of the columns that `model` was fitted on, and their names if any."""
-    if get_class_name(model) == "CoxPHFitter" and hasattr(model, "params_"):
-        return len(model.params_), list(model.params_.index)
-    if get_class_name(model).startswith("CatBoost"):
-        return describe_catboost_columns(model)
-    if (delegate := get_delegate(model)) is not None:
-        return _describe_columns(delegate)
-    if hasattr(model, "n_features_in_"):
-        names = getattr(model, "feature_names_in_", None)
-        if names is None:
-            names = _find_lightgbm_names(model)
-        # LightGBM names the columns of an array.
-        if names is None or all(name == f"Column_{index}" for index, name in enumerate(names)):
-            return model.n_features_in_, None
-        return model.n_features_in_, list(map(str, names))
-    for _, step in getattr(model, "steps", ()):
-        if step is not None and step != "passthrough":
-            return _describe_columns(step)
+    if descriptions := _list_column_descriptions(model):
+        return next((item for item in descriptions if item[1] is not None), descriptions[0])
+    for inner_model in _list_inner_models(model):
+        return _describe_columns(inner_model)
     if not get_class_name(model):
         raise InvalidCircuitError(
             f"cannot convert {type(model).__name__} of module {type(model).__module__}, which is "
@@ -258,21 +267,38 @@ def _describe_columns(model: Any) -> tuple[int, Sequence[str] | None]:
     )
 
 
-def _find_lightgbm_names(model: Any) -> Sequence[str] | None:
-    """Return the column names of a LightGBM model that gets the records of `model` unchanged.
+def _list_column_descriptions(model: Any) -> list[tuple[int, Sequence[str] | None]]:
+    """Return what `model`, and each model that gets its records unchanged, knows of the columns.
 
-    Before 4.5, it lacks the attribute from which scikit-learn's wrappers take theirs.
+    scikit-learn's wrappers copy only `feature_names_in_`, which not every library has.
     """
-    if names := getattr(model, "feature_name_", None):
-        return list(names)
+    if get_class_name(model) == "CoxPHFitter" and hasattr(model, "params_"):
+        return [(len(model.params_), list(model.params_.index))]
+    if get_class_name(model).startswith("CatBoost"):
+        return [describe_catboost_columns(model)]
+    inner = [item for part in _list_inner_models(model) for item in _list_column_descriptions(part)]
+    if get_delegate(model) is not None or not getattr(model, "n_features_in_", 0):
+        return inner
+    names = getattr(model, "feature_names_in_", None)
+    if names is None:
+        # LightGBM's attribute before 4.5.
+        names = getattr(model, "feature_name_", None)
+    # LightGBM names the columns of an array.
+    if names is None or all(name == f"Column_{index}" for index, name in enumerate(names)):
+        return [(model.n_features_in_, None), *inner]
+    return [(model.n_features_in_, list(map(str, names))), *inner]
+
+
+def _list_inner_models(model: Any) -> list[Any]:
+    """Return the models to which `model` passes its records unchanged."""
     steps = [step for _, step in getattr(model, "steps", ()) if step not in (None, "passthrough")]
     is_parallel = get_class_name(model).startswith(("OneVsRest", "Voting"))
-    inner_models = [
+    candidates = [
         get_delegate(model),
         getattr(model, "regressor_", None),
         *steps[:1],
-        *(model.estimators_ if is_parallel else ()),
+        *(getattr(model, "estimators_", ()) if is_parallel else ()),
         *(fold.estimator for fold in getattr(model, "calibrated_classifiers_", ())),
+        *(member for _, member in getattr(model, "transformer_list", ())),
     ]
-    candidates = (_find_lightgbm_names(inner) for inner in inner_models if inner is not None)
-    return next(filter(None, candidates), None)
+    return [inner for inner in candidates if inner is not None and not isinstance(inner, str)]

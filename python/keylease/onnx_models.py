@@ -12,6 +12,7 @@ from keylease._conversion.features import Combination
 from keylease._conversion.samples import arrange_samples, make_records
 from keylease._numbers import Floats
 from keylease._records import Records
+from keylease._tables import has_column
 from keylease.circuit import DEFAULT_MAX_ERROR, Circuit, LinkOwner
 from keylease.errors import InvalidCircuitError
 from keylease.inputs import DEFAULT_MARGIN
@@ -48,14 +49,10 @@ def convert_onnx(
 
     model = _load_model(model)
     graph = OnnxGraph(model, omits_link=logits)
-    sizes = list(graph.input_sizes.values())
-    names = (
-        list(graph.input_sizes)
-        if len(sizes) == sum(sizes) > 1
-        else find_sample_names(samples, sum(sizes))
-    )
+    column_count = sum(graph.input_sizes.values())
+    names = _find_column_names(graph.input_sizes, samples)
     columns = Columns(
-        sum(sizes), names, samples, margin, minimum, maximum, graph.get_record_shape()
+        column_count, names, samples, margin, minimum, maximum, graph.get_record_shape()
     )
     builder = CircuitBuilder(columns)
     features = graph.convert(builder)
@@ -70,12 +67,12 @@ def convert_onnx(
         return make_records(cells, dtypes, names)
 
     examples = comparison.call_model(graph.run, generate(False))
-    output_names = [graph.logit_names.get(name, name) for name in graph.output_names]
+    output_names = list(graph.output_names)
     # The weights of two classes' values in the one element that the circuit has for them.
     binary_weights = None
+    original_graph = OnnxGraph(model, omits_link=False) if logits else graph
     if logits:
-        original = comparison.call_model(OnnxGraph(model, omits_link=False).run, generate(False))
-        _check_logits(graph, examples, original)
+        _check_logits(graph, examples, comparison.call_model(original_graph.run, generate(False)))
     if len(features) == 1:
         output_names[0], binary_weights = _describe_output(graph, features[0], examples[0], logits)
     if binary_weights is not None and len(features[0]) == 2:
@@ -85,6 +82,11 @@ def convert_onnx(
 
     def compare(actual: list[Floats], records: Any) -> list[Floats]:
         expected = comparison.call_model(graph.run, records)
+        if logits:
+            outputs = comparison.call_model(original_graph.run, records)
+            for index, output_name in enumerate(graph.output_names):
+                if output_name not in graph.logit_names:
+                    expected[index] = outputs[index]
         if binary_weights is not None:
             expected = [expected[0] @ binary_weights]
         return list(map(comparison.subtract_output, actual, expected))
@@ -97,7 +99,25 @@ def convert_onnx(
         deviations["samples"] = comparison.measure_deviation(
             circuit, arrange_samples(columns, generated), compare
         )
-    return comparison.add_source_error(circuit, deviations, max_error)
+    return comparison.add_source_error(
+        circuit, builder, deviations, max_error, follows_record_dtype=False
+    )
+
+
+def _find_column_names(input_sizes: dict[str, int], samples: "Records | None") -> list[str] | None:
+    """Return the names of the inputs if each is one number, and else those of `samples`."""
+    column_count = sum(input_sizes.values())
+    if len(input_sizes) == column_count > 1:
+        return list(input_sizes)
+    names = find_sample_names(samples, column_count)
+    owners = [name for name, size in input_sizes.items() for _ in range(size)]
+    for index, label in enumerate(names or ()):
+        if has_column(list(input_sizes), label) and not has_column([owners[index]], label):
+            raise InvalidCircuitError(
+                f"column {label!r} of samples has the name of an input, but is at a position of "
+                f"input {owners[index]!r}; order the columns as the inputs {list(input_sizes)}"
+            )
+    return names
 
 
 def _describe_output(

@@ -7,12 +7,14 @@ from typing import Any, Literal
 import numpy as np
 
 from keylease._conversion.builder import CircuitBuilder, Features
-from keylease._conversion.containers import is_frame, is_sparse
+from keylease._conversion.containers import is_sparse
 from keylease._conversion.features import TO_FLOAT32, ColumnFeature
+from keylease._conversion.rounding import FLOAT32_ROUNDOFF
 from keylease._conversion.step_input import StepInput
 from keylease._conversion.tree_categories import (
     encode_lightgbm_categories,
     encode_xgboost_categories,
+    exclude_categorical_columns,
     make_code_condition,
 )
 from keylease._conversion.trees import (
@@ -23,7 +25,14 @@ from keylease._conversion.trees import (
     sum_trees,
 )
 from keylease._conversion.xgboost_container import may_have_sparse_training_data
-from keylease._numbers import Floats
+from keylease._numbers import Floats, is_instance_of
+from keylease._record_forms import (
+    INTEGER_ARRAY,
+    SPARSE,
+    describe_excluded_forms,
+    describe_required_form,
+    is_frame,
+)
 from keylease.errors import InvalidCircuitError
 
 # The function from a model's scores to its predictions.
@@ -84,19 +93,40 @@ def sum_xgboost(builder: CircuitBuilder, model: Any, inputs: StepInput) -> tuple
         for tree, output in zip(ensemble["trees"][:tree_count], ensemble["tree_info"], strict=False)
     ]
     features = encode_xgboost_categories(builder, learner, inputs, name)
+    exclude_categorical_columns(builder, features, inputs)
     if is_sparse(inputs.records):
         features = _mark_sparse_zeros(inputs, name)
     elif may_have_sparse_training_data(model.get_booster(), ensemble["trees"][:tree_count]):
         builder.zero_sensitive_steps.append(model)
-        builder.zero_sensitive_columns.append(
-            {feature.column_index for feature in features if isinstance(feature, ColumnFeature)}
-        )
+        columns = {item.column_index for item in features if isinstance(item, ColumnFeature)}
+        builder.zero_sensitive_columns.append(columns)
+        if inputs.records is not builder.input.records:
+            # An earlier step may turn a frame of sparse columns into a sparse matrix.
+            dense_columns = [
+                column
+                for column in columns
+                if not is_instance_of(builder.input.dtypes[column], "pandas", "SparseDtype")
+            ]
+            builder.input.restrict_form(dense_columns, describe_excluded_forms([SPARSE]))
     # The stored base score precedes the inverse link, so take it from a record of missing values.
+    # The first iteration alone adds the least rounding error to it.
     record = np.full((1, len(features)), np.nan)
-    scores = np.ravel(model.predict(record, output_margin=True, validate_features=False))
-    baseline = scores - np.sum(list(map(_find_missing_leaf, trees)), axis=0)
+    scores = model.predict(
+        record, output_margin=True, validate_features=False, iteration_range=(0, 1)
+    )
+    first_trees = trees[: ensemble["iteration_indptr"][1]]
+    baseline = np.ravel(scores) - np.sum(list(map(_find_missing_leaf, first_trees)), axis=0)
     rounded = [builder.scale(feature, TO_FLOAT32) for feature in features]
-    sums = sum_trees(builder, [baseline, *trees], rounded, accepts_missing=True, model_name=name)
+    # The baseline has the rounding errors of the first trees too, which are all of a forest's.
+    roundoff = FLOAT32_ROUNDOFF * (1 + len(first_trees) / len(trees))
+    sums = sum_trees(
+        builder,
+        [baseline, *trees],
+        rounded,
+        accepts_missing=True,
+        model_name=name,
+        roundoff=roundoff,
+    )
     return sums, link
 
 
@@ -164,6 +194,7 @@ def sum_lightgbm(
         for index, tree in enumerate(ensemble["tree_info"])
     ]
     features = encode_lightgbm_categories(builder, ensemble.get("pandas_categorical"), inputs, name)
+    exclude_categorical_columns(builder, features, inputs)
     records = inputs.records
     # LightGBM converts an array of integers to float32, but a frame without loss.
     has_large_threshold = any(
@@ -182,7 +213,15 @@ def sum_lightgbm(
             f"cannot convert {name} with a threshold beyond 2**24 without samples, because it "
             "rounds an array of integers; pass samples in the records' dtype"
         )
-    if records is not None and not is_frame(records) and records.dtype.kind in "iu":
+    is_rounded = records is not None and not is_frame(records) and records.dtype.kind in "iu"
+    if has_large_threshold and records is builder.input.records:
+        rule = (
+            describe_required_form(INTEGER_ARRAY)
+            if is_rounded
+            else describe_excluded_forms([INTEGER_ARRAY])
+        )
+        builder.input.restrict_form(range(len(features)), rule)
+    if is_rounded:
         features = [builder.scale(feature, TO_FLOAT32) for feature in features]
     return sum_trees(builder, trees, features, accepts_missing=True, model_name=name), link
 

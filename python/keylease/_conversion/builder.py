@@ -10,12 +10,26 @@ import numpy as np
 from keylease._conversion.columns import Columns
 from keylease._conversion.features import ColumnFeature, Combination, Feature, Scaling, is_number
 from keylease._conversion.model_input import Element, ModelInput
+from keylease._conversion.rounding import (
+    ColumnStep,
+    Estimate,
+    RoundingAnalysis,
+    Step,
+    SumStep,
+    TreeStep,
+    VectorStep,
+    get_unit_roundoff,
+    tighten_tree_range,
+)
+from keylease._numbers import Floats
 from keylease.circuit import Circuit, LinkOwner, sort_topologically
 from keylease.errors import InvalidCircuitError
 from keylease.functions import sigmoid, softmax
 from keylease.values import Node, Value
 
 Features = Sequence[Feature]
+LINK_OPERATIONS = ("exp", "sigmoid", "softmax")
+_LINEAR_OPERATIONS = ("add", "affine", "input", "tree_ensemble")
 
 _TRUNCATION_REFUSAL = (
     "cannot convert the truncation of an integer Cast or Div, unless it is an increasing function "
@@ -33,6 +47,11 @@ class CircuitBuilder:
         self.zero_sensitive_steps: list[Any] = []
         # For each of those steps, the indexes of the columns that it reads.
         self.zero_sensitive_columns: list[set[int]] = []
+        # The unit roundoff of a model that computes in float32 whatever its records are.
+        self.min_roundoff = 0.0
+        self._steps: list[Step] = []
+        self._outputs: list[Node] = []
+        self._input_range = Estimate(0, 0, 0)
         self._input_node = Node("input", (), 0)
         # The matrix entries whose column is an element's provisional index.
         self._input_entries: list[list[Any]] = []
@@ -45,13 +64,28 @@ class CircuitBuilder:
     def list_columns(self) -> list[ColumnFeature]:
         return list(map(ColumnFeature, range(self.input.columns.count)))
 
-    def read_element(self, element: Element) -> Combination:
-        return Combination({(self._input_node, self.input.add_element(element)): 1})
+    def read_element(
+        self, element: Element, feature: ColumnFeature, weight: float = 1, bias: float = 0
+    ) -> Combination:
+        """Return `weight * element + bias`, which the model computes from `feature`."""
+        result = Combination({(self._input_node, self.input.add_element(element)): weight}, bias)
+        self._steps.append(ColumnStep(result, feature, element))
+        return result
 
-    def read_trees(self, trees: list[dict[str, Any]], bias: list[float]) -> list[Combination]:
-        """Return the outputs of a tree ensemble whose features are provisional element indexes."""
+    def read_trees(
+        self,
+        trees: list[dict[str, Any]],
+        bias: list[float],
+        leaf_ranges: Floats,
+        roundoff: float,
+    ) -> list[Combination]:
+        """Return the outputs of a tree ensemble whose features are provisional element indexes.
+
+        `leaf_ranges` has the least and the greatest leaves of each term of the model's sum.
+        """
         self._tree_features += [tree["features"] for tree in trees]
         node = Node("tree_ensemble", (self._input_node,), len(bias), {"bias": bias, "trees": trees})
+        self._steps.append(TreeStep(node, leaf_ranges[:, 0], leaf_ranges[:, 1], roundoff))
         return [Combination({(node, index): 1}) for index in range(node.length)]
 
     def read_features(self, features: Features) -> None:
@@ -60,22 +94,36 @@ class CircuitBuilder:
             self._linearize(feature)
 
     def combine(
-        self, features: Iterable[Feature], weights: Iterable[float], bias: float = 0
+        self,
+        features: Iterable[Feature],
+        weights: Iterable[float],
+        bias: float = 0,
+        *,
+        dtype: Any = np.float64,
+        bias_magnitude: float | None = None,
     ) -> Combination:
-        """Return `bias` plus the weighted sum of `features`."""
+        """Return `bias` plus the weighted sum of `features`.
+
+        The model rounds the sum to `dtype`, or to a narrower one of the features. If it has
+        several constants in place of `bias`, their absolute values sum to `bias_magnitude`.
+        """
         sums: dict[tuple[Node, int], float] = {}
-        bias = float(bias)
-        for feature, weight in zip(features, map(float, weights), strict=True):
-            combination = self._linearize(feature)
-            bias += weight * combination.bias
+        operands, numbers = list(map(self._linearize, features)), list(map(float, weights))
+        total_bias = float(bias)
+        for combination, weight in zip(operands, numbers, strict=True):
+            total_bias += weight * combination.bias
             for term, factor in combination.weights.items() if weight else ():
                 sums[term] = sums.get(term, 0) + weight * factor
-        return Combination(sums, bias)
+        result = Combination(sums, total_bias)
+        magnitude = abs(float(bias)) if bias_magnitude is None else bias_magnitude
+        self._steps.append(SumStep(result, operands, numbers, magnitude, get_unit_roundoff(dtype)))
+        return result
 
     def apply_affine(self, features: Features, weights: Any, bias: Any = 0) -> list[Combination]:
         matrix = np.atleast_2d(weights.toarray() if hasattr(weights, "toarray") else weights)
         offsets = np.broadcast_to(np.ravel(bias), len(matrix))
-        return [self.combine(features, *row) for row in zip(matrix, offsets, strict=True)]
+        rows = zip(matrix, offsets, strict=True)
+        return [self.combine(features, *row, dtype=matrix.dtype) for row in rows]
 
     def scale(self, feature: Feature, scaling: Scaling) -> Feature:
         weight, bias = scaling.get_weight_and_bias()
@@ -83,7 +131,10 @@ class CircuitBuilder:
             return feature.scale(scaling)
         if scaling.is_truncated:
             raise InvalidCircuitError(_TRUNCATION_REFUSAL)
-        return self.combine([feature], [weight], bias)
+        magnitude = abs(scaling.shift * weight) + abs(scaling.offset)
+        return self.combine(
+            [feature], [weight], bias, dtype=scaling.dtype, bias_magnitude=magnitude
+        )
 
     def apply(self, function: Callable[..., Value], *operands: Features) -> list[Combination]:
         """Return the elements of `function`'s result, which is computed under encryption."""
@@ -126,7 +177,9 @@ class CircuitBuilder:
         """Return one encrypted vector of `features`."""
         key = tuple(features)
         if key not in self._values:
-            self._values[key] = self._emit_affine_map(list(map(self._linearize, features)))
+            combinations = list(map(self._linearize, features))
+            self._values[key] = self._emit_affine_map(combinations)
+            self._steps.append(VectorStep(self._values[key].node, combinations))
         return self._values[key]
 
     def encrypt_output(self, features: Features, link: LinkOwner) -> Value:
@@ -151,11 +204,46 @@ class CircuitBuilder:
                     "or the feature count, or use gradient boosting"
                 )
         self._input_node.fields.update(fields)
+        while self._input_node.fields["name"] in outputs:
+            self._input_node.fields["name"] = f"{self._input_node.fields['name']}_input"
         for entry in self._input_entries:
             entry[1] = final_indexes[entry[1]]
         for features in self._tree_features:
             features[:] = [final_indexes[index] for index in features]
+        indexes = [final_indexes[index] for index in range(len(final_indexes))]
+        lower, upper = (np.array(fields[end], float)[indexes] for end in ("min", "max"))
+        self._input_range = Estimate(lower, upper, np.zeros(len(indexes)))
+        self._outputs = [output.node for output in outputs.values()]
+        if any(node.operation == "exp" for node in sort_topologically(self._outputs)):
+            self._steps = [tighten_tree_range(step, self.min_roundoff) for step in self._steps]
         return Circuit.from_outputs(name, outputs, max_error=max_error, link=link)
+
+    def bound_rounding_error(self, record_roundoff: float = 0) -> float:
+        """Return how far the model's rounding can move an output of the built circuit.
+
+        With `record_roundoff`, the model gets records of that precision instead of the samples'.
+        """
+        return RoundingAnalysis(
+            self._steps,
+            self.input,
+            {self._input_node: self._input_range},
+            min_roundoff=self.min_roundoff,
+            record_roundoff=record_roundoff,
+        ).get_max_error(self._outputs)
+
+    def requires_rounding_bound(self) -> bool:
+        """Return False if the built circuit has hidden layers, and no link of unlimited slope.
+
+        Intervals overestimate a network's error by orders of magnitude with each layer.
+        """
+        nodes = sort_topologically(self._outputs)
+        if any(node.operation == "interpolate" for node in nodes):
+            return True
+        return any(node.operation == "exp" for node in self._outputs) or all(
+            node.operation in _LINEAR_OPERATIONS
+            or (node.operation in LINK_OPERATIONS and (node.length == 1 or node in self._outputs))
+            for node in nodes
+        )
 
     def _emit_affine_map(self, combinations: Sequence[Combination]) -> Value:
         bias = [combination.bias for combination in combinations]
@@ -183,8 +271,8 @@ class CircuitBuilder:
             return feature
         if feature not in self._combinations:
             weight, bias = feature.get_weight_and_bias()
-            element = self.read_element(_describe_element(feature, weight, bias))
-            self._combinations[feature] = self.combine([element], [weight], bias)
+            element = _describe_element(feature, weight, bias)
+            self._combinations[feature] = self.read_element(element, feature, weight, bias)
         return self._combinations[feature]
 
 
@@ -224,8 +312,10 @@ def _describe_element(feature: ColumnFeature, weight: float, bias: float) -> Ele
     )
 
 
-def remove_link(probabilities: Value) -> Value:
-    """Return the argument of the sigmoid or softmax that gives `probabilities`."""
-    if probabilities.node.operation not in ("sigmoid", "softmax"):
-        raise InvalidCircuitError("logits=True, but the model ends in no sigmoid or softmax")
-    return Value(probabilities.node.operands[0])
+def remove_link(outputs: Value) -> Value:
+    """Return the argument of the sigmoid, softmax or exponential that gives `outputs`."""
+    if outputs.node.operation not in LINK_OPERATIONS:
+        raise InvalidCircuitError(
+            "logits=True, but the model ends in no sigmoid or softmax, and in no exponential"
+        )
+    return Value(outputs.node.operands[0])

@@ -8,7 +8,9 @@ from typing import Any, TypeVar
 
 import numpy as np
 
+from keylease._conversion.builder import CircuitBuilder
 from keylease._conversion.containers import is_sparse, select_rows
+from keylease._conversion.rounding import FLOAT32_ROUNDOFF
 from keylease._numbers import Floats
 from keylease._records import convert_inputs
 from keylease.circuit import Circuit
@@ -21,6 +23,10 @@ _Output = TypeVar("_Output")
 # The least and the greatest fraction of `max_error` that is charged for the conversion.
 _MIN_SOURCE_ERROR_FRACTION = 0.001
 _MAX_SOURCE_ERROR_FRACTION = 0.5
+# Above this fraction, the bound on a network's rounding is replaced by the measured deviation.
+_MAX_NETWORK_ROUNDING_FRACTION = 0.25
+# Above this fraction for their rounding, a circuit for float64 refuses records of float32.
+_MAX_RECORD_ROUNDING_FRACTION = 0.1
 # Rounding errors partly cancel in the compared records, but can add up in others.
 _DEVIATION_FACTOR = 4
 _BATCH_SIZE = 512
@@ -92,18 +98,50 @@ def subtract_output(actual: Floats, expected: Floats) -> Floats:
     return actual - expected
 
 
-def add_source_error(circuit: Circuit, deviations: dict[str, float], max_error: float) -> Circuit:
-    """`deviations` has the largest deviation by the description of the compared records."""
+def add_source_error(
+    circuit: Circuit,
+    builder: CircuitBuilder,
+    deviations: dict[str, float],
+    max_error: float,
+    *,
+    follows_record_dtype: bool,
+) -> Circuit:
+    """Charge the model's rounding, and the `deviations` by the description of the compared records.
+
+    With `follows_record_dtype`, the model's first steps round float32 records in float32.
+    """
     for description, deviation in deviations.items():
         if not _DEVIATION_FACTOR * deviation <= _MAX_SOURCE_ERROR_FRACTION * max_error:
             raise InvalidCircuitError(
                 f"the circuit differs from the model by {deviation:.3g} on {description}, which is "
                 f"too much for max_error {max_error}"
             )
-    source_error = max(
-        _DEVIATION_FACTOR * max(deviations.values()), _MIN_SOURCE_ERROR_FRACTION * max_error
-    )
-    return Circuit(json.dumps(json.loads(circuit.json_text) | {"source_error": source_error}))
+    document = json.loads(circuit.json_text)
+    errors = [_DEVIATION_FACTOR * max(deviations.values()), _MIN_SOURCE_ERROR_FRACTION * max_error]
+    rounding_error = builder.bound_rounding_error()
+    is_small = rounding_error <= _MAX_NETWORK_ROUNDING_FRACTION * max_error
+    if is_small or builder.requires_rounding_bound():
+        _check_rounding_error(rounding_error, max_error)
+        errors.append(rounding_error)
+    if follows_record_dtype:
+        float32_error = builder.bound_rounding_error(FLOAT32_ROUNDOFF)
+        if float32_error <= _MAX_RECORD_ROUNDING_FRACTION * max_error:
+            errors.append(float32_error)
+        elif float32_error > rounding_error:
+            builder.input.rejects_float32 = True
+            fields, _ = builder.input.declare()
+            document["inputs"] = [fields | {"name": document["inputs"][0]["name"]}]
+    return Circuit(json.dumps(document | {"source_error": max(errors)}))
+
+
+def _check_rounding_error(rounding_error: float, max_error: float) -> None:
+    required_error = rounding_error / _MAX_SOURCE_ERROR_FRACTION
+    if required_error > max_error:
+        raise InvalidCircuitError(
+            f"the model's float32 rounding can change an output by {rounding_error:.3g} within the "
+            f"ranges, which is too much for max_error {max_error}; pass a max_error above "
+            f"{required_error:.3g}, or avoid a steep link by logits=True or a sigmoid calibration"
+        )
 
 
 def _split_rows(indexes: Sequence[int]) -> Iterator[Sequence[int]]:

@@ -14,18 +14,11 @@ from keylease._numbers import (
     is_instance_of,
     is_pandas_missing,
 )
+from keylease._record_forms import is_categorical, is_frame
 
 
 def is_sparse(records: Any) -> bool:
     return is_instance_of(records, "scipy.sparse", "spmatrix", "sparray")
-
-
-def is_frame(records: Any) -> bool:
-    return (
-        is_instance_of(records, "pandas", "DataFrame")
-        or is_instance_of(records, "polars", "DataFrame")
-        or is_instance_of(records, "pyarrow", "Table", "RecordBatch")
-    )
 
 
 def convert_to_array(records: Any) -> NDArray[Any]:
@@ -68,6 +61,15 @@ def list_container_names(records: Any) -> list[str]:
         if is_frame(records)
         else [""] * records.shape[1]
     )
+
+
+def list_categorical_columns(records: Any) -> list[int]:
+    """Return the indexes of the columns that store codes with their categories."""
+    if is_instance_of(records, "pandas", "DataFrame"):
+        columns = [column for _, column in records.items()]
+    else:
+        columns = _list_columns(records) if is_frame(records) else []
+    return [index for index, column in enumerate(columns) if is_categorical(column)]
 
 
 def get_float_type(dtype: Any) -> type[np.floating[Any]]:

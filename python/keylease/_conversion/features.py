@@ -171,8 +171,10 @@ class ColumnFeature:
         if self.codes:
             return encoded
         texts = {key: code for key, code in codes.items() if isinstance(key, str)}
-        texts.update(encoded.text_markers[::-1])
         numbers = {key: code for key, code in codes.items() if is_number(key)}
+        # An imputer's text marker is an invalid cell in a column of numbers.
+        if texts or not numbers:
+            texts.update(encoded.text_markers[::-1])
         if texts and (numbers or self.intervals):
             raise InvalidCircuitError(
                 f"cannot convert an encoder of both texts and numbers in column {self.column_index}"
@@ -196,6 +198,10 @@ class ColumnFeature:
             intervals=(*encoded.intervals, *wide_intervals),
             text_markers=(),
         )
+
+    def is_raw(self) -> bool:
+        """Return whether the feature of a number is that number, unless it is a marker."""
+        return not self.codes and not self.scalings
 
     def has_text(self) -> bool:
         """Return whether an imputer has replaced a text or inserted one, and no encoder follows."""

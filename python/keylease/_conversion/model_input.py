@@ -1,13 +1,14 @@
 """The one input of a converted model, whose elements are known only once it is converted."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
 
 from keylease._conversion.columns import Columns
+from keylease._conversion.containers import get_float_type
 from keylease._conversion.features import Category, ColumnFeature, Feature, Interval, select_cell
 from keylease._numbers import Floats, describe_common_dtype, get_numpy_dtype
 from keylease.inputs import estimate_ranges
@@ -84,6 +85,8 @@ class ModelInput:
         integer_columns: Those that the model declares as integers.
         dtypes: Those of the columns in the samples.
         container_names: Likewise, by `get_container_name`.
+        rejects_float32: Whether every column of float64 numbers must keep that precision.
+        records: The samples, as the model's first step gets them.
     """
 
     def __init__(self, columns: Columns) -> None:
@@ -100,7 +103,10 @@ class ModelInput:
         self.integer_columns: set[int] = set()
         self.dtypes: Sequence[Any] = [np.float64] * columns.count
         self.container_names = [""] * columns.count
+        self.rejects_float32 = False
+        self.records: Any = None
         self._dtype_groups: set[frozenset[int]] = set()
+        self._form_rules: set[tuple[frozenset[int], str]] = set()
         self._elements: dict[Element, int] = {}
         self._domain_limits: dict[int, float] = {}
         # By column: the minimum, a typical value and the maximum.
@@ -129,6 +135,10 @@ class ModelInput:
                 if isinstance(feature, ColumnFeature) and not feature.codes
             )
         )
+
+    def restrict_form(self, columns: Iterable[int], rule: str) -> None:
+        """Record that a step reads `columns` otherwise unless they satisfy the form `rule`."""
+        self._form_rules.add((frozenset(columns), rule))
 
     def add_categories(self, encoded: ColumnFeature) -> None:
         markers = [select_cell(minimum, maximum) for minimum, maximum, _ in encoded.intervals]
@@ -176,15 +186,20 @@ class ModelInput:
         if self.columns.shape:
             fields["shape"] = list(self.columns.shape)
         constraints = self._describe_constraints(elements, values)
-        if constraints or elements != list(map(Element, column_indexes)):
+        dtype_groups = self._describe_dtype_groups(elements, column_indexes)
+        if constraints or dtype_groups or elements != list(map(Element, column_indexes)):
             fields["preprocessing"] = list(map(self._describe_element, elements))
             if self.columns.names is None:
                 fields["column_count"] = self.columns.count
         if constraints:
             fields["column_constraints"] = constraints
-        if dtype_groups := self._describe_dtype_groups(elements, column_indexes):
+        if dtype_groups:
             fields["dtype_groups"] = dtype_groups
         return fields, {self._elements[key]: index for index, key in enumerate(keys)}
+
+    def get_column_range(self, column: int) -> tuple[float, float]:
+        """Return the declared range of a column that a continuous element reads."""
+        return self._ranges[column][::2]
 
     def list_record_columns(self) -> list[int]:
         """Return the columns of the circuit's records."""
@@ -279,7 +294,10 @@ class ModelInput:
         )
 
     def _restrict_dtype(self, element: Element) -> Element:
-        """Only a comparison turns a rounding error into another answer."""
+        """A comparison or a steep function turns a rounding error into another answer."""
+        is_float64 = get_float_type(self.dtypes[element.column]) is np.float64
+        if self.rejects_float32 and is_float64 and element.is_continuous():
+            return replace(element, rejects_float32=True)
         is_compared = element.thresholds is not None or any(
             float(np.float32(minimum)) != minimum for minimum, _, _ in element.intervals or ()
         )
@@ -292,7 +310,7 @@ class ModelInput:
     def _describe_dtype_groups(
         self, elements: list[Element], column_indexes: list[int]
     ) -> list[dict[str, object]]:
-        """Return the groups whose dtype decides a comparison."""
+        """Return the groups whose dtype decides a comparison, and those with a form rule."""
         restricted = {
             item.column for item in elements if item.rejects_float32 or item.requires_float32
         }
@@ -300,15 +318,23 @@ class ModelInput:
         groups = [
             sorted(group & positions.keys()) for group in self._dtype_groups if group & restricted
         ]
-        return [
-            {
-                "column_indexes": [positions[column] for column in group],
-                "dtype": describe_common_dtype(
+        rules = [
+            (
+                group,
+                describe_common_dtype(
                     [get_numpy_dtype(self.dtypes[column]) for column in group],
                     [self.container_names[column] for column in group],
                 ),
-            }
+            )
             for group in sorted(groups)
+        ]
+        rules += sorted(
+            (sorted(group & positions.keys()), rule) for group, rule in self._form_rules
+        )
+        return [
+            {"column_indexes": [positions[column] for column in group], "dtype": dtype}
+            for group, dtype in rules
+            if group
         ]
 
     def _resolve_nulls(self, elements: list[Element]) -> list[Element]:

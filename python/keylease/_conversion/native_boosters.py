@@ -49,9 +49,9 @@ class XGBoostBooster(_BoosterEstimator):
     def get_booster(self) -> Any:
         return self._booster
 
-    def predict(self, records: Any, *, output_margin: bool = False, **_options: Any) -> Any:
+    def predict(self, records: Any, **options: Any) -> Any:
         matrix = sys.modules["xgboost"].DMatrix(records, enable_categorical=True)
-        return self._booster.predict(matrix, output_margin=output_margin, validate_features=False)
+        return self._booster.predict(matrix, **options | {"validate_features": False})
 
     def _predict_probabilities(self, records: Any) -> Any:
         if self._objective != "multi:softmax":

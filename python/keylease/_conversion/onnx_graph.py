@@ -3,6 +3,7 @@
 import functools
 import importlib.util
 import math
+import re
 from collections.abc import Sequence
 from typing import Any
 
@@ -24,6 +25,7 @@ from keylease._conversion.onnx_operators import (
     make_tensor,
 )
 from keylease._conversion.onnx_types import check_node, convert_element_type, find_output_type
+from keylease._conversion.rounding import get_unit_roundoff
 from keylease._numbers import Floats, list_cells
 from keylease._tables import open_matrix, open_table
 from keylease.errors import InvalidCircuitError
@@ -46,6 +48,10 @@ _SELECTIONS = (
     "Unsqueeze",
 )
 _REAL_TYPES = (onnx.TensorProto.FLOAT, onnx.TensorProto.DOUBLE)
+# In a call of average pooling, it is the integer after `ceil_mode` and `count_include_pad`.
+_DIVISOR_OVERRIDE = re.compile(
+    r"aten\.avg_pool.*((True|False), (True|False), -?\d+\)|divisor_override: -?\d)"
+)
 
 
 class OnnxGraph:
@@ -55,7 +61,7 @@ class OnnxGraph:
         input_sizes: By name, the elements in one record of each input.
         output_names: Of those outputs, or of the tensors that a ZipMap makes them from.
         has_labels: Whether the model has an output of labels besides its one real output.
-        logit_names: By the name of an output whose link is omitted, the name of that link's input.
+        logit_names: By the name of an output whose link is omitted, the tensor of its logits.
         softmax_names: The outputs whose omitted link is a softmax.
     """
 
@@ -82,18 +88,18 @@ class OnnxGraph:
         if not self.output_names:
             raise InvalidCircuitError("the model has no output of real numbers, only labels")
         self.has_labels = len(self.output_names) == 1 < len(graph.output)
+        nodes = list(graph.node)
+        remover = LinkRemover(nodes, self._constants)
+        if omits_link:
+            remover.remove_links(self.output_names)
+        self.logit_names, self.softmax_names = remover.logit_names, remover.softmax_names
+        self._tensor_names = [self.logit_names.get(name, name) for name in self.output_names]
         self._nodes: list[Any] = []
-        needed_names = set(self.output_names)
-        for node in reversed(graph.node):
+        needed_names = set(self._tensor_names)
+        for node in reversed(nodes):
             if needed_names.intersection(node.output):
                 self._nodes.insert(0, node)
                 needed_names.update(node.input)
-        self.logit_names: dict[str, str] = {}
-        self.softmax_names: set[str] = set()
-        if omits_link:
-            remover = LinkRemover(self._nodes, self._constants)
-            remover.remove_links(self.output_names)
-            self.logit_names, self.softmax_names = remover.logit_names, remover.softmax_names
 
     def get_record_shape(self) -> list[int]:
         """Return the axes of the only input's records. Empty if a record can only be flat."""
@@ -107,7 +113,7 @@ class OnnxGraph:
 
     def has_classifier_scores(self) -> bool:
         """Return whether the first output is the raw scores of a classical model."""
-        node = find_source(self._nodes, self.output_names[0])
+        node = find_source(self._nodes, self._tensor_names[0])
         return node is not None and has_raw_scores(node)
 
     def convert(self, builder: CircuitBuilder) -> list[Features]:
@@ -130,7 +136,8 @@ class OnnxGraph:
                 raise InvalidCircuitError(
                     f"cannot convert ONNX operator {node.op_type} of node {node.name!r}: {error}"
                 ) from None
-        return [list_features(_get_tensor(tensors, name)) for name in self.output_names]
+        builder.min_roundoff = max(map(get_unit_roundoff, dtypes.values()))
+        return [list_features(_get_tensor(tensors, name)) for name in self._tensor_names]
 
     def run(self, records: Any) -> list[Floats]:
         """Return each output with a row per record, from ONNX Runtime if it is installed."""
@@ -141,9 +148,8 @@ class OnnxGraph:
         for start in range(0, record_count, batch_size):
             row_indexes = np.arange(start, start + batch_size) % record_count
             feeds = {name: tensor[row_indexes] for name, tensor in tensors.items()}
-            batches.append(
-                [np.reshape(output, (batch_size, -1)) for output in self._session.run(None, feeds)]
-            )
+            outputs = self._session.run(self._tensor_names, feeds)
+            batches.append([np.reshape(output, (batch_size, -1)) for output in outputs])
         return [
             np.vstack(outputs)[:record_count].astype(np.float64)
             for outputs in zip(*batches, strict=True)
@@ -170,7 +176,8 @@ class OnnxGraph:
         model.CopyFrom(self._model)
         del model.graph.node[:], model.graph.output[:]
         model.graph.node.extend(self._nodes)
-        model.graph.output.extend(map(onnx.helper.make_empty_tensor_value_info, self.output_names))
+        names = dict.fromkeys(self._tensor_names)
+        model.graph.output.extend(map(onnx.helper.make_empty_tensor_value_info, names))
         return _open_session(model)
 
     def _convert_node(
@@ -192,6 +199,7 @@ class OnnxGraph:
         if convert is None:
             raise InvalidCircuitError("it is not among those that docs/models.md lists")
         check_node(node, dtype)
+        _check_exported_options(node)
         attributes = Attributes(
             (item.name, _decode(onnx.helper.get_attribute_value(item))) for item in node.attribute
         )
@@ -235,6 +243,15 @@ class OnnxGraph:
         )
         outputs = ReferenceEvaluator(graph, opsets).run(None, feeds)
         return dict(zip(node.output, outputs, strict=True))
+
+
+def _check_exported_options(node: Any) -> None:
+    """Refuse an option that PyTorch's exporter drops, but records in the node's metadata."""
+    for entry in getattr(node, "metadata_props", ()):
+        if entry.key == "pkg.torch.onnx.fx_node" and _DIVISOR_OVERRIDE.search(entry.value):
+            raise InvalidCircuitError(
+                "PyTorch's exporter dropped its divisor_override; multiply by a constant instead"
+            )
 
 
 def _declare_type(

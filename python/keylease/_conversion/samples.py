@@ -10,8 +10,8 @@ import numpy as np
 from keylease._conversion.columns import Columns
 from keylease._conversion.containers import (
     cast_cells,
-    is_frame,
     is_sparse,
+    list_categorical_columns,
     list_dtypes,
     select_columns,
     select_rows,
@@ -25,6 +25,7 @@ from keylease._numbers import (
     is_plain_array,
     list_cells,
 )
+from keylease._record_forms import is_frame
 from keylease._tables import Table, match_columns, open_matrix, open_table
 from keylease.errors import InvalidCircuitError
 
@@ -64,7 +65,7 @@ def make_similar_records(cells: Sequence[Sequence[Any]], template: Any) -> Any:
             if is_instance_of(dtype, "pandas", "SparseDtype")
         }
         categorical_dtypes = {
-            label: "category"
+            label: _extend_categories(dtype, frame[label])
             for label, dtype in template.dtypes.items()
             if hasattr(dtype, "categories")
         }
@@ -74,9 +75,25 @@ def make_similar_records(cells: Sequence[Sequence[Any]], template: Any) -> Any:
         [None if is_nan(cell) else cell for cell in array] if array.dtype == object else array
         for array in map(_make_column, cells, dtypes)
     ]
+    categorical_indexes = list_categorical_columns(template)
     if is_instance_of(template, "polars", "DataFrame"):
-        return type(template)(dict(zip(template.columns, columns, strict=True)), strict=False)
-    return sys.modules["pyarrow"].table(columns, names=template.column_names)
+        frame = type(template)(dict(zip(template.columns, columns, strict=True)), strict=False)
+        casts = {template.columns[index]: template.dtypes[index] for index in categorical_indexes}
+        return frame.cast(casts, strict=False)
+    pyarrow = sys.modules["pyarrow"]
+    for index in categorical_indexes:
+        dictionary_type = template.schema.types[index]
+        values = pyarrow.array(columns[index], dictionary_type.value_type)
+        columns[index] = values.dictionary_encode().cast(dictionary_type)
+    return pyarrow.table(columns, names=template.column_names)
+
+
+def _extend_categories(dtype: Any, column: Any) -> Any:
+    """Return the categorical pandas `dtype`, with any further values of `column` at its end."""
+    others = column[~column.isin(dtype.categories)].dropna().drop_duplicates()
+    if others.empty:
+        return dtype
+    return type(dtype)(dtype.categories.append(sys.modules["pandas"].Index(others)), dtype.ordered)
 
 
 def make_records(

@@ -12,6 +12,7 @@ import numpy as np
 from keylease._conversion.builder import CircuitBuilder, Features
 from keylease._conversion.comparison import call_model
 from keylease._conversion.containers import (
+    cast_cells,
     convert_to_array,
     convert_to_dense,
     is_sparse,
@@ -32,11 +33,16 @@ from keylease._conversion.features import (
 from keylease._conversion.splines import convert_spline_transformer
 from keylease._conversion.step_input import StepInput
 from keylease._numbers import Floats
+from keylease._record_forms import describe_excluded_forms
 from keylease.errors import InvalidCircuitError
 
 Transformer = Callable[[CircuitBuilder, Any, StepInput], Features]
 
 _PROBE_RECORD_COUNT = 256
+_INTEGER_DTYPE_NAMES = [
+    "bool",
+    *(f"{kind}{bit_count}" for kind in ("int", "uint") for bit_count in (8, 16, 32, 64)),
+]
 # The functions of a FunctionTransformer, with the lower end of each one's domain.
 _DOMAIN_LIMITS: dict[Any, float] = {
     np.abs: -math.inf,
@@ -142,7 +148,13 @@ def _project(builder: CircuitBuilder, model: Any, inputs: StepInput) -> Features
         deviations = np.sqrt(model.explained_variance_)
         weights = weights / np.maximum(deviations, np.finfo(deviations.dtype).eps)[:, np.newaxis]
     mean = getattr(model, "mean_", np.zeros(len(inputs.features)))
-    return builder.apply_affine(inputs.features, weights, -weights @ mean)
+    dtype = model.components_.dtype
+    return [
+        builder.combine(
+            inputs.features, row, bias, dtype=dtype, bias_magnitude=2 * np.abs(row) @ np.abs(mean)
+        )
+        for row, bias in zip(weights, -weights @ mean, strict=True)
+    ]
 
 
 def select_features(builder: CircuitBuilder, model: Any, inputs: StepInput) -> Features:
@@ -178,6 +190,8 @@ def _impute(builder: CircuitBuilder, model: Any, inputs: StepInput) -> Features:
         if any(cell is None for cell in column_cells):
             builder.input.null_columns.add(column.column_index)
     fill_values = list(map(convert_category, statistics))
+    if not has_objects and model.strategy in ("constant", "most_frequent"):
+        _exclude_narrow_dtypes(builder, columns, markers[1], statistics)
     outputs = [
         column.impute_all(fill_value, markers)
         for column, fill_value in zip(columns, fill_values, strict=True)
@@ -203,6 +217,26 @@ def _impute(builder: CircuitBuilder, model: Any, inputs: StepInput) -> Features:
             builder.input.add_categories(indicator)
             builder.input.object_columns.add(indicator.column_index)
     return outputs
+
+
+def _exclude_narrow_dtypes(
+    builder: CircuitBuilder, columns: list[ColumnFeature], marker: Any, fill_values: Floats
+) -> None:
+    """An imputer that keeps the dtype of its records casts the `fill_values` to that dtype."""
+    if not is_number(marker) or not all(column.is_raw() for column in columns):
+        return
+
+    def can_hold(dtype: np.dtype[Any], numbers: Any) -> bool:
+        return np.array_equal(cast_cells(numbers, dtype), numbers)
+
+    names = [
+        dtype.name
+        for dtype in map(np.dtype, _INTEGER_DTYPE_NAMES)
+        if can_hold(dtype, [marker]) and not can_hold(dtype, fill_values[~np.isnan(fill_values)])
+    ]
+    if names:
+        indexes = [column.column_index for column in columns]
+        builder.input.restrict_form(indexes, describe_excluded_forms(names))
 
 
 def encode_categories(builder: CircuitBuilder, model: Any, inputs: StepInput) -> Features:

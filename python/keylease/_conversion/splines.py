@@ -83,7 +83,7 @@ def read_spline_basis(
             knots=tuple(cells.tolist()),
             polynomials=tuple(map(tuple, polynomials)),
         )
-        outputs.append(builder.read_element(element))
+        outputs.append(builder.read_element(element, column))
     return outputs
 
 

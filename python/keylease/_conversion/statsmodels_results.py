@@ -1,5 +1,6 @@
 """The fitted regressions of statsmodels, behind the interface of a scikit-learn estimator."""
 
+import re
 from collections.abc import Callable
 from typing import Any
 
@@ -51,23 +52,24 @@ class StatsmodelsEstimator:
             raise InvalidCircuitError("cannot convert MNLogit with logits=True")
         self._inverse_link = None if logits else _INVERSE_LINKS[link]
         self._design = _find_design(model)
+        # A negative binomial model's last parameter is its dispersion.
+        weight_count = len(results.params) - getattr(model, "k_extra", 0)
+        self._weights = np.asarray(results.params, float)[:weight_count].T
         if self._design is not None:
             self.feature_names_in_ = list_variables(self._design, model.data.frame)
-        elif hasattr(model.data.orig_exog, "columns"):
-            self.feature_names_in_ = list(model.data.orig_exog.columns)
+        elif names := _find_column_names(model.data):
+            self.feature_names_in_ = names[:weight_count]
         has_names = hasattr(self, "feature_names_in_")
-        self.n_features_in_ = len(self.feature_names_in_) if has_names else model.exog.shape[1]
+        self.n_features_in_ = len(self.feature_names_in_) if has_names else weight_count
         method = "predict_proba" if self._is_binary or link == "Softmax" else "predict"
         setattr(self, "decision_function" if logits else method, self._compute_outputs)
 
     def convert_features(self, builder: CircuitBuilder, features: Features) -> Features:
         """Return the outputs of the estimator's method."""
-        model = self._results.model
         if self._design is not None:
             variables = dict(zip(self.feature_names_in_, features, strict=True))
             features = convert_design(builder, self._design, variables)
-        # A negative binomial model's last parameter is its dispersion.
-        weights = np.asarray(self._results.params, float)[: model.exog.shape[1]].T
+        weights = self._weights
         if self._inverse_link is softmax:
             # The first class is the reference.
             weights = np.vstack([np.zeros(len(features)), weights])
@@ -97,11 +99,24 @@ def _find_link(model: Any) -> str:
         raise InvalidCircuitError(
             f"cannot convert the results of {name}; docs/models.md lists the supported classes"
         )
-    if any(getattr(model, term, None) is not None for term in ("offset", "exposure")):
+    if any(
+        getattr(model, term, None) is not None or getattr(model, f"_has_{term}", False)
+        for term in ("offset", "exposure")
+    ):
         raise InvalidCircuitError(
             f"cannot convert {name} with an offset or exposure, which its records do not have"
         )
     return link
+
+
+def _find_column_names(data: Any) -> list[str] | None:
+    """Return the column names of a model without a formula, also after `remove_data`."""
+    if data.orig_exog is not None:
+        return list(data.orig_exog.columns) if hasattr(data.orig_exog, "columns") else None
+    names = list(data.xnames or ())
+    # statsmodels gives these names to the columns of an array, and to a dispersion.
+    is_generated = all(re.fullmatch(r"x\d+|const|alpha", str(name)) for name in names)
+    return None if is_generated else names
 
 
 def _find_design(model: Any) -> Any:

@@ -30,6 +30,9 @@ class StepInput:
     def transform_records(self, transformer: Any) -> Any:
         if self.records is None or transformer is None or isinstance(transformer, str):
             return self.records
+        if getattr(transformer, "func", True) is None and not transformer.validate:
+            # A FunctionTransformer without a function keeps any container.
+            return self.records
         # A transformer with copy=False overwrites its input.
         return call_model(transformer.transform, copy.deepcopy(self.records))
 

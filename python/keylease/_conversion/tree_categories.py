@@ -8,10 +8,22 @@ from typing import Any
 import numpy as np
 
 from keylease._conversion.builder import CircuitBuilder, Features
-from keylease._conversion.containers import is_frame, list_dtypes
-from keylease._conversion.features import NULL, Feature, convert_category, get_column_feature
+from keylease._conversion.containers import list_categorical_columns, list_dtypes
+from keylease._conversion.features import (
+    NULL,
+    ColumnFeature,
+    Feature,
+    convert_category,
+    get_column_feature,
+)
 from keylease._conversion.step_input import StepInput
 from keylease._conversion.tree_ranks import Condition
+from keylease._record_forms import (
+    CATEGORICAL,
+    describe_excluded_forms,
+    describe_required_form,
+    is_frame,
+)
 from keylease.errors import InvalidCircuitError
 
 
@@ -37,9 +49,14 @@ def encode_xgboost_categories(
     _require_samples(builder, model_name)
     if inputs.records is not None and not is_frame(inputs.records):
         return features
+    categorical_indexes = list_categorical_columns(inputs.records)
     encodings = learner["gradient_booster"]["model"].get("cats", {}).get("enc")
     for index in indexes:
-        if inputs.records is not None and _has_numbers(list_dtypes(inputs.records)[index]):
+        if (
+            inputs.records is not None
+            and index not in categorical_indexes
+            and list_dtypes(inputs.records)[index].kind in "biuf"
+        ):
             continue
         if not encodings:
             raise InvalidCircuitError(
@@ -71,8 +88,19 @@ def encode_lightgbm_categories(
     return features
 
 
-def _has_numbers(dtype: Any) -> bool:
-    return not hasattr(dtype, "categories") and dtype.kind in "biuf"
+def exclude_categorical_columns(
+    builder: CircuitBuilder, features: Features, inputs: StepInput
+) -> None:
+    """Both libraries read the codes of a categorical column where `features` have its numbers."""
+    if inputs.records is builder.input.records or is_frame(inputs.records):
+        columns = {
+            feature.column_index
+            for feature in features
+            if isinstance(feature, ColumnFeature) and feature.is_raw()
+        }
+        # An earlier step has converted those that are categorical in the samples.
+        columns -= set(list_categorical_columns(builder.input.records))
+        builder.input.restrict_form(columns, describe_excluded_forms([CATEGORICAL]))
 
 
 def _require_samples(builder: CircuitBuilder, model_name: str) -> None:
@@ -109,6 +137,10 @@ def _encode_column(
         builder.input.object_columns.add(column.column_index)
     if any(isinstance(value, bool) for value in values):
         builder.input.boolean_columns.add(column.column_index)
+    is_numeric = not any(isinstance(value, str) for value in values)
+    if is_numeric and column.column_index in list_categorical_columns(builder.input.records):
+        # In any other form, the model reads a number as a code.
+        builder.input.restrict_form([column.column_index], describe_required_form(CATEGORICAL))
     if column.cell_dtype is not np.float64:
         builder.input.note_precision(column)
     if not column.codes:

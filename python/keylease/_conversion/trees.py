@@ -63,8 +63,12 @@ def sum_trees(
     *,
     accepts_missing: bool,
     model_name: str,
+    roundoff: float = 0,
 ) -> list[Combination]:
-    """Return, for each output, the sum over `trees` of the leaf that a record reaches."""
+    """Return, for each output, the sum over `trees` of the leaf that a record reaches.
+
+    The model adds the leaves in the order of `trees`, with the unit `roundoff`.
+    """
     ranked: _RankedFeatures = {}
     for index, conditions in group_conditions(trees).items():
         feature = get_column_feature(features[index], model_name)
@@ -81,7 +85,9 @@ def sum_trees(
     descriptions = [_describe_tree(tree, ranked) for tree in trees if isinstance(tree, Split)]
     if not descriptions:
         return [Combination({}, value) for value in bias]
-    return builder.read_trees(descriptions, bias)
+    return builder.read_trees(
+        descriptions, bias, np.array(list(map(_find_leaf_range, trees))), roundoff
+    )
 
 
 def group_conditions(trees: Sequence[Tree]) -> dict[int, list[Condition]]:
@@ -99,6 +105,12 @@ def _list_splits(trees: Sequence[Tree]) -> Iterator[Split]:
         if isinstance(tree, Split):
             yield tree
             stack += [tree.right, tree.left]
+
+
+def _find_leaf_range(tree: Tree) -> tuple[Floats, Floats]:
+    children = [child for split in _list_splits([tree]) for child in (split.left, split.right)]
+    leaves = np.array([leaf for leaf in children or [tree] if not isinstance(leaf, Split)])
+    return leaves.min(axis=0), leaves.max(axis=0)
 
 
 def _find_first_leaf(tree: Tree) -> Floats:

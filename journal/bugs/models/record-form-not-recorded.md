@@ -1,0 +1,30 @@
+# F11, F13: a circuit accepted records that its model reads otherwise
+
+**Found by** a tester of the converters (F11), and one who followed the testers' leads (F13).
+
+| How it showed | The circuit now |
+|---|---|
+| F11: XGBoost and LightGBM read a categorical column by label and an array by code. 75 of 80 results were wrong | Requires a categorical column, if the samples had one of numbers |
+| The reverse, also for a model without categories: they read the codes of a categorical column | Refuses a categorical column that the samples did not have |
+| F13: `SimpleImputer(strategy="most_frequent")` truncates its fill value 1.5 on integer records | Refuses each dtype that holds the marker but not the fill values |
+| LightGBM rounds an array of integers beyond 2^24, but not a frame | Requires or refuses such an array |
+| A step before XGBoost turns sparse columns into a sparse matrix, whose zeros are missing | Refuses sparse columns that the samples did not have |
+
+The last row came from running 18 models on 23 containers and dtypes.
+
+**Cause.** The converter chose a reading by the samples, and the circuit recorded only their floating-point precision.
+
+**Fix.** A step calls `restrict_form`, which adds an entry to `dtype_groups`, and `_record_forms.py` checks it. Mappings and CSV files, which no model takes, hold labels.
+
+| Where to store the rule | Verdict |
+|---|---|
+| A new field | Gateways of 0.5.0 refuse the circuit during a rolling upgrade, and its clients ignore the rule |
+| **A `dtype` such as `float64 in categorical columns`** | Chosen. Every program of 0.5.0 parses and stores it |
+
+**Cost.** A Python client of 0.5.0 refuses all records for a circuit with such a rule, which most newly converted XGBoost and LightGBM models have. Stored circuits lack the rule, and must be converted again.
+
+**Tests.** `test_record_forms.py` gives each model 14 forms of seeded records. 11 of its boosting cases, 2 imputers and the 3 cases of large integers fail on 0.5.0.
+
+**Open.** A model for float64 that gets float16 records scales them in float16. On 8-bit integers, `np.square` and a formula's `I(x ** 2)` overflow, and `np.log1p`
+gives float16. The circuit returns the result for the same numbers in float64, which differed by 0.0004 to 1.6. The same rule would refuse those dtypes, but nearly every pipeline
+would carry it, and so be unusable for clients of 0.5.0. It was not applied for that reason. `test_known_conversion_issues.py` shows both.

@@ -1,0 +1,50 @@
+# Bounding a float32 model's rounding
+
+## Problem
+
+A circuit computes exactly, and XGBoost, ONNX Runtime and float32 pipelines do not. Their distance was measured on some records, and [a steep link exceeded it](../bugs/models/float32-rounding-sampled.md).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Measure before the link, and multiply by its slope | Still a sample. Not built |
+| A probabilistic bound, proportional to the root of the term count | By calculation 2.5 times smaller for 100 trees, but it assumes independent errors, and trees add the same leaves to many records. Not built |
+| Analyse the finished circuit | Linear steps are folded there, so a scaler's cancellation is invisible |
+| **Propagate intervals and worst-case errors through the model's own steps** | Chosen. The builder lists the steps, and `rounding.py` evaluates them once the ranges are known |
+
+## Numbers
+
+Default options on 3,000 synthetic records of 5 columns, and the examples. The deviation is the largest on the compared records.
+
+| Model | Deviation | Bound |
+|---|---|---|
+| Scaler and logistic regression in float32 | 1.1e-7 | 2.2e-6 |
+| `XGBClassifier`, 100 and 1,000 trees | 1.9e-7, 6.0e-7 | 1.8e-5, 1.6e-4 |
+| `XGBRegressor`, targets around 1 and around 100 | 3.9e-6, 8.2e-5 | 6.9e-5, 1.1e-3 |
+| `MLPClassifier` in float32 | 1.1e-7 | 3.6e-5 |
+| The convolutional and ECG examples | 3.4e-6, 3.5e-7 | 2.9e-4, 1.3e-3 |
+| A network with GELU in its tanh form | 2.1e-7 | 2.5e-3 |
+| A network with layer normalization | 2.6e-7 | Infinite |
+
+The guess that intervals would be useless for every network was wrong: both examples fit within a quarter of their `max_error`. Layer normalization does not, because an interval cannot
+keep its variance from zero. Such networks keep the measured deviation. The conversions' times did not change measurably.
+
+## The exponential
+
+The first bound for XGBoost's Poisson model was 65, at predictions below 8. The range of its score was the sum of each tree's greatest leaf, and those leaves exclude each other.
+`tree_maximum.py` now searches for the maximum by branch and bound, in about 0.7 s.
+
+| Objective, columns | Sum of greatest leaves | Search | Greatest score of a record | Least `max_error` |
+|---|---|---|---|---|
+| Poisson, 5 | 15.0 | 2.6 | 2.0 | 0.001 |
+| Gamma, 5 | 11.6 | 3.1 | 2.6 | 0.0032 |
+| Poisson, 15 | 13.8 | 8.3 | 2.0 | 0.27 |
+| Poisson, 45 | 10.6 | 8.4 | 2.3 | 0.29 |
+
+With many columns the search stops at its limit, and the cost is real. `logits=True` avoids the exponential.
+
+## Assumptions
+
+An elementary function is within 8 unit roundoffs, relative for the exponential and absolute for the sigmoid. A matrix product may add in any order, and trees in any order of
+adjacent runs. Rounding in float64 is left to the measured deviation.

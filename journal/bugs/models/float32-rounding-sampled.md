@@ -11,6 +11,7 @@ An exponential link has the same weakness, and so has a float64 scaler that gets
 A circuit for float64 also covers float32 records if that takes at most a tenth of `max_error`, and otherwise refuses them.
 
 **Cost.** Some models need a larger `max_error`, which the refusal names: an isotonic calibration of a float32 score, XGBoost with an exponential link, and its regressions of values around 100 or more.
+None of the tester's 40 isotonic fits converts at 0.001 any more; 20 of them had exceeded it. 36 similar fits needed 0.002 to 0.16, and XGBoost with five folds 0.014 to 0.036.
 Circuits of float32 models, and of pipelines with a scaler or imputer, may get another digest when they are converted again.
 
 **Tests.** `test_model_rounding.py` switches the measured deviation off, and checks the bound alone on new records. All of its cases fail on 0.5.0. With that switch, 920 cases of

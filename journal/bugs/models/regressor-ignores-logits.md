@@ -4,10 +4,11 @@
 
 **How it showed.** XGBoost's default Cox model hit the compiler's work limit, and with `logits=True` its output was still the hazard.
 
-**Cause.** Only classifiers and lifelines had their link removed. The hazard's range is too wide for any circuit: on one fit, the trees' greatest leaves summed to 48.
+**Cause.** Only classifiers and lifelines had their link removed. The hazard's range is very wide: on a similar fit, the trees' greatest leaves summed to 48.
 
-**Fix.** `logits=True` removes a regressor's final exponential or sigmoid, and is refused if one remains inside. Without it, the conversion now refuses such a model at once, because its
-[rounding](float32-rounding-sampled.md) exceeds `max_error`. The compiler's message at its work limit is unchanged.
+**Fix.** `logits=True` removes a regressor's final exponential or sigmoid, and is refused if one remains inside.
+
+**Open.** Without it, the tester's fit still ends at the compiler's work limit with `max_error` 100, and the message names no remedy.
 
 **Cost.** A program that passed `logits=True` to such a regressor gets `logit` instead of `prediction`.
 

@@ -22,4 +22,4 @@ make that header ambiguous instead. A model that is fitted on an array needs no 
 In tracing, `(x > 0) + (x > 1)` counts, whereas NumPy adds two Boolean arrays as a logical or. This stays. The manual
 of 2e55e21 defines a comparison as "1 or 0" and `+` as arithmetic, so a points score that adds its criteria follows it, and
 a logical or would silently change that score. The manual now states the difference, and
-`test_sum_of_comparisons_counts_them` pins it.
+a test pinned it. [0.5.1 refuses that sum](../models/booleans-traced-as-numbers.md).

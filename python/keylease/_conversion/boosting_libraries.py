@@ -98,16 +98,11 @@ def sum_xgboost(builder: CircuitBuilder, model: Any, inputs: StepInput) -> tuple
         features = _mark_sparse_zeros(inputs, name)
     elif may_have_sparse_training_data(model.get_booster(), ensemble["trees"][:tree_count]):
         builder.zero_sensitive_steps.append(model)
-        columns = {item.column_index for item in features if isinstance(item, ColumnFeature)}
-        builder.zero_sensitive_columns.append(columns)
+        builder.zero_sensitive_columns.append(
+            {feature.column_index for feature in features if isinstance(feature, ColumnFeature)}
+        )
         if inputs.records is not builder.input.records:
-            # An earlier step may turn a frame of sparse columns into a sparse matrix.
-            dense_columns = [
-                column
-                for column in columns
-                if not is_instance_of(builder.input.dtypes[column], "pandas", "SparseDtype")
-            ]
-            builder.input.restrict_form(dense_columns, describe_excluded_forms([SPARSE]))
+            _exclude_sparse_columns(builder, features)
     # The stored base score precedes the inverse link, so take it from a record of missing values.
     # The first iteration alone adds the least rounding error to it.
     record = np.full((1, len(features)), np.nan)
@@ -128,6 +123,18 @@ def sum_xgboost(builder: CircuitBuilder, model: Any, inputs: StepInput) -> tuple
         roundoff=roundoff,
     )
     return sums, link
+
+
+def _exclude_sparse_columns(builder: CircuitBuilder, features: Features) -> None:
+    """An earlier step may turn sparse columns into a sparse matrix, unless it shifts them."""
+    columns = [
+        feature.column_index
+        for feature in features
+        if isinstance(feature, ColumnFeature)
+        and not any(scaling.shift or scaling.offset for scaling in feature.scalings)
+        and not is_instance_of(builder.input.dtypes[feature.column_index], "pandas", "SparseDtype")
+    ]
+    builder.input.restrict_form(columns, describe_excluded_forms([SPARSE]))
 
 
 def _mark_sparse_zeros(inputs: StepInput, model_name: str) -> Features:

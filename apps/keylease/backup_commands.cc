@@ -48,6 +48,13 @@ CommandOutput DescribeBackup(const v1::BackupIndex& index, std::string_view acti
   if (!index.losses().empty()) {
     output.text += fmt::format("Warning: {}.\n", deployment::DescribeLosses(index));
   }
+  output.json["undecided_objects"] = decltype(output.json)::array();
+  for (const std::string& name : index.undecided_names()) {
+    output.json["undecided_objects"].push_back(name);
+    output.text += fmt::format(
+        "Warning: the snapshot lacks {}, between whose versions the stores could not decide.\n",
+        name);
+  }
   return output;
 }
 

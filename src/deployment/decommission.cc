@@ -12,6 +12,7 @@
 #include "deployment/backup/generation_evidence.h"
 #include "deployment/cluster_client.h"
 #include "deployment/directory_lock.h"
+#include "deployment/removed_disks.h"
 #include "deployment/store_connection.h"
 #include "deployment/topology/local_cluster.h"
 #include "net/node.h"
@@ -132,11 +133,8 @@ absl::StatusOr<std::vector<std::string>> RemoveNodes(const std::filesystem::path
     KL_RETURN_IF_ERROR(cluster->StopNodes(names));
   }
   KL_RETURN_IF_ERROR(directory.RemoveNodes(removal));
-  for (const std::string& name : names) {
-    if (!directory.IsLocal() || removal.role != Role::kStore) break;
-    std::error_code error;
-    std::filesystem::remove_all(directory.GetDataDirectory(name), error);
-    if (error) return MakeFileError("erase", directory.GetDataDirectory(name), error.value());
+  if (directory.IsLocal() && removal.role == Role::kStore) {
+    KL_RETURN_IF_ERROR(EraseRemovedDisks(directory, removal.index, names));
   }
   return names;
 }

@@ -119,6 +119,20 @@ TEST_F(StoreGroupResizeTest, SnapshotsFromBeforeDuringAndAfterADecommissioningRe
   }
 }
 
+TEST_F(StoreGroupResizeTest, ARepeatedDecommissioningErasesTheDisksThatAKilledOneHasLeft) {
+  namespace fs = std::filesystem;
+  const fs::path disk = path_ / "data/store-4";
+  const fs::path operator_copy = path_ / "data/store-4.copy";
+  ThrowIfError(OpenCluster()->StopNodes({"store-4"}));
+  fs::copy(disk, operator_copy, fs::copy_options::recursive);
+  ThrowIfError(Decommission(1).status());
+  fs::copy(operator_copy, disk, fs::copy_options::recursive);
+  EXPECT_THAT(Decommission(1).value().removed_names, testing::ElementsAre("store-4"));
+  EXPECT_FALSE(fs::exists(disk));
+  EXPECT_TRUE(fs::exists(operator_copy));
+  VerifyJobs();
+}
+
 TEST_F(StoreGroupResizeTest, ASuccessorCanLeaveTooAndTheMetadataCanBeLost) {
   EXPECT_THAT(Decommission(0).status(), HasCode(ErrorCode::kFailedPrecondition));
   EXPECT_THAT(Decommission(2).status(), HasCode(ErrorCode::kFailedPrecondition));

@@ -7,6 +7,7 @@
 #include "base/metrics.h"
 #include "gateway/circuit_store.h"
 #include "gateway/part_parser.h"
+#include "plan/merge/record_range.h"
 #include "plan/plan.h"
 
 namespace keylease::gateway {
@@ -116,6 +117,7 @@ absl::StatusOr<uint32_t> ValidatePart(const LoadedPlan& loaded, const v1::JobHea
                                       std::string_view payload) {
   KL_ASSIGN_OR_RETURN(const v1::JobPart part, ParseJobPart(loaded.plan, payload));
   KL_RETURN_IF_ERROR(plan::ValidateJobPart(loaded.parameters, loaded.plan, header, part));
+  KL_RETURN_IF_ERROR(plan::CheckRecordCounts(header, part, ErrorCode::kInvalidInput));
   return part.part_index();
 }
 

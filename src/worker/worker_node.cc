@@ -107,6 +107,10 @@ class WorkerNode final : public HostedNode {
       status.set_is_degraded(true);
       status.set_detail("cannot write intermediate values to the data directory; check its disk");
     }
+    if (status.serving() && faults_->IsProbationUnrecorded()) {
+      status.set_is_degraded(true);
+      status.set_detail("cannot record its probation in the data directory; check its disk");
+    }
     const v1::WorkerUsage usage = GetUsage();
     status.set_key_budget_bytes(options_.key_budget_bytes);
     status.set_resident_key_bytes(usage.resident_key_bytes());

@@ -164,6 +164,17 @@ TEST_F(JobLifecycleTest, AnAbandonedUploadAndRetiredKeysAreCollected) {
   EXPECT_EQ(tenant_.SubmitAndVerify(tenant_.EncryptRecords(1)), absl::OkStatus());
 }
 
+TEST_F(JobLifecycleTest, AnInputOfAnotherRecordCountIsRefusedAtItsSubmission) {
+  const TestBatch batch = tenant_.EncryptRecords(3);
+  std::vector<std::string> parts = batch.ciphertexts.GetParts();
+  v1::JobPart part;
+  ASSERT_TRUE(part.ParseFromString(parts[0]));
+  part.mutable_values(0)->set_record_count(2);
+  parts[0] = part.SerializeAsString();
+  const client::MemoryBatch changed_batch(batch.ciphertexts.GetHeader(), parts);
+  EXPECT_THAT(tenant_.GetJobs().Submit(changed_batch).status(), HasCode(ErrorCode::kInvalidInput));
+}
+
 TEST_F(JobLifecycleTest, RetentionDeletesFinishedJobs) {
   ASSERT_EQ(tenant_.SubmitAndVerify(batch_), absl::OkStatus());
   v1::TenantSettings settings;

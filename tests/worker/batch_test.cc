@@ -142,6 +142,7 @@ TEST_P(BatchTest, AMissingCorruptOrInvalidInputFailsOnlyItsJob) {
     const v1::TaskResult result = worker_.WaitForResult(bad);
     EXPECT_TRUE(result.trace().has_error()) << bad_index;
     EXPECT_FALSE(stores_.HasObject(bad.result_name()));
+    EXPECT_FALSE(worker_.GetUsage().is_on_probation()) << bad_index;
   }
 }
 
@@ -302,6 +303,15 @@ TEST_P(BatchCorruptionTest, DetectsAFlipInAnEncodedMaskOrPadding) {
 
 TEST_P(BatchCorruptionTest, DetectsEveryFlipInAnInput) {
   EXPECT_EQ(InjectFlips(InjectionPoint::kInputParsing, 8), 1);
+}
+
+TEST_P(BatchCorruptionTest, AFlipInAnInputStartsAProbation) {
+  BitFlipInjector injector(InjectionPoint::kInputParsing, SIZE_MAX);
+  TestWorker& worker = StartWorkerWithHistory(worker::CheckCache::kMinUseCount);
+  ASSERT_FALSE(worker.GetUsage().is_on_probation());
+  injector.ScheduleFlip(injector.GetEventCount(), 1);
+  ExpectNoWrongResult(RunBatch(worker));
+  EXPECT_TRUE(worker.GetUsage().is_on_probation());
 }
 
 // The lone plan may have no check, and two runs of it would repeat the defect.

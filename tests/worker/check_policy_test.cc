@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "base/file_io.h"
 #include "ckks/ring/memory_pool.h"
 #include "tests/worker/bit_flip_injector.h"
 #include "tests/worker/test_worker.h"
@@ -245,6 +246,39 @@ TEST_F(CheckPolicyTest, AWorkerThatKeepsFailingTakesNoWorkAndSaysSo) {
     worker.WaitForHello(std::chrono::seconds(10));
     RunJob(worker, tenant_);
   }
+}
+
+TEST_F(CheckPolicyTest, AProbationThatCannotBeRecordedIsReportedAndRecordedLater) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path data_path = directory.GetPath() / "data";
+  TestWorker& worker = StartWorker({.data_directory = data_path});
+  CountDoubleRuns(worker, tenant_);
+  // No file can be created below a regular file.
+  std::filesystem::remove_all(data_path);
+  ASSERT_EQ(WriteFileAtomically(data_path, ""), absl::OkStatus());
+  CauseFault(worker);
+  simulator_.RunFor(std::chrono::seconds(3));
+  EXPECT_THAT(worker.GetStatus().detail(), testing::HasSubstr("probation"));
+  std::filesystem::remove(data_path);
+  simulator_.RunFor(std::chrono::seconds(3));
+  EXPECT_FALSE(worker.GetStatus().is_degraded());
+  worker.Stop();
+  EXPECT_EQ(CountDoubleRuns(StartWorker({.data_directory = data_path}), tenant_, 5), 5);
+}
+
+// A full disk can still rename a file.
+TEST_F(CheckPolicyTest, RecordingAProbationCreatesNoFile) {
+  const TemporaryDirectory directory;
+  const auto count_files = [&] {
+    return std::ranges::distance(std::filesystem::directory_iterator(directory.GetPath()));
+  };
+  TestWorker& worker = StartWorker({.data_directory = directory.GetPath()});
+  CountDoubleRuns(worker, tenant_);
+  const auto file_count = count_files();
+  CauseFault(worker);
+  ASSERT_TRUE(simulator_.RunUntil(
+      [&] { return std::filesystem::exists(directory.GetPath() / "probation"); }));
+  EXPECT_EQ(count_files(), file_count);
 }
 
 TEST_F(CheckPolicyTest, AProbationEndsAfterItsTasksAndOneFlipCountsOnce) {

@@ -263,6 +263,15 @@ TEST_F(TaskTest, StoresItsResultInAGroupThatHasRoom) {
   tenant_.ExpectCorrect(job, {worker.RunTask(tenant_.CreateTask(job))});
 }
 
+TEST_F(TaskTest, KeepsItsPlanWhileTheStoresAreFull) {
+  TestWorker& worker = StartWorker();
+  RunJob(worker, tenant_);
+  const uint64_t catalog_bytes = worker.GetUsage().catalog_bytes();
+  stores_.GetState().groups[0].writable_bytes = 0;
+  ExpectFailure(worker.RunTask(tenant_.CreateTask(tenant_.CreateJob(1))), ErrorCode::kDiskFull);
+  EXPECT_EQ(worker.GetUsage().catalog_bytes(), catalog_bytes);
+}
+
 TEST_F(TaskTest, StopsDuringAComputation) {
   TestWorker& worker = StartWorker();
   RunJob(worker, tenant_);

@@ -87,15 +87,14 @@ absl::StatusOr<std::vector<std::string>> MergedRun::ReadCiphertexts(const v1::Jo
   KL_ASSIGN_OR_RETURN(v1::JobPart part,
                       ParseVersioned<v1::JobPart, kJobPartVersion>("input part", input));
   KL_RETURN_IF_ERROR(ValidateJobPart(context_.GetParameters(), plan_, header, part));
+  KL_RETURN_IF_ERROR(CheckRecordCounts(header, part, ErrorCode::kDataLoss));
   std::vector<std::string> ciphertexts;
   for (const v1::PlanInput& port : plan_.inputs()) {
     v1::EncryptedValue& value =
         *std::ranges::find(*part.mutable_values(), port.name(), &v1::EncryptedValue::name);
-    if (value.record_count() != header.record_count()) {
-      return MakeError(
-          ErrorCode::kDataLoss,
-          fmt::format("the job has record_count {}, but its input was encrypted for {}",
-                      header.record_count(), value.record_count()));
+    // A flip in an unconfirmed count would move this job's mask over the records of another.
+    if (value.record_count() == 0) {
+      return MakeError(ErrorCode::kDataLoss, "an input without a record_count cannot be merged");
     }
     std::ranges::move(*value.mutable_ciphertexts(), std::back_inserter(ciphertexts));
   }
@@ -135,7 +134,12 @@ absl::Status MergedRun::AddMember(size_t member_index, std::string_view input,
   if (!status.ok()) return absl::OkStatus();
   absl::StatusOr<ParsedInput> parsed = ParseInput(member_index, input, member.position_index);
   status = parsed.status();
-  if (!status.ok()) return absl::OkStatus();
+  if (!status.ok()) {
+    // A flipped bit can look like a bad input, but only a bad input fails again.
+    return ParseInput(member_index, input, member.position_index).ok()
+               ? MakeMismatchError("a member's input")
+               : absl::OkStatus();
+  }
   if (ranges_.empty()) {
     first_member_index_ = member_index;
     first_input_ = input;

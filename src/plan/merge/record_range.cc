@@ -30,6 +30,17 @@ absl::Status ValidateRecordOffset(const v1::Plan& plan, const v1::JobHeader& hea
                                range.offset, header.record_count()));
 }
 
+absl::Status CheckRecordCounts(const v1::JobHeader& header, const v1::JobPart& part,
+                               ErrorCode code) {
+  for (const v1::EncryptedValue& value : part.values()) {
+    if (value.record_count() == 0 || value.record_count() == header.record_count()) continue;
+    return MakeError(code,
+                     fmt::format("the job has record_count {}, but its input was encrypted for {}",
+                                 header.record_count(), value.record_count()));
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<RecordRange> FindResultRange(const v1::Plan& plan, const v1::JobHeader& header,
                                             const v1::MergedRange& merged_range) {
   const RecordRange range{merged_range.offset(), GetRangeWidth(plan, header.record_count())};

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "absl/status/statusor.h"
+#include "base/status.h"
 #include "keylease/v1/job.pb.h"
 #include "keylease/v1/plan.pb.h"
 
@@ -41,6 +42,11 @@ inline RecordRange GetRecordRange(const v1::Plan& plan, const v1::JobHeader& hea
 
 // Returns INVALID_INPUT unless `plan` allows the header's `record_offset`.
 absl::Status ValidateRecordOffset(const v1::Plan& plan, const v1::JobHeader& header);
+
+// Returns `code` if a value of `part` states another `record_count` than `header`. Values of early
+// releases state none.
+absl::Status CheckRecordCounts(const v1::JobHeader& header, const v1::JobPart& part,
+                               ErrorCode code);
 
 // The job's range in the outputs of the merged plan that its result names. Returns INVALID_INPUT
 // unless that plan exists and has a position that puts the job there.

@@ -11,7 +11,8 @@ namespace keylease::worker {
 
 // A check misses one fault in 2^23. That stays below 2^-40 per task while at most one task in
 // kProbationTaskCount has a fault. So after a fault, that many tasks also run twice. A file makes
-// the probation outlast the process.
+// the probation outlast the process. It exists under another name at other times, so that a full
+// disk can record a probation.
 class FaultMonitor {
  public:
   static constexpr uint64_t kProbationTaskCount = 130'000;
@@ -29,6 +30,8 @@ class FaultMonitor {
   Task<void> Load();
 
   bool IsOnProbation() const { return remaining_task_count_ > 0; }
+  // Whether a restart would end the probation, because its file could not be written yet.
+  bool IsProbationUnrecorded() const { return IsOnProbation() && has_marker_error_; }
   uint64_t GetFaultCount() const { return fault_count_; }
 
   void RecordSuccess();
@@ -40,11 +43,15 @@ class FaultMonitor {
   Task<Duration> WaitForSuspension();
 
  private:
+  // Repeats the update until the file agrees with IsOnProbation.
   Task<void> UpdateMarker();
+  Task<absl::Status> WriteMarker(bool is_on_probation);
 
   Runtime& runtime_;
   const std::filesystem::path marker_path_;
   uint64_t remaining_task_count_ = 0;
+  bool is_updating_marker_ = false;
+  bool has_marker_error_ = false;
   uint64_t fault_count_ = 0;
   std::deque<TimePoint> recent_fault_times_;
   Duration next_suspension_ = kFirstSuspension;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "plan/ports.h"
+#include "worker/tasks/task_inputs.h"
 
 namespace keylease::worker {
 
@@ -32,7 +33,13 @@ absl::StatusOr<std::vector<plan::ValueMap>> MergedExecution::ComputeStep(
 }
 
 absl::Status MergedExecution::MergeMember() {
-  KL_RETURN_IF_ERROR(run_.AddMember(member_index_, members_[member_index_].input.GetView(), *this));
+  const MergedMember& member = members_[member_index_];
+  KL_RETURN_IF_ERROR(run_.AddMember(member_index_, member.input.GetView(), *this));
+  // The fetch has verified the input, so a change since then is a fault and not the job's error.
+  if (!run_.GetMemberStatus(member_index_).ok() && !member.input.IsEmpty() &&
+      !MatchesInputDigest(*member.request, member.input.GetView())) {
+    return MakeCorruptionError("input");
+  }
   if (member_index_ + 1 < members_.size()) return absl::OkStatus();
   KL_ASSIGN_OR_RETURN(values_, run_.FinishMembers(*this));
   return absl::OkStatus();

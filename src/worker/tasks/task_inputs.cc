@@ -3,25 +3,12 @@
 #include <fmt/format.h>
 
 #include "base/format_version.h"
+#include "plan/merge/record_range.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
 #include "tenancy/input_digest.h"
 
 namespace keylease::worker {
-namespace {
-
-// Masks and means use the header's count, which has no digest on its way to the worker.
-absl::Status CheckRecordCount(const v1::JobHeader& header, const v1::JobPart& part) {
-  for (const v1::EncryptedValue& value : part.values()) {
-    if (value.record_count() == 0 || value.record_count() == header.record_count()) continue;
-    return MakeError(ErrorCode::kDataLoss,
-                     fmt::format("the job has record_count {}, but its input was encrypted for {}",
-                                 header.record_count(), value.record_count()));
-  }
-  return absl::OkStatus();
-}
-
-}  // namespace
 
 bool MatchesInputDigest(const v1::Task& task, std::string_view bytes) {
   return keylease::MatchesInputDigest(task.header().job_id(), task.input().digest(), bytes);
@@ -35,7 +22,8 @@ absl::Status ParsedInputs::Parse(const v1::Task& task, const LoadedPlan& plan, T
       part_, ParseVersioned<v1::JobPart, kJobPartVersion>("input part", inputs.part.GetView()));
   KL_RETURN_IF_ERROR(
       plan::ValidateJobPart(plan.GetParameters(), plan.GetMessage(), task.header(), part_));
-  KL_RETURN_IF_ERROR(CheckRecordCount(task.header(), part_));
+  // Masks and means use the header's count, which has no digest on its way to the worker.
+  KL_RETURN_IF_ERROR(plan::CheckRecordCounts(task.header(), part_, ErrorCode::kDataLoss));
   if (part_.part_index() != task.part_index()) {
     return MakeError(ErrorCode::kInvalidInput, fmt::format("the input of part {} has part_index {}",
                                                            task.part_index(), part_.part_index()));

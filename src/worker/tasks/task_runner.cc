@@ -96,8 +96,10 @@ void TaskRunner::RecordOutcome(const v1::Task& request, const absl::Status& stat
                                uint64_t fault_count) {
   if (status.ok()) faults_.RecordSuccess();
   if (IsCorruptionError(status)) faults_.RecordFault(fault_count);
-  // A changed bit in the cached plan or manifest can cause any error but a transient one.
-  if (!status.ok() && !IsRetryable(status)) {
+  // A changed bit in the cached plan or manifest can cause any error but a transient one, or
+  // the stores' refusal of a write.
+  if (!status.ok() && !IsRetryable(status) && !HasErrorCode(status, ErrorCode::kDiskFull) &&
+      !HasErrorCode(status, ErrorCode::kDeleted)) {
     caches_.catalog.InvalidateObjects(request.manifest(), request.plan());
   }
 }

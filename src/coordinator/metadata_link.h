@@ -15,12 +15,13 @@ class MetadataLink {
  public:
   virtual ~MetadataLink() = default;
 
-  // These five are the methods of metadata::ShardSession.
+  // These six are the methods of metadata::ShardSession.
   virtual uint64_t GetEpoch() const = 0;
   virtual void Commit(std::vector<metadata::Mutation> mutations) = 0;
   virtual void OpenCommit(metadata::CommitSealer seal) = 0;
   virtual Task<void> WaitUntilDurable() = 0;
   virtual bool IsLinkCongested() const = 0;
+  virtual void Close(absl::Status reason) = 0;
 
   // The shard time is at least 1. A term continues it from the last committed value with a
   // monotonic clock, so between two readings it never advances by more than the real time, whatever

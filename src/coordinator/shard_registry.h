@@ -44,6 +44,7 @@ class ShardRegistry final : public MetadataLink {
   }
   Task<void> WaitUntilDurable() override { return session_.WaitUntilDurable(); }
   bool IsLinkCongested() const override { return session_.IsLinkCongested(); }
+  void Close(absl::Status reason) override { session_.Close(std::move(reason)); }
   uint64_t GetShardTimeMs() const override;
   Task<void> WaitUntilCompared() override;
   absl::Status CheckCompared() const override;

@@ -46,6 +46,7 @@ class RecordingSession final : public MetadataLink {
   void OpenCommit(metadata::CommitSealer seal) override { seal_ = std::move(seal); }
   Task<void> WaitUntilDurable() override { co_return; }
   bool IsLinkCongested() const override { return false; }
+  void Close(absl::Status reason) override { ADD_FAILURE() << reason; }
   uint64_t GetShardTimeMs() const override { return 1; }
   Task<void> WaitUntilCompared() override { co_return; }
   absl::Status CheckCompared() const override { return absl::OkStatus(); }

@@ -126,15 +126,17 @@ Task<void> Archiver::Flush(RefusalPolicy policy) {
   }
 }
 
-void Archiver::AddRefusedRecords(RefusedPage& page) const {
+absl::Status Archiver::AddRefusedRecords(RefusedPage& page) const {
   for (auto entry = refused_jobs_.upper_bound(page.GetStartAfter()); entry != refused_jobs_.end();
        ++entry) {
     const auto& [name, job] = *entry;
     if (job->is_deleted) continue;
-    if (!page.ReserveObject()) return;
+    KL_RETURN_IF_ERROR(table_.VerifyRecord(*job));
+    if (!page.ReserveObject()) break;
     page.AddObject(job->tenant->record->home_group(), name,
                    SerializeArchivedJob(ParseJobRecord(job->record).value()));
   }
+  return absl::OkStatus();
 }
 
 Task<void> Archiver::RunQueue(Queue& queue) {
@@ -193,6 +195,8 @@ Task<void> Archiver::ArchiveBatch(std::vector<Job*> jobs, Semaphore::Permit /*pe
 }
 
 void Archiver::AddChanges(const Job& job, StoreChanges& changes) {
+  if (absl::Status status = table_.VerifyRecord(job); !status.ok())
+    return changes.SetError(std::move(status));
   v1::JobRecord& record = record_;
   if (!record.ParseFromString(job.record)) {
     return changes.SetError(MakeError(ErrorCode::kDataLoss, "a job record in memory is malformed"));

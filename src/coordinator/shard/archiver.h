@@ -35,7 +35,7 @@ class Archiver {
   // Finishes once every job that has an outcome now is archived.
   Task<void> Flush(RefusalPolicy policy);
   // Adds the records that a flush may skip.
-  void AddRefusedRecords(RefusedPage& page) const;
+  absl::Status AddRefusedRecords(RefusedPage& page) const;
 
   // Finishes after the next batch of archivals.
   Task<void> WaitForProgress() { return progressed_.Wait(); }

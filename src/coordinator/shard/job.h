@@ -129,8 +129,9 @@ struct Job {
   // Null once it has finished.
   std::unique_ptr<OpenJob> open;
   std::shared_ptr<const CircuitVersion> circuit;
-  // From the acceptance on: the serialized v1::JobRecord, and where etcd has it.
+  // From the acceptance on: the serialized v1::JobRecord, its CRC-32C, and where etcd has it.
   std::string record;
+  uint32_t record_checksum = 0;
   LogPosition position;
 
   // What a read, a listing or a deletion needs of a finished job's record.

@@ -92,6 +92,7 @@ absl::StatusOr<JobArchive::JobPage> JobArchive::ReadRecentPage(
   for (auto job = jobs.upper_bound(start_after_job_id);
        job != jobs.end() && page.last_job_id.empty(); ++job) {
     if (state != v1::JOB_STATE_UNSPECIFIED && job->second->state != stored_state) continue;
+    KL_RETURN_IF_ERROR(table_.VerifyRecord(*job->second));
     KL_ASSIGN_OR_RETURN(v1::JobRecord record, ParseJobRecord(job->second->record));
     page.jobs.emplace(job->first, SummarizeJob(std::move(record)));
     if (page.jobs.size() == kListPageSize) page.last_job_id = job->first.GetView();

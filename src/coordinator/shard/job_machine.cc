@@ -225,6 +225,7 @@ void JobMachine::AnswerReader(Job& job, JobReader reader, const JobProgress& pro
   // A reader whose certificate was refused during its wait gets no result, and so no audit event.
   absl::Status status = Registry::CheckCertificate(*job.tenant->record, reader.certificate);
   if (status.ok() && job.is_deleted) status = MakeDeletedError(job.id);
+  if (status.ok()) status = parts_.table.VerifyRecord(job);
   if (!status.ok()) return parts_.responses.SendError(std::move(reader.reply), std::move(status));
   std::string record = job.record;
   if (job.phase != Phase::kFinished && progress.is_running) {

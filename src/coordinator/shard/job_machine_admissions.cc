@@ -152,6 +152,7 @@ JobMachine::Result JobMachine::ReturnKnownJob(Job& job, const v1::JobHeader& hea
                                               uint32_t wait_ms, v1::TenantRequest& request,
                                               Reply& reply) {
   if (job.is_deleted) return MakeDeletedError(job.id);
+  KL_RETURN_IF_ERROR(parts_.table.VerifyRecord(job));
   KL_ASSIGN_OR_RETURN(const v1::JobRecord record, ParseJobRecord(job.record));
   KL_RETURN_IF_ERROR(CheckSameJob(record.header(), header));
   AddReader(job, MakeReader(request, reply, wait_ms));

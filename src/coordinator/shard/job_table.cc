@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/crc32c.h"
+#include "base/logging.h"
 #include "tenancy/object_names.h"
 #include "tenancy/stored_bytes.h"
 #include "tenancy/tenant_usage.h"
@@ -33,10 +35,15 @@ void CopyOutcome(const v1::JobRecord& record, Job& job) {
   AddUsage(record, job.usage);
 }
 
+void SerializeRecord(const v1::JobRecord& record, Job& job) {
+  record.SerializeToString(&job.record);
+  job.record_checksum = ExtendCrc32c(0, job.record);
+}
+
 void CopyStoredRecord(const v1::JobRecord& record, Job& job) {
   job.phase = Job::Phase::kAccepted;
   job.circuit = std::make_shared<CircuitVersion>(record.circuit_name(), record.circuit_digest());
-  record.SerializeToString(&job.record);
+  SerializeRecord(record, job);
   if (HasOutcome(record)) CopyOutcome(record, job);
 }
 
@@ -180,8 +187,19 @@ void JobTable::MarkAccepted(Job& job) {
   AddRecentJob(job);
 }
 
+absl::Status JobTable::VerifyRecord(const Job& job) const {
+  if (ExtendCrc32c(0, job.record) == job.record_checksum) return absl::OkStatus();
+  absl::Status error =
+      MakeError(ErrorCode::kUnavailable,
+                fmt::format("the record of job {} has changed in the coordinator's memory",
+                            std::string_view(job.id)));
+  LogEvent(LogLevel::kError, "job_record_corrupt", {{"error", error}});
+  context_.session.Close(error);
+  return error;
+}
+
 void JobTable::SaveOpenJob(Job& job) {
-  job.open->record->SerializeToString(&job.record);
+  SerializeRecord(*job.open->record, job);
   log_.Put(GetRecordKey(job), job.record, job.position);
 }
 
@@ -196,6 +214,7 @@ void JobTable::SaveDeletion(Job& job) {
   job.is_deleted = true;
   job.stored_bytes = 0;
   job.record += kMark;
+  job.record_checksum = ExtendCrc32c(job.record_checksum, kMark);
   log_.Append(GetRecordKey(job), kMark, job.position);
 }
 
@@ -250,7 +269,9 @@ void JobTable::RemoveArchivedJobs(std::span<Job* const> jobs) {
 
 void JobTable::CopyExpiringRecords() {
   for (Job& job : slots_) {
-    if (log_.IsExpiring(job.position)) log_.CopyRecord(GetRecordKey(job), job.record, job.position);
+    if (!log_.IsExpiring(job.position)) continue;
+    if (!VerifyRecord(job).ok()) return;
+    log_.CopyRecord(GetRecordKey(job), job.record, job.position);
   }
 }
 

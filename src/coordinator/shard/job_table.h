@@ -51,6 +51,10 @@ class JobTable {
   void RemoveAdmittedJob(Job& job);
   void MarkAccepted(Job& job);
 
+  // Call it before `job.record` leaves the shard or replaces etcd's copy. If that has changed in
+  // memory, it ends the session, so that nothing more is committed and the next leader reads etcd.
+  absl::Status VerifyRecord(const Job& job) const;
+
   // These three add the change to the open batch.
   void SaveOpenJob(Job& job);
   // The job's open record must have its outcome. Returns what the job no longer has.

@@ -113,8 +113,8 @@ Task<RefusedPage> Shard::Flush(v1::GetShardRequest request) {
   RefusedPage page(request.refused_start_after());
   if (policy == RefusalPolicy::kWait) co_return page;
   // The blocks' names precede the records'.
-  if ((co_await audit_archive_.AddRefusedBlocks(page)).ok()) {
-    archiver_.AddRefusedRecords(page);
+  if ((co_await audit_archive_.AddRefusedBlocks(page)).ok() &&
+      archiver_.AddRefusedRecords(page).ok()) {
     co_return page;
   }
   co_await WaitUntilStored(RefusalPolicy::kWait);

@@ -37,6 +37,18 @@ Task<absl::Status> WaitForRedirection(Runtime& runtime, size_t size,
   co_return MakeTimeoutError(timeout);
 }
 
+// The stores trust the digest, so a bit that flips before the transmission is in every replica. A
+// repeated write from the caller's source replaces those copies.
+Task<absl::StatusOr<v1::ObjectReference>> VerifyWrittenContent(
+    Runtime& runtime, Buffer content, absl::StatusOr<v1::ObjectReference> reference) {
+  if (!reference.ok()) co_return reference;
+  const std::string digest = co_await ProcessBytes(
+      runtime, content.GetSize(), [content] { return ComputeDigest(content.GetView()); });
+  if (digest == reference->digest()) co_return reference;
+  co_return MakeObjectError(ErrorCode::kUnavailable, reference->name(),
+                            "has changed in the memory of its writer");
+}
+
 }  // namespace
 
 uint32_t ObjectStore::ChooseGroup(std::string_view name) { return RankGroups(name, 0).front(); }
@@ -88,15 +100,22 @@ size_t ObjectStore::GetCongestionLimit(const std::vector<uint32_t>& groups) {
 
 Task<absl::StatusOr<v1::ObjectReference>> ObjectStore::Put(uint32_t group, std::string name,
                                                            Buffer content, std::string digest) {
-  return PutInGroups({group}, std::move(name), std::move(content), std::move(digest));
+  std::vector<uint32_t> groups = {group};
+  auto reference =
+      co_await PutInGroups(std::move(groups), std::move(name), content, std::move(digest));
+  co_return co_await VerifyWrittenContent(runtime_, std::move(content), std::move(reference));
 }
 
 Task<absl::StatusOr<v1::ObjectReference>> ObjectStore::PutInAnyGroup(std::string name,
                                                                      Buffer content,
                                                                      std::string digest) {
   std::vector<uint32_t> groups = RankGroups(name, content.GetSize());
-  co_return co_await PutInGroups(std::move(groups), std::move(name), std::move(content),
-                                 std::move(digest));
+  // A worker verifies its result itself, because a mismatch also starts its probation.
+  const bool is_result = GetObjectKind(name) == ObjectKind::kResult;
+  auto reference =
+      co_await PutInGroups(std::move(groups), std::move(name), content, std::move(digest));
+  if (is_result) co_return reference;
+  co_return co_await VerifyWrittenContent(runtime_, std::move(content), std::move(reference));
 }
 
 Task<absl::StatusOr<v1::ObjectReference>> ObjectStore::PutInGroups(std::vector<uint32_t> groups,

@@ -67,7 +67,7 @@ def test_a_file_with_another_secret_is_corrupt(client, tmp_path, pattern):
     assert path.read_bytes() == content
 
 
-@pytest.mark.parametrize("has_request", [True])
+@pytest.mark.parametrize("has_request", [False, True])
 def test_a_renewal_changes_only_the_tls_directory(cluster, client, tmp_path, has_request):
     path = client.home / "client.json"
     config = json.loads(path.read_text())

@@ -211,6 +211,27 @@ absl::Status ListCredential(const ClusterClient& cluster, const v1::TenantRecord
   return RecordTenantFacts(directory, tenant.name(), CollectTenantFacts(known, updated));
 }
 
+// The file has the tenant's own settings, so a renewal leaves it unchanged.
+absl::Status MaybeWriteClientConfig(const ClusterDirectory& directory, const std::string& tenant_id,
+                                    const std::filesystem::path& path) {
+  v1::ClientConfig config;
+  ReadProtoJson(path, config, UnknownFields::kIgnore).IgnoreError();
+  const std::string previous_bytes = config.SerializeAsString();
+  if (config.tenant() != tenant_id || config.gateway_addresses().empty()) {
+    config.clear_gateway_addresses();
+    for (const v1::NodeDescription& gateway : directory.GetNodes(Role::kGateway)) {
+      config.add_gateway_addresses(gateway.address());
+    }
+    config.set_format_version(kClientConfigVersion);
+    config.set_tenant(tenant_id);
+  }
+  *config.mutable_tls() = GetTenantTlsFiles("");
+  if (config.SerializeAsString() == previous_bytes) return absl::OkStatus();
+  // A proxy's address can have a password.
+  return WriteFileAtomically(path, FormatProtoJson(config),
+                             config.proxy().empty() ? kSharedFileMode : kPrivateFileMode);
+}
+
 absl::Status WriteHome(const ClusterDirectory& directory, const std::string& tenant_id,
                        const Credential& credential, const std::filesystem::path& home) {
   std::filesystem::path identity_path = GetTenantTlsFiles(home).identity();
@@ -218,17 +239,7 @@ absl::Status WriteHome(const ClusterDirectory& directory, const std::string& ten
   KL_RETURN_IF_ERROR(
       WriteFileAtomically(identity_path, credential.GetIdentityPem(), kPrivateFileMode));
 
-  // A renewal keeps the tenant's own settings.
-  v1::ClientConfig config;
-  ReadProtoJson(home / kClientConfigFile, config).IgnoreError();
-  config.clear_gateway_addresses();
-  config.set_format_version(kClientConfigVersion);
-  config.set_tenant(tenant_id);
-  for (const v1::NodeDescription& gateway : directory.GetNodes(Role::kGateway)) {
-    config.add_gateway_addresses(gateway.address());
-  }
-  *config.mutable_tls() = GetTenantTlsFiles("");
-  KL_RETURN_IF_ERROR(WriteFileAtomically(home / kClientConfigFile, FormatProtoJson(config)));
+  KL_RETURN_IF_ERROR(MaybeWriteClientConfig(directory, tenant_id, home / kClientConfigFile));
   std::error_code ignored;
   std::filesystem::remove(home / kTlsDirectory / kStagedIdentityFile, ignored);
   return absl::OkStatus();

@@ -203,7 +203,8 @@ CommandResult RunStatus(const SessionOptions& options) {
   output.json["noise_budget_used_fraction"] = used_fraction;
   output.json["can_encrypt"] = status.can_encrypt;
   output.json["can_decrypt"] = status.can_decrypt;
-  output.json["secrets_encrypted"] = session.client->GetKeyService().GetKeyring().IsProtected();
+  KL_ASSIGN_OR_RETURN(output.json["secrets_encrypted"],
+                      session.client->GetKeyService().GetKeyring().IsProtected());
   if (!status.problem.empty()) output.json["problem"] = status.problem;
   if (status.prepared_generation != 0) {
     output.json["prepared_generation"] = status.prepared_generation;

@@ -397,7 +397,8 @@ absl::StatusOr<BoundPlan> Client::FetchCircuitPlan(v1::GetPlanRequest request) {
   lock.unlock();
   std::optional<BoundPlan> cached_plan = FindPlan(last_digest);
   if (cached_plan) request.set_cached_plan_digest(last_digest);
-  const uint64_t newest_acknowledged = keyring_.GetHistory().GetNewestAcknowledged();
+  KL_ASSIGN_OR_RETURN(const uint64_t newest_acknowledged,
+                      keyring_.GetHistory().GetNewestAcknowledged());
   KL_ASSIGN_OR_RETURN(BoundPlan plan, FetchPlan(request, std::move(cached_plan)));
   KL_RETURN_IF_ERROR(CheckGenerationIsNewest(plan.identity, newest_acknowledged));
   keyring_.GetHistory().MarkObserved(plan.identity.generation(), plan.identity.secret_key_id());

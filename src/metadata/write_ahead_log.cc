@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/crc32c.h"
+#include "base/directory_listing.h"
 #include "base/file_io.h"
 #include "base/status.h"
 #include "etcd/wal.pb.h"
@@ -140,20 +141,14 @@ size_t ApplyFrames(std::string_view bytes, LogContent& log) {
   return offset;
 }
 
-absl::StatusOr<std::set<std::filesystem::path>> ListLogFiles(
+absl::StatusOr<std::vector<std::filesystem::path>> ListLogFiles(
     const std::filesystem::path& directory) {
-  std::set<std::filesystem::path> paths;
-  std::error_code error;
-  for (const auto& file : std::filesystem::directory_iterator(directory / "member/wal", error)) {
-    if (file.path().extension() == ".wal") paths.insert(file.path());
-  }
-  if (error) return MakeFileError("list", directory / "member/wal", error.value());
-  return paths;
+  return ListFiles(directory / "member/wal", "", ".wal");
 }
 
 absl::StatusOr<LogContent> ReadLog(const std::filesystem::path& directory,
                                    const v1::ReadLogEntriesRequest& request = {}) {
-  KL_ASSIGN_OR_RETURN(const std::set<std::filesystem::path> paths, ListLogFiles(directory));
+  KL_ASSIGN_OR_RETURN(const std::vector<std::filesystem::path> paths, ListLogFiles(directory));
   LogContent log;
   log.request = request;
   for (const std::filesystem::path& path : paths) {

@@ -8,6 +8,7 @@
 
 #include "absl/strings/escaping.h"
 #include "base/digest.h"
+#include "base/directory_listing.h"
 #include "base/file_io.h"
 #include "base/status.h"
 #include "keylease/v1/tenant.pb.h"
@@ -23,14 +24,9 @@ namespace fs = std::filesystem;
 
 // A directory that cannot be read is an error, because it may have revocations.
 absl::StatusOr<std::set<fs::path>> ListEntries(const fs::path& directory) {
-  std::set<fs::path> paths;
-  std::error_code error;
-  for (const auto& entry : fs::directory_iterator(directory, error)) paths.insert(entry.path());
-  if (error && error != std::errc::no_such_file_or_directory &&
-      error != std::errc::not_a_directory) {
-    return MakeFileError("read", directory, error.value());
-  }
-  return paths;
+  if (std::error_code ignored; fs::is_regular_file(directory, ignored)) return std::set<fs::path>();
+  KL_ASSIGN_OR_RETURN(const std::vector<fs::path> paths, ListDirectory(directory));
+  return std::set(paths.begin(), paths.end());
 }
 
 void SetListed(const std::map<uint64_t, v1::ListedCertificate>& certificates_by_serial,
@@ -65,7 +61,8 @@ absl::StatusOr<v1::Ledger::Tenant> ConvertTenant(const fs::path& directory,
     if (path.filename() == "retention.json") KL_RETURN_IF_ERROR(ConvertRetention(path, tenant));
   }
   std::map<uint64_t, v1::ListedCertificate> certificates_by_serial;
-  for (const CertificateInfo& certificate : ReadCertificateDirectory(directory)) {
+  KL_ASSIGN_OR_RETURN(const auto certificates, ReadCertificateDirectory(directory));
+  for (const CertificateInfo& certificate : certificates) {
     // Only a lost ledger had the revocations of a later certificate.
     if (!IsLegacySerial(certificate.serial)) continue;
     const v1::ListedCertificate listed = MakeListedCertificate(certificate);
@@ -136,7 +133,8 @@ absl::Status ConvertNodes(const fs::path& cluster_path, v1::NodeCertificates& no
       const uint64_t serial = ParseSerial(path.stem().string());
       certificates_by_serial[serial].set_serial(serial);
     }
-    for (const CertificateInfo& certificate : ReadCertificateDirectory(directory)) {
+    KL_ASSIGN_OR_RETURN(const auto certificates, ReadCertificateDirectory(directory));
+    for (const CertificateInfo& certificate : certificates) {
       if (certificate.identity_uri.empty()) continue;
       certificates_by_serial[ParseSerial(certificate.serial)] = MakeListedCertificate(certificate);
     }

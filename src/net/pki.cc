@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "base/digest.h"
+#include "base/directory_listing.h"
 #include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/status.h"
@@ -406,12 +407,13 @@ std::vector<CertificateInfo> ListCertificates(const std::string& pem) {
   return certificates;
 }
 
-std::vector<CertificateInfo> ReadCertificateDirectory(const std::filesystem::path& directory) {
+absl::StatusOr<std::vector<CertificateInfo>> ReadCertificateDirectory(
+    const std::filesystem::path& directory) {
   std::vector<CertificateInfo> certificates;
-  std::error_code ignored;
-  for (const auto& file : std::filesystem::directory_iterator(directory, ignored)) {
-    if (file.path().extension() != ".pem") continue;
-    std::ranges::move(ListCertificates(ReadFile(file.path()).value_or("")),
+  if (std::error_code ignored; is_regular_file(directory, ignored)) return certificates;
+  KL_ASSIGN_OR_RETURN(const auto paths, ListFiles(directory, "", ".pem"));
+  for (const std::filesystem::path& path : paths) {
+    std::ranges::move(ListCertificates(ReadFile(path).value_or("")),
                       std::back_inserter(certificates));
   }
   std::ranges::sort(certificates, {}, &CertificateInfo::serial);

@@ -103,7 +103,8 @@ absl::Status InstallRevocationList(const std::filesystem::path& path, const std:
 // The certificates in `pem` up to the first invalid one.
 std::vector<CertificateInfo> ListCertificates(const std::string& pem);
 // Those of all .pem files in `directory`, in order of serial number.
-std::vector<CertificateInfo> ReadCertificateDirectory(const std::filesystem::path& directory);
+absl::StatusOr<std::vector<CertificateInfo>> ReadCertificateDirectory(
+    const std::filesystem::path& directory);
 
 // Returns when the first certificate in `pem` expires, in seconds since the Unix epoch.
 absl::StatusOr<int64_t> GetExpiryUnixSeconds(const std::string& pem);

@@ -113,6 +113,24 @@ TEST_F(SecretBackupTest, ABackupFollowsAPassphraseChange) {
   EXPECT_EQ(RunWithPassphrase("first", "keys verify --home backup"), 1);
 }
 
+TEST_F(SecretBackupTest, AFailedDirectoryReadFailsTheBackupOrLeavesItComplete) {
+  RunJson("keys backup --output complete");
+  int failure_count = 0;
+  for (int read_index = 0; read_index < 120; read_index += 3) {
+    fs::remove_all(GetPath("backup"));
+    const int exit_code = RunShell(fmt::format(
+        "LD_PRELOAD='{}/libnfs_shim.so' ASAN_OPTIONS=\"$ASAN_OPTIONS:verify_asan_link_order=0\" "
+        "KEYLEASE_FAILED_READ_INDEX={} keylease keys backup --output backup",
+        KEYLEASE_PROGRAM_DIRECTORY, read_index));
+    failure_count += exit_code;
+    if (exit_code != 1) {
+      EXPECT_EQ(exit_code, 0) << read_index;
+      EXPECT_EQ(RunShell("diff -r complete backup"), 0) << read_index;
+    }
+  }
+  EXPECT_GT(failure_count, 0);
+}
+
 TEST_F(SecretBackupTest, EachHostOpensASharedBackupAfterItsPassphraseChange) {
   for (const std::string host : {"writer", "reader"}) {
     fs::copy(home_, GetPath(host), fs::copy_options::recursive);

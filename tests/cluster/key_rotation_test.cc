@@ -121,7 +121,7 @@ TEST_F(KeyRotationTest, AWardRemembersTheNewestGeneration) {
   ThrowIfError(keys_.CreateWard(ward_, true));
   ThrowIfError(tenant_.GenerateKeys());
   ThrowIfError(EncryptOn(ward_));
-  EXPECT_EQ(client::GenerationHistory(ward_).GetNewestAcknowledged(), 2);
+  EXPECT_EQ(client::GenerationHistory(ward_).GetNewestAcknowledged().value(), 2);
 }
 
 TEST_F(KeyRotationTest, TheGatewayRefusesAPublicKeyThatIsMalformedOrOfASecondSigner) {

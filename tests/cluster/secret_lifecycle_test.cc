@@ -261,7 +261,7 @@ TEST_F(SecretLifecycleTest, ASealGenerationIsReplacedByAFileOnlyOnRequest) {
 TEST_F(SecretLifecycleTest, AGenerationOlderThanAnAcknowledgedOneIsRefused) {
   client_->RegisterCircuit(kRiskCircuit).value();
   keys_.Generate(parameters_).value();
-  EXPECT_EQ(keys_.GetKeyring().GetHistory().GetNewestAcknowledged(), 1);
+  EXPECT_EQ(keys_.GetKeyring().GetHistory().GetNewestAcknowledged().value(), 1);
   ThrowIfError(keys_.GetKeyring().GetHistory().MarkAcknowledged(3));
   EXPECT_THAT(client_->GetPlan("risk").status(), HasCode(ErrorCode::kStaleGeneration));
   EXPECT_THAT(keys_.Extend().status(), HasCode(ErrorCode::kStaleGeneration));

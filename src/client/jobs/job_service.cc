@@ -413,7 +413,10 @@ void JobService::RemoveDeletedLabels(const std::string& job_id) const {
 
 void JobService::CheckGeneration(const v1::JobHeader& header,
                                  std::function<void(absl::Status)> on_checked) const {
-  const uint64_t newest = history_ != nullptr ? history_->GetNewestAcknowledged() : 0;
+  const absl::StatusOr<uint64_t> known =
+      history_ != nullptr ? history_->GetNewestAcknowledged() : 0;
+  if (!known.ok()) return on_checked(known.status());
+  const uint64_t newest = *known;
   if (header.identity().generation() >= newest) return on_checked(absl::OkStatus());
   // An up-to-date service refuses an old batch itself, or returns its job if it was accepted in
   // time.

@@ -6,6 +6,7 @@
 
 #include "absl/strings/numbers.h"
 #include "base/digest.h"
+#include "base/directory_listing.h"
 #include "base/file_io.h"
 #include "base/status.h"
 #include "tenancy/generation_identity.h"
@@ -37,11 +38,11 @@ std::string ReadSecretKeyId(const fs::path& directory, uint64_t generation) {
 }
 
 // The generations that have an acknowledgment marker.
-std::vector<uint64_t> ListAcknowledged(const fs::path& directory) {
+absl::StatusOr<std::vector<uint64_t>> ListAcknowledged(const fs::path& directory) {
   std::vector<uint64_t> generations;
-  std::error_code ignored;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored)) {
-    const std::string name = entry.path().filename();
+  KL_ASSIGN_OR_RETURN(const std::vector<fs::path> paths, ListDirectory(directory));
+  for (const fs::path& path : paths) {
+    const std::string name = path.filename();
     uint64_t generation = 0;
     if (name.starts_with(kAcknowledgedPrefix) &&
         absl::SimpleAtoi(name.substr(kAcknowledgedPrefix.size()), &generation)) {
@@ -49,11 +50,6 @@ std::vector<uint64_t> ListAcknowledged(const fs::path& directory) {
     }
   }
   return generations;
-}
-
-uint64_t ReadNewestGeneration(const fs::path& directory) {
-  const std::vector<uint64_t> generations = ListAcknowledged(directory);
-  return generations.empty() ? 0 : std::ranges::max(generations);
 }
 
 }  // namespace
@@ -90,7 +86,8 @@ absl::Status GenerationHistory::MarkAcknowledged(uint64_t generation,
   const std::string content =
       secret_key_id.empty() ? ReadSecretKeyId(directory_, generation) : std::string(secret_key_id);
   KL_RETURN_IF_ERROR(CreateMarker(GetAcknowledgedName(generation), content));
-  for (const uint64_t other : ListAcknowledged(directory_)) {
+  KL_ASSIGN_OR_RETURN(const std::vector<uint64_t> generations, ListAcknowledged(directory_));
+  for (const uint64_t other : generations) {
     if (other < generation) fs::remove(directory_ / GetAcknowledgedName(other), ignored);
   }
   return absl::OkStatus();
@@ -104,13 +101,16 @@ void GenerationHistory::MarkObserved(uint64_t generation, std::string_view secre
   }
 }
 
-uint64_t GenerationHistory::GetNewestAcknowledged() const {
-  return std::max(ReadNewestGeneration(directory_), newest_observed_.load());
+absl::StatusOr<uint64_t> GenerationHistory::GetNewestAcknowledged() const {
+  KL_ASSIGN_OR_RETURN(std::vector<uint64_t> generations, ListAcknowledged(directory_));
+  generations.push_back(newest_observed_.load());
+  return std::ranges::max(generations);
 }
 
-v1::GenerationIdentity GenerationHistory::ReadNewestIdentity() const {
+absl::StatusOr<v1::GenerationIdentity> GenerationHistory::ReadNewestIdentity() const {
+  KL_ASSIGN_OR_RETURN(const uint64_t generation, GetNewestAcknowledged());
   v1::GenerationIdentity identity;
-  identity.set_generation(GetNewestAcknowledged());
+  identity.set_generation(generation);
   identity.set_secret_key_id(ReadSecretKeyId(directory_, identity.generation()));
   return identity;
 }

@@ -10,7 +10,7 @@
 #include <string>
 #include <string_view>
 
-#include "absl/status/status.h"
+#include "absl/status/statusor.h"
 #include "keylease/v1/keys.pb.h"
 
 namespace keylease::client {
@@ -38,9 +38,9 @@ class GenerationHistory {
   // In a read-only home, only this object remembers it.
   void MarkObserved(uint64_t generation, std::string_view secret_key_id) const;
   // Zero if this home has not seen an acknowledgment.
-  uint64_t GetNewestAcknowledged() const;
+  absl::StatusOr<uint64_t> GetNewestAcknowledged() const;
   // That generation and its secret key identifier, which the markers of earlier releases lack.
-  v1::GenerationIdentity ReadNewestIdentity() const;
+  absl::StatusOr<v1::GenerationIdentity> ReadNewestIdentity() const;
 
  private:
   absl::Status RemoveMarker(const std::string& name) const;

@@ -6,6 +6,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "base/digest.h"
+#include "base/directory_listing.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
@@ -64,7 +65,9 @@ absl::Status WriteSeedFile(const std::filesystem::path& path, const SecretSeed& 
 absl::StatusOr<std::vector<SecretSeed>> LoadEarlierSeeds(
     const std::filesystem::path& home_directory) {
   std::vector<SecretSeed> seeds;
-  for (const auto& path : ListFiles(home_directory / kSeedDirectoryName, "", ".seed")) {
+  KL_ASSIGN_OR_RETURN(const auto paths,
+                      ListFiles(home_directory / kSeedDirectoryName, "", ".seed"));
+  for (const auto& path : paths) {
     KL_ASSIGN_OR_RETURN(seeds.emplace_back(), ReadSeedFile(path));
   }
   return seeds;

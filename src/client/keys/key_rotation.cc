@@ -24,8 +24,9 @@ absl::StatusOr<v1::Manifest> KeyService::Prepare(const v1::CommitKeysRequest& co
       commit.parameters();
   for (const v1::KeySlice& slice : slices) *manifest.add_keys()->mutable_slice() = slice;
   // After a restore, the service may hold a prepared generation that GetTenant omits.
-  const bool is_stale =
-      tenant.manifest().identity().generation() < keyring_.GetHistory().GetNewestAcknowledged();
+  KL_ASSIGN_OR_RETURN(const uint64_t newest_acknowledged,
+                      keyring_.GetHistory().GetNewestAcknowledged());
+  const bool is_stale = tenant.manifest().identity().generation() < newest_acknowledged;
   request.set_discard_prepared(options.discard_prepared || (is_stale && !tenant.has_prepared()));
   KL_RETURN_IF_ERROR(gateways_.Call(&Calls::PrepareKeys, std::move(request)).status());
   return manifest;
@@ -85,7 +86,8 @@ absl::Status KeyService::CheckHasSecret(const v1::GenerationIdentity& identity) 
 }
 
 absl::StatusOr<KeyStatus> KeyService::GetStatus() const {
-  const uint64_t newest_acknowledged = keyring_.GetHistory().GetNewestAcknowledged();
+  KL_ASSIGN_OR_RETURN(const uint64_t newest_acknowledged,
+                      keyring_.GetHistory().GetNewestAcknowledged());
   KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, GetTenant());
   KeyStatus status{.manifest = tenant.manifest(),
                    .noise_budget_used_fraction = tenant.noise_budget_used_fraction()};

@@ -283,7 +283,7 @@ absl::StatusOr<std::vector<compiler::Circuit>> KeyService::GetCircuits(
 
 // A switch key reveals the new secret to whoever has taken a target with the old one.
 absl::Status KeyService::WithdrawTargets(const v1::GetTenantResponse& tenant) const {
-  std::vector<std::string> targets = keyring_.ListTargetNames();
+  KL_ASSIGN_OR_RETURN(std::vector<std::string> targets, keyring_.ListTargetNames());
   for (const v1::ManifestEntry& key : tenant.manifest().keys()) {
     if (key.slice().role() == v1::KEY_ROLE_SWITCH) targets.push_back(key.slice().target());
   }

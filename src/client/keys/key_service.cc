@@ -208,7 +208,8 @@ absl::StatusOr<KeyReport> KeyService::InstallWithinLimits(
 }
 
 absl::StatusOr<KeyReport> KeyService::Extend(const KeyOptions& options) const {
-  const uint64_t newest_acknowledged = keyring_.GetHistory().GetNewestAcknowledged();
+  KL_ASSIGN_OR_RETURN(const uint64_t newest_acknowledged,
+                      keyring_.GetHistory().GetNewestAcknowledged());
   KL_ASSIGN_OR_RETURN(const v1::Manifest manifest, GetManifest());
   KL_RETURN_IF_ERROR(CheckGenerationIsNewest(manifest.identity(), newest_acknowledged));
   KL_ASSIGN_OR_RETURN(const auto parameters,
@@ -279,10 +280,11 @@ absl::Status KeyService::ExtendForVersion(const v1::Plan& plan) const {
 absl::Status KeyService::PublishRestrictions() const {
   KL_ASSIGN_OR_RETURN(v1::GetTenantResponse tenant, GetTenant());
   const v1::Manifest& manifest = tenant.manifest();
+  KL_ASSIGN_OR_RETURN(const v1::KeyRestrictions restrictions, keyring_.GetRestrictions());
   // Without a usable generation, the commit of the next one carries them.
   if (!tenant.has_manifest() ||
       !CheckMinGeneration(manifest.identity(), tenant.min_generation()).ok() ||
-      !MergeKeyRestrictions(keyring_.GetRestrictions(), *tenant.mutable_key_restrictions())) {
+      !MergeKeyRestrictions(restrictions, *tenant.mutable_key_restrictions())) {
     return absl::OkStatus();
   }
   KL_ASSIGN_OR_RETURN(const auto parameters,
@@ -298,8 +300,8 @@ absl::Status KeyService::AddTarget(std::string_view name) const {
   const std::string tenant_id =
       tenant.ok() ? tenant->tenant()
                   : ReadIdentity(keyring_.GetHomeDirectory()).value_or(Identity()).name;
-  return keyring_.AddTarget(name, keyring_.GetHistory().GetNewestAcknowledged(), tenant_id)
-      .status();
+  KL_ASSIGN_OR_RETURN(const uint64_t generation, keyring_.GetHistory().GetNewestAcknowledged());
+  return keyring_.AddTarget(name, generation, tenant_id).status();
 }
 
 absl::StatusOr<ckks::ParameterChoice> KeyService::GetDefaultParameters() const {
@@ -316,7 +318,8 @@ absl::StatusOr<v1::Manifest> KeyService::GetManifest() const {
 
 absl::StatusOr<v1::GenerationIdentity> KeyService::GetNextIdentity(
     const ckks::ParameterChoice& parameters, const KeyOptions& options) const {
-  const uint64_t newest_acknowledged = keyring_.GetHistory().GetNewestAcknowledged();
+  KL_ASSIGN_OR_RETURN(const uint64_t newest_acknowledged,
+                      keyring_.GetHistory().GetNewestAcknowledged());
   KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, GetTenant());
   KL_RETURN_IF_ERROR(CheckSecurity(tenant, parameters, options));
   KL_RETURN_IF_ERROR(CheckPreparation(tenant, options));
@@ -371,7 +374,7 @@ absl::StatusOr<KeyReport> KeyService::Install(const v1::GenerationIdentity& iden
   }));
   if (upload_only) return report;
   commit.mutable_key_digests()->Add(key_digests.begin(), key_digests.end());
-  *commit.mutable_key_restrictions() = keyring_.GetRestrictions();
+  KL_ASSIGN_OR_RETURN(*commit.mutable_key_restrictions(), keyring_.GetRestrictions());
   if (keyring_.HasSealFingerprint(identity)) {
     KL_ASSIGN_OR_RETURN(const FingerprintFile fingerprint,
                         ReadFingerprintFile(keyring_.GetSealFingerprintPath(identity)));
@@ -388,7 +391,8 @@ absl::StatusOr<KeyReport> KeyService::Install(const v1::GenerationIdentity& iden
 }
 
 absl::StatusOr<v1::GetTenantResponse> KeyService::GetTenant() const {
-  const uint64_t newest_acknowledged = keyring_.GetHistory().GetNewestAcknowledged();
+  KL_ASSIGN_OR_RETURN(const uint64_t newest_acknowledged,
+                      keyring_.GetHistory().GetNewestAcknowledged());
   KL_ASSIGN_OR_RETURN(auto tenant, gateways_.Call(&Calls::GetTenant, v1::GetTenantRequest()));
   if (tenant.prepared().identity().generation() <= newest_acknowledged) {
     tenant.clear_prepared();

@@ -12,6 +12,7 @@
 #include "absl/strings/str_join.h"
 #include "absl/strings/str_split.h"
 #include "base/digest.h"
+#include "base/directory_listing.h"
 #include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/protected_file.h"
@@ -45,20 +46,24 @@ std::string GetGenerationPrefix(uint64_t generation) {
 }
 
 // The names, without `prefix` and `extension`, of the files in `directory` that have both.
-std::vector<std::string> ListStems(const fs::path& directory, std::string_view prefix,
-                                   std::string_view extension) {
+absl::StatusOr<std::vector<std::string>> ListStems(const fs::path& directory,
+                                                   std::string_view prefix,
+                                                   std::string_view extension) {
   std::vector<std::string> stems;
-  for (const fs::path& path : ListFiles(directory, prefix, extension)) {
+  KL_ASSIGN_OR_RETURN(const std::vector<fs::path> paths, ListFiles(directory, prefix, extension));
+  for (const fs::path& path : paths) {
     stems.push_back(path.stem().string().substr(prefix.size()));
   }
   return stems;
 }
 
 // The verification keys that such stems state in hexadecimal.
-std::vector<std::string> ListVerificationKeys(const fs::path& directory, std::string_view prefix,
-                                              std::string_view extension) {
+absl::StatusOr<std::vector<std::string>> ListVerificationKeys(const fs::path& directory,
+                                                              std::string_view prefix,
+                                                              std::string_view extension) {
   std::vector<std::string> keys;
-  for (const std::string& stem : ListStems(directory, prefix, extension)) {
+  KL_ASSIGN_OR_RETURN(const auto stems, ListStems(directory, prefix, extension));
+  for (const std::string& stem : stems) {
     std::string key = absl::HexStringToBytes(stem);
     if (key.size() == ckks::kVerificationKeySize && EncodeHex(key) == stem) {
       keys.push_back(std::move(key));
@@ -67,15 +72,12 @@ std::vector<std::string> ListVerificationKeys(const fs::path& directory, std::st
   return keys;
 }
 
-std::optional<PendingSecret> FindResumableSecret(const fs::path& directory,
+std::optional<PendingSecret> FindResumableSecret(const std::vector<fs::path>& paths,
                                                  const GenerationHistory& history,
-                                                 uint64_t generation,
                                                  std::string_view parameters_digest) {
-  std::error_code ignored;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored)) {
-    if (!entry.path().filename().string().starts_with(GetGenerationPrefix(generation))) continue;
-    absl::StatusOr<FileLock> lock = LockFile(entry.path(), LOCK_NB);
-    const absl::StatusOr<SecretFile> secret = ReadSecretFile(entry.path());
+  for (const fs::path& path : paths) {
+    absl::StatusOr<FileLock> lock = LockFile(path, LOCK_NB);
+    const absl::StatusOr<SecretFile> secret = ReadSecretFile(path);
     if (lock.ok() && secret.ok() && secret->parameters_digest == parameters_digest &&
         history.IsPending(secret->seed.secret_key_id)) {
       return PendingSecret{.seed = secret->seed, .is_resumed = true, .lock = *std::move(lock)};
@@ -96,7 +98,9 @@ absl::StatusOr<PendingSecret> Keyring::BeginGeneration(uint64_t generation,
   // Held until the secret is locked, so that no other process takes it for an interrupted one.
   KL_ASSIGN_OR_RETURN(const SecretDirectory directory, SecretDirectory::Lock(home_directory_));
   if (allow_resume) {
-    if (auto resumed = FindResumableSecret(directory_, history_, generation, parameters_digest)) {
+    KL_ASSIGN_OR_RETURN(const auto paths,
+                        ListFiles(directory_, GetGenerationPrefix(generation), ".key"));
+    if (auto resumed = FindResumableSecret(paths, history_, parameters_digest)) {
       // Its creator may have stopped between the rename and the synchronization.
       KL_RETURN_IF_ERROR(SyncDirectory(directory_));
       return *std::move(resumed);
@@ -196,8 +200,8 @@ absl::Status Keyring::RemoveTarget(std::string_view name) const {
       fmt::format("{} has no target {}", QuoteText(directory_.string()), QuoteText(name)));
 }
 
-std::vector<std::string> Keyring::ListTargetNames() const {
-  std::vector<std::string> names = ListStems(directory_, kTargetPrefix, ".key");
+absl::StatusOr<std::vector<std::string>> Keyring::ListTargetNames() const {
+  KL_ASSIGN_OR_RETURN(auto names, ListStems(directory_, kTargetPrefix, ".key"));
   std::erase_if(names, [](const std::string& name) { return !GetTargetFileName(name).ok(); });
   return names;
 }
@@ -238,9 +242,10 @@ bool Keyring::IsTargetWithdrawn(std::string_view name) const {
   return ids->empty() || !target.ok() || std::ranges::count(*ids, target->seed.secret_key_id) > 0;
 }
 
-v1::KeyRestrictions Keyring::GetRestrictions() const {
+absl::StatusOr<v1::KeyRestrictions> Keyring::GetRestrictions() const {
   v1::KeyRestrictions recorded;
-  for (const std::string& name : ListStems(directory_, kTargetPrefix, ".withdrawn")) {
+  KL_ASSIGN_OR_RETURN(const auto names, ListStems(directory_, kTargetPrefix, ".withdrawn"));
+  for (const std::string& name : names) {
     if (!GetTargetFileName(name).ok()) continue;
     std::vector<std::string> ids = ReadWithdrawal(name).value_or(std::vector<std::string>());
     if (ids.empty()) ids.push_back(ReadTarget(name).value_or(Target()).seed.secret_key_id);
@@ -250,7 +255,8 @@ v1::KeyRestrictions Keyring::GetRestrictions() const {
       target.set_secret_key_id(id);
     }
   }
-  for (const std::string& key : ListVerificationKeys(directory_, "signing-", ".retired")) {
+  KL_ASSIGN_OR_RETURN(const auto keys, ListVerificationKeys(directory_, "signing-", ".retired"));
+  for (const std::string& key : keys) {
     recorded.add_retired_verification_keys(key);
   }
   // Applies the limit of the lists.
@@ -272,7 +278,7 @@ absl::StatusOr<SecretSeed> Keyring::CreateSigningSeed(
   if (const auto config = ReadWardConfig(home_directory_); config.ok()) {
     KL_RETURN_IF_ERROR(directory.SaveLabelKey(*config));
   }
-  std::vector<std::string> keys = ListVerificationKeys(directory_, kLabelKeyPrefix, ".key");
+  KL_ASSIGN_OR_RETURN(auto keys, ListVerificationKeys(directory_, kLabelKeyPrefix, ".key"));
   if (replaced_verification_key.size() == ckks::kVerificationKeySize) {
     keys.emplace_back(replaced_verification_key);
   }
@@ -305,7 +311,9 @@ std::vector<absl::StatusOr<SecretSeed>> Keyring::LoadLabelKeys() const {
   for (const auto& config : {LoadWardConfig(), ReadWardConfig(home_directory_)}) {
     if (config.ok()) keys.emplace_back(GetLabelKey(*config));
   }
-  for (const fs::path& path : ListFiles(directory_, kLabelKeyPrefix, ".key")) {
+  const auto paths = ListFiles(directory_, kLabelKeyPrefix, ".key");
+  if (!paths.ok()) keys.emplace_back(paths.status());
+  for (const fs::path& path : paths.value_or(std::vector<fs::path>())) {
     const absl::StatusOr<SecretFile> file = ReadSecretFile(path);
     keys.push_back(file.ok() ? absl::StatusOr<SecretSeed>(file->seed) : file.status());
   }
@@ -318,9 +326,9 @@ absl::StatusOr<v1::WardConfig> Keyring::LoadWardConfig() const {
   return ReadWardConfig(home_directory_);
 }
 
-bool Keyring::IsProtected() const {
-  return IsDirectoryProtected(directory_) &&
-         std::ranges::all_of(ListFiles(directory_, "", ".key"), IsEncryptedFile);
+absl::StatusOr<bool> Keyring::IsProtected() const {
+  KL_ASSIGN_OR_RETURN(const std::vector<fs::path> paths, ListFiles(directory_, "", ".key"));
+  return IsDirectoryProtected(directory_) && std::ranges::all_of(paths, IsEncryptedFile);
 }
 
 absl::Status Keyring::SetPassphrase(const std::optional<std::string>& passphrase) const {
@@ -339,9 +347,10 @@ bool Keyring::HasSealFingerprint(const v1::GenerationIdentity& identity) const {
   return fs::exists(GetSealFingerprintPath(identity), ignored);
 }
 
-std::vector<v1::GenerationIdentity> Keyring::ListSealGenerations() const {
+absl::StatusOr<std::vector<v1::GenerationIdentity>> Keyring::ListSealGenerations() const {
   std::vector<v1::GenerationIdentity> identities;
-  for (const std::string& stem : ListStems(seal_directory_, "", ".fingerprint")) {
+  KL_ASSIGN_OR_RETURN(const auto stems, ListStems(seal_directory_, "", ".fingerprint"));
+  for (const std::string& stem : stems) {
     const std::vector<std::string> fields = absl::StrSplit(stem, '-');
     uint64_t generation = 0;
     if (fields.size() != 3 || !absl::SimpleAtoi(fields[1], &generation)) continue;

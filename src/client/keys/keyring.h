@@ -68,7 +68,7 @@ class Keyring {
   absl::StatusOr<Target> ReadTarget(std::string_view name) const;
   // Fails with NOT_FOUND if there is no target of that name.
   absl::Status RemoveTarget(std::string_view name) const;
-  std::vector<std::string> ListTargetNames() const;
+  absl::StatusOr<std::vector<std::string>> ListTargetNames() const;
   // Records that no further key may switch to this host's target `name`, nor to that name's secrets
   // in `manifest`. The target still decrypts its results. AddTarget ends this for a name whose file
   // is gone. With `is_deletion`, fails if the file's passphrase is missing.
@@ -78,7 +78,7 @@ class Keyring {
   bool IsTargetWithdrawn(std::string_view name) const;
   // The withdrawn targets and retired signing keys that this host has recorded. They repair the
   // tenant's record after a restore of the cluster, and for the withdrawals of earlier releases.
-  v1::KeyRestrictions GetRestrictions() const;
+  absl::StatusOr<v1::KeyRestrictions> GetRestrictions() const;
 
   // The seed of the key that signs public keys. Loading fails with NOT_FOUND before the creation.
   absl::StatusOr<SecretSeed> LoadSigningSeed() const;
@@ -93,7 +93,7 @@ class Keyring {
   absl::StatusOr<v1::WardConfig> LoadWardConfig() const;
 
   // Whether all present and new secrets are encrypted at rest. See base/protected_file.h.
-  bool IsProtected() const;
+  absl::StatusOr<bool> IsProtected() const;
   // Encrypts all present and later secrets, or decrypts them if `passphrase` has no value.
   absl::Status SetPassphrase(const std::optional<std::string>& passphrase) const;
 
@@ -101,7 +101,7 @@ class Keyring {
   std::filesystem::path GetSealFingerprintPath(const v1::GenerationIdentity& identity) const;
   bool HasSealFingerprint(const v1::GenerationIdentity& identity) const;
   // The generation and secret key identifier of each such file.
-  std::vector<v1::GenerationIdentity> ListSealGenerations() const;
+  absl::StatusOr<std::vector<v1::GenerationIdentity>> ListSealGenerations() const;
 
  private:
   std::filesystem::path GetGenerationPath(uint64_t generation,

@@ -86,7 +86,7 @@ absl::StatusOr<std::optional<SecretSeed>> PublicKeyService::SelectSigningSeed(
   const absl::StatusOr<SecretSeed> seed = keyring_.LoadSigningSeed();
   const bool is_missing = HasErrorCode(seed.status(), ErrorCode::kNotFound);
   if (!is_missing) KL_RETURN_IF_ERROR(seed.status());
-  const v1::KeyRestrictions restrictions = keyring_.GetRestrictions();
+  KL_ASSIGN_OR_RETURN(const v1::KeyRestrictions restrictions, keyring_.GetRestrictions());
   if (!is_missing) {
     KL_RETURN_IF_ERROR(
         CheckVerificationKey(restrictions, DeriveWardConfig(*seed).verification_key()));

@@ -138,8 +138,8 @@ absl::StatusOr<BackupReport> VerifyCopy(const SecretInventory& original,
 
 absl::Status CheckHasCurrentSecret(const fs::path& home, const SecretInventory& backup,
                                    const BackupOptions& options) {
-  const v1::GenerationIdentity current =
-      options.current_generation.value_or(GenerationHistory(home).ReadNewestIdentity());
+  KL_ASSIGN_OR_RETURN(const auto newest, GenerationHistory(home).ReadNewestIdentity());
+  const v1::GenerationIdentity current = options.current_generation.value_or(newest);
   const uint64_t generation = current.generation();
   const std::string prefix =
       fmt::format("generation-{}-{}", generation, EncodeHex(current.secret_key_id()));
@@ -216,8 +216,8 @@ class SecretCopier {
     for (const fs::path& name : names) KL_RETURN_IF_ERROR(CopyFile(name));
     KL_RETURN_IF_ERROR(SaveLabelKeys(source_));
     // A host that is restored from the copy then also refuses the older generations.
-    if (const auto newest = GenerationHistory(source_.root).ReadNewestIdentity();
-        newest.generation() > 0) {
+    KL_ASSIGN_OR_RETURN(const auto newest, GenerationHistory(source_.root).ReadNewestIdentity());
+    if (newest.generation() > 0) {
       KL_RETURN_IF_ERROR(GenerationHistory(destination_.root)
                              .MarkAcknowledged(newest.generation(), newest.secret_key_id()));
     }
@@ -292,7 +292,8 @@ class SecretCopier {
     if (destination_.FindDigest(name)) return absl::OkStatus();
     for (const SecretInventory* inventory : {&destination_, &source_}) {
       const fs::path seed_name = inventory->files.contains(name) ? name : kHomeSeedFile;
-      if (!inventory->FindDigest(seed_name) || !NeedsNoiseSeed(inventory->root)) continue;
+      KL_ASSIGN_OR_RETURN(const bool needs_seed, NeedsNoiseSeed(inventory->root));
+      if (!inventory->FindDigest(seed_name) || !needs_seed) continue;
       KL_ASSIGN_OR_RETURN(const SecretSeed seed, ReadSeedFile(inventory->root / seed_name));
       return WriteSeedFile(destination_.root / name, seed);
     }

@@ -9,6 +9,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "base/digest.h"
+#include "base/directory_listing.h"
 #include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/protected_file.h"
@@ -44,20 +45,6 @@ std::string GetLabelKeyName(std::string_view verification_key) {
 
 std::string GetRetirementName(std::string_view verification_key) {
   return fmt::format("signing-{}.retired", EncodeHex(verification_key));
-}
-
-std::vector<fs::path> ListFiles(const fs::path& directory, std::string_view prefix,
-                                std::string_view extension) {
-  std::vector<fs::path> paths;
-  std::error_code ignored;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored)) {
-    const fs::path& path = entry.path();
-    if (path.filename().string().starts_with(prefix) && path.extension() == extension) {
-      paths.push_back(path);
-    }
-  }
-  std::ranges::sort(paths);
-  return paths;
 }
 
 absl::StatusOr<SecretDirectory> SecretDirectory::Lock(const fs::path& root) {
@@ -102,7 +89,7 @@ absl::Status SecretDirectory::RemoveFile(std::string_view name) const {
 absl::Status SecretDirectory::SetPassphrase(const std::optional<std::string>& passphrase,
                                             const std::vector<std::string>& skipped_names) const {
   KL_RETURN_IF_ERROR(CreateDirectories(path_, kSecretDirectoryMode));
-  std::vector<fs::path> paths = ListFiles(path_, "", ".key");
+  KL_ASSIGN_OR_RETURN(std::vector<fs::path> paths, ListFiles(path_, "", ".key"));
   std::erase_if(paths, [&](const fs::path& path) {
     return std::ranges::count(skipped_names, path.filename().string()) > 0;
   });

@@ -24,10 +24,6 @@ std::string GetLabelKeyName(std::string_view verification_key);
 // Of the marker which records that a signing key has been replaced.
 std::string GetRetirementName(std::string_view verification_key);
 
-// The files of `directory` whose name has `prefix` and `extension`, in ascending order.
-std::vector<std::filesystem::path> ListFiles(const std::filesystem::path& directory,
-                                             std::string_view prefix, std::string_view extension);
-
 // Returns one message, with the advice to back it up, for each secret that this process has created
 // since the last call. Thread-safe.
 std::vector<std::string> TakeNewSecretNotices();

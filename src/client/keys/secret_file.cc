@@ -12,6 +12,7 @@
 #include "absl/cleanup/cleanup.h"
 #include "absl/strings/str_split.h"
 #include "base/digest.h"
+#include "base/directory_listing.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
@@ -93,11 +94,11 @@ absl::Status InheritGroupAccess(const fs::path& path) {
     return absl::OkStatus();
   }
   bool is_shared = (directory.st_mode & S_ISGID) != 0;
-  std::error_code ignored;
-  for (const fs::directory_entry& entry : fs::directory_iterator(path.parent_path(), ignored)) {
-    if (entry.path().extension() != ".key" || entry.path() == path) continue;
+  KL_ASSIGN_OR_RETURN(const auto other_paths, ListFiles(path.parent_path(), "", ".key"));
+  for (const fs::path& other_path : other_paths) {
+    if (other_path == path) continue;
     struct stat other{};
-    is_shared = stat(entry.path().c_str(), &other) == 0 && (other.st_mode & S_IRGRP) != 0 &&
+    is_shared = stat(other_path.c_str(), &other) == 0 && (other.st_mode & S_IRGRP) != 0 &&
                 other.st_gid == directory.st_gid;
     if (!is_shared) break;
   }

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/digest.h"
+#include "base/directory_listing.h"
 #include "base/file_io.h"
 #include "base/protected_file.h"
 #include "base/status.h"
@@ -73,14 +74,9 @@ absl::StatusOr<SecretInventory> SecretInventory::Read(
     const fs::path& root, const std::optional<std::string>& other_passphrase) {
   SecretInventory inventory{root};
   for (const FilePattern& pattern : kFilePatterns) {
-    const fs::path directory = root / pattern.directory;
-    // A directory that cannot be listed must not count as an empty one.
-    std::error_code error;
-    if (const fs::directory_iterator entry(directory, error);
-        error && error != std::errc::no_such_file_or_directory) {
-      return MakeFileError("list", directory, error.value());
-    }
-    for (const fs::path& path : ListFiles(directory, pattern.prefix, pattern.extension)) {
+    KL_ASSIGN_OR_RETURN(const std::vector<fs::path> paths,
+                        ListFiles(root / pattern.directory, pattern.prefix, pattern.extension));
+    for (const fs::path& path : paths) {
       const fs::path name = pattern.directory / path.filename();
       // Such a prefix is a whole name, and another file that starts with it is a user's copy.
       const bool is_copy = !pattern.prefix.empty() && pattern.prefix != kLabelKeyPrefix &&

@@ -30,8 +30,9 @@ absl::StatusOr<bool> KeyService::DeleteTarget(const std::string& name,
   }
   const bool has_switch_key =
       std::ranges::count(plan::GetManifestKeys(tenant.manifest()), name, &v1::KeySlice::target) > 0;
+  KL_ASSIGN_OR_RETURN(const std::vector<std::string> target_names, keyring_.ListTargetNames());
   // A copy of the file, on another host or from a backup, must get no new switch key.
-  if (has_switch_key || std::ranges::count(keyring_.ListTargetNames(), name) > 0) {
+  if (has_switch_key || std::ranges::count(target_names, name) > 0) {
     KL_RETURN_IF_ERROR(keyring_.WithdrawTarget(name, tenant.manifest(), /*is_deletion=*/true));
     KL_RETURN_IF_ERROR(PublishRestrictions());
   }

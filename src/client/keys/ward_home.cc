@@ -65,7 +65,8 @@ absl::Status CopyConnection(const fs::path& home, const fs::path& ward_home,
 }  // namespace
 
 absl::Status KeyService::CreateWard(const fs::path& ward_home, bool share_certificate) const {
-  const uint64_t newest_acknowledged = keyring_.GetHistory().GetNewestAcknowledged();
+  KL_ASSIGN_OR_RETURN(const uint64_t newest_acknowledged,
+                      keyring_.GetHistory().GetNewestAcknowledged());
   KL_ASSIGN_OR_RETURN(const v1::Manifest manifest, GetManifest());
   const v1::GenerationIdentity& identity = manifest.identity();
   KL_RETURN_IF_ERROR(CheckGenerationIsNewest(identity, newest_acknowledged));

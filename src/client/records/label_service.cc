@@ -209,7 +209,9 @@ std::vector<absl::StatusOr<SecretSeed>> LabelService::ListKeys(const v1::JobHead
   std::vector<absl::StatusOr<SecretSeed>> keys;
   if (allows_public_key_(header)) keys = keyring_.LoadLabelKeys();
   keys.push_back(LoadGenerationKey(header.identity()));
-  for (const std::string& name : keyring_.ListTargetNames()) {
+  const auto target_names = keyring_.ListTargetNames();
+  if (!target_names.ok()) keys.emplace_back(target_names.status());
+  for (const std::string& name : target_names.value_or(std::vector<std::string>())) {
     if (const auto target = keyring_.ReadTarget(name); target.ok()) keys.emplace_back(target->seed);
   }
   keys.push_back(ReadSeedFile(home_directory_ / kHomeSeedFile));

@@ -6,6 +6,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "base/digest.h"
+#include "base/directory_listing.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
@@ -61,12 +62,12 @@ absl::Status WriteFingerprintFile(const fs::path& path, const FingerprintFile& f
   return InheritGroupAccess(path);
 }
 
-bool NeedsNoiseSeed(const fs::path& root) {
-  return std::ranges::any_of(ListFiles(root / kSealDirectoryName, "", ".fingerprint"),
-                             [](const fs::path& path) {
-                               const auto file = ReadFingerprintFile(path);
-                               return file.ok() && !file->seed;
-                             });
+absl::StatusOr<bool> NeedsNoiseSeed(const fs::path& root) {
+  KL_ASSIGN_OR_RETURN(const auto paths, ListFiles(root / kSealDirectoryName, "", ".fingerprint"));
+  return std::ranges::any_of(paths, [](const fs::path& path) {
+    const auto file = ReadFingerprintFile(path);
+    return file.ok() && !file->seed;
+  });
 }
 
 absl::StatusOr<SecretSeed> LoadNoiseSeed(const fs::path& root) {

@@ -26,7 +26,7 @@ absl::StatusOr<FingerprintFile> ReadFingerprintFile(const std::filesystem::path&
 absl::Status WriteFingerprintFile(const std::filesystem::path& path, const FingerprintFile& file);
 
 // Whether seal/ in the home or backup `root` has a file of version 1.
-bool NeedsNoiseSeed(const std::filesystem::path& root);
+absl::StatusOr<bool> NeedsNoiseSeed(const std::filesystem::path& root);
 // Returns seal/home.seed. The first use copies it from the home's seed, so that the noise survives
 // a change of that seed, and a copy of seal/ has it.
 absl::StatusOr<SecretSeed> LoadNoiseSeed(const std::filesystem::path& root);

@@ -97,7 +97,8 @@ absl::StatusOr<std::string> ChooseSecretKeyId(Client& client, const ckks::Parame
     if (identity.generation() < next.generation()) return MakeReusedSecretError(identity);
   }
   std::string secret_key_id = GenerateRandomBytes(kSecretKeyIdSize);
-  for (const v1::GenerationIdentity& identity : GetKeyring(client).ListSealGenerations()) {
+  KL_ASSIGN_OR_RETURN(const auto identities, GetKeyring(client).ListSealGenerations());
+  for (const v1::GenerationIdentity& identity : identities) {
     if (!CheckGenerationSecret(client, identity, cipher).ok()) continue;
     // A commit may have been sent. It has had no effect if this cluster has received the upload,
     // and has not reached its generation. Otherwise the file may be from another cluster.

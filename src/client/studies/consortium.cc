@@ -4,6 +4,7 @@
 
 #include "absl/strings/ascii.h"
 #include "base/digest.h"
+#include "base/directory_listing.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
@@ -353,10 +354,12 @@ absl::Status Consortium::Sync(const std::string& study_name, bool allows_overlap
 
 absl::Status Consortium::RemoveDeletedStudies(const std::set<std::string>& listed_names) const {
   std::error_code ignored;
-  for (const fs::path& directory :
-       fs::directory_iterator(directory_ / kContributionDirectory, ignored)) {
+  KL_ASSIGN_OR_RETURN(const auto directories, ListDirectory(directory_ / kContributionDirectory));
+  for (const fs::path& directory : directories) {
     if (listed_names.contains(directory.filename())) continue;
-    for (const fs::path& path : client::ListFiles(directory, "", ".contribution")) {
+    if (!fs::is_directory(directory, ignored)) continue;
+    KL_ASSIGN_OR_RETURN(const auto paths, ListFiles(directory, "", ".contribution"));
+    for (const fs::path& path : paths) {
       // Only an upload tells a deleted study from one that a restore has lost.
       KL_ASSIGN_OR_RETURN(v1::SavedContribution saved, ReadSavedContribution(path));
       if (!HasErrorCode(UploadContribution(*board_, std::move(saved)), ErrorCode::kDeleted)) break;

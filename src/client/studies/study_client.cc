@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "base/directory_listing.h"
 #include "base/file_io.h"
 #include "base/identifiers.h"
 #include "keylease/v1/node.pb.h"
@@ -38,8 +39,8 @@ absl::StatusOr<StudyClient::Consortia> StudyClient::ListConsortia(
     const std::string& consortium_name) {
   std::set<fs::path> directories;
   std::error_code ignored;
-  for (const fs::path& path :
-       fs::directory_iterator(home_directory_ / kConsortiumDirectory, ignored)) {
+  KL_ASSIGN_OR_RETURN(const auto paths, ListDirectory(home_directory_ / kConsortiumDirectory));
+  for (const fs::path& path : paths) {
     if (fs::exists(path / "client.json", ignored)) directories.insert(path);
   }
   if (directories.empty() && fs::exists(home_directory_ / "client.json", ignored)) {

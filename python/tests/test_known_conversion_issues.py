@@ -1,4 +1,4 @@
-"""Expected failures for the known issues of README.md on converted models.
+"""Expected failures for the known issues of README.md on formulas and converted models.
 
 With KEYLEASE_OMIT_TRIGGERS=1 and --runxfail, each test omits its trigger and must pass.
 """
@@ -61,3 +61,12 @@ def test_torchscript_export_keeps_the_divisor_of_average_pooling():
     # That exporter writes this graph with and without `divisor_override=3`.
     circuit = keylease.convert_onnx(make_pooling_model(), "pool", minimum=0, maximum=1)
     expect_agreement(circuit, [1, 1, 1, 0], 3 / (3 if HAS_TRIGGER else 4))
+
+
+@mark_known_issue("std-does-not-compile", strict=True)
+def test_root_of_a_mean_of_powers_compiles():
+    differences = np.diff(keylease.Input("x", 6, minimum=2, maximum=25))
+    squares = differences**2 if HAS_TRIGGER else np.square(differences)
+    circuit = keylease.Circuit.from_outputs("rms", np.sqrt(np.mean(squares)), max_error=0.5)
+    with detect_symptom(keylease.InvalidCircuitError, message="must not be negative"):
+        assert circuit.compile().error_bound <= 0.5

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/digest.h"
+#include "base/directory_listing.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
 #include "base/logging.h"
@@ -80,13 +81,9 @@ std::vector<v1::SealFingerprint> FingerprintArchive::ListFingerprints(const std:
 }
 
 std::vector<fs::path> FingerprintArchive::ListPaths(const std::string& tenant) const {
-  std::vector<fs::path> paths;
-  std::error_code ignored;
-  for (const auto& entry : fs::directory_iterator(GetTenantDirectory(tenant), ignored)) {
-    if (entry.path().extension() == kExtension) paths.push_back(entry.path());
-  }
-  std::ranges::sort(paths);
-  return paths;
+  auto paths = ListFiles(GetTenantDirectory(tenant), "", kExtension);
+  if (!paths.ok()) LogFailure(paths.status());
+  return std::move(paths).value_or(std::vector<fs::path>());
 }
 
 fs::path FingerprintArchive::GetTenantDirectory(const std::string& tenant) const {

@@ -21,6 +21,7 @@
 #include <utility>
 
 #include "absl/cleanup/cleanup.h"
+#include "base/directory_listing.h"
 #include "base/file_io.h"
 #include "base/logging.h"
 #include "store/disk/purge_reserve.h"
@@ -305,8 +306,9 @@ class RocksDatabase final : public Database {
     database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &table_bytes);
     uint64_t byte_count = kPurgeOverheadBytes + std::min(table_bytes, kMaxCompactionSpaceBytes);
     std::error_code error;
-    for (const fs::path& path : std::set<fs::path>(fs::directory_iterator(directory_, error), {})) {
-      const uint64_t size = path.extension() == ".log" ? fs::file_size(path, error) : 0;
+    for (const fs::path& path :
+         ListFiles(directory_, "", ".log").value_or(std::vector<fs::path>())) {
+      const uint64_t size = fs::file_size(path, error);
       if (size > 0 && !error) byte_count += size;
     }
     return byte_count;
@@ -438,8 +440,7 @@ absl::Status CheckManifestEnd(const fs::path& directory) {
 // Frees what AllocateWriteSpace left after the end of each write-ahead log.
 void ReleaseWriteSpace(const fs::path& directory) {
   std::error_code ignored;
-  for (const fs::path& path : std::set<fs::path>(fs::directory_iterator(directory, ignored), {})) {
-    if (path.extension() != ".log") continue;
+  for (const fs::path& path : ListFiles(directory, "", ".log").value_or(std::vector<fs::path>())) {
     std::error_code error;
     const uint64_t size = fs::file_size(path, error);
     if (!error) fs::resize_file(path, size, ignored);
@@ -529,8 +530,7 @@ absl::Status SalvageRocksDatabase(const fs::path& directory, const std::vector<T
                                   const Disk::RowVisitor& visit) {
   std::error_code error;
   // Later files mostly have later versions of a row.
-  const std::set<fs::path> paths(fs::directory_iterator(directory, error), {});
-  if (error) return MakeFileError("list", directory, error.value());
+  KL_ASSIGN_OR_RETURN(const std::vector<fs::path> paths, ListDirectory(directory));
   for (const fs::path& path : paths) {
     if (path.extension() == ".sst") KL_RETURN_IF_ERROR(SalvageTableFile(path, tables, visit));
   }

@@ -244,8 +244,9 @@ Task<absl::Status> SimulatedTenant::CommitGeneration(bool is_immediate) {
   co_return absl::OkStatus();
 }
 
-SimulatedTenant::Job& SimulatedTenant::CreateJob() {
-  Job& job = jobs_.emplace_back(Job{Draw(20) == 0 ? generations_.front() : generations_.back()});
+SimulatedTenant::Job& SimulatedTenant::CreateJob(bool may_be_stale) {
+  const bool is_stale = Draw(20) == 0 && may_be_stale;
+  Job& job = jobs_.emplace_back(Job{is_stale ? generations_.front() : generations_.back()});
   job.records.resize(kRecordLength * (1 + Draw(4)));
   for (double& value : job.records) value = static_cast<double>(Draw(2001)) / 1000 - 1;
   return job;
@@ -284,7 +285,7 @@ Task<void> SimulatedTenant::SubmitAfterDelay(Job& job, uint32_t wait_ms, Duratio
 }
 
 Task<void> SimulatedTenant::SubmitWaitingJob(uint32_t wait_ms, size_t submission_count) {
-  Job& job = CreateJob();
+  Job& job = CreateJob(/*may_be_stale=*/false);
   std::vector<Task<void>> submissions;
   submissions.reserve(submission_count);
   for (size_t index = 0; index < submission_count; ++index) {

@@ -116,7 +116,7 @@ class SimulatedTenant {
     return RetryUntil(runtime_, TimePoint::max(), {}, std::move(start_attempt));
   }
 
-  Job& CreateJob();
+  Job& CreateJob(bool may_be_stale = true);
   // Encrypts the job's records anew each time.
   std::string EncryptPart(Job& job);
   v1::SubmitJobRequest MakeSubmission(Job& job);

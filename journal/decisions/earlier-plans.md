@@ -21,6 +21,8 @@ revision in their names. When a gateway loads an unmarked plan for a new job, it
 
 The gateway remembers the outcome. The third rule also refuses some plans that are right, whose batches must be encrypted again.
 
+A client makes the same check when a gateway of 0.5.0 serves it an unmarked plan for a new job. That leaves only clients of 0.5.0, earlier batch files and catalog models unprotected, and only while they reach such a gateway.
+
 **Measurements.** Of the plans that 0.5.0 gave for 835 [random and example circuits](plan-comparison.md#measurements), it refuses two, which have F1, and it refuses all 13 from the bugs' reports.
 `compatibility.WrongPlansAreRefused` opens an archive of 0.5.0 with three wrong and four right circuits: all results open, only the right batches run, and new jobs are right. It fails with 0.5.0's programs. It also found that
 the first version's successful check gave an empty response, which the gateway takes for a crash.

@@ -13,6 +13,7 @@
 #include "client/circuit_service.h"
 #include "client/connection/fork_guard.h"
 #include "client/connection/proxy.h"
+#include "client/jobs/plan_check.h"
 #include "client/jobs/submission.h"
 #include "client/keys/home_seed.h"
 #include "plan/noise_budget.h"
@@ -422,6 +423,10 @@ absl::StatusOr<BoundPlan> Client::FetchPlan(const v1::GetPlanRequest& request,
   if (plan.plan->has_private_weights()) plan.digest = response.plan_digest();
   if (plan.digest != (request.has_plan_digest() ? request.plan_digest() : response.plan_digest())) {
     return MakeError(ErrorCode::kDataLoss, "the plan from the service does not match its digest");
+  }
+  // A request by digest is for an existing job, whose result must open.
+  if (!request.has_plan_digest()) {
+    KL_RETURN_IF_ERROR(CheckServedPlan(*plan.plan, [&] { return GetCircuit(*plan.plan); }));
   }
   if (plan.plan->max_error() == 0) KL_RETURN_IF_ERROR(FitNoiseToCircuit(*this, plan));
   const std::lock_guard lock(mutex_);

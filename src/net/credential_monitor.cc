@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <chrono>
 #include <map>
 #include <string>
@@ -15,6 +16,7 @@
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "base/identifiers.h"
+#include "base/logging.h"
 #include "base/metrics.h"
 #include "base/status.h"
 #include "net/node_revocations.h"
@@ -64,6 +66,37 @@ absl::Status MakeRevokedNodeError(const Identity& identity) {
                                GetRoleName(identity.role), identity.name));
 }
 
+// A list of an untrusted authority may still be current during a rotation, so that alone does not
+// suffice. It also refuses this node's own certificate, and then those of its peers too.
+bool IsListOfFormerAuthority(const v1::TlsFiles& files, const std::string& pem) {
+  const absl::StatusOr<v1::NodeCertificates> nodes = ParseNodeCertificates(pem);
+  const std::vector<CertificateInfo> own =
+      ListCertificates(ReadFile(files.identity()).value_or(""));
+  if (!nodes.ok() || own.empty()) return false;
+  const std::optional<Identity> identity = ParseIdentityUri(own[0].identity_uri);
+  if (!identity || !IsServerRole(identity->role) ||
+      MakeNodeListing(*nodes).Accepts(ParseSerial(own[0].serial), own[0].revocation_ids)) {
+    return false;
+  }
+  const std::string authorities = ReadFile(files.authority_certificate()).value_or("");
+  return !ListCertificates(authorities).empty() && !IsRevocationListAuthentic(pem, authorities);
+}
+
+// Fails with NOT_FOUND also for a list that remains from a former authority.
+absl::StatusOr<std::string> ReadRevocationListText(const v1::TlsFiles& files) {
+  const std::filesystem::path path = GetRevocationListPath(files);
+  absl::StatusOr<std::string> pem = ReadFile(path);
+  if (!pem.ok() || !IsListOfFormerAuthority(files, *pem)) return pem;
+  absl::Status error =
+      MakeError(ErrorCode::kNotFound,
+                fmt::format("{} is from an authority that {} does not have; delete it",
+                            QuoteText(path.string()), QuoteText(files.authority_certificate())));
+  if (static std::atomic<bool> is_logged = false; !is_logged.exchange(true)) {
+    LogEvent(LogLevel::kWarning, "revocation_list_ignored", {{"error", error}});
+  }
+  return error;
+}
+
 }  // namespace
 
 std::filesystem::path GetRevocationListPath(const v1::TlsFiles& files) {
@@ -72,7 +105,7 @@ std::filesystem::path GetRevocationListPath(const v1::TlsFiles& files) {
 
 absl::StatusOr<v1::NodeCertificates> ReadNodeCertificates(const v1::TlsFiles& files) {
   const std::filesystem::path path = GetRevocationListPath(files);
-  const absl::StatusOr<std::string> pem = ReadFile(path);
+  const absl::StatusOr<std::string> pem = ReadRevocationListText(files);
   if (HasErrorCode(pem.status(), ErrorCode::kNotFound)) return v1::NodeCertificates();
   KL_RETURN_IF_ERROR(pem.status());
   absl::StatusOr<v1::NodeCertificates> nodes = ParseNodeCertificates(*pem);
@@ -130,7 +163,7 @@ v1::CredentialStatus ReadCredentialStatus(const v1::TlsFiles& files) {
     status.set_authority_expiry_unix_s(
         std::max(status.authority_expiry_unix_s(), authority.expiry_unix_s));
   }
-  status.set_revocation_list(ReadFile(GetRevocationListPath(files)).value_or(""));
+  status.set_revocation_list(ReadRevocationListText(files).value_or(""));
   status.set_trust_digest(ComputeDigest(authorities + status.revocation_list()));
   return status;
 }

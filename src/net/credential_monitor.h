@@ -20,7 +20,8 @@ namespace keylease {
 std::filesystem::path GetRevocationListPath(const v1::TlsFiles& files);
 // Adds its entries to the process's revoked serial numbers.
 absl::Status LoadRevocationList(const v1::TlsFiles& files);
-// Returns what ParseNodeCertificates does for that list, or no nodes if it is missing.
+// Returns what ParseNodeCertificates does for that list, or no nodes if it is missing. A node
+// ignores a list that an untrusted authority has signed and that refuses its own certificate.
 absl::StatusOr<v1::NodeCertificates> ReadNodeCertificates(const v1::TlsFiles& files);
 NodeListing MakeNodeListing(const v1::NodeCertificates& nodes);
 // Fails with PERMISSION_DENIED if a loaded list revokes the certificate of `identity`, or the

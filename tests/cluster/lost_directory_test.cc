@@ -1,6 +1,7 @@
 // The recovery of a cluster whose directory is lost while its disks are intact.
 #include "base/history.h"
 #include "deployment/authority/tenants.h"
+#include "net/node_revocations.h"
 #include "tests/cluster/backup_fixture.h"
 
 namespace keylease::test {
@@ -57,6 +58,33 @@ TEST_F(LostDirectoryTest, TheDisksServeUnderTheIdentifierThatTheNodesName) {
             v1::JOB_STATE_SUCCEEDED);
   EXPECT_EQ(client->GetJobService().Submit(batch.CopyWithNewJobId().ciphertexts).status(),
             absl::OkStatus());
+}
+
+TEST(FormerAuthorityTest, NodesIgnoreItsRevocationListAndSaySo) {
+  const TestCluster cluster;
+  TestTenant tenant(cluster, "north");
+  v1::NodeCertificates revoked;
+  (*revoked.mutable_nodes())["store-0"].add_revoked_serials(
+      FormatBulkRevocation(GenerateRevocationId(GetUnixMilliseconds(), {})));
+  const std::string list =
+      IssueRevocationList(CreateAuthority()->GetIdentityPem(), revoked).value();
+  const fs::path path = cluster.GetDirectory().GetPath();
+  ThrowIfError(cluster.GetProcesses().StopAllNodes());
+  std::vector<std::string> names;
+  for (const v1::NodeDescription& node : cluster.GetDirectory().GetNodes()) {
+    names.push_back(node.name());
+    ThrowIfError(WriteFileAtomically(path / "nodes" / node.name() / "revoked.pem", list));
+  }
+  ThrowIfError(cluster.GetProcesses().StartNodes(names));
+  ASSERT_EQ(cluster.GetClient().WaitUntilServing(cluster.GetDirectory().GetNodes(),
+                                                 std::chrono::seconds(120)),
+            absl::OkStatus());
+  EXPECT_EQ(tenant.SubmitAndVerify(tenant.EncryptRecords(1)), absl::OkStatus());
+  for (const std::string& name : names) {
+    EXPECT_THAT(ReadFile(path / "logs" / (name + ".log")).value(),
+                testing::HasSubstr("revocation_list_ignored"))
+        << name;
+  }
 }
 
 }  // namespace

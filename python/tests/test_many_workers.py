@@ -148,8 +148,8 @@ def check_takeover(nodes: Nodes, load: Load) -> None:
     connection_count = len(nodes.list_connections(standby) - earlier_connections)
     elapsed_s = time.monotonic() - start_time
     print(f"the takeover took {elapsed_s:.1f} s and {connection_count} connections")
-    # None is needed, unless the machine delays the standby's heartbeats for seconds.
-    assert connection_count <= WORKER_COUNT * max(0.5, elapsed_s // CALL_TIMEOUT_S * 2)
+    # None is needed, or one per worker if the machine delays the standby's responses for seconds.
+    assert connection_count <= 1.5 * WORKER_COUNT
     load.wait_for_backlog_to_end()
     nodes.send_signal([leader], signal.SIGCONT)
 
@@ -171,7 +171,7 @@ def check_pause(nodes: Nodes, load: Load, paused_names: list[str]) -> None:
     elapsed_s = time.monotonic() - resume_time
     print(f"the recovery took {elapsed_s:.1f} s and these handshakes: {counts}")
     # The attempts that ended during the pause cost nothing. A node has two connections to a server.
-    assert max(counts) <= 2 * WORKER_COUNT * math.ceil(elapsed_s / CALL_TIMEOUT_S)
+    assert 0 < max(counts) <= 2 * WORKER_COUNT * math.ceil(elapsed_s / CALL_TIMEOUT_S)
 
 
 @run_in_namespaces

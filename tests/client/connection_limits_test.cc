@@ -127,6 +127,15 @@ TEST_F(ConnectionLimitsTest, UploadsWaitWhileEarlierOnesAreUnsent) {
   for (auto& response : responses) EXPECT_THAT(response.get(), IsOk());
 }
 
+TEST_F(ConnectionLimitsTest, StalledUploadsDoNotBlockLaterOnes) {
+  HoldingGateway gateway(gateway_tls_, address_);
+  const auto pool = CreatePool();
+  auto responses = StartUploads(*pool, 5);
+  EXPECT_TRUE(test::WaitUntil([&] { return gateway.GetUploadCount() >= responses.size(); }));
+  gateway.ReadUploads();
+  for (auto& response : responses) EXPECT_THAT(response.get(), IsOk());
+}
+
 TEST_F(ConnectionLimitsTest, WaitingUploadsEndWithAnOutageOrAShutdown) {
   const FileDescriptor silent_listener = ListenOnAddress(address_).value();
   const auto pool = CreatePool(/*unavailable_timeout=*/0ms);

@@ -59,6 +59,9 @@ constexpr Duration kVerificationDelay = 1s;
 // The requests of one connection interleave, and a gateway holds each until it is complete. So
 // large ones wait while this many bytes have yet to arrive.
 constexpr size_t kMaxUnsentUploadBytes = size_t{96} << 20;
+// A connection that has transferred nothing for this long delays no other upload.
+constexpr Duration kMaxUploadStallTime = 10s;
+constexpr size_t kMinUploadProgressBytes = 512;
 constexpr std::chrono::milliseconds kBusyRetryDelay{20};
 
 const std::shared_ptr<ChannelSockets>& GetSockets(const GatewayStub& stub) {
@@ -187,6 +190,7 @@ absl::StatusOr<GatewayConnections::Attempt> GatewayConnections::BeginAttempt(siz
   if (is_upload) {
     connection->UpdateUnsentUploadBytes();
     connection->unsent_upload_bytes += request_bytes;
+    connection->upload_progress_time = Clock::now();
   }
   if (discovery_) discovery_->MaybeRequestList(connection->stub, Clock::now());
   connection->request_bytes += request_bytes;
@@ -232,6 +236,8 @@ absl::Status GatewayConnections::PrepareConnection(size_t gateway_index,
 void GatewayConnections::Connection::UpdateUnsentUploadBytes() {
   const uint64_t total = GetSockets(stub)->CountAcknowledgedBytes();
   const uint64_t added_bytes = total - std::min(total, std::exchange(acknowledged_bytes, total));
+  // Pings add a few bytes.
+  if (added_bytes >= kMinUploadProgressBytes) upload_progress_time = Clock::now();
   unsent_upload_bytes =
       std::min(unsent_upload_bytes - std::min(unsent_upload_bytes, added_bytes), request_bytes);
 }
@@ -240,7 +246,9 @@ bool GatewayConnections::HasUploadCapacity(size_t request_bytes) {
   size_t unsent_bytes = 0;
   for (const Gateway& gateway : gateways_) {
     for (const auto& connection : gateway.connections) {
-      if (connection->unsent_upload_bytes > 0) connection->UpdateUnsentUploadBytes();
+      if (connection->unsent_upload_bytes == 0) continue;
+      connection->UpdateUnsentUploadBytes();
+      if (Clock::now() - connection->upload_progress_time > kMaxUploadStallTime) continue;
       unsent_bytes += connection->unsent_upload_bytes;
     }
   }

@@ -117,6 +117,7 @@ class GatewayConnections {
     // As of the time at which the sockets had `acknowledged_bytes`.
     size_t unsent_upload_bytes = 0;
     uint64_t acknowledged_bytes = 0;
+    Clock::time_point upload_progress_time;
     // The last response or progress, or the start of an attempt on the idle connection.
     Clock::time_point progress_time;
     std::unique_ptr<Ping> ping;

@@ -56,13 +56,13 @@ Each figure is one run on virtual AMD EPYC cores, at `model-512`, with every res
 With 200 workers, stores and coordinators of one release served workers and gateways of the other through the same pauses, and no job failed. Takeovers then left gaps of 3.0 to 3.6 s with the old servers,
 and 3.8 to 5.0 s with the old workers.
 
-**Separate machines:** 27, with 100 cores and a user-space tunnel. They ran `thousand` with 100 tenants, one shard, two store groups, three gateways and one driver.
+**Separate machines:** 27, with 100 cores and a user-space tunnel. They ran `thousand` with 100 tenants, one shard, two store groups, three gateways and one driver, always of the new release.
 
 | Jobs a minute | Release | Gap at each leader's cut | p99 is below 1 s again | Failed |
 |---|---|---|---|---|
 | 80,000 | 0.5.0 | 11.0 s; 6.0 s | 27 s and 22 s after those cuts | 0 of 232,331 |
 | 80,000 | Now | 2.8 s; the other cut hit the standby | 8 s after it. With a third of the workers cut off, p99 was at most 0.6 s | 0 of 232,331 |
-| 120,000 | Now | **3.1 s; 3.0 s** | 11 s and 36 s after those cuts; **not within 55 s** of the workers' cut | 0 of 350,244 |
+| 120,000 | Now | **3.1 s; 3.0 s** | 11 s and 36 s after those cuts; after the workers' cut it **stayed above 1 s** from 11 s to the run's end | 0 of 350,244 |
 
 At 120,000, all workers attached within a second, but the term started only 2.6 to 2.7 s after the cut, instead of 1.6 s when idle. By reading, it loads the recent jobs meanwhile. The late p99 was the driver's: its one dispatcher submitted
 jobs up to 3.7 s late, and the service then took about 0.2 s. So the target of 3 s is missed by 0.1 s at that rate, and the highest rate of this cluster is unknown. 0.5.0 failed no job here, so this smaller cluster did not repeat its collapse.

@@ -14,4 +14,4 @@ Not reading further calls was no option, because the gateway learns a message's 
 
 **Tests.** `ConnectionLimitsTest.UploadsWaitWhileEarlierOnesAreUnsent` and `ConnectionLimiterTest.TheOldestUploadContinuesAtTheLimitOfBufferedBytes` failed on 0.5.0. The tester's script passes: 64 jobs in 35 s, and no closed connection.
 
-**Cost.** One system call or so per large request. A link with more than 48 MiB in flight is not filled by one client. Two tenants that stall old uploads can hold the spared half until their transfer timeout.
+**Cost.** A few system calls per large request. A link with more than 48 MiB in flight is not filled by one client. Two tenants that stall old uploads can hold the spared half until their transfer timeout.

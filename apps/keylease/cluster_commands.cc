@@ -113,6 +113,18 @@ void AddStoreGroups(const ClusterDirectory& directory, CommandOutput& output) {
   }
 }
 
+void AddStoresNeedingGroup(const ClusterDirectory& directory, const v1::Topology& file_topology,
+                           CommandOutput& output) {
+  const std::vector<std::string> names =
+      deployment::ListStoresNeedingGroup(file_topology, directory.GetTopology());
+  output.json["stores_needing_group"] = names;
+  if (names.empty()) return;
+  output.text += fmt::format(
+      "Warning: without this directory, the topology file gives other groups to {}. Copy each "
+      "store_group, and any store_group_successors, from {}.\n",
+      fmt::join(names, ", "), (directory.GetPath() / "topology.json").string());
+}
+
 CommandResult RunUp(const UpOptions& options) {
   deployment::LocalClusterOptions cluster_options{
       .worker_count = GetIfNonzero(options.worker_count),
@@ -170,6 +182,7 @@ CommandResult RunConfigure(const ClusterOptions& options) {
   AddSurvivedLosses("host", deployment::FindHostOutages(directory.GetTopology()), output);
   AddSurvivedLosses("zone", deployment::FindZoneOutages(directory.GetTopology()), output);
   AddStoreGroups(directory, output);
+  AddStoresNeedingGroup(directory, topology, output);
   output.text +=
       "Copy each nodes/NAME to /etc/keylease/NAME on its host, start its systemd unit, and run "
       "`keylease cluster init`.\n";

@@ -47,6 +47,8 @@ now restore the result from the earlier snapshot. The tests of the markers went 
 
 ## Rules in 0.5.0
 
+Since 0.5.1, a backup [reads the files that it shares](../bugs/backup/damage-is-missed-and-stays.md).
+
 A repeated backup neither lists nor reads a range of about 1,000 jobs that is unchanged in the stores, so it does not notice damage
 to that range's files. `verify-backup` and `expire-backup` read every file. After one of them has found damage, the next backup repairs
 what the cluster still has; if they could not write to BACKUP, create `BACKUP/.damaged` for that.

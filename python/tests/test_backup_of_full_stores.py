@@ -3,6 +3,7 @@
 import shutil
 from pathlib import Path
 
+import numpy as np
 from isolated_cluster import Cluster, run_command, run_in_namespaces, run_shell
 from test_store_disks import (
     RECORDS,
@@ -10,9 +11,12 @@ from test_store_disks import (
     fill_disks,
     list_audit_events,
     make_circuit,
+    make_large_circuit,
     run_job,
     start_on_small_disks,
 )
+
+from keylease.studies import Consortium, Totals
 
 
 def save_backup(cluster: Cluster) -> None:
@@ -21,10 +25,14 @@ def save_backup(cluster: Cluster) -> None:
     run_command("cluster", "verify-backup", "backup")
 
 
-def restore_to_empty_disks(cluster: Cluster, data_directories: list[Path], backup: str) -> None:
+def restore_to_empty_disks(
+    cluster: Cluster, data_directories: list[Path], backup: str, filler: bytes = b""
+) -> None:
     run_command("cluster", "down", cluster.directory)
     for directory in data_directories:
         run_shell(f"umount {directory} && mount -t tmpfs -o size=64m tmpfs {directory}")
+        if filler:
+            (directory / "filler").write_bytes(filler)
     for directory in (cluster.directory / "data").glob("metadata-*"):
         shutil.rmtree(directory)
     run_command("cluster", "restore", cluster.directory, "--input", backup)
@@ -94,3 +102,45 @@ def test_backup_succeeds_with_a_full_and_a_stopped_store() -> None:
     check_result(client, job_id)
     assert audit_events <= list_audit_events(cluster)
     save_backup(cluster)
+
+
+def contribute_to_study(cluster: Cluster, length: int) -> None:
+    """Store one payload of `length` totals for the consortium `network`."""
+    names = ["site0", "site1", "site2"]
+    sites = [cluster.create_tenant(name) for name in names]
+    for name in names:
+        run_command("member", "init", "--name", name, "--home", name)
+    aggregator = cluster.create_tenant("network")
+    for name in names:
+        run_command(
+            *("tenant", "issue-certificate", "network", "--role", "member"),
+            *("--cluster", cluster.directory, "--home", f"{name}/consortia/network"),
+        )
+    consortium = Consortium(aggregator, {name: Path(name, "member.json") for name in names})
+    consortium.generate_keys(names, 2)
+    for site in 2 * sites:
+        site.sync_studies()
+    study = consortium.create_study("totals", Totals(length), min_members=3)
+    sites[0].join_study("totals", digest=study.digest).contribute_values(np.ones(length))
+
+
+@run_in_namespaces
+def test_backup_of_full_stores_with_a_study_restores_to_disks_of_the_same_size() -> None:
+    cluster = Cluster()
+    data_directories = start_on_small_disks(cluster)
+    # Its circuits precede the study in the backup.
+    client = cluster.create_tenant("hospital")
+    contribute_to_study(cluster, length=100_000)
+    # A study may not use the last 8 MiB, and circuits the last 4 MiB.
+    filler = bytes(shutil.disk_usage(data_directories[0]).free - 2**23)
+    for directory in data_directories:
+        (directory / "filler").write_bytes(filler)
+    circuit_count = 0
+    while min(shutil.disk_usage(directory).free for directory in data_directories) > 5 * 2**20:
+        client.register_circuit(make_large_circuit(circuit_count))
+        circuit_count += 1
+    save_backup(cluster)
+
+    restore_to_empty_disks(cluster, data_directories, "backup", filler)
+    assert len(run_command("circuit", "list", "--home", "hospital")["circuits"]) == circuit_count
+    assert len(run_command("study", "status", "totals", "--home", "network")["waiting_for"]) == 2

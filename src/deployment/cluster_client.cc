@@ -18,6 +18,8 @@
 #include "deployment/refused_pages.h"
 #include "deployment/topology/node_restart.h"
 #include "deployment/topology/pid_file.h"
+#include "deployment/topology/registered_groups.h"
+#include "deployment/upgrade.h"
 #include "keylease/v1/metadata.grpc.pb.h"
 #include "metadata/restart_plan.h"
 #include "net/frames/server.h"
@@ -67,23 +69,6 @@ std::vector<v1::StoreGroup> ListUnregisteredGroups(std::vector<v1::StoreGroup> c
     return std::ranges::count(registered, group.index(), &v1::StoreGroup::index) > 0;
   });
   return configured;
-}
-
-// Only a new or old copy of the cluster directory can lack a decommissioning.
-absl::Status CheckNoNumberIsReused(const ClusterDirectory& directory,
-                                   const std::vector<v1::StoreGroup>& registered) {
-  for (const v1::NodeDescription& store : directory.GetNodes(Role::kStore)) {
-    const auto group = std::ranges::find(registered, store.store_group(), &v1::StoreGroup::index);
-    if (group == registered.end() || !group->is_merged() || group->addresses().empty() ||
-        store.is_spare() || absl::c_linear_search(group->addresses(), store.address())) {
-      continue;
-    }
-    return MakeError(ErrorCode::kFailedPrecondition,
-                     fmt::format("store group {0} is decommissioned; run `keylease cluster "
-                                 "decommission --store-group {0}`, and give {1} the next number",
-                                 group->index(), store.name()));
-  }
-  return absl::OkStatus();
 }
 
 // The kernel accepts a connection even if the process that listens is paused.
@@ -291,7 +276,8 @@ absl::Status ClusterClient::CheckMetadataIsEmpty(std::chrono::seconds timeout) c
 }
 
 absl::Status ClusterClient::Initialize(std::chrono::seconds timeout) const {
-  if (!directory_.IsInitialized()) {
+  const bool creates_metadata = !directory_.IsInitialized();
+  if (creates_metadata) {
     // The first leader needs the stores. Disks of an earlier release are checked before their
     // stamp.
     KL_ASSIGN_OR_RETURN(const bool is_legacy, ServesFromLegacyDisks(*this, timeout));
@@ -305,6 +291,7 @@ absl::Status ClusterClient::Initialize(std::chrono::seconds timeout) const {
   KL_RETURN_IF_ERROR(ReconcileDiskIdentities(timeout));
   KL_RETURN_IF_ERROR(PublishDirectory(timeout));
   KL_RETURN_IF_ERROR(WaitUntilServing(directory_.GetNodes(), timeout));
+  if (creates_metadata) KL_RETURN_IF_ERROR(CommitInitialVersion(*this, timeout));
   KL_RETURN_IF_ERROR(SaveMetadataHistory(timeout));
   KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, GetShard());
   KL_RETURN_IF_ERROR(RegisterStoreGroups(shard.record()));
@@ -322,18 +309,21 @@ absl::Status ClusterClient::ReconcileDiskIdentities(std::chrono::seconds timeout
   KL_RETURN_IF_ERROR(WaitUntilResponding(directory_.GetNodes(), timeout));
   KL_RETURN_IF_ERROR(WaitUntilServing(directory_.GetNodes(Role::kMetadata), timeout));
   absl::StatusOr<v1::GetShardResponse> response;
+  absl::Status publication;
   absl::Status status = RetryUntilTimeout(timeout, [&] {
     // The call may need the shards' new coordinators. Publishing them needs store group 0, and so
     // perhaps the steps below.
-    PublishDirectory(/*timeout=*/{}).IgnoreError();
+    publication = PublishDirectory(/*timeout=*/{});
     return (response = GetShard()).status();
   });
+  // The publication names a shard that the metadata has and the topology lacks.
+  if (!status.ok() && HasErrorCode(publication, ErrorCode::kFailedPrecondition)) return publication;
   if (!status.ok()) return explain_failure(status);
   const auto list_groups = [](const v1::ShardRecord& shard) {
     return std::vector(shard.store_groups().begin(), shard.store_groups().end());
   };
   std::vector<v1::StoreGroup> groups = list_groups(response->record());
-  KL_RETURN_IF_ERROR(CheckNoNumberIsReused(directory_, groups));
+  KL_RETURN_IF_ERROR(CompareStoreGroups(directory_, groups));
   const bool was_recorded = groups.front().restore_epoch() != 0;
   if (!was_recorded) {
     status = RetryUntilTimeout(

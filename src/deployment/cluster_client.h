@@ -90,6 +90,8 @@ class ClusterClient {
   // only the omitted nodes held are lost. Refuses while a running node does not respond, or while
   // etcd runs on a majority of the voters.
   absl::StatusOr<MetadataRecovery> ForceMetadataRecovery() const;
+  // Tells the running nodes of the topology's coordinators and gateways.
+  absl::Status PublishDirectory(std::chrono::seconds timeout) const;
 
  private:
   static constexpr std::chrono::seconds kFailoverTimeout{30};
@@ -110,8 +112,6 @@ class ClusterClient {
   absl::Status SaveMetadataHistory(std::chrono::seconds timeout) const;
   absl::Status WaitForNodes(const std::vector<v1::NodeDescription>& nodes,
                             std::chrono::seconds timeout, bool requires_serving) const;
-  // Tells the running nodes of the topology's coordinators and gateways.
-  absl::Status PublishDirectory(std::chrono::seconds timeout) const;
   absl::Status RegisterStoreGroups(const v1::ShardRecord& shard) const;
   // Otherwise a later worker of the same name would get no task.
   absl::Status UndrainRemovedWorkers(const v1::ShardRecord& shard) const;

@@ -12,6 +12,8 @@
 #include "base/status.h"
 #include "deployment/authority/directory_ledger.h"
 #include "deployment/authority/node_certificates.h"
+#include "deployment/metadata_history.h"
+#include "deployment/topology/registered_groups.h"
 #include "deployment/topology/systemd_unit.h"
 #include "deployment/topology/topology.h"
 #include "deployment/topology/zones.h"
@@ -114,7 +116,10 @@ absl::Status CheckDurableNodesKept(const ClusterDirectory& before, const Cluster
     const std::vector<v1::NodeDescription> old_nodes = GetDurableNodes(before, role);
     std::vector<v1::NodeDescription> new_nodes = after.GetNodes(role);
     const uint32_t group_count = CountRegisteredStoreGroups(before);
-    std::erase_if(new_nodes, [&](const auto& node) { return node.store_group() >= group_count; });
+    std::erase_if(new_nodes, [&](const auto& node) {
+      return node.store_group() >= group_count ||
+             before.GetTopology().store_group_successors().contains(node.store_group());
+    });
     for (size_t index = 0; index < old_nodes.size(); ++index) {
       const v1::NodeDescription& node = old_nodes[index];
       if (index >= new_nodes.size() || new_nodes[index].name() != node.name() ||
@@ -131,6 +136,19 @@ absl::Status CheckDurableNodesKept(const ClusterDirectory& before, const Cluster
     }
   }
   return absl::OkStatus();
+}
+
+// An undone restore also undoes the decommissionings that followed it. Adds the stores that
+// `topology` has again to `fixed_groups`.
+void ReviveStoreGroups(const ClusterDirectory& previous, v1::Topology& topology,
+                       std::map<std::string, uint32_t>& fixed_groups) {
+  for (const v1::StoreGroup& group : ListMissingGroups(previous)) {
+    for (const std::string& name : group.node_names()) {
+      if (std::ranges::count(topology.nodes(), name, &v1::TopologyNode::name) == 0) continue;
+      topology.mutable_store_group_successors()->erase(group.index());
+      fixed_groups.try_emplace(name, group.index());
+    }
+  }
 }
 
 // Under the default workspace budget, a task may also borrow from the key budget.
@@ -188,13 +206,16 @@ absl::StatusOr<ClusterDirectory> ClusterDirectory::Configure(const std::filesyst
   const bool is_initialized = Exists(path) && previous.IsInitialized();
   std::set<std::string> durable_names;
   std::map<std::string, uint32_t> durable_groups;
+  // The disks keep their groups when the operator removes the file `initialized`.
+  const bool has_data = is_initialized || (Exists(path) && HasMetadataHistory(previous));
   for (const Role role : {Role::kMetadata, Role::kStore}) {
-    if (!is_initialized) break;
+    if (!has_data) break;
     for (const v1::NodeDescription& node : GetDurableNodes(previous, role)) {
-      durable_names.insert(node.name());
+      if (is_initialized) durable_names.insert(node.name());
       durable_groups[node.name()] = node.store_group();
     }
   }
+  if (Exists(path)) ReviveStoreGroups(previous, topology, durable_groups);
   topology = AssignStoreGroups(std::move(topology), durable_groups);
   KL_ASSIGN_OR_RETURN(ClusterDirectory directory, Create(path, topology));
   const std::string topology_json = FormatProtoJson(topology);

@@ -115,11 +115,11 @@ absl::Status HandOverCoordinatorDisks(const ClusterDirectory& directory,
   return HandOverFingerprints(directory, names, tenant_ids);
 }
 
-// Returns the names of the removed nodes, which are the store group's or the shard's.
+// Returns the names of the removed nodes, which are the store group's or the shard's. The caller
+// has the directory's exclusive lock.
 absl::StatusOr<std::vector<std::string>> RemoveNodes(const std::filesystem::path& path,
                                                      const ClusterDirectory::Removal& removal,
                                                      std::chrono::seconds timeout) {
-  KL_ASSIGN_OR_RETURN(const auto lock, LockClusterDirectory(path, LockMode::kExclusive, timeout));
   KL_ASSIGN_OR_RETURN(const ClusterDirectory directory, ClusterDirectory::Open(path));
   std::vector<std::string> names;
   for (const v1::TopologyNode& node : directory.GetTopology().nodes()) {
@@ -184,6 +184,7 @@ absl::StatusOr<DecommissionReport> DecommissionStoreGroup(const std::filesystem:
   KL_RETURN_IF_ERROR(cluster->DecommissionStoreGroup(change));
   std::this_thread::sleep_for(kPublicationDelay);
   report.successor = change.successor();
+  KL_ASSIGN_OR_RETURN(const auto lock, LockClusterDirectory(path, LockMode::kExclusive, timeout));
   KL_ASSIGN_OR_RETURN(report.removed_names,
                       RemoveNodes(path, {Role::kStore, index, change.successor()}, timeout));
   return report;
@@ -198,9 +199,14 @@ absl::StatusOr<DecommissionReport> DecommissionShard(const std::filesystem::path
   KL_ASSIGN_OR_RETURN(const auto cluster, ClusterClient::Open(path));
   KL_RETURN_IF_ERROR(cluster->GetDirectory().CheckNoUnfinishedRestore());
   DecommissionReport report;
+  FileDescriptor lock;
   for (Clock::time_point deadline = Clock::now() + timeout;;) {
+    // The call that returns no tenant commits the removal. A command that read the topology between
+    // that call and RemoveNodes would publish the shard again.
+    KL_ASSIGN_OR_RETURN(lock, LockClusterDirectory(path, LockMode::kExclusive, timeout));
     const auto response = cluster->DecommissionShard(GetShardName(index));
     if (response.ok() && response->tenants().empty()) break;
+    lock = FileDescriptor();
     absl::Status status = response.status();
     for (int position = 0; status.ok() && position < response->tenants_size(); ++position) {
       const auto& tenant = response->tenants(position);

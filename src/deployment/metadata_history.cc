@@ -31,6 +31,11 @@ absl::Status RecordMetadataHistory(const ClusterDirectory& directory,
                                                 : WriteFileAtomically(path, content);
 }
 
+bool HasMetadataHistory(const ClusterDirectory& directory) {
+  std::error_code ignored;
+  return exists(directory.GetPath() / kHistoryFile, ignored);
+}
+
 absl::StatusOr<std::vector<v1::MemberState>> KeepLogsOfCurrentHistory(
     const ClusterDirectory& directory, std::vector<v1::MemberState> members) {
   const std::filesystem::path path = directory.GetPath() / kHistoryFile;

@@ -12,6 +12,9 @@ namespace keylease::deployment {
 absl::Status RecordMetadataHistory(const ClusterDirectory& directory,
                                    const v1::MemberState& member);
 
+// Whether the directory has ever been initialized.
+bool HasMetadataHistory(const ClusterDirectory& directory);
+
 // Returns `members` without the logs of another cluster, or from before a restore. Without a
 // record, the members must decide that themselves. Fails with FAILED_PRECONDITION if it removes
 // every log.

@@ -145,6 +145,29 @@ void AnnounceClusterVersion(const ClusterClient& cluster) {
   ExchangeHellos(directory, directory.GetNodes(), committed.cluster_version);
 }
 
+absl::Status CheckRunningNodesSupport(const ClusterClient& cluster, uint32_t version) {
+  if (version <= GetSupportedVersions().min_peer_version) return absl::OkStatus();
+  const absl::Status status = CheckNodesSupport(cluster, version);
+  return HasErrorCode(status, ErrorCode::kUnavailable) ? absl::OkStatus() : status;
+}
+
+absl::Status RestoreClusterVersion(const ClusterClient& cluster, uint32_t version,
+                                   std::chrono::seconds timeout) {
+  if (version <= GetSupportedVersions().min_peer_version) return absl::OkStatus();
+  KL_RETURN_IF_ERROR(CommitVersion(cluster.GetDirectory(), version, timeout).status());
+  AnnounceClusterVersion(cluster);
+  return absl::OkStatus();
+}
+
+absl::Status CommitInitialVersion(const ClusterClient& cluster, std::chrono::seconds timeout) {
+  const SupportedVersions versions = GetSupportedVersions();
+  if (versions.newest_version == versions.min_peer_version ||
+      !CheckNodesSupport(cluster, versions.newest_version).ok()) {
+    return absl::OkStatus();
+  }
+  return RestoreClusterVersion(cluster, versions.newest_version, timeout);
+}
+
 absl::StatusOr<uint32_t> UpgradeCluster(const ClusterClient& cluster,
                                         const UpgradeOptions& options) {
   const uint32_t version = GetSupportedVersions().newest_version;

@@ -37,4 +37,13 @@ void AnnounceClusterVersion(const ClusterClient& cluster);
 absl::StatusOr<uint32_t> UpgradeCluster(const ClusterClient& cluster,
                                         const UpgradeOptions& options);
 
+// New metadata has the lowest version that its creator can write. These two raise it without the
+// steps of an upgrade: to this release's if every node supports that, or to that of a snapshot.
+absl::Status CommitInitialVersion(const ClusterClient& cluster, std::chrono::seconds timeout);
+absl::Status RestoreClusterVersion(const ClusterClient& cluster, uint32_t version,
+                                   std::chrono::seconds timeout);
+
+// Fails with FAILED_PRECONDITION if a node that responds is too old for `version`.
+absl::Status CheckRunningNodesSupport(const ClusterClient& cluster, uint32_t version);
+
 }  // namespace keylease::deployment

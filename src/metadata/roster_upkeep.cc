@@ -38,7 +38,9 @@ Task<absl::Status> RosterUpkeep::FollowRoster(std::string stored_roster, bool is
   }
   KL_CO_RETURN_IF_ERROR(CheckClusterVersion(roster.cluster_version()));
   if (stored_roster.empty() && is_bootstrap) {
-    roster.set_cluster_version(GetSupportedVersions().newest_version);
+    // Other nodes may be of the previous release. The operator's command checks them, and raises
+    // it.
+    roster.set_cluster_version(GetSupportedVersions().min_peer_version);
   }
   // The override can lose the commit of a version that this process has learned.
   const bool lacks_version = GetClusterVersion(roster) < runtime_.GetClusterVersion();

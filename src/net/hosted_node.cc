@@ -5,6 +5,7 @@
 #include <ctime>
 
 #include "net/credential_monitor.h"
+#include "net/peer_key.h"
 #include "runtime/sent_bytes.h"
 
 namespace keylease {
@@ -28,6 +29,7 @@ void HostedNode::RecordConfiguredPeers(const v1::NodeConfig& config) {
   for (const v1::NodeDescription& peer : config.peers()) {
     if (peer.is_spare() || peer.role() == GetRoleName(Role::kCoordinator)) {
       configured_peer_names_.push_back(peer.name());
+      configured_peer_names_.push_back(FormatPeerKey(peer));
     }
   }
 }

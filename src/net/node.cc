@@ -56,6 +56,9 @@ CoordinatorEndpoints ListCoordinators(const v1::NodeConfig& config,
     endpoints[node.shard()].push_back({node.address(), Role::kCoordinator, node.name()});
   }
   for (const std::string& shard : ListShardNames(config)) {
+    // A published directory has all other shards, whereas the configuration may be stale.
+    const bool is_published = !directory.gateway_addresses().empty();
+    if (is_published && shard != kMainShard && shard != config.node().cell()) continue;
     endpoints.try_emplace(shard, GetCoordinatorEndpoints(config, shard));
   }
   for (const std::string& shard : directory.removed_shards()) endpoints.erase(shard);

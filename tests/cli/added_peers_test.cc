@@ -47,5 +47,31 @@ TEST_F(AddedPeersTest, TheStatusNamesTheSpareThatANodeLacks) {
       [&] { return GetNode("coordinator-0").dump().find("spare-store-0") != std::string::npos; }));
 }
 
+// A store reads its group's in-sync set from the metadata nodes of its configuration.
+TEST_F(AddedPeersTest, TheStatusNamesTheStoresThatLackAMetadataSpare) {
+  const v1::Topology topology = deployment::ApplyLocalOptions(cluster_.GetDirectory().GetTopology(),
+                                                              {.has_spare_metadata = true})
+                                    .value();
+  test::ThrowIfError(deployment::ClusterDirectory::Configure(GetPath("c"), topology).status());
+  const auto lacks_spare = [&] {
+    return GetNode("store-0").dump().find("spare-metadata-0") != std::string::npos;
+  };
+  EXPECT_TRUE(test::WaitUntil(lacks_spare));
+  RunJson("cluster up c");
+  EXPECT_FALSE(lacks_spare());
+}
+
+TEST_F(AddedPeersTest, TheStatusNamesASpareThatHasChangedUnderItsName) {
+  RunJson("cluster up c --spare-stores");
+  RunJson("cluster down c spare-store-0");
+  v1::Topology topology = deployment::ClusterDirectory::Open(GetPath("c"))->GetTopology();
+  for (v1::TopologyNode& node : *topology.mutable_nodes()) {
+    if (node.spare()) node.set_port(node.port() + 100);
+  }
+  WriteText("c/topology.json", FormatProtoJson(topology));
+  EXPECT_TRUE(test::WaitUntil(
+      [&] { return GetNode("coordinator-0").dump().find("spare-store-0") != std::string::npos; }));
+}
+
 }  // namespace
 }  // namespace keylease::cli

@@ -42,6 +42,17 @@ TEST_F(DirectoryLockTest, TheTimeoutLimitsTheWait) {
   ExpectLockTimeout("up c");
 }
 
+TEST_F(DirectoryLockTest, ABackupMayBeOnNfs) {
+  EXPECT_EQ(RunShell("export LD_PRELOAD='" + test::GetProgramDirectory().string() +
+                     "/libnfs_shim.so' "
+                     "ASAN_OPTIONS=\"$ASAN_OPTIONS:verify_asan_link_order=0\" && "
+                     "keylease cluster backup c --output backup && "
+                     "keylease cluster backup c --output backup && "
+                     "keylease cluster expire-backup backup --keep 1 && "
+                     "keylease cluster verify-backup backup"),
+            0);
+}
+
 TEST_F(DirectoryLockTest, ARestoreWaitsForTheLock) {
   RunJson("cluster backup c --output backup");
   test::ThrowIfError(cluster_.GetProcesses().KillAllNodes());

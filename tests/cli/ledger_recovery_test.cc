@@ -188,6 +188,24 @@ TEST_F(LedgerRecoveryTest, ARestoreShortensAPeriodAgainIfTheLogsProveThatItIsThe
   }
 }
 
+TEST_F(LedgerRecoveryTest, ALostTenantIsCreatedAgainWithItsLastPeriods) {
+  RunJson("cluster backup c --output backup");
+  CreateTenant("north");
+  RunJson(update_ + "--retention 3000 --audit-retention 6000");
+  Restore();
+  CreateTenant("north");
+  EXPECT_THAT(ReadPeriods(), Pair(3000, 6000));
+
+  ASSERT_EQ(RunShell("cp c/ledger old-ledger"), 0);
+  RunJson(update_ + "--retention 9000");
+  StopCluster();
+  // Only the generation logs show the last change.
+  ASSERT_EQ(RunShell("cp old-ledger c/ledger && rm c/generation-logs/*/ledger"), 0);
+  Restore();
+  CreateTenant("north");
+  EXPECT_THAT(ReadPeriods(), Pair(9000, 6000));
+}
+
 TEST_F(LedgerRecoveryTest, ARestoreKeepsTheLongerPeriodIfEveryLedgerMayLackALaterOne) {
   CreateTenant("north");
   RunJson("cluster backup c --output backup");

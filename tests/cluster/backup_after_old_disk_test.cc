@@ -1,5 +1,6 @@
 // A backup that follows the return of a store group to old disks.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include <future>
 
@@ -175,6 +176,35 @@ TEST_F(BackupAfterOldDiskTest, KnownIssueADeletionWithoutItsAuditEventKeepsItsSn
   EXPECT_THAT(BackUpAndDescribeLosses(), HasSubstr("may have been deleted"));
   EXPECT_THAT(deployment::ExpireBackup(backup_, 1).value().irreplaceable_ids,
               ElementsAre("000001"));
+}
+
+TEST_F(BackupAfterOldDiskTest, ARollbackOfEveryDiskIsReportedAfterTheShardTimeHasCaughtUp) {
+  const TestBatch batch = RunJob(tenant_);
+  NodeNames names = ListNodeNames(cluster_, Role::kMetadata);
+  names.insert(names.end(), store_names_.begin(), store_names_.end());
+  TakeSnapshots(names);
+  // The rollback loses no object but the audit event of this deletion.
+  ThrowIfError(tenant_.GetJobs().Delete({batch.GetJobId()}));
+  v1::BackupIndex index = deployment::BackUpCluster(cluster_.GetClient(), backup_).value();
+  index.mutable_position()->set_term_epoch(1);
+  index.mutable_position()->set_shard_time_ms(0);
+  AddSnapshot(backup_, index);
+  ReplaceDisks(names);
+  EXPECT_THAT(BackUpAndDescribeLosses(), HasSubstr("audit events of tenant north"));
+  EXPECT_THAT(deployment::ExpireBackup(backup_, 1).value().irreplaceable_ids,
+              ElementsAre("000002"));
+}
+
+// Every disk and the backup are as if the job had never been submitted.
+TEST_F(BackupAfterOldDiskTest, KnownIssueTheLossOfAJobThatNoSnapshotHasIsNotReported) {
+  ThrowIfError(BackUpTo(backup_));
+  NodeNames names = ListNodeNames(cluster_, Role::kMetadata);
+  names.insert(names.end(), store_names_.begin(), store_names_.end());
+  TakeSnapshots(names);
+  const TestBatch batch = RunJob(tenant_);
+  ReplaceDisks(names);
+  const std::string losses = BackUpAndDescribeLosses();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(losses, HasSubstr(batch.GetJobId())), "losses");
 }
 
 TEST_F(BackupAfterOldDiskTest, EachKindOfLostObjectIsReportedUntilItsSnapshotIsRemoved) {

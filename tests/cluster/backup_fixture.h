@@ -62,11 +62,16 @@ class BackupFixture : public testing::Test {
   std::set<std::filesystem::path> ListBackupFiles() const {
     std::set<std::filesystem::path> files;
     for (const auto& entry : std::filesystem::recursive_directory_iterator(backup_)) {
-      // The mark that a failed verification leaves is of no snapshot.
-      if (entry.path().filename() == ".damaged") continue;
+      // No snapshot needs the lock, the listings or the mark that a failed verification leaves.
+      if (entry.path().lexically_relative(backup_).string().starts_with('.')) continue;
       if (entry.is_regular_file()) files.insert(entry.path());
     }
     return files;
+  }
+
+  std::filesystem::path GetContentPath(std::string_view digest) const {
+    const std::string name = EncodeHex(digest);
+    return backup_ / "content" / name.substr(0, 2) / name;
   }
 
   // Copies `backup_` to `other_backup_`, without the objects whose names contain `name_part`.

@@ -71,10 +71,7 @@ class RepeatedBackupTest : public BackupFixture {
     return deployment::BackUpCluster(cluster_.GetClient(), backup_).value();
   }
 
-  fs::path GetPagePath(const auto& range) const {
-    const std::string name = EncodeHex(range.page_digests(0));
-    return backup_ / "content" / name.substr(0, 2) / name;
-  }
+  fs::path GetPagePath(const auto& range) const { return GetContentPath(range.page_digests(0)); }
 
   // They have the even sequences from 2 to 200.
   void PutOldAuditBlocks() const {
@@ -109,17 +106,18 @@ class RepeatedBackupTest : public BackupFixture {
   std::unique_ptr<deployment::StoreConnection> connection_;
 };
 
-TEST_F(RepeatedBackupTest, UnchangedRangesAreNotReadUntilAVerificationFindsDamage) {
+TEST_F(RepeatedBackupTest, AnUnchangedRangeIsSharedOnlyIfItsFilesAreIntact) {
   const v1::BackupIndex first = AddBackup();
   ASSERT_EQ(first.job_ranges_size(), 3);
   std::ofstream(GetPagePath(first.job_ranges(0))) << "corrupt";
+  // A page that is written again gets another inode.
+  const fs::path link_path = cluster_.GetScratchDirectory() / "page";
+  fs::create_hard_link(GetPagePath(first.job_ranges(1)), link_path);
   const TestBatch later_batch = RunJob(tenant_);
-  AddBackup();
-  EXPECT_THAT(deployment::VerifyBackup(backup_).status(), HasCode(ErrorCode::kDataLoss));
   const v1::BackupIndex repaired = AddBackup();
+  EXPECT_EQ(fs::hard_link_count(link_path), 2);
   EXPECT_EQ(ListJobObjects(backup_).size(), kOldJobCount + 4);
 
-  // A missing page needs no verification.
   fs::remove(GetPagePath(repaired.job_ranges(1)));
   AddBackup();
   AddBackup();
@@ -128,6 +126,20 @@ TEST_F(RepeatedBackupTest, UnchangedRangesAreNotReadUntilAVerificationFindsDamag
   ThrowIfError(RestoreFrom(backup_));
   EXPECT_EQ(tenant_.VerifyResult(batch_), absl::OkStatus());
   EXPECT_EQ(tenant_.VerifyResult(later_batch), absl::OkStatus());
+}
+
+TEST_F(RepeatedBackupTest, ADamagedResultOfAnUnchangedRangeIsCopiedAgain) {
+  RunJob(tenant_, 1000);
+  AddBackup();
+  const auto results =
+      RunOnLoop(connection_->GetRuntime(),
+                connection_->GetStores().List(0, {.prefix = GetTenantResultPrefix("north")}))
+          .value();
+  const auto largest = std::ranges::max_element(
+      results, {}, [](const store::Object& object) { return object.reference.size(); });
+  ASSERT_TRUE(fs::remove(GetContentPath(largest->reference.digest())));
+  AddBackup();
+  EXPECT_EQ(deployment::VerifyBackup(backup_).status(), absl::OkStatus());
 }
 
 TEST_F(RepeatedBackupTest, EachSnapshotEqualsOneOfAnEmptyDirectory) {
@@ -148,18 +160,20 @@ TEST_F(RepeatedBackupTest, EachSnapshotEqualsOneOfAnEmptyDirectory) {
   EXPECT_EQ(ListJobObjects(backup_).size(), kOldJobCount + 1);
 }
 
-TEST_F(RepeatedBackupTest, UnchangedAuditBlocksAreNotReadWhileOthersAreAddedAndExpire) {
+TEST_F(RepeatedBackupTest, UnchangedAuditBlocksAreNotCopiedWhileOthersAreAddedAndExpire) {
   PutOldAuditBlocks();
   const v1::BackupIndex first = AddBackup();
   ASSERT_EQ(first.audit_ranges_size(), 3);
-  std::ofstream(GetPagePath(first.audit_ranges(2))) << "corrupt";
+  const fs::path link_path = cluster_.GetScratchDirectory() / "page";
+  fs::create_hard_link(GetPagePath(first.audit_ranges(2)), link_path);
   for (const uint64_t sequence : {11, 81}) {
     RunJob(tenant_);
     RunTask(connection_->GetStores().DeleteRange(0, GetAuditPrefix("north"),
                                                  GetOldBlockName(sequence)));
     EXPECT_THAT(AddBackup().losses(), testing::IsEmpty());
   }
-  EXPECT_THAT(deployment::VerifyBackup(backup_).status(), HasCode(ErrorCode::kDataLoss));
+  EXPECT_EQ(fs::hard_link_count(link_path), 2);
+  std::ofstream(GetPagePath(first.audit_ranges(2))) << "corrupt";
   AddBackup();
   EXPECT_EQ(deployment::VerifyBackup(backup_).status(), absl::OkStatus());
 }
@@ -189,10 +203,12 @@ TEST_F(RepeatedBackupTest, ALossInAnOldRangeIsReported) {
 }
 
 TEST_F(RepeatedBackupTest, EveryRangeIsReadIfAPlanIsGoneThatItsJobsMayNeed) {
-  std::ofstream(GetPagePath(AddBackup().job_ranges(0))) << "corrupt";
+  const fs::path link_path = cluster_.GetScratchDirectory() / "page";
+  fs::create_hard_link(GetPagePath(AddBackup().job_ranges(0)), link_path);
   const std::string prefix = GetTenantPrefix("north") + "plans/";
   RunTask(connection_->GetStores().DeleteRange(0, prefix, GetPrefixEnd(prefix)));
   AddBackup();
+  EXPECT_EQ(fs::hard_link_count(link_path), 1);
   EXPECT_EQ(deployment::VerifyBackup(backup_).status(), absl::OkStatus());
 }
 

@@ -154,6 +154,87 @@ TEST_F(StudyRecoveryTest, SurvivesCrashesAMoveAndARestoreWithTheSameShares) {
   EXPECT_TRUE(ReadShares(study) == shares);
 }
 
+// A pass ends in every store group before the next one starts.
+TEST_F(StudyRecoveryTest, ABackupCopiesPayloadsInAPassAfterTheMessages) {
+  sites_.StartStudy("sum", everyone_);
+  ThrowIfError(BackUpTo(backup_));
+  const auto directory = deployment::BackupDirectory::OpenForReading(backup_).value();
+  const v1::BackupIndex index = directory.ReadIndex().value();
+  std::map<std::string, std::set<int>> pages_by_name_part;
+  for (int page_index = 0; page_index < index.page_digests_size(); ++page_index) {
+    const v1::BackupPage page = directory.ReadPage(index.page_digests(page_index)).value();
+    for (const v1::StoredObject& object : page.objects()) {
+      for (const char* part : {"/messages/", "/payloads/"}) {
+        if (object.name().find(part) != std::string::npos) {
+          pages_by_name_part[part].insert(page_index);
+        }
+      }
+    }
+  }
+  EXPECT_LT(*pages_by_name_part.at("/messages/").rbegin(),
+            *pages_by_name_part.at("/payloads/").begin());
+}
+
+// Release 0.5.0 wrote such snapshots.
+TEST_F(StudyRecoveryTest, HoldersRepeatTheSharesWhosePayloadsASnapshotLacks) {
+  const Study study = sites_.StartStudy("sum", everyone_);
+  sites_.SyncSites(holders_);
+  ThrowIfError(BackUpTo(backup_));
+  CopyBackupWithout("/payloads/rounds/sum/01/share-");
+  LoseAllDisks();
+  ThrowIfError(RestoreFrom(other_backup_));
+  sites_.SyncSites(holders_);
+  EXPECT_EQ(sites_.OpenSites(study).value(), everyone_);
+}
+
+TEST_F(StudyRecoveryTest, ABackupIsRefusedIfTheStoresHaveLostAPayload) {
+  sites_.StartStudy("sum", everyone_);
+  sites_.SyncSites(holders_);
+  ThrowIfError(BackUpTo(backup_));
+  CopyBackupWithout("/payloads/rounds/sum/01/contribution-001");
+  LoseAllDisks();
+  ThrowIfError(RestoreFrom(other_backup_));
+  ExpectRefusedBackup("study sum of tenant network", ErrorCode::kDataLoss);
+  ThrowIfError(board_->DeleteStudy("sum"));
+  EXPECT_EQ(BackUpTo(backup_), absl::OkStatus());
+}
+
+// The tenant first overflowed to group 1 after the backup had copied its record.
+TEST_F(StudyRecoveryTest, ARestoreFindsPayloadsInAGroupThatTheTenantsRecordLacks) {
+  const Study study = sites_.StartStudy("sum", everyone_);
+  sites_.SyncSites(holders_);
+  const fs::path& path = cluster_.GetDirectory().GetPath();
+  const auto processes = deployment::LocalCluster::Start(path, {.store_group_count = 2},
+                                                         cluster_.GetProcesses().GetLaunchOptions())
+                             .value();
+  const v1::BackupIndex index = deployment::BackUpCluster(processes->GetClient(), backup_).value();
+  CopyBackupWithout("/payloads/");
+  {
+    const auto directory = deployment::BackupDirectory::OpenForWriting(other_backup_).value();
+    v1::BackupPage payloads;
+    payloads.set_group(1);
+    for (const std::string& digest : index.page_digests()) {
+      const v1::BackupPage page = directory.ReadPage(digest).value();
+      for (const v1::StoredObject& object : page.objects()) {
+        if (object.name().find("/payloads/") != std::string::npos) *payloads.add_objects() = object;
+      }
+    }
+    v1::BackupIndex changed = directory.ReadIndex().value();
+    const std::string bytes = payloads.SerializeAsString();
+    changed.add_page_digests(ComputeDigest(bytes));
+    ThrowIfError(directory.WriteContent(ComputeDigest(bytes), bytes));
+    ThrowIfError(directory.AddSnapshot(changed).status());
+  }
+  ThrowIfError(processes->KillAllNodes());
+  fs::remove_all(path / "data");
+  EXPECT_EQ(deployment::RestoreCluster(processes->GetClient(), other_backup_,
+                                       processes->GetLaunchOptions())
+                .status(),
+            absl::OkStatus());
+  EXPECT_THAT(sites_.OpenSites(study).value_or(Indexes()), everyone_);
+  ThrowIfError(processes->KillAllNodes());
+}
+
 TEST_F(StudyRecoveryTest, NewHoldersRefuseAnOverlapWithAStudyThatARestoreHasLost) {
   ThrowIfError(BackUpTo(backup_));
   const Study lost = sites_.StartStudy("lost", everyone_);

@@ -44,7 +44,11 @@ foreach(program keylease keyleased)
     RUNTIME_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/next-release)
 endforeach()
 add_test(NAME compatibility.RollingUpgradeFailsNoJob
-  COMMAND Python3::Interpreter -B -m unittest rolling_upgrade_test
+  COMMAND Python3::Interpreter -B -m unittest rolling_upgrade_test -k no_job_fails
   WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-set_tests_properties(compatibility.RollingUpgradeFailsNoJob PROPERTIES TIMEOUT 600 PROCESSORS 2
+add_test(NAME compatibility.RestoreKeepsClusterVersion
+  COMMAND Python3::Interpreter -B -m unittest rolling_upgrade_test -k a_restore_returns
+  WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+set_tests_properties(compatibility.RollingUpgradeFailsNoJob compatibility.RestoreKeepsClusterVersion
+  PROPERTIES TIMEOUT 600 PROCESSORS 2
   COST 100 ENVIRONMENT KEYLEASE_PROGRAM_DIRECTORY=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import tempfile
 import threading
 import time
@@ -114,6 +115,34 @@ class RollingUpgradeTest(unittest.TestCase):
         log_path = self.old.directory / "cluster/logs" / f"{name}.log"
         wait_until(lambda: message in log_path.read_text())
         assert read_status(self.new)[1][name]["state"] == "recovering"
+
+    def test_a_restore_returns_to_the_version_of_its_snapshot(self):
+        data_directory = self.old.directory / "cluster/data"
+
+        def restore_backup(release, **options):
+            release.run("cluster", "down", "cluster")
+            shutil.rmtree(data_directory, ignore_errors=True)
+            return release.run("cluster", "restore", "cluster", "--input=backup", **options)
+
+        version = read_status(self.old)[0]
+        self.old.run("cluster", "backup", "cluster", "--output=backup")
+        restore_backup(self.new)
+        assert read_versions(self.new) == (version, {version + 1})
+
+        self.new.run("cluster", "upgrade", "cluster")
+        self.new.run("cluster", "backup", "cluster", "--output=backup")
+        error = restore_backup(self.old, expect_success=False)["error"]
+        assert f"supports at most {version}" in error["message"], error
+        restore_backup(self.new)
+        assert read_versions(self.new) == (version + 1, {version + 1})
+
+        # New metadata gets the newest version if every node supports it.
+        self.new.run("cluster", "down", "cluster")
+        for path in data_directory.glob("metadata-*"):
+            shutil.rmtree(path)
+        (self.old.directory / "cluster/initialized").unlink()
+        self.new.run("cluster", "up", "cluster")
+        assert read_versions(self.new) == (version + 1, {version + 1})
 
     def test_no_job_fails_and_only_the_final_upgrade_ends_the_old_release(self):
         version, nodes = read_status(self.old)

@@ -19,13 +19,13 @@ def install_data(commands, side, pattern="*"):
         shutil.copytree(path, target)
 
 
-def advance_creation_time(commands, pattern):
-    """Gives the stores' disks the creation time of a clock that was ahead by 2^35 ms."""
+def advance_creation_time(commands, pattern, step_count=1):
+    """Adds `step_count` times 2^35 ms to the creation time of the stores' disks."""
     for path in (commands.directory / "cluster/data").glob(f"{pattern}/history*"):
         # The file has three copies of a digest and a message, which ends with that time's varint.
         content = path.read_bytes()
         message = bytearray(content[hashlib.sha256().digest_size : len(content) // 3])
-        message[-1] += 1
+        message[-1] += step_count
         path.write_bytes((hashlib.sha256(message).digest() + message) * 3)
 
 
@@ -93,6 +93,17 @@ class UndoneRestoreTest(unittest.TestCase):
             install_data(commands, "before")
             advance_creation_time(commands, GROUP_1)
             check_upgrade(commands)
+
+    @unittest.expectedFailure
+    def test_known_issue_a_mixed_group_without_a_usable_creation_time_is_refused(self):
+        with extract_archive(get_selected_archive()) as commands:
+            install_data(commands, "before")
+            install_data(commands, "after", GROUP_1)
+            # Disks from before b65e0cf8 have the time 0, which also precedes every tenant.
+            advance_creation_time(commands, GROUP_1, step_count=-1)
+            commands.run(*UP, expect_success=False)
+            delete_jobs_without_results(commands, ["north", "south"])
+            check_refusal(commands, MIXED_GROUPS)
 
     def test_mixed_groups_are_refused_after_the_loss_of_all_metadata(self):
         with extract_archive(get_selected_archive()) as commands:

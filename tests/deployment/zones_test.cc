@@ -3,9 +3,12 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "absl/strings/ascii.h"
 #include "base/status.h"
 #include "deployment/cluster_directory.h"
+#include "deployment/metadata_history.h"
 #include "deployment/topology/topology.h"
 #include "net/zone_spread.h"
 #include "tests/support/test_authority.h"
@@ -92,6 +95,42 @@ TEST_F(ZonesTest, StoresThatHoldDataKeepTheirGroup) {
   std::rotate(nodes.begin(), nodes.end() - 3, nodes.end());
   EXPECT_THAT(ConfigureGroups(), ElementsAre("abc", "abc"));
   EXPECT_EQ(Configure()->FindNode(nodes[0].name())->store_group(), 1);
+}
+
+TEST_F(ZonesTest, AFileThatGrewGroupByGroupGivesTheSameGroupsInANewDirectory) {
+  std::mt19937 random(1);
+  AddCluster("abc", "abc");
+  for (int step = 0; step < 8; ++step) {
+    ASSERT_EQ(Configure()->MarkInitialized(), absl::OkStatus());
+    ASSERT_EQ(Configure()->MarkStoreGroupsRegistered(), absl::OkStatus());
+    std::string added_zones;
+    std::ranges::sample(std::string_view("abcde"), std::back_inserter(added_zones), 3, random);
+    std::ranges::shuffle(added_zones, random);
+    AddNodes("store", added_zones);
+    EXPECT_EQ(AssignStoreGroups(topology_, {}).DebugString(),
+              Configure()->GetTopology().DebugString());
+  }
+}
+
+// The same file would result from "abc" and then "ddefgh".
+TEST_F(ZonesTest, NamesTheStoresWhoseGroupTheFileDoesNotDetermine) {
+  AddCluster("abc", "abcdde");
+  ASSERT_EQ(Configure()->MarkInitialized(), absl::OkStatus());
+  EXPECT_THAT(ListStoresNeedingGroup(topology_, Configure()->GetTopology()), IsEmpty());
+  AddNodes("store", "fgh");
+  const v1::Topology configured = Configure()->GetTopology();
+  EXPECT_THAT(ListStoresNeedingGroup(topology_, configured), testing::Contains("store-6"));
+  EXPECT_THAT(ListStoresNeedingGroup(configured, configured), IsEmpty());
+}
+
+// The change to five metadata nodes removes the file `initialized`.
+TEST_F(ZonesTest, StoresKeepTheirGroupInADirectoryThatWasInitialized) {
+  AddCluster("abc", "abcabc");
+  v1::MemberState member;
+  member.mutable_members()->mutable_history()->add_ids(1);
+  ASSERT_EQ(RecordMetadataHistory(Configure().value(), member), absl::OkStatus());
+  topology_.mutable_nodes()->SwapElements(3, 6);
+  EXPECT_EQ(Configure()->FindNode("store-4")->store_group(), 0);
 }
 
 TEST_F(ZonesTest, RefusesAPlacementThatOneZoneWouldStop) {

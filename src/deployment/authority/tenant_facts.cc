@@ -96,10 +96,18 @@ v1::CreateTenantRequest MakeRecreationRequest(const v1::Ledger& ledger,
   v1::TenantRecord extended;
   extended.set_name(tenant_id);
   extended.mutable_settings()->set_audit_retention_s(kDefaultAuditRetentionSeconds);
+  // The tenant has lost its results and events, so no stale period can delete them.
+  const v1::Ledger::Tenant& facts = GetTenantFacts(ledger, tenant_id);
+  if (facts.retention_revision() != 0) {
+    extended.mutable_settings()->set_retention_s(facts.retention_s());
+    extended.mutable_settings()->set_audit_retention_s(facts.audit_retention_s());
+  }
   extended.mutable_settings()->MergeFrom(settings);
   ExtendRetention(ledger, extended);
   v1::TenantSettings& requested = *request.mutable_settings() = settings;
-  if (settings.has_retention_s()) requested.set_retention_s(extended.settings().retention_s());
+  if (settings.has_retention_s() || extended.settings().retention_s() != 0) {
+    requested.set_retention_s(extended.settings().retention_s());
+  }
   const uint64_t period_s = extended.settings().audit_retention_s();
   if (settings.has_audit_retention_s() || period_s != kDefaultAuditRetentionSeconds) {
     requested.set_audit_retention_s(period_s);

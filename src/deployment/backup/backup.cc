@@ -1,6 +1,7 @@
 // Objects are created and deleted during a backup, so it copies each object before those that it
 // refers to: job records before results, the tenants' records before manifests and circuits, and
-// manifests and their entries before keys. The audit log comes last.
+// manifests and their entries before keys, and studies' messages before their payloads. The audit
+// log comes last.
 #include "deployment/backup/backup.h"
 
 #include <fmt/format.h>
@@ -19,8 +20,10 @@
 #include "deployment/backup/backup_contents.h"
 #include "deployment/backup/backup_lineage.h"
 #include "deployment/backup/backup_writer.h"
+#include "deployment/backup/file_verifier.h"
 #include "deployment/backup/generation_evidence.h"
 #include "deployment/backup/job_ranges.h"
+#include "deployment/backup/page_repair.h"
 #include "deployment/backup/snapshot_losses.h"
 #include "deployment/backup/tenant_creations.h"
 #include "deployment/disk_identities.h"
@@ -98,14 +101,11 @@ absl::StatusOr<std::string> WriteReport(const std::filesystem::path& path,
                      QuoteText(path.string()));
 }
 
-absl::StatusOr<std::string> ReportMissingObjects(const BackupContents& backup,
-                                                 const ClusterDirectory& cluster) {
-  KL_ASSIGN_OR_RETURN(const std::vector<std::string> missing, backup.ListMissingObjects());
-  return WriteReport(cluster.GetPath() / kMissingObjectFile, missing);
-}
-
 absl::Status CheckIsComplete(const BackupContents& backup, const ClusterDirectory& cluster) {
-  KL_ASSIGN_OR_RETURN(const std::string summary, ReportMissingObjects(backup, cluster));
+  KL_ASSIGN_OR_RETURN(std::vector<std::string> missing, backup.ListMissingObjects());
+  absl::c_copy(backup.ListMissingPayloads(), std::back_inserter(missing));
+  KL_ASSIGN_OR_RETURN(const std::string summary,
+                      WriteReport(cluster.GetPath() / kMissingObjectFile, missing));
   if (summary.empty()) return absl::OkStatus();
   return MakeError(ErrorCode::kDataLoss,
                    fmt::format("no backup was saved, because the stores have lost {}. Restore an "
@@ -195,17 +195,22 @@ absl::StatusOr<v1::GetShardResponse> CopyStores(const ClusterClient& cluster,
   return cluster.GetShard();
 }
 
-// Returns the ranges of the newest snapshot, unless something makes them worth reading again.
+// Returns the intact ranges of the newest snapshot, unless something makes them worth copying
+// again.
 ShareableRanges ListShareableRanges(const BackupDirectory& directory,
                                     const v1::GetShardResponse& shard) {
   absl::StatusOr<v1::BackupIndex> newest = directory.ReadIndex();
   if (!newest.ok() || !RemoveAcceptedLosses(directory, *newest).ok() || !newest->losses().empty() ||
-      directory.IsMarkedDamaged() || !shard.refused_objects().empty()) {
+      !shard.refused_objects().empty()) {
     return {};
   }
+  PageDigests page_digests;
+  AddPageDigests(newest->job_ranges(), page_digests);
+  AddPageDigests(newest->audit_ranges(), page_digests);
+  FileVerifier verifier(directory, FileVerifier::Listings::kWrite);
+  verifier.VerifyPages({page_digests.begin(), page_digests.end()}).IgnoreError();
   const auto has_pages = [&](const auto& range) {
-    return absl::c_all_of(range.page_digests(),
-                          std::bind_front(&BackupDirectory::HasContent, &directory));
+    return verifier.ArePagesIntact(range.page_digests());
   };
   ShareableRanges ranges;
   for (const v1::JobRange& range : newest->job_ranges()) {
@@ -293,6 +298,9 @@ absl::StatusOr<std::optional<v1::BackupIndex>> TryBackUpCluster(
   KL_RETURN_IF_ERROR(CheckSameLocations(first_shard, last_shard));
 
   index.MergeFrom(writer.GetIndex());
+  // The stores' hellos have told it.
+  CallOnLoop(runtime, [&] { index.set_cluster_version(runtime.GetClusterVersion()); });
+  if (directory.IsMarkedDamaged()) KL_RETURN_IF_ERROR(RepairPages(directory, index));
   const PageDigests& shared_pages = writer.GetSharedPages();
   KL_ASSIGN_OR_RETURN(const auto backup,
                       BackupContents::Load(directory, OmitPages(index, shared_pages)));
@@ -377,8 +385,9 @@ absl::StatusOr<StoreInventory> TakeStoreInventory(const ClusterClient& cluster) 
   KL_RETURN_IF_ERROR(CheckSameLocations(shard, last_shard));
   KL_ASSIGN_OR_RETURN(const auto contents, BackupContents::Load(directory, std::move(index)));
   StoreInventory inventory{.restores = contents.GetRestores()};
+  KL_ASSIGN_OR_RETURN(const std::vector<std::string> missing, contents.ListMissingObjects());
   KL_ASSIGN_OR_RETURN(inventory.missing_summary,
-                      ReportMissingObjects(contents, cluster.GetDirectory()));
+                      WriteReport(cluster.GetDirectory().GetPath() / kMissingObjectFile, missing));
   KL_ASSIGN_OR_RETURN(TenantCreations creations, ReadTenantCreations(contents));
   inventory.first_tenant_unix_ms_by_group = std::move(creations.first_unix_ms_by_group);
   KL_ASSIGN_OR_RETURN(

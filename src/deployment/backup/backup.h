@@ -24,10 +24,11 @@ std::string FindMissedSuccessor(const store::ScanResult& scan);
 absl::Status CheckSameStores(const ClusterDirectory& directory, const v1::BackupIndex& index);
 
 // Adds a snapshot of a running cluster to `output_directory`, and removes nothing. Objects that it
-// already has are not transferred again, and unchanged ranges of jobs and audit blocks are not
-// read. Fails with FAILED_PRECONDITION if the cluster does not descend from the newest snapshot
-// there, and with DATA_LOSS if the stores lack an object that a record refers to. The result's
-// `losses` name what else the stores have lost.
+// already has are not transferred again, and unchanged ranges of jobs and audit blocks are read
+// only in the directory. It repairs the damaged files that it or a verification has found. Fails
+// with FAILED_PRECONDITION if the cluster does not descend from the newest snapshot there, and with
+// DATA_LOSS if the stores lack an object that a record refers to. The result's `losses` name what
+// else the stores have lost.
 absl::StatusOr<v1::BackupIndex> BackUpCluster(const ClusterClient& cluster,
                                               const std::filesystem::path& output_directory);
 
@@ -61,7 +62,7 @@ absl::StatusOr<BackupExpiry> ExpireBackup(const std::filesystem::path& backup_di
 
 // Fails with DATA_LOSS if a file of the snapshot is missing or corrupt, or if it lacks an object
 // that one of its records refers to. Here and below, an empty `snapshot_id` selects the newest,
-// and fails with DATA_LOSS if that has `losses`.
+// and fails with DATA_LOSS if that has `losses`. Here it also verifies all earlier snapshots.
 absl::StatusOr<v1::BackupIndex> VerifyBackup(const std::filesystem::path& backup_directory,
                                              const std::string& snapshot_id = {});
 

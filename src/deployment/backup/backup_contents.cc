@@ -93,7 +93,40 @@ absl::StatusOr<BackupContents> BackupContents::Load(const BackupDirectory& direc
   }));
   std::erase_if(contents.missing_keys_,
                 [&](const auto& key) { return contents.HasReferencedObject(key.second); });
+  std::erase_if(contents.missing_payloads_,
+                [&](const auto& entry) { return contents.HasName(entry.second.payload_name); });
+  contents.AddOverflowGroups();
   return contents;
+}
+
+void BackupContents::AddOverflowGroups() {
+  for (auto& [tenant_id, tenant] : tenants_) {
+    if (!IsActive(tenant)) continue;
+    std::set<uint32_t> groups = study_groups_[tenant_id];
+    for (const uint32_t group : store::GetHomeGroups(tenant)) groups.erase(ResolveGroup(group));
+    tenant.mutable_overflow_groups()->Add(groups.begin(), groups.end());
+  }
+}
+
+bool BackupContents::IsRepeatableMessageWithoutPayload(const std::string& name) const {
+  const auto entry = missing_payloads_.find(name);
+  return entry != missing_payloads_.end() && !HasName(entry->second.closure_name);
+}
+
+std::vector<std::string> BackupContents::ListMissingPayloads() const {
+  std::vector<std::string> missing;
+  for (const auto& [message_name, reference] : missing_payloads_) {
+    const std::string& name = reference.payload_name;
+    const auto tenant = tenants_.find(GetTenantOfObject(name));
+    if (tenant == tenants_.end() || !IsActive(tenant->second) ||
+        IsRangeDeletedInAnyGroup(name, store::GetNameSuccessor(name)) ||
+        std::ranges::count(index_.undecided_names(), name) > 0) {
+      continue;
+    }
+    missing.push_back(DescribeMissingObject(
+        name, fmt::format("study {} of tenant {}", reference.study_name, tenant->first)));
+  }
+  return missing;
 }
 
 uint32_t BackupContents::ResolveGroup(uint32_t group) const {
@@ -150,6 +183,11 @@ absl::Status BackupContents::AddObject(uint32_t group, const v1::StoredObject& o
                                               "shard record", bytes));
     if (shard.directory().revision() > node_directory_.revision())
       node_directory_ = shard.directory();
+  } else if (store::GetObjectKind(name) == store::ObjectKind::kStudy) {
+    study_groups_[GetTenantOfObject(name)].insert(group);
+    // Load removes the payloads that it finds.
+    if (auto reference = FindPayloadReference(name))
+      missing_payloads_[name] = *std::move(reference);
   } else if (IsManifestEntry(name)) {
     KL_ASSIGN_OR_RETURN(const std::string bytes, ReadObject(object));
     KL_ASSIGN_OR_RETURN(const auto entry,
@@ -247,6 +285,7 @@ bool BackupContents::IsOfUnknownJob(const std::string& begin, const std::string&
 bool BackupContents::IsRestorable(uint32_t group, const v1::StoredObject& object) const {
   return !IsDeleted(group, object.name()) && !missing_keys_.contains(object.name()) &&
          !IsUnreferenced(group, object) && !IsRecordOfDeletedJob(object.name()) &&
+         !IsRepeatableMessageWithoutPayload(object.name()) &&
          !IsOfUnknownJob(object.name(), store::GetNameSuccessor(object.name()));
 }
 

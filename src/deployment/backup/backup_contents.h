@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "deployment/backup/backup_directory.h"
+#include "deployment/backup/study_references.h"
 #include "keylease/v1/job.pb.h"
 #include "keylease/v1/tenant.pb.h"
 
@@ -20,7 +21,8 @@ bool IsShardRecordCopy(std::string_view name);
 // A backup may have copied an object and later its tombstone, or the results of a job that finished
 // after the job records had been copied. Such objects are not restorable. Nor is the manifest entry
 // of a key that the backup lacks, because a client uploads no key that has an entry. Nor is a key
-// or a result that nothing refers to, which may be one store's copy of a refused write.
+// or a result that nothing refers to, which may be one store's copy of a refused write. Nor is a
+// study's message without its payload, if its sender can still send both again.
 //
 // Only the tombstones, the records and a hash of each object are kept in memory. The methods that
 // return a status read the directory, and fail with DATA_LOSS for a missing or corrupt file.
@@ -71,6 +73,9 @@ class BackupContents {
 
   // Describes each object that the index or a record refers to, and that the backup lacks.
   absl::StatusOr<std::vector<std::string>> ListMissingObjects() const;
+  // Likewise for the payloads of studies' messages. Their lack does not stop a restore, because
+  // release 0.5.0 could miss the payload of a message that followed the start of its backup.
+  std::vector<std::string> ListMissingPayloads() const;
 
  private:
   BackupContents(const BackupDirectory& directory, v1::BackupIndex index)
@@ -80,6 +85,10 @@ class BackupContents {
   absl::Status AddObject(uint32_t group, const v1::StoredObject& object);
   // Records the keys or results to which `object` refers, if it is a manifest or a job's record.
   absl::Status AddReferences(const v1::StoredObject& object);
+  // A tenant may overflow to a group between the copies of its record and of its studies, which
+  // readers find by name.
+  void AddOverflowGroups();
+  bool IsRepeatableMessageWithoutPayload(const std::string& name) const;
   size_t HashReference(const v1::ObjectReference& reference) const;
   bool IsUnreferenced(uint32_t group, const v1::StoredObject& object) const;
   // Whether the object is in the group that `reference` names.
@@ -107,6 +116,10 @@ class BackupContents {
   bool has_unreadable_referrer_ = false;
   // By the name of its manifest entry, each uploaded key that the backup lacks.
   std::multimap<std::string, v1::ObjectReference> missing_keys_;
+  // By the name of its message, each payload that the backup lacks.
+  std::map<std::string, PayloadReference> missing_payloads_;
+  // By tenant, the groups that have objects of its studies.
+  std::map<std::string, std::set<uint32_t>> study_groups_;
   // Of the names of all objects.
   absl::flat_hash_set<size_t> name_hashes_;
   std::map<std::string, v1::TenantRecord> tenants_;

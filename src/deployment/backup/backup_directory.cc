@@ -2,12 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <optional>
 #include <set>
+#include <tuple>
 
 #include "absl/strings/escaping.h"
 #include "absl/strings/numbers.h"
@@ -16,12 +17,15 @@
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "store/client/object_kind.h"
 
 namespace keylease::deployment {
 namespace {
 
 constexpr char kSnapshotDirectory[] = "snapshots";
 constexpr char kContentDirectory[] = "content";
+constexpr char kListingDirectory[] = ".listings";
+constexpr char kLockFile[] = ".lock";
 constexpr char kLegacyIndexFile[] = "index";
 constexpr char kLegacySnapshotId[] = "000000";
 constexpr char kDamageMarkFile[] = ".damaged";
@@ -52,23 +56,96 @@ bool IsBackupEntry(const std::filesystem::directory_entry& entry) {
          name == "lost+found" || name.starts_with('.') || name.starts_with(kPreservedPrefix);
 }
 
+std::filesystem::path GetDigestPath(const std::filesystem::path& root, std::string_view digest) {
+  const std::string name = EncodeHex(digest);
+  return root / name.substr(0, 2) / name;
+}
+
+absl::Status WriteBackupFile(const std::filesystem::path& path, std::string_view bytes) {
+  KL_RETURN_IF_ERROR(CreateDirectories(path.parent_path(), S_IRWXU));
+  return WriteFileAtomically(path, bytes, kPrivateFileMode);
+}
+
+// Never replaces a snapshot, even if the file system's locks do not reach another host.
+absl::Status CreateSnapshotFile(const std::filesystem::path& path, std::string_view bytes) {
+  KL_ASSIGN_OR_RETURN(const auto file, AtomicFile::Create(path, kPrivateFileMode));
+  KL_RETURN_IF_ERROR(file->Append(bytes));
+  absl::Status status = file->CommitNew();
+  std::error_code ignored;
+  if (status.ok() || exists(path, ignored)) return status;
+  // Some FUSE file systems have neither hard links nor RENAME_NOREPLACE.
+  return WriteBackupFile(path, bytes);
+}
+
+// AtomicFile gives such a name on a file system without O_TMPFILE, and a killed process leaves it.
+bool IsTemporaryFileName(const std::filesystem::path& path) {
+  return path.filename().string().starts_with(".keylease-") && path.extension() == ".tmp";
+}
+
+// Removes the temporary files below `root`, and those that a digest names, except `kept_digests`.
+absl::Status RemoveUnneededFiles(const std::filesystem::path& root,
+                                 const absl::flat_hash_set<std::string>& kept_digests) {
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  if (!exists(root, error) && !error) return absl::OkStatus();
+  for (std::filesystem::recursive_directory_iterator entry(root, error), end;
+       !error && entry != end; entry.increment(error)) {
+    const std::string digest = absl::HexStringToBytes(entry->path().filename().string());
+    const bool is_content =
+        digest.size() == kDigestSize && entry->path() == GetDigestPath(root, digest);
+    if (is_content ? !kept_digests.contains(digest) : IsTemporaryFileName(entry->path())) {
+      paths.push_back(entry->path());
+    }
+  }
+  if (error) return MakeFileError("list", root, error.value());
+  for (const std::filesystem::path& path : paths) {
+    if (unlink(path.c_str()) != 0) return MakeFileError("remove", path, errno);
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
-absl::StatusOr<BackupDirectory> BackupDirectory::Lock(const std::filesystem::path& path,
-                                                      int operation) {
-  FileDescriptor lock(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock.IsOpen()) return MakeFileError("open", path, errno);
-  if (flock(lock.Get(), operation | LOCK_NB) != 0) {
+absl::Status BackupDirectory::TakeLocks(LockMode mode) {
+  constexpr std::chrono::seconds kNoWait{0};
+  // Release 0.5.0 takes only this lock, which NFS refuses or keeps from other hosts.
+  directory_lock_ = FileDescriptor(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory_lock_.IsOpen()) return MakeFileError("open", path_, errno);
+  if (absl::Status status = WaitForLock(directory_lock_, path_, mode, kNoWait);
+      HasErrorCode(status, ErrorCode::kDeadlineExceeded)) {
+    return status;
+  }
+  // The medium of a reader may be read-only, and a directory without content is no backup.
+  struct stat content_status = {};
+  const bool creates_file = mode == LockMode::kExclusive &&
+                            stat((path_ / kContentDirectory).c_str(), &content_status) == 0;
+  const std::filesystem::path path = path_ / kLockFile;
+  const int flags = (mode == LockMode::kExclusive ? O_RDWR : O_RDONLY) | O_CLOEXEC;
+  const int descriptor = open(path.c_str(), flags | (creates_file ? O_CREAT : 0), kPrivateFileMode);
+  if (descriptor < 0) {
+    return errno == ENOENT && !creates_file ? absl::OkStatus() : MakeFileError("lock", path, errno);
+  }
+  file_lock_ = FileDescriptor(descriptor);
+  // An expiry as root must not lock out the user who takes the backups.
+  if (creates_file) std::ignore = fchown(descriptor, content_status.st_uid, content_status.st_gid);
+  return WaitForLock(file_lock_, path, mode, kNoWait);
+}
+
+absl::StatusOr<BackupDirectory> BackupDirectory::OpenLocked(const std::filesystem::path& path,
+                                                            LockMode mode) {
+  BackupDirectory directory(path);
+  const absl::Status status = directory.TakeLocks(mode);
+  if (HasErrorCode(status, ErrorCode::kDeadlineExceeded)) {
     return MakeError(
         ErrorCode::kUnavailable,
         fmt::format("another backup, restore or expiry uses {}", QuoteText(path.string())));
   }
-  return BackupDirectory(path, std::move(lock));
+  KL_RETURN_IF_ERROR(status);
+  return directory;
 }
 
 absl::StatusOr<BackupDirectory> BackupDirectory::OpenForWriting(const std::filesystem::path& path) {
   KL_RETURN_IF_ERROR(CreateDirectories(path, S_IRWXU));
-  KL_ASSIGN_OR_RETURN(BackupDirectory directory, Lock(path, LOCK_EX));
   std::error_code error;
   if (!std::ranges::all_of(std::filesystem::directory_iterator(path, error), IsBackupEntry)) {
     return MakeError(ErrorCode::kFailedPrecondition,
@@ -77,20 +154,23 @@ absl::StatusOr<BackupDirectory> BackupDirectory::OpenForWriting(const std::files
                                  QuoteText(path.string())));
   }
   KL_RETURN_IF_ERROR(CreateDirectories(path / kContentDirectory, S_IRWXU));
-  return directory;
+  return OpenLocked(path, LockMode::kExclusive);
 }
 
 absl::StatusOr<BackupDirectory> BackupDirectory::OpenForExpiry(const std::filesystem::path& path) {
-  return Lock(path, LOCK_EX);
+  return OpenLocked(path, LockMode::kExclusive);
 }
 
 absl::StatusOr<BackupDirectory> BackupDirectory::OpenForReading(const std::filesystem::path& path) {
-  return Lock(path, LOCK_SH);
+  return OpenLocked(path, LockMode::kShared);
 }
 
 std::filesystem::path BackupDirectory::GetContentPath(std::string_view digest) const {
-  const std::string name = EncodeHex(digest);
-  return path_ / kContentDirectory / name.substr(0, 2) / name;
+  return GetDigestPath(path_ / kContentDirectory, digest);
+}
+
+std::filesystem::path BackupDirectory::GetListingPath(std::string_view digest) const {
+  return GetDigestPath(path_ / kListingDirectory, digest);
 }
 
 std::filesystem::path BackupDirectory::GetSnapshotPath(const std::string& snapshot_id) const {
@@ -158,9 +238,25 @@ absl::StatusOr<std::string> BackupDirectory::ReadContent(std::string_view digest
 
 absl::Status BackupDirectory::WriteContent(std::string_view digest,
                                            std::string_view content) const {
-  const std::filesystem::path path = GetContentPath(digest);
-  KL_RETURN_IF_ERROR(CreateDirectories(path.parent_path(), S_IRWXU));
-  return WriteFileAtomically(path, content, kPrivateFileMode);
+  return WriteBackupFile(GetContentPath(digest), content);
+}
+
+absl::StatusOr<std::string> BackupDirectory::ReadUnverifiedContent(std::string_view digest) const {
+  return ReadFile(GetContentPath(digest));
+}
+
+absl::StatusOr<std::string> BackupDirectory::ReadListing(std::string_view digest) const {
+  return ReadFile(GetListingPath(digest));
+}
+
+absl::Status BackupDirectory::WriteListing(std::string_view digest, v1::BackupPage page) const {
+  for (v1::StoredObject& object : *page.mutable_objects()) {
+    // The stores soon replace a record's copy or an audit block, so no later snapshot has it.
+    if (store::GetObjectKind(object.name()) != store::ObjectKind::kOther) object.clear_content();
+  }
+  const std::string bytes = page.SerializeAsString();
+  if (ReadListing(digest).value_or("") == bytes) return absl::OkStatus();
+  return WriteBackupFile(GetListingPath(digest), bytes);
 }
 
 absl::StatusOr<std::string> BackupDirectory::AddSnapshot(v1::BackupIndex index) const {
@@ -177,8 +273,7 @@ absl::StatusOr<std::string> BackupDirectory::AddSnapshot(v1::BackupIndex index) 
   }
   index.clear_snapshot_id();
   const std::string bytes = index.SerializeAsString();
-  KL_RETURN_IF_ERROR(
-      WriteFileAtomically(GetSnapshotPath(id), bytes + ComputeDigest(bytes), kPrivateFileMode));
+  KL_RETURN_IF_ERROR(CreateSnapshotFile(GetSnapshotPath(id), bytes + ComputeDigest(bytes)));
   KL_RETURN_IF_ERROR(SyncDirectory(path_));
   return id;
 }
@@ -189,24 +284,10 @@ absl::Status BackupDirectory::RemoveSnapshot(const std::string& snapshot_id) con
   return SyncDirectory(path.parent_path());
 }
 
-absl::StatusOr<absl::flat_hash_set<std::string>> BackupDirectory::ListContent() const {
-  absl::flat_hash_set<std::string> digests;
-  std::error_code error;
-  for (std::filesystem::recursive_directory_iterator entry(path_ / kContentDirectory, error), end;
-       !error && entry != end; entry.increment(error)) {
-    std::string digest = absl::HexStringToBytes(entry->path().filename().string());
-    const bool is_content = digest.size() == kDigestSize && entry->path() == GetContentPath(digest);
-    if (is_content) digests.insert(std::move(digest));
-  }
-  if (error) return MakeFileError("list", path_, error.value());
-  return digests;
-}
-
 absl::Status BackupDirectory::RemoveContentExcept(
     const absl::flat_hash_set<std::string>& kept_digests) const {
-  KL_ASSIGN_OR_RETURN(const auto digests, ListContent());
-  for (const std::string& digest : digests) {
-    if (!kept_digests.contains(digest)) KL_RETURN_IF_ERROR(RemoveContent(digest));
+  for (const char* name : {kSnapshotDirectory, kListingDirectory, kContentDirectory}) {
+    KL_RETURN_IF_ERROR(RemoveUnneededFiles(path_ / name, kept_digests));
   }
   return absl::OkStatus();
 }
@@ -216,6 +297,7 @@ bool BackupDirectory::HasContent(std::string_view digest) const {
 }
 
 absl::Status BackupDirectory::RemoveContent(std::string_view digest) const {
+  unlink(GetListingPath(digest).c_str());
   const std::filesystem::path path = GetContentPath(digest);
   return unlink(path.c_str()) == 0 ? absl::OkStatus() : MakeFileError("remove", path, errno);
 }

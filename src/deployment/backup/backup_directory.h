@@ -9,6 +9,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "absl/status/statusor.h"
 #include "base/file_descriptor.h"
+#include "deployment/directory_lock.h"
 #include "keylease/v1/backup.pb.h"
 
 namespace keylease::deployment {
@@ -18,7 +19,9 @@ namespace keylease::deployment {
 //   content/AB/AB...   the snapshots' pages and large objects, each named by its SHA-256
 //   index              snapshot 000000 of a backup that an earlier release wrote, until the next
 //   preserved-ID/      a further backup that such a release kept, which only the operator removes
+//   .listings/AB/AB... each page without its tenants' objects' contents, for page_repair.h
 //   .damaged           see MarkIfDamaged
+//   .lock              locked by each command, on every host that mounts the directory
 //
 // A backup adds content and then a snapshot, and only an expiry removes either. The directory is
 // locked while this object exists. Thread-safe; all methods block.
@@ -38,7 +41,14 @@ class BackupDirectory {
   absl::StatusOr<v1::BackupPage> ReadPage(std::string_view digest) const;
   absl::StatusOr<std::string> ReadContent(std::string_view digest) const;
 
+  // These two return whatever the file has.
+  absl::StatusOr<std::string> ReadUnverifiedContent(std::string_view digest) const;
+  absl::StatusOr<std::string> ReadListing(std::string_view digest) const;
+  // `digest` is that of `page`. An intact listing is not written again.
+  absl::Status WriteListing(std::string_view digest, v1::BackupPage page) const;
+
   bool HasContent(std::string_view digest) const;
+  // These two also remove the listings. The second also removes all temporary files.
   absl::Status RemoveContent(std::string_view digest) const;
   absl::Status RemoveContentExcept(const absl::flat_hash_set<std::string>& kept_digests) const;
   absl::Status WriteContent(std::string_view digest, std::string_view content) const;
@@ -46,23 +56,24 @@ class BackupDirectory {
   absl::StatusOr<std::string> AddSnapshot(v1::BackupIndex index) const;
   absl::Status RemoveSnapshot(const std::string& snapshot_id) const;
 
-  // A marked directory's next backup verifies and repairs every file. Returns `status`, and sets
-  // the mark if that is DATA_LOSS and the directory is writable.
+  // A marked directory's next backup repairs the earlier snapshots' pages. Returns `status`, and
+  // sets the mark if that is DATA_LOSS and the directory is writable.
   absl::Status MarkIfDamaged(absl::Status status) const;
   bool IsMarkedDamaged() const;
   void RemoveDamageMark() const;
 
  private:
-  BackupDirectory(std::filesystem::path path, FileDescriptor lock)
-      : path_(std::move(path)), lock_(std::move(lock)) {}
-  static absl::StatusOr<BackupDirectory> Lock(const std::filesystem::path& path, int operation);
-  // Returns the digests that name the content files.
-  absl::StatusOr<absl::flat_hash_set<std::string>> ListContent() const;
+  explicit BackupDirectory(std::filesystem::path path) : path_(std::move(path)) {}
+  static absl::StatusOr<BackupDirectory> OpenLocked(const std::filesystem::path& path,
+                                                    LockMode mode);
+  absl::Status TakeLocks(LockMode mode);
+  std::filesystem::path GetListingPath(std::string_view digest) const;
   std::filesystem::path GetContentPath(std::string_view digest) const;
   std::filesystem::path GetSnapshotPath(const std::string& snapshot_id) const;
 
   std::filesystem::path path_;
-  FileDescriptor lock_;
+  FileDescriptor directory_lock_;
+  FileDescriptor file_lock_;
 };
 
 // Returns the subdirectories of `backup_directory` that an earlier release has preserved, sorted.

@@ -5,29 +5,9 @@
 #include "base/status.h"
 #include "deployment/backup/backup.h"
 #include "deployment/backup/backup_directory.h"
+#include "deployment/backup/file_verifier.h"
 
 namespace keylease::deployment {
-namespace {
-
-using Digests = absl::flat_hash_set<std::string>;
-
-// Adds the digests of the snapshot's files, and verifies each file that `digests` lacked.
-absl::Status AddFileDigests(const BackupDirectory& directory, const std::string& snapshot_id,
-                            Digests& digests) {
-  KL_ASSIGN_OR_RETURN(const v1::BackupIndex index, directory.ReadIndex(snapshot_id));
-  for (const std::string& page_digest : index.page_digests()) {
-    digests.insert(page_digest);
-    KL_ASSIGN_OR_RETURN(const v1::BackupPage page, directory.ReadPage(page_digest));
-    for (const v1::StoredObject& object : page.objects()) {
-      const bool has_new_file =
-          object.size() != object.content().size() && digests.insert(object.digest()).second;
-      if (has_new_file) KL_RETURN_IF_ERROR(directory.ReadContent(object.digest()).status());
-    }
-  }
-  return absl::OkStatus();
-}
-
-}  // namespace
 
 absl::StatusOr<BackupExpiry> ExpireBackup(const std::filesystem::path& backup_directory,
                                           size_t kept_count) {
@@ -39,7 +19,7 @@ absl::StatusOr<BackupExpiry> ExpireBackup(const std::filesystem::path& backup_di
   KL_ASSIGN_OR_RETURN(const v1::BackupIndex newest, directory.ReadIndex());
   KL_ASSIGN_OR_RETURN(const std::vector<std::string> ids, directory.ListSnapshots());
   BackupExpiry expiry;
-  Digests digests;
+  FileVerifier verifier(directory);
   for (size_t index = 0; index < ids.size(); ++index) {
     const std::string& id = ids[index];
     if (ids.size() - index > kept_count) {
@@ -51,13 +31,14 @@ absl::StatusOr<BackupExpiry> ExpireBackup(const std::filesystem::path& backup_di
     }
     expiry.kept_ids.push_back(id);
     KL_RETURN_IF_ERROR(AddContext(
-        directory.MarkIfDamaged(AddFileDigests(directory, id, digests)),
-        fmt::format("nothing was removed, because snapshot {} would be kept and is damaged; take a "
-                    "new backup and keep fewer, or remove that file",
+        verifier.VerifySnapshot(id),
+        fmt::format("nothing was removed, because snapshot {0} would be kept and is damaged; the "
+                    "next backup repairs what the cluster still has. Otherwise keep fewer, or "
+                    "remove snapshots/{0}",
                     id)));
   }
   for (const std::string& id : expiry.removed_ids) KL_RETURN_IF_ERROR(directory.RemoveSnapshot(id));
-  KL_RETURN_IF_ERROR(directory.RemoveContentExcept(digests));
+  KL_RETURN_IF_ERROR(directory.RemoveContentExcept(verifier.GetIntactDigests()));
   return expiry;
 }
 

@@ -9,6 +9,7 @@
 #include "base/digest.h"
 #include "base/status.h"
 #include "deployment/backup/backup.h"
+#include "deployment/backup/study_references.h"
 #include "runtime/combinators.h"
 #include "tenancy/object_names.h"
 
@@ -28,6 +29,12 @@ bool IsResult(ObjectKind kind) { return kind == ObjectKind::kResult; }
 bool IsKey(ObjectKind kind) { return kind == ObjectKind::kKey; }
 bool IsDefinitionExceptKey(ObjectKind kind) { return IsDefinition(kind) && !IsKey(kind); }
 bool IsNothing(ObjectKind /*kind*/) { return false; }
+
+// A study's payload is copied in the pass of the keys, which follows that of its message in every
+// group.
+ObjectKind GetPassKind(std::string_view name) {
+  return IsStudyPayload(name) ? ObjectKind::kKey : store::GetObjectKind(name);
+}
 
 void AddToListing(const v1::BackupPage& page, store::RangeListing& listing) {
   for (const v1::StoredObject& object : page.objects()) {
@@ -249,7 +256,7 @@ Task<absl::Status> BackupWriter::CopyGroup(uint32_t group, NameRanges ranges, Pa
           store::ScanResult scan,
           co_await stores_.ScanDecidedNames(group, begin, end, pass.is_selected != IsNothing));
       for (const auto& [name, error] : scan.undecided_names) {
-        if (pass.is_selected(store::GetObjectKind(name)) &&
+        if (pass.is_selected(GetPassKind(name)) &&
             !absl::c_linear_search(total_.index.undecided_names(), name)) {
           total_.index.add_undecided_names(name);
         }
@@ -280,7 +287,7 @@ Task<absl::StatusOr<std::string>> BackupWriter::CopyPage(uint32_t group, store::
   uint64_t max_size = 0;
   for (store::Object& object : scan.objects) {
     const std::string& name = object.reference.name();
-    if (name >= scan.end || !pass.is_selected(store::GetObjectKind(name))) continue;
+    if (name >= scan.end || !pass.is_selected(GetPassKind(name))) continue;
     if (refused_names_.contains(name)) continue;
     max_size = std::max(max_size, object.reference.size());
     copies.push_back(CopyObject(std::move(object), page, pass, scan.end));
@@ -298,7 +305,11 @@ Task<absl::Status> BackupWriter::WritePage(const v1::BackupPage& page, Pass& pas
   Buffer bytes(page.SerializeAsString());
   std::string digest = ComputeDigest(bytes.GetView());
   pass.index.add_page_digests(digest);
-  return WriteContent(std::move(digest), std::move(bytes));
+  KL_CO_RETURN_IF_ERROR(co_await WriteContent(digest, std::move(bytes)));
+  auto write_listing = [&directory = directory_, digest, page] {
+    return directory.WriteListing(digest, page);
+  };
+  co_return co_await RunOnPool(runtime_, Pool::kDisk, std::move(write_listing));
 }
 
 Task<absl::Status> BackupWriter::CopyObject(store::Object object, v1::BackupPage& page, Pass& pass,

@@ -1,12 +1,11 @@
 #include <fmt/format.h>
 
-#include <atomic>
-#include <future>
 #include <map>
 #include <set>
 
 #include "absl/algorithm/container.h"
 #include "absl/cleanup/cleanup.h"
+#include "base/cluster_version.h"
 #include "base/format_version.h"
 #include "base/status.h"
 #include "deployment/authority/credential_changes.h"
@@ -14,12 +13,14 @@
 #include "deployment/authority/node_certificates.h"
 #include "deployment/authority/tenant_facts.h"
 #include "deployment/backup/backup.h"
+#include "deployment/backup/file_verifier.h"
 #include "deployment/backup/generation_evidence.h"
 #include "deployment/backup/restore_stores.h"
 #include "deployment/backup/snapshot_losses.h"
 #include "deployment/disk_identities.h"
 #include "deployment/store_connection.h"
 #include "deployment/topology/local_cluster.h"
+#include "deployment/upgrade.h"
 #include "ledger/ledger.h"
 #include "runtime/blocking.h"
 
@@ -28,25 +29,6 @@ namespace {
 
 absl::Status MakeRefusal(std::string_view reason) {
   return MakeError(ErrorCode::kFailedPrecondition, reason);
-}
-
-absl::Status VerifyFiles(const BackupContents& backup) {
-  constexpr int kThreadCount = 8;
-  std::atomic<int> next_page_index = 0;
-  const auto verify_pages = [&]() -> absl::Status {
-    for (int index = 0; (index = next_page_index++) < backup.GetIndex().page_digests_size();) {
-      KL_ASSIGN_OR_RETURN(const v1::BackupPage page, backup.ReadPage(index));
-      for (const v1::StoredObject& object : page.objects()) {
-        KL_RETURN_IF_ERROR(backup.ReadObject(object).status());
-      }
-    }
-    return absl::OkStatus();
-  };
-  std::vector<std::future<absl::Status>> threads(kThreadCount);
-  for (auto& thread : threads) thread = std::async(std::launch::async, verify_pages);
-  absl::Status status;
-  for (auto& thread : threads) status.Update(thread.get());
-  return status;
 }
 
 // The groups that were decommissioned after the snapshot are restored into their successors.
@@ -81,10 +63,13 @@ absl::Status CheckHasNodesFor(const ClusterDirectory& directory, const BackupCon
 }
 
 absl::StatusOr<BackupContents> LoadVerifiedBackup(const BackupDirectory& directory,
+                                                  FileVerifier& verifier,
                                                   const std::string& snapshot_id,
                                                   MissingObjects missing_objects,
                                                   const v1::Topology& topology = {}) {
   KL_ASSIGN_OR_RETURN(v1::BackupIndex index, directory.ReadIndex(snapshot_id));
+  KL_RETURN_IF_ERROR(AddContext(CheckClusterVersion(index.cluster_version()),
+                                "cannot read snapshot " + index.snapshot_id()));
   AddSuccessors(topology, index);
   KL_RETURN_IF_ERROR(RemoveAcceptedLosses(directory, index));
   if (snapshot_id.empty() && !index.losses().empty() &&
@@ -95,14 +80,22 @@ absl::StatusOr<BackupContents> LoadVerifiedBackup(const BackupDirectory& directo
                     "earlier one from the backup's snapshots/",
                     DescribeLosses(index)));
   }
-  absl::StatusOr<BackupContents> backup = BackupContents::Load(directory, std::move(index));
-  KL_RETURN_IF_ERROR(directory.MarkIfDamaged(backup.ok() ? VerifyFiles(*backup) : backup.status()));
-  KL_ASSIGN_OR_RETURN(const std::vector<std::string> missing, backup->ListMissingObjects());
+  KL_RETURN_IF_ERROR(verifier.VerifyPages(index.page_digests()));
+  KL_ASSIGN_OR_RETURN(BackupContents backup, BackupContents::Load(directory, std::move(index)));
+  KL_ASSIGN_OR_RETURN(const std::vector<std::string> missing, backup.ListMissingObjects());
   if (missing.empty() || missing_objects == MissingObjects::kAccept) return backup;
   return MakeError(ErrorCode::kDataLoss,
                    fmt::format("the backup lacks {}; `keylease cluster restore --accept-data-loss` "
                                "restores the rest",
                                SummarizeDescriptions(missing)));
+}
+
+// A snapshot with a position was complete when it was saved, so only its files can have changed.
+absl::Status VerifyEarlierSnapshot(const BackupDirectory& directory, FileVerifier& verifier,
+                                   const std::string& snapshot_id) {
+  KL_ASSIGN_OR_RETURN(const v1::BackupIndex index, directory.ReadIndex(snapshot_id));
+  if (index.has_position()) return verifier.VerifyPages(index.page_digests());
+  return LoadVerifiedBackup(directory, verifier, snapshot_id, MissingObjects::kRefuse).status();
 }
 
 // Returns the union of every readable snapshot's facts. The cluster directory may be lost with
@@ -145,6 +138,23 @@ std::optional<GenerationEvidence> ReadCompleteEvidence(const ClusterDirectory& d
   absl::StatusOr<GenerationEvidence> evidence = ReadGenerationEvidence(directory);
   if (!evidence.ok() || !AreLogsComplete(*evidence, backup, ledger)) return std::nullopt;
   return *std::move(evidence);
+}
+
+// Returns the periods in the logs of the tenants that `backup` lacks. Such a tenant is created
+// again with the ledger's periods, and every copy of the ledger may lack its last change.
+v1::Ledger ReadPeriodsOfLostTenants(const ClusterDirectory& directory, const BackupContents& backup,
+                                    const v1::Ledger& ledger) {
+  const auto evidence = ReadGenerationEvidence(directory).value_or(GenerationEvidence());
+  v1::Ledger logged;
+  for (const auto& [tenant_id, periods] : evidence.retention_periods) {
+    if (backup.GetTenants().contains(tenant_id) || !ledger.tenants().contains(tenant_id)) continue;
+    v1::Ledger::Tenant facts;
+    facts.set_retention_revision(periods.revision());
+    facts.set_retention_s(periods.retention_s());
+    facts.set_audit_retention_s(periods.audit_retention_s());
+    ledger::MergeTenantFacts(facts, (*logged.mutable_tenants())[tenant_id]);
+  }
+  return logged;
 }
 
 absl::Status CheckStopped(const ClusterClient& cluster) {
@@ -252,6 +262,8 @@ absl::StatusOr<RestoreReport> RestoreRunningNodes(const ClusterClient& cluster,
                                                   const v1::Ledger& snapshot_ledger,
                                                   std::chrono::seconds timeout) {
   const ClusterDirectory& directory = cluster.GetDirectory();
+  const uint32_t cluster_version = backup.GetIndex().cluster_version();
+  KL_RETURN_IF_ERROR(CheckRunningNodesSupport(cluster, cluster_version));
   absl::Status emptiness = cluster.CheckMetadataIsEmpty(timeout);
   if (!HasErrorCode(emptiness, ErrorCode::kFailedPrecondition)) KL_RETURN_IF_ERROR(emptiness);
   uint64_t restore_epoch = 0;
@@ -274,6 +286,9 @@ absl::StatusOr<RestoreReport> RestoreRunningNodes(const ClusterClient& cluster,
   if (!restore) return emptiness;
   KL_RETURN_IF_ERROR(cluster.CreateMetadataCluster(timeout));
   KL_RETURN_IF_ERROR(directory.WritePendingRestoreEpoch(0));
+  KL_RETURN_IF_ERROR(RestoreClusterVersion(cluster, cluster_version, timeout));
+  // The nodes' configurations may precede any change of the shards.
+  KL_RETURN_IF_ERROR(cluster.PublishDirectory(timeout));
   KL_RETURN_IF_ERROR(WaitForLeaders(cluster, timeout));
   KL_ASSIGN_OR_RETURN(const bool is_in_progress, IsRestoreInProgress(cluster, backup, *restore));
   if (!is_in_progress) {
@@ -282,6 +297,8 @@ absl::StatusOr<RestoreReport> RestoreRunningNodes(const ClusterClient& cluster,
         "nodes away first");
   }
   KL_RETURN_IF_ERROR(AddToLedger(directory, ledger).status());
+  KL_RETURN_IF_ERROR(
+      AddToLedger(directory, ReadPeriodsOfLostTenants(directory, backup, ledger)).status());
   KL_RETURN_IF_ERROR(ApplyLedger(cluster));
   const std::optional<GenerationEvidence> evidence =
       ReadCompleteEvidence(directory, backup, ledger);
@@ -340,8 +357,19 @@ absl::Status StartLocalNodes(const LocalCluster& cluster, const BackupContents& 
 absl::StatusOr<v1::BackupIndex> VerifyBackup(const std::filesystem::path& backup_directory,
                                              const std::string& snapshot_id) {
   KL_ASSIGN_OR_RETURN(const auto directory, BackupDirectory::OpenForReading(backup_directory));
-  KL_ASSIGN_OR_RETURN(const auto backup,
-                      LoadVerifiedBackup(directory, snapshot_id, MissingObjects::kRefuse));
+  FileVerifier verifier(directory);
+  KL_ASSIGN_OR_RETURN(const auto backup, LoadVerifiedBackup(directory, verifier, snapshot_id,
+                                                            MissingObjects::kRefuse));
+  if (!snapshot_id.empty()) return backup.GetIndex();
+  KL_ASSIGN_OR_RETURN(std::vector<std::string> earlier_ids, directory.ListSnapshots());
+  std::erase(earlier_ids, backup.GetIndex().snapshot_id());
+  for (const std::string& id : earlier_ids) {
+    KL_RETURN_IF_ERROR(AddContext(
+        VerifyEarlierSnapshot(directory, verifier, id),
+        fmt::format("the newest snapshot is intact, but not snapshot {0}; the next backup repairs "
+                    "what the cluster still has. Otherwise remove snapshots/{0}",
+                    id)));
+  }
   return backup.GetIndex();
 }
 
@@ -352,8 +380,10 @@ absl::StatusOr<RestoreReport> RestoreCluster(const ClusterClient& cluster,
                                              const std::string& snapshot_id) {
   KL_RETURN_IF_ERROR(CheckStopped(cluster));
   KL_ASSIGN_OR_RETURN(const auto directory, BackupDirectory::OpenForReading(input_directory));
-  KL_ASSIGN_OR_RETURN(const auto backup, LoadVerifiedBackup(directory, snapshot_id, missing_objects,
-                                                            cluster.GetDirectory().GetTopology()));
+  FileVerifier verifier(directory);
+  KL_ASSIGN_OR_RETURN(const auto backup,
+                      LoadVerifiedBackup(directory, verifier, snapshot_id, missing_objects,
+                                         cluster.GetDirectory().GetTopology()));
   KL_RETURN_IF_ERROR(CheckHasNodesFor(cluster.GetDirectory(), backup));
   KL_ASSIGN_OR_RETURN(const v1::Ledger snapshot_ledger,
                       MergeSnapshotLedgers(directory, cluster.GetDirectory()));

@@ -120,7 +120,7 @@ absl::StatusOr<std::string> ResetMemberships(const BackupContents& backup,
     merged.set_successor(backup.ResolveGroup(saved.index()));
     merged.set_is_merged(true);
   }
-  // Until `cluster init` publishes the present ones, the nodes use their configurations.
+  // The restore then publishes the present ones.
   if (shard.has_directory()) {
     shard.mutable_directory()->clear_coordinators();
     shard.mutable_directory()->clear_gateway_addresses();
@@ -170,6 +170,13 @@ absl::StatusOr<ChangedObjects> MakeChangedObjects(const v1::Ledger& ledger,
   for (const auto& snapshot : backup.GetIndex().usage_snapshots()) {
     snapshots_by_tenant[snapshot.tenant_id()] = snapshot;
   }
+  const auto& listed_ids = backup.GetIndex().tenant_ids();
+  for (const auto& [tenant_id, tenant] : backup.GetTenants()) {
+    // It was created during the backup, which has none of its jobs, so it starts from zero.
+    if (backup.GetIndex().has_position() && std::ranges::count(listed_ids, tenant_id) == 0) {
+      snapshots_by_tenant.try_emplace(tenant_id);
+    }
+  }
   KL_RETURN_IF_ERROR(AddUsageOfDeletedJobs(backup, snapshots_by_tenant));
   std::map<std::string, v1::TenantRecord> copies_by_name;
   // A job's record may be in several of its tenant's home groups.
@@ -199,6 +206,7 @@ absl::StatusOr<ChangedObjects> MakeChangedObjects(const v1::Ledger& ledger,
     if (tenant.location().state() == v1::TenantLocation::STUB) continue;
     ExtendRetention(ledger, tenant);
     if (tenant.state() == v1::TENANT_STATE_ACTIVE) {
+      *tenant.mutable_overflow_groups() = backup.GetTenants().at(tenant.name()).overflow_groups();
       tenant.set_is_restoring(true);
       tenant.set_restore_unix_ms(restore.start_unix_ms());
       tenant.set_restored_generation(tenant.current().identity().generation());
@@ -285,14 +293,12 @@ Task<absl::Status> RestoreObject(const StoreConnection& connection, const Backup
                                std::move(*object.mutable_content()), object.digest());
 }
 
-// Keys and results may not use the disk space that is reserved for other objects, so they come
-// first.
-enum class RestorePass { kRelocatableObjects, kOtherObjects };
+// The objects that may not use a disk's reserve come first, because the others may have entered it.
+enum class RestorePass { kOutsideReserve, kOtherObjects };
 
 RestorePass GetRestorePass(const v1::StoredObject& object) {
-  return store::IsRelocatable(store::GetObjectKind(object.name()))
-             ? RestorePass::kRelocatableObjects
-             : RestorePass::kOtherObjects;
+  return store::MayUseReserve(store::GetObjectKind(object.name())) ? RestorePass::kOtherObjects
+                                                                   : RestorePass::kOutsideReserve;
 }
 
 Task<absl::Status> RestorePage(const StoreConnection& connection, const BackupContents& backup,
@@ -433,7 +439,7 @@ absl::StatusOr<v1::RestoreRecord> RefillStores(const ClusterClient& cluster,
       RunOnLoop(runtime, PutObject(*connection, kRestoreRecordGroup, GetRestoreRecordName(restore),
                                    SerializeDeterministically(restore))));
   Semaphore transfer_bytes(runtime, kMaxTransferBytes);
-  for (const RestorePass pass : {RestorePass::kRelocatableObjects, RestorePass::kOtherObjects}) {
+  for (const RestorePass pass : {RestorePass::kOutsideReserve, RestorePass::kOtherObjects}) {
     std::vector<Task<absl::Status>> pages;
     pages.reserve(backup.GetIndex().page_digests_size());
     for (int index = 0; index < backup.GetIndex().page_digests_size(); ++index) {

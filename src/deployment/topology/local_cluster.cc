@@ -8,6 +8,8 @@
 #include <csignal>
 #include <thread>
 
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
 #include "base/file_descriptor.h"
 #include "base/file_io.h"
 #include "base/identifiers.h"
@@ -16,6 +18,7 @@
 #include "deployment/directory_lock.h"
 #include "deployment/topology/node_restart.h"
 #include "deployment/topology/pid_file.h"
+#include "deployment/topology/registered_groups.h"
 #include "deployment/topology/topology.h"
 
 namespace keylease::deployment {
@@ -69,6 +72,27 @@ absl::Status CheckLocal(const ClusterDirectory& directory) {
                                QuoteText(directory.GetPath().string())));
 }
 
+// Returns the topology with the stores of the groups that only the metadata has.
+v1::Topology AddMissingStores(const ClusterDirectory& directory) {
+  v1::Topology topology = directory.GetTopology();
+  for (const v1::StoreGroup& group : ListMissingGroups(directory)) {
+    topology.mutable_store_group_successors()->erase(group.index());
+    for (int slot = 0; slot < std::min(group.addresses_size(), group.node_names_size()); ++slot) {
+      const std::pair<std::string, std::string> host_and_port =
+          absl::StrSplit(group.addresses(slot), ':');
+      uint32_t port = 0;
+      if (!absl::SimpleAtoi(host_and_port.second, &port)) continue;
+      v1::TopologyNode& node = *topology.add_nodes();
+      node.set_name(group.node_names(slot));
+      node.set_role(std::string(GetRoleName(Role::kStore)));
+      node.set_store_group(group.index());
+      node.set_host(host_and_port.first);
+      node.set_port(port);
+    }
+  }
+  return topology;
+}
+
 absl::Status ConfigureLocally(const std::filesystem::path& path,
                               const LocalClusterOptions& options) {
   if (!ClusterDirectory::Exists(path)) {
@@ -78,7 +102,7 @@ absl::Status ConfigureLocally(const std::filesystem::path& path,
   KL_ASSIGN_OR_RETURN(const ClusterDirectory directory, ClusterDirectory::Open(path));
   KL_RETURN_IF_ERROR(CheckLocal(directory));
   KL_ASSIGN_OR_RETURN(const v1::Topology topology,
-                      ApplyLocalOptions(directory.GetTopology(), options));
+                      ApplyLocalOptions(AddMissingStores(directory), options));
   KL_RETURN_IF_ERROR(CheckRunningNodesUnchanged(directory, topology));
   KL_RETURN_IF_ERROR(UpdateLocalNodeFiles(directory));
   return ClusterDirectory::Configure(path, topology).status();
@@ -93,7 +117,7 @@ absl::Status RestartNodesThatLackPeers(const LocalCluster& cluster, std::chrono:
     has_restarted |= needs_restart;
     return needs_restart;
   };
-  for (const Role role : {Role::kMetadata, Role::kCoordinator, Role::kGateway}) {
+  for (const Role role : {Role::kMetadata, Role::kStore, Role::kCoordinator, Role::kGateway}) {
     KL_RETURN_IF_ERROR(RestartNodesSequentially(cluster, role, lacks_peers, timeout));
   }
   return has_restarted ? cluster.GetClient().Initialize(timeout) : absl::OkStatus();

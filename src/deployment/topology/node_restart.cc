@@ -7,6 +7,7 @@
 #include "absl/algorithm/container.h"
 #include "base/status.h"
 #include "net/node.h"
+#include "net/peer_key.h"
 
 namespace keylease::deployment {
 namespace {
@@ -14,7 +15,9 @@ namespace {
 bool NeedsPeer(const v1::NodeDescription& node, const v1::NodeDescription& peer) {
   const std::optional<Role> role = ParseRole(node.role());
   if (peer.is_spare()) {
-    return role == Role::kCoordinator || (role == Role::kMetadata && peer.role() == node.role());
+    // A store reads its group's in-sync set from the metadata nodes.
+    return role == Role::kCoordinator || (ParseRole(peer.role()) == Role::kMetadata &&
+                                          (role == Role::kMetadata || role == Role::kStore));
   }
   // `cluster init` publishes the coordinators of the other shards.
   return ParseRole(peer.role()) == Role::kCoordinator &&
@@ -29,9 +32,10 @@ std::vector<std::string> ListMissingPeers(const ClusterDirectory& directory,
   const auto& configured_names = report.status.configured_peer_names();
   std::vector<std::string> names;
   if (configured_names.empty()) return names;
+  const bool has_keys = absl::c_any_of(configured_names, IsPeerKey);
   for (const v1::NodeDescription& peer : directory.GetNodes()) {
     if (NeedsPeer(report.description, peer) &&
-        !absl::c_linear_search(configured_names, peer.name())) {
+        !absl::c_linear_search(configured_names, has_keys ? FormatPeerKey(peer) : peer.name())) {
       names.push_back(peer.name());
     }
   }

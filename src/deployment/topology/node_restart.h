@@ -10,8 +10,9 @@
 
 namespace keylease::deployment {
 
-// The spares and coordinators of `directory` that the reporting node needs, but did not have in its
-// configuration. Empty for a node that has not responded, or that is of an earlier release.
+// The spares and coordinators of `directory` that the reporting node needs, but had differently or
+// not at all in its configuration. Empty for a node that has not responded, or that is of an
+// earlier release.
 std::vector<std::string> ListMissingPeers(const ClusterDirectory& directory,
                                           const NodeReport& report);
 

@@ -93,6 +93,28 @@ void FillGroup(uint32_t group, Nodes& members, std::vector<v1::TopologyNode*>& u
   }
 }
 
+// Whether `stores` can form whole groups in which no zone has two.
+bool CanSpread(const Nodes& stores) {
+  return stores.size() % kReplicaCount == 0 &&
+         std::ranges::all_of(CountByDomain(stores, GetZone), [&](const auto& entry) {
+           return entry.second * kReplicaCount <= stores.size();
+         });
+}
+
+// Removes and returns the shortest prefix that can be spread without the other stores, and they
+// without it. A topology file that grew by one group at a time therefore keeps its groups.
+std::vector<v1::TopologyNode*> TakeIndependentPrefix(std::vector<v1::TopologyNode*>& stores) {
+  auto end = stores.begin() + 1;
+  while (end != stores.end() &&
+         !((end - stores.begin()) % kReplicaCount == 0 && CanSpread({stores.begin(), end}) &&
+           CanSpread({end, stores.end()}))) {
+    ++end;
+  }
+  std::vector<v1::TopologyNode*> prefix(stores.begin(), end);
+  stores.erase(stores.begin(), end);
+  return prefix;
+}
+
 }  // namespace
 
 v1::Topology AssignStoreGroups(v1::Topology topology,
@@ -115,9 +137,11 @@ v1::Topology AssignStoreGroups(v1::Topology topology,
     (node.spare() ? spares_by_group : members_by_group)[node.store_group()].push_back(&node);
   }
   for (auto& [group, members] : members_by_group) FillGroup(group, members, unassigned_members);
-  for (uint32_t group = 0; !unassigned_members.empty(); ++group) {
-    if (topology.store_group_successors().contains(group)) continue;
-    FillGroup(group, members_by_group[group], unassigned_members);
+  for (uint32_t group = 0; !unassigned_members.empty();) {
+    for (auto prefix = TakeIndependentPrefix(unassigned_members); !prefix.empty(); ++group) {
+      if (topology.store_group_successors().contains(group)) continue;
+      FillGroup(group, members_by_group[group], prefix);
+    }
   }
   if (members_by_group.empty()) return topology;
   for (v1::TopologyNode* spare : unassigned_spares) {
@@ -129,6 +153,18 @@ v1::Topology AssignStoreGroups(v1::Topology topology,
     spares_by_group[spare->store_group()].push_back(spare);
   }
   return topology;
+}
+
+std::vector<std::string> ListStoresNeedingGroup(const v1::Topology& file_topology,
+                                                const v1::Topology& configured) {
+  const v1::Topology derived = AssignStoreGroups(file_topology, {});
+  std::vector<std::string> names;
+  for (int index = 0; index < derived.nodes_size(); ++index) {
+    if (derived.nodes(index).store_group() != configured.nodes(index).store_group()) {
+      names.push_back(derived.nodes(index).name());
+    }
+  }
+  return names;
 }
 
 absl::Status CheckZoneSpread(const v1::Topology& topology,

@@ -16,6 +16,11 @@ namespace keylease::deployment {
 v1::Topology AssignStoreGroups(v1::Topology topology,
                                const std::map<std::string, uint32_t>& fixed_groups);
 
+// Returns the stores to which a new cluster directory would give another group than `configured`,
+// which is the result of AssignStoreGroups for `file_topology`.
+std::vector<std::string> ListStoresNeedingGroup(const v1::Topology& file_topology,
+                                                const v1::Topology& configured);
+
 // The other functions require a topology that DescribeNodes accepts.
 
 // Fails if the loss of one zone would stop the metadata nodes, a store group or a shard, and a more

@@ -30,6 +30,11 @@ inline bool IsPayload(ObjectKind kind) {
 // Whether such objects may be in any group. All others have groups in which readers look.
 inline bool IsRelocatable(ObjectKind kind) { return IsPayload(kind) || kind == ObjectKind::kKey; }
 
+// Whether such objects may use the disk space that a store refuses to the others.
+inline bool MayUseReserve(ObjectKind kind) {
+  return !IsRelocatable(kind) && kind != ObjectKind::kStudy;
+}
+
 // Whether several callers may write different content under one name. Every other name has its
 // content's digest, is unique to one attempt, or is written only from committed metadata.
 inline bool HasSeveralWriters(ObjectKind kind) {

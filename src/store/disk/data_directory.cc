@@ -86,9 +86,9 @@ std::optional<Message> ParseWithDigest(const std::string& content) {
 }  // namespace
 
 uint64_t GetWritableBytes(const DiskSpace& space, ObjectKind kind) {
-  const uint64_t reserved_bytes = IsRelocatable(kind) || kind == ObjectKind::kStudy
-                                      ? std::min(space.capacity_bytes / 8, 1024 * kMebibyte)
-                                      : std::min(space.capacity_bytes / 16, 256 * kMebibyte);
+  const uint64_t reserved_bytes = MayUseReserve(kind)
+                                      ? std::min(space.capacity_bytes / 16, 256 * kMebibyte)
+                                      : std::min(space.capacity_bytes / 8, 1024 * kMebibyte);
   return space.free_bytes - std::min(space.free_bytes, reserved_bytes);
 }
 
@@ -112,9 +112,10 @@ absl::Status DataDirectory::Prepare(uint32_t group) const {
     if (identity->group() != group) {
       return MakeError(
           ErrorCode::kFailedPrecondition,
-          fmt::format("{} holds store group {}, but this node is in group {}; give the "
-                      "node its own or an empty data directory",
-                      path_.string(), identity->group(), group));
+          fmt::format(
+              "{0} holds store group {1}, but this node is in group {2}; set its "
+              "store_group in the topology to {1}, or give it its own or an empty data directory",
+              path_.string(), identity->group(), group));
     }
   }
   return ReplaceSmallFile(kIdentityFile, expected_content);

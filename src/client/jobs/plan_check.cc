@@ -13,7 +13,7 @@ absl::Status CheckServedPlan(const v1::Plan& plan,
   KL_ASSIGN_OR_RETURN(const std::string json, get_circuit());
   KL_ASSIGN_OR_RETURN(const compiler::Circuit circuit, compiler::ParseCircuit(json));
   const absl::Status status = compiler::CheckEarlierPlan(circuit, plan);
-  if (status.ok()) return status;
+  if (status.ok()) return absl::OkStatus();
   return MakeError(
       ErrorCode::kFailedPrecondition,
       fmt::format("ask the operator to upgrade the gateways: {}", std::string(status.message())));

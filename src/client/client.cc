@@ -122,8 +122,8 @@ absl::StatusOr<std::unique_ptr<Client>> Client::Open(const std::filesystem::path
   auto discovery = !config.has_discover_gateways() || config.discover_gateways()
                        ? std::make_unique<GatewayDiscovery>(absolute_home, config)
                        : nullptr;
-  KL_ASSIGN_OR_RETURN(auto gateways, GatewayPool::Create(config.tls(), std::move(routes),
-                                                         options.retry, std::move(discovery)));
+  KL_ASSIGN_OR_RETURN(auto gateways, GatewayPool::Create(config.tls(), routes, options.retry,
+                                                         std::move(discovery)));
   const bool merges_jobs =
       options.merge_jobs.value_or(!config.has_merge_jobs() || config.merge_jobs());
   return std::unique_ptr<Client>(

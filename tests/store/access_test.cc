@@ -56,6 +56,19 @@ TEST(AccessPolicyTest, AScanReachesNothingBeyondItsPermission) {
   EXPECT_FALSE(CheckAccess({Role::kCoordinator, "node"}, request).ok());
 }
 
+TEST(AccessPolicyTest, AListingMayContinueAfterAnyOfItsNames) {
+  for (const std::string& prefix :
+       {GetInputPrefix("tenant", "1", "job"), GetResultPrefix("tenant", "job"),
+        GetManifestEntryPrefix("tenant", "secret"), GetCircuitName("tenant", ""),
+        GetTenantPrefix("tenant") + "studies/"}) {
+    for (const char* name : {"a", "a/", "a/b", "a/b/c"}) {
+      v1::StoreRequest request;
+      *request.mutable_scan()->mutable_range() = MakeRange(prefix + name, GetPrefixEnd(prefix));
+      EXPECT_EQ(CheckAccess({Role::kGateway, "node"}, request), absl::OkStatus());
+    }
+  }
+}
+
 TEST(AccessPolicyTest, OnlyStoresReadBatches) {
   v1::StoreRequest request;
   request.mutable_read_batch()->add_objects()->set_name(GetKeyName("tenant", "secret", ""));

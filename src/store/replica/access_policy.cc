@@ -77,11 +77,15 @@ KindSet GetKinds(std::string_view name) { return MakeKindSet(GetObjectKind(name)
 // Returns a superset of the kinds of the names in `range`.
 KindSet GetKinds(const v1::NameRange& range) {
   if (range.end() == GetNameSuccessor(range.begin())) return GetKinds(range.begin());
-  const std::string directory = range.begin().substr(0, range.begin().rfind('/') + 1);
+  // The innermost directory with the whole range. A later page may begin in a subdirectory of it.
+  std::string directory = range.begin().substr(0, range.begin().rfind('/') + 1);
+  while (!directory.empty() && range.end() > GetPrefixEnd(directory)) {
+    directory.pop_back();
+    directory.resize(directory.rfind('/') + 1);
+  }
   const bool may_contain_other_kinds = GetObjectKind(directory) == kOther &&
                                        (directory.empty() || directory.starts_with("tenants/"));
-  return may_contain_other_kinds || range.end() > GetPrefixEnd(directory) ? kAllKinds
-                                                                          : GetKinds(directory);
+  return may_contain_other_kinds ? kAllKinds : GetKinds(directory);
 }
 
 }  // namespace

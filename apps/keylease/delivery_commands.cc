@@ -42,14 +42,21 @@ class MemoryFile final : public OutputFile {
 CommandOutput DescribeDelivery(const v1::Delivery::Content& content, const std::string& role,
                                const v1::MemberIdentity& party) {
   const std::string fingerprint = studies::GetFingerprint(party);
-  return {.json = {{"job_id", content.job_id()},
-                   {"circuit", content.circuit_name()},
-                   {"circuit_digest", EncodeHex(content.circuit_digest())},
-                   {role, party.name()},
-                   {role + "_fingerprint", fingerprint}},
-          .text = fmt::format("Job {} of circuit {}. Its {} is {}, with the fingerprint {}.\n",
-                              content.job_id(), content.circuit_name(), role, party.name(),
-                              fingerprint)};
+  CommandOutput output{
+      .json = {{"job_id", content.job_id()},
+               {"circuit", content.circuit_name()},
+               {"circuit_digest", EncodeHex(content.circuit_digest())},
+               {role, party.name()},
+               {role + "_fingerprint", fingerprint},
+               {"skipped_record_count", content.skipped_record_count()}},
+      .text =
+          fmt::format("Job {} of circuit {}. Its {} is {}, with the fingerprint {}.\n",
+                      content.job_id(), content.circuit_name(), role, party.name(), fingerprint)};
+  if (content.skipped_record_count() > 0) {
+    output.text +=
+        fmt::format("Invalid records without a result: {}\n", content.skipped_record_count());
+  }
+  return output;
 }
 
 CommandResult RunInit(const DeliveryOptions& options) {
@@ -106,9 +113,16 @@ CommandResult DeliverResult(const Session& session, const client::JobResult& res
   content.set_job_id(result.job.header().job_id());
   content.set_circuit_name(bound.plan->circuit_name());
   content.set_circuit_digest(bound.plan->circuit_digest());
-  KL_RETURN_IF_ERROR(WriteResultFile(session, result, positions,
-                                     std::make_unique<MemoryFile>(*content.mutable_rows()))
-                         .status());
+  content.set_skipped_record_count(positions->skipped_rows.size());
+  KL_ASSIGN_OR_RETURN(const CommandOutput report,
+                      WriteResultFile(session, result, positions,
+                                      std::make_unique<MemoryFile>(*content.mutable_rows())));
+  // The home may have another secret under a target's name.
+  if (const Json& outputs = report.json.at("unreadable_outputs"); !outputs.empty()) {
+    return MakeError(ErrorCode::kMissingKey, fmt::format("output {} cannot be delivered: {}",
+                                                         QuoteText(outputs.begin().key()),
+                                                         outputs.front().get<std::string>()));
+  }
   KL_ASSIGN_OR_RETURN(const std::string bytes, studies::SealDelivery(keys, recipient, content));
   KL_RETURN_IF_ERROR(file.Append(bytes));
   KL_RETURN_IF_ERROR(file.Commit());

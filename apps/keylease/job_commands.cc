@@ -1,7 +1,9 @@
 // `keylease job result|deliver|status|cancel|delete|list`.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
+#include <span>
 
 #include "apps/common/text_format.h"
 #include "apps/keylease/commands.h"
@@ -87,7 +89,8 @@ absl::StatusOr<client::SharedLabels> ReadLabels(const Session& session, const v1
 // Returns the verified labels of the job's records, or null if it has or needs none.
 absl::StatusOr<client::SharedLabels> FindLabels(const Session& session, const v1::JobHeader& header,
                                                 const JobOptions& options) {
-  if (options.omit_labels) return nullptr;
+  // A delivery's recipient matches rows by position, so it needs those of skipped records.
+  if (options.omit_labels && options.recipient_file.empty()) return nullptr;
   if (!options.labels.arguments.empty()) return ReadLabels(session, header, options);
   client::Client& client = *session.client;
   const std::string& id_column = options.labels.id_column;
@@ -100,6 +103,7 @@ absl::StatusOr<client::SharedLabels> FindLabels(const Session& session, const v1
                                  "--labels IN.csv with that input and its options",
                                  std::string(labels.status().message())));
   }
+  if (options.omit_labels) return labels.value_or(nullptr);
   if (!labels.ok()) {
     return MakeError(GetErrorCode(labels.status()),
                      fmt::format("{}; pass --labels IN.csv --id-column NAME with the job's input "
@@ -114,6 +118,28 @@ absl::StatusOr<client::SharedLabels> FindLabels(const Session& session, const v1
                    fmt::format("no column {} was saved for job {} in this tenant directory; pass "
                                "--id-column to `keylease encrypt`, or omit it here",
                                QuoteText(id_column), options.job_id));
+}
+
+// Names the rows of skipped records, if this home has the job's labels.
+absl::Status ReportOmittedRows(const Session& session, const v1::JobHeader& header,
+                               CommandOutput& output) {
+  constexpr size_t kMaxPrintedRowCount = 20;
+  output.json["omits_skipped_rows"] = true;
+  output.text += "Skipped records are omitted, so the rows may not match those of the input.\n";
+  const client::SharedLabels labels =
+      session.client->GetLabelService().FindLabels(header).value_or(nullptr);
+  if (labels == nullptr) return absl::OkStatus();
+  std::vector<uint64_t> indexes;
+  for (client::SkippedRowList::Reader reader(labels->skipped_rows);;) {
+    KL_ASSIGN_OR_RETURN(const client::SkippedRow* row, reader.ReadRow());
+    if (row == nullptr) break;
+    indexes.push_back(row->row_index);
+  }
+  output.json["omitted_row_indexes"] = indexes;
+  const auto printed = std::span(indexes).first(std::min(indexes.size(), kMaxPrintedRowCount));
+  output.text += fmt::format("Their indexes, from 0: {}{}\n", fmt::join(printed, ", "),
+                             printed.size() < indexes.size() ? ", ..." : "");
+  return absl::OkStatus();
 }
 
 CommandResult RunResult(const JobOptions& options) {
@@ -142,8 +168,7 @@ CommandResult RunResult(const JobOptions& options) {
   }
   if (output.ok() && options.omit_labels &&
       session.client->GetLabelService().HasSkippedRows(result.job.header())) {
-    output->json["omits_skipped_rows"] = true;
-    output->text += "Skipped records are omitted, so the rows may not match those of the input.\n";
+    KL_RETURN_IF_ERROR(ReportOmittedRows(session, result.job.header(), *output));
   }
   return output;
 }
@@ -221,7 +246,8 @@ void AddResultOptions(const Command<JobOptions>& command, const std::string& out
           ->allow_extra_args(false);
   AddReadOptions(app, options.labels);
   app.add_flag("--no-labels", options.omit_labels,
-               "Write only the outputs, without identifiers or the rows of skipped records")
+               "Write only the outputs, without identifiers; only a delivery keeps the rows of "
+               "skipped records")
       ->excludes(id_column, labels);
 }
 

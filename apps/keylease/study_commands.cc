@@ -12,6 +12,7 @@
 #include "apps/keylease/tenant/result_file.h"
 #include "base/digest.h"
 #include "base/status.h"
+#include "client/studies/replay.h"
 #include "client/studies/study_client.h"
 #include "client/studies/study_file.h"
 #include "client/studies/survival_plot.h"
@@ -106,10 +107,8 @@ CommandOutput DescribeGeneration(const studies::GenerationSetup& setup) {
                    {"threshold", setup.committee.GetList().threshold()},
                    {"quorum", setup.committee.GetQuorum()},
                    {"waiting_for", names}},
-          .text = names.empty()
-                      ? fmt::format("Generation {} is ready.\n", generation)
-                      : fmt::format("Generation {} waits for `keylease study sync` by {}.\n",
-                                    generation, fmt::join(names, ", "))};
+          .text = fmt::format("Generation {} {}.\n", generation,
+                              names.empty() ? "is ready" : setup.DescribeWait())};
 }
 
 CommandResult DescribeStatus(const StudyHandle& handle) {
@@ -130,7 +129,7 @@ CommandResult DescribeStatus(const StudyHandle& handle) {
 CommandResult RunCreate(const StudyOptions& options) {
   KL_ASSIGN_OR_RETURN(const studies::StudyOptions file, studies::ReadStudyFile(options.path));
   KL_ASSIGN_OR_RETURN(const auto consortium, OpenConsortium(options, options.consortium));
-  KL_ASSIGN_OR_RETURN(const Study study, studies::CreateStudy(consortium->GetBoard(), file));
+  KL_ASSIGN_OR_RETURN(const Study study, studies::CreateOrReplayStudy(*consortium, file));
   return DescribeStudy(study);
 }
 
@@ -179,7 +178,7 @@ CommandResult RunContribute(const StudyOptions& options) {
 CommandResult RunClose(const StudyOptions& options) {
   KL_ASSIGN_OR_RETURN(const StudyHandle handle, OpenStudy(options));
   KL_RETURN_IF_ERROR(
-      studies::CloseStudy(handle.consortium->GetBoard(), handle.study, options.allows_overlap));
+      studies::CloseOrReplayStudy(*handle.consortium, handle.study, options.allows_overlap));
   return DescribeStatus(handle);
 }
 
@@ -284,14 +283,19 @@ CommandResult RunResult(const StudyOptions& options) {
     KL_RETURN_IF_ERROR(WriteTable(result.details, std::move(details)));
   }
   KL_RETURN_IF_ERROR(WriteTable(result.table, std::move(file)));
-  return CommandOutput{
+  CommandOutput output{
       .json = {{"name", options.name},
                {"digest", EncodeHex(handle.study.GetDigest())},
                {"row_count", result.table.GetRowCount()},
-               {"contributors", result.contributors}},
+               {"contributors", result.contributors},
+               {"warnings", result.warnings}},
       .text = fmt::format("Wrote the result of study {}, with the digest {}, from {} members.\n",
                           options.name, EncodeHex(handle.study.GetDigest()),
                           result.contributors.size())};
+  for (const std::string& warning : result.warnings) {
+    output.text += fmt::format("Some cells are empty: {}.\n", warning);
+  }
+  return output;
 }
 
 CommandResult RunDelete(const StudyOptions& options) {
@@ -332,9 +336,8 @@ CommandResult GenerateHolderKeys(const SessionOptions& options, const std::strin
                                  uint32_t threshold) {
   KL_ASSIGN_OR_RETURN(const auto holders, studies::ReadHolderFile(holder_file));
   KL_ASSIGN_OR_RETURN(const auto consortium, OpenConsortium(options, ""));
-  KL_ASSIGN_OR_RETURN(
-      const studies::GenerationSetup setup,
-      studies::StartGeneration(consortium->GetBoard(), consortium->GetId(), holders, threshold));
+  KL_ASSIGN_OR_RETURN(const studies::GenerationSetup setup,
+                      studies::StartOrReplayGeneration(*consortium, holders, threshold));
   return DescribeGeneration(setup);
 }
 

@@ -96,7 +96,8 @@ second list, and neither could ever start. So the aggregator now refuses another
 that holder's `sync` failed before its confirmation, every time. It now ignores its own earlier handover once the others' suffice. Handovers that race with the second command, or that a restore hides, can still split.
 
 The costs: a study that no quorum has approved ends with its generation, and a consortium with too few logs left, such as 4 of 7, cannot replace its holders.
-No option overrides that, because another consortium has the same effect and makes the empty history plain. Four limits remain:
+No option overrides that, because another consortium has the same effect and makes the empty history plain. Four limits remained in 0.5.0. The last three were fixed later: [two successors](../bugs/studies/two-successors-of-three-holders.md),
+[a second home](../bugs/studies/rollback-and-other-consortia.md) and [the first roster](../bugs/studies/first-roster-not-backed-up.md).
 
 - A generation with t dishonest holders can drop the history, even if it runs no study.
 - 2 of 3 needs only two handovers, or it could never replace a lost holder. They still cover every quorum, but one dishonest holder and the operator can start two successors.

@@ -2,6 +2,7 @@
 #include <nanobind/stl/pair.h>
 
 #include "base/digest.h"
+#include "client/studies/replay.h"
 #include "client/studies/study_client.h"
 #include "client/studies/survival_plot.h"
 #include "python/bindings/bindings.h"
@@ -32,15 +33,14 @@ StudyHandle CreateStudy(StudyClient& client, Text name, Text analysis_json,
                         const IdentityFiles& members, const IdentityFiles& recipients,
                         uint32_t min_members) {
   const auto consortium = Unwrap(client.GetConsortium(""));
-  return {consortium, Unwrap(studies::CreateStudy(consortium->GetBoard(),
-                                                  {name, analysis_json, ReadIdentities(members),
-                                                   ReadIdentities(recipients), min_members}))};
+  return {consortium, Unwrap(studies::CreateOrReplayStudy(
+                          *consortium, {name, analysis_json, ReadIdentities(members),
+                                        ReadIdentities(recipients), min_members}))};
 }
 
 uint32_t StartGeneration(StudyClient& client, const IdentityFiles& holders, uint32_t threshold) {
   const auto consortium = Unwrap(client.GetConsortium(""));
-  return Unwrap(studies::StartGeneration(consortium->GetBoard(), consortium->GetId(),
-                                         ReadIdentities(holders), threshold))
+  return Unwrap(studies::StartOrReplayGeneration(*consortium, ReadIdentities(holders), threshold))
       .committee.GetGeneration();
 }
 
@@ -84,6 +84,7 @@ void BindResults(nb::module_& module) {
            [](const StudyStatus& self) { return "<StudyStatus: " + self.description + ">"; });
   nb::class_<StudyResult>(module, "StudyResult")
       .def_ro("contributors", &StudyResult::contributors)
+      .def_ro("warnings", &StudyResult::warnings)
       .def("get_table", [](const StudyResult& self) { return ConvertTable(self.table); })
       .def("get_details", [](const StudyResult& self) { return ConvertTable(self.details); })
       .def("draw_plot",
@@ -96,6 +97,8 @@ void BindStudy(nb::module_& module) {
   nb::class_<StudyHandle>(module, "Study")
       .def_prop_ro("name", [](Self self) { return self.study.GetName(); })
       .def_prop_ro("digest", [](Self self) { return EncodeHex(self.study.GetDigest()); })
+      .def_prop_ro("analysis_json",
+                   [](Self self) { return self.study.GetDefinition().analysis_json(); })
       .def("get_record_plan", GetRecordPlan, ReleaseGil())
       .def(
           "contribute_records",
@@ -118,7 +121,7 @@ void BindStudy(nb::module_& module) {
       .def(
           "close",
           [](Self self, bool allows_overlap) {
-            Unwrap(studies::CloseStudy(self.consortium->GetBoard(), self.study, allows_overlap));
+            Unwrap(studies::CloseOrReplayStudy(*self.consortium, self.study, allows_overlap));
           },
           ReleaseGil())
       .def(

@@ -56,6 +56,30 @@ def test_summary_and_histogram_omit_missing_values(sites: Sites, survey: pd.Data
     assert list(histogram["upper"]) == list(edges[1:])
 
 
+@pytest.mark.parametrize("dtype", [np.float16, np.float32, np.float64])
+@pytest.mark.parametrize(
+    ("bins", "limits"), [(10, (0, 1)), (2, (0.7, 0.9)), ([0, 0.1, 0.3, 0.7, 0.9, 1], None)]
+)
+def test_a_histogram_equals_numpys_for_every_dtype(
+    sites: Sites, dtype: type, bins: int | list[float], limits: tuple[float, float] | None
+) -> None:
+    first, last = (round(10 * limit) for limit in limits or (0, 1))
+    values = (np.random.default_rng(1).integers(first, last + 1, 300) / 10).astype(dtype)
+    frame = pd.DataFrame({"weight": 70.0, "x": values})
+    histogram = sites.run_study(studies.Histogram("x", bins, limits), frame).to_frame()
+    assert list(histogram["count"]) == list(np.histogram(values, bins, limits)[0])
+
+
+def test_an_unresolved_column_is_reported_beside_the_others(
+    sites: Sites, survey: pd.DataFrame, caplog: pytest.LogCaptureFixture
+) -> None:
+    frame = survey[::20].assign(moles=1e-27 * survey["age"])
+    summary = sites.run_study(studies.Summary({"age": (0, 120), "moles": (0, 1)}), frame)
+    expected = [[frame["age"].mean(), frame["age"].var()], [np.nan, np.nan]]
+    assert_allclose(summary.to_frame()[["mean", "variance"]], expected, rtol=TOLERANCE)
+    assert '"moles" vary too little' in caplog.text
+
+
 def test_survival_curves_and_log_rank(
     sites: Sites, transplants: pd.DataFrame, tmp_path: Path
 ) -> None:
@@ -98,10 +122,12 @@ def test_logistic_fit(sites: Sites, survey: pd.DataFrame) -> None:
     for result in sites.fit_model(study, survey, sites.names):
         assert_same_fit(result.to_frame(), model.fit(disp=False, tol=1e-12))
     assert study.get_status().state == "released"
-    # A repetition returns the finished fit.
-    rows = survey[:2].assign(age=[30, 130])
-    repeated = sites.join_study(study, sites.names[0]).fit_model(rows, on_invalid="skip")
-    assert list(repeated.skipped) == [1]
+    # A repetition returns the finished fit, but only for the records that it covers.
+    member = sites.join_study(study, sites.names[0])
+    rows = pd.concat([survey[:1].assign(age=130), survey[::3]], ignore_index=True)
+    assert list(member.fit_model(rows, on_invalid="skip").skipped) == [0]
+    with pytest.raises(keylease.AlreadyExistsError, match="other records"):
+        member.fit_model(survey[:100])
 
 
 def test_a_fit_without_a_solution_says_why(sites: Sites, survey: pd.DataFrame) -> None:

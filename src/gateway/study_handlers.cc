@@ -209,6 +209,68 @@ absl::Status CheckSenderRole(const Identity& caller, const Body& body) {
   return MakeMemberRoleError(caller.name, caller.serial);
 }
 
+// The aggregator's closure and a contribution may be written at once. Each writer stores its object
+// before it looks for the other's, so a closure includes every contribution that was confirmed
+// without one. For the closure, that object is a marker, which a second one cancels.
+constexpr std::string_view kCancelledSuffix = "-cancelled";
+
+std::string GetClosingPrefix(const v1::TenantRecord& tenant, const Body& body) {
+  return studies::GetPayloadObjectName(
+      tenant.name(), studies::GetRoundPrefix(body.study_name(), body.round()) + "closing-");
+}
+
+// Fails with FAILED_PRECONDITION if `closure` lacks a stored contribution.
+Task<absl::Status> AnnounceClosure(Call& call, const v1::TenantRecord& tenant,
+                                   const Message& closure) {
+  const Body& body = closure.body;
+  const std::string name = GetClosingPrefix(tenant, body) + EncodeHex(closure.digest);
+  const Buffer content(closure.digest);
+  KL_CO_RETURN_IF_ERROR((co_await PutTenantObject(call.backend, tenant, name, content)).status());
+  v1::ListStudyMessagesRequest request;
+  request.set_prefix(studies::GetRoundPrefix(body.study_name(), body.round()) + "contribution-");
+  do {
+    KL_CO_ASSIGN_OR_RETURN(const auto page, co_await ListPage(call, tenant, request));
+    request.set_start_after(page.next_start_after());
+    for (const v1::SignedStudyMessage& stored : page.messages()) {
+      if (std::ranges::count(body.closure().entries(), ComputeDigest(stored.body()),
+                             &v1::ContributorSet::Entry::digest) > 0) {
+        continue;
+      }
+      const std::string cancellation = name + std::string(kCancelledSuffix);
+      KL_CO_RETURN_IF_ERROR(
+          (co_await PutTenantObject(call.backend, tenant, cancellation, content)).status());
+      co_return MakeError(ErrorCode::kFailedPrecondition,
+                          fmt::format("study {0} has received another contribution; repeat "
+                                      "`keylease study close {0}`",
+                                      body.study_name()));
+    }
+  } while (!request.start_after().empty());
+  co_return absl::OkStatus();
+}
+
+// Fails with UNAVAILABLE while a closure is announced and not stored. The member reads a stored
+// one.
+Task<absl::Status> CheckNoPendingClosure(Call& call, const v1::TenantRecord& tenant,
+                                         const Body& contribution) {
+  store::ObjectStore& stores = call.backend.GetStores();
+  const store::ListRequest listing{.prefix = GetClosingPrefix(tenant, contribution)};
+  KL_CO_ASSIGN_OR_RETURN(const auto markers, co_await store::ListInGroups(
+                                                 stores, store::GetHomeGroups(tenant), listing));
+  const size_t cancelled_count = std::ranges::count_if(markers, [](const store::Object& marker) {
+    return marker.reference.name().ends_with(kCancelledSuffix);
+  });
+  if (markers.size() <= 2 * cancelled_count) co_return absl::OkStatus();
+  v1::ListStudyMessagesRequest request;
+  request.set_prefix(studies::GetRoundPrefix(contribution.study_name(), 1) + "closure");
+  KL_CO_ASSIGN_OR_RETURN(const auto page, co_await ListPage(call, tenant, std::move(request)));
+  if (!page.messages().empty()) co_return absl::OkStatus();
+  co_return MakeError(
+      ErrorCode::kUnavailable,
+      fmt::format("study {0} is closing, perhaps without this contribution; if that "
+                  "lasts, the aggregator must repeat `keylease study close {0}`",
+                  contribution.study_name()));
+}
+
 Task<absl::Status> ReadPayload(store::ObjectStore& stores, v1::ObjectReference object,
                                std::string& payload) {
   KL_CO_ASSIGN_OR_RETURN(const Buffer content, co_await stores.Get(std::move(object)));
@@ -258,6 +320,9 @@ Task<absl::StatusOr<v1::PutStudyMessageResponse>> PutStudyMessage(
     if (body.has_definition()) {
       KL_CO_RETURN_IF_ERROR(co_await CheckQuota(call, tenant, verified.reserved_bytes));
     }
+    if (body.has_closure() && !body.has_sender_index() && body.round() == 1) {
+      KL_CO_RETURN_IF_ERROR(co_await AnnounceClosure(call, tenant, message));
+    }
     const std::string detail = verified.sender.empty() ? path : path + " by " + verified.sender;
     KL_CO_RETURN_IF_ERROR(
         (co_await RecordEvent(call, GetAuditAction(body), target, detail)).status());
@@ -274,6 +339,9 @@ Task<absl::StatusOr<v1::PutStudyMessageResponse>> PutStudyMessage(
   if (object.ok()) object = co_await PutTenantObject(call.backend, tenant, name, content);
   if (HasErrorCode(object.status(), ErrorCode::kAlreadyExists)) co_return conflict;
   KL_CO_RETURN_IF_ERROR(object.status());
+  if (body.has_contribution() && body.round() == 1) {
+    KL_CO_RETURN_IF_ERROR(co_await CheckNoPendingClosure(call, tenant, body));
+  }
   co_return v1::PutStudyMessageResponse();
 }
 

@@ -107,6 +107,31 @@ TEST_F(StudyCommandTest, AFitContinuesAfterItsMembersWereKilled) {
   EXPECT_THAT(ReadText("out.csv"),
               ContainsRegex("\nconst,-0.69314718055994.*\nx,1.38629436111989"));
   EXPECT_THAT(ReadText("details.csv"), StartsWith("count,rounds\n24,"));
+
+  EXPECT_THAT(RunText("study status fit"), HasSubstr("only its recipients can tell"));
+  RunJson("study contribute fit --input rows.csv --no-summary-rows --home east");
+  WriteText("other.csv", "x,y\n0,1\n1,0\n");
+  ExpectFailure("study contribute fit --input other.csv --home east", "ALREADY_EXISTS",
+                "other records");
+}
+
+TEST_F(StudyCommandTest, NewHoldersReplaceALostOneOfThreeOnlyWithTheirConsent) {
+  CreateConsortium();
+  WriteText("holders.json", R"(["north/member.json", "south/member.json", "east/member.json"])");
+  RunJson("keys generate --holders holders.json --threshold 2");
+  const auto sync_new_holders = [&](const std::string& option) {
+    for (const char* site : {"north", "south", "east"}) {
+      RunJson(fmt::format("study sync --home {} {}", site, option));
+    }
+  };
+  for (int pass = 0; pass < 3; ++pass) sync_new_holders("");
+  EXPECT_THAT(RunText("study list"),
+              HasSubstr("by west. If its approval log is lost, north, south, east can pass"));
+  WriteText("holders.json", R"(["south/member.json", "north/member.json", "east/member.json"])");
+  ExpectFailure("keys generate --holders holders.json --threshold 2", "FAILED_PRECONDITION",
+                "--allow-overlap");
+  sync_new_holders("--allow-overlap");
+  EXPECT_THAT(RunText("study list"), HasSubstr("Generation 2 is ready"));
 }
 
 TEST_F(StudyCommandTest, DeliversAPublishedResultWithoutIdentifiers) {
@@ -131,6 +156,14 @@ TEST_F(StudyCommandTest, DeliversAPublishedResultWithoutIdentifiers) {
                        RunJson("submit batch")["job_id"].get<std::string>());
   };
   ExpectFailure(deliver("score"), "FAILED_PRECONDITION", "publish");
+  RunJson(deliver("open") + " --no-labels");
+  EXPECT_EQ(RunJson("delivery open delivery --from sender.json --output out.csv --home registry")
+                ["skipped_record_count"],
+            1);
+  EXPECT_THAT(ReadText("out.csv"), MatchesRegex("y\n4[.0-9]*\n\"\"\n8[.0-9]*\n"));
+  const std::string without_saved_labels = deliver("open") + " --no-labels";
+  ASSERT_EQ(RunShell("rm -r \"$KEYLEASE_HOME\"/identifiers"), 0);
+  ExpectFailure(without_saved_labels, "NOT_FOUND", "skipped");
   RunJson(deliver("open"));
   EXPECT_THAT(ReadText("delivery"), Not(HasSubstr("open")));
 
@@ -145,6 +178,28 @@ TEST_F(StudyCommandTest, DeliversAPublishedResultWithoutIdentifiers) {
       "delivery open delivery --from registry/member.json --output other.csv --home registry",
       "VERIFICATION_FAILED", "has not signed");
   EXPECT_FALSE(std::filesystem::exists(GetPath("other.csv")));
+}
+
+TEST_F(StudyCommandTest, AResultWithAnUnreadableOutputIsNotDelivered) {
+  SetHome(cluster_.CreateTenant("sender"));
+  RunJson("member init");
+  RunJson("member init --name registry --home registry");
+  nlohmann::json circuit = nlohmann::json::parse(kScoreCircuit);
+  circuit.update({{"publish", true}, {"max_published_outputs", 100}});
+  circuit["nodes"].push_back(
+      {{"name", "shared"}, {"op", "switch_key"}, {"inputs", {"y"}}, {"target", "ward"}});
+  circuit["outputs"].push_back("shared");
+  WriteText("score.json", circuit.dump());
+  RunJson("keys add-target ward");
+  RunJson("circuit register score.json");
+  RunJson("keys generate");
+  WriteText("in.csv", "a,b\n1,1.25\n");
+  const std::string job_id = RunJson("run score --input in.csv --output out.csv")["job_id"];
+  ASSERT_EQ(RunShell("rm \"$KEYLEASE_HOME\"/secrets/target-*.key"), 0);
+  RunJson("keys add-target ward");
+  ExpectFailure("job deliver " + job_id + " --to registry/member.json --output delivery",
+                "MISSING_KEY", "\"shared\" cannot be delivered");
+  EXPECT_FALSE(std::filesystem::exists(GetPath("delivery")));
 }
 
 }  // namespace

@@ -67,6 +67,63 @@ TEST_F(StudyServiceTest, StoresOnlyMessagesThatTheirSenderHasSignedForTheStudy) 
               HasError(kNotFound, "no payload"));
 }
 
+// Runs an action between a client's decision and the upload of its first message.
+class DelayingBoard final : public Board {
+ public:
+  DelayingBoard(Board& board, std::function<void()> action)
+      : board_(board), action_(std::move(action)) {}
+
+  absl::Status PutMessage(const Message& message, std::string payload) override {
+    if (action_) std::exchange(action_, nullptr)();
+    return board_.PutMessage(message, std::move(payload));
+  }
+  absl::StatusOr<std::vector<Message>> ListMessages(const std::string& prefix) override {
+    return board_.ListMessages(prefix);
+  }
+  absl::StatusOr<std::vector<std::string>> ReadPayloads(
+      const std::string& name, uint32_t round, const std::vector<std::string>& paths) override {
+    return board_.ReadPayloads(name, round, paths);
+  }
+  absl::Status DeleteStudy(const std::string& name) override { return board_.DeleteStudy(name); }
+
+ private:
+  Board& board_;
+  std::function<void()> action_;
+};
+
+TEST_F(StudyServiceTest, AContributionThatFollowsTheClosureIsNotConfirmed) {
+  const Study study = sites_.StartStudy("sum", {0, 1, 2});
+  const auto close = [&] { test::ThrowIfError(CloseStudy(*board_, study, false)); };
+  Consortium member(std::make_shared<DelayingBoard>(*board_, close), id_, sites_.GetHome(3));
+  ASSERT_TRUE(member.JoinStudy("sum", EncodeHex(study.GetDigest())).ok());
+  EXPECT_THAT(member.ContributeValues(study, std::vector{1.0, 2.0}),
+              HasError(kFailedPrecondition, "closed without this member"));
+}
+
+TEST_F(StudyServiceTest, AClosureIncludesAContributionThatWasConfirmedMeanwhile) {
+  const Study study = sites_.StartStudy("sum", {0, 1, 2});
+  DelayingBoard board(*board_, [&] { test::ThrowIfError(sites_.Contribute(study, 3)); });
+  ASSERT_EQ(CloseStudy(board, study, false), absl::OkStatus());
+  sites_.SyncSites({0, 1, 2});
+  EXPECT_EQ(sites_.OpenSites(study).value(), MakeRange(0, 4));
+}
+
+TEST_F(StudyServiceTest, EveryListingContinuesBeyondOnePage) {
+  constexpr size_t kCount = 130;
+  v1::StudyMessage body = board_->ListMessages(GetHolderListPath(1)).value().front().body;
+  for (size_t index = 0; index < kCount; ++index) {
+    test::ThrowIfError(
+        CreateStudy(*board_, sites_.MakeOptions(fmt::format("sum{}", index), {0, 1, 2})).status());
+  }
+  for (size_t index = 0; index < kCount; ++index) {
+    body.set_generation(index + 2);
+    test::ThrowIfError(board_->PutMessage(Message::Create(body, nullptr), ""));
+  }
+  EXPECT_EQ(board_->ListMessages(kDefinitionRoot).value().size(), kCount);
+  EXPECT_EQ(GenerationSetup::ListAll(*board_).value().size(), kCount + 1);
+  EXPECT_EQ(board_->ListMessages("").value().size(), 2 * kCount + 7);
+}
+
 TEST_F(StudyServiceTest, EachRoleAndTenantReachesOnlyItsOwnCalls) {
   const Study study = sites_.StartStudy("sum", {0, 1, 2});
   const auto member = OpenClient(TenantRole::kMember);

@@ -28,12 +28,12 @@ def generate_keys(commands, holders):
     commands.run("keys", "generate", "--holders=holders.json", "--threshold=2", "--home=network")
 
 
-def contribute_records(commands, name, site, expect_success=True):
+def contribute_records(commands, name, site):
     """Site i has the ages 10 i and 10 i + 2."""
     age = 10 * SITES.index(site)
     (commands.directory / "ages.csv").write_text(f"age\n{age}\n{age + 2}\n")
     arguments = ["study", "contribute", name, "--input=ages.csv", "--home", site]
-    return commands.run(*arguments, expect_success=expect_success)
+    return commands.run(*arguments)
 
 
 def start_study(commands, name, contributors, members=SITES):

@@ -44,7 +44,8 @@ list_quick_checks() {
   echo study_approvals holds HOLDER_COUNT=4 THRESHOLD=2 FORKED=1
   echo study_handover holds HOLDER_COUNT=7 THRESHOLD=3
   echo study_handover holds HOLDER_COUNT=8 THRESHOLD=4
-  echo study_handover holds HOLDER_COUNT=3 THRESHOLD=2 PROPERTY=KNOWN_SET
+  echo study_handover holds HOLDER_COUNT=3 THRESHOLD=2
+  echo study_handover holds HOLDER_COUNT=3 THRESHOLD=2 ALLOWS_OVERLAP=1 PROPERTY=KNOWN_SET
 }
 
 # A pair is MISTAKE:PROPERTY. With mistake 0, the violation shows that a state is reachable.
@@ -112,7 +113,7 @@ list_mistakes_checks() {
     SECOND_HANDOVER:ONE_SUCCESSOR; do
     echo study_handover violated MISTAKE="${pair%:*}" PROPERTY="${pair#*:}"
   done
-  echo study_handover violated HOLDER_COUNT=3 THRESHOLD=2 PROPERTY=ONE_SUCCESSOR
+  echo study_handover violated HOLDER_COUNT=3 THRESHOLD=2 ALLOWS_OVERLAP=1 PROPERTY=ONE_SUCCESSOR
 }
 
 list_full_checks() {

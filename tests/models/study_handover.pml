@@ -2,7 +2,8 @@
  *
  * The operator shows each holder one study and two succeeding rosters in any order, and a restore
  * may lose any message, so a successor learns only what its handovers have. THRESHOLD - 1 holders
- * approve the study, and hand over an empty log to both rosters.
+ * approve the study, and hand over an empty log to both rosters. With -DALLOWS_OVERLAP, the new
+ * holders accept the loss of one old holder, as `sync --allow-overlap` does for 2 of 3.
  *
  * -DMISTAKE=NAME plants one mistake, and -DPROPERTY=NAME checks only one property. */
 
@@ -23,7 +24,7 @@
 
 /* No roster can confirm without the set of a study that has a quorum, now or later. */
 #define KNOWN_SET 1
-/* At most one roster can confirm. It does not hold for 2 of 3 with a dishonest holder. */
+/* At most one roster can confirm. It does not hold for 2 of 3 with ALLOWS_OVERLAP. */
 #define ONE_SUCCESSOR 2
 #ifdef PROPERTY
 #define CHECKS(property) (PROPERTY == property)
@@ -35,7 +36,7 @@
 #define QUORUM (MIN_QUORUM >= 2 * THRESHOLD - 1 -> MIN_QUORUM : 2 * THRESHOLD - 1)
 #if MISTAKE == NO_HANDOVER
 #define HANDOVER_COUNT 0
-#elif MISTAKE == TOO_FEW_HANDOVERS || MIN_QUORUM == HOLDER_COUNT
+#elif MISTAKE == TOO_FEW_HANDOVERS || (defined(ALLOWS_OVERLAP) && MIN_QUORUM == HOLDER_COUNT)
 #define HANDOVER_COUNT (MIN_QUORUM - 1)
 #else
 #define HANDOVER_COUNT MIN_QUORUM

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -32,6 +33,7 @@ class MemoryBoard final : public Board {
     if (entry.first->second.message.digest != message.digest) {
       return MakeError(ErrorCode::kAlreadyExists, message.GetPath());
     }
+    if (after_put) after_put(message);
     return CountStep();
   }
 
@@ -74,6 +76,8 @@ class MemoryBoard final : public Board {
   // A write has one step before its effect and one after. The step with this index fails.
   int failing_step = -1;
   int step_count = 0;
+  // Runs under the board's lock.
+  std::function<void(const Message&)> after_put;
   // As a gateway does for a history entry.
   bool refuses_unknown_generations = false;
 

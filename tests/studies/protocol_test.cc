@@ -266,7 +266,11 @@ TEST_F(ProtocolTest, AHolderThatHandedOverToAnAbandonedGenerationConfirmsTheNext
   sites_.SyncSites(holders_);
   sites_.GenerateKeys({0, 7, 8}, 2);
   const Indexes successors = MakeRange(0, 8);
+  // The handover arrives only after the aggregator's check.
+  const auto with_handover = board_->objects;
+  board_->EraseMessages(kHistoryRoot);
   ASSERT_TRUE(StartGeneration(*board_, "network", sites_.ListIdentities(successors), 3).ok());
+  board_->objects.insert(with_handover.begin(), with_handover.end());
   // Site 0 deals, and the others hand over.
   ASSERT_TRUE(SyncSite(0).ok());
   sites_.SyncSites(MakeRange(1, 8));
@@ -346,7 +350,7 @@ TEST_F(HandoverTest, NewHoldersWaitForTheApprovalsThatARestoreHasLost) {
   EXPECT_THAT(TryCreateStudy(), HasError(kFailedPrecondition, "by site0, site1, site2"));
   sites_.SyncSites({0, 6, 7, 8});
   EXPECT_THAT(TryCreateStudy(), HasError(kFailedPrecondition, "by site1, site2"));
-  sites_.SyncSites({1, 6, 7, 8});
+  sites_.SyncSites({1, 6, 7, 8}, /*allows_overlap=*/true);
   ExpectOverlapRefusal(MakeRange(0, 8), new_holders_);
 }
 
@@ -388,7 +392,7 @@ TEST_F(HandoverTest, HoldersHandOverToOneSuccessorEvenIfARestoreLosesIt) {
 TEST_F(HandoverTest, OldHoldersApproveNoNewSetAfterTheirHandover) {
   const Study open = sites_.StartStudy("open", {});
   sites_.GenerateKeys(new_holders_, 2);
-  sites_.SyncSites({0, 1, 6, 7, 8});
+  sites_.SyncSites({0, 1, 6, 7, 8}, /*allows_overlap=*/true);
   for (const size_t site : everyone_) ASSERT_TRUE(sites_.Contribute(open, site).ok());
   EXPECT_THAT(sites_.SyncSites({0, 1}), ElementsAre(Pair(0, HasSubstr("handed over")), _));
   ReleaseStudy("later", everyone_, new_holders_);
@@ -404,7 +408,7 @@ TEST_F(HandoverTest, AHandoverFollowsAnApprovalThatFollowsAnotherHandover) {
   SyncReport report;
   ASSERT_TRUE(sites_.OpenSite(1)->Sync("late", false, report).ok());
   ASSERT_THAT(report.steps, ElementsAre(HasSubstr("Approved")));
-  sites_.SyncSites({1, 6, 7, 8});
+  sites_.SyncSites({1, 6, 7, 8}, /*allows_overlap=*/true);
   ExpectOverlapRefusal(MakeRange(0, 8), new_holders_);
 }
 
@@ -430,6 +434,25 @@ TEST_F(ProtocolTest, ConcurrentApprovalsOfTwoStudiesAreMerged) {
   sites_.SyncSites(MakeRange(0, 6));
   EXPECT_TRUE(sites_.OpenSites(first).ok());
   EXPECT_TRUE(sites_.OpenSites(second).ok());
+}
+
+TEST_F(ProtocolTest, AnEntryThatArrivesLateRepeatsNoApproval) {
+  const std::vector<Study> studies = {sites_.StartStudy("first", everyone_),
+                                      sites_.StartStudy("second", everyone_)};
+  SyncReport report;
+  // Site 6 places the second study at the same time as site 0 places the first.
+  const auto before = board_->objects;
+  ASSERT_TRUE(sites_.OpenSite(0)->Sync("first", false, report).ok());
+  auto first_branch = std::exchange(board_->objects, before);
+  board_->after_put = [&](const Message& message) {
+    if (message.body.has_history_entry()) board_->objects.merge(first_branch);
+  };
+  ASSERT_TRUE(sites_.OpenSite(6)->Sync("second", false, report).ok());
+  sites_.SyncSites({0, 1, 2, 3, 6});
+  for (const Study& study : studies) {
+    EXPECT_TRUE(sites_.OpenSites(study).ok());
+    EXPECT_THAT(LoadRound(study).approvals, SizeIs(5)) << study.GetName();
+  }
 }
 
 TEST_F(ProtocolTest, AFlippedBitInAnyMessageOrPayloadGivesNoWrongTotal) {

@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "base/digest.h"
+#include "base/status.h"
 #include "client/studies/consortium.h"
 #include "client/studies/masks.h"
 #include "tests/support/test_cluster.h"

@@ -1,6 +1,9 @@
 """A study, as one of its members or recipients sees it."""
 
+import json
+import logging
 import os
+from collections.abc import Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -9,8 +12,9 @@ from numpy.typing import ArrayLike, NDArray
 
 from keylease import _core
 from keylease._deadline import limit_time
-from keylease._numbers import convert_numbers
+from keylease._numbers import convert_numbers, find_numeric_dtype
 from keylease._records import Inputs, OnInvalid
+from keylease._tables import match_columns, open_table
 from keylease.errors import InvalidArgumentError, InvalidInputError
 
 if TYPE_CHECKING:
@@ -31,6 +35,8 @@ class StudyResult:
         self._result = result
         self.skipped = skipped or {}
         self.contributors = result.contributors
+        for warning in result.warnings:
+            logging.getLogger("keylease").warning("some cells of the result are NaN: %s", warning)
 
     def to_frame(self) -> "pd.DataFrame":
         """Return the table that the study's analysis describes."""
@@ -112,7 +118,41 @@ class Study:
         if not converted.matrices:
             raise InvalidInputError("the contribution has no columns")
         (matrix,) = converted.matrices.values()
+        analysis = json.loads(self._study.analysis_json)
+        if analysis["type"] == "histogram":
+            dtype = _find_column_dtype(records, analysis["column"])
+            matrix = _restore_edges(matrix, np.asarray(analysis["edges"], np.float64), dtype)
         return plan, matrix, converted.skipped
+
+
+def _find_column_dtype(records: Any, name: str) -> np.dtype[Any] | None:
+    """Return the dtype of the column `name`, or that of records with a single one."""
+    if isinstance(records, Mapping) and list(records) == ["records"]:
+        records = records["records"]
+    dtype = find_numeric_dtype(records)
+    if dtype is not None or (table := open_table(records, "the records")) is None:
+        return dtype
+    if len(table.column_labels) == 1:
+        return find_numeric_dtype(table.get_column(0))
+    (index,) = match_columns([name], table.column_labels, "the records")
+    return find_numeric_dtype(table.get_column(index))
+
+
+def _restore_edges(
+    matrix: NDArray[np.float64], edges: NDArray[np.float64], dtype: np.dtype[Any] | None
+) -> NDArray[np.float64]:
+    """Replace each value that is an edge in `dtype` by that edge, if the bins have equal widths.
+
+    For a count of bins, `numpy.histogram` rounds the edges to the dtype of its values.
+    """
+    if dtype not in (np.float16, np.float32) or not np.array_equal(
+        edges, np.linspace(edges[0], edges[-1], len(edges))
+    ):
+        return matrix
+    with np.errstate(over="ignore"):
+        rounded_edges = edges.astype(dtype).astype(np.float64)
+    indexes = np.searchsorted(rounded_edges, matrix, side="right") - 1
+    return np.where(rounded_edges[indexes] == matrix, edges[indexes], matrix)
 
 
 def _make_frame(has_labels: bool, columns: dict[str, Any]) -> "pd.DataFrame":

@@ -303,6 +303,7 @@ class SecretCopier {
   absl::Status CopyFile(const fs::path& name) const {
     const fs::path path = source_.root / name;
     const SecretInventory::File& file = source_.files.at(name);
+    if (file.kind == kRosterPin) return directory_.WriteFile(name.filename().string(), "");
     // An encrypted secret stays encrypted in a directory that is not protected.
     if (file.IsKey() && (IsDirectoryProtected(directory_.GetPath()) || !IsEncryptedFile(path))) {
       KL_ASSIGN_OR_RETURN(const SecretFile secret, ReadSecretFile(path));

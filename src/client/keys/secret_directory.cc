@@ -39,6 +39,11 @@ std::vector<std::string> TakeNewSecretNotices() {
   return std::exchange(GetNoticeList().notices, {});
 }
 
+void AddBackupNotice(std::string_view reason) {
+  const std::lock_guard lock(GetNoticeList().mutex);
+  GetNoticeList().notices.push_back(fmt::format("{}; run `keylease keys backup`", reason));
+}
+
 std::string GetLabelKeyName(std::string_view verification_key) {
   return fmt::format("{}{}.key", kLabelKeyPrefix, EncodeHex(verification_key));
 }
@@ -55,9 +60,7 @@ absl::StatusOr<SecretDirectory> SecretDirectory::Lock(const fs::path& root) {
 
 absl::Status SecretDirectory::CreateSecret(std::string_view name, const SecretFile& secret) const {
   KL_RETURN_IF_ERROR(WriteSecret(name, secret, /*may_replace=*/false));
-  const std::lock_guard lock(GetNoticeList().mutex);
-  GetNoticeList().notices.push_back(fmt::format("{} is a new secret; run `keylease keys backup`",
-                                                QuoteText((path_ / name).string())));
+  AddBackupNotice(QuoteText((path_ / name).string()) + " is a new secret");
   return absl::OkStatus();
 }
 

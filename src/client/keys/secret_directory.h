@@ -27,6 +27,8 @@ std::string GetRetirementName(std::string_view verification_key);
 // Returns one message, with the advice to back it up, for each secret that this process has created
 // since the last call. Thread-safe.
 std::vector<std::string> TakeNewSecretNotices();
+// Adds such a message, which starts with `reason`.
+void AddBackupNotice(std::string_view reason);
 
 // Holds the lock of secrets/ in a home or a backup. So no secret is written under a passphrase that
 // another process is replacing. Each change is synchronized before it returns.

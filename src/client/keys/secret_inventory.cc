@@ -9,6 +9,7 @@
 #include "base/protected_file.h"
 #include "base/status.h"
 #include "client/keys/home_seed.h"
+#include "client/keys/roster_pins.h"
 #include "client/keys/secret_directory.h"
 #include "client/keys/ward_config.h"
 #include "client/seal/fingerprint_file.h"
@@ -86,6 +87,10 @@ absl::StatusOr<SecretInventory> SecretInventory::Read(
       if (!HasErrorCode(digest.status(), ErrorCode::kDataLoss)) KL_RETURN_IF_ERROR(digest.status());
       inventory.files.emplace(name, File{pattern.kind, std::move(digest)});
     }
+  }
+  KL_ASSIGN_OR_RETURN(const std::set<std::string> pin_names, ListRosterPins(root));
+  for (const std::string& name : pin_names) {
+    inventory.files.emplace(fs::path(kSecretDirectoryName) / name, File{kRosterPin, ""});
   }
   return inventory;
 }

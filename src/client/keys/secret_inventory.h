@@ -19,6 +19,8 @@ enum class SecretFileKind {
   kLabelKey,
   // Of a withdrawn target or a retired signing key.
   kMarker,
+  // See roster_pins.h.
+  kRosterPin,
   kFingerprint,
   // home.seed, and the seeds that it has replaced.
   kSeed,

@@ -19,10 +19,10 @@ absl::Status AddNewestGeneration(Board& board, v1::StudyDefinition& definition) 
                      "the consortium has no holders; run `keylease keys generate --holders FILE`");
   }
   const GenerationSetup& setup = setups.back();
-  if (const std::vector<std::string> names = setup.ListAwaitedHolders(); !names.empty()) {
-    return MakeError(ErrorCode::kFailedPrecondition,
-                     fmt::format("generation {} waits for `keylease study sync` by {}",
-                                 setup.committee.GetGeneration(), fmt::join(names, ", ")));
+  if (!setup.ListAwaitedHolders().empty()) {
+    return MakeError(
+        ErrorCode::kFailedPrecondition,
+        fmt::format("generation {} {}", setup.committee.GetGeneration(), setup.DescribeWait()));
   }
   *definition.add_key_messages() = setup.committee.GetMessage().stored;
   for (const auto* messages : {&setup.deals, &setup.confirmations}) {
@@ -67,7 +67,9 @@ absl::StatusOr<GenerationSetup> StartGeneration(Board& board, const std::string&
   list.mutable_holders()->Assign(holders.begin(), holders.end());
   list.set_threshold(threshold);
   for (const GenerationSetup& setup : setups) {
-    if (setup.HasEnoughHandovers() || setup.ListAwaitedHolders().empty()) {
+    // Until a holder confirms it, a roster that may not be the only successor has not started.
+    if (setup.IsOnlySuccessor() || setup.ListAwaitedHolders().empty() ||
+        (setup.HasEnoughHandovers() && !setup.confirmations.empty())) {
       body.set_context_digest(MakeSuccessorContext(setup.committee, setup.GetAllDeals()));
     }
   }
@@ -78,15 +80,15 @@ absl::StatusOr<GenerationSetup> StartGeneration(Board& board, const std::string&
       setups.back().committee.GetList().SerializeAsString() == list.SerializeAsString()) {
     return std::move(setups.back());
   }
-  // Another successor of its predecessor would split the handovers, so that neither could start.
-  if (!setups.empty() && setups.back().ExcludesOtherSuccessors() &&
+  // Another successor of its predecessor would split the handovers. The holders that have not
+  // handed over may be lost, so perhaps neither could start.
+  if (!setups.empty() && !setups.back().handovers.empty() &&
       setups.back().committee.GetMessage().body.context_digest() == body.context_digest()) {
     return MakeError(
         ErrorCode::kFailedPrecondition,
-        fmt::format("generation {} has too many handovers to be abandoned; it waits for `keylease "
-                    "study sync` by {}, and can be replaced after that",
-                    setups.back().committee.GetGeneration(),
-                    fmt::join(setups.back().ListAwaitedHolders(), ", ")));
+        fmt::format("generation {} has a handover, so it can be replaced only once it has started; "
+                    "it {}",
+                    setups.back().committee.GetGeneration(), setups.back().DescribeWait()));
   }
   body.set_generation(setups.empty() ? 1 : setups.back().committee.GetGeneration() + 1);
   KL_ASSIGN_OR_RETURN(Committee committee, Committee::Parse(Message::Create(body, nullptr)));
@@ -125,15 +127,22 @@ absl::StatusOr<Study> CreateStudy(Board& board, const StudyOptions& options) {
 }
 
 absl::Status CloseStudy(Board& board, const Study& study, bool allows_overlap) {
-  KL_ASSIGN_OR_RETURN(const Round round, Round::Load(board, study, 1));
-  if (round.contributors) return absl::OkStatus();
-  v1::StudyMessage body = StartRoundMessage(study, 1, std::nullopt);
-  *body.mutable_closure() = round.MakeContributorSet();
-  KL_RETURN_IF_ERROR(AddContext(study.VerifyContributorSet(body.closure()),
-                                "study " + study.GetName() + " cannot close"));
-  if (!allows_overlap) KL_RETURN_IF_ERROR(CheckOverlap(board, study, body.closure()));
-  const absl::Status status = board.PutMessage(Message::Create(std::move(body), nullptr), "");
-  return HasErrorCode(status, ErrorCode::kAlreadyExists) ? absl::OkStatus() : status;
+  KL_ASSIGN_OR_RETURN(Round round, Round::Load(board, study, 1));
+  while (!round.contributors) {
+    v1::StudyMessage body = StartRoundMessage(study, 1, std::nullopt);
+    *body.mutable_closure() = round.MakeContributorSet();
+    KL_RETURN_IF_ERROR(AddContext(study.VerifyContributorSet(body.closure()),
+                                  "study " + study.GetName() + " cannot close"));
+    if (!allows_overlap) KL_RETURN_IF_ERROR(CheckOverlap(board, study, body.closure()));
+    absl::Status status = board.PutMessage(Message::Create(std::move(body), nullptr), "");
+    if (HasErrorCode(status, ErrorCode::kAlreadyExists)) break;
+    if (!HasErrorCode(status, ErrorCode::kFailedPrecondition)) return status;
+    // The service refuses a closure that lacks a contribution.
+    const size_t previous_count = round.contributions.size();
+    KL_ASSIGN_OR_RETURN(round, Round::Load(board, study, 1));
+    if (round.contributions.size() <= previous_count) return status;
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<Study> ReadStudy(Board& board, const std::string& name) {

@@ -43,6 +43,8 @@ struct AnalysisResult {
   ResultTable table;
   // The counts behind a test, or the statistics of a fit. May be empty.
   ResultTable details;
+  // Why cells of `table` are NaN although their records have a value.
+  std::vector<std::string> warnings;
 };
 
 // Returns the elements of the next record, or null after the last.

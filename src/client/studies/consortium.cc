@@ -10,6 +10,7 @@
 #include "base/identifiers.h"
 #include "base/interruptible_sleep.h"
 #include "client/connection/deadline.h"
+#include "client/keys/roster_pins.h"
 #include "client/keys/secret_directory.h"
 #include "client/records/preprocessing.h"
 #include "client/studies/masks.h"
@@ -79,23 +80,30 @@ absl::Status UploadContribution(Board& board, v1::SavedContribution saved) {
   return board.PutMessage(message, std::move(*saved.mutable_request()->mutable_payload()));
 }
 
-// A home contributes only under the successors of one first roster, which `directory` records. A
-// restore from before that roster would otherwise allow a second one, with an empty history.
-absl::Status PinFirstRoster(const fs::path& directory, const Study& study) {
-  const fs::path path = directory / "first-roster";
-  KL_ASSIGN_OR_RETURN(const client::FileLock lock, client::LockDirectory(path));
-  const std::string digest =
-      EncodeHex(GetFirstRosterDigest(study.GetCommittee(), study.GetDeals()));
-  const absl::StatusOr<std::string> pinned = ReadFile(path);
-  if (HasErrorCode(pinned.status(), ErrorCode::kNotFound)) return WriteFileAtomically(path, digest);
-  KL_RETURN_IF_ERROR(pinned.status());
-  if (*pinned == digest) return absl::OkStatus();
+// A home contributes only under the successors of one first roster. A restore from before that
+// roster would otherwise allow a second one, with an empty history.
+absl::Status CheckFirstRoster(const fs::path& home_directory, const std::string& consortium,
+                              const Study& study) {
+  KL_ASSIGN_OR_RETURN(
+      const bool is_pinned,
+      client::PinFirstRoster(home_directory, consortium,
+                             GetFirstRosterDigest(study.GetCommittee(), study.GetDeals())));
+  if (is_pinned) return absl::OkStatus();
   return MakeError(
       ErrorCode::kVerificationFailed,
       fmt::format("the holders of study {} do not succeed those of this home's earlier "
                   "contributions, so they lack their approvals; restore a backup "
                   "that has those holders, or create another consortium",
                   study.GetName()));
+}
+
+// Returns `status` if the remaining steps of a sync would have it too, and otherwise keeps it in
+// `first_error`.
+absl::Status RecordError(const absl::Status& status, absl::Status& first_error) {
+  if (IsRetryable(status) || HasErrorCode(status, ErrorCode::kCancelled)) return status;
+  // The aggregator may delete a study at any time.
+  if (!HasErrorCode(status, ErrorCode::kDeleted)) first_error.Update(status);
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -115,7 +123,7 @@ Consortium::Consortium(std::shared_ptr<Board> board, std::string id, fs::path ho
     : board_(std::move(board)),
       id_(std::move(id)),
       home_directory_(std::move(home_directory)),
-      directory_(home_directory_ / "studies" / id_) {}
+      directory_(home_directory_ / client::kStudyDirectoryName / id_) {}
 
 fs::path Consortium::GetConsentPath(const std::string& name) const {
   return directory_ / "joined" / name;
@@ -205,6 +213,36 @@ absl::StatusOr<Consortium::Progress> Consortium::OpenRounds(const Study& study,
   return progress;
 }
 
+absl::Status Consortium::VerifyContribution(const Study& study, uint32_t member_index,
+                                            const std::string& records_hmac) const {
+  KL_ASSIGN_OR_RETURN(const Round round, Round::Load(*board_, study, 1));
+  std::set<std::string> digests;
+  if (round.contributions.contains(member_index)) {
+    digests.insert(round.contributions.at(member_index).digest);
+  }
+  if (round.contributors) {
+    const auto& entries = round.contributors->entries();
+    const auto entry =
+        std::ranges::find(entries, member_index, &v1::ContributorSet::Entry::member_index);
+    if (entry == entries.end()) {
+      return MakeError(ErrorCode::kFailedPrecondition,
+                       fmt::format("study {} was closed without this member", study.GetName()));
+    }
+    digests.insert(entry->digest());
+  }
+  const auto saved = ReadSavedContribution(GetContributionPath(study, 1));
+  if (!HasErrorCode(saved.status(), ErrorCode::kNotFound)) KL_RETURN_IF_ERROR(saved.status());
+  if (saved.ok()) digests.erase(ComputeDigest(saved->request().message().body()));
+  if (digests.empty() && (!saved.ok() || saved->records_hmac() == records_hmac)) {
+    return absl::OkStatus();
+  }
+  return MakeError(
+      ErrorCode::kAlreadyExists,
+      fmt::format("this member has already contributed to study {}, {}; a correction takes a new "
+                  "study",
+                  study.GetName(), digests.empty() ? "with other records" : "from another home"));
+}
+
 absl::Status Consortium::Contribute(const Study& study, const MemberKeys& keys,
                                     uint32_t round_number, Words values,
                                     const std::string& records_hmac) const {
@@ -213,24 +251,9 @@ absl::Status Consortium::Contribute(const Study& study, const MemberKeys& keys,
   KL_RETURN_IF_ERROR(CreateDirectories(path.parent_path(), client::kSecretDirectoryMode));
   KL_ASSIGN_OR_RETURN(const client::FileLock lock,
                       client::LockDirectory(path.parent_path() / "contributions"));
-  KL_RETURN_IF_ERROR(PinFirstRoster(directory_, study));
-  KL_ASSIGN_OR_RETURN(const Round first_round, Round::Load(*board_, study, 1));
-  if (first_round.contributors &&
-      !std::ranges::binary_search(ListMemberIndexes(*first_round.contributors), member_index)) {
-    return MakeError(ErrorCode::kFailedPrecondition,
-                     fmt::format("study {} was closed without this member", study.GetName()));
-  }
-  absl::StatusOr<v1::SavedContribution> saved =
-      ReadSavedContribution(GetContributionPath(study, 1));
-  if (saved.ok() ? saved->records_hmac() != records_hmac
-                 : first_round.contributions.contains(member_index)) {
-    return MakeError(
-        ErrorCode::kAlreadyExists,
-        fmt::format("this member has already contributed to study {}, {}; a "
-                    "correction takes a new study",
-                    study.GetName(), saved.ok() ? "with other records" : "from another home"));
-  }
-  if (round_number > 1) saved = ReadSavedContribution(path);
+  KL_RETURN_IF_ERROR(CheckFirstRoster(home_directory_, id_, study));
+  KL_RETURN_IF_ERROR(VerifyContribution(study, member_index, records_hmac));
+  absl::StatusOr<v1::SavedContribution> saved = ReadSavedContribution(path);
   if (HasErrorCode(saved.status(), ErrorCode::kNotFound)) {
     KL_ASSIGN_OR_RETURN(
         MessageWithPayload masked,
@@ -242,24 +265,30 @@ absl::Status Consortium::Contribute(const Study& study, const MemberKeys& keys,
     KL_RETURN_IF_ERROR(WriteFileAtomically(path, saved->SerializeAsString(), kPrivateFileMode));
   }
   KL_RETURN_IF_ERROR(saved.status());
-  return UploadContribution(*board_, *std::move(saved));
+  KL_RETURN_IF_ERROR(UploadContribution(*board_, *std::move(saved)));
+  // The study may have closed during the upload. A later closure includes the contribution.
+  return round_number == 1 ? VerifyContribution(study, member_index, records_hmac)
+                           : absl::OkStatus();
 }
 
 absl::StatusOr<uint32_t> Consortium::ContributeRecords(
     const Study& study, const std::shared_ptr<client::RecordSource>& records) {
   KL_ASSIGN_OR_RETURN(const auto analysis, ParseAnalysis(study));
   KL_ASSIGN_OR_RETURN(const MemberKeys keys, LoadKeys());
-  KL_RETURN_IF_ERROR(FindMemberIndex(study, keys).status());
+  KL_ASSIGN_OR_RETURN(const uint32_t member_index, FindMemberIndex(study, keys));
   Progress progress;
   if (analysis->GetMaxRounds() > 1) {
     KL_ASSIGN_OR_RETURN(progress, OpenRounds(study, *analysis, keys));
-    if (progress.result) return 0;
   }
   Hasher hasher;
   KL_ASSIGN_OR_RETURN(Words sums, SumRecords(study, *analysis, records, progress.totals, hasher));
+  const std::string records_hmac = ComputeRecordsHmac(keys, hasher.Finish());
+  if (progress.result) {
+    KL_RETURN_IF_ERROR(VerifyContribution(study, member_index, records_hmac));
+    return 0;
+  }
   const uint32_t round = progress.totals.size() + 1;
-  KL_RETURN_IF_ERROR(
-      Contribute(study, keys, round, std::move(sums), ComputeRecordsHmac(keys, hasher.Finish())));
+  KL_RETURN_IF_ERROR(Contribute(study, keys, round, std::move(sums), records_hmac));
   return round;
 }
 
@@ -313,6 +342,24 @@ absl::Status Consortium::SyncStudy(const Study& study, const MemberKeys& keys, b
   return Holder(*board_, keys, directory_, report).SyncStudy(study, rounds, allows_overlap);
 }
 
+absl::Status Consortium::SyncGenerations(bool allows_overlap, SyncReport& report) const {
+  KL_ASSIGN_OR_RETURN(const MemberKeys keys, LoadKeys());
+  KL_ASSIGN_OR_RETURN(const std::vector<GenerationSetup> setups, GenerationSetup::ListAll(*board_));
+  Holder holder(*board_, keys, directory_, report);
+  absl::Status first_error;
+  for (const GenerationSetup& setup : setups) {
+    // A deal names this consortium's approval log, which lacks the history of any other.
+    if (setup.committee.GetList().consortium() != id_) {
+      first_error.Update(MakeError(ErrorCode::kVerificationFailed,
+                                   "the service has listed the holders of another consortium"));
+      continue;
+    }
+    KL_RETURN_IF_ERROR(RecordError(holder.SyncGeneration(setup, allows_overlap), first_error));
+  }
+  KL_RETURN_IF_ERROR(RecordError(holder.SyncHistory(setups), first_error));
+  return first_error;
+}
+
 absl::Status Consortium::Sync(const std::string& study_name, bool allows_overlap,
                               SyncReport& report) const {
   KL_ASSIGN_OR_RETURN(const MemberKeys keys, LoadKeys());
@@ -321,32 +368,15 @@ absl::Status Consortium::Sync(const std::string& study_name, bool allows_overlap
     return SyncStudy(study, keys, allows_overlap, report);
   }
   absl::Status first_error;
-  // Returns an error that the remaining steps would have too.
-  const auto record_error = [&](const absl::Status& status) {
-    if (IsRetryable(status) || HasErrorCode(status, ErrorCode::kCancelled)) return status;
-    // The aggregator may delete a study at any time.
-    if (!HasErrorCode(status, ErrorCode::kDeleted)) first_error.Update(status);
-    return absl::OkStatus();
-  };
-  KL_ASSIGN_OR_RETURN(std::vector<GenerationSetup> setups, GenerationSetup::ListAll(*board_));
-  for (const GenerationSetup& setup : setups) {
-    // A deal names this consortium's approval log, which lacks the history of any other.
-    if (setup.committee.GetList().consortium() != id_) {
-      first_error.Update(MakeError(ErrorCode::kVerificationFailed,
-                                   "the service has listed the holders of another consortium"));
-      continue;
-    }
-    KL_RETURN_IF_ERROR(
-        record_error(Holder(*board_, keys, directory_, report).SyncGeneration(setup)));
-  }
-  KL_RETURN_IF_ERROR(record_error(Holder(*board_, keys, directory_, report).SyncHistory(setups)));
+  KL_RETURN_IF_ERROR(RecordError(SyncGenerations(allows_overlap, report), first_error));
   KL_ASSIGN_OR_RETURN(std::vector<Message> definitions, board_->ListMessages(kDefinitionRoot));
   std::set<std::string> names;
   for (Message& definition : definitions) {
     names.insert(definition.body.study_name());
     const absl::StatusOr<Study> study = Study::Parse(std::move(definition));
-    KL_RETURN_IF_ERROR(record_error(study.ok() ? SyncStudy(*study, keys, allows_overlap, report)
-                                               : study.status()));
+    KL_RETURN_IF_ERROR(
+        RecordError(study.ok() ? SyncStudy(*study, keys, allows_overlap, report) : study.status(),
+                    first_error));
   }
   first_error.Update(RemoveDeletedStudies(names));
   return first_error;
@@ -379,6 +409,10 @@ absl::StatusOr<StudyStatus> Consortium::GetStatus(const Study& study) {
     const absl::StatusOr<Progress> progress =
         keys.ok() ? OpenRounds(study, *analysis, *keys) : keys.status();
     if (progress.ok()) return DescribeRounds(study, progress->rounds);
+    if (IsRetryable(progress.status())) return progress.status();
+    StudyStatus status = DescribeRounds(study, rounds);
+    status.description += ", but only its recipients can tell whether the fit has finished";
+    return status;
   }
   return DescribeRounds(study, rounds);
 }

@@ -34,6 +34,8 @@ class Consortium {
 
   Board& GetBoard() const { return *board_; }
   const std::string& GetId() const { return id_; }
+  const std::filesystem::path& GetHomeDirectory() const { return home_directory_; }
+  const std::filesystem::path& GetDirectory() const { return directory_; }
 
   // Records the home's consent to the study with this digest, which is in hexadecimal.
   absl::StatusOr<Study> JoinStudy(const std::string& name, const std::string& digest) const;
@@ -41,8 +43,9 @@ class Consortium {
   // Fails with VERIFICATION_FAILED if the home has joined another study of that name.
   absl::StatusOr<Study> GetStudy(const std::string& name) const;
 
-  // Contributes to the current round, and returns its number, or 0 if a fit needs no more. A
-  // repetition must have the same records. They are as for a job of Analysis::GetRecordPlan.
+  // Contributes to the current round, and returns its number, or 0 if a fit needs no more. It
+  // succeeds only if these records are in the total, or any closure will include them. They are as
+  // for a job of Analysis::GetRecordPlan.
   absl::StatusOr<uint32_t> ContributeRecords(const Study& study,
                                              const std::shared_ptr<client::RecordSource>& records);
   absl::Status ContributeValues(const Study& study, std::span<const double> values);
@@ -54,6 +57,9 @@ class Consortium {
   // cluster has lost. An empty `study_name` means all studies, of which a failing one delays no
   // other.
   absl::Status Sync(const std::string& study_name, bool allows_overlap, SyncReport& report) const;
+
+  // The part of Sync that concerns no study.
+  absl::Status SyncGenerations(bool allows_overlap, SyncReport& report) const;
 
   absl::StatusOr<StudyStatus> GetStatus(const Study& study);
   // Without `waits`, an unfinished study gives DEADLINE_EXCEEDED at once.
@@ -73,6 +79,9 @@ class Consortium {
   absl::StatusOr<uint32_t> FindMemberIndex(const Study& study, const MemberKeys& keys) const;
   absl::StatusOr<Progress> OpenRounds(const Study& study, const Analysis& analysis,
                                       const MemberKeys& keys);
+  // Fails if the study was closed without this member, or has other records of it.
+  absl::Status VerifyContribution(const Study& study, uint32_t member_index,
+                                  const std::string& records_hmac) const;
   // `records_hmac` identifies the records behind `values`.
   absl::Status Contribute(const Study& study, const MemberKeys& keys, uint32_t round_number,
                           Words values, const std::string& records_hmac) const;

@@ -48,7 +48,7 @@ std::set<std::string> History::ListAncestors(const v1::HistoryEntry& entry) cons
   return digests;
 }
 
-bool History::IsOrderedWithAll(const std::string& digest) const {
+std::set<std::string> History::ListOrderedEntries(const std::string& digest) const {
   std::set<std::string> descendants = {digest};
   for (const std::string& other : ordered_digests_) {
     if (std::ranges::any_of(
@@ -57,7 +57,8 @@ bool History::IsOrderedWithAll(const std::string& digest) const {
       descendants.insert(other);
     }
   }
-  return descendants.size() + ListAncestors(nodes_.at(digest).entry).size() == nodes_.size();
+  descendants.merge(ListAncestors(nodes_.at(digest).entry));
+  return descendants;
 }
 
 std::set<std::string> History::ListHeads() const {
@@ -73,12 +74,28 @@ v1::HistoryEntry History::PlaceEntry(v1::HistoryEntry entry) const {
     const v1::HistoryEntry& other = nodes_.at(digest).entry;
     if (other.set_digest() != entry.set_digest()) continue;
     *entry.mutable_parent_digests() = other.parent_digests();
-    if (ComputeDigest(entry.SerializeAsString()) == digest && IsOrderedWithAll(digest))
+    if (ComputeDigest(entry.SerializeAsString()) == digest &&
+        ListOrderedEntries(digest).size() == nodes_.size()) {
       return entry;
+    }
   }
   const std::set<std::string> heads = ListHeads();
   entry.mutable_parent_digests()->Assign(heads.begin(), heads.end());
   return entry;
+}
+
+const v1::HistoryEntry* History::FindLatestPlacement(
+    v1::HistoryEntry entry, const std::set<std::string>& candidate_digests,
+    const std::set<std::string>& required_digests) const {
+  for (const std::string& digest : std::views::reverse(ordered_digests_)) {
+    if (!candidate_digests.contains(digest)) continue;
+    const v1::HistoryEntry& candidate = nodes_.at(digest).entry;
+    *entry.mutable_parent_digests() = candidate.parent_digests();
+    const bool is_usable = ComputeDigest(entry.SerializeAsString()) == digest &&
+                           std::ranges::includes(ListOrderedEntries(digest), required_digests);
+    return is_usable ? &candidate : nullptr;
+  }
+  return nullptr;
 }
 
 std::vector<std::string> History::FindExposedGroup(const v1::HistoryEntry& entry) const {

@@ -33,6 +33,12 @@ class History {
   // latest such entry of its set, or else the heads.
   v1::HistoryEntry PlaceEntry(v1::HistoryEntry entry) const;
 
+  // Returns the latest of `candidate_digests` if it is `entry` at another position, which precedes
+  // or follows each of `required_digests`. Otherwise it returns null.
+  const v1::HistoryEntry* FindLatestPlacement(v1::HistoryEntry entry,
+                                              const std::set<std::string>& candidate_digests,
+                                              const std::set<std::string>& required_digests) const;
+
   // Groups the members by which of `entry` and its ancestors contain them. Every combination of
   // those totals is one of the groups' totals. Returns the keys of the smallest group that is below
   // the `min_members` of one of its entries, or nothing.
@@ -44,7 +50,8 @@ class History {
     v1::HistoryEntry entry;
   };
 
-  bool IsOrderedWithAll(const std::string& digest) const;
+  // The entry itself, its ancestors and its descendants.
+  std::set<std::string> ListOrderedEntries(const std::string& digest) const;
 
   std::map<std::string, Node> nodes_;
   // Each follows its parents.

@@ -73,6 +73,17 @@ Message SignEntry(const Committee& committee, const MemberKeys& keys, uint32_t h
   return Message::Create(std::move(body), &keys.signing_key);
 }
 
+Message SignConfirmation(const Committee& committee, std::span<const Message> deals,
+                         const MemberKeys& keys, uint32_t holder_index) {
+  v1::StudyMessage body = StartKeyMessage(committee, holder_index);
+  body.set_confirmation(ComputeGenerationDigest(committee, deals));
+  return Message::Create(std::move(body), &keys.signing_key);
+}
+
+bool HasPredecessor(const Committee& committee) {
+  return !committee.GetMessage().body.context_digest().empty();
+}
+
 // Whether the holder has approved the members of `entry`, and has had every set of its ancestors
 // among the ancestors of an approval. It has then accepted all their combinations before. Its
 // approvals are in one order, so one of them has had all those sets together.
@@ -92,6 +103,34 @@ bool HasAcceptedAllSets(const History& history, const v1::HistoryEntry& entry,
            return accepted.contains(digest) || ancestor.member_keys().empty() ||
                   is_covered(ancestor, accepted);
          });
+}
+
+// Returns the position at which the holder approves the round. One that others have approved stays
+// usable beside a later fork, if it is ordered with all that this holder has approved or inherited.
+v1::HistoryEntry ChooseEntry(const History& history, const ApprovalLog& log, const Study& study,
+                             const Round& round, const v1::ContributorSet& set) {
+  v1::HistoryEntry entry = history.PlaceEntry(MakeHistoryEntry(study, round.number, set));
+  if (history.FindEntry(ComputeDigest(entry.SerializeAsString())) != nullptr) return entry;
+  std::set<std::string> candidate_digests;
+  for (const Message& message : round.approvals) {
+    candidate_digests.insert(message.body.approval().entry_digest());
+  }
+  std::set<std::string> required_digests;
+  // The handovers' ancestors precede the generation's confirmation in the log.
+  const std::string generation_digest =
+      ComputeGenerationDigest(study.GetCommittee(), study.GetDeals());
+  bool is_inherited = HasPredecessor(study.GetCommittee());
+  for (const Message& message : log.GetMessages()) {
+    const v1::StudyMessage& body = message.body;
+    if (body.confirmation() == generation_digest) is_inherited = false;
+    if (body.has_approval()) required_digests.insert(body.approval().entry_digest());
+    if (body.has_history_entry() && is_inherited) {
+      required_digests.insert(ComputeDigest(body.history_entry()));
+    }
+  }
+  const v1::HistoryEntry* approved =
+      history.FindLatestPlacement(entry, candidate_digests, required_digests);
+  return approved == nullptr ? entry : *approved;
 }
 
 // Calls `visit` on several threads, for the holder's subkeys that are not in `skipped_shares`.
@@ -148,6 +187,7 @@ absl::Status Holder::HandOverLog(const GenerationSetup& setup) {
                     "the aggregator must repeat the earlier `keys generate`",
                     previous.committee.GetGeneration(), setup.committee.GetGeneration()));
   }
+  KL_RETURN_IF_ERROR(RequireHandovers(previous.committee, deals, *index, log));
   v1::HistoryEntry entry;
   entry.set_study_digest(ComputeRosterDigest(previous.committee, deals));
   entry.set_set_digest(successor_digest);
@@ -164,7 +204,8 @@ absl::Status Holder::HandOverLog(const GenerationSetup& setup) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<bool> Holder::LogHandovers(const GenerationSetup& setup) {
+absl::StatusOr<bool> Holder::LogHandovers(const GenerationSetup& setup, const Message& confirmation,
+                                          ApprovalLog& log) {
   if (!setup.HasEnoughHandovers()) return false;
   KL_ASSIGN_OR_RETURN(const std::vector<Message> messages, board_.ListMessages(kHistoryRoot));
   const History history(messages);
@@ -181,12 +222,32 @@ absl::StatusOr<bool> Holder::LogHandovers(const GenerationSetup& setup) {
     }
   }
   if (!received.HasEnoughHandovers()) return false;
-  KL_ASSIGN_OR_RETURN(ApprovalLog log, ApprovalLog::Open(directory_));
+  entries.push_back(confirmation);
   KL_RETURN_IF_ERROR(log.AddMessages(entries));
   return true;
 }
 
-absl::Status Holder::SyncGeneration(GenerationSetup setup) {
+absl::Status Holder::RequireHandovers(const Committee& committee, std::span<const Message> deals,
+                                      uint32_t holder_index, ApprovalLog& log) {
+  if (!HasPredecessor(committee)) return absl::OkStatus();
+  const Message confirmation = SignConfirmation(committee, deals, keys_, holder_index);
+  if (HasMessage(log.GetMessages(), confirmation)) return absl::OkStatus();
+  KL_ASSIGN_OR_RETURN(const std::vector<GenerationSetup> setups, GenerationSetup::ListAll(board_));
+  for (const GenerationSetup& setup : setups) {
+    if (ComputeRosterDigest(setup.committee, setup.GetAllDeals()) !=
+        ComputeRosterDigest(committee, deals)) {
+      continue;
+    }
+    KL_ASSIGN_OR_RETURN(const bool has_history, LogHandovers(setup, confirmation, log));
+    if (has_history) return absl::OkStatus();
+  }
+  return MakeError(ErrorCode::kFailedPrecondition,
+                   fmt::format("this home and the service lack the handovers to generation {}; the "
+                               "holders before it must run `keylease study sync`",
+                               committee.GetGeneration()));
+}
+
+absl::Status Holder::SyncGeneration(GenerationSetup setup, bool allows_overlap) {
   KL_RETURN_IF_ERROR(HandOverLog(setup));
   const Committee& committee = setup.committee;
   const std::optional<uint32_t> index = keys_.FindIndex(committee.GetList().holders());
@@ -201,14 +262,23 @@ absl::Status Holder::SyncGeneration(GenerationSetup setup) {
   }
   const std::vector<Message> deals = setup.GetAllDeals();
   if (deals.empty() || setup.confirmations.contains(*index)) return absl::OkStatus();
-  if (!committee.GetMessage().body.context_digest().empty()) {
-    KL_ASSIGN_OR_RETURN(const bool has_history, LogHandovers(setup));
+  const Message confirmation = SignConfirmation(committee, deals, keys_, *index);
+  if (HasPredecessor(committee)) {
+    if (!setup.HasEnoughHandovers()) return absl::OkStatus();
+    KL_ASSIGN_OR_RETURN(ApprovalLog log, ApprovalLog::Open(directory_));
+    // Two successors would have separate histories. A logged confirmation has been decided before.
+    if (!setup.IsOnlySuccessor() && !HasMessage(log.GetMessages(), confirmation)) {
+      if (setup.is_superseded) return absl::OkStatus();
+      if (!allows_overlap) {
+        report_.consortia_awaiting_consent.insert(committee.GetList().consortium());
+        return absl::OkStatus();
+      }
+    }
+    KL_ASSIGN_OR_RETURN(const bool has_history, LogHandovers(setup, confirmation, log));
     if (!has_history) return absl::OkStatus();
   }
   KL_RETURN_IF_ERROR(OpenSubkeys(committee, deals, keys_, *index).status());
-  v1::StudyMessage body = StartKeyMessage(committee, *index);
-  body.set_confirmation(ComputeGenerationDigest(committee, deals));
-  KL_RETURN_IF_ERROR(PutMessage(std::move(body)));
+  KL_RETURN_IF_ERROR(board_.PutMessage(confirmation, ""));
   report_.steps.push_back(fmt::format("Confirmed generation {}", committee.GetGeneration()));
   return absl::OkStatus();
 }
@@ -307,21 +377,41 @@ absl::Status Holder::RefuseRound(const Study& study, const Round& round, uint32_
 
 absl::Status Holder::ApproveRound(const Study& study, const Round& round, uint32_t holder_index,
                                   bool allows_overlap, ApprovalLog& log) {
-  const auto contributions = round.FindListedContributions();
-  if (!round.contributors || !contributions) return absl::OkStatus();
-  const v1::ContributorSet& set = *round.contributors;
+  if (!round.contributors || !round.FindListedContributions()) return absl::OkStatus();
   if (study.GetDeals()[holder_index].body.deal().log_id() != log.GetId()) {
     return RefuseRound(study, round, holder_index, v1::REFUSAL_REASON_MISSING_LOG);
   }
-  if (HasApprovedOtherSet(log, study, round.number, set) || HasHandedOverWithout(log, study)) {
+  if (HasApprovedOtherSet(log, study, round.number, *round.contributors) ||
+      HasHandedOverWithout(log, study)) {
     return RefuseRound(study, round, holder_index, v1::REFUSAL_REASON_OTHER_SET);
   }
+  KL_RETURN_IF_ERROR(RequireHandovers(study.GetCommittee(), study.GetDeals(), holder_index, log));
+  // Of two holders that upload entries at once and then list them, at least one sees the fork
+  // before it approves. So the approved entries stay in one order, and none needs a repetition.
+  constexpr int kMaxAttemptCount = 4;
+  Round current = round;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    KL_ASSIGN_OR_RETURN(const bool is_done,
+                        ApproveOrPlaceEntry(study, current, holder_index, allows_overlap, log));
+    if (is_done) return absl::OkStatus();
+    KL_ASSIGN_OR_RETURN(Round reloaded, Round::Load(board_, study, round.number));
+    current.approvals = std::move(reloaded.approvals);
+  }
+  AddStep("Added to the history", study, round);
+  return absl::OkStatus();
+}
 
+absl::StatusOr<bool> Holder::ApproveOrPlaceEntry(const Study& study, const Round& round,
+                                                 uint32_t holder_index, bool allows_overlap,
+                                                 ApprovalLog& log) {
+  const auto contributions = round.FindListedContributions();
+  if (!round.contributors || !contributions) return true;
+  const v1::ContributorSet& set = *round.contributors;
   KL_ASSIGN_OR_RETURN(const std::vector<Message> entries,
                       ExchangeHistory(study.GetCommittee(), holder_index, log));
   // It has every entry that the log has approved, whatever the board has listed.
   const History history(entries);
-  const v1::HistoryEntry entry = history.PlaceEntry(MakeHistoryEntry(study, round.number, set));
+  const v1::HistoryEntry entry = ChooseEntry(history, log, study, round, set);
   const std::string entry_digest = ComputeDigest(entry.SerializeAsString());
 
   v1::StudyMessage body = StartRoundMessage(study, round.number, holder_index);
@@ -329,7 +419,7 @@ absl::Status Holder::ApproveRound(const Study& study, const Round& round, uint32
   for (const Message& message : log.GetMessages()) {
     if (!message.body.has_approval()) continue;
     const std::string& approved_digest = message.body.approval().entry_digest();
-    if (approved_digest == entry_digest) return absl::OkStatus();
+    if (approved_digest == entry_digest) return true;
     const v1::HistoryEntry* approved = history.FindEntry(approved_digest);
     if (approved == nullptr) {
       return MakeError(ErrorCode::kDataLoss,
@@ -340,7 +430,20 @@ absl::Status Holder::ApproveRound(const Study& study, const Round& round, uint32
   }
   if (!allows_overlap && !history.FindExposedGroup(entry).empty() &&
       !HasAcceptedAllSets(history, entry, approved_digests)) {
-    return RefuseRound(study, round, holder_index, v1::REFUSAL_REASON_OVERLAP);
+    KL_RETURN_IF_ERROR(RefuseRound(study, round, holder_index, v1::REFUSAL_REASON_OVERLAP));
+    return true;
+  }
+
+  std::vector<Message> decision;
+  for (const std::string& digest : history.ListAncestors(entry)) {
+    decision.push_back(history.GetMessage(digest));
+  }
+  if (history.FindEntry(entry_digest) == nullptr) {
+    decision.push_back(
+        SignEntry(study.GetCommittee(), keys_, holder_index, entries, entry.SerializeAsString()));
+    KL_RETURN_IF_ERROR(log.AddMessages(decision));
+    KL_RETURN_IF_ERROR(board_.PutMessage(decision.back(), ""));
+    return false;
   }
 
   std::vector<std::string> share_digests(study.GetSubkeyExchangeKeys().size());
@@ -355,22 +458,15 @@ absl::Status Holder::ApproveRound(const Study& study, const Round& round, uint32
   body.mutable_approval()->mutable_share_digests()->Assign(share_digests.begin(),
                                                            share_digests.end());
 
-  std::vector<Message> decision;
-  for (const std::string& digest : history.ListAncestors(entry)) {
-    decision.push_back(history.GetMessage(digest));
-  }
-  const bool is_new_entry = history.FindEntry(entry_digest) == nullptr;
-  const Message entry_message = is_new_entry ? SignEntry(study.GetCommittee(), keys_, holder_index,
-                                                         entries, entry.SerializeAsString())
-                                             : history.GetMessage(entry_digest);
   const Message approval = Message::Create(std::move(body), &keys_.signing_key);
-  decision.push_back(entry_message);
+  // A logged approval is uploaded again by every sync, so the service must accept it.
+  KL_RETURN_IF_ERROR(study.VerifyMessage(approval));
+  decision.push_back(history.GetMessage(entry_digest));
   decision.push_back(approval);
   KL_RETURN_IF_ERROR(log.AddMessages(decision));
-  if (is_new_entry) KL_RETURN_IF_ERROR(board_.PutMessage(entry_message, ""));
   KL_RETURN_IF_ERROR(board_.PutMessage(approval, ""));
   AddStep("Approved", study, round);
-  return absl::OkStatus();
+  return true;
 }
 
 absl::Status Holder::ReleaseShares(const Study& study, const Round& round, uint32_t holder_index) {

@@ -3,11 +3,12 @@
 //
 // A holder confirms a generation only after it has logged the history that enough holders of the
 // preceding one have handed over, and those approve no further study. So its log has every set that
-// any earlier generation can release.
+// any earlier generation can release. No other log approves or hands over for that generation.
 #pragma once
 
 #include <filesystem>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,8 @@ struct SyncReport {
   std::vector<std::string> steps;
   // By study name, why this holder does not approve it.
   std::map<std::string, std::string> refusals;
+  // The consortia with a generation that this holder confirms only with `allows_overlap`.
+  std::set<std::string> consortia_awaiting_consent;
 };
 
 // Each step can be interrupted and repeated. The arguments must outlive it.
@@ -34,7 +37,8 @@ class Holder {
       : board_(board), keys_(keys), directory_(directory), report_(report) {}
 
   // These do nothing unless the keys are those of a holder.
-  absl::Status SyncGeneration(GenerationSetup setup);
+  // With `allows_overlap`, it confirms a roster that may not be its predecessor's only successor.
+  absl::Status SyncGeneration(GenerationSetup setup, bool allows_overlap);
   // Uploads the logged history entries that the board has lost, for holders that never had them.
   absl::Status SyncHistory(const std::vector<GenerationSetup>& setups);
   // `rounds` are from LoadRounds.
@@ -44,10 +48,21 @@ class Holder {
   absl::Status PutMessage(v1::StudyMessage body, std::string payload = "");
   // As a holder of the predecessor, names the heads of the log for this successor and no other.
   absl::Status HandOverLog(const GenerationSetup& setup);
-  // Logs the ancestors of the handovers. Returns false if too few are on the board.
-  absl::StatusOr<bool> LogHandovers(const GenerationSetup& setup);
+  // Logs the ancestors of the handovers, together with `confirmation` as the record of that.
+  // Returns false if too few are on the board.
+  absl::StatusOr<bool> LogHandovers(const GenerationSetup& setup, const Message& confirmation,
+                                    ApprovalLog& log);
+  // Completes a log whose holder has confirmed the generation from another home, or with an earlier
+  // release.
+  absl::Status RequireHandovers(const Committee& committee, std::span<const Message> deals,
+                                uint32_t holder_index, ApprovalLog& log);
   absl::Status ApproveRound(const Study& study, const Round& round, uint32_t holder_index,
                             bool allows_overlap, ApprovalLog& log);
+  // Approves the round's entry if the board has a usable one. Otherwise it uploads a new one, and
+  // returns false.
+  absl::StatusOr<bool> ApproveOrPlaceEntry(const Study& study, const Round& round,
+                                           uint32_t holder_index, bool allows_overlap,
+                                           ApprovalLog& log);
   // Uploads the entries that only the log has, and returns the messages of both.
   absl::StatusOr<std::vector<Message>> ExchangeHistory(const Committee& committee,
                                                        uint32_t holder_index,

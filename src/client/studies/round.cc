@@ -1,6 +1,7 @@
 #include "client/studies/round.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <numeric>
@@ -77,10 +78,9 @@ void LinkPredecessor(std::span<GenerationSetup> earlier_setups, std::span<const 
   }
 }
 
-size_t GetRequiredHandoverCount(const Committee& committee) {
-  const size_t holder_count = committee.GetHolderCount();
-  // The second term applies only to 2 of 3, which could otherwise never replace a lost holder.
-  return std::min((holder_count + committee.GetList().threshold() + 1) / 2, holder_count - 1);
+// Two sets of this many holders share an honest one.
+size_t GetExclusiveHandoverCount(const Committee& committee) {
+  return (committee.GetHolderCount() + committee.GetList().threshold() + 1) / 2;
 }
 
 std::vector<std::string> ListMissingHolders(const Committee& committee,
@@ -148,13 +148,13 @@ absl::StatusOr<std::vector<GenerationSetup>> GenerationSetup::ListAll(Board& boa
 
 bool GenerationSetup::HasEnoughHandovers() const {
   return predecessor != nullptr &&
-         handovers.size() >= GetRequiredHandoverCount(predecessor->committee);
+         handovers.size() >= std::min(GetExclusiveHandoverCount(predecessor->committee),
+                                      predecessor->committee.GetHolderCount() - 1);
 }
 
-bool GenerationSetup::ExcludesOtherSuccessors() const {
+bool GenerationSetup::IsOnlySuccessor() const {
   return predecessor != nullptr &&
-         predecessor->committee.GetHolderCount() <
-             handovers.size() + GetRequiredHandoverCount(predecessor->committee);
+         handovers.size() >= GetExclusiveHandoverCount(predecessor->committee);
 }
 
 std::vector<Message> GenerationSetup::GetAllDeals() const {
@@ -166,11 +166,21 @@ std::vector<Message> GenerationSetup::GetAllDeals() const {
 
 std::vector<std::string> GenerationSetup::ListAwaitedHolders() const {
   if (deals.size() < committee.GetHolderCount()) return ListMissingHolders(committee, deals);
-  if (predecessor != nullptr && !HasEnoughHandovers() &&
-      confirmations.size() < committee.GetHolderCount()) {
-    return ListMissingHolders(predecessor->committee, handovers);
+  std::vector<std::string> names = ListMissingHolders(committee, confirmations);
+  if (predecessor == nullptr || names.empty() || IsOnlySuccessor()) return names;
+  return ListMissingHolders(predecessor->committee, handovers);
+}
+
+std::string GenerationSetup::DescribeWait() const {
+  std::string text =
+      fmt::format("waits for `keylease study sync` by {}", fmt::join(ListAwaitedHolders(), ", "));
+  if (HasEnoughHandovers() && !IsOnlySuccessor()) {
+    text += fmt::format(
+        ". If its approval log is lost, {} can pass --allow-overlap to `sync`; one dishonest old "
+        "holder and the operator could then bypass the overlap rule",
+        fmt::join(ListMissingHolders(committee, confirmations), ", "));
   }
-  return ListMissingHolders(committee, confirmations);
+  return text;
 }
 
 absl::StatusOr<Round> Round::Load(Board& board, const Study& study, uint32_t number) {

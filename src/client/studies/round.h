@@ -24,8 +24,11 @@ struct GenerationSetup {
   std::vector<std::string> ListAwaitedHolders() const;
   // Whether every quorum of `predecessor` has an honest holder in `handovers`. False without one.
   bool HasEnoughHandovers() const;
-  // Whether the holders of `predecessor` outside `handovers` are too few to start another roster.
-  bool ExcludesOtherSuccessors() const;
+  // Whether no other roster can get as many handovers. Only for a predecessor with 3 holders does
+  // that take one more than HasEnoughHandovers: all of them.
+  bool IsOnlySuccessor() const;
+  // As in "waits for `keylease study sync` by north". ListAwaitedHolders must not be empty.
+  std::string DescribeWait() const;
 
   Committee committee;
   // These two are by holder index.

@@ -136,6 +136,19 @@ absl::Status StudyClient::Sync(const std::string& consortium_name, const std::st
                      fmt::format("the studies {} overlap earlier ones; name the one to allow",
                                  fmt::join(names, ", ")));
   }
+  const std::set<std::string> ids = report.consortia_awaiting_consent;
+  if (ids.size() > 1) return MakeAmbiguityError("several consortia have unconfirmed holders");
+  if (!ids.empty() && !names.empty()) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        fmt::format("the study {} and a new generation both need --allow-overlap; name "
+                    "the study to allow it, or let the aggregator delete it",
+                    names.front()));
+  }
+  if (!ids.empty()) {
+    KL_ASSIGN_OR_RETURN(const auto consortium, GetConsortium(*ids.begin()));
+    return consortium->SyncGenerations(allows_overlap, report);
+  }
   if (names.empty()) return absl::OkStatus();
   report.refusals.erase(names.front());
   return Sync(consortium_name, names.front(), allows_overlap, report);

@@ -36,8 +36,8 @@ class StudyClient {
                                         const std::string& digest);
   // Prefers the consortia in which the home has joined a study of that name.
   absl::StatusOr<StudyHandle> GetStudy(const std::string& consortium_name, const std::string& name);
-  // As Consortium::Sync. A failing consortium delays no other. `allows_overlap` covers one study,
-  // so it needs `study_name` if several overlap.
+  // As Consortium::Sync. A failing consortium delays no other. `allows_overlap` covers one study or
+  // generation, so it needs `study_name` if several overlap.
   absl::Status Sync(const std::string& consortium_name, const std::string& study_name,
                     bool allows_overlap, SyncReport& report);
 

@@ -13,8 +13,11 @@ using Real = long double;
 
 // A total must be below 2^47 in magnitude.
 inline constexpr int kFractionBits = 80;
+// Only zero gives zero, so a sum of squares shows whether any value differs from it.
 inline Word EncodeReal(Real value) {
-  return static_cast<Word>(static_cast<__int128_t>(std::ldexp(value, kFractionBits)));
+  const auto word = static_cast<__int128_t>(std::ldexp(value, kFractionBits));
+  if (word != 0 || value == 0) return static_cast<Word>(word);
+  return value > 0 ? 1 : ~Word{0};
 }
 inline Real DecodeReal(Word word) {
   return std::ldexp(static_cast<Real>(static_cast<__int128_t>(word)), -kFractionBits);

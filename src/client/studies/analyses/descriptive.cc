@@ -32,24 +32,31 @@ class Summary final : public Analysis {
   }
 
   Result ComputeResult(std::span<const Words> totals) const override {
-    ResultTable table{.has_labels = true};
+    AnalysisResult result{{.has_labels = true}};
+    absl::Status first_error;
     const Word* sums = totals.front().data();
     for (const NumberColumn& column : columns_) {
       const auto count = static_cast<uint64_t>(sums[0]);
-      const Real mean = DecodeReal(sums[1]) / count;
-      Real squares = 0;
-      if (count > 0) {
-        KL_ASSIGN_OR_RETURN(squares, column.ComputeCenteredSquares(count, DecodeReal(sums[1]),
-                                                                   DecodeReal(sums[2])));
-      }
       const Real scale = column.GetScale();
-      table.AddText("column", column.name);
-      table.AddInteger("count", count);
-      table.AddReal("mean", column.GetOrigin() + scale * mean);
-      table.AddReal("variance", count < 2 ? NAN : scale * scale * squares / (count - 1));
+      Real mean = column.GetOrigin() + scale * (DecodeReal(sums[1]) / count);
+      absl::StatusOr<Real> squares = 0;
+      if (count > 0) {
+        squares = column.ComputeCenteredSquares(count, DecodeReal(sums[1]), DecodeReal(sums[2]));
+      }
+      if (!squares.ok()) {
+        first_error.Update(squares.status());
+        result.warnings.emplace_back(squares.status().message());
+        if (std::ldexp(scale, -kFractionBits) > kMaxVarianceError * std::abs(mean)) mean = NAN;
+      }
+      result.table.AddText("column", column.name);
+      result.table.AddInteger("count", count);
+      result.table.AddReal("mean", mean);
+      result.table.AddReal("variance",
+                           count < 2 ? NAN : scale * scale * squares.value_or(NAN) / (count - 1));
       sums += 3;
     }
-    return AnalysisResult{std::move(table)};
+    if (result.warnings.size() == columns_.size()) return first_error;
+    return result;
   }
 
  private:
@@ -114,7 +121,14 @@ class Totals final : public Analysis {
                          fmt::format("value {} is {}, but its magnitude must be at most {}",
                                      words.size(), value, kMaxMagnitude));
       }
-      words.push_back(EncodeReal(value));
+      const Word word = EncodeReal(value);
+      if (std::abs(DecodeReal(word) - value) > kMaxVarianceError * std::abs(value)) {
+        return MakeError(ErrorCode::kInputOutOfRange,
+                         fmt::format("value {} is {}, which a total's resolution of 2^-{} would "
+                                     "change; scale all members' values, or round it to 0",
+                                     words.size(), value, kFractionBits));
+      }
+      words.push_back(word);
     }
     return words;
   }

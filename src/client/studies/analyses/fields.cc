@@ -15,11 +15,12 @@ absl::StatusOr<Real> NumberColumn::ComputeCenteredSquares(Real count, Real sum,
   const Real centered_squares = squares - sum * sum / count;
   const Real error = std::ldexp(count, -kFractionBits) + std::ldexp(squares, -62);
   if (error <= kMaxVarianceError * centered_squares) return centered_squares;
-  // A constant column has no relative error, so its error must be small in absolute terms, and
-  // beside the mean unless every value is at the origin.
+  // A constant column has no relative error, so its error must be small beside its squared mean,
+  // unless every value is at the origin.
+  constexpr Real kMaxFractionOfSquaredMean = 1e-15L;
   const Real raw_mean = sum / count - Normalize(0);
-  if (centered_squares <= error && error * GetScale() * GetScale() <= 1e-9L * count &&
-      (sum == 0 || error <= kNegligibleVarianceFraction * count * raw_mean * raw_mean)) {
+  if (squares == 0 || (centered_squares <= error &&
+                       error <= kMaxFractionOfSquaredMean * count * raw_mean * raw_mean)) {
     return 0;
   }
   return MakeError(

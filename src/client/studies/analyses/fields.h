@@ -11,10 +11,10 @@
 
 namespace keylease::studies {
 
-// The relative error that rounding may cause in a variance.
+// The relative error that rounding may cause in a variance, a mean or a contributed value.
 inline constexpr Real kMaxVarianceError = 1e-6L;
-// A variance within its rounding error counts as zero, if that error is below this fraction of the
-// values' mean square.
+// A residual variance within its rounding error counts as zero, if that error is below this
+// fraction of the outcome's variance.
 inline constexpr Real kNegligibleVarianceFraction = 1e-12L;
 
 struct NumberColumn {

@@ -18,6 +18,7 @@ foreach(archive 2e55e21 2e55e21-to-b65e0cf8 b65e0cf8 b65e0cf8-restored 73fdfa6f 
   add_archive_test(ReleasedDataOpens ${archive} released_data_test.ReleasedDataTest)
   add_archive_test(ReleasedBackupOpens ${archive} released_data_test.ReleasedBackupTest)
 endforeach()
+add_archive_test(ReleasedStudiesContinue 73fdfa6f-studies study_test)
 add_archive_test(OldDiskIsSetAside 2e55e21 released_data_test.OldDiskTest)
 add_archive_test(UnknownSerialIsReported 2e55e21 released_data_test.OldCertificateTest)
 add_archive_test(WrongPlansAreRefused 73fdfa6f-plans earlier_plan_test)

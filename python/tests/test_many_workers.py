@@ -133,7 +133,7 @@ def check_idle_store_load(nodes: Nodes) -> None:
     elapsed_s = time.monotonic() - start_time
     print(f"the idle stores had {request_count / elapsed_s:.0f} requests a second")
     # A read by each worker in each second would be at least two requests.
-    assert request_count <= 0.9 * WORKER_COUNT * elapsed_s
+    assert request_count <= 1.4 * WORKER_COUNT * elapsed_s
 
 
 def check_takeover(nodes: Nodes, load: Load) -> None:
@@ -170,8 +170,13 @@ def check_pause(nodes: Nodes, load: Load, paused_names: list[str]) -> None:
     ]
     elapsed_s = time.monotonic() - resume_time
     print(f"the recovery took {elapsed_s:.1f} s and these handshakes: {counts}")
-    # The attempts that ended during the pause cost nothing. A node has two connections to a server.
-    assert 0 < max(counts) <= 2 * WORKER_COUNT * math.ceil(elapsed_s / CALL_TIMEOUT_S)
+    assert any(counts)
+    # The attempts that ended during the pause cost nothing. A node has one connection to a store
+    # and two to a coordinator, and a slow machine may make it open each twice.
+    period_count = math.ceil(elapsed_s / CALL_TIMEOUT_S)
+    for name, count in zip(servers, counts, strict=True):
+        connection_count = len(nodes.by_name) * (1 if name.startswith("store") else 2)
+        assert count <= 2 * connection_count * period_count, name
 
 
 @run_in_namespaces

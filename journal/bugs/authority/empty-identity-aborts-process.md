@@ -9,6 +9,6 @@
 **Fix.** The watcher reads copies in memory, through `/proc/self/fd`. One thread per process replaces a copy atomically, and only with bytes that OpenSSL has loaded. gRPC 1.51 installs no interface for a provider of our own,
 and static credentials would keep an expired certificate in servers and long-lived channels.
 
-**Test.** `RpcTest.KeepsItsCredentialsWhileTheirFileIsEmptyAndThenUsesTheNewOnes` aborted on 0.5.0.
+**Test.** `RpcTest.KeepsItsCredentialsWhileTheirFileIsEmptyAndThenUsesTheNewOnes` aborted on 0.5.0. The tester's script passes.
 
 **Cost.** A thread, and two descriptors per pair of files. Without `/proc`, gRPC watches the files themselves, as before.

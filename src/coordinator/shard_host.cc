@@ -72,7 +72,8 @@ void ShardHost::StartShard(ShardRecords records) {
   }
   shard_.emplace(
       ShardContext{runtime_, dependencies_.registry, dependencies_.stores, dependencies_.scheduler,
-                   GetShardName(), admission_counters_, GetLedger(), fact_recorder_, start_time_},
+                   GetShardName(), admission_counters_, GetLedger(), fact_recorder_, start_time_,
+                   dependencies_.other_shards.GetShardNames()},
       dependencies_.config.settings(), std::move(records));
   shard_->GetJobs().RestoreAdmissions(std::exchange(saved_admissions_, {}));
   ReapplyLedger();

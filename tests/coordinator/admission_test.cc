@@ -3,6 +3,7 @@
 
 #include "plan/noise_budget.h"
 #include "plan/plan.h"
+#include "plan/ports.h"
 #include "store/client/redirected_name.h"
 #include "tenancy/object_names.h"
 #include "tests/coordinator/simulated_shard.h"
@@ -205,10 +206,55 @@ TEST_F(AdmissionTest, AHeldAdmissionDelaysNoOtherTenantsInputs) {
 
 TEST_F(AdmissionTest, DefaultQuotasLeaveHalfOfTheStoresToOtherTenants) {
   shard_.AddTenant("south");
-  ASSERT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
+  shard_.result_size = plan::GetChunkBytes(plan_, plan_.outputs());
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
+  }
   shard_.store_state->groups[0].writable_bytes = shard_.ReadTenant().result_bytes() - 1;
   EXPECT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kDiskFull));
   EXPECT_EQ(shard_.RunJob(shard_.MakeHeader("south")), absl::OkStatus());
+}
+
+class StoreSpaceTest : public AdmissionTest {
+ protected:
+  // Submits jobs of `tenant` until one is refused, and returns those that were accepted.
+  std::vector<v1::JobHeader> SubmitUntilRefused(const std::string& tenant) {
+    std::vector<v1::JobHeader> headers;
+    absl::Status status;
+    while (status.ok() && headers.size() < 100) {
+      const v1::JobHeader header = shard_.MakeHeader(tenant);
+      status = shard_.Submit(header);
+      if (status.ok()) headers.push_back(header);
+    }
+    EXPECT_THAT(status, HasCode(ErrorCode::kOverloaded));
+    return headers;
+  }
+
+  const uint64_t result_bytes_ = plan::GetChunkBytes(plan_, plan_.outputs());
+  uint64_t& writable_bytes_ = shard_.store_state->groups[0].writable_bytes;
+};
+
+TEST_F(StoreSpaceTest, ABacklogLeavesRoomForItsResultsAndForOtherTenants) {
+  shard_.AddTenant("south");
+  shard_.StopWorkers();
+  writable_bytes_ = 20 * result_bytes_;
+  const std::vector<v1::JobHeader> headers = SubmitUntilRefused(kTenant);
+  EXPECT_THAT(headers, testing::SizeIs(testing::AllOf(testing::Ge(2), testing::Le(10))));
+  EXPECT_THAT(SubmitUntilRefused("south"), testing::Not(testing::IsEmpty()));
+
+  shard_.RestartCoordinators();
+  shard_.simulator.RunFor(seconds(5));
+  EXPECT_THAT(SubmitUntilRefused(kTenant), testing::IsEmpty());
+  shard_.StartWorkers();
+  for (const v1::JobHeader& header : headers)
+    EXPECT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
+  writable_bytes_ = 100 * result_bytes_;
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
+}
+
+TEST_F(StoreSpaceTest, AJobWhoseResultCannotFitIsRefused) {
+  writable_bytes_ = result_bytes_ - 1;
+  EXPECT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kDiskFull));
 }
 
 TEST_F(AdmissionTest, AdmissionsHoldNoCopyOfLargePlans) {

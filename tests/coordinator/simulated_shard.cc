@@ -136,8 +136,9 @@ class SimulatedShard::Worker {
     KL_CO_RETURN_IF_ERROR(co_await ReadInput(task.input()));
     const Duration step_duration = shard_.task_step_duration;
     if (step_duration != Duration()) co_await stores_.GetRuntime().Sleep(step_duration);
-    auto object =
-        co_await stores_.PutInAnyGroup(task.result_name(), Buffer(task.header().job_id()));
+    auto object = co_await stores_.PutInAnyGroup(
+        task.result_name(),
+        Buffer(fmt::format("{:<{}}", task.header().job_id(), shard_.result_size)));
     if (step_duration != Duration()) co_await stores_.GetRuntime().Sleep(step_duration);
     co_return object;
   }

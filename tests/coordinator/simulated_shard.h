@@ -147,6 +147,8 @@ class SimulatedShard {
   size_t result_deletion_count = 0;
   // If set, the group of a worker's next result refuses it as full, but one replica keeps it.
   bool refuses_next_result = false;
+  // The size of a result, if that exceeds the job identifier which it holds.
+  size_t result_size = 0;
   // If set, workers report this name instead of their result's.
   std::string reported_result_name;
   std::vector<v1::StoreGroup> gateway_store_groups;

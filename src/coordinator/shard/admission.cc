@@ -85,6 +85,12 @@ absl::StatusOr<uint64_t> ComputeReservation(const v1::TenantRecord& tenant,
   return byte_count;
 }
 
+uint64_t EstimateResultBytes(const v1::JobHeader& header, const v1::Plan& plan) {
+  const uint64_t chunk_count =
+      plan.is_per_batch() ? 1 : plan::GetChunkCount(plan, header.record_count());
+  return chunk_count * plan::GetChunkBytes(plan, plan.outputs());
+}
+
 absl::Status AdmissionRules::CheckAdmission(const Applicant& job) const {
   KL_RETURN_IF_ERROR(CheckAcceptance(job));
   return CheckQuotas(job);
@@ -121,8 +127,8 @@ absl::Status AdmissionRules::CheckQuotas(const Applicant& job) const {
   }
   // This leaves at least half of the stores to the other tenants, whatever the quotas are.
   const uint64_t stored_bytes = tenant.result_bytes() + inputs_.GetChargedBytes(tenant.name());
-  if (const auto writable_bytes = stores_.GetWritableBytes();
-      writable_bytes && stored_bytes > *writable_bytes && HasDefaultStorageQuotas(tenant)) {
+  const std::optional<uint64_t> writable_bytes = stores_.GetWritableBytes();
+  if (writable_bytes && stored_bytes > *writable_bytes && HasDefaultStorageQuotas(tenant)) {
     return MakeError(
         ErrorCode::kDiskFull,
         fmt::format("the jobs of tenant {} hold {}, more than the {} that the stores "
@@ -130,7 +136,40 @@ absl::Status AdmissionRules::CheckQuotas(const Applicant& job) const {
                     "or to set the tenant's result quota",
                     tenant.name(), FormatByteSize(stored_bytes), FormatByteSize(*writable_bytes)));
   }
+  // A store whose disk has stalled also reports zero. A full one refuses the input itself.
+  if (job.added_job_count > 0 && writable_bytes > 0) {
+    KL_RETURN_IF_ERROR(CheckStoreSpace(job, *writable_bytes));
+  }
   return table_.CheckRecentJobLimit(job.tenant);
+}
+
+absl::Status AdmissionRules::CheckStoreSpace(const Applicant& job, uint64_t writable_bytes) const {
+  const std::string& tenant = job.tenant.record->name();
+  const uint64_t job_bytes = job.added_bytes + job.added_result_bytes;
+  if (job_bytes > writable_bytes + inputs_.GetTotalChargedBytes()) {
+    return MakeError(
+        ErrorCode::kDiskFull,
+        fmt::format("the inputs and results of job {} take up to {}, and the stores have {} left; "
+                    "split the batch, delete jobs, or ask an operator to add a store group",
+                    job.header.job_id(), FormatByteSize(job_bytes),
+                    FormatByteSize(writable_bytes)));
+  }
+  // Inputs count even once they are stored, since `writable_bytes` may be older. Every shard may
+  // have admitted as much as this one. A tenant's own jobs count once more, so that its backlog
+  // leaves as much room to the others.
+  const uint64_t shard_bytes =
+      inputs_.GetTotalChargedBytes() + inputs_.GetTotalReservedResultBytes();
+  const uint64_t tenant_bytes =
+      inputs_.GetChargedBytes(tenant) + inputs_.GetReservedResultBytes(tenant);
+  if (job_bytes + tenant_bytes + shard_bytes * (other_shard_names_.size() + 1) <= writable_bytes) {
+    return absl::OkStatus();
+  }
+  return MakeError(
+      ErrorCode::kOverloaded,
+      fmt::format("the {} that the stores have left are reserved for unfinished jobs, "
+                  "and job {} needs {}; retry later",
+                  FormatByteSize(writable_bytes), job.header.job_id(), FormatByteSize(job_bytes)),
+      kRetryHint);
 }
 
 absl::Status AdmissionRules::CheckInputQuota(const v1::TenantRecord& tenant,

@@ -24,6 +24,9 @@ absl::Status CheckJobSize(const v1::TenantRecord& tenant, const v1::JobHeader& h
 absl::StatusOr<uint64_t> ComputeReservation(const v1::TenantRecord& tenant,
                                             const v1::JobHeader& header, const v1::Plan& plan);
 
+// The size of the job's results if every chunk were full.
+uint64_t EstimateResultBytes(const v1::JobHeader& header, const v1::Plan& plan);
+
 // A job that is not accepted yet.
 struct Applicant {
   const TenantJobs& tenant;
@@ -31,9 +34,11 @@ struct Applicant {
   const CircuitVersion& circuit;
   const NoiseCharges& noise_charges;
   std::string_view certificate;
-  // What it adds to the tenant's unfinished jobs and input bytes. Zero once it is admitted.
+  // What it adds to the tenant's unfinished jobs, input bytes and result bytes. Zero once it is
+  // admitted.
   size_t added_job_count = 0;
   uint64_t added_bytes = 0;
+  uint64_t added_result_bytes = 0;
 };
 
 class AdmissionRules {
@@ -41,6 +46,7 @@ class AdmissionRules {
   AdmissionRules(const ShardContext& context, Registry& registry, const JobTable& table,
                  InputTracker& inputs, const CircuitVersions& versions)
       : stores_(context.stores),
+        other_shard_names_(context.other_shard_names),
         registry_(registry),
         table_(table),
         inputs_(inputs),
@@ -55,7 +61,11 @@ class AdmissionRules {
   absl::Status CheckInputQuota(const v1::TenantRecord& tenant, uint64_t added_bytes) const;
 
  private:
+  // Whether the stores have room for the job's inputs and results, beside those of admitted jobs.
+  absl::Status CheckStoreSpace(const Applicant& job, uint64_t writable_bytes) const;
+
   store::ObjectStore& stores_;
+  const std::vector<std::string>& other_shard_names_;
   Registry& registry_;
   const JobTable& table_;
   InputTracker& inputs_;

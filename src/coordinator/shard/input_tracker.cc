@@ -40,8 +40,16 @@ std::string InputTracker::Tenant::FormatNextNumber() const {
   return fmt::format(FMT_COMPILE("{}{:012x}"), number_prefix, *counter);
 }
 
-void InputTracker::Tenant::SetCharge(Number& number, uint64_t charged_bytes) {
-  byte_count += charged_bytes - std::exchange(number.charged_bytes, charged_bytes);
+void InputTracker::SetChargedBytes(Tenant& tenant, Number& number, uint64_t byte_count) {
+  const uint64_t added_bytes = byte_count - std::exchange(number.charged_bytes, byte_count);
+  tenant.byte_count += added_bytes;
+  total_charged_bytes_ += added_bytes;
+}
+
+void InputTracker::SetResultBytes(Tenant& tenant, Number& number, uint64_t byte_count) {
+  const uint64_t added_bytes = byte_count - std::exchange(number.result_bytes, byte_count);
+  tenant.result_bytes += added_bytes;
+  total_result_bytes_ += added_bytes;
 }
 
 std::string InputTracker::IssueAdmissionNumber(const std::string& tenant_name,
@@ -49,20 +57,29 @@ std::string InputTracker::IssueAdmissionNumber(const std::string& tenant_name,
   Tenant& tenant = GetTenant(tenant_name);
   const auto entry = tenant.numbers.try_emplace(tenant.numbers.end(), tenant.FormatNextNumber());
   ++*tenant.counter;
-  tenant.SetCharge(entry->second, byte_count);
+  SetChargedBytes(tenant, entry->second, byte_count);
   return entry->first;
 }
 
 void InputTracker::HoldJob(const v1::JobRecord& job) {
   Tenant& tenant = GetTenant(GetTenantName(job));
   Number& number = tenant.numbers[job.admission_number()];
-  tenant.SetCharge(number, SumInputBytes(job));
+  SetChargedBytes(tenant, number, SumInputBytes(job));
 }
 
 void InputTracker::SetCharge(const std::string& tenant_name, const std::string& admission_number,
                              uint64_t byte_count) {
   Tenant& tenant = GetTenant(tenant_name);
-  tenant.SetCharge(tenant.numbers.at(admission_number), byte_count);
+  SetChargedBytes(tenant, tenant.numbers.at(admission_number), byte_count);
+}
+
+void InputTracker::ReserveResults(const std::string& tenant_name,
+                                  const std::string& admission_number, uint64_t byte_count) {
+  Tenant& tenant = GetTenant(tenant_name);
+  const auto entry = tenant.numbers.find(admission_number);
+  if (entry != tenant.numbers.end() && entry->second.is_held) {
+    SetResultBytes(tenant, entry->second, byte_count);
+  }
 }
 
 void InputTracker::ReleaseJob(const v1::JobRecord& job) {
@@ -75,7 +92,9 @@ void InputTracker::ReleaseNumber(const std::string& tenant_name,
   const auto entry = tenant.numbers.find(admission_number);
   if (entry == tenant.numbers.end()) return;
   Number& number = entry->second;
-  tenant.SetCharge(number, number.charged_bytes - std::min(number.charged_bytes, freed_bytes));
+  SetResultBytes(tenant, number, 0);
+  SetChargedBytes(tenant, number,
+                  number.charged_bytes - std::min(number.charged_bytes, freed_bytes));
   if (number.charged_bytes == 0) {
     tenant.numbers.erase(entry);
     return;

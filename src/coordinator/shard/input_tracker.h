@@ -1,4 +1,5 @@
-// Issues admission numbers, counts the input bytes under them, and deletes the inputs.
+// Issues admission numbers, counts the bytes of inputs and results under them, and deletes the
+// inputs.
 #pragma once
 
 #include <string>
@@ -29,6 +30,16 @@ class InputTracker {
                  uint64_t byte_count);
   uint64_t GetChargedBytes(const std::string& tenant) { return GetTenant(tenant).byte_count; }
 
+  // Sets the size of the results for which a held number keeps room in the stores.
+  void ReserveResults(const std::string& tenant, const std::string& admission_number,
+                      uint64_t byte_count);
+  uint64_t GetReservedResultBytes(const std::string& tenant) {
+    return GetTenant(tenant).result_bytes;
+  }
+  // The same two, for all tenants together.
+  uint64_t GetTotalChargedBytes() const { return total_charged_bytes_; }
+  uint64_t GetTotalReservedResultBytes() const { return total_result_bytes_; }
+
   // At the job's outcome. Its own inputs stop counting at once, and repeated uploads once they have
   // been deleted.
   void ReleaseJob(const v1::JobRecord& job);
@@ -43,25 +54,28 @@ class InputTracker {
  private:
   struct Number {
     uint64_t charged_bytes = 0;
+    uint64_t result_bytes = 0;
     // Otherwise its uploads are being deleted.
     bool is_held = true;
   };
   struct Tenant {
     std::string FormatNextNumber() const;
-    void SetCharge(Number& number, uint64_t charged_bytes);
 
     // What this shard's numbers start with, and its entry of ShardContext::admission_counters.
     std::string number_prefix;
     uint64_t* counter = nullptr;
     absl::btree_map<std::string, Number> numbers;
-    // The sum of their charges.
+    // The sums over them.
     uint64_t byte_count = 0;
+    uint64_t result_bytes = 0;
     // The inputs of all lower admission numbers have been deleted.
     std::string deleted_end;
     bool is_deleting = false;
   };
 
   Tenant& GetTenant(const std::string& name);
+  void SetChargedBytes(Tenant& tenant, Number& number, uint64_t byte_count);
+  void SetResultBytes(Tenant& tenant, Number& number, uint64_t byte_count);
   void ReleaseNumber(const std::string& tenant_name, const std::string& admission_number,
                      uint64_t freed_bytes);
   void StartDeletions();
@@ -71,6 +85,8 @@ class InputTracker {
   const ShardContext& context_;
   const Registry& registry_;
   absl::node_hash_map<std::string, Tenant> tenants_;
+  uint64_t total_charged_bytes_ = 0;
+  uint64_t total_result_bytes_ = 0;
   TaskGroup tasks_;
 };
 

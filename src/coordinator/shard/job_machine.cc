@@ -327,6 +327,10 @@ void JobMachine::SubmitJob(Job& job, const JobDefinition& definition) {
   if (open.is_scheduled || open.is_failing || open.is_committing_acceptance) return;
   if (job.phase == Phase::kAdmitted && !open.run) return;
   open.is_scheduled = true;
+  // A job of an earlier term has no reservation yet.
+  parts_.inputs.ReserveResults(
+      job.tenant->GetName(), open.record->admission_number(),
+      EstimateResultBytes(open.record->header(), *definition.plan.message));
   context_.scheduler.AddJob({open.record, definition.plan.message, definition.manifest.message});
 }
 

@@ -186,7 +186,8 @@ JobMachine::Result JobMachine::GrantAdmission(TenantJobs& tenant, v1::TenantRequ
                             *noise_charges,
                             request.certificate_serial(),
                             /*added_job_count=*/1,
-                            GetCharge(reservation)};
+                            GetCharge(reservation),
+                            EstimateResultBytes(header, *definition.plan.message)};
   absl::Status status = rules_.CheckAdmission(applicant);
   if (!status.ok()) {
     KL_RETURN_IF_ERROR(rules_.CheckAcceptance(applicant));
@@ -203,6 +204,8 @@ JobMachine::Result JobMachine::GrantAdmission(TenantJobs& tenant, v1::TenantRequ
   v1::JobRecord& record = *open->record;
   record.set_admission_number(
       parts_.inputs.IssueAdmissionNumber(tenant.GetName(), GetCharge(reservation)));
+  parts_.inputs.ReserveResults(tenant.GetName(), record.admission_number(),
+                               applicant.added_result_bytes);
   record.set_has_losing_attempts(GetJobCreationTime(record.header().job_id()) <
                                  tenant.orphan_end_ms);
   Job& job = parts_.table.AddAdmittedJob(tenant, std::move(open), definition.circuit);

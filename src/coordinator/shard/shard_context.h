@@ -3,6 +3,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "coordinator/metadata_link.h"
 #include "coordinator/scheduler_link.h"
@@ -31,6 +32,8 @@ struct ShardContext {
   const v1::Ledger& ledger;
   FactRecorder& fact_recorder;
   TimePoint term_start_time;
+  // They use the same stores.
+  const std::vector<std::string>& other_shard_names;
 };
 
 // Waits until the term has lasted a multiple of `interval`. Each move replaces the Shard, so

@@ -7,6 +7,10 @@ cd "$(dirname "$0")/.."
 list_files() { git ls-files -z --cached --others --exclude-standard "$@" ':!journal'; }
 
 scripts/check_runtime_use.sh
+if git grep --line-number --extended-regexp 'directory_iterator\([^)]' -- src apps python/bindings; then
+  echo "These iterators throw if a read fails; use src/base/directory_listing.h." >&2
+  exit 1
+fi
 scripts/check_alert_rules.sh "$1"
 list_files '*.cc' '*.h' | xargs -0 -n 50 -P "$(nproc)" clang-format-19 --dry-run --Werror
 # The adapters for SEAL and OpenFHE parse only where those libraries are installed.

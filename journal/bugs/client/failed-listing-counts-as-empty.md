@@ -6,6 +6,6 @@
 
 **Cause.** `directory_iterator(path, error)` reports only its first read, which most callers ignored, and throws at a later one.
 
-**Fix.** `ListDirectory` returns a status, and only a missing directory is empty. The keyring, the generations' history, the studies, the metadata's log and the migration use it and pass its errors on.
+**Fix.** `ListDirectory` returns a status, and only a missing directory is empty. The keyring, the generations' history, the studies, the metadata's log and the migration use it and pass its errors on. The linter refuses the throwing form.
 
 **Test.** `AFailedDirectoryReadFailsTheBackupOrLeavesItComplete` fails each of 40 reads in turn.

@@ -59,6 +59,20 @@ TEST_F(FullDiskTest, GroupRefusesWritesAndRecoversAfterDeletions) {
   EXPECT_TRUE(client.Get(reference).value() == content_);
 }
 
+// An arbitrated write reaches its arbiter twice.
+TEST_F(FullDiskTest, ARepeatedWriteOfALargeObjectNeedsNoSpace) {
+  TestGroup group(kFastBackgroundRepair, disk_.GetPath());
+  group.StartAllNodes();
+  const std::string content = GenerateRandomBytes(LocalStore::kMinDedicatedSize);
+  group.PutEverywhere("large", content);
+  std::ofstream filler(filler_path_);
+  while (std::filesystem::space(disk_.GetPath()).available > 12'000'000) {
+    ASSERT_TRUE(filler << content_ << std::flush);
+  }
+  EXPECT_EQ(GetOutcome(group.GetClient().Put(0, "large", content).status()), "OK");
+  EXPECT_EQ(GetOutcome(group.GetClient().Put(0, "other", content).status()), "DISK_FULL");
+}
+
 TEST_F(FullDiskTest, FullStoresRestartAndServeWhatOneOfThemLacks) {
   TestGroup group(kFastBackgroundRepair, disk_.GetPath());
   group.StartAllNodes();

@@ -79,6 +79,8 @@ class LocalStore {
   LocalStore(DataDirectory directory, std::unique_ptr<ObjectIndex> index,
              std::unique_ptr<SegmentFiles> segments, bool has_lost_data);
 
+  // Reads the content if the index has this version.
+  bool HasIntactContent(const v1::StoredObject& object) const;
   // Returns the `location` for `write`.
   absl::StatusOr<AppendedContent> WriteDedicatedSegment(const ObjectWrite& write);
   // Makes `changes` durable, in order, and returns their outcomes. Besides the errors of
@@ -132,7 +134,6 @@ class LocalStore {
   // A client repeats a write that is slow, and a second copy would occupy space for about a second.
   // Returns, for each write that repeats an earlier one of `changes`, the index of that one.
   std::map<size_t, size_t> RemoveRepeatedContents(std::span<Change> changes) const;
-  bool HasIntactContent(const v1::StoredObject& object) const;
   // Sets the `location` of the writes that need one, or their status.
   void AppendContents(std::span<Change> changes, std::vector<absl::Status>& statuses);
 

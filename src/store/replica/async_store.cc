@@ -72,7 +72,16 @@ AsyncStore::AsyncStore(Runtime& runtime, std::shared_ptr<LocalStore> store)
 
 Task<std::vector<absl::Status>> AsyncStore::Commit(std::vector<Change> changes, Urgency urgency) {
   auto* const write = changes.size() == 1 ? std::get_if<ObjectWrite>(&changes.front()) : nullptr;
-  if (write != nullptr && write->content && write->object.size() >= LocalStore::kMinDedicatedSize) {
+  bool needs_segment =
+      write != nullptr && write->content && write->object.size() >= LocalStore::kMinDedicatedSize;
+  // A repeated write must need no space. LocalStore::Commit discards its content.
+  if (needs_segment && write->policy == ConflictPolicy::kKeepExisting) {
+    auto lacks_content = [object = write->object](LocalStore& store) {
+      return !store.HasIntactContent(object);
+    };
+    needs_segment = co_await Call(std::move(lacks_content));
+  }
+  if (needs_segment) {
     const Semaphore::Permit permit = co_await dedicated_write_slots_.Acquire();
     absl::StatusOr<AppendedContent> location = co_await Call(
         [write = *write](LocalStore& store) { return store.WriteDedicatedSegment(write); });

@@ -36,3 +36,28 @@ It does not judge retries that bypass placement, nor tasks that wait for a trans
 | **When its keys are resident, if its task takes over 1 s** | Passed | Passed | Passed |
 
 These are existing simulations with little margin, and the differences may be no more than another order of the first placements. The last option leaves short tasks as they were, and the rule bounds the wait behind one that was underestimated.
+
+## Cost
+
+These figures include the fixes of F46 to F49. The highest rates of `bench simulate --find-max-rate`, in thousands of jobs a minute, for three seeds:
+
+| Scenario | 0.5.0 | Now |
+|---|---|---|
+| `secure` | 76.8, 77.7, 76.8 | 76.4, 78.1, 75.4 |
+| `tiny` | 876, 866, 881 | 866, 881, 881 |
+| `scarce` | 360, 364, 354 | The same |
+| `starved` | 197, 211, 225 | The same |
+
+The simulation of `tiny` on 17 workers, which is mostly the scheduler's code, took 3% more processor time below saturation, and from 4% less to 5% more above it.
+
+Real processes ran in alternating pairs on 8 to 10 cores of a machine that other work overloaded. `secure` had 4 tenants and 2 workers of 2 cores, and `tiny` 3 workers. No result was wrong.
+
+| Run | Measure | 0.5.0 | Now |
+|---|---|---|---|
+| `secure`, 4,000 offered | Worker core-ms per job | 25.3, 25.4, 23.7 | 25.4, 24.0, 24.0 |
+| `secure`, 18,000 offered | Thousands completed a minute | 16.8, 17.8, 16.4 | 18.3, 18.5, 18.5 |
+| `tiny`, 60,000 offered | Worker core-ms per job | 0.63, 0.69, 0.70, 0.72 | 0.64, 0.72, 0.73, 0.73 |
+| The same | Coordinator core-ms per job | 0.40, 0.42, 0.43, 0.41 | 0.41, 0.40, 0.42, 0.41 |
+| `tiny`, 300,000 offered | Thousands completed a minute: the median and range of 14 | 229 (165 to 268) | 214 (161 to 269) |
+
+**The last row decides nothing.** The load average was 80 to 200, and in the runs that were examined the jobs waited in the driver. The new build lost 9 of the 14 pairs, so it needs a repetition on an idle machine.

@@ -13,7 +13,7 @@ wheel_packages=(python3-dev python3-venv)
 test_packages=(
   chromium chromium-driver clang-format-19 clang-tidy-22 g++ git iproute2 openssl
   libbenchmark-dev libclang-rt-22-dev libgmock-dev
-  libgtest-dev librapidcheck-dev llvm-19 locales nftables patch spin tinyproxy-bin
+  libgtest-dev librapidcheck-dev llvm-19 locales nftables patch spin strace tinyproxy-bin
 )
 
 packages=("${build_packages[@]}")

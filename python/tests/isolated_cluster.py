@@ -105,6 +105,8 @@ class Cluster:
         worker_count: int = 1,
         gateway_count: int = 1,
         has_spare_metadata: bool = False,
+        has_spare_store: bool = False,
+        mtu: int = 1500,
     ) -> None:
         """Start each node in a network namespace that has the node's name."""
         nodes: list[dict[str, Any]] = [
@@ -117,6 +119,7 @@ class Cluster:
             *({"role": "gateway"} for _ in range(gateway_count)),
             *({"role": "worker"} for _ in range(worker_count)),
             *([{"role": "metadata", "spare": True}] if has_spare_metadata else []),
+            *([{"role": "store", "store_group": 0, "spare": True}] if has_spare_store else []),
         ]
         run_shell(
             "mount -t tmpfs tmpfs /run && ip link add switch type bridge"
@@ -127,9 +130,11 @@ class Cluster:
         for index, node in enumerate(nodes):
             role_index = sum(other["role"] == node["role"] for other in nodes[:index])
             name = node["name"] = f"{node['role']}-{role_index}"
-            address = node["host"] = self.addresses[name] = f"192.0.2.{index + 1}"
+            address = self.addresses[name] = f"192.0.2.{index + 1}"
+            node["host"] = self.get_host(name)
             run_shell(
-                f"ip netns add {name} && ip link add {name} type veth peer name eth0 netns {name}"
+                f"ip netns add {name}"
+                f" && ip link add {name} mtu {mtu} type veth peer name eth0 mtu {mtu} netns {name}"
                 f" && ip link set {name} master switch up"
                 f" && ip -n {name} address add {address}/24 dev eth0"
                 f" && ip -n {name} link set eth0 up && ip -n {name} link set lo up"
@@ -139,12 +144,16 @@ class Cluster:
             "data_root": str(Path("data").absolute()),
             "worker_defaults": {"key_budget": "500MB", "thread_count": 2},
             "nodes": nodes,
-            "settings": {"spare_timeout_s": 5} if has_spare_metadata else {},
+            "settings": {"spare_timeout_s": 5} if has_spare_metadata or has_spare_store else {},
         }
         Path("topology.json").write_text(json.dumps(topology))
         run_command("cluster", "configure", self.directory, "--topology", "topology.json")
         self.processes = [self._start_node(node["name"], node["role"]) for node in nodes]
         run_command("cluster", "init", self.directory)
+
+    def get_host(self, name: str) -> str:
+        """Return the topology's `host` for a node of `start_on_hosts`."""
+        return self.addresses[name]
 
     def _start_node(self, name: str, role: str) -> subprocess.Popen[bytes]:
         config_path = next((self.directory / "nodes" / name).glob("*.json")).absolute()

@@ -1,0 +1,189 @@
+"""Expected failures for the known issues of README.md on clients and their keys.
+
+With KEYLEASE_OMIT_TRIGGERS=1 and --runxfail, each test omits its trigger and must pass.
+"""
+
+import contextlib
+import hashlib
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pytest
+import xgboost
+from faulty_cluster import SETUP_TIMEOUT_S
+from isolated_cluster import (
+    PROGRAM_DIRECTORY,
+    Cluster,
+    KnownIssueError,
+    run_command,
+    run_in_namespaces,
+)
+from test_known_issues import HAS_TRIGGER, detect_symptom, mark_known_issue
+from test_node_faults import set_up_tenant
+from test_summary_rows import TOTAL
+
+import keylease
+
+X = keylease.Input("x", length=1, minimum=0, maximum=1)
+
+
+def open_submit_client(client, cluster_directory, home):
+    shutil.copytree(client.home, home)
+    options = ("--cluster", cluster_directory, "--home", home, "--role", "submit")
+    run_command("tenant", "issue-certificate", client.home.name, *options)
+    return keylease.Client(home, thread_count=2)
+
+
+@mark_known_issue("leases-of-replaced-versions", strict=False)
+def test_submit_certificate_cannot_use_up_the_key_quota(cluster, client, tmp_path):
+    client.add_target("research")
+    client.register_circuit(keylease.Circuit.from_outputs("risk", X * X * X))
+    first_report = client.generate_keys("small")
+    with open_submit_client(client, cluster.directory, tmp_path / "home") as submitter:
+        scorer = submitter.create_scorer("risk") if HAS_TRIGGER else None
+        client.register_circuit(keylease.Circuit.from_outputs("risk", X + 1))
+        # The quota fits the first version's key or the target's smaller one, but not both.
+        quota_bytes = first_report.uploaded_byte_count + 1000
+        options = ("--cluster", cluster.directory, "--key-quota", quota_bytes)
+        run_command("tenant", "update", client.home.name, *options)
+        client.generate_keys()
+        shared = keylease.Circuit.from_outputs("shared", (X + 1).switch_key("research"))
+        client.register_circuit(shared)
+        with detect_symptom(keylease.LimitExceededError):
+            client.extend_keys()
+        del scorer
+
+
+@mark_known_issue("leases-of-replaced-versions", strict=False)
+@run_in_namespaces
+def test_scorer_survives_a_rotation_right_after_a_move_of_its_tenant() -> None:
+    cluster = Cluster()
+    cluster.start_on_loopback("--shards", 2)
+    client = cluster.create_tenant("hospital")
+    cluster.move_tenant("hospital", 0, check=False)
+    client.register_circuit(keylease.Circuit.from_outputs("risk", X * X * X))
+    client.generate_keys()
+    submitter = open_submit_client(client, cluster.directory, "submitter")
+    scorer = submitter.create_scorer("risk")
+    client.register_circuit(keylease.Circuit.from_outputs("risk", X + 1))
+    if HAS_TRIGGER:
+        cluster.move_tenant("hospital", 1)
+    client.generate_keys()
+    shutil.copytree(client.home / "secrets", submitter.home / "secrets", dirs_exist_ok=True)
+    with detect_symptom(keylease.MissingKeyError):
+        assert scorer.score([0.5]).generation == 2
+
+
+@mark_known_issue("clean-table-refused", strict=True)
+def test_statistic_accepts_identifiers_from_two_hash_functions(client):
+    client.register_circuit(TOTAL)
+    client.generate_keys()
+    identifiers = [hashlib.md5(bytes([index])).hexdigest() for index in range(7)]
+    if HAS_TRIGGER:
+        identifiers[3] = hashlib.sha256(b"3").hexdigest()
+    table = pd.DataFrame({"id": identifiers, "dose": [3, 5, 4, 1, 7, 2, 9]})
+    with detect_symptom(keylease.InvalidInputError, message="other rows have an identifier"):
+        assert client.run("total", table)["y"] == pytest.approx(31, abs=0.1)
+
+
+@mark_known_issue("failed-calls-leave-files", strict=True)
+@run_in_namespaces
+def test_failed_run_leaves_no_output_in_a_directory_that_it_cannot_list() -> None:
+    cluster = Cluster()
+    cluster.start_on_loopback()
+    set_up_tenant(cluster)
+    Path("input.csv").write_text("0.5\n")
+    output_directory = Path("outbox")
+    output_directory.mkdir(mode=0o300 if HAS_TRIGGER else 0o700)
+    arguments = (
+        "run offset --home hospital --input input.csv --output outbox/scores.csv"
+        f" --retry-timeout {SETUP_TIMEOUT_S}"
+    )
+    without_privileges = ("setpriv", "--bounding-set=-dac_override,-dac_read_search")
+    process = subprocess.run(
+        [*without_privileges, PROGRAM_DIRECTORY / "keylease", *arguments.split()], check=False
+    )
+    output_directory.chmod(0o700)
+    has_output = (output_directory / "scores.csv").exists()
+    if has_output and process.returncode != 0:
+        raise KnownIssueError(f"the exit status is {process.returncode}, and the output exists")
+    assert has_output == (process.returncode == 0)
+
+
+@mark_known_issue("failed-calls-leave-files", strict=False)
+@run_in_namespaces
+def test_call_that_expires_before_its_acceptance_leaves_no_label_file() -> None:
+    cluster = Cluster()
+    cluster.start_on_loopback()
+    client = keylease.Client(set_up_tenant(cluster).home, unavailable_timeout=SETUP_TIMEOUT_S)
+    [gateway] = cluster.list_nodes("gateway")
+    records = pd.DataFrame({"x": [0.5]}, pd.Index(["patient-1"], name="id"))
+
+    def kill_gateway(*_progress: object) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(gateway["pid"], signal.SIGKILL)
+
+    if HAS_TRIGGER:
+        # The call has its plan before it reports any progress.
+        with contextlib.suppress(keylease.DeadlineExceededError):
+            keylease.Client(client.home, progress=kill_gateway).submit("offset", records, timeout=4)
+    run_command("cluster", "up", cluster.directory)
+    job_count, label_paths = len(client.list_jobs()), list(client.home.glob("identifiers/*"))
+    if len(label_paths) > job_count:
+        raise KnownIssueError(f"{job_count} jobs have the label files {label_paths}")
+
+
+@mark_known_issue("retry-timeout-is-inexact", strict=False)
+@run_in_namespaces
+def test_call_ends_with_its_retry_timeout_while_the_stores_are_down() -> None:
+    cluster = Cluster()
+    cluster.start_on_loopback()
+    home = set_up_tenant(cluster).home
+    for node in cluster.list_nodes("store" if HAS_TRIGGER else "gateway"):
+        os.kill(node["pid"], signal.SIGKILL)
+    start_time = time.monotonic()
+    with pytest.raises(keylease.UnavailableError):
+        keylease.Client(home, unavailable_timeout=1).submit("offset", np.zeros((100_000, 1)))
+    if (duration_s := time.monotonic() - start_time) > 4:
+        raise KnownIssueError(f"a call with unavailable_timeout=1 took {duration_s:.1f} s")
+
+
+@mark_known_issue("exceptions-to-g1-and-g4", strict=True)
+@run_in_namespaces
+def test_idempotency_key_returns_the_same_job_after_a_cancellation() -> None:
+    cluster = Cluster()
+    cluster.start_on_loopback()
+    client = set_up_tenant(cluster)
+    run_command("cluster", "down", cluster.directory, "worker-0")
+    job = client.submit("offset", [[0.5]], idempotency_key="key")
+    if HAS_TRIGGER:
+        job.cancel()
+    if client.submit("offset", [[0.5]], idempotency_key="key").job_id != job.job_id:
+        raise KnownIssueError("the idempotency key has a second job")
+
+
+# The trees depend on XGBoost's version.
+@mark_known_issue("default-cox-exceeds-work-limit", strict=False)
+def test_default_cox_model_of_xgboost_compiles():
+    generator = np.random.default_rng(0)
+    ages, levels = generator.integers(18, 95, 2000), generator.lognormal(0, 0.4, 2000).round(2)
+    records = np.column_stack([ages, levels, generator.normal(27, 5, (2000, 2)).round(1)])
+    event_times = generator.exponential(np.exp(1 - 0.04 * (ages - 60) - 0.8 * np.log(levels)))
+    censoring_times = generator.exponential(6, 2000)
+    times = np.where(event_times < censoring_times, event_times, -censoring_times)
+    model = xgboost.XGBRegressor(objective="survival:cox", n_jobs=1).fit(records, times)
+    circuit = keylease.convert_sklearn(
+        model,
+        "hazard",
+        samples=records,
+        max_error=100 if HAS_TRIGGER else 0.1,
+        logits=not HAS_TRIGGER,
+    )
+    with detect_symptom(keylease.InvalidCircuitError, message="work units"):
+        circuit.compile()

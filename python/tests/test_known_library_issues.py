@@ -1,0 +1,125 @@
+"""Expected failures for the known issues of README.md on the C++ library.
+
+With KEYLEASE_OMIT_TRIGGERS=1 and --runxfail, each test omits its trigger and must pass.
+"""
+
+import os
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from isolated_cluster import KnownIssueError
+from test_known_issues import HAS_TRIGGER, detect_symptom, mark_known_issue
+from test_node_faults import SOURCE_DIRECTORY
+
+import keylease
+
+BUILD_DIRECTORY = Path(os.environ.get("KEYLEASE_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build"))
+LIBRARY_PATH = BUILD_DIRECTORY / "src/api/libkeylease.so"
+LINK_OPTIONS = ("-Wl,--no-as-needed", LIBRARY_PATH, f"-Wl,-rpath,{LIBRARY_PATH.parent}")
+
+pytestmark = pytest.mark.skipif(not LIBRARY_PATH.exists(), reason=f"{LIBRARY_PATH} is not built")
+
+STATIC_OBJECT_PROGRAM = r"""
+#include <keylease/client.h>
+#include <optional>
+
+struct BufferedScorer {
+  ~BufferedScorer() { FlushRecords(); }
+  void FlushRecords() { client.Run("offset", keylease::Table{.columns = {"x"}, .rows = {{0.5}}}); }
+  keylease::Client client;
+};
+
+int main(int argument_count, char** arguments) {
+  static std::optional<BufferedScorer> scorer;
+  scorer.emplace(keylease::Client(arguments[1]));
+  scorer->FlushRecords();
+  if (argument_count > 2) scorer.reset();
+}
+"""
+PLUGIN = r"""
+#include <keylease/client.h>
+
+extern "C" void CreateScorer(const char* home, int timeout_us) {
+  try {
+    const keylease::Client client(home);
+    client.CreateScorer(
+        "offset", {std::chrono::steady_clock::now() + std::chrono::microseconds(timeout_us)});
+  } catch (const keylease::Error&) {
+  }
+}
+"""
+PLUGIN_HOST = r"""
+#include <dlfcn.h>
+#include <openssl/ssl.h>
+#include <unistd.h>
+#include <cstdlib>
+
+int main(int argument_count, char** arguments) {
+  std::atexit([] { usleep(100000); });
+  if (argument_count == 4) OPENSSL_init_ssl(0, nullptr);
+  void* const plugin = dlopen(arguments[1], RTLD_NOW);
+  if (plugin == nullptr) return 2;
+  OPENSSL_init_ssl(0, nullptr);
+  const auto function = reinterpret_cast<void (*)(const char*, int)>(dlsym(plugin, "CreateScorer"));
+  function(arguments[2], std::atoi(arguments[3]));
+}
+"""
+CONTROL_ARGUMENTS = () if HAS_TRIGGER else ("--control",)
+
+
+@pytest.fixture
+def home(client):
+    x = keylease.Input("x", columns=["x"], minimum=0, maximum=1)
+    client.register_circuit(keylease.Circuit.from_outputs("offset", {"y": x + 1}))
+    client.generate_keys("small")
+    return client.home
+
+
+def compile_program(path, source, *options):
+    source_path = path.with_suffix(".cc")
+    source_path.write_text(source)
+    command = ["g++", "-std=c++20", f"-I{SOURCE_DIRECTORY}/include", source_path, "-o", path]
+    subprocess.run([*command, *options], check=True)
+    return path
+
+
+def expect_no_crash(*command):
+    """A use of freed memory can end with any signal, or hang."""
+    command = ["prlimit", "--core=0", *command]
+    with detect_symptom(subprocess.TimeoutExpired):
+        process = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+    if process.returncode < 0:
+        raise KnownIssueError(f"signal {-process.returncode}: {process.stderr}")
+    assert process.returncode == 0, process
+
+
+# The crash needs a processor with AVX-512 and VAES.
+@mark_known_issue("library-shares-process-state", strict=False)
+def test_destructor_of_a_static_object_runs_a_job(home, tmp_path):
+    program = compile_program(tmp_path / "program", STATIC_OBJECT_PROGRAM, *LINK_OPTIONS)
+    expect_no_crash(program, home, *CONTROL_ARGUMENTS)
+
+
+@mark_known_issue("library-shares-process-state", strict=True)
+def test_program_links_the_library_and_its_own_generated_code(tmp_path):
+    # gateway.proto imports this file, which compiles much faster.
+    protoc_options = (f"-I{SOURCE_DIRECTORY}/proto", f"--cpp_out={tmp_path}")
+    subprocess.run(["protoc", *protoc_options, "keylease/v1/common.proto"], check=True)
+    options = (f"-I{tmp_path}", tmp_path / "keylease/v1/common.pb.cc", "-lprotobuf")
+    expect_no_crash(
+        compile_program(
+            tmp_path / "program", "int main() {}", *LINK_OPTIONS, *(options if HAS_TRIGGER else ())
+        )
+    )
+
+
+@mark_known_issue("library-shares-process-state", strict=False)
+def test_program_that_loads_the_library_after_openssl_exits_during_a_handshake(home, tmp_path):
+    plugin = compile_program(tmp_path / "plugin", PLUGIN, "-shared", "-fPIC", *LINK_OPTIONS)
+    host = compile_program(tmp_path / "host", PLUGIN_HOST, "-lssl", "-lcrypto")
+    deadline = time.monotonic() + 25
+    while time.monotonic() < deadline:
+        for timeout_us in range(0, 5000, 500):
+            expect_no_crash(host, plugin, home, str(timeout_us), *CONTROL_ARGUMENTS)

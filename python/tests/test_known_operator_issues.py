@@ -1,0 +1,94 @@
+"""Expected failures for the known issues of README.md on alerts, logs and the operator's tools."""
+
+import importlib
+import json
+import os
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+from faulty_cluster import read_metrics, require_command
+from isolated_cluster import Cluster, KnownIssueError, run_command, run_in_namespaces
+from test_known_issues import HAS_TRIGGER, detect_symptom, mark_known_issue
+from test_known_library_issues import BUILD_DIRECTORY
+from test_node_faults import SOURCE_DIRECTORY, wait_for_leaders
+
+# scripts/check_alert_rules.sh extracts it.
+PROMTOOL_PATH = BUILD_DIRECTORY / "promtool/usr/bin/promtool"
+
+
+def scrape_nodes(nodes: list[dict]) -> dict[str, str]:
+    """Return the value of each series, with the labels that Prometheus adds."""
+    values = {}
+    for node in nodes:
+        labels = f'job="keylease",instance="{node["name"]}"'
+        values[f"up{{{labels}}}"] = "1"
+        pattern = r"^(\w+)(?:{(.*)})? (\d\S*)$"
+        for name, own_labels, value in re.findall(pattern, read_metrics(node), re.MULTILINE):
+            values[f"{name}{{{labels},{own_labels}}}"] = value
+    return values
+
+
+@require_command(f"{PROMTOOL_PATH} --version")
+@mark_known_issue("alerts-that-never-fire", strict=False)
+@run_in_namespaces
+def test_shard_without_a_leader_raises_a_critical_alert() -> None:
+    cluster, shard_count = Cluster(), 2 if HAS_TRIGGER else 1
+    cluster.start_on_loopback("--shards", shard_count)
+    wait_for_leaders(cluster, shard_count)
+    nodes = run_command("cluster", "status", cluster.directory, check=False)["nodes"]
+    lost_nodes = [node for node in nodes if node["name"] in ("coordinator-0", "coordinator-1")]
+    for node in lost_nodes:
+        os.kill(node["pid"], signal.SIGKILL)
+    values = scrape_nodes([node for node in nodes if node not in lost_nodes])
+    values |= {f'up{{job="keylease",instance="{node["name"]}"}}': "0" for node in lost_nodes}
+    query = {
+        "expr": 'absent(ALERTS{severity="critical"})',
+        "eval_time": "10m",
+        "exp_samples": [],
+    }
+    series = [{"series": name, "values": f"{value}x10"} for name, value in values.items()]
+    test = {"interval": "1m", "input_series": series, "promql_expr_test": [query]}
+    rule_files = [str(SOURCE_DIRECTORY / "deploy/alerts.yml")]
+    Path("test.yml").write_text(json.dumps({"rule_files": rule_files, "tests": [test]}))
+    process = subprocess.run(
+        [PROMTOOL_PATH, "test", "rules", "test.yml"], capture_output=True, text=True, check=False
+    )
+    if 'got: {severity="critical"} 1' in process.stdout + process.stderr:
+        raise KnownIssueError("no critical alert is pending or firing after 10 minutes")
+    assert process.returncode == 0, process
+
+
+# Another test's repair can create the series.
+@mark_known_issue("alerts-that-never-fire", strict=False)
+def test_counter_of_the_corruption_alert_precedes_its_first_event(cluster):
+    nodes = run_command("cluster", "status", cluster.directory, check=False)["nodes"]
+    series = scrape_nodes([next(node for node in nodes if node["role"] == "store")])
+    if not any(name.startswith("keylease_store_repairs_total") for name in series):
+        raise KnownIssueError("`increase` has no sample from before a burst of repairs")
+
+
+# The lines depend on etcd's version.
+@mark_known_issue("plain-text-in-log", strict=False)
+def test_every_line_of_a_metadata_log_is_json(cluster):
+    *lines, _incomplete_line = (cluster.directory / "logs/metadata-0.log").read_text().split("\n")
+    with detect_symptom(json.JSONDecodeError):
+        assert all(isinstance(json.loads(line), dict) for line in lines)
+
+
+@mark_known_issue("renewal-omits-chown", strict=True)
+def test_documented_renewal_gives_the_certificate_to_the_user_of_the_node():
+    lines = (SOURCE_DIRECTORY / "docs/operations.md").read_text().splitlines()
+    [procedure] = (line for line in lines if line.startswith("| Renew node certificates"))
+    if "chown" not in procedure:
+        raise KnownIssueError(procedure)
+
+
+@mark_known_issue("unmeasured-restore-reported-as-kept", strict=True)
+def test_fault_check_gives_no_verdict_on_restores_without_one(monkeypatch, tmp_path, capsys):
+    monkeypatch.syspath_prepend(SOURCE_DIRECTORY / "tests/faults")
+    importlib.import_module("fault_check.report").check_runs([tmp_path])
+    [verdict] = re.findall(r"^G11: .*", capsys.readouterr().out, re.MULTILINE)
+    if verdict == "G11: kept":
+        raise KnownIssueError(verdict)

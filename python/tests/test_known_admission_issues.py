@@ -69,16 +69,17 @@ def test_concurrent_calls_repeat_one_idempotency_key() -> None:
     cluster = FaultyCluster()
     cluster.start_on_hosts()
     client = cluster.create_tenant("hospital")
-    x, y = (keylease.Input(name, length=1, minimum=0, maximum=1) for name in "xy")
-    risk = keylease.sigmoid(x * y)
+    # Each input adds a ciphertext.
+    records = {f"x{index}": [0.5] for index in range(16)}
+    inputs = [keylease.Input(name, length=1, minimum=0, maximum=1) for name in records]
+    risk = keylease.sigmoid(sum(x * x for x in inputs) / 16)
     # In a plan that merges jobs by addition, each encryption gets another `record_offset`.
     circuit = keylease.Circuit.from_outputs("risk", risk).override_merging(HAS_TRIGGER)
     client.register_circuit(circuit)
     client.generate_keys()
-    records = {"x": [0.5], "y": [0.5]}
     client.run("risk", records, idempotency_key="first", timeout=SETUP_TIMEOUT_S)
     byte_count = measure_batch_bytes(client.encrypt("risk", records))
-    limit_stores(byte_count, duration_s=3)
+    limit_stores(byte_count, duration_s=2)
     client = keylease.Client(client.home, unavailable_timeout=15)
     expect_one_job(
         lambda _: client.submit("risk", records, idempotency_key="key", timeout=25).job_id

@@ -12,7 +12,7 @@ A job identifier has one admission, which belongs to no call.
 | None | A keyed `run` that is repeated after Ctrl-C gets the first command's `--job-timeout` | `CanShareAdmission` ignores `timeout_s`, and `MarkAccepted` uses the first header |
 
 F61 was found with hosts that had their own certificates. That script passes since [the merge key left the admission's identity](../client/merging-without-consent.md).
-Plans that merge by addition still show it: with 3 s for an input, but not in one run with 1.5 s.
+Plans that merge by addition still show it if storing an input takes 2 s.
 
 **Open.** No fix was tried. Each submission needs its own admission, which ends with its call. The first acceptance would win, with its own options.
 

@@ -299,6 +299,11 @@ Task<absl::StatusOr<v1::PutStudyMessageResponse>> PutStudyMessage(
   }
   KL_CO_RETURN_IF_ERROR(context.status());
 
+  // The digests precede the verification, so that they detect every later change in memory.
+  const Buffer content(message.stored.SerializeAsString());
+  const std::string digest = ComputeDigest(content.GetView());
+  const std::string payload_digest =
+      body.has_share() ? body.share().payload_digest() : body.contribution().payload_digest();
   const Buffer payload(std::move(*request.mutable_payload()));
   auto verify = [name = tenant.name(), context = *std::move(context), message, payload,
                  charges = call.GetCharges()] {
@@ -310,7 +315,6 @@ Task<absl::StatusOr<v1::PutStudyMessageResponse>> PutStudyMessage(
 
   const std::string path = message.GetPath();
   const std::string name = studies::GetMessageObjectName(tenant.name(), path);
-  const Buffer content(message.stored.SerializeAsString());
   const absl::Status conflict = MakeError(
       ErrorCode::kAlreadyExists,
       fmt::format("{} already has another {}", description, path.substr(path.rfind('/') + 1)));
@@ -328,15 +332,16 @@ Task<absl::StatusOr<v1::PutStudyMessageResponse>> PutStudyMessage(
         (co_await RecordEvent(call, GetAuditAction(body), target, detail)).status());
   } else {
     KL_CO_RETURN_IF_ERROR(stored.status());
-    if (stored->digest() != ComputeDigest(content.GetView())) co_return conflict;
+    if (stored->digest() != digest) co_return conflict;
   }
   // A repetition writes again, because one store may have the only copy of a refused write.
   absl::StatusOr<v1::ObjectReference> object = v1::ObjectReference();
   if (!payload.IsEmpty()) {
     object = co_await PutTenantObject(call.backend, tenant,
-                                      studies::GetPayloadObjectName(tenant.name(), path), payload);
+                                      studies::GetPayloadObjectName(tenant.name(), path), payload,
+                                      payload_digest);
   }
-  if (object.ok()) object = co_await PutTenantObject(call.backend, tenant, name, content);
+  if (object.ok()) object = co_await PutTenantObject(call.backend, tenant, name, content, digest);
   if (HasErrorCode(object.status(), ErrorCode::kAlreadyExists)) co_return conflict;
   KL_CO_RETURN_IF_ERROR(object.status());
   if (body.has_contribution() && body.round() == 1) {

@@ -18,12 +18,13 @@ Task<absl::StatusOr<store::GroupList>> AddOverflowGroup(Backend& backend, std::s
 
 Task<absl::StatusOr<v1::ObjectReference>> PutTenantObject(Backend& backend,
                                                           const v1::TenantRecord& tenant,
-                                                          std::string name, Buffer content) {
+                                                          std::string name, Buffer content,
+                                                          std::string digest) {
   const auto add_group = [&backend, tenant_name = tenant.name()](uint32_t group) {
     return AddOverflowGroup(backend, tenant_name, group);
   };
   return store::PutInHomeGroups(backend.GetStores(), store::GetHomeGroups(tenant), add_group,
-                                std::move(name), std::move(content));
+                                std::move(name), std::move(content), std::move(digest));
 }
 
 }  // namespace keylease::gateway

@@ -11,6 +11,7 @@ namespace keylease::gateway {
 // The caller must have been authorized for `tenant`. Fails as ObjectStore::Put does.
 Task<absl::StatusOr<v1::ObjectReference>> PutTenantObject(Backend& backend,
                                                           const v1::TenantRecord& tenant,
-                                                          std::string name, Buffer content);
+                                                          std::string name, Buffer content,
+                                                          std::string digest = {});
 
 }  // namespace keylease::gateway

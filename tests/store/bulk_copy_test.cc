@@ -31,14 +31,15 @@ TEST(BulkCopyTest, AnEmptyStoreCopiesSmallObjectsThatEachPeerHasPartlyCorrupt) {
   constexpr size_t kObjectCount = 120;
   TestGroup group(kNoBackgroundRepair);
   group.StartAllNodes();
+  // A store does not verify a result when it is written.
+  const auto get_name = [](size_t index) { return fmt::format("tenants/a/results/{:03}", index); };
   std::vector<std::string> contents;
   for (size_t index = 0; index < kObjectCount; ++index) {
     contents.push_back(GenerateRandomBytes(index % 10 == 5 ? 20'000 : 14'000 - index));
     for (const size_t slot : {0, 1}) {
       std::string content = contents.back();
       if (index % 20 == slot) content[0] ^= 1;
-      ASSERT_EQ(group.PutAtReplica(slot, fmt::format("{:03}", index), content,
-                                   ComputeDigest(contents.back())),
+      ASSERT_EQ(group.PutAtReplica(slot, get_name(index), content, ComputeDigest(contents.back())),
                 absl::OkStatus());
     }
   }
@@ -47,7 +48,7 @@ TEST(BulkCopyTest, AnEmptyStoreCopiesSmallObjectsThatEachPeerHasPartlyCorrupt) {
   group.StartAllNodes();
   for (size_t index = 0; index < kObjectCount; ++index) {
     EXPECT_TRUE(test::WaitUntil([&] {
-      return group.ReplicaHas(2, fmt::format("{:03}", index), contents[index]);
+      return group.ReplicaHas(2, get_name(index), contents[index]);
     })) << index;
   }
 }

@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include "base/digest.h"
 #include "base/metrics.h"
 #include "runtime/combinators.h"
 #include "store/client/quorum_store.h"
@@ -68,6 +69,14 @@ class SimulatedGroupTest : public testing::Test {
   const Buffer content_{std::string(5000, 'c')};
   int result_count_ = 0;
 };
+
+TEST_F(SimulatedGroupTest, AStoreRefusesAListedObjectThatHasLostItsDigest) {
+  const Buffer content(std::string("cOntent"));
+  EXPECT_EQ(GetOutcome(simulator_.RunTask(
+                client_->Put(0, "objects/a", content, ComputeDigest("content")))),
+            "UNAVAILABLE");
+  EXPECT_EQ(GetOutcome(simulator_.RunTask(client_->GetByName(0, "objects/a"))), "NOT_FOUND");
+}
 
 TEST_F(SimulatedGroupTest, AddingAGroupCuresAFullOne) {
   SetFreeBytes(kFullDiskFreeBytes);

@@ -13,4 +13,13 @@ Verifying in the stores would also have covered a store that forwards an input, 
 
 **Cost.** One more SHA-256 of each stored input, key and record. Results had it already, and a job that runs from the gateway's memory stores no input.
 
-**Remains, from reading.** A flip in the store that forwards an input reaches both of its copies. The job is then reported as failed.
+## Further cases
+
+**Found by** a tester of the fix.
+
+- The archiver and the gateway's study handler held verified bytes across a wait, and hashed them only afterwards. A flip then changed a cancelled job to `failed`, or corrupted a confirmed contribution. Both now take the digest when
+  they verify. An archived record without an outcome, which crashed each coordinator that read it, is `DATA_LOSS`.
+- My assumption that a repeated write repairs the copies was wrong for a study's definition: its writer reads the name first, and a listing cannot pass a name without an intact copy, so every backup failed. Stores now verify the objects
+  that a listing includes, of up to 16 KiB, before they write them. `AStoreRefusesAListedObjectThatHasLostItsDigest` covers that; the two windows have only the tester's scripts.
+
+**Remains, from reading.** A key's digest is taken just after its validation, not before. A flip in the store that forwards an input reaches both of its copies. The job is then reported as failed.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/digest.h"
 #include "base/logging.h"
 #include "store/client/redirected_name.h"
 #include "tenancy/object_names.h"
@@ -25,9 +26,10 @@ std::string GetRecordName(const Job& job) {
 }
 
 Task<absl::Status> PutRecord(HomeGroupWriter& writer, std::string tenant, std::string name,
-                             Buffer content) {
+                             Buffer content, std::string digest) {
   absl::Status status =
-      (co_await writer.PutObject(tenant, std::move(name), std::move(content))).status();
+      (co_await writer.PutObject(tenant, std::move(name), std::move(content), std::move(digest)))
+          .status();
   // Another release may have serialized the same record differently, and a term whose metadata was
   // lost may have deleted the job.
   const bool is_final =
@@ -216,9 +218,11 @@ void Archiver::AddChanges(const Job& job, StoreChanges& changes) {
   std::string name = GetRecordName(job);
   if (!job.is_deleted) {
     Buffer content(SerializeArchivedJob(std::move(record)));
-    return changes.AddWrite(is_indexed ? PutIndexedRecord(job, std::move(content))
-                                       : PutRecord(writer_, job.tenant->GetName(), std::move(name),
-                                                   std::move(content)));
+    std::string digest = ComputeDigest(content.GetView());
+    return changes.AddWrite(is_indexed
+                                ? PutIndexedRecord(job, std::move(content), std::move(digest))
+                                : PutRecord(writer_, job.tenant->GetName(), std::move(name),
+                                            std::move(content), std::move(digest)));
   }
   if (is_indexed) return changes.AddWrite(DeleteIndexedRecord(job));
   // The tombstone keeps the identifier in use.
@@ -227,11 +231,11 @@ void Archiver::AddChanges(const Job& job, StoreChanges& changes) {
   changes.DeleteName(tenant.home_group(), std::move(name));
 }
 
-Task<absl::Status> Archiver::PutIndexedRecord(const Job& job, Buffer content) {
+Task<absl::Status> Archiver::PutIndexedRecord(const Job& job, Buffer content, std::string digest) {
   KL_CO_RETURN_IF_ERROR(
       co_await states_.AddEntry(*job.tenant->record, job.state, std::string(job.id)));
   co_return co_await PutRecord(writer_, job.tenant->GetName(), GetRecordName(job),
-                               std::move(content));
+                               std::move(content), std::move(digest));
 }
 
 Task<absl::Status> Archiver::DeleteIndexedRecord(const Job& job) {

@@ -65,7 +65,7 @@ class Archiver {
   void AddChanges(const Job& job, StoreChanges& changes);
   void AddResultDeletions(const v1::JobRecord& record, StoreChanges& changes);
   // For a job with an entry in the StateIndex. They apply the two changes in order.
-  Task<absl::Status> PutIndexedRecord(const Job& job, Buffer content);
+  Task<absl::Status> PutIndexedRecord(const Job& job, Buffer content, std::string digest);
   Task<absl::Status> DeleteIndexedRecord(const Job& job);
 
   const ShardContext& context_;

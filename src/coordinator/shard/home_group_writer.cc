@@ -43,12 +43,13 @@ Task<absl::StatusOr<store::GroupList>> HomeGroupWriter::AddOverflowGroup(v1::Ten
 
 Task<absl::StatusOr<v1::ObjectReference>> HomeGroupWriter::PutObject(const std::string& tenant_name,
                                                                      std::string name,
-                                                                     Buffer content) {
+                                                                     Buffer content,
+                                                                     std::string digest) {
   v1::TenantRecord& tenant = registry_.GetTenants().at(tenant_name);
   return store::PutInHomeGroups(
       context_.stores, store::GetHomeGroups(tenant),
       [this, &tenant](uint32_t group) { return AddOverflowGroup(tenant, group); }, std::move(name),
-      std::move(content));
+      std::move(content), std::move(digest));
 }
 
 bool HomeGroupWriter::IsRefusal(const std::string& tenant_name, const absl::Status& status) const {

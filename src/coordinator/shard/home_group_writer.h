@@ -22,7 +22,8 @@ class HomeGroupWriter {
   Task<absl::StatusOr<store::GroupList>> AddOverflowGroup(v1::TenantRecord& tenant, uint32_t group);
 
   Task<absl::StatusOr<v1::ObjectReference>> PutObject(const std::string& tenant_name,
-                                                      std::string name, Buffer content);
+                                                      std::string name, Buffer content,
+                                                      std::string digest = {});
   // Whether a write for the tenant may have failed with `status` for lack of space. One full store
   // beside a stopped one gives UNAVAILABLE, because the stopped one might accept the write.
   bool IsRefusal(const std::string& tenant_name, const absl::Status& status) const;

@@ -80,6 +80,10 @@ Task<JobLookup> JobArchive::Find(TenantJobs& tenant, const std::string& job_id) 
     }
     KL_CO_RETURN_IF_ERROR(object.status());
     KL_CO_ASSIGN_OR_RETURN(const v1::JobRecord record, ParseJobRecord(object->content));
+    if (!HasOutcome(record)) {
+      co_return MakeError(ErrorCode::kDataLoss,
+                          "the archived record of job " + job_id + " has no outcome");
+    }
     co_return &table_.ViewArchivedJob(tenant, record);
   }
 }

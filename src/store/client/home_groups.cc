@@ -73,8 +73,8 @@ Task<absl::Status> CheckNoConflict(ObjectStore& stores, GroupList groups, std::s
 Task<absl::StatusOr<v1::ObjectReference>> PutInFirstWritableGroup(ObjectStore& stores,
                                                                   GroupList& groups,
                                                                   OverflowGroupAdder add_group,
-                                                                  std::string name,
-                                                                  Buffer content) {
+                                                                  std::string name, Buffer content,
+                                                                  std::string digest) {
   const uint32_t home_group = groups.front();
   absl::Status addition_status;
   absl::StatusOr<v1::ObjectReference> object;
@@ -93,7 +93,7 @@ Task<absl::StatusOr<v1::ObjectReference>> PutInFirstWritableGroup(ObjectStore& s
     if (!other_groups.empty()) {
       KL_CO_RETURN_IF_ERROR(co_await CheckNoConflict(stores, other_groups, name, content));
     }
-    object = co_await stores.Put(group, name, content);
+    object = co_await stores.Put(group, name, content, digest);
     if (!HasErrorCode(object.status(), ErrorCode::kDiskFull)) co_return object;
   }
   KL_CO_RETURN_IF_ERROR(addition_status);
@@ -150,9 +150,10 @@ Task<absl::StatusOr<ScanResult>> ScanInGroups(ObjectStore& stores, GroupList gro
 
 Task<absl::StatusOr<v1::ObjectReference>> PutInHomeGroups(ObjectStore& stores, GroupList groups,
                                                           OverflowGroupAdder add_group,
-                                                          std::string name, Buffer content) {
-  auto object =
-      co_await PutInFirstWritableGroup(stores, groups, add_group, name, std::move(content));
+                                                          std::string name, Buffer content,
+                                                          std::string digest) {
+  auto object = co_await PutInFirstWritableGroup(stores, groups, add_group, name,
+                                                 std::move(content), std::move(digest));
   if (!HasErrorCode(object.status(), ErrorCode::kAlreadyExists)) co_return object;
   // The other content may be one store's copy of a refused write, so that write is repeated.
   absl::StatusOr<Object> existing = co_await GetByNameInGroups(stores, groups, name);
@@ -161,7 +162,8 @@ Task<absl::StatusOr<v1::ObjectReference>> PutInHomeGroups(ObjectStore& stores, G
   }
   KL_CO_RETURN_IF_ERROR(existing.status());
   const auto copy = co_await PutInFirstWritableGroup(stores, groups, add_group, name,
-                                                     Buffer(std::move(existing->content)));
+                                                     Buffer(std::move(existing->content)),
+                                                     existing->reference.digest());
   KL_CO_RETURN_IF_ERROR(copy.status());
   co_return object;
 }

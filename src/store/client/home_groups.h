@@ -36,9 +36,11 @@ using OverflowGroupAdder = std::function<Task<absl::StatusOr<GroupList>>(uint32_
 
 // Writes to the first of `groups` that is not full, or else to a group that it adds. Fails with
 // DISK_FULL only if no group with a quorum can take the object. ALREADY_EXISTS means that other
-// content has two copies.
+// content has two copies. A caller that holds `content` across a suspension passes its earlier
+// `digest`.
 Task<absl::StatusOr<v1::ObjectReference>> PutInHomeGroups(ObjectStore& stores, GroupList groups,
                                                           OverflowGroupAdder add_group,
-                                                          std::string name, Buffer content);
+                                                          std::string name, Buffer content,
+                                                          std::string digest = {});
 
 }  // namespace keylease::store

@@ -50,6 +50,21 @@ bool CanOmitInput(const v1::StoreRequest& request) {
           range.begin() < GetPrefixEnd(kInputRoot));
 }
 
+// A listing includes the content of small objects, and cannot pass a name without an intact copy.
+// `request` must be valid.
+absl::Status VerifyListedContent(const v1::WriteRequest& request, std::string_view payload) {
+  for (const v1::StoreChange& change : request.changes()) {
+    const v1::StoredObject& object = change.put();
+    if (change.has_put() && object.size() <= kMaxListedContentSize &&
+        !IsRelocatable(GetObjectKind(object.name())) &&
+        ComputeDigest(payload.substr(0, object.size())) != object.digest()) {
+      return MakeObjectError(ErrorCode::kUnavailable, object.name(), "has changed in transit");
+    }
+    payload.remove_prefix(object.size());
+  }
+  return absl::OkStatus();
+}
+
 absl::Status ValidateWrite(const v1::WriteRequest& request, size_t payload_size) {
   uint64_t content_size = 0;
   for (const v1::StoreChange& change : request.changes()) {
@@ -427,6 +442,7 @@ Task<absl::Status> Replica::Write(v1::WriteRequest request, Buffer payload, Urge
   static prometheus::Counter& written_bytes =
       GetCounter("store_written_bytes_total", "Content bytes received in writes");
   KL_CO_RETURN_IF_ERROR(ValidateWrite(request, payload.GetSize()));
+  KL_CO_RETURN_IF_ERROR(VerifyListedContent(request, payload.GetView()));
   if (membership_.has_successor() && !IsAllowedAfterSeal(request)) {
     co_return MakeSealedError(membership_);
   }

@@ -58,7 +58,7 @@ def is_row_numbering(index: RowIndex) -> bool:
 
 def encode_index(index: RowIndex) -> list[LabelColumn]:
     """Return one column per level. Equal labels have equal text, whatever their dtype."""
-    return [_encode_level(index.get_level_values(level)) for level in range(index.nlevels)]
+    return [_encode_level(_get_level(index, number)) for number in range(index.nlevels)]
 
 
 def decode_index(columns: Sequence[LabelTexts]) -> RowIndex:
@@ -69,20 +69,26 @@ def decode_index(columns: Sequence[LabelTexts]) -> RowIndex:
     return levels[0] if len(levels) == 1 else pd.MultiIndex.from_arrays(levels)
 
 
-def _has_large_integers(labels: Any) -> bool:
-    return labels.dtype.kind in "iu" and any(abs(label) > 2**53 for label in labels.tolist())
+def _get_level(index: Any, number: int) -> Any:
+    """Return a level's labels. Beside a missing one, pandas would round integers to floats."""
+    level = index.get_level_values(number)
+    if level.dtype == "category":
+        labels, codes = level.categories, level.codes
+    elif hasattr(index, "levels"):
+        labels, codes = index.levels[number], index.codes[number]
+    else:
+        return level
+    # The stored hashes of earlier jobs depend on the text of smaller integers.
+    if level.hasnans and labels.dtype.kind in "iu" and any(abs(x) > 2**53 for x in labels.tolist()):
+        values = labels.to_series().convert_dtypes().array.take(codes, allow_fill=True)
+        return convert_index(values).rename(level.name)
+    return level
 
 
 def _encode_level(level: Any) -> LabelColumn:
     name = "" if level.name is None else str(level.name)
     if level.dtype == "category" and not level.hasnans:
         level = level.astype(level.categories.dtype)
-    elif level.dtype == "category" and _has_large_integers(level.categories):
-        # Beside a missing value, pandas would list these labels as rounded floats.
-        values = (
-            level.categories.to_series().convert_dtypes().array.take(level.codes, allow_fill=True)
-        )
-        level = convert_index(values)
     if level.dtype.kind == "i" and not level.hasnans:
         return LabelColumn.from_integers(name, "int64", np.ascontiguousarray(level, np.int64))
     if level.dtype.kind == "M" and hasattr(level, "tz"):

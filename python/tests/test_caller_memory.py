@@ -47,9 +47,12 @@ def test_results_keep_their_labels_after_the_caller_reuses_its_arrays(hospital, 
         np.testing.assert_allclose(result.values.ravel(), [2, 4, 6], atol=0.01)
 
 
-def test_saved_categories_keep_large_integers_beside_a_missing_label(hospital):
-    labels = [2**53 + 1, 2**53 + 3]
-    index = pd.CategoricalIndex(pd.Categorical.from_codes([0, -1, 1], labels))
+@pytest.mark.parametrize("has_levels", [False, True])
+def test_saved_categories_keep_large_integers_beside_a_missing_label(hospital, has_levels):
+    labels, codes = [2**53 + 1, 2**53 + 3], [0, -1, 1]
+    index = pd.CategoricalIndex(pd.Categorical.from_codes(codes, labels))
+    if has_levels:
+        index = pd.MultiIndex([labels, [0]], [codes, [0, 0, 0]])
     job_id = hospital.submit(CIRCUIT, pd.DataFrame({"x": [1.0, 2.0, 3.0]}, index)).job_id
     saved_index = hospital.get_job(job_id).get_result().to_frame().index
-    assert saved_index.dropna().tolist() == labels
+    assert saved_index.dropna().get_level_values(0).tolist() == labels

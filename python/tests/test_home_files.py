@@ -94,6 +94,7 @@ def test_closed_standard_descriptors_do_not_reach_the_output(client, tmp_path, r
     command += ["--home", client.home, "--output", "-"]
     script = f'"$@" {redirections}'
     process = subprocess.run(
-        ["sh", "-c", script, "sh", *command], cwd=tmp_path, stdout=subprocess.PIPE, check=True
+        ["sh", "-c", script, "sh", *command], cwd=tmp_path, stdout=subprocess.PIPE, check=False
     )
-    assert len(process.stdout.splitlines()) == (3 if redirections == "2>&-" else 0)
+    expected = (0, 3) if redirections == "2>&-" else (1, 0)
+    assert (process.returncode, len(process.stdout.splitlines())) == expected

@@ -129,6 +129,7 @@ def test_a_wards_saved_batches_merge(cluster, client, tmp_path):
 
     submitter = SimpleNamespace(home=client.home, submit=submit)
     assert max(run_queued_jobs(cluster, [submitter])) >= JOB_COUNT / 2
+    assert not (ward.home / "home.seed").exists()
 
 
 def test_jobs_merge_under_a_secret_in_seal(cluster, client, tmp_path):

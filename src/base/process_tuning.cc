@@ -9,10 +9,11 @@
 namespace keylease {
 
 void ReserveStandardDescriptors() {
-  // Each call returns the lowest free descriptor.
-  int descriptor = 0;
-  while (descriptor >= 0 && descriptor <= STDERR_FILENO) descriptor = open("/dev/null", O_RDWR);
-  if (descriptor >= 0) close(descriptor);
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) >= 0) continue;
+    // This takes the lowest free number. Data must not vanish, so only messages go to /dev/null.
+    descriptor == STDERR_FILENO ? open("/dev/null", O_WRONLY) : open("/", O_PATH);
+  }
 }
 
 void DisableDeadlockDetection() {

@@ -5,8 +5,8 @@ namespace keylease {
 
 // A program calls these at its start, before any other thread exists. A library must not.
 
-// Opens /dev/null on each closed standard descriptor. Otherwise the next file or socket would get
-// that number, and with it the program's messages.
+// Occupies each closed standard descriptor. Otherwise the next file or socket would get that
+// number, and with it the program's messages. Reading the input or writing the output still fails.
 void ReserveStandardDescriptors();
 
 // Debian builds Abseil with assertions, so each lock inside gRPC would update a global graph.

@@ -16,6 +16,7 @@
 #include "client/jobs/plan_check.h"
 #include "client/jobs/submission.h"
 #include "client/keys/home_seed.h"
+#include "client/keys/ward_config.h"
 #include "plan/noise_budget.h"
 #include "plan/plan.h"
 #include "tenancy/generation_identity.h"
@@ -332,8 +333,12 @@ const std::string& Client::GetMergeToken() {
   constexpr size_t kMergeTokenSize = 16;
   std::call_once(merge_token_flag_, [this] {
     if (!merges_jobs_) return;
-    // In a read-only home without a seed, only the jobs of this client merge with each other.
-    const SecretSeed seed = LoadHomeSeed(home_directory_).value_or(SecretSeed::Generate());
+    // It creates no seed, which another account of the home might be unable to read.
+    absl::StatusOr<SecretSeed> stored_seed = ReadSeedFile(home_directory_ / kHomeSeedFile);
+    if (const auto ward = ReadWardConfig(home_directory_); !stored_seed.ok() && ward.ok()) {
+      stored_seed = GetLabelKey(*ward);
+    }
+    const SecretSeed seed = stored_seed.value_or(SecretSeed::Generate());
     merge_token_ = seed.ComputeHmac("keylease merge token").substr(0, kMergeTokenSize);
   });
   return merge_token_;

@@ -124,8 +124,8 @@ class Client {
   // The secret key, or else the public key if the plan allows it.
   absl::StatusOr<std::shared_ptr<const SlotCipher>> LoadEncryptionKey(const BoundPlan& plan);
   ResultKeys LoadResultKeys(const BoundPlan& plan, std::shared_ptr<const SlotCipher> cipher);
-  // For JobHeader.merge_token. Equal for all clients that share home.seed, and empty if this
-  // client's jobs must not merge.
+  // For JobHeader.merge_token. Equal for all clients that share home.seed, or else a ward's
+  // label key. Empty if this client's jobs must not merge.
   const std::string& GetMergeToken();
 
   const std::filesystem::path home_directory_;

@@ -1,6 +1,7 @@
 #include "client/keys/keyring.h"
 
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include <set>
 
@@ -32,6 +33,20 @@ class KeyringTest : public testing::Test {
   const Keyring keyring_{home_.GetPath()};
   const std::string digest_ = ComputeDigest("parameters");
 };
+
+TEST_F(KeyringTest, AnAccountWithoutAccessToTheHistoryHasNone) {
+  constexpr uid_t kOtherUser = 65534;
+  ASSERT_EQ(keyring_.GetHistory().MarkAcknowledged(3, ""), absl::OkStatus());
+  const fs::path history_directory = home_.GetPath() / "generations";
+  fs::permissions(history_directory, fs::perms::none);
+  // Permissions do not stop the superuser.
+  const uid_t user = geteuid();
+  ASSERT_EQ(seteuid(user == 0 ? kOtherUser : user), 0);
+  const absl::StatusOr<uint64_t> generation = keyring_.GetHistory().GetNewestAcknowledged();
+  ASSERT_EQ(seteuid(user), 0);
+  fs::permissions(history_directory, fs::perms::owner_all);
+  EXPECT_EQ(generation.value(), 0);
+}
 
 TEST_F(KeyringTest, KeepsEveryGenerationInAPrivateFile) {
   const SecretSeed first = Begin(1).seed;

@@ -6,6 +6,8 @@
 
 **Cause.** The first file that the command kept open got descriptor 2.
 
-**Fix.** Every program first opens `/dev/null` on each closed standard descriptor. The servers do too, since a store's file could have received their log.
+**Fix.** Every program first occupies each closed standard descriptor. The servers do too, since a store's file could have received their log.
+
+My first version opened `/dev/null` on all three, and a tester of the fix found that `run --output - >&-` then discarded its result and exited with 0. Only standard error gets it now; the others get a handle on which every use fails.
 
 **Test.** `test_closed_standard_descriptors_do_not_reach_the_output`. Both cases fail with 0.5.0.

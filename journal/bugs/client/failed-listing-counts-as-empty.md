@@ -8,4 +8,6 @@
 
 **Fix.** `ListDirectory` returns a status, and only a missing directory is empty. The keyring, the generations' history, the studies, the metadata's log and the migration use it and pass its errors on. The linter refuses the throwing form.
 
+A tester of the fix found that it stopped a service account without access to `generations/`, which 0.5.0 had served. That denial is lasting and means that the account has no history, so it counts as one again.
+
 **Test.** `AFailedDirectoryReadFailsTheBackupOrLeavesItComplete` fails each of 40 reads in turn.

@@ -1,8 +1,10 @@
 #include "client/keys/generation_history.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 
 #include "absl/strings/numbers.h"
 #include "base/digest.h"
@@ -102,6 +104,8 @@ void GenerationHistory::MarkObserved(uint64_t generation, std::string_view secre
 }
 
 absl::StatusOr<uint64_t> GenerationHistory::GetNewestAcknowledged() const {
+  // A service account need not have access to the history of the home's owner.
+  if (eaccess(directory_.c_str(), R_OK) != 0 && errno == EACCES) return newest_observed_.load();
   KL_ASSIGN_OR_RETURN(std::vector<uint64_t> generations, ListAcknowledged(directory_));
   generations.push_back(newest_observed_.load());
   return std::ranges::max(generations);

@@ -327,8 +327,9 @@ absl::StatusOr<v1::WardConfig> Keyring::LoadWardConfig() const {
 }
 
 absl::StatusOr<bool> Keyring::IsProtected() const {
+  if (!IsDirectoryProtected(directory_)) return false;
   KL_ASSIGN_OR_RETURN(const std::vector<fs::path> paths, ListFiles(directory_, "", ".key"));
-  return IsDirectoryProtected(directory_) && std::ranges::all_of(paths, IsEncryptedFile);
+  return std::ranges::all_of(paths, IsEncryptedFile);
 }
 
 absl::Status Keyring::SetPassphrase(const std::optional<std::string>& passphrase) const {

@@ -13,6 +13,7 @@
 #include "absl/strings/escaping.h"
 #include "absl/strings/numbers.h"
 #include "base/digest.h"
+#include "base/directory_listing.h"
 #include "base/file_io.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
@@ -49,8 +50,8 @@ absl::StatusOr<std::string> ReadBackupFile(const std::filesystem::path& path) {
   return bytes;
 }
 
-bool IsBackupEntry(const std::filesystem::directory_entry& entry) {
-  const std::string name = entry.path().filename();
+bool IsBackupEntry(const std::filesystem::path& path) {
+  const std::string name = path.filename();
   // A file system's root has lost+found, and AtomicFile may leave a hidden file.
   return name == kSnapshotDirectory || name == kContentDirectory || name == kLegacyIndexFile ||
          name == "lost+found" || name.starts_with('.') || name.starts_with(kPreservedPrefix);
@@ -146,8 +147,8 @@ absl::StatusOr<BackupDirectory> BackupDirectory::OpenLocked(const std::filesyste
 
 absl::StatusOr<BackupDirectory> BackupDirectory::OpenForWriting(const std::filesystem::path& path) {
   KL_RETURN_IF_ERROR(CreateDirectories(path, S_IRWXU));
-  std::error_code error;
-  if (!std::ranges::all_of(std::filesystem::directory_iterator(path, error), IsBackupEntry)) {
+  KL_ASSIGN_OR_RETURN(const auto entry_paths, ListDirectory(path));
+  if (!std::ranges::all_of(entry_paths, IsBackupEntry)) {
     return MakeError(ErrorCode::kFailedPrecondition,
                      fmt::format("{} has files that are not part of a backup; choose an empty "
                                  "directory",

@@ -38,5 +38,18 @@ only if the analysis in doubles cannot decide it, so that [plans keep their keys
 | It agrees with the reference, but not with NumPy | 104 | 28, of which 23 have the threshold at a value, where NumPy's own rounding decides |
 | Refused | 179 | 190, of which 10 were right before. None of those 10 has its threshold at a value |
 
+**A wrong third one.** The tolerance was relative to the threshold, but [a centered cutoff](../bugs/compiler/centered-cutoff-misses-tie.md) has the errors of its terms. The measurements above had no threshold that
+was computed by a cancellation.
+
+| Option | Outcome |
+|---|---|
+| A tolerance relative to the terms' magnitude over the whole range | Rejected by reasoning. A wide range would widen ties, as in F2 |
+| Let an evaluation in doubles decide | Rejected by reasoning. The Python package writes `x / 0.4` as `x * 2.5`, so the circuit does not determine NumPy's roundings, and records with equal sums would differ |
+| **2^-50 of the magnitude of each record's terms** | Chosen. A value below 1,024 such tolerances never ties that way, so an epsilon stays distinct from 0 |
+
+The compiler does not model that magnitude a second time. If the operand depends on one input element, `EnumerateTies` evaluates the reference on each of its values. A tie beside a decimal is then admitted if doubles give its
+result too, with each ambiguous factor read both as a product and as a quotient. Other operands near such a threshold go to the analysis in doubles, which ties or refuses. Of the 364 cutoffs of a survey with seven formulas,
+312 agree with NumPy on every valid record. The other 52 are cubes, which 0.5.0 refuses too. The price is that `x / 10 >= nextafter(0.3, 1)` ties at 3, because it is the same circuit as `x * 0.1 >= 3 * 0.1`.
+
 **What remains.** Where the threshold and the constant term are both 0, there is no scale, and a point within the uncertainty is a tie. An offset that is hidden in a matrix's bias or inside a function can be lost there.
 The [comparison with the written circuit](plan-comparison.md) then refuses the plan if its samples reach that point, which is not certain for a threshold on several columns.

@@ -2,7 +2,9 @@
 #include <fmt/format.h>
 
 #include <cfloat>
+#include <functional>
 
+#include "compiler/equivalence/earlier_plans.h"
 #include "tests/compiler/compiler_fixture.h"
 #include "tests/compiler_support/expansion_check.h"
 
@@ -99,7 +101,16 @@ TEST(Ties, AThresholdAtOrBesideAMultipleIsComparedAsWritten) {
             expected.push_back(operation == "greater" ? left > threshold : left >= threshold);
           }
           ASSERT_EQ(EvaluateCircuit(circuit, {values}).value()[0], expected);
-          ASSERT_EQ(CheckExpansion(circuit, 200, random).status(), absl::OkStatus());
+          const absl::Status status = CheckExpansion(circuit, 200, random).status();
+          // A record may have this double, which gives the other result than its multiple.
+          const bool is_ambiguous =
+              denominator != 1 && value != 0 &&
+              (operation == "greater" ? threshold < value : threshold > value);
+          if (is_ambiguous) {
+            ExpectError(status, ErrorCode::kInvalidCircuit, {"rounding error away"});
+          } else {
+            ASSERT_EQ(status, absl::OkStatus());
+          }
         }
       }
     }
@@ -144,13 +155,113 @@ TEST(Ties, OfAComputedOperandAndAComputedThresholdSurviveRoundingErrors) {
                 {147, 148}, {0, 1});
 }
 
+TEST(Ties, OfACenteredCutoffSurviveTheCancellation) {
+  const std::string centered = MakeConstantNode("subtract", 36.8) + ",";
+  const std::string temperature = R"({"min": 35, "max": 42, "resolution": 0.1})";
+  ExpectResults(
+      MakeCircuit(temperature, centered + MakeConstantNode("multiply", 1 / 0.4) + "," +
+                                   MakeConstantNode("greater_equal", (37.2 - 36.8) / 0.4)),
+      {37.1, 37.2, 37.3}, {0, 1, 1});
+  ExpectResults(MakeCircuit(temperature, centered + MakeConstantNode("subtract", 37.2 - 36.8) +
+                                             "," + MakeConstantNode("greater_equal", 0)),
+                {37.1, 37.2, 37.3}, {0, 1, 1});
+  ExpectResults(MakeCircuit(R"({"min": 7, "max": 7.7, "resolution": 0.01})",
+                            MakeConstantNode("subtract", 7.4) + "," +
+                                MakeConstantNode("greater", 7.35 - 7.4)),
+                {7.34, 7.35, 7.36}, {0, 0, 1});
+  ExpectResults(MakeCircuit(R"({"length": 2, "min": 36, "max": 38, "resolution": 0.1})",
+                            R"({"op": "affine", "weights": [[0.5, 0.5]]},)" + centered +
+                                MakeConstantNode("greater_equal", 37.2 - 36.8)),
+                {37.1, 37.2, 37.2, 37.2, 37, 37.4}, {0, 1, 1});
+}
+
+struct Formula {
+  // Each is followed by a comma.
+  std::string nodes;
+  std::function<double(double)> compute;
+};
+
+// The nodes are those of the Python package, which multiplies by a divisor's reciprocal.
+std::vector<Formula> ListCenteredFormulas(double mean, double scale) {
+  const auto make_node = [](std::string_view operation, double constant) {
+    return MakeConstantNode(operation, constant) + ",";
+  };
+  const std::string centered = make_node("subtract", mean);
+  const std::string ratio = make_node("multiply", 1 / mean);
+  return {
+      {centered, [=](double x) { return x - mean; }},
+      {centered + make_node("multiply", 1 / scale), [=](double x) { return (x - mean) / scale; }},
+      {centered + make_node("divide", -scale), [=](double x) { return (x - mean) / -scale; }},
+      {centered + ratio + make_node("multiply", 100),
+       [=](double x) { return (x - mean) / mean * 100; }},
+      {centered + R"({"op": "power", "exponent": 3},)",
+       [=](double x) { return std::pow(x - mean, 3); }},
+      {ratio + make_node("subtract", 1), [=](double x) { return x / mean - 1; }},
+      {ratio + R"({"op": "log"},)", [=](double x) { return std::log(x / mean); }},
+      {make_node("multiply", scale) + make_node("add", 32),
+       [=](double x) { return x * scale + 32; }}};
+}
+
+// The oracle compares f(x) with f(cutoff) in doubles, for every valid x.
+TEST(Ties, OfRandomCenteredCutoffsAgreeWithDoubles) {
+  std::mt19937_64 random(1);
+  const auto draw = [&](int count) { return static_cast<double>(random() % count); };
+  for (size_t trial = 0; trial < 48; ++trial) {
+    const double denominator = std::pow(10, draw(3));
+    const double first = 1 + draw(2000);
+    Records values;
+    for (int index = 0; index < 12; ++index) values.push_back((first + index) / denominator);
+    // A mean and a scale are either short decimals or estimates with all digits.
+    const double divisor = draw(2) == 0 ? 10 : 10 + std::sqrt(2) / 100;
+    const double mean = (10 * first + draw(120)) / (divisor * denominator);
+    const double scale = (1 + draw(40)) / divisor;
+    const std::vector<Formula> formulas = ListCenteredFormulas(mean, scale);
+    const Formula& formula = formulas[trial % formulas.size()];
+    const double threshold = formula.compute(values[1 + random() % 10]);
+    for (const std::string operation : {"greater", "greater_equal"}) {
+      const std::string input = fmt::format(R"({{"min": {}, "max": {}, "resolution": {}}})",
+                                            values.front(), values.back(), 1 / denominator);
+      const std::string nodes = formula.nodes + MakeConstantNode(operation, threshold);
+      SCOPED_TRACE(input + nodes);
+      Records expected;
+      for (const double value : values) {
+        const double operand = formula.compute(value);
+        expected.push_back(operation == "greater" ? operand > threshold : operand >= threshold);
+      }
+      const Circuit circuit = MakeCircuit(input, nodes);
+      EXPECT_EQ(EvaluateCircuit(circuit, {values}).value()[0], expected);
+      EXPECT_EQ(CheckExpansion(circuit, 100, random).status(), absl::OkStatus());
+      const absl::StatusOr<v1::Plan> plan = Compile(circuit, {});
+      EXPECT_EQ(plan.ok() ? CheckEarlierPlan(circuit, *plan) : plan.status(), absl::OkStatus());
+    }
+  }
+}
+
+// The client would round the record 373 * 0.1 to 37.3, which is below that threshold.
+TEST(Ties, AThresholdThatARecordMayEqualBeforeItIsRoundedIsRefused) {
+  const std::string input = R"({"min": 35, "max": 42, "resolution": 0.1})";
+  ASSERT_GT(373 * 0.1, 37.3);
+  ExpectError(
+      Compile(MakeCircuit(input, MakeConstantNode("greater_equal", 373 * 0.1)), {}).status(),
+      ErrorCode::kInvalidCircuit, {"37.300000000000004", "value 37.3,", "round it"});
+  ExpectError(Compile(MakeCircuit(input, MakeConstantNode("subtract", 373 * 0.1) + "," +
+                                             MakeConstantNode("greater_equal", 0)),
+                      {})
+                  .status(),
+              ErrorCode::kInvalidCircuit, {"round it"});
+  ExpectResults(MakeCircuit(input, MakeConstantNode("greater", 373 * 0.1)), {37.3, 373 * 0.1, 37.4},
+                {0, 0, 1});
+}
+
 TEST(Ties, ThatRoundingErrorsWouldDecideAreRefused) {
   const std::string logarithm = R"({"op": "log"},)";
   for (const std::string& nodes :
        {R"({"op": "sqrt"},)" + MakeConstantNode("greater", std::nextafter(2, 0)),
         R"({"op": "inverse"},)" + MakeConstantNode("subtract", std::nextafter(0.5, 0)) + "," +
             MakeConstantNode("greater", 0),
-        MakeConstantNode("multiply", 0.1) + "," + MakeConstantNode("greater_equal", 3 * 0.1),
+        MakeConstantNode("multiply", 0.1) + "," +
+            MakeConstantNode("greater_equal", std::nextafter(0.5, 1)),
+        MakeConstantNode("subtract", 2.6) + "," + MakeConstantNode("greater", 0.4 - 1e-15),
         logarithm + MakeConstantNode("greater_equal", DBL_EPSILON),
         logarithm + MakeConstantNode("greater_equal", std::log(2) + 1e-13)}) {
     ExpectError(

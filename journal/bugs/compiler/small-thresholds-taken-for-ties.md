@@ -16,4 +16,4 @@ neither a tie nor distinct refuses the circuit.
 `AThresholdAtOrBesideAMultipleIsComparedAsWritten` and `ThatRoundingErrorsWouldDecideAreRefused` fail on 0.5.0. Three older tests asserted the old tolerance, and now assert the
 exact result: `x + 1e-4 > y` near 1e9, `x + 1e-10 > y` up to 1,000, and `exp(x) > [1e-16, 2e-16]`, which were a tie or refused.
 
-**Cost.** A few circuits are now refused, such as `log(x) >= eps` where x can be 1, and `x * 0.1 >= 3 * 0.1`. The reference computes the operands of comparisons a second time, in software.
+**Cost.** A few circuits are now refused, such as `log(x) >= eps` where x can be 1. The reference computes the operands of comparisons a second time, in software.

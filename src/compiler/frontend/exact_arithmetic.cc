@@ -16,8 +16,6 @@
 namespace keylease::compiler {
 namespace {
 
-// About one in 20,000 computed doubles has a decimal form this short by chance.
-constexpr int kMaxDigitCount = 12;
 // About one in 100,000 is within kRelativeTieTolerance of a decimal this short.
 constexpr int kMaxNeighborDigitCount = 9;
 // Of a fraction's numerator and denominator.
@@ -138,17 +136,22 @@ Exactness Exactness::Join(const Exactness& other) const {
           is_dyadic && other.is_dyadic, has_rounded_addend || other.has_rounded_addend};
 }
 
+double RoundToDigits(double number, int digit_count) {
+  const std::string text = fmt::format("{:.{}g}", number, digit_count);
+  double decimal = 0;
+  std::from_chars(text.data(), text.data() + text.size(), decimal);
+  return decimal;
+}
+
 bool IsComparison(const CircuitNode& node) {
   return node.operation == Operation::kGreater || node.operation == Operation::kGreaterEqual;
 }
 
-bool IsBesideDecimal(Operation comparison, double threshold) {
-  const std::string text = fmt::format("{:.{}g}", threshold, kMaxNeighborDigitCount);
-  double decimal = 0;
-  std::from_chars(text.data(), text.data() + text.size(), decimal);
+bool IsBesideDecimal(Operation comparison, double threshold, double tolerance) {
+  const double decimal = RoundToDigits(threshold, kMaxNeighborDigitCount);
   const double distance =
       comparison == Operation::kGreater ? decimal - threshold : threshold - decimal;
-  return distance > 0 && distance <= kRelativeTieTolerance * std::abs(decimal);
+  return distance > 0 && distance <= std::max(tolerance, kRelativeTieTolerance * std::abs(decimal));
 }
 
 std::vector<bool> ListComparedNodes(const Circuit& circuit) {

@@ -19,6 +19,15 @@ using Quad = __float128;
 inline constexpr double kRelativeQuadError = 0x1p-80;
 // Operands that are not exact are equal if they differ by at most this fraction of their magnitude.
 inline constexpr double kRelativeTieTolerance = 1e-14;
+// Or by this fraction of the terms that they were computed from, which is 4 units in the last
+// place.
+inline constexpr double kRelativeTermTolerance = 0x1p-50;
+// An operand below this multiple of its tolerance, such as an epsilon, ties only with its own
+// value.
+inline constexpr double kMinToleranceRatio = 1024;
+
+// About one in 20,000 computed doubles has a decimal form this short by chance.
+inline constexpr int kMaxDigitCount = 12;
 
 inline Quad GetAbsolute(Quad value) { return value < 0 ? -value : value; }
 
@@ -58,12 +67,16 @@ struct Exactness {
   bool is_unit = false;
 };
 
+// The double nearest to the decimal of `digit_count` digits that is nearest to `number`.
+double RoundToDigits(double number, int digit_count = kMaxDigitCount);
+
 bool IsComparison(const CircuitNode& node);
 
-// Whether `threshold` is within kRelativeTieTolerance of a short decimal, on the side where a tie
-// would change the result for that decimal, as in x > nextafter(1, 0). That may be the intention or
-// a rounding error, so such a threshold admits no tie.
-bool IsBesideDecimal(Operation comparison, double threshold);
+// Whether `threshold` is within kRelativeTieTolerance or `tolerance` of a short decimal, on the
+// side where a tie would change the result for that decimal, as in x > nextafter(1, 0). That may be
+// the intention or a rounding error, so such a threshold ties only if EnumerateTies finds a tie in
+// doubles too.
+bool IsBesideDecimal(Operation comparison, double threshold, double tolerance = 0);
 
 // Per node, whether it is a comparison or a tree_ensemble that an output depends on, or one of
 // those depends on it.

@@ -246,8 +246,9 @@ uint64_t EstimateEvaluationWork(const Circuit& circuit) {
   return kWorkPerStep * step_count;
 }
 
-CircuitEvaluator::CircuitEvaluator(const Circuit& circuit)
+CircuitEvaluator::CircuitEvaluator(const Circuit& circuit, bool rounds_to_doubles)
     : circuit_(circuit),
+      rounds_to_doubles_(rounds_to_doubles),
       is_used_(ListUsedNodes(circuit)),
       is_compared_(ListComparedNodes(circuit)),
       numbers_(circuit.nodes.size()) {
@@ -285,6 +286,9 @@ void CircuitEvaluator::ComputeNode(size_t index) {
     values_[index] = node.trees           ? EvaluateTrees(node, operands_[node.operands[0]])
                      : IsComparison(node) ? EvaluateComparisons(node, numbers_[index], operands_)
                                           : EvaluateNode(node, values_);
+  }
+  if (rounds_to_doubles_) {
+    for (Number& element : values_[index]) element = std::complex<double>(element);
   }
   if (!is_compared_[index]) return;
   std::vector<ComparisonOperand>& operands = operands_[index];

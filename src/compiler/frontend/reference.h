@@ -22,13 +22,19 @@ absl::StatusOr<std::vector<Records>> EvaluateCircuit(const Circuit& circuit,
 // EvaluateCircuit for many calls. `circuit` must outlive it. Not thread-safe.
 class CircuitEvaluator {
  public:
-  explicit CircuitEvaluator(const Circuit& circuit);
+  // With `rounds_to_doubles`, each node's elements are rounded, as in a user's own program.
+  // Comparisons still read GetComparedValues.
+  explicit CircuitEvaluator(const Circuit& circuit, bool rounds_to_doubles = false);
 
   // A statistic counts each record `repetition_count` times.
   absl::StatusOr<std::vector<Records>> Evaluate(const std::vector<Records>& inputs,
                                                 uint64_t repetition_count = 1);
   // Per node of ListComparedNodes, its elements for the last record or batch. Others have none.
   const std::vector<std::vector<ComparisonOperand>>& GetComparedValues() const { return operands_; }
+  // Of a node that an output depends on, for the last record or batch.
+  double GetRealPart(size_t node_index, size_t element) const {
+    return static_cast<double>(values_[node_index][element].real());
+  }
 
  private:
   // Adds one record to a sum over the batch.
@@ -36,6 +42,7 @@ class CircuitEvaluator {
   void ComputeNode(size_t index);
 
   const Circuit& circuit_;
+  const bool rounds_to_doubles_;
   // These are per node.
   const std::vector<bool> is_used_;
   const std::vector<bool> is_compared_;

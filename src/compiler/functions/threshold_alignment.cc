@@ -9,6 +9,7 @@
 #include "compiler/frontend/exact_arithmetic.h"
 #include "compiler/frontend/tree_ensemble.h"
 #include "compiler/functions/final_steps.h"
+#include "compiler/functions/tie_enumeration.h"
 
 namespace keylease::compiler {
 namespace {
@@ -61,14 +62,16 @@ struct ExactLattice {
     return Create(exactness, point, 0, static_cast<double>(GetAbsolute(point)));
   }
   static ExactLattice FromAddend(const WrittenNumber& number) {
-    return FromPoint(Exactness::FromAddend(number), number.value);
+    ExactLattice lattice = FromPoint(Exactness::FromAddend(number), number.value);
+    if (number.is_rounded) lattice.rounded_addend = lattice.magnitude;
+    return lattice;
   }
   static ExactLattice FromFactor(const WrittenNumber& number) {
     return FromPoint(Exactness::FromFactor(number), number.value);
   }
 
   bool IsKnown() const { return exactness.is_exact; }
-  ExactLattice operator-() const { return {exactness, -offset, step, magnitude}; }
+  ExactLattice operator-() const { return {exactness, -offset, step, magnitude, rounded_addend}; }
   ExactLattice operator+(const ExactLattice& other) const {
     if (!IsKnown() || !other.IsKnown()) return {};
     const Quad divisor = FindCommonDivisor(step, other.step);
@@ -79,13 +82,18 @@ struct ExactLattice {
     const Quad sum = GetRemainder(left.offset + right_offset, divisor);
     const bool is_zero = left.offset != 0 && right_offset != 0 &&
                          GetAbsolute(sum) <= kRelativeQuadError * left.magnitude;
-    return Create(left.exactness, is_zero ? 0 : sum, divisor, left.magnitude);
+    ExactLattice result = Create(left.exactness, is_zero ? 0 : sum, divisor, left.magnitude);
+    result.rounded_addend = std::max(rounded_addend, other.rounded_addend);
+    return result;
   }
   ExactLattice operator*(const ExactLattice& other) const {
     if (!IsKnown() || !other.IsKnown()) return {};
     const Quad cross_step = FindCommonDivisor(offset * other.step, other.offset * step);
-    return Create(exactness * other.exactness, offset * other.offset,
-                  FindCommonDivisor(step * other.step, cross_step), magnitude * other.magnitude);
+    ExactLattice result =
+        Create(exactness * other.exactness, offset * other.offset,
+               FindCommonDivisor(step * other.step, cross_step), magnitude * other.magnitude);
+    result.rounded_addend = std::max(rounded_addend, other.rounded_addend);
+    return result;
   }
   ExactLattice Invert() const {
     return step == 0 && offset != 0 ? FromPoint(exactness.Invert(), 1 / offset) : ExactLattice();
@@ -105,6 +113,8 @@ struct ExactLattice {
   Quad step = 0;
   // Bounds the sum of the magnitudes of a value's terms.
   double magnitude = 0;
+  // The magnitude of the largest term that is a rounded number.
+  double rounded_addend = 0;
 };
 
 // The two consecutive points of a lattice that a comparison separates.
@@ -132,8 +142,9 @@ struct Neighbors {
 
 class ThresholdAligner {
  public:
-  ThresholdAligner(const Circuit& circuit, bool moves_ties)
+  ThresholdAligner(const Circuit& circuit, const EnumeratedTies& ties, bool moves_ties)
       : circuit_(circuit),
+        ties_(ties),
         moves_ties_(moves_ties),
         result_{circuit},
         lattices_(circuit.nodes.size()) {}
@@ -151,7 +162,7 @@ class ThresholdAligner {
       if (is_compared[index]) {
         lattices_[index] = ComputeLattices(circuit_.nodes[index]);
         if (node.trees) AlignTrees(nodes[node.operands[0]], node);
-        if (IsComparison(node)) KL_RETURN_IF_ERROR(AlignComparison(circuit_.nodes[index], node));
+        if (IsComparison(node)) KL_RETURN_IF_ERROR(AlignComparison(index, node));
       }
       indices.push_back(nodes.size());
       nodes.push_back(std::move(node));
@@ -207,9 +218,43 @@ class ThresholdAligner {
     node.trees = std::move(ensemble);
   }
 
-  // No value unless the element's difference has a lattice that the later analyses resolve.
-  absl::StatusOr<std::optional<Neighbors>> FindNeighbors(const CircuitNode& source, size_t element,
+  // No value if the later analyses cannot separate the tie from the next value.
+  std::optional<Neighbors> ConvertTie(const EnumeratedTie& tie) {
+    if (!(tie.distance > kMinRelativeStep * tie.magnitude)) return std::nullopt;
+    result_.has_near_tie |= tie.distance <= kFormerTieTolerance * std::max(1.0, tie.magnitude);
+    // With values on one side only, any gap next to them will do.
+    const double width = std::isfinite(tie.distance) ? tie.distance : tie.magnitude;
+    Interval points = tie.points;
+    if (!std::isfinite(points.minimum)) points.minimum = points.maximum - width;
+    if (!std::isfinite(points.maximum)) points.maximum = points.minimum + width;
+    return Neighbors{.points = points};
+  }
+
+  // Whether a record may have the threshold's own double, but get the other result as the multiple
+  // that the client rounds it to. Records such as 373 * 0.1 miss the double nearest to theirs. The
+  // threshold may also be subtracted before a comparison with zero.
+  static bool IsRoundedMultiple(const CircuitNode& comparison, const ExactLattice& lattice,
+                                double threshold, double point) {
+    const double distance =
+        comparison.operation == Operation::kGreater ? point - threshold : threshold - point;
+    const bool is_direct = lattice.exactness.is_verbatim && ReadWrittenNumber(threshold).is_rounded;
+    const double rounded_number = is_direct        ? std::abs(threshold)
+                                  : threshold == 0 ? lattice.rounded_addend
+                                                   : 0;
+    return distance > 0 && distance <= kMaxRelativeSnapError * lattice.magnitude &&
+           distance <= kFormerTieTolerance * rounded_number &&
+           !Exactness::FromStep({lattice.step}).is_dyadic;
+  }
+
+  // No value unless the element has an enumerated tie, or its difference has a lattice, that the
+  // later analyses resolve.
+  absl::StatusOr<std::optional<Neighbors>> FindNeighbors(size_t node_index, size_t element,
                                                          double& magnitude) {
+    const CircuitNode& source = circuit_.nodes[node_index];
+    if (const auto found = ties_.find({node_index, element}); found != ties_.end()) {
+      magnitude = found->second.magnitude;
+      if (const std::optional<Neighbors> neighbors = ConvertTie(found->second)) return neighbors;
+    }
     ExactLattice lattice = lattices_[source.operands[0]][element];
     double threshold = 0;
     double tie_tolerance = 0;
@@ -231,6 +276,17 @@ class ThresholdAligner {
         IsBesideDecimal(source.operation, threshold)) {
       return std::nullopt;
     }
+    // The lattice has the terms' magnitude for the whole range, and a tie depends on a record's.
+    if (tie_tolerance > 0 && neighbors.distance > 0 &&
+        neighbors.distance <= kRelativeTermTolerance * magnitude &&
+        neighbors.distance * kMinToleranceRatio <= std::abs(threshold)) {
+      return std::nullopt;
+    }
+    const double nearest = source.operation == Operation::kGreater ? neighbors.points.maximum
+                                                                   : neighbors.points.minimum;
+    if (IsRoundedMultiple(source, lattice, threshold, nearest)) {
+      return MakeAmbiguousTieError(circuit_, source, threshold, nearest);
+    }
     const double distance =
         neighbors.distance > 0 ? neighbors.distance : static_cast<double>(lattice.step);
     result_.has_near_tie |= distance <= kFormerTieTolerance * std::max(1.0, magnitude);
@@ -242,8 +298,9 @@ class ThresholdAligner {
         QuoteText(circuit_.name), QuoteText(source.name), distance);
   }
 
-  // `node` is the copy of `source` in the result.
-  absl::Status AlignComparison(const CircuitNode& source, CircuitNode& node) {
+  // `node` is the copy of the node `node_index` in the result.
+  absl::Status AlignComparison(size_t node_index, CircuitNode& node) {
+    const CircuitNode& source = circuit_.nodes[node_index];
     std::vector<double> thresholds = source.constants;
     thresholds.resize(source.length);
     const bool is_uniform = IsUniform(thresholds);
@@ -254,7 +311,7 @@ class ThresholdAligner {
     for (size_t element = 0; element < source.length; ++element) {
       double magnitude = 0;
       KL_ASSIGN_OR_RETURN(const std::optional<Neighbors> neighbors,
-                          FindNeighbors(source, element, magnitude));
+                          FindNeighbors(node_index, element, magnitude));
       const Interval points =
           neighbors ? neighbors->points : Interval::FromPoint(thresholds[element]);
       result_.has_inexact_comparison |= !neighbors;
@@ -279,6 +336,7 @@ class ThresholdAligner {
   }
 
   const Circuit& circuit_;
+  const EnumeratedTies& ties_;
   const bool moves_ties_;
   bool has_kept_tie_ = false;
   AlignedCircuit result_;
@@ -301,10 +359,11 @@ bool CanDecideComparisons(Circuit circuit, const CompileOptions& options) {
 
 absl::StatusOr<AlignedCircuit> AlignThresholds(const Circuit& circuit,
                                                const CompileOptions& options) {
-  ThresholdAligner aligner(circuit, /*moves_ties=*/false);
+  KL_ASSIGN_OR_RETURN(const EnumeratedTies ties, EnumerateTies(circuit));
+  ThresholdAligner aligner(circuit, ties, /*moves_ties=*/false);
   KL_ASSIGN_OR_RETURN(AlignedCircuit aligned, aligner.Run());
   if (!aligner.HasKeptTie() || CanDecideComparisons(aligned.circuit, options)) return aligned;
-  return ThresholdAligner(circuit, /*moves_ties=*/true).Run();
+  return ThresholdAligner(circuit, ties, /*moves_ties=*/true).Run();
 }
 
 }  // namespace keylease::compiler

@@ -1,0 +1,35 @@
+// Finds the ties of thresholds that carry rounding errors, such as (37.2 - 36.8) / 0.4, by
+// evaluating the reference on every value of the one input element on which an operand depends.
+#pragma once
+
+#include <cmath>
+#include <map>
+#include <utility>
+
+#include "absl/status/statusor.h"
+#include "compiler/frontend/circuit.h"
+
+namespace keylease::compiler {
+
+struct EnumeratedTie {
+  // The greatest operand with the result 0 and the least with 1. Infinite if there is none.
+  Interval points{-INFINITY, INFINITY};
+  // From the threshold to the nearest operand that is no tie.
+  double distance = INFINITY;
+  // The largest ComparisonOperand::magnitude of a tie.
+  double magnitude = 0;
+};
+
+// By the index of a comparison and of its element.
+using EnumeratedTies = std::map<std::pair<size_t, size_t>, EnumeratedTie>;
+
+// Omits the elements without a tie, and those whose input has too many values. Returns
+// INVALID_CIRCUIT if a threshold may have been set beside a value on purpose, or if only an
+// evaluation in doubles gives a tie.
+absl::StatusOr<EnumeratedTies> EnumerateTies(const Circuit& circuit);
+
+// For a comparison whose result for the operand `value` depends on rounding errors.
+absl::Status MakeAmbiguousTieError(const Circuit& circuit, const CircuitNode& comparison,
+                                   double threshold, double value);
+
+}  // namespace keylease::compiler

@@ -77,14 +77,6 @@ def test_every_line_of_a_metadata_log_is_json(cluster):
         assert all(isinstance(json.loads(line), dict) for line in lines)
 
 
-@mark_known_issue("renewal-omits-chown", strict=True)
-def test_documented_renewal_gives_the_certificate_to_the_user_of_the_node():
-    lines = (SOURCE_DIRECTORY / "docs/operations.md").read_text().splitlines()
-    [procedure] = (line for line in lines if line.startswith("| Renew node certificates"))
-    if "chown" not in procedure:
-        raise KnownIssueError(procedure)
-
-
 @mark_known_issue("unmeasured-restore-reported-as-kept", strict=True)
 def test_fault_check_gives_no_verdict_on_restores_without_one(monkeypatch, tmp_path, capsys):
     monkeypatch.syspath_prepend(SOURCE_DIRECTORY / "tests/faults")

@@ -51,6 +51,7 @@ absl::StatusOr<std::vector<std::string>> ListStems(const fs::path& directory,
                                                    std::string_view extension) {
   std::vector<std::string> stems;
   KL_ASSIGN_OR_RETURN(const std::vector<fs::path> paths, ListFiles(directory, prefix, extension));
+  stems.reserve(paths.size());
   for (const fs::path& path : paths) {
     stems.push_back(path.stem().string().substr(prefix.size()));
   }

@@ -12,8 +12,8 @@ absl::StatusOr<OperatorSession> OperatorSession::Open(const std::string& cluster
   for (const v1::NodeDescription& gateway : directory.GetNodes(Role::kGateway)) {
     routes.push_back({gateway.address()});
   }
-  KL_ASSIGN_OR_RETURN(session.gateways, client::GatewayPool::Create(directory.GetOperatorTlsFiles(),
-                                                                    std::move(routes), {}));
+  KL_ASSIGN_OR_RETURN(session.gateways,
+                      client::GatewayPool::Create(directory.GetOperatorTlsFiles(), routes, {}));
   return session;
 }
 

@@ -197,8 +197,7 @@ Task<void> Archiver::ArchiveBatch(std::vector<Job*> jobs, Semaphore::Permit /*pe
 }
 
 void Archiver::AddChanges(const Job& job, StoreChanges& changes) {
-  if (absl::Status status = table_.VerifyRecord(job); !status.ok())
-    return changes.SetError(std::move(status));
+  if (absl::Status status = table_.VerifyRecord(job); !status.ok()) return changes.SetError(status);
   v1::JobRecord& record = record_;
   if (!record.ParseFromString(job.record)) {
     return changes.SetError(MakeError(ErrorCode::kDataLoss, "a job record in memory is malformed"));

@@ -67,5 +67,5 @@ failed for good with `ALREADY_EXISTS`. Such a write has found no acknowledged ve
 - While slot 0 is down or paused, each takes 0.3 s longer, and the first up to 1 s.
 - A write that failed after its arbiter accepted it now wins against a later one.
 - During a rolling upgrade, gateways of 0.5.0 can still create conflicts, and stores of 0.5.0 still copy either version.
-- A spare cannot read the record of the epoch before it, so it abstains from every conflict that it finds.
+- A spare at first abstained from every conflict, which [lost acknowledged versions](../bugs/store/spare-abstains-from-acknowledged-version.md). It now uses the slots that were in sync when the previous epoch ended.
 - Arbitration is within a group. Two writers that choose different overflow groups at the same instant can both succeed, as before.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "base/format_version.h"
 #include "base/status.h"
 #include "tenancy/object_names.h"
@@ -46,10 +48,15 @@ absl::StatusOr<bool> ApplyRequest(Runtime& runtime, const v1::InSyncRequest& req
   const bool is_new =
       record.slots_size() != kSlotCount || record.membership_epoch() < request.membership_epoch();
   if (is_new) {
-    record.Clear();
+    const v1::InSyncRecord previous = std::exchange(record, {});
     record.set_format_version(kInSyncRecordVersion);
     record.set_membership_epoch(request.membership_epoch());
-    for (uint32_t slot = 0; slot < kSlotCount; ++slot) exclude(*record.add_slots());
+    for (int index = 0; std::cmp_less(index, kSlotCount); ++index) {
+      v1::InSyncRecord::Slot& slot = *record.add_slots();
+      exclude(slot);
+      slot.set_was_in_sync(index < previous.slots_size() &&
+                           previous.slots(index).exclusion_id() == 0);
+    }
   }
   if (request.has_excluded_slot()) {
     exclude(*record.mutable_slots(static_cast<int>(request.excluded_slot())));

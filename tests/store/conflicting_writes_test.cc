@@ -99,6 +99,15 @@ class ZonedGroup {
     KL_ASSIGN_OR_RETURN(const Object object, simulator_.RunTask(reader_->GetByName(0, name)));
     return object.content;
   }
+  void RunUntilSpareIsPromoted() {
+    group_.StartSpareManager(seconds(10));
+    ASSERT_TRUE(simulator_.RunUntil([&] {
+      const v1::NodeStatus status = group_.GetStatus(kReplicaCount);
+      return status.serving() && !status.is_spare();
+    }));
+    simulator_.RunFor(kSettlingTime);
+    reader_->SetGroups({group_.GetMembership()});
+  }
   // Scans all tenants as a backup does, and returns the undecided ones.
   std::vector<std::string> ExpectOtherTenantUnaffected() {
     EXPECT_EQ(simulator_.RunTask(reader_->List(0, {.prefix = GetTenantPrefix("south")}))
@@ -216,19 +225,28 @@ TEST_F(ConflictingWritesTest, AStoreWithAnUncomparedVersionIsNotInSync) {
   EXPECT_EQ(ReadFromSlot(2, name_), "acknowledged");
 }
 
-TEST_F(ConflictingWritesTest, ANameThatALostStoreMayHaveAcknowledgedStaysUndecided) {
+TEST_F(ConflictingWritesTest, ASpareTakesTheVersionOfTheSurvivorThatWasInSync) {
+  AcknowledgeBesideOtherVersion();
+  group_.ReplaceDisk(1);
+  simulator_.ResumeNode(group_.GetName(2));
+  RunUntilSpareIsPromoted();
+  EXPECT_EQ(Read(name_).value_or("undecided"), "acknowledged");
+  for (const size_t slot : {0, 2}) EXPECT_EQ(ReadFromSlot(slot, name_), "acknowledged");
+  EXPECT_THAT(ExpectOtherTenantUnaffected(), testing::IsEmpty());
+}
+
+TEST_F(ConflictingWritesTest, KnownIssueANameStaysUndecidedIfNoSurvivorWasInSync) {
   AcknowledgeBesideOtherVersion();
   group_.CrashStore(1);
   simulator_.ResumeNode(group_.GetName(2));
-  group_.StartSpareManager(seconds(10));
-  ASSERT_TRUE(simulator_.RunUntil([&] {
-    const v1::NodeStatus status = group_.GetStatus(kReplicaCount);
-    return status.serving() && !status.is_spare();
-  }));
   simulator_.RunFor(kSettlingTime);
+  // A client sends this if slot 0 does not respond.
+  v1::StoreRequest exclusion;
+  exclusion.set_excluded_slot(0);
+  ASSERT_EQ(Call(2, exclusion).status, absl::OkStatus());
+  RunUntilSpareIsPromoted();
   EXPECT_EQ(ReadFromSlot(0, name_), "acknowledged");
   EXPECT_EQ(ReadFromSlot(2, name_), "unacknowledged");
-  reader_->SetGroups({group_.GetMembership()});
   EXPECT_EQ(GetOutcome(Read(name_)), "DATA_LOSS");
   EXPECT_THAT(ExpectOtherTenantUnaffected(), ElementsAre(name_));
   EXPECT_EQ(group_.GetInSyncSlots(), "012");
@@ -281,22 +299,49 @@ class ConflictHistory : ZonedGroup {
     }
   }
 
+  // A spare replaces a store that is lost after the writes.
+  void RunWithSpare() {
+    const std::string name = GetSharedName();
+    PutStrayVersions(name);
+    const size_t paused_slot = simulator_.DrawInteger(kReplicaCount);
+    simulator_.PauseNode(group_.GetName(paused_slot));
+    RecordWrites(name);
+    CheckVersion(name).IgnoreError();
+    simulator_.ResumeNode(group_.GetName(paused_slot));
+    if (simulator_.DrawInteger(2) == 0) {
+      simulator_.RunFor(milliseconds(simulator_.DrawInteger(3000)));
+      CheckVersion(name).IgnoreError();
+    }
+    group_.ReplaceDisk(simulator_.DrawInteger(kReplicaCount));
+    RunUntilSpareIsPromoted();
+    const absl::Status status = CheckVersion(name);
+    if (acknowledged_contents_.contains(name)) EXPECT_EQ(status, absl::OkStatus());
+  }
+
  private:
   static constexpr size_t kRoundCount = 4;
 
-  void RunRound(const std::string& name) {
-    const size_t bad_slot = simulator_.DrawInteger(kReplicaCount);
-    const std::shared_ptr<SimulatedDisk> old_disk = group_.GetDisk(bad_slot).Clone();
+  void PutStrayVersions(const std::string& name) {
     for (size_t slot = 0; slot < kReplicaCount; ++slot) {
       if (simulator_.DrawInteger(2) == 0) continue;
       PutInSlot(slot, name, fmt::format("stray {}", slot)).IgnoreError();
     }
-    const size_t down_slot = simulator_.DrawInteger(kReplicaCount + 1);
-    if (down_slot < kReplicaCount) group_.CrashStore(down_slot);
+  }
+
+  void RecordWrites(const std::string& name) {
     const std::vector<std::string> outcomes = PutConcurrently(name);
     for (size_t zone = 0; zone < kReplicaCount; ++zone) {
       if (outcomes[zone] == "OK") RecordContent(name, std::to_string(zone));
     }
+  }
+
+  void RunRound(const std::string& name) {
+    const size_t bad_slot = simulator_.DrawInteger(kReplicaCount);
+    const std::shared_ptr<SimulatedDisk> old_disk = group_.GetDisk(bad_slot).Clone();
+    PutStrayVersions(name);
+    const size_t down_slot = simulator_.DrawInteger(kReplicaCount + 1);
+    if (down_slot < kReplicaCount) group_.CrashStore(down_slot);
+    RecordWrites(name);
     CheckVersion(name).IgnoreError();
     ExpectOtherTenantUnaffected();
     const uint64_t fault = simulator_.DrawInteger(3);
@@ -348,6 +393,13 @@ TEST(ConflictHistoryTest, NoAcknowledgedVersionIsReplacedAndOtherTenantsAreUnaff
   for (uint64_t seed = 1; seed <= 40; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     ConflictHistory(seed).Run();
+  }
+}
+
+TEST(ConflictHistoryTest, AnAcknowledgedVersionOutlastsTheReplacementOfAStore) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    ConflictHistory(seed).RunWithSpare();
   }
 }
 

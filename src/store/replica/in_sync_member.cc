@@ -28,12 +28,8 @@ InSyncMember::InSyncMember(PeerFollower::Context& context, std::array<Peer, 2>& 
     : context_(context), client_(client) {
   for (const PeerFollower& follower : followers)
     slots_[follower.GetPeerSlot()].follower = &follower;
-  const Assignment& assignment = context.assignment;
-  if (IsFenced(assignment.group, assignment.slot)) {
-    context.knows_in_sync_slots = true;
-    return;
-  }
   tasks_.Spawn(ReadInSyncSlotsUntilCaughtUp());
+  if (IsFenced(context.assignment.group, context.assignment.slot)) return;
   for (Peer& peer : peers) tasks_.Spawn(RunInclusions(peer));
   tasks_.Spawn(RunCheckpoints());
 }
@@ -55,6 +51,8 @@ Task<absl::StatusOr<v1::InSyncRecord>> InSyncMember::Call(v1::InSyncRequest requ
 Task<void> InSyncMember::ReadInSyncSlotsUntilCaughtUp() {
   v1::InSyncRequest request;
   request.set_confirmation(true);
+  // Every write of this epoch then needs both peers, so one that was in sync still has them all.
+  const bool is_fenced = IsFenced(context_.assignment.group, context_.assignment.slot);
   while (true) {
     // Two running peers notice a restart within this time, and etcd is then not needed.
     co_await context_.runtime.Sleep(context_.options.anti_entropy_interval * 5 / 4);
@@ -64,7 +62,9 @@ Task<void> InSyncMember::ReadInSyncSlotsUntilCaughtUp() {
     const absl::StatusOr<v1::InSyncRecord> record = co_await Call(request);
     context_.knows_in_sync_slots |= record.ok();
     for (int slot = 0; record.ok() && slot < record->slots_size(); ++slot) {
-      context_.in_sync_slots[slot] = record->slots(slot).exclusion_id() == 0;
+      const v1::InSyncRecord::Slot& entry = record->slots(slot);
+      context_.in_sync_slots[slot] =
+          entry.exclusion_id() == 0 || (is_fenced && entry.was_in_sync());
     }
   }
 }

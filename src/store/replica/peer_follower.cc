@@ -6,6 +6,7 @@
 #include "base/metrics.h"
 #include "runtime/combinators.h"
 #include "store/client/abstention.h"
+#include "store/client/membership.h"
 #include "store/client/object_kind.h"
 #include "store/replica/batch_copy.h"
 #include "tenancy/object_names.h"
@@ -166,6 +167,8 @@ absl::Status PeerFollower::CheckPeerEpoch(const v1::StoreResponse& response) con
 
 bool PeerFollower::IsSufficientSource(const v1::StoreResponse& response,
                                       SlotSet in_sync_slots) const {
+  // A promotion requires a copy of both peers.
+  if (IsFenced(context_.assignment.group, context_.assignment.slot)) return false;
   // Two bad disks are beyond the assumptions, but the third may have everything.
   if (context_.store.HasLostData() && response.is_rebuilding()) return false;
   return in_sync_slots[GetPeerSlot()] &&

@@ -47,7 +47,8 @@ class PeerFollower {
     std::set<size_t> confirmed_slots;
     // Rises when a copy becomes void.
     uint64_t copy_attempt = 0;
-    // As etcd had them at some time during this assignment.
+    // As etcd had them at some time during this assignment. For a fenced slot, also those that
+    // were in sync when the previous epoch ended.
     SlotSet in_sync_slots;
     // Whether `in_sync_slots` has been read, or this store has no record to read.
     bool knows_in_sync_slots = false;

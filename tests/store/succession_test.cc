@@ -45,6 +45,10 @@ class SuccessionTest : public testing::Test {
     MergeProgress progress;
     return simulator_.RunTask(MergeStoreGroup(*copier, 1, 0, progress));
   }
+  void SetTargetFreeBytes(uint64_t byte_count) {
+    for (size_t slot = 0; slot < kReplicaCount; ++slot)
+      target_.GetDisk(slot).SetFreeBytes(byte_count);
+  }
   void CrashSource() {
     for (size_t slot = 0; slot < kReplicaCount; ++slot) source_.CrashStore(slot);
   }
@@ -148,16 +152,12 @@ TEST_F(SuccessionTest, AnOldDiskDoesNotUndoTheSeal) {
 
 TEST_F(SuccessionTest, ACopyToAFullSuccessorNamesTheRemedyAndCanBeRepeated) {
   CommitStep(/*is_merged=*/false);
-  const auto set_free_bytes = [&](uint64_t byte_count) {
-    for (size_t slot = 0; slot < kReplicaCount; ++slot)
-      target_.GetDisk(slot).SetFreeBytes(byte_count);
-  };
-  set_free_bytes(0);
+  SetTargetFreeBytes(0);
   const absl::Status status = Merge();
   EXPECT_EQ(GetOutcome(status), "DISK_FULL");
   EXPECT_THAT(std::string(status.message()),
               testing::HasSubstr("store group 0 is full; enlarge its disks, or delete results"));
-  set_free_bytes(SimulatedDisk::kCapacityBytes);
+  SetTargetFreeBytes(SimulatedDisk::kCapacityBytes);
   EXPECT_EQ(Merge(), absl::OkStatus());
 }
 
@@ -230,6 +230,35 @@ TEST_F(SuccessionTest, AListedObjectThatTheCopyHasMissedOutlastsItsGroup) {
   CommitStep(/*is_merged=*/true);
   CrashSource();
   EXPECT_EQ(Get(*CreateClient("current"), "single"), "OK");
+}
+
+TEST_F(SuccessionTest, AListingNeedsNoSpaceInTheSuccessor) {
+  CommitStep(/*is_merged=*/false);
+  SetTargetFreeBytes(0);
+  const auto listing =
+      simulator_.RunTask(CreateClient("reader")->List(1, {.requires_two_copies = true}));
+  ASSERT_EQ(listing.status(), absl::OkStatus());
+  EXPECT_EQ(listing->size(), 1);
+  SetTargetFreeBytes(SimulatedDisk::kCapacityBytes);
+  ASSERT_EQ(Merge(), absl::OkStatus());
+  CommitStep(/*is_merged=*/true);
+  CrashSource();
+  EXPECT_EQ(Get(*CreateClient("current"), "kept"), "OK");
+}
+
+TEST_F(SuccessionTest, KnownIssueAListedObjectThatTheCopyHasMissedVanishesIfTheSuccessorIsFull) {
+  PutInFirstSlotAndCrashIt("single");
+  CommitStep(/*is_merged=*/false);
+  ASSERT_EQ(Merge(), absl::OkStatus());
+  RestartSourceAndLetItShare();
+  SetTargetFreeBytes(0);
+  const auto listing =
+      simulator_.RunTask(CreateClient("reader")->List(1, {.requires_two_copies = true}));
+  ASSERT_EQ(listing.status(), absl::OkStatus());
+  EXPECT_EQ(listing->size(), 2);
+  CommitStep(/*is_merged=*/true);
+  CrashSource();
+  EXPECT_EQ(Get(*CreateClient("current"), "single"), "NOT_FOUND");
 }
 
 TEST(CheckSuccessionTest, AllowsOneDecommissioningAtATime) {

@@ -10,6 +10,6 @@
 **Tests.** `ConflictingWritesTest.AListingOfAcknowledgedObjectsOmitsARefusedWrite` and `SuccessionTest.AListedObjectThatTheCopyHasMissedOutlastsItsGroup`. Both failed without the fix.
 
 **Cost.** While one store is down and another is full, a study's listing is `UNAVAILABLE` if the full one lacks a message, because an acknowledged message and a refused one then look the same.
-During a decommissioning, a listing copies its messages.
+During a decommissioning, a listing copies its messages, [unless the successor is full](listing-needs-space-in-successor.md).
 
 **Remains.** A full store that has restarted without [its checkpoint](restarted-full-store.md) cannot tell its disk from an old one, so its names count. Omitting them could hide an acknowledged message.

@@ -156,6 +156,9 @@ Task<absl::Status> ObjectStore::CopyToTarget(v1::ObjectReference reference) {
   absl::StatusOr<Buffer> content = co_await Get(reference);
   absl::Status status = content.status();
   if (status.ok()) status = co_await RouteWrite(std::move(reference), *std::move(content));
+  // Full stores must serve listings. A full successor also stops MergeStoreGroup, whose repetition
+  // finds the object.
+  if (HasErrorCode(status, ErrorCode::kDiskFull)) co_return absl::OkStatus();
   co_return HasErrorCode(status, ErrorCode::kDeleted) ? absl::OkStatus() : status;
 }
 

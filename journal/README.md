@@ -195,9 +195,153 @@ The reviews were done by models.
 - [review-log-storage-and-fairness](decisions/review-log-storage-and-fairness.md): log segments, key storage and fair shares
 - [review-streams-and-shards](decisions/review-streams-and-shards.md): the job stream, idempotency keys, tenant moves and changed fault tests
 
+## Decisions of 0.5.1
+
+- [bounded-handshakes](decisions/bounded-handshakes.md): No timeout multiplies work
+- [bounding-model-rounding](decisions/bounding-model-rounding.md): Bounding a float32 model's rounding
+- [conflicting-writes](decisions/conflicting-writes.md): Several writers of one name
+- [cost-of-the-fixes](decisions/cost-of-the-fixes.md): What the fixes of 0.5.1 cost the main job
+- [earlier-plans](decisions/earlier-plans.md): Plans that 0.5.0 compiled wrongly
+- [page-listings](decisions/page-listings.md): A backup's page has a listing from which it can be rebuilt
+- [plan-comparison](decisions/plan-comparison.md): Comparing a plan with its circuit as it was written
+- [recording-facts](decisions/recording-facts.md): The shard records its facts, and no lock waits for the stores
+- [ties](decisions/ties.md): What a tie is
+- [work-conservation](decisions/work-conservation.md): No task waits beside a free worker
+
 ## Bugs
 
 Each entry gives the finder, the cause, the fix, its cost and its test. Labels such as LOSS-1 name the bugs that were known at 2e55e21, and those such as W1 the bugs of 0.4.0.
+
+### Known at 0.5.0, or found since
+
+Labels such as F12 and K9 name the bugs that were known at 0.5.0.
+
+- [F69: an `identity.pem` that was briefly empty aborted the process](bugs/authority/empty-identity-aborts-process.md)
+- [F36: an exchange of the ledger succeeded without reaching anyone](bugs/authority/ledger-exchange-reaches-nobody.md)
+- [K44: a lost tenant's name could join two hospitals](bugs/authority/lost-tenant-shared-with-another-hospital.md)
+- [K19: a former authority's `revoked.pem` stopped every node](bugs/authority/stale-revocation-list-stops-nodes.md)
+- [F29 and K5: damage to a backup was missed, or never repaired](bugs/backup/damage-is-missed-and-stays.md)
+- [F31: a damaged newest index made a restore ignore later revocations](bugs/backup/damaged-index-hides-revocations.md)
+- [A shard's decommissioning forgot retired SEAL secrets](bugs/backup/decommission-forgets-fingerprints.md)
+- [An expiry kept a killed backup's temporary files](bugs/backup/expiry-keeps-temporary-files.md)
+- [F23: an expiry on another host erased a confirmed snapshot's files](bugs/backup/expiry-on-another-host.md)
+- [K2 and K3: losses and mixed disks that leave no evidence](bugs/backup/losses-without-evidence.md) (**open**)
+- [A tenant that a restore had lost came back without its retention periods](bugs/backup/recreated-tenant-loses-retention.md)
+- [A verified backup of full stores with a study could not be restored](bugs/backup/restore-of-full-stores-with-study.md)
+- [F34: a restore renewed the budget of a target that was newer than the backup](bugs/backup/restore-renews-later-target.md)
+- [F35 and K58: a restore, or its undoing, silently reverted a shortened retention period](bugs/backup/restore-reverts-shortened-retention.md)
+- [K43 and K45: facts that every copy has lost](bugs/backup/rollback-of-every-copy.md)
+- [One stopped standby during a backup made every tenant need new keys](bugs/backup/stopped-standby-retires-all-keys.md)
+- [A snapshot had a study's shares without their payloads](bugs/backup/study-message-without-payload.md)
+- [A tenant that was created during a backup was restored with the usage of lost jobs](bugs/backup/usage-of-tenant-created-during-backup.md)
+- [K56: two checks compared clocks](bugs/backup/withdrawal-compares-clocks.md)
+- [F16: with standard error closed, messages entered the result file](bugs/client/closed-standard-descriptors.md)
+- [F43: concurrent large uploads closed each other's connections without end](bugs/client/concurrent-uploads-never-finish.md)
+- [G1 and G4 have exceptions that they do not state (K59)](bugs/client/exceptions-to-g1-and-g4.md) (**open**)
+- [Failed calls leave files (parts of F81 and F82)](bugs/client/failed-calls-leave-files.md) (**open**)
+- [A failed read of a directory aborted a command, or made a backup incomplete](bugs/client/failed-listing-counts-as-empty.md)
+- [The C++ library crashes at exit, and aborts beside generated code (F72)](bugs/client/library-shares-process-state.md) (**open**)
+- [F42 and K36: a process with 300 clients never reconnected](bugs/client/many-clients-never-reconnect.md)
+- [K9: a program that packed slots itself could change the jobs that merged with its own](bugs/client/merging-without-consent.md)
+- [F70: Ctrl-C crashed or hung Python](bugs/client/recursive-interrupt-handler.md)
+- [Remainders of earlier fixes to clients and gateways (K6, K48, K51, K53)](bugs/client/remainders-without-tests.md) (**open**)
+- [F39: installing a certificate replaced a home's gateway addresses, and exposed its proxy password](bugs/client/renewal-rewrites-configuration.md)
+- [A call can outlast its retry timeout, or fail before it (K55)](bugs/client/retry-timeout-is-inexact.md) (**open**)
+- [F79: a timeout of `AsyncClient.submit` or `submit_batch` left its job running](bugs/client/timeout-leaves-job-running.md)
+- [F24: `keys delete-target` created a secret that no backup procedure named](bugs/client/unannounced-secret.md)
+- [A flipped bit in the client's parsing, row labels or key generation is not detected (K13)](bugs/client/unprotected-client-memory.md) (**open**)
+- [F25: `keys verify` vouched for secrets that could not be used](bugs/client/verify-accepts-unusable-backup.md)
+- [F71: Python waited for threads that could not finish](bugs/client/waits-for-absent-threads.md)
+- [A centered cutoff no longer tied with its record](bugs/compiler/centered-cutoff-misses-tie.md)
+- [K12: some ciphertexts have no known answer](bugs/compiler/chunks-without-known-answers.md)
+- [F5: a clamped count beside a subgroup's mean crashed the compiler](bugs/compiler/clamp-beside-division.md)
+- [F75: a larger `max_error` was refused](bugs/compiler/larger-error-refused.md)
+- [K16: two roundings that had never been seen](bugs/compiler/median-and-mask-roundings.md)
+- [A record was below a threshold with its own double](bugs/compiler/record-below-its-own-double.md)
+- [F7: rounding took a result out of its range](bugs/compiler/rounding-leaves-range.md)
+- [F6: a small batch's plan stated the input's shape twice](bugs/compiler/shape-stated-twice.md)
+- [F2 and F3: a comparison took a small threshold for a tie](bugs/compiler/small-thresholds-taken-for-ties.md)
+- [F1: a final softmax after a link function was never applied](bugs/compiler/softmax-dropped-behind-link.md)
+- [F4: with a resolution, a tree's threshold moved past a multiple](bugs/compiler/tree-threshold-past-multiple.md)
+- [F37: an abandoned backup and a move blocked every revocation](bugs/coordinator/abandoned-flush-blocks-revocation.md)
+- [Submissions end, inherit or abandon each other's admissions (F61, F62, F63)](bugs/coordinator/admissions-shared-or-abandoned.md) (**open**)
+- [K26: a backlog filled the stores, and its accepted jobs failed](bugs/coordinator/backlog-fills-stores.md)
+- [F33: a rotation whose command was killed never reached the ledger](bugs/coordinator/fact-misses-ledger.md)
+- [F32: a failed ledger write counted as written](bugs/coordinator/failed-ledger-write.md)
+- [One flipped bit in the leader's copy of a job's record lost the acknowledged result](bugs/coordinator/flipped-job-record.md)
+- [Full stores end a tenant's reads and listings after 500,000 reads (F58)](bugs/coordinator/full-stores-end-reads.md) (**open**)
+- [Leases of replaced versions use the key quota, and are lost in a failover (K47, K52)](bugs/coordinator/leases-of-replaced-versions.md) (**open**)
+- [Moves of another tenant postponed retention for as long as they lasted](bugs/coordinator/moves-postpone-retention.md)
+- [Two coordinators exchanged the lead for 30 s, and neither served](bugs/coordinator/slow-standby-loses-takeover.md) (**open**)
+- [F41: a takeover from a silent leader took up to 21 s](bugs/coordinator/takeover-stalls-with-many-workers.md)
+- [Waiting jobs that cross the result quota are computed, and then refused (F64)](bugs/coordinator/waiting-jobs-discarded-at-result-quota.md) (**open**)
+- [No alert fires for a shard without a leader, or for a burst of corruption (F80)](bugs/deployment/alerts-that-never-fire.md) (**open**)
+- [The documented renewal of a node's certificate omitted `chown` (part of F82)](bugs/deployment/renewal-omits-chown.md)
+- [F73: a restore during a rolling upgrade committed the new cluster version](bugs/deployment/restore-commits-new-version.md)
+- [F27: a restore depended on the hosts' old configurations](bugs/deployment/restore-uses-stale-configuration.md)
+- [A process that starts without a name server cannot find its peers (K60)](bugs/deployment/start-without-name-server.md) (**open**)
+- [`cluster status` did not name every node that needs a restart for a spare](bugs/deployment/status-misses-stale-peers.md)
+- [F30: one topology file gave other store groups, and a removed shard was published again](bugs/deployment/topology-is-derived-or-published-again.md)
+- [F28: after an undone restore, the topology lacked a store group that the metadata used](bugs/deployment/topology-lacks-registered-group.md)
+- [F17: the bedside service answered a reused identifier with another patient's risk](bugs/examples/bedside-service-reused-identifier.md)
+- [An input for another record count was accepted, and then reported as lost](bugs/gateway/wrong-record-count-accepted.md)
+- [A metadata node with a faulty disk keeps healthy ones from restarting (F50, F51, F52, F55)](bugs/metadata/faulty-disk-blocks-restart.md) (**open**)
+- [F22: a node that joined a sole voter erased the only other copy of the metadata](bugs/metadata/join-erases-second-copy.md)
+- [A leader that loses only its large packets is not replaced (F59, F60)](bugs/metadata/leader-loses-large-packets.md) (**open**)
+- [A metadata node's log has lines that are not JSON (part of F81)](bugs/metadata/plain-text-in-log.md) (**open**)
+- [Spares take any response for health (F53, F54)](bugs/metadata/spares-ignore-faulty-disks.md) (**open**)
+- [F10, K15: comparisons were traced as numbers](bugs/models/booleans-traced-as-numbers.md)
+- [F8, F9: labelled constants were matched by position](bugs/models/constant-labels-matched-by-position.md)
+- [XGBoost's default Cox model does not compile without `logits=True` (part of F76)](bugs/models/default-cox-exceeds-work-limit.md) (**open**)
+- [K14: PyTorch's exporters drop `divisor_override`](bugs/models/exporter-drops-divisor.md)
+- [F12: a model's float32 rounding was only sampled](bugs/models/float32-rounding-sampled.md) (**open**)
+- [F77: listed models were refused](bugs/models/listed-inputs-refused.md)
+- [`logits=True` changed other outputs of an ONNX network](bugs/models/onnx-logits-change-other-outputs.md)
+- [F11, F13: a circuit accepted records that its model reads otherwise](bugs/models/record-form-not-recorded.md) (**open**)
+- [F76: a regressor ignored `logits=True`](bugs/models/regressor-ignores-logits.md) (**open**)
+- [F74: no circuit with `np.std` compiled](bugs/models/std-does-not-compile.md)
+- [CatBoost in a scikit-learn wrapper lost its column names](bugs/models/wrapped-model-loses-column-names.md)
+- [Some clean tables are refused for a statistic (K54)](bugs/records/clean-table-refused.md) (**open**)
+- [F18: a first record of dashes was skipped, and saved categories were rounded](bugs/records/dashes-and-large-categories.md)
+- [K7, K8, K10, K11: inputs whose bytes have two meanings](bugs/records/equal-bytes.md) (**open**)
+- [F14: a result showed its scores under the identifiers of a later batch](bugs/records/result-aliases-caller-index.md)
+- [A series without an input's column was scored with its other cells](bugs/records/series-record-read-as-column.md)
+- [F47: a large cohort's statistic discarded its finished parts](bugs/scheduler/hedge-discards-finished-parts.md)
+- [F49: jobs of several sizes multiplied a tenant's share](bugs/scheduler/job-sizes-multiply-share.md)
+- [F45: a long task that had loaded its keys stopped all other loads on its worker](bugs/scheduler/long-task-blocks-key-loads.md)
+- [K24: small jobs stalled beside networks and large boosting jobs](bugs/scheduler/small-jobs-stall-beside-networks.md)
+- [F48: a backlog with an estimate of zero stopped the other tenants](bugs/scheduler/zero-cost-backlog.md)
+- [Three writers of one name stopped every backup (F26)](bugs/store/conflicting-writes-stop-backups.md)
+- [A tenant's deletion did not reach a sealed store group](bugs/store/deleted-tenant-in-sealed-group.md)
+- [Deletions that had failed were reported as done (F38, K46, K57)](bugs/store/failed-deletion-reported-as-done.md)
+- [One flipped bit in one store's tombstone erased every tenant's objects on all three](bugs/store/flipped-tombstone.md)
+- [The memory of a store with a hung disk grows without a limit](bugs/store/hung-store-memory-grows.md) (**open**)
+- [A study's message could be listed, and then vanish (K1)](bugs/store/listed-message-vanishes.md)
+- [A study's listing failed beside a full successor (a regression of K1's fix)](bugs/store/listing-needs-space-in-successor.md)
+- [A repeated write of a large object needed its space again](bugs/store/repeated-large-write-needs-space.md)
+- [A spare made an acknowledged study definition unreadable (F26)](bugs/store/spare-abstains-from-acknowledged-version.md)
+- [A spare store is never promoted if another store restarts after the loss (F57)](bugs/store/spare-store-waits-for-lost-store.md) (**open**)
+- [F40: two stores never served again after a short pause](bugs/store/stores-never-recover-from-reconnections.md)
+- [An unreadable sector in a store's index was never repaired (F56)](bugs/store/unreadable-index-sector.md)
+- [One flipped bit in a writer corrupted every copy of an object](bugs/store/unverified-upload.md)
+- [Two stores take no writes if they cannot reach etcd (K21)](bugs/store/writes-need-etcd-beside-lost-store.md) (**open**)
+- [Tiny values were truncated, and a constant column refused a summary (F21, F78)](bugs/studies/absolute-tolerances.md)
+- [Concurrent fits invalidated each other's approvals (F66)](bugs/studies/concurrent-fits-livelock.md)
+- [`contribute` confirmed records that no total has (F19, F20)](bugs/studies/confirmed-records-not-in-total.md)
+- [A delivery lacked rows or outputs, and told nobody (F15)](bugs/studies/delivery-drops-skipped-rows.md)
+- [Members forgot their first holders, and a second history revealed one hospital (K40)](bugs/studies/first-roster-not-backed-up.md)
+- [A consortium stopped at 128 studies or messages about holders (F65)](bugs/studies/listing-stops-after-one-page.md)
+- [The documented recovery from a restore wrote other messages (F67)](bugs/studies/restore-procedure-changes-messages.md)
+- [Further ways around the overlap rule (K42)](bugs/studies/rollback-and-other-consortia.md)
+- [`study status` said `released` for an unfinished fit (part of F82)](bugs/studies/status-of-unfinished-fit.md)
+- [One dishonest holder of three could start two successors (K41, F68)](bugs/studies/two-successors-of-three-holders.md)
+- [F44: the first benchmark driver missed its start time](bugs/testing/driver-misses-start-time.md)
+- [`fault_check observe` reports G11 as kept without a restore (F83)](bugs/testing/unmeasured-restore-reported-as-kept.md) (**open**)
+- [A directed test drew a stale generation at random](bugs/testing/waiting-job-drew-a-stale-generation.md)
+- [Two kinds of detected fault started no lasting probation](bugs/worker/faults-without-lasting-probation.md)
+- [Full stores made workers read their plans again](bugs/worker/full-stores-evict-plans.md)
+- [F46: a plan above the budget for plans shut out every other plan](bugs/worker/large-plan-blocks-other-plans.md)
+- [K17: a default forest's small job waited for its large one](bugs/worker/small-forest-job-waits.md)
 
 ### Lost data
 

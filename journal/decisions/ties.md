@@ -51,5 +51,8 @@ The compiler does not model that magnitude a second time. If the operand depends
 result too, with each ambiguous factor read both as a product and as a quotient. Other operands near such a threshold go to the analysis in doubles, which ties or refuses. Of the 364 cutoffs of a survey with seven formulas,
 312 agree with NumPy on every valid record. The other 52 are cubes, which 0.5.0 refuses too. The price is that `x / 10 >= nextafter(0.3, 1)` ties at 3, because it is the same circuit as `x * 0.1 >= 3 * 0.1`.
 
+That still refused 15 of 240 random standardized cutoffs on two columns, wide ranges, vectors and distances, which 0.5.0 gets right. So one record's doubles now confirm a tie for all records, and on an exact lattice a
+threshold beside a decimal ties if the subtraction of a center of twice its size explains the offset. Two refusals are left, whose cutoff or center is itself a rounding error beside a multiple. None of the 240 is wrong.
+
 **What remains.** Where the threshold and the constant term are both 0, there is no scale, and a point within the uncertainty is a tie. An offset that is hidden in a matrix's bias or inside a function can be lost there.
 The [comparison with the written circuit](plan-comparison.md) then refuses the plan if its samples reach that point, which is not certain for a threshold on several columns.

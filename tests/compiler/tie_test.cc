@@ -175,6 +175,29 @@ TEST(Ties, OfACenteredCutoffSurviveTheCancellation) {
                 {37.1, 37.2, 37.2, 37.2, 37, 37.4}, {0, 1, 1});
 }
 
+// (38 - 36.8) / 0.4 is 16 units in the last place above 3.
+TEST(Ties, OfACenteredCutoffBesideADecimalNeedNoEnumeration) {
+  const std::string nodes = MakeConstantNode("subtract", 36.8) + "," +
+                            MakeConstantNode("multiply", 1 / 0.4) + "," +
+                            MakeConstantNode("greater_equal", (38 - 36.8) / 0.4);
+  ExpectResults(MakeCircuit(R"({"length": 2, "min": 37, "max": 39, "resolution": 0.1})",
+                            R"({"op": "affine", "weights": [[0.5, 0.5]]},)" + nodes),
+                {37.9, 38, 38, 38, 37.5, 38.5}, {0, 1, 1});
+}
+
+// In doubles, the two distances differ.
+TEST(Ties, OfADistanceHoldOnBothSidesOfTheCenter) {
+  for (const double cutoff : {35.6, 38.0, 36.5, 37.1, 36.2, 37.4}) {
+    for (const std::string operation : {"greater", "greater_equal"}) {
+      const double expected = operation == "greater_equal";
+      ExpectResults(MakeCircuit(R"({"min": 35.5, "max": 38.5, "resolution": 0.1})",
+                                MakeConstantNode("subtract", 36.8) + R"(, {"op": "abs"},)" +
+                                    MakeConstantNode(operation, std::abs(cutoff - 36.8))),
+                    {cutoff, 73.6 - cutoff}, {expected, expected});
+    }
+  }
+}
+
 struct Formula {
   // Each is followed by a comma.
   std::string nodes;

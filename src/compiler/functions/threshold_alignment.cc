@@ -71,7 +71,11 @@ struct ExactLattice {
   }
 
   bool IsKnown() const { return exactness.is_exact; }
-  ExactLattice operator-() const { return {exactness, -offset, step, magnitude, rounded_addend}; }
+  // Zero unless it has only one value.
+  double GetPointMagnitude() const { return step == 0 ? magnitude : 0; }
+  ExactLattice operator-() const {
+    return {exactness, -offset, step, magnitude, rounded_addend, center};
+  }
   ExactLattice operator+(const ExactLattice& other) const {
     if (!IsKnown() || !other.IsKnown()) return {};
     const Quad divisor = FindCommonDivisor(step, other.step);
@@ -84,6 +88,8 @@ struct ExactLattice {
                          GetAbsolute(sum) <= kRelativeQuadError * left.magnitude;
     ExactLattice result = Create(left.exactness, is_zero ? 0 : sum, divisor, left.magnitude);
     result.rounded_addend = std::max(rounded_addend, other.rounded_addend);
+    result.center =
+        std::max({center, other.center, left.exactness.is_dyadic ? 0 : other.GetPointMagnitude()});
     return result;
   }
   ExactLattice operator*(const ExactLattice& other) const {
@@ -93,6 +99,7 @@ struct ExactLattice {
         Create(exactness * other.exactness, offset * other.offset,
                FindCommonDivisor(step * other.step, cross_step), magnitude * other.magnitude);
     result.rounded_addend = std::max(rounded_addend, other.rounded_addend);
+    result.center = center * other.GetPointMagnitude();
     return result;
   }
   ExactLattice Invert() const {
@@ -115,6 +122,8 @@ struct ExactLattice {
   double magnitude = 0;
   // The magnitude of the largest term that is a rounded number.
   double rounded_addend = 0;
+  // The magnitude of the largest constant term whose sum doubles round, as 92 in (x - 36.8) / 0.4.
+  double center = 0;
 };
 
 // The two consecutive points of a lattice that a comparison separates.
@@ -230,6 +239,15 @@ class ThresholdAligner {
     return Neighbors{.points = points};
   }
 
+  // Whether the centering explains why `threshold` is beside a decimal. An offset that small has no
+  // reliable effect in doubles. The adjacent doubles are excluded, since nextafter gives them.
+  static bool IsCenteredCutoff(const ExactLattice& lattice, double threshold) {
+    const double decimal = RoundToDigits(threshold);
+    return std::abs(threshold - decimal) <= 0x1p-52 * (lattice.center + std::abs(threshold)) &&
+           lattice.center >= 2 * std::abs(threshold) &&
+           std::nextafter(decimal, threshold) != threshold;
+  }
+
   // Whether a record may have the threshold's own double, but get the other result as the multiple
   // that the client rounds it to. Records such as 373 * 0.1 miss the double nearest to theirs. The
   // threshold may also be subtracted before a comparison with zero.
@@ -273,7 +291,7 @@ class ThresholdAligner {
         Neighbors::Find(lattice.offset, lattice.step, threshold, tie_tolerance,
                         source.operation == Operation::kGreaterEqual);
     if (tie_tolerance > 0 && neighbors.distance == 0 &&
-        IsBesideDecimal(source.operation, threshold)) {
+        IsBesideDecimal(source.operation, threshold) && !IsCenteredCutoff(lattice, threshold)) {
       return std::nullopt;
     }
     // The lattice has the terms' magnitude for the whole range, and a tie depends on a record's.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "base/identifiers.h"
@@ -71,6 +72,10 @@ struct Candidate {
   WrittenNumber threshold;
   double value_count = 0;
   bool has_tie = false;
+  // The operand of a tie that changes the result for a short decimal.
+  std::optional<double> decimal_value;
+  // Whether doubles give the result of that tie for some record.
+  bool is_confirmed = false;
   EnumeratedTie tie;
 };
 
@@ -187,12 +192,14 @@ absl::Status AddOperand(const Circuit& circuit, const CircuitEvaluator& evaluato
   const auto has_same_result = [&](double other) {
     return (other == threshold ? is_tie_above : other > threshold) == is_above;
   };
-  const bool is_ambiguous = is_tie ? IsBesideDecimal(node.operation, threshold, 2 * distance) &&
-                                         std::ranges::none_of(list_doubles(), has_same_result)
-                                   : is_above != is_tie_above &&
-                                         distance <= kRelativeTermTolerance * operand.magnitude &&
-                                         std::ranges::count(list_doubles(), threshold) > 0;
-  if (is_ambiguous) return MakeAmbiguousTieError(circuit, node, threshold, value);
+  if (is_tie && IsBesideDecimal(node.operation, threshold, 2 * distance)) {
+    candidate.decimal_value = value;
+    candidate.is_confirmed |= std::ranges::any_of(list_doubles(), has_same_result);
+  } else if (!is_tie && is_above != is_tie_above &&
+             distance <= kRelativeTermTolerance * operand.magnitude &&
+             std::ranges::count(list_doubles(), threshold) > 0) {
+    return MakeAmbiguousTieError(circuit, node, threshold, value);
+  }
   EnumeratedTie& tie = candidate.tie;
   if (is_above) {
     tie.points.maximum = std::min(tie.points.maximum, value);
@@ -244,6 +251,11 @@ absl::StatusOr<EnumeratedTies> EnumerateTies(const Circuit& circuit) {
     }
   }
   for (const Candidate& candidate : candidates) {
+    if (candidate.decimal_value && !candidate.is_confirmed) {
+      const CircuitNode& node = circuit.nodes[candidate.node_index];
+      return MakeAmbiguousTieError(circuit, node, node.constants[candidate.element],
+                                   *candidate.decimal_value);
+    }
     if (candidate.has_tie) ties[{candidate.node_index, candidate.element}] = candidate.tie;
   }
   return ties;

@@ -1,0 +1,12 @@
+# K4: two old metadata disks, or the loss of all, lose the last seconds
+
+**Open.** **Found by** a reading of the journal. It is beyond the assumption of one bad metadata disk.
+
+**What is lost.** Accepted unfinished jobs, the last 4 s of outcomes and deletions, 2 s of audit events and 10 s of usage.
+
+**Why the loss cannot be prevented here.** A confirmed write is on two of three disks, and reaches the stores only with the archival. If both of those disks lose it, no copy exists. Writing each acceptance and outcome to the stores
+before it is confirmed would make them a second log, with a further quorum write per job.
+
+**What is detected.** Two empty disks stop the restart until the override. Old disks are [detected](old-metadata-not-detected.md) by the stores' copy of the shard record, and the records are reconciled.
+
+**Not tried.** Until the stores respond, a term answers from the old records. Refusing instead would stop every takeover while store group 0 is down. There is no expected-failure test.

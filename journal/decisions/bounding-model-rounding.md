@@ -44,7 +44,20 @@ The first bound for XGBoost's Poisson model was 65, at predictions below 8. The 
 
 With many columns the search stops at its limit, and the cost is real. `logits=True` avoids the exponential.
 
+## When the bound exceeds the default
+
+The bound first had to fit in half of `max_error`, which [refused 17 ordinary models](../bugs/models/rounding-bound-refuses-default-models.md).
+
+| Option | Result |
+|---|---|
+| Bound each partial sum by its greatest terms. In any order, the k-th smallest has at most k + 1 | Chosen. Bounds of linear models fall by up to 35%, and 3 of the 17 fit |
+| Let the bound take 80% instead of 50% | Chosen. 8 more fit, also with an explicit 0.001, and all of them compile |
+| Raise a `max_error` that the caller left out | Chosen. 4 more convert, at 0.003 to 0.005, and so do four regressors that 0.5.0 refused |
+| Raise it without a limit | A probability within 0.04, or a count within 200, is useless. The limit is 1% of the range from the 5th to the 95th percentile of the outputs, and at least 0.01 |
+| Tighter partial sums for trees | Not built. For predictions near 130, the least possible worst case is 7.6e-4, and the bound is 1.2e-3 |
+| Return to the measured deviation | That is the wrong answer which the bound fixed |
+
 ## Assumptions
 
-An elementary function is within 8 unit roundoffs, relative for the exponential and absolute for the sigmoid. A matrix product may add in any order, and trees in any order of
+An elementary function is within 8 unit roundoffs: relative for the exponential, and for the sigmoid absolute in ONNX Runtime and relative elsewhere. A matrix product may add in any order, and trees in any order of
 adjacent runs. Rounding in float64 is left to the measured deviation.

@@ -27,7 +27,7 @@ from keylease._conversion.statsmodels_results import StatsmodelsEstimator, is_st
 from keylease._conversion.step_input import StepInput
 from keylease._numbers import Floats, is_instance_of
 from keylease._records import Records, check_positional_labels
-from keylease.circuit import DEFAULT_MAX_ERROR, Circuit, LinkOwner, sort_topologically
+from keylease.circuit import Circuit, LinkOwner, sort_topologically
 from keylease.errors import InvalidCircuitError
 from keylease.inputs import DEFAULT_MARGIN
 from keylease.values import ConstantLike
@@ -41,7 +41,7 @@ def convert_sklearn(
     margin: float = DEFAULT_MARGIN,
     minimum: "ConstantLike | None" = None,
     maximum: "ConstantLike | None" = None,
-    max_error: float = DEFAULT_MAX_ERROR,
+    max_error: float | None = None,
     logits: bool = False,
     link: LinkOwner = "client",
 ) -> Circuit:
@@ -64,7 +64,8 @@ def convert_sklearn(
         minimum: With `maximum`, the input ranges, instead of `samples`. A client enforces them
             in every column of numbers, also for trees.
         maximum: One number, or one per column.
-        max_error: The largest absolute error that the circuit may have.
+        max_error: The largest absolute error that the circuit may have. The default is 0.001, or
+            what the model's float32 rounding requires: up to 0.01, or 1% of the outputs' spread.
         logits: Returns a classifier's scores before the sigmoid or softmax, or a regressor's
             before its exponential or sigmoid, such as the logarithm of a partial hazard.
         link: Who applies the final sigmoid, softmax or exponential. The client does so after
@@ -83,9 +84,10 @@ def convert_sklearn(
     method, attribute, output_name = _select_method(model, logits)
     # The operation that `logits` removes from the outputs of `method`.
     omitted_link = None
+    can_omit_exponential = False
 
     def convert(records: Any) -> tuple[Circuit, CircuitBuilder]:
-        nonlocal omitted_link
+        nonlocal omitted_link, can_omit_exponential
         builder = CircuitBuilder(columns)
         dtypes = [np.float64] * column_count if records is None else list_dtypes(records)
         builder.input.dtypes, builder.input.records = dtypes, records
@@ -101,6 +103,7 @@ def convert_sklearn(
         )
         if logits and (method == "predict_proba" or (method == "predict" and has_link)):
             outputs, omitted_link = {"logit": remove_link(output)}, output.node.operation
+        can_omit_exponential = not logits and (method, output.node.operation) == ("predict", "exp")
         circuit = builder.build(name, outputs, max_error, link)
         if "probability" in outputs and output.node.operation not in ("sigmoid", "softmax"):
             # The compiler cannot prove this range for every sum or quotient.
@@ -128,13 +131,18 @@ def convert_sklearn(
             cells = builder.input.make_check_records(has_missing_cells=has_missing_cells)
             return make_similar_records(cells, records)
 
-        deviations = {
+        measurements = {
             "generated records": comparison.measure_generated_deviation(circuit, generate, compare)
         }
         if samples is not None:
-            deviations["samples"] = comparison.measure_deviation(circuit, records, compare)
+            measurements["samples"] = comparison.measure_deviation(circuit, records, compare)
         return comparison.add_source_error(
-            circuit, builder, deviations, max_error, follows_record_dtype=True
+            circuit,
+            builder,
+            measurements,
+            max_error,
+            follows_record_dtype=True,
+            can_omit_exponential=can_omit_exponential,
         )
 
     def check_container_is_determined(records: Any) -> None:

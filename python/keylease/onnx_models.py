@@ -13,7 +13,7 @@ from keylease._conversion.samples import arrange_samples, make_records
 from keylease._numbers import Floats
 from keylease._records import Records
 from keylease._tables import has_column
-from keylease.circuit import DEFAULT_MAX_ERROR, Circuit, LinkOwner
+from keylease.circuit import Circuit, LinkOwner
 from keylease.errors import InvalidCircuitError
 from keylease.inputs import DEFAULT_MARGIN
 from keylease.values import ConstantLike
@@ -33,7 +33,7 @@ def convert_onnx(
     margin: float = DEFAULT_MARGIN,
     minimum: "ConstantLike | None" = None,
     maximum: "ConstantLike | None" = None,
-    max_error: float = DEFAULT_MAX_ERROR,
+    max_error: float | None = None,
     logits: bool = False,
     link: LinkOwner = "client",
 ) -> Circuit:
@@ -55,6 +55,7 @@ def convert_onnx(
         column_count, names, samples, margin, minimum, maximum, graph.get_record_shape()
     )
     builder = CircuitBuilder(columns)
+    builder.may_have_hidden_layers = True
     features = graph.convert(builder)
     for output_features in features:
         builder.read_features(output_features)
@@ -91,16 +92,21 @@ def convert_onnx(
             expected = [expected[0] @ binary_weights]
         return list(map(comparison.subtract_output, actual, expected))
 
-    deviations = {
+    measurements = {
         "generated records": comparison.measure_generated_deviation(circuit, generate, compare)
     }
     if samples is not None:
         generated = builder.input.make_check_records(has_missing_cells=False)
-        deviations["samples"] = comparison.measure_deviation(
+        measurements["samples"] = comparison.measure_deviation(
             circuit, arrange_samples(columns, generated), compare
         )
     return comparison.add_source_error(
-        circuit, builder, deviations, max_error, follows_record_dtype=False
+        circuit,
+        builder,
+        measurements,
+        max_error,
+        follows_record_dtype=False,
+        can_omit_exponential=False,
     )
 
 
@@ -144,8 +150,8 @@ def _are_probabilities(features: Features, examples: Floats) -> bool:
         terms = feature.weights.items() if isinstance(feature, Combination) else ()
         operations = {node.operation for (node, _), weight in terms if weight}
         return _are_in_unit_interval(examples) and operations in ({"sigmoid"}, {"softmax"})
-    deviations = np.abs(examples.sum(axis=1) - 1)
-    return _are_in_unit_interval(examples) and deviations.max() <= _PROBABILITY_TOLERANCE
+    measurements = np.abs(examples.sum(axis=1) - 1)
+    return _are_in_unit_interval(examples) and measurements.max() <= _PROBABILITY_TOLERANCE
 
 
 def _are_in_unit_interval(values: Floats) -> bool:

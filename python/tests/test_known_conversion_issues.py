@@ -6,17 +6,22 @@ With KEYLEASE_OMIT_TRIGGERS=1 and --runxfail, each test omits its trigger and mu
 import numpy as np
 import pytest
 from onnxruntime import InferenceSession
-from sklearn.linear_model import Ridge
+from sklearn.datasets import load_breast_cancer
+from sklearn.linear_model import LogisticRegression, Ridge
 from sklearn.pipeline import make_pipeline
-from sklearn.preprocessing import FunctionTransformer, StandardScaler
+from sklearn.preprocessing import FunctionTransformer, PolynomialFeatures, StandardScaler
 from test_known_issues import HAS_TRIGGER, detect_symptom, mark_known_issue
 from test_model_rounding import (
     draw_records,
+    fit_isotonic_booster,
+    fit_poisson_network,
     get_source_error,
     measure_deviation,
+    predict,
 )
 from test_onnx_outputs import make_pooling_model
 from test_onnx_semantics import make_model
+from xgboost import XGBRegressor
 
 import keylease
 
@@ -42,6 +47,34 @@ def test_rounding_of_a_network_is_bounded_where_no_sample_reaches():
     circuit = keylease.convert_onnx(model, "network", minimum=0, maximum=1, max_error=max_error)
     session = InferenceSession(model.SerializeToString())
     expect_agreement(circuit, records, session.run(None, {session.get_inputs()[0].name: records}))
+
+
+def fit_polynomial_classifier():
+    samples, outcomes = load_breast_cancer(return_X_y=True)
+    samples = samples.astype(np.float32)
+    model = make_pipeline(StandardScaler(), PolynomialFeatures(), LogisticRegression())
+    return model.fit(samples, outcomes), samples
+
+
+def fit_poisson_booster():
+    generator = np.random.default_rng(0)
+    samples = generator.normal(size=(2000, 30))
+    counts = generator.poisson(np.exp(samples[:, :15].sum(axis=1) / 5))
+    return XGBRegressor(objective="count:poisson", n_jobs=1).fit(samples, counts), samples
+
+
+@mark_known_issue("rounding-bound-refuses-default-models", strict=True)
+@pytest.mark.filterwarnings("ignore::sklearn.exceptions.ConvergenceWarning")
+@pytest.mark.parametrize(
+    "fit_model",
+    [fit_isotonic_booster, fit_poisson_network, fit_poisson_booster, fit_polynomial_classifier],
+)
+def test_float32_model_converts_with_the_default_max_error(fit_model):
+    model, samples = fit_model()
+    options = {} if HAS_TRIGGER else {"max_error": 1000}
+    with detect_symptom(keylease.InvalidCircuitError, message="float32 rounding"):
+        circuit = keylease.convert_sklearn(model, "model", samples=samples, **options)
+    assert measure_deviation(circuit, samples, predict(model, samples)) <= get_source_error(circuit)
 
 
 @mark_known_issue("record-form-not-recorded", strict=True)

@@ -14,6 +14,8 @@ A circuit for float64 also covers float32 records if that takes at most a tenth 
 None of the tester's 40 isotonic fits converts at 0.001 any more; 20 of them had exceeded it. 36 similar fits needed 0.002 to 0.16, and XGBoost with five folds 0.014 to 0.036.
 Circuits of float32 models, and of pipelines with a scaler or imputer, may get another digest when they are converted again.
 
+The default [now rises to fit](rounding-bound-refuses-default-models.md) most of these.
+
 **Tests.** `test_model_rounding.py` switches the measured deviation off, and checks the bound alone on new records. All of its cases fail on 0.5.0. With that switch, 920 cases of
 `test_conversion_differential.py` passed too.
 

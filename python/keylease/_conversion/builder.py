@@ -13,6 +13,7 @@ from keylease._conversion.model_input import Element, ModelInput
 from keylease._conversion.rounding import (
     ColumnStep,
     Estimate,
+    NormalizationStep,
     RoundingAnalysis,
     Step,
     SumStep,
@@ -22,7 +23,7 @@ from keylease._conversion.rounding import (
     tighten_tree_range,
 )
 from keylease._numbers import Floats
-from keylease.circuit import Circuit, LinkOwner, sort_topologically
+from keylease.circuit import DEFAULT_MAX_ERROR, Circuit, LinkOwner, sort_topologically
 from keylease.errors import InvalidCircuitError
 from keylease.functions import sigmoid, softmax
 from keylease.values import Node, Value
@@ -49,6 +50,8 @@ class CircuitBuilder:
         self.zero_sensitive_columns: list[set[int]] = []
         # The unit roundoff of a model that computes in float32 whatever its records are.
         self.min_roundoff = 0.0
+        # Whether the model is a multilayer perceptron or an ONNX graph, or includes one.
+        self.may_have_hidden_layers = False
         self._steps: list[Step] = []
         self._outputs: list[Node] = []
         self._input_range = Estimate(0, 0, 0)
@@ -171,7 +174,14 @@ class CircuitBuilder:
         is_softmax = [node.operation for node in nodes] == ["softmax"]
         if (is_softmax and self.encrypt(weights).node in nodes) or (not nodes and total.bias == 1):
             return weights
-        return self.apply(operator.truediv, weights, [total])
+        quotients = self.apply(operator.truediv, weights, [total])
+        logits = [logit for logit in map(_find_logit, weights) if logit is not None]
+        # Neither a complement nor ONNX Runtime's approximate sigmoid has a small relative error.
+        is_accurate = not self.min_roundoff and all(1 in item.weights.values() for item in logits)
+        if is_accurate and len(logits) == len(weights):
+            ((node, _),) = quotients[0].weights
+            self._steps.append(NormalizationStep(node, logits))
+        return quotients
 
     def encrypt(self, features: Features) -> Value:
         """Return one encrypted vector of `features`."""
@@ -190,7 +200,7 @@ class CircuitBuilder:
         return sigmoid(self.encrypt([logit for logit in logits if logit is not None]))
 
     def build(
-        self, name: str, outputs: Mapping[str, Value], max_error: float, link: LinkOwner
+        self, name: str, outputs: Mapping[str, Value], max_error: float | None, link: LinkOwner
     ) -> Circuit:
         """Return the circuit, which is yet to be compared with the model."""
         fields, final_indexes = self.input.declare()
@@ -214,8 +224,9 @@ class CircuitBuilder:
         lower, upper = (np.array(fields[end], float)[indexes] for end in ("min", "max"))
         self._input_range = Estimate(lower, upper, np.zeros(len(indexes)))
         self._outputs = [output.node for output in outputs.values()]
-        if any(node.operation == "exp" for node in sort_topologically(self._outputs)):
+        if self.has_operation("exp"):
             self._steps = [tighten_tree_range(step, self.min_roundoff) for step in self._steps]
+        max_error = DEFAULT_MAX_ERROR if max_error is None else max_error
         return Circuit.from_outputs(name, outputs, max_error=max_error, link=link)
 
     def bound_rounding_error(self, record_roundoff: float = 0) -> float:
@@ -236,14 +247,13 @@ class CircuitBuilder:
 
         Intervals overestimate a network's error by orders of magnitude with each layer.
         """
-        nodes = sort_topologically(self._outputs)
-        if any(node.operation == "interpolate" for node in nodes):
+        if self.has_operation("interpolate") or any(map(_ends_in_exponential, self._outputs)):
             return True
-        return any(node.operation == "exp" for node in self._outputs) or all(
-            node.operation in _LINEAR_OPERATIONS
-            or (node.operation in LINK_OPERATIONS and (node.length == 1 or node in self._outputs))
-            for node in nodes
-        )
+        return not (self.may_have_hidden_layers and _has_hidden_layer(self._outputs))
+
+    def has_operation(self, operation: str) -> bool:
+        """Return whether the built circuit has a node of `operation`."""
+        return any(node.operation == operation for node in sort_topologically(self._outputs))
 
     def _emit_affine_map(self, combinations: Sequence[Combination]) -> Value:
         bias = [combination.bias for combination in combinations]
@@ -274,6 +284,26 @@ class CircuitBuilder:
             element = _describe_element(feature, weight, bias)
             self._combinations[feature] = self.read_element(element, feature, weight, bias)
         return self._combinations[feature]
+
+
+def _ends_in_exponential(node: Node) -> bool:
+    """Return whether only elementwise steps with constants follow an exponential, as in `expm1`."""
+    while "constant" in node.fields or _is_elementwise_affine(node):
+        node = node.operands[0]
+    return node.operation == "exp"
+
+
+def _is_elementwise_affine(node: Node) -> bool:
+    entries: Any = node.fields.get("entries", ())
+    return node.operation == "affine" and len(entries) <= node.length
+
+
+def _has_hidden_layer(outputs: Sequence[Node]) -> bool:
+    """Return whether a nonlinear function of a vector precedes the last step of `outputs`."""
+    return any(
+        node.length > 1 and node.operation not in _LINEAR_OPERATIONS and node not in outputs
+        for node in sort_topologically(outputs)
+    )
 
 
 def _find_logit(feature: Feature) -> Combination | None:

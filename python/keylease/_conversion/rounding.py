@@ -21,6 +21,8 @@ from keylease.values import Node
 FLOAT32_ROUNDOFF = 2.0**-24
 # The error of a library's elementary function, in unit roundoffs.
 _FUNCTION_ERROR = 8
+# Beside the sigmoid of this logit, those that underflow in float32 are negligible.
+_MIN_NORMALIZED_LOGIT = -60
 
 
 def get_unit_roundoff(dtype: Any) -> float:
@@ -94,7 +96,15 @@ class TreeStep:
     upper: Any = math.inf
 
 
-Step: TypeAlias = ColumnStep | SumStep | VectorStep | TreeStep
+@dataclass(frozen=True)
+class NormalizationStep:
+    """`node` divides the sigmoids of `logits` by their sum."""
+
+    node: Node
+    logits: Sequence[Combination]
+
+
+Step: TypeAlias = ColumnStep | SumStep | VectorStep | TreeStep | NormalizationStep
 
 
 class RoundingAnalysis:
@@ -128,6 +138,8 @@ class RoundingAnalysis:
                     case TreeStep():
                         roundoff = max(step.roundoff, min_roundoff)
                         self._nodes[step.node] = _estimate_trees(step, roundoff)
+                    case NormalizationStep():
+                        self._nodes[step.node] = self._estimate_normalization(step)
 
     def get_max_error(self, outputs: Sequence[Node]) -> float:
         """Return the greatest error of any element of `outputs`. It may be infinite."""
@@ -192,30 +204,46 @@ class RoundingAnalysis:
         error += _FUNCTION_ERROR * estimate.get_operation_roundoff() * result.get_magnitude()
         return replace(estimate, lower=result.lower, upper=result.upper, error=error)
 
+    def _estimate_normalization(self, step: NormalizationStep) -> Estimate:
+        """This is the softmax of the sigmoids' logarithms, whose slopes are at most 1."""
+        quotient = self._get_node(step.node)
+        logits = _stack_estimates(list(map(self._get_combination, step.logits)))
+        if not (logits.lower - logits.error).max() >= _MIN_NORMALIZED_LOGIT:
+            return quotient
+        roundoff = quotient.get_operation_roundoff()
+        error = _ESTIMATORS["softmax"](step.node, roundoff, logits)[2]
+        return replace(
+            quotient,
+            lower=np.fmax(quotient.lower, 0),
+            upper=np.fmin(quotient.upper, 1),
+            error=np.fmin(quotient.error, error),
+        )
+
     def _estimate_sum(self, step: SumStep) -> Estimate:
-        error = positive_sum = negative_sum = product_sum = 0.0
-        roundoff, term_count = max(step.roundoff, self._min_roundoff), int(step.bias_magnitude > 0)
+        error = product_sum = 0.0
+        roundoff = max(step.roundoff, self._min_roundoff)
+        # Each term's greatest positive and negative magnitude.
+        terms = [(step.bias_magnitude, step.bias_magnitude)] if step.bias_magnitude else []
         operands = list(map(self._get_combination, step.operands))
         for operand in operands:
             roundoff = max(roundoff, operand.roundoff)
         for operand, weight in zip(operands, step.weights, strict=True):
             if not weight:
                 continue
-            term_count += 1
             term_error = abs(weight) * operand.error
             ends = weight * operand.lower, weight * operand.upper
             positive, negative = max(0, *ends) + term_error, term_error - min(0, *ends)
             error += term_error
-            positive_sum, negative_sum = positive_sum + positive, negative_sum + negative
+            terms.append((positive, negative))
             if abs(weight) != 1 or operand.roundoff < roundoff:
                 product_sum += max(positive, negative)
-        if roundoff:
-            # A product rounds its weight and its result. No partial sum exceeds `partial_sum`.
+        if roundoff and terms:
+            # A product rounds its weight and its result.
             error += 2 * roundoff * (product_sum + step.bias_magnitude)
-            partial_sum = max(positive_sum, negative_sum) + step.bias_magnitude
-            addition_count = max(term_count - 1, 0)
-            partial_sum *= (1 + roundoff) ** (addition_count + 2)
-            error += addition_count * _bound_rounding(partial_sum, roundoff)
+            # In any order of additions, the k-th smallest partial sum has at most k + 1 terms.
+            partial_sums = np.sort(terms, axis=0)[::-1].cumsum(axis=0).max(axis=1)[1:]
+            partial_sums *= (1 + roundoff) ** (len(terms) + 1)
+            error += _bound_rounding(partial_sums, roundoff).sum()
         return Estimate(*self._find_range(step.result), error, roundoff)
 
 

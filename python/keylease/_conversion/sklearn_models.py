@@ -333,6 +333,7 @@ def _convert_perceptron(
     features = inputs.features
     for index, (weights, bias) in enumerate(zip(model.coefs_, model.intercepts_, strict=True)):
         if index > 0 and model.activation != "identity":
+            builder.may_have_hidden_layers = True
             features = builder.apply(_ACTIVATIONS[model.activation], features)
         features = builder.apply_affine(features, weights.T, bias)
     if model.out_activation_ == "exp":

@@ -339,10 +339,12 @@ Task<TenantResult> Term::UpdateTenant(v1::UpdateTenantRequest request) {
     periods.set_revision(tenant.retention_revision());
     periods.set_retention_s(tenant.settings().retention_s());
     periods.set_audit_retention_s(tenant.settings().audit_retention_s());
-    KL_CO_RETURN_IF_ERROR(
-        co_await WriteGenerationLog([name = tenant.name(), periods](GenerationLog& log) {
+    Task<absl::Status> write =
+        WriteGenerationLog([name = tenant.name(), periods](GenerationLog& log) {
           return log.RecordRetention(name, periods);
-        }));
+        });
+    // The operator abandons the call before kGenerationLogTimeout, which must still expire.
+    KL_CO_RETURN_IF_ERROR(co_await RunToCompletion(runtime_, tasks_, std::move(write)));
   }
   co_await host_->GetFactRecorder().WaitUntilSaved(LedgerReplica::kOperatorDiskTimeout);
   co_return tenant;

@@ -328,6 +328,25 @@ TEST_F(LeadershipTest, ALeaderWhoseGenerationLogHangsGivesWayAndReportsIt) {
   EXPECT_THAT(shard_.GetStatus(leader).detail(), HasSubstr("generation log"));
 }
 
+// The operator abandons each attempt before the log's timeout.
+TEST_F(LeadershipTest, ARetentionUpdateReplacesALeaderWhoseGenerationLogHangs) {
+  const test::TemporaryDirectory directory;
+  shard_.generation_log_directory = directory.GetPath();
+  shard_.RestartCoordinators();
+  const std::string leader = shard_.WaitForLeader();
+  shard_.simulator.SetPoolDelay(leader, Pool::kDisk, std::chrono::hours(1));
+  v1::UpdateTenantRequest request;
+  request.set_name(kTenant);
+  request.mutable_settings()->set_retention_s(3000);
+  const auto send_update = [&] {
+    return shard_.simulator.RunTask(shard_.SendOperatorCall(&Term::UpdateTenant, request));
+  };
+  EXPECT_NE(send_update(), absl::OkStatus());
+  shard_.simulator.RunFor(seconds(15));
+  EXPECT_THAT(shard_.GetStatus(leader).detail(), HasSubstr("generation log"));
+  EXPECT_EQ(send_update(), absl::OkStatus());
+}
+
 TEST_F(LeadershipTest, FaultsOfOtherNodesAreReportedAndKeepTheLeader) {
   const uint64_t epoch = shard_.GetShard().epoch();
   shard_.CutLink(leader_, kWorkers[0]);

@@ -96,7 +96,8 @@ absl::StatusOr<std::unique_ptr<StoreConnection>> ConnectForMerge(
   return StoreConnection::Open(tls, groups, {.ignores_successors = true});
 }
 
-// The coordinators in `names` may have the only copy of a ledger entry or of a SEAL fingerprint.
+// The coordinators in `names` may have the only copy of a ledger entry, of a generation log entry
+// or of a SEAL fingerprint.
 absl::Status HandOverCoordinatorDisks(const ClusterDirectory& directory,
                                       const std::vector<std::string>& names,
                                       std::chrono::seconds timeout) {
@@ -112,6 +113,7 @@ absl::Status HandOverCoordinatorDisks(const ClusterDirectory& directory,
   for (const auto& [tenant_id, facts] : ledger.tenants()) {
     if (!facts.is_deleted()) tenant_ids.push_back(tenant_id);
   }
+  KL_RETURN_IF_ERROR(SaveRemovedGenerationLogs(directory, names));
   return HandOverFingerprints(directory, names, tenant_ids);
 }
 

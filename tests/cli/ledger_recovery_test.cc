@@ -188,6 +188,36 @@ TEST_F(LedgerRecoveryTest, ARestoreShortensAPeriodAgainIfTheLogsProveThatItIsThe
   }
 }
 
+TEST_F(LedgerRecoveryTest, ARestoreNamesATenantWhoseFormerLeaderLoggedALongerPeriod) {
+  CreateTenant("north");
+  RunJson("cluster backup c --output backup");
+  RunJson(update_ + "--retention 9000");
+  test::ThrowIfError(
+      cluster_.GetProcesses().KillNodes({cluster_.WaitForLeader(Role::kCoordinator)}));
+  RunJson(update_ + "--retention 3000");
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    EXPECT_THAT(GetNames(Restore(), "tenants_with_longer_retention"), ElementsAre("north"));
+    EXPECT_EQ(ReadPeriods().first, 9000);
+  }
+  const std::string list = "tenant list --cluster c";
+  EXPECT_THAT(GetNames(RunJson(list), "tenants_with_longer_retention"), ElementsAre("north"));
+  RunJson(update_ + "--retention 3000");
+  EXPECT_THAT(GetNames(RunJson(list), "tenants_with_longer_retention"), IsEmpty());
+}
+
+TEST_F(LedgerRecoveryTest, ARestoreReadsTheLogsOfAShardThatWasAddedAndRemoved) {
+  CreateTenantWithKeys("north");
+  CreateTenantWithKeys("south");
+  RunJson("cluster backup c --output backup");
+  RunJson("cluster up c --shards 2");
+  RunJson("tenant move north --cluster c --shard 1");
+  RunJson("keys generate --home north");
+  RunJson(update_ + "--retention 3000");
+  RunJson("cluster decommission c --shard 1");
+  EXPECT_THAT(GetNames(Restore(), "tenants_needing_keys"), ElementsAre("north"));
+  EXPECT_EQ(ReadPeriods().first, 3000);
+}
+
 TEST_F(LedgerRecoveryTest, ALostTenantIsCreatedAgainWithItsLastPeriods) {
   RunJson("cluster backup c --output backup");
   CreateTenant("north");

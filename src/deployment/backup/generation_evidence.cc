@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <chrono>
 
+#include "base/deterministic_serialization.h"
+#include "base/digest.h"
 #include "base/file_io.h"
+#include "base/format_version.h"
 #include "base/status.h"
 #include "deployment/authority/tenant_facts.h"
 #include "keylease/v1/coordinator.grpc.pb.h"
@@ -21,6 +24,8 @@ constexpr std::chrono::seconds kCallTimeout{20};
 constexpr std::chrono::seconds kFingerprintTimeout{300};
 // In the cluster directory. It has a file for each coordinator.
 constexpr char kLogIdDirectory[] = "generation-log-ids";
+// In the cluster directory. It has the logs of removed coordinators, each named by its SHA-256.
+constexpr char kRemovedLogDirectory[] = "removed-generation-logs";
 
 using FingerprintVisitor =
     std::function<absl::Status(const std::string& tenant_id, const v1::SealFingerprint&)>;
@@ -31,6 +36,31 @@ absl::StatusOr<v1::GenerationLog> FetchLog(const TlsContext& tls, const v1::Node
                 &v1::Operator::Stub::GetGenerationLog, {}, kCallTimeout);
   KL_RETURN_IF_ERROR(AddContext(log.status(), "cannot read the generation log of " + node.name()));
   return log;
+}
+
+void AddLogEntries(const v1::GenerationLog& log, GenerationEvidence& evidence) {
+  for (const auto& [tenant_id, generation] : log.generations()) {
+    evidence.generations[tenant_id] = std::max(evidence.generations[tenant_id], generation);
+  }
+  for (const auto& [tenant_id, restrictions] : log.key_restrictions()) {
+    MergeCommittedRestrictions(restrictions, evidence.key_restrictions[tenant_id]);
+  }
+  evidence.retention_periods.insert(log.retention_periods().begin(), log.retention_periods().end());
+}
+
+// Skips a file that is unreadable or corrupt. The ledger then has a generation that every log
+// lacks, for which AreLogsComplete returns false.
+void AddRemovedLogEntries(const ClusterDirectory& directory, GenerationEvidence& evidence) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory.GetPath() / kRemovedLogDirectory, error),
+       end;
+       !error && entry != end; entry.increment(error)) {
+    const std::string bytes = ReadFile(entry->path()).value_or("");
+    if (entry->path().filename() != EncodeHex(ComputeDigest(bytes))) continue;
+    const auto log =
+        ParseVersioned<v1::GenerationLog, kGenerationLogVersion>("generation log", bytes);
+    if (log.ok()) AddLogEntries(*log, evidence);
+  }
 }
 
 absl::Status VisitFingerprintsOfNode(const TlsContext& tls, const v1::NodeDescription& node,
@@ -60,17 +90,26 @@ absl::StatusOr<GenerationEvidence> ReadGenerationEvidence(const ClusterDirectory
     const absl::StatusOr<v1::GenerationLog> log = FetchLog(tls, node);
     KL_RETURN_IF_ERROR(log.status());
     evidence.log_ids.push_back(log->id());
-    for (const auto& [tenant_id, generation] : log->generations()) {
-      evidence.generations[tenant_id] = std::max(evidence.generations[tenant_id], generation);
-    }
-    for (const auto& [tenant_id, restrictions] : log->key_restrictions()) {
-      MergeCommittedRestrictions(restrictions, evidence.key_restrictions[tenant_id]);
-    }
-    evidence.retention_periods.insert(log->retention_periods().begin(),
-                                      log->retention_periods().end());
+    AddLogEntries(*log, evidence);
   }
+  AddRemovedLogEntries(directory, evidence);
   std::ranges::sort(evidence.log_ids);
   return evidence;
+}
+
+absl::Status SaveRemovedGenerationLogs(const ClusterDirectory& directory,
+                                       const std::vector<std::string>& names) {
+  KL_ASSIGN_OR_RETURN(const TlsContext tls, TlsContext::Load(directory.GetOperatorTlsFiles()));
+  const std::filesystem::path path = directory.GetPath() / kRemovedLogDirectory;
+  KL_RETURN_IF_ERROR(CreateDirectories(path));
+  for (const std::string& name : names) {
+    KL_ASSIGN_OR_RETURN(const v1::NodeDescription node, directory.FindNode(name));
+    KL_ASSIGN_OR_RETURN(const v1::GenerationLog log, FetchLog(tls, node));
+    const std::string bytes = SerializeDeterministically(log);
+    KL_RETURN_IF_ERROR(
+        WriteFileAtomically(path / EncodeHex(ComputeDigest(bytes)), bytes, kPrivateFileMode));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status SaveGenerationLogIds(const ClusterDirectory& directory) {

@@ -25,8 +25,12 @@ struct GenerationEvidence {
   std::multimap<std::string, v1::RetentionPeriods> retention_periods;
 };
 
-// Fails unless every coordinator answers with its log.
+// Fails unless every coordinator answers with its log. It adds the entries of removed coordinators,
+// but not their logs' identifiers.
 absl::StatusOr<GenerationEvidence> ReadGenerationEvidence(const ClusterDirectory& directory);
+// Copies the logs of the coordinators in `names` to `directory`, before they are removed.
+absl::Status SaveRemovedGenerationLogs(const ClusterDirectory& directory,
+                                       const std::vector<std::string>& names);
 
 // Keeps the identifier of each coordinator's log in `directory`, for the following function.
 absl::Status SaveGenerationLogIds(const ClusterDirectory& directory);

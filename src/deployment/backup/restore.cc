@@ -23,6 +23,7 @@
 #include "deployment/upgrade.h"
 #include "ledger/ledger.h"
 #include "runtime/blocking.h"
+#include "tenancy/retention_period.h"
 
 namespace keylease::deployment {
 namespace {
@@ -140,6 +141,14 @@ std::optional<GenerationEvidence> ReadCompleteEvidence(const ClusterDirectory& d
   return *std::move(evidence);
 }
 
+v1::Ledger::Tenant MakePeriodFacts(const v1::RetentionPeriods& periods) {
+  v1::Ledger::Tenant facts;
+  facts.set_retention_revision(periods.revision());
+  facts.set_retention_s(periods.retention_s());
+  facts.set_audit_retention_s(periods.audit_retention_s());
+  return facts;
+}
+
 // Returns the periods in the logs of the tenants that `backup` lacks. Such a tenant is created
 // again with the ledger's periods, and every copy of the ledger may lack its last change.
 v1::Ledger ReadPeriodsOfLostTenants(const ClusterDirectory& directory, const BackupContents& backup,
@@ -148,11 +157,7 @@ v1::Ledger ReadPeriodsOfLostTenants(const ClusterDirectory& directory, const Bac
   v1::Ledger logged;
   for (const auto& [tenant_id, periods] : evidence.retention_periods) {
     if (backup.GetTenants().contains(tenant_id) || !ledger.tenants().contains(tenant_id)) continue;
-    v1::Ledger::Tenant facts;
-    facts.set_retention_revision(periods.revision());
-    facts.set_retention_s(periods.retention_s());
-    facts.set_audit_retention_s(periods.audit_retention_s());
-    ledger::MergeTenantFacts(facts, (*logged.mutable_tenants())[tenant_id]);
+    ledger::MergeTenantFacts(MakePeriodFacts(periods), (*logged.mutable_tenants())[tenant_id]);
   }
   return logged;
 }
@@ -195,11 +200,41 @@ std::vector<v1::TenantRecord> ListAllTenants(const v1::GetShardResponse& shard) 
   return tenants;
 }
 
+// Sends `request` with `periods`, the longest in the logs. That raises their revision, so the
+// ledger gets the last known periods under the new revision too. Otherwise it would take the
+// longest for the operator's last choice.
+absl::Status UpdateWithLoggedPeriods(const ClusterClient& cluster,
+                                     const GenerationEvidence& evidence, const v1::Ledger& ledger,
+                                     const v1::TenantRecord& tenant, v1::RetentionPeriods periods,
+                                     v1::UpdateTenantRequest request) {
+  request.mutable_settings()->set_retention_s(periods.retention_s());
+  request.mutable_settings()->set_audit_retention_s(periods.audit_retention_s());
+  v1::Ledger::Tenant known = GetTenantFacts(ledger, tenant.name());
+  for (const auto& [tenant_id, logged] : evidence.retention_periods) {
+    if (tenant_id == tenant.name()) ledger::MergeTenantFacts(MakePeriodFacts(logged), known);
+  }
+  v1::RetentionPeriods last_periods = ledger::GetShortestPeriods(known);
+  if (HaveEqualPeriods(periods, last_periods)) return cluster.UpdateTenant(request).status();
+  const auto record_periods = [&](uint64_t revision) {
+    periods.set_revision(revision);
+    last_periods.set_revision(revision);
+    v1::Ledger addition;
+    v1::Ledger::Tenant& facts = (*addition.mutable_tenants())[tenant.name()];
+    facts = MakePeriodFacts(periods);
+    ledger::MergeTenantFacts(MakePeriodFacts(last_periods), facts);
+    return AddToLedger(cluster.GetDirectory(), addition).status();
+  };
+  // The expected revision comes first, because a repeated restore skips a finished tenant.
+  KL_RETURN_IF_ERROR(record_periods(tenant.retention_revision() + 1));
+  KL_ASSIGN_OR_RETURN(const v1::TenantRecord updated, cluster.UpdateTenant(request));
+  return record_periods(updated.retention_revision());
+}
+
 // Lets the cluster serve its tenants. They have the longest retention periods of any copy so far,
 // which only `complete_evidence` can shorten.
 absl::Status FinishTenants(const ClusterClient& cluster, const BackupContents& backup,
                            const std::optional<GenerationEvidence>& complete_evidence,
-                           std::chrono::seconds timeout) {
+                           const v1::Ledger& ledger, std::chrono::seconds timeout) {
   KL_ASSIGN_OR_RETURN(const v1::GetShardResponse shard, cluster.GetShard());
   KL_ASSIGN_OR_RETURN(const auto connection,
                       StoreConnection::Open(cluster.GetDirectory().GetOperatorTlsFiles(),
@@ -216,15 +251,15 @@ absl::Status FinishTenants(const ClusterClient& cluster, const BackupContents& b
     request.mutable_exhausted_secret_key_ids()->Add(ids.begin(), ids.end());
     request.set_finish_restore(true);
     const auto saved = backup.GetTenants().find(tenant.name());
+    std::optional<v1::RetentionPeriods> periods;
     if (complete_evidence && saved != backup.GetTenants().end()) {
-      if (const auto periods =
-              FindNewestPeriods(*complete_evidence, tenant.name(),
-                                saved->second.retention_revision(), tenant.retention_revision())) {
-        request.mutable_settings()->set_retention_s(periods->retention_s());
-        request.mutable_settings()->set_audit_retention_s(periods->audit_retention_s());
-      }
+      periods = FindNewestPeriods(*complete_evidence, tenant.name(),
+                                  saved->second.retention_revision(), tenant.retention_revision());
     }
-    KL_RETURN_IF_ERROR(cluster.UpdateTenant(request).status());
+    KL_RETURN_IF_ERROR(complete_evidence && periods
+                           ? UpdateWithLoggedPeriods(cluster, *complete_evidence, ledger, tenant,
+                                                     *periods, request)
+                           : cluster.UpdateTenant(request).status());
   }
   // A later loss of metadata must not return to the records that refuse every call. The stores may
   // be too full for audit events, as they were at the backup.
@@ -302,7 +337,7 @@ absl::StatusOr<RestoreReport> RestoreRunningNodes(const ClusterClient& cluster,
   KL_RETURN_IF_ERROR(ApplyLedger(cluster));
   const std::optional<GenerationEvidence> evidence =
       ReadCompleteEvidence(directory, backup, ledger);
-  KL_RETURN_IF_ERROR(FinishTenants(cluster, backup, evidence, timeout));
+  KL_RETURN_IF_ERROR(FinishTenants(cluster, backup, evidence, ledger, timeout));
   KL_RETURN_IF_ERROR(SynchronizeLedger(directory).status());
   KL_RETURN_IF_ERROR(directory.IsLocal() ? directory.MarkRestoreAwaitingStart()
                                          : directory.MarkRestoreFinished());

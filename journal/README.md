@@ -227,6 +227,8 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [F23: an expiry on another host erased a confirmed snapshot's files](bugs/backup/expiry-on-another-host.md)
 - [K2 and K3: losses and mixed disks that leave no evidence](bugs/backup/losses-without-evidence.md) (**open**)
 - [A tenant that a restore had lost came back without its retention periods](bugs/backup/recreated-tenant-loses-retention.md)
+- [One rotation on a shard that was added and removed cost every tenant its keys](bugs/backup/removed-shard-retires-all-keys.md)
+- [F35 after a failover: a restore set an earlier, longer retention period and named nobody](bugs/backup/restore-hides-shortened-retention-after-failover.md)
 - [A verified backup of full stores with a study could not be restored](bugs/backup/restore-of-full-stores-with-study.md)
 - [F34: a restore renewed the budget of a target that was newer than the backup](bugs/backup/restore-renews-later-target.md)
 - [F35 and K58: a restore, or its undoing, silently reverted a shortened retention period](bugs/backup/restore-reverts-shortened-retention.md)
@@ -272,6 +274,7 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [Full stores end a tenant's reads and listings after 500,000 reads (F58)](bugs/coordinator/full-stores-end-reads.md) (**open**)
 - [Leases of replaced versions use the key quota, and are lost in a failover (K47, K52)](bugs/coordinator/leases-of-replaced-versions.md) (**open**)
 - [Moves of another tenant postponed retention for as long as they lasted](bugs/coordinator/moves-postpone-retention.md)
+- [A retention update hung while the leader's disk hung](bugs/coordinator/retention-update-hangs-on-frozen-leader.md)
 - [Two coordinators exchanged the lead for 30 s, and neither served](bugs/coordinator/slow-standby-loses-takeover.md) (**open**)
 - [F41: a takeover from a silent leader took up to 21 s](bugs/coordinator/takeover-stalls-with-many-workers.md)
 - [Waiting jobs that cross the result quota are computed, and then refused (F64)](bugs/coordinator/waiting-jobs-discarded-at-result-quota.md) (**open**)
@@ -290,6 +293,7 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [A leader that loses only its large packets is not replaced (F59, F60)](bugs/metadata/leader-loses-large-packets.md) (**open**)
 - [A metadata node's log has lines that are not JSON (part of F81)](bugs/metadata/plain-text-in-log.md) (**open**)
 - [Spares take any response for health (F53, F54)](bugs/metadata/spares-ignore-faulty-disks.md) (**open**)
+- [K4: two old metadata disks, or the loss of all, lose the last seconds](bugs/metadata/two-old-metadata-disks.md) (**open**)
 - [F10, K15: comparisons were traced as numbers](bugs/models/booleans-traced-as-numbers.md)
 - [F8, F9: labelled constants were matched by position](bugs/models/constant-labels-matched-by-position.md)
 - [XGBoost's default Cox model does not compile without `logits=True` (part of F76)](bugs/models/default-cox-exceeds-work-limit.md) (**open**)
@@ -299,7 +303,9 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [`logits=True` changed other outputs of an ONNX network](bugs/models/onnx-logits-change-other-outputs.md)
 - [F11, F13: a circuit accepted records that its model reads otherwise](bugs/models/record-form-not-recorded.md) (**open**)
 - [F76: a regressor ignored `logits=True`](bugs/models/regressor-ignores-logits.md) (**open**)
+- [The bound on float32 rounding refused ordinary models (a regression of F12's fix)](bugs/models/rounding-bound-refuses-default-models.md) (**open**)
 - [F74: no circuit with `np.std` compiled](bugs/models/std-does-not-compile.md)
+- [A target transformed by `log1p` skipped the bound on float32 rounding (F12)](bugs/models/transformed-target-skips-rounding-bound.md)
 - [CatBoost in a scikit-learn wrapper lost its column names](bugs/models/wrapped-model-loses-column-names.md)
 - [Some clean tables are refused for a statistic (K54)](bugs/records/clean-table-refused.md) (**open**)
 - [F18: a first record of dashes was skipped, and saved categories were rounded](bugs/records/dashes-and-large-categories.md)
@@ -331,11 +337,13 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [A delivery lacked rows or outputs, and told nobody (F15)](bugs/studies/delivery-drops-skipped-rows.md)
 - [Members forgot their first holders, and a second history revealed one hospital (K40)](bugs/studies/first-roster-not-backed-up.md)
 - [A consortium stopped at 128 studies or messages about holders (F65)](bugs/studies/listing-stops-after-one-page.md)
+- [A consortium may stay stuck if a restore loses a generation and one of its new holders is lost](bugs/studies/lost-generation-and-holder.md) (**open**)
 - [The documented recovery from a restore wrote other messages (F67)](bugs/studies/restore-procedure-changes-messages.md)
 - [Further ways around the overlap rule (K42)](bugs/studies/rollback-and-other-consortia.md)
 - [`study status` said `released` for an unfinished fit (part of F82)](bugs/studies/status-of-unfinished-fit.md)
 - [One dishonest holder of three could start two successors (K41, F68)](bugs/studies/two-successors-of-three-holders.md)
 - [F44: the first benchmark driver missed its start time](bugs/testing/driver-misses-start-time.md)
+- [K50: the known issues listed two bugs, and said that none gave a wrong answer](bugs/testing/incomplete-known-issues.md)
 - [`fault_check observe` reports G11 as kept without a restore (F83)](bugs/testing/unmeasured-restore-reported-as-kept.md) (**open**)
 - [A directed test drew a stale generation at random](bugs/testing/waiting-job-drew-a-stale-generation.md)
 - [Two kinds of detected fault started no lasting probation](bugs/worker/faults-without-lasting-probation.md)

@@ -1,0 +1,14 @@
+# A small upload waits for its client's whole backlog (the rest of F43)
+
+**Found by** a tester of F43's fix.
+
+**Trigger.** Beside 32 uploads of 16 MB over a link of 15 MB/s, a job of one record and 1.6 MB reaches its timeout of 20 s, in 2 of 2 runs. Through a second `Client` on the same link it takes 1.6 s.
+Without the timeout it took 29 s, against 7.5 s with the client of 0.5.0. That client also reached the timeout in 2 of 2 runs, so this is not shown to be a regression.
+
+**Cause.** `GatewayPool::SendAttempt` has one first-in, first-out queue, `waiting_uploads_`, for all requests of 1 MiB or more, behind the submission windows.
+
+**Rule.** The queue of uploads is fair by flow or by bytes.
+
+**Open.** No fix was tried.
+
+**Test.** None. The tester's case needs a throttling proxy and takes over 30 s.

@@ -114,6 +114,23 @@ TEST_F(ConnectionLimitsTest, ManyClientsStartFewHandshakesAndAllRecover) {
   for (auto& response : responses) EXPECT_THAT(response.get(), IsOk());
 }
 
+TEST_F(ConnectionLimitsTest, AttemptsThroughAHungProxyDoNotBlockADirectClient) {
+  const HoldingGateway gateway(gateway_tls_, address_);
+  const std::string proxy_address = test::PickLoopbackAddress();
+  const FileDescriptor silent_listener = ListenOnAddress(proxy_address).value();
+  std::list<std::unique_ptr<GatewayPool>> pools(150);
+  std::vector<std::future<absl::StatusOr<v1::PingResponse>>> responses;
+  for (auto& pool : pools) {
+    pool =
+        GatewayPool::Create(tenant_files_, {{address_, "http://" + proxy_address}}, {5min}).value();
+    responses.push_back(pool->StartCall(&GatewayPool::Calls::Ping, v1::PingRequest()));
+  }
+  for (int index = 0; index < 5; ++index) {
+    EXPECT_THAT(CreatePool(15s)->Call(&GatewayPool::Calls::Ping, v1::PingRequest()), IsOk());
+  }
+  for (auto& pool : pools) pool->Shutdown();
+}
+
 TEST_F(ConnectionLimitsTest, UploadsWaitWhileEarlierOnesAreUnsent) {
   constexpr size_t kUploadCount = 12;
   HoldingGateway gateway(gateway_tls_, address_);

@@ -68,6 +68,11 @@ const std::shared_ptr<ChannelSockets>& GetSockets(const GatewayStub& stub) {
   return GetStubState(stub).sockets;
 }
 
+// Attempts through a proxy say nothing about another route to the same gateway.
+std::string GetRouteKey(const GatewayRoute& route) {
+  return route.proxy.empty() ? route.address : route.address + " " + route.proxy;
+}
+
 }  // namespace
 
 GatewayConnections::GatewayConnections(TlsContext tls, const std::vector<GatewayRoute>& routes,
@@ -91,10 +96,10 @@ GatewayConnections::Gateway& GatewayConnections::AddGateway(const GatewayRoute& 
     const auto channel = tls_.CreateChannel({fallback.value_or(route.address), Role::kGateway, ""},
                                             {kTenantKeepaliveTimeout, route.proxy, sockets});
     const auto expiry_time = fallback ? Clock::now() + kFallbackLifetime : Clock::time_point::max();
-    return CreateGatewayStub({route.address, channel, sockets, expiry_time});
+    return CreateGatewayStub({GetRouteKey(route), channel, sockets, expiry_time});
   };
   Gateway& gateway =
-      gateways_.emplace_back(route, create_stub, GatewayProbe(route.address, create_stub));
+      gateways_.emplace_back(route, create_stub, GatewayProbe(GetRouteKey(route), create_stub));
   while (gateway.connections.size() < kConnectionsPerGateway) {
     gateway.connections.push_back(std::make_shared<Connection>());
   }
@@ -213,7 +218,7 @@ absl::Status GatewayConnections::PrepareConnection(size_t gateway_index,
   }
   const bool is_new = !connection->stub;
   const ConnectionAdmission admission =
-      AdmitConnection(gateway.route.address, connection->stub, gateway.create_stub);
+      AdmitConnection(GetRouteKey(gateway.route), connection->stub, gateway.create_stub);
   if (admission != ConnectionAdmission::kGranted) {
     if (is_idle && !is_new) RetireConnection(connection);
     const bool is_busy = admission == ConnectionAdmission::kBusy;
@@ -419,7 +424,7 @@ void GatewayConnections::CheckGateway(size_t gateway_index, Clock::time_point no
     connection->ShutDownDroppedSockets();
     // gRPC repeats the attempts of a failed channel, even without a call.
     if (connection->HasFailedIdleChannel() &&
-        AdmitConnection(gateway.route.address, connection->stub, gateway.create_stub) !=
+        AdmitConnection(GetRouteKey(gateway.route), connection->stub, gateway.create_stub) !=
             ConnectionAdmission::kGranted) {
       RetireConnection(connection);
     }

@@ -62,7 +62,7 @@ void GatewayProbe::Update(Clock::time_point now) {
   if (now - last_start_time_ < std::max<int64_t>(1, pings_.size()) * kProbeInterval) return;
   const bool reuses_stub = is_responsive_stub_idle_ && responsive_start_time_ > discard_time_;
   GatewayStub stub = reuses_stub ? responsive_stub_ : nullptr;
-  const ConnectionAdmission admission = AdmitConnection(address_, stub, create_stub_);
+  const ConnectionAdmission admission = AdmitConnection(route_key_, stub, create_stub_);
   if (admission == ConnectionAdmission::kBusy) return;
   if (!unresponsive_since_) unresponsive_since_ = now;
   if (admission == ConnectionAdmission::kFailing) return;

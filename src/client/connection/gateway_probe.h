@@ -51,8 +51,8 @@ class GatewayProbe {
  public:
   using Clock = Ping::Clock;
 
-  GatewayProbe(std::string address, StubFactory create_stub)
-      : address_(std::move(address)), create_stub_(std::move(create_stub)) {}
+  GatewayProbe(std::string route_key, StubFactory create_stub)
+      : route_key_(std::move(route_key)), create_stub_(std::move(create_stub)) {}
 
   // Collects the finished pings, and starts another if none has started for a second. While one is
   // outstanding, the next takes a new connection, which a load balancer may route elsewhere.
@@ -77,7 +77,7 @@ class GatewayProbe {
   }
 
  private:
-  std::string address_;
+  std::string route_key_;
   StubFactory create_stub_;
   // That of the last response. It is discarded unless that ping started after `discard_time_`.
   GatewayStub responsive_stub_;

@@ -17,7 +17,7 @@ using Clock = std::chrono::steady_clock;
 // An attempt is late after this time, and a failed one counts for this long.
 constexpr std::chrono::seconds kAttemptPeriod{1};
 
-// The connection attempts to one address.
+// The connection attempts on one route.
 class AttemptSet {
  public:
   bool Contains(const grpc::Channel* channel) const {
@@ -67,7 +67,7 @@ class AttemptSet {
 
 struct ProcessAttempts {
   std::mutex mutex;
-  std::map<std::string, AttemptSet> by_address;
+  std::map<std::string, AttemptSet> by_route;
 };
 
 ProcessAttempts& GetProcessAttempts() {
@@ -80,7 +80,7 @@ struct StubDeleter {
     {
       ProcessAttempts& attempts = GetProcessAttempts();
       const std::lock_guard lock(attempts.mutex);
-      attempts.by_address[state.address].ForgetChannel(state.channel.get(), Clock::now());
+      attempts.by_route[state.route_key].ForgetChannel(state.channel.get(), Clock::now());
     }
     delete stub;
     state.channel = nullptr;
@@ -100,14 +100,14 @@ const StubState& GetStubState(const GatewayStub& stub) {
   return std::get_deleter<StubDeleter>(stub)->state;
 }
 
-ConnectionAdmission AdmitConnection(const std::string& address, GatewayStub& stub,
+ConnectionAdmission AdmitConnection(const std::string& route_key, GatewayStub& stub,
                                     const StubFactory& create_stub) {
   if (stub && GetStubState(stub).channel->GetState(false) == GRPC_CHANNEL_READY) {
     return ConnectionAdmission::kGranted;
   }
   ProcessAttempts& process_attempts = GetProcessAttempts();
   const std::lock_guard lock(process_attempts.mutex);
-  AttemptSet& attempts = process_attempts.by_address[address];
+  AttemptSet& attempts = process_attempts.by_route[route_key];
   const Clock::time_point now = Clock::now();
   attempts.RemoveEndedAttempts(now);
   if (stub && attempts.Contains(GetStubState(stub).channel.get())) {

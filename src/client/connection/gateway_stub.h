@@ -16,8 +16,8 @@ using StubFactory = std::function<GatewayStub()>;
 
 // What stays with a stub when it passes from a probe to a connection.
 struct StubState {
-  // The gateway's address, which the channel may reach by another name.
-  std::string address;
+  // Identifies the gateway's address, which the channel may reach by another name, and the proxy.
+  std::string route_key;
   std::shared_ptr<grpc::Channel> channel;
   std::shared_ptr<ChannelSockets> sockets;
   // Finite for a channel that does not follow its host name.
@@ -28,7 +28,7 @@ GatewayStub CreateGatewayStub(StubState state);
 // `stub` comes from CreateGatewayStub.
 const StubState& GetStubState(const GatewayStub& stub);
 
-// Of all clients of a process, to one address. An attempt takes milliseconds of CPU time, even a
+// Of all clients of a process, on one route. An attempt takes milliseconds of CPU time, even a
 // refused one, so hundreds at once would time out in the process's own queues and start again.
 inline constexpr size_t kMaxConnectionAttemptCount = 16;
 
@@ -43,7 +43,7 @@ enum class ConnectionAdmission {
 // Must precede each call on `stub`, and grants it at once if `stub` is connected. Creates a null
 // `stub` only if its attempt may start. A failed attempt counts toward the limit for a second, in
 // which gRPC repeats it. Release a stub that is refused, because gRPC would continue. Thread-safe.
-ConnectionAdmission AdmitConnection(const std::string& address, GatewayStub& stub,
+ConnectionAdmission AdmitConnection(const std::string& route_key, GatewayStub& stub,
                                     const StubFactory& create_stub);
 
 }  // namespace keylease::client

@@ -1,4 +1,5 @@
 // Quotas, the noise budget, and what admissions may cost the coordinator.
+#include <gtest/gtest-spi.h>
 #include <malloc.h>
 
 #include "plan/noise_budget.h"
@@ -210,6 +211,7 @@ TEST_F(AdmissionTest, DefaultQuotasLeaveHalfOfTheStoresToOtherTenants) {
   for (int count = 0; count < 2; ++count) {
     ASSERT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
   }
+  shard_.simulator.RunFor(seconds(5));
   shard_.store_state->groups[0].writable_bytes = shard_.ReadTenant().result_bytes() - 1;
   EXPECT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kDiskFull));
   EXPECT_EQ(shard_.RunJob(shard_.MakeHeader("south")), absl::OkStatus());
@@ -255,6 +257,27 @@ TEST_F(StoreSpaceTest, ABacklogLeavesRoomForItsResultsAndForOtherTenants) {
 TEST_F(StoreSpaceTest, AJobWhoseResultCannotFitIsRefused) {
   writable_bytes_ = result_bytes_ - 1;
   EXPECT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kDiskFull));
+}
+
+TEST_F(StoreSpaceTest, AResultStaysReservedWhileTheReportedSpaceMayPrecedeIt) {
+  writable_bytes_ = result_bytes_ * 3 / 2;
+  ASSERT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
+  EXPECT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kOverloaded));
+  shard_.simulator.RunFor(seconds(5));
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
+}
+
+TEST(ShardedStoreSpaceTest, KnownIssueTwoShardsAdmitJobsForTheSameSpace) {
+  SimulatedShard shard(/*seed=*/1, /*shard_count=*/2);
+  shard.AddTenant("south");
+  shard.MoveTenant(kTenant, 0);
+  shard.MoveTenant("south", 1);
+  shard.StopWorkers();
+  const v1::Plan plan = SimulatedShard::CompilePlan();
+  shard.store_state->groups[0].writable_bytes = plan::GetChunkBytes(plan, plan.outputs()) * 3 / 2;
+  ASSERT_EQ(shard.Submit(shard.MakeHeader()), absl::OkStatus());
+  const bool is_accepted = shard.Submit(shard.MakeHeader("south")).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted), "is_accepted");
 }
 
 TEST_F(AdmissionTest, AdmissionsHoldNoCopyOfLargePlans) {

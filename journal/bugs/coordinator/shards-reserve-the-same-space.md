@@ -12,4 +12,4 @@ On one shard, one succeeds and the other is refused.
 **Open.** No fix was built. Multiplying the new job's bytes too would always refuse a lone job above 1/N of the free space on N shards, although it fits.
 Such a job needs a reservation that the other shards see, which is a change of the protocol.
 
-**Test.** None yet.
+**Test.** `KnownIssueTwoShardsAdmitJobsForTheSameSpace` expects the failure.

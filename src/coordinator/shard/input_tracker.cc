@@ -3,6 +3,7 @@
 #include <fmt/compile.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "runtime/combinators.h"
 #include "tenancy/object_names.h"
@@ -11,11 +12,26 @@ namespace keylease::coordinator {
 namespace {
 
 constexpr std::chrono::seconds kDeletionInterval{2};
+// Exceeds the interval at which a store measures its free space, and a probe's round trip.
+constexpr std::chrono::seconds kSpaceReportDelay{1};
 
 uint64_t SumInputBytes(const v1::JobRecord& job) {
   uint64_t byte_count = 0;
   for (const v1::ObjectReference& input : job.inputs()) byte_count += input.size();
   return byte_count;
+}
+
+// Collects `finished_bytes` into one batch, so that a job needs no timer of its own. Subtracts it
+// from `reserved_bytes` once the stores have had time to report the batch's objects.
+Task<void> ReleaseAfterSpaceReport(const ShardContext& context, uint64_t& finished_bytes,
+                                   uint64_t& reserved_bytes) {
+  co_await context.runtime.Sleep(kSpaceReportDelay);
+  const uint64_t byte_count = std::exchange(finished_bytes, 0);
+  co_await context.runtime.Sleep(kSpaceReportDelay);
+  // This probes the stores, which an idle shard would not do.
+  std::ignore = context.stores.GetWritableBytes();
+  co_await context.runtime.Sleep(kSpaceReportDelay);
+  reserved_bytes -= byte_count;
 }
 
 }  // namespace
@@ -83,7 +99,17 @@ void InputTracker::ReserveResults(const std::string& tenant_name,
 }
 
 void InputTracker::ReleaseJob(const v1::JobRecord& job) {
+  const uint64_t previous_bytes = total_charged_bytes_ + total_result_bytes_;
   ReleaseNumber(GetTenantName(job), job.admission_number(), SumInputBytes(job));
+  // The stores' last report of their free space may precede the job's inputs and results.
+  const uint64_t byte_count = previous_bytes - total_charged_bytes_ - total_result_bytes_;
+  total_result_bytes_ += byte_count;
+  // No tenant has the empty name. Its entry holds the bytes of the open batch.
+  uint64_t& finished_bytes = tenants_[""].result_bytes;
+  const bool opens_batch = finished_bytes == 0 && byte_count > 0;
+  finished_bytes += byte_count;
+  if (opens_batch)
+    tasks_.Spawn(ReleaseAfterSpaceReport(context_, finished_bytes, total_result_bytes_));
 }
 
 void InputTracker::ReleaseNumber(const std::string& tenant_name,

@@ -242,6 +242,7 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [G1 and G4 have exceptions that they do not state (K59)](bugs/client/exceptions-to-g1-and-g4.md) (**open**)
 - [Failed calls leave files (parts of F81 and F82)](bugs/client/failed-calls-leave-files.md) (**open**)
 - [A failed read of a directory aborted a command, or made a backup incomplete](bugs/client/failed-listing-counts-as-empty.md)
+- [Clients behind a hung proxy kept a direct client of their process from connecting](bugs/client/hung-proxy-blocks-direct-client.md)
 - [The C++ library crashes at exit, and aborts beside generated code (F72)](bugs/client/library-shares-process-state.md) (**open**)
 - [F42 and K36: a process with 300 clients never reconnected](bugs/client/many-clients-never-reconnect.md)
 - [K9: a program that packed slots itself could change the jobs that merged with its own](bugs/client/merging-without-consent.md)
@@ -249,6 +250,7 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [Remainders of earlier fixes to clients and gateways (K6, K48, K51, K53)](bugs/client/remainders-without-tests.md) (**open**)
 - [F39: installing a certificate replaced a home's gateway addresses, and exposed its proxy password](bugs/client/renewal-rewrites-configuration.md)
 - [A call can outlast its retry timeout, or fail before it (K55)](bugs/client/retry-timeout-is-inexact.md) (**open**)
+- [A small upload waits for its client's whole backlog (the rest of F43)](bugs/client/small-upload-waits-for-backlog.md) (**open**)
 - [F79: a timeout of `AsyncClient.submit` or `submit_batch` left its job running](bugs/client/timeout-leaves-job-running.md)
 - [F24: `keys delete-target` created a secret that no backup procedure named](bugs/client/unannounced-secret.md)
 - [A flipped bit in the client's parsing, row labels or key generation is not detected (K13)](bugs/client/unprotected-client-memory.md) (**open**)
@@ -274,7 +276,9 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [Full stores end a tenant's reads and listings after 500,000 reads (F58)](bugs/coordinator/full-stores-end-reads.md) (**open**)
 - [Leases of replaced versions use the key quota, and are lost in a failover (K47, K52)](bugs/coordinator/leases-of-replaced-versions.md) (**open**)
 - [Moves of another tenant postponed retention for as long as they lasted](bugs/coordinator/moves-postpone-retention.md)
+- [A steady load fills the stores, and accepted jobs fail (the rest of K26)](bugs/coordinator/reservation-ends-before-space-report.md)
 - [A retention update hung while the leader's disk hung](bugs/coordinator/retention-update-hangs-on-frozen-leader.md)
+- [Two shards admit jobs for the same free space (the rest of K26)](bugs/coordinator/shards-reserve-the-same-space.md) (**open**)
 - [Two coordinators exchanged the lead for 30 s, and neither served](bugs/coordinator/slow-standby-loses-takeover.md) (**open**)
 - [F41: a takeover from a silent leader took up to 21 s](bugs/coordinator/takeover-stalls-with-many-workers.md)
 - [Waiting jobs that cross the result quota are computed, and then refused (F64)](bugs/coordinator/waiting-jobs-discarded-at-result-quota.md) (**open**)

@@ -10,7 +10,7 @@ from onnxruntime import InferenceSession
 from sklearn.calibration import CalibratedClassifierCV
 from sklearn.compose import TransformedTargetRegressor
 from sklearn.decomposition import PCA
-from sklearn.ensemble import GradientBoostingRegressor
+from sklearn.ensemble import GradientBoostingRegressor, VotingRegressor
 from sklearn.frozen import FrozenEstimator
 from sklearn.linear_model import LogisticRegression, PoissonRegressor, Ridge, SGDClassifier
 from sklearn.multiclass import OneVsRestClassifier
@@ -291,3 +291,27 @@ def test_bound_on_a_sum_of_trees_is_the_maximum_of_a_small_ensemble():
         (node,) = json.loads(circuit.json_text)["nodes"]
         bound = bound_tree_sum(node["trees"], 0) + node["bias"][0]
         assert bound == pytest.approx(model.predict(grid).max(), abs=1e-5)
+
+
+def test_default_max_error_does_not_rise_above_the_spread_of_a_narrow_output():
+    samples = np.random.default_rng(0).normal(50, 10, (200, 4)).astype(np.float32)
+    score = (samples.sum(axis=1) - 200) / 20
+    targets = np.column_stack([200_000 + 60_000 * score, 0.3 + 0.1 * score])
+    model = make_pipeline(StandardScaler(), Ridge()).fit(samples, targets)
+    with pytest.raises(keylease.InvalidCircuitError, match="float32"):
+        keylease.convert_sklearn(model, "model", samples=samples)
+
+
+@pytest.mark.filterwarnings("ignore::sklearn.exceptions.ConvergenceWarning")
+def test_a_network_in_an_ensemble_does_not_exempt_the_link_of_another_member():
+    samples = np.random.default_rng(0).integers(0, 10, (4000, 40)).astype(float)
+    booster = TransformedTargetRegressor(
+        XGBRegressor(max_depth=1, n_estimators=400, learning_rate=0.8, n_jobs=1),
+        func=np.log1p,
+        inverse_func=np.expm1,
+    )
+    network = MLPRegressor(hidden_layer_sizes=(2,), activation="tanh", max_iter=20, random_state=0)
+    model = VotingRegressor([("booster", booster), ("network", network)], weights=[9, 1])
+    model.fit(samples, np.exp(0.25 * (samples == 4).sum(axis=1)))
+    with pytest.raises(keylease.InvalidCircuitError, match="float32 rounding"):
+        keylease.convert_sklearn(model, "model", samples=samples)

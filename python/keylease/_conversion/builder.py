@@ -249,6 +249,8 @@ class CircuitBuilder:
         """
         if self.has_operation("interpolate") or any(map(_ends_in_exponential, self._outputs)):
             return True
+        if any(map(_has_exponential_term, self._outputs)):
+            return True
         return not (self.may_have_hidden_layers and _has_hidden_layer(self._outputs))
 
     def has_operation(self, operation: str) -> bool:
@@ -291,6 +293,15 @@ def _ends_in_exponential(node: Node) -> bool:
     while "constant" in node.fields or _is_elementwise_affine(node):
         node = node.operands[0]
     return node.operation == "exp"
+
+
+def _has_exponential_term(output: Node) -> bool:
+    """Return whether a scalar exponential reaches `output` by linear steps, as in an ensemble."""
+    reached = {output}
+    for node in reversed(list(sort_topologically([output]))):
+        if node in reached and (node.operation in _LINEAR_OPERATIONS or "constant" in node.fields):
+            reached.update(node.operands)
+    return any(node.operation == "exp" and node.length == 1 for node in reached)
 
 
 def _is_elementwise_affine(node: Node) -> bool:

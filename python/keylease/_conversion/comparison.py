@@ -101,9 +101,14 @@ def measure_deviation(circuit: Circuit, records: Any, compare: Comparator) -> Me
         outputs = list(circuit.evaluate(_densify(batch)).values())
         deviations += [np.abs(deviation).max() for deviation in compare(outputs, batch)]
         batch_outputs.append(outputs)
+    # One `max_error` holds for every element, so the narrowest that varies decides.
     spreads = [
-        np.ptp(np.percentile(np.concatenate(batches), _SPREAD_PERCENTILES, axis=0), axis=0).max()
+        spread
         for batches in zip(*batch_outputs, strict=True)
+        for spread in np.ravel(
+            np.ptp(np.percentile(np.concatenate(batches), _SPREAD_PERCENTILES, axis=0), axis=0)
+        )
+        if spread > 0
     ]
     return Measurement(float(np.max(deviations)), float(min(spreads, default=0)))
 

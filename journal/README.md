@@ -262,6 +262,7 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [F75: a larger `max_error` was refused](bugs/compiler/larger-error-refused.md)
 - [K16: two roundings that had never been seen](bugs/compiler/median-and-mask-roundings.md)
 - [A record was below a threshold with its own double](bugs/compiler/record-below-its-own-double.md)
+- [Two comparisons that the fix of centered cutoffs leaves wrong or refused](bugs/compiler/remaining-ties.md) (**open**)
 - [F7: rounding took a result out of its range](bugs/compiler/rounding-leaves-range.md)
 - [F6: a small batch's plan stated the input's shape twice](bugs/compiler/shape-stated-twice.md)
 - [F2 and F3: a comparison took a small threshold for a tie](bugs/compiler/small-thresholds-taken-for-ties.md)
@@ -308,6 +309,7 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [F11, F13: a circuit accepted records that its model reads otherwise](bugs/models/record-form-not-recorded.md) (**open**)
 - [F76: a regressor ignored `logits=True`](bugs/models/regressor-ignores-logits.md) (**open**)
 - [The bound on float32 rounding refused ordinary models (a regression of F12's fix)](bugs/models/rounding-bound-refuses-default-models.md) (**open**)
+- [F12: two further gaps in the bound on a model's rounding](bugs/models/rounding-of-mixed-outputs.md)
 - [F74: no circuit with `np.std` compiled](bugs/models/std-does-not-compile.md)
 - [A target transformed by `log1p` skipped the bound on float32 rounding (F12)](bugs/models/transformed-target-skips-rounding-bound.md)
 - [CatBoost in a scikit-learn wrapper lost its column names](bugs/models/wrapped-model-loses-column-names.md)
@@ -330,6 +332,7 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [A study's listing failed beside a full successor (a regression of K1's fix)](bugs/store/listing-needs-space-in-successor.md)
 - [A repeated write of a large object needed its space again](bugs/store/repeated-large-write-needs-space.md)
 - [A spare made an acknowledged study definition unreadable (F26)](bugs/store/spare-abstains-from-acknowledged-version.md)
+- [F26: beside nodes of 0.5.0, a spare can replace or hide an acknowledged definition](bugs/store/spare-beside-previous-release.md) (**open**)
 - [A spare store is never promoted if another store restarts after the loss (F57)](bugs/store/spare-store-waits-for-lost-store.md) (**open**)
 - [F40: two stores never served again after a short pause](bugs/store/stores-never-recover-from-reconnections.md)
 - [An unreadable sector in a store's index was never repaired (F56)](bugs/store/unreadable-index-sector.md)

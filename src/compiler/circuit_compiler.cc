@@ -677,6 +677,7 @@ CircuitCompiler::Attempt CircuitCompiler::FindPlan(uint64_t record_count) {
   }
   if (auto merging = FindMergingPlan(batch_class, plan)) return limit_parts(*std::move(merging));
   if (LacksKey(plan)) {
+    if (auto unordered = CompileWithoutOrderedGrid(record_count)) return *std::move(unordered);
     if (auto real = FindAnyRealRingPlan(batch_class)) return *std::move(real);
   }
   if (HasErrorCode(plan.status(), ErrorCode::kInvalidCircuit)) {

@@ -35,13 +35,16 @@ class CircuitCompiler {
   Attempt SearchPlans(uint64_t batch_class);
   // The plan that is chosen without `available_keys`, if those keys cover it.
   std::optional<v1::Plan> FindCoveredFreePlan(uint64_t batch_class);
-  // These three are in fallback_search.cc.
+  // These four are in fallback_search.cc.
   // The plan whose client applies the clamps of rounded outputs. No value if there are none.
   std::optional<Attempt> CompileWithClientClamps(uint64_t record_count);
   // The plan whose client does the last division of a statistic. No value if there is none.
   std::optional<Attempt> CompileWithClientDivision(uint64_t record_count);
   // The plan for a smaller `max_error`, if one has bounded noise.
   std::optional<Attempt> CompileWithSmallerError(uint64_t record_count);
+  // The plan of a tree ensemble for keys that were selected without the ordered grid, if it has
+  // one.
+  std::optional<v1::Plan> CompileWithoutOrderedGrid(uint64_t record_count);
   // These are in merging/merged_search.cc.
   bool MayMerge(uint64_t batch_class) const;
   // The plan with merged plans, unless `unmerged`, from SearchPlans, is preferable.
@@ -164,6 +167,8 @@ class CircuitCompiler {
   bool takes_series_digits_ = false;
   // Of the same circuit without `available_keys`, once it is needed.
   std::unique_ptr<CircuitCompiler> free_compiler_;
+  // Of the same circuit without `allows_ordered_grid`, once it is needed.
+  std::unique_ptr<CircuitCompiler> unordered_compiler_;
   // Of the same circuit in the bootstrap pool, once it is needed.
   std::unique_ptr<CircuitCompiler> bootstrap_compiler_;
   // Of the same circuit in the real pools, by ring degree, once they are needed.

@@ -119,6 +119,9 @@ struct CompileOptions {
   // Whether `auto` may select the real ring. Clear it only to measure or test the cyclotomic plan;
   // see journal/decisions/real-ring.md.
   bool allows_real_ring = true;
+  // Whether trees that are not private may take the ordered grid. The compiler clears it for keys
+  // that were selected without it; see journal/decisions/ordered-grid.md.
+  bool allows_ordered_grid = true;
   // Only the compiler sets this, for the circuits that it derives from one.
   std::optional<MergeSearch> merge_search;
   // Likewise. The compilers of those circuits append each one that has a plan; see

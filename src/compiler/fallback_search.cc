@@ -2,6 +2,7 @@
 #include <cmath>
 
 #include "compiler/circuit_compiler.h"
+#include "compiler/frontend/tree_ensemble.h"
 #include "compiler/passes/acceptance.h"
 #include "plan/plan.h"
 
@@ -62,6 +63,20 @@ std::optional<CircuitCompiler::Attempt> CircuitCompiler::CompileWithSmallerError
     work_units += compiler.prepared_.budget.GetUsedWorkUnits();
   }
   return std::nullopt;
+}
+
+std::optional<v1::Plan> CircuitCompiler::CompileWithoutOrderedGrid(uint64_t record_count) {
+  if (!options_.allows_ordered_grid || options_.has_private_weights || !HasTreeEnsemble(circuit_)) {
+    return std::nullopt;
+  }
+  if (!unordered_compiler_) {
+    CompileOptions options = options_;
+    options.allows_ordered_grid = false;
+    unordered_compiler_ = std::make_unique<CircuitCompiler>(circuit_, choice_, options);
+  }
+  Attempt plan = unordered_compiler_->FindPlan(record_count);
+  if (!plan.ok()) return std::nullopt;
+  return *std::move(plan);
 }
 
 }  // namespace keylease::compiler

@@ -1,7 +1,8 @@
-// The operation tree_ensemble: its definition, and both layouts under encryption.
+// The operation tree_ensemble: its definition, and its layouts under encryption.
 #include <fmt/format.h>
 
 #include "compiler/frontend/reference.h"
+#include "compiler/trees/ordered_placement.h"
 #include "plan/noise_budget.h"
 #include "plan/ports.h"
 #include "plan/private_weights.h"
@@ -90,12 +91,24 @@ TEST(TreeEnsemble, RefusesMalformedTrees) {
               {"needs a real input"});
 }
 
-class TreeLayoutTest : public testing::TestWithParam<TreeLayout> {
+struct LayoutCase {
+  const char* name;
+  TreeLayout layout;
+  bool allows_ordered_grid;
+};
+
+class TreeLayoutTest : public testing::TestWithParam<LayoutCase> {
  protected:
+  static CompileOptions GetOptions(uint64_t record_count) {
+    return {.record_count = record_count,
+            .tree_layout = GetParam().layout,
+            .allows_ordered_grid = GetParam().allows_ordered_grid};
+  }
+
   static v1::Plan Run(const Json& document) {
     // Only a few records of a grid share a chunk.
-    return RunTrees(Parse(document), {.record_count = 1, .tree_layout = GetParam()},
-                    GetParam() == TreeLayout::kGrid ? 40 : 500);
+    return RunTrees(Parse(document), GetOptions(1),
+                    GetParam().layout == TreeLayout::kGrid ? 40 : 500);
   }
 };
 
@@ -150,7 +163,7 @@ TEST_P(TreeLayoutTest, PassesItsErrorToLaterNodes) {
 TEST_P(TreeLayoutTest, BoundsTheDeviationOfRepeatedEncryptions) {
   const Circuit circuit =
       Parse(MakeTreeCircuit({.tree_count = 8, .depth = 5, .split_count = 20}, 5));
-  v1::Plan plan = Compile(circuit, GetChoice(), {.tree_layout = GetParam()}).value();
+  v1::Plan plan = Compile(circuit, GetChoice(), GetOptions(0)).value();
   plan.mutable_outputs(0)->mutable_blocks(0)->clear_compact_format();
   std::mt19937_64 random(1);
   const std::vector<Records> inputs = DrawInputs(circuit, 64, random);
@@ -167,10 +180,10 @@ TEST_P(TreeLayoutTest, BoundsTheDeviationOfRepeatedEncryptions) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Layouts, TreeLayoutTest,
-                         testing::Values(TreeLayout::kColumns, TreeLayout::kGrid),
-                         [](const auto& info) {
-                           return info.param == TreeLayout::kGrid ? "Grid" : "Columns";
-                         });
+                         testing::Values(LayoutCase{"Columns", TreeLayout::kColumns, false},
+                                         LayoutCase{"Grid", TreeLayout::kGrid, false},
+                                         LayoutCase{"OrderedGrid", TreeLayout::kGrid, true}),
+                         [](const auto& info) { return info.param.name; });
 
 TEST(TreeEnsemble, SplitsRanksIntoDigitsAndSharesCiphertextsAmongFeatures) {
   const Circuit circuit = Parse(MakeTreeCircuit(
@@ -196,7 +209,7 @@ TEST(TreeEnsemble, ComputesComparisonsAgainToSaveMemory) {
 TEST(TreeEnsemble, SpreadsAGridOverSeveralCiphertexts) {
   const Circuit circuit = Parse(MakeTreeCircuit(
       {.tree_count = 1300, .depth = 3, .feature_count = 40, .max_rank = 999, .max_leaf = 0.01}, 7));
-  const v1::Plan plan = RunTrees(circuit, {.record_count = 1}, 3);
+  const v1::Plan plan = RunTrees(circuit, {.record_count = 1, .allows_ordered_grid = false}, 3);
   EXPECT_EQ(plan.records_per_chunk(), 1);
   EXPECT_GT(plan.inputs(0).blocks_size(), 1);
   EXPECT_LT(plan.ByteSizeLong(), 4'000'000);
@@ -207,11 +220,76 @@ TEST(TreeEnsemble, SpreadsAGridOverSeveralCiphertexts) {
 TEST(TreeEnsemble, FillsThreeQuartersOfAGridWithPairedComparisons) {
   const Circuit circuit = Parse(MakeTreeCircuit(
       {.tree_count = 100, .depth = 6, .split_count = 30, .feature_count = 30, .max_rank = 60}, 8));
-  const v1::Plan plan = RunTrees(circuit, {.record_count = 1}, 5);
+  const v1::Plan plan = RunTrees(circuit, {.record_count = 1, .allows_ordered_grid = false}, 5);
   EXPECT_EQ(plan.parameters().ring_degree(), 16384);
   EXPECT_EQ(plan.records_per_chunk(), 2);
   ASSERT_EQ(plan.inputs(0).blocks_size(), 1);
   EXPECT_TRUE(plan.inputs(0).blocks(0).has_paired_elements());
+}
+
+TEST(TreeEnsemble, OrdersTheGridOfTreesThatAreNotPrivate) {
+  Circuit circuit = Parse(MakeTreeCircuit(
+      {.tree_count = 100, .depth = 6, .split_count = 25, .feature_count = 30, .max_rank = 60}, 8));
+  const v1::Plan ordered = RunTrees(circuit, {.record_count = 1}, 9);
+  circuit.has_private_weights = true;
+  const v1::Plan shuffled = Compile(circuit, GetChoice(), {.record_count = 1}).value();
+  EXPECT_EQ(ordered.records_per_chunk(), 2 * shuffled.records_per_chunk());
+  EXPECT_LT(plan::GetCostMicroseconds(ordered), plan::GetCostMicroseconds(shuffled) / 2);
+  EXPECT_LT(plan::GetChunkBytes(ordered, ordered.inputs()),
+            plan::GetChunkBytes(shuffled, shuffled.inputs()));
+}
+
+// The second output begins in the first input and ends in the second.
+TEST(TreeEnsemble, SpreadsTheOutputsOfAnOrderedGridOverItsInputs) {
+  const Circuit circuit = Parse(MakeTreeCircuit({.tree_count = 2000,
+                                                 .depth = 3,
+                                                 .feature_count = 40,
+                                                 .max_rank = 999,
+                                                 .output_count = 2,
+                                                 .max_leaf = 0.01},
+                                                7));
+  const v1::Plan plan = RunTrees(circuit, {.record_count = 1}, 3);
+  EXPECT_EQ(plan.inputs(0).blocks_size(), 2);
+  EXPECT_EQ(plan.inputs(0).blocks(0).limb_count(), 4);
+}
+
+TEST(TreeEnsemble, TakesOneLaneOfAnOrderedGridPerTwoLeaves) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    const Circuit circuit = Parse(MakeTreeCircuit(
+        {.tree_count = 1, .depth = 1 + seed % 12, .split_count = 1 + seed / 2}, seed));
+    const ElementId output{.node_index = 1};
+    const Forest forest = BuildForest(circuit, {&output, 1});
+    EXPECT_EQ(SelectSplitLanes(forest).lanes.size(), (forest.CountSplits() + 1) / 2) << seed;
+  }
+}
+
+// These keys are those that 0.5.0 selects. With little memory, a large batch takes a grid too.
+TEST(TreeEnsemble, KeepsItsPlansUnderKeysThatLackThoseOfTheOrderedGrid) {
+  const Circuit circuit = Parse(MakeTreeCircuit(
+      {.tree_count = 100, .depth = 6, .split_count = 50, .feature_count = 30, .max_rank = 60}, 8));
+  for (const CompileOptions& batch :
+       {CompileOptions{.record_count = 1}, CompileOptions{.record_count = 256},
+        CompileOptions{.record_count = 8192, .max_task_bytes = 400'000'000}}) {
+    CompileOptions options = batch;
+    options.allows_ordered_grid = false;
+    const v1::Plan earlier = Compile(circuit, GetChoice(), options).value();
+    options = batch;
+    options.available_keys = plan::GetRequiredKeys(earlier);
+    if (batch.record_count == 8192) {
+      plan::MergeKeys(
+          plan::GetRequiredKeys(Compile(circuit, GetChoice(), {.record_count = 8192}).value()),
+          *options.available_keys);
+    }
+    EXPECT_TRUE(Compile(circuit, GetChoice(), options).value().SerializeAsString() ==
+                earlier.SerializeAsString())
+        << batch.record_count;
+    if (batch.record_count > 1) continue;
+    // `keys extend` adds them.
+    plan::MergeKeys(SelectKeys({&circuit, 1}, GetChoice(), *options.available_keys).value(),
+                    *options.available_keys);
+    EXPECT_LT(plan::GetCostMicroseconds(Compile(circuit, GetChoice(), options).value()),
+              plan::GetCostMicroseconds(earlier) / 2);
+  }
 }
 
 TEST(TreeEnsemble, TakesLargerKeysBeforeALargerGridForPrecision) {
@@ -222,7 +300,8 @@ TEST(TreeEnsemble, TakesLargerKeysBeforeALargerGridForPrecision) {
                           .feature_count = 30,
                           .max_rank = 60,
                           .max_leaf = max_leaf};
-    return RunTrees(Parse(MakeTreeCircuit(shape, 8)), {.tree_layout = TreeLayout::kGrid}, 3);
+    return RunTrees(Parse(MakeTreeCircuit(shape, 8)),
+                    {.tree_layout = TreeLayout::kGrid, .allows_ordered_grid = false}, 3);
   };
   const auto get_key_bytes = [](const v1::Plan& plan) {
     return plan::GetKeyBytes(ckks::Parameters::FromProto(plan.parameters()).value(),
@@ -276,13 +355,18 @@ TEST(TreeEnsemble, ChoosesTheLayoutByBatchSize) {
   const auto compile = [&](uint64_t record_count) {
     return Compile(circuit, GetChoice(), {.record_count = record_count}).value();
   };
-  EXPECT_EQ(compile(1).records_per_chunk(), 1);
+  EXPECT_EQ(compile(1).records_per_chunk(), 2);
   const v1::Plan ward = compile(30);
   EXPECT_LE(ward.chunks_per_part() * plan::GetCostMicroseconds(ward), 250'000);
   EXPECT_GE(compile(8192).records_per_chunk(), 4095);
+  for (const uint64_t record_count : {256, 512, 1024, 2048}) {
+    const v1::Plan plan = compile(record_count);
+    const uint64_t chunk_count = (record_count - 1) / plan.records_per_chunk() + 1;
+    EXPECT_LE(chunk_count * plan::GetChunkBytes(plan, plan.inputs()), 120'000'000) << record_count;
+  }
   EXPECT_EQ(Compile(circuit, GetChoice(), {.record_count = 8192, .max_task_bytes = 400'000'000})
                 ->records_per_chunk(),
-            1);
+            2);
   const v1::Plan unbounded = compile(100'000);
   EXPECT_TRUE(unbounded.reserves_known_answer());
   EXPECT_EQ(unbounded.format_version(), 5);

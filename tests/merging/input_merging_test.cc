@@ -175,6 +175,9 @@ TEST(InputMerging, HoldsForBothLayoutsOfTrees) {
     VerifyMerging(circuit,
                   Compile(circuit, kAuto, {.record_count = 1, .tree_layout = layout}).value());
   }
+  const CompileOptions unordered{
+      .record_count = 1, .tree_layout = TreeLayout::kGrid, .allows_ordered_grid = false};
+  VerifyMerging(circuit, Compile(circuit, kAuto, unordered).value());
 }
 
 // Padding that differed between the repetitions would shrink in their mean.

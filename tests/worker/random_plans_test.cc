@@ -178,10 +178,13 @@ TEST_F(RandomPlansTest, TreeEnsemblesPassOrFailAsTheyShould) {
                 .value(),
             4);
   // A grid needs a large ring.
-  CheckPlan(compiler::Compile(circuit, ckks::ParameterChoice(),
-                              {.tree_layout = compiler::TreeLayout::kGrid})
-                .value(),
-            0);
+  for (const bool is_ordered : {false, true}) {
+    CheckPlan(compiler::Compile(
+                  circuit, ckks::ParameterChoice(),
+                  {.tree_layout = compiler::TreeLayout::kGrid, .allows_ordered_grid = is_ordered})
+                  .value(),
+              0);
+  }
   EXPECT_GT(detected_count_, 0);
 }
 

@@ -13,7 +13,6 @@
 namespace keylease::compiler {
 namespace {
 
-constexpr size_t kMinLaneCount = 64;
 // A column must hold the longest path.
 constexpr size_t kMinRowCount = 32;
 // With one copy of each comparison, about the square root of a column's rows could be filled.
@@ -51,7 +50,8 @@ class LeafPlacer {
     // The two matrices of a block take copy_total / row_count / 2 and row_count / 2 diagonals.
     const size_t row_count = size_t{1} << std::bit_width(copy_total) / 2;
     grid_ = {.lane_count = lane_count,
-             .row_count = std::clamp(row_count, kMinRowCount, lane_count / 2)};
+             .row_count = std::clamp(row_count, kMinRowCount, lane_count / 2),
+             .outputs = forest.outputs};
     grid_.column_period = std::min(grid_.GetColumnCount(), copy_total / grid_.row_count / 2);
     const std::vector<uint32_t> copies = ShuffleCopies(forest.comparisons.size(), copy_total);
     for (uint32_t position = 0; position < copy_total; ++position) {
@@ -82,7 +82,8 @@ class LeafPlacer {
  private:
   void StartBlock(uint32_t output_index) {
     const std::vector<double> zeros(grid_.lane_count);
-    grid_.blocks.push_back({.output_index = output_index, .offsets = zeros, .leaves = zeros});
+    grid_.blocks.push_back(
+        {.output_index = output_index, .counts = {.offsets = zeros}, .leaves = zeros});
     column_ = 0;
   }
 
@@ -141,9 +142,7 @@ class LeafPlacer {
       const uint32_t lane = GetLane(row);
       block.leaves[lane] = column_leaves_[row].second;
       for (const auto& [comparison, is_right] : column_leaves_[row].first) {
-        block.counting.push_back(
-            {lane, GetLane(GetRow(assigned_positions_.at(comparison))), is_right ? -1.0 : 1.0});
-        block.offsets[lane] += is_right;
+        block.counts.AddTurn(lane, GetLane(GetRow(assigned_positions_.at(comparison))), is_right);
       }
     }
     row_comparisons_.clear();
@@ -191,7 +190,7 @@ std::optional<Grid> PlaceLeaves(const Forest& forest, size_t max_lane_count, Wor
   };
   const size_t min_copy_total =
       round_copy_total(std::max(2 * kMinRowCount, kMinCopyCount * forest.comparisons.size()));
-  for (size_t lane_count = kMinLaneCount; lane_count < max_lane_count; lane_count *= 2) {
+  for (size_t lane_count = Grid::kMinLaneCount; lane_count < max_lane_count; lane_count *= 2) {
     // More copies fill more lanes.
     for (const size_t copy_total : {min_copy_total, 2 * min_copy_total}) {
       if (copy_total > 2 * lane_count) continue;

@@ -28,12 +28,6 @@ bool ImpliesTurn(const Forest& forest, const Turn& turn, const Turn& other) {
          std::ranges::all_of(second.ranks, holds);
 }
 
-Path ExtendPath(const Forest& forest, Path path, const Turn& turn) {
-  std::erase_if(path, [&](const Turn& other) { return ImpliesTurn(forest, turn, other); });
-  path.push_back(turn);
-  return path;
-}
-
 // Appends a split whose subtrees `add_child` appends, given whether it is the right one.
 void AddSplit(uint32_t comparison_index, const std::function<void(bool)>& add_child,
               std::vector<ForestNode>& nodes) {
@@ -78,6 +72,12 @@ void CutSubtree(const Forest& forest, const ForestTree& tree, size_t index, cons
 }
 
 }  // namespace
+
+Path ExtendPath(const Forest& forest, Path path, const Turn& turn) {
+  std::erase_if(path, [&](const Turn& other) { return ImpliesTurn(forest, turn, other); });
+  path.push_back(turn);
+  return path;
+}
 
 bool VisitLeaves(const Forest& forest, const ForestTree& tree, size_t index, const Path& path,
                  const std::function<bool(const Path&, double)>& visit) {

@@ -14,6 +14,9 @@ namespace keylease::compiler {
 using Turn = std::pair<uint32_t, bool>;
 using Path = std::vector<Turn>;
 
+// Appends `turn`, and removes the turns that it implies.
+Path ExtendPath(const Forest& forest, Path path, const Turn& turn);
+
 // Calls visit(path, value) for each leaf of the subtree until it returns false. `path` leads to the
 // subtree.
 bool VisitLeaves(const Forest& forest, const ForestTree& tree, size_t index, const Path& path,

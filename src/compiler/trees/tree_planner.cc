@@ -44,6 +44,10 @@ constexpr double kPassesPerDiagonal = 1.2;
 constexpr double kPassesPerBlock = 120;
 constexpr double kGridFill = 0.8;
 constexpr double kGridCopyCount = 2.2;
+constexpr double kPassesPerOrderedInput = 55;
+constexpr double kPassesPerOrderedOutput = 35;
+// An ordered grid's elements per split, since its columns repeat the starts of their paths.
+constexpr double kOrderedCopyCount = 1.25;
 // The client also encrypts and uploads each byte, often over a slow link.
 constexpr double kInputByteWeight = 4;
 constexpr double kLimbBytesPerCoefficient = 6.25;
@@ -68,6 +72,34 @@ uint64_t CountChunks(uint64_t batch_class, size_t capacity) {
                                     ? kSmallBatchRecordCount
                                     : GetPlannedRecordCount(batch_class);
   return (record_count + capacity - 1) / capacity;
+}
+
+struct GridEstimate {
+  size_t lane_count = 0;
+  double input_count = 0;
+  // Per squared limb count.
+  double pass_count = 0;
+};
+
+GridEstimate EstimateGrid(const Forest& forest, size_t slot_count) {
+  const double output_count = forest.outputs.size();
+  const double leaf_lane_count =
+      (forest.CountSplits() + forest.trees.size()) / kGridFill / output_count;
+  const double copy_count = kGridCopyCount * forest.comparisons.size();
+  const size_t lane_count = std::min(
+      slot_count, std::bit_ceil<size_t>(std::max({64.0, leaf_lane_count, copy_count / 2})));
+  return {lane_count, std::ceil(copy_count / 2 / lane_count),
+          output_count * std::ceil(leaf_lane_count / lane_count) *
+              (kPassesPerBlock + kPassesPerDiagonal * std::sqrt(copy_count))};
+}
+
+GridEstimate EstimateOrderedGrid(const Forest& forest, size_t slot_count) {
+  const double used_count = kOrderedCopyCount * (forest.CountSplits() + forest.trees.size()) / 2;
+  const size_t lane_count =
+      std::clamp(std::bit_ceil<size_t>(used_count), Grid::kMinLaneCount, slot_count);
+  const double input_count = std::ceil(used_count / lane_count);
+  return {lane_count, input_count,
+          kPassesPerOrderedInput * input_count + kPassesPerOrderedOutput * forest.outputs.size()};
 }
 
 // Levels take the widest primes of a pool, and the base the next. A fixed set has its own order.
@@ -151,6 +183,12 @@ TreePlanner::TreePlanner(const Circuit& circuit, const CompileOptions& options, 
   if (downstream_.ok() && !downstream_->GetForest().outputs.empty() && !circuit.IsPerBatch()) {
     grid_level_count_ = CountGridLevels(downstream_->GetForest());
   }
+  // The order of the inputs would show a subscriber the structure of private trees. Every other
+  // client receives the whole plan.
+  if (grid_level_count_ && options.allows_ordered_grid && !options.has_private_weights) {
+    split_lanes_ = SelectSplitLanes(downstream_->GetForest());
+    ordered_level_count_ = CountOrderedGridLevels(split_lanes_);
+  }
 }
 
 void TreePlanner::AddColumnCandidates(const ckks::Parameters& ring, uint64_t batch_class,
@@ -197,32 +235,34 @@ void TreePlanner::AddColumnCandidates(const ckks::Parameters& ring, uint64_t bat
   }
 }
 
+double TreePlanner::EstimateGridMicroseconds(const Candidate& candidate,
+                                             uint64_t batch_class) const {
+  const ckks::Parameters& ring = *candidate.ring;
+  const auto [lane_count, input_count, pass_count] =
+      (candidate.is_ordered ? EstimateOrderedGrid : EstimateGrid)(downstream_->GetForest(),
+                                                                  ring.GetSlotCount());
+  const size_t limb_count = CountLimbs(candidate.widths, *GetGridLevelCount(candidate));
+  const double input_bytes = (1 + circuit_.allows_public_key) * input_count * limb_count *
+                             kLimbBytesPerCoefficient * ring.GetRingDegree();
+  const uint64_t chunk_count = CountChunks(batch_class, ring.GetSlotCount() / lane_count);
+  const double estimated_us =
+      EstimateMicroseconds(ring, pass_count * Square(limb_count), input_bytes, chunk_count);
+  if (!candidate.is_ordered || chunk_count * input_bytes <= kMaxChunkBytes) return estimated_us;
+  // An upload that exceeds any chunk of columns replaces those only where the other grid's would.
+  return std::max(estimated_us, EstimateGridMicroseconds(
+                                    {.ring = &ring, .widths = candidate.widths}, batch_class));
+}
+
 void TreePlanner::AddGridCandidates(const ckks::Parameters& ring, uint64_t batch_class,
-                                    std::vector<Candidate>& candidates) const {
-  const Forest& forest = downstream_->GetForest();
-  if (!ring.IsCatalogPool() || !grid_level_count_) return;
-  const double output_count = forest.outputs.size();
-  const double leaf_lane_count =
-      (forest.CountSplits() + forest.trees.size()) / kGridFill / output_count;
-  const double copy_count = kGridCopyCount * forest.comparisons.size();
-  const size_t lane_count =
-      std::min(ring.GetSlotCount(),
-               std::bit_ceil<size_t>(std::max({64.0, leaf_lane_count, copy_count / 2})));
-  const double input_count = std::ceil(copy_count / 2 / lane_count);
-  const double pass_count = output_count * std::ceil(leaf_lane_count / lane_count) *
-                            (kPassesPerBlock + kPassesPerDiagonal * std::sqrt(copy_count));
+                                    bool is_ordered, std::vector<Candidate>& candidates) const {
+  Candidate candidate{.ring = &ring, .is_ordered = is_ordered};
+  if (!ring.IsCatalogPool() || !GetGridLevelCount(candidate)) return;
   for (const DivisorWidths& widths : kDivisorWidths) {
-    const size_t limb_count = CountLimbs(widths, *grid_level_count_);
-    const double input_bytes = (1 + circuit_.allows_public_key) * input_count * limb_count *
-                               kLimbBytesPerCoefficient * ring.GetRingDegree();
-    const double estimated_us =
-        EstimateMicroseconds(ring, pass_count * Square(limb_count), input_bytes,
-                             CountChunks(batch_class, ring.GetSlotCount() / lane_count));
+    candidate.widths = widths;
+    candidate.estimated_us = EstimateGridMicroseconds(candidate, batch_class);
     // Wider divisors serve only circuits that lack precision.
-    if (widths == kDivisorWidths.front()) {
-      candidates.push_back({&ring, std::nullopt, widths, estimated_us, /*has_small_keys=*/true});
-    }
-    candidates.push_back({&ring, std::nullopt, widths, estimated_us});
+    if (widths == kDivisorWidths.front()) candidates.emplace_back(candidate).has_small_keys = true;
+    candidates.push_back(candidate);
   }
 }
 
@@ -242,8 +282,10 @@ std::vector<TreePlanner::Candidate> TreePlanner::ListCandidates(const ckks::Para
     }
     if (options_.tree_layout != TreeLayout::kGrid)
       AddColumnCandidates(ring, batch_class, candidates);
-    if (options_.tree_layout != TreeLayout::kColumns)
-      AddGridCandidates(ring, batch_class, candidates);
+    if (options_.tree_layout == TreeLayout::kColumns) continue;
+    for (const bool is_ordered : {true, false}) {
+      AddGridCandidates(ring, batch_class, is_ordered, candidates);
+    }
   }
   std::ranges::stable_sort(candidates, {}, &Candidate::estimated_us);
   return candidates;
@@ -257,15 +299,15 @@ const absl::StatusOr<TreeStages>& TreePlanner::PlanStages(const Candidate& candi
                                   ? 0
                                   : downstream_plan.merged_plans(0).merging().max_member_count();
   const auto [entry, is_new] =
-      stages_.try_emplace({ring.GetDigest(), candidate.columns, candidate.widths,
-                           candidate.has_small_keys, targets, addend_count});
+      stages_.try_emplace({ring.GetDigest(), candidate.columns, candidate.is_ordered,
+                           candidate.widths, candidate.has_small_keys, targets, addend_count});
   absl::StatusOr<TreeStages>& stages = entry->second;
   // The budget of an earlier batch size may have ended the attempt.
   if (!is_new && !HasErrorCode(stages.status(), ErrorCode::kCancelled)) return stages;
   const Forest& forest = candidate.columns ? column_forest_ : downstream_->GetForest();
   const size_t level_count = candidate.columns
                                  ? CountColumnLevels(forest, candidate.columns->digit_count)
-                                 : *grid_level_count_;
+                                 : *GetGridLevelCount(candidate);
   std::optional<TreeChain> chain = SelectChain(ring, targets, candidate.widths, level_count);
   if (!chain) {
     return stages = MakeCircuitError(
@@ -277,8 +319,12 @@ const absl::StatusOr<TreeStages>& TreePlanner::PlanStages(const Candidate& candi
   if (candidate.columns) {
     stages = PlanColumns(circuit_, forest, *chain, *candidate.columns, budget_);
   } else {
-    const auto [grid, is_new_grid] = grids_.try_emplace(ring.GetSlotCount());
-    if (is_new_grid) grid->second = PlaceLeaves(forest, ring.GetSlotCount(), budget_);
+    const auto [grid, is_new_grid] =
+        grids_.try_emplace({ring.GetSlotCount(), candidate.is_ordered});
+    if (is_new_grid) {
+      grid->second = candidate.is_ordered ? PlaceSplits(split_lanes_, ring.GetSlotCount(), budget_)
+                                          : PlaceLeaves(forest, ring.GetSlotCount(), budget_);
+    }
     stages =
         grid->second
             ? PlanGrid(circuit_, forest, *chain, *grid->second, candidate.has_small_keys, budget_)
@@ -289,7 +335,7 @@ const absl::StatusOr<TreeStages>& TreePlanner::PlanStages(const Candidate& candi
 }
 
 size_t TreePlanner::GetRecordPeriod(const Candidate& candidate) const {
-  const auto grid = grids_.find(candidate.ring->GetSlotCount());
+  const auto grid = grids_.find({candidate.ring->GetSlotCount(), candidate.is_ordered});
   const bool has_grid = !candidate.columns && grid != grids_.end() && grid->second;
   return options_.merge_search && has_grid ? grid->second->lane_count : 0;
 }
@@ -327,12 +373,13 @@ absl::StatusOr<v1::Plan> TreePlanner::PlanBatch(const ckks::ParameterChoice& cho
   // Of failures, a missing key is the most useful, and then one of precision.
   int failure_rank = 0;
   std::map<std::pair<const ckks::Parameters*, size_t>, absl::StatusOr<v1::Plan>> exact_plans;
-  // Whether columns, or the grid, were too imprecise with the widest divisors.
-  std::set<bool> imprecise_layouts;
+  // The layouts that were too imprecise with the widest divisors.
+  std::set<std::pair<bool, bool>> imprecise_layouts;
   // Columns that no worker has the memory for. A grid with its keys is preferred, however slow.
   std::optional<v1::Plan> oversized;
   for (const Candidate& candidate : ListCandidates(choice, batch_class)) {
-    if (imprecise_layouts.contains(candidate.columns.has_value())) continue;
+    const std::pair layout(candidate.columns.has_value(), candidate.is_ordered);
+    if (imprecise_layouts.contains(layout)) continue;
     if (oversized && candidate.columns) continue;
     const auto [exact, is_new] =
         exact_plans.try_emplace({candidate.ring, GetRecordPeriod(candidate)});
@@ -352,6 +399,8 @@ absl::StatusOr<v1::Plan> TreePlanner::PlanBatch(const ckks::ParameterChoice& cho
       }
     }
     if (plan.ok()) {
+      // The tenant may still have the keys of the other grid.
+      if (oversized && candidate.is_ordered) continue;
       if (oversized) break;
       oversized = *std::move(plan);
       continue;
@@ -365,7 +414,7 @@ absl::StatusOr<v1::Plan> TreePlanner::PlanBatch(const ckks::ParameterChoice& cho
     failure_rank = std::max(failure_rank, rank);
     if (is_imprecise && candidate.widths == kDivisorWidths.back() &&
         candidate.ring->GetRingDegree() >= ckks::kMaxRingDegree / 2) {
-      imprecise_layouts.insert(candidate.columns.has_value());
+      imprecise_layouts.insert(layout);
     }
   }
   if (oversized) return *std::move(oversized);

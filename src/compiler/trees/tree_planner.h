@@ -11,7 +11,7 @@
 #include "compiler/compiler.h"
 #include "compiler/trees/column_layout.h"
 #include "compiler/trees/downstream_circuit.h"
-#include "compiler/trees/grid_placement.h"
+#include "compiler/trees/ordered_placement.h"
 
 namespace keylease::compiler {
 
@@ -48,12 +48,19 @@ class TreePlanner {
     double estimated_us = 0;
     // As in PlanGrid.
     bool has_small_keys = false;
+    // Whether the grid is from PlaceSplits.
+    bool is_ordered = false;
   };
 
   std::vector<Candidate> ListCandidates(const ckks::ParameterChoice& choice, uint64_t batch_class);
   void AddColumnCandidates(const ckks::Parameters& ring, uint64_t batch_class,
                            std::vector<Candidate>& candidates) const;
-  void AddGridCandidates(const ckks::Parameters& ring, uint64_t batch_class,
+  // No value if the circuit cannot take the grid of `candidate`.
+  const std::optional<size_t>& GetGridLevelCount(const Candidate& candidate) const {
+    return candidate.is_ordered ? ordered_level_count_ : grid_level_count_;
+  }
+  double EstimateGridMicroseconds(const Candidate& candidate, uint64_t batch_class) const;
+  void AddGridCandidates(const ckks::Parameters& ring, uint64_t batch_class, bool is_ordered,
                          std::vector<Candidate>& candidates) const;
   const absl::StatusOr<TreeStages>& PlanStages(const Candidate& candidate,
                                                const v1::Plan& downstream_plan);
@@ -74,12 +81,16 @@ class TreePlanner {
   Forest column_forest_;
   // From CountGridLevels.
   std::optional<size_t> grid_level_count_;
+  // From CountOrderedGridLevels. No value if the circuit may not take an ordered grid.
+  std::optional<size_t> ordered_level_count_;
+  SplitLanes split_lanes_;
   // By batch class, the candidate of the unmerged plan. A search for merging tries only that.
   std::map<uint64_t, Candidate> selected_candidates_;
-  // By slot count.
-  std::map<size_t, std::optional<Grid>> grids_;
-  // By parameter digest, layout, widths, size of keys, targets and TreeChain::input_addend_count.
-  std::map<std::tuple<std::string, std::optional<ColumnOptions>, DivisorWidths, bool,
+  // By slot count, and by whether it is ordered.
+  std::map<std::pair<size_t, bool>, std::optional<Grid>> grids_;
+  // By parameter digest, layout, order, widths, size of keys, targets and
+  // TreeChain::input_addend_count.
+  std::map<std::tuple<std::string, std::optional<ColumnOptions>, bool, DivisorWidths, bool,
                       std::vector<TreeTarget>, size_t>,
            absl::StatusOr<TreeStages>>
       stages_;

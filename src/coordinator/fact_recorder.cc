@@ -20,6 +20,14 @@ void FactRecorder::MarkChanged(const std::string& tenant) {
   progressed_.NotifyAll();
 }
 
+void FactRecorder::RecordStudyClosure(const std::string& tenant, v1::StudyClosure closure) {
+  if (replica_ == nullptr) return;
+  closure.set_unix_ms(runtime_.GetUnixMilliseconds());
+  v1::Ledger facts;
+  *(*facts.mutable_tenants())[tenant].add_study_closures() = std::move(closure);
+  replica_->RecordFacts(facts);
+}
+
 Task<void> FactRecorder::WaitUntilSaved(Duration disk_timeout) {
   if (replica_ == nullptr) co_return;
   for (const uint64_t count = marked_count_; recorded_count_ < count;) co_await progressed_.Wait();

@@ -25,6 +25,8 @@ class FactRecorder {
 
   // The commit of the change must have been queued.
   void MarkChanged(const std::string& tenant);
+  // A closure is in no record. It replaces the time of `closure`.
+  void RecordStudyClosure(const std::string& tenant, v1::StudyClosure closure);
   // Finishes once the replica has the changes so far, and its disk has saved them, has failed, or
   // has taken `disk_timeout`.
   Task<void> WaitUntilSaved(Duration disk_timeout);

@@ -31,8 +31,8 @@ Task<absl::StatusOr<v1::TenantRecord>> ReadConsortium(Call& call) {
 
 // The event is durable before the action that it describes.
 Task<absl::StatusOr<v1::TenantResponse>> RecordEvent(Call& call, v1::AuditAction action,
-                                                     std::string target, std::string detail) {
-  v1::TenantRequest request;
+                                                     std::string target, std::string detail,
+                                                     v1::TenantRequest request = {}) {
   v1::AuditEvent& event = *request.mutable_record_study_event();
   event.set_action(action);
   event.set_target(std::move(target));
@@ -201,6 +201,10 @@ v1::AuditAction GetAuditAction(const Body& body) {
   }
 }
 
+bool IsAggregatorClosure(const Body& body) {
+  return body.has_closure() && !body.has_sender_index() && body.round() == 1;
+}
+
 absl::Status CheckSenderRole(const Identity& caller, const Body& body) {
   if (body.has_sender_index() && (body.has_holder_list() || body.has_definition())) {
     return MakeError(ErrorCode::kInvalidArgument, "a message of the aggregator has sender_index");
@@ -271,6 +275,46 @@ Task<absl::Status> CheckNoPendingClosure(Call& call, const v1::TenantRecord& ten
                   contribution.study_name()));
 }
 
+// Whether the first round has a closure, or an approval, which implies one.
+Task<absl::StatusOr<bool>> HasContributorSet(Call& call, const v1::TenantRecord& tenant,
+                                             std::string study_name) {
+  for (const char* kind : {"closure", "approval-"}) {
+    v1::ListStudyMessagesRequest request;
+    request.set_prefix(studies::GetRoundPrefix(study_name, 1) + kind);
+    KL_CO_ASSIGN_OR_RETURN(const auto page, co_await ListPage(call, tenant, std::move(request)));
+    if (!page.messages().empty()) co_return true;
+  }
+  co_return false;
+}
+
+// Records the event of a new message. The ledger keeps the members of the aggregator's closure, so
+// that no other member can contribute after a restore has lost it. Holders would then approve two
+// sets, which ends the study and makes the overlap rule refuse later ones.
+Task<absl::Status> RecordMessage(Call& call, const v1::TenantRecord& tenant, const Body& body,
+                                 std::string target, std::string detail) {
+  v1::TenantRequest request;
+  if (IsAggregatorClosure(body)) {
+    request.mutable_study_closure()->set_study_digest(body.context_digest());
+    std::string& bits = *request.mutable_study_closure()->mutable_contributor_bits();
+    for (const v1::ContributorSet::Entry& entry : body.closure().entries()) {
+      bits.resize(entry.member_index() / 8 + 1);
+      bits.back() = static_cast<char>(bits.back() | 1 << entry.member_index() % 8);
+    }
+  } else if (body.has_contribution() && body.round() == 1) {
+    request.mutable_study_contributor()->set_study_digest(body.context_digest());
+    request.mutable_study_contributor()->set_member_index(body.sender_index());
+  }
+  const v1::AuditAction action = GetAuditAction(body);
+  absl::Status status = (co_await RecordEvent(call, action, target, detail, request)).status();
+  if (!request.has_study_contributor() || !HasErrorCode(status, ErrorCode::kFailedPrecondition)) {
+    co_return status;
+  }
+  // Beside a stored set it changes nothing, and the `sync` of release 0.5.0 fails without it.
+  KL_CO_ASSIGN_OR_RETURN(const bool has_set, co_await HasContributorSet(call, tenant, target));
+  if (!has_set) co_return status;
+  co_return (co_await RecordEvent(call, action, target, detail)).status();
+}
+
 Task<absl::Status> ReadPayload(store::ObjectStore& stores, v1::ObjectReference object,
                                std::string& payload) {
   KL_CO_ASSIGN_OR_RETURN(const Buffer content, co_await stores.Get(std::move(object)));
@@ -324,12 +368,11 @@ Task<absl::StatusOr<v1::PutStudyMessageResponse>> PutStudyMessage(
     if (body.has_definition()) {
       KL_CO_RETURN_IF_ERROR(co_await CheckQuota(call, tenant, verified.reserved_bytes));
     }
-    if (body.has_closure() && !body.has_sender_index() && body.round() == 1) {
+    if (IsAggregatorClosure(body)) {
       KL_CO_RETURN_IF_ERROR(co_await AnnounceClosure(call, tenant, message));
     }
     const std::string detail = verified.sender.empty() ? path : path + " by " + verified.sender;
-    KL_CO_RETURN_IF_ERROR(
-        (co_await RecordEvent(call, GetAuditAction(body), target, detail)).status());
+    KL_CO_RETURN_IF_ERROR(co_await RecordMessage(call, tenant, body, target, detail));
   } else {
     KL_CO_RETURN_IF_ERROR(stored.status());
     if (stored->digest() != digest) co_return conflict;

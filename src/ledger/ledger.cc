@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 #include <tuple>
+#include <vector>
 
 #include "base/deterministic_serialization.h"
 #include "base/digest.h"
@@ -19,6 +20,8 @@ namespace {
 
 // As many as a tenant's record can hold.
 constexpr size_t kMaxPublishedTargetCount = 1024;
+// Each has up to 112 bytes.
+constexpr size_t kMaxStudyClosureCount = 128;
 
 template <typename Value>
 bool MergeMap(const google::protobuf::Map<std::string, Value>& source,
@@ -72,6 +75,23 @@ bool MergePublishedTargets(const v1::Ledger::Tenant& source, v1::Ledger::Tenant&
   return true;
 }
 
+// Keeps the latest ones, so that the limit does not depend on the order of the merges.
+bool MergeStudyClosures(const v1::Ledger::Tenant& source, v1::Ledger::Tenant& target) {
+  if (source.study_closures().empty()) return false;
+  const auto get_key = [](const v1::StudyClosure& closure) {
+    return std::tuple(closure.unix_ms(), closure.study_digest(), closure.contributor_bits());
+  };
+  auto& target_closures = *target.mutable_study_closures();
+  std::vector<v1::StudyClosure> closures(target_closures.begin(), target_closures.end());
+  closures.insert(closures.end(), source.study_closures().begin(), source.study_closures().end());
+  std::ranges::sort(closures, std::greater(), get_key);
+  closures.erase(std::ranges::unique(closures, {}, get_key).begin(), closures.end());
+  closures.resize(std::min(closures.size(), kMaxStudyClosureCount));
+  if (std::ranges::equal(closures, target_closures, {}, get_key, get_key)) return false;
+  target_closures.Assign(closures.begin(), closures.end());
+  return true;
+}
+
 bool MergeWithdrawal(const v1::Ledger::Withdrawal& source, v1::Ledger::Withdrawal& target) {
   // The first withdrawal counts, so that a repetition spares later publications.
   const auto get_order = [](const v1::Ledger::Withdrawal& withdrawal) {
@@ -96,6 +116,20 @@ v1::RetentionPeriods GetShortestPeriods(const v1::Ledger::Tenant& facts) {
   return periods;
 }
 
+bool IsClosedWithout(const v1::Ledger::Tenant& facts, const std::string& study_digest,
+                     uint32_t member_index) {
+  bool is_closed = false;
+  for (const v1::StudyClosure& closure : facts.study_closures()) {
+    if (closure.study_digest() != study_digest) continue;
+    const std::string& bits = closure.contributor_bits();
+    if (member_index / 8 < bits.size() && (bits[member_index / 8] >> member_index % 8 & 1) != 0) {
+      return false;
+    }
+    is_closed = true;
+  }
+  return is_closed;
+}
+
 bool MergeTenantFacts(const v1::Ledger::Tenant& source, v1::Ledger::Tenant& target) {
   const auto get_scalars = [&] {
     return std::tuple(target.generation(), target.has_submit_certificate(), target.is_deleted());
@@ -110,6 +144,7 @@ bool MergeTenantFacts(const v1::Ledger::Tenant& source, v1::Ledger::Tenant& targ
       MergeCommittedRestrictions(source.key_restrictions(), *target.mutable_key_restrictions());
   is_changed |= MergeRetention(source, target);
   is_changed |= MergePublishedTargets(source, target);
+  is_changed |= MergeStudyClosures(source, target);
   is_changed |= MergeCertificates(source.certificate_set(), *target.mutable_certificate_set());
   return is_changed;
 }

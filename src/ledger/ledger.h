@@ -1,6 +1,6 @@
 // The facts that no restore, old disk or old cluster directory may undo: issued and revoked
 // certificates, deleted tenants, retired generations, retention periods, targets with published
-// outputs, and withdrawn models.
+// outputs, closed studies, and withdrawn models.
 //
 // The cluster directory, every coordinator and every backup hold a copy. A copy only grows, and
 // merging is commutative, associative and idempotent, so copies of any age can be merged in any
@@ -8,6 +8,7 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 
 #include "absl/status/statusor.h"
 #include "keylease/v1/ledger.pb.h"
@@ -24,6 +25,10 @@ bool MergeNodeCertificates(const v1::NodeCertificates& source, v1::NodeCertifica
 
 // Returns the shortest periods that any copy has had for the `retention_revision` of `facts`.
 v1::RetentionPeriods GetShortestPeriods(const v1::Ledger::Tenant& facts);
+
+// Whether `facts` have a closure of the study, and none that includes the member.
+bool IsClosedWithout(const v1::Ledger::Tenant& facts, const std::string& study_digest,
+                     uint32_t member_index);
 
 // Fails with NOT_FOUND for a missing file, and with DATA_LOSS for a corrupt one.
 absl::StatusOr<v1::Ledger> ReadLedgerFile(const std::filesystem::path& path);

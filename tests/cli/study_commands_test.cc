@@ -47,6 +47,25 @@ class StudyCommandTest : public AuthorityFixture {
   const std::vector<std::string> sites_ = {"north", "south", "west", "east"};
 };
 
+TEST_F(StudyCommandTest, ARestoreThatLosesAClosureAdmitsNoFurtherMember) {
+  CreateConsortium();
+  CreateStudy("ages", R"({"type": "summary", "columns": [{"name": "age", "min": 0, "max": 120}]})");
+  WriteText("rows.csv", "age\n30\n41\n");
+  const std::string contribute = "study contribute ages --input rows.csv --home ";
+  for (const char* site : {"north", "south", "east"}) RunJson(contribute + site);
+  RunJson("cluster backup c --output backup");
+  RunJson("study close ages");
+  RunJson("study sync --home west");
+  test::ThrowIfError(cluster_.GetProcesses().KillAllNodes());
+  std::filesystem::remove_all(GetPath("c/data"));
+  RunJson("cluster restore c --input backup");
+  // Only this holder's log has the set, so its refused contribution must not stop its `sync`.
+  ExpectFailure(contribute + "west", "FAILED_PRECONDITION", "closed without this member");
+  SyncHolders();
+  RunJson("study result ages --output out.csv --timeout 0 --home east");
+  EXPECT_THAT(ReadText("out.csv"), HasSubstr("age,6,35.5,"));
+}
+
 TEST_F(StudyCommandTest, RunsASurvivalStudyWithAnAbsentMember) {
   CreateConsortium();
   CreateStudy("survival", R"({"type": "kaplan_meier", "time": "days", "event": "died",

@@ -46,6 +46,9 @@ TEST(LedgerTest, PeriodsAndTargetsMergeAlikeInEveryOrder) {
                        MakeRetention(2, 50)};
   for (size_t id = 0; id < 2000; ++id) {
     copies[id % copies.size()].add_published_target_ids(std::to_string(id));
+    v1::StudyClosure& closure = *copies[id % copies.size()].add_study_closures();
+    closure.set_study_digest(std::to_string(id % 700));
+    closure.set_unix_ms(id % 50);
   }
   std::array order = {0, 1, 2, 3};
   std::set<std::string> results;

@@ -1,4 +1,6 @@
 // The clients' guards, against a board that checks nothing.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "base/file_io.h"
@@ -453,6 +455,60 @@ TEST_F(ProtocolTest, AnEntryThatArrivesLateRepeatsNoApproval) {
     EXPECT_TRUE(sites_.OpenSites(study).ok());
     EXPECT_THAT(LoadRound(study).approvals, SizeIs(5)) << study.GetName();
   }
+}
+
+TEST_F(ProtocolTest, HoldersThatApproveOneStudyAtTheSameMomentNeedNoSecondSync) {
+  const Study study = sites_.StartStudy("first", everyone_);
+  sites_.StartStudy("second", everyone_);
+  SyncReport report;
+  // Site 6 is interrupted before its entry of the second study arrives, and approves nothing.
+  const auto before = board_->objects;
+  board_->failing_step = board_->step_count + 3;
+  ASSERT_FALSE(sites_.OpenSite(6)->Sync("second", false, report).ok());
+  auto late_entries = std::exchange(board_->objects, before);
+  ASSERT_TRUE(sites_.OpenSite(0)->Sync("first", false, report).ok());
+  board_->objects.merge(late_entries);
+  // The approval of site 0 arrives together with that of site 1.
+  auto approved = board_->objects;
+  board_->EraseMessages("approval");
+  board_->after_put = [&](const Message& message) {
+    if (message.body.has_approval()) board_->objects.merge(approved);
+  };
+  for (const size_t site : {1, 2, 3, 4}) {
+    ASSERT_TRUE(sites_.OpenSite(site)->Sync("first", false, report).ok());
+  }
+  EXPECT_TRUE(LoadRound(study).quorum.has_value());
+}
+
+class RestoredApprovalTest : public ProtocolTest {
+ protected:
+  // Site 4 approves another study, which a restore then loses.
+  RestoredApprovalTest() {
+    const auto backup = board_->objects;
+    sites_.StartStudy("lost", everyone_);
+    sites_.SyncSites({4});
+    board_->objects = backup;
+  }
+
+  void SyncOnce(const Indexes& sites) {
+    for (const size_t site : sites) test::ThrowIfError(SyncSite(site));
+  }
+};
+
+TEST_F(RestoredApprovalTest, AHolderWithALostApprovalDoesNotVoidThoseOfTheOthers) {
+  const Study study = sites_.StartStudy("sum", everyone_);
+  SyncOnce({0, 1, 2, 3, 4, 5, 6, 4});
+  EXPECT_TRUE(sites_.OpenSites(study).ok());
+}
+
+// journal/bugs/studies/approvals-repeated-after-restore.md shows that the overlap rule needs this.
+TEST_F(RestoredApprovalTest, KnownIssueAnApprovalThatIgnoresALostOneMustBeRepeated) {
+  const Study study = sites_.StartStudy("sum", everyone_);
+  SyncOnce({0, 1, 2, 3, 4, 2, 3, 4});
+  const bool is_released = sites_.OpenSites(study).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_released), "is_released");
+  SyncOnce({0, 1, 2, 3});
+  EXPECT_TRUE(sites_.OpenSites(study).ok());
 }
 
 TEST_F(ProtocolTest, AFlippedBitInAnyMessageOrPayloadGivesNoWrongTotal) {

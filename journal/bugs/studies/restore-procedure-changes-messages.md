@@ -11,5 +11,23 @@ A lost closure was not repeated at all, so a late member reopened a study that o
 
 **Cost.** One file per step. Steps of 0.5.0, of another home or of a read-only one have no copy, and need a `sync` between two lists as before.
 
-**Remains.** If a late member contributes and a holder syncs before the aggregator repeats its step, neither they nor the service can know of the closure. The holder that approved the first set must then refuse the second, or both could be released.
-`KnownIssueAContributionBeforeTheRepeatedClosureBlocksTheStudy` shows it.
+## A contribution before the aggregator's repetition
+
+`restore_reopens_closed_study` still failed: a late member contributed and a holder closed the study with it, before the aggregator had repeated anything. The holder that had approved the first set must refuse the second,
+and both sets in the history made the overlap rule refuse every later study.
+
+| Option | Result |
+|---|---|
+| A holder abandons its set once enough others have approved the second | Safe only after k − quorum + t approvals, which is already a quorum at 3 of 7. Both sets would also stay in the history |
+| After a restore, open studies take no contribution until the aggregator acts | Stops every study that was never closed, against the procedure of 0.5.0 |
+| The ledger keeps the whole closure, and the restore writes it | Up to 18 kB per study in a file that every command exchanges |
+| **The ledger keeps the closure's members** | Chosen. A holder closes a study only once all members have contributed, so refusing the others suffices |
+
+The gateway adds the members to the audit event's request, and the coordinator saves them before the closure is written. It refuses another member's contribution while the round has neither a closure nor an approval.
+Beside one, the contribution is stored and not confirmed, as before, because the `sync` of 0.5.0 fails while it cannot repeat its saved one.
+
+**Test.** `StudyCommandTest.ARestoreThatLosesAClosureAdmitsNoFurtherMember`. The tester's script exits with 1 before the fix, and with 0 after it.
+
+**Cost.** One write of the ledger per `close`, and about 50 bytes in it for each of a consortium's last 128 closures. Gateways and coordinators of 0.5.0 ignore the new fields.
+
+**Remains.** If every copy of the ledger precedes the closure too, nothing can tell the late member or the service of it. `KnownIssueAContributionBeforeTheRepeatedClosureBlocksTheStudy` shows that on a board without a ledger.

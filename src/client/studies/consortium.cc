@@ -333,10 +333,14 @@ absl::Status Consortium::SyncStudy(const Study& study, const MemberKeys& keys, b
         ReadSavedContribution(GetContributionPath(study, number));
     if (!HasErrorCode(saved.status(), ErrorCode::kNotFound)) {
       KL_RETURN_IF_ERROR(saved.status());
-      KL_RETURN_IF_ERROR(UploadContribution(*board_, *std::move(saved)));
-      report.steps.push_back(fmt::format("Repeated the contribution to round {} of study {}",
-                                         number, study.GetName()));
-      KL_ASSIGN_OR_RETURN(rounds, LoadRounds(*board_, study));
+      const absl::Status status = UploadContribution(*board_, *std::move(saved));
+      // A member without which the study was closed may still have steps as a holder.
+      if (!HasErrorCode(status, ErrorCode::kFailedPrecondition)) {
+        KL_RETURN_IF_ERROR(status);
+        report.steps.push_back(fmt::format("Repeated the contribution to round {} of study {}",
+                                           number, study.GetName()));
+        KL_ASSIGN_OR_RETURN(rounds, LoadRounds(*board_, study));
+      }
     }
   }
   return Holder(*board_, keys, directory_, report).SyncStudy(study, rounds, allows_overlap);

@@ -84,18 +84,15 @@ v1::HistoryEntry History::PlaceEntry(v1::HistoryEntry entry) const {
   return entry;
 }
 
-const v1::HistoryEntry* History::FindLatestPlacement(
-    v1::HistoryEntry entry, const std::set<std::string>& candidate_digests,
-    const std::set<std::string>& required_digests) const {
-  for (const std::string& digest : std::views::reverse(ordered_digests_)) {
+std::vector<std::string> History::ListPlacements(
+    v1::HistoryEntry entry, const std::set<std::string>& candidate_digests) const {
+  std::vector<std::string> digests;
+  for (const std::string& digest : ordered_digests_) {
     if (!candidate_digests.contains(digest)) continue;
-    const v1::HistoryEntry& candidate = nodes_.at(digest).entry;
-    *entry.mutable_parent_digests() = candidate.parent_digests();
-    const bool is_usable = ComputeDigest(entry.SerializeAsString()) == digest &&
-                           std::ranges::includes(ListOrderedEntries(digest), required_digests);
-    return is_usable ? &candidate : nullptr;
+    *entry.mutable_parent_digests() = nodes_.at(digest).entry.parent_digests();
+    if (ComputeDigest(entry.SerializeAsString()) == digest) digests.push_back(digest);
   }
-  return nullptr;
+  return digests;
 }
 
 std::vector<std::string> History::FindExposedGroup(const v1::HistoryEntry& entry) const {

@@ -33,11 +33,11 @@ class History {
   // latest such entry of its set, or else the heads.
   v1::HistoryEntry PlaceEntry(v1::HistoryEntry entry) const;
 
-  // Returns the latest of `candidate_digests` if it is `entry` at another position, which precedes
-  // or follows each of `required_digests`. Otherwise it returns null.
-  const v1::HistoryEntry* FindLatestPlacement(v1::HistoryEntry entry,
-                                              const std::set<std::string>& candidate_digests,
-                                              const std::set<std::string>& required_digests) const;
+  // Those of `candidate_digests` that are `entry` at some position, each after its ancestors.
+  std::vector<std::string> ListPlacements(v1::HistoryEntry entry,
+                                          const std::set<std::string>& candidate_digests) const;
+  // The entry itself, its ancestors and its descendants.
+  std::set<std::string> ListOrderedEntries(const std::string& digest) const;
 
   // Groups the members by which of `entry` and its ancestors contain them. Every combination of
   // those totals is one of the groups' totals. Returns the keys of the smallest group that is below
@@ -49,9 +49,6 @@ class History {
     Message message;
     v1::HistoryEntry entry;
   };
-
-  // The entry itself, its ancestors and its descendants.
-  std::set<std::string> ListOrderedEntries(const std::string& digest) const;
 
   std::map<std::string, Node> nodes_;
   // Each follows its parents.

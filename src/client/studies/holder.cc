@@ -105,12 +105,24 @@ bool HasAcceptedAllSets(const History& history, const v1::HistoryEntry& entry,
          });
 }
 
-// Returns the position at which the holder approves the round. One that others have approved stays
-// usable beside a later fork, if it is ordered with all that this holder has approved or inherited.
+// The positions at which others have approved the round, and `log` has not.
+std::set<std::string> ListUnapprovedEntries(const Round& round, const ApprovalLog& log) {
+  std::set<std::string> digests;
+  for (const Message& message : round.approvals) {
+    digests.insert(message.body.approval().entry_digest());
+  }
+  for (const Message& message : log.GetMessages()) {
+    digests.erase(message.body.approval().entry_digest());
+  }
+  return digests;
+}
+
+// Returns the next position at which the holder approves the round. It approves each one that
+// others have approved, if that is ordered with all that this holder has approved or inherited. So
+// a later fork voids no approval.
 v1::HistoryEntry ChooseEntry(const History& history, const ApprovalLog& log, const Study& study,
                              const Round& round, const v1::ContributorSet& set) {
   v1::HistoryEntry entry = history.PlaceEntry(MakeHistoryEntry(study, round.number, set));
-  if (history.FindEntry(ComputeDigest(entry.SerializeAsString())) != nullptr) return entry;
   std::set<std::string> candidate_digests;
   for (const Message& message : round.approvals) {
     candidate_digests.insert(message.body.approval().entry_digest());
@@ -128,9 +140,15 @@ v1::HistoryEntry ChooseEntry(const History& history, const ApprovalLog& log, con
       required_digests.insert(ComputeDigest(body.history_entry()));
     }
   }
-  const v1::HistoryEntry* approved =
-      history.FindLatestPlacement(entry, candidate_digests, required_digests);
-  return approved == nullptr ? entry : *approved;
+  const std::set<std::string> unapproved_digests = ListUnapprovedEntries(round, log);
+  const v1::HistoryEntry* latest = nullptr;
+  for (const std::string& digest : history.ListPlacements(entry, candidate_digests)) {
+    const bool is_usable =
+        std::ranges::includes(history.ListOrderedEntries(digest), required_digests);
+    latest = is_usable ? history.FindEntry(digest) : nullptr;
+    if (is_usable && unapproved_digests.contains(digest)) return *latest;
+  }
+  return latest == nullptr ? entry : *latest;
 }
 
 // Calls `visit` on several threads, for the holder's subkeys that are not in `skipped_shares`.
@@ -388,24 +406,30 @@ absl::Status Holder::ApproveRound(const Study& study, const Round& round, uint32
   KL_RETURN_IF_ERROR(RequireHandovers(study.GetCommittee(), study.GetDeals(), holder_index, log));
   // Of two holders that upload entries at once and then list them, at least one sees the fork
   // before it approves. So the approved entries stay in one order, and none needs a repetition.
-  constexpr int kMaxAttemptCount = 4;
+  // Likewise, of two that approve different positions at once, at least one then approves both.
+  constexpr int kMaxPlacementCount = 4;
   Round current = round;
-  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    KL_ASSIGN_OR_RETURN(const bool is_done,
+  for (int placement_count = 0; placement_count < kMaxPlacementCount;) {
+    KL_ASSIGN_OR_RETURN(const Upload upload,
                         ApproveOrPlaceEntry(study, current, holder_index, allows_overlap, log));
-    if (is_done) return absl::OkStatus();
+    if (upload == Upload::kNone) return absl::OkStatus();
     KL_ASSIGN_OR_RETURN(Round reloaded, Round::Load(board_, study, round.number));
+    if (upload == Upload::kEntry) {
+      ++placement_count;
+    } else if (reloaded.quorum || ListUnapprovedEntries(reloaded, log).empty()) {
+      return absl::OkStatus();
+    }
     current.approvals = std::move(reloaded.approvals);
   }
   AddStep("Added to the history", study, round);
   return absl::OkStatus();
 }
 
-absl::StatusOr<bool> Holder::ApproveOrPlaceEntry(const Study& study, const Round& round,
-                                                 uint32_t holder_index, bool allows_overlap,
-                                                 ApprovalLog& log) {
+absl::StatusOr<Holder::Upload> Holder::ApproveOrPlaceEntry(const Study& study, const Round& round,
+                                                           uint32_t holder_index,
+                                                           bool allows_overlap, ApprovalLog& log) {
   const auto contributions = round.FindListedContributions();
-  if (!round.contributors || !contributions) return true;
+  if (!round.contributors || !contributions) return Upload::kNone;
   const v1::ContributorSet& set = *round.contributors;
   KL_ASSIGN_OR_RETURN(const std::vector<Message> entries,
                       ExchangeHistory(study.GetCommittee(), holder_index, log));
@@ -419,7 +443,7 @@ absl::StatusOr<bool> Holder::ApproveOrPlaceEntry(const Study& study, const Round
   for (const Message& message : log.GetMessages()) {
     if (!message.body.has_approval()) continue;
     const std::string& approved_digest = message.body.approval().entry_digest();
-    if (approved_digest == entry_digest) return true;
+    if (approved_digest == entry_digest) return Upload::kNone;
     const v1::HistoryEntry* approved = history.FindEntry(approved_digest);
     if (approved == nullptr) {
       return MakeError(ErrorCode::kDataLoss,
@@ -431,7 +455,7 @@ absl::StatusOr<bool> Holder::ApproveOrPlaceEntry(const Study& study, const Round
   if (!allows_overlap && !history.FindExposedGroup(entry).empty() &&
       !HasAcceptedAllSets(history, entry, approved_digests)) {
     KL_RETURN_IF_ERROR(RefuseRound(study, round, holder_index, v1::REFUSAL_REASON_OVERLAP));
-    return true;
+    return Upload::kNone;
   }
 
   std::vector<Message> decision;
@@ -443,7 +467,7 @@ absl::StatusOr<bool> Holder::ApproveOrPlaceEntry(const Study& study, const Round
         SignEntry(study.GetCommittee(), keys_, holder_index, entries, entry.SerializeAsString()));
     KL_RETURN_IF_ERROR(log.AddMessages(decision));
     KL_RETURN_IF_ERROR(board_.PutMessage(decision.back(), ""));
-    return false;
+    return Upload::kEntry;
   }
 
   std::vector<std::string> share_digests(study.GetSubkeyExchangeKeys().size());
@@ -466,7 +490,7 @@ absl::StatusOr<bool> Holder::ApproveOrPlaceEntry(const Study& study, const Round
   KL_RETURN_IF_ERROR(log.AddMessages(decision));
   KL_RETURN_IF_ERROR(board_.PutMessage(approval, ""));
   AddStep("Approved", study, round);
-  return true;
+  return Upload::kApproval;
 }
 
 absl::Status Holder::ReleaseShares(const Study& study, const Round& round, uint32_t holder_index) {

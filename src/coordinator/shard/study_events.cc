@@ -1,7 +1,11 @@
 #include "coordinator/shard/study_events.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
+#include "coordinator/fact_recorder.h"
+#include "ledger/ledger.h"
 #include "net/identity.h"
 #include "tenancy/object_names.h"
 #include "tenancy/study_messages.h"
@@ -42,11 +46,25 @@ Task<absl::Status> RecordStudyEvent(const ShardContext& context, Registry& regis
   if (is_deletion && request.is_member()) {
     co_return MakeMemberRoleError(tenant.name(), request.certificate_serial());
   }
+  if (const auto facts = context.ledger.tenants().find(tenant.name());
+      request.has_study_contributor() && facts != context.ledger.tenants().end() &&
+      ledger::IsClosedWithout(facts->second, request.study_contributor().study_digest(),
+                              request.study_contributor().member_index())) {
+    co_return MakeError(ErrorCode::kFailedPrecondition,
+                        fmt::format("study {0} was closed without this member; if it still waits "
+                                    "for contributions, the aggregator must repeat `keylease study "
+                                    "close {0}`",
+                                    action.target()));
+  }
   v1::AuditEvent event =
       MakeEvent(action.action(), request.certificate_serial(), action.target(), action.detail());
   registry.GetAuditEvents().AddEvent(tenant, event);
   recent_studies.AddEvent(tenant.name(), event);
   co_await context.session.WaitUntilDurable();
+  if (request.has_study_closure()) {
+    context.fact_recorder.RecordStudyClosure(tenant.name(), request.study_closure());
+    co_await context.fact_recorder.WaitUntilSaved(LedgerReplica::kDiskTimeout);
+  }
   if (!is_deletion) co_return absl::OkStatus();
 
   // The definition is last, so an interrupted deletion leaves a study that is listed and charged.

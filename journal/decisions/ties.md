@@ -54,5 +54,30 @@ result too, with each ambiguous factor read both as a product and as a quotient.
 That still refused 15 of 240 random standardized cutoffs on two columns, wide ranges, vectors and distances, which 0.5.0 gets right. So one record's doubles now confirm a tie for all records, and on an exact lattice a
 threshold beside a decimal ties if the subtraction of a center of twice its size explains the offset. Two refusals are left, whose cutoff or center is itself a rounding error beside a multiple. None of the 240 is wrong.
 
+## Doubles confirm every tie
+
+That version [still refused cutoffs on two columns, and had two wrong answers](../bugs/compiler/remaining-ties.md). The aim was that a plan decides as the written formula does in float64, or refuses.
+
+Taken literally, that refuses nearly every comparison of a sum of decimals: `a - b >= 0.1` is true for (1.3, 1.2) and false for (0.6, 0.5) in doubles, and the workers see only 0.1. So the rule is that **records with one exact operand get
+one result, which doubles give for at least one of them**. A threshold that is itself a short decimal is compared exactly, as documented, so 3 × 0.1 still equals 0.3.
+
+| Part | Method |
+|---|---|
+| Several columns | The reference evaluates every combination of up to 16 elements, within its budget of about 30,000 records |
+| More combinations, or a statistic | Up to 512 bisections along one column for a minimum of the distance from the threshold, which also finds the ties of `abs(a - b)`. A statistic gets two records. The threshold then becomes the tie's exact value |
+| `f(x) - f(cutoff) >= 0` | The same, with the subtracted constant as the threshold |
+| Confirmation | Required beside a decimal as before, and now wherever the operations round alike in every program. `x / 88.4 >= nextafter(7 / 88.4, 1)` was a tie, and is refused |
+| Product or quotient | Below a rounded threshold, the tracer writes `divide`, and a product as a diagonal `affine`. A `multiply` by 0.1 stays ambiguous, so at the double after a decimal every reading must confirm it |
+| A record beside its multiple | The plan lists the values beyond the threshold. If the operand is computed, only a multiple's nearest double and its product are valid |
+
+| Tried or considered | Outcome |
+|---|---|
+| A product as a `polynomial` of degree 1 | 13 of the survey's percentages, such as `(a / b - 1) * 100`, were refused by the later analysis, 8 of them newly. With `affine` none is |
+| Always trace `divide` | Rejected by reasoning. It changes the digest of every circuit with a division, and takes linear ones through the approximation of functions |
+| Count the columns' magnitudes as the center of a lattice | Not built. It covers no quotient or logarithm, and admits a tie that no record confirms |
+| Refuse every record that is not a multiple's nearest double | Rejected. `counts * 0.1` is ordinary input, and LightGBM's threshold of 1e-35 would refuse it in every such column |
+
+A threshold that is one double beside a value of `log`, `exp` or a long sum, and not beside a decimal, still ties, because libraries round those differently. Only comparisons with a lattice, and trees, restrict records.
+
 **What remains.** Where the threshold and the constant term are both 0, there is no scale, and a point within the uncertainty is a tie. An offset that is hidden in a matrix's bias or inside a function can be lost there.
 The [comparison with the written circuit](plan-comparison.md) then refuses the plan if its samples reach that point, which is not certain for a threshold on several columns.

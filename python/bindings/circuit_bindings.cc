@@ -5,6 +5,7 @@
 #include "client/records/unknown_categories.h"
 #include "compiler/compiler.h"
 #include "compiler/frontend/reference.h"
+#include "compiler/functions/threshold_alignment.h"
 #include "compiler/passes/plan_interface.h"
 #include "compiler/report.h"
 #include "plan/plan.h"
@@ -57,18 +58,30 @@ std::unique_ptr<v1::PlanInput> DescribeUnboundedInput(const compiler::CircuitNod
   return input;
 }
 
-nb::list EvaluateCircuit(const Circuit& circuit, const std::vector<InputMatrix>& inputs) {
+// Refuses the circuits and the records whose results rounding errors would decide, as a job does.
+struct CheckedEvaluator {
+  const Circuit& circuit;
+  const compiler::SnapRestrictions restrictions = Unwrap(compiler::ListSnapRestrictions(circuit));
+};
+
+nb::list EvaluateCircuit(const CheckedEvaluator& evaluator,
+                         const std::vector<InputMatrix>& inputs) {
+  const Circuit& circuit = evaluator.circuit;
   std::vector<compiler::Records> records;
   {
     const ScopedGilRelease release;
     for (size_t index = 0; index < inputs.size(); ++index) {
       const compiler::CircuitNode& node = circuit.nodes.at(index);
+      const auto& restrictions = evaluator.restrictions.at(index);
       const std::span<const double> values(inputs[index].data(), inputs[index].size());
-      const bool is_checked =
-          node.preprocessing || std::ranges::any_of(values, client::IsMissingInteger);
-      records.push_back(
-          is_checked ? Unwrap(client::PreprocessRecords(*DescribeUnboundedInput(node), values))
-                     : compiler::Records(values.begin(), values.end()));
+      if (!node.preprocessing && restrictions.empty() &&
+          std::ranges::none_of(values, client::IsMissingInteger)) {
+        records.emplace_back(values.begin(), values.end());
+        continue;
+      }
+      const std::unique_ptr<v1::PlanInput> input = DescribeUnboundedInput(node);
+      input->mutable_snap_restrictions()->Assign(restrictions.begin(), restrictions.end());
+      records.push_back(Unwrap(client::PreprocessRecords(*input, values)));
     }
     records = Unwrap(compiler::EvaluateCircuit(circuit, records));
   }
@@ -161,7 +174,6 @@ void BindCircuits(nb::module_& module) {
                      return layouts;
                    })
       .def_prop_ro("digest", [](const Circuit& self) { return EncodeHex(self.digest); })
-      .def("evaluate", EvaluateCircuit)
       .def(
           "compile",
           [](const Circuit& self, const ParameterArgument& parameters, uint64_t record_count) {
@@ -170,6 +182,9 @@ void BindCircuits(nb::module_& module) {
             return Unwrap(BoundPlan::Parse(plan.SerializeAsString(), {}));
           },
           ReleaseGil());
+  nb::class_<CheckedEvaluator>(module, "CheckedEvaluator")
+      .def(nb::init<const Circuit&>(), nb::keep_alive<1, 2>(), ReleaseGil())
+      .def("evaluate", EvaluateCircuit);
 }
 
 }  // namespace keylease::python

@@ -1,5 +1,6 @@
 """Validated circuits."""
 
+import functools
 import itertools
 import json
 import os
@@ -8,6 +9,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any, Literal, Self, TypeAlias, get_args
 
+import numpy as np
 from numpy.typing import NDArray
 
 from keylease import _core
@@ -24,6 +26,9 @@ InputEncoding: TypeAlias = Literal["chebyshev", "plain"]
 _ARITHMETIC_OPERATIONS = frozenset(
     {"add", "subtract", "multiply", "affine", "sum", "rotate", "switch_key", "tree_ensemble"}
 )
+
+# Of a product that is written as a diagonal matrix, whose entries count toward a circuit's limits.
+_MAX_DIAGONAL_LENGTH = 1024
 
 
 class Circuit:
@@ -124,11 +129,15 @@ class Circuit:
         names = [layout.name for layout in self._parsed.inputs]
         if len(matrices) != len(names):
             raise InvalidInputError(f"the circuit has the inputs {names}, but got {list(matrices)}")
-        outputs = self._parsed.evaluate([matrices[name] for name in names])
+        outputs = self._evaluator.evaluate([matrices[name] for name in names])
         return {
             layout.name: split_elements(columns, layout.length, layout.is_complex)
             for layout, columns in zip(self._parsed.outputs, outputs, strict=True)
         }
+
+    @functools.cached_property
+    def _evaluator(self) -> _core.CheckedEvaluator:
+        return _core.CheckedEvaluator(self._parsed)
 
     def __repr__(self) -> str:
         return f"<keylease.Circuit {self.name}>"
@@ -164,10 +173,40 @@ def _has_column_function(graph: Mapping[str, Any]) -> bool:
         read_columns = {columns.get(operand) for operand in operands}
         if len(read_columns) > 1 or None in read_columns:
             continue
-        if node["op"] not in _ARITHMETIC_OPERATIONS:
+        is_scaling = node["op"] == "divide" and "constant" in node
+        if node["op"] not in _ARITHMETIC_OPERATIONS and not is_scaling:
             return True
         columns[node["name"]] = columns[operands[0]]
     return False
+
+
+def _is_short(number: float) -> bool:
+    return float(f"{number:.12g}") == number
+
+
+def _has_computed_threshold(node: Node) -> bool:
+    if node.operation not in ("greater", "greater_equal"):
+        return False
+    thresholds = node.fields.get("constant", 1)
+    if thresholds == 0 and node.operands[0].operation in ("add", "subtract"):
+        thresholds = node.operands[0].fields.get("constant", 1)
+    return not all(map(_is_short, np.atleast_1d(np.asarray(thresholds, dtype=float))))
+
+
+def _describe_rounding(node: Node) -> tuple[str, dict[str, object]]:
+    """Return the operation and the fields that round as the traced one does in float64.
+
+    A `multiply` by 0.1 may also stand for a division by 10, so the compiler cannot tell its result.
+    """
+    if node.divisors is not None:
+        return "divide", {"constant": node.divisors}
+    if node.operation == "multiply" and "constant" in node.fields:
+        factors = np.broadcast_to(np.asarray(node.fields["constant"], dtype=float), node.length)
+        is_exact = np.isin(np.abs(np.frexp(factors)[0]), (0, 0.5)).all()
+        if not is_exact and node.length <= _MAX_DIAGONAL_LENGTH:
+            entries = [[index, index, factor] for index, factor in enumerate(factors.tolist())]
+            return "affine", {"row_count": node.length, "entries": entries}
+    return node.operation, node.fields
 
 
 def _describe_graph(outputs: Mapping[str, Value]) -> dict[str, Any]:
@@ -188,11 +227,16 @@ def _describe_graph(outputs: Mapping[str, Value]) -> dict[str, Any]:
     descriptions = []
     # An expression that is written twice is computed once.
     names_by_expression: dict[str, object] = {}
+    # Rounding errors decide whether these tie with their thresholds.
+    compared_nodes = set(sort_topologically(filter(_has_computed_threshold, nodes)))
     for node in nodes:
         if node.operation == "input":
             continue
+        operation, fields = (
+            _describe_rounding(node) if node in compared_nodes else (node.operation, node.fields)
+        )
         operand_names = [names[operand] for operand in node.operands]
-        description = {"op": node.operation, "inputs": operand_names, **node.fields}
+        description = {"op": operation, "inputs": operand_names, **fields}
         expression = json.dumps(description)
         if node not in names and expression in names_by_expression:
             names[node] = names_by_expression[expression]

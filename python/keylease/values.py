@@ -49,6 +49,7 @@ class Node:
         is_scalar: Whether NumPy would give a scalar instead of an array of length 1.
         is_condition: Whether every element is known to be 1 or 0.
         is_boolean: Whether it is a condition to which NumPy would give the dtype `bool`.
+        divisors: Of a `multiply` that stands for a division, the constant that was inverted.
     """
 
     operation: str
@@ -60,6 +61,7 @@ class Node:
     is_scalar: bool = False
     is_condition: bool = False
     is_boolean: bool = False
+    divisors: float | list[float] | None = None
 
 
 class Value:
@@ -138,8 +140,10 @@ class Value:
         divisors = convert_constant(divisor, "divisor")
         if not divisors.numbers.all():
             raise InvalidCircuitError("divisor contains zero")
-        factors = replace(divisors, numbers=1 / divisors.numbers, is_boolean=False)
-        return combine_operands("multiply", self, factors)
+        node = combine_operands("divide", self, divisors).node
+        numbers = cast("float | list[float]", node.fields["constant"])
+        fields = {"constant": np.divide(1, numbers).tolist()}
+        return Value(replace(node, operation="multiply", fields=fields, divisors=numbers))
 
     def __rtruediv__(self, dividend: ConstantLike) -> "Value":
         return map_elements("inverse", self) * dividend

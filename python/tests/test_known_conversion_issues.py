@@ -103,12 +103,3 @@ def test_root_of_a_mean_of_powers_compiles():
     circuit = keylease.Circuit.from_outputs("rms", np.sqrt(np.mean(squares)), max_error=0.5)
     with detect_symptom(keylease.InvalidCircuitError, message="must not be negative"):
         assert circuit.compile().error_bound <= 0.5
-
-
-@mark_known_issue("remaining-ties", strict=True)
-def test_a_quotient_differs_from_the_double_after_its_decimal():
-    x = keylease.Input("x", 1, minimum=0, maximum=10, resolution=1)
-    flag = x / 10 >= np.nextafter(0.3, 1) if HAS_TRIGGER else x / 10 > 0.3
-    value = keylease.Circuit.from_outputs("flag", flag).evaluate([3])["output"].item()
-    with detect_symptom(AssertionError):
-        assert value == 0

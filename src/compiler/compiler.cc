@@ -1,5 +1,7 @@
 #include "compiler/compiler.h"
 
+#include <algorithm>
+
 #include "compiler/circuit_compiler.h"
 #include "compiler/equivalence/earlier_plans.h"
 #include "compiler/equivalence/plan_comparison.h"
@@ -26,6 +28,13 @@ absl::StatusOr<v1::Plan> Compile(const Circuit& circuit, const ckks::ParameterCh
   KL_ASSIGN_OR_RETURN(v1::Plan plan, compiler.CompilePlan(options.record_count));
   KL_RETURN_IF_ERROR(ComparePlanWithCircuit(circuit, *rewritten_circuits[plan.rewrite_number() - 1],
                                             plan, total_work_units / kComparisonWorkRatio));
+  for (size_t index = 0; index < circuit.input_count; ++index) {
+    const auto& restrictions = aligned.snap_restrictions[index];
+    const auto input =
+        std::ranges::find(*plan.mutable_inputs(), circuit.nodes[index].name, &v1::PlanInput::name);
+    if (input == plan.inputs().end()) continue;
+    input->mutable_snap_restrictions()->Assign(restrictions.begin(), restrictions.end());
+  }
   plan.clear_rewrite_number();
   for (v1::Plan& merged_plan : *plan.mutable_merged_plans()) merged_plan.clear_rewrite_number();
   // Other plans keep the digests that earlier releases gave them.

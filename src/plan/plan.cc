@@ -105,7 +105,12 @@ bool HasValidPreprocessing(const v1::PlanInput& input) {
            (category_count == 0 || std::ranges::all_of(values, is_category));
   };
   const auto& elements = input.preprocessing().elements();
-  return (input.resolution().empty() || input.resolution_size() == input.minimum_size()) &&
+  const auto is_valid_restriction = [&](const v1::SnapRestriction& restriction) {
+    return std::cmp_less(restriction.column_index(),
+                         input.has_preprocessing() ? columns.size() : input.minimum_size());
+  };
+  return std::ranges::all_of(input.snap_restrictions(), is_valid_restriction) &&
+         (input.resolution().empty() || input.resolution_size() == input.minimum_size()) &&
          (!input.has_preprocessing() || (elements.size() == input.minimum_size() &&
                                          std::ranges::all_of(elements, is_valid_element)));
 }

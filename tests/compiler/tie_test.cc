@@ -3,7 +3,9 @@
 
 #include <cfloat>
 #include <functional>
+#include <tuple>
 
+#include "client/records/preprocessing.h"
 #include "compiler/equivalence/earlier_plans.h"
 #include "tests/compiler/compiler_fixture.h"
 #include "tests/compiler_support/expansion_check.h"
@@ -276,6 +278,69 @@ TEST(Ties, AThresholdThatARecordMayEqualBeforeItIsRoundedIsRefused) {
                 {0, 0, 1});
 }
 
+constexpr const char* kDifference = R"({"op": "affine", "weights": [[1, -1]]},)";
+
+// The second and third ranges have too many pairs of values to evaluate them all.
+TEST(Ties, OfAComputedCutoffOnTwoColumnsSurviveTheCancellation) {
+  const std::string pair = R"({"length": 2, "min": 0.5, "max": 2, "resolution": 0.1})";
+  ExpectResults(MakeCircuit(pair, kDifference + MakeConstantNode("greater_equal", 1.3 - 1.2)),
+                {1.3, 1.2, 1.2, 1.2, 1.4, 1.2}, {1, 0, 1});
+  ExpectResults(MakeCircuit(pair, kDifference + MakeConstantNode("subtract", 1.3 - 1.2) + "," +
+                                      MakeConstantNode("greater_equal", 0)),
+                {1.3, 1.2, 1.2, 1.2, 1.4, 1.2}, {1, 0, 1});
+  const std::string distance = kDifference + std::string(R"({"op": "abs"},)");
+  for (const auto& [input, nodes, high, low] :
+       {std::tuple(R"({"length": 2, "min": 35, "max": 42, "resolution": 0.1})",
+                   std::string(kDifference), 38.2, 38.0),
+        {R"({"length": 2, "min": 35, "max": 38, "resolution": 0.01})", distance, 37.2, 37.0},
+        {R"({"length": 2, "min": 0, "max": 30, "resolution": 0.1})", kDifference, 1.3, 1.2}}) {
+    SCOPED_TRACE(input);
+    ASSERT_GT(high - low, RoundToDigits(high - low));
+    const Circuit circuit =
+        MakeCircuit(input, nodes + MakeConstantNode("greater_equal", high - low));
+    const absl::StatusOr<v1::Plan> plan = Compile(circuit, {});
+    EXPECT_EQ(plan.ok() ? CheckEarlierPlan(circuit, *plan) : plan.status(), absl::OkStatus());
+    std::mt19937_64 random(1);
+    const absl::StatusOr<Circuit> expanded = CheckExpansion(circuit, 200, random);
+    ASSERT_EQ(expanded.status(), absl::OkStatus());
+    EXPECT_THAT(EvaluateCircuit(*expanded, {{high, low, high - 0.1, low}}).value()[0],
+                testing::Pointwise(testing::DoubleNear(0.01), {1, 0}));
+  }
+}
+
+// No rounding error explains why 0.2 - 0 is below this threshold, and 80.3 - 80.1 equals it.
+TEST(Ties, OfACutoffWhoseRoundingErrorExceedsThoseOfSmallRecordsAreRefused) {
+  ExpectError(Compile(MakeCircuit(R"({"length": 2, "min": 0, "max": 100, "resolution": 0.1})",
+                                  kDifference + MakeConstantNode("greater_equal", 80.3 - 80.1)),
+                      {})
+                  .status(),
+              ErrorCode::kInvalidCircuit, {"value 0.2,", "round it"});
+}
+
+TEST(Ties, ARecordThatAThresholdSeparatesFromItsMultipleIsRefused) {
+  const std::string ages = R"({"min": 60, "max": 70, "resolution": 1})";
+  const double below = std::nextafter(65, 0);
+  const double above = std::nextafter(65, 99);
+  const std::string tree = fmt::format(R"({{"op": "tree_ensemble", "trees": [{{"features": [0],
+      "thresholds": [{}], "left": [-1], "right": [-2], "leaves": [0, 1]}}]}})",
+                                       below);
+  const std::string distance = MakeConstantNode("subtract", 65) + R"(, {"op": "abs"},)";
+  for (const auto& [nodes, valid, invalid] :
+       {std::tuple(MakeConstantNode("greater", below), Records{65, above, 64 - 1e-14}, below),
+        {MakeConstantNode("greater_equal", above), {65, below, 66 + 2e-14}, above},
+        {MakeConstantNode("greater", above), {65, above}, 65 + 1e-13},
+        {tree, {65, above, 64 - 1e-14}, below},
+        {distance + MakeConstantNode("greater_equal", DBL_EPSILON), {64, 65}, above}}) {
+    SCOPED_TRACE(nodes);
+    const v1::Plan plan = Compile(MakeCircuit(ages, nodes), {}).value();
+    EXPECT_EQ(client::PreprocessRecords(plan.inputs(0), valid).status(), absl::OkStatus());
+    ExpectError(client::PreprocessRecords(plan.inputs(0), Records{invalid}).status(),
+                ErrorCode::kInvalidInput, {"multiple 65 ", "round the value"});
+  }
+  const v1::Plan plan = Compile(MakeCircuit(ages, MakeConstantNode("greater", 65)), {}).value();
+  EXPECT_THAT(plan.inputs(0).snap_restrictions(), testing::IsEmpty());
+}
+
 TEST(Ties, ThatRoundingErrorsWouldDecideAreRefused) {
   const std::string logarithm = R"({"op": "log"},)";
   for (const std::string& nodes :
@@ -284,6 +349,11 @@ TEST(Ties, ThatRoundingErrorsWouldDecideAreRefused) {
             MakeConstantNode("greater", 0),
         MakeConstantNode("multiply", 0.1) + "," +
             MakeConstantNode("greater_equal", std::nextafter(0.5, 1)),
+        MakeConstantNode("multiply", 0.1) + "," + MakeConstantNode("greater_equal", 3 * 0.1),
+        MakeConstantNode("divide", 10) + "," +
+            MakeConstantNode("greater_equal", std::nextafter(0.3, 1)),
+        MakeConstantNode("divide", 88.4) + "," +
+            MakeConstantNode("greater_equal", std::nextafter(7 / 88.4, 1)),
         MakeConstantNode("subtract", 2.6) + "," + MakeConstantNode("greater", 0.4 - 1e-15),
         logarithm + MakeConstantNode("greater_equal", DBL_EPSILON),
         logarithm + MakeConstantNode("greater_equal", std::log(2) + 1e-13)}) {

@@ -14,4 +14,4 @@ with the threshold, the value and the advice to round, if a rounded threshold is
 **Cost.** `p >= 1 - 0.7` at a resolution of 0.01 is refused. 0.5.0 took it for 0.3, and the first fix silently changed that result.
 
 **What remains.** Doubles hold the multiples of 1 or 0.5 exactly, so there, and in trees, a threshold stays as written: `age > nextafter(65, 0)` is the usual way to write "at least 65". A record that misses such a multiple
-by a rounding error is still compared as the multiple. Refusing that record instead of the circuit would cover this too, but needs the thresholds in the plan and in every client.
+by a rounding error was still compared as the multiple, and is [now refused](remaining-ties.md).

@@ -13,7 +13,7 @@
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "client/records/column_matching.h"
-#include "compiler/frontend/circuit.h"
+#include "compiler/frontend/exact_arithmetic.h"
 
 namespace keylease::client {
 namespace {
@@ -131,6 +131,20 @@ double SnapElement(const v1::PlanInput& input, int index, double value) {
       std::min({tolerance, compiler::kMaxRelativeSnapError * std::max(-minimum, maximum),
                 kMaxSnapDistance * std::max(1.0, std::abs(value))});
   return std::abs(value - snapped) <= max_distance ? snapped : NAN;
+}
+
+// Returns the double nearest to the multiple of the resolution that `value` must be instead.
+std::optional<double> FindRequiredMultiple(const v1::SnapRestriction& restriction, double value) {
+  if (!(value >= restriction.minimum() && value <= restriction.maximum())) return std::nullopt;
+  const double resolution = restriction.resolution();
+  const double count = std::round(value / resolution);
+  const double distance = std::abs(value - count * resolution);
+  if (!(distance <= compiler::kResolutionTolerance * resolution) ||
+      (distance == 0 && restriction.allows_products())) {
+    return std::nullopt;
+  }
+  const auto multiple = static_cast<double>(count * compiler::ReadWrittenNumber(resolution).value);
+  return value == multiple ? std::nullopt : std::optional(multiple);
 }
 
 std::string FormatCategories(const v1::PlanInput& input, const Element& element) {
@@ -287,7 +301,21 @@ bool PreprocessRecord(const v1::PlanInput& input, std::span<const double> record
     if (!IsValidCell(input, column_index, value)) continue;
     handle_invalid_value(column_index, MakeValueError(input, index, value));
   }
-  return has_valid_cells && !invalid_column_index;
+  if (!has_valid_cells || invalid_column_index) return false;
+  for (const v1::SnapRestriction& restriction : input.snap_restrictions()) {
+    const double value = record[restriction.column_index()];
+    const std::optional<double> multiple = FindRequiredMultiple(restriction, value);
+    if (!multiple) continue;
+    handle_invalid_value(
+        restriction.column_index(),
+        MakeError(ErrorCode::kInvalidInput,
+                  fmt::format("{} misses the multiple {} of the resolution of input {} by a "
+                              "rounding error, and a threshold of the circuit may lie between the "
+                              "two; round the value",
+                              value, *multiple, QuoteText(input.name()))));
+    return false;
+  }
+  return true;
 }
 
 std::shared_ptr<RecordSource> MakePreprocessedSource(const v1::PlanInput& input,

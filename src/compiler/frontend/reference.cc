@@ -175,6 +175,35 @@ Vector EvaluateNode(const CircuitNode& node, const std::vector<Vector>& values) 
   return result;
 }
 
+// Replaces the elements of the operations that doubles round correctly. A result in extended
+// precision that is rounded again may differ from theirs.
+void ComputeInDoubles(const CircuitNode& node, const std::vector<Vector>& values, Vector& result) {
+  using enum Operation;
+  for (size_t index = 0; IsElementWise(node.operation) && index < result.size(); ++index) {
+    const auto left = static_cast<double>(values[node.operands.front()][index].real());
+    const double right = node.constants.empty()
+                             ? static_cast<double>(values[node.operands.back()][index].real())
+                             : node.constants[index];
+    if (node.operation == kAdd) result[index] = left + right;
+    if (node.operation == kSubtract) result[index] = left - right;
+    if (node.operation == kMultiply) result[index] = left * right;
+    if (node.operation == kDivide) result[index] = left / right;
+    if (node.operation == kSqrt) result[index] = std::sqrt(left);
+    if (node.operation == kPolynomial && node.coefficients == std::vector<double>{0, 0, 1}) {
+      result[index] = left * left;
+    }
+  }
+  if (node.operation != kAffine) return;
+  result.assign(node.length, 0);
+  for (const MatrixEntry& entry : node.entries) {
+    const auto element = static_cast<double>(values[node.operands.front()][entry.column].real());
+    result[entry.row] = static_cast<double>(result[entry.row].real()) + element * entry.value;
+  }
+  for (size_t row = 0; row < node.length; ++row) {
+    result[row] = static_cast<double>(result[row].real()) + node.constants[row];
+  }
+}
+
 Vector ReadRecord(const CircuitNode& input, const Records& records, size_t record_index) {
   const double* columns = records.data() + record_index * input.GetColumnCount();
   Vector result(input.length);
@@ -266,6 +295,7 @@ void CircuitEvaluator::AccumulateNode(size_t index, uint64_t repetition_count,
   for (size_t element = 0; element < node.length; ++element) {
     values_[index][element] += addends[element] * static_cast<long double>(repetition_count) /
                                static_cast<long double>(divisor);
+    if (rounds_to_doubles_) values_[index][element] = std::complex<double>(values_[index][element]);
   }
   if (!is_compared_[index]) return;
   ComparisonOperand weight{static_cast<Quad>(repetition_count) / divisor, Exactness::FromStep({1})};
@@ -288,6 +318,7 @@ void CircuitEvaluator::ComputeNode(size_t index) {
                                           : EvaluateNode(node, values_);
   }
   if (rounds_to_doubles_) {
+    if (!is_input && !node.is_complex) ComputeInDoubles(node, values_, values_[index]);
     for (Number& element : values_[index]) element = std::complex<double>(element);
   }
   if (!is_compared_[index]) return;

@@ -372,8 +372,8 @@ class Fusion {
       if (!gap) {
         return MakeCircuitError(
             "its operands may be arbitrarily close, so their comparison cannot be exact; declare "
-            "the \"resolution\" of the inputs that they depend on, move the threshold half-way "
-            "between two possible values, or use a sigmoid");
+            "the \"resolution\" of each input that lacks one, round a computed threshold, move the "
+            "threshold half-way between two possible values, or use a sigmoid");
       }
       const ValueSet& values = fused_.graph.GetScalars()[id].values;
       const Interval offsets = values.range + Interval::FromPoint(-gap->center);

@@ -143,6 +143,10 @@ struct Neighbors {
             is_tie ? 0 : std::abs(nearest - threshold)};
   }
 
+  double GetNearerPoint(double threshold) const {
+    return threshold < points.GetCenter() ? points.minimum : points.maximum;
+  }
+
   double lower_index = 0;
   Interval points;
   // From the threshold to the nearer point. Zero for a tie.
@@ -156,7 +160,8 @@ class ThresholdAligner {
         ties_(ties),
         moves_ties_(moves_ties),
         result_{circuit},
-        lattices_(circuit.nodes.size()) {}
+        lattices_(circuit.nodes.size()),
+        restrictions_(circuit) {}
 
   bool HasKeptTie() const { return has_kept_tie_; }
 
@@ -170,13 +175,14 @@ class ThresholdAligner {
       for (size_t& operand : node.operands) operand = indices[operand];
       if (is_compared[index]) {
         lattices_[index] = ComputeLattices(circuit_.nodes[index]);
-        if (node.trees) AlignTrees(nodes[node.operands[0]], node);
+        if (node.trees) AlignTrees(circuit_.nodes[index].operands[0], node);
         if (IsComparison(node)) KL_RETURN_IF_ERROR(AlignComparison(index, node));
       }
       indices.push_back(nodes.size());
       nodes.push_back(std::move(node));
     }
     for (size_t& output : result_.circuit.outputs) output = indices[output];
+    result_.snap_restrictions = restrictions_.ListRestrictions();
     return std::move(result_);
   }
 
@@ -207,7 +213,8 @@ class ThresholdAligner {
 
   // Every threshold moves, because the client compares a rounded multiple with it. Thresholds that
   // separate the same values then become equal.
-  void AlignTrees(const CircuitNode& input, CircuitNode& node) {
+  void AlignTrees(size_t input_index, CircuitNode& node) {
+    const CircuitNode& input = circuit_.nodes[input_index];
     if (input.resolution.empty()) return;
     const WrittenNode numbers(circuit_, input);
     auto ensemble = std::make_shared<TreeEnsemble>(*node.trees);
@@ -220,6 +227,11 @@ class ThresholdAligner {
               0, numbers.resolutions[split.feature_index].value, threshold, 0, false);
           result_.has_near_tie |= neighbors.points.maximum - threshold <=
                                   kFormerTieTolerance * std::max(1.0, std::abs(threshold));
+          if (neighbors.distance > 0) {
+            restrictions_.AddThreshold(
+                input_index, split.feature_index, threshold, neighbors.GetNearerPoint(threshold),
+                std::max(-input.minimum[split.feature_index], input.maximum[split.feature_index]));
+          }
           threshold = (neighbors.lower_index + 0.5) * resolution;
         }
       }
@@ -229,8 +241,16 @@ class ThresholdAligner {
 
   // No value if the later analyses cannot separate the tie from the next value.
   std::optional<Neighbors> ConvertTie(const EnumeratedTie& tie) {
-    if (!(tie.distance > kMinRelativeStep * tie.magnitude)) return std::nullopt;
+    const double gap = tie.points.maximum - tie.points.minimum;
+    if (!((std::isfinite(gap) ? gap : tie.distance) > kMinRelativeStep * tie.magnitude)) {
+      return std::nullopt;
+    }
     result_.has_near_tie |= tie.distance <= kFormerTieTolerance * std::max(1.0, tie.magnitude);
+    if (!tie.is_complete) {
+      // The threshold can only become the tie's exact value, which the later analyses then take.
+      result_.has_inexact_comparison = true;
+      return Neighbors{.points = Interval::FromPoint(tie.value)};
+    }
     // With values on one side only, any gap next to them will do.
     const double width = std::isfinite(tie.distance) ? tie.distance : tie.magnitude;
     Interval points = tie.points;
@@ -271,6 +291,13 @@ class ThresholdAligner {
     const CircuitNode& source = circuit_.nodes[node_index];
     if (const auto found = ties_.find({node_index, element}); found != ties_.end()) {
       magnitude = found->second.magnitude;
+      const ExactLattice& lattice = lattices_[source.operands[0]][element];
+      if (!found->second.is_complete && lattice.IsKnown() && lattice.step > 0) {
+        magnitude = lattice.magnitude;
+        return Neighbors::Find(lattice.offset, lattice.step, found->second.value,
+                               static_cast<double>(lattice.step) / 2,
+                               source.operation == Operation::kGreaterEqual);
+      }
       if (const std::optional<Neighbors> neighbors = ConvertTie(found->second)) return neighbors;
     }
     ExactLattice lattice = lattices_[source.operands[0]][element];
@@ -304,6 +331,14 @@ class ThresholdAligner {
                                                                    : neighbors.points.minimum;
     if (IsRoundedMultiple(source, lattice, threshold, nearest)) {
       return MakeAmbiguousTieError(circuit_, source, threshold, nearest);
+    }
+    if (neighbors.distance > 0 && source.operands.size() == 1) {
+      const bool is_strict = source.operation == Operation::kGreater;
+      restrictions_.AddThreshold(source.operands[0], element,
+                                 is_strict ? threshold : std::nextafter(threshold, -INFINITY),
+                                 neighbors.GetNearerPoint(threshold), lattice.magnitude);
+    } else if (neighbors.distance > 0) {
+      restrictions_.AddOperand(node_index, element, neighbors.distance, lattice.magnitude);
     }
     const double distance =
         neighbors.distance > 0 ? neighbors.distance : static_cast<double>(lattice.step);
@@ -360,6 +395,7 @@ class ThresholdAligner {
   AlignedCircuit result_;
   // Per node of `circuit_` on which a comparison depends, and per element.
   std::vector<std::vector<ExactLattice>> lattices_;
+  SnapRestrictionBuilder restrictions_;
 };
 
 // Whether the analyses in doubles decide every comparison.
@@ -382,6 +418,14 @@ absl::StatusOr<AlignedCircuit> AlignThresholds(const Circuit& circuit,
   KL_ASSIGN_OR_RETURN(AlignedCircuit aligned, aligner.Run());
   if (!aligner.HasKeptTie() || CanDecideComparisons(aligned.circuit, options)) return aligned;
   return ThresholdAligner(circuit, ties, /*moves_ties=*/true).Run();
+}
+
+absl::StatusOr<SnapRestrictions> ListSnapRestrictions(const Circuit& circuit) {
+  if (circuit.relative_snap_error == 0) return SnapRestrictions(circuit.input_count);
+  KL_ASSIGN_OR_RETURN(const EnumeratedTies ties, EnumerateTies(circuit));
+  KL_ASSIGN_OR_RETURN(AlignedCircuit aligned,
+                      ThresholdAligner(circuit, ties, /*moves_ties=*/false).Run());
+  return std::move(aligned.snap_restrictions);
 }
 
 }  // namespace keylease::compiler

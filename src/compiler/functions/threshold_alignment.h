@@ -7,6 +7,7 @@
 
 #include "absl/status/statusor.h"
 #include "compiler/compiler.h"
+#include "compiler/functions/snap_restrictions.h"
 
 namespace keylease::compiler {
 
@@ -18,10 +19,14 @@ struct AlignedCircuit {
   bool has_near_tie = false;
   // Whether a comparison is left to the later analyses.
   bool has_inexact_comparison = false;
+  SnapRestrictions snap_restrictions;
 };
 
 // Returns INVALID_CIRCUIT if the order of two operands depends on their rounding to doubles.
 absl::StatusOr<AlignedCircuit> AlignThresholds(const Circuit& circuit,
                                                const CompileOptions& options = {});
+
+// Those of AlignThresholds, or its error, without the later analyses.
+absl::StatusOr<SnapRestrictions> ListSnapRestrictions(const Circuit& circuit);
 
 }  // namespace keylease::compiler

@@ -1,14 +1,18 @@
 #include "compiler/functions/tie_enumeration.h"
 
 #include <algorithm>
+#include <array>
+#include <bitset>
 #include <deque>
 #include <optional>
+#include <random>
 #include <vector>
 
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "compiler/frontend/json_fields.h"
 #include "compiler/frontend/reference.h"
+#include "compiler/functions/input_dependencies.h"
 
 namespace keylease::compiler {
 namespace {
@@ -20,103 +24,90 @@ constexpr double kWorkPerNode = 150;
 // So many consecutive factors are each read as a product and as a quotient.
 constexpr size_t kMaxFactorCount = 3;
 
-// The input element on which a value depends.
-struct Dependency {
-  static Dependency FromAddend(const WrittenNumber& /*number*/) { return {}; }
-  static Dependency FromFactor(const WrittenNumber& /*number*/) { return {}; }
+constexpr size_t kReadingCount = size_t{1} << kMaxFactorCount;
+// Of a search that cannot evaluate every combination of values.
+constexpr size_t kMaxLineCount = 512;
 
-  Dependency operator+(const Dependency& other) const {
-    if (value_count == 0 || other.value_count == 0) return value_count == 0 ? other : *this;
-    return element == other.element ? *this : Dependency{INFINITY};
-  }
-  Dependency operator*(const Dependency& other) const { return *this + other; }
-  Dependency SelectMaximum(const Dependency& other) const { return *this + other; }
-  Dependency operator-() const { return *this; }
-  Dependency Invert() const { return *this; }
-
-  // Of that element. Zero for a constant, and infinite unless there is one with a resolution.
-  double value_count = 0;
-  // The input's index, counted from 1, and the element's.
-  std::pair<size_t, size_t> element;
-};
-
-// Per node of `is_compared`, and per element.
-std::vector<std::vector<Dependency>> ListDependencies(const Circuit& circuit,
-                                                      const std::vector<bool>& is_compared) {
-  std::vector<std::vector<Dependency>> dependencies(circuit.nodes.size());
-  for (size_t index = 0; index < dependencies.size(); ++index) {
-    if (!is_compared[index]) continue;
-    const CircuitNode& node = circuit.nodes[index];
-    const WrittenNode numbers(circuit, node);
-    if (numbers.is_arithmetic) {
-      dependencies[index] = ComputeArithmetic(node, numbers, dependencies);
-      continue;
-    }
-    dependencies[index].assign(node.length, {INFINITY});
-    for (size_t element = 0; element < node.length && !node.is_complex; ++element) {
-      if (index < circuit.input_count && node.GetResolution(element) > 0) {
-        const auto [first, last] = node.GetMultipleRange(element);
-        dependencies[index][element] = {last - first + 1, {index + 1, element}};
-      } else if (IsElementWise(node.operation)) {
-        dependencies[index][element] = dependencies[node.operands.front()][element] +
-                                       dependencies[node.operands.back()][element];
-      }
-    }
-  }
-  return dependencies;
+// Whether a user's program rounds `node` as one of the circuit's readings does. Mathematical
+// libraries and the order of long sums differ between programs.
+bool HasReproducibleRounding(const CircuitNode& node) {
+  using enum Operation;
+  const auto is_short = [](double factor) {
+    return RoundToDigits(factor) == factor || 1 / RoundToDigits(1 / factor) == factor;
+  };
+  if (node.operation == kMultiply) return std::ranges::all_of(node.constants, is_short);
+  if (node.operation == kPolynomial) return node.coefficients == std::vector<double>{0, 0, 1};
+  constexpr std::array kOperations = {kInput,   kAbs,  kAdd,  kDivide,  kMaximum,
+                                      kMinimum, kRelu, kSqrt, kSubtract};
+  return IsScaledSelection(node) || std::ranges::count(kOperations, node.operation) > 0;
 }
 
+// One element of a comparison with a rounded threshold.
 struct Candidate {
   size_t node_index = 0;
   size_t element = 0;
+  // The node that is compared with `threshold`.
+  size_t operand_index = 0;
   WrittenNumber threshold;
-  double value_count = 0;
+  // Whether the comparison takes the difference of those two, and compares it with zero.
+  bool is_subtracted = false;
+  bool is_reproducible = false;
+  std::vector<InputElement> inputs;
   bool has_tie = false;
-  // The operand of a tie that changes the result for a short decimal.
-  std::optional<double> decimal_value;
-  // Whether doubles give the result of that tie for some record.
-  bool is_confirmed = false;
+  // Whether a tie changes the result for a short decimal.
+  bool is_beside_decimal = false;
+  // The readings in which doubles give the result of a tie for some tied record.
+  std::bitset<kReadingCount> confirming_readings;
   EnumeratedTie tie;
 };
 
-// The elements with a rounded threshold and an operand of one input element.
+// Returns nothing unless the element's threshold is rounded, and its operand is computed.
+std::optional<Candidate> MakeCandidate(const Circuit& circuit, size_t node_index, size_t element) {
+  const CircuitNode& node = circuit.nodes[node_index];
+  Candidate candidate{node_index, element, node.operands[0]};
+  double threshold = node.constants[element];
+  const CircuitNode& operand = circuit.nodes[candidate.operand_index];
+  if (threshold == 0 && !operand.constants.empty() &&
+      (operand.operation == Operation::kSubtract || operand.operation == Operation::kAdd)) {
+    threshold = (operand.operation == Operation::kAdd ? -1 : 1) * operand.constants[element];
+    candidate.operand_index = operand.operands[0];
+    candidate.is_subtracted = true;
+  }
+  candidate.threshold = ReadWrittenNumber(threshold);
+  if (!candidate.threshold.is_rounded || candidate.operand_index < circuit.input_count) {
+    return std::nullopt;
+  }
+  return candidate;
+}
+
+// Those whose operands depend on few input elements, all with a resolution.
 std::vector<Candidate> ListCandidates(const Circuit& circuit) {
   const std::vector<bool> is_compared = ListComparedNodes(circuit);
   std::vector<std::vector<Dependency>> dependencies;
+  std::vector<bool> is_reproducible(is_compared.size());
   std::vector<Candidate> candidates;
   for (size_t index = 0; index < is_compared.size(); ++index) {
+    if (!is_compared[index]) continue;
     const CircuitNode& node = circuit.nodes[index];
-    if (!is_compared[index] || !IsComparison(node)) continue;
-    for (size_t element = 0; element < node.constants.size(); ++element) {
-      const WrittenNumber threshold = ReadWrittenNumber(node.constants[element]);
-      if (!threshold.is_rounded || node.operands[0] < circuit.input_count) continue;
-      if (dependencies.empty()) dependencies = ListDependencies(circuit, is_compared);
-      const double value_count = dependencies[node.operands[0]][element].value_count;
-      if (std::isfinite(value_count))
-        candidates.push_back({index, element, threshold, value_count});
+    is_reproducible[index] =
+        std::ranges::all_of(node.operands,
+                            [&](size_t operand) -> bool { return is_reproducible[operand]; }) &&
+        HasReproducibleRounding(node);
+    for (size_t element = 0; IsComparison(node) && element < node.constants.size(); ++element) {
+      std::optional<Candidate> candidate = MakeCandidate(circuit, index, element);
+      if (!candidate) continue;
+      if (dependencies.empty()) dependencies = ListDependencies(circuit);
+      const Dependency& dependency = dependencies[candidate->operand_index][element];
+      if (!dependency.is_known) continue;
+      candidate->inputs = dependency.elements;
+      candidate->is_reproducible = is_reproducible[candidate->operand_index];
+      candidates.push_back(*std::move(candidate));
     }
   }
   return candidates;
 }
 
-// Each element is the double nearest to its multiple `value_index`, or to its last one.
-std::vector<Records> MakeRecord(const Circuit& circuit, const std::vector<WrittenNode>& inputs,
-                                size_t value_index) {
-  std::vector<Records> record;
-  for (size_t index = 0; index < circuit.input_count; ++index) {
-    const CircuitNode& input = circuit.nodes[index];
-    Records& columns = record.emplace_back(input.GetColumnCount());
-    for (size_t element = 0; element < input.length; ++element) {
-      if (input.GetResolution(element) == 0) continue;
-      const auto [first, last] = input.GetMultipleRange(element);
-      const double multiple = std::min(first + static_cast<double>(value_index), last);
-      columns[element] = static_cast<double>(multiple * inputs[index].resolutions[element].value);
-    }
-  }
-  return record;
-}
-
-// The Python package writes a quotient as a product with the reciprocal, which rounds differently.
+// The Python package may write a quotient as a product with the reciprocal, which rounds otherwise.
 // This restores the quotients by short decimals. Where the factor is a short decimal too, as for
 // 0.4 and 2.5, one bit of `quotient_mask` per consecutive factor selects the form.
 Circuit RestoreQuotients(Circuit circuit, size_t quotient_mask) {
@@ -153,7 +144,7 @@ class DoubleEvaluator {
   }
 
   std::vector<double> ListValues(size_t node_index, size_t element) {
-    while (evaluators_.size() < size_t{1} << kMaxFactorCount) {
+    while (evaluators_.size() < kReadingCount) {
       evaluators_.emplace_back(forms_.emplace_back(RestoreQuotients(circuit_, forms_.size())),
                                /*rounds_to_doubles=*/true);
     }
@@ -175,88 +166,243 @@ class DoubleEvaluator {
   bool is_evaluated_ = false;
 };
 
-absl::Status AddOperand(const Circuit& circuit, const CircuitEvaluator& evaluator,
-                        DoubleEvaluator& double_evaluator, Candidate& candidate) {
-  const CircuitNode& node = circuit.nodes[candidate.node_index];
-  const ComparisonOperand& operand =
-      evaluator.GetComparedValues()[node.operands[0]][candidate.element];
-  const auto value = static_cast<double>(operand.value);
-  const double threshold = node.constants[candidate.element];
-  const bool is_tie = IsTie(operand, ComparisonOperand::FromAddend(candidate.threshold));
-  const bool is_tie_above = node.operation == Operation::kGreaterEqual;
-  const bool is_above = is_tie ? is_tie_above : value > threshold;
-  const double distance = std::abs(value - threshold);
-  const auto list_doubles = [&] {
-    return double_evaluator.ListValues(node.operands[0], candidate.element);
-  };
-  const auto has_same_result = [&](double other) {
-    return (other == threshold ? is_tie_above : other > threshold) == is_above;
-  };
-  if (is_tie && IsBesideDecimal(node.operation, threshold, 2 * distance)) {
-    candidate.decimal_value = value;
-    candidate.is_confirmed |= std::ranges::any_of(list_doubles(), has_same_result);
-  } else if (!is_tie && is_above != is_tie_above &&
-             distance <= kRelativeTermTolerance * operand.magnitude &&
-             std::ranges::count(list_doubles(), threshold) > 0) {
-    return MakeAmbiguousTieError(circuit, node, threshold, value);
+// Evaluates the comparisons on chosen values of the input elements.
+class TieSearch {
+ public:
+  // The outputs of `circuit` are the candidates' comparisons. A statistic gets two records.
+  explicit TieSearch(const Circuit& circuit)
+      : circuit_(circuit),
+        record_count_(circuit.IsPerBatch() ? std::min<size_t>(2, circuit.max_records) : 1),
+        evaluator_(circuit),
+        double_evaluator_(circuit) {
+    for (size_t index = 0; index < circuit.input_count; ++index) {
+      inputs_.emplace_back(circuit, circuit.nodes[index]);
+      records_.emplace_back(record_count_ * circuit.nodes[index].GetColumnCount());
+    }
   }
-  EnumeratedTie& tie = candidate.tie;
-  if (is_above) {
-    tie.points.maximum = std::min(tie.points.maximum, value);
-  } else {
-    tie.points.minimum = std::max(tie.points.minimum, value);
+
+  double CountCombinations(const Candidate& candidate) const {
+    double count = 1;
+    for (const InputElement& input : candidate.inputs) count *= CountValues(input);
+    return circuit_.IsPerBatch() ? INFINITY : count;
   }
-  if (is_tie) {
+
+  // The candidates have the same inputs, or one each.
+  absl::Status EvaluateAllCombinations(const std::vector<Candidate*>& candidates) {
+    double count = 0;
+    for (const Candidate* candidate : candidates) {
+      count = std::max(count, CountCombinations(*candidate));
+    }
+    for (size_t combination = 0; combination < static_cast<size_t>(count); ++combination) {
+      for (const Candidate* candidate : candidates) {
+        size_t remainder = combination;
+        for (const InputElement& input : candidate->inputs) {
+          const auto value_count = static_cast<size_t>(CountValues(input));
+          SetValue(input, 0, static_cast<double>(remainder % value_count));
+          remainder /= value_count;
+        }
+      }
+      KL_RETURN_IF_ERROR(EvaluateRecords());
+      for (Candidate* candidate : candidates) KL_RETURN_IF_ERROR(AddOperand(*candidate));
+    }
+    return absl::OkStatus();
+  }
+
+  // Varies the first input of the first record, for evenly spaced values of the last input of the
+  // last record and random ones of the others.
+  absl::Status SearchLines(Candidate& candidate, double max_evaluation_count) {
+    candidate.tie.is_complete = false;
+    if (candidate.inputs.empty()) return absl::OkStatus();
+    const double line_cost = 2 * std::log2(2 * CountValues(candidate.inputs.front()));
+    const bool has_one_line = candidate.inputs.size() * record_count_ == 1;
+    const auto line_count = static_cast<size_t>(
+        std::min<double>(has_one_line ? 1 : kMaxLineCount, max_evaluation_count / line_cost));
+    // NOLINTNEXTLINE(cert-msc32-c,cert-msc51-cpp): two compilations must have the same outcome.
+    std::mt19937_64 random(1);
+    for (size_t line_index = 0; line_index < line_count; ++line_index) {
+      for (size_t record_index = 0; record_index < record_count_; ++record_index) {
+        for (const InputElement& input : candidate.inputs) {
+          const bool is_last =
+              record_index + 1 == record_count_ && input == candidate.inputs.back();
+          const double fraction =
+              is_last ? static_cast<double>(line_index) / static_cast<double>(line_count)
+                      : static_cast<double>(random() >> 11) * 0x1p-53;
+          SetValue(input, record_index, std::floor(fraction * CountValues(input)));
+        }
+      }
+      KL_RETURN_IF_ERROR(SearchLine(candidate));
+    }
+    return absl::OkStatus();
+  }
+
+ private:
+  double CountValues(const InputElement& input) const {
+    const auto [first, last] =
+        circuit_.nodes[input.input_index].GetMultipleRange(input.element_index);
+    return last - first + 1;
+  }
+
+  // To the double nearest to the multiple with that index in the input's range.
+  void SetValue(const InputElement& input, size_t record_index, double value_index) {
+    const CircuitNode& node = circuit_.nodes[input.input_index];
+    const auto [first, last] = node.GetMultipleRange(input.element_index);
+    const Quad step = inputs_[input.input_index].resolutions[input.element_index].value;
+    records_[input.input_index][record_index * node.length + input.element_index] =
+        static_cast<double>((first + value_index) * step);
+  }
+
+  absl::Status EvaluateRecords() {
+    double_evaluator_.SetRecord(records_);
+    return evaluator_.Evaluate(records_).status();
+  }
+
+  const ComparisonOperand& GetOperand(const Candidate& candidate) const {
+    return evaluator_.GetComparedValues()[candidate.operand_index][candidate.element];
+  }
+
+  // Bisects for a local minimum of the distance from the threshold, which also finds the ties of an
+  // operand that falls and rises.
+  absl::Status SearchLine(Candidate& candidate) {
+    const auto measure_distance = [&](double value_index) -> absl::StatusOr<Quad> {
+      SetValue(candidate.inputs.front(), 0, value_index);
+      KL_RETURN_IF_ERROR(EvaluateRecords());
+      KL_RETURN_IF_ERROR(AddOperand(candidate));
+      return GetAbsolute(GetOperand(candidate).value - candidate.threshold.value);
+    };
+    constexpr double kMaxValueIndex = 0x1p52;
+    Interval indices{0, std::min(CountValues(candidate.inputs.front()) - 1, kMaxValueIndex)};
+    while (indices.minimum < indices.maximum) {
+      const double middle = std::floor(indices.GetCenter());
+      KL_ASSIGN_OR_RETURN(const Quad distance, measure_distance(middle));
+      KL_ASSIGN_OR_RETURN(const Quad next_distance, measure_distance(middle + 1));
+      indices = next_distance < distance ? Interval{middle + 1, indices.maximum}
+                                         : Interval{indices.minimum, middle};
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status AddOperand(Candidate& candidate) {
+    const CircuitNode& node = circuit_.nodes[candidate.node_index];
+    const ComparisonOperand& operand = GetOperand(candidate);
+    const auto value = static_cast<double>(operand.value);
+    const auto threshold = static_cast<double>(candidate.threshold.value);
+    const bool is_tie = IsTie(operand, ComparisonOperand::FromAddend(candidate.threshold));
+    const bool is_tie_above = node.operation == Operation::kGreaterEqual;
+    const bool is_above = is_tie ? is_tie_above : value > threshold;
+    const double distance = std::abs(value - threshold);
+    const auto list_doubles = [&] {
+      return double_evaluator_.ListValues(candidate.operand_index, candidate.element);
+    };
+    EnumeratedTie& tie = candidate.tie;
+    if (is_above) {
+      tie.points.maximum = std::min(tie.points.maximum, value);
+    } else {
+      tie.points.minimum = std::max(tie.points.minimum, value);
+    }
+    if (!is_tie) {
+      tie.distance = std::min(tie.distance, distance);
+      const bool is_ambiguous = is_above != is_tie_above &&
+                                distance <= kRelativeTermTolerance * operand.magnitude &&
+                                std::ranges::count(list_doubles(), threshold) > 0;
+      return is_ambiguous ? MakeAmbiguousTieError(circuit_, node, threshold, value)
+                          : absl::OkStatus();
+    }
     candidate.has_tie = true;
+    candidate.is_beside_decimal |= IsBesideDecimal(node.operation, threshold, 2 * distance);
+    tie.value = value;
     tie.magnitude = std::max(tie.magnitude, operand.magnitude);
-  } else {
-    tie.distance = std::min(tie.distance, distance);
+    if (candidate.confirming_readings.all()) return absl::OkStatus();
+    const std::vector<double> doubles = list_doubles();
+    for (size_t reading = 0; reading < kReadingCount; ++reading) {
+      if (doubles[reading] == threshold || (doubles[reading] > threshold) == is_above) {
+        candidate.confirming_readings.set(reading);
+      }
+    }
+    return absl::OkStatus();
   }
-  return absl::OkStatus();
-}
 
-}  // namespace
+  const Circuit& circuit_;
+  const size_t record_count_;
+  std::vector<WrittenNode> inputs_;
+  std::vector<Records> records_;
+  CircuitEvaluator evaluator_;
+  DoubleEvaluator double_evaluator_;
+};
 
-absl::StatusOr<EnumeratedTies> EnumerateTies(const Circuit& circuit) {
-  std::vector<Candidate> candidates = ListCandidates(circuit);
-  EnumeratedTies ties;
-  if (candidates.empty()) return ties;
+absl::Status SearchTies(const Circuit& circuit, std::vector<Candidate>& candidates) {
+  if (candidates.empty()) return absl::OkStatus();
   Circuit comparisons = circuit;
   comparisons.outputs.clear();
   comparisons.output_ranges.clear();
   for (const Candidate& candidate : candidates) comparisons.outputs.push_back(candidate.node_index);
   comparisons.outputs.erase(std::ranges::unique(comparisons.outputs).begin(),
                             comparisons.outputs.end());
-  const double record_work = static_cast<double>(EstimateEvaluationWork(comparisons)) +
-                             kWorkPerNode * static_cast<double>(circuit.nodes.size());
+  const double max_evaluation_count =
+      kMaxWorkUnits / (static_cast<double>(EstimateEvaluationWork(comparisons)) +
+                       kWorkPerNode * static_cast<double>(circuit.nodes.size()));
+  TieSearch search(comparisons);
+  // One record serves all candidates with a single input. The others share a second budget.
+  std::vector<Candidate*> single_input_candidates;
+  std::vector<Candidate*> others;
+  for (Candidate& candidate : candidates) {
+    const bool is_shared =
+        candidate.inputs.size() == 1 && search.CountCombinations(candidate) <= max_evaluation_count;
+    (is_shared ? single_input_candidates : others).push_back(&candidate);
+  }
+  KL_RETURN_IF_ERROR(search.EvaluateAllCombinations(single_input_candidates));
+  for (Candidate* candidate : others) {
+    const double evaluation_count = max_evaluation_count / static_cast<double>(others.size());
+    KL_RETURN_IF_ERROR(search.CountCombinations(*candidate) <= evaluation_count
+                           ? search.EvaluateAllCombinations({candidate})
+                           : search.SearchLines(*candidate, evaluation_count));
+  }
+  return absl::OkStatus();
+}
+
+// The double after a decimal may be from nextafter, so then no reading may contradict the tie.
+bool IsConfirmed(const Candidate& candidate) {
+  const auto threshold = static_cast<double>(candidate.threshold.value);
+  const bool is_adjacent = std::nextafter(RoundToDigits(threshold), threshold) == threshold;
+  return candidate.is_beside_decimal && is_adjacent ? candidate.confirming_readings.all()
+                                                    : candidate.confirming_readings.any();
+}
+
+}  // namespace
+
+absl::StatusOr<EnumeratedTies> EnumerateTies(const Circuit& circuit) {
+  std::vector<Candidate> candidates = ListCandidates(circuit);
+  // A statistic may read comparisons of single records, which take no batch.
+  std::vector<Candidate> batch_candidates;
   std::erase_if(candidates, [&](const Candidate& candidate) {
-    return candidate.value_count * record_work > kMaxWorkUnits;
+    const bool is_per_batch = circuit.nodes[candidate.node_index].is_per_batch;
+    if (is_per_batch) batch_candidates.push_back(candidate);
+    return is_per_batch;
   });
-  if (candidates.empty()) return ties;
-  std::vector<WrittenNode> inputs;
-  inputs.reserve(circuit.input_count);
-  for (size_t index = 0; index < circuit.input_count; ++index) {
-    inputs.emplace_back(circuit, circuit.nodes[index]);
-  }
-  CircuitEvaluator evaluator(comparisons);
-  DoubleEvaluator double_evaluator(comparisons);
-  const auto record_count =
-      static_cast<size_t>(std::ranges::max(candidates, {}, &Candidate::value_count).value_count);
-  for (size_t value_index = 0; value_index < record_count; ++value_index) {
-    std::vector<Records> record = MakeRecord(circuit, inputs, value_index);
-    KL_RETURN_IF_ERROR(evaluator.Evaluate(record).status());
-    double_evaluator.SetRecord(std::move(record));
-    for (Candidate& candidate : candidates) {
-      KL_RETURN_IF_ERROR(AddOperand(circuit, evaluator, double_evaluator, candidate));
-    }
-  }
+  KL_RETURN_IF_ERROR(SearchTies(circuit, candidates));
+  KL_RETURN_IF_ERROR(SearchTies(circuit, batch_candidates));
+  candidates.insert(candidates.end(), batch_candidates.begin(), batch_candidates.end());
+  EnumeratedTies ties;
   for (const Candidate& candidate : candidates) {
-    if (candidate.decimal_value && !candidate.is_confirmed) {
-      const CircuitNode& node = circuit.nodes[candidate.node_index];
-      return MakeAmbiguousTieError(circuit, node, node.constants[candidate.element],
-                                   *candidate.decimal_value);
+    if (!candidate.has_tie) continue;
+    const auto threshold = static_cast<double>(candidate.threshold.value);
+    EnumeratedTie tie = candidate.tie;
+    bool is_ambiguous =
+        tie.points.maximum - tie.points.minimum <= kRelativeTermTolerance * tie.magnitude;
+    if (!IsConfirmed(candidate)) {
+      const bool is_enumerated = tie.is_complete && candidate.inputs.size() == 1;
+      is_ambiguous |= candidate.is_reproducible || (candidate.is_beside_decimal && is_enumerated);
+      // The later analyses decide it without an evaluation.
+      if (!is_ambiguous && candidate.is_beside_decimal) continue;
     }
-    if (candidate.has_tie) ties[{candidate.node_index, candidate.element}] = candidate.tie;
+    if (is_ambiguous) {
+      return MakeAmbiguousTieError(circuit, circuit.nodes[candidate.node_index], threshold,
+                                   tie.value);
+    }
+    if (candidate.is_subtracted) {
+      tie.points = {tie.points.minimum - threshold, tie.points.maximum - threshold};
+      tie.value -= threshold;
+    }
+    ties[{candidate.node_index, candidate.element}] = tie;
   }
   return ties;
 }

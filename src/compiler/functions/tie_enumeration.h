@@ -1,5 +1,6 @@
 // Finds the ties of thresholds that carry rounding errors, such as (37.2 - 36.8) / 0.4, by
-// evaluating the reference on every value of the one input element on which an operand depends.
+// evaluating the reference on the values of the input elements on which an operand depends: on all
+// their combinations, or if those are too many, on some that are near the threshold.
 #pragma once
 
 #include <cmath>
@@ -18,14 +19,17 @@ struct EnumeratedTie {
   double distance = INFINITY;
   // The largest ComparisonOperand::magnitude of a tie.
   double magnitude = 0;
+  // The operand of a tie.
+  double value = 0;
+  // Whether `points` and `distance` cover every valid input.
+  bool is_complete = true;
 };
 
 // By the index of a comparison and of its element.
 using EnumeratedTies = std::map<std::pair<size_t, size_t>, EnumeratedTie>;
 
-// Omits the elements without a tie, and those whose input has too many values. Returns
-// INVALID_CIRCUIT if a threshold may have been set beside a value on purpose, or if only an
-// evaluation in doubles gives a tie.
+// Omits the elements for which it finds no tie. Returns INVALID_CIRCUIT if an evaluation in doubles
+// gives every tied record the other result, or if it gives a tie where the reference has none.
 absl::StatusOr<EnumeratedTies> EnumerateTies(const Circuit& circuit);
 
 // For a comparison whose result for the operand `value` depends on rounding errors.

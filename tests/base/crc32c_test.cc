@@ -23,5 +23,15 @@ TEST(Crc32cTest, DoesNotDependOnHowTheBytesAreDivided) {
   }
 }
 
+TEST(Crc32cTest, InterleavedBlocksGiveTheChecksumOfSingleBytes) {
+  std::string bytes;
+  uint32_t checksum = 0;
+  for (size_t index = 0; index < 10'000; ++index) {
+    bytes.push_back(static_cast<char>(index * index / 7));
+    checksum = ExtendCrc32c(checksum, bytes.substr(index));
+    ASSERT_EQ(ExtendCrc32c(0, bytes), checksum) << bytes.size();
+  }
+}
+
 }  // namespace
 }  // namespace keylease

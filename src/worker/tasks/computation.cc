@@ -102,6 +102,15 @@ bool Computation::HasUnconfirmedError() const {
          !is_cancelled && !schedule.is_streamed;
 }
 
+void Computation::SetMemberInputs(std::vector<VerifiedPart> parts) {
+  for (size_t index = 0; index < parts.size(); ++index) {
+    for (plan::MemberTable& table : member_tables) {
+      table.members[index].input_digest = parts[index].checksum;
+    }
+    members[index].input = std::move(parts[index]);
+  }
+}
+
 void Computation::RestartRun() {
   execution = nullptr;
   recorder = nullptr;
@@ -187,9 +196,9 @@ absl::Status PrepareMergedComputation(Computation& computation, const plan::Merg
     table = {layout.merged_plan_index};
     for (size_t index = 0; index < computation.members.size(); ++index) {
       const v1::Task& member = *computation.members[index].request;
-      table.members.push_back({member.header(), member.input().digest(),
-                               layout.position_indexes[index],
-                               fmt::format("{} {}", random_seed, index)});
+      table.members.push_back({.header = member.header(),
+                               .position_index = layout.position_indexes[index],
+                               .padding_seed = fmt::format("{} {}", random_seed, index)});
     }
   }
   program.input_plan = program.plan;

@@ -37,6 +37,8 @@ struct Computation {
   void StartSecondRun();
   // Whether a step has failed with an error that would fail the job, in the task's only run so far.
   bool HasUnconfirmedError() const;
+  // For a merged task, before its first step.
+  void SetMemberInputs(std::vector<VerifiedPart> parts);
   // Requires that. Prepares a first run without a check.
   void RestartRun();
 
@@ -82,7 +84,7 @@ struct Computation {
   // From a second read, if IsRunChecked.
   Intermediates second_intermediates;
   // The input part, from the first run's fetch to the second's. See TaskSchedule::retains_input.
-  Buffer retained_input;
+  VerifiedPart retained_input;
   std::unique_ptr<Execution> execution;
   // Of the context, before the first run's first step.
   uint64_t table_repair_count = 0;

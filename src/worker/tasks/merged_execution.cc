@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "plan/ports.h"
-#include "worker/tasks/task_inputs.h"
 
 namespace keylease::worker {
 
@@ -34,10 +33,10 @@ absl::StatusOr<std::vector<plan::ValueMap>> MergedExecution::ComputeStep(
 
 absl::Status MergedExecution::MergeMember() {
   const MergedMember& member = members_[member_index_];
-  KL_RETURN_IF_ERROR(run_.AddMember(member_index_, member.input.GetView(), *this));
+  KL_RETURN_IF_ERROR(run_.AddMember(member_index_, member.input.bytes.GetView(), *this));
   // The fetch has verified the input, so a change since then is a fault and not the job's error.
-  if (!run_.GetMemberStatus(member_index_).ok() && !member.input.IsEmpty() &&
-      !MatchesInputDigest(*member.request, member.input.GetView())) {
+  if (!run_.GetMemberStatus(member_index_).ok() && !member.input.bytes.IsEmpty() &&
+      !member.input.IsIntact(*member.request)) {
     return MakeCorruptionError("input");
   }
   if (member_index_ + 1 < members_.size()) return absl::OkStatus();
@@ -53,13 +52,15 @@ absl::Status MergedExecution::SplitResult() {
     return absl::OkStatus();
   }
   KL_ASSIGN_OR_RETURN(std::vector<v1::JobPart> copies, run_.SplitResult(member_index_, values_));
-  SerializedValue value;
-  for (v1::JobPart& copy : copies) {
-    KL_RETURN_IF_ERROR(SetTargetKeyIds(program_, copy));
-    value = SerializeWithDigest(copy);
-    if (&copy == &copies.front()) expected_digests_.push_back(value.digest);
-  }
-  if (results.size() >= members_.size() ||
+  for (v1::JobPart& copy : copies) KL_RETURN_IF_ERROR(SetTargetKeyIds(program_, copy));
+  SerializedValue value = SerializeOutput(copies.back(), /*computes_digest=*/true);
+  expected_digests_.push_back(value.digest);
+  // A flip before the digest shows in this comparison, and a later one when that is verified.
+  const bool are_copies_equal =
+      copies.size() == 1 ||
+      SerializeOutput(copies.front(), /*computes_digest=*/false).bytes.GetView() ==
+          value.bytes.GetView();
+  if (!are_copies_equal || results.size() >= members_.size() ||
       copies.back().job_id() != members_[results.size()].request->header().job_id()) {
     return MakeCorruptionError("computation");
   }

@@ -7,13 +7,14 @@
 
 #include "plan/merge/merged_run.h"
 #include "worker/tasks/execution.h"
+#include "worker/tasks/task_inputs.h"
 
 namespace keylease::worker {
 
 struct MergedMember {
   std::shared_ptr<const v1::Task> request;
-  // The serialized v1::JobPart. A member without it gets an error.
-  Buffer input;
+  // A member without it gets an error.
+  VerifiedPart input;
 };
 
 // As in plan::MergedRunOptions.
@@ -49,7 +50,7 @@ class MergedExecution final : public Execution {
   // The sums, and what the shared steps have yielded.
   plan::ValueMap values_;
   TaskOutputs outputs_;
-  // By member, of another serialization in a checked run.
+  // By member, from when its result was serialized.
   std::vector<std::string> expected_digests_;
 };
 

@@ -18,11 +18,12 @@ v1::KeySlice FindSwitchSlice(const v1::Plan& plan, const std::string& target) {
 
 }  // namespace
 
-SerializedValue SerializeWithDigest(const google::protobuf::MessageLite& message) {
+SerializedValue SerializeOutput(const google::protobuf::MessageLite& message,
+                                bool computes_digest) {
   Buffer bytes = Buffer::Allocate(message.ByteSizeLong());
   message.SerializeWithCachedSizesToArray(
       reinterpret_cast<uint8_t*>(bytes.GetMutableSpan().data()));
-  return {bytes, ComputeDigest(bytes.GetView())};
+  return {bytes, computes_digest ? ComputeDigest(bytes.GetView()) : ""};
 }
 
 absl::Status SetTargetKeyIds(const Program& program, v1::JobPart& result) {
@@ -42,6 +43,12 @@ std::vector<std::string> TaskOutputs::ListDigests() const {
   for (const auto& [index, value] : kept_values) digests.push_back(value.digest);
   for (const auto& value : member_results) digests.push_back(value.ok() ? value->digest : "");
   return digests;
+}
+
+std::vector<std::string_view> TaskOutputs::ListBytes() const {
+  std::vector<std::string_view> bytes = {result.bytes.GetView()};
+  for (const auto& [index, value] : kept_values) bytes.push_back(value.bytes.GetView());
+  return bytes;
 }
 
 absl::Status OutputWriter::CreateMessages() {
@@ -81,11 +88,12 @@ absl::Status OutputWriter::AddResults(const plan::ValueMap& values, uint32_t rec
   return absl::OkStatus();
 }
 
-TaskOutputs OutputWriter::TakeOutputs() {
+TaskOutputs OutputWriter::TakeOutputs(bool computes_digests) {
   TaskOutputs outputs;
-  if (!task_.result_name().empty()) outputs.result = SerializeWithDigest(result_);
+  if (!task_.result_name().empty()) outputs.result = SerializeOutput(result_, computes_digests);
+  result_ = {};
   for (v1::KeptValue& kept : kept_values_) {
-    outputs.kept_values[kept.source().value_index()] = SerializeWithDigest(kept);
+    outputs.kept_values[kept.source().value_index()] = SerializeOutput(kept, computes_digests);
     kept = {};
   }
   return outputs;

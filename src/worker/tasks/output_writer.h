@@ -13,6 +13,8 @@ namespace keylease::worker {
 
 struct TaskOutputs {
   std::vector<std::string> ListDigests() const;
+  // Of `result` and `kept_values`.
+  std::vector<std::string_view> ListBytes() const;
 
   // The serialized v1::JobPart. Empty unless the task has the plan's last stage.
   SerializedValue result;
@@ -21,7 +23,7 @@ struct TaskOutputs {
   std::vector<absl::StatusOr<SerializedValue>> member_results;
 };
 
-SerializedValue SerializeWithDigest(const google::protobuf::MessageLite& message);
+SerializedValue SerializeOutput(const google::protobuf::MessageLite& message, bool computes_digest);
 // For a part from plan::CreateResultPart.
 absl::Status SetTargetKeyIds(const Program& program, v1::JobPart& result);
 
@@ -39,7 +41,7 @@ class OutputWriter {
   void AddKeptValues(const plan::ValueMap& values);
   // Appends one chunk of the result, or the batch's. `values` has the plan's outputs.
   absl::Status AddResults(const plan::ValueMap& values, uint32_t record_count);
-  TaskOutputs TakeOutputs();
+  TaskOutputs TakeOutputs(bool computes_digests = true);
 
  private:
   const v1::Task& task_;

@@ -38,8 +38,8 @@ std::optional<plan::MergeLayout> TaskBatch::SelectLayout(const plan::MergeRules&
   return group.SelectLayout();
 }
 
-Task<std::vector<Buffer>> TaskBatch::FetchInputs(InputFetcher fetch_input) {
-  std::vector<Buffer> inputs(requests.size());
+Task<std::vector<VerifiedPart>> TaskBatch::FetchInputs(InputFetcher fetch_input) {
+  std::vector<VerifiedPart> inputs(requests.size());
   size_t open_count = requests.size();
   const TimePoint start_time = runtime.GetTime();
   std::optional<TimePoint> deadline;
@@ -47,7 +47,7 @@ Task<std::vector<Buffer>> TaskBatch::FetchInputs(InputFetcher fetch_input) {
   TaskGroup fetches;
   for (size_t index = 0; index < requests.size(); ++index) {
     fetches.Spawn(
-        ForwardResult(fetch_input(requests[index]), [&, index](absl::StatusOr<Buffer> input) {
+        ForwardResult(fetch_input(requests[index]), [&, index](absl::StatusOr<VerifiedPart> input) {
           --open_count;
           changed.NotifyAll();
           if (!input.ok()) return;

@@ -10,6 +10,7 @@
 #include "plan/merge/merge_group.h"
 #include "runtime/synchronization.h"
 #include "worker/memory/value_store.h"
+#include "worker/tasks/task_inputs.h"
 #include "worker/tasks/task_tracer.h"
 
 namespace keylease::worker {
@@ -18,7 +19,7 @@ namespace keylease::worker {
 // thread-safe.
 struct TaskBatch {
   using Request = std::shared_ptr<const v1::Task>;
-  using InputFetcher = std::function<Task<absl::StatusOr<Buffer>>(Request)>;
+  using InputFetcher = std::function<Task<absl::StatusOr<VerifiedPart>>(Request)>;
 
   explicit TaskBatch(Runtime& runtime) : runtime(runtime), tracer(runtime), finished(runtime) {}
 
@@ -28,7 +29,7 @@ struct TaskBatch {
   // The layout that the scheduler has chosen, or nothing if the members do not have one.
   std::optional<plan::MergeLayout> SelectLayout(const plan::MergeRules& rules) const;
   // By member. An input is empty if it cannot be fetched, or arrives much later than the others.
-  Task<std::vector<Buffer>> FetchInputs(InputFetcher fetch_input);
+  Task<std::vector<VerifiedPart>> FetchInputs(InputFetcher fetch_input);
 
   Runtime& runtime;
   std::vector<Request> requests;

@@ -37,11 +37,11 @@ absl::Status TaskExecution::StartVerification(TaskInputs inputs) {
   for (uint32_t index = 0; index < schedule_.chunk_count; ++index) {
     verification_->counts.push_back(GetRecordCounts(index));
   }
-  const Buffer part = inputs.part;
+  const VerifiedPart part = inputs.part;
   ParsedInputs parsed;
   const absl::Status status = parsed.Parse(task_, *program_.plan, std::move(inputs));
   // A bit that has flipped since the fetch would be in both copies.
-  if (task_.has_input() && !MatchesInputDigest(task_, part.GetView())) {
+  if (task_.has_input() && !part.IsIntact(task_)) {
     return MakeCorruptionError("input");
   }
   KL_RETURN_IF_ERROR(status);
@@ -177,10 +177,10 @@ absl::Status TaskExecution::Advance() {
 
 std::optional<TaskOutputs> TaskExecution::TakeOutputs() {
   if (!verification_) return writer_.TakeOutputs();
-  const std::vector<std::string> expected_digests =
-      verification_->writer.TakeOutputs().ListDigests();
+  const TaskOutputs expected = verification_->writer.TakeOutputs(/*computes_digests=*/false);
+  // A flip before the digests shows in the comparison, and a later one when they are verified.
   TaskOutputs outputs = writer_.TakeOutputs();
-  if (outputs.ListDigests() != expected_digests) return std::nullopt;
+  if (outputs.ListBytes() != expected.ListBytes()) return std::nullopt;
   return outputs;
 }
 

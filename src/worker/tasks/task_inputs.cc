@@ -10,16 +10,31 @@
 
 namespace keylease::worker {
 
-bool MatchesInputDigest(const v1::Task& task, std::string_view bytes) {
-  return keylease::MatchesInputDigest(task.header().job_id(), task.input().digest(), bytes);
+bool VerifiedPart::IsIntact(const v1::Task& task) const {
+  return checksum == ComputeHeldInputChecksum(task.header().job_id(), bytes.GetView());
+}
+
+Task<absl::StatusOr<VerifiedPart>> FetchStoredPart(store::ObjectStore& stores,
+                                                   const v1::Task& task) {
+  const auto checksum = std::make_shared<std::string>();
+  // The checksum comes first, so that it is one of bytes that have the digest.
+  store::RangeVerifier verify = [checksum, job_id = task.header().job_id(),
+                                 digest = task.input().digest()](std::string_view bytes) {
+    *checksum = ComputeHeldInputChecksum(job_id, bytes);
+    return ComputeDigest(bytes) == digest;
+  };
+  KL_CO_ASSIGN_OR_RETURN(
+      Buffer bytes,
+      co_await stores.GetRange(task.input(), 0, task.input().size(), std::move(verify)));
+  co_return VerifiedPart{std::move(bytes), *checksum};
 }
 
 absl::Status ParsedInputs::Parse(const v1::Task& task, const LoadedPlan& plan, TaskInputs inputs) {
   intermediates_ = std::move(inputs.intermediates);
   for (const auto& [index, value] : intermediates_.chunk_values) blocks_[index] = {&value};
   if (!task.has_input()) return absl::OkStatus();
-  KL_ASSIGN_OR_RETURN(
-      part_, ParseVersioned<v1::JobPart, kJobPartVersion>("input part", inputs.part.GetView()));
+  KL_ASSIGN_OR_RETURN(part_, ParseVersioned<v1::JobPart, kJobPartVersion>(
+                                 "input part", inputs.part.bytes.GetView()));
   KL_RETURN_IF_ERROR(
       plan::ValidateJobPart(plan.GetParameters(), plan.GetMessage(), task.header(), part_));
   // Masks and means use the header's count, which has no digest on its way to the worker.

@@ -8,14 +8,25 @@
 
 namespace keylease::worker {
 
-struct TaskInputs {
-  // The serialized v1::JobPart. Empty if the task reads no circuit input.
-  Buffer part;
-  Intermediates intermediates;
+// A serialized v1::JobPart that has had the digest of its task's input.
+struct VerifiedPart {
+  // Whether `bytes` are unchanged, and those of `task`'s job.
+  bool IsIntact(const v1::Task& task) const;
+
+  Buffer bytes;
+  // From ComputeHeldInputChecksum, and taken before the digest was verified.
+  std::string checksum;
 };
 
-// Whether `bytes` have the SHA-256 of `task.input()`, or its checksum if that is a held input.
-bool MatchesInputDigest(const v1::Task& task, std::string_view bytes);
+// Reads the input of `task`, which is not a held one.
+Task<absl::StatusOr<VerifiedPart>> FetchStoredPart(store::ObjectStore& stores,
+                                                   const v1::Task& task);
+
+struct TaskInputs {
+  // Empty if the task reads no circuit input.
+  VerifiedPart part;
+  Intermediates intermediates;
+};
 
 // Not copyable, because it points into itself.
 class ParsedInputs {

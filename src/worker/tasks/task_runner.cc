@@ -4,6 +4,7 @@
 #include "base/logging.h"
 #include "plan/task_memory.h"
 #include "runtime/combinators.h"
+#include "tenancy/input_digest.h"
 #include "tenancy/object_names.h"
 
 namespace keylease::worker {
@@ -134,14 +135,12 @@ Task<absl::Status> TaskRunner::ComputeBatch(TaskBatch& batch) {
       PrepareMergedComputation(*computation, *layout, environment_.options,
                                environment_.runtime.GenerateRandomBytes(kSeedSize)));
   co_await ReserveMemory(*computation, batch.tracer);
-  std::vector<Buffer> inputs =
+  std::vector<VerifiedPart> inputs =
       co_await batch.FetchInputs(std::bind_front(&TaskRunner::FetchInputPart, this));
-  if (std::ranges::all_of(inputs, &Buffer::IsEmpty)) {
+  if (std::ranges::all_of(inputs, &Buffer::IsEmpty, &VerifiedPart::bytes)) {
     co_return MakeError(ErrorCode::kUnavailable, "no input of the batch could be fetched");
   }
-  for (size_t index = 0; index < inputs.size(); ++index) {
-    computation->members[index].input = std::move(inputs[index]);
-  }
+  computation->SetMemberInputs(std::move(inputs));
   v1::TaskResult unused_result;
   KL_CO_RETURN_IF_ERROR(co_await ComputeWithProtection(computation, batch.tracer, unused_result));
   batch.output_lease = std::move(computation->output_lease);
@@ -357,20 +356,20 @@ Task<void> TaskRunner::LeaseLaterSteps(Computation& computation, TaskTracer& tra
   }
 }
 
-Task<absl::StatusOr<Buffer>> TaskRunner::FetchInputPart(Request request) {
-  if (IsHeldInput(request->input().name()))
-    co_return co_await environment_.payloads.ReadInput(*request);
-  co_return co_await environment_.stores.Get(request->input());
+Task<absl::StatusOr<VerifiedPart>> TaskRunner::FetchInputPart(Request request) {
+  if (!IsHeldInput(request->input().name()))
+    co_return co_await FetchStoredPart(environment_.stores, *request);
+  KL_CO_ASSIGN_OR_RETURN(Buffer bytes, co_await environment_.payloads.ReadInput(*request));
+  co_return VerifiedPart{std::move(bytes), request->input().digest()};
 }
 
 Task<absl::Status> TaskRunner::FetchInputs(ComputationPointer computation, v1::TaskResult& result) {
   const v1::Task& request = *computation->request;
-  if (!computation->retained_input.IsEmpty()) {
+  if (!computation->retained_input.bytes.IsEmpty()) {
     computation->inputs.part = std::exchange(computation->retained_input, {});
     const bool is_intact = co_await ProcessBytes(
-        environment_.runtime, computation->inputs.part.GetSize(), [computation] {
-          return MatchesInputDigest(*computation->request, computation->inputs.part.GetView());
-        });
+        environment_.runtime, computation->inputs.part.bytes.GetSize() / kChecksumSpeedup,
+        [computation] { return computation->inputs.part.IsIntact(*computation->request); });
     if (!is_intact) co_return MakeCorruptionError("input");
   } else if (request.has_input()) {
     KL_CO_ASSIGN_OR_RETURN(computation->inputs.part, co_await FetchInputPart(computation->request));

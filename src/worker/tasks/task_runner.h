@@ -89,8 +89,7 @@ class TaskRunner {
   bool TryLeaseKeys(Computation& computation, const std::vector<KeyRequirement>& keys,
                     TaskTracer& tracer);
   Task<void> LeaseLaterSteps(Computation& computation, TaskTracer& tracer, Condition& leased);
-  // Returns bytes that have the digest of `request->input()`.
-  Task<absl::StatusOr<Buffer>> FetchInputPart(Request request);
+  Task<absl::StatusOr<VerifiedPart>> FetchInputPart(Request request);
   Task<absl::Status> FetchInputs(ComputationPointer computation, v1::TaskResult& result);
   Task<absl::Status> ComputeWithProtection(ComputationPointer computation, TaskTracer& tracer,
                                            v1::TaskResult& result);

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "ckks/errors.h"
+#include "ckks/kernels/wide_loop.h"
 #include "ckks/ring/modulus.h"
 
 namespace keylease::ckks {
@@ -17,35 +18,52 @@ bool IsExact(uint64_t prime, uint32_t bit_count) {
   return bit_count == 0 || bit_count == CountBits(prime);
 }
 
+// Calls visit(begin, end) for each run of selected coefficients.
 template <typename Visit>
-void ForEachSelected(const CoefficientSelection& selection, const Visit& visit) {
+[[gnu::always_inline]] inline void ForEachRun(const CoefficientSelection& selection,
+                                              const Visit& visit) {
   const bool is_dense = selection.run_length == selection.period;
   const size_t run_length = is_dense ? selection.end : selection.run_length;
   const size_t period = is_dense ? selection.end : selection.period;
   for (size_t begin = 0; begin < selection.end; begin += period) {
-    const size_t end = std::min<size_t>(begin + run_length, selection.end);
-    for (size_t index = begin; index < end; ++index) visit(index);
+    visit(begin, std::min<size_t>(begin + run_length, selection.end));
   }
 }
 
 // Appends integers of at most 60 bits to a little-endian bit string.
 class BitWriter {
  public:
-  explicit BitWriter(uint8_t* bytes) : bytes_(bytes) {}
+  // A longer integer takes two stores.
+  static constexpr uint32_t kMaxShortBitCount = 56;
 
-  void Write(uint64_t value, uint32_t bit_count) {
-    word_ |= value << word_bit_count_;
-    word_bit_count_ += bit_count;
-    if (word_bit_count_ < 64) return;
-    std::memcpy(bytes_, &word_, sizeof(word_));
-    bytes_ += sizeof(word_);
-    word_bit_count_ -= 64;
-    word_ = value >> (bit_count - word_bit_count_);
+  explicit BitWriter(std::span<uint8_t> bytes) : next_(bytes.data()), end_(next_ + bytes.size()) {}
+
+  [[gnu::always_inline]] void Write(uint64_t value, uint32_t bit_count) {
+    if (bit_count > kMaxShortBitCount) {
+      WriteShort(value & UINT32_MAX, 32);
+      WriteShort(value >> 32, bit_count - 32);
+    } else {
+      WriteShort(value, bit_count);
+    }
   }
-  void Flush() { std::memcpy(bytes_, &word_, (word_bit_count_ + 7) / 8); }
 
  private:
-  uint8_t* bytes_;
+  // Stores a whole word and keeps its last partial byte, which needs no branch on the bit position.
+  [[gnu::always_inline]] void WriteShort(uint64_t value, uint32_t bit_count) {
+    const uint64_t word = word_ | value << word_bit_count_;
+    if (end_ - next_ >= static_cast<ptrdiff_t>(sizeof(word))) [[likely]] {
+      std::memcpy(next_, &word, sizeof(word));
+    } else {
+      for (ptrdiff_t index = 0; index < end_ - next_; ++index) next_[index] = word >> 8 * index;
+    }
+    word_bit_count_ += bit_count;
+    next_ += word_bit_count_ / 8;
+    word_ = word >> (word_bit_count_ & ~7U);
+    word_bit_count_ %= 8;
+  }
+
+  uint8_t* next_;
+  uint8_t* end_;
   uint64_t word_ = 0;
   uint32_t word_bit_count_ = 0;
 };
@@ -55,7 +73,7 @@ class BitReader {
  public:
   explicit BitReader(std::span<const uint8_t> bytes) : bytes_(bytes) {}
 
-  uint64_t Read(uint32_t bit_count) {
+  [[gnu::always_inline]] uint64_t Read(uint32_t bit_count) {
     const size_t byte_offset = bit_offset_ / 8;
     Uint128 window = 0;
     if (byte_offset + sizeof(window) <= bytes_.size()) [[likely]] {
@@ -132,13 +150,22 @@ void CompactLimbCodec::Encode(std::span<int64_t> coefficients, uint8_t* bytes) c
   for (size_t index = 1; is_folded_ && index < coefficients.size() / 2; ++index) {
     coefficients[index] -= coefficients[coefficients.size() - index];
   }
-  BitWriter writer(bytes);
-  ForEachSelected(selection_, [&](size_t index) {
-    const uint64_t residue = coefficients[index] + (coefficients[index] >> 63 & prime);
-    const auto rounded = static_cast<uint64_t>((Uint128{residue} * ratio + (1ULL << 63)) >> 64);
-    writer.Write(ratio == 0 ? residue : rounded & mask, bit_count);
+  RunWideLoop([=, selection = selection_, byte_count = GetByteCount()]() KL_INLINE {
+    BitWriter writer({bytes, byte_count});
+    const auto round_coefficient = [=](int64_t coefficient) KL_INLINE {
+      const uint64_t residue = coefficient + (coefficient >> 63 & prime);
+      const auto rounded = static_cast<uint64_t>((Uint128{residue} * ratio + (1ULL << 63)) >> 64);
+      return ratio == 0 ? residue : rounded & mask;
+    };
+    ForEachRun(selection, [&](size_t index, size_t end) KL_INLINE {
+      for (; 2 * bit_count <= BitWriter::kMaxShortBitCount && index + 1 < end; index += 2) {
+        writer.Write(round_coefficient(coefficients[index]) |
+                         round_coefficient(coefficients[index + 1]) << bit_count,
+                     2 * bit_count);
+      }
+      for (; index < end; ++index) writer.Write(round_coefficient(coefficients[index]), bit_count);
+    });
   });
-  writer.Flush();
 }
 
 bool CompactLimbCodec::Decode(const uint8_t* bytes, std::span<uint64_t> limb) const {
@@ -146,15 +173,19 @@ bool CompactLimbCodec::Decode(const uint8_t* bytes, std::span<uint64_t> limb) co
   const uint64_t prime = prime_;
   const uint32_t bit_count = bit_count_;
   const bool is_exact = is_exact_;
-  BitReader reader({bytes, GetByteCount()});
-  uint64_t maximum = 0;
-  ForEachSelected(selection_, [&](size_t index) {
-    const uint64_t value = reader.Read(bit_count);
-    const Uint128 product = Uint128{value << (64 - bit_count)} * prime;
-    limb[index] = is_exact ? value : static_cast<uint64_t>((product + (1ULL << 63)) >> 64);
-    maximum = std::max(maximum, limb[index]);
+  return RunWideLoop([=, selection = selection_, byte_count = GetByteCount()]() KL_INLINE {
+    BitReader reader({bytes, byte_count});
+    uint64_t maximum = 0;
+    ForEachRun(selection, [&](size_t begin, size_t end) KL_INLINE {
+      for (size_t index = begin; index < end; ++index) {
+        const uint64_t value = reader.Read(bit_count);
+        const Uint128 product = Uint128{value << (64 - bit_count)} * prime;
+        limb[index] = is_exact ? value : static_cast<uint64_t>((product + (1ULL << 63)) >> 64);
+        maximum = std::max(maximum, limb[index]);
+      }
+    });
+    return maximum < prime && reader.Read(7) == 0;
   });
-  return maximum < prime && reader.Read(7) == 0;
 }
 
 }  // namespace keylease::ckks

@@ -34,7 +34,7 @@ class SlotTransform {
 
  private:
   template <bool IsForward>
-  void RunStage(std::vector<double>& data, size_t block_count) const;
+  void RunFft(std::vector<double>& data) const;
 
   RingType ring_type_;
   // The factors of the NTT's binary tree, below the node of X^(N/2) - i.

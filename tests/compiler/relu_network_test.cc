@@ -55,6 +55,38 @@ TEST(ReluNetwork, PerceptronsStayWithinTheirBounds) {
   }
 }
 
+TEST(ReluNetwork, PairedResultsTakeHalfTheDiagonalsAndNoOtherKey) {
+  const ckks::Parameters ring = GetSmallRing();
+  // A pair reads the input, and a pair and a single result read the first pair.
+  const Circuit circuit = MakePerceptron({16, 32, 48, 2}, {{"max_error", 0.01}});
+  WorkBudget budget(kUnlimitedWork);
+  const NetworkAnalysis analysis =
+      NetworkAnalysis::Create(ExtractNetwork(circuit, budget).value(), budget).value();
+  const NetworkLayout layout = LayOutNetwork(analysis.network, 16, budget);
+  DesignSearch search(circuit, analysis, ring, NetworkKeySet::kCompact, budget);
+  double needed_max_error = INFINITY;
+  const NetworkCandidate paired = search.FindCandidate(0.01, layout, needed_max_error).value();
+  const auto& layers = paired.design.layers;
+  ASSERT_TRUE(layers[0].pairs_results && layers[1].pairs_results);
+  const CertifiedActivation* const activations[] = {layers[0].activation, layers[1].activation};
+  const NetworkDesign unpaired = DesignNetwork(*paired.keys, analysis.network, layout, activations,
+                                               /*allows_pairs=*/false, budget)
+                                     .value();
+  const auto describe = [&](const NetworkDesign& design) {
+    const Program program = EmitNetwork(analysis.network, design, *paired.keys);
+    std::vector<v1::KeySlice> keys;
+    for (const auto& instruction : program.instructions) plan::MergeKeys(instruction.keys, keys);
+    return std::pair(plan::GetKeyBytes(ring, keys),
+                     std::ranges::count(program.constants, 16, &v1::PlanConstant::values_size));
+  };
+  EXPECT_EQ(describe(paired.design).first, describe(unpaired).first);
+  EXPECT_EQ(describe(unpaired).second - describe(paired.design).second, 16 + 32);
+  EXPECT_GT(paired.error.error.GetTotal(),
+            VerifyNetwork(circuit, analysis, unpaired, *paired.keys, budget)->error.GetTotal());
+  const v1::Plan plan = VerifyCircuit(circuit, ring).plan;
+  EXPECT_TRUE(std::ranges::any_of(plan.constants(), &v1::PlanConstant::imaginary_values_size));
+}
+
 TEST(ReluNetwork, ResidualConnectionsStayWithinTheirBounds) {
   EXPECT_GE(plan::CountBootstraps(VerifyCircuit(MakeResidualNetwork(3, 0.01), GetSmallRing()).plan),
             3);
@@ -310,6 +342,15 @@ TEST(ReluNetwork, AutoBootstrapsFourLayersInPairs) {
   EXPECT_EQ(small.records_per_chunk(), 496);
   EXPECT_EQ(large.records_per_chunk(), 1008);
   EXPECT_LE(plan::CountBootstraps(large), 8);
+  // Equal bootstraps share their linear checks.
+  std::set<uint32_t> raised_limb_counts;
+  for (const v1::Stage& stage : large.stages()) {
+    for (const v1::Instruction& instruction : stage.instructions()) {
+      if (!instruction.has_raise_modulus()) continue;
+      raised_limb_counts.insert(large.values(instruction.results(0)).limb_count());
+    }
+  }
+  EXPECT_EQ(raised_limb_counts.size(), 1);
   // Seeded keys take half.
   EXPECT_LE(plan::GetKeyBytes(ckks::GetBootstrapPool(), keys), 2.4e9);
   ExpectError(Compile(circuit, {}, {.available_keys = std::vector<v1::KeySlice>()}).status(),

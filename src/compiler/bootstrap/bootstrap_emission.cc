@@ -48,24 +48,15 @@ class BootstrapEmitter {
   }
 
  private:
-  // On all primes of `shape`, so that bootstraps to any number of primes share the plaintext.
-  v1::PlanConstant& AddConstant(const Basis& basis, size_t period_length, double scale) {
-    v1::PlanConstant& constant = program_.constants.emplace_back();
-    constant.set_scale(scale);
-    plan::SetBasis(parameters_, basis, constant);
-    constant.set_memory_bytes(ckks::GetComplexPlaintextBytes(parameters_, period_length, basis));
-    return constant;
-  }
-
-  uint32_t AddImaginaryUnitPower(uint32_t exponent, const Basis& basis) {
-    AddConstant(basis, 2, 1).set_imaginary_unit_power(exponent);
-    return program_.constants.size() - 1;
-  }
-
+  // On all primes of the stage's shape, so that bootstraps to any number of primes share it.
   uint32_t AddDiagonal(const LinearStage& stage, const ckks::DiagonalTerm& term) {
-    v1::PlanConstant::TransformDiagonal& diagonal =
-        *AddConstant(stage.baby_shape.GetBasis(), stage.factor.GetPeriod(), stage.plaintext_scale)
-             .mutable_transform_diagonal();
+    const Basis basis = stage.baby_shape.GetBasis();
+    v1::PlanConstant& constant = program_.constants.emplace_back();
+    constant.set_scale(stage.plaintext_scale);
+    plan::SetBasis(parameters_, basis, constant);
+    constant.set_memory_bytes(
+        ckks::GetComplexPlaintextBytes(parameters_, stage.factor.GetPeriod(), basis));
+    v1::PlanConstant::TransformDiagonal& diagonal = *constant.mutable_transform_diagonal();
     diagonal.set_first_bit(stage.factor.first_bit);
     diagonal.set_bit_count(stage.factor.bit_count);
     diagonal.set_is_inverse(stage.factor.is_inverse);
@@ -80,7 +71,7 @@ class BootstrapEmitter {
     const Basis basis{stage.data};
     const double scale = design_.GetInputScale();
     const HoistedOperation product{
-        imaginary, {}, {{0, 0, AddImaginaryUnitPower(1, basis)}}, {scale}};
+        imaginary, {}, {{0, 0, writer_.AddImaginaryUnitPower(1, basis)}}, {scale}};
     const uint32_t turned = writer_.EmitPlaintextProducts(stage.data, product).front();
     // The conjugate will double the scale.
     const uint32_t sum = writer_.EmitSum({{real, 1}, {turned, 1}}, basis, stage.input_scale);
@@ -108,7 +99,7 @@ class BootstrapEmitter {
       const bool is_last = &link == &stage.links.back();
       if (!is_last) {
         operation.terms.push_back({stage.link_element, stage.giant_count,
-                                   AddImaginaryUnitPower(0, stage.baby_shape.GetBasis())});
+                                   writer_.AddImaginaryUnitPower(0, stage.baby_shape.GetBasis())});
         operation.scales.push_back(stage.input_scale);
       }
       sums = writer_.EmitHoisted(baby_method, operation);
@@ -146,7 +137,7 @@ class BootstrapEmitter {
         .scales = std::vector(design_.options.operand_count, design_.GetArgumentSumScale())};
     if (design_.options.operand_count == 2) {
       const auto add_unit = [&](uint32_t exponent) {
-        return AddImaginaryUnitPower(exponent, stage.giant_shape.GetBasis());
+        return writer_.AddImaginaryUnitPower(exponent, stage.giant_shape.GetBasis());
       };
       operation.terms = {{0, 0, add_unit(0)},
                          {conjugation, 0, add_unit(0)},

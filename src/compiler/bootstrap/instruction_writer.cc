@@ -41,6 +41,15 @@ void InstructionWriter::AddKey(const v1::KeySlice& key, ProgramInstruction& emit
       std::max<uint64_t>(program_.max_key_bytes, ckks::GetResidentKeyBytes(parameters_, key));
 }
 
+uint32_t InstructionWriter::AddImaginaryUnitPower(uint32_t exponent, const Basis& basis) {
+  v1::PlanConstant& constant = program_.constants.emplace_back();
+  constant.set_imaginary_unit_power(exponent);
+  constant.set_scale(1);
+  plan::SetBasis(parameters_, basis, constant);
+  constant.set_memory_bytes(ckks::GetComplexPlaintextBytes(parameters_, 2, basis));
+  return program_.constants.size() - 1;
+}
+
 uint32_t InstructionWriter::EmitSum(const std::vector<SumTerm>& terms, const Basis& basis,
                                     double scale, double scalar, std::optional<uint32_t> constant) {
   const ckks::CiphertextShape shape{basis, terms.front().right ? 3U : 2U};

@@ -54,6 +54,9 @@ class InstructionWriter {
   ckks::Basis GetBasis(uint32_t value) const;
   double GetScale(uint32_t value) const { return program_.values[value].scale(); }
 
+  // Returns the index of the constant X^(exponent N / 2).
+  uint32_t AddImaginaryUnitPower(uint32_t exponent, const ckks::Basis& basis);
+
   // Products come first, and are not relinearized.
   uint32_t EmitSum(const std::vector<SumTerm>& terms, const ckks::Basis& basis, double scale,
                    double scalar = 0, std::optional<uint32_t> constant = std::nullopt);

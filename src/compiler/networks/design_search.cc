@@ -29,6 +29,13 @@ constexpr double kRefreshNoiseRoom = 0x1p-18;
 constexpr int kMaxSelectionCount = 8;
 constexpr uint64_t kLevelSelectionWorkPerLayer = 500'000;
 constexpr uint64_t kNormalizationOptionWork = 50'000'000;
+// Fewer would not repay the build of their linear checks.
+constexpr ptrdiff_t kMinSharingBootstrapCount = 3;
+
+// What the bootstraps of a ReLU must give.
+std::span<const size_t> ListSineLevels(const ActivationOption& option) {
+  return std::span(option.gates.front().segment_levels).subspan(1);
+}
 
 }  // namespace
 
@@ -76,14 +83,15 @@ std::vector<LayerDemand> DesignSearch::ListDemands(const NetworkLayout& layout) 
 
 std::optional<CertifiedActivation> DesignSearch::DesignActivation(const NetworkLayer& layer,
                                                                   const ActivationOption& option,
-                                                                  size_t period) {
+                                                                  size_t period,
+                                                                  size_t shared_level) {
   if (layer.activation == Activation::kNormalization) {
     return DesignNormalization(keys_, GetArgumentNorms(layer), period, option.gates, budget_);
   }
   if (layer.activation == Activation::kGelu) {
     return DesignGelu(keys_, layer.curve, layer.gelu_radius, option.gates.front(), budget_);
   }
-  absl::StatusOr<GateDesign> gate = designer_.Design(option.gates.front());
+  absl::StatusOr<GateDesign> gate = designer_.Design(option.gates.front(), shared_level);
   if (!gate.ok()) return std::nullopt;
   const std::optional<ActivationError> error = BoundReluError(keys_, *gate, budget_);
   if (!error || !kPolynomialSlopes.Contains(error->slopes)) return std::nullopt;
@@ -92,11 +100,18 @@ std::optional<CertifiedActivation> DesignSearch::DesignActivation(const NetworkL
 
 const CertifiedActivation* DesignSearch::GetActivation(size_t layer_index,
                                                        const ActivationOption& option,
-                                                       size_t period) {
+                                                       size_t period, size_t shared_level) {
   const NetworkLayer& layer = network_.layers[layer_index];
+  const auto is_raised = [&](size_t level) {
+    return level != shared_level && CanShareSineLevel(level, shared_level);
+  };
+  if (layer.activation != Activation::kRelu ||
+      std::ranges::none_of(ListSineLevels(option), is_raised)) {
+    shared_level = 0;
+  }
   const auto [entry, is_new] = activations_.try_emplace(
-      {&option, layer.activation == Activation::kNormalization ? period : 0});
-  if (is_new) entry->second = DesignActivation(layer, option, period);
+      {&option, layer.activation == Activation::kNormalization ? period : shared_level});
+  if (is_new) entry->second = DesignActivation(layer, option, period, shared_level);
   return entry->second ? &*entry->second : nullptr;
 }
 
@@ -122,19 +137,39 @@ std::optional<LevelSelection> DesignSearch::SelectCertifiedLevels(double max_err
 }
 
 std::optional<NetworkCandidate> DesignSearch::TryLevels(const LevelSelection& selection,
-                                                        const NetworkLayout& layout) {
+                                                        const NetworkLayout& layout,
+                                                        size_t shared_level, bool allows_pairs) {
   std::vector<const CertifiedActivation*> activations;
   activations.reserve(selection.options.size());
   for (const ActivationOption* option : selection.options) {
-    activations.push_back(GetActivation(activations.size(), *option, layout.period));
+    activations.push_back(GetActivation(activations.size(), *option, layout.period, shared_level));
+    if (activations.back() == nullptr) return std::nullopt;
   }
   std::optional<NetworkDesign> design =
-      DesignNetwork(keys_, network_, layout, activations, budget_);
+      DesignNetwork(keys_, network_, layout, activations, allows_pairs, budget_);
   if (!design) return std::nullopt;
   const std::optional<OutputError> error =
       VerifyNetwork(circuit_, analysis_, *design, keys_, budget_);
   if (!error) return std::nullopt;
   return NetworkCandidate{&keys_, *std::move(design), *error};
+}
+
+size_t DesignSearch::SelectSharedLevel(const LevelSelection& selection) const {
+  std::vector<size_t> levels;
+  for (size_t index = 0; index < selection.options.size(); ++index) {
+    if (network_.layers[index].activation != Activation::kRelu) continue;
+    std::ranges::copy(ListSineLevels(*selection.options[index]), std::back_inserter(levels));
+  }
+  size_t best_level = 0;
+  ptrdiff_t best_count = kMinSharingBootstrapCount - 1;
+  for (const size_t shared_level : std::set(levels.begin(), levels.end())) {
+    const ptrdiff_t count = std::ranges::count_if(
+        levels, [&](size_t level) { return CanShareSineLevel(level, shared_level); });
+    if (count <= best_count) continue;
+    best_count = count;
+    best_level = shared_level;
+  }
+  return best_level;
 }
 
 std::optional<NetworkCandidate> DesignSearch::FindCandidate(double max_error,
@@ -152,7 +187,15 @@ std::optional<NetworkCandidate> DesignSearch::FindCandidate(double max_error,
       if (!selection || !tried.insert(selection->options).second) continue;
       std::optional<NetworkCandidate> candidate = TryLevels(*selection, layout);
       if (!candidate) continue;
-      if (IsAcceptable(limits, candidate->error, degree)) return candidate;
+      if (IsAcceptable(limits, candidate->error, degree)) {
+        // These take less time, but add a little noise.
+        for (const bool allows_pairs : {true, false}) {
+          std::optional<NetworkCandidate> faster =
+              TryLevels(*selection, layout, SelectSharedLevel(*selection), allows_pairs);
+          if (faster && IsAcceptable(limits, faster->error, degree)) return faster;
+        }
+        return candidate;
+      }
       const double noise_room = plan::kMaxAddedNoiseStddevs * candidate->error.noise_stddev *
                                 std::sqrt(plan::kMinSafeOutputCount / degree);
       needed_max_error = std::min(needed_max_error, candidate->error.error.GetTotal() + noise_room);

@@ -36,18 +36,21 @@ class DesignSearch {
 
  private:
   std::vector<LayerDemand> ListDemands(const NetworkLayout& layout) const;
-  // Null if it has no certificate.
+  // Null if it has no certificate. `shared_level` is that of ReluDesigner::Design.
   const CertifiedActivation* GetActivation(size_t layer_index, const ActivationOption& option,
-                                           size_t period);
+                                           size_t period, size_t shared_level = 0);
   std::optional<CertifiedActivation> DesignActivation(const NetworkLayer& layer,
-                                                      const ActivationOption& option,
-                                                      size_t period);
+                                                      const ActivationOption& option, size_t period,
+                                                      size_t shared_level);
   // All of its options have certificates. Those that it finds without one join `excluded`.
   std::optional<LevelSelection> SelectCertifiedLevels(double max_error, double share,
                                                       size_t min_level, const NetworkLayout& layout,
                                                       OptionSet& excluded);
   std::optional<NetworkCandidate> TryLevels(const LevelSelection& selection,
-                                            const NetworkLayout& layout);
+                                            const NetworkLayout& layout, size_t shared_level = 0,
+                                            bool allows_pairs = false);
+  // The level that the most bootstraps of ReLUs can share, or zero if too few can.
+  size_t SelectSharedLevel(const LevelSelection& selection) const;
 
   const Circuit& circuit_;
   const NetworkAnalysis& analysis_;
@@ -59,7 +62,7 @@ class DesignSearch {
   // Per hidden layer of another activation.
   std::vector<std::vector<ActivationOption>> options_;
   std::vector<LayerDemand> demands_;
-  // By option, and for a normalization by period.
+  // By option, and by the period of a normalization or the shared level of a ReLU.
   std::map<std::pair<const ActivationOption*, size_t>, std::optional<CertifiedActivation>>
       activations_;
 };

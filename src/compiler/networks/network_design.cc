@@ -55,7 +55,7 @@ std::optional<NetworkDesign> DesignNetwork(const NetworkKeyShapes& keys,
                                            const NeuralNetwork& network,
                                            const NetworkLayout& layout,
                                            std::span<const CertifiedActivation* const> activations,
-                                           WorkBudget& budget) {
+                                           bool allows_pairs, WorkBudget& budget) {
   const ckks::Parameters& parameters = keys.GetParameters();
   NetworkDesign design{&layout, 0, kInputScale};
   // By block after the input, the index of its layer.
@@ -93,6 +93,10 @@ std::optional<NetworkDesign> DesignNetwork(const NetworkKeyShapes& keys,
       if (!refreshes[source]) return std::nullopt;
       block.refresh = refreshes[source];
       block.scale = block.refresh->bootstraps.front().GetOutputScale();
+    }
+    layer.pairs_results = allows_pairs && !layout.matrices[index].paired_diagonal_counts.empty();
+    for (auto& [block_index, block] : layer.operands) {
+      if (layer.pairs_results && block.activation != nullptr) block.scale *= 2;
     }
   }
   return design;

@@ -1,11 +1,13 @@
 // A network as data: each layer's levels and scales.
 //
 // The blocks of a layer are bootstrapped in pairs. Each matrix's sum is added to its conjugate, so
-// that no imaginary part passes from one layer to the next.
+// that no imaginary part passes from one layer to the next. Two results may also be the parts of
+// one sum: see LayerDesign::pairs_results.
 #pragma once
 
 #include <map>
 #include <memory>
+#include <numbers>
 #include <span>
 #include <vector>
 
@@ -18,6 +20,10 @@ inline constexpr double kInputMultiplier = 0x1p25;
 
 // The levels that the arcsine takes in the bootstrap of a block.
 inline constexpr size_t kArcsineDepth = 4;
+
+// X^(N/4) + X^(3N/4) has this times the imaginary unit in every slot. The imaginary unit itself has
+// no integer coefficients.
+inline constexpr double kImaginaryFactor = std::numbers::sqrt2;
 
 // Bootstraps of the blocks of one layer, for a later layer that is on a higher level.
 struct Refresh {
@@ -46,6 +52,10 @@ struct LayerDesign {
   std::map<size_t, UnitBlock> operands;
   // Null in the last layer.
   const CertifiedActivation* activation = nullptr;
+  // Whether consecutive results share their diagonals and giant steps. The second's weights are the
+  // imaginary parts, over kImaginaryFactor. Each block of units is then first added to its
+  // conjugate, which UnitBlock::scale includes.
+  bool pairs_results = false;
 };
 
 struct NetworkDesign {
@@ -61,6 +71,6 @@ std::optional<NetworkDesign> DesignNetwork(const NetworkKeyShapes& keys,
                                            const NeuralNetwork& network,
                                            const NetworkLayout& layout,
                                            std::span<const CertifiedActivation* const> activations,
-                                           WorkBudget& budget);
+                                           bool allows_pairs, WorkBudget& budget);
 
 }  // namespace keylease::compiler

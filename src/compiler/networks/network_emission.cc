@@ -1,6 +1,7 @@
 #include "compiler/networks/network_emission.h"
 
 #include <algorithm>
+#include <complex>
 #include <map>
 #include <numeric>
 #include <ranges>
@@ -23,8 +24,10 @@ struct BlockValues {
 
 // A block that a layer reads, and a baby step.
 using BabyStep = std::pair<size_t, size_t>;
-// The diagonals of one result, by baby step and giant step. The giant step will rotate each back.
-using Diagonals = std::map<BabyStep, std::map<size_t, std::vector<double>>>;
+using Weights = std::vector<std::complex<double>>;
+// The diagonals of one result or pair, by baby step and giant step. The giant step will rotate each
+// back.
+using Diagonals = std::map<BabyStep, std::map<size_t, Weights>>;
 
 class LayerEmitter {
  public:
@@ -48,8 +51,15 @@ class LayerEmitter {
   void Run() && {
     EmitOperands();
     std::vector<uint32_t> values;
-    for (size_t block = matrix_.first_block; values.size() < matrix_.block_count; ++block) {
-      values.push_back(EmitBias(block, EmitGiantSteps(EmitProducts(MakeDiagonals(block)))));
+    while (values.size() < matrix_.block_count) {
+      const bool is_pair = entry_.pairs_results && values.size() + 1 < matrix_.block_count;
+      const uint32_t sum =
+          EmitGiantSteps(EmitProducts(MakeDiagonals(matrix_.first_block + values.size(), is_pair)));
+      for (const uint32_t part : EmitParts(sum, is_pair)) {
+        const uint32_t result = writer_.EmitDivision(
+            part, PrimeSet::MakePrefix(entry_.result_level), entry_.result_scale);
+        values.push_back(EmitBias(matrix_.first_block + values.size(), result));
+      }
     }
     for (size_t index = 0; entry_.activation && index < values.size(); index += 2) {
       EmitActivation(*entry_.activation, keys_, layout_.period, node_,
@@ -60,14 +70,21 @@ class LayerEmitter {
   }
 
  private:
-  uint32_t AddConstant(std::span<const double> values, double scale, PrimeSet primes) {
+  uint32_t AddConstant(const Weights& values, double scale, const ckks::Basis& basis) {
+    const bool is_complex =
+        std::ranges::any_of(values, [](auto value) { return value.imag() != 0; });
     v1::PlanConstant& constant = program_.constants.emplace_back();
-    constant.mutable_values()->Add(values.begin(), values.end());
-    constant.set_repeat_count(parameters_.GetSlotCount() / layout_.period);
+    for (const std::complex<double> value : values) {
+      constant.add_values(value.real());
+      if (is_complex) constant.add_imaginary_values(value.imag());
+    }
+    const size_t slot_count = parameters_.GetSlotCount();
+    constant.set_repeat_count(slot_count / values.size());
     constant.set_scale(scale);
-    plan::SetBasis(parameters_, {primes}, constant);
-    constant.set_memory_bytes(
-        ckks::GetPlaintextBytes(parameters_, parameters_.GetSlotCount(), {primes}));
+    plan::SetBasis(parameters_, basis, constant);
+    constant.set_memory_bytes((is_complex
+                                   ? ckks::GetComplexPlaintextBytes
+                                   : ckks::GetPlaintextBytes)(parameters_, slot_count, basis));
     return program_.constants.size() - 1;
   }
 
@@ -75,7 +92,12 @@ class LayerEmitter {
     for (const auto& [index, block] : entry_.operands) {
       const bool is_refreshed = layout_.IsInput(index) ? node_ > 1 : block.refresh != nullptr;
       if (is_refreshed && !blocks_.refreshed.contains(index)) EmitRefresh(index, block);
-      rotations_[{index, 0}] = is_refreshed ? blocks_.refreshed.at(index) : blocks_.results[index];
+      uint32_t value = is_refreshed ? blocks_.refreshed.at(index) : blocks_.results[index];
+      if (entry_.pairs_results && block.activation != nullptr) {
+        value = writer_.EmitDivision(rotator_.EmitRealSum(value, layout_.period, block.scale),
+                                     primes_, block.scale);
+      }
+      rotations_[{index, 0}] = value;
     }
   }
 
@@ -110,19 +132,21 @@ class LayerEmitter {
                writer_.EmitDivision(rotation, primes_, writer_.GetScale(rotation));
   }
 
-  Diagonals MakeDiagonals(size_t block) const {
+  Diagonals MakeDiagonals(size_t block, bool is_pair) const {
     Diagonals diagonals;
     for (size_t row = 0; row < layer_.GetWidth(); ++row) {
-      if (layout_.slots[layer_.first_unit + row].block != block) continue;
+      const size_t row_block = layout_.slots[layer_.first_unit + row].block;
+      const bool is_second = is_pair && row_block == block + 1;
+      if (row_block != block && !is_second) continue;
       for (const auto [unit, weight] : layer_.rows[row].weights) {
         const auto [offset, position] =
             layout_.LocateWeight(matrix_, layer_.first_unit + row, unit);
         const size_t baby_step = offset % matrix_.baby_count;
         const size_t giant_step = offset - baby_step;
-        std::vector<double>& weights =
-            diagonals[{layout_.slots[unit].block, baby_step}][giant_step];
+        Weights& weights = diagonals[{layout_.slots[unit].block, baby_step}][giant_step];
         weights.resize(layout_.period);
-        weights[(position + giant_step) % layout_.period] = weight;
+        std::complex<double>& entry = weights[(position + giant_step) % layout_.period];
+        is_second ? entry.imag(weight / kImaginaryFactor) : entry.real(weight);
       }
     }
     // Constant rows still need a ciphertext.
@@ -145,7 +169,7 @@ class LayerEmitter {
       for (const size_t giant_step : giant_steps) {
         if (sums.contains(giant_step)) operation.addends.push_back(sums.at(giant_step));
         operation.terms.push_back({0, operation.terms.size(),
-                                   AddConstant(giant_diagonals.at(giant_step), scale, primes_)});
+                                   AddConstant(giant_diagonals.at(giant_step), scale, {primes_})});
       }
       operation.scales.assign(giant_steps.size(), entry_.sum_scale);
       const std::vector<uint32_t> results = writer_.EmitPlaintextProducts(primes_, operation);
@@ -156,20 +180,35 @@ class LayerEmitter {
     return sums;
   }
 
-  // By Horner's rule. Returns the real part of the sum, divided.
+  // By Horner's rule.
   uint32_t EmitGiantSteps(const std::map<size_t, uint32_t>& sums) {
     auto [last_step, sum] = std::pair<size_t, uint32_t>(*sums.rbegin());
     for (const auto& [step, addend] : sums | std::views::reverse | std::views::drop(1)) {
       sum = rotator_.EmitRotation(sum, std::exchange(last_step, step) - step, addend);
     }
-    if (last_step > 0) sum = rotator_.EmitRotation(sum, last_step);
-    return writer_.EmitDivision(
-        rotator_.EmitRealSum(sum, matrix_.result_period, 2 * entry_.sum_scale),
-        PrimeSet::MakePrefix(entry_.result_level), entry_.result_scale);
+    return last_step > 0 ? rotator_.EmitRotation(sum, last_step) : sum;
+  }
+
+  // The real part of `sum`, and for a pair also kImaginaryFactor times its imaginary part.
+  std::vector<uint32_t> EmitParts(uint32_t sum, bool is_pair) {
+    const double scale = 2 * entry_.sum_scale;
+    if (!is_pair) return {rotator_.EmitRealSum(sum, matrix_.result_period, scale)};
+    const SwitchMethod method = keys_.GetRotationMethod(entry_.level);
+    const uint32_t one = writer_.AddImaginaryUnitPower(0, method.GetBasis());
+    const auto add_imaginary = [&](double sign) {
+      return AddConstant({{0, sign * kImaginaryFactor}}, 1, method.GetBasis());
+    };
+    const uint32_t conjugation = parameters_.GetConjugationElement();
+    return writer_.EmitHoisted(method, {.input = sum,
+                                        .terms = {{0, 0, one},
+                                                  {conjugation, 0, one},
+                                                  {0, 1, add_imaginary(-1)},
+                                                  {conjugation, 1, add_imaginary(1)}},
+                                        .scales = {scale, scale}});
   }
 
   uint32_t EmitBias(size_t block, uint32_t value) {
-    std::vector<double> bias(layout_.period);
+    Weights bias(layout_.period);
     for (size_t row = 0; row < layer_.GetWidth(); ++row) {
       const UnitSlot& slot = layout_.slots[layer_.first_unit + row];
       for (size_t position = slot.position; slot.block == block && position < bias.size();
@@ -179,7 +218,7 @@ class LayerEmitter {
     }
     const ckks::Basis basis = writer_.GetBasis(value);
     return writer_.EmitSum({{value}}, basis, entry_.result_scale, 0,
-                           AddConstant(bias, entry_.result_scale, basis.data));
+                           AddConstant(bias, entry_.result_scale, {basis.data}));
   }
 
   const NetworkDesign& design_;

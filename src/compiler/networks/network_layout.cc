@@ -22,6 +22,8 @@ constexpr double kKeyCost = 4.5 * kRotationCost;
 constexpr size_t kMinSearchPeriod = 128;
 // Their ciphertexts are in memory at once.
 constexpr size_t kMaxBabyCount = 32;
+// Of a matrix's bytes in pairs, to those without.
+constexpr double kMaxPairedSizeRatio = 1.35;
 
 // The diagonals that the rows so far have, between each result and each block that they read.
 class RowPlacer {
@@ -135,6 +137,7 @@ class LayerArranger {
       if (is_hidden && !is_band) TryIndices(PlaceRows(), plain_);
     }
     SetSlots(best_indices_);
+    if (best_.block_count > 1) TryPairs();
     layout_.matrices.push_back(std::move(best_));
   }
 
@@ -191,28 +194,68 @@ class LayerArranger {
     return sets;
   }
 
-  void TryIndices(std::span<const size_t> indices, MatrixLayout matrix) {
-    SetSlots(indices);
-    const OffsetSets sets = ListOffsets(matrix);
+  // Sets the diagonal counts of `matrix`.
+  static void CountDiagonals(const OffsetSets& sets, MatrixLayout& matrix) {
+    matrix.diagonal_count = 0;
+    matrix.diagonal_counts.clear();
     for (const auto& [blocks, is_used] : sets) {
       const size_t count = std::ranges::count(is_used, true);
       matrix.diagonal_count += count;
       matrix.diagonal_counts[blocks.second] =
           std::max(matrix.diagonal_counts[blocks.second], count);
     }
+  }
+
+  // Sets the cost of `matrix`. Returns the steps of its keys, as a bit mask.
+  size_t EstimateCost(const OffsetSets& sets, MatrixLayout& matrix) const {
+    size_t rotation_count = 0;
+    size_t key_mask = 0;
+    for (const size_t step : ListSteps(sets, matrix)) {
+      rotation_count += std::popcount(step);
+      key_mask |= step;
+    }
+    matrix.cost = kDiagonalCost * matrix.diagonal_count + kRotationCost * rotation_count;
+    return key_mask;
+  }
+
+  void TryIndices(std::span<const size_t> indices, MatrixLayout matrix) {
+    SetSlots(indices);
+    const OffsetSets sets = ListOffsets(matrix);
+    CountDiagonals(sets, matrix);
     for (; matrix.baby_count <= std::min(kMaxBabyCount, layout_.period); matrix.baby_count *= 2) {
-      size_t rotation_count = 0;
-      size_t key_mask = 0;
-      for (const size_t step : ListSteps(sets, matrix)) {
-        rotation_count += std::popcount(step);
-        key_mask |= step;
-      }
-      matrix.cost = kDiagonalCost * matrix.diagonal_count + kRotationCost * rotation_count;
+      const size_t key_mask = EstimateCost(sets, matrix);
       const double cost = matrix.cost + kKeyCost * std::popcount(key_mask);
       if (cost >= best_cost_) continue;
       best_cost_ = cost;
+      best_key_mask_ = key_mask;
       best_ = matrix;
       best_indices_.assign(indices.begin(), indices.end());
+    }
+  }
+
+  // A pair has one conjugation instead of two, but each block of units that it reads takes one.
+  void TryPairs() {
+    // With the layout's budget, this would change the arrangement of later layers.
+    WorkBudget budget(UINT64_MAX);
+    const LayerArranger arranger(layer_, plain_.first_block, layout_, budget);
+    OffsetSets sets;
+    for (const auto& [blocks, is_used] : arranger.ListOffsets(best_)) {
+      const size_t first = blocks.first - (blocks.first - best_.first_block) % 2;
+      std::vector<bool>& merged = sets[{first, blocks.second}];
+      merged.resize(is_used.size());
+      std::transform(merged.begin(), merged.end(), is_used.begin(), merged.begin(),
+                     std::logical_or());
+    }
+    MatrixLayout paired = best_;
+    CountDiagonals(sets, paired);
+    const size_t key_mask = arranger.EstimateCost(sets, paired);
+    for (const auto& [block, count] : paired.diagonal_counts) {
+      if (!layout_.IsInput(block)) paired.cost += kRotationCost;
+    }
+    // A complex diagonal has the bytes of two real ones.
+    if ((key_mask & ~best_key_mask_) == 0 && paired.cost < best_.cost &&
+        2 * paired.diagonal_count <= kMaxPairedSizeRatio * best_.diagonal_count) {
+      best_.paired_diagonal_counts = std::move(paired.diagonal_counts);
     }
   }
 
@@ -246,6 +289,7 @@ class LayerArranger {
   WorkBudget& budget_;
   const MatrixLayout plain_;
   double best_cost_ = INFINITY;
+  size_t best_key_mask_ = 0;
   MatrixLayout best_;
   std::vector<size_t> best_indices_;
 };

@@ -30,6 +30,9 @@ struct MatrixLayout {
   size_t diagonal_count = 0;
   // Per level, in the unit of ActivationOption's costs.
   double cost = 0;
+  // `diagonal_counts` if consecutive results are computed in pairs, as the real and the imaginary
+  // part of one sum. Empty unless that takes less time and no other key.
+  std::map<size_t, size_t> paired_diagonal_counts;
 };
 
 // Where a weight lies: it multiplies position `position + offset` of its block.

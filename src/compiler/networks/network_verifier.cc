@@ -104,7 +104,9 @@ class NetworkVerifier {
       noise.bound += ckks::kEncoderRelativeError + circuit_.relative_snap_error;
     }
     if (block.refresh) noise = {block.refresh->noise.bound, block.refresh->noise.variance};
-    const int rotation_count = std::countr_zero(layout_.matrices[layer_index].baby_count);
+    const bool is_conjugated = design_.layers[layer_index].pairs_results && block.activation;
+    const int rotation_count =
+        std::countr_zero(layout_.matrices[layer_index].baby_count) + (is_conjugated ? 1 : 0);
     AddNoise(model_.GetRoundingNoise(), rotation_count, block.scale, noise);
     AddNoise(keys_.GetRotationNoise(design_.layers[layer_index].level), rotation_count, block.scale,
              noise);
@@ -133,6 +135,23 @@ class NetworkVerifier {
     return blocks;
   }
 
+  // By row, the sum of `row_sums` over the rows that have its position in the same sum.
+  std::vector<double> SumOverPairs(size_t layer_index, const std::vector<double>& row_sums) const {
+    if (!design_.layers[layer_index].pairs_results) return row_sums;
+    const MatrixLayout& matrix = layout_.matrices[layer_index];
+    const auto get_index = [&](size_t row) {
+      const auto [block, position] = layout_.slots[network_.layers[layer_index].first_unit + row];
+      return (block - matrix.first_block) / 2 * layout_.period + position;
+    };
+    std::vector<double> totals(matrix.block_count * layout_.period);
+    for (size_t row = 0; row < row_sums.size(); ++row) totals[get_index(row)] += row_sums[row];
+    std::vector<double> sums(row_sums.size());
+    for (size_t row = 0; row < sums.size(); ++row) sums[row] = totals[get_index(row)];
+    return sums;
+  }
+
+  // In a pair, the noise of an operand meets the weights of both results, and the second result has
+  // kImaginaryFactor times the error of their sum.
   void AddLayer(size_t index) {
     const NetworkLayer& layer = network_.layers[index];
     const LayerDesign& entry = design_.layers[index];
@@ -143,8 +162,10 @@ class NetworkVerifier {
     // switches its key.
     const size_t switch_count = 2 * layout_.period;
     Noise noise;
-    AddNoise(model_.GetRoundingNoise(), switch_count, entry.sum_scale, noise);
-    AddNoise(keys_.GetRotationNoise(entry.level), switch_count, entry.sum_scale, noise);
+    const double part_factor = entry.pairs_results ? kImaginaryFactor : 1;
+    const double sum_scale = entry.sum_scale / part_factor;
+    AddNoise(model_.GetRoundingNoise(), switch_count, sum_scale, noise);
+    AddNoise(keys_.GetRotationNoise(entry.level), switch_count, sum_scale, noise);
     AddNoise(model_.GetRoundingNoise(), 1, entry.result_scale, noise);
     double max_bias = 0;
     for (const UnitRow& row : layer.rows) max_bias = std::max(max_bias, std::abs(row.bias));
@@ -163,17 +184,23 @@ class NetworkVerifier {
       const UnitBlock& block = entry.operands.at(block_index);
       const double weight_scale = entry.sum_scale / block.scale;
       const double magnitude = block.activation ? block.activation->error.magnitude : 1;
-      is_bounded_ &= FitsModulus(weight_scale * weights.maximum, entry.level) &&
+      // Also bounds the complex weights of a pair.
+      const double max_weight = part_factor * weights.maximum;
+      is_bounded_ &= FitsModulus(weight_scale * max_weight, entry.level) &&
                      (!block.refresh || magnitude <= ckks::kMaxBootstrapOperand);
       const double noise_bound = GetOperandNoise(index, block).bound;
+      const size_t diagonal_count =
+          (entry.pairs_results ? matrix.paired_diagonal_counts : matrix.diagonal_counts)
+              .at(block_index);
       const double magnitude_sum =
-          term_count * matrix.diagonal_counts.at(block_index) * (magnitude + noise_bound);
+          part_factor * term_count * diagonal_count * (magnitude + noise_bound);
+      const std::vector<double> row_sums = SumOverPairs(index, weights.row_sums);
       parts[kConstantEncoding] += magnitude_sum * model_.GetEncodingBound() / weight_scale;
-      parts[kFloatingPoint] += magnitude_sum * 2 * ckks::kEncoderRelativeError * weights.maximum;
+      parts[kFloatingPoint] += magnitude_sum * 2 * ckks::kEncoderRelativeError * max_weight;
       for (size_t row = 0; row < errors.size(); ++row) {
         auto& row_parts = errors[row].bound.parts;
         row_parts[block.refresh ? kBootstrapping : kKeySwitching] +=
-            noise_bound * weights.row_sums[row];
+            part_factor * noise_bound * row_sums[row];
         row_parts[kFloatingPoint] += kRelativeScaleError * weights.row_sums[row];
       }
     }
@@ -277,6 +304,8 @@ class NetworkVerifier {
         rows = rows.subspan(output_index, 1);
       }
       variance += gain * gain * row_errors_[index].front().variance;
+      // The norm of a pair's complex matrix is at most the sum of those of its parts.
+      if (entry.pairs_results) gain *= 1 + kImaginaryFactor;
       for (const auto& [block, weights] : SumWeights(index, rows)) {
         block_stddevs[block] +=
             gain * weights.BoundNorm() *

@@ -134,7 +134,7 @@ const ReluDesigner::SignStage& ReluDesigner::FindStage(size_t depth, double min_
 }
 
 // From the last stage backward, each stage brings its gap to where the next one is accurate.
-absl::StatusOr<GateDesign> ReluDesigner::Design(const GateLevels& levels) {
+absl::StatusOr<GateDesign> ReluDesigner::Design(const GateLevels& levels, size_t shared_level) {
   GateDesign design{levels, std::vector<StepSegment>(levels.segment_levels.size())};
   const double ripple =
       std::max(std::exp2(-EstimateReluBits(levels) - kRippleMarginBits), kMinRipple);
@@ -159,9 +159,10 @@ absl::StatusOr<GateDesign> ReluDesigner::Design(const GateLevels& levels) {
     // The sine is a stage too. It has the same value at both ends of its arguments.
     const double end_angle = std::asin(std::max(next_gap.value() / kMaxSignValue, kMinRatio));
     const double frequency = (std::numbers::pi - end_angle) / kArgumentRadius;
-    KL_ASSIGN_OR_RETURN(segment.bootstraps,
-                        DesignSines(keys_, levels.segment_levels[index],
-                                    frequency / (2 * std::numbers::pi), kMaxSignValue));
+    KL_ASSIGN_OR_RETURN(
+        segment.bootstraps,
+        DesignSines(keys_, CanShareSineLevel(level, shared_level) ? shared_level : level,
+                    frequency / (2 * std::numbers::pi), kMaxSignValue));
     next_gap = end_angle / frequency + kArgumentMargin;
   }
   design.product_scale = kArgumentScale * kFactorScale;

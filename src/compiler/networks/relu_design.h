@@ -14,6 +14,13 @@ double EstimateReluBits(const GateLevels& levels);
 
 std::vector<ActivationOption> ListReluOptions(size_t max_sine_level);
 
+// Bootstraps to one level share their linear checks, which saves more time than this many further
+// primes take. See journal/decisions/segment-checks.md.
+inline bool CanShareSineLevel(size_t level, size_t shared_level) {
+  constexpr size_t kMaxExcessLevelCount = 4;
+  return level <= shared_level && shared_level <= level + kMaxExcessLevelCount;
+}
+
 // Shares its polynomials among the designs. Not thread-safe.
 class ReluDesigner {
  public:
@@ -21,8 +28,9 @@ class ReluDesigner {
   ReluDesigner(const NetworkKeyShapes& keys, WorkBudget& budget)
       : keys_(keys), parameters_(keys.GetParameters()), budget_(budget) {}
 
-  // The last segment needs at least three levels.
-  absl::StatusOr<GateDesign> Design(const GateLevels& levels);
+  // The last segment needs at least three levels. A bootstrap gives `shared_level` if
+  // CanShareSineLevel, and its segment drops the excess.
+  absl::StatusOr<GateDesign> Design(const GateLevels& levels, size_t shared_level = 0);
 
  private:
   // An odd polynomial that maps [gap, 1] to about [ratio, 1].

@@ -73,25 +73,19 @@ class Execution {
         job_record_count_(std::max<uint64_t>(chunk.job_record_count, chunk.record_count)),
         mask_encoding_path_(chunk.mask_encoding_path),
         second_counts_(chunk.second_counts),
+        monitor_(chunk.monitor),
         resources_(resources),
         remaining_uses_(plan.values_size()) {}
 
   static absl::StatusOr<std::vector<ValueMap>> Run(std::span<Execution> chunks,
                                                    std::span<const uint32_t> stages) {
-    std::vector<const Instruction*> instructions;
-    for (Execution& chunk : chunks) {
-      KL_ASSIGN_OR_RETURN(instructions, chunk.Prepare(stages));
-    }
-    for (size_t begin = 0, end = 0; begin < instructions.size(); begin = end) {
-      for (end = begin + 1; end < instructions.size(); ++end) {
-        const Instruction& previous = *instructions[end - 1];
-        const bool shifts_product = std::cmp_less(end - begin, previous.operands_size()) &&
-                                    IsShiftedProduct(previous, *instructions[end]);
-        if (!shifts_product && !IsContinuation(previous, *instructions[end])) break;
-      }
-      KL_RETURN_IF_ERROR(chunks.front().resources_.CheckCancellation());
-      const auto group = std::span(instructions).subspan(begin, end - begin);
-      KL_RETURN_IF_ERROR(ExecuteGroup(chunks, group));
+    if (chunks.empty()) return std::vector<ValueMap>();
+    for (Execution& chunk : chunks) KL_RETURN_IF_ERROR(chunk.Prepare(stages));
+    Execution& first = chunks.front();
+    for (const InstructionGroup& group : ListInstructionGroups(first.plan_, stages)) {
+      KL_RETURN_IF_ERROR(first.resources_.CheckCancellation());
+      KL_RETURN_IF_ERROR(first.monitor_ != nullptr ? first.ExecuteMonitoredGroup(group)
+                                                   : ExecuteGroup(chunks, group));
       for (Execution& chunk : chunks) chunk.ReleaseOperands(group);
     }
     std::vector<ValueMap> results;
@@ -100,7 +94,6 @@ class Execution {
   }
 
  private:
-  // An instruction and its continuations or shifted products.
   using Group = std::span<const Instruction* const>;
 
   static absl::Status ExecuteGroup(std::span<Execution> chunks, Group group) {
@@ -115,6 +108,20 @@ class Execution {
     return absl::OkStatus();
   }
 
+  absl::Status ExecuteMonitoredGroup(Group group) {
+    if (monitor_->BeginGroup(*group.front(), values_)) {
+      for (const Instruction* instruction : group) {
+        for (const uint32_t operand : instruction->operands()) ++remaining_uses_[operand];
+      }
+      KL_RETURN_IF_ERROR(ExecuteGroup({this, 1}, group));
+      ReleaseOperands(group);
+      monitor_->BeginRepetition(values_);
+    }
+    KL_RETURN_IF_ERROR(ExecuteGroup({this, 1}, group));
+    monitor_->EndGroup(values_);
+    return absl::OkStatus();
+  }
+
   void ReleaseOperands(Group group) {
     for (const Instruction* instruction : group) {
       for (const uint32_t operand : instruction->operands()) {
@@ -124,7 +131,7 @@ class Execution {
   }
 
   // Checks the arguments, and counts the uses of each value. A use outside `stages` never ends.
-  absl::StatusOr<std::vector<const Instruction*>> Prepare(std::span<const uint32_t> stages) {
+  absl::Status Prepare(std::span<const uint32_t> stages) {
     if (stages.empty() || stages.back() >= static_cast<uint32_t>(plan_.stages_size()) ||
         std::adjacent_find(stages.begin(), stages.end(), std::greater_equal()) != stages.end() ||
         plan_.stages(stages.front()).is_per_batch() != plan_.stages(stages.back()).is_per_batch() ||
@@ -134,7 +141,6 @@ class Execution {
                                    fmt::join(stages, ", "), plan_.stages_size(), record_count_));
     }
     if (plan_.stages(stages.front()).is_per_batch()) record_count_ = 1;
-    std::vector<const Instruction*> instructions;
     std::set<uint32_t> produced;
     for (int index = 0; index < plan_.stages_size(); ++index) {
       const v1::Stage& stage = plan_.stages(index);
@@ -150,14 +156,13 @@ class Execution {
       }
       produced.insert(stage.output_values().begin(), stage.output_values().end());
       for (const Instruction& instruction : stage.instructions()) {
-        instructions.push_back(&instruction);
         for (const uint32_t operand : instruction.operands()) ++remaining_uses_[operand];
       }
     }
     for (const v1::PlanOutput* block : ListBlocks(plan_.outputs())) {
       ++remaining_uses_[block->has_split() ? block->split().source_value() : block->value_index()];
     }
-    return instructions;
+    return absl::OkStatus();
   }
 
   absl::Status CheckInput(uint32_t index) const {
@@ -504,6 +509,7 @@ class Execution {
   uint64_t job_record_count_;
   ckks::EncodingPath mask_encoding_path_;
   std::optional<RecordCounts> second_counts_;
+  GroupMonitor* monitor_;
   ExecutionResources& resources_;
   std::vector<uint32_t> remaining_uses_;
   ValueMap values_;
@@ -512,6 +518,24 @@ class Execution {
 };
 
 }  // namespace
+
+std::vector<InstructionGroup> ListInstructionGroups(const v1::Plan& plan,
+                                                    std::span<const uint32_t> stages) {
+  const auto extends = [](const InstructionGroup& group, const Instruction& next) {
+    const Instruction& previous = *group.back();
+    return IsContinuation(previous, next) ||
+           (std::cmp_less(group.size(), previous.operands_size()) &&
+            IsShiftedProduct(previous, next));
+  };
+  std::vector<InstructionGroup> groups;
+  for (const uint32_t stage : stages) {
+    for (const Instruction& instruction : plan.stages(stage).instructions()) {
+      if (groups.empty() || !extends(groups.back(), instruction)) groups.emplace_back();
+      groups.back().push_back(&instruction);
+    }
+  }
+  return groups;
+}
 
 std::vector<std::complex<double>> ExpandConstant(const v1::PlanConstant& constant,
                                                  size_t slot_count) {

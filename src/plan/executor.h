@@ -52,6 +52,25 @@ absl::StatusOr<ValueMap> ExecuteStages(const ckks::Evaluator& evaluator, const v
                                        std::span<const uint32_t> stages, const ValueMap& inputs,
                                        uint32_t chunk_record_count, ExecutionResources& resources);
 
+// Instructions that the executor runs as one operation: one, and its continuations or shifted
+// products.
+using InstructionGroup = std::vector<const v1::Instruction*>;
+
+// Those of one call for `stages`, in order of execution.
+std::vector<InstructionGroup> ListInstructionGroups(const v1::Plan& plan,
+                                                    std::span<const uint32_t> stages);
+
+// Is called around each InstructionGroup. `values` has those that the call has computed.
+class GroupMonitor {
+ public:
+  virtual ~GroupMonitor() = default;
+  // Returns whether the group runs twice. The first run then leaves its operands unchanged.
+  virtual bool BeginGroup(const v1::Instruction& first, ValueMap& values) = 0;
+  // Between those two runs.
+  virtual void BeginRepetition(ValueMap& values) = 0;
+  virtual void EndGroup(ValueMap& values) = 0;
+};
+
 // What a chunk's masks depend on.
 struct RecordCounts {
   uint32_t chunk = 0;
@@ -67,6 +86,8 @@ struct ChunkInputs {
   // For a chunk that runs only once: the two counts, from another copy. Each mask is then also
   // encoded from these, on the other path, and a difference is DATA_LOSS.
   std::optional<RecordCounts> second_counts;
+  // Requires that this is the call's only chunk.
+  GroupMonitor* monitor = nullptr;
 };
 
 // ExecuteStages for one or more chunks, with identical results. The chunks advance together, so

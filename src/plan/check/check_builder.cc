@@ -1,6 +1,7 @@
 #include "plan/check/check_builder.h"
 
 #include <algorithm>
+#include <atomic>
 #include <numeric>
 
 #include "ckks/evaluator/limb_operations.h"
@@ -15,8 +16,6 @@ using ckks::PrimeSet;
 
 // The residues of operands that one call of Advance covers, before its last operation.
 constexpr size_t kResiduesPerAdvance = size_t{1} << 22;
-// What any transpose may allocate besides limbs in proportion to its primes or rotations.
-constexpr size_t kScratchLimbCount = 8;
 
 // The limbs that the transpose of `operation` allocates for itself.
 size_t CountScratchLimbs(const Tape& tape, const Tape::Operation& operation) {
@@ -167,21 +166,30 @@ BuildMemory GetBuildMemory(const ckks::Context& context, const Tape& tape) {
       if (has_weights[node]) limb_count -= tape.node_primes[node].GetCount();
     }
   }
-  memory.peak_bytes += (table_primes.GetCount() + kScratchLimbCount) * limb_bytes;
+  memory.peak_bytes += (table_primes.GetCount() + kBuildThreadLimbCount) * limb_bytes;
   return memory;
 }
 
-CheckBuilder::CheckBuilder(const ckks::Context& context, Tape tape, uint64_t seed)
+Block GenerateTable(size_t ring_degree, std::mt19937_64& random) {
+  Block table(ring_degree * sizeof(uint64_t));
+  std::generate_n(table.GetData(), ring_degree,
+                  [&] { return random() >> (64 - ckks::kMaxUnreducedWeightBits); });
+  // A multiple of the table then starts with its scalar, whatever the prime.
+  table.GetData()[0] = 1;
+  return table;
+}
+
+CheckBuilder::CheckBuilder(const ckks::Context& context, Tape tape, uint64_t seed,
+                           const Block* table, ckks::ParallelFor parallel_for)
     : context_(context),
+      parallel_for_(std::move(parallel_for)),
       degree_(context.GetRingDegree()),
       tape_(std::move(tape)),
       random_(seed),
-      check_(
-          std::make_unique<LinearCheck>(LinearCheck{AllocateLimb(), std::move(tape_.sections)})) {
-  std::generate_n(check_->table.GetData(), degree_,
-                  [this] { return random_() >> (64 - ckks::kMaxUnreducedWeightBits); });
-  // A multiple of the table then starts with its scalar, whatever the prime.
-  check_->table.GetData()[0] = 1;
+      check_(std::make_unique<LinearCheck>(
+          LinearCheck{table != nullptr ? AllocateLimb() : GenerateTable(degree_, random_),
+                      std::move(tape_.sections)})) {
+  if (table != nullptr) std::copy_n(table->GetData(), degree_, check_->table.GetData());
 }
 
 std::unique_ptr<LinearCheck> CheckBuilder::Advance() {
@@ -193,11 +201,13 @@ std::unique_ptr<LinearCheck> CheckBuilder::Advance() {
       auto entry = weights_by_node_.extract(operation.first_result + index);
       results.push_back(entry.empty() ? Weights(context_) : std::move(entry.mapped()));
     }
+    for (const Tape::Node node : operation.operands) {
+      if (node == Tape::kNoNode) continue;
+      weights_by_node_.try_emplace(node, context_, tape_.node_primes[node]);
+      residue_count += tape_.node_primes[node].GetCount() * degree_;
+    }
     std::visit([&](const auto& details) { Transpose(operation, details, results); },
                operation.details);
-    for (const Tape::Node node : operation.operands) {
-      if (node != Tape::kNoNode) residue_count += tape_.node_primes[node].GetCount() * degree_;
-    }
   }
   return std::move(check_);
 }
@@ -219,7 +229,7 @@ void CheckBuilder::Transpose(const Tape::Operation& operation, const Tape::Input
 void CheckBuilder::Transpose(const Tape::Operation& operation, const Tape::Sum& sum,
                              Results& results) {
   const PrimeSet primes = tape_.node_primes[operation.first_result];
-  for (const size_t prime_index : primes) {
+  ckks::ForEachPrime(parallel_for_, primes, [&](size_t prime_index) {
     const uint64_t* const weights = results.front().FindLimb(prime_index);
     for (size_t index = 0; weights != nullptr && index < sum.terms.size(); ++index) {
       const auto& [factors, plaintext] = sum.terms[index];
@@ -238,18 +248,19 @@ void CheckBuilder::Transpose(const Tape::Operation& operation, const Tape::Sum& 
       const ckks::Modulus& modulus = context_.GetKernels(prime_index).GetModulus();
       const uint64_t total =
           std::accumulate(limb, limb + degree_, ckks::Uint128{0}) % modulus.GetValue();
-      check_->sections[operation.section].offset +=
+      std::atomic_ref(check_->sections[operation.section].offset) +=
           GetPhase(modulus.Multiply(total, factor), modulus.GetValue());
     }
-  }
+  });
 }
 
 void CheckBuilder::Transpose(const Tape::Operation& operation, const Tape::Remainder& remainder,
                              Results& results) {
   if (results.front().IsZero()) return;
-  check_->sections[operation.section].remainder_weights[remainder.index] = TransposeRemainder(
-      context_, std::move(results.front()), tape_.node_primes[operation.first_result],
-      remainder.divisor, GetWeights(operation.operands.front()));
+  check_->sections[operation.section].remainder_weights[remainder.index] =
+      TransposeRemainder(context_, parallel_for_, std::move(results.front()),
+                         tape_.node_primes[operation.first_result], remainder.divisor,
+                         GetWeights(operation.operands.front()));
 }
 
 void CheckBuilder::Transpose(const Tape::Operation& operation, const Tape::Switch& details,
@@ -262,11 +273,11 @@ void CheckBuilder::Transpose(const Tape::Operation& operation, const Tape::Switc
         rotation.key != nullptr ? rotation.key->GetSlice().galois_element() : 0));
   }
   // The digits' weights for one prime stay in the cache while all keys pass.
-  for (const size_t prime_index : details.split.basis.GetPrimes()) {
+  ckks::ForEachPrime(parallel_for_, details.split.basis.GetPrimes(), [&](size_t prime_index) {
     for (size_t index = 0; index < indices.size(); ++index) {
       TransposeRotation(operation, details.rotations[index], indices[index], prime_index, results);
     }
-  }
+  });
 }
 
 void CheckBuilder::TransposeRotation(const Tape::Operation& operation,
@@ -342,9 +353,7 @@ void CheckBuilder::Transpose(const Tape::Operation& operation, const Tape::Outpu
       AddRandomWeights(operation.operands.front(), output.prime_index, output.form);
 }
 
-Weights& CheckBuilder::GetWeights(Tape::Node node) {
-  return weights_by_node_.try_emplace(node, context_).first->second;
-}
+Weights& CheckBuilder::GetWeights(Tape::Node node) { return weights_by_node_.at(node); }
 
 uint64_t CheckBuilder::AddRandomWeights(Tape::Node node, size_t prime_index, LimbForm form) {
   const uint64_t scalar = 1 + random_() % (context_.GetParameters().GetPrime(prime_index) - 1);

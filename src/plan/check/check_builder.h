@@ -9,6 +9,9 @@
 
 namespace keylease::plan {
 
+// What any transpose may allocate besides limbs in proportion to its primes or rotations.
+inline constexpr size_t kBuildThreadLimbCount = 8;
+
 // Upper bounds.
 struct BuildMemory {
   uint64_t check_bytes = 0;
@@ -18,12 +21,17 @@ struct BuildMemory {
 
 BuildMemory GetBuildMemory(const ckks::Context& context, const Tape& tape);
 
+// A LinearCheck::table.
+ckks::Block GenerateTable(size_t ring_degree, std::mt19937_64& random);
+
 // A build takes about as long as two runs. The check is only as right as the keys, constants and
 // tables that it has read, so verify those afterwards. Not thread-safe.
 class CheckBuilder {
  public:
-  // `context` must outlive it.
-  CheckBuilder(const ckks::Context& context, Tape tape, uint64_t seed);
+  // `context` must outlive it. The check gets a copy of `table`, or else a new one. BuildMemory
+  // holds without `parallel_for`, with which each further thread takes kBuildThreadLimbCount limbs.
+  CheckBuilder(const ckks::Context& context, Tape tape, uint64_t seed,
+               const ckks::Block* table = nullptr, ckks::ParallelFor parallel_for = {});
 
   // Works for a few milliseconds. Returns the check once it is complete, and until then null.
   std::unique_ptr<LinearCheck> Advance();
@@ -45,6 +53,7 @@ class CheckBuilder {
                          const std::vector<uint16_t>& indices, size_t prime_index,
                          const Results& results);
 
+  // Thread-safe for the operands of the current operation.
   Weights& GetWeights(Tape::Node node);
   // Adds a random multiple of the table to one limb of `node`, and returns the scalar.
   uint64_t AddRandomWeights(Tape::Node node, size_t prime_index, ckks::LimbForm form);
@@ -54,6 +63,7 @@ class CheckBuilder {
   ckks::Block AllocateLimb() const { return ckks::Block(degree_ * sizeof(uint64_t)); }
 
   const ckks::Context& context_;
+  const ckks::ParallelFor parallel_for_;
   const size_t degree_;
   Tape tape_;
   std::mt19937_64 random_;

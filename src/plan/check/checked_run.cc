@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <cmath>
 #include <numeric>
 
 #include "base/status.h"
@@ -13,10 +12,6 @@ namespace {
 
 using ckks::LimbForm;
 using ckks::PrimeSet;
-
-// The bound of ConvertBasis on r / D, with twice its margin. Any other integer with the remainder's
-// residues exceeds it, except near a tie, where either is a correct rounding.
-constexpr double kMaxFraction = 0.5 + 0x1p-18;
 
 // Converts a limb with canonical residues to the other form.
 void ConvertLimb(const ckks::LimbKernels& kernels, LimbForm target_form, std::span<uint64_t> limb) {
@@ -72,13 +67,10 @@ class CheckedRun::SectionRun final : public ckks::Observer {
     if (remainder >= section_.remainder_weights.size()) return;
     const double* const weights = section_.remainder_weights[remainder].GetData<double>();
     if (weights == nullptr) return;
-    const double term = kernels.SumFractions(fractions, weights + offset, kMaxFraction);
-    if (!(std::abs(term) <= static_cast<double>(fractions.count))) {
-      has_violation_ = true;
-      return;
-    }
-    const double fraction = term - static_cast<double>(static_cast<int64_t>(term));
-    sum_ += static_cast<Phase>(static_cast<int64_t>(fraction * 0x1p62)) << 2;
+    const std::optional<Phase> term = ConvertToPhase(
+        kernels.SumFractions(fractions, weights + offset, kMaxFraction), fractions.count);
+    if (!term) has_violation_ = true;
+    sum_ += term.value_or(0);
   }
 
   uint32_t BeginProduct(std::span<const ckks::Polynomial> left,
@@ -170,9 +162,7 @@ class CheckedRun::SectionRun final : public ckks::Observer {
   }
 
   Phase GetTerm(uint64_t dot_product, uint64_t scalar, size_t prime_index) const {
-    if (scalar == 0) return 0;
-    const ckks::Modulus& modulus = context_.GetKernels(prime_index).GetModulus();
-    return GetPhase(modulus.Multiply(dot_product, scalar), modulus.GetValue());
+    return GetProductPhase(context_.GetKernels(prime_index), dot_product, scalar);
   }
 
   const CheckedRun& owner_;

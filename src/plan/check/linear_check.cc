@@ -1,11 +1,25 @@
 #include "plan/check/linear_check.h"
 
+#include <cmath>
+
 #include "ckks/ring/modulus.h"
 
 namespace keylease::plan {
 
 Phase GetPhase(uint64_t residue, uint64_t prime) {
   return static_cast<Phase>((ckks::Uint128{residue} << 64) / prime);
+}
+
+Phase GetProductPhase(const ckks::LimbKernels& kernels, uint64_t dot_product, uint64_t scalar) {
+  if (scalar == 0) return 0;
+  const ckks::Modulus& modulus = kernels.GetModulus();
+  return GetPhase(modulus.Multiply(dot_product, scalar), modulus.GetValue());
+}
+
+std::optional<Phase> ConvertToPhase(double sum, size_t fraction_count) {
+  if (!(std::abs(sum) <= static_cast<double>(fraction_count))) return std::nullopt;
+  const double fraction = sum - static_cast<double>(static_cast<int64_t>(sum));
+  return static_cast<Phase>(static_cast<int64_t>(fraction * 0x1p62)) << 2;
 }
 
 uint64_t LinearCheck::GetByteCount() const {

@@ -18,6 +18,7 @@
 #include <array>
 #include <cstdint>
 #include <limits>
+#include <optional>
 #include <vector>
 
 #include "ckks/evaluator/ciphertext.h"
@@ -28,7 +29,15 @@ namespace keylease::plan {
 // A real number modulo 1, in units of 2^-64.
 using Phase = uint64_t;
 
+// The bound of ConvertBasis on r / D, with twice its margin. Any other integer with the remainder's
+// residues exceeds it, except near a tie, where either is a correct rounding.
+inline constexpr double kMaxFraction = 0.5 + 0x1p-18;
+
 Phase GetPhase(uint64_t residue, uint64_t prime);
+// Of `scalar` times `dot_product`, over the prime of `kernels`.
+Phase GetProductPhase(const ckks::LimbKernels& kernels, uint64_t dot_product, uint64_t scalar);
+// Of a weighted sum of `fraction_count` fractions. Returns nothing if no such sum has that value.
+std::optional<Phase> ConvertToPhase(double sum, size_t fraction_count);
 
 // `scalar` times the bit-packed `weights`, or times LinearCheck::table if there are none.
 struct LimbWeights {

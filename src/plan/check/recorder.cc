@@ -89,8 +89,20 @@ class Recorder::SectionObserver final : public ckks::Observer {
     std::vector<ckks::Block>& weights = GetSection().remainder_weights;
     const Tape::Remainder details{weights.size(), divisor};
     weights.emplace_back();
-    return recorder_.AddOperation({index_, {recorder_.GetNode(operand)}, 0, 1, details}, targets,
-                                  0);
+    const Tape::Node node =
+        recorder_.AddOperation({index_, {recorder_.GetNode(operand)}, 0, 1, details}, targets, 0);
+    if (recorder_.fractions_) {
+      recorder_.fractions_->try_emplace(node, recorder_.ring_degree_ * sizeof(double));
+    }
+    return node;
+  }
+
+  void ObserveFractions(uint32_t remainder, const ckks::LimbKernels& kernels,
+                        const ckks::Fractions& fractions, size_t offset) override {
+    if (!recorder_.fractions_) return;
+    const auto found = recorder_.fractions_->find(remainder);
+    if (found == recorder_.fractions_->end()) return;
+    kernels.StoreFractions(fractions, found->second.GetData<double>() + offset);
   }
 
   uint32_t BeginProduct(std::span<const ckks::Polynomial> left,
@@ -147,11 +159,12 @@ class Recorder::SectionObserver final : public ckks::Observer {
   const SectionIndex index_;
 };
 
-Recorder::Recorder(uint64_t max_tape_bytes)
+Recorder::Recorder(uint64_t max_tape_bytes, bool keeps_fractions)
     : max_tape_bytes_(max_tape_bytes),
       batch_observer_(std::make_unique<SectionObserver>(*this, kBatchSection)) {
   observers_.push_back(std::make_unique<SectionObserver>(*this, kChunkSection));
   tape_.sections.resize(kBatchSection + 1);
+  if (keeps_fractions) fractions_.emplace();
 }
 
 Recorder::~Recorder() = default;
@@ -173,6 +186,7 @@ void Recorder::TraceInput(size_t chunk_index, uint32_t value_index,
                           const ckks::CiphertextShape& wire_shape, ckks::Ciphertext& value) {
   SectionObserver* const observer = FindObserver(chunk_index);
   if (has_failed_ || observer == nullptr) return;
+  ring_degree_ = value.polynomials.front().GetLimbSize();
   const SectionIndex section = observer->GetIndex();
   std::vector<InputCheck>& inputs = tape_.sections[section].inputs;
   const Tape::Input details{inputs.size()};
@@ -206,6 +220,14 @@ void Recorder::AddConstant(std::shared_ptr<const ckks::Plaintext> plaintext) {
 std::optional<Tape> Recorder::TakeTape() {
   if (std::exchange(has_failed_, true)) return std::nullopt;
   return std::move(tape_);
+}
+
+std::vector<ckks::Block> Recorder::TakeFractions() {
+  std::vector<ckks::Block> blocks;
+  if (!fractions_) return blocks;
+  for (auto& [node, block] : *fractions_) blocks.push_back(std::move(block));
+  fractions_->clear();
+  return blocks;
 }
 
 Tape::Node Recorder::GetNode(const Trace& trace) {

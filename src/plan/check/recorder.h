@@ -17,8 +17,9 @@ bool HasTranspose(const v1::Instruction& instruction);
 // Follows the first run of each section. Every other run takes the same steps. Not thread-safe.
 class Recorder final : public RunTracer {
  public:
-  // It stops recording once the tape could exceed `max_tape_bytes`.
-  explicit Recorder(uint64_t max_tape_bytes);
+  // It stops recording once the tape could exceed `max_tape_bytes`. With `keeps_fractions`, it also
+  // keeps what the check needs to verify this run afterwards, outside that limit.
+  explicit Recorder(uint64_t max_tape_bytes, bool keeps_fractions = false);
   ~Recorder() override;
 
   size_t BeginSection(SectionIndex section) override;
@@ -31,6 +32,8 @@ class Recorder final : public RunTracer {
   // Returns nothing if the tape is too large, or a step has read a polynomial without a
   // trace or a plaintext that is no constant.
   std::optional<Tape> TakeTape();
+  // The N values r / D of each remainder, in order of execution.
+  std::vector<ckks::Block> TakeFractions();
 
  private:
   class SectionObserver;
@@ -45,6 +48,9 @@ class Recorder final : public RunTracer {
                           size_t detail_bytes);
 
   const uint64_t max_tape_bytes_;
+  // Set with `keeps_fractions`.
+  std::optional<std::map<Tape::Node, ckks::Block>> fractions_;
+  size_t ring_degree_ = 0;
   std::unique_ptr<SectionObserver> batch_observer_;
   // By chunk index, for the first runs only.
   std::vector<std::unique_ptr<SectionObserver>> observers_;

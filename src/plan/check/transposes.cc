@@ -47,22 +47,38 @@ void TransformRemainder(const ckks::LimbKernels& kernels, const ckks::Coefficien
 
 }  // namespace
 
+Weights::Weights(const ckks::Context& context, ckks::PrimeSet primes) : context_(&context) {
+  for (const size_t prime_index : primes) limbs_.try_emplace(limbs_.end(), prime_index);
+}
+
+bool Weights::IsZero() const {
+  return std::ranges::all_of(limbs_,
+                             [](const auto& entry) { return entry.second.GetData() == nullptr; });
+}
+
+std::pair<uint64_t*, bool> Weights::GetOrAllocateLimb(size_t prime_index) {
+  const auto found = limbs_.find(prime_index);
+  ckks::Block& limb = found != limbs_.end() ? found->second : limbs_[prime_index];
+  const bool is_new = limb.GetData() == nullptr;
+  if (is_new) limb = ckks::Block(context_->GetRingDegree() * sizeof(uint64_t));
+  return {limb.GetData(), is_new};
+}
+
 const uint64_t* Weights::FindLimb(size_t prime_index) const {
   const auto found = limbs_.find(prime_index);
   return found != limbs_.end() ? found->second.GetData() : nullptr;
 }
 
 ckks::Block Weights::TakeLimb(size_t prime_index) {
-  auto entry = limbs_.extract(prime_index);
-  return entry.empty() ? ckks::Block() : std::move(entry.mapped());
+  const auto found = limbs_.find(prime_index);
+  return found == limbs_.end() ? ckks::Block() : std::move(found->second);
 }
 
 void Weights::AddMultiple(size_t prime_index, const uint64_t* limb, uint64_t scalar) {
   if (scalar == 0) return;
   const size_t degree = context_->GetRingDegree();
   const ckks::LimbKernels& kernels = context_->GetKernels(prime_index);
-  const auto [entry, is_new] = limbs_.try_emplace(prime_index, degree * sizeof(uint64_t));
-  uint64_t* const sum = entry->second.GetData();
+  const auto [sum, is_new] = GetOrAllocateLimb(prime_index);
   if (is_new) return kernels.Scale(limb, scalar, 0, degree, sum);
   if (scalar == 1) return kernels.Add(sum, limb, degree, sum);
   kernels.Combine(sum, 1, limb, scalar, degree, sum);
@@ -70,9 +86,9 @@ void Weights::AddMultiple(size_t prime_index, const uint64_t* limb, uint64_t sca
 
 void Weights::AddProduct(size_t prime_index, const uint64_t* limb, const ckks::Factor& factor) {
   const size_t degree = context_->GetRingDegree();
-  const auto [entry, is_new] = limbs_.try_emplace(prime_index, degree * sizeof(uint64_t));
+  const auto [sum, is_new] = GetOrAllocateLimb(prime_index);
   const ckks::ProductTerm term{factor, {limb}};
-  uint64_t* const outputs[] = {entry->second.GetData()};
+  uint64_t* const outputs[] = {sum};
   ckks::SumManyProducts(context_->GetKernels(prime_index), {&term, 1}, outputs, !is_new, 0,
                         degree / 2);
 }
@@ -114,8 +130,8 @@ void ConvertWeights(const ckks::Context& context, size_t prime_index, ckks::Limb
 // The coefficients of r have real weights G, which are fractions over the product T of `targets`.
 // G D is an integer V plus a centered fraction f, so <G, r> = <V, r> / D + <f, r / D>. The first
 // term depends only on r modulo D. Both V and f come from the remainder of G D T modulo T.
-ckks::Block TransposeRemainder(const ckks::Context& context, Weights weights,
-                               ckks::PrimeSet targets, ckks::PrimeSet divisor,
+ckks::Block TransposeRemainder(const ckks::Context& context, const ckks::ParallelFor& parallel_for,
+                               Weights weights, ckks::PrimeSet targets, ckks::PrimeSet divisor,
                                Weights& source_weights) {
   const size_t degree = context.GetRingDegree();
   // N D T over the prime, modulo it.
@@ -126,7 +142,7 @@ ckks::Block TransposeRemainder(const ckks::Context& context, Weights weights,
         .Multiply(degree, context.GetParameters().ReduceProduct(others, prime_index));
   };
   ckks::Polynomial numerators(degree, {targets});
-  for (const size_t prime_index : targets) {
+  ckks::ForEachPrime(parallel_for, targets, [&](size_t prime_index) {
     const std::span<uint64_t> limb = numerators.GetLimb(prime_index);
     const ckks::Block source = weights.TakeLimb(prime_index);
     if (source.GetData() == nullptr) {
@@ -135,19 +151,22 @@ ckks::Block TransposeRemainder(const ckks::Context& context, Weights weights,
       context.GetKernels(prime_index)
           .Scale(source.GetData(), get_cofactor(prime_index), 0, degree, limb.data());
     }
-  }
+  });
   ckks::Block fractions(degree * sizeof(double));
   FractionWriter writer(fractions.GetData<double>());
-  const ckks::Remainder remainder(context, {}, {&numerators, targets, divisor}, {&writer});
+  const ckks::Remainder remainder(context, parallel_for, {&numerators, targets, divisor},
+                                  {&writer});
   ApplyDualMap(context.GetParameters(), std::span(fractions.GetData<double>(), degree));
-  const std::span<uint64_t> limb = numerators.GetLimb(targets.GetFirst());
-  for (const size_t prime_index : divisor) {
+  numerators = {};
+  ckks::ForEachPrime(parallel_for, divisor, [&](size_t prime_index) {
+    const ckks::Block scratch(degree * sizeof(uint64_t));
+    const std::span<uint64_t> limb(scratch.GetData(), degree);
     const ckks::LimbKernels& kernels = context.GetKernels(prime_index);
     TransformRemainder(kernels, remainder.GetCoefficients(prime_index), limb);
     const ckks::Modulus& modulus = kernels.GetModulus();
     source_weights.AddMultiple(prime_index, limb.data(),
                                modulus.Negate(modulus.Invert(get_cofactor(prime_index))));
-  }
+  });
   return fractions;
 }
 

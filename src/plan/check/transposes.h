@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "ckks/kernels/limb_kernels.h"
+#include "ckks/ring/parallel_for.h"
 #include "ckks/ring/polynomial.h"
 
 namespace keylease::plan {
@@ -17,9 +18,10 @@ namespace keylease::plan {
 // The weights of one polynomial in NTT form. A limb that nothing was added to is zero.
 class Weights {
  public:
-  explicit Weights(const ckks::Context& context) : context_(&context) {}
+  // Threads may add to different limbs of `primes` at once.
+  explicit Weights(const ckks::Context& context, ckks::PrimeSet primes = {});
 
-  bool IsZero() const { return limbs_.empty(); }
+  bool IsZero() const;
   // Null if the limb is zero.
   const uint64_t* FindLimb(size_t prime_index) const;
   // Empty if the limb is zero, which it is afterwards.
@@ -30,6 +32,9 @@ class Weights {
   void AddProduct(size_t prime_index, const uint64_t* limb, const ckks::Factor& factor);
 
  private:
+  // Returns the limb, and whether it is newly allocated.
+  std::pair<uint64_t*, bool> GetOrAllocateLimb(size_t prime_index);
+
   const ckks::Context* context_;
   std::map<size_t, ckks::Block> limbs_;
 };
@@ -44,8 +49,8 @@ void ConvertWeights(const ckks::Context& context, size_t prime_index, ckks::Limb
 
 // `weights` apply to the remainder r of a polynomial modulo the product D of `divisor`. Adds to
 // that polynomial's `source_weights`, and returns the real weights of r / D that remain.
-ckks::Block TransposeRemainder(const ckks::Context& context, Weights weights,
-                               ckks::PrimeSet targets, ckks::PrimeSet divisor,
+ckks::Block TransposeRemainder(const ckks::Context& context, const ckks::ParallelFor& parallel_for,
+                               Weights weights, ckks::PrimeSet targets, ckks::PrimeSet divisor,
                                Weights& source_weights);
 
 }  // namespace keylease::plan

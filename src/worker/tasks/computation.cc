@@ -89,6 +89,10 @@ bool Computation::CanShareStep(const Computation& other) const {
              other.schedule.steps[other.next_step_index].stages;
 }
 
+void Computation::SelectProtection(bool is_on_probation, Runtime& /*runtime*/) {
+  runs_twice = !check || is_on_probation;
+}
+
 void Computation::StartSecondRun() {
   is_second_run = true;
   next_step_index = 0;

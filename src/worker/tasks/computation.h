@@ -33,6 +33,8 @@ struct Computation {
   bool CanShareStep(const Computation& other) const;
   // Whether the current run has a check, or will have one when its build ends.
   bool IsRunChecked() const { return (check || builder) && (is_second_run || !runs_twice); }
+  // Sets `runs_twice`, once the task has its `check` or `recorder`, if any.
+  void SelectProtection(bool is_on_probation, Runtime& runtime);
   // Requires IsComputed. The inputs must then be fetched again.
   void StartSecondRun();
   // Whether a step has failed with an error that would fail the job, in the task's only run so far.

@@ -399,7 +399,7 @@ Task<absl::Status> TaskRunner::ComputeWithProtection(ComputationPointer computat
   if (computation->build) {
     computation->recorder = std::make_unique<plan::Recorder>(computation->build->max_tape_bytes);
   }
-  computation->runs_twice = !computation->check || faults_.IsOnProbation();
+  computation->SelectProtection(faults_.IsOnProbation(), environment_.runtime);
   if (!computation->runs_twice) tracer.RecordSingleRun();
   absl::Status status =
       co_await (computation->runs_twice ? ComputeTwice(computation, tracer, result)

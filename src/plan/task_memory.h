@@ -41,6 +41,19 @@ inline bool CachesOnlyRepeatedConstants(double chunk_s, uint64_t needed_bytes,
   return chunk_s >= kMinBulkSeconds && 2 * needed_bytes > workspace_bytes;
 }
 
+// The most workspace of a task that leases `key_bytes`. The other two are as in v1::WorkerHello.
+inline uint64_t GetWorkspaceLimit(uint64_t key_bytes, uint64_t task_workspace_bytes,
+                                  uint64_t max_task_workspace_bytes) {
+  return std::max(task_workspace_bytes,
+                  max_task_workspace_bytes - std::min(key_bytes, max_task_workspace_bytes));
+}
+
+// Whether a task that exceeds the workspace still caches its constants, if it can get `limit_bytes`.
+// Larger ones would leave no memory for other tasks, and would be evicted before their next use.
+inline bool BorrowsForConstants(uint64_t constant_bytes, uint64_t limit_bytes) {
+  return 2 * constant_bytes <= limit_bytes;
+}
+
 // The workspace budget of a worker that states only its key budget.
 inline uint64_t GetDefaultWorkspaceBytes(uint64_t key_budget_bytes) {
   constexpr uint64_t kMinDefaultWorkspaceBytes = uint64_t{64} << 20;

@@ -1,13 +1,12 @@
 // What a task requires of a worker, and what a worker offers.
 #pragma once
 
-#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <span>
 
 #include "absl/status/status.h"
-#include "keylease/v1/plan.pb.h"
+#include "plan/task_memory.h"
 
 namespace keylease::scheduler {
 
@@ -28,8 +27,11 @@ struct WorkerBudgets {
 
   // The most workspace of one task, whose excess over the shared workspace displaces keys.
   uint64_t GetWorkspaceLimit(uint64_t stage_key_bytes) const {
-    return std::max(task_workspace_bytes,
-                    max_task_workspace_bytes - std::min(stage_key_bytes, max_task_workspace_bytes));
+    return plan::GetWorkspaceLimit(stage_key_bytes, task_workspace_bytes, max_task_workspace_bytes);
+  }
+  // What short tasks that lease `leased_key_bytes` can share.
+  uint64_t GetSharedWorkspaceBytes(uint64_t leased_key_bytes) const {
+    return shares_key_budget ? GetWorkspaceLimit(leased_key_bytes) : task_workspace_bytes;
   }
   bool CanHold(const TaskNeeds& needs) const {
     return needs.stage_key_bytes <= key_bytes &&
@@ -40,6 +42,8 @@ struct WorkerBudgets {
   // What its tasks share, and what one task and its stage's keys can get by running alone.
   uint64_t task_workspace_bytes = 0;
   uint64_t max_task_workspace_bytes = 0;
+  // As in v1::WorkerHello.
+  bool shares_key_budget = false;
 };
 
 // The EXCEEDS_BUDGET for a job of `plan` whose `needs` none of `budgets` holds.

@@ -1,6 +1,6 @@
-"""Expected failures for the known issues of README.md on the C++ library.
+"""The C++ library in programs that share state with it, and its known issue in README.md.
 
-With KEYLEASE_OMIT_TRIGGERS=1 and --runxfail, each test omits its trigger and must pass.
+With KEYLEASE_OMIT_TRIGGERS=1 and --runxfail, that test omits its trigger and must pass.
 """
 
 import os
@@ -24,6 +24,7 @@ pytestmark = pytest.mark.skipif(not LIBRARY_PATH.exists(), reason=f"{LIBRARY_PAT
 STATIC_OBJECT_PROGRAM = r"""
 #include <keylease/client.h>
 #include <optional>
+#include <thread>
 
 struct BufferedScorer {
   ~BufferedScorer() { FlushRecords(); }
@@ -31,11 +32,27 @@ struct BufferedScorer {
   keylease::Client client;
 };
 
-int main(int argument_count, char** arguments) {
+int main(int, char** arguments) {
   static std::optional<BufferedScorer> scorer;
   scorer.emplace(keylease::Client(arguments[1]));
   scorer->FlushRecords();
-  if (argument_count > 2) scorer.reset();
+  std::thread([&] {
+    thread_local std::optional<BufferedScorer> thread_scorer;
+    thread_scorer.emplace(keylease::Client(arguments[1]));
+    thread_scorer->FlushRecords();
+  }).join();
+}
+"""
+GENERATED_CODE_PROGRAM = r"""
+#include <keylease/client.h>
+#include "keylease/v1/common.pb.h"
+
+int main(int, char** arguments) {
+  keylease::Client(arguments[1]).Run("offset", keylease::Table{.columns = {"x"}, .rows = {{0.5}}});
+  keylease::v1::Error error;
+  error.set_code("OK");
+  return error.GetDescriptor()->full_name() != "keylease.v1.Error" ||
+         error.ShortDebugString() != "code: \"OK\"";
 }
 """
 PLUGIN = r"""
@@ -95,24 +112,18 @@ def expect_no_crash(*command):
     assert process.returncode == 0, process
 
 
-# The crash needs a processor with AVX-512 and VAES.
-@mark_known_issue("library-shares-process-state", strict=False)
-def test_destructor_of_a_static_object_runs_a_job(home, tmp_path):
+def test_destructors_of_static_and_thread_local_objects_run_a_job(home, tmp_path):
     program = compile_program(tmp_path / "program", STATIC_OBJECT_PROGRAM, *LINK_OPTIONS)
-    expect_no_crash(program, home, *CONTROL_ARGUMENTS)
+    expect_no_crash(program, home)
 
 
-@mark_known_issue("library-shares-process-state", strict=True)
-def test_program_links_the_library_and_its_own_generated_code(tmp_path):
+def test_program_links_the_library_and_its_own_generated_code(home, tmp_path):
     # gateway.proto imports this file, which compiles much faster.
     protoc_options = (f"-I{SOURCE_DIRECTORY}/proto", f"--cpp_out={tmp_path}")
     subprocess.run(["protoc", *protoc_options, "keylease/v1/common.proto"], check=True)
     options = (f"-I{tmp_path}", tmp_path / "keylease/v1/common.pb.cc", "-lprotobuf")
-    expect_no_crash(
-        compile_program(
-            tmp_path / "program", "int main() {}", *LINK_OPTIONS, *(options if HAS_TRIGGER else ())
-        )
-    )
+    program = compile_program(tmp_path / "program", GENERATED_CODE_PROGRAM, *LINK_OPTIONS, *options)
+    expect_no_crash(program, home)
 
 
 @mark_known_issue("library-shares-process-state", strict=False)

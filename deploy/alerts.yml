@@ -18,6 +18,11 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "No coordinator is active, so no job is accepted."}
+      - alert: KeyleaseShardUnavailable
+        expr: min by (shard) (keylease_gateway_shard_unavailable) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No gateway reaches an active coordinator of {{ $labels.shard }}. Start one."}
       - alert: KeyleaseCertificateExpires
         expr: keylease_certificate_expiry_unix_seconds - time() < 30 * 86400
         labels: {severity: warning}
@@ -41,7 +46,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The p99 latency exceeds 10 s. `keylease cluster top` shows the queues and the key traffic."}
       - alert: KeyleaseJobsAreRefused
-        expr: sum(rate(keylease_jobs_refused_total[5m])) > 0.05 * sum(rate(keylease_jobs_accepted_total[5m]))
+        expr: sum(rate(keylease_jobs_refused_total[5m])) > 0.05 * (sum(rate(keylease_jobs_accepted_total[5m])) or vector(0))
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Refusals exceed 5% of the accepted jobs. Add workers, or raise the tenant's quota."}
@@ -55,11 +60,15 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} fills within a day. Delete results or add a store group."}
+      # `increase` misses the events before a counter's first sample, so a new counter counts whole.
       - alert: KeyleaseRepeatedCorruption
         expr: >-
-          increase(keylease_store_repairs_total[1d]) > 2
-          or increase(keylease_worker_corruptions_total[1d]) > 2
-          or increase(keylease_metadata_damaged_total[1d]) > 2
+          sum by (instance) (increase(keylease_store_repairs_total[1d])) > 2
+          or sum by (instance) (increase(keylease_worker_corruptions_total[1d])) > 2
+          or sum by (instance) (increase(keylease_metadata_damaged_total[1d])) > 2
+          or sum by (instance) (keylease_store_repairs_total unless keylease_store_repairs_total offset 1d) > 2
+          or sum by (instance) (keylease_worker_corruptions_total unless keylease_worker_corruptions_total offset 1d) > 2
+          or sum by (instance) (keylease_metadata_damaged_total unless keylease_metadata_damaged_total offset 1d) > 2
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} keeps finding corrupt data. Check its disk and memory."}
       - alert: KeyleaseMetadataIsSlow

@@ -115,6 +115,8 @@ Repairer::Repairer(Runtime& runtime, AsyncStore& store, std::array<Peer, 2>& pee
       group_(std::move(group)),
       copy_budget_(runtime, kMaxCopyBytes),
       work_added_(runtime) {
+  // An alert needs a sample from before the first repair.
+  GetRepairCounter();
   tasks_.Spawn(RunRetries());
   tasks_.Spawn(RunScrubber());
 }

@@ -11,6 +11,7 @@ from fault_check.promises import CHECKS_BY_PROMISE, find_violations
 MAX_PRINTED_VIOLATION_COUNT = 3
 # These are measured on the servers' machine, by the fault injector.
 HOST_PROMISES = ("P3", "P5")
+RESTORE_PROMISE = "G11"
 
 
 def format_counts(names: Iterable[str]) -> str:
@@ -85,6 +86,15 @@ def print_coverage(histories: list[History]) -> None:
         print(f"{name}: {value}")
 
 
+def is_measured(promise: str, history: History) -> bool:
+    """Whether `history` has the events in which a violation of `promise` could show."""
+    if promise in HOST_PROMISES:
+        return history.has_injector_log
+    if promise == RESTORE_PROMISE:
+        return history.restored is not None
+    return bool(history.jobs)
+
+
 def check_runs(directories: list[Path], *, is_sanitized: bool = False) -> set[str]:
     """Prints the report and returns the violated promises."""
     histories = [read_history(directory) for directory in directories]
@@ -93,9 +103,9 @@ def check_runs(directories: list[Path], *, is_sanitized: bool = False) -> set[st
     for directory, history in zip(directories, histories, strict=True):
         for promise, texts in find_violations(history, is_sanitized=is_sanitized).items():
             violations[promise] += [f"{directory.name}: {text}" for text in texts]
-    has_injector_log = any(history.has_injector_log for history in histories)
     for promise, texts in violations.items():
-        verdict = "kept" if has_injector_log or promise not in HOST_PROMISES else "not measured"
+        has_evidence = any(is_measured(promise, history) for history in histories)
+        verdict = "kept" if has_evidence else "not measured"
         print(f"{promise}: {f'VIOLATED {len(texts)} times' if texts else verdict}")
         for text in texts[:MAX_PRINTED_VIOLATION_COUNT]:
             print(f"  {text}")

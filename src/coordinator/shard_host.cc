@@ -70,11 +70,10 @@ void ShardHost::StartShard(ShardRecords records) {
     *tenant.mutable_settings() = AddDefaults(tenant.settings());
     dependencies_.publish_tenant(tenant);
   }
-  shard_.emplace(
-      ShardContext{runtime_, dependencies_.registry, dependencies_.stores, dependencies_.scheduler,
-                   GetShardName(), admission_counters_, GetLedger(), fact_recorder_, start_time_,
-                   dependencies_.other_shards.GetShardNames()},
-      dependencies_.config.settings(), std::move(records));
+  shard_.emplace(ShardContext{runtime_, dependencies_.registry, dependencies_.stores,
+                              dependencies_.scheduler, GetShardName(), admission_counters_,
+                              GetLedger(), fact_recorder_, start_time_, space_claims_},
+                 dependencies_.config.settings(), std::move(records));
   shard_->GetJobs().RestoreAdmissions(std::exchange(saved_admissions_, {}));
   ReapplyLedger();
   progressed_.NotifyAll();
@@ -101,6 +100,7 @@ void ShardHost::StopShard() {
   dependencies_.scheduler.Reset(nullptr);
   // An export and the next shard read only the records' own keys.
   shard_->Checkpoint(BatchLog::Scope::kAllBatches);
+  saved_reserved_bytes_ = shard_->GetJobs().GetReservedBytes();
   saved_admissions_ = shard_->GetJobs().TakeAdmissions();
   shard_.reset();
 }
@@ -343,6 +343,25 @@ Task<v1::GetShardResponse> ShardHost::DescribeTenants(const v1::GetShardRequest&
   for (const v1::TenantRecord& tenant : response.tenants()) {
     (*response.mutable_tenant_shards())[tenant.name()] = GetShardName();
   }
+  co_return response;
+}
+
+Task<absl::StatusOr<v1::ShardResponse>> ShardHost::ListInputs(
+    v1::ShardRequest::InputSelector selector) {
+  // The time that this call waits must not make a job too young.
+  const TimePoint max_admission_time =
+      runtime_.GetTime() - std::chrono::milliseconds(selector.min_age_ms());
+  const Semaphore::Permit lock = co_await LockShared();
+  for (const auto& [name, tenant] : departed_tenants_) {
+    if (!IsStub(tenant)) co_return MakeMovingError(name);
+  }
+  v1::ShardResponse response;
+  response.set_ownership_revision((session_.GetEpoch() << 32) + stop_count_);
+  KL_CO_ASSIGN_OR_RETURN(std::vector<v1::ObjectReference> inputs,
+                         shard_->GetJobs().ListInputs(selector.group(), max_admission_time));
+  for (v1::ObjectReference& input : inputs) *response.add_inputs() = std::move(input);
+  // An outcome that is not durable may be lost, and its job then needs its inputs again.
+  co_await session_.WaitUntilDurable();
   co_return response;
 }
 

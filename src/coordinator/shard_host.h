@@ -10,6 +10,7 @@
 #include "coordinator/shard/shard.h"
 #include "coordinator/shard_client.h"
 #include "coordinator/shard_registry.h"
+#include "coordinator/space_claims.h"
 
 namespace keylease::coordinator {
 
@@ -69,6 +70,9 @@ class ShardHost {
   Task<absl::StatusOr<v1::ListTenantIdsResponse>> ListTenantIds(std::string name);
   // Includes the frozen tenants.
   Task<v1::GetShardResponse> DescribeTenants(const v1::GetShardRequest& request);
+  // Serves ShardRequest.list_inputs.
+  Task<absl::StatusOr<v1::ShardResponse>> ListInputs(v1::ShardRequest::InputSelector selector);
+  SpaceClaims& GetSpaceClaims() { return space_claims_; }
   // Call it when `ledger` has changed.
   void ReapplyLedger();
   FactRecorder& GetFactRecorder() { return fact_recorder_; }
@@ -139,6 +143,11 @@ class ShardHost {
                               std::bind_front(&ShardHost::FindRecord, this)};
   // The calls of StopShard.
   uint64_t stop_count_ = 0;
+  // What the previous Shard had reserved in the stores, while there is none.
+  uint64_t saved_reserved_bytes_ = 0;
+  SpaceClaims space_claims_{
+      runtime_, dependencies_.stores, dependencies_.other_shards, GetShardName(),
+      [this] { return shard_ ? shard_->GetJobs().GetReservedBytes() : saved_reserved_bytes_; }};
   std::optional<Shard> shard_;
   // They use `shard_` without the lock, so StopShard cancels them.
   TaskGroup flushes_;

@@ -82,12 +82,12 @@ Term::MainParts::MainParts(Term& term)
                  // Coordinator::Create has validated the settings.
                  CreateScheduler(term.config_.settings(), term.registry_.GetEpoch()).value()),
       shard_links(term.runtime_, dispatcher, term.durable_record_),
-      spares(term.runtime_,
-             {.stores = GetPeers(term.config_, Role::kStore),
-              .timeout = GetSpareTimeout(term.config_.settings()),
-              .term = term.registry_.GetEpoch(),
-              .get_groups = std::bind_front(&Term::GetStoreGroups, &term),
-              .commit_group = std::bind_front(&Term::CommitStoreMembership, &term)}) {
+      spares(term.runtime_, {.stores = GetPeers(term.config_, Role::kStore),
+                             .timeout = GetSpareTimeout(term.config_.settings()),
+                             .term = term.registry_.GetEpoch(),
+                             .get_groups = std::bind_front(&Term::GetStoreGroups, &term),
+                             .commit_group = std::bind_front(&Term::CommitStoreMembership, &term),
+                             .list_inputs = std::bind_front(&Term::ListInputs, &term)}) {
   dispatcher.SetShard(term.durable_record_);
   dispatcher.WatchMaxWorkspace(std::bind_front(&Term::PublishMaxWorkspace, &term));
 }
@@ -442,20 +442,46 @@ Task<absl::StatusOr<std::map<std::string, v1::GetShardResponse>>> Term::CallAllS
   *request.mutable_directory() = durable_record_.directory();
   v1::ShardRequest shard_request;
   *shard_request.mutable_get_shard() = std::move(request);
+  KL_CO_ASSIGN_OR_RETURN(auto responses, co_await SendToAllShards(std::move(shard_request)));
+  std::map<std::string, v1::GetShardResponse> parts;
+  for (auto& [shard, response] : responses) parts[shard] = std::move(*response.mutable_shard());
+  co_return parts;
+}
+
+Task<absl::StatusOr<std::map<std::string, v1::ShardResponse>>> Term::SendToAllShards(
+    v1::ShardRequest request) {
   std::vector<std::string> shards = {kMainShard};
   std::vector<Task<absl::StatusOr<v1::ShardResponse>>> calls;
-  calls.push_back(HandleShardRequest(shard_request));
+  calls.push_back(HandleShardRequest(request));
   for (const std::string& shard : other_shards_.GetShardNames()) {
     shards.push_back(shard);
-    calls.push_back(other_shards_.Call(shard, shard_request));
+    calls.push_back(other_shards_.Call(shard, request));
   }
   auto responses = co_await WhenAll(runtime_, std::move(calls));
-  std::map<std::string, v1::GetShardResponse> parts;
+  std::map<std::string, v1::ShardResponse> parts;
   for (size_t index = 0; index < shards.size(); ++index) {
-    KL_CO_RETURN_IF_ERROR(responses[index].status());
-    parts[shards[index]] = std::move(*responses[index]->mutable_shard());
+    KL_CO_ASSIGN_OR_RETURN(parts[shards[index]], std::move(responses[index]));
   }
   co_return parts;
+}
+
+Task<absl::StatusOr<std::vector<v1::ObjectReference>>> Term::ListInputs(uint32_t group,
+                                                                        Duration min_age) {
+  v1::ShardRequest request;
+  request.mutable_list_inputs()->set_group(group);
+  request.mutable_list_inputs()->set_min_age_ms(min_age / std::chrono::milliseconds(1));
+  // A move's target can respond before the import, and its source after it.
+  KL_CO_ASSIGN_OR_RETURN(auto responses, co_await SendToAllShards(request));
+  KL_CO_ASSIGN_OR_RETURN(const auto later_responses, co_await SendToAllShards(request));
+  std::vector<v1::ObjectReference> inputs;
+  for (const auto& [shard, later_response] : later_responses) {
+    if (responses[shard].ownership_revision() != later_response.ownership_revision()) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          fmt::format("the tenants of {} changed during the listing", shard));
+    }
+    std::ranges::move(*responses[shard].mutable_inputs(), std::back_inserter(inputs));
+  }
+  co_return inputs;
 }
 
 Task<absl::StatusOr<v1::GetShardResponse>> Term::GetShard(v1::GetShardRequest request) {
@@ -508,6 +534,11 @@ Task<absl::StatusOr<v1::ShardResponse>> Term::HandleShardRequest(v1::ShardReques
           co_await host_->ImportTenant(std::move(*request.mutable_import_tenant())));
       co_return response;
     }
+    case v1::ShardRequest::kClaimSpace:
+      response.set_used_bytes(host_->GetSpaceClaims().RecordClaim(request.claim_space()));
+      co_return response;
+    case v1::ShardRequest::kListInputs:
+      co_return co_await host_->ListInputs(request.list_inputs());
     case v1::ShardRequest::kMergeLedger:
     case v1::ShardRequest::kReadLedger:
     case v1::ShardRequest::kAnnounceEpoch:

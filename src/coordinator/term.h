@@ -94,7 +94,10 @@ class Term {
   };
 
   SchedulerLink& GetScheduler();
-  // Returns each shard's response, by name. Each has first adopted the durable directory.
+  // Returns each shard's response, by name.
+  Task<absl::StatusOr<std::map<std::string, v1::ShardResponse>>> SendToAllShards(
+      v1::ShardRequest request);
+  // The same for `get_shard`. Each has first adopted the durable directory.
   Task<absl::StatusOr<std::map<std::string, v1::GetShardResponse>>> CallAllShards(
       v1::GetShardRequest request);
   // Merges those responses.
@@ -109,6 +112,9 @@ class Term {
   Task<absl::StatusOr<v1::ShardRecord>> PublishAndCopyShard(absl::Status change_status);
   void ApplyDirectory();
   Task<absl::Status> CommitStoreMembership(v1::StoreGroup group);
+  // For SpareManager::Options::list_inputs.
+  Task<absl::StatusOr<std::vector<v1::ObjectReference>>> ListInputs(uint32_t group,
+                                                                    Duration min_age);
   // The arguments must be durable in the main shard.
   void AdoptTopology(const std::vector<v1::StoreGroup>& groups, const v1::NodeDirectory& directory);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "absl/cleanup/cleanup.h"
+#include "base/metrics.h"
 #include "base/status.h"
 #include "net/node.h"
 
@@ -17,6 +18,13 @@ constexpr int kMaxRedirectCount = 4;
 
 absl::Status MakeDetachedError() {
   return MakeError(ErrorCode::kUnavailable, "the gateway has no active coordinator");
+}
+
+// A shard whose coordinators are all down exports no metric itself.
+void ReportShard(const std::string& name, bool is_unavailable) {
+  GetGauge("gateway_shard_unavailable", "1 while the gateway has no coordinator of the shard",
+           {{"shard", name}})
+      .Set(is_unavailable ? 1 : 0);
 }
 
 absl::Status ParseJob(v1::TenantResponse& response) {
@@ -39,20 +47,30 @@ CoordinatorClient::CoordinatorClient(Runtime& runtime, const v1::NodeConfig& con
                                      UpdateHandler handle_update)
     : runtime_(runtime), config_(config), handle_update_(std::move(handle_update)) {
   default_route_.shard = &shards_[kMainShard];
-  ConnectShard(*default_route_.shard, GetCoordinatorEndpoints(config, kMainShard));
+  ConnectShard(kMainShard, GetCoordinatorEndpoints(config, kMainShard));
   ApplyDirectory({});
 }
 
-void CoordinatorClient::ConnectShard(ShardLink& shard, std::vector<Endpoint> coordinators) {
+void CoordinatorClient::ConnectShard(const std::string& name, std::vector<Endpoint> coordinators) {
+  ShardLink& shard = shards_[name];
   if (shard.link && shard.coordinators == coordinators) return;
   shard.FailPendingCalls();
+  ReportShard(name, /*is_unavailable=*/true);
   shard.coordinators = std::move(coordinators);
   shard.link.emplace(
       runtime_, shard.coordinators,
       decltype(shard.link)::value_type::Handlers{
-          .on_attach = [this] { changed_.NotifyAll(); },
+          .on_attach =
+              [this, name] {
+                ReportShard(name, /*is_unavailable=*/false);
+                changed_.NotifyAll();
+              },
           .on_message = std::bind_front(&CoordinatorClient::HandleMessage, this, std::ref(shard)),
-          .on_detach = [&shard] { shard.FailPendingCalls(); },
+          .on_detach =
+              [&shard, name] {
+                ReportShard(name, /*is_unavailable=*/true);
+                shard.FailPendingCalls();
+              },
           .describe_node = [this] { return heartbeat_; }});
 }
 
@@ -65,11 +83,12 @@ void CoordinatorClient::ApplyDirectory(const v1::NodeDirectory& directory) {
     gateway_addresses_.push_back(config_.node().address());
   }
   for (auto& [name, coordinators] : ListCoordinators(config_, directory)) {
-    if (name != kMainShard) ConnectShard(shards_[name], std::move(coordinators));
+    if (name != kMainShard) ConnectShard(name, std::move(coordinators));
   }
   for (const std::string& name : directory.removed_shards()) {
     ShardLink& shard = shards_[name];
     shard.link.reset();
+    ReportShard(name, /*is_unavailable=*/false);
     shard.FailPendingCalls();
     for (auto& [tenant, route] : routes_) {
       if (route.shard == &shard) route.shard = default_route_.shard;
@@ -119,6 +138,11 @@ Task<CoordinatorClient::Result> CoordinatorClient::Call(v1::TenantRequest reques
   KL_CO_ASSIGN_OR_RETURN(v1::TenantResponse response, co_await SendRequest(std::move(request)));
   KL_CO_RETURN_IF_ERROR(FromErrorProto(response.error()));
   co_return response;
+}
+
+uint64_t CoordinatorClient::IssueCallId() {
+  if (last_call_id_ == 0) last_call_id_ = runtime_.GenerateRandom() / 2;
+  return ++last_call_id_;
 }
 
 void CoordinatorClient::PostRequest(v1::TenantRequest request) {

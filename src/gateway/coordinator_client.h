@@ -47,6 +47,8 @@ class CoordinatorClient {
   Task<absl::StatusOr<v1::TenantResponse>> Call(v1::TenantRequest request);
   // Sends `request` if the coordinator is attached, and ignores the response.
   void PostRequest(v1::TenantRequest request);
+  // Returns a value for TenantRequest.request_id that no other call of any gateway has.
+  uint64_t IssueCallId();
   // Sets Heartbeat.lacks_stores.
   void ReportStoreState(bool lacks_stores) { heartbeat_.set_lacks_stores(lacks_stores); }
 
@@ -68,7 +70,7 @@ class CoordinatorClient {
     uint32_t move_count = 0;
   };
 
-  void ConnectShard(ShardLink& shard, std::vector<Endpoint> coordinators);
+  void ConnectShard(const std::string& name, std::vector<Endpoint> coordinators);
   void ApplyDirectory(const v1::NodeDirectory& directory);
   // Leaves the coordinator's error in the response.
   Task<Result> SendRequest(v1::TenantRequest request);
@@ -85,6 +87,7 @@ class CoordinatorClient {
   std::vector<std::string> gateway_addresses_;
   v1::Heartbeat heartbeat_;
   uint64_t next_request_id_ = 0;
+  uint64_t last_call_id_ = 0;
   Route default_route_;
   // By tenant.
   absl::flat_hash_map<std::string, Route> routes_;

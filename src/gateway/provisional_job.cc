@@ -33,7 +33,7 @@ class ProvisionalJob {
     const absl::Status status = co_await job->RequestOutcome();
     finished.SetValue(status);
     if (status.ok() && job->acceptance_ && !finished.IsOpen()) {
-      co_await IgnoreResult(job->call_.CallCoordinator(*std::move(job->acceptance_)));
+      co_await IgnoreResult(job->lease_.CallCoordinator(*std::move(job->acceptance_)));
     }
   }
 
@@ -55,7 +55,8 @@ class ProvisionalJob {
 
   Task<absl::StatusOr<v1::TenantResponse>> CallForResult(v1::TenantRequest request) {
     if (request_.include_result()) request.set_result_part_index(0);
-    return call_.CallCoordinator(std::move(request));
+    if (request.has_read_job()) return call_.CallCoordinator(std::move(request));
+    return lease_.CallCoordinator(std::move(request));
   }
 
   // Sets `reply_` or `acceptance_`.
@@ -76,7 +77,7 @@ class ProvisionalJob {
     if (status.ok()) co_return status;
     // The client takes OVERLOADED as proof that there is no job.
     if (admission.is_new && HasErrorCode(status, ErrorCode::kOverloaded)) {
-      co_await EndAdmission(call_, request_.header(), admission);
+      co_await lease_.EndAdmission();
     }
     co_return co_await FindFinishedRun(status);
   }
@@ -98,7 +99,7 @@ class ProvisionalJob {
                                charges = call_.GetCharges()] { return HashPart(part, job_id); }));
     KL_CO_ASSIGN_OR_RETURN(
         *job.add_inputs(),
-        co_await StoreValidatedPart(call_, std::move(admission), header,
+        co_await StoreValidatedPart(call_, lease_, std::move(admission),
                                     {.payload = part_.payload, .digest = std::move(digest)},
                                     job.mutable_gateway()));
     *job.mutable_header() = header;
@@ -137,6 +138,7 @@ class ProvisionalJob {
   const HeldPart part_;
   const TimePoint wait_end_time_;
   HeldInputs::Entry held_input_;
+  AdmissionLease lease_{call_, request_.header()};
   v1::TenantResponse reply_;
   std::optional<v1::TenantRequest> acceptance_;
 };

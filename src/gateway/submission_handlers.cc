@@ -139,21 +139,24 @@ Task<absl::StatusOr<v1::UploadJobPartResponse>> AdmitAndStorePart(
     KL_CO_RETURN_IF_ERROR(
         call.backend.GetLimits().CheckInputDelay(call.caller.name, kMaxInputDelay / 2));
   }
-  KL_CO_ASSIGN_OR_RETURN(Admission admission,
-                         co_await RequestAdmission(call, request.header(), request.payload().size(),
-                                                   /*starts_upload=*/request.payload().empty()));
+  AdmissionLease lease(call, request.header());
+  KL_CO_ASSIGN_OR_RETURN(
+      Admission admission,
+      co_await RequestAdmission(call, lease, request.header(), request.payload().size(),
+                                /*starts_upload=*/request.payload().empty()));
   v1::UploadJobPartResponse response;
   if (admission.known_job) {
     *response.mutable_job() = *std::move(admission.known_job);
   } else if (!request.payload().empty()) {
-    KL_CO_ASSIGN_OR_RETURN(
-        v1::ObjectReference input,
-        co_await StorePart(call, std::move(admission), request.header(), TakePayload(request)));
+    KL_CO_ASSIGN_OR_RETURN(v1::ObjectReference input,
+                           co_await StorePart(call, lease, std::move(admission), request.header(),
+                                              TakePayload(request)));
     *response.mutable_upload_token() = SignUploadToken(
         call.backend.GetCoordinator().GetUploadTokenKey(call.caller.name), std::move(input));
   } else if (request.list_stored_parts()) {
     KL_CO_RETURN_IF_ERROR(co_await AddStoredParts(call, admission, response));
   }
+  lease.ContinueUpload();
   co_return response;
 }
 
@@ -163,9 +166,10 @@ Task<absl::StatusOr<v1::JobResponse>> AdmitAndRunJob(Call& call, v1::SubmitJobRe
     co_return co_await RunProvisionalJob(call, std::move(request), *std::move(part), permit);
   }
   const v1::JobHeader& header = request.header();
-  KL_CO_ASSIGN_OR_RETURN(
-      Admission admission,
-      co_await RequestAdmission(call, header, request.payload().size(), /*starts_upload=*/false));
+  AdmissionLease lease(call, header);
+  KL_CO_ASSIGN_OR_RETURN(Admission admission,
+                         co_await RequestAdmission(call, lease, header, request.payload().size(),
+                                                   /*starts_upload=*/false));
   if (admission.known_job) {
     permit.Release();
     co_return co_await RequestJob(call, MakeReadJobRequest(header.job_id(), request.wait_ms()),
@@ -176,7 +180,7 @@ Task<absl::StatusOr<v1::JobResponse>> AdmitAndRunJob(Call& call, v1::SubmitJobRe
       admission, request, call.backend.GetCoordinator().GetUploadTokenKey(call.caller.name)));
   // An earlier admission has stored parts, which a corrected request can still submit.
   if (!validity.ok() && admission.is_new) {
-    co_return co_await RefuseAdmittedJob(call, header, admission, std::move(validity));
+    co_return co_await RefuseAdmittedJob(lease, std::move(validity));
   }
   KL_CO_RETURN_IF_ERROR(validity);
 
@@ -189,12 +193,15 @@ Task<absl::StatusOr<v1::JobResponse>> AdmitAndRunJob(Call& call, v1::SubmitJobRe
   for (v1::ObjectReference& input : *job.mutable_inputs()) input.clear_signature();
   if (!request.payload().empty()) {
     KL_CO_ASSIGN_OR_RETURN(*job.add_inputs(),
-                           co_await StorePart(call, std::move(admission), header,
+                           co_await StorePart(call, lease, std::move(admission), header,
                                               TakePayload(request), job.mutable_gateway()));
   }
   admission = {};
   if (request.wait_ms() > 0) permit.Release();
-  co_return co_await RequestJob(call, std::move(acceptance), request.include_result());
+  if (request.include_result()) acceptance.set_result_part_index(0);
+  KL_CO_ASSIGN_OR_RETURN(v1::TenantResponse reply,
+                         co_await lease.CallCoordinator(std::move(acceptance)));
+  co_return co_await MakeJobResponse(call, std::move(reply), request.include_result());
 }
 
 // Awaits `submit(permit)` once the window of `header` has a free slot.

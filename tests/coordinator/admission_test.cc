@@ -1,5 +1,4 @@
 // Quotas, the noise budget, and what admissions may cost the coordinator.
-#include <gtest/gtest-spi.h>
 #include <malloc.h>
 
 #include "plan/noise_budget.h"
@@ -75,15 +74,51 @@ TEST_F(AdmissionTest, AJobRunsAloneIfSubmissionsWithOtherMergeKeysShareItsAdmiss
   }
 }
 
-TEST_F(AdmissionTest, ARetryNearTheQuotaReplacesItsEarlierUploads) {
+TEST_F(AdmissionTest, ARetryNearTheQuotaReplacesEarlierUploadsOnceTheyHaveStopped) {
   SetInputQuota(5 * part_bytes_);
   const v1::JobHeader header = MakeLargeHeader();
   ASSERT_EQ(StartUpload(header), absl::OkStatus());
-  ASSERT_EQ(UploadParts(header, kPartCount - 1), absl::OkStatus());
+  for (uint32_t index = 0; index < kPartCount - 1; ++index) {
+    shard_.simulator.RunFor(seconds(9));
+    EXPECT_THAT(StartUpload(header), HasCode(ErrorCode::kOverloaded));
+    const auto part = shard_.Call(kTenant, SimulatedShard::MakeAdmission(header, part_bytes_));
+    ASSERT_EQ(part.status(), absl::OkStatus());
+    EXPECT_FALSE(part->admission().is_new());
+  }
+  shard_.simulator.RunFor(seconds(10));
   EXPECT_THAT(StartUpload(header), HasCode(ErrorCode::kOverloaded));
   shard_.simulator.RunFor(seconds(1));
   EXPECT_EQ(StartUpload(header), absl::OkStatus());
+  // The first client may only have been slow, so this one gets more time.
+  shard_.simulator.RunFor(seconds(19));
+  EXPECT_THAT(StartUpload(header), HasCode(ErrorCode::kOverloaded));
+  EXPECT_FALSE(
+      shard_.Call(kTenant, SimulatedShard::MakeAdmission(header, 0))->admission().is_new());
   EXPECT_EQ(UploadParts(header, kPartCount), absl::OkStatus());
+}
+
+TEST_F(AdmissionTest, AJobHasTheOptionsOfTheSubmissionThatIsAccepted) {
+  v1::JobHeader header = shard_.MakeHeader();
+  header.set_timeout_s(2);
+  header.set_skip_tag("first");
+  ASSERT_TRUE(shard_.Call(kTenant, SimulatedShard::MakeAdmission(header, 100)).ok());
+  header.set_timeout_s(600);
+  header.set_skip_tag("second");
+  const v1::JobRecord job = shard_.simulator.RunTask(shard_.SubmitJob(header)).value();
+  EXPECT_EQ(job.deadline_unix_ms() - job.accepted_unix_ms(), 600'000);
+  EXPECT_EQ(job.header().skip_tag(), "second");
+}
+
+TEST_F(AdmissionTest, AnotherEncryptionWaitsForTheSubmissionInProgress) {
+  const v1::JobHeader header = shard_.MakeHeader();
+  const auto admitted = shard_.Call(kTenant, SimulatedShard::MakeAdmission(header, 100));
+  v1::JobHeader other = header;
+  other.set_record_offset(8);
+  const auto attempt = SimulatedShard::MakeAdmission(other, 100);
+  EXPECT_THAT(shard_.Call(kTenant, attempt).status(), HasCode(ErrorCode::kOverloaded));
+  EXPECT_EQ(shard_.simulator.RunTask(shard_.StoreAndAccept(header, admitted->admission())).status(),
+            absl::OkStatus());
+  EXPECT_TRUE(shard_.Call(kTenant, attempt)->has_job());
 }
 
 TEST_F(AdmissionTest, ABatchAboveTheQuotaIsRefusedBeforeItsUpload) {
@@ -267,17 +302,49 @@ TEST_F(StoreSpaceTest, AResultStaysReservedWhileTheReportedSpaceMayPrecedeIt) {
   EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
 }
 
-TEST(ShardedStoreSpaceTest, KnownIssueTwoShardsAdmitJobsForTheSameSpace) {
-  SimulatedShard shard(/*seed=*/1, /*shard_count=*/2);
-  shard.AddTenant("south");
-  shard.MoveTenant(kTenant, 0);
-  shard.MoveTenant("south", 1);
-  shard.StopWorkers();
-  const v1::Plan plan = SimulatedShard::CompilePlan();
-  shard.store_state->groups[0].writable_bytes = plan::GetChunkBytes(plan, plan.outputs()) * 3 / 2;
-  ASSERT_EQ(shard.Submit(shard.MakeHeader()), absl::OkStatus());
-  const bool is_accepted = shard.Submit(shard.MakeHeader("south")).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted), "is_accepted");
+// The stores have room for one job, which exceeds the share of either shard.
+class ShardedStoreSpaceTest : public testing::Test {
+ protected:
+  ShardedStoreSpaceTest() {
+    shard_.AddTenant("south");
+    shard_.MoveTenant(kTenant, 0);
+    shard_.MoveTenant("south", 1);
+    const v1::Plan plan = SimulatedShard::CompilePlan();
+    shard_.store_state->groups[0].writable_bytes =
+        plan::GetChunkBytes(plan, plan.outputs()) * 3 / 2;
+    shard_.StopWorkers();
+  }
+
+  SimulatedShard shard_{/*seed=*/1, /*shard_count=*/2};
+};
+
+TEST_F(ShardedStoreSpaceTest, AJobKeepsItsSpaceFromAnotherShardUntilItEnds) {
+  const v1::JobHeader header = shard_.MakeHeader();
+  ASSERT_EQ(shard_.Submit(header), absl::OkStatus());
+  EXPECT_THAT(shard_.Submit(shard_.MakeHeader("south")), HasCode(ErrorCode::kOverloaded));
+  shard_.simulator.RunFor(seconds(60));
+  EXPECT_THAT(shard_.Submit(shard_.MakeHeader("south")), HasCode(ErrorCode::kOverloaded));
+  shard_.RestartCoordinators();
+  shard_.simulator.RunFor(seconds(10));
+  EXPECT_THAT(shard_.Submit(shard_.MakeHeader("south")), HasCode(ErrorCode::kOverloaded));
+  shard_.StartWorkers();
+  ASSERT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
+  shard_.simulator.RunFor(seconds(6));
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader("south")), absl::OkStatus());
+}
+
+TEST_F(ShardedStoreSpaceTest, OfTwoConcurrentJobsAtMostOneIsAccepted) {
+  int accepted_count = 0;
+  TaskGroup submissions;
+  for (const char* tenant : {kTenant, "south"}) {
+    submissions.Spawn(ForwardResult(shard_.SubmitJob(shard_.MakeHeader(tenant)),
+                                    [&](const auto& job) { accepted_count += job.ok() ? 1 : 0; }));
+  }
+  ASSERT_TRUE(shard_.simulator.RunUntil([&] { return submissions.GetTaskCount() == 0; }));
+  // Two failed claims must not keep the space from each other.
+  shard_.simulator.RunFor(seconds(2));
+  accepted_count += shard_.Submit(shard_.MakeHeader()).ok() ? 1 : 0;
+  EXPECT_EQ(accepted_count, 1);
 }
 
 TEST_F(AdmissionTest, AdmissionsHoldNoCopyOfLargePlans) {

@@ -286,7 +286,7 @@ TEST_P(ProvisionalJobTest, ARegenerationEndsTheRun) {
   ExpectNoTrace();
 }
 
-TEST_P(ProvisionalJobTest, TheCommitRefusesAJobAboveTheResultQuota) {
+TEST_P(ProvisionalJobTest, TheResultQuotaRefusesAJobBeforeItsRunAndNotAfterIt) {
   shard_.task_step_duration = {};
   ASSERT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
   shard_.task_step_duration = kStepDuration;
@@ -294,9 +294,17 @@ TEST_P(ProvisionalJobTest, TheCommitRefusesAJobAboveTheResultQuota) {
   v1::TenantSettings settings;
   settings.set_result_quota_bytes(1000);
   shard_.UpdateSettings(settings);
+  const Response response = WaitForResponse();
+  ASSERT_EQ(response.status(), absl::OkStatus());
+  EXPECT_EQ(response->job().state(), v1::JOB_STATE_SUCCEEDED);
+
+  header_ = shard_.MakeHeader();
+  const size_t placement_count = shard_.placed_input_names.size();
+  StartRequest(SimulatedShard::MakeHeldSubmission(header_));
   EXPECT_THAT(WaitForResponse().status(), HasCode(ErrorCode::kLimitExceeded));
   ExpectNoTrace();
   EXPECT_THAT(ReadJob(), HasCode(ErrorCode::kNotFound));
+  EXPECT_EQ(shard_.placed_input_names.size(), placement_count);
 }
 
 TEST_P(ProvisionalJobTest, ATenantsDeletionEndsTheRun) {

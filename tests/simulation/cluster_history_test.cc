@@ -51,6 +51,10 @@ class ClusterHistory {
     FaultInjector faults(cluster_);
     RunLoadWithFaults(faults);
     if (!FinishTasks("the load")) return;
+    if (simulator_.DrawInteger(4) == 0) cluster_.DelayStoreDisks(milliseconds(400));
+    for (SimulatedTenant& tenant : tenants_) tasks_.Spawn(tenant.CheckAdmissions());
+    if (!FinishTasks("the submissions under a quota of one job")) return;
+    cluster_.DelayStoreDisks({});
     // Archival and collection get time to do damage.
     simulator_.RunFor(milliseconds(simulator_.DrawInteger(20'000)));
     tasks_.Spawn(tenants_[0].CheckAllJobs("south"));

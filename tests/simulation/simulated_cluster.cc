@@ -82,6 +82,13 @@ void SimulatedCluster::CrashNode(const v1::NodeDescription& node, Simulator::Cra
   simulator_.CrashNode(node.name(), crash);
 }
 
+void SimulatedCluster::DelayStoreDisks(Duration delay) {
+  for (const v1::NodeDescription& node : nodes_) {
+    if (node.role() == GetRoleName(Role::kStore))
+      simulator_.SetPoolDelay(node.name(), Pool::kDisk, delay);
+  }
+}
+
 uint64_t SimulatedCluster::GetPeakKeyBytes() const {
   uint64_t byte_count = peak_key_bytes_;
   for (const auto& [name, worker] : workers_) {

@@ -53,6 +53,9 @@ class SimulatedCluster {
   void StartNode(const v1::NodeDescription& node);
   void CrashNode(const v1::NodeDescription& node, Simulator::Crash crash);
 
+  // Each operation on a store's disk takes `delay` longer.
+  void DelayStoreDisks(Duration delay);
+
   // The most resident key bytes that any worker has had.
   uint64_t GetPeakKeyBytes() const;
   bool HasResidentKeys() const;

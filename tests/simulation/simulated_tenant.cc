@@ -85,6 +85,13 @@ Task<absl::StatusOr<v1::JobResponse>> SubmitAndDisconnect(gateway::Call& call,
   co_return v1::JobResponse();
 }
 
+Task<absl::StatusOr<v1::JobResponse>> SubmitWithTimeout(gateway::Call& call,
+                                                        v1::SubmitJobRequest request,
+                                                        Duration timeout) {
+  return WithTimeout(call.backend.GetRuntime(), timeout,
+                     gateway::SubmitJob(call, std::move(request)));
+}
+
 Task<absl::StatusOr<std::optional<v1::UploadKeyRequest>>> EndKeyStream() { co_return std::nullopt; }
 
 }  // namespace
@@ -145,6 +152,7 @@ Task<void> SimulatedTenant::RunJobs(const bool& is_stopping) {
     if (action == 1) co_await DeleteJob(earlier);
     if (action == 2) co_await ReadJob(earlier, 0);
     if (action == 3 && Draw(4) == 0) co_await SendInvalidJob();
+    if (action == 4) co_await AbandonCall(std::chrono::microseconds(Draw(3000)));
   }
 }
 
@@ -316,12 +324,47 @@ Task<void> SimulatedTenant::AbandonWaitingJob(uint32_t wait_ms) {
   co_await ReadJob(job, 0);
 }
 
+Task<void> SimulatedTenant::AbandonCall(Duration timeout) {
+  v1::SubmitJobRequest request = MakeSubmission(CreateJob(/*may_be_stale=*/false));
+  request.set_payload("invalid");
+  co_await IgnoreResult(cluster_.CallGateway(name_, SubmitWithTimeout, request, timeout));
+}
+
+Task<void> SimulatedTenant::CheckAdmissions(size_t submission_count) {
+  for (const Job& job : jobs_) {
+    if (!job.has_upload || job.known.accepted_unix_ms != 0) continue;
+    v1::CancelJobRequest cancellation;
+    cancellation.set_job_id(job.header.job_id());
+    co_await IgnoreResult(Call(gateway::CancelJob, cancellation));
+  }
+  v1::UpdateTenantRequest update;
+  update.set_name(name_);
+  update.mutable_settings()->set_open_job_quota(1);
+  update.mutable_settings()->set_input_quota_bytes(
+      EncryptPart(CreateJob(/*may_be_stale=*/false)).size() * 3 / 2);
+  const absl::StatusOr<v1::TenantRecord> tenant = co_await Retry(
+      [&] { return cluster_.CallOperator(&coordinator::Term::UpdateTenant, update); });
+  if (!tenant.ok()) report_.violations.push_back("G7: " + tenant.status().ToString());
+  // A short submission window can end while the job waits for the quota.
+  for (bool is_accepted = false; !is_accepted && report_.violations.empty();) {
+    Job& job = CreateJob(/*may_be_stale=*/false);
+    std::vector<Task<void>> submissions;
+    submissions.reserve(submission_count);
+    for (size_t count = 0; count < submission_count; ++count) {
+      submissions.push_back(SubmitJob(job));
+    }
+    co_await WhenAll(runtime_, std::move(submissions));
+    is_accepted = job.known.accepted_unix_ms != 0;
+  }
+}
+
 // Sends the part with the submission, or uploads it first as the client does for a large job.
 Task<SimulatedTenant::JobResult> SimulatedTenant::SendJob(Job& job) {
   v1::SubmitJobRequest request = MakeSubmission(job);
   // The shortest wait promotes a provisional job while it runs.
   request.set_wait_ms(std::array<uint32_t, 4>{0, 2, 2000, 2000}[Draw(4)]);
   if (Draw(3) != 0) co_return co_await Call(gateway::SubmitJob, request);
+  job.has_upload = true;
   v1::UploadJobPartRequest upload;
   *upload.mutable_header() = job.header;
   upload.mutable_payload()->swap(*request.mutable_payload());
@@ -337,6 +380,7 @@ Task<SimulatedTenant::JobResult> SimulatedTenant::SendJob(Job& job) {
 
 Task<void> SimulatedTenant::SendInvalidJob() {
   Job& job = CreateJob();
+  job.has_upload = true;
   v1::UploadJobPartRequest upload;
   upload.set_payload(EncryptPart(job));
   *upload.mutable_header() = job.header;

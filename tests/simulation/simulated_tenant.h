@@ -66,6 +66,11 @@ class SimulatedTenant {
   Task<void> SubmitConflictingJob(uint32_t first_wait_ms, Duration delay);
   // Disconnects soon after the submission, and expects to find the job later.
   Task<void> AbandonWaitingJob(uint32_t wait_ms);
+  // Sends an invalid part, and leaves after `timeout`. The call is not repeated.
+  Task<void> AbandonCall(Duration timeout);
+  // Lowers the quotas to one job, and submits one several times at once. This does not finish if an
+  // ended call has left its admission, or if the submissions end each other's.
+  Task<void> CheckAdmissions(size_t submission_count = 4);
   // Reads every job and the listing, and tries to read the jobs as `other_tenant`.
   Task<void> CheckAllJobs(std::string other_tenant);
   // Compares the tenant's stored usage with its jobs. Call it after CheckAllJobs.
@@ -102,6 +107,8 @@ class SimulatedTenant {
     // What the job counts toward the result quota until it is deleted.
     uint64_t stored_bytes = 0;
     size_t read_count = 0;
+    // An upload keeps its admission for the next call.
+    bool has_upload = false;
   };
   using JobResult = absl::StatusOr<GatewayResponse<v1::JobResponse>>;
 

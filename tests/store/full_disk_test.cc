@@ -1,6 +1,7 @@
 // Stores on a small file system that fills up.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/mount.h>
 
 #include <fstream>
@@ -173,6 +174,22 @@ TEST_F(FullDiskTest, StoreDeletesAndRestartsWhileAnotherProgramTakesEveryFreedBy
     }
     EXPECT_TRUE((*store)->GetIndex().FindName("0").value().is_deleted);
   }
+}
+
+TEST_F(FullDiskTest, KnownIssueDeletionsEndWhileAnotherProgramTakesEveryFreedByte) {
+  const auto store = LocalStore::Open({CreatePosixDisk(), disk_.GetPath()}, 0, 1).value();
+  absl::Status status;
+  // The names alone exceed what a store allocates ahead.
+  for (int count = 0; count < 30'000 && status.ok(); ++count) {
+    if (count % 100 == 0) {
+      status = store->MaintainDisk({}).status();
+      FillDisk();
+    }
+    Change change = MakeRange(fmt::format("{:0400}", count));
+    status.Update(store->Commit({&change, 1}).front());
+  }
+  const bool has_deleted_all = status.ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_deleted_all), "has_deleted_all");
 }
 
 TEST_F(FullDiskTest, StoreRecordsMembershipsWhileAnotherProgramTakesEveryFreedByte) {

@@ -1,5 +1,6 @@
 // Names that a full store has recorded without their content.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "store/client/quorum_store.h"
 #include "store/client/replica_channel.h"
@@ -230,6 +231,17 @@ TEST_F(MissingContentTest, TheProofSurvivesExclusionsAndRestartsOfBothFullStores
   for (const size_t slot : {1, 2}) group_.CrashStore(slot);
   ASSERT_TRUE(group_.RunUntilServing());
   ExpectOutageOfFirstStoreTolerated(/*object_count=*/1);
+}
+
+TEST_F(MissingContentTest, KnownIssueAFullStoreThatRestartsAfterAnExclusionProvesNothing) {
+  PutRefusedObject("small", small_content_);
+  group_.CrashStore(2);
+  ASSERT_EQ(simulator_.RunTask(client_->Delete(0, "unused")), absl::OkStatus());
+  RestartStore(1);
+  group_.CrashStore(0);
+  simulator_.RunFor(kSettlingTime);
+  const bool is_listed = CountObjects().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_listed), "is_listed");
 }
 
 TEST_F(MissingContentTest, AnOldDiskProvesNothingAfterAWriteUnderAnEarlierPermit) {

@@ -86,6 +86,21 @@ TEST_F(SpareTest, SpareTakesALostSlotSoThatALaterRestartIsNoOutage) {
   for (const char* name : {"before", "during", "after"}) EXPECT_EQ(Get(name), "OK");
 }
 
+TEST_F(SpareTest, SpareReplacesAStoreWhoseDiskHangsButNotASlowOne) {
+  simulator_.SetPoolDelay(group_.GetName(2), Pool::kDisk, seconds(8));
+  simulator_.RunFor(3 * kTimeout);
+  EXPECT_EQ(group_.GetMembership().epoch(), 0);
+  simulator_.SetPoolDelay(group_.GetName(2), Pool::kDisk, std::chrono::hours(1));
+  ASSERT_TRUE(
+      simulator_.RunUntil([&] { return group_.GetMembership().has_candidate(); }, 2 * kTimeout));
+  ASSERT_TRUE(RunUntilCandidate(false));
+  EXPECT_THAT(group_.GetMembership().node_names(), ElementsAre("store-0", "store-1", "spare-0-0"));
+  simulator_.RunFor(seconds(3));
+  group_.CrashStore(0);
+  EXPECT_EQ(Get("before"), "OK");
+  EXPECT_EQ(Put("after"), "OK");
+}
+
 TEST_F(SpareTest, ReplacedStoreBecomesTheNextSpareAndRestoresNoDeletedObject) {
   ReplaceStore(2);
   ASSERT_EQ(simulator_.RunTask(client_->Delete(0, "before")), absl::OkStatus());

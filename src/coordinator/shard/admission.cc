@@ -143,8 +143,26 @@ absl::Status AdmissionRules::CheckQuotas(const Applicant& job) const {
   return table_.CheckRecentJobLimit(job.tenant);
 }
 
-absl::Status AdmissionRules::CheckStoreSpace(const Applicant& job, uint64_t writable_bytes) const {
+// Inputs count even once they are stored, since the reported free space may be older. A tenant's
+// own jobs count once more, so that its backlog leaves as much room to the others.
+SpaceClaims::Request AdmissionRules::MakeSpaceRequest(const Applicant& job) const {
   const std::string& tenant = job.tenant.record->name();
+  return {.shard_bytes = inputs_.GetTotalChargedBytes() + inputs_.GetTotalReservedResultBytes(),
+          .job_bytes = job.added_bytes + job.added_result_bytes,
+          .margin_bytes = inputs_.GetChargedBytes(tenant) + inputs_.GetReservedResultBytes(tenant)};
+}
+
+std::optional<SpaceClaims::Request> AdmissionRules::FindSpaceClaim(const Applicant& job) const {
+  const SpaceClaims::Request request = MakeSpaceRequest(job);
+  const uint64_t writable_bytes = stores_.GetWritableBytes().value_or(0);
+  if (space_claims_.HasSpace(request, writable_bytes) ||
+      !space_claims_.CanClaimSpace(request, writable_bytes)) {
+    return std::nullopt;
+  }
+  return request;
+}
+
+absl::Status AdmissionRules::CheckStoreSpace(const Applicant& job, uint64_t writable_bytes) const {
   const uint64_t job_bytes = job.added_bytes + job.added_result_bytes;
   if (job_bytes > writable_bytes + inputs_.GetTotalChargedBytes()) {
     return MakeError(
@@ -154,16 +172,7 @@ absl::Status AdmissionRules::CheckStoreSpace(const Applicant& job, uint64_t writ
                     job.header.job_id(), FormatByteSize(job_bytes),
                     FormatByteSize(writable_bytes)));
   }
-  // Inputs count even once they are stored, since `writable_bytes` may be older. Every shard may
-  // have admitted as much as this one. A tenant's own jobs count once more, so that its backlog
-  // leaves as much room to the others.
-  const uint64_t shard_bytes =
-      inputs_.GetTotalChargedBytes() + inputs_.GetTotalReservedResultBytes();
-  const uint64_t tenant_bytes =
-      inputs_.GetChargedBytes(tenant) + inputs_.GetReservedResultBytes(tenant);
-  if (job_bytes + tenant_bytes + shard_bytes * (other_shard_names_.size() + 1) <= writable_bytes) {
-    return absl::OkStatus();
-  }
+  if (space_claims_.HasSpace(MakeSpaceRequest(job), writable_bytes)) return absl::OkStatus();
   return MakeError(
       ErrorCode::kOverloaded,
       fmt::format("the {} that the stores have left are reserved for unfinished jobs, "

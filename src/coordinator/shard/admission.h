@@ -4,6 +4,7 @@
 #include "coordinator/shard/circuit_versions.h"
 #include "coordinator/shard/input_tracker.h"
 #include "coordinator/shard/job_table.h"
+#include "coordinator/space_claims.h"
 
 namespace keylease::coordinator {
 
@@ -46,26 +47,29 @@ class AdmissionRules {
   AdmissionRules(const ShardContext& context, Registry& registry, const JobTable& table,
                  InputTracker& inputs, const CircuitVersions& versions)
       : stores_(context.stores),
-        other_shard_names_(context.other_shard_names),
+        space_claims_(context.space_claims),
         registry_(registry),
         table_(table),
         inputs_(inputs),
         versions_(versions) {}
 
-  // Every condition of an admission. The commit of a provisional job checks it again.
+  // Every condition of an admission.
   absl::Status CheckAdmission(const Applicant& job) const;
-  // All but the quotas, which a job whose inputs are stored has passed.
+  // All but the quotas, which an admitted job has passed. Every acceptance checks it.
   absl::Status CheckAcceptance(const Applicant& job) const;
   absl::Status CheckQuotas(const Applicant& job) const;
   // Whether the tenant may be charged `added_bytes` more.
   absl::Status CheckInputQuota(const v1::TenantRecord& tenant, uint64_t added_bytes) const;
+  // Returns the claim with which a new job may pass CheckQuotas, if it needs one.
+  std::optional<SpaceClaims::Request> FindSpaceClaim(const Applicant& job) const;
 
  private:
+  SpaceClaims::Request MakeSpaceRequest(const Applicant& job) const;
   // Whether the stores have room for the job's inputs and results, beside those of admitted jobs.
   absl::Status CheckStoreSpace(const Applicant& job, uint64_t writable_bytes) const;
 
   store::ObjectStore& stores_;
-  const std::vector<std::string>& other_shard_names_;
+  const SpaceClaims& space_claims_;
   Registry& registry_;
   const JobTable& table_;
   InputTracker& inputs_;

@@ -84,6 +84,7 @@ void RecentAuditEvents::RemoveOldestRecord(const std::string& tenant_name) {
   log_.Delete(MakeAuditKey(tenant_name, FormatAuditName(record)), record.position);
   tenant.event_count -= record.event_count;
   tenant.records.pop_front();
+  if (tenant.event_count < kMaxRecentEventCount) tenant.excess_reads = {};
 }
 
 void RecentAuditEvents::CopyExpiringRecords(const std::string& tenant) {
@@ -100,8 +101,20 @@ absl::Status RecentAuditEvents::CheckCapacity(const std::string& tenant) {
   if (tenants_[tenant].event_count < kMaxRecentEventCount) return absl::OkStatus();
   return MakeError(ErrorCode::kUnavailable,
                    fmt::format("the audit log of tenant {} has {} events that the stores have not "
-                               "taken; only deletions are served until they do",
-                               tenant, kMaxRecentEventCount));
+                               "taken; delete jobs, or ask an operator to free space in the stores",
+                               tenant, tenants_[tenant].event_count));
+}
+
+absl::StatusOr<bool> RecentAuditEvents::AdmitExcessRead(const std::string& tenant,
+                                                        std::string_view certificate,
+                                                        std::string_view job_id,
+                                                        uint32_t part_index) {
+  Tenant& state = tenants_[tenant];
+  std::string key = fmt::format("{}/{}/{}", certificate, job_id, part_index);
+  if (state.excess_reads.contains(key)) return false;
+  if (state.event_count >= 2 * kMaxRecentEventCount) return CheckCapacity(tenant);
+  state.excess_reads.insert(std::move(key));
+  return true;
 }
 
 }  // namespace keylease::coordinator

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/container/flat_hash_set.h"
 #include "absl/container/node_hash_map.h"
 #include "coordinator/shard/batch_log.h"
 #include "keylease/v1/audit.pb.h"
@@ -43,7 +44,12 @@ class RecentAuditEvents {
   void CopyExpiringRecords(const std::string& tenant);
 
   // Bounds etcd's size while the tenant's home group takes no writes. Fails with UNAVAILABLE.
+  // Only the calls that add an event and free no space need it.
   absl::Status CheckCapacity(const std::string& tenant);
+  // For a read of a result that CheckCapacity refuses. Returns whether it needs an event, which a
+  // certificate's repeated read of one part does not. Fails with UNAVAILABLE at twice the capacity.
+  absl::StatusOr<bool> AdmitExcessRead(const std::string& tenant, std::string_view certificate,
+                                       std::string_view job_id, uint32_t part_index);
 
  private:
   struct Tenant {
@@ -53,6 +59,8 @@ class RecentAuditEvents {
     // These two include `new_record`.
     uint64_t last_sequence = 0;
     size_t event_count = 0;
+    // The arguments of AdmitExcessRead since the tenant was last below its capacity.
+    absl::flat_hash_set<std::string> excess_reads;
   };
 
   Runtime& runtime_;

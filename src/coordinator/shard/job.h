@@ -1,6 +1,7 @@
 // The shard's record of a job, from its admission to its archival.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <memory>
@@ -72,14 +73,40 @@ struct InputReservation {
   // A job of several parts reserves their size, so that concurrent ones cannot each store a share
   // and then wait for the others.
   uint64_t job_bytes = 0;
-  // `job_bytes` plus what was uploaded before the client last started again.
+  // `job_bytes` for each of `upload_count` uploads, plus what was uploaded before them.
   uint64_t reserved_bytes = 0;
   uint64_t uploaded_bytes = 0;
+  // The clients that have started to upload every part, and may still be doing so.
+  uint32_t upload_count = 0;
+  // The default is that of a job which an earlier shard has accepted.
+  TimePoint admission_time = TimePoint::min();
   TimePoint expiry;
-  // No renewal moves `expiry` beyond this.
-  TimePoint last_expiry;
   // The expiry if another job needs the quota. Set by a failed upload, and reset by a renewal.
   TimePoint conditional_expiry = TimePoint::max();
+};
+
+// The submissions that use an admission. No request of another submission ends it while they make
+// progress, which is while one of their calls is open, and until `idle_time`.
+struct AdmissionUsers {
+  struct Call {
+    uint64_t id = 0;
+    std::weak_ptr<const GatewayLink> link;
+  };
+
+  bool HasProgress(TimePoint now) const {
+    return !calls.empty() || (idle_time && now < *idle_time);
+  }
+  // Returns whether that call was open.
+  bool RemoveCall(uint64_t call_id) {
+    const auto call = std::ranges::find(calls, call_id, &Call::id);
+    if (call == calls.end()) return false;
+    calls.erase(call);
+    return true;
+  }
+
+  absl::InlinedVector<Call, 1> calls;
+  // Set once a client may be between two calls. Otherwise the admission ends with its last call.
+  std::optional<TimePoint> idle_time;
 };
 
 // What a job has only until its outcome. It holds no plan, since an admission costs nothing.
@@ -90,6 +117,7 @@ struct OpenJob {
   std::shared_ptr<const NoiseCharges> noise_charges;
   // Until the acceptance.
   InputReservation reservation;
+  AdmissionUsers users;
   std::optional<ProvisionalRun> run;
   absl::InlinedVector<JobReader, 1> readers;
   // Of the provisional run or the acceptance.
@@ -186,6 +214,9 @@ struct TenantJobs {
   std::map<uint64_t, size_t> open_job_counts;
   // Whether a quota has refused a job since the admissions were last checked for expiry.
   bool needs_quota = false;
+  // By job identifier: how often a later submission has ended an idle admission, and until when
+  // that is remembered.
+  std::map<std::string, std::pair<int, TimePoint>, std::less<>> idle_admission_counts;
   std::optional<ResultRecount> recount;
 
   v1::WatermarkRecord watermark;

@@ -109,19 +109,18 @@ JobMachine::Need JobMachine::ApplyRequest(Request& request, Reply& reply, Facts&
 }
 
 JobMachine::Result JobMachine::ApplyOperation(Request& request, Reply& reply, Facts& facts) {
-  KL_RETURN_IF_ERROR(parts_.registry.AuthorizeTenant(request).status());
-  TenantJobs& tenant = parts_.table.GetTenant(request.tenant());
-  // Deletions may be what frees the space that the audit log needs.
-  if (!request.has_delete_job() && !request.has_delete_recent_jobs()) {
-    KL_RETURN_IF_ERROR(parts_.registry.GetAuditEvents().CheckCapacity(request.tenant()));
+  // A call ends also if its certificate has been revoked since its admission.
+  if (!request.has_end_admission() || !parts_.registry.GetTenants().contains(request.tenant())) {
+    KL_RETURN_IF_ERROR(parts_.registry.AuthorizeTenant(request).status());
   }
+  TenantJobs& tenant = parts_.table.GetTenant(request.tenant());
   switch (request.operation_case()) {
     case Request::kAdmitJob:
       return AdmitJob(tenant, request, reply, facts);
     case Request::kAcceptJob:
       return AcceptJob(tenant, request, reply);
     case Request::kEndAdmission:
-      CancelAdmission(tenant, request.end_admission());
+      EndCall(tenant, request);
       break;
     case Request::kPromoteJob:
       if (Job* const job = FindAdmittedJob(tenant, request.promote_job())) PromoteJob(*job);
@@ -235,10 +234,25 @@ void JobMachine::AnswerReader(Job& job, JobReader reader, const JobProgress& pro
     update.AppendToString(&record);
   }
   if (reader.result_part_index.value_or(job.result_count) < job.result_count) {
-    AddJobEvent(v1::AUDIT_ACTION_READ_RESULT, reader.certificate, job,
-                job.result_count == 1 ? "" : fmt::format("part {}", *reader.result_part_index));
+    status = RecordRead(job, reader.certificate, *reader.result_part_index);
+    if (!status.ok()) return parts_.responses.SendError(std::move(reader.reply), std::move(status));
   }
   parts_.responses.SendWhenDurable(std::move(reader.reply), std::move(record));
+}
+
+absl::Status JobMachine::RecordRead(const Job& job, const std::string& certificate,
+                                    uint32_t part_index) {
+  RecentAuditEvents& events = parts_.registry.GetAuditEvents();
+  const std::string& tenant = job.tenant->GetName();
+  std::string detail = job.result_count == 1 ? "" : fmt::format("part {}", part_index);
+  if (!events.CheckCapacity(tenant).ok()) {
+    KL_ASSIGN_OR_RETURN(const bool needs_event,
+                        events.AdmitExcessRead(tenant, certificate, job.id, part_index));
+    if (!needs_event) return absl::OkStatus();
+    detail += detail.empty() ? "repetitions omitted" : ", repetitions omitted";
+  }
+  AddJobEvent(v1::AUDIT_ACTION_READ_RESULT, certificate, job, detail);
+  return absl::OkStatus();
 }
 
 void JobMachine::AddJobEvent(v1::AuditAction action, const std::string& certificate, const Job& job,

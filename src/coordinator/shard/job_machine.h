@@ -61,12 +61,20 @@ class JobMachine {
 
   // Ignores a job that has an outcome.
   void CompleteJob(scheduler::JobCompletion completion);
-  // Ends the provisional jobs whose gateways have detached.
+  // Ends the provisional jobs whose gateways have detached, and forgets those gateways' calls.
   void EndDetachedRuns();
   // Fails the generation's accepted jobs, and ends its provisional ones.
   void FailGeneration(const std::string& tenant, uint64_t generation);
   // `found` is what a lookup has just returned. Returns it as a recent job.
   Job& DeleteFinishedJob(Job& found, const std::string& certificate);
+
+  // The space in the stores for the inputs and results of unfinished jobs.
+  uint64_t GetReservedBytes() const {
+    return parts_.inputs.GetTotalChargedBytes() + parts_.inputs.GetTotalReservedResultBytes();
+  }
+  // As ShardRequest.InputSelector describes.
+  absl::StatusOr<std::vector<v1::ObjectReference>> ListInputs(uint32_t group,
+                                                              TimePoint max_admission_time);
 
   const OutcomeReporter& GetReporter() const { return reporter_; }
   // These count the accepted jobs without an outcome.
@@ -77,9 +85,10 @@ class JobMachine {
   // What a request must wait for before it is applied again.
   enum class Need : uint8_t {
     kNothing,
-    // These three are the members of Facts.
+    // These four are the members of Facts.
     kDefinition,
     kPoolCapacity,
+    kSpaceClaim,
     kLookup,
     // Facts::awaited_job must lose its provisional run or be accepted; must finish.
     kPromotion,
@@ -90,6 +99,8 @@ class JobMachine {
     // Of an existing circuit version.
     std::optional<absl::StatusOr<JobDefinitionPointer>> definition;
     std::optional<absl::Status> pool_capacity;
+    // Set together with kSpaceClaim. A request makes only one.
+    std::optional<SpaceClaims::Request> space_claim;
     // For the next call of ApplyRequest only.
     std::optional<JobLookup> lookup;
     JobHandle awaited_job;
@@ -152,6 +163,8 @@ class JobMachine {
   // Returns the tenant's provisional and accepted jobs.
   static std::vector<JobHandle> ListUnfinishedJobs(const TenantJobs& tenant);
   void FinishJob(Job& job, scheduler::JobCompletion completion);
+  // Fails if the audit log cannot take the read.
+  absl::Status RecordRead(const Job& job, const std::string& certificate, uint32_t part_index);
   void AddJobEvent(v1::AuditAction action, const std::string& certificate, const Job& job,
                    std::string_view detail = {});
   void UpdateTimer(Job& job);
@@ -164,15 +177,24 @@ class JobMachine {
   Need FindDefinition(const TenantJobs& tenant, const v1::JobHeader& header, Facts& facts);
   Result ReturnKnownJob(Job& job, const v1::JobHeader& header, uint32_t wait_ms,
                         v1::TenantRequest& request, Reply& reply);
-  Result GrantAdmission(TenantJobs& tenant, v1::TenantRequest& request, Reply& reply,
-                        const Facts& facts);
+  Result GrantAdmission(TenantJobs& tenant, v1::TenantRequest& request, Reply& reply, Facts& facts);
   Result RenewAdmission(Job& job, const v1::TenantRequest& request, Reply& reply);
+  // For a submission that cannot use the admission as it is. Returns OVERLOADED with `reason` while
+  // that makes progress. Otherwise ends it, and returns an error with `retry_code`.
+  absl::Status ReplaceAdmission(Job& job, ErrorCode retry_code, std::string_view reason);
+  void AddCall(Job& job, const v1::TenantRequest& request, const Reply& reply);
+  // Gives a client time to make its next call.
+  void RecordProgress(Job& job);
+  // For open calls whose end may never be reported.
+  void ForgetCalls(Job& job, bool only_detached);
   static void SendAdmission(const Job& job, Reply reply, bool is_new);
   Result AcceptJob(TenantJobs& tenant, v1::TenantRequest& request, Reply& reply);
   // Makes an admitted job an accepted one in memory and in the audit log.
   void MarkAccepted(Job& job);
-  // Ends the admission, if it still exists, or sets its `conditional_expiry`.
-  void CancelAdmission(TenantJobs& tenant, const v1::TenantRequest::EndAdmission& request);
+  // For the request `end_admission`.
+  void EndCall(TenantJobs& tenant, const v1::TenantRequest& request);
+  // For a submission that has failed for good. Ends the admission unless another one uses it.
+  void WithdrawSubmission(Job& job, uint64_t call_id);
   // For the cancellation of a job that has not been accepted. Ends its admission, and briefly
   // refuses another with UNAVAILABLE, which stops a request in transit but not a new call.
   void AbandonSubmission(TenantJobs& tenant, const std::string& job_id);

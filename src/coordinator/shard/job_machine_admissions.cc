@@ -17,9 +17,15 @@ constexpr std::chrono::minutes kAdmissionLifetime{5};
 constexpr std::chrono::hours kMaxAdmissionLifetime{24};
 // Exceeds a client's longest delay between two attempts.
 constexpr std::chrono::seconds kFailedUploadLifetime{10};
+// The time between two calls of an upload after which another submission may end its admission. It
+// doubles whenever that happens to the job, so that one of several slow clients finishes.
+constexpr std::chrono::seconds kIdleTimeout{10};
+constexpr int kMaxIdleTimeoutDoublingCount = 5;
+constexpr std::chrono::milliseconds kBusyRetryHint{500};
 constexpr std::chrono::seconds kAbandonmentDuration{3};
 constexpr std::chrono::milliseconds kDeletionRetryHint{100};
 constexpr uint32_t kDefaultTimeoutSeconds = 3600;
+constexpr size_t kMaxListedInputCount = 20'000;
 
 // Moves from `header`.
 std::shared_ptr<v1::JobRecord> MakeJobRecord(v1::JobHeader& header,
@@ -41,6 +47,13 @@ std::string GetJobInputPrefix(const Job& job) {
 
 uint64_t GetCharge(const InputReservation& reservation) {
   return std::max(reservation.reserved_bytes, reservation.uploaded_bytes);
+}
+
+// The fields that may differ between the submissions which share an admission.
+void CopySubmitterOptions(const v1::JobHeader& source, v1::JobHeader& destination) {
+  destination.set_timeout_s(source.timeout_s());
+  destination.set_skip_tag(source.skip_tag());
+  *destination.mutable_target_label_tags() = source.target_label_tags();
 }
 
 absl::Status MakeEndedError(std::string_view job_id) {
@@ -84,8 +97,9 @@ void JobMachine::RestoreAdmissions(SavedAdmissions saved) {
     if (!parts_.registry.GetTenants().contains(tenant)) continue;
     parts_.inputs.HoldJob(*open->record);
     parts_.inputs.SetCharge(tenant, open->record->admission_number(), GetCharge(open->reservation));
-    parts_.table.AddAdmittedJob(parts_.table.GetTenant(tenant), std::move(open),
-                                std::move(circuit));
+    Job& job = parts_.table.AddAdmittedJob(parts_.table.GetTenant(tenant), std::move(open),
+                                           std::move(circuit));
+    ForgetCalls(job, /*only_detached=*/false);
   }
 }
 
@@ -117,7 +131,8 @@ JobMachine::Result JobMachine::AdmitJob(TenantJobs& tenant, v1::TenantRequest& r
   KL_RETURN_IF_ERROR(generation);
   const absl::Status& definition = facts.definition->status();
   if (admitted != nullptr && definition.ok()) return RenewAdmission(*admitted, request, reply);
-  if (admitted != nullptr && !IsRetryable(definition)) EndAdmission(*admitted);
+  if (admitted != nullptr && !IsRetryable(definition))
+    WithdrawSubmission(*admitted, request.request_id());
   KL_RETURN_IF_ERROR(definition);
   return GrantAdmission(tenant, request, reply, facts);
 }
@@ -160,7 +175,7 @@ JobMachine::Result JobMachine::ReturnKnownJob(Job& job, const v1::JobHeader& hea
 }
 
 JobMachine::Result JobMachine::GrantAdmission(TenantJobs& tenant, v1::TenantRequest& request,
-                                              Reply& reply, const Facts& facts) {
+                                              Reply& reply, Facts& facts) {
   static auto& refused_count = GetCounter("jobs_refused_total", "Refusals for lack of capacity");
   const v1::JobHeader& header = request.admit_job();
   const JobDefinition& definition = ***facts.definition;
@@ -174,8 +189,9 @@ JobMachine::Result JobMachine::GrantAdmission(TenantJobs& tenant, v1::TenantRequ
     }
   }
   InputReservation reservation{.uploaded_bytes = request.payload_bytes(),
-                               .expiry = now + kAdmissionLifetime,
-                               .last_expiry = now + kMaxAdmissionLifetime};
+                               .upload_count = request.starts_upload() ? 1U : 0U,
+                               .admission_time = now,
+                               .expiry = now + kAdmissionLifetime};
   KL_ASSIGN_OR_RETURN(reservation.job_bytes,
                       ComputeReservation(*tenant.record, header, *definition.plan.message));
   reservation.reserved_bytes = reservation.job_bytes;
@@ -191,6 +207,10 @@ JobMachine::Result JobMachine::GrantAdmission(TenantJobs& tenant, v1::TenantRequ
   absl::Status status = rules_.CheckAdmission(applicant);
   if (!status.ok()) {
     KL_RETURN_IF_ERROR(rules_.CheckAcceptance(applicant));
+    if (!facts.space_claim && facts.pool_capacity->ok()) {
+      facts.space_claim = rules_.FindSpaceClaim(applicant);
+      if (facts.space_claim) return Need::kSpaceClaim;
+    }
     tenant.needs_quota = true;
   }
   status.Update(*facts.pool_capacity);
@@ -209,6 +229,7 @@ JobMachine::Result JobMachine::GrantAdmission(TenantJobs& tenant, v1::TenantRequ
   record.set_has_losing_attempts(GetJobCreationTime(record.header().job_id()) <
                                  tenant.orphan_end_ms);
   Job& job = parts_.table.AddAdmittedJob(tenant, std::move(open), definition.circuit);
+  AddCall(job, request, reply);
   if (CanRunProvisionally(job, request)) {
     StartRun(job, request, reply, definition);
   } else {
@@ -222,40 +243,84 @@ JobMachine::Result JobMachine::RenewAdmission(Job& job, const v1::TenantRequest&
   const v1::TenantRecord& tenant = *job.tenant->record;
   const v1::JobHeader& admitted_header = job.open->record->header();
   const v1::JobHeader& header = request.admit_job();
-  if (absl::Status status = CheckGeneration(tenant, header); !status.ok()) {
-    if (!CheckGeneration(tenant, admitted_header).ok()) EndAdmission(job);
-    return status;
-  }
-  KL_RETURN_IF_ERROR(CheckSameJob(admitted_header, header));
-  if (!CanShareAdmission(admitted_header, header)) {
+  if (!CheckGeneration(tenant, admitted_header).ok()) {
     EndAdmission(job);
-    return MakeError(ErrorCode::kUnavailable,
-                     fmt::format("job {} was encrypted again, so its earlier admission has ended",
-                                 header.job_id()));
+    KL_RETURN_IF_ERROR(CheckGeneration(tenant, header));
+    return MakeEndedError(header.job_id());
+  }
+  KL_RETURN_IF_ERROR(CheckGeneration(tenant, header));
+  const bool has_progress = job.open->users.HasProgress(context_.runtime.GetTime());
+  const absl::Status identity = CheckSameJob(admitted_header, header);
+  if (has_progress) KL_RETURN_IF_ERROR(identity);
+  if (!identity.ok() || !CanShareAdmission(admitted_header, header)) {
+    return ReplaceAdmission(job, ErrorCode::kUnavailable, "it was encrypted again");
   }
   KL_RETURN_IF_ERROR(CheckJobSize(tenant, header, request.payload_bytes()));
   InputReservation renewed = job.open->reservation;
   const uint64_t old_charge = GetCharge(renewed);
-  // A client that starts again will upload every part once more.
-  if (request.starts_upload()) renewed.reserved_bytes = renewed.uploaded_bytes + renewed.job_bytes;
+  // Each client that starts may upload every part, and must be able to finish beside the others.
+  if (request.starts_upload()) {
+    if (!has_progress) renewed.upload_count = 0;
+    renewed.reserved_bytes =
+        (renewed.upload_count++ == 0 ? renewed.uploaded_bytes : old_charge) + renewed.job_bytes;
+  }
   renewed.uploaded_bytes += request.payload_bytes();
   const uint64_t charge = GetCharge(renewed);
   if (charge > old_charge && !rules_.CheckInputQuota(tenant, charge - old_charge).ok()) {
-    // Waiting would hold the quota that other jobs need to finish.
-    EndAdmission(job);
-    return MakeError(ErrorCode::kOverloaded,
-                     fmt::format("the repeated uploads of job {} exceed the tenant's input quota, "
-                                 "so its earlier uploads are being deleted",
-                                 header.job_id()),
-                     kDeletionRetryHint);
+    return ReplaceAdmission(job, ErrorCode::kOverloaded,
+                            "a repeated upload exceeds the tenant's input quota");
   }
   renewed.conditional_expiry = TimePoint::max();
-  renewed.expiry = std::min(context_.runtime.GetTime() + kAdmissionLifetime, renewed.last_expiry);
+  renewed.expiry = std::min(context_.runtime.GetTime() + kAdmissionLifetime,
+                            renewed.admission_time + kMaxAdmissionLifetime);
   job.open->reservation = renewed;
   job.open->has_mixed_merge_keys |= header.merge_key() != admitted_header.merge_key();
   parts_.inputs.SetCharge(tenant.name(), job.open->record->admission_number(), charge);
+  AddCall(job, request, reply);
   SendAdmission(job, std::move(reply), /*is_new=*/false);
   return Need::kNothing;
+}
+
+absl::Status JobMachine::ReplaceAdmission(Job& job, ErrorCode retry_code, std::string_view reason) {
+  const std::string job_id(job.id.GetView());
+  const TimePoint now = context_.runtime.GetTime();
+  if (job.open->users.HasProgress(now)) {
+    return MakeError(
+        ErrorCode::kOverloaded,
+        fmt::format("job {} must wait for its earlier submission, because {}", job_id, reason),
+        kBusyRetryHint);
+  }
+  auto& [count, end_time] = job.tenant->idle_admission_counts[job_id];
+  count = std::min(count + 1, kMaxIdleTimeoutDoublingCount);
+  end_time = now + 2 * kAdmissionLifetime;
+  EndAdmission(job);
+  return MakeError(
+      retry_code,
+      fmt::format("the earlier uploads of job {} are being deleted, because {}", job_id, reason),
+      kDeletionRetryHint);
+}
+
+void JobMachine::AddCall(Job& job, const v1::TenantRequest& request, const Reply& reply) {
+  if (request.request_id() == 0) return RecordProgress(job);
+  job.open->users.calls.push_back({request.request_id(), reply.GetLink()});
+}
+
+void JobMachine::RecordProgress(Job& job) {
+  const auto& counts = job.tenant->idle_admission_counts;
+  const auto entry = counts.find(job.id.GetView());
+  const int doubling_count = entry == counts.end() ? 0 : entry->second.first;
+  job.open->users.idle_time = context_.runtime.GetTime() + kIdleTimeout * (1 << doubling_count);
+}
+
+void JobMachine::ForgetCalls(Job& job, bool only_detached) {
+  auto& calls = job.open->users.calls;
+  const auto forgotten = std::ranges::remove_if(calls, [&](const AdmissionUsers::Call& call) {
+    return !only_detached || call.link.expired();
+  });
+  if (forgotten.empty()) return;
+  calls.erase(forgotten.begin(), forgotten.end());
+  RecordProgress(job);
+  job.open->reservation.conditional_expiry = *job.open->users.idle_time;
 }
 
 void JobMachine::SendAdmission(const Job& job, Reply reply, bool is_new) {
@@ -286,13 +351,14 @@ JobMachine::Result JobMachine::AcceptJob(TenantJobs& tenant, v1::TenantRequest& 
   Applicant applicant = DescribeApplicant(*job);
   applicant.certificate = request.certificate_serial();
   if (absl::Status status = rules_.CheckAcceptance(applicant); !status.ok()) {
-    if (!IsRetryable(status)) EndAdmission(*job);
+    if (!IsRetryable(status)) WithdrawSubmission(*job, request.request_id());
     return status;
   }
 
   // A result is always that of the accepted input, and any submission can use the admission.
   if (open.run && request.held_input().digest() != open.record->inputs(0).digest()) StopRun(*job);
   if (open.has_mixed_merge_keys && !open.run) open.record->mutable_header()->clear_merge_key();
+  CopySubmitterOptions(acceptance.header(), *open.record->mutable_header());
   open.certificate = request.certificate_serial();
   open.record->mutable_inputs()->Swap(acceptance.mutable_inputs());
   open.record->mutable_gateway()->Swap(acceptance.mutable_gateway());
@@ -341,12 +407,26 @@ void JobMachine::MarkAccepted(Job& job) {
   if (std::exchange(open.is_awaited, false)) NotifyProgress();
 }
 
-void JobMachine::CancelAdmission(TenantJobs& tenant,
-                                 const v1::TenantRequest::EndAdmission& request) {
-  Job* const job = FindAdmittedJob(tenant, request.job_id());
-  if (job == nullptr || GetJobInputPrefix(*job) != request.input_prefix()) return;
-  if (!request.is_conditional()) return EndAdmission(*job);
+void JobMachine::EndCall(TenantJobs& tenant, const v1::TenantRequest& request) {
+  const v1::TenantRequest::EndAdmission& ending = request.end_admission();
+  Job* const job = FindAdmittedJob(tenant, ending.job_id());
+  if (job == nullptr) return;
+  AdmissionUsers& users = job->open->users;
+  if (!users.RemoveCall(request.request_id()) && GetJobInputPrefix(*job) != ending.input_prefix())
+    return;
+  if (!ending.is_conditional() && ending.input_prefix().empty()) return RecordProgress(*job);
+  if (!ending.is_conditional()) return WithdrawSubmission(*job, request.request_id());
+  if (users.calls.empty() && !users.idle_time) return EndAdmission(*job);
+  // The client may repeat the call.
+  if (users.idle_time) RecordProgress(*job);
   job->open->reservation.conditional_expiry = context_.runtime.GetTime() + kFailedUploadLifetime;
+}
+
+void JobMachine::WithdrawSubmission(Job& job, uint64_t call_id) {
+  OpenJob& open = *job.open;
+  open.users.RemoveCall(call_id);
+  if (open.users.calls.empty() && open.reservation.upload_count <= 1) return EndAdmission(job);
+  open.reservation.conditional_expiry = context_.runtime.GetTime() + kFailedUploadLifetime;
 }
 
 void JobMachine::AbandonSubmission(TenantJobs& tenant, const std::string& job_id) {
@@ -368,6 +448,30 @@ void JobMachine::EndAdmission(Job& job, absl::Status error) {
   parts_.table.RemoveAdmittedJob(job);
 }
 
+absl::StatusOr<std::vector<v1::ObjectReference>> JobMachine::ListInputs(
+    uint32_t group, TimePoint max_admission_time) {
+  std::vector<v1::ObjectReference> inputs;
+  for (const auto& [name, record] : parts_.registry.GetTenants()) {
+    const TenantJobs& tenant = parts_.table.GetTenant(name);
+    for (const auto& [job_id, job] : tenant.admitted_jobs) {
+      if (job->open->reservation.admission_time > max_admission_time) continue;
+      return MakeError(ErrorCode::kUnavailable,
+                       fmt::format("job {} is still being uploaded", job_id.GetView()));
+    }
+    for (const auto& [job_id, job] : tenant.recent_jobs) {
+      if (job->open == nullptr || job->open->reservation.admission_time > max_admission_time)
+        continue;
+      std::ranges::copy_if(
+          job->open->record->inputs(), std::back_inserter(inputs),
+          [&](const v1::ObjectReference& input) { return input.group() == group; });
+      if (inputs.size() <= kMaxListedInputCount) continue;
+      return MakeError(ErrorCode::kUnavailable,
+                       fmt::format("unfinished jobs have over {} inputs", kMaxListedInputCount));
+    }
+  }
+  return inputs;
+}
+
 void JobMachine::ExpireAdmissions() {
   const TimePoint now = context_.runtime.GetTime();
   const auto has_ended = [now](const auto& entry) { return entry.second <= now; };
@@ -375,11 +479,15 @@ void JobMachine::ExpireAdmissions() {
   for (const auto& [name, record] : parts_.registry.GetTenants()) {
     TenantJobs& tenant = parts_.table.GetTenant(name);
     std::erase_if(tenant.slow_end_times, has_ended);
+    std::erase_if(tenant.idle_admission_counts,
+                  [&](const auto& entry) { return has_ended(entry.second); });
     const bool needs_quota = std::exchange(tenant.needs_quota, false);
     std::vector<Job*> expired_jobs;
     for (const auto& [job_id, job] : tenant.admitted_jobs) {
       const InputReservation& reservation = job->open->reservation;
-      if (reservation.expiry <= now || (needs_quota && reservation.conditional_expiry <= now) ||
+      const bool is_abandoned =
+          reservation.conditional_expiry <= now && !job->open->users.HasProgress(now);
+      if (reservation.expiry <= now || (needs_quota && is_abandoned) ||
           !CheckGeneration(record, job->open->record->header()).ok()) {
         expired_jobs.push_back(job);
       }

@@ -145,7 +145,7 @@ bool JobMachine::CompleteRun(Job& job, const scheduler::JobCompletion& completio
   } else if (!completion.status.ok()) {
     PromoteJob(job);
     StopRun(job);
-  } else if (absl::Status status = rules_.CheckAdmission(DescribeApplicant(job)); !status.ok()) {
+  } else if (absl::Status status = rules_.CheckAcceptance(DescribeApplicant(job)); !status.ok()) {
     EndAdmission(job, std::move(status));
   } else {
     MarkAccepted(job);
@@ -168,6 +168,7 @@ void JobMachine::EndDetachedRuns() {
   std::vector<Job*> jobs;
   for (const auto& [name, tenant] : parts_.registry.GetTenants()) {
     for (const auto& [job_id, job] : parts_.table.GetTenant(name).admitted_jobs) {
+      ForgetCalls(*job, /*only_detached=*/true);
       if (IsProvisional(*job) && job->open->run->link.expired()) jobs.push_back(job);
     }
   }

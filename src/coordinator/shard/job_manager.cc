@@ -1,5 +1,6 @@
 #include "coordinator/shard/job_manager.h"
 
+#include "absl/cleanup/cleanup.h"
 #include "coordinator/shard/result_recount.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
@@ -27,6 +28,7 @@ JobManager::JobManager(const ShardParts& parts) : JobMachine(parts) {
 JobManager::~JobManager() { context_.scheduler.WatchPlacements(nullptr); }
 
 void JobManager::HandleRequest(v1::TenantRequest& request, Reply reply) {
+  if (request.has_end_admission()) suspended_call_ids_.erase(request.request_id());
   Facts facts;
   const Need need = ApplyRequest(request, reply, facts);
   if (need == Need::kNothing) return;
@@ -36,6 +38,9 @@ void JobManager::HandleRequest(v1::TenantRequest& request, Reply reply) {
 Task<void> JobManager::ContinueRequest(v1::TenantRequest request, Reply reply, Facts facts,
                                        Need need) {
   TenantJobs& tenant = parts_.table.GetTenant(request.tenant());
+  const uint64_t call_id = request.request_id();
+  if (call_id != 0) suspended_call_ids_.insert(call_id);
+  const absl::Cleanup forget_call = [&] { suspended_call_ids_.erase(call_id); };
   while (need != Need::kNothing) {
     if (need == Need::kDefinition) {
       facts.definition = co_await LoadCurrentDefinition(*tenant.record, request.admit_job());
@@ -43,6 +48,8 @@ Task<void> JobManager::ContinueRequest(v1::TenantRequest request, Reply reply, F
       const JobDefinition& definition = ***facts.definition;
       facts.pool_capacity = co_await context_.scheduler.CheckAdmission(
           request.admit_job(), definition.plan.message, definition.manifest.message);
+    } else if (need == Need::kSpaceClaim) {
+      co_await context_.space_claims.ClaimSpace(*facts.space_claim);
     } else if (need == Need::kLookup) {
       facts.lookup = co_await parts_.archive.Find(tenant, GetJobId(request));
     } else if (need == Need::kPromotion) {
@@ -52,7 +59,7 @@ Task<void> JobManager::ContinueRequest(v1::TenantRequest request, Reply reply, F
     } else {
       while (facts.awaited_job.GetIfOpen() != nullptr) co_await progressed_.Wait();
     }
-    if (!reply.IsOpen()) co_return;
+    if (!reply.IsOpen() || (call_id != 0 && !suspended_call_ids_.contains(call_id))) co_return;
     need = ApplyRequest(request, reply, facts);
   }
 }

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "absl/container/flat_hash_set.h"
 #include "coordinator/shard/job_machine.h"
 
 namespace keylease::coordinator {
@@ -45,6 +46,8 @@ class JobManager final : public JobMachine {
   TimePoint wake_time_ = TimePoint::max();
   Condition has_earlier_timer_{context_.runtime};
   Condition progressed_{context_.runtime};
+  // The calls whose request for an admission is waiting. One that ends meanwhile gets none.
+  absl::flat_hash_set<uint64_t> suspended_call_ids_;
   TaskGroup tasks_;
 };
 

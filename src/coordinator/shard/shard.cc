@@ -186,7 +186,8 @@ Task<Shard::Result> Shard::RunOperation(v1::TenantRequest& request) {
   KL_CO_ASSIGN_OR_RETURN(v1::TenantRecord* const authorized, registry_.AuthorizeTenant(request));
   v1::TenantRecord& tenant = *authorized;
   if (ChangesDefinitions(request)) KL_CO_RETURN_IF_ERROR(context_.session.CheckCompared());
-  if (!request.has_list_audit_events()) {
+  if ((ChangesDefinitions(request) && !request.has_delete_circuit()) ||
+      request.has_record_study_event()) {
     KL_CO_RETURN_IF_ERROR(registry_.GetAuditEvents().CheckCapacity(tenant.name()));
   }
   switch (request.operation_case()) {

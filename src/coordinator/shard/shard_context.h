@@ -15,6 +15,7 @@
 namespace keylease::coordinator {
 
 class FactRecorder;
+class SpaceClaims;
 
 // State in memory changes when its commit is queued, so it may be ahead of etcd. Commits apply in
 // order, and the first failure ends the term, which cancels every task of the shard. Hence one rule
@@ -32,8 +33,7 @@ struct ShardContext {
   const v1::Ledger& ledger;
   FactRecorder& fact_recorder;
   TimePoint term_start_time;
-  // They use the same stores.
-  const std::vector<std::string>& other_shard_names;
+  SpaceClaims& space_claims;
 };
 
 // Waits until the term has lasted a multiple of `interval`. Each move replaces the Shard, so

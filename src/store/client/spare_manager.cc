@@ -4,12 +4,15 @@
 #include "net/zone_spread.h"
 #include "runtime/combinators.h"
 #include "store/client/membership.h"
+#include "store/client/protocol.h"
 
 namespace keylease::store {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{500};
 constexpr std::chrono::seconds kPollTimeout{1};
+constexpr std::chrono::seconds kInputCheckTimeout{20};
+constexpr size_t kMaxConcurrentInputChecks = 32;
 
 // Returns how long the serving holder of `observer_slot` has been unable to reach `slot`: zero if
 // it reaches it, and nothing if that is unknown.
@@ -24,6 +27,38 @@ std::optional<Duration> GetUnreachableTime(
   const uint64_t milliseconds = response->second.unreachable_ms(slot);
   if (milliseconds == 0 && response->second.incarnations(slot) == 0) return std::nullopt;
   return std::chrono::milliseconds(milliseconds);
+}
+
+// Whether the candidate and both survivors have copied each other. With `includes_inputs`, the
+// survivors also know that the replaced store has no input's only copy.
+bool HaveAllCopied(const v1::StoreGroup& group,
+                   const std::map<std::string, v1::StoreResponse>& responses,
+                   bool includes_inputs) {
+  const auto has_copied_survivor = [&](size_t distance) {
+    const auto survivor = responses.find(
+        group.node_names(static_cast<int>((group.candidate().slot() + distance) % kReplicaCount)));
+    return survivor != responses.end() &&
+           (survivor->second.has_copied_survivor() ||
+            (!includes_inputs && survivor->second.has_copied_survivor_except_inputs()));
+  };
+  const auto candidate = responses.find(group.candidate().node_name());
+  return candidate != responses.end() && candidate->second.has_copied() && has_copied_survivor(1) &&
+         has_copied_survivor(2);
+}
+
+// Succeeds also if `input` has been deleted.
+Task<absl::Status> CheckInputIsStored(ReplicaChannel& channel, uint64_t restore_epoch,
+                                      v1::ObjectReference input) {
+  v1::StoreRequest request;
+  request.set_restore_epoch(restore_epoch);
+  *request.mutable_scan()->mutable_range() = MakeRange(input.name());
+  request.mutable_scan()->set_limit(1);
+  const Reply reply = co_await channel.Call(request);
+  KL_CO_RETURN_IF_ERROR(reply.status);
+  const v1::StorePage& page = reply.response.page();
+  const bool is_stored = page.objects_size() == 1 && !page.objects(0).lacks_content();
+  co_return is_stored || page.tombstones_size() > 0 ? absl::OkStatus()
+                                                    : MakeNotFoundError(input.name());
 }
 
 }  // namespace
@@ -45,6 +80,8 @@ void SpareManager::AddGroup(uint32_t index) {
 }
 
 Task<void> SpareManager::ManageGroup(uint32_t index) {
+  // The epoch of the candidate, and a time since which the replaced store has counted for no write.
+  std::pair<uint64_t, TimePoint> fence;
   for (TimePoint last_usable_time = runtime_.GetTime();;) {
     co_await runtime_.Sleep(kPollInterval);
     const std::vector<v1::StoreGroup> groups = options_.get_groups();
@@ -61,8 +98,15 @@ Task<void> SpareManager::ManageGroup(uint32_t index) {
         next = response.membership();
     }
     if (!next) {
-      next = group->has_candidate() ? JudgeCandidate(*group, responses, last_usable_time)
-                                    : ChooseCandidate(*group, responses);
+      bool is_complete = false;
+      if (group->has_candidate() && HaveAllCopied(*group, responses, /*includes_inputs=*/false)) {
+        if (fence.first != group->epoch()) fence = {group->epoch(), runtime_.GetTime()};
+        is_complete = HaveAllCopied(*group, responses, /*includes_inputs=*/true);
+        if (!is_complete) is_complete = co_await HasEarlierInputs(*group, fence.second);
+      }
+      next = group->has_candidate()
+                 ? JudgeCandidate(*group, responses, is_complete, last_usable_time)
+                 : ChooseCandidate(*group, responses);
       if (!next) continue;
       next->set_epoch(GetNextEpoch(group->epoch(), options_.term));
     }
@@ -106,6 +150,37 @@ Task<SpareManager::Responses> SpareManager::PollStores(v1::StoreGroup group) {
   co_return responses;
 }
 
+Task<bool> SpareManager::HasEarlierInputs(v1::StoreGroup group, TimePoint fence_time) {
+  if (!options_.list_inputs) co_return false;
+  std::vector<v1::ObjectReference> inputs;
+  for (const v1::StoreGroup& source : options_.get_groups()) {
+    if (source.index() != group.index() &&
+        !(source.is_merged() && source.successor() == group.index())) {
+      continue;
+    }
+    const absl::StatusOr<std::vector<v1::ObjectReference>> listed =
+        co_await WithTimeout(runtime_, kInputCheckTimeout,
+                             options_.list_inputs(source.index(), runtime_.GetTime() - fence_time));
+    if (!listed.ok()) co_return false;
+    inputs.insert(inputs.end(), listed->begin(), listed->end());
+  }
+  const int slot = static_cast<int>(group.candidate().slot());
+  group.set_node_names(slot, group.candidate().node_name());
+  group.set_addresses(slot, group.candidate().address());
+  ReplicaChannel candidate(runtime_, group, slot);
+  std::vector<Task<absl::Status>> checks;
+  for (const v1::ObjectReference& input : inputs) {
+    checks.push_back(CheckInputIsStored(candidate, group.restore_epoch(), input));
+  }
+  const absl::Status status =
+      co_await WithTimeout(runtime_, kInputCheckTimeout,
+                           WhenAllSucceed(runtime_, std::move(checks), kMaxConcurrentInputChecks));
+  // The membership may have changed meanwhile.
+  co_return status.ok() && std::ranges::any_of(options_.get_groups(), [&](const auto& present) {
+    return present.index() == group.index() && present.epoch() == group.epoch();
+  });
+}
+
 std::optional<v1::StoreGroup> SpareManager::ChooseCandidate(v1::StoreGroup group,
                                                             const Responses& responses) const {
   for (int slot = 0; slot < group.node_names_size(); ++slot) {
@@ -136,18 +211,13 @@ std::optional<v1::StoreGroup> SpareManager::ChooseCandidate(v1::StoreGroup group
 
 std::optional<v1::StoreGroup> SpareManager::JudgeCandidate(v1::StoreGroup group,
                                                            const Responses& responses,
+                                                           bool is_complete,
                                                            TimePoint& last_usable_time) const {
   const v1::StoreCandidate candidate = group.candidate();
   const int slot = static_cast<int>(candidate.slot());
   const auto response = responses.find(candidate.node_name());
   group.clear_candidate();
-  const auto has_copied_survivor = [&](size_t distance) {
-    const auto survivor =
-        responses.find(group.node_names(static_cast<int>((slot + distance) % kReplicaCount)));
-    return survivor != responses.end() && survivor->second.has_copied_survivor();
-  };
-  if (response != responses.end() && response->second.has_copied() && has_copied_survivor(1) &&
-      has_copied_survivor(2)) {
+  if (is_complete) {
     group.set_node_names(slot, candidate.node_name());
     group.set_addresses(slot, candidate.address());
     return group;

@@ -12,7 +12,8 @@
 namespace keylease::store {
 
 // It polls the stores of a group with the committed membership, which they adopt, and commits:
-// 1. a candidate for a slot that both other holders have been unable to reach for the timeout;
+// 1. a candidate for a slot that both other holders have found unreachable or stalled for the
+//    timeout;
 // 2. the candidate as holder, once it has copied from both of them; or no candidate, if the holder
 //    responds again or the candidate fails.
 // tests/models/spare_store.pml checks the protocol. The polls also tell every store the restore
@@ -30,6 +31,11 @@ class SpareManager {
     std::function<std::vector<v1::StoreGroup>()> get_groups;
     // Finishes once the membership is durable.
     std::function<Task<absl::Status>(v1::StoreGroup)> commit_group;
+    // Returns the group's inputs that jobs still need, of those whose upload was admitted at least
+    // `min_age` ago. If this is null, a spare waits while the lost store may have an only copy.
+    std::function<Task<absl::StatusOr<std::vector<v1::ObjectReference>>>(uint32_t group,
+                                                                         Duration min_age)>
+        list_inputs;
   };
 
   SpareManager(Runtime& runtime, Options options);
@@ -41,11 +47,14 @@ class SpareManager {
   void AddGroup(uint32_t index);
   Task<void> ManageGroup(uint32_t index);
   Task<Responses> PollStores(v1::StoreGroup group);
-  // These two return the next membership without its epoch, or nothing.
+  // These two return the next membership without its epoch, or nothing. `is_complete` says that
+  // the replaced store has no only copy of an object that is still needed.
   std::optional<v1::StoreGroup> ChooseCandidate(v1::StoreGroup group,
                                                 const Responses& responses) const;
   std::optional<v1::StoreGroup> JudgeCandidate(v1::StoreGroup group, const Responses& responses,
-                                               TimePoint& last_usable_time) const;
+                                               bool is_complete, TimePoint& last_usable_time) const;
+  // Whether the candidate has every input that was written before `fence_time` and is still needed.
+  Task<bool> HasEarlierInputs(v1::StoreGroup group, TimePoint fence_time);
 
   Runtime& runtime_;
   const Options options_;

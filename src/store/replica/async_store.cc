@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/cleanup/cleanup.h"
 #include "base/logging.h"
 #include "base/metrics.h"
 
@@ -74,6 +75,9 @@ Task<std::vector<absl::Status>> AsyncStore::Commit(std::vector<Change> changes, 
   auto* const write = changes.size() == 1 ? std::get_if<ObjectWrite>(&changes.front()) : nullptr;
   bool needs_segment =
       write != nullptr && write->content && write->object.size() >= LocalStore::kMinDedicatedSize;
+  const size_t large_bytes = needs_segment ? write->object.size() : 0;
+  unqueued_bytes_ += large_bytes;
+  absl::Cleanup end_large_write = [&] { unqueued_bytes_ -= large_bytes; };
   // A repeated write must need no space. LocalStore::Commit discards its content.
   if (needs_segment && write->policy == ConflictPolicy::kKeepExisting) {
     auto lacks_content = [object = write->object](LocalStore& store) {
@@ -92,6 +96,7 @@ Task<std::vector<absl::Status>> AsyncStore::Commit(std::vector<Change> changes, 
     write->location = *std::move(location);
     write->content.reset();
   }
+  std::move(end_large_write).Invoke();
   Future<std::vector<absl::Status>> outcome(runtime_);
   pending_bytes_ += GetCommitBytes(changes);
   pending_commits_.push_back({std::move(changes), outcome.GetPromise()});

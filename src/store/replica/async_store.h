@@ -60,6 +60,8 @@ class AsyncStore {
 
   // As LocalStore::MaintainDisk.
   Task<absl::StatusOr<DiskReport>> MaintainDisk(GroupState group);
+  // Returns the size of the changes that wait for the disk, with or without a caller.
+  size_t GetWaitingBytes() const { return pending_bytes_ + unqueued_bytes_; }
   // Returns how long the disk has been busy with the present commit or maintenance.
   Duration GetOldestWriteAge() const;
 
@@ -115,6 +117,8 @@ class AsyncStore {
   RefusalBounds refusal_bounds_;
   std::deque<PendingCommit> pending_commits_;
   size_t pending_bytes_ = 0;
+  // Of the large writes that precede their entry in `pending_commits_`.
+  size_t unqueued_bytes_ = 0;
   // Of `pending_commits_`.
   size_t urgent_request_count_ = 0;
   Condition changes_added_;

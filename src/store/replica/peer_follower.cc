@@ -97,6 +97,11 @@ Task<absl::Status> PeerFollower::RunRound() {
   // Only these sequential calls set the incarnation, so a delayed message cannot restore an old
   // one.
   const absl::StatusOr<v1::StoreResponse> description = co_await peer_.Call(std::move(request));
+  if (description.ok() && !description->is_disk_stalled()) {
+    progress_.failed_since.reset();
+  } else if (!progress_.failed_since) {
+    progress_.failed_since = start_time;
+  }
   if (!description.ok()) {
     progress_.unreachable_since = progress_.unreachable_since.value_or(start_time);
     co_return description.status();

@@ -30,6 +30,9 @@ constexpr size_t kFastRecoveryAttemptCount = 60;
 // A response waits this long for a forwarded write, plus its bytes at the least speed.
 constexpr std::chrono::milliseconds kForwardTimeout{200};
 constexpr size_t kMinForwardedBytesPerMillisecond = 25'000;
+// A write outlives its call, so the clients' limits do not bound what waits for a slow disk.
+constexpr size_t kMaxWaitingBytes = size_t{512} << 20;
+constexpr size_t kMaxWaitingBytesWhileStalled = size_t{32} << 20;
 constexpr std::chrono::seconds kPermitTimeout{1};
 constexpr std::chrono::milliseconds kPermitPollInterval{5};
 
@@ -445,6 +448,11 @@ Task<absl::Status> Replica::Write(v1::WriteRequest request, Buffer payload, Urge
   KL_CO_RETURN_IF_ERROR(VerifyListedContent(request, payload.GetView()));
   if (membership_.has_successor() && !IsAllowedAfterSeal(request)) {
     co_return MakeSealedError(membership_);
+  }
+  if (const size_t byte_count = store_.GetWaitingBytes();
+      byte_count >= (IsDiskStalled() ? kMaxWaitingBytesWhileStalled : kMaxWaitingBytes)) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        fmt::format("{} bytes are waiting for the store's disk", byte_count));
   }
   written_bytes.Increment(static_cast<double>(payload.GetSize()));
   std::vector<Change> changes;

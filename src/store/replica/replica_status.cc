@@ -135,19 +135,21 @@ void Replica::DescribeLog(v1::StoreResponse& response) const {
   response.mutable_applied_incarnations()->Resize(kReplicaCount, 0);
   response.mutable_unreachable_ms()->Resize(kReplicaCount, 0);
   response.set_lacks_objects(!HasAllContent());
+  response.set_is_disk_stalled(IsDiskStalled());
   for (const PeerFollower& follower : replication_->GetFollowers()) {
     const int slot = static_cast<int>(follower.GetPeerSlot());
     const PeerFollower::Progress& progress = follower.GetProgress();
     response.set_applied_sequences(slot, progress.cursor.sequence());
     response.set_applied_incarnations(slot, progress.cursor.incarnation());
     // The replaced store must have no input's last copy, and must not find an old disk in sync.
-    if (progress.has_copied_in_epoch && CountsTowardQuorum() && HasCopiedBothPeers() &&
+    if (progress.has_copied_in_epoch && CountsTowardQuorum() &&
         replication_->GetInSyncMember().HasRecordedEpoch()) {
-      response.set_has_copied_survivor(true);
+      response.set_has_copied_survivor(HasCopiedBothPeers());
+      response.set_has_copied_survivor_except_inputs(!HasCopiedBothPeers());
     }
-    if (!progress.unreachable_since) continue;
-    response.set_unreachable_ms(slot, 1 + (runtime_.GetTime() - *progress.unreachable_since) /
-                                              std::chrono::milliseconds(1));
+    if (!progress.failed_since) continue;
+    response.set_unreachable_ms(
+        slot, 1 + (runtime_.GetTime() - *progress.failed_since) / std::chrono::milliseconds(1));
   }
 }
 

@@ -1,7 +1,4 @@
-"""Expected failures for the known issues of README.md on the admission of jobs.
-
-With KEYLEASE_OMIT_TRIGGERS=1 and --runxfail, each test omits its trigger and must pass.
-"""
+"""Concurrent, repeated and abandoned submissions, and the quotas that they share."""
 
 import contextlib
 import json
@@ -14,21 +11,13 @@ from pathlib import Path
 
 import numpy as np
 from faulty_cluster import SETUP_TIMEOUT_S, FaultyCluster, get_metric, poll_condition, wait_for_job
-from isolated_cluster import (
-    PROGRAM_DIRECTORY,
-    KnownIssueError,
-    run_command,
-    run_in_namespaces,
-    run_shell,
-)
-from test_known_issues import HAS_TRIGGER, detect_symptom, mark_known_issue
+from isolated_cluster import PROGRAM_DIRECTORY, run_command, run_in_namespaces, run_shell
 from test_node_faults import set_up_tenant, wait_for_leaders
 
 import keylease
 
 CALLER_COUNT = 4
 STORE_NAMES = [f"store-{index}" for index in range(3)]
-mark_admission_issue = mark_known_issue("admissions-shared-or-abandoned", strict=False)
 
 
 def update_tenant(cluster: FaultyCluster, *options: object) -> None:
@@ -54,16 +43,11 @@ def expect_one_job(submit_job: Callable[[int], str]) -> None:
         time.sleep(0.3 * index)
         return submit_job(index)
 
-    with (
-        detect_symptom(keylease.UnavailableError, keylease.DeadlineExceededError),
-        detect_symptom(keylease.KeyleaseError, message="upload token"),
-        ThreadPoolExecutor(CALLER_COUNT) as pool,
-    ):
+    with ThreadPoolExecutor(CALLER_COUNT) as pool:
         job_ids = set(pool.map(submit_after_delay, range(CALLER_COUNT)))
     assert len(job_ids) == 1
 
 
-@mark_admission_issue
 @run_in_namespaces
 def test_concurrent_calls_repeat_one_idempotency_key() -> None:
     cluster = FaultyCluster()
@@ -74,7 +58,7 @@ def test_concurrent_calls_repeat_one_idempotency_key() -> None:
     inputs = [keylease.Input(name, length=1, minimum=0, maximum=1) for name in records]
     risk = keylease.sigmoid(sum(x * x for x in inputs) / 16)
     # In a plan that merges jobs by addition, each encryption gets another `record_offset`.
-    circuit = keylease.Circuit.from_outputs("risk", risk).override_merging(HAS_TRIGGER)
+    circuit = keylease.Circuit.from_outputs("risk", risk).override_merging(True)
     client.register_circuit(circuit)
     client.generate_keys()
     client.run("risk", records, idempotency_key="first", timeout=SETUP_TIMEOUT_S)
@@ -86,7 +70,6 @@ def test_concurrent_calls_repeat_one_idempotency_key() -> None:
     )
 
 
-@mark_admission_issue
 @run_in_namespaces
 def test_threads_submit_one_batch_above_half_of_the_input_quota() -> None:
     cluster = FaultyCluster()
@@ -94,13 +77,11 @@ def test_threads_submit_one_batch_above_half_of_the_input_quota() -> None:
     client = keylease.Client(set_up_tenant(cluster).home, thread_count=2)
     batch = client.encrypt("offset", np.full((6_000_000, 1), 0.5))
     byte_count = measure_batch_bytes(batch)
-    if HAS_TRIGGER:
-        update_tenant(cluster, "--input-quota", round(1.4 * byte_count))
+    update_tenant(cluster, "--input-quota", round(1.4 * byte_count))
     limit_stores(byte_count, duration_s=2.5)
     expect_one_job(lambda _: client.submit_batch(batch, timeout=25).job_id)
 
 
-@mark_admission_issue
 @run_in_namespaces
 def test_submissions_that_time_out_free_the_job_quota() -> None:
     cluster = FaultyCluster()
@@ -112,7 +93,7 @@ def test_submissions_that_time_out_free_the_job_quota() -> None:
 
     def submit_batch(batch: keylease.EncryptedBatch) -> None:
         with contextlib.suppress(keylease.DeadlineExceededError):
-            client.submit_batch(batch, timeout=0.4 if HAS_TRIGGER else SETUP_TIMEOUT_S)
+            client.submit_batch(batch, timeout=0.4)
 
     leader = cluster.get_process(*wait_for_leaders(cluster, 1))
     with ThreadPoolExecutor(CALLER_COUNT) as pool:
@@ -123,11 +104,9 @@ def test_submissions_that_time_out_free_the_job_quota() -> None:
         list(calls)
     for status in client.list_jobs():
         client.get_job(status.job_id).get_result()
-    with detect_symptom(keylease.OverloadedError):
-        keylease.Client(client.home, overloaded_timeout=8).run("offset", [[0.5]])
+    keylease.Client(client.home, overloaded_timeout=8).run("offset", [[0.5]])
 
 
-@mark_admission_issue
 @run_in_namespaces
 def test_repeated_run_has_its_own_job_timeout() -> None:
     cluster = FaultyCluster()
@@ -148,26 +127,22 @@ def test_repeated_run_has_its_own_job_timeout() -> None:
         return sum(int(row[9]) for row in rows if row[0].startswith("store-"))
 
     cluster.kill_nodes("worker-0")
-    if HAS_TRIGGER:
-        limit_stores(1_000_000, duration_s=4)
-        initial_bytes, process = count_bytes_sent_to_stores(), start_run(job_timeout_s=2)
-        poll_condition(lambda: count_bytes_sent_to_stores() > initial_bytes + 600_000, 60)
-        process.send_signal(signal.SIGINT)
-        process.wait()
-        for name in STORE_NAMES:
-            run_shell(f"tc qdisc delete dev {name} root")
+    limit_stores(1_000_000, duration_s=4)
+    initial_bytes, process = count_bytes_sent_to_stores(), start_run(job_timeout_s=2)
+    poll_condition(lambda: count_bytes_sent_to_stores() > initial_bytes + 600_000, 60)
+    process.send_signal(signal.SIGINT)
+    process.wait()
+    for name in STORE_NAMES:
+        run_shell(f"tc qdisc delete dev {name} root")
     if client.list_jobs():
         return  # The interrupt followed the acceptance.
     process = start_run(job_timeout_s=3600)
     poll_condition(lambda: process.poll() is not None, 8)
     cluster.restart_node("worker-0")
     error = json.loads(process.communicate()[0]).get("error")
-    if error and "timeout of 2 s" in error["message"]:
-        raise KnownIssueError(error["message"])
     assert not error, error
 
 
-@mark_known_issue("waiting-jobs-discarded-at-result-quota", strict=False)
 def test_jobs_that_cross_the_result_quota_are_not_computed_and_then_refused(cluster, client):
     x = keylease.Input("x", length=64, minimum=-1, maximum=1)
     weights = np.random.default_rng(0).uniform(-1, 1, (64, 64))
@@ -193,15 +168,11 @@ def test_jobs_that_cross_the_result_quota_are_not_computed_and_then_refused(clus
 
     def run_job(_index: int) -> bool:
         with contextlib.suppress(keylease.LimitExceededError):
-            if HAS_TRIGGER:
-                client.run("matrix", records)
-            else:
-                client.submit("matrix", records).get_result()
+            client.run("matrix", records)
             return True
         return False
 
     initial_count = count_computed_tasks()
     with ThreadPoolExecutor(12) as pool:
         result_count = sum(pool.map(run_job, range(12)))
-    if (task_count := count_computed_tasks() - initial_count) > result_count:
-        raise KnownIssueError(f"{task_count} computed tasks gave {result_count} results")
+    assert count_computed_tasks() - initial_count <= result_count

@@ -2,10 +2,11 @@
 
 **Found by** a tester of earlier leads.
 
-**How it shows.** Of 12 concurrent `run` calls that start below the quota, 10 to 12 are computed, and 2 return a result. The others get `LIMIT_EXCEEDED`. None was reported as accepted, so P1 holds. With `submit`, all 12 finish.
+**How it showed.** Of 12 concurrent `run` calls that started below the quota, 10 to 12 were computed, and 2 returned a result. The others got `LIMIT_EXCEEDED`. None was reported as accepted, so P1 held. With `submit`, all 12 finished.
 
-**Cause.** `job_machine_runs.cc` checks the quotas again after the run.
+**Cause.** `CompleteRun` checked the quotas again after a provisional run.
 
-**Open.** No fix was tried. Only `CheckAcceptance` should apply then, as for a stored job.
+**Fix.** It applies `CheckAcceptance`, as for a stored job. That is less work for each job. As the manual says, admitted work can exceed the quota.
 
-**Test.** `test_jobs_that_cross_the_result_quota_are_not_computed_and_then_refused` expects the failure.
+**Tests.** `ProvisionalJobTest.TheResultQuotaRefusesAJobBeforeItsRunAndNotAfterIt` failed without the fix. It replaces a test that required the late refusal, and keeps its assertions for the next job.
+`test_jobs_that_cross_the_result_quota_are_not_computed_and_then_refused` is the former expected failure.

@@ -2,11 +2,15 @@
 
 **Found by** a tester of the dependencies, with a real Prometheus.
 
-| How it shows | Cause | Proposed rule |
+| How it showed | Cause | Fix |
 |---|---|---|
-| Both coordinators of one of two shards are lost, and only warnings follow | `absent(keylease_coordinator_leader == 1)` is false while any shard has a leader, and the gauge has no shard label | Label the gauge, and test each rule with several shards |
-| A store repairs 20 objects in one scrub, and `KeyleaseRepeatedCorruption` stays inactive | `increase` measures from the first sample, and the counter is absent until its first event | Register every counter of a rule at the start |
+| Both coordinators of one of two shards were lost, and only warnings followed | `absent(keylease_coordinator_leader == 1)` is false while any shard has a leader | Each gateway exports `gateway_shard_unavailable`, and an alert fires if all report it |
+| A store repaired 20 objects in one scrub, and `KeyleaseRepeatedCorruption` stayed inactive | `increase` measures from the first sample, and a counter was absent until its first event | A counter that did not exist a day ago counts whole, and a worker's subjects add up. A store also exports its counter from the start |
+| By reading, refusals raised no alert before the first accepted job | The same | A missing counter of accepted jobs counts as zero |
 
-**Open.** No fix was tried.
+**Rejected.** A shard label on the coordinators' gauge: a shard whose coordinators are all down has no series, and a rule that remembers series would also fire for a decommissioned shard.
+Registering the counters is not enough by itself, because a scrub can precede the first scrape.
 
-**Tests.** The first two of `test_known_operator_issues.py` expect the failures. The first evaluates the rules on a cluster's metrics. The second checks only that the counter exists.
+**Cost.** For its first day, a new Prometheus alerts on a node's earlier corruption.
+
+**Tests.** Two new cases of `alerts_test.yml`, with three shards and with counters that start at a burst, failed with the old rules. Two former expected failures use a real cluster's metrics.

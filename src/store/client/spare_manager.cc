@@ -169,6 +169,7 @@ Task<bool> SpareManager::HasEarlierInputs(v1::StoreGroup group, TimePoint fence_
   group.set_addresses(slot, group.candidate().address());
   ReplicaChannel candidate(runtime_, group, slot);
   std::vector<Task<absl::Status>> checks;
+  checks.reserve(inputs.size());
   for (const v1::ObjectReference& input : inputs) {
     checks.push_back(CheckInputIsStored(candidate, group.restore_epoch(), input));
   }

@@ -39,6 +39,8 @@ struct CostModel {
   // Until the coordinator detaches a worker that has crashed, and one that is paused.
   double crash_detection_s = 0.05;
   double pause_detection_s = 3;
+  // From the loss of the leading coordinator until the workers attach to its successor.
+  double takeover_s = 2.8;
 };
 
 }  // namespace keylease::scheduler

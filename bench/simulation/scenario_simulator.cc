@@ -283,6 +283,8 @@ absl::StatusOr<std::vector<SimulatedEvent>> ScenarioSimulator::GenerateEvents(
       simulated.push_back({event.time_s, event.kind == EventKind::kKill
                                              ? SimulatedEvent::Kind::kKillWorker
                                              : SimulatedEvent::Kind::kPauseWorker});
+    } else if (event.role == Role::kCoordinator) {
+      simulated.push_back({event.time_s, SimulatedEvent::Kind::kTakeover});
     }
   }
   return simulated;
@@ -297,6 +299,7 @@ absl::StatusOr<Json> ScenarioSimulator::Run(const SimulationPoint& point, bool s
       .key_budget_bytes = key_budget_bytes_,
       .workspace_budget_bytes = scenario_.workspace_budget_bytes(),
       .costs = point.costs,
+      .gateway_count = std::max(1U, scenario_.gateway_count()),
       .warmup_s = scenario_.warmup_s(),
       .late_s = scenario_.p99_limit_s(),
       .checks_invariants = !stops_early && point.worker_count <= kMaxCheckedWorkerCount};
@@ -359,6 +362,7 @@ absl::StatusOr<Json> ScenarioSimulator::Run(const SimulationPoint& point, bool s
               {"worst_tenant_p99_s", worst_tenant_p99_s},
               {"max_bulk_latency_s", max_bulk_latency_s},
               {"refused_count", result.refused_job_count},
+              {"overloaded_count", result.overloaded_count},
               {"failed_count", result.failed_job_count},
               {"key_bytes_per_job",
                wire_fraction_ * (result.store_key_bytes + result.peer_key_bytes) / job_count},

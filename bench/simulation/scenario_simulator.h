@@ -34,7 +34,7 @@ struct CompiledTenants {
   std::vector<std::vector<std::vector<JobKind>>> job_kinds;
 };
 
-// Thread-safe. Of the scenario's faults, only those of workers are simulated.
+// Thread-safe. Of the scenario's faults, only those of workers and coordinators are simulated.
 class ScenarioSimulator {
  public:
   // Compiles the plans that `policies` need. If `circuits` is not empty, every tenant runs them in

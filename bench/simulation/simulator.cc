@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "bench/simulation/invariant_checker.h"
+#include "bench/simulation/simulated_clients.h"
 #include "bench/simulation/simulated_worker.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
@@ -20,7 +21,6 @@ namespace {
 // WorkerOptions::task_workspace_bytes over a workspace budget of 4 GB.
 constexpr double kTaskWorkspaceFraction = 0.74;
 
-constexpr double kFaultSeconds = 10;
 constexpr double kSlowLinkBytesPerSecond = 2.5e6;
 constexpr double kSlowCoreFactor = 20;
 // The workers attach at time zero, and event times count from here.
@@ -59,17 +59,21 @@ absl::StatusOr<SimulatedProgram> MakeProgram(std::shared_ptr<const v1::Plan> pla
 class Simulation {
  public:
   Simulation(const std::vector<SimulatedTenant>& tenants, const std::vector<SimulatedEvent>& events,
-             const SimulationOptions& options, Scheduler& scheduler)
+             const SimulationOptions& options)
       : tenants_(tenants),
         events_(events),
         options_(options),
-        scheduler_(scheduler),
         environment_{.costs = options.costs},
         clock_(environment_.events),
         tenant_states_(tenants.size()),
-        job_generations_(events.size()) {}
+        job_generations_(events.size()) {
+    if (options.gateway_count == 0) return;
+    clients_.emplace(clock_, options.gateway_count,
+                     [this](size_t index) { return AdmitJob(index); });
+  }
 
   absl::StatusOr<SimulationResult> Run() {
+    KL_RETURN_IF_ERROR(StartScheduler());
     tuning_ = GetDefaultTuning(options_.scheduler.policy);
     KL_RETURN_IF_ERROR(ApplyTuningOverrides(options_.scheduler.tuning, tuning_));
     for (uint32_t index = 0; index < options_.worker_count; ++index) {
@@ -78,7 +82,6 @@ class Simulation {
           options_.worker_slowdowns[index % options_.worker_slowdowns.size()];
     }
     for (size_t index = 0; index < tenants_.size(); ++index) {
-      scheduler_.SetTenant(tenants_[index].name, tenants_[index].options);
       KL_RETURN_IF_ERROR(AddGeneration(index));
     }
     for (const SimulatedEvent& event : events_) {
@@ -94,7 +97,7 @@ class Simulation {
     }
     const double end_s = clock_.GetSeconds() + (is_hopeless ? 0 : options_.drain_s);
     for (bool is_drained = false; !is_drained && clock_.GetSeconds() < end_s;) {
-      is_drained = open_job_count_ == 0;
+      is_drained = open_jobs_.empty() && waiting_job_count_ == 0;
       clock_.RunUntil(clock_.GetTime() + std::chrono::seconds(1));
     }
     if (GetSeconds() >= options_.warmup_s) AddTotals(1);
@@ -105,7 +108,9 @@ class Simulation {
     for (const auto& worker : environment_.workers) {
       result_.remaining_operation_count += worker.second->CountOperations();
     }
-    result_.pool = scheduler_.GetSnapshot();
+    result_.pool = scheduler_->GetSnapshot();
+    if (clients_) result_.overloaded_count = clients_->GetRefusalCount();
+    if (checker_) KL_RETURN_IF_ERROR(checker_->GetStatus());
     return std::move(result_);
   }
 
@@ -140,12 +145,43 @@ class Simulation {
       case SimulatedEvent::Kind::kJob:
         SubmitJob(index);
         break;
+      case SimulatedEvent::Kind::kTakeover:
+        return BeginTakeover();
       case SimulatedEvent::Kind::kNewGeneration:
         return AddGeneration(event.tenant_index);
       default:
-        InjectFault(event.kind);
+        InjectFault(event.kind, event.duration_s);
         break;
     }
+    return absl::OkStatus();
+  }
+
+  absl::Status StartScheduler() {
+    if (checker_) KL_RETURN_IF_ERROR(checker_->GetStatus());
+    SchedulerOptions options = options_.scheduler;
+    options.epoch += takeover_count_;
+    if (options_.checks_invariants) options.observer = &checker_.emplace(options);
+    KL_ASSIGN_OR_RETURN(scheduler_, Scheduler::Create(options));
+    for (const SimulatedTenant& tenant : tenants_)
+      scheduler_->SetTenant(tenant.name, tenant.options);
+    return absl::OkStatus();
+  }
+
+  absl::Status BeginTakeover() {
+    ++takeover_count_;
+    KL_RETURN_IF_ERROR(StartScheduler());
+    has_leader_ = false;
+    if (clients_) clients_->SetHasLeader(false);
+    clock_.AddAfter(options_.costs.takeover_s, [this, takeover_count = takeover_count_] {
+      if (takeover_count != takeover_count_) return;
+      has_leader_ = true;
+      for (const auto& [name, worker] :
+           std::map(environment_.workers.begin(), environment_.workers.end())) {
+        AttachWorker(name, *worker);
+      }
+      for (const auto& [index, submission] : open_jobs_) scheduler_->AddJob(submission);
+      if (clients_) clients_->SetHasLeader(true);
+    });
     return absl::OkStatus();
   }
 
@@ -167,19 +203,19 @@ class Simulation {
     hello.set_thread_count(options_.thread_count);
     AttachWorker(name, workers_.emplace_back(environment_, hello,
                                              [this, name](const v1::WorkerReport& report) {
-                                               scheduler_.HandleReport(name, report);
+                                               scheduler_->HandleReport(name, report);
                                                RequestAdvance();
                                              }));
   }
 
   void AttachWorker(const std::string& name, SimulatedWorker& worker) {
     environment_.workers[name] = &worker;
-    scheduler_.AttachWorker(worker.Attach());
+    if (has_leader_) scheduler_->AttachWorker(worker.Attach());
     RequestAdvance();
   }
 
-  void InjectFault(SimulatedEvent::Kind kind) {
-    const v1::PoolSnapshot pool = scheduler_.GetSnapshot();
+  void InjectFault(SimulatedEvent::Kind kind, double duration_s) {
+    const v1::PoolSnapshot pool = scheduler_->GetSnapshot();
     const v1::WorkerSnapshot* busiest = nullptr;
     for (const v1::WorkerSnapshot& worker : pool.workers()) {
       if (environment_.workers.contains(worker.name()) &&
@@ -194,10 +230,10 @@ class Simulation {
       SimulatedWorker::Speed& speed = environment_.workers.at(name)->GetSpeed();
       if (kind == SimulatedEvent::Kind::kSlowWorkerLink) {
         speed.link_bytes_per_s = kSlowLinkBytesPerSecond;
-        clock_.AddAfter(kFaultSeconds, [&speed] { speed.link_bytes_per_s = 0; });
+        clock_.AddAfter(duration_s, [&speed] { speed.link_bytes_per_s = 0; });
       } else {
         speed.slowdown *= kSlowCoreFactor;
-        clock_.AddAfter(kFaultSeconds, [&speed] { speed.slowdown /= kSlowCoreFactor; });
+        clock_.AddAfter(duration_s, [&speed] { speed.slowdown /= kSlowCoreFactor; });
       }
       return;
     }
@@ -206,10 +242,10 @@ class Simulation {
     worker->SetPaused(true);
     const CostModel& costs = options_.costs;
     clock_.AddAfter(is_crash ? costs.crash_detection_s : costs.pause_detection_s, [this, name] {
-      scheduler_.DetachWorker(name);
+      scheduler_->DetachWorker(name);
       RequestAdvance();
     });
-    clock_.AddAfter(kFaultSeconds, [this, name, worker, is_crash] {
+    clock_.AddAfter(duration_s, [this, name, worker, is_crash] {
       if (is_crash) return StartWorker(name);
       AttachWorker(name, *worker);
       worker->SetPaused(false);
@@ -229,7 +265,7 @@ class Simulation {
           MakeProgram(tenant.plans[index], GetPlanDigest(tenant, index), *generation.manifest,
                       tuning_.key_storage));
     }
-    scheduler_.PrefetchGeneration(generation.manifest, generation.reference);
+    scheduler_->PrefetchGeneration(generation.manifest, generation.reference);
     if (number > 1)
       AdmitGenerationWhenLoaded(tenant_index, GetSeconds() + ToSeconds(kGenerationPrefetchTimeout));
     return absl::OkStatus();
@@ -239,7 +275,7 @@ class Simulation {
     clock_.AddAfter(options_.costs.job_delay_s, [this, tenant_index, deadline_s] {
       TenantState& state = tenant_states_[tenant_index];
       const v1::Manifest& next = *state.generations[state.current_index + 1].manifest;
-      if (GetSeconds() < deadline_s && scheduler_.IsLoadingKeys(next.identity())) {
+      if (GetSeconds() < deadline_s && scheduler_->IsLoadingKeys(next.identity())) {
         return AdmitGenerationWhenLoaded(tenant_index, deadline_s);
       }
       ++state.current_index;
@@ -252,7 +288,7 @@ class Simulation {
     const std::string& name = tenants_[tenant_index].name;
     while (state.dropped_generation_count < state.current_index &&
            state.generations[state.dropped_generation_count].open_job_count == 0) {
-      scheduler_.DropGeneration(name, ++state.dropped_generation_count);
+      scheduler_->DropGeneration(name, ++state.dropped_generation_count);
       for (SimulatedWorker& worker : workers_) {
         worker.DropGeneration(name, state.dropped_generation_count);
       }
@@ -260,6 +296,18 @@ class Simulation {
   }
 
   void SubmitJob(size_t index) {
+    ++waiting_job_count_;
+    if (!clients_) return AdmitJob(index).IgnoreError();
+    const SimulatedEvent& event = events_[index];
+    const SimulatedTenant& tenant = tenants_[event.tenant_index];
+    v1::JobHeader header;
+    header.mutable_identity()->set_tenant(tenant.name);
+    header.set_plan_digest(GetPlanDigest(tenant, event.plan_index));
+    header.set_record_count(event.record_count);
+    clients_->SubmitJob(index, GetSubmissionFlow(header));
+  }
+
+  absl::Status AdmitJob(size_t index) {
     const SimulatedEvent& event = events_[index];
     const SimulatedTenant& tenant = tenants_[event.tenant_index];
     const std::shared_ptr<const v1::Plan>& plan = tenant.plans[event.plan_index];
@@ -274,9 +322,12 @@ class Simulation {
     *record->mutable_plan() = MakeReference(GetPlanDigest(tenant, event.plan_index));
     *record->mutable_manifest() = generation.reference;
     record->mutable_header()->set_plan_digest(record->plan().digest());
-    if (!scheduler_.CheckAdmission(record->header(), *plan, *generation.manifest).ok()) {
+    absl::Status status = scheduler_->CheckAdmission(record->header(), *plan, *generation.manifest);
+    if (clients_ && HasErrorCode(status, ErrorCode::kOverloaded)) return status;
+    --waiting_job_count_;
+    if (!status.ok()) {
       ++result_.refused_job_count;
-      return;
+      return status;
     }
     uint64_t chunk_bytes = 0;
     chunk_bytes += plan::GetChunkBytes(*plan, plan->inputs());
@@ -286,8 +337,10 @@ class Simulation {
     }
     job_generations_[index] = &generation;
     ++generation.open_job_count;
-    ++open_job_count_;
-    scheduler_.AddJob({record, plan, generation.manifest});
+    result_.job_costs[index].window_s = GetSeconds() - event.time_s;
+    scheduler_->AddJob(open_jobs_[index] = {record, plan, generation.manifest});
+    RequestAdvance();
+    return status;
   }
 
   void CompleteJob(const JobCompletion& completion) {
@@ -295,12 +348,18 @@ class Simulation {
     if (completion.status.ok()) {
       result_.latencies_s[index] =
           GetSeconds() - events_[index].time_s + options_.costs.job_delay_s;
-      result_.job_costs[index] = {completion.compute_us / 1e6,
-                                  1.0 / std::max(1U, completion.traces.back().merged_job_count())};
+      SimulatedJobCost& cost = result_.job_costs[index];
+      cost.compute_s = completion.compute_us / 1e6;
+      cost.task_share = 1.0 / std::max(1U, completion.traces.back().merged_job_count());
+      for (const v1::TaskTrace& trace : completion.traces) {
+        cost.dispatch_s = std::max(cost.dispatch_s, trace.dispatch_us() / 1e6);
+        cost.queue_s = std::max(cost.queue_s, trace.queue_us() / 1e6);
+      }
     } else {
       ++result_.failed_job_count;
     }
-    --open_job_count_;
+    open_jobs_.erase(index);
+    if (clients_) clients_->FinishJob(index);
     --job_generations_[index]->open_job_count;
     DropFinishedGenerations(events_[index].tenant_index);
   }
@@ -323,7 +382,7 @@ class Simulation {
 
   void Advance() {
     is_advance_requested_ = false;
-    SchedulerOutput output = scheduler_.Advance(clock_.GetTime());
+    SchedulerOutput output = scheduler_->Advance(clock_.GetTime());
     for (AddressedCommand& command : output.commands) {
       clock_.AddAfter(options_.costs.message_delay_s, [this, command = std::move(command)] {
         const auto worker = environment_.workers.find(command.worker);
@@ -356,7 +415,10 @@ class Simulation {
   const std::vector<SimulatedTenant>& tenants_;
   const std::vector<SimulatedEvent>& events_;
   const SimulationOptions& options_;
-  Scheduler& scheduler_;
+  std::optional<InvariantChecker> checker_;
+  std::unique_ptr<Scheduler> scheduler_;
+  uint64_t takeover_count_ = 0;
+  bool has_leader_ = true;
   Tuning tuning_;
   SimulatedEnvironment environment_;
   EventQueue& clock_;
@@ -365,7 +427,11 @@ class Simulation {
   std::vector<TenantState> tenant_states_;
   // By event index.
   std::vector<Generation*> job_generations_;
-  uint64_t open_job_count_ = 0;
+  std::optional<SimulatedClients> clients_;
+  // The jobs that are neither admitted nor refused.
+  uint64_t waiting_job_count_ = 0;
+  // By event index.
+  std::map<size_t, JobSubmission> open_jobs_;
   size_t checked_event_count_ = 0;
   size_t late_job_count_ = 0;
   bool is_advance_requested_ = false;
@@ -378,15 +444,7 @@ class Simulation {
 absl::StatusOr<SimulationResult> Simulate(const std::vector<SimulatedTenant>& tenants,
                                           const std::vector<SimulatedEvent>& events,
                                           const SimulationOptions& options) {
-  InvariantChecker checker(options.scheduler);
-  SchedulerOptions scheduler_options = options.scheduler;
-  if (options.checks_invariants) scheduler_options.observer = &checker;
-  KL_ASSIGN_OR_RETURN(const std::unique_ptr<Scheduler> scheduler,
-                      Scheduler::Create(scheduler_options));
-  KL_ASSIGN_OR_RETURN(SimulationResult result,
-                      Simulation(tenants, events, options, *scheduler).Run());
-  KL_RETURN_IF_ERROR(checker.GetStatus());
-  return result;
+  return Simulation(tenants, events, options).Run();
 }
 
 v1::Manifest MakeSimulatedManifest(const SimulatedTenant& tenant, uint64_t generation) {

@@ -21,16 +21,18 @@ struct SimulatedTenant {
 };
 
 struct SimulatedEvent {
-  // A fault hits the worker with the most tasks, and ends after 10 s. A slow link has 20 Mbit/s,
-  // and slow cores take 20 times as long. A new generation is
-  // prefetched and then admitted, and the old one is dropped when its jobs have finished.
+  // A fault hits the worker with the most tasks. A slow link has 20 Mbit/s, and slow cores take 20
+  // times as long. After a takeover, a new scheduler has the open jobs and no estimates. A new
+  // generation is prefetched and then admitted, and the old one is dropped when its jobs have
+  // finished.
   enum class Kind {
     kJob,
     kNewGeneration,
     kKillWorker,
     kPauseWorker,
     kSlowWorkerLink,
-    kSlowWorkerCores
+    kSlowWorkerCores,
+    kTakeover
   };
 
   double time_s = 0;
@@ -41,6 +43,8 @@ struct SimulatedEvent {
   uint32_t record_offset = 0;
   // Whether the job has the latency limit of bulk traffic.
   bool is_bulk = false;
+  // Of a worker's fault.
+  double duration_s = 10;
 };
 
 struct SimulationOptions {
@@ -51,6 +55,8 @@ struct SimulationOptions {
   // Zero selects the workers' default.
   uint64_t workspace_budget_bytes = 0;
   CostModel costs;
+  // With gateways, a refused job is repeated through SimulatedClients. Without any, it is lost.
+  uint32_t gateway_count = 0;
   // Worker i computes this many times longer than `costs` says, for i modulo the size.
   std::vector<double> worker_slowdowns = {1};
   // Totals are counted from this time.
@@ -69,6 +75,11 @@ struct SimulatedJobCost {
   double compute_s = 0;
   // 1/n if it was one of n merged jobs, and otherwise 1.
   double task_share = 0;
+  // The waits for its admission, then for the dispatch of its last task, and the longest wait of a
+  // task on its worker.
+  double window_s = 0;
+  double dispatch_s = 0;
+  double queue_s = 0;
 };
 
 struct SimulationResult {
@@ -78,6 +89,8 @@ struct SimulationResult {
   std::vector<SimulatedJobCost> job_costs;
   uint64_t refused_job_count = 0;
   uint64_t failed_job_count = 0;
+  // The OVERLOADED errors that the clients have received.
+  uint64_t overloaded_count = 0;
   // Totals after the warm-up. Key bytes are packed sizes.
   uint64_t store_key_bytes = 0;
   uint64_t peer_key_bytes = 0;

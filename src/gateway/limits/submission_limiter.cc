@@ -23,8 +23,7 @@ struct SubmissionLimiter::State : std::enable_shared_from_this<State> {
   }
 
   Runtime& runtime;
-  // A refusal costs the shard little, and the first waiter must reach it before it expires.
-  Windows windows{std::chrono::milliseconds(kMaxWaitDuration) / 4};
+  Windows windows{kMaxGrowthInterval};
 };
 
 void SubmissionLimiter::Permit::Release() {

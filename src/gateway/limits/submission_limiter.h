@@ -16,6 +16,8 @@ class SubmissionLimiter {
   // Per flow. The rest of a backlog stays in the clients.
   static constexpr size_t kMaxWaiterCount = 64;
   static constexpr std::chrono::seconds kMaxWaitDuration{2};
+  // A refusal costs the shard little, and the first waiter must reach it before it expires.
+  static constexpr auto kMaxGrowthInterval = std::chrono::milliseconds(kMaxWaitDuration) / 4;
 
   // Occupies one slot of a window until it is destroyed. It may outlive the limiter.
   class Permit {

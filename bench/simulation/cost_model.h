@@ -30,6 +30,8 @@ struct CostModel {
   double key_send_s_per_resident_byte = 0.4e-9;
   // Resident key bytes that all stores together deliver per second.
   double store_key_bytes_per_s = 8e9;
+  // At which one worker receives keys, in bytes on the wire. Zero for no limit.
+  double link_bytes_per_s = 0;
   // Delays that use no worker core.
   double message_delay_s = 300e-6;
   double read_delay_s = 1e-3;

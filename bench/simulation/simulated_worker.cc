@@ -314,7 +314,13 @@ void SimulatedWorker::StartTransfer(const Operation& operation, const std::strin
     }
   };
   auto receive = [this, finish, rank = operation.task.rank(), bytes] {
-    environment_.events.AddAfter(UseLink(1.0 * bytes / kPackedBytesPerWireByte), [=, this] {
+    const double wire_bytes = 1.0 * bytes / kPackedBytesPerWireByte;
+    EventQueue& events = environment_.events;
+    key_link_idle_time_ = std::max(key_link_idle_time_, events.GetTime());
+    if (const double rate = environment_.costs.link_bytes_per_s; rate > 0) {
+      key_link_idle_time_ += FromSeconds(wire_bytes / rate);
+    }
+    events.AddAt(key_link_idle_time_ + FromSeconds(UseLink(wire_bytes)), [=, this] {
       cpu_.AddWork(SimulatedCpu::kTransfer, rank,
                    bytes * environment_.costs.key_receive_s_per_resident_byte, finish);
     });

@@ -169,6 +169,8 @@ class SimulatedWorker {
   bool is_paused_ = false;
   Speed speed_;
   TimePoint link_idle_time_;
+  // Under CostModel::link_bytes_per_s.
+  TimePoint key_link_idle_time_;
   std::optional<v1::WorkerReport> report_;
 };
 

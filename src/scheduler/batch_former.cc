@@ -184,11 +184,12 @@ void BatchFormer::UpdateFilling(WorkingSet& working_set, TimePoint now) {
   working_set.is_filling = working_set.GetWaitSeconds(now) < 0;
 }
 
-Worker* BatchFormer::BindLate(const WorkingSet& working_set, Worker& chosen) const {
+Worker* BatchFormer::BindLate(const WorkingSet& working_set, Worker& chosen, TimePoint now) const {
   const auto needs_work = [&](const Worker* worker) {
     return pool_.CanRun(*worker, working_set) &&
            std::ranges::count(working_set.loaders, worker) == 0 &&
-           NeedsWork(pool_, *worker, working_set, GetPrecedingWork(pool_, *worker, working_set));
+           NeedsWork(pool_, *worker, working_set,
+                     GetPrecedingWork(pool_, *worker, working_set, now));
   };
   if (tuning_.late_binding || needs_work(&chosen)) return &chosen;
   const auto holder = std::ranges::find_if(working_set.holders, needs_work);

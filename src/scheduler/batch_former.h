@@ -33,7 +33,7 @@ class BatchFormer {
   // A policy without late binding would leave no queue from which to form a batch. So a mergeable
   // task goes to `chosen` or to a holder of its keys only once that needs work. Returns that
   // worker, or nullptr.
-  Worker* BindLate(const WorkingSet& working_set, Worker& chosen) const;
+  Worker* BindLate(const WorkingSet& working_set, Worker& chosen, TimePoint now) const;
   // The queues that wait for that count toward the backlogs of the workers with their keys.
   void UpdateHeldWork();
 

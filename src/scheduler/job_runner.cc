@@ -13,6 +13,8 @@ namespace keylease::scheduler {
 namespace {
 
 constexpr size_t kMaxTraceCount = 32;
+// See RunningTask::overdue_time.
+constexpr std::chrono::milliseconds kMaxOvertakenDuration{100};
 
 uint32_t GetBatchShare(const v1::Plan& plan, uint64_t record_count) {
   const v1::Plan& largest = *plan.merged_plans().rbegin();
@@ -210,10 +212,12 @@ v1::Task& JobRunner::SendTask(uint64_t task_id, Attempt attempt) {
 
 void JobRunner::BeginCompute(const Attempt& attempt, WorkingSet& working_set, v1::Task& task) {
   Worker& worker = *attempt.worker;
-  const Operation operation{&worker,
-                            attempt.rank,
-                            {&working_set, attempt.compute_s,
-                             attempt.job->plan->working_sets[attempt.groups.front()]->is_filling}};
+  const Operation operation{
+      &worker,
+      attempt.rank,
+      {&working_set, attempt.compute_s,
+       attempt.job->plan->working_sets[attempt.groups.front()]->is_filling,
+       attempt.dispatch_time + FromSeconds(attempt.compute_s) + kMaxOvertakenDuration}};
   if (attempt.is_load) {
     pool_.BeginLoad(attempt.operation_id, worker, working_set, *task.mutable_key_sources());
     loading_operations_[attempt.operation_id] = operation;

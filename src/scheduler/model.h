@@ -69,6 +69,7 @@ struct ReadyTask {
   uint32_t batch_share = 0;
   // See GetBulkSeconds.
   float bulk_s = 0;
+  uint32_t chunk_count = 1;
 };
 
 // The key slices that one stage group leases under one manifest, and the tasks that wait for them.
@@ -77,6 +78,12 @@ struct WorkingSet {
   TaskNeeds GetNextNeeds() const {
     if (queue.empty()) return {stage_key_bytes};
     return {stage_key_bytes, queue.begin()->workspace_bytes, queue.begin()->bulk_s};
+  }
+
+  // The compute time of the first task on an average worker, if it runs alone. Without a task, that
+  // of one chunk.
+  double GetNextSeconds() const {
+    return chunk_s * (queue.empty() ? 1 : queue.begin()->chunk_count);
   }
 
   // The rank against which the first task competes for a worker. Requires a task.
@@ -206,6 +213,8 @@ struct RunningTask {
   double compute_s = 0;
   // Whether it would have yielded to any other task. See WorkingSet::is_filling.
   bool was_filling = false;
+  // Shortly after it would have finished on a thread of its own. See GetPrecedingWork.
+  TimePoint overdue_time;
 };
 
 struct Worker {

@@ -503,7 +503,7 @@ class ShardScheduler final : public Scheduler {
       if (!MaybeSuspendTask(ready)) {
         Worker* worker = policy_->ChooseWorker(*working_set, now);
         if (worker != nullptr && ready.is_mergeable)
-          worker = batch_former_.BindLate(*working_set, *worker);
+          worker = batch_former_.BindLate(*working_set, *worker, now);
         if (worker == nullptr) continue;
         const std::optional<Batch> batch =
             ready.is_mergeable ? batch_former_.FormBatch(*working_set, *worker, now) : std::nullopt;

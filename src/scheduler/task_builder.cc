@@ -109,7 +109,8 @@ ReadyTask MakeReadyTask(const Job& job, uint32_t part_index, uint32_t group_inde
           part.is_promoted,
           is_mergeable,
           is_mergeable ? job.batch_share : 0,
-          static_cast<float>(GetBulkSeconds(job.plan->groups[group_index], part.chunk_count))};
+          static_cast<float>(GetBulkSeconds(job.plan->groups[group_index], part.chunk_count)),
+          part.chunk_count};
 }
 
 GroupIndexes ExtendGroups(const Job& job, const ReadyTask& ready, const Worker& worker) {

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "plan/task_memory.h"
 #include "scheduler/pool.h"
 
 namespace keylease::scheduler {
@@ -16,6 +17,8 @@ struct PrecedingWork {
   uint32_t task_count = 0;
   uint32_t long_task_count = 0;
   double compute_s = 0;
+  // Whether it includes an overdue task of a greater rank.
+  bool has_overdue_task = false;
 };
 
 // Such a task takes much longer than the messages that replace it.
@@ -25,13 +28,22 @@ inline bool IsLongTask(const Pool& pool, double compute_s) {
 }
 
 // A worker runs the lowest rank first and switches between stages, so only these delay the first
-// task of `working_set`.
+// task of `working_set`. But a task that has been sent cannot move, and it holds memory. If later
+// ones kept overtaking it, tasks would accumulate on the worker and displace its caches. So an
+// overdue task precedes all others, unless it is blocking and they are much shorter.
 inline PrecedingWork GetPrecedingWork(const Pool& pool, const Worker& worker,
-                                      const WorkingSet& working_set) {
+                                      const WorkingSet& working_set, TimePoint now) {
   const uint64_t max_rank = working_set.GetCompetingRank() + kMinPreemptedRankGap;
   PrecedingWork work;
   for (const auto& [position, task] : worker.running_tasks) {
-    if (position.first > max_rank) break;
+    if (position.first > max_rank) {
+      if (now < task.overdue_time ||
+          (task.compute_s > kMinBlockingSeconds &&
+           plan::IsMuchShorter(working_set.GetNextSeconds(), task.compute_s))) {
+        continue;
+      }
+      work.has_overdue_task = true;
+    }
     ++work.task_count;
     work.long_task_count += IsLongTask(pool, task.compute_s) ? 1 : 0;
     work.compute_s += task.compute_s;
@@ -65,7 +77,11 @@ inline bool NeedsWork(const Pool& pool, const Worker& worker, const WorkingSet& 
   if (IsBlocked(worker, working_set)) return false;
   if (worker.is_on_trial) return worker.attempt_count == 0;
   const uint32_t spare_count = (thread_count + kThreadsPerSpareTask - 1) / kThreadsPerSpareTask;
-  if (work.long_task_count >= thread_count + spare_count && IsLongTask(pool, working_set.chunk_s)) {
+  const bool is_long = IsLongTask(pool, working_set.GetNextSeconds());
+  if (is_long && work.long_task_count >= thread_count + spare_count) return false;
+  // A spare task would take the thread of the overdue one.
+  if (work.has_overdue_task && work.long_task_count >= thread_count &&
+      (is_long || work.task_count > thread_count)) {
     return false;
   }
   const double lookahead_s = pool.GetCosts().GetLookaheadSeconds();

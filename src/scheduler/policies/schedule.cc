@@ -30,11 +30,16 @@ class SchedulePolicy final : public Policy {
       : pool_(pool), tuning_(tuning), placer_(pool, tuning), free_workers_(pool) {}
 
   Worker* ChooseWorker(WorkingSet& working_set, TimePoint now) override {
-    Worker* worker = ChooseHolder(working_set);
+    Worker* worker = ChooseHolder(working_set, now);
     // Otherwise a mergeable task waits for a larger batch.
     const bool keeps_keys_in_use = pool_.AreMissesQueued() && !working_set.is_filling;
-    if (tuning_.batching && (!working_set.queue.begin()->is_mergeable || keeps_keys_in_use))
+    // Shared passes save a few percent, and another worker could start a long task far sooner.
+    const bool shares_passes =
+        !working_set.queue.begin()->is_mergeable &&
+        (pool_.GetWorkers().size() == 1 || !IsLongTask(pool_, working_set.GetNextSeconds()));
+    if (tuning_.batching && (shares_passes || keeps_keys_in_use)) {
       worker = ExtendBatch(working_set, worker, now);
+    }
     if (worker == nullptr && CountCopies(working_set) == 0) {
       worker = ChooseFirstLoader(working_set, now);
     } else if (worker == nullptr && !tuning_.late_binding) {
@@ -228,7 +233,7 @@ class SchedulePolicy final : public Policy {
            (is_streamed ? 0 : count_available(working_set.loaders));
   }
 
-  Worker* ChooseHolder(const WorkingSet& working_set) {
+  Worker* ChooseHolder(const WorkingSet& working_set, TimePoint now) {
     const std::vector<std::unique_ptr<WorkingSet>>& sets = working_set.plan->working_sets;
     const WorkingSet* next_set = working_set.group_index + 1 < sets.size()
                                      ? sets[working_set.group_index + 1].get()
@@ -241,13 +246,13 @@ class SchedulePolicy final : public Policy {
       Worker* const worker = holders[index];
       if (++index == holders.size()) index = 0;
       if (!pool_.CanRun(*worker, working_set)) continue;
-      const PrecedingWork work = GetPrecedingWork(pool_, *worker, working_set);
+      const PrecedingWork work = GetPrecedingWork(pool_, *worker, working_set, now);
       if (!(tuning_.late_binding ? NeedsWork(pool_, *worker, working_set, work)
                                  : HasQueueSpace(*worker)))
         continue;
       double cost_s =
           work.task_count < worker->thread_count ? 0 : work.compute_s / worker->thread_count;
-      cost_s += worker->slowdown * working_set.chunk_s;
+      cost_s += worker->slowdown * working_set.GetNextSeconds();
       if (cost_s >= best.cost_s) continue;
       if (next_set != nullptr && Pool::GetMissingBytes(*worker, *next_set) > 0) {
         cost_s += kHandoverFraction * working_set.chunk_s;

@@ -40,6 +40,10 @@ class CostEstimator {
     (ran_once ? checked_factor_ : unchecked_factor_).RecordTask(planned_s, measured_s);
   }
   double GetComputeFactor() const { return compute_factor_.GetFactor(); }
+  // That of the tasks which ran once, or of the others.
+  double GetComputeFactor(bool ran_once) const {
+    return (ran_once ? checked_factor_ : unchecked_factor_).GetFactor();
+  }
   // What a worker's tasks of one plan take in excess until it has their linear check, in tasks.
   double GetCheckBuildTaskCount() const {
     if (!checked_factor_.HasSamples()) return kPriorCheckBuildTaskCount;

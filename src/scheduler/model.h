@@ -295,8 +295,8 @@ struct Worker {
   // separately.
   uint32_t attempt_count = 0;
 
-  // Its compute time over the plans' estimates, and that factor relative to the pool's. Every time
-  // above includes `slowdown`.
+  // Its compute time over the pool's for tasks with the same protection, and that factor within
+  // limits. Every time above includes `slowdown`.
   ComputeFactor compute_factor;
   double slowdown = 1;
   // A moving average of the time that its tasks spend on inputs and results, beyond what their

@@ -7,6 +7,9 @@ namespace {
 
 // A working set's compute time is an average over about this many tasks.
 constexpr uint32_t kMaxSampleCount = 10;
+// A longer task counts like one of this length. Otherwise the error of one bulk plan's estimate
+// would count as its worker's speed for hundreds of tasks.
+constexpr double kMaxSampleSeconds = 0.25;
 constexpr double kMinSlowdown = 0.25;
 constexpr double kMaxSlowdown = 16;
 // Any healthy link is faster than this.
@@ -90,10 +93,12 @@ void UpdateEstimates(const Attempt& attempt, const v1::TaskResult& result, CostE
   const double measured_s = trace.compute_us() / 1e6 * std::max(1U, attempt.member_count);
   const ComputeSample sample = attempt.member_count > 0 ? UpdateBatchEstimate(attempt, measured_s)
                                                         : UpdateGroupEstimates(attempt, measured_s);
-  costs.RecordCompute(sample.planned_s, sample.measured_s, trace.ran_once());
-  worker.compute_factor.RecordTask(sample.planned_s, sample.measured_s);
-  worker.slowdown = std::clamp(worker.compute_factor.GetFactor() / costs.GetComputeFactor(),
-                               kMinSlowdown, kMaxSlowdown);
+  const double weight = std::min(1.0, kMaxSampleSeconds / sample.planned_s);
+  const double planned_s = weight * sample.planned_s;
+  costs.RecordCompute(planned_s, weight * sample.measured_s, trace.ran_once());
+  worker.compute_factor.RecordTask(planned_s * costs.GetComputeFactor(trace.ran_once()),
+                                   weight * sample.measured_s);
+  worker.slowdown = std::clamp(worker.compute_factor.GetFactor(), kMinSlowdown, kMaxSlowdown);
   // The remainder also has the time of other tasks in the same batch. A command and a report
   // together take no longer than the read of an input.
   const double remainder_s = ToSeconds(attempt.compute_end_time - attempt.dispatch_time) -

@@ -265,6 +265,8 @@ struct Worker {
   TimePoint free_time = TimePoint::max();
 
   absl::flat_hash_map<Key*, ResidentKey> keys;
+  // The sum over `keys`.
+  uint64_t key_bytes = 0;
   // The keys in its disk cache when it attached.
   absl::flat_hash_set<std::string> disk_key_digests;
   // By working set id. Has every set of which the worker holds or loads anything.

@@ -338,10 +338,11 @@ void Pool::ApplyResidency(Worker& worker,
 
 void Pool::SetResidentKey(Worker& worker, Key& key, ResidentKey resident) {
   const uint32_t previous_limb_count = worker.GetResidentLimbCount(&key);
+  const uint64_t previous_bytes = previous_limb_count > 0 ? worker.keys.at(&key).bytes : 0;
   if (worker.load_count > 0 && resident.limb_count > previous_limb_count) {
-    costs_.RecordTransferredBytes(resident.bytes -
-                                  (previous_limb_count > 0 ? worker.keys.at(&key).bytes : 0));
+    costs_.RecordTransferredBytes(resident.bytes - previous_bytes);
   }
+  worker.key_bytes += (resident.limb_count > 0 ? resident.bytes : 0) - previous_bytes;
   SetMembership(key.holders, worker, previous_limb_count > 0, resident.limb_count > 0);
   if (resident.limb_count > 0) {
     worker.keys[&key] = resident;

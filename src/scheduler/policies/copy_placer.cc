@@ -28,14 +28,16 @@ constexpr double kWasteDecayTransferCount = 30;
 
 // Whether the first task of `working_set`, whose keys no worker holds, must wait instead of loading
 // them on `worker`. Concurrent transfers only slow each other down, while all of them occupy
-// memory. The miss also yields to the tasks of resident keys that arrived up to `delay` after it,
-// unless they are a tenant's backlog. Meanwhile its queue grows, and one transfer then serves all
-// of it.
+// memory. If memory or transfers are scarce, the miss also yields to the tasks of resident keys
+// that arrived up to `delay` after it, unless they are a tenant's backlog. Meanwhile its queue
+// grows, and one transfer then serves all of it.
 bool DefersMiss(const Pool& pool, const Worker& worker, const WorkingSet& working_set,
                 Duration delay) {
   const ReadyTask& miss = *working_set.queue.begin();
   if (worker.min_loading_bytes < kPassedLoadSizeFactor * working_set.key_bytes) return true;
   if (miss.is_promoted) return false;
+  const bool evicts_keys = worker.key_bytes + working_set.key_bytes > worker.budgets.key_bytes;
+  if (!evicts_keys && !pool.AreMissesQueued()) return false;
   return std::ranges::any_of(worker.copies, [&](const auto& entry) {
     const Copy& copy = entry.second;
     const WorkingSet& other = *copy.working_set;
@@ -139,9 +141,19 @@ std::vector<Placement> CopyPlacer::ListCandidates(const WorkingSet& working_set)
   const std::vector<Worker*>& workers = pool_.GetWorkers();
   std::vector<std::pair<double, size_t>> costs;
   scan_offset_ += kMaxCandidateCount;
+  // A small load passes a much longer one only if every worker has one, since they share the link.
+  const double max_loading_s =
+      kMinBlockingSeconds + kPassedLoadSizeFactor * pool_.GetFetchSeconds(working_set.key_bytes);
+  const auto has_long_load = [&](const Worker& worker) {
+    return worker.is_receiving_keys && worker.loading_s > max_loading_s;
+  };
+  const bool avoids_long_loads = std::ranges::any_of(workers, [&](const Worker* worker) {
+    return !has_long_load(*worker) && pool_.CanRun(*worker, working_set) &&
+           !IsBlocked(*worker, working_set);
+  });
   for (size_t position = 0; position < workers.size(); ++position) {
     const Worker& worker = *workers[(scan_offset_ + position) % workers.size()];
-    if (!pool_.CanRun(worker, working_set) ||
+    if (!pool_.CanRun(worker, working_set) || (avoids_long_loads && has_long_load(worker)) ||
         worker.load_count >= kMaxLoadsPerThread * worker.thread_count ||
         (tuning_.late_binding && IsBlocked(worker, working_set)) ||
         (is_miss && DefersMiss(pool_, worker, working_set, delay))) {

@@ -27,10 +27,17 @@ constexpr double kBurstAllowanceSeconds = 0.1;
 // The same limit in parts per thread. Round trips, and not arithmetic, limit the rate of very short
 // parts, so 0.1 s of their arithmetic can take seconds.
 constexpr double kBurstAllowancePartCount = 6;
+// Long parts get this many per thread instead, up to the maximum. Otherwise one job of a few parts
+// would be a backlog in a small pool.
+constexpr double kLongBurstAllowancePartCount = 2;
+constexpr double kMaxBurstAllowanceSeconds = 0.5;
 // Above this, parts queue so that one transfer of keys serves many, and their count is no backlog.
 constexpr double kScarceKeysReceivingFraction = 0.05;
-// A task yields to shorter ones that arrive within this multiple of its compute time.
-constexpr double kWorkStretch = 2;
+// A task yields to shorter ones that arrive within its compute time, and as long again up to this.
+constexpr double kMaxExtraYieldSeconds = 0.15;
+// The pool's time over which the speed of virtual time is averaged, and the weight of the present.
+constexpr double kVirtualRateDecaySeconds = 5;
+constexpr double kPresentRateSeconds = 0.01;
 constexpr double kMinWeight = 1e-3;
 // The most work of a job in the first size class, and the factor from one class to the next.
 constexpr double kFirstSizeClassSeconds = 1.0 / 512;
@@ -185,11 +192,17 @@ void FairQueue::ScaleCharge(Flow& flow, Charge& charge, const RankScale& scale) 
 }
 
 double FairQueue::GetBurstAllowance(const Flow& flow) const {
-  if (flow.open_ranks.empty() || receiving_fraction_ > kScarceKeysReceivingFraction) {
-    return kBurstAllowanceSeconds;
-  }
-  return std::min(kBurstAllowanceSeconds,
-                  kBurstAllowancePartCount * flow.open_work_s / flow.open_ranks.size());
+  if (flow.open_ranks.empty()) return kBurstAllowanceSeconds;
+  const double part_s = flow.open_work_s / flow.open_ranks.size();
+  const double allowance_s = std::clamp(kLongBurstAllowancePartCount * part_s,
+                                        kBurstAllowanceSeconds, kMaxBurstAllowanceSeconds);
+  if (receiving_fraction_ > kScarceKeysReceivingFraction) return allowance_s;
+  return std::min(allowance_s, kBurstAllowancePartCount * part_s);
+}
+
+double FairQueue::GetVirtualRate() const {
+  return (served_virtual_s_ + kPresentRateSeconds / active_weight_) /
+         (served_pool_s_ + kPresentRateSeconds);
 }
 
 bool FairQueue::IsLight(const Flow& flow) const {
@@ -212,7 +225,8 @@ FairQueue::Charge FairQueue::AddWork(Flow& flow, double work_s, uint32_t thread_
     }
     rank_s = std::max(rank_s, flow.virtual_time_s + flow.stretch * backlog_s);
   }
-  const double delay_s = tuning_.short_tasks_first ? kWorkStretch * work_s / active_weight_ : 0;
+  const double yield_s = work_s + std::min(work_s, kMaxExtraYieldSeconds);
+  const double delay_s = tuning_.short_tasks_first ? yield_s * GetVirtualRate() : 0;
   flow.open_work_s += work_s;
   open_work_s_ += work_s;
   return {work_s, *flow.open_ranks.insert(static_cast<uint64_t>((rank_s + delay_s) * 1e9)),
@@ -240,7 +254,11 @@ void FairQueue::RemoveWork(Flow& flow, const Charge& charge, bool was_served,
   flow.open_work_s -= work_s;
   open_work_s_ -= work_s;
   if (was_served) {
-    virtual_time_s_ += work_s / active_weight_ / pool_size;
+    const double pool_s = work_s / pool_size;
+    virtual_time_s_ += pool_s / active_weight_;
+    const double decay_factor = 1 / (1 + pool_s / kVirtualRateDecaySeconds);
+    served_pool_s_ = decay_factor * (served_pool_s_ + pool_s);
+    served_virtual_s_ = decay_factor * (served_virtual_s_ + pool_s / active_weight_);
     flow.virtual_time_s += flow.stretch * work_s / flow.weight / pool_size;
     flow.served_s += work_s;
   }

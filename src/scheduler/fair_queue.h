@@ -126,6 +126,9 @@ class FairQueue {
   size_t CountBackloggedFlows(const Tenant& tenant) const;
   // The open work of `flow` that is not a backlog, in seconds of the pool per unit of weight.
   double GetBurstAllowance(const Flow& flow) const;
+  // The recent mean of 1 / `active_weight_`. The present value varies tenfold in a lightly loaded
+  // pool, which would order long tasks at random.
+  double GetVirtualRate() const;
 
   const Tuning& tuning_;
   double receiving_fraction_ = 0;
@@ -140,6 +143,9 @@ class FairQueue {
   double open_work_s_ = 0;
   // Of the flows with open jobs.
   double active_weight_ = 0;
+  // Decaying sums of the served work, in seconds of the pool and of virtual time.
+  double served_pool_s_ = 0;
+  double served_virtual_s_ = 0;
   // Of the tenants with open or reserved jobs.
   double admitted_weight_ = 0;
   TimePoint next_share_update_time_;

@@ -11,6 +11,10 @@ namespace {
 
 // The threads that are reserved per core that the short tasks use.
 constexpr double kReservationFactor = 1.5;
+// The same once a bulk task has waited this long. A further bulk worker loses its caches, which
+// doubles the short tasks' tail, so it is only for a backlog that keeps growing.
+constexpr double kLateReservationFactor = 1.1;
+constexpr double kLateBulkWaitSeconds = 60;
 // Without a short task for this long, bulk tasks may take every worker.
 constexpr std::chrono::seconds kReservationDuration{30};
 // Bulk tasks may always crowd one worker in this many, and at least one.
@@ -66,7 +70,7 @@ void BulkTasks::AddShortWork(double work_s, TimePoint now) {
   reservation_end_time_ = now + kReservationDuration;
 }
 
-void BulkTasks::UpdateLimit(const std::vector<Worker*>& workers, TimePoint now) {
+void BulkTasks::UpdateLimit(const std::vector<Worker*>& workers, double wait_s, TimePoint now) {
   max_crowded_count_ = SIZE_MAX;
   if (now >= reservation_end_time_) return;
   size_t worker_count = 0;
@@ -78,7 +82,8 @@ void BulkTasks::UpdateLimit(const std::vector<Worker*>& workers, TimePoint now) 
   }
   if (worker_count == 0) return;
   const double demand = short_work_s_.GetSum(now) / kDemandDecaySeconds;
-  const double reserved_share = std::min(1.0, kReservationFactor * demand / thread_count);
+  const double factor = wait_s < kLateBulkWaitSeconds ? kReservationFactor : kLateReservationFactor;
+  const double reserved_share = std::min(1.0, factor * demand / thread_count);
   const size_t reserved_count = std::max(1.0, std::ceil(reserved_share * worker_count));
   max_crowded_count_ =
       std::max({size_t{1}, worker_count / kWorkersPerBulkWorker, worker_count - reserved_count});

@@ -24,8 +24,9 @@ class BulkTasks {
  public:
   // Records the arrival of any other task.
   void AddShortWork(double work_s, TimePoint now);
-  // Derives from those arrivals how many of `workers` bulk tasks may crowd.
-  void UpdateLimit(const std::vector<Worker*>& workers, TimePoint now);
+  // Derives from those arrivals how many of `workers` bulk tasks may crowd. `wait_s` is the longest
+  // that a queued bulk task has waited.
+  void UpdateLimit(const std::vector<Worker*>& workers, double wait_s, TimePoint now);
 
   // `working_set` must outlive the task.
   void AddTask(const Worker& worker, uint64_t operation_id, const WorkingSet& working_set,

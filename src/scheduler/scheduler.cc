@@ -208,7 +208,8 @@ class ShardScheduler final : public Scheduler {
         policy_->BeginTick(now);
       }
       StartNewWork(now);
-      if (is_tick) pool_.GetBulkTasks().UpdateLimit(pool_.GetWorkers(), now);
+      if (is_tick)
+        pool_.GetBulkTasks().UpdateLimit(pool_.GetWorkers(), GetBulkWaitSeconds(now), now);
       DispatchIsolatedTasks(now);
       DispatchTasks(is_tick, now);
       if (is_tick) {
@@ -348,6 +349,16 @@ class ShardScheduler final : public Scheduler {
       }
     }
     for (const ReadyTask& ready : late_tasks) runner_.Promote(ready, first_rank);
+  }
+
+  // The longest that a bulk task at the head of a queue has waited.
+  double GetBulkWaitSeconds(TimePoint now) const {
+    double wait_s = 0;
+    for (const auto& [id, working_set] : pool_.GetBacklog()) {
+      if (working_set->queue.begin()->bulk_s == 0) continue;
+      wait_s = std::max(wait_s, working_set->GetWaitSeconds(now));
+    }
+    return wait_s;
   }
 
   const WorkingSet& GetWorkingSet(const ReadyTask& ready) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/status.h"
+#include "scheduler/task_feedback.h"
 
 namespace keylease::scheduler {
 namespace {
@@ -36,15 +37,16 @@ void StallDetector::RecordReport(Worker& worker, const v1::WorkerReport& report)
   History& history = histories_[worker.id];
   for (const v1::TaskResult& result : report.results()) {
     const absl::Status status = FromErrorProto(result.trace().error());
+    const double delay_s = GetStoreDelaySeconds(result);
+    history.new_store_delay_s = std::min(delay_s, history.new_store_delay_s.value_or(delay_s));
     if (status.ok()) {
       history.consecutive_error_count = 0;
     } else if (IsRetryable(status) && result.missing_task_ids().empty()) {
       ++history.consecutive_error_count;
     }
   }
-  history.has_new_result |= !report.results().empty();
-  history.has_new_progress |= !report.results().empty() || !report.computed_task_ids().empty() ||
-                              !report.keys().empty() || !report.finished_prefetch_ids().empty();
+  history.has_new_computed_task |= !report.computed_task_ids().empty();
+  history.has_new_progress |= !report.keys().empty() || !report.finished_prefetch_ids().empty();
 }
 
 std::vector<uint64_t> StallDetector::FindLateTasks(const std::map<uint64_t, Attempt>& attempts,
@@ -68,13 +70,16 @@ std::vector<uint64_t> StallDetector::FindLateTasks(const std::map<uint64_t, Atte
       late_task_ids.push_back(task_id);
       continue;
     }
-    const double delay_factor = attempt.state == Attempt::State::kStoring ? kStoreDelayFactor : 1;
+    const bool is_storing = attempt.state == Attempt::State::kStoring;
+    const double delay_factor = is_storing ? kStoreDelayFactor : 1;
     const LongestTimes& longest = longest_times[&worker];
     const double batch_s =
         std::min(worker.open_s, worker.max_shared_chunk_count * longest.compute_s);
     const double limit_s = tuning_.hedge_delay_s * delay_factor +
                            kLatenessFactor * (batch_s + longest.setup_s + worker.loading_s);
-    const TimePoint progress_time = histories_[worker.id].progress_time;
+    const History& history = histories_[worker.id];
+    const TimePoint progress_time =
+        std::max(history.progress_time, is_storing ? history.store_progress_time : TimePoint());
     if (ToSeconds(now - std::max(attempt.dispatch_time, progress_time)) > limit_s) {
       TryStall(worker, now);
     } else if (tuning_.late_binding &&
@@ -105,14 +110,19 @@ void StallDetector::UpdateHistories(TimePoint now) {
   std::vector<Worker*> unhealthy_workers;
   for (Worker* worker : pool_.GetWorkers()) {
     History& history = histories_[worker->id];
-    const bool has_progress = std::exchange(history.has_new_progress, false);
+    const std::optional<double> store_delay_s = std::exchange(history.new_store_delay_s, {});
+    const bool has_result = store_delay_s.has_value();
+    const bool has_fast_result = has_result && *store_delay_s <= max_transfer_delay_s;
+    const bool has_progress = std::exchange(history.has_new_progress, false) || has_fast_result;
     const bool is_slow =
         worker->slowdown > kSlowFactor || worker->transfer_delay_s > max_transfer_delay_s;
     const bool is_unhealthy = history.consecutive_error_count >= kMaxConsecutiveErrorCount ||
                               (is_slow && tuning_.hedging);
     if (has_progress) history.progress_time = now;
-    if (std::exchange(history.has_new_result, false) ||
-        now > history.probation_end_time + kMaxTrialDuration) {
+    if (std::exchange(history.has_new_computed_task, false) || has_result) {
+      history.store_progress_time = now;
+    }
+    if (has_result || now > history.probation_end_time + kMaxTrialDuration) {
       worker->is_on_trial = false;
     }
     if (worker->is_stalled &&

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "scheduler/job_runner.h"
@@ -28,8 +29,13 @@ class StallDetector {
  private:
   struct History {
     bool has_new_progress = true;
-    bool has_new_result = false;
+    // The least GetStoreDelaySeconds of the new results, if there are any.
+    std::optional<double> new_store_delay_s;
+    bool has_new_computed_task = false;
     TimePoint progress_time;
+    // Of the last computed task or slow result. Those excuse only the tasks that store their
+    // results, because a slow link still delivers one every so often.
+    TimePoint store_progress_time;
     TimePoint probation_end_time;
     // The probations that it has served in a row.
     uint32_t probation_count = 0;

@@ -74,6 +74,12 @@ ComputeSample UpdateBatchEstimate(const Attempt& attempt, double measured_s) {
 
 }  // namespace
 
+double GetStoreDelaySeconds(const v1::TaskResult& result) {
+  const double byte_count =
+      kResultCopyCount * std::max(1U, result.trace().merged_job_count()) * result.result().size();
+  return result.trace().store_us() / 1e6 - byte_count / kMinLinkBytesPerSecond;
+}
+
 void UpdateEstimates(const Attempt& attempt, const v1::TaskResult& result, CostEstimator& costs) {
   const v1::TaskTrace& trace = result.trace();
   auto& worker_ids = attempt.job->plan->working_sets[attempt.groups.front()]->checked_worker_ids;

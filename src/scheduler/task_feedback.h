@@ -9,4 +9,7 @@ namespace keylease::scheduler {
 // worker, and the pool's `costs`.
 void UpdateEstimates(const Attempt& attempt, const v1::TaskResult& result, CostEstimator& costs);
 
+// The time that storing `result` took, beyond what its size explains. May be negative.
+double GetStoreDelaySeconds(const v1::TaskResult& result);
+
 }  // namespace keylease::scheduler

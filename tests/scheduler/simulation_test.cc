@@ -479,6 +479,12 @@ TEST(SimulationTest, RoutesAroundAWorkerWithASlowLinkOrSlowCores) {
   }
 }
 
+TEST(SimulationTest, ResultsThatTrickleOverASlowLinkAreNoProgress) {
+  for (const double time_s : {5.1, 5.5, 5.8}) {
+    EXPECT_LT(GetMaxLatency(SimulateFault(Kind::kSlowWorkerLink, time_s), 900), 1.7) << time_s;
+  }
+}
+
 TEST(SimulationTest, PrefersFastWorkersWhileTheyAreIdle) {
   const auto tenants = MakeTenants(1, {{.cost_s = 0.1}});
   // The burst gives every worker the keys.

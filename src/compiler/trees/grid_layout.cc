@@ -420,13 +420,30 @@ class GridEmitter {
     program_.SelectRotationKeys(
         0, kSumNoiseRatio / term_count * ckks::GetScaleFactor(chain_.parameters, {}, chain_.base));
     sum = program_.AddModDown(sum);
-    if (grid_.IsOrdered()) sum = program_.AddConjugate(sum);
+    sum = grid_.IsOrdered() ? SumOrderedLanes(sum, output.bias) : SumLanes(sum, output.bias);
+    program_.AddOutput(sum, output.range.GetMagnitude(), output.bias_error);
+  }
+
+  // Stored keys of such a grid have only the powers of two.
+  ValueId SumLanes(ValueId sum, double bias) {
     for (size_t lane_count = 1; lane_count < grid_.lane_count; lane_count *= 2) {
       const ValueId rotated = program_.AddRotation(sum, lane_count * capacity_);
       const bool is_last = 2 * lane_count == grid_.lane_count;
-      sum = program_.AddSum({{{1, rotated}, {1, sum}}, is_last ? output.bias : 0}, 0, scale);
+      sum = program_.AddSum({{{1, rotated}, {1, sum}}, is_last ? bias : 0}, 0,
+                            program_.GetScale(sum));
     }
-    program_.AddOutput(sum, output.range.GetMagnitude(), output.bias_error);
+    return sum;
+  }
+
+  // The longest steps come first, so that grids of all lane counts share their keys.
+  ValueId SumOrderedLanes(ValueId sum, double bias) {
+    sum = program_.AddConjugate(sum);
+    for (size_t period = grid_.lane_count; period > 1;) {
+      const size_t term_count = std::min(period, kHoistedSumRadix);
+      period /= term_count;
+      sum = program_.AddRotationSum(sum, period * capacity_, term_count);
+    }
+    return program_.AddSum({{{1, sum}}, bias}, 0, program_.GetScale(sum));
   }
 
   const Forest& forest_;

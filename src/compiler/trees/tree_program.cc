@@ -308,15 +308,27 @@ void TreeProgram::AddHoistedKeys(const std::vector<uint32_t>& galois_elements) {
   emitted.scratch_bytes += method.GetWorkspaceBytes(parameters_, emitted.keys.size());
 }
 
-ValueId TreeProgram::AddConjugate(ValueId value) {
+ValueId TreeProgram::AddAutomorphismSum(ValueId value,
+                                        const std::vector<uint32_t>& galois_elements) {
   const Basis basis = rotation_method_->GetBasis();
   v1::Instruction::SumRotations& sums = *AddInstruction({&value, 1}, basis, GetPassCost(basis, 2))
                                              .instruction.mutable_sum_rotations();
   sums.set_is_unweighted(true);
-  const std::vector<uint32_t> elements = {0, parameters_.GetConjugationElement()};
-  for (const uint32_t element : elements) sums.add_terms()->set_galois_element(element);
-  AddHoistedKeys(elements);
+  for (const uint32_t element : galois_elements) sums.add_terms()->set_galois_element(element);
+  AddHoistedKeys(galois_elements);
   return AddResult({basis}, GetScale(value));
+}
+
+ValueId TreeProgram::AddConjugate(ValueId value) {
+  return AddAutomorphismSum(value, {0, parameters_.GetConjugationElement()});
+}
+
+ValueId TreeProgram::AddRotationSum(ValueId value, size_t steps, size_t term_count) {
+  std::vector<uint32_t> elements = {0};
+  while (elements.size() < term_count) {
+    elements.push_back(parameters_.GetGaloisElement(elements.size() * steps));
+  }
+  return AddAutomorphismSum(value, elements);
 }
 
 void TreeProgram::AddWeightedRotations(ValueId value, std::span<const WeightedRotation> terms,

@@ -117,6 +117,8 @@ class TreeProgram {
   // These leave the division by the special primes to AddModDown or AddDivision.
   ValueId AddConjugate(ValueId value);
   ValueId AddRotation(ValueId value, size_t steps);
+  // The sum of the rotations by the first `term_count` multiples of `steps`, from zero on.
+  ValueId AddRotationSum(ValueId value, size_t steps, size_t term_count);
   // Adds the terms to `sums`, which is empty or has a value for each `sum_index`. The errors of the
   // weights count toward the next value that gets a magnitude.
   void AddWeightedRotations(ValueId value, std::span<const WeightedRotation> terms, size_t level,
@@ -147,6 +149,8 @@ class TreeProgram {
   ValueId AddKeySwitch(ValueId value, const SwitchMethod& method, const v1::KeySlice& key);
   // Adds the keys of `galois_elements` to the last instruction, which is a SumRotations.
   void AddHoistedKeys(const std::vector<uint32_t>& galois_elements);
+  // The element 0 stands for `value` itself.
+  ValueId AddAutomorphismSum(ValueId value, const std::vector<uint32_t>& galois_elements);
   ValueId AddRescale(ValueId value, ckks::PrimeSet source, ckks::PrimeSet kept, double scale);
 
   const TreeChain& chain_;

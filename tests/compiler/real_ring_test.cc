@@ -45,6 +45,22 @@ TEST(RealRing, ATenantKeepsTheRingOfItsKeys) {
   }
 }
 
+TEST(RealRing, ADiagonalOfOneValueTakesNoWholePlaintext) {
+  Json entries = Json::array();
+  for (int row = 0; row < 256; ++row) {
+    entries.push_back({row, row, 0.5});
+    entries.push_back({row, (row + 3) % 256, -0.25});
+    entries.push_back({row, (row + 7) % 256, row / 1024.0});
+  }
+  const Json layer = {{"op", "affine"}, {"row_count", 256}, {"entries", entries}};
+  const Circuit circuit = MakeChain(256, -1, 1, {layer, MakePolynomial({0, 0, 1})});
+  const v1::Plan plan = VerifyCircuit(circuit, GetParameters("real-8192")).plan;
+  ASSERT_EQ(plan.constants_size(), 3);
+  const auto [smallest, largest] =
+      std::ranges::minmax(plan.constants(), {}, &v1::PlanConstant::memory_bytes);
+  EXPECT_LT(10 * smallest.memory_bytes(), largest.memory_bytes());
+}
+
 // It replaces the client's check of the imaginary parts.
 TEST(RealRing, EveryCiphertextHasAKnownAnswer) {
   const ckks::Parameters pool = GetParameters("real-8192");

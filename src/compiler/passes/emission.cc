@@ -513,6 +513,9 @@ class Emitter {
     for (std::vector<double>* part : {&diagonal.weights, &diagonal.imaginary_weights}) {
       if (part->size() > 1) std::rotate(part->rbegin(), part->rbegin() + giant_step, part->rend());
     }
+    // A plaintext of one value has a few residues per limb instead of N.
+    if (diagonal.imaginary_weights.empty() && IsUniform(diagonal.weights))
+      diagonal.weights.resize(1);
     term.set_constant(AddConstant(diagonal, GetPlaintextScale(), GetSwitchedBasis()));
     emitted.constants.push_back(term.constant());
     emitted.cost_us += GetPassCost(GetSwitchedBasis());

@@ -38,6 +38,8 @@ list_quick_checks() {
   echo in_sync_set holds MAX_RESTARTS=2 MAX_EXCLUSIONS=0 QUORUM=7
   echo spare_member holds MAX_RENAMES=1 BAD_DISK_NODES=3 REPLACED_NODES=4
   echo spare_member holds MAX_RENAMES=0 REPLACED_NODES=0 RETENTION=1
+  echo metadata_restart holds NODE_COUNT=3
+  echo metadata_vacancy holds HAS_LOGS=0 JOINING_NODES=31
   echo study_approvals holds HOLDER_COUNT=7 THRESHOLD=3
   echo study_approvals holds HOLDER_COUNT=4 THRESHOLD=2
   echo study_approvals holds HOLDER_COUNT=8 THRESHOLD=4
@@ -103,6 +105,17 @@ list_mistakes_checks() {
     echo spare_member violated MAX_RENAMES=0 REPLACED_NODES=0 RETENTION=1 \
       MISTAKE=ERASURE_BESIDE_SOLE_VOTER PROPERTY=$property
   done
+  echo spare_member violated MAX_RENAMES=0 REPLACED_NODES=0 RETENTION=1 \
+    MISTAKE=EXPIRY_BY_REMOVAL PROPERTY=TWO_COPIES
+  for pair in {NO_OMITTED_TOKEN_CHECK,UNWRITABLE_LOG_IGNORED}:NO_WRITE_LOST \
+    {UNCOUNTED_FAILURE,NO_COPY,SLOW_VOTER_STAYS,STARTING_PEER_NOT_COUNTED}:PROGRESS; do
+    echo metadata_restart violated MISTAKE="${pair%:*}" PROPERTY="${pair#*:}"
+  done
+  for pair in {UNRECORDED_EXPIRY,END_BEFORE_REMOVAL,NO_VOTER_CHECK}:THREE_VOTERS \
+    STRAY_LEARNER_STAYS:NO_BLOCKING_LEARNER 0:NO_REJOIN_BESIDE_EMPTY_SLOT; do
+    echo metadata_vacancy violated HAS_LOGS=0 JOINING_NODES=31 MISTAKE="${pair%:*}" PROPERTY="${pair#*:}"
+  done
+  echo metadata_vacancy violated MISTAKE=RESTART_OF_THREE_VOTERS PROPERTY=NO_WRITE_LOST
   for pair in {SMALL_QUORUM,NO_SET_CHECK,SIGN_BEFORE_LOG,NO_LOG_ID}:ONE_SET 0:NOT_ALL_RELEASED \
     {NO_ORDER_CHECK,PAIRWISE_OVERLAP,COVERED_BY_ANCESTOR,NO_LOG_ID}:NO_SMALL_GROUP; do
     echo study_approvals violated MISTAKE="${pair%:*}" PROPERTY="${pair#*:}"
@@ -129,6 +142,8 @@ list_full_checks() {
   echo in_sync_set holds MAX_RESTARTS=2 MAX_EXCLUSIONS=1
   echo spare_member holds MAX_RENAMES=1
   echo spare_member holds MAX_RENAMES=2
+  echo metadata_restart holds NODE_COUNT=5 FAULTY_NODES=1 PAUSED_NODES=0
+  echo metadata_vacancy holds JOINING_NODES=17
 }
 
 "list_${1:-quick}_checks" | grep "^${2:-}" |

@@ -95,6 +95,8 @@ void Coordinator::ReportTermProblems(v1::NodeStatus& status) const {
   if (lacks_role(Role::kGateway)) ReportProblem(status, "no gateway is attached");
   if (remote_scheduler_ && !remote_scheduler_->IsResponsive()) {
     ReportProblem(status, "the main shard's leader is not attached");
+  } else if (remote_scheduler_ && remote_scheduler_->LosesLargeMessages()) {
+    ReportProblem(status, "large messages do not reach the main shard's leader");
   }
   if (!remote_scheduler_ && lacks_role(Role::kWorker)) {
     ReportProblem(status, "no worker is attached");
@@ -296,7 +298,8 @@ bool Coordinator::ObserveLeader(const absl::StatusOr<v1::LeaderRecord>& leader) 
 
 v1::Reachability Coordinator::MeasureReachability(const v1::Reachability& scope) {
   v1::Reachability reachability = monitor_.Measure(scope, /*is_leader=*/term_ != nullptr);
-  reachability.set_lacks_scheduler(remote_scheduler_ && !remote_scheduler_->IsResponsive());
+  reachability.set_lacks_scheduler(remote_scheduler_ && (!remote_scheduler_->IsResponsive() ||
+                                                         remote_scheduler_->LosesLargeMessages()));
   reachability.set_lacks_generation_log(!generation_log_failure_.ok());
   return reachability;
 }

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/status.h"
+#include "net/frames/channel.h"
 #include "plan/plan.h"
 #include "runtime/combinators.h"
 
@@ -18,6 +19,9 @@ constexpr Duration kAdmissionDecisionLifetime = std::chrono::milliseconds(50);
 constexpr Duration kExtendedDecisionLifetime = std::chrono::seconds(2);
 constexpr size_t kMaxExtendedUseCount = 16;
 constexpr Duration kDefinitionCheckInterval = std::chrono::seconds(1);
+// More than a jumbo frame, and little enough for a slow link.
+constexpr size_t kVerificationBytes = size_t{12} << 10;
+constexpr Duration kVerificationRetryDelay = std::chrono::milliseconds(250);
 
 scheduler::JobCompletion ParseCompletion(v1::JobCompletion& message) {
   scheduler::JobCompletion completion{.tenant = std::move(*message.mutable_tenant()),
@@ -92,6 +96,19 @@ void RemoteSchedulerLink::HandleDetach() {
   sent_call_count_ = 0;
   definitions_.clear();
   for (const auto& [id, call] : std::exchange(pending_calls_, {})) call.SetValue(std::nullopt);
+  if (!std::exchange(is_verifying_, true)) tasks_.Spawn(VerifyLink());
+}
+
+Task<void> RemoteSchedulerLink::VerifyLink() {
+  do {
+    co_await runtime_.Sleep(kVerificationRetryDelay);
+    while (!link_.IsAttached()) co_await attached_.Wait();
+    net::Channel channel(runtime_, link_.GetAttachedEndpoint());
+    const absl::StatusOr<net::Message> response = co_await channel.Call(
+        {.header = net::kEchoHeader, .payload = Buffer(std::string(kVerificationBytes, '\0'))});
+    has_echo_failed_ = !response.ok();
+  } while (has_echo_failed_);
+  is_verifying_ = false;
 }
 
 v1::SchedulerCall& RemoteSchedulerLink::AddCall() {

@@ -32,6 +32,9 @@ class RemoteSchedulerLink final : public SchedulerLink {
   void WatchTopology(TopologyHandler handler);
   // For the heartbeats: whether this coordinator leads its shard.
   void SetLeader(bool is_leader) { heartbeat_.set_is_leader(is_leader); }
+  // Whether the link has ended, and an echo of several packets has then failed. Small messages
+  // suffice for a new attachment, which lasts only until the first large one.
+  bool LosesLargeMessages() const { return has_echo_failed_; }
 
   void Reset(CompletionHandler handle_completion) override;
   void SetTenantWeight(const std::string& tenant, double weight) override;
@@ -93,6 +96,8 @@ class RemoteSchedulerLink final : public SchedulerLink {
   void HandleAttach();
   void HandleMessage(v1::SchedulerToShard& message);
   void HandleDetach();
+  // Sends echo requests to the attached coordinator until one succeeds.
+  Task<void> VerifyLink();
 
   Runtime& runtime_;
   v1::Heartbeat heartbeat_;
@@ -113,6 +118,8 @@ class RemoteSchedulerLink final : public SchedulerLink {
   std::map<uint64_t, Promise<Response>> pending_calls_;
   // For calls and definitions.
   uint64_t next_id_ = 1;
+  bool is_verifying_ = false;
+  bool has_echo_failed_ = false;
   Condition attached_{runtime_};
   net::CoordinatorLink<v1::SchedulerToShard, v1::ShardToScheduler> link_;
   TaskGroup tasks_;

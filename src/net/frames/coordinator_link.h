@@ -44,6 +44,8 @@ class CoordinatorLink {
   }
 
   bool IsAttached() const { return attached_index_.has_value(); }
+  // Requires IsAttached.
+  const Endpoint& GetAttachedEndpoint() const { return coordinators_[*attached_index_]; }
   // Why the active coordinator has refused this process, until it attaches. Otherwise OK.
   const absl::Status& GetRefusal() const { return refusal_; }
   // Whether the attached coordinator has missed so many heartbeats that another may replace it.

@@ -1,4 +1,4 @@
-"""A cluster on hosts whose disks and links can be faulty, for the tests of known issues."""
+"""A cluster on hosts whose disks and links can be faulty."""
 
 import contextlib
 import os
@@ -128,14 +128,17 @@ class FaultyCluster(Cluster):
         disk = self.get_disk(name)
         run_shell(f"mount --bind {disk} {disk} && mount -o remount,bind,ro {disk}")
 
-    def delay_flushes(self, name: str, delay_s: int) -> None:
+    def delay_flushes(self, name: str, delay_s: float) -> None:
         """Delay each `fsync` and `fdatasync` of node `name` and its children by `delay_s`."""
+        self.delay_calls(name, "fsync,fdatasync", delay_s)
+
+    def delay_calls(self, name: str, calls: str, delay_s: float) -> None:
+        """Delay the comma-separated system `calls` of node `name` and its children."""
         pids = [str(self.get_process(name).pid)]
         for path in Path("/proc").glob("[0-9]*/status"):
             with contextlib.suppress(OSError):
                 if f"\nPPid:\t{pids[0]}\n" in path.read_text():
                     pids.append(path.parent.name)
-        calls = "fsync,fdatasync"
         command = (
             f"strace -qq -f -o {os.devnull} -e trace={calls}"
             f" -e inject={calls}:delay_enter={delay_s}s -p {','.join(pids)}"

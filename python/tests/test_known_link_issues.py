@@ -8,42 +8,11 @@ from pathlib import Path
 from faulty_cluster import (
     FaultyCluster,
     expect_jobs,
-    require_packet_filter,
     wait_for_job,
 )
 from isolated_cluster import run_in_namespaces, run_shell
 from test_known_issues import HAS_TRIGGER, mark_known_issue
-from test_known_metadata_issues import list_members
-from test_node_faults import set_up_tenant, wait_for_leaders
-
-
-@require_packet_filter
-@mark_known_issue("leader-loses-large-packets", strict=False)
-@run_in_namespaces
-def test_etcd_replaces_a_leader_that_loses_its_large_packets() -> None:
-    cluster = FaultyCluster()
-    cluster.start_on_hosts()
-    client = set_up_tenant(cluster)
-    leader, *followers = list_members(cluster)
-    cluster.drop_packets(leader, followers, min_bytes=1200 if HAS_TRIGGER else 0)
-    for _ in range(3):
-        expect_jobs(client)
-
-
-@require_packet_filter
-@mark_known_issue("leader-loses-large-packets", strict=False)
-@run_in_namespaces
-def test_standby_replaces_a_leader_whose_large_packets_miss_the_scheduler() -> None:
-    cluster = FaultyCluster()
-    cluster.start_on_hosts(shard_count=2, mtu=9000)
-    client = set_up_tenant(cluster)
-    cluster.move_tenant("hospital", 1)
-    wait_for_job(client)
-    _, leader = wait_for_leaders(cluster, 2)
-    receivers = ["coordinator-0", "coordinator-1"]
-    cluster.drop_packets(leader, receivers, min_bytes=1501 if HAS_TRIGGER else 0)
-    for _ in range(3):
-        expect_jobs(client, job_count=64)
+from test_node_faults import set_up_tenant
 
 
 @mark_known_issue("writes-need-etcd-beside-lost-store", strict=False)

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from faulty_cluster import read_metrics, require_command
 from isolated_cluster import Cluster, KnownIssueError, run_command, run_in_namespaces
-from test_known_issues import HAS_TRIGGER, detect_symptom, mark_known_issue
+from test_known_issues import HAS_TRIGGER, mark_known_issue
 from test_known_library_issues import BUILD_DIRECTORY
 from test_node_faults import SOURCE_DIRECTORY, wait_for_leaders
 
@@ -67,14 +67,6 @@ def test_counter_of_the_corruption_alert_precedes_its_first_event(cluster):
     series = scrape_nodes([next(node for node in nodes if node["role"] == "store")])
     if not any(name.startswith("keylease_store_repairs_total") for name in series):
         raise KnownIssueError("`increase` has no sample from before a burst of repairs")
-
-
-# The lines depend on etcd's version.
-@mark_known_issue("plain-text-in-log", strict=False)
-def test_every_line_of_a_metadata_log_is_json(cluster):
-    *lines, _incomplete_line = (cluster.directory / "logs/metadata-0.log").read_text().split("\n")
-    with detect_symptom(json.JSONDecodeError):
-        assert all(isinstance(json.loads(line), dict) for line in lines)
 
 
 @mark_known_issue("unmeasured-restore-reported-as-kept", strict=True)

@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "absl/algorithm/container.h"
 #include "base/file_io.h"
+#include "base/identifiers.h"
 #include "base/status.h"
 #include "metadata/member_history.h"
 #include "metadata/write_ahead_log.h"
@@ -17,6 +20,16 @@ namespace {
 
 // etcd allocates its log in files of 64 MB, and exits when a write fails.
 constexpr uint64_t kMinFreeBytes = 128'000'000;
+
+constexpr char kOwnerFileName[] = "node-name";
+
+absl::Status CheckSpace(const v1::NodeConfig& config, uint64_t reclaimable_bytes) {
+  std::error_code error;
+  const uint64_t free_bytes = std::filesystem::space(config.data_directory(), error).available;
+  if (error || free_bytes + reclaimable_bytes >= kMinFreeBytes) return absl::OkStatus();
+  return MakeError(ErrorCode::kUnavailable, fmt::format("{} has less than {} bytes free",
+                                                        config.data_directory(), kMinFreeBytes));
+}
 
 absl::Status RemoveDirectory(const std::filesystem::path& directory) {
   std::error_code error;
@@ -65,12 +78,40 @@ bool IsVoterLog(const v1::LogSummary& log) {
   return absl::c_linear_search(log.voter_ids(), log.member_id());
 }
 
-absl::Status CheckResources(const v1::NodeConfig& config) {
+absl::Status WriteLogOwner(const std::filesystem::path& directory, const std::string& name) {
+  const std::filesystem::path path = directory / kOwnerFileName;
+  if (ReadFile(path).value_or("") == name) return absl::OkStatus();
+  return WriteFileAtomically(path, name, kPrivateFileMode);
+}
+
+absl::StatusOr<v1::LogSummary> ReadOwnLogSummary(const std::filesystem::path& directory,
+                                                 const std::string& name) {
+  // Releases before 0.5.1 recorded no owner.
+  const std::string owner = ReadFile(directory / kOwnerFileName).value_or(name);
+  if (owner == name) return ReadLogSummary(directory);
+  return MakeError(ErrorCode::kDataLoss, fmt::format("{} is a copy of the directory of node {}",
+                                                     directory.string(), QuoteText(owner)));
+}
+
+DirectoryUsage MeasureDirectory(const std::filesystem::path& directory) {
+  DirectoryUsage usage;
   std::error_code error;
-  if (std::filesystem::space(config.data_directory(), error).available < kMinFreeBytes) {
-    return MakeError(ErrorCode::kUnavailable, fmt::format("{} has less than {} bytes free",
-                                                          config.data_directory(), kMinFreeBytes));
+  for (std::filesystem::recursive_directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    const uint64_t file_bytes = entry->file_size(error);
+    if (error) continue;
+    usage.byte_count += file_bytes;
+    usage.last_write_time = std::max(usage.last_write_time, entry->last_write_time(error));
   }
+  return usage;
+}
+
+absl::Status CheckSpaceForJoin(const v1::NodeConfig& config) {
+  return CheckSpace(config, MeasureDirectory(GetEtcdDirectory(config)).byte_count);
+}
+
+absl::Status CheckResources(const v1::NodeConfig& config) {
+  KL_RETURN_IF_ERROR(CheckSpace(config, /*reclaimable_bytes=*/0));
   for (const std::string& address :
        {config.node().etcd_client_address(), config.node().etcd_peer_address()}) {
     KL_RETURN_IF_ERROR(ListenOnAddress(GetBindAddress(config, address)).status());

@@ -19,6 +19,23 @@ std::filesystem::path GetRetainedDirectory(const std::filesystem::path& director
 // Whether the log lists its own member among the voters.
 bool IsVoterLog(const v1::LogSummary& log);
 
+// Records that the log is that of the node `name`.
+absl::Status WriteLogOwner(const std::filesystem::path& directory, const std::string& name);
+// ReadLogSummary, but DATA_LOSS for a copy of another node's directory. etcd would vote with that
+// node's identifier.
+absl::StatusOr<v1::LogSummary> ReadOwnLogSummary(const std::filesystem::path& directory,
+                                                 const std::string& name);
+
+struct DirectoryUsage {
+  uint64_t byte_count = 0;
+  std::filesystem::file_time_type last_write_time = std::filesystem::file_time_type::min();
+};
+// Of the files that can be examined.
+DirectoryUsage MeasureDirectory(const std::filesystem::path& directory);
+
+// Fails unless etcd's files fit on the disk once the present ones are erased.
+absl::Status CheckSpaceForJoin(const v1::NodeConfig& config);
+
 // Returns what would make etcd exit whatever its data is. etcd must not be running.
 absl::Status CheckResources(const v1::NodeConfig& config);
 

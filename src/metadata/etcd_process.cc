@@ -1,5 +1,6 @@
 #include "metadata/etcd_process.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -9,12 +10,14 @@
 #include <array>
 #include <csignal>
 #include <ctime>
+#include <nlohmann/json.hpp>
 
 #include "absl/strings/numbers.h"
 #include "absl/strings/strip.h"
 #include "base/file_descriptor.h"
 #include "base/file_io.h"
 #include "base/identifiers.h"
+#include "base/logging.h"
 #include "base/program.h"
 #include "base/status.h"
 #include "metadata/mutation.h"
@@ -132,7 +135,7 @@ std::vector<std::string> MakeEnvironment() {
   _exit(EXIT_FAILURE);
 }
 
-// The two descriptors become the child's standard input and output.
+// `output_descriptor` becomes both the child's standard output and its standard error.
 absl::StatusOr<pid_t> StartChild(const std::filesystem::path& program,
                                  std::vector<std::string> arguments, int input_descriptor,
                                  int output_descriptor) {
@@ -146,7 +149,30 @@ absl::StatusOr<pid_t> StartChild(const std::filesystem::path& program,
   if (pid > 0) return pid;
   dup2(input_descriptor, STDIN_FILENO);
   dup2(output_descriptor, STDOUT_FILENO);
+  dup2(output_descriptor, STDERR_FILENO);
   ExecuteChild(parent_pid, argument_pointers.data(), environment_pointers.data());
+}
+
+// etcd's logger writes JSON objects, but its libraries and Go's runtime write plain text.
+void LogOutputLine(const std::string& line) {
+  if (line.starts_with('{') && nlohmann::json::accept(line)) {
+    WriteBytes(STDERR_FILENO, line + "\n", "standard error").IgnoreError();
+  } else if (!line.empty()) {
+    LogEvent(LogLevel::kWarning, "etcd_output", {{"text", line}});
+  }
+}
+
+void ForwardOutput(const FileDescriptor& output) {
+  std::string text;
+  std::array<char, PIPE_BUF> buffer{};
+  for (ssize_t size = 0;
+       (size = TEMP_FAILURE_RETRY(read(output.Get(), buffer.data(), buffer.size()))) > 0;) {
+    text.append(buffer.data(), size);
+    for (size_t end = 0; (end = text.find('\n')) != text.npos; text.erase(0, end + 1)) {
+      LogOutputLine(text.substr(0, end));
+    }
+  }
+  LogOutputLine(text);
 }
 
 absl::StatusOr<std::string> ReadVersionOutput(const std::filesystem::path& program) {
@@ -201,11 +227,18 @@ absl::StatusOr<std::unique_ptr<EtcdProcess>> EtcdProcess::Start(
     const std::filesystem::path& program, const v1::NodeConfig& config, EtcdStartMode mode,
     const std::vector<v1::NodeDescription>& members, const std::string& cluster_token) {
   KL_ASSIGN_OR_RETURN(const FileDescriptor authorities, OpenAuthorities(config.tls()));
+  std::array<int, 2> pipe_ends{};
+  if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return MakeFileError("start", program, errno);
+  FileDescriptor read_end(pipe_ends[0]);
+  const FileDescriptor write_end(pipe_ends[1]);
   KL_ASSIGN_OR_RETURN(const pid_t pid,
                       StartChild(program, MakeArguments(config, mode, members, cluster_token),
-                                 authorities.Get(), STDOUT_FILENO));
-  return std::make_unique<EtcdProcess>(pid);
+                                 authorities.Get(), write_end.Get()));
+  return std::make_unique<EtcdProcess>(pid, std::move(read_end));
 }
+
+EtcdProcess::EtcdProcess(pid_t pid, FileDescriptor output)
+    : pid_(pid), output_thread_(ForwardOutput, std::move(output)) {}
 
 EtcdProcess::~EtcdProcess() {
   if (HasExited()) return;
@@ -221,6 +254,10 @@ Task<void> EtcdProcess::Stop(Runtime& runtime) {
     if (runtime.GetTime() >= deadline) kill(pid_, SIGKILL);
     co_await runtime.Sleep(kExitPollInterval);
   }
+}
+
+void EtcdProcess::SendSignal(int signal_number) {
+  if (!HasExited()) kill(pid_, signal_number);
 }
 
 bool EtcdProcess::HasExited() {

@@ -6,9 +6,11 @@
 #include <filesystem>
 #include <memory>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "base/file_descriptor.h"
 #include "keylease/v1/node.pb.h"
 #include "runtime/runtime.h"
 
@@ -44,7 +46,8 @@ class EtcdProcess {
       const std::filesystem::path& program, const v1::NodeConfig& config, EtcdStartMode mode,
       const std::vector<v1::NodeDescription>& members, const std::string& cluster_token);
 
-  explicit EtcdProcess(pid_t pid) : pid_(pid) {}
+  // `output` is the pipe to which the process writes its log.
+  EtcdProcess(pid_t pid, FileDescriptor output);
   EtcdProcess(const EtcdProcess&) = delete;
   EtcdProcess& operator=(const EtcdProcess&) = delete;
   // Kills the process.
@@ -52,6 +55,8 @@ class EtcdProcess {
 
   // Gives a leader a moment to transfer its leadership. The process has exited afterwards.
   Task<void> Stop(Runtime& runtime);
+  // Does nothing once the process has exited.
+  void SendSignal(int signal_number);
 
   bool HasExited();
   // User and system time, or zero once the process has ended.
@@ -60,6 +65,8 @@ class EtcdProcess {
  private:
   const pid_t pid_;
   bool has_exited_ = false;
+  // It ends with the process.
+  std::jthread output_thread_;
 };
 
 }  // namespace keylease::metadata

@@ -1,6 +1,9 @@
 #include "metadata/leader_link.h"
 
 #include <algorithm>
+#include <chrono>
+
+#include "metadata/member_health.h"
 
 namespace keylease::metadata {
 namespace {
@@ -40,9 +43,12 @@ bool ShouldLeadCutOffFollower(const v1::MemberState& follower,
                               const std::string& leader_name) {
   const microseconds to_leader = GetRoundTrip(other_follower, leader_name);
   const microseconds to_follower = GetRoundTrip(other_follower, follower.name());
-  return follower.has_quorum() && !other_follower.has_quorum() && CanLead(follower) &&
-         to_leader > kMaxLeaderRoundTrip && to_follower > microseconds(0) &&
-         to_follower * kCutLinkFactor < to_leader;
+  const bool is_far = to_leader > kMaxLeaderRoundTrip && to_follower * kCutLinkFactor < to_leader;
+  const bool lacks_entries = other_follower.is_replication_stalled() && CanLead(other_follower) &&
+                             to_follower < kMaxLeaderRoundTrip;
+  return follower.has_quorum() && !other_follower.has_quorum() &&
+         follower.integrity() == v1::MemberState::INTACT && to_follower > microseconds(0) &&
+         (is_far || lacks_entries);
 }
 
 }  // namespace keylease::metadata

@@ -1,10 +1,11 @@
 #include "metadata/leadership_transfer.h"
 
 #include <algorithm>
+#include <csignal>
 
 #include "base/logging.h"
-#include "metadata/disk_probe.h"
 #include "metadata/leader_link.h"
+#include "metadata/member_health.h"
 #include "metadata/stored_shard.h"
 #include "net/node.h"
 
@@ -21,7 +22,15 @@ constexpr std::chrono::seconds kCutConfirmationPeriod{2};
 // Limits the transfers of the leadership if a link or a disk fails intermittently.
 constexpr std::chrono::seconds kMinCutRequestInterval{20};
 constexpr milliseconds kRequestTimeout{1500};
-constexpr int kSlowDiskFactor = 8;
+constexpr std::chrono::seconds kCommitPollInterval{1};
+// It doubles with each pause in one period, in case an entry is only large for every link.
+constexpr std::chrono::seconds kCommitTimeout{3};
+constexpr int kMaxCommitTimeoutDoublings = 5;
+constexpr std::chrono::minutes kPauseCountPeriod{5};
+// Twice the longest election timeout.
+constexpr std::chrono::seconds kPauseDuration{2};
+// No such key exists, so its deletion passes through the log and changes nothing.
+constexpr char kCommitProbeKey[] = "/keylease/commit-probe";
 
 }  // namespace
 
@@ -49,6 +58,7 @@ Task<void> LeadershipTransfer::MonitorLeaderLink() {
         // This member may be a worse leader, so only a takeover justifies the transfer.
         const bool needs_takeover = co_await HasStalledLeaderRecord();
         if (!needs_takeover || runtime_.GetTime() < cut_request_time) continue;
+        cut_lead_end_time_ = runtime_.GetTime() + kMinCutRequestInterval;
         if (co_await RequestLeadership(leader_name, peer_states, "cut_off_leader_replaced")) {
           cut_request_time = runtime_.GetTime() + kMinCutRequestInterval;
         }
@@ -59,6 +69,60 @@ Task<void> LeadershipTransfer::MonitorLeaderLink() {
       cut_request_time = std::max(cut_request_time, runtime_.GetTime() + kCutConfirmationPeriod);
     }
   }
+}
+
+// Heartbeats and reads need only small packets, so a leader that loses its large ones keeps the
+// lead. etcd transfers that only to a follower with every entry. A pause causes an election
+// instead, and unlike a stop it keeps the member's vote.
+Task<void> LeadershipTransfer::MonitorCommits() {
+  int pause_count = 0;
+  for (TimePoint pause_time;; co_await runtime_.Sleep(kCommitPollInterval)) {
+    is_replication_stalled_ = co_await DetectStalledReplication();
+    if (runtime_.GetTime() - pause_time > kPauseCountPeriod) pause_count = 0;
+    are_commits_stalled_ = co_await DetectStalledCommits(kCommitTimeout * (1 << pause_count));
+    if (!are_commits_stalled_) continue;
+    // The calls to a peer may fail for the same reason as the commits.
+    const auto unable_count =
+        std::ranges::count_if(co_await peers_.FetchStates(), [](const auto& peer) {
+          return !peer.running() ||
+                 std::chrono::microseconds(peer.disk_latency_us()) >= kMaxLeaderDiskLatency;
+        });
+    if (unable_count >= peers_.GetNames().names_size() / 2) continue;
+    LogEvent(LogLevel::kWarning, "stalled_leader_paused");
+    send_signal_(SIGSTOP);
+    co_await runtime_.Sleep(kPauseDuration);
+    send_signal_(SIGCONT);
+    pause_count = std::min(pause_count + 1, kMaxCommitTimeoutDoublings);
+    pause_time = runtime_.GetTime();
+  }
+}
+
+Task<bool> LeadershipTransfer::DetectStalledReplication() {
+  const v1::MemberState state = get_state_();
+  if (!state.running() || state.has_quorum()) co_return false;
+  const absl::StatusOr<etcd::StatusResponse> status = co_await local_etcd_.GetStatus();
+  co_return status.ok() && status->leader() != status->header().member_id() &&
+      std::exchange(commit_index_, status->commit_index()) == status->commit_index();
+}
+
+Task<bool> LeadershipTransfer::DetectStalledCommits(Duration timeout) {
+  if (!get_state_().is_leader()) co_return false;
+  const auto is_stalled = [this](const absl::StatusOr<etcd::StatusResponse>& status) {
+    return status.ok() && status->leader() == status->header().member_id() &&
+           std::exchange(commit_index_, status->commit_index()) == status->commit_index();
+  };
+  if (!is_stalled(co_await local_etcd_.GetStatus())) co_return false;
+  etcd::TxnRequest request;
+  request.add_success()->mutable_request_delete_range()->set_key(kCommitProbeKey);
+  const TimePoint deadline = runtime_.GetTime() + timeout;
+  // etcd has a timeout of its own.
+  while (runtime_.GetTime() < deadline) {
+    const auto response = co_await local_etcd_.RunTransaction(request, kCommitTimeout);
+    if (!IsRetryable(response.status()) || !is_stalled(co_await local_etcd_.GetStatus()))
+      co_return false;
+    co_await runtime_.Sleep(kLinkPollInterval);
+  }
+  co_return true;
 }
 
 Task<bool> LeadershipTransfer::HasStalledLeaderRecord() {
@@ -102,7 +166,10 @@ Task<bool> LeadershipTransfer::RequestLeadership(const std::string& leader_name,
 Task<void> LeadershipTransfer::MaybeLeaveSlowDisk() {
   const v1::MemberState state = get_state_();
   const std::chrono::microseconds latency(state.disk_latency_us());
-  if (!state.is_leader() || latency < kMaxLeaderDiskLatency) co_return;
+  if (!state.is_leader() || latency < kMaxLeaderDiskLatency ||
+      runtime_.GetTime() < cut_lead_end_time_) {
+    co_return;
+  }
   for (const v1::MemberState& peer : co_await peers_.FetchStates()) {
     if (!peer.has_quorum() || peer.integrity() != v1::MemberState::INTACT ||
         std::chrono::microseconds(peer.disk_latency_us()) * kSlowDiskFactor > latency) {

@@ -10,6 +10,9 @@
 namespace keylease::metadata {
 namespace {
 
+// On a hung disk, two monitors, a write and a read for each member may each keep one.
+constexpr size_t kDiskThreadCount = 4 + kMaxMemberCount;
+
 class MetadataNode final : public HostedNode, public v1::Supervisor::CallbackService {
  public:
   using Context = grpc::CallbackServerContext;
@@ -34,6 +37,10 @@ class MetadataNode final : public HostedNode, public v1::Supervisor::CallbackSer
 
   Reactor* GetMemberState(Context* call, const v1::GetMemberStateRequest* request,
                           v1::MemberState* response) override {
+    if (!request->peer_name().empty()) {
+      return net::ServeUnaryCall(*call, {Role::kMetadata}, runtime_, calls_,
+                                 RelayState(request->peer_name(), *response));
+    }
     // Reading the log is slow, and only the operator's override needs it.
     if (request->read_log()) return ServeOperator(*call, ReadState(true, *response));
     return net::ServeUnaryCall(*call, {Role::kMetadata, Role::kOperator}, runtime_, calls_,
@@ -74,6 +81,11 @@ class MetadataNode final : public HostedNode, public v1::Supervisor::CallbackSer
 
   Task<absl::Status> ReadState(bool reads_log, v1::MemberState& response) {
     response = reads_log ? co_await supervisor_.ReadStateWithLog() : supervisor_.GetState();
+    co_return absl::OkStatus();
+  }
+
+  Task<absl::Status> RelayState(std::string name, v1::MemberState& response) {
+    KL_CO_ASSIGN_OR_RETURN(response, co_await supervisor_.FetchPeerState(std::move(name)));
     co_return absl::OkStatus();
   }
 
@@ -128,7 +140,8 @@ absl::StatusOr<std::unique_ptr<Node>> StartMetadata(const v1::NodeConfig& config
             member_count, kMinMemberCount, kMaxMemberCount, config.node().name()));
   }
   KL_ASSIGN_OR_RETURN(const std::filesystem::path etcd_program, EtcdProcess::FindProgram());
-  return HostNode(config, {}, std::bind_front(CreateNode, config, etcd_program));
+  return HostNode(config, {.runtime = {.disk_thread_count = kDiskThreadCount}},
+                  std::bind_front(CreateNode, config, etcd_program));
 }
 
 }  // namespace keylease::metadata

@@ -13,7 +13,6 @@
 namespace keylease::metadata {
 namespace {
 
-constexpr uint32_t kMaxFailedStartCount = 3;
 // etcd writes only the initial membership in this term. Its first leader has a later one.
 constexpr uint64_t kBootstrapTerm = 1;
 
@@ -137,6 +136,24 @@ absl::StatusOr<v1::RestartPlan> PlanRestartWithAbsentMember(
                                kReplacementAdvice));
 }
 
+// Two of three logs suffice for the comparison. If `omitted` is one of them and has the only faulty
+// disk, the other starts alone, and the third node joins it.
+absl::StatusOr<v1::RestartPlan> PlanRestartWithoutPartner(
+    const v1::MemberState& omitted, const std::vector<v1::MemberState>& members) {
+  KL_ASSIGN_OR_RETURN(const v1::RestartPlan plan, PlanRestartOfAll(members));
+  const auto is_faulty = [&](const auto& member) { return HasFaultyDisk(member, members); };
+  if (plan.mode() == v1::RestartPlan::RESUME && is_faulty(omitted) &&
+      absl::c_count_if(members, is_faulty) == 1) {
+    for (const v1::MemberState& member : members) {
+      if (member.name() != omitted.name() && plan.stop_tokens().contains(member.name()) &&
+          GetRecency(member) >= GetRecency(omitted)) {
+        return MakePlan(v1::RestartPlan::SOLE_VOTER, {member});
+      }
+    }
+  }
+  return MakeError(ErrorCode::kFailedPrecondition, "the restart needs " + omitted.name());
+}
+
 absl::StatusOr<v1::RestartPlan> PlanRestartFromCurrentLogs(
     const std::vector<v1::MemberState>& members, int absent_count) {
   const auto plan_restart = absent_count > 0 ? PlanRestartWithAbsentMember : PlanRestartOfAll;
@@ -156,16 +173,17 @@ absl::StatusOr<v1::RestartPlan> PlanRestartFromCurrentLogs(
     log.clear_member_id();
     log.clear_last_term();
     log.clear_last_index();
-    if (auto plan = plan_restart(others); plan.ok()) return plan;
+    absl::StatusOr<v1::RestartPlan> plan = plan_restart(others);
+    if (members.size() == kMinMemberCount) {
+      if (!plan.ok()) plan = PlanRestartWithoutPartner(*omitted, members);
+      if (plan.ok()) (*plan->mutable_omitted_tokens())[omitted->name()] = omitted->stop_token();
+    }
+    if (plan.ok()) return plan;
   }
   return plan_restart(members);
 }
 
 }  // namespace
-
-bool IsFailingToStart(const v1::MemberState& member) {
-  return member.is_directory_suspect() || member.failed_start_count() >= kMaxFailedStartCount;
-}
 
 std::vector<v1::MemberState> RankByLog(std::vector<v1::MemberState> members) {
   std::erase_if(members, [](const v1::MemberState& member) { return !member.has_log(); });

@@ -6,15 +6,13 @@
 
 #include "absl/status/statusor.h"
 #include "keylease/v1/metadata.pb.h"
+#include "metadata/member_health.h"
 
 namespace keylease::metadata {
 
 inline constexpr char kReplacementAdvice[] =
     "if a machine is lost for good, start a replacement with its host name and an empty data "
     "directory, which loses nothing";
-
-// Whether the member's etcd has failed to start several times in a row.
-bool IsFailingToStart(const v1::MemberState& member);
 
 // The greater value is that of the more recent log.
 inline std::pair<uint64_t, uint64_t> GetRecency(const v1::MemberState& member) {
@@ -32,7 +30,9 @@ std::vector<v1::MemberState> RankByLog(std::vector<v1::MemberState> members);
 // copy that log. The result does not depend on the order of `members`, so each supervisor computes
 // the same plan. The member that has failed to start most often is left out if the others suffice,
 // and if its log adds nothing. Otherwise it tries again, since no number of failures proves a bad
-// disk. If only a retained log has every confirmed write, its member starts as a sole voter.
+// disk. If only a retained log has every confirmed write, its member starts as a sole voter, and so
+// does one whose only possible partner has a faulty disk. tests/models/metadata_restart.pml checks
+// the protocol.
 // Returns FAILED_PRECONDITION, with the remedy, if no restart is known to be safe.
 absl::StatusOr<v1::RestartPlan> PlanRestart(const std::vector<v1::MemberState>& members,
                                             int absent_count = 0);

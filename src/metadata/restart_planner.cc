@@ -36,14 +36,14 @@ bool IsPlanFor(const v1::RestartPlan& plan, const v1::MemberState& member) {
 }
 
 Task<absl::StatusOr<v1::LogSummary>> RestartPlanner::ReadLog() {
-  return RunOnPool(runtime_, Pool::kDisk,
-                   std::bind_front(ReadLogSummary, GetEtcdDirectory(config_)));
+  return disk_.RunRead(
+      std::bind_front(ReadOwnLogSummary, GetEtcdDirectory(config_), state_.name()));
 }
 
 Task<absl::StatusOr<v1::LogEntries>> RestartPlanner::ReadEntries(
     v1::ReadLogEntriesRequest request) {
-  return RunOnPool(runtime_, Pool::kDisk,
-                   std::bind_front(ReadLogEntries, GetEtcdDirectory(config_), std::move(request)));
+  return disk_.RunRead(
+      std::bind_front(ReadLogEntries, GetEtcdDirectory(config_), std::move(request)));
 }
 
 Task<absl::Status> RestartPlanner::PublishLog(bool is_disk_damaged) {
@@ -66,9 +66,8 @@ Task<absl::Status> RestartPlanner::PublishLog(bool is_disk_damaged) {
   }
   absl::StatusOr<v1::LogSummary> retained_log;
   if (!log.ok() || !IsVoterLog(*log)) {
-    retained_log = co_await RunOnPool(
-        runtime_, Pool::kDisk,
-        std::bind_front(ReadLogSummary, GetRetainedDirectory(GetEtcdDirectory(config_))));
+    retained_log = co_await disk_.RunRead(std::bind_front(
+        ReadOwnLogSummary, GetRetainedDirectory(GetEtcdDirectory(config_)), state_.name()));
   }
   const auto is_published = [](const absl::StatusOr<v1::LogSummary>& summary,
                                const v1::LogSummary& published_summary) {
@@ -111,6 +110,7 @@ Task<void> RestartPlanner::CopyLog(const v1::MemberState& peer_state) {
 Task<absl::Status> RestartPlanner::CopyEntries(const v1::MemberState& peer_state) {
   if (!IsSameHistory(peer_state.history(), peers_.GetHistory().value_or(v1::History())))
     co_return absl::OkStatus();
+  KL_CO_RETURN_IF_ERROR(disk_.GetStatus());
   KL_CO_ASSIGN_OR_RETURN(const v1::LogSummary log, co_await ReadLog());
   v1::ReadLogEntriesRequest request;
   request.set_after_index(log.commit_index());
@@ -118,11 +118,9 @@ Task<absl::Status> RestartPlanner::CopyEntries(const v1::MemberState& peer_state
   KL_CO_ASSIGN_OR_RETURN(v1::LogEntries entries,
                          co_await peers_.FetchLogEntries(peer_state.name(), request));
   WithdrawLog();
-  KL_CO_ASSIGN_OR_RETURN(
-      const bool is_changed,
-      co_await RunOnPool(
-          runtime_, Pool::kDisk,
-          std::bind_front(AppendLogEntries, GetEtcdDirectory(config_), std::move(entries))));
+  KL_CO_ASSIGN_OR_RETURN(const bool is_changed,
+                         co_await disk_.RunWrite(std::bind_front(
+                             AppendLogEntries, GetEtcdDirectory(config_), std::move(entries))));
   if (is_changed) LogEvent(LogLevel::kWarning, "etcd_log_copied", {{"peer", peer_state.name()}});
   co_return absl::OkStatus();
 }
@@ -135,6 +133,14 @@ Task<absl::StatusOr<v1::RestartPlan>> RestartPlanner::ChoosePlan(MemberStates pe
         peers_.GetCount() == peers_.GetRequiredCount() ? "the other two"
                                                        : "three of the other four",
         kReplacementAdvice));
+  }
+  // An absent member may be in any state, so one whose disk gives no log can count as absent.
+  const auto is_unusable = [](const v1::MemberState& peer) {
+    return peer.stop_token().empty() && !peer.disk_error().empty();
+  };
+  if (peer_states.size() - absl::c_count_if(peer_states, is_unusable) >=
+      peers_.GetRequiredCount()) {
+    std::erase_if(peer_states, is_unusable);
   }
   const std::vector<std::string> tokens = GetStopTokens(peer_states);
   const bool are_peers_stopped = tokens.size() == peer_states.size();
@@ -165,6 +171,15 @@ Task<absl::StatusOr<v1::RestartPlan>> RestartPlanner::ChoosePlan(MemberStates pe
     }
   }
   co_return plan;
+}
+
+Task<absl::Status> RestartPlanner::ConfirmOmissions(const v1::RestartPlan& plan) {
+  for (const auto& [name, token] : plan.omitted_tokens()) {
+    if (!absl::c_linear_search(GetStopTokens(co_await peers_.FetchStatesWithRelay()), token)) {
+      co_return MakeWaitingStatus("the state of " + name + " has changed since the plan");
+    }
+  }
+  co_return absl::OkStatus();
 }
 
 Task<absl::Status> RestartPlanner::CheckLogsWithoutHistory(const MemberStates& states) {

@@ -20,9 +20,9 @@ bool IsPlanFor(const v1::RestartPlan& plan, const v1::MemberState& member);
 class RestartPlanner {
  public:
   // The references must outlive the object. It sets `stop_token` and the logs of `state`.
-  RestartPlanner(Runtime& runtime, const v1::NodeConfig& config, SupervisorPeers& peers,
-                 v1::MemberState& state)
-      : runtime_(runtime), config_(config), peers_(peers), state_(state) {}
+  RestartPlanner(Runtime& runtime, const v1::NodeConfig& config, DiskProbe& disk,
+                 SupervisorPeers& peers, v1::MemberState& state)
+      : runtime_(runtime), config_(config), disk_(disk), peers_(peers), state_(state) {}
 
   Task<absl::StatusOr<v1::LogSummary>> ReadLog();
   Task<absl::StatusOr<v1::LogEntries>> ReadEntries(v1::ReadLogEntriesRequest request);
@@ -38,6 +38,9 @@ class RestartPlanner {
   // or why it waits.
   Task<absl::StatusOr<v1::RestartPlan>> ChoosePlan(MemberStates peer_states,
                                                    v1::MemberState own_state);
+  // Fails unless the members that `plan` omits still have their tokens. Call it after WithdrawLog,
+  // so that they can choose no other plan afterwards.
+  Task<absl::Status> ConfirmOmissions(const v1::RestartPlan& plan);
 
  private:
   // Makes this member's log as recent as the peer's, and logs the outcome.
@@ -49,6 +52,7 @@ class RestartPlanner {
 
   Runtime& runtime_;
   const v1::NodeConfig& config_;
+  DiskProbe& disk_;
   SupervisorPeers& peers_;
   v1::MemberState& state_;
   // Since when every read of the log for a restart has given an I/O error.

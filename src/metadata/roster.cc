@@ -106,17 +106,20 @@ Task<absl::StatusOr<v1::Roster>> RosterEditor::ClaimSlot(std::string name,
           ErrorCode::kFailedPrecondition,
           "this node's configuration lacks a member; restart it with the current topology");
     }
-    if (FindSlot(roster.members(), node->name()).value_or(*slot) != *slot) {
-      other_voter_count += member.is_learner() ? 0 : 1;
-    } else {
+    // etcd admits one learner, and the addition for a cancelled vacancy may have applied late.
+    if (member.is_learner() || FindSlot(roster.members(), node->name()).value_or(*slot) == *slot) {
       vacancy.add_evicted_ids(member.id());
       evicts_voter |= !member.is_learner();
+    } else {
+      ++other_voter_count;
     }
   }
-  if (other_voter_count < roster.members().names_size() - 1) {
-    // A named node may still join a sole voter.
-    if (name != replaced_name || evicts_voter)
-      co_return MakeWaitingError("another slot has no voter");
+  const int slot_count = roster.members().names_size();
+  if (name != replaced_name ? other_voter_count < slot_count - 1
+                            : evicts_voter && other_voter_count <= slot_count / 2) {
+    co_return MakeWaitingError("another slot has no voter");
+  }
+  if (other_voter_count == 1) {
     // The promotion of its earlier learner may be in flight. Recorded as evicted, that could be
     // removed after a restart of all members, and leave one voter that accepts writes.
     if (const uint64_t joiner_id = roster.vacancy().joiner_id();
@@ -161,6 +164,22 @@ Task<absl::StatusOr<RosterEditor::Admission>> RosterEditor::TakeSlot(v1::NodeDes
     if (const v1::NodeDescription* known = FindNode(member)) admission.members.push_back(*known);
   }
   co_return admission;
+}
+
+Task<absl::Status> RosterEditor::CancelVacancy(v1::Roster roster) {
+  KL_CO_ASSIGN_OR_RETURN(const etcd::MemberListResponse list, co_await member_.ListMembers());
+  std::string expected = EncodeRoster(roster);
+  if (const etcd::Member* const joiner = FindMember(list, roster.vacancy().joiner_id())) {
+    if (!joiner->is_learner()) co_return absl::OkStatus();
+    // The record keeps the vacancy open until the removal has applied, however late that is.
+    roster.mutable_vacancy()->add_evicted_ids(joiner->id());
+    roster.mutable_vacancy()->clear_joiner_id();
+    KL_CO_ASSIGN_OR_RETURN(roster, co_await ReplaceRoster(std::move(expected), roster));
+    expected = EncodeRoster(roster);
+  }
+  KL_CO_RETURN_IF_ERROR(co_await RemoveEvictedMembers(roster.vacancy()));
+  roster.clear_vacancy();
+  co_return (co_await ReplaceRoster(std::move(expected), std::move(roster))).status();
 }
 
 Task<absl::Status> RosterEditor::AdvanceVacancy(v1::Roster roster) {

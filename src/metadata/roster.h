@@ -1,5 +1,5 @@
 // Which nodes run etcd, and how a node takes one of their slots.
-// tests/models/spare_member.pml checks the protocol.
+// tests/models/spare_member.pml and metadata_vacancy.pml check the protocol.
 #pragma once
 
 #include <optional>
@@ -25,8 +25,8 @@ std::string EncodeRoster(v1::Roster roster);
 absl::StatusOr<v1::Roster> ParseRoster(std::string_view bytes);
 
 // Changes the roster and the membership through one member. Every write of the roster compares its
-// previous value. At most one slot is vacant, and only that slot's members are removed, so a node
-// that restarts and a spare that replaces another never leave a single voter between them.
+// previous value. At most one slot is being filled, and only that slot's voter is removed, so a
+// node that restarts and a spare that replaces another leave voters in a majority of the slots.
 class RosterEditor {
  public:
   struct Admission {
@@ -49,6 +49,9 @@ class RosterEditor {
   // Continues a change that its node may have abandoned: removes the evicted members, or ends the
   // vacancy once the joiner votes. `roster` has just been read from this member.
   Task<absl::Status> AdvanceVacancy(v1::Roster roster);
+  // Ends the vacancy of `roster` and leaves its slot empty, unless the joiner has become a voter.
+  // It requires two voters in other slots, since a promotion may overtake the joiner's removal.
+  Task<absl::Status> CancelVacancy(v1::Roster roster);
   // Writes `roster` if the key holds `expected`, which is empty for an absent key. Returns what it
   // has written.
   Task<absl::StatusOr<v1::Roster>> ReplaceRoster(std::string expected, v1::Roster roster);

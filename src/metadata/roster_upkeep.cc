@@ -1,6 +1,8 @@
 #include "metadata/roster_upkeep.h"
 
 #include "base/cluster_version.h"
+#include "base/logging.h"
+#include "metadata/member_health.h"
 #include "metadata/roster.h"
 #include "runtime/combinators.h"
 
@@ -65,6 +67,24 @@ Task<absl::Status> RosterUpkeep::FollowRoster(std::string stored_roster, bool is
   // Another supervisor may be faster, and the next round repeats it.
   co_await IgnoreResult(editor.AdvanceVacancy(roster));
   co_return absl::OkStatus();
+}
+
+Task<bool> RosterUpkeep::HasVacancyExpired(const v1::Roster& roster, v1::MemberState own_state) {
+  if (!roster.has_vacancy() || !own_state.is_leader()) {
+    joiner_name_.clear();
+    co_return false;
+  }
+  const std::string& name = roster.members().names(roster.vacancy().slot());
+  MemberStates members = co_await peers_.FetchStates();
+  members.push_back(std::move(own_state));
+  if (std::exchange(joiner_name_, name) != name || IsJoiningNormally(name, members)) {
+    joiner_progress_time_ = runtime_.GetTime();
+  }
+  const auto timeout = GetVacancyTimeout(name, members);
+  if (!timeout || runtime_.GetTime() - joiner_progress_time_ < *timeout) co_return false;
+  LogEvent(LogLevel::kWarning, "vacancy_expired", {{"peer", name}});
+  joiner_name_.clear();
+  co_return true;
 }
 
 }  // namespace keylease::metadata

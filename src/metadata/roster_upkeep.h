@@ -23,6 +23,9 @@ class RosterUpkeep {
   // Writes the history and the cluster version if they are missing, stores the names, and continues
   // a vacancy. `is_bootstrap` means that the running etcd has created the cluster.
   Task<absl::Status> FollowRoster(std::string stored_roster, bool is_bootstrap);
+  // Whether the vacancy has made no progress for some seconds and keeps a healthy node out. Only
+  // etcd's leader decides that. `own_state` is this member's present state.
+  Task<bool> HasVacancyExpired(const v1::Roster& roster, v1::MemberState own_state);
 
  private:
   Runtime& runtime_;
@@ -30,6 +33,9 @@ class RosterUpkeep {
   const std::vector<v1::NodeDescription>& nodes_;
   EtcdClient& local_etcd_;
   SupervisorPeers& peers_;
+  // The node that is filling the vacancy, and when it last made progress.
+  std::string joiner_name_;
+  TimePoint joiner_progress_time_;
 };
 
 }  // namespace keylease::metadata

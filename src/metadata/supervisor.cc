@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <csignal>
 
 #include "absl/algorithm/container.h"
+#include "absl/strings/match.h"
+#include "absl/strings/str_cat.h"
 #include "base/cluster_version.h"
 #include "base/history.h"
 #include "base/logging.h"
@@ -12,6 +15,7 @@
 #include "metadata/etcd_directory.h"
 #include "metadata/etcd_maintenance.h"
 #include "metadata/in_sync_service.h"
+#include "metadata/member_health.h"
 #include "metadata/roster.h"
 #include "net/hosted_node.h"
 #include "net/node.h"
@@ -30,14 +34,21 @@ constexpr milliseconds kRequestTimeout{1500};
 // a start or a snapshot transfer is only slow.
 constexpr std::chrono::seconds kStallTimeout{12};
 constexpr int kMaxStallDoublings = 5;
+// How long a voter with a slow disk lets a healthy node try to join. It doubles with each stop, in
+// case the restart needs this voter.
+constexpr std::chrono::seconds kObstructionTimeout{5};
+// A peer whose state has timed out may be running.
+constexpr std::chrono::seconds kAbsentPeerTimeout{3};
 // A directory is suspect once etcd has exited on it this many times without another known cause.
 // With the delays below, that takes 11 s.
 constexpr int kMaxCrashCount = 7;
-// The delay after an exit of etcd doubles with each failed start.
+// The delay after a failed start doubles with each further one.
 constexpr milliseconds kMinRestartDelay{100};
 constexpr milliseconds kMaxRestartDelay{5000};
 constexpr uint32_t kMaxRestartDelayDoublings = 6;
 constexpr std::chrono::seconds kNameStorageTimeout{5};
+constexpr std::chrono::seconds kExitTimeout{1};
+constexpr char kFaultyDiskReason[] = "its disk is slow or takes no writes";
 
 // A member without a running etcd cannot read the database, so it reports the leader's finding.
 absl::Status MakeLeaderWaitingStatus(const MemberStates& members) {
@@ -58,12 +69,13 @@ Supervisor::Supervisor(Runtime& runtime, v1::NodeConfig config, const TlsContext
       etcd_program_(std::move(etcd_program)),
       nodes_(GetPeers(config_, Role::kMetadata)),
       local_etcd_(runtime, tls, config_.node()),
-      peers_(runtime, tls, config_) {
+      peers_(runtime, tls, config_, disk_probe_) {
   state_.set_name(config_.node().name());
   for (const v1::NodeDescription& node : nodes_) state_.add_configured_names(node.name());
   task_.Spawn(Run());
   task_.Spawn(MonitorPeers());
   task_.Spawn(leadership_.MonitorLeaderLink());
+  task_.Spawn(leadership_.MonitorCommits());
   task_.Spawn(MonitorSetAsideData());
 }
 
@@ -73,7 +85,14 @@ v1::MemberState Supervisor::GetState() const {
   if (auto history = peers_.GetHistory()) *state.mutable_history() = *std::move(history);
   peers_.DescribeRoundTrips(state);
   state.set_disk_latency_us(disk_probe_.GetLatency() / std::chrono::microseconds(1));
+  state.set_is_replication_stalled(leadership_.IsReplicationStalled());
+  state.set_disk_error(std::string(disk_probe_.GetStatus().message()));
   return state;
+}
+
+MemberStates Supervisor::AddOwnState(MemberStates peer_states) const {
+  peer_states.push_back(GetState());
+  return peer_states;
 }
 
 std::vector<v1::NodeDescription> Supervisor::ListSlotHolders() const {
@@ -99,10 +118,17 @@ Task<v1::MemberState> Supervisor::ReadStateWithLog() {
 
 void Supervisor::FillStatus(v1::NodeStatus& status) const {
   if (!status_.ok()) {
-    ReportProblem(status, std::string(status_.message()));
+    const absl::Status disk_status = disk_probe_.GetStatus();
+    std::string detail(status_.message());
+    if (!absl::StrContains(detail, disk_status.message())) {
+      detail = absl::StrCat(disk_status.message(), "; ", detail);
+    }
+    ReportProblem(status, std::move(detail));
   } else if (!peers_.IsSpare() && !state_.has_quorum()) {
     // `status_` is still that of a spare while the node takes a slot.
     ReportProblem(status, "etcd has no quorum");
+  } else if (leadership_.AreCommitsStalled()) {
+    ReportProblem(status, "etcd leads, but its writes do not reach a majority");
   }
   if (status.serving() && has_set_aside_data_) status.set_detail(kSetAsideNotice);
   if (run_) status.set_cpu_seconds(status.cpu_seconds() + run_->process->GetCpuSeconds());
@@ -161,6 +187,7 @@ Task<absl::StatusOr<uint32_t>> Supervisor::RaiseClusterVersion(uint32_t version)
 }
 
 Task<void> Supervisor::Run() {
+  co_await disk_probe_.WaitForFirstResult();
   while (true) {
     absl::Status status;
     if (std::exchange(is_recovery_forced_, false)) {
@@ -190,6 +217,21 @@ void Supervisor::ClearDiskFindings() {
   state_.clear_is_directory_suspect();
 }
 
+absl::Status Supervisor::RecordFailedStart(absl::Status error, uint32_t min_count) {
+  // The plan depends on the count, so one token must not stand for two.
+  planner_.WithdrawLog();
+  state_.set_failed_start_count(std::max(state_.failed_start_count() + 1, min_count));
+  const uint32_t doubling_count = std::min(state_.failed_start_count(), kMaxRestartDelayDoublings);
+  next_start_time_ =
+      runtime_.GetTime() + std::min(kMinRestartDelay * (1 << doubling_count), kMaxRestartDelay);
+  start_error_ = error;
+  return error;
+}
+
+absl::Status Supervisor::CheckStartDelay() const {
+  return runtime_.GetTime() < next_start_time_ ? start_error_ : absl::OkStatus();
+}
+
 // Runs beside Run, which a slow disk or an unresponsive peer may hold up for seconds.
 Task<void> Supervisor::MonitorPeers() {
   while (true) {
@@ -197,6 +239,7 @@ Task<void> Supervisor::MonitorPeers() {
     co_await leadership_.MaybeLeaveSlowDisk();
     if (std::ssize(nodes_) == peers_.GetNames().names_size()) continue;
     co_await peers_.FetchStates();
+    if (!state_.has_quorum()) peers_.RestartProgressTimers();
     const auto names = peers_.ListUnresponsiveNames(GetSpareTimeout(config_.settings()));
     state_.mutable_unresponsive_names()->Assign(names.begin(), names.end());
   }
@@ -214,6 +257,7 @@ Task<void> Supervisor::MonitorSetAsideData() {
 
 Task<absl::Status> Supervisor::SuperviseSpare(const MemberStates& peer_states) {
   planner_.WithdrawLog();
+  KL_CO_RETURN_IF_ERROR(co_await CheckDiskForJoin());
   // A member that is cut off from the others may still respond to this node.
   MemberStates survivors;
   absl::c_copy_if(peer_states, std::back_inserter(survivors), HasQuorum);
@@ -246,6 +290,9 @@ Task<absl::Status> Supervisor::SuperviseStoppedMember() {
   const MemberStates peer_states = co_await peers_.FetchStatesAndHistory();
   if (peers_.GetEtcdClusterId() != etcd_cluster_id) planner_.WithdrawLog();
   if (peers_.IsSpare()) co_return co_await SuperviseSpare(peer_states);
+  if (!IsFailingToStart(state_) && HasFaultyDisk(GetState(), AddOwnState(peer_states))) {
+    RecordFailedStart(MakeWaitingStatus(kFaultyDiskReason), kMaxFailedStartCount).IgnoreError();
+  }
   for (const v1::MemberState& peer_state : peer_states) {
     if (IsPlanFor(peer_state.plan(), state_)) co_return co_await FollowPlan(peer_state.plan());
   }
@@ -261,6 +308,7 @@ Task<absl::Status> Supervisor::SuperviseStoppedMember() {
 }
 
 Task<absl::Status> Supervisor::FollowPlan(const v1::RestartPlan& plan) {
+  KL_CO_RETURN_IF_ERROR(CheckStartDelay());
   KL_CO_RETURN_IF_ERROR(co_await planner_.PublishLog(is_disk_damaged_));
   if (!IsPlanFor(plan, state_)) co_return MakeWaitingStatus("the log has changed on disk");
   EtcdStartMode mode = EtcdStartMode::kResume;
@@ -272,14 +320,20 @@ Task<absl::Status> Supervisor::FollowPlan(const v1::RestartPlan& plan) {
   co_return absl::OkStatus();
 }
 
+Task<absl::Status> Supervisor::CheckDiskForJoin() {
+  KL_CO_RETURN_IF_ERROR(disk_probe_.GetStatus());
+  co_return co_await disk_probe_.RunRead(std::bind_front(CheckSpaceForJoin, config_));
+}
+
 Task<absl::Status> Supervisor::Rejoin(const MemberStates& peer_states, std::string replaced_name) {
+  KL_CO_RETURN_IF_ERROR(CheckStartDelay());
+  KL_CO_RETURN_IF_ERROR(co_await CheckDiskForJoin());
   const std::vector<EtcdClient*> leaders = peers_.SelectMembers(peer_states, IsIntactLeader);
   if (leaders.empty()) co_return MakeLeaderWaitingStatus(peer_states);
   EtcdClient& leader = *leaders.front();
   // A sole voter accepts no write until a second one joins, and only one node can join at a time.
   if (absl::c_count_if(peer_states, HasQuorum) == 1) {
-    KL_CO_RETURN_IF_ERROR(
-        co_await RunOnPool(runtime_, Pool::kDisk, std::bind_front(CheckResources, config_)));
+    KL_CO_RETURN_IF_ERROR(co_await disk_probe_.RunRead(std::bind_front(CheckResources, config_)));
   }
   planner_.WithdrawLog();
   KL_CO_RETURN_IF_ERROR(
@@ -287,7 +341,9 @@ Task<absl::Status> Supervisor::Rejoin(const MemberStates& peer_states, std::stri
   KL_CO_ASSIGN_OR_RETURN(
       const RosterEditor::Admission admission,
       co_await RosterEditor(leader, nodes_).TakeSlot(config_.node(), replaced_name));
-  KL_CO_RETURN_IF_ERROR(co_await peers_.StoreNames(admission.roster.members()));
+  if (absl::Status status = co_await peers_.StoreNames(admission.roster.members()); !status.ok()) {
+    co_return RecordFailedStart(std::move(status));
+  }
   if (admission.roster.is_renamed()) {
     KL_CO_RETURN_IF_ERROR(
         co_await WithTimeout(runtime_, kNameStorageTimeout, WaitUntilNamesAreStored()));
@@ -313,6 +369,11 @@ Task<absl::Status> Supervisor::WaitUntilNamesAreStored() {
 
 Task<absl::Status> Supervisor::SuperviseRunningMember() {
   if (run_->process->HasExited()) co_return co_await HandleExit();
+  if (co_await IsObstructingPeers()) {
+    yield_count_ = std::min(yield_count_ + 1, kMaxStallDoublings);
+    co_await StopEtcd(kFaultyDiskReason);
+    co_return RecordFailedStart(MakeWaitingStatus(kFaultyDiskReason), kMaxFailedStartCount);
+  }
   // A learner refuses this read.
   const absl::StatusOr<std::string> roster =
       co_await local_etcd_.ReadValue(kRosterKey, kRequestTimeout);
@@ -323,24 +384,34 @@ Task<absl::Status> Supervisor::SuperviseRunningMember() {
   co_return co_await HandleMissingQuorum(roster.status());
 }
 
+Task<bool> Supervisor::IsObstructingPeers() {
+  const bool is_disk_fast = disk_probe_.GetLatency() < kMaxLeaderDiskLatency;
+  if (is_disk_fast) yield_count_ = 0;
+  if (is_disk_fast || run_->IsLearner() || run_->mode == EtcdStartMode::kSoleVoter) {
+    run_->obstruction_timer = {};
+    co_return false;
+  }
+  const MemberStates members = AddOwnState(co_await peers_.FetchStates());
+  co_return run_->obstruction_timer.HasLasted(
+      ShouldYieldVote(members.back(), members, voter_count_),
+      kObstructionTimeout * (1 << yield_count_), runtime_.GetTime());
+}
+
 Task<absl::Status> Supervisor::HandleExit() {
   const bool is_failed_start = !run_->check.GetStatus().ok();
   const bool is_joining = run_->mode == EtcdStartMode::kJoin;
   co_await StopEtcd("it exited");
   const absl::Status resources =
-      co_await RunOnPool(runtime_, Pool::kDisk, std::bind_front(CheckResources, config_));
+      co_await disk_probe_.RunRead(std::bind_front(CheckResources, config_));
   const absl::Status status =
       resources.ok() ? MakeWaitingStatus("etcd has exited; its error is in the node's log")
                      : AddContext(resources, "etcd has exited");
   if (!is_failed_start) co_return status;
-  state_.set_failed_start_count(state_.failed_start_count() + 1);
-  if (resources.ok() && !is_joining && ++crash_count_ >= kMaxCrashCount) {
+  if (resources.ok() && disk_probe_.GetStatus().ok() && !is_joining &&
+      ++crash_count_ >= kMaxCrashCount) {
     state_.set_is_directory_suspect(true);
   }
-  SetStatus(status);
-  const uint32_t doubling_count = std::min(state_.failed_start_count(), kMaxRestartDelayDoublings);
-  co_await runtime_.Sleep(std::min(kMinRestartDelay * (1 << doubling_count), kMaxRestartDelay));
-  co_return status;
+  co_return RecordFailedStart(status);
 }
 
 Task<absl::Status> Supervisor::HandleQuorum(std::string stored_roster) {
@@ -370,6 +441,7 @@ Task<absl::Status> Supervisor::HandleQuorum(std::string stored_roster) {
   peers_.SetEtcdClusterId(status.header().cluster_id());
   run_->had_quorum = true;
   run_->stall_start_time = runtime_.GetTime();
+  run_->minority_timer = {};
   state_.set_has_quorum(true);
   state_.set_member_id(status.header().member_id());
   state_.set_is_leader(status.leader() == status.header().member_id());
@@ -382,12 +454,16 @@ Task<absl::Status> Supervisor::HandleQuorum(std::string stored_roster) {
   stall_count_ = 0;
   state_.clear_failed_start_count();
   ClearDiskFindings();
+  if (!run_->is_log_owner_written) {
+    const auto write_owner =
+        std::bind_front(WriteLogOwner, GetEtcdDirectory(config_), state_.name());
+    run_->is_log_owner_written = (co_await disk_probe_.RunWrite(write_owner)).ok();
+  }
+  const v1::Roster roster = ParseRoster(stored_roster).value_or(v1::Roster());
   // The end of a vacancy is committed after the promotion, so by then two voters have every write.
-  if (run_->may_have_retained_log && voter_count_ > 1 &&
-      !ParseRoster(stored_roster).value_or(v1::Roster()).has_vacancy()) {
-    KL_CO_RETURN_IF_ERROR(
-        co_await RunOnPool(runtime_, Pool::kDisk,
-                           std::bind_front(RemoveRetainedDirectory, GetEtcdDirectory(config_))));
+  if (run_->may_have_retained_log && voter_count_ > 1 && !roster.has_vacancy()) {
+    KL_CO_RETURN_IF_ERROR(co_await disk_probe_.RunWrite(
+        std::bind_front(RemoveRetainedDirectory, GetEtcdDirectory(config_))));
     run_->may_have_retained_log = false;
   }
   KL_CO_RETURN_IF_ERROR(co_await roster_upkeep_.FollowRoster(
@@ -397,13 +473,29 @@ Task<absl::Status> Supervisor::HandleQuorum(std::string stored_roster) {
         AddContext(co_await RestrictAccess(local_etcd_), "cannot enable access control"));
     run_->is_access_restricted = true;
   }
-  if (!is_sole_voter) co_return absl::OkStatus();
-  if (voter_count_ == 1) {
-    co_return MakeWaitingStatus("writes wait for a second metadata node to join");
+  if (is_sole_voter && voter_count_ > 1) {
+    co_return co_await RestartSoleVoter("a second voter has joined");
   }
+  if (co_await roster_upkeep_.HasVacancyExpired(roster, GetState())) {
+    if (is_sole_voter) co_return co_await RestartSoleVoter("a vacancy has expired");
+    // Another node may have changed the roster, and the vacancy can expire again.
+    co_await IgnoreResult(RosterEditor(local_etcd_, nodes_).CancelVacancy(roster));
+  }
+  if (is_sole_voter) co_return MakeWaitingStatus("writes wait for a second metadata node to join");
+  co_return absl::OkStatus();
+}
+
+// A request to remove the joiner could apply after its promotion, and leave one voter that accepts
+// writes. A stop ends every request, and the log then shows whether there was a promotion.
+Task<absl::Status> Supervisor::RestartSoleVoter(std::string_view reason) {
   // The disk has been in use without interruption, so it cannot have been rolled back.
-  co_await StopEtcd("a second voter has joined");
-  co_return co_await StartEtcd(EtcdStartMode::kResume, ListSlotHolders());
+  co_await StopEtcd(reason);
+  EtcdStartMode mode = EtcdStartMode::kResume;
+  if (voter_count_ == 1) {
+    KL_CO_ASSIGN_OR_RETURN(const v1::LogSummary log, co_await planner_.ReadLog());
+    if (log.voter_ids_size() == 1) mode = EtcdStartMode::kSoleVoter;
+  }
+  co_return co_await StartEtcd(mode, ListSlotHolders());
 }
 
 Task<absl::Status> Supervisor::HandleDamage() {
@@ -435,12 +527,13 @@ Task<absl::Status> Supervisor::HandleMissingQuorum(absl::Status read_status) {
   const MemberStates peer_states = co_await peers_.FetchStatesAndNames();
   const bool has_peer_quorum = absl::c_any_of(peer_states, HasQuorum);
   const std::vector<EtcdClient*> leaders = peers_.SelectMembers(peer_states, IsIntactLeader);
+  if (co_await IsLearnerCatchingUp()) run_->stall_start_time = runtime_.GetTime();
   if (peers_.IsSpare()) {
     co_await StopEtcd("a spare has taken its slot");
   } else if (peer_states.size() < peers_.GetRequiredCount() && leaders.empty()) {
     // A stopped member could neither rejoin nor restart.
     run_->stall_start_time = runtime_.GetTime();
-  } else if (!has_peer_quorum && IsQuorumImpossible(peer_states)) {
+  } else if (IsQuorumImpossible(peer_states)) {
     co_await StopEtcd("the running members cannot form a quorum");
   } else if (runtime_.GetTime() - run_->stall_start_time > kStallTimeout * (1 << stall_count_)) {
     if (run_->had_quorum && IsRetryable(read_status) && co_await IsWorkingVoter(peer_states)) {
@@ -453,14 +546,31 @@ Task<absl::Status> Supervisor::HandleMissingQuorum(absl::Status read_status) {
     if (has_peer_quorum && !run_->had_quorum && run_->mode == EtcdStartMode::kResume &&
         absl::c_count_if(peer_states, std::mem_fn(&v1::MemberState::running)) ==
             peers_.GetNames().names_size() / 2) {
-      state_.set_failed_start_count(state_.failed_start_count() + 1);
       state_.set_is_directory_suspect(true);
     }
+    // A plan that starts both ends of a cut link would stall again.
+    const uint32_t min_count = peers_.IsRelaying() ? kMaxFailedStartCount : 0;
+    const bool is_failed_start = !run_->had_quorum || min_count > 0;
     co_await StopEtcd("it has not reached a quorum");
+    if (is_failed_start)
+      co_return RecordFailedStart(MakeWaitingStatus("etcd has no quorum"), min_count);
   } else if (run_->IsLearner() && !leaders.empty()) {
     co_return AddContext(co_await MaybePromote(*leaders.front()), "catching up as a learner");
   }
   co_return MakeWaitingStatus("etcd has no quorum");
+}
+
+Task<bool> Supervisor::IsLearnerCatchingUp() {
+  // A learner that is never promoted keeps receiving entries too.
+  if (!run_->IsLearner() ||
+      runtime_.GetTime() - run_->start_time > kStallTimeout * (1 << kMaxStallDoublings)) {
+    co_return false;
+  }
+  const auto usage = co_await disk_probe_.RunRead([directory = GetEtcdDirectory(config_)] {
+    return absl::StatusOr<DirectoryUsage>(MeasureDirectory(directory));
+  });
+  co_return usage.ok() &&
+      std::exchange(run_->last_write_time, usage->last_write_time) != usage->last_write_time;
 }
 
 Task<bool> Supervisor::IsWorkingVoter(const MemberStates& peer_states) {
@@ -480,14 +590,21 @@ Task<bool> Supervisor::IsWorkingVoter(const MemberStates& peer_states) {
   co_return !members.empty() || status->leader() != 0;
 }
 
-bool Supervisor::IsQuorumImpossible(const MemberStates& peer_states) const {
+bool Supervisor::IsQuorumImpossible(const MemberStates& peer_states) {
   if (run_->mode == EtcdStartMode::kSoleVoter) return false;
   // A peer whose token is in this member's plan is about to start.
   const v1::RestartPlan& plan = state_.plan();
-  const size_t running_count = absl::c_count_if(peer_states, [&](const v1::MemberState& state) {
-    return state.running() || IsPlanFor(plan, state);
-  });
-  return running_count + (run_->IsLearner() ? 0 : 1) < std::max<size_t>(voter_count_ / 2 + 1, 2);
+  const size_t running_count = (run_->IsLearner() ? 0 : 1) +
+                               absl::c_count_if(peer_states, [&](const v1::MemberState& state) {
+                                 return state.running() || IsPlanFor(plan, state);
+                               });
+  const size_t quorum_size = std::max<size_t>(voter_count_ / 2 + 1, 2);
+  const size_t absent_count = peers_.GetCount() - peer_states.size();
+  const Duration timeout =
+      running_count + absent_count < quorum_size ? Duration() : kAbsentPeerTimeout;
+  return run_->minority_timer.HasLasted(
+      running_count < quorum_size && absl::c_none_of(peer_states, HasQuorum), timeout,
+      runtime_.GetTime());
 }
 
 Task<absl::Status> Supervisor::MaybePromote(EtcdClient& leader) {
@@ -501,13 +618,29 @@ Task<absl::Status> Supervisor::MaybePromote(EtcdClient& leader) {
 Task<absl::Status> Supervisor::StartEtcd(EtcdStartMode mode,
                                          const std::vector<v1::NodeDescription>& members,
                                          const v1::RestartPlan& plan) {
+  planner_.WithdrawLog();
+  state_.set_running(true);
+  absl::Status status = co_await planner_.ConfirmOmissions(plan);
+  if (status.ok()) {
+    status = co_await LaunchProcess(mode, members, plan);
+    if (!status.ok()) status = RecordFailedStart(std::move(status));
+  }
+  state_.set_running(status.ok());
+  co_return status;
+}
+
+Task<absl::Status> Supervisor::LaunchProcess(EtcdStartMode mode,
+                                             const std::vector<v1::NodeDescription>& members,
+                                             const v1::RestartPlan& plan) {
   static prometheus::Counter& start_counter =
       GetCounter("metadata_etcd_starts_total", "Times that this node has started etcd.");
-  planner_.WithdrawLog();
-  KL_CO_RETURN_IF_ERROR(
-      co_await RunOnPool(runtime_, Pool::kDisk,
-                         std::bind_front(PrepareDirectory, GetEtcdDirectory(config_), mode,
-                                         plan.min_term(), voter_count_)));
+  KL_CO_RETURN_IF_ERROR(disk_probe_.GetStatus());
+  if (killed_process_ && !killed_process_->HasExited()) {
+    co_return MakeWaitingStatus("the previous etcd still waits for its disk");
+  }
+  killed_process_.reset();
+  KL_CO_RETURN_IF_ERROR(co_await disk_probe_.RunWrite(std::bind_front(
+      PrepareDirectory, GetEtcdDirectory(config_), mode, plan.min_term(), voter_count_)));
   planner_.ClearLogError();
   if (mode == EtcdStartMode::kJoin) ClearDiskFindings();
   if (mode == EtcdStartMode::kBootstrap) {
@@ -523,7 +656,6 @@ Task<absl::Status> Supervisor::StartEtcd(EtcdStartMode mode,
                MemberCheck(runtime_, config_, local_etcd_, peers_));
   start_counter.Increment();
   LogEvent(LogLevel::kInfo, "etcd_started", {{"mode", GetStartModeName(mode)}});
-  state_.set_running(true);
   state_.set_has_quorum(false);
   state_.set_bootstrap_permitted(false);
   co_return absl::OkStatus();
@@ -532,7 +664,12 @@ Task<absl::Status> Supervisor::StartEtcd(EtcdStartMode mode,
 Task<void> Supervisor::StopEtcd(std::string_view reason) {
   if (!run_) co_return;
   state_.set_has_quorum(false);
-  co_await run_->process->Stop(runtime_);
+  co_await WhenAny(runtime_, run_->process->Stop(runtime_), disk_probe_.WaitForHang(kExitTimeout));
+  if (!run_->process->HasExited()) {
+    // It can acknowledge nothing any more, so its log has every write that it has confirmed.
+    run_->process->SendSignal(SIGKILL);
+    killed_process_ = std::move(run_->process);
+  }
   run_.reset();
   LogEvent(LogLevel::kInfo, "etcd_stopped", {{"reason", reason}});
   state_.set_running(false);

@@ -10,6 +10,7 @@
 #include "metadata/etcd_process.h"
 #include "metadata/leadership_transfer.h"
 #include "metadata/member_check.h"
+#include "metadata/member_health.h"
 #include "metadata/restart_planner.h"
 #include "metadata/roster_upkeep.h"
 #include "metadata/supervisor_peers.h"
@@ -34,7 +35,11 @@ namespace keylease::metadata {
 // and so waits until the leader is intact. A damaged member hands over the leadership, and rejoins
 // once the others have a quorum without it.
 //
-// A spare rejoins in the slot of a node that no other member has reached for a while, and that node
+// A node whose disk takes no writes publishes its log, but neither starts etcd nor claims a slot
+// (member_health.h). Like one that fails to start, it is left out of a restart once another has
+// that log. A voter with a slow disk stops if that lets healthy nodes restart without it.
+//
+// A spare rejoins in the slot of a node that has made no progress for a while, and that node
 // is a spare when it returns. The members are those of the latest names that a node has stored.
 //
 // A process rejoins or plans a restart only if a peer reaches it at its node's address. So a host
@@ -61,6 +66,9 @@ class Supervisor {
   Task<absl::StatusOr<uint64_t>> IdentifyPeer(std::string name) {
     return peers_.IdentifyPeer(std::move(name));
   }
+  Task<absl::StatusOr<v1::MemberState>> FetchPeerState(std::string name) {
+    return peers_.FetchPeerState(std::move(name));
+  }
   void FillStatus(v1::NodeStatus& status) const;
   // See in_sync_service.h.
   Task<net::Message> HandleStoreRequest(net::Message request);
@@ -77,7 +85,15 @@ class Supervisor {
     // Since when a quorum has been missing with enough peers reachable for a restart.
     TimePoint stall_start_time;
     MemberCheck check;
+    TimePoint start_time = stall_start_time;
+    // For a learner: when etcd last wrote a file.
+    std::filesystem::file_time_type last_write_time;
+    // This member's slow disk keeps a healthy node from voting.
+    ConditionTimer obstruction_timer;
+    // Too few members run for a quorum, if the absent ones are stopped.
+    ConditionTimer minority_timer;
     bool is_access_restricted = false;
+    bool is_log_owner_written = false;
     bool had_quorum = false;
     bool may_have_retained_log = true;
     // An operator has started this sole voter.
@@ -98,20 +114,32 @@ class Supervisor {
   // These return why the member does not serve.
   Task<absl::Status> SuperviseStoppedMember();
   Task<absl::Status> SuperviseRunningMember();
-  // After a failed start, it also waits before the next one.
   Task<absl::Status> HandleExit();
   Task<absl::Status> HandleMissingQuorum(absl::Status read_status);
   Task<absl::Status> SuperviseSpare(const MemberStates& peer_states);
   // `stored_roster` has just been read from this member.
   Task<absl::Status> HandleQuorum(std::string stored_roster);
   Task<absl::Status> HandleDamage();
+  // Ends a sole voter's vacancy, or resumes as an ordinary member if a second voter has joined.
+  Task<absl::Status> RestartSoleVoter(std::string_view reason);
+  // Counts `error`, delays the next start, and returns it. The count becomes at least `min_count`.
+  absl::Status RecordFailedStart(absl::Status error, uint32_t min_count = 0);
+  // Returns the error of the last start until the delay after it has passed.
+  absl::Status CheckStartDelay() const;
+  // Returns `peer_states` and this member's own.
+  MemberStates AddOwnState(MemberStates peer_states) const;
+  Task<bool> IsObstructingPeers();
+  // Whether this is a learner that has written to its files since the last call. etcd serves no
+  // request until it has caught up, and another join would start from nothing.
+  Task<bool> IsLearnerCatchingUp();
 
   // Confirms `has_quorum` with a read, because it stays set for up to 2 s after a quorum is lost.
   Task<bool> ProbeQuorum();
   // Whether etcd applies its log and is a member of a cluster that has a leader. Only the network
   // then fails its reads, and a stop would lose its vote.
   Task<bool> IsWorkingVoter(const MemberStates& peer_states);
-  bool IsQuorumImpossible(const MemberStates& peer_states) const;
+  bool IsQuorumImpossible(const MemberStates& peer_states);
+  Task<absl::Status> CheckDiskForJoin();
   Task<absl::Status> Rejoin(const MemberStates& peer_states, std::string replaced_name);
   Task<absl::Status> WaitUntilNamesAreStored();
   Task<void> MonitorPeers();
@@ -121,6 +149,9 @@ class Supervisor {
   Task<absl::Status> FollowPlan(const v1::RestartPlan& plan);
   Task<absl::Status> StartEtcd(EtcdStartMode mode, const std::vector<v1::NodeDescription>& members,
                                const v1::RestartPlan& plan = v1::RestartPlan::default_instance());
+  Task<absl::Status> LaunchProcess(EtcdStartMode mode,
+                                   const std::vector<v1::NodeDescription>& members,
+                                   const v1::RestartPlan& plan);
   Task<void> StopEtcd(std::string_view reason);
 
   Runtime& runtime_;
@@ -129,18 +160,30 @@ class Supervisor {
   // The spares too.
   const std::vector<v1::NodeDescription> nodes_;
   EtcdClient local_etcd_;
-  SupervisorPeers peers_;
   DiskProbe disk_probe_{runtime_, config_.data_directory()};
-  LeadershipTransfer leadership_{runtime_, config_, local_etcd_, peers_,
-                                 [this] { return GetState(); }};
+  SupervisorPeers peers_;
+  LeadershipTransfer leadership_{runtime_,
+                                 config_,
+                                 local_etcd_,
+                                 peers_,
+                                 [this] { return GetState(); },
+                                 [this](int signal_number) {
+                                   if (run_) run_->process->SendSignal(signal_number);
+                                 }};
 
   RosterUpkeep roster_upkeep_{runtime_, config_, nodes_, local_etcd_, peers_};
   v1::MemberState state_;
-  RestartPlanner planner_{runtime_, config_, peers_, state_};
+  RestartPlanner planner_{runtime_, config_, disk_probe_, peers_, state_};
   absl::Status status_ = absl::UnavailableError("starting");
   bool is_recovery_forced_ = false;
   bool has_set_aside_data_ = false;
   std::optional<EtcdRun> run_;
+  // An etcd that was killed during a call to a hung disk. It exits once that call returns.
+  std::unique_ptr<EtcdProcess> killed_process_;
+  absl::Status start_error_;
+  TimePoint next_start_time_ = TimePoint::min();
+  // How often this member has stopped for its slow disk since that was last sound.
+  int yield_count_ = 0;
   // As of the start of etcd or of its last quorum.
   size_t voter_count_ = 0;
   // These three are since the last successful check of the database.

@@ -8,6 +8,7 @@
 #include "base/history.h"
 #include "base/logging.h"
 #include "metadata/etcd_process.h"
+#include "metadata/member_health.h"
 #include "metadata/member_history.h"
 #include "metadata/roster.h"
 #include "metadata/write_ahead_log.h"
@@ -57,11 +58,13 @@ SupervisorPeers::Peer::Peer(Runtime& runtime, const TlsContext& tls,
       endpoint(GetEndpoint(node)),
       supervisor(v1::Supervisor::NewStub(tls.CreateChannel(endpoint))),
       etcd(runtime, tls, node),
-      response_time(runtime.GetTime()) {}
+      response_time(runtime.GetTime()),
+      progress_time(response_time) {}
 
 SupervisorPeers::SupervisorPeers(Runtime& runtime, const TlsContext& tls,
-                                 const v1::NodeConfig& config)
+                                 const v1::NodeConfig& config, DiskProbe& disk)
     : runtime_(runtime),
+      disk_(disk),
       own_name_(config.node().name()),
       own_address_(config.node().address()),
       cluster_id_(config.cluster_id()),
@@ -92,13 +95,13 @@ Task<absl::Status> SupervisorPeers::StoreNames(v1::MemberNames names) {
   if (names.SerializeAsString() == names_.SerializeAsString()) co_return absl::OkStatus();
   v1::Roster stored;
   *stored.mutable_members() = names;
-  KL_CO_RETURN_IF_ERROR(co_await RunOnPool(runtime_, Pool::kDisk, [path = names_path_, stored] {
+  KL_CO_RETURN_IF_ERROR(co_await disk_.RunWrite([path = names_path_, stored] {
     return WriteFileAtomically(path, EncodeRoster(stored), kPrivateFileMode);
   }));
   const bool has_same_members = std::ranges::equal(names.names(), names_.names());
   names_ = std::move(names);
   if (has_same_members) co_return absl::OkStatus();
-  for (Peer& peer : peers_) peer.response_time = runtime_.GetTime();
+  for (Peer& peer : peers_) peer.response_time = peer.progress_time = runtime_.GetTime();
   LogEvent(LogLevel::kWarning, "members_changed",
            {{"names", fmt::format("{}", fmt::join(names_.names(), ", "))}});
   co_return absl::OkStatus();
@@ -110,6 +113,7 @@ Task<absl::StatusOr<v1::MemberState>> SupervisorPeers::FetchState(Peer& peer) {
       caller_, peer.supervisor->async(),
       &v1::Supervisor::StubInterface::async_interface::GetMemberState, {}, kRequestTimeout);
   if (state.ok()) peer.response_time = runtime_.GetTime();
+  if (state.ok() && IsMakingProgress(*state)) peer.progress_time = peer.response_time;
   peer.round_trips.push_back(state.ok() ? runtime_.GetTime() - start_time : kRequestTimeout);
   if (peer.round_trips.size() > kRoundTripSampleCount) peer.round_trips.pop_front();
   co_return state;
@@ -179,12 +183,38 @@ Task<MemberStates> SupervisorPeers::FetchStates(bool holds_slot) {
   co_return states;
 }
 
+Task<absl::StatusOr<v1::MemberState>> SupervisorPeers::FetchPeerState(std::string name) {
+  const auto peer = std::ranges::find(peers_, name, &Peer::name);
+  if (peer == peers_.end()) co_return MakeError(ErrorCode::kNotFound, name + " is not a peer");
+  co_return co_await FetchState(*peer);
+}
+
+Task<MemberStates> SupervisorPeers::FetchStatesWithRelay() {
+  MemberStates states = co_await FetchStates();
+  is_relaying_ = false;
+  if (GetCount() != 2 || states.size() != 1 || states.front().has_quorum()) co_return states;
+  const auto relay = std::ranges::find(peers_, states.front().name(), &Peer::name);
+  if (relay == peers_.end()) co_return states;
+  v1::GetMemberStateRequest request;
+  for (const std::string& name : names_.names()) {
+    if (name != own_name_ && name != relay->name) request.set_peer_name(name);
+  }
+  absl::StatusOr<v1::MemberState> state = co_await CallMethod(
+      caller_, relay->supervisor->async(),
+      &v1::Supervisor::StubInterface::async_interface::GetMemberState, request, kRequestTimeout);
+  is_relaying_ = state.ok() && state->name() == request.peer_name() && !state->has_quorum();
+  if (is_relaying_) states.push_back(*std::move(state));
+  co_return states;
+}
+
 Task<MemberStates> SupervisorPeers::FetchStatesAndNames(bool is_stopped) {
   if (is_stopped) {
-    etcd_cluster_id_ = co_await RunOnPool(runtime_, Pool::kDisk,
-                                          std::bind_front(ReadLogClusterId, etcd_directory_));
+    const absl::StatusOr<uint64_t> id = co_await disk_.RunRead([directory = etcd_directory_] {
+      return absl::StatusOr<uint64_t>(ReadLogClusterId(directory));
+    });
+    etcd_cluster_id_ = id.value_or(etcd_cluster_id_);
   }
-  MemberStates states = co_await FetchStates();
+  MemberStates states = co_await FetchStatesWithRelay();
   const size_t agreeing_count = std::ranges::count_if(states, [&](const v1::MemberState& state) {
     return IsSameHistory(state.history(), GetHistory().value_or(v1::History()));
   });
@@ -253,8 +283,8 @@ Task<absl::StatusOr<v1::MemberNames>> SupervisorPeers::FollowHistory(MemberState
 
 Task<absl::Status> SupervisorPeers::SetDataAside() {
   // If the names outlast a crash, they are of the other history, and are removed at the next start.
-  KL_CO_RETURN_IF_ERROR(co_await RunOnPool(
-      runtime_, Pool::kDisk, std::bind_front(SetEtcdDirectoryAside, etcd_directory_)));
+  KL_CO_RETURN_IF_ERROR(
+      co_await disk_.RunWrite(std::bind_front(SetEtcdDirectoryAside, etcd_directory_)));
   etcd_cluster_id_ = 0;
   co_return co_await StoreNames(topology_names_);
 }
@@ -262,11 +292,15 @@ Task<absl::Status> SupervisorPeers::SetDataAside() {
 std::vector<std::string> SupervisorPeers::ListUnresponsiveNames(Duration timeout) const {
   std::vector<std::string> names;
   for (const Peer& peer : peers_) {
-    if (FindSlot(names_, peer.name) && runtime_.GetTime() - peer.response_time > timeout) {
+    if (FindSlot(names_, peer.name) && runtime_.GetTime() - peer.progress_time > timeout) {
       names.push_back(peer.name);
     }
   }
   return names;
+}
+
+void SupervisorPeers::RestartProgressTimers() {
+  for (Peer& peer : peers_) peer.progress_time = peer.response_time;
 }
 
 std::vector<EtcdClient*> SupervisorPeers::SelectMembers(const MemberStates& states,

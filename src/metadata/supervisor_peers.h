@@ -11,6 +11,7 @@
 
 #include "base/status.h"
 #include "keylease/v1/metadata.grpc.pb.h"
+#include "metadata/disk_probe.h"
 #include "metadata/etcd_client.h"
 
 namespace keylease::metadata {
@@ -28,7 +29,8 @@ bool IsIntactLeader(const v1::MemberState& member);
 class SupervisorPeers {
  public:
   // Reads the stored names. Without an intact file, they are those of the topology.
-  SupervisorPeers(Runtime& runtime, const TlsContext& tls, const v1::NodeConfig& config);
+  SupervisorPeers(Runtime& runtime, const TlsContext& tls, const v1::NodeConfig& config,
+                  DiskProbe& disk);
 
   // The last names that this node has stored.
   const v1::MemberNames& GetNames() const { return names_; }
@@ -50,7 +52,13 @@ class SupervisorPeers {
   size_t GetRequiredCount() const;
   // Returns the states of those of them that respond, in the order of the configuration.
   Task<MemberStates> FetchStates() { return FetchStates(/*holds_slot=*/true); }
-  // The same, after storing the latest names that any node of this history knows.
+  // FetchStates. If there is no quorum and one of two peers responds, that one relays the other's
+  // state, which comes last. Two members that are cut off from each other can so restart with it.
+  Task<MemberStates> FetchStatesWithRelay();
+  // Whether the last call of that returned a relayed state.
+  bool IsRelaying() const { return is_relaying_; }
+  Task<absl::StatusOr<v1::MemberState>> FetchPeerState(std::string name);
+  // FetchStatesWithRelay, after storing the latest names that any node of this history knows.
   Task<MemberStates> FetchStatesAndNames() { return FetchStatesAndNames(/*is_stopped=*/false); }
   // FetchStatesAndNames, while etcd is stopped. It first sets a log of another history aside, and
   // gives an empty disk the current history.
@@ -62,8 +70,10 @@ class SupervisorPeers {
   // Fails unless the peer `witness_name` reaches this process at this node's address. A host that
   // has been replaced still reaches its peers, but its host name leads to the replacement.
   Task<absl::Status> ConfirmOwnAddress(std::string witness_name);
-  // The holders of a slot that have not responded to FetchStates for `timeout`.
+  // The holders of a slot in which FetchStates has seen no progress for `timeout`.
   std::vector<std::string> ListUnresponsiveNames(Duration timeout) const;
+  // Gives the peers that respond a new timeout. Without a quorum, none of them can make progress.
+  void RestartProgressTimers();
   // Sets `round_trips_us`.
   void DescribeRoundTrips(v1::MemberState& state) const;
   // Returns null unless `name` is a peer.
@@ -81,6 +91,8 @@ class SupervisorPeers {
     std::unique_ptr<v1::Supervisor::Stub> supervisor;
     EtcdClient etcd;
     TimePoint response_time;
+    // Of the last response that showed progress.
+    TimePoint progress_time;
     // Of the latest calls of FetchState.
     std::deque<Duration> round_trips;
   };
@@ -92,6 +104,7 @@ class SupervisorPeers {
   Task<absl::StatusOr<v1::MemberState>> FetchState(Peer& peer);
 
   Runtime& runtime_;
+  DiskProbe& disk_;
   const std::string own_name_;
   const std::string own_address_;
   const std::string cluster_id_;
@@ -106,6 +119,7 @@ class SupervisorPeers {
   // The last conclusive result of ConfirmOwnAddress, which holds until the expiry.
   absl::Status address_status_;
   TimePoint address_expiry_time_ = TimePoint::min();
+  bool is_relaying_ = false;
   std::list<Peer> peers_;
   net::UnaryCaller caller_;
 };

@@ -171,6 +171,24 @@ TEST(RestartPlanTest, RetriesFailingMembersThatTheRestartNeeds) {
   EXPECT_EQ(DescribePlan({first, AddFailedStarts(second, 9, true), third}), "RESUME a c");
 }
 
+TEST(RestartPlanTest, NamesTheTokenOfTheMemberThatItOmits) {
+  const v1::MemberState failing = AddFailedStarts(MakeMember("b", {2, 2, 8}), 3);
+  EXPECT_THAT(PlanRestart({MakeMember("a", {1, 2, 9}), failing, MakeMember("c", {3, 2, 7})})
+                  ->omitted_tokens(),
+              testing::ElementsAre(testing::Pair("b", "token of b")));
+}
+
+TEST(RestartPlanTest, StartsOneVoterIfItsOnlyPartnerCannotWriteAndAddsNothing) {
+  v1::MemberState faulty = AddFailedStarts(MakeMember("a", {1, 2, 9}), 3);
+  faulty.set_disk_error("read-only");
+  v1::MemberState empty = MakeEmptyMember("c");
+  EXPECT_EQ(DescribePlan({faulty, MakeMember("b", {2, 2, 9}), empty}), "SOLE_VOTER b");
+  EXPECT_EQ(DescribePlan({faulty, MakeMember("b", {2, 2, 8}), empty}), "RESUME a b");
+  // No node could join the sole voter.
+  empty.set_disk_error("full");
+  EXPECT_EQ(DescribePlan({faulty, MakeMember("b", {2, 2, 9}), empty}), "RESUME a b");
+}
+
 TEST(RestartPlanTest, SkipsALearnerAndAFormerMember) {
   EXPECT_EQ(DescribePlan({MakeMember("a", {1, 2, 8, {1, 2}}), MakeMember("b", {2, 2, 7, {1, 2}}),
                           MakeMember("c", {4, 2, 9, {1, 2}})}),

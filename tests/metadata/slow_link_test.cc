@@ -182,6 +182,11 @@ TEST(LeaderLinkTest, OnlyTheMemberThatReachesBothOthersLeadsACutOffFollower) {
   EXPECT_FALSE(ShouldLeadCutOffFollower(cut_off, connected, "leader"));
   // The cause of a missing quorum is not the link to the leader.
   EXPECT_FALSE(ShouldLeadCutOffFollower(connected, MakeFollower("b", 1), "leader"));
+  v1::MemberState stalled = MakeFollower("b", 1);
+  stalled.set_is_replication_stalled(true);
+  EXPECT_TRUE(ShouldLeadCutOffFollower(connected, stalled, "leader"));
+  stalled.set_disk_latency_us(1'000'000);
+  EXPECT_FALSE(ShouldLeadCutOffFollower(connected, stalled, "leader"));
 
   // After the transfer, neither rule returns the leadership from "a".
   v1::MemberState former_leader = connected;
@@ -199,7 +204,8 @@ TEST(LeaderLinkTest, OnlyTheMemberThatReachesBothOthersLeadsACutOffFollower) {
   EXPECT_FALSE(ShouldLeadCutOffFollower(damaged, cut_off, "leader"));
   v1::MemberState slow = connected;
   slow.set_disk_latency_us(1'000'000);
-  EXPECT_FALSE(ShouldLeadCutOffFollower(slow, cut_off, "leader"));
+  // No other leader would permit a takeover.
+  EXPECT_TRUE(ShouldLeadCutOffFollower(slow, cut_off, "leader"));
   cut_off.set_has_quorum(true);
   EXPECT_FALSE(ShouldLeadCutOffFollower(connected, cut_off, "leader"));
 }

@@ -82,9 +82,14 @@ class SupervisorTest : public MetadataFixture {
 
   // The member's etcd exits at every start, as on a disk that fills after its check.
   void StartMemberWithFailingEtcd(const std::string& name) const {
+    StartMemberWithWrappedEtcd(name, "exit");
+  }
+
+  // The shell runs `commands` before each start of the member's etcd.
+  void StartMemberWithWrappedEtcd(const std::string& name, const std::string& commands) const {
     const std::filesystem::path directory = cluster_.GetScratchDirectory();
-    const std::string script = "#!/bin/sh\n[ \"$1\" = --version ] && exec " +
-                               EtcdProcess::FindProgram().value().string() + " --version\n";
+    const std::string script = "#!/bin/sh\n[ \"$1\" = --version ] || { " + commands + "; }\nexec " +
+                               EtcdProcess::FindProgram().value().string() + " \"$@\"\n";
     ASSERT_TRUE(WriteFileAtomically(directory / "etcd", script, S_IRWXU).ok());
     const std::string search_path = std::getenv("PATH");
     setenv("PATH", (directory.string() + ":" + search_path).c_str(), 1);
@@ -346,6 +351,57 @@ TEST_F(SupervisorTest, AMemberThatCannotRunEtcdLeavesASoleVoterToAnother) {
   StartMembers({"metadata-2"});
   WaitUntilServing({"metadata-0", "metadata-2"});
   EXPECT_THAT(ReadShard(), ElementsAre(Key("base"), Key("confirmed")));
+}
+
+TEST_F(SupervisorTest, ASoleVoterExpiresTheVacancyOfAJoinerThatIsLost) {
+  StartSoleVoterAfterAWriteToTwoVoters();
+  StartMemberWithFailingEtcd("metadata-1");
+  WaitForExits("metadata-1", 1);
+  KillMembers({"metadata-1"});
+  StartMembers({"metadata-2"});
+  WaitUntilServing({"metadata-0", "metadata-2"});
+  RestartMembers();
+  ExpectRecordsOnEveryMember();
+}
+
+TEST_F(SupervisorTest, ALearnerThatKeepsWritingIsNotRestarted) {
+  KillMembers({"metadata-2"});
+  const std::string path = cluster_.GetDirectory().GetDataDirectory("metadata-2") / "etcd/progress";
+  // A member stops after 12 s without a quorum.
+  StartMemberWithWrappedEtcd("metadata-2",
+                             "for second in $(seq 15); do touch " + path + "; sleep 1; done");
+  WaitUntilServing(members_);
+  EXPECT_THAT(ReadFile(cluster_.GetDirectory().GetLogPath("metadata-2")).value(),
+              testing::Not(testing::HasSubstr("it has not reached a quorum")));
+}
+
+TEST_F(SupervisorTest, ACopyOfAnotherNodesDiskDoesNotVote) {
+  WriteToTwoMembersAndCrash();
+  EraseDisk("metadata-1");
+  std::filesystem::copy(cluster_.GetDirectory().GetDataDirectory("metadata-0"),
+                        cluster_.GetDirectory().GetDataDirectory("metadata-1"),
+                        std::filesystem::copy_options::recursive);
+  RestartMembers();
+  ExpectRecordsOnEveryMember();
+  EXPECT_THAT(ReadFile(cluster_.GetDirectory().GetLogPath("metadata-1")).value(),
+              testing::HasSubstr("is a copy of the directory of node"));
+}
+
+TEST_F(SupervisorTest, TheOnlyCurrentLogIsCopiedFromADiskThatTakesNoWrites) {
+  WriteToTwoMembersAndCrash();
+  RestoreDisk("metadata-1");
+  // Unlike missing permissions, this also fails the superuser's probe.
+  const std::filesystem::path probe_path =
+      cluster_.GetDirectory().GetDataDirectory("metadata-0") / "disk-probe";
+  std::filesystem::remove(probe_path);
+  std::filesystem::create_directory(probe_path);
+  StartMembers(members_);
+  WaitUntilServing({"metadata-1", "metadata-2"});
+  EXPECT_THAT(ReadShard(), ElementsAre(Key("base"), Key("confirmed")));
+  WaitForDetail("metadata-0", "disk-probe");
+  std::filesystem::remove(probe_path);
+  WaitUntilServing(members_);
+  ExpectRecordsOnEveryMember();
 }
 
 TEST_F(SupervisorTest, EmptyDisksNeverCreateACluster) {

@@ -15,7 +15,7 @@ namespace {
 namespace etcd = metadata::etcd;
 using std::chrono::milliseconds;
 
-constexpr int kNodeCount = 5;
+constexpr int kSpareCount = 2;
 constexpr uint64_t kSeedCount = 100;
 constexpr milliseconds kRequestTimeout{300};
 
@@ -23,13 +23,13 @@ constexpr milliseconds kRequestTimeout{300};
 // out or crashed. There is always a quorum, which permits more interleavings than etcd does.
 class RosterHistory final : public metadata::EtcdAdministrator {
  public:
-  explicit RosterHistory(uint64_t seed) : simulator_(seed) {
+  RosterHistory(uint64_t seed, int slot_count) : slot_count_(slot_count), simulator_(seed) {
     v1::Roster roster;
-    for (int index = 0; index < kNodeCount; ++index) {
+    for (int index = 0; index < node_count_; ++index) {
       v1::NodeDescription& node = nodes_.emplace_back();
       node.set_name(fmt::format("metadata-{}", index));
       node.set_etcd_peer_address(node.name());
-      if (index >= metadata::kMinMemberCount) continue;
+      if (index >= slot_count_) continue;
       roster.mutable_members()->add_names(node.name());
       AddMember(metadata::GetPeerUrl(node)).set_is_learner(false);
     }
@@ -41,7 +41,7 @@ class RosterHistory final : public metadata::EtcdAdministrator {
     etcd_.SetFaultPercent(5);
     for (int count = 0; count < 60; ++count) {
       TaskGroup& tasks =
-          node_tasks_[count < kNodeCount ? count : simulator_.DrawInteger(kNodeCount)];
+          node_tasks_[count < node_count_ ? count : simulator_.DrawInteger(node_count_)];
       tasks.CancelTasks();
       tasks.Spawn(RunNode(nodes_[&tasks - node_tasks_.data()]));
       simulator_.RunFor(milliseconds(simulator_.DrawInteger(200)));
@@ -104,9 +104,11 @@ class RosterHistory final : public metadata::EtcdAdministrator {
   Task<void> ApplyLater(std::function<Result()> apply, Promise<Result> promise) {
     co_await runtime_.Sleep(simulator_.DrawDelay(milliseconds(30)));
     promise.SetValue(apply());
-    // One voter would confirm a write on one disk. With four, three logs no longer decide a
-    // restart.
-    EXPECT_THAT(ListVoters(), testing::AnyOf(testing::SizeIs(2), testing::SizeIs(3))) << "P2";
+    // Of three, one voter would confirm a write on one disk. With four, three logs no longer decide
+    // a restart.
+    EXPECT_THAT(std::ssize(ListVoters()),
+                testing::AllOf(testing::Gt(slot_count_ / 2), testing::Le(slot_count_)))
+        << "P2";
   }
 
   // A node starts with a stopped etcd. As a spare it replaces any node, even a healthy one.
@@ -116,6 +118,11 @@ class RosterHistory final : public metadata::EtcdAdministrator {
       const auto stored = co_await ReadValue(metadata::kRosterKey, kRequestTimeout);
       if (!stored.ok()) continue;
       const v1::Roster roster = metadata::ParseRoster(*stored).value();
+      if (members_.contains(own_id) && slot_count_ == metadata::kMaxMemberCount && !is_stopping_ &&
+          roster.has_vacancy() && simulator_.DrawInteger(4) == 0) {
+        co_await IgnoreResult(editor.CancelVacancy(roster));
+        continue;
+      }
       if (members_.contains(own_id)) {
         co_await IgnoreResult(members_.at(own_id).is_learner() ? PromoteLearner(own_id)
                                                                : editor.AdvanceVacancy(roster));
@@ -124,9 +131,9 @@ class RosterHistory final : public metadata::EtcdAdministrator {
       const bool is_spare = !metadata::FindSlot(roster.members(), node.name());
       if (is_spare && is_stopping_) continue;
       const auto admission = co_await editor.TakeSlot(
-          node, is_spare ? roster.members().names(
-                               static_cast<int>(simulator_.DrawInteger(metadata::kMinMemberCount)))
-                         : node.name());
+          node, is_spare
+                    ? roster.members().names(static_cast<int>(simulator_.DrawInteger(slot_count_)))
+                    : node.name());
       if (admission.ok()) own_id = admission->learner_id;
     }
   }
@@ -167,6 +174,8 @@ class RosterHistory final : public metadata::EtcdAdministrator {
     return urls;
   }
 
+  const int slot_count_;
+  const int node_count_ = slot_count_ + kSpareCount;
   Simulator simulator_;
   EtcdModel etcd_{simulator_};
   Runtime& runtime_ = simulator_.AddNode("supervisors", Role::kMetadata);
@@ -177,16 +186,23 @@ class RosterHistory final : public metadata::EtcdAdministrator {
   uint64_t last_id_ = 0;
   bool is_stopping_ = false;
   TaskGroup requests_;
-  std::array<TaskGroup, kNodeCount> node_tasks_;
+  std::array<TaskGroup, metadata::kMaxMemberCount + kSpareCount> node_tasks_;
 };
 
 TEST(RosterHistoryTest, KeepsTwoOrThreeVotersAndFillsEverySlot) {
   uint64_t replacement_count = 0;
   for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
-    replacement_count += RosterHistory(seed).Run();
+    replacement_count += RosterHistory(seed, metadata::kMinMemberCount).Run();
   }
   EXPECT_GT(replacement_count, kSeedCount);
+}
+
+TEST(RosterHistoryTest, KeepsThreeOfFiveVotersWhileVacanciesAreCancelled) {
+  for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    RosterHistory(seed, metadata::kMaxMemberCount).Run();
+  }
 }
 
 }  // namespace

@@ -1,0 +1,97 @@
+#include "metadata/member_health.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace keylease::metadata {
+namespace {
+
+using Members = std::vector<v1::MemberState>;
+using std::chrono::microseconds;
+
+constexpr std::chrono::seconds kVacancyTimeout{5};
+constexpr uint32_t kMaxVacancyTimeoutDoublings = 6;
+// Less than the timeout of a call, which a cut link reports.
+constexpr std::chrono::seconds kMaxRoundTrip{1};
+
+bool IsDiskSlow(const v1::MemberState& member, const Members& members) {
+  const auto is_much_faster = [&](const v1::MemberState& other) {
+    return other.disk_error().empty() &&
+           other.disk_latency_us() * kSlowDiskFactor <= member.disk_latency_us();
+  };
+  return microseconds(member.disk_latency_us()) >= kMaxLeaderDiskLatency &&
+         std::ranges::count_if(members, is_much_faster) > member.members().names_size() / 2;
+}
+
+bool IsFullyConnected(const Members& members) {
+  for (const v1::MemberState& source : members) {
+    for (const v1::MemberState& destination : members) {
+      if (source.name() == destination.name()) continue;
+      const auto entry = source.round_trips_us().find(destination.name());
+      if (entry == source.round_trips_us().end() || microseconds(entry->second) > kMaxRoundTrip) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+// Returns null unless the node `name` runs etcd on a sound disk.
+const v1::MemberState* FindRunningMember(const std::string& name, const Members& members) {
+  const auto member = std::ranges::find(members, name, &v1::MemberState::name);
+  return member != members.end() && member->running() && !HasFaultyDisk(*member, members) ? &*member
+                                                                                          : nullptr;
+}
+
+}  // namespace
+
+bool IsFailingToStart(const v1::MemberState& member) {
+  return member.is_directory_suspect() || member.failed_start_count() >= kMaxFailedStartCount;
+}
+
+bool HasFaultyDisk(const v1::MemberState& member, const Members& members) {
+  return !member.disk_error().empty() || IsDiskSlow(member, members);
+}
+
+bool ShouldYieldVote(const v1::MemberState& member, const Members& members, size_t voter_count) {
+  // A stopped member may need every peer for a restart.
+  if (std::ssize(members) < member.members().names_size() || !IsDiskSlow(member, members) ||
+      !IsFullyConnected(members)) {
+    return false;
+  }
+  size_t other_voter_count = 0;
+  bool has_waiting_node = false;
+  for (const v1::MemberState& other : members) {
+    if (HasFaultyDisk(other, members)) continue;
+    // The first check of the database follows the first quorum.
+    const bool is_voter = other.integrity() != v1::MemberState::UNCHECKED;
+    other_voter_count += is_voter ? 1 : 0;
+    has_waiting_node |= !is_voter;
+  }
+  return has_waiting_node && other_voter_count <= voter_count / 2;
+}
+
+bool IsMakingProgress(const v1::MemberState& member) {
+  return member.has_quorum() || (member.disk_error().empty() && !IsFailingToStart(member));
+}
+
+bool IsJoiningNormally(const std::string& holder_name, const Members& members) {
+  const v1::MemberState* const holder = FindRunningMember(holder_name, members);
+  return holder != nullptr && holder->failed_start_count() == 0;
+}
+
+std::optional<std::chrono::seconds> GetVacancyTimeout(const std::string& holder_name,
+                                                      const Members& members) {
+  std::optional<uint32_t> failure_count;
+  for (const v1::MemberState& member : members) {
+    if (member.name() == holder_name || member.running() || HasFaultyDisk(member, members))
+      continue;
+    failure_count =
+        std::min(failure_count.value_or(kMaxVacancyTimeoutDoublings), member.failed_start_count());
+  }
+  if (!failure_count) return std::nullopt;
+  // An expiry is a failed start, so two nodes that are only slow get ever longer turns.
+  return kVacancyTimeout * (FindRunningMember(holder_name, members) ? 1 << *failure_count : 1);
+}
+
+}  // namespace keylease::metadata

@@ -46,6 +46,10 @@ class Disk:
     def restore_free_space(self) -> None:
         self._set_capacity(CAPACITY)
 
+    def set_read_only(self, is_read_only: bool) -> None:
+        mode = "ro" if is_read_only else "rw"
+        run_command("mount", "--options-mode=ignore", "-o", f"remount,{mode}", self.path)
+
     def _set_capacity(self, size: str) -> None:
         run_command("mount", "--options-mode=ignore", "-o", f"remount,size={size}", self.path)
 

@@ -90,10 +90,13 @@ class Network:
             run_command(*self.get_command_prefix(name), "nft", f"delete table ip {table}")
 
     @contextlib.contextmanager
-    def drop_packets(self, sources: list[str], destinations: list[str]) -> Iterator[None]:
-        """Drops them at the receiver, so that the sender gets no error."""
+    def drop_packets(
+        self, sources: list[str], destinations: list[str], min_bytes: int = 0
+    ) -> Iterator[None]:
+        """Drops those of at least `min_bytes` at the receiver, so that the sender gets no error."""
         addresses = ", ".join(self.addresses[source] for source in sources)
-        with self._add_rule(destinations, "filter hook input", f"ip saddr {{ {addresses} }} drop"):
+        rule = f"ip saddr {{ {addresses} }} meta length >= {min_bytes} drop"
+        with self._add_rule(destinations, "filter hook input", rule):
             yield
 
     @contextlib.contextmanager

@@ -11,6 +11,7 @@ from fault_check.single_cluster import Profile, build_command
 SPARE_CASE_NAMES = ["replace_store_by_spare", "replace_metadata_by_spare"]
 # These cases hold on any topology.
 GENERAL_CASE_NAMES = ["interrupt_regenerations", "race_collection", "kill_cluster"]
+FIVE_NODE_CASE_NAMES = [*GENERAL_CASE_NAMES, *RESTART_CASES, "break_metadata_disks"]
 
 
 def make_loaded_profile(case_names: list[str], job_count: int, fault_count: int) -> Profile:
@@ -39,7 +40,7 @@ def list_full_profiles() -> list[Profile]:
     ]
     case_lists[-1][-1] = "interrupt_backup"
     case_lists.append([*GENERAL_CASE_NAMES, *SHARDED_CASES, "interrupt_backup", "shrink_cluster"])
-    case_lists.append([*GENERAL_CASE_NAMES, *RESTART_CASES])
+    case_lists.append(FIVE_NODE_CASE_NAMES)
     return [make_loaded_profile(names, 25_000, 50) for names in case_lists]
 
 
@@ -51,7 +52,7 @@ def list_divided_profiles() -> list[Profile]:
         case_lists[index].append(name)
     case_lists.append([*SHARDED_CASES, "interrupt_backup", "shrink_cluster"])
     case_lists.append([*GENERAL_CASE_NAMES, *SHARDED_CASES])
-    case_lists.append([*GENERAL_CASE_NAMES, *RESTART_CASES])
+    case_lists.append(FIVE_NODE_CASE_NAMES)
     return [
         make_loaded_profile(names, 12_500, 14 if index < 6 else 42)
         for index, names in enumerate(case_lists)

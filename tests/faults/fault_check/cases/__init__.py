@@ -10,6 +10,7 @@ from fault_check.cases import (
     generations,
     keys,
     limits,
+    metadata_disks,
     outages,
     partitions,
     resizing,
@@ -74,6 +75,8 @@ LONG_CASES = index_by_name(
     exhaustion.fill_metadata_disks,
     outages.advance_coordinator_clocks,
     outages.restart_nodes_in_turn,
+    metadata_disks.break_metadata_disks,
+    metadata_disks.drop_large_metadata_packets,
 )
 # These need three shards and two store groups.
 SHARDED_CASES = index_by_name(shards.interrupt_moves, shards.lose_one_store_of_each_group)

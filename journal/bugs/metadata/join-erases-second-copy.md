@@ -34,4 +34,4 @@ that combination is unchecked. The model takes a log with every write as given; 
 **Tests.** `AMemberThatFailsToJoinASoleVoterKeepsTheSecondCopy` and `AMemberThatCannotRunEtcdLeavesASoleVoterToAnother` fail with the nodes of 0.5.0. Both of the tester's scripts pass, one run each.
 
 **Cost.** A join beside a sole voter needs space for two copies, and waits for 128 MB. `MemberState.retained_log` is new, and 0.5.0 ignores it: in the second case above, a third node of 0.5.0 would
-still start from its old log. The override does not use a retained log. A node that can allocate but not write still blocks the vacancy, without a loss.
+still start from its old log. The override does not use a retained log. The hang ended with [the handling of faulty disks](../../decisions/metadata-faulty-disks.md).

@@ -6,6 +6,6 @@
 
 **Cause.** etcd inherits the node's standard error, and writes those lines without its JSON logger.
 
-**Open.** No fix was tried. etcd's output would have to pass through `LogEvent`, as that of the compiler process does.
+**Fix.** etcd writes to a pipe. A thread of the supervisor passes on each JSON object, and wraps every other line in the event `etcd_output`.
 
-**Test.** `test_every_line_of_a_metadata_log_is_json` expects the failure.
+**Test.** `test_every_line_of_a_metadata_log_is_json` fails with 0.5.0.

@@ -10,20 +10,22 @@ namespace keylease::ckks {
 template <typename Arithmetic>
 class GenericCheck {
  public:
-  GenericCheck(const Arithmetic& arithmetic, uint64_t prime, size_t ring_degree)
-      : arithmetic_(arithmetic), prime_(prime), ring_degree_(ring_degree) {}
+  using Unpacker = typename Arithmetic::Unpacker;
 
-  [[gnu::flatten]] uint64_t ComputeDotProduct(const uint64_t* weights,
-                                              const uint64_t* residues) const {
+  GenericCheck(const Arithmetic& arithmetic, const Unpacker& unpacker, uint64_t prime,
+               size_t ring_degree)
+      : arithmetic_(arithmetic), unpacker_(unpacker), prime_(prime), ring_degree_(ring_degree) {}
+
+  // The weights are words, or bit-packed bytes.
+  [[gnu::flatten]] uint64_t ComputeDotProduct(const auto* weights, const uint64_t* residues) const {
     const Arithmetic arithmetic = arithmetic_;
+    const Unpacker unpacker = unpacker_;
     Accumulator sums[kVectorCount];
     StartSums(arithmetic, sums);
     RunSummingLoop<kVectorCount>(arithmetic, sums, [&](size_t index) {
       Unroll<kVectorCount>([&](auto part) {
         const size_t offset = index + part * kLaneCount;
-        if (part * kLaneCount % kLineWordCount == 0)
-          PrefetchLine(weights + offset + kPrefetchDistance);
-        arithmetic.AddProduct(Arithmetic::Load(weights + offset),
+        arithmetic.AddProduct(LoadWeights(unpacker, weights, offset),
                               Arithmetic::Load(residues + offset), sums[part]);
       });
     });
@@ -97,6 +99,16 @@ class GenericCheck {
     return residues;
   }
 
+  static Vector LoadWeights(const Unpacker& /*unpacker*/, const uint64_t* weights, size_t index) {
+    PrefetchLine(weights + index + kPrefetchDistance);
+    return Arithmetic::Load(weights + index);
+  }
+  static Vector LoadWeights(const Unpacker& unpacker, const uint8_t* weights, size_t index) {
+    PrefetchLine(weights + (index / 8 * unpacker.GetBitCount()) +
+                 kPrefetchDistance * sizeof(uint64_t));
+    return unpacker.Load(weights, index);
+  }
+
   // Calls add_products(index) for every `StepVectorCount`-th vector of a limb. Each call may add
   // one product to each of `sums`.
   template <size_t StepVectorCount, size_t SumCount, typename AddProducts>
@@ -128,6 +140,7 @@ class GenericCheck {
     constexpr size_t kOutputCount = RightCount == 0 ? 4 : LeftCount + RightCount - 1;
     constexpr size_t kOperandCount = LeftCount + (IsSquare || RightCount == 1 ? 0 : RightCount);
     const Arithmetic arithmetic = arithmetic_;
+    const Unpacker unpacker = unpacker_;
     const TensorProduct& product = reading.product;
     // Of the operands, the outputs, and the product of the operands' sums.
     Accumulator sums[kOperandCount + kOutputCount + 1];
@@ -140,8 +153,7 @@ class GenericCheck {
       });
     }
     RunSummingLoop<1>(arithmetic, sums, [&](size_t index) {
-      PrefetchLine(reading.operand_weights + index + kPrefetchDistance);
-      const Vector weights = Arithmetic::Load(reading.operand_weights + index);
+      const Vector weights = LoadWeights(unpacker, reading.operand_weights, index);
       Vector totals[2];
       Unroll<IsSquare ? LeftCount : LeftCount + RightCount>([&](auto position) {
         constexpr size_t kSide = position < LeftCount ? 0 : 1;
@@ -164,10 +176,10 @@ class GenericCheck {
       arithmetic.AddProduct(totals[0], totals[IsSquare ? 0 : 1],
                             sums[kOperandCount + kOutputCount]);
       Unroll<kOutputCount>([&](auto power) {
-        PrefetchLine(reading.output_weights[power] + index + kPrefetchDistance);
+        const uint8_t* const packed = reading.output_weights[power];
         const Vector residues = LoadOnce(product.outputs[power] + index);
-        arithmetic.AddProduct(Arithmetic::Load(reading.output_weights[power] + index), residues,
-                              sums[kOperandCount + power]);
+        arithmetic.AddProduct(packed == nullptr ? weights : LoadWeights(unpacker, packed, index),
+                              residues, sums[kOperandCount + power]);
         totals[0] = power == 0 ? residues : arithmetic.Add(totals[0], residues);
       });
       output_total = arithmetic.Add(output_total, totals[0]);
@@ -185,6 +197,7 @@ class GenericCheck {
   }
 
   const Arithmetic arithmetic_;
+  const Unpacker unpacker_;
   const uint64_t prime_;
   const size_t ring_degree_;
 };

@@ -51,10 +51,10 @@ class CheckedRun::SectionRun final : public ckks::Observer {
     // The jobs of one plan may come from clients that serialize differently.
     if (form != input.forms[polynomial_index])
       ConvertLimb(kernels, input.forms[polynomial_index], limb);
-    ckks::Block unpacked;
-    sum_ += GetTerm(
-        kernels.ComputeDotProduct(UnpackWeights(weights, prime_index, unpacked), limb.data()),
-        weights.scalar, prime_index);
+    const uint8_t* const packed = weights.weights.GetData<uint8_t>();
+    sum_ += GetTerm(packed == nullptr ? kernels.ComputeDotProduct(table_, limb.data())
+                                      : kernels.ComputePackedDotProduct(packed, limb.data()),
+                    weights.scalar, prime_index);
   }
 
   uint32_t BeginRemainder(const ckks::Trace& /*operand*/, PrimeSet /*divisor*/,
@@ -94,10 +94,8 @@ class CheckedRun::SectionRun final : public ckks::Observer {
     ckks::ProductReading reading{limbs, check.right_count, check.is_square, table_};
     if (check.right_count == 0)
       reading.cubic_coefficients = check.cubic_coefficients[position].data();
-    std::array<ckks::Block, kMaxUnpackedLimbCount> unpacked;
     for (size_t index = 0; index < limb.results.size(); ++index) {
-      reading.output_weights[index] =
-          UnpackWeights(limb.results[index], prime_index, unpacked[index]);
+      reading.output_weights[index] = limb.results[index].weights.GetData<uint8_t>();
     }
     const ckks::ProductSums sums = context_.GetKernels(prime_index).ReadProduct(reading);
     if (!sums.is_consistent) has_violation_ = true;
@@ -146,19 +144,6 @@ class CheckedRun::SectionRun final : public ckks::Observer {
                              section_.products[index].right_count == right_count;
     if (!is_expected) has_violation_ = true;
     return index;
-  }
-
-  // The result may point into `unpacked`.
-  const uint64_t* UnpackWeights(const LimbWeights& limb, size_t prime_index,
-                                ckks::Block& unpacked) {
-    if (limb.weights.GetData() == nullptr) return table_;
-    const size_t degree = context_.GetRingDegree();
-    unpacked = ckks::Block(degree * sizeof(uint64_t));
-    if (!context_.GetKernels(prime_index)
-             .Unpack(limb.weights.GetData<uint8_t>(), degree, unpacked.GetData())) {
-      has_violation_ = true;
-    }
-    return unpacked.GetData();
   }
 
   Phase GetTerm(uint64_t dot_product, uint64_t scalar, size_t prime_index) const {

@@ -73,7 +73,6 @@ void FingerprintDeriver::ObserveProductLimb(uint32_t product, size_t prime_index
                                             const ckks::TensorProduct& limbs) {
   if (product >= products_.size()) return;
   ckks::ProductReading reading{limbs, 2, products_[product].is_square, table_};
-  std::ranges::fill(reading.output_weights, table_);
   products_[product].sums[prime_index] = context_.GetKernels(prime_index).ReadProduct(reading);
 }
 

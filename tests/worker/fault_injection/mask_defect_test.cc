@@ -40,8 +40,7 @@ TEST(MaskDefectTest, ADefectThatHitsOneProductBreaksTheRelation) {
                                              {mask.polynomial.FindLimb(0)}},
                                             1,
                                             false,
-                                            weights.data(),
-                                            {weights.data()}});
+                                            weights.data()});
     multiplier_defect = {};
     if (product.polynomials[0].ComputeChecksum() == expected) continue;
     ++changed_count;

@@ -1,5 +1,6 @@
 #include "apps/keyleased/allocator.h"
 
+#include <sys/auxv.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -7,6 +8,16 @@
 #include <string>
 
 namespace keylease::daemon {
+namespace {
+
+// Returns only after a failure.
+void RestartProgram(char** arguments) {
+  std::error_code error;
+  const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe", error);
+  if (!error) execv(program.c_str(), arguments);
+}
+
+}  // namespace
 
 void MaybeRestartWithJemalloc(char** arguments) {
   const std::string library = KEYLEASE_JEMALLOC_PATH;
@@ -17,16 +28,25 @@ void MaybeRestartWithJemalloc(char** arguments) {
     setenv("LD_PRELOAD", preloaded.substr(prefix.size()).c_str(), 1);
     return;
   }
-  std::error_code error;
-  const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe", error);
-  if (error || preloaded.find("jemalloc") != std::string::npos ||
-      access(library.c_str(), R_OK) != 0) {
+  if (preloaded.find("jemalloc") != std::string::npos || access(library.c_str(), R_OK) != 0) {
     return;
   }
   setenv("LD_PRELOAD", (library + " " + preloaded).c_str(), 1);
   // With huge pages, the event loop takes fewer page faults and TLB misses. Each arena adds some.
   setenv("MALLOC_CONF", "thp:always,metadata_thp:always,narenas:4", 0);
-  execv(program.c_str(), arguments);
+  RestartProgram(arguments);
+}
+
+void MaybeRestartWithThreadCaches(char** arguments) {
+  // A privileged program ignores the variable, and glibc removes it.
+  if (getauxval(AT_SECURE) != 0) return;
+  const char* const variable = std::getenv("GLIBC_TUNABLES");
+  const std::string tunables = variable != nullptr ? std::string(":") + variable : "";
+  if (tunables.find("glibc.malloc.tcache_count") != std::string::npos) return;
+  // Without fast bins, a large allocation need not merge small chunks while it holds the lock.
+  setenv("GLIBC_TUNABLES",
+         ("glibc.malloc.tcache_count=64:glibc.malloc.mxfast=0" + tunables).c_str(), 1);
+  RestartProgram(arguments);
 }
 
 }  // namespace keylease::daemon

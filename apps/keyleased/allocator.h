@@ -11,4 +11,8 @@ namespace keylease::daemon {
 // resident set must follow their budgets. See journal/decisions/coordinator-scale.md.
 void MaybeRestartWithJemalloc(char** arguments);
 
+// The same for a worker, with larger thread caches in glibc's allocator. Its threads share one
+// arena, whose lock they would otherwise take for most allocations. A cache holds at most 2 MB.
+void MaybeRestartWithThreadCaches(char** arguments);
+
 }  // namespace keylease::daemon

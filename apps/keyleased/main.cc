@@ -33,6 +33,7 @@ int main(int argument_count, char** arguments) {
   if (options.role == "coordinator" || options.role == "gateway" || options.role == "store") {
     keylease::daemon::MaybeRestartWithJemalloc(arguments);
   }
+  if (options.role == "worker") keylease::daemon::MaybeRestartWithThreadCaches(arguments);
   keylease::ApplyResolverOptions();
 
   const absl::Status status = keylease::daemon::RunNode(options);

@@ -72,10 +72,8 @@ absl::StatusOr<ckks::Ciphertext> SumAutomorphisms(const ckks::Evaluator& evaluat
   }
   KL_ASSIGN_OR_RETURN(ckks::Ciphertext sum, evaluator.SumProducts(products.last(operand_count)));
   for (size_t end = products.size() - operand_count; end > 0; end -= operand_count) {
-    KL_ASSIGN_OR_RETURN(const ckks::Ciphertext addend,
-                        evaluator.SumProducts(products.first(end).last(operand_count)));
-    KL_ASSIGN_OR_RETURN(sum, evaluator.Rotate(sum, key));
-    KL_RETURN_IF_ERROR(evaluator.AddInPlace(sum, addend));
+    KL_ASSIGN_OR_RETURN(
+        sum, evaluator.RotateAndAddProducts(sum, key, products.first(end).last(operand_count)));
   }
   evaluator.ModDownInPlace(sum);
   return sum;

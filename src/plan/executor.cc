@@ -441,13 +441,15 @@ class Execution {
   // Returns each chunk's sums of `terms` over the first operand of `instruction`.
   static absl::StatusOr<std::vector<std::vector<Ciphertext>>> SumTerms(
       std::span<Execution> chunks, const Instruction& instruction, PrimeSet primes,
-      std::span<const ckks::RotationTerm> terms) {
+      std::span<const ckks::RotationTerm> terms,
+      std::vector<std::vector<Ciphertext>> addends = {}) {
     std::vector<Ciphertext> storage(chunks.size());
     std::vector<const Ciphertext*> inputs(chunks.size());
     for (size_t index = 0; index < chunks.size(); ++index) {
       inputs[index] = &chunks[index].ViewValue(instruction.operands(0), primes, storage[index]);
     }
-    return chunks.front().evaluator_.SumRotationsOfBatch(inputs, terms, GetDigitWidth(instruction));
+    return chunks.front().evaluator_.SumRotationsOfBatch(inputs, terms, GetDigitWidth(instruction),
+                                                         std::move(addends));
   }
 
   static absl::Status Rotate(std::span<Execution> chunks, const Instruction& instruction) {
@@ -474,15 +476,43 @@ class Execution {
             first.AddRotationTerm(instruction->sum_rotations(), term, primes, operands));
       }
     }
-    KL_ASSIGN_OR_RETURN(auto sums, SumTerms(chunks, *group.front(), primes, operands.terms));
+    std::vector<std::vector<Ciphertext>> addends;
+    std::vector<bool> include_addends;
+    for (Execution& chunk : chunks) {
+      include_addends.push_back(!addends.emplace_back(chunk.TakeAddends(group, operands)).empty());
+    }
+    KL_ASSIGN_OR_RETURN(
+        auto sums, SumTerms(chunks, *group.front(), primes, operands.terms, std::move(addends)));
     for (size_t index = 0; index < chunks.size(); ++index) {
-      KL_RETURN_IF_ERROR(chunks[index].StoreSums(group, operands, std::move(sums[index])));
+      KL_RETURN_IF_ERROR(
+          chunks[index].StoreSums(group, operands, std::move(sums[index]), include_addends[index]));
     }
     return absl::OkStatus();
   }
 
+  // Returns the addend of each sum, if all have its shape and no later use, and otherwise none.
+  std::vector<Ciphertext> TakeAddends(Group group, const RotationOperands& operands) {
+    const auto& values = group.front()->operands();
+    std::vector<Ciphertext*> sources(operands.sum_indices.size());
+    for (const auto [result_index, sum_index] : operands.sum_indices) {
+      if (std::cmp_greater_equal(result_index + 1, values.size())) return {};
+      const auto found = values_.find(values.Get(result_index + 1));
+      const v1::PlanValue& result = plan_.values(group.back()->results(result_index));
+      if (found == values_.end() || remaining_uses_[found->first] > 1 ||
+          found->second.polynomials.size() != 2 || found->second.scale != result.scale() ||
+          found->second.GetBasis() != GetBasis(GetParameters(), result)) {
+        return {};
+      }
+      sources[sum_index] = &found->second;
+    }
+    std::vector<Ciphertext> addends;
+    addends.reserve(sources.size());
+    for (Ciphertext* source : sources) addends.push_back(std::move(*source));
+    return addends;
+  }
+
   absl::Status StoreSums(Group group, const RotationOperands& operands,
-                         std::vector<Ciphertext> sums) {
+                         std::vector<Ciphertext> sums, bool include_addends) {
     const auto& addends = group.front()->operands();
     const auto& results = group.back()->results();
     const PrimeSet primes = GetResultPrimes(*group.back());
@@ -493,7 +523,7 @@ class Execution {
       } else {
         result = std::move(sums[sum->second]);
         result.scale = plan_.values(results[index]).scale();
-        if (index + 1 < addends.size()) {
+        if (!include_addends && index + 1 < addends.size()) {
           KL_RETURN_IF_ERROR(evaluator_.AddInPlace(result, GetValue(addends[index + 1])));
         }
       }

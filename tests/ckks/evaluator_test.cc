@@ -202,6 +202,57 @@ TEST_P(EvaluatorTest, SumsHoistedRotationsWithinTheStatedWorkspace) {
   }
 }
 
+TEST_P(EvaluatorTest, AddendsOfHoistedRotationsGiveTheBytesOfASeparateAddition) {
+  const BoundKey keys[] = {scheme_.MakeRotationKey(1, kLimbCount),
+                           scheme_.MakeRotationKey(6, kLimbCount)};
+  const Plaintext weights = EncodeSlots(y_, over_qp_);
+  // The sums have a weighted key, a shared one with and without weights, and no key.
+  const RotationTerm terms[] = {{&keys[0], &weights, 0},
+                                {&keys[1], &weights, 1},
+                                {&keys[1], nullptr, 2},
+                                {nullptr, nullptr, 3}};
+  const Ciphertext input = Encrypt(x_);
+  const Ciphertext* const inputs[] = {&input, &input};
+  const Ciphertext rotated = evaluator_.Rotate(Encrypt(y_), keys[0]).value();
+  const std::vector<Ciphertext> plain_sums = evaluator_.SumRotations(input, terms).value();
+  std::vector<std::vector<Ciphertext>> addends(2);
+  std::vector<std::string> expected_digests;
+  for (const Ciphertext& plain_sum : plain_sums) {
+    Ciphertext& addend = addends[1].emplace_back(rotated.Clone());
+    addend.scale = plain_sum.scale;
+    Ciphertext expected = plain_sum.Clone();
+    ASSERT_TRUE(evaluator_.AddInPlace(expected, addend).ok());
+    expected_digests.push_back(GetDigest(expected));
+  }
+  const auto sums =
+      evaluator_.SumRotationsOfBatch(inputs, terms, DigitWidth::kOnePrime, std::move(addends))
+          .value();
+  for (size_t index = 0; index < plain_sums.size(); ++index) {
+    EXPECT_EQ(GetDigest(sums[0][index]), GetDigest(plain_sums[index])) << index;
+    EXPECT_EQ(GetDigest(sums[1][index]), expected_digests[index]) << index;
+  }
+  std::vector<std::vector<Ciphertext>> too_few(1);
+  too_few[0].push_back(rotated.Clone());
+  EXPECT_FALSE(
+      evaluator_.SumRotationsOfBatch(inputs, terms, DigitWidth::kOnePrime, std::move(too_few))
+          .ok());
+}
+
+TEST_P(EvaluatorTest, RotatesAndAddsProductsAsSeparateOperationsDo) {
+  const BoundKey key = scheme_.MakeRotationKey(3, kLimbCount);
+  const Ciphertext operand = Encrypt(x_);
+  const Plaintext weights = EncodeSlots(y_, over_q_);
+  for (const size_t product_count : {1, 4, 130}) {
+    const std::vector<PlaintextProduct> products(product_count, {&operand, &weights});
+    const Ciphertext sum = evaluator_.SumProducts(products).value();
+    Ciphertext expected = evaluator_.Rotate(sum, key).value();
+    ASSERT_TRUE(evaluator_.AddInPlace(expected, sum).ok());
+    EXPECT_EQ(GetDigest(evaluator_.RotateAndAddProducts(sum, key, products).value()),
+              GetDigest(expected));
+    EXPECT_FALSE(evaluator_.RotateAndAddProducts(operand, key, products).ok()) << "another scale";
+  }
+}
+
 TEST_P(EvaluatorTest, EveryConfigurationGivesIdenticalBytes) {
   std::string expected;
   for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {

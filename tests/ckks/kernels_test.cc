@@ -292,6 +292,39 @@ TEST_P(KernelsTest, LongestSumOfProductsDoesNotOverflow) {
   }
 }
 
+TEST_P(KernelsTest, SumOfProductsAddsItsMultipleToTheAddend) {
+  const Residues factor = SampleResidues();
+  const Residues operand = SampleResidues();
+  const Residues addend = SampleResidues();
+  for (const size_t term_count : {size_t{1}, size_t{4}, size_t{15}, kMaxTermCount}) {
+    for (const uint64_t multiplier : {prime_ - 1, prime_ / 3}) {
+      const std::vector<ProductTerm> terms(term_count, {{factor.data()}, {operand.data()}});
+      Residues actual = addend;
+      kernels_->SumProducts(
+          {terms.data(), term_count, 1, {actual.data()}, {actual.data()}, multiplier}, 0,
+          degree_ / 2);
+      EXPECT_EQ(actual, Tabulate([&](size_t index) {
+                  const uint64_t sum =
+                      Reduce(__int128{factor[index]} * operand[index] * term_count);
+                  return __int128{sum} * multiplier + addend[index];
+                }));
+    }
+  }
+}
+
+TEST_P(KernelsTest, DotProductOfPackedWeightsMatchesDefinition) {
+  const Residues weights = SampleResidues();
+  const Residues residues = SampleResidues();
+  std::vector<uint8_t> packed(kernels_->GetPackedBytes(degree_) + 64);
+  kernels_->Pack(weights.data(), degree_, packed.data());
+  uint64_t expected = 0;
+  for (size_t index = 0; index < degree_; ++index) {
+    expected = Reduce(__int128{weights[index]} * residues[index] + expected);
+  }
+  EXPECT_EQ(kernels_->ComputePackedDotProduct(packed.data(), residues.data()), expected);
+  EXPECT_EQ(kernels_->ComputeDotProduct(weights.data(), residues.data()), expected);
+}
+
 TEST_P(KernelsTest, CyclicProductMatchesDefinition) {
   SelectDegree(4 * kCyclicTileSize);
   for (const auto& [term_count, sum_count] :

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 
+#include "absl/container/inlined_vector.h"
 #include "ckks/errors.h"
 #include "ckks/evaluator/limb_operations.h"
 #include "ckks/evaluator/operand_checks.h"
@@ -126,14 +128,18 @@ absl::StatusOr<double> RoundScalar(double value, double scale) {
   return MakeArgumentError("the scalar {} is not finite at scale {}", value, scale);
 }
 
+Trace TraceProductSum(std::span<const PlaintextProduct> products, size_t power, PrimeSet primes) {
+  absl::InlinedVector<SumTerm, kMaxCyclicTermCount> terms;
+  for (const auto& [ciphertext, plaintext] : products) {
+    terms.push_back({&ciphertext->polynomials[power].GetTrace(), kGetUnitFactor, plaintext});
+  }
+  return TraceSum(primes, terms);
+}
+
 void TraceProductSum(std::span<const PlaintextProduct> products, Ciphertext& result) {
-  std::vector<SumTerm> terms;
   for (size_t power = 0; power < result.polynomials.size(); ++power) {
-    terms.clear();
-    for (const auto& [ciphertext, plaintext] : products) {
-      terms.push_back({&ciphertext->polynomials[power].GetTrace(), kGetUnitFactor, plaintext});
-    }
-    result.polynomials[power].SetTrace(TraceSum(result.GetBasis().GetPrimes(), terms));
+    result.polynomials[power].SetTrace(
+        TraceProductSum(products, power, result.GetBasis().GetPrimes()));
   }
 }
 
@@ -146,8 +152,9 @@ std::vector<PlaintextProduct> ShiftPlaintexts(std::span<const PlaintextProduct> 
   return shifted;
 }
 
+// With a `multiplier`, it adds that multiple of the sum to `result`.
 void SumLimbProducts(const Context& context, std::span<const PlaintextProduct> products,
-                     size_t index, Ciphertext& result) {
+                     size_t index, Ciphertext& result, std::optional<uint64_t> multiplier = {}) {
   const size_t polynomial_count = result.polynomials.size();
   std::vector<ProductTerm> terms(products.size());
   // Two polynomials at a time.
@@ -161,7 +168,7 @@ void SumLimbProducts(const Context& context, std::span<const PlaintextProduct> p
     uint64_t* const outputs[] = {result.polynomials[lower].GetLimb(index).data(),
                                  result.polynomials[upper].GetLimb(index).data()};
     SumManyProducts(context.GetKernels(index), terms, {outputs, upper - lower + 1},
-                    /*accumulates=*/false, 0, context.GetRingDegree() / 2);
+                    multiplier.has_value(), 0, context.GetRingDegree() / 2, multiplier.value_or(1));
   }
 }
 
@@ -328,8 +335,7 @@ absl::StatusOr<std::vector<Ciphertext>> Evaluator::SumCyclicProducts(
   return sums;
 }
 
-absl::StatusOr<Ciphertext> Evaluator::AllocateProductSum(
-    std::span<const PlaintextProduct> products) const {
+absl::StatusOr<Basis> Evaluator::CheckProducts(std::span<const PlaintextProduct> products) const {
   if (products.empty()) return MakeArgumentError("a sum of products needs at least one product");
   const Ciphertext& first = *products[0].ciphertext;
   KL_RETURN_IF_ERROR(CheckCiphertext(*context_, first));
@@ -348,7 +354,41 @@ absl::StatusOr<Ciphertext> Evaluator::AllocateProductSum(
   for (const PlaintextProduct& product : products) {
     KL_RETURN_IF_ERROR(CheckPlaintext(*context_, *product.plaintext, basis.GetPrimes()));
   }
-  return AllocateCiphertext(*context_, basis, polynomial_count, scale);
+  return basis;
+}
+
+absl::StatusOr<Ciphertext> Evaluator::AllocateProductSum(
+    std::span<const PlaintextProduct> products) const {
+  KL_ASSIGN_OR_RETURN(const Basis basis, CheckProducts(products));
+  const auto& [ciphertext, plaintext] = products.front();
+  return AllocateCiphertext(*context_, basis, ciphertext->polynomials.size(),
+                            ciphertext->scale * plaintext->scale);
+}
+
+absl::Status Evaluator::AddLiftedProducts(Ciphertext& target,
+                                          std::span<const PlaintextProduct> products) const {
+  KL_ASSIGN_OR_RETURN(const Basis basis, CheckProducts(products));
+  const auto& [first, first_plaintext] = products.front();
+  KL_RETURN_IF_ERROR(CheckEqualScales(target.scale, first->scale * first_plaintext->scale));
+  if (basis != Basis{target.GetBasis().data} ||
+      first->polynomials.size() != target.polynomials.size()) {
+    return MakeArgumentError("cannot add products of {} polynomials on {} to a rotation on {}",
+                             first->polynomials.size(), DescribeBasis(basis),
+                             DescribeBasis(target.GetBasis()));
+  }
+  const auto get_factor = [&](size_t index) {
+    return GetLiftFactor(*context_, basis, target.GetBasis(), index);
+  };
+  ForEachPrime(parallel_for_, basis.data, [&](size_t index) {
+    SumLimbProducts(*context_, products, index, target, get_factor(index));
+  });
+  for (size_t power = 0; power < target.polynomials.size(); ++power) {
+    Polynomial& polynomial = target.polynomials[power];
+    const Trace sum = TraceProductSum(products, power, basis.data);
+    polynomial.SetTrace(
+        TraceSum(polynomial.GetPrimes(), {{&polynomial.GetTrace()}, {&sum, get_factor}}));
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<Ciphertext> Evaluator::ComputeProductSum(

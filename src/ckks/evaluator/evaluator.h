@@ -132,6 +132,10 @@ class Evaluator {
   // Applies the Galois element of a rotation key.
   absl::StatusOr<Ciphertext> Rotate(const Ciphertext& input, const BoundKey& key,
                                     DigitWidth digit_width = DigitWidth::kOnePrime) const;
+  // Rotate, and then AddInPlace of SumProducts. The products are over Q, on the input's data
+  // primes. Their plaintexts are loaded into the cache during the rotation.
+  absl::StatusOr<Ciphertext> RotateAndAddProducts(const Ciphertext& input, const BoundKey& key,
+                                                  std::span<const PlaintextProduct> products) const;
   absl::StatusOr<Ciphertext> Conjugate(const Ciphertext& input, const BoundKey& key) const;
   // To a target's secret, or to the sparse secret.
   absl::StatusOr<Ciphertext> SwitchKey(const Ciphertext& input, const BoundKey& key) const;
@@ -147,11 +151,19 @@ class Evaluator {
   absl::StatusOr<std::vector<Ciphertext>> SumRotations(const Ciphertext& input,
                                                        std::span<const RotationTerm> terms) const;
   // The same for several inputs of one shape, which share one pass over the keys and plaintexts.
+  // `addends` is empty, or has for each input either no ciphertext or one per sum, with that sum's
+  // basis. They become the sums and keep their scales, which the caller must have matched.
   absl::StatusOr<std::vector<std::vector<Ciphertext>>> SumRotationsOfBatch(
       std::span<const Ciphertext* const> inputs, std::span<const RotationTerm> terms,
-      DigitWidth digit_width = DigitWidth::kOnePrime) const;
+      DigitWidth digit_width = DigitWidth::kOnePrime,
+      std::vector<std::vector<Ciphertext>> addends = {}) const;
 
  private:
+  // Checks the operands of SumProducts, and returns the basis of its result.
+  absl::StatusOr<Basis> CheckProducts(std::span<const PlaintextProduct> products) const;
+  // `target` is over QP, and the products are over its Q.
+  absl::Status AddLiftedProducts(Ciphertext& target,
+                                 std::span<const PlaintextProduct> products) const;
   // Checks the operands of SumProducts, and returns its uninitialized result.
   absl::StatusOr<Ciphertext> AllocateProductSum(std::span<const PlaintextProduct> products) const;
   // SumProducts, whose result has no trace.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "absl/container/inlined_vector.h"
 #include "ckks/errors.h"
 #include "ckks/evaluator/evaluator.h"
 #include "ckks/evaluator/key_switch.h"
@@ -97,6 +98,17 @@ absl::StatusOr<std::vector<double>> GetSumScales(const Context& context,
   return MakeArgumentError("sum {} has no term", missing - first_terms.begin());
 }
 
+absl::Status CheckAddends(const Context& context, std::span<const Ciphertext> addends,
+                          const Basis& basis, size_t sum_count) {
+  for (const Ciphertext& addend : addends) {
+    KL_RETURN_IF_ERROR(CheckCiphertext(context, addend, 2, 2));
+    if (addends.size() == sum_count && addend.GetBasis() == basis) continue;
+    return MakeArgumentError("{} addends on {} do not match {} sums on {}", addends.size(),
+                             DescribeBasis(addend.GetBasis()), sum_count, DescribeBasis(basis));
+  }
+  return absl::OkStatus();
+}
+
 SwitchSchedule ScheduleOneKey(const Context& context, const BoundKey* key) {
   const RotationTerm term{.key = key};
   return {{&term, 1}, context.GetParameters()};
@@ -112,7 +124,8 @@ absl::StatusOr<Ciphertext> SwitchPolynomials(const Context& context,
                                              const ParallelFor& parallel_for,
                                              const Ciphertext& input,
                                              std::initializer_list<KeyWithRole> keys,
-                                             DigitWidth digit_width = DigitWidth::kOnePrime) {
+                                             DigitWidth digit_width = DigitWidth::kOnePrime,
+                                             std::span<const ByteRange> next_operands = {}) {
   const size_t addend_count = keys.begin()->role == v1::KEY_ROLE_RELINEARIZATION ? 2 : 1;
   const size_t polynomial_count = addend_count + keys.size();
   KL_RETURN_IF_ERROR(CheckCiphertext(context, input, polynomial_count, polynomial_count));
@@ -136,6 +149,7 @@ absl::StatusOr<Ciphertext> SwitchPolynomials(const Context& context,
   for (size_t index = 0; index < addend_count; ++index) {
     tasks.front().addends[index] = &input.polynomials[index];
   }
+  tasks.back().next_operands = next_operands;
   RunSwitchTasks(context, parallel_for, split, tasks);
   return result;
 }
@@ -162,6 +176,30 @@ absl::StatusOr<Ciphertext> Evaluator::Rotate(const Ciphertext& input, const Boun
                            digit_width);
 }
 
+absl::StatusOr<Ciphertext> Evaluator::RotateAndAddProducts(
+    const Ciphertext& input, const BoundKey& key,
+    std::span<const PlaintextProduct> products) const {
+  // More would displace the rotation's own operands from the L2 cache.
+  constexpr size_t kMaxPrefetchedBytes = 256 << 10;
+  absl::InlinedVector<ByteRange, 8> ranges;
+  size_t byte_count = 0;
+  for (const PlaintextProduct& product : products) {
+    const Polynomial& polynomial = product.plaintext->polynomial;
+    byte_count += polynomial.GetByteCount();
+    if (byte_count > kMaxPrefetchedBytes) break;
+    for (const size_t index : polynomial.GetPrimes()) {
+      const std::span<const uint64_t> limb = polynomial.GetLimb(index);
+      const auto* const bytes = reinterpret_cast<const uint8_t*>(limb.data());
+      ranges.push_back({bytes, bytes + limb.size_bytes()});
+    }
+  }
+  KL_ASSIGN_OR_RETURN(Ciphertext sum, SwitchPolynomials(*context_, parallel_for_, input,
+                                                        {{&key, v1::KEY_ROLE_ROTATION}},
+                                                        DigitWidth::kOnePrime, ranges));
+  KL_RETURN_IF_ERROR(AddLiftedProducts(sum, products));
+  return sum;
+}
+
 absl::StatusOr<Ciphertext> Evaluator::Conjugate(const Ciphertext& input,
                                                 const BoundKey& key) const {
   return SwitchPolynomials(*context_, parallel_for_, input, {{&key, v1::KEY_ROLE_CONJUGATION}});
@@ -183,7 +221,7 @@ absl::StatusOr<std::vector<Ciphertext>> Evaluator::SumRotations(
 
 absl::StatusOr<std::vector<std::vector<Ciphertext>>> Evaluator::SumRotationsOfBatch(
     std::span<const Ciphertext* const> inputs, std::span<const RotationTerm> terms,
-    DigitWidth digit_width) const {
+    DigitWidth digit_width, std::vector<std::vector<Ciphertext>> addends) const {
   if (inputs.empty() || terms.empty()) {
     return MakeArgumentError("SumRotations needs an input and a term, but has {} and {}",
                              inputs.size(), terms.size());
@@ -203,15 +241,20 @@ absl::StatusOr<std::vector<std::vector<Ciphertext>>> Evaluator::SumRotationsOfBa
                       GetSumScales(*context_, terms, split.basis.GetPrimes()));
 
   const SwitchSchedule schedule(terms, context_->GetParameters());
-  std::vector<std::vector<Ciphertext>> results(inputs.size());
+  std::vector<std::vector<Ciphertext>> results = std::move(addends);
+  results.resize(inputs.size());
   std::vector<SwitchTask> tasks;
   for (size_t index = 0; index < inputs.size(); ++index) {
     const Ciphertext& input = *inputs[index];
-    for (const double scale : scales) {
-      results[index].push_back(AllocateCiphertext(*context_, split.basis, 2, input.scale * scale));
+    std::vector<Ciphertext>& sums = results[index];
+    const bool accumulates = !sums.empty();
+    KL_RETURN_IF_ERROR(CheckAddends(*context_, sums, split.basis, scales.size()));
+    while (sums.size() < scales.size()) {
+      sums.push_back(
+          AllocateCiphertext(*context_, split.basis, 2, input.scale * scales[sums.size()]));
     }
     tasks.push_back(
-        {&input.polynomials.back(), {&input.polynomials.front()}, &schedule, results[index]});
+        {&input.polynomials.back(), {&input.polynomials.front()}, &schedule, sums, accumulates});
   }
   RunSwitchTasks(*context_, parallel_for_, split, tasks);
   return results;

@@ -192,6 +192,7 @@ class LimbSwitcher {
             prefetch_list_.Add(limb + GetTileAt(step + 1) * tile_size_, tile_size_);
           }
         }
+        if (index == 0 && group_begin_ == 0) ListNextOperands(step);
         MultiplyTile(products_[index], tile);
       }
     }
@@ -210,6 +211,16 @@ class LimbSwitcher {
     }
     if (transform_count_ < group_end_ - group_begin_) {
       prefetch_list_.Add(decomposition_.GetLimb(prime_index_) + tile * tile_size_, tile_size_);
+    }
+  }
+
+  // Lists an equal part for each step of each prime.
+  void ListNextOperands(size_t step) {
+    const PrimeSet primes = decomposition_.GetSplit().basis.GetPrimes();
+    for (const auto [begin, end] : task_.next_operands) {
+      const size_t part_size = (end - begin) / (primes.GetCount() * tile_count_);
+      prefetch_list_.Add(
+          begin + (primes.GetPosition(prime_index_) * tile_count_ + step) * part_size, part_size);
     }
   }
 

@@ -48,6 +48,8 @@ struct SwitchTask {
   std::span<Ciphertext> sums;
   // Whether an earlier task has written the sums, so that this one adds to them.
   bool accumulates = false;
+  // What the caller reads next, which the key products load into the cache.
+  std::span<const ByteRange> next_operands;
 };
 
 // Runs the tasks without validation. They advance together prime by prime, so that what they share

@@ -21,9 +21,10 @@ uint64_t GetLiftFactor(const Context& context, const Basis& source, const Basis&
 // One limb of a plaintext, which may be compact.
 Factor GetPlaintextFactor(const Context& context, const Plaintext& plaintext, size_t prime_index);
 
-// LimbKernels::SumProducts for any number of terms. With `accumulates`, it adds to the outputs.
+// LimbKernels::SumProducts for any number of terms. With `accumulates`, it adds to the outputs,
+// and may have another `multiplier`.
 void SumManyProducts(const LimbKernels& kernels, std::span<const ProductTerm> terms,
-                     std::span<uint64_t* const> outputs, bool accumulates, size_t begin,
-                     size_t end);
+                     std::span<uint64_t* const> outputs, bool accumulates, size_t begin, size_t end,
+                     uint64_t multiplier = 1);
 
 }  // namespace keylease::ckks

@@ -37,6 +37,18 @@ A gateway of 0.5.0 sends no identifier, so each of its requests counts as a step
 - An upload: one more message, without a wait, for each part.
 - A client that repeats an interrupted upload with too little quota for both waits 10 s, where it waited 0.1 s. The coordinator cannot tell it from a second client.
 
+The table has core-milliseconds per job, before and after this fix together with those of F57, F58, F64 and the shards' space claims. The builds alternated on 8 reserved cores of a machine whose other cores were
+overloaded, for 10 s each, and every job was verified. The differences are within the spread of the runs, so the fixes were not timed one by one. The highest rates were not measured.
+
+| Scenario | Role | Before | After |
+|---|---|---|---|
+| `tiny`, 60,000 jobs a minute | All servers | 3.31, 3.93, 4.05 | 4.05, 4.05, 3.98 |
+| | Coordinator | 0.42, 0.49, 0.51 | 0.50, 0.51, 0.50 |
+| | Gateway | 0.59, 0.68, 0.71 | 0.69, 0.72, 0.68 |
+| | Worker, whose code is equal | 1.02, 1.20, 1.28 | 1.26, 1.26, 1.25 |
+| `secure`, 4 tenants and workers, 6,000 a minute | All servers | 58.5, 50.7, 54.1 | 52.8, 50.7, 52.1 |
+| | Coordinator | 2.19, 2.04, 2.15 | 2.17, 2.12, 2.15 |
+
 ## The check, and what went wrong with it
 
 Every simulated history abandons calls during its faults. At its end, it lowers each tenant's quotas to one job and one and a half inputs, and submits one job four times at once, in a quarter of the histories

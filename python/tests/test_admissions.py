@@ -162,9 +162,10 @@ def test_jobs_that_cross_the_result_quota_are_not_computed_and_then_refused(clus
     run_command("tenant", "update", client.home.name, "--result-quota", quota_bytes, *options)
     nodes = run_command("cluster", "status", cluster.directory, check=False)["nodes"]
 
-    def count_computed_tasks() -> float:
-        series = 'worker_task_seconds_count{phase="compute"}'
-        return sum(get_metric(node, series) for node in nodes if node["role"] == "worker")
+    # Unlike the workers' tasks, these do not count a hedge.
+    def count_runs() -> float:
+        coordinators = [node for node in nodes if node["role"] == "coordinator"]
+        return sum(get_metric(node, "provisional_runs_total") for node in coordinators)
 
     def run_job(_index: int) -> bool:
         with contextlib.suppress(keylease.LimitExceededError):
@@ -172,7 +173,7 @@ def test_jobs_that_cross_the_result_quota_are_not_computed_and_then_refused(clus
             return True
         return False
 
-    initial_count = count_computed_tasks()
+    initial_count = count_runs()
     with ThreadPoolExecutor(12) as pool:
         result_count = sum(pool.map(run_job, range(12)))
-    assert count_computed_tasks() - initial_count <= result_count
+    assert count_runs() - initial_count <= result_count

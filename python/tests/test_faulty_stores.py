@@ -1,7 +1,4 @@
-"""Expected failures for the known issues of README.md on faulty disks and spares.
-
-With KEYLEASE_OMIT_TRIGGERS=1 and --runxfail, each test omits its trigger and must pass.
-"""
+"""A lost store beside a restart, and a store whose disk hangs."""
 
 import re
 import time
@@ -14,27 +11,23 @@ from faulty_cluster import (
     require_tracing,
     wait_for_job,
 )
-from isolated_cluster import KnownIssueError, run_in_namespaces
-from test_known_issues import HAS_TRIGGER, mark_known_issue
+from isolated_cluster import run_in_namespaces
 from test_node_faults import set_up_tenant
 
 import keylease
 
 
-@mark_known_issue("spare-store-waits-for-lost-store", strict=False)
 @run_in_namespaces
 def test_spare_replaces_a_lost_store_after_another_store_has_restarted() -> None:
     cluster = FaultyCluster()
     cluster.start_on_hosts(has_spare_store=True)
     wait_for_job(set_up_tenant(cluster))
     cluster.kill_nodes("store-0")
-    if HAS_TRIGGER:
-        cluster.restart_node("store-1")
+    cluster.restart_node("store-1")
     cluster.expect_slot("store-3", timeout_s=30)
 
 
 @require_tracing
-@mark_known_issue("hung-store-memory-grows", strict=False)
 @run_in_namespaces
 def test_store_with_a_hung_disk_bounds_its_memory() -> None:
     cluster = FaultyCluster()
@@ -47,11 +40,10 @@ def test_store_with_a_hung_disk_bounds_its_memory() -> None:
         return int(re.search(r"RssAnon:\s+(\d+)", status_path.read_text())[1]) >> 10
 
     client.run("offset", records)
-    if HAS_TRIGGER:
-        cluster.delay_flushes("store-1", delay_s=600)
+    cluster.delay_flushes("store-1", delay_s=600)
     initial_mib, deadline = measure_memory_mib(), time.monotonic() + 45
     while time.monotonic() < deadline:
         client.delete_jobs([result.job_id for result in client.run_many("offset", [records] * 4)])
         # Four senders may each have 16 MiB in flight.
-        if (growth_mib := measure_memory_mib() - initial_mib) > 128:
-            raise KnownIssueError(f"the store has grown by {growth_mib} MiB")
+        assert measure_memory_mib() - initial_mib <= 128
+    print(f"The store has grown by {measure_memory_mib() - initial_mib} MiB")

@@ -1,4 +1,4 @@
-"""Expected failures for the known issues of README.md on alerts, logs and the operator's tools."""
+"""What the alerts and the fault check tell an operator."""
 
 import importlib
 import json
@@ -8,9 +8,8 @@ import signal
 import subprocess
 from pathlib import Path
 
-from faulty_cluster import read_metrics, require_command
-from isolated_cluster import Cluster, KnownIssueError, run_command, run_in_namespaces
-from test_known_issues import HAS_TRIGGER, mark_known_issue
+from faulty_cluster import poll_condition, read_metrics, require_command
+from isolated_cluster import Cluster, run_command, run_in_namespaces
 from test_known_library_issues import BUILD_DIRECTORY
 from test_node_faults import SOURCE_DIRECTORY, wait_for_leaders
 
@@ -31,16 +30,18 @@ def scrape_nodes(nodes: list[dict]) -> dict[str, str]:
 
 
 @require_command(f"{PROMTOOL_PATH} --version")
-@mark_known_issue("alerts-that-never-fire", strict=False)
 @run_in_namespaces
 def test_shard_without_a_leader_raises_a_critical_alert() -> None:
-    cluster, shard_count = Cluster(), 2 if HAS_TRIGGER else 1
+    cluster, shard_count = Cluster(), 2
     cluster.start_on_loopback("--shards", shard_count)
     wait_for_leaders(cluster, shard_count)
     nodes = run_command("cluster", "status", cluster.directory, check=False)["nodes"]
     lost_nodes = [node for node in nodes if node["name"] in ("coordinator-0", "coordinator-1")]
     for node in lost_nodes:
         os.kill(node["pid"], signal.SIGKILL)
+    gateway = next(node for node in nodes if node["role"] == "gateway")
+    pattern = r"^keylease_gateway_shard_unavailable\S* 1"
+    poll_condition(lambda: bool(re.search(pattern, read_metrics(gateway), re.MULTILINE)), 60)
     values = scrape_nodes([node for node in nodes if node not in lost_nodes])
     values |= {f'up{{job="keylease",instance="{node["name"]}"}}': "0" for node in lost_nodes}
     query = {
@@ -55,24 +56,17 @@ def test_shard_without_a_leader_raises_a_critical_alert() -> None:
     process = subprocess.run(
         [PROMTOOL_PATH, "test", "rules", "test.yml"], capture_output=True, text=True, check=False
     )
-    if 'got: {severity="critical"} 1' in process.stdout + process.stderr:
-        raise KnownIssueError("no critical alert is pending or firing after 10 minutes")
     assert process.returncode == 0, process
 
 
-# Another test's repair can create the series.
-@mark_known_issue("alerts-that-never-fire", strict=False)
 def test_counter_of_the_corruption_alert_precedes_its_first_event(cluster):
     nodes = run_command("cluster", "status", cluster.directory, check=False)["nodes"]
     series = scrape_nodes([next(node for node in nodes if node["role"] == "store")])
-    if not any(name.startswith("keylease_store_repairs_total") for name in series):
-        raise KnownIssueError("`increase` has no sample from before a burst of repairs")
+    assert any(name.startswith("keylease_store_repairs_total") for name in series)
 
 
-@mark_known_issue("unmeasured-restore-reported-as-kept", strict=True)
 def test_fault_check_gives_no_verdict_on_restores_without_one(monkeypatch, tmp_path, capsys):
     monkeypatch.syspath_prepend(SOURCE_DIRECTORY / "tests/faults")
     importlib.import_module("fault_check.report").check_runs([tmp_path])
     [verdict] = re.findall(r"^G11: .*", capsys.readouterr().out, re.MULTILINE)
-    if verdict == "G11: kept":
-        raise KnownIssueError(verdict)
+    assert verdict == "G11: not measured"

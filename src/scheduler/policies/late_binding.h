@@ -13,12 +13,14 @@ namespace keylease::scheduler {
 // backlog. Smaller differences are between ordinary tasks, where overtaking lengthens the tail.
 inline constexpr uint64_t kMinPreemptedRankGap = 50'000'000;
 
+inline constexpr std::chrono::seconds kMinStarvationDuration{1};
+
 struct PrecedingWork {
   uint32_t task_count = 0;
   uint32_t long_task_count = 0;
   double compute_s = 0;
-  // Whether it includes an overdue task of a greater rank.
-  bool has_overdue_task = false;
+  // Whether one of them has been overdue for kMinStarvationDuration.
+  bool has_starved_task = false;
 };
 
 // Such a task takes much longer than the messages that replace it.
@@ -36,14 +38,11 @@ inline PrecedingWork GetPrecedingWork(const Pool& pool, const Worker& worker,
   const uint64_t max_rank = working_set.GetCompetingRank() + kMinPreemptedRankGap;
   PrecedingWork work;
   for (const auto& [position, task] : worker.running_tasks) {
-    if (position.first > max_rank) {
-      if (now < task.overdue_time ||
-          (task.compute_s > kMinBlockingSeconds &&
-           plan::IsMuchShorter(working_set.GetNextSeconds(), task.compute_s))) {
-        continue;
-      }
-      work.has_overdue_task = true;
-    }
+    const bool is_overdue = now >= task.overdue_time &&
+                            (task.compute_s <= kMinBlockingSeconds ||
+                             !plan::IsMuchShorter(working_set.GetNextSeconds(), task.compute_s));
+    if (position.first > max_rank && !is_overdue) continue;
+    work.has_starved_task |= is_overdue && now >= task.overdue_time + kMinStarvationDuration;
     ++work.task_count;
     work.long_task_count += IsLongTask(pool, task.compute_s) ? 1 : 0;
     work.compute_s += task.compute_s;
@@ -79,8 +78,9 @@ inline bool NeedsWork(const Pool& pool, const Worker& worker, const WorkingSet& 
   const uint32_t spare_count = (thread_count + kThreadsPerSpareTask - 1) / kThreadsPerSpareTask;
   const bool is_long = IsLongTask(pool, working_set.GetNextSeconds());
   if (is_long && work.long_task_count >= thread_count + spare_count) return false;
-  // A spare task would take the thread of the overdue one.
-  if (work.has_overdue_task && work.long_task_count >= thread_count &&
+  // A spare task could take the thread of the starved one. This applies to every rank, or else a
+  // backlog would get the slot that an earlier task was denied.
+  if (work.has_starved_task && work.long_task_count >= thread_count &&
       (is_long || work.task_count > thread_count)) {
     return false;
   }

@@ -27,10 +27,11 @@ constexpr double kBurstAllowanceSeconds = 0.1;
 // The same limit in parts per thread. Round trips, and not arithmetic, limit the rate of very short
 // parts, so 0.1 s of their arithmetic can take seconds.
 constexpr double kBurstAllowancePartCount = 6;
-// Long parts get this many per thread instead, up to the maximum. Otherwise one job of a few parts
-// would be a backlog in a small pool.
+// Long parts get this many per thread instead, up to both maximums. Otherwise one job of a few
+// parts would be a backlog in a small pool.
 constexpr double kLongBurstAllowancePartCount = 2;
 constexpr double kMaxBurstAllowanceSeconds = 0.5;
+constexpr double kMaxLongBurstCoreSeconds = 8;
 // Above this, parts queue so that one transfer of keys serves many, and their count is no backlog.
 constexpr double kScarceKeysReceivingFraction = 0.05;
 // A task yields to shorter ones that arrive within its compute time, and as long again up to this.
@@ -191,11 +192,12 @@ void FairQueue::ScaleCharge(Flow& flow, Charge& charge, const RankScale& scale) 
   flow.open_ranks.insert(charge.rank);
 }
 
-double FairQueue::GetBurstAllowance(const Flow& flow) const {
+double FairQueue::GetBurstAllowance(const Flow& flow, double pool_size) const {
   if (flow.open_ranks.empty()) return kBurstAllowanceSeconds;
   const double part_s = flow.open_work_s / flow.open_ranks.size();
-  const double allowance_s = std::clamp(kLongBurstAllowancePartCount * part_s,
-                                        kBurstAllowanceSeconds, kMaxBurstAllowanceSeconds);
+  const double allowance_s = std::clamp(
+      std::min(kLongBurstAllowancePartCount * part_s, kMaxLongBurstCoreSeconds / pool_size),
+      kBurstAllowanceSeconds, kMaxBurstAllowanceSeconds);
   if (receiving_fraction_ > kScarceKeysReceivingFraction) return allowance_s;
   return std::min(allowance_s, kBurstAllowancePartCount * part_s);
 }
@@ -216,7 +218,8 @@ bool FairQueue::HasShortPartBacklog(const Flow& flow, uint32_t thread_count) {
 }
 
 FairQueue::Charge FairQueue::AddWork(Flow& flow, double work_s, uint32_t thread_count) {
-  const double backlog_s = flow.open_work_s / flow.weight / thread_count - GetBurstAllowance(flow);
+  const double backlog_s =
+      flow.open_work_s / flow.weight / thread_count - GetBurstAllowance(flow, thread_count);
   double rank_s = virtual_time_s_;
   if (tuning_.fair_queueing && backlog_s > 0) {
     if (backlogged_flows_.insert(&flow).second) {
@@ -272,7 +275,7 @@ void FairQueue::RemoveWork(Flow& flow, const Charge& charge, bool was_served,
       earliest_s = std::min(earliest_s, *other->open_ranks.begin() / 1e9);
   }
   virtual_time_s_ = std::max(virtual_time_s_, earliest_s - kBurstAllowanceSeconds);
-  if (flow.open_work_s / flow.weight / pool_size <= GetBurstAllowance(flow)) {
+  if (flow.open_work_s / flow.weight / pool_size <= GetBurstAllowance(flow, pool_size)) {
     backlogged_flows_.erase(&flow);
     flow.stretch = 1;
   }

@@ -125,7 +125,7 @@ class FairQueue {
   void SetJobCounts(Flow& flow, uint32_t open_job_count, uint32_t reserved_job_count);
   size_t CountBackloggedFlows(const Tenant& tenant) const;
   // The open work of `flow` that is not a backlog, in seconds of the pool per unit of weight.
-  double GetBurstAllowance(const Flow& flow) const;
+  double GetBurstAllowance(const Flow& flow, double pool_size) const;
   // The recent mean of 1 / `active_weight_`. The present value varies tenfold in a lightly loaded
   // pool, which would order long tasks at random.
   double GetVirtualRate() const;

@@ -1,5 +1,7 @@
 #include "tests/scheduler/scheduler_fixture.h"
 
+#include <cmath>
+
 namespace keylease::scheduler {
 namespace {
 
@@ -101,11 +103,11 @@ void SchedulerFixture::ReportKeys(const std::string& worker, const SimulatedTena
   scheduler_->HandleReport(worker, report);
 }
 
-void SchedulerFixture::ReportSuccess(const SentTask& sent) {
+void SchedulerFixture::ReportSuccess(const SentTask& sent, double compute_s) {
   v1::WorkerReport report;
   v1::TaskResult& result = *report.add_results();
   result.set_task_id(sent.task.task_id());
-  result.mutable_trace()->set_compute_us(2000);
+  result.mutable_trace()->set_compute_us(std::round(compute_s * 1e6));
   result.mutable_result()->set_name(sent.task.result_name());
   scheduler_->HandleReport(sent.worker, report);
 }

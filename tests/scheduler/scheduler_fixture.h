@@ -45,7 +45,7 @@ class SchedulerFixture : public ::testing::Test {
 
   // Reports that `worker` has received all keys of `tenant`.
   void ReportKeys(const std::string& worker, const SimulatedTenant& tenant);
-  void ReportSuccess(const SentTask& sent);
+  void ReportSuccess(const SentTask& sent, double compute_s = 0.002);
   void ReportError(const SentTask& sent, ErrorCode code, uint64_t missing_task_id = 0);
 
   std::unique_ptr<InvariantChecker> checker_;

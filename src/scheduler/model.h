@@ -126,6 +126,8 @@ struct WorkingSet {
   // Core-seconds that workers without these keys idled while tasks waited for them.
   double wasted_s = 0;
   TimePoint waste_time;
+  // The earliest time for another copy that its backlog pays for.
+  TimePoint next_spread_time;
 
   // The workers whose last task of it ran under a linear check, which outlives the keys.
   absl::flat_hash_set<uint64_t> checked_worker_ids;

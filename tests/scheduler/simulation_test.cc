@@ -391,6 +391,38 @@ TEST(SimulationTest, ASaturatedPoolAddsFewCopies) {
   EXPECT_LT(GetMaxLatency(result), 3);
 }
 
+TEST(SimulationTest, ATenantThatBecomesBusyInASaturatedPoolGetsCopies) {
+  std::vector<SimulatedTenant> tenants = MakeMergingTenants(24, {.cost_s = 0.1}, {});
+  SimulationOptions options = MakeOptions(8, 100);
+  options.thread_count = 2;
+  options.costs = {.compute_factor = 1};
+  // The first 23 tenants fill the pool with more than their shares. The last needs three workers.
+  Events events;
+  for (uint32_t index = 0; index < 1000 * 25; ++index) {
+    const bool is_late_tenant = index >= 10'000 && index % 5 == 0;
+    events.push_back({.time_s = index / 1000.0, .tenant_index = is_late_tenant ? 23 : index % 23});
+  }
+  tenants[23].options.weight = 10;
+  const SimulationResult result = Simulate(tenants, events, options).value();
+  double max_latency_s = 0;
+  for (size_t index = 10'000; index < events.size(); index += 5) {
+    max_latency_s = std::max(max_latency_s, result.latencies_s[index]);
+  }
+  EXPECT_LT(max_latency_s, 6);
+}
+
+TEST(SimulationTest, AClientRepeatsRefusedJobsAndATakeoverLosesNone) {
+  Events events = MakeZipfJobs(4, 400, 10);
+  InsertEvent({.time_s = 4, .kind = Kind::kTakeover}, events);
+  SimulationOptions options = MakeOptions(2, 100, WithTuning("max_backlog_s", "2"));
+  options.gateway_count = 2;
+  const SimulationResult result =
+      Simulate(MakeTenants(4, {{.cost_s = 0.005}}), events, options).value();
+  EXPECT_GT(result.overloaded_count, 0);
+  EXPECT_THAT(GetMaxLatency(result), ::testing::AllOf(::testing::Gt(2.8), ::testing::Lt(20)));
+  EXPECT_EQ(result.remaining_operation_count, 0);
+}
+
 TEST(SimulationTest, OnlyTheChecksThatFitAreKept) {
   const auto tenants = MakeTenants(4, {{.cost_s = 0.1}});
   const auto get_checked_fraction = [&](uint64_t workspace_budget_bytes) {

@@ -56,7 +56,7 @@ TEST_F(TailLatencyTest, AJobOfAFewLongPartsIsNoBacklog) {
   thread_count_ = 4;
   AttachWorker("a");
   AddJob(MakeTenant("first", 0.3), "first", 5);
-  AddJob(MakeTenant("second", 0.7), "second");
+  AddJob(MakeTenant("second", 0.35), "second");
   const std::vector<SentTask> tasks = WaitForTasks();
   ASSERT_GE(tasks.size(), 5);
   for (const SentTask& sent : std::span(tasks).first(5)) {
@@ -80,6 +80,7 @@ TEST_F(TailLatencyTest, AnUnderestimatedBulkPlanMakesNoWorkerSlow) {
   run_short_tasks(40);
   AddJob(bulk, "batch");
   ReportSuccess(TakeOnlyTask(), 120);
+  run_short_tasks(1);
   AddJob(bedside, "patient");
   EXPECT_EQ(TakeOnlyTask().worker, "fast");
 }

@@ -23,6 +23,14 @@ constexpr double kHandoverFraction = 0.25;
 // A queue that is this far behind the rest of the pool counts as waste even if no worker is idle.
 constexpr double kMaxLagSeconds = 0.25;
 constexpr size_t kMaxNewCopiesPerTick = 8;
+// A backlog is spread only if this many threads are idle or run work that could wait for it.
+constexpr double kMinSpreadThreadCount = 4;
+// The least wait of its first task, and the least time from one such copy to the next.
+constexpr double kSpreadIntervalSeconds = 1;
+// A copy delays at least this many jobs per thread, which include those that have yet to arrive.
+constexpr double kMinDelayedJobsPerThread = 20;
+// What the backlog and evictions of its worker may add. In a busy pool, no worker is free of those.
+constexpr double kSpreadPlacementSeconds = 3;
 
 class SchedulePolicy final : public Policy {
  public:
@@ -79,7 +87,9 @@ class SchedulePolicy final : public Policy {
     std::vector<Claim> claims;
     double total_late_s = 0;
     double unfair_claim_count = 0;
+    size_t queued_count = 0;
     for (const auto& [id, working_set] : pool_.GetBacklog()) {
+      queued_count += working_set->queue.size();
       if (working_set->needs.empty() || CountCopies(*working_set) == 0) continue;
       const double task_count = CountUnservedTasks(*working_set);
       if (task_count <= 0) continue;
@@ -93,6 +103,9 @@ class SchedulePolicy final : public Policy {
     for (const auto& [working_set, task_count, late_s, unfair_thread_count] : claims) {
       const double filling_share = late_s > 0 ? filling_thread_count * late_s / total_late_s : 0;
       const double unfair_share = unfair_thread_count / std::max(1.0, unfair_claim_count);
+      if (unfair_thread_count + idle_thread_count + filling_thread_count >= kMinSpreadThreadCount) {
+        MaybeSpreadBacklog(*working_set, queued_count, now);
+      }
       const double wasted_thread_count =
           std::max(std::min(task_count, std::max(idle_thread_count, filling_share)),
                    std::min(task_count, unfair_share) * GetTransferFraction(*working_set));
@@ -319,6 +332,29 @@ class SchedulePolicy final : public Policy {
     working_set.wasted_s -= placement.cost_s * threshold;
     AddCopy(*placement.worker, working_set, now);
     return true;
+  }
+
+  // A busy pool wastes no core time, so TryReplicate leaves a backlog on its few holders. This adds
+  // a copy once the backlog's jobs would gain more time than all `queued_count` tasks would lose to
+  // its warm-up. See journal/decisions/recovery-backlog.md.
+  void MaybeSpreadBacklog(WorkingSet& working_set, size_t queued_count, TimePoint now) {
+    const double wait_s = working_set.GetWaitSeconds(now);
+    if (wait_s < kSpreadIntervalSeconds || now < working_set.next_spread_time ||
+        !working_set.loaders.empty() || pool_.AreMissesQueued()) {
+      return;
+    }
+    const double copy_count = CountCopies(working_set);
+    const double gained_job_s = working_set.queue.size() * wait_s / (copy_count * copy_count);
+    const double delayed_job_count =
+        std::max(kMinDelayedJobsPerThread, 1.0 * queued_count / pool_.GetThreadCount());
+    const double budget_s = gained_job_s / delayed_job_count / tuning_.replication_threshold -
+                            placer_.GetWarmUpSeconds(working_set);
+    if (budget_s < pool_.GetFetchSeconds(working_set.key_bytes)) return;
+    const double max_cost_s = budget_s + kSpreadPlacementSeconds;
+    const Placement placement = placer_.ChooseLoader(working_set, now, max_cost_s);
+    if (placement.cost_s > max_cost_s) return;
+    AddCopy(*placement.worker, working_set, now);
+    working_set.next_spread_time = now + FromSeconds(kSpreadIntervalSeconds);
   }
 
   void RecordDispatch(const ReadyTask& task) {

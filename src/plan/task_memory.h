@@ -48,8 +48,9 @@ inline uint64_t GetWorkspaceLimit(uint64_t key_bytes, uint64_t task_workspace_by
                   max_task_workspace_bytes - std::min(key_bytes, max_task_workspace_bytes));
 }
 
-// Whether a task that exceeds the workspace still caches its constants, if it can get `limit_bytes`.
-// Larger ones would leave no memory for other tasks, and would be evicted before their next use.
+// Whether a task that exceeds the workspace still caches its constants, if it can get
+// `limit_bytes`. Larger ones would leave no memory for other tasks, and would be evicted before
+// their next use.
 inline bool BorrowsForConstants(uint64_t constant_bytes, uint64_t limit_bytes) {
   return 2 * constant_bytes <= limit_bytes;
 }

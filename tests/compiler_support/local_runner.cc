@@ -6,6 +6,7 @@
 #include "base/digest.h"
 #include "base/format_version.h"
 #include "base/status.h"
+#include "ckks/ring/memory_pool.h"
 #include "client/keys/key_generator.h"
 #include "client/keys/public_key_cipher.h"
 #include "compiler/functions/final_steps.h"
@@ -14,6 +15,7 @@
 #include "plan/basis.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
+#include "plan/step_memory.h"
 
 namespace keylease::compiler::test {
 namespace {
@@ -171,6 +173,18 @@ absl::Status LocalRunner::RunGroup(std::vector<Chunk>& chunks) {
   KL_ASSIGN_OR_RETURN(std::vector<plan::ValueMap> results,
                       plan::ExecuteStagesOnChunks(evaluator_, *plan_, group_, arguments, *this));
   for (size_t chunk = 0; chunk < chunks.size(); ++chunk) chunks[chunk].values.merge(results[chunk]);
+  if (!options_.measures_memory) return absl::OkStatus();
+  // The keys and constants exist by now.
+  const size_t initial_bytes = ckks::GetMemoryPoolUsage().allocated_bytes;
+  ckks::ResetPeakMemoryUsage();
+  KL_RETURN_IF_ERROR(
+      plan::ExecuteStagesOnChunks(evaluator_, *plan_, group_, arguments, *this).status());
+  const double peak_bytes = ckks::GetMemoryPoolUsage().peak_allocated_bytes - initial_bytes;
+  if (const auto bound =
+          plan::StepMemory(context_->GetParameters(), *plan_).GetExecutionBytes(group_)) {
+    report_.memory_fraction =
+        std::max(report_.memory_fraction, peak_bytes / (chunks.size() * *bound));
+  }
   return absl::OkStatus();
 }
 

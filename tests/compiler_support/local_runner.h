@@ -20,6 +20,8 @@ struct RunOptions {
   double cut_probability = 0;
   // A required key that has one limb less than the plan states.
   std::optional<v1::KeySlice> shortened_key;
+  // Whether each group of stages runs a second time, for RunReport::memory_fraction.
+  bool measures_memory = false;
 };
 
 struct RunReport {
@@ -39,6 +41,8 @@ struct RunReport {
   uint64_t input_bytes = 0;
   uint64_t result_bytes = 0;
   size_t job_count = 1;
+  // The largest ratio of an executor call's peak memory to the bound of plan::StepMemory.
+  double memory_fraction = 0;
 };
 
 // Holds a secret key, and caches the keys and constants that it has made.

@@ -20,6 +20,12 @@ class BulkTaskTest : public WorkerTest {
       stage.set_workspace_bytes(workspace_bytes);
       if (stage.constant_bytes() > 0 && stage.split_cost_us() == 0)
         stage.set_constant_bytes(constant_bytes);
+      // A worker takes the smaller of the stated figure and its own count of these values.
+      for (const v1::Instruction& instruction : stage.instructions()) {
+        const uint32_t value = instruction.results(0);
+        if (std::ranges::count(stage.output_values(), value) > 0) continue;
+        plan.mutable_values(value)->set_memory_bytes(workspace_bytes);
+      }
     }
     return {stores_, name, std::move(plan)};
   }

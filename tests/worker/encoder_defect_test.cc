@@ -27,8 +27,8 @@ TEST_P(EncoderDefectTest, IsDetectedInAConstantThatIsEncodedForEachOperation) {
   const TestTenant tenant(stores_, "south", MakeDeepNetworkCircuit());
   const v1::Task task = tenant.CreateTask(tenant.CreateJob(kRecordCount));
   const uint64_t min_bytes = plan::GetTaskMemory(tenant.GetPlan(), task.stages(), 2).GetMinBytes();
-  // Tasks get three quarters of the budget.
-  ExpectDefectIsDetected(tenant, {.workspace_bytes = min_bytes * 4 / 3});
+  // Tasks get three quarters of the budget, and a worker needs less than the plan states.
+  ExpectDefectIsDetected(tenant, {.workspace_bytes = min_bytes});
   EXPECT_EQ(workers_.back()->GetUsage().workspace_bytes(), 0) << "constants were cached";
 }
 

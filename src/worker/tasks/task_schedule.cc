@@ -13,6 +13,7 @@
 #include "plan/check/linear_check.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
+#include "plan/step_memory.h"
 #include "plan/task_memory.h"
 
 namespace keylease::worker {
@@ -66,7 +67,11 @@ absl::Status ValidateTask(const v1::Task& task, const LoadedPlan& loaded) {
 class ScheduleBuilder {
  public:
   ScheduleBuilder(const v1::Task& task, const Program& program, const WorkerOptions& options)
-      : task_(task), program_(program), plan_(program.plan->GetMessage()), options_(options) {}
+      : task_(task),
+        program_(program),
+        plan_(program.plan->GetMessage()),
+        options_(options),
+        step_memory_(program.plan->GetParameters(), plan_) {}
 
   absl::StatusOr<TaskSchedule> Build() {
     KL_RETURN_IF_ERROR(SelectKeys(options_.key_budget_bytes));
@@ -188,17 +193,21 @@ class ScheduleBuilder {
 
   // Between two steps a task holds only its live values, or two copies of its input.
   void SeparateStepScratch() {
-    uint64_t held_bytes = live_bytes_;
-    if (plan_.has_merging()) {
-      for (const v1::PlanOutput* block : plan::ListBlocks(plan_.outputs())) {
-        held_bytes += plan_.values(block->split().source_value()).memory_bytes();
-      }
-    }
-    held_bytes = std::max(held_bytes, memory_.input_part_bytes);
+    const uint64_t held_bytes = std::max(live_bytes_ + GetSplitBytes(), memory_.input_part_bytes);
     if (step_bytes_ < held_bytes + kMinSharedStepBytes) return;
     schedule_.step_demand = {reinterpret_cast<uintptr_t>(program_.plan.get()),
                              schedule_.shared_chunk_count, step_bytes_ - held_bytes};
     schedule_.scratch_bytes -= schedule_.shared_chunk_count * (step_bytes_ - held_bytes);
+  }
+
+  // The values that a merged task keeps for the split of its result.
+  uint64_t GetSplitBytes() const {
+    uint64_t byte_count = 0;
+    if (!plan_.has_merging()) return 0;
+    for (const v1::PlanOutput* block : plan::ListBlocks(plan_.outputs())) {
+      byte_count += plan_.values(block->split().source_value()).memory_bytes();
+    }
+    return byte_count;
   }
 
   void DescribeCheck() {
@@ -333,7 +342,7 @@ class ScheduleBuilder {
       }
     }
     for (const Step& step : schedule_.steps) {
-      uint64_t step_bytes = plan::GetStepBytes(plan_, step.stages) + CountHelperBytes(step);
+      uint64_t step_bytes = CountStepBytes(step) + CountHelperBytes(step);
       for (const uint32_t index : step.stages) {
         const v1::Stage& stage = plan_.stages(index);
         const std::string& digest = program_.plan->GetConstantSetDigest(index);
@@ -352,6 +361,32 @@ class ScheduleBuilder {
     schedule_.scratch_bytes = memory_.GetScratchBytes(step_bytes_);
     return schedule_.scratch_bytes + schedule_.output_bytes + cached_bytes;
   }
+
+  // The values and the scratch space of one chunk and one thread.
+  uint64_t CountStepBytes(const Step& step) const {
+    const uint64_t stated_bytes = plan::GetStepBytes(plan_, step.stages);
+    const std::optional<uint64_t> execution_bytes = CountExecutionBytes(step);
+    // The scheduler counts the stated figures of bulk tasks.
+    if (!execution_bytes || GetChunkSeconds() >= plan::kMinBulkSeconds) return stated_bytes;
+    return std::min(stated_bytes, step.entry_bytes + *execution_bytes + GetSplitBytes());
+  }
+
+  std::optional<uint64_t> CountExecutionBytes(const Step& step) const {
+    if (!IsMergeStep(step)) return step_memory_.GetExecutionBytes(step.stages);
+    // One position runs at a time.
+    uint64_t peak_bytes = 0;
+    for (const v1::Merging::Position& position : plan_.merging().positions()) {
+      if (position.stages().empty()) continue;
+      const auto bytes =
+          step_memory_.GetExecutionBytes(absl::MakeConstSpan(position.stages()));
+      if (!bytes) return std::nullopt;
+      peak_bytes = std::max(peak_bytes, *bytes);
+    }
+    return peak_bytes;
+  }
+
+  // Its inputs exist for one member at a time, and GetMergedTaskMemory includes them.
+  bool IsMergeStep(const Step& step) const { return plan_.has_merging() && !step.is_per_batch; }
 
   // The scratch space of the threads besides the one that Stage.workspace_bytes includes.
   uint64_t CountHelperBytes(const Step& step) const {
@@ -427,7 +462,8 @@ class ScheduleBuilder {
           step->dead_values.push_back(value);
         }
       }
-      peak_bytes = std::max(peak_bytes, live_bytes);
+      step->entry_bytes = IsMergeStep(*step) ? 0 : live_bytes;
+      peak_bytes = std::max(peak_bytes, step->entry_bytes);
     }
     return peak_bytes;
   }
@@ -436,6 +472,7 @@ class ScheduleBuilder {
   const Program& program_;
   const v1::Plan& plan_;
   const WorkerOptions& options_;
+  const plan::StepMemory step_memory_;
   plan::TaskMemory memory_;
   // By position in the task's stages.
   std::vector<std::vector<KeyRequirement>> stage_keys_;

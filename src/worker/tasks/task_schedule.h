@@ -27,6 +27,8 @@ struct Step {
   std::vector<KeyRequirement> keys;
   // The values that no later step of the task reads.
   std::vector<uint32_t> dead_values;
+  // Of one chunk, the values that this or a later step reads and that exist when it starts.
+  uint64_t entry_bytes = 0;
   // In a streamed task, the step runs on the chunks [first_chunk, end_chunk).
   uint32_t first_chunk = 0;
   uint32_t end_chunk = 0;

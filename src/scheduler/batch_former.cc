@@ -54,16 +54,21 @@ std::optional<Batch> BatchFormer::FormBatch(const WorkingSet& working_set, Worke
   BoundPlan& plan = *working_set.plan;
   uint64_t fitting_mask = 0;
   uint64_t resident_mask = 0;
+  uint64_t max_key_bytes = 0;
   for (size_t index = 0; index < plan.merged_plans.size(); ++index) {
     const WorkingSet* const keys = plan.merged_plans[index].working_set.get();
-    if ((keys ? keys : &working_set)->key_bytes > worker.budgets.key_bytes) continue;
+    const uint64_t key_bytes = (keys ? keys : &working_set)->key_bytes;
+    if (key_bytes > worker.budgets.key_bytes) continue;
+    max_key_bytes = std::max(max_key_bytes, key_bytes);
     fitting_mask |= uint64_t{1} << index;
     if (!keys || Pool::GetMissingBytes(worker, *keys) == 0) resident_mask |= uint64_t{1} << index;
   }
+  const uint64_t workspace_bytes = worker.budgets.GetSharedWorkspaceBytes(max_key_bytes);
   const auto pack_jobs = [&](uint64_t mask) {
-    return PackJobs(working_set, {.max_workspace_bytes = static_cast<uint64_t>(
-                                      kMaxWorkspaceFraction * worker.budgets.task_workspace_bytes),
-                                  .merged_plan_mask = mask});
+    return PackJobs(
+        working_set,
+        {.max_workspace_bytes = static_cast<uint64_t>(kMaxWorkspaceFraction * workspace_bytes),
+         .merged_plan_mask = mask});
   };
   std::optional<Batch> batch = pack_jobs(fitting_mask);
   WorkingSet* const best_set =

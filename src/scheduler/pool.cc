@@ -72,7 +72,7 @@ Worker& Pool::AddWorker(const v1::WorkerHello& hello) {
              .name = hello.name(),
              .incarnation = hello.incarnation(),
              .budgets = {hello.key_budget_bytes(), hello.task_workspace_bytes(),
-                         hello.max_task_workspace_bytes()},
+                         hello.max_task_workspace_bytes(), hello.shares_key_budget()},
              .workspace_budget_bytes = hello.workspace_budget_bytes(),
              .thread_count = std::max(1U, hello.thread_count()),
              .max_shared_chunk_count = std::max(1U, hello.max_shared_chunk_count()),

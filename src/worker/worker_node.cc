@@ -179,6 +179,7 @@ class WorkerNode final : public HostedNode {
     hello.set_workspace_budget_bytes(options_.workspace_budget_bytes);
     hello.set_task_workspace_bytes(options_.task_workspace_bytes);
     hello.set_max_task_workspace_bytes(options_.max_task_workspace_bytes);
+    hello.set_shares_key_budget(options_.SharesKeyBudget());
     hello.set_max_shared_chunk_count(options_.max_shared_chunk_count);
     hello.set_thread_count(options_.thread_count);
     caches_.keys.ListResidentKeys(hello);

@@ -17,6 +17,8 @@ struct WorkerOptions {
     return parameters.GetRingDegree() >= min_parallel_ring_degree ? thread_count : 1;
   }
 
+  bool SharesKeyBudget() const { return max_task_workspace_bytes > task_workspace_bytes; }
+
   uint64_t key_budget_bytes = 0;
   uint64_t workspace_budget_bytes = 0;
   uint32_t thread_count = 0;
@@ -34,9 +36,9 @@ struct WorkerOptions {
   uint64_t table_budget_bytes = 0;
   // The sum of those shares.
   uint64_t catalog_share_bytes = 0;
-  // A task that needs more than `task_workspace_bytes` runs alone and borrows the excess from the
-  // key budget, so its workspace and one stage's keys may take this much together. The two are
-  // equal if the operator has set the workspace budget.
+  // Tasks that need more than `task_workspace_bytes` borrow the excess from the key budget, so
+  // their workspace and their leased keys may take this much together. The two are equal if the
+  // operator has set the workspace budget.
   uint64_t max_task_workspace_bytes = 0;
 
   // "worker.key_storage".

@@ -17,16 +17,10 @@ class BulkTaskTest : public WorkerTest {
     v1::Plan plan = deep_tenant_.GetPlan();
     for (v1::Stage& stage : *plan.mutable_stages()) {
       stage.set_cost_us(stage_s * 1e6);
-      stage.set_workspace_bytes(workspace_bytes);
       if (stage.constant_bytes() > 0 && stage.split_cost_us() == 0)
         stage.set_constant_bytes(constant_bytes);
-      // A worker takes the smaller of the stated figure and its own count of these values.
-      for (const v1::Instruction& instruction : stage.instructions()) {
-        const uint32_t value = instruction.results(0);
-        if (std::ranges::count(stage.output_values(), value) > 0) continue;
-        plan.mutable_values(value)->set_memory_bytes(workspace_bytes);
-      }
     }
+    SetStepBytes(workspace_bytes, plan);
     return {stores_, name, std::move(plan)};
   }
 

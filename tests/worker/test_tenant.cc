@@ -292,6 +292,18 @@ void TestTenant::ExpectCorrect(const TestJob& job,
               testing::Pointwise(testing::DoubleNear(GetPlan().error_bound()), job.expected));
 }
 
+void SetStepBytes(uint64_t byte_count, v1::Plan& plan) {
+  for (v1::Stage& stage : *plan.mutable_stages()) {
+    stage.set_workspace_bytes(byte_count);
+    // A worker takes the smaller of the stated figure and its own count of these values.
+    for (const v1::Instruction& instruction : stage.instructions()) {
+      const uint32_t value = instruction.results(0);
+      if (std::ranges::count(stage.output_values(), value) > 0) continue;
+      plan.mutable_values(value)->set_memory_bytes(byte_count);
+    }
+  }
+}
+
 void FormBatch(std::span<v1::Task> tasks, uint32_t merged_plan_index) {
   for (v1::Task& task : tasks) {
     task.mutable_header()->set_merge_key("client");

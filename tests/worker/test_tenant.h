@@ -94,6 +94,9 @@ class TestTenant {
   v1::ObjectReference manifest_reference_;
 };
 
+// Makes a worker charge about `byte_count` for each step of `plan`, without allocating it.
+void SetStepBytes(uint64_t byte_count, v1::Plan& plan);
+
 // Makes `tasks` the members of one batch, if they are started together.
 void FormBatch(std::span<v1::Task> tasks, uint32_t merged_plan_index);
 

@@ -154,10 +154,8 @@ class MemoryPool {
     ChangeSizeClass(size_class, [&] { block = size_class.Allocate(); });
     usage_.allocated_bytes += byte_count;
     usage_.peak_allocated_bytes = std::max(usage_.peak_allocated_bytes, usage_.allocated_bytes);
-    if (use == BlockUse::kKey) {
-      key_bytes_ += byte_count;
-      EnforceIdleLimit();
-    }
+    // Beyond the budget, an allocation does not lower the limit.
+    if (use == BlockUse::kKey || usage_.allocated_bytes <= budget_bytes_) EnforceIdleLimit();
     return block;
   }
 
@@ -166,7 +164,6 @@ class MemoryPool {
     SizeClass& size_class = GetSizeClass(byte_count, use);
     ChangeSizeClass(size_class, [&] { size_class.Free(block); });
     usage_.allocated_bytes -= byte_count;
-    if (use == BlockUse::kKey) key_bytes_ -= byte_count;
     EnforceIdleLimit();
   }
 
@@ -180,10 +177,10 @@ class MemoryPool {
     usage_.peak_allocated_bytes = usage_.allocated_bytes;
   }
 
-  void SetIdleLimit(size_t max_idle_bytes, size_t key_budget_bytes) {
+  void SetIdleLimit(size_t max_idle_bytes, size_t budget_bytes) {
     const std::lock_guard lock(mutex_);
     max_idle_bytes_ = max_idle_bytes;
-    key_budget_bytes_ = key_budget_bytes;
+    budget_bytes_ = budget_bytes;
     EnforceIdleLimit();
   }
 
@@ -201,8 +198,8 @@ class MemoryPool {
   }
 
   void EnforceIdleLimit() {
-    const size_t unused_key_bytes = key_budget_bytes_ - std::min(key_bytes_, key_budget_bytes_);
-    while (usage_.idle_bytes > max_idle_bytes_ + unused_key_bytes) {
+    const size_t unused_bytes = budget_bytes_ - std::min(usage_.allocated_bytes, budget_bytes_);
+    while (usage_.idle_bytes > max_idle_bytes_ + unused_bytes) {
       SizeClass& largest =
           std::max_element(size_classes_.begin(), size_classes_.end(), [](auto& left, auto& right) {
             return left.second.GetIdleBytes() < right.second.GetIdleBytes();
@@ -217,8 +214,7 @@ class MemoryPool {
   std::map<std::pair<size_t, bool>, SizeClass> size_classes_;
   MemoryPoolUsage usage_;
   size_t max_idle_bytes_ = kDefaultMaxIdleBytes;
-  size_t key_budget_bytes_ = 0;
-  size_t key_bytes_ = 0;
+  size_t budget_bytes_ = 0;
 };
 
 }  // namespace
@@ -227,8 +223,8 @@ MemoryPoolUsage GetMemoryPoolUsage() { return MemoryPool::Get().GetUsage(); }
 
 void ResetPeakMemoryUsage() { MemoryPool::Get().ResetPeakUsage(); }
 
-void SetMaxIdleBytes(size_t max_idle_bytes, size_t key_budget_bytes) {
-  MemoryPool::Get().SetIdleLimit(max_idle_bytes, key_budget_bytes);
+void SetMaxIdleBytes(size_t max_idle_bytes, size_t budget_bytes) {
+  MemoryPool::Get().SetIdleLimit(max_idle_bytes, budget_bytes);
 }
 
 Block::Block(size_t byte_count, BlockUse use)

@@ -24,9 +24,9 @@ void ResetPeakMemoryUsage();
 inline constexpr size_t kDefaultMaxIdleBytes = size_t{512} << 20;
 
 // Idle blocks return to the operating system beyond `max_idle_bytes` plus the part of
-// `key_budget_bytes` that key blocks do not occupy. An evicted key's pages so serve its
-// replacement.
-void SetMaxIdleBytes(size_t max_idle_bytes, size_t key_budget_bytes = 0);
+// `budget_bytes` that allocated blocks do not occupy. An evicted key's pages so serve its
+// replacement, and one step's scratch space serves the next.
+void SetMaxIdleBytes(size_t max_idle_bytes, size_t budget_bytes = 0);
 
 enum class BlockUse : uint8_t {
   kGeneral,

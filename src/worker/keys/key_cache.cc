@@ -4,6 +4,7 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "plan/task_memory.h"
 #include "runtime/combinators.h"
@@ -48,21 +49,32 @@ void NotifyHolder(KeyLease& lease, const absl::Status& status) {
 
 }  // namespace
 
-KeyCache::KeyCache(const Environment& environment, LeaseQueue& queue, VictimCache& victims)
+KeyCache::KeyCache(const Environment& environment, LeaseQueue& queue, VictimCache& victims,
+                   CachePolicy& policy)
     : environment_(environment),
       queue_(queue),
       victims_(victims),
+      policy_(policy),
       lease_cache_(environment.options.key_budget_bytes) {
+  victims_.SetKeyEvictor([this] { EvictKeysForVictims(); });
   tasks_.Spawn(ScrubKeys());
   tasks_.Spawn(CopyKeysToDisk());
+}
+
+bool KeyCache::CanLease(const std::vector<KeyRequirement>& keys, uint64_t lent_bytes) {
+  if (lease_cache_.CanReserve(MakeRequests(keys), lent_bytes)) return true;
+  lease_cache_.RecordPressure(environment_.runtime.GetTime());
+  return false;
 }
 
 std::shared_ptr<KeyLease> KeyCache::TryLease(const std::vector<KeyRequirement>& keys,
                                              const LoadOptions& options) {
   std::shared_ptr<KeyLease> lease = Reserve(keys, LeaseCache::Purpose::kUse);
   if (lease == nullptr) return nullptr;
+  const TimePoint now = environment_.runtime.GetTime();
   for (const KeyRequirement& requirement : keys) {
     const std::string& digest = requirement.GetDigest();
+    policy_.RecordKeyUse(digest, requirement.GetResidentBytes(), now);
     Entry& entry = entries_.at(digest);
     entry.is_ring_dropped = false;
     if (entry.limb_count >= requirement.limb_count) continue;
@@ -81,7 +93,8 @@ std::shared_ptr<KeyLease> KeyCache::TryLease(const std::vector<KeyRequirement>& 
 }
 
 bool KeyCache::TryExpandLease(const KeyLease& lease) {
-  const auto evictions = lease_cache_.ExpandLease(lease.id, environment_.runtime.GetTime());
+  const auto evictions =
+      lease_cache_.ExpandLease(lease.id, environment_.runtime.GetTime(), GetVictimBytes());
   if (evictions) ApplyEvictions(*evictions);
   return evictions.has_value();
 }
@@ -100,6 +113,40 @@ Lease KeyCache::TryLendMemory(uint64_t byte_count, const std::vector<KeyRequirem
                               SetLentBytes(lent_bytes_ - byte_count);
                               queue_.ScheduleRetry();
                             });
+}
+
+void KeyCache::SetExtensionBytes(uint64_t byte_count) {
+  lease_cache_.Release(extension_lease_id_);
+  const LeaseCache::Reservation reservation =
+      lease_cache_
+          .Reserve({}, byte_count, LeaseCache::Purpose::kPin, environment_.runtime.GetTime())
+          .value();
+  extension_lease_id_ = reservation.lease_id;
+  extension_bytes_ = byte_count;
+  ApplyEvictions(reservation.evictions);
+}
+
+void KeyCache::ListCacheEntries(std::vector<CachePolicy::Entry>& entries) const {
+  for (const auto& [digest, entry] : entries_) {
+    entries.push_back({digest, entry.key->GetResidentBytes(lease_cache_.GetDepth(digest))});
+  }
+}
+
+uint64_t KeyCache::GetVictimBytes() const {
+  return victims_.GetKeyBudgetShare(CachePolicy::GetIdlePriority(environment_.runtime.GetTime()));
+}
+
+void KeyCache::EvictKeysForVictims() {
+  const TimePoint now = environment_.runtime.GetTime();
+  const auto should_evict = [&](const LeaseCache::Candidate& key) {
+    ResizeVictimCache();
+    if (key.is_demoted) return !victims_.TryFit(-INFINITY);
+    const double priority = policy_.GetPriority(
+        key.id, entries_.at(key.id).key->GetResidentBytes(lease_cache_.GetDepth(key.id)), now);
+    return !victims_.TryFit(key.is_expansion ? CachePolicy::GetExpansionPriority(priority)
+                                             : priority);
+  };
+  ApplyEvictions(lease_cache_.EvictWhile(should_evict, now));
 }
 
 // Keys use the limb pool and payloads use malloc. Each allocator retains freed pages, which it must
@@ -419,6 +466,7 @@ void KeyCache::FillUsage(v1::WorkerUsage& usage) const {
   usage.set_resident_key_bytes(lease_cache_.GetChargedBytes());
   usage.set_peak_key_bytes(lease_cache_.GetPeakBytes());
   usage.set_leased_key_bytes(lease_cache_.GetLeasedBytes());
+  usage.set_lent_key_bytes(lent_bytes_ + extension_bytes_ + GetVictimBytes());
   usage.set_total_store_key_bytes(total_traffic_.store_bytes);
   usage.set_total_peer_key_bytes(total_traffic_.peer_bytes);
   usage.set_total_disk_key_bytes(total_traffic_.disk_bytes);

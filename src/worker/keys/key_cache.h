@@ -13,6 +13,7 @@
 #include "absl/container/node_hash_map.h"
 #include "absl/functional/function_ref.h"
 #include "worker/keys/key_transfer.h"
+#include "worker/memory/cache_policy.h"
 #include "worker/memory/lease.h"
 #include "worker/memory/lease_cache.h"
 #include "worker/memory/lease_queue.h"
@@ -62,8 +63,13 @@ class KeyCache {
     uint32_t limb_count = 0;
   };
 
-  // `queue` is retried whenever a lease ends. `victims` gets the memory that is not charged.
-  KeyCache(const Environment& environment, LeaseQueue& queue, VictimCache& victims);
+  // `queue` is retried whenever a lease ends. `victims` gets the memory that is not charged, and
+  // that of the keys to which `policy` gives a lower priority than to its entries.
+  KeyCache(const Environment& environment, LeaseQueue& queue, VictimCache& victims,
+           CachePolicy& policy);
+
+  // Whether `keys` fit now beside `lent_bytes` more of workspace.
+  bool CanLease(const std::vector<KeyRequirement>& keys, uint64_t lent_bytes);
 
   // Leases all of `keys`, which must be distinct, and starts to fetch their missing segments.
   // Returns null if they do not fit now. No BoundKey may outlive the lease.
@@ -76,6 +82,9 @@ class KeyCache {
   // Charges `byte_count` of a task's workspace to the key budget, and evicts keys for it. Returns
   // null unless `keys` then still fit, so that an immediate TryLease of them succeeds.
   Lease TryLendMemory(uint64_t byte_count, const std::vector<KeyRequirement>& keys);
+  // Sets the charge for the workspace's extension. An increase requires that much unleased memory.
+  void SetExtensionBytes(uint64_t byte_count);
+  void ListCacheEntries(std::vector<CachePolicy::Entry>& entries) const;
   uint64_t GetUnleasedBytes() const { return lease_cache_.GetUnleasedBytes(); }
 
   // Returns nullopt unless all required segments are resident.
@@ -139,6 +148,8 @@ class KeyCache {
   void Release(const KeyLease& lease);
   void SetLentBytes(uint64_t byte_count);
   void ResizeVictimCache() { victims_.SetKeyUsage(lease_cache_.GetChargedBytes(), lent_bytes_); }
+  uint64_t GetVictimBytes() const;
+  void EvictKeysForVictims();
   void ApplyEvictions(const std::vector<LeaseCache::Eviction>& evictions);
   void ApplyEviction(const std::string& key_digest, uint32_t limb_count);
   // In ascending order, so that a simulation replays.
@@ -161,6 +172,7 @@ class KeyCache {
   const Environment& environment_;
   LeaseQueue& queue_;
   VictimCache& victims_;
+  CachePolicy& policy_;
   LeaseCache lease_cache_;
   // By key digest. Iterate with ListDigests where the order has an effect.
   absl::node_hash_map<std::string, Entry> entries_;
@@ -175,6 +187,8 @@ class KeyCache {
   uint64_t transfer_buffer_bytes_ = 0;
   uint64_t request_count_ = 0;
   uint64_t lent_bytes_ = 0;
+  LeaseCache::LeaseId extension_lease_id_ = 0;
+  uint64_t extension_bytes_ = 0;
   KeyTraffic total_traffic_;
   LeaseIssuer issuer_;
   TaskGroup tasks_;

@@ -1,6 +1,7 @@
 #include "worker/memory/cache_policy.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace keylease::worker {
 namespace {
@@ -11,6 +12,11 @@ constexpr double kSavingDecaySeconds = 10;
 constexpr double kSavedRunCount = 1.2;
 // On the machine of the plans' estimates.
 constexpr double kEncodingSecondsPerByte = 3e-9;
+// Of the worker, the source and the network together.
+constexpr double kFetchSecondsPerByte = 2e-9;
+// An expansion saves about a tenth of a run that reads 1.5 GB of keys per second.
+constexpr double kExpansionSecondsPerByte = 7e-11;
+constexpr std::chrono::seconds kIdleTimeout{60};
 // Entries of similar value would otherwise displace each other, at the cost of a build each time.
 constexpr double kDisplacementFactor = 2;
 // A smaller saving is forgotten.
@@ -18,6 +24,10 @@ constexpr double kMinSavingSeconds = 1e-5;
 constexpr std::chrono::seconds kCleanupInterval{10};
 // Bounds the memory of the savings, at a few megabytes.
 constexpr size_t kMaxEntryCount = 32'768;
+
+double ConvertToPriority(double value, CachePolicy::TimePoint time) {
+  return std::log(value) + scheduler::ToSeconds(time.time_since_epoch()) / kSavingDecaySeconds;
+}
 
 }  // namespace
 
@@ -29,6 +39,10 @@ void CachePolicy::RecordConstantsUse(const std::string& id, uint64_t byte_count,
   RecordSaving(id, kEncodingSecondsPerByte * static_cast<double>(byte_count), now);
 }
 
+void CachePolicy::RecordKeyUse(const std::string& key_digest, uint64_t byte_count, TimePoint now) {
+  RecordSaving(key_digest, kFetchSecondsPerByte * static_cast<double>(byte_count), now);
+}
+
 void CachePolicy::RecordScratchBytes(uint64_t byte_count, TimePoint now) {
   const double excess_bytes = static_cast<double>(byte_count) - peak_scratch_bytes_.GetSum(now);
   if (excess_bytes > 0) peak_scratch_bytes_.Add(excess_bytes, now);
@@ -38,6 +52,18 @@ double CachePolicy::GetValue(const std::string& id, uint64_t byte_count, TimePoi
   const auto found = savings_s_.find(id);
   if (found == savings_s_.end()) return 0;
   return found->second.GetSum(now) / static_cast<double>(std::max<uint64_t>(byte_count, 1));
+}
+
+double CachePolicy::GetPriority(const std::string& id, uint64_t byte_count, TimePoint now) const {
+  return ConvertToPriority(GetValue(id, byte_count, now), now);
+}
+
+double CachePolicy::GetExpansionPriority(double key_priority) {
+  return key_priority + std::log(kExpansionSecondsPerByte / kFetchSecondsPerByte);
+}
+
+double CachePolicy::GetIdlePriority(TimePoint now) {
+  return ConvertToPriority(kEncodingSecondsPerByte, now - kIdleTimeout);
 }
 
 bool CachePolicy::Admits(const Entry& candidate, std::span<const Entry> cached_entries,

@@ -5,9 +5,9 @@
 namespace keylease::worker {
 namespace {
 
-// One check takes at most the tasks' workspace over this.
+// One check takes at most the workspace that a task can get over this.
 constexpr uint64_t kWorkspaceDivisor = 3;
-// A tape takes at most the tasks' workspace over this, and at most the bytes.
+// A tape takes at most that workspace over this, and at most the bytes.
 constexpr uint64_t kTapeDivisor = 24;
 constexpr uint64_t kMaxTapeBytes = uint64_t{32} << 20;
 // Bounds the memory of the use counts, at a few megabytes.
@@ -60,7 +60,8 @@ std::shared_ptr<CheckBuild> CheckCache::RecordUncheckedUse(const std::string& ch
   if (entry.check_bytes > 0 && !workspace_.AdmitsCheck(check_id, entry.check_bytes)) return nullptr;
 
   auto build = std::make_unique<CheckBuild>(CheckBuild{
-      check_id, std::min(environment_.options.task_workspace_bytes / kTapeDivisor, kMaxTapeBytes)});
+      check_id,
+      std::min(environment_.options.max_task_workspace_bytes / kTapeDivisor, kMaxTapeBytes)});
   build->tape_lease = workspace_.TryReserveScratch(build->max_tape_bytes);
   if (!build->tape_lease) return nullptr;
   entry.is_building = true;
@@ -71,7 +72,7 @@ std::shared_ptr<CheckBuild> CheckCache::RecordUncheckedUse(const std::string& ch
 
 bool CheckCache::TryReserveBuild(CheckBuild& build, const plan::BuildMemory& memory,
                                  uint64_t scratch_bytes) {
-  if (memory.check_bytes > environment_.options.task_workspace_bytes / kWorkspaceDivisor) {
+  if (memory.check_bytes > environment_.options.max_task_workspace_bytes / kWorkspaceDivisor) {
     RecordUncheckable(build);
     return false;
   }
@@ -82,7 +83,8 @@ bool CheckCache::TryReserveBuild(CheckBuild& build, const plan::BuildMemory& mem
     CountBuild("not_admitted");
     return false;
   }
-  build.build_lease = workspace_.TryReserveScratch(memory.peak_bytes + scratch_bytes);
+  const uint64_t limb_bytes = memory.peak_bytes + scratch_bytes;
+  build.build_lease = workspace_.TryReserveScratch(limb_bytes, limb_bytes);
   if (!build.build_lease) CountBuild("no_memory");
   return build.build_lease != nullptr;
 }

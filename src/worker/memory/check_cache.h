@@ -20,7 +20,7 @@ struct CheckBuild {
   Lease build_lease;
 };
 
-// Checks take workspace only, so none evicts a key. See journal/decisions/workspace-policy.md.
+// See journal/decisions/workspace-policy.md.
 class CheckCache {
  public:
   static constexpr uint32_t kMinUseCount = CheckUseCounter::kMinUseCount;

@@ -37,17 +37,26 @@ uint64_t LeaseCache::GetMissingBytes(std::span<const Request> requests,
 
 std::vector<LeaseCache::Eviction> LeaseCache::SetBudget(uint64_t budget_bytes, TimePoint now) {
   budget_bytes_ = budget_bytes;
+  return EvictExcess(now);
+}
+
+std::vector<LeaseCache::Eviction> LeaseCache::EvictWhile(EvictionPredicate should_evict,
+                                                         TimePoint now) {
   std::vector<Eviction> evictions;
-  EvictExpansions(evictions);
-  EvictSegments(now, evictions);
+  if (EvictExpansions(should_evict, evictions)) EvictSegments(should_evict, now, evictions);
   return evictions;
+}
+
+std::vector<LeaseCache::Eviction> LeaseCache::EvictExcess(TimePoint now) {
+  if (charged_bytes_ <= budget_bytes_) return {};
+  return EvictWhile([this](const Candidate&) { return charged_bytes_ > budget_bytes_; }, now);
 }
 
 std::optional<LeaseCache::Reservation> LeaseCache::Reserve(std::span<const Request> requests,
                                                            uint64_t scratch_bytes, Purpose purpose,
                                                            TimePoint now) {
   if (!CanReserve(requests, scratch_bytes)) {
-    pressure_end_time_ = now + kPressureDuration;
+    RecordPressure(now);
     return std::nullopt;
   }
   Lease lease{.scratch_bytes = scratch_bytes};
@@ -60,16 +69,15 @@ std::optional<LeaseCache::Reservation> LeaseCache::Reserve(std::span<const Reque
     if (purpose == Purpose::kUse) RecordUse(entry, request.prefix_bytes.size(), now);
     lease.entry_depths.emplace_back(&entry, request.prefix_bytes.size());
   }
-  Reservation reservation{.lease_id = next_lease_id_++};
-  EvictExpansions(reservation.evictions);
-  EvictSegments(now, reservation.evictions);
+  Reservation reservation{next_lease_id_++, EvictExcess(now)};
   leases_.emplace(reservation.lease_id, std::move(lease));
   peak_bytes_ = std::max(peak_bytes_, charged_bytes_);
   return reservation;
 }
 
 std::optional<std::vector<LeaseCache::Eviction>> LeaseCache::ExpandLease(LeaseId lease_id,
-                                                                         TimePoint now) {
+                                                                         TimePoint now,
+                                                                         uint64_t reserved_bytes) {
   if (now < pressure_end_time_) return std::nullopt;
   Lease& lease = leases_.at(lease_id);
   uint64_t needed_bytes = charged_bytes_;
@@ -78,6 +86,7 @@ std::optional<std::vector<LeaseCache::Eviction>> LeaseCache::ExpandLease(LeaseId
     if (entry->use_count < kMinExpansionUseCount) return std::nullopt;
     needed_bytes += GetPrefixBytes(*entry, depth) - GetPrefixBytes(*entry, entry->expansion_depth);
   }
+  if (needed_bytes > charged_bytes_) needed_bytes += reserved_bytes;
   std::optional<std::vector<Eviction>> evictions =
       needed_bytes <= budget_bytes_ ? std::vector<Eviction>()
                                     : EvictIdleSegments(needed_bytes - budget_bytes_, now);
@@ -196,8 +205,7 @@ LeaseCache::Eviction LeaseCache::Evict(std::string id, uint32_t depth) {
 }
 
 // Least recently used first.
-void LeaseCache::EvictExpansions(std::vector<Eviction>& evictions) {
-  if (charged_bytes_ <= budget_bytes_) return;
+bool LeaseCache::EvictExpansions(EvictionPredicate should_evict, std::vector<Eviction>& evictions) {
   std::vector<std::pair<uint64_t, const std::string*>> candidates;
   for (const auto& [id, entry] : entries_) {
     if (entry.expansion_depth > entry.leased_expansion_depth) {
@@ -206,11 +214,12 @@ void LeaseCache::EvictExpansions(std::vector<Eviction>& evictions) {
   }
   std::sort(candidates.begin(), candidates.end());
   for (const auto& [last_use, id] : candidates) {
-    if (charged_bytes_ <= budget_bytes_) return;
+    if (!should_evict({.id = *id, .is_expansion = true})) return false;
     Entry& entry = entries_.at(*id);
     TrimExpansion(entry, entry.leased_expansion_depth);
     evictions.push_back(Evict(*id, entry.segments.size()));
   }
+  return true;
 }
 
 // Frees at least `byte_count`, least recently used first, or evicts nothing and returns nullopt.
@@ -241,8 +250,8 @@ std::optional<std::vector<LeaseCache::Eviction>> LeaseCache::EvictIdleSegments(u
   return evictions;
 }
 
-void LeaseCache::EvictSegments(TimePoint now, std::vector<Eviction>& evictions) {
-  if (charged_bytes_ <= budget_bytes_) return;
+void LeaseCache::EvictSegments(EvictionPredicate should_evict, TimePoint now,
+                               std::vector<Eviction>& evictions) {
   // `last_use` is unique, so the order does not depend on the hash table's.
   std::vector<std::tuple<bool, double, uint64_t, const std::string*>> candidates;
   for (const auto& [id, entry] : entries_) {
@@ -253,11 +262,9 @@ void LeaseCache::EvictSegments(TimePoint now, std::vector<Eviction>& evictions) 
   }
   std::sort(candidates.begin(), candidates.end());
   for (const auto& [is_retained, value, last_use, id] : candidates) {
-    if (charged_bytes_ <= budget_bytes_) return;
+    if (!should_evict({.id = *id, .is_demoted = !is_retained})) return;
     const Entry& entry = entries_.at(*id);
-    if (!IsIdle(entry.segments[entry.leased_depth], now)) {
-      pressure_end_time_ = now + kPressureDuration;
-    }
+    if (!IsIdle(entry.segments[entry.leased_depth], now)) RecordPressure(now);
     evictions.push_back(Evict(*id, entry.leased_depth));
   }
 }

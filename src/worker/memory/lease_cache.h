@@ -11,6 +11,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/node_hash_map.h"
+#include "absl/functional/function_ref.h"
 #include "absl/strings/string_view.h"
 
 namespace keylease::worker {
@@ -70,6 +71,14 @@ class LeaseCache {
     std::vector<Eviction> evictions;
   };
 
+  // What would be evicted next.
+  struct Candidate {
+    const std::string& id;
+    bool is_expansion = false;
+    bool is_demoted = false;
+  };
+  using EvictionPredicate = absl::FunctionRef<bool(const Candidate&)>;
+
   // Without `get_value`, all entries have the same value.
   using ValueFunction = std::function<double(const std::string& id)>;
   explicit LeaseCache(uint64_t budget_bytes, ValueFunction get_value = nullptr);
@@ -88,8 +97,11 @@ class LeaseCache {
 
   // Charges and pins the expansions of all expandable entries of the lease, to the lease's depths,
   // and returns what that evicts. Returns nullopt if they are not worth their memory now. Call it
-  // at most once for a lease.
-  std::optional<std::vector<Eviction>> ExpandLease(LeaseId lease_id, TimePoint now);
+  // at most once for a lease. New expansions leave `reserved_bytes` of the budget uncharged.
+  std::optional<std::vector<Eviction>> ExpandLease(LeaseId lease_id, TimePoint now,
+                                                   uint64_t reserved_bytes = 0);
+  // Has the effect of a failed reservation on expansions.
+  void RecordPressure(TimePoint now) { pressure_end_time_ = now + kPressureDuration; }
 
   // Frees the lease's scratch bytes. Its entries stay charged until they are evicted.
   void Release(LeaseId lease_id);
@@ -103,6 +115,9 @@ class LeaseCache {
 
   // `budget_bytes` must cover the leased bytes. The caller frees what is returned.
   std::vector<Eviction> SetBudget(uint64_t budget_bytes, TimePoint now);
+
+  // Evicts in the usual order, until `should_evict` refuses. The caller frees what is returned.
+  std::vector<Eviction> EvictWhile(EvictionPredicate should_evict, TimePoint now);
 
   // Zero for an unknown id.
   uint32_t GetDepth(const std::string& id) const;
@@ -147,8 +162,11 @@ class LeaseCache {
   void UnpinExpansion(Entry& entry, uint32_t depth);
   void TrimExpansion(Entry& entry, uint32_t depth);
   void RecordUse(Entry& entry, size_t depth, TimePoint now);
-  void EvictExpansions(std::vector<Eviction>& evictions);
-  void EvictSegments(TimePoint now, std::vector<Eviction>& evictions);
+  std::vector<Eviction> EvictExcess(TimePoint now);
+  // Returns whether it has evicted every unleased expansion.
+  bool EvictExpansions(EvictionPredicate should_evict, std::vector<Eviction>& evictions);
+  void EvictSegments(EvictionPredicate should_evict, TimePoint now,
+                     std::vector<Eviction>& evictions);
   std::optional<std::vector<Eviction>> EvictIdleSegments(uint64_t byte_count, TimePoint now);
   Eviction Evict(std::string id, uint32_t depth);
 

@@ -53,6 +53,14 @@ void ValueStore::MaybeStartSpill() {
   if (found != tasks_.end()) spills_.Spawn(SpillValues(found->first));
 }
 
+uint64_t ValueStore::GetResidentBytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [task_id, task] : tasks_) {
+    for (const auto& [index, value] : task.values) byte_count += value.bytes.GetSize();
+  }
+  return byte_count;
+}
+
 Task<void> ValueStore::SpillValues(uint64_t task_id) {
   is_spilling_ = true;
   // This copy's lease ends last, and the task that waits for it may start the next spill.

@@ -30,6 +30,9 @@ class ValueStore {
   // another spill, or if no values are in memory.
   void MaybeStartSpill();
 
+  // Of the values that are in memory.
+  uint64_t GetResidentBytes() const;
+
   // `handler` gets the identifier of each task whose values a spill has lost.
   void SetLossHandler(std::function<void(uint64_t)> handler) { on_loss_ = std::move(handler); }
   // Whether the latest spill has failed, within the last few minutes.

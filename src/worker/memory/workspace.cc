@@ -1,11 +1,16 @@
 #include "worker/memory/workspace.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 
 #include "plan/basis.h"
 
 namespace keylease::worker {
 namespace {
+
+// The freed heap memory that may stay resident after it has passed to keys.
+constexpr uint64_t kMaxRetainedPayloadBytes = uint64_t{24} << 20;
 
 // The requests for the distinct constant sets of some stages.
 class ConstantRequests {
@@ -72,11 +77,12 @@ void ConstantSet::DropCorruptPlaintexts() {
 }
 
 Workspace::Workspace(const Environment& environment, LeaseQueue& queue, VictimCache& victims,
-                     std::function<Lease(uint64_t)> borrow)
+                     CachePolicy& policy, KeyCache& keys)
     : environment_(environment),
       queue_(queue),
       victims_(victims),
-      borrow_(std::move(borrow)),
+      policy_(policy),
+      keys_(keys),
       lease_cache_(environment.options.task_workspace_bytes, [this](const std::string& id) {
         const CachePolicy::Entry& entry = entries_.at(id).description;
         return policy_.GetValue(entry.id, entry.byte_count, environment_.runtime.GetTime());
@@ -87,7 +93,12 @@ uint64_t Workspace::GetMissingBytes(const WorkspaceDemand& demand) const {
                                       demand.scratch_bytes + GetAddedStepBytes(demand.step));
 }
 
+uint64_t Workspace::GetBorrowableBytes() const {
+  return environment_.options.SharesKeyBudget() ? keys_.GetUnleasedBytes() : 0;
+}
+
 std::shared_ptr<WorkspaceLease> Workspace::Reserve(const WorkspaceDemand& demand) {
+  const auto deferral = victims_.DeferEvictions();
   const LoadedPlan& plan = demand.plan;
   const ConstantRequests requests(plan, demand.stages);
   // Before the evictions, which could displace them.
@@ -97,7 +108,7 @@ std::shared_ptr<WorkspaceLease> Workspace::Reserve(const WorkspaceDemand& demand
     RestoreVictim(id);
   }
   std::shared_ptr<WorkspaceLease> lease =
-      IssueLease(requests.GetRequests(), demand.scratch_bytes, demand.step);
+      IssueLease(requests.GetRequests(), demand.scratch_bytes, demand.limb_bytes, demand.step);
   for (const uint32_t index : demand.stages) {
     const v1::Stage& stage = plan.GetMessage().stages(index);
     if (stage.constant_bytes() == 0) continue;
@@ -112,8 +123,9 @@ std::shared_ptr<WorkspaceLease> Workspace::Reserve(const WorkspaceDemand& demand
   return lease;
 }
 
-Lease Workspace::TryReserveScratch(uint64_t scratch_bytes) {
-  return lease_cache_.CanReserve({}, scratch_bytes) ? IssueLease({}, scratch_bytes) : nullptr;
+Lease Workspace::TryReserveScratch(uint64_t scratch_bytes, uint64_t limb_bytes) {
+  if (lease_cache_.GetMissingBytes({}, scratch_bytes) > GetBorrowableBytes()) return nullptr;
+  return IssueLease({}, scratch_bytes, limb_bytes);
 }
 
 void Workspace::RecordCheckUse(const std::string& check_id, double run_s) {
@@ -126,8 +138,9 @@ bool Workspace::AdmitsCheck(const std::string& check_id, uint64_t byte_count) co
   victims_.ForEachValue([&](const std::any& value) {
     cached_entries.push_back(std::any_cast<const Entry&>(value).description);
   });
+  keys_.ListCacheEntries(cached_entries);
   return policy_.Admits({check_id, byte_count}, cached_entries,
-                        environment_.options.task_workspace_bytes + victims_.GetCapacityBytes(),
+                        environment_.options.task_workspace_bytes + victims_.GetMaxCapacityBytes(),
                         environment_.runtime.GetTime());
 }
 
@@ -136,7 +149,7 @@ void Workspace::AddCheck(const std::string& id, const std::string& check_id, Sha
   Entry entry{.description = {check_id, byte_count}, .check = std::move(check)};
   const LeaseCache::Request requests[] = {{id, {&byte_count, 1}}};
   if (!lease_cache_.CanReserve(requests, 0)) return AddVictim(id, std::move(entry));
-  const Lease lease = IssueLease(requests, 0);
+  const Lease lease = IssueLease(requests, 0, 0);
   entries_[id] = std::move(entry);
 }
 
@@ -150,12 +163,12 @@ SharedCheck Workspace::TryLeaseCheck(const std::string& id, uint64_t scratch_byt
   const ConstantRequests constants(later_demand.plan, later_demand.stages);
   std::vector requests(constants.GetRequests().begin(), constants.GetRequests().end());
   requests.push_back(request);
-  if (!lease_cache_.CanReserve(requests, scratch_bytes + later_demand.scratch_bytes +
-                                             GetAddedStepBytes(later_demand.step))) {
-    return nullptr;
-  }
+  const uint64_t missing_bytes = lease_cache_.GetMissingBytes(
+      requests, scratch_bytes + later_demand.scratch_bytes + GetAddedStepBytes(later_demand.step));
+  if (missing_bytes > GetBorrowableBytes()) return nullptr;
   RestoreVictim(id);
-  const std::shared_ptr<WorkspaceLease> lease = IssueLease({&request, 1}, scratch_bytes);
+  const std::shared_ptr<WorkspaceLease> lease =
+      IssueLease({&request, 1}, scratch_bytes, scratch_bytes);
   lease->check = check;
   return {lease, check.get()};
 }
@@ -186,7 +199,9 @@ void Workspace::RestoreVictim(const std::string& id) {
 void Workspace::AddVictim(const std::string& id, Entry entry) {
   const uint64_t byte_count = entry.description.byte_count;
   const auto kind = entry.check ? VictimCache::Kind::kCheck : VictimCache::Kind::kConstants;
-  victims_.Add(id, std::move(entry), byte_count, kind);
+  const double priority =
+      policy_.GetPriority(entry.description.id, byte_count, environment_.runtime.GetTime());
+  victims_.Add(id, std::move(entry), byte_count, kind, priority);
 }
 
 void Workspace::AddVictims(const std::vector<LeaseCache::Eviction>& evictions) {
@@ -197,14 +212,25 @@ void Workspace::AddVictims(const std::vector<LeaseCache::Eviction>& evictions) {
 
 void Workspace::SetBorrowedBytes(uint64_t byte_count) {
   if (std::exchange(borrowed_bytes_, byte_count) == byte_count) return;
-  borrowed_lease_ = nullptr;
-  if (byte_count > 0) borrowed_lease_ = borrow_(byte_count);
+  keys_.SetExtensionBytes(byte_count);
   AddVictims(lease_cache_.SetBudget(environment_.options.task_workspace_bytes + byte_count,
                                     environment_.runtime.GetTime()));
 }
 
+// Payloads use malloc, which retains freed pages. Those that were borrowed must become available to
+// the memory pool again.
+void Workspace::SetPayloadBytes(uint64_t byte_count) {
+  payload_bytes_ = byte_count;
+  victims_.SetPayloadUsage(byte_count);
+  if (borrowed_bytes_ > 0) peak_payload_bytes_ = std::max(peak_payload_bytes_, byte_count);
+  if (peak_payload_bytes_ <= byte_count + kMaxRetainedPayloadBytes) return;
+  peak_payload_bytes_ = 0;
+  malloc_trim(0);
+}
+
 LeaseCache::LeaseId Workspace::ReserveAndEvict(std::span<const LeaseCache::Request> requests,
                                                uint64_t scratch_bytes) {
+  SetBorrowedBytes(borrowed_bytes_ + lease_cache_.GetMissingBytes(requests, scratch_bytes));
   const LeaseCache::Reservation reservation =
       lease_cache_
           .Reserve(requests, scratch_bytes, LeaseCache::Purpose::kUse,
@@ -215,22 +241,26 @@ LeaseCache::LeaseId Workspace::ReserveAndEvict(std::span<const LeaseCache::Reque
 }
 
 std::shared_ptr<WorkspaceLease> Workspace::IssueLease(std::span<const LeaseCache::Request> requests,
-                                                      uint64_t scratch_bytes,
+                                                      uint64_t scratch_bytes, uint64_t limb_bytes,
                                                       const StepDemand& step) {
-  auto lease = std::make_unique<WorkspaceLease>(
-      WorkspaceLease{ReserveAndEvict(requests, scratch_bytes), scratch_bytes, step});
+  const auto deferral = victims_.DeferEvictions();
+  auto lease = std::make_unique<WorkspaceLease>(WorkspaceLease{
+      ReserveAndEvict(requests, scratch_bytes), scratch_bytes, scratch_bytes - limb_bytes, step});
   if (step.chunk_count > 0) {
     step_demands_.push_back(step);
     UpdateStepLease();
   }
   scratch_bytes_ += scratch_bytes;
+  SetPayloadBytes(payload_bytes_ + lease->payload_bytes);
   policy_.RecordScratchBytes(scratch_bytes_ + step_bytes_, environment_.runtime.GetTime());
   return issuer_.IssueLease(std::move(lease), std::bind_front(&Workspace::Release, this));
 }
 
 void Workspace::Release(const WorkspaceLease& lease) {
+  const auto deferral = victims_.DeferEvictions();
   lease_cache_.Release(lease.id);
   scratch_bytes_ -= lease.scratch_bytes;
+  SetPayloadBytes(payload_bytes_ - lease.payload_bytes);
   if (lease.step.chunk_count > 0) {
     step_demands_.erase(std::ranges::find(step_demands_, lease.step));
     UpdateStepLease();

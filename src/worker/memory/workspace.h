@@ -2,7 +2,6 @@
 #pragma once
 
 #include <atomic>
-#include <functional>
 #include <memory>
 #include <set>
 #include <span>
@@ -13,6 +12,7 @@
 #include "absl/container/node_hash_map.h"
 #include "absl/synchronization/mutex.h"
 #include "plan/check/linear_check.h"
+#include "worker/keys/key_cache.h"
 #include "worker/memory/cache_policy.h"
 #include "worker/memory/catalog.h"
 #include "worker/memory/lease_cache.h"
@@ -59,6 +59,7 @@ using SharedCheck = std::shared_ptr<const plan::LinearCheck>;
 struct WorkspaceLease {
   LeaseCache::LeaseId id = 0;
   uint64_t scratch_bytes = 0;
+  uint64_t payload_bytes = 0;
   StepDemand step;
   ConstantSets constants;
   SharedCheck check;
@@ -72,28 +73,30 @@ struct WorkspaceDemand {
   uint64_t scratch_bytes = 0;
   // For which the lease shares one charge with all others; see GetMaxStepBytes.
   StepDemand step;
+  // The part of `scratch_bytes` that comes from the memory pool.
+  uint64_t limb_bytes = 0;
 };
 
+// Under the default budget, leases that exceed the workspace extend it into the key budget, and it
+// returns that memory as they end. See journal/decisions/shared-memory-budget.md.
 class Workspace {
  public:
   // `queue` is retried whenever a lease ends. Evicted constants and checks move to `victims`, and
   // return with their next lease.
-  // `borrow` takes that many bytes from the key budget.
   Workspace(const Environment& environment, LeaseQueue& queue, VictimCache& victims,
-            std::function<Lease(uint64_t)> borrow);
+            CachePolicy& policy, KeyCache& keys);
 
   uint64_t GetUnleasedBytes() const { return lease_cache_.GetUnleasedBytes(); }
   uint64_t GetMissingBytes(const WorkspaceDemand& demand) const;
   bool CanReserve(const WorkspaceDemand& demand) const { return GetMissingBytes(demand) == 0; }
-  // Grows by `byte_count` from the key budget, which must have that much unleased. The workspace
-  // returns what its leases do not need whenever one of them ends.
-  void Extend(uint64_t byte_count) { SetBorrowedBytes(borrowed_bytes_ + byte_count); }
+  // By how much it can grow now.
+  uint64_t GetBorrowableBytes() const;
   uint64_t GetBorrowedBytes() const { return borrowed_bytes_; }
-  // Requires CanReserve. The result is a Lease.
+  // Requires that the missing bytes are borrowable. The result is a Lease.
   std::shared_ptr<WorkspaceLease> Reserve(const WorkspaceDemand& demand);
 
-  // Returns null if it does not fit now.
-  Lease TryReserveScratch(uint64_t scratch_bytes);
+  // Returns null if it does not fit now. `limb_bytes` is as in WorkspaceDemand.
+  Lease TryReserveScratch(uint64_t scratch_bytes, uint64_t limb_bytes = 0);
 
   // As in CachePolicy. `check_id` is that of TaskSchedule.
   void RecordCheckUse(const std::string& check_id, double run_s);
@@ -131,20 +134,21 @@ class Workspace {
   void AddVictim(const std::string& id, Entry entry);
   void AddVictims(const std::vector<LeaseCache::Eviction>& evictions);
   void SetBorrowedBytes(uint64_t byte_count);
-  // These two require that the reservation fits.
+  void SetPayloadBytes(uint64_t byte_count);
+  // These two require that the missing bytes are borrowable.
   LeaseCache::LeaseId ReserveAndEvict(std::span<const LeaseCache::Request> requests,
                                       uint64_t scratch_bytes);
   std::shared_ptr<WorkspaceLease> IssueLease(std::span<const LeaseCache::Request> requests,
-                                             uint64_t scratch_bytes, const StepDemand& step = {});
+                                             uint64_t scratch_bytes, uint64_t limb_bytes,
+                                             const StepDemand& step = {});
   void Release(const WorkspaceLease& lease);
 
   const Environment& environment_;
   LeaseQueue& queue_;
   VictimCache& victims_;
-  const std::function<Lease(uint64_t)> borrow_;
+  CachePolicy& policy_;
+  KeyCache& keys_;
   uint64_t borrowed_bytes_ = 0;
-  Lease borrowed_lease_;
-  CachePolicy policy_;
   LeaseCache lease_cache_;
   // By LoadedPlan::GetConstantSetDigest, or by the id of a check.
   absl::flat_hash_map<std::string, Entry> entries_;
@@ -152,6 +156,9 @@ class Workspace {
   std::set<std::string> obsolete_ids_;
   // The sum over the leases.
   uint64_t scratch_bytes_ = 0;
+  uint64_t payload_bytes_ = 0;
+  // The most `payload_bytes_` beside borrowed memory, since the heap was last trimmed.
+  uint64_t peak_payload_bytes_ = 0;
   // Of the leases that have one, and their shared charge.
   std::vector<StepDemand> step_demands_;
   uint64_t step_bytes_ = 0;

@@ -18,7 +18,8 @@ constexpr std::chrono::milliseconds kCatalogMoveDelay{100};
 WorkspaceDemand GetDemand(const Computation& computation) {
   const TaskSchedule& schedule = computation.schedule;
   return {*computation.program.plan, schedule.cached_constant_stages,
-          schedule.scratch_bytes + schedule.output_bytes, schedule.step_demand};
+          schedule.scratch_bytes + schedule.output_bytes, schedule.step_demand,
+          schedule.limb_bytes};
 }
 
 bool IsBulk(const Computation& computation) {
@@ -168,19 +169,13 @@ Task<void> TaskRunner::ReserveMemory(Computation& computation, TaskTracer& trace
   tracer.RecordSchedule(*computation.program.plan, computation.schedule);
   tracer.EnterPhase(Phase::kQueue);
   const bool is_bulk = IsBulk(computation);
-  const auto is_much_longer = [&](const Computation* holder) {
-    return IsBulk(*holder) &&
-           (!is_bulk || plan::IsMuchShorter(computation.schedule.run_s, holder->schedule.run_s));
-  };
   // The value of `ended_bulk_count_` when the task did not fit beside bulk tasks alone.
   std::optional<uint64_t> blocked_bulk_count;
   const auto try_reserve = [&] {
     if (TryReserveMemory(computation, tracer)) return true;
-    if (holders_.size() == short_holder_count_) return false;
-    if (short_holder_count_ == 0) blocked_bulk_count = ended_bulk_count_;
-    return std::ranges::any_of(holders_, is_much_longer) &&
-           TryReserveBesideBulkTasks(computation, tracer,
-                                     /*may_reschedule=*/short_holder_count_ == 0);
+    if (holders_.empty() || short_holder_count_ > 0) return false;
+    blocked_bulk_count = ended_bulk_count_;
+    return HasMuchLongerHolder(computation) && TryReserveWithSlowerSchedule(computation, tracer);
   };
   co_await caches_.queue.WaitForGrant(
       {.rank = computation.request->rank(),
@@ -233,19 +228,21 @@ bool TaskRunner::TryReserveMemory(Computation& computation, TaskTracer& tracer) 
   const LoadedPlan& plan = *computation.program.plan;
   TaskSchedule& schedule = computation.schedule;
   WorkspaceDemand demand = GetDemand(computation);
-  if (!caches_.workspace.CanReserve(demand)) {
-    caches_.values.MaybeStartSpill();
-    return false;
-  }
   const std::vector<KeyRequirement>& keys =
       schedule.is_streamed ? schedule.steps[0].keys : schedule.keys;
+  const uint64_t missing_bytes = caches_.workspace.GetMissingBytes(demand);
+  if ((missing_bytes > 0 && !MayBorrow(computation)) ||
+      !caches_.keys.CanLease(keys, missing_bytes + schedule.borrowed_bytes)) {
+    if (missing_bytes + caches_.workspace.GetBorrowedBytes() > 0) caches_.values.MaybeStartSpill();
+    return false;
+  }
+  // None of the task's own keys, constants and check may be evicted for the others.
+  const auto deferral = caches_.victims.DeferEvictions();
   if (schedule.borrowed_bytes > 0) {
     computation.borrowed_lease = caches_.keys.TryLendMemory(schedule.borrowed_bytes, keys);
     if (computation.borrowed_lease == nullptr) return false;
   }
   if (!TryLeaseKeys(computation, keys, tracer)) return false;
-  schedule.is_lease_expanded =
-      !schedule.is_streamed && caches_.keys.TryExpandLease(*computation.key_leases.front());
   if (!schedule.check_id.empty()) {
     computation.check = caches_.checks.TryLease(schedule.check_id, schedule.run_s,
                                                 schedule.check_scratch_bytes, demand);
@@ -253,6 +250,8 @@ bool TaskRunner::TryReserveMemory(Computation& computation, TaskTracer& tracer) 
   demand.scratch_bytes = schedule.scratch_bytes;
   computation.scratch_lease = caches_.workspace.Reserve(demand);
   computation.output_lease = caches_.workspace.Reserve({plan, {}, schedule.output_bytes});
+  schedule.is_lease_expanded = !schedule.is_streamed && caches_.workspace.GetBorrowedBytes() == 0 &&
+                               caches_.keys.TryExpandLease(*computation.key_leases.front());
   if (schedule.has_oversized_outputs) {
     computation.output_lease = std::make_shared<std::pair<Lease, Lease>>(
         std::move(computation.output_lease), std::move(computation.borrowed_lease));
@@ -269,14 +268,29 @@ bool TaskRunner::TryReserveMemory(Computation& computation, TaskTracer& tracer) 
   return true;
 }
 
-uint64_t TaskRunner::GetBorrowableBytes(uint64_t key_bytes) const {
+bool TaskRunner::MayBorrow(const Computation& computation) const {
   const WorkerOptions& options = environment_.options;
-  uint64_t limit_bytes = options.max_task_workspace_bytes - options.task_workspace_bytes;
-  // A short task frees its memory soon, so many of them must not displace all keys.
-  if (short_holder_count_ > 0) limit_bytes = std::min(limit_bytes, options.task_workspace_bytes);
-  const uint64_t unleased_bytes = caches_.keys.GetUnleasedBytes();
-  return std::min(limit_bytes - std::min(limit_bytes, caches_.workspace.GetBorrowedBytes()),
-                  unleased_bytes - std::min(unleased_bytes, key_bytes));
+  // A streamed task would wait for the part of the key budget that it had borrowed. Kept values
+  // belong on disk before they displace keys.
+  if (!options.SharesKeyBudget() || computation.schedule.is_streamed ||
+      2 * caches_.values.GetResidentBytes() > options.task_workspace_bytes) {
+    return false;
+  }
+  if (HasMuchLongerHolder(computation)) return true;
+  if (IsBulk(computation)) return false;
+  // One task may fetch its keys while all threads compute. Any further one would only wait.
+  const auto precedes = [&](const Computation* holder) {
+    return holder->request->rank() <= computation.request->rank();
+  };
+  return std::cmp_less_equal(std::ranges::count_if(holders_, precedes), options.thread_count);
+}
+
+bool TaskRunner::HasMuchLongerHolder(const Computation& computation) const {
+  return std::ranges::any_of(holders_, [&](const Computation* holder) {
+    return IsBulk(*holder) &&
+           (!IsBulk(computation) ||
+            plan::IsMuchShorter(computation.schedule.run_s, holder->schedule.run_s));
+  });
 }
 
 Task<void> TaskRunner::MoveCatalogCharges() {
@@ -290,35 +304,23 @@ Task<void> TaskRunner::MoveCatalogCharges() {
                                 ? UINT64_MAX
                                 : holder->request->rank();
       caches_.catalog.MaybeMoveCharges(holder->program, rank, [&](uint64_t byte_count) {
-        const uint64_t missing_bytes =
-            byte_count - std::min(byte_count, workspace.GetUnleasedBytes());
-        // A streamed task would wait for the part of the key budget that it had borrowed.
-        if (!holder->schedule.is_streamed && missing_bytes <= GetBorrowableBytes(0)) {
-          workspace.Extend(missing_bytes);
-        }
-        return workspace.TryReserveScratch(byte_count);
+        // As in MayBorrow.
+        const bool is_refused =
+            holder->schedule.is_streamed && byte_count > workspace.GetUnleasedBytes();
+        return is_refused ? nullptr : workspace.TryReserveScratch(byte_count);
       });
     }
   }
 }
 
-bool TaskRunner::TryReserveBesideBulkTasks(Computation& computation, TaskTracer& tracer,
-                                           bool may_reschedule) {
-  const auto get_borrowable_bytes = [&] {
-    const TaskSchedule& schedule = computation.schedule;
-    if (schedule.is_streamed) return uint64_t{0};
-    return GetBorrowableBytes(SumResidentBytes(schedule.keys) + schedule.borrowed_bytes);
-  };
-  const auto try_reserve = [&] {
-    const uint64_t missing_bytes = caches_.workspace.GetMissingBytes(GetDemand(computation));
-    if (missing_bytes > get_borrowable_bytes()) return false;
-    caches_.workspace.Extend(missing_bytes);
-    return TryReserveMemory(computation, tracer);
-  };
-  if (try_reserve()) return true;
-  if (!may_reschedule) return false;
+bool TaskRunner::TryReserveWithSlowerSchedule(Computation& computation, TaskTracer& tracer) {
+  const uint64_t borrowable_bytes =
+      MayBorrow(computation) ? caches_.workspace.GetBorrowableBytes() : 0;
+  const uint64_t key_bytes =
+      SumResidentBytes(computation.schedule.keys) + computation.schedule.borrowed_bytes;
   WorkerOptions options = environment_.options;
-  options.task_workspace_bytes = caches_.workspace.GetUnleasedBytes() + get_borrowable_bytes();
+  options.task_workspace_bytes = caches_.workspace.GetUnleasedBytes() + borrowable_bytes -
+                                 std::min(borrowable_bytes, key_bytes);
   options.max_task_workspace_bytes = options.task_workspace_bytes;
   const v1::Task& request = *computation.request;
   absl::StatusOr<TaskSchedule> schedule =
@@ -327,7 +329,7 @@ bool TaskRunner::TryReserveBesideBulkTasks(Computation& computation, TaskTracer&
           : ScheduleMergedTask(request, computation.program, computation.members.size(), options);
   if (!schedule.ok()) return false;
   std::swap(computation.schedule, *schedule);
-  if (try_reserve()) return true;
+  if (TryReserveMemory(computation, tracer)) return true;
   computation.schedule = *std::move(schedule);
   return false;
 }
@@ -338,7 +340,11 @@ bool TaskRunner::TryLeaseKeys(Computation& computation, const std::vector<KeyReq
   std::shared_ptr<KeyLease> lease = caches_.keys.TryLease(
       keys,
       {request.rank(), request.key_sources(), computation.program.context, tracer.GetKeyFetches()});
-  if (lease == nullptr) return false;
+  if (lease == nullptr) {
+    // Kept values may hold the missing part of the key budget.
+    if (caches_.workspace.GetBorrowedBytes() > 0) caches_.values.MaybeStartSpill();
+    return false;
+  }
   computation.key_leases.push_back(std::move(lease));
   return true;
 }

@@ -16,15 +16,15 @@ struct Caches {
   Caches(const Environment& environment, std::filesystem::path spill_directory)
       : queue(environment.runtime),
         victims(environment.options),
-        keys(environment, queue, victims),
-        workspace(environment, queue, victims,
-                  [this](uint64_t byte_count) { return keys.TryLendMemory(byte_count, {}); }),
+        keys(environment, queue, victims, policy),
+        workspace(environment, queue, victims, policy, keys),
         checks(environment, workspace),
         catalog(environment, victims, std::bind_front(&KeyCache::DropKeysOfRing, &keys)),
         values(environment.runtime, std::move(spill_directory)) {}
 
   // For keys and workspace, which a task reserves together.
   LeaseQueue queue;
+  CachePolicy policy;
   VictimCache victims;
   KeyCache keys;
   Workspace workspace;
@@ -44,8 +44,9 @@ struct Caches {
 // waits for the keys of its next step. It holds no keys that it cannot use, and may take one step's
 // keys ahead of a task that is blocked. No task waits for the memory of a linear check.
 //
-// No task waits for a much longer one while the worker has memory for both. It extends the
-// workspace into the key budget, and the running tasks' programs make room in the catalog.
+// No thread idles, and no task waits for a much longer one, while the worker has memory for the
+// task. It extends the workspace into the key budget, and the running tasks' programs make room in
+// the catalog.
 class TaskRunner {
  public:
   TaskRunner(const Environment& environment, Caches& caches, FaultMonitor& faults,
@@ -78,12 +79,10 @@ class TaskRunner {
   Task<absl::Status> StoreResult(Request request, SerializedValue value, TaskTracer& tracer,
                                  v1::TaskResult& result);
   bool TryReserveMemory(Computation& computation, TaskTracer& tracer);
-  // For a task that does not fit beside bulk tasks. Extends the workspace, and if that is not
-  // enough and `may_reschedule`, also changes to a slower schedule.
-  bool TryReserveBesideBulkTasks(Computation& computation, TaskTracer& tracer, bool may_reschedule);
-  // By how much the workspace can grow now, if `key_bytes` of the key budget are to remain
-  // unleased.
-  uint64_t GetBorrowableBytes(uint64_t key_bytes) const;
+  bool MayBorrow(const Computation& computation) const;
+  bool HasMuchLongerHolder(const Computation& computation) const;
+  // For a task that does not fit beside bulk tasks.
+  bool TryReserveWithSlowerSchedule(Computation& computation, TaskTracer& tracer);
   // Charges the programs of running tasks to the workspace whenever they delay another's.
   Task<void> MoveCatalogCharges();
   bool TryLeaseKeys(Computation& computation, const std::vector<KeyRequirement>& keys,

@@ -108,16 +108,23 @@ class ScheduleBuilder {
   bool TryStrategies() {
     schedule_.output_bytes = memory_.output_bytes;
     const uint64_t budget = options_.task_workspace_bytes;
+    const uint64_t limit_bytes =
+        plan::GetWorkspaceLimit(SumResidentBytes(schedule_.keys), budget,
+                                schedule_.is_streamed ? 0 : options_.max_task_workspace_bytes);
     for (const Strategy strategy : {Strategy::kCacheConstants, Strategy::kCacheRepeatedConstants,
                                     Strategy::kEncodePerOperation,
                                     Strategy::kSplitHoistedOperations, Strategy::kUseOneThread}) {
       const uint64_t needed_bytes = ApplyStrategy(strategy);
-      if (needed_bytes > budget) continue;
+      // A bulk task would keep the borrowed memory from short ones for too long.
+      const bool may_borrow = GetRunSeconds() < plan::kMinBulkSeconds &&
+                              plan::BorrowsForConstants(cached_bytes_, limit_bytes);
+      const uint64_t max_bytes = may_borrow ? limit_bytes : budget;
+      if (needed_bytes > max_bytes) continue;
       if (strategy == Strategy::kCacheConstants &&
           plan::CachesOnlyRepeatedConstants(GetChunkSeconds(), needed_bytes, budget)) {
         continue;
       }
-      FinishSchedule(budget - needed_bytes);
+      FinishSchedule(max_bytes - needed_bytes, budget - std::min(needed_bytes, budget));
       if (!schedule_.is_streamed) SeparateStepScratch();
       return true;
     }
@@ -128,6 +135,11 @@ class ScheduleBuilder {
     double cost_us = 0;
     for (const uint32_t stage : task_.stages()) cost_us += plan_.stages(stage).cost_us();
     return cost_us / 1e6;
+  }
+
+  double GetRunSeconds() const {
+    return (GetChunkSeconds() + uncached_bytes_ * plan::kEncodingSecondsPerByte) *
+           std::max(schedule_.chunk_count, 1U);
   }
 
   // For a task that exceeds the workspace under every strategy. Requires that the leanest one was
@@ -164,15 +176,15 @@ class ScheduleBuilder {
     schedule_.has_oversized_outputs = schedule_.output_bytes > budget;
     schedule_.output_bytes = std::min(schedule_.output_bytes, budget);
     schedule_.scratch_bytes = budget - schedule_.output_bytes;
-    FinishSchedule(0);
+    FinishSchedule(0, 0);
+    schedule_.limb_bytes = 0;
     return std::move(schedule_);
   }
 
-  // Uses `spare_bytes` for an oversized program, to retain the input, and to run more chunks
-  // together.
-  void FinishSchedule(uint64_t spare_bytes) {
-    schedule_.run_s = (GetChunkSeconds() + uncached_bytes_ * plan::kEncodingSecondsPerByte) *
-                      std::max(schedule_.chunk_count, 1U);
+  // Uses `spare_bytes` for an oversized program and to retain the input. `unborrowed_bytes` of them
+  // may also serve to run more chunks together.
+  void FinishSchedule(uint64_t spare_bytes, uint64_t unborrowed_bytes) {
+    schedule_.run_s = GetRunSeconds();
     const uint64_t program_bytes = std::min(program_.excess_bytes, spare_bytes);
     schedule_.scratch_bytes += program_bytes;
     spare_bytes -= program_bytes;
@@ -181,9 +193,13 @@ class ScheduleBuilder {
       schedule_.scratch_bytes += memory_.input_part_bytes;
       spare_bytes -= memory_.input_part_bytes;
     }
+    spare_bytes = std::min(spare_bytes, unborrowed_bytes);
     if (schedule_.chunk_count > 0) {
       schedule_.is_streamed ? RepeatStepsPerPass(spare_bytes) : ShareSteps(spare_bytes);
     }
+    // The input's second copy can take the place of one chunk's step.
+    schedule_.limb_bytes = schedule_.shared_chunk_count * step_bytes_ -
+                           std::min(step_bytes_, memory_.input_part_bytes);
     // A build reads every key and constant again.
     if (options_.uses_linear_checks && program_.plan->AllowsLinearCheck() &&
         !schedule_.is_streamed && schedule_.caches_all_constants) {
@@ -197,7 +213,9 @@ class ScheduleBuilder {
     if (step_bytes_ < held_bytes + kMinSharedStepBytes) return;
     schedule_.step_demand = {reinterpret_cast<uintptr_t>(program_.plan.get()),
                              schedule_.shared_chunk_count, step_bytes_ - held_bytes};
-    schedule_.scratch_bytes -= schedule_.shared_chunk_count * (step_bytes_ - held_bytes);
+    const uint64_t shared_bytes = schedule_.shared_chunk_count * (step_bytes_ - held_bytes);
+    schedule_.scratch_bytes -= shared_bytes;
+    schedule_.limb_bytes -= shared_bytes;
   }
 
   // The values that a merged task keeps for the split of its result.
@@ -330,7 +348,7 @@ class ScheduleBuilder {
     live_bytes_ = MarkDeadValues();
     step_bytes_ = 0;
     uncached_bytes_ = 0;
-    uint64_t cached_bytes = 0;
+    cached_bytes_ = 0;
     // Stages with equal constants, such as those of two bootstraps, share one set.
     std::set<std::string_view> cached_sets;
     schedule_.cached_constant_stages.clear();
@@ -349,7 +367,7 @@ class ScheduleBuilder {
         if (schedule_.caches_all_constants || use_counts[digest] > 1) {
           schedule_.cached_constant_stages.push_back(index);
           if (cached_sets.insert(digest).second) {
-            cached_bytes += stage.constant_bytes();
+            cached_bytes_ += stage.constant_bytes();
           }
         } else {
           step_bytes += stage.constant_bytes();
@@ -359,7 +377,7 @@ class ScheduleBuilder {
       step_bytes_ = std::max(step_bytes_, step_bytes);
     }
     schedule_.scratch_bytes = memory_.GetScratchBytes(step_bytes_);
-    return schedule_.scratch_bytes + schedule_.output_bytes + cached_bytes;
+    return schedule_.scratch_bytes + schedule_.output_bytes + cached_bytes_;
   }
 
   // The values and the scratch space of one chunk and one thread.
@@ -377,8 +395,7 @@ class ScheduleBuilder {
     uint64_t peak_bytes = 0;
     for (const v1::Merging::Position& position : plan_.merging().positions()) {
       if (position.stages().empty()) continue;
-      const auto bytes =
-          step_memory_.GetExecutionBytes(absl::MakeConstSpan(position.stages()));
+      const auto bytes = step_memory_.GetExecutionBytes(absl::MakeConstSpan(position.stages()));
       if (!bytes) return std::nullopt;
       peak_bytes = std::max(peak_bytes, *bytes);
     }
@@ -479,7 +496,8 @@ class ScheduleBuilder {
   // Of one chunk: between two steps, and during a step.
   uint64_t live_bytes_ = 0;
   uint64_t step_bytes_ = 0;
-  // The constants that are encoded for every chunk.
+  // The constants that are leased, and those that are encoded for every chunk.
+  uint64_t cached_bytes_ = 0;
   uint64_t uncached_bytes_ = 0;
   TaskSchedule schedule_;
 };

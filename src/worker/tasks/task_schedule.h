@@ -64,11 +64,14 @@ struct TaskSchedule {
   bool retains_input = false;
   // Held until the task has computed.
   uint64_t scratch_bytes = 0;
+  // The part of that which is in limbs.
+  uint64_t limb_bytes = 0;
   // Needed besides, but only while a thread runs one of the task's steps.
   StepDemand step_demand;
   // Held until the result is stored, or the kept values are released or spilled.
   uint64_t output_bytes = 0;
-  // What a task that takes the whole workspace needs beyond it. It is charged to the key budget.
+  // What a streamed or bulk task that takes the whole workspace needs beyond it. It is charged to
+  // the key budget.
   uint64_t borrowed_bytes = 0;
   // Whether the outputs alone exceed the workspace, and so hold `borrowed_bytes` as well.
   bool has_oversized_outputs = false;

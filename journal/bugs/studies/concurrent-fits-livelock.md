@@ -27,4 +27,14 @@ Two concurrent fits also finished with one holder of three on 0.5.0, on a cluste
 
 **Cost.** The holder that places an entry makes two more listings and one more write of its log. Holders of 0.5.0 still fork.
 
+**It still failed now and then.** Holders that saw a fork placed their entries again at once, and forked again. Each entry lengthened the listings, and so the interval in which that happens. A holder now waits a random time
+of up to 2, 4, 8 or 16 times its last attempt, and lists again before it places another. The same ten fits on two cores of a busy machine:
+
+| | Runs that finished within 180 s | Entries of the history, for 40 rounds |
+|---|---|---|
+| Without the wait | 7 of 11, in 39 to 76 s | 135 to 522 in four that finished; 1,368 and 1,439 in two that did not |
+| With it | 6 of 6, in 33 to 49 s | 75 to 87 |
+
+The tester's script shows it; it depends on timing, so it has no test in the suite.
+
 **Remains.** A log in which 0.5.0 has already stored a 33rd approval fails that study's `sync` until the round has its quorum, or the study is deleted.

@@ -4,10 +4,14 @@
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
+#include <random>
 #include <ranges>
 
 #include "base/digest.h"
+#include "base/interruptible_sleep.h"
 #include "base/status.h"
+#include "client/connection/deadline.h"
 #include "client/parallel.h"
 #include "client/studies/masks.h"
 #include "client/studies/status.h"
@@ -149,6 +153,19 @@ v1::HistoryEntry ChooseEntry(const History& history, const ApprovalLog& log, con
     if (is_usable && unapproved_digests.contains(digest)) return *latest;
   }
   return latest == nullptr ? entry : *latest;
+}
+
+// Holders that place their entries again at once fork again, and each entry lengthens the listings
+// during which that can happen.
+void SleepAfterFork(std::chrono::nanoseconds attempt_duration, int fork_count) {
+  constexpr std::chrono::nanoseconds kMaxDuration = std::chrono::seconds(10);
+  const client::CallContext& context = client::GetCallContext();
+  const auto limit = std::min(attempt_duration * (1 << fork_count), kMaxDuration);
+  std::random_device random;
+  const std::chrono::nanoseconds duration(
+      std::uniform_int_distribution<int64_t>(0, limit.count())(random));
+  SleepUnlessStopped(std::min(duration, context.deadline - std::chrono::steady_clock::now()),
+                     context.stop_token);
 }
 
 // Calls `visit` on several threads, for the holder's subkeys that are not in `skipped_shares`.
@@ -409,14 +426,20 @@ absl::Status Holder::ApproveRound(const Study& study, const Round& round, uint32
   // Likewise, of two that approve different positions at once, at least one then approves both.
   constexpr int kMaxPlacementCount = 4;
   Round current = round;
+  bool may_place = true;
+  auto placement_time = std::chrono::steady_clock::now();
   for (int placement_count = 0; placement_count < kMaxPlacementCount;) {
-    KL_ASSIGN_OR_RETURN(const Upload upload,
-                        ApproveOrPlaceEntry(study, current, holder_index, allows_overlap, log));
-    if (upload == Upload::kNone) return absl::OkStatus();
+    KL_ASSIGN_OR_RETURN(const Outcome outcome, ApproveOrPlaceEntry(study, current, holder_index,
+                                                                   allows_overlap, may_place, log));
+    if (outcome == Outcome::kDone) return absl::OkStatus();
+    may_place = outcome != Outcome::kPlaced;
+    if (outcome == Outcome::kForked) {
+      SleepAfterFork(std::chrono::steady_clock::now() - placement_time, ++placement_count);
+      placement_time = std::chrono::steady_clock::now();
+    }
     KL_ASSIGN_OR_RETURN(Round reloaded, Round::Load(board_, study, round.number));
-    if (upload == Upload::kEntry) {
-      ++placement_count;
-    } else if (reloaded.quorum || ListUnapprovedEntries(reloaded, log).empty()) {
+    if (outcome == Outcome::kApproved &&
+        (reloaded.quorum || ListUnapprovedEntries(reloaded, log).empty())) {
       return absl::OkStatus();
     }
     current.approvals = std::move(reloaded.approvals);
@@ -425,11 +448,12 @@ absl::Status Holder::ApproveRound(const Study& study, const Round& round, uint32
   return absl::OkStatus();
 }
 
-absl::StatusOr<Holder::Upload> Holder::ApproveOrPlaceEntry(const Study& study, const Round& round,
-                                                           uint32_t holder_index,
-                                                           bool allows_overlap, ApprovalLog& log) {
+absl::StatusOr<Holder::Outcome> Holder::ApproveOrPlaceEntry(const Study& study, const Round& round,
+                                                            uint32_t holder_index,
+                                                            bool allows_overlap, bool may_place,
+                                                            ApprovalLog& log) {
   const auto contributions = round.FindListedContributions();
-  if (!round.contributors || !contributions) return Upload::kNone;
+  if (!round.contributors || !contributions) return Outcome::kDone;
   const v1::ContributorSet& set = *round.contributors;
   KL_ASSIGN_OR_RETURN(const std::vector<Message> entries,
                       ExchangeHistory(study.GetCommittee(), holder_index, log));
@@ -443,7 +467,7 @@ absl::StatusOr<Holder::Upload> Holder::ApproveOrPlaceEntry(const Study& study, c
   for (const Message& message : log.GetMessages()) {
     if (!message.body.has_approval()) continue;
     const std::string& approved_digest = message.body.approval().entry_digest();
-    if (approved_digest == entry_digest) return Upload::kNone;
+    if (approved_digest == entry_digest) return Outcome::kDone;
     const v1::HistoryEntry* approved = history.FindEntry(approved_digest);
     if (approved == nullptr) {
       return MakeError(ErrorCode::kDataLoss,
@@ -455,7 +479,7 @@ absl::StatusOr<Holder::Upload> Holder::ApproveOrPlaceEntry(const Study& study, c
   if (!allows_overlap && !history.FindExposedGroup(entry).empty() &&
       !HasAcceptedAllSets(history, entry, approved_digests)) {
     KL_RETURN_IF_ERROR(RefuseRound(study, round, holder_index, v1::REFUSAL_REASON_OVERLAP));
-    return Upload::kNone;
+    return Outcome::kDone;
   }
 
   std::vector<Message> decision;
@@ -463,11 +487,12 @@ absl::StatusOr<Holder::Upload> Holder::ApproveOrPlaceEntry(const Study& study, c
     decision.push_back(history.GetMessage(digest));
   }
   if (history.FindEntry(entry_digest) == nullptr) {
+    if (!may_place) return Outcome::kForked;
     decision.push_back(
         SignEntry(study.GetCommittee(), keys_, holder_index, entries, entry.SerializeAsString()));
     KL_RETURN_IF_ERROR(log.AddMessages(decision));
     KL_RETURN_IF_ERROR(board_.PutMessage(decision.back(), ""));
-    return Upload::kEntry;
+    return Outcome::kPlaced;
   }
 
   std::vector<std::string> share_digests(study.GetSubkeyExchangeKeys().size());
@@ -490,7 +515,7 @@ absl::StatusOr<Holder::Upload> Holder::ApproveOrPlaceEntry(const Study& study, c
   KL_RETURN_IF_ERROR(log.AddMessages(decision));
   KL_RETURN_IF_ERROR(board_.PutMessage(approval, ""));
   AddStep("Approved", study, round);
-  return Upload::kApproval;
+  return Outcome::kApproved;
 }
 
 absl::Status Holder::ReleaseShares(const Study& study, const Round& round, uint32_t holder_index) {

@@ -45,7 +45,7 @@ class Holder {
   absl::Status SyncStudy(const Study& study, const std::vector<Round>& rounds, bool allows_overlap);
 
  private:
-  enum class Upload { kNone, kEntry, kApproval };
+  enum class Outcome { kDone, kApproved, kPlaced, kForked };
 
   absl::Status PutMessage(v1::StudyMessage body, std::string payload = "");
   // As a holder of the predecessor, names the heads of the log for this successor and no other.
@@ -60,10 +60,11 @@ class Holder {
                                 uint32_t holder_index, ApprovalLog& log);
   absl::Status ApproveRound(const Study& study, const Round& round, uint32_t holder_index,
                             bool allows_overlap, ApprovalLog& log);
-  // Approves the round's entry if the board has a usable one. Otherwise it uploads a new one.
-  absl::StatusOr<Upload> ApproveOrPlaceEntry(const Study& study, const Round& round,
-                                             uint32_t holder_index, bool allows_overlap,
-                                             ApprovalLog& log);
+  // Approves the round's entry if the board has a usable one. Otherwise it uploads a new one, or
+  // without `may_place` returns kForked.
+  absl::StatusOr<Outcome> ApproveOrPlaceEntry(const Study& study, const Round& round,
+                                              uint32_t holder_index, bool allows_overlap,
+                                              bool may_place, ApprovalLog& log);
   // Uploads the entries that only the log has, and returns the messages of both.
   absl::StatusOr<std::vector<Message>> ExchangeHistory(const Committee& committee,
                                                        uint32_t holder_index,

@@ -35,19 +35,43 @@ def flip_first_bit(process_id: int, pattern: bytes) -> int:
     return copy_count
 
 
+def list_coordinator_ids(cluster: Cluster) -> list[int]:
+    return [node["pid"] for node in cluster.list_nodes("coordinator")]
+
+
+def flip_in_processes(process_ids: list[int], pattern: bytes) -> int:
+    """Apply `flip_first_bit` to each process, and return the count of all copies."""
+    copy_count = 0
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGSTOP)
+        copy_count += flip_first_bit(process_id, pattern)
+        os.kill(process_id, signal.SIGCONT)
+    return copy_count
+
+
 @run_in_namespaces
 def test_a_corrupt_job_record_never_replaces_the_durable_one() -> None:
     cluster = Cluster()
     cluster.start_on_loopback()
     client = set_up_tenant(cluster)
-    process_ids = [node["pid"] for node in cluster.list_nodes("coordinator")]
+    process_ids = list_coordinator_ids(cluster)
     result = client.run("offset", [[0.5]])
-    copy_count = 0
-    for process_id in process_ids:
-        os.kill(process_id, signal.SIGSTOP)
-        copy_count += flip_first_bit(process_id, f"results/{result.job_id}/".encode())
-        os.kill(process_id, signal.SIGCONT)
-    assert copy_count > 0
+    assert flip_in_processes(process_ids, f"results/{result.job_id}/".encode()) > 0
     # This archives the record, and checks that the stores have every result.
     run_command("cluster", "backup", cluster.directory, "--output", "backup")
     assert client.get_job(result.job_id).get_result().values == result.values
+
+
+@run_in_namespaces
+def test_a_corrupt_tenant_record_never_replaces_the_durable_one() -> None:
+    cluster = Cluster()
+    cluster.start_on_loopback()
+    cluster.create_tenant("hospital")
+    quota_bytes = 0x1357_9BDF_2468
+    update = ("tenant", "update", "hospital", "--cluster", cluster.directory)
+    run_command(*update, "--key-quota", quota_bytes)
+    assert flip_in_processes(list_coordinator_ids(cluster), quota_bytes.to_bytes(8, "little")) > 0
+    # This commits the whole record.
+    run_command(*update, "--weight", 2)
+    tenant = run_command("tenant", "list", "--cluster", cluster.directory)["tenants"][0]
+    assert (tenant["weight"], tenant["key_quota_bytes"]) == (2, quota_bytes)

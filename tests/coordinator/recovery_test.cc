@@ -1,8 +1,11 @@
 // Takeovers, restores of old metadata, store groups and generations.
+#include <gtest/gtest-spi.h>
+
 #include "net/node.h"
 #include "runtime/combinators.h"
 #include "tenancy/object_names.h"
 #include "tests/coordinator/simulated_shard.h"
+#include "tests/support/test_authority.h"
 
 namespace keylease::coordinator {
 namespace {
@@ -112,6 +115,7 @@ class RecoveryTest : public testing::Test {
     return name;
   }
 
+  const test::TemporaryDirectory directory_;
   SimulatedShard shard_;
   Runtime& runtime_ = shard_.simulator.AddNode("timer", Role::kGateway);
   uint64_t request_count_ = 0;
@@ -323,6 +327,41 @@ TEST_F(RecoveryTest, ARestoreTogetherWithTheRecordCopiesKeepsArchivedJobsReadabl
   shard_.store_state->groups[0] = old_group;
   RestoreWithoutMarker(old_metadata);
   EXPECT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
+}
+
+TEST_F(RecoveryTest, ATermWithoutStoresRefusesWhatTheLedgerHasRevokedOrDeleted) {
+  shard_.generation_log_directory = directory_.GetPath();
+  shard_.RestartCoordinators();
+  shard_.AddTenant("south");
+  const auto call_with = [&](const std::string& tenant, const std::string& serial) {
+    v1::TenantRequest request;
+    request.set_certificate_serial(serial);
+    request.mutable_read_tenant();
+    return shard_.Call(tenant, request).status();
+  };
+  const auto old_metadata = shard_.etcd.GetKeys();
+  RevokeCertificate("01");
+  v1::UpdateTenantRequest deletion;
+  deletion.set_name("south");
+  deletion.set_delete_tenant(true);
+  ASSERT_EQ(shard_.CallOperator(&Term::UpdateTenant, deletion).status(), absl::OkStatus());
+  RestoreWithoutStores(old_metadata);
+  EXPECT_THAT(call_with(kTenant, "01"), HasCode(ErrorCode::kPermissionDenied));
+  EXPECT_THAT(call_with("south", "02"), HasCode(ErrorCode::kPermissionDenied));
+  EXPECT_EQ(call_with(kTenant, "02"), absl::OkStatus());
+}
+
+// The job's record was only on the metadata disks, which all return to a snapshot.
+TEST_F(RecoveryTest, KnownIssueOldMetadataLosesAnUnfinishedJob) {
+  shard_.StopWorkers();
+  shard_.ReadTenant();
+  const auto old_metadata = shard_.etcd.GetKeys();
+  const v1::JobHeader header = shard_.MakeHeader();
+  ASSERT_EQ(shard_.Submit(header), absl::OkStatus());
+  Restore(old_metadata);
+  shard_.StartWorkers();
+  const bool is_lost = HasErrorCode(shard_.CheckOutcome(header), ErrorCode::kNotFound);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost), "is_lost");
 }
 
 TEST_F(RecoveryTest, ATermWithLateStoresDoesNotDenyAnArchivedJob) {

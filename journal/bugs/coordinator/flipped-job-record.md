@@ -13,5 +13,15 @@ and the next leader reads etcd. An abort would have been as safe, but would have
 
 **Cost.** One CRC of about 500 bytes per commit and per use.
 
-**Remains, from reading.** The parsed records have no checksum: that of an open job until its outcome is serialized, and a tenant's, which is changed in place and committed whole. A flip in a tenant's retention period
-would be committed with its next change. Nobody has tried that.
+## A tenant's record
+
+A tenant's record is changed in place and committed whole. With one bit of `key_quota_bytes` flipped in the leader, the next `tenant update --weight` saved the wrong quota.
+
+**Fix.** The registry keeps the CRC-32C of each record as it was committed, without the fields that jobs change. `Registry::VerifyTenant` compares it before each change, before the record goes to the stores, the ledger, a backup
+or another shard, before a retention period deletes a job, and every 10 s. A mismatch ends the session. Reading the record from etcd before each change would have made every change asynchronous.
+
+**Test.** `test_a_corrupt_tenant_record_never_replaces_the_durable_one` fails with 0.5.0, at the quota.
+
+**Cost.** Two more copies and serializations of the record per change, and one per tenant every 10 s. A job adds none.
+
+**Remains, from reading.** No checksum covers an open job's parsed record, a tenant's usage counts, or the ledger in a coordinator's memory. A request can also read a flipped setting for up to 10 s.

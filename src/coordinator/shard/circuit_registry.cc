@@ -68,6 +68,7 @@ CircuitRegistry::CircuitRegistry(const ShardContext& context, Registry& registry
 
 absl::Status CircuitRegistry::PutCircuit(v1::TenantRecord& tenant,
                                          const v1::TenantRequest& request) {
+  registry_.VerifyTenant(tenant);
   const v1::TenantRequest::PutCircuit& put = request.put_circuit();
   if (IsRequestApplied(tenant, request.request_id())) return absl::OkStatus();
   KL_RETURN_IF_ERROR(CheckCircuitUnchanged(tenant, put.name(), GetSeenRevision(request)));
@@ -109,6 +110,7 @@ absl::Status CircuitRegistry::PutCircuit(v1::TenantRecord& tenant,
 
 absl::Status CircuitRegistry::DeleteCircuit(v1::TenantRecord& tenant,
                                             const v1::TenantRequest& request) {
+  registry_.VerifyTenant(tenant);
   const v1::TenantRequest::DeleteCircuit& deletion = request.delete_circuit();
   const std::string& name = deletion.name();
   if (IsRequestApplied(tenant, request.request_id())) return absl::OkStatus();
@@ -160,6 +162,7 @@ Task<void> CircuitRegistry::CollectObjects(v1::TenantRecord& tenant) {
       co_await backoff.Wait();
       continue;
     }
+    registry_.VerifyTenant(tenant);
     // Later deletions have appended their names, and the tenant's deletion clears all.
     auto& remaining_names = *tenant.mutable_collectable_circuit_objects();
     remaining_names.DeleteSubrange(0, std::min(names.size(), remaining_names.size()));
@@ -171,6 +174,7 @@ Task<void> CircuitRegistry::CollectObjects(v1::TenantRecord& tenant) {
 absl::StatusOr<v1::TenantResponse> CircuitRegistry::PublishModel(
     v1::TenantRecord& catalog, v1::CatalogModel model, uint64_t request_id,
     std::optional<uint64_t> seen_revision) {
+  registry_.VerifyTenant(catalog);
   v1::CatalogModel newest;
   v1::CatalogModel newest_equal = model;
   for (const v1::CatalogModel& published : catalog.models()) {
@@ -209,6 +213,7 @@ absl::StatusOr<v1::TenantResponse> CircuitRegistry::PublishModel(
 
 absl::StatusOr<v1::TenantResponse> CircuitRegistry::WithdrawModel(
     v1::TenantRecord& catalog, const v1::ModelSelector& selector) {
+  registry_.VerifyTenant(catalog);
   const bool is_repeated = IsRequestApplied(catalog, selector.request_id());
   if (!is_repeated) {
     KL_RETURN_IF_ERROR(CheckCircuitUnchanged(catalog, selector.name(), GetSeenRevision(selector)));

@@ -137,6 +137,10 @@ void GenerationManager::ReapplyLedger(const v1::Ledger& keys) {
     const uint64_t generation = entry->second.generation();
     const bool is_retired = generation > tenant.current().identity().generation() &&
                             generation >= tenant.min_generation();
+    v1::KeyRestrictions restrictions = tenant.key_restrictions();
+    if (is_retired || MergeCommittedRestrictions(entry->second.key_restrictions(), restrictions)) {
+      parts_.registry.VerifyTenant(tenant);
+    }
     if (is_retired) {
       tenant.set_min_generation(generation + 1);
       while (!tenant.uploads().empty()) AbandonOldestUpload(tenant);
@@ -195,6 +199,7 @@ absl::Status GenerationManager::AddUpload(v1::TenantRecord& tenant,
                                  tenant.collectable_secret_key_ids_size(), tenant.name()),
                      std::chrono::seconds(1));
   }
+  parts_.registry.VerifyTenant(tenant);
   if (tenant.uploads_size() >= kMaxUploadCount) AbandonOldestUpload(tenant);
   v1::KeyUpload& upload = *tenant.add_uploads();
   *upload.mutable_identity() = identity;
@@ -221,6 +226,7 @@ Task<absl::Status> GenerationManager::PrepareGeneration(v1::TenantRecord& tenant
     };
     if (tenant.has_prepared()) add_event(tenant.prepared().identity().generation(), "discarded");
     add_event(identity.generation(), "prepared");
+    parts_.registry.VerifyTenant(tenant);
     AbandonPreparedGeneration(tenant);
     RemoveCandidate(identity, tenant);
     *tenant.mutable_prepared() = request.generation();
@@ -288,6 +294,7 @@ absl::Status GenerationManager::ApplyManifest(v1::TenantRecord& tenant,
   if (!is_current && !IsCandidate(tenant, identity)) {
     return MakeConflictError(tenant, identity);
   }
+  parts_.registry.VerifyTenant(tenant);
   if (tenant.has_retiring() && request.immediate() && tenant.is_draining()) {
     tenant.clear_is_draining();
     parts_.registry.CommitTenant(tenant);
@@ -346,6 +353,7 @@ Task<void> GenerationManager::RetireGeneration(v1::TenantRecord& tenant) {
   co_await WhenAny(runtime, context_.scheduler.WaitForMinimumGeneration(tenant.name()),
                    runtime.Sleep(kWorkerTimeout));
 
+  parts_.registry.VerifyTenant(tenant);
   tenant.add_collectable_secret_key_ids(retiring.secret_key_id());
   EraseSecretUsage(retiring.secret_key_id(), tenant);
   tenant.clear_retiring();

@@ -26,6 +26,7 @@ Task<absl::StatusOr<store::GroupList>> HomeGroupWriter::AddOverflowGroup(v1::Ten
       co_return MakeError(ErrorCode::kUnavailable,
                           fmt::format("store group {} is not known to the coordinator", group));
     }
+    registry_.VerifyTenant(tenant);
     tenant.add_overflow_groups(group);
     registry_.CommitTenant(tenant);
     LogEvent(LogLevel::kInfo, "overflow_group_added",

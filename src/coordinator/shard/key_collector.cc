@@ -26,6 +26,7 @@ void KeyCollector::CollectKeys() {
   for (auto& [name, tenant] : registry_.GetTenants()) {
     if (!tenant.uploads().empty() &&
         tenant.uploads(0).expiry_unix_ms() <= context_.runtime.GetUnixMilliseconds()) {
+      registry_.VerifyTenant(tenant);
       AbandonOldestUpload(tenant);
       registry_.CommitTenant(tenant);
     }
@@ -42,6 +43,7 @@ Task<void> KeyCollector::DeleteKeys(v1::TenantRecord& tenant, std::string secret
   const absl::Status status = co_await DeletePrefixInAllGroups(context_, prefix);
   deleting_prefixes_.erase(prefix);
   if (!status.ok()) co_return;
+  registry_.VerifyTenant(tenant);
   auto& ids = *tenant.mutable_collectable_secret_key_ids();
   ids.erase(std::remove(ids.begin(), ids.end(), secret_key_id), ids.end());
   registry_.CommitTenant(tenant);

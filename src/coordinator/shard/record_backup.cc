@@ -86,7 +86,10 @@ Task<void> RecordBackup::RunRounds() {
 
 Task<absl::Status> RecordBackup::CopyRecords(std::set<std::string> tenant_names) {
   std::erase_if(tenant_names, [&](const std::string& name) {
-    return IsCopied(name, registry_.GetTenants().at(name).revision());
+    const v1::TenantRecord& tenant = registry_.GetTenants().at(name);
+    // Each full round thus also finds a flipped bit in a record that nothing changes.
+    registry_.VerifyTenant(tenant);
+    return IsCopied(name, tenant.revision());
   });
   if (tenant_names.empty()) co_return absl::OkStatus();
   // A takeover reads the tenants' copies only if the shard's copy is later than etcd.

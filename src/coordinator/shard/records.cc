@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/crc32c.h"
 #include "base/deterministic_serialization.h"
 #include "base/format_version.h"
 #include "tenancy/object_names.h"
@@ -171,6 +172,11 @@ std::string SerializeUsage(const v1::TenantRecord& tenant) {
   usage.set_format_version(kTenantRecordVersion);
   CopyUsage(tenant, usage);
   return usage.SerializeAsString();
+}
+
+uint32_t ComputeChecksumWithoutUsage(v1::TenantRecord tenant) {
+  CopyUsage(v1::TenantRecord::default_instance(), tenant);
+  return ExtendCrc32c(0, SerializeDeterministically(tenant));
 }
 
 Mutation PutShard(const v1::ShardRecord& shard) {

@@ -141,7 +141,10 @@ Registry::Registry(const ShardContext& context, ShardRecords& records)
       tenants_(std::move(records.tenants)),
       audit_events_(context.runtime, log_, records),
       changed_(context.runtime) {
-  for (const auto& [name, tenant] : tenants_) context_.fact_recorder.MarkChanged(name);
+  for (const auto& [name, tenant] : tenants_) {
+    checksums_[&tenant] = ComputeChecksumWithoutUsage(tenant);
+    context_.fact_recorder.MarkChanged(name);
+  }
 }
 
 absl::StatusOr<v1::TenantRecord*> Registry::FindTenant(const std::string& name) {
@@ -163,6 +166,7 @@ absl::StatusOr<v1::TenantRecord*> Registry::AuthorizeTenant(const v1::TenantRequ
   }
   if (request.is_operator()) return tenant;
   KL_RETURN_IF_ERROR(CheckCertificate(*tenant, request.certificate_serial()));
+  if (!context_.session.CheckCompared().ok()) KL_RETURN_IF_ERROR(CheckLedger(request));
   if (request.is_submit_only() && !IsAllowedForSubmit(request.operation_case())) {
     return MakeSubmitRoleError(request.tenant(), request.certificate_serial());
   }
@@ -170,6 +174,20 @@ absl::StatusOr<v1::TenantRecord*> Registry::AuthorizeTenant(const v1::TenantRequ
     return MakeMemberRoleError(request.tenant(), request.certificate_serial());
   }
   return tenant;
+}
+
+absl::Status Registry::CheckLedger(const v1::TenantRequest& request) const {
+  const auto entry = context_.ledger.tenants().find(request.tenant());
+  if (entry == context_.ledger.tenants().end()) return absl::OkStatus();
+  const std::string& serial = request.certificate_serial();
+  if (entry->second.is_deleted()) return MakeDeletedTenantError(request.tenant(), serial);
+  const v1::CertificateSet& set = entry->second.certificate_set();
+  if (serial.empty() ||
+      ledger::GetCertificateState(serial, set.certificates(), set.revoked_serials()) !=
+          ledger::CertificateState::kRevoked) {
+    return absl::OkStatus();
+  }
+  return MakeRevokedCertificateError(request.tenant(), serial);
 }
 
 absl::Status Registry::CheckCertificate(const v1::TenantRecord& tenant, std::string_view serial) {
@@ -208,6 +226,7 @@ absl::StatusOr<v1::TenantRecord*> Registry::CreateTenant(const v1::CreateTenantR
 
 absl::StatusOr<v1::TenantRecord*> Registry::UpdateTenant(const v1::UpdateTenantRequest& request) {
   KL_ASSIGN_OR_RETURN(v1::TenantRecord * tenant, FindTenant(request.name()));
+  VerifyTenant(*tenant);
   KL_RETURN_IF_ERROR(ValidateSettings(request.settings()));
   if (!IsMergeable(request)) KL_RETURN_IF_ERROR(context_.session.CheckCompared());
   if (tenant->state() == v1::TENANT_STATE_ACTIVE) {
@@ -297,6 +316,7 @@ void Registry::ReapplyAcknowledgedRetention() {
         entry->second.retention_revision() <= tenant.retention_revision()) {
       continue;
     }
+    VerifyTenant(tenant);
     tenant.set_retention_revision(entry->second.retention_revision());
     ExtendPeriods(entry->second, *tenant.mutable_settings());
     CommitTenant(tenant);
@@ -314,7 +334,9 @@ void Registry::ReapplyPublishedTargets() {
     for (const std::string& id : entry->second.published_target_ids()) {
       is_changed |= ExhaustIfUsageIsMissing(id, tenant);
     }
-    if (is_changed) CommitTenant(tenant);
+    if (!is_changed) continue;
+    VerifyTenant(tenant);
+    CommitTenant(tenant);
   }
 }
 
@@ -328,10 +350,21 @@ void Registry::DeleteTenant(v1::TenantRecord& tenant) {
                                   GetNameOfTenant(tenant.name()))});
 }
 
+void Registry::VerifyTenant(const v1::TenantRecord& tenant) {
+  if (ComputeChecksumWithoutUsage(tenant) == checksums_.at(&tenant)) return;
+  const absl::Status error =
+      MakeError(ErrorCode::kUnavailable,
+                fmt::format("the record of tenant {} has changed in the coordinator's memory",
+                            QuoteText(tenant.name())));
+  LogEvent(LogLevel::kError, "tenant_record_corrupt", {{"error", error}});
+  context_.session.Close(error);
+}
+
 void Registry::CommitTenant(v1::TenantRecord& tenant, std::vector<v1::AuditEvent> events) {
   tenant.set_format_version(kTenantRecordVersion);
   tenant.set_revision(tenant.revision() + 1);
   if (context_.session.CheckCompared().ok()) tenant.set_compared_revision(tenant.revision());
+  checksums_[&tenant] = ComputeChecksumWithoutUsage(tenant);
   MarkChanged(tenant.name());
   for (v1::AuditEvent& event : events) audit_events_.AddEvent(tenant, event);
   context_.session.Commit({PutTenant(tenant)});

@@ -46,6 +46,10 @@ class Registry {
   void ReapplyAcknowledgedRetention();
   // Exhausts each target under which the ledger shows published outputs that the record lacks.
   void ReapplyPublishedTargets();
+  // Ends the session if a field other than the usage has changed since the tenant's last commit, so
+  // that a flipped bit does not become durable. Call it before each change, and before the record
+  // is saved elsewhere or decides a deletion.
+  void VerifyTenant(const v1::TenantRecord& tenant);
   // `events` describe the change, and are part of its commit.
   void CommitTenant(v1::TenantRecord& tenant, std::vector<v1::AuditEvent> events = {});
 
@@ -65,6 +69,8 @@ class Registry {
     size_t published_target_count = 0;
   };
 
+  // Refuses a revocation or a deletion that the records lack if etcd has been rolled back.
+  absl::Status CheckLedger(const v1::TenantRequest& request) const;
   void AddLastChanges();
   void DeleteTenant(v1::TenantRecord& tenant);
   // `set` is the result of `request`. The caller commits it, with the `events` that remain.
@@ -76,6 +82,7 @@ class Registry {
   const ShardContext& context_;
   std::map<std::string, v1::TenantRecord> tenants_;
   absl::flat_hash_map<const v1::TenantRecord*, UsageRecord> usage_records_;
+  absl::flat_hash_map<const v1::TenantRecord*, uint32_t> checksums_;
   std::vector<const v1::TenantRecord*> tenants_with_new_usage_;
   BatchLog log_{context_.runtime, context_.session, [this] { AddLastChanges(); }};
   RecentAuditEvents audit_events_;

@@ -62,6 +62,7 @@ Task<void> RetentionSweeper::DeleteExpiredJobs(const v1::TenantRecord& tenant,
   for (const v1::JobRecord& job : page) {
     if (HasExpired(tenant, job)) deletions.push_back(DeleteJob(tenant, job.header().job_id()));
   }
+  if (!deletions.empty()) parts_.registry.VerifyTenant(tenant);
   co_await WhenAll(parts_.context.runtime, std::move(deletions));
 }
 

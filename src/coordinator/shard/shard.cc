@@ -144,6 +144,8 @@ Task<void> Shard::WaitUntilStored(RefusalPolicy policy) {
   co_await audit_archive_.Flush(policy);
   std::vector<Task<void>> copies;
   for (const auto& [name, tenant] : registry_.GetTenants()) {
+    // A backup saves the record next.
+    registry_.VerifyTenant(tenant);
     copies.push_back(backup_.WaitUntilCopied(tenant));
   }
   co_await WhenAll(context_.runtime, std::move(copies));

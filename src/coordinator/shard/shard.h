@@ -36,7 +36,9 @@ class Shard {
   }
   // Returns null for an unknown tenant. The record may not be durable yet.
   const v1::TenantRecord* FindTenant(const std::string& name) {
-    return registry_.FindTenant(name).value_or(nullptr);
+    const v1::TenantRecord* const tenant = registry_.FindTenant(name).value_or(nullptr);
+    if (tenant != nullptr) registry_.VerifyTenant(*tenant);
+    return tenant;
   }
   const std::map<std::string, v1::TenantRecord>& GetTenants() const {
     return registry_.GetTenants();

@@ -58,6 +58,7 @@ Task<void> TenantEraser::EraseTenant(v1::TenantRecord& tenant) {
     LogEvent(LogLevel::kWarning, "tenant_deletion_postponed",
              {{"tenant", tenant.name()}, {"error", status}});
   }
+  parts_.registry.VerifyTenant(tenant);
   tenant = MakeDeletedRecord(tenant);
   parts_.registry.CommitTenant(tenant);
   LogEvent(LogLevel::kInfo, "tenant_deleted", {{"tenant", tenant.name()}});

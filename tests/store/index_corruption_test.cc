@@ -119,6 +119,26 @@ TEST(MemoryCorruptionTest, AFlippedBitInAWriteBufferIsCorruption) {
   }
 }
 
+TEST(MemoryCorruptionTest, AFlippedBitInABlockOfAFileReachesNoLaterReadOrCompaction) {
+  const test::TemporaryDirectory root;
+  const auto database = CreatePosixDisk()->OpenDatabase(root.GetPath() / "index").value();
+  for (const Table table : {Table::kObjects, Table::kTombstones}) {
+    const std::vector<Mutation> mutations = {{table, "tenants/north0", "tenants/north/"}};
+    ASSERT_EQ(database->Write(mutations, /*must_sync=*/true), absl::OkStatus());
+  }
+  // A purge writes the buffers to files, and compacts those that have its prefix.
+  ASSERT_EQ(database->PurgeDeletedObjects("tenants/south/"), absl::OkStatus());
+  for (const Table table : {Table::kObjects, Table::kTombstones}) {
+    const auto row = database->CreateIterator(table, "");
+    row->Seek("");
+    const_cast<char&>(row->GetValue().front()) ^= 0x10;
+  }
+  ASSERT_EQ(database->PurgeDeletedObjects("tenants/"), absl::OkStatus());
+  for (const Table table : {Table::kObjects, Table::kTombstones}) {
+    EXPECT_EQ(database->Get(table, "tenants/north0").value(), "tenants/north/");
+  }
+}
+
 TEST_F(IndexCorruptionTest, ATombstoneWithAFlippedBitDeletesNothing) {
   v1::NameRange tombstone = MakeTombstone("object/2", "object/3");
   tombstone.mutable_begin()->front() ^= 1;

@@ -14,5 +14,25 @@ a CRC-32C of its bounds, from the client that deletes or the store that lists it
 
 **Cost.** 4 bytes and a hash for each buffered row, and 5 bytes for each tombstone in a log or a page; the speed was not measured. 0.5.0 passes the new field on, and its own tombstones have none.
 
-**Remains.** The index's own rows have no checksum while they are in RocksDB's block cache, which only its version 8 can protect, and adding one changes the format. A flip there can still reach a reader, or a peer that
-compares every name. So can one in the coordinator before it sends a deletion.
+## The block cache
+
+RocksDB verifies a block when it reads it, and only its version 8 protects the cached copy. A compaction reads that copy too, and gives the flipped bit a new checksum.
+`MemoryCorruptionTest.AFlippedBitInABlockOfAFileReachesNoLaterReadOrCompaction` failed that way.
+
+| Option | Result |
+|---|---|
+| A checksum in each row | Changes the format |
+| A cache that keeps a checksum per block | Not built. The cache sees opaque objects, so it would have to guess their buffers from the allocator's calls |
+| **No block cache** | Chosen. Every read verifies its block, from the kernel's page cache |
+
+CPU time in µs with 100,000 rows in one file, of which 2,000 are read; three alternating runs on a busy machine:
+
+| | A cache | None, LZ4 | None, Zstandard |
+|---|---|---|---|
+| Read of a row | 2.5 to 3.0 | 4.6 to 4.9 | 7.1 to 7.6 |
+| Read of a missing row | 0.8 | 0.7 to 0.8 | 0.9 |
+| Seek | 3.4 to 3.6 | 5.2 to 5.6 | 8.2 to 8.4 |
+
+A job of `store_benchmark jobs` takes about 1,100 µs in all. Its runs were too short to write a file, so they show no difference. A store needs 32 MiB less memory.
+
+**Remains.** Each open file's index and Bloom filter stay in memory without a checksum, where a flip can hide a row from one store's reads. A flip in the coordinator before it sends a deletion is not detected either.

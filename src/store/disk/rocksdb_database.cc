@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
@@ -98,7 +97,9 @@ rocksdb::DBOptions MakeDatabaseOptions() {
 // In the order of Table.
 std::vector<rocksdb::ColumnFamilyDescriptor> DescribeTables() {
   rocksdb::BlockBasedTableOptions table_options;
-  table_options.block_cache = rocksdb::NewLRUCache(size_t{32} << 20);
+  // RocksDB 7 verifies a block only when it reads it, and a compaction would give a bit that has
+  // flipped in a cached one a new checksum.
+  table_options.no_block_cache = true;
   rocksdb::ColumnFamilyOptions options;
   options.write_buffer_size = kWriteBufferSizeBytes;
   options.max_write_buffer_number = 4;

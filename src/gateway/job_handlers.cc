@@ -75,6 +75,12 @@ Task<absl::StatusOr<v1::JobResponse>> MakeJobResponse(Call& call, v1::TenantResp
 
 Task<absl::StatusOr<v1::JobResponse>> GetJob(Call& call, v1::GetJobRequest request) {
   KL_CO_RETURN_IF_ERROR(ValidateJobId(request.job_id()));
+  WeightedQueue::Permit permit;
+  // The others wait for an outcome, or for their turn to read a result.
+  if (request.wait_ms() == 0 && !request.include_result()) {
+    KL_CO_ASSIGN_OR_RETURN(permit,
+                           co_await call.backend.GetLimits().WaitToReadStatus(call.caller.name));
+  }
   co_return co_await RequestJob(call, MakeReadJobRequest(request.job_id(), request.wait_ms()),
                                 request.include_result());
 }
@@ -140,6 +146,8 @@ Task<absl::StatusOr<v1::ListJobsResponse>> ListJobs(Call& call, v1::ListJobsRequ
         fmt::format("state {} is not a JobState", static_cast<int>(request.state())));
   }
   KL_CO_RETURN_IF_ERROR(call.ChargeBytes(kListingBytes));
+  KL_CO_ASSIGN_OR_RETURN(const WeightedQueue::Permit permit,
+                         co_await call.backend.GetLimits().WaitToListJobs(call.caller.name));
   v1::TenantRequest listing;
   listing.set_list_jobs(request.start_after_job_id());
   listing.set_listed_state(request.state());

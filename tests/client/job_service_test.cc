@@ -1,6 +1,7 @@
 // Retries, failover and asynchronous jobs, against scripted gateways.
 #include "client/jobs/job_service.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <atomic>
@@ -234,6 +235,24 @@ TEST_F(JobServiceTest, SavingLabelsDoesNotWaitForTheService) {
   const ScopedDeadline deadline(std::chrono::steady_clock::now() + 30s);
   EXPECT_THAT(labels.SaveLabels(batch), IsOk());
   EXPECT_THAT(GetCallContext().Check(), IsOk());
+}
+
+// Releases before 0.5.0 bound the labels under the secret of the last output alone.
+TEST_F(JobServiceTest, KnownIssueEarlierLabelsCannotBeVerifiedWithoutTheirTarget) {
+  const test::TemporaryDirectory home;
+  const Keyring keyring(home.GetPath());
+  const LabelStore store(home.GetPath());
+  const LabelService service(home.GetPath(), keyring, store, Connect(),
+                             [](const auto&) { return false; });
+  v1::JobHeader header = batch_.GetHeader();
+  header.set_record_count(2);
+  const RowLabels labels = MakeRowNumbers(2);
+  const auto binding = ComputeLabelBinding(keyring.AddTarget("registry").value(), labels);
+  header.set_label_commitment(ComputeLabelCommitment(header.job_id(), binding.value().hmac()));
+  ASSERT_THAT(service.CheckLabels(header, labels), IsOk());
+  ASSERT_THAT(keyring.RemoveTarget("registry"), IsOk());
+  const bool is_verified = service.CheckLabels(header, labels).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_verified), "is_verified");
 }
 
 TEST_F(JobServiceTest, ASubmissionWithoutRetriesReachesTheServiceAfterARefusal) {

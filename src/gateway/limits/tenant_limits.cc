@@ -17,6 +17,11 @@ constexpr uint64_t kTransferCapacity = 192;
 constexpr uint64_t kTransferReserve = 64;
 constexpr uint64_t kTransferBacklogCapacity = 24;
 constexpr std::chrono::seconds kTransferTimeout{5};
+// A status read costs 1, and a page of a listing about as much of the coordinator's loop as 32. The
+// reserve admits the listings of 64 further tenants while those of others wait for their stores.
+constexpr uint64_t kListingCost = 32;
+constexpr uint64_t kStatusReadCapacity = 4 * kListingCost;
+constexpr uint64_t kStatusReadReserve = 64 * kListingCost;
 constexpr std::chrono::seconds kCompilationTimeout{20};
 constexpr std::chrono::seconds kConfirmationRetryInterval{1};
 
@@ -34,6 +39,8 @@ TenantLimits::TenantLimits(Runtime& runtime, CoordinatorCheck check_at_coordinat
       memory_quota_(kCallMemoryBytes),
       transfers_(runtime, {"transfer", kTransferCapacity, kTransferReserve, kTransferTimeout,
                            kTransferBacklogCapacity}),
+      status_reads_(runtime,
+                    {"status_read", kStatusReadCapacity, kStatusReadReserve, kTransferTimeout}),
       compilations_(runtime, {"compilation", kMaxCompilationCount - 1, 1, kCompilationTimeout}),
       large_compilations_(runtime, {"large_compilation", 1, 0, kCompilationTimeout}) {}
 
@@ -109,6 +116,16 @@ Task<absl::StatusOr<WeightedQueue::Permit>> TenantLimits::WaitToReadResult(
     const std::string& tenant, uint64_t byte_count) {
   return transfers_.Acquire(
       {tenant, GetWeight(tenant), GetTransferCost(byte_count), Priority::kFinishesWork});
+}
+
+Task<absl::StatusOr<WeightedQueue::Permit>> TenantLimits::WaitToListJobs(
+    const std::string& tenant) {
+  return status_reads_.Acquire({tenant, GetWeight(tenant), kListingCost});
+}
+
+Task<absl::StatusOr<WeightedQueue::Permit>> TenantLimits::WaitToReadStatus(
+    const std::string& tenant) {
+  return status_reads_.Acquire({tenant, GetWeight(tenant)});
 }
 
 Task<absl::StatusOr<WeightedQueue::Permit>> TenantLimits::WaitToCompile(const std::string& tenant) {

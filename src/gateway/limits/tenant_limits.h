@@ -58,6 +58,9 @@ class TenantLimits {
                                                                uint64_t byte_count);
   Task<absl::StatusOr<WeightedQueue::Permit>> WaitToReadResult(const std::string& tenant,
                                                                uint64_t byte_count);
+  Task<absl::StatusOr<WeightedQueue::Permit>> WaitToListJobs(const std::string& tenant);
+  // For a request that does not wait for the job's outcome.
+  Task<absl::StatusOr<WeightedQueue::Permit>> WaitToReadStatus(const std::string& tenant);
   Task<absl::StatusOr<WeightedQueue::Permit>> WaitToCompile(const std::string& tenant);
   // Besides WaitToCompile, for the one compilation that may use much memory.
   Task<absl::StatusOr<WeightedQueue::Permit>> WaitForLargeCompilation(const std::string& tenant);
@@ -90,6 +93,7 @@ class TenantLimits {
   MemoryQuota memory_quota_;
   SubmissionLimiter submissions_{runtime_};
   WeightedQueue transfers_;
+  WeightedQueue status_reads_;
   WeightedQueue compilations_;
   WeightedQueue large_compilations_;
 };

@@ -80,5 +80,5 @@ It found two gaps in the first version:
 
 ## Not covered
 
-Parsing a file or a table into numbers, row labels, the scorer's queue, and rows after they have been returned. Evaluation keys are generated once. As on a worker
+Converting a pipe or a table into numbers, the scorer's queue, and rows after they have been returned. Files, labels and evaluation keys were [added later](../bugs/client/unprotected-client-memory.md). As on a worker
 with two runs, a defect that repeats is detected only in the encoder. Flips in registers and on the stack were not injected.

@@ -59,6 +59,7 @@ nb::list GetTexts(const LabelColumn& column) {
   for (size_t row = 0; row < column.GetRowCount(); ++row) {
     texts.append(DecodeText(column.GetLabel(row)));
   }
+  Unwrap(column.VerifyChecksums());
   return texts;
 }
 

@@ -2,6 +2,7 @@
 
 import shutil
 
+import pytest
 from isolated_cluster import run_command
 from test_catalog import make_layer
 from test_seal import (
@@ -29,6 +30,25 @@ def test_scorer_with_the_submit_role_survives_a_rotation(cluster, client, tmp_pa
         client.generate_keys()
         shutil.copytree(client.home / "secrets", second_home / "secrets", dirs_exist_ok=True)
         assert scorer.score([0.5]).generation == 2
+
+
+def test_a_rotation_frees_the_key_quota_that_a_scorer_uses(cluster, client):
+    x = keylease.Input("x", length=1, minimum=0, maximum=1)
+    client.add_target("research")
+    client.register_circuit(keylease.Circuit.from_outputs("risk", x * x * x))
+    # The quota fits the first version's key or the target's smaller one, but not both.
+    quota_bytes = client.generate_keys("small").uploaded_byte_count + 1000
+    scorer = client.create_scorer("risk")
+    client.register_circuit(keylease.Circuit.from_outputs("risk", x + 1))
+    options = ("--cluster", cluster.directory, "--key-quota", quota_bytes)
+    run_command("tenant", "update", client.home.name, *options)
+    client.generate_keys()
+    client.register_circuit(keylease.Circuit.from_outputs("shared", (x + 1).switch_key("research")))
+    with pytest.raises(keylease.LimitExceededError, match="keys generate"):
+        client.extend_keys()
+    client.generate_keys()
+    assert client.run("shared", [0.5]).values == pytest.approx(1.5, abs=0.001)
+    del scorer
 
 
 def test_scorer_survives_the_seal_import_of_another_client(client, tmp_path):

@@ -10,6 +10,7 @@
 #include <cstring>
 #include <memory>
 
+#include "base/crc32c.h"
 #include "base/file_io.h"
 #include "base/status.h"
 
@@ -57,16 +58,25 @@ absl::Status EncryptedSpool::Append(std::span<const std::byte> bytes) {
   while (!bytes.empty()) {
     if (last_block_.size() == kBlockBytes) KL_RETURN_IF_ERROR(StoreLastBlock());
     const size_t size = std::min(bytes.size(), kBlockBytes - last_block_.size());
-    last_block_.append(reinterpret_cast<const char*>(bytes.data()), size);
+    const std::string_view piece(reinterpret_cast<const char*>(bytes.data()), size);
+    last_block_checksum_ = ExtendCrc32c(last_block_checksum_, piece);
+    last_block_.append(piece);
     bytes = bytes.subspan(size);
   }
   return absl::OkStatus();
+}
+
+absl::Status EncryptedSpool::VerifyLastBlock(std::string_view block) const {
+  if (ExtendCrc32c(0, block) == last_block_checksum_) return absl::OkStatus();
+  return MakeError(ErrorCode::kDataLoss,
+                   "buffered records or labels have changed in memory; test the host's memory");
 }
 
 absl::Status EncryptedSpool::StoreLastBlock() {
   if (!file_.IsOpen()) {
     KL_ASSIGN_OR_RETURN(file_, CreateTemporaryFile());
   }
+  KL_RETURN_IF_ERROR(VerifyLastBlock(last_block_));
   last_block_.resize(kStoredBlockBytes);
   // The index advances after a failure too, so that no nonce is used twice.
   absl::Status status =
@@ -74,13 +84,14 @@ absl::Status EncryptedSpool::StoreLastBlock() {
           ? WriteBytes(file_.Get(), last_block_, kFileDescription)
           : MakeError(ErrorCode::kInternal, "AES-GCM failed");
   last_block_.clear();
+  last_block_checksum_ = 0;
   return status;
 }
 
 absl::Status EncryptedSpool::LoadBlock(uint64_t block_index, std::string& block) const {
   if (block_index == stored_block_count_) {
     block = last_block_;
-    return absl::OkStatus();
+    return VerifyLastBlock(block);
   }
   block.resize(kStoredBlockBytes);
   const ssize_t byte_count = TEMP_FAILURE_RETRY(

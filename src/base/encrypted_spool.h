@@ -43,6 +43,7 @@ class EncryptedSpool {
   uint64_t GetSize() const { return stored_block_count_ * kBlockBytes + last_block_.size(); }
 
  private:
+  absl::Status VerifyLastBlock(std::string_view block) const;
   absl::Status StoreLastBlock();
   absl::Status LoadBlock(uint64_t block_index, std::string& block) const;
 
@@ -50,6 +51,8 @@ class EncryptedSpool {
   FileDescriptor file_;
   uint64_t stored_block_count_ = 0;
   std::string last_block_;
+  // Of the bytes that were appended to it, because no tag protects them from a flipped bit.
+  uint32_t last_block_checksum_ = 0;
 };
 
 }  // namespace keylease

@@ -2,7 +2,7 @@
 if(KEYLEASE_SANITIZER)
   return()
 endif()
-keylease_add_test(client_faults keylease_client)
+keylease_add_test(client_faults keylease_cli)
 target_link_options(client_faults_test PRIVATE
   LINKER:--wrap=_ZN8keylease4ckks5BlockC1EmNS0_8BlockUseE
   LINKER:--wrap=_ZN8keylease4ckks5BlockD1Ev

@@ -1,11 +1,19 @@
 // A bit that flips in the client's memory gives an error or the right answer.
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+#include <sched.h>
+#include <unistd.h>
 
 #include <cstdlib>
 #include <numeric>
 
+#include "apps/keylease/tenant/input_files.h"
+#include "base/crc32c.h"
+#include "base/file_io.h"
 #include "base/format_version.h"
+#include "client/keys/key_generator.h"
 #include "client/keys/public_key_cipher.h"
 #include "client/records/batch_encryptor.h"
 #include "client/records/result_decryptor.h"
@@ -17,6 +25,7 @@
 #include "plan/ports.h"
 #include "tests/client/test_support.h"
 #include "tests/client_faults/buffer_flip.h"
+#include "tests/support/test_authority.h"
 
 namespace keylease::client {
 namespace {
@@ -50,6 +59,29 @@ v1::Plan CompilePlan(const FlipCase& flip_case) {
   return compiler::Compile(compiler::ParseCircuit(circuit).value(), choice,
                            {.record_count = flip_case.record_count})
       .value();
+}
+
+// `classify` returns whether an output is right, or no value if the service would refuse it.
+void ExpectNoWrongOutput(const test::Operation& operation,
+                         const std::function<std::optional<bool>(
+                             const std::string& actual, const std::string& expected)>& classify) {
+  const char* const setting = std::getenv("KEYLEASE_FLIP_COUNT");
+  const uint64_t trial_count = setting == nullptr ? 150 : std::stoull(setting);
+  // The first run also initializes libraries.
+  ASSERT_THAT(test::RunWithoutFlip(operation).output, IsOk());
+  const test::CleanRun clean = test::RunWithoutFlip(operation);
+  uint64_t detected_count = 0;
+  uint64_t wrong_count = 0;
+  for (uint64_t seed = 0; seed < trial_count; ++seed) {
+    const auto output = test::RunWithFlip(operation, clean.allocation_count, seed);
+    const std::optional<bool> is_right = output ? classify(*output, *clean.output) : std::nullopt;
+    detected_count += !is_right.has_value();
+    wrong_count += is_right == false;
+  }
+  fmt::print("{} flips: {} detected, {} wrong\n", trial_count, detected_count, wrong_count);
+  EXPECT_EQ(wrong_count, 0);
+  EXPECT_GT(detected_count, 0);
+  EXPECT_LT(detected_count, trial_count);
 }
 
 class BitFlipTest : public testing::TestWithParam<FlipCase> {
@@ -95,30 +127,6 @@ class BitFlipTest : public testing::TestWithParam<FlipCase> {
                      {.thread_count = 1}));
     KL_ASSIGN_OR_RETURN(const MemoryBatch loaded, MemoryBatch::Load(*batch));
     return loaded.GetParts().at(0);
-  }
-
-  // `classify` returns whether an output is right, or no value if the service would refuse it.
-  static void ExpectNoWrongOutput(
-      const test::Operation& operation,
-      const std::function<std::optional<bool>(const std::string& actual,
-                                              const std::string& expected)>& classify) {
-    const char* const setting = std::getenv("KEYLEASE_FLIP_COUNT");
-    const uint64_t trial_count = setting == nullptr ? 150 : std::stoull(setting);
-    // The first run also initializes libraries.
-    ASSERT_THAT(test::RunWithoutFlip(operation).output, IsOk());
-    const test::CleanRun clean = test::RunWithoutFlip(operation);
-    uint64_t detected_count = 0;
-    uint64_t wrong_count = 0;
-    for (uint64_t seed = 0; seed < trial_count; ++seed) {
-      const auto output = test::RunWithFlip(operation, clean.allocation_count, seed);
-      const std::optional<bool> is_right = output ? classify(*output, *clean.output) : std::nullopt;
-      detected_count += !is_right.has_value();
-      wrong_count += is_right == false;
-    }
-    fmt::print("{} flips: {} detected, {} wrong\n", trial_count, detected_count, wrong_count);
-    EXPECT_EQ(wrong_count, 0);
-    EXPECT_GT(detected_count, 0);
-    EXPECT_LT(detected_count, trial_count);
   }
 
   const v1::Plan plan_ = CompilePlan(GetParam());
@@ -236,6 +244,105 @@ INSTANTIATE_TEST_SUITE_P(, DecryptionFlipTest,
                                                   9},
                                          FlipCase{"Seal", KeyKind::kSeal, kDouble, 8192, 1}),
                          [](const auto& info) { return info.param.name; });
+
+TEST(KeyFlipTest, NoWrongKeyIsAccepted) {
+  const auto context = ckks::Context::Get(ckks::Parameters::FromName("model-2048").value());
+  const SecretSeed seed = SecretSeed::Generate();
+  const SecretKey intact_secret(context, seed);
+  const v1::GenerationIdentity identity = intact_secret.MakeIdentity("t", 1);
+  const v1::KeySlice slice = ListWholeKeys(context->GetParameters(), {}).front();
+  test::TrackHeapBuffers();
+  // The entry's size precedes it.
+  const auto generate = [&]() -> absl::StatusOr<std::string> {
+    KL_ASSIGN_OR_RETURN(const ckks::SerializedKey key,
+                        GenerateCheckedKey(SecretKey(context, seed), identity, slice));
+    return fmt::format("{:04}{}{}", key.entry.ByteSizeLong(), key.entry.SerializeAsString(),
+                       std::string_view(key.bytes));
+  };
+  ExpectNoWrongOutput(generate, [&](const std::string& actual, const auto&) -> std::optional<bool> {
+    const size_t entry_size = std::strtoul(actual.substr(0, 4).c_str(), nullptr, 10);
+    ckks::SerializedKey key;
+    key.bytes = actual.substr(std::min(actual.size(), 4 + entry_size));
+    if (!key.entry.ParseFromString(actual.substr(4, entry_size)) ||
+        !ckks::ResidentKey::Load(context, identity, key.entry, key.bytes).ok()) {
+      return std::nullopt;
+    }
+    return CheckKey(intact_secret, identity, key).ok();
+  });
+}
+
+class ParsingFlipTest : public testing::Test {
+ protected:
+  ParsingFlipTest() {
+    // The errors of the invalid records allocate, so that flips occur throughout the file.
+    std::string text = "id,a,b\n";
+    for (int index = 0; index < 6000; ++index) {
+      text += fmt::format("p{0},0.{0},{1}.{0}\n", index, index % 3 == 0 ? 7 : 0);
+    }
+    EXPECT_THAT(WriteFileAtomically(path_, text), IsOk());
+  }
+
+  // Of the records and the labels that a command would take from `path`.
+  absl::StatusOr<std::string> ReadChecksum(const std::string& path) const {
+    // The second pass then runs on this thread, which the flips need.
+    cpu_set_t cpus;
+    CPU_ZERO(&cpus);
+    CPU_SET(sched_getcpu(), &cpus);
+    sched_setaffinity(0, sizeof cpus, &cpus);
+    cli::ProgressBar bar;
+    const cli::InputOptions options{
+        .arguments = {path}, .id_column = "id", .on_invalid = OnInvalid::kSkip};
+    KL_ASSIGN_OR_RETURN(const auto input, cli::ReadInputFiles(plan_, options, "", bar));
+    LabelColumn::Reader labels(input.labels->columns.front());
+    KL_RETURN_IF_ERROR(input.records.front()->Rewind(2));
+    std::array<double, 2> record{};
+    uint32_t checksum = 0;
+    for (uint64_t index = 0; index < input.record_count; ++index) {
+      KL_RETURN_IF_ERROR(input.records.front()->ReadRecord(record).status());
+      KL_ASSIGN_OR_RETURN(const std::string_view label, labels.ReadLabel());
+      checksum = ExtendCrc32c(ExtendCrc32c(checksum, label),
+                              {reinterpret_cast<const char*>(record.data()), sizeof record});
+    }
+    return std::to_string(checksum);
+  }
+
+  const v1::Plan plan_ = CompilePlan({.node = kSum, .length = 2});
+  const test::TemporaryDirectory directory_;
+  const std::string path_ = directory_.GetPath() / "in.csv";
+};
+
+TEST_F(ParsingFlipTest, NoWrongRecordOrLabelIsRead) {
+  test::TrackHeapBuffers();
+  ExpectNoWrongOutput([&] { return ReadChecksum(path_); }, std::equal_to<std::string>());
+}
+
+TEST_F(ParsingFlipTest, KnownIssueStandardInputIsParsedOnce) {
+  test::TrackHeapBuffers();
+  const auto read_standard_input = [&]() -> absl::StatusOr<std::string> {
+    const FileDescriptor file(open(path_.c_str(), O_RDONLY | O_CLOEXEC));
+    dup2(file.Get(), STDIN_FILENO);
+    return ReadChecksum("-");
+  };
+  ASSERT_THAT(test::RunWithoutFlip(read_standard_input).output, IsOk());
+  const test::CleanRun clean = test::RunWithoutFlip(read_standard_input);
+  // About one flip in 500 changes a cell before it is parsed.
+  bool is_wrong = false;
+  for (uint64_t seed = 0; seed < 10'000 && !is_wrong; ++seed) {
+    const auto output = test::RunWithFlip(read_standard_input, clean.allocation_count, seed);
+    is_wrong = output && *output != *clean.output;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_wrong), "is_wrong");
+}
+
+TEST(LabelFlipTest, NoWrongLabelIsBound) {
+  const SecretSeed seed = SecretSeed::Generate();
+  test::TrackHeapBuffers();
+  const auto compute_hmac = [&]() -> absl::StatusOr<std::string> {
+    KL_ASSIGN_OR_RETURN(const auto binding, ComputeLabelBinding(seed, MakeRowNumbers(2000)));
+    return binding.hmac();
+  };
+  ExpectNoWrongOutput(compute_hmac, std::equal_to<std::string>());
+}
 
 }  // namespace
 }  // namespace keylease::client

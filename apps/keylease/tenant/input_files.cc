@@ -11,9 +11,11 @@
 
 #include "apps/common/csv/number_format.h"
 #include "apps/common/interruption.h"
+#include "base/crc32c.h"
 #include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "client/parallel.h"
 #include "client/records/cell_conversion.h"
 #include "client/records/column_matching.h"
 #include "client/records/preprocessing.h"
@@ -174,8 +176,12 @@ std::vector<double> FindMaxMagnitudes(const v1::PlanInput& input) {
 // Reads the files side by side, one record at a time.
 class InputReader {
  public:
-  InputReader(const v1::Plan& plan, const InputOptions& options)
-      : plan_(plan), options_(options), invalid_records_(options.on_invalid) {
+  // Without `keeps_records`, it computes only their checksum.
+  InputReader(const v1::Plan& plan, const InputOptions& options, bool keeps_records = true)
+      : plan_(plan),
+        options_(options),
+        keeps_records_(keeps_records),
+        invalid_records_(options.on_invalid) {
     if (!options.id_column.empty()) labels_.columns.emplace_back(options.id_column);
   }
 
@@ -201,10 +207,24 @@ class InputReader {
                                  QuoteText(options_.id_column)));
   }
 
-  absl::StatusOr<InputRecords> ReadRecords(ProgressBar& bar) && {
+  // Whether the opened files can be read a second time, unlike a pipe.
+  bool HasRegularFiles() const {
+    return std::ranges::all_of(files_, [](const InputFile& file) {
+      std::error_code ignored;
+      return file.path != "-" && std::filesystem::is_regular_file(file.path, ignored);
+    });
+  }
+
+  // Of the identifiers, the values and the indexes of the records that have been read.
+  uint32_t GetChecksum() const { return checksum_; }
+
+  // Call it once.
+  absl::StatusOr<InputRecords> ReadRecords(ProgressBar& bar) {
     for (uint64_t row_index = 0; !invalid_records_.IsRefusalComplete(); ++row_index) {
       KL_RETURN_IF_ERROR(CheckInterruption());
-      if (row_index % kRowsPerReport == kRowsPerReport - 1) bar.Update("Reading", row_index + 1, 0);
+      if (keeps_records_ && row_index % kRowsPerReport == kRowsPerReport - 1) {
+        bar.Update("Reading", row_index + 1, 0);
+      }
       const absl::StatusOr<bool> has_record = ReadRecord(row_index);
       if (has_record.ok() && *has_record) continue;
       if (has_record.ok()) break;
@@ -284,7 +304,8 @@ class InputReader {
     if (!has_record) return false;
     std::string skip_reason;
     if (id_reader_ != nullptr) {
-      KL_RETURN_IF_ERROR(labels_.columns[0].AppendToSpool(id_reader_->GetId()));
+      if (keeps_records_) KL_RETURN_IF_ERROR(labels_.columns[0].AppendToSpool(id_reader_->GetId()));
+      checksum_ = ExtendCrc32c(checksum_, id_reader_->GetId());
       if (id_reader_->GetId().empty()) {
         skip_reason = "the identifier is missing";
         invalid_records_.AddError(
@@ -293,16 +314,24 @@ class InputReader {
     }
     for (Input& input : inputs_) KL_RETURN_IF_ERROR(ReadValues(input, skip_reason));
     if (!invalid_records_.EndRecord()) {
-      KL_RETURN_IF_ERROR(labels_.skipped_rows.Append(row_index, skip_reason));
+      if (keeps_records_) KL_RETURN_IF_ERROR(labels_.skipped_rows.Append(row_index, skip_reason));
       return true;
     }
     ++result_.record_count;
+    AddToChecksum(std::span(&row_index, 1));
     for (size_t index = 0; index < inputs_.size(); ++index) {
       const Input& input = inputs_[index];
-      KL_RETURN_IF_ERROR(result_.records[index]->Append(input.values));
+      if (keeps_records_) KL_RETURN_IF_ERROR(result_.records[index]->Append(input.values));
+      AddToChecksum(std::span(input.values));
       input.unknown_categories.CountRecords(input.values, result_.unknown_category_counts);
     }
     return true;
+  }
+
+  template <typename Number>
+  void AddToChecksum(std::span<Number> numbers) {
+    checksum_ = ExtendCrc32c(checksum_,
+                             {reinterpret_cast<const char*>(numbers.data()), numbers.size_bytes()});
   }
 
   // The files must end together, and agree on each identifier.
@@ -395,6 +424,8 @@ class InputReader {
 
   const v1::Plan& plan_;
   const InputOptions& options_;
+  const bool keeps_records_;
+  uint32_t checksum_ = 0;
   std::vector<InputFile> files_;
   std::vector<Input> inputs_;
   // The first file that has the identifier column, if any.
@@ -454,7 +485,22 @@ absl::StatusOr<InputRecords> ReadInputFiles(const v1::Plan& plan, const InputOpt
                                             ProgressBar& bar) {
   InputReader reader(plan, options);
   KL_RETURN_IF_ERROR(reader.OpenFiles(output_path));
-  return std::move(reader).ReadRecords(bar);
+  if (!reader.HasRegularFiles()) return reader.ReadRecords(bar);
+  // A second, concurrent pass detects a bit that flips while the first parses the files.
+  InputReader second_reader(plan, options, /*keeps_records=*/false);
+  absl::StatusOr<InputRecords> records;
+  absl::Status second_status;
+  KL_RETURN_IF_ERROR(client::RunInParallel(2, 0, [&](size_t pass_index) {
+    if (pass_index == 0) return (records = reader.ReadRecords(bar)).status();
+    second_status = second_reader.OpenFiles(output_path);
+    if (second_status.ok()) second_status = second_reader.ReadRecords(bar).status();
+    return absl::OkStatus();
+  }));
+  KL_RETURN_IF_ERROR(second_status);
+  if (reader.GetChecksum() == second_reader.GetChecksum()) return records;
+  return MakeError(ErrorCode::kVerificationFailed,
+                   "two readings of the input files differ; repeat the command once no program "
+                   "writes them, or else test the host's memory");
 }
 
 void ReportUnknownCategories(const client::UnknownCategoryCounts& counts, CommandOutput& output) {

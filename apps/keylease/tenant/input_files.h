@@ -1,4 +1,4 @@
-// Reads the CSV files of a job's inputs, once.
+// Reads the CSV files of a job's inputs, before the job starts.
 #pragma once
 
 #include <filesystem>

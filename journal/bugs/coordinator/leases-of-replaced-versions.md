@@ -7,6 +7,16 @@
 | K47 | A scorer with a `submit` certificate keeps the keys of a replaced version in each new generation. An administrator's `keys extend` then gets `LIMIT_EXCEEDED` | Only a rotation puts the required keys first. The leased ones count toward the quota afterward |
 | K52 | Such a scorer gets `MISSING_KEY` after a rotation within 10 s of a failover or a tenant's move, or beside eight other leased versions | Leases are only in the coordinator's memory, and a rotation lists eight |
 
-**Open.** No fix was tried, so G5 keeps its exception for replaced versions.
+**Open.** G5 keeps the exception of 0.5.0 for replaced versions. Each way to end K47 breaks another promise, so none was built:
+
+| Option | What it breaks |
+|---|---|
+| Ignore the leases of `submit` certificates, which would restore G5's first wording | Their scorers survive a rotation only if the lease changes the new generation's keys |
+| Count leased keys apart from the quota | The quota bounds the keys of one generation. An administrator could mark any key as leased, and store twice as much |
+| Let an extension remove leased keys | Accepted jobs name their manifest, and need its keys until they finish. Draining those jobs and deleting keys is what a rotation does |
+| Leave part of the quota free | An extension can need all of it |
+
+A rotation already puts the required keys first, so an administrator is never blocked and need not close the scorers. But the refusal advised fewer keys or a larger quota. It now names `keys generate` if the generation has keys that no registered
+circuit needs. `test_a_rotation_frees_the_key_quota_that_a_scorer_uses` fails with 0.5.0, at that advice.
 
 **Tests.** The first two of `test_known_client_issues.py` expect the failures.

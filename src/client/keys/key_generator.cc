@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "ckks/kernels/limb_kernels.h"
 #include "ckks/keys/key_writer.h"
+#include "client/hardware_fault.h"
 #include "client/keys/limb_encryptor.h"
 #include "plan/plan.h"
 
@@ -210,6 +211,23 @@ absl::Status CheckKey(const SecretKey& secret, const v1::GenerationIdentity& ide
     }
   }
   return absl::OkStatus();
+}
+
+absl::StatusOr<ckks::SerializedKey> GenerateCheckedKey(const SecretKey& secret,
+                                                       const v1::GenerationIdentity& identity,
+                                                       const v1::KeySlice& slice,
+                                                       const SecretKey* target) {
+  const ckks::Context& context = *secret.GetContext();
+  const uint64_t repair_count = context.GetRepairCount();
+  KL_ASSIGN_OR_RETURN(ckks::SerializedKey key, GenerateKey(secret, identity, slice, target));
+  KL_RETURN_IF_ERROR(CheckKey(secret, identity, key, target));
+  const ckks::PrimeSet primes =
+      ckks::GetKeyShape(context.GetParameters(), slice).GetBasis().GetPrimes();
+  KL_RETURN_IF_ERROR(CheckTablesAndKey(context, repair_count, secret, primes));
+  if (target != nullptr) {
+    KL_RETURN_IF_ERROR(CheckTablesAndKey(context, repair_count, *target, primes));
+  }
+  return key;
 }
 
 std::vector<v1::KeySlice> ListWholeKeys(const ckks::Parameters& parameters,

@@ -24,6 +24,13 @@ absl::StatusOr<ckks::SerializedKey> GenerateKey(const SecretKey& secret,
 absl::Status CheckKey(const SecretKey& secret, const v1::GenerationIdentity& identity,
                       const ckks::SerializedKey& key, const SecretKey* target = nullptr);
 
+// GenerateKey and CheckKey. Also fails if the secrets or the tables that both read have changed in
+// memory.
+absl::StatusOr<ckks::SerializedKey> GenerateCheckedKey(const SecretKey& secret,
+                                                       const v1::GenerationIdentity& identity,
+                                                       const v1::KeySlice& slice,
+                                                       const SecretKey* target = nullptr);
+
 // Whole keys for relinearization and for each distinct rotation among `steps`, counted in slots.
 std::vector<v1::KeySlice> ListWholeKeys(const ckks::Parameters& parameters,
                                         std::span<const int64_t> steps);

@@ -237,9 +237,17 @@ absl::StatusOr<KeyReport> KeyService::Extend(const KeyOptions& options) const {
   KL_ASSIGN_OR_RETURN(const SecretSeed seed, keyring_.LoadGeneration(manifest.identity()));
   KL_ASSIGN_OR_RETURN(const KeyFactory make_key,
                       MakeKeyFactory(manifest.identity(), parameters, seed, slices));
-  KL_ASSIGN_OR_RETURN(KeyReport report, Install(manifest.identity(), parameters, slices, make_key,
-                                                {.progress = options.progress}));
-  report.skipped_circuit_errors = selection.skipped_circuit_errors;
+  absl::StatusOr<KeyReport> report =
+      Install(manifest.identity(), parameters, slices, make_key, {.progress = options.progress});
+  if (HasErrorCode(report.status(), ErrorCode::kLimitExceeded) && !options.slices) {
+    const absl::StatusOr<KeySelection> required = SelectKeys(parameters, {});
+    if (required.ok() && !RemoveCoveredSlices(existing_keys, required->slices).empty()) {
+      return AddContext(report.status(),
+                        "the generation has keys that no registered circuit needs, and `keylease "
+                        "keys generate` keeps those only if they fit");
+    }
+  }
+  if (report.ok()) report->skipped_circuit_errors = selection.skipped_circuit_errors;
   return report;
 }
 
@@ -465,9 +473,7 @@ absl::StatusOr<KeyFactory> KeyService::MakeKeyFactory(
     const SecretKey* secret = secrets.at({ring.GetDigest(), ""}).get();
     const SecretKey* target =
         slice.target().empty() ? nullptr : secrets.at({ring.GetDigest(), slice.target()}).get();
-    KL_ASSIGN_OR_RETURN(ckks::SerializedKey key, GenerateKey(*secret, identity, slice, target));
-    KL_RETURN_IF_ERROR(CheckKey(*secret, identity, key, target));
-    return key;
+    return GenerateCheckedKey(*secret, identity, slice, target);
   };
 }
 

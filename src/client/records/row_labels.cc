@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "base/crc32c.h"
 #include "base/digest.h"
 #include "base/status.h"
+#include "client/hardware_fault.h"
 #include "client/little_endian.h"
 
 namespace keylease::client {
@@ -81,9 +83,30 @@ LabelColumn::LabelColumn(std::string name, std::string type) {
   proto_.set_type(std::move(type));
 }
 
+LabelColumn::LabelColumn(v1::LabelColumn proto)
+    : proto_(std::move(proto)),
+      text_checksum_(ExtendCrc32c(0, proto_.text())),
+      offset_checksum_(ExtendCrc32c(0, ViewEndOffsets())) {}
+
+std::string_view LabelColumn::ViewEndOffsets(size_t first_row_index) const {
+  const std::string_view bytes(reinterpret_cast<const char*>(proto_.end_offsets().data()),
+                               proto_.end_offsets_size() * sizeof(uint32_t));
+  return bytes.substr(first_row_index * sizeof(uint32_t));
+}
+
 void LabelColumn::Append(std::string_view label) {
+  text_checksum_ = ExtendCrc32c(text_checksum_, label);
   proto_.mutable_text()->append(label);
   proto_.add_end_offsets(proto_.text().size());
+  offset_checksum_ = ExtendCrc32c(offset_checksum_, ViewEndOffsets(proto_.end_offsets_size() - 1));
+}
+
+absl::Status LabelColumn::VerifyChecksums() const {
+  if (ExtendCrc32c(0, proto_.text()) == text_checksum_ &&
+      ExtendCrc32c(0, ViewEndOffsets()) == offset_checksum_) {
+    return absl::OkStatus();
+  }
+  return MakeHardwareFaultError("the row labels have changed in memory");
 }
 
 absl::Status LabelColumn::AppendToSpool(std::string_view label) {
@@ -98,13 +121,15 @@ size_t LabelColumn::GetRowCount() const {
 }
 
 absl::Status LabelColumn::VisitText(const ByteVisitor& visitor) const {
-  return spools_ ? VisitSpool(spools_->text, visitor) : visitor(proto_.text());
+  if (spools_) return VisitSpool(spools_->text, visitor);
+  KL_RETURN_IF_ERROR(visitor(proto_.text()));
+  return VerifyChecksums();
 }
 
 absl::Status LabelColumn::VisitEndOffsets(const ByteVisitor& visitor) const {
   if (spools_) return VisitSpool(spools_->end_offsets, visitor);
-  return visitor({reinterpret_cast<const char*>(proto_.end_offsets().data()),
-                  GetRowCount() * sizeof(uint32_t)});
+  KL_RETURN_IF_ERROR(visitor(ViewEndOffsets()));
+  return VerifyChecksums();
 }
 
 LabelColumn::Reader::Reader(const LabelColumn& column) : column_(&column) {
@@ -114,7 +139,12 @@ LabelColumn::Reader::Reader(const LabelColumn& column) : column_(&column) {
 }
 
 absl::StatusOr<std::string_view> LabelColumn::Reader::ReadLabel() {
-  if (!text_) return column_->GetLabel(row_index_++);
+  if (!text_) {
+    if (row_index_ == 0 || row_index_ + 1 == column_->GetRowCount()) {
+      KL_RETURN_IF_ERROR(column_->VerifyChecksums());
+    }
+    return column_->GetLabel(row_index_++);
+  }
   const uint32_t begin = offset_;
   KL_RETURN_IF_ERROR(end_offsets_->Read(std::as_writable_bytes(std::span(&offset_, 1))));
   label_.resize(offset_ - begin);

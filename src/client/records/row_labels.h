@@ -48,7 +48,7 @@ class LabelColumn {
 
   // `type` is as in v1::LabelColumn. Neither it nor `name` is compared when labels are matched.
   explicit LabelColumn(std::string name, std::string type = {});
-  explicit LabelColumn(v1::LabelColumn proto) : proto_(std::move(proto)) {}
+  explicit LabelColumn(v1::LabelColumn proto);
 
   // A column is filled by only one of these. The second keeps it in bounded memory, and its copies
   // share the labels.
@@ -64,12 +64,20 @@ class LabelColumn {
   // Has no labels if they are in a spool.
   const v1::LabelColumn& GetProto() const { return proto_; }
 
-  // These pass the bytes of v1::LabelColumn's fields, piece by piece.
+  // Fails if a bit of a column in memory has flipped. Call it after the use of GetLabel.
+  absl::Status VerifyChecksums() const;
+
+  // These pass the bytes of v1::LabelColumn's fields, piece by piece, and verify them.
   absl::Status VisitText(const ByteVisitor& visitor) const;
   absl::Status VisitEndOffsets(const ByteVisitor& visitor) const;
 
  private:
+  std::string_view ViewEndOffsets(size_t first_row_index = 0) const;
+
   v1::LabelColumn proto_;
+  // The CRC-32C of two fields of `proto_`.
+  uint32_t text_checksum_ = 0;
+  uint32_t offset_checksum_ = 0;
   std::shared_ptr<Spools> spools_;
 };
 

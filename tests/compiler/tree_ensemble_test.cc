@@ -263,6 +263,14 @@ TEST(TreeEnsemble, TakesOneLaneOfAnOrderedGridPerTwoLeaves) {
   }
 }
 
+TEST(TreeEnsemble, KeepsTheColumnsOfAFewStumps) {
+  const Circuit circuit = Parse(MakeTreeCircuit(
+      {.tree_count = 3, .depth = 1, .split_count = 1, .feature_count = 5, .max_rank = 30}, 8));
+  const v1::Plan plan = Compile(circuit, GetChoice(), {.record_count = 1}).value();
+  EXPECT_GE(plan.records_per_chunk(), 2047);
+  EXPECT_THAT(plan::GetRequiredKeys(plan), testing::IsEmpty());
+}
+
 // These keys are those that 0.5.0 selects. With little memory, a large batch takes a grid too.
 TEST(TreeEnsemble, KeepsItsPlansUnderKeysThatLackThoseOfTheOrderedGrid) {
   const Circuit circuit = Parse(MakeTreeCircuit(

@@ -48,6 +48,8 @@ constexpr double kPassesPerOrderedInput = 55;
 constexpr double kPassesPerOrderedOutput = 35;
 // An ordered grid's elements per split, since its columns repeat the starts of their paths.
 constexpr double kOrderedCopyCount = 1.25;
+// About the time to load the rotation keys of an ordered grid. Columns of small trees need none.
+constexpr double kGridKeyMicroseconds = 60'000;
 // The client also encrypts and uploads each byte, often over a slow link.
 constexpr double kInputByteWeight = 4;
 constexpr double kLimbBytesPerCoefficient = 6.25;
@@ -247,10 +249,14 @@ double TreePlanner::EstimateGridMicroseconds(const Candidate& candidate,
   const uint64_t chunk_count = CountChunks(batch_class, ring.GetSlotCount() / lane_count);
   const double estimated_us =
       EstimateMicroseconds(ring, pass_count * Square(limb_count), input_bytes, chunk_count);
-  if (!candidate.is_ordered || chunk_count * input_bytes <= kMaxChunkBytes) return estimated_us;
-  // An upload that exceeds any chunk of columns replaces those only where the other grid's would.
-  return std::max(estimated_us, EstimateGridMicroseconds(
-                                    {.ring = &ring, .widths = candidate.widths}, batch_class));
+  if (!candidate.is_ordered) return estimated_us;
+  // It replaces columns wherever the other grid would, and elsewhere only if it repays its keys and
+  // its upload fits a chunk of columns.
+  const double unordered_us =
+      EstimateGridMicroseconds({.ring = &ring, .widths = candidate.widths}, batch_class);
+  const double margin_us =
+      chunk_count * input_bytes <= kMaxChunkBytes ? kGridKeyMicroseconds : INFINITY;
+  return std::clamp(unordered_us, estimated_us, estimated_us + margin_us);
 }
 
 void TreePlanner::AddGridCandidates(const ckks::Parameters& ring, uint64_t batch_class,

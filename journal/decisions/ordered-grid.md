@@ -72,6 +72,7 @@ The other models were fitted to 5,000 synthetic rows of 20 features, after the d
 The hoisted sum over the lanes, with three keys per decomposition, is 8% of XGBoost's gain by itself and none of LightGBM's (M, medians of 41 interleaved ratios), for 5 MB of keys. The shuffled grid keeps its powers of two, since tenants hold those keys.
 
 Through the command line, on a busy machine with workers of 0.5.0, 30 records of histogram boosting took 0.34 to 0.48 s instead of 1.3 to 1.7, and 200 records 0.9 to 1.1 s instead of 9.6 to 14.8. One record of five classes stayed at about 0.6 s, most of it in the command.
+Through the Python client of 0.5.0, those 30 records took 0.29 to 0.31 s instead of 0.82 to 0.89, and half of the client's processor time.
 
 ## Costs
 

@@ -68,6 +68,8 @@ So the scenario's mean job takes 0.71 and 0.40 of its time (C), and 0.53 for bot
 
 ## What stands in the way
 
+Only catalog models still take this grid. All other trees take the [ordered one](ordered-grid.md).
+
 - XGBoost's 5,170 leaves still take a ciphertext per record, and its jobs do not merge.
 - The constants did not shrink. Their bytes follow D1 + D2 in real diagonals, which pairs leave unchanged. Products without the special primes would save 35% of them, but take about 8 ms of divisions to save 4 (C).
 - LightGBM's polynomial could share t⁴ among three of its products, for 4% (C). The blocks of several classes each repeat the first matrix's baby steps. Neither is built.

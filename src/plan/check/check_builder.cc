@@ -215,22 +215,33 @@ std::unique_ptr<LinearCheck> CheckBuilder::Advance() {
 void CheckBuilder::Transpose(const Tape::Operation& operation, const Tape::Input& input,
                              Results& results) {
   InputCheck& check = check_->sections[operation.section].inputs[input.index];
-  for (size_t index = 0; index < results.size(); ++index) {
-    for (const size_t prime_index : check.basis.GetPrimes()) {
+  const PrimeSet primes = check.basis.GetPrimes();
+  check.limbs.resize(results.size() * primes.GetCount());
+  // The threads must find them.
+  for (const size_t prime_index : primes) {
+    const auto has_limb = [&](const Weights& weights) {
+      return weights.FindLimb(prime_index) != nullptr;
+    };
+    if (std::ranges::any_of(results, has_limb)) GetReducedTable(prime_index);
+  }
+  ckks::ForEachPrime(parallel_for_, primes, [&](size_t prime_index) {
+    for (size_t index = 0; index < results.size(); ++index) {
       const Block limb = results[index].TakeLimb(prime_index);
       if (limb.GetData() != nullptr && check.forms[index] == LimbForm::kCoefficients) {
         ConvertWeights(context_, prime_index, LimbForm::kCoefficients, limb.GetData());
       }
-      check.limbs.push_back(CompressWeights(limb, prime_index));
+      check.limbs[index * primes.GetCount() + primes.GetPosition(prime_index)] =
+          CompressWeights(limb, prime_index);
     }
-  }
+  });
 }
 
 void CheckBuilder::Transpose(const Tape::Operation& operation, const Tape::Sum& sum,
                              Results& results) {
   const PrimeSet primes = tape_.node_primes[operation.first_result];
   ckks::ForEachPrime(parallel_for_, primes, [&](size_t prime_index) {
-    const uint64_t* const weights = results.front().FindLimb(prime_index);
+    Block result = results.front().TakeLimb(prime_index);
+    const uint64_t* const weights = result.GetData();
     for (size_t index = 0; weights != nullptr && index < sum.terms.size(); ++index) {
       const auto& [factors, plaintext] = sum.terms[index];
       const uint64_t factor = factors[primes.GetPosition(prime_index)];
@@ -242,7 +253,13 @@ void CheckBuilder::Transpose(const Tape::Operation& operation, const Tape::Sum& 
       }
       const uint64_t* const limb = plaintext != nullptr ? product.FindLimb(prime_index) : weights;
       if (const Tape::Node node = operation.operands[index]; node != Tape::kNoNode) {
-        GetWeights(node).AddMultiple(prime_index, limb, factor);
+        if (plaintext != nullptr) {
+          GetWeights(node).AddMultiple(prime_index, product.TakeLimb(prime_index), factor);
+        } else if (index + 1 == sum.terms.size()) {
+          return GetWeights(node).AddMultiple(prime_index, std::move(result), factor);
+        } else {
+          GetWeights(node).AddMultiple(prime_index, limb, factor);
+        }
         continue;
       }
       const ckks::Modulus& modulus = context_.GetKernels(prime_index).GetModulus();
@@ -285,48 +302,58 @@ void CheckBuilder::TransposeRotation(const Tape::Operation& operation,
                                      const std::vector<uint16_t>& indices, size_t prime_index,
                                      const Results& results) {
   const auto& details = std::get<Tape::Switch>(operation.details);
-  const Block scratch = AllocateLimb();
+  const bool is_identity =
+      rotation.key == nullptr || rotation.key->GetSlice().galois_element() <= 1;
   const auto add_permuted = [&](size_t operand_index, const uint64_t* limb, uint64_t factor) {
     const Tape::Node node = operation.operands[operand_index];
     if (node == Tape::kNoNode || factor == 0) return;
-    context_.GetKernels(prime_index).Permute(limb, indices.data(), degree_, scratch.GetData());
-    GetWeights(node).AddMultiple(prime_index, scratch.GetData(), factor);
+    if (is_identity) return GetWeights(node).AddMultiple(prime_index, limb, factor);
+    Block permuted = AllocateLimb();
+    context_.GetKernels(prime_index).Permute(limb, indices.data(), degree_, permuted.GetData());
+    GetWeights(node).AddMultiple(prime_index, std::move(permuted), factor);
   };
-  // Of the rotated ciphertext.
-  std::array<Weights, 2> halves = {Weights(context_), Weights(context_)};
+  // Of the rotated ciphertext. They are null if zero, and else point into `results` or `sums`.
+  std::array<const uint64_t*, 2> halves{};
+  std::array<Weights, 2> sums = {Weights(context_), Weights(context_)};
   for (size_t half = 0; half < 2; ++half) {
     for (const auto [sum_index, plaintext] : rotation.uses) {
       const uint64_t* const weights = results[2 * sum_index + half].FindLimb(prime_index);
       if (weights == nullptr) continue;
-      if (plaintext == nullptr) {
-        halves[half].AddMultiple(prime_index, weights);
-      } else {
-        halves[half].AddProduct(prime_index, weights,
-                                ckks::GetPlaintextFactor(context_, *plaintext, prime_index));
+      if (plaintext != nullptr) {
+        sums[half].AddProduct(prime_index, weights,
+                              ckks::GetPlaintextFactor(context_, *plaintext, prime_index));
+      } else if (rotation.uses.size() > 1) {
+        sums[half].AddMultiple(prime_index, weights);
       }
+      halves[half] = sums[half].IsZero() ? weights : sums[half].FindLimb(prime_index);
     }
-    if (halves[half].IsZero()) continue;
+    if (halves[half] == nullptr) continue;
     const bool is_unswitched = half == 1 && rotation.key == nullptr;
     add_permuted(
-        is_unswitched ? Tape::Switch::kSwitched : Tape::Switch::kFirstAddend + half,
-        halves[half].FindLimb(prime_index),
+        is_unswitched ? Tape::Switch::kSwitched : Tape::Switch::kFirstAddend + half, halves[half],
         ckks::GetLiftFactor(context_, details.input_basis, details.split.basis, prime_index));
   }
-  if (rotation.key == nullptr || (halves[0].IsZero() && halves[1].IsZero())) return;
-  const Block sum = AllocateLimb();
+  if (rotation.key == nullptr || (halves[0] == nullptr && halves[1] == nullptr)) return;
+  const Block scratch = AllocateLimb();
   for (size_t index = 0; index < details.split.digits.size(); ++index) {
     const ckks::DigitSplit::Digit& digit = details.split.digits[index];
+    Block sum = AllocateLimb();
     std::fill_n(sum.GetData(), degree_, 0);
     for (const size_t key_digit_index : digit.key_digit_indices) {
       for (size_t half = 0; half < 2; ++half) {
-        if (halves[half].IsZero()) continue;
-        AddKeyProduct(context_, *rotation.key, {key_digit_index, prime_index}, half,
-                      halves[half].FindLimb(prime_index), scratch, sum.GetData());
+        if (halves[half] == nullptr) continue;
+        AddKeyProduct(context_, *rotation.key, {key_digit_index, prime_index}, half, halves[half],
+                      scratch, sum.GetData());
       }
     }
-    const bool is_own_digit = digit.primes.Contains(prime_index);
-    add_permuted(is_own_digit ? Tape::Switch::kDecomposed : Tape::Switch::kFirstDigit + index,
-                 sum.GetData(), 1);
+    const size_t operand_index = digit.primes.Contains(prime_index)
+                                     ? Tape::Switch::kDecomposed
+                                     : Tape::Switch::kFirstDigit + index;
+    if (is_identity) {
+      GetWeights(operation.operands[operand_index]).AddMultiple(prime_index, std::move(sum));
+    } else {
+      add_permuted(operand_index, sum.GetData(), 1);
+    }
   }
 }
 

@@ -56,9 +56,13 @@ bool Weights::IsZero() const {
                              [](const auto& entry) { return entry.second.GetData() == nullptr; });
 }
 
-std::pair<uint64_t*, bool> Weights::GetOrAllocateLimb(size_t prime_index) {
+ckks::Block& Weights::GetEntry(size_t prime_index) {
   const auto found = limbs_.find(prime_index);
-  ckks::Block& limb = found != limbs_.end() ? found->second : limbs_[prime_index];
+  return found != limbs_.end() ? found->second : limbs_[prime_index];
+}
+
+std::pair<uint64_t*, bool> Weights::GetOrAllocateLimb(size_t prime_index) {
+  ckks::Block& limb = GetEntry(prime_index);
   const bool is_new = limb.GetData() == nullptr;
   if (is_new) limb = ckks::Block(context_->GetRingDegree() * sizeof(uint64_t));
   return {limb.GetData(), is_new};
@@ -82,6 +86,17 @@ void Weights::AddMultiple(size_t prime_index, const uint64_t* limb, uint64_t sca
   if (is_new) return kernels.Scale(limb, scalar, 0, degree, sum);
   if (scalar == 1) return kernels.Add(sum, limb, degree, sum);
   kernels.Combine(sum, 1, limb, scalar, degree, sum);
+}
+
+void Weights::AddMultiple(size_t prime_index, ckks::Block limb, uint64_t scalar) {
+  if (scalar == 0 || FindLimb(prime_index) != nullptr) {
+    return AddMultiple(prime_index, limb.GetData(), scalar);
+  }
+  if (scalar != 1) {
+    context_->GetKernels(prime_index)
+        .Scale(limb.GetData(), scalar, 0, context_->GetRingDegree(), limb.GetData());
+  }
+  GetEntry(prime_index) = std::move(limb);
 }
 
 void Weights::AddProduct(size_t prime_index, const uint64_t* limb, const ckks::Factor& factor) {
@@ -159,12 +174,11 @@ ckks::Block TransposeRemainder(const ckks::Context& context, const ckks::Paralle
   ApplyDualMap(context.GetParameters(), std::span(fractions.GetData<double>(), degree));
   numerators = {};
   ckks::ForEachPrime(parallel_for, divisor, [&](size_t prime_index) {
-    const ckks::Block scratch(degree * sizeof(uint64_t));
-    const std::span<uint64_t> limb(scratch.GetData(), degree);
+    ckks::Block limb(degree * sizeof(uint64_t));
     const ckks::LimbKernels& kernels = context.GetKernels(prime_index);
-    TransformRemainder(kernels, remainder.GetCoefficients(prime_index), limb);
+    TransformRemainder(kernels, remainder.GetCoefficients(prime_index), {limb.GetData(), degree});
     const ckks::Modulus& modulus = kernels.GetModulus();
-    source_weights.AddMultiple(prime_index, limb.data(),
+    source_weights.AddMultiple(prime_index, std::move(limb),
                                modulus.Negate(modulus.Invert(get_cofactor(prime_index))));
   });
   return fractions;

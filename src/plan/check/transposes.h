@@ -29,9 +29,13 @@ class Weights {
 
   // `limb` is canonical.
   void AddMultiple(size_t prime_index, const uint64_t* limb, uint64_t scalar = 1);
+  // The same, but it keeps `limb` instead of a copy if it can.
+  void AddMultiple(size_t prime_index, ckks::Block limb, uint64_t scalar = 1);
   void AddProduct(size_t prime_index, const uint64_t* limb, const ckks::Factor& factor);
 
  private:
+  // Empty if the limb is zero.
+  ckks::Block& GetEntry(size_t prime_index);
   // Returns the limb, and whether it is newly allocated.
   std::pair<uint64_t*, bool> GetOrAllocateLimb(size_t prime_index);
 

@@ -21,7 +21,8 @@ bool IsCanonical(std::span<const uint64_t> limb, uint64_t prime) {
 }  // namespace
 
 Fingerprint ReadFingerprint(const ckks::Context& context, const ckks::ParallelFor& parallel_for,
-                            const uint64_t* table, const ckks::Ciphertext& value) {
+                            const uint64_t* table, const ckks::Ciphertext& value,
+                            bool checks_range) {
   Fingerprint fingerprint(value.polynomials.size());
   std::atomic<bool> is_canonical = true;
   ckks::ForEachPrime(parallel_for, value.GetBasis().GetPrimes(), [&](size_t prime_index) {
@@ -29,7 +30,7 @@ Fingerprint ReadFingerprint(const ckks::Context& context, const ckks::ParallelFo
     for (size_t index = 0; index < fingerprint.size(); ++index) {
       const std::span<const uint64_t> limb = value.polynomials[index].GetLimb(prime_index);
       fingerprint[index][prime_index] = kernels.ComputeDotProduct(table, limb.data());
-      if (!IsCanonical(limb, kernels.GetModulus().GetValue())) is_canonical = false;
+      if (checks_range && !IsCanonical(limb, kernels.GetModulus().GetValue())) is_canonical = false;
     }
   });
   return is_canonical ? fingerprint : Fingerprint();

@@ -19,10 +19,11 @@ using Fingerprint = std::vector<std::array<uint64_t, 64>>;
 inline constexpr size_t kMaxFingerprintBytes =
     ckks::kMaxPolynomialCount * sizeof(Fingerprint::value_type) + 64;
 
-// `table` is a LinearCheck::table. Returns an empty one if a residue is not canonical: a dot
-// product may ignore its upper bits, but other kernels do not.
+// `table` is a LinearCheck::table. With `checks_range`, returns an empty one if a residue is not
+// canonical: a dot product may ignore its upper bits, but other kernels do not.
 Fingerprint ReadFingerprint(const ckks::Context& context, const ckks::ParallelFor& parallel_for,
-                            const uint64_t* table, const ckks::Ciphertext& value);
+                            const uint64_t* table, const ckks::Ciphertext& value,
+                            bool checks_range);
 
 // Whether a FingerprintDeriver can follow `instruction`.
 bool CanDeriveFingerprint(const v1::Plan& plan, const v1::Instruction& instruction);

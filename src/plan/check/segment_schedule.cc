@@ -77,6 +77,7 @@ class SegmentScheduler {
       for (InstructionGroup& group : ListInstructionGroups(plan_, stages))
         AddGroup(std::move(group));
     }
+    schedule_.input_values = ListInputs({0, groups_.size()});
     std::set<uint32_t>& exported = schedule_.exported_values;
     exported.insert(task_.kept_values.begin(), task_.kept_values.end());
     for (const auto* block : ListBlocks(plan_.outputs())) exported.insert(block->value_index());
@@ -87,7 +88,7 @@ class SegmentScheduler {
     }
     // The fingerprints, the table, and each thread's unpacked weights.
     held_bytes_.assign(groups_.size(), (plan_.values_size() +
-                                        2 * task_.chunk_count * ListBlocks(plan_.inputs()).size()) *
+                                        2 * task_.chunk_count * schedule_.input_values.size()) *
                                                kMaxFingerprintBytes +
                                            (1 + task_.thread_count) * limb_bytes_);
     SelectChecks(ListSegments());
@@ -466,7 +467,7 @@ class SegmentScheduler {
 
 }  // namespace
 
-bool SuitsSegmentedRun(const v1::Plan& plan, std::span<const uint32_t> stages) {
+bool SuitsSegmentedRun(const v1::Plan& plan, absl::Span<const uint32_t> stages) {
   if (plan.is_per_batch() || plan.has_merging()) return false;
   bool has_bootstrap = false;
   for (const uint32_t stage : stages) {

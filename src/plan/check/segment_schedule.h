@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "absl/types/span.h"
 #include "plan/executor.h"
 
 namespace keylease::plan {
@@ -37,7 +38,8 @@ struct SegmentSchedule {
   std::vector<ScheduledGroup> groups;
   // By check, its segments in all chunks. Each count is at least 2.
   std::vector<size_t> use_counts;
-  // The values that leave the task.
+  // The values that enter the task, and those that leave it.
+  std::vector<uint32_t> input_values;
   std::set<uint32_t> exported_values;
   // Bounds what a run holds between two groups, besides the plan's values.
   uint64_t held_bytes = 0;
@@ -52,7 +54,7 @@ struct SegmentedTask {
   std::vector<std::span<const uint32_t>> calls;
   uint32_t chunk_count = 1;
   uint32_t thread_count = 1;
-  std::span<const uint32_t> kept_values;
+  absl::Span<const uint32_t> kept_values;
   // The constants of all other stages take memory while a segment is recorded.
   std::span<const uint32_t> cached_constant_stages;
   // For SegmentSchedule::held_bytes.
@@ -61,7 +63,7 @@ struct SegmentedTask {
 
 // Whether a SegmentedRun can run `stages`, and they have a bootstrap. One check for a whole task
 // suits all others better.
-bool SuitsSegmentedRun(const v1::Plan& plan, std::span<const uint32_t> stages);
+bool SuitsSegmentedRun(const v1::Plan& plan, absl::Span<const uint32_t> stages);
 
 // Requires SuitsSegmentedRun. The result points into `plan`.
 SegmentSchedule ScheduleSegments(const ckks::Parameters& parameters, const v1::Plan& plan,

@@ -258,14 +258,14 @@ ckks::Ciphertext* SegmentedRun::FindValue(uint32_t value_index, ValueMap& values
   return nullptr;
 }
 
-Fingerprint SegmentedRun::ReadValue(const ckks::Ciphertext* value) const {
+Fingerprint SegmentedRun::ReadValue(const ckks::Ciphertext* value, bool checks_range) const {
   if (value == nullptr) return {};
-  return ReadFingerprint(context_, parallel_for_, table_.GetData(), *value);
+  return ReadFingerprint(context_, parallel_for_, table_.GetData(), *value, checks_range);
 }
 
 void SegmentedRun::VerifyValue(uint32_t value_index, const ckks::Ciphertext* value) {
   const Fingerprint& expected = fingerprints_[value_index];
-  has_violation_ |= expected.empty() || ReadValue(value) != expected;
+  has_violation_ |= expected.empty() || ReadValue(value, /*checks_range=*/true) != expected;
 }
 
 bool SegmentedRun::BeginGroup(const v1::Instruction& first, ValueMap& values) {

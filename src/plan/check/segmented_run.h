@@ -65,7 +65,7 @@ class SegmentedRun final : public GroupMonitor {
 
   // Null once it is consumed.
   ckks::Ciphertext* FindValue(uint32_t value_index, ValueMap& values) const;
-  Fingerprint ReadValue(const ckks::Ciphertext* value) const;
+  Fingerprint ReadValue(const ckks::Ciphertext* value, bool checks_range = false) const;
   void VerifyValue(uint32_t value_index, const ckks::Ciphertext* value);
   void BeginSegmentGroup(const ScheduledGroup& group, ValueMap& values);
   void EndSegmentGroup(const ScheduledGroup& group, ValueMap& values);

@@ -57,7 +57,8 @@ absl::Status FinishRun(Computation& computation) {
   const bool has_failed_check = execution->HasFailedCheck();
   const LoadedPlan& plan = *computation.program.plan;
   if (computation.is_second_run || !computation.runs_twice) {
-    const bool verifies_all = computation.is_second_run || has_failed_check;
+    const bool verifies_all =
+        computation.is_second_run || computation.IsRunSegmented() || has_failed_check;
     if (!computation.program.IsPlanIntact()) return MakeCorruptionError("plan");
     if (verifies_all && !AreConstantsIntact(computation)) return MakeCorruptionError("constant");
     // Both encodings of a mask read the same tables.
@@ -83,14 +84,16 @@ bool Computation::CanShareStep(const Computation& other) const {
          (schedule.caches_all_constants ||
           (is_second_run == other.is_second_run &&
            schedule.cached_constant_stages == other.schedule.cached_constant_stages)) &&
-         !recorder && !builder && !other.recorder && !other.builder && CanContinue() &&
-         other.CanContinue() && schedule.steps[next_step_index].kind == Step::Kind::kStages &&
+         !recorder && !builder && !other.recorder && !other.builder && !IsRunSegmented() &&
+         !other.IsRunSegmented() && CanContinue() && other.CanContinue() &&
+         schedule.steps[next_step_index].kind == Step::Kind::kStages &&
          schedule.steps[next_step_index].stages ==
              other.schedule.steps[other.next_step_index].stages;
 }
 
-void Computation::SelectProtection(bool is_on_probation, Runtime& /*runtime*/) {
-  runs_twice = !check || is_on_probation;
+void Computation::SelectProtection(bool is_on_probation, Runtime& runtime) {
+  if (schedule.segments && !check && !recorder) segment_seed = runtime.GenerateRandom();
+  runs_twice = !(check || segment_seed) || is_on_probation;
 }
 
 void Computation::StartSecondRun() {
@@ -139,7 +142,8 @@ absl::StatusOr<std::vector<plan::ChunkInputs>> Computation::PrepareStep(
       .parallel_for = schedule.thread_count > 1 ? parallel_for : nullptr,
       .encoding_path = is_second_run ? ckks::EncodingPath::kNegated : ckks::EncodingPath::kDirect,
       .recorder = recorder.get(),
-      .check = IsRunChecked() ? check.get() : nullptr};
+      .check = IsRunChecked() ? check.get() : nullptr,
+      .segment_seed = IsRunSegmented() ? segment_seed : std::nullopt};
   if (!members.empty()) {
     const size_t table_index = is_second_run ? 1 : 0;
     execution = std::make_unique<MergedExecution>(
@@ -165,7 +169,7 @@ void Computation::FinishStep(const absl::Status& step_status, std::span<plan::Va
   next_step_index = execution->GetStepIndex();
   const bool is_last_key_use = IsComputed() || (schedule.is_streamed && is_step_finished);
   if (IsComputed()) status = FinishRun(*this);
-  if ((is_second_run && is_last_key_use) || IsCorruptionError(status)) {
+  if (((is_second_run || IsRunSegmented()) && is_last_key_use) || IsCorruptionError(status)) {
     has_corrupt_key = !AreKeysIntact(*this);
   }
 }

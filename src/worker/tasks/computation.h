@@ -25,6 +25,8 @@ namespace keylease::worker {
 //   - A check is recorded in a first run, built before the second, and tried in it. So it is cached
 //     only if the keys, constants and tables that it has read were intact.
 //   - A later change of those breaks the check's identity, so a single run verifies only the plan.
+//   - A task with bootstraps and without such a check builds checks for its segments during its
+//     single run, and afterwards verifies all that a second run would.
 struct Computation {
   bool IsComputed() const { return status.ok() && next_step_index == schedule.steps.size(); }
   bool CanContinue() const {
@@ -32,8 +34,11 @@ struct Computation {
   }
   bool CanShareStep(const Computation& other) const;
   // Whether the current run has a check, or will have one when its build ends.
-  bool IsRunChecked() const { return (check || builder) && (is_second_run || !runs_twice); }
-  // Sets `runs_twice`, once the task has its `check` or `recorder`, if any.
+  bool IsRunChecked() const {
+    return (check || builder || segment_seed) && (is_second_run || !runs_twice);
+  }
+  bool IsRunSegmented() const { return segment_seed && IsRunChecked(); }
+  // Sets `runs_twice` and `segment_seed`, once the task has its `check` or `recorder`, if any.
   void SelectProtection(bool is_on_probation, Runtime& runtime);
   // Requires IsComputed. The inputs must then be fetched again.
   void StartSecondRun();
@@ -77,6 +82,8 @@ struct Computation {
   std::shared_ptr<const plan::LinearCheck> check;
   std::unique_ptr<plan::Recorder> recorder;
   std::unique_ptr<plan::CheckBuilder> builder;
+  // Set if the checks of TaskSchedule::segments take the place of `check`.
+  std::optional<uint64_t> segment_seed;
   bool runs_twice = true;
   bool is_second_run = false;
 

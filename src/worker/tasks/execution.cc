@@ -51,9 +51,15 @@ absl::StatusOr<SharedPlaintext> Execution::GetConstant(const v1::PlanConstant& c
                         cached->second.set->GetOrEncode(program_, constant));
     if (!plaintext) continue;
     if (options_.recorder != nullptr) options_.recorder->AddConstant(plaintext);
+    if (segmented_run_) segmented_run_->AddConstant(plaintext);
     return plaintext;
   }
-  return program_.plan->EncodeConstant(*program_.context, constant, options_.encoding_path);
+  const ckks::EncodingPath path =
+      segmented_run_ ? segmented_run_->GetEncodingPath() : options_.encoding_path;
+  KL_ASSIGN_OR_RETURN(SharedPlaintext plaintext,
+                      program_.plan->EncodeConstant(*program_.context, constant, path));
+  if (segmented_run_) segmented_run_->AddConstant(plaintext);
+  return plaintext;
 }
 
 absl::Status Execution::CheckCancellation() {

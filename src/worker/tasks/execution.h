@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "plan/check/recorder.h"
+#include "plan/check/segmented_run.h"
 #include "worker/keys/key_cache.h"
 #include "worker/memory/workspace.h"
 #include "worker/tasks/output_writer.h"
@@ -23,6 +24,8 @@ struct RunOptions {
   // At most one of these is set. A run with a recorder shares no step.
   plan::Recorder* recorder = nullptr;
   const plan::LinearCheck* check = nullptr;
+  // The seed of a run with the checks of TaskSchedule::segments, which shares no step either.
+  std::optional<uint64_t> segment_seed;
 };
 
 // Performs no I/O and never blocks. Not thread-safe. The references must outlive it.
@@ -66,6 +69,8 @@ class Execution : protected plan::ExecutionResources {
   const RunOptions options_;
   const ckks::Evaluator evaluator_;
   size_t step_index_ = 0;
+  // Set with RunOptions::segment_seed.
+  std::unique_ptr<plan::SegmentedRun> segmented_run_;
 
  private:
   const ResidentKeys* step_keys_ = nullptr;

@@ -17,7 +17,7 @@ TaskExecution::TaskExecution(const v1::Task& task, const Program& program,
       chunk_values_(schedule.chunk_count) {}
 
 absl::Status TaskExecution::SetInputs(TaskInputs inputs, Intermediates second_intermediates) {
-  if (options_.check != nullptr) {
+  if (options_.check != nullptr || options_.segment_seed) {
     KL_RETURN_IF_ERROR(StartVerification({inputs.part, std::move(second_intermediates)}));
   }
   KL_RETURN_IF_ERROR(inputs_.Parse(task_, *program_.plan, std::move(inputs)));
@@ -32,8 +32,6 @@ absl::Status TaskExecution::SetInputs(TaskInputs inputs, Intermediates second_in
 // The parser compares the header's record count with the input's, so the counts are copied first.
 absl::Status TaskExecution::StartVerification(TaskInputs inputs) {
   verification_ = std::make_unique<Verification>(*this);
-  plan::CheckedRun& run = verification_->run;
-  tracer_ = &run;
   for (uint32_t index = 0; index < schedule_.chunk_count; ++index) {
     verification_->counts.push_back(GetRecordCounts(index));
   }
@@ -45,6 +43,14 @@ absl::Status TaskExecution::StartVerification(TaskInputs inputs) {
     return MakeCorruptionError("input");
   }
   KL_RETURN_IF_ERROR(status);
+  KL_RETURN_IF_ERROR(options_.segment_seed ? StartSegmentedRun(parsed) : StartCheckedRun(parsed));
+  return verification_->writer.CreateMessages();
+}
+
+absl::Status TaskExecution::StartCheckedRun(ParsedInputs& parsed) {
+  plan::CheckedRun& run =
+      verification_->run.emplace(*program_.context, plan_, *options_.check, schedule_.chunk_count);
+  tracer_ = &run;
   for (const plan::InputCheck& input : options_.check->sections[plan::kChunkSection].inputs) {
     for (uint32_t index = 0; index < schedule_.chunk_count; ++index) {
       const std::string* const bytes = parsed.FindCiphertext(input.value_index, index);
@@ -56,7 +62,25 @@ absl::Status TaskExecution::StartVerification(TaskInputs inputs) {
     if (!entry.empty())
       run.AddValueInput(plan::kBatchIndex, input.value_index, std::move(entry.mapped()));
   }
-  return verification_->writer.CreateMessages();
+  return absl::OkStatus();
+}
+
+absl::Status TaskExecution::StartSegmentedRun(const ParsedInputs& parsed) {
+  segmented_run_ = std::make_unique<plan::SegmentedRun>(
+      *program_.context, options_.parallel_for, plan_, *schedule_.segments, *options_.segment_seed);
+  for (const uint32_t value_index : schedule_.segments->input_values) {
+    for (uint32_t index = 0; index < schedule_.chunk_count; ++index) {
+      const std::string* const bytes = parsed.FindCiphertext(value_index, index);
+      if (bytes != nullptr)
+        KL_RETURN_IF_ERROR(segmented_run_->AddInput(index, value_index, *bytes));
+    }
+  }
+  return absl::OkStatus();
+}
+
+bool TaskExecution::HasFailedCheck() const {
+  if (segmented_run_) return !segmented_run_->HasPassed();
+  return verification_ && !verification_->run->HasPassed();
 }
 
 uint32_t TaskExecution::GetStepChunkCount() const {
@@ -91,6 +115,9 @@ absl::StatusOr<std::vector<plan::ChunkInputs>> TaskExecution::PrepareStep() {
   for (uint32_t index = chunk_index_; chunks.size() < GetStepChunkCount(); ++index) {
     KL_RETURN_IF_ERROR(ParseStepInputs(step, index));
     chunks.push_back(DescribeChunk(index, chunk_values_[index]));
+    if (!segmented_run_) continue;
+    segmented_run_->BeginCall(index, chunk_values_[index]);
+    chunks.back().monitor = segmented_run_.get();
   }
   return chunks;
 }
@@ -142,13 +169,17 @@ absl::Status TaskExecution::ExportValues(size_t chunk_index, const plan::ValueMa
     return has_results ? writer.AddResults(values, record_count) : absl::OkStatus();
   };
   if (!verification_) return export_values(writer_, chunk.record_count);
+  std::optional<plan::CheckedRun>& run = verification_->run;
   // The identity reads the later serialization, so it also shows a flip between the two.
-  verification_->run.SetObservesOutputs(false);
+  if (run) run->SetObservesOutputs(false);
   KL_RETURN_IF_ERROR(export_values(verification_->writer, chunk.second_counts->chunk));
-  verification_->run.SetObservesOutputs(true);
+  if (run) run->SetObservesOutputs(true);
   KL_RETURN_IF_ERROR(export_values(writer_, chunk.record_count));
-  for (const auto& [index, value] : values)
-    verification_->run.CheckHeader(chunk_index, index, value);
+  if (run) {
+    for (const auto& [index, value] : values) run->CheckHeader(chunk_index, index, value);
+  } else {
+    segmented_run_->VerifyExports(values);
+  }
   return absl::OkStatus();
 }
 

@@ -22,24 +22,25 @@ class TaskExecution final : public Execution {
 
   absl::StatusOr<std::vector<plan::ChunkInputs>> PrepareStep() override;
   absl::Status FinishStep(std::span<plan::ValueMap> results) override;
-  bool HasFailedCheck() const override { return verification_ && !verification_->run.HasPassed(); }
+  bool HasFailedCheck() const override;
   std::optional<TaskOutputs> TakeOutputs() override;
 
  private:
   // What a run with a check has a second time.
   struct Verification {
     explicit Verification(const TaskExecution& owner)
-        : run(*owner.program_.context, owner.plan_, *owner.options_.check,
-              owner.schedule_.chunk_count),
-          writer(owner.task_, owner.program_, owner.evaluator_) {}
+        : writer(owner.task_, owner.program_, owner.evaluator_) {}
 
-    plan::CheckedRun run;
+    // Empty in a segmented run.
+    std::optional<plan::CheckedRun> run;
     OutputWriter writer;
     // By chunk.
     std::vector<plan::RecordCounts> counts;
   };
 
   absl::Status StartVerification(TaskInputs inputs);
+  absl::Status StartCheckedRun(ParsedInputs& parsed);
+  absl::Status StartSegmentedRun(const ParsedInputs& parsed);
   absl::Status ParseStepInputs(const Step& step, uint32_t chunk_index);
   // `chunk_index` may be plan::kBatchIndex in these three.
   plan::ChunkInputs DescribeChunk(size_t chunk_index, const plan::ValueMap& values) const;

@@ -32,6 +32,8 @@ enum class Strategy {
 constexpr double kMinStepCostUs = 1000;
 // A task holds less step scratch space than this for itself, which saves the bookkeeping.
 constexpr uint64_t kMinSharedStepBytes = uint64_t{1} << 20;
+// Relative to two runs, which detect a flip with certainty and can share their steps.
+constexpr double kMaxSegmentedCost = 0.9;
 
 template <typename Indexes>
 bool AreBelow(const Indexes& indexes, int limit) {
@@ -194,7 +196,7 @@ class ScheduleBuilder {
       spare_bytes -= memory_.input_part_bytes;
     }
     spare_bytes = std::min(spare_bytes, unborrowed_bytes);
-    if (schedule_.chunk_count > 0) {
+    if (schedule_.chunk_count > 0 && !TryScheduleSegments(spare_bytes)) {
       schedule_.is_streamed ? RepeatStepsPerPass(spare_bytes) : ShareSteps(spare_bytes);
     }
     // The input's second copy can take the place of one chunk's step.
@@ -205,6 +207,35 @@ class ScheduleBuilder {
         !schedule_.is_streamed && schedule_.caches_all_constants) {
       DescribeCheck();
     }
+  }
+
+  // Returns whether a segmented run pays with the checks that fit in `spare_bytes`.
+  bool TryScheduleSegments(uint64_t spare_bytes) {
+    if (!options_.uses_linear_checks || !program_.plan->AllowsLinearCheck() ||
+        schedule_.is_streamed || !plan::SuitsSegmentedRun(plan_, task_.stages())) {
+      return false;
+    }
+    // The second copies of the inputs and outputs.
+    const uint64_t copy_bytes = memory_.value_bytes + memory_.output_bytes;
+    plan::SegmentedTask task{.chunk_count = schedule_.chunk_count,
+                             .thread_count = schedule_.thread_count,
+                             .kept_values = task_.kept_values(),
+                             .cached_constant_stages = schedule_.cached_constant_stages,
+                             // The rest is left to other tasks.
+                             .max_held_bytes = spare_bytes / 2};
+    for (const Step& step : schedule_.steps) task.calls.emplace_back(step.stages);
+    plan::SegmentSchedule segments =
+        plan::ScheduleSegments(program_.plan->GetParameters(), plan_, task);
+    // The first of two runs of a group copies what the second consumes. During a build, a step's
+    // results are live beside the values that have entered it.
+    const uint64_t step_bytes =
+        std::max(step_bytes_ + GetMaxValueBytes(), 2 * live_bytes_ + segments.build_bytes);
+    const uint64_t added_bytes = segments.held_bytes + copy_bytes + step_bytes - step_bytes_;
+    if (segments.relative_cost > kMaxSegmentedCost || added_bytes > spare_bytes) return false;
+    schedule_.scratch_bytes += added_bytes;
+    step_bytes_ = step_bytes;
+    schedule_.segments = std::move(segments);
+    return true;
   }
 
   // Between two steps a task holds only its live values, or two copies of its input.
@@ -228,6 +259,13 @@ class ScheduleBuilder {
     return byte_count;
   }
 
+  uint64_t GetMaxValueBytes() const {
+    uint64_t byte_count = 0;
+    for (const v1::PlanValue& value : plan_.values())
+      byte_count = std::max(byte_count, value.memory_bytes());
+    return byte_count;
+  }
+
   void DescribeCheck() {
     std::set<uint32_t> read_values;
     for (const v1::IntermediateSource& source : task_.intermediates()) {
@@ -243,9 +281,7 @@ class ScheduleBuilder {
     schedule_.check_id = ComputeDigest(description);
 
     // The second copy of one input, or of a mask, the limbs of one output, and unpacked weights.
-    uint64_t value_bytes = 0;
-    for (const v1::PlanValue& value : plan_.values())
-      value_bytes = std::max(value_bytes, value.memory_bytes());
+    const uint64_t value_bytes = GetMaxValueBytes();
     const uint64_t limb_bytes = program_.plan->GetParameters().GetRingDegree() * sizeof(uint64_t);
     schedule_.check_scratch_bytes =
         2 * value_bytes + schedule_.thread_count * plan::kMaxUnpackedLimbCount * limb_bytes;

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "plan/check/segment_schedule.h"
 #include "worker/memory/catalog.h"
 #include "worker/memory/step_scratch.h"
 
@@ -80,6 +82,9 @@ struct TaskSchedule {
   std::string check_id;
   // What a run with a check needs beyond `scratch_bytes` and the check itself.
   uint64_t check_scratch_bytes = 0;
+  // Set if the task runs once even without that check. Its memory is in the figures above, and
+  // `shared_chunk_count` is 1.
+  std::optional<plan::SegmentSchedule> segments;
   // The estimate of one run, for all chunks.
   double run_s = 0;
 };

@@ -1,21 +1,47 @@
 #include "worker/tasks/compute_queue.h"
 
 #include <algorithm>
+#include <chrono>
+#include <thread>
 
 #include "absl/cleanup/cleanup.h"
 
 namespace keylease::worker {
 namespace {
 
+// About what it costs two threads that one of them sleeps and is woken, in a virtual machine. A
+// bootstrap starts a loop every millisecond. See journal/decisions/segment-checks.md.
+constexpr std::chrono::microseconds kMaxPollTime{200};
+
+// Returns whether `condition` has become true within kMaxPollTime. The runtime's clock may stand
+// still meanwhile.
+template <typename Condition>
+bool PollUntil(const Condition& condition) {
+  const auto deadline = std::chrono::steady_clock::now() + kMaxPollTime;
+  while (!condition()) {
+    if (std::chrono::steady_clock::now() >= deadline) return false;
+    std::this_thread::yield();
+  }
+  return true;
+}
+
+}  // namespace
+
 // A helper that starts after the last index was claimed touches only this, never `body`.
-struct ParallelLoop {
+struct ComputeQueue::ParallelLoop {
   ParallelLoop(size_t count, const std::function<void(size_t)>& body) : count(count), body(body) {}
 
-  void Run() {
+  bool HasUnclaimedIndex() const { return next_index < count; }
+
+  // Returns whether it has claimed an index.
+  bool Run() {
+    bool has_worked = false;
     for (size_t index = next_index++; index < count; index = next_index++) {
       body(index);
+      has_worked = true;
       if (++finished_count == count) finished_count.notify_one();
     }
+    return has_worked;
   }
 
   const size_t count;
@@ -23,8 +49,6 @@ struct ParallelLoop {
   std::atomic<size_t> next_index = 0;
   std::atomic<uint32_t> finished_count = 0;
 };
-
-}  // namespace
 
 Task<void> ComputeQueue::Run(std::shared_ptr<Computation> computation) {
   Future<std::shared_ptr<Computation>> paused(runtime_);
@@ -52,6 +76,7 @@ void ComputeQueue::StartThreads() {
   while (active_thread_count_ < thread_count_ && starting_thread_count_ < entries_.size()) {
     ++active_thread_count_;
     ++starting_thread_count_;
+    ++event_count_;
     runtime_.SubmitWork(Pool::kCompute, [self = shared_from_this()] { self->RunThread(); });
   }
 }
@@ -112,21 +137,44 @@ std::vector<ComputeQueue::Entry> ComputeQueue::RunGroup(std::vector<Entry> group
 
 void ComputeQueue::RunInParallel(size_t count, const std::function<void(size_t)>& body) {
   const auto loop = std::make_shared<ParallelLoop>(count, body);
+  size_t started_count = 0;
   {
     const absl::MutexLock lock(&mutex_);
-    for (size_t index = 1; index < count && active_thread_count_ + helper_count_ < thread_count_;
-         ++index) {
+    latest_loop_ = loop;
+    ++event_count_;
+    for (; started_count + 1 < count && active_thread_count_ + helper_count_ < thread_count_;
+         ++started_count) {
       ++helper_count_;
-      runtime_.SubmitWork(Pool::kCompute, [self = shared_from_this(), loop] {
-        loop->Run();
-        --self->helper_count_;
-      });
     }
   }
+  for (size_t index = 0; index < started_count; ++index) {
+    runtime_.SubmitWork(Pool::kCompute,
+                        [self = shared_from_this(), loop] { self->RunHelper(loop); });
+  }
   loop->Run();
+  if (PollUntil([&] { return loop->finished_count == count; })) return;
   for (uint32_t finished = loop->finished_count; finished < count;
        finished = loop->finished_count) {
     loop->finished_count.wait(finished);
+  }
+}
+
+void ComputeQueue::RunHelper(std::shared_ptr<ParallelLoop> loop) {
+  // One that has come too late for its first loop does not wait for another.
+  bool may_poll = loop->Run();
+  while (true) {
+    uint64_t event_count = 0;
+    {
+      const absl::MutexLock lock(&mutex_);
+      loop = latest_loop_->HasUnclaimedIndex() ? latest_loop_ : nullptr;
+      if (active_thread_count_ + helper_count_ > thread_count_ || (!loop && !may_poll)) {
+        --helper_count_;
+        return;
+      }
+      event_count = event_count_;
+    }
+    if (loop) loop->Run();
+    may_poll = loop || PollUntil([&] { return event_count_ != event_count; });
   }
 }
 

@@ -34,6 +34,7 @@ class ComputeQueue : public std::enable_shared_from_this<ComputeQueue> {
     // Carries the reference back to the loop.
     Promise<std::shared_ptr<Computation>> paused;
   };
+  struct ParallelLoop;
   // The rank and the task's identifier.
   using Position = std::pair<uint64_t, uint64_t>;
 
@@ -49,6 +50,8 @@ class ComputeQueue : public std::enable_shared_from_this<ComputeQueue> {
   // A ckks::ParallelFor on the calling thread and on the threads that are idle now.
   void RunInParallel(size_t count, const std::function<void(size_t)>& body)
       ABSL_LOCKS_EXCLUDED(mutex_);
+  // Helps with `loop`, and with the loops that follow it closely, until a task needs the thread.
+  void RunHelper(std::shared_ptr<ParallelLoop> loop) ABSL_LOCKS_EXCLUDED(mutex_);
 
   Runtime& runtime_;
   const size_t thread_count_;
@@ -60,7 +63,10 @@ class ComputeQueue : public std::enable_shared_from_this<ComputeQueue> {
   // taken a group yet, and the unfinished helpers of RunInParallel.
   size_t active_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t starting_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
-  std::atomic<size_t> helper_count_ = 0;
+  size_t helper_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::shared_ptr<ParallelLoop> latest_loop_ ABSL_GUARDED_BY(mutex_);
+  // Counts the started loops and threads, so that a helper can poll for them without the mutex.
+  std::atomic<uint64_t> event_count_ = 0;
 };
 
 }  // namespace keylease::worker

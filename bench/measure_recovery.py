@@ -59,7 +59,8 @@ def choose_third(nodes: list[Node]) -> list[Node]:
 def measure_recovery(arguments: argparse.Namespace, directory: Path) -> dict[str, Any]:
     pin_nodes(list_nodes(arguments, directory), arguments.worker_cores)
     command = ["bench", "run", "--cluster", directory, *arguments.bench_options]
-    run_keylease(arguments, *command, "--warmup", 0, "--duration", 1)  # Uploads the keys.
+    if not (directory / "bench").exists():
+        run_keylease(arguments, *command, "--warmup", 0, "--duration", 0.1)  # Uploads the keys.
     start_unix_s = time.time() + arguments.setup_timeout
     pause_start_s = arguments.warmup + PAUSE_START_S
     record = arguments.record or directory / "run.cbor"
@@ -93,10 +94,11 @@ def main() -> None:
     parser.add_argument("--duration", type=float, default=60, help="in seconds")
     parser.add_argument("--setup-timeout", type=float, default=15, help="in seconds")
     parser.add_argument("--record", type=Path, help="keeps every job's times in this file")
+    parser.add_argument("--directory", type=Path, help="keeps the cluster here, for later runs")
     parser.add_argument("bench_options", nargs="*")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="keylease-") as root:
-        directory = Path(root) / "cluster"
+        directory = arguments.directory or Path(root) / "cluster"
         run_keylease(
             arguments,
             *("cluster", "up", directory, "--allow-insecure-parameters", "--gateways", 3),

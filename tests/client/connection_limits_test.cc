@@ -144,6 +144,37 @@ TEST_F(ConnectionLimitsTest, UploadsWaitWhileEarlierOnesAreUnsent) {
   for (auto& response : responses) EXPECT_THAT(response.get(), IsOk());
 }
 
+TEST_F(ConnectionLimitsTest, ASmallJobOvertakesTheLargerUploadsThatWait) {
+  constexpr size_t kUploadCount = 12;
+  HoldingGateway gateway(gateway_tls_, address_);
+  const auto pool = CreatePool();
+  auto responses = StartUploads(*pool, kUploadCount);
+  v1::SubmitJobRequest request;
+  request.set_payload(std::string(1'600'000, 'x'));
+  EXPECT_THAT(pool->Call(&GatewayPool::Calls::SubmitJob, request), IsOk());
+  EXPECT_LT(gateway.GetUploadCount(), kUploadCount);
+  gateway.ReadUploads();
+  for (auto& response : responses) EXPECT_THAT(response.get(), IsOk());
+}
+
+TEST(UploadQueueTest, FlowsShareTheLinkByBytesAndKeepTheirOrder) {
+  UploadQueue<std::string> queue;
+  for (const char* name : {"A", "B"}) queue.Add(name, "plan", 7);
+  for (const char* name : {"1", "2", "3", "4", "5"}) queue.Add(name, "plan", 2);
+  queue.Add("x", "other plan", 3);
+  queue.AddFirst("r");
+  std::string order;
+  while (!queue.IsEmpty()) {
+    queue.PutBack(queue.TakeFirst());
+    const auto entry = queue.TakeFirst();
+    queue.RecordStart(entry);
+    order += entry.mapped();
+    // A flow gets no credit for the time in which it was idle.
+    if (entry.mapped() == "A") queue.Add("y", "other plan", 2);
+  }
+  EXPECT_EQ(order, "r1x23A4y5B");
+}
+
 TEST_F(ConnectionLimitsTest, StalledUploadsDoNotBlockLaterOnes) {
   HoldingGateway gateway(gateway_tls_, address_);
   const auto pool = CreatePool();

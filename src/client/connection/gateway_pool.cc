@@ -101,7 +101,8 @@ void GatewayPool::Shutdown() {
     const std::lock_guard lock(mutex_);
     is_shut_down_ = true;
     delayed_requests.swap(delayed_requests_);
-    delayed_requests.splice(delayed_requests.end(), waiting_uploads_);
+    std::ranges::move(waiting_uploads_.TakeIf([](const auto& /*request*/) { return true; }),
+                      std::back_inserter(delayed_requests));
     std::ranges::move(windows_.TakeWaiters(), std::back_inserter(delayed_requests));
     changed_.notify_all();
   }
@@ -286,18 +287,23 @@ void GatewayPool::SendAttempt(const std::shared_ptr<AsyncRequest>& request) {
     return FinishRequest(*request, MakeShutdownError());
   }
   request->retry.wait_start_time = Clock::now();
-  const bool is_repeated = request->retry.unavailable_since.has_value();
-  waiting_uploads_.insert(is_repeated ? waiting_uploads_.begin() : waiting_uploads_.end(), request);
+  if (request->retry.unavailable_since) {
+    waiting_uploads_.AddFirst(request);
+  } else {
+    const v1::JobHeader* const header = request->job_header;
+    waiting_uploads_.Add(request, header != nullptr ? header->plan_digest() : "",
+                         request->request_bytes);
+  }
   if (std::exchange(is_upload_poll_scheduled_, true)) return;
   attempt_loop_.Post([this] { SendWaitingUploads(); });
 }
 
 void GatewayPool::SendWaitingUploads() {
   std::unique_lock lock(mutex_);
-  is_upload_poll_scheduled_ = !waiting_uploads_.empty();
+  is_upload_poll_scheduled_ = !waiting_uploads_.IsEmpty();
   if (!is_upload_poll_scheduled_) return;
-  const std::shared_ptr<AsyncRequest> request = std::move(waiting_uploads_.front());
-  waiting_uploads_.pop_front();
+  auto entry = waiting_uploads_.TakeFirst();
+  const std::shared_ptr<AsyncRequest> request = entry.mapped();
   lock.unlock();
   RetryState& retry = request->retry;
   if (retry.unavailable_since) {
@@ -311,7 +317,7 @@ void GatewayPool::SendWaitingUploads() {
     return FinishRequest(*request, MakeShutdownError());
   }
   if (is_shut_down_) return;
-  if (!has_started) waiting_uploads_.push_front(request);
+  has_started ? waiting_uploads_.RecordStart(entry) : waiting_uploads_.PutBack(std::move(entry));
   attempt_loop_.PostAfter(has_started ? 0ms : kUploadPollInterval,
                           [this] { SendWaitingUploads(); });
 }
@@ -321,14 +327,10 @@ void GatewayPool::FailWaitingUploads(const absl::Status& status) {
   {
     const std::lock_guard lock(mutex_);
     const Clock::time_point now = Clock::now();
-    waiting_uploads_.remove_if([&](const std::shared_ptr<AsyncRequest>& request) {
+    requests = waiting_uploads_.TakeIf([&](const std::shared_ptr<AsyncRequest>& request) {
       const RetryState& retry = request->retry;
-      if (now - retry.unavailable_since.value_or(retry.wait_start_time) <
-          retry_options_.unavailable_timeout) {
-        return false;
-      }
-      requests.push_back(request);
-      return true;
+      return now - retry.unavailable_since.value_or(retry.wait_start_time) >=
+             retry_options_.unavailable_timeout;
     });
   }
   for (const std::shared_ptr<AsyncRequest>& request : requests) {

@@ -18,6 +18,7 @@
 #include "client/connection/deadline.h"
 #include "client/connection/fork_guard.h"
 #include "client/connection/gateway_connections.h"
+#include "client/connection/upload_queue.h"
 #include "keylease/v1/gateway.grpc.pb.h"
 #include "net/grpc/rpc.h"
 #include "tenancy/submission_windows.h"
@@ -252,8 +253,8 @@ class GatewayPool {
   std::atomic<size_t> open_request_count_ = 0;
   // Requests that wait for their next attempt.
   std::list<std::shared_ptr<AsyncRequest>> delayed_requests_;
-  // Repeated ones come first. SendWaitingUploads is scheduled or running while the flag is set.
-  std::list<std::shared_ptr<AsyncRequest>> waiting_uploads_;
+  // SendWaitingUploads is scheduled or running while the flag is set.
+  UploadQueue<std::shared_ptr<AsyncRequest>> waiting_uploads_;
   bool is_upload_poll_scheduled_ = false;
   Windows windows_{kMaxWindowGrowthInterval};
   bool is_window_poll_scheduled_ = false;

@@ -1,6 +1,9 @@
-// A task with bootstraps runs once from its first use, and no flipped bit reaches its result (P1).
+// A task with bootstraps or long columns runs once from its first use, and no flipped bit reaches
+// its result (P1).
 #include <gmock/gmock.h>
 
+#include "compiler/compiler.h"
+#include "tests/compiler_support/random_trees.h"
 #include "tests/worker/bit_flip_injector.h"
 #include "tests/worker/bootstrapped_plans.h"
 #include "tests/worker/test_worker.h"
@@ -11,6 +14,9 @@ namespace {
 class SegmentedTaskTest : public WorkerTest {
  protected:
   static inline const Budgets kBudgets{.key_bytes = uint64_t{1} << 30};
+
+  explicit SegmentedTaskTest(const v1::Plan& plan = CompileReluNetwork())
+      : network_(stores_, "south", plan) {}
 
   void SetUp() override {
     Budgets budgets = kBudgets;
@@ -48,7 +54,7 @@ class SegmentedTaskTest : public WorkerTest {
     return failure_count;
   }
 
-  const TestTenant network_{stores_, "south", CompileReluNetwork()};
+  const TestTenant network_;
   const TestJob job_ = network_.CreateJob(1);
   std::string expected_digest_;
 };
@@ -104,6 +110,33 @@ TEST_F(SegmentedTaskTest, RunsTwiceAfterAFault) {
   const v1::TaskResult result = worker.RunTask(network_.CreateTask(job_));
   EXPECT_FALSE(result.trace().ran_once());
   EXPECT_TRUE(result.result().digest() == expected_digest_);
+}
+
+// Columns of small trees in the catalog, with the estimated time of large ones.
+v1::Plan CompileLongColumns() {
+  const compiler::test::TreeShape shape{
+      .tree_count = 4, .depth = 5, .split_count = 16, .feature_count = 2, .max_rank = 60};
+  const compiler::Circuit circuit =
+      compiler::ParseCircuit(compiler::test::MakeTreeCircuit(shape, 1).dump()).value();
+  v1::Plan plan =
+      compiler::Compile(circuit, ckks::ParameterChoice(), {.record_count = 8192}).value();
+  plan.mutable_stages(0)->set_cost_us(2e6);
+  return plan;
+}
+
+class SegmentedColumnsTest : public SegmentedTaskTest {
+ protected:
+  SegmentedColumnsTest() : SegmentedTaskTest(CompileLongColumns()) {}
+};
+
+TEST_F(SegmentedColumnsTest, TheFirstTaskRunsOnce) {
+  const v1::TaskResult result = StartWorker(kBudgets).RunTask(network_.CreateTask(job_));
+  EXPECT_TRUE(result.trace().ran_once());
+  EXPECT_TRUE(result.result().digest() == expected_digest_);
+}
+
+TEST_F(SegmentedColumnsTest, DetectsAFlipInAnyLiveBlock) {
+  EXPECT_GT(CountDetectedFlips(InjectionPoint::kBlockAllocation, 8), 3);
 }
 
 }  // namespace

@@ -25,6 +25,10 @@ constexpr double kCheckedRunCost = 1.03;
 constexpr double kReadCost = 0.7;
 // A group that recurs less often cannot repay a build.
 constexpr size_t kMinUseCount = 3;
+// One check for a whole chunk of this estimated time takes about a gigabyte.
+constexpr double kMinChunkMicroseconds = 1e6;
+// Each takes a fingerprint, and about 3 microseconds of the thread that schedules the task.
+constexpr int kMaxValueCount = 100'000;
 constexpr size_t kAfterTask = SIZE_MAX;
 
 bool IsDivision(const Instruction& instruction) {
@@ -470,13 +474,16 @@ class SegmentScheduler {
 bool SuitsSegmentedRun(const v1::Plan& plan, absl::Span<const uint32_t> stages) {
   if (plan.is_per_batch() || plan.has_merging()) return false;
   bool has_bootstrap = false;
+  double cost_us = 0;
   for (const uint32_t stage : stages) {
+    cost_us += plan.stages(stage).cost_us();
     for (const Instruction& instruction : plan.stages(stage).instructions()) {
       if (instruction.has_mask_records() || instruction.has_coefficient_product()) return false;
       has_bootstrap = has_bootstrap || instruction.has_raise_modulus();
     }
   }
-  return has_bootstrap;
+  return has_bootstrap ||
+         (cost_us >= kMinChunkMicroseconds && plan.values_size() <= kMaxValueCount);
 }
 
 SegmentSchedule ScheduleSegments(const ckks::Parameters& parameters, const v1::Plan& plan,

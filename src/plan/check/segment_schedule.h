@@ -61,8 +61,8 @@ struct SegmentedTask {
   uint64_t max_held_bytes = 0;
 };
 
-// Whether a SegmentedRun can run `stages`, and they have a bootstrap. One check for a whole task
-// suits all others better.
+// Whether a SegmentedRun can run `stages`, and they have a bootstrap or take long, as the columns
+// of trees do. One check for a whole task suits all others better.
 bool SuitsSegmentedRun(const v1::Plan& plan, absl::Span<const uint32_t> stages);
 
 // Requires SuitsSegmentedRun. The result points into `plan`.

@@ -25,7 +25,7 @@ namespace keylease::worker {
 //   - A check is recorded in a first run, built before the second, and tried in it. So it is cached
 //     only if the keys, constants and tables that it has read were intact.
 //   - A later change of those breaks the check's identity, so a single run verifies only the plan.
-//   - A task with bootstraps and without such a check builds checks for its segments during its
+//   - A task with a segment schedule and no such check builds checks for its segments during its
 //     single run, and afterwards verifies all that a second run would.
 struct Computation {
   bool IsComputed() const { return status.ok() && next_step_index == schedule.steps.size(); }

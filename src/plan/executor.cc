@@ -56,6 +56,7 @@ bool IsShiftedProduct(const Instruction& previous, const Instruction& next) {
 struct RotationOperands {
   std::map<uint32_t, ckks::BoundKey> keys;
   std::vector<std::shared_ptr<const Plaintext>> plaintexts;
+  size_t used_plaintext_count = 0;
   std::vector<ckks::RotationTerm> terms;
   // From an index into the instruction's results to an index into the call's sums.
   std::map<uint32_t, size_t> sum_indices;
@@ -427,14 +428,12 @@ class Execution {
                           GetKey(MakeHoistedKey(GetParameters(), sums, element, primes)));
       operands.keys.emplace(element, std::move(key));
     }
-    operands.plaintexts.emplace_back();
-    if (!sums.is_unweighted()) {
-      KL_ASSIGN_OR_RETURN(operands.plaintexts.back(),
-                          resources_.GetConstant(plan_.constants(term.constant())));
-    }
+    const Plaintext* const plaintext =
+        sums.is_unweighted() ? nullptr
+                             : operands.plaintexts.at(operands.used_plaintext_count++).get();
     const auto sum = operands.sum_indices.emplace(term.sum_index(), operands.sum_indices.size());
-    operands.terms.push_back({element == 0 ? nullptr : &operands.keys.at(element),
-                              operands.plaintexts.back().get(), sum.first->second});
+    operands.terms.push_back(
+        {element == 0 ? nullptr : &operands.keys.at(element), plaintext, sum.first->second});
     return absl::OkStatus();
   }
 
@@ -469,7 +468,15 @@ class Execution {
   static absl::Status SumRotations(std::span<Execution> chunks, Group group) {
     Execution& first = chunks.front();
     const PrimeSet primes = first.GetResultPrimes(*group.back());
+    std::vector<const v1::PlanConstant*> constants;
+    for (const Instruction* instruction : group) {
+      if (instruction->sum_rotations().is_unweighted()) continue;
+      for (const auto& term : instruction->sum_rotations().terms()) {
+        constants.push_back(&first.plan_.constants(term.constant()));
+      }
+    }
     RotationOperands operands;
+    KL_ASSIGN_OR_RETURN(operands.plaintexts, first.resources_.GetConstants(constants));
     for (const Instruction* instruction : group) {
       for (const auto& term : instruction->sum_rotations().terms()) {
         KL_RETURN_IF_ERROR(
@@ -548,6 +555,16 @@ class Execution {
 };
 
 }  // namespace
+
+absl::StatusOr<std::vector<std::shared_ptr<const Plaintext>>> ExecutionResources::GetConstants(
+    std::span<const v1::PlanConstant* const> constants) {
+  std::vector<std::shared_ptr<const Plaintext>> plaintexts;
+  plaintexts.reserve(constants.size());
+  for (const v1::PlanConstant* constant : constants) {
+    KL_ASSIGN_OR_RETURN(plaintexts.emplace_back(), GetConstant(*constant));
+  }
+  return plaintexts;
+}
 
 std::vector<InstructionGroup> ListInstructionGroups(const v1::Plan& plan,
                                                     std::span<const uint32_t> stages) {

@@ -28,6 +28,9 @@ class ExecutionResources {
   // Returns EncodeConstant(constant), which may be cached under `constant.digest()`.
   virtual absl::StatusOr<std::shared_ptr<const ckks::Plaintext>> GetConstant(
       const v1::PlanConstant& constant) = 0;
+  // GetConstant for each of one operation's, which may be encoded on several threads.
+  virtual absl::StatusOr<std::vector<std::shared_ptr<const ckks::Plaintext>>> GetConstants(
+      std::span<const v1::PlanConstant* const> constants);
   // Called before each operation.
   virtual absl::Status CheckCancellation() = 0;
 };

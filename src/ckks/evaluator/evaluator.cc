@@ -243,10 +243,10 @@ absl::Status Evaluator::AddScalarInPlace(Ciphertext& target, double value) const
                             GetLiftFactor(*context_, {}, target.GetBasis(), index));
   };
   Polynomial& c0 = target.polynomials[0];
-  for (const size_t index : target.GetBasis().data) {
+  RunPass(*context_, parallel_for_, target.GetBasis().data, [&](size_t index) {
     const std::span<uint64_t> limb = c0.GetLimb(index);
     context_->GetKernels(index).Scale(limb.data(), 1, get_addend(index), limb.size(), limb.data());
-  }
+  });
   c0.SetTrace(TraceSum(c0.GetPrimes(), {{&c0.GetTrace()}, {nullptr, get_addend}}));
   return absl::OkStatus();
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "worker/tasks/task_execution.h"
 
@@ -38,8 +39,10 @@ bool AreKeysIntact(const Computation& computation) {
 // Drops the cached constants that have changed in memory.
 bool AreConstantsIntact(const Computation& computation) {
   bool are_intact = true;
+  // The stages of all bootstraps share their sets.
+  std::set<const ConstantSet*> read_sets;
   for (const auto& [stage, constants] : computation.scratch_lease->constants) {
-    constants.set->DropCorruptPlaintexts();
+    if (read_sets.insert(&*constants.set).second) constants.set->DropCorruptPlaintexts();
     are_intact = are_intact && constants.set->GetCorruptionCount() == constants.corruption_count;
   }
   return are_intact;

@@ -43,23 +43,46 @@ absl::StatusOr<ckks::BoundKey> Execution::GetKey(const v1::KeySlice& slice) {
                                ckks::DescribeKeySlice(slice)));
 }
 
-absl::StatusOr<SharedPlaintext> Execution::GetConstant(const v1::PlanConstant& constant) {
+absl::StatusOr<SharedPlaintext> Execution::FindOrEncodeConstant(
+    const v1::PlanConstant& constant) const {
   for (const uint32_t stage : schedule_.steps[step_index_].stages) {
     const auto cached = options_.constants->find(stage);
     if (cached == options_.constants->end()) continue;
     KL_ASSIGN_OR_RETURN(SharedPlaintext plaintext,
                         cached->second.set->GetOrEncode(program_, constant));
-    if (!plaintext) continue;
-    if (options_.recorder != nullptr) options_.recorder->AddConstant(plaintext);
-    if (segmented_run_) segmented_run_->AddConstant(plaintext);
-    return plaintext;
+    if (plaintext) return plaintext;
   }
   const ckks::EncodingPath path =
       segmented_run_ ? segmented_run_->GetEncodingPath() : options_.encoding_path;
-  KL_ASSIGN_OR_RETURN(SharedPlaintext plaintext,
-                      program_.plan->EncodeConstant(*program_.context, constant, path));
+  return program_.plan->EncodeConstant(*program_.context, constant, path);
+}
+
+void Execution::RecordConstant(const SharedPlaintext& plaintext) {
+  if (options_.recorder != nullptr) options_.recorder->AddConstant(plaintext);
   if (segmented_run_) segmented_run_->AddConstant(plaintext);
+}
+
+absl::StatusOr<SharedPlaintext> Execution::GetConstant(const v1::PlanConstant& constant) {
+  KL_ASSIGN_OR_RETURN(SharedPlaintext plaintext, FindOrEncodeConstant(constant));
+  RecordConstant(plaintext);
   return plaintext;
+}
+
+absl::StatusOr<std::vector<SharedPlaintext>> Execution::GetConstants(
+    std::span<const v1::PlanConstant* const> constants) {
+  // A short task mostly finds its constants encoded, and then would only wake threads.
+  if (schedule_.caches_all_constants && !schedule_.segments) {
+    return ExecutionResources::GetConstants(constants);
+  }
+  std::vector<absl::StatusOr<SharedPlaintext>> results(constants.size());
+  ckks::RunLoop(options_.parallel_for, constants.size(),
+                [&](size_t index) { results[index] = FindOrEncodeConstant(*constants[index]); });
+  std::vector<SharedPlaintext> plaintexts;
+  for (absl::StatusOr<SharedPlaintext>& result : results) {
+    KL_ASSIGN_OR_RETURN(plaintexts.emplace_back(), std::move(result));
+    RecordConstant(plaintexts.back());
+  }
+  return plaintexts;
 }
 
 absl::Status Execution::CheckCancellation() {

@@ -60,6 +60,8 @@ class Execution : protected plan::ExecutionResources {
 
   absl::StatusOr<ckks::BoundKey> GetKey(const v1::KeySlice& slice) override;
   absl::StatusOr<SharedPlaintext> GetConstant(const v1::PlanConstant& constant) override;
+  absl::StatusOr<std::vector<SharedPlaintext>> GetConstants(
+      std::span<const v1::PlanConstant* const> constants) override;
   absl::Status CheckCancellation() override;
 
   const v1::Task& task_;
@@ -73,6 +75,10 @@ class Execution : protected plan::ExecutionResources {
   std::unique_ptr<plan::SegmentedRun> segmented_run_;
 
  private:
+  // Thread-safe.
+  absl::StatusOr<SharedPlaintext> FindOrEncodeConstant(const v1::PlanConstant& constant) const;
+  void RecordConstant(const SharedPlaintext& plaintext);
+
   const ResidentKeys* step_keys_ = nullptr;
   bool is_step_shared_ = false;
 };

@@ -129,10 +129,13 @@ class SegmentedColumnsTest : public SegmentedTaskTest {
   SegmentedColumnsTest() : SegmentedTaskTest(CompileLongColumns()) {}
 };
 
-TEST_F(SegmentedColumnsTest, TheFirstTaskRunsOnce) {
-  const v1::TaskResult result = StartWorker(kBudgets).RunTask(network_.CreateTask(job_));
-  EXPECT_TRUE(result.trace().ran_once());
-  EXPECT_TRUE(result.result().digest() == expected_digest_);
+TEST_F(SegmentedColumnsTest, EveryTaskRunsOnce) {
+  TestWorker& worker = StartWorker(kBudgets);
+  for (int index = 0; index < 4; ++index) {
+    const v1::TaskResult result = worker.RunTask(network_.CreateTask(job_));
+    EXPECT_TRUE(result.trace().ran_once()) << index;
+    EXPECT_TRUE(result.result().digest() == expected_digest_) << index;
+  }
 }
 
 TEST_F(SegmentedColumnsTest, DetectsAFlipInAnyLiveBlock) {

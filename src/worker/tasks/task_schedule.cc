@@ -34,6 +34,8 @@ constexpr double kMinStepCostUs = 1000;
 constexpr uint64_t kMinSharedStepBytes = uint64_t{1} << 20;
 // Relative to two runs, which detect a flip with certainty and can share their steps.
 constexpr double kMaxSegmentedCost = 0.9;
+// A check for the whole task has about this cost, so below it no build would pay.
+constexpr double kWholeCheckCost = 0.6;
 
 template <typename Indexes>
 bool AreBelow(const Indexes& indexes, int limit) {
@@ -202,6 +204,7 @@ class ScheduleBuilder {
     // The input's second copy can take the place of one chunk's step.
     schedule_.limb_bytes = schedule_.shared_chunk_count * step_bytes_ -
                            std::min(step_bytes_, memory_.input_part_bytes);
+    if (schedule_.segments && schedule_.segments->relative_cost <= kWholeCheckCost) return;
     // A build reads every key and constant again.
     if (options_.uses_linear_checks && program_.plan->AllowsLinearCheck() &&
         !schedule_.is_streamed && schedule_.caches_all_constants) {

@@ -56,6 +56,30 @@ class HybridKeyTest : public testing::TestWithParam<ShapeCase> {
   const Ciphertext input_ = scheme_.Encrypt(x_, kScale, basis_.data);
 };
 
+TEST_P(HybridKeyTest, InputsThatShareKeyTilesGiveTheBytesOfSeparateCalls) {
+  const Plaintext weights = Encode(*context_, x_, {kScale, basis_}).value();
+  const Ciphertext other = scheme_.Encrypt(scheme_.SampleSlots(), kScale, basis_.data);
+  for (const KeyStorage storage : kStorages) {
+    const BoundKey keys[] = {MakeRotationKey(1, storage), MakeRotationKey(7, storage)};
+    const RotationTerm terms[] = {{&keys[0], &weights, 0},
+                                  {nullptr, &weights, 0},
+                                  {&keys[1], &weights, 0},
+                                  {&keys[1], nullptr, 1}};
+    const Ciphertext over_qp = evaluator_.Rotate(other, keys[0]).value();
+    const Ciphertext* const inputs[] = {&input_, &other, &input_, &over_qp, &over_qp};
+    const auto sums = evaluator_.SumRotationsOfBatch(inputs, terms).value();
+    for (size_t index = 0; index < sums.size(); ++index) {
+      const std::vector<Ciphertext> expected =
+          evaluator_.SumRotations(*inputs[index], terms).value();
+      for (size_t sum_index = 0; sum_index < expected.size(); ++sum_index) {
+        EXPECT_TRUE(SerializeCiphertext(*context_, sums[index][sum_index]) ==
+                    SerializeCiphertext(*context_, expected[sum_index]))
+            << GetKeyStorageName(storage) << ", input " << index << ", sum " << sum_index;
+      }
+    }
+  }
+}
+
 TEST_P(HybridKeyTest, RotatesOnEverySubsetOfItsDataPrimes) {
   const BoundKey key = MakeRotationKey(3);
   for (const size_t dropped : basis_.data) {

@@ -61,25 +61,22 @@ class LimbSwitcher {
         lift_factor_(GetLiftFactor(context, task.switched->GetBasis(),
                                    decomposition.GetSplit().basis, prime_index)) {}
 
-  void Run() {
-    const std::span<const Rotation> rotations = task_.schedule->GetRotations();
-    targets_.reserve(task_.sums.size() + std::ranges::count_if(rotations, IsShared));
-    products_.reserve(rotations.size());
-    for (Ciphertext& sum : task_.sums) {
-      Target& target = targets_.emplace_back();
-      for (size_t half = 0; half < 2; ++half) {
-        target.limbs[half] = sum.polynomials[half].GetLimb(prime_index_).data();
+  // Runs switchers with one schedule and split. They take turns on each tile of each key, so that
+  // only the first reads it from memory, or expands it.
+  static void RunTogether(std::span<LimbSwitcher> switchers) {
+    LimbSwitcher& first = switchers.front();
+    for (LimbSwitcher& switcher : switchers) switcher.Start(switchers);
+    while (!first.products_.empty()) {
+      for (LimbSwitcher& switcher : switchers) switcher.BeginGroup();
+      for (size_t step = 0; step < first.tile_count_; ++step) {
+        for (LimbSwitcher& switcher : switchers) switcher.PrepareTile(step);
+        for (size_t index = 0; index < first.products_.size(); ++index) {
+          for (LimbSwitcher& switcher : switchers) switcher.RunProduct(step, index);
+        }
       }
-      if (task_.accumulates) target.written_tiles.set();
+      if (first.group_end_ == first.digits_.size()) break;
     }
-    for (const Rotation& rotation : rotations) AddProduct(rotation);
-    if (!products_.empty()) {
-      do {
-        SelectNextGroup();
-        SwitchGroup();
-      } while (group_end_ < digits_.size());
-    }
-    AccumulateSharedProducts();
+    for (LimbSwitcher& switcher : switchers) switcher.AccumulateSharedProducts();
   }
 
  private:
@@ -105,6 +102,23 @@ class LimbSwitcher {
     std::optional<SeedExpander> expander;
   };
 
+  void Start(std::span<const LimbSwitcher> switchers) {
+    switchers_ = switchers;
+    const std::span<const Rotation> rotations = task_.schedule->GetRotations();
+    targets_.reserve(task_.sums.size() + std::ranges::count_if(rotations, IsShared));
+    products_.reserve(rotations.size());
+    for (Ciphertext& sum : task_.sums) {
+      Target& target = targets_.emplace_back();
+      for (size_t half = 0; half < 2; ++half) {
+        target.limbs[half] = sum.polynomials[half].GetLimb(prime_index_).data();
+      }
+      if (task_.accumulates) target.written_tiles.set();
+    }
+    for (const Rotation& rotation : rotations) AddProduct(rotation);
+  }
+
+  bool IsFirst() const { return this == switchers_.data(); }
+
   uint64_t* AllocateLimb() { return scratch_.emplace_back(degree_ * sizeof(uint64_t)).GetData(); }
 
   // A rotation with one use is weighted and added to its sum in registers.
@@ -129,7 +143,7 @@ class LimbSwitcher {
     product.is_key_packed = key->GetStorage() != KeyStorage::kWords;
     product.key_tile_bytes =
         product.is_key_packed ? kernels_.GetPackedBytes(tile_size_) : tile_size_ * sizeof(uint64_t);
-    if (key->GetStorage() == KeyStorage::kSeeded) {
+    if (key->GetStorage() == KeyStorage::kSeeded && IsFirst()) {
       product.expander.emplace(context_, key->GetHeader().seed());
     }
   }
@@ -170,32 +184,36 @@ class LimbSwitcher {
     return step % 2 == 0 ? step / 2 : tile_count_ - 1 - step / 2;
   }
 
-  // Each phase loads what the next one reads.
-  void SwitchGroup() {
+  void BeginGroup() {
+    SelectNextGroup();
     PrefetchQueue no_prefetch;
     if (tile_count_ > 1) BeginTransforms(no_prefetch);
-    for (size_t step = 0; step < tile_count_; ++step) {
-      const size_t tile = GetTileAt(step);
-      ListProductOperands(products_.front(), tile);
-      ListInputTiles(tile);
-      prefetch_list_.LoadDuring(kPrefetchingPassCount * transform_count_ * tile_size_,
-                                [&](PrefetchQueue& queue) {
-                                  if (tile_count_ == 1) BeginTransforms(queue);
-                                  FinishTransforms(tile, queue);
-                                });
-      LoadInputTiles(tile);
-      for (size_t index = 0; index < products_.size(); ++index) {
-        if (index + 1 < products_.size()) {
-          ListProductOperands(products_[index + 1], tile);
-        } else if (step + 1 < tile_count_) {
-          for (const uint64_t* limb : std::span(transforms_).first(transform_count_)) {
-            prefetch_list_.Add(limb + GetTileAt(step + 1) * tile_size_, tile_size_);
-          }
-        }
-        if (index == 0 && group_begin_ == 0) ListNextOperands(step);
-        MultiplyTile(products_[index], tile);
+  }
+
+  // This phase and each product load what the next one reads.
+  void PrepareTile(size_t step) {
+    const size_t tile = GetTileAt(step);
+    ListProductOperands(products_.front(), tile);
+    ListInputTiles(tile);
+    prefetch_list_.LoadDuring(kPrefetchingPassCount * transform_count_ * tile_size_,
+                              [&](PrefetchQueue& queue) {
+                                if (tile_count_ == 1) BeginTransforms(queue);
+                                FinishTransforms(tile, queue);
+                              });
+    LoadInputTiles(tile);
+  }
+
+  void RunProduct(size_t step, size_t index) {
+    const size_t tile = GetTileAt(step);
+    if (index + 1 < products_.size()) {
+      ListProductOperands(products_[index + 1], tile);
+    } else if (step + 1 < tile_count_) {
+      for (const uint64_t* limb : std::span(transforms_).first(transform_count_)) {
+        prefetch_list_.Add(limb + GetTileAt(step + 1) * tile_size_, tile_size_);
       }
     }
+    if (index == 0 && group_begin_ == 0) ListNextOperands(step);
+    MultiplyTile(products_[index], tile);
   }
 
   // Null if there is no such polynomial or limb. Only the first group adds it.
@@ -231,21 +249,26 @@ class LimbSwitcher {
         product.key_limbs.size() <= kMaxStreamedTermCount && product.is_key_packed;
     const size_t key_bytes =
         is_streamed ? std::min(kKeyStreamBytes, product.key_tile_bytes) : product.key_tile_bytes;
+    // Each switcher loads an equal part of what all of them read.
+    const auto add_shared = [&](const auto* array, size_t count) {
+      const size_t part_size = count / switchers_.size();
+      prefetch_list_.Add(array + (this - switchers_.data()) * part_size, part_size);
+    };
     for (size_t half = 0; half < 2; ++half) {
       for (const auto& limbs : product.key_limbs) {
         if (limbs[half] == nullptr) continue;
-        prefetch_list_.Add(limbs[half] + target_tile * product.key_tile_bytes, key_bytes);
+        add_shared(limbs[half] + target_tile * product.key_tile_bytes, key_bytes);
       }
       if (product.target->limbs[0] + offset == last_listed_output_) continue;
       prefetch_list_.Add(product.target->limbs[half] + offset, tile_size_);
     }
     last_listed_output_ = product.target->limbs[0] + offset;
-    prefetch_list_.Add(product.rotation->source_indices.data() + offset, tile_size_);
+    add_shared(product.rotation->source_indices.data() + offset, tile_size_);
     if (const Factor& weights = product.weights; weights.residues != nullptr) {
       const size_t mirrored = degree_ - tile_size_ - offset;
       const size_t begin = weights.is_compact ? std::min(offset, mirrored) : offset;
-      prefetch_list_.Add(weights.residues + (begin >> weights.repeat_shift),
-                         tile_size_ >> weights.repeat_shift);
+      add_shared(weights.residues + (begin >> weights.repeat_shift),
+                 tile_size_ >> weights.repeat_shift);
     }
   }
 
@@ -297,6 +320,10 @@ class LimbSwitcher {
       const auto [b, a] = product.key_limbs[index];
       const size_t offset = target_tile * product.key_tile_bytes;
       digit_terms_[index].key_halves[0] = b + offset;
+      if (!IsFirst()) {
+        digit_terms_[index].key_halves[1] = switchers_.front().digit_terms_[index].key_halves[1];
+        continue;
+      }
       if (!product.expander) {
         digit_terms_[index].key_halves[1] = a + offset;
         continue;
@@ -392,11 +419,13 @@ class LimbSwitcher {
   const LimbKernels& kernels_;
   const uint64_t lift_factor_;
 
+  // Those that run together with this one, which is among them.
+  std::span<const LimbSwitcher> switchers_;
   PrefetchList prefetch_list_;
   // Consecutive products often add to one tile, which is then cached.
   const uint64_t* last_listed_output_ = nullptr;
   SmallVector<Block> scratch_;
-  // The sums come first. Run reserves its capacity, because products point into it.
+  // The sums come first. Start reserves its capacity, because products point into it.
   SmallVector<Target> targets_;
   SmallVector<Product> products_;
   size_t key_count_ = 0;
@@ -453,8 +482,15 @@ void RunSwitchTasks(const Context& context, const ParallelFor& parallel_for,
     TraceSwitch(task, decompositions.emplace_back(context, parallel_for, *task.switched, split));
   }
   ForEachPrime(parallel_for, split.basis.GetPrimes(), [&](size_t prime_index) {
-    for (size_t index = 0; index < tasks.size(); ++index) {
-      LimbSwitcher(context, tasks[index], decompositions[index], prime_index).Run();
+    for (size_t index = 0; index < tasks.size();) {
+      const SwitchTask& first = tasks[index];
+      absl::InlinedVector<LimbSwitcher, 1> switchers;
+      for (; index < tasks.size() && tasks[index].schedule == first.schedule &&
+             tasks[index].switched->GetBasis() == first.switched->GetBasis();
+           ++index) {
+        switchers.emplace_back(context, tasks[index], decompositions[index], prime_index);
+      }
+      LimbSwitcher::RunTogether(switchers);
     }
   });
 }

@@ -52,8 +52,8 @@ struct SwitchTask {
   std::span<const ByteRange> next_operands;
 };
 
-// Runs the tasks without validation. They advance together prime by prime, so that what they share
-// is read from memory once.
+// Runs the tasks without validation. They advance together prime by prime, and consecutive ones
+// with one schedule tile by tile, so that what they share is read from memory once.
 void RunSwitchTasks(const Context& context, const ParallelFor& parallel_for,
                     const DigitSplit& split, std::span<const SwitchTask> tasks);
 

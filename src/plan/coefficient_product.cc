@@ -70,11 +70,9 @@ absl::StatusOr<ckks::Ciphertext> SumAutomorphisms(const ckks::Evaluator& evaluat
                      fmt::format("a coefficient product has {} constants for {} operands",
                                  products.size(), operand_count));
   }
-  KL_ASSIGN_OR_RETURN(ckks::Ciphertext sum, evaluator.SumProducts(products.last(operand_count)));
-  for (size_t end = products.size() - operand_count; end > 0; end -= operand_count) {
-    KL_ASSIGN_OR_RETURN(
-        sum, evaluator.RotateAndAddProducts(sum, key, products.first(end).last(operand_count)));
-  }
+  if (products.size() == operand_count) return evaluator.SumProducts(products);
+  KL_ASSIGN_OR_RETURN(ckks::Ciphertext sum,
+                      evaluator.SumRotatedProducts(products, operand_count, key));
   evaluator.ModDownInPlace(sum);
   return sum;
 }

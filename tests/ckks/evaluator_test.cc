@@ -238,18 +238,24 @@ TEST_P(EvaluatorTest, AddendsOfHoistedRotationsGiveTheBytesOfASeparateAddition) 
           .ok());
 }
 
-TEST_P(EvaluatorTest, RotatesAndAddsProductsAsSeparateOperationsDo) {
+TEST_P(EvaluatorTest, SumsRotatedProductsAsSeparateOperationsDo) {
   const BoundKey key = scheme_.MakeRotationKey(3, kLimbCount);
   const Ciphertext operand = Encrypt(x_);
-  const Plaintext weights = EncodeSlots(y_, over_q_);
-  for (const size_t product_count : {1, 4, 130}) {
-    const std::vector<PlaintextProduct> products(product_count, {&operand, &weights});
-    const Ciphertext sum = evaluator_.SumProducts(products).value();
-    Ciphertext expected = evaluator_.Rotate(sum, key).value();
-    ASSERT_TRUE(evaluator_.AddInPlace(expected, sum).ok());
-    EXPECT_EQ(GetDigest(evaluator_.RotateAndAddProducts(sum, key, products).value()),
-              GetDigest(expected));
-    EXPECT_FALSE(evaluator_.RotateAndAddProducts(operand, key, products).ok()) << "another scale";
+  const Plaintext weights[] = {EncodeSlots(y_, over_q_), EncodeSlots(x_, over_q_),
+                               EncodeSlots(Fill(0.5), over_q_)};
+  for (const size_t group_size : {1, 4, 130}) {
+    std::vector<PlaintextProduct> products;
+    std::optional<Ciphertext> expected;
+    for (const Plaintext& plaintext : weights) {
+      products.insert(products.begin(), group_size, {&operand, &plaintext});
+      Ciphertext sum = evaluator_.SumProducts(std::span(products).first(group_size)).value();
+      if (expected)
+        ASSERT_OK(evaluator_.AddInPlace(sum, evaluator_.Rotate(*expected, key).value()));
+      expected = std::move(sum);
+    }
+    EXPECT_EQ(GetDigest(evaluator_.SumRotatedProducts(products, group_size, key).value()),
+              GetDigest(*expected));
+    EXPECT_FALSE(evaluator_.SumRotatedProducts(products, 2 * group_size, key).ok());
   }
 }
 

@@ -132,10 +132,11 @@ class Evaluator {
   // Applies the Galois element of a rotation key.
   absl::StatusOr<Ciphertext> Rotate(const Ciphertext& input, const BoundKey& key,
                                     DigitWidth digit_width = DigitWidth::kOnePrime) const;
-  // Rotate, and then AddInPlace of SumProducts. The products are over Q, on the input's data
-  // primes. Their plaintexts are loaded into the cache during the rotation.
-  absl::StatusOr<Ciphertext> RotateAndAddProducts(const Ciphertext& input, const BoundKey& key,
-                                                  std::span<const PlaintextProduct> products) const;
+  // Horner's rule: the sum over t of the SumProducts of group t, rotated t times. `products` has at
+  // least two groups of `group_size`, all over one Q. Each group is loaded into the cache during
+  // the rotation that it is added to.
+  absl::StatusOr<Ciphertext> SumRotatedProducts(std::span<const PlaintextProduct> products,
+                                                size_t group_size, const BoundKey& key) const;
   absl::StatusOr<Ciphertext> Conjugate(const Ciphertext& input, const BoundKey& key) const;
   // To a target's secret, or to the sparse secret.
   absl::StatusOr<Ciphertext> SwitchKey(const Ciphertext& input, const BoundKey& key) const;

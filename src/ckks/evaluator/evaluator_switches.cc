@@ -114,6 +114,24 @@ SwitchSchedule ScheduleOneKey(const Context& context, const BoundKey* key) {
   return {{&term, 1}, context.GetParameters()};
 }
 
+// Omits what would displace a rotation's own operands from the L2 cache.
+absl::InlinedVector<ByteRange, 8> ListPlaintextLimbs(std::span<const PlaintextProduct> products) {
+  constexpr size_t kMaxByteCount = 256 << 10;
+  absl::InlinedVector<ByteRange, 8> ranges;
+  size_t byte_count = 0;
+  for (const PlaintextProduct& product : products) {
+    const Polynomial& polynomial = product.plaintext->polynomial;
+    byte_count += polynomial.GetByteCount();
+    if (byte_count > kMaxByteCount) break;
+    for (const size_t index : polynomial.GetPrimes()) {
+      const std::span<const uint64_t> limb = polynomial.GetLimb(index);
+      const auto* const bytes = reinterpret_cast<const uint8_t*>(limb.data());
+      ranges.push_back({bytes, bytes + limb.size_bytes()});
+    }
+  }
+  return ranges;
+}
+
 struct KeyWithRole {
   const BoundKey* key;
   v1::KeyRole role;
@@ -124,8 +142,7 @@ absl::StatusOr<Ciphertext> SwitchPolynomials(const Context& context,
                                              const ParallelFor& parallel_for,
                                              const Ciphertext& input,
                                              std::initializer_list<KeyWithRole> keys,
-                                             DigitWidth digit_width = DigitWidth::kOnePrime,
-                                             std::span<const ByteRange> next_operands = {}) {
+                                             DigitWidth digit_width = DigitWidth::kOnePrime) {
   const size_t addend_count = keys.begin()->role == v1::KEY_ROLE_RELINEARIZATION ? 2 : 1;
   const size_t polynomial_count = addend_count + keys.size();
   KL_RETURN_IF_ERROR(CheckCiphertext(context, input, polynomial_count, polynomial_count));
@@ -149,7 +166,6 @@ absl::StatusOr<Ciphertext> SwitchPolynomials(const Context& context,
   for (size_t index = 0; index < addend_count; ++index) {
     tasks.front().addends[index] = &input.polynomials[index];
   }
-  tasks.back().next_operands = next_operands;
   RunSwitchTasks(context, parallel_for, split, tasks);
   return result;
 }
@@ -176,27 +192,33 @@ absl::StatusOr<Ciphertext> Evaluator::Rotate(const Ciphertext& input, const Boun
                            digit_width);
 }
 
-absl::StatusOr<Ciphertext> Evaluator::RotateAndAddProducts(
-    const Ciphertext& input, const BoundKey& key,
-    std::span<const PlaintextProduct> products) const {
-  // More would displace the rotation's own operands from the L2 cache.
-  constexpr size_t kMaxPrefetchedBytes = 256 << 10;
-  absl::InlinedVector<ByteRange, 8> ranges;
-  size_t byte_count = 0;
-  for (const PlaintextProduct& product : products) {
-    const Polynomial& polynomial = product.plaintext->polynomial;
-    byte_count += polynomial.GetByteCount();
-    if (byte_count > kMaxPrefetchedBytes) break;
-    for (const size_t index : polynomial.GetPrimes()) {
-      const std::span<const uint64_t> limb = polynomial.GetLimb(index);
-      const auto* const bytes = reinterpret_cast<const uint8_t*>(limb.data());
-      ranges.push_back({bytes, bytes + limb.size_bytes()});
-    }
+absl::StatusOr<Ciphertext> Evaluator::SumRotatedProducts(std::span<const PlaintextProduct> products,
+                                                         size_t group_size,
+                                                         const BoundKey& key) const {
+  if (group_size == 0 || products.size() < 2 * group_size || products.size() % group_size != 0) {
+    return MakeArgumentError("{} products are not two or more groups of {}", products.size(),
+                             group_size);
   }
-  KL_ASSIGN_OR_RETURN(Ciphertext sum, SwitchPolynomials(*context_, parallel_for_, input,
-                                                        {{&key, v1::KEY_ROLE_ROTATION}},
-                                                        DigitWidth::kOnePrime, ranges));
-  KL_RETURN_IF_ERROR(AddLiftedProducts(sum, products));
+  KL_ASSIGN_OR_RETURN(Ciphertext sum, SumProducts(products.last(group_size)));
+  KL_RETURN_IF_ERROR(CheckCiphertext(*context_, sum, 2, 2));
+  SplitFinder finder(*context_, sum.GetBasis().data, DigitWidth::kOnePrime);
+  KL_RETURN_IF_ERROR(finder.AddKey(key, key.GetSlice().role() == v1::KEY_ROLE_ROTATION));
+  const Ciphertext* const inputs[] = {&sum};
+  KL_ASSIGN_OR_RETURN(const DigitSplit split, finder.Finish(inputs));
+  const SwitchSchedule schedule = ScheduleOneKey(*context_, &key);
+  for (size_t end = products.size() - group_size; end > 0; end -= group_size) {
+    const std::span<const PlaintextProduct> group = products.first(end).last(group_size);
+    const auto plaintext_limbs = ListPlaintextLimbs(group);
+    Ciphertext rotated = AllocateCiphertext(*context_, split.basis, 2, sum.scale);
+    const SwitchTask task{.switched = &sum.polynomials.back(),
+                          .addends = {&sum.polynomials.front()},
+                          .schedule = &schedule,
+                          .sums = {&rotated, 1},
+                          .next_operands = plaintext_limbs};
+    RunSwitchTasks(*context_, parallel_for_, split, {&task, 1});
+    sum = std::move(rotated);
+    KL_RETURN_IF_ERROR(AddLiftedProducts(sum, group));
+  }
   return sum;
 }
 

@@ -13,19 +13,34 @@
 namespace keylease::gateway {
 namespace {
 
+constexpr uint64_t kFallbackBatchClasses[] = {256, plan::kSmallestBatchClass};
+
 absl::Status CompilePlan(const compiler::Circuit& circuit, const ckks::ParameterChoice& parameters,
-                         std::vector<v1::KeySlice> keys,
+                         const std::vector<v1::KeySlice>& keys,
                          const v1::CompilationRequest::PlanOptions& options, std::string& bytes) {
   // A worker keeps up to 30% of its workspace for transfers and caches.
   const uint64_t max_task_bytes =
       options.workspace_bytes() == 0 ? UINT64_MAX : options.workspace_bytes() / 10 * 7;
-  const absl::StatusOr<v1::Plan> plan =
-      compiler::Compile(circuit, parameters,
-                        {.available_keys = std::move(keys),
-                         .objective = options.conventional() ? compiler::Objective::kConventional
-                                                             : compiler::Objective::kKeyAware,
-                         .record_count = options.batch_class(),
-                         .max_task_bytes = max_task_bytes});
+  const auto compile = [&](uint64_t batch_class, uint64_t task_bytes) {
+    return compiler::Compile(
+        circuit, parameters,
+        {.available_keys = keys,
+         .objective = options.conventional() ? compiler::Objective::kConventional
+                                             : compiler::Objective::kKeyAware,
+         .record_count = batch_class,
+         .max_task_bytes = task_bytes});
+  };
+  absl::StatusOr<v1::Plan> plan = compile(options.batch_class(), max_task_bytes);
+  // Keys are selected for workers of any size, so `keys extend` would add none for a layout that
+  // only small workers need. The plan of a smaller batch then runs on more chunks.
+  if (HasErrorCode(plan.status(), ErrorCode::kMissingKey) && max_task_bytes != UINT64_MAX &&
+      compile(options.batch_class(), UINT64_MAX).ok()) {
+    for (const uint64_t batch_class : kFallbackBatchClasses) {
+      if (plan.ok() || batch_class >= options.batch_class()) continue;
+      if (auto smaller = compile(batch_class, max_task_bytes); smaller.ok())
+        plan = std::move(smaller);
+    }
+  }
   KL_RETURN_IF_ERROR(RedactModelError(circuit, parameters.GetName(), plan.status()));
   if (const size_t size = plan->ByteSizeLong(); size >= kMaxMessageBytes - 1024) {
     return MakeError(ErrorCode::kLimitExceeded,
@@ -54,8 +69,8 @@ absl::Status FillResponse(const v1::CompilationRequest& request,
                       ckks::ParameterChoice::FromProto(request.parameters()));
   std::vector<v1::KeySlice> keys(request.keys().begin(), request.keys().end());
   if (request.has_plan()) {
-    KL_RETURN_IF_ERROR(CompilePlan(circuit, parameters, std::move(keys), request.plan(),
-                                   *response.mutable_plan()));
+    KL_RETURN_IF_ERROR(
+        CompilePlan(circuit, parameters, keys, request.plan(), *response.mutable_plan()));
     response.set_plan_digest(ComputeDigest(response.plan()));
     return absl::OkStatus();
   }

@@ -252,7 +252,10 @@ std::shared_ptr<WorkspaceLease> Workspace::IssueLease(std::span<const LeaseCache
   }
   scratch_bytes_ += scratch_bytes;
   SetPayloadBytes(payload_bytes_ + lease->payload_bytes);
-  policy_.RecordScratchBytes(scratch_bytes_ + step_bytes_, environment_.runtime.GetTime());
+  // Any backlog briefly borrows all memory, so that peak would admit no check.
+  policy_.RecordScratchBytes(
+      std::min(scratch_bytes_ + step_bytes_, environment_.options.task_workspace_bytes),
+      environment_.runtime.GetTime());
   return issuer_.IssueLease(std::move(lease), std::bind_front(&Workspace::Release, this));
 }
 

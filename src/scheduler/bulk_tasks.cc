@@ -31,6 +31,9 @@ double GetBulkSeconds(const StageGroup& group, uint32_t chunk_count) {
 }
 
 bool BulkTasks::Usage::CrowdsMemory(const Worker& worker) const {
+  if (worker.budgets.shares_key_budget) {
+    return 2 * (key_bytes + workspace_bytes) > worker.budgets.max_task_workspace_bytes;
+  }
   return 2 * key_bytes > worker.budgets.key_bytes ||
          2 * workspace_bytes > worker.budgets.task_workspace_bytes;
 }
@@ -45,6 +48,7 @@ bool BulkTasks::WorkerTasks::HasMemoryFor(const Worker& worker, const Usage& tot
   const uint64_t borrowed_bytes =
       total.workspace_bytes - std::min(total.workspace_bytes, budgets.task_workspace_bytes);
   if (total.key_bytes + borrowed_bytes > budgets.key_bytes) return false;
+  if (budgets.shares_key_budget && !total.CrowdsMemory(worker)) return true;
   return borrowed_bytes == 0 || (total.workspace_bytes <= budgets.max_task_workspace_bytes &&
                                  std::ranges::any_of(tasks, [&](const Task& task) {
                                    return plan::IsMuchShorter(needs.bulk_s, task.needs.bulk_s);

@@ -46,7 +46,7 @@ class BulkTasks {
     TaskNeeds needs;
   };
   struct Usage {
-    // Whether less than half of the keys or the workspace remain.
+    // Whether less than half of the keys or the workspace remain, or of both if tasks share them.
     bool CrowdsMemory(const Worker& worker) const;
     // The same, or less than half of the threads.
     bool Crowds(const Worker& worker) const;

@@ -72,6 +72,21 @@ TEST_F(BatchTest, TakesTheOldestJobWithAllLaterOnesThatFit) {
   EXPECT_EQ(snapshot.merged_job_count(), 5);
 }
 
+TEST_F(BatchTest, ABatchMayExceedASmallWorkspaceIfTheWorkerSharesItsKeyBudget) {
+  const auto plan = std::make_shared<v1::Plan>(*MakeMergeablePlan({{.cost_s = 0.5}}));
+  plan->mutable_merged_plans(0)->mutable_stages(0)->set_workspace_bytes(GetWholeKeyBytes(20));
+  const SimulatedTenant tenant = MakeTestTenant("b", {plan});
+  task_workspace_bytes_ = GetWholeKeyBytes(20);
+  max_task_workspace_bytes_ = task_workspace_bytes_ + GetWholeKeyBytes(100);
+  for (const bool shares_key_budget : {false, true}) {
+    shares_key_budget_ = shares_key_budget;
+    AttachWorker("worker", 100, tenant, 0, 1);
+    AddMergeableJobs(tenant, 2);
+    EXPECT_THAT(RunAllTasks(), SizeIs(shares_key_budget ? 1 : 2));
+    ++incarnation_;
+  }
+}
+
 TEST_F(BatchTest, PrefersWideJobsAfterTheOldest) {
   AttachWorker("worker", 100, tenant_, 0, 1);
   for (const int record_count : {3, 1, 2, 5, 5}) {

@@ -98,6 +98,20 @@ TEST_F(BulkTaskTest, AMuchShorterTaskBorrowsWorkspaceFromTheKeyBudget) {
   }
 }
 
+TEST_F(BulkTaskTest, BulkTasksShareHalfOfBothBudgetsIfTheWorkerDoes) {
+  task_workspace_bytes_ = GetWholeKeyBytes(20);
+  max_task_workspace_bytes_ = task_workspace_bytes_ + GetWholeKeyBytes(100);
+  thread_count_ = 4;
+  const SimulatedTenant bulk = MakeTenant("bulk", {.cost_s = 60}, GetWholeKeyBytes(17));
+  AttachWorker("earlier-release", 100, bulk, 0, 1);
+  shares_key_budget_ = true;
+  AttachWorker("sharing", 100, bulk, 0, 1);
+  AddJob(bulk, "batch", 8);
+  const std::vector<SentTask> tasks = AdvanceBy(1);
+  EXPECT_EQ(std::ranges::count(tasks, "earlier-release", &SentTask::worker), 1);
+  EXPECT_EQ(std::ranges::count(tasks, "sharing", &SentTask::worker), 3);
+}
+
 TEST_F(BulkTaskTest, BulkTasksTakeTheReservedThreadsThatStayIdle) {
   thread_count_ = 4;
   for (const char* name : {"a", "b"}) AttachWorker(name, 100, bulk_, 0, 8);

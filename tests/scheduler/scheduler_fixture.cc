@@ -36,6 +36,7 @@ void SchedulerFixture::AttachWorker(const std::string& name, double budget_key_c
   hello.set_key_budget_bytes(GetWholeKeyBytes(budget_key_count));
   hello.set_task_workspace_bytes(task_workspace_bytes_);
   hello.set_max_task_workspace_bytes(std::max(task_workspace_bytes_, max_task_workspace_bytes_));
+  hello.set_shares_key_budget(shares_key_budget_);
   hello.set_max_shared_chunk_count(max_shared_chunk_count_);
   hello.set_thread_count(thread_count_);
   AddKeys(tenant, first_key, end_key, *hello.mutable_keys());

@@ -56,6 +56,7 @@ class SchedulerFixture : public ::testing::Test {
   uint64_t task_workspace_bytes_ = uint64_t{1} << 30;
   // Zero for `task_workspace_bytes_`.
   uint64_t max_task_workspace_bytes_ = 0;
+  bool shares_key_budget_ = false;
   uint32_t max_shared_chunk_count_ = 1;
   uint32_t thread_count_ = 1;
   // Everything so far. The commands are merged by worker.

@@ -93,6 +93,17 @@ TEST_F(BulkTaskTest, AMuchShorterTaskExtendsTheWorkspaceIntoTheKeyBudget) {
   }
 }
 
+TEST_F(BulkTaskTest, BulkTasksBorrowFromTheKeyBudgetButLeaveRoomForShortOnes) {
+  const TestTenant bulk = CreateTenant("bulk", 100, 45 * kMegabyte, kMegabyte / 10);
+  TestWorker& worker = StartWorker({.key_bytes = 192 * kMegabyte, .thread_count = 8});
+  simulator_.SetPoolDelay(worker.GetPeer().name(), Pool::kCompute, std::chrono::seconds(1));
+  std::vector<v1::Task> tasks;
+  while (tasks.size() < 6) worker.StartTask(tasks.emplace_back(bulk.CreateTask(bulk.CreateJob(1))));
+  for (const v1::Task& task : tasks) EXPECT_FALSE(worker.WaitForResult(task).trace().has_error());
+  EXPECT_GT(worker.GetUsage().peak_workspace_bytes(), 3 * 45 * kMegabyte);
+  EXPECT_LT(worker.GetUsage().peak_workspace_bytes(), 4 * 45 * kMegabyte);
+}
+
 TEST_F(BulkTaskTest, TwoBulkTasksFitWithoutTheConstantsOfSingleStages) {
   const TestTenant bulk =
       CreateTenant("bulk", plan::kMinBulkSeconds, 12 * kMegabyte, 7 * kMegabyte);

@@ -67,6 +67,31 @@ TEST_F(SharedBudgetTest, AnExplicitWorkspaceBorrowsNothingForTasks) {
   EXPECT_LE(worker.GetUsage().peak_workspace_bytes(), kTaskWorkspaceBytes);
 }
 
+TEST_F(SharedBudgetTest, ASmallTaskOvertakesOneThatLacksMemoryOnlyBriefly) {
+  v1::Plan plan = tenant_.GetPlan();
+  SetStepBytes(kTaskWorkspaceBytes * 2 / 3, plan);
+  plan.mutable_stages(0)->set_cost_us(100'000);
+  const TestTenant large_tenant(stores_, "south", std::move(plan));
+  TestWorker& worker = StartWorker({.workspace_bytes = kWorkspaceBytes, .thread_count = 2});
+  const v1::Task paused_task = StartPausedTask(worker, large_tenant);
+  const auto start_task = [&](const TestTenant& tenant, uint64_t rank, Duration duration) {
+    v1::Task task = tenant.CreateTask(tenant.CreateJob(2));
+    task.set_rank(rank);
+    worker.StartTask(task);
+    simulator_.RunFor(duration);
+    return task;
+  };
+  const v1::Task blocked_task = start_task(large_tenant, 1, std::chrono::milliseconds(100));
+  const v1::Task early_task = start_task(tenant_, 2, std::chrono::seconds(2));
+  const v1::Task late_task = start_task(tenant_, 3, std::chrono::seconds(2));
+  ASSERT_EQ(worker.GetReport().results_size(), 1);
+  EXPECT_EQ(worker.GetReport().results(0).task_id(), early_task.task_id());
+  stores_.ResumeReads();
+  for (const v1::Task& task : {blocked_task, late_task}) {
+    EXPECT_FALSE(worker.WaitForResult(task).trace().has_error());
+  }
+}
+
 TEST_F(SharedBudgetTest, TasksThatWouldGetNoThreadBorrowNothing) {
   constexpr uint64_t kInputBytes = 10 * kMebibyte;
   v1::Plan plan = tenant_.GetPlan();

@@ -43,7 +43,7 @@ LeaseQueue::Waiters::iterator LeaseQueue::GrantNextRequest() {
     const Request& request = waiter->second.request;
     if (request.is_bulk && waiter != waiters_.begin()) continue;
     if (request.try_reserve()) return waiter;
-    if (!request.waits_for_bulk_task || !request.waits_for_bulk_task()) break;
+    if (!request.may_be_overtaken || !request.may_be_overtaken()) break;
   }
   if (waiters_.begin()->second.request.is_holder_blocked) return waiters_.end();
   const auto holder = std::ranges::find_if(waiters_, [](const auto& entry) {

@@ -9,7 +9,7 @@
 namespace keylease::worker {
 
 // Grants requests in order of rank. A request that does not fit blocks the later ones, so that no
-// task starves, unless it waits for a bulk task. Not thread-safe.
+// task starves, unless it allows them to overtake it. Not thread-safe.
 class LeaseQueue {
  public:
   struct Request {
@@ -19,9 +19,8 @@ class LeaseQueue {
     // Only for a request whose task holds memory already. Returns whether the task cannot advance
     // without it. It then overtakes a blocked request, which may be waiting for that memory.
     std::function<bool()> is_holder_blocked;
-    // May be null. Returns whether the request cannot fit before a bulk task ends. Later requests
-    // then overtake it, except those of bulk tasks.
-    std::function<bool()> waits_for_bulk_task;
+    // May be null. Returns whether later requests, except those of bulk tasks, may overtake it now.
+    std::function<bool()> may_be_overtaken;
     bool is_bulk = false;
   };
 

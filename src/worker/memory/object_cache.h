@@ -70,7 +70,7 @@ class ObjectCache {
     co_await queue_.WaitForGrant(
         {.rank = rank,
          .try_reserve = std::ref(try_reserve),
-         .waits_for_bulk_task = [this, is_large] { return is_large && leased_large_bytes_ > 0; },
+         .may_be_overtaken = [this, is_large] { return is_large && leased_large_bytes_ > 0; },
          .is_bulk = is_large});
     const Entry& entry = *lease->entry;
     while (entry.value == nullptr && entry.status.ok()) co_await loaded_.Wait();

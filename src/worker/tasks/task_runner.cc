@@ -14,6 +14,13 @@ using Phase = TaskTracer::Phase;
 
 // Most tasks end within this time, and free their part of the catalog without displacing constants.
 constexpr std::chrono::milliseconds kCatalogMoveDelay{100};
+// For this many of its own runs, but at most the seconds, a task that lacks memory lets smaller
+// ones take the idle threads.
+constexpr double kBackfillRunCount = 5;
+constexpr double kMaxBackfillSeconds = 1;
+// Bulk tasks leave a worker's memory over this to short ones. The scheduler leaves half of it, by
+// figures that omit their checks.
+constexpr uint64_t kShortTaskMemoryDivisor = 3;
 
 WorkspaceDemand GetDemand(const Computation& computation) {
   const TaskSchedule& schedule = computation.schedule;
@@ -177,11 +184,19 @@ Task<void> TaskRunner::ReserveMemory(Computation& computation, TaskTracer& trace
     blocked_bulk_count = ended_bulk_count_;
     return HasMuchLongerHolder(computation) && TryReserveWithSlowerSchedule(computation, tracer);
   };
-  co_await caches_.queue.WaitForGrant(
-      {.rank = computation.request->rank(),
-       .try_reserve = std::ref(try_reserve),
-       .waits_for_bulk_task = [&] { return blocked_bulk_count == ended_bulk_count_; },
-       .is_bulk = is_bulk});
+  const TimePoint backfill_end_time =
+      environment_.runtime.GetTime() +
+      scheduler::FromSeconds(
+          std::min(kMaxBackfillSeconds, kBackfillRunCount * computation.schedule.run_s));
+  const auto may_be_overtaken = [&] {
+    return blocked_bulk_count == ended_bulk_count_ ||
+           (holders_.size() < environment_.options.thread_count &&
+            environment_.runtime.GetTime() < backfill_end_time);
+  };
+  co_await caches_.queue.WaitForGrant({.rank = computation.request->rank(),
+                                       .try_reserve = std::ref(try_reserve),
+                                       .may_be_overtaken = std::ref(may_be_overtaken),
+                                       .is_bulk = is_bulk});
   tracer.EnterPhase(Phase::kFetch);
 }
 
@@ -277,7 +292,13 @@ bool TaskRunner::MayBorrow(const Computation& computation) const {
     return false;
   }
   if (HasMuchLongerHolder(computation)) return true;
-  if (IsBulk(computation)) return false;
+  if (IsBulk(computation)) {
+    const TaskSchedule& schedule = computation.schedule;
+    const uint64_t needed_bytes = caches_.workspace.GetMissingBytes(GetDemand(computation)) +
+                                  schedule.borrowed_bytes + SumResidentBytes(schedule.keys);
+    const uint64_t reserved_bytes = options.max_task_workspace_bytes / kShortTaskMemoryDivisor;
+    if (needed_bytes + reserved_bytes > caches_.workspace.GetBorrowableBytes()) return false;
+  }
   // One task may fetch its keys while all threads compute. Any further one would only wait.
   const auto precedes = [&](const Computation* holder) {
     return holder->request->rank() <= computation.request->rank();

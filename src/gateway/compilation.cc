@@ -36,7 +36,9 @@ absl::Status CompilePlan(const compiler::Circuit& circuit, const ckks::Parameter
   if (HasErrorCode(plan.status(), ErrorCode::kMissingKey) && max_task_bytes != UINT64_MAX &&
       compile(options.batch_class(), UINT64_MAX).ok()) {
     for (const uint64_t batch_class : kFallbackBatchClasses) {
-      if (plan.ok() || batch_class >= options.batch_class()) continue;
+      // The plan for an unknown batch size is that of a large batch.
+      if (plan.ok() || (options.batch_class() > 0 && batch_class >= options.batch_class()))
+        continue;
       if (auto smaller = compile(batch_class, max_task_bytes); smaller.ok())
         plan = std::move(smaller);
     }

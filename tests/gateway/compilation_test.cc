@@ -12,7 +12,7 @@ namespace keylease::gateway {
 namespace {
 
 TEST(CompilationTest, ALargeBatchKeepsItsTenantsKeysOnWorkersThatAreTooSmallForItsPlan) {
-  constexpr uint64_t kRecordCount = 1024;
+  constexpr uint64_t kRecordCount = 30'000;
   // Its large batches have a plan in columns, with other keys than any plan of whole records.
   const std::string json = ReadFile(KEYLEASE_MODEL_DIRECTORY "/ckd_epi.json").value();
   const compiler::Circuit circuit = compiler::ParseCircuit(json).value();
@@ -22,7 +22,8 @@ TEST(CompilationTest, ALargeBatchKeepsItsTenantsKeysOnWorkersThatAreTooSmallForI
   request.set_circuit_json(json);
   *request.mutable_parameters() = choice.ToProto();
   request.mutable_keys()->Assign(keys.begin(), keys.end());
-  request.mutable_plan()->set_batch_class(kRecordCount);
+  // Clients ask for the plan of an unknown batch size before every job.
+  request.mutable_plan()->set_batch_class(0);
   const uint64_t workspace_bytes =
       plan::GetUncutWorkspaceBytes(plan::ParsePlan(ExecuteCompilation(request).plan()).value(), 1);
 

@@ -127,7 +127,7 @@ they serve every size. In an 8 s profile, glibc's allocator had about 60% of the
   would probably block it next: the catalog already held 308 MB, and plans get a sixteenth of the workspace budget.
 - **The default `AdaBoostRegressor`** on ten features: its median needs more than 60,000 leaves from 20 trees on. Comparing the sum of real weights under
   encryption has no provable gap. The limit rose from 1,024 to 16,384 leaves. Later, [the client took the median](../bugs/compiler/listed-steps-refused.md#the-median-on-the-client).
-- **Columns still run twice.** Nine repeated jobs of 12 trees took 5.2 to 5.7 core-s each, while those of one record fell to 0.08 under the linear check (M).
+- **Columns still run twice**, unless they are [long](column-checks.md). Nine repeated jobs of 12 trees took 5.2 to 5.7 core-s each, while those of one record fell to 0.08 under the linear check (M).
 - A chunk of the grid that holds one record has no known answer, like any full chunk.
 
 ## Options that the prototypes rejected

@@ -335,6 +335,10 @@ Task<void> TaskRunner::MoveCatalogCharges() {
 }
 
 bool TaskRunner::TryReserveWithSlowerSchedule(Computation& computation, TaskTracer& tracer) {
+  // Less workspace leases the same keys, and a schedule of many segments takes long to compute.
+  if (computation.schedule.segments && !caches_.keys.CanLease(computation.schedule.keys, 0)) {
+    return false;
+  }
   const uint64_t borrowable_bytes =
       MayBorrow(computation) ? caches_.workspace.GetBorrowableBytes() : 0;
   const uint64_t key_bytes =

@@ -26,7 +26,7 @@ A node that cannot write neither votes nor claims a slot, but its log is still c
 | | **As three failed starts** | 0.5.0 then copies that log and computes the same plan |
 | What about the faulty node's log? | Treat the node as absent or empty | Spin: `UNWRITABLE_LOG_IGNORED` loses a write beside an old disk. It counts as absent only among five, and only if it publishes no log |
 | Three nodes, one slow, one restarted | Longer timeouts for the rejoin | Not built: etcd's election timeout is 500 ms, so the quorum itself does not last |
-| | **Restart without the slow one** | 11 s with flushes of 4.5 s, and 25 s with 0.5 s. Before: none in 100 s |
+| | **Restart without the slow one** | 11 and 20 s with flushes of 4.5 s, and 24 s with 0.5 to 0.8 s. Before: none in 100 s |
 | Three nodes, one faulty, one empty | Retry the faulty one | It never starts. Two logs suffice for the comparison, so the healthy voter now starts alone, and the empty node joins it |
 | Five nodes, one slot empty, another restarts | Add the new member before removing the old one | Keeps four voters, but needs a second address for the old member, which 0.5.0 refuses |
 | | Restart all four | An outage for each step of a rolling restart |
@@ -49,7 +49,7 @@ Twelve new planted mistakes are refuted. One of them, `NO_OMITTED_TOKEN_CHECK`, 
 If b's disk is old and a is slow to start, b and c are a quorum without the write. Faulty disks would have made that more likely. A plan now names the token of the member that it omits, and a member checks that after withdrawing its own.
 The race was not reproduced on real nodes.
 
-The models have no uncommitted entries, no spare beside five nodes, and no sole voter beside a faulty partner. Unit tests and the simulator cover the last two.
+The models have no uncommitted entries, no [relayed states](../bugs/metadata/restart-beside-cut-metadata-link.md), no spare beside five nodes, and no sole voter beside a faulty partner. Unit tests and the simulator cover the last two.
 
 **A wrong guess.** The first check of progress failed, and its trace suggested that a member stops while its partner is between its token and its start. The real reason was too few rounds. But the code did have that gap, and it was
 [the cause of the failed fault check](../bugs/metadata/restart-livelock-under-load.md). The model shows it only once a start takes several rounds.
@@ -66,7 +66,7 @@ The testers' scripts, one run each, at load averages of 40 to 110:
 | Power losses of three nodes beside a full disk | 9 of about 60 hung | 0 of 38 |
 
 In the fault check's new case with three nodes, jobs succeeded 14 s after a restart beside a full disk, 5 s beside a read-only one, 16 s beside a slow one and 17 s beside a hung one.
-A failed disk took 38 s, of which 30 s are the wait for [an unreadable log](../bugs/metadata/suspect-metadata-log-omitted.md).
+A failed disk took 38 s, of which 30 s are the wait for [an unreadable log](../bugs/metadata/suspect-metadata-log-omitted.md). With five nodes, no probe took 8 s.
 
 Clusters of three and five were upgraded from 0.5.0 one node at a time. After each step all nodes restarted, also with a read-only disk on the upgraded node, and served within 7 s.
 

@@ -1,5 +1,5 @@
 add_executable(inject_faults main.cc defective_kernels.cc timed_flip.cc
-  ../test_store.cc ../test_tenant.cc ../test_worker.cc)
+  ../bootstrapped_plans.cc ../test_store.cc ../test_tenant.cc ../test_worker.cc)
 keylease_set_target_options(inject_faults)
 target_link_libraries(inject_faults PRIVATE keylease_worker keylease_client keylease_store_fakes
   keylease_compiler_support GTest::gmock)

@@ -15,6 +15,7 @@
 #include "compiler/compiler.h"
 #include "plan/merge/merge_group.h"
 #include "tests/compiler_support/sample_circuits.h"
+#include "tests/worker/bootstrapped_plans.h"
 #include "tests/worker/fault_injection/defective_kernels.h"
 #include "tests/worker/fault_injection/timed_flip.h"
 #include "tests/worker/test_worker.h"
@@ -41,6 +42,7 @@ struct Options {
   std::vector<std::string> circuit_names;
   std::vector<std::string> circuit_files;
   bool merges_jobs = false;
+  bool hits_segments = false;
   uint64_t member_record_count = 3;
   size_t flip_count = 700;
   size_t defect_count = 100;
@@ -87,6 +89,8 @@ class Campaign {
 
   // A fifth of the trials hit the task that builds the check, and the others a task that runs once.
   void Run() {
+    // A plan's first two tasks have only the checks of their segments.
+    if (options_.hits_segments) return RunTrials(options_.flip_count, options_.defect_count);
     for (uint32_t count = 1; count < worker::CheckCache::kMinUseCount; ++count) {
       const v1::TaskTrace trace = RunTasks().front().trace();
       if (trace.has_error()) throw std::runtime_error(trace.error().message());
@@ -157,8 +161,12 @@ class Campaign {
   }
 
   Outcome ClassifyResult(size_t job_index, const v1::TaskResult& result) {
-    if (result.trace().has_error())
-      return result.trace().error().code() == "DATA_LOSS" ? kDetected : kOtherError;
+    if (result.trace().has_error()) {
+      if (result.trace().error().code() == "DATA_LOSS") return kDetected;
+      fmt::print("Other error: {}\n", result.trace().error().ShortDebugString());
+      std::fflush(stdout);
+      return kOtherError;
+    }
     const std::string digest = ComputeDigest(stores_.GetContent(result.result()));
     if (digest != result.result().digest()) return kUnreadable;
     if (!expected_digests_[job_index].contains(digest)) return kWrong;
@@ -269,8 +277,24 @@ int RunCampaigns(Options options) {
   fmt::print(
       "| Circuit | Site | Harmless | Detected | Other error | Crash | Unreadable | Wrong | Not "
       "injected |\n");
+  // The trials would inherit the buffer.
+  std::fflush(stdout);
   size_t detected_count = 0;
   size_t wrong_count = 0;
+  const auto run_campaign = [&](const std::string& name, const v1::Plan& plan) {
+    Counts counts;
+    Campaign(options, plan, counts).Run();
+    for (const auto& [site, outcomes] : counts) {
+      fmt::print("| {} | {} | {} |\n", name, site, fmt::join(outcomes, " | "));
+      detected_count += outcomes[kDetected];
+      wrong_count += outcomes[kWrong] + outcomes[kUnreadable];
+    }
+    std::fflush(stdout);
+  };
+  if (options.hits_segments) {
+    circuits.clear();
+    run_campaign("relu_network", CompileReluNetwork());
+  }
   for (const compiler::Circuit& circuit : circuits) {
     if (!options.circuit_names.empty() &&
         std::ranges::count(options.circuit_names, circuit.name) == 0)
@@ -280,14 +304,7 @@ int RunCampaigns(Options options) {
                           {.record_count = options.merges_jobs ? options.member_record_count : 0})
             .value();
     if (options.merges_jobs && plan.merged_plans().empty()) continue;
-    Counts counts;
-    Campaign(options, plan, counts).Run();
-    for (const auto& [site, outcomes] : counts) {
-      fmt::print("| {} | {} | {} |\n", circuit.name, site, fmt::join(outcomes, " | "));
-      detected_count += outcomes[kDetected];
-      wrong_count += outcomes[kWrong] + outcomes[kUnreadable];
-    }
-    std::fflush(stdout);
+    run_campaign(circuit.name, plan);
   }
   fmt::print("{} faults were detected, and {} gave a wrong or unreadable result.\n", detected_count,
              wrong_count);
@@ -307,6 +324,10 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
       ->check(CLI::ExistingFile);
   program.add_flag("--merge", options.merges_jobs,
                    "Hit merged tasks, and omit the circuits that have none");
+  program
+      .add_flag("--segments", options.hits_segments,
+                "Instead hit the first tasks of a network with bootstraps, at ring degree 256")
+      ->excludes("--merge");
   program.add_option("--records", options.member_record_count, "Of each merged job")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();

@@ -140,6 +140,24 @@ TEST_F(CorruptionTest, AChangedPlaintextFailsOneTaskAndIsEncodedAgain) {
   }
 }
 
+TEST_F(CorruptionTest, AChangedScaleOrFormOfAPlaintextFailsOneTask) {
+  const auto context = ckks::Context::FromProto(tenant_.GetPlan().parameters()).value();
+  // From the scale to `is_symmetric`, which have the checksum between them.
+  const std::string pattern_hex = [&] {
+    ckks::Plaintext plaintext =
+        plan::EncodeConstant(*context, tenant_.GetPlan(), tenant_.GetPlan().constants(0)).value();
+    return EncodeAsHex<char>({reinterpret_cast<const char*>(&plaintext.scale),
+                              reinterpret_cast<const char*>(&plaintext.is_symmetric + 1)});
+  }();
+  for (const size_t offset : {size_t{6}, pattern_hex.size() / 2 - 1}) {
+    SCOPED_TRACE(offset);
+    TestWorker& worker = StartWorker();
+    RunJob(worker, tenant_);
+    EXPECT_GT(FlipBitInEveryCopy(pattern_hex, offset), 0);
+    ExpectOneFailureAndRepair(worker, tenant_.CreateJob(kFullRecordCount));
+  }
+}
+
 TEST_F(CorruptionTest, AChangedTableFailsOneTaskAndLeavesNoWrongPlaintext) {
   TestWorker& worker = StartWorker();
   const auto context = ckks::Context::FromProto(tenant_.GetPlan().parameters()).value();

@@ -3,7 +3,9 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <bit>
 
+#include "absl/hash/hash.h"
 #include "plan/basis.h"
 
 namespace keylease::worker {
@@ -11,6 +13,13 @@ namespace {
 
 // The freed heap memory that may stay resident after it has passed to keys.
 constexpr uint64_t kMaxRetainedPayloadBytes = uint64_t{24} << 20;
+
+size_t HashHeader(const ckks::Plaintext& plaintext) {
+  const ckks::Basis& basis = plaintext.polynomial.GetBasis();
+  return absl::HashOf(std::bit_cast<uint64_t>(plaintext.scale),
+                      std::bit_cast<uint8_t>(plaintext.is_symmetric), basis.data.GetMask(),
+                      basis.special.GetMask(), plaintext.polynomial.GetLimbSize());
+}
 
 // The requests for the distinct constant sets of some stages.
 class ConstantRequests {
@@ -46,19 +55,27 @@ absl::StatusOr<SharedPlaintext> ConstantSet::GetOrEncode(const Program& program,
   if (found == slots_.end()) return SharedPlaintext();
   Slot& slot = found->second;
   const absl::MutexLock lock(&slot.mutex);
-  if (slot.plaintext) return slot.plaintext;
+  if (slot.plaintext) {
+    if (HashHeader(*slot.plaintext) == slot.header_hash) return slot.plaintext;
+    ++corruption_count_;
+    slot.plaintext = nullptr;
+    return MakeCorruptionError("constant");
+  }
   const ckks::Context& context = *program.context;
   const uint64_t repair_count = context.GetRepairCount();
   // A fault during the encoding precedes the checksum, so only a second encoding shows it.
   KL_ASSIGN_OR_RETURN(SharedPlaintext plaintext,
                       program.plan->EncodeConstant(context, constant, ckks::EncodingPath::kDirect));
+  slot.header_hash = HashHeader(*plaintext);
   const ckks::Checksum expected_checksum = std::exchange(plaintext, nullptr)->checksum;
   KL_ASSIGN_OR_RETURN(
       plaintext, program.plan->EncodeConstant(context, constant, ckks::EncodingPath::kNegated));
   // A plaintext from a corrupt table would have a valid checksum, and outlive the table's repair.
   const ckks::PrimeSet primes = plan::GetBasis(context.GetParameters(), constant).GetPrimes();
   if (context.VerifyTables(primes) != repair_count) return MakeCorruptionError("table");
-  if (plaintext->checksum != expected_checksum) return MakeCorruptionError("constant");
+  if (plaintext->checksum != expected_checksum || HashHeader(*plaintext) != slot.header_hash) {
+    return MakeCorruptionError("constant");
+  }
   return slot.plaintext = std::move(plaintext);
 }
 

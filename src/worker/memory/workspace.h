@@ -38,6 +38,8 @@ class ConstantSet {
   struct Slot {
     absl::Mutex mutex;
     SharedPlaintext plaintext ABSL_GUARDED_BY(mutex);
+    // Of the fields that the plaintext's own checksum omits. Each use verifies it.
+    size_t header_hash ABSL_GUARDED_BY(mutex) = 0;
   };
 
   // By constant digest.

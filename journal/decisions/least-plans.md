@@ -51,10 +51,10 @@ Thirty-two jobs share the sigmoid further, but double the products per job, whic
 
 It takes about one key switch per row at N = 4096, whatever the stride.
 
-| Option | Outcome (C) |
+| Option | Outcome, calculated unless marked |
 |---|---|
 | Hoisted steps before the weights, for a third of the switches | Their noise is multiplied by the weights, and is 40 times what `safe_output_count` allows |
-| Eight keys instead of one, so that most steps need no division | 2.5% of the worker, less 0.6% for three instructions per step. Not built |
+| Eight keys instead of one, so that most steps need no division | [Tried](../prototypes/direct-matrix-steps.patch) on 60 and 256 records: 0.84 and 0.91 of the time with AVX2, but 1.03 and 1.00 with IFMA (M, medians of 61 and 101 interleaved ratios). That is at most 2% of the worker, and it gives up the fused loop of one key. Rejected |
 | Several rows per product for fewer than 30 records | n records then take n switches, which is 3% of the worker. The result's columns would not be consecutive, which no client reads |
 | Merging | Omitted coefficients of c0 decrypt to noise that covers the other jobs. Whole inputs have up to four times the bytes, and workers and clients of 0.5.0 have no split for coefficients |
 

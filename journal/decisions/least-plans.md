@@ -58,6 +58,12 @@ It takes about one key switch per row at N = 4096, whatever the stride.
 | Several rows per product for fewer than 30 records | n records then take n switches, which is 3% of the worker. The result's columns would not be consecutive, which no client reads |
 | Merging | Omitted coefficients of c0 decrypt to noise that covers the other jobs. Whole inputs have up to four times the bytes, and workers and clients of 0.5.0 have no split for coefficients |
 
+## Framingham
+
+After the [ordered grid](ordered-grid.md), it is the slowest small job of `national`: 74 ms on 11 limbs at N = 32768 (E). The digits' matrix and product take about 30, four linear maps of their result 24, and the series 20.
+The ring of half the size would more than halve that, but has 430 bits where the chain needs 506 and a special prime. Its four maps each decompose the same value, which one instruction could share for 6%, and two divisions before
+rotations could skip c0 for 3% (C). Neither is built.
+
 ## What stands in the way
 
-Each option above 3% needs a format that 0.5.0 cannot read, or a weaker bound or check. The rest of the worker's time is spread over kernels, copies and digests, none of which has over 14%.
+For `secure`, each option above 4% needs a format that 0.5.0 cannot read, or a weaker bound or check. The rest of the worker's time is spread over kernels, copies and digests, none of which has over 14%.

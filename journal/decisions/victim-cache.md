@@ -1,5 +1,7 @@
 # Evicted constants and checks stay in the unused key budget
 
+They now also [compete with idle keys](shared-memory-budget.md).
+
 ## Problem
 
 With merged jobs, one overloaded worker of 4 cores ran only 18 to 72% of its arithmetic under a [linear check](linear-check.md), in four runs of `secure` with three tenants on a busy machine. The rest ran

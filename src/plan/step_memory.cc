@@ -6,6 +6,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "ckks/evaluator/operation_figures.h"
 #include "plan/basis.h"
+#include "plan/executor.h"
 #include "plan/plan.h"
 #include "plan/ports.h"
 
@@ -23,27 +24,6 @@ bool IsSupported(const Instruction& instruction) {
   return instruction.has_combine() || instruction.has_key_switch() ||
          instruction.has_sum_rotations() || instruction.has_mask_records() ||
          instruction.has_rescale() || instruction.has_mod_down();
-}
-
-bool IsContinuation(const Instruction& previous, const Instruction& next) {
-  return previous.has_sum_rotations() && next.has_sum_rotations() &&
-         previous.operands(0) == next.operands(0) &&
-         std::equal(previous.results().begin(), previous.results().end(),
-                    next.operands().begin() + 1, next.operands().end());
-}
-
-std::vector<std::vector<const Instruction*>> ListGroups(const v1::Plan& plan,
-                                                        std::span<const uint32_t> stages) {
-  std::vector<std::vector<const Instruction*>> groups;
-  for (const uint32_t stage : stages) {
-    for (const Instruction& instruction : plan.stages(stage).instructions()) {
-      if (groups.empty() || !IsContinuation(*groups.back().back(), instruction)) {
-        groups.emplace_back();
-      }
-      groups.back().push_back(&instruction);
-    }
-  }
-  return groups;
 }
 
 }  // namespace
@@ -65,7 +45,7 @@ StepMemory::StepMemory(const ckks::Parameters& parameters, const v1::Plan& plan)
 
 std::optional<uint64_t> StepMemory::GetExecutionBytes(std::span<const uint32_t> stages) const {
   if (!is_supported_) return std::nullopt;
-  const auto groups = ListGroups(plan_, stages);
+  const std::vector<InstructionGroup> groups = ListInstructionGroups(plan_, stages);
   absl::flat_hash_map<uint32_t, size_t> last_groups;
   for (size_t index = 0; index < groups.size(); ++index) {
     for (const Instruction* instruction : groups[index]) {

@@ -20,6 +20,8 @@ struct CostModel {
   double two_run_factor = 2.3;
   double checked_run_factor = 1.1;
   double check_build_factor = 2;
+  // Of a long task under checks of its segments, if that is less than `two_run_factor`.
+  double segmented_run_factor = 1.5;
   // The size of a check, per estimated second of its stages.
   double check_bytes_per_s = 0.55e9;
   // Core time on a worker.

@@ -5,6 +5,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "base/status.h"
+#include "plan/check/segment_schedule.h"
 #include "plan/plan.h"
 #include "plan/task_memory.h"
 
@@ -20,6 +21,8 @@ constexpr double kHeldScratchFraction = 0.3;
 // Transfers are counted in packed sizes, whatever the workers' storage.
 constexpr uint64_t kPackedBytesPerWireByte = 2;
 constexpr double kReplicaCount = 3;
+// Spares shorter tasks the pass over their instructions that finds a bootstrap.
+constexpr double kMinSegmentedSeconds = 1;
 // After this time the stores deliver what a crashed or paused peer has not.
 constexpr double kPeerTimeoutSeconds = 5;
 
@@ -158,7 +161,11 @@ void SimulatedWorker::ChooseProtection(Operation& operation) {
   const v1::Plan& plan = *operation.program->plan;
   const double stage_s = GetStageSeconds(task, plan);
   const double run_s = stage_s * operation.cost_factor;
-  operation.protection = task.lease_mode() == v1::LEASE_MODE_STREAMED
+  const bool is_streamed = task.lease_mode() == v1::LEASE_MODE_STREAMED;
+  const bool is_segmented = !is_streamed && stage_s >= kMinSegmentedSeconds &&
+                            plan::SuitsSegmentedRun(plan, task.stages());
+  // The checks of segments belong to their task, and so use no cache.
+  operation.protection = is_streamed || is_segmented
                              ? Protection::kTwoRuns
                              : workspace_.UseCheck(GetCheckId(task, *operation.program),
                                                    GetCheckBytes(costs, stage_s), run_s);
@@ -176,9 +183,11 @@ void SimulatedWorker::ChooseProtection(Operation& operation) {
     operation.scratch_bytes += GetCheckBytes(costs, stage_s);
   }
   environment_.run_s += run_s;
-  if (operation.protection == Protection::kCheckedRun) {
+  if (is_segmented || operation.protection == Protection::kCheckedRun) {
     environment_.checked_run_s += run_s;
-    operation.cost_factor *= costs.checked_run_factor;
+    operation.cost_factor *= is_segmented
+                                 ? std::min(costs.segmented_run_factor, costs.two_run_factor)
+                                 : costs.checked_run_factor;
     return;
   }
   const double chunk_count = GetChunkCount(task, *operation.program->plan);

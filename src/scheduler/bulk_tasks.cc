@@ -11,9 +11,8 @@ namespace {
 
 // The threads that are reserved per core that the short tasks use.
 constexpr double kReservationFactor = 1.5;
-// The same once a bulk task has waited this long, after which no memory is reserved for the short
-// tasks' keys. A further bulk worker loses its caches, which doubles their tail, so it is only for
-// a backlog that keeps growing.
+// The same once a bulk task has waited this long. A further bulk worker loses its caches, which
+// lengthens the short tasks' tail, so it is only for a backlog that keeps growing.
 constexpr double kLateReservationFactor = 1.1;
 constexpr double kLateBulkWaitSeconds = 60;
 // Without a short task for this long, bulk tasks may take every worker.
@@ -72,46 +71,29 @@ BulkTasks::Usage BulkTasks::WorkerTasks::GetUsageWith(const Worker& worker,
   return sum;
 }
 
-void BulkTasks::AddShortWork(const WorkingSet& working_set, double work_s, TimePoint now) {
-  if (now >= period_end_time_) {
-    previous_short_key_bytes_ = now < reservation_end_time_ ? short_key_bytes_ : 0;
-    short_key_bytes_ = 0;
-    short_set_ids_.clear();
-    period_end_time_ = now + kReservationDuration;
-  }
-  if (short_set_ids_.insert(working_set.id).second) short_key_bytes_ += working_set.key_bytes;
+void BulkTasks::AddShortWork(double work_s, TimePoint now) {
   short_work_s_.Add(work_s, now);
   reservation_end_time_ = now + kReservationDuration;
 }
 
 void BulkTasks::UpdateLimit(const std::vector<Worker*>& workers, double wait_s, TimePoint now) {
   ExpireVacatedWorkers(workers, now);
-  max_crowded_count_ = max_memory_crowded_count_ = SIZE_MAX;
+  max_crowded_count_ = SIZE_MAX;
   if (now >= reservation_end_time_) return;
   size_t worker_count = 0;
   double thread_count = 0;
-  double key_budget_bytes = 0;
   for (const Worker* worker : workers) {
     if (!worker->IsActive()) continue;
     ++worker_count;
     thread_count += worker->thread_count;
-    key_budget_bytes += worker->budgets.key_bytes;
   }
   if (worker_count == 0) return;
   const double demand = short_work_s_.GetSum(now) / kDemandDecaySeconds;
-  const bool is_late = wait_s >= kLateBulkWaitSeconds;
-  const double thread_share =
-      (is_late ? kLateReservationFactor : kReservationFactor) * demand / thread_count;
-  const double key_share =
-      is_late ? 0 : std::max(short_key_bytes_, previous_short_key_bytes_) / key_budget_bytes;
-  const auto get_limit = [&](double reserved_share) {
-    const size_t reserved_count =
-        std::max(1.0, std::ceil(std::min(1.0, reserved_share) * worker_count));
-    return std::max(
-        {size_t{1}, worker_count / kWorkersPerBulkWorker, worker_count - reserved_count});
-  };
-  max_crowded_count_ = get_limit(thread_share);
-  max_memory_crowded_count_ = get_limit(std::max(thread_share, key_share));
+  const double factor = wait_s < kLateBulkWaitSeconds ? kReservationFactor : kLateReservationFactor;
+  const double reserved_share = std::min(1.0, factor * demand / thread_count);
+  const size_t reserved_count = std::max(1.0, std::ceil(reserved_share * worker_count));
+  max_crowded_count_ =
+      std::max({size_t{1}, worker_count / kWorkersPerBulkWorker, worker_count - reserved_count});
 }
 
 void BulkTasks::AddTask(const Worker& worker, uint64_t operation_id, const WorkingSet& working_set,
@@ -152,7 +134,7 @@ bool BulkTasks::MayCrowdMemory(const Worker& worker, const TaskNeeds& needs) con
           : std::ranges::count_if(vacated_workers_, [&](const auto& entry) {
               return entry.second.budgets.CanHold(needs);
             });
-  return memory_crowded_count_ + vacated_count < max_memory_crowded_count_;
+  return memory_crowded_count_ + vacated_count < max_crowded_count_;
 }
 
 void BulkTasks::RemoveTask(const Worker& worker, uint64_t operation_id) {

@@ -1,10 +1,9 @@
 // Keeps short tasks from waiting for the memory of tasks that run for many seconds.
 //
 // A worker switches threads between steps, but a task holds its keys and workspace to its end. So a
-// task goes only where it fits beside the bulk tasks, and those may crowd only the workers whose
-// threads and key memory the short tasks can spare. A task that is much shorter than they are also
-// fits if the worker can extend its workspace into the key budget. See
-// journal/decisions/national.md.
+// task goes only where it fits beside the bulk tasks, and those may crowd only the workers that the
+// short tasks can spare. A task that is much shorter than they are also fits if the worker can
+// extend its workspace into the key budget. See journal/decisions/national.md.
 #pragma once
 
 #include <cstdint>
@@ -12,7 +11,6 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
-#include "absl/container/flat_hash_set.h"
 #include "scheduler/budgets.h"
 #include "scheduler/decaying_sum.h"
 #include "scheduler/model.h"
@@ -26,7 +24,7 @@ double GetBulkSeconds(const StageGroup& group, uint32_t chunk_count);
 class BulkTasks {
  public:
   // Records the arrival of any other task.
-  void AddShortWork(const WorkingSet& working_set, double work_s, TimePoint now);
+  void AddShortWork(double work_s, TimePoint now);
   // Derives from those arrivals how many of `workers` bulk tasks may crowd. `wait_s` is the longest
   // that a queued bulk task has waited.
   void UpdateLimit(const std::vector<Worker*>& workers, double wait_s, TimePoint now);
@@ -90,12 +88,6 @@ class BulkTasks {
   size_t crowded_count_ = 0;
   size_t memory_crowded_count_ = 0;
   size_t max_crowded_count_ = SIZE_MAX;
-  size_t max_memory_crowded_count_ = SIZE_MAX;
-  // The working sets that have had a short task in the present period, and the sum of their keys.
-  absl::flat_hash_set<uint64_t> short_set_ids_;
-  uint64_t short_key_bytes_ = 0;
-  uint64_t previous_short_key_bytes_ = 0;
-  TimePoint period_end_time_;
 };
 
 }  // namespace keylease::scheduler

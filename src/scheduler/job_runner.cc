@@ -383,7 +383,7 @@ void JobRunner::AddPart(Job& job, uint32_t first_group, uint32_t end_group, uint
         working_set.chunk_s * chunk_count * (job.is_mergeable ? job.plan->merged_cost_fraction : 1);
     working_set.demand.AddTask(work_s, now);
     if (GetBulkSeconds(job.plan->groups[group], chunk_count) == 0) {
-      pool_.GetBulkTasks().AddShortWork(working_set, work_s, now);
+      pool_.GetBulkTasks().AddShortWork(work_s, now);
     }
     part_s += work_s;
   }

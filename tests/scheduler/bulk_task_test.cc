@@ -28,16 +28,6 @@ std::set<std::string> ListWorkers(const std::vector<SentTask>& tasks) {
 
 class BulkTaskTest : public SchedulerFixture {
  protected:
-  // Runs one short job of each tenant. `key_count` is that of one.
-  void RunShortJobs(int tenant_count, uint32_t key_count) {
-    for (int index = 0; index < tenant_count; ++index) {
-      AddJob(MakeTenant(std::to_string(index), {.key_count = key_count}), "patient");
-      for (const SentTask& sent : WaitForTasks()) ReportSuccess(sent);
-      AdvanceBy(0.02);
-      completions_.clear();
-    }
-  }
-
   const SimulatedTenant bulk_ = MakeTenant("bulk", {.key_count = 8, .cost_s = 60});
 };
 
@@ -141,29 +131,31 @@ TEST_F(BulkTaskTest, BulkTasksLeaveWorkersToShortTasksOnlyWhileThoseArrive) {
   EXPECT_THAT(ListWorkers(tasks), ElementsAre("a", "b", "c", "d"));
 }
 
-TEST_F(BulkTaskTest, BulkTasksLeaveMemoryForTheKeysOfShortTasksUntilTheyAreLate) {
+TEST_F(BulkTaskTest, ALateBulkTaskTakesAWorkerFromTheReserve) {
   CreateScheduler({.tuning = {{"hedging", "off"}}});
   for (const char* name : {"a", "b", "c", "d"}) AttachWorker(name, 10, bulk_, 0, 8);
-  // Their keys need three workers.
-  RunShortJobs(14, 2);
-  AddJob(bulk_, "batch", 16);
-  for (int step = 0; step < 7; ++step) {
-    AdvanceBy(9);
-    const auto has_bulk_task = [](const auto& entry) {
-      return std::ranges::any_of(entry.second.tasks(), [](const v1::Task& task) {
-        return task.header().job_id() == "batch";
-      });
-    };
-    EXPECT_EQ(std::ranges::count_if(commands_, has_bulk_task), step < 6 ? 1 : 3) << step;
-    if (step < 6) RunShortJobs(14, 2);
+  // It uses 1.6 of the four cores.
+  const SimulatedTenant bedside = MakeTenant("bedside", {.key_count = 0, .cost_s = 0.16});
+  std::vector<SentTask> bulk_tasks;
+  for (int step = 0; step < 950; ++step) {
+    if (step == 300) AddJob(bulk_, "batch", 16);
+    AddJob(bedside, std::to_string(step));
+    for (const SentTask& sent : AdvanceBy(0.1)) {
+      sent.task.header().job_id() == "batch" ? bulk_tasks.push_back(sent)
+                                             : ReportSuccess(sent, 0.16);
+    }
+    if (step == 850) EXPECT_THAT(ListWorkers(bulk_tasks), SizeIs(1));
   }
+  EXPECT_THAT(ListWorkers(bulk_tasks), SizeIs(2));
 }
 
 TEST_F(BulkTaskTest, TheNextBulkTaskTakesTheWorkerWhoseCachesTheLastHasEmptied) {
   const SimulatedTenant next = MakeTenant("next", {.key_count = 8, .cost_s = 60});
   AttachWorker("emptied", 10, bulk_, 0, 8);
   AttachWorker("warm", 10, next, 0, 4);
-  RunShortJobs(1, 1);
+  AddJob(MakeTenant("bedside", {.key_count = 0}), "patient");
+  ReportSuccess(TakeOnlyTask());
+  AdvanceBy(0.02);
   AddJob(bulk_, "first");
   const SentTask first = TakeOnlyTask();
   ASSERT_EQ(first.worker, "emptied");

@@ -8,7 +8,7 @@ server_directories=(src/{net,plan,scheduler,store,metadata,coordinator,gateway,w
 exceptions=(
   # Adapters for libraries and programs that a simulation replaces as a whole.
   src/net/pki.cc src/net/grpc/rpc.cc src/net/node_host.cc src/gateway/compiler_process.cc
-  src/net/grpc/channel_sockets.cc src/net/grpc/validated_tls_files.cc
+  src/net/grpc/channel_sockets.cc src/net/grpc/validated_tls_files.cc src/metadata/etcd_process.h
 )
 patterns=(
   'std::(j?thread|async|this_thread)\b' '\bpthread_create\b' '\b(u|nano)?sleep\('

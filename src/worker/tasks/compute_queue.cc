@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <chrono>
-#include <thread>
 
 #include "absl/cleanup/cleanup.h"
+#include "runtime/spin_wait.h"
 
 namespace keylease::worker {
 namespace {
@@ -12,18 +12,6 @@ namespace {
 // About what it costs two threads that one of them sleeps and is woken, in a virtual machine. A
 // bootstrap starts a loop every millisecond. See journal/decisions/segment-checks.md.
 constexpr std::chrono::microseconds kMaxPollTime{200};
-
-// Returns whether `condition` has become true within kMaxPollTime. The runtime's clock may stand
-// still meanwhile.
-template <typename Condition>
-bool PollUntil(const Condition& condition) {
-  const auto deadline = std::chrono::steady_clock::now() + kMaxPollTime;
-  while (!condition()) {
-    if (std::chrono::steady_clock::now() >= deadline) return false;
-    std::this_thread::yield();
-  }
-  return true;
-}
 
 }  // namespace
 
@@ -152,7 +140,7 @@ void ComputeQueue::RunInParallel(size_t count, const std::function<void(size_t)>
                         [self = shared_from_this(), loop] { self->RunHelper(loop); });
   }
   loop->Run();
-  if (PollUntil([&] { return loop->finished_count == count; })) return;
+  if (SpinUntil(kMaxPollTime, [&] { return loop->finished_count == count; })) return;
   for (uint32_t finished = loop->finished_count; finished < count;
        finished = loop->finished_count) {
     loop->finished_count.wait(finished);
@@ -174,7 +162,7 @@ void ComputeQueue::RunHelper(std::shared_ptr<ParallelLoop> loop) {
       event_count = event_count_;
     }
     if (loop) loop->Run();
-    may_poll = loop || PollUntil([&] { return event_count_ != event_count; });
+    may_poll = loop || SpinUntil(kMaxPollTime, [&] { return event_count_ != event_count; });
   }
 }
 

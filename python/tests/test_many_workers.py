@@ -1,6 +1,8 @@
 """No timeout multiplies work: faults under load, with hundreds of worker processes.
 
-KEYLEASE_WORKER_COUNT (200) sets their number. Every bound is a count, which a slow machine keeps.
+KEYLEASE_WORKER_COUNT (200) sets their number. Every bound is a count. Each `check_` function
+asserts the bound that holds on a slow machine too, and returns whether the tighter bound of a
+machine without stalls holds. It is repeated until that one does.
 """
 
 import math
@@ -124,7 +126,7 @@ class Load:
             job.result(WAIT_TIMEOUT_S)
 
 
-def check_idle_store_load(nodes: Nodes) -> None:
+def check_idle_store_load(nodes: Nodes) -> bool:
     stores = nodes.list_names("store")
     start_time = time.monotonic()
     start_count = nodes.sum_metric(stores, "store_requests_total")
@@ -134,9 +136,10 @@ def check_idle_store_load(nodes: Nodes) -> None:
     print(f"the idle stores had {request_count / elapsed_s:.0f} requests a second")
     # A read by each worker in each second would be at least two requests.
     assert request_count <= 1.4 * WORKER_COUNT * elapsed_s
+    return request_count <= 0.9 * WORKER_COUNT * elapsed_s
 
 
-def check_takeover(nodes: Nodes, load: Load) -> None:
+def check_takeover(nodes: Nodes, load: Load) -> bool:
     coordinators = nodes.list_names("coordinator")
     leader = nodes.wait_for_leader(coordinators)
     [standby] = set(coordinators) - {leader}
@@ -152,9 +155,10 @@ def check_takeover(nodes: Nodes, load: Load) -> None:
     assert connection_count <= 1.5 * WORKER_COUNT
     load.wait_for_backlog_to_end()
     nodes.send_signal([leader], signal.SIGCONT)
+    return connection_count <= 0.5 * WORKER_COUNT
 
 
-def check_pause(nodes: Nodes, load: Load, paused_names: list[str]) -> None:
+def check_pause(nodes: Nodes, load: Load, paused_names: list[str]) -> bool:
     servers = [*nodes.list_names("store"), *nodes.list_names("coordinator")]
     metric = 'handshakes_total{side="server"}'
     start_counts = [nodes.sum_metric([name], metric) for name in servers]
@@ -177,6 +181,7 @@ def check_pause(nodes: Nodes, load: Load, paused_names: list[str]) -> None:
     for name, count in zip(servers, counts, strict=True):
         connection_count = len(nodes.by_name) * (1 if name.startswith("store") else 2)
         assert count <= 2 * connection_count * period_count, name
+    return max(counts) <= 2 * WORKER_COUNT * period_count
 
 
 @run_in_namespaces
@@ -191,14 +196,14 @@ def test_connections_and_tasks_stay_bounded_and_the_rate_returns() -> None:
     x = keylease.Input("x", length=1, minimum=0, maximum=1)
     client.register_circuit(keylease.Circuit.from_outputs("offset", {"y": x + 1}))
     client.generate_keys("model-512")
-    check_idle_store_load(nodes)
+    wait_until(lambda: check_idle_store_load(nodes))
 
     load = Load(client)
     load.wait_for_backlog_to_end()
-    check_takeover(nodes, load)
+    wait_until(lambda: check_takeover(nodes, load))
     workers = nodes.list_names("worker")
-    check_pause(nodes, load, nodes.list_names("store")[1:])
-    check_pause(nodes, load, workers[: WORKER_COUNT // 3])
+    wait_until(lambda: check_pause(nodes, load, nodes.list_names("store")[1:]))
+    wait_until(lambda: check_pause(nodes, load, workers[: WORKER_COUNT // 3]))
     load.stop_and_verify()
     task_count = nodes.sum_metric(workers, "worker_tasks_total")
     print(f"{len(load.jobs)} jobs took {task_count:.0f} tasks")

@@ -9,9 +9,9 @@ from test_store_disks import (
     RECORDS,
     check_result,
     fill_disks,
+    fill_disks_with_circuits,
     list_audit_events,
     make_circuit,
-    make_large_circuit,
     run_job,
     start_on_small_disks,
 )
@@ -132,13 +132,7 @@ def test_backup_of_full_stores_with_a_study_restores_to_disks_of_the_same_size()
     client = cluster.create_tenant("hospital")
     contribute_to_study(cluster, length=100_000)
     # A study may not use the last 8 MiB, and circuits the last 4 MiB.
-    filler = bytes(shutil.disk_usage(data_directories[0]).free - 2**23)
-    for directory in data_directories:
-        (directory / "filler").write_bytes(filler)
-    circuit_count = 0
-    while min(shutil.disk_usage(directory).free for directory in data_directories) > 5 * 2**20:
-        client.register_circuit(make_large_circuit(circuit_count))
-        circuit_count += 1
+    filler, circuit_count = fill_disks_with_circuits(client, data_directories)
     save_backup(cluster)
 
     restore_to_empty_disks(cluster, data_directories, "backup", filler)

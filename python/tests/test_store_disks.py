@@ -98,6 +98,20 @@ def make_large_circuit(index: int) -> keylease.Circuit:
     return keylease.Circuit.from_outputs(f"large{index}", {"y": x @ weights})
 
 
+def fill_disks_with_circuits(
+    client: keylease.Client, data_directories: list[Path]
+) -> tuple[bytes, int]:
+    """Fill to 8 MiB free with a file and to 5 MiB with circuits; return it and their count."""
+    filler = bytes(shutil.disk_usage(data_directories[0]).free - 2**23)
+    for directory in data_directories:
+        (directory / "filler").write_bytes(filler)
+    circuit_count = 0
+    while min(shutil.disk_usage(directory).free for directory in data_directories) > 5 * 2**20:
+        client.register_circuit(make_large_circuit(circuit_count))
+        circuit_count += 1
+    return filler, circuit_count
+
+
 @run_in_namespaces
 def test_backup_of_a_full_group_restores_to_disks_of_the_same_size() -> None:
     cluster = Cluster()
@@ -109,13 +123,7 @@ def test_backup_of_a_full_group_restores_to_disks_of_the_same_size() -> None:
     later_client.generate_keys()
     job_id = run_job(later_client, "first")
     # Keys and results may not use the last 8 MiB, and circuits the last 4 MiB.
-    filler = bytes(shutil.disk_usage(data_directories[0]).free - 2**23)
-    for directory in data_directories:
-        (directory / "filler").write_bytes(filler)
-    circuit_count = 0
-    while min(shutil.disk_usage(directory).free for directory in data_directories) > 5 * 2**20:
-        client.register_circuit(make_large_circuit(circuit_count))
-        circuit_count += 1
+    filler, circuit_count = fill_disks_with_circuits(client, data_directories)
     cluster.start_on_loopback("--store-groups", 2)
     run_command("cluster", "backup", cluster.directory, "--output", "backup")
 

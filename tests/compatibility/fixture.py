@@ -88,7 +88,7 @@ def filter_member(member):
     return None if is_disposable or "/logs/" in member.name else member
 
 
-def write_archive(action, program_directory, archive_path, *arguments):
+def main(action, *arguments):
     populate_directory = {
         "create": create_cluster,
         "create-restored": lambda commands: create_cluster(commands, is_restored=True),
@@ -96,6 +96,10 @@ def write_archive(action, program_directory, archive_path, *arguments):
         "create-plans": earlier_plan_fixture.create_cluster,
         "upgrade": upgrade_cluster,
     }[action]
+    write_archive(populate_directory, *arguments)
+
+
+def write_archive(populate_directory, program_directory, archive_path, *arguments):
     with tempfile.TemporaryDirectory() as directory:
         commands = Commands(program_directory, Path(directory))
         try:
@@ -107,4 +111,4 @@ def write_archive(action, program_directory, archive_path, *arguments):
 
 
 if __name__ == "__main__":
-    write_archive(*sys.argv[1:])
+    main(*sys.argv[1:])

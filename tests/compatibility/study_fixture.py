@@ -5,12 +5,9 @@ python3 study_fixture.py PROGRAM_DIRECTORY RELEASE-studies.tar.xz
 
 import json
 import sys
-import tarfile
-import tempfile
-from pathlib import Path
 
-from commands import CERTIFICATE_DAYS, Commands, create_tenant
-from fixture import filter_member
+from commands import CERTIFICATE_DAYS, create_tenant
+from fixture import write_archive
 
 SITES = [f"site{index}" for index in range(5)]
 # Of the second generation. It replaced site2, which never handed over its log.
@@ -71,16 +68,5 @@ def create_cluster(commands):
     commands.run("keys", "backup", "--output=site4-key-backup", "--home=site4")
 
 
-def write_archive(program_directory, archive_path):
-    with tempfile.TemporaryDirectory() as directory:
-        commands = Commands(program_directory, Path(directory))
-        try:
-            create_cluster(commands)
-        finally:
-            commands.run("cluster", "down", "cluster")
-        with tarfile.open(archive_path, "w:xz", preset=9) as archive:
-            archive.add(directory, ".", filter=filter_member)
-
-
 if __name__ == "__main__":
-    write_archive(*sys.argv[1:])
+    write_archive(create_cluster, *sys.argv[1:])

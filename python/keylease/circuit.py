@@ -198,8 +198,8 @@ def _describe_rounding(node: Node) -> tuple[str, dict[str, object]]:
 
     A `multiply` by 0.1 may also stand for a division by 10, so the compiler cannot tell its result.
     """
-    if node.divisors is not None:
-        return "divide", {"constant": node.divisors}
+    if "divisors" in node.fields:
+        return "divide", {"constant": node.fields["divisors"]}
     if node.operation == "multiply" and "constant" in node.fields:
         factors = np.broadcast_to(np.asarray(node.fields["constant"], dtype=float), node.length)
         is_exact = np.isin(np.abs(np.frexp(factors)[0]), (0, 0.5)).all()
@@ -237,6 +237,7 @@ def _describe_graph(outputs: Mapping[str, Value]) -> dict[str, Any]:
         )
         operand_names = [names[operand] for operand in node.operands]
         description = {"op": operation, "inputs": operand_names, **fields}
+        description.pop("divisors", None)
         expression = json.dumps(description)
         if node not in names and expression in names_by_expression:
             names[node] = names_by_expression[expression]

@@ -43,13 +43,16 @@ class NameOrder(enum.IntEnum):
 class Node:
     """An operation of the circuit language, or an input.
 
+    A node with another operation or other operands is constructed, never copied with `replace`, so
+    that it inherits only the attributes that are named.
+
     Attributes:
-        fields: The operation's other JSON fields.
+        fields: The operation's other JSON fields. A `multiply` that stands for a division also has
+            `divisors`, the constant that was inverted, which is not written.
         names: The name of each element, by which labelled constants are matched.
         is_scalar: Whether NumPy would give a scalar instead of an array of length 1.
         is_condition: Whether every element is known to be 1 or 0.
         is_boolean: Whether it is a condition to which NumPy would give the dtype `bool`.
-        divisors: Of a `multiply` that stands for a division, the constant that was inverted.
     """
 
     operation: str
@@ -61,7 +64,6 @@ class Node:
     is_scalar: bool = False
     is_condition: bool = False
     is_boolean: bool = False
-    divisors: float | list[float] | None = None
 
 
 class Value:
@@ -142,8 +144,8 @@ class Value:
             raise InvalidCircuitError("divisor contains zero")
         node = combine_operands("divide", self, divisors).node
         numbers = cast("float | list[float]", node.fields["constant"])
-        fields = {"constant": np.divide(1, numbers).tolist()}
-        return Value(replace(node, operation="multiply", fields=fields, divisors=numbers))
+        fields = {"constant": np.divide(1, numbers).tolist(), "divisors": numbers}
+        return Value(_derive_node(node, "multiply", node.operands, fields))
 
     def __rtruediv__(self, dividend: ConstantLike) -> "Value":
         return map_elements("inverse", self) * dividend
@@ -550,16 +552,7 @@ def map_elements(operation: str, value: Value, **fields: object) -> Value:
     """Apply an operation that keeps the length and the names."""
     if not isinstance(value, Value):
         raise TypeError(f"{operation} takes a keylease.Value, but got a {type(value).__name__}")
-    return Value(
-        replace(
-            value.node,
-            operation=operation,
-            operands=(value.node,),
-            fields=fields,
-            is_condition=False,
-            is_boolean=False,
-        )
-    )
+    return Value(_derive_node(value.node, operation, (value.node,), fields))
 
 
 def is_zero_or_one(value: Value) -> bool:
@@ -574,6 +567,21 @@ def check_condition(value: object) -> Value:
     raise TypeError(
         f"{value!r:.80} is not a condition; use a comparison, or an input element with minimum 0, "
         "maximum 1 and resolution 1"
+    )
+
+
+def _derive_node(
+    source: Node, operation: str, operands: tuple[Node, ...], fields: dict[str, object]
+) -> Node:
+    """Return a new operation that has only the shape and the names of `source`."""
+    return Node(
+        operation,
+        operands,
+        source.length,
+        fields,
+        names=source.names,
+        name_order=source.name_order,
+        is_scalar=source.is_scalar,
     )
 
 

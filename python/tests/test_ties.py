@@ -18,6 +18,8 @@ FORMULAS = {
     "standardized": lambda a, b, number: (a - number("3.7")) / number("0.4"),
     "percentage": lambda a, b, number: (a / b - 1) * 100,
     "distance": lambda a, b, number: abs(a - b) / number("88.4"),
+    "absolute_quotient": lambda a, b, number: abs((a - b) / number("0.4")),
+    "squared_quotient": lambda a, b, number: a / (b / 100) ** 2,
     "squares": lambda a, b, number: (a - number("3.63")) ** 2 + (b - number("3.63")) ** 2,
 }
 
@@ -57,6 +59,8 @@ def test_a_quotient_and_a_product_differ_at_the_double_after_a_decimal():
     for use in (quotient.compile, lambda: quotient.evaluate([3])):
         with pytest.raises(keylease.InvalidCircuitError, match="round it"):
             use()
+    decimal = keylease.Circuit.from_outputs("decimal", x / 10 > 0.3)
+    assert decimal.evaluate([[3], [4]])["output"].ravel().tolist() == [0, 1]
     product = keylease.Circuit.from_outputs("product", x * 0.1 >= 3 * 0.1, max_error=0.01)
     product.compile()
     assert product.evaluate([[2], [3]])["output"].ravel().tolist() == [0, 1]

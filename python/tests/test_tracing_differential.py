@@ -21,6 +21,8 @@ pytestmark = pytest.mark.filterwarnings("ignore")
 CASE_COUNT = int(os.environ.get("KEYLEASE_TRACING_CASE_COUNT", "1500"))
 NAMES = ["sbp", "age", "pulse", "bmi"]
 REFUSALS = (TypeError, InvalidCircuitError)
+# Has over 12 digits, so the tracer describes the rounding of every node that is compared with it.
+COMPUTED_THRESHOLD = 1.959963984540054
 
 
 def update_copy(update):
@@ -37,6 +39,8 @@ UNARY_FUNCTIONS = [
     lambda a: a <= 2.5,
     lambda a: a**2,
     lambda a: 1 - a,
+    lambda a: a / 0.7,
+    lambda a: a * 0.7,
     lambda a: a[::-1],
     lambda a: a[1],
     lambda a: np.tanh(a * 1.0),
@@ -135,6 +139,15 @@ def draw_labelled_step(choices, generator):
     return function, arity, constants
 
 
+def check_below_computed_threshold(value, record, expected, message):
+    """Compare `value` with `expected` in a circuit that also compares it with a long threshold."""
+    circuit = Circuit.from_outputs("test", {"value": value, "flag": value >= COMPUTED_THRESHOLD})
+    outputs = circuit.evaluate(record)
+    expected = np.ravel(expected)
+    np.testing.assert_allclose(outputs["value"][0], expected, 1e-7, 1e-7, err_msg=message)
+    np.testing.assert_array_equal(outputs["flag"][0], expected >= COMPUTED_THRESHOLD, message)
+
+
 def check_formula(seed, draw_step, traced_input, record, outcomes):
     """Extend a formula step by step, and compare each result that both sides compute."""
     choices, generator = random.Random(seed), np.random.default_rng(seed)
@@ -165,6 +178,12 @@ def check_formula(seed, draw_step, traced_input, record, outcomes):
         outcomes["compared"] += 1
         np.testing.assert_allclose(actual, np.ravel(expected), 1e-7, 1e-7, err_msg=f"seed {seed}")
         pairs.append((value, expected))
+    value, expected = pairs[-1]
+    try:
+        check_below_computed_threshold(value, record, expected, f"seed {seed}")
+        outcomes["compared_below_threshold"] += 1
+    except REFUSALS:
+        outcomes["refused_below_threshold"] += 1
 
 
 def test_formulas_with_booleans_agree_with_numpy_or_are_refused():
@@ -173,6 +192,7 @@ def test_formulas_with_booleans_agree_with_numpy_or_are_refused():
         record = np.random.default_rng([seed, 1]).uniform(0, 4, 4)
         check_formula(seed, draw_array_step, Input("x", 4, minimum=0, maximum=4), record, outcomes)
     assert outcomes["compared"] > 4 * outcomes["refused"] > 0
+    assert outcomes["compared_below_threshold"] > 4 * outcomes["refused_below_threshold"]
 
 
 def test_formulas_with_labels_agree_with_pandas_or_are_refused():
@@ -183,6 +203,18 @@ def test_formulas_with_labels_agree_with_pandas_or_are_refused():
         traced_input = Input("x", columns=NAMES, minimum=0, maximum=4)
         check_formula(seed, draw_labelled_step, traced_input, record, outcomes)
     assert outcomes["compared"] > 4 * outcomes["refused"] > 0
+    assert outcomes["compared_below_threshold"] > 4 * outcomes["refused_below_threshold"]
+
+
+@pytest.mark.parametrize("divisor", [0.7, np.array([0.7, 3, 10, 1.5])], ids=["scalar", "vector"])
+def test_functions_of_a_quotient_agree_with_numpy_below_a_computed_threshold(divisor):
+    x = Input("x", 4, minimum=0.5, maximum=4)
+    record = np.random.default_rng(1).uniform(0.5, 4, 4)
+    logical_functions = (operator.invert, np.logical_not)
+    for index, function in enumerate([*UNARY_FUNCTIONS, np.sqrt, np.log, np.exp]):
+        if function not in logical_functions:
+            value, expected = function(x / divisor), function(record / divisor)
+            check_below_computed_threshold(value, record, expected, f"function {index}")
 
 
 def evaluate(value, record):

@@ -61,6 +61,27 @@ class CircuitCompiler {
   std::optional<v1::Plan> FindDotProductPlan(uint64_t batch_class, const Attempt& unmerged);
   bool SearchesDotProducts() const;
   bool IsWorthMergingDotProducts(const ckks::Parameters& parameters, const Layout& layout) const;
+  // These are in rewrite_search.cc.
+  // Passes the current search on to the compiler of a rewritten circuit.
+  void PrepareRewrite(CircuitCompiler& compiler) const;
+  // Compiles the circuit that ExpandFunctions gives.
+  Attempt CompileExpansion(const ckks::ParameterChoice& choice, uint64_t record_count);
+  // The plan with one element per ciphertext, if the circuit has one.
+  std::optional<v1::Plan> CompileColumns(uint64_t record_count);
+  // The plan that evaluates sibling functions in one ciphertext, if the circuit has any.
+  std::optional<Attempt> CompileSiblings(uint64_t record_count);
+  // The plan that evaluates the expansion's series in lanes, if they and the batch suit that.
+  std::optional<Attempt> CompileSeriesLanes(uint64_t record_count);
+  // Replaces `best` by a better plan whose client sends digits for those series, if there is one.
+  void TrySeriesDigits(uint64_t record_count, Attempt& best);
+  // The same for this circuit and its joined siblings, unless the gain is not worth the keys.
+  void ConsiderSeriesDigits(uint64_t batch_class, Attempt& best);
+  // The plan whose inputs send one of their repetitions, if the circuit has one. The other layouts
+  // give a record `record_period` slots.
+  std::optional<v1::Plan> CompileRepetitions(const ckks::Parameters& pool, size_t record_period,
+                                             uint64_t record_count);
+  // The compiler of a circuit with the same function, or null for a rewrite that does not apply.
+  std::unique_ptr<CircuitCompiler> MakeRewrite(const std::optional<Circuit>& circuit) const;
   // These are in real_ring_search.cc.
   bool HasRealRing() const { return choice_.GetFixed() && choice_.GetFixed()->IsRealRing(); }
   bool SuitsRealRing() const;
@@ -75,8 +96,6 @@ class CircuitCompiler {
   absl::Status HideWeights(v1::Plan& plan) const;
   // Returns MISSING_KEY unless `available_keys` cover `plan` and its merged plans.
   absl::Status CheckKeysAvailable(const v1::Plan& plan) const;
-  // Passes the current search on to the compiler of a rewritten circuit.
-  void PrepareRewrite(CircuitCompiler& compiler) const;
   bool UsesBootstraps(const ckks::ParameterChoice& choice) const;
   bool NeedsSegments(const ckks::ParameterChoice& choice) const;
   bool HasOnlyChainKeys() const;
@@ -105,8 +124,6 @@ class CircuitCompiler {
   Attempt CompileTrees(const ckks::ParameterChoice& choice, uint64_t record_count);
   Attempt CompileDownstream(const Circuit& circuit, const ckks::Parameters& ring,
                             uint64_t record_count, size_t record_period);
-  // Compiles the circuit that ExpandFunctions gives.
-  Attempt CompileExpansion(const ckks::ParameterChoice& choice, uint64_t record_count);
   // Replaces `best` by any better plan of `layouts`, or of FoldBestLayout.
   void TryLayouts(const ckks::Parameters& ring, const std::vector<Layout>& layouts,
                   uint64_t record_count, Attempt& best);
@@ -117,22 +134,6 @@ class CircuitCompiler {
   // For a circuit with a value that is longer than the slots.
   Attempt CompileSegmentsForCatalog(uint64_t record_count);
   const Attempt& CompileSegments(const ckks::Parameters& ring, uint64_t record_count);
-  // The plan with one element per ciphertext, if the circuit has one.
-  std::optional<v1::Plan> CompileColumns(uint64_t record_count);
-  // The plan that evaluates sibling functions in one ciphertext, if the circuit has any.
-  std::optional<Attempt> CompileSiblings(uint64_t record_count);
-  // The plan that evaluates the expansion's series in lanes, if they and the batch suit that.
-  std::optional<Attempt> CompileSeriesLanes(uint64_t record_count);
-  // Replaces `best` by a better plan whose client sends digits for those series, if there is one.
-  void TrySeriesDigits(uint64_t record_count, Attempt& best);
-  // The same for this circuit and its joined siblings, unless the gain is not worth the keys.
-  void ConsiderSeriesDigits(uint64_t batch_class, Attempt& best);
-  // The plan whose inputs send one of their repetitions, if the circuit has one. The other layouts
-  // give a record `record_period` slots.
-  std::optional<v1::Plan> CompileRepetitions(const ckks::Parameters& pool, size_t record_period,
-                                             uint64_t record_count);
-  // The compiler of a circuit with the same function, or null for a rewrite that does not apply.
-  std::unique_ptr<CircuitCompiler> MakeRewrite(const std::optional<Circuit>& circuit) const;
   // Adds the circuit's name to `status`, and what would let it compile.
   absl::Status ExplainRefusal(absl::Status status, uint64_t batch_class);
   std::string SuggestParameters(uint64_t record_count);

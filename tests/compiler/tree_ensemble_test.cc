@@ -333,8 +333,12 @@ TEST(TreeEnsemble, CountsOnlyTheTightestTurnsOfAPathInAGrid) {
     tree["right"].push_back(index < 39 ? index + 1 : -1);
     tree["leaves"].push_back(index);
   }
-  const v1::Plan plan = RunTrees(Parse(document), {.tree_layout = TreeLayout::kGrid}, 200);
-  EXPECT_LE(plan.inputs(0).limb_count(), 5);
+  for (const bool is_ordered : {false, true}) {
+    const v1::Plan plan =
+        RunTrees(Parse(document),
+                 {.tree_layout = TreeLayout::kGrid, .allows_ordered_grid = is_ordered}, 200);
+    EXPECT_LE(plan.inputs(0).limb_count(), 5) << is_ordered;
+  }
 }
 
 TEST(TreeEnsemble, MovesTheDeepestLeavesToTreesOfTheirOwnToSaveALevel) {
@@ -379,6 +383,20 @@ TEST(TreeEnsemble, ChoosesTheLayoutByBatchSize) {
   EXPECT_TRUE(unbounded.reserves_known_answer());
   EXPECT_EQ(unbounded.format_version(), 5);
   EXPECT_EQ(unbounded.SerializeAsString(), compile(100'000).SerializeAsString());
+}
+
+TEST(TreeEnsemble, ChoosesTheLayoutByBatchSizeWithoutTheOrderedGrid) {
+  const Circuit circuit = Parse(MakeTreeCircuit(
+      {.tree_count = 100, .depth = 6, .split_count = 50, .feature_count = 30, .max_rank = 60}, 8));
+  const auto compile = [&](CompileOptions options) {
+    options.allows_ordered_grid = false;
+    return Compile(circuit, GetChoice(), options).value();
+  };
+  EXPECT_EQ(compile({.record_count = 1}).records_per_chunk(), 1);
+  const v1::Plan ward = compile({.record_count = 30});
+  EXPECT_LE(ward.chunks_per_part() * plan::GetCostMicroseconds(ward), 250'000);
+  EXPECT_GE(compile({.record_count = 8192}).records_per_chunk(), 4095);
+  EXPECT_EQ(compile({.record_count = 8192, .max_task_bytes = 400'000'000}).records_per_chunk(), 1);
 }
 
 TEST(TreeEnsemble, RunsUnderAFixedSetAndInStatistics) {

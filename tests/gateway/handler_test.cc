@@ -22,6 +22,7 @@
 #include "tenancy/input_digest.h"
 #include "tenancy/object_names.h"
 #include "tenancy/study_messages.h"
+#include "tests/gateway/test_config.h"
 #include "tests/simulation/simulator/simulator.h"
 #include "tests/store_fakes/in_memory_object_store.h"
 #include "tests/support/test_authority.h"
@@ -32,13 +33,8 @@ namespace {
 using std::chrono::seconds;
 
 v1::NodeConfig MakeConfig() {
-  v1::NodeConfig config;
+  v1::NodeConfig config = MakeGatewayConfig();
   config.mutable_settings()->set_allow_insecure_parameters(true);
-  v1::NodeDescription& coordinator = *config.add_peers();
-  coordinator.set_cell(kMainShard);
-  coordinator.set_name("coordinator");
-  coordinator.set_role("coordinator");
-  coordinator.set_address("coordinator");
   return config;
 }
 

@@ -6,6 +6,7 @@
 #include "net/frames/server.h"
 #include "net/node.h"
 #include "runtime/combinators.h"
+#include "tests/gateway/test_config.h"
 #include "tests/simulation/simulator/simulator.h"
 #include "tests/store_fakes/in_memory_object_store.h"
 
@@ -41,15 +42,9 @@ Task<void> RunCoordinator(Runtime& runtime) {
 TEST(JobDeletionTest, AnUnknownJobDoesNotHideAFailedDeletion) {
   simulation::Simulator simulator(1);
   simulator.StartNode("coordinator", Role::kCoordinator, RunCoordinator);
-  v1::NodeConfig config;
-  v1::NodeDescription& coordinator = *config.add_peers();
-  coordinator.set_cell(kMainShard);
-  for (std::string* field :
-       {coordinator.mutable_name(), coordinator.mutable_role(), coordinator.mutable_address()}) {
-    *field = "coordinator";
-  }
   Runtime& runtime = simulator.AddNode("gateway", Role::kGateway);
-  Backend backend(runtime, config, std::make_unique<store::InMemoryObjectStore>(runtime));
+  Backend backend(runtime, MakeGatewayConfig(),
+                  std::make_unique<store::InMemoryObjectStore>(runtime));
   const auto delete_jobs = [&](std::string_view digits) {
     v1::DeleteJobsRequest request;
     for (const char digit : digits) request.add_job_ids(std::string(kJobIdSize, digit));

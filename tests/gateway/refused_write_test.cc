@@ -8,6 +8,7 @@
 #include "store/client/quorum_store.h"
 #include "tenancy/generation_identity.h"
 #include "tenancy/object_names.h"
+#include "tests/gateway/test_config.h"
 #include "tests/store_fakes/simulated_group.h"
 #include "tests/store_fakes/test_group.h"
 
@@ -17,16 +18,6 @@ namespace {
 using store::GetOutcome;
 
 constexpr std::chrono::seconds kSettlingTime{30};
-
-v1::NodeConfig MakeConfig() {
-  v1::NodeConfig config;
-  v1::NodeDescription& coordinator = *config.add_peers();
-  coordinator.set_cell(kMainShard);
-  coordinator.set_name("coordinator");
-  coordinator.set_role("coordinator");
-  coordinator.set_address("coordinator");
-  return config;
-}
 
 // Slots 1 and 2 of group 0 start full.
 class RefusedWriteTest : public testing::Test {
@@ -77,7 +68,7 @@ class RefusedWriteTest : public testing::Test {
   store::SimulatedGroup group_{simulator_, 0, {.check_access = store::AllowAllAccess}};
   store::SimulatedGroup overflow_group_{simulator_, 1, {.check_access = store::AllowAllAccess}};
   Runtime& runtime_ = simulator_.AddNode("gateway", Role::kGateway);
-  Backend backend_{runtime_, MakeConfig(), store::CreateQuorumStore(runtime_)};
+  Backend backend_{runtime_, MakeGatewayConfig(), store::CreateQuorumStore(runtime_)};
   store::ObjectStore& stores_ = backend_.GetStores();
 };
 

@@ -8,6 +8,7 @@
 #include "net/frames/server.h"
 #include "net/node.h"
 #include "runtime/combinators.h"
+#include "tests/gateway/test_config.h"
 #include "tests/simulation/simulator/simulator.h"
 #include "tests/store_fakes/in_memory_object_store.h"
 
@@ -33,16 +34,6 @@ class StatusBacklogTest : public testing::Test {
   const std::string job_id_ = std::string(kJobIdSize, '2');
 
  private:
-  static v1::NodeConfig MakeConfig() {
-    v1::NodeConfig config;
-    v1::NodeDescription& coordinator = *config.add_peers();
-    coordinator.set_cell(kMainShard);
-    coordinator.set_name("coordinator");
-    coordinator.set_role("coordinator");
-    coordinator.set_address("coordinator");
-    return config;
-  }
-
   template <typename Handler, typename Request>
   Task<void> RunCall(std::string tenant, Handler handle, Request request) {
     Call call(backend_, {Role::kTenant, std::move(tenant), "1"});
@@ -71,7 +62,8 @@ class StatusBacklogTest : public testing::Test {
   std::map<std::string, int> request_counts_;
   simulation::Simulator simulator_{1};
   Runtime& runtime_ = simulator_.AddNode("gateway", Role::kGateway);
-  Backend backend_{runtime_, MakeConfig(), std::make_unique<store::InMemoryObjectStore>(runtime_)};
+  Backend backend_{runtime_, MakeGatewayConfig(),
+                   std::make_unique<store::InMemoryObjectStore>(runtime_)};
   TaskGroup calls_;
 };
 

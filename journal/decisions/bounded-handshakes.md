@@ -20,6 +20,10 @@ already paid for, and started the same work again. Past some number of peers, th
 `python/tests/test_many_workers.py` is the check: 200 worker processes under load, a paused leader, two paused stores and a third of the workers paused. It bounds idle requests, connections, handshakes
 and tasks, and waits for the backlog to end while jobs keep arriving. It took 48 s at a load average of 50, and 61 s at 180, where it also passed with 500 workers.
 
+Its bounds were then widened for slow machines, which let a read every 2 s and one new connection per worker pass. A stall only adds to a count, so now every attempt must meet the wider bound, and a phase is repeated until
+one meets the first. At a load average above 200, three runs had 80 to 97 idle requests a second and takeovers without a connection. One repeated takeover made 168 in 2.6 s, so the first bound alone would fail now and then.
+0.5.0 fails the wider bounds, with 439 requests a second and 406 connections. It does not count handshakes, so their bound says nothing about it.
+
 ## Options
 
 None of the rejected ones was built, so they have reasons and no numbers. The changes were measured only together.

@@ -5,10 +5,10 @@
 **Trigger.** Beside 32 uploads of 16 MB over a link of 15 MB/s, a job of one record and 1.6 MB reaches its timeout of 20 s, in 2 of 2 runs. Through a second `Client` on the same link it takes 1.6 s.
 Without the timeout it took 29 s, against 7.5 s with the client of 0.5.0. That client also reached the timeout in 2 of 2 runs, so this is not shown to be a regression.
 
-**Cause.** `GatewayPool::SendAttempt` has one first-in, first-out queue, `waiting_uploads_`, for all requests of 1 MiB or more, behind the submission windows.
+**Cause.** `GatewayPool::SendAttempt` had one first-in, first-out queue, `waiting_uploads_`, for all requests of 1 MiB or more, behind the submission windows.
 
 **Rule.** The queue of uploads is fair by flow or by bytes.
 
-**Open.** No fix was tried.
+**Fix.** `UploadQueue` shares the link by bytes among flows. A flow is the requests of one plan whose sizes are within a factor of two.
 
-**Test.** None. The tester's case needs a throttling proxy and takes over 30 s.
+**Tests.** `ConnectionLimitsTest.ASmallJobOvertakesTheLargerUploadsThatWait` and `UploadQueueTest`. The tester's case needs a throttling proxy and takes over 30 s.

@@ -9,6 +9,9 @@ Without the timeout it took 29 s, against 7.5 s with the client of 0.5.0. That c
 
 **Rule.** The queue of uploads is fair by flow or by bytes.
 
-**Fix.** `UploadQueue` shares the link by bytes among flows. A flow is the requests of one plan whose sizes are within a factor of two.
+**Fix.** `UploadQueue` shares the link by bytes among flows, which are the requests of one plan and about one size. The tester's script then passed, but its job still took 14.6 s, because every connection had full socket buffers.
+So a backlog of uploads of 8 MiB or more now leaves each gateway's first connection to the other requests. The job then took 6.5 s. Each figure is one run, at a load average over 100.
 
-**Tests.** `ConnectionLimitsTest.ASmallJobOvertakesTheLargerUploadsThatWait` and `UploadQueueTest`. The tester's case needs a throttling proxy and takes over 30 s.
+**Test.** `ConnectionLimitsTest.ASmallJobOvertakesTheLargerUploadsThatWait` failed with a queue of one flow. `LargeUploadsLeaveOneConnectionToOtherRequests` failed without the second change.
+
+**Cost.** Such a backlog has three connections to each gateway instead of four. A small job still shares the link with up to 96 MiB in progress.

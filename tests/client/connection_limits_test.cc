@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <list>
+#include <map>
 
 #include "client/connection/gateway_pool.h"
 #include "runtime/asio/socket.h"
@@ -28,6 +29,11 @@ class HoldingGateway final : public grpc::Service, public grpc::CallbackGenericS
   }
 
   size_t GetUploadCount() const { return upload_count_; }
+  // By the client's address and port.
+  std::map<std::string, size_t> GetUploadCountsByPeer() {
+    const std::lock_guard lock(mutex_);
+    return upload_counts_by_peer_;
+  }
   void ReadUploads() {
     std::unique_lock lock(mutex_);
     is_reading_ = true;
@@ -54,8 +60,9 @@ class HoldingGateway final : public grpc::Service, public grpc::CallbackGenericS
       grpc::GenericCallbackServerContext* context) override {
     auto* const reactor = new Reactor;
     const bool is_upload = context->method().ends_with("/UploadJobPart");
-    upload_count_ += is_upload ? 1 : 0;
     const std::lock_guard lock(mutex_);
+    if (is_upload) ++upload_counts_by_peer_[context->peer()];
+    upload_count_ += is_upload ? 1 : 0;
     is_upload && !is_reading_ ? held_reactors_.push_back(reactor) : reactor->ReadRequest();
     return reactor;
   }
@@ -63,6 +70,7 @@ class HoldingGateway final : public grpc::Service, public grpc::CallbackGenericS
   std::atomic<size_t> upload_count_ = 0;
   std::mutex mutex_;
   bool is_reading_ = false;
+  std::map<std::string, size_t> upload_counts_by_peer_;
   std::vector<Reactor*> held_reactors_;
   const std::unique_ptr<grpc::Server> server_;
 };
@@ -74,9 +82,9 @@ class ConnectionLimitsTest : public testing::Test {
     return GatewayPool::Create(tenant_files_, {{address_}}, {unavailable_timeout}).value();
   }
 
-  static auto StartUploads(GatewayPool& pool, size_t count) {
+  static auto StartUploads(GatewayPool& pool, size_t count, size_t byte_count = 32 << 20) {
     v1::UploadJobPartRequest request;
-    request.set_payload(std::string(size_t{32} << 20, 'x'));
+    request.set_payload(std::string(byte_count, 'x'));
     std::vector<std::future<absl::StatusOr<v1::UploadJobPartResponse>>> responses(count);
     for (auto& response : responses) {
       response = pool.StartCall(&GatewayPool::Calls::UploadJobPart, request);
@@ -153,6 +161,17 @@ TEST_F(ConnectionLimitsTest, ASmallJobOvertakesTheLargerUploadsThatWait) {
   request.set_payload(std::string(1'600'000, 'x'));
   EXPECT_THAT(pool->Call(&GatewayPool::Calls::SubmitJob, request), IsOk());
   EXPECT_LT(gateway.GetUploadCount(), kUploadCount);
+  gateway.ReadUploads();
+  for (auto& response : responses) EXPECT_THAT(response.get(), IsOk());
+}
+
+TEST_F(ConnectionLimitsTest, LargeUploadsLeaveOneConnectionToOtherRequests) {
+  HoldingGateway gateway(gateway_tls_, address_);
+  const auto pool = CreatePool();
+  auto responses = StartUploads(*pool, 8, 11 << 20);
+  ASSERT_TRUE(test::WaitUntil([&] { return gateway.GetUploadCount() >= responses.size(); }));
+  // The first upload found no backlog.
+  EXPECT_THAT(gateway.GetUploadCountsByPeer(), testing::Contains(testing::Pair(testing::_, 1)));
   gateway.ReadUploads();
   for (auto& response : responses) EXPECT_THAT(response.get(), IsOk());
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <random>
+#include <span>
 #include <tuple>
 
 #include "base/status.h"
@@ -59,6 +60,7 @@ constexpr Duration kVerificationDelay = 1s;
 // The requests of one connection interleave, and a gateway holds each until it is complete. So
 // large ones wait while this many bytes have yet to arrive.
 constexpr size_t kMaxUnsentUploadBytes = size_t{96} << 20;
+constexpr size_t kMinLargeUploadBytes = size_t{8} << 20;
 // A connection that has transferred nothing for this long delays no other upload.
 constexpr Duration kMaxUploadStallTime = 10s;
 constexpr size_t kMinUploadProgressBytes = 512;
@@ -185,8 +187,15 @@ absl::StatusOr<GatewayConnections::Attempt> GatewayConnections::BeginAttempt(siz
   }
   const size_t gateway_index = preferred_index_ = ChooseGateway();
   Gateway& gateway = gateways_[gateway_index];
+  // A backlog of large uploads leaves the first connection to the other requests, which would
+  // otherwise wait behind full socket buffers.
+  const bool spares_first = is_upload && request_bytes >= kMinLargeUploadBytes &&
+                            std::ranges::any_of(gateway.connections, [](const auto& other) {
+                              return other->unsent_upload_bytes > 0;
+                            });
+  const auto candidates = std::span(gateway.connections).subspan(spares_first ? 1 : 0);
   std::shared_ptr<Connection>& connection =
-      *std::ranges::min_element(gateway.connections, {}, [](const auto& candidate) {
+      *std::ranges::min_element(candidates, {}, [](const auto& candidate) {
         return std::pair(candidate->unary_call_count / kUnaryCallsPerConnection,
                          candidate->request_bytes / kBytesPerConnection);
       });

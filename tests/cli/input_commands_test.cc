@@ -90,6 +90,14 @@ TEST_F(InputCommandTest, InputsThatShareAPipeSeeTheSameRows) {
                 "no column \"T\"");
 }
 
+TEST_F(InputCommandTest, ADescriptorOfARegularFileIsAnInput) {
+  for (const std::string input : {"/dev/stdin < in.csv", "/dev/fd/7 7< in.csv", "- < in.csv"}) {
+    SCOPED_TRACE(input);
+    ASSERT_EQ(RunShell("keylease run score --id-column id --output out.csv --input " + input), 0);
+    EXPECT_THAT(ReadText("out.csv"), MatchesRegex(scores_));
+  }
+}
+
 TEST_F(InputCommandTest, InvalidRecordsAreListedOrSkippedInTheirRows) {
   WriteText("gaps.csv", "Ward 4\nid,a,b\np1,NA,1\np2,1,0.5\np3,11,\np4,3,2\np5,,1\n");
   const std::string arguments = " score --input gaps.csv --output ";

@@ -14,6 +14,7 @@
 #include "base/crc32c.h"
 #include "base/file_io.h"
 #include "base/identifiers.h"
+#include "base/standard_streams.h"
 #include "base/status.h"
 #include "client/parallel.h"
 #include "client/records/cell_conversion.h"
@@ -207,11 +208,13 @@ class InputReader {
                                  QuoteText(options_.id_column)));
   }
 
-  // Whether the opened files can be read a second time, unlike a pipe.
-  bool HasRegularFiles() const {
+  // Whether the opened files can be read a second time, unlike a pipe. All readers of a descriptor,
+  // such as /dev/stdin, share its offset, even if it refers to a regular file.
+  bool CanReadFilesAgain() const {
     return std::ranges::all_of(files_, [](const InputFile& file) {
       std::error_code ignored;
-      return file.path != "-" && std::filesystem::is_regular_file(file.path, ignored);
+      return file.path != "-" && !FindNamedDescriptor(file.path) &&
+             std::filesystem::is_regular_file(file.path, ignored);
     });
   }
 
@@ -485,7 +488,7 @@ absl::StatusOr<InputRecords> ReadInputFiles(const v1::Plan& plan, const InputOpt
                                             ProgressBar& bar) {
   InputReader reader(plan, options);
   KL_RETURN_IF_ERROR(reader.OpenFiles(output_path));
-  if (!reader.HasRegularFiles()) return reader.ReadRecords(bar);
+  if (!reader.CanReadFilesAgain()) return reader.ReadRecords(bar);
   // A second, concurrent pass detects a bit that flips while the first parses the files.
   InputReader second_reader(plan, options, /*keeps_records=*/false);
   absl::StatusOr<InputRecords> records;

@@ -79,6 +79,14 @@ TEST_F(StatusBacklogTest, StatusReadsWaitInTheGatewayAndAnotherTenantPassesThem)
   EXPECT_EQ(CountForwardedCalls("south", 1, GetJob, request), 1);
 }
 
+// A listing may wait for stores, but the status of an open job needs only the coordinator.
+TEST_F(StatusBacklogTest, WaitingListingsDoNotDelayTheStatusReadsOfTheirTenant) {
+  const int listing_count = CountForwardedCalls("north", 8, ListJobs, v1::ListJobsRequest());
+  v1::GetJobRequest request;
+  request.set_job_id(job_id_);
+  EXPECT_EQ(CountForwardedCalls("north", 100, GetJob, request) - listing_count, 100);
+}
+
 TEST_F(StatusBacklogTest, KnownIssueDeletionsHaveNoWindow) {
   v1::DeleteJobsRequest request;
   request.add_job_ids(job_id_);

@@ -17,11 +17,13 @@ constexpr uint64_t kTransferCapacity = 192;
 constexpr uint64_t kTransferReserve = 64;
 constexpr uint64_t kTransferBacklogCapacity = 24;
 constexpr std::chrono::seconds kTransferTimeout{5};
-// A status read costs 1, and a page of a listing about as much of the coordinator's loop as 32. The
-// reserve admits the listings of 64 further tenants while those of others wait for their stores.
-constexpr uint64_t kListingCost = 32;
-constexpr uint64_t kStatusReadCapacity = 4 * kListingCost;
-constexpr uint64_t kStatusReadReserve = 64 * kListingCost;
+// A page of a listing takes about as much of the coordinator's loop as 32 status reads. Listings
+// have their own queue, because they keep their permits while they wait for stores. The reserves
+// admit further tenants meanwhile.
+constexpr uint64_t kListingCapacity = 4;
+constexpr uint64_t kListingReserve = 64;
+constexpr uint64_t kStatusReadCapacity = 32 * kListingCapacity;
+constexpr uint64_t kStatusReadReserve = 32 * kListingReserve;
 constexpr std::chrono::seconds kCompilationTimeout{20};
 constexpr std::chrono::seconds kConfirmationRetryInterval{1};
 
@@ -39,6 +41,7 @@ TenantLimits::TenantLimits(Runtime& runtime, CoordinatorCheck check_at_coordinat
       memory_quota_(kCallMemoryBytes),
       transfers_(runtime, {"transfer", kTransferCapacity, kTransferReserve, kTransferTimeout,
                            kTransferBacklogCapacity}),
+      listings_(runtime, {"listing", kListingCapacity, kListingReserve, kTransferTimeout}),
       status_reads_(runtime,
                     {"status_read", kStatusReadCapacity, kStatusReadReserve, kTransferTimeout}),
       compilations_(runtime, {"compilation", kMaxCompilationCount - 1, 1, kCompilationTimeout}),
@@ -120,7 +123,7 @@ Task<absl::StatusOr<WeightedQueue::Permit>> TenantLimits::WaitToReadResult(
 
 Task<absl::StatusOr<WeightedQueue::Permit>> TenantLimits::WaitToListJobs(
     const std::string& tenant) {
-  return status_reads_.Acquire({tenant, GetWeight(tenant), kListingCost});
+  return listings_.Acquire({tenant, GetWeight(tenant)});
 }
 
 Task<absl::StatusOr<WeightedQueue::Permit>> TenantLimits::WaitToReadStatus(

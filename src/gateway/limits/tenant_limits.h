@@ -93,6 +93,7 @@ class TenantLimits {
   MemoryQuota memory_quota_;
   SubmissionLimiter submissions_{runtime_};
   WeightedQueue transfers_;
+  WeightedQueue listings_;
   WeightedQueue status_reads_;
   WeightedQueue compilations_;
   WeightedQueue large_compilations_;

@@ -97,7 +97,7 @@ Half of the time is thus in two kernels for which no candidate below or in the e
 
 ## Fault injection
 
-`inject_faults` gave no wrong or unreadable result: 718 faults were detected in 2,400 trials on the three smaller circuits with IFMA, and 239 in 700 on merged risk scores with AVX2.
+`inject_faults` gave no wrong or unreadable result: 718 faults were detected in 2,400 trials on the three smaller circuits with IFMA, and with AVX2 239 in 700 on merged risk scores and 43 in 105 on merged deep networks.
 
 ## Tried without a gain
 

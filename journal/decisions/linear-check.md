@@ -69,7 +69,7 @@ the batch. The chunks' sums need no check of their own, because all chunks have 
 ### Separate identities, for merged jobs and bootstraps
 
 Neither is built. A repeated part with fixed steps, such as a merge by addition, can be a further section. A part that varies by job, or a bootstrap that recurs in one plan, should be a `LinearCheck` of its own. Two
-checks need no common weights: let the consumer read F of the value first, and the producer afterwards. A flip at any time then shows in at least one of them. Until then, each bootstrap of a plan has its own weights, so at N = 65536 such a check exceeds the size limit, and the plan keeps two runs. [relu-networks](relu-networks.md#time-and-keys) has the sizes for a network.
+checks need no common weights: let the consumer read F of the value first, and the producer afterwards. A flip at any time then shows in at least one of them. Until then, each bootstrap of a plan has its own weights, so at N = 65536 such a check exceeds the size limit, and the plan keeps two runs. [relu-networks](relu-networks.md#time-and-keys) has the sizes for a network. [segment-checks](segment-checks.md) later built such checks for each recurring key switch.
 
 ## What the identity does not cover
 

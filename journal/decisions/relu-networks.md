@@ -170,7 +170,7 @@ Batches should be multiples of 1,008, which `circuit compile` reports.
 
 ### The second run
 
-These plans still run twice. A [linear check](linear-check.md) stores weights for three polynomials per product, about 14 GB here. Separate identities that all bootstraps, and both ciphertexts of a layer, share would take about
+In 0.5.0 these plans ran twice; [segment-checks](segment-checks.md) has what followed. A [linear check](linear-check.md) stores weights for three polynomials per product, about 14 GB here. Separate identities that all bootstraps, and both ciphertexts of a layer, share would take about
 0.9 GB for the bootstrap and 0.7 GB per layer, against a limit of a third of the workspace. Checking only the bootstraps and running the rest twice would cost about 1.4 runs instead of 2. All of that is calculated, and none of it is built. With 4 GB of workspace the limit is 1.3 GB, so only the bootstrap's check would fit, and it would compete with the 0.4 GB of its constants and the checks of all small jobs. A job of four parts on two workers gave the right result after one worker was killed.
 
 ## PyTorch

@@ -81,3 +81,23 @@ A threshold that is one double beside a value of `log`, `exp` or a long sum, and
 
 **What remains.** Where the threshold and the constant term are both 0, there is no scale, and a point within the uncertainty is a tie. An offset that is hidden in a matrix's bias or inside a function can be lost there.
 The [comparison with the written circuit](plan-comparison.md) then refuses the plan if its samples reach that point, which is not certain for a threshold on several columns.
+
+## A cutoff with larger errors than some records
+
+`a - b > 398.08 - 398.04` [was still refused](../bugs/compiler/cutoffs-on-wide-columns-refused.md). The first guess was that the search missed the records that confirm the tie. It found them, but it also found (0.04, 0),
+whose terms are too small to explain the cutoff's error of 3.6e-14. The reference thus gave one exact operand two results, which no plan can.
+
+| Option | Outcome |
+|---|---|
+| Admit an unconfirmed tie after an incomplete search | Not built. It follows from the wrong guess, and the reference would still have two results |
+| Infer the terms' magnitude from the threshold's trailing zero bits | Rejected by reasoning. A float32 threshold has 29 of them, so it needs a cap from each operand's range, and it changes circuits that are right today |
+| **Replace the cutoff with the exact operand, if doubles give exactly the cutoff for a record with that operand** | Chosen. It changes only circuits that were refused. An intended offset, such as 0.2 + 1e-14, is almost never such a value, and stays refused |
+
+The replacement is part of the circuit's definition, so the plan comparison, `Circuit.evaluate` and `--check` apply it too. The exact operand must be a short decimal or a simple fraction.
+
+| Refused | 0.5.0 | Before | Now |
+|---|---|---|---|
+| 160 random cutoffs of `a - b`, `(a - b) / 0.4` and `abs(a - b)`, on 1,000 to 50,000 values per column | 39 | 85 | The same 39, all of `abs(a - b)` |
+| The tester's 224 cutoffs of 28 formulas | Not run again | 14 | 8, all of a BMI |
+
+In both surveys, `Circuit.evaluate` gave the expected result on every sampled record of each accepted circuit.

@@ -7,6 +7,7 @@ from fractions import Fraction
 
 import numpy as np
 import pytest
+from isolated_cluster import run_command
 
 import keylease
 
@@ -64,6 +65,20 @@ def test_a_quotient_and_a_product_differ_at_the_double_after_a_decimal():
     product = keylease.Circuit.from_outputs("product", x * 0.1 >= 3 * 0.1, max_error=0.01)
     product.compile()
     assert product.evaluate([[2], [3]])["output"].ravel().tolist() == [0, 1]
+
+
+def test_a_cutoff_ties_with_records_that_have_smaller_rounding_errors(client, tmp_path):
+    x = keylease.Input("x", 2, minimum=0, maximum=17, resolution=0.1)
+    circuit = keylease.Circuit.from_outputs("rise", x[0] - x[1] >= 16.1 - 16, max_error=0.1)
+    records = [[16.1, 16], [0.1, 0], [16, 16]]
+    assert circuit.evaluate(records)["output"].ravel().tolist() == [1, 1, 0]
+    client.register_circuit(circuit)
+    client.generate_keys()
+    input_path, output_path = tmp_path / "in.csv", tmp_path / "out.csv"
+    np.savetxt(input_path, records, "%g", ",", header="a,b", comments="")
+    files = ["--input", input_path, "--output", output_path]
+    run_command("run", "rise", *files, "--check", "--home", client.home)
+    assert np.loadtxt(output_path, skiprows=1).round().tolist() == [1, 1, 0]
 
 
 def test_a_record_is_refused_if_a_threshold_lies_between_it_and_its_multiple(client):

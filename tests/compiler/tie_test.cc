@@ -7,6 +7,7 @@
 
 #include "client/records/preprocessing.h"
 #include "compiler/equivalence/earlier_plans.h"
+#include "compiler/functions/tie_enumeration.h"
 #include "tests/compiler/compiler_fixture.h"
 #include "tests/compiler_support/expansion_check.h"
 
@@ -308,13 +309,56 @@ TEST(Ties, OfAComputedCutoffOnTwoColumnsSurviveTheCancellation) {
   }
 }
 
-// No rounding error explains why 0.2 - 0 is below this threshold, and 80.3 - 80.1 equals it.
-TEST(Ties, OfACutoffWhoseRoundingErrorExceedsThoseOfSmallRecordsAreRefused) {
-  ExpectError(Compile(MakeCircuit(R"({"length": 2, "min": 0, "max": 100, "resolution": 0.1})",
-                                  kDifference + MakeConstantNode("greater_equal", 80.3 - 80.1)),
-                      {})
-                  .status(),
-              ErrorCode::kInvalidCircuit, {"value 0.2,", "round it"});
+// Most of these cutoffs have a larger rounding error than the records with low = 0 do.
+TEST(Ties, OfACutoffOnWideColumnsHoldForEveryRecordWithItsDifference) {
+  for (const auto& [maximum, step, high, low] : {std::tuple(100, 0.1, 80.3, 80.1),
+                                                 {300, 0.1, 12.5, 9.1},
+                                                 {300, 0.1, 106.2, 105.9},
+                                                 {500, 0.01, 398.08, 398.04},
+                                                 {500, 0.01, 368.65, 368.64}}) {
+    const std::string input =
+        fmt::format(R"({{"length": 2, "min": 0, "max": {}, "resolution": {}}})", maximum, step);
+    const Records records = {high - step, low,         high, low, RoundToDigits(high - low, 6),
+                             0,           high + step, low};
+    for (const auto& [operation, is_subtracted] : {std::pair("greater", false),
+                                                   {"greater_equal", false},
+                                                   {"greater", true},
+                                                   {"greater_equal", true}}) {
+      const std::string nodes = is_subtracted ? MakeConstantNode("subtract", high - low) + "," +
+                                                    MakeConstantNode(operation, 0)
+                                              : MakeConstantNode(operation, high - low);
+      SCOPED_TRACE(input + nodes);
+      const Circuit circuit = MakeCircuit(input, kDifference + nodes);
+      const double tie_result = operation == std::string_view("greater_equal");
+      const Records expected = {0, tie_result, tie_result, 1};
+      const Circuit reference = RoundCutoffs(circuit).value_or(circuit);
+      EXPECT_EQ(EvaluateCircuit(reference, {records}).value()[0], expected);
+      std::mt19937_64 random(1);
+      const absl::StatusOr<Circuit> expanded = CheckExpansion(circuit, 20, random);
+      EXPECT_EQ(expanded.status(), absl::OkStatus());
+      if (!expanded.ok()) continue;
+      EXPECT_THAT(EvaluateCircuit(*expanded, {records}).value()[0],
+                  testing::Pointwise(testing::DoubleNear(0.01), expected));
+    }
+  }
+}
+
+TEST(Ties, ARoundedCutoffKeepsItsEarlierPlans) {
+  const Circuit circuit = MakeCircuit(R"({"length": 2, "min": 0, "max": 100, "resolution": 0.1})",
+                                      kDifference + MakeConstantNode("greater_equal", 80.3 - 80.1));
+  const absl::StatusOr<v1::Plan> plan = Compile(circuit, {});
+  EXPECT_EQ(plan.ok() ? CheckEarlierPlan(circuit, *plan) : plan.status(), absl::OkStatus());
+}
+
+// No record's difference has these doubles, so they may be meant to exclude 0.2.
+TEST(Ties, OfAnOffsetThatExceedsTheRoundingErrorsOfSmallRecordsAreRefused) {
+  for (const double threshold : {std::nextafter(80.3 - 80.1, 1), 0.2 + 1e-14}) {
+    ExpectError(Compile(MakeCircuit(R"({"length": 2, "min": 0, "max": 100, "resolution": 0.1})",
+                                    kDifference + MakeConstantNode("greater_equal", threshold)),
+                        {})
+                    .status(),
+                ErrorCode::kInvalidCircuit, {"value 0.2,", "round it"});
+  }
 }
 
 TEST(Ties, ARecordThatAThresholdSeparatesFromItsMultipleIsRefused) {

@@ -291,11 +291,11 @@ class ThresholdAligner {
     const CircuitNode& source = circuit_.nodes[node_index];
     if (const auto found = ties_.find({node_index, element}); found != ties_.end()) {
       magnitude = found->second.magnitude;
-      const ExactLattice& lattice = lattices_[source.operands[0]][element];
+      const ExactLattice& lattice = lattices_[found->second.minuend_index][element];
       if (!found->second.is_complete && lattice.IsKnown() && lattice.step > 0) {
-        magnitude = lattice.magnitude;
-        return Neighbors::Find(lattice.offset, lattice.step, found->second.value,
-                               static_cast<double>(lattice.step) / 2,
+        magnitude = lattice.magnitude + std::abs(found->second.subtrahend);
+        return Neighbors::Find(lattice.offset - found->second.subtrahend, lattice.step,
+                               found->second.value, static_cast<double>(lattice.step) / 2,
                                source.operation == Operation::kGreaterEqual);
       }
       if (const std::optional<Neighbors> neighbors = ConvertTie(found->second)) return neighbors;
@@ -409,15 +409,36 @@ bool CanDecideComparisons(Circuit circuit, const CompileOptions& options) {
   return !ProveOutputRanges(FinalSteps(options).RemoveFrom(std::move(circuit)), options).empty();
 }
 
-}  // namespace
-
-absl::StatusOr<AlignedCircuit> AlignThresholds(const Circuit& circuit,
-                                               const CompileOptions& options) {
-  KL_ASSIGN_OR_RETURN(const EnumeratedTies ties, EnumerateTies(circuit));
+absl::StatusOr<AlignedCircuit> AlignWithTies(const Circuit& circuit, const EnumeratedTies& ties,
+                                             const CompileOptions& options) {
   ThresholdAligner aligner(circuit, ties, /*moves_ties=*/false);
   KL_ASSIGN_OR_RETURN(AlignedCircuit aligned, aligner.Run());
   if (!aligner.HasKeptTie() || CanDecideComparisons(aligned.circuit, options)) return aligned;
   return ThresholdAligner(circuit, ties, /*moves_ties=*/true).Run();
+}
+
+// Whether releases up to 0.5.0 took each constant of `circuit` for equal to that of `rounded`.
+bool AreFormerTies(const Circuit& circuit, const Circuit& rounded) {
+  return std::ranges::equal(circuit.nodes, rounded.nodes, [](const auto& left, const auto& right) {
+    return std::ranges::equal(left.constants, right.constants, [](double first, double second) {
+      return std::abs(first - second) <= kFormerTieTolerance / 4;
+    });
+  });
+}
+
+}  // namespace
+
+absl::StatusOr<AlignedCircuit> AlignThresholds(const Circuit& circuit,
+                                               const CompileOptions& options) {
+  const absl::StatusOr<EnumeratedTies> ties = EnumerateTies(circuit);
+  if (ties.ok()) return AlignWithTies(circuit, *ties, options);
+  std::optional<Circuit> rounded = RoundCutoffs(circuit);
+  if (!rounded) return ties.status();
+  KL_ASSIGN_OR_RETURN(const EnumeratedTies remaining_ties, EnumerateTies(*rounded));
+  KL_ASSIGN_OR_RETURN(AlignedCircuit aligned, AlignWithTies(*rounded, remaining_ties, options));
+  aligned.has_near_tie |= !AreFormerTies(circuit, *rounded);
+  aligned.rounded_circuit = std::move(rounded);
+  return aligned;
 }
 
 absl::StatusOr<SnapRestrictions> ListSnapRestrictions(const Circuit& circuit) {

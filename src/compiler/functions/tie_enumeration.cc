@@ -58,6 +58,9 @@ struct Candidate {
   bool is_beside_decimal = false;
   // The readings in which doubles give the result of a tie for some tied record.
   std::bitset<kReadingCount> confirming_readings;
+  // Whether doubles give the threshold itself for a tied record with an exact operand. Only ties
+  // beyond kRelativeTieTolerance count, since all records with their operand have the others.
+  bool is_reproduced = false;
   EnumeratedTie tie;
 };
 
@@ -311,8 +314,11 @@ class TieSearch {
     candidate.is_beside_decimal |= IsBesideDecimal(node.operation, threshold, 2 * distance);
     tie.value = value;
     tie.magnitude = std::max(tie.magnitude, operand.magnitude);
-    if (candidate.confirming_readings.all()) return absl::OkStatus();
+    const bool needs_reproduction = !candidate.is_reproduced && operand.exactness.is_exact &&
+                                    distance >= kRelativeTieTolerance * std::abs(value);
+    if (candidate.confirming_readings.all() && !needs_reproduction) return absl::OkStatus();
     const std::vector<double> doubles = list_doubles();
+    candidate.is_reproduced |= needs_reproduction && std::ranges::count(doubles, threshold) > 0;
     for (size_t reading = 0; reading < kReadingCount; ++reading) {
       if (doubles[reading] == threshold || (doubles[reading] > threshold) == is_above) {
         candidate.confirming_readings.set(reading);
@@ -367,9 +373,7 @@ bool IsConfirmed(const Candidate& candidate) {
                                                     : candidate.confirming_readings.any();
 }
 
-}  // namespace
-
-absl::StatusOr<EnumeratedTies> EnumerateTies(const Circuit& circuit) {
+absl::StatusOr<std::vector<Candidate>> SearchCandidates(const Circuit& circuit) {
   std::vector<Candidate> candidates = ListCandidates(circuit);
   // A statistic may read comparisons of single records, which take no batch.
   std::vector<Candidate> batch_candidates;
@@ -381,6 +385,39 @@ absl::StatusOr<EnumeratedTies> EnumerateTies(const Circuit& circuit) {
   KL_RETURN_IF_ERROR(SearchTies(circuit, candidates));
   KL_RETURN_IF_ERROR(SearchTies(circuit, batch_candidates));
   candidates.insert(candidates.end(), batch_candidates.begin(), batch_candidates.end());
+  return candidates;
+}
+
+bool NeedsRounding(const Candidate& candidate) {
+  const EnumeratedTie& tie = candidate.tie;
+  return candidate.is_reproduced && tie.points.minimum == tie.value &&
+         tie.points.maximum == tie.value && !ReadWrittenNumber(tie.value).is_rounded;
+}
+
+}  // namespace
+
+std::optional<Circuit> RoundCutoffs(const Circuit& circuit) {
+  std::optional<Circuit> rounded;
+  // A further cutoff may depend on the result of a comparison that has changed.
+  for (bool has_changed = true; std::exchange(has_changed, false);) {
+    const auto candidates = SearchCandidates(rounded ? *rounded : circuit);
+    if (!candidates.ok()) break;
+    for (const Candidate& candidate : *candidates) {
+      if (!NeedsRounding(candidate)) continue;
+      if (!rounded) rounded = circuit;
+      CircuitNode& comparison = rounded->nodes[candidate.node_index];
+      CircuitNode& node =
+          candidate.is_subtracted ? rounded->nodes[comparison.operands[0]] : comparison;
+      node.constants[candidate.element] =
+          (node.operation == Operation::kAdd ? -1 : 1) * candidate.tie.value;
+      has_changed = true;
+    }
+  }
+  return rounded;
+}
+
+absl::StatusOr<EnumeratedTies> EnumerateTies(const Circuit& circuit) {
+  KL_ASSIGN_OR_RETURN(const std::vector<Candidate> candidates, SearchCandidates(circuit));
   EnumeratedTies ties;
   for (const Candidate& candidate : candidates) {
     if (!candidate.has_tie) continue;
@@ -398,7 +435,9 @@ absl::StatusOr<EnumeratedTies> EnumerateTies(const Circuit& circuit) {
       return MakeAmbiguousTieError(circuit, circuit.nodes[candidate.node_index], threshold,
                                    tie.value);
     }
+    tie.minuend_index = candidate.operand_index;
     if (candidate.is_subtracted) {
+      tie.subtrahend = threshold;
       tie.points = {tie.points.minimum - threshold, tie.points.maximum - threshold};
       tie.value -= threshold;
     }

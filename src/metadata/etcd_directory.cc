@@ -4,8 +4,11 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
+#include <cerrno>
 
 #include "absl/algorithm/container.h"
+#include "absl/strings/match.h"
 #include "base/file_io.h"
 #include "base/identifiers.h"
 #include "base/status.h"
@@ -49,8 +52,9 @@ absl::Status ReplaceDirectory(const std::filesystem::path& source,
   return SyncDirectory(destination.parent_path());
 }
 
-bool HasVoterLog(const std::filesystem::path& directory) {
+absl::StatusOr<bool> HasVoterLog(const std::filesystem::path& directory) {
   const absl::StatusOr<v1::LogSummary> log = ReadLogSummary(directory);
+  if (!log.ok() && !IsLogLost(log.status())) return log.status();
   return log.ok() && IsVoterLog(*log);
 }
 
@@ -63,8 +67,11 @@ absl::Status ClearDirectoryForJoin(const std::filesystem::path& directory, size_
   std::error_code error;
   const bool has_retained_directory = std::filesystem::exists(retained_directory, error);
   if (error) return MakeFileError("find", retained_directory, error.value());
-  // The learner of an abandoned join has no write that the retained log lacks.
-  if (has_retained_directory && !HasVoterLog(directory)) return RemoveDirectory(directory);
+  if (has_retained_directory) {
+    KL_ASSIGN_OR_RETURN(const bool has_voter_log, HasVoterLog(directory));
+    // The learner of an abandoned join has no write that the retained log lacks.
+    if (!has_voter_log) return RemoveDirectory(directory);
+  }
   return ReplaceDirectory(directory, retained_directory);
 }
 
@@ -78,6 +85,18 @@ bool IsVoterLog(const v1::LogSummary& log) {
   return absl::c_linear_search(log.voter_ids(), log.member_id());
 }
 
+bool IsLogLost(const absl::Status& read_status) {
+  return absl::IsNotFound(read_status) || absl::IsDataLoss(read_status);
+}
+
+bool IsFileSystemDamage(const absl::Status& read_status) {
+  constexpr std::array kErrorNumbers = {EIO, EBADMSG, EUCLEAN, ELOOP, ENOTDIR, EISDIR};
+  // MakeFileError ends its message with this text.
+  return absl::c_any_of(kErrorNumbers, [&](int error_number) {
+    return absl::EndsWith(read_status.message(), std::generic_category().message(error_number));
+  });
+}
+
 absl::Status WriteLogOwner(const std::filesystem::path& directory, const std::string& name) {
   const std::filesystem::path path = directory / kOwnerFileName;
   if (ReadFile(path).value_or("") == name) return absl::OkStatus();
@@ -86,9 +105,14 @@ absl::Status WriteLogOwner(const std::filesystem::path& directory, const std::st
 
 absl::StatusOr<v1::LogSummary> ReadOwnLogSummary(const std::filesystem::path& directory,
                                                  const std::string& name) {
-  // Releases before 0.5.1 recorded no owner.
-  const std::string owner = ReadFile(directory / kOwnerFileName).value_or(name);
-  if (owner == name) return ReadLogSummary(directory);
+  const absl::StatusOr<std::string> content = ReadFile(directory / kOwnerFileName);
+  if (!content.ok() && !absl::IsNotFound(content.status()) &&
+      !IsFileSystemDamage(content.status())) {
+    return content.status();
+  }
+  // Releases before 0.5.1 recorded no owner, and a damaged file names no other node.
+  const std::string owner = content.value_or(name);
+  if (owner == name || !ValidateName("node", owner).ok()) return ReadLogSummary(directory);
   return MakeError(ErrorCode::kDataLoss, fmt::format("{} is a copy of the directory of node {}",
                                                      directory.string(), QuoteText(owner)));
 }
@@ -124,7 +148,8 @@ absl::Status PrepareDirectory(const std::filesystem::path& directory, EtcdStartM
   if (min_term > 0) KL_RETURN_IF_ERROR(RaiseLogTerm(directory, min_term));
   if (mode == EtcdStartMode::kBootstrap) KL_RETURN_IF_ERROR(SetEtcdDirectoryAside(directory));
   if (mode == EtcdStartMode::kSoleVoter) {
-    if (!HasVoterLog(directory)) {
+    KL_ASSIGN_OR_RETURN(const bool has_voter_log, HasVoterLog(directory));
+    if (!has_voter_log) {
       KL_RETURN_IF_ERROR(ReplaceDirectory(GetRetainedDirectory(directory), directory));
     }
     KL_RETURN_IF_ERROR(CommitWholeLog(directory));

@@ -19,6 +19,12 @@ std::filesystem::path GetRetainedDirectory(const std::filesystem::path& director
 // Whether the log lists its own member among the voters.
 bool IsVoterLog(const v1::LogSummary& log);
 
+// Whether `read_status` proves that the log is missing or corrupt. Any other error may pass.
+bool IsLogLost(const absl::Status& read_status);
+// Whether a read completed, and the device or file system reported damage. A timeout, a missing
+// permission, and a lack of memory or descriptors say nothing about the data.
+bool IsFileSystemDamage(const absl::Status& read_status);
+
 // Records that the log is that of the node `name`.
 absl::Status WriteLogOwner(const std::filesystem::path& directory, const std::string& name);
 // ReadLogSummary, but DATA_LOSS for a copy of another node's directory. etcd would vote with that

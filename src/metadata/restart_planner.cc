@@ -15,7 +15,7 @@
 namespace keylease::metadata {
 namespace {
 
-// A log that gives I/O errors for this long counts as corrupt.
+// A log whose file system reports damage for this long counts as corrupt.
 constexpr std::chrono::seconds kUnreadableLogTimeout{30};
 constexpr std::chrono::seconds kMinCopyInterval{2};
 constexpr size_t kStopTokenBytes = 16;
@@ -49,25 +49,22 @@ Task<absl::StatusOr<v1::LogEntries>> RestartPlanner::ReadEntries(
 Task<absl::Status> RestartPlanner::PublishLog(bool is_disk_damaged) {
   absl::StatusOr<v1::LogSummary> log = co_await ReadLog();
   if (is_disk_damaged) log = absl::DataLossError("the database is damaged");
-  // An unreadable log may be intact, and the only one with a confirmed write.
-  if (HasErrorCode(log.status(), ErrorCode::kIoError)) {
-    if (!log_error_start_time_) log_error_start_time_ = runtime_.GetTime();
-    if (runtime_.GetTime() < *log_error_start_time_ + kUnreadableLogTimeout) {
-      WithdrawLog();
-      co_return AddContext(log.status(),
-                           fmt::format("remove the cause, or the log counts as corrupt after {} s",
-                                       kUnreadableLogTimeout.count()));
-    }
-  } else {
-    log_error_start_time_.reset();
-  }
-  if (!log.ok() && !absl::IsNotFound(log.status())) {
-    LogEvent(LogLevel::kError, "etcd_log_unusable", {{"error", log.status()}});
-  }
-  absl::StatusOr<v1::LogSummary> retained_log;
+  absl::StatusOr<v1::LogSummary> retained_log = absl::NotFoundError("a voter retains no log");
   if (!log.ok() || !IsVoterLog(*log)) {
     retained_log = co_await disk_.RunRead(std::bind_front(
         ReadOwnLogSummary, GetRetainedDirectory(GetEtcdDirectory(config_)), state_.name()));
+  }
+  log_error_ = CheckLogsAreKnown({log.status(), retained_log.status()});
+  if (log_error_.ok() && log.ok() && peers_.GetEtcdClusterId() == 0) {
+    // The log would seem to be of another history.
+    log_error_ = MakeWaitingStatus("cannot read the cluster identifier of the log");
+  }
+  if (!log_error_.ok()) {
+    WithdrawLog();
+    co_return log_error_;
+  }
+  if (!log.ok() && !absl::IsNotFound(log.status())) {
+    LogEvent(LogLevel::kError, "etcd_log_unusable", {{"error", log.status()}});
   }
   const auto is_published = [](const absl::StatusOr<v1::LogSummary>& summary,
                                const v1::LogSummary& published_summary) {
@@ -83,6 +80,31 @@ Task<absl::Status> RestartPlanner::PublishLog(bool is_disk_damaged) {
   if (log.ok()) *state_.mutable_log() = *std::move(log);
   if (retained_log.ok()) *state_.mutable_retained_log() = *std::move(retained_log);
   co_return absl::OkStatus();
+}
+
+absl::Status RestartPlanner::CheckLogsAreKnown(const std::vector<absl::Status>& read_statuses) {
+  absl::Status damage;
+  for (const absl::Status& status : read_statuses) {
+    if (status.ok() || IsLogLost(status)) continue;
+    if (!IsFileSystemDamage(status)) {
+      log_error_start_time_.reset();
+      return AddContext(status, "the log may be intact, so this node counts as down");
+    }
+    damage.Update(status);
+  }
+  if (damage.ok()) {
+    log_error_start_time_.reset();
+    return damage;
+  }
+  if (!log_error_start_time_) log_error_start_time_ = runtime_.GetTime();
+  if (runtime_.GetTime() >= *log_error_start_time_ + kUnreadableLogTimeout) return absl::OkStatus();
+  return AddContext(damage, fmt::format("remove the cause, or the log counts as corrupt after {} s",
+                                        kUnreadableLogTimeout.count()));
+}
+
+void RestartPlanner::ClearLogError() {
+  log_error_ = absl::OkStatus();
+  log_error_start_time_.reset();
 }
 
 void RestartPlanner::WithdrawLog() {

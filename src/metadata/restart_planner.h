@@ -32,7 +32,9 @@ class RestartPlanner {
   Task<absl::Status> PublishLog(bool is_disk_damaged);
   void WithdrawLog();
   // For a start of etcd, which has read or erased the log.
-  void ClearLogError() { log_error_start_time_.reset(); }
+  void ClearLogError();
+  // Why the last PublishLog could publish nothing, if so.
+  const absl::Status& GetLogError() const { return log_error_; }
   Task<void> CopyLogsOfFailingPeers(const MemberStates& peer_states);
   // `own_state` is the present one, with a published log. Returns a plan that starts this member,
   // or why it waits.
@@ -43,6 +45,9 @@ class RestartPlanner {
   Task<absl::Status> ConfirmOmissions(const v1::RestartPlan& plan);
 
  private:
+  // Fails unless each read gave a log or proved its loss. A log that is only unreadable may be the
+  // last one with a confirmed write, so its node gets no stop token, like one that is down.
+  absl::Status CheckLogsAreKnown(const std::vector<absl::Status>& read_statuses);
   // Makes this member's log as recent as the peer's, and logs the outcome.
   Task<void> CopyLog(const v1::MemberState& peer_state);
   Task<absl::Status> CopyEntries(const v1::MemberState& peer_state);
@@ -55,7 +60,8 @@ class RestartPlanner {
   DiskProbe& disk_;
   SupervisorPeers& peers_;
   v1::MemberState& state_;
-  // Since when every read of the log for a restart has given an I/O error.
+  absl::Status log_error_;
+  // Since when every read of the log for a restart has reported a damaged file system.
   std::optional<TimePoint> log_error_start_time_;
   // By peer, its `failed_start_count` when this node last considered copying its entries.
   std::map<std::string, uint32_t> handled_failure_counts_;

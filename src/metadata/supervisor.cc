@@ -86,7 +86,9 @@ v1::MemberState Supervisor::GetState() const {
   peers_.DescribeRoundTrips(state);
   state.set_disk_latency_us(disk_probe_.GetLatency() / std::chrono::microseconds(1));
   state.set_is_replication_stalled(leadership_.IsReplicationStalled());
-  state.set_disk_error(std::string(disk_probe_.GetStatus().message()));
+  absl::Status disk_status = disk_probe_.GetStatus();
+  disk_status.Update(planner_.GetLogError());
+  state.set_disk_error(std::string(disk_status.message()));
   return state;
 }
 

@@ -260,6 +260,58 @@ TEST_F(SupervisorTest, AnUnreadableLogDoesNotCountAsLost) {
   ExpectRecordsOnEveryMember();
 }
 
+TEST_F(SupervisorTest, ALogOnAHungDiskNeverCountsAsLost) {
+  WriteToTwoMembersAndCrash();
+  RestoreDisk("metadata-1");
+  // Opening a FIFO blocks, like any call on a hung disk.
+  const std::filesystem::path paths[] = {
+      cluster_.GetDirectory().GetDataDirectory("metadata-0") / "disk-probe",
+      GetLogDirectory("metadata-0") / "ffffffffffffffff-ffffffffffffffff.wal"};
+  for (const std::filesystem::path& path : paths) {
+    std::filesystem::remove(path);
+    ASSERT_EQ(mkfifo(path.c_str(), kPrivateFileMode), 0);
+  }
+  StartMembers(members_);
+  WaitForDetail("metadata-0", "has not responded");
+  // Longer than a damaged file system delays a restart.
+  std::this_thread::sleep_for(std::chrono::seconds(38));
+  KillMembers({"metadata-0"});
+  for (const std::filesystem::path& path : paths) std::filesystem::remove(path);
+  RestartMembers();
+  ExpectRecordsOnEveryMember();
+}
+
+TEST_F(SupervisorTest, AnEmptyOwnerFileDoesNotDiscardTheLog) {
+  WriteToTwoMembersAndCrash();
+  RestoreDisk("metadata-1");
+  std::ofstream(cluster_.GetDirectory().GetDataDirectory("metadata-0") / "etcd/node-name").close();
+  RestartMembers();
+  ExpectRecordsOnEveryMember();
+}
+
+TEST_F(SupervisorTest, AnUnreadableLogIsNotErasedInFavorOfARetainedOne) {
+  const std::filesystem::path directory = cluster_.GetScratchDirectory() / "etcd";
+  const std::filesystem::path log_directory = directory / "member/wal";
+  for (const EtcdStartMode mode : {EtcdStartMode::kJoin, EtcdStartMode::kSoleVoter}) {
+    std::filesystem::remove_all(directory);
+    std::filesystem::create_directories(log_directory.parent_path());
+    std::filesystem::create_directories(GetRetainedDirectory(directory));
+    std::filesystem::create_symlink(log_directory, log_directory);
+    EXPECT_FALSE(PrepareDirectory(directory, mode, /*min_term=*/0, /*voter_count=*/1).ok());
+    EXPECT_TRUE(std::filesystem::is_symlink(log_directory));
+  }
+}
+
+TEST(LogErrorTest, AnErrorThatSaysNothingAboutTheDataIsNoLoss) {
+  for (const int error_number : {EACCES, EMFILE, ENOMEM, ESTALE, ETIMEDOUT}) {
+    const absl::Status status = MakeFileError("read", "log", error_number);
+    EXPECT_FALSE(IsLogLost(status) || IsFileSystemDamage(status)) << status;
+  }
+  EXPECT_TRUE(IsLogLost(MakeFileError("read", "log", ENOENT)));
+  EXPECT_TRUE(IsLogLost(MakeError(ErrorCode::kDataLoss, "damaged")));
+  EXPECT_TRUE(IsFileSystemDamage(MakeFileError("read", "log", EIO)));
+}
+
 TEST_F(SupervisorTest, ALogThatStaysUnreadableDoesNotPreventARestart) {
   WriteToTwoMembersAndCrash();
   const std::filesystem::path directory = GetLogDirectory("metadata-0");

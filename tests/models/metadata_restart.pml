@@ -2,7 +2,7 @@
  *
  * One write was confirmed on a majority, and one of those disks may since have become old or empty.
  * A disk may become unwritable (full, read-only or hung), slow or healthy at any step, and its log
- * stays readable. A supervisor may crash, which resets its count of failed starts, or pause at any
+ * stays intact, although a read of it may time out. A supervisor may crash, which resets its count of failed starts, or pause at any
  * step. A plan is computed from the states at one instant, which two reads of the stop tokens prove.
  * With five nodes, any one peer may be missing from it.
  *
@@ -30,6 +30,7 @@
 #define NO_COPY 4
 #define SLOW_VOTER_STAYS 5
 #define STARTING_PEER_NOT_COUNTED 6
+#define TIMEOUT_COUNTS_AS_EMPTY 7
 #ifndef MISTAKE
 #define MISTAKE 0
 #endif
@@ -180,6 +181,15 @@ inline run_supervisor_step(may_skip_copy) {
   fi
 }
 
+/* The log is unknown, so the node publishes no token. */
+inline time_out_log_read() {
+  withdraw_token();
+  if
+  :: MISTAKE == TIMEOUT_COUNTS_AS_EMPTY -> tokens = tokens | OWN; logs = logs & ~OWN; current_logs = current_logs & ~OWN
+  :: else
+  fi
+}
+
 inline finish_step() {
   /* The absent member of five may have been running all along. */
   check_property(NO_WRITE_LOST, count_nodes(running_nodes & ~current_logs) < QUORUM);
@@ -212,6 +222,7 @@ init {
        :: FAULTY_NODES & OWN -> unwritable_disks = OWN; slow_disks = 0
        :: FAULTY_NODES & OWN -> slow_disks = OWN; unwritable_disks = 0
        :: slow_disks = 0; unwritable_disks = 0
+       :: (unwritable_disks & OWN) && !(running_nodes & OWN) && SELF.step == IDLE -> time_out_log_read()
        fi;
        finish_step()
      }

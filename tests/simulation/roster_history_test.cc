@@ -199,10 +199,12 @@ TEST(RosterHistoryTest, KeepsTwoOrThreeVotersAndFillsEverySlot) {
 }
 
 TEST(RosterHistoryTest, KeepsThreeOfFiveVotersWhileVacanciesAreCancelled) {
+  uint64_t replacement_count = 0;
   for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
-    RosterHistory(seed, metadata::kMaxMemberCount).Run();
+    replacement_count += RosterHistory(seed, metadata::kMaxMemberCount).Run();
   }
+  EXPECT_GT(replacement_count, kSeedCount);
 }
 
 }  // namespace

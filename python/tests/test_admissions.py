@@ -143,7 +143,12 @@ def test_repeated_run_has_its_own_job_timeout() -> None:
     assert not error, error
 
 
-def test_jobs_that_cross_the_result_quota_are_not_computed_and_then_refused(cluster, client):
+@run_in_namespaces
+def test_jobs_that_cross_the_result_quota_are_not_computed_and_then_refused() -> None:
+    cluster = FaultyCluster()
+    # A second worker would repeat the tasks of a slow one.
+    cluster.start_on_loopback()
+    client = cluster.create_tenant("hospital")
     x = keylease.Input("x", length=64, minimum=-1, maximum=1)
     weights = np.random.default_rng(0).uniform(-1, 1, (64, 64))
     client.register_circuit(keylease.Circuit.from_outputs("matrix", x @ weights, max_error=0.1))
@@ -162,10 +167,9 @@ def test_jobs_that_cross_the_result_quota_are_not_computed_and_then_refused(clus
     run_command("tenant", "update", client.home.name, "--result-quota", quota_bytes, *options)
     nodes = run_command("cluster", "status", cluster.directory, check=False)["nodes"]
 
-    # Unlike the workers' tasks, these do not count a hedge.
-    def count_runs() -> float:
-        coordinators = [node for node in nodes if node["role"] == "coordinator"]
-        return sum(get_metric(node, "provisional_runs_total") for node in coordinators)
+    def count_computed_tasks() -> float:
+        series = 'worker_task_seconds_count{phase="compute"}'
+        return sum(get_metric(node, series) for node in nodes if node["role"] == "worker")
 
     def run_job(_index: int) -> bool:
         with contextlib.suppress(keylease.LimitExceededError):
@@ -173,7 +177,7 @@ def test_jobs_that_cross_the_result_quota_are_not_computed_and_then_refused(clus
             return True
         return False
 
-    initial_count = count_runs()
+    initial_count = count_computed_tasks()
     with ThreadPoolExecutor(12) as pool:
         result_count = sum(pool.map(run_job, range(12)))
-    assert count_runs() - initial_count <= result_count
+    assert count_computed_tasks() - initial_count <= result_count

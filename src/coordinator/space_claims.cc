@@ -12,7 +12,8 @@ constexpr std::chrono::seconds kRepeatInterval{1};
 constexpr std::chrono::seconds kCallTimeout{1};
 // Covers the time from a claim to the admission of its job.
 constexpr std::chrono::seconds kGrantLifetime{2};
-// Exceeds a takeover, after which the next leader repeats the claim.
+// Exceeds a takeover, after which the next leader repeats the claim. The withdrawal of an older
+// claim may have been lost.
 constexpr std::chrono::seconds kClaimLifetime{30};
 
 }  // namespace
@@ -29,7 +30,7 @@ SpaceClaims::SpaceClaims(Runtime& runtime, store::ObjectStore& stores, ShardClie
 
 uint64_t SpaceClaims::SumOtherClaims() const {
   uint64_t byte_count = 0;
-  for (const auto& [shard, claim] : other_claims_) byte_count += claim.GetBytes(runtime_.GetTime());
+  for (const auto& [shard, claim] : other_claims_) byte_count += claim.byte_count;
   return byte_count;
 }
 
@@ -84,22 +85,43 @@ Task<std::vector<absl::StatusOr<v1::ShardResponse>>> SpaceClaims::SendClaim(uint
   request.mutable_claim_space()->set_shard(shard_name_);
   request.mutable_claim_space()->set_byte_count(byte_count);
   std::vector<Task<absl::StatusOr<v1::ShardResponse>>> calls;
-  for (const std::string& shard : other_shards_.GetShardNames()) {
+  const std::vector<std::string> shards = other_shards_.GetShardNames();
+  calls.reserve(shards.size());
+  for (const std::string& shard : shards) {
     calls.push_back(WithTimeout(runtime_, kCallTimeout, other_shards_.Call(shard, request)));
   }
-  co_return co_await WhenAll(runtime_, std::move(calls));
+  auto responses = co_await WhenAll(runtime_, std::move(calls));
+  for (size_t index = 0; index < shards.size(); ++index) {
+    const auto entry = other_claims_.find(shards[index]);
+    if (entry == other_claims_.end() || runtime_.GetTime() < entry->second.end_time) continue;
+    const absl::StatusOr<v1::ShardResponse>& response = responses[index];
+    uint64_t& claimed_bytes = entry->second.byte_count;
+    if (response.ok()) claimed_bytes = std::min(claimed_bytes, response->used_bytes());
+    // A leader of 0.5.0 has taken over, which never withdraws a claim.
+    if (HasErrorCode(response.status(), ErrorCode::kInvalidArgument)) claimed_bytes = 0;
+  }
+  co_return responses;
 }
 
 Task<void> SpaceClaims::RepeatClaims() {
   while (true) {
     co_await runtime_.Sleep(kRepeatInterval);
+    std::erase_if(other_claims_, [this](const auto& entry) {
+      return entry.second.byte_count == 0 ||
+             std::ranges::count(other_shards_.GetShardNames(), entry.first) == 0;
+    });
     if (CountShards() == 1) continue;
     const Semaphore::Permit lock = co_await send_lock_.Acquire();
     const uint64_t byte_count = GetUsedBytes();
     const bool exceeds_share =
         byte_count > 0 && byte_count * CountShards() + SumOtherClaims() >
                               stores_.GetWritableBytes().value_or(UINT64_MAX);
-    if (exceeds_share || has_sent_claim_) co_await SendClaim(exceeds_share ? byte_count : 0);
+    const bool has_stale_claim = std::ranges::any_of(other_claims_, [this](const auto& entry) {
+      return entry.second.end_time <= runtime_.GetTime();
+    });
+    if (exceeds_share || has_sent_claim_ || has_stale_claim) {
+      co_await SendClaim(exceeds_share ? byte_count : 0);
+    }
   }
 }
 

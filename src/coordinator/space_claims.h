@@ -14,7 +14,9 @@ namespace keylease::coordinator {
 // A shard may reserve an equal share of the space that no other shard claims, which needs no
 // message. To reserve more, it claims the space: every other shard records the claim, and responds
 // with what it has reserved or is claiming itself. Of two concurrent claims, at least one therefore
-// sees the other. A claim is repeated for as long as the shard exceeds its share. Not thread-safe.
+// sees the other. A claim is repeated for as long as the shard exceeds its share. It ends only
+// by a message from that shard or with its removal, since the jobs outlast an outage. Not
+// thread-safe.
 class SpaceClaims {
  public:
   // What the admission of a job would reserve.
@@ -58,7 +60,7 @@ class SpaceClaims {
   ShardClient& other_shards_;
   const std::string shard_name_;
   const std::function<uint64_t()> get_reserved_bytes_;
-  // By shard.
+  // By shard. After its `end_time` a claim still counts, and its shard is asked for its usage.
   std::map<std::string, Claim> other_claims_;
   Claim granted_claim_;
   // Of the call of ClaimSpace in progress.

@@ -1,4 +1,5 @@
 // Quotas, the noise budget, and what admissions may cost the coordinator.
+#include <gtest/gtest-spi.h>
 #include <malloc.h>
 
 #include "plan/noise_budget.h"
@@ -95,6 +96,42 @@ TEST_F(AdmissionTest, ARetryNearTheQuotaReplacesEarlierUploadsOnceTheyHaveStoppe
   EXPECT_FALSE(
       shard_.Call(kTenant, SimulatedShard::MakeAdmission(header, 0))->admission().is_new());
   EXPECT_EQ(UploadParts(header, kPartCount), absl::OkStatus());
+}
+
+TEST_F(AdmissionTest, AnIdleAdmissionReservesItsJobOnce) {
+  SetInputQuota((3 * kPartCount + 1) * part_bytes_);
+  const v1::JobHeader header = MakeLargeHeader();
+  for (int count = 0; count < 3; ++count) ASSERT_EQ(StartUpload(header), absl::OkStatus());
+  EXPECT_THAT(StartUpload(MakeLargeHeader()), HasCode(ErrorCode::kOverloaded));
+  shard_.simulator.RunFor(seconds(16));
+  for (int count = 0; count < 2; ++count)
+    EXPECT_EQ(StartUpload(MakeLargeHeader()), absl::OkStatus());
+  EXPECT_THAT(StartUpload(MakeLargeHeader()), HasCode(ErrorCode::kOverloaded));
+  EXPECT_EQ(UploadParts(header, kPartCount), absl::OkStatus());
+}
+
+TEST_F(AdmissionTest, TheIdleTimeoutStaysBelowTheRetryTimeoutOfAClient) {
+  SetInputQuota(5 * part_bytes_);
+  const v1::JobHeader header = MakeLargeHeader();
+  ASSERT_EQ(StartUpload(header), absl::OkStatus());
+  for (int count = 0; count < 6; ++count) {
+    ASSERT_EQ(UploadParts(header, 2), absl::OkStatus());
+    int wait_s = 0;
+    for (; wait_s < 200 && !StartUpload(header).ok(); ++wait_s) shard_.simulator.RunFor(seconds(1));
+    ASSERT_LT(wait_s, 200);
+  }
+}
+
+// The client leaves while its parts are in transit, so no gateway reports a failed call.
+TEST_F(AdmissionTest, KnownIssueAnInterruptedUploadHoldsItsQuota) {
+  SetInputQuota(5 * part_bytes_);
+  ASSERT_EQ(StartUpload(MakeLargeHeader()), absl::OkStatus());
+  bool is_admitted = false;
+  for (int count = 0; count < 40 && !is_admitted; ++count) {
+    shard_.simulator.RunFor(seconds(1));
+    is_admitted = StartUpload(MakeLargeHeader()).ok();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_admitted), "is_admitted");
 }
 
 TEST_F(AdmissionTest, AJobHasTheOptionsOfTheSubmissionThatIsAccepted) {
@@ -289,6 +326,32 @@ TEST_F(StoreSpaceTest, ABacklogLeavesRoomForItsResultsAndForOtherTenants) {
   EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
 }
 
+TEST_F(StoreSpaceTest, RepeatedStartsOfAnUploadLeaveRoomForOtherTenants) {
+  shard_.AddTenant("south");
+  const v1::JobHeader header = MakeLargeHeader();
+  writable_bytes_ = 4 * kPartCount * (part_bytes_ + plan_.chunks_per_part() * result_bytes_);
+  for (int count = 0; count < 2; ++count) ASSERT_EQ(StartUpload(header), absl::OkStatus());
+  absl::Status status;
+  for (int count = 0; count < 100; ++count) status = StartUpload(header);
+  EXPECT_THAT(status, HasCode(ErrorCode::kOverloaded));
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader("south")), absl::OkStatus());
+  EXPECT_EQ(UploadParts(header, kPartCount), absl::OkStatus());
+}
+
+TEST_F(StoreSpaceTest, TheZeroThatStalledDisksReportRefusesNoAdmission) {
+  ASSERT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
+  writable_bytes_ = 0;
+  EXPECT_EQ(StartUpload(MakeLargeHeader()), absl::OkStatus());
+}
+
+// GroupHealth has no field that tells a stalled group from a full one.
+TEST_F(StoreSpaceTest, KnownIssueAStalledGroupCountsAsFullBesideAnother) {
+  writable_bytes_ = 0;
+  shard_.store_state->groups[1].writable_bytes = result_bytes_ - 1;
+  const bool is_disk_full = HasErrorCode(shard_.Submit(shard_.MakeHeader()), ErrorCode::kDiskFull);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_disk_full), "is_disk_full");
+}
+
 TEST_F(StoreSpaceTest, AJobWhoseResultCannotFitIsRefused) {
   writable_bytes_ = result_bytes_ - 1;
   EXPECT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kDiskFull));
@@ -315,8 +378,52 @@ class ShardedStoreSpaceTest : public testing::Test {
     shard_.StopWorkers();
   }
 
+  // Leaves room for one job within the share of a shard, or for two jobs by a claim. Submits the
+  // latter to shard 1.
+  v1::JobHeader SubmitClaimingJob() {
+    const v1::Plan plan = SimulatedShard::CompilePlan();
+    shard_.store_state->groups[0].writable_bytes =
+        plan::GetChunkBytes(plan, plan.outputs()) * 5 / 2;
+    v1::JobHeader header = shard_.MakeHeader("south");
+    header.set_record_count(2 * uint64_t{plan.records_per_chunk()});
+    EXPECT_EQ(shard_.Submit(header), absl::OkStatus());
+    return header;
+  }
+
+  static constexpr std::array kClaimingCoordinators{"coordinator-2", "coordinator-3"};
   SimulatedShard shard_{/*seed=*/1, /*shard_count=*/2};
 };
+
+TEST_F(ShardedStoreSpaceTest, AClaimOutlastsAnOutageOfItsShardAndEndsWithItsJob) {
+  const v1::JobHeader header = SubmitClaimingJob();
+  for (const char* name : kClaimingCoordinators) shard_.simulator.PauseNode(name);
+  shard_.simulator.RunFor(seconds(60));
+  EXPECT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kOverloaded));
+  for (const char* name : kClaimingCoordinators) shard_.simulator.ResumeNode(name);
+  shard_.StartWorkers();
+  ASSERT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
+  shard_.simulator.RunFor(seconds(6));
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
+}
+
+TEST_F(ShardedStoreSpaceTest, AClaimThatIsNeverWithdrawnEndsOnceItsShardResponds) {
+  ASSERT_EQ(shard_.simulator.RunTask(shard_.DeleteJob(SubmitClaimingJob())), absl::OkStatus());
+  for (const char* name : kClaimingCoordinators) shard_.simulator.CrashNode(name);
+  shard_.simulator.RunFor(seconds(60));
+  ASSERT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kOverloaded));
+  for (const char* name : kClaimingCoordinators) shard_.StartNode(name);
+  shard_.simulator.RunFor(seconds(20));
+  EXPECT_EQ(shard_.Submit(shard_.MakeHeader()), absl::OkStatus());
+}
+
+// Claims are only in the memory of the other shards' leaders.
+TEST_F(ShardedStoreSpaceTest, KnownIssueANewLeaderLacksTheClaimOfAnUnreachableShard) {
+  SubmitClaimingJob();
+  for (const char* name : kClaimingCoordinators) shard_.simulator.PauseNode(name);
+  shard_.simulator.CrashNode(shard_.WaitForLeader(0));
+  const bool is_accepted = shard_.Submit(shard_.MakeHeader()).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted), "is_accepted");
+}
 
 TEST_F(ShardedStoreSpaceTest, AJobKeepsItsSpaceFromAnotherShardUntilItEnds) {
   const v1::JobHeader header = shard_.MakeHeader();

@@ -9,4 +9,5 @@
 **Fix.** It applies `CheckAcceptance`, as for a stored job. That is less work for each job. As the manual says, admitted work can exceed the quota.
 
 **Tests.** `ProvisionalJobTest.TheResultQuotaRefusesAJobBeforeItsRunAndNotAfterIt` failed without the fix. It replaces a test that required the late refusal, and keeps its assertions for the next job.
-`test_jobs_that_cross_the_result_quota_are_not_computed_and_then_refused` is the former expected failure.
+`test_jobs_that_cross_the_result_quota_are_not_computed_and_then_refused` is the former expected failure. It counts the workers' computed tasks, on a cluster of one worker, because a second one hedges slow tasks.
+Counting provisional runs instead was weaker: it missed every other way to compute a job.

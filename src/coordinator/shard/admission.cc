@@ -125,22 +125,27 @@ absl::Status AdmissionRules::CheckQuotas(const Applicant& job) const {
                                  tenant.name(), FormatByteSize(tenant.result_bytes()),
                                  FormatByteSize(tenant.settings().result_quota_bytes())));
   }
+  // A store whose disk has stalled also reports zero. A full one refuses the input itself.
+  const uint64_t writable_bytes = stores_.GetWritableBytes().value_or(0);
   // This leaves at least half of the stores to the other tenants, whatever the quotas are.
   const uint64_t stored_bytes = tenant.result_bytes() + inputs_.GetChargedBytes(tenant.name());
-  const std::optional<uint64_t> writable_bytes = stores_.GetWritableBytes();
-  if (writable_bytes && stored_bytes > *writable_bytes && HasDefaultStorageQuotas(tenant)) {
+  if (writable_bytes > 0 && stored_bytes > writable_bytes && HasDefaultStorageQuotas(tenant)) {
     return MakeError(
         ErrorCode::kDiskFull,
         fmt::format("the jobs of tenant {} hold {}, more than the {} that the stores "
                     "have left; delete jobs, or ask an operator to add a store group "
                     "or to set the tenant's result quota",
-                    tenant.name(), FormatByteSize(stored_bytes), FormatByteSize(*writable_bytes)));
+                    tenant.name(), FormatByteSize(stored_bytes), FormatByteSize(writable_bytes)));
   }
-  // A store whose disk has stalled also reports zero. A full one refuses the input itself.
   if (job.added_job_count > 0 && writable_bytes > 0) {
-    KL_RETURN_IF_ERROR(CheckStoreSpace(job, *writable_bytes));
+    KL_RETURN_IF_ERROR(CheckStoreSpace(job, writable_bytes));
   }
   return table_.CheckRecentJobLimit(job.tenant);
+}
+
+bool AdmissionRules::HasStoreSpace(const Applicant& job) const {
+  const uint64_t writable_bytes = stores_.GetWritableBytes().value_or(0);
+  return writable_bytes == 0 || CheckStoreSpace(job, writable_bytes).ok();
 }
 
 // Inputs count even once they are stored, since the reported free space may be older. A tenant's

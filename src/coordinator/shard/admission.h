@@ -60,6 +60,8 @@ class AdmissionRules {
   absl::Status CheckQuotas(const Applicant& job) const;
   // Whether the tenant may be charged `added_bytes` more.
   absl::Status CheckInputQuota(const v1::TenantRecord& tenant, uint64_t added_bytes) const;
+  // Whether the stores have room for the `added_bytes` of a job that is already admitted.
+  bool HasStoreSpace(const Applicant& job) const;
   // Returns the claim with which a new job may pass CheckQuotas, if it needs one.
   std::optional<SpaceClaims::Request> FindSpaceClaim(const Applicant& job) const;
 

@@ -20,7 +20,8 @@ constexpr std::chrono::seconds kFailedUploadLifetime{10};
 // The time between two calls of an upload after which another submission may end its admission. It
 // doubles whenever that happens to the job, so that one of several slow clients finishes.
 constexpr std::chrono::seconds kIdleTimeout{10};
-constexpr int kMaxIdleTimeoutDoublingCount = 5;
+// The longest idle timeout is below the time for which a client retries OVERLOADED by default.
+constexpr int kMaxIdleTimeoutDoublingCount = 4;
 constexpr std::chrono::milliseconds kBusyRetryHint{500};
 constexpr std::chrono::seconds kAbandonmentDuration{3};
 constexpr std::chrono::milliseconds kDeletionRetryHint{100};
@@ -270,6 +271,14 @@ JobMachine::Result JobMachine::RenewAdmission(Job& job, const v1::TenantRequest&
     return ReplaceAdmission(job, ErrorCode::kOverloaded,
                             "a repeated upload exceeds the tenant's input quota");
   }
+  if (charge > old_charge && request.starts_upload()) {
+    Applicant applicant = DescribeApplicant(job);
+    applicant.added_bytes = charge - old_charge;
+    if (!rules_.HasStoreSpace(applicant)) {
+      return ReplaceAdmission(job, ErrorCode::kOverloaded,
+                              "a repeated upload exceeds the stores' free space");
+    }
+  }
   renewed.conditional_expiry = TimePoint::max();
   renewed.expiry = std::min(context_.runtime.GetTime() + kAdmissionLifetime,
                             renewed.admission_time + kMaxAdmissionLifetime);
@@ -484,9 +493,15 @@ void JobMachine::ExpireAdmissions() {
     const bool needs_quota = std::exchange(tenant.needs_quota, false);
     std::vector<Job*> expired_jobs;
     for (const auto& [job_id, job] : tenant.admitted_jobs) {
-      const InputReservation& reservation = job->open->reservation;
-      const bool is_abandoned =
-          reservation.conditional_expiry <= now && !job->open->users.HasProgress(now);
+      InputReservation& reservation = job->open->reservation;
+      const bool is_idle = !job->open->users.HasProgress(now);
+      // However many uploads have started, an idle admission keeps room for only one.
+      const uint64_t max_idle_bytes = reservation.uploaded_bytes + reservation.job_bytes;
+      if (is_idle && reservation.reserved_bytes > max_idle_bytes) {
+        reservation.reserved_bytes = max_idle_bytes;
+        parts_.inputs.SetCharge(name, job->open->record->admission_number(), max_idle_bytes);
+      }
+      const bool is_abandoned = is_idle && reservation.conditional_expiry <= now;
       if (reservation.expiry <= now || (needs_quota && is_abandoned) ||
           !CheckGeneration(record, job->open->record->header()).ok()) {
         expired_jobs.push_back(job);

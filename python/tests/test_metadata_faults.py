@@ -124,17 +124,13 @@ def test_one_of_five_metadata_nodes_rejoins_while_another_cannot_write() -> None
     cluster.expect_slot("metadata-0", RECOVERY_TIMEOUT_S)
 
 
-@run_in_namespaces
-def test_one_of_five_metadata_nodes_rejoins_after_another_was_lost_while_joining() -> None:
-    cluster = FaultyCluster()
-    cluster.start_on_hosts(metadata_count=5)
-    client = set_up_tenant(cluster)
-    joiner = cluster.get_nodes()["metadata-4"]
-    cluster.kill_nodes("metadata-4")
+def kill_node_during_join(cluster: FaultyCluster, name: str, peer_names: list[str]) -> None:
+    joiner = cluster.get_nodes()[name]
+    cluster.kill_nodes(name)
     # Its etcd then never gets the log.
-    for index in range(4):
-        block_peer_port(cluster, "metadata-4", f"metadata-{index}")
-    cluster.restart_node("metadata-4")
+    for peer_name in peer_names:
+        block_peer_port(cluster, name, peer_name)
+    cluster.restart_node(name)
 
     def has_started_etcd() -> bool:
         with contextlib.suppress(OSError):
@@ -142,7 +138,17 @@ def test_one_of_five_metadata_nodes_rejoins_after_another_was_lost_while_joining
         return False
 
     assert poll_condition(has_started_etcd, RECOVERY_TIMEOUT_S)
-    cluster.kill_nodes("metadata-4")
+    cluster.kill_nodes(name)
+    for peer_name in peer_names:
+        block_peer_port(cluster, name, peer_name, is_blocked=False)
+
+
+@run_in_namespaces
+def test_one_of_five_metadata_nodes_rejoins_after_another_was_lost_while_joining() -> None:
+    cluster = FaultyCluster()
+    cluster.start_on_hosts(metadata_count=5)
+    client = set_up_tenant(cluster)
+    kill_node_during_join(cluster, "metadata-4", [f"metadata-{index}" for index in range(4)])
     cluster.restart_node("metadata-0")
     cluster.expect_slot("metadata-0", RECOVERY_TIMEOUT_S)
     cluster.kill_nodes("metadata-1")
@@ -170,6 +176,39 @@ def test_metadata_spare_replaces_a_node_with_a_read_only_disk() -> None:
     cluster.make_disk_read_only("metadata-2")
     cluster.restart_node("metadata-2")
     cluster.expect_slot(SPARE_NAME, RECOVERY_TIMEOUT_S)
+
+
+def limit_free_space(cluster: FaultyCluster, name: str, free_bytes: int) -> None:
+    disk = cluster.get_disk(name)
+    run_shell(f"mount -o remount,size={shutil.disk_usage(disk).used + free_bytes} {disk}")
+
+
+@run_in_namespaces
+def test_metadata_spare_replaces_a_node_without_space_to_rejoin() -> None:
+    cluster = FaultyCluster()
+    cluster.mount_disk("metadata-2")
+    cluster.start_on_hosts(has_spare_metadata=True)
+    cluster.kill_nodes("metadata-2")
+    shutil.rmtree(cluster.get_disk("metadata-2") / "etcd")
+    limit_free_space(cluster, "metadata-2", 30_000_000)
+    cluster.restart_node("metadata-2")
+    cluster.expect_slot(SPARE_NAME, RECOVERY_TIMEOUT_S)
+
+
+@run_in_namespaces
+def test_metadata_nodes_restart_with_two_nearly_full_disks() -> None:
+    cluster = FaultyCluster()
+    names = [f"metadata-{index}" for index in range(3)]
+    for name in names[:2]:
+        cluster.mount_disk(name)
+    cluster.start_on_hosts()
+    client = set_up_tenant(cluster)
+    cluster.kill_nodes(*names)
+    for name in names[:2]:
+        limit_free_space(cluster, name, 3_000_000)
+    for name in names:
+        cluster.restart_node(name)
+    run_jobs(client)
 
 
 @require_packet_filter
@@ -218,13 +257,16 @@ def test_one_of_five_metadata_nodes_restarts_while_two_are_cut_off_from_each_oth
     restart_node_beside_cut_link(metadata_count=5)
 
 
-def block_peer_port(cluster: Cluster, first_name: str, second_name: str) -> None:
+def block_peer_port(
+    cluster: Cluster, first_name: str, second_name: str, *, is_blocked: bool = True
+) -> None:
+    action = "add" if is_blocked else "del"
     config = json.loads((cluster.directory / "nodes" / first_name / "config.json").read_text())
     port = config["node"]["etcd_peer_address"].rsplit(":", 1)[1]
     for source, destination in ((first_name, second_name), (second_name, first_name)):
         for selector in ("sport", "dport"):
             run_shell(
-                f"ip -n {source} rule add to {cluster.addresses[destination]}"
+                f"ip -n {source} rule {action} to {cluster.addresses[destination]}"
                 f" ipproto tcp {selector} {port} blackhole"
             )
 

@@ -13,6 +13,8 @@ constexpr std::chrono::seconds kVacancyTimeout{5};
 constexpr uint32_t kMaxVacancyTimeoutDoublings = 6;
 // Less than the timeout of a call, which a cut link reports.
 constexpr std::chrono::seconds kMaxRoundTrip{1};
+// etcd's election timeout. A quorum that needs a slower disk does not last.
+constexpr std::chrono::milliseconds kMaxVoterDiskLatency{500};
 
 bool IsDiskSlow(const v1::MemberState& member, const Members& members) {
   const auto is_much_faster = [&](const v1::MemberState& other) {
@@ -36,11 +38,11 @@ bool IsFullyConnected(const Members& members) {
   return true;
 }
 
-// Returns null unless the node `name` runs etcd on a sound disk.
+// Returns null unless the node `name` runs etcd on a disk that takes writes.
 const v1::MemberState* FindRunningMember(const std::string& name, const Members& members) {
   const auto member = std::ranges::find(members, name, &v1::MemberState::name);
-  return member != members.end() && member->running() && !HasFaultyDisk(*member, members) ? &*member
-                                                                                          : nullptr;
+  return member != members.end() && member->running() && member->disk_error().empty() ? &*member
+                                                                                      : nullptr;
 }
 
 }  // namespace
@@ -59,6 +61,7 @@ bool ShouldYieldVote(const v1::MemberState& member, const Members& members, size
       !IsFullyConnected(members)) {
     return false;
   }
+  const bool can_serve = microseconds(member.disk_latency_us()) < kMaxVoterDiskLatency;
   size_t other_voter_count = 0;
   bool has_waiting_node = false;
   for (const v1::MemberState& other : members) {
@@ -66,7 +69,8 @@ bool ShouldYieldVote(const v1::MemberState& member, const Members& members, size
     // The first check of the database follows the first quorum.
     const bool is_voter = other.integrity() != v1::MemberState::UNCHECKED;
     other_voter_count += is_voter ? 1 : 0;
-    has_waiting_node |= !is_voter;
+    const bool has_tried_to_start = other.running() || other.failed_start_count() > 0;
+    has_waiting_node |= !is_voter && !(can_serve && has_tried_to_start);
   }
   return has_waiting_node && other_voter_count <= voter_count / 2;
 }
@@ -77,7 +81,7 @@ bool IsMakingProgress(const v1::MemberState& member) {
 
 bool IsJoiningNormally(const std::string& holder_name, const Members& members) {
   const v1::MemberState* const holder = FindRunningMember(holder_name, members);
-  return holder != nullptr && holder->failed_start_count() == 0;
+  return holder != nullptr && !HasFaultyDisk(*holder, members) && holder->failed_start_count() == 0;
 }
 
 std::optional<std::chrono::seconds> GetVacancyTimeout(const std::string& holder_name,

@@ -41,6 +41,7 @@ bool HasFaultyDisk(const v1::MemberState& member, const std::vector<v1::MemberSt
 
 // Whether `member`, one of `voter_count` voters, should stop so that the others restart without it.
 // That holds if every commit waits for its slow or hung disk, and a healthy node waits to vote.
+// While it can still serve, it yields only to a node that has not got as far as a start.
 bool ShouldYieldVote(const v1::MemberState& member, const std::vector<v1::MemberState>& members,
                      size_t voter_count);
 

@@ -329,7 +329,11 @@ Task<absl::Status> Supervisor::CheckDiskForJoin() {
 
 Task<absl::Status> Supervisor::Rejoin(const MemberStates& peer_states, std::string replaced_name) {
   KL_CO_RETURN_IF_ERROR(CheckStartDelay());
-  KL_CO_RETURN_IF_ERROR(co_await CheckDiskForJoin());
+  KL_CO_RETURN_IF_ERROR(disk_probe_.GetStatus());
+  if (absl::Status status = co_await CheckDiskForJoin(); !status.ok()) {
+    // The probe does not report this shortage, and a spare replaces only a node without progress.
+    co_return RecordFailedStart(std::move(status));
+  }
   const std::vector<EtcdClient*> leaders = peers_.SelectMembers(peer_states, IsIntactLeader);
   if (leaders.empty()) co_return MakeLeaderWaitingStatus(peer_states);
   EtcdClient& leader = *leaders.front();
@@ -636,7 +640,11 @@ Task<absl::Status> Supervisor::LaunchProcess(EtcdStartMode mode,
                                              const v1::RestartPlan& plan) {
   static prometheus::Counter& start_counter =
       GetCounter("metadata_etcd_starts_total", "Times that this node has started etcd.");
-  KL_CO_RETURN_IF_ERROR(disk_probe_.GetStatus());
+  // etcd's log is preallocated, so a member that the plan needs may work with little free space.
+  if (mode != EtcdStartMode::kResume ||
+      !HasErrorCode(disk_probe_.GetStatus(), ErrorCode::kDiskFull)) {
+    KL_CO_RETURN_IF_ERROR(disk_probe_.GetStatus());
+  }
   if (killed_process_ && !killed_process_->HasExited()) {
     co_return MakeWaitingStatus("the previous etcd still waits for its disk");
   }

@@ -52,6 +52,29 @@ TEST(MemberHealthTest, ASlowVoterYieldsOnlyIfTheOthersCanRestartWithoutIt) {
   EXPECT_FALSE(ShouldYieldVote(changed[0], changed, 3));
 }
 
+TEST(MemberHealthTest, ASlowVoterThatServesDoesNotYieldToAFailingNode) {
+  std::vector<v1::MemberState> members = MakeMembers();
+  members[0].set_disk_latency_us(200'000);
+  EXPECT_TRUE(ShouldYieldVote(members[0], members, 3));
+  members[2].set_running(true);
+  EXPECT_FALSE(ShouldYieldVote(members[0], members, 3));
+  members[2].set_running(false);
+  members[2].set_failed_start_count(1);
+  EXPECT_FALSE(ShouldYieldVote(members[0], members, 3));
+  members[0].set_disk_latency_us(3'000'000);
+  EXPECT_TRUE(ShouldYieldVote(members[0], members, 3));
+}
+
+TEST(MemberHealthTest, TheVacancyTimeoutOfASlowHolderGrows) {
+  std::vector<v1::MemberState> members = MakeMembers();
+  members[1].set_disk_latency_us(200'000);
+  members[2].set_failed_start_count(2);
+  EXPECT_FALSE(IsJoiningNormally("b", members));
+  EXPECT_EQ(GetVacancyTimeout("b", members), seconds(20));
+  members[1].set_disk_error("hung");
+  EXPECT_EQ(GetVacancyTimeout("b", members), seconds(5));
+}
+
 TEST(MemberHealthTest, AVacancyExpiresOnlyForAHealthyNodeThatWaits) {
   std::vector<v1::MemberState> members = MakeMembers();
   EXPECT_TRUE(IsJoiningNormally("b", members));

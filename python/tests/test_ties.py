@@ -81,6 +81,32 @@ def test_a_cutoff_ties_with_records_that_have_smaller_rounding_errors(client, tm
     assert np.loadtxt(output_path, skiprows=1).round().tolist() == [1, 1, 0]
 
 
+@pytest.mark.parametrize(
+    "compare",
+    [lambda a, b, cutoff: a > b + cutoff, lambda a, b, cutoff: a * 2 > (b + cutoff) * 2],
+    ids=["added", "scaled"],
+)
+def test_an_added_cutoff_that_ties_for_only_some_records_is_refused(compare):
+    x = keylease.Input("x", 2, minimum=1, maximum=384, resolution=0.1)
+    computed = keylease.Circuit.from_outputs("rise", compare(x[0], x[1], 256.2 - 255.8))
+    for use in (computed.compile, lambda: computed.evaluate([[1.4, 1]])):
+        with pytest.raises(keylease.InvalidCircuitError, match="round that constant"):
+            use()
+    rounded = keylease.Circuit.from_outputs("rise", compare(x[0], x[1], 0.4))
+    assert rounded.evaluate([[1.4, 1], [1.5, 1]])["output"].ravel().tolist() == [0, 1]
+
+
+def test_a_cutoff_of_a_statistic_ties_with_small_records(client):
+    x = keylease.Input("x", 2, minimum=1, maximum=261, resolution=0.1)
+    output = ((x[0] - x[1]) / 7 / 0.2).sum_records() >= (256.8 - 255.2) / 7 / 0.2
+    circuit = keylease.Circuit.from_outputs("total", output, max_error=0.2, max_records=2)
+    for record, expected in ([256.8, 255.2], 1), ([2.6, 1], 1), ([2.5, 1], 0):
+        assert circuit.evaluate([record])["output"].item() == expected
+    client.register_circuit(circuit)
+    client.generate_keys()
+    assert round(client.run("total", [[2.6, 1]]).values.item()) == 1
+
+
 def test_a_record_is_refused_if_a_threshold_lies_between_it_and_its_multiple(client):
     age = keylease.Input("age", 1, minimum=60, maximum=70, resolution=1)
     threshold = np.nextafter(65, 0)

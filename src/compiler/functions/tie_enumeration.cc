@@ -42,7 +42,7 @@ bool HasReproducibleRounding(const CircuitNode& node) {
   return IsScaledSelection(node) || std::ranges::count(kOperations, node.operation) > 0;
 }
 
-// One element of a comparison with a rounded threshold.
+// One element of a comparison with a rounded threshold, or of two operands with a rounded addend.
 struct Candidate {
   size_t node_index = 0;
   size_t element = 0;
@@ -51,6 +51,8 @@ struct Candidate {
   WrittenNumber threshold;
   // Whether the comparison takes the difference of those two, and compares it with zero.
   bool is_subtracted = false;
+  // Of a comparison of two operands, whose difference is then compared with a `threshold` of zero.
+  std::optional<size_t> right_index;
   bool is_reproducible = false;
   std::vector<InputElement> inputs;
   bool has_tie = false;
@@ -64,10 +66,22 @@ struct Candidate {
   EnumeratedTie tie;
 };
 
-// Returns nothing unless the element's threshold is rounded, and its operand is computed.
+bool AddsRoundedConstant(const CircuitNode& node) {
+  return (node.operation == Operation::kAdd || node.operation == Operation::kSubtract) &&
+         std::ranges::any_of(node.constants, [](double constant) {
+           return ReadWrittenNumber(constant).is_rounded;
+         });
+}
+
+// For a comparison with a constant, returns nothing unless the element's threshold is rounded, and
+// its operand is computed.
 std::optional<Candidate> MakeCandidate(const Circuit& circuit, size_t node_index, size_t element) {
   const CircuitNode& node = circuit.nodes[node_index];
   Candidate candidate{node_index, element, node.operands[0]};
+  if (node.operands.size() == 2) {
+    candidate.right_index = node.operands[1];
+    return candidate;
+  }
   double threshold = node.constants[element];
   const CircuitNode& operand = circuit.nodes[candidate.operand_index];
   if (threshold == 0 && !operand.constants.empty() &&
@@ -88,6 +102,7 @@ std::vector<Candidate> ListCandidates(const Circuit& circuit) {
   const std::vector<bool> is_compared = ListComparedNodes(circuit);
   std::vector<std::vector<Dependency>> dependencies;
   std::vector<bool> is_reproducible(is_compared.size());
+  std::vector<bool> has_rounded_addend(is_compared.size());
   std::vector<Candidate> candidates;
   for (size_t index = 0; index < is_compared.size(); ++index) {
     if (!is_compared[index]) continue;
@@ -96,11 +111,19 @@ std::vector<Candidate> ListCandidates(const Circuit& circuit) {
         std::ranges::all_of(node.operands,
                             [&](size_t operand) -> bool { return is_reproducible[operand]; }) &&
         HasReproducibleRounding(node);
-    for (size_t element = 0; IsComparison(node) && element < node.constants.size(); ++element) {
+    has_rounded_addend[index] = AddsRoundedConstant(node) ||
+                                std::ranges::any_of(node.operands, [&](size_t operand) -> bool {
+                                  return has_rounded_addend[operand];
+                                });
+    if (node.operands.size() == 2 && !has_rounded_addend[index]) continue;
+    for (size_t element = 0; IsComparison(node) && element < node.length; ++element) {
       std::optional<Candidate> candidate = MakeCandidate(circuit, index, element);
       if (!candidate) continue;
       if (dependencies.empty()) dependencies = ListDependencies(circuit);
-      const Dependency& dependency = dependencies[candidate->operand_index][element];
+      Dependency dependency = dependencies[candidate->operand_index][element];
+      if (const auto right = candidate->right_index) {
+        dependency = dependency + dependencies[*right][element];
+      }
       if (!dependency.is_known) continue;
       candidate->inputs = dependency.elements;
       candidate->is_reproducible = is_reproducible[candidate->operand_index];
@@ -235,7 +258,16 @@ class TieSearch {
       }
       KL_RETURN_IF_ERROR(SearchLine(candidate));
     }
-    return absl::OkStatus();
+    if (has_one_line || line_count == 0) return absl::OkStatus();
+    // The values nearest to zero have the narrowest ties, and random lines rarely contain them.
+    for (size_t record_index = 0; record_index < record_count_; ++record_index) {
+      for (const InputElement& input : candidate.inputs) {
+        const auto [first, last] =
+            circuit_.nodes[input.input_index].GetMultipleRange(input.element_index);
+        SetValue(input, record_index, std::max(0.0, std::min(-first, last - first)));
+      }
+    }
+    return SearchLine(candidate);
   }
 
  private:
@@ -259,8 +291,20 @@ class TieSearch {
     return evaluator_.Evaluate(records_).status();
   }
 
-  const ComparisonOperand& GetOperand(const Candidate& candidate) const {
-    return evaluator_.GetComparedValues()[candidate.operand_index][candidate.element];
+  ComparisonOperand GetOperand(const Candidate& candidate) const {
+    const auto& values = evaluator_.GetComparedValues();
+    const ComparisonOperand& left = values[candidate.operand_index][candidate.element];
+    if (!candidate.right_index) return left;
+    // Unlike operator+, this keeps the difference of a tie.
+    const ComparisonOperand& right = values[*candidate.right_index][candidate.element];
+    return {left.value - right.value, {}, left.magnitude + right.magnitude};
+  }
+
+  bool HasTie(const Candidate& candidate) const {
+    const auto& values = evaluator_.GetComparedValues();
+    return IsTie(values[candidate.operand_index][candidate.element],
+                 candidate.right_index ? values[*candidate.right_index][candidate.element]
+                                       : ComparisonOperand::FromAddend(candidate.threshold));
   }
 
   // Bisects for a local minimum of the distance from the threshold, which also finds the ties of an
@@ -286,10 +330,10 @@ class TieSearch {
 
   absl::Status AddOperand(Candidate& candidate) {
     const CircuitNode& node = circuit_.nodes[candidate.node_index];
-    const ComparisonOperand& operand = GetOperand(candidate);
+    const ComparisonOperand operand = GetOperand(candidate);
     const auto value = static_cast<double>(operand.value);
     const auto threshold = static_cast<double>(candidate.threshold.value);
-    const bool is_tie = IsTie(operand, ComparisonOperand::FromAddend(candidate.threshold));
+    const bool is_tie = HasTie(candidate);
     const bool is_tie_above = node.operation == Operation::kGreaterEqual;
     const bool is_above = is_tie ? is_tie_above : value > threshold;
     const double distance = std::abs(value - threshold);
@@ -304,7 +348,7 @@ class TieSearch {
     }
     if (!is_tie) {
       tie.distance = std::min(tie.distance, distance);
-      const bool is_ambiguous = is_above != is_tie_above &&
+      const bool is_ambiguous = !candidate.right_index && is_above != is_tie_above &&
                                 distance <= kRelativeTermTolerance * operand.magnitude &&
                                 std::ranges::count(list_doubles(), threshold) > 0;
       return is_ambiguous ? MakeAmbiguousTieError(circuit_, node, threshold, value)
@@ -314,6 +358,7 @@ class TieSearch {
     candidate.is_beside_decimal |= IsBesideDecimal(node.operation, threshold, 2 * distance);
     tie.value = value;
     tie.magnitude = std::max(tie.magnitude, operand.magnitude);
+    if (candidate.right_index) return absl::OkStatus();
     const bool needs_reproduction = !candidate.is_reproduced && operand.exactness.is_exact &&
                                     distance >= kRelativeTieTolerance * std::abs(value);
     if (candidate.confirming_readings.all() && !needs_reproduction) return absl::OkStatus();
@@ -375,16 +420,18 @@ bool IsConfirmed(const Candidate& candidate) {
 
 absl::StatusOr<std::vector<Candidate>> SearchCandidates(const Circuit& circuit) {
   std::vector<Candidate> candidates = ListCandidates(circuit);
-  // A statistic may read comparisons of single records, which take no batch.
-  std::vector<Candidate> batch_candidates;
-  std::erase_if(candidates, [&](const Candidate& candidate) {
-    const bool is_per_batch = circuit.nodes[candidate.node_index].is_per_batch;
-    if (is_per_batch) batch_candidates.push_back(candidate);
-    return is_per_batch;
-  });
-  KL_RETURN_IF_ERROR(SearchTies(circuit, candidates));
-  KL_RETURN_IF_ERROR(SearchTies(circuit, batch_candidates));
-  candidates.insert(candidates.end(), batch_candidates.begin(), batch_candidates.end());
+  // A statistic may read comparisons of single records, which take no batch. Comparisons of two
+  // operands have their own budgets.
+  std::array<std::vector<Candidate>, 4> groups;
+  for (Candidate& candidate : std::exchange(candidates, {})) {
+    const size_t group_index = (circuit.nodes[candidate.node_index].is_per_batch ? 1U : 0U) +
+                               (candidate.right_index ? 2U : 0U);
+    groups[group_index].push_back(std::move(candidate));
+  }
+  for (std::vector<Candidate>& group : groups) {
+    KL_RETURN_IF_ERROR(SearchTies(circuit, group));
+    candidates.insert(candidates.end(), group.begin(), group.end());
+  }
   return candidates;
 }
 
@@ -425,6 +472,16 @@ absl::StatusOr<EnumeratedTies> EnumerateTies(const Circuit& circuit) {
     EnumeratedTie tie = candidate.tie;
     bool is_ambiguous =
         tie.points.maximum - tie.points.minimum <= kRelativeTermTolerance * tie.magnitude;
+    if (candidate.right_index) {
+      // A plan gives one result per difference, so the reference must not give two.
+      if (tie.points.maximum - tie.points.minimum > kRelativeQuadError * tie.magnitude) continue;
+      return MakeCircuitError(
+          "circuit {}: node {}: a constant's rounding error makes its operands differ by {:.3g}, "
+          "which is a tie for only some records; round that constant, or move it half-way between "
+          "two possible values",
+          QuoteText(circuit.name), QuoteText(circuit.nodes[candidate.node_index].name),
+          std::abs(tie.value));
+    }
     if (!IsConfirmed(candidate)) {
       const bool is_enumerated = tie.is_complete && candidate.inputs.size() == 1;
       is_ambiguous |= candidate.is_reproducible || (candidate.is_beside_decimal && is_enumerated);

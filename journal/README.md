@@ -197,16 +197,27 @@ The reviews were done by models.
 
 ## Decisions of 0.5.1
 
+- [admission-leases](decisions/admission-leases.md): An admission belongs to the calls that use it
 - [bounded-handshakes](decisions/bounded-handshakes.md): No timeout multiplies work
 - [bounding-model-rounding](decisions/bounding-model-rounding.md): Bounding a float32 model's rounding
+- [column-checks](decisions/column-checks.md): One run for the columns of trees
 - [conflicting-writes](decisions/conflicting-writes.md): Several writers of one name
 - [cost-of-the-fixes](decisions/cost-of-the-fixes.md): What the fixes of 0.5.1 cost the main job
 - [earlier-plans](decisions/earlier-plans.md): Plans that 0.5.0 compiled wrongly
+- [least-plans](decisions/least-plans.md): How far the plans of `secure` are from the least arithmetic
+- [metadata-faulty-disks](decisions/metadata-faulty-disks.md): Metadata nodes that respond but cannot work
+- [ordered-grid](decisions/ordered-grid.md): A grid in the order of the trees
+- [overtaking](decisions/overtaking.md): The tail of `national`: overtaken tasks, workers' speeds and bulk workers
 - [page-listings](decisions/page-listings.md): A backup's page has a listing from which it can be rebuilt
 - [plan-comparison](decisions/plan-comparison.md): Comparing a plan with its circuit as it was written
 - [recording-facts](decisions/recording-facts.md): The shard records its facts, and no lock waits for the stores
+- [recovery-backlog](decisions/recovery-backlog.md): The backlog after a fault
+- [segment-checks](decisions/segment-checks.md): Less work for networks with bootstraps
+- [shared-memory-budget](decisions/shared-memory-budget.md): Keys, tasks, constants and checks share one budget
+- [slowest-jobs](decisions/slowest-jobs.md): Where the slowest jobs' time goes
 - [ties](decisions/ties.md): What a tie is
 - [work-conservation](decisions/work-conservation.md): No task waits beside a free worker
+- [worker-passes](decisions/worker-passes.md): The passes around a worker's arithmetic
 
 ## Bugs
 
@@ -243,47 +254,56 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [Failed calls leave files (parts of F81 and F82)](bugs/client/failed-calls-leave-files.md) (**open**)
 - [A failed read of a directory aborted a command, or made a backup incomplete](bugs/client/failed-listing-counts-as-empty.md)
 - [Clients behind a hung proxy kept a direct client of their process from connecting](bugs/client/hung-proxy-blocks-direct-client.md)
-- [The C++ library crashes at exit, and aborts beside generated code (F72)](bugs/client/library-shares-process-state.md) (**open**)
+- [The C++ library crashes at exit, and aborts beside generated code (F72)](bugs/client/library-shares-process-state.md)
 - [F42 and K36: a process with 300 clients never reconnected](bugs/client/many-clients-never-reconnect.md)
 - [K9: a program that packed slots itself could change the jobs that merged with its own](bugs/client/merging-without-consent.md)
 - [F70: Ctrl-C crashed or hung Python](bugs/client/recursive-interrupt-handler.md)
-- [Remainders of earlier fixes to clients and gateways (K6, K48, K51, K53)](bugs/client/remainders-without-tests.md) (**open**)
+- [A redirected input file had no records](bugs/client/redirected-input-has-no-records.md)
+- [Remainders of earlier fixes to clients and gateways (K6, K48, K51, K53)](bugs/client/remainders-without-tests.md)
 - [F39: installing a certificate replaced a home's gateway addresses, and exposed its proxy password](bugs/client/renewal-rewrites-configuration.md)
 - [A call can outlast its retry timeout, or fail before it (K55)](bugs/client/retry-timeout-is-inexact.md) (**open**)
-- [A small upload waits for its client's whole backlog (the rest of F43)](bugs/client/small-upload-waits-for-backlog.md) (**open**)
+- [A small upload waits for its client's whole backlog (the rest of F43)](bugs/client/small-upload-waits-for-backlog.md)
 - [F79: a timeout of `AsyncClient.submit` or `submit_batch` left its job running](bugs/client/timeout-leaves-job-running.md)
 - [F24: `keys delete-target` created a secret that no backup procedure named](bugs/client/unannounced-secret.md)
-- [A flipped bit in the client's parsing, row labels or key generation is not detected (K13)](bugs/client/unprotected-client-memory.md) (**open**)
+- [A flipped bit in the client's parsing, row labels or key generation is not detected (K13)](bugs/client/unprotected-client-memory.md)
 - [F25: `keys verify` vouched for secrets that could not be used](bugs/client/verify-accepts-unusable-backup.md)
 - [F71: Python waited for threads that could not finish](bugs/client/waits-for-absent-threads.md)
 - [A centered cutoff no longer tied with its record](bugs/compiler/centered-cutoff-misses-tie.md)
 - [K12: some ciphertexts have no known answer](bugs/compiler/chunks-without-known-answers.md)
 - [F5: a clamped count beside a subgroup's mean crashed the compiler](bugs/compiler/clamp-beside-division.md)
+- [A computed cutoff ties in the plan, but not in the reference](bugs/compiler/cutoff-ties-only-in-the-plan.md)
+- [Computed cutoffs on wide columns were refused](bugs/compiler/cutoffs-on-wide-columns-refused.md)
+- [A function of a quotient became a second division](bugs/compiler/function-of-a-quotient-replaced.md)
 - [F75: a larger `max_error` was refused](bugs/compiler/larger-error-refused.md)
 - [K16: two roundings that had never been seen](bugs/compiler/median-and-mask-roundings.md)
 - [A record was below a threshold with its own double](bugs/compiler/record-below-its-own-double.md)
-- [Two comparisons that the fix of centered cutoffs leaves wrong or refused](bugs/compiler/remaining-ties.md) (**open**)
+- [Three comparisons that the fix of centered cutoffs left wrong or refused](bugs/compiler/remaining-ties.md)
 - [F7: rounding took a result out of its range](bugs/compiler/rounding-leaves-range.md)
 - [F6: a small batch's plan stated the input's shape twice](bugs/compiler/shape-stated-twice.md)
 - [F2 and F3: a comparison took a small threshold for a tie](bugs/compiler/small-thresholds-taken-for-ties.md)
 - [F1: a final softmax after a link function was never applied](bugs/compiler/softmax-dropped-behind-link.md)
 - [F4: with a resolution, a tree's threshold moved past a multiple](bugs/compiler/tree-threshold-past-multiple.md)
 - [F37: an abandoned backup and a move blocked every revocation](bugs/coordinator/abandoned-flush-blocks-revocation.md)
-- [Submissions end, inherit or abandon each other's admissions (F61, F62, F63)](bugs/coordinator/admissions-shared-or-abandoned.md) (**open**)
+- [Submissions end, inherit or abandon each other's admissions (F61, F62, F63)](bugs/coordinator/admissions-shared-or-abandoned.md)
 - [K26: a backlog filled the stores, and its accepted jobs failed](bugs/coordinator/backlog-fills-stores.md)
 - [F33: a rotation whose command was killed never reached the ledger](bugs/coordinator/fact-misses-ledger.md)
 - [F32: a failed ledger write counted as written](bugs/coordinator/failed-ledger-write.md)
 - [One flipped bit in the leader's copy of a job's record lost the acknowledged result](bugs/coordinator/flipped-job-record.md)
-- [Full stores end a tenant's reads and listings after 500,000 reads (F58)](bugs/coordinator/full-stores-end-reads.md) (**open**)
+- [Full stores end a tenant's reads and listings after 500,000 reads (F58, K27, K37)](bugs/coordinator/full-stores-end-reads.md)
+- [An interrupted upload of several parts holds its quota for 5 minutes (the rest of F63)](bugs/coordinator/interrupted-upload-holds-quota.md) (**open**)
 - [Leases of replaced versions use the key quota, and are lost in a failover (K47, K52)](bugs/coordinator/leases-of-replaced-versions.md) (**open**)
 - [Moves of another tenant postponed retention for as long as they lasted](bugs/coordinator/moves-postpone-retention.md)
+- [Each repeated start of an upload reserves its job again, and stops other tenants](bugs/coordinator/repeated-starts-reserve-the-stores.md)
 - [A steady load fills the stores, and accepted jobs fail (the rest of K26)](bugs/coordinator/reservation-ends-before-space-report.md)
+- [A resumed upload waits, and can be refused, on nearly full stores](bugs/coordinator/resumed-upload-refused-on-full-stores.md) (**open**)
 - [A retention update hung while the leader's disk hung](bugs/coordinator/retention-update-hangs-on-frozen-leader.md)
-- [Two shards admit jobs for the same free space (the rest of K26)](bugs/coordinator/shards-reserve-the-same-space.md) (**open**)
+- [Two shards admit jobs for the same free space (the rest of K26)](bugs/coordinator/shards-reserve-the-same-space.md)
 - [Two coordinators exchanged the lead for 30 s, and neither served](bugs/coordinator/slow-standby-loses-takeover.md) (**open**)
+- [A space claim expires while its shard is unreachable (the rest of K26)](bugs/coordinator/space-claim-expires-in-outage.md)
+- [Stalled disks give the permanent DISK_FULL](bugs/coordinator/stalled-disks-count-as-full.md)
 - [F41: a takeover from a silent leader took up to 21 s](bugs/coordinator/takeover-stalls-with-many-workers.md)
-- [Waiting jobs that cross the result quota are computed, and then refused (F64)](bugs/coordinator/waiting-jobs-discarded-at-result-quota.md) (**open**)
-- [No alert fires for a shard without a leader, or for a burst of corruption (F80)](bugs/deployment/alerts-that-never-fire.md) (**open**)
+- [Waiting jobs that cross the result quota are computed, and then refused (F64)](bugs/coordinator/waiting-jobs-discarded-at-result-quota.md)
+- [No alert fires for a shard without a leader, or for a burst of corruption (F80)](bugs/deployment/alerts-that-never-fire.md)
 - [The documented renewal of a node's certificate omitted `chown` (part of F82)](bugs/deployment/renewal-omits-chown.md)
 - [F73: a restore during a rolling upgrade committed the new cluster version](bugs/deployment/restore-commits-new-version.md)
 - [F27: a restore depended on the hosts' old configurations](bugs/deployment/restore-uses-stale-configuration.md)
@@ -292,13 +312,22 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [F30: one topology file gave other store groups, and a removed shard was published again](bugs/deployment/topology-is-derived-or-published-again.md)
 - [F28: after an undone restore, the topology lacked a store group that the metadata used](bugs/deployment/topology-lacks-registered-group.md)
 - [F17: the bedside service answered a reused identifier with another patient's risk](bugs/examples/bedside-service-reused-identifier.md)
+- [A tenant's listings blocked its status reads](bugs/gateway/listings-block-status-reads.md)
+- [No job of a formula ran on small workers](bugs/gateway/missing-key-on-small-workers.md)
 - [An input for another record count was accepted, and then reported as lost](bugs/gateway/wrong-record-count-accepted.md)
-- [A metadata node with a faulty disk keeps healthy ones from restarting (F50, F51, F52, F55)](bugs/metadata/faulty-disk-blocks-restart.md) (**open**)
+- [A metadata node with a faulty disk kept healthy ones from restarting (F50, F51, F52, F55)](bugs/metadata/faulty-disk-blocks-restart.md)
+- [Five metadata nodes do not restart with one joining, one empty and one read-only (rest of F50, open)](bugs/metadata/five-nodes-lack-a-third-voter.md)
+- [Four of five metadata nodes do not restart after two interrupted joins (open)](bugs/metadata/four-of-five-do-not-restart.md)
 - [F22: a node that joined a sole voter erased the only other copy of the metadata](bugs/metadata/join-erases-second-copy.md)
-- [A leader that loses only its large packets is not replaced (F59, F60)](bugs/metadata/leader-loses-large-packets.md) (**open**)
-- [A metadata node's log has lines that are not JSON (part of F81)](bugs/metadata/plain-text-in-log.md) (**open**)
-- [Spares take any response for health (F53, F54)](bugs/metadata/spares-ignore-faulty-disks.md) (**open**)
-- [K4: two old metadata disks, or the loss of all, lose the last seconds](bugs/metadata/two-old-metadata-disks.md) (**open**)
+- [A leader that loses only its large packets was not replaced (F59, F60)](bugs/metadata/leader-loses-large-packets.md)
+- [Two nearly full metadata disks prevented a restart](bugs/metadata/low-space-prevents-restart.md)
+- [A nearly full metadata node neither rejoined nor was replaced (rest of F54)](bugs/metadata/nearly-full-node-is-not-replaced.md)
+- [A metadata node's log has lines that are not JSON (part of F81)](bugs/metadata/plain-text-in-log.md)
+- [K18: five metadata nodes restarted each other under load](bugs/metadata/restart-livelock-under-load.md)
+- [A slow metadata voter yields to a node that cannot join (partly fixed)](bugs/metadata/slow-voter-yields-to-failing-node.md)
+- [Spares take any response for health (F53, F54)](bugs/metadata/spares-ignore-faulty-disks.md)
+- [A stalled metadata disk counted as empty](bugs/metadata/stalled-disk-counts-as-empty.md)
+- [K4: two old metadata disks, or the loss of all, lose the last seconds](bugs/metadata/two-old-metadata-disks.md)
 - [F10, K15: comparisons were traced as numbers](bugs/models/booleans-traced-as-numbers.md)
 - [F8, F9: labelled constants were matched by position](bugs/models/constant-labels-matched-by-position.md)
 - [XGBoost's default Cox model does not compile without `logits=True` (part of F76)](bugs/models/default-cox-exceeds-work-limit.md) (**open**)
@@ -327,18 +356,20 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [A tenant's deletion did not reach a sealed store group](bugs/store/deleted-tenant-in-sealed-group.md)
 - [Deletions that had failed were reported as done (F38, K46, K57)](bugs/store/failed-deletion-reported-as-done.md)
 - [One flipped bit in one store's tombstone erased every tenant's objects on all three](bugs/store/flipped-tombstone.md)
-- [The memory of a store with a hung disk grows without a limit](bugs/store/hung-store-memory-grows.md) (**open**)
+- [The memory of a store with a hung disk grows without a limit](bugs/store/hung-store-memory-grows.md)
 - [A study's message could be listed, and then vanish (K1)](bugs/store/listed-message-vanishes.md)
 - [A study's listing failed beside a full successor (a regression of K1's fix)](bugs/store/listing-needs-space-in-successor.md)
 - [A repeated write of a large object needed its space again](bugs/store/repeated-large-write-needs-space.md)
 - [A spare made an acknowledged study definition unreadable (F26)](bugs/store/spare-abstains-from-acknowledged-version.md)
 - [F26: beside nodes of 0.5.0, a spare can replace or hide an acknowledged definition](bugs/store/spare-beside-previous-release.md) (**open**)
-- [A spare store is never promoted if another store restarts after the loss (F57)](bugs/store/spare-store-waits-for-lost-store.md) (**open**)
+- [No spare replaces a store whose disk hangs (the stores' part of F54)](bugs/store/spare-ignores-hung-store.md)
+- [A spare store is never promoted if another store restarts after the loss (F57)](bugs/store/spare-store-waits-for-lost-store.md)
 - [F40: two stores never served again after a short pause](bugs/store/stores-never-recover-from-reconnections.md)
 - [An unreadable sector in a store's index was never repaired (F56)](bugs/store/unreadable-index-sector.md)
 - [One flipped bit in a writer corrupted every copy of an object](bugs/store/unverified-upload.md)
 - [Two stores take no writes if they cannot reach etcd (K21)](bugs/store/writes-need-etcd-beside-lost-store.md) (**open**)
 - [Tiny values were truncated, and a constant column refused a summary (F21, F78)](bugs/studies/absolute-tolerances.md)
+- [Holders had to approve again beyond S3's exception](bugs/studies/approvals-repeated-after-restore.md)
 - [Concurrent fits invalidated each other's approvals (F66)](bugs/studies/concurrent-fits-livelock.md)
 - [`contribute` confirmed records that no total has (F19, F20)](bugs/studies/confirmed-records-not-in-total.md)
 - [A delivery lacked rows or outputs, and told nobody (F15)](bugs/studies/delivery-drops-skipped-rows.md)
@@ -351,9 +382,10 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [One dishonest holder of three could start two successors (K41, F68)](bugs/studies/two-successors-of-three-holders.md)
 - [F44: the first benchmark driver missed its start time](bugs/testing/driver-misses-start-time.md)
 - [K50: the known issues listed two bugs, and said that none gave a wrong answer](bugs/testing/incomplete-known-issues.md)
-- [`fault_check observe` reports G11 as kept without a restore (F83)](bugs/testing/unmeasured-restore-reported-as-kept.md) (**open**)
+- [`fault_check observe` reports G11 as kept without a restore (F83)](bugs/testing/unmeasured-restore-reported-as-kept.md)
 - [A directed test drew a stale generation at random](bugs/testing/waiting-job-drew-a-stale-generation.md)
 - [Two kinds of detected fault started no lasting probation](bugs/worker/faults-without-lasting-probation.md)
+- [A flipped bit in a cached plaintext's header outlived its task](bugs/worker/flip-in-a-plaintexts-header.md)
 - [Full stores made workers read their plans again](bugs/worker/full-stores-evict-plans.md)
 - [F46: a plan above the budget for plans shut out every other plan](bugs/worker/large-plan-blocks-other-plans.md)
 - [K17: a default forest's small job waited for its large one](bugs/worker/small-forest-job-waits.md)
@@ -584,7 +616,7 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [Misleading errors for a tenant with secrets both in SEAL and in its home](bugs/client/seal-and-home-secrets.md)
 - [Moving other tenants fails a tenant's upload](bugs/coordinator/moves-fail-other-uploads.md)
 - [New inputs did not skip a slow store group](bugs/store/slow-store-group.md)
-- [No coordinator took over while etcd's leader was partly cut off](bugs/coordinator/no-takeover-behind-cut-etcd-leader.md) (**partly open**)
+- [No coordinator took over while etcd's leader was partly cut off](bugs/coordinator/no-takeover-behind-cut-etcd-leader.md)
 - [Nullable and sparse pandas columns failed as `samples`](bugs/models/pandas-extension-samples.md)
 - [Numeric codes scored as unknown categories](bugs/records/numeric-code-scored-as-unknown.md)
 - [One kill of all workers failed jobs as if each had crashed four](bugs/worker/killed-workers-fail-jobs.md)
@@ -705,7 +737,7 @@ Labels such as F12 and K9 name the bugs that were known at 0.5.0.
 - [A backup during `tenant move` reported the tenant as lost](bugs/coordinator/moving-tenant-reported-lost.md)
 - [An ONNX `LabelEncoder` with the key NaN differed from ONNX Runtime](bugs/models/onnx-nan-key.md)
 - [Calls that waited for a gateway's loop escaped its memory limit](bugs/gateway/calls-wait-for-gateway-loop.md)
-- [A metadata node cannot restart while its peers are cut off from each other](bugs/metadata/restart-beside-cut-metadata-link.md) (**open**)
+- [A metadata node cannot restart while its peers are cut off from each other](bugs/metadata/restart-beside-cut-metadata-link.md)
 - [An unfinished `run_many` keeps Python from exiting](bugs/client/unfinished-run-many-blocks-exit.md)
 - [Restoring a newer backup joins a lost tenant and a later one of its name](bugs/backup/newer-backup-joins-two-tenants.md)
 - [L1: after a total loss, two hospitals with one name reached each other's jobs](bugs/authority/lost-tenant-reaches-successor.md)

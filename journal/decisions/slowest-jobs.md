@@ -45,3 +45,89 @@ A job's phases add up over its tasks, so they can exceed its latency. Half of th
 
 **Why the last were last.** 94% of the slowest small jobs were boosting jobs, which are a quarter of all jobs: they had more work, and waited in one worker's queue. The batches waited for a worker's memory while 41% of the cores were idle.
 So the scheduler's fixes account for the small jobs' limit, narrowly, but not for the batches'. Networks need less work and more threads per task, and boosting needs less work per record.
+
+## After it
+
+83 other machines, with AVX2 only and about half the speed. 18 ran `national` as above. 65 ran `full-size` and `crowded`: 20 workers and 10 gateways of 4 cores, 24 stores of 2, 2 coordinators of 4, 3 metadata nodes of 2,
+and 6 drivers of 8. The two builds took turns on the same machines, each with its own data. "New" is ee89378f. Each column or row is one run, with seed 11 unless it says otherwise. No result was wrong.
+
+### `national`
+
+The key budget follows the plans' keys: 1,238 MB for 0.5.0, and 1,172 MB for the new plans. The slow worker's real-time process was set to 46% of each core; in the first series it took 0.85 of its setting.
+
+| | 0.5.0 | New | 0.5.0, one slow worker | New, one slow worker | New, with the faults |
+|---|---|---|---|---|---|
+| Completed a minute | 4,550 | All | 3,590 | All | All |
+| p50, ms | 142 | 74 | 168 | 74 | 88 |
+| The worst tenant's p99, limit 2 s or 4 s | 46 | **1.6** | 145 | **1.3** | **1.3** |
+| The slowest batch, limit 120 s | 353 | **69** | 355 | **113** | **79** |
+| Worker core-ms per job | 346 | 133 | 319 | 129 | 132 |
+
+The plain runs began with empty caches, and the others followed them warm. The driver cannot signal a remote node, so the faults were the scenario's rotation and a SIGKILL by a script, of the worker that had run most jobs in the plain run.
+With seed 12, from empty caches, 0.5.0 had 6.6 s and 243 s at 303 core-ms, and the new build 1.3 s and 74 s at 141.
+
+| New, ms | Typical | Slowest 1% |
+|---|---|---|
+| Waiting for dispatch | 0 | 226 |
+| Fetching keys and inputs | 3 | 47 |
+| Waiting in the worker | 3 | 309 |
+| Computing | 19 | **547** |
+| Storing the result | 11 | 22 |
+| The driver, the client's link and the commit | 36 | 84 |
+
+Half of the workers had their last small result at 119.4 s, all at 120.0 s, and the last batch ended about 30 s later. The program had 64% of the workers' cores, the tunnel and interrupts 3%, and 30% were idle. No other role's machines were less than 55% idle.
+Half of the slowest small jobs were Framingham scores, which take 217 ms each. A network waited 12 s for dispatch, and its two tasks 17 s in their worker and computed for 45 s.
+Its 190 core-seconds [on such cores](segment-checks.md#results) need 48 s of one worker, so the slowest took 1.4 times the least time.
+
+The changes were not run one by one here. f142c166, which had the [ordered grid](ordered-grid.md) but neither the [segment checks](segment-checks.md) nor the last rules for bulk tasks, gave 2.1 s and 165 s.
+
+### `full-size`
+
+| Offered a minute | Build | p50, s | p99, s | Slowest, s | Worker core-ms |
+|---|---|---|---|---|---|
+| 150,000, from empty caches, 45 + 40 s | 0.5.0 | 0.31 | 5.1 | 16 | 23.7 |
+| | New | 0.26 | 1.9 | 6.9 | 25.3 |
+| 175,000, warm, 15 + 40 s | 0.5.0 | 0.39 | 1.3 | 3.0 | 20.8 |
+| | New | 0.38 | 5.7 | 20 | 21.1 |
+| 175,000, from empty caches, 60 + 40 s; two alternating pairs | 0.5.0 | 1.1, 1.2 | 34, unfinished | 46, unfinished | 22.4, 22.5 |
+| | New | 0.56, 0.58 | 21, 24 | 41, 36 | 20.9, 20.8 |
+| 128,000 through six faults, 20 + 240 s | 0.5.0 | 0.27 | 16.0 | 30.5 | 28.1 |
+| | New | 0.22 | **12.2** | 26.0 | 28.6 |
+
+In the unfinished run, 6,258 jobs were open 25 s after the last arrival. The slowest had waited in one driver, which also lagged in the new build's warm run. No other job failed. The faults were a worker's and a gateway's power loss, cuts of a store, of etcd's leader and of the leading coordinator for 15 s, and a cut of a third of every role for 20 s.
+
+A saturated job took 7% fewer core-ms, but **no higher rate passed, and the targets of 1.3 times and of a p99 within 10 s through the faults are missed.** 128,000 is only 73% of the highest rate that passed, so the miss at 80% would be larger.
+The slowest 1% through the faults waited 8.9 s for dispatch and 4.9 s in their clients, and 82% were one tenant's: [fair shares leave it the deficit](recovery-backlog.md#what-stands-in-the-way).
+
+The core-ms of an unsaturated pool do not measure its capacity, since a pool with time to spare merges less. And these machines cannot show the highest rate: at 210,000, 0.5.0 had a p50 of 0.5 s at 17.9 core-ms, but one tenant's jobs waited 12 s in their driver and 45 s in its client,
+while they waited 5 ms for dispatch. Each driver sent about 260 MB/s through its tunnel. The workers were then 5% idle: the program had 76% of their cores, the tunnel and interrupts 10%, and other guests 5%.
+[The floors of a task](worker-passes.md#the-roofline) and [the plans' operation counts](least-plans.md) show what stands in the way of cheaper jobs.
+
+### `crowded`
+
+| 70,000 offered, from empty caches, 45 + 40 s | Completed a minute | p99, s | Worker core-ms | Under a check | Deep networks under a check | Keys per job |
+|---|---|---|---|---|---|---|
+| 0.5.0 | 43,800 | 42 | 62 | 0.46 | 0.36 | 2.3 MB |
+| New | 51,600 | 22 | 56 | 0.50 | 0.40 | 2.2 MB |
+
+**The target of 100,000 is missed.** All of the slowest jobs were deep networks that waited for dispatch. Such a job takes 302 ms here and 126 in `full-size`, at the same 2.7 jobs per task, because most run twice.
+The scenario states its workspace, so [the shared budget](shared-memory-budget.md) does not let its tasks borrow, and a deep network's constants are hardly smaller.
+
+### `secure` and `tiny` on one machine
+
+0.5.0 and ee89378f alternated on 32 otherwise idle vCPUs with AVX2. The new build has two runs, because a timeout ended its first. `secure` ran 24,000 to 53,000 a minute in five steps on one cluster, for 3 + 15 s each,
+which favors both builds. `tiny` ran as in [cost-of-the-fixes](cost-of-the-fixes.md).
+
+| | 0.5.0, median and range | New, both runs |
+|---|---|---|
+| `secure`, the highest step that passed | 46,000 in all three | 53,000; 46,000 |
+| Worker core-ms at 46,000 | 24.0 (23.3 to 24.1) | 21.0; 23.6 |
+| Worker core-ms at 53,000 | 23.7 (23.1 to 25.3) | 21.0; 24.3 |
+| `tiny`, core-ms on all servers | 1.21 (1.21 to 1.30) | 1.23; 1.27 |
+
+The ranges overlap, so this shows neither a gain for `secure` nor a cost for `tiny`.
+
+### What went wrong with the measurements
+
+- The first run of the new build offered 190,000 to empty caches, and showed only an overload. Choosing the next rate from it made the fault runs too light: a warm pool carries far more than a cold one.
+- Two runs' samples of the machines ended before their arrivals began, because the sampling started before the set-up.

@@ -189,7 +189,10 @@ def test_metadata_spare_replaces_a_node_without_space_to_rejoin() -> None:
     cluster.mount_disk("metadata-2")
     cluster.start_on_hosts(has_spare_metadata=True)
     cluster.kill_nodes("metadata-2")
-    shutil.rmtree(cluster.get_disk("metadata-2") / "etcd")
+    disk = cluster.get_disk("metadata-2")
+    shutil.rmtree(disk / "etcd")
+    # etcd outlives its supervisor briefly, and its open files occupy space until it has ended.
+    assert poll_condition(lambda: shutil.disk_usage(disk).used < 10_000_000, RECOVERY_TIMEOUT_S)
     limit_free_space(cluster, "metadata-2", 30_000_000)
     cluster.restart_node("metadata-2")
     cluster.expect_slot(SPARE_NAME, RECOVERY_TIMEOUT_S)

@@ -11,3 +11,5 @@
 **Cost.** Once space has been freed, the node waits up to 5 s for its next attempt.
 
 **Test.** `test_metadata_spare_replaces_a_node_without_space_to_rejoin` in `python/tests/test_metadata_faults.py`, which failed without the fix. In the tester's scenario the spare now takes the slot.
+
+The test at first passed only 7 of 16 concurrent runs. It set the disk's limit while the killed etcd could still hold its deleted files, which presumably left the node room to rejoin. It now waits until that space is free, and passed 24 of 24.

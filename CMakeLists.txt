@@ -1,6 +1,6 @@
 cmake_minimum_required(VERSION 3.25)
 include(cmake/SelectCompiler.cmake)
-project(keylease VERSION 0.5.0 LANGUAGES C CXX)
+project(keylease VERSION 0.5.1 LANGUAGES C CXX)
 
 option(KEYLEASE_BUILD_TESTS "Build the tests" OFF)
 set(KEYLEASE_SANITIZER "" CACHE STRING "Value for -fsanitize, such as address,undefined or thread")

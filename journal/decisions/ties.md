@@ -101,3 +101,41 @@ The replacement is part of the circuit's definition, so the plan comparison, `Ci
 | The tester's 224 cutoffs of 28 formulas | Not run again | 14 | 8, all of a BMI |
 
 In both surveys, `Circuit.evaluate` gave the expected result on every sampled record of each accepted circuit.
+
+## Doubles agree for every tied record
+
+The last two versions gave `a - b >= 1.3 - 1.2` the result 1 at (0.6, 0.5), where both NumPy and exact arithmetic give 0. They asked only that doubles give the tie's result for one record, and that is
+[a wrong answer](../bugs/compiler/cutoff-ties-only-in-the-plan.md) for the others. The workers see only the difference, so no plan can give two results.
+
+| Option | Outcome |
+|---|---|
+| Compare a computed cutoff exactly | Rejected by reasoning. The circuit is then silently 0 at (1.3, 1.2), against NumPy and 0.5.0 |
+| Let the client refuse the records that NumPy decides otherwise | Rejected by reasoning. They are ordinary records, a subscriber lacks the circuit, and a statistic has no such record |
+| Refuse only a tie that contradicts both NumPy and exact arithmetic | Not built. It keeps about half of these circuits, but they still differ from NumPy, and the sign of a rounding error selects them |
+| **Refuse if doubles contradict the tie for any record** | Chosen. Short decimals and simple fractions are still compared exactly, so the remedy is to round the constant |
+
+`RoundCutoffs` is gone with that: a cutoff whose error exceeds that of small records always has such a record.
+
+The compiler's doubles must be the user's, or it would refuse correct circuits. Three cases needed care:
+
+| Operand | Rule |
+|---|---|
+| A sum in an unknown order, such as a matrix product | Refused only if doubles give the tied records two results. A fitted score whose cutoff is one patient's score stays accepted |
+| A product with a column of 0 and 1 | Not refused for two results. The tracer writes `np.where(s, 1.1, 1.3)` as `s * (1.1 - 1.3) + 1.3`, whose errors NumPy does not have |
+| A sum of decimals over a batch, or over more than 16 columns | No search reaches its ties, and its errors depend on the order. Refused if a computed constant puts a point of its lattice within 1e-14 of the terms' magnitude from the threshold |
+
+### The tracer asks NumPy
+
+For [`log`, `exp` and `**`](../bugs/compiler/threshold-beside-a-function.md), only the user's NumPy knows the doubles. The tracer evaluates the written calls on every combination of the columns' values, and compares
+the circuit with them near the threshold. The first version drew random records from a larger grid, and missed 7 of the survey's isolated ties, such as one BMI among 6.7 million pairs. It now also bisects along the longest column.
+
+**Measurements.** 1,831 random computed cutoffs of 32 formulas on five pairs of ranges, two in five moved by one double. `Circuit.evaluate` was compared with NumPy on the tied records.
+
+| | Before | Traced now | The same JSON without the tracer's check |
+|---|---|---|---|
+| Equal to NumPy | 1,319 | 1,318 | 1,319 |
+| Different | 333 | 0 | 206 |
+| Refused | 179 | 513 | 306 |
+
+The one newly refused circuit that had counted as equal has two tied values of a column, of which the survey's subsample seems to have kept one. Of the 206, 182 have a function, a reciprocal or a selection by a comparison.
+The other 24 have a threshold that was moved by one double, and the search missed their record or could not reproduce its rounding.

@@ -6,7 +6,6 @@
 #include "compiler/compiler.h"
 #include "compiler/frontend/reference.h"
 #include "compiler/functions/threshold_alignment.h"
-#include "compiler/functions/tie_enumeration.h"
 #include "compiler/passes/plan_interface.h"
 #include "compiler/report.h"
 #include "plan/plan.h"
@@ -61,9 +60,7 @@ std::unique_ptr<v1::PlanInput> DescribeUnboundedInput(const compiler::CircuitNod
 
 // Refuses the circuits and the records whose results rounding errors would decide, as a job does.
 struct CheckedEvaluator {
-  const Circuit& written_circuit;
-  const std::optional<Circuit> rounded_circuit = compiler::RoundCutoffs(written_circuit);
-  const Circuit& circuit = rounded_circuit ? *rounded_circuit : written_circuit;
+  const Circuit& circuit;
   const compiler::SnapRestrictions restrictions = Unwrap(compiler::ListSnapRestrictions(circuit));
 };
 

@@ -30,6 +30,7 @@ from keylease.values import (
     list_inputs,
     map_elements,
     mark_boolean,
+    record_call,
     replace_names,
 )
 
@@ -104,9 +105,12 @@ def _select(condlist: Sequence[Any], choicelist: Sequence[Any], default: Any = 0
     for condition, choice in reversed(list(zip(operands[:count], operands[count:], strict=True))):
         mask = condition if isinstance(condition, Value) else np.asarray(condition != 0, float)
         difference = combine_by_position("subtract", choice, result)
-        result = combine_by_position(
+        selected = combine_by_position(
             "add", combine_by_position("multiply", mask, difference), result
         )
+        if isinstance(selected, Value):
+            selected = record_call(selected, "where", mask, choice, result)
+        result = selected
     return alignment.label_result(result, is_boolean=all(alignment.is_boolean[count:]))
 
 
@@ -221,18 +225,18 @@ UFUNCS |= {
     "conjugate": Value.conjugate,
     "divide": _dispatch("__truediv__", "__rtruediv__"),
     "exp": exp,
-    "exp2": lambda value: 2**value,
+    "exp2": lambda value: record_call(2**value, "exp2", value),
     "expit": sigmoid,
-    "expm1": lambda value: exp(value) - 1,
+    "expm1": lambda value: record_call(exp(value) - 1, "expm1", value),
     "fabs": lambda value: _convert_to_numbers(abs(value)),
     "greater": _dispatch("__gt__", "__lt__"),
     "greater_equal": _dispatch("__ge__", "__le__"),
     "less": _dispatch("__lt__", "__gt__"),
     "less_equal": _dispatch("__le__", "__ge__"),
     "log": log,
-    "log10": lambda value: log(value) / math.log(10),
-    "log1p": lambda value: log(value + 1),
-    "log2": lambda value: log(value) / math.log(2),
+    "log10": lambda value: record_call(log(value) / math.log(10), "log10", value),
+    "log1p": lambda value: record_call(log(value + 1), "log1p", value),
+    "log2": lambda value: record_call(log(value) / math.log(2), "log2", value),
     "logical_and": _dispatch("__and__", "__and__"),
     "logical_not": operator.invert,
     "logical_or": _dispatch("__or__", "__or__"),

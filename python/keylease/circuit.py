@@ -4,7 +4,7 @@ import functools
 import itertools
 import json
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
 from typing import Any, Literal, Self, TypeAlias, get_args
@@ -14,9 +14,11 @@ from numpy.typing import NDArray
 
 from keylease import _core
 from keylease._core import Parameters, Plan
+from keylease._numbers import Floats
 from keylease._records import Inputs, convert_inputs, split_elements
+from keylease._tie_check import COMPARISONS, check_ties, is_short
 from keylease.errors import InvalidCircuitError, InvalidInputError
-from keylease.values import Node, Value
+from keylease.values import Node, Value, sort_topologically
 
 DEFAULT_MAX_ERROR = 0.001
 # Who applies an output's final sigmoid, tanh, exponential or softmax.
@@ -86,7 +88,9 @@ class Circuit:
             )
         if input_encoding != "plain" and _has_column_function(graph):
             document["input_encoding"] = input_encoding
-        return cls(json.dumps(document | graph))
+        circuit = cls(json.dumps(document | graph))
+        check_ties([value.node for value in named_outputs.values()], _evaluate_nodes)
+        return circuit
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:
@@ -148,16 +152,13 @@ def resolve_parameters(parameters: str | Parameters) -> Parameters:
     return Parameters.from_name(parameters) if isinstance(parameters, str) else parameters
 
 
-def sort_topologically(outputs: Iterable[Node]) -> list[Node]:
-    ordered: dict[Node, None] = {}
-    stack = list(outputs)[::-1]
-    while stack:
-        unvisited = [operand for operand in stack[-1].operands if operand not in ordered]
-        if unvisited:
-            stack.extend(reversed(unvisited))
-        else:
-            ordered[stack.pop()] = None
-    return list(ordered)
+def _evaluate_nodes(nodes: Sequence[Node], inputs: Mapping[Node, Floats]) -> list[Floats]:
+    names = {node.fields["name"] for node in inputs}
+    output_names = (name for index in itertools.count() if (name := f"y{index}") not in names)
+    graph = _describe_graph(dict(zip(output_names, map(Value, nodes), strict=False)))
+    circuit = Circuit(json.dumps({"name": "comparisons"} | graph))
+    matrices = {str(node.fields["name"]): matrix for node, matrix in inputs.items()}
+    return list(circuit.evaluate(matrices).values())
 
 
 def _has_column_function(graph: Mapping[str, Any]) -> bool:
@@ -180,17 +181,13 @@ def _has_column_function(graph: Mapping[str, Any]) -> bool:
     return False
 
 
-def _is_short(number: float) -> bool:
-    return float(f"{number:.12g}") == number
-
-
 def _has_computed_threshold(node: Node) -> bool:
-    if node.operation not in ("greater", "greater_equal"):
+    if node.operation not in COMPARISONS:
         return False
     thresholds = node.fields.get("constant", 1)
     if thresholds == 0 and node.operands[0].operation in ("add", "subtract"):
         thresholds = node.operands[0].fields.get("constant", 1)
-    return not all(map(_is_short, np.atleast_1d(np.asarray(thresholds, dtype=float))))
+    return not all(map(is_short, np.atleast_1d(np.asarray(thresholds, dtype=float))))
 
 
 def _describe_rounding(node: Node) -> tuple[str, dict[str, object]]:

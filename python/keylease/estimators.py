@@ -27,10 +27,10 @@ from keylease._conversion.statsmodels_results import StatsmodelsEstimator, is_st
 from keylease._conversion.step_input import StepInput
 from keylease._numbers import Floats, is_instance_of
 from keylease._records import Records, check_positional_labels
-from keylease.circuit import Circuit, LinkOwner, sort_topologically
+from keylease.circuit import Circuit, LinkOwner
 from keylease.errors import InvalidCircuitError
 from keylease.inputs import DEFAULT_MARGIN
-from keylease.values import ConstantLike
+from keylease.values import ConstantLike, sort_topologically
 
 
 def convert_sklearn(

@@ -4,12 +4,12 @@ import enum
 import itertools
 import operator
 import weakref
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from typing import Any, NoReturn, TypeAlias, cast
+from typing import Any, NamedTuple, NoReturn, TypeAlias, cast
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from keylease._constants import Constant, convert_constant, match_labels
 from keylease._numbers import Floats
@@ -39,6 +39,17 @@ class NameOrder(enum.IntEnum):
     CONSTANT_LABELS = enum.auto()
 
 
+class NumpyCall(NamedTuple):
+    """A NumPy function, by name, with arguments that are combined by position."""
+
+    name: str
+    arguments: tuple["Node | NDArray[Any]", ...]
+
+    def list_nodes(self) -> list["Node"]:
+        """Return the arguments that are no constants."""
+        return [item for item in self.arguments if isinstance(item, Node)]
+
+
 @dataclass(frozen=True, eq=False, repr=False)
 class Node:
     """An operation of the circuit language, or an input.
@@ -53,6 +64,7 @@ class Node:
         is_scalar: Whether NumPy would give a scalar instead of an array of length 1.
         is_condition: Whether every element is known to be 1 or 0.
         is_boolean: Whether it is a condition to which NumPy would give the dtype `bool`.
+        numpy_call: What the user wrote, if it rounds otherwise than `operation` and `operands` do.
     """
 
     operation: str
@@ -64,6 +76,7 @@ class Node:
     is_scalar: bool = False
     is_condition: bool = False
     is_boolean: bool = False
+    numpy_call: NumpyCall | None = None
 
 
 class Value:
@@ -148,25 +161,29 @@ class Value:
         return Value(_derive_node(node, "multiply", node.operands, fields))
 
     def __rtruediv__(self, dividend: ConstantLike) -> "Value":
-        return map_elements("inverse", self) * dividend
+        quotient = map_elements("inverse", self) * dividend
+        return record_call(quotient, "divide", *reversed(align_operands([self, dividend]).operands))
 
     def __pow__(self, exponent: Operand) -> "Value":
         if isinstance(exponent, Value):
-            return map_elements("exp", exponent * map_elements("log", self))
+            power = map_elements("exp", exponent * map_elements("log", self))
+            return record_call(power, "power", *reversed(align_operands([exponent, self]).operands))
         exponents = convert_constant(exponent, "exponent")
         if exponents.numbers.ndim > 0:
-            return map_elements("exp", map_elements("log", self) * exponent)
-        number = float(exponents.numbers)
-        if number.is_integer() and 0 <= number <= _MAX_EXPONENT:
-            return self.evaluate_polynomial([0] * int(number) + [1])
-        return map_elements("power", self, exponent=number)
+            power = map_elements("exp", map_elements("log", self) * exponent)
+        elif (number := float(exponents.numbers)).is_integer() and 0 <= number <= _MAX_EXPONENT:
+            power = self.evaluate_polynomial([0] * int(number) + [1])
+        else:
+            power = map_elements("power", self, exponent=number)
+        return record_call(power, "power", *align_operands([self, exponents]).operands)
 
     def __rpow__(self, base: ConstantLike) -> "Value":
         bases = convert_constant(base, "base")
         if (bases.numbers <= 0).any():
             raise InvalidCircuitError(f"the base of ** is {base!r:.80}, expected positive numbers")
         logarithms = replace(bases, numbers=np.log(bases.numbers), is_boolean=False)
-        return map_elements("exp", combine_operands("multiply", self, logarithms))
+        power = map_elements("exp", combine_operands("multiply", self, logarithms))
+        return record_call(power, "power", *reversed(align_operands([self, bases]).operands))
 
     def __gt__(self, other: Operand) -> "Value":
         return mark_boolean(self.combine("greater", other))
@@ -524,6 +541,28 @@ def replace_names(
 def mark_boolean(value: Value) -> Value:
     """Return `value`, whose elements are 1 or 0, with the dtype `bool`. It must not be an input."""
     return Value(replace(value.node, is_condition=True, is_boolean=True))
+
+
+def record_call(result: Value, name: str, *arguments: AlignedOperand) -> Value:
+    """Return `result`, which stands for NumPy's function `name`. It must not be an input."""
+    items = tuple(item.node if isinstance(item, Value) else np.asarray(item) for item in arguments)
+    return Value(replace(result.node, numpy_call=NumpyCall(name, items)))
+
+
+def sort_topologically(
+    outputs: Iterable[Node],
+    list_operands: Callable[[Node], Sequence[Node]] = operator.attrgetter("operands"),
+) -> list[Node]:
+    """Return `outputs` and the nodes that they depend on, each after its operands."""
+    ordered: dict[Node, None] = {}
+    stack = list(outputs)[::-1]
+    while stack:
+        unvisited = [operand for operand in list_operands(stack[-1]) if operand not in ordered]
+        if unvisited:
+            stack.extend(reversed(unvisited))
+        else:
+            ordered[stack.pop()] = None
+    return list(ordered)
 
 
 def has_constant_labels(value: Value) -> bool:

@@ -1,31 +1,25 @@
-"""An expected failure for a computed cutoff that ties in the plan, but not in the reference."""
+"""An expected failure for a threshold that a JSON circuit cannot tell from a function's value."""
 
 import json
 
+import numpy as np
 from isolated_cluster import KnownIssueError
-from test_known_issues import mark_known_issue
+from test_known_issues import HAS_TRIGGER, mark_known_issue
 
 import keylease
 
 
-@mark_known_issue("cutoff-ties-only-in-the-plan", strict=True)
-def test_a_cutoff_in_the_bias_of_an_operand_agrees_with_the_reference(client):
-    affine = {"op": "affine", "inputs": ["x"]}
+@mark_known_issue("threshold-beside-a-function", strict=True)
+def test_a_threshold_beside_a_logarithm_is_no_tie_in_a_json_circuit():
+    threshold = np.nextafter(np.log(7), 9) if HAS_TRIGGER else np.log(7.5)
     description = {
-        "name": "rise",
-        "max_error": 0.2,
-        "inputs": [{"name": "x", "length": 2, "min": 1, "max": 384, "resolution": 0.1}],
+        "name": "level",
+        "inputs": [{"name": "x", "length": 1, "min": 1, "max": 9, "resolution": 1}],
         "nodes": [
-            {"name": "a", **affine, "weights": [[1, 0]]},
-            {"name": "b", **affine, "weights": [[0, 1]], "bias": [256.2 - 255.8]},
-            {"name": "output", "op": "greater", "inputs": ["a", "b"]},
+            {"name": "y", "op": "log", "inputs": ["x"]},
+            {"name": "output", "op": "greater_equal", "inputs": ["y"], "constant": threshold},
         ],
         "outputs": ["output"],
     }
-    circuit = keylease.Circuit(json.dumps(description))
-    expected = circuit.evaluate([[1.4, 1]])["output"].item()
-    client.register_circuit(circuit)
-    client.generate_keys()
-    actual = round(client.run("rise", [[1.4, 1]]).values.item())
-    if actual != expected:
-        raise KnownIssueError(f"the result is {actual}, and the reference gives {expected}")
+    if keylease.Circuit(json.dumps(description)).evaluate([[7]])["output"].item() != 0:
+        raise KnownIssueError("log(7) ties with the next double")

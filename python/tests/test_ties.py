@@ -1,57 +1,71 @@
 """Comparisons with computed thresholds decide as NumPy's float64 does, or are refused."""
 
 import itertools
+import json
 import operator
-from collections import defaultdict
 from fractions import Fraction
 
 import numpy as np
 import pytest
-from isolated_cluster import run_command
 
 import keylease
 
-# `number` converts a decimal text, to a float or to a fraction.
 FORMULAS = {
-    "difference": lambda a, b, number: a - b,
-    "tenth": lambda a, b, number: a / 10,
-    "product": lambda a, b, number: a * number("0.1"),
-    "standardized": lambda a, b, number: (a - number("3.7")) / number("0.4"),
-    "percentage": lambda a, b, number: (a / b - 1) * 100,
-    "distance": lambda a, b, number: abs(a - b) / number("88.4"),
-    "absolute_quotient": lambda a, b, number: abs((a - b) / number("0.4")),
-    "squared_quotient": lambda a, b, number: a / (b / 100) ** 2,
-    "squares": lambda a, b, number: (a - number("3.63")) ** 2 + (b - number("3.63")) ** 2,
+    "difference": lambda a, b: a - b,
+    "tenth": lambda a, b: a / 10,
+    "product": lambda a, b: a * 0.1,
+    "standardized": lambda a, b: (a - 3.7) / 0.4,
+    "percentage": lambda a, b: (a / b - 1) * 100,
+    "distance": lambda a, b: abs(a - b) / 88.4,
+    "absolute_quotient": lambda a, b: abs((a - b) / 0.4),
+    "squared_quotient": lambda a, b: a / (b / 100) ** 2,
+    "squares": lambda a, b: (a - 3.63) ** 2 + (b - 3.63) ** 2,
+    "reciprocal": lambda a, b: 140 / a,
+    "selection": lambda a, b: np.where(b > 3.75, a, b) / 88.4,
+    "log": lambda a, b: np.log(a),
+    "log10": lambda a, b: np.log10(a),
+    "log1p": lambda a, b: np.log1p(a / 100),
+    "log_ratio": lambda a, b: np.log(a / b),
+    "exp": lambda a, b: np.exp(a),
+    "decay": lambda a, b: np.array(0.993) ** a,
 }
+RELATIVE_TIE_DISTANCE = 1e-11
+
+
+def is_compared_exactly(threshold):
+    fraction = Fraction(threshold).limit_denominator(100_000)
+    return threshold in (float(f"{threshold:.12g}"), float(fraction))
 
 
 @pytest.mark.parametrize("name", FORMULAS)
 @pytest.mark.parametrize("compare", [operator.ge, operator.gt])
-def test_records_with_equal_operands_get_a_result_that_numpy_gives_one_of_them(name, compare):
+def test_a_computed_threshold_gives_numpys_results_or_is_refused(name, compare):
     formula = FORMULAS[name]
-    tenths = np.array(list(itertools.product(range(34, 42), repeat=2)))
-    records = tenths / 10
-    operands = formula(*records.T, float)
-    rows_by_operand = defaultdict(list)
-    for row_index, row in enumerate(tenths.tolist()):
-        exact_operand = formula(Fraction(row[0], 10), Fraction(row[1], 10), Fraction)
-        rows_by_operand[exact_operand].append(row_index)
+    records = np.array(list(itertools.product(range(34, 42), repeat=2))) / 10
+    operands = formula(*records.T)
     x = keylease.Input("x", 2, minimum=3.4, maximum=4.1, resolution=0.1)
-    for cutoff in np.unique(operands):
+    for cutoff in np.unique(operands[np.abs(operands) > 1e-9]):
+        is_tie = np.abs(operands / cutoff - 1) < RELATIVE_TIE_DISTANCE
         for threshold in (cutoff, np.nextafter(cutoff, np.inf), np.nextafter(cutoff, -np.inf)):
-            # A short decimal or a simple fraction is compared exactly.
-            if float(f"{threshold:.12g}") == threshold or abs(cutoff) < 1e-9:
+            if is_compared_exactly(threshold):
                 continue
-            if float(Fraction(threshold).limit_denominator(100_000)) == threshold:
-                continue
-            flag = compare(formula(x[0], x[1], float), threshold)
+            expected = compare(operands, threshold)
+            flag = compare(formula(x[0], x[1]), threshold)
             try:
                 results = keylease.Circuit.from_outputs("c", flag).evaluate(records)["output"]
             except keylease.InvalidCircuitError:
-                assert threshold != cutoff
+                assert threshold != cutoff or len(set(expected[is_tie])) == 2
                 continue
-            for rows in rows_by_operand.values():
-                assert set(results[rows].ravel()) <= set(compare(operands[rows], threshold))
+            assert results.ravel().tolist() == expected.tolist()
+
+
+def test_a_single_tie_among_many_records_is_compared_with_numpy():
+    x = keylease.Input("x", 2, minimum=1, maximum=260, resolution=0.1)
+    cutoff = np.log(np.float64(91.3) / 12.7)
+    circuit = keylease.Circuit.from_outputs("c", np.log(x[0] / x[1]) >= np.nextafter(cutoff, 0))
+    assert circuit.evaluate([[91.2, 12.7], [91.3, 12.7]])["output"].ravel().tolist() == [0, 1]
+    with pytest.raises(keylease.InvalidCircuitError, match=r"x\[0\] = .*half-way"):
+        keylease.Circuit.from_outputs("c", np.log(x[0] / x[1]) >= np.nextafter(cutoff, 9))
 
 
 def test_a_quotient_and_a_product_differ_at_the_double_after_a_decimal():
@@ -67,18 +81,27 @@ def test_a_quotient_and_a_product_differ_at_the_double_after_a_decimal():
     assert product.evaluate([[2], [3]])["output"].ravel().tolist() == [0, 1]
 
 
-def test_a_cutoff_ties_with_records_that_have_smaller_rounding_errors(client, tmp_path):
-    x = keylease.Input("x", 2, minimum=0, maximum=17, resolution=0.1)
-    circuit = keylease.Circuit.from_outputs("rise", x[0] - x[1] >= 16.1 - 16, max_error=0.1)
-    records = [[16.1, 16], [0.1, 0], [16, 16]]
-    assert circuit.evaluate(records)["output"].ravel().tolist() == [1, 1, 0]
-    client.register_circuit(circuit)
-    client.generate_keys()
-    input_path, output_path = tmp_path / "in.csv", tmp_path / "out.csv"
-    np.savetxt(input_path, records, "%g", ",", header="a,b", comments="")
-    files = ["--input", input_path, "--output", output_path]
-    run_command("run", "rise", *files, "--check", "--home", client.home)
-    assert np.loadtxt(output_path, skiprows=1).round().tolist() == [1, 1, 0]
+def test_a_cutoff_in_the_bias_of_an_operand_is_refused():
+    def make_circuit(operation, cutoff):
+        affine = {"op": "affine", "inputs": ["x"]}
+        description = {
+            "name": "rise",
+            "max_error": 0.2,
+            "inputs": [{"name": "x", "length": 2, "min": 1, "max": 384, "resolution": 0.1}],
+            "nodes": [
+                {"name": "a", **affine, "weights": [[1, 0]]},
+                {"name": "b", **affine, "weights": [[0, 1]], "bias": [cutoff]},
+                {"name": "output", "op": operation, "inputs": ["a", "b"]},
+            ],
+            "outputs": ["output"],
+        }
+        return keylease.Circuit(json.dumps(description))
+
+    with pytest.raises(keylease.InvalidCircuitError, match="round that constant"):
+        make_circuit("greater", 256.2 - 255.8).compile()
+    make_circuit("greater", 0.4).compile()
+    # In doubles, this holds for every difference of 0.4.
+    make_circuit("greater_equal", 256.2 - 255.8).compile()
 
 
 @pytest.mark.parametrize(
@@ -96,15 +119,13 @@ def test_an_added_cutoff_that_ties_for_only_some_records_is_refused(compare):
     assert rounded.evaluate([[1.4, 1], [1.5, 1]])["output"].ravel().tolist() == [0, 1]
 
 
-def test_a_cutoff_of_a_statistic_ties_with_small_records(client):
+def test_a_computed_cutoff_of_a_statistic_is_refused():
     x = keylease.Input("x", 2, minimum=1, maximum=261, resolution=0.1)
     output = ((x[0] - x[1]) / 7 / 0.2).sum_records() >= (256.8 - 255.2) / 7 / 0.2
     circuit = keylease.Circuit.from_outputs("total", output, max_error=0.2, max_records=2)
-    for record, expected in ([256.8, 255.2], 1), ([2.6, 1], 1), ([2.5, 1], 0):
-        assert circuit.evaluate([record])["output"].item() == expected
-    client.register_circuit(circuit)
-    client.generate_keys()
-    assert round(client.run("total", [[2.6, 1]]).values.item()) == 1
+    for use in (circuit.compile, lambda: circuit.evaluate([[2.6, 1]])):
+        with pytest.raises(keylease.InvalidCircuitError, match="half-way"):
+            use()
 
 
 def test_a_record_is_refused_if_a_threshold_lies_between_it_and_its_multiple(client):

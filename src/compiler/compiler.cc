@@ -26,10 +26,8 @@ absl::StatusOr<v1::Plan> Compile(const Circuit& circuit, const ckks::ParameterCh
   // It owns the rewritten circuits.
   CircuitCompiler compiler(aligned.circuit, choice, std::move(traced_options));
   KL_ASSIGN_OR_RETURN(v1::Plan plan, compiler.CompilePlan(options.record_count));
-  const Circuit& reference = aligned.rounded_circuit ? *aligned.rounded_circuit : circuit;
-  KL_RETURN_IF_ERROR(ComparePlanWithCircuit(reference,
-                                            *rewritten_circuits[plan.rewrite_number() - 1], plan,
-                                            total_work_units / kComparisonWorkRatio));
+  KL_RETURN_IF_ERROR(ComparePlanWithCircuit(circuit, *rewritten_circuits[plan.rewrite_number() - 1],
+                                            plan, total_work_units / kComparisonWorkRatio));
   for (size_t index = 0; index < circuit.input_count; ++index) {
     const auto& restrictions = aligned.snap_restrictions[index];
     const auto input =

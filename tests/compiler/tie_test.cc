@@ -1,13 +1,14 @@
 // The definition of a tie, in the reference and in plans.
 #include <fmt/format.h>
 
+#include <array>
 #include <cfloat>
 #include <functional>
 #include <tuple>
 
 #include "client/records/preprocessing.h"
 #include "compiler/equivalence/earlier_plans.h"
-#include "compiler/functions/tie_enumeration.h"
+#include "compiler/frontend/exact_arithmetic.h"
 #include "tests/compiler/compiler_fixture.h"
 #include "tests/compiler_support/expansion_check.h"
 
@@ -188,15 +189,27 @@ TEST(Ties, OfACenteredCutoffBesideADecimalNeedNoEnumeration) {
                 {37.9, 38, 38, 38, 37.5, 38.5}, {0, 1, 1});
 }
 
-// In doubles, the two distances differ.
-TEST(Ties, OfADistanceHoldOnBothSidesOfTheCenter) {
+void ExpectRefusal(const Circuit& circuit) {
+  ExpectError(Compile(circuit, {}).status(), ErrorCode::kInvalidCircuit,
+              {"rounding errors would decide", "half-way"});
+}
+
+// In doubles, the two distances differ, so only one of the comparisons gives them one result.
+TEST(Ties, OfADistanceHoldOnBothSidesOfTheCenterOrAreRefused) {
   for (const double cutoff : {35.6, 38.0, 36.5, 37.1, 36.2, 37.4}) {
+    const double threshold = std::abs(cutoff - 36.8);
+    const double mirrored = RoundToDigits(73.6 - cutoff);
     for (const std::string operation : {"greater", "greater_equal"}) {
+      const Circuit circuit =
+          MakeCircuit(R"({"min": 35.5, "max": 38.5, "resolution": 0.1})",
+                      MakeConstantNode("subtract", 36.8) + R"(, {"op": "abs"},)" +
+                          MakeConstantNode(operation, threshold));
       const double expected = operation == "greater_equal";
-      ExpectResults(MakeCircuit(R"({"min": 35.5, "max": 38.5, "resolution": 0.1})",
-                                MakeConstantNode("subtract", 36.8) + R"(, {"op": "abs"},)" +
-                                    MakeConstantNode(operation, std::abs(cutoff - 36.8))),
-                    {cutoff, 73.6 - cutoff}, {expected, expected});
+      if ((std::abs(mirrored - 36.8) > threshold) == (operation == "greater_equal")) {
+        ExpectResults(circuit, {cutoff, mirrored}, {expected, expected});
+      } else {
+        ExpectRefusal(circuit);
+      }
     }
   }
 }
@@ -281,73 +294,74 @@ TEST(Ties, AThresholdThatARecordMayEqualBeforeItIsRoundedIsRefused) {
 
 constexpr const char* kDifference = R"({"op": "affine", "weights": [[1, -1]]},)";
 
-// The second and third ranges have too many pairs of values to evaluate them all.
-TEST(Ties, OfAComputedCutoffOnTwoColumnsSurviveTheCancellation) {
-  const std::string pair = R"({"length": 2, "min": 0.5, "max": 2, "resolution": 0.1})";
-  ExpectResults(MakeCircuit(pair, kDifference + MakeConstantNode("greater_equal", 1.3 - 1.2)),
-                {1.3, 1.2, 1.2, 1.2, 1.4, 1.2}, {1, 0, 1});
-  ExpectResults(MakeCircuit(pair, kDifference + MakeConstantNode("subtract", 1.3 - 1.2) + "," +
-                                      MakeConstantNode("greater_equal", 0)),
-                {1.3, 1.2, 1.2, 1.2, 1.4, 1.2}, {1, 0, 1});
-  const std::string distance = kDifference + std::string(R"({"op": "abs"},)");
-  for (const auto& [input, nodes, high, low] :
-       {std::tuple(R"({"length": 2, "min": 35, "max": 42, "resolution": 0.1})",
-                   std::string(kDifference), 38.2, 38.0),
-        {R"({"length": 2, "min": 35, "max": 38, "resolution": 0.01})", distance, 37.2, 37.0},
-        {R"({"length": 2, "min": 0, "max": 30, "resolution": 0.1})", kDifference, 1.3, 1.2}}) {
-    SCOPED_TRACE(input);
-    ASSERT_GT(high - low, RoundToDigits(high - low));
-    const Circuit circuit =
-        MakeCircuit(input, nodes + MakeConstantNode("greater_equal", high - low));
-    const absl::StatusOr<v1::Plan> plan = Compile(circuit, {});
-    EXPECT_EQ(plan.ok() ? CheckEarlierPlan(circuit, *plan) : plan.status(), absl::OkStatus());
-    std::mt19937_64 random(1);
-    const absl::StatusOr<Circuit> expanded = CheckExpansion(circuit, 200, random);
-    ASSERT_EQ(expanded.status(), absl::OkStatus());
-    EXPECT_THAT(EvaluateCircuit(*expanded, {{high, low, high - 0.1, low}}).value()[0],
-                testing::Pointwise(testing::DoubleNear(0.01), {1, 0}));
-  }
-}
-
-// Most of these cutoffs have a larger rounding error than the records with low = 0 do.
-TEST(Ties, OfACutoffOnWideColumnsHoldForEveryRecordWithItsDifference) {
-  for (const auto& [maximum, step, high, low] : {std::tuple(100, 0.1, 80.3, 80.1),
-                                                 {300, 0.1, 12.5, 9.1},
-                                                 {300, 0.1, 106.2, 105.9},
-                                                 {500, 0.01, 398.08, 398.04},
-                                                 {500, 0.01, 368.65, 368.64}}) {
+// The oracle compares the difference of every pair of columns with the cutoff in doubles. The last
+// two ranges have too many pairs for the compiler to evaluate them all.
+TEST(Ties, OfACutoffOnTwoColumnsAgreeWithDoublesOrAreRefused) {
+  std::array<size_t, 2> counts_by_agreement{};
+  for (const auto& [first, last, denominator, high, low] : {std::tuple(5, 20, 10.0, 1.3, 1.2),
+                                                            {350, 420, 10, 38.2, 38.0},
+                                                            {0, 1000, 10, 80.3, 80.1},
+                                                            {0, 50000, 100, 398.08, 398.04}}) {
     const std::string input =
-        fmt::format(R"({{"length": 2, "min": 0, "max": {}, "resolution": {}}})", maximum, step);
-    const Records records = {high - step, low,         high, low, RoundToDigits(high - low, 6),
-                             0,           high + step, low};
-    for (const auto& [operation, is_subtracted] : {std::pair("greater", false),
-                                                   {"greater_equal", false},
-                                                   {"greater", true},
-                                                   {"greater_equal", true}}) {
-      const std::string nodes = is_subtracted ? MakeConstantNode("subtract", high - low) + "," +
-                                                    MakeConstantNode(operation, 0)
-                                              : MakeConstantNode(operation, high - low);
-      SCOPED_TRACE(input + nodes);
-      const Circuit circuit = MakeCircuit(input, kDifference + nodes);
-      const double tie_result = operation == std::string_view("greater_equal");
-      const Records expected = {0, tie_result, tie_result, 1};
-      const Circuit reference = RoundCutoffs(circuit).value_or(circuit);
-      EXPECT_EQ(EvaluateCircuit(reference, {records}).value()[0], expected);
-      std::mt19937_64 random(1);
-      const absl::StatusOr<Circuit> expanded = CheckExpansion(circuit, 20, random);
-      EXPECT_EQ(expanded.status(), absl::OkStatus());
-      if (!expanded.ok()) continue;
-      EXPECT_THAT(EvaluateCircuit(*expanded, {records}).value()[0],
-                  testing::Pointwise(testing::DoubleNear(0.01), expected));
+        fmt::format(R"({{"length": 2, "min": {}, "max": {}, "resolution": {}}})",
+                    first / denominator, last / denominator, 1 / denominator);
+    const double cutoff = high - low;
+    const auto distance = static_cast<int>(std::round(cutoff * denominator));
+    for (const std::string operation : {"greater", "greater_equal"}) {
+      const bool tie_result = operation == "greater_equal";
+      bool agrees = true;
+      for (int index = first; index + distance <= last; ++index) {
+        const double difference = (index + distance) / denominator - index / denominator;
+        agrees &= difference == cutoff || (difference > cutoff) == tie_result;
+      }
+      ++counts_by_agreement[agrees];
+      for (const std::string& nodes :
+           {kDifference + MakeConstantNode(operation, cutoff),
+            kDifference + MakeConstantNode("subtract", cutoff) + "," +
+                MakeConstantNode(operation, 0),
+            fmt::format(R"({{"op": "affine", "weights": [[1, -1]], "bias": [{}]}},)", -cutoff) +
+                MakeConstantNode(operation, 0)}) {
+        SCOPED_TRACE(input + nodes);
+        const Circuit circuit = MakeCircuit(input, nodes);
+        if (!agrees) {
+          ExpectRefusal(circuit);
+          continue;
+        }
+        if (last - first < 100) {
+          const absl::StatusOr<v1::Plan> plan = Compile(circuit, {});
+          EXPECT_EQ(plan.ok() ? CheckEarlierPlan(circuit, *plan) : plan.status(), absl::OkStatus());
+        }
+        std::mt19937_64 random(1);
+        const absl::StatusOr<Circuit> expanded = CheckExpansion(circuit, 20, random);
+        ASSERT_EQ(expanded.status(), absl::OkStatus());
+        const Records records = {high - 1 / denominator, low, high, low,
+                                 high + 1 / denominator, low};
+        EXPECT_THAT(EvaluateCircuit(*expanded, {records}).value()[0],
+                    testing::Pointwise(testing::DoubleNear(0.01), Records{0, 1.0 * tie_result, 1}));
+      }
     }
   }
+  EXPECT_THAT(counts_by_agreement, testing::Each(testing::Gt(0)));
 }
 
-TEST(Ties, ARoundedCutoffKeepsItsEarlierPlans) {
-  const Circuit circuit = MakeCircuit(R"({"length": 2, "min": 0, "max": 100, "resolution": 0.1})",
-                                      kDifference + MakeConstantNode("greater_equal", 80.3 - 80.1));
-  const absl::StatusOr<v1::Plan> plan = Compile(circuit, {});
-  EXPECT_EQ(plan.ok() ? CheckEarlierPlan(circuit, *plan) : plan.status(), absl::OkStatus());
+// No batch of two records reaches the cutoff, and the vector has too many elements for a search.
+TEST(Ties, OfALongSumOfDecimalsAreRefused) {
+  const auto make_sum = [](const char* operation, size_t length, double resolution, double cutoff) {
+    const Json input = {
+        {"name", "x"}, {"length", length}, {"min", 0}, {"max", 2}, {"resolution", resolution}};
+    return MakeChain(1, 0, 0,
+                     {MakeNode(operation), Json::parse(MakeConstantNode("divide", 0.7)),
+                      Json::parse(MakeConstantNode("greater_equal", cutoff))},
+                     {{"inputs", Json::array({input})}, {"max_error", 0.2}, {"max_records", 20}});
+  };
+  for (const auto& [operation, length] : {std::pair("sum_records", 1), {"sum", 20}}) {
+    SCOPED_TRACE(operation);
+    ASSERT_TRUE(ReadWrittenNumber(11 / 0.7).is_rounded);
+    ExpectRefusal(make_sum(operation, length, 0.1, 11 / 0.7));
+    EXPECT_EQ(Compile(make_sum(operation, length, 0.1, 11.05 / 0.7), {}).status(),
+              absl::OkStatus());
+    EXPECT_EQ(Compile(make_sum(operation, length, 1, 11 / 0.7), {}).status(), absl::OkStatus());
+  }
 }
 
 // No record's difference has these doubles, so they may be meant to exclude 0.2.

@@ -68,8 +68,7 @@ absl::StatusOr<Circuit> CheckExpansion(const Circuit& circuit, size_t record_cou
       ExpandFunctions(ExpandVectorOperations(ExpandSoftmax(aligned.circuit)), budget));
   if (circuit.max_records > 0) record_count = std::min<size_t>(record_count, circuit.max_records);
   const std::vector<Records> inputs = DrawInputs(circuit, record_count, random);
-  KL_ASSIGN_OR_RETURN(const std::vector<Records> expected,
-                      EvaluateCircuit(aligned.rounded_circuit.value_or(circuit), inputs));
+  KL_ASSIGN_OR_RETURN(const std::vector<Records> expected, EvaluateCircuit(circuit, inputs));
   KL_ASSIGN_OR_RETURN(const std::vector<Records> actual, EvaluateCircuit(expanded, inputs));
   for (size_t index = 0; index < actual.size(); ++index) {
     KL_RETURN_IF_ERROR(CheckOutput(expanded.nodes[expanded.outputs[index]], applies_softmax[index],

@@ -17,7 +17,6 @@
 #include "client/records/column_matching.h"
 #include "client/records/preprocessing.h"
 #include "client/records/reference_rows.h"
-#include "compiler/functions/tie_enumeration.h"
 #include "compiler/report.h"
 #include "plan/plan.h"
 
@@ -126,7 +125,6 @@ class ReferenceCheck {
                                                const InputRecords& inputs) {
     KL_ASSIGN_OR_RETURN(const std::string json, client.GetCircuit(plan));
     KL_ASSIGN_OR_RETURN(compiler::Circuit circuit, compiler::ParseCircuit(json));
-    if (auto rounded = compiler::RoundCutoffs(circuit)) circuit = *std::move(rounded);
     for (const auto& records : inputs.records) {
       KL_RETURN_IF_ERROR(records->Rewind(records->GetColumnCount()));
     }

@@ -1,6 +1,6 @@
 # A computed cutoff ties in the plan, but not in the reference
 
-**Partly fixed.** A wrong answer, which 0.5.0 gives too for the first circuit. **Found by** a tester of [the fix for wide columns](cutoffs-on-wide-columns-refused.md).
+A wrong answer, which 0.5.0 gives too for the first circuit. **Found by** a tester of [the fix for wide columns](cutoffs-on-wide-columns-refused.md).
 
 | Circuit, at a resolution of 0.1 | Record | NumPy | `Circuit.evaluate` | Encrypted |
 |---|---|---|---|---|
@@ -10,10 +10,10 @@
 `run --check` reports `VERIFICATION_FAILED` for both. With a rounded cutoff, the encrypted result equals the reference.
 
 **Cause,** from reading the code. The reference's tolerance follows each record's terms (`ComparisonOperand::operator+`), so it ties large records only. The plan ties every record with that exact operand.
-[`RoundCutoffs`](../../decisions/ties.md#a-cutoff-with-larger-errors-than-some-records) removes that disagreement, but `MakeCandidate` covered no comparison of two operands.
+[`RoundCutoffs`](../../decisions/ties.md#a-cutoff-with-larger-errors-than-some-records) removed that disagreement, but `MakeCandidate` covered no comparison of two operands.
 For a statistic, the search drew two random records, and missed the small ones.
 
-**Fix.** The search for ties now covers a comparison of two operands that depends on an `add` or `subtract` of a rounded constant. If the reference gives one difference two results, the circuit is refused.
+**First fix.** The search for ties now covers a comparison of two operands that depends on an `add` or `subtract` of a rounded constant. If the reference gives one difference two results, the circuit is refused.
 An incomplete search also takes the line on which all other values are nearest to zero. `RoundCutoffs` then replaces the statistic's cutoff, so the reference gives 1 at (2.6, 1), as the plan does.
 NumPy still gives 0 there: records with one exact operand get one result, which doubles give for (256.8, 255.2).
 
@@ -25,8 +25,13 @@ NumPy still gives 0 there: records with one exact operand get one result, which 
 
 In 90 random cutoffs of six formulas, the reference gave tied records two results in 3 circuits. Two of them are now refused, and one has a single result. The other 87 are still accepted.
 
-**Still open.** The first circuit gives 0 instead of 1 if its cutoff is the `bias` of an `affine` node. `python/tests/test_known_tie_issues.py` is a strict expected failure for it.
+That left two wrong answers. The first circuit gave 0 instead of 1 if its cutoff was the `bias` of an `affine` node. And the statistic's 1 at (2.6, 1) is the result neither of NumPy nor of exact arithmetic.
 
-**Tests.** `test_an_added_cutoff_that_ties_for_only_some_records_is_refused` and `test_a_cutoff_of_a_statistic_ties_with_small_records` failed before the fix.
+**Second fix.** [A computed constant ties only if doubles agree for every tied record](../../decisions/ties.md#doubles-agree-for-every-tied-record). The search covers a rounded addend, bias or factor anywhere in either operand.
+`RoundCutoffs` is deleted, since each circuit that it changed is now refused. That also ends a mismatch in `keylease-bench`, which had never applied it to its expected rows.
 
-**Cost.** Such a comparison of two operands takes a search for ties, whose budget is about 0.2 s. 0.5.0 accepts circuits that are now refused.
+**Tests.** In `test_ties.py`, `test_a_cutoff_in_the_bias_of_an_operand_is_refused`, `test_a_computed_cutoff_of_a_statistic_is_refused` and `test_a_computed_threshold_gives_numpys_results_or_is_refused` failed before the second fix.
+The last replaces a test that admitted any result which NumPy gives one of the tied records. In `Ties`, `OfACutoffOnTwoColumnsAgreeWithDoublesOrAreRefused` and `OfADistanceHoldOnBothSidesOfTheCenterOrAreRefused` replace four tests
+that required those ties, and `OfALongSumOfDecimalsAreRefused` is new.
+
+**Cost.** A comparison with a computed constant takes a search for ties, whose budget is about 0.2 s. 0.5.0 accepts circuits that are now refused.

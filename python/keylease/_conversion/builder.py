@@ -23,10 +23,10 @@ from keylease._conversion.rounding import (
     tighten_tree_range,
 )
 from keylease._numbers import Floats
-from keylease.circuit import DEFAULT_MAX_ERROR, Circuit, LinkOwner, sort_topologically
+from keylease.circuit import DEFAULT_MAX_ERROR, Circuit, LinkOwner
 from keylease.errors import InvalidCircuitError
 from keylease.functions import sigmoid, softmax
-from keylease.values import Node, Value
+from keylease.values import Node, Value, sort_topologically
 
 Features = Sequence[Feature]
 LINK_OPERATIONS = ("exp", "sigmoid", "softmax")

@@ -193,6 +193,13 @@ void ComputeInDoubles(const CircuitNode& node, const std::vector<Vector>& values
       result[index] = left * left;
     }
   }
+  if (node.operation == kSum) {
+    double sum = 0;
+    for (const Number& element : values[node.operands.front()]) {
+      sum += static_cast<double>(element.real());
+    }
+    result = {sum};
+  }
   if (node.operation != kAffine) return;
   result.assign(node.length, 0);
   for (const MatrixEntry& entry : node.entries) {

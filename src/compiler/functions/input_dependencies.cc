@@ -4,16 +4,11 @@
 #include <iterator>
 
 namespace keylease::compiler {
-namespace {
-
-constexpr size_t kMaxElementCount = 16;
-
-}  // namespace
 
 Dependency Dependency::operator+(const Dependency& other) const {
   Dependency sum;
   std::ranges::set_union(elements, other.elements, std::back_inserter(sum.elements));
-  if (is_known && other.is_known && sum.elements.size() <= kMaxElementCount) return sum;
+  if (is_known && other.is_known && sum.elements.size() <= kMaxDependencyCount) return sum;
   return {.is_known = false};
 }
 

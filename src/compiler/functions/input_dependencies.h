@@ -8,6 +8,9 @@
 
 namespace keylease::compiler {
 
+// The most input elements that a Dependency lists.
+inline constexpr size_t kMaxDependencyCount = 16;
+
 struct InputElement {
   size_t input_index = 0;
   size_t element_index = 0;

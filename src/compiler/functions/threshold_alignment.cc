@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 #include <utility>
 
 #include "base/identifiers.h"
@@ -9,6 +10,7 @@
 #include "compiler/frontend/exact_arithmetic.h"
 #include "compiler/frontend/tree_ensemble.h"
 #include "compiler/functions/final_steps.h"
+#include "compiler/functions/input_dependencies.h"
 #include "compiler/functions/tie_enumeration.h"
 
 namespace keylease::compiler {
@@ -74,7 +76,7 @@ struct ExactLattice {
   // Zero unless it has only one value.
   double GetPointMagnitude() const { return step == 0 ? magnitude : 0; }
   ExactLattice operator-() const {
-    return {exactness, -offset, step, magnitude, rounded_addend, center};
+    return {exactness, -offset, step, magnitude, rounded_addend, center, addition_count};
   }
   ExactLattice operator+(const ExactLattice& other) const {
     if (!IsKnown() || !other.IsKnown()) return {};
@@ -90,6 +92,8 @@ struct ExactLattice {
     result.rounded_addend = std::max(rounded_addend, other.rounded_addend);
     result.center =
         std::max({center, other.center, left.exactness.is_dyadic ? 0 : other.GetPointMagnitude()});
+    const bool is_rounded = step > 0 && other.step > 0 && !left.exactness.is_dyadic;
+    result.addition_count = addition_count + other.addition_count + (is_rounded ? 1 : 0);
     return result;
   }
   ExactLattice operator*(const ExactLattice& other) const {
@@ -100,6 +104,7 @@ struct ExactLattice {
                FindCommonDivisor(step * other.step, cross_step), magnitude * other.magnitude);
     result.rounded_addend = std::max(rounded_addend, other.rounded_addend);
     result.center = center * other.GetPointMagnitude();
+    result.addition_count = addition_count + other.addition_count;
     return result;
   }
   ExactLattice Invert() const {
@@ -109,9 +114,11 @@ struct ExactLattice {
   ExactLattice SelectMaximum(const ExactLattice& other) const {
     const ExactLattice difference = *this + -other;
     if (!difference.IsKnown()) return {};
-    return Create(exactness.Join(other.exactness), offset,
-                  FindCommonDivisor(difference.step, difference.offset),
-                  std::max(magnitude, other.magnitude));
+    ExactLattice result = Create(exactness.Join(other.exactness), offset,
+                                 FindCommonDivisor(difference.step, difference.offset),
+                                 std::max(magnitude, other.magnitude));
+    result.addition_count = std::max(addition_count, other.addition_count);
+    return result;
   }
 
   // Not exact if the lattice is unknown.
@@ -124,7 +131,73 @@ struct ExactLattice {
   double rounded_addend = 0;
   // The magnitude of the largest constant term whose sum doubles round, as 92 in (x - 36.8) / 0.4.
   double center = 0;
+  // Of the sums of two variable terms that doubles round.
+  double addition_count = 0;
 };
+
+// `lattices` are those of the earlier nodes.
+std::vector<ExactLattice> ComputeNodeLattices(
+    const Circuit& circuit, const CircuitNode& node, const WrittenNode& numbers,
+    const std::vector<std::vector<ExactLattice>>& lattices) {
+  if (numbers.is_arithmetic) return ComputeArithmetic(node, numbers, lattices);
+  std::vector<ExactLattice> result(node.length);
+  const auto max_count = static_cast<double>(circuit.max_records);
+  for (size_t element = 0; element < node.length; ++element) {
+    ExactLattice& lattice = result[element];
+    if (node.operation == Operation::kInput) {
+      if (node.GetResolution(element) == 0) continue;
+      lattice = ExactLattice::FromStep(numbers.resolutions[element],
+                                       std::max(-node.minimum[element], node.maximum[element]));
+    } else if (IsComparison(node) || node.operation == Operation::kCountRecords) {
+      lattice = ExactLattice::FromStep({1}, IsComparison(node) ? 1 : max_count);
+    } else if (node.operation == Operation::kSumRecords) {
+      lattice = lattices[node.operands[0]][element] * ExactLattice::FromStep({1}, max_count);
+      if (!lattice.exactness.is_dyadic) lattice.addition_count += max_count - 1;
+    }
+  }
+  return result;
+}
+
+// EnumerateTies cannot search a sum over a batch or over many elements. Its rounding errors depend
+// on its terms and their order, so a rounded constant ties with only some sums of one exact value.
+absl::Status CheckLongSums(const Circuit& circuit) {
+  const std::vector<bool> is_compared = ListComparedNodes(circuit);
+  // Here a rounded constant stands for exactly its double.
+  std::vector<std::vector<ExactLattice>> lattices(circuit.nodes.size());
+  // Per node, the largest magnitude of a rounded addend or threshold that it depends on.
+  std::vector<double> rounded_constants(circuit.nodes.size());
+  for (size_t index = 0; index < lattices.size(); ++index) {
+    if (!is_compared[index]) continue;
+    const CircuitNode& node = circuit.nodes[index];
+    WrittenNode numbers(circuit, node);
+    const bool has_factors =
+        node.operation == Operation::kMultiply || node.operation == Operation::kDivide;
+    double rounded = 0;
+    for (const size_t operand : node.operands)
+      rounded = std::max(rounded, rounded_constants[operand]);
+    for (WrittenNumber& constant : numbers.constants) {
+      if (has_factors || !std::exchange(constant.is_rounded, false)) continue;
+      rounded = std::max(rounded, static_cast<double>(GetAbsolute(constant.value)));
+    }
+    if (!IsComparison(node)) rounded_constants[index] = rounded;
+    lattices[index] = ComputeNodeLattices(circuit, node, numbers, lattices);
+    for (size_t element = 0; rounded > 0 && IsComparison(node) && element < node.length;
+         ++element) {
+      const ExactLattice difference =
+          lattices[node.operands[0]][element] +
+          -(node.operands.size() == 2 ? lattices[node.operands[1]][element]
+                                      : ExactLattice::FromAddend(numbers.constants[element]));
+      const auto distance = static_cast<double>(GetAbsolute(difference.offset));
+      const double tolerance =
+          std::min(kRelativeTieTolerance * difference.magnitude, rounded / kMinToleranceRatio);
+      if (difference.addition_count >= (node.is_per_batch ? 1 : kMaxDependencyCount) &&
+          distance > 0 && distance <= tolerance) {
+        return MakePartialTieError(circuit, node);
+      }
+    }
+  }
+  return absl::OkStatus();
+}
 
 // The two consecutive points of a lattice that a comparison separates.
 struct Neighbors {
@@ -192,23 +265,7 @@ class ThresholdAligner {
       return number != 0 && std::abs(number) <= kFormerTieTolerance;
     };
     result_.has_near_tie |= !node.trees && std::ranges::any_of(node.constants, is_tiny);
-    const WrittenNode numbers(circuit_, node);
-    if (numbers.is_arithmetic) return ComputeArithmetic(node, numbers, lattices_);
-    std::vector<ExactLattice> lattices(node.length);
-    const auto max_count = static_cast<double>(circuit_.max_records);
-    for (size_t element = 0; element < node.length; ++element) {
-      ExactLattice& lattice = lattices[element];
-      if (node.operation == Operation::kInput) {
-        if (node.GetResolution(element) == 0) continue;
-        lattice = ExactLattice::FromStep(numbers.resolutions[element],
-                                         std::max(-node.minimum[element], node.maximum[element]));
-      } else if (IsComparison(node) || node.operation == Operation::kCountRecords) {
-        lattice = ExactLattice::FromStep({1}, IsComparison(node) ? 1 : max_count);
-      } else if (node.operation == Operation::kSumRecords) {
-        lattice = lattices_[node.operands[0]][element] * ExactLattice::FromStep({1}, max_count);
-      }
-    }
-    return lattices;
+    return ComputeNodeLattices(circuit_, node, WrittenNode(circuit_, node), lattices_);
   }
 
   // Every threshold moves, because the client compares a rounded multiple with it. Thresholds that
@@ -409,41 +466,22 @@ bool CanDecideComparisons(Circuit circuit, const CompileOptions& options) {
   return !ProveOutputRanges(FinalSteps(options).RemoveFrom(std::move(circuit)), options).empty();
 }
 
-absl::StatusOr<AlignedCircuit> AlignWithTies(const Circuit& circuit, const EnumeratedTies& ties,
-                                             const CompileOptions& options) {
+}  // namespace
+
+absl::StatusOr<AlignedCircuit> AlignThresholds(const Circuit& circuit,
+                                               const CompileOptions& options) {
+  KL_ASSIGN_OR_RETURN(const EnumeratedTies ties, EnumerateTies(circuit));
+  KL_RETURN_IF_ERROR(CheckLongSums(circuit));
   ThresholdAligner aligner(circuit, ties, /*moves_ties=*/false);
   KL_ASSIGN_OR_RETURN(AlignedCircuit aligned, aligner.Run());
   if (!aligner.HasKeptTie() || CanDecideComparisons(aligned.circuit, options)) return aligned;
   return ThresholdAligner(circuit, ties, /*moves_ties=*/true).Run();
 }
 
-// Whether releases up to 0.5.0 took each constant of `circuit` for equal to that of `rounded`.
-bool AreFormerTies(const Circuit& circuit, const Circuit& rounded) {
-  return std::ranges::equal(circuit.nodes, rounded.nodes, [](const auto& left, const auto& right) {
-    return std::ranges::equal(left.constants, right.constants, [](double first, double second) {
-      return std::abs(first - second) <= kFormerTieTolerance / 4;
-    });
-  });
-}
-
-}  // namespace
-
-absl::StatusOr<AlignedCircuit> AlignThresholds(const Circuit& circuit,
-                                               const CompileOptions& options) {
-  const absl::StatusOr<EnumeratedTies> ties = EnumerateTies(circuit);
-  if (ties.ok()) return AlignWithTies(circuit, *ties, options);
-  std::optional<Circuit> rounded = RoundCutoffs(circuit);
-  if (!rounded) return ties.status();
-  KL_ASSIGN_OR_RETURN(const EnumeratedTies remaining_ties, EnumerateTies(*rounded));
-  KL_ASSIGN_OR_RETURN(AlignedCircuit aligned, AlignWithTies(*rounded, remaining_ties, options));
-  aligned.has_near_tie |= !AreFormerTies(circuit, *rounded);
-  aligned.rounded_circuit = std::move(rounded);
-  return aligned;
-}
-
 absl::StatusOr<SnapRestrictions> ListSnapRestrictions(const Circuit& circuit) {
   if (circuit.relative_snap_error == 0) return SnapRestrictions(circuit.input_count);
   KL_ASSIGN_OR_RETURN(const EnumeratedTies ties, EnumerateTies(circuit));
+  KL_RETURN_IF_ERROR(CheckLongSums(circuit));
   KL_ASSIGN_OR_RETURN(AlignedCircuit aligned,
                       ThresholdAligner(circuit, ties, /*moves_ties=*/false).Run());
   return std::move(aligned.snap_restrictions);

@@ -5,8 +5,6 @@
 // a value moves only if those analyses need that, because the plan could then take other keys.
 #pragma once
 
-#include <optional>
-
 #include "absl/status/statusor.h"
 #include "compiler/compiler.h"
 #include "compiler/functions/snap_restrictions.h"
@@ -22,15 +20,13 @@ struct AlignedCircuit {
   // Whether a comparison is left to the later analyses.
   bool has_inexact_comparison = false;
   SnapRestrictions snap_restrictions;
-  // The result of RoundCutoffs, which replaces the written circuit as the reference.
-  std::optional<Circuit> rounded_circuit;
 };
 
 // Returns INVALID_CIRCUIT if the order of two operands depends on their rounding to doubles.
 absl::StatusOr<AlignedCircuit> AlignThresholds(const Circuit& circuit,
                                                const CompileOptions& options = {});
 
-// Those of AlignThresholds, or its error, without the later analyses. Apply RoundCutoffs first.
+// Those of AlignThresholds, or its error, without the later analyses.
 absl::StatusOr<SnapRestrictions> ListSnapRestrictions(const Circuit& circuit);
 
 }  // namespace keylease::compiler

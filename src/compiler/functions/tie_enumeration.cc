@@ -4,6 +4,7 @@
 #include <array>
 #include <bitset>
 #include <deque>
+#include <functional>
 #include <optional>
 #include <random>
 #include <vector>
@@ -28,21 +29,62 @@ constexpr size_t kReadingCount = size_t{1} << kMaxFactorCount;
 // Of a search that cannot evaluate every combination of values.
 constexpr size_t kMaxLineCount = 512;
 
+// Whether it is a short decimal, or the reciprocal of one.
+bool IsShortFactor(double factor) {
+  return RoundToDigits(factor) == factor || 1 / RoundToDigits(1 / factor) == factor;
+}
+
+// Whether `node` is affine, and adds at most two terms per row, whose products are exact. Neither
+// their order nor a fused multiply-add then changes the sum.
+bool HasOneRoundingPerRow(const CircuitNode& node) {
+  if (node.operation != Operation::kAffine) return false;
+  std::vector<size_t> term_counts(node.length);
+  return std::ranges::all_of(node.entries, [&](const MatrixEntry& entry) {
+    int exponent = 0;
+    return std::abs(std::frexp(entry.value, &exponent)) == 0.5 &&
+           ++term_counts[entry.row] <= (node.constants[entry.row] == 0 ? 2 : 1);
+  });
+}
+
 // Whether a user's program rounds `node` as one of the circuit's readings does. Mathematical
 // libraries and the order of long sums differ between programs.
 bool HasReproducibleRounding(const CircuitNode& node) {
   using enum Operation;
-  const auto is_short = [](double factor) {
-    return RoundToDigits(factor) == factor || 1 / RoundToDigits(1 / factor) == factor;
-  };
-  if (node.operation == kMultiply) return std::ranges::all_of(node.constants, is_short);
+  if (node.operation == kMultiply) return std::ranges::all_of(node.constants, IsShortFactor);
   if (node.operation == kPolynomial) return node.coefficients == std::vector<double>{0, 0, 1};
   constexpr std::array kOperations = {kInput,   kAbs,  kAdd,  kDivide,  kMaximum,
                                       kMinimum, kRelu, kSqrt, kSubtract};
-  return IsScaledSelection(node) || std::ranges::count(kOperations, node.operation) > 0;
+  return IsScaledSelection(node) || std::ranges::count(kOperations, node.operation) > 0 ||
+         HasOneRoundingPerRow(node);
 }
 
-// One element of a comparison with a rounded threshold, or of two operands with a rounded addend.
+// Whether a user's program rounds the same terms as `node` does, though maybe in another order.
+bool HasKnownTerms(const CircuitNode& node) {
+  using enum Operation;
+  constexpr std::array kOperations = {kAffine,        kConvolve,    kCountRecords,
+                                      kCumulativeSum, kMeanRecords, kMultiply,
+                                      kRollingSum,    kSum,         kSumRecords};
+  return HasReproducibleRounding(node) || std::ranges::count(kOperations, node.operation) > 0;
+}
+
+// The Python package writes np.where as a product with the condition and a sum, whose constants and
+// rounding errors the user's program does not have.
+bool MaySelectByCondition(const Circuit& circuit, const CircuitNode& node,
+                          const std::vector<std::vector<Dependency>>& dependencies) {
+  const auto is_binary = [&](const InputElement& input) {
+    return circuit.nodes[input.input_index].GetMultipleRange(input.element_index) ==
+           std::pair(0.0, 1.0);
+  };
+  const auto may_be_condition = [&](const Dependency& dependency) {
+    return !dependency.elements.empty() && std::ranges::all_of(dependency.elements, is_binary);
+  };
+  return node.operation == Operation::kMultiply &&
+         std::ranges::any_of(node.operands, [&](size_t operand) {
+           return std::ranges::any_of(dependencies[operand], may_be_condition);
+         });
+}
+
+// One element of a comparison that depends on a rounded constant.
 struct Candidate {
   size_t node_index = 0;
   size_t element = 0;
@@ -53,28 +95,39 @@ struct Candidate {
   bool is_subtracted = false;
   // Of a comparison of two operands, whose difference is then compared with a `threshold` of zero.
   std::optional<size_t> right_index;
+  // Whether the operands meet HasReproducibleRounding, and HasKnownTerms, in every node.
   bool is_reproducible = false;
+  bool has_known_terms = false;
   std::vector<InputElement> inputs;
   bool has_tie = false;
   // Whether a tie changes the result for a short decimal.
   bool is_beside_decimal = false;
   // The readings in which doubles give the result of a tie for some tied record.
   std::bitset<kReadingCount> confirming_readings;
-  // Whether doubles give the threshold itself for a tied record with an exact operand. Only ties
-  // beyond kRelativeTieTolerance count, since all records with their operand have the others.
-  bool is_reproduced = false;
+  // Those in which they give the other result for one.
+  std::bitset<kReadingCount> contradicting_readings;
   EnumeratedTie tie;
 };
 
+bool IsRounded(double number) { return ReadWrittenNumber(number).is_rounded; }
+
 bool AddsRoundedConstant(const CircuitNode& node) {
-  return (node.operation == Operation::kAdd || node.operation == Operation::kSubtract) &&
-         std::ranges::any_of(node.constants, [](double constant) {
-           return ReadWrittenNumber(constant).is_rounded;
-         });
+  using enum Operation;
+  if (node.operation == kPolynomial) return IsRounded(node.coefficients.front());
+  return (node.operation == kAdd || node.operation == kSubtract || node.operation == kAffine) &&
+         std::ranges::any_of(node.constants, IsRounded);
 }
 
-// For a comparison with a constant, returns nothing unless the element's threshold is rounded, and
-// its operand is computed.
+bool HasRoundedFactor(const CircuitNode& node) {
+  const auto is_rounded = [](double factor) { return IsRounded(factor) && !IsShortFactor(factor); };
+  if (node.operation == Operation::kMultiply || node.operation == Operation::kDivide) {
+    return std::ranges::any_of(node.constants, is_rounded);
+  }
+  return IsScaledSelection(node) &&
+         std::ranges::any_of(node.entries, is_rounded, &MatrixEntry::value);
+}
+
+// Returns nothing if the element compares an input with a constant.
 std::optional<Candidate> MakeCandidate(const Circuit& circuit, size_t node_index, size_t element) {
   const CircuitNode& node = circuit.nodes[node_index];
   Candidate candidate{node_index, element, node.operands[0]};
@@ -84,50 +137,70 @@ std::optional<Candidate> MakeCandidate(const Circuit& circuit, size_t node_index
   }
   double threshold = node.constants[element];
   const CircuitNode& operand = circuit.nodes[candidate.operand_index];
-  if (threshold == 0 && !operand.constants.empty() &&
+  if (threshold == 0 && !operand.constants.empty() && IsRounded(operand.constants[element]) &&
       (operand.operation == Operation::kSubtract || operand.operation == Operation::kAdd)) {
     threshold = (operand.operation == Operation::kAdd ? -1 : 1) * operand.constants[element];
     candidate.operand_index = operand.operands[0];
     candidate.is_subtracted = true;
   }
   candidate.threshold = ReadWrittenNumber(threshold);
-  if (!candidate.threshold.is_rounded || candidate.operand_index < circuit.input_count) {
-    return std::nullopt;
-  }
+  if (candidate.operand_index < circuit.input_count) return std::nullopt;
   return candidate;
+}
+
+// Per node of ListComparedNodes, whether `predicate` holds for it or for a node that it depends on.
+template <typename Predicate>
+std::vector<bool> MarkDependentNodes(const Circuit& circuit, Predicate predicate) {
+  std::vector<bool> is_marked = ListComparedNodes(circuit);
+  for (size_t index = 0; index < is_marked.size(); ++index) {
+    if (!is_marked[index]) continue;
+    const CircuitNode& node = circuit.nodes[index];
+    is_marked[index] =
+        std::ranges::any_of(node.operands,
+                            [&](size_t operand) -> bool { return is_marked[operand]; }) ||
+        predicate(node);
+  }
+  return is_marked;
 }
 
 // Those whose operands depend on few input elements, all with a resolution.
 std::vector<Candidate> ListCandidates(const Circuit& circuit) {
   const std::vector<bool> is_compared = ListComparedNodes(circuit);
-  std::vector<std::vector<Dependency>> dependencies;
-  std::vector<bool> is_reproducible(is_compared.size());
-  std::vector<bool> has_rounded_addend(is_compared.size());
-  std::vector<Candidate> candidates;
+  const std::vector<bool> has_rounded_addend = MarkDependentNodes(circuit, AddsRoundedConstant);
+  const std::vector<bool> has_rounded_factor = MarkDependentNodes(circuit, HasRoundedFactor);
+  std::vector<size_t> comparison_indices;
   for (size_t index = 0; index < is_compared.size(); ++index) {
-    if (!is_compared[index]) continue;
     const CircuitNode& node = circuit.nodes[index];
-    is_reproducible[index] =
-        std::ranges::all_of(node.operands,
-                            [&](size_t operand) -> bool { return is_reproducible[operand]; }) &&
-        HasReproducibleRounding(node);
-    has_rounded_addend[index] = AddsRoundedConstant(node) ||
-                                std::ranges::any_of(node.operands, [&](size_t operand) -> bool {
-                                  return has_rounded_addend[operand];
-                                });
-    if (node.operands.size() == 2 && !has_rounded_addend[index]) continue;
-    for (size_t element = 0; IsComparison(node) && element < node.length; ++element) {
+    if (is_compared[index] && IsComparison(node) &&
+        (has_rounded_addend[index] || has_rounded_factor[index] ||
+         std::ranges::any_of(node.constants, IsRounded))) {
+      comparison_indices.push_back(index);
+    }
+  }
+  if (comparison_indices.empty()) return {};
+  const std::vector<std::vector<Dependency>> dependencies = ListDependencies(circuit);
+  const std::vector<bool> has_other_rounding =
+      MarkDependentNodes(circuit, std::not_fn(HasReproducibleRounding));
+  const std::vector<bool> has_other_terms =
+      MarkDependentNodes(circuit, [&](const CircuitNode& node) {
+        return !HasKnownTerms(node) || MaySelectByCondition(circuit, node, dependencies);
+      });
+  std::vector<Candidate> candidates;
+  for (const size_t index : comparison_indices) {
+    for (size_t element = 0; element < circuit.nodes[index].length; ++element) {
       std::optional<Candidate> candidate = MakeCandidate(circuit, index, element);
       if (!candidate) continue;
-      if (dependencies.empty()) dependencies = ListDependencies(circuit);
-      Dependency dependency = dependencies[candidate->operand_index][element];
-      if (const auto right = candidate->right_index) {
-        dependency = dependency + dependencies[*right][element];
-      }
-      if (!dependency.is_known) continue;
+      const size_t left = candidate->operand_index;
+      const size_t right = candidate->right_index.value_or(left);
+      const Dependency dependency = dependencies[left][element] + dependencies[right][element];
       candidate->inputs = dependency.elements;
-      candidate->is_reproducible = is_reproducible[candidate->operand_index];
-      candidates.push_back(*std::move(candidate));
+      candidate->has_known_terms = !has_other_terms[left] && !has_other_terms[right];
+      candidate->is_reproducible = !has_other_rounding[left] && !has_other_rounding[right];
+      const bool has_rounded_constant =
+          candidate->threshold.is_rounded || has_rounded_addend[left] ||
+          has_rounded_addend[right] ||
+          (candidate->has_known_terms && (has_rounded_factor[left] || has_rounded_factor[right]));
+      if (dependency.is_known && has_rounded_constant) candidates.push_back(*std::move(candidate));
     }
   }
   return candidates;
@@ -300,6 +373,17 @@ class TieSearch {
     return {left.value - right.value, {}, left.magnitude + right.magnitude};
   }
 
+  // GetOperand in each reading.
+  std::vector<double> ListDoubles(const Candidate& candidate) {
+    std::vector<double> doubles =
+        double_evaluator_.ListValues(candidate.operand_index, candidate.element);
+    if (const auto right = candidate.right_index) {
+      std::ranges::transform(doubles, double_evaluator_.ListValues(*right, candidate.element),
+                             doubles.begin(), std::minus());
+    }
+    return doubles;
+  }
+
   bool HasTie(const Candidate& candidate) const {
     const auto& values = evaluator_.GetComparedValues();
     return IsTie(values[candidate.operand_index][candidate.element],
@@ -337,9 +421,6 @@ class TieSearch {
     const bool is_tie_above = node.operation == Operation::kGreaterEqual;
     const bool is_above = is_tie ? is_tie_above : value > threshold;
     const double distance = std::abs(value - threshold);
-    const auto list_doubles = [&] {
-      return double_evaluator_.ListValues(candidate.operand_index, candidate.element);
-    };
     EnumeratedTie& tie = candidate.tie;
     if (is_above) {
       tie.points.maximum = std::min(tie.points.maximum, value);
@@ -348,9 +429,9 @@ class TieSearch {
     }
     if (!is_tie) {
       tie.distance = std::min(tie.distance, distance);
-      const bool is_ambiguous = !candidate.right_index && is_above != is_tie_above &&
+      const bool is_ambiguous = candidate.threshold.is_rounded && is_above != is_tie_above &&
                                 distance <= kRelativeTermTolerance * operand.magnitude &&
-                                std::ranges::count(list_doubles(), threshold) > 0;
+                                std::ranges::count(ListDoubles(candidate), threshold) > 0;
       return is_ambiguous ? MakeAmbiguousTieError(circuit_, node, threshold, value)
                           : absl::OkStatus();
     }
@@ -358,15 +439,12 @@ class TieSearch {
     candidate.is_beside_decimal |= IsBesideDecimal(node.operation, threshold, 2 * distance);
     tie.value = value;
     tie.magnitude = std::max(tie.magnitude, operand.magnitude);
-    if (candidate.right_index) return absl::OkStatus();
-    const bool needs_reproduction = !candidate.is_reproduced && operand.exactness.is_exact &&
-                                    distance >= kRelativeTieTolerance * std::abs(value);
-    if (candidate.confirming_readings.all() && !needs_reproduction) return absl::OkStatus();
-    const std::vector<double> doubles = list_doubles();
-    candidate.is_reproduced |= needs_reproduction && std::ranges::count(doubles, threshold) > 0;
+    const std::vector<double> doubles = ListDoubles(candidate);
     for (size_t reading = 0; reading < kReadingCount; ++reading) {
       if (doubles[reading] == threshold || (doubles[reading] > threshold) == is_above) {
         candidate.confirming_readings.set(reading);
+      } else {
+        candidate.contradicting_readings.set(reading);
       }
     }
     return absl::OkStatus();
@@ -414,18 +492,30 @@ absl::Status SearchTies(const Circuit& circuit, std::vector<Candidate>& candidat
 bool IsConfirmed(const Candidate& candidate) {
   const auto threshold = static_cast<double>(candidate.threshold.value);
   const bool is_adjacent = std::nextafter(RoundToDigits(threshold), threshold) == threshold;
-  return candidate.is_beside_decimal && is_adjacent ? candidate.confirming_readings.all()
-                                                    : candidate.confirming_readings.any();
+  std::bitset<kReadingCount> readings = candidate.confirming_readings;
+  if (candidate.has_known_terms) readings &= ~candidate.contradicting_readings;
+  return candidate.is_beside_decimal && is_adjacent ? readings.all() : readings.any();
+}
+
+// A plan gives one result per difference of the operands. So neither the reference may give two,
+// nor doubles.
+bool IsPartialTie(const Candidate& candidate) {
+  const EnumeratedTie& tie = candidate.tie;
+  if (tie.points.maximum - tie.points.minimum <= kRelativeTermTolerance * tie.magnitude)
+    return true;
+  return candidate.has_known_terms && candidate.contradicting_readings.all() &&
+         (candidate.confirming_readings.any() ||
+          (candidate.is_reproducible && !candidate.threshold.is_rounded));
 }
 
 absl::StatusOr<std::vector<Candidate>> SearchCandidates(const Circuit& circuit) {
   std::vector<Candidate> candidates = ListCandidates(circuit);
-  // A statistic may read comparisons of single records, which take no batch. Comparisons of two
-  // operands have their own budgets.
+  // A statistic may read comparisons of single records, which take no batch. Those without a
+  // rounded threshold have their own budgets.
   std::array<std::vector<Candidate>, 4> groups;
   for (Candidate& candidate : std::exchange(candidates, {})) {
     const size_t group_index = (circuit.nodes[candidate.node_index].is_per_batch ? 1U : 0U) +
-                               (candidate.right_index ? 2U : 0U);
+                               (candidate.threshold.is_rounded ? 0U : 2U);
     groups[group_index].push_back(std::move(candidate));
   }
   for (std::vector<Candidate>& group : groups) {
@@ -435,33 +525,7 @@ absl::StatusOr<std::vector<Candidate>> SearchCandidates(const Circuit& circuit) 
   return candidates;
 }
 
-bool NeedsRounding(const Candidate& candidate) {
-  const EnumeratedTie& tie = candidate.tie;
-  return candidate.is_reproduced && tie.points.minimum == tie.value &&
-         tie.points.maximum == tie.value && !ReadWrittenNumber(tie.value).is_rounded;
-}
-
 }  // namespace
-
-std::optional<Circuit> RoundCutoffs(const Circuit& circuit) {
-  std::optional<Circuit> rounded;
-  // A further cutoff may depend on the result of a comparison that has changed.
-  for (bool has_changed = true; std::exchange(has_changed, false);) {
-    const auto candidates = SearchCandidates(rounded ? *rounded : circuit);
-    if (!candidates.ok()) break;
-    for (const Candidate& candidate : *candidates) {
-      if (!NeedsRounding(candidate)) continue;
-      if (!rounded) rounded = circuit;
-      CircuitNode& comparison = rounded->nodes[candidate.node_index];
-      CircuitNode& node =
-          candidate.is_subtracted ? rounded->nodes[comparison.operands[0]] : comparison;
-      node.constants[candidate.element] =
-          (node.operation == Operation::kAdd ? -1 : 1) * candidate.tie.value;
-      has_changed = true;
-    }
-  }
-  return rounded;
-}
 
 absl::StatusOr<EnumeratedTies> EnumerateTies(const Circuit& circuit) {
   KL_ASSIGN_OR_RETURN(const std::vector<Candidate> candidates, SearchCandidates(circuit));
@@ -470,17 +534,10 @@ absl::StatusOr<EnumeratedTies> EnumerateTies(const Circuit& circuit) {
     if (!candidate.has_tie) continue;
     const auto threshold = static_cast<double>(candidate.threshold.value);
     EnumeratedTie tie = candidate.tie;
-    bool is_ambiguous =
-        tie.points.maximum - tie.points.minimum <= kRelativeTermTolerance * tie.magnitude;
-    if (candidate.right_index) {
-      // A plan gives one result per difference, so the reference must not give two.
-      if (tie.points.maximum - tie.points.minimum > kRelativeQuadError * tie.magnitude) continue;
-      return MakeCircuitError(
-          "circuit {}: node {}: a constant's rounding error makes its operands differ by {:.3g}, "
-          "which is a tie for only some records; round that constant, or move it half-way between "
-          "two possible values",
-          QuoteText(circuit.name), QuoteText(circuit.nodes[candidate.node_index].name),
-          std::abs(tie.value));
+    bool is_ambiguous = IsPartialTie(candidate);
+    if (!candidate.threshold.is_rounded) {
+      if (!is_ambiguous) continue;
+      return MakePartialTieError(circuit, circuit.nodes[candidate.node_index]);
     }
     if (!IsConfirmed(candidate)) {
       const bool is_enumerated = tie.is_complete && candidate.inputs.size() == 1;
@@ -501,6 +558,15 @@ absl::StatusOr<EnumeratedTies> EnumerateTies(const Circuit& circuit) {
     ties[{candidate.node_index, candidate.element}] = tie;
   }
   return ties;
+}
+
+absl::Status MakePartialTieError(const Circuit& circuit, const CircuitNode& comparison) {
+  return MakeCircuitError(
+      "circuit {}: node {}: with a computed constant, its operands can be a rounding error apart, "
+      "so "
+      "rounding errors would decide the result; round that constant, or move it half-way between "
+      "two possible values",
+      QuoteText(circuit.name), QuoteText(comparison.name));
 }
 
 absl::Status MakeAmbiguousTieError(const Circuit& circuit, const CircuitNode& comparison,

@@ -5,7 +5,6 @@
 
 #include <cmath>
 #include <map>
-#include <optional>
 #include <utility>
 
 #include "absl/status/statusor.h"
@@ -33,14 +32,11 @@ struct EnumeratedTie {
 using EnumeratedTies = std::map<std::pair<size_t, size_t>, EnumeratedTie>;
 
 // Omits the elements for which it finds no tie. Returns INVALID_CIRCUIT if an evaluation in doubles
-// gives every tied record the other result, or if it gives a tie where the reference has none.
+// gives a tied record the other result, or if it gives a tie where the reference has none.
 absl::StatusOr<EnumeratedTies> EnumerateTies(const Circuit& circuit);
 
-// A cutoff such as 398.08 - 398.04 has a larger rounding error than small records do, so the
-// reference would tie it with only some records of one exact operand, and EnumerateTies refuses it.
-// If doubles give exactly that cutoff for one of them, this replaces it with the operand, 0.04.
-// The result defines the circuit's function. No value if there is no such cutoff.
-std::optional<Circuit> RoundCutoffs(const Circuit& circuit);
+// For a comparison whose operands tie for only some of the inputs with one exact difference.
+absl::Status MakePartialTieError(const Circuit& circuit, const CircuitNode& comparison);
 
 // For a comparison whose result for the operand `value` depends on rounding errors.
 absl::Status MakeAmbiguousTieError(const Circuit& circuit, const CircuitNode& comparison,

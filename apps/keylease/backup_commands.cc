@@ -130,6 +130,11 @@ CommandResult RunRestore(const BackupOptions& options) {
                                                           : deployment::MissingObjects::kRefuse,
                                  options.snapshot_id));
   CommandOutput output = DescribeBackup(report.index, "Restored");
+  output.json["unrestored_objects"] = report.unrestored_summary;
+  if (!report.unrestored_summary.empty()) {
+    output.text += fmt::format("Warning: the restored cluster lacks {}. Tell those tenants.\n",
+                               report.unrestored_summary);
+  }
   output.text += cluster->GetDirectory().IsLocal()
                      ? "The cluster is serving.\n"
                      : "Start the gateways, and run `keylease cluster init`.\n";
@@ -193,7 +198,7 @@ void RegisterBackupCommands(CommandRegistry& registry) {
       ->required();
   AddSnapshotOption(restore.app, restore.options);
   restore.app.add_flag("--accept-data-loss", restore.options.accept_data_loss,
-                       "Restore a snapshot that lacks objects");
+                       "Restore what remains of an incomplete or damaged snapshot");
 }
 
 }  // namespace keylease::cli

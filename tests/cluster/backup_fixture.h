@@ -74,6 +74,25 @@ class BackupFixture : public testing::Test {
     return backup_ / "content" / name.substr(0, 2) / name;
   }
 
+  // Returns the newest snapshot's page that has an object whose name starts with `prefix`.
+  std::filesystem::path FindPagePath(const std::string& prefix) const {
+    const auto directory = deployment::BackupDirectory::OpenForReading(backup_).value();
+    const v1::BackupIndex index = directory.ReadIndex().value();
+    for (const std::string& digest : index.page_digests()) {
+      const v1::BackupPage page = directory.ReadPage(digest).value();
+      for (const v1::StoredObject& object : page.objects()) {
+        if (object.name().starts_with(prefix)) return GetContentPath(digest);
+      }
+    }
+    throw std::runtime_error("no page has " + prefix);
+  }
+
+  static void FlipBit(const std::filesystem::path& path, size_t offset) {
+    std::string content = ReadFile(path).value();
+    content[offset] ^= 1;
+    ThrowIfError(WriteFileAtomically(path, content));
+  }
+
   // Copies `backup_` to `other_backup_`, without the objects whose names contain `name_part`.
   void CopyBackupWithout(std::string_view name_part) const {
     std::filesystem::remove_all(other_backup_);

@@ -16,25 +16,6 @@ using ::testing::HasSubstr;
 
 class BackupRepairTest : public BackupFixture {
  protected:
-  // Returns the newest snapshot's page that has an object whose name starts with `prefix`.
-  fs::path FindPagePath(const std::string& prefix) const {
-    const auto directory = deployment::BackupDirectory::OpenForReading(backup_).value();
-    const v1::BackupIndex index = directory.ReadIndex().value();
-    for (const std::string& digest : index.page_digests()) {
-      const v1::BackupPage page = directory.ReadPage(digest).value();
-      for (const v1::StoredObject& object : page.objects()) {
-        if (object.name().starts_with(prefix)) return GetContentPath(digest);
-      }
-    }
-    throw std::runtime_error("no page has " + prefix);
-  }
-
-  static void FlipBit(const fs::path& path, size_t offset) {
-    std::string content = ReadFile(path).value();
-    content[offset] ^= 1;
-    ThrowIfError(WriteFileAtomically(path, content));
-  }
-
   // The new snapshot has a further job, and so another page of job records.
   void ExpectNextBackupRepairs() {
     EXPECT_THAT(VerifyBackup(backup_).status(), HasCode(ErrorCode::kDataLoss));

@@ -12,7 +12,6 @@
 #include "absl/algorithm/container.h"
 #include "absl/cleanup/cleanup.h"
 #include "absl/time/clock.h"
-#include "base/file_io.h"
 #include "base/format_version.h"
 #include "base/identifiers.h"
 #include "base/status.h"
@@ -86,19 +85,6 @@ absl::Status CheckSameLocations(const v1::GetShardResponse& first,
         fmt::format("tenant {} moved between shards during the backup", tenant.name()));
   }
   return absl::OkStatus();
-}
-
-// Returns a summary of `descriptions`, or the empty string, and writes the whole list to `path`.
-absl::StatusOr<std::string> WriteReport(const std::filesystem::path& path,
-                                        const std::vector<std::string>& descriptions) {
-  if (descriptions.empty()) {
-    std::error_code ignored;
-    std::filesystem::remove(path, ignored);
-    return "";
-  }
-  KL_RETURN_IF_ERROR(WriteFileAtomically(path, fmt::format("{}\n", fmt::join(descriptions, "\n"))));
-  return fmt::format("{}; {} lists all", SummarizeDescriptions(descriptions),
-                     QuoteText(path.string()));
 }
 
 absl::Status CheckIsComplete(const BackupContents& backup, const ClusterDirectory& cluster) {

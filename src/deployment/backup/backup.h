@@ -67,7 +67,7 @@ absl::StatusOr<v1::BackupIndex> VerifyBackup(const std::filesystem::path& backup
                                              const std::string& snapshot_id = {});
 
 // Earlier releases saved a backup even if it lacked objects that its records refer to. kAccept also
-// accepts the `losses` of the newest snapshot.
+// accepts the `losses` of the newest snapshot, and omits the objects of damaged files.
 enum class MissingObjects { kRefuse, kAccept };
 
 struct RestoreReport {
@@ -77,6 +77,9 @@ struct RestoreReport {
   // Whether the coordinators have kept their disks since the backup. Otherwise every copy of the
   // ledger may lack later facts.
   bool has_complete_logs = false;
+  // Describes what MissingObjects::kAccept has left out, or is empty. It names the file that lists
+  // all of that.
+  std::string unrestored_summary;
 };
 
 // Refuses a cluster that has data of its own, and may be repeated after an interruption. A local

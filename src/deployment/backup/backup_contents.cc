@@ -7,7 +7,10 @@
 
 #include "absl/hash/hash.h"
 #include "absl/strings/str_split.h"
+#include "base/digest.h"
+#include "base/file_io.h"
 #include "base/format_version.h"
+#include "base/identifiers.h"
 #include "base/status.h"
 #include "metadata/compression.h"
 #include "net/node.h"
@@ -74,9 +77,21 @@ std::string SummarizeDescriptions(const std::vector<std::string>& descriptions) 
                      other_count == 0 ? "" : fmt::format(" and {} more", other_count));
 }
 
+absl::StatusOr<std::string> WriteReport(const std::filesystem::path& path,
+                                        const std::vector<std::string>& descriptions) {
+  if (descriptions.empty()) {
+    std::error_code ignored;
+    std::filesystem::remove(path, ignored);
+    return "";
+  }
+  KL_RETURN_IF_ERROR(WriteFileAtomically(path, fmt::format("{}\n", fmt::join(descriptions, "\n"))));
+  return fmt::format("{}; {} lists all", SummarizeDescriptions(descriptions),
+                     QuoteText(path.string()));
+}
+
 absl::StatusOr<BackupContents> BackupContents::Load(const BackupDirectory& directory,
-                                                    v1::BackupIndex index) {
-  BackupContents contents(directory, std::move(index));
+                                                    v1::BackupIndex index, BackupDamage damage) {
+  BackupContents contents(directory, std::move(index), std::move(damage));
   KL_RETURN_IF_ERROR(contents.VisitPages([&](const v1::BackupPage& page) {
     for (const v1::NameRange& range : page.tombstones()) {
       contents.AddTombstone(page.group(), range.begin(), range.end());
@@ -86,6 +101,10 @@ absl::StatusOr<BackupContents> BackupContents::Load(const BackupDirectory& direc
   KL_RETURN_IF_ERROR(contents.VisitPages([&](const v1::BackupPage& page) {
     for (const v1::StoredObject& object : page.objects()) {
       if (contents.IsDeleted(page.group(), object.name())) continue;
+      if (contents.HasDamagedResult(object)) {
+        contents.damaged_job_names_.insert(object.name());
+        continue;
+      }
       KL_RETURN_IF_ERROR(contents.AddObject(page.group(), object));
       if (!contents.AddReferences(object).ok()) contents.has_unreadable_referrer_ = true;
     }
@@ -96,7 +115,56 @@ absl::StatusOr<BackupContents> BackupContents::Load(const BackupDirectory& direc
   std::erase_if(contents.missing_payloads_,
                 [&](const auto& entry) { return contents.HasName(entry.second.payload_name); });
   contents.AddOverflowGroups();
+  KL_RETURN_IF_ERROR(contents.AddJobsOfUnlistedPages());
   return contents;
+}
+
+bool BackupContents::HasDamagedResult(const v1::StoredObject& object) const {
+  if (damage_.lost_objects.empty() ||
+      store::GetObjectKind(object.name()) != store::ObjectKind::kJobRecord) {
+    return false;
+  }
+  const v1::JobRecord job = ReadJobRecord(object).value_or(v1::JobRecord());
+  return std::ranges::any_of(job.results(), [&](const v1::ObjectReference& result) {
+    return damage_.lost_objects.contains({result.name(), result.digest()});
+  });
+}
+
+absl::Status BackupContents::AddJobsOfUnlistedPages() {
+  if (damage_.unlisted_page_digests.empty()) return absl::OkStatus();
+  return VisitPages([&](const v1::BackupPage& page) {
+    for (const v1::StoredObject& object : page.objects()) {
+      const std::string& name = object.name();
+      if (!IsOfUnknownJob(name, store::GetNameSuccessor(name))) continue;
+      damaged_job_names_.insert(GetJobRecordPrefix(GetTenantOfObject(name)) +
+                                GetNameComponent(name, 3));
+    }
+    return absl::OkStatus();
+  });
+}
+
+std::vector<std::string> BackupContents::ListDamagedObjects() const {
+  std::set<std::string> names = damaged_job_names_;
+  for (const auto& [name, digest] : damage_.lost_objects) {
+    // A result counts with its job, and another page may have the same object.
+    if (store::GetObjectKind(name) != store::ObjectKind::kResult && !HasObject(name, digest)) {
+      names.insert(name);
+    }
+  }
+  std::vector<std::string> descriptions;
+  for (const std::string& name : names) {
+    const std::string tenant_id = GetTenantOfObject(name);
+    if (store::GetObjectKind(name) != store::ObjectKind::kJobRecord) {
+      descriptions.push_back(name);
+    } else if (!IsRecordOfDeletedJob(name)) {
+      descriptions.push_back(fmt::format(
+          "job {} of tenant {}", name.substr(GetJobRecordPrefix(tenant_id).size()), tenant_id));
+    }
+  }
+  for (const std::string& digest : damage_.unlisted_page_digests) {
+    descriptions.push_back("the unknown objects and deletions of page " + EncodeHex(digest));
+  }
+  return descriptions;
 }
 
 void BackupContents::AddOverflowGroups() {
@@ -146,7 +214,8 @@ size_t BackupContents::HashReference(const v1::ObjectReference& reference) const
 }
 
 absl::StatusOr<v1::BackupPage> BackupContents::ReadPage(int page_index) const {
-  KL_ASSIGN_OR_RETURN(v1::BackupPage page, directory_->ReadPage(index_.page_digests(page_index)));
+  KL_ASSIGN_OR_RETURN(v1::BackupPage page,
+                      ReadRemainingPage(*directory_, damage_, index_.page_digests(page_index)));
   page.set_group(ResolveGroup(page.group()));
   return page;
 }
@@ -286,6 +355,7 @@ bool BackupContents::IsRestorable(uint32_t group, const v1::StoredObject& object
   return !IsDeleted(group, object.name()) && !missing_keys_.contains(object.name()) &&
          !IsUnreferenced(group, object) && !IsRecordOfDeletedJob(object.name()) &&
          !IsRepeatableMessageWithoutPayload(object.name()) &&
+         !damaged_job_names_.contains(object.name()) &&
          !IsOfUnknownJob(object.name(), store::GetNameSuccessor(object.name()));
 }
 

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "deployment/backup/backup_damage.h"
 #include "deployment/backup/backup_directory.h"
 #include "deployment/backup/study_references.h"
 #include "keylease/v1/job.pb.h"
@@ -22,7 +23,8 @@ bool IsShardRecordCopy(std::string_view name);
 // after the job records had been copied. Such objects are not restorable. Nor is the manifest entry
 // of a key that the backup lacks, because a client uploads no key that has an entry. Nor is a key
 // or a result that nothing refers to, which may be one store's copy of a refused write. Nor is a
-// study's message without its payload, if its sender can still send both again.
+// study's message without its payload, if its sender can still send both again. Nor is a job whose
+// result is in a damaged file, so that its batch can run again.
 //
 // Only the tombstones, the records and a hash of each object are kept in memory. The methods that
 // return a status read the directory, and fail with DATA_LOSS for a missing or corrupt file.
@@ -30,9 +32,9 @@ class BackupContents {
  public:
   using ObjectVisitor = std::function<absl::Status(uint32_t group, const v1::StoredObject&)>;
 
-  // `directory` must outlive the result.
+  // `directory` must outlive the result, which lacks the objects that `damage` has destroyed.
   static absl::StatusOr<BackupContents> Load(const BackupDirectory& directory,
-                                             v1::BackupIndex index);
+                                             v1::BackupIndex index, BackupDamage damage = {});
 
   const v1::BackupIndex& GetIndex() const { return index_; }
   // By identifier, the latest record of each tenant, of each deleted tenant and of the catalog.
@@ -76,10 +78,17 @@ class BackupContents {
   // Likewise for the payloads of studies' messages. Their lack does not stop a restore, because
   // release 0.5.0 could miss the payload of a message that followed the start of its backup.
   std::vector<std::string> ListMissingPayloads() const;
+  // Describes what the snapshot had and its damage has destroyed, in a reproducible order.
+  std::vector<std::string> ListDamagedObjects() const;
 
  private:
-  BackupContents(const BackupDirectory& directory, v1::BackupIndex index)
-      : directory_(&directory), index_(std::move(index)) {}
+  BackupContents(const BackupDirectory& directory, v1::BackupIndex index, BackupDamage damage)
+      : directory_(&directory), index_(std::move(index)), damage_(std::move(damage)) {}
+
+  // Whether `object` is the record of a job that has lost a result to the damage.
+  bool HasDamagedResult(const v1::StoredObject& object) const;
+  // A page without a listing may have had the records of the jobs that now have only results.
+  absl::Status AddJobsOfUnlistedPages();
 
   void AddTombstone(uint32_t group, std::string begin, std::string end);
   absl::Status AddObject(uint32_t group, const v1::StoredObject& object);
@@ -106,6 +115,9 @@ class BackupContents {
 
   const BackupDirectory* directory_;
   v1::BackupIndex index_;
+  BackupDamage damage_;
+  // Of the records of the jobs that `damage_` makes unrestorable.
+  std::set<std::string> damaged_job_names_;
   // By group, the beginning of each deleted range by its end. The ranges neither overlap nor touch.
   std::map<uint32_t, std::map<std::string, std::string>> tombstones_;
   absl::flat_hash_set<size_t> object_hashes_;
@@ -137,5 +149,8 @@ std::string GetTenantOfAuditBlock(std::string_view name);
 
 // Joins the first few of `descriptions`, and counts the others.
 std::string SummarizeDescriptions(const std::vector<std::string>& descriptions);
+// Returns a summary of `descriptions`, or the empty string, and writes the whole list to `path`.
+absl::StatusOr<std::string> WriteReport(const std::filesystem::path& path,
+                                        const std::vector<std::string>& descriptions);
 
 }  // namespace keylease::deployment

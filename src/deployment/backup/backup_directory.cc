@@ -50,6 +50,24 @@ absl::StatusOr<std::string> ReadBackupFile(const std::filesystem::path& path) {
   return bytes;
 }
 
+// Returns the file's bytes without the SHA-256 that follows them.
+absl::StatusOr<std::string> ReadChecksummedFile(const std::filesystem::path& path) {
+  KL_ASSIGN_OR_RETURN(std::string file, ReadBackupFile(path));
+  const std::string_view bytes(file.data(), file.size() - std::min(file.size(), kDigestSize));
+  if (!file.ends_with(ComputeDigest(bytes))) return MakeDamageError(path, "corrupt");
+  file.resize(bytes.size());
+  return file;
+}
+
+absl::StatusOr<v1::BackupIndex> ReadIndexFile(const std::filesystem::path& path,
+                                              const std::string& snapshot_id) {
+  KL_ASSIGN_OR_RETURN(const std::string bytes, ReadChecksummedFile(path));
+  KL_ASSIGN_OR_RETURN(auto index,
+                      ParseVersioned<v1::BackupIndex, kBackupVersion>("the backup", bytes));
+  index.set_snapshot_id(snapshot_id);
+  return index;
+}
+
 bool IsBackupEntry(const std::filesystem::path& path) {
   const std::string name = path.filename();
   // A file system's root has lost+found, and AtomicFile may leave a hidden file.
@@ -174,6 +192,10 @@ std::filesystem::path BackupDirectory::GetListingPath(std::string_view digest) c
   return GetDigestPath(path_ / kListingDirectory, digest);
 }
 
+std::filesystem::path BackupDirectory::GetIndexCopyPath(const std::string& snapshot_id) const {
+  return path_ / kListingDirectory / snapshot_id;
+}
+
 std::filesystem::path BackupDirectory::GetSnapshotPath(const std::string& snapshot_id) const {
   std::error_code ignored;
   if (snapshot_id == kLegacySnapshotId && exists(path_ / kLegacyIndexFile, ignored)) {
@@ -201,7 +223,8 @@ absl::StatusOr<std::vector<std::string>> BackupDirectory::ListSnapshots() const 
   return ids;
 }
 
-absl::StatusOr<v1::BackupIndex> BackupDirectory::ReadIndex(const std::string& snapshot_id) const {
+absl::StatusOr<std::string> BackupDirectory::ResolveSnapshotId(
+    const std::string& snapshot_id) const {
   KL_ASSIGN_OR_RETURN(const std::vector<std::string> ids, ListSnapshots());
   if (ids.empty()) return MakeDamageError(path_ / kSnapshotDirectory, "missing or empty");
   const auto id = snapshot_id.empty()
@@ -213,14 +236,18 @@ absl::StatusOr<v1::BackupIndex> BackupDirectory::ReadIndex(const std::string& sn
         fmt::format("{} has no snapshot {}; its oldest is {}, and its newest {}",
                     QuoteText(path_.string()), QuoteText(snapshot_id), ids.front(), ids.back()));
   }
-  const std::filesystem::path path = GetSnapshotPath(*id);
-  KL_ASSIGN_OR_RETURN(const std::string file, ReadBackupFile(path));
-  const std::string_view bytes(file.data(), file.size() - std::min(file.size(), kDigestSize));
-  if (!file.ends_with(ComputeDigest(bytes))) return MakeDamageError(path, "corrupt");
-  KL_ASSIGN_OR_RETURN(auto index,
-                      ParseVersioned<v1::BackupIndex, kBackupVersion>("the backup", bytes));
-  index.set_snapshot_id(*id);
-  return index;
+  return *id;
+}
+
+absl::StatusOr<v1::BackupIndex> BackupDirectory::ReadIndex(const std::string& snapshot_id) const {
+  KL_ASSIGN_OR_RETURN(const std::string id, ResolveSnapshotId(snapshot_id));
+  return ReadIndexFile(GetSnapshotPath(id), id);
+}
+
+absl::StatusOr<v1::BackupIndex> BackupDirectory::ReadIndexCopy(
+    const std::string& snapshot_id) const {
+  KL_ASSIGN_OR_RETURN(const std::string id, ResolveSnapshotId(snapshot_id));
+  return ReadIndexFile(GetIndexCopyPath(id), id);
 }
 
 absl::StatusOr<v1::BackupPage> BackupDirectory::ReadPage(std::string_view digest) const {
@@ -247,7 +274,7 @@ absl::StatusOr<std::string> BackupDirectory::ReadUnverifiedContent(std::string_v
 }
 
 absl::StatusOr<std::string> BackupDirectory::ReadListing(std::string_view digest) const {
-  return ReadFile(GetListingPath(digest));
+  return ReadChecksummedFile(GetListingPath(digest));
 }
 
 absl::Status BackupDirectory::WriteListing(std::string_view digest, v1::BackupPage page) const {
@@ -257,7 +284,7 @@ absl::Status BackupDirectory::WriteListing(std::string_view digest, v1::BackupPa
   }
   const std::string bytes = page.SerializeAsString();
   if (ReadListing(digest).value_or("") == bytes) return absl::OkStatus();
-  return WriteBackupFile(GetListingPath(digest), bytes);
+  return WriteBackupFile(GetListingPath(digest), bytes + ComputeDigest(bytes));
 }
 
 absl::StatusOr<std::string> BackupDirectory::AddSnapshot(v1::BackupIndex index) const {
@@ -274,13 +301,17 @@ absl::StatusOr<std::string> BackupDirectory::AddSnapshot(v1::BackupIndex index) 
   }
   index.clear_snapshot_id();
   const std::string bytes = index.SerializeAsString();
-  KL_RETURN_IF_ERROR(CreateSnapshotFile(GetSnapshotPath(id), bytes + ComputeDigest(bytes)));
+  const std::string file = bytes + ComputeDigest(bytes);
+  // This replaces the copy of a snapshot that had the same number until the operator removed it.
+  KL_RETURN_IF_ERROR(WriteBackupFile(GetIndexCopyPath(id), file));
+  KL_RETURN_IF_ERROR(CreateSnapshotFile(GetSnapshotPath(id), file));
   KL_RETURN_IF_ERROR(SyncDirectory(path_));
   return id;
 }
 
 absl::Status BackupDirectory::RemoveSnapshot(const std::string& snapshot_id) const {
   const std::filesystem::path path = GetSnapshotPath(snapshot_id);
+  unlink(GetIndexCopyPath(snapshot_id).c_str());
   if (unlink(path.c_str()) != 0) return MakeFileError("remove", path, errno);
   return SyncDirectory(path.parent_path());
 }

@@ -19,7 +19,9 @@ namespace keylease::deployment {
 //   content/AB/AB...   the snapshots' pages and large objects, each named by its SHA-256
 //   index              snapshot 000000 of a backup that an earlier release wrote, until the next
 //   preserved-ID/      a further backup that such a release kept, which only the operator removes
-//   .listings/AB/AB... each page without its tenants' objects' contents, for page_repair.h
+//   .listings/AB/AB... each page without its tenants' objects' contents, for page_repair.h,
+//                      followed by its SHA-256
+//   .listings/NNNNNN   a copy of snapshots/NNNNNN
 //   .damaged           see MarkIfDamaged
 //   .lock              locked by each command, on every host that mounts the directory
 //
@@ -35,15 +37,17 @@ class BackupDirectory {
   // Oldest first.
   absl::StatusOr<std::vector<std::string>> ListSnapshots() const;
 
-  // These three fail with DATA_LOSS for a missing or corrupt file. An empty `snapshot_id` selects
+  // These four fail with DATA_LOSS for a missing or corrupt file. An empty `snapshot_id` selects
   // the newest, and an unknown one gives NOT_FOUND.
   absl::StatusOr<v1::BackupIndex> ReadIndex(const std::string& snapshot_id = {}) const;
   absl::StatusOr<v1::BackupPage> ReadPage(std::string_view digest) const;
   absl::StatusOr<std::string> ReadContent(std::string_view digest) const;
-
-  // These two return whatever the file has.
-  absl::StatusOr<std::string> ReadUnverifiedContent(std::string_view digest) const;
   absl::StatusOr<std::string> ReadListing(std::string_view digest) const;
+
+  // As ReadIndex, but reads the copy, which the snapshots of release 0.5.0 lack.
+  absl::StatusOr<v1::BackupIndex> ReadIndexCopy(const std::string& snapshot_id) const;
+  // Returns whatever the file has.
+  absl::StatusOr<std::string> ReadUnverifiedContent(std::string_view digest) const;
   // `digest` is that of `page`. An intact listing is not written again.
   absl::Status WriteListing(std::string_view digest, v1::BackupPage page) const;
 
@@ -67,6 +71,8 @@ class BackupDirectory {
   static absl::StatusOr<BackupDirectory> OpenLocked(const std::filesystem::path& path,
                                                     LockMode mode);
   absl::Status TakeLocks(LockMode mode);
+  absl::StatusOr<std::string> ResolveSnapshotId(const std::string& snapshot_id) const;
+  std::filesystem::path GetIndexCopyPath(const std::string& snapshot_id) const;
   std::filesystem::path GetListingPath(std::string_view digest) const;
   std::filesystem::path GetContentPath(std::string_view digest) const;
   std::filesystem::path GetSnapshotPath(const std::string& snapshot_id) const;

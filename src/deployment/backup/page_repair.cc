@@ -34,33 +34,6 @@ absl::StatusOr<std::vector<std::string>> ListDamagedPages(const BackupDirectory&
   return damaged_digests;
 }
 
-bool LacksContent(const v1::StoredObject& object) {
-  return object.size() <= store::kMaxListedContentSize &&
-         ComputeDigest(object.content()) != object.digest();
-}
-
-// Returns the page with the contents that its listing or its damaged file still has.
-v1::BackupPage SalvagePage(const BackupDirectory& directory, const std::string& digest) {
-  const std::string damaged_bytes = directory.ReadUnverifiedContent(digest).value_or("");
-  v1::BackupPage page;
-  if (!page.ParseFromString(directory.ReadListing(digest).value_or(damaged_bytes))) return {};
-  v1::BackupPage header;
-  header.set_group(page.group());
-  size_t end_offset = header.ByteSizeLong();
-  for (v1::StoredObject& object : *page.mutable_objects()) {
-    const bool lacks_content = LacksContent(object);
-    if (lacks_content) object.mutable_content()->resize(object.size());
-    v1::BackupPage entry;
-    *entry.add_objects() = object;
-    end_offset += entry.ByteSizeLong();
-    // The content is the last field of its entry.
-    if (lacks_content && end_offset <= damaged_bytes.size()) {
-      object.set_content(damaged_bytes.substr(end_offset - object.size(), object.size()));
-    }
-  }
-  return page;
-}
-
 absl::Status FillFromSource(const BackupDirectory& directory, const v1::BackupIndex& source,
                             const SourceIndex& source_index, v1::BackupPage& page) {
   std::multimap<std::string, v1::StoredObject*> objects_by_digest;
@@ -84,6 +57,32 @@ absl::Status FillFromSource(const BackupDirectory& directory, const v1::BackupIn
 }
 
 }  // namespace
+
+bool LacksContent(const v1::StoredObject& object) {
+  return object.size() <= store::kMaxListedContentSize &&
+         ComputeDigest(object.content()) != object.digest();
+}
+
+v1::BackupPage SalvagePage(const BackupDirectory& directory, const std::string& digest) {
+  const std::string damaged_bytes = directory.ReadUnverifiedContent(digest).value_or("");
+  v1::BackupPage page;
+  if (!page.ParseFromString(directory.ReadListing(digest).value_or(damaged_bytes))) return {};
+  v1::BackupPage header;
+  header.set_group(page.group());
+  size_t end_offset = header.ByteSizeLong();
+  for (v1::StoredObject& object : *page.mutable_objects()) {
+    const bool lacks_content = LacksContent(object);
+    if (lacks_content) object.mutable_content()->resize(object.size());
+    v1::BackupPage entry;
+    *entry.add_objects() = object;
+    end_offset += entry.ByteSizeLong();
+    // The content is the last field of its entry.
+    if (lacks_content && end_offset <= damaged_bytes.size()) {
+      object.set_content(damaged_bytes.substr(end_offset - object.size(), object.size()));
+    }
+  }
+  return page;
+}
 
 absl::Status RepairPages(const BackupDirectory& directory, const v1::BackupIndex& source) {
   KL_ASSIGN_OR_RETURN(const auto damaged_digests, ListDamagedPages(directory, source));

@@ -13,6 +13,7 @@
 #include "deployment/authority/node_certificates.h"
 #include "deployment/authority/tenant_facts.h"
 #include "deployment/backup/backup.h"
+#include "deployment/backup/backup_damage.h"
 #include "deployment/backup/file_verifier.h"
 #include "deployment/backup/generation_evidence.h"
 #include "deployment/backup/restore_stores.h"
@@ -27,6 +28,9 @@
 
 namespace keylease::deployment {
 namespace {
+
+// In the cluster directory.
+constexpr char kUnrestoredObjectFile[] = "unrestored-objects.txt";
 
 absl::Status MakeRefusal(std::string_view reason) {
   return MakeError(ErrorCode::kFailedPrecondition, reason);
@@ -63,12 +67,34 @@ absl::Status CheckHasNodesFor(const ClusterDirectory& directory, const BackupCon
   return absl::OkStatus();
 }
 
-absl::StatusOr<BackupContents> LoadVerifiedBackup(const BackupDirectory& directory,
+struct VerifiedBackup {
+  BackupContents contents;
+  // Describes what its damaged files had, and what else its records refer to and it lacks.
+  std::vector<std::string> missing_objects;
+};
+
+// `file_status` is the error of a damaged file, if there is one.
+absl::Status MakeIncompletenessError(const absl::Status& file_status,
+                                     const std::vector<std::string>& missing) {
+  return MakeError(
+      ErrorCode::kDataLoss,
+      fmt::format(
+          "{}the backup lacks {}; `keylease cluster restore --accept-data-loss` restores {}",
+          file_status.ok() ? "" : std::string(file_status.message()) + "; ",
+          missing.empty() ? "no object" : SummarizeDescriptions(missing),
+          missing.empty() ? "it" : "the rest"));
+}
+
+absl::StatusOr<VerifiedBackup> LoadVerifiedBackup(const BackupDirectory& directory,
                                                   FileVerifier& verifier,
                                                   const std::string& snapshot_id,
                                                   MissingObjects missing_objects,
                                                   const v1::Topology& topology = {}) {
-  KL_ASSIGN_OR_RETURN(v1::BackupIndex index, directory.ReadIndex(snapshot_id));
+  absl::StatusOr<v1::BackupIndex> stored_index = directory.ReadIndex(snapshot_id);
+  absl::Status file_status = stored_index.status();
+  if (IsFileDamage(file_status)) stored_index = directory.ReadIndexCopy(snapshot_id);
+  if (!stored_index.ok()) return file_status;
+  v1::BackupIndex index = *std::move(stored_index);
   KL_RETURN_IF_ERROR(AddContext(CheckClusterVersion(index.cluster_version()),
                                 "cannot read snapshot " + index.snapshot_id()));
   AddSuccessors(topology, index);
@@ -81,14 +107,21 @@ absl::StatusOr<BackupContents> LoadVerifiedBackup(const BackupDirectory& directo
                     "earlier one from the backup's snapshots/",
                     DescribeLosses(index)));
   }
-  KL_RETURN_IF_ERROR(verifier.VerifyPages(index.page_digests()));
-  KL_ASSIGN_OR_RETURN(BackupContents backup, BackupContents::Load(directory, std::move(index)));
-  KL_ASSIGN_OR_RETURN(const std::vector<std::string> missing, backup.ListMissingObjects());
-  if (missing.empty() || missing_objects == MissingObjects::kAccept) return backup;
-  return MakeError(ErrorCode::kDataLoss,
-                   fmt::format("the backup lacks {}; `keylease cluster restore --accept-data-loss` "
-                               "restores the rest",
-                               SummarizeDescriptions(missing)));
+  BackupDamage damage;
+  if (const absl::Status status = verifier.VerifyPages(index.page_digests()); !status.ok()) {
+    if (!IsFileDamage(status)) return status;
+    file_status.Update(status);
+    KL_ASSIGN_OR_RETURN(damage, FindDamage(directory, index, verifier));
+  }
+  KL_ASSIGN_OR_RETURN(BackupContents backup,
+                      BackupContents::Load(directory, std::move(index), std::move(damage)));
+  std::vector<std::string> missing = backup.ListDamagedObjects();
+  KL_ASSIGN_OR_RETURN(const std::vector<std::string> referenced, backup.ListMissingObjects());
+  absl::c_copy(referenced, std::back_inserter(missing));
+  if (missing_objects == MissingObjects::kRefuse && !(file_status.ok() && missing.empty())) {
+    return MakeIncompletenessError(file_status, missing);
+  }
+  return VerifiedBackup{std::move(backup), std::move(missing)};
 }
 
 // A snapshot with a position was complete when it was saved, so only its files can have changed.
@@ -107,12 +140,13 @@ absl::StatusOr<v1::Ledger> MergeSnapshotLedgers(const BackupDirectory& backup,
   v1::Ledger merged;
   std::set<std::string> revocation_lists;
   for (const std::string& snapshot_id : snapshot_ids) {
-    const absl::StatusOr<v1::BackupIndex> index = backup.ReadIndex(snapshot_id);
+    absl::StatusOr<v1::BackupIndex> index = backup.ReadIndex(snapshot_id);
     if (!index.ok()) {
       merged.add_read_failures(
           fmt::format("snapshot {}: {}", snapshot_id, std::string(index.status().message())));
-      continue;
+      index = backup.ReadIndexCopy(snapshot_id);
     }
+    if (!index.ok()) continue;
     ledger::MergeLedger(index->ledger(), merged);
     revocation_lists.insert(index->node_revocation_list());
   }
@@ -316,7 +350,7 @@ absl::StatusOr<RestoreReport> RestoreRunningNodes(const ClusterClient& cluster,
     KL_ASSIGN_OR_RETURN(restore, RefillStores(cluster, backup, ledger, restore_epoch, timeout));
   } else {
     // An earlier attempt has created the metadata only if it had refilled the stores.
-    KL_ASSIGN_OR_RETURN(restore, FindRestoreRecord(cluster, backup.GetIndex(), timeout));
+    KL_ASSIGN_OR_RETURN(restore, FindRestoreRecord(cluster, backup, timeout));
   }
   if (!restore) return emptiness;
   KL_RETURN_IF_ERROR(cluster.CreateMetadataCluster(timeout));
@@ -387,14 +421,30 @@ absl::Status StartLocalNodes(const LocalCluster& cluster, const BackupContents& 
   return cluster.StartNodes(GetNamesWithoutGateways(directory));
 }
 
+absl::StatusOr<RestoreReport> RestoreLocalCluster(const ClusterClient& cluster,
+                                                  const BackupContents& backup,
+                                                  const v1::Ledger& snapshot_ledger,
+                                                  const LaunchOptions& launch) {
+  KL_ASSIGN_OR_RETURN(const auto local,
+                      LocalCluster::Open(cluster.GetDirectory().GetPath(), launch));
+  absl::Cleanup stop_nodes = [&] { local->StopAllNodes().IgnoreError(); };
+  KL_RETURN_IF_ERROR(StartLocalNodes(*local, backup, snapshot_ledger));
+  KL_ASSIGN_OR_RETURN(RestoreReport report,
+                      RestoreRunningNodes(cluster, backup, snapshot_ledger, launch.timeout));
+  KL_RETURN_IF_ERROR(local->StartAllNodes());
+  std::move(stop_nodes).Cancel();
+  return report;
+}
+
 }  // namespace
 
 absl::StatusOr<v1::BackupIndex> VerifyBackup(const std::filesystem::path& backup_directory,
                                              const std::string& snapshot_id) {
   KL_ASSIGN_OR_RETURN(const auto directory, BackupDirectory::OpenForReading(backup_directory));
   FileVerifier verifier(directory);
-  KL_ASSIGN_OR_RETURN(const auto backup, LoadVerifiedBackup(directory, verifier, snapshot_id,
-                                                            MissingObjects::kRefuse));
+  KL_ASSIGN_OR_RETURN(const auto verified, LoadVerifiedBackup(directory, verifier, snapshot_id,
+                                                              MissingObjects::kRefuse));
+  const BackupContents& backup = verified.contents;
   if (!snapshot_id.empty()) return backup.GetIndex();
   KL_ASSIGN_OR_RETURN(std::vector<std::string> earlier_ids, directory.ListSnapshots());
   std::erase(earlier_ids, backup.GetIndex().snapshot_id());
@@ -416,24 +466,25 @@ absl::StatusOr<RestoreReport> RestoreCluster(const ClusterClient& cluster,
   KL_RETURN_IF_ERROR(CheckStopped(cluster));
   KL_ASSIGN_OR_RETURN(const auto directory, BackupDirectory::OpenForReading(input_directory));
   FileVerifier verifier(directory);
-  KL_ASSIGN_OR_RETURN(const auto backup,
+  KL_ASSIGN_OR_RETURN(const auto verified,
                       LoadVerifiedBackup(directory, verifier, snapshot_id, missing_objects,
                                          cluster.GetDirectory().GetTopology()));
+  const BackupContents& backup = verified.contents;
   KL_RETURN_IF_ERROR(CheckHasNodesFor(cluster.GetDirectory(), backup));
   KL_ASSIGN_OR_RETURN(const v1::Ledger snapshot_ledger,
                       MergeSnapshotLedgers(directory, cluster.GetDirectory()));
   KL_RETURN_IF_ERROR(RestoreNodeRevocations(cluster.GetDirectory(), snapshot_ledger));
-  if (!cluster.GetDirectory().IsLocal()) {
-    return RestoreRunningNodes(cluster, backup, snapshot_ledger, launch.timeout);
+  // A killed restore may finish without its output, so the list precedes it. A refused one must
+  // not remove the list of the restore that has filled the cluster.
+  const std::filesystem::path list_path = cluster.GetDirectory().GetPath() / kUnrestoredObjectFile;
+  if (!verified.missing_objects.empty()) {
+    KL_RETURN_IF_ERROR(WriteReport(list_path, verified.missing_objects).status());
   }
-  KL_ASSIGN_OR_RETURN(const auto local,
-                      LocalCluster::Open(cluster.GetDirectory().GetPath(), launch));
-  absl::Cleanup stop_nodes = [&] { local->StopAllNodes().IgnoreError(); };
-  KL_RETURN_IF_ERROR(StartLocalNodes(*local, backup, snapshot_ledger));
   KL_ASSIGN_OR_RETURN(RestoreReport report,
-                      RestoreRunningNodes(cluster, backup, snapshot_ledger, launch.timeout));
-  KL_RETURN_IF_ERROR(local->StartAllNodes());
-  std::move(stop_nodes).Cancel();
+                      cluster.GetDirectory().IsLocal()
+                          ? RestoreLocalCluster(cluster, backup, snapshot_ledger, launch)
+                          : RestoreRunningNodes(cluster, backup, snapshot_ledger, launch.timeout));
+  KL_ASSIGN_OR_RETURN(report.unrestored_summary, WriteReport(list_path, verified.missing_objects));
   return report;
 }
 

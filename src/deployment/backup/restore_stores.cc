@@ -41,6 +41,15 @@ constexpr std::chrono::seconds kFullDiskRetryInterval{1};
 // The content of the objects that a restore adds or changes, by name.
 using ChangedObjects = std::map<std::string, std::string>;
 
+// Covers the damage, so that a restore reports every object that an interrupted one has omitted.
+std::string GetBackupId(const BackupContents& backup) {
+  v1::BackupIndex index = backup.GetIndex();
+  // The operator may accept a loss before repeating a restore.
+  index.clear_losses();
+  return EncodeHex(ComputeDigest(fmt::format("{}{}", SerializeDeterministically(index),
+                                             fmt::join(backup.ListDamagedObjects(), "\n"))));
+}
+
 std::string GetRestoreRecordName(const v1::RestoreRecord& record) {
   return fmt::format("{}{:016x}", kRestoreRoot, record.start_unix_ms());
 }
@@ -64,7 +73,7 @@ v1::RestoreRecord MakeRestoreRecord(const BackupContents& backup, GenerationEvid
                                     const v1::Ledger& ledger) {
   v1::RestoreRecord record;
   record.set_format_version(kRestoreRecordVersion);
-  record.set_backup_id(GetBackupId(backup.GetIndex()));
+  record.set_backup_id(GetBackupId(backup));
   record.set_backup_start_unix_ms(backup.GetIndex().start_unix_ms());
   *record.mutable_backup_position() = backup.GetIndex().position();
   record.set_start_unix_ms(GetUnixMilliseconds());
@@ -364,12 +373,6 @@ absl::Status RestoreFingerprints(const ClusterDirectory& directory,
 
 }  // namespace
 
-std::string GetBackupId(v1::BackupIndex index) {
-  // The operator may accept a loss before repeating a restore.
-  index.clear_losses();
-  return EncodeHex(ComputeDigest(SerializeDeterministically(index)));
-}
-
 absl::StatusOr<std::map<std::string, v1::RestoreRecord>> ListRestoreRecords(
     const ClusterClient& cluster, const std::vector<v1::StoreGroup>& groups,
     const store::QuorumOptions& options) {
@@ -395,12 +398,12 @@ absl::StatusOr<std::map<std::string, v1::RestoreRecord>> ListRestoreRecords(
 }
 
 absl::StatusOr<std::optional<v1::RestoreRecord>> FindRestoreRecord(const ClusterClient& cluster,
-                                                                   const v1::BackupIndex& index,
+                                                                   const BackupContents& backup,
                                                                    std::chrono::seconds timeout) {
   KL_ASSIGN_OR_RETURN(
       const auto records,
       ListRestoreRecords(cluster, cluster.GetConfiguredStoreGroups(), {.timeout = timeout}));
-  const std::string backup_id = GetBackupId(index);
+  const std::string backup_id = GetBackupId(backup);
   for (const auto& [name, record] : records) {
     if (record.backup_id() == backup_id) return record;
   }
@@ -411,8 +414,7 @@ absl::StatusOr<v1::RestoreRecord> RefillStores(const ClusterClient& cluster,
                                                const BackupContents& backup,
                                                const v1::Ledger& ledger, uint64_t restore_epoch,
                                                std::chrono::seconds timeout) {
-  KL_ASSIGN_OR_RETURN(const auto interrupted,
-                      FindRestoreRecord(cluster, backup.GetIndex(), timeout));
+  KL_ASSIGN_OR_RETURN(const auto interrupted, FindRestoreRecord(cluster, backup, timeout));
   KL_ASSIGN_OR_RETURN(const GenerationEvidence evidence,
                       WaitForEvidence(cluster.GetDirectory(), timeout));
   v1::RestoreRecord restore = interrupted.value_or(MakeRestoreRecord(backup, evidence, ledger));

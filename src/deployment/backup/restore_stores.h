@@ -12,8 +12,6 @@
 
 namespace keylease::deployment {
 
-std::string GetBackupId(v1::BackupIndex index);
-
 // Returns the restores that the data in `groups` has been through, by object name and so in order.
 absl::StatusOr<std::map<std::string, v1::RestoreRecord>> ListRestoreRecords(
     const ClusterClient& cluster, const std::vector<v1::StoreGroup>& groups,
@@ -21,7 +19,7 @@ absl::StatusOr<std::map<std::string, v1::RestoreRecord>> ListRestoreRecords(
 
 // Returns the record that a restore of this backup has written to the stores, if there is one.
 absl::StatusOr<std::optional<v1::RestoreRecord>> FindRestoreRecord(const ClusterClient& cluster,
-                                                                   const v1::BackupIndex& index,
+                                                                   const BackupContents& backup,
                                                                    std::chrono::seconds timeout);
 
 // Refuses stores that hold anything but what an interrupted call has written. Each active tenant's

@@ -110,6 +110,16 @@ absl::Status CheckNodesSupport(const ClusterClient& cluster, uint32_t version) {
                                fmt::join(silent_names, ", ")));
 }
 
+// Asks again while a node does not respond, because each hello has only a few seconds.
+absl::Status WaitUntilNodesSupport(const ClusterClient& cluster, uint32_t version,
+                                   std::chrono::seconds timeout) {
+  for (const auto deadline = std::chrono::steady_clock::now() + timeout;;) {
+    absl::Status status = CheckNodesSupport(cluster, version);
+    if (!IsRetryable(status) || std::chrono::steady_clock::now() >= deadline) return status;
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+}
+
 // Returns the previous version.
 absl::StatusOr<uint32_t> CommitVersion(const ClusterDirectory& directory, uint32_t version,
                                        std::chrono::seconds timeout) {
@@ -172,13 +182,13 @@ absl::StatusOr<uint32_t> UpgradeCluster(const ClusterClient& cluster,
                                         const UpgradeOptions& options) {
   const uint32_t version = GetSupportedVersions().newest_version;
   KL_RETURN_IF_ERROR(cluster.GetDirectory().CheckNoUnfinishedRestore());
-  KL_RETURN_IF_ERROR(CheckNodesSupport(cluster, version));
+  KL_RETURN_IF_ERROR(WaitUntilNodesSupport(cluster, version, options.timeout));
   for (const UpgradeStep& step : kUpgradeSteps) {
     KL_RETURN_IF_ERROR(
         AddContext(step.run(cluster, options), fmt::format("cannot {}", step.action)));
   }
   // A node may have gone back during the steps.
-  KL_RETURN_IF_ERROR(CheckNodesSupport(cluster, version));
+  KL_RETURN_IF_ERROR(WaitUntilNodesSupport(cluster, version, options.timeout));
   KL_ASSIGN_OR_RETURN(const uint32_t previous_version,
                       CommitVersion(cluster.GetDirectory(), version, options.timeout));
   AnnounceClusterVersion(cluster);

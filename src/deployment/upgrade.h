@@ -12,7 +12,7 @@
 namespace keylease::deployment {
 
 struct UpgradeOptions {
-  // For each wait: until the nodes serve, and within a step.
+  // For each wait: until the nodes respond, until they serve, and within a step.
   std::chrono::seconds timeout{60};
   // See ClaimSetAsideDirectories.
   std::vector<std::string> claimed_directories;

@@ -1,6 +1,9 @@
 // `cluster upgrade` on a new cluster. tests/compatibility runs it on those of earlier releases.
 #include "deployment/upgrade.h"
 
+#include <csignal>
+#include <future>
+
 #include "base/cluster_version.h"
 #include "deployment/shard_inputs.h"
 #include "tests/cluster/test_tenant.h"
@@ -17,6 +20,21 @@ TEST(UpgradeTest, EveryNodeOfANewClusterLearnsTheNewestVersion) {
   for (const auto& [name, hello] : versions.hellos) {
     EXPECT_EQ(hello.cluster_version(), version) << name;
   }
+}
+
+TEST(UpgradeTest, WaitsForANodeThatMissesAHello) {
+  const TestCluster cluster({.worker_count = 1});
+  ThrowIfError(cluster.GetProcesses().SignalNode("worker-0", SIGSTOP));
+  auto upgrade = std::async(std::launch::async, [&] {
+    return deployment::UpgradeCluster(cluster.GetClient(), {}).status();
+  });
+  // This outlasts the timeout of the upgrade's first hello.
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_THAT(deployment::UpgradeCluster(cluster.GetClient(), {.timeout = {}}).status(),
+                HasCode(ErrorCode::kUnavailable));
+  }
+  ThrowIfError(cluster.GetProcesses().SignalNode("worker-0", SIGCONT));
+  EXPECT_EQ(upgrade.get(), absl::OkStatus());
 }
 
 TEST(UpgradeTest, DeletesTheInputsOfRelease03OnceNoJobIsOpen) {

@@ -79,7 +79,8 @@ class ReleasedDataTest(unittest.TestCase):
             (version,) = {node["newest_cluster_version"] for node in status["nodes"]}
 
             commands.run("cluster", "down", "cluster", "gateway-1")
-            error = commands.run("cluster", "upgrade", "cluster", expect_success=False)["error"]
+            arguments = ["cluster", "upgrade", "cluster", "--timeout=1"]
+            error = commands.run(*arguments, expect_success=False)["error"]
             assert error["code"] == "UNAVAILABLE"
             assert "gateway-1" in error["message"]
             commands.run("cluster", "up", "cluster")

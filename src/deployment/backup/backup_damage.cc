@@ -51,7 +51,7 @@ absl::StatusOr<BackupDamage> FindDamage(const BackupDirectory& directory,
     KL_ASSIGN_OR_RETURN(const v1::BackupPage page, InspectPage(directory, digest, damage));
     for (const v1::StoredObject& object : page.objects()) {
       if (!HasOwnFile(object) || verifier.GetIntactDigests().contains(object.digest())) continue;
-      const absl::Status status = directory.ReadContent(object.digest()).status();
+      absl::Status status = directory.ReadContent(object.digest()).status();
       if (status.ok()) continue;
       if (!IsFileDamage(status)) return status;
       damage.file_digests.insert(object.digest());

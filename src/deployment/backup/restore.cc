@@ -108,7 +108,7 @@ absl::StatusOr<VerifiedBackup> LoadVerifiedBackup(const BackupDirectory& directo
                     DescribeLosses(index)));
   }
   BackupDamage damage;
-  if (const absl::Status status = verifier.VerifyPages(index.page_digests()); !status.ok()) {
+  if (absl::Status status = verifier.VerifyPages(index.page_digests()); !status.ok()) {
     if (!IsFileDamage(status)) return status;
     file_status.Update(status);
     KL_ASSIGN_OR_RETURN(damage, FindDamage(directory, index, verifier));

@@ -127,6 +127,26 @@ which favors both builds. `tiny` ran as in [cost-of-the-fixes](cost-of-the-fixes
 
 The ranges overlap, so this shows neither a gain for `secure` nor a cost for `tiny`.
 
+### Scarce memory, alternating
+
+0.5.0 and 8e036685 alternated three times on 32 otherwise idle vCPUs with AVX2. Four workers of 4 cores had 320 MB for keys, and began with empty caches. No result was wrong. These are medians and ranges.
+
+```sh
+python3 bench/generate_clinic_trace.py T --rate 20000 --duration 12 --seed 23
+keylease bench replay T/trace.csv --circuits T --parameters auto --workers 4 --worker-cores 4 --key-budget 320MB
+keylease bench run --scenario secure --key-budget 320MB --rate 30000 --warmup 3 --duration 10 --drain-timeout 45 --seed 23
+```
+
+| Completed a minute; computing threads of 4 | 0.5.0 | 8e036685 |
+|---|---|---|
+| The trace, default workspace | Refused with [`MISSING_KEY`](../bugs/gateway/missing-key-on-small-workers.md) | 13,000 (12,700 to 13,600); 3.4 |
+| The trace, 4 GB | 18,300 (16,600 to 18,400); 3.7 | 18,100 (17,900 to 18,400); 3.6 |
+| `secure`, default workspace | 2,600 (2,100 to 2,700); 0.5 | 5,000 (5,010 to 5,040); 1.0 |
+| `secure`, 4 GB | 7,900 (7,700 to 11,100); 2.2 | 10,600 (10,100 to 12,400); 2.7 |
+
+The trace reaches 72% of its rate with 4 GB, which is nearly all that was offered, so the true share is lower. `secure` gains 1.9 times, but reaches only 47%, and three of four threads idle beside its backlog. **That misses the target.**
+With the default workspace, the drain timeout ended 7% of `secure`'s jobs, and 41% of 0.5.0's.
+
 ### What went wrong with the measurements
 
 - The first run of the new build offered 190,000 to empty caches, and showed only an overload. Choosing the next rate from it made the fault runs too light: a warm pool carries far more than a cold one.

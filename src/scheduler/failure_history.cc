@@ -10,7 +10,12 @@
 namespace keylease::scheduler {
 namespace {
 
-constexpr uint32_t kSuspectCrashCount = 2;
+constexpr uint32_t kSuspectLossCount = 2;
+// Workers that are killed together close their connections one by one. A part must not visit each
+// of them meanwhile. After twice this time, missed heartbeats show that a worker was dead already.
+constexpr std::chrono::milliseconds kFirstLossDelay(800);
+// The delay then exceeds the longest job timeout.
+constexpr uint32_t kMaxLossDoublingCount = 16;
 constexpr uint32_t kMaxCrashCount = 4;
 constexpr uint32_t kMaxPossiblyWorkerLocalErrorCount = 4;
 // Every store group was full. Only deletions change that, so the attempts are few and far apart.
@@ -78,6 +83,16 @@ absl::Status FailureHistory::RecordCrash(const std::string& worker_name) {
                                crash_count_, worker_name));
 }
 
+void FailureHistory::RetractLoss(bool has_recorded_crash) {
+  --loss_count_;
+  if (has_recorded_crash) --crash_count_;
+}
+
+Duration FailureHistory::GetLossDelay() const {
+  if (loss_count_ < kMaxCrashCount) return kFirstLossDelay;
+  return kFirstLossDelay * (2 << std::min(loss_count_ - kMaxCrashCount, kMaxLossDoublingCount));
+}
+
 absl::Status FailureHistory::RecordRestart() {
   if (++restart_count_ < kMaxRestartCount + exempt_restart_count_) return absl::OkStatus();
   return MakeError(ErrorCode::kAttemptsExhausted,
@@ -93,7 +108,7 @@ bool FailureHistory::TryHedge(Duration task_age) {
   return true;
 }
 
-bool FailureHistory::IsSuspect() const { return crash_count_ >= kSuspectCrashCount; }
+bool FailureHistory::IsSuspect() const { return loss_count_ >= kSuspectLossCount; }
 
 bool FailureHistory::NeedsIsolation() const {
   return IsSuspect() || possibly_worker_local_error_count_ > 0 ||

@@ -19,10 +19,16 @@ class FailureHistory {
   // `recovery_count` is as in MaybeEndIsolation.
   absl::StatusOr<Duration> RecordError(const absl::Status& error, bool lost_inputs,
                                        uint64_t worker_id, uint64_t recovery_count);
-  // The worker `worker_name` was lost while it computed the part.
+  // A worker was lost while it computed the part. That alone fails no job, because a worker that
+  // is paused or cut off looks like one that the part has hung.
+  void RecordLoss() { ++loss_count_; }
+  // The process of that worker, `worker_name`, has ended.
   absl::Status RecordCrash(const std::string& worker_name);
   // That worker has returned without a restart.
-  void RetractCrash() { --crash_count_; }
+  void RetractLoss(bool has_recorded_crash);
+  // Before a suspect's next attempt. It doubles with each loss beyond the limit on crashes, so
+  // that a part can hang only a few workers.
+  Duration GetLossDelay() const;
   // The part starts again, for any reason.
   absl::Status RecordRestart();
 
@@ -35,8 +41,8 @@ class FailureHistory {
   bool IsSuspect() const;
   // Whether the next attempt should avoid the worker that placement prefers.
   bool NeedsIsolation() const;
-  // After a crash, each member of the batch runs alone, so that only the guilty one crashes again.
-  bool AllowsMerging() const { return crash_count_ == 0; }
+  // After a loss, each member of the batch runs alone, so that only the guilty one crashes again.
+  bool AllowsMerging() const { return loss_count_ == 0; }
   // Whether an error may have come from a damaged intermediate value.
   bool HasPossiblyLocalErrors() const { return possibly_worker_local_error_count_ > 0; }
   bool HasTransientErrors() const { return transient_error_count_ > 0; }
@@ -50,6 +56,7 @@ class FailureHistory {
   uint32_t restart_count_ = 0;
   // The restarts after errors of the infrastructure, which do not count toward the limit.
   uint32_t exempt_restart_count_ = 0;
+  uint32_t loss_count_ = 0;
   uint32_t crash_count_ = 0;
   uint32_t hedge_count_ = 0;
   uint32_t transient_error_count_ = 0;

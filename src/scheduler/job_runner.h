@@ -56,6 +56,9 @@ struct Attempt {
   // Whether its groups have started again. It continues because it may still finish first, or keeps
   // its values until they are replaced.
   bool is_superseded = false;
+  // Whether a concurrent attempt of its part has lost its worker. One fault of several workers
+  // counts as one loss of the part.
+  bool follows_loss = false;
 };
 
 // Tracks which stage groups are ready, running and done, and recovers from failures. It puts ready
@@ -115,7 +118,8 @@ class JobRunner {
   // Restarts the parts that depend on `worker`, which is stopping or about to be removed.
   // `silence` is as in Scheduler::DetachWorker.
   void HandleWorkerLoss(const Worker& worker, Duration silence = {});
-  // Takes back the crashes that were counted for a worker that had only been disconnected.
+  // Retracts the losses of a worker that had only been disconnected, and records the crashes of
+  // one that restarted after its silence.
   void HandleWorkerReturn(const Worker& worker);
   // Starts the groups of an unfinished task again, and those of its sources on stalled workers. The
   // task continues, and the sources keep their values.
@@ -146,7 +150,11 @@ class JobRunner {
   struct WorkerLoss {
     uint64_t incarnation = 0;
     std::set<PartId> parts;
+    // Whether its connection closed without a silence, as at the end of its process.
+    bool is_crash = false;
   };
+
+  void RecordCrashes(const std::set<PartId>& parts, const std::string& worker_name);
 
   void AddPart(Job& job, uint32_t first_group, uint32_t end_group, uint32_t chunk_count,
                TimePoint now);

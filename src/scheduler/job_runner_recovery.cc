@@ -9,13 +9,6 @@
 #include "tenancy/object_names.h"
 
 namespace keylease::scheduler {
-namespace {
-
-// Workers that are killed together close their connections one by one. A part must not visit each
-// of them meanwhile. After twice this time, missed heartbeats show that a worker was dead already.
-constexpr std::chrono::milliseconds kRepeatedCrashDelay{800};
-
-}  // namespace
 
 void JobRunner::HandleLostTask(const Worker& worker, uint64_t task_id) {
   const auto found = attempts_.find(task_id);
@@ -28,30 +21,31 @@ void JobRunner::HandleWorkerLoss(const Worker& worker, Duration silence) {
   std::set<PartId> lost_parts;
   std::vector<uint64_t> task_ids;
   WorkerLoss& loss = worker_losses_[worker.name];
-  loss = {.incarnation = worker.incarnation};
+  loss = {.incarnation = worker.incarnation, .is_crash = silence == Duration::zero()};
   for (const auto& [task_id, attempt] : attempts_) {
     if (attempt.worker != &worker) continue;
     const PartId part_id(attempt.job->number, attempt.part_index);
     task_ids.push_back(task_id);
     if (!attempt.is_superseded) lost_parts.insert(part_id);
     if (attempt.state == Attempt::State::kComputing && !worker.is_stopping &&
-        attempt.dispatch_time + silence <= now_) {
+        !attempt.follows_loss && attempt.dispatch_time + silence <= now_) {
       loss.parts.insert(part_id);
     }
   }
   for (const uint64_t task_id : task_ids) EraseAttempt(task_id, /*is_finished=*/false);
   for (const auto& [job_number, part_index] : loss.parts) {
-    Job* job = FindJob(job_number);
-    if (job == nullptr) continue;
-    const absl::Status status = job->parts[part_index].failures.RecordCrash(worker.name);
-    if (!status.ok()) CompleteJob(*job, status);
+    Part& part = FindJob(job_number)->parts[part_index];
+    part.failures.RecordLoss();
+    for (const uint64_t task_id : part.task_ids) attempts_.at(task_id).follows_loss = true;
   }
+  if (loss.is_crash) RecordCrashes(loss.parts, worker.name);
   for (const auto& [job_number, part_index] : lost_parts) {
     if (Job* job = FindJob(job_number)) {
       ++retried_task_count_;
-      const bool is_delayed = loss.parts.contains({job_number, part_index}) &&
-                              job->parts[part_index].failures.IsSuspect();
-      if (is_delayed) DelayPart(*job, part_index, kRepeatedCrashDelay);
+      const FailureHistory& failures = job->parts[part_index].failures;
+      if (loss.parts.contains({job_number, part_index}) && failures.IsSuspect()) {
+        DelayPart(*job, part_index, failures.GetLossDelay());
+      }
       RestartPart(*job, part_index);
     }
   }
@@ -59,9 +53,23 @@ void JobRunner::HandleWorkerLoss(const Worker& worker, Duration silence) {
 
 void JobRunner::HandleWorkerReturn(const Worker& worker) {
   const auto loss = worker_losses_.extract(worker.name);
-  if (loss.empty() || loss.mapped().incarnation != worker.incarnation) return;
-  for (const auto& [job_number, part_index] : loss.mapped().parts) {
-    if (Job* job = FindJob(job_number)) job->parts[part_index].failures.RetractCrash();
+  if (loss.empty()) return;
+  const auto& [incarnation, parts, is_crash] = loss.mapped();
+  if (incarnation != worker.incarnation) {
+    if (!is_crash) RecordCrashes(parts, worker.name);
+    return;
+  }
+  for (const auto& [job_number, part_index] : parts) {
+    if (Job* job = FindJob(job_number)) job->parts[part_index].failures.RetractLoss(is_crash);
+  }
+}
+
+void JobRunner::RecordCrashes(const std::set<PartId>& parts, const std::string& worker_name) {
+  for (const auto& [job_number, part_index] : parts) {
+    Job* job = FindJob(job_number);
+    if (job == nullptr) continue;
+    const absl::Status status = job->parts[part_index].failures.RecordCrash(worker_name);
+    if (!status.ok()) CompleteJob(*job, status);
   }
 }
 

@@ -115,7 +115,8 @@ class Scheduler {
   // Replaces an attached worker of the same name, as if that had been detached first.
   virtual void AttachWorker(const v1::WorkerHello& hello) = 0;
   // The worker's tasks and intermediates are lost, and are computed again elsewhere.
-  // It has not been heard from for `silence`, so no task that is younger has crashed it.
+  // It has not been heard from for `silence`, so no task that is younger has crashed it. After
+  // any silence, only a restart shows that it crashed.
   virtual void DetachWorker(const std::string& name, Duration silence) = 0;
   void DetachWorker(const std::string& name) { DetachWorker(name, Duration::zero()); }
   // A draining worker gets no new tasks. The setting ends when it detaches.

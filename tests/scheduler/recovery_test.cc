@@ -110,6 +110,61 @@ TEST_F(RecoveryTest, DisconnectionsDoNotCountAsCrashes) {
   EXPECT_THAT(completions_, IsEmpty());
 }
 
+class SilentWorkerTest : public RecoveryTest {
+ protected:
+  // Attaches the worker `name`, which falls silent on the job's task. Returns that task's delay.
+  Duration SilenceWorker(const std::string& name) {
+    AttachWorker(name);
+    const TimePoint start_time = now_;
+    EXPECT_THAT(WaitForTasks(), SizeIs(1));
+    const Duration delay = now_ - start_time;
+    AdvanceBy(2);
+    scheduler_->DetachWorker(name, std::chrono::seconds(1));
+    return delay;
+  }
+};
+
+TEST_F(SilentWorkerTest, SilenceFailsNoJobButMakesItsAttemptsRarer) {
+  AddJob(small_, "job");
+  std::vector<Duration> delays;
+  for (const char* name : {"a", "b", "c", "d", "e", "f", "g", "h"})
+    delays.push_back(SilenceWorker(name));
+  EXPECT_LT(delays[5], std::chrono::seconds(4));
+  EXPECT_GT(delays[7], std::chrono::seconds(12));
+  AttachWorker("healthy");
+  ReportSuccess(WaitForTasks().at(0));
+  AdvanceBy(0);
+  ASSERT_THAT(completions_, SizeIs(1));
+  EXPECT_TRUE(completions_[0].status.ok());
+}
+
+TEST_F(SilentWorkerTest, ARestartAfterTheSilenceCountsAsACrash) {
+  AddJob(small_, "job");
+  for (int count = 0; count < 4; ++count) {
+    SilenceWorker("only");
+    ++incarnation_;
+  }
+  AdvanceBy(0);
+  EXPECT_THAT(completions_, IsEmpty());
+  AttachWorker("only");
+  AdvanceBy(0);
+  EXPECT_EQ(GetOnlyCompletionCode(), ErrorCode::kAttemptsExhausted);
+}
+
+TEST_F(RecoveryTest, CrashesOfConcurrentAttemptsCountOnce) {
+  AddJob(small_, "job");
+  for (int round = 0; round < 3; ++round) {
+    ++incarnation_;
+    for (const char* name : {"a", "b"}) AttachWorker(name);
+    // The task and its hedge.
+    const std::string first_name = WaitForTasks().at(0).worker;
+    ASSERT_NE(WaitForTasks().at(0).worker, first_name);
+    for (const char* name : {"a", "b"}) scheduler_->DetachWorker(name);
+    AdvanceBy(0);
+    ASSERT_THAT(completions_, IsEmpty());
+  }
+}
+
 TEST_F(RecoveryTest, OrderlyStopsDoNotCountAsCrashes) {
   AddJob(small_, "job");
   v1::WorkerReport report;

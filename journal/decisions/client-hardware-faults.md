@@ -80,5 +80,5 @@ It found two gaps in the first version:
 
 ## Not covered
 
-Converting a pipe or a table into numbers, the scorer's queue, and rows after they have been returned. Files, labels and evaluation keys were [added later](../bugs/client/unprotected-client-memory.md). As on a worker
+Rows after they have been returned. Files, pipes, tables, the scorer's queue, labels and evaluation keys were [added later](../bugs/client/unprotected-client-memory.md). As on a worker
 with two runs, a defect that repeats is detected only in the encoder. Flips in registers and on the stack were not injected.

@@ -40,7 +40,8 @@ class PendingJob {
 
 // The submission refers to `client` and `matrices`.
 void CreateSubmission(Submission* self, Client& client, const BoundPlan& plan,
-                      const std::map<std::string, InputMatrix>& matrices, client::RowLabels* labels,
+                      const std::map<std::string, InputMatrix>& matrices,
+                      const std::map<std::string, uint32_t>& checksums, client::RowLabels* labels,
                       bool saves_labels, std::optional<std::string> idempotency_key,
                       bool allow_missing_inputs,
                       client::UnknownCategoryCounts unknown_category_counts) {
@@ -50,8 +51,8 @@ void CreateSubmission(Submission* self, Client& client, const BoundPlan& plan,
                              .idempotency_key = std::move(idempotency_key),
                              .allow_missing_inputs = allow_missing_inputs};
   for (const auto& [name, matrix] : matrices) {
-    request.sources[name] =
-        client::MakeInputSource(*plan.plan, name, {matrix.data(), matrix.size()}, matrix.shape(1));
+    request.sources[name] = client::MakeInputSource(
+        *plan.plan, name, {matrix.data(), matrix.size()}, matrix.shape(1), checksums.at(name));
   }
   if (labels != nullptr) request.labels = std::make_shared<client::RowLabels>(std::move(*labels));
   new (self) Submission(client, std::move(request));
@@ -85,6 +86,12 @@ PendingJob StartWait(Client& client, const std::string& job_id, Signal signal) {
 }  // namespace
 
 void BindSubmission(nb::module_& module) {
+  module.def(
+      "compute_checksum",
+      [](const InputMatrix& matrix) {
+        return client::ComputeValueChecksum({matrix.data(), matrix.size()});
+      },
+      nb::arg().noconvert());
   nb::class_<PendingJob>(module, "PendingJob")
       .def_static("start_wait", StartWait, ReleaseGil())
       .def(
@@ -94,7 +101,7 @@ void BindSubmission(nb::module_& module) {
           },
           ReleaseGil());
   nb::class_<Submission>(module, "Submission")
-      .def("__init__", CreateSubmission, nb::arg(), nb::arg(), nb::arg().noconvert(),
+      .def("__init__", CreateSubmission, nb::arg(), nb::arg(), nb::arg().noconvert(), nb::arg(),
            nb::arg().none(), nb::arg(), nb::arg().none(), nb::arg(), nb::arg(),
            nb::keep_alive<1, 2>(), nb::keep_alive<1, 4>())
       .def("encrypt", Encrypt, ReleaseGil())

@@ -203,12 +203,15 @@ class PendingJob:
     def start_wait(client: Client, job_id: str, signal: Signal, /) -> PendingJob: ...
     def take_result(self, callbacks: Callbacks, /) -> EncryptedResult: ...
 
+def compute_checksum(matrix: _Floats, /) -> int: ...
+
 class Submission:
     def __init__(
         self,
         client: Client,
         plan: Plan,
         matrices: dict[str, _Floats],
+        checksums: dict[str, int],
         labels: RowLabels | None,
         saves_labels: bool,
         idempotency_key: str | None,

@@ -10,7 +10,7 @@ from contextlib import suppress
 from typing import Any, Generic, TypeAlias, TypeVar
 
 from keylease._core import Plan, ValueLayout, claim_network
-from keylease._records import ConvertedInputs, Inputs, OnInvalid, convert_inputs
+from keylease._records import ConvertedInputs, Inputs, OnInvalid, convert_job_inputs
 from keylease.errors import (
     DeletedError,
     InvalidArgumentError,
@@ -106,7 +106,7 @@ class Pipeline(Generic[_Pending]):
     def _convert_batch(
         self, inputs: Inputs, plan: Plan, layouts: list[ValueLayout]
     ) -> ConvertedInputs:
-        records = convert_inputs(
+        records = convert_job_inputs(
             inputs,
             layouts,
             self._on_invalid,

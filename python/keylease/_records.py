@@ -42,7 +42,7 @@ from keylease._tables import (
     open_matrix,
     open_table,
 )
-from keylease.errors import InvalidArgumentError, InvalidInputError
+from keylease.errors import InvalidArgumentError, InvalidInputError, VerificationFailedError
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -71,6 +71,7 @@ class ConvertedInputs:
         may_skip_rows: Whether `on_invalid` is "skip".
         needs_job: False if no record remains, and the result consists of the skipped rows.
         unknown_category_counts: Of the records in the matrices, as in `Result`.
+        checksums: Of the matrices, from `convert_job_inputs`. Encryption verifies them.
     """
 
     matrices: dict[str, Floats]
@@ -79,6 +80,7 @@ class ConvertedInputs:
     may_skip_rows: bool = False
     needs_job: bool = True
     unknown_category_counts: dict[str, int] = field(default_factory=dict)
+    checksums: dict[str, int] = field(default_factory=dict)
 
     def get_summary(self) -> InputSummary:
         return InputSummary(self.row_index, self.skipped, self.unknown_category_counts)
@@ -147,6 +149,41 @@ def convert_inputs(
         if layout.name in converted.matrices:
             counts |= layout.count_unknown_categories(converted.matrices[layout.name], len(layouts))
     return replace(converted, unknown_category_counts=counts)
+
+
+def convert_job_inputs(
+    inputs: Inputs,
+    layouts: Sequence[ValueLayout],
+    on_invalid: OnInvalid = "refuse",
+    *,
+    requires_valid_record: bool = True,
+    summary_plan: _core.Plan | None = None,
+) -> ConvertedInputs:
+    """As `convert_inputs`, but converts twice, so that a flipped bit in either is detected."""
+
+    def convert(plan: _core.Plan | None) -> tuple[ConvertedInputs, dict[str, int]]:
+        records = convert_inputs(
+            inputs,
+            layouts,
+            on_invalid,
+            requires_valid_record=requires_valid_record,
+            summary_plan=plan,
+        )
+        return records, {
+            name: _core.compute_checksum(matrix) for name, matrix in records.matrices.items()
+        }
+
+    records, expected_checksums = convert(summary_plan)
+    expected_skipped = records.skipped
+    # Only one conversion is in memory at a time.
+    del records
+    records, checksums = convert(None)
+    if checksums != expected_checksums or records.skipped != expected_skipped:
+        raise VerificationFailedError(
+            "two conversions of the records differ; do not modify them until the call returns, or "
+            "else test the host's memory"
+        )
+    return replace(records, checksums=checksums)
 
 
 def split_elements(columns: Floats, length: int, is_complex: bool) -> NDArray[Any]:

@@ -16,7 +16,7 @@ from keylease._core import CatalogModel, JobStatus, KeyReport, KeyStatus, Parame
 from keylease._daemon_pool import DaemonPool
 from keylease._deadline import Deadline, convert_timeout, limit_time
 from keylease._pipeline import BatchKeys, Pipeline, iterate_until_error, unwrap_batch
-from keylease._records import ConvertedInputs, Inputs, InputSummary, OnInvalid, convert_inputs
+from keylease._records import ConvertedInputs, Inputs, InputSummary, OnInvalid, convert_job_inputs
 from keylease._row_labels import LabelTexts, encode_index, is_row_numbering
 from keylease.batch import EncryptedBatch
 from keylease.catalog import encode_version
@@ -564,7 +564,7 @@ class Client:
         *,
         requires_valid_record: bool = True,
     ) -> ConvertedInputs:
-        return convert_inputs(
+        return convert_job_inputs(
             inputs,
             plan.inputs,
             on_invalid,
@@ -598,6 +598,7 @@ class Client:
             self._connection,
             plan,
             records.matrices,
+            records.checksums,
             labels,
             saves_labels,
             idempotency_key,

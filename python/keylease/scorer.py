@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING
 
 from keylease import _core
 from keylease._deadline import limit_time
-from keylease._records import ConvertedInputs, Inputs, convert_inputs
+from keylease._records import ConvertedInputs, Inputs, convert_job_inputs
 from keylease.errors import InvalidInputError
 from keylease.result import Result
 
@@ -33,7 +33,7 @@ class Scorer:
             )
 
     def _convert_record(self, record: Inputs) -> ConvertedInputs:
-        records = convert_inputs(record, self._input_layouts)
+        records = convert_job_inputs(record, self._input_layouts)
         for name, matrix in records.matrices.items():
             if len(matrix) != 1:
                 raise InvalidInputError(

@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "client/connection/deadline.h"
 #include "client/connection/fork_guard.h"
+#include "client/hardware_fault.h"
 #include "client/jobs/scorer.h"
 #include "client/jobs/submission.h"
 #include "client/records/column_matching.h"
@@ -55,6 +56,13 @@ Result MakeResult(const v1::JobRecord& job, const v1::Plan& plan, std::span<cons
   return result;
 }
 
+std::map<std::string, uint32_t> ComputeChecksums(const client::InputMatrices& matrices) {
+  std::map<std::string, uint32_t> checksums;
+  for (const auto& [name, values] : matrices)
+    checksums[name] = client::ComputeValueChecksum(values);
+  return checksums;
+}
+
 template <typename Tables>
 Result RunTables(client::Client& connection, const std::string& circuit_name, const Tables& tables,
                  const RunOptions& options, bool may_have_summary_rows) {
@@ -63,11 +71,14 @@ Result RunTables(client::Client& connection, const std::string& circuit_name, co
       .plan = Unwrap(client::GetRequestPlan(connection, circuit_name, options.idempotency_key)),
       .idempotency_key = options.idempotency_key};
   const v1::Plan& plan = *request.plan.plan;
+  // Of a separate conversion, so that each pass over the records detects a flipped bit in either.
+  const auto checksums = ComputeChecksums(Unwrap(client::ConvertTables(plan, tables)));
   const client::InputMatrices matrices = Unwrap(client::ConvertTables(plan, tables));
   if (may_have_summary_rows) ThrowIfError(client::CheckSummaries(plan, tables, matrices));
   for (const v1::PlanInput& input : plan.inputs()) {
-    request.sources[input.name()] = client::MakeInputSource(
-        plan, input.name(), matrices.at(input.name()), client::GetRecordColumnCount(input));
+    request.sources[input.name()] =
+        client::MakeInputSource(plan, input.name(), matrices.at(input.name()),
+                                client::GetRecordColumnCount(input), checksums.at(input.name()));
   }
   client::UnknownCategoryCounts counts = client::CountUnknownCategories(plan, matrices);
   request.unknown_category_counts = counts;
@@ -87,6 +98,10 @@ Result ScoreRecord(client::Scorer& scorer, const Values& record, const CallOptio
   const v1::Plan& plan = *scorer.GetInitialPlan().plan;
   client::InputMatrices matrices = Unwrap(client::ConvertRecord(plan, record));
   client::UnknownCategoryCounts counts = client::CountUnknownCategories(plan, matrices);
+  const auto checksums = ComputeChecksums(Unwrap(client::ConvertRecord(plan, record)));
+  if (ComputeChecksums(matrices) != checksums) {
+    ThrowIfError(client::MakeHardwareFaultError("two conversions of the record differ"));
+  }
   const client::ScoredRecord scored = Unwrap(scorer.Score(std::move(matrices)));
   return MakeResult(*scored.job, *scored.plan.plan, scored.values, std::move(counts));
 }

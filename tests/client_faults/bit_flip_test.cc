@@ -1,7 +1,6 @@
 // A bit that flips in the client's memory gives an error or the right answer.
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sched.h>
 #include <unistd.h>
@@ -316,22 +315,14 @@ TEST_F(ParsingFlipTest, NoWrongRecordOrLabelIsRead) {
   ExpectNoWrongOutput([&] { return ReadChecksum(path_); }, std::equal_to<std::string>());
 }
 
-TEST_F(ParsingFlipTest, KnownIssueStandardInputIsParsedOnce) {
+TEST_F(ParsingFlipTest, NoWrongRecordOrLabelIsReadFromStandardInput) {
   test::TrackHeapBuffers();
   const auto read_standard_input = [&]() -> absl::StatusOr<std::string> {
     const FileDescriptor file(open(path_.c_str(), O_RDONLY | O_CLOEXEC));
     dup2(file.Get(), STDIN_FILENO);
     return ReadChecksum("-");
   };
-  ASSERT_THAT(test::RunWithoutFlip(read_standard_input).output, IsOk());
-  const test::CleanRun clean = test::RunWithoutFlip(read_standard_input);
-  // About one flip in 500 changes a cell before it is parsed.
-  bool is_wrong = false;
-  for (uint64_t seed = 0; seed < 10'000 && !is_wrong; ++seed) {
-    const auto output = test::RunWithFlip(read_standard_input, clean.allocation_count, seed);
-    is_wrong = output && *output != *clean.output;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_wrong), "is_wrong");
+  ExpectNoWrongOutput(read_standard_input, std::equal_to<std::string>());
 }
 
 TEST(LabelFlipTest, NoWrongLabelIsBound) {

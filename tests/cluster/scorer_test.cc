@@ -160,6 +160,21 @@ TEST_F(ScorerTest, QueuedCallsShareAJobWithoutInvalidOrExpiredOnes) {
   EXPECT_TRUE(WaitForJobCount(0));
 }
 
+TEST_F(ScorerTest, ARecordThatChangesInTheQueueGetsNoScore) {
+  FillActiveJobs();
+  client::Record record = MakeRecord(50);
+  // The call takes over the record's buffers.
+  double& queued_value = record.at("x").front();
+  PendingScore faulty_call =
+      std::async(std::launch::async, [&] { return scorer_->Score(std::move(record)); });
+  EXPECT_TRUE(WaitUntil([&] { return scorer_->GetCallCount() > Scorer::kMaxActiveJobCount; }));
+  queued_value /= 2;
+  PendingScore intact_call = StartCall(1);
+  StartWorkers();
+  EXPECT_THAT(faulty_call.get().status(), HasCode(ErrorCode::kVerificationFailed));
+  ExpectOutputs(intact_call.get(), 1);
+}
+
 TEST_F(ScorerTest, AJobIsCancelledWithItsLastCaller) {
   StopWorkers();
   std::atomic<bool> are_first_interrupted = false;

@@ -10,6 +10,7 @@
 #include "base/file_io.h"
 #include "base/standard_streams.h"
 #include "base/status.h"
+#include "client/hardware_fault.h"
 #include "client/records/cell_text.h"
 
 namespace keylease::cli {
@@ -58,17 +59,49 @@ absl::Status CheckEncoding(const CsvRow& row) {
                   cell - row.cells.begin() + 1));
 }
 
+CsvFile::CsvFile(std::filesystem::path path, size_t column_count,
+                 std::shared_ptr<BlockQueue> copies)
+    : path_(std::move(path)),
+      copies_(std::move(copies)),
+      max_row_bytes_(std::max(kMaxRowBytes, column_count * kMaxBytesPerColumn)) {}
+
 absl::StatusOr<CsvFile> CsvFile::Open(const std::filesystem::path& path, size_t column_count) {
-  CsvFile file;
-  file.path_ = path;
-  file.max_row_bytes_ = std::max(kMaxRowBytes, column_count * kMaxBytesPerColumn);
-  KL_ASSIGN_OR_RETURN(file.file_, OpenInputFile(path));
-  if (fstat(file.file_.Get(), &file.initial_status_) != 0)
-    return MakeFileError("read", path, errno);
-  KL_RETURN_IF_ERROR(file.FillBlock());
-  if (file.block_.starts_with(kUtf8ByteOrderMark)) file.block_.erase(0, kUtf8ByteOrderMark.size());
-  KL_RETURN_IF_ERROR(CheckFileType(path, file.block_));
+  CsvFile file(path, column_count, nullptr);
+  KL_RETURN_IF_ERROR(file.OpenDescriptor());
+  KL_RETURN_IF_ERROR(file.ReadHead());
   return file;
+}
+
+absl::StatusOr<std::pair<CsvFile, CsvFile>> CsvFile::OpenTwice(const std::filesystem::path& path,
+                                                               size_t column_count) {
+  const auto copies = std::make_shared<BlockQueue>();
+  std::pair files(CsvFile(path, column_count, copies), CsvFile(path, column_count, copies));
+  KL_RETURN_IF_ERROR(files.first.OpenDescriptor());
+  KL_RETURN_IF_ERROR(files.first.ReadHead());
+  KL_RETURN_IF_ERROR(files.second.ReadHead());
+  return files;
+}
+
+absl::Status CsvFile::OpenDescriptor() {
+  KL_ASSIGN_OR_RETURN(file_, OpenInputFile(path_));
+  if (fstat(file_.Get(), &initial_status_) != 0) return MakeFileError("read", path_, errno);
+  return absl::OkStatus();
+}
+
+absl::Status CsvFile::ReadHead() {
+  KL_RETURN_IF_ERROR(FillBlock());
+  if (block_.starts_with(kUtf8ByteOrderMark)) block_.erase(0, kUtf8ByteOrderMark.size());
+  return CheckFileType(path_, block_);
+}
+
+absl::Status CsvFile::TakeCopiedBlock() {
+  if (copies_->empty()) {
+    return client::MakeHardwareFaultError("two readings of the same bytes differ");
+  }
+  block_ = std::move(copies_->front());
+  copies_->pop_front();
+  is_fully_read_ = block_.size() < max_row_bytes_;
+  return absl::OkStatus();
 }
 
 absl::Status CsvFile::FillBlock() {
@@ -76,13 +109,17 @@ absl::Status CsvFile::FillBlock() {
     block_.clear();
     return absl::OkStatus();
   }
+  if (!file_.IsOpen()) return TakeCopiedBlock();
   block_.resize(max_row_bytes_);
+  if (copies_) copies_->emplace_back().reserve(max_row_bytes_);
   size_t size = 0;
   while (!is_fully_read_ && size < block_.size()) {
     const ssize_t byte_count =
         TEMP_FAILURE_RETRY(read(file_.Get(), block_.data() + size, block_.size() - size));
     if (byte_count < 0) return MakeFileError("read", path_, errno);
     is_fully_read_ = byte_count == 0;
+    // At once, because the next read may block, and a bit that flipped meanwhile would reach both.
+    if (copies_) copies_->back().append(block_, size, byte_count);
     size += byte_count;
   }
   block_.resize(size);

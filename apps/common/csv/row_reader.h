@@ -5,10 +5,13 @@
 #include <sys/stat.h>
 
 #include <cstdint>
+#include <deque>
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "absl/status/statusor.h"
@@ -52,7 +55,12 @@ class CsvFile {
  public:
   // `path` may be "-" for standard input. Refuses other file formats by name.
   static absl::StatusOr<CsvFile> Open(const std::filesystem::path& path, size_t column_count);
+  // The same for two readers, although `path` is read only once. The second gets its own copy of
+  // each block, which stays in memory until then. It must not read ahead of the first.
+  static absl::StatusOr<std::pair<CsvFile, CsvFile>> OpenTwice(const std::filesystem::path& path,
+                                                               size_t column_count);
 
+  const std::filesystem::path& GetPath() const { return path_; }
   size_t GetMaxRowBytes() const { return max_row_bytes_; }
 
   // The first block, of up to GetMaxRowBytes(). Valid until the second call of ReadBlock.
@@ -64,9 +72,18 @@ class CsvFile {
   absl::StatusOr<std::string_view> ReadBlock();
 
  private:
+  using BlockQueue = std::deque<std::string>;
+
+  CsvFile(std::filesystem::path path, size_t column_count, std::shared_ptr<BlockQueue> copies);
+
+  absl::Status OpenDescriptor();
+  absl::Status ReadHead();
   absl::Status FillBlock();
+  absl::Status TakeCopiedBlock();
 
   std::filesystem::path path_;
+  // Of OpenTwice. The first file appends to it, and the second, which has no `file_`, removes.
+  std::shared_ptr<BlockQueue> copies_;
   FileDescriptor file_;
   struct stat initial_status_{};
   size_t max_row_bytes_ = 0;

@@ -122,7 +122,13 @@ absl::StatusOr<std::unique_ptr<TableReader>> TableReader::Open(const std::filesy
                                                                const TableSchema& schema,
                                                                const CsvDialect& dialect) {
   KL_ASSIGN_OR_RETURN(CsvFile file, CsvFile::Open(path, schema.column_count));
-  std::string name = path == "-" ? "standard input" : path.string();
+  return Open(std::move(file), schema, dialect);
+}
+
+absl::StatusOr<std::unique_ptr<TableReader>> TableReader::Open(CsvFile file,
+                                                               const TableSchema& schema,
+                                                               const CsvDialect& dialect) {
+  std::string name = file.GetPath() == "-" ? "standard input" : file.GetPath().string();
   absl::StatusOr<TableLayout> layout = FindTableLayout(file, schema, dialect);
   if (!layout.ok()) return AddContext(layout.status(), name);
   return std::unique_ptr<TableReader>(

@@ -44,6 +44,8 @@ class TableReader {
   static absl::StatusOr<std::unique_ptr<TableReader>> Open(const std::filesystem::path& path,
                                                            const TableSchema& schema,
                                                            const CsvDialect& dialect);
+  static absl::StatusOr<std::unique_ptr<TableReader>> Open(CsvFile file, const TableSchema& schema,
+                                                           const CsvDialect& dialect);
   TableReader(const TableReader&) = delete;
   TableReader& operator=(const TableReader&) = delete;
 

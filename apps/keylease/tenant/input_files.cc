@@ -174,6 +174,12 @@ std::vector<double> FindMaxMagnitudes(const v1::PlanInput& input) {
   return magnitudes;
 }
 
+absl::Status MakeDifferentReadingsError() {
+  return MakeError(ErrorCode::kVerificationFailed,
+                   "two readings of the input files differ; repeat the command once no program "
+                   "writes them, or else test the host's memory");
+}
+
 // Reads the files side by side, one record at a time.
 class InputReader {
  public:
@@ -186,29 +192,47 @@ class InputReader {
     if (!options.id_column.empty()) labels_.columns.emplace_back(options.id_column);
   }
 
-  absl::Status OpenFiles(const std::filesystem::path& output_path) {
+  absl::Status FindFiles(const std::filesystem::path& output_path) {
     KL_ASSIGN_OR_RETURN(const auto paths, MatchArguments(plan_, options_.arguments));
     for (const v1::PlanInput& input : plan_.inputs()) {
       KL_RETURN_IF_ERROR(AddInput(input, paths.at(input.name())));
     }
     std::error_code ignored;
-    for (InputFile& file : files_) {
+    for (const InputFile& file : files_) {
       if (is_regular_file(output_path, ignored) &&
           GetFileId(output_path).value_or(FileId()) == file.id) {
         return MakeError(ErrorCode::kInvalidArgument,
                          fmt::format("--output {} would replace an input file; choose another path",
                                      output_path.string()));
       }
-      KL_ASSIGN_OR_RETURN(file.reader, TableReader::Open(file.path, file.schema, options_.dialect));
-      if (id_reader_ == nullptr && file.reader->HasIdColumn()) id_reader_ = file.reader.get();
     }
-    if (options_.id_column.empty() || id_reader_ != nullptr) return absl::OkStatus();
-    return MakeError(ErrorCode::kInvalidInput,
-                     fmt::format("no input file has a column {}; correct --id-column",
-                                 QuoteText(options_.id_column)));
+    return absl::OkStatus();
   }
 
-  // Whether the opened files can be read a second time, unlike a pipe. All readers of a descriptor,
+  // Requires FindFiles.
+  absl::Status OpenFiles() {
+    for (InputFile& file : files_) {
+      KL_ASSIGN_OR_RETURN(CsvFile bytes, CsvFile::Open(file.path, file.schema.column_count));
+      KL_RETURN_IF_ERROR(OpenTable(file, std::move(bytes)));
+    }
+    return CheckIdColumn();
+  }
+
+  // The same, but `follower` gets a copy of the files' bytes, and ReadRecords also makes it parse
+  // each record. Both readers require FindFiles.
+  absl::Status OpenFilesWithFollower(InputReader& follower) {
+    follower_ = &follower;
+    if (follower.files_.size() != files_.size()) return MakeDifferentReadingsError();
+    for (size_t index = 0; index < files_.size(); ++index) {
+      InputFile& file = files_[index];
+      KL_ASSIGN_OR_RETURN(auto copies, CsvFile::OpenTwice(file.path, file.schema.column_count));
+      KL_RETURN_IF_ERROR(OpenTable(file, std::move(copies.first)));
+      KL_RETURN_IF_ERROR(follower.OpenTable(follower.files_[index], std::move(copies.second)));
+    }
+    return CheckIdColumn();
+  }
+
+  // Whether the files can be read a second time, unlike a pipe. All readers of a descriptor,
   // such as /dev/stdin, share its offset, even if it refers to a regular file.
   bool CanReadFilesAgain() const {
     return std::ranges::all_of(files_, [](const InputFile& file) {
@@ -229,6 +253,10 @@ class InputReader {
         bar.Update("Reading", row_index + 1, 0);
       }
       const absl::StatusOr<bool> has_record = ReadRecord(row_index);
+      if (has_record.ok() && follower_ != nullptr &&
+          follower_->ReadRecord(row_index) != has_record) {
+        return MakeDifferentReadingsError();
+      }
       if (has_record.ok() && *has_record) continue;
       if (has_record.ok()) break;
       if (options_.on_invalid == client::OnInvalid::kSkip) return has_record.status();
@@ -255,6 +283,20 @@ class InputReader {
   }
 
  private:
+  absl::Status OpenTable(InputFile& file, CsvFile bytes) {
+    KL_ASSIGN_OR_RETURN(file.reader,
+                        TableReader::Open(std::move(bytes), file.schema, options_.dialect));
+    if (id_reader_ == nullptr && file.reader->HasIdColumn()) id_reader_ = file.reader.get();
+    return absl::OkStatus();
+  }
+
+  absl::Status CheckIdColumn() const {
+    if (options_.id_column.empty() || id_reader_ != nullptr) return absl::OkStatus();
+    return MakeError(ErrorCode::kInvalidInput,
+                     fmt::format("no input file has a column {}; correct --id-column",
+                                 QuoteText(options_.id_column)));
+  }
+
   absl::Status AddInput(const v1::PlanInput& input, const std::string& path) {
     KL_ASSIGN_OR_RETURN(const FileId id, GetFileId(path));
     const size_t column_count = client::GetRecordColumnCount(input);
@@ -428,6 +470,7 @@ class InputReader {
   const v1::Plan& plan_;
   const InputOptions& options_;
   const bool keeps_records_;
+  InputReader* follower_ = nullptr;
   uint32_t checksum_ = 0;
   std::vector<InputFile> files_;
   std::vector<Input> inputs_;
@@ -487,23 +530,27 @@ absl::StatusOr<InputRecords> ReadInputFiles(const v1::Plan& plan, const InputOpt
                                             const std::filesystem::path& output_path,
                                             ProgressBar& bar) {
   InputReader reader(plan, options);
-  KL_RETURN_IF_ERROR(reader.OpenFiles(output_path));
-  if (!reader.CanReadFilesAgain()) return reader.ReadRecords(bar);
-  // A second, concurrent pass detects a bit that flips while the first parses the files.
+  // A second pass detects a bit that flips while the first parses the files.
   InputReader second_reader(plan, options, /*keeps_records=*/false);
+  KL_RETURN_IF_ERROR(reader.FindFiles(output_path));
+  KL_RETURN_IF_ERROR(second_reader.FindFiles(output_path));
   absl::StatusOr<InputRecords> records;
-  absl::Status second_status;
-  KL_RETURN_IF_ERROR(client::RunInParallel(2, 0, [&](size_t pass_index) {
-    if (pass_index == 0) return (records = reader.ReadRecords(bar)).status();
-    second_status = second_reader.OpenFiles(output_path);
-    if (second_status.ok()) second_status = second_reader.ReadRecords(bar).status();
-    return absl::OkStatus();
-  }));
-  KL_RETURN_IF_ERROR(second_status);
-  if (reader.GetChecksum() == second_reader.GetChecksum()) return records;
-  return MakeError(ErrorCode::kVerificationFailed,
-                   "two readings of the input files differ; repeat the command once no program "
-                   "writes them, or else test the host's memory");
+  if (reader.CanReadFilesAgain()) {
+    KL_RETURN_IF_ERROR(reader.OpenFiles());
+    absl::Status second_status;
+    KL_RETURN_IF_ERROR(client::RunInParallel(2, 0, [&](size_t pass_index) {
+      if (pass_index == 0) return (records = reader.ReadRecords(bar)).status();
+      second_status = second_reader.OpenFiles();
+      if (second_status.ok()) second_status = second_reader.ReadRecords(bar).status();
+      return absl::OkStatus();
+    }));
+    KL_RETURN_IF_ERROR(second_status);
+  } else {
+    KL_RETURN_IF_ERROR(reader.OpenFilesWithFollower(second_reader));
+    KL_RETURN_IF_ERROR((records = reader.ReadRecords(bar)).status());
+  }
+  if (reader.GetChecksum() != second_reader.GetChecksum()) return MakeDifferentReadingsError();
+  return records;
 }
 
 void ReportUnknownCategories(const client::UnknownCategoryCounts& counts, CommandOutput& output) {

@@ -21,5 +21,21 @@ the default to show it: 3 of 1,500 were wrong with an earlier version of its fil
 **Cost.** `encrypt` of 50,000 rows of 20 numbers took 0.46 to 0.51 s of CPU time instead of 0.37 to 0.39, and `keys generate` of a logistic model 0.21 to 0.33 s instead of 0.22 to 0.25; three alternating runs on a busy machine.
 The second pass holds its own state of the check for summary rows. A file that changes while it is read is refused.
 
-**Remains.** A pipe can be read only once. Python converts a table once, and the scorer's queue has no checksum. Nothing can cover the caller's own copy of the records, or rows after they are returned.
-`ParsingFlipTest.KnownIssueStandardInputIsParsedOnce` shows the first.
+## Pipes, tables and the scorer's queue
+
+| Data | Protection |
+|---|---|
+| A pipe | Each `read` is copied at once for a second parser, which follows the first record by record. The checksums are compared as for files |
+| A table of Python or of the C++ library | It is converted twice. Every pass over the matrix, including that of a retry, verifies the checksum of the other conversion |
+| A scorer's record | It has a CRC-32C from its arrival. A result is returned only if the job's row at the call's index still has it, which also covers that index |
+| A scorer's result | Each row has a CRC-32C from its decryption until its caller takes it |
+
+Spooling the pipe and parsing it twice was rejected: it needs a temporary file as large as the input, and reads all of an invalid input before it refuses it.
+
+**Tests.** `ParsingFlipTest.NoWrongRecordOrLabelIsReadFromStandardInput` replaces the expected failure. `ScorerTest.ARecordThatChangesInTheQueueGetsNoScore` and the last two tests of `test_caller_memory.py` flip a chosen bit.
+
+**Cost.** CPU time for 20 columns on a busy machine: Python converts one record in 0.43 ms instead of 0.28, or 0.52 instead of 0.31 from a data frame, and 50,000 in 5.6 ms instead of 1.7. That time holds the GIL.
+`encrypt` of 50,000 rows from a pipe took 0.52 to 0.60 s instead of 0.47 to 0.50.
+A pipe's copy stays in memory until the second parser needs it: one block, or a whole run of rows that are no records. A float64 array that its owner changes before its encryption has ended now fails the call.
+
+**Not covered.** The caller's own records, and what a call has returned. That includes the copy of a data frame's index that a Python result will carry.

@@ -13,6 +13,7 @@
 #include "base/status.h"
 #include "client/connection/deadline.h"
 #include "client/connection/fork_guard.h"
+#include "client/hardware_fault.h"
 #include "compiler/frontend/circuit.h"
 
 namespace keylease::client {
@@ -45,6 +46,21 @@ InputSources MakeSources(const v1::Plan& plan, const Record& matrices, size_t re
     sources[name] = MakeInputSource(plan, name, values, values.size() / record_count);
   }
   return sources;
+}
+
+// Of one of the `record_count` rows of each of `matrices`.
+uint32_t ComputeRecordChecksum(const Record& matrices, size_t row_index, size_t record_count) {
+  uint32_t checksum = 0;
+  for (const auto& [name, values] : matrices) {
+    const size_t column_count = values.size() / record_count;
+    checksum = ComputeValueChecksum(
+        std::span(values).subspan(row_index * column_count, column_count), checksum);
+  }
+  return checksum;
+}
+
+std::span<const double> GetRow(const ResultRows& rows, size_t row_index) {
+  return std::span(rows.values).subspan(row_index * rows.column_count, rows.column_count);
 }
 
 // Whether a step failed because of the caller that ran it, so that another caller should repeat it.
@@ -83,7 +99,15 @@ struct Scorer::SharedJob {
   std::shared_ptr<const v1::JobRecord> record;
   BoundPlan plan;
   ResultRows rows;
+  // Of each of `rows`, which wait until their callers run.
+  std::vector<uint32_t> row_checksums;
 };
+
+Scorer::Call::Call(std::shared_ptr<Scorer> scorer, Record record, std::function<void()> notify)
+    : scorer_(std::move(scorer)),
+      record_(std::move(record)),
+      record_checksum_(ComputeRecordChecksum(record_, 0, 1)),
+      notify_(std::move(notify)) {}
 
 absl::StatusOr<std::shared_ptr<Scorer>> Scorer::Create(Client& client,
                                                        std::string_view circuit_json) {
@@ -184,8 +208,15 @@ absl::Status Scorer::Call::RunStep(const StepOptions& options) {
 
 absl::StatusOr<ScoredRecord> Scorer::Call::GetResult() const {
   KL_RETURN_IF_ERROR(job_->status);
-  const double* row = job_->rows.values.data() + row_index_ * job_->rows.column_count;
-  return ScoredRecord{{row, row + job_->rows.column_count}, job_->record, job_->plan};
+  const size_t record_count = job_->row_checksums.size();
+  if (row_index_ >= record_count ||
+      ComputeRecordChecksum(job_->matrices, row_index_, record_count) != record_checksum_) {
+    return MakeHardwareFaultError("a scorer's record has changed in memory");
+  }
+  const std::span<const double> row = GetRow(job_->rows, row_index_);
+  ScoredRecord scored{{row.begin(), row.end()}, job_->record, job_->plan};
+  if (ComputeValueChecksum(scored.values) == job_->row_checksums[row_index_]) return scored;
+  return MakeHardwareFaultError("a scorer's result has changed in memory");
 }
 
 void Scorer::Call::Leave() {
@@ -343,8 +374,15 @@ absl::Status Scorer::DecryptRows(SharedJob& job, const StepOptions& options) con
   KL_ASSIGN_OR_RETURN(auto cipher, options.OpenCipher(job.plan));
   job.rows = {};
   job.record = std::make_shared<const v1::JobRecord>(job.encrypted_result.job);
-  KL_RETURN_IF_ERROR(
-      client_.Decrypt(job.encrypted_result, MakeCollectingSink(job.rows), {}, std::move(cipher)));
+  job.row_checksums.clear();
+  const auto collect_rows = [&job,
+                             append_rows = MakeCollectingSink(job.rows)](const ResultRows& rows) {
+    for (size_t row_index = 0; row_index < rows.row_count; ++row_index) {
+      job.row_checksums.push_back(ComputeValueChecksum(GetRow(rows, row_index)));
+    }
+    return append_rows(rows);
+  };
+  KL_RETURN_IF_ERROR(client_.Decrypt(job.encrypted_result, collect_rows, {}, std::move(cipher)));
   // A scorer's job is deleted, so its other outputs could never be read.
   if (job.rows.unreadable_outputs.empty()) return absl::OkStatus();
   const auto& [name, reason] = *job.rows.unreadable_outputs.begin();

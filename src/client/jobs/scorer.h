@@ -55,11 +55,12 @@ class Scorer : public std::enable_shared_from_this<Scorer> {
 
    private:
     friend class Scorer;
-    Call(std::shared_ptr<Scorer> scorer, Record record, std::function<void()> notify)
-        : scorer_(std::move(scorer)), record_(std::move(record)), notify_(std::move(notify)) {}
+    Call(std::shared_ptr<Scorer> scorer, Record record, std::function<void()> notify);
 
     const std::shared_ptr<Scorer> scorer_;
     const Record record_;
+    // The job's row at `row_index_` must still have it when the result is returned.
+    const uint32_t record_checksum_;
     const std::function<void()> notify_;
     std::shared_ptr<SharedJob> job_;
     size_t row_index_ = 0;

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -32,14 +33,20 @@ class RecordSource {
 // By input name.
 using InputSources = std::map<std::string, std::shared_ptr<RecordSource>>;
 
+// The CRC-32C of `values`. `checksum` is that of the preceding ones.
+uint32_t ComputeValueChecksum(std::span<const double> values, uint32_t checksum = 0);
+
 // Returns a source over row-major `values`, which must outlive it. `column_names`, if there is one
-// per column, appear in error messages.
+// per column, appear in error messages. A pass ends with VERIFICATION_FAILED if the values that it
+// has returned do not have `expected_checksum`.
 std::shared_ptr<RecordSource> MakeMatrixSource(std::span<const double> values, size_t column_count,
-                                               std::vector<std::string> column_names = {});
+                                               std::vector<std::string> column_names = {},
+                                               std::optional<uint32_t> expected_checksum = {});
 
 // The same, with the column names of the plan's input `name`.
 std::shared_ptr<RecordSource> MakeInputSource(const v1::Plan& plan, const std::string& name,
-                                              std::span<const double> values, size_t column_count);
+                                              std::span<const double> values, size_t column_count,
+                                              std::optional<uint32_t> expected_checksum = {});
 
 // The rows that a caller gave for one input, skipped ones included.
 struct InputRowCount {

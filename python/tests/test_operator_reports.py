@@ -10,8 +10,8 @@ from pathlib import Path
 
 from faulty_cluster import poll_condition, read_metrics, require_command
 from isolated_cluster import Cluster, run_command, run_in_namespaces
-from test_known_library_issues import BUILD_DIRECTORY
 from test_node_faults import SOURCE_DIRECTORY, wait_for_leaders
+from test_shared_library import BUILD_DIRECTORY
 
 # scripts/check_alert_rules.sh extracts it.
 PROMTOOL_PATH = BUILD_DIRECTORY / "promtool/usr/bin/promtool"

@@ -21,11 +21,22 @@ It aborted before `main`, because both registered the same descriptors in the sh
 | Export the generated code | A program with another release's gateway.proto would replace the library's classes with ones of another layout |
 | Generate and compile the messages a second time | The C++ namespace would change with the package, so all of the client would be compiled twice |
 
-Neither fix changes a call's cost. The first two tests of `test_known_library_issues.py` are the former expected failures. They now also cover a thread-local object, and a job beside reflection in the program's own messages.
+Neither fix changes a call's cost. The first two tests of `test_shared_library.py` are the former expected failures. They now also cover a thread-local object, and a job beside reflection in the program's own messages.
 
-## Open: a program that used OpenSSL before `dlopen`
+## A program that used OpenSSL before `dlopen`
 
-It can crash if it exits during a handshake: 4 and 25 of 300 runs. Presumably OpenSSL frees its state under gRPC's threads, and only its first initialization can prevent that.
+It could crash if it exited during a handshake: 4 and 25 of 300 runs. OpenSSL's exit handler frees its state under gRPC's threads, and only the first initialization can omit that handler.
 
-No fix was built. OpenSSL cannot withdraw its exit handler. gRPC 1.51 cannot wait for a cancelled handshake, except by its shutdown, which takes up to 10 s and is invalid while a client exists.
-The third test expects the failure.
+| Option | Objection |
+|---|---|
+| Withdraw the handler | Neither OpenSSL nor glibc has a call for it |
+| Shut gRPC down before it | Takes up to 10 s, waits for a hung name lookup, and does nothing while a client exists |
+| Wait until the channels' arguments are released | gRPC frees TLS objects after that |
+| **Leave `OPENSSL_cleanup` before it frees anything** | Chosen |
+
+`OPENSSL_cleanup` first calls the handlers of `OPENSSL_atexit`. The library's calls `exit` again, with the status that `on_exit` has reported. The C standard leaves that undefined, but glibc defines it: the remaining handlers run, and the streams are flushed.
+The handler returns normally unless libc called `OPENSSL_cleanup`, so a program's own call skips none of its code.
+
+**Test.** The third of `test_shared_library.py` checks the exit status, the handlers and both kinds of call. It failed before the fix.
+
+**Cost.** Such a program's earlier handlers of `OPENSSL_atexit` do not run, as in a program that links the library.

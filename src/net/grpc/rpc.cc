@@ -1,5 +1,7 @@
 #include "net/grpc/rpc.h"
 
+#include <dlfcn.h>
+#include <execinfo.h>
 #include <fmt/format.h>
 #include <grpc/grpc.h>
 #include <grpcpp/generic/async_generic_service.h>
@@ -11,8 +13,10 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdlib>
 #include <mutex>
+#include <optional>
 #include <set>
 
 #include "absl/container/flat_hash_map.h"
@@ -134,10 +138,33 @@ void RetainUntilExit(std::shared_ptr<const v1::TlsFiles> files) {
   retained.insert(std::move(files));
 }
 
+// Set on the thread that runs the exit handlers.
+thread_local std::optional<int> exit_status;
+
+const void* FindLibraryBase(const void* address) {
+  Dl_info symbol{};
+  return dladdr(address, &symbol) == 0 ? nullptr : symbol.dli_fbase;
+}
+
+// OPENSSL_cleanup calls this before it frees anything. An exit handler cannot be withdrawn, but
+// glibc's `exit` is reentrant: a nested call runs the remaining handlers and ends the process.
+void SkipOpenSslCleanup() {
+  // Of this function, OPENSSL_cleanup and its caller. A program's own call must return.
+  std::array<void*, 3> frames{};
+  if (exit_status && backtrace(frames.data(), frames.size()) == frames.size() &&
+      FindLibraryBase(frames.back()) == FindLibraryBase(reinterpret_cast<void*>(&on_exit))) {
+    std::exit(*exit_status);
+  }
+}
+
 // gRPC's threads outlive main, and may still be in a handshake or closing a channel. By default
-// OpenSSL frees its state under them at exit. Only its first initialization can prevent that.
+// OpenSSL frees its state under them at exit. The option applies only if this is its first
+// initialization.
 [[gnu::constructor]] void DisableOpenSslCleanup() {
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  // Handlers run in reverse order, so this one precedes OpenSSL's.
+  on_exit([](int status, void* /*argument*/) { exit_status = status; }, nullptr);
+  OPENSSL_atexit(SkipOpenSslCleanup);
 }
 
 void InitializeGrpc() {

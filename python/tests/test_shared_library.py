@@ -1,16 +1,10 @@
-"""The C++ library in programs that share state with it, and its known issue in README.md.
-
-With KEYLEASE_OMIT_TRIGGERS=1 and --runxfail, that test omits its trigger and must pass.
-"""
+"""The C++ library in programs that share state with it."""
 
 import os
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
-from isolated_cluster import KnownIssueError
-from test_known_issues import HAS_TRIGGER, detect_symptom, mark_known_issue
 from test_node_faults import SOURCE_DIRECTORY
 
 import keylease
@@ -71,19 +65,28 @@ PLUGIN_HOST = r"""
 #include <dlfcn.h>
 #include <openssl/ssl.h>
 #include <unistd.h>
+#include <cstdio>
 #include <cstdlib>
 
 int main(int argument_count, char** arguments) {
-  std::atexit([] { usleep(100000); });
-  if (argument_count == 4) OPENSSL_init_ssl(0, nullptr);
+  static const bool cleans_up = argument_count > 4;
+  std::atexit([] {
+    usleep(100000);
+    std::printf("last handler, ");
+  });
+  OPENSSL_init_ssl(0, nullptr);
+  OPENSSL_atexit([] { std::printf("cleanup, "); });
+  std::atexit([] {
+    if (cleans_up) OPENSSL_cleanup();
+    std::printf("first handler, ");
+  });
   void* const plugin = dlopen(arguments[1], RTLD_NOW);
   if (plugin == nullptr) return 2;
-  OPENSSL_init_ssl(0, nullptr);
   const auto function = reinterpret_cast<void (*)(const char*, int)>(dlsym(plugin, "CreateScorer"));
-  function(arguments[2], std::atoi(arguments[3]));
+  if (!cleans_up) function(arguments[2], std::atoi(arguments[3]));
+  return 7;
 }
 """
-CONTROL_ARGUMENTS = () if HAS_TRIGGER else ("--control",)
 
 
 @pytest.fixture
@@ -102,14 +105,12 @@ def compile_program(path, source, *options):
     return path
 
 
-def expect_no_crash(*command):
-    """A use of freed memory can end with any signal, or hang."""
+def expect_no_crash(*command, exit_status=0):
+    """Return the output. A use of freed memory can end with any signal, or hang."""
     command = ["prlimit", "--core=0", *command]
-    with detect_symptom(subprocess.TimeoutExpired):
-        process = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
-    if process.returncode < 0:
-        raise KnownIssueError(f"signal {-process.returncode}: {process.stderr}")
-    assert process.returncode == 0, process
+    process = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+    assert process.returncode == exit_status, process
+    return process.stdout
 
 
 def test_destructors_of_static_and_thread_local_objects_run_a_job(home, tmp_path):
@@ -126,11 +127,12 @@ def test_program_links_the_library_and_its_own_generated_code(home, tmp_path):
     expect_no_crash(program, home)
 
 
-@mark_known_issue("library-shares-process-state", strict=False)
 def test_program_that_loads_the_library_after_openssl_exits_during_a_handshake(home, tmp_path):
     plugin = compile_program(tmp_path / "plugin", PLUGIN, "-shared", "-fPIC", *LINK_OPTIONS)
     host = compile_program(tmp_path / "host", PLUGIN_HOST, "-lssl", "-lcrypto")
-    deadline = time.monotonic() + 25
-    while time.monotonic() < deadline:
-        for timeout_us in range(0, 5000, 500):
-            expect_no_crash(host, plugin, home, str(timeout_us), *CONTROL_ARGUMENTS)
+    for timeout_us in range(0, 5000, 250):
+        output = expect_no_crash(host, plugin, home, str(timeout_us), exit_status=7)
+        assert output == "first handler, last handler, "
+    # The program's own call of OPENSSL_cleanup still runs and returns.
+    output = expect_no_crash(host, plugin, home, "0", "--clean-up", exit_status=7)
+    assert output == "cleanup, first handler, last handler, "

@@ -43,7 +43,7 @@ struct Backend {
   // The same for each request for admission alone.
   std::vector<std::string> submitted_job_ids;
   std::vector<std::string> uploaded_payloads;
-  // The gateway that gets the next submission stops answering.
+  // The gateway that gets the next submission after `submission_errors` stops answering.
   bool pause_on_submission = false;
   // Whether it still responds to a ping, with UNAVAILABLE.
   bool paused_gateway_reports = false;
@@ -70,6 +70,12 @@ class ScriptedGateway final : public v1::Gateway::Service {
   ~ScriptedGateway() override { StopServer(*server_); }
 
   const std::string& GetAddress() const { return address_; }
+  int GetPingCount() const { return ping_count_; }
+
+  void Resume() {
+    const std::lock_guard lock(backend_.mutex);
+    is_paused_ = false;
+  }
 
   grpc::Status Ping(grpc::ServerContext* context, const v1::PingRequest* /*request*/,
                     v1::PingResponse* /*response*/) override {
@@ -99,7 +105,9 @@ class ScriptedGateway final : public v1::Gateway::Service {
       const std::lock_guard lock(backend_.mutex);
       backend_.submitted_job_ids.push_back(request->header().job_id());
       backend_.submitted.notify_all();
-      is_paused_ |= std::exchange(backend_.pause_on_submission, false);
+      if (backend_.submission_errors.empty()) {
+        is_paused_ |= std::exchange(backend_.pause_on_submission, false);
+      }
     }
     const auto lock = Enter(*context);
     if (const absl::Status status = TakeNextStatus(backend_.submission_errors); !status.ok()) {
@@ -333,6 +341,18 @@ TEST_F(JobServiceTest, ALongOverloadSeparatesTwoOutages) {
   EXPECT_THAT(Connect({.unavailable_timeout = 100ms}).Submit(batch_), IsOk());
 }
 
+TEST_F(JobServiceTest, ShortOverloadsDoNotCountTowardAnOutage) {
+  // Each pair of refusals is 1 to 1.5 s apart, and the outages take a few milliseconds each.
+  const absl::Status outage = MakeError(ErrorCode::kUnavailable, "down", 1ms);
+  for (int index = 0; index < 3; ++index) {
+    LockBackend()->submission_errors.push_back(outage);
+    LockBackend()->submission_errors.push_back(MakeError(ErrorCode::kOverloaded, "full", 1s));
+    LockBackend()->submission_errors.push_back(MakeError(ErrorCode::kOverloaded, "full", 1ms));
+  }
+  LockBackend()->submission_errors.push_back(outage);
+  EXPECT_THAT(Connect({.unavailable_timeout = 3s}).Submit(batch_), IsOk());
+}
+
 TEST_F(JobServiceTest, TheWaitForAWindowSeparatesTwoOutages) {
   const absl::Status outage = MakeError(ErrorCode::kUnavailable, "down", 1ms);
   const absl::Status refusal = MakeError(ErrorCode::kOverloaded, "full", 1s);
@@ -410,6 +430,27 @@ TEST_F(JobServiceTest, LeavesAGatewayThatCannotServe) {
   EXPECT_THAT(LockBackend()->submitted_job_ids, ElementsAre(job_id_, job_id_));
 }
 
+TEST_F(JobServiceTest, ARetryThatWaitsForTheStoresEndsWithTheTimeout) {
+  LockBackend()->submission_errors = {MakeError(ErrorCode::kUnavailable, "down")};
+  LockBackend()->pause_on_submission = true;
+  LockBackend()->paused_gateway_reports = true;
+  const ScopedDeadline deadline(Deadline::clock::now() + 30s);
+  EXPECT_THAT(Connect({first_.GetAddress()}, {.unavailable_timeout = 1s}).Submit(batch_),
+              FailsWith(ErrorCode::kUnavailable, "unavailable for 1 s"));
+}
+
+TEST_F(JobServiceTest, TheFirstAttemptsWaitForTheStoresCountsTowardTheTimeout) {
+  LockBackend()->pause_on_submission = true;
+  LockBackend()->paused_gateway_reports = true;
+  JobService& jobs = Connect({first_.GetAddress()}, {.unavailable_timeout = 2s});
+  auto submission = std::async(std::launch::async, [&] { return jobs.Submit(batch_); });
+  EXPECT_TRUE(test::WaitUntil([&] { return first_.GetPingCount() >= 3; }));
+  std::this_thread::sleep_for(2s);
+  LockBackend()->submission_errors.assign(2, MakeError(ErrorCode::kUnavailable, "down"));
+  first_.Resume();
+  EXPECT_THAT(submission.get(), FailsWith(ErrorCode::kUnavailable, "unavailable for 2 s"));
+}
+
 TEST_F(JobServiceTest, ADeadlineEndsACallAndItsRetries) {
   LockBackend()->pause_on_submission = true;
   for (const std::string& address : {first_.GetAddress(), test::PickLoopbackAddress()}) {
@@ -469,6 +510,18 @@ TEST_F(JobServiceTest, ReplacesAConnectionThatAFirewallHasDropped) {
   firewall.DropConnections();
   EXPECT_THAT(jobs.Submit(batch_), IsOk());
   EXPECT_THAT(LockBackend()->submitted_job_ids, ElementsAre(job_id_, job_id_));
+}
+
+// The relay acknowledges the bytes that it drops, as it would those for a slow link.
+TEST_F(JobServiceTest, KnownIssueAnUploadThatIsDroppedBeyondAProxyStalls) {
+  test::TcpRelay proxy(first_.GetAddress());
+  JobService& jobs = Connect({proxy.GetAddress()});
+  ASSERT_THAT(jobs.Submit(batch_), IsOk());
+  proxy.DropConnections();
+  const ScopedDeadline deadline(Deadline::clock::now() + 5s);
+  const MemoryBatch batch({}, {std::string(1 << 20, 'x')});
+  const bool is_accepted = jobs.Submit(batch.CopyWithNewJobId()).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_accepted), "is_accepted");
 }
 
 TEST_F(JobServiceTest, ReplacesAStreamThatAFirewallHasDropped) {

@@ -32,3 +32,14 @@ One `getsockopt` per busy connection every 0.1 s, one timer a second per request
 
 **Tests.** Four of the five tests in `python/tests/test_dropped_connections.py` fail with the first attempt.
 `RpcTest.AChannelConnectsAgainAfterItsSocketIsShutDown` checks the layout, and `ChannelSocketsTest` that no other socket is affected.
+
+## Beyond a proxy (K38)
+
+**Open.** `JobServiceTest.KnownIssueAnUploadThatIsDroppedBeyondAProxyStalls` reproduces it. The wait is that of the upload on the slowest supported link, 32 s per MB. Until then the client sees the same bytes on both: the proxy acknowledges
+the request, and the gateway sends nothing before it has all of it. None of these was built:
+
+| Option | Objection |
+|---|---|
+| Repeat after 30 s without an acknowledgment, and double that each time | A slow link behind a proxy would send each part two or three times in ordinary use, while the proxy still forwards the abandoned copies |
+| Measure the link with a large probe | It takes the bandwidth of the upload that it judges |
+| The gateway answers pings, sent ahead of each upload, after stated delays | It would tell the two apart, since a slow upload delays no response. It needs a new call in the protocol |

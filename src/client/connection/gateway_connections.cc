@@ -298,6 +298,17 @@ void GatewayConnections::RecordProgress(const Attempt& attempt) {
   attempt.connection->progress_time = Clock::now();
 }
 
+std::optional<GatewayConnections::Clock::time_point> GatewayConnections::GetUnservedTime(
+    const std::weak_ptr<Connection>& connection) const {
+  const absl::MutexLock lock(&mutex_);
+  const std::shared_ptr<Connection> locked = connection.lock();
+  // A later response to a call shows that the gateway serves at least some.
+  if (!locked || !locked->unserved_since || locked->success_time > *locked->unserved_since) {
+    return std::nullopt;
+  }
+  return locked->unserved_since;
+}
+
 bool GatewayConnections::EndAttempt(Attempt attempt, bool has_failed) {
   const absl::MutexLock lock(&mutex_);
   // Moved here so that it releases its references under the lock, where they are never the last.
@@ -308,7 +319,7 @@ bool GatewayConnections::EndAttempt(Attempt attempt, bool has_failed) {
   connection.unary_call_count -= ended.stream ? 0 : 1;
   --attempt_count_;
   if (!has_failed) {
-    connection.progress_time = Clock::now();
+    connection.progress_time = connection.success_time = Clock::now();
   } else if (!connection.has_stalled) {
     RecordFailure(ended.gateway_index);
   }

@@ -89,6 +89,10 @@ class GatewayConnections {
   absl::StatusOr<Attempt> BeginAttempt(size_t request_bytes, CallKind kind);
   // The transport has taken another message of a streamed request.
   void RecordProgress(const Attempt& attempt);
+  // The time since which the gateway has answered each ping on an attempt's connection with
+  // UNAVAILABLE, if it has.
+  std::optional<Clock::time_point> GetUnservedTime(
+      const std::weak_ptr<Connection>& connection) const;
   // `has_failed` makes later calls avoid the gateway until it responds to a probe. Returns whether
   // the gateway was responsive while the attempt's connection was stalled or slowly transferring.
   bool EndAttempt(Attempt attempt, bool has_failed);
@@ -124,6 +128,8 @@ class GatewayConnections {
     size_t bytes_ahead_of_ping = 0;
     // The start of the first of the consecutive pings that the gateway could not serve.
     std::optional<Clock::time_point> unserved_since;
+    // The end of the last attempt that did not find the service unavailable.
+    Clock::time_point success_time;
     // The last time that a payload delayed a ping, while the gateway was serving.
     Clock::time_point slow_transfer_time;
     bool has_stalled = false;

@@ -32,6 +32,9 @@ constexpr auto kMaxOverloadBackoff = 3333ms;
 // How often a call that waits for its next attempt looks at its stop token.
 constexpr auto kStopCheckInterval = 100ms;
 constexpr auto kExpiryCheckInterval = 1s;
+// The longest that a gateway lets a call wait for an unavailable role. An attempt that lasts longer
+// waits for something else, such as a compilation.
+constexpr auto kMaxOutageWait = 10s;
 constexpr auto kUploadPollInterval = 5ms;
 // Even with an `overloaded_timeout` of zero, a window's first waiter reaches the service.
 constexpr auto kMinWindowWait = GatewayPool::kMaxWindowGrowthInterval + 100ms;
@@ -340,10 +343,6 @@ void GatewayPool::FailWaitingUploads(const absl::Status& status) {
 }
 
 bool GatewayPool::TrySendAttempt(const std::shared_ptr<AsyncRequest>& request) {
-  struct RunningAttempt {
-    Attempt attempt;
-    std::optional<std::stop_callback<std::function<void()>>> on_stop;
-  };
   const absl::StatusOr<Attempt> attempt =
       BeginAttempt(request->request_bytes,
                    request->is_streamed ? CallKind::kJobStream : CallKind::kUnary, request->retry);
@@ -355,17 +354,47 @@ bool GatewayPool::TrySendAttempt(const std::shared_ptr<AsyncRequest>& request) {
   }
   const auto running = std::make_shared<RunningAttempt>();
   running->attempt = *attempt;
-  auto on_finished = [this, request, running](const absl::Status& status) {
+  auto on_finished = [this, request, running](absl::Status status) {
+    if (running->has_timed_out && (HasErrorCode(status, ErrorCode::kCancelled) ||
+                                   HasErrorCode(status, ErrorCode::kDeadlineExceeded))) {
+      status = MakeError(ErrorCode::kUnavailable, "it cannot reach the stores or the coordinator");
+    }
     RetryDecision decision = EndAttempt(std::move(running->attempt), status, request->retry);
     // The window delays the retry. During a backoff, later submissions would pass it.
     if (EndSubmission(*request, status) && decision.retry_delay) decision.retry_delay.emplace();
     ApplyRetryDecision(request, decision);
   };
   const std::stop_token stop_token = request->retry.context.stop_token;
-  running->on_stop.emplace(
-      stop_token, attempt->stream ? SendStreamed(*request, *attempt->stream, std::move(on_finished))
-                                  : SendUnary(*request, *attempt, std::move(on_finished)));
+  const std::optional<Clock::time_point> unavailable_since =
+      request->retry.refusal_count > 0 ? std::nullopt : request->retry.unavailable_since;
+  running->cancel = attempt->stream
+                        ? SendStreamed(*request, *attempt->stream, std::move(on_finished))
+                        : SendUnary(*request, *attempt, std::move(on_finished));
+  running->on_stop.emplace(stop_token, running->cancel);
+  // In milliseconds, because a timeout may exceed the range of the clock.
+  if (unavailable_since &&
+      std::chrono::floor<std::chrono::milliseconds>(Clock::now() - *unavailable_since) +
+              kMaxOutageWait >
+          retry_options_.unavailable_timeout) {
+    ScheduleOutageCheck(running, attempt->connection,
+                        *unavailable_since + retry_options_.unavailable_timeout);
+  }
   return true;
+}
+
+void GatewayPool::ScheduleOutageCheck(std::weak_ptr<RunningAttempt> running,
+                                      decltype(Attempt::connection)::weak_type connection,
+                                      Clock::time_point time) {
+  attempt_loop_.PostAt(
+      time, [this, running = std::move(running), connection = std::move(connection)] {
+        const std::shared_ptr<RunningAttempt> locked = running.lock();
+        if (!locked || Clock::now() > locked->start_time + kMaxOutageWait) return;
+        if (!connections_.GetUnservedTime(connection)) {
+          return ScheduleOutageCheck(running, connection, Clock::now() + kStopCheckInterval);
+        }
+        locked->has_timed_out = true;
+        locked->cancel();
+      });
 }
 
 std::function<void()> GatewayPool::SendUnary(const AsyncRequest& request, const Attempt& attempt,
@@ -461,6 +490,12 @@ GatewayPool::RetryDecision GatewayPool::EndAttempt(Attempt attempt, absl::Status
     status = AddContext(status, connections_.DescribeGateway(attempt.gateway_index));
     retry.last_error = status;
   }
+  // A gateway waits for an unavailable role before it fails a call, but its pings do not.
+  std::optional<Clock::time_point> outage_start_time;
+  if (has_failed && !retry.unavailable_since) {
+    outage_start_time = connections_.GetUnservedTime(attempt.connection);
+    if (outage_start_time) outage_start_time = std::max(*outage_start_time, attempt.start_time);
+  }
   const bool was_delayed = connections_.EndAttempt(std::move(attempt), has_failed);
   if (!expiry.ok()) return {expiry};
   if (HasErrorCode(status, ErrorCode::kPermissionDenied) && ReloadCertificate(retry)) {
@@ -471,7 +506,10 @@ GatewayPool::RetryDecision GatewayPool::EndAttempt(Attempt attempt, absl::Status
   const std::lock_guard lock(mutex_);
   if (is_shut_down_ && !status.ok()) return {MakeShutdownError()};
   if (is_overloaded) ++overloaded_count_;
-  return DecideRetry(status, retry);
+  RetryDecision decision = DecideRetry(status, retry);
+  // After the decision, so that another gateway still gets an attempt.
+  if (outage_start_time && !was_delayed) retry.unavailable_since = outage_start_time;
+  return decision;
 }
 
 absl::Status GatewayPool::DescribeTimeout(const absl::Status& status) const {
@@ -494,6 +532,12 @@ GatewayPool::RetryDecision GatewayPool::DecideRetry(const absl::Status& status,
   } else if (now - retry.last_unavailable_time >= retry_options_.unavailable_timeout) {
     retry.unavailable_since.reset();
   }
+  if (retry.unavailable_since && retry.refusal_count >= (is_overloaded ? 1 : 2)) {
+    retry.unavailable_since =
+        std::min(now, *retry.unavailable_since + (now - retry.last_refusal_time));
+  }
+  retry.refusal_count = is_overloaded ? retry.refusal_count + 1 : 0;
+  if (is_overloaded) retry.last_refusal_time = now;
   auto& since = is_overloaded ? retry.overloaded_since : retry.unavailable_since;
   const auto timeout =
       is_overloaded ? retry_options_.overloaded_timeout : retry_options_.unavailable_timeout;

@@ -25,10 +25,10 @@
 
 namespace keylease::client {
 
-// How long one request is repeated, counted from its first failure of that kind.
+// How long one request is repeated, counted from the first sign of that kind of failure.
 struct RetryOptions {
-  // While no gateway answers, or the service answers UNAVAILABLE. Answers of OVERLOADED in between
-  // restart it only if they last this long.
+  // While no gateway answers, or the service answers UNAVAILABLE. A series of several answers
+  // of OVERLOADED does not count, and restarts it if it lasts this long.
   std::chrono::milliseconds unavailable_timeout = std::chrono::seconds(30);
   // While the service answers OVERLOADED. Each retry waits for the service's hint, or for a slot of
   // its window.
@@ -148,6 +148,9 @@ class GatewayPool {
     std::optional<Clock::time_point> unavailable_since;
     Clock::time_point last_unavailable_time;
     std::optional<Clock::time_point> overloaded_since;
+    // Of the answers of OVERLOADED since the last one of UNAVAILABLE.
+    int refusal_count = 0;
+    Clock::time_point last_refusal_time;
     // Of the last attempt that found the service unavailable.
     absl::Status last_error;
     // When it last began to wait for its window or for other uploads.
@@ -172,6 +175,15 @@ class GatewayPool {
     std::shared_ptr<RetainedSlot> slot;
     bool is_streamed = false;
     RetryState retry;
+  };
+
+  struct RunningAttempt {
+    Attempt attempt;
+    const Clock::time_point start_time = Clock::now();
+    std::function<void()> cancel;
+    std::optional<std::stop_callback<std::function<void()>>> on_stop;
+    // Whether it was cancelled at the end of `unavailable_timeout`.
+    std::atomic<bool> has_timed_out = false;
   };
 
   using Windows = SubmissionWindows<std::shared_ptr<AsyncRequest>>;
@@ -218,6 +230,11 @@ class GatewayPool {
   void SendAttempt(const std::shared_ptr<AsyncRequest>& request);
   // Returns false if `request` is an upload that must wait.
   bool TrySendAttempt(const std::shared_ptr<AsyncRequest>& request);
+  // From `time` on, cancels a retry whose gateway still reports that it cannot serve. The gateway
+  // would let it wait for the stores or the coordinator.
+  void ScheduleOutageCheck(std::weak_ptr<RunningAttempt> running,
+                           decltype(Attempt::connection)::weak_type connection,
+                           Clock::time_point time);
   void SendWaitingUploads();
   // Ends the uploads that have waited through the outage that `status` reports.
   void FailWaitingUploads(const absl::Status& status);

@@ -16,6 +16,7 @@
 #include <new>
 #include <optional>
 #include <system_error>
+#include <thread>
 
 #include "base/byte_size.h"
 #include "base/file_descriptor.h"
@@ -92,7 +93,8 @@ absl::StatusOr<int> WaitForCompiler(pid_t pid, std::chrono::seconds idle_timeout
   }
   LogEvent(LogLevel::kWarning, "idle_compiler_process_killed", {{"pid", pid}});
   kill(pid, SIGKILL);
-  TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
+  // A process in an uninterruptible wait, as for a hung disk, ends only after that wait.
+  std::thread([pid] { TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0)); }).detach();
   return MakeError(
       ErrorCode::kOverloaded,
       fmt::format("the gateway's compiler process used no CPU time for {} s", idle_timeout.count()),

@@ -68,6 +68,32 @@ TEST(CompilerProcessTest, IsKilledOnlyIfItUsesNoCpuTime) {
             absl::OkStatus());
 }
 
+TEST(CompilerProcessTest, IsAbandonedIfItDoesNotEndAfterItsKill) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path program = directory.GetPath() / "keyleased";
+  // A parent learns of a traced process's end only after the tracer, which here never waits. The
+  // tracer removes the program after a minute, unless the test's end has done so.
+  std::ofstream(program) << R"(#!/usr/bin/python3
+import ctypes, os, signal, sys, time
+PR_SET_PTRACER, PTRACE_SEIZE = 0x59616D61, 0x4206
+libc = ctypes.CDLL(None)
+libc.prctl(PR_SET_PTRACER, ctypes.c_long(-1), 0, 0, 0)
+if os.fork() > 0:
+    signal.pause()
+libc.ptrace(PTRACE_SEIZE, os.getppid(), None, None)
+deadline = time.monotonic() + 60
+while os.path.exists(sys.argv[0]) and time.monotonic() < deadline:
+    time.sleep(0.1)
+os.remove(sys.argv[0])
+)";
+  std::filesystem::permissions(program, std::filesystem::perms::owner_all);
+  EXPECT_THAT(gateway::RunCompilerProcess(program, MakeRequest(kRiskCircuit), kMemoryLimitBytes,
+                                          std::chrono::seconds(1))
+                  .status(),
+              HasCode(ErrorCode::kOverloaded));
+  EXPECT_TRUE(std::filesystem::exists(program));
+}
+
 TEST(CompilerProcessTest, EndsAtItsMemoryLimit) {
   // NOLINTNEXTLINE(misc-redundant-expression): without a sanitizer, both expand to 0.
   if (__has_feature(address_sanitizer) || __has_feature(thread_sanitizer)) {

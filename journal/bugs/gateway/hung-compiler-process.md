@@ -10,7 +10,8 @@ crash. A pause of the gateway itself does not count.
 
 **Rejected.** A timeout for the whole compilation would refuse large circuits on a busy machine.
 
-**Limits.** A process that the kernel cannot kill still blocks its plan.
+**A process that does not end (K38).** The gateway then waited for the killed process, which one in an uninterruptible wait delays for good. A thread of its own now reaps it.
+`CompilerProcessTest.IsAbandonedIfItDoesNotEndAfterItsKill` hides the process's end behind a tracer. Such a process keeps its memory beside the next compilation's.
 
 **Cost.** The gateway reads the process's CPU time every 20 ms.
 

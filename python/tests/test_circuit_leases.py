@@ -3,8 +3,9 @@
 import shutil
 
 import pytest
-from isolated_cluster import run_command
+from isolated_cluster import Cluster, run_command, run_in_namespaces
 from test_catalog import make_layer
+from test_known_client_issues import open_submit_client
 from test_seal import (
     SMALL,
     TensealSecret,
@@ -112,3 +113,21 @@ def test_a_lease_cannot_fail_a_rotation(cluster, client, tmp_path):
         assert client.run("wide", [[0.5] * 32]).generation == 2
         shutil.copytree(client.home / "secrets", second_home / "secrets", dirs_exist_ok=True)
         assert scorer.score([0.5] * 32).generation == 2
+
+
+@run_in_namespaces
+def test_scorer_survives_a_rotation_right_after_a_move_of_its_tenant() -> None:
+    x = keylease.Input("x", length=1, minimum=0, maximum=1)
+    cluster = Cluster()
+    cluster.start_on_loopback("--shards", 2)
+    client = cluster.create_tenant("hospital")
+    cluster.move_tenant("hospital", 0, check=False)
+    client.register_circuit(keylease.Circuit.from_outputs("risk", x * x * x))
+    client.generate_keys()
+    submitter = open_submit_client(client, cluster.directory, "submitter")
+    scorer = submitter.create_scorer("risk")
+    client.register_circuit(keylease.Circuit.from_outputs("risk", x + 1))
+    cluster.move_tenant("hospital", 1)
+    client.generate_keys()
+    shutil.copytree(client.home / "secrets", submitter.home / "secrets", dirs_exist_ok=True)
+    assert scorer.score([0.5]).generation == 2

@@ -234,6 +234,7 @@ Task<absl::StatusOr<v1::GetTenantResponse>> GetTenant(Call& call, v1::GetTenantR
   const v1::TenantRecord& tenant = reply.tenant();
   v1::GetTenantResponse response;
   *response.mutable_replaced_leases() = reply.replaced_leases();
+  response.set_incomplete_leases_ms(reply.incomplete_leases_ms());
   response.set_tenant(tenant.name());
   response.set_circuit_revision(tenant.circuit_revision());
   response.set_generation_acknowledged(!tenant.has_retiring());

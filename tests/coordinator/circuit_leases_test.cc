@@ -43,6 +43,14 @@ TEST_F(CircuitLeasesTest, ListsAReplacedVersionUntilItsLeaseExpires) {
   EXPECT_TRUE(leases_.ListReplaced(tenant_, renewal_time + CircuitLeases::kLifetime).empty());
 }
 
+TEST_F(CircuitLeasesTest, OnlyTheLeasesOfAnEarlierLeadersTenantsMayBeMissing) {
+  using std::chrono_literals::operator""s;
+  leases_.ExpectRenewals({{"inherited", {}}}, TimePoint(1s));
+  EXPECT_EQ(leases_.GetRecoveryTime("inherited", TimePoint(3s)), CircuitLeases::kRecoveryTime - 2s);
+  EXPECT_EQ(leases_.GetRecoveryTime("inherited", TimePoint(CircuitLeases::kLifetime)), 0s);
+  EXPECT_EQ(leases_.GetRecoveryTime("new", TimePoint(3s)), 0s);
+}
+
 TEST_F(CircuitLeasesTest, AVersionIsListedUntilEveryClientHasReleasedIt) {
   Renew(1, 1, "earlier");
   Renew(2, 1, "earlier");

@@ -19,4 +19,17 @@
 A rotation already puts the required keys first, so an administrator is never blocked and need not close the scorers. But the refusal advised fewer keys or a larger quota. It now names `keys generate` if the generation has keys that no registered
 circuit needs. `test_a_rotation_frees_the_key_quota_that_a_scorer_uses` fails with 0.5.0, at that advice.
 
-**Tests.** The first two of `test_known_client_issues.py` expect the failures.
+**Test.** The first of `test_known_client_issues.py` expects the failure of K47.
+
+## K52 after a failover or a move
+
+**Fix.** For 12 s after a shard's start, `GetTenant` says that the leases of a tenant that it has loaded may be incomplete. Every running client renews its leases within that time. A rotation then waits and asks again,
+but only if its selection omits a key of the current generation or changes the parameters, since a version that runs now can miss no other key. An immediate rotation takes no leases and never waits.
+
+Storing the leases was rejected again: it needs a stored format, and a commit whenever a scorer starts or ends.
+
+**Tests.** `test_scorer_survives_a_rotation_right_after_a_move_of_its_tenant` failed before the fix. `OnlyTheLeasesOfAnEarlierLeadersTenantsMayBeMissing` covers the interval.
+
+**Cost.** Such a rotation takes up to 12 s longer. One field in two responses; a coordinator, gateway or rotating client of 0.5.0 behaves as before.
+
+**Remains.** The documented limit of eight versions, and a scorer that reaches no gateway in those 12 s.

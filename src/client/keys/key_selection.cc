@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <iterator>
 #include <set>
+#include <thread>
 #include <utility>
 
 #include "absl/algorithm/container.h"
@@ -19,9 +20,22 @@ namespace {
 
 using Calls = GatewayPool::Calls;
 
+// Each change of coordinator starts another wait, and a series of them must not prevent a rotation.
+constexpr int kMaxLeaseWaitCount = 3;
+constexpr std::chrono::milliseconds kInterruptionCheckInterval{100};
+
 absl::Status CheckInterruption(const GatewayPool& gateways) {
   if (gateways.IsShutDown()) return MakeError(ErrorCode::kCancelled, "the client is closed");
   return GetCallContext().Check();
+}
+
+absl::Status WaitInterruptibly(const GatewayPool& gateways, std::chrono::milliseconds duration) {
+  for (const Deadline end_time = Deadline::clock::now() + duration;
+       Deadline::clock::now() < end_time;) {
+    KL_RETURN_IF_ERROR(CheckInterruption(gateways));
+    std::this_thread::sleep_for(kInterruptionCheckInterval);
+  }
+  return absl::OkStatus();
 }
 
 absl::Status CheckCompilation(const GatewayPool& gateways, const compiler::Circuit& circuit,
@@ -206,7 +220,21 @@ absl::StatusOr<KeySelection> KeyService::SelectKeys(
 
 absl::StatusOr<std::vector<std::vector<v1::KeySlice>>> KeyService::SelectLeasedKeys(
     const ckks::ParameterChoice& parameters, std::span<const v1::KeySlice> existing_keys) const {
-  KL_ASSIGN_OR_RETURN(const v1::GetTenantResponse tenant, GetTenant());
+  KL_ASSIGN_OR_RETURN(v1::GetTenantResponse tenant, GetTenant());
+  // A new coordinator learns the leases from their renewals. A version that runs now can only miss
+  // a key that the selection omits.
+  const std::vector<v1::KeySlice> current_keys = plan::GetManifestKeys(tenant.manifest());
+  const bool keeps_parameters =
+      tenant.manifest().identity().parameters_digest() == parameters.GetDigest();
+  const bool omits_keys = std::ranges::any_of(current_keys, [&](const v1::KeySlice& key) {
+    return !keeps_parameters || !plan::ContainsKey(existing_keys, key);
+  });
+  for (int count = 0; omits_keys && tenant.incomplete_leases_ms() > 0 && count < kMaxLeaseWaitCount;
+       ++count) {
+    KL_RETURN_IF_ERROR(
+        WaitInterruptibly(gateways_, std::chrono::milliseconds(tenant.incomplete_leases_ms())));
+    KL_ASSIGN_OR_RETURN(tenant, GetTenant());
+  }
   std::vector<std::vector<v1::KeySlice>> leased_slices;
   for (const v1::CircuitLease& lease : tenant.replaced_leases()) {
     auto slices = SelectVersionKeys(lease, parameters, existing_keys);

@@ -1,8 +1,18 @@
 #include "coordinator/shard/circuit_leases.h"
 
-#include <set>
-
 namespace keylease::coordinator {
+
+void CircuitLeases::ExpectRenewals(const std::map<std::string, v1::TenantRecord>& tenants,
+                                   TimePoint now) {
+  for (const auto& [name, tenant] : tenants) inherited_tenants_.insert(name);
+  recovery_end_time_ = now + kRecoveryTime;
+}
+
+std::chrono::milliseconds CircuitLeases::GetRecoveryTime(const std::string& tenant,
+                                                         TimePoint now) const {
+  if (now >= recovery_end_time_ || !inherited_tenants_.contains(tenant)) return {};
+  return std::chrono::ceil<std::chrono::milliseconds>(recovery_end_time_ - now);
+}
 
 void CircuitLeases::Renew(const v1::TenantRecord& tenant, const v1::LeaseRenewal& renewal,
                           TimePoint now) {

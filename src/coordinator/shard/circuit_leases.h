@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -16,9 +17,16 @@ namespace keylease::coordinator {
 class CircuitLeases {
  public:
   static constexpr std::chrono::seconds kLifetime{60};
+  // A client renews its leases every 10 s.
+  static constexpr std::chrono::seconds kRecoveryTime{12};
   // Per tenant. The second bounds the work that a `submit` certificate can add to a rotation.
   static constexpr size_t kMaxClientCount = 256;
   static constexpr size_t kMaxListedCount = 8;
+
+  // An earlier leader may have held leases of these tenants.
+  void ExpectRenewals(const std::map<std::string, v1::TenantRecord>& tenants, TimePoint now);
+  // How much longer ListReplaced may lack such a lease.
+  std::chrono::milliseconds GetRecoveryTime(const std::string& tenant, TimePoint now) const;
 
   // Ignores a new client beyond kMaxClientCount.
   void Renew(const v1::TenantRecord& tenant, const v1::LeaseRenewal& renewal, TimePoint now);
@@ -31,6 +39,8 @@ class CircuitLeases {
   // By tenant and client, with the expiry time.
   std::map<std::string, std::map<uint64_t, std::pair<v1::LeaseRenewal, TimePoint>>> renewals_;
   TimePoint next_removal_time_;
+  std::set<std::string> inherited_tenants_;
+  TimePoint recovery_end_time_;
 };
 
 }  // namespace keylease::coordinator

@@ -57,6 +57,7 @@ Shard::Shard(ShardContext context, const v1::ClusterSettings& settings, ShardRec
       registry_(context_, records),
       table_(context_, registry_, records),
       generations_(parts_, jobs_, std::chrono::seconds(settings.drain_timeout_s())) {
+  circuit_leases_.ExpectRenewals(registry_.GetTenants(), context_.runtime.GetTime());
   for (const std::string& tenant : records.pending_recounts) jobs_.StartRecount(tenant);
   tasks_.Spawn(RunPeriodically(context_.runtime, kCheckpointInterval,
                                [this] { Checkpoint(BatchLog::Scope::kDueBatches); }));
@@ -207,6 +208,8 @@ Task<Shard::Result> Shard::RunOperation(v1::TenantRequest& request) {
         for (v1::CircuitLease& lease : circuit_leases_.ListReplaced(tenant, now)) {
           *response.add_replaced_leases() = std::move(lease);
         }
+        response.set_incomplete_leases_ms(
+            circuit_leases_.GetRecoveryTime(tenant.name(), now).count());
       }
       co_return co_await ReturnWhenDurable(std::move(response));
     }

@@ -98,3 +98,21 @@ def test_closed_standard_descriptors_do_not_reach_the_output(client, tmp_path, r
     )
     expected = (0, 3) if redirections == "2>&-" else (1, 0)
     assert (process.returncode, len(process.stdout.splitlines())) == expected
+
+
+def test_run_writes_its_output_to_a_directory_that_it_cannot_list(client, tmp_path):
+    client.register_circuit(CIRCUIT)
+    client.generate_keys()
+    output_directory = tmp_path / "outbox"
+    output_directory.mkdir(mode=0o300)
+    # In a user namespace without a mapping, not even root overrides the directory's mode.
+    command = ["unshare", "--user", PROGRAM_DIRECTORY / "keylease", "run", "twice"]
+    options = ["--home", client.home, "--input", "-", "--output", output_directory / "scores.csv"]
+    try:
+        # The second run replaces the file.
+        for value in (1, 2):
+            subprocess.run([*command, *options], input=f"x\n{value}\n", text=True, check=True)
+            score = float((output_directory / "scores.csv").read_text().split()[1])
+            assert score == pytest.approx(2 * value, abs=0.01)
+    finally:
+        output_directory.chmod(0o700)

@@ -191,3 +191,23 @@ def test_a_label_that_resembles_a_missing_one_is_not_restored_as_missing(hospita
     job = hospital.get_job(hospital.submit(SCORE, patients).job_id)
     with pytest.raises(keylease.NotFoundError, match="cannot be restored"):
         job.get_result().to_frame()
+
+
+@pytest.mark.parametrize("method", ["run", "submit", "run_many"])
+@pytest.mark.parametrize("record_count", [3, 300_000])
+def test_a_call_that_ends_before_its_submission_leaves_no_labels(hospital, method, record_count):
+    def interrupt_call(*_progress):
+        if list_saved_labels(hospital):
+            raise InterruptedError
+
+    patients = pd.DataFrame({"age": 50, "bmi": 20}, pd.RangeIndex(1, record_count + 1, name="id"))
+    hospital.progress = interrupt_call
+    call = {
+        "run": hospital.run,
+        "submit": hospital.submit,
+        "run_many": lambda name, records: next(hospital.run_many(name, [records])),
+    }[method]
+    with pytest.raises(InterruptedError):
+        call("score", patients)
+    assert list_saved_labels(hospital) == []
+    assert hospital.list_jobs() == []

@@ -136,7 +136,7 @@ absl::Status AtomicFile::Commit() {
   if (fsync(file_.Get()) != 0) return MakeFileError("synchronize", path_, errno);
   const std::filesystem::path directory = GetParentDirectory(path_);
   if (!HasTemporaryName()) {
-    if (LinkTo(path_) == 0) return SyncDirectory(directory);
+    if (LinkTo(path_) == 0) return SyncName();
     // Only a rename replaces a file atomically.
     std::filesystem::path temporary_path = MakeTemporaryPath(directory);
     if (const int error_number = LinkTo(temporary_path); error_number != 0) {
@@ -148,7 +148,7 @@ absl::Status AtomicFile::Commit() {
     return MakeFileError("create", path_, errno);
   }
   temporary_path_.clear();
-  return SyncDirectory(directory);
+  return SyncName();
 }
 
 absl::Status AtomicFile::CommitNew() {
@@ -162,7 +162,17 @@ absl::Status AtomicFile::CommitNew() {
   }
   if (HasTemporaryName() && !is_renamed) unlink(temporary_path_.c_str());
   temporary_path_.clear();
-  return SyncDirectory(GetParentDirectory(path_));
+  return SyncName();
+}
+
+absl::Status AtomicFile::SyncName() const {
+  const std::filesystem::path directory = GetParentDirectory(path_);
+  if (faccessat(AT_FDCWD, directory.c_str(), R_OK, AT_EACCESS) == 0 || errno != EACCES) {
+    return SyncDirectory(directory);
+  }
+  // A directory that can be written but not read cannot be opened for fsync.
+  if (syncfs(file_.Get()) != 0) return MakeFileError("synchronize", path_, errno);
+  return absl::OkStatus();
 }
 
 int AtomicFile::LinkTo(const std::filesystem::path& path) const {

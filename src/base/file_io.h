@@ -67,6 +67,8 @@ class AtomicFile final : public OutputFile {
   explicit AtomicFile(std::filesystem::path path) : path_(std::move(path)) {}
   // Gives the content the new name `path`. Returns 0 or the error number.
   int LinkTo(const std::filesystem::path& path) const;
+  // Makes the name `path_` durable.
+  absl::Status SyncName() const;
 
   std::filesystem::path path_;
   // Empty while the content has no name, and after Commit.

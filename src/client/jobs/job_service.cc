@@ -27,6 +27,7 @@ constexpr size_t kMaxJobsPerDeletion = 1000;
 constexpr size_t kMaxConcurrentStatusCalls = 16;
 constexpr int kMaxUploadCount = 5;
 constexpr char kJobFailurePayload[] = "keylease/job-failure";
+constexpr char kUnsubmittedPayload[] = "keylease/unsubmitted";
 constexpr std::string_view kLastUnkeyedJobId = "fffffffeffffffffffffffffffffffff";
 constexpr std::chrono::milliseconds kPollInterval = 10s;
 // Lets a progress callback redraw and interrupt.
@@ -65,14 +66,20 @@ v1::GetResultPartRequest MakePartRequest(const v1::JobRecord& job, size_t part_i
   return request;
 }
 
+// For a step that precedes the first call of SubmitJob.
+absl::Status MarkUnsubmitted(absl::Status status) {
+  status.SetPayload(kUnsubmittedPayload, absl::Cord());
+  return status;
+}
+
 absl::Status AddOnlyPart(const Batch& batch, bool allows_merging, v1::SubmitJobRequest& request) {
   *request.mutable_header() = batch.GetHeader();
   request.mutable_header()->set_allows_merging(allows_merging &&
                                                !batch.GetHeader().merge_token().empty());
-  return batch.VisitParts([&request](std::string payload) {
+  return MarkUnsubmitted(batch.VisitParts([&request](std::string payload) {
     request.set_payload(std::move(payload));
-    return absl::OkStatus();
-  });
+    return GetCallContext().Check();
+  }));
 }
 
 // A keyed identifier holds no time.
@@ -119,6 +126,10 @@ std::string GetJobStateName(v1::JobState state) {
 
 bool IsJobFailure(const absl::Status& status) {
   return status.GetPayload(kJobFailurePayload).has_value();
+}
+
+bool PrecedesSubmission(const absl::Status& status) {
+  return status.GetPayload(kUnsubmittedPayload).has_value();
 }
 
 absl::StatusOr<v1::JobRecord> JobService::Submit(const Batch& batch,
@@ -434,7 +445,7 @@ absl::StatusOr<v1::JobResponse> JobService::SendBatch(
   const auto check = std::make_shared<std::promise<absl::Status>>();
   CheckGeneration(batch.GetHeader(),
                   [check](absl::Status status) { check->set_value(std::move(status)); });
-  KL_RETURN_IF_ERROR(check->get_future().get());
+  KL_RETURN_IF_ERROR(MarkUnsubmitted(check->get_future().get()));
   if (batch.GetPartCount() == 1) {
     KL_RETURN_IF_ERROR(AddOnlyPart(batch, merges_jobs_, request));
     return NameJobInError(
@@ -443,8 +454,9 @@ absl::StatusOr<v1::JobResponse> JobService::SendBatch(
   }
   *request.mutable_header() = batch.GetHeader();
   for (int upload_count = 1;; ++upload_count) {
-    KL_ASSIGN_OR_RETURN(const std::optional<v1::JobRecord> existing_job,
-                        UploadParts(batch, request, progress));
+    absl::StatusOr<std::optional<v1::JobRecord>> upload = UploadParts(batch, request, progress);
+    if (!upload.ok()) return upload_count == 1 ? MarkUnsubmitted(upload.status()) : upload.status();
+    const std::optional<v1::JobRecord>& existing_job = *upload;
     absl::StatusOr<v1::JobResponse> response = v1::JobResponse();
     if (existing_job) {
       *response->mutable_job() = *existing_job;

@@ -57,6 +57,8 @@ std::string GetJobStateName(v1::JobState state);
 
 // Whether a wait has returned `status` because its job has finished without a result.
 bool IsJobFailure(const absl::Status& status);
+// Whether a submission failed while it encrypted or uploaded its batch, so that it created no job.
+bool PrecedesSubmission(const absl::Status& status);
 
 // Every method retries as GatewayPool does. A retry never makes a second job. Thread-safe.
 class JobService {

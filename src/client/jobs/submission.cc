@@ -240,6 +240,14 @@ void Submission::Start(const StepOptions& options, JobCallback on_finished) {
   if (!batch.ok()) return on_finished(batch.status());
   JobService& jobs = client_.GetJobService();
   if (*batch == nullptr) return jobs.WaitAsync(job_id_, std::move(on_finished));
+  if (has_saved_labels_ && !request_.idempotency_key) {
+    // After another error, ReleaseLabels would block the callback's thread with a call.
+    on_finished = [&labels = client_.GetLabelService(), job_id = job_id_,
+                   callback = std::move(on_finished)](absl::StatusOr<JobResult> result) {
+      if (PrecedesSubmission(result.status())) labels.ReleaseLabels(job_id, result.status());
+      callback(std::move(result));
+    };
+  }
   jobs.StartJob(**batch, OmitUploads(options.progress), std::move(on_finished));
 }
 

@@ -121,6 +121,9 @@ absl::Status LabelService::SaveMissingLabels(const v1::JobHeader& header,
 }
 
 void LabelService::ReleaseLabels(const std::string& job_id, const absl::Status& error) const {
+  if (PrecedesSubmission(error) && !IsKeyedJobId(job_id)) {
+    return store_.Remove(job_id).IgnoreError();
+  }
   // After these errors, a submission may still be on its way.
   if (IsRetryable(error) || HasErrorCode(error, ErrorCode::kCancelled)) return;
   const absl::StatusOr<v1::JobRecord> job = jobs_.GetStatus(job_id);

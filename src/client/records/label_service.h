@@ -59,7 +59,8 @@ class LabelService {
   void StopExpiryChecks();
 
   // After the submission or wait of a batch that cannot be submitted again has failed with `error`:
-  // removes its saved labels if the service confirms that the job has no result and will have none.
+  // removes its saved labels if it was never submitted, or if the service confirms that the job has
+  // no result and will have none.
   void ReleaseLabels(const std::string& job_id, const absl::Status& error) const;
 
   // Returns the saved labels of a job, or null if its records have none or are numbered from 0.

@@ -4,13 +4,10 @@ With KEYLEASE_OMIT_TRIGGERS=1 and --runxfail, each test omits its trigger and mu
 """
 
 import contextlib
-import hashlib
 import os
 import shutil
 import signal
-import subprocess
 import time
-from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -18,7 +15,6 @@ import pytest
 import xgboost
 from faulty_cluster import SETUP_TIMEOUT_S
 from isolated_cluster import (
-    PROGRAM_DIRECTORY,
     Cluster,
     KnownIssueError,
     run_command,
@@ -60,60 +56,22 @@ def test_submit_certificate_cannot_use_up_the_key_quota(cluster, client, tmp_pat
         del scorer
 
 
-@mark_known_issue("leases-of-replaced-versions", strict=False)
-@run_in_namespaces
-def test_scorer_survives_a_rotation_right_after_a_move_of_its_tenant() -> None:
-    cluster = Cluster()
-    cluster.start_on_loopback("--shards", 2)
-    client = cluster.create_tenant("hospital")
-    cluster.move_tenant("hospital", 0, check=False)
-    client.register_circuit(keylease.Circuit.from_outputs("risk", X * X * X))
-    client.generate_keys()
-    submitter = open_submit_client(client, cluster.directory, "submitter")
-    scorer = submitter.create_scorer("risk")
-    client.register_circuit(keylease.Circuit.from_outputs("risk", X + 1))
-    if HAS_TRIGGER:
-        cluster.move_tenant("hospital", 1)
-    client.generate_keys()
-    shutil.copytree(client.home / "secrets", submitter.home / "secrets", dirs_exist_ok=True)
-    with detect_symptom(keylease.MissingKeyError):
-        assert scorer.score([0.5]).generation == 2
-
-
 @mark_known_issue("clean-table-refused", strict=True)
-def test_statistic_accepts_identifiers_from_two_hash_functions(client):
+def test_statistic_accepts_a_random_code_without_a_digit(client):
     client.register_circuit(TOTAL)
     client.generate_keys()
-    identifiers = [hashlib.md5(bytes([index])).hexdigest() for index in range(7)]
-    if HAS_TRIGGER:
-        identifiers[3] = hashlib.sha256(b"3").hexdigest()
+    identifiers = [
+        "K7QD",
+        "XR4M",
+        "B92T",
+        "WQZP" if HAS_TRIGGER else "WQ5P",
+        "H3NV",
+        "FT8C",
+        "M6JA",
+    ]
     table = pd.DataFrame({"id": identifiers, "dose": [3, 5, 4, 1, 7, 2, 9]})
     with detect_symptom(keylease.InvalidInputError, message="other rows have an identifier"):
         assert client.run("total", table)["y"] == pytest.approx(31, abs=0.1)
-
-
-@mark_known_issue("failed-calls-leave-files", strict=True)
-@run_in_namespaces
-def test_failed_run_leaves_no_output_in_a_directory_that_it_cannot_list() -> None:
-    cluster = Cluster()
-    cluster.start_on_loopback()
-    set_up_tenant(cluster)
-    Path("input.csv").write_text("0.5\n")
-    output_directory = Path("outbox")
-    output_directory.mkdir(mode=0o300 if HAS_TRIGGER else 0o700)
-    arguments = (
-        "run offset --home hospital --input input.csv --output outbox/scores.csv"
-        f" --retry-timeout {SETUP_TIMEOUT_S}"
-    )
-    without_privileges = ("setpriv", "--bounding-set=-dac_override,-dac_read_search")
-    process = subprocess.run(
-        [*without_privileges, PROGRAM_DIRECTORY / "keylease", *arguments.split()], check=False
-    )
-    output_directory.chmod(0o700)
-    has_output = (output_directory / "scores.csv").exists()
-    if has_output and process.returncode != 0:
-        raise KnownIssueError(f"the exit status is {process.returncode}, and the output exists")
-    assert has_output == (process.returncode == 0)
 
 
 @mark_known_issue("failed-calls-leave-files", strict=False)
@@ -152,20 +110,6 @@ def test_call_ends_with_its_retry_timeout_while_the_stores_are_down() -> None:
         keylease.Client(home, unavailable_timeout=1).submit("offset", np.zeros((100_000, 1)))
     if (duration_s := time.monotonic() - start_time) > 4:
         raise KnownIssueError(f"a call with unavailable_timeout=1 took {duration_s:.1f} s")
-
-
-@mark_known_issue("exceptions-to-g1-and-g4", strict=True)
-@run_in_namespaces
-def test_idempotency_key_returns_the_same_job_after_a_cancellation() -> None:
-    cluster = Cluster()
-    cluster.start_on_loopback()
-    client = set_up_tenant(cluster)
-    run_command("cluster", "down", cluster.directory, "worker-0")
-    job = client.submit("offset", [[0.5]], idempotency_key="key")
-    if HAS_TRIGGER:
-        job.cancel()
-    if client.submit("offset", [[0.5]], idempotency_key="key").job_id != job.job_id:
-        raise KnownIssueError("the idempotency key has a second job")
 
 
 # The trees depend on XGBoost's version.

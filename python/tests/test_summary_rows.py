@@ -1,5 +1,6 @@
 """The summary rows that refuse a CSV file also refuse a table."""
 
+import hashlib
 import uuid
 
 import numpy as np
@@ -184,6 +185,20 @@ def test_unread_columns_and_pseudonyms_show_a_subtotal_of_small_integers(client)
             shuffled.loc[3, "id"] = label
             with pytest.raises(keylease.InvalidInputError, match="other rows have an identifier"):
                 client.encrypt("total", shuffled)
+
+
+def test_statistic_accepts_identifiers_from_two_hash_functions(client):
+    client.register_circuit(TOTAL)
+    client.generate_keys()
+    identifiers = [hashlib.md5(bytes([index])).hexdigest() for index in range(7)]
+    identifiers[3] = hashlib.sha256(b"3").hexdigest()
+    table = pd.DataFrame({"id": identifiers, "dose": [3, 5, 4, 1, 7, 2, 9]})
+    assert client.run("total", table)["y"] == pytest.approx(31, abs=0.1)
+    for row_indexes in ([0, 1], [0, 1, 2], [3, 4], [2, 3], [5, 6]):
+        concatenation = "".join(identifiers[index] for index in row_indexes)
+        table.loc[5, "id"] = concatenation
+        with pytest.raises(keylease.InvalidInputError, match="other rows have an identifier"):
+            client.encrypt("total", table)
 
 
 def test_uuids_among_shorter_pseudonyms_are_no_concatenations(client):

@@ -6,6 +6,8 @@
 
 **Cause.** The checks for summary rows and footers are heuristics, and these rows resemble what they look for. A digest of twice the length resembles the concatenation that pandas computes as a sum of texts.
 
-**Open.** No fix was tried. A looser check would let more subtotals pass, which gives wrong answers instead of refusals.
+**Fix of the digests.** A concatenation starts and ends with identifiers of the same table. A cell of exactly 64 hexadecimal digits now counts as one only if it does, or if the check cannot know: the shorter identifiers repeat, or exceed 4,096.
+`test_statistic_accepts_identifiers_from_two_hash_functions` failed before the fix, and still refuses five concatenations.
 
-**Test.** `test_statistic_accepts_identifiers_from_two_hash_functions` expects the first failure.
+**Open.** The other cases. A code of four letters has the same bytes as a ward's name in a subtotal, and a phrase the same as a footer, so accepting them would turn refusals into wrong sums.
+`test_statistic_accepts_a_random_code_without_a_digit` expects that failure.

@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kMaxFormCount = 64;
 constexpr size_t kMaxHashCount = 4096;
 constexpr size_t kMaxTextBytes = 64;
+constexpr size_t kHexDigestSize = 64;
 
 constexpr uint64_t kMinDeclaredCount = 2;
 // Fewer codes, such as diagnoses, are distinct by chance.
@@ -27,6 +28,10 @@ void IdentifierCheck::AddCell(uint64_t row_number, std::string_view text) {
   // A record whose declared identifier is empty is invalid, and can be skipped.
   if (is_declared_ && text.empty()) return;
   ++cell_count_;
+  if (text.size() == kHexDigestSize && digest_cells_.size() < kMaxHashCount &&
+      std::ranges::all_of(text, absl::ascii_isxdigit)) {
+    digest_cells_.push_back({row_number, std::string(text)});
+  }
   text = text.substr(0, kMaxTextBytes);
   // pandas writes the integers of a column with a missing value as "17.0".
   if (text.ends_with(".0")) text.remove_suffix(2);
@@ -62,6 +67,13 @@ size_t IdentifierCheck::FindPseudonymSize() const {
     }
   }
   return 0;
+}
+
+bool IdentifierCheck::MayContainPseudonym(std::string_view text, size_t size) const {
+  const FormCells& cells = cells_by_size_.at(size);
+  const std::hash<std::string_view> hash;
+  return cells.hashes.size() < cells.count || cells.hashes.contains(hash(text.substr(0, size))) ||
+         cells.hashes.contains(hash(text.substr(text.size() - size)));
 }
 
 const std::string* IdentifierCheck::FindIdentifierForm() const {
@@ -104,8 +116,14 @@ std::optional<IdentifierCheck::Cell> IdentifierCheck::FindUnidentifiedCell() con
     // A UUID among shorter codes has hyphens, which their concatenation would lack.
     const bool adds_hyphen =
         absl::StrContains(cells.first_cell.text, '-') && !absl::StrContains(pseudonym, '-');
-    add_cell(cells.first_cell, pseudonym,
-             size >= std::min(2 * pseudonym_size, kMaxTextBytes) && !adds_hyphen);
+    const bool is_long = size >= std::min(2 * pseudonym_size, kMaxTextBytes) && !adds_hyphen;
+    if (size != kHexDigestSize || cells.count != digest_cells_.size()) {
+      add_cell(cells.first_cell, pseudonym, is_long);
+      continue;
+    }
+    for (const Cell& cell : digest_cells_) {
+      add_cell(cell, pseudonym, is_long && MayContainPseudonym(cell.text, pseudonym_size));
+    }
   }
   return first_cell;
 }

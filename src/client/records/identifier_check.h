@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 #include <unordered_set>
+#include <vector>
 
 namespace keylease::client {
 
@@ -47,12 +48,16 @@ class IdentifierCheck {
   const std::string* FindIdentifierForm() const;
   // Returns 0 if the cells are no pseudonyms.
   size_t FindPseudonymSize() const;
+  // Whether `text` may start or end with one of the pseudonyms of `size` bytes.
+  bool MayContainPseudonym(std::string_view text, size_t size) const;
 
   bool is_declared_;
   uint64_t cell_count_ = 0;
   std::map<std::string, FormCells> cells_by_form_;
   std::map<size_t, FormCells> cells_by_size_;
   uint64_t pseudonym_count_ = 0;
+  // The first cells that have the form of a SHA-256 digest, as two MD5 digests do.
+  std::vector<Cell> digest_cells_;
 };
 
 }  // namespace keylease::client

@@ -30,7 +30,7 @@ Of k holders with threshold t, each set of k − t + 1 shares a 32-byte **subkey
 the generation. A study's definition embeds that generation, so its digest pins every key.
 
 1. A member appends a linear checksum, and adds one AES-CTR stream per subkey. Each stream's key is exported from an HPKE
-   encapsulation to that subkey, bound to study, round, member and subkey. The ephemeral keys are random, so other data never reuses a mask.
+   encapsulation to that subkey, bound to study, round, member and subkey. The ephemeral keys [follow from the member's secret and its data](../bugs/studies/contribution-after-restore.md), so other data never reuses a mask.
 2. The aggregator, or a holder that sees every contribution, closes the round with a contributor set.
 3. A holder checks the signed headers, synchronizes its decision to its log, and signs the set with the digests of its shares.
 4. Given a quorum, any t holders upload the shares. A share is one subkey's sum of masks, encrypted for the recipients. It is a function of

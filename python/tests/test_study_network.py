@@ -2,18 +2,21 @@
 
 import os
 import shutil
+import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
 import pytest
 import scipy.stats
 import statsmodels.api as sm
+from isolated_cluster import PROGRAM_DIRECTORY
 from numpy.testing import assert_allclose
-from study_sites import Sites
+from study_sites import TIMEOUT_S, Sites
 
 import keylease
 from keylease import studies
@@ -168,3 +171,55 @@ def test_a_home_in_two_consortia(cluster: keylease.LocalCluster) -> None:
     site.close()
     with pytest.raises(keylease.CancelledError):
         site.sync_studies()
+
+
+def test_concurrent_fits_finish(cluster: keylease.LocalCluster, tmp_path: Path) -> None:
+    sites = Sites(cluster, 5, holder_count=5, threshold=3)
+    generator = np.random.default_rng(0)
+    patients = pd.DataFrame({"age": generator.integers(30, 90, 500)})
+    patients["died"] = (generator.random(500) < patients["age"] / 120).astype(int)
+    fits = [sites.create_study(studies.LogisticFit({"age": (0, 120)}, "died")) for _ in range(8)]
+    commands = []
+    for index, name in enumerate(sites.names):
+        patients[index::5].to_csv(tmp_path / name, index=False)
+        options = ["--input", tmp_path / name, "--home", sites.clients[name].home]
+        for fit in fits:
+            sites.join_study(fit, name)
+            commands.append(
+                [PROGRAM_DIRECTORY / "keylease", "study", "contribute", fit.name, *options]
+            )
+
+    def run_member(command: list[str | Path]) -> None:
+        subprocess.run(command, check=True, timeout=TIMEOUT_S)
+
+    with ThreadPoolExecutor(len(commands)) as pool:
+        list(pool.map(run_member, commands))
+    expected = sm.Logit(patients["died"], sm.add_constant(patients["age"])).fit(disp=False)
+    for fit in fits:
+        assert_allclose(sites.get_result(fit).to_frame()["coefficient"], expected.params, rtol=1e-6)
+
+
+def test_a_holder_list_is_corrected_after_a_handover_beside_a_lost_holder(
+    cluster: keylease.LocalCluster,
+) -> None:
+    sites = Sites(cluster, 5)
+    first, second, _lost, mistaken, intended = sites.names
+    available = [first, second, mistaken, intended]
+    sites.network.generate_keys([first, second, mistaken], 2)
+    for name in (first, second, mistaken, first):
+        sites.clients[name].sync_studies()
+    # The lost holder could still hand over to a second list, together with a dishonest one.
+    with pytest.raises(keylease.KeyleaseError, match="hand"):
+        sites.network.generate_keys([first, second, intended], 2)
+    sites.sync_holders(available)
+    analysis = studies.Summary({"age": (0, 120)})
+    with pytest.raises(keylease.KeyleaseError, match="--allow-overlap"):
+        sites.network.create_study("early", analysis, min_members=3, members=available)
+    for name in (first, second, mistaken):
+        sites.clients[name].sync_studies(allow_overlap=True)
+    sites.network.generate_keys([first, second, intended], 2)
+    sites.sync_holders(available)
+    study = sites.network.create_study("ages", analysis, min_members=3, members=available)
+    sites.contribute_records(study, pd.DataFrame({"age": [20, 30, 40, 50]}), available)
+    sites.sync_holders([first, second, intended])
+    assert sites.get_result(study).to_frame().loc["age", "mean"] == pytest.approx(35)

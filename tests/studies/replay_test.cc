@@ -3,6 +3,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "client/studies/status.h"
 #include "tests/studies/memory_board.h"
 #include "tests/studies/test_consortium.h"
 
@@ -32,6 +33,19 @@ class ReplayTest : public ::testing::Test {
     ThrowIfError(CloseOrReplayStudy(aggregator_, study, /*allows_overlap=*/false));
     sites_.SyncSites({2});
     board_->objects = backup;
+    return study;
+  }
+
+  // A restore loses all contributions after their approval, and site 4 its saved one.
+  Study LoseContributions() const {
+    ThrowIfError(GenerateKeys({0, 1, 2}));
+    sites_.SyncSites(everyone_);
+    StartStudy("sum", {});
+    const auto backup = board_->objects;
+    Study study = StartStudy("sum", everyone_);
+    sites_.SyncSites(everyone_);
+    board_->objects = backup;
+    std::filesystem::remove_all(sites_.GetHome(4) / "studies");
     return study;
   }
 
@@ -70,6 +84,41 @@ TEST_F(ReplayTest, ARepeatedCreationClosesTheStudyAsBefore) {
   EXPECT_THAT(sites_.Contribute(study, 4), HasError(ErrorCode::kFailedPrecondition, "closed"));
   sites_.SyncSites(everyone_);
   EXPECT_EQ(sites_.OpenSites(study).value(), MakeRange(0, 4));
+}
+
+TEST_F(ReplayTest, AMemberWithoutItsSavedContributionRepeatsTheApprovedOne) {
+  const Study study = LoseContributions();
+  ASSERT_EQ(sites_.Contribute(study, 4), absl::OkStatus());
+  sites_.SyncSites(everyone_);
+  EXPECT_THAT(sites_.OpenSites(study).value_or(Indexes()), everyone_);
+}
+
+TEST_F(ReplayTest, TheStatusNamesAMemberThatHasReplacedItsApprovedContribution) {
+  const Study study = LoseContributions();
+  const auto member = sites_.OpenSite(4);
+  ThrowIfError(member->JoinStudy("sum", EncodeHex(study.GetDigest())).status());
+  ThrowIfError(member->ContributeValues(study, std::vector{1.0, 2.0}));
+  sites_.SyncSites(everyone_);
+  const StudyStatus status = DescribeRounds(study, LoadRounds(*board_, study).value());
+  EXPECT_THAT(status.waiting_for, testing::ElementsAre("site4"));
+  EXPECT_THAT(status.description, testing::HasSubstr("create a new study"));
+}
+
+TEST_F(ReplayTest, OtherValuesRoundsOrRecordsShareNoMask) {
+  const Study study = LoseContributions();
+  std::set<std::string> ephemeral_keys;
+  size_t key_count = 0;
+  const auto add_keys = [&](uint32_t round, const Words& values, const std::string& records_hmac) {
+    const auto masked = MaskContribution(study, round, sites_.LoadKeys(4), 4, values, records_hmac);
+    const auto& keys = masked.value().message.body.contribution().encapsulated_keys();
+    ephemeral_keys.insert(keys.begin(), keys.end());
+    key_count += keys.size();
+  };
+  add_keys(1, {0, 0}, "a");
+  add_keys(1, {0, 1}, "a");
+  add_keys(1, {0, 0}, "b");
+  add_keys(2, {0, 0}, "a");
+  EXPECT_EQ(ephemeral_keys.size(), key_count);
 }
 
 // Nothing that site 4, site 0 or the board holds tells of the closure.

@@ -35,6 +35,6 @@ of up to 2, 4, 8 or 16 times its last attempt, and lists again before it places 
 | Without the wait | 7 of 11, in 39 to 76 s | 135 to 522 in four that finished; 1,368 and 1,439 in two that did not |
 | With it | 6 of 6, in 33 to 49 s | 75 to 87 |
 
-The tester's script shows it; it depends on timing, so it has no test in the suite.
+`test_concurrent_fits_finish` runs eight fits in 40 processes. It took 31 s on a busy machine, and had not finished after 150 s with the members' program of 0.5.0. It does not reliably show a missing wait alone.
 
 **Remains.** A log in which 0.5.0 has already stored a 33rd approval fails that study's `sync` until the round has its quorum, or the study is deleted.

@@ -31,3 +31,7 @@ Beside one, the contribution is stored and not confirmed, as before, because the
 **Cost.** One write of the ledger per `close`, and about 50 bytes in it for each of a consortium's last 128 closures. Gateways and coordinators of 0.5.0 ignore the new fields.
 
 **Remains.** If every copy of the ledger precedes the closure too, nothing can tell the late member or the service of it. `KnownIssueAContributionBeforeTheRepeatedClosureBlocksTheStudy` shows that on a board without a ledger.
+
+No protocol can finish that study in general. Take 3 of 7: holders 1 to 3 approve the first set A, everything but their logs is rolled back, and 4 to 7 approve the full set B. The last four see exactly a study that was never closed,
+in which S3 makes them approve. Now a set needs five approvals, so some holder must approve both. Holder 1 cannot exclude that 6 and 7 are dishonest and have also approved A, which is then released.
+Holder 4 cannot exclude that 2 and 3 are dishonest and have also approved B. In either case the second total reveals the late member's contribution, against S1.

@@ -20,3 +20,6 @@ A first version let it name a roster with two handovers and no confirmation as a
 `study_handover.pml` now holds for 2 of 3, and refutes one successor with the option. Three tests of `HandoverTest` pass the option, so that they still run on two handovers, and one of `ProtocolTest` delays a handover past the aggregator's check.
 
 **Cost.** Replacing a lost holder of three takes the option. One upgraded honest holder in the new list suffices for the refusal.
+
+**The tester's case of F68** expected a new list to start without any option although a holder is lost, which is the fork above. `test_a_holder_list_is_corrected_after_a_handover_beside_a_lost_holder` runs the same steps and requires the safe outcome:
+the correction is refused, nothing starts without `--allow-overlap`, the first list starts with it, and the corrected list then replaces that one and releases a study.

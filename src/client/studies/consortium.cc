@@ -257,7 +257,7 @@ absl::Status Consortium::Contribute(const Study& study, const MemberKeys& keys,
   if (HasErrorCode(saved.status(), ErrorCode::kNotFound)) {
     KL_ASSIGN_OR_RETURN(
         MessageWithPayload masked,
-        MaskContribution(study, round_number, keys, member_index, std::move(values)));
+        MaskContribution(study, round_number, keys, member_index, std::move(values), records_hmac));
     saved.emplace().set_format_version(kStudyFormatVersion);
     saved->set_records_hmac(records_hmac);
     *saved->mutable_request()->mutable_message() = masked.message.stored;

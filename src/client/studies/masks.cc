@@ -149,14 +149,17 @@ absl::StatusOr<std::map<uint32_t, SecretSeed>> OpenSubkeys(const Committee& comm
 
 absl::StatusOr<MessageWithPayload> MaskContribution(const Study& study, uint32_t round,
                                                     const MemberKeys& keys, uint32_t member_index,
-                                                    Words values) {
+                                                    Words values, const std::string& records_hmac) {
   values.push_back(ComputeChecksum(study, round, values));
+  const std::string seed_context =
+      "keylease mask seed 1" + ComputeDigest(SerializeWords(values)) + ComputeDigest(records_hmac);
   v1::StudyMessage body = StartRoundMessage(study, round, member_index);
   const std::vector<std::string>& subkeys = study.GetSubkeyExchangeKeys();
   for (uint32_t index = 0; index < subkeys.size(); ++index) {
-    KL_ASSIGN_OR_RETURN(const HpkeContext context,
-                        HpkeContext::SetUpSender(subkeys[index], GetMaskInfo(body, index),
-                                                 GenerateRandomBytes(kCurveKeySize)));
+    const std::string info = GetMaskInfo(body, index);
+    KL_ASSIGN_OR_RETURN(
+        const HpkeContext context,
+        HpkeContext::SetUpSender(subkeys[index], info, keys.seed.ComputeHmac(seed_context + info)));
     body.mutable_contribution()->add_encapsulated_keys(context.GetEncapsulatedKey());
     AddStream(context.ExportSecret(""), values);
   }

@@ -30,10 +30,13 @@ absl::StatusOr<std::map<uint32_t, client::SecretSeed>> OpenSubkeys(const Committ
                                                                    const MemberKeys& keys,
                                                                    uint32_t holder_index);
 
-// Each call uses new masks.
+// The masks follow from all arguments. So other values never reuse a mask, and a member that has
+// lost its saved contribution repeats the one that holders may have approved. `records_hmac` keeps
+// a later owner of `keys` from confirming a guess of `values` without the records.
 absl::StatusOr<MessageWithPayload> MaskContribution(const Study& study, uint32_t round,
                                                     const MemberKeys& keys, uint32_t member_index,
-                                                    Words values);
+                                                    Words values,
+                                                    const std::string& records_hmac = "");
 
 std::string ComputeSetDigest(const Study& study, uint32_t round, const v1::ContributorSet& set);
 

@@ -17,6 +17,19 @@ std::vector<std::string> ListMemberNames(const Study& study, const std::vector<u
   return names;
 }
 
+// The members whose stored contribution is not the one with which the round was closed.
+std::vector<uint32_t> ListReplacedContributions(const Round& round) {
+  std::vector<uint32_t> indexes;
+  if (!round.contributors) return indexes;
+  for (const v1::ContributorSet::Entry& entry : round.contributors->entries()) {
+    const auto stored = round.contributions.find(entry.member_index());
+    if (stored != round.contributions.end() && stored->second.digest != entry.digest()) {
+      indexes.push_back(entry.member_index());
+    }
+  }
+  return indexes;
+}
+
 // Returns what the round needs from `status.waiting_for`.
 std::string DescribeHolderSteps(const Committee& committee, const Round& round,
                                 StudyStatus& status) {
@@ -57,6 +70,16 @@ StudyStatus DescribeRounds(const Study& study, const std::vector<Round>& rounds)
   if (round.IsReleased()) return status;
   status.waiting_for = ListMemberNames(study, ListMissingMembers(study, rounds.front(), round));
   std::string steps = "contributions";
+  const std::vector<uint32_t> replaced_indexes = ListReplacedContributions(round);
+  if (!replaced_indexes.empty()) {
+    status.state = "contributing";
+    status.waiting_for = ListMemberNames(study, replaced_indexes);
+    status.description = fmt::format(
+        "round {} cannot finish: it was closed with other contributions of {}, which a restore has "
+        "lost; create a new study",
+        round.number, fmt::join(status.waiting_for, ", "));
+    return status;
+  }
   if (status.waiting_for.empty()) {
     steps = DescribeHolderSteps(study.GetCommittee(), round, status);
   } else {

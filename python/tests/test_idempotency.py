@@ -5,7 +5,8 @@ import json
 
 import numpy as np
 import pytest
-from isolated_cluster import run_command
+from isolated_cluster import Cluster, run_command, run_in_namespaces
+from test_node_faults import set_up_tenant
 
 import keylease
 
@@ -136,3 +137,24 @@ def test_run_many_with_skipped_first_batches_finds_the_jobs_of_a_deleted_circuit
     assert list_job_ids(used_key) == job_ids
     with pytest.raises(keylease.NotFoundError, match="risk"):
         list_job_ids("unused")
+
+
+@run_in_namespaces
+def test_idempotency_key_has_one_job_that_has_not_failed_or_been_cancelled() -> None:
+    cluster = Cluster()
+    cluster.start_on_loopback()
+    client = set_up_tenant(cluster)
+    run_command("cluster", "down", cluster.directory, "worker-0")
+
+    def submit_job() -> keylease.Job:
+        return client.submit("offset", [[0.5]], idempotency_key="key")
+
+    cancelled_job = submit_job()
+    assert submit_job().job_id == cancelled_job.job_id
+    cancelled_job.cancel()
+    job = submit_job()
+    assert submit_job().job_id == job.job_id != cancelled_job.job_id
+    run_command("cluster", "up", cluster.directory)
+    job.get_result()
+    assert submit_job().job_id == job.job_id
+    assert sorted(status.state for status in client.list_jobs()) == ["cancelled", "succeeded"]

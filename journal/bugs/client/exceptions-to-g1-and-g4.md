@@ -1,4 +1,4 @@
-# G1 and G4 have exceptions that they do not state (K59)
+# G1 and G4 had exceptions that they did not state (K59, X20, X21)
 
 **Found by** a [comparison of the documents](../examples/contradictory-documents.md) with the code.
 
@@ -6,6 +6,13 @@
 
 **Cause.** Both are deliberate. A key that kept its failed job was [itself a bug](corrupt-key-result.md), and the operator orders the second.
 
-**Open.** The code and the promises still differ. A key has at most one job that succeeds.
+**Decision.** In both halves the wording was wrong. The history shows that each behaviour was in the manual before its promise's sentence was written, so no release promised the one without stating the other.
 
-**Test.** `test_idempotency_key_returns_the_same_job_after_a_cancellation` expects the first failure.
+| Half | Changing the code instead |
+|---|---|
+| G1 | A key would keep its failed job, so a command that follows the manual of 0.5.0 and is rerun with its key would fail for ever. What a caller relies on is that a key never has two jobs that can succeed. G1 now says that |
+| G4 | The setting would have to be ignored, and an operator who has set it could no longer bound the life of a retired secret. It is off by default, and is the operator's form of `--immediate`. G4 now names it |
+
+No behaviour changed.
+
+**Test.** `test_idempotency_key_has_one_job_that_has_not_failed_or_been_cancelled` replaces the expected failure, and checks G1's sentence in each state of the job.

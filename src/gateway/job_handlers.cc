@@ -39,6 +39,17 @@ Task<absl::Status> DeleteJob(Call& call, std::string job_id) {
   co_return HasErrorCode(status, ErrorCode::kDeleted) ? absl::OkStatus() : status;
 }
 
+// With kMemory, the response has `remaining_job_ids` instead of a job that needs the stores.
+Task<absl::StatusOr<v1::TenantResponse>> ReadJobStatus(Call& call, const std::string& job_id,
+                                                       JobLocation location) {
+  KL_CO_ASSIGN_OR_RETURN(
+      const WeightedQueue::Permit permit,
+      co_await call.backend.GetLimits().WaitToReadStatus(call.caller.name, location));
+  v1::TenantRequest request = MakeReadJobRequest(job_id, /*wait_ms=*/0);
+  request.mutable_read_job()->set_skips_stores(location == JobLocation::kMemory);
+  co_return co_await call.CallCoordinator(std::move(request));
+}
+
 }  // namespace
 
 v1::TenantRequest MakeReadJobRequest(const std::string& job_id, uint32_t wait_ms) {
@@ -75,11 +86,15 @@ Task<absl::StatusOr<v1::JobResponse>> MakeJobResponse(Call& call, v1::TenantResp
 
 Task<absl::StatusOr<v1::JobResponse>> GetJob(Call& call, v1::GetJobRequest request) {
   KL_CO_RETURN_IF_ERROR(ValidateJobId(request.job_id()));
-  WeightedQueue::Permit permit;
   // The others wait for an outcome, or for their turn to read a result.
   if (request.wait_ms() == 0 && !request.include_result()) {
-    KL_CO_ASSIGN_OR_RETURN(permit,
-                           co_await call.backend.GetLimits().WaitToReadStatus(call.caller.name));
+    KL_CO_ASSIGN_OR_RETURN(v1::TenantResponse reply,
+                           co_await ReadJobStatus(call, request.job_id(), JobLocation::kMemory));
+    if (!reply.remaining_job_ids().empty()) {
+      KL_CO_ASSIGN_OR_RETURN(reply,
+                             co_await ReadJobStatus(call, request.job_id(), JobLocation::kStores));
+    }
+    co_return co_await MakeJobResponse(call, std::move(reply), /*include_result=*/false);
   }
   co_return co_await RequestJob(call, MakeReadJobRequest(request.job_id(), request.wait_ms()),
                                 request.include_result());
@@ -117,10 +132,19 @@ Task<absl::StatusOr<v1::DeleteJobsResponse>> DeleteJobs(Call& call, v1::DeleteJo
   }
   KL_CO_RETURN_IF_ERROR(call.ChargeBytes(kDeletionBytes * request.job_ids_size()));
   if (request.job_ids().empty()) co_return v1::DeleteJobsResponse();
+  TenantLimits& limits = call.backend.GetLimits();
+  KL_CO_ASSIGN_OR_RETURN(WeightedQueue::Permit permit,
+                         co_await limits.WaitToDeleteJobs(call.caller.name, JobLocation::kMemory,
+                                                          request.job_ids_size()));
   v1::TenantRequest deletion;
   deletion.mutable_delete_recent_jobs()->mutable_job_ids()->Swap(request.mutable_job_ids());
   KL_CO_ASSIGN_OR_RETURN(const v1::TenantResponse reply,
                          co_await call.CallCoordinator(std::move(deletion)));
+  permit = nullptr;
+  if (reply.remaining_job_ids().empty()) co_return v1::DeleteJobsResponse();
+  KL_CO_ASSIGN_OR_RETURN(permit,
+                         co_await limits.WaitToDeleteJobs(call.caller.name, JobLocation::kStores,
+                                                          reply.remaining_job_ids_size()));
   std::vector<Task<absl::Status>> deletions;
   for (const std::string& job_id : reply.remaining_job_ids()) {
     deletions.push_back(DeleteJob(call, job_id));

@@ -142,5 +142,17 @@ TEST_F(ArchiveReadTest, AResultIsDeletedOnlyInItsGroup) {
   EXPECT_EQ(shard_.result_deletion_count, 1);
 }
 
+TEST_F(ArchiveReadTest, AReadThatSkipsTheStoresReturnsOnlyARecentJob) {
+  v1::TenantRequest request;
+  request.mutable_read_job()->set_job_id(RunJob(shard_.MakeHeader()).job_id());
+  request.mutable_read_job()->set_skips_stores(true);
+  EXPECT_EQ(shard_.Call(kTenant, request).value().job().state(), v1::JOB_STATE_SUCCEEDED);
+  shard_.WaitUntilArchived();
+  const size_t read_count = shard_.archive_read_count;
+  EXPECT_THAT(shard_.Call(kTenant, request).value().remaining_job_ids(),
+              testing::ElementsAre(request.read_job().job_id()));
+  EXPECT_EQ(shard_.archive_read_count, read_count);
+}
+
 }  // namespace
 }  // namespace keylease::coordinator

@@ -1,5 +1,5 @@
 // The requests that one tenant's status calls can queue at a coordinator that does not respond.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <map>
 
@@ -32,6 +32,8 @@ class StatusBacklogTest : public testing::Test {
   }
 
   const std::string job_id_ = std::string(kJobIdSize, '2');
+  // The coordinator responds only that it needs the stores for this job.
+  const std::string archived_job_id_ = std::string(kJobIdSize, '3');
 
  private:
   template <typename Handler, typename Request>
@@ -46,7 +48,16 @@ class StatusBacklogTest : public testing::Test {
     stream.GetOutbox().set_epoch(1);
     co_await IgnoreResult(stream.Run([&](const v1::GatewayToCoordinator& message) {
       for (const v1::TenantRequest& request : message.requests()) {
-        ++request_counts_[request.tenant()];
+        const auto& deleted_ids = request.delete_recent_jobs().job_ids();
+        if ((request.read_job().skips_stores() &&
+             request.read_job().job_id() == archived_job_id_) ||
+            (!deleted_ids.empty() && deleted_ids[0] == archived_job_id_)) {
+          v1::TenantResponse& response = *stream.GetOutbox().add_responses();
+          response.set_id(request.id());
+          response.add_remaining_job_ids(archived_job_id_);
+        } else {
+          ++request_counts_[request.tenant()];
+        }
       }
     }));
   }
@@ -87,11 +98,27 @@ TEST_F(StatusBacklogTest, WaitingListingsDoNotDelayTheStatusReadsOfTheirTenant) 
   EXPECT_EQ(CountForwardedCalls("north", 100, GetJob, request) - listing_count, 100);
 }
 
-TEST_F(StatusBacklogTest, KnownIssueDeletionsHaveNoWindow) {
+TEST_F(StatusBacklogTest, ReadsOfArchivedJobsDoNotDelayThoseOfRecentJobs) {
+  v1::GetJobRequest request;
+  request.set_job_id(archived_job_id_);
+  EXPECT_EQ(CountForwardedCalls("north", 1000, GetJob, request), 128);
+  request.set_job_id(job_id_);
+  EXPECT_EQ(CountForwardedCalls("north", 100, GetJob, request), 228);
+}
+
+TEST_F(StatusBacklogTest, DeletionsWaitInTheGatewayAndAnotherTenantPassesThem) {
   v1::DeleteJobsRequest request;
   request.add_job_ids(job_id_);
-  const int forwarded_count = CountForwardedCalls("north", 1000, DeleteJobs, request);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(forwarded_count, 1000), "forwarded_count");
+  EXPECT_EQ(CountForwardedCalls("north", 1000, DeleteJobs, request), 512);
+  EXPECT_EQ(CountForwardedCalls("south", 1, DeleteJobs, request), 1);
+}
+
+TEST_F(StatusBacklogTest, DeletionsOfArchivedJobsDoNotDelayThoseOfRecentJobs) {
+  v1::DeleteJobsRequest request;
+  request.add_job_ids(archived_job_id_);
+  EXPECT_EQ(CountForwardedCalls("north", 1000, DeleteJobs, request), 512);
+  request.set_job_ids(0, job_id_);
+  EXPECT_EQ(CountForwardedCalls("north", 100, DeleteJobs, request), 612);
 }
 
 }  // namespace

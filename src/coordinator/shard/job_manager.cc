@@ -32,6 +32,12 @@ void JobManager::HandleRequest(v1::TenantRequest& request, Reply reply) {
   Facts facts;
   const Need need = ApplyRequest(request, reply, facts);
   if (need == Need::kNothing) return;
+  if (request.read_job().skips_stores()) {
+    if (v1::TenantResponse* const response = reply.AddResponse()) {
+      response->add_remaining_job_ids(request.read_job().job_id());
+    }
+    return;
+  }
   tasks_.Spawn(ContinueRequest(std::move(request), std::move(reply), std::move(facts), need));
 }
 

@@ -24,6 +24,11 @@ constexpr uint64_t kListingCapacity = 4;
 constexpr uint64_t kListingReserve = 64;
 constexpr uint64_t kStatusReadCapacity = 32 * kListingCapacity;
 constexpr uint64_t kStatusReadReserve = 32 * kListingReserve;
+// Deletions wait for a commit. One of recent jobs costs 1, plus 1 for each kRecentJobsPerCost, and
+// any other costs 1 for each job.
+constexpr uint64_t kDeletionCapacity = 512;
+constexpr uint64_t kDeletionReserve = 8 * kDeletionCapacity;
+constexpr uint64_t kRecentJobsPerCost = 16;
 constexpr std::chrono::seconds kCompilationTimeout{20};
 constexpr std::chrono::seconds kConfirmationRetryInterval{1};
 
@@ -44,6 +49,11 @@ TenantLimits::TenantLimits(Runtime& runtime, CoordinatorCheck check_at_coordinat
       listings_(runtime, {"listing", kListingCapacity, kListingReserve, kTransferTimeout}),
       status_reads_(runtime,
                     {"status_read", kStatusReadCapacity, kStatusReadReserve, kTransferTimeout}),
+      archived_status_reads_(runtime, {"archived_status_read", kStatusReadCapacity,
+                                       kStatusReadReserve, kTransferTimeout}),
+      deletions_(runtime, {"deletion", kDeletionCapacity, kDeletionReserve, kTransferTimeout}),
+      archived_deletions_(
+          runtime, {"archived_deletion", kDeletionCapacity, kDeletionReserve, kTransferTimeout}),
       compilations_(runtime, {"compilation", kMaxCompilationCount - 1, 1, kCompilationTimeout}),
       large_compilations_(runtime, {"large_compilation", 1, 0, kCompilationTimeout}) {}
 
@@ -127,8 +137,16 @@ Task<absl::StatusOr<WeightedQueue::Permit>> TenantLimits::WaitToListJobs(
 }
 
 Task<absl::StatusOr<WeightedQueue::Permit>> TenantLimits::WaitToReadStatus(
-    const std::string& tenant) {
-  return status_reads_.Acquire({tenant, GetWeight(tenant)});
+    const std::string& tenant, JobLocation location) {
+  WeightedQueue& queue = location == JobLocation::kMemory ? status_reads_ : archived_status_reads_;
+  return queue.Acquire({tenant, GetWeight(tenant)});
+}
+
+Task<absl::StatusOr<WeightedQueue::Permit>> TenantLimits::WaitToDeleteJobs(
+    const std::string& tenant, JobLocation location, size_t job_count) {
+  return location == JobLocation::kMemory
+             ? deletions_.Acquire({tenant, GetWeight(tenant), 1 + job_count / kRecentJobsPerCost})
+             : archived_deletions_.Acquire({tenant, GetWeight(tenant), job_count});
 }
 
 Task<absl::StatusOr<WeightedQueue::Permit>> TenantLimits::WaitToCompile(const std::string& tenant) {

@@ -19,6 +19,10 @@ namespace keylease::gateway {
 // A gateway compiles at most this many circuits at once.
 inline constexpr size_t kMaxCompilationCount = 4;
 
+// Where the coordinator finds a job. Each has its own queues, so that requests which wait for the
+// stores delay none that need only the coordinator.
+enum class JobLocation { kMemory, kStores };
+
 // The settings may lag behind the coordinator, which checks every request's certificate again. Not
 // thread-safe.
 class TenantLimits {
@@ -60,7 +64,11 @@ class TenantLimits {
                                                                uint64_t byte_count);
   Task<absl::StatusOr<WeightedQueue::Permit>> WaitToListJobs(const std::string& tenant);
   // For a request that does not wait for the job's outcome.
-  Task<absl::StatusOr<WeightedQueue::Permit>> WaitToReadStatus(const std::string& tenant);
+  Task<absl::StatusOr<WeightedQueue::Permit>> WaitToReadStatus(const std::string& tenant,
+                                                               JobLocation location);
+  Task<absl::StatusOr<WeightedQueue::Permit>> WaitToDeleteJobs(const std::string& tenant,
+                                                               JobLocation location,
+                                                               size_t job_count);
   Task<absl::StatusOr<WeightedQueue::Permit>> WaitToCompile(const std::string& tenant);
   // Besides WaitToCompile, for the one compilation that may use much memory.
   Task<absl::StatusOr<WeightedQueue::Permit>> WaitForLargeCompilation(const std::string& tenant);
@@ -95,6 +103,9 @@ class TenantLimits {
   WeightedQueue transfers_;
   WeightedQueue listings_;
   WeightedQueue status_reads_;
+  WeightedQueue archived_status_reads_;
+  WeightedQueue deletions_;
+  WeightedQueue archived_deletions_;
   WeightedQueue compilations_;
   WeightedQueue large_compilations_;
 };

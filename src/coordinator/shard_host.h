@@ -146,7 +146,11 @@ class ShardHost {
   // What the previous Shard had reserved in the stores, while there is none.
   uint64_t saved_reserved_bytes_ = 0;
   SpaceClaims space_claims_{
-      runtime_, dependencies_.stores, dependencies_.other_shards, GetShardName(),
+      runtime_,
+      dependencies_.registry,
+      dependencies_.stores,
+      dependencies_.other_shards,
+      GetShardName(),
       [this] { return shard_ ? shard_->GetJobs().GetReservedBytes() : saved_reserved_bytes_; }};
   std::optional<Shard> shard_;
   // They use `shard_` without the lock, so StopShard cancels them.

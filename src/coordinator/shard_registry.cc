@@ -140,6 +140,14 @@ absl::Status ShardRegistry::SetWorkerDraining(const v1::SetWorkerDrainingRequest
   return absl::OkStatus();
 }
 
+void ShardRegistry::SetSpaceClaim(const std::string& shard, uint64_t byte_count) {
+  auto& claims = *shard_.mutable_space_claims();
+  if (byte_count == (claims.contains(shard) ? claims.at(shard) : 0)) return;
+  claims[shard] = byte_count;
+  if (byte_count == 0) claims.erase(shard);
+  CommitShard();
+}
+
 uint64_t ShardRegistry::GetShardTimeMs() const {
   return (runtime_.GetTime() - shard_time_origin_) / milliseconds(1);
 }

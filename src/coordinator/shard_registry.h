@@ -32,6 +32,8 @@ class ShardRegistry final : public MetadataLink {
   // For the others. Returns false, without a change, unless `directory` has a later revision.
   bool AdoptDirectory(const v1::NodeDirectory& directory);
   absl::Status SetWorkerDraining(const v1::SetWorkerDrainingRequest& request);
+  // Records what another `shard` has claimed in the stores. A `byte_count` of zero ends the claim.
+  void SetSpaceClaim(const std::string& shard, uint64_t byte_count);
 
   uint64_t GetEpoch() const override { return session_.GetEpoch(); }
   void Commit(std::vector<metadata::Mutation> mutations) override {

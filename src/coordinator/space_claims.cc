@@ -18,9 +18,11 @@ constexpr std::chrono::seconds kClaimLifetime{30};
 
 }  // namespace
 
-SpaceClaims::SpaceClaims(Runtime& runtime, store::ObjectStore& stores, ShardClient& other_shards,
-                         std::string shard_name, std::function<uint64_t()> get_reserved_bytes)
+SpaceClaims::SpaceClaims(Runtime& runtime, ShardRegistry& registry, store::ObjectStore& stores,
+                         ShardClient& other_shards, std::string shard_name,
+                         std::function<uint64_t()> get_reserved_bytes)
     : runtime_(runtime),
+      registry_(registry),
       stores_(stores),
       other_shards_(other_shards),
       shard_name_(std::move(shard_name)),
@@ -30,8 +32,16 @@ SpaceClaims::SpaceClaims(Runtime& runtime, store::ObjectStore& stores, ShardClie
 
 uint64_t SpaceClaims::SumOtherClaims() const {
   uint64_t byte_count = 0;
-  for (const auto& [shard, claim] : other_claims_) byte_count += claim.byte_count;
+  for (const auto& [shard, claimed_bytes] : registry_.GetShard().space_claims()) {
+    if (std::ranges::count(other_shards_.GetShardNames(), shard) > 0) byte_count += claimed_bytes;
+  }
   return byte_count;
+}
+
+bool SpaceClaims::HasStaleClaim(const std::string& shard) const {
+  const auto stale_time = stale_times_.find(shard);
+  return registry_.GetShard().space_claims().contains(shard) &&
+         (stale_time == stale_times_.end() || stale_time->second <= runtime_.GetTime());
 }
 
 uint64_t SpaceClaims::GetUsedBytes() const {
@@ -66,16 +76,17 @@ Task<void> SpaceClaims::ClaimSpace(Request request) {
   for (const absl::StatusOr<v1::ShardResponse>& response : responses) {
     // A shard of 0.5.0 does not know the operation, and reserves nothing.
     if (HasErrorCode(response.status(), ErrorCode::kInvalidArgument)) continue;
-    // A shard that has missed the claim keeps its share of the whole space.
-    total_bytes += response.ok() ? std::max(response->used_bytes(), share_bytes)
-                                 : std::max(SumOtherClaims(), writable_bytes / CountShards());
+    // A shard that has missed the claim could make one of its own for the same space.
+    if (!response.ok()) co_return;
+    total_bytes += std::max(response->used_bytes(), share_bytes);
   }
   if (total_bytes > writable_bytes) co_return;
   granted_claim_ = {byte_count, runtime_.GetTime() + kGrantLifetime};
 }
 
 uint64_t SpaceClaims::RecordClaim(const v1::ShardRequest::SpaceClaim& claim) {
-  other_claims_[claim.shard()] = {claim.byte_count(), runtime_.GetTime() + kClaimLifetime};
+  registry_.SetSpaceClaim(claim.shard(), claim.byte_count());
+  stale_times_[claim.shard()] = runtime_.GetTime() + kClaimLifetime;
   return GetUsedBytes();
 }
 
@@ -92,13 +103,16 @@ Task<std::vector<absl::StatusOr<v1::ShardResponse>>> SpaceClaims::SendClaim(uint
   }
   auto responses = co_await WhenAll(runtime_, std::move(calls));
   for (size_t index = 0; index < shards.size(); ++index) {
-    const auto entry = other_claims_.find(shards[index]);
-    if (entry == other_claims_.end() || runtime_.GetTime() < entry->second.end_time) continue;
+    const std::string& shard = shards[index];
+    if (!HasStaleClaim(shard)) continue;
     const absl::StatusOr<v1::ShardResponse>& response = responses[index];
-    uint64_t& claimed_bytes = entry->second.byte_count;
-    if (response.ok()) claimed_bytes = std::min(claimed_bytes, response->used_bytes());
+    if (response.ok()) {
+      registry_.SetSpaceClaim(
+          shard, std::min(registry_.GetShard().space_claims().at(shard), response->used_bytes()));
+    }
     // A leader of 0.5.0 has taken over, which never withdraws a claim.
-    if (HasErrorCode(response.status(), ErrorCode::kInvalidArgument)) claimed_bytes = 0;
+    if (HasErrorCode(response.status(), ErrorCode::kInvalidArgument))
+      registry_.SetSpaceClaim(shard, 0);
   }
   co_return responses;
 }
@@ -106,19 +120,14 @@ Task<std::vector<absl::StatusOr<v1::ShardResponse>>> SpaceClaims::SendClaim(uint
 Task<void> SpaceClaims::RepeatClaims() {
   while (true) {
     co_await runtime_.Sleep(kRepeatInterval);
-    std::erase_if(other_claims_, [this](const auto& entry) {
-      return entry.second.byte_count == 0 ||
-             std::ranges::count(other_shards_.GetShardNames(), entry.first) == 0;
-    });
     if (CountShards() == 1) continue;
     const Semaphore::Permit lock = co_await send_lock_.Acquire();
     const uint64_t byte_count = GetUsedBytes();
     const bool exceeds_share =
         byte_count > 0 && byte_count * CountShards() + SumOtherClaims() >
                               stores_.GetWritableBytes().value_or(UINT64_MAX);
-    const bool has_stale_claim = std::ranges::any_of(other_claims_, [this](const auto& entry) {
-      return entry.second.end_time <= runtime_.GetTime();
-    });
+    const bool has_stale_claim = std::ranges::any_of(
+        other_shards_.GetShardNames(), std::bind_front(&SpaceClaims::HasStaleClaim, this));
     if (exceeds_share || has_sent_claim_ || has_stale_claim) {
       co_await SendClaim(exceeds_share ? byte_count : 0);
     }

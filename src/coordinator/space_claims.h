@@ -6,16 +6,17 @@
 #include <string>
 
 #include "coordinator/shard_client.h"
+#include "coordinator/shard_registry.h"
 #include "runtime/synchronization.h"
 #include "store/client/object_store.h"
 
 namespace keylease::coordinator {
 
 // A shard may reserve an equal share of the space that no other shard claims, which needs no
-// message. To reserve more, it claims the space: every other shard records the claim, and responds
-// with what it has reserved or is claiming itself. Of two concurrent claims, at least one therefore
-// sees the other. A claim is repeated for as long as the shard exceeds its share. It ends only
-// by a message from that shard or with its removal, since the jobs outlast an outage. Not
+// message. To reserve more, it claims the space: every other shard must commit the claim, and
+// respond with what it has reserved or is claiming itself. Of two concurrent claims, at least one
+// therefore sees the other. A claim is repeated for as long as the shard exceeds its share. It ends
+// only by a message from that shard or with its removal, since the jobs outlast an outage. Not
 // thread-safe.
 class SpaceClaims {
  public:
@@ -29,15 +30,16 @@ class SpaceClaims {
   };
 
   // `get_reserved_bytes` returns the present `shard_bytes`.
-  SpaceClaims(Runtime& runtime, store::ObjectStore& stores, ShardClient& other_shards,
-              std::string shard_name, std::function<uint64_t()> get_reserved_bytes);
+  SpaceClaims(Runtime& runtime, ShardRegistry& registry, store::ObjectStore& stores,
+              ShardClient& other_shards, std::string shard_name,
+              std::function<uint64_t()> get_reserved_bytes);
 
   // Whether `request` is within the shard's share of `writable_bytes`, or within a recent claim.
   bool HasSpace(const Request& request, uint64_t writable_bytes) const;
   // Whether ClaimSpace may change that.
   bool CanClaimSpace(const Request& request, uint64_t writable_bytes) const;
   Task<void> ClaimSpace(Request request);
-  // Serves ShardRequest.claim_space. Returns the bytes that this shard uses.
+  // Serves ShardRequest.claim_space. Queues a commit, and returns the bytes that this shard uses.
   uint64_t RecordClaim(const v1::ShardRequest::SpaceClaim& claim);
 
  private:
@@ -50,18 +52,22 @@ class SpaceClaims {
 
   uint64_t CountShards() const { return other_shards_.GetShardNames().size() + 1; }
   uint64_t SumOtherClaims() const;
+  // A stale claim still counts, and its shard is asked for its usage.
+  bool HasStaleClaim(const std::string& shard) const;
   uint64_t GetUsedBytes() const;
   // Returns each other shard's response.
   Task<std::vector<absl::StatusOr<v1::ShardResponse>>> SendClaim(uint64_t byte_count);
   Task<void> RepeatClaims();
 
   Runtime& runtime_;
+  // Has the other shards' claims.
+  ShardRegistry& registry_;
   store::ObjectStore& stores_;
   ShardClient& other_shards_;
   const std::string shard_name_;
   const std::function<uint64_t()> get_reserved_bytes_;
-  // By shard. After its `end_time` a claim still counts, and its shard is asked for its usage.
-  std::map<std::string, Claim> other_claims_;
+  // By shard, when its claim becomes stale. That of an earlier term is stale at once.
+  std::map<std::string, TimePoint> stale_times_;
   Claim granted_claim_;
   // Of the call of ClaimSpace in progress.
   uint64_t pending_bytes_ = 0;

@@ -536,6 +536,7 @@ Task<absl::StatusOr<v1::ShardResponse>> Term::HandleShardRequest(v1::ShardReques
     }
     case v1::ShardRequest::kClaimSpace:
       response.set_used_bytes(host_->GetSpaceClaims().RecordClaim(request.claim_space()));
+      co_await registry_.WaitUntilDurable();
       co_return response;
     case v1::ShardRequest::kListInputs:
       co_return co_await host_->ListInputs(request.list_inputs());

@@ -12,6 +12,7 @@ namespace keylease::gateway {
 namespace {
 
 constexpr std::chrono::milliseconds kStoreProbeInterval{500};
+constexpr std::chrono::milliseconds kMinPendingPartReportInterval{500};
 constexpr size_t kPlanCacheBytes = size_t{512} << 20;
 constexpr size_t kManifestCacheBytes = size_t{64} << 20;
 constexpr size_t kCompilationCacheBytes = size_t{32} << 20;
@@ -46,6 +47,18 @@ Backend::Backend(Runtime& runtime, const v1::NodeConfig& config,
 uint64_t Backend::GetMaxWorkspaceBytes() const {
   return settings_.max_workspace_bytes() > 0 ? settings_.max_workspace_bytes()
                                              : reported_workspace_bytes_;
+}
+
+void Backend::ReportPendingPart(const Identity& caller) {
+  const TimePoint now = runtime_.GetTime();
+  TimePoint& report_time = pending_part_report_times_.try_emplace(caller.name, now).first->second;
+  if (now < report_time) return;
+  report_time = now + kMinPendingPartReportInterval;
+  v1::TenantRequest request;
+  request.set_tenant(caller.name);
+  request.set_certificate_serial(caller.serial);
+  request.set_report_pending_part(true);
+  coordinator_.PostRequest(std::move(request));
 }
 
 absl::Status Backend::CheckLinks(const std::string& tenant) const {

@@ -1,6 +1,7 @@
 // What a gateway's handlers share.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "ckks/ring/parameters.h"
@@ -67,6 +68,10 @@ class Backend {
   // stopped responding, which is long before the calls that wait for them fail.
   absl::Status CheckLinks(const std::string& tenant) const;
 
+  // Tells the coordinator that an upload of the caller's tenant may be waiting for this gateway, so
+  // that it does not count as interrupted. Sends at most two reports a second for a tenant.
+  void ReportPendingPart(const Identity& caller);
+
   // For a new job, so it refuses a withdrawn model, and a plan that fails CheckEarlierPlan.
   // `tenant` is charged for the memory of a load.
   Task<absl::StatusOr<std::shared_ptr<const LoadedPlan>>> LoadPlan(std::string tenant,
@@ -100,6 +105,8 @@ class Backend {
   ManifestCache manifests_;
   CompilationCache compilations_;
   KeyAllowanceCache key_allowances_;
+  // By tenant, the earliest time of the next report.
+  std::map<std::string, TimePoint> pending_part_report_times_;
   CoordinatorClient coordinator_;
   Catalog catalog_{runtime_, coordinator_};
   HeldInputs held_inputs_{runtime_, coordinator_, limits_};

@@ -46,6 +46,8 @@ class Call {
   Backend& backend;
   const Identity caller;
   Attachment attachment;
+  // Set by UploadJobPart for the request that starts an upload.
+  bool lacks_part = false;
 
  private:
   const std::shared_ptr<std::vector<MemoryQuota::Charge>> charges_ =

@@ -228,6 +228,7 @@ Task<absl::StatusOr<v1::UploadJobPartResponse>> UploadJobPart(Call& call,
   KL_CO_RETURN_IF_ERROR(ValidateHeader(call, request.header()));
   // The request for admission has no payload, and precedes the job's parts.
   if (!request.payload().empty()) co_return co_await AdmitAndStorePart(call, request);
+  call.lacks_part = true;
   co_return co_await RunInWindow(
       call, request.header(), [&](Permit& /*permit*/) { return AdmitAndStorePart(call, request); });
 }

@@ -1,5 +1,4 @@
 // Quotas, the noise budget, and what admissions may cost the coordinator.
-#include <gtest/gtest-spi.h>
 #include <malloc.h>
 
 #include "plan/noise_budget.h"
@@ -24,8 +23,8 @@ class AdmissionTest : public testing::Test {
     shard_.UpdateSettings(settings);
   }
 
-  v1::JobHeader MakeLargeHeader() {
-    v1::JobHeader header = shard_.MakeHeader();
+  v1::JobHeader MakeLargeHeader(const std::string& tenant = kTenant) {
+    v1::JobHeader header = shard_.MakeHeader(tenant);
     header.set_record_count(uint64_t{kPartCount} * plan_.records_per_chunk() *
                             plan_.chunks_per_part());
     return header;
@@ -34,7 +33,16 @@ class AdmissionTest : public testing::Test {
   absl::Status StartUpload(const v1::JobHeader& header) {
     v1::TenantRequest request = SimulatedShard::MakeAdmission(header, 0);
     request.set_starts_upload(true);
-    return shard_.Call(kTenant, request).status();
+    return shard_.Call(header.identity().tenant(), request).status();
+  }
+
+  // Tries a new job each second.
+  bool TryStartUpload(const std::string& tenant, int timeout_s) {
+    for (int count = 0; count < timeout_s; ++count) {
+      shard_.simulator.RunFor(seconds(1));
+      if (StartUpload(MakeLargeHeader(tenant)).ok()) return true;
+    }
+    return false;
   }
 
   absl::Status UploadParts(const v1::JobHeader& header, uint32_t part_count) {
@@ -123,15 +131,23 @@ TEST_F(AdmissionTest, TheIdleTimeoutStaysBelowTheRetryTimeoutOfAClient) {
 }
 
 // The client leaves while its parts are in transit, so no gateway reports a failed call.
-TEST_F(AdmissionTest, KnownIssueAnInterruptedUploadHoldsItsQuota) {
+TEST_F(AdmissionTest, AnInterruptedUploadYieldsItsQuota) {
   SetInputQuota(5 * part_bytes_);
   ASSERT_EQ(StartUpload(MakeLargeHeader()), absl::OkStatus());
-  bool is_admitted = false;
-  for (int count = 0; count < 40 && !is_admitted; ++count) {
-    shard_.simulator.RunFor(seconds(1));
-    is_admitted = StartUpload(MakeLargeHeader()).ok();
+  EXPECT_TRUE(TryStartUpload(kTenant, /*timeout_s=*/40));
+}
+
+TEST_F(AdmissionTest, AnUploadKeepsItsQuotaWhileAGatewayReceivesAPart) {
+  SetInputQuota(5 * part_bytes_);
+  ASSERT_EQ(StartUpload(MakeLargeHeader()), absl::OkStatus());
+  v1::TenantRequest report;
+  report.set_report_pending_part(true);
+  report.set_is_submit_only(true);
+  for (int count = 0; count < 12; ++count) {
+    ASSERT_EQ(shard_.Call(kTenant, report).status(), absl::OkStatus());
+    ASSERT_FALSE(TryStartUpload(kTenant, /*timeout_s=*/10));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_admitted), "is_admitted");
+  EXPECT_TRUE(TryStartUpload(kTenant, /*timeout_s=*/30));
 }
 
 TEST_F(AdmissionTest, AJobHasTheOptionsOfTheSubmissionThatIsAccepted) {
@@ -305,6 +321,9 @@ class StoreSpaceTest : public AdmissionTest {
   }
 
   const uint64_t result_bytes_ = plan::GetChunkBytes(plan_, plan_.outputs());
+  // The inputs and results of MakeLargeHeader.
+  const uint64_t large_job_bytes_ =
+      kPartCount * (part_bytes_ + plan_.chunks_per_part() * result_bytes_);
   uint64_t& writable_bytes_ = shard_.store_state->groups[0].writable_bytes;
 };
 
@@ -329,7 +348,7 @@ TEST_F(StoreSpaceTest, ABacklogLeavesRoomForItsResultsAndForOtherTenants) {
 TEST_F(StoreSpaceTest, RepeatedStartsOfAnUploadLeaveRoomForOtherTenants) {
   shard_.AddTenant("south");
   const v1::JobHeader header = MakeLargeHeader();
-  writable_bytes_ = 4 * kPartCount * (part_bytes_ + plan_.chunks_per_part() * result_bytes_);
+  writable_bytes_ = 4 * large_job_bytes_;
   for (int count = 0; count < 2; ++count) ASSERT_EQ(StartUpload(header), absl::OkStatus());
   absl::Status status;
   for (int count = 0; count < 100; ++count) status = StartUpload(header);
@@ -338,18 +357,59 @@ TEST_F(StoreSpaceTest, RepeatedStartsOfAnUploadLeaveRoomForOtherTenants) {
   EXPECT_EQ(UploadParts(header, kPartCount), absl::OkStatus());
 }
 
+TEST_F(StoreSpaceTest, AResumedUploadKeepsItsPartsAndNeedsNoFurtherSpace) {
+  writable_bytes_ = large_job_bytes_ + part_bytes_ / 2;
+  const v1::JobHeader header = MakeLargeHeader();
+  ASSERT_EQ(StartUpload(header), absl::OkStatus());
+  ASSERT_EQ(UploadParts(header, 2), absl::OkStatus());
+  writable_bytes_ -= 2 * part_bytes_;
+  // The first client may still be uploading.
+  EXPECT_THAT(StartUpload(header), HasCode(ErrorCode::kOverloaded));
+  shard_.simulator.RunFor(seconds(3));
+  v1::TenantRequest start = SimulatedShard::MakeAdmission(header, 0);
+  start.set_starts_upload(true);
+  const auto resumed = shard_.Call(kTenant, start);
+  ASSERT_EQ(resumed.status(), absl::OkStatus());
+  EXPECT_FALSE(resumed->admission().is_new());
+  EXPECT_EQ(UploadParts(header, kPartCount - 2), absl::OkStatus());
+}
+
+TEST_F(StoreSpaceTest, DeletedPartsCauseNoFinalRefusalBeforeTheStoresReportTheirSpace) {
+  writable_bytes_ = large_job_bytes_ + part_bytes_ / 2;
+  const v1::JobHeader header = MakeLargeHeader();
+  ASSERT_EQ(StartUpload(header), absl::OkStatus());
+  ASSERT_EQ(UploadParts(header, 2), absl::OkStatus());
+  writable_bytes_ -= 2 * part_bytes_;
+  v1::TenantRequest cancellation;
+  cancellation.set_cancel_job(header.job_id());
+  ASSERT_THAT(shard_.Call(kTenant, cancellation).status(), HasCode(ErrorCode::kNotFound));
+  shard_.simulator.RunFor(seconds(5));
+  EXPECT_THAT(StartUpload(MakeLargeHeader()), HasCode(ErrorCode::kOverloaded));
+  shard_.simulator.RunFor(seconds(20));
+  EXPECT_THAT(StartUpload(MakeLargeHeader()), HasCode(ErrorCode::kDiskFull));
+}
+
+TEST_F(StoreSpaceTest, AnInterruptedUploadYieldsItsSpaceToAnotherTenant) {
+  shard_.AddTenant("south");
+  writable_bytes_ = large_job_bytes_ * 3 / 2;
+  ASSERT_EQ(StartUpload(MakeLargeHeader()), absl::OkStatus());
+  EXPECT_FALSE(TryStartUpload("south", /*timeout_s=*/20));
+  EXPECT_TRUE(TryStartUpload("south", /*timeout_s=*/20));
+}
+
 TEST_F(StoreSpaceTest, TheZeroThatStalledDisksReportRefusesNoAdmission) {
   ASSERT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
   writable_bytes_ = 0;
   EXPECT_EQ(StartUpload(MakeLargeHeader()), absl::OkStatus());
 }
 
-// GroupHealth has no field that tells a stalled group from a full one.
-TEST_F(StoreSpaceTest, KnownIssueAStalledGroupCountsAsFullBesideAnother) {
+TEST_F(StoreSpaceTest, AStalledGroupDoesNotCountAsFullBesideAnother) {
   writable_bytes_ = 0;
+  shard_.store_state->groups[0].is_stalled = true;
   shard_.store_state->groups[1].writable_bytes = result_bytes_ - 1;
-  const bool is_disk_full = HasErrorCode(shard_.Submit(shard_.MakeHeader()), ErrorCode::kDiskFull);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_disk_full), "is_disk_full");
+  EXPECT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kOverloaded));
+  shard_.store_state->groups[0].is_stalled = false;
+  EXPECT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kDiskFull));
 }
 
 TEST_F(StoreSpaceTest, AJobWhoseResultCannotFitIsRefused) {
@@ -416,13 +476,43 @@ TEST_F(ShardedStoreSpaceTest, AClaimThatIsNeverWithdrawnEndsOnceItsShardResponds
   EXPECT_EQ(shard_.Submit(shard_.MakeHeader()), absl::OkStatus());
 }
 
-// Claims are only in the memory of the other shards' leaders.
-TEST_F(ShardedStoreSpaceTest, KnownIssueANewLeaderLacksTheClaimOfAnUnreachableShard) {
-  SubmitClaimingJob();
+TEST_F(ShardedStoreSpaceTest, ANewLeaderKeepsTheClaimOfAnUnreachableShardUntilItsJobEnds) {
+  const v1::JobHeader header = SubmitClaimingJob();
   for (const char* name : kClaimingCoordinators) shard_.simulator.PauseNode(name);
   shard_.simulator.CrashNode(shard_.WaitForLeader(0));
-  const bool is_accepted = shard_.Submit(shard_.MakeHeader()).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted), "is_accepted");
+  EXPECT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kOverloaded));
+  for (const char* name : kClaimingCoordinators) shard_.simulator.ResumeNode(name);
+  shard_.StartWorkers();
+  ASSERT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
+  shard_.simulator.RunFor(seconds(6));
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
+}
+
+TEST(SpaceClaimTest, TwoShardsThatMissEachOthersClaimsDoNotExceedTheSpace) {
+  SimulatedShard shard(/*seed=*/1, /*shard_count=*/3);
+  const std::array<std::string, 3> tenants = {kTenant, "south", "west"};
+  for (uint32_t index = 0; index < tenants.size(); ++index) {
+    if (index > 0) shard.AddTenant(tenants[index]);
+    shard.MoveTenant(tenants[index], index);
+  }
+  shard.StopWorkers();
+  const v1::Plan plan = SimulatedShard::CompilePlan();
+  // The results of 12 chunks fit.
+  shard.store_state->groups[0].writable_bytes = plan::GetChunkBytes(plan, plan.outputs()) * 25 / 2;
+  uint64_t accepted_chunk_count = 0;
+  const auto submit_job = [&](const std::string& tenant, uint64_t chunk_count) {
+    v1::JobHeader header = shard.MakeHeader(tenant);
+    header.set_record_count(chunk_count * plan.records_per_chunk());
+    if (shard.Submit(header).ok()) accepted_chunk_count += chunk_count;
+  };
+  submit_job(kTenant, 2);
+  ASSERT_EQ(accepted_chunk_count, 2);
+  for (const char* name : {"coordinator-4", "coordinator-5"}) shard.simulator.CrashNode(name);
+  submit_job("south", 6);
+  for (const char* name : {"coordinator-2", "coordinator-3"}) shard.simulator.CrashNode(name);
+  for (const char* name : {"coordinator-4", "coordinator-5"}) shard.StartNode(name);
+  submit_job("west", 6);
+  EXPECT_LE(accepted_chunk_count, 12);
 }
 
 TEST_F(ShardedStoreSpaceTest, AJobKeepsItsSpaceFromAnotherShardUntilItEnds) {

@@ -104,6 +104,33 @@ TEST_F(SimulatedGroupTest, AddingAGroupCuresAFullOne) {
   EXPECT_THAT(CountResultsInSecondGroup(), testing::AllOf(testing::Gt(0), testing::Lt(20)));
 }
 
+TEST_F(SimulatedGroupTest, AGroupWithTwoHungDisksOrNoQuorumIsStalledButNotAFullOne) {
+  SimulatedGroup& second = AddSecondGroup();
+  const auto probe_for_stall = [&] {
+    for (int count = 0; count < 10; ++count) {
+      std::ignore = client_->GetWritableBytes();
+      simulator_.RunFor(seconds(1));
+    }
+    return client_->HasStalledGroup();
+  };
+  SetFreeBytes(kFullDiskFreeBytes);
+  EXPECT_FALSE(probe_for_stall());
+  const std::optional<uint64_t> second_bytes = client_->GetWritableBytes();
+  ASSERT_GT(second_bytes, 0);
+  for (const size_t slot : {0, 1})
+    simulator_.SetPoolDelay(second.GetName(slot), Pool::kDisk, seconds(30));
+  EXPECT_NE(GetOutcome(simulator_.RunTask(
+                client_->PutInAnyGroup(GetResultPrefix("tenant", "job"), content_))),
+            "DISK_FULL");
+  EXPECT_TRUE(probe_for_stall());
+  for (const size_t slot : {0, 1}) simulator_.SetPoolDelay(second.GetName(slot), Pool::kDisk, {});
+  simulator_.RunFor(seconds(60));
+  EXPECT_FALSE(probe_for_stall());
+  for (const size_t slot : {0, 1}) first_.CrashStore(slot);
+  EXPECT_TRUE(probe_for_stall());
+  EXPECT_EQ(client_->GetWritableBytes(), second_bytes);
+}
+
 TEST_F(SimulatedGroupTest, NamesAreSpreadOverAddedGroups) {
   AddSecondGroup();
   size_t count = 0;

@@ -36,7 +36,8 @@ std::vector<uint32_t> InMemoryObjectStore::GetGroupIndexes() const {
 }
 
 ObjectStore::GroupHealth InMemoryObjectStore::GetGroupHealth(uint32_t group) {
-  return {.writable_bytes = state_->groups.at(group).writable_bytes};
+  const Group& state = state_->groups.at(group);
+  return {.writable_bytes = state.writable_bytes, .is_stalled = state.is_stalled};
 }
 
 Task<absl::Status> InMemoryObjectStore::WriteObject(v1::ObjectReference reference, Buffer content) {

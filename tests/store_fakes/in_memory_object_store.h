@@ -21,6 +21,8 @@ class InMemoryObjectStore : public ObjectStore {
     std::vector<std::pair<std::string, std::string>> deleted_ranges;
     // Larger inputs, keys and results fail with DISK_FULL.
     uint64_t writable_bytes = uint64_t{1} << 50;
+    // What GroupHealth reports.
+    bool is_stalled = false;
     // Whether all other objects but the copies of records fail with DISK_FULL.
     bool is_reserve_exhausted = false;
   };

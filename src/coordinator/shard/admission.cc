@@ -130,8 +130,7 @@ absl::Status AdmissionRules::CheckQuotas(const Applicant& job) const {
   // This leaves at least half of the stores to the other tenants, whatever the quotas are.
   const uint64_t stored_bytes = tenant.result_bytes() + inputs_.GetChargedBytes(tenant.name());
   if (writable_bytes > 0 && stored_bytes > writable_bytes && HasDefaultStorageQuotas(tenant)) {
-    return MakeError(
-        ErrorCode::kDiskFull,
+    return MakeDiskFullError(
         fmt::format("the jobs of tenant {} hold {}, more than the {} that the stores "
                     "have left; delete jobs, or ask an operator to add a store group "
                     "or to set the tenant's result quota",
@@ -167,15 +166,19 @@ std::optional<SpaceClaims::Request> AdmissionRules::FindSpaceClaim(const Applica
   return request;
 }
 
+absl::Status AdmissionRules::MakeDiskFullError(std::string message) const {
+  if (!stores_.HasStalledGroup()) return MakeError(ErrorCode::kDiskFull, std::move(message));
+  return MakeError(ErrorCode::kOverloaded,
+                   "a store group does not respond, and without it " + message, kRetryHint);
+}
+
 absl::Status AdmissionRules::CheckStoreSpace(const Applicant& job, uint64_t writable_bytes) const {
   const uint64_t job_bytes = job.added_bytes + job.added_result_bytes;
-  if (job_bytes > writable_bytes + inputs_.GetTotalChargedBytes()) {
-    return MakeError(
-        ErrorCode::kDiskFull,
-        fmt::format("the inputs and results of job {} take up to {}, and the stores have {} left; "
-                    "split the batch, delete jobs, or ask an operator to add a store group",
-                    job.header.job_id(), FormatByteSize(job_bytes),
-                    FormatByteSize(writable_bytes)));
+  if (job_bytes > writable_bytes + inputs_.GetReclaimableBytes()) {
+    return MakeDiskFullError(fmt::format(
+        "the inputs and results of job {} take up to {}, and the stores have {} left; "
+        "split the batch, delete jobs, or ask an operator to add a store group",
+        job.header.job_id(), FormatByteSize(job_bytes), FormatByteSize(writable_bytes)));
   }
   if (space_claims_.HasSpace(MakeSpaceRequest(job), writable_bytes)) return absl::OkStatus();
   return MakeError(

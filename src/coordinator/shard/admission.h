@@ -60,13 +60,15 @@ class AdmissionRules {
   absl::Status CheckQuotas(const Applicant& job) const;
   // Whether the tenant may be charged `added_bytes` more.
   absl::Status CheckInputQuota(const v1::TenantRecord& tenant, uint64_t added_bytes) const;
-  // Whether the stores have room for the `added_bytes` of a job that is already admitted.
+  // Whether the stores have room for the job's `added_bytes` and `added_result_bytes`.
   bool HasStoreSpace(const Applicant& job) const;
   // Returns the claim with which a new job may pass CheckQuotas, if it needs one.
   std::optional<SpaceClaims::Request> FindSpaceClaim(const Applicant& job) const;
 
  private:
   SpaceClaims::Request MakeSpaceRequest(const Applicant& job) const;
+  // DISK_FULL, which clients do not retry, or OVERLOADED while a store group is stalled.
+  absl::Status MakeDiskFullError(std::string message) const;
   // Whether the stores have room for the job's inputs and results, beside those of admitted jobs.
   absl::Status CheckStoreSpace(const Applicant& job, uint64_t writable_bytes) const;
 

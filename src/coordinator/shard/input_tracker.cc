@@ -3,6 +3,7 @@
 #include <fmt/compile.h>
 
 #include <algorithm>
+#include <numeric>
 #include <tuple>
 
 #include "runtime/combinators.h"
@@ -119,8 +120,9 @@ void InputTracker::ReleaseNumber(const std::string& tenant_name,
   if (entry == tenant.numbers.end()) return;
   Number& number = entry->second;
   SetResultBytes(tenant, number, 0);
-  SetChargedBytes(tenant, number,
-                  number.charged_bytes - std::min(number.charged_bytes, freed_bytes));
+  freed_bytes = std::min(number.charged_bytes, freed_bytes);
+  SetChargedBytes(tenant, number, number.charged_bytes - freed_bytes);
+  released_bytes_.front() += freed_bytes;
   if (number.charged_bytes == 0) {
     tenant.numbers.erase(entry);
     return;
@@ -134,7 +136,13 @@ bool InputTracker::AreInputsDeleted(const v1::JobRecord& job) {
   return job.admission_number() < GetTenant(GetTenantName(job)).deleted_end;
 }
 
+uint64_t InputTracker::GetReclaimableBytes() const {
+  return std::reduce(released_bytes_.begin(), released_bytes_.end(), total_charged_bytes_);
+}
+
 void InputTracker::StartDeletions() {
+  std::shift_right(released_bytes_.begin(), released_bytes_.end(), 1);
+  released_bytes_.front() = 0;
   for (const auto& [name, record] : registry_.GetTenants()) {
     Tenant& tenant = GetTenant(name);
     const auto first_held = std::ranges::find_if(

@@ -2,6 +2,7 @@
 // inputs.
 #pragma once
 
+#include <array>
 #include <string>
 
 #include "absl/container/btree_map.h"
@@ -39,6 +40,9 @@ class InputTracker {
   // The same two, for all tenants together.
   uint64_t GetTotalChargedBytes() const { return total_charged_bytes_; }
   uint64_t GetTotalReservedResultBytes() const { return total_result_bytes_; }
+  // The inputs that the stores' last report may count as used, and that need no tenant's deletion:
+  // the charged ones, and those that were released in the last seconds.
+  uint64_t GetReclaimableBytes() const;
 
   // At the job's outcome. Its own inputs stop counting at once, and repeated uploads once they have
   // been deleted.
@@ -87,6 +91,9 @@ class InputTracker {
   absl::node_hash_map<std::string, Tenant> tenants_;
   uint64_t total_charged_bytes_ = 0;
   uint64_t total_result_bytes_ = 0;
+  // The released charges of the present call interval of StartDeletions, and of earlier ones. They
+  // cover the deletion, the stores' reclamation of the space, and their next report.
+  std::array<uint64_t, 6> released_bytes_{};
   TaskGroup tasks_;
 };
 

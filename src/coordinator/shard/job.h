@@ -107,6 +107,8 @@ struct AdmissionUsers {
   absl::InlinedVector<Call, 1> calls;
   // Set once a client may be between two calls. Otherwise the admission ends with its last call.
   std::optional<TimePoint> idle_time;
+  // When `idle_time` was last set.
+  TimePoint step_time;
 };
 
 // What a job has only until its outcome. It holds no plan, since an admission costs nothing.
@@ -214,6 +216,8 @@ struct TenantJobs {
   std::map<uint64_t, size_t> open_job_counts;
   // Whether a quota has refused a job since the admissions were last checked for expiry.
   bool needs_quota = false;
+  // When a gateway last reported a part that it was receiving or delaying. It may be of any upload.
+  TimePoint pending_part_time = TimePoint::min();
   // By job identifier: how often a later submission has ended an idle admission, and until when
   // that is remembered.
   std::map<std::string, std::pair<int, TimePoint>, std::less<>> idle_admission_counts;

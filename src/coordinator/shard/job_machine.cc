@@ -91,7 +91,8 @@ JobMachine::~JobMachine() { GetOpenJobGauge().Decrement(static_cast<double>(open
 bool JobMachine::IsJobRequest(const Request& request) {
   return request.has_admit_job() || request.has_accept_job() || request.has_end_admission() ||
          request.has_promote_job() || request.has_read_job() || request.has_cancel_job() ||
-         request.has_delete_job() || request.has_delete_recent_jobs();
+         request.has_delete_job() || request.has_delete_recent_jobs() ||
+         request.has_report_pending_part();
 }
 
 const std::string& JobMachine::GetJobId(const Request& request) {
@@ -121,6 +122,9 @@ JobMachine::Result JobMachine::ApplyOperation(Request& request, Reply& reply, Fa
       return AcceptJob(tenant, request, reply);
     case Request::kEndAdmission:
       EndCall(tenant, request);
+      break;
+    case Request::kReportPendingPart:
+      tenant.pending_part_time = context_.runtime.GetTime();
       break;
     case Request::kPromoteJob:
       if (Job* const job = FindAdmittedJob(tenant, request.promote_job())) PromoteJob(*job);

@@ -224,6 +224,8 @@ class JobMachine {
   absl::btree_map<std::pair<TimePoint, uint64_t>, Job*> timers_;
   std::map<std::pair<std::string, std::string>, TimePoint> cancellation_end_times_;
   size_t open_job_count_ = 0;
+  // Whether a job has lacked room in the stores since the admissions were last checked for expiry.
+  bool needs_space_ = false;
   // Reused, so that an event needs no allocation.
   v1::AuditEvent event_;
   v1::AuditEvent deletion_event_;

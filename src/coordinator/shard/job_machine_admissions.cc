@@ -22,6 +22,11 @@ constexpr std::chrono::seconds kFailedUploadLifetime{10};
 constexpr std::chrono::seconds kIdleTimeout{10};
 // The longest idle timeout is below the time for which a client retries OVERLOADED by default.
 constexpr int kMaxIdleTimeoutDoublingCount = 4;
+// An upload without a sign of activity for this long may have stopped. A repeated start then takes
+// over its space in the stores. It exceeds the interval at which gateways report pending parts.
+constexpr std::chrono::seconds kResumptionDelay{3};
+// After this long, and its idle timeout, such an upload ends if another job needs its reservation.
+constexpr std::chrono::seconds kInterruptionTimeout{25};
 constexpr std::chrono::milliseconds kBusyRetryHint{500};
 constexpr std::chrono::seconds kAbandonmentDuration{3};
 constexpr std::chrono::milliseconds kDeletionRetryHint{100};
@@ -50,6 +55,20 @@ uint64_t GetCharge(const InputReservation& reservation) {
   return std::max(reservation.reserved_bytes, reservation.uploaded_bytes);
 }
 
+// Whether no gateway has had a call of the job's upload within `duration`, as far as they can tell.
+bool IsUploadInactive(const Job& job, TimePoint now, Duration duration) {
+  const AdmissionUsers& users = job.open->users;
+  return users.calls.empty() && users.idle_time &&
+         std::max(users.step_time, job.tenant->pending_part_time) + duration <= now;
+}
+
+// For an admission that ends although its client may only be slow.
+void DoubleIdleTimeout(const Job& job, TimePoint now) {
+  auto& [count, end_time] = job.tenant->idle_admission_counts[std::string(job.id)];
+  count = std::min(count + 1, kMaxIdleTimeoutDoublingCount);
+  end_time = now + 2 * kAdmissionLifetime;
+}
+
 // The fields that may differ between the submissions which share an admission.
 void CopySubmitterOptions(const v1::JobHeader& source, v1::JobHeader& destination) {
   destination.set_timeout_s(source.timeout_s());
@@ -60,6 +79,13 @@ void CopySubmitterOptions(const v1::JobHeader& source, v1::JobHeader& destinatio
 absl::Status MakeEndedError(std::string_view job_id) {
   return MakeError(ErrorCode::kUnavailable,
                    fmt::format("the admission of job {} has ended", job_id));
+}
+
+absl::Status MakeBusyError(const Job& job, std::string_view reason) {
+  return MakeError(ErrorCode::kOverloaded,
+                   fmt::format("job {} must wait for its earlier submission, because {}",
+                               job.id.GetView(), reason),
+                   kBusyRetryHint);
 }
 
 }  // namespace
@@ -213,6 +239,7 @@ JobMachine::Result JobMachine::GrantAdmission(TenantJobs& tenant, v1::TenantRequ
       if (facts.space_claim) return Need::kSpaceClaim;
     }
     tenant.needs_quota = true;
+    needs_space_ |= !rules_.HasStoreSpace(applicant);
   }
   status.Update(*facts.pool_capacity);
   if (!status.ok()) {
@@ -271,12 +298,16 @@ JobMachine::Result JobMachine::RenewAdmission(Job& job, const v1::TenantRequest&
     return ReplaceAdmission(job, ErrorCode::kOverloaded,
                             "a repeated upload exceeds the tenant's input quota");
   }
-  if (charge > old_charge && request.starts_upload()) {
+  // The only upload reuses the stored parts, so it fits in the space that the admission has.
+  if (charge > old_charge && request.starts_upload() && renewed.upload_count > 1) {
     Applicant applicant = DescribeApplicant(job);
     applicant.added_bytes = charge - old_charge;
     if (!rules_.HasStoreSpace(applicant)) {
-      return ReplaceAdmission(job, ErrorCode::kOverloaded,
-                              "a repeated upload exceeds the stores' free space");
+      if (!IsUploadInactive(job, context_.runtime.GetTime(), kResumptionDelay)) {
+        return MakeBusyError(job, "a repeated upload exceeds the stores' free space");
+      }
+      renewed.upload_count = 1;
+      renewed.reserved_bytes = std::min(charge, renewed.uploaded_bytes + renewed.job_bytes);
     }
   }
   renewed.conditional_expiry = TimePoint::max();
@@ -284,7 +315,7 @@ JobMachine::Result JobMachine::RenewAdmission(Job& job, const v1::TenantRequest&
                             renewed.admission_time + kMaxAdmissionLifetime);
   job.open->reservation = renewed;
   job.open->has_mixed_merge_keys |= header.merge_key() != admitted_header.merge_key();
-  parts_.inputs.SetCharge(tenant.name(), job.open->record->admission_number(), charge);
+  parts_.inputs.SetCharge(tenant.name(), job.open->record->admission_number(), GetCharge(renewed));
   AddCall(job, request, reply);
   SendAdmission(job, std::move(reply), /*is_new=*/false);
   return Need::kNothing;
@@ -293,15 +324,8 @@ JobMachine::Result JobMachine::RenewAdmission(Job& job, const v1::TenantRequest&
 absl::Status JobMachine::ReplaceAdmission(Job& job, ErrorCode retry_code, std::string_view reason) {
   const std::string job_id(job.id.GetView());
   const TimePoint now = context_.runtime.GetTime();
-  if (job.open->users.HasProgress(now)) {
-    return MakeError(
-        ErrorCode::kOverloaded,
-        fmt::format("job {} must wait for its earlier submission, because {}", job_id, reason),
-        kBusyRetryHint);
-  }
-  auto& [count, end_time] = job.tenant->idle_admission_counts[job_id];
-  count = std::min(count + 1, kMaxIdleTimeoutDoublingCount);
-  end_time = now + 2 * kAdmissionLifetime;
+  if (job.open->users.HasProgress(now)) return MakeBusyError(job, reason);
+  DoubleIdleTimeout(job, now);
   EndAdmission(job);
   return MakeError(
       retry_code,
@@ -318,7 +342,9 @@ void JobMachine::RecordProgress(Job& job) {
   const auto& counts = job.tenant->idle_admission_counts;
   const auto entry = counts.find(job.id.GetView());
   const int doubling_count = entry == counts.end() ? 0 : entry->second.first;
-  job.open->users.idle_time = context_.runtime.GetTime() + kIdleTimeout * (1 << doubling_count);
+  AdmissionUsers& users = job.open->users;
+  users.step_time = context_.runtime.GetTime();
+  users.idle_time = users.step_time + kIdleTimeout * (1 << doubling_count);
 }
 
 void JobMachine::ForgetCalls(Job& job, bool only_detached) {
@@ -485,6 +511,7 @@ void JobMachine::ExpireAdmissions() {
   const TimePoint now = context_.runtime.GetTime();
   const auto has_ended = [now](const auto& entry) { return entry.second <= now; };
   std::erase_if(cancellation_end_times_, has_ended);
+  const bool needs_space = std::exchange(needs_space_, false);
   for (const auto& [name, record] : parts_.registry.GetTenants()) {
     TenantJobs& tenant = parts_.table.GetTenant(name);
     std::erase_if(tenant.slow_end_times, has_ended);
@@ -502,7 +529,10 @@ void JobMachine::ExpireAdmissions() {
         parts_.inputs.SetCharge(name, job->open->record->admission_number(), max_idle_bytes);
       }
       const bool is_abandoned = is_idle && reservation.conditional_expiry <= now;
-      if (reservation.expiry <= now || (needs_quota && is_abandoned) ||
+      const bool is_interrupted = (needs_quota || needs_space) && is_idle &&
+                                  IsUploadInactive(*job, now, kInterruptionTimeout);
+      if (is_interrupted) DoubleIdleTimeout(*job, now);
+      if (reservation.expiry <= now || (needs_quota && is_abandoned) || is_interrupted ||
           !CheckGeneration(record, job->open->record->header()).ok()) {
         expired_jobs.push_back(job);
       }

@@ -91,9 +91,10 @@ absl::StatusOr<std::optional<v1::CertificateSet>> ComputeCertificates(
 bool IsAllowedForSubmit(v1::TenantRequest::OperationCase operation) {
   using Request = v1::TenantRequest;
   constexpr std::array kOperations = {
-      Request::kReadTenant, Request::kAdmitJob,        Request::kAcceptJob, Request::kReadJob,
-      Request::kCancelJob,  Request::kDeleteJob,       Request::kListJobs,  Request::kEndAdmission,
-      Request::kPromoteJob, Request::kDeleteRecentJobs};
+      Request::kReadTenant,       Request::kAdmitJob,         Request::kAcceptJob,
+      Request::kReadJob,          Request::kCancelJob,        Request::kDeleteJob,
+      Request::kListJobs,         Request::kEndAdmission,     Request::kPromoteJob,
+      Request::kDeleteRecentJobs, Request::kReportPendingPart};
   return std::ranges::find(kOperations, operation) != kOperations.end();
 }
 

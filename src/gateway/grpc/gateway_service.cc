@@ -34,6 +34,7 @@ constexpr uint64_t kDefinitionCallBytes = 8 << 20;
 constexpr uint64_t kJobCallBytes = 32 << 10;
 // As long as one attempt of the client library.
 constexpr std::chrono::seconds kDefaultTransferTimeout{600};
+constexpr std::chrono::seconds kPendingPartReportInterval{1};
 
 void CountCall(const absl::Status& status) {
   static auto& call_count = GetCounter("gateway_calls_total", "Finished tenant calls");
@@ -108,6 +109,8 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
     AddTenantMethod("ReadStudyPayloads", ReadStudyPayloads, kDefinitionCallBytes);
     AddTenantMethod("DeleteStudy", DeleteStudy, kDefinitionCallBytes);
     AddTenantMethod("UploadJobPart", UploadJobPart, kJobCallBytes, CheckInputCapacity);
+    Method& upload_part = methods_.at(GetMethodPath("UploadJobPart")).method;
+    upload_part = std::bind_front(RunPartUpload, std::move(upload_part));
     AddTenantMethod("SubmitJob", SubmitJob, kJobCallBytes, CheckInputCapacity);
     AddTenantMethod("GetJob", GetJob, kJobCallBytes);
     AddTenantMethod("GetResultPart", GetResultPart, kJobCallBytes);
@@ -156,9 +159,32 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
   }
 
   static absl::Status AdmitCall(Call& call, uint64_t call_bytes, HeaderCheck check) {
-    KL_RETURN_IF_ERROR(call.backend.GetLimits().AdmitCall(call.caller));
-    KL_RETURN_IF_ERROR(call.ChargeBytes(call_bytes));
-    return check == nullptr ? absl::OkStatus() : check(call);
+    absl::Status status = call.backend.GetLimits().AdmitCall(call.caller);
+    if (status.ok()) status = call.ChargeBytes(call_bytes);
+    if (check == nullptr) return status;
+    if (status.ok()) status = check(call);
+    // The call may be a step of an upload, which its client will repeat.
+    if (IsRetryable(status)) call.backend.ReportPendingPart(call.caller);
+    return status;
+  }
+
+  // Never finishes.
+  static Task<SerializedResponse> ReportPendingPartPeriodically(Call& call) {
+    while (true) {
+      co_await call.backend.GetRuntime().Sleep(kPendingPartReportInterval);
+      if (!call.lacks_part) call.backend.ReportPendingPart(call.caller);
+    }
+  }
+
+  // The coordinator learns a part's job only once the part has arrived and left the queue.
+  static Task<SerializedResponse> RunPartUpload(const Method& method, RawCall& raw_call,
+                                                Call& call) {
+    co_return co_await WhenAny(call.backend.GetRuntime(), method(raw_call, call),
+                               ReportPendingPartPeriodically(call));
+  }
+
+  static std::string GetMethodPath(const char* name) {
+    return std::string("/keylease.v1.Gateway/") + name;
   }
 
   template <typename Request, typename Response>
@@ -252,8 +278,7 @@ class GatewayService final : public grpc::Service, public grpc::CallbackGenericS
 
   void AddRawMethod(const char* name, Method method,
                     QueueType queue_type = QueueType::kOtherCalls) {
-    methods_[std::string("/keylease.v1.Gateway/") + name] = {GetMethodAccess(name), queue_type,
-                                                             std::move(method)};
+    methods_[GetMethodPath(name)] = {GetMethodAccess(name), queue_type, std::move(method)};
   }
 
   // Runs on a thread of gRPC.

@@ -54,15 +54,17 @@ Task<absl::StatusOr<v1::ObjectReference>> VerifyWrittenContent(
 uint32_t ObjectStore::ChooseGroup(std::string_view name) { return RankGroups(name, 0).front(); }
 
 std::optional<uint64_t> ObjectStore::GetWritableBytes() {
-  const std::vector<uint32_t> groups = GetGroupIndexes();
-  uint64_t total_bytes = 0;
-  bool is_known = !groups.empty();
-  for (const uint32_t group : groups) {
+  std::optional<uint64_t> total_bytes;
+  for (const uint32_t group : GetGroupIndexes()) {
     const std::optional<uint64_t> bytes = GetGroupHealth(group).writable_bytes;
-    total_bytes += bytes.value_or(0);
-    is_known = is_known && bytes;
+    if (bytes) total_bytes = total_bytes.value_or(0) + *bytes;
   }
-  return is_known ? std::optional(total_bytes) : std::nullopt;
+  return total_bytes;
+}
+
+bool ObjectStore::HasStalledGroup() {
+  return std::ranges::any_of(GetGroupIndexes(),
+                             [this](uint32_t group) { return GetGroupHealth(group).is_stalled; });
 }
 
 std::vector<uint32_t> ObjectStore::RankGroups(std::string_view name, size_t size) {

@@ -75,6 +75,8 @@ class ObjectStore {
   struct GroupHealth {
     bool has_quorum = true;
     std::optional<uint64_t> writable_bytes;
+    // Two replicas are down or have hung disks, so `writable_bytes` does not show a full group.
+    bool is_stalled = false;
   };
 
   virtual ~ObjectStore() = default;
@@ -95,8 +97,10 @@ class ObjectStore {
   // quorum, or 0 if none is known. The result for a name can change, so record it.
   uint32_t ChooseGroup(std::string_view name);
   // Returns how many bytes of inputs, keys and results the groups can still take, by their latest
-  // responses, or nothing until every group has responded.
+  // responses, or nothing if no group responds. A stalled group counts as zero.
   std::optional<uint64_t> GetWritableBytes();
+  // Whether GetWritableBytes omits a group whose space may return without a deletion.
+  bool HasStalledGroup();
   // `group` must be one of GetGroupIndexes.
   virtual GroupHealth GetGroupHealth(uint32_t group) = 0;
 

@@ -114,7 +114,7 @@ class QuorumStore final : public ObjectStore {
 
   GroupHealth GetGroupHealth(uint32_t index) override {
     ReplicaGroup& group = groups_by_index_.at(index);
-    return {group.HasQuorum(), group.GetWritableBytes()};
+    return {group.HasQuorum(), group.GetWritableBytes(), group.IsStalled()};
   }
 
   Task<absl::Status> WriteObject(v1::ObjectReference reference, Buffer content) override {

@@ -105,6 +105,7 @@ void ReplicaGroup::RecordReply(const ReplicaChannel& channel, const Reply& reply
   replica.is_unavailable = !reply.response.is_serving();
   replica.last_acknowledgment = GetAcknowledgment(reply.slot, reply.response);
   if (reply.response.has_writable_bytes()) replica.writable_bytes = reply.response.writable_bytes();
+  replica.is_disk_stalled = reply.response.is_disk_stalled();
   if (!replica.is_unavailable) replica.next_probe_time = runtime_.GetTime() + kProbeInterval;
 }
 
@@ -153,6 +154,13 @@ std::optional<uint64_t> ReplicaGroup::GetWritableBytes() {
     if (!replicas_[slot].is_unavailable) byte_counts[slot] = replicas_[slot].writable_bytes;
   }
   return GetMedian(byte_counts);
+}
+
+bool ReplicaGroup::IsStalled() const {
+  const auto has_reported_space = [](const ReplicaState& replica) {
+    return !replica.is_unavailable && !replica.is_disk_stalled && replica.writable_bytes;
+  };
+  return std::cmp_less(std::ranges::count_if(replicas_, has_reported_space), kQuorumSize);
 }
 
 void ReplicaGroup::MaybeProbe(size_t slot) {

@@ -65,6 +65,8 @@ class ReplicaGroup {
   bool HasQuorum();
   // Returns what two replicas can still take, or nothing before two have replied.
   std::optional<uint64_t> GetWritableBytes();
+  // Whether the latest replies show fewer than two serving replicas whose disks respond.
+  bool IsStalled() const;
 
  private:
   struct ReplicaState {
@@ -73,6 +75,7 @@ class ReplicaGroup {
     // Whether the last call failed or found the replica recovering.
     bool is_unavailable = false;
     std::optional<uint64_t> writable_bytes;
+    bool is_disk_stalled = false;
     std::optional<Acknowledgment> last_acknowledgment;
     // For reads, then for writes. A timely reply ends it.
     std::array<std::optional<TimePoint>, 2> lag_start_times;

@@ -135,7 +135,6 @@ void Replica::DescribeLog(v1::StoreResponse& response) const {
   response.mutable_applied_incarnations()->Resize(kReplicaCount, 0);
   response.mutable_unreachable_ms()->Resize(kReplicaCount, 0);
   response.set_lacks_objects(!HasAllContent());
-  response.set_is_disk_stalled(IsDiskStalled());
   for (const PeerFollower& follower : replication_->GetFollowers()) {
     const int slot = static_cast<int>(follower.GetPeerSlot());
     const PeerFollower::Progress& progress = follower.GetProgress();
@@ -155,6 +154,7 @@ void Replica::DescribeLog(v1::StoreResponse& response) const {
 
 void Replica::DescribeReplica(v1::StoreResponse& response) const {
   response.set_epoch(membership_.epoch());
+  response.set_is_disk_stalled(IsDiskStalled());
   if (disk_report_) response.set_writable_bytes(IsDiskStalled() ? 0 : disk_report_->writable_bytes);
   response.mutable_incarnations()->Resize(kReplicaCount,
                                           store_.GetIndex().GetLogHead().incarnation());

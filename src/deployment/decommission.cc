@@ -178,6 +178,7 @@ absl::StatusOr<DecommissionReport> DecommissionStoreGroup(const std::filesystem:
     // The first pass may miss a write that only one store took before the seal. The second has it
     // if a reader has seen it since, or the stores have exchanged it.
     std::this_thread::sleep_for(kPublicationDelay);
+    KL_RETURN_IF_ERROR(RunMergeStep(store::MarkFinalPass, *connection, change, timeout).status());
     KL_ASSIGN_OR_RETURN(const store::MergeProgress listing,
                         RunMergeStep(store::HashSourceNames, *connection, change, timeout));
     if (listing.name_hash != progress->name_hash) KL_RETURN_IF_ERROR(merge().status());

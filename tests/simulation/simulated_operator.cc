@@ -57,6 +57,7 @@ Task<absl::Status> SimulatedOperator::MergeSecondGroup() {
   stores_->SetGroups({shard.store_groups().begin(), shard.store_groups().end()});
   for (int pass = 0; pass < 2 && !shard.store_groups(1).is_merged(); ++pass) {
     store::MergeProgress progress;
+    if (pass == 1) KL_CO_RETURN_IF_ERROR(co_await store::MarkFinalPass(*stores_, 1, 0, progress));
     KL_CO_RETURN_IF_ERROR(co_await store::MergeStoreGroup(*stores_, 1, 0, progress));
   }
   change.set_is_merged(true);

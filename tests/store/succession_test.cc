@@ -4,7 +4,9 @@
 #include <fmt/format.h>
 
 #include "store/client/group_merge.h"
+#include "store/client/protocol.h"
 #include "store/client/quorum_store.h"
+#include "store/replica/access_policy.h"
 #include "tenancy/object_names.h"
 #include "tests/store_fakes/simulated_group.h"
 #include "tests/store_fakes/test_group.h"
@@ -39,11 +41,11 @@ class SuccessionTest : public testing::Test {
     group.set_is_merged(is_merged);
     group.set_epoch(group.epoch() + 1);
   }
-  absl::Status Merge() {
+  absl::Status Merge(decltype(&MergeStoreGroup) step = MergeStoreGroup) {
     const auto copier =
         CreateClient(fmt::format("copier-{}", ++copier_count_), {.ignores_successors = true});
     MergeProgress progress;
-    return simulator_.RunTask(MergeStoreGroup(*copier, 1, 0, progress));
+    return simulator_.RunTask(step(*copier, 1, 0, progress));
   }
   void SetTargetFreeBytes(uint64_t byte_count) {
     for (size_t slot = 0; slot < kReplicaCount; ++slot)
@@ -246,19 +248,31 @@ TEST_F(SuccessionTest, AListingNeedsNoSpaceInTheSuccessor) {
   EXPECT_EQ(Get(*CreateClient("current"), "kept"), "OK");
 }
 
-TEST_F(SuccessionTest, KnownIssueAListedObjectThatTheCopyHasMissedVanishesIfTheSuccessorIsFull) {
+TEST_F(SuccessionTest, AnObjectThatNoPassWillCopyIsNotListedBesideAFullSuccessor) {
   PutInFirstSlotAndCrashIt("single");
   CommitStep(/*is_merged=*/false);
   ASSERT_EQ(Merge(), absl::OkStatus());
-  RestartSourceAndLetItShare();
   SetTargetFreeBytes(0);
-  const auto listing =
-      simulator_.RunTask(CreateClient("reader")->List(1, {.requires_two_copies = true}));
-  ASSERT_EQ(listing.status(), absl::OkStatus());
-  EXPECT_EQ(listing->size(), 2);
+  ASSERT_EQ(Merge(MarkFinalPass), absl::OkStatus());
+  const auto reader = CreateClient("reader");
+  const auto list_objects = [&] {
+    return simulator_.RunTask(reader->List(1, {.requires_two_copies = true}));
+  };
+  EXPECT_EQ(list_objects().value().size(), 1);
+  RestartSourceAndLetItShare();
+  EXPECT_EQ(GetOutcome(list_objects()), "DISK_FULL");
+  SetTargetFreeBytes(SimulatedDisk::kCapacityBytes);
+  EXPECT_EQ(list_objects().value().size(), 2);
   CommitStep(/*is_merged=*/true);
   CrashSource();
-  EXPECT_EQ(Get(*CreateClient("current"), "single"), "NOT_FOUND");
+  EXPECT_EQ(Get(*CreateClient("current"), "single"), "OK");
+}
+
+TEST(FinalPassTest, AGatewayMayReadTheMark) {
+  const std::string name = GetFinalPassName(1);
+  v1::StoreRequest request;
+  *request.mutable_scan()->mutable_range() = MakeRange(name, GetNameSuccessor(name));
+  EXPECT_EQ(CheckAccess({Role::kGateway, "gateway"}, request), absl::OkStatus());
 }
 
 TEST(CheckSuccessionTest, AllowsOneDecommissioningAtATime) {

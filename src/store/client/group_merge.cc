@@ -9,6 +9,7 @@
 #include "runtime/synchronization.h"
 #include "store/client/object_kind.h"
 #include "store/client/protocol.h"
+#include "store/client/succession.h"
 #include "tenancy/object_names.h"
 
 namespace keylease::store {
@@ -126,6 +127,11 @@ Task<absl::Status> HashSourceNames(ObjectStore& stores, uint32_t source, uint32_
     progress.name_hash += HashNames(page.objects);
   }
   co_return absl::OkStatus();
+}
+
+Task<absl::Status> MarkFinalPass(ObjectStore& stores, uint32_t source, uint32_t successor,
+                                 MergeProgress& /*progress*/) {
+  return stores.Delete(successor, GetFinalPassName(source));
 }
 
 Task<absl::Status> MergeStoreGroup(ObjectStore& stores, uint32_t source, uint32_t successor,

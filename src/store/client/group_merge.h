@@ -27,6 +27,11 @@ Task<absl::Status> MeasureMerge(ObjectStore& stores, uint32_t source, uint32_t s
 Task<absl::Status> HashSourceNames(ObjectStore& stores, uint32_t source, uint32_t successor,
                                    MergeProgress& progress);
 
+// Call it after MergeStoreGroup has succeeded, and before the last pass over `source`, which is
+// HashSourceNames or another MergeStoreGroup. It needs no space, and leaves `progress` unchanged.
+Task<absl::Status> MarkFinalPass(ObjectStore& stores, uint32_t source, uint32_t successor,
+                                 MergeProgress& progress);
+
 // Waits until `source` is sealed, and gives `successor` its tombstones and undeleted objects.
 Task<absl::Status> MergeStoreGroup(ObjectStore& stores, uint32_t source, uint32_t successor,
                                    MergeProgress& progress);

@@ -8,6 +8,7 @@
 #include "store/client/object_kind.h"
 #include "store/client/object_store.h"
 #include "store/client/protocol.h"
+#include "tenancy/object_names.h"
 
 namespace keylease::store {
 namespace {
@@ -39,6 +40,11 @@ absl::Status CheckSuccession(const std::vector<v1::StoreGroup>& groups,
     return refuse(fmt::format("group {} cannot take its objects", change.successor()));
   }
   return absl::OkStatus();
+}
+
+// No tenant has this name, and every role that lists objects may list plans.
+std::string GetFinalPassName(uint32_t source) {
+  return GetPlanName("-", fmt::format("final pass {}", source));
 }
 
 absl::Status MakeSealedError(const v1::StoreGroup& group) {
@@ -155,11 +161,15 @@ Task<absl::StatusOr<Buffer>> ObjectStore::RouteRead(v1::ObjectReference referenc
 Task<absl::Status> ObjectStore::CopyToTarget(v1::ObjectReference reference) {
   absl::StatusOr<Buffer> content = co_await Get(reference);
   absl::Status status = content.status();
-  if (status.ok()) status = co_await RouteWrite(std::move(reference), *std::move(content));
-  // Full stores must serve listings. A full successor also stops MergeStoreGroup, whose repetition
-  // finds the object.
-  if (HasErrorCode(status, ErrorCode::kDiskFull)) co_return absl::OkStatus();
-  co_return HasErrorCode(status, ErrorCode::kDeleted) ? absl::OkStatus() : status;
+  if (status.ok()) status = co_await RouteWrite(reference, *std::move(content));
+  if (HasErrorCode(status, ErrorCode::kDeleted)) co_return absl::OkStatus();
+  if (!HasErrorCode(status, ErrorCode::kDiskFull)) co_return status;
+  // Full stores must serve listings. A pass that starts after the listing finds the object.
+  const std::string name = GetFinalPassName(reference.group());
+  const ScanOptions options{.begin = name, .end = GetNameSuccessor(name)};
+  KL_CO_ASSIGN_OR_RETURN(const ScanResult mark,
+                         co_await ScanNames(GetRoute(reference.group()).target, options));
+  co_return mark.tombstones.empty() ? absl::OkStatus() : status;
 }
 
 Task<absl::StatusOr<ScanResult>> ObjectStore::RouteScan(uint32_t group, ScanOptions options) {

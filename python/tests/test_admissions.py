@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import pytest
 from faulty_cluster import SETUP_TIMEOUT_S, FaultyCluster, get_metric, poll_condition, wait_for_job
 from isolated_cluster import PROGRAM_DIRECTORY, run_command, run_in_namespaces, run_shell
 from test_node_faults import set_up_tenant, wait_for_leaders
@@ -105,6 +106,33 @@ def test_submissions_that_time_out_free_the_job_quota() -> None:
     for status in client.list_jobs():
         client.get_job(status.job_id).get_result()
     keylease.Client(client.home, overloaded_timeout=8).run("offset", [[0.5]])
+
+
+@run_in_namespaces
+def test_upload_keeps_the_job_quota_while_it_is_slow_but_not_once_it_is_killed() -> None:
+    cluster = FaultyCluster()
+    cluster.start_on_hosts()
+    client = set_up_tenant(cluster)
+    wait_for_job(client)
+    update_tenant(cluster, "--quota", 1)
+    client.encrypt("offset", np.full((6_000_000, 1), 0.5)).save("large.batch")
+
+    def count_bytes_sent_to_gateway() -> int:
+        rows = [line.split() for line in Path("/proc/net/dev").read_text().splitlines()]
+        return sum(int(row[9]) for row in rows if row[0] == "gateway-0:")
+
+    # No part arrives within the test.
+    run_shell("tc qdisc add dev gateway-0 root tbf rate 1mbit burst 20k latency 100ms")
+    initial_bytes = count_bytes_sent_to_gateway()
+    command = [PROGRAM_DIRECTORY / "keylease", "submit", "large.batch", "--home", "hospital"]
+    process = subprocess.Popen(command)
+    assert poll_condition(lambda: count_bytes_sent_to_gateway() > initial_bytes + 600_000, 120)
+    with pytest.raises(keylease.OverloadedError):
+        keylease.Client(client.home, overloaded_timeout=35).run("offset", [[0.5]])
+    process.kill()
+    process.wait()
+    run_shell("tc qdisc delete dev gateway-0 root")
+    keylease.Client(client.home, overloaded_timeout=120).run("offset", [[0.5]])
 
 
 @run_in_namespaces

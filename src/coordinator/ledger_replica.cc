@@ -34,11 +34,12 @@ absl::Status WriteEntries(const std::filesystem::path& path, const v1::Ledger& e
   return ledger::WriteLedgerFile(path, entries);
 }
 
-// Repeats the call until the coordinator responds.
+// Repeats the call until the coordinator responds. Each attempt makes its request anew, because an
+// outage can last long enough for a bit of it to flip.
 Task<v1::ShardResponse> CallCoordinator(Runtime& runtime, net::Channel& channel,
-                                        v1::ShardRequest request) {
-  const Buffer payload(request.SerializeAsString());
+                                        std::function<v1::ShardRequest()> make_request) {
   for (;; co_await runtime.Sleep(kRetryDelay)) {
+    const Buffer payload(make_request().SerializeAsString());
     const absl::StatusOr<net::Message> reply =
         co_await WithTimeout(runtime, kCallTimeout, channel.Call({.payload = payload}));
     v1::ShardResponse response;
@@ -54,10 +55,14 @@ Task<v1::ShardResponse> CallCoordinator(Runtime& runtime, net::Channel& channel,
 LedgerReplica::LedgerReplica(Runtime& runtime, const v1::NodeConfig& config)
     : runtime_(runtime),
       node_name_(config.node().name()),
+      cluster_id_(config.cluster_id()),
       path_(GetLogPath(config)),
       fetch_deadline_(runtime.GetTime() + kFetchTimeout),
       disk_deadline_(runtime.GetTime() + kDiskTimeout) {
-  ledger_.set_cluster_id(config.cluster_id());
+  ledger_.ApplyChange([&](v1::Ledger& entries) {
+    entries.set_cluster_id(cluster_id_);
+    return true;
+  });
   tasks_.Spawn(LoadAndSaveFile());
   AddCoordinators(ListCoordinators(config, {}));
 }
@@ -103,26 +108,29 @@ Task<void> LedgerReplica::WaitUntilFetched() {
 
 void LedgerReplica::RecordFacts(const v1::Ledger& facts) {
   v1::Ledger added;
-  for (const auto& [tenant, entry] : facts.tenants()) {
-    const bool is_new = !ledger_.tenants().contains(tenant);
-    if (ledger::MergeTenantFacts(entry, (*ledger_.mutable_tenants())[tenant]) || is_new) {
-      (*added.mutable_tenants())[tenant] = entry;
+  const auto add_facts = [&](v1::Ledger& entries) {
+    for (const auto& [tenant, entry] : facts.tenants()) {
+      const bool is_new = !entries.tenants().contains(tenant);
+      if (ledger::MergeTenantFacts(entry, (*entries.mutable_tenants())[tenant]) || is_new) {
+        (*added.mutable_tenants())[tenant] = entry;
+      }
     }
-  }
-  v1::Ledger withdrawals;
-  *withdrawals.mutable_withdrawals() = facts.withdrawals();
-  if (ledger::MergeLedger(withdrawals, ledger_)) added.MergeFrom(withdrawals);
-  if (added.ByteSizeLong() == 0) return;
-  for (auto& [endpoint, peer] : peers_) ledger::MergeLedger(added, peer.unsent_entries);
+    v1::Ledger withdrawals;
+    *withdrawals.mutable_withdrawals() = facts.withdrawals();
+    if (ledger::MergeLedger(withdrawals, entries)) added.MergeFrom(withdrawals);
+    return added.ByteSizeLong() > 0;
+  };
+  if (!ledger_.ApplyChange(add_facts)) return;
+  for (auto& [endpoint, peer] : peers_) peer.unsent_entries.Merge(added);
   ScheduleWrite();
 }
 
 Task<v1::Ledger> LedgerReplica::MergeAndSave(v1::Ledger source) {
-  if (source.cluster_id() != ledger_.cluster_id()) co_return v1::Ledger();
+  if (source.cluster_id() != cluster_id_) co_return v1::Ledger();
   ReceiveEntries(source);
   const uint64_t revision = revision_;
   co_await WaitForPendingWrite(kOperatorDiskTimeout);
-  v1::Ledger result = ledger_;
+  v1::Ledger result = GetLedger();
   if (is_file_loaded_ && written_revision_ >= revision) co_return result;
   const absl::Status failure = GetDiskFailure();
   result.set_write_failure(failure.ok() ? "its disk is slow" : std::string(failure.message()));
@@ -142,12 +150,12 @@ Task<v1::ShardResponse> LedgerReplica::HandleRequest(v1::ShardRequest request) {
   v1::ShardResponse response;
   if (!request.read_ledger()) co_return response;
   co_await WaitForFirstRead();
-  *response.mutable_ledger() = ledger_;
+  *response.mutable_ledger() = GetLedger();
   co_return response;
 }
 
 void LedgerReplica::ReceiveEntries(const v1::Ledger& source) {
-  if (source.cluster_id() != ledger_.cluster_id() || !ledger::MergeLedger(source, ledger_)) return;
+  if (source.cluster_id() != cluster_id_ || !ledger_.Merge(source)) return;
   ScheduleWrite();
   received_.NotifyAll();
 }
@@ -175,7 +183,7 @@ Task<void> LedgerReplica::LoadFile() {
     if (stored.ok()) ReceiveEntries(*stored);
     // The other coordinators may have fetched this copy without the file's entries.
     if (stored.ok() && is_repetition) {
-      for (auto& [endpoint, peer] : peers_) ledger::MergeLedger(ledger_, peer.unsent_entries);
+      for (auto& [endpoint, peer] : peers_) peer.unsent_entries.Merge(GetLedger());
       changed_.NotifyAll();
     }
     progressed_.NotifyAll();
@@ -189,8 +197,8 @@ Task<void> LedgerReplica::LoadAndSaveFile() {
     while (written_revision_ == revision_) co_await changed_.Wait();
     const uint64_t revision = revision_;
     disk_deadline_ = runtime_.GetTime() + kDiskTimeout;
-    const absl::Status status =
-        co_await RunOnPool(runtime_, Pool::kDisk, std::bind_front(WriteEntries, path_, ledger_));
+    const absl::Status status = co_await RunOnPool(
+        runtime_, Pool::kDisk, std::bind_front(WriteEntries, path_, GetLedger()));
     if (!status.ok() && disk_failure_.ok()) {
       LogEvent(LogLevel::kWarning, "ledger_unsaved", {{"error", status}});
     }
@@ -202,16 +210,25 @@ Task<void> LedgerReplica::LoadAndSaveFile() {
 }
 
 Task<void> LedgerReplica::ExchangeEntries(Peer& peer) {
-  v1::ShardRequest request;
-  request.set_read_ledger(true);
-  ReceiveEntries((co_await CallCoordinator(runtime_, peer.channel, request)).ledger());
+  const auto make_read = [] {
+    v1::ShardRequest request;
+    request.set_read_ledger(true);
+    return request;
+  };
+  ReceiveEntries((co_await CallCoordinator(runtime_, peer.channel, make_read)).ledger());
   ++fetched_count_;
   progressed_.NotifyAll();
   while (true) {
-    while (peer.unsent_entries.ByteSizeLong() == 0) co_await changed_.Wait();
-    *request.mutable_merge_ledger() = std::exchange(peer.unsent_entries, {});
-    request.mutable_merge_ledger()->set_cluster_id(ledger_.cluster_id());
-    co_await IgnoreResult(CallCoordinator(runtime_, peer.channel, request));
+    while (peer.unsent_entries.GetVerified().ByteSizeLong() == 0) co_await changed_.Wait();
+    ProtectedLedger entries;
+    entries.Merge(peer.unsent_entries.TakeEntries());
+    const auto make_merge = [&] {
+      v1::ShardRequest request;
+      *request.mutable_merge_ledger() = entries.GetVerified();
+      request.mutable_merge_ledger()->set_cluster_id(cluster_id_);
+      return request;
+    };
+    co_await IgnoreResult(CallCoordinator(runtime_, peer.channel, make_merge));
   }
 }
 

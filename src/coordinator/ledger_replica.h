@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "coordinator/protected_ledger.h"
 #include "keylease/v1/node.pb.h"
 #include "keylease/v1/shard.pb.h"
 #include "keylease/v1/tenant.pb.h"
@@ -30,7 +31,8 @@ class LedgerReplica {
   // Reads the copies of the coordinators that are new, and sends them later entries.
   void AddCoordinators(const CoordinatorEndpoints& coordinators);
 
-  const v1::Ledger& GetLedger() const { return ledger_; }
+  // As ProtectedLedger::GetVerified.
+  const v1::Ledger& GetLedger() { return ledger_.GetVerified(); }
   // Why the file is unread or lacks entries, or OK.
   absl::Status GetDiskFailure() const;
   // Finishes once the file has been read, and every coordinator has responded or a few seconds have
@@ -54,7 +56,7 @@ class LedgerReplica {
     Peer(Runtime& runtime, const Endpoint& endpoint) : channel(runtime, endpoint) {}
 
     net::Channel channel;
-    v1::Ledger unsent_entries;
+    ProtectedLedger unsent_entries;
   };
 
   // Ignores the entries of another cluster.
@@ -69,9 +71,10 @@ class LedgerReplica {
 
   Runtime& runtime_;
   const std::string node_name_;
+  const std::string cluster_id_;
   const std::filesystem::path path_;
   const TimePoint fetch_deadline_;
-  v1::Ledger ledger_;
+  ProtectedLedger ledger_;
   std::map<Endpoint, Peer> peers_;
   size_t fetched_count_ = 0;
   bool has_first_read_ended_ = false;

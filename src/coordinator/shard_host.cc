@@ -70,10 +70,11 @@ void ShardHost::StartShard(ShardRecords records) {
     *tenant.mutable_settings() = AddDefaults(tenant.settings());
     dependencies_.publish_tenant(tenant);
   }
-  shard_.emplace(ShardContext{runtime_, dependencies_.registry, dependencies_.stores,
-                              dependencies_.scheduler, GetShardName(), admission_counters_,
-                              GetLedger(), fact_recorder_, start_time_, space_claims_},
-                 dependencies_.config.settings(), std::move(records));
+  shard_.emplace(
+      ShardContext{runtime_, dependencies_.registry, dependencies_.stores, dependencies_.scheduler,
+                   GetShardName(), admission_counters_, GetLedger(), [this] { GetLedger(); },
+                   fact_recorder_, start_time_, space_claims_},
+      dependencies_.config.settings(), std::move(records));
   shard_->GetJobs().RestoreAdmissions(std::exchange(saved_admissions_, {}));
   ReapplyLedger();
   progressed_.NotifyAll();

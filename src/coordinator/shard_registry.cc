@@ -45,6 +45,7 @@ absl::Status ShardRegistry::AddStoreGroup(const v1::StoreGroup& group) {
                      fmt::format("store group {} has {} addresses instead of 3", group.index(),
                                  group.addresses_size()));
   }
+  const auto record_change = checksum_.BeginChange();
   auto& groups = *shard_.mutable_store_groups();
   const auto known = std::find_if(groups.begin(), groups.end(), [&](const v1::StoreGroup& other) {
     return other.index() == group.index();
@@ -75,6 +76,7 @@ absl::Status ShardRegistry::AddStoreGroup(const v1::StoreGroup& group) {
 }
 
 bool ShardRegistry::AdoptStoreGroup(const v1::StoreGroup& group) {
+  const auto record_change = checksum_.BeginChange();
   auto& groups = *shard_.mutable_store_groups();
   const auto known = std::ranges::find(groups, group.index(), &v1::StoreGroup::index);
   const uint64_t restore_epoch = GetRestoreEpoch();
@@ -88,6 +90,7 @@ bool ShardRegistry::AdoptStoreGroup(const v1::StoreGroup& group) {
 
 absl::Status ShardRegistry::DecommissionStoreGroup(const v1::StoreGroup& change) {
   KL_RETURN_IF_ERROR(CheckCompared());
+  const auto record_change = checksum_.BeginChange();
   auto& groups = *shard_.mutable_store_groups();
   KL_RETURN_IF_ERROR(store::CheckSuccession({groups.begin(), groups.end()}, change));
   v1::StoreGroup& group = *std::ranges::find(groups, change.index(), &v1::StoreGroup::index);
@@ -111,6 +114,7 @@ absl::Status ShardRegistry::SetDirectory(v1::NodeDirectory directory) {
 
 bool ShardRegistry::AdoptDirectory(const v1::NodeDirectory& directory) {
   if (directory.revision() <= shard_.directory().revision()) return false;
+  const auto record_change = checksum_.BeginChange();
   *shard_.mutable_directory() = directory;
   CommitShard();
   return true;
@@ -132,6 +136,7 @@ absl::Status ShardRegistry::SetWorkerDraining(const v1::SetWorkerDrainingRequest
   KL_RETURN_IF_ERROR(ValidateName("worker name", worker));
   KL_RETURN_IF_ERROR(CheckCompared());
   KL_RETURN_IF_ERROR(CheckOperatorRevision(shard_, request));
+  const auto record_change = checksum_.BeginChange();
   RaiseOperatorRevision(shard_, request);
   auto& workers = *shard_.mutable_draining_workers();
   workers.erase(std::remove(workers.begin(), workers.end(), worker), workers.end());
@@ -141,6 +146,7 @@ absl::Status ShardRegistry::SetWorkerDraining(const v1::SetWorkerDrainingRequest
 }
 
 void ShardRegistry::SetSpaceClaim(const std::string& shard, uint64_t byte_count) {
+  const auto record_change = checksum_.BeginChange();
   auto& claims = *shard_.mutable_space_claims();
   if (byte_count == (claims.contains(shard) ? claims.at(shard) : 0)) return;
   claims[shard] = byte_count;
@@ -152,7 +158,13 @@ uint64_t ShardRegistry::GetShardTimeMs() const {
   return (runtime_.GetTime() - shard_time_origin_) / milliseconds(1);
 }
 
+void ShardRegistry::VerifyShard() {
+  if (!checksum_.IsIntact()) session_.Close(ReportMemoryFault("the record of the shard"));
+}
+
 void ShardRegistry::CommitShard() {
+  const auto record_change = checksum_.BeginChange();
+  VerifyShard();
   // Until the comparison, the epoch and the time must show the age of etcd, also to later terms.
   if (shard_.epoch() == GetEpoch()) {
     shard_.set_shard_time_ms(std::max(GetShardTimeMs(), shard_.shard_time_ms() + 1));
@@ -199,7 +211,7 @@ Task<void> ShardRegistry::CompareWithStores() {
     session_.Close(MakeError(ErrorCode::kUnavailable, "etcd is older than the stores"));
     co_await WaitUntilCancelled();
   }
-  shard_.set_epoch(GetEpoch());
+  checksum_.BeginChange()->set_epoch(GetEpoch());
   CommitShard();
 }
 
@@ -207,6 +219,7 @@ Task<void> ShardRegistry::CopyChanges() {
   if (shard_.epoch() != GetEpoch()) co_await CompareWithStores();
   for (Backoff backoff(runtime_, {});;) {
     const uint64_t revision = commit_count_;
+    VerifyShard();
     std::string content = shard_.SerializeAsString();
     co_await session_.WaitUntilDurable();
     const absl::Status status = co_await WriteBackup(stores_, GetShardBackupPrefix(shard_name_),

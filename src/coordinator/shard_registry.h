@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "coordinator/message_checksum.h"
 #include "coordinator/metadata_link.h"
 #include "keylease/v1/coordinator.pb.h"
 #include "keylease/v1/tenant.pb.h"
@@ -56,6 +57,7 @@ class ShardRegistry final : public MetadataLink {
  private:
   uint64_t GetRestoreEpoch() const;
   void SetRestoreEpoch(uint64_t restore_epoch);
+  void VerifyShard();
   void CommitShard();
   void CommitShardIfDue();
   Task<void> CompareWithStores();
@@ -66,6 +68,7 @@ class ShardRegistry final : public MetadataLink {
   store::ObjectStore& stores_;
   const std::string shard_name_;
   v1::ShardRecord shard_;
+  MessageChecksum<v1::ShardRecord> checksum_{shard_};
   // The time at which the shard time was zero, had this term lasted since.
   const TimePoint shard_time_origin_;
   uint64_t commit_count_ = 0;

@@ -32,6 +32,7 @@ constexpr size_t kMaxUploadedKeyCount = 2 * kMaxKeyCount;
 constexpr uint64_t kAllowanceDivisor = 16;
 constexpr std::chrono::seconds kAllowanceDuration{10};
 constexpr size_t kAllowanceEntryBytes = 256;
+constexpr std::chrono::seconds kSpaceReservationDuration{1};
 
 // By key digest.
 using Entries = std::map<std::string, v1::ManifestEntry>;
@@ -64,9 +65,11 @@ absl::Status ExplainDeletion(const absl::Status& status, const v1::GenerationIde
                                DescribeGeneration(identity)));
 }
 
-// Records the upload in etcd first, so that its objects are collected if it is abandoned.
+// Records the upload in etcd first, so that its objects are collected if it is abandoned. Keeps
+// room in the stores for `key_bytes`, for kSpaceReservationDuration and a write.
 Task<absl::StatusOr<Upload>> OpenUpload(Call& call, const v1::GenerationIdentity& identity,
-                                        const v1::ParameterSet& parameter_set) {
+                                        const v1::ParameterSet& parameter_set,
+                                        uint64_t key_bytes = 0) {
   KL_CO_RETURN_IF_ERROR(call.ValidateIdentity(identity));
   KL_CO_ASSIGN_OR_RETURN(auto parameters, ckks::ParameterChoice::FromProto(parameter_set));
   if (parameters.GetDigest() != identity.parameters_digest()) {
@@ -83,6 +86,7 @@ Task<absl::StatusOr<Upload>> OpenUpload(Call& call, const v1::GenerationIdentity
   }
   v1::TenantRequest request;
   *request.mutable_begin_key_upload() = identity;
+  request.set_payload_bytes(key_bytes);
   KL_CO_ASSIGN_OR_RETURN(const auto response, co_await call.CallCoordinator(std::move(request)));
   co_return Upload{std::move(parameters), response.tenant()};
 }
@@ -301,8 +305,9 @@ Task<absl::StatusOr<v1::ManifestEntry>> UploadKey(Call& call, v1::UploadKeyReque
                                     FormatByteSize(store::kMaxObjectSize)));
   }
   KL_CO_RETURN_IF_ERROR(call.ChargeBytes(size));
+  const TimePoint start_time = call.backend.GetRuntime().GetTime();
   KL_CO_ASSIGN_OR_RETURN(const Upload upload,
-                         co_await OpenUpload(call, identity, request.parameters()));
+                         co_await OpenUpload(call, identity, request.parameters(), size));
   KL_CO_RETURN_IF_ERROR(CheckSwitchTarget(upload.tenant.key_restrictions(), response));
   KL_CO_ASSIGN_OR_RETURN(const ckks::Parameters ring,
                          upload.parameters.GetKeyRing(response.slice()));
@@ -318,6 +323,10 @@ Task<absl::StatusOr<v1::ManifestEntry>> UploadKey(Call& call, v1::UploadKeyReque
   KL_CO_ASSIGN_OR_RETURN(
       Buffer bytes,
       co_await ReceiveKey(call, receiver, std::move(*request.mutable_data()), read_next));
+  if (call.backend.GetRuntime().GetTime() > start_time + kSpaceReservationDuration) {
+    KL_CO_RETURN_IF_ERROR(
+        (co_await OpenUpload(call, identity, request.parameters(), size)).status());
+  }
 
   store::ObjectStore& stores = call.backend.GetStores();
   const std::string& digest = response.key_digest();

@@ -412,6 +412,64 @@ TEST_F(StoreSpaceTest, AStalledGroupDoesNotCountAsFullBesideAnother) {
   EXPECT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kDiskFull));
 }
 
+TEST_F(StoreSpaceTest, TheResultsOfAnEarlierTermDoNotFailTheirJob) {
+  shard_.StopWorkers();
+  const v1::JobHeader header = shard_.MakeHeader();
+  ASSERT_EQ(shard_.Submit(header), absl::OkStatus());
+  const std::string name = GetResultPrefix(kTenant, header.job_id()) + "0-0-1";
+  shard_.store_state->groups[0].objects[name].reference.set_name(name);
+  const uint64_t initial_bytes = std::exchange(writable_bytes_, 0);
+  shard_.RestartCoordinators();
+  shard_.StartWorkers();
+  ASSERT_TRUE(shard_.simulator.RunUntil([&] { return shard_.CountObjects(name) == 0; }));
+  writable_bytes_ = initial_bytes;
+  EXPECT_EQ(shard_.CheckOutcome(header), absl::OkStatus());
+}
+
+TEST_F(StoreSpaceTest, ANewLeaderRefusesNoJobForGoodBeforeEarlierUploadsAreDeleted) {
+  writable_bytes_ = result_bytes_ - 1;
+  shard_.RestartCoordinators();
+  EXPECT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kOverloaded));
+  shard_.simulator.RunFor(seconds(15));
+  EXPECT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kDiskFull));
+}
+
+TEST_F(StoreSpaceTest, ANewLeaderAdmitsNoJobForTheSpaceOfOneWhosePlanItHasNotRead) {
+  shard_.AddTenant("south");
+  shard_.StopWorkers();
+  writable_bytes_ = result_bytes_ * 3 / 2;
+  ASSERT_EQ(shard_.Submit(shard_.MakeHeader()), absl::OkStatus());
+  auto& objects = shard_.store_state->groups[0].objects;
+  const std::string plan_name = GetPlanName(kTenant, shard_.MakeHeader().plan_digest());
+  ASSERT_TRUE(objects.contains(plan_name));
+  shard_.slow_object_name = plan_name;
+  shard_.RestartCoordinators();
+  EXPECT_THAT(shard_.Submit(shard_.MakeHeader("south")), HasCode(ErrorCode::kOverloaded));
+}
+
+TEST_F(StoreSpaceTest, KeysAndJobsDoNotTakeEachOthersSpace) {
+  shard_.AddTenant("south");
+  shard_.StopWorkers();
+  writable_bytes_ = result_bytes_ * 3 / 2;
+  v1::TenantRequest key_upload;
+  *key_upload.mutable_begin_key_upload() = shard_.MakeNextIdentity("south");
+  key_upload.set_payload_bytes(result_bytes_);
+  ASSERT_EQ(shard_.Call("south", key_upload).status(), absl::OkStatus());
+  EXPECT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kOverloaded));
+  shard_.simulator.RunFor(seconds(5));
+  ASSERT_EQ(shard_.Submit(shard_.MakeHeader()), absl::OkStatus());
+  EXPECT_THAT(shard_.Call("south", key_upload).status(), HasCode(ErrorCode::kOverloaded));
+}
+
+TEST_F(StoreSpaceTest, AnAcceptedJobFailsIfTheStoresStayFull) {
+  shard_.StopWorkers();
+  const v1::JobHeader header = shard_.MakeHeader();
+  ASSERT_EQ(shard_.Submit(header), absl::OkStatus());
+  writable_bytes_ = 0;
+  shard_.StartWorkers();
+  EXPECT_THAT(shard_.CheckOutcome(header), HasCode(ErrorCode::kDiskFull));
+}
+
 TEST_F(StoreSpaceTest, AJobWhoseResultCannotFitIsRefused) {
   writable_bytes_ = result_bytes_ - 1;
   EXPECT_THAT(shard_.Submit(shard_.MakeHeader()), HasCode(ErrorCode::kDiskFull));

@@ -7,6 +7,7 @@
 #include "base/identifiers.h"
 #include "compiler/compiler.h"
 #include "compiler/frontend/circuit.h"
+#include "coordinator/message_checksum.h"
 #include "net/node.h"
 #include "store/client/object_kind.h"
 #include "tenancy/object_names.h"
@@ -61,6 +62,13 @@ class SimulatedShard::StoreClient final : public store::InMemoryObjectStore {
         co_await RunIfReachable(InMemoryObjectStore::WriteObject(reference, content)));
     co_return is_refused ? MakeError(ErrorCode::kDiskFull, "two replicas are full")
                          : absl::OkStatus();
+  }
+  Task<absl::StatusOr<Buffer>> ReadBytes(v1::ObjectReference reference, uint64_t offset,
+                                         uint64_t length, store::RangeVerifier verify) override {
+    if (reference.name() == shard_.slow_object_name)
+      co_await GetRuntime().Sleep(std::chrono::seconds(1));
+    co_return co_await InMemoryObjectStore::ReadBytes(std::move(reference), offset, length,
+                                                      std::move(verify));
   }
   Task<absl::StatusOr<store::ScanResult>> ScanNames(uint32_t group, ScanOptions options) override {
     if (options.begin.find("/jobs/") != std::string::npos) ++shard_.archive_read_count;
@@ -177,6 +185,8 @@ SimulatedShard::SimulatedShard(uint64_t seed, uint32_t shard_count) : simulator(
 SimulatedShard::~SimulatedShard() {
   StopWorkers();
   for (const std::string& name : ListCoordinators()) simulator.CrashNode(name);
+  // Otherwise a record has changed without its checksum, and a takeover has hidden that.
+  EXPECT_EQ(GetMemoryFaultCounter().Value(), 0);
 }
 
 void SimulatedShard::RestartGateway() {

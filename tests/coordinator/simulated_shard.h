@@ -141,6 +141,8 @@ class SimulatedShard {
   uint32_t worker_thread_count = 64;
   // The objects whose content only one replica has.
   std::set<std::string> unreplicated_names;
+  // A coordinator takes a second to read this object.
+  std::string slow_object_name;
   // The coordinators' quorum reads of archived jobs.
   size_t archive_read_count = 0;
   // Their deletions of results.

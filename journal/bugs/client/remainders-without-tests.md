@@ -27,7 +27,9 @@ One tenant kept calls open against 600 archived jobs, while another ran one job 
 Listings and status reads that do not wait now share a `WeightedQueue` in each gateway: 4 listings or 128 reads, and a reserve for tenants without one. That bounds their backlog at the coordinator, which two tests of `StatusBacklogTest` check.
 It gained nothing for status reads, probably because their cost is in the gateway's loop, before any window. The flooding tenant completed 980 listings instead of 2,240.
 
-Deletions and waiting reads stay outside it, because they would hold their permits until an archival or an outcome. `StatusBacklogTest.KnownIssueDeletionsHaveNoWindow` shows that.
+Deletions had no window, and 128 status reads that waited for the stores filled the queue of all others. Each kind now has two queues. The first request is answered from the coordinator's memory, and only a job that needs the stores
+continues in the second. The deletions' windows are 512 calls and 512 archived jobs. A status read of an archived job costs one more request to the coordinator; one of 0.5.0 answers the first as before.
+Three tests of `StatusBacklogTest` failed without this. Reads that wait for an outcome have no window, because they cost the coordinator nothing while they wait, and the call rate bounds them.
 
 ## The others
 

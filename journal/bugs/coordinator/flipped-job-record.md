@@ -24,4 +24,16 @@ or another shard, before a retention period deletes a job, and every 10 s. A mis
 
 **Cost.** Two more copies and serializations of the record per change, and one per tenant every 10 s. A job adds none.
 
-**Remains, from reading.** No checksum covers an open job's parsed record, a tenant's usage counts, or the ledger in a coordinator's memory. A request can also read a flipped setting for up to 10 s.
+## The other records (the rest of K13)
+
+No checksum covered an open job's parsed record, a tenant's usage counts, or the ledger. Reading found the same for the shard's record and a tenant's watermark. All change in place and are then saved whole.
+
+**Fix.** One class, `MessageChecksum`, covers them all, and now the tenant's record too. A change verifies the CRC-32C of the serialization before it and updates it afterwards, and a mismatch stays recorded until the owner checks before a commit.
+A mismatch ends the session. The ledger is not in etcd, so `ProtectedLedger` restores it from a serialized copy instead, as it does the entries that wait for a peer.
+An open job's record is constant except through its checksum. Every test of `SimulatedShard` asserts that no mismatch occurred, so a change that bypasses one fails there.
+
+Verifying the usage only once per batch would be cheaper, but a busy tenant is always in an open batch, and would have no protection.
+
+**Tests.** `test_corrupt_usage_counts_never_replace_the_durable_ones`, `test_a_corrupt_open_job_never_replaces_the_durable_one` and `test_a_corrupt_ledger_never_replaces_the_durable_one`.
+
+**Remains, from reading.** A flip during a change, or in a message on its way to a commit, precedes its checksum. A request can read a flipped setting for up to 10 s.

@@ -13,5 +13,15 @@ the shard for its usage each second, with the existing message, and lowers the c
 
 **Tests.** `ShardedStoreSpaceTest.AClaimOutlastsAnOutageOfItsShardAndEndsWithItsJob` and `.AClaimThatIsNeverWithdrawnEndsOnceItsShardResponds` failed without the fix.
 
-**Still open.** Claims are only in memory, so a shard that changes its leader during the other's outage lacks them. They would have to be stored in the metadata, which was not attempted.
-To refuse jobs until every shard has responded would let one shard's outage stop the others. `ShardedStoreSpaceTest.KnownIssueANewLeaderLacksTheClaimOfAnUnreachableShard` is an expected failure.
+## A new leader lacked the claims
+
+Claims were only in memory, so a shard that changed its leader during the other's outage admitted jobs for the claimed space. A shard now commits a claim to its `ShardRecord` before it responds.
+The next leader treats it as 30 s old, and so asks its shard. To refuse all jobs until every shard has responded would have let one shard's outage stop the others.
+
+A claim was also granted without an unreachable shard, which counted with its equal share. With three shards, two that missed each other's claims got half of the space each, beside what the third had: 14 chunks
+were accepted where 12 fitted. A claim now needs every shard's commit.
+
+**Cost.** One commit of the shard's record whenever a claim changes. While a shard is down, jobs above the equal share wait; with three shards, those between a third and half of the free space did not.
+A leader of 0.5.0 keeps the field and ignores it.
+
+**Tests.** `ShardedStoreSpaceTest.ANewLeaderKeepsTheClaimOfAnUnreachableShardUntilItsJobEnds` and `SpaceClaimTest.TwoShardsThatMissEachOthersClaimsDoNotExceedTheSpace` failed without the fix.

@@ -10,6 +10,15 @@
 
 **Test.** `SuccessionTest.AListingNeedsNoSpaceInTheSuccessor` failed without the fix.
 
-**Remains.** K1's second case returns if the successor fills after the copy has succeeded, and a message gets its second copy and is listed between the command's last scan and its commit, which follow each other directly.
-The listing cannot tell that message from one that is not copied yet, since a store does not record whether a copy preceded the seal. Failing both is this bug.
-`SuccessionTest.KnownIssueAListedObjectThatTheCopyHasMissedVanishesIfTheSuccessorIsFull` shows it.
+## The successor fills after the copy (the rest of K1)
+
+A message could get its second copy and be listed between the command's last scan and its commit. If the successor had filled by then, it vanished. The listing could not tell it from a message that was not copied yet.
+
+**Fix.** Between its first and its last pass, the command leaves a tombstone in the successor, which needs no space. A listing whose copy is refused then reads that name. If it has no tombstone, the last pass starts after the listing, and finds the message.
+Otherwise the listing fails with `DISK_FULL`, which only a message that the whole first pass has missed can cause.
+
+A further step in the group's membership would say the same, but stores of 0.5.0 would have to adopt it. A pass after the commit would bring the message back only once the successor has space.
+
+**Cost.** One tombstone per decommissioning, and one scan per refused copy. The command of 0.5.0 leaves no tombstone.
+
+**Test.** `SuccessionTest.AnObjectThatNoPassWillCopyIsNotListedBesideAFullSuccessor` replaces the expected failure, in which the listing returned the object.

@@ -167,9 +167,14 @@ std::optional<SpaceClaims::Request> AdmissionRules::FindSpaceClaim(const Applica
 }
 
 absl::Status AdmissionRules::MakeDiskFullError(std::string message) const {
-  if (!stores_.HasStalledGroup()) return MakeError(ErrorCode::kDiskFull, std::move(message));
+  if (stores_.HasStalledGroup()) {
+    return MakeError(ErrorCode::kOverloaded,
+                     "a store group does not respond, and without it " + message, kRetryHint);
+  }
+  if (!inputs_.MayHaveUnknownUploads()) return MakeError(ErrorCode::kDiskFull, std::move(message));
   return MakeError(ErrorCode::kOverloaded,
-                   "a store group does not respond, and without it " + message, kRetryHint);
+                   "until the uploads to an earlier coordinator are deleted, " + message,
+                   kRetryHint);
 }
 
 absl::Status AdmissionRules::CheckStoreSpace(const Applicant& job, uint64_t writable_bytes) const {

@@ -266,8 +266,8 @@ Task<absl::Status> AuditArchive::StoreEvents(v1::TenantRecord& tenant) {
 void AuditArchive::RemoveStoredEvents(v1::TenantRecord& tenant, size_t record_count) {
   RecentAuditEvents& events = registry_.GetAuditEvents();
   const uint64_t last_sequence = events.GetRecords(tenant.name())[record_count - 1].last_sequence;
-  tenant.set_archived_audit_sequence(std::max(tenant.archived_audit_sequence(), last_sequence));
-  registry_.SaveUsage(tenant);
+  registry_.ChangeUsage(tenant)->set_archived_audit_sequence(
+      std::max(tenant.archived_audit_sequence(), last_sequence));
   for (; record_count > 0; --record_count) {
     events.RemoveOldestRecord(tenant.name());
     registry_.GetBatchLog().EndChange();

@@ -103,7 +103,10 @@ void InputTracker::ReleaseJob(const v1::JobRecord& job) {
   const uint64_t previous_bytes = total_charged_bytes_ + total_result_bytes_;
   ReleaseNumber(GetTenantName(job), job.admission_number(), SumInputBytes(job));
   // The stores' last report of their free space may precede the job's inputs and results.
-  const uint64_t byte_count = previous_bytes - total_charged_bytes_ - total_result_bytes_;
+  ReserveUntilSpaceReport(previous_bytes - total_charged_bytes_ - total_result_bytes_);
+}
+
+void InputTracker::ReserveUntilSpaceReport(uint64_t byte_count) {
   total_result_bytes_ += byte_count;
   // No tenant has the empty name. Its entry holds the bytes of the open batch.
   uint64_t& finished_bytes = tenants_[""].result_bytes;
@@ -141,6 +144,7 @@ uint64_t InputTracker::GetReclaimableBytes() const {
 }
 
 void InputTracker::StartDeletions() {
+  if (MayHaveUnknownUploads()) --unknown_upload_interval_count_;
   std::shift_right(released_bytes_.begin(), released_bytes_.end(), 1);
   released_bytes_.front() = 0;
   for (const auto& [name, record] : registry_.GetTenants()) {

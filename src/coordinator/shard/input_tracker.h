@@ -43,6 +43,11 @@ class InputTracker {
   // The inputs that the stores' last report may count as used, and that need no tenant's deletion:
   // the charged ones, and those that were released in the last seconds.
   uint64_t GetReclaimableBytes() const;
+  // Whether that may lack the uploads of an earlier shard's admissions, which are being deleted.
+  bool MayHaveUnknownUploads() const { return unknown_upload_interval_count_ > 0; }
+  // Adds `byte_count` to GetTotalReservedResultBytes until the stores have had time to report an
+  // object that is written now.
+  void ReserveUntilSpaceReport(uint64_t byte_count);
 
   // At the job's outcome. Its own inputs stop counting at once, and repeated uploads once they have
   // been deleted.
@@ -94,6 +99,8 @@ class InputTracker {
   // The released charges of the present call interval of StartDeletions, and of earlier ones. They
   // cover the deletion, the stores' reclamation of the space, and their next report.
   std::array<uint64_t, 6> released_bytes_{};
+  size_t unknown_upload_interval_count_ =
+      registry_.GetTenants().empty() ? 0 : released_bytes_.size();
   TaskGroup tasks_;
 };
 

@@ -12,6 +12,7 @@
 #include "absl/container/btree_map.h"
 #include "absl/container/inlined_vector.h"
 #include "base/identifiers.h"
+#include "coordinator/message_checksum.h"
 #include "coordinator/shard/definition_loader.h"
 #include "coordinator/shard/noise_usage.h"
 #include "coordinator/shard/response_queue.h"
@@ -76,6 +77,8 @@ struct InputReservation {
   // `job_bytes` for each of `upload_count` uploads, plus what was uploaded before them.
   uint64_t reserved_bytes = 0;
   uint64_t uploaded_bytes = 0;
+  // What the results may take in the stores. It does not count toward the quota.
+  uint64_t result_bytes = 0;
   // The clients that have started to upload every part, and may still be doing so.
   uint32_t upload_count = 0;
   // The default is that of a job which an earlier shard has accepted.
@@ -113,8 +116,8 @@ struct AdmissionUsers {
 
 // What a job has only until its outcome. It holds no plan, since an admission costs nothing.
 struct OpenJob {
-  // The scheduler shares it.
-  std::shared_ptr<v1::JobRecord> record;
+  // The scheduler shares it. It is not created constant, and changes through `record_checksum`.
+  const std::shared_ptr<const v1::JobRecord> record;
   // Null for a job of an earlier shard, until its definition has been loaded.
   std::shared_ptr<const NoiseCharges> noise_charges;
   // Until the acceptance.
@@ -138,8 +141,12 @@ struct OpenJob {
   bool is_committing_acceptance = false;
   // The scheduler has been told to remove the job, so it must not be added afterwards.
   bool is_failing = false;
+  // These two follow the first DISK_FULL. The scheduler must not get the job during the deletion.
+  bool has_lacked_space = false;
+  bool is_deleting_results = false;
   // Whether a request waits for the job's next phase.
   bool is_awaited = false;
+  MessageChecksum<v1::JobRecord> record_checksum{const_cast<v1::JobRecord&>(*record)};
 };
 
 struct TenantJobs;
@@ -224,6 +231,7 @@ struct TenantJobs {
   std::optional<ResultRecount> recount;
 
   v1::WatermarkRecord watermark;
+  MessageChecksum<v1::WatermarkRecord> watermark_checksum{watermark};
   // Its `provisional_end_unix_ms` in the last durable commit.
   uint64_t durable_provisional_end_ms = 0;
   // A job whose identifier has an earlier time may have a result of a run that has ended without a

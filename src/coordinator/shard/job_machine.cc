@@ -303,8 +303,8 @@ void JobMachine::OpenAcceptedJob(Job& job) {
 }
 
 void JobMachine::ResumeJob(Job& job) {
-  v1::JobRecord& record = *job.open->record;
-  record.set_has_losing_attempts(true);
+  const v1::JobRecord& record = *job.open->record;
+  job.open->record_checksum.BeginChange()->set_has_losing_attempts(true);
   parts_.inputs.HoldJob(record);
   OpenAcceptedJob(job);
   UpdateTimer(job);
@@ -313,7 +313,7 @@ void JobMachine::ResumeJob(Job& job) {
   const v1::GenerationIdentity& identity = record.header().identity();
   if (!record.results().empty()) {
     std::vector<v1::ObjectReference> results(record.results().begin(), record.results().end());
-    record.clear_results();
+    job.open->record_checksum.BeginChange()->clear_results();
     CompleteJob({tenant.name(), record.header().job_id(), absl::OkStatus(), std::move(results)});
   } else if (!IsSameGeneration(identity, tenant.current().identity()) &&
              !IsSameGeneration(identity, tenant.retiring().identity())) {
@@ -342,13 +342,11 @@ void JobMachine::ScheduleJob(Job& job) {
 
 void JobMachine::SubmitJob(Job& job, const JobDefinition& definition) {
   OpenJob& open = *job.open;
-  if (open.is_scheduled || open.is_failing || open.is_committing_acceptance) return;
+  if (open.is_scheduled || open.is_failing || open.is_committing_acceptance ||
+      open.is_deleting_results)
+    return;
   if (job.phase == Phase::kAdmitted && !open.run) return;
   open.is_scheduled = true;
-  // A job of an earlier term has no reservation yet.
-  parts_.inputs.ReserveResults(
-      job.tenant->GetName(), open.record->admission_number(),
-      EstimateResultBytes(open.record->header(), *definition.plan.message));
   context_.scheduler.AddJob({open.record, definition.plan.message, definition.manifest.message});
 }
 
@@ -399,9 +397,23 @@ void JobMachine::CompleteJob(scheduler::JobCompletion completion) {
   Job* const job = FindUnfinishedJob(parts_.table.GetTenant(completion.tenant), completion.job_id);
   if (job == nullptr) return;
   job->open->is_scheduled = false;
+  if (RepeatAfterDiskFull(*job, completion)) return;
   RejectForeignResults(*job->open->record, completion);
   if (!job->open->run || CompleteRun(*job, completion)) FinishJob(*job, std::move(completion));
   log_.EndChange();
+}
+
+// An admission reserves room for one set of results. But a new scheduler computes the finished
+// parts again under new names, and the earlier ones take space until the archival.
+bool JobMachine::RepeatAfterDiskFull(Job& job, const scheduler::JobCompletion& completion) {
+  OpenJob& open = *job.open;
+  if (open.is_failing || open.run) return false;
+  if (open.is_deleting_results) return true;
+  if (!HasErrorCode(completion.status, ErrorCode::kDiskFull) || open.has_lacked_space) return false;
+  open.has_lacked_space = open.is_deleting_results = true;
+  open.record_checksum.BeginChange()->set_has_losing_attempts(true);
+  StartResultDeletion(job);
+  return true;
 }
 
 void JobMachine::FinishJob(Job& job, scheduler::JobCompletion completion) {
@@ -417,9 +429,12 @@ void JobMachine::FinishJob(Job& job, scheduler::JobCompletion completion) {
     tenant.open_job_counts.erase(generation);
   }
 
-  v1::JobRecord& record = *job.open->record;
+  // Declared before `change`, which refers to it.
+  std::unique_ptr<OpenJob> open;
+  const auto change = job.open->record_checksum.BeginChange();
+  v1::JobRecord& record = *change;
   // This opens the batch, so a deletion of inputs that starts below waits for the outcome.
-  parts_.registry.SaveUsage(tenant_record);
+  const auto usage_change = parts_.registry.ChangeUsage(tenant_record);
   // The gateway of a job that is being promoted is storing an input that no record will name.
   if (job.open->run && job.open->run->state == ProvisionalRun::State::kPromoting) {
     parts_.inputs.ReleaseAdmission(tenant.GetName(), record.admission_number());
@@ -430,7 +445,7 @@ void JobMachine::FinishJob(Job& job, scheduler::JobCompletion completion) {
   record.set_finished_unix_ms(context_.runtime.GetUnixMilliseconds());
   record.set_finished_shard_time_ms(GetTenantTimeMs(context_, tenant_record));
   record.set_usage_revision(tenant_record.revision());
-  const std::unique_ptr<OpenJob> open = parts_.table.SaveOutcome(job);
+  open = parts_.table.SaveOutcome(job);
   UpdateResultBytes(job, /*previous_bytes=*/0);
   AddUsage(job.usage, *tenant_record.mutable_usage());
   if (completion.status.ok() && open->noise_charges != nullptr) {
@@ -456,8 +471,8 @@ Job& JobMachine::DeleteFinishedJob(Job& found, const std::string& certificate) {
   Job& job = was_archived ? parts_.table.RestoreArchivedJob() : found;
   const uint64_t previous_bytes = job.stored_bytes;
   parts_.table.SaveDeletion(job);
+  const auto usage_change = parts_.registry.ChangeUsage(*job.tenant->record);
   UpdateResultBytes(job, previous_bytes);
-  parts_.registry.SaveUsage(*job.tenant->record);
   AddJobEvent(v1::AUDIT_ACTION_DELETE_JOB, certificate, job);
   parts_.archiver.HandleDeletion(job, was_archived, certificate != kServiceCertificate);
   log_.EndChange();

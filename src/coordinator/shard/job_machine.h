@@ -93,6 +93,8 @@ class JobMachine {
     // Facts::awaited_job must lose its provisional run or be accepted; must finish.
     kPromotion,
     kOutcome,
+    // The jobs of the previous shard must have their reservations in the stores.
+    kResumption,
   };
   // What has been loaded for one request.
   struct Facts {
@@ -114,6 +116,9 @@ class JobMachine {
   virtual void StartFailure(Job& job, absl::Status error) = 0;
   // Removes the job from the scheduler at once, and deletes the results of its held input.
   virtual void DiscardRun(const v1::JobRecord& record) = 0;
+  // Deletes the results that the job's runs have stored, clears `is_deleting_results`, and
+  // continues as StartPreparation.
+  virtual void StartResultDeletion(Job& job) = 0;
   // Asks the scheduler for the job's progress, and calls AnswerReader.
   virtual void StartProgressReport(Job& job, JobReader reader) = 0;
   // An awaited job has changed its phase, or a tenant's retiring jobs have ended.
@@ -162,6 +167,8 @@ class JobMachine {
   void CancelJob(Job& job, const std::string& certificate);
   // Returns the tenant's provisional and accepted jobs.
   static std::vector<JobHandle> ListUnfinishedJobs(const TenantJobs& tenant);
+  // Returns whether the job runs again instead of ending with `completion`.
+  bool RepeatAfterDiskFull(Job& job, const scheduler::JobCompletion& completion);
   void FinishJob(Job& job, scheduler::JobCompletion completion);
   // Fails if the audit log cannot take the read.
   absl::Status RecordRead(const Job& job, const std::string& certificate, uint32_t part_index);

@@ -124,6 +124,8 @@ void JobMachine::RestoreAdmissions(SavedAdmissions saved) {
     if (!parts_.registry.GetTenants().contains(tenant)) continue;
     parts_.inputs.HoldJob(*open->record);
     parts_.inputs.SetCharge(tenant, open->record->admission_number(), GetCharge(open->reservation));
+    parts_.inputs.ReserveResults(tenant, open->record->admission_number(),
+                                 open->reservation.result_bytes);
     Job& job = parts_.table.AddAdmittedJob(parts_.table.GetTenant(tenant), std::move(open),
                                            std::move(circuit));
     ForgetCalls(job, /*only_detached=*/false);
@@ -222,6 +224,7 @@ JobMachine::Result JobMachine::GrantAdmission(TenantJobs& tenant, v1::TenantRequ
   KL_ASSIGN_OR_RETURN(reservation.job_bytes,
                       ComputeReservation(*tenant.record, header, *definition.plan.message));
   reservation.reserved_bytes = reservation.job_bytes;
+  reservation.result_bytes = EstimateResultBytes(header, *definition.plan.message);
   auto noise_charges = definition.GetNoiseCharges(header.record_count());
   const Applicant applicant{tenant,
                             header,
@@ -230,7 +233,7 @@ JobMachine::Result JobMachine::GrantAdmission(TenantJobs& tenant, v1::TenantRequ
                             request.certificate_serial(),
                             /*added_job_count=*/1,
                             GetCharge(reservation),
-                            EstimateResultBytes(header, *definition.plan.message)};
+                            reservation.result_bytes};
   absl::Status status = rules_.CheckAdmission(applicant);
   if (!status.ok()) {
     KL_RETURN_IF_ERROR(rules_.CheckAcceptance(applicant));
@@ -247,15 +250,16 @@ JobMachine::Result JobMachine::GrantAdmission(TenantJobs& tenant, v1::TenantRequ
     return status;
   }
 
-  auto open = std::make_unique<OpenJob>(MakeJobRecord(*request.mutable_admit_job(), definition),
-                                        std::move(noise_charges), reservation);
-  v1::JobRecord& record = *open->record;
+  auto new_record = MakeJobRecord(*request.mutable_admit_job(), definition);
+  v1::JobRecord& record = *new_record;
   record.set_admission_number(
       parts_.inputs.IssueAdmissionNumber(tenant.GetName(), GetCharge(reservation)));
   parts_.inputs.ReserveResults(tenant.GetName(), record.admission_number(),
                                applicant.added_result_bytes);
   record.set_has_losing_attempts(GetJobCreationTime(record.header().job_id()) <
                                  tenant.orphan_end_ms);
+  auto open =
+      std::make_unique<OpenJob>(std::move(new_record), std::move(noise_charges), reservation);
   Job& job = parts_.table.AddAdmittedJob(tenant, std::move(open), definition.circuit);
   AddCall(job, request, reply);
   if (CanRunProvisionally(job, request)) {
@@ -392,14 +396,16 @@ JobMachine::Result JobMachine::AcceptJob(TenantJobs& tenant, v1::TenantRequest& 
 
   // A result is always that of the accepted input, and any submission can use the admission.
   if (open.run && request.held_input().digest() != open.record->inputs(0).digest()) StopRun(*job);
-  if (open.has_mixed_merge_keys && !open.run) open.record->mutable_header()->clear_merge_key();
-  CopySubmitterOptions(acceptance.header(), *open.record->mutable_header());
+  {
+    const auto change = open.record_checksum.BeginChange();
+    if (open.has_mixed_merge_keys && !open.run) change->mutable_header()->clear_merge_key();
+    CopySubmitterOptions(acceptance.header(), *change->mutable_header());
+    change->mutable_inputs()->Swap(acceptance.mutable_inputs());
+    change->mutable_gateway()->Swap(acceptance.mutable_gateway());
+  }
   open.certificate = request.certificate_serial();
-  open.record->mutable_inputs()->Swap(acceptance.mutable_inputs());
-  open.record->mutable_gateway()->Swap(acceptance.mutable_gateway());
   if (HasPublishedOutputs(*open.noise_charges)) {
-    ReservePublishedOutputs(*open.noise_charges, *tenant.record);
-    parts_.registry.SaveUsage(*tenant.record);
+    ReservePublishedOutputs(*open.noise_charges, *parts_.registry.ChangeUsage(*tenant.record));
   }
   MarkAccepted(*job);
   if (open.run) {
@@ -423,7 +429,8 @@ void JobMachine::MarkAccepted(Job& job) {
   static auto& accepted_count = GetCounter("jobs_accepted_total", "Accepted jobs");
   accepted_count.Increment();
   OpenJob& open = *job.open;
-  v1::JobRecord& record = *open.record;
+  const auto change = open.record_checksum.BeginChange();
+  v1::JobRecord& record = *change;
   LogEvent(LogLevel::kDebug, "job_accepted",
            {{"tenant", job.tenant->GetName()}, {"job_id", record.header().job_id()}});
   // A provisional job's timeout and traces count from the start of its run.

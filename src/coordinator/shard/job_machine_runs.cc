@@ -54,13 +54,16 @@ void JobMachine::StartRun(Job& job, v1::TenantRequest& request, Reply& reply,
   run_count.Increment();
   v1::TenantRequest::HeldInput& held = *request.mutable_held_input();
   OpenJob& open = *job.open;
-  v1::JobRecord& record = *open.record;
+  const v1::JobRecord& record = *open.record;
   TenantJobs& tenant = *job.tenant;
-  v1::ObjectReference& input = *record.add_inputs();
-  input.set_name(GetHeldInputName(tenant.GetName(), record.admission_number()));
-  input.set_size(request.payload_bytes());
-  input.mutable_digest()->swap(*held.mutable_digest());
-  record.set_allocated_gateway(held.release_gateway());
+  {
+    const auto change = open.record_checksum.BeginChange();
+    v1::ObjectReference& input = *change->add_inputs();
+    input.set_name(GetHeldInputName(tenant.GetName(), record.admission_number()));
+    input.set_size(request.payload_bytes());
+    input.mutable_digest()->swap(*held.mutable_digest());
+    change->set_allocated_gateway(held.release_gateway());
+  }
   open.certificate = request.certificate_serial();
 
   milliseconds delay = std::min(milliseconds(held.wait_ms()), kPromotionDelay);
@@ -79,7 +82,7 @@ void JobMachine::StartRun(Job& job, v1::TenantRequest& request, Reply& reply,
   const uint64_t creation_ms = GetJobCreationTime(job.id);
   if (creation_ms + kProvisionalEndLeadMs / 2 >= tenant.watermark.provisional_end_unix_ms()) {
     const uint64_t end_ms = creation_ms + kProvisionalEndLeadMs;
-    tenant.watermark.set_provisional_end_unix_ms(end_ms);
+    tenant.watermark_checksum.BeginChange()->set_provisional_end_unix_ms(end_ms);
     RaiseProvisionalBegin(tenant, context_.runtime.GetUnixMilliseconds());
     parts_.table.SaveWatermark(tenant);
     parts_.responses.RunWhenDurable(
@@ -127,11 +130,11 @@ void JobMachine::StopRun(Job& job) {
   open.run.reset();
   open.is_scheduled = false;
   // In case the shard ends before the run's results are deleted.
-  open.record->set_has_losing_attempts(true);
+  open.record_checksum.BeginChange()->set_has_losing_attempts(true);
   job.tenant->orphan_end_ms = std::max(job.tenant->orphan_end_ms, GetJobCreationTime(job.id) + 1);
   UpdateTimer(job);
   if (job.phase != Job::Phase::kAdmitted) return;
-  open.record->clear_inputs();
+  open.record_checksum.BeginChange()->clear_inputs();
   if (std::exchange(open.is_awaited, false)) NotifyProgress();
 }
 

@@ -1,6 +1,9 @@
 #include "coordinator/shard/job_manager.h"
 
+#include <fmt/format.h>
+
 #include "absl/cleanup/cleanup.h"
+#include "base/byte_size.h"
 #include "coordinator/shard/result_recount.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
@@ -14,6 +17,10 @@ constexpr std::chrono::seconds kAdmissionCheckInterval{5};
 constexpr std::chrono::seconds kMaxTimerSleep{1};
 // A request that names a provisional job waits this long for its acceptance.
 constexpr std::chrono::seconds kPromotionWaitTimeout{2};
+// Admissions wait at most this long for the plans of resumed jobs, whose store group may be down.
+constexpr std::chrono::seconds kResumptionTimeout{2};
+// Exceeds the time in which the stores reclaim the space of deleted results.
+constexpr std::chrono::seconds kReclamationDelay{5};
 
 }  // namespace
 
@@ -30,7 +37,8 @@ JobManager::~JobManager() { context_.scheduler.WatchPlacements(nullptr); }
 void JobManager::HandleRequest(v1::TenantRequest& request, Reply reply) {
   if (request.has_end_admission()) suspended_call_ids_.erase(request.request_id());
   Facts facts;
-  const Need need = ApplyRequest(request, reply, facts);
+  const Need need = request.has_admit_job() && IsResuming() ? Need::kResumption
+                                                            : ApplyRequest(request, reply, facts);
   if (need == Need::kNothing) return;
   if (request.read_job().skips_stores()) {
     if (v1::TenantResponse* const response = reply.AddResponse()) {
@@ -43,12 +51,16 @@ void JobManager::HandleRequest(v1::TenantRequest& request, Reply reply) {
 
 Task<void> JobManager::ContinueRequest(v1::TenantRequest request, Reply reply, Facts facts,
                                        Need need) {
-  TenantJobs& tenant = parts_.table.GetTenant(request.tenant());
   const uint64_t call_id = request.request_id();
   if (call_id != 0) suspended_call_ids_.insert(call_id);
   const absl::Cleanup forget_call = [&] { suspended_call_ids_.erase(call_id); };
   while (need != Need::kNothing) {
-    if (need == Need::kDefinition) {
+    if (need == Need::kResumption) {
+      co_await WhenAny(
+          context_.runtime, sized_.Wait(),
+          context_.runtime.Sleep(start_time_ + kResumptionTimeout - context_.runtime.GetTime()));
+    } else if (need == Need::kDefinition) {
+      const TenantJobs& tenant = parts_.table.GetTenant(request.tenant());
       facts.definition = co_await LoadCurrentDefinition(*tenant.record, request.admit_job());
     } else if (need == Need::kPoolCapacity) {
       const JobDefinition& definition = ***facts.definition;
@@ -57,7 +69,8 @@ Task<void> JobManager::ContinueRequest(v1::TenantRequest request, Reply reply, F
     } else if (need == Need::kSpaceClaim) {
       co_await context_.space_claims.ClaimSpace(*facts.space_claim);
     } else if (need == Need::kLookup) {
-      facts.lookup = co_await parts_.archive.Find(tenant, GetJobId(request));
+      facts.lookup =
+          co_await parts_.archive.Find(parts_.table.GetTenant(request.tenant()), GetJobId(request));
     } else if (need == Need::kPromotion) {
       co_await WhenAny(context_.runtime, WaitForPromotion(facts.awaited_job),
                        context_.runtime.Sleep(kPromotionWaitTimeout));
@@ -88,11 +101,38 @@ Task<void> JobManager::WaitForPromotion(JobHandle handle) {
   while (handle.Get() != nullptr && IsProvisional(*handle.Get())) co_await progressed_.Wait();
 }
 
+bool JobManager::IsResuming() const {
+  return unsized_job_count_ > 0 && context_.runtime.GetTime() < start_time_ + kResumptionTimeout;
+}
+
+Task<absl::Status> JobManager::ReserveObjectSpace(uint64_t byte_count) {
+  const uint64_t writable_bytes = context_.stores.GetWritableBytes().value_or(0);
+  // The stores refuse what does not fit at all.
+  if (byte_count == 0 || byte_count > writable_bytes) co_return absl::OkStatus();
+  SpaceClaims& claims = context_.space_claims;
+  SpaceClaims::Request request{.shard_bytes = GetReservedBytes(), .job_bytes = byte_count};
+  if (!claims.HasSpace(request, writable_bytes) && claims.CanClaimSpace(request, writable_bytes)) {
+    co_await claims.ClaimSpace(request);
+    request.shard_bytes = GetReservedBytes();
+  }
+  if (!claims.HasSpace(request, writable_bytes)) {
+    co_return MakeError(ErrorCode::kOverloaded,
+                        fmt::format("the {} that the stores have left are reserved for unfinished "
+                                    "jobs, and a key needs {}; retry later",
+                                    FormatByteSize(writable_bytes), FormatByteSize(byte_count)),
+                        std::chrono::seconds(1));
+  }
+  parts_.inputs.ReserveUntilSpaceReport(byte_count);
+  co_return absl::OkStatus();
+}
+
 void JobManager::StartPreparation(Job& job) { tasks_.Spawn(PrepareJob(JobHandle(job))); }
 
 Task<void> JobManager::PrepareJob(JobHandle handle) {
   const std::shared_ptr<const v1::JobRecord> record = handle.Get()->open->record;
   const v1::TenantRecord& tenant = *handle.Get()->tenant->record;
+  const bool is_unsized = handle.Get()->open->noise_charges == nullptr;
+  if (is_unsized) ++unsized_job_count_;
   absl::StatusOr<JobDefinitionPointer> definition;
   for (Backoff backoff(context_.runtime, {}); handle.GetIfOpen() != nullptr;
        co_await backoff.Wait()) {
@@ -101,6 +141,12 @@ Task<void> JobManager::PrepareJob(JobHandle handle) {
     if (!IsRetryable(definition.status())) break;
   }
   Job* const job = handle.GetIfOpen();
+  if (job != nullptr && definition.ok()) {
+    parts_.inputs.ReserveResults(
+        tenant.name(), record->admission_number(),
+        EstimateResultBytes(record->header(), *(*definition)->plan.message));
+  }
+  if (is_unsized && --unsized_job_count_ == 0) sized_.NotifyAll();
   if (job == nullptr) co_return;
   if (!definition.ok()) co_return FailJob(*job, definition.status());
   job->open->noise_charges = (*definition)->GetNoiseCharges(record->header().record_count());
@@ -137,6 +183,47 @@ void JobManager::DiscardRun(const v1::JobRecord& record) {
 Task<void> JobManager::DeleteResults(std::string prefix) {
   for (Backoff backoff(context_.runtime, {});; co_await backoff.Wait()) {
     if ((co_await DeletePrefixInAllGroups(context_, prefix)).ok()) co_return;
+  }
+}
+
+void JobManager::StartResultDeletion(Job& job) {
+  tasks_.Spawn(DeleteResultsAndPrepare(JobHandle(job)));
+}
+
+Task<void> JobManager::DeleteResultsAndPrepare(JobHandle handle) {
+  const std::string prefix =
+      GetResultPrefix(handle.Get()->tenant->GetName(), handle.Get()->id.GetView());
+  // Old metadata may lack the job's outcome.
+  co_await context_.session.WaitUntilCompared();
+  for (const uint32_t group : context_.stores.GetGroupIndexes()) {
+    // A group that fails takes no results either. The archival deletes what it has.
+    co_await IgnoreResult(DeleteStoredResults(handle, prefix, group));
+  }
+  co_await context_.runtime.Sleep(kReclamationDelay);
+  Job* const job = handle.GetIfOpen();
+  if (job == nullptr) co_return;
+  job->open->is_deleting_results = false;
+  StartPreparation(*job);
+}
+
+Task<absl::Status> JobManager::DeleteStoredResults(JobHandle handle, std::string prefix,
+                                                   uint32_t group) {
+  for (store::ListRequest request{.prefix = std::move(prefix)};;) {
+    KL_CO_ASSIGN_OR_RETURN(const std::vector<store::Object> objects,
+                           co_await context_.stores.List(group, request));
+    // A deposed leader may have listed the results of its successor's run.
+    co_await context_.session.WaitUntilDurable();
+    if (objects.empty() || handle.GetIfOpen() == nullptr) co_return absl::OkStatus();
+    std::vector<store::NameRange> ranges;
+    ranges.reserve(objects.size());
+    for (const store::Object& object : objects) {
+      request.start_after = object.reference.name();
+      ranges.emplace_back(request.start_after, store::GetNameSuccessor(request.start_after));
+    }
+    for (const absl::Status& status :
+         co_await context_.stores.DeleteRanges(group, std::move(ranges))) {
+      KL_CO_RETURN_IF_ERROR(status);
+    }
   }
 }
 

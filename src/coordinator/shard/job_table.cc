@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/crc32c.h"
-#include "base/logging.h"
 #include "tenancy/object_names.h"
 #include "tenancy/stored_bytes.h"
 #include "tenancy/tenant_usage.h"
@@ -71,7 +70,7 @@ JobTable::JobTable(const ShardContext& context, Registry& registry, ShardRecords
     TenantJobs& tenant = GetTenant(name);
     tenant.orphan_end_ms = record.provisional_end_unix_ms();
     tenant.durable_provisional_end_ms = record.provisional_end_unix_ms();
-    tenant.watermark = std::move(record);
+    *tenant.watermark_checksum.BeginChange() = std::move(record);
   }
   for (v1::JobRecord& record : records.jobs) {
     Job& job = AllocateJob(GetTenant(GetTenantName(record)), record.header().job_id());
@@ -189,16 +188,15 @@ void JobTable::MarkAccepted(Job& job) {
 
 absl::Status JobTable::VerifyRecord(const Job& job) const {
   if (ExtendCrc32c(0, job.record) == job.record_checksum) return absl::OkStatus();
-  absl::Status error =
-      MakeError(ErrorCode::kUnavailable,
-                fmt::format("the record of job {} has changed in the coordinator's memory",
-                            std::string_view(job.id)));
-  LogEvent(LogLevel::kError, "job_record_corrupt", {{"error", error}});
+  absl::Status error = ReportMemoryFault(fmt::format("the record of job {}", job.id.GetView()));
   context_.session.Close(error);
   return error;
 }
 
 void JobTable::SaveOpenJob(Job& job) {
+  if (!job.open->record_checksum.IsIntact()) {
+    context_.session.Close(ReportMemoryFault(fmt::format("the open job {}", job.id.GetView())));
+  }
   SerializeRecord(*job.open->record, job);
   log_.Put(GetRecordKey(job), job.record, job.position);
 }
@@ -232,7 +230,9 @@ bool JobTable::RecordArchivedId(TenantJobs& tenant, std::string_view job_id) {
   }
   // As the greatest, this identifier would send a later term's admissions to the stores until its
   // time.
-  AddFutureId(std::string(job_id), tenant.greatest_archived_id, tenant.watermark);
+  AddFutureId(std::string(job_id), tenant.greatest_archived_id,
+              *tenant.watermark_checksum.BeginChange());
+  VerifyWatermark(tenant);
   // The replaced range is covered only by the greatest identifier.
   context_.session.Commit({PutGreatestArchivedId(tenant.GetName(), tenant.greatest_archived_id),
                            PutWatermark(tenant.GetName(), tenant.watermark)});
@@ -259,7 +259,7 @@ void JobTable::RemoveArchivedJobs(std::span<Job* const> jobs) {
       lookup->second = true;
     }
     if (job->is_deleted && job_id > tenant.watermark.greatest_deleted_id()) {
-      *tenant.watermark.mutable_greatest_deleted_id() = job_id;
+      *tenant.watermark_checksum.BeginChange()->mutable_greatest_deleted_id() = job_id;
     }
     tenant.recent_jobs.erase(job->id);
     --recent_job_count_;
@@ -275,7 +275,14 @@ void JobTable::CopyExpiringRecords() {
   }
 }
 
+void JobTable::VerifyWatermark(const TenantJobs& tenant) const {
+  if (tenant.watermark_checksum.IsIntact()) return;
+  context_.session.Close(
+      ReportMemoryFault("the watermark of tenant " + QuoteText(tenant.GetName())));
+}
+
 void JobTable::SaveWatermark(const TenantJobs& tenant) {
+  VerifyWatermark(tenant);
   context_.session.Commit({PutWatermark(tenant.GetName(), tenant.watermark)});
 }
 

@@ -65,6 +65,8 @@ class JobTable {
   // For BatchLog::Checkpoint.
   void CopyExpiringRecords();
 
+  // Ends the session if the tenant's `watermark` fails its checksum.
+  void VerifyWatermark(const TenantJobs& tenant) const;
   // Commits the present content of the tenant's `watermark`.
   void SaveWatermark(const TenantJobs& tenant);
   // Fails with DELETED if no new job may have the identifier, because it is below the watermark.

@@ -5,6 +5,7 @@
 #include "base/crc32c.h"
 #include "base/deterministic_serialization.h"
 #include "base/format_version.h"
+#include "coordinator/message_checksum.h"
 #include "tenancy/object_names.h"
 
 namespace keylease::coordinator {
@@ -174,9 +175,24 @@ std::string SerializeUsage(const v1::TenantRecord& tenant) {
   return usage.SerializeAsString();
 }
 
+// Each job calls this, so it avoids the copy of SerializeUsage.
+uint32_t ComputeUsageChecksum(const v1::TenantRecord& tenant) {
+  uint32_t checksum = 0;
+  const auto add_value = [&](uint64_t value) {
+    checksum = ExtendCrc32c(checksum, {reinterpret_cast<const char*>(&value), sizeof(value)});
+  };
+  add_value(tenant.revision());
+  add_value(tenant.result_bytes());
+  for (const v1::SecretUsage& usage : tenant.secret_usage())
+    add_value(ComputeMessageChecksum(usage));
+  add_value(ComputeMessageChecksum(tenant.usage()));
+  add_value(tenant.archived_audit_sequence());
+  return checksum;
+}
+
 uint32_t ComputeChecksumWithoutUsage(v1::TenantRecord tenant) {
   CopyUsage(v1::TenantRecord::default_instance(), tenant);
-  return ExtendCrc32c(0, SerializeDeterministically(tenant));
+  return ComputeMessageChecksum(tenant);
 }
 
 Mutation PutShard(const v1::ShardRecord& shard) {

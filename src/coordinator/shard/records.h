@@ -91,7 +91,8 @@ std::string FormatAuditName(const AuditRecord& record);
 RecordKey MakeUsageKey(std::string_view tenant);
 // Only the fields that jobs change. They override those of the last PutTenant.
 std::string SerializeUsage(const v1::TenantRecord& tenant);
-// The CRC-32C of the other fields.
+// The CRC-32C of those fields, and of the others.
+uint32_t ComputeUsageChecksum(const v1::TenantRecord& tenant);
 uint32_t ComputeChecksumWithoutUsage(v1::TenantRecord tenant);
 
 // Each returns the mutation that stores its argument.

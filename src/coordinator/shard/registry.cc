@@ -142,8 +142,8 @@ Registry::Registry(const ShardContext& context, ShardRecords& records)
       tenants_(std::move(records.tenants)),
       audit_events_(context.runtime, log_, records),
       changed_(context.runtime) {
-  for (const auto& [name, tenant] : tenants_) {
-    checksums_[&tenant] = ComputeChecksumWithoutUsage(tenant);
+  for (auto& [name, tenant] : tenants_) {
+    checksums_.try_emplace(&tenant, tenant);
     context_.fact_recorder.MarkChanged(name);
   }
 }
@@ -199,6 +199,7 @@ absl::Status Registry::CheckCertificate(const v1::TenantRecord& tenant, std::str
 }
 
 absl::StatusOr<v1::TenantRecord*> Registry::CreateTenant(const v1::CreateTenantRequest& request) {
+  context_.verify_ledger();
   KL_RETURN_IF_ERROR(ValidateTenantId(request.name()));
   KL_RETURN_IF_ERROR(ValidateSettings(request.settings()));
   if (!tenants_.contains(request.name())) KL_RETURN_IF_ERROR(context_.session.CheckCompared());
@@ -256,6 +257,7 @@ absl::StatusOr<v1::TenantRecord*> Registry::UpdateTenant(const v1::UpdateTenantR
     if (request.reset_settings()) tenant->clear_settings();
     tenant->mutable_settings()->MergeFrom(settings);
     if (settings.has_retention_s() || settings.has_audit_retention_s()) {
+      context_.verify_ledger();
       RaiseRetentionRevision(*tenant);
     }
     events.push_back(MakeSettingsEvent(v1::AUDIT_ACTION_UPDATE_TENANT, *tenant, settings));
@@ -331,13 +333,13 @@ void Registry::ReapplyPublishedTargets() {
   for (auto& [name, tenant] : tenants_) {
     const auto entry = entries.find(name);
     if (entry == entries.end() || tenant.state() != v1::TENANT_STATE_ACTIVE) continue;
+    if (entry->second.published_target_ids().empty()) continue;
+    VerifyTenant(tenant);
     bool is_changed = false;
     for (const std::string& id : entry->second.published_target_ids()) {
       is_changed |= ExhaustIfUsageIsMissing(id, tenant);
     }
-    if (!is_changed) continue;
-    VerifyTenant(tenant);
-    CommitTenant(tenant);
+    if (is_changed) CommitTenant(tenant);
   }
 }
 
@@ -352,40 +354,45 @@ void Registry::DeleteTenant(v1::TenantRecord& tenant) {
 }
 
 void Registry::VerifyTenant(const v1::TenantRecord& tenant) {
-  if (ComputeChecksumWithoutUsage(tenant) == checksums_.at(&tenant)) return;
-  const absl::Status error =
-      MakeError(ErrorCode::kUnavailable,
-                fmt::format("the record of tenant {} has changed in the coordinator's memory",
-                            QuoteText(tenant.name())));
-  LogEvent(LogLevel::kError, "tenant_record_corrupt", {{"error", error}});
-  context_.session.Close(error);
+  const Checksums& checksums = checksums_.at(&tenant);
+  CheckIntact(tenant, checksums.usage.IsIntact() && checksums.other_fields.IsIntact());
+}
+
+void Registry::CheckIntact(const v1::TenantRecord& tenant, bool is_intact) {
+  if (is_intact) return;
+  context_.session.Close(ReportMemoryFault("the record of tenant " + QuoteText(tenant.name())));
 }
 
 void Registry::CommitTenant(v1::TenantRecord& tenant, std::vector<v1::AuditEvent> events) {
   tenant.set_format_version(kTenantRecordVersion);
   tenant.set_revision(tenant.revision() + 1);
   if (context_.session.CheckCompared().ok()) tenant.set_compared_revision(tenant.revision());
-  checksums_[&tenant] = ComputeChecksumWithoutUsage(tenant);
+  Checksums& checksums = checksums_.try_emplace(&tenant, tenant).first->second;
+  checksums.usage.Reset();
+  checksums.other_fields.Reset();
   MarkChanged(tenant.name());
   for (v1::AuditEvent& event : events) audit_events_.AddEvent(tenant, event);
   context_.session.Commit({PutTenant(tenant)});
   context_.fact_recorder.MarkChanged(tenant.name());
 }
 
-void Registry::SaveUsage(v1::TenantRecord& tenant) {
+Registry::UsageChecksum::Change Registry::ChangeUsage(v1::TenantRecord& tenant) {
+  UsageChecksum::Change change = checksums_.at(&tenant).usage.BeginChange();
   tenant.set_revision(tenant.revision() + 1);
-  if (std::exchange(usage_records_[&tenant].is_in_open_batch, true)) return;
+  if (std::exchange(usage_records_[&tenant].is_in_open_batch, true)) return change;
   log_.JoinBatch();
   // A tenant's record has up to 1,024 secrets.
   constexpr size_t kSecretUsageBytes = 100;
   log_.ReserveBytes(kSecretUsageBytes * (1 + tenant.secret_usage_size()));
   tenants_with_new_usage_.push_back(&tenant);
+  return change;
 }
 
 void Registry::AddLastChanges() {
   for (const v1::TenantRecord* tenant : tenants_with_new_usage_) {
     UsageRecord& usage = usage_records_[tenant];
     usage.is_in_open_batch = false;
+    CheckIntact(*tenant, checksums_.at(tenant).usage.IsIntact());
     log_.Put(MakeUsageKey(tenant->name()), SerializeUsage(*tenant), usage.position);
     const size_t target_count = ledger::ListPublishedTargetIds(*tenant).size();
     if (std::exchange(usage.published_target_count, target_count) != target_count) {
@@ -401,6 +408,7 @@ void Registry::CopyExpiringRecords() {
     audit_events_.CopyExpiringRecords(name);
     LogPosition& position = usage_records_[&tenant].position;
     if (!log_.IsExpiring(position)) continue;
+    CheckIntact(tenant, checksums_.at(&tenant).usage.IsIntact());
     log_.CopyRecord(MakeUsageKey(name), SerializeUsage(tenant), position);
   }
 }

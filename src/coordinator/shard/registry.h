@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/node_hash_map.h"
+#include "coordinator/message_checksum.h"
 #include "coordinator/shard/audit_events.h"
 #include "coordinator/shard/records.h"
 #include "coordinator/shard/shard_context.h"
@@ -24,6 +26,8 @@ bool HasDefaultStorageQuotas(const v1::TenantRecord& tenant);
 // Each mutating method queues the commit of its change. Records keep their addresses.
 class Registry {
  public:
+  using UsageChecksum = MessageChecksum<v1::TenantRecord, ComputeUsageChecksum>;
+
   // Moves the tenants out of `records`. They must be durable, and have complete settings.
   Registry(const ShardContext& context, ShardRecords& records);
   ~Registry() { log_.SealBatch(); }
@@ -46,16 +50,16 @@ class Registry {
   void ReapplyAcknowledgedRetention();
   // Exhausts each target under which the ledger shows published outputs that the record lacks.
   void ReapplyPublishedTargets();
-  // Ends the session if a field other than the usage has changed since the tenant's last commit, so
-  // that a flipped bit does not become durable. Call it before each change, and before the record
-  // is saved elsewhere or decides a deletion.
+  // Ends the session if the record has changed since its last commit or ChangeUsage, so
+  // that a flipped bit does not become durable. Call it before each change that CommitTenant
+  // follows, and before the record is saved elsewhere or decides a deletion.
   void VerifyTenant(const v1::TenantRecord& tenant);
   // `events` describe the change, and are part of its commit.
   void CommitTenant(v1::TenantRecord& tenant, std::vector<v1::AuditEvent> events = {});
 
   // Increments the tenant's revision, and adds the fields that jobs change to the open batch, as
-  // they are at its seal.
-  void SaveUsage(v1::TenantRecord& tenant);
+  // they are at its seal. They may change for as long as the result exists.
+  UsageChecksum::Change ChangeUsage(v1::TenantRecord& tenant);
   // For BatchLog::Checkpoint: the usage and the audit events.
   void CopyExpiringRecords();
 
@@ -68,7 +72,15 @@ class Registry {
     bool is_in_open_batch = false;
     size_t published_target_count = 0;
   };
+  struct Checksums {
+    explicit Checksums(v1::TenantRecord& tenant) : usage(tenant), other_fields(tenant) {}
 
+    UsageChecksum usage;
+    MessageChecksum<v1::TenantRecord, ComputeChecksumWithoutUsage> other_fields;
+  };
+
+  // Ends the session unless `is_intact`.
+  void CheckIntact(const v1::TenantRecord& tenant, bool is_intact);
   // Refuses a revocation or a deletion that the records lack if etcd has been rolled back.
   absl::Status CheckLedger(const v1::TenantRequest& request) const;
   void AddLastChanges();
@@ -82,7 +94,7 @@ class Registry {
   const ShardContext& context_;
   std::map<std::string, v1::TenantRecord> tenants_;
   absl::flat_hash_map<const v1::TenantRecord*, UsageRecord> usage_records_;
-  absl::flat_hash_map<const v1::TenantRecord*, uint32_t> checksums_;
+  absl::node_hash_map<const v1::TenantRecord*, Checksums> checksums_;
   std::vector<const v1::TenantRecord*> tenants_with_new_usage_;
   BatchLog log_{context_.runtime, context_.session, [this] { AddLastChanges(); }};
   RecentAuditEvents audit_events_;

@@ -57,8 +57,7 @@ Task<void> RecountResultBytes(const ShardContext& context, Registry& registry, J
   }
   for (const auto& [job_id, byte_count] : later_counts) recount.byte_count += byte_count;
   if (recount.byte_count != record.result_bytes()) {
-    record.set_result_bytes(recount.byte_count);
-    registry.SaveUsage(record);
+    registry.ChangeUsage(record)->set_result_bytes(recount.byte_count);
   }
   context.session.Commit({DeletePendingRecount(record.name())});
 }

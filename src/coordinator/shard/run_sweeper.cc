@@ -19,7 +19,7 @@ constexpr size_t kPageSize = 500;
 
 void RaiseProvisionalBegin(TenantJobs& tenant, uint64_t now_unix_ms) {
   if (tenant.needs_sweep) return;
-  tenant.watermark.set_provisional_begin_unix_ms(
+  tenant.watermark_checksum.BeginChange()->set_provisional_begin_unix_ms(
       std::max(tenant.watermark.provisional_begin_unix_ms(),
                now_unix_ms - kMaxProvisionalAgeMs - kMaxRunDurationMs));
 }

@@ -231,6 +231,7 @@ Task<Shard::Result> Shard::RunOperation(v1::TenantRequest& request) {
     case v1::TenantRequest::kBeginKeyUpload:
       KL_CO_RETURN_IF_ERROR(
           co_await generations_.BeginKeyUpload(tenant, request.begin_key_upload()));
+      KL_CO_RETURN_IF_ERROR(co_await jobs_.ReserveObjectSpace(request.payload_bytes()));
       co_return co_await ReturnWhenDurable(DescribeTenant(tenant, ""));
     case v1::TenantRequest::kPrepareGeneration:
       KL_CO_RETURN_IF_ERROR(co_await generations_.PrepareGeneration(

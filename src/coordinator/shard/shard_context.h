@@ -1,6 +1,7 @@
 // What all parts of a shard share.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -31,6 +32,8 @@ struct ShardContext {
   // By tenant. They last for the whole epoch, which may outlast the shard.
   std::map<std::string, uint64_t>& admission_counters;
   const v1::Ledger& ledger;
+  // Repairs a flipped bit in `ledger`. Call it before a read that decides a commit.
+  std::function<void()> verify_ledger;
   FactRecorder& fact_recorder;
   TimePoint term_start_time;
   SpaceClaims& space_claims;

@@ -97,7 +97,7 @@ Task<void> StateIndex::CompleteIndexes() {
                  {{"tenant", name}, {"error", status}});
         continue;
       }
-      jobs.watermark.set_has_state_index(true);
+      jobs.watermark_checksum.BeginChange()->set_has_state_index(true);
       table_.SaveWatermark(jobs);
     }
   }

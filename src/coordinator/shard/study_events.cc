@@ -46,6 +46,7 @@ Task<absl::Status> RecordStudyEvent(const ShardContext& context, Registry& regis
   if (is_deletion && request.is_member()) {
     co_return MakeMemberRoleError(tenant.name(), request.certificate_serial());
   }
+  if (request.has_study_contributor()) context.verify_ledger();
   if (const auto facts = context.ledger.tenants().find(tenant.name());
       request.has_study_contributor() && facts != context.ledger.tenants().end() &&
       ledger::IsClosedWithout(facts->second, request.study_contributor().study_digest(),

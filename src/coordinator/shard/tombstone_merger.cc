@@ -41,12 +41,15 @@ Task<void> TombstoneMerger::RunPasses() {
     co_await context_.runtime.Sleep(kPassInterval);
     for (const auto& [name, tenant] : registry_.GetTenants()) {
       const uint64_t window_ms = tenant.settings().submission_window_s() * 1000;
-      v1::WatermarkRecord& record = table_.GetTenant(name).watermark;
+      TenantJobs& jobs = table_.GetTenant(name);
+      const v1::WatermarkRecord& record = jobs.watermark;
+      table_.VerifyWatermark(jobs);
       if (window_ms != 0) {
+        const auto change = jobs.watermark_checksum.BeginChange();
         const uint64_t shard_time_ms = GetTenantTimeMs(context_, tenant);
-        const bool has_new_offset = ObserveClock(window_ms, shard_time_ms, record);
-        if (RaiseWatermark(window_ms, shard_time_ms, record) || has_new_offset)
-          table_.SaveWatermark(table_.GetTenant(name));
+        const bool has_new_offset = ObserveClock(window_ms, shard_time_ms, *change);
+        if (RaiseWatermark(window_ms, shard_time_ms, *change) || has_new_offset)
+          table_.SaveWatermark(jobs);
       }
       if (GetMergedEnd(record) >= record.watermark()) continue;
       co_await context_.session.WaitUntilDurable();
@@ -95,7 +98,7 @@ bool TombstoneMerger::RaiseWatermark(uint64_t window_ms, uint64_t shard_time_ms,
 // Requires that the tenant's watermark is durable.
 Task<absl::Status> TombstoneMerger::MergeTombstones(const v1::TenantRecord& tenant) {
   TenantJobs& jobs = table_.GetTenant(tenant.name());
-  v1::WatermarkRecord& record = jobs.watermark;
+  const v1::WatermarkRecord& record = jobs.watermark;
   // Every job between the merged identifiers and this one is in the archive.
   std::string limit = record.watermark();
   const JobIndex& recent_jobs = jobs.recent_jobs;
@@ -113,7 +116,7 @@ Task<absl::Status> TombstoneMerger::MergeTombstones(const v1::TenantRecord& tena
     const std::string end = page.end.substr(prefix.size(), kJobIdSize);
     KL_CO_RETURN_IF_ERROR(co_await DeleteUnusedNames(tenant, begin, end, page.objects));
     KL_CO_RETURN_IF_ERROR(co_await states_.MergeTombstones(jobs, begin, end));
-    record.set_merged_end(end);
+    jobs.watermark_checksum.BeginChange()->set_merged_end(end);
     table_.SaveWatermark(jobs);
   }
   co_return absl::OkStatus();

@@ -1,0 +1,17 @@
+# Accepted jobs lost their space to results and keys without a reservation (the rest of K26)
+
+**Found by** a tester of the core, on stores of 300 to 400 MB. In each case an accepted job failed with `DISK_FULL`.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| The leader is killed once most of a large job's results are stored | The next scheduler computes them again under new names, and the earlier ones stay until the archival | A job's first `DISK_FULL` deletes its stored results and runs it again after 5 s |
+| The leader is killed while jobs wait for space | The next one reserved a resumed job's results only after it had read the plan, and admitted the waiting jobs meanwhile | Admissions wait for those plans, for at most 2 s |
+| Another tenant runs `keys generate` | Keys reserved nothing | Each key passes the space check of a job, and reserves its size until the stores have reported it |
+
+Deleting the earlier results at the takeover would save one run. It is unsafe, because the scheduler can outlast a shard's leader and give its results to the next one. After a failure, no scheduler has the job.
+Adopting them is unsafe too, since a worker verifies a result only after it has written it.
+
+**Cost.** On stores that stay full, an accepted job fails after a second attempt. On nearly full ones, a key upload gets `OVERLOADED` until the accepted jobs have finished.
+A gateway of 0.5.0 reserves nothing for keys. Circuits, plans and studies still reserve nothing.
+
+**Tests.** `StoreSpaceTest.TheResultsOfAnEarlierTermDoNotFailTheirJob`, `.ANewLeaderAdmitsNoJobForTheSpaceOfOneWhosePlanItHasNotRead` and `.KeysAndJobsDoNotTakeEachOthersSpace`.

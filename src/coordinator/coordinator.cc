@@ -34,6 +34,10 @@ constexpr int kMaxFailedPollCount = 6;
 constexpr Duration kResignationHoldDown = std::chrono::seconds(60);
 constexpr Duration kGenerationLogProbeInterval = std::chrono::seconds(2);
 
+bool CanRunJobs(const v1::Reachability& reachability) {
+  return reachability.gateways().count() > 0 && reachability.workers().count() > 0;
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Coordinator>> Coordinator::Create(
@@ -237,6 +241,7 @@ Task<void> Coordinator::RunElections() {
                    .node_name = config_.node().name(),
                    .min_epoch = min_epoch_,
                    .deferral_period = std::exchange(deferral_period, {}),
+                   .should_defer = [this] { return would_takeover_stop_jobs_; },
                    .probe_node = std::bind_front(&Coordinator::ProbeCoordinator, this),
                    .observe_leader = std::bind_front(&Coordinator::ObserveLeader, this)});
     absl::Status failure = session.status();
@@ -252,6 +257,8 @@ Task<void> Coordinator::RunElections() {
       const absl::Status reason = co_await session_->WaitUntilEnded();
       session_ = nullptr;
       LogEvent(LogLevel::kWarning, "term_lost", {{"error", reason}});
+      // A successor publishes what it reaches only after it has loaded the shard.
+      would_takeover_stop_jobs_ = HasErrorCode(reason, ErrorCode::kCancelled);
       if (HasErrorCode(reason, ErrorCode::kCancelled)) {
         link_probe_.RequestSample();
         deferral_period = kHandoverDeferralPeriod;
@@ -283,11 +290,18 @@ bool Coordinator::ObserveLeader(const absl::StatusOr<v1::LeaderRecord>& leader) 
                       ? absl::OkStatus()
                       : AddContext(leader.status(), "cannot read the leader record in etcd");
   if (!leader.ok()) return false;
+  const std::pair commit(leader->epoch(), leader->sequence());
+  // The first record that a process reads may be of a leader that has stopped.
+  const auto previous_commit = std::exchange(observed_commit_, commit);
+  const bool is_new_commit = previous_commit && previous_commit != commit;
+  const v1::Reachability reachability = MeasureReachability(leader->reachability());
   std::optional<Advantage> advantage;
   if (leader->has_reachability() && leader->node_name() != config_.node().name()) {
     term_failure_ = absl::OkStatus();
-    advantage = FindAdvantage(MeasureReachability(leader->reachability()), leader->reachability());
+    advantage = FindAdvantage(reachability, leader->reachability());
+    if (is_new_commit) would_takeover_stop_jobs_ = CanRunJobs(leader->reachability());
   }
+  if (CanRunJobs(reachability)) would_takeover_stop_jobs_ = false;
   if (!handover_timer_.ShouldRequestHandover(leader->epoch(), advantage, runtime_.GetTime())) {
     return false;
   }

@@ -89,6 +89,11 @@ class Coordinator final : public HostedNode {
   ShardClient relay_client_{runtime_, config_};
   LinkProbe& link_probe_ = monitor_.GetLinkProbe();
   HandoverTimer handover_timer_;
+  // This standby lacks gateways or workers, and the leader had both at its last commit. A takeover
+  // would then stop all jobs, so it waits longer for a late commit.
+  bool would_takeover_stop_jobs_ = false;
+  // The epoch and sequence number of the last leader record that was read.
+  std::optional<std::pair<uint64_t, uint64_t>> observed_commit_;
   uint64_t min_epoch_ = 1;
   // Null without a generation log.
   const std::unique_ptr<LedgerReplica> ledger_ =

@@ -154,7 +154,8 @@ Task<SessionResult> Campaign(Runtime& runtime, CampaignConfig config) {
     if (!is_first_poll) co_await runtime.Sleep(kPollInterval);
     const absl::StatusOr<std::string> polled_record =
         co_await leader_probe.TimeRead(storage.ReadLeaderRecord());
-    const bool is_deferred = runtime.GetTime() < deferral_end_time;
+    const bool is_deferred =
+        runtime.GetTime() < deferral_end_time || (config.should_defer && config.should_defer());
     const absl::StatusOr<v1::LeaderRecord> leader =
         polled_record.ok() ? ParseLeaderRecord(*polled_record) : polled_record.status();
     const Duration stall_duration = stall_timer.RecordRead(polled_record, runtime.GetTime());

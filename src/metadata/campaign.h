@@ -23,6 +23,8 @@ struct CampaignConfig {
   // after `deferred_takeover_timeout` without progress. That leaves a node on a slow link the time
   // for a takeover or a commit.
   Duration deferral_period{};
+  // Returns whether to defer in the same way now. May be null.
+  std::function<bool()> should_defer;
   Duration deferred_takeover_timeout = std::chrono::seconds(10);
   // Returns whether this coordinator's process responds. If the leader's does not while etcd is
   // unavailable, that time counts toward `takeover_timeout`. May be null.

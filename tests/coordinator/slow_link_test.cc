@@ -307,6 +307,37 @@ TEST_F(SlowLinkTest, AStandbyWithoutWorkersReturnsTheLeadAfterALateCommit) {
   EXPECT_EQ(shard_.GetShard().epoch(), epoch + 2);
 }
 
+TEST_F(SlowLinkTest, AStandbyWithoutWorkersWaitsForLateCommits) {
+  for (const std::string& worker : kWorkers) shard_.CutLink(standby_, worker);
+  const uint64_t epoch = shard_.GetShard().epoch();
+  for (int count = 0; count < 3; ++count) {
+    shard_.simulator.RunFor(seconds(30));
+    shard_.etcd.SetReachable(leader_, false);
+    shard_.simulator.RunFor(seconds(4));
+    shard_.etcd.SetReachable(leader_, true);
+  }
+  EXPECT_EQ(shard_.RunJob(shard_.MakeHeader()), absl::OkStatus());
+  EXPECT_EQ(shard_.GetShard().epoch(), epoch);
+}
+
+TEST_F(SlowLinkTest, AStandbyWithoutWorkersWaitsWhileItsSuccessorStartsATerm) {
+  const uint64_t epoch = shard_.GetShard().epoch();
+  for (const std::string& worker : kWorkers) shard_.CutLink(leader_, worker);
+  ASSERT_TRUE(shard_.simulator.RunUntil([&] { return shard_.GetStatus(standby_).leader(); }));
+  shard_.etcd.SetReachable(standby_, false);
+  shard_.simulator.RunFor(seconds(6));
+  shard_.etcd.SetReachable(standby_, true);
+  shard_.simulator.RunFor(seconds(30));
+  EXPECT_EQ(shard_.GetShard().epoch(), epoch + 1);
+}
+
+TEST_F(SlowLinkTest, LosingEveryWorkerWithTheLeaderDoesNotDelayTheTakeover) {
+  shard_.simulator.CrashNode(leader_);
+  for (const std::string& worker : kWorkers) shard_.CutLink(standby_, worker);
+  EXPECT_TRUE(
+      shard_.simulator.RunUntil([&] { return shard_.GetStatus(standby_).leader(); }, seconds(3)));
+}
+
 TEST_F(SlowLinkTest, AStandbyThatGaveWayDuringARepairedCutTakesOverForItsLink) {
   shard_.CutLink(leader_, kGateway);
   ExpectHandoverTo(standby_);

@@ -37,9 +37,16 @@ def inject_system_calls(cluster: Cluster, name: str, injection: str) -> Iterator
 
 @contextlib.contextmanager
 def make_disk_read_only(cluster: Cluster, name: str) -> Iterator[None]:
-    # The kernel refuses the change while a file is open for writing.
+    def try_remount() -> bool:
+        with contextlib.suppress(RuntimeError):
+            cluster.disks[name].set_read_only(True)
+            return True
+        return False
+
+    # The kernel refuses the change while a file is open for writing, and etcd outlives its
+    # supervisor briefly.
     with cluster.kill_nodes([name]):
-        cluster.disks[name].set_read_only(True)
+        wait_until(try_remount, f"the disk of {name} to become read-only")
     yield
     cluster.disks[name].set_read_only(False)
 
